@@ -1,0 +1,3 @@
+module github.com/lanternway/lanternway
+
+go 1.26
