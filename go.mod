@@ -1,3 +1,10 @@
 module github.com/lanternway/lanternway
 
-go 1.26
+go 1.26.0
+
+require (
+	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
+	golang.org/x/crypto v0.60.0
+)
+
+require golang.org/x/sys v0.50.0 // indirect

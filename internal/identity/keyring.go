@@ -1,0 +1,119 @@
+package identity
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
+	"golang.org/x/crypto/nacl/box"
+	"golang.org/x/crypto/salsa20/salsa"
+
+	"github.com/lanternway/lanternway/internal/recent"
+)
+
+const (
+	// sharedKeys covers a routing table and the strangers of a few lookups.
+	sharedKeys = 2048
+	// openedBoxes outlasts the time for which a request stays valid, unless
+	// the peer is being flooded. docs/protocol.md says why a replay gains
+	// nothing even then.
+	openedBoxes = 1 << 15
+)
+
+// Key returns the public key of s.
+func (s Secret) Key() Key { return Key(ed25519.NewKeyFromSeed(s[:])[ed25519.SeedSize:]) }
+
+// Verify reports whether signer signed message. It is the only verifier in the
+// program, since peers that disagree about edge cases can be told apart and
+// played off against each other. Keys of small order are refused.
+func Verify(signer Key, message []byte, signature Signature) bool {
+	return ed25519.Verify(signer[:], message, signature[:])
+}
+
+// NewKeyring returns the real cryptography for s: Ed25519 signatures, and NaCl
+// boxes between the Montgomery forms of the same keys. It is not safe for
+// concurrent use.
+func NewKeyring(s Secret) Keyring {
+	signing := ed25519.NewKeyFromSeed(s[:])
+	return &keyring{
+		key:      Key(signing[ed25519.SeedSize:]),
+		signing:  signing,
+		exchange: x25519.EdPrivateKeyToX25519(signing),
+		shared:   recent.New[Key, *[32]byte](sharedKeys),
+		opened:   recent.New[uint64, struct{}](openedBoxes),
+	}
+}
+
+type keyring struct {
+	key      Key
+	signing  ed25519.PrivateKey
+	exchange []byte
+	shared   recent.Map[Key, *[32]byte]
+	opened   recent.Map[uint64, struct{}]
+}
+
+func (k *keyring) Sign(message []byte) Signature {
+	return Signature(ed25519.Sign(k.signing, message))
+}
+
+func (*keyring) Verify(signer Key, message []byte, signature Signature) bool {
+	return Verify(signer, message, signature)
+}
+
+func (k *keyring) Seal(dst, message, header []byte, to Key) ([]byte, error) {
+	shared, err := k.sharedWith(to)
+	if err != nil {
+		return nil, err
+	}
+	k.shared.Put(to, shared)
+	nonce := nonceFor(k.key, to, header)
+	return box.SealAfterPrecomputation(dst, message, &nonce, shared), nil
+}
+
+func (k *keyring) Open(dst, sealed, header []byte, from Key) ([]byte, error) {
+	nonce := nonceFor(from, k.key, header)
+	tag := binary.BigEndian.Uint64(nonce[:])
+	if _, again := k.opened.Get(tag); again {
+		return nil, ErrReplayed
+	}
+	shared, err := k.sharedWith(from)
+	if err != nil {
+		return nil, err
+	}
+	message, ok := box.OpenAfterPrecomputation(dst, sealed, &nonce, shared)
+	if !ok {
+		return nil, ErrForged
+	}
+	// Only now, so that garbage pushes nothing out of either cache.
+	k.shared.Put(from, shared)
+	k.opened.Put(tag, struct{}{})
+	return message, nil
+}
+
+// sharedWith is NaCl's crypto_box_beforenm. box.Precompute would do the curve
+// work twice, and would accept keys of small order.
+func (k *keyring) sharedWith(peer Key) (*[32]byte, error) {
+	if shared, ok := k.shared.Get(peer); ok {
+		return shared, nil
+	}
+	point, ok := x25519.EdPublicKeyToX25519(peer[:])
+	if !ok {
+		return nil, ErrBadKey
+	}
+	secret, err := x25519.X25519(k.exchange, point)
+	if err != nil {
+		return nil, ErrBadKey
+	}
+	shared := new([32]byte)
+	salsa.HSalsa20(shared, new([16]byte), (*[32]byte)(secret), &salsa.Sigma)
+	return shared, nil
+}
+
+// nonceFor binds a box to its header and to its direction. Both directions
+// share a key, so without that a box could be reflected to its sender.
+func nonceFor(from, to Key, header []byte) [24]byte {
+	input := append(append(append(make([]byte, 0, 192), from[:]...), to[:]...), header...)
+	sum := sha256.Sum256(input)
+	return [24]byte(sum[:])
+}

@@ -1,0 +1,75 @@
+// Package network holds the rules that the members of one community share.
+package network
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+)
+
+// Skew is how far apart two clocks may be for their peers to work together.
+const Skew = 10 * time.Minute
+
+// An ID names a network. Every packet and signature is bound to it.
+type ID [32]byte
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// Rules are what a network file says, less the bootstrap peers.
+type Rules struct {
+	// Name is for people.
+	Name string
+	// Puzzle prices identities. Its salt makes the network unique.
+	Puzzle identity.Puzzle
+	// MaxLifetime is the longest that a record may live. It bounds how long a
+	// version must be remembered in order to refuse older ones.
+	MaxLifetime time.Duration
+	// SubnetLimit is how many peers of one subnet a routing table may hold.
+	// Zero means any number, for networks whose peers share machines.
+	SubnetLimit int
+	// Private allows peers at private and loopback addresses.
+	Private bool
+}
+
+// ID hashes the rules that peers must agree on. The others can be changed
+// without founding a new network.
+func (r Rules) ID() ID {
+	b := append([]byte("lanternway 1 network"), r.Puzzle.Salt[:]...)
+	b = binary.BigEndian.AppendUint32(b, r.Puzzle.MemoryKiB)
+	b = append(b, r.Puzzle.Difficulty)
+	b = binary.BigEndian.AppendUint64(b, uint64(r.MaxLifetime.Milliseconds()))
+	return sha256.Sum256(append(b, r.Name...))
+}
+
+// carrierNAT is private in all but name (RFC 6598).
+var carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
+
+// Allows reports whether a peer may be sought at addr on a stranger's word.
+// Otherwise a liar could aim our packets at our own home network.
+func (r Rules) Allows(addr netip.AddrPort) bool {
+	ip := addr.Addr()
+	if addr.Port() == 0 {
+		return false
+	}
+	if r.Private {
+		return ip.IsGlobalUnicast() || ip.IsLoopback()
+	}
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierNAT.Contains(ip)
+}
+
+// A Subnet is a block of addresses that one party is likely to own whole: a
+// /24 of IPv4 or a /48 of IPv6.
+type Subnet uint64
+
+// SubnetOf returns the subnet that ip belongs to.
+func SubnetOf(ip netip.Addr) Subnet {
+	b := ip.As16()
+	if ip.Is4() {
+		return Subnet(binary.BigEndian.Uint32(b[12:]) >> 8)
+	}
+	return Subnet(binary.BigEndian.Uint64(b[:])>>16 | 1<<48)
+}

@@ -1,0 +1,38 @@
+// Package recent provides the bounded map behind every cache that a stranger
+// can fill.
+package recent
+
+// A Map remembers the last n keys that were put, and never more than 2n.
+//
+// It keeps two generations and drops the older one whole, which needs no list
+// and leaves nothing to the order of map iteration, so runs can be replayed.
+type Map[K comparable, V any] struct {
+	n          int
+	young, old map[K]V
+}
+
+// New returns an empty Map. It takes memory only as it fills.
+func New[K comparable, V any](n int) Map[K, V] { return Map[K, V]{n: n} }
+
+// Get returns the value last put for k, if it is still remembered.
+func (m *Map[K, V]) Get(k K) (V, bool) {
+	if v, ok := m.young[k]; ok {
+		return v, true
+	}
+	v, ok := m.old[k]
+	return v, ok
+}
+
+// Put remembers v for k.
+func (m *Map[K, V]) Put(k K, v V) {
+	if _, ok := m.young[k]; !ok && (m.young == nil || len(m.young) >= m.n) {
+		m.young, m.old = map[K]V{}, m.young
+	}
+	m.young[k] = v
+}
+
+// Delete forgets k.
+func (m *Map[K, V]) Delete(k K) {
+	delete(m.young, k)
+	delete(m.old, k)
+}

@@ -1,0 +1,57 @@
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
+)
+
+// A Kind says what the records under a key are about.
+type Kind uint8
+
+const (
+	// Provider records say who has some content. A key has any number of owners.
+	Provider Kind = 1
+	// Address records say where a peer is. Only that peer may own one.
+	Address Kind = 2
+)
+
+// A Key is what records are published and looked up under.
+type Key struct {
+	Kind Kind
+	Hash [32]byte
+}
+
+// KeySize is the length of a Key in bytes.
+const KeySize = 33
+
+// ProvidersOf returns the key for the providers of the content with the given
+// multihash.
+func ProvidersOf(multihash []byte) Key { return Key{Provider, sha256.Sum256(multihash)} }
+
+// AddressOf returns the key for a peer's address record.
+func AddressOf(peer identity.Key) Key { return Key{Address, peer} }
+
+// KeyFrom is the inverse of Key.Append.
+func KeyFrom(b [KeySize]byte) Key { return Key{Kind(b[0]), [32]byte(b[1:])} }
+
+// Append appends the KeySize bytes of k to b.
+func (k Key) Append(b []byte) []byte { return append(append(b, byte(k.Kind)), k.Hash[:]...) }
+
+// A Home is one of the places where a key's records can live. Nearly every key
+// uses only home 0.
+type Home uint16
+
+// Point returns where one of k's homes lies. It is a hash, so that nobody can
+// choose keys that all land on one peer without paying for the search.
+func (k Key) Point(net network.ID, home Home) keyspace.Point {
+	b := k.Append(append(make([]byte, 0, len(net)+KeySize+2), net[:]...))
+	sum := sha256.Sum256(binary.BigEndian.AppendUint16(b, uint16(home)))
+	return keyspace.Point(binary.BigEndian.Uint64(sum[:]))
+}
+
+func (k Key) String() string { return hex.EncodeToString(k.Append(nil)) }

@@ -1,0 +1,139 @@
+package wire
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// A coder either reads fields from buf or appends them to it. Each message
+// describes its layout once, for both directions, which therefore cannot
+// disagree. After an error it goes on harmlessly and remembers.
+type coder struct {
+	buf     []byte
+	reading bool
+	bad     bool
+}
+
+// take consumes n bytes, or reports that they are missing.
+func (c *coder) take(n int) []byte {
+	if len(c.buf) < n {
+		c.buf, c.bad = nil, true
+		return nil
+	}
+	b := c.buf[:n]
+	c.buf = c.buf[n:]
+	return b
+}
+
+// bytes codes a field of fixed length.
+func (c *coder) bytes(b []byte) {
+	if c.reading {
+		copy(b, c.take(len(b)))
+	} else {
+		c.buf = append(c.buf, b...)
+	}
+}
+
+// number codes a big-endian integer of size bytes.
+func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int](c *coder, v *T, size int) {
+	var b [8]byte
+	if c.reading {
+		copy(b[8-size:], c.take(size))
+		*v = T(binary.BigEndian.Uint64(b[:]))
+		return
+	}
+	c.bad = c.bad || uint64(*v)>>(8*size) != 0
+	binary.BigEndian.PutUint64(b[:], uint64(*v))
+	c.buf = append(c.buf, b[8-size:]...)
+}
+
+// flags codes up to eight booleans in a byte, the first in the lowest bit.
+func (c *coder) flags(flags ...*bool) {
+	var b uint8
+	for i, f := range flags {
+		if *f {
+			b |= 1 << i
+		}
+	}
+	number(c, &b, 1)
+	if c.reading {
+		for i, f := range flags {
+			*f = b>>i&1 == 1
+		}
+	}
+}
+
+// list codes a count of one byte, then each item.
+func list[T any](c *coder, items *[]T, item func(*coder, *T)) {
+	n := len(*items)
+	number(c, &n, 1)
+	if c.reading && n > 0 {
+		if n > len(c.buf) {
+			c.bad = true
+			return
+		}
+		*items = make([]T, n)
+	}
+	for i := range *items {
+		item(c, &(*items)[i])
+	}
+}
+
+func (c *coder) time(t *time.Time) {
+	ms := record.SeqAt(*t)
+	number(c, &ms, 6)
+	if c.reading {
+		*t = time.UnixMilli(int64(ms))
+	}
+}
+
+func addrSize(a netip.AddrPort) int { return 1 + a.Addr().BitLen()/8 + 2 }
+
+// addr codes the length of an IP address, the address, and a port.
+func (c *coder) addr(a *netip.AddrPort) {
+	size, ip, port := a.Addr().BitLen()/8, a.Addr().As16(), a.Port()
+	number(c, &size, 1)
+	if size != 4 && size != 16 {
+		c.bad = true
+		return
+	}
+	if c.reading {
+		ip = [16]byte{10: 0xff, 11: 0xff}
+	}
+	c.bytes(ip[16-size:])
+	number(c, &port, 2)
+	if c.reading {
+		*a = netip.AddrPortFrom(netip.AddrFrom16(ip).Unmap(), port)
+	}
+}
+
+func (c *coder) contact(v *Contact) {
+	c.bytes(v.Key[:])
+	number(c, &v.Position, 8)
+	c.addr(&v.Addr)
+}
+
+func (c *coder) key(k *record.Key) {
+	number(c, &k.Kind, 1)
+	c.bytes(k.Hash[:])
+}
+
+func (c *coder) version(v *record.Version) {
+	number(c, &v.Owner, 8)
+	number(c, &v.Seq, 6)
+}
+
+func (c *coder) record(r *record.Record) {
+	size := len(r.Signed())
+	number(c, &size, 2)
+	if !c.reading {
+		c.buf = append(c.buf, r.Signed()...)
+		return
+	}
+	var err error
+	*r, err = record.Parse(string(c.take(size)))
+	c.bad = c.bad || err != nil
+}

@@ -1,0 +1,191 @@
+// Package wire turns messages into datagrams and back. docs/protocol.md
+// specifies the bytes.
+//
+// Every exchange is one request and at most one reply, each a sealed box
+// behind a short header, so a stranger is one round trip away.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
+)
+
+const (
+	// Version is the first byte of every datagram.
+	Version = 1
+	// MaxDatagram fits the smallest IPv6 path without fragments.
+	MaxDatagram = 1232
+	// Amplification is how many times longer than its request a reply may be.
+	// Askers pad to make room, so no peer has to remember who proved an address.
+	Amplification = 3
+)
+
+// Where the fields of a header start. A reply has no sender: the asker knows
+// whom it asked.
+const (
+	directionAt = 1
+	networkAt   = 2
+	idAt        = networkAt + 4
+	saltAt      = idAt + 8
+	senderAt    = saltAt + 8
+
+	replyHeader   = senderAt
+	requestHeader = senderAt + len(identity.Key{})
+)
+
+// The ways in which a datagram can be bad, beside those of identity.Keyring.
+var (
+	ErrMalformed = errors.New("malformed")
+	ErrVersion   = errors.New("another protocol version")
+	ErrNetwork   = errors.New("another network")
+	ErrTooLarge  = errors.New("too large for its datagram")
+)
+
+// A Header is what can be read of a datagram before any cryptography.
+type Header struct {
+	// Reply tells replies from requests.
+	Reply bool
+	// ID is drawn at random by the asker and repeated in the reply.
+	ID uint64
+	// Salt is drawn at random for each datagram, so that no nonce repeats.
+	Salt uint64
+	// Sender is who sealed the datagram. Replies do not carry it: set it from
+	// the request before calling Open.
+	Sender identity.Key
+}
+
+// A Packet is a whole datagram, opened.
+type Packet struct {
+	Header
+	// Sender's claimed position, and whether it asks to be in routing tables.
+	Position keyspace.Point
+	Serving  bool
+	// Purpose is why the request was made. A reply repeats it.
+	Purpose Purpose
+	// Clock is the sender's time.
+	Clock time.Time
+	// To is the address that the datagram was sent to. In a reply, it shows the
+	// asker how it looks from outside.
+	To   netip.AddrPort
+	Body Body
+}
+
+// From returns the ID that p's sender claims.
+func (p *Packet) From() identity.ID { return identity.ID{Key: p.Sender, Position: p.Position} }
+
+// A Codec seals and opens the datagrams of one peer. It is not safe for
+// concurrent use.
+type Codec struct {
+	network network.ID
+	keys    identity.Keyring
+}
+
+// NewCodec returns a Codec for the owner of keys.
+func NewCodec(net network.ID, keys identity.Keyring) Codec { return Codec{net, keys} }
+
+// Room returns how many bytes the body of a reply may take, given the length
+// of the request and where it came from.
+func Room(request int, from netip.AddrPort) int {
+	return min(request*Amplification, MaxDatagram) - replyOverhead - addrSize(from)
+}
+
+// replyOverhead is all of a reply but its body and the address in its preamble.
+const replyOverhead = replyHeader + identity.Overhead + preambleSize
+
+// Seal appends p's datagram to dst. A request is padded so that the longest
+// reply that it can expect is allowed.
+func (c *Codec) Seal(dst []byte, p *Packet, to identity.Key) ([]byte, error) {
+	s := newScratch()
+	defer s.release()
+
+	start := len(dst)
+	dst = append(append(dst, Version, 0), c.network[:idAt-networkAt]...)
+	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, p.ID), p.Salt)
+	s.coder = coder{buf: s.plain[:0]}
+	p.code(&s.coder)
+	message := s.buf
+	if request, ok := p.Body.(Request); ok {
+		dst = append(dst, p.Sender[:]...)
+		reply := min(replyOverhead+addrSize(p.To)+request.replySize(addrSize(p.To)), MaxDatagram)
+		least := (reply+Amplification-1)/Amplification - requestHeader - identity.Overhead
+		message = append(message, make([]byte, max(least-len(message), 0))...)
+	} else {
+		dst[start+directionAt] = 1
+	}
+	if s.bad || len(dst)-start+len(message)+identity.Overhead > MaxDatagram {
+		return nil, ErrTooLarge
+	}
+	return c.keys.Seal(dst, message, s.bind(c.network, dst[start:]), to)
+}
+
+// Peek reads a datagram's header. It is cheap, so that garbage is.
+func (c *Codec) Peek(datagram []byte) (Header, error) {
+	switch {
+	case len(datagram) < replyHeader+identity.Overhead || len(datagram) > MaxDatagram:
+		return Header{}, ErrMalformed
+	case datagram[0] != Version:
+		return Header{}, ErrVersion
+	case [4]byte(datagram[networkAt:]) != [4]byte(c.network[:]):
+		return Header{}, ErrNetwork
+	}
+	h := Header{ID: binary.BigEndian.Uint64(datagram[idAt:]), Salt: binary.BigEndian.Uint64(datagram[saltAt:])}
+	switch {
+	case datagram[directionAt] == 1:
+		h.Reply = true
+	case datagram[directionAt] == 0 && len(datagram) >= requestHeader+identity.Overhead:
+		h.Sender = identity.Key(datagram[senderAt:])
+	default:
+		return Header{}, ErrMalformed
+	}
+	return h, nil
+}
+
+// Open authenticates and decodes the datagram that Peek read h from. The
+// packet shares no memory with it.
+func (c *Codec) Open(h Header, datagram []byte) (*Packet, error) {
+	s := newScratch()
+	defer s.release()
+
+	size := requestHeader
+	if h.Reply {
+		size = replyHeader
+	}
+	message, err := c.keys.Open(s.plain[:0], datagram[size:], s.bind(c.network, datagram[:size]), h.Sender)
+	if err != nil {
+		return nil, err
+	}
+	p := &Packet{Header: h}
+	s.coder = coder{buf: message, reading: true}
+	p.code(&s.coder)
+	// What follows the body is padding, or fields that a later release added.
+	if _, request := p.Body.(Request); s.bad || request == h.Reply {
+		return nil, ErrMalformed
+	}
+	return p, nil
+}
+
+// scratch is the working memory of one Seal or Open. It is pooled rather than
+// kept in the Codec because a simulation has millions of those.
+type scratch struct {
+	coder
+	plain  [MaxDatagram]byte
+	header [len(network.ID{}) + requestHeader]byte
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func newScratch() *scratch { return scratches.Get().(*scratch) }
+
+func (s *scratch) release() { scratches.Put(s) }
+
+// bind returns what a box is tied to: the whole network ID, then the header.
+func (s *scratch) bind(net network.ID, header []byte) []byte {
+	return append(append(s.header[:0], net[:]...), header...)
+}
