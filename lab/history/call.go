@@ -1,0 +1,90 @@
+package history
+
+import (
+	"hash/crc32"
+	"time"
+)
+
+// KeyID names a record key. The numbers need not be dense.
+type KeyID int32
+
+// DefaultLimit is how many records a lookup asks for unless it says otherwise.
+const DefaultLimit = 20
+
+// A Call is what lookups and publishes have in common. Every call that was begun gets a line, however it ended.
+type Call struct {
+	Peer    PeerID        `json:"peer"`
+	Key     KeyID         `json:"key"`
+	Start   time.Duration `json:"start"` // When it was scheduled, even if it was sent later.
+	End     time.Duration `json:"end"`
+	Outcome Outcome       `json:"outcome"`
+	// Cost is what the calling node had sent and received for the call when it returned.
+	Cost Cost `json:"cost,omitzero"`
+}
+
+// Outcome is how a call ended.
+type Outcome string
+
+// The outcomes of a call.
+const (
+	OK       Outcome = "ok" // A lookup returned records, or a publish was acknowledged as saved.
+	NotFound Outcome = "not-found"
+	TimedOut Outcome = "timed-out"
+	NotSaved Outcome = "not-saved"
+	// Broken is any other end. The checker works out for itself whether the peer had been stopped.
+	Broken Outcome = "broken"
+)
+
+// A Lookup asks for the first page of a key's records.
+type Lookup struct {
+	Call
+	Limit    int  `json:"limit,omitempty"`     // 0 means DefaultLimit.
+	FollowUp bool `json:"follow_up,omitempty"` // The driver asks again after a miss, every 10 s for 60 s.
+	Newcomer bool `json:"newcomer,omitempty"`  // The peer was started for this lookup.
+
+	// First is when the first verified record arrived. Left out, it is End.
+	First   time.Duration `json:"first,omitempty"`
+	Records []Record      `json:"records,omitempty"`
+}
+
+// A Publish saves a new record, an update or a withdrawal. The calling peer is the owner.
+type Publish struct {
+	Call
+	Point uint64 `json:"point"` // Where the key lies.
+	// Record is what was saved. If the publish was not acknowledged, only Withdrawn and Expires matter, and the
+	// driver reckons Expires from Start and the lifetime that it asked for.
+	Record Record `json:"record"`
+	Renew  bool   `json:"renew,omitempty"` // The owner's node is to keep the record alive.
+
+	// Signers are the peers whose receipts the driver found valid for exactly this record.
+	Signers     []PeerID `json:"signers,omitempty"`
+	BadReceipts int      `json:"bad_receipts,omitempty"`
+
+	// Settled marks a record that the simulator put in place before the run. No call was made, so Start and End are
+	// both the time, before 0, at which it is taken to have been saved, and its receipts are not judged.
+	Settled bool `json:"settled,omitempty"`
+}
+
+// A Record is one version of what an owner says about a key.
+type Record struct {
+	Owner PeerID `json:"owner"`
+	Seq   uint64 `json:"seq,omitempty"`
+	// Expires is the signed expiry less [Run.Epoch].
+	Expires   time.Duration `json:"expires"`
+	Withdrawn bool          `json:"withdrawn,omitempty"`
+	Digest    uint32        `json:"digest,omitempty"` // Of the signed bytes.
+	// Forged is the driver's finding that the owner did not sign these bytes for the key that was asked.
+	Forged bool `json:"forged,omitempty"`
+}
+
+// Digest returns a short fingerprint of a signed record. It need not resist an attacker, since the signature does
+// that: it only tells apart two records that claim to be the same version.
+func Digest(signed []byte) uint32 { return crc32.ChecksumIEEE(signed) }
+
+// Omitted counts publishes that have no line of their own, to keep a very large history small. A driver may omit a
+// publish only if it ended before the measured time, no other call names its key, and it either failed or was
+// acknowledged with receipts that the checker's own code accepted on the spot.
+type Omitted struct {
+	Publishes int `json:"publishes"`
+	Saved     int `json:"saved"`
+}
