@@ -1,0 +1,193 @@
+// Package scenario reads the TOML files that describe a network, its load, its
+// attackers and its accidents. docs/lab.md explains every key.
+package scenario
+
+import (
+	"math"
+	"time"
+)
+
+// Forever is the length of an event that never ends.
+const Forever = time.Duration(math.MaxInt64)
+
+// A Scenario is one checked scenario file, with its defaults filled in.
+type Scenario struct {
+	Name string `key:"name"`
+	Seed uint64 `key:"seed"`
+	// Start is Settled or Grown. Real processes always grow.
+	Start string `key:"start"`
+	// Setup is the time before the warm-up in which the first peers join and
+	// save the first records.
+	Setup    time.Duration `key:"setup"`
+	Warmup   time.Duration `key:"warmup"`
+	Duration time.Duration `key:"duration"`
+
+	Network Network  `key:"network"`
+	Churn   Churn    `key:"churn"`
+	Records Records  `key:"records"`
+	Load    Load     `key:"load"`
+	Attacks []Attack `key:"attack"`
+	Events  []Event  `key:"event"`
+	// Expect maps a field of the report to its bound, such as ">= 0.999".
+	Expect map[string]string `key:"expect"`
+
+	// Source is all that is needed to read the scenario again.
+	Source Source
+	// places says where each key that was given came from.
+	places map[string]string
+}
+
+// The ways to start a network.
+const (
+	Settled = "settled" // tables and stores are filled as joins and publishes would have left them
+	Grown   = "grown"   // the first peers really join and publish
+)
+
+// Network describes the peers and the links between them.
+type Network struct {
+	Nodes         int           `key:"nodes"`
+	RTTMedian     time.Duration `key:"rtt_median"`
+	RTTP99        time.Duration `key:"rtt_p99"`
+	Loss          float64       `key:"loss,share"`
+	BlockedPairs  float64       `key:"blocked_pairs,share"`
+	OneWay        float64       `key:"one_way,share"`
+	BlockedSkew   float64       `key:"blocked_skew,share"`
+	Unreachable   float64       `key:"unreachable,share"`
+	RebindPerHour float64       `key:"rebind_per_hour"`
+	ClockSkew     time.Duration `key:"clock_skew"`
+	UplinkKbit    int           `key:"uplink_kbit"`
+}
+
+// Churn says how fast honest peers come and go, and how many come back.
+type Churn struct {
+	PerHour   float64 `key:"per_hour"`
+	SameDisk  float64 `key:"same_disk,share"`
+	OldDisk   float64 `key:"old_disk,share"`
+	EmptyDisk float64 `key:"empty_disk,share"`
+}
+
+// Records describes what is saved before the warm-up.
+type Records struct {
+	PerNode          float64       `key:"per_node"`
+	AddressShare     float64       `key:"address_share,share"`
+	TTL              time.Duration `key:"ttl"`
+	OwnersLeave      bool          `key:"owners_leave"`
+	PopularProviders int           `key:"popular_providers"`
+	OwnerZipf        float64       `key:"owner_zipf"`
+}
+
+// Load describes the calls made while the run is measured.
+type Load struct {
+	LookupsPerSecond     float64 `key:"lookups_per_second"`
+	Zipf                 float64 `key:"zipf"`
+	Absent               float64 `key:"absent,share"`
+	PublishesPerSecond   float64 `key:"publishes_per_second"`
+	UpdatesPerSecond     float64 `key:"updates_per_second"`
+	WithdrawalsPerSecond float64 `key:"withdrawals_per_second"`
+	NewcomerShare        float64 `key:"newcomer_share,share"`
+}
+
+// An Attack is one colluding group of attackers.
+type Attack struct {
+	Kind      string   `key:"kind"`
+	Behave    []string `key:"behave"`
+	Addresses int      `key:"addresses"`
+	// HonestUntil counts from the start of the measured time. It is -Forever
+	// for an attack that is hostile from the start.
+	HonestUntil time.Duration `key:"honest_until,signed"`
+
+	Share            float64 `key:"share,share"`
+	IDs              int     `key:"ids"`
+	Keys             int     `key:"keys"`
+	Shape            string  `key:"shape"`
+	When             string  `key:"when"`
+	Owners           int     `key:"owners"`
+	LookupsPerSecond float64 `key:"lookups_per_second"`
+}
+
+// Kinds of attack.
+const (
+	Sybil   = "sybil"
+	Eclipse = "eclipse"
+	Spam    = "spam"
+)
+
+// What an attacker may do with a request.
+const (
+	Misroute = "misroute"
+	Withhold = "withhold"
+	Replay   = "replay"
+	Forge    = "forge"
+	Stall    = "stall"
+)
+
+// Shapes of an eclipse, and when its IDs arrive.
+const (
+	Tight    = "tight"
+	Region   = "region"
+	Adaptive = "adaptive"
+
+	BeforePublish = "before-publish"
+	AfterPublish  = "after-publish"
+)
+
+// An Event is an accident. Its time counts from the start of the measured time.
+type Event struct {
+	At               time.Duration `key:"at"`
+	Do               string        `key:"do"`
+	Share            float64       `key:"share"`
+	Lasts            time.Duration `key:"lasts"`
+	Disk             string        `key:"disk"`
+	Keys             int           `key:"keys"`
+	LookupsPerSecond float64       `key:"lookups_per_second"`
+}
+
+// Kinds of event.
+const (
+	Partition   = "partition"
+	Kill        = "kill"
+	PowerLoss   = "power-loss"
+	Pause       = "pause"
+	KillHolders = "kill-holders"
+	FlashCrowd  = "flash-crowd"
+	JoinWave    = "join-wave"
+	LossBurst   = "loss-burst"
+)
+
+// What a restarted peer finds on its disk.
+const (
+	SameDisk  = "same"
+	OldDisk   = "old"
+	EmptyDisk = "empty"
+)
+
+// Sybils is how many of the network's nodes belong to this attack.
+func (a Attack) Sybils(nodes int) int {
+	return int(math.Round(a.Share * float64(nodes)))
+}
+
+// Honest is how many of the first peers are honest.
+func (s *Scenario) Honest() int {
+	honest := s.Network.Nodes
+	for _, a := range s.Attacks {
+		honest -= a.Sybils(s.Network.Nodes)
+	}
+	return honest
+}
+
+// A defaulter is a table that has defaults other than zero.
+type defaulter interface{ setDefaults() }
+
+func (s *Scenario) setDefaults() {
+	s.Seed, s.Start = 1, Settled
+	s.Network = Network{Nodes: 1000, RTTMedian: 120 * time.Millisecond, RTTP99: 600 * time.Millisecond}
+	s.Records = Records{TTL: 24 * time.Hour, PopularProviders: 1}
+}
+
+func (a *Attack) setDefaults() {
+	a.HonestUntil, a.Keys, a.Shape, a.When = -Forever, 1, Tight, BeforePublish
+}
+
+func (e *Event) setDefaults() {
+	e.Lasts, e.Disk, e.LookupsPerSecond = Forever, SameDisk, 5
+}

@@ -1,0 +1,80 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// MaxIDs bounds the first peers, so that a slip of the finger is an error
+// rather than a machine out of memory.
+const MaxIDs = 10_000_000
+
+// validate checks what no single key shows, and returns the first fault.
+func (s *Scenario) validate() error {
+	n, c := s.Network, s.Churn
+	err := cmp.Or(
+		s.oneOf("start", s.Start, Settled, Grown),
+		s.require("setup", s.Setup >= time.Second, "must be at least 1s"),
+		s.require("network.nodes", n.Nodes >= 1 && n.Nodes <= MaxIDs, "must be from 1 to %d", MaxIDs),
+		s.require("network.rtt_p99", n.RTTP99 >= n.RTTMedian, "must be at least rtt_median, which is %v", n.RTTMedian),
+		s.require("churn", c.SameDisk+c.OldDisk+c.EmptyDisk <= 1+1e-9, "same_disk, old_disk and empty_disk add up to more than 1"),
+		s.require("records.ttl", s.Records.TTL >= time.Second, "must be at least 1s"),
+		s.require("records.popular_providers", s.Records.PopularProviders >= 1, "must be at least 1"),
+	)
+	for i, a := range s.Attacks {
+		err = cmp.Or(err, s.validateAttack(fmt.Sprintf("attack.%d.", i), a))
+	}
+	for i, e := range s.Events {
+		err = cmp.Or(err, s.validateEvent(fmt.Sprintf("event.%d.", i), e))
+	}
+	return cmp.Or(err, s.require("attack", s.Honest() >= 1, "the shares leave no honest peer"))
+}
+
+func (s *Scenario) validateAttack(table string, a Attack) error {
+	err := s.oneOf(table+"kind", a.Kind, Sybil, Eclipse, Spam)
+	for _, b := range a.Behave {
+		err = cmp.Or(err, s.oneOf(table+"behave", b, Misroute, Withhold, Replay, Forge, Stall))
+	}
+	return cmp.Or(err,
+		s.onlyFor(table+"share", a.Kind, Sybil),
+		s.onlyFor(table+"ids", a.Kind, Eclipse),
+		s.onlyFor(table+"shape", a.Kind, Eclipse),
+		s.onlyFor(table+"when", a.Kind, Eclipse),
+		s.onlyFor(table+"owners", a.Kind, Spam),
+		s.onlyFor(table+"keys", a.Kind, Eclipse, Spam),
+		s.onlyFor(table+"lookups_per_second", a.Kind, Eclipse, Spam),
+		s.oneOf(table+"shape", a.Shape, Tight, Region, Adaptive),
+		s.oneOf(table+"when", a.When, BeforePublish, AfterPublish),
+		s.require(table+"keys", a.Keys >= 1 && a.Keys <= MaxIDs, "must be from 1 to %d", MaxIDs),
+		s.require(table+"ids", a.IDs <= MaxIDs, "must be at most %d", MaxIDs),
+		s.require(table+"owners", a.Owners <= MaxIDs, "must be at most %d", MaxIDs),
+	)
+}
+
+func (s *Scenario) validateEvent(table string, e Event) error {
+	return cmp.Or(
+		s.oneOf(table+"do", e.Do, Partition, Kill, PowerLoss, Pause, KillHolders, FlashCrowd, JoinWave, LossBurst),
+		s.oneOf(table+"disk", e.Disk, SameDisk, OldDisk, EmptyDisk),
+		s.require(table+"at", e.At <= s.Duration, "comes after the end of the run, at %v", s.Duration),
+		s.require(table+"share", e.Share <= 1 || e.Do == JoinWave, "is a share, so it must be between 0 and 1"),
+	)
+}
+
+func (s *Scenario) require(key string, holds bool, format string, args ...any) error {
+	if holds {
+		return nil
+	}
+	return s.Errorf(key, format, args...)
+}
+
+func (s *Scenario) oneOf(key, value string, choices ...string) error {
+	return s.require(key, slices.Contains(choices, value), "is %q, but must be one of %s", value, strings.Join(choices, ", "))
+}
+
+// onlyFor refuses a key that this kind of attack would silently ignore.
+func (s *Scenario) onlyFor(key, kind string, kinds ...string) error {
+	return s.require(key, !s.given(key) || slices.Contains(kinds, kind), "is for %s attacks, not for %s", strings.Join(kinds, " and "), kind)
+}
