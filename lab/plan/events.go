@@ -1,0 +1,163 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/scenario"
+)
+
+const (
+	// targetUpdates is how often the owner of an eclipse target updates it.
+	targetUpdates = 2 * time.Minute
+	// candidates is how many keys kill-holders is offered for each that it needs.
+	candidates = 50
+)
+
+// castTargets gives each eclipse and spam attack its keys.
+func (w *writer) castTargets(dice *rand.Rand, publish func(KeyID, PeerID)) {
+	for i := range w.Attacks {
+		a := &w.Attacks[i]
+		for a.Kind != scenario.Sybil && len(a.Targets) < a.Keys {
+			key, owner := w.newKey(Nobody), w.up.members[dice.IntN(w.population)]
+			a.Targets = append(a.Targets, key)
+			publish(key, owner)
+			if a.Kind == scenario.Eclipse && !w.Scenario.Records.OwnersLeave {
+				w.keepUpdating(key, owner)
+			}
+		}
+	}
+}
+
+func (w *writer) keepUpdating(key KeyID, owner PeerID) {
+	w.lives[owner].stays = true
+	for t := (w.From + targetUpdates/2) % targetUpdates; t < w.Until; t += targetUpdates {
+		w.at(t, func() { w.publish(key, owner) })
+	}
+}
+
+func (w *writer) scheduleAttacks() {
+	for i, a := range w.Attacks {
+		dice := w.dice("attack", i)
+		for j, peer := range a.Peers {
+			if !w.Peers[peer].First {
+				at := w.From/2 + part(min(wave, w.From/4), float64(j), float64(len(a.Peers)))
+				w.at(at, func() { w.start(dice, "", peer) })
+			}
+		}
+		w.poisson(w.From, dice, steady(a.LookupsPerSecond), func() {
+			w.ask(dice, w.lookupOf(a.Targets[dice.IntN(len(a.Targets))]))
+		})
+	}
+}
+
+func (w *writer) scheduleEvents() {
+	w.Events = make([]Event, len(w.Scenario.Events))
+	for i, about := range w.Scenario.Events {
+		e, dice := &w.Events[i], w.dice("event", i)
+		*e = Event{Event: about, From: w.From + about.At, Until: scenario.Forever}
+		if e.Lasts != scenario.Forever {
+			e.Until = e.From + e.Lasts
+		}
+		w.at(e.From, func() {
+			w.write(Step{Do: Begin, Peer: Nobody, Key: NoKey, Index: int32(i)})
+			w.begin(e, i, dice)
+			w.at(e.Until, func() { w.write(Step{Do: End, Peer: Nobody, Key: NoKey, Index: int32(i)}) })
+		})
+	}
+}
+
+func (w *writer) begin(e *Event, index int, dice *rand.Rand) {
+	switch e.Do {
+	case scenario.Kill:
+		w.strike(e, dice, Stop)
+	case scenario.PowerLoss:
+		w.strike(e, dice, CutPower)
+	case scenario.Pause:
+		w.strike(e, dice, Pause)
+	case scenario.JoinWave:
+		w.joinWave(e, dice)
+	case scenario.FlashCrowd:
+		w.flashCrowd(e)
+	case scenario.KillHolders:
+		e.Targets = sample(dice, w.live.members, e.Keys*candidates)
+		w.poisson(w.now, dice, steady(e.LookupsPerSecond), func() {
+			w.ask(dice, Step{Do: Lookup, Key: NoKey, Index: int32(index), Want: 1})
+		})
+	}
+}
+
+// strike takes out a share of the honest peers, and brings them back when the event ends.
+func (w *writer) strike(e *Event, dice *rand.Rand, how Verb) {
+	mortals := slices.DeleteFunc(slices.Clone(w.up.members), func(peer PeerID) bool { return !w.mortal(peer) })
+	victims := sample(dice, mortals, shareOf(e.Share, w.population))
+	for _, peer := range victims {
+		w.takeOut(how, peer)
+	}
+	if e.Until == scenario.Forever {
+		w.population -= len(victims)
+	}
+	w.at(e.Until, func() {
+		if how != Pause {
+			w.start(dice, history.Disk(e.Disk), victims...)
+			return
+		}
+		for _, peer := range victims {
+			w.up.add(peer)
+			w.write(Step{Do: Resume, Peer: peer, Key: NoKey})
+		}
+	})
+}
+
+// joinWave adds peers. If the event has a length they leave again at its end.
+// Otherwise they stay, and the event is over once they have all arrived.
+func (w *writer) joinWave(e *Event, dice *rand.Rand) {
+	n, span := shareOf(e.Share, w.population), min(wave, e.Lasts)
+	var joined []PeerID
+	for i := range n {
+		w.at(w.now+part(span, float64(i), float64(n)), func() { joined = append(joined, w.arrive(dice)) })
+	}
+	w.at(e.Until, func() {
+		for _, peer := range joined {
+			if w.up.has(peer) {
+				w.takeOut(Stop, peer)
+				w.population--
+			}
+		}
+	})
+	if e.Until == scenario.Forever {
+		e.Until = e.From + span
+	}
+}
+
+// flashCrowd goes for the most popular key.
+func (w *writer) flashCrowd(e *Event) {
+	if len(w.live.members) == 0 {
+		return
+	}
+	e.Targets = []KeyID{w.live.members[0]}
+	w.crowds = append(w.crowds, e)
+	w.at(e.Until, func() {
+		w.crowds = slices.DeleteFunc(w.crowds, func(other *Event) bool { return other == e })
+	})
+}
+
+// castPartitions comes last, when it is known who will ever arrive.
+func (w *writer) castPartitions() {
+	for i := range w.Events {
+		e := &w.Events[i]
+		if e.Do != scenario.Partition {
+			continue
+		}
+		var honest []PeerID
+		for id := range w.Peers {
+			if w.Peers[id].Honest() {
+				honest = append(honest, PeerID(id))
+			}
+		}
+		e.Side = sample(w.dice("side", i), honest, shareOf(e.Share, len(honest)))
+		slices.Sort(e.Side)
+	}
+}

@@ -1,0 +1,106 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+func (w *writer) scheduleLoad() {
+	l := w.Scenario.Load
+	each := func(purpose string, perSecond float64, do func(*rand.Rand, *zipf)) {
+		dice := w.dice(purpose, 0)
+		skew := &zipf{dice: dice, skew: l.Zipf}
+		w.poisson(w.From, dice, steady(perSecond), func() { do(dice, skew) })
+	}
+	each("lookups", l.LookupsPerSecond*(1-l.NewcomerShare), func(dice *rand.Rand, skew *zipf) {
+		w.ask(dice, w.pickLookup(dice, skew))
+	})
+	each("newcomers", l.LookupsPerSecond*l.NewcomerShare, w.askAsNewcomer)
+	each("publishes", l.PublishesPerSecond, w.publishNew)
+	each("updates", l.UpdatesPerSecond, w.update)
+	each("withdrawals", l.WithdrawalsPerSecond, w.withdraw)
+}
+
+// ask has a peer that is drawn evenly make a lookup.
+func (w *writer) ask(dice *rand.Rand, lookup Step) {
+	var ok bool
+	if lookup.Peer, ok = w.up.draw(dice.IntN, w.ready); ok {
+		w.write(lookup)
+	}
+}
+
+func (w *writer) askAsNewcomer(dice *rand.Rand, skew *zipf) {
+	peer := w.arrive(dice)
+	w.at(w.now+startUp, func() {
+		if w.ready(peer) && w.now < w.Until {
+			lookup := w.pickLookup(dice, skew)
+			lookup.Peer, lookup.Newcomer = peer, true
+			w.write(lookup)
+		}
+	})
+}
+
+func (w *writer) lookupOf(key KeyID) Step { return Step{Do: Lookup, Key: key, Want: w.want(key)} }
+
+func (w *writer) pickLookup(dice *rand.Rand, skew *zipf) Step {
+	x := dice.Float64()
+	for _, crowd := range w.crowds {
+		if x -= crowd.Share; x < 0 {
+			return w.lookupOf(crowd.Targets[0])
+		}
+	}
+	switch {
+	case len(w.live.members) > 0 && dice.Float64() >= w.Scenario.Load.Absent:
+		return w.lookupOf(w.live.members[skew.rank(len(w.live.members))])
+	case len(w.over) > 0 && dice.IntN(2) == 0:
+		return w.lookupOf(w.over[dice.IntN(len(w.over))])
+	}
+	return w.lookupOf(w.newKey(Nobody))
+}
+
+func (w *writer) publish(key KeyID, owner PeerID) {
+	w.write(Step{Do: Publish, Peer: owner, Key: key})
+	w.issue(key, owner, w.now)
+}
+
+func (w *writer) publishNew(dice *rand.Rand, _ *zipf) {
+	owner, ok := w.up.draw(dice.IntN, w.ready)
+	if !ok {
+		return
+	}
+	key := w.newKey(Nobody)
+	w.publish(key, owner)
+	w.at(w.now+settling, func() {
+		if len(w.records[key]) > 0 {
+			w.live.add(key)
+		} else {
+			w.over = append(w.over, key)
+		}
+	})
+}
+
+func (w *writer) update(dice *rand.Rand, skew *zipf) {
+	if key, i, ok := w.pickRecord(dice, skew.rank, func(KeyID) bool { return true }); ok {
+		w.publish(key, w.records[key][i].owner)
+	}
+}
+
+// withdraw spares addresses, which cannot be withdrawn, and keys that a crowd is after.
+func (w *writer) withdraw(dice *rand.Rand, _ *zipf) {
+	key, i, ok := w.pickRecord(dice, dice.IntN, func(key KeyID) bool {
+		return w.addressOf[key] == Nobody && !slices.ContainsFunc(w.crowds, func(e *Event) bool { return e.Targets[0] == key })
+	})
+	if ok {
+		w.write(Step{Do: Withdraw, Peer: w.records[key][i].owner, Key: key})
+		w.retire(key, i, settling)
+	}
+}
+
+// pickRecord draws a live key that will do, and one of its records whose owner is up.
+func (w *writer) pickRecord(dice *rand.Rand, rank func(int) int, willDo func(KeyID) bool) (key KeyID, i int, ok bool) {
+	key, ok = w.live.draw(rank, func(key KeyID) bool {
+		i = dice.IntN(len(w.records[key]))
+		return w.ready(w.records[key][i].owner) && willDo(key)
+	})
+	return key, i, ok
+}

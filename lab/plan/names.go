@@ -1,0 +1,56 @@
+package plan
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// Rules returns the rules of the run's network. It has no puzzle, which grants
+// attackers their positions for free. A driver whose peers share addresses may
+// change SubnetLimit and Private, since the network's ID does not cover them.
+func (p *Plan) Rules() network.Rules {
+	return network.Rules{
+		Name:        "lab",
+		Puzzle:      identity.Puzzle{Salt: p.derive("network", 0)},
+		MaxLifetime: max(48*time.Hour, p.Scenario.Records.TTL),
+		SubnetLimit: subnetLimit,
+	}
+}
+
+const subnetLimit = 2
+
+// Secret returns a peer's private key.
+func (p *Plan) Secret(peer PeerID) identity.Secret { return p.derive("peer", int32(peer)) }
+
+// Keys returns how many keys the plan names. Their IDs count up from 0.
+func (p *Plan) Keys() int { return len(p.addressOf) }
+
+// AddressOf reports whether a key is for a peer's address, and for whose.
+func (p *Plan) AddressOf(key KeyID) (PeerID, bool) {
+	return p.addressOf[key], p.addressOf[key] != Nobody
+}
+
+// Multihash returns the SHA-256 multihash of the content behind a provider key.
+func (p *Plan) Multihash(key KeyID) []byte {
+	digest := p.derive("content", int32(key))
+	return append([]byte{0x12, sha256.Size}, digest[:]...)
+}
+
+// RecordKey returns a key as the network knows it. The driver says what each
+// peer's public key is, because the simulator's are stand-ins.
+func (p *Plan) RecordKey(key KeyID, public func(PeerID) identity.Key) record.Key {
+	if peer, ok := p.AddressOf(key); ok {
+		return record.AddressOf(public(peer))
+	}
+	return record.ProvidersOf(p.Multihash(key))
+}
+
+func (p *Plan) derive(what string, n int32) [32]byte {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, 32), p.Scenario.Seed)
+	return sha256.Sum256(append(binary.BigEndian.AppendUint32(b, uint32(n)), what...))
+}

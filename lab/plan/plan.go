@@ -1,0 +1,163 @@
+// Package plan decides everything about a run that does not depend on how the
+// nodes behave: who takes part, which links work, and what happens when. It
+// needs only the scenario, so the simulator and every machine of a real run
+// derive the same plan without talking to each other.
+//
+// Time 0 is the start of the warm-up. The setup lies before it.
+package plan
+
+import (
+	"time"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/scenario"
+)
+
+// Peers and keys go by the numbers that the history uses.
+type (
+	PeerID = history.PeerID
+	KeyID  = history.KeyID
+)
+
+// A Plan is a scenario with every choice made. Drivers only read it, once the
+// eclipse IDs have been placed.
+type Plan struct {
+	Scenario *scenario.Scenario
+	// From and Until bound the measured time.
+	From, Until time.Duration
+
+	// Peers is everyone who ever takes part, by PeerID.
+	Peers   []Peer
+	Links   *Links
+	Attacks []Attack
+	Events  []Event
+
+	// Setup is what happens before time 0, in order. In a network that starts
+	// settled it holds only the publishes that are taken to have been saved.
+	Setup []Step
+	// Script is what happens from time 0 on, in order. After Until it only ends events.
+	Script []Step
+
+	// addressOf says, by KeyID, whose address a key is for, or Nobody.
+	addressOf []PeerID
+	boots     []Boot
+}
+
+// Nobody and NoKey fill the fields of a Step that do not apply.
+const (
+	Nobody PeerID = -1
+	NoKey  KeyID  = -1
+)
+
+// A Peer is one identity.
+type Peer struct {
+	// Position is drawn evenly. For an eclipse ID it is the attacker's to overwrite.
+	Position keyspace.Point
+	// Clock is how far the peer's clock is ahead.
+	Clock time.Duration
+	// Subnet numbers the peer's first /24. It is the ID of the first peer in it.
+	Subnet int32
+	// Attack is an index into Plan.Attacks, or negative for an honest peer.
+	Attack int16
+	// NAT says that the peer is behind a NAT that admits only replies.
+	NAT bool
+	// First says that the peer is up by time 0.
+	First bool
+}
+
+// Honest reports whether p belongs to no attack.
+func (p *Peer) Honest() bool { return p.Attack < 0 }
+
+// An Attack is a scenario's attack with its cast.
+type Attack struct {
+	scenario.Attack
+	// Peers are its Sybil IDs, its eclipse IDs or its throw-away owners.
+	// Peers[i] works on Targets[i%len(Targets)].
+	Peers []PeerID
+	// Targets are provider keys, each with one honest owner, that no other load touches.
+	Targets []KeyID
+	// Hostile is when it stops behaving honestly.
+	Hostile time.Duration
+}
+
+// An Event is a scenario's event with its cast. What it does to single peers
+// is spelled out in the script, except for kill-holders.
+type Event struct {
+	scenario.Event
+	// From and Until bound the time it is in force. Until may be scenario.Forever.
+	From, Until time.Duration
+	// Side lists, in order, the honest peers that a partition cuts off, those
+	// yet to arrive included.
+	Side []PeerID
+	// Targets is the key of a flash crowd. For kill-holders it lists more keys
+	// than are needed, since only the driver can see which of them will do.
+	Targets []KeyID
+}
+
+// A Step is one thing for a driver to do, on time, whether or not earlier
+// steps have finished.
+type Step struct {
+	At   time.Duration
+	Peer PeerID
+	// Key is NoKey in a lookup for one of the keys that kill-holders picked.
+	Key KeyID
+	// Index is an index into Plan.Events for Begin, End and such a lookup.
+	Index int32
+	Do    Verb
+	// Want is how many records a lookup should find. It is 0 for a key that is not live.
+	Want uint8
+	// Newcomer marks a lookup whose peer was started for it.
+	Newcomer bool
+}
+
+// A Verb is what a Step does.
+type Verb uint8
+
+// The verbs. Only Start is ever done to an attacker.
+const (
+	Start    Verb = iota // start Peer as Plan.Boot says
+	Stop                 // kill Peer without warning
+	CutPower             // the same, and drop what it had not synced
+	Pause
+	Resume
+	Backup // copy Peer's disk, for it to find when it next starts with an old one
+	Rebind // give Peer an address that nobody has had, in another subnet
+	Begin  // an event comes into force
+	End    // an event ends
+	Lookup
+	Publish // a new record or an update, to live for the scenario's ttl
+	Withdraw
+)
+
+// A Boot is what a peer has when it starts.
+type Boot struct {
+	// Disk is empty for a peer that has not run before.
+	Disk history.Disk
+	// DiskAsOf is the time of the Backup that an old disk holds.
+	DiskAsOf time.Duration
+	// Contacts are its bootstrap peers: 8 serving ones, if there are as many.
+	Contacts []PeerID
+}
+
+// Boot returns what the peer of a Start step has.
+func (p *Plan) Boot(start Step) Boot { return p.boots[start.Index] }
+
+// New makes the plan for a scenario. A driver that cannot start settled sets
+// s.Start to scenario.Grown first. That changes nothing but Setup.
+func New(s *scenario.Scenario) *Plan {
+	p := &Plan{Scenario: s, From: s.Warmup, Until: s.Warmup + s.Duration, Links: linksOf(s)}
+	w := newWriter(p)
+	w.castFirstPeers()
+	w.saveFirstRecords()
+	w.scheduleAttacks()
+	w.scheduleEvents()
+	w.scheduleChurn()
+	w.scheduleLoad()
+	w.run()
+	w.castPartitions()
+	if s.Start == scenario.Grown {
+		w.joinFirstPeers()
+	}
+	return p
+}
