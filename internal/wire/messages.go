@@ -46,8 +46,8 @@ type Get struct {
 	Have []record.Version
 }
 
-// MaxLimit is the longest page that a Get may ask for. It leaves room in an
-// Answer for two pages of versions, the asker's and the holder's, and a record.
+// MaxLimit is the longest page that a Get may ask for. An Answer has room for
+// the versions of two pages, or for those of one and the largest record.
 const MaxLimit = keyspace.K
 
 // Answer answers Get.
