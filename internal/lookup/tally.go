@@ -1,0 +1,314 @@
+package lookup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A Query says which page of a key's records is wanted.
+type Query struct {
+	Key record.Key
+	// Limit is the length of the page, up to wire.MaxLimit.
+	Limit int
+	// From is 0 for the first page, which mixes long-held and lately renewed
+	// owners. From 1 upwards it goes through all owners in order of tag.
+	From record.Tag
+}
+
+// A Tally merges what holders say about one page of a key.
+//
+// Holders list versions, which are short, and send the records that fit. The
+// newest verified record of each owner wins, so one honest holder outweighs
+// any number who replay. For that it must speak about each owner on the page,
+// which FollowUp sees to when a key has too many for one answer.
+type Tally struct {
+	query     Query
+	verify    func(record.Record) error
+	owners    []*owner // the best candidates for the page first
+	witnesses []*Witness
+	confirms  bool // the votes are in, and the page only changes by evidence
+}
+
+type owner struct {
+	tag    record.Tag
+	best   record.Record
+	votes  float64
+	claims []claim // versions newer than best, listed but not yet shown
+}
+
+type claim struct {
+	by  *Witness
+	seq uint64
+}
+
+// A Witness is a peer that has answered.
+type Witness struct {
+	*Candidate
+	whole, more bool
+	said        []record.Version // with Seq 0 for an owner that it lacks
+	fetching    []record.Version // of the follow-up that it has yet to answer
+	due         time.Time
+	followUps   int
+	missed      int
+}
+
+const (
+	// maxFollowUps lets one holder deliver a page of ordinary records.
+	maxFollowUps = 5
+	// maxMissed allows for one lost packet.
+	maxMissed = 2
+	// batch is how many ordinary records fit in the answer to a follow-up.
+	batch = 5
+)
+
+// NewTally returns an empty tally that believes only what verify passes.
+func NewTally(q Query, verify func(record.Record) error) *Tally {
+	return &Tally{query: q, verify: verify}
+}
+
+// Request returns the first question for a peer, wanting that many contacts.
+func (t *Tally) Request(now time.Time, want int) *wire.Get {
+	get := &wire.Get{Key: t.query.Key, Want: want, Limit: t.query.Limit, From: t.query.From}
+	for _, o := range t.page(now) {
+		if !o.best.IsZero() {
+			get.Have = append(get.Have, o.best.Version())
+		}
+	}
+	return get
+}
+
+// Heard takes c's answer to get. It returns what that makes of c, and the
+// records that are news.
+func (t *Tally) Heard(c *Candidate, get *wire.Get, a *wire.Answer) (Outcome, []record.Record) {
+	if len(a.Page)+len(a.Others)+len(a.Records) == 0 && a.Whole {
+		t.dismiss(c)
+		return Routed, nil
+	}
+	news, ok := t.take(a.Records)
+	if !ok || len(a.Page) > get.Limit {
+		t.dismiss(c)
+		return Lied, news
+	}
+
+	w := t.witness(c)
+	w.due, w.fetching = time.Time{}, nil
+	w.whole, w.more = w.whole || a.Whole, w.more || a.More && get.Limit > 0 && len(a.Page) == get.Limit
+	for _, v := range get.Have {
+		w.note(record.Version{Owner: v.Owner})
+	}
+	for i, v := range slices.Concat(a.Page, a.Others) {
+		if v.Owner < t.query.From {
+			continue
+		}
+		o := t.owner(v.Owner)
+		if i < len(a.Page) && !t.confirms && t.query.From == 0 {
+			o.votes += 1 / float64(1+i)
+		}
+		if w.note(v); v.Seq > o.seq() {
+			o.claims = append(o.claims, claim{w, v.Seq})
+		}
+	}
+	slices.SortFunc(t.owners, func(a, b *owner) int { return cmp.Or(cmp.Compare(b.votes, a.votes), cmp.Compare(a.tag, b.tag)) })
+	return t.Judge(c), news
+}
+
+// Judge returns what c's answers amount to beside all the others so far.
+func (t *Tally) Judge(c *Candidate) Outcome {
+	outcome := Routed
+	if i := slices.IndexFunc(t.witnesses, func(w *Witness) bool { return w.Candidate == c }); i >= 0 {
+		for _, v := range t.witnesses[i].said {
+			if v.Seq > 0 && v.Seq < t.owner(v.Owner).seq() {
+				return Stale
+			} else if v.Seq > 0 {
+				outcome = Held
+			}
+		}
+	}
+	return outcome
+}
+
+// FollowUp returns a witness that has more to tell about the page, with the
+// question for it, or nil. Call it once the walk is over, until it returns nil.
+// An answer is awaited for as long as patience.
+func (t *Tally) FollowUp(now time.Time, patience time.Duration) (*Witness, *wire.Get) {
+	t.confirms = true
+	for _, w := range slices.Clone(t.witnesses) {
+		if !w.due.IsZero() && !now.Before(w.due) {
+			w.due, w.fetching = time.Time{}, nil
+			w.missed++
+		}
+		if w.due.IsZero() && (w.missed == maxMissed || w.followUps == maxFollowUps) {
+			t.dismiss(w.Candidate)
+		}
+	}
+	page := t.page(now)
+	for _, w := range t.witnesses {
+		if !w.due.IsZero() {
+			continue
+		}
+		var fetch, rest []record.Version
+		silent := false
+		for _, o := range page {
+			v := record.Version{Owner: o.tag, Seq: o.seq()}
+			if len(fetch) < batch && o.claimedBy(w) && t.fetchers(v) < 2 {
+				fetch = append(fetch, v)
+			} else {
+				rest = append(rest, v)
+			}
+			silent = silent || !w.spokeOf(o.tag)
+		}
+		if silent || len(fetch) > 0 {
+			w.due, w.fetching = now.Add(patience), fetch
+			w.followUps++
+			return w, &wire.Get{Key: t.query.Key, Have: append(fetch, rest...)}
+		}
+	}
+	return nil, nil
+}
+
+// Deadline returns when FollowUp may have more to say, or zero if the page is
+// settled. It is valid once FollowUp has returned nil.
+func (t *Tally) Deadline(now time.Time) (deadline time.Time) {
+	page := t.page(now)
+	for _, w := range t.witnesses {
+		owes := slices.ContainsFunc(page, func(o *owner) bool { return o.claimedBy(w) || !w.spokeOf(o.tag) })
+		if owes && !w.due.IsZero() && (deadline.IsZero() || w.due.Before(deadline)) {
+			deadline = w.due
+		}
+	}
+	return deadline
+}
+
+// Page returns the live records that answer the query, and the Query.From of
+// the next page, or 0 if there is none.
+func (t *Tally) Page(now time.Time) (records []record.Record, next record.Tag) {
+	verified := 0
+	more := slices.ContainsFunc(t.witnesses, func(w *Witness) bool { return w.more })
+	for _, o := range t.owners {
+		if !o.best.IsZero() {
+			verified++
+		}
+		if o.live(now) {
+			records = append(records, o.best)
+		}
+	}
+	// A bare claim that there is more would cost every caller another lookup.
+	if len(records) == 0 || len(records) <= t.query.Limit && (!more || verified < t.query.Limit) {
+		return records, 0
+	}
+	records = records[:min(len(records), t.query.Limit)]
+	if t.query.From == 0 {
+		return records, 1
+	}
+	return records, records[len(records)-1].Version().Owner + 1
+}
+
+// Newest returns the newest verified record of every owner, live or not.
+func (t *Tally) Newest() (records []record.Record) {
+	for _, o := range t.owners {
+		if !o.best.IsZero() {
+			records = append(records, o.best)
+		}
+	}
+	return records
+}
+
+// take verifies the records that are news, and reports whether all of those
+// were good.
+func (t *Tally) take(records []record.Record) (news []record.Record, ok bool) {
+	for _, r := range records {
+		v := r.Version()
+		if r.Key() != t.query.Key {
+			return news, false
+		}
+		if v.Owner < t.query.From {
+			continue
+		}
+		if o := t.owner(v.Owner); r.Supersedes(o.best) {
+			if t.verify(r) != nil {
+				return news, false
+			}
+			o.best, news = r, append(news, r)
+			o.claims = slices.DeleteFunc(o.claims, func(c claim) bool { return c.seq <= v.Seq })
+		}
+	}
+	return news, true
+}
+
+// page returns the owners that make the page if all claims are borne out.
+func (t *Tally) page(now time.Time) (page []*owner) {
+	for _, o := range t.owners {
+		if len(page) < t.query.Limit && (o.live(now) || len(o.claims) > 0) {
+			page = append(page, o)
+		}
+	}
+	return page
+}
+
+func (t *Tally) owner(tag record.Tag) *owner {
+	for _, o := range t.owners {
+		if o.tag == tag {
+			return o
+		}
+	}
+	t.owners = append(t.owners, &owner{tag: tag})
+	return t.owners[len(t.owners)-1]
+}
+
+func (t *Tally) witness(c *Candidate) *Witness {
+	for _, w := range t.witnesses {
+		if w.Candidate == c {
+			return w
+		}
+	}
+	t.witnesses = append(t.witnesses, &Witness{Candidate: c})
+	return t.witnesses[len(t.witnesses)-1]
+}
+
+// dismiss stops waiting for c to show what it has claimed.
+func (t *Tally) dismiss(c *Candidate) {
+	t.witnesses = slices.DeleteFunc(t.witnesses, func(w *Witness) bool { return w.Candidate == c })
+	for _, o := range t.owners {
+		o.claims = slices.DeleteFunc(o.claims, func(cl claim) bool { return cl.by.Candidate == c })
+	}
+}
+
+func (t *Tally) fetchers(v record.Version) (n int) {
+	for _, w := range t.witnesses {
+		if slices.Contains(w.fetching, v) {
+			n++
+		}
+	}
+	return n
+}
+
+func (o *owner) seq() uint64 {
+	if o.best.IsZero() {
+		return 0
+	}
+	return o.best.Seq()
+}
+
+func (o *owner) live(now time.Time) bool { return !o.best.IsZero() && o.best.Live(now) }
+
+func (o *owner) claimedBy(w *Witness) bool {
+	return slices.ContainsFunc(o.claims, func(c claim) bool { return c.by == w })
+}
+
+func (w *Witness) spokeOf(tag record.Tag) bool {
+	return w.whole || slices.ContainsFunc(w.said, func(v record.Version) bool { return v.Owner == tag })
+}
+
+func (w *Witness) note(v record.Version) {
+	for i, said := range w.said {
+		if said.Owner == v.Owner {
+			w.said[i].Seq = max(said.Seq, v.Seq)
+			return
+		}
+	}
+	w.said = append(w.said, v)
+}
