@@ -1,0 +1,73 @@
+package peer
+
+import (
+	"net/netip"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// Output is what a peer wants done. The driver empties it after each call.
+type Output struct {
+	// Datagrams are to be sent. Their bytes are valid until Reset.
+	Datagrams []Datagram
+	// Writes are to be made durable in order, and reported with Peer.Synced.
+	Writes []Entry
+	// Results are to be handed to whoever made the calls.
+	Results []Result
+	// Notices are for the log.
+	Notices []Notice
+
+	bytes []byte
+}
+
+// A Datagram is a UDP payload and its destination.
+type Datagram struct {
+	To      netip.AddrPort
+	Data    []byte
+	Purpose wire.Purpose
+}
+
+// A Notice tells the operator of a change.
+type Notice struct {
+	// Warning is set if the operator may need to act.
+	Warning bool
+	Message string
+	// Details are keys and values in turn, as log/slog takes them.
+	Details []any
+}
+
+// Reset empties o and keeps its memory.
+func (o *Output) Reset() {
+	clear(o.Writes)
+	clear(o.Results)
+	*o = Output{o.Datagrams[:0], o.Writes[:0], o.Results[:0], o.Notices[:0], o.bytes[:0]}
+}
+
+func (p *Peer) inform(message string, details ...any) {
+	p.out.Notices = append(p.out.Notices, Notice{false, message, details})
+}
+
+func (p *Peer) warn(message string, details ...any) {
+	p.out.Notices = append(p.out.Notices, Notice{true, message, details})
+}
+
+// send completes packet, seals it for a peer and returns the datagram's length,
+// or 0 if there is no sealing it.
+func (p *Peer) send(packet *wire.Packet, to identity.Key) int {
+	packet.Sender, packet.Position, packet.Serving = p.self.Key, p.self.Position, p.serving()
+	packet.Salt, packet.Clock = p.rand.Uint64(), p.now
+
+	o := p.out
+	if cap(o.bytes)-len(o.bytes) < wire.MaxDatagram {
+		o.bytes = make([]byte, 0, 64*wire.MaxDatagram)
+	}
+	data, err := p.codec.Seal(o.bytes[len(o.bytes):], packet, to)
+	if err != nil {
+		return 0
+	}
+	o.bytes = o.bytes[:len(o.bytes)+len(data)]
+	o.Datagrams = append(o.Datagrams, Datagram{packet.To, data, packet.Purpose})
+	p.counters.Sent[packet.Purpose].add(packet.To, len(data))
+	return len(data)
+}

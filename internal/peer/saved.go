@@ -1,0 +1,137 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/keeper"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// An Entry is a key and a value on one shelf of a peer's disk. Writing it
+// replaces the value under that key, and an empty value deletes it. The driver
+// need not look inside.
+type Entry struct {
+	Shelf      Shelf
+	Key, Value string
+}
+
+// A Shelf is one kind of thing that a peer remembers.
+type Shelf uint8
+
+// The shelves.
+const (
+	ShelfHeld  Shelf = iota // records held for others
+	ShelfOwned              // what this peer publishes
+	ShelfMarks              // the highest sequence numbers seen
+	ShelfPeers              // whom to ask after a restart
+
+	Shelves = iota // how many there are
+)
+
+func (s Shelf) String() string { return [Shelves]string{"held", "owned", "marks", "peers"}[s] }
+
+// ErrCorrupt is New's error for an entry that no peer wrote.
+var ErrCorrupt = errors.New("corrupt entry")
+
+// Snapshot yields entries from which New would restore p as it is now.
+func (p *Peer) Snapshot() iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		entries := []Entry{p.peersEntry()}
+		for c := range p.keeper.All() {
+			entries = append(entries, heldEntry(c))
+		}
+		for _, o := range p.owned.sorted() {
+			entries = append(entries, o.entry())
+		}
+		for _, e := range append(entries, p.marks.entries()...) {
+			if !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Peer) restore(saved iter.Seq[Entry]) error {
+	var copies []keeper.Copy
+	for e := range saved {
+		var err error
+		switch e.Shelf {
+		case ShelfHeld:
+			var c keeper.Copy
+			c, err = p.parseHeld(e)
+			copies = append(copies, c)
+		case ShelfOwned:
+			err = p.restoreOwned(e)
+		case ShelfMarks:
+			err = p.marks.restore(e)
+		case ShelfPeers:
+			p.joining.saved, err = wire.ParseContacts([]byte(e.Value))
+		}
+		if err != nil {
+			return fmt.Errorf("%w among the %v: %w", ErrCorrupt, e.Shelf, err)
+		}
+	}
+	p.keeper.Restore(copies)
+	return nil
+}
+
+var errShort = errors.New("too short")
+
+func heldEntry(c keeper.Copy) Entry {
+	owner := c.Record.Owner()
+	key := append(c.Record.Key().Append(binary.BigEndian.AppendUint16(nil, uint16(c.Home))), owner[:]...)
+	times := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(c.Since)), uint64(c.Until))
+	return Entry{ShelfHeld, string(key), string(times) + c.Record.Signed()}
+}
+
+func (p *Peer) parseHeld(e Entry) (c keeper.Copy, err error) {
+	if len(e.Key) < 2 || len(e.Value) < 16 {
+		return c, errShort
+	}
+	if c.Record, err = record.Parse(e.Value[16:]); err != nil {
+		return c, err
+	}
+	times := []byte(e.Value[:16])
+	c.Since, c.Until = int64(binary.BigEndian.Uint64(times)), int64(binary.BigEndian.Uint64(times[8:]))
+	c.Home = record.Home(binary.BigEndian.Uint16([]byte(e.Key[:2])))
+	c.Point = c.Record.Key().Point(p.network, c.Home)
+	return c, nil
+}
+
+func (p *Peer) peersEntry() Entry {
+	var b []byte
+	for c := range p.table.All() {
+		b = c.Append(b)
+	}
+	return Entry{ShelfPeers, "table", string(b)}
+}
+
+// savePeers never replaces a table with nothing, since that is what a peer
+// knows when its own link is down.
+func (p *Peer) savePeers() {
+	if e := p.peersEntry(); e.Value != "" && p.disk.failure == nil {
+		p.write(e)
+		p.joining.savedLen = p.table.Len()
+	}
+}
+
+// sweepPeriod is how often expired data is removed.
+const sweepPeriod = 5 * time.Minute
+
+func (p *Peer) sweep() {
+	if p.disk.failure != nil {
+		return
+	}
+	for _, c := range p.keeper.Expire(p.now) {
+		p.write(Entry{Shelf: ShelfHeld, Key: heldEntry(c).Key})
+	}
+	for _, e := range p.marks.expire(p.now.Add(-p.rules.MaxLifetime - network.Skew)) {
+		p.write(e)
+	}
+}
