@@ -1,0 +1,89 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
+	"golang.org/x/crypto/nacl/box"
+)
+
+var alice, bob = Secret{1}, Secret{2}
+
+func TestABoxIsPlainNaCl(t *testing.T) {
+	header := []byte("header")
+	sealed, err := NewKeyring(alice).Seal(nil, []byte("hello"), header, bob.Key())
+	if err != nil {
+		t.Fatal(err)
+	}
+	from := alice.Key()
+	public, _ := x25519.EdPublicKeyToX25519(from[:])
+	nonce := nonceFor(from, bob.Key(), header)
+	message, ok := box.Open(nil, sealed, &nonce, (*[32]byte)(public), (*[32]byte)(NewKeyring(bob).(*keyring).exchange))
+	if !ok || string(message) != "hello" {
+		t.Errorf("opened %q, %v", message, ok)
+	}
+}
+
+func TestABoxOpensOnceAndOnlyAsItWasSent(t *testing.T) {
+	a, b := NewKeyring(alice), NewKeyring(bob)
+	sealed, _ := a.Seal(nil, []byte("hello"), []byte("header"), bob.Key())
+	negated := alice.Key()
+	negated[31] ^= 0x80
+	for _, c := range []struct {
+		name   string
+		by     Keyring
+		header string
+		from   Key
+		want   error
+	}{
+		{"under another header", b, "Header", alice.Key(), ErrForged},
+		{"reflected", a, "header", bob.Key(), ErrForged},
+		{"from the key with the same Montgomery form", b, "header", negated, ErrForged},
+		{"from a key of small order", b, "header", Key{1}, ErrBadKey},
+		{"as sent", b, "header", alice.Key(), nil},
+		{"again", b, "header", alice.Key(), ErrReplayed},
+	} {
+		if _, err := c.by.Open(nil, sealed, []byte(c.header), c.from); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", c.name, err, c.want)
+		}
+	}
+}
+
+func TestTheKeylessSignatureIsRefused(t *testing.T) {
+	neutral, signature := Key{1}, Signature{1}
+	if !ed25519.Verify(neutral[:], []byte("anything"), signature[:]) {
+		t.Log("the standard library has stopped accepting it")
+	}
+	if Verify(neutral, []byte("anything"), signature) {
+		t.Error("a signature that needs no secret passed")
+	}
+}
+
+func TestWorkFixesThePosition(t *testing.T) {
+	puzzle, valid := Puzzle{MemoryKiB: 8, Difficulty: 4}, 0
+	for i := range 256 {
+		id, ok := puzzle.Try(Secret{byte(i)}.Key())
+		if puzzle.Check(id) != ok {
+			t.Fatal("Check disagrees with Try")
+		}
+		if !ok {
+			continue
+		}
+		valid++
+		if puzzle.Check(ID{id.Key, id.Position + 1}) || (Puzzle{8, 4, [32]byte{1}}).Check(id) {
+			t.Error("work counted at another position, or in another network")
+		}
+	}
+	if valid < 8 || valid > 32 {
+		t.Errorf("%d keys of 256 are valid, want about 16", valid)
+	}
+}
+
+func BenchmarkStranger(b *testing.B) {
+	k, stranger := NewKeyring(alice).(*keyring), bob.Key()
+	for b.Loop() {
+		_, _ = k.sharedWith(stranger)
+	}
+}
