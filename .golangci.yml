@@ -1,0 +1,49 @@
+# Linters that find bugs or dead weight. Taste is left to review.
+version: "2"
+
+run:
+  allow-parallel-runners: true
+
+formatters:
+  enable: [gofmt, goimports]
+  settings:
+    goimports:
+      local-prefixes: [github.com/lanternway/lanternway]
+
+linters:
+  default: standard # errcheck, govet, ineffassign, staticcheck, unused
+  enable:
+    - bodyclose
+    - copyloopvar
+    - durationcheck
+    - errorlint
+    - gocheckcompilerdirectives
+    - modernize
+    - nilnesserr
+    - nolintlint
+    - revive
+    - unconvert
+    - usestdlibvars
+    - wastedassign
+  settings:
+    nolintlint:
+      require-explanation: true
+      require-specific: true
+    revive:
+      rules:
+        - name: package-comments
+        - name: exported
+          arguments: [disableStutteringCheck, disableChecksOnConstants]
+        - name: context-as-argument
+        - name: error-naming
+        - name: indent-error-flow
+        - name: var-naming
+  exclusions:
+    presets: [std-error-handling]
+    rules:
+      - path: _test\.go
+        linters: [errcheck, bodyclose]
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0

@@ -1,0 +1,48 @@
+# "make test" installs what it needs and runs everything. "make help" lists the rest.
+
+# The Debian packages that tests need, each as COMMAND:PACKAGE. A package is
+# installed only if its command is missing. The race detector needs a C compiler.
+DEBIAN += gcc:build-essential
+
+# Go tools are pinned here and built into .tools, to keep them out of go.mod.
+LINT_VERSION := v2.15.0
+LINT := .tools/golangci-lint-$(LINT_VERSION)/golangci-lint
+
+# A test that the race detector makes too slow goes in a file that starts with
+# "//go:build !race". Its package is then tested a second time, without it.
+UNRACED = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build !race' .)))
+
+FUZZTIME ?= 30s
+export PATH := $(PATH):/usr/sbin:/sbin
+
+.PHONY: build test lint fmt fuzz packages help
+
+build: ## build the programs into bin/
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+test: packages lint ## lint, then every test, fuzz corpus and CLI script, under the race detector
+	go test -race -timeout 15m ./...
+	$(if $(UNRACED),go test -timeout 15m $(UNRACED))
+
+lint: $(LINT) ## check formatting and go.mod, then vet and golangci-lint
+	$(LINT) fmt --diff
+	go mod tidy -diff
+	go vet ./...
+	$(LINT) run
+
+fmt: $(LINT) ## format the code
+	$(LINT) fmt
+
+fuzz: ## look for new inputs to each fuzz target, for FUZZTIME
+	@grep -ro --include='*_test.go' '^func Fuzz\w*' . | while IFS=': ' read -r file _ target; do \
+		go test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) "$${file%/*}" || exit; \
+	done
+
+packages:
+	@.ci/install $(DEBIAN)
+
+$(LINT):
+	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
+
+help:
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' Makefile
