@@ -41,6 +41,8 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
+      - text: should be of the form # One comment may introduce several declarations.
+        linters: [revive]
       - path: _test\.go
         linters: [errcheck, bodyclose]
 

@@ -76,7 +76,7 @@ func (s *Scenario) bindTable(key string, value any, target reflect.Value) error 
 	if !ok {
 		return s.Errorf(key, "must be a table")
 	}
-	if d, ok := target.Addr().Interface().(defaulter); ok {
+	if d, ok := reflect.TypeAssert[defaulter](target.Addr()); ok {
 		d.setDefaults()
 	}
 	var known []string
