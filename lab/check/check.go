@@ -1,0 +1,74 @@
+// Package check judges a history against the project's promises, and measures it.
+//
+// It works from the history alone and shares no logic with the node, so that a mistake in the node is not made again
+// by its judge. docs/promises.md gives the rules in prose, under the same names.
+package check
+
+import (
+	"cmp"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The numbers in the promises. They are written here again, not imported, so that changing the node cannot change
+// what it is held to.
+const (
+	quorum  = 8
+	closest = 20
+	grace   = 60 * time.Second
+)
+
+// Judge reads the histories of one run from the folders dirs, one for each machine, and reports on it. An error means
+// that the run could not be judged; a run that broke its promises is a Report that has not Passed.
+func Judge(dirs ...string) (*Report, error) {
+	r, err := load(dirs)
+	if err != nil {
+		return nil, err
+	}
+	// Every rule is about one key, so keys can be judged side by side.
+	keys := slices.SortedFunc(maps.Values(r.keys), func(a, b *key) int { return cmp.Compare(a.id, b.id) })
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(keys)); i = next.Add(1) - 1 {
+				keys[i].judge(r.network)
+			}
+		})
+	}
+	workers.Wait()
+
+	report := &Report{Scenario: r.Scenario, Mode: r.Mode, Nodes: r.Nodes, Seed: r.Seed, Replay: r.Replay, Notes: r.notes}
+	report.listViolations(keys)
+	report.measureCalls(r, keys)
+	report.measureUpkeep(r)
+	report.measurePeers(r)
+	report.conclude(r.Expect)
+	return report, nil
+}
+
+// A span is the time from one moment up to, but not including, another.
+type span struct{ from, until time.Duration }
+
+func (s span) holds(t time.Duration) bool            { return s.from <= t && t < s.until }
+func (s span) covers(start, end time.Duration) bool  { return s.from <= start && end < s.until }
+func (s span) touches(start, end time.Duration) bool { return s.from <= end && start < s.until }
+
+func (s span) sharedWith(other span) time.Duration {
+	if from, until := max(s.from, other.from), min(s.until, other.until); from < until {
+		return until - from
+	}
+	return 0
+}
+
+// ratio is 0 when there is nothing to divide by.
+func ratio[A, B int | int64 | float64](a A, b B) float64 {
+	if b == 0 {
+		return 0
+	}
+	return float64(a) / float64(b)
+}

@@ -1,0 +1,117 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lanternway/lab/history"
+)
+
+// A key holds all the calls that name it, and what was found wrong with them.
+type key struct {
+	id        history.KeyID
+	targets   []history.Target
+	lookups   []lookup
+	publishes []publish
+	findings  []finding
+}
+
+// A lookup is a line of the history and its verdict.
+type lookup struct {
+	*history.Lookup
+	live    bool    // The key had a record to find.
+	failure failure // Why the answer was not right.
+	excused bool    // It returned an older version, but every honest copy of the newer was gone.
+}
+
+type publish struct{ *history.Publish }
+
+// A finding is one violation.
+type finding struct {
+	rule  rule
+	at    time.Duration
+	what  string
+	calls []fmt.Stringer
+}
+
+// judge applies every rule to the key's calls.
+func (k *key) judge(n *network) {
+	slices.SortStableFunc(k.publishes, func(a, b publish) int { return cmp.Compare(a.End, b.End) })
+	for _, p := range k.publishes {
+		k.judgeReceipts(n, p)
+	}
+	if len(k.lookups) == 0 && len(k.publishes) < 2 {
+		return
+	}
+	slices.SortStableFunc(k.lookups, func(a, b lookup) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Peer, b.Peer))
+	})
+	owners := ownersOf(n, k.publishes)
+	for i := range k.lookups {
+		k.judgeRecords(n, owners, &k.lookups[i])
+	}
+	k.judgeRollbacks(n)
+	for i := range k.lookups {
+		k.judgeAnswer(n, owners, &k.lookups[i])
+	}
+	k.judgeLosses(n, owners)
+}
+
+func (k *key) violates(r rule, at time.Duration, what string, calls ...fmt.Stringer) {
+	k.findings = append(k.findings, finding{r, at, what, calls})
+}
+
+// calls yields every call that was really made.
+func (k *key) calls(yield func(history.Call) bool) {
+	for _, l := range k.lookups {
+		if !yield(l.Call) {
+			return
+		}
+	}
+	for _, p := range k.publishes {
+		if !p.Settled && !yield(p.Call) {
+			return
+		}
+	}
+}
+
+func (k *key) targetAt(t time.Duration) bool {
+	return slices.ContainsFunc(k.targets, func(target history.Target) bool { return target.At <= t })
+}
+
+func (k *key) spammed() bool {
+	return slices.ContainsFunc(k.targets, func(target history.Target) bool { return target.By == history.BySpam })
+}
+
+func (l lookup) limit() int { return cmp.Or(l.Limit, history.DefaultLimit) }
+
+func (l lookup) String() string {
+	const shown = 3
+	verb := "looks up"
+	if l.FollowUp {
+		verb = "asks again for"
+	}
+	var records []string
+	for _, r := range l.Records[:min(len(l.Records), shown)] {
+		records = append(records, fmt.Sprintf(", owner %d seq %d", r.Owner, r.Seq))
+	}
+	if len(l.Records) > shown {
+		records = append(records, fmt.Sprintf(" and %d more", len(l.Records)-shown))
+	}
+	return describe(l.Call, verb) + strings.Join(records, "")
+}
+
+func (p publish) String() string {
+	verb := "publishes"
+	if p.Record.Withdrawn {
+		verb = "withdraws"
+	}
+	return fmt.Sprintf("%s, seq %d, signed by %v", describe(p.Call, verb), p.Record.Seq, p.Signers)
+}
+
+func describe(c history.Call, verb string) string {
+	return fmt.Sprintf("%.3f-%.3f s: peer %d %s key %d: %s", c.Start.Seconds(), c.End.Seconds(), c.Peer, verb, c.Key, c.Outcome)
+}

@@ -1,0 +1,117 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/lanternway/lab/history"
+)
+
+// A failure is why a call did not succeed.
+type failure uint8
+
+const (
+	right failure = iota
+	notFound
+	timedOut
+	broken
+	incomplete // It held records, but left out one that it should have held.
+	unsaved    // It was a publish, and was not acknowledged.
+	wrong      // It was a violation.
+)
+
+func (f failure) String() string {
+	return [...]string{"right", "not found", "timed out", "broken", "incomplete", "not saved", "wrong"}[f]
+}
+
+// judgeRecords looks for forged, expired and stale records. A lookup counts once under each rule that it breaks.
+func (k *key) judgeRecords(n *network, all owners, l *lookup) {
+	var broke [rules]bool
+	violates := func(r rule, what string, calls ...fmt.Stringer) {
+		if !broke[r] {
+			broke[r], l.failure = true, wrong
+			k.violates(r, l.End, what, append(calls, l)...)
+		}
+	}
+	clock := n.returned(l.Call) + n.peer(l.Peer).Clock
+	settled := n.healed(l.Start-grace, l.End)
+	for i := range l.Records {
+		r := &l.Records[i]
+		o := all.find(r.Owner)
+		if r.Forged {
+			violates(forged, fmt.Sprintf("owner %d did not sign the seq %d returned for key %d", r.Owner, r.Seq, k.id))
+			continue
+		}
+		if p, ok := o.issued[r.Seq]; ok && p.Record.Digest != r.Digest {
+			r.Forged = true // So that the other rules believe nothing that it says.
+			violates(forged, fmt.Sprintf("the seq %d returned is not the one that owner %d published", r.Seq, r.Owner), p)
+			continue
+		}
+		if clock >= r.Expires {
+			violates(expired, fmt.Sprintf("owner %d's seq %d was returned %v after its expiry, by the client's clock",
+				r.Owner, r.Seq, clock-r.Expires))
+		}
+		if !settled {
+			continue
+		}
+		for _, v := range slices.Backward(o.acknowledgedBy(l.Start - grace)) {
+			if !o.newer(v.publish, *r) {
+				break
+			}
+			if v.allCopiesGone(n, l.Call) {
+				l.excused = true
+				continue
+			}
+			violates(stale, fmt.Sprintf("owner %d's seq %d was returned %v after seq %d was acknowledged",
+				r.Owner, r.Seq, l.Start-v.End, v.Record.Seq), v.publish)
+			break
+		}
+	}
+}
+
+// allCopiesGone is the one excuse for a stale answer. The copies that a history knows of are those of the honest
+// signers, and that of an owner who renews. If only attackers signed, nothing is known to have been destroyed.
+func (v *version) allCopiesGone(n *network, during history.Call) bool {
+	return slices.ContainsFunc(v.Signers, func(id history.PeerID) bool { return n.peer(id).honest }) &&
+		!v.signerUp(n, during.Start, during.End) &&
+		(!v.Renew || !n.peer(v.Peer).holds(v.Call, during.Start, during.End))
+}
+
+// judgeAnswer decides whether there was anything to find, and whether the lookup found it.
+func (k *key) judgeAnswer(n *network, all owners, l *lookup) {
+	l.live = slices.ContainsFunc(all, func(o *owner) bool { return o.liveAt(l.Start) })
+	page := pageOf(l)
+	found := slices.ContainsFunc(page, func(id history.PeerID) bool { return n.peer(id).honest })
+	switch {
+	case l.failure == wrong:
+	case l.Outcome == history.TimedOut:
+		l.failure = timedOut
+	case l.Outcome != history.OK && l.Outcome != history.NotFound:
+		l.failure = broken
+	case !found && !slices.ContainsFunc(all, func(o *owner) bool { return o.findable(l.Call) != nil }):
+		// A record that may have ended during the call need not be found. If it is not, the key was absent.
+		l.live = false
+	case len(page) == 0:
+		l.failure = notFound
+	case !found:
+		l.failure = incomplete
+	case len(page) < l.limit() && !k.spammed():
+		for _, o := range all {
+			if v := o.findable(l.Call); v != nil && v.since <= l.Start-grace && !slices.Contains(page, o.id) {
+				l.failure = incomplete
+				break
+			}
+		}
+	}
+}
+
+// pageOf returns the owners whose records a lookup returned. Only strangers appear more than once.
+func pageOf(l *lookup) []history.PeerID {
+	page := make([]history.PeerID, 0, len(l.Records))
+	for _, r := range l.Records {
+		if !r.Forged && !r.Withdrawn && (r.Owner == history.Stranger || !slices.Contains(page, r.Owner)) {
+			page = append(page, r.Owner)
+		}
+	}
+	return page
+}

@@ -1,0 +1,223 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/lab/history"
+)
+
+// timelineSlices is how many parts the measured time is cut into.
+const timelineSlices = 60
+
+// A meter gathers the measured calls of a run, class by class.
+type meter struct {
+	*Report
+	run *run
+
+	lookups, calm, newcomers, targets, absent, publishes, targetPublishes class
+	examples                                                              map[string][]string
+}
+
+// A class gathers calls of one kind. Those for one key must be added one after another.
+type class struct {
+	waits, firsts []time.Duration // Forever for a call that failed.
+	longest       time.Duration
+	failures      [wrong + 1]int
+	cost          history.Cost
+
+	lastKey history.KeyID
+	byKey   []Tally
+}
+
+func (r *Report) measureCalls(run *run, keys []*key) {
+	m := &meter{Report: r, run: run, examples: map[string][]string{}}
+	m.startTimeline()
+	r.Apart.EarlyPublishes, r.Apart.EarlyUnsaved = run.omitted.Publishes, run.omitted.Publishes-run.omitted.Saved
+	lookupPrice, publishPrice := run.priceOf(history.ForLookup), run.priceOf(history.ForPublish)
+	for _, k := range keys {
+		for i := range k.lookups {
+			lookupPrice.add(k.lookups[i].Call)
+			m.addLookup(k, &k.lookups[i])
+		}
+		for _, p := range k.publishes {
+			if !p.Settled {
+				publishPrice.add(p.Call)
+				m.addPublish(k, p)
+			}
+		}
+	}
+	r.Lookups, r.Calm = m.lookups.asLookups(lookupPrice), m.calm.asLookups(lookupPrice)
+	r.Targets, r.Absent = m.targets.asLookups(lookupPrice), m.absent.asLookups(lookupPrice)
+	r.Newcomers = m.newcomers.asLookups(lookupPrice)
+	r.Publishes, r.TargetPublishes = m.publishes.asPublishes(publishPrice), m.targetPublishes.asPublishes(publishPrice)
+	for _, kind := range slices.Sorted(maps.Keys(m.examples)) {
+		r.Failures = append(r.Failures, Example{Kind: kind, Calls: m.examples[kind]})
+	}
+}
+
+func (m *meter) startTimeline() {
+	length := (m.run.Until - m.run.From).Seconds()
+	for i := range timelineSlices {
+		m.Timeline = append(m.Timeline, Slice{At: (float64(i) + 0.5) * length / timelineSlices})
+	}
+	for _, f := range m.run.network.faults {
+		from, until := f.inForce.from-m.run.From, min(f.inForce.until, m.run.Until)-m.run.From
+		m.Faults = append(m.Faults, Fault{string(f.Kind), from.Seconds(), until.Seconds()})
+	}
+}
+
+func (m *meter) sliceAt(t time.Duration) *Slice {
+	return &m.Timeline[(t-m.run.From)*timelineSlices/(m.run.Until-m.run.From)]
+}
+
+func (m *meter) addLookup(k *key, l *lookup) {
+	if l.excused {
+		m.Apart.StaleExcused++
+	}
+	switch {
+	case l.FollowUp:
+		m.Apart.FollowUps++
+	case !m.run.measured().holds(l.Start):
+	case m.run.network.interrupted(l.Call):
+		m.Apart.Interrupted++
+	case !l.live:
+		m.absent.addLookup(l)
+		m.noteFailure("absent", l.failure, l)
+	case k.targetAt(l.Start):
+		m.targets.addLookup(l)
+		m.sliceAt(l.Start).Targets.add(l.failure)
+		m.noteFailure("targets", l.failure, l)
+	default:
+		m.lookups.addLookup(l)
+		m.sliceAt(l.Start).Lookups.add(l.failure)
+		m.noteFailure("lookups", l.failure, l)
+		if m.run.network.calm(l.Start) {
+			m.calm.addLookup(l)
+		}
+		if l.Newcomer {
+			m.newcomers.addLookup(l)
+		}
+	}
+}
+
+func (m *meter) addPublish(k *key, p publish) {
+	result := right
+	if p.Outcome != history.OK {
+		result = unsaved
+	}
+	switch {
+	case p.Start < m.run.From:
+		m.Apart.EarlyPublishes++
+		if result != right {
+			m.Apart.EarlyUnsaved++
+		}
+	case p.Start >= m.run.Until:
+	case m.run.network.interrupted(p.Call):
+		m.Apart.Interrupted++
+	case k.targetAt(p.Start):
+		m.targetPublishes.add(p.Call, result)
+		m.noteFailure("target_publishes", result, p)
+	default:
+		m.publishes.add(p.Call, result)
+		m.sliceAt(p.Start).Publishes.add(result)
+		m.noteFailure("publishes", result, p)
+	}
+}
+
+func (m *meter) noteFailure(class string, f failure, call fmt.Stringer) {
+	if f == right || f == wrong { // Violations are shown as evidence.
+		return
+	}
+	if kind := class + ", " + f.String(); len(m.examples[kind]) < examples {
+		m.examples[kind] = append(m.examples[kind], call.String())
+	}
+}
+
+func (t *Tally) add(f failure) {
+	t.Count++
+	if f != right {
+		t.Failed++
+	}
+}
+
+func (c *class) add(call history.Call, f failure) {
+	wait := call.End - call.Start
+	c.longest = max(c.longest, wait)
+	if f != right {
+		wait = history.Forever
+	}
+	c.waits = append(c.waits, wait)
+	c.failures[f]++
+	c.cost = sum(c.cost, call.Cost)
+	if len(c.byKey) == 0 || call.Key != c.lastKey {
+		c.lastKey, c.byKey = call.Key, append(c.byKey, Tally{})
+	}
+	c.byKey[len(c.byKey)-1].add(f)
+}
+
+func (c *class) addLookup(l *lookup) {
+	c.add(l.Call, l.failure)
+	first := history.Forever
+	if l.First != 0 {
+		first = l.First - l.Start
+	} else if len(l.Records) > 0 {
+		first = l.End - l.Start
+	}
+	c.firsts = append(c.firsts, first)
+}
+
+func (c *class) asCalls(p *price) Calls {
+	slices.Sort(c.waits)
+	packets, bytes := p.each(c.cost, len(c.waits))
+	return Calls{
+		Count: len(c.waits), P50: percentile(c.waits, 0.5), P99: percentile(c.waits, 0.99), P999: percentile(c.waits, 0.999),
+		Longest: millis(c.longest), PacketsEach: packets, BytesEach: bytes, Waits: distribution(c.waits),
+	}
+}
+
+func (c *class) asPublishes(p *price) Publishes {
+	return Publishes{Calls: c.asCalls(p), Saved: ratio(c.failures[right], len(c.waits))}
+}
+
+func (c *class) asLookups(p *price) Lookups {
+	slices.Sort(c.firsts)
+	even := 0.0
+	for _, tally := range c.byKey {
+		even += tally.Success()
+	}
+	return Lookups{
+		Calls: c.asCalls(p), Success: ratio(c.failures[right], len(c.waits)), EvenSuccess: ratio(even, len(c.byKey)),
+		NotFound: c.failures[notFound], TimedOut: c.failures[timedOut], Incomplete: c.failures[incomplete],
+		Wrong: c.failures[wrong], Broken: c.failures[broken],
+		FirstP50: percentile(c.firsts, 0.5), FirstP99: percentile(c.firsts, 0.99), FirstWaits: distribution(c.firsts),
+	}
+}
+
+// percentile returns the shortest of the sorted waits within which the given share of calls had ended.
+func percentile(waits []time.Duration, share float64) Millis {
+	if len(waits) == 0 {
+		return 0
+	}
+	// The small margin keeps 0.999 of 1,000 from being rounded up to all of them.
+	return millis(waits[max(int(math.Ceil(share*float64(len(waits))-1e-6))-1, 0)])
+}
+
+// distribution samples the sorted waits, each time passing a sixth of those that are left, so that the tail gets its due.
+func distribution(waits []time.Duration) (d Distribution) {
+	succeeded, _ := slices.BinarySearch(waits, history.Forever)
+	for i := 0; i < succeeded; i += (succeeded-i)/6 + 1 {
+		d = append(d, [2]float64{float64(millis(waits[i])), ratio(len(waits)-i, len(waits))})
+	}
+	return d
+}
+
+func millis(d time.Duration) Millis {
+	if d == history.Forever {
+		return Millis(math.Inf(1))
+	}
+	return Millis(d.Microseconds()) / 1000
+}

@@ -1,0 +1,129 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/plan"
+)
+
+// A network knows the truth that no node does: who was up when, and who could reach whom.
+type network struct {
+	peers   []peer  // By ID.
+	servers []*peer // The honest peers that strangers can reach, by position.
+	faults  []fault
+	blocks  plan.Blocks
+
+	skew, lag time.Duration
+}
+
+// A fault is an event, with the time for which it was in force.
+type fault struct {
+	*history.Fault
+	inForce span
+}
+
+// nobody is what is known of a peer that the history does not list.
+var nobody peer
+
+func newNetwork(run history.Run, peers []history.Peer, changes []*history.Change, faults []*history.Fault) *network {
+	n := &network{blocks: plan.NewBlocks(run.Links), skew: run.ClockSkew, lag: run.Lag}
+	size := 0
+	for _, p := range peers {
+		size = max(size, int(p.ID)+1)
+	}
+	n.peers = make([]peer, size)
+
+	slices.SortStableFunc(changes, func(a, b *history.Change) int { return cmp.Compare(a.At, b.At) })
+	changesOf := map[history.PeerID][]*history.Change{}
+	for _, c := range changes {
+		changesOf[c.Peer] = append(changesOf[c.Peer], c)
+	}
+	for _, p := range peers {
+		if p.ID >= 0 {
+			n.peers[p.ID] = peer{Peer: p, honest: !p.Attacker}
+			n.peers[p.ID].live(changesOf[p.ID])
+		}
+	}
+	for i := range n.peers {
+		if p := &n.peers[i]; p.honest && !p.NAT {
+			n.servers = append(n.servers, p)
+		}
+	}
+	slices.SortFunc(n.servers, func(a, b *peer) int { return cmp.Compare(a.Position, b.Position) })
+
+	for _, f := range faults {
+		n.faults = append(n.faults, newFault(f))
+	}
+	slices.SortStableFunc(n.faults, func(a, b fault) int { return cmp.Compare(a.At, b.At) })
+	return n
+}
+
+func newFault(f *history.Fault) fault {
+	slices.Sort(f.Side)
+	switch f.Kind {
+	case history.Kill, history.PowerLoss, history.Pause, history.KillHolders, history.JoinWave:
+		// Peers that are gone for good are not waited for: the network that is left is the network.
+		if f.Until == history.Forever {
+			return fault{f, span{f.At, f.At}}
+		}
+	}
+	return fault{f, span{f.At, f.Until}}
+}
+
+// outage reports whether the network is other than healed while f is in force.
+func (f fault) outage() bool {
+	return f.drowns() || f.Kind != history.LossBurst && f.Kind != history.FlashCrowd && f.Kind != history.JoinWave
+}
+
+// drowns reports whether f loses most packets. Any less is loss, which the promises have to bear.
+func (f fault) drowns() bool { return f.Kind == history.LossBurst && f.Share > 0.5 }
+
+func (f fault) separates(a, b history.PeerID) bool {
+	_, aCut := slices.BinarySearch(f.Side, a)
+	_, bCut := slices.BinarySearch(f.Side, b)
+	return f.drowns() || f.Kind == history.Partition && aCut != bCut
+}
+
+func (n *network) peer(id history.PeerID) *peer {
+	if id < 0 || int(id) >= len(n.peers) {
+		return &nobody
+	}
+	return &n.peers[id]
+}
+
+func (n *network) healed(start, end time.Duration) bool {
+	return !slices.ContainsFunc(n.faults, func(f fault) bool { return f.outage() && f.inForce.touches(start, end) })
+}
+
+// calm reports whether no event of any kind was in force at t, or had been shortly before.
+func (n *network) calm(t time.Duration) bool {
+	return !slices.ContainsFunc(n.faults, func(f fault) bool { return f.inForce.touches(t-grace, t) })
+}
+
+// blocked reports whether the pair is blocked in either direction, which is enough to stop a request or its reply.
+func (n *network) blocked(a, b history.PeerID) bool {
+	return n.blocks.Blocked(a, b) || n.blocks.Blocked(b, a)
+}
+
+// connected reports whether a request and its reply could pass between two peers from start to end.
+func (n *network) connected(a, b history.PeerID, start, end time.Duration) bool {
+	return !n.blocked(a, b) &&
+		!slices.ContainsFunc(n.faults, func(f fault) bool { return f.inForce.touches(start, end) && f.separates(a, b) })
+}
+
+// interrupted reports whether the caller was stopped or paused before the call ended.
+func (n *network) interrupted(c history.Call) bool {
+	return !n.peer(c.Peer).awakeThroughout(c.Start, c.End)
+}
+
+// returned is the earliest moment at which the node can have returned the call. The simulator knows it exactly. A
+// real driver sees it a little late, and a real process can be frozen between choosing its answer and sending it.
+func (n *network) returned(c history.Call) time.Duration {
+	if n.lag > 0 && n.interrupted(c) {
+		return c.Start
+	}
+	return max(c.Start, c.End-n.lag)
+}

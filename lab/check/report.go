@@ -1,0 +1,218 @@
+package check
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"slices"
+)
+
+// A Report is the verdict on a run, and its measurements. As JSON it is report.json, whose fields docs/lab.md explains
+// and a scenario's expectations name.
+type Report struct {
+	Scenario string   `json:"scenario"`
+	Mode     string   `json:"mode"`
+	Nodes    int      `json:"nodes"`
+	Seed     uint64   `json:"seed"`
+	Passed   bool     `json:"passed"` // There was no violation, and every expectation held.
+	Replay   string   `json:"replay"`
+	Notes    []string `json:"notes,omitempty"`
+
+	Lookups   Lookups `json:"lookups"`   // For live keys, less the targets.
+	Calm      Lookups `json:"calm"`      // The part of Lookups that began well clear of any event.
+	Newcomers Lookups `json:"newcomers"` // The part of Lookups made by peers that had just started.
+	Targets   Lookups `json:"targets"`   // For live keys that an attack or an event singled out.
+	Absent    Lookups `json:"absent"`    // For keys that were not live.
+
+	Publishes       Publishes `json:"publishes"`
+	TargetPublishes Publishes `json:"target_publishes"`
+
+	Apart      Apart      `json:"apart"`
+	Violations Violations `json:"violations"`
+
+	UpkeepBytesPerNodeS    float64 `json:"upkeep_bytes_per_node_s"`
+	RepairBytesPerNodeS    float64 `json:"repair_bytes_per_node_s"`
+	BusiestNodePacketsS    float64 `json:"busiest_node_packets_s"`
+	NewAddressesPerNodeMin float64 `json:"new_addresses_per_node_min"`
+	TableSybilShare        float64 `json:"table_sybil_share"`
+	TableUnusableShare     float64 `json:"table_unusable_share"`
+	TableEntries           float64 `json:"table_entries"`
+	PrivateMiBPerNode      float64 `json:"private_mib_per_node"`
+
+	Traffic map[string]Rate `json:"traffic"` // What an honest serving peer sends, by purpose.
+
+	Expectations []Expectation `json:"expectations,omitempty"`
+	Evidence     []Example     `json:"evidence,omitempty"` // The first few violations of each rule.
+	Failures     []Example     `json:"failures,omitempty"` // The first few calls that failed in each way.
+
+	Faults   []Fault `json:"faults,omitempty"`
+	Timeline []Slice `json:"timeline,omitempty"`
+}
+
+// Calls measures one class of calls. A call that fails counts as infinitely slow.
+type Calls struct {
+	Count       int     `json:"count"`
+	P50         Millis  `json:"p50_ms"`
+	P99         Millis  `json:"p99_ms"`
+	P999        Millis  `json:"p999_ms"`
+	Longest     Millis  `json:"longest_ms"` // That any call took to end, however it ended.
+	PacketsEach float64 `json:"packets_each"`
+	BytesEach   float64 `json:"bytes_each"`
+	// Waits is the distribution in more detail. It stops where the failures begin.
+	Waits Distribution `json:"waits,omitempty"`
+}
+
+// Lookups measures one class of lookups.
+type Lookups struct {
+	Calls
+	Success float64 `json:"success"`
+	// EvenSuccess gives each key the same weight however often it was asked for, so that popular keys hide nothing.
+	EvenSuccess float64 `json:"even_success"`
+
+	// The lookups that failed, by cause.
+	NotFound   int `json:"not_found"`
+	TimedOut   int `json:"timed_out"`
+	Incomplete int `json:"incomplete"`
+	Wrong      int `json:"wrong"`
+	Broken     int `json:"broken"`
+
+	// The wait for the first verified record, settled or not.
+	FirstP50   Millis       `json:"first_p50_ms"`
+	FirstP99   Millis       `json:"first_p99_ms"`
+	FirstWaits Distribution `json:"first_waits,omitempty"`
+}
+
+// Publishes measures one class of publishes, updates and withdrawals.
+type Publishes struct {
+	Calls
+	Saved float64 `json:"saved"`
+}
+
+// Apart counts what is checked for violations but enters no other figure.
+type Apart struct {
+	Interrupted    int `json:"interrupted"` // Calls whose own peer was stopped or paused.
+	FollowUps      int `json:"follow_ups"`
+	StaleExcused   int `json:"stale_excused"`
+	EarlyPublishes int `json:"early_publishes"` // Made before the measured time.
+	EarlyUnsaved   int `json:"early_unsaved"`
+}
+
+// Violations counts the broken promises.
+type Violations struct {
+	Forged     int `json:"forged"`
+	Expired    int `json:"expired"`
+	Rollback   int `json:"rollback"`
+	Stale      int `json:"stale"`
+	Lost       int `json:"lost"`
+	FalseSaved int `json:"false_saved"`
+}
+
+// Each yields each rule's name and count.
+func (v Violations) Each(yield func(rule string, count int) bool) {
+	for r := range rules {
+		if !yield(r.String(), *v.of(r)) {
+			return
+		}
+	}
+}
+
+// An Example is something that went wrong, with the calls that show it. Their times count from the start of the run,
+// as in the history.
+type Example struct {
+	Kind  string   `json:"kind"`
+	What  string   `json:"what,omitempty"`
+	Calls []string `json:"calls"`
+}
+
+// A Rate is traffic for each honest serving peer and second.
+type Rate struct {
+	Packets float64 `json:"packets_per_node_s"`
+	Bytes   float64 `json:"bytes_per_node_s"`
+}
+
+// A Fault is an event, in seconds from the start of the measured time.
+type Fault struct {
+	Kind  string  `json:"kind"`
+	From  float64 `json:"from_s"`
+	Until float64 `json:"until_s"`
+}
+
+// A Slice is how the calls fared that began in one part of the measured time, whose middle is At.
+type Slice struct {
+	At        float64 `json:"at_s"`
+	Lookups   Tally   `json:"lookups"`
+	Targets   Tally   `json:"targets,omitzero"`
+	Publishes Tally   `json:"publishes,omitzero"`
+}
+
+// A Tally counts calls, and those of them that failed.
+type Tally struct {
+	Count  int `json:"count"`
+	Failed int `json:"failed"`
+}
+
+// Success is the share of the calls that did not fail.
+func (t Tally) Success() float64 { return ratio(t.Count-t.Failed, t.Count) }
+
+// A Distribution is a series of pairs: a wait in milliseconds, and the share of calls that took at least that long.
+type Distribution [][2]float64
+
+// Millis is a wait in milliseconds. An infinite one is null in JSON.
+type Millis float64
+
+// MarshalJSON implements [json.Marshaler].
+func (m Millis) MarshalJSON() ([]byte, error) {
+	if math.IsInf(float64(m), 1) {
+		return []byte("null"), nil
+	}
+	return json.Marshal(float64(m))
+}
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (m *Millis) UnmarshalJSON(text []byte) error {
+	*m = Millis(math.Inf(1))
+	return json.Unmarshal(text, (*float64)(m))
+}
+
+// A rule is one of the six ways to break a promise.
+type rule uint8
+
+const (
+	forged rule = iota
+	expired
+	rollback
+	stale
+	lost
+	falseSaved
+	rules
+)
+
+func (r rule) String() string {
+	return [rules]string{"forged", "expired", "rollback", "stale", "lost", "false_saved"}[r]
+}
+
+func (v *Violations) of(r rule) *int {
+	return [rules]*int{&v.Forged, &v.Expired, &v.Rollback, &v.Stale, &v.Lost, &v.FalseSaved}[r]
+}
+
+// examples is how many of each kind a report shows.
+const examples = 3
+
+func (r *Report) listViolations(keys []*key) {
+	var all []finding
+	for _, k := range keys {
+		all = append(all, k.findings...)
+	}
+	slices.SortStableFunc(all, func(a, b finding) int { return cmp.Or(cmp.Compare(a.rule, b.rule), cmp.Compare(a.at, b.at)) })
+	for _, f := range all {
+		count := r.Violations.of(f.rule)
+		if *count++; *count > examples {
+			continue
+		}
+		example := Example{Kind: f.rule.String(), What: f.what}
+		for _, call := range f.calls {
+			example.Calls = append(example.Calls, call.String())
+		}
+		r.Evidence = append(r.Evidence, example)
+	}
+}

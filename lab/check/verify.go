@@ -1,0 +1,76 @@
+package check
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/lab/history"
+)
+
+// A Verifier turns what a real node returned into lines of a history, checking every signature on the spot. It reads
+// the bytes as docs/protocol.md lays them out, and uses another implementation of Ed25519 than the node does.
+type Verifier struct {
+	Network [32]byte  // The network's ID.
+	Epoch   time.Time // As in [history.Run].
+	// PeerOf returns the ID of the peer with a public key, or [history.Stranger].
+	PeerOf func(key [32]byte) history.PeerID
+}
+
+// A Receipt is a holder's public key and its signature, as the node's API returned them.
+type Receipt struct{ Peer, Signature []byte }
+
+// Where the fields of a record lie. The first 33 bytes are its key: a kind, and a hash or a peer key.
+const (
+	ownerAt     = 33
+	seqAt       = ownerAt + ed25519.PublicKeySize
+	expiresAt   = seqAt + 6
+	keepAt      = expiresAt + 6
+	withdrawnAt = keepAt + 6
+	addressesAt = withdrawnAt + 1
+
+	addressKind = 2
+)
+
+// Record reads a signed record that was returned for key, which is the 33 bytes of the key that was asked.
+func (v Verifier) Record(key, signed []byte) history.Record {
+	r := history.Record{Owner: history.Stranger, Digest: history.Digest(signed), Forged: true}
+	if len(signed) < addressesAt+ed25519.SignatureSize {
+		return r
+	}
+	body, signature := signed[:len(signed)-ed25519.SignatureSize], signed[len(signed)-ed25519.SignatureSize:]
+	owner := body[ownerAt:seqAt]
+	r.Owner = v.PeerOf([32]byte(owner))
+	r.Seq = number(body[seqAt:expiresAt])
+	r.Expires = time.UnixMilli(int64(number(body[expiresAt:keepAt]))).Sub(v.Epoch)
+	r.Withdrawn = body[withdrawnAt] != 0
+	r.Forged = !bytes.Equal(body[:ownerAt], key) ||
+		body[0] == addressKind && !bytes.Equal(body[1:ownerAt], owner) ||
+		!v.signed("record", owner, body, signature)
+	return r
+}
+
+// Signers returns the peers whose receipts are valid for exactly the signed record, and how many receipts are not.
+func (v Verifier) Signers(signed []byte, receipts []Receipt) (signers []history.PeerID, bad int) {
+	for _, r := range receipts {
+		if v.signed("receipt", r.Peer, signed, r.Signature) {
+			signers = append(signers, v.PeerOf([32]byte(r.Peer)))
+		} else {
+			bad++
+		}
+	}
+	return signers, bad
+}
+
+func (v Verifier) signed(purpose string, signer, content, signature []byte) bool {
+	message := slices.Concat([]byte("lanternway 1 "+purpose), v.Network[:], content)
+	return len(signer) == ed25519.PublicKeySize && ed25519.Verify(signer, message, signature)
+}
+
+func number(bigEndian []byte) (n uint64) {
+	for _, b := range bigEndian {
+		n = n<<8 | uint64(b)
+	}
+	return n
+}
