@@ -1,0 +1,195 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/lanternway/lanternway/lab/check"
+)
+
+// A view is a report put into words, once, for both the terminal and the page.
+type view struct {
+	*check.Report
+	Title, Verdict string
+	Calls          [][]string // A table, whose first row names the columns.
+	Facts          []fact
+	Bounds         []bound
+	Purposes       []purpose // The largest first.
+}
+
+type fact struct{ Name, Text string }
+
+type bound struct {
+	check.Expectation
+	Got string
+}
+
+type purpose struct {
+	Name           string
+	Bytes, Packets string
+	Width          float64 // As a percentage of the largest.
+}
+
+type class[T any] struct {
+	name  string
+	calls T
+}
+
+func viewOf(r *check.Report) *view {
+	v := &view{Report: r}
+	mode := map[string]string{"sim": "simulated", "run": "real processes"}[r.Mode]
+	v.Title = fmt.Sprintf("%s: %s nodes, %s, seed %d", r.Scenario, count(r.Nodes), cmp.Or(mode, r.Mode), r.Seed)
+	v.tabulate()
+	v.sortPurposes()
+	v.describePeers()
+	v.conclude()
+	return v
+}
+
+func (v *view) tabulate() {
+	v.Calls = [][]string{{"", "count", "success", "p50", "p99", "p99.9", "packets", "bytes"}}
+	row := func(name string, c check.Calls, success float64) {
+		if c.Count > 0 {
+			v.Calls = append(v.Calls, []string{
+				name, count(c.Count), percent(success), wait(c.P50), wait(c.P99), wait(c.P999), amount(c.PacketsEach), amount(c.BytesEach),
+			})
+		}
+	}
+	classes := []class[check.Lookups]{{"lookups", v.Lookups}, {"newcomers", v.Newcomers}, {"targets", v.Targets}, {"absent", v.Absent}}
+	if v.Calm.Count != v.Lookups.Count {
+		classes = slices.Insert(classes, 1, class[check.Lookups]{"calm", v.Calm})
+	}
+	var failures []string
+	for _, c := range classes {
+		l := c.calls
+		row(c.name, l.Calls, l.Success)
+		if causes := some(
+			tally{l.NotFound, "not found"}, tally{l.TimedOut, "timed out"}, tally{l.Incomplete, "incomplete"},
+			tally{l.Wrong, "wrong"}, tally{l.Broken, "broken"},
+		); causes != "" {
+			failures = append(failures, c.name+": "+causes)
+		}
+	}
+	row("publishes", v.Publishes.Calls, v.Publishes.Saved)
+	row("target publishes", v.TargetPublishes.Calls, v.TargetPublishes.Saved)
+
+	if v.Lookups.Count > 0 {
+		v.state("First record", fmt.Sprintf("p50 %s, p99 %s", wait(v.Lookups.FirstP50), wait(v.Lookups.FirstP99)))
+		v.state("Even success", percent(v.Lookups.EvenSuccess)+" with every key weighed alike")
+	}
+	v.state("Failed", failures...)
+	v.state("Counted apart", some(
+		tally{v.Apart.Interrupted, "interrupted"}, tally{v.Apart.FollowUps, "follow-ups"},
+		tally{v.Apart.StaleExcused, "stale but excused"}, tally{v.Apart.EarlyUnsaved, "early publishes not saved"},
+	))
+}
+
+func (v *view) sortPurposes() {
+	names := slices.SortedFunc(maps.Keys(v.Traffic), func(a, b string) int {
+		return cmp.Or(cmp.Compare(v.Traffic[b].Bytes, v.Traffic[a].Bytes), cmp.Compare(a, b))
+	})
+	for _, name := range names {
+		if rate := v.Traffic[name]; rate.Bytes > 0 {
+			v.Purposes = append(v.Purposes, purpose{name, amount(rate.Bytes), amount(rate.Packets), 100 * rate.Bytes / v.Traffic[names[0]].Bytes})
+		}
+	}
+}
+
+func (v *view) describePeers() {
+	if len(v.Purposes) > 0 {
+		var parts []string
+		for _, p := range v.Purposes {
+			parts = append(parts, p.Name+" "+p.Bytes)
+		}
+		v.state("A peer sends", strings.Join(parts, ", ")+" B/s")
+		v.state("Upkeep", fmt.Sprintf("%s B/s, and %s new addresses a minute", amount(v.UpkeepBytesPerNodeS), amount(v.NewAddressesPerNodeMin)))
+		v.state("Busiest peer", amount(v.BusiestNodePacketsS)+" packets/s")
+	}
+	if v.TableEntries > 0 {
+		v.state("Tables", fmt.Sprintf("%s entries, %.1f%% Sybil, %.1f%% unusable", amount(v.TableEntries), 100*v.TableSybilShare, 100*v.TableUnusableShare))
+	}
+	if v.PrivateMiBPerNode > 0 {
+		v.state("Memory", amount(v.PrivateMiBPerNode)+" MiB private to each node")
+	}
+	v.state("Notes", v.Notes...)
+}
+
+func (v *view) conclude() {
+	var broken []tally
+	for rule, n := range v.Violations.Each {
+		broken = append(broken, tally{n, rule})
+	}
+	missed := 0
+	for _, e := range v.Expectations {
+		got := cmp.Or(e.Error, never)
+		if e.Value != nil {
+			got = strconv.FormatFloat(*e.Value, 'g', 7, 64)
+		}
+		if v.Bounds = append(v.Bounds, bound{e, got}); !e.Held {
+			missed++
+		}
+	}
+	v.Verdict = "no violations"
+	if list := some(broken...); list != "" {
+		v.Verdict = "violations (" + list + ")"
+	}
+	if n := len(v.Bounds); n > 0 {
+		v.Verdict += fmt.Sprintf("; %d of %d expectations met", n-missed, n)
+	}
+}
+
+// state adds a fact of one or more lines, unless there is nothing to say.
+func (v *view) state(name string, lines ...string) {
+	for _, line := range lines {
+		if line != "" {
+			v.Facts, name = append(v.Facts, fact{name, line}), ""
+		}
+	}
+}
+
+type tally struct {
+	n    int
+	what string
+}
+
+// some lists the tallies that are not 0.
+func some(tallies ...tally) string {
+	var parts []string
+	for _, t := range tallies {
+		if t.n > 0 {
+			parts = append(parts, count(t.n)+" "+t.what)
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+func count(n int) string {
+	if n < 1000 {
+		return strconv.Itoa(n)
+	}
+	return fmt.Sprintf("%s,%03d", count(n/1000), n%1000)
+}
+
+func amount(x float64) string {
+	if x > 0 && x < 10 {
+		return strconv.FormatFloat(x, 'f', 2, 64)
+	}
+	return count(int(math.Round(x)))
+}
+
+// percent rounds down, so that a run with one failure in a million does not read as flawless.
+func percent(share float64) string { return fmt.Sprintf("%.3f%%", math.Floor(share*1e5+1e-6)/1e3) }
+
+const never = "never"
+
+func wait(ms check.Millis) string {
+	if math.IsInf(float64(ms), 1) {
+		return never
+	}
+	return count(int(math.Round(float64(ms)))) + " ms"
+}
