@@ -46,7 +46,7 @@ func (w *writer) saveFirstRecords() {
 	ranks, popular := w.firstProviders(dice, owners, total-addresses, publish)
 	for _, owner := range sample(dice, owners, addresses) {
 		ranks = append(ranks, w.newKey(owner))
-		publish(ranks[len(ranks)-1], owner)
+		steps = append(steps, Step{Do: NoteAddress, Peer: owner, Key: ranks[len(ranks)-1]})
 	}
 	for _, key := range append(ranks[:popular], sample(dice, ranks[popular:], len(ranks))...) {
 		w.live.add(key)
@@ -84,7 +84,8 @@ func (w *writer) firstProviders(dice *rand.Rand, owners []PeerID, n int, publish
 	return keys, popular
 }
 
-// issue notes a version that is published at the given time.
+// issue notes a version that is published at the given time. Addresses have
+// a lifetime of the node's choosing, and are taken to outlast the run.
 func (w *writer) issue(key KeyID, owner PeerID, at time.Duration) {
 	i := w.find(key, owner)
 	if i < 0 {
@@ -92,7 +93,7 @@ func (w *writer) issue(key KeyID, owner PeerID, at time.Duration) {
 	}
 	expires := at + w.Scenario.Records.TTL
 	w.records[key][i].expires = expires
-	if expires >= w.Until {
+	if expires >= w.Until || w.addressOf[key] != Nobody {
 		return
 	}
 	w.at(max(expires, 0), func() {
@@ -117,6 +118,20 @@ func (w *writer) retire(key KeyID, i int, delay time.Duration) {
 	if len(w.records[key]) == 0 && w.live.has(key) {
 		w.live.remove(key)
 		w.at(w.now+delay, func() { w.over = append(w.over, key) })
+	}
+}
+
+func (w *writer) noteUsedKeys() {
+	w.usedLater = make([]bool, w.Keys())
+	for _, step := range w.Script {
+		if step.Key != NoKey {
+			w.usedLater[step.Key] = true
+		}
+	}
+	for _, e := range w.Events {
+		for _, key := range e.Targets {
+			w.usedLater[key] = true
+		}
 	}
 }
 

@@ -85,10 +85,10 @@ func (w *writer) update(dice *rand.Rand, skew *zipf) {
 	}
 }
 
-// withdraw spares addresses, which cannot be withdrawn, and keys that a crowd is after.
+// withdraw spares the keys that a crowd is after.
 func (w *writer) withdraw(dice *rand.Rand, _ *zipf) {
 	key, i, ok := w.pickRecord(dice, dice.IntN, func(key KeyID) bool {
-		return w.addressOf[key] == Nobody && !slices.ContainsFunc(w.crowds, func(e *Event) bool { return e.Targets[0] == key })
+		return !slices.ContainsFunc(w.crowds, func(e *Event) bool { return e.Targets[0] == key })
 	})
 	if ok {
 		w.write(Step{Do: Withdraw, Peer: w.records[key][i].owner, Key: key})
@@ -96,11 +96,12 @@ func (w *writer) withdraw(dice *rand.Rand, _ *zipf) {
 	}
 }
 
-// pickRecord draws a live key that will do, and one of its records whose owner is up.
+// pickRecord draws a live key that will do, and one of its records whose owner
+// is up. It passes over addresses, which only the node itself can change.
 func (w *writer) pickRecord(dice *rand.Rand, rank func(int) int, willDo func(KeyID) bool) (key KeyID, i int, ok bool) {
 	key, ok = w.live.draw(rank, func(key KeyID) bool {
 		i = dice.IntN(len(w.records[key]))
-		return w.ready(w.records[key][i].owner) && willDo(key)
+		return w.addressOf[key] == Nobody && w.ready(w.records[key][i].owner) && willDo(key)
 	})
 	return key, i, ok
 }

@@ -30,6 +30,10 @@ func (p *Plan) Secret(peer PeerID) identity.Secret { return p.derive("peer", int
 // Keys returns how many keys the plan names. Their IDs count up from 0.
 func (p *Plan) Keys() int { return len(p.addressOf) }
 
+// UsedLater reports whether a key may be named after the setup. The history
+// can omit the first publishes of the others.
+func (p *Plan) UsedLater(key KeyID) bool { return p.usedLater[key] }
+
 // AddressOf reports whether a key is for a peer's address, and for whose.
 func (p *Plan) AddressOf(key KeyID) (PeerID, bool) {
 	return p.addressOf[key], p.addressOf[key] != Nobody

@@ -27,9 +27,10 @@ type roster struct {
 	// population also counts those that an event has taken out for a while.
 	population int
 	// gone holds the peers that churn took, and may bring back.
-	gone   pool[PeerID]
-	sybils []PeerID
-	lives  []life
+	gone    pool[PeerID]
+	sybils  []PeerID
+	lives   []life
+	rebinds int32
 }
 
 type life struct {
@@ -172,7 +173,8 @@ func (w *writer) scheduleChurn() {
 	w.poisson(0, churn, perPeer(w.Scenario.Churn.PerHour), func() { w.replaceOne(churn) })
 	w.poisson(0, rebinds, perPeer(w.Scenario.Network.RebindPerHour), func() {
 		if peer, ok := w.up.draw(rebinds.IntN, w.ready); ok {
-			w.write(Step{Do: Rebind, Peer: peer, Key: NoKey})
+			w.write(Step{Do: Rebind, Peer: peer, Key: NoKey, Index: w.rebinds})
+			w.rebinds++
 		}
 	})
 }

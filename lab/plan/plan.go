@@ -34,13 +34,15 @@ type Plan struct {
 	Events  []Event
 
 	// Setup is what happens before time 0, in order. In a network that starts
-	// settled it holds only the publishes that are taken to have been saved.
+	// settled it holds only the records that are taken to have been saved.
 	Setup []Step
 	// Script is what happens from time 0 on, in order. After Until it only ends events.
 	Script []Step
 
 	// addressOf says, by KeyID, whose address a key is for, or Nobody.
 	addressOf []PeerID
+	// usedLater says, by KeyID, whether anything after the setup may name a key.
+	usedLater []bool
 	boots     []Boot
 }
 
@@ -102,13 +104,16 @@ type Step struct {
 	Peer PeerID
 	// Key is NoKey in a lookup for one of the keys that kill-holders picked.
 	Key KeyID
-	// Index is an index into Plan.Events for Begin, End and such a lookup.
+	// Index is an index into Plan.Events for Begin, End and such a lookup. For
+	// Rebind it counts the rebinds, from 0.
 	Index int32
 	Do    Verb
 	// Want is how many records a lookup should find. It is 0 for a key that is not live.
 	Want uint8
 	// Newcomer marks a lookup whose peer was started for it.
 	Newcomer bool
+	// FollowUp marks a lookup that a driver adds after a miss.
+	FollowUp bool
 }
 
 // A Verb is what a Step does.
@@ -126,8 +131,11 @@ const (
 	Begin  // an event comes into force
 	End    // an event ends
 	Lookup
-	Publish // a new record or an update, to live for the scenario's ttl
+	Publish // a new provider record or an update, to live for the scenario's ttl
 	Withdraw
+	// NoteAddress writes down, as a settled publish, the address record that
+	// Peer has saved by itself. It comes only in the setup.
+	NoteAddress
 )
 
 // A Boot is what a peer has when it starts.
@@ -156,6 +164,7 @@ func New(s *scenario.Scenario) *Plan {
 	w.scheduleLoad()
 	w.run()
 	w.castPartitions()
+	w.noteUsedKeys()
 	if s.Start == scenario.Grown {
 		w.joinFirstPeers()
 	}

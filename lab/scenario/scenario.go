@@ -56,6 +56,8 @@ type Network struct {
 	RebindPerHour float64       `key:"rebind_per_hour"`
 	ClockSkew     time.Duration `key:"clock_skew"`
 	UplinkKbit    int           `key:"uplink_kbit"`
+	// SyncDelay is how long a simulated disk takes to make a batch of writes durable.
+	SyncDelay time.Duration `key:"sync_delay"`
 }
 
 // Churn says how fast honest peers come and go, and how many come back.
@@ -180,7 +182,7 @@ type defaulter interface{ setDefaults() }
 
 func (s *Scenario) setDefaults() {
 	s.Seed, s.Start = 1, Settled
-	s.Network = Network{Nodes: 1000, RTTMedian: 120 * time.Millisecond, RTTP99: 600 * time.Millisecond}
+	s.Network = Network{Nodes: 1000, RTTMedian: 120 * time.Millisecond, RTTP99: 600 * time.Millisecond, SyncDelay: 5 * time.Millisecond}
 	s.Records = Records{TTL: 24 * time.Hour, PopularProviders: 1}
 }
 
