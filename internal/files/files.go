@@ -1,0 +1,132 @@
+// Package files reads and writes the two files that make a node a member: the
+// network file, which a community shares, and the node's own identity file.
+package files
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// The names of the files in a data folder.
+const (
+	NetworkName  = "network.toml"
+	IdentityName = "identity.toml"
+)
+
+// An Error says what is wrong with a file, and where.
+type Error struct {
+	Path string
+	// Line counts from 1. It is 0 if the trouble is something that is missing.
+	Line int
+	Err  error
+}
+
+func (e *Error) Error() string {
+	if e.Line == 0 {
+		return fmt.Sprintf("%s: %v", e.Path, e.Err)
+	}
+	return fmt.Sprintf("%s, line %d: %v", e.Path, e.Line, e.Err)
+}
+
+func (e *Error) Unwrap() error { return e.Err }
+
+// Replace makes path hold what write writes. After a crash or a power cut at
+// any instant, it holds either that or what it held before.
+func Replace(path string, perm os.FileMode, write func(*os.File) error) error {
+	// The name is fixed so that crashes leave one stray file at most.
+	temp := path + ".new"
+	_ = os.Remove(temp) // If it is still in the way, OpenFile says so.
+	f, err := os.OpenFile(temp, os.O_RDWR|os.O_CREATE|os.O_EXCL, perm)
+	if err != nil {
+		return err
+	}
+	if err = write(f); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = os.Rename(temp, path)
+	}
+	if err != nil {
+		_ = os.Remove(temp) // The first error is the one worth reporting.
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+// MakeFolder makes a folder that is private to its user and survives a power
+// cut, and likewise any above it that are missing.
+func MakeFolder(dir string) error {
+	dir = filepath.Clean(dir)
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := MakeFolder(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncFolder(parent)
+}
+
+func syncFolder(dir string) error {
+	if runtime.GOOS == "windows" {
+		return nil // It has no way to, and NTFS journals names by itself.
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func writeTOML(path string, perm os.FileMode, heading string, v any) error {
+	text, err := toml.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return Replace(path, perm, func(f *os.File) error {
+		_, err := fmt.Fprintf(f, "%s\n\n%s", heading, text)
+		return err
+	})
+}
+
+// decode refuses keys that v has no place for, since they are likely typos.
+func decode(path string, text []byte, v any) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return &Error{path, line, fmt.Errorf("there is no setting called %q", strings.Join(unknown.Errors[0].Key(), "."))}
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return &Error{path, line, errors.New(strings.TrimPrefix(bad.Error(), "toml: "))}
+	}
+	if err != nil {
+		return &Error{Path: path, Err: err}
+	}
+	return nil
+}
+
+// hex32 is 32 bytes that a file writes as 64 hex digits.
+type hex32 [32]byte
+
+func (h hex32) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+func (h *hex32) UnmarshalText(text []byte) error {
+	b, err := hex.AppendDecode(nil, text)
+	if err != nil || len(b) != len(h) {
+		return errors.New("expected 64 hex digits")
+	}
+	*h = hex32(b)
+	return nil
+}

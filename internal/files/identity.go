@@ -1,0 +1,62 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
+)
+
+// An Identity is what an identity file says.
+type Identity struct {
+	// Network is the only one in which the identity's work counts.
+	Network  network.ID
+	Secret   identity.Secret
+	Position keyspace.Point
+}
+
+// ID returns the public part of i.
+func (i Identity) ID() identity.ID { return identity.ID{Key: i.Secret.Key(), Position: i.Position} }
+
+// ReadIdentity reads an identity file. Like ssh, it refuses one that other
+// users can get at. What is wrong with the file is an *Error.
+func ReadIdentity(path string) (Identity, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return Identity{}, err
+	}
+	if runtime.GOOS != "windows" && info.Mode()&0o077 != 0 {
+		return Identity{}, &Error{Path: path, Err: fmt.Errorf("other users can get at this secret key; run: chmod 600 %s", path)}
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Identity{}, err
+	}
+	var f identityFile
+	if err := decode(path, text, &f); err != nil {
+		return Identity{}, err
+	}
+	position, err := strconv.ParseUint(f.Position, 16, 64)
+	if err != nil || f.Key != identity.Secret(f.Secret).Key() {
+		return Identity{}, &Error{Path: path, Err: errors.New("it is damaged; restore it from a backup, or remove it to become a new peer")}
+	}
+	return Identity{network.ID(f.Network), identity.Secret(f.Secret), keyspace.Point(position)}, nil
+}
+
+// Write replaces the file at path with i, for only its user to read.
+func (i Identity) Write(path string) error {
+	f := identityFile{hex32(i.Network), i.Secret.Key(), i.Position.String(), hex32(i.Secret)}
+	return writeTOML(path, 0o600, "# A Lanternway identity. Keep it secret: whoever has it can publish as this peer.", f)
+}
+
+type identityFile struct {
+	Network  hex32        `toml:"network"`
+	Key      identity.Key `toml:"key"`
+	Position string       `toml:"position"`
+	Secret   hex32        `toml:"secret"`
+}

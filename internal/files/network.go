@@ -1,0 +1,170 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/network"
+)
+
+// DefaultMaxLifetime applies to a network file that names none.
+const DefaultMaxLifetime = 48 * time.Hour
+
+// A Network is what a network file says.
+type Network struct {
+	network.Rules
+	Bootstrap []Contact
+}
+
+// A Contact is a peer and where to reach it, written KEY@host:port.
+type Contact struct {
+	Key identity.Key
+	// Host is a name or an IP address.
+	Host string
+	Port uint16
+}
+
+// ParseContact reads a contact in the form that String gives.
+func ParseContact(s string) (Contact, error) {
+	key, address, _ := strings.Cut(s, "@")
+	host, digits, _ := net.SplitHostPort(address)
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil || host == "" || port == 0 {
+		return Contact{}, fmt.Errorf("%q is not a peer: write it as KEY@host:port", s)
+	}
+	c := Contact{Host: host, Port: uint16(port)}
+	if c.Key, err = identity.ParseKey(key); err != nil {
+		return Contact{}, fmt.Errorf("%q is not a peer: %w", s, err)
+	}
+	return c, nil
+}
+
+func (c Contact) String() string {
+	return c.Key.String() + "@" + net.JoinHostPort(c.Host, strconv.Itoa(int(c.Port)))
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (c Contact) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *Contact) UnmarshalText(text []byte) (err error) {
+	*c, err = ParseContact(string(text))
+	return err
+}
+
+// ReadNetwork reads a network file. What is wrong inside one is an *Error.
+func ReadNetwork(path string) (Network, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Network{}, err
+	}
+	return parseNetwork(path, text)
+}
+
+// Write replaces the file at path with n.
+func (n Network) Write(path string) error {
+	if err := n.Check(); err != nil {
+		return err
+	}
+	f := networkFile{
+		Name: n.Name, Salt: n.Puzzle.Salt, MaxLifetime: duration(n.MaxLifetime),
+		Puzzle: argon2id, MemoryKiB: n.Puzzle.MemoryKiB, Difficulty: n.Puzzle.Difficulty,
+		SubnetLimit: n.SubnetLimit, Private: n.Private, Bootstrap: n.Bootstrap,
+	}
+	if n.Puzzle.Free() {
+		f.Puzzle = noPuzzle
+	}
+	return writeTOML(path, 0o644, "# A Lanternway network. Give this file to every member. It holds no secret.", f)
+}
+
+// Check reports whether a node can run under n.
+func (n Network) Check() error {
+	_, err := n.fault()
+	return err
+}
+
+// The puzzles that a network file can name.
+const (
+	argon2id = "argon2id"
+	noPuzzle = "none"
+)
+
+type networkFile struct {
+	Name        string    `toml:"name" comment:"These settings are the network: whoever changes one has founded another."`
+	Salt        hex32     `toml:"salt"`
+	MaxLifetime duration  `toml:"max_lifetime"`
+	Puzzle      string    `toml:"puzzle"`
+	MemoryKiB   uint32    `toml:"memory_kib,omitempty"`
+	Difficulty  uint8     `toml:"difficulty,omitempty"`
+	SubnetLimit int       `toml:"subnet_limit" comment:"The rest may be changed at any time.\nHow many peers of one /24 or /48 a routing table may hold; 0 for any number."`
+	Private     bool      `toml:"private" comment:"Whether peers may have private and loopback addresses."`
+	Bootstrap   []Contact `toml:"bootstrap,multiline" comment:"Whom a new member asks first, each as \"KEY@host:port\"."`
+}
+
+func parseNetwork(path string, text []byte) (Network, error) {
+	f := networkFile{MaxLifetime: duration(DefaultMaxLifetime)}
+	if err := decode(path, text, &f); err != nil {
+		return Network{}, err
+	}
+	n := Network{Bootstrap: f.Bootstrap, Rules: network.Rules{
+		Name: f.Name, Puzzle: identity.Puzzle{MemoryKiB: f.MemoryKiB, Difficulty: f.Difficulty, Salt: f.Salt},
+		MaxLifetime: time.Duration(f.MaxLifetime), SubnetLimit: f.SubnetLimit, Private: f.Private,
+	}}
+	setting, err := n.fault()
+	if err == nil && !(f.Puzzle == argon2id && !n.Puzzle.Free() || f.Puzzle == noPuzzle && n.Puzzle.Free()) {
+		setting, err = "puzzle", fmt.Errorf("puzzle must be %q with a memory_kib, or %q without", argon2id, noPuzzle)
+	}
+	if err != nil {
+		return Network{}, &Error{path, lineOf(setting, text), err}
+	}
+	return n, nil
+}
+
+// fault returns the first setting that is wrong, and how. The upper limits keep
+// a file from a stranger from asking for more than any machine has.
+func (n Network) fault() (setting string, err error) {
+	switch p := n.Puzzle; {
+	case n.Name == "":
+		return "name", errors.New("a network needs a name")
+	case n.MaxLifetime < time.Second || n.MaxLifetime > 365*24*time.Hour:
+		return "max_lifetime", errors.New("max_lifetime must be between 1s and 8760h")
+	case !p.Free() && (p.MemoryKiB < 8 || p.MemoryKiB > 64<<10):
+		return "memory_kib", errors.New("memory_kib must be between 8 and 65536")
+	case p.Difficulty > 40 || p.Free() && p.Difficulty > 0:
+		return "difficulty", errors.New("difficulty must be between 0 and 40, and needs a memory_kib")
+	case n.SubnetLimit < 0:
+		return "subnet_limit", errors.New("subnet_limit must be 0 or more")
+	}
+	return "", nil
+}
+
+// lineOf returns the line that sets setting, or 0.
+func lineOf(setting string, text []byte) int {
+	at := regexp.MustCompile(`(?m)^[ \t]*` + setting + `[ \t]*=`).FindIndex(text)
+	if at == nil {
+		return 0
+	}
+	return 1 + strings.Count(string(text[:at[0]]), "\n")
+}
+
+type duration time.Duration
+
+func (d duration) MarshalText() ([]byte, error) {
+	return []byte(strings.Replace(time.Duration(d).String(), "h0m0s", "h", 1)), nil
+}
+
+func (d *duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err != nil {
+		return errors.New(`expected a length of time, such as "48h"`)
+	}
+	*d = duration(parsed)
+	return nil
+}
