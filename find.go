@@ -1,0 +1,148 @@
+package lanternway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/lookup"
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// How many records one Find returns at most: unless asked otherwise, and ever.
+const (
+	DefaultLimit = 20
+	MaxLimit     = 1000
+)
+
+// A Query shapes a lookup. The zero Query asks for the first 20 records.
+type Query struct {
+	// Limit is how many records to return at most. Each 20 cost a lookup.
+	Limit int
+	// Cursor is the Next of an earlier answer, to go on from there. No owner is
+	// returned twice in one series of answers.
+	Cursor string
+	// Early, if set, is called with records as soon as they are verified, on the
+	// caller's goroutine. They keep every promise but freshness: a newer version
+	// may yet turn up.
+	Early func(Record)
+	// Explain asks for Answer.Steps.
+	Explain bool
+}
+
+// An Answer is the settled result of a lookup.
+type Answer struct {
+	// Records has the newest version of each owner. All are live.
+	Records []Record
+	// Next is the cursor for more records, or empty if there are none.
+	Next string
+	// Steps are the peers that were asked, if Query.Explain was set.
+	Steps []Step
+	// Cost is what the node had sent and received for the lookup when it ended.
+	Cost Traffic
+}
+
+// A Step is one peer that a lookup asked, and what came of it.
+type Step struct {
+	Peer PeerKey
+	Addr netip.AddrPort
+	// Path is the disjoint path that asked, counted from 0.
+	Path int
+	// By is the index of the step that named this peer, or -1 for our own table.
+	By int
+	// Asked is how long after the lookup began, and Took is how long the reply
+	// took, if one came.
+	Asked, Took time.Duration
+	// Named is how many other peers the reply named.
+	Named int
+	// Outcome is a word such as "held", "routed", "stale", "silent" or "lied".
+	Outcome string
+}
+
+// Find returns the records of those who provide key, within ten seconds. If
+// time runs out after some pages, it returns those, and a cursor for the rest.
+//
+// It fails with [ErrNotFound] if nobody does, though never when it was given a
+// cursor. Even then the Answer has its Steps and Cost.
+func (n *Node) Find(ctx context.Context, key Key, q Query) (Answer, error) {
+	under, err := key.providers()
+	if err != nil {
+		return Answer{}, err
+	}
+	return n.find(ctx, under, q)
+}
+
+// FindPeer is like Find for the one record that says where a peer can be reached.
+func (n *Node) FindPeer(ctx context.Context, key PeerKey, q Query) (Answer, error) {
+	return n.find(ctx, record.AddressOf(key), q)
+}
+
+func (n *Node) find(ctx context.Context, key record.Key, q Query) (a Answer, err error) {
+	at, err := parseCursor(q.Cursor)
+	if err != nil {
+		return a, err
+	}
+	limit := cmp.Or(q.Limit, DefaultLimit)
+	if limit < 1 || limit > MaxLimit {
+		return a, invalid(fmt.Errorf("a limit must be between 1 and %d", MaxLimit))
+	}
+
+	// The core ends the first page by this deadline itself, and can say why.
+	began, pageCtx := n.driver.Now(), ctx
+	later, cancel := context.WithTimeout(ctx, peer.LookupTime)
+	defer cancel()
+
+	var records []record.Record
+	for ; err == nil && !at.done && len(records) < limit; pageCtx = later {
+		want := limit - len(records)
+		page := n.driver.Lookup(pageCtx, at.query(key, want, q), func(r record.Record) {
+			if !at.skips(r) {
+				q.Early(recordFrom(r))
+			}
+		})
+		a.account(page, began)
+		if page.Err == nil || errors.Is(page.Err, ErrNotFound) {
+			records = append(records, at.advance(page, want)...)
+		} else {
+			err = page.Err
+		}
+		// While this page was sought, an earlier one may have gone out of date.
+		records = n.driver.Returnable(records)
+	}
+
+	switch {
+	case len(records) == 0 && err != nil:
+		return a, err
+	case len(records) == 0 && q.Cursor == "":
+		return a, ErrNotFound
+	}
+	for _, r := range records {
+		a.Records = append(a.Records, recordFrom(r))
+	}
+	a.Next = at.String()
+	return a, nil
+}
+
+// account adds the cost and the steps of one page.
+func (a *Answer) account(page peer.Result, began time.Time) {
+	a.Cost.Packets += page.Cost.Packets
+	a.Cost.Bytes += page.Cost.Bytes
+	first := len(a.Steps)
+	for _, s := range page.Steps {
+		if s.By >= 0 {
+			s.By += first
+		}
+		a.Steps = append(a.Steps, stepFrom(s, began))
+	}
+}
+
+func stepFrom(s lookup.Step, began time.Time) Step {
+	return Step{
+		Peer: s.Contact.Key, Addr: s.Contact.Addr, Path: s.Path, By: s.By,
+		Asked: max(s.Asked.Sub(began), 0), Took: s.Took, Named: s.Named, Outcome: s.Outcome.String(),
+	}
+}

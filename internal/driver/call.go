@@ -1,0 +1,87 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// maxEarly is how many early results may wait for a slow caller. Any more are
+// dropped, since the answer has all that matters.
+const maxEarly = 32
+
+// Lookup waits for one page. If q asks for early records, it calls early with each.
+func (d *Driver) Lookup(ctx context.Context, q peer.Query, early func(record.Record)) peer.Result {
+	results := make(chan peer.Result, 1)
+	if q.Early {
+		results = make(chan peer.Result, 1+maxEarly)
+	}
+	return d.call(ctx, results, early, func(now time.Time) peer.Call { return d.core.Lookup(now, q) })
+}
+
+// Publish waits until a record is saved, or will not be.
+func (d *Driver) Publish(ctx context.Context, in peer.Intent) peer.Result {
+	return d.call(ctx, make(chan peer.Result, 1), nil, func(now time.Time) peer.Call { return d.core.Publish(now, in) })
+}
+
+// Returnable drops the records that have expired, or that another call has
+// outdated, since the core gave them out.
+func (d *Driver) Returnable(records []record.Record) []record.Record {
+	d.Inspect(func(p *peer.Peer, now time.Time) { records = p.Returnable(now, records) })
+	return records
+}
+
+func (d *Driver) call(ctx context.Context, results chan peer.Result, early func(record.Record), start func(time.Time) peer.Call) peer.Result {
+	if ctx.Err() != nil {
+		return abandoned(ctx)
+	}
+	var id peer.Call
+	if !d.step(func(now time.Time) {
+		id = start(now)
+		d.calls[id] = results
+	}) {
+		return peer.Result{Err: peer.ErrStopped}
+	}
+	for {
+		select {
+		case result := <-results:
+			if !result.Early {
+				return result
+			}
+			for _, r := range result.Records {
+				if len(d.Returnable([]record.Record{r})) > 0 {
+					early(r)
+				}
+			}
+		case <-ctx.Done():
+			d.step(func(time.Time) {
+				delete(d.calls, id)
+				d.core.Cancel(id)
+			})
+			return abandoned(ctx)
+		}
+	}
+}
+
+// deliver never blocks, because it leaves room for the one last result.
+func (d *Driver) deliver(r peer.Result) {
+	switch results, waiting := d.calls[r.Call]; {
+	case !waiting:
+	case !r.Early:
+		delete(d.calls, r.Call)
+		results <- r
+	case len(results) < cap(results)-1:
+		results <- r
+	}
+}
+
+func abandoned(ctx context.Context) peer.Result {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return peer.Result{Err: fmt.Errorf("%w: %w", peer.ErrTimedOut, ctx.Err())}
+	}
+	return peer.Result{Err: ctx.Err()}
+}

@@ -1,0 +1,79 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/peer"
+)
+
+// A Disk is where a peer's writes go. It is used by one goroutine at a time.
+type Disk interface {
+	// Write makes entries durable, in order. It may be retried if it fails.
+	Write(entries []peer.Entry) error
+	Close() error
+}
+
+const (
+	// maxBacklog is how many writes may wait before the disk counts as failed,
+	// which is what stops the core from making more.
+	maxBacklog = 1 << 16
+	// retryPeriod is how often a disk in trouble is tried again.
+	retryPeriod = time.Second
+)
+
+var errSlow = errors.New("the disk does not keep up")
+
+// queueWrites moves the core's writes to the backlog.
+func (d *Driver) queueWrites() {
+	if len(d.out.Writes) == 0 {
+		return
+	}
+	if len(d.backlog) > maxBacklog {
+		d.core.DiskFailed(d.Now(), errSlow)
+	}
+	d.backlog = append(d.backlog, d.out.Writes...)
+	select {
+	case d.written <- struct{}{}:
+	default:
+	}
+}
+
+// write commits the backlog until ctx ends. What arrives during one commit goes
+// into the next, so the slower the disk, the more writes share a sync.
+func (d *Driver) write(ctx context.Context) {
+	var retry <-chan time.Time
+	for written := d.written; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-written:
+		case <-retry:
+		}
+		written, retry = d.written, nil
+		if !d.commit() {
+			written, retry = nil, time.After(retryPeriod)
+		}
+	}
+}
+
+func (d *Driver) commit() bool {
+	d.mu.Lock()
+	batch := d.backlog
+	d.mu.Unlock()
+	if len(batch) == 0 {
+		return true
+	}
+	err := d.disk.Write(batch)
+	d.step(func(now time.Time) {
+		if err != nil {
+			d.core.DiskFailed(now, err)
+			return
+		}
+		// A copy, so that the memory of a burst is let go.
+		d.backlog = append([]peer.Entry(nil), d.backlog[len(batch):]...)
+		d.core.Synced(now, len(batch))
+	})
+	return err == nil
+}

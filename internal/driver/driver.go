@@ -1,0 +1,171 @@
+// Package driver runs the protocol core against a real socket, disk and clock.
+//
+// The core is behind one lock. Whoever has something for it, be that the
+// socket's reader, the timer, the disk's writer or a caller, takes the lock,
+// hands it over, and carries out what the core wants before letting go. So a
+// request is answered on the goroutine that read it, and an idle node sleeps
+// until the core's next deadline.
+package driver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/udp"
+)
+
+// Config is what a Driver starts with.
+type Config struct {
+	Rules     network.Rules
+	Identity  files.Identity
+	Bootstrap []files.Contact
+	// Socket and Disk are the Driver's to close, if Start succeeds.
+	Socket *udp.Socket
+	Disk   Disk
+	// Saved is what Disk held when it was opened.
+	Saved       []peer.Entry
+	ClockOffset time.Duration
+	Logger      *slog.Logger
+}
+
+// A Driver is a running peer. It is safe for concurrent use.
+type Driver struct {
+	socket *udp.Socket
+	disk   Disk
+	offset time.Duration
+	logger *slog.Logger
+
+	written chan struct{} // signals that the backlog has grown
+	unsent  atomic.Uint64
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	close   func() error
+
+	mu       sync.Mutex
+	core     *peer.Peer
+	out      peer.Output
+	timer    *time.Timer
+	deadline time.Time // that the timer is set for
+	calls    map[peer.Call]chan peer.Result
+	backlog  []peer.Entry // not yet durable, the oldest first
+	stopped  bool
+}
+
+// Start restores a peer and sets it running.
+func Start(cfg Config) (_ *Driver, err error) {
+	d := &Driver{
+		socket: cfg.Socket, disk: cfg.Disk, offset: cfg.ClockOffset, logger: cfg.Logger,
+		written: make(chan struct{}, 1), calls: map[peer.Call]chan peer.Result{},
+	}
+	literal, named := splitBootstrap(cfg.Bootstrap)
+	core := peer.Config{
+		Rules: cfg.Rules, Self: cfg.Identity.ID(), Keys: identity.NewKeyring(cfg.Identity.Secret),
+		Bootstrap: literal, Out: &d.out,
+	}
+	rand.Read(core.Seed[:])
+	if d.core, err = peer.New(d.Now(), core, slices.Values(cfg.Saved)); err != nil {
+		return nil, err
+	}
+
+	ctx, cancel := context.WithCancel(context.Background())
+	d.cancel, d.close = cancel, sync.OnceValue(d.shutDown)
+	d.timer = time.AfterFunc(time.Hour, d.wake)
+	d.wake()
+	d.workers.Go(func() { d.socket.Serve(d.receive) })
+	d.workers.Go(func() { d.write(ctx) })
+	if len(named) > 0 {
+		d.workers.Go(func() { d.resolve(ctx, literal, named) })
+	}
+	return d, nil
+}
+
+// Now returns the time by the peer's clock.
+func (d *Driver) Now() time.Time { return time.Now().Add(d.offset) }
+
+// Inspect calls read, which must be quick and change nothing, with the core.
+func (d *Driver) Inspect(read func(p *peer.Peer, now time.Time)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	read(d.core, d.Now())
+}
+
+// Unsent counts the datagrams that the system would not take.
+func (d *Driver) Unsent() uint64 { return d.unsent.Load() }
+
+// Close stops the peer, writes what it has left, and closes its socket and disk.
+func (d *Driver) Close() error { return d.close() }
+
+func (d *Driver) shutDown() error {
+	d.step(func(now time.Time) {
+		d.core.Stop(now)
+		d.stopped = true
+	})
+	d.timer.Stop()
+	d.cancel()
+	err := d.socket.Close()
+	d.workers.Wait()
+	if len(d.backlog) > 0 {
+		err = errors.Join(err, d.disk.Write(d.backlog))
+	}
+	return errors.Join(err, d.disk.Close())
+}
+
+func (d *Driver) receive(from netip.AddrPort, datagram []byte) {
+	d.step(func(now time.Time) { d.core.Receive(now, from, datagram) })
+}
+
+func (d *Driver) wake() {
+	d.step(func(now time.Time) {
+		d.deadline = time.Time{}
+		d.core.Wake(now)
+	})
+}
+
+// step is the only way in to the core. It reports false once that has stopped.
+func (d *Driver) step(input func(now time.Time)) bool {
+	notices, ok := d.advance(input)
+	// Outside the lock, since a handler is the caller's code and may be slow.
+	for _, n := range notices {
+		level := slog.LevelInfo
+		if n.Warning {
+			level = slog.LevelWarn
+		}
+		d.logger.Log(context.Background(), level, n.Message, n.Details...)
+	}
+	return ok
+}
+
+func (d *Driver) advance(input func(now time.Time)) (notices []peer.Notice, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.stopped {
+		return nil, false
+	}
+	input(d.Now())
+	d.queueWrites()
+	if failed := d.socket.Send(d.out.Datagrams); failed > 0 {
+		d.unsent.Add(uint64(failed))
+	}
+	for _, r := range d.out.Results {
+		d.deliver(r)
+	}
+	notices = append(notices, d.out.Notices...)
+	d.out.Reset()
+
+	if deadline := d.core.Deadline(); !deadline.Equal(d.deadline) {
+		d.deadline = deadline
+		d.timer.Reset(deadline.Sub(d.Now()))
+	}
+	return notices, true
+}

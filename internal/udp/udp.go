@@ -1,0 +1,83 @@
+// Package udp is a node's one socket, for IPv4 and IPv6 alike.
+package udp
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// ErrPortTaken is Listen's error if another socket has the address.
+var ErrPortTaken = errors.New("the UDP port is taken")
+
+const (
+	// receiveBuffer holds the replies to a few dozen calls at once. The system
+	// spends it only while datagrams wait, and may grant less.
+	receiveBuffer = 1 << 20
+	// sendWait is how long a full send buffer may hold up the node.
+	sendWait = 50 * time.Millisecond
+	// wsaEADDRINUSE is how Windows spells syscall.EADDRINUSE.
+	wsaEADDRINUSE = syscall.Errno(10048)
+)
+
+// A Socket sends and receives datagrams. An IPv4 peer always has an IPv4
+// address, never one mapped into IPv6.
+type Socket struct{ conn *net.UDPConn }
+
+// Listen opens a socket at host:port. With no host, it takes both IP versions.
+func Listen(address string) (*Socket, error) {
+	conn, err := net.ListenPacket("udp", address)
+	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, wsaEADDRINUSE) {
+		return nil, fmt.Errorf("%w: another program listens at %s; stop it, or listen on another port", ErrPortTaken, address)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; give an address of this machine as host:port, or just :port", err)
+	}
+	s := &Socket{conn.(*net.UDPConn)}
+	_ = s.conn.SetReadBuffer(receiveBuffer) // The default works too, with more loss in bursts.
+	return s, nil
+}
+
+// Addr returns where s listens.
+func (s *Socket) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
+
+// Serve hands each datagram to receive, which must not keep it, until s is closed.
+func (s *Socket) Serve(receive func(from netip.AddrPort, datagram []byte)) {
+	// One byte to spare, so that an oversized datagram is seen to be one.
+	buf := make([]byte, wire.MaxDatagram+1)
+	for {
+		// Other errors are about one datagram, and anyone can provoke them.
+		switch n, from, err := s.conn.ReadFromUDPAddrPort(buf); {
+		case err == nil:
+			receive(unmap(from), buf[:n])
+		case errors.Is(err, net.ErrClosed):
+			return
+		}
+	}
+}
+
+// Send sends datagrams, and returns how many the system would not take. Those
+// are as good as lost on the way, which the protocol expects.
+func (s *Socket) Send(datagrams []peer.Datagram) (failed int) {
+	if len(datagrams) == 0 {
+		return 0
+	}
+	_ = s.conn.SetWriteDeadline(time.Now().Add(sendWait)) // It fails only if the writes will.
+	for _, d := range datagrams {
+		if _, err := s.conn.WriteToUDPAddrPort(d.Data, d.To); err != nil {
+			failed++
+		}
+	}
+	return failed
+}
+
+// Close ends Serve.
+func (s *Socket) Close() error { return s.conn.Close() }
+
+func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

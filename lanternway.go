@@ -1,0 +1,62 @@
+// Package lanternway runs a node of a Lanternway network: a lookup network
+// without servers, where peers say which content they have and where they can
+// be reached, and anyone can find that out through strangers who may lie.
+//
+// [Start] a [Node] on a [Network]. [Node.Provide] saves a signed record under a
+// content [Key], and [Node.Find] returns the records of everyone who provides
+// it. [StartTestnet] gives a whole private network to try this on.
+//
+// A lookup never returns a forged or expired record, nor an older version than
+// the node has seen before. It may fail with [ErrNotFound] or [ErrTimedOut]
+// instead. A record counts as saved only once 8 of the 20 peers closest to its
+// key have signed a [Receipt] for it.
+package lanternway
+
+import (
+	"errors"
+
+	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/store"
+	"github.com/lanternway/lanternway/internal/udp"
+)
+
+// The ways in which a call can fail. Test for them with [errors.Is]. An error
+// can be several at once, such as not saved, timed out and no peers.
+var (
+	// ErrNotFound means that the peers who would hold a live record have none.
+	ErrNotFound = peer.ErrNotFound
+	// ErrTimedOut means that the call reached its own deadline or its context's.
+	ErrTimedOut = peer.ErrTimedOut
+	// ErrNotSaved means that too few peers signed. The record may yet be seen.
+	ErrNotSaved = peer.ErrNotSaved
+	// ErrNoPeers means that the node is cut off from the network.
+	ErrNoPeers = peer.ErrNoPeers
+	// ErrInvalid means that the caller's input is at fault.
+	ErrInvalid = peer.ErrInvalid
+	// ErrDisk means that the node could not write down what it must remember.
+	ErrDisk = peer.ErrDisk
+	// ErrBusy means that too many calls are in progress.
+	ErrBusy = peer.ErrBusy
+	// ErrClosed means that the node was closed.
+	ErrClosed = peer.ErrStopped
+)
+
+// The ways in which Start can fail, beside a *FileError. Each comes wrapped in
+// a message that says what to do.
+var (
+	// ErrFolderInUse means that another node runs in the data folder.
+	ErrFolderInUse = store.ErrInUse
+	// ErrCorrupt means that the store in the data folder is damaged.
+	ErrCorrupt = store.ErrCorrupt
+	// ErrPortTaken means that another program has the UDP port.
+	ErrPortTaken = udp.ErrPortTaken
+	// ErrOtherNetwork means that the data folder is for another network.
+	ErrOtherNetwork = errors.New("the data folder belongs to another network")
+	// ErrNoNetwork means that neither the Config nor the data folder names one.
+	ErrNoNetwork = errors.New("no network to join")
+)
+
+// A FileError has the Path of a bad network or identity file, the Line if
+// there is one to blame, and the Err that says what is wrong.
+type FileError = files.Error

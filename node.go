@@ -1,0 +1,132 @@
+package lanternway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/driver"
+	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/store"
+	"github.com/lanternway/lanternway/internal/udp"
+)
+
+// DefaultListen is where a node listens unless told otherwise.
+const DefaultListen = ":7500"
+
+// Config is what a node starts with. Only Dir is always needed.
+type Config struct {
+	// Dir is the data folder, which is made if it is missing. It holds the
+	// node's identity and all that the node has promised to remember.
+	Dir string
+	// Network is the network to join. Nil means the one that Dir last joined.
+	Network *Network
+	// Listen is the UDP address, as host:port. Empty means DefaultListen.
+	Listen string
+	// Bootstrap is whom to ask first, beside the network's bootstrap peers.
+	Bootstrap []Contact
+	// ClockOffset is added to the machine's clock.
+	ClockOffset time.Duration
+	// Minting, if set, is called about ten times a second while Start mints an
+	// identity, on Start's goroutine. Each try has the same chance, so tried may
+	// end far below expected, or pass it.
+	Minting func(tried, expected uint64)
+	// Logger hears of changes that an operator may care about. Nil means silence.
+	Logger *slog.Logger
+}
+
+// A Node is one member of a network. It is safe for concurrent use.
+type Node struct {
+	network Network
+	key     PeerKey
+	addr    netip.AddrPort
+	started time.Time
+	driver  *driver.Driver
+}
+
+// Start starts a node, which runs until it is closed; ctx covers only the start.
+//
+// The first start in a data folder mints an identity, using every core. Start
+// does not wait for the node to join: calls made meanwhile do.
+func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
+	if cfg.Dir == "" {
+		return nil, invalid(errors.New("a node needs a data folder"))
+	}
+	if err := files.MakeFolder(cfg.Dir); err != nil {
+		return nil, fmt.Errorf("cannot make the data folder: %w", err)
+	}
+	disk, saved, err := store.Open(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer closeOnError(&err, disk.Close)
+
+	// Before minting, so that nobody waits a minute to hear of a taken port.
+	socket, err := udp.Listen(cmp.Or(cfg.Listen, DefaultListen))
+	if err != nil {
+		return nil, err
+	}
+	defer closeOnError(&err, socket.Close)
+
+	network, self, err := membership(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	d, err := driver.Start(driver.Config{
+		Rules: network.file().Rules, Identity: self, Bootstrap: slices.Concat(cfg.Bootstrap, network.Bootstrap),
+		Socket: socket, Disk: disk, Saved: saved, ClockOffset: cfg.ClockOffset,
+		Logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+	})
+	if errors.Is(err, peer.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Node{network: *network, key: self.ID().Key, addr: socket.Addr(), started: time.Now(), driver: d}, nil
+}
+
+// Key returns n's peer key.
+func (n *Node) Key() PeerKey { return n.key }
+
+// Addr returns where n listens. Status has how it looks from outside.
+func (n *Node) Addr() netip.AddrPort { return n.addr }
+
+// Contact returns what another node needs in order to bootstrap from n: its key,
+// at the address where it listens or, if that is every address, where other
+// peers have seen it. Until they have, that is the loopback address.
+func (n *Node) Contact() Contact {
+	if !n.addr.Addr().IsUnspecified() {
+		return contactAt(n.key, n.addr)
+	}
+	if public := n.Status().Addresses; len(public) > 0 {
+		return contactAt(n.key, public[0])
+	}
+	return Contact{Key: n.key, Host: "127.0.0.1", Port: n.addr.Port()}
+}
+
+// Network returns a copy of n's network.
+func (n *Node) Network() *Network {
+	network := n.network
+	network.Bootstrap = slices.Clone(network.Bootstrap)
+	return &network
+}
+
+// Now returns the time by n's clock, which is the one that records expire by.
+func (n *Node) Now() time.Time { return n.driver.Now() }
+
+// Close ends the calls in progress with [ErrClosed], and releases the port and
+// the data folder. Nothing confirmed is lost if a program ends without it.
+func (n *Node) Close() error { return n.driver.Close() }
+
+func closeOnError(err *error, release func() error) {
+	if *err != nil {
+		*err = errors.Join(*err, release())
+	}
+}

@@ -1,0 +1,75 @@
+package lanternway
+
+import (
+	"time"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// A Record is one version of what an owner says: where it, or some content
+// that it has, can be reached.
+type Record struct {
+	Owner PeerKey
+	// Seq is higher in each later version, and stays below 2^53.
+	Seq     uint64
+	Expires time.Time
+	// Withdrawn marks a version that only ends the earlier ones. Lookups do not
+	// return those.
+	Withdrawn bool
+	// Addresses are the owner's word. Any that are not multiaddrs are left out.
+	Addresses []multiaddr.Multiaddr
+	// Signed is the record as its owner signed it. See [ParseRecord].
+	Signed []byte
+}
+
+// ParseRecord checks that signed is a record that its owner issued in the given
+// network. It does not check what key the record is for, nor that it is live.
+func ParseRecord(network *Network, signed []byte) (Record, error) {
+	r, err := record.Parse(string(signed))
+	if err == nil {
+		anyone := identity.NewKeyring(identity.Secret{})
+		err = r.Verify(time.Now(), network.file().ID(), network.MaxLifetime, anyone)
+	}
+	if err != nil {
+		return Record{}, invalid(err)
+	}
+	return recordFrom(r), nil
+}
+
+// Provides reports whether r is a provider record for key.
+func (r Record) Provides(key Key) bool {
+	signed, err := record.Parse(string(r.Signed))
+	return err == nil && signed.Key() == record.ProvidersOf(key.Multihash())
+}
+
+// A Receipt is a peer's signed word that a record is on its disk.
+type Receipt struct {
+	Peer      PeerKey
+	Signature [64]byte
+}
+
+// Verify reports whether rc was signed for exactly this record, given as in
+// Record.Signed. It takes no node and no secret.
+func (rc Receipt) Verify(network *Network, signed []byte) bool {
+	r, err := record.Parse(string(signed))
+	return err == nil && record.Receipt{Peer: rc.Peer, Signature: rc.Signature}.Covers(r, network.file().ID(), identity.Verify)
+}
+
+func recordFrom(r record.Record) Record {
+	return Record{
+		Owner: r.Owner(), Seq: r.Seq(), Expires: r.Expires(), Withdrawn: r.Withdrawn(),
+		Addresses: multiaddrsFrom(r.Addresses()), Signed: []byte(r.Signed()),
+	}
+}
+
+func multiaddrsFrom(binary [][]byte) (addresses []multiaddr.Multiaddr) {
+	for _, b := range binary {
+		if a, err := multiaddr.NewMultiaddrBytes(b); err == nil {
+			addresses = append(addresses, a)
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,136 @@
+package lanternway
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// Status is how a node is doing.
+type Status struct {
+	Role Role
+	// Addresses are how other peers see the node, at most one for each IP version.
+	Addresses []netip.AddrPort
+	// Contacts is the size of the routing table.
+	Contacts int
+	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
+	NetworkSize int
+	// Held counts the live records held for others. HeldBytes also has those
+	// that are over, and are kept to contradict older versions.
+	Held, HeldBytes int
+	// Published counts the node's own records, its address record included, and
+	// Unsaved those of them whose last version is not saved.
+	Published, Unsaved int
+	// DiskErr is why the node signs for nothing, if its disk is the reason.
+	DiskErr error
+	Uptime  time.Duration
+
+	// The rest only ever grows.
+
+	// Sent is by purpose, such as "lookup" or "repair".
+	Sent     map[string]Traffic
+	Received Traffic
+	// Dropped counts bad datagrams by reason, such as "forged" or "replayed".
+	Dropped map[string]uint64
+	// Unsent counts the datagrams that the system would not take.
+	Unsent                        uint64
+	PuzzleChecks, SignatureChecks uint64
+}
+
+// A Role is the part that a node plays.
+type Role string
+
+// The roles.
+const (
+	Joining    Role = "joining"     // has no contacts yet
+	Client     Role = "client"      // publishes and looks up, but strangers cannot reach it
+	CatchingUp Role = "catching-up" // routes, but does not yet speak for any key
+	Serving    Role = "serving"     // routes, holds records and signs for them
+)
+
+// Traffic counts datagrams, and their bytes with IP and UDP headers.
+type Traffic struct{ Packets, Bytes uint64 }
+
+// Status returns how n is doing.
+func (n *Node) Status() Status {
+	var s peer.Status
+	n.driver.Inspect(func(p *peer.Peer, now time.Time) { s = p.Status(now) })
+	status := Status{
+		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
+		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved,
+		DiskErr: s.DiskErr, Uptime: time.Since(n.started),
+		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
+		Unsent: n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
+	}
+	for purpose, sent := range s.Sent {
+		status.Sent[wire.Purpose(purpose).String()] = Traffic(sent)
+	}
+	for reason, dropped := range s.Dropped {
+		status.Dropped[peer.Drop(reason).String()] = dropped
+	}
+	return status
+}
+
+// A Publication is something that a node provides.
+type Publication struct {
+	Key   Key
+	Offer Offer
+	// Record is the last version, or zero if none has been signed yet.
+	Record Record
+	// Saved reports whether that version is saved.
+	Saved bool
+}
+
+// Published returns what n provides, in an order that does not change.
+func (n *Node) Published() (published []Publication) {
+	var standing []peer.Owned
+	n.driver.Inspect(func(p *peer.Peer, now time.Time) {
+		for o := range p.Owned() {
+			if o.Key.Kind == record.Provider && !o.Withdraw && (o.Renew || !o.Record.IsZero() && o.Record.Live(now)) {
+				standing = append(standing, o)
+			}
+		}
+	})
+	for _, o := range standing {
+		pub := Publication{Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew}, Saved: o.Saved}
+		if !o.Record.IsZero() {
+			pub.Record = recordFrom(o.Record)
+		}
+		published = append(published, pub)
+	}
+	return published
+}
+
+// Held returns the live records that n holds for others. A holder is not told
+// what content they are about, but can test a guess with [Record.Provides].
+func (n *Node) Held() (held []Record) {
+	var live []record.Record
+	n.driver.Inspect(func(p *peer.Peer, now time.Time) {
+		for c := range p.Held() {
+			if c.Record.Live(now) {
+				live = append(live, c.Record)
+			}
+		}
+	})
+	for _, r := range live {
+		held = append(held, recordFrom(r))
+	}
+	return held
+}
+
+// Contacts returns n's routing table.
+func (n *Node) Contacts() (contacts []Contact) {
+	n.driver.Inspect(func(p *peer.Peer, _ time.Time) {
+		for c := range p.Contacts() {
+			contacts = append(contacts, contactAt(c.Key, c.Addr))
+		}
+	})
+	return contacts
+}
+
+func contactAt(key PeerKey, addr netip.AddrPort) Contact {
+	return Contact{Key: key, Host: addr.Addr().String(), Port: addr.Port()}
+}
