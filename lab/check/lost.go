@@ -23,8 +23,15 @@ func (k *key) judgeLosses(n *network, all owners) {
 	if !slices.ContainsFunc(k.lookups, func(l lookup) bool { return l.FollowUp }) {
 		return
 	}
+	// Leaving out full pages first spares a key with many owners from going through them once for each.
+	var telling []*lookup
+	for i := range k.lookups {
+		if l := &k.lookups[i]; (l.FollowUp || len(l.Records) < l.limit()) && !n.interrupted(l.Call) {
+			telling = append(telling, l)
+		}
+	}
 	for _, o := range all {
-		s := k.longStreak(n, all, o)
+		s := k.longStreak(n, all, o, telling)
 		if s == nil {
 			continue
 		}
@@ -45,12 +52,11 @@ func (k *key) judgeLosses(n *network, all owners) {
 
 // longStreak returns the first streak that went on for a minute with no excuse, or nil. Any miss is part of a streak,
 // but only the driver's follow-ups can complete it or break it.
-func (k *key) longStreak(n *network, all owners, o *owner) streak {
+func (k *key) longStreak(n *network, all owners, o *owner, lookups []*lookup) streak {
 	var s streak
-	for i := range k.lookups {
-		l := &k.lookups[i]
+	for _, l := range lookups {
 		missed := k.misses(all, l, o)
-		if !missed && !l.FollowUp || n.interrupted(l.Call) {
+		if !missed && !l.FollowUp {
 			continue
 		}
 		if !missed || len(s) > 0 && l.Start-s[len(s)-1].Start > longestGap {
