@@ -109,6 +109,9 @@ func (p publish) String() string {
 	if p.Record.Withdrawn {
 		verb = "withdraws"
 	}
+	if p.Outcome != history.OK {
+		return describe(p.Call, verb)
+	}
 	return fmt.Sprintf("%s, seq %d, signed by %v", describe(p.Call, verb), p.Record.Seq, p.Signers)
 }
 

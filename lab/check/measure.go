@@ -206,10 +206,10 @@ func percentile(waits []time.Duration, share float64) Millis {
 	return millis(waits[max(int(math.Ceil(share*float64(len(waits))-1e-6))-1, 0)])
 }
 
-// distribution samples the sorted waits, each time passing a sixth of those that are left, so that the tail gets its due.
+// distribution samples the sorted waits, more finely towards both ends, where they change fastest.
 func distribution(waits []time.Duration) (d Distribution) {
 	succeeded, _ := slices.BinarySearch(waits, history.Forever)
-	for i := 0; i < succeeded; i += (succeeded-i)/6 + 1 {
+	for i := 0; i < succeeded; i += min(2*i+succeeded/100, (succeeded-i)/6) + 1 {
 		d = append(d, [2]float64{float64(millis(waits[i])), ratio(len(waits)-i, len(waits))})
 	}
 	return d

@@ -30,9 +30,10 @@ func (p *peer) live(changes []*history.Change) {
 		switch c.Kind {
 		case history.Started:
 			up, paused, serves = true, false, false
-			if c.Disk == history.EmptyDisk {
+			switch c.Disk {
+			case history.EmptyDisk:
 				p.wipes = append(p.wipes, wipe{c.At, longAgo})
-			} else if c.Disk == history.OldDisk {
+			case history.OldDisk:
 				p.wipes = append(p.wipes, wipe{c.At, c.DiskAsOf})
 			}
 		case history.Stopped:

@@ -18,8 +18,9 @@ const (
 	carol history.PeerID = 93
 
 	theKey history.KeyID = 7
-	day                  = 86400
 )
+
+const day = 86400
 
 // A story is a history told line by line. Its methods return what they wrote, so that a test can change a detail.
 type story struct {
