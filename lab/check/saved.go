@@ -38,6 +38,9 @@ func (k *key) judgeReceipts(n *network, p publish) {
 // faultInReceipts says why p's receipts do not make it saved, or returns "". The quorum is among the closest peers
 // just when few enough others lie nearer to the key than the last signer that it needs.
 func (n *network) faultInReceipts(p *history.Publish) string {
+	if p.Record.Forged || p.Record.Owner != p.Peer {
+		return fmt.Sprintf("key %d was called saved, but the record is not one that peer %d signed for it", p.Key, p.Peer)
+	}
 	signers := slices.DeleteFunc(slices.Clone(p.Signers), func(id history.PeerID) bool {
 		return !n.peer(id).honest && !n.peer(id).Attacker
 	})

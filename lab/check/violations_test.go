@@ -391,6 +391,9 @@ func TestFalseSaved(t *testing.T) {
 		"seven receipts": func(s *story) {
 			s.saved(10, seq(1)).Signers = peers(1, 7)
 		},
+		"the receipts are for a record under another key": func(s *story) {
+			s.saved(10, seq(1)).Record.Forged = true
+		},
 		"one peer signs twice": func(s *story) {
 			s.saved(10, seq(1)).Signers = append(peers(1, 7), 3)
 		},

@@ -60,8 +60,8 @@ type Publish struct {
 	Signers     []PeerID `json:"signers,omitempty"`
 	BadReceipts int      `json:"bad_receipts,omitempty"`
 
-	// Settled marks a record that the simulator put in place before the run. No call was made, so Start and End are
-	// both the time, before 0, at which it is taken to have been saved, and its receipts are not judged.
+	// Settled marks a record that no client asked for: the simulator put it in place before the run, or the node saved
+	// its own address. End is a time by which it was saved. It is not counted, and its receipts are not judged.
 	Settled bool `json:"settled,omitempty"`
 }
 
