@@ -1,0 +1,60 @@
+package history
+
+import (
+	"fmt"
+	"math/bits"
+	"time"
+)
+
+// Delays says how well the firewall of a real run kept the packets' delays during the measured time.
+type Delays struct {
+	// Late[i] counts the packets that were let through less than 2^i quarters of a millisecond late, and are not
+	// counted before it.
+	Late []int64 `json:"late"`
+	// Dropped counts those that were lost because the queue had fallen too far behind.
+	Dropped int64 `json:"dropped,omitempty"`
+}
+
+const lateUnit = time.Millisecond / 4
+
+// Add counts one packet.
+func (d *Delays) Add(late time.Duration) { d.count(bits.Len64(uint64(max(late, 0)/lateUnit)), 1) }
+
+// Merge counts all the packets of another.
+func (d *Delays) Merge(other Delays) {
+	d.Dropped += other.Dropped
+	for i, packets := range other.Late {
+		d.count(i, packets)
+	}
+}
+
+func (d *Delays) count(i int, packets int64) {
+	for len(d.Late) <= i {
+		d.Late = append(d.Late, 0)
+	}
+	d.Late[i] += packets
+}
+
+// Packets returns how many packets were let through.
+func (d *Delays) Packets() (packets int64) {
+	for _, n := range d.Late {
+		packets += n
+	}
+	return packets
+}
+
+// Within returns a bound on the lateness of the given share of the packets.
+func (d *Delays) Within(share float64) time.Duration {
+	left := share * float64(d.Packets())
+	for i, n := range d.Late {
+		if left -= float64(n); left <= 0 {
+			return lateUnit << i
+		}
+	}
+	return 0
+}
+
+func (d *Delays) String() string {
+	return fmt.Sprintf("%d packets, half under %v late, 99%% under %v, all under %v; %d dropped",
+		d.Packets(), d.Within(0.5), d.Within(0.99), d.Within(1), d.Dropped)
+}
