@@ -16,6 +16,8 @@ type Verifier struct {
 	Epoch   time.Time // As in [history.Run].
 	// PeerOf returns the ID of the peer with a public key, or [history.Stranger].
 	PeerOf func(key [32]byte) history.PeerID
+	// Verify, if set, takes the place of Ed25519. It is for the simulator's stand-in signatures.
+	Verify func(signer, message, signature []byte) bool
 }
 
 // A Receipt is a holder's public key and its signature, as the node's API returned them.
@@ -65,6 +67,9 @@ func (v Verifier) Signers(signed []byte, receipts []Receipt) (signers []history.
 
 func (v Verifier) signed(purpose string, signer, content, signature []byte) bool {
 	message := slices.Concat([]byte("lanternway 1 "+purpose), v.Network[:], content)
+	if v.Verify != nil {
+		return v.Verify(signer, message, signature)
+	}
 	return len(signer) == ed25519.PublicKeySize && ed25519.Verify(signer, message, signature)
 }
 

@@ -11,8 +11,10 @@ import (
 	"github.com/lanternway/lanternway/lab/scenario"
 )
 
+// BootstrapContacts is how many serving peers a starting peer knows.
+const BootstrapContacts = 8
+
 const (
-	bootstrapContacts = 8
 	// startUp is how long a peer runs before it is asked to make a call.
 	startUp = time.Second
 	// wave is the time within which a crowd of peers arrives.
@@ -87,7 +89,7 @@ func (w *writer) joinFirstPeers() {
 			order = append(order, PeerID(id))
 		}
 	}
-	rest := order[min(bootstrapContacts, w.Scenario.Honest()):]
+	rest := order[min(BootstrapContacts, w.Scenario.Honest()):]
 	copy(rest, sample(dice, rest, len(rest)))
 
 	joins := make([]Step, len(order))
@@ -104,7 +106,7 @@ func (w *writer) joinFirstPeers() {
 
 // contacts draws a peer's bootstrap contacts evenly from two lists.
 func (w *writer) contacts(dice *rand.Rand, peer PeerID, a, b []PeerID) (contacts []PeerID) {
-	for i := 0; i < tries && len(contacts) < bootstrapContacts && len(a)+len(b) > 0; i++ {
+	for i := 0; i < tries && len(contacts) < BootstrapContacts && len(a)+len(b) > 0; i++ {
 		list, n := a, dice.IntN(len(a)+len(b))
 		if n >= len(a) {
 			list, n = b, n-len(a)

@@ -82,7 +82,7 @@ func TestEveryStepCanBeDone(t *testing.T) {
 			if boot.Disk == history.OldDisk && backups[step.Peer] != boot.DiskAsOf {
 				t.Errorf("%+v has no backup", step)
 			}
-			if step.At > 0 && len(boot.Contacts) != bootstrapContacts {
+			if step.At > 0 && len(boot.Contacts) != BootstrapContacts {
 				t.Errorf("%+v has contacts %v", step, boot.Contacts)
 			}
 		case Stop, CutPower:

@@ -1,0 +1,62 @@
+// Package calls holds what both drivers do about a client's call once it has
+// ended: write it down, and ask again if it missed.
+package calls
+
+import (
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/lab/check"
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/plan"
+)
+
+// An Answer is what came of a step, as the node gave it.
+type Answer struct {
+	// End is when the call returned, and First when a lookup's first early
+	// record came, or 0.
+	End, First time.Duration
+	Outcome    history.Outcome
+	Cost       history.Cost
+	// Records are the signed bytes of a lookup's answer, or of the record that was saved.
+	Records  [][]byte
+	Receipts []check.Receipt
+}
+
+// A Scribe turns answers into lines of a history, and verifies their
+// signatures as it does. It is safe for concurrent use.
+type Scribe struct {
+	Plan      *plan.Plan
+	Verifier  check.Verifier
+	PublicKey func(plan.PeerID) identity.Key
+}
+
+// Line returns the line for a Lookup, Publish, Withdraw or NoteAddress step.
+func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
+	key := s.Plan.RecordKey(step.Key, s.PublicKey)
+	call := history.Call{Peer: step.Peer, Key: step.Key, Start: step.At, End: a.End, Outcome: a.Outcome, Cost: a.Cost}
+	var records []history.Record
+	for _, signed := range a.Records {
+		records = append(records, s.Verifier.Record(key.Append(nil), signed))
+	}
+	if step.Do == plan.Lookup {
+		return history.Line{Lookup: &history.Lookup{
+			Call: call, FollowUp: step.FollowUp, Newcomer: step.Newcomer, First: a.First, Records: records,
+		}}
+	}
+
+	rules := s.Plan.Scenario.Records
+	p := &history.Publish{
+		Call:    call,
+		Point:   uint64(key.Point(network.ID(s.Verifier.Network), 0)),
+		Record:  history.Record{Owner: step.Peer, Expires: step.At + rules.TTL, Withdrawn: step.Do == plan.Withdraw},
+		Renew:   step.Do == plan.NoteAddress || step.Do == plan.Publish && !rules.OwnersLeave,
+		Settled: step.Do == plan.NoteAddress,
+	}
+	if len(records) > 0 {
+		p.Record = records[0]
+		p.Signers, p.BadReceipts = s.Verifier.Signers(a.Records[0], a.Receipts)
+	}
+	return history.Line{Publish: p}
+}
