@@ -37,6 +37,7 @@ func execute(ctx context.Context, args []string, stdout, stderr io.Writer) (exit
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
+		simCommand(),
 		checkCommand(),
 	)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {

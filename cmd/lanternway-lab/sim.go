@@ -1,0 +1,83 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/lanternway/lab/plan"
+	"github.com/lanternway/lanternway/lab/scenario"
+	"github.com/lanternway/lanternway/lab/sim"
+)
+
+type simFlags struct {
+	scenarioFlags
+	cores, explain int
+	explainKeys    []int32
+	profile        bool
+}
+
+func simCommand() *cobra.Command {
+	var f simFlags
+	cmd := &cobra.Command{
+		Use:   "sim SCENARIO --out DIR",
+		Short: "Run a scenario in virtual time, and judge it",
+		Long: "Run a scenario in virtual time, on the node's own protocol code, and judge it.\n\n" +
+			"One seed gives one history, byte for byte, on any number of cores.",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, replay, err := f.read(cmd, args)
+			if err != nil {
+				return err
+			}
+			if err := f.simulate(cmd, s, replay); err != nil {
+				return err
+			}
+			return judge(cmd.OutOrStdout(), f.out, f.out)
+		},
+	}
+	f.addTo(cmd)
+	cmd.Flags().IntVar(&f.cores, "cores", 0, "use at most `N` cores (default: all)")
+	cmd.Flags().IntVar(&f.explain, "explain", 0, "write explain.txt, about the first `N` lookups that missed and the N slowest")
+	cmd.Flags().Int32SliceVar(&f.explainKeys, "explain-key", nil, "write explain.txt, about every lookup of the keys numbered `N`")
+	cmd.Flags().BoolVar(&f.profile, "profile", false, "write cpu.pprof and heap.pprof")
+	return cmd
+}
+
+func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, replay string) error {
+	var explanations, cpu, heap bytes.Buffer
+	show := showProgress(cmd.ErrOrStderr(), s.Name)
+	o := sim.Options{Replay: replay, Cores: f.cores, Progress: show, Explanations: &explanations, Explain: f.explain}
+	for _, key := range f.explainKeys {
+		o.ExplainKeys = append(o.ExplainKeys, plan.KeyID(key))
+	}
+	if f.cores > 0 {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(f.cores))
+	}
+	if f.profile {
+		if err := pprof.StartCPUProfile(&cpu); err != nil {
+			return err
+		}
+		o.Progress = func(done, total time.Duration) {
+			// The peers are all still there when the measured time ends.
+			if show(done, total); done == total && heap.Len() == 0 {
+				runtime.GC()
+				_ = pprof.WriteHeapProfile(&heap) // A buffer cannot fail.
+			}
+		}
+	}
+	err := sim.Run(cmd.Context(), s, f.out, o)
+	pprof.StopCPUProfile()
+
+	for name, content := range map[string][]byte{"explain.txt": explanations.Bytes(), "cpu.pprof": cpu.Bytes(), "heap.pprof": heap.Bytes()} {
+		if len(content) > 0 {
+			err = errors.Join(err, os.WriteFile(filepath.Join(f.out, name), content, 0o600))
+		}
+	}
+	return err
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/lookup"
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/lab/calls"
+	"github.com/lanternway/lanternway/lab/check"
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/plan"
+)
+
+// A call is a step that a peer has been asked to carry out.
+type call struct {
+	plan.Step
+	id    peer.Call
+	first time.Duration
+	// steps and err are kept for the explainer.
+	steps []lookup.Step
+	err   error
+}
+
+func (s *shard) call(n *node, step plan.Step) {
+	c := &call{Step: step}
+	if !n.awake() {
+		s.tell(note{call: c})
+		return
+	}
+	switch key := s.RecordKey(step.Key, s.keyOf); step.Do {
+	case plan.NoteAddress:
+		s.tell(note{line: s.addressLine(n, key, step), call: c})
+		return
+	case plan.Lookup:
+		c.id = n.core.Lookup(s.clock(n), peer.Query{Key: key, Early: true, Explain: s.explainer.wants(step.Key)})
+	default:
+		intent := s.intent(key)
+		intent.Withdraw = step.Do == plan.Withdraw
+		c.id = n.core.Publish(s.clock(n), intent)
+	}
+	n.calls = append(n.calls, c)
+	s.drain(n)
+}
+
+// intent returns what an owner wants said under a key. A node picks the
+// lifetime of its address record itself, and this must be the same.
+func (w *world) intent(key record.Key) peer.Intent {
+	if key.Kind == record.Address {
+		return peer.Intent{Key: key, Lifetime: 24 * time.Hour, Renew: true}
+	}
+	return peer.Intent{Key: key, Lifetime: w.Scenario.Records.TTL, Renew: !w.Scenario.Records.OwnersLeave}
+}
+
+func (s *shard) addressLine(n *node, key record.Key, step plan.Step) history.Line {
+	answer := calls.Answer{End: s.now, Outcome: history.NotSaved}
+	for owned := range n.core.Owned() {
+		if owned.Key == key && owned.Saved {
+			answer.Outcome, answer.Records = history.OK, [][]byte{[]byte(owned.Record.Signed())}
+		}
+	}
+	return s.scribe.Line(step, answer)
+}
+
+// returned takes a result of one of a peer's calls.
+func (s *shard) returned(n *node, r *peer.Result) {
+	i := slices.IndexFunc(n.calls, func(c *call) bool { return c.id == r.Call })
+	c := n.calls[i]
+	if r.Early {
+		if c.first == 0 {
+			c.first = s.now
+		}
+		return
+	}
+	n.calls = slices.Delete(n.calls, i, i+1)
+
+	answer := calls.Answer{
+		End: s.now, First: c.first, Outcome: outcomeOf(r.Err),
+		Cost: history.Cost{Packets: int64(r.Cost.Packets), Bytes: int64(r.Cost.Bytes)},
+	}
+	for _, rec := range r.Records {
+		answer.Records = append(answer.Records, []byte(rec.Signed()))
+	}
+	for i := range r.Receipts {
+		receipt := &r.Receipts[i]
+		answer.Receipts = append(answer.Receipts, check.Receipt{Peer: receipt.Peer[:], Signature: receipt.Signature[:]})
+	}
+	c.steps, c.err = r.Steps, r.Err
+	s.tell(note{line: s.scribe.Line(c.Step, answer), call: c})
+}
+
+func (s *shard) abandonCalls(n *node) {
+	for _, c := range n.calls {
+		s.tell(note{line: s.scribe.Line(c.Step, calls.Answer{End: s.now, Outcome: history.Broken}), call: c})
+	}
+	n.calls = nil
+}
+
+func outcomeOf(err error) history.Outcome {
+	switch {
+	case err == nil:
+		return history.OK
+	case errors.Is(err, peer.ErrNotSaved):
+		return history.NotSaved
+	case errors.Is(err, peer.ErrNotFound):
+		return history.NotFound
+	case errors.Is(err, peer.ErrTimedOut):
+		return history.TimedOut
+	}
+	return history.Broken
+}

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/lab/attack"
+	"github.com/lanternway/lanternway/lab/calls"
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/plan"
+	"github.com/lanternway/lanternway/lab/scenario"
+)
+
+// director is the state of handing out the script.
+type director struct {
+	// The steps that remain: first the setup, then the script.
+	setup, script []plan.Step
+	followUps     calls.FollowUps
+	dice          *rand.Rand
+	issued        uint64
+	// open counts the calls that have been ordered and have not ended.
+	open int
+	cull cull
+}
+
+// An order is a step, with what its peer's shard could not look up safely.
+type order struct {
+	plan.Step
+	plan.Boot
+	bootstrap []wire.Contact
+}
+
+// start prepares the peers, and writes the lines that are known beforehand.
+func (w *world) start() {
+	w.out.Write(history.Line{Note: "Signatures and encryption were cheap stand-ins of the same size."})
+	for line := range w.Lines() {
+		w.out.Write(line)
+	}
+	w.dice = rand.New(rand.NewPCG(w.Scenario.Seed, 0))
+	w.conditions.loss = w.Scenario.Network.Loss
+	w.keepDisks()
+	w.cull.watch(w.Plan)
+
+	w.setup, w.script, w.begin = w.Setup, w.Script, -w.Scenario.Setup
+	if w.Scenario.Start == scenario.Grown {
+		w.gang = attack.NewGang(attack.Config{Plan: w.Plan, Epoch: epoch, Contact: w.firstContact})
+	} else {
+		w.out.Write(history.Line{Note: "The first peers began with settled tables and records, instead of joining and publishing."})
+		w.settle()
+	}
+	w.now, w.counted = w.begin, w.begin
+}
+
+// keepDisks marks the disks that will be read again.
+func (w *world) keepDisks() {
+	keep := func(peer plan.PeerID) { w.node(peer).disk.kept = new(kept) }
+	for _, step := range w.Script {
+		if step.Do != plan.Start {
+			continue
+		}
+		if disk := w.Boot(step).Disk; disk == history.SameDisk || disk == history.OldDisk {
+			keep(step.Peer)
+		}
+	}
+	if slices.ContainsFunc(w.Events, func(e plan.Event) bool { return e.Do == scenario.KillHolders && e.Until != scenario.Forever }) {
+		for peer := range w.Peers {
+			keep(plan.PeerID(peer))
+		}
+	}
+}
+
+func (w *world) busy() bool { return w.open > 0 || w.followUps.Pending() }
+
+// direct decides how long the next window is, and hands out its steps. What
+// concerns the whole world happens between windows, so it cuts one short.
+func (w *world) direct() {
+	w.horizon = w.now + w.Links.LeastDelay()
+	for _, cut := range [...]time.Duration{w.From, w.Until} {
+		if cut > w.now {
+			w.horizon = min(w.horizon, cut)
+		}
+	}
+	for ; len(w.setup) > 0 && w.setup[0].At < w.horizon; w.setup = w.setup[1:] {
+		w.assign(w.setup[0])
+	}
+	for ; len(w.script) > 0 && w.script[0].At < w.horizon; w.script = w.script[1:] {
+		step := w.script[0]
+		if step.Peer != plan.Nobody {
+			w.assign(step)
+			continue
+		}
+		if step.At > w.now {
+			w.horizon = step.At
+			break
+		}
+		w.conditions = w.conditionsNow()
+		if w.Events[step.Index].Do == scenario.KillHolders {
+			w.killOrRestartHolders(step)
+		}
+	}
+	for step, ok := w.followUps.Next(w.horizon); ok; step, ok = w.followUps.Next(w.horizon) {
+		step.At, step.Peer = max(step.At, w.now), w.drawCaller(step.Peer)
+		w.assign(step)
+	}
+}
+
+// assign makes an order of a step.
+func (w *world) assign(step plan.Step) {
+	o := order{Step: step}
+	switch step.Do {
+	case plan.Start:
+		o.Boot = w.Boot(step)
+	case plan.Stop, plan.CutPower:
+		// From here on it is for the plan to bring the peer back, or not.
+		delete(w.cull.killed, step.Peer)
+	case plan.Lookup:
+		if _, killed := w.cull.killed[step.Peer]; killed {
+			o.Peer = w.drawCaller(step.Peer)
+		}
+		if step.Key == plan.NoKey {
+			keys := w.cull.keys[step.Index]
+			if len(keys) == 0 {
+				return
+			}
+			o.Key = keys[w.dice.IntN(len(keys))]
+		}
+		w.open++
+	case plan.Publish, plan.Withdraw, plan.NoteAddress:
+		w.open++
+	}
+	w.give(o)
+}
+
+// give passes an order to its peer's shard. Orders of one time keep their sequence.
+func (w *world) give(o order) {
+	for _, peer := range o.Contacts {
+		o.bootstrap = append(o.bootstrap, wire.Contact{ID: identity.ID{Key: w.keys[peer]}, Addr: w.node(peer).addr})
+	}
+	s := w.shardOf(o.Peer)
+	i := len(s.orders)
+	for i > 0 && s.orders[i-1].At > o.At {
+		i--
+	}
+	s.orders = slices.Insert(s.orders, i, o)
+	w.issued++
+	s.queue.push(event{at: o.At, tie: 1<<63 + w.issued, peer: o.Peer, kind: ordered})
+}
+
+// drawCaller returns an honest peer that can make a call, in place of another.
+func (w *world) drawCaller(instead plan.PeerID) plan.PeerID {
+	return w.drawPeer(instead, func(n *node) bool { return n.awake() && (n.started == w.begin || w.now-n.started >= time.Second) })
+}
+
+// drawPeer returns a peer that will do, other than the given one, or the given
+// one if it can find none.
+func (w *world) drawPeer(instead plan.PeerID, willDo func(*node) bool) plan.PeerID {
+	for range 4 * len(w.Peers) {
+		if n := w.node(plan.PeerID(w.dice.IntN(len(w.Peers)))); n.id != instead && willDo(n) {
+			return n.id
+		}
+	}
+	return instead
+}

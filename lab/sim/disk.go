@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/lab/history"
+)
+
+// A disk syncs writes in batches, as the daemon's store does. The batch that is
+// being synced survives a kill but not a power cut. Later writes survive neither.
+type disk struct {
+	// unsynced counts the writes not yet reported, of which the first batch are
+	// being synced, to be done at due.
+	unsynced, batch int32
+	due             time.Duration
+	// kept is nil unless the peer is to start from this disk again. Most never do.
+	kept *kept
+}
+
+type kept struct {
+	image
+	backup  image
+	pending []peer.Entry
+}
+
+// An image is what a disk holds.
+type image struct {
+	// settled says that it began with what a settled peer had. That is derived
+	// again when needed, since a copy would double the size of every peer.
+	settled bool
+	// written holds the writes since. An empty value is a deletion.
+	written map[slot]string
+}
+
+type slot struct {
+	shelf peer.Shelf
+	key   string
+}
+
+func (s *shard) write(n *node, entries []peer.Entry) {
+	d := &n.disk
+	if d.unsynced += int32(len(entries)); d.kept != nil {
+		d.kept.pending = append(d.kept.pending, entries...)
+	}
+	s.startBatch(n)
+}
+
+func (s *shard) startBatch(n *node) {
+	if d := &n.disk; d.batch == 0 && d.unsynced > 0 {
+		d.batch, d.due = d.unsynced, s.now+s.Scenario.Network.SyncDelay
+		s.schedule(n, d.due, synced)
+	}
+}
+
+func (s *shard) finishBatch(n *node) {
+	d := &n.disk
+	if d.batch == 0 || d.due > s.now || n.paused {
+		return
+	}
+	size := d.commit()
+	s.startBatch(n)
+	n.core.Synced(s.clock(n), size)
+	s.drain(n)
+}
+
+// commit makes the batch durable, and returns its size.
+func (d *disk) commit() int {
+	size := int(d.batch)
+	if d.unsynced, d.batch = d.unsynced-d.batch, 0; d.kept != nil {
+		d.kept.apply(slices.Values(d.kept.pending[:size]))
+		d.kept.pending = slices.Delete(d.kept.pending, 0, size)
+	}
+	return size
+}
+
+func (im *image) apply(entries iter.Seq[peer.Entry]) {
+	if im.written == nil {
+		im.written = map[slot]string{}
+	}
+	for e := range entries {
+		im.written[slot{e.Shelf, e.Key}] = e.Value
+	}
+}
+
+func (d *disk) interrupt(powerCut bool) {
+	if !powerCut {
+		d.commit()
+	}
+	if d.unsynced, d.batch = 0, 0; d.kept != nil {
+		d.kept.pending = nil
+	}
+}
+
+func (d *disk) backUp() { d.kept.backup = image{d.kept.settled, maps.Clone(d.kept.written)} }
+
+// swap puts in the disk that a starting peer is to find.
+func (d *disk) swap(which history.Disk) {
+	switch {
+	case d.kept == nil:
+	case which == history.OldDisk:
+		d.kept.image, d.kept.backup = d.kept.backup, image{}
+	case which == history.EmptyDisk:
+		d.kept.image = image{}
+	}
+}
+
+// contents yields what is on a peer's disk, in the order that a store would.
+func (s *shard) contents(n *node) iter.Seq[peer.Entry] {
+	var whole image
+	if k := n.disk.kept; k != nil {
+		if k.settled {
+			whole.apply(s.settledCore(n, new(peer.Output)).Snapshot())
+		}
+		whole.apply(slices.Values(k.entries()))
+	}
+	return slices.Values(slices.DeleteFunc(whole.entries(), func(e peer.Entry) bool { return e.Value == "" }))
+}
+
+func (im *image) entries() (entries []peer.Entry) {
+	for at, value := range im.written {
+		entries = append(entries, peer.Entry{Shelf: at.shelf, Key: at.key, Value: value})
+	}
+	slices.SortFunc(entries, func(a, b peer.Entry) int {
+		return cmp.Or(cmp.Compare(a.Shelf, b.Shelf), cmp.Compare(a.Key, b.Key))
+	})
+	return entries
+}

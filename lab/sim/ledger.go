@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/plan"
+)
+
+// sampledTables is about the most routing tables that a history holds.
+const sampledTables = 2000
+
+// ledger is the state of writing the history.
+type ledger struct {
+	out *history.Writer
+	// counted is the time up to which traffic has been written down.
+	counted time.Duration
+}
+
+// traffic is what one group of a shard's peers has sent since it was last counted.
+type traffic struct {
+	sent                  [wire.Purposes]history.Cost
+	newAddresses, busiest int64
+}
+
+type senderGroup uint8
+
+const (
+	servers senderGroup = iota
+	clients
+	attackers
+
+	senderGroups = iota
+)
+
+// collect takes the shards' notes, in an order that no race has a say in.
+func (w *world) collect() {
+	for word := range w.news {
+		for news := w.news[word].Load(); news != 0; news &= news - 1 {
+			s := w.shards[word*64+bits.TrailingZeros64(news)]
+			for _, n := range s.notes {
+				w.take(n)
+			}
+			clear(s.notes)
+			s.notes = s.notes[:0]
+			w.news[word].Store(0)
+		}
+	}
+}
+
+func (w *world) take(n note) {
+	if n.call != nil {
+		w.open--
+	}
+	switch line := n.line; {
+	case line.Lookup != nil:
+		w.followUps.Note(line.Lookup, n.call.Want)
+		w.explainer.consider(line.Lookup, n.call)
+	case line.Publish != nil:
+		w.cull.note(line.Publish)
+	case line.Change == nil:
+		return
+	}
+	w.out.Write(n.line)
+}
+
+// measure reads the counters at both ends of the measured time.
+func (w *world) measure() {
+	if w.now == w.From || w.now == w.Until {
+		w.countTraffic()
+	}
+	if w.now == w.Until {
+		w.sampleTables()
+	}
+}
+
+func (w *world) countTraffic() {
+	for group, senders := range [senderGroups]history.Senders{history.Servers, history.Clients, history.Attackers} {
+		line := &history.Traffic{From: w.counted, Until: w.now, Senders: senders, Sent: map[string]history.Cost{}}
+		for _, s := range w.shards {
+			t := &s.traffic[group]
+			for purpose, cost := range t.sent {
+				name := wire.Purpose(purpose).String()
+				line.Sent[name] = history.Cost{Packets: line.Sent[name].Packets + cost.Packets, Bytes: line.Sent[name].Bytes + cost.Bytes}
+			}
+			line.NewAddresses += t.newAddresses
+			line.Busiest = max(line.Busiest, t.busiest)
+			*t = traffic{}
+		}
+		w.out.Write(history.Line{Traffic: line})
+	}
+	w.counted = w.now
+}
+
+func (w *world) sampleTables() {
+	var serving []*node
+	for peer := range w.Peers {
+		if n := w.node(plan.PeerID(peer)); n.awake() && n.serving {
+			serving = append(serving, n)
+		}
+	}
+	for i := 0; i < len(serving); i += 1 + len(serving)/sampledTables {
+		table := &history.Table{Peer: serving[i].id, At: w.now}
+		for c := range serving[i].core.Contacts() {
+			table.Entries = append(table.Entries, w.peerOf(c.Key))
+		}
+		w.out.Write(history.Line{Table: table})
+	}
+}
+
+// finish ends the history. Only a paused peer can still have calls open.
+func (w *world) finish() {
+	for _, s := range w.shards {
+		s.now = w.now
+		for i := range s.nodes {
+			s.abandonCalls(&s.nodes[i])
+		}
+	}
+	w.collect()
+	w.countTraffic()
+	w.out.Write(history.Line{End: &history.End{At: w.now}})
+}

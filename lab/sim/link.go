@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/lab/meter"
+	"github.com/lanternway/lanternway/lab/plan"
+	"github.com/lanternway/lanternway/lab/scenario"
+)
+
+const (
+	// headers is the size of the IPv4 and UDP headers.
+	headers = 20 + 8
+	// uplinkQueue is the longest that a packet waits for a slow uplink.
+	uplinkQueue = 250 * time.Millisecond
+	// socketBuffer is about how many packets Linux keeps for a paused process.
+	socketBuffer = 128
+)
+
+// A packet is a datagram on its way.
+type packet struct {
+	next     *packet
+	from, to netip.AddrPort
+	arrives  time.Duration
+	tie      uint64
+	receiver plan.PeerID
+	size     int32
+	data     [wire.MaxDatagram]byte
+}
+
+var packets = sync.Pool{New: func() any { return new(packet) }}
+
+// conditions are the state of the network that events change.
+type conditions struct {
+	loss float64
+	// partitions holds, for each that is in force, who is cut off.
+	partitions [][]plan.PeerID
+}
+
+// conditionsNow works out what the events in force add up to.
+func (w *world) conditionsNow() conditions {
+	c := conditions{loss: w.Scenario.Network.Loss}
+	for _, e := range w.Events {
+		switch {
+		case w.now < e.From || w.now >= e.Until:
+		case e.Do == scenario.LossBurst:
+			c.loss = 1 - (1-c.loss)*(1-e.Share)
+		case e.Do == scenario.Partition:
+			c.partitions = append(c.partitions, e.Side)
+		}
+	}
+	return c
+}
+
+func (w *world) parted(a, b plan.PeerID) bool {
+	for _, side := range w.conditions.partitions {
+		_, aCut := slices.BinarySearch(side, a)
+		_, bCut := slices.BinarySearch(side, b)
+		if aCut != bCut && w.Peers[a].Honest() && w.Peers[b].Honest() {
+			return true
+		}
+	}
+	return false
+}
+
+// send puts a datagram on the network, which may lose it in many ways.
+func (s *shard) send(n *node, d *peer.Datagram) {
+	size := len(d.Data) + headers
+	sent := &s.traffic[n.group].sent[d.Purpose]
+	sent.Packets++
+	sent.Bytes += int64(size)
+	s.meter(n, d.To)
+
+	leaves, to := s.now, peerAt(d.To)
+	if kbit := s.Scenario.Network.UplinkKbit; kbit > 0 && n.core != nil {
+		if n.uplinkFree-s.now > uplinkQueue {
+			return
+		}
+		leaves = max(leaves, n.uplinkFree) + time.Duration(size*8)*time.Millisecond/time.Duration(kbit)
+		n.uplinkFree = leaves
+	}
+	lost := float64(n.dice.Uint64()>>11)/(1<<53) < s.conditions.loss
+	if lost || to < 0 || int(to) >= len(s.Peers) || s.Links.Blocked(n.id, to) || s.parted(n.id, to) {
+		return
+	}
+
+	p := packets.Get().(*packet)
+	p.from, p.to, p.receiver = n.addr, d.To, to
+	p.arrives, p.tie = leaves+s.Links.Delay(n.id, to), n.nextTie()
+	p.size = int32(copy(p.data[:], d.Data))
+	for inbox := &s.shardOf(to).inbox; ; {
+		if p.next = inbox.Load(); inbox.CompareAndSwap(p.next, p) {
+			return
+		}
+	}
+}
+
+// arrive hands a packet to whoever is at its address now.
+func (s *shard) arrive(n *node, p *packet) {
+	if n.program == nil || p.to != n.addr || n.nat && !n.meter.Knows(p.from, s.now) {
+		packets.Put(p)
+		return
+	}
+	s.meter(n, p.from)
+	switch {
+	case !n.paused:
+		s.deliver(n, p)
+	case len(n.backlog) < socketBuffer:
+		n.backlog = append(n.backlog, p)
+	}
+}
+
+func (s *shard) deliver(n *node, p *packet) {
+	n.program.Receive(s.clock(n), p.from, p.data[:p.size])
+	packets.Put(p)
+	s.drain(n)
+}
+
+// meter notes a packet to or from an honest peer. Unless a NAT has to know,
+// it starts only as early as is needed to tell which addresses are new.
+func (s *shard) meter(n *node, other netip.AddrPort) {
+	if n.core == nil || !n.nat && s.now < s.From-meter.Memory {
+		return
+	}
+	t := &s.traffic[n.group]
+	isNew, lately := n.meter.Note(other, s.now)
+	if t.busiest = max(t.busiest, int64(lately)); isNew {
+		t.newAddresses++
+	}
+}

@@ -1,0 +1,192 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/meter"
+	"github.com/lanternway/lanternway/lab/plan"
+)
+
+// A program is what runs on a node: the protocol core, or an attacker.
+type program interface {
+	Receive(now time.Time, from netip.AddrPort, datagram []byte)
+	Wake(now time.Time)
+	Deadline() time.Time
+}
+
+// A node is the machine of one peer, whether it is up or not.
+type node struct {
+	// program is nil while the node is down. core is the same, if it is honest.
+	program program
+	core    *peer.Peer
+
+	id                   plan.PeerID
+	nat, paused, serving bool
+	group                senderGroup
+	addr                 netip.AddrPort
+	clock                time.Duration
+	// alarm is the time of the one alarm event that counts. Others are left over.
+	alarm      time.Duration
+	scheduled  uint64
+	dice       rand.PCG
+	uplinkFree time.Duration
+	meter      meter.Meter
+
+	started time.Duration
+	backlog []*packet
+	calls   []*call
+	disk    disk
+}
+
+func (n *node) awake() bool { return n.core != nil && !n.paused }
+
+func (n *node) nextTie() uint64 {
+	n.scheduled++
+	return uint64(n.id)<<36 + n.scheduled
+}
+
+func (s *shard) clock(n *node) time.Time { return epoch.Add(s.now + n.clock) }
+
+// obey does what the script says. A step may find its peer killed by
+// kill-holders, which the plan could not foresee.
+func (s *shard) obey(n *node, o order) {
+	switch o.Do {
+	case plan.Start:
+		s.boot(n, o)
+	case plan.Stop, plan.CutPower:
+		s.halt(n, o.Do)
+	case plan.Pause:
+		if n.awake() {
+			n.paused = true
+			s.change(n, history.Change{Kind: history.Paused})
+		}
+	case plan.Resume:
+		s.resume(n)
+	case plan.Backup:
+		n.disk.backUp()
+	case plan.Rebind:
+		n.addr, n.meter = addressOf(n.id, int32(len(s.Peers))+o.Index), meter.Meter{}
+		s.change(n, history.Change{Kind: history.Rebound})
+	default:
+		s.call(n, o.Step)
+	}
+}
+
+// config returns what a peer starts with at the given time.
+func (s *shard) config(n *node, at time.Duration) peer.Config {
+	secret := s.Secret(n.id)
+	return peer.Config{
+		Rules: s.rules, Self: s.firstContact(n.id).ID, Keys: &standIn{s.keys[n.id]}, Out: &s.output,
+		Seed: sha256.Sum256(binary.BigEndian.AppendUint64(secret[:], uint64(at))),
+	}
+}
+
+// firstContact returns who a peer is, and where it is until it is rebound.
+func (w *world) firstContact(id plan.PeerID) wire.Contact {
+	p := &w.Peers[id]
+	return wire.Contact{ID: identity.ID{Key: w.keys[id], Position: p.Position}, Addr: addressOf(id, p.Subnet)}
+}
+
+func (s *shard) boot(n *node, o order) {
+	cfg := s.config(n, s.now)
+	if cfg.Bootstrap = o.bootstrap; !s.Peers[n.id].Honest() {
+		s.launch(n, s.gang.Start(s.clock(n), n.id, cfg, nil))
+		return
+	}
+	n.disk.swap(o.Disk)
+	var err error
+	if n.core, err = peer.New(s.clock(n), cfg, s.contents(n)); err != nil {
+		panic(fmt.Sprintf("peer %d cannot read what it wrote: %v", n.id, err))
+	}
+	s.change(n, history.Change{Kind: history.Started, Disk: o.Disk, DiskAsOf: o.DiskAsOf})
+	s.launch(n, n.core)
+}
+
+func (s *shard) launch(n *node, p program) {
+	n.program, n.started, n.alarm, n.uplinkFree, n.group = p, s.now, history.Forever, s.now, attackers
+	n.dice.Seed(s.Scenario.Seed, n.nextTie())
+	s.drain(n)
+}
+
+func (s *shard) halt(n *node, how plan.Verb) {
+	if n.core == nil {
+		return
+	}
+	s.change(n, history.Change{Kind: history.Stopped})
+	s.abandonCalls(n)
+	n.disk.interrupt(how == plan.CutPower)
+	n.program, n.core, n.paused, n.serving, n.backlog, n.meter = nil, nil, false, false, nil, meter.Meter{}
+}
+
+// resume lets a peer find that time has passed, and read what came meanwhile.
+func (s *shard) resume(n *node) {
+	if !n.paused {
+		return
+	}
+	s.change(n, history.Change{Kind: history.Resumed})
+	n.paused, n.alarm = false, history.Forever
+	s.finishBatch(n)
+	for _, p := range n.backlog {
+		s.deliver(n, p)
+	}
+	n.backlog = nil
+	s.drain(n)
+}
+
+// ring wakes a peer. An alarm is not taken back when the deadline moves away,
+// as it does with most replies, so it often finds nothing due.
+func (s *shard) ring(n *node) {
+	if n.alarm == s.now && n.program != nil && !n.paused {
+		n.alarm = history.Forever
+		n.program.Wake(s.clock(n))
+		s.drain(n)
+	}
+}
+
+// drain does what a program has asked for, after any call into it.
+func (s *shard) drain(n *node) {
+	if n.core != nil {
+		s.noteRole(n)
+	}
+	out := &s.output
+	for i := range out.Datagrams {
+		s.send(n, &out.Datagrams[i])
+	}
+	if len(out.Writes) > 0 {
+		s.write(n, out.Writes)
+	}
+	for i := range out.Results {
+		s.returned(n, &out.Results[i])
+	}
+	out.Reset()
+
+	if at := max(n.program.Deadline().Sub(epoch)-n.clock, s.now); at < n.alarm {
+		n.alarm = at
+		s.schedule(n, at, alarm)
+	}
+}
+
+// noteRole counts what a peer sends while it catches up as a server's traffic,
+// since it is part of the price of serving.
+func (s *shard) noteRole(n *node) {
+	role := n.core.Role()
+	if n.group = clients; role == peer.Serving || role == peer.CatchingUp {
+		n.group = servers
+	}
+	if serving := role == peer.Serving; serving != n.serving {
+		kind := history.Client
+		if n.serving = serving; serving {
+			kind = history.Serving
+		}
+		s.change(n, history.Change{Kind: kind})
+	}
+}

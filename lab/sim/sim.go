@@ -1,0 +1,173 @@
+// Package sim runs a plan in virtual time, with the node's own protocol core
+// in every honest peer.
+//
+// No packet arrives sooner than the least delay of any link, so within a window
+// of that length peers cannot affect one another. The peers are divided into
+// shards, which run each window side by side. Between windows one goroutine
+// hands out the script's steps and writes down what came back. Each peer sees
+// its events in an order that depends only on their times and origins, so one
+// seed gives one history on any number of cores.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/bits"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/lab/attack"
+	"github.com/lanternway/lanternway/lab/calls"
+	"github.com/lanternway/lanternway/lab/check"
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/plan"
+	"github.com/lanternway/lanternway/lab/scenario"
+)
+
+// Options say how to run a plan. Only Replay has any effect on the history.
+type Options struct {
+	// Replay is the command that would run it again.
+	Replay string
+	// Cores is the most cores to use, or 0 for all.
+	Cores int
+	// Progress, if set, is told now and then how much of the virtual time has passed.
+	Progress func(done, total time.Duration)
+
+	// Explanations, if set, receives an account of the first Explain lookups that
+	// missed, of the slowest Explain others, and of every lookup of ExplainKeys.
+	Explanations io.Writer
+	Explain      int
+	ExplainKeys  []plan.KeyID
+}
+
+// Run simulates a scenario and writes its history into the folder dir.
+func Run(ctx context.Context, s *scenario.Scenario, dir string, o Options) (err error) {
+	p := plan.New(s)
+	attack.Place(p)
+	out, err := history.Create(dir, p.Run("sim", o.Replay, epoch))
+	if err != nil {
+		return err
+	}
+	w := newWorld(p, out, o)
+	defer w.crew.stop()
+	if err = w.run(ctx); err == nil {
+		err = w.explainer.finish()
+	}
+	return errors.Join(err, out.Close())
+}
+
+// epoch is what a correct clock reads at time 0.
+var epoch = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+const (
+	// Shards are many, so that cores finish a window together, but each has
+	// enough peers to have work in most windows.
+	peersPerShard = 64
+	maxShards     = 256
+	// eventsPerCore is the least work in a window for which another core pays.
+	eventsPerCore = 6
+	// longestTail outlasts a publish, or a lookup and those that follow it up.
+	longestTail = 2 * time.Minute
+)
+
+// A world is one run. Shards only read it, apart from their own peers. It is
+// changed between windows.
+type world struct {
+	*plan.Plan
+	options Options
+	rules   network.Rules
+	keys    []identity.Key
+	scribe  calls.Scribe
+	// settled is nil in a network that grows by joins.
+	settled *oracle
+	gang    *attack.Gang
+
+	shards []*shard
+	// news has a bit for each shard that has something to report.
+	news  [maxShards / 64]atomic.Uint64
+	crew  *crew
+	cores int
+
+	// The window is from now up to horizon.
+	begin, now, horizon time.Duration
+	conditions          conditions
+	director
+	ledger
+	explainer explainer
+}
+
+func newWorld(p *plan.Plan, out *history.Writer, o Options) *world {
+	w := &world{Plan: p, options: o, rules: p.Rules(), keys: make([]identity.Key, len(p.Peers))}
+	w.out, w.explainer.world = out, w
+	w.scribe = calls.Scribe{Plan: p, PublicKey: w.keyOf, Verifier: check.Verifier{
+		Network: w.rules.ID(), Epoch: epoch, PeerOf: w.peerOf,
+		Verify: func(signer, message, signature []byte) bool {
+			return standInVerify(identity.Key(signer), message, identity.Signature(signature))
+		},
+	}}
+	w.shards = make([]*shard, min(1<<bits.Len(uint(p.Scenario.Network.Nodes/peersPerShard)), maxShards))
+	w.crew = newCrew(min(cmp.Or(o.Cores, runtime.GOMAXPROCS(0)), len(w.shards)))
+	w.inParallel(len(w.shards), func(i int) { w.shards[i] = newShard(w, i) })
+	return w
+}
+
+func (w *world) run(ctx context.Context) error {
+	w.start()
+	runShard := func(i int) { w.shards[i].run() }
+	for window := 0; w.now <= w.Until || w.busy() && w.now < w.Until+longestTail; window++ {
+		if window%reviewEvery == 0 {
+			if w.review(); ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+		w.measure()
+		w.direct()
+		w.crew.run(len(w.shards), w.cores, runShard)
+		if w.now/time.Second != w.horizon/time.Second {
+			w.gang.Confer()
+		}
+		w.now = w.horizon
+		w.collect()
+	}
+	w.finish()
+	return nil
+}
+
+// reviewEvery is how many windows pass between calls of review.
+const reviewEvery = 32
+
+// review reports progress, and fits the number of cores to the recent work.
+func (w *world) review() {
+	events := 0
+	for _, s := range w.shards {
+		events, s.events = events+s.events, 0
+	}
+	w.cores = 1 + events/reviewEvery/eventsPerCore
+	if w.options.Progress != nil {
+		w.options.Progress(min(w.now, w.Until)-w.begin, w.Until-w.begin)
+	}
+}
+
+// inParallel runs long jobs on every core.
+func (w *world) inParallel(jobs int, job func(int)) { w.crew.run(jobs, jobs, job) }
+
+// shardOf deals peers out in turn, which spreads each attack over all shards.
+func (w *world) shardOf(peer plan.PeerID) *shard { return w.shards[int(peer)&(len(w.shards)-1)] }
+
+func (w *world) node(peer plan.PeerID) *node {
+	return &w.shardOf(peer).nodes[peer>>bits.TrailingZeros(uint(len(w.shards)))]
+}
+
+func (w *world) keyOf(peer plan.PeerID) identity.Key { return w.keys[peer] }
+
+func (w *world) peerOf(key [32]byte) plan.PeerID {
+	if peer := claimedPeer(key); peer >= 0 && int(peer) < len(w.keys) && w.keys[peer] == key {
+		return peer
+	}
+	return history.Stranger
+}
