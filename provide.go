@@ -31,6 +31,9 @@ type Offer struct {
 type Saved struct {
 	Record
 	Receipts []Receipt
+	// Cost is what the node had sent and received for the publish when it ended.
+	// It is set even if the publish failed.
+	Cost Traffic
 }
 
 // Provide publishes that this node has the content with the given key, in place
@@ -59,7 +62,7 @@ func (n *Node) publish(ctx context.Context, key Key, in peer.Intent) (saved Save
 		return saved, err
 	}
 	result := n.driver.Publish(ctx, in)
-	if result.Err != nil {
+	if saved.Cost = Traffic(result.Cost); result.Err != nil {
 		return saved, result.Err
 	}
 	saved.Record = recordFrom(result.Records[0])
