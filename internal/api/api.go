@@ -1,0 +1,167 @@
+// Package api is a node's HTTP API: the documents that it exchanges, the Server
+// that answers on loopback, and a Client. openapi.json describes it for others.
+package api
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway"
+)
+
+// DefaultAddr is where the API is unless the user says otherwise.
+const DefaultAddr = "127.0.0.1:7400"
+
+// An Offer is the body of a request to provide. All of it is optional.
+type Offer struct {
+	Addresses  []string `json:"addresses,omitempty"`
+	TTLSeconds *float64 `json:"ttl_seconds,omitempty"`
+	Renew      *bool    `json:"renew,omitempty"`
+}
+
+// A Record is a [lanternway.Record] in JSON.
+type Record struct {
+	Owner     lanternway.PeerKey `json:"owner"`
+	Seq       uint64             `json:"seq"`
+	Expires   time.Time          `json:"expires"`
+	Addresses []string           `json:"addresses"`
+	Signed    []byte             `json:"signed"`
+}
+
+// Saved answers a publish.
+type Saved struct {
+	Key lanternway.Key `json:"key"`
+	Record
+	Receipts []Receipt `json:"receipts"`
+	Report
+}
+
+// A Receipt is a [lanternway.Receipt] in JSON.
+type Receipt struct {
+	Peer      lanternway.PeerKey `json:"peer"`
+	Signature []byte             `json:"signature"`
+}
+
+// An Answer is what a lookup settled on.
+type Answer struct {
+	Records []Record `json:"records"`
+	// Next is the cursor for more records, or empty if there are none.
+	Next string `json:"next"`
+	// Settled is always true. It tells an Answer from the early records before it.
+	Settled bool `json:"settled"`
+	Report
+}
+
+// Early is a record that a lookup streams before it has settled.
+type Early struct {
+	Record
+	Settled bool `json:"settled"`
+}
+
+// A Report says how a lookup or a publish went, whether or not it succeeded.
+type Report struct {
+	// Cost is what the node had sent and received for the call when it ended.
+	Cost Traffic `json:"cost"`
+	// Steps are set if a lookup was asked to explain itself.
+	Steps []Step `json:"steps,omitempty"`
+}
+
+// Traffic counts datagrams, and their bytes with IP and UDP headers.
+type Traffic struct {
+	Packets uint64 `json:"packets"`
+	Bytes   uint64 `json:"bytes"`
+}
+
+// A Step is a [lanternway.Step] in JSON.
+type Step struct {
+	Peer    lanternway.PeerKey `json:"peer"`
+	Address string             `json:"address"`
+	Path    int                `json:"path"`
+	By      int                `json:"by"`
+	AskedMS float64            `json:"asked_ms"`
+	TookMS  float64            `json:"took_ms"`
+	Named   int                `json:"named"`
+	Outcome string             `json:"outcome"`
+}
+
+// Status is a [lanternway.Status] in JSON, with who and where the node is.
+type Status struct {
+	Peer lanternway.PeerKey `json:"peer"`
+	// Bootstrap is what another node needs in order to join through this one.
+	Bootstrap     string          `json:"bootstrap"`
+	Network       string          `json:"network"`
+	NetworkID     string          `json:"network_id"`
+	Role          lanternway.Role `json:"role"`
+	Listen        string          `json:"listen"`
+	Addresses     []string        `json:"addresses"`
+	Contacts      int             `json:"contacts"`
+	NetworkSize   int             `json:"network_size"`
+	Held          int             `json:"held"`
+	HeldBytes     int             `json:"held_bytes"`
+	Published     int             `json:"published"`
+	Unsaved       int             `json:"unsaved"`
+	DiskError     string          `json:"disk_error,omitempty"`
+	Time          time.Time       `json:"time"`
+	UptimeSeconds float64         `json:"uptime_seconds"`
+
+	Sent            map[string]Traffic `json:"sent"`
+	Received        Traffic            `json:"received"`
+	Dropped         map[string]uint64  `json:"dropped"`
+	Unsent          uint64             `json:"unsent"`
+	PuzzleChecks    uint64             `json:"puzzle_checks"`
+	SignatureChecks uint64             `json:"signature_checks"`
+}
+
+// A Table is a node's routing table.
+type Table struct {
+	Contacts []Contact `json:"contacts"`
+}
+
+// A Contact is one entry of a Table.
+type Contact struct {
+	Peer    lanternway.PeerKey `json:"peer"`
+	Address string             `json:"address"`
+}
+
+func recordFrom(r lanternway.Record) Record {
+	return Record{
+		Owner: r.Owner, Seq: r.Seq, Expires: r.Expires.UTC(), Signed: r.Signed,
+		Addresses: each(r.Addresses, multiaddr.Multiaddr.String),
+	}
+}
+
+func receiptFrom(r lanternway.Receipt) Receipt { return Receipt{r.Peer, r.Signature[:]} }
+
+func stepFrom(s lanternway.Step) Step {
+	return Step{
+		Peer: s.Peer, Address: udpMultiaddr(s.Addr), Path: s.Path, By: s.By,
+		AskedMS: milliseconds(s.Asked), TookMS: milliseconds(s.Took), Named: s.Named, Outcome: s.Outcome,
+	}
+}
+
+func contactFrom(c lanternway.Contact) Contact {
+	ip, _ := netip.ParseAddr(c.Host) // A routing table holds no host names.
+	return Contact{c.Key, udpMultiaddr(netip.AddrPortFrom(ip, c.Port))}
+}
+
+func udpMultiaddr(addr netip.AddrPort) string {
+	ip, version := addr.Addr().Unmap().WithZone(""), 6
+	if ip.Is4() {
+		version = 4
+	}
+	return fmt.Sprintf("/ip%d/%v/udp/%d", version, ip, addr.Port())
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+// each converts a list. It never returns nil, so that JSON has [] and not null.
+func each[From, To any](from []From, convert func(From) To) []To {
+	to := make([]To, len(from))
+	for i, v := range from {
+		to[i] = convert(v)
+	}
+	return to
+}

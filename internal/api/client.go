@@ -1,0 +1,172 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lanternway"
+)
+
+// A Client calls one node. It is safe for concurrent use.
+//
+// A call that the node refuses fails with a [*Problem], and still returns its
+// Report. A call that the node does not answer fails with [ErrNoNode].
+type Client struct {
+	// URL is where the node answers, such as http://127.0.0.1:7400.
+	URL  string
+	HTTP *http.Client
+}
+
+// A Query is a [lanternway.Query] for a Client.
+type Query struct {
+	Limit   int
+	Cursor  string
+	Early   func(Early)
+	Explain bool
+}
+
+// How long a client waits before it takes the node for hung. The node ends a
+// lookup within 10 seconds and a publish within 60.
+const (
+	readWait    = startWait + 20*time.Second
+	publishWait = startWait + 70*time.Second
+)
+
+// NewClient returns a client for the node at a URL, or at host:port.
+func NewClient(at string) *Client {
+	if !strings.Contains(at, "://") {
+		at = "http://" + at
+	}
+	// The zero Transport takes no proxy from the environment, as suits loopback.
+	transport := &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second}
+	return &Client{URL: strings.TrimSuffix(at, "/"), HTTP: &http.Client{Transport: transport}}
+}
+
+// Provide publishes that the node has key, and waits until that is saved.
+func (c *Client) Provide(ctx context.Context, key lanternway.Key, offer Offer) (Saved, error) {
+	body, err := json.Marshal(offer)
+	if err != nil {
+		return Saved{}, invalid("%w", err)
+	}
+	return call[Saved](ctx, c, request{method: http.MethodPut, path: providersOf(key), body: body})
+}
+
+// Withdraw ends the node's record for key, and waits until that is saved.
+func (c *Client) Withdraw(ctx context.Context, key lanternway.Key) (Saved, error) {
+	return call[Saved](ctx, c, request{method: http.MethodDelete, path: providersOf(key)})
+}
+
+// Find returns the records of those who provide key.
+func (c *Client) Find(ctx context.Context, key lanternway.Key, q Query) (Answer, error) {
+	return call[Answer](ctx, c, q.request(providersOf(key)))
+}
+
+// FindPeer returns a peer's address record.
+func (c *Client) FindPeer(ctx context.Context, key lanternway.PeerKey, q Query) (Answer, error) {
+	return call[Answer](ctx, c, q.request("/v1/peers/"+key.String()))
+}
+
+// Status returns how the node is doing.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, request{method: http.MethodGet, path: "/v1/status"})
+}
+
+// Table returns the node's routing table.
+func (c *Client) Table(ctx context.Context) (Table, error) {
+	return call[Table](ctx, c, request{method: http.MethodGet, path: "/v1/table"})
+}
+
+type request struct {
+	method, path string
+	body         []byte
+	early        func(Early)
+}
+
+func providersOf(key lanternway.Key) string { return "/v1/providers/" + key.String() }
+
+func (q Query) request(path string) request {
+	values := url.Values{}
+	if q.Limit != 0 {
+		values.Set("limit", strconv.Itoa(q.Limit))
+	}
+	if q.Cursor != "" {
+		values.Set("cursor", q.Cursor)
+	}
+	if q.Early != nil {
+		values.Set("early", "true")
+	}
+	if q.Explain {
+		values.Set("explain", "true")
+	}
+	return request{method: http.MethodGet, path: path + "?" + values.Encode(), early: q.Early}
+}
+
+func call[Reply any](ctx context.Context, c *Client, r request) (reply Reply, err error) {
+	wait := publishWait
+	if r.method == http.MethodGet {
+		wait = readWait
+	}
+	limited, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	req, err := http.NewRequestWithContext(limited, r.method, c.URL+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return reply, invalid("%q is not the URL of a node", c.URL)
+	}
+	response, err := c.HTTP.Do(req)
+	if err == nil {
+		defer response.Body.Close()
+		err = read(response, &reply, r.early)
+	}
+	if _, answered := errors.AsType[*Problem](err); answered || err == nil {
+		return reply, err
+	}
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		err = failure.Err
+	}
+	if ctx.Err() != nil {
+		return reply, ctx.Err()
+	}
+	return reply, fmt.Errorf("%w at %s: %w", ErrNoNode, c.URL, err)
+}
+
+// read passes on the early records of a response, and decodes its last document.
+func read(response *http.Response, reply any, early func(Early)) error {
+	if !strings.HasSuffix(response.Header.Get("Content-Type"), "json") {
+		return fmt.Errorf("some other program answers %q", response.Status)
+	}
+	for documents := json.NewDecoder(response.Body); ; {
+		var document json.RawMessage
+		var problem Problem
+		if err := documents.Decode(&document); err != nil {
+			return err
+		}
+		_ = json.Unmarshal(document, &problem) // Whatever fits is enough to tell the documents apart.
+
+		if early != nil && problem.Type == "" && !problem.Settled {
+			var record Early
+			if err := json.Unmarshal(document, &record); err != nil {
+				return err
+			}
+			early(record)
+			continue
+		}
+		_, _ = io.Copy(io.Discard, response.Body) // So that the connection can be used again.
+		switch err := json.Unmarshal(document, reply); {
+		case problem.Type != "":
+			return &problem
+		case response.StatusCode != http.StatusOK:
+			return fmt.Errorf("some other program answers %q", response.Status)
+		default:
+			return err
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package api
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lanternway"
+)
+
+// metrics writes Prometheus text by hand, since nearly all of it is one
+// snapshot of the node and a registry would only copy that.
+func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	s := h.node.Status()
+
+	roles := map[string]uint64{}
+	for _, role := range []lanternway.Role{lanternway.Joining, lanternway.Client, lanternway.CatchingUp, lanternway.Serving} {
+		roles[string(role)] = oneIf(role == s.Role)
+	}
+	packets, bytes := map[string]uint64{}, map[string]uint64{}
+	for purpose, sent := range s.Sent {
+		packets[purpose], bytes[purpose] = sent.Packets, sent.Bytes
+	}
+
+	labelled(w, "role", "1 for the part that the node plays.", "role", roles)
+	single(w, "uptime_seconds", "Time since the node started.", s.Uptime.Seconds())
+	single(w, "contacts", "Size of the routing table.", s.Contacts)
+	single(w, "network_size", "Estimate of the serving peers.", s.NetworkSize)
+	single(w, "held_records", "Live records held for others.", s.Held)
+	single(w, "held_bytes", "Room taken by records held for others.", s.HeldBytes)
+	single(w, "published_records", "The node's own records.", s.Published)
+	single(w, "unsaved_records", "The node's own records that are not saved.", s.Unsaved)
+	single(w, "disk_failing", "1 while the data folder cannot be written to.", oneIf(s.DiskErr != nil))
+	labelled(w, "sent_packets_total", "Datagrams sent.", "purpose", packets)
+	labelled(w, "sent_bytes_total", "Bytes sent, with IP and UDP headers.", "purpose", bytes)
+	single(w, "received_packets_total", "Datagrams accepted.", s.Received.Packets)
+	single(w, "received_bytes_total", "Bytes accepted, with IP and UDP headers.", s.Received.Bytes)
+	labelled(w, "dropped_packets_total", "Bad datagrams dropped.", "reason", s.Dropped)
+	single(w, "unsent_packets_total", "Datagrams that the system would not take.", s.Unsent)
+	single(w, "puzzle_checks_total", "Identities whose work was checked.", s.PuzzleChecks)
+	single(w, "signature_checks_total", "Signatures checked.", s.SignatureChecks)
+	h.lookups.snapshot().write(w, "lookups_total", "lookup_seconds")
+	h.publishes.snapshot().write(w, "publishes_total", "publish_seconds")
+	return nil
+}
+
+// bounds are the buckets of a call's wait, in seconds.
+var bounds = [...]float64{0.01, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 60}
+
+// calls counts the lookups or the publishes made through the API.
+type calls struct {
+	mu     sync.Mutex
+	totals totals
+}
+
+type totals struct {
+	outcomes map[string]uint64
+	within   [len(bounds)]uint64
+	count    uint64
+	seconds  float64
+}
+
+func (c *calls) count(took time.Duration, err error) {
+	outcome := "done"
+	if err != nil {
+		kind, known := strings.CutPrefix(ProblemOf(err).Type, typePrefix)
+		if outcome = kind; !known {
+			outcome = "abandoned"
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := &c.totals
+	if t.outcomes == nil {
+		t.outcomes = map[string]uint64{}
+	}
+	t.outcomes[outcome]++
+	t.count++
+	t.seconds += took.Seconds()
+	for i, bound := range bounds {
+		t.within[i] += oneIf(took.Seconds() <= bound)
+	}
+}
+
+func (c *calls) snapshot() totals {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := c.totals
+	t.outcomes = maps.Clone(t.outcomes)
+	return t
+}
+
+func (t totals) write(w io.Writer, counter, histogram string) {
+	labelled(w, counter, "Calls made through the API.", "outcome", t.outcomes)
+	name := family(w, histogram, "histogram", "How long those calls took.")
+	for i, bound := range bounds {
+		fmt.Fprintf(w, "%s_bucket{le=\"%v\"} %d\n", name, bound, t.within[i])
+	}
+	fmt.Fprintf(w, "%[1]s_bucket{le=\"+Inf\"} %[2]d\n%[1]s_count %[2]d\n%[1]s_sum %[3]v\n", name, t.count, t.seconds)
+}
+
+func single(w io.Writer, name, help string, value any) {
+	fmt.Fprintln(w, family(w, name, typeOf(name), help), value)
+}
+
+func labelled(w io.Writer, name, help, label string, values map[string]uint64) {
+	name = family(w, name, typeOf(name), help)
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		fmt.Fprintf(w, "%s{%s=%q} %d\n", name, label, key, values[key])
+	}
+}
+
+// family introduces a metric, and returns its full name.
+func family(w io.Writer, name, kind, help string) string {
+	name = "lanternway_" + name
+	fmt.Fprintf(w, "# HELP %[1]s %[2]s\n# TYPE %[1]s %[3]s\n", name, help, kind)
+	return name
+}
+
+func typeOf(name string) string {
+	if strings.HasSuffix(name, "_total") {
+		return "counter"
+	}
+	return "gauge"
+}
+
+func oneIf(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+
+	"github.com/lanternway/lanternway"
+)
+
+// A Problem is an RFC 9457 problem document. As an error, it unwraps to the one
+// that its type stands for, such as [lanternway.ErrNotFound].
+type Problem struct {
+	Type   string `json:"type"`
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+	// Instance is the path that was asked for.
+	Instance string `json:"instance,omitempty"`
+	// Hint says what to do about it.
+	Hint string `json:"hint,omitempty"`
+	// Settled is true for not-found, the one problem that is also an answer.
+	Settled bool `json:"settled,omitempty"`
+	Report
+}
+
+func (p *Problem) Error() string { return p.Detail }
+
+func (p *Problem) Unwrap() error {
+	for _, k := range kinds {
+		if p.Type == typePrefix+k.name {
+			return k.err
+		}
+	}
+	return nil
+}
+
+// ErrNoNode means that a Client got no answer, or none that a node would give.
+var ErrNoNode = errors.New("no node to talk to")
+
+var (
+	errForbidden = errors.New("forbidden")
+	errNoRoute   = errors.New("no such route")
+	errMethod    = errors.New("method not allowed")
+	errStarting  = errors.New("the node is still starting")
+)
+
+const typePrefix = "urn:lanternway:problem:"
+
+// kinds are the types of problem. An error that is several at once has the
+// status of the first, and the hint of the last that has one: that is its cause.
+var kinds = []struct {
+	err    error
+	status int
+	name   string
+	hint   string
+}{
+	{lanternway.ErrInvalid, http.StatusBadRequest, "invalid", ""},
+	{errForbidden, http.StatusForbidden, "forbidden", ""},
+	{errNoRoute, http.StatusNotFound, "no-route", "/openapi.json lists what there is"},
+	{errMethod, http.StatusMethodNotAllowed, "method", ""},
+	{lanternway.ErrNotFound, http.StatusNotFound, "not-found", ""},
+	{lanternway.ErrNotSaved, http.StatusServiceUnavailable, "not-saved",
+		"wait for more peers to join, or try again; unless told not to renew the record, the node keeps trying by itself"},
+	{lanternway.ErrTimedOut, http.StatusGatewayTimeout, "timed-out", "try again; a time-out does not mean that nothing is there"},
+	{lanternway.ErrNoPeers, http.StatusServiceUnavailable, "no-peers",
+		"check the node's bootstrap peers, and that UDP can leave this machine"},
+	{lanternway.ErrDisk, http.StatusServiceUnavailable, "disk", "free some space on the disk that has the node's data folder"},
+	{lanternway.ErrBusy, http.StatusServiceUnavailable, "busy", "make fewer calls at once"},
+	{lanternway.ErrClosed, http.StatusServiceUnavailable, "stopping", "start the node again"},
+	{errStarting, http.StatusServiceUnavailable, "starting", "its first start mints an identity, which can take minutes"},
+}
+
+// ProblemOf describes any error as a Problem.
+func ProblemOf(err error) *Problem {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p
+	}
+	p := &Problem{Detail: err.Error(), Settled: errors.Is(err, lanternway.ErrNotFound)}
+	for _, k := range kinds {
+		if errors.Is(err, k.err) {
+			if p.Type == "" {
+				p.Type, p.Title, p.Status = typePrefix+k.name, k.err.Error(), k.status
+			}
+			p.Hint = cmp.Or(k.hint, p.Hint)
+		}
+	}
+	if p.Type == "" {
+		p.Type, p.Status = "about:blank", http.StatusServiceUnavailable
+		p.Title = http.StatusText(p.Status)
+	}
+	return p
+}
