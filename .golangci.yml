@@ -29,6 +29,8 @@ linters:
     nolintlint:
       require-explanation: true
       require-specific: true
+    staticcheck:
+      checks: [all, -QF*, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022] # The defaults, less the suggested rewrites.
     revive:
       rules:
         - name: package-comments
