@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/api"
+)
+
+const apiVariable = "LANTERNWAY_API"
+
+// A client is what the commands that talk to a node share.
+type client struct {
+	*api.Client
+	json bool
+}
+
+func newClient(cmd *cobra.Command) *client {
+	c := new(client)
+	at := cmd.Flags().String("api", "", "the node's `URL` (default $"+apiVariable+", or http://"+api.DefaultAddr+")")
+	cmd.Flags().BoolVar(&c.json, "json", false, "print what the HTTP API answers, one JSON document a line")
+	cmd.PreRun = func(*cobra.Command, []string) {
+		c.Client = api.NewClient(cmp.Or(*at, os.Getenv(apiVariable), api.DefaultAddr))
+	}
+	return c
+}
+
+// print shows a node's reply as JSON or in words, or else why there was none.
+func (c *client) print(reply any, err error, words func()) error {
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
+		reply = problem
+	} else if err != nil {
+		return err
+	}
+	if c.json {
+		return cmp.Or(json.NewEncoder(os.Stdout).Encode(reply), err)
+	}
+	if err == nil {
+		words()
+	}
+	return err
+}
+
+const whatHelp = `WHAT is a file, 64 or 40 hex digits, a CID or a magnet link. A file stands for
+its SHA-256; if its name reads as a hash, write ./NAME.`
+
+// keyOf returns the key that the user means by what.
+func keyOf(what string) (lanternway.Key, error) {
+	key, invalid := lanternway.ParseKey(what)
+	if invalid == nil {
+		return key, nil
+	}
+	f, err := os.Open(what)
+	if errors.Is(err, fs.ErrPermission) {
+		return key, err
+	}
+	if err != nil {
+		return key, hintedError{invalid, "there is no file of that name either"}
+	}
+	defer f.Close()
+	if info, err := f.Stat(); err == nil && info.IsDir() {
+		return key, hintedError{fmt.Errorf("%s is a folder", what), "for all the files in it: find FOLDER -type f | lanternway provide -"}
+	}
+	return lanternway.KeyOf(f)
+}
+
+// count returns n and a noun, such as "1 peer" or "2 peers".
+func count[N int | uint64](n N, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+func traffic(t api.Traffic) string { return count(t.Packets, "packet") + ", " + size(t.Bytes) }
+
+func size(bytes uint64) string {
+	n, unit := float64(bytes)/1000, 0
+	for ; n >= 1000; n /= 1000 {
+		unit++
+	}
+	return fmt.Sprintf("%.1f %cB", n, "kMGTPE"[unit])
+}
+
+func localTime(t time.Time) string { return t.Local().Format(time.RFC3339) }

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/api"
+)
+
+func findCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "find WHAT",
+		Short: "Find who has some content",
+		Long:  "Find who has some content. Each line has a peer, its addresses and their expiry.\n\n" + whatHelp,
+	}
+	q := lookupCommand(cmd, keyOf, (*api.Client).Find)
+	cmd.Flags().IntVar(&q.Limit, "limit", lanternway.DefaultLimit, "show at most `N` providers")
+	cmd.Flags().StringVar(&q.Cursor, "cursor", "", "go on from the `CURSOR` where an earlier find ended")
+	return cmd
+}
+
+func peerCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "peer PEERKEY", Short: "Find where a peer can be reached now"}
+	lookupCommand(cmd, lanternway.ParsePeerKey, (*api.Client).FindPeer)
+	return cmd
+}
+
+// lookupCommand makes cmd look up its argument, and returns the query that it will use.
+func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
+	find func(*api.Client, context.Context, Key, api.Query) (api.Answer, error),
+) *api.Query {
+	c, q := newClient(cmd), new(api.Query)
+	early := cmd.Flags().Bool("early", false, "show records as they arrive, before the answer is settled")
+	cmd.Flags().BoolVar(&q.Explain, "explain", false, "show each path, and what went wrong on it")
+	cmd.Args = takes(cobra.ExactArgs(1))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		key, err := parse(args[0])
+		if err != nil {
+			return err
+		}
+		if *early {
+			q.Early = func(r api.Early) {
+				_ = c.print(r, nil, func() { fmt.Println(recordLine(r.Record), " (early)") })
+			}
+		}
+		answer, err := find(c.Client, cmd.Context(), key, *q)
+		if len(answer.Steps) > 0 && !c.json {
+			explain(os.Stdout, answer.Report)
+		}
+		if errors.Is(err, lanternway.ErrNotFound) {
+			err = hintedError{err, fmt.Sprintf("nobody has a live record for %v", key)}
+		}
+		return c.print(answer, err, func() { printAnswer(answer) })
+	}
+	return q
+}
+
+func printAnswer(answer api.Answer) {
+	for _, r := range answer.Records {
+		fmt.Println(recordLine(r))
+	}
+	if answer.Next != "" {
+		fmt.Fprintf(os.Stderr, "There may be more: raise --limit, or go on with --cursor=%s\n", answer.Next)
+	}
+}
+
+func recordLine(r api.Record) string {
+	addresses := make([]string, len(r.Addresses))
+	for i, address := range r.Addresses {
+		// An address is a stranger's word, and must not get to steer the terminal.
+		addresses[i] = strings.Trim(strconv.Quote(address), `"`)
+	}
+	return fmt.Sprintf("%v  %s  until %s", r.Owner, cmp.Or(strings.Join(addresses, ","), "-"), localTime(r.Expires))
+}

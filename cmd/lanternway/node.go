@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/api"
+)
+
+type nodeOptions struct {
+	config       lanternway.Config
+	network, api string
+	bootstrap    []string
+}
+
+func nodeCommand() *cobra.Command {
+	var o nodeOptions
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run a node",
+		Long: `Run a node until it is interrupted. Its first start mints an identity, which
+takes about a minute on a laptop. It logs to standard error.`,
+		Args: takes(cobra.NoArgs),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx, stop := untilStopped(cmd.Context())
+			defer stop()
+			return o.run(ctx)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.config.Dir, "data", defaultData(), "the `DIR` for the node's identity and records")
+	flags.StringVar(&o.network, "network", "", "the network `FILE` (default: the one that the data folder last joined)")
+	flags.StringVar(&o.config.Listen, "listen", lanternway.DefaultListen, "the UDP `ADDR` for other peers")
+	flags.StringVar(&o.api, "api", api.DefaultAddr, "the loopback `ADDR` for the HTTP API")
+	flags.StringArrayVar(&o.bootstrap, "bootstrap", nil, "a `PEER` to join through, as KEY@host:port; may be repeated")
+	flags.DurationVar(&o.config.ClockOffset, "clock-offset", 0, "added to the clock, for a machine where it is wrong and cannot be set")
+	return cmd
+}
+
+func (o *nodeOptions) run(ctx context.Context) (err error) {
+	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	if o.config.Bootstrap, err = parseContacts(o.bootstrap); err != nil {
+		return err
+	}
+	if o.network != "" {
+		if o.config.Network, err = lanternway.LoadNetwork(o.network); err != nil {
+			return hintedError{err, networkHint}
+		}
+	}
+	server, err := api.Listen(o.api, log)
+	if err != nil {
+		return hintedError{fmt.Errorf("cannot serve the API: %w", err), "is a node running already? If not, choose another address with --api"}
+	}
+	defer server.Close()
+
+	node, err := o.start(ctx, log)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil // The user did not want to wait for the mint.
+		}
+		return err
+	}
+	slim()
+	server.Open(api.Routes(node))
+	log.Info("started", "network", node.Network().Name, "peer", node.Key(), "listen", node.Addr(), "api", server.URL(), "data", o.config.Dir)
+
+	<-ctx.Done()
+	defer log.Info("stopped")
+	return node.Close()
+}
+
+const networkHint = `get the network file from your community and pass it with --network, or found one with "lanternway network new NAME"`
+
+func (o *nodeOptions) start(ctx context.Context, log *slog.Logger) (*lanternway.Node, error) {
+	bar := newProgress(func(text string) { log.Info(text) })
+	defer bar.clear()
+	o.config.Logger = log
+	o.config.Minting = func(tried, expected uint64) {
+		// Minting is a lottery, so the bar shows the chance of having won by now.
+		bar.show(-math.Expm1(-float64(tried)/float64(expected)),
+			fmt.Sprintf("minting an identity: %d tries, of %d on average", tried, expected))
+	}
+	node, err := lanternway.Start(ctx, o.config)
+	if errors.Is(err, lanternway.ErrNoNetwork) {
+		err = hintedError{err, networkHint}
+	}
+	return node, err
+}
+
+// slim fits the runtime to a node that has minted. The protocol runs one step
+// at a time, and each further thread costs memory and spins when it wakes.
+func slim() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
+	debug.FreeOSMemory()
+}
+
+func parseContacts(texts []string) (contacts []lanternway.Contact, err error) {
+	for _, text := range texts {
+		contact, err := lanternway.ParseContact(text)
+		if err != nil {
+			return nil, hintedError{err, `"lanternway status" on a member shows what to pass to --bootstrap`}
+		}
+		contacts = append(contacts, contact)
+	}
+	return contacts, nil
+}
+
+// defaultData returns where this system keeps a user's data, or "" if it has no such place.
+func defaultData() string {
+	base, err := os.UserConfigDir()
+	if runtime.GOOS == "linux" {
+		if base, err = os.Getenv("XDG_DATA_HOME"), nil; base == "" {
+			base, err = os.UserHomeDir()
+			base = filepath.Join(base, ".local", "share")
+		}
+	}
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(base, "lanternway")
+}
