@@ -84,7 +84,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 		Logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 	})
 	if errors.Is(err, peer.ErrCorrupt) {
-		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		err = store.Corrupt(cfg.Dir, err)
 	}
 	if err != nil {
 		return nil, err

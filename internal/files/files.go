@@ -58,7 +58,7 @@ func Replace(path string, perm os.FileMode, write func(*os.File) error) error {
 		_ = os.Remove(temp) // The first error is the one worth reporting.
 		return err
 	}
-	return syncFolder(filepath.Dir(path))
+	return SyncFolder(filepath.Dir(path))
 }
 
 // MakeFolder makes a folder that is private to its user and survives a power
@@ -75,10 +75,11 @@ func MakeFolder(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return syncFolder(parent)
+	return SyncFolder(parent)
 }
 
-func syncFolder(dir string) error {
+// SyncFolder makes the names in dir durable.
+func SyncFolder(dir string) error {
 	if runtime.GOOS == "windows" {
 		return nil // It has no way to, and NTFS journals names by itself.
 	}
