@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 
@@ -101,6 +102,8 @@ func writeTOML(path string, perm os.FileMode, heading string, v any) error {
 	})
 }
 
+var wrongType = regexp.MustCompile(`^cannot decode TOML (.+?) into`)
+
 // decode refuses keys that v has no place for, since they are likely typos.
 func decode(path string, text []byte, v any) error {
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
@@ -110,7 +113,12 @@ func decode(path string, text []byte, v any) error {
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
-		return &Error{path, line, errors.New(strings.TrimPrefix(bad.Error(), "toml: "))}
+		what := strings.TrimPrefix(bad.Error(), "toml: ")
+		// The library would go on to name our Go types.
+		if m := wrongType.FindStringSubmatch(what); m != nil {
+			what = fmt.Sprintf("%s cannot be this %s", strings.Join(bad.Key(), "."), m[1])
+		}
+		return &Error{path, line, errors.New(what)}
 	}
 	if err != nil {
 		return &Error{Path: path, Err: err}
