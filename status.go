@@ -24,7 +24,7 @@ type Status struct {
 	// Published counts the node's own records, its address record included, and
 	// Unsaved those of them whose last version is not saved.
 	Published, Unsaved int
-	// DiskErr is why the node signs for nothing, if its disk is the reason.
+	// DiskErr is why the node takes no new records, if its disk is the reason.
 	DiskErr error
 	Uptime  time.Duration
 

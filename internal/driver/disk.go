@@ -12,6 +12,8 @@ import (
 type Disk interface {
 	// Write makes entries durable, in order. It may be retried if it fails.
 	Write(entries []peer.Entry) error
+	// Tidy does the upkeep between writes. It fails if room is running out.
+	Tidy() error
 	Close() error
 }
 
@@ -43,19 +45,35 @@ func (d *Driver) queueWrites() {
 // write commits the backlog until ctx ends. What arrives during one commit goes
 // into the next, so the slower the disk, the more writes share a sync.
 func (d *Driver) write(ctx context.Context) {
+	// While retry is set the disk is in trouble, and what failed waits for it.
 	var retry <-chan time.Time
-	for written := d.written; ; {
+	for {
+		written := d.written
+		if !d.commit() {
+			written, retry = nil, time.After(retryPeriod)
+		} else if retry == nil {
+			retry = d.tidy()
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-written:
 		case <-retry:
-		}
-		written, retry = d.written, nil
-		if !d.commit() {
-			written, retry = nil, time.After(retryPeriod)
+			retry = nil
 		}
 	}
+}
+
+// tidy returns when to try again, or nil if all is well.
+func (d *Driver) tidy() <-chan time.Time {
+	began := time.Now()
+	err := d.disk.Tidy()
+	d.step(func(time.Time) { d.core.DiskLow(err) })
+	if err == nil {
+		return nil
+	}
+	// A large store takes a while to fail, and must not be kept at it.
+	return time.After(max(retryPeriod, 20*time.Since(began)))
 }
 
 func (d *Driver) commit() bool {
@@ -65,15 +83,13 @@ func (d *Driver) commit() bool {
 	if len(batch) == 0 {
 		return true
 	}
-	err := d.disk.Write(batch)
-	d.step(func(now time.Time) {
-		if err != nil {
-			d.core.DiskFailed(now, err)
-			return
-		}
-		// A copy, so that the memory of a burst is let go.
-		d.backlog = append([]peer.Entry(nil), d.backlog[len(batch):]...)
-		d.core.Synced(now, len(batch))
-	})
-	return err == nil
+	if err := d.disk.Write(batch); err != nil {
+		d.step(func(now time.Time) { d.core.DiskFailed(now, err) })
+		return false
+	}
+	d.mu.Lock()
+	d.backlog = append([]peer.Entry(nil), d.backlog[len(batch):]...) // A copy lets the memory of a burst go.
+	d.mu.Unlock()
+	d.step(func(now time.Time) { d.core.Synced(now, len(batch)) })
+	return true
 }

@@ -32,6 +32,9 @@ type Copy struct {
 
 // A Keeper is the set of copies that one peer holds.
 type Keeper struct {
+	// Full makes Put act as if the quota were used up.
+	Full bool
+
 	// copies is sorted by point, then owner, so a key and a stretch of the key
 	// space are both slices of it.
 	copies []Copy
@@ -67,7 +70,7 @@ func (k *Keeper) Put(now time.Time, r record.Record, home record.Home, point key
 	c := Copy{Record: r, Point: point, Since: now.UnixMilli(), Until: until, Home: home, owner: r.Version().Owner}
 	i, found := slices.BinarySearchFunc(k.copies, c, compare)
 	if !found {
-		if k.bytes+len(r.Signed()) > k.quota {
+		if k.Full || k.bytes+len(r.Signed()) > k.quota {
 			return Copy{}, false, ErrFull
 		}
 		k.copies = slices.Insert(k.copies, i, c)

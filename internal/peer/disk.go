@@ -13,7 +13,7 @@ const maxWaiters = 1024
 type disk struct {
 	written, synced int
 	waiters         []waiter
-	failure         error
+	failure, low    error
 }
 
 type waiter struct {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"net/netip"
@@ -28,7 +29,7 @@ type Status struct {
 	// Owned counts the records that the peer publishes, and Unsaved those of
 	// them whose last version is not saved.
 	Owned, Unsaved int
-	// DiskErr is why writes fail, if they do.
+	// DiskErr is why writes fail or soon may.
 	DiskErr error
 	Counters
 }
@@ -114,7 +115,7 @@ func (p *Peer) Counters() Counters { return p.counters }
 func (p *Peer) Status(now time.Time) Status {
 	s := Status{
 		Role: p.Role(), Contacts: p.table.Len(), NetworkSize: p.networkSize(),
-		HeldBytes: p.keeper.Bytes(), DiskErr: p.disk.failure, Counters: p.counters,
+		HeldBytes: p.keeper.Bytes(), DiskErr: cmp.Or(p.disk.failure, p.disk.low), Counters: p.counters,
 	}
 	if p.address.public.IsValid() {
 		s.Addresses = []netip.AddrPort{p.address.public}

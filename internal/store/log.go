@@ -60,13 +60,15 @@ func parseHead(log []byte) (h head, err error) {
 	return h, nil
 }
 
-func entrySize(e peer.Entry) int { return 1 + 2 + len(e.Key) + 3 + len(e.Value) }
+func entriesSize(entries []peer.Entry) (size int) {
+	for _, e := range entries {
+		size += 1 + 2 + len(e.Key) + 3 + len(e.Value)
+	}
+	return size
+}
 
 func (h head) frame(entries []peer.Entry) []byte {
-	size := 0
-	for _, e := range entries {
-		size += entrySize(e)
-	}
+	size := entriesSize(entries)
 	b := binary.BigEndian.AppendUint32(make([]byte, 4, frameHead+size), uint32(size))
 	for _, e := range entries {
 		b = append(binary.BigEndian.AppendUint16(append(b, byte(e.Shelf)), uint16(len(e.Key))), e.Key...)

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -132,25 +131,31 @@ func Corrupt(dir string, damage error) error {
 }
 
 // open opens the log, and returns what it holds.
-func (s *Store) open() (entries []peer.Entry, err error) {
-	if s.file, err = os.OpenFile(s.path, os.O_RDWR, 0); err != nil {
+func (s *Store) open() ([]peer.Entry, error) {
+	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
+	if err != nil {
 		return nil, err
 	}
 	// A node that was killed may have left frames, or the log's very name, in
 	// the system's cache alone. From here on they count as durable.
-	if err = errors.Join(s.file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err == nil {
-		s.size, err = s.file.Seek(0, io.SeekEnd)
+	entries, err := s.read()
+	if err = errors.Join(err, file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	if err == nil {
-		s.head, entries, err = s.read(s.size)
-	}
+	s.file = file
+	return entries, nil
+}
+
+func (s *Store) read() ([]peer.Entry, error) {
+	log, err := os.ReadFile(s.path)
 	if err != nil {
-		return nil, errors.Join(err, s.closeFile())
+		return nil, err
 	}
-	s.live = headSize
-	for _, e := range entries {
-		s.live += int64(entrySize(e))
+	h, entries, err := replay(log)
+	if err != nil {
+		return nil, Corrupt(filepath.Dir(s.path), err)
 	}
+	s.head, s.size, s.live = h, int64(len(log)), int64(entriesSize(entries))
 	return entries, nil
 }
 
@@ -168,26 +173,17 @@ func (s *Store) closeFile() (err error) {
 	return err
 }
 
-// read replays the first size bytes of the log.
-func (s *Store) read(size int64) (head, []peer.Entry, error) {
-	log := make([]byte, size)
-	if _, err := s.file.ReadAt(log, 0); err != nil {
-		return head{}, nil, err
-	}
-	h, entries, err := replay(log)
-	if err != nil {
-		return head{}, nil, Corrupt(filepath.Dir(s.path), err)
-	}
-	return h, entries, nil
-}
-
+// compact closes the log first, because Windows cannot replace an open file,
+// and so that nothing more is written to one that turns out to be damaged.
 func (s *Store) compact() error {
-	_, entries, err := s.read(s.head.end)
+	if err := s.closeFile(); err != nil {
+		return err
+	}
+	entries, err := s.read()
 	if err != nil {
 		return err
 	}
-	// Windows cannot replace a file that is open.
-	return errors.Join(s.closeFile(), s.replace(entries), s.reopen())
+	return errors.Join(s.replace(entries), s.reopen())
 }
 
 // replace makes the log one that holds just entries.

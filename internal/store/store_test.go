@@ -1,0 +1,187 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lanternway/internal/peer"
+)
+
+// A model is what a store should hold.
+type model map[place]string
+
+func (m model) with(entries []peer.Entry) model {
+	next := model{}
+	maps.Copy(next, m)
+	for _, e := range entries {
+		if next[place{e.Shelf, e.Key}] = e.Value; e.Value == "" {
+			delete(next, place{e.Shelf, e.Key})
+		}
+	}
+	return next
+}
+
+func (m model) is(entries []peer.Entry) bool {
+	return len(entries) == len(m) && maps.Equal(m, model{}.with(entries))
+}
+
+// batch writes and deletes among few keys, so that most entries are replaced.
+func batch(r *rand.Rand) (entries []peer.Entry) {
+	for range 1 + r.IntN(12) {
+		value := strings.Repeat(fmt.Sprint(r.Uint64()), r.IntN(20))
+		entries = append(entries, peer.Entry{Shelf: peer.Shelf(r.IntN(peer.Shelves)), Key: fmt.Sprint(r.IntN(30)), Value: value})
+	}
+	return entries
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t testing.TB, dir string, want model) *Store {
+	t.Helper()
+	s, entries, err := Open(dir)
+	check(t, err)
+	t.Cleanup(func() { check(t, s.Close()) })
+	if !want.is(entries) {
+		t.Fatalf("opened with %d entries, which are not the %d written", len(entries), len(want))
+	}
+	return s
+}
+
+func image(t testing.TB, s *Store) []byte {
+	t.Helper()
+	b, err := os.ReadFile(s.path)
+	check(t, err)
+	return b
+}
+
+func TestKeepsWhatWasWrittenAndStaysSmall(t *testing.T) {
+	dir, r, want := t.TempDir(), rand.New(rand.NewPCG(1, 1)), model{}
+	for range 4 {
+		s := open(t, dir, want)
+		for range 100 {
+			entries := slices.Concat(batch(r), batch(r), batch(r), batch(r), batch(r))
+			check(t, s.Write(entries))
+			check(t, s.Tidy())
+			want = want.with(entries)
+			if s.size < s.head.end+reserve || s.size > 2*slack {
+				t.Fatalf("the file has %d bytes, for a log of %d", s.size, s.head.end)
+			}
+		}
+		check(t, s.Close())
+	}
+	open(t, dir, want)
+}
+
+// The power fails during a sync, so any of the sectors written since the last
+// one may have reached the disk: those of the frame, and the head before it.
+func TestPowerCutLosesNothingConfirmed(t *testing.T) {
+	const sector = 512
+	r, want := rand.New(rand.NewPCG(2, 2)), model{}
+	s := open(t, t.TempDir(), want)
+	check(t, s.Tidy())
+	oldHead := s.head.bytes()
+	for range 40 {
+		before, entries := image(t, s), batch(r)
+		check(t, s.Write(entries))
+		after := image(t, s)
+		for range 10 {
+			cut := slices.Clone(before)
+			for at := headSize; at < int(s.head.end); at += sector {
+				if r.IntN(4) > 0 {
+					copy(cut[at:at+sector], after[at:])
+				}
+			}
+			if r.IntN(2) == 0 {
+				copy(cut, oldHead)
+			}
+			if _, got, err := replay(cut); err != nil || !want.is(got) && !want.with(entries).is(got) {
+				t.Fatalf("the log holds neither what it did before the write nor after; error: %v", err)
+			}
+		}
+		want, oldHead = want.with(entries), before[:sector]
+	}
+}
+
+func TestWritesOverAFrameThatWasCutShort(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, nil)
+	torn := s.head.frame([]peer.Entry{{Key: "never confirmed", Value: strings.Repeat("x", 1000)}})
+	_, err := s.file.WriteAt(torn[:500], s.head.end)
+	check(t, errors.Join(err, s.Close()))
+
+	s = open(t, dir, nil)
+	entries := []peer.Entry{{Key: "k", Value: "v"}}
+	check(t, errors.Join(s.Write(entries), s.Close()))
+	open(t, dir, model{}.with(entries))
+}
+
+func sample(t testing.TB) []byte {
+	r, s := rand.New(rand.NewPCG(3, 3)), open(t, t.TempDir(), nil)
+	for range 3 {
+		check(t, s.Write(batch(r)))
+	}
+	return image(t, s)
+}
+
+func TestAnyDamageIsNoticed(t *testing.T) {
+	log := sample(t)
+	for at := range log {
+		if _, _, err := replay(log[:at]); err == nil {
+			t.Fatalf("cut short at %d, and no error", at)
+		}
+		log[at] ^= 1 << (at % 8)
+		if _, _, err := replay(log); err == nil && (at < len(head{}.bytes()) || at >= headSize) {
+			t.Fatalf("a bit flipped at %d, and no error", at)
+		}
+		log[at] ^= 1 << (at % 8)
+	}
+}
+
+func TestCorruptStoreIsLeftAsItIs(t *testing.T) {
+	dir, log := t.TempDir(), sample(t)
+	log[len(log)-1]++
+	path := filepath.Join(dir, Name)
+	check(t, os.WriteFile(path, log, 0o600))
+	if _, _, err := Open(dir); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), path) {
+		t.Fatalf("got %v", err)
+	}
+	if after, err := os.ReadFile(path); err != nil || !slices.Equal(after, log) {
+		t.Fatalf("the evidence was changed; error: %v", err)
+	}
+	check(t, os.Remove(path))
+	open(t, dir, nil)
+}
+
+func TestNothingIsWrittenToALogFoundDamaged(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	check(t, s.Write([]peer.Entry{{Key: "k", Value: strings.Repeat("x", 2*slack)}}))
+	_, err := s.file.WriteAt([]byte("rot"), slack)
+	check(t, err)
+	if tidied, written := s.Tidy(), s.Write(nil); !errors.Is(tidied, ErrCorrupt) || !errors.Is(written, ErrCorrupt) {
+		t.Fatalf("got %v, then %v", tidied, written)
+	}
+}
+
+func FuzzReplay(f *testing.F) {
+	h := head{seed: 7, end: headSize}
+	f.Add(h.frame([]peer.Entry{{Key: "k", Value: "v"}, {Key: "k"}}))
+	f.Fuzz(func(t *testing.T, rest []byte) {
+		values{}.apply(rest)
+		log := slices.Concat(h.bytes(), make([]byte, headSize-len(h.bytes())), rest)
+		if got, _, err := replay(log); err != nil || got.end > int64(len(log)) {
+			t.Fatalf("the log ends at %d of %d; error: %v", got.end, len(log), err)
+		}
+	})
+}

@@ -1,0 +1,41 @@
+package udp
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func TestOneSocketForBothVersions(t *testing.T) {
+	s, err := Listen(":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	received, done := make(chan peer.Datagram), make(chan struct{})
+	go func() {
+		defer close(done)
+		s.Serve(func(from netip.AddrPort, b []byte) { received <- peer.Datagram{To: from, Data: make([]byte, len(b))} })
+	}()
+
+	ips := []string{"127.0.0.1"}
+	if v6, err := Listen("[::1]:0"); err == nil && v6.Close() == nil {
+		ips = append(ips, "::1")
+	} else {
+		t.Log("this machine has no IPv6, so the socket must do without")
+	}
+	for _, ip := range ips {
+		self := netip.AddrPortFrom(netip.MustParseAddr(ip), s.Addr().Port())
+		if failed := s.Send([]peer.Datagram{{}, {To: self, Data: make([]byte, wire.MaxDatagram+1)}}); failed != 1 {
+			t.Fatalf("%d sends failed, want only the one to nowhere", failed)
+		}
+		if got := <-received; got.To != self || len(got.Data) <= wire.MaxDatagram {
+			t.Errorf("got %d bytes from %v, want too many from %v", len(got.Data), got.To, self)
+		}
+	}
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	<-done
+}
