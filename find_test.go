@@ -1,0 +1,122 @@
+package lanternway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestPagesHaveEveryOwnerOnce(t *testing.T) {
+	t.Parallel()
+	const owners = 45
+	net, key := testnet(t, owners), keyNamed("popular")
+	for _, n := range net.Nodes {
+		provide(t, n, key)
+	}
+	reader := net.Nodes[0]
+	for _, limit := range []int{1, 7, 20, 21, 44, 45, MaxLimit} {
+		t.Run(fmt.Sprint(limit), func(t *testing.T) {
+			seen := map[PeerKey]bool{}
+			for q, first := (Query{Limit: limit}), true; first || q.Cursor != ""; first = false {
+				a := find(t, reader, key, q)
+				if want := min(limit, owners-len(seen)); len(a.Records) != want {
+					t.Fatalf("got %d records after %d, want %d", len(a.Records), len(seen), want)
+				}
+				for _, r := range a.Records {
+					if seen[r.Owner] {
+						t.Fatalf("%v came twice", r.Owner)
+					}
+					seen[r.Owner] = true
+				}
+				q.Cursor = a.Next
+			}
+			if len(seen) != owners {
+				t.Fatalf("saw %d owners of %d", len(seen), owners)
+			}
+		})
+	}
+
+	t.Run("an empty later page is no failure", func(t *testing.T) {
+		if a := find(t, reader, key, Query{Cursor: (&cursor{from: 1<<64 - 1}).String()}); len(a.Records) > 0 || a.Next != "" {
+			t.Fatalf("got %+v", a)
+		}
+	})
+}
+
+func TestEarlyRecordsAndExplanation(t *testing.T) {
+	t.Parallel()
+	net, key := testnet(t, 10), keyNamed("explained")
+	saved := provide(t, net.Nodes[0], key)
+	var early []Record
+	a := find(t, net.Nodes[1], key, Query{Explain: true, Early: func(r Record) { early = append(early, r) }})
+	if len(early) != 1 || early[0].Seq != saved.Seq || !slices.Equal(a.Records[0].Signed, saved.Signed) {
+		t.Errorf("got %v early, then %v", early, a.Records)
+	}
+	if !slices.ContainsFunc(a.Steps, func(s Step) bool { return s.Outcome == "held" }) || a.Cost.Packets == 0 {
+		t.Errorf("got steps %v, at a cost of %v", a.Steps, a.Cost)
+	}
+
+	a, err := net.Nodes[1].Find(t.Context(), keyNamed("unknown"), Query{Explain: true})
+	if expect(t, err, ErrNotFound); len(a.Steps) == 0 {
+		t.Error("a miss has no explanation")
+	}
+}
+
+// The early callback stands in for anything that delays an answer that the core
+// has already given, such as later pages.
+func TestAnswerThatWentStaleOnItsWayIsNotReturned(t *testing.T) {
+	t.Parallel()
+	n := testnet(t, 10).Nodes[0]
+	for name, delay := range map[string]func(Key, Record){
+		"expired":   func(_ Key, r Record) { time.Sleep(time.Until(r.Expires)) },
+		"withdrawn": func(key Key, _ Record) { _, err := n.Withdraw(t.Context(), key); check(t, err) },
+	} {
+		key := keyNamed(name)
+		_, err := n.Provide(t.Context(), key, Offer{Lifetime: 2 * time.Second, Once: true})
+		check(t, err)
+		_, err = n.Find(t.Context(), key, Query{Early: func(r Record) { delay(key, r) }})
+		expect(t, err, ErrNotFound)
+	}
+}
+
+func TestCallsThatCannotBeAnswered(t *testing.T) {
+	t.Parallel()
+	alone, key := start(t, Config{Network: NewDevnet()}), keyNamed("anything")
+	for _, q := range []Query{{Limit: -1}, {Limit: MaxLimit + 1}, {Cursor: "nonsense"}} {
+		_, err := alone.Find(t.Context(), key, q)
+		expect(t, err, ErrInvalid)
+	}
+	_, err := alone.Provide(t.Context(), Key{}, Offer{})
+	expect(t, err, ErrInvalid)
+	_, err = alone.Provide(t.Context(), key, Offer{Lifetime: 49 * time.Hour})
+	expect(t, err, ErrInvalid)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	_, err = alone.Find(ctx, key, Query{})
+	expect(t, err, ErrTimedOut)
+	expect(t, err, context.DeadlineExceeded)
+
+	waiting := make(chan error)
+	go func() {
+		_, err := alone.Provide(t.Context(), key, Offer{})
+		waiting <- err
+	}()
+	eventually(t, "the publish has begun", func() bool { return len(alone.Published()) == 1 })
+	check(t, alone.Close())
+	expect(t, <-waiting, ErrClosed)
+	_, err = alone.Find(t.Context(), key, Query{})
+	expect(t, err, ErrClosed)
+}
+
+func FuzzCursor(f *testing.F) {
+	f.Add((&cursor{from: 1}).String())
+	f.Fuzz(func(t *testing.T, s string) {
+		if c, err := parseCursor(s); err == nil {
+			_, err = parseCursor(c.String())
+			check(t, err)
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package lanternway
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/store"
+)
+
+func TestRestartNeedsNothingButTheFolder(t *testing.T) {
+	t.Parallel()
+	net, dir, key := testnet(t, 10), t.TempDir(), keyNamed("kept")
+	n := start(t, Config{Dir: dir, Network: net.Network})
+	eventually(t, "the node has joined", func() bool { return ready(n.Status(), 11) })
+	saved := provide(t, n, key)
+	check(t, n.Close())
+	check(t, net.Nodes[0].Close()) // the bootstrap peer
+
+	again := start(t, Config{Dir: dir})
+	if published := again.Published(); again.Key() != n.Key() || len(published) != 1 || published[0].Key != key {
+		t.Fatalf("came back as %v, with %v", again.Key(), published)
+	}
+	if a := find(t, again, key, Query{}); a.Records[0].Seq < saved.Seq {
+		t.Fatalf("found version %d after %d", a.Records[0].Seq, saved.Seq)
+	}
+}
+
+func TestBootstrapByName(t *testing.T) {
+	t.Parallel()
+	network := NewDevnet()
+	first := start(t, Config{Network: network}).Contact()
+	// The resolver refuses the first name without asking any server.
+	network.Bootstrap = []Contact{{Key: first.Key, Host: "no..such.name", Port: 1}, {Key: first.Key, Host: "localhost", Port: first.Port}}
+	n := start(t, Config{Network: network})
+	eventually(t, "the node has joined", func() bool { return len(n.Contacts()) == 1 })
+}
+
+func TestClockOffset(t *testing.T) {
+	t.Parallel()
+	network := NewDevnet()
+	first := start(t, Config{Network: network, ClockOffset: time.Hour})
+	start(t, Config{Network: network, Bootstrap: []Contact{first.Contact()}})
+	eventually(t, "the peer an hour behind is refused", func() bool { return first.Status().Dropped["bad_clock"] > 0 })
+	n := start(t, Config{Network: network, Bootstrap: []Contact{first.Contact()}, ClockOffset: time.Hour})
+	eventually(t, "the peer on time has joined", func() bool { return len(n.Contacts()) == 1 })
+}
+
+func TestStartSaysWhatIsWrong(t *testing.T) {
+	t.Parallel()
+	network, dir := NewDevnet(), t.TempDir()
+	refused := func(cfg Config, want error, advice string) {
+		t.Helper()
+		_, err := Start(t.Context(), cfg)
+		if expect(t, err, want); !strings.Contains(err.Error(), advice) {
+			t.Errorf("%q does not say %q", err, advice)
+		}
+	}
+	const anyPort = "127.0.0.1:0"
+	refused(Config{Dir: dir, Listen: anyPort}, ErrNoNetwork, "network file")
+	refused(Config{Dir: dir, Listen: anyPort, Network: &Network{}}, ErrInvalid, "needs a name")
+
+	n := start(t, Config{Dir: dir, Network: network})
+	refused(Config{Dir: dir, Listen: anyPort}, ErrFolderInUse, "a folder of its own")
+	refused(Config{Dir: t.TempDir(), Listen: n.Addr().String(), Network: network}, ErrPortTaken, "another port")
+	check(t, n.Close())
+
+	refused(Config{Dir: dir, Listen: anyPort, Network: NewDevnet()}, ErrOtherNetwork, "use another folder")
+	path := filepath.Join(dir, store.Name)
+	check(t, os.Truncate(path, 100))
+	refused(Config{Dir: dir, Listen: anyPort}, ErrCorrupt, "move "+path)
+
+	check(t, os.Remove(path))
+	if again := start(t, Config{Dir: dir}); again.Key() != n.Key() || again.Network().ID() != network.ID() {
+		t.Error("the failed starts changed the folder")
+	}
+}
+
+func TestMintingReportsProgressAndCanBeGivenUp(t *testing.T) {
+	network, dir := NewDevnet(), t.TempDir()
+	network.Puzzle.Difficulty = 40
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := Start(ctx, Config{Dir: dir, Listen: "127.0.0.1:0", Network: network, Minting: func(tried, expected uint64) {
+		if tried > 0 && expected == 1<<40 {
+			cancel()
+		}
+	}})
+	expect(t, err, context.Canceled)
+	start(t, Config{Dir: dir, Network: NewDevnet()})
+}
+
+func TestReceiptsAndRecordsAreBoundToWhatWasSigned(t *testing.T) {
+	t.Parallel()
+	net, other := testnet(t, 8), NewDevnet()
+	first, second := provide(t, net.Nodes[0], keyNamed(1)), provide(t, net.Nodes[0], keyNamed(1))
+	if rc := first.Receipts[0]; !rc.Verify(net.Network, first.Signed) || rc.Verify(net.Network, second.Signed) || rc.Verify(other, first.Signed) {
+		t.Error("a receipt is not for exactly one record of one network")
+	}
+	if _, err := ParseRecord(other, first.Signed); !errors.Is(err, ErrInvalid) || first.Provides(keyNamed(2)) {
+		t.Error("a record passes for one of another network or key")
+	}
+}
