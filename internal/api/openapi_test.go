@@ -1,0 +1,65 @@
+package api
+
+import (
+	"cmp"
+	"math"
+	"path"
+	"testing"
+)
+
+// A schema is as much of JSON Schema as it takes to notice that openapi.json
+// and the server have drifted apart.
+type schema struct {
+	Ref                  string `json:"$ref"`
+	Type                 string
+	Required             []string
+	Properties           map[string]*schema
+	AdditionalProperties *schema
+	Items                *schema
+}
+
+type schemas map[string]*schema
+
+// checkDocument checks a document against the named schema of openapi.json.
+func checkDocument(t *testing.T, name, document string) {
+	t.Helper()
+	all := decode[struct{ Components struct{ Schemas schemas } }](t, string(openAPI)).Components.Schemas
+	all.check(t, name, all[name], decode[any](t, document))
+}
+
+func (all schemas) check(t *testing.T, at string, s *schema, value any) {
+	if s != nil && s.Ref != "" {
+		s = all[path.Base(s.Ref)]
+	}
+	if s == nil {
+		t.Errorf("openapi.json does not describe %s", at)
+		return
+	}
+	var fits bool
+	switch v := value.(type) {
+	case bool:
+		fits = s.Type == "boolean"
+	case string:
+		fits = s.Type == "string"
+	case float64:
+		fits = s.Type == "number" || s.Type == "integer" && v == math.Trunc(v)
+	case []any:
+		fits = s.Type == "array"
+		for _, item := range v {
+			all.check(t, at+"[]", s.Items, item)
+		}
+	case map[string]any:
+		fits = s.Type == "object"
+		for _, name := range s.Required {
+			if v[name] == nil {
+				t.Errorf("%s lacks %s", at, name)
+			}
+		}
+		for name, field := range v {
+			all.check(t, at+"."+name, cmp.Or(s.Properties[name], s.AdditionalProperties), field)
+		}
+	}
+	if !fits {
+		t.Errorf("%s is %v, and openapi.json says %q", at, value, s.Type)
+	}
+}
