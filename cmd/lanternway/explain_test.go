@@ -1,0 +1,33 @@
+package main
+
+import (
+	"os"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/api"
+)
+
+func Example_explain() {
+	step := func(peer byte, path, by int, asked, took float64, named int, outcome string) api.Step {
+		return api.Step{
+			Peer: lanternway.PeerKey{peer, peer, peer, peer}, Address: "/ip4/192.0.2.7/udp/7500",
+			Path: path, By: by, AskedMS: asked, TookMS: took, Named: named, Outcome: outcome,
+		}
+	}
+	explain(os.Stdout, api.Report{Cost: api.Traffic{Packets: 9, Bytes: 5200}, Steps: []api.Step{
+		step(0xaa, 0, -1, 0, 80, 20, "routed"),
+		step(0xbb, 1, -1, 0, 0, 0, "silent"),
+		step(0xcc, 0, 0, 80, 35, 0, "lied"),
+		step(0xdd, -1, 0, 200, 90, 1, "stale"),
+		step(0xee, 1, -1, 240, 60, 20, "held"),
+	}})
+	// Output:
+	// PATH   ASKED AT  PEER      ADDRESS                  NAMED BY   REPLY IN  WHAT CAME OF IT
+	// 1      0 ms      aaaaaaaa  /ip4/192.0.2.7/udp/7500  our table  80.0 ms   had nothing; named 20 peers
+	//        80 ms     cccccccc  /ip4/192.0.2.7/udp/7500  aaaaaaaa   35.0 ms   LIED: it sent a forgery, or claimed what it could not show
+	// 2      0 ms      bbbbbbbb  /ip4/192.0.2.7/udp/7500  our table  -         SILENT: gone, blocked from here, or stalling
+	//        240 ms    eeeeeeee  /ip4/192.0.2.7/udp/7500  our table  60.0 ms   had the answer; named 20 peers
+	// sweep  200 ms    dddddddd  /ip4/192.0.2.7/udp/7500  aaaaaaaa   90.0 ms   had only an older version; named 1 peer
+	//
+	// Asked 5 peers (1 held, 1 lied, 1 routed, 1 silent, 1 stale), for 9 packets, 5.2 kB.
+}
