@@ -15,7 +15,7 @@ UNRACED = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build !race
 FUZZTIME ?= 30s
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test lint fmt fuzz packages help
+.PHONY: build test bench lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -23,6 +23,9 @@ build: ## build the programs into bin/
 test: packages lint ## lint, then every test, fuzz corpus and CLI script, under the race detector
 	go test -race -timeout 15m ./...
 	$(if $(UNRACED),go test -timeout 15m $(UNRACED))
+
+bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
+	@go run ./lab/benchmark bin/lanternway
 
 lint: $(LINT) ## check formatting and go.mod, then vet and golangci-lint
 	$(LINT) fmt --diff

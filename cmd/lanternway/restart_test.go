@@ -90,7 +90,7 @@ func publishUntilKilled(t *testing.T, d *devnet.Devnet, enough int) (saved []api
 func checkReceipts(t *testing.T, network *lanternway.Network, s api.Saved) {
 	signers := map[lanternway.PeerKey]bool{}
 	for _, rc := range s.Receipts {
-		if (lanternway.Receipt{Peer: rc.Peer, Signature: [64]byte(rc.Signature)}).Verify(network, s.Signed) {
+		if rc.Verify(network, s.Signed) {
 			signers[rc.Peer] = true
 		}
 	}

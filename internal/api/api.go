@@ -45,6 +45,11 @@ type Receipt struct {
 	Signature []byte             `json:"signature"`
 }
 
+// Verify reports whether rc was signed for exactly the record in Record.Signed.
+func (rc Receipt) Verify(network *lanternway.Network, signed []byte) bool {
+	return len(rc.Signature) == 64 && lanternway.Receipt{Peer: rc.Peer, Signature: [64]byte(rc.Signature)}.Verify(network, signed)
+}
+
 // An Answer is what a lookup settled on.
 type Answer struct {
 	Records []Record `json:"records"`

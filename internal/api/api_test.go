@@ -30,7 +30,7 @@ func TestProvideFindWithdraw(t *testing.T) {
 		t.Errorf("saved %s", saved.body)
 	}
 	for _, rc := range s.Receipts {
-		if !(lanternway.Receipt{Peer: rc.Peer, Signature: [64]byte(rc.Signature)}).Verify(testnet.Network, s.Signed) {
+		if !rc.Verify(testnet.Network, s.Signed) {
 			t.Errorf("the receipt of %v is not for the record", rc.Peer)
 		}
 	}

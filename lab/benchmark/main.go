@@ -1,0 +1,145 @@
+// Command benchmark measures what a lookup costs. It starts a devnet with the
+// lanternway program that it is given, drives it over HTTP, checks every answer,
+// and counts the CPU time of all the nodes. It needs Linux.
+//
+// Versions are compared by its last line, so its workload must not change.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/devnet"
+	"github.com/lanternway/lanternway/internal/files"
+)
+
+func main() {
+	if len(os.Args) != 2 {
+		fmt.Fprintln(os.Stderr, "usage: benchmark PATH/TO/lanternway")
+		os.Exit(2)
+	}
+	if err := run(os.Args[1]); err != nil {
+		fmt.Fprintln(os.Stderr, "benchmark:", err)
+		os.Exit(1)
+	}
+}
+
+func run(program string) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	dir, err := os.MkdirTemp("", "lanternway-benchmark-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+
+	began := time.Now()
+	d, err := devnet.Start(ctx, program, dir, nodes)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	show("devnet", "%d nodes serve after %.1f s", nodes, time.Since(began).Seconds())
+
+	network, err := lanternway.LoadNetwork(filepath.Join(dir, files.NetworkName))
+	if err != nil {
+		return err
+	}
+	return measure(ctx, d.Nodes, newWorkload(network, d.Nodes))
+}
+
+func measure(ctx context.Context, nodes []devnet.Node, w *workload) error {
+	// The first stop is where a node holds what it would in the full-size network.
+	for _, part := range [][]*offer{w.offers[:offersFor600], w.offers[offersFor600:]} {
+		cpu, wall, err := spend(nodes, func() error { return w.publish(ctx, part) })
+		if err != nil {
+			return err
+		}
+		show("publishes", "%d saved in %.1f s, %.0f per CPU-second", len(part), wall.Seconds(), float64(len(part))/cpu.Seconds())
+		if err := showMemory(ctx, nodes); err != nil {
+			return err
+		}
+	}
+
+	var lookups []lookup
+	cpu, wall, err := spend(nodes, func() (err error) {
+		lookups, err = w.lookUp(ctx)
+		return err
+	})
+	// Checking comes last, so that it takes no time from the nodes.
+	if err := cmp.Or(err, showMemory(ctx, nodes), w.check(lookups)); err != nil {
+		return err
+	}
+	showLookups(lookups, wall)
+	fmt.Printf("%.1f lookups per CPU-second\n", float64(len(lookups))/cpu.Seconds())
+	return nil
+}
+
+func showLookups(lookups []lookup, wall time.Duration) {
+	type question struct {
+		asker int
+		key   lanternway.Key
+	}
+	var (
+		n              = len(lookups)
+		first          = map[question]bool{}
+		waits          []time.Duration
+		packets, bytes uint64
+	)
+	for _, l := range lookups {
+		first[question{l.asker, l.key}] = true
+		waits = append(waits, l.ended.Sub(l.began))
+		packets += l.answer.Cost.Packets
+		bytes += l.answer.Cost.Bytes
+	}
+	slices.Sort(waits)
+	show("lookups", "%d in %.1f s, all right; %d%% were their node's first for the key", n, wall.Seconds(), 100*len(first)/n)
+	show("each", "%d packets, %d bytes; p50 %.1f ms, p99 %.1f ms",
+		packets/uint64(n), bytes/uint64(n), 1000*waits[n/2].Seconds(), 1000*waits[n*99/100].Seconds())
+}
+
+// spend returns what work takes: the CPU time of all nodes, and the wall time.
+// The CPU time includes whatever the nodes go on to do just after they answer.
+func spend(nodes []devnet.Node, work func() error) (cpu, wall time.Duration, err error) {
+	before, err := cpuTime(nodes)
+	if err != nil {
+		return 0, 0, err
+	}
+	began := time.Now()
+	if err := work(); err != nil {
+		return 0, 0, err
+	}
+	wall = time.Since(began)
+	time.Sleep(time.Second)
+	after, err := cpuTime(nodes)
+	return after - before, wall, err
+}
+
+func showMemory(ctx context.Context, nodes []devnet.Node) error {
+	var held int
+	var total, most float64
+	for _, n := range nodes {
+		s, statusErr := api.NewClient(n.API).Status(ctx)
+		mib, err := privateMiB(n.PID)
+		if err = errors.Join(statusErr, err); err != nil {
+			return err
+		}
+		held, total, most = held+s.Held, total+mib, max(most, mib)
+	}
+	show("memory", "%.1f MiB private for a node holding %d records, on average; %.1f MiB at most", total/float64(len(nodes)), held/len(nodes), most)
+	return nil
+}
+
+func show(label, format string, args ...any) {
+	fmt.Printf("%-11s%s\n", label, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/devnet"
+)
+
+// cpuTime returns the user and system time that all nodes have used.
+func cpuTime(nodes []devnet.Node) (total time.Duration, err error) {
+	const tick = 10 * time.Millisecond
+	for _, n := range nodes {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.PID))
+		if err != nil {
+			return 0, err
+		}
+		// The times are the 12th and 13th fields after the name, which may have spaces.
+		for _, field := range strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))[11:13] {
+			ticks, err := strconv.Atoi(field)
+			if err != nil {
+				return 0, err
+			}
+			total += time.Duration(ticks) * tick
+		}
+	}
+	return total, nil
+}
+
+// privateMiB returns the memory that a process shares with no other.
+func privateMiB(pid int) (mib float64, err error) {
+	rollup, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
+	for line := range strings.Lines(string(rollup)) {
+		var name string
+		var kib float64
+		if _, err := fmt.Sscan(line, &name, &kib); err == nil && strings.HasPrefix(name, "Private_") {
+			mib += kib / 1024
+		}
+	}
+	return mib, err
+}
