@@ -7,22 +7,26 @@ import (
 	"slices"
 )
 
-// agreement is how many replies in a row must show the same address.
-const agreement = 3
+// An address is believed once the replies that show it outnumber all others by
+// firstLead, or by fullLead if it is to replace another. A change republishes
+// every record, so a short run of liars must not be able to cause one.
+const firstLead, fullLead = 3, 12
 
 // address is how this peer looks from outside.
 type address struct {
 	public    netip.AddrPort
 	candidate netip.AddrPort
-	votes     int
+	lead      int
 }
 
 // seen takes one peer's word, and reports whether the address changed.
 func (a *address) seen(at netip.AddrPort) bool {
-	if at != a.candidate {
-		a.candidate, a.votes = at, 0
+	if at != a.candidate && a.lead > 0 {
+		a.lead--
+		return false
 	}
-	if a.votes++; at == a.public || a.votes < agreement {
+	a.candidate, a.lead = at, min(a.lead+1, fullLead)
+	if at == a.public || a.lead < firstLead || a.lead < fullLead && a.public.IsValid() {
 		return false
 	}
 	a.public = at
