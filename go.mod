@@ -3,7 +3,6 @@ module github.com/lanternway/lanternway
 go 1.26.0
 
 require (
-	github.com/florianl/go-nfqueue/v2 v2.0.3
 	github.com/gofrs/flock v0.13.2
 	github.com/google/nftables v0.3.0
 	github.com/ipfs/go-cid v0.6.2

@@ -25,7 +25,7 @@ import (
 
 // A Firewall is the rules of one machine. Only Delays is safe for concurrent use.
 type Firewall struct {
-	*queues
+	delayer
 	plan  *plan.Plan
 	table *table
 
@@ -50,9 +50,9 @@ func Raise(p *plan.Plan, l *layout.Layout, machine int, watch func(from, to plan
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot add firewall rules (%w); that takes Linux 5.12 or later, with nf_tables", err)
 	}
-	f := &Firewall{plan: p, table: t}
-	if f.queues, err = openQueues(p.Links, l, watch); err != nil {
-		return nil, errors.Join(fmt.Errorf("cannot open a packet queue (%w); the kernel needs nfnetlink_queue", err), t.close())
+	f := &Firewall{plan: p, table: t, delayer: delayer{links: p.Links, layout: l, watch: watch}}
+	if err := f.start(); err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot open a packet queue (%w); the kernel needs nfnetlink_queue", err), f.Close())
 	}
 	f.fillSets(l, machine)
 	f.addRouters()
@@ -87,7 +87,7 @@ func (f *Firewall) Rebind(addresses []netip.AddrPort) error {
 }
 
 // Close removes the rules.
-func (f *Firewall) Close() error { return errors.Join(f.table.close(), f.queues.close()) }
+func (f *Firewall) Close() error { return errors.Join(f.table.close(), f.stop()) }
 
 func (f *Firewall) fillSets(l *layout.Layout, machine int) {
 	addressesOf := func(name string, chosen func(plan.PeerID, *plan.Peer) bool) *nftables.Set {
@@ -170,5 +170,5 @@ func (f *Firewall) addTravel() {
 			t.rule(f.travel, in(sides[1], source), in(sides[0], destination), drop)
 		}
 	}
-	t.rule(f.travel, enqueue(firstQueue, len(f.all)))
+	t.rule(f.travel, enqueue(firstQueue, len(f.queues)))
 }

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -240,7 +241,7 @@ func BenchmarkDelay(t *testing.B) {
 			const peers, senders, seconds = 1000, 8, 3
 			b := newBench(t, nil, "network.rtt_median=120ms", "network.rtt_p99=600ms")
 			var wg sync.WaitGroup
-			start := time.Now()
+			start, cpu := time.Now(), cpuTime()
 			for s := range senders {
 				wg.Go(func() {
 					for i := s; i < seconds*rate; i += senders {
@@ -256,10 +257,18 @@ func BenchmarkDelay(t *testing.B) {
 				from, _ := b.layout.PeerAt(l.from)
 				late = append(late, l.took-b.plan.Links.Delay(from, l.to))
 			}
+			t.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(seconds*rate), "cpu-µs/packet")
 			slices.Sort(late)
 			t.ReportMetric(late[len(late)/2].Seconds()*1000, "p50-ms")
 			t.ReportMetric(late[len(late)*99/100].Seconds()*1000, "p99-ms")
 			t.ReportMetric(float64(seconds*rate-len(late)), "lost")
 		})
 	}
+}
+
+// cpuTime counts the senders and the receivers too.
+func cpuTime() time.Duration {
+	var used syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &used)
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
