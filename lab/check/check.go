@@ -47,6 +47,8 @@ func Judge(dirs ...string) (*Report, error) {
 	report.measureCalls(r, keys)
 	report.measureUpkeep(r)
 	report.measurePeers(r)
+	d := &r.delays
+	report.Firewall = Firewall{d.Packets(), millis(d.Within(0.5)), millis(d.Within(0.99)), millis(d.Within(1)), d.Dropped}
 	report.conclude(r.Expect)
 	return report, nil
 }

@@ -22,6 +22,7 @@ type run struct {
 	traffic []*history.Traffic
 	tables  []*history.Table
 	memory  []*history.Memory
+	delays  history.Delays
 }
 
 func load(dirs []string) (*run, error) {
@@ -106,6 +107,8 @@ func (r *run) add(line history.Line) {
 		r.tables = append(r.tables, line.Table)
 	case line.Memory != nil:
 		r.memory = append(r.memory, line.Memory)
+	case line.Delays != nil:
+		r.delays.Merge(*line.Delays)
 	case line.Note != "" && !slices.Contains(r.notes, line.Note):
 		r.notes = append(r.notes, line.Note)
 	}

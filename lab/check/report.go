@@ -30,14 +30,15 @@ type Report struct {
 	Apart      Apart      `json:"apart"`
 	Violations Violations `json:"violations"`
 
-	UpkeepBytesPerNodeS    float64 `json:"upkeep_bytes_per_node_s"`
-	RepairBytesPerNodeS    float64 `json:"repair_bytes_per_node_s"`
-	BusiestNodePacketsS    float64 `json:"busiest_node_packets_s"`
-	NewAddressesPerNodeMin float64 `json:"new_addresses_per_node_min"`
-	TableSybilShare        float64 `json:"table_sybil_share"`
-	TableUnusableShare     float64 `json:"table_unusable_share"`
-	TableEntries           float64 `json:"table_entries"`
-	PrivateMiBPerNode      float64 `json:"private_mib_per_node"`
+	UpkeepBytesPerNodeS    float64  `json:"upkeep_bytes_per_node_s"`
+	RepairBytesPerNodeS    float64  `json:"repair_bytes_per_node_s"`
+	BusiestNodePacketsS    float64  `json:"busiest_node_packets_s"`
+	NewAddressesPerNodeMin float64  `json:"new_addresses_per_node_min"`
+	TableSybilShare        float64  `json:"table_sybil_share"`
+	TableUnusableShare     float64  `json:"table_unusable_share"`
+	TableEntries           float64  `json:"table_entries"`
+	PrivateMiBPerNode      float64  `json:"private_mib_per_node"`
+	Firewall               Firewall `json:"firewall,omitzero"`
 
 	Traffic map[string]Rate `json:"traffic"` // What an honest serving peer sends, by purpose.
 
@@ -122,6 +123,15 @@ type Example struct {
 	Kind  string   `json:"kind"`
 	What  string   `json:"what,omitempty"`
 	Calls []string `json:"calls"`
+}
+
+// Firewall says how well a real run kept the packets' delays. Each wait is a bound, within a factor of two.
+type Firewall struct {
+	Packets int64  `json:"packets"`
+	LateP50 Millis `json:"late_p50_ms"`
+	LateP99 Millis `json:"late_p99_ms"`
+	Latest  Millis `json:"latest_ms"`
+	Dropped int64  `json:"dropped"` // By the queue, because it had fallen behind.
 }
 
 // A Rate is traffic for each honest serving peer and second.

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"fmt"
 	"math/bits"
 	"time"
 )
@@ -52,9 +51,4 @@ func (d *Delays) Within(share float64) time.Duration {
 		}
 	}
 	return 0
-}
-
-func (d *Delays) String() string {
-	return fmt.Sprintf("%d packets, half under %v late, 99%% under %v, all under %v; %d dropped",
-		d.Packets(), d.Within(0.5), d.Within(0.99), d.Within(1), d.Dropped)
 }

@@ -33,6 +33,7 @@ type Line struct {
 	Traffic *Traffic `json:"traffic,omitempty"`
 	Table   *Table   `json:"table,omitempty"`
 	Memory  *Memory  `json:"memory,omitempty"`
+	Delays  *Delays  `json:"delays,omitempty"`
 	End     *End     `json:"end,omitempty"`
 }
 

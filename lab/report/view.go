@@ -116,6 +116,10 @@ func (v *view) describePeers() {
 	if v.PrivateMiBPerNode > 0 {
 		v.state("Memory", amount(v.PrivateMiBPerNode)+" MiB private to each node")
 	}
+	if f := v.Firewall; f.Packets > 0 {
+		v.state("Delay queue", fmt.Sprintf("late by under %g ms at p50, %g ms at p99 and %g ms at worst; dropped %d of %d packets",
+			f.LateP50, f.LateP99, f.Latest, f.Dropped, f.Packets+f.Dropped))
+	}
 	v.state("Notes", v.Notes...)
 }
 
