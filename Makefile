@@ -3,6 +3,8 @@
 # The Debian packages that tests need, each as COMMAND:PACKAGE. A package is
 # installed only if its command is missing. The race detector needs a C compiler.
 DEBIAN += gcc:build-essential
+# The lab's tests join network namespaces, and look for firewall rules left behind.
+DEBIAN += ip:iproute2 nft:nftables nsenter:util-linux
 
 # Go tools are pinned here and built into .tools, to keep them out of go.mod.
 LINT_VERSION := v2.15.0

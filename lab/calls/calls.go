@@ -3,10 +3,12 @@
 package calls
 
 import (
+	"errors"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
@@ -59,4 +61,19 @@ func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 		p.Signers, p.BadReceipts = s.Verifier.Signers(a.Records[0], a.Receipts)
 	}
 	return history.Line{Publish: p}
+}
+
+// OutcomeOf returns the outcome of a call that a node ended with err.
+func OutcomeOf(err error) history.Outcome {
+	switch {
+	case err == nil:
+		return history.OK
+	case errors.Is(err, peer.ErrNotSaved):
+		return history.NotSaved
+	case errors.Is(err, peer.ErrNotFound):
+		return history.NotFound
+	case errors.Is(err, peer.ErrTimedOut):
+		return history.TimedOut
+	}
+	return history.Broken
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -77,7 +76,7 @@ func (s *shard) returned(n *node, r *peer.Result) {
 	n.calls = slices.Delete(n.calls, i, i+1)
 
 	answer := calls.Answer{
-		End: s.now, First: c.first, Outcome: outcomeOf(r.Err),
+		End: s.now, First: c.first, Outcome: calls.OutcomeOf(r.Err),
 		Cost: history.Cost{Packets: int64(r.Cost.Packets), Bytes: int64(r.Cost.Bytes)},
 	}
 	for _, rec := range r.Records {
@@ -96,18 +95,4 @@ func (s *shard) abandonCalls(n *node) {
 		s.tell(note{line: s.scribe.Line(c.Step, calls.Answer{End: s.now, Outcome: history.Broken}), call: c})
 	}
 	n.calls = nil
-}
-
-func outcomeOf(err error) history.Outcome {
-	switch {
-	case err == nil:
-		return history.OK
-	case errors.Is(err, peer.ErrNotSaved):
-		return history.NotSaved
-	case errors.Is(err, peer.ErrNotFound):
-		return history.NotFound
-	case errors.Is(err, peer.ErrTimedOut):
-		return history.TimedOut
-	}
-	return history.Broken
 }

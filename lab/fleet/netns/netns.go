@@ -1,7 +1,7 @@
 //go:build linux
 
-// Package netns runs a program again in a network namespace of its own. The namespace has no name and no way out, and
-// the kernel removes it, with all its rules, when its last process ends.
+// Package netns runs a program again in a network namespace of its own, and with mounts of its own. The namespace has
+// no name and no way out, and the kernel removes it, with all its rules and mounts, when its last process ends.
 package netns
 
 import (
@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -20,15 +21,19 @@ import (
 const marker = "LANTERNWAY_LAB_NAMESPACE"
 
 // Enter returns only inside a new namespace, with its loopback interface up, or with an error. To get there it starts
-// the program again with the same arguments, and exits as that copy does.
-func Enter() error {
+// the program again with the same arguments and any more, and exits as that copy does.
+func Enter(more ...string) error {
 	if os.Getenv(marker) != "" {
 		return raiseLoopback()
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
 	}
 	// The copy is killed when the thread that started it ends, however that comes about.
 	runtime.LockOSThread()
 	inside := &exec.Cmd{
-		Path: "/proc/self/exe", Args: os.Args, Env: append(os.Environ(), marker+"=1"),
+		Path: self, Args: slices.Concat(os.Args, more), Env: append(os.Environ(), marker+"=1"),
 		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, SysProcAttr: attributes(),
 	}
 	signals := make(chan os.Signal, 1)
@@ -42,16 +47,27 @@ func Enter() error {
 			_ = inside.Process.Signal(s)
 		}
 	}()
-	err := inside.Wait()
+	err = inside.Wait()
 	if inside.ProcessState != nil && inside.ProcessState.Exited() {
 		os.Exit(inside.ProcessState.ExitCode())
 	}
 	return fmt.Errorf("in the network namespace: %w", err)
 }
 
+// MountMemory makes a folder whose files are in memory, and are seen only inside the namespace.
+func MountMemory(dir string) (unmount func() error, err error) {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return nil, err
+	}
+	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=700"); err != nil {
+		return nil, fmt.Errorf("cannot mount a tmpfs on %s: %w", dir, err)
+	}
+	return func() error { return unix.Unmount(dir, unix.MNT_DETACH) }, nil
+}
+
 // attributes make any other user the root of a user namespace, who may then own a network namespace.
 func attributes() *syscall.SysProcAttr {
-	a := &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
+	a := &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	if os.Geteuid() != 0 {
 		a.Cloneflags |= syscall.CLONE_NEWUSER
 		a.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}

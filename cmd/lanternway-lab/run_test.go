@@ -1,0 +1,228 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/lab/check"
+	"github.com/lanternway/lanternway/lab/fleet"
+	"github.com/lanternway/lanternway/lab/history"
+)
+
+// A real run starts its own program again, so these tests have their binary stand in for the lab's.
+const asLab = "TEST_AS_LAB"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asLab) != "" {
+		main()
+	}
+	m.Run()
+}
+
+// A lab is one `lanternway-lab run`.
+type lab struct {
+	*exec.Cmd
+	t      *testing.T
+	output bytes.Buffer
+}
+
+// startLab starts a run by way of the given command, if there is one.
+func startLab(t *testing.T, through []string, args ...string) *lab {
+	self, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	args = slices.Concat(through, []string{self, "run", "--tail", "12s"}, args)
+	l := &lab{Cmd: exec.CommandContext(t.Context(), args[0], args[1:]...), t: t}
+	l.Env, l.Stdout, l.Stderr = append(os.Environ(), asLab+"=1"), &l.output, &l.output
+	if err := l.Start(); err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+func (l *lab) expectExit(code int, says string) {
+	l.t.Helper()
+	if l.Wait(); l.ProcessState.ExitCode() != code || !strings.Contains(l.output.String(), says) {
+		l.t.Fatalf("%v, want exit code %d and %q:\n%s", l.ProcessState, code, says, &l.output)
+	}
+}
+
+// processesUsing returns the command lines of the processes that name dir.
+func processesUsing(dir string) (found []string) {
+	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, path := range paths {
+		if line, _ := os.ReadFile(path); bytes.Contains(line, []byte(dir)) {
+			found = append(found, string(line))
+		}
+	}
+	return found
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting until " + what)
+		}
+	}
+}
+
+func judged(t *testing.T, dirs ...string) (*check.Report, map[string]int) {
+	t.Helper()
+	report, err := check.Judge(dirs...)
+	if err != nil || !report.Passed {
+		t.Fatalf("the run did not pass: %v\n%+v", err, report)
+	}
+	changes := map[string]int{}
+	for _, dir := range dirs {
+		for line := range history.Read(dir) {
+			if c := line.Change; c != nil {
+				changes[string(c.Kind)+string(c.Disk)]++
+			}
+		}
+	}
+	return report, changes
+}
+
+func TestRunUnderFirewallFaults(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	startLab(t, nil, "testdata/accidents.toml", "--out", out).expectExit(exitPassed, "imitated by SIGKILL")
+
+	report, changes := judged(t, out)
+	for _, change := range []string{"started", "startedsame", "startedold", "startedempty", "serving", "rebound", "paused", "resumed", "stopped"} {
+		if changes[change] == 0 {
+			t.Errorf("the history has no change %q", change)
+		}
+	}
+	for name, figure := range map[string]float64{
+		"success": report.Lookups.Success, "saved": report.Publishes.Saved, "packets": report.Lookups.PacketsEach,
+		"upkeep": report.UpkeepBytesPerNodeS, "addresses": report.NewAddressesPerNodeMin, "busiest": report.BusiestNodePacketsS,
+		"tables": report.TableEntries, "sybils": report.TableSybilShare, "memory": report.PrivateMiBPerNode,
+		"delayed": float64(report.Firewall.Packets),
+	} {
+		if figure == 0 {
+			t.Errorf("the report has no figure for %s", name)
+		}
+	}
+	if _, err := os.Stat(filepath.Join(out, "lab-data")); err == nil || len(processesUsing(out)) > 0 {
+		t.Errorf("the run left its data, or processes: %q", processesUsing(out))
+	}
+}
+
+func TestRunLeavesNoProcessWhenItIsEnded(t *testing.T) {
+	t.Parallel()
+	for signal, code := range map[syscall.Signal]int{syscall.SIGTERM: exitNoVerdict, syscall.SIGKILL: -1} {
+		out := t.TempDir()
+		l := startLab(t, nil, "testdata/accidents.toml", "--out", out, "--node", buildNode(t))
+		eventually(t, "nodes run", func() bool { return len(processesUsing(out)) > 5 })
+		l.Process.Signal(signal)
+		l.expectExit(code, "")
+		eventually(t, "no process is left", func() bool { return len(processesUsing(out)) == 0 })
+	}
+}
+
+func TestRunRefusesByName(t *testing.T) {
+	for says, args := range map[string][]string{
+		"network.uplink_kbit":   {"--set", "network.uplink_kbit=100"},
+		"event.0.do":            {"--set", "event.0.do=kill-holders"},
+		"missing [index start]": {"--hosts", "192.0.2.1"},
+		"--index must be":       {"--hosts", "192.0.2.1", "--index", "1", "--start", "1"},
+		"this machine is not":   {"--hosts", "192.0.2.1", "--index", "0", "--start", "1"},
+		"node does not start":   {"--node", "false"},
+	} {
+		startLab(t, nil, append(args, "testdata/accidents.toml", "--out", t.TempDir())...).expectExit(exitNoVerdict, says)
+	}
+}
+
+// TestRunOnMachinesResumesAfterAnOutage has network namespaces on a bridge stand in for the machines.
+func TestRunOnMachinesResumesAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	machines, hosts := bridgedMachines(t, 3)
+	node, start := buildNode(t), time.Now().Add(3*time.Second)
+	var dirs []string
+	var labs []*lab
+	run := func(i int) *lab {
+		return startLab(t, machines[i], "testdata/machines.toml", "--out", dirs[i], "--node", node,
+			"--hosts", strings.Join(hosts, ","), "--index", fmt.Sprint(i), "--start", fmt.Sprint(start.Unix()))
+	}
+	for i := range machines {
+		dirs = append(dirs, t.TempDir())
+		labs = append(labs, run(i))
+	}
+
+	eventually(t, "the event begins", func() bool {
+		text, _ := os.ReadFile(filepath.Join(dirs[2], fleet.LogName))
+		return bytes.Contains(text, []byte("do=kill"))
+	})
+	labs[2].Process.Kill()
+	labs[2].expectExit(-1, "")
+	time.Sleep(6 * time.Second)
+	if rules := within(t, machines[2], "nft list ruleset"); rules != "" || len(processesUsing(dirs[2])) > 0 {
+		t.Fatalf("the killed lab left rules or processes:\n%s%q", rules, processesUsing(dirs[2]))
+	}
+	labs[2] = run(2)
+	for _, l := range labs {
+		l.expectExit(exitPassed, "is done")
+	}
+
+	report, changes := judged(t, dirs...)
+	outage := func(f check.Fault) bool { return f.Kind == "power-loss" && f.Until-f.From >= 6 }
+	if len(report.Faults) != 2 || !slices.ContainsFunc(report.Faults, outage) || report.Apart.Interrupted == 0 {
+		t.Errorf("the report does not show the outage: %+v, %+v", report.Faults, report.Apart)
+	}
+	if changes["startedold"] != 6 || changes["started"] < 32+5 || report.Lookups.Success == 0 {
+		t.Errorf("want 6 returns on old disks, a machine's peers started again, and answers; got %v and %v", changes, report.Lookups.Success)
+	}
+}
+
+// bridgedMachines returns, for each machine, the command that leads into it and its address. The first has the bridge.
+func bridgedMachines(t *testing.T, n int) (machines [][]string, hosts []string) {
+	for i := range n {
+		holder := exec.CommandContext(t.Context(), "sleep", "600")
+		holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
+		if err := holder.Start(); err != nil && os.Getenv("CI") == "" {
+			t.Skip("joining network namespaces takes root:", err)
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { holder.Wait() })
+		machines = append(machines, []string{"nsenter", "--net", "--target", fmt.Sprint(holder.Process.Pid)})
+		hosts = append(hosts, fmt.Sprint("10.0.0.", i+1))
+		if i == 0 {
+			within(t, machines[0], "ip link add lan type bridge")
+		} else {
+			within(t, machines[0], fmt.Sprintf("ip link add port%d up master lan type veth peer lan netns %d", i, holder.Process.Pid))
+		}
+		within(t, machines[i], "ip link set lo up && ip link set lan up && ip address add dev lan "+hosts[i]+"/24")
+	}
+	return machines, hosts
+}
+
+func within(t *testing.T, machine []string, script string) string {
+	t.Helper()
+	output, err := exec.Command(machine[0], append(slices.Clone(machine[1:]), "sh", "-c", script)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", script, err, output)
+	}
+	return string(output)
+}
+
+func buildNode(t *testing.T) string {
+	path, err := new(runFlags).findNode(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}

@@ -1,0 +1,92 @@
+//go:build linux
+
+package fleet
+
+import (
+	"context"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/lab/calls"
+	"github.com/lanternway/lanternway/lab/check"
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/plan"
+)
+
+// call makes a step's call as soon as the node is up, and writes down what comes of it.
+func (m *member) call(step plan.Step) {
+	f, settled := m.f, m.settled
+	f.tally.open.Add(1)
+	f.work.Go(func() {
+		defer f.tally.open.Add(-1)
+		<-settled
+		answer := calls.Answer{Outcome: history.Broken}
+		if l := m.life.Load(); l != nil {
+			err := m.ask(l.ctx, step, &answer)
+			answer.Outcome = calls.OutcomeOf(err)
+			if answer.Outcome == history.Broken && m.awake() == l && f.tally.broken.Add(1) <= loggedMishaps {
+				f.log.Warn("a call broke", "peer", m.id, "key", step.Key, "error", err)
+			}
+		}
+		if f.ctx.Err() != nil && !f.completed() {
+			return // If the run is resumed, this call is among those that the outage took.
+		}
+		answer.End = f.now()
+		line := f.scribe.Line(step, answer)
+		f.book.Write(line)
+		f.tally.addCall(step, answer)
+		if line.Lookup != nil {
+			f.followMu.Lock()
+			defer f.followMu.Unlock()
+			f.followUps.Note(line.Lookup, step.Want)
+		}
+	})
+}
+
+func (m *member) ask(ctx context.Context, step plan.Step, a *calls.Answer) error {
+	key, err := lanternway.KeyFromMultihash(m.f.Multihash(step.Key))
+	if err != nil {
+		return err
+	}
+	if step.Do == plan.Publish || step.Do == plan.Withdraw {
+		return m.publish(ctx, step, key, a)
+	}
+
+	// The API tells of a node's own address record only as it does of any other, so NoteAddress is a lookup too.
+	query := api.Query{Early: func(api.Early) {
+		if a.First == 0 {
+			a.First = m.f.now()
+		}
+	}}
+	var found api.Answer
+	if peer, ok := m.f.AddressOf(step.Key); ok {
+		found, err = m.api.FindPeer(ctx, m.f.keys[peer], query)
+	} else {
+		found, err = m.api.Find(ctx, key, query)
+	}
+	a.Cost = costOf(found.Cost)
+	for _, r := range found.Records {
+		a.Records = append(a.Records, r.Signed)
+	}
+	return err
+}
+
+func (m *member) publish(ctx context.Context, step plan.Step, key lanternway.Key, a *calls.Answer) (err error) {
+	var saved api.Saved
+	if rules := m.f.Scenario.Records; step.Do == plan.Publish {
+		saved, err = m.api.Provide(ctx, key, api.Offer{TTLSeconds: new(rules.TTL.Seconds()), Renew: new(!rules.OwnersLeave)})
+	} else {
+		saved, err = m.api.Withdraw(ctx, key)
+	}
+	if a.Cost = costOf(saved.Cost); err == nil {
+		a.Records = [][]byte{saved.Signed}
+		for _, r := range saved.Receipts {
+			a.Receipts = append(a.Receipts, check.Receipt{Peer: r.Peer[:], Signature: r.Signature})
+		}
+	}
+	return err
+}
+
+func costOf(t api.Traffic) history.Cost {
+	return history.Cost{Packets: int64(t.Packets), Bytes: int64(t.Bytes)}
+}

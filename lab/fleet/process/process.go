@@ -1,0 +1,100 @@
+//go:build linux
+
+// Package process does to a node's process and its folder what accidents do to a home machine.
+package process
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Process is a child that does not outlive this program, even if the program is killed.
+type Process struct {
+	cmd   *exec.Cmd
+	ended chan struct{}
+}
+
+// Start starts a program and appends its output to the file log.
+func Start(log, program string, args ...string) (*Process, error) {
+	out, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer out.Close()
+	p := &Process{cmd: exec.Command(program, args...), ended: make(chan struct{})}
+	p.cmd.Stdout, p.cmd.Stderr = out, out
+	// The signal is sent when the starting thread ends. Go ends one early only if a goroutine is locked to it.
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	usual := getAhead()
+	if err := p.cmd.Start(); err != nil {
+		return nil, err
+	}
+	_ = unix.Setpriority(unix.PRIO_PGRP, p.cmd.Process.Pid, usual)
+	go func() {
+		_ = p.cmd.Wait()
+		close(p.ended)
+	}()
+	return p, nil
+}
+
+// getAhead lets this program run before its children, if it may, so that it keeps time when they fill the cores. It
+// returns the niceness that the program had.
+var getAhead = sync.OnceValue(func() int {
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	usual := 20 - priority
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.Setpriority(unix.PRIO_PROCESS, id, usual-15)
+		}
+	}
+	return usual
+})
+
+// Ended is closed once the process has ended.
+func (p *Process) Ended() <-chan struct{} { return p.ended }
+
+// Fate says how a process that has ended did so.
+func (p *Process) Fate() string { return p.cmd.ProcessState.String() }
+
+// Kill ends the process without warning, and waits for that.
+func (p *Process) Kill() {
+	_ = p.cmd.Process.Kill() // This and the other signals fail only if it has ended already.
+	<-p.ended
+}
+
+// Pause returns once every thread of the process has stopped.
+func (p *Process) Pause() {
+	if p.cmd.Process.Signal(syscall.SIGSTOP) != nil {
+		return
+	}
+	for {
+		err := unix.Waitid(unix.P_PID, p.cmd.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+		if !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
+}
+
+// Resume undoes Pause.
+func (p *Process) Resume() { _ = p.cmd.Process.Signal(syscall.SIGCONT) }
+
+// PrivateBytes returns the memory that the process shares with no other.
+func (p *Process) PrivateBytes() (total int64, err error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", p.cmd.Process.Pid))
+	for line := range bytes.Lines(text) {
+		if fields := bytes.Fields(line); bytes.HasPrefix(line, []byte("Private_")) {
+			kib, _ := strconv.ParseInt(string(fields[1]), 10, 64)
+			total += kib << 10
+		}
+	}
+	return total, err
+}
