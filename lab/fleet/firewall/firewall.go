@@ -57,7 +57,9 @@ func Raise(p *plan.Plan, l *layout.Layout, machine int, watch func(from, to plan
 	f.fillSets(l, machine)
 	f.addRouters()
 	f.addTravel()
-	if err := t.commit(); err != nil {
+	if err := t.commit(); errors.Is(err, os.ErrPermission) {
+		return nil, errors.Join(fmt.Errorf("%w; network.rebind_per_hour rewrites packets, which takes root", err), f.Close())
+	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w; it needs nft_numgen, nft_compat and xt_NFQUEUE", err), f.Close())
 	}
 	return f, nil
@@ -143,13 +145,18 @@ func (f *Firewall) addRouters() {
 	f.travel = t.chain("travel", nftables.ChainHookInput, 0)
 	f.arrive = t.chain("arrive", nftables.ChainHookInput, 1)
 
-	t.rule(f.depart, rewrite(source, f.outward))
+	rebinds := f.plan.Scenario.Network.RebindPerHour > 0
+	if rebinds {
+		t.rule(f.depart, rewrite(source, f.outward))
+	}
 	t.rule(f.depart, in(f.natted, source), remember(f.holes, source, destination))
 
 	t.rule(f.arrive, in(f.vacated, destination), drop)
 	t.rule(f.arrive, in(f.natted, destination), notIn(f.holes, destination, source), drop)
 	t.rule(f.arrive, in(f.natted, destination), remember(f.holes, destination, source))
-	t.rule(f.arrive, rewrite(destination, f.inward))
+	if rebinds {
+		t.rule(f.arrive, rewrite(destination, f.inward))
+	}
 }
 
 // maxHoles bounds the addresses that all the NATs of a machine remember.

@@ -4,10 +4,12 @@ package firewall
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -53,6 +55,9 @@ func newBench(t testing.TB, hosts []netip.Addr, set ...string) *bench {
 	b.layout, err = layout.New(p, hosts)
 	must(t, err)
 	b.Firewall, err = Raise(p, b.layout, 0, func(_, _ plan.PeerID) {})
+	if errors.Is(err, os.ErrPermission) && os.Getenv("CI") == "" {
+		t.Skip(err)
+	}
 	must(t, err)
 	t.Cleanup(func() { must(t, b.Close()) })
 	for id := range plan.PeerID(len(p.Peers)) {
