@@ -43,9 +43,13 @@ func New(p *plan.Plan, hosts []netip.Addr) (*Layout, error) {
 	return l, nil
 }
 
-// Machine returns the index of the host that runs a peer. The peers of one class go to different hosts in turn.
+// Machine returns the index of the host that runs a peer. Peers are dealt out in turn, and one host is skipped
+// whenever the deal would otherwise begin to repeat, so that no host gets more than its share of any class.
 func (l *Layout) Machine(peer plan.PeerID) int {
-	return (plan.Class(peer) + int(peer)/plan.Classes) % max(len(l.hosts), 1)
+	hosts := max(len(l.hosts), 1)
+	// Classes is a power of two, so this is the least common multiple.
+	period := hosts * plan.Classes / min(hosts&-hosts, plan.Classes)
+	return (int(peer) + int(peer)/period) % hosts
 }
 
 // Addresses returns where a peer listens, which is how others see it at first, and then how they see it after each of
