@@ -29,6 +29,12 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+func needRoot(t *testing.T) {
+	if os.Geteuid() != 0 && os.Getenv("CI") == "" {
+		t.Skip("rewriting packets and joining network namespaces take root")
+	}
+}
+
 // A lab is one `lanternway-lab run`.
 type lab struct {
 	*exec.Cmd
@@ -96,6 +102,7 @@ func judged(t *testing.T, dirs ...string) (*check.Report, map[string]int) {
 }
 
 func TestRunUnderFirewallFaults(t *testing.T) {
+	needRoot(t)
 	t.Parallel()
 	out := t.TempDir()
 	startLab(t, nil, "testdata/accidents.toml", "--out", out).expectExit(exitPassed, "imitated by SIGKILL")
@@ -122,6 +129,7 @@ func TestRunUnderFirewallFaults(t *testing.T) {
 }
 
 func TestRunLeavesNoProcessWhenItIsEnded(t *testing.T) {
+	needRoot(t)
 	t.Parallel()
 	for signal, code := range map[syscall.Signal]int{syscall.SIGTERM: exitNoVerdict, syscall.SIGKILL: -1} {
 		out := t.TempDir()
@@ -134,6 +142,7 @@ func TestRunLeavesNoProcessWhenItIsEnded(t *testing.T) {
 }
 
 func TestRunRefusesByName(t *testing.T) {
+	needRoot(t)
 	for says, args := range map[string][]string{
 		"network.uplink_kbit":   {"--set", "network.uplink_kbit=100"},
 		"event.0.do":            {"--set", "event.0.do=kill-holders"},
@@ -148,6 +157,7 @@ func TestRunRefusesByName(t *testing.T) {
 
 // TestRunOnMachinesResumesAfterAnOutage has network namespaces on a bridge stand in for the machines.
 func TestRunOnMachinesResumesAfterAnOutage(t *testing.T) {
+	needRoot(t)
 	t.Parallel()
 	machines, hosts := bridgedMachines(t, 3)
 	node, start := buildNode(t), time.Now().Add(3*time.Second)
@@ -192,9 +202,7 @@ func bridgedMachines(t *testing.T, n int) (machines [][]string, hosts []string) 
 	for i := range n {
 		holder := exec.CommandContext(t.Context(), "sleep", "600")
 		holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
-		if err := holder.Start(); err != nil && os.Getenv("CI") == "" {
-			t.Skip("joining network namespaces takes root:", err)
-		} else if err != nil {
+		if err := holder.Start(); err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { holder.Wait() })
