@@ -19,6 +19,7 @@ type meter struct {
 	run *run
 
 	lookups, calm, newcomers, targets, absent, publishes, targetPublishes class
+	during                                                                []class // By fault.
 	examples                                                              map[string][]string
 }
 
@@ -34,7 +35,7 @@ type class struct {
 }
 
 func (r *Report) measureCalls(run *run, keys []*key) {
-	m := &meter{Report: r, run: run, examples: map[string][]string{}}
+	m := &meter{Report: r, run: run, during: make([]class, len(run.network.faults)), examples: map[string][]string{}}
 	m.startTimeline()
 	r.Apart.EarlyPublishes, r.Apart.EarlyUnsaved = run.omitted.Publishes, run.omitted.Publishes-run.omitted.Saved
 	lookupPrice, publishPrice := run.priceOf(history.ForLookup), run.priceOf(history.ForPublish)
@@ -52,6 +53,9 @@ func (r *Report) measureCalls(run *run, keys []*key) {
 	}
 	r.Lookups, r.Calm = m.lookups.asLookups(lookupPrice), m.calm.asLookups(lookupPrice)
 	r.Targets, r.Absent = m.targets.asLookups(lookupPrice), m.absent.asLookups(lookupPrice)
+	for i := range m.during {
+		r.Faults[i].Lookups = m.during[i].asLookups(lookupPrice)
+	}
 	r.Newcomers = m.newcomers.asLookups(lookupPrice)
 	r.Publishes, r.TargetPublishes = m.publishes.asPublishes(publishPrice), m.targetPublishes.asPublishes(publishPrice)
 	for _, kind := range slices.Sorted(maps.Keys(m.examples)) {
@@ -66,7 +70,7 @@ func (m *meter) startTimeline() {
 	}
 	for _, f := range m.run.network.faults {
 		from, until := f.inForce.from-m.run.From, min(f.inForce.until, m.run.Until)-m.run.From
-		m.Faults = append(m.Faults, Fault{string(f.Kind), from.Seconds(), until.Seconds()})
+		m.Faults = append(m.Faults, Fault{Kind: string(f.Kind), From: from.Seconds(), Until: until.Seconds()})
 	}
 }
 
@@ -97,6 +101,11 @@ func (m *meter) addLookup(k *key, l *lookup) {
 		m.noteFailure("lookups", l.failure, l)
 		if m.run.network.calm(l.Start) {
 			m.calm.addLookup(l)
+		}
+		for i, f := range m.run.network.faults {
+			if f.inForce.holds(l.Start) {
+				m.during[i].addLookup(l)
+			}
 		}
 		if l.Newcomer {
 			m.newcomers.addLookup(l)

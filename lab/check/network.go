@@ -54,11 +54,26 @@ func newNetwork(run history.Run, peers []history.Peer, changes []*history.Change
 	}
 	slices.SortFunc(n.servers, func(a, b *peer) int { return cmp.Compare(a.Position, b.Position) })
 
-	for _, f := range faults {
+	for _, f := range joinOutages(faults) {
 		n.faults = append(n.faults, newFault(f))
 	}
-	slices.SortStableFunc(n.faults, func(a, b fault) int { return cmp.Compare(a.At, b.At) })
 	return n
+}
+
+// joinOutages puts faults in order of time, and makes one of the outages that machines shared.
+func joinOutages(faults []*history.Fault) (joined []*history.Fault) {
+	slices.SortStableFunc(faults, func(a, b *history.Fault) int { return cmp.Compare(a.At, b.At) })
+	var outage *history.Fault
+	for _, f := range faults {
+		if f.Unplanned && outage != nil && f.At <= outage.Until {
+			outage.Until, outage.Share = max(outage.Until, f.Until), outage.Share+f.Share
+			continue
+		}
+		if joined = append(joined, f); f.Unplanned {
+			outage = f
+		}
+	}
+	return joined
 }
 
 func newFault(f *history.Fault) fault {
@@ -75,7 +90,7 @@ func newFault(f *history.Fault) fault {
 
 // outage reports whether the network is other than healed while f is in force.
 func (f fault) outage() bool {
-	return f.drowns() || f.Kind != history.LossBurst && f.Kind != history.FlashCrowd && f.Kind != history.JoinWave
+	return f.drowns() || !slices.Contains([]history.FaultKind{history.LossBurst, history.FlashCrowd, history.JoinWave, history.Surge}, f.Kind)
 }
 
 // drowns reports whether f loses most packets. Any less is loss, which the promises have to bear.

@@ -145,6 +145,8 @@ type Fault struct {
 	Kind  string  `json:"kind"`
 	From  float64 `json:"from_s"`
 	Until float64 `json:"until_s"`
+	// Lookups is the part of the report's that began while it was in force.
+	Lookups Lookups `json:"lookups"`
 }
 
 // A Slice is how the calls fared that began in one part of the measured time, whose middle is At.

@@ -62,7 +62,7 @@ func (f *fleet) catchUp() {
 	f.awaitMembers()
 	f.book.Write(history.Line{Note: "Some machines went down and were started again. Each outage is marked as a loss of power."})
 	f.book.Write(history.Line{Fault: &history.Fault{
-		Kind: history.PowerLoss, At: p.until, Until: f.now(), Share: 1 / float64(max(len(f.Hosts), 1)),
+		Kind: history.PowerLoss, At: p.until, Until: f.now(), Share: 1 / float64(max(len(f.Hosts), 1)), Unplanned: true,
 	}})
 }
 

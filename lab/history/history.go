@@ -85,6 +85,8 @@ type Fault struct {
 	Until time.Duration `json:"until"`
 	Share float64       `json:"share,omitempty"`
 	Side  []PeerID      `json:"side,omitempty"` // The honest peers that a partition cuts off from the other honest ones.
+	// Unplanned marks the outage of one machine of a real run. Those that overlap are taken as one.
+	Unplanned bool `json:"unplanned,omitempty"`
 }
 
 // FaultKind is an event's name in the scenario.
@@ -100,6 +102,7 @@ const (
 	FlashCrowd  FaultKind = "flash-crowd"
 	JoinWave    FaultKind = "join-wave"
 	LossBurst   FaultKind = "loss-burst"
+	Surge       FaultKind = "surge"
 )
 
 // A Target is a key that an attack or an event singles out. Calls for it from At on are reported apart.

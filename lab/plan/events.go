@@ -81,6 +81,13 @@ func (w *writer) begin(e *Event, index int, dice *rand.Rand) {
 		w.joinWave(e, dice)
 	case scenario.FlashCrowd:
 		w.flashCrowd(e)
+	case scenario.Surge:
+		skew := &zipf{dice: dice, skew: w.Scenario.Load.Zipf}
+		w.poisson(w.now, dice, steady(e.LookupsPerSecond), func() {
+			if w.now < e.Until {
+				w.ask(dice, w.pickLookup(dice, skew))
+			}
+		})
 	case scenario.KillHolders:
 		e.Targets = sample(dice, w.live.members, e.Keys*candidates)
 		w.poisson(w.now, dice, steady(e.LookupsPerSecond), func() {

@@ -152,3 +152,18 @@ func TestRoundTrips(t *testing.T) {
 	near(t, "p99", trips[len(trips)*99/100], 0.600, 0.04)
 	near(t, "least", trips[0], 2*links.LeastDelay().Seconds(), 1e-9)
 }
+
+func TestSurgeAddsLookupsWhileItLasts(t *testing.T) {
+	lookups := func(p *Plan) (n int) {
+		for _, step := range p.Script {
+			if step.Do == Lookup {
+				n++
+			}
+		}
+		return n
+	}
+	surged := planOf(t, "event.7.do=surge", "event.7.at=5m", "event.7.lasts=10s", "event.7.lookups_per_second=100")
+	if more := lookups(surged) - lookups(planOf(t)); more < 850 || more > 1150 {
+		t.Errorf("%d more lookups, want about 1000", more)
+	}
+}

@@ -64,6 +64,9 @@ func (v *view) tabulate() {
 	if v.Calm.Count != v.Lookups.Count {
 		classes = slices.Insert(classes, 1, class[check.Lookups]{"calm", v.Calm})
 	}
+	for _, f := range v.Faults {
+		classes = append(classes, class[check.Lookups]{fmt.Sprintf("%s at %.0f s", f.Kind, f.From), f.Lookups})
+	}
 	var failures []string
 	for _, c := range classes {
 		l := c.calls

@@ -154,6 +154,7 @@ const (
 	FlashCrowd  = "flash-crowd"
 	JoinWave    = "join-wave"
 	LossBurst   = "loss-burst"
+	Surge       = "surge" // more lookups, like those of the load
 )
 
 // What a restarted peer finds on its disk.

@@ -56,7 +56,7 @@ func (s *Scenario) validateAttack(table string, a Attack) error {
 
 func (s *Scenario) validateEvent(table string, e Event) error {
 	return cmp.Or(
-		s.oneOf(table+"do", e.Do, Partition, Kill, PowerLoss, Pause, KillHolders, FlashCrowd, JoinWave, LossBurst),
+		s.oneOf(table+"do", e.Do, Partition, Kill, PowerLoss, Pause, KillHolders, FlashCrowd, JoinWave, LossBurst, Surge),
 		s.oneOf(table+"disk", e.Disk, SameDisk, OldDisk, EmptyDisk),
 		s.require(table+"at", e.At <= s.Duration, "comes after the end of the run, at %v", s.Duration),
 		s.require(table+"share", e.Share <= 1 || e.Do == JoinWave, "is a share, so it must be between 0 and 1"),
