@@ -1,6 +1,7 @@
 // Command benchmark measures what a lookup costs. It starts a devnet with the
 // lanternway program that it is given, drives it over HTTP, checks every answer,
-// and counts the CPU time of all the nodes. It needs Linux.
+// and counts the CPU time of all the nodes. Before that, it puts one node under
+// strain from strangers and garbage. It needs Linux.
 //
 // Versions are compared by its last line, so its workload must not change.
 package main
@@ -42,6 +43,10 @@ func run(program string) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
+
+	if err := strain(ctx, program, filepath.Join(dir, "strain")); err != nil {
+		return err
+	}
 
 	began := time.Now()
 	d, err := devnet.Start(ctx, program, dir, nodes)

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/devnet"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A stranger is a peer with valid work and one request, sealed beforehand.
+type stranger struct {
+	codec   wire.Codec
+	request []byte
+}
+
+// meet makes n strangers, each of which asks t for one of keys.
+func (t target) meet(n int, keys []record.Key) []stranger {
+	crowd, cores := make([]stranger, n), min(runtime.GOMAXPROCS(0), 4)
+	var making sync.WaitGroup
+	for core := range cores {
+		making.Go(func() {
+			for i := core; i < n; i += cores {
+				var secret identity.Secret
+				rand.Read(secret[:])
+				id, _ := t.rules.Puzzle.Try(secret.Key())
+				s := &crowd[i]
+				s.codec = wire.NewCodec(t.rules.ID(), identity.NewKeyring(secret))
+				// It fails only for a bad key or an oversized request.
+				s.request, _ = s.codec.Seal(nil, &wire.Packet{
+					Header: wire.Header{ID: uint64(i), Sender: id.Key}, Position: id.Position, Serving: true,
+					Clock: time.Now(), To: t.addr,
+					Body: &wire.Get{Key: keys[i%len(keys)], Want: keyspace.K, Limit: wire.MaxLimit},
+				}, t.Peer)
+			}
+		})
+	}
+	making.Wait()
+	return crowd
+}
+
+// answer has t answer the whole crowd, and returns at what rate it did.
+func (t target) answer(crowd []stranger) (perSecond, perCPUSecond float64, err error) {
+	// Enough requests in flight to keep the node busy, and too few to overflow a socket.
+	const window = 32
+	before, err := cpuTime([]devnet.Node{t.Node})
+	began := time.Now()
+	for sent, answered := 0, 0; answered < len(crowd) && err == nil; {
+		if sent < min(answered+window, len(crowd)) {
+			_, err = t.conn.Write(crowd[sent].request)
+			sent++
+		} else {
+			err = t.awaitAnswer(crowd)
+			answered++
+		}
+	}
+	took := time.Since(began)
+	after, cpuErr := cpuTime([]devnet.Node{t.Node})
+	n := float64(len(crowd))
+	return n / took.Seconds(), n / (after - before).Seconds(), errors.Join(err, cpuErr)
+}
+
+// awaitAnswer reads and checks the next reply, passing over t's own requests.
+func (t target) awaitAnswer(crowd []stranger) error {
+	if err := t.conn.SetReadDeadline(time.Now().Add(10 * time.Second)); err != nil {
+		return err
+	}
+	for buf := make([]byte, wire.MaxDatagram); ; {
+		n, err := t.conn.Read(buf)
+		if err != nil {
+			return err
+		}
+		h, err := crowd[0].codec.Peek(buf[:n])
+		if err != nil || !h.Reply || h.ID >= uint64(len(crowd)) {
+			continue
+		}
+		h.Sender = t.Peer
+		reply, err := crowd[h.ID].codec.Open(h, buf[:n])
+		if err != nil {
+			return err
+		}
+		if a, ok := reply.Body.(*wire.Answer); !ok || len(a.Contacts) == 0 {
+			return fmt.Errorf("got %#v for an answer", reply.Body)
+		}
+		return nil
+	}
+}
