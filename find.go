@@ -91,29 +91,7 @@ func (n *Node) find(ctx context.Context, key record.Key, q Query) (a Answer, err
 		return a, invalid(fmt.Errorf("a limit must be between 1 and %d", MaxLimit))
 	}
 
-	// The core ends the first page by this deadline itself, and can say why.
-	began, pageCtx := n.driver.Now(), ctx
-	later, cancel := context.WithTimeout(ctx, peer.LookupTime)
-	defer cancel()
-
-	var records []record.Record
-	for ; err == nil && !at.done && len(records) < limit; pageCtx = later {
-		want := limit - len(records)
-		page := n.driver.Lookup(pageCtx, at.query(key, want, q), func(r record.Record) {
-			if !at.skips(r) {
-				q.Early(recordFrom(r))
-			}
-		})
-		a.account(page, began)
-		if page.Err == nil || errors.Is(page.Err, ErrNotFound) {
-			records = append(records, at.advance(page, want)...)
-		} else {
-			err = page.Err
-		}
-		// While this page was sought, an earlier one may have gone out of date.
-		records = n.driver.Returnable(records)
-	}
-
+	records, err := n.readPages(ctx, key, q, limit, &at, &a)
 	switch {
 	case len(records) == 0 && err != nil:
 		return a, err
@@ -125,6 +103,36 @@ func (n *Node) find(ctx context.Context, key record.Key, q Query) (a Answer, err
 	}
 	a.Next = at.String()
 	return a, nil
+}
+
+// readPages reads up to limit records from the cursor on, and accounts for that in a.
+func (n *Node) readPages(ctx context.Context, key record.Key, q Query, limit int, at *cursor, a *Answer) (records []record.Record, err error) {
+	// The core ends the first page by this deadline itself, and can say why.
+	later, cancel := context.WithTimeout(ctx, peer.LookupTime)
+	defer cancel()
+	early := func(r record.Record) {
+		if !at.skips(r) {
+			q.Early(recordFrom(r))
+		}
+	}
+	for began, again := n.driver.Now(), false; !at.done && len(records) < limit; ctx = later {
+		want := limit - len(records)
+		page := n.driver.Lookup(ctx, at.query(key, want, q), early)
+		a.account(page, began)
+
+		// Records go out of date while later pages are sought, and even on their
+		// way from the core. A page that did so is asked for once more, since its
+		// owners may have newer ones.
+		given := len(page.Records)
+		records, page.Records = n.driver.Returnable(records), n.driver.Returnable(page.Records)
+		if page.Err != nil && !errors.Is(page.Err, ErrNotFound) {
+			return records, page.Err
+		}
+		if again = !again && len(page.Records) < given; !again {
+			records = append(records, at.advance(page, want)...)
+		}
+	}
+	return records, nil
 }
 
 // account adds the cost and the steps of one page.

@@ -81,6 +81,20 @@ func TestAnswerThatWentStaleOnItsWayIsNotReturned(t *testing.T) {
 	}
 }
 
+func TestLookupThatAnUpdateOvertakesReturnsTheUpdate(t *testing.T) {
+	t.Parallel()
+	n, key := testnet(t, 10).Nodes[0], keyNamed("updated")
+	first := provide(t, n, key)
+	a := find(t, n, key, Query{Early: func(r Record) {
+		if r.Seq == first.Seq {
+			provide(t, n, key)
+		}
+	}})
+	if a.Records[0].Seq <= first.Seq {
+		t.Fatalf("got version %d, after a later one was published", a.Records[0].Seq)
+	}
+}
+
 func TestCallsThatCannotBeAnswered(t *testing.T) {
 	t.Parallel()
 	alone, key := start(t, Config{Network: NewDevnet()}), keyNamed("anything")

@@ -26,6 +26,8 @@ type Query struct {
 	Early bool
 	// Explain asks for Result.Steps.
 	Explain bool
+
+	again bool // this is the second look
 }
 
 // Lookup starts a search for live records.
@@ -117,6 +119,10 @@ func (p *Peer) confirm(r *reading) {
 func (p *Peer) conclude(r *reading) {
 	page, next := r.tally.Page(p.now)
 	p.mark(r.tally.Newest(), func(err error) {
+		if err == nil && !r.query.again && slices.ContainsFunc(page, p.marks.outdated) {
+			p.lookAgain(r.call, r.query)
+			return
+		}
 		result := Result{Err: err}
 		switch page = p.returnable(page); {
 		case err != nil:
@@ -128,6 +134,21 @@ func (p *Peer) conclude(r *reading) {
 			result.Err = fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
 		}
 		p.end(r.call, r.explain(result))
+	})
+}
+
+// lookAgain restarts a lookup whose answer another call has overtaken, by seeing
+// or signing a newer version. Once is enough, as that may never have been saved.
+// It waits for the disk and for all else that does, so that a version of our own
+// is sent out first.
+func (p *Peer) lookAgain(c *call, q Query) {
+	q.again = true
+	p.whenSynced(p.marks.written, func(error) {
+		p.after(0, func() {
+			if !c.over {
+				p.read(c, q)
+			}
+		})
 	})
 }
 
