@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
 	"github.com/lanternway/lanternway/lab/sim"
+	"github.com/lanternway/lanternway/lab/sim/heap"
 )
 
 type simFlags struct {
@@ -50,31 +52,34 @@ func simCommand() *cobra.Command {
 }
 
 func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, replay string) error {
-	var explanations, cpu, heap bytes.Buffer
-	show := showProgress(cmd.ErrOrStderr(), s.Name)
-	o := sim.Options{Replay: replay, Cores: f.cores, Progress: show, Explanations: &explanations, Explain: f.explain}
-	for _, key := range f.explainKeys {
-		o.ExplainKeys = append(o.ExplainKeys, plan.KeyID(key))
-	}
 	if f.cores > 0 {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(f.cores))
 	}
+	var explanations, cpuProfile, heapProfile bytes.Buffer
+	o := sim.Options{Replay: replay, Explanations: &explanations, Explain: f.explain}
+	for _, key := range f.explainKeys {
+		o.ExplainKeys = append(o.ExplainKeys, plan.KeyID(key))
+	}
+	limit, show := heap.Tune(s.Network.Nodes), showProgress(cmd.ErrOrStderr(), s.Name)
+	o.Progress = func(done, total time.Duration) error {
+		show(done, total)
+		err := cmp.Or(cmd.Context().Err(), heap.Check(limit))
+		if f.profile && heapProfile.Len() == 0 && (done == total || err != nil) {
+			runtime.GC()
+			err = cmp.Or(err, pprof.WriteHeapProfile(&heapProfile))
+		}
+		return err
+	}
 	if f.profile {
-		if err := pprof.StartCPUProfile(&cpu); err != nil {
+		if err := pprof.StartCPUProfile(&cpuProfile); err != nil {
 			return err
 		}
-		o.Progress = func(done, total time.Duration) {
-			// The peers are all still there when the measured time ends.
-			if show(done, total); done == total && heap.Len() == 0 {
-				runtime.GC()
-				_ = pprof.WriteHeapProfile(&heap) // A buffer cannot fail.
-			}
-		}
 	}
-	err := sim.Run(cmd.Context(), s, f.out, o)
+	err := sim.Run(s, f.out, o)
 	pprof.StopCPUProfile()
 
-	for name, content := range map[string][]byte{"explain.txt": explanations.Bytes(), "cpu.pprof": cpu.Bytes(), "heap.pprof": heap.Bytes()} {
+	files := map[string][]byte{"explain.txt": explanations.Bytes(), "cpu.pprof": cpuProfile.Bytes(), "heap.pprof": heapProfile.Bytes()}
+	for name, content := range files {
 		if len(content) > 0 {
 			err = errors.Join(err, os.WriteFile(filepath.Join(f.out, name), content, 0o600))
 		}

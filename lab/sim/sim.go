@@ -11,7 +11,6 @@ package sim
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"math/bits"
@@ -36,7 +35,8 @@ type Options struct {
 	// Cores is the most cores to use, or 0 for all.
 	Cores int
 	// Progress, if set, is told now and then how much of the virtual time has passed.
-	Progress func(done, total time.Duration)
+	// An error from it ends the run.
+	Progress func(done, total time.Duration) error
 
 	// Explanations, if set, receives an account of the first Explain lookups that
 	// missed, of the slowest Explain others, and of every lookup of ExplainKeys.
@@ -46,7 +46,7 @@ type Options struct {
 }
 
 // Run simulates a scenario and writes its history into the folder dir.
-func Run(ctx context.Context, s *scenario.Scenario, dir string, o Options) (err error) {
+func Run(s *scenario.Scenario, dir string, o Options) (err error) {
 	p := plan.New(s)
 	attack.Place(p)
 	out, err := history.Create(dir, p.Run("sim", o.Replay, epoch))
@@ -55,7 +55,7 @@ func Run(ctx context.Context, s *scenario.Scenario, dir string, o Options) (err 
 	}
 	w := newWorld(p, out, o)
 	defer w.crew.stop()
-	if err = w.run(ctx); err == nil {
+	if err = w.run(); err == nil {
 		err = w.explainer.finish()
 	}
 	return errors.Join(err, out.Close())
@@ -89,9 +89,10 @@ type world struct {
 
 	shards []*shard
 	// news has a bit for each shard that has something to report.
-	news  [maxShards / 64]atomic.Uint64
-	crew  *crew
-	cores int
+	news     [maxShards / 64]atomic.Uint64
+	crew     *crew
+	cores    int
+	reported time.Time
 
 	// The window is from now up to horizon.
 	begin, now, horizon time.Duration
@@ -116,13 +117,13 @@ func newWorld(p *plan.Plan, out *history.Writer, o Options) *world {
 	return w
 }
 
-func (w *world) run(ctx context.Context) error {
+func (w *world) run() error {
 	w.start()
 	runShard := func(i int) { w.shards[i].run() }
 	for window := 0; w.now <= w.Until || w.busy() && w.now < w.Until+longestTail; window++ {
 		if window%reviewEvery == 0 {
-			if w.review(); ctx.Err() != nil {
-				return ctx.Err()
+			if err := w.review(); err != nil {
+				return err
 			}
 		}
 		w.measure()
@@ -135,22 +136,35 @@ func (w *world) run(ctx context.Context) error {
 		w.collect()
 	}
 	w.finish()
-	return nil
+	return w.progress()
 }
 
-// reviewEvery is how many windows pass between calls of review.
-const reviewEvery = 32
+const (
+	// reviewEvery is how many windows pass between calls of review.
+	reviewEvery = 32
+	// progressEvery is in real time.
+	progressEvery = 100 * time.Millisecond
+)
 
 // review reports progress, and fits the number of cores to the recent work.
-func (w *world) review() {
+func (w *world) review() error {
 	events := 0
 	for _, s := range w.shards {
 		events, s.events = events+s.events, 0
 	}
 	w.cores = 1 + events/reviewEvery/eventsPerCore
-	if w.options.Progress != nil {
-		w.options.Progress(min(w.now, w.Until)-w.begin, w.Until-w.begin)
+	if time.Since(w.reported) < progressEvery {
+		return nil
 	}
+	return w.progress()
+}
+
+func (w *world) progress() error {
+	if w.options.Progress == nil {
+		return nil
+	}
+	w.reported = time.Now()
+	return w.options.Progress(min(w.now, w.Until)-w.begin, w.Until-w.begin)
 }
 
 // inParallel runs long jobs on every core.

@@ -22,7 +22,7 @@ func simulate(t *testing.T, name string, o Options, set ...string) string {
 		t.Fatal(err)
 	}
 	dir := t.TempDir()
-	if err := Run(t.Context(), s, dir, o); err != nil {
+	if err := Run(s, dir, o); err != nil {
 		t.Fatal(err)
 	}
 	return dir

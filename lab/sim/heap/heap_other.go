@@ -1,0 +1,9 @@
+//go:build !linux
+
+package heap
+
+import "math"
+
+func physicalMemory() int64 { return math.MaxInt64 }
+
+func useHugePages(int64) {}
