@@ -107,7 +107,7 @@ func (w *world) restartHolders(event int32) {
 // holders returns the honest peers that are up and hold a record of key.
 func (w *world) holders(id plan.KeyID) []plan.PeerID {
 	key, found := w.RecordKey(id, w.keyOf), make([][]plan.PeerID, len(w.shards))
-	w.inParallel(len(w.shards), func(i int) {
+	w.crew.runOnAll(len(w.shards), func(i int) {
 		for j := range w.shards[i].nodes {
 			if n := &w.shards[i].nodes[j]; n.core != nil && n.core.Holds(key) {
 				found[i] = append(found[i], n.id)

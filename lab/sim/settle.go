@@ -56,7 +56,7 @@ func (w *world) settle() {
 	w.saveFirstRecords()
 	w.writeFirstRecords()
 	w.gang = attack.NewGang(attack.Config{Plan: w.Plan, Epoch: epoch, Contact: w.firstContact, Settled: w.settled.records})
-	w.inParallel(len(w.shards), func(i int) {
+	w.crew.runOnAll(len(w.shards), func(i int) {
 		s := w.shards[i]
 		s.now = w.begin
 		for j := range s.nodes {
@@ -87,7 +87,7 @@ func (w *world) saveFirstRecords() {
 		}
 	}
 	net := w.rules.ID()
-	w.inParallel(maxShards, func(part int) {
+	w.crew.runOnAll(maxShards, func(part int) {
 		for i := part * len(o.saved) / maxShards; i < (part+1)*len(o.saved)/maxShards; i++ {
 			w.sign(&o.saved[i], net)
 		}

@@ -24,8 +24,7 @@ type shard struct {
 	now    time.Duration
 	output peer.Output
 
-	// events, traffic and notes are collected by the world.
-	events  int
+	// traffic and notes are collected by the world.
 	traffic [senderGroups]traffic
 	notes   []note
 }
@@ -60,7 +59,6 @@ func (s *shard) run() {
 	for len(s.queue) > 0 && s.queue[0].at < s.horizon {
 		e := s.queue.pop()
 		s.now = e.at
-		s.events++
 		switch n := s.node(e.peer); e.kind {
 		case arrival:
 			s.arrive(n, e.packet)

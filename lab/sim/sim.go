@@ -69,8 +69,8 @@ const (
 	// enough peers to have work in most windows.
 	peersPerShard = 64
 	maxShards     = 256
-	// eventsPerCore is the least work in a window for which another core pays.
-	eventsPerCore = 6
+	// progressEvery is in real time.
+	progressEvery = 100 * time.Millisecond
 	// longestTail outlasts a publish, or a lookup and those that follow it up.
 	longestTail = 2 * time.Minute
 )
@@ -89,10 +89,8 @@ type world struct {
 
 	shards []*shard
 	// news has a bit for each shard that has something to report.
-	news     [maxShards / 64]atomic.Uint64
-	crew     *crew
-	cores    int
-	reported time.Time
+	news [maxShards / 64]atomic.Uint64
+	crew *crew
 
 	// The window is from now up to horizon.
 	begin, now, horizon time.Duration
@@ -113,22 +111,23 @@ func newWorld(p *plan.Plan, out *history.Writer, o Options) *world {
 	}}
 	w.shards = make([]*shard, min(1<<bits.Len(uint(p.Scenario.Network.Nodes/peersPerShard)), maxShards))
 	w.crew = newCrew(min(cmp.Or(o.Cores, runtime.GOMAXPROCS(0)), len(w.shards)))
-	w.inParallel(len(w.shards), func(i int) { w.shards[i] = newShard(w, i) })
+	w.crew.runOnAll(len(w.shards), func(i int) { w.shards[i] = newShard(w, i) })
 	return w
 }
 
 func (w *world) run() error {
 	w.start()
 	runShard := func(i int) { w.shards[i].run() }
-	for window := 0; w.now <= w.Until || w.busy() && w.now < w.Until+longestTail; window++ {
-		if window%reviewEvery == 0 {
-			if err := w.review(); err != nil {
+	for reported := time.Now(); w.now <= w.Until || w.busy() && w.now < w.Until+longestTail; {
+		if time.Since(reported) > progressEvery {
+			if err := w.progress(); err != nil {
 				return err
 			}
+			reported = time.Now()
 		}
 		w.measure()
 		w.direct()
-		w.crew.run(len(w.shards), w.cores, runShard)
+		w.crew.run(len(w.shards), runShard)
 		if w.now/time.Second != w.horizon/time.Second {
 			w.gang.Confer()
 		}
@@ -139,36 +138,12 @@ func (w *world) run() error {
 	return w.progress()
 }
 
-const (
-	// reviewEvery is how many windows pass between calls of review.
-	reviewEvery = 32
-	// progressEvery is in real time.
-	progressEvery = 100 * time.Millisecond
-)
-
-// review reports progress, and fits the number of cores to the recent work.
-func (w *world) review() error {
-	events := 0
-	for _, s := range w.shards {
-		events, s.events = events+s.events, 0
-	}
-	w.cores = 1 + events/reviewEvery/eventsPerCore
-	if time.Since(w.reported) < progressEvery {
-		return nil
-	}
-	return w.progress()
-}
-
 func (w *world) progress() error {
 	if w.options.Progress == nil {
 		return nil
 	}
-	w.reported = time.Now()
 	return w.options.Progress(min(w.now, w.Until)-w.begin, w.Until-w.begin)
 }
-
-// inParallel runs long jobs on every core.
-func (w *world) inParallel(jobs int, job func(int)) { w.crew.run(jobs, jobs, job) }
 
 // shardOf deals peers out in turn, which spreads each attack over all shards.
 func (w *world) shardOf(peer plan.PeerID) *shard { return w.shards[int(peer)&(len(w.shards)-1)] }
