@@ -1,0 +1,56 @@
+// Package census estimates how many peers a network has.
+//
+// Each sample is the distance from a secret random point to the nearest peer
+// that answered. An attacker cannot crowd points that it does not know, and
+// must stand nearly everywhere to shorten many samples. It can lengthen one by
+// leading a search astray, so long samples count only as "long".
+package census
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+)
+
+// samples gives an error of about 7%.
+const samples = 256
+
+// A Census holds the latest samples. The zero value is empty.
+type Census struct {
+	gaps []float32 // shares of the key space, the oldest first
+	size float64
+}
+
+// Add takes the distance from a random point to the nearest other peer.
+func (c *Census) Add(gap keyspace.Distance) {
+	if len(c.gaps) == samples {
+		c.gaps = slices.Delete(c.gaps, 0, 1)
+	}
+	c.gaps, c.size = append(c.gaps, float32(max(gap, 1).Share())), 0
+}
+
+// Keep forgets all but the latest n samples, for when the network has changed.
+func (c *Census) Keep(n int) {
+	c.gaps, c.size = slices.Delete(c.gaps, 0, max(len(c.gaps)-n, 0)), 0
+}
+
+// Size returns the estimate, which counts the peer itself, or 0 without samples.
+func (c *Census) Size() float64 {
+	if c.size != 0 || len(c.gaps) == 0 {
+		return c.size
+	}
+	// Gaps are exponential. Their median gives the scale, which says where to
+	// cut them off, and then this is the most likely rate.
+	sorted := slices.Clone(c.gaps)
+	slices.Sort(sorted)
+	limit := 1.5 * float64(sorted[len(sorted)/2]) / math.Ln2
+	var met, searched float64
+	for _, gap := range c.gaps {
+		if searched += min(float64(gap), limit); float64(gap) < limit {
+			met++
+		}
+	}
+	c.size = 1 + met/searched
+	return c.size
+}
