@@ -1,0 +1,118 @@
+// Package limit bounds what strangers can make a peer spend.
+package limit
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/recent"
+)
+
+// A Debt is a token bucket in one word: the moment by which all that has been
+// spent is earned again. The zero value owes nothing.
+type Debt struct{ paid int64 }
+
+// Spend adds something that takes d to earn.
+func (b *Debt) Spend(now time.Time, d time.Duration) { b.paid = now.UnixNano() + int64(b.Owed(now)+d) }
+
+// Owed returns how long it will take to earn what has been spent.
+func (b Debt) Owed(now time.Time) time.Duration {
+	// A clock that is set back must not turn a small debt into a long one.
+	if owed := time.Duration(b.paid - now.UnixNano()); owed > 0 && owed < maxDebt {
+		return owed
+	}
+	return 0
+}
+
+const maxDebt = 12 * time.Hour
+
+// Work is processor time, on the scale of a server core. A slower machine spends
+// the same shares of more.
+type Work time.Duration
+
+// What things cost.
+const (
+	Request   = Work(10 * time.Microsecond)
+	Handshake = Work(50 * time.Microsecond)
+	Signature = Work(50 * time.Microsecond)
+	Puzzle    = Work(200 * time.Microsecond)
+)
+
+const (
+	// A source may take one part in perSource of the processor, its subnet one
+	// in perSubnet, and all together the whole of one core.
+	perSource, perSubnet = 20, 5
+	// Below one part in idle, sources are not even told apart.
+	idle = 500
+	// burst is how far ahead of its share anyone may get.
+	burst = time.Second
+	// sources is how many are remembered. One that is forgotten has been quiet
+	// while that many others spoke.
+	sources = 4096
+)
+
+// A Gate decides which requests to open. It works before any cryptography, since
+// that is what a flood is after.
+type Gate struct {
+	bySubnet     bool
+	quiet, total Debt
+	notices      Debt
+	sources      recent.Map[netip.AddrPort, source]
+	subnets      recent.Map[network.Subnet, Debt]
+}
+
+type source struct {
+	debt Debt
+	// last is who last proved to be there. Anyone else costs a handshake.
+	last uint64
+}
+
+// NewGate returns an open gate. bySubnet is false where many peers share a machine.
+func NewGate(bySubnet bool) Gate {
+	return Gate{bySubnet: bySubnet, sources: recent.New[netip.AddrPort, source](sources), subnets: recent.New[network.Subnet, Debt](sources)}
+}
+
+// Admits reports whether a request from addr is within every share.
+func (g *Gate) Admits(now time.Time, addr netip.AddrPort) bool {
+	if g.quiet.Owed(now) < burst {
+		return true
+	}
+	s, _ := g.sources.Get(addr)
+	subnet, _ := g.subnets.Get(network.SubnetOf(addr.Addr()))
+	return max(s.debt.Owed(now), subnet.Owed(now), g.total.Owed(now)) < burst
+}
+
+// Charge books the work of an admitted request. sender tells peers apart, and
+// is 0 if the request was not authentic.
+func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w Work) {
+	if g.quiet.Owed(now) < burst {
+		g.quiet.Spend(now, time.Duration(w+Handshake)*idle)
+		return
+	}
+	s, _ := g.sources.Get(addr)
+	if sender == 0 || sender != s.last {
+		w += Handshake
+	}
+	d := time.Duration(w)
+	g.quiet.Spend(now, min(d*idle, 2*burst-g.quiet.Owed(now)))
+	g.total.Spend(now, d)
+	s.debt.Spend(now, d*perSource)
+	g.sources.Put(addr, source{s.debt, sender})
+	if g.bySubnet {
+		key := network.SubnetOf(addr.Addr())
+		subnet, _ := g.subnets.Get(key)
+		subnet.Spend(now, d*perSubnet)
+		g.subnets.Put(key, subnet)
+	}
+}
+
+// Notifies reports whether a request that is turned away may be told so. Even
+// that is bounded, so that a flood in does not become a flood out.
+func (g *Gate) Notifies(now time.Time) bool {
+	if g.notices.Owed(now) >= burst {
+		return false
+	}
+	g.notices.Spend(now, 2*time.Millisecond)
+	return true
+}
