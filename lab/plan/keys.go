@@ -53,7 +53,9 @@ func (w *writer) saveFirstRecords() {
 	}
 	w.castTargets(dice, publish)
 
+	// Addresses are noted last, when even the last peer to join has had time to save its own.
 	w.Setup = sample(dice, steps, len(steps))
+	slices.SortStableFunc(w.Setup, func(a, b Step) int { return isNote(a) - isNote(b) })
 	for i := range w.Setup {
 		step := &w.Setup[i]
 		step.At = part(w.Scenario.Setup, 0.4+0.5*float64(i)/float64(len(steps)), 1) - w.Scenario.Setup
@@ -138,4 +140,11 @@ func (w *writer) noteUsedKeys() {
 // want returns how many records a lookup for key should find.
 func (w *writer) want(key KeyID) uint8 {
 	return uint8(min(len(w.records[key]), history.DefaultLimit))
+}
+
+func isNote(s Step) int {
+	if s.Do == NoteAddress {
+		return 1
+	}
+	return 0
 }
