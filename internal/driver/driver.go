@@ -71,7 +71,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	literal, named := splitBootstrap(cfg.Bootstrap)
 	core := peer.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Keys: identity.NewKeyring(cfg.Identity.Secret),
-		Bootstrap: literal, Out: &d.out,
+		Bootstrap: literal, Local: cfg.Socket.Local(), Out: &d.out,
 	}
 	rand.Read(core.Seed[:])
 	if d.core, err = peer.New(d.Now(), core, slices.Values(cfg.Saved)); err != nil {

@@ -15,8 +15,9 @@ import (
 const spare = 8
 
 // Answer says what k holds for get, whose key lives at point, within room
-// bytes. It names as many of contacts as fit.
-func (k *Keeper) Answer(now time.Time, get *wire.Get, point keyspace.Point, contacts []wire.Contact, room int) *wire.Answer {
+// bytes. It gives as many of leads as fit, and sets Home if there was room to
+// say all that get asked.
+func (k *Keeper) Answer(now time.Time, get *wire.Get, point keyspace.Point, leads []wire.Lead, room int) *wire.Answer {
 	a := new(wire.Answer)
 	room -= wire.EmptyAnswerSize
 
@@ -35,7 +36,7 @@ func (k *Keeper) Answer(now time.Time, get *wire.Get, point keyspace.Point, cont
 	if room -= len(told) * wire.VersionSize; room < 0 {
 		return a // The asker did not pad; saying less would read as holding less.
 	}
-	a.Whole, a.More = len(told) == len(copies), more
+	a.Home, a.Whole, a.More = true, len(told) == len(copies), more
 	for _, c := range page {
 		a.Page = append(a.Page, c.Record.Version())
 	}
@@ -51,12 +52,12 @@ func (k *Keeper) Answer(now time.Time, get *wire.Get, point keyspace.Point, cont
 		}
 	}
 
-	// One record comes before the contacts, so that most keys need no second
+	// One record comes before the leads, so that most keys need no second
 	// request, and the rest after them, so that no key starves the routing.
 	first := min(len(lacking), 1)
-	a.Records = fill(nil, lacking[:first], &room, wire.RecordSize)
-	a.Contacts = fill(nil, contacts, &room, func(c wire.Contact) int { return wire.ContactSize(c.Addr) })
-	a.Records = fill(a.Records, lacking[first:], &room, wire.RecordSize)
+	a.Records = wire.Fit(lacking[:first], &room, wire.RecordSize)
+	a.Leads = wire.Fit(leads, &room, wire.LeadSize)
+	a.Records = append(a.Records, wire.Fit(lacking[first:], &room, wire.RecordSize)...)
 	return a
 }
 
@@ -110,18 +111,6 @@ func rank(best []Copy, c Copy, n int, before func(a, b Copy) bool) []Copy {
 		return best
 	}
 	return slices.Insert(best[:min(len(best), n-1)], i, c)
-}
-
-// fill appends items to dst for as long as room lasts.
-func fill[T any](dst, items []T, room *int, size func(T) int) []T {
-	n := 0
-	for ; n < len(items) && size(items[n]) <= *room; n++ {
-		*room -= size(items[n])
-	}
-	if dst == nil {
-		return items[:n:n]
-	}
-	return append(dst, items[:n]...)
 }
 
 func search(copies []Copy, owner record.Tag) (int, bool) {

@@ -5,7 +5,6 @@
 package keeper
 
 import (
-	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // A Copy is a record as one peer holds it.
@@ -26,9 +26,18 @@ type Copy struct {
 	// the copy may be forgotten, in Unix milliseconds.
 	Since, Until int64
 	Home         record.Home
+	// HandedOn says that the copy has strayed from its key's home, and that the
+	// peer has seen to it that those now there have it.
+	HandedOn bool
+	// Source stands for the network that first sent it.
+	Source uint32
 
-	owner record.Tag
+	owner  record.Tag
+	digest uint64
 }
+
+// Place returns where c comes in the order of copies.
+func (c *Copy) Place() wire.Place { return wire.Place{Point: c.Point, Owner: c.owner} }
 
 // A Keeper is the set of copies that one peer holds.
 type Keeper struct {
@@ -40,13 +49,12 @@ type Keeper struct {
 	copies []Copy
 	bytes  int
 	quota  int
+	// shares counts the bytes held for each owner and source, once that matters.
+	shares map[uint64]int
 }
 
-// The reasons for which Put declines a record.
-var (
-	ErrOlder = errors.New("a newer version is held")
-	ErrFull  = errors.New("the quota is used up")
-)
+// ErrFull is Put's error for a new owner that there is no room for.
+var ErrFull = errors.New("the quota is used up")
 
 // New returns a Keeper that takes new owners until it holds quota bytes.
 func New(quota int) *Keeper { return &Keeper{quota: quota} }
@@ -54,23 +62,25 @@ func New(quota int) *Keeper { return &Keeper{quota: quota} }
 // Restore replaces what k holds with copies, whatever the quota: they were
 // signed for.
 func (k *Keeper) Restore(copies []Copy) {
-	k.copies, k.bytes = copies, 0
+	k.copies, k.bytes, k.shares = copies, 0, nil
 	for i := range copies {
-		copies[i].owner = copies[i].Record.Version().Owner
+		copies[i].owner, copies[i].digest = copies[i].Record.Version().Owner, copies[i].Record.Digest()
 		k.bytes += len(copies[i].Record.Signed())
 	}
 	slices.SortFunc(copies, compare)
 }
 
-// Put holds r, and returns the copy now held and whether that changed. With
-// ErrOlder it is the copy that stands in r's way.
-func (k *Keeper) Put(now time.Time, r record.Record, home record.Home, point keyspace.Point) (Copy, bool, error) {
+// Put holds c, of which the record, point, home and source must be set. It
+// returns the copy now held and whether that changed. The copy may be of a
+// newer version than c.
+func (k *Keeper) Put(now time.Time, c Copy) (Copy, bool, error) {
+	r := c.Record
 	// A reader's clock may be behind ours, and it must still be contradicted.
-	until := r.Keep().Add(network.Skew).UnixMilli()
-	c := Copy{Record: r, Point: point, Since: now.UnixMilli(), Until: until, Home: home, owner: r.Version().Owner}
+	c.Since, c.Until = now.UnixMilli(), r.Keep().Add(network.Skew).UnixMilli()
+	c.owner, c.digest = r.Version().Owner, r.Digest()
 	i, found := slices.BinarySearchFunc(k.copies, c, compare)
 	if !found {
-		if k.Full || k.bytes+len(r.Signed()) > k.quota {
+		if k.Full || !k.admit(&c) {
 			return Copy{}, false, ErrFull
 		}
 		k.copies = slices.Insert(k.copies, i, c)
@@ -80,17 +90,15 @@ func (k *Keeper) Put(now time.Time, r record.Record, home record.Home, point key
 
 	held := &k.copies[i]
 	switch {
-	case held.Record == r:
-		return *held, false, nil
 	case held.Record.Key() != r.Key() || held.Record.Owner() != r.Owner():
 		// Only someone colliding with itself gets here. The place is taken.
 		return Copy{}, false, ErrFull
 	case !r.Supersedes(held.Record):
-		return *held, false, ErrOlder
+		return *held, false, nil
 	}
 	// An update is taken even over the quota, or a full peer would go stale.
 	k.bytes += len(r.Signed()) - len(held.Record.Signed())
-	held.Record, held.Until = r, max(held.Until, until)
+	held.Record, held.digest, held.Until = r, c.digest, max(held.Until, c.Until)
 	return *held, true, nil
 }
 
@@ -100,7 +108,7 @@ func (k *Keeper) Expire(now time.Time) (gone []Copy) {
 		if c.Until > now.UnixMilli() {
 			return false
 		}
-		gone = append(gone, c)
+		gone, k.shares = append(gone, c), nil
 		k.bytes -= len(c.Record.Signed())
 		return true
 	})
@@ -112,20 +120,37 @@ func (k *Keeper) All() iter.Seq[Copy] { return slices.Values(k.copies) }
 
 // At returns the copies that live at point, in order of owner. The slice is
 // valid until k next changes.
-func (k *Keeper) At(point keyspace.Point) []Copy { return k.between(point, point) }
+func (k *Keeper) At(point keyspace.Point) []Copy {
+	return k.in(wire.Span{First: wire.Place{Point: point}, Last: wire.Place{Point: point, Owner: wire.Everything.Last.Owner}})
+}
+
+// Has reports whether k holds exactly r at point.
+func (k *Keeper) Has(r record.Record, point keyspace.Point) bool {
+	i, found := slices.BinarySearchFunc(k.copies, Copy{Point: point, owner: r.Version().Owner}, compare)
+	return found && k.copies[i].Record == r
+}
+
+// Stray returns a copy outside ball that has not been handed on, and takes
+// it that it is.
+func (k *Keeper) Stray(now time.Time, ball Ball) (Copy, bool) {
+	for i := range k.copies {
+		if c := &k.copies[i]; !ball.Has(c.Point) && !c.HandedOn && c.Record.Keep().After(now) {
+			for j, key := 0, k.At(c.Point); j < len(key); j++ {
+				key[j].HandedOn = true
+			}
+			return *c, true
+		}
+	}
+	return Copy{}, false
+}
 
 // Bytes returns the size of all records held.
 func (k *Keeper) Bytes() int { return k.bytes }
 
-func (k *Keeper) between(first, last keyspace.Point) []Copy {
-	from := sort.Search(len(k.copies), func(i int) bool { return k.copies[i].Point >= first })
+func (k *Keeper) in(span wire.Span) []Copy {
+	from := sort.Search(len(k.copies), func(i int) bool { return k.copies[i].Place().Compare(span.First) >= 0 })
 	rest := k.copies[from:]
-	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].Point > last })]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].Place().Compare(span.Last) > 0 })]
 }
 
-func compare(a, b Copy) int {
-	if a.Point != b.Point {
-		return cmp.Compare(a.Point, b.Point)
-	}
-	return cmp.Compare(a.owner, b.owner)
-}
+func compare(a, b Copy) int { return a.Place().Compare(b.Place()) }

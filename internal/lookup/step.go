@@ -10,7 +10,8 @@ import (
 // lookup's explanation of itself.
 type Step struct {
 	Contact wire.Contact
-	// Path is the disjoint path that asked, counted from 0.
+	// Path is the disjoint path that asked, counted from 0, or -1 for a peer that
+	// was asked only to hear the key's home out.
 	Path int
 	// By is the index of the step that named this peer, or -1 for our own table.
 	By int

@@ -116,14 +116,37 @@ func (t *Tally) Heard(c *Candidate, get *wire.Get, a *wire.Answer) (Outcome, []r
 	return t.Judge(c), news
 }
 
+// Fetched takes records that came without a word on what else is held, and
+// returns those that are news.
+func (t *Tally) Fetched(records []record.Record) []record.Record {
+	news, _ := t.take(records)
+	return news
+}
+
+// Said returns the number of the version that c holds for an owner, which is 0
+// for none, and whether c has said.
+func (t *Tally) Said(c *Candidate, owner record.Tag) (seq uint64, said bool) {
+	for _, w := range t.witnesses {
+		if w.Candidate == c {
+			if i := slices.IndexFunc(w.said, func(v record.Version) bool { return v.Owner == owner }); i >= 0 {
+				return w.said[i].Seq, true
+			}
+			return 0, w.whole
+		}
+	}
+	return 0, c.Outcome == Routed
+}
+
 // Judge returns what c's answers amount to beside all the others so far.
 func (t *Tally) Judge(c *Candidate) Outcome {
 	outcome := Routed
 	if i := slices.IndexFunc(t.witnesses, func(w *Witness) bool { return w.Candidate == c }); i >= 0 {
 		for _, v := range t.witnesses[i].said {
-			if v.Seq > 0 && v.Seq < t.owner(v.Owner).seq() {
+			switch newest := t.owner(v.Owner).seq(); {
+			case v.Seq == 0 || v.Seq > newest: // Nothing, or nothing but a claim.
+			case v.Seq < newest:
 				return Stale
-			} else if v.Seq > 0 {
+			default:
 				outcome = Held
 			}
 		}

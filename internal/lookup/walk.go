@@ -5,6 +5,7 @@
 package lookup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,137 +14,238 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// Patience is how long a peer may be silent before a lookup goes on without it.
-const Patience = time.Second
+// A Plan says where a walk goes and what will satisfy it.
+type Plan struct {
+	Target keyspace.Point
+	Self   identity.Key
+	// Roots returns the first n peers of our own to start from. It is asked again
+	// if they run out, by when a young table may have more.
+	Roots func(n int) []wire.Lead
+	// Size is the network's, or 0 if that is not known yet.
+	Size float64
+	// Radius bounds the target's home.
+	Radius keyspace.Distance
+	// Patience is how long a peer may be silent before others are asked instead.
+	// Its answer is still taken when it comes.
+	Patience time.Duration
 
-// A Walk is S/Kademlia's iterative lookup. The closest known contacts are
-// dealt out to paths, each path follows only its own referrals, and no peer
-// serves on two, so a liar can lead only one path astray.
-type Walk struct {
-	target  keyspace.Point
-	self    identity.Key
-	horizon int // how many of its closest live candidates a path asks
-	paths   []path
-	known   map[wire.Contact]*Candidate
-	asked   []*Candidate
+	// Doubt is the chance, which the walk may leave, of having heard only liars.
+	Doubt float64
+	// Wary has the walk wait for every path. Liars can name the target's
+	// neighbours at once, so they win any race that honest paths need more hops for.
+	Wary bool
+	// Quorum is how many holders in the home end the walk as soon as the doubt
+	// allows. Without them it hears out everyone in the home. Zero means neither.
+	Quorum int
+	// Closest is how many of the closest peers it hears out, short of a quorum.
+	Closest int
+	// Usual is how many peers should answer from within Near of the target. A
+	// captured walk sees fewer, so then it squares the doubt and goes on.
+	Usual int
+	Near  keyspace.Distance
 }
+
+// A Walk is an iterative lookup over disjoint paths.
+//
+// Each path starts from a contact of our own table and follows only its own
+// referrals, and no peer outside the home serves on two. A path ends at
+// witnesses: peers who speak for the target. The walk keeps track of the chance
+// that every path has met a liar, and asks whoever it takes to bring that below
+// Plan.Doubt. Hedging, falling back and opening more paths are all that one rule.
+//
+// A liar can spoil its own path, within a budget, or pass for a good one. Either
+// way it moves the doubt by no more than its place in our table was worth.
+type Walk struct {
+	plan  Plan
+	now   time.Time
+	state State
+	// self refers the walk to its first peers.
+	self  Candidate
+	known map[keyspace.Point]*Candidate
+	// all are in order of discovery, and asked in order of asking. From sent on
+	// they are yet to be returned by Next.
+	all, asked []*Candidate
+	sent       int
+	spent      []int // by path
+
+	// rooted is when Plan.Roots was last asked, and roots for how many.
+	rooted time.Time
+	roots  int
+
+	insists bool
+	// opened is when the walk began or began to insist, and gathering when it
+	// began to look for a quorum.
+	opened, gathering, sweepEnd time.Time
+}
+
+// A State is how far a walk has come.
+type State uint8
+
+// The states.
+const (
+	Walking State = iota
+	Settled       // it has what its plan asked for
+	Stuck         // it has nobody left to ask
+)
 
 // A Candidate is a peer that a walk has heard of.
 type Candidate struct {
 	Step
-	index int // in Walk.asked
+	// Namers are the first and the latest peer to have named it, or nil.
+	Namers [2]*Candidate
+
+	distance keyspace.Distance
+	index    int // in Walk.asked
+	twin     *Candidate
+	parent   *Candidate
+	// named counts its namers, and favoured those of them that hold the key.
+	named, favoured int
+	// leads are its referrals, and the first followed of them count for it.
+	leads           []lead
+	followed        int
+	witness, holder bool
 }
 
-type path struct {
-	candidates []referral // closest first
-	waiting    *Candidate
-}
-
-type referral struct {
+type lead struct {
 	*Candidate
-	by int
+	// trust is the chance that the peer is honest, if whoever named it is.
+	trust float64
 }
 
-// NewWalk starts a walk by self towards target, from seeds, the closest first.
-func NewWalk(target keyspace.Point, self identity.Key, seeds []wire.Contact, paths int) *Walk {
-	w := &Walk{
-		target: target, self: self, horizon: (keyspace.K + paths - 1) / paths,
-		paths: make([]path, paths), known: map[wire.Contact]*Candidate{},
-	}
-	for i, c := range seeds {
-		w.refer(&w.paths[i%paths], c, -1)
-	}
+// NewWalk returns a walk that has yet to ask anyone.
+func NewWalk(plan Plan) *Walk {
+	w := &Walk{plan: plan, known: map[keyspace.Point]*Candidate{}}
+	w.self = Candidate{Step: Step{Path: -1}, index: -1, distance: keyspace.Everywhere}
 	return w
 }
 
 // Next returns a peer to ask now, or nil. Call it until it returns nil.
 func (w *Walk) Next(now time.Time) *Candidate {
-	for i := range w.paths {
-		p := &w.paths[i]
-		if c := p.waiting; c != nil {
-			if c.Outcome == Waiting && now.Sub(c.Asked) < Patience {
-				continue
-			}
-			if p.waiting = nil; c.Outcome == Waiting {
-				c.Outcome = Silent
-			}
+	if w.sent == len(w.asked) && w.state == Walking {
+		if w.now = now; w.opened.IsZero() {
+			w.opened = now
 		}
-		live := 0
-		for _, c := range p.candidates {
-			if c.Outcome == Unasked {
-				c.Outcome, c.Path, c.By, c.Asked, c.index = Waiting, i, c.by, now, len(w.asked)
-				p.waiting, w.asked = c.Candidate, append(w.asked, c.Candidate)
-				return c.Candidate
-			}
-			if c.Path == i && c.Outcome.Answered() {
-				if live++; live == w.horizon {
-					break
-				}
-			}
-		}
+		w.advance()
 	}
-	return nil
+	if w.sent == len(w.asked) {
+		return nil
+	}
+	w.sent++
+	return w.asked[w.sent-1]
 }
 
-// Heard reports what came of asking c, and whom it named.
-func (w *Walk) Heard(now time.Time, c *Candidate, outcome Outcome, named []wire.Contact) {
-	if c.Outcome = outcome; outcome == Silent {
-		return
+// Heard reports what came of asking c. home is its claim to speak for the target.
+func (w *Walk) Heard(now time.Time, c *Candidate, outcome Outcome, home bool, leads []wire.Lead) {
+	for twin := w.known[c.Contact.Position]; twin != nil; twin = twin.twin {
+		if outcome.Answered() && twin.Outcome.Answered() && twin.Contact.Key == c.Contact.Key {
+			outcome = Impostor // One peer at two addresses has one voice.
+		}
 	}
-	c.Took, c.Named = now.Sub(c.Asked), len(named)
-	for _, contact := range named[:min(len(named), keyspace.K)] {
-		w.refer(&w.paths[c.Path], contact, c.index)
+	if c.Outcome = outcome; outcome != Silent {
+		c.Took = now.Sub(c.Asked)
+	}
+	if outcome.Answered() {
+		c.Named, c.witness, c.holder = len(leads), home, home && outcome > Routed
+		w.refer(c, leads[:min(len(leads), keyspace.K)])
 	}
 }
 
-// Deadline returns when Next may have more to say, or zero if the walk is over.
-// It is valid once Next has returned nil.
+// State returns how far the walk has come. It is valid once Next has returned nil.
+func (w *Walk) State() State { return w.state }
+
+// Deadline returns when Next may have more to say although nothing was heard,
+// or zero. It is valid once Next has returned nil.
 func (w *Walk) Deadline() (deadline time.Time) {
-	for _, p := range w.paths {
-		if c := p.waiting; c != nil && (deadline.IsZero() || c.Asked.Add(Patience).Before(deadline)) {
-			deadline = c.Asked.Add(Patience)
+	if w.state != Walking {
+		return deadline
+	}
+	sooner := func(t time.Time) {
+		if t.After(w.now) && (deadline.IsZero() || t.Before(deadline)) {
+			deadline = t
 		}
 	}
+	for _, c := range w.asked {
+		if c.Outcome == Waiting {
+			sooner(c.Asked.Add(w.plan.Patience))
+			sooner(c.Asked.Add(LongWait(w.plan.Patience)))
+		}
+	}
+	sooner(w.sweepEnd)
+	sooner(w.pathsEnd())
 	return deadline
 }
 
-// Closest returns every peer heard of that is not known to have failed us, the
-// closest first.
-func (w *Walk) Closest() (closest []wire.Contact) {
-	for _, p := range w.paths {
-		for _, c := range p.candidates {
-			if c.Outcome <= Waiting || c.Outcome.Answered() {
-				closest = append(closest, c.Contact)
-			}
+// LongWait returns how long to wait for a peer that others cannot stand in for.
+func LongWait(patience time.Duration) time.Duration { return max(patience*5/2, 400*time.Millisecond) }
+
+// Closest returns every peer heard of that is not a proven liar, the closest first.
+func (w *Walk) Closest() []*Candidate {
+	closest := slices.DeleteFunc(slices.Clone(w.all), func(c *Candidate) bool { return c.Outcome == Impostor || c.Outcome == Lied })
+	slices.SortStableFunc(closest, func(a, b *Candidate) int { return cmp.Compare(a.distance, b.distance) })
+	return closest
+}
+
+// Asked returns the peers asked so far, in order.
+func (w *Walk) Asked() []*Candidate { return w.asked }
+
+// Quorum returns the plan's.
+func (w *Walk) Quorum() int { return w.plan.Quorum }
+
+// Thorough reports whether the walk has found the home out of the ordinary, and
+// can use all the leads that it can get.
+func (w *Walk) Thorough() bool { return w.insists }
+
+// Witness reports whether c has answered that it speaks for the target.
+func (c *Candidate) Witness() bool { return c.witness }
+
+func (w *Walk) refer(by *Candidate, leads []wire.Lead) {
+	by.leads = slices.Grow(by.leads, len(leads))
+	for i := range leads {
+		l := &leads[i]
+		if l.Key == w.plan.Self || l.Key == by.Contact.Key {
+			continue
+		}
+		c := w.candidate(l.Contact)
+		if c.Namers[1] == by || by == &w.self && slices.ContainsFunc(by.leads, func(l lead) bool { return l.Candidate == c }) {
+			continue
+		}
+		if c.Namers[1], c.named = by, c.named+1; c.named == 1 {
+			c.Namers[0] = by
+		}
+		if by.holder {
+			c.favoured++
+		}
+		by.leads = append(by.leads, lead{c, w.trust(l)})
+	}
+}
+
+// candidate returns the one for contact. A peer that is named at two addresses
+// is two candidates, or a liar could have an honest one written off as silent.
+func (w *Walk) candidate(contact wire.Contact) *Candidate {
+	first := w.known[contact.Position]
+	for c := first; c != nil; c = c.twin {
+		if c.Contact == contact {
+			return c
 		}
 	}
-	slices.SortStableFunc(closest, func(a, b wire.Contact) int { return w.target.Compare(a.Position, b.Position) })
-	return slices.CompactFunc(closest, func(a, b wire.Contact) bool { return a.Key == b.Key })
+	c := &Candidate{Step: Step{Contact: contact}, distance: w.plan.Target.To(contact.Position), twin: first}
+	w.known[contact.Position], w.all = c, append(w.all, c)
+	return c
 }
 
-// Steps returns the peers asked so far, in order.
-func (w *Walk) Steps() []Step {
-	steps := make([]Step, len(w.asked))
-	for i, c := range w.asked {
-		steps[i] = c.Step
+// ask sends for c on parent's word, on a path or -1 for none.
+func (w *Walk) ask(c, parent *Candidate, path int) {
+	c.Outcome, c.Asked, c.Path, c.By = Waiting, w.now, path, parent.index
+	c.index, w.asked = len(w.asked), append(w.asked, c)
+	if path >= 0 {
+		c.parent = parent
+		w.spent[path]++
 	}
-	return steps
 }
 
-func (w *Walk) refer(p *path, contact wire.Contact, by int) {
-	if contact.Key == w.self {
-		return
-	}
-	c := w.known[contact]
-	if c == nil {
-		c = &Candidate{Step: Step{Contact: contact}}
-		w.known[contact] = c
-	}
-	if slices.ContainsFunc(p.candidates, func(r referral) bool { return r.Candidate == c }) {
-		return
-	}
-	i, _ := slices.BinarySearchFunc(p.candidates, contact.Position, func(r referral, at keyspace.Point) int {
-		return w.target.Compare(r.Contact.Position, at)
-	})
-	p.candidates = slices.Insert(p.candidates, i, referral{c, by})
+func (w *Walk) inHome(c *Candidate) bool { return c.distance < w.plan.Radius }
+
+// awaited reports whether c was asked less than limit ago, and has not answered.
+func (w *Walk) awaited(c *Candidate, limit time.Duration) bool {
+	return c.Outcome == Waiting && w.now.Sub(c.Asked) < limit
 }

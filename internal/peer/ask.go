@@ -19,6 +19,7 @@ type request struct {
 	timeout timer
 	errand  *errand
 	to      wire.Contact
+	sent    time.Time
 	done    func(*wire.Packet)
 }
 
@@ -45,10 +46,10 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 	}
 	e.cost.add(to.Addr, size)
 
-	r := &request{errand: e, to: to, done: done}
+	r := &request{errand: e, to: to, sent: p.now, done: done}
 	r.timeout.fire = func() {
 		delete(p.requests, id)
-		p.table.Silent(to)
+		p.missed(to)
 		done(nil)
 	}
 	if p.requests == nil {
@@ -61,15 +62,26 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 func (p *Peer) askSelf(body wire.Request, done func(*wire.Packet)) {
 	p.after(0, func() {
 		request := &wire.Packet{Header: wire.Header{Sender: p.self.Key}, Position: p.self.Position, Body: body}
-		p.serve(inquiry{request, wire.Room(wire.MaxDatagram, netip.AddrPort{}), func(reply wire.Body) {
+		p.serve(inquiry{Packet: request, room: wire.Room(wire.MaxDatagram, netip.AddrPort{}), reply: func(reply wire.Body) {
 			request.Body = reply
 			done(request)
 		}})
 	})
 }
 
-func (p *Peer) ping(to wire.Contact, done func(*wire.Packet)) {
-	p.ask(&errand{purpose: wire.ForTable}, to, &wire.Find{}, done)
+// upkeep is ask for the routing table's sake.
+func (p *Peer) upkeep(to wire.Contact, body wire.Request, done func(*wire.Packet)) {
+	p.ask(&errand{purpose: wire.ForTable}, to, body, done)
+}
+
+func (p *Peer) ping(to wire.Contact, done func(*wire.Packet)) { p.upkeep(to, &wire.Find{}, done) }
+
+// bodyOf returns the body of reply if there is one, and it is a T.
+func bodyOf[T wire.Body](reply *wire.Packet) (body T, ok bool) {
+	if reply != nil {
+		body, ok = reply.Body.(T)
+	}
+	return body, ok
 }
 
 func ignore(*wire.Packet) {}
@@ -80,19 +92,27 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 		return errUnasked
 	}
 	h.Sender = r.to.Key
-	reply, err := p.codec.Open(h, datagram)
-	if err != nil {
-		return err
+	reply := &wire.Packet{Header: h, Position: r.to.Position, Body: &wire.Refusal{Reason: wire.Busy}}
+	if !h.Busy {
+		var err error
+		if reply, err = p.codec.Open(h, datagram); err != nil {
+			return err
+		}
 	}
 	delete(p.requests, h.ID)
 	p.timers.stop(&r.timeout)
 	r.errand.cost.add(from, len(datagram))
 	p.counters.Received.add(from, len(datagram))
 
+	if h.Busy {
+		r.done(reply)
+		return nil
+	}
 	if !p.hasWorked(reply.From()) {
 		r.done(nil)
 		return errBadWork
 	}
+	p.link.roundTrips.add(p.now.Sub(r.sent))
 	p.heardFrom(wire.Contact{ID: reply.From(), Addr: r.to.Addr}, reply)
 	r.done(reply)
 	return nil

@@ -23,7 +23,7 @@ type waiter struct {
 
 // Synced reports that the n oldest outstanding writes are durable.
 func (p *Peer) Synced(now time.Time, n int) {
-	p.now = now
+	p.setClock(now)
 	if p.disk.failure != nil {
 		p.inform("the disk takes writes again")
 	}
@@ -35,7 +35,7 @@ func (p *Peer) Synced(now time.Time, n int) {
 // keeps them and tries again. Until it reports success, the peer signs for
 // nothing and does nothing else that would have to be remembered.
 func (p *Peer) DiskFailed(now time.Time, err error) {
-	p.now = now
+	p.setClock(now)
 	if p.disk.failure == nil {
 		p.warn("cannot write to the data folder, so this node signs for nothing; free some space", "error", err)
 	}

@@ -26,6 +26,6 @@ func (p *Peer) DiskLow(err error) {
 // Returnable drops the records that a caller must not see now, for a driver
 // that has kept some for a while. It reuses the slice.
 func (p *Peer) Returnable(now time.Time, records []record.Record) []record.Record {
-	p.now = now
+	p.setClock(now)
 	return p.returnable(records)
 }

@@ -5,34 +5,38 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/table"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
 const (
-	// A peer walks to its own position at intervals that double from minRejoin
-	// to maxRejoin, since peers that start together miss each other at first.
-	minRejoin = time.Second
-	maxRejoin = 15 * time.Minute
-	// maxAlone is the longest that a peer with no contacts waits between tries.
-	maxAlone = 30 * time.Second
-	// checkPeriod is how often a few table entries are pinged.
-	checkPeriod = 15 * time.Second
-	// refreshPeriod is how often one bucket is topped up.
-	refreshPeriod = 4 * time.Minute
-	// savePeriod is how often the table is written to disk.
-	savePeriod = 30 * time.Minute
-	// maxCourting bounds the strangers being pinged with a view to admission.
-	maxCourting = 16
+	// A peer that has not joined tries again at intervals that double between these.
+	minRetry, maxRetry = time.Second, 30 * time.Second
+	// greeted is how many bootstrap peers one try asks, and how many remembered ones.
+	greeted = 16
+	// enoughSeeds is how many independent starts make it safe not to take on
+	// the peers that those name.
+	enoughSeeds = 6
+	// maxSeeds bounds the seeds, and the peers remembered across a restart.
+	maxSeeds = 64
 )
 
-// joining is the state of getting into the network and staying there.
+// joining is the state of getting into the network: greet the peers that we
+// were given, measure the network through them, then find our neighbours.
 type joining struct {
-	bootstrap, saved []wire.Contact
-	savedLen         int
-	interval         time.Duration
-	joined           bool
-	waiting          []waitingCall
-	courting         []wire.Contact
+	bootstrap, remembered []wire.Contact
+	// seeds are where searches start while the table is young.
+	seeds    []wire.Contact
+	timer    timer
+	interval time.Duration
+	// surveying is set while the first surveys are out, and joined after them.
+	surveying, joined bool
+	// alone says that the peer has only its visitors to join through, as the first
+	// of a network does. Otherwise the most eager of them would be Sybils.
+	alone   bool
+	waiting []waitingCall
+	// saved is how many contacts the table had when it was last written down.
+	saved int
 }
 
 type waitingCall struct {
@@ -40,39 +44,83 @@ type waitingCall struct {
 	then func()
 }
 
-// join asks the bootstrap and saved peers in if the table is empty, walks to
-// our own position so that our neighbours learn of us, and comes round again.
+// join greets the peers that we know of without a table, and goes on doing so
+// until the peer has joined.
 func (p *Peer) join() {
 	j := &p.joining
-	j.interval = min(max(2*j.interval, minRejoin), maxRejoin)
-	if p.table.Len() > 0 {
-		p.explore(p.self.Position, paths, func() { p.after(p.jitter(j.interval), p.join) })
+	if j.joined {
 		return
 	}
-	if j.interval > 4*minRejoin && j.interval < maxAlone && len(j.bootstrap)+len(j.saved) > 0 {
+	j.interval = min(max(2*j.interval, minRetry), maxRetry)
+	p.timers.set(&j.timer, p.now.Add(p.jitter(j.interval)))
+	known := slices.Concat(p.sample(j.bootstrap, greeted), p.sample(j.remembered, greeted), p.sample(j.seeds, greeted))
+	known = slices.DeleteFunc(known, func(c wire.Contact) bool { return c.Key == p.self.Key })
+	if j.alone = len(known) == 0 || j.interval >= 8*minRetry; j.interval == 8*minRetry && len(known) > 0 {
 		p.warn("no bootstrap or remembered peer answers; check the network file, and that UDP can leave this machine",
-			"bootstrap", len(j.bootstrap), "remembered", len(j.saved))
+			"bootstrap", len(j.bootstrap), "remembered", len(j.remembered))
 	}
-	j.joined, j.interval = false, min(j.interval, maxAlone)
-	p.rand.Shuffle(len(j.saved), func(a, b int) { j.saved[a], j.saved[b] = j.saved[b], j.saved[a] })
-	for _, c := range slices.Concat(j.bootstrap, j.saved[:min(len(j.saved), 2*keyspace.K)]) {
-		if c.Key != p.self.Key {
-			p.ping(c, ignore)
-		}
-	}
-	p.after(p.jitter(j.interval), p.join)
+	p.greet(known)
 }
 
-// arrive runs when the table gets its first entry.
+// greet makes seeds of those contacts that answer, and then starts the first surveys.
+func (p *Peer) greet(contacts []wire.Contact) {
+	j := &p.joining
+	var silent []wire.Contact
+	pending, first := len(contacts), true
+	for _, c := range contacts {
+		p.upkeep(c, &wire.Find{Point: keyspace.Point(p.rand.Uint64()), Want: keyspace.K / 2}, func(reply *wire.Packet) {
+			if found, ok := bodyOf[*wire.Found](reply); ok {
+				p.addSeed(wire.Contact{ID: reply.From(), Addr: c.Addr})
+				for _, l := range found.Leads {
+					if len(contacts) < enoughSeeds && p.rules.Allows(l.Addr) {
+						p.addSeed(l.Contact)
+					}
+				}
+				// The first to answer may be a liar in a hurry, so others get their turn.
+				if first {
+					first = false
+					p.after(min(p.link.patience(), time.Duration(len(contacts)-1)*50*time.Millisecond), p.orient)
+				}
+			} else if reply == nil {
+				silent = append(silent, c)
+			}
+			if pending--; pending == 0 && len(j.seeds) > 0 && 3*len(silent) > len(contacts) {
+				p.lose(silent...)
+			}
+		})
+	}
+}
+
+func (p *Peer) addSeed(c wire.Contact) {
+	j := &p.joining
+	j.seeds = slices.DeleteFunc(j.seeds, func(s wire.Contact) bool { return s.Key == c.Key })
+	if c.Key != p.self.Key {
+		j.seeds = append(j.seeds[max(len(j.seeds)-maxSeeds+1, 0):], c)
+	}
+}
+
+// orient measures the network, which everything else depends on.
+func (p *Peer) orient() {
+	j := &p.joining
+	p.checkStanding()
+	if j.joined || j.surveying {
+		return
+	}
+	j.surveying = true
+	p.surveyAfresh(firstSurveys, func() {
+		if j.surveying = false; p.survey.size > 0 {
+			p.arrive()
+		}
+	})
+}
+
 func (p *Peer) arrive() {
 	j := &p.joining
 	j.joined, j.interval = true, 0
-	p.inform("joined the network")
-	p.explore(p.self.Position, paths, func() {
-		for depth := range p.depth() {
-			p.refresh(depth)
-		}
-	})
+	p.inform("joined the network", "size", int(p.survey.size))
+	p.survey.hurry = hurried
+	p.searchCells()
+	p.findNeighbours(nil, p.catchUp)
 	waiting := j.waiting
 	j.waiting = nil
 	for _, w := range waiting {
@@ -80,78 +128,74 @@ func (p *Peer) arrive() {
 	}
 }
 
-// whenJoined runs then once the table has anyone in it, unless c ends first.
+// startOver joins afresh, for when the table is no longer to be trusted.
+func (p *Peer) startOver() {
+	j := &p.joining
+	j.remembered = append(p.worthRemembering(), p.sample(j.remembered, greeted)...)
+	j.seeds, j.joined, j.saved = nil, false, 0
+	p.table = table.New(p.self.Position, p.rules.SubnetLimit, p.rand)
+	p.fallBehind()
+	p.join()
+}
+
+// whenJoined runs then once the peer has joined, unless c ends first.
 func (p *Peer) whenJoined(c *call, then func()) {
 	switch j := &p.joining; {
 	case c.over:
-	case p.table.Len() > 0:
+	case j.joined:
 		then()
 	default:
-		j.joined = false
 		j.waiting = append(slices.DeleteFunc(j.waiting, func(w waitingCall) bool { return w.call.over }), waitingCall{c, then})
 	}
 }
 
-func (p *Peer) startUpkeep() {
-	p.every(checkPeriod, func() {
-		for _, c := range p.table.Due(p.now, 8) {
-			p.ping(c, ignore)
-		}
-	})
-	p.every(refreshPeriod, func() { p.refresh(p.rand.IntN(p.depth() + 1)) })
-	p.every(savePeriod, p.savePeers)
-	p.every(sweepPeriod, p.sweep)
+// young reports whether the table is still being filled, so that its paths are
+// longer than most.
+func (p *Peer) young() bool { return p.table.Len() < min(int(p.survey.size)/4, 4*maxSeeds) }
+
+// roots returns the first n peers to ask on a walk towards point.
+func (p *Peer) roots(point keyspace.Point, n int) []wire.Lead {
+	roots := p.table.Leads(point, p.survey.radius, n)
+	return append(roots, leadsTo(p.sample(p.joining.seeds, n-len(roots)))...)
 }
 
-// depth returns how many buckets lie further out than our closest K.
-func (p *Peer) depth() int {
-	if closest := p.table.Closest(p.self.Position, keyspace.K); len(closest) > 0 {
-		return min(p.self.Position.Depth(closest[len(closest)-1].Position), 62) + 1
+// leadsTo returns leads to peers whose room we have no reason to doubt.
+func leadsTo(contacts []wire.Contact) []wire.Lead {
+	leads := make([]wire.Lead, len(contacts))
+	for i, c := range contacts {
+		leads[i].Contact = c
 	}
-	return 0
+	return leads
 }
 
-// refresh walks to a random point in one bucket.
-func (p *Peer) refresh(depth int) {
-	p.explore(p.self.Position^keyspace.Point((p.rand.Uint64()|1<<63)>>depth), 2, func() {})
+// anyone returns a peer of our own choosing.
+func (p *Peer) anyone() (wire.Contact, bool) {
+	if c := p.table.Random(); c != nil && p.table.Neighbours() > 0 {
+		return *c, true
+	}
+	for _, c := range p.sample(p.joining.seeds, 1) {
+		return c, true
+	}
+	return wire.Contact{}, false
 }
 
-// heardFrom takes what any reply teaches: that c is there, and how we look.
-func (p *Peer) heardFrom(c wire.Contact, reply *wire.Packet) {
-	if refusal, ok := reply.Body.(*wire.Refusal); ok && refusal.Reason == wire.BadClock {
-		if p.table.Len() == 0 {
-			p.warn("a peer refuses us because our clocks disagree; set the clock, or use --clock-offset",
-				"ours_is_ahead_by", p.now.Sub(reply.Clock).Round(time.Second))
-		}
-		return
-	}
-	if reply.Serving {
-		p.table.Answered(p.now, &c)
-		if n := p.table.Len(); n > p.joining.savedLen+p.joining.savedLen/4 {
-			p.savePeers()
-		}
-	}
-	if !p.joining.joined && p.table.Len() > 0 {
-		p.arrive()
-	}
-	if p.address.seen(reply.To) {
-		p.inform("learned this node's public address", "address", p.address.public)
-		p.renewAddresses()
-	}
+// worthRemembering returns the peers to start from next time. Some are of those
+// we lost, in case we are on the wrong side of a partition.
+func (p *Peer) worthRemembering() []wire.Contact {
+	lost := p.sample(p.link.lost, maxSeeds/4)
+	return append(p.sample(slices.Collect(p.table.All()), maxSeeds-len(lost)), lost...)
 }
 
-// consider pings a peer that asked us something, if the table has a use for
-// it. Only an answer to a request of ours gets a peer admitted.
-func (p *Peer) consider(c wire.Contact) {
-	j := &p.joining
-	if len(j.courting) >= maxCourting || slices.Contains(j.courting, c) || !p.rules.Allows(c.Addr) || !p.table.Wants(c) {
-		return
+// sample returns up to n of contacts, drawn at random.
+func (p *Peer) sample(contacts []wire.Contact, n int) []wire.Contact {
+	if n == 0 {
+		return nil
 	}
-	j.courting = append(j.courting, c)
-	p.ping(c, func(*wire.Packet) {
-		j.courting = slices.DeleteFunc(j.courting, func(other wire.Contact) bool { return other == c })
-	})
+	drawn := slices.Clone(contacts)
+	n = min(n, len(drawn))
+	for i := range n {
+		j := i + p.rand.IntN(len(drawn)-i)
+		drawn[i], drawn[j] = drawn[j], drawn[i]
+	}
+	return drawn[:n]
 }
-
-// serving reports whether this peer asks to be in routing tables.
-func (*Peer) serving() bool { return true }

@@ -55,19 +55,27 @@ func (p *Peer) warn(message string, details ...any) {
 // send completes packet, seals it for a peer and returns the datagram's length,
 // or 0 if there is no sealing it.
 func (p *Peer) send(packet *wire.Packet, to identity.Key) int {
-	packet.Sender, packet.Position, packet.Serving = p.self.Key, p.self.Position, p.serving()
+	packet.Sender, packet.Position, packet.Serving = p.self.Key, p.self.Position, p.standing.reachable
 	packet.Salt, packet.Clock = p.rand.Uint64(), p.now
-
-	o := p.out
-	if cap(o.bytes)-len(o.bytes) < wire.MaxDatagram {
-		o.bytes = make([]byte, 0, 64*wire.MaxDatagram)
-	}
-	data, err := p.codec.Seal(o.bytes[len(o.bytes):], packet, to)
+	data, err := p.codec.Seal(p.out.spare(), packet, to)
 	if err != nil {
 		return 0
 	}
-	o.bytes = o.bytes[:len(o.bytes)+len(data)]
-	o.Datagrams = append(o.Datagrams, Datagram{packet.To, data, packet.Purpose})
-	p.counters.Sent[packet.Purpose].add(packet.To, len(data))
+	p.emit(Datagram{packet.To, data, packet.Purpose})
 	return len(data)
+}
+
+// spare returns room for one datagram, which emit then takes.
+func (o *Output) spare() []byte {
+	if cap(o.bytes)-len(o.bytes) < wire.MaxDatagram {
+		o.bytes = make([]byte, 0, 64*wire.MaxDatagram)
+	}
+	return o.bytes[len(o.bytes):]
+}
+
+func (p *Peer) emit(d Datagram) {
+	p.out.bytes = p.out.bytes[:len(p.out.bytes)+len(d.Data)]
+	p.out.Datagrams = append(p.out.Datagrams, d)
+	p.counters.Sent[d.Purpose].add(d.To, len(d.Data))
+	p.standing.acquaintances.Add(p.now, p.door(d.To))
 }

@@ -43,8 +43,8 @@ type Owned struct {
 const (
 	// renewals is how many of its own records a peer renews at once.
 	renewals = 8
-	// retryPeriod is how soon a renewal that failed is tried again.
-	retryPeriod = 30 * time.Second
+	// A renewal that failed is tried again at intervals that double between these.
+	minRenewal, maxRenewal = time.Second, 5 * time.Minute
 )
 
 // owned is everything that this peer publishes.
@@ -52,20 +52,24 @@ type owned struct {
 	byKey    map[record.Key]*own
 	due      []*own // for renewal, in order
 	renewing int
+	// located is the last walk, while renewals are waiting that may reuse it.
+	located location
 }
 
 type own struct {
 	Intent
-	record record.Record
-	saved  bool
-	queue  []queued // the first is being published
-	timer  timer
-	isDue  bool
-}
-
-type queued struct {
-	call   *call
-	intent Intent
+	// record is the last version that the peer signed, for a call made at signed.
+	// newest is the same, unless a holder has shown one that the peer forgot.
+	record, newest record.Record
+	signed         time.Time
+	saved          bool
+	// latest is the last publish, while it lasts, and waiting are those that wait
+	// for a walk.
+	latest  *publishing
+	waiting []*publishing
+	timer   timer
+	backoff time.Duration
+	isDue   bool
 }
 
 // Owned yields what the peer publishes, in order of key.
@@ -93,7 +97,7 @@ func (p *Peer) checkIntent(in Intent) error {
 func (p *Peer) draft(in Intent, earlier record.Record) record.Draft {
 	d := record.Draft{Key: in.Key, Owner: p.self.Key, Seq: record.SeqAt(p.now), Withdrawn: in.Withdraw, Expires: p.now}
 	if !in.Withdraw {
-		d.Expires, d.Addresses = p.now.Add(in.Lifetime), p.address.fill(in.Addresses)
+		d.Expires, d.Addresses = p.now.Add(in.Lifetime), p.fill(in.Addresses)
 	}
 	d.Keep = d.Expires
 	if !earlier.IsZero() {
@@ -114,34 +118,6 @@ func (p *Peer) ownedUnder(key record.Key) *own {
 		p.owned.byKey[key] = o
 	}
 	return o
-}
-
-// enqueue publishes in for c, after whatever is ahead of it under that key.
-// One at a time, because versions that raced could be saved in the wrong order.
-func (p *Peer) enqueue(o *own, c *call, in Intent) {
-	start := func() {
-		next := o.queue[0]
-		o.Intent, o.saved = next.intent, false
-		p.publish(next.call, o, 1, o.record)
-	}
-	c.ended = func(r Result) {
-		first := o.queue[0].call == c
-		if o.queue = slices.DeleteFunc(o.queue, func(q queued) bool { return q.call == c }); !first {
-			return
-		}
-		if o.saved = r.Err == nil; p.disk.failure == nil {
-			p.write(o.entry())
-		}
-		if len(o.queue) > 0 {
-			start()
-		} else {
-			p.schedule(o, p.now.Add(p.jitter(retryPeriod)))
-		}
-	}
-	p.timers.stop(&o.timer)
-	if o.queue = append(o.queue, queued{c, in}); len(o.queue) == 1 {
-		start()
-	}
 }
 
 // schedule sets when o next needs attention: at retry if it is not saved and
@@ -182,14 +158,17 @@ func (p *Peer) renewNext() {
 	for len(p.owned.due) > 0 && p.owned.renewing < renewals {
 		o := p.owned.due[0]
 		o.isDue, p.owned.due = false, p.owned.due[1:]
-		if len(o.queue) > 0 || o.timer.place > 0 {
+		if o.latest != nil || o.timer.running() {
 			continue // It was published afresh while it waited.
 		}
 		p.owned.renewing++
-		p.enqueue(o, p.newCall(wire.ForRenewal, PublishTime, func(Result) {
+		p.publish(p.newCall(wire.ForRenewal, PublishTime, func(Result) {
 			p.owned.renewing--
 			p.after(0, p.renewNext)
-		}), o.Intent)
+		}), o, o.Intent)
+	}
+	if len(p.owned.due) == 0 {
+		p.owned.due, p.owned.located = nil, location{}
 	}
 }
 
@@ -199,14 +178,14 @@ func (p *Peer) renewAddresses() {
 	self := p.ownedUnder(record.AddressOf(p.self.Key))
 	self.Lifetime, self.Renew = min(p.rules.MaxLifetime, 24*time.Hour), true
 	for _, o := range p.owned.sorted() {
-		if o.Renew && !o.Withdraw && len(o.queue) == 0 && p.outOfDate(o) {
+		if o.Renew && !o.Withdraw && o.latest == nil && p.outOfDate(o) {
 			p.timers.set(&o.timer, p.now)
 		}
 	}
 }
 
 func (p *Peer) outOfDate(o *own) bool {
-	return o.record.IsZero() || !slices.EqualFunc(o.record.Addresses(), p.address.fill(o.Addresses), bytes.Equal)
+	return o.record.IsZero() || !slices.EqualFunc(o.record.Addresses(), p.fill(o.Addresses), bytes.Equal)
 }
 
 func (ow *owned) sorted() []*own {
@@ -248,6 +227,6 @@ func (p *Peer) restoreOwned(e Entry) (err error) {
 
 func (p *Peer) adopt(owned Owned) {
 	o := p.ownedUnder(owned.Key)
-	o.Intent, o.record, o.saved = owned.Intent, owned.Record, owned.Saved
+	o.Intent, o.record, o.newest, o.saved = owned.Intent, owned.Record, owned.Record, owned.Saved
 	p.schedule(o, p.now)
 }

@@ -18,6 +18,8 @@ import (
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keeper"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/table"
@@ -38,6 +40,9 @@ type Config struct {
 	Seed [32]byte
 	// Bootstrap is whom to ask first. Their positions need not be known.
 	Bootstrap []wire.Contact
+	// Local are the machine's own addresses, with the port that the peer listens
+	// on. A peer that is seen at one of them is not behind a NAT.
+	Local []netip.AddrPort
 	// Quota is how many bytes of records to hold for others, or 0 for DefaultQuota.
 	Quota int
 	// Out receives everything that the peer wants done. Peers that are driven
@@ -60,16 +65,23 @@ type Peer struct {
 	requests requests
 	disk     disk
 	calls    calls
+	fetches  int
 	counters Counters
 
-	table   *table.Table
-	worked  recent.Map[identity.ID, bool]
-	joining joining
-	address address
+	gate   limit.Gate
+	worked recent.Map[identity.Key, work]
 
-	keeper *keeper.Keeper
-	owned  owned
-	marks  marks
+	table    *table.Table
+	joining  joining
+	survey   survey
+	courting courting
+	link     link
+	standing standing
+
+	keeper    *keeper.Keeper
+	repairing repairing
+	owned     owned
+	marks     marks
 }
 
 // New starts a peer from what an earlier life saved, which may be nothing.
@@ -79,7 +91,6 @@ func New(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
 		return nil, err
 	}
 	p.join()
-	p.startUpkeep()
 	return p, nil
 }
 
@@ -88,11 +99,18 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	p := &Peer{
 		rules: cfg.Rules, network: net, self: cfg.Self, keys: cfg.Keys, codec: wire.NewCodec(net, cfg.Keys),
 		rand: rand.New(rand.NewChaCha8(cfg.Seed)), out: cfg.Out, now: now,
-		table:  table.New(cfg.Self.Position, cfg.Rules.SubnetLimit),
-		worked: recent.New[identity.ID, bool](checkedWork),
+		gate: limit.NewGate(cfg.Rules.SubnetLimit > 0), worked: recent.New[identity.Key, work](checkedWork),
 		keeper: keeper.New(cmp.Or(cfg.Quota, DefaultQuota)),
 	}
-	p.joining.bootstrap = cfg.Bootstrap
+	p.table = table.New(cfg.Self.Position, cfg.Rules.SubnetLimit, p.rand)
+	p.joining.bootstrap, p.joining.timer.fire = cfg.Bootstrap, p.join
+	p.survey.timer.fire = p.searchCells
+	p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
+	p.repairing.partners = recent.New[identity.Key, partner](remembered)
+	p.link.heard, p.standing.local = now, cfg.Local
+	p.every(table.Tick, p.tick)
+	p.every(savePeriod, p.savePeers)
+	p.every(sweepPeriod, p.sweep)
 	return p
 }
 
@@ -118,7 +136,7 @@ func (p *Peer) Deadline() time.Time { return p.timers.next() }
 
 // Wake does whatever is due. Calling it early or late is harmless.
 func (p *Peer) Wake(now time.Time) {
-	p.now = now
+	p.setClock(now)
 	p.timers.run(now)
 }
 
@@ -130,22 +148,44 @@ func (p *Peer) Stop(now time.Time) {
 	p.savePeers()
 }
 
+// tick does the upkeep that is due. One timer serves for all of it, so that an
+// idle peer wakes its machine as seldom as it can.
+func (p *Peer) tick() {
+	p.checkLink()
+	p.checkStanding()
+	if p.joining.joined {
+		p.checkTable()
+		p.checkRecords()
+	}
+}
+
 // checkedWork is how many puzzle verdicts are remembered.
 const checkedWork = 2048
 
-// hasWorked reports whether id solves the network's puzzle. It is the dearest
-// thing that a peer does, so it is put off until id is to be asked or admitted.
-func (p *Peer) hasWorked(id identity.ID) bool {
+type work struct {
+	position keyspace.Point
+	valid    bool
+}
+
+// workOf tries key against the network's puzzle. It is the dearest thing that a
+// peer does, so it is put off until the key is to be asked, admitted or believed.
+func (p *Peer) workOf(key identity.Key) work {
 	if p.rules.Puzzle.Free() {
-		return true
+		return work{valid: true}
 	}
-	ok, known := p.worked.Get(id)
+	w, known := p.worked.Get(key)
 	if !known {
-		ok = p.rules.Puzzle.Check(id)
+		id, valid := p.rules.Puzzle.Try(key)
+		w = work{id.Position, valid}
 		p.counters.PuzzleChecks++
 	}
-	p.worked.Put(id, ok)
-	return ok
+	p.worked.Put(key, w)
+	return w
+}
+
+// hasWorked reports whether id has solved the puzzle, and stands where that put it.
+func (p *Peer) hasWorked(id identity.ID) bool {
+	return p.rules.Puzzle.Free() || p.workOf(id.Key) == work{id.Position, true}
 }
 
 // jitter returns between half of d and one and a half, so that peers that

@@ -2,8 +2,8 @@ package peer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -15,11 +15,8 @@ import (
 const (
 	// PublishTime is the deadline of a publish.
 	PublishTime = 60 * time.Second
-	// publishTries is how often a publish starts over before it gives up.
-	publishTries = 3
-	// margin is how many closer peers a publisher may have missed without its
-	// signers falling out of the closest K.
-	margin = 4
+	// publishRetries is how often a publish starts over before it gives up.
+	publishRetries = 3
 )
 
 // Publish starts to save a new version of one of the peer's provider records.
@@ -31,157 +28,164 @@ func (p *Peer) Publish(now time.Time, in Intent) Call {
 		p.end(c, Result{Err: fmt.Errorf("%w: %w", ErrInvalid, err)})
 	}
 	if !c.over {
-		p.enqueue(p.ownedUnder(in.Key), c, in)
+		p.publish(c, p.ownedUnder(in.Key), in)
 	}
 	p.timers.run(now)
 	return c.id
 }
 
-// A publishing is one try at saving a record: find the key's neighbourhood and
+// A publishing is one version on its way to being saved: find the key's home and
 // the last version there, sign the next, write it down, and collect receipts.
 type publishing struct {
-	search
-	own     *own
-	tries   int
-	earlier record.Record // the newest version known, ours or a holder's
-
-	record  record.Record
-	holders []holder // the closest first
-	pending int
+	call   *call
+	own    *own
+	intent Intent
+	began  time.Time
+	tries  int
+	// record is zero until it is signed.
+	record record.Record
 }
 
-type holder struct {
-	wire.Contact
-	failed  bool
-	receipt *record.Receipt
-}
-
-func (p *Peer) publish(c *call, o *own, tries int, earlier record.Record) {
-	pub := &publishing{own: o, tries: tries, earlier: earlier}
-	pub.search = search{
-		call: c,
-		question: func() wire.Request {
-			mine := record.Version{Owner: record.TagOf(p.self.Key)}
-			if !pub.earlier.IsZero() {
-				mine = pub.earlier.Version()
-			}
-			return &wire.Get{Key: o.Key, Want: keyspace.K, Have: []record.Version{mine}}
-		},
-		heard: func(_ *lookup.Candidate, _ wire.Request, reply wire.Body) (lookup.Outcome, []wire.Contact) {
-			answer, ok := reply.(*wire.Answer)
-			if !ok || len(answer.Records) > 0 && !p.recall(pub, answer.Records[0]) {
-				return lookup.Lied, nil
-			}
-			return lookup.Routed, answer.Contacts
-		},
-		settled: func() { p.issue(pub) },
+func (p *Peer) publish(c *call, o *own, in Intent) {
+	pub := &publishing{call: c, own: o, intent: in, began: p.now}
+	o.Intent, o.saved, o.latest = in, false, pub
+	p.timers.stop(&o.timer)
+	c.expired = func() Result { return notSaved(p.whyTimedOut()) }
+	c.ended = func(r Result) {
+		if o.latest != pub {
+			return
+		}
+		if o.latest, o.saved = nil, r.Err == nil; p.disk.failure == nil {
+			p.write(o.entry())
+		}
+		if o.backoff = min(max(2*o.backoff, minRenewal), maxRenewal); o.saved {
+			o.backoff = 0
+		}
+		p.schedule(o, p.now.Add(p.jitter(o.backoff)))
 	}
-	c.expired = func() Result { return Result{Err: fmt.Errorf("%w: %w", ErrNotSaved, p.whyTimedOut())} }
-	p.search(&pub.search, o.Key.Point(p.network, 0), paths)
+	p.locate(pub)
+}
+
+func notSaved(reason error) Result { return Result{Err: fmt.Errorf("%w: %w", ErrNotSaved, reason)} }
+
+// retry starts over after a pause, or gives up for the reason given.
+func (p *Peer) retry(pub *publishing, reason error) {
+	if pub.tries++; pub.tries > publishRetries {
+		p.end(pub.call, notSaved(reason))
+		return
+	}
+	p.after(p.jitter(retryPause<<pub.tries), func() { p.locate(pub) })
+}
+
+// A location is a walk to a key's home that has settled.
+type location struct {
+	*lookup.Walk
+	point keyspace.Point
+	began time.Time
+}
+
+// reuse is for how long the walk for one renewal serves for the keys beside it.
+const reuse = 20 * time.Second
+
+// locate walks to the home of pub's key. All publishes that are waiting by the
+// end of a walk share it, and are signed in the order of their calls.
+func (p *Peer) locate(pub *publishing) {
+	o := pub.own
+	if pub.call.over {
+		return
+	}
+	at := location{point: o.Key.Point(p.network, 0), began: p.now}
+	if last := p.owned.located; pub.call.purpose == wire.ForRenewal && pub.tries == 0 && len(o.waiting) == 0 &&
+		last.Walk != nil && p.now.Sub(last.began) < reuse && last.point.To(at.point) < p.survey.radius/4 {
+		p.issue(pub, location{last.Walk, at.point, last.began})
+		return
+	}
+	if o.waiting = append(o.waiting, pub); len(o.waiting) > 1 {
+		return
+	}
+
+	s := &search{question: func() wire.Request { return p.askAfter(o) }}
+	s.heard = func(_ *lookup.Candidate, _ wire.Request, reply wire.Body) verdict {
+		answer, ok := reply.(*wire.Answer)
+		if !ok || len(answer.Records) > 0 && !p.recall(o, answer.Records[0]) {
+			return verdict{outcome: lookup.Lied}
+		}
+		// Whoever lives there will do, whether or not it holds the key yet.
+		return verdict{lookup.Held, answer.Home, answer.Leads}
+	}
+	s.ended = func() { p.end(s.call, Result{}) }
+	s.call = p.newCall(pub.call.purpose, LookupTime, func(r Result) {
+		pub.call.cost = pub.call.cost.plus(r.Cost)
+		if r.Err == nil && s.walk.State() == lookup.Settled {
+			at.Walk = s.walk
+		}
+		p.located(o, at)
+	})
+	p.tryLost(6)
+	p.seek(s, at.point)
+}
+
+func (p *Peer) located(o *own, at location) {
+	waiting := o.waiting
+	if o.waiting = nil; len(p.owned.due) > 0 {
+		p.owned.located = at
+	}
+	for _, pub := range waiting {
+		switch {
+		case pub.call.over:
+		case at.Walk == nil:
+			p.retry(pub, p.whyTimedOut())
+		default:
+			p.issue(pub, at)
+		}
+	}
+}
+
+// askAfter asks a peer for any version of o that is newer than we know of.
+func (p *Peer) askAfter(o *own) *wire.Get {
+	mine := record.Version{Owner: record.TagOf(p.self.Key)}
+	if !o.newest.IsZero() {
+		mine = o.newest.Version()
+	}
+	return &wire.Get{Key: o.Key, Want: keyspace.K, Have: []record.Version{mine}}
 }
 
 // recall notes a version that a holder says we signed, and reports whether we did.
-func (p *Peer) recall(pub *publishing, r record.Record) bool {
-	if r.Key() != pub.own.Key || r.Owner() != p.self.Key {
+func (p *Peer) recall(o *own, r record.Record) bool {
+	if r.Key() != o.Key || r.Owner() != p.self.Key {
 		return false
 	}
-	if r.Supersedes(pub.earlier) {
+	if r.Supersedes(o.newest) {
 		if p.verify(r) != nil {
 			return false
 		}
-		pub.earlier = r
+		o.newest = r
 	}
 	return true
 }
 
-// issue signs the next version. It is on disk before anyone else has it, so
-// that its number is never used again.
-func (p *Peer) issue(pub *publishing) {
-	r, err := p.draft(pub.own.Intent, pub.earlier).Sign(p.network, p.keys)
-	if err = cmp.Or(err, p.disk.failure); err != nil {
-		p.end(pub.call, Result{Err: fmt.Errorf("%w: %w", ErrNotSaved, err)})
+// issue signs pub's version if it needs signing. It is on disk before anyone
+// else has it, so that its number is never used again.
+func (p *Peer) issue(pub *publishing, at location) {
+	o := pub.own
+	switch forgotten := o.newest != o.record; {
+	case pub.record.IsZero() && o.signed.After(pub.began):
+		p.end(pub.call, notSaved(errors.New("a later publish under this key has overtaken it")))
 		return
-	}
-	pub.record, pub.earlier, pub.own.record = r, r, r
-	p.write(pub.own.entry())
-	p.mark([]record.Record{r}, func(err error) {
-		if err != nil {
-			p.end(pub.call, Result{Err: fmt.Errorf("%w: %w", ErrNotSaved, err)})
+	case pub.record.IsZero() || forgotten && pub.record == o.record:
+		r, err := p.draft(pub.intent, o.newest).Sign(p.network, p.keys)
+		if err = cmp.Or(err, p.disk.failure); err != nil {
+			p.end(pub.call, notSaved(err))
 			return
 		}
-		p.spread(pub)
+		pub.record, o.record, o.newest, o.signed = r, r, r, pub.began
+		p.write(o.entry())
+	}
+	p.mark([]record.Record{pub.record}, func(err error) {
+		if err != nil {
+			p.end(pub.call, notSaved(err))
+			return
+		}
+		p.spread(pub, at)
 	})
-}
-
-// spread offers the record to the closest K, and goes on after it is saved.
-func (p *Peer) spread(pub *publishing) {
-	point := pub.record.Key().Point(p.network, 0)
-	closest := append(pub.walk.Closest(), wire.Contact{ID: p.self})
-	slices.SortStableFunc(closest, func(a, b wire.Contact) int { return point.Compare(a.Position, b.Position) })
-	for _, c := range closest {
-		if len(pub.holders) < keyspace.K && p.hasWorked(c.ID) {
-			pub.holders = append(pub.holders, holder{Contact: c})
-		}
-	}
-	pub.pending = len(pub.holders)
-	for i := range pub.holders {
-		h := &pub.holders[i]
-		p.ask(&pub.call.errand, h.Contact, &wire.Store{Record: pub.record}, func(reply *wire.Packet) {
-			pub.pending--
-			p.collect(pub, h, reply)
-			p.count(pub)
-		})
-	}
-}
-
-func (p *Peer) collect(pub *publishing, h *holder, reply *wire.Packet) {
-	if pub.call.over {
-		return
-	}
-	if h.failed = reply == nil || reply.From() != h.ID; h.failed {
-		return
-	}
-	switch m := reply.Body.(type) {
-	case *wire.Stored:
-		p.counters.SignatureChecks++
-		if receipt := (record.Receipt{Peer: h.Key, Signature: m.Receipt}); receipt.Covers(pub.record, p.network, p.keys.Verify) {
-			h.receipt = &receipt
-		}
-	case *wire.Superseded:
-		p.recall(pub, m.By)
-	}
-}
-
-// count ends the publish if it is saved, or cannot be any more.
-func (p *Peer) count(pub *publishing) {
-	if pub.call.over {
-		return
-	}
-	var receipts []record.Receipt
-	reachable := 0
-	for _, h := range pub.holders {
-		if !h.failed {
-			reachable++
-		}
-		if h.receipt != nil && reachable <= keyspace.K-margin && len(receipts) < record.Quorum {
-			receipts = append(receipts, *h.receipt)
-		}
-	}
-	switch {
-	case len(receipts) == record.Quorum && pub.earlier == pub.record:
-		p.end(pub.call, Result{Records: []record.Record{pub.record}, Receipts: receipts})
-	case pub.pending > 0:
-	case pub.tries < publishTries:
-		p.after(p.jitter(time.Second), func() {
-			if !pub.call.over {
-				p.publish(pub.call, pub.own, pub.tries+1, pub.earlier)
-			}
-		})
-	case reachable < record.Quorum:
-		p.end(pub.call, Result{Err: fmt.Errorf("%w: it takes %d peers, and only %d answer, this one included",
-			ErrNotSaved, record.Quorum, reachable)})
-	default:
-		p.end(pub.call, Result{Err: fmt.Errorf("%w: %d of the %d closest peers signed, and it takes %d",
-			ErrNotSaved, len(receipts), reachable, record.Quorum)})
-	}
 }

@@ -71,7 +71,7 @@ func (p *Peer) restore(saved iter.Seq[Entry]) error {
 		case ShelfMarks:
 			err = p.marks.restore(e)
 		case ShelfPeers:
-			p.joining.saved, err = wire.ParseContacts([]byte(e.Value))
+			p.joining.remembered, err = wire.ParseContacts([]byte(e.Value))
 		}
 		if err != nil {
 			return fmt.Errorf("%w among the %v: %w", ErrCorrupt, e.Shelf, err)
@@ -106,18 +106,21 @@ func (p *Peer) parseHeld(e Entry) (c keeper.Copy, err error) {
 
 func (p *Peer) peersEntry() Entry {
 	var b []byte
-	for c := range p.table.All() {
+	for _, c := range p.worthRemembering() {
 		b = c.Append(b)
 	}
 	return Entry{ShelfPeers, "table", string(b)}
 }
 
-// savePeers never replaces a table with nothing, since that is what a peer
-// knows when its own link is down.
+// savePeriod is how often the peers to start from are written down.
+const savePeriod = 30 * time.Minute
+
+// savePeers never replaces a list with nothing, since that is what a peer
+// knows before it has joined.
 func (p *Peer) savePeers() {
 	if e := p.peersEntry(); e.Value != "" && p.disk.failure == nil {
 		p.write(e)
-		p.joining.savedLen = p.table.Len()
+		p.joining.saved = p.table.Len()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -14,37 +15,58 @@ import (
 // An inquiry is a request that is being served.
 type inquiry struct {
 	*wire.Packet
+	from  netip.AddrPort
 	room  int // for the reply's body
 	reply func(wire.Body)
 }
 
 func (q inquiry) refuse(reason wire.Reason) { q.reply(&wire.Refusal{Reason: reason}) }
 
+func (q inquiry) asker() wire.Contact { return wire.Contact{ID: q.From(), Addr: q.from} }
+
 var (
-	errBadClock = errors.New("dated too far from our clock")
-	errBadWork  = errors.New("no valid work")
+	errBadClock  = errors.New("dated too far from our clock")
+	errBadWork   = errors.New("no valid work")
+	errOverLimit = errors.New("over its source's share")
 )
 
-// pingSize is at least the length of a ping's datagram.
-const pingSize = 128
-
 func (p *Peer) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byte) error {
+	if !p.gate.Admits(p.now, from) {
+		if p.gate.Notifies(p.now) {
+			p.emit(Datagram{from, p.codec.Busy(p.out.spare(), h), wire.ForTable})
+		}
+		return errOverLimit
+	}
 	request, err := p.codec.Open(h, datagram)
 	if err != nil {
+		p.gate.Charge(p.now, from, 0, limit.Request)
 		return err
 	}
 	p.counters.Received.add(from, len(datagram))
+	p.visitedFrom(from)
 
-	// Whatever we send for this request comes out of one allowance, since its
-	// source address may be a victim's.
-	allowance := wire.Amplification * len(datagram)
-	q := inquiry{request, wire.Room(len(datagram), from), func(body wire.Body) {
-		reply := &wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Body: body}
-		allowance -= p.send(reply, h.Sender)
-		if request.Serving && allowance >= pingSize {
+	before := p.work()
+	err = p.answer(request, from, len(datagram))
+	p.gate.Charge(p.now, from, uint64(record.TagOf(h.Sender)), limit.Request+p.work()-before)
+	return err
+}
+
+// work returns what the peer's cryptography has cost so far, but for handshakes.
+func (p *Peer) work() limit.Work {
+	return limit.Work(p.counters.SignatureChecks)*limit.Signature + limit.Work(p.counters.PuzzleChecks)*limit.Puzzle
+}
+
+func (p *Peer) answer(request *wire.Packet, from netip.AddrPort, size int) error {
+	q := inquiry{Packet: request, from: from, room: wire.Room(size, from)}
+	q.reply = func(body wire.Body) {
+		reply := &wire.Packet{Header: wire.Header{ID: request.ID}, Purpose: request.Purpose, To: from, Body: body}
+		// Whatever we send for this request comes out of one allowance, since its
+		// source address may be a victim's.
+		spare := wire.Amplification*size - p.send(reply, request.Sender)
+		if request.Serving && spare >= wire.PingSize {
 			p.consider(wire.Contact{ID: request.From(), Addr: from})
 		}
-	}}
+	}
 	if request.Clock.Sub(p.now).Abs() > network.Skew {
 		request.Serving = false
 		q.refuse(wire.BadClock)
@@ -57,30 +79,69 @@ func (p *Peer) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byt
 func (p *Peer) serve(q inquiry) {
 	switch m := q.Body.(type) {
 	case *wire.Find:
-		p.serveFind(q, m)
+		room, leads := q.room-wire.EmptyFoundSize, p.table.Leads(m.Point, 0, min(m.Want, keyspace.K))
+		q.reply(&wire.Found{Home: p.standing.reachable && p.ball().Has(m.Point), Leads: wire.Fit(leads, &room, wire.LeadSize)})
 	case *wire.Get:
-		point := m.Key.Point(p.network, m.Home)
-		q.reply(p.keeper.Answer(p.now, m, point, p.table.Closest(point, min(m.Want, keyspace.K)), q.room))
+		q.reply(p.serveGet(m, q.room))
 	case *wire.Store:
 		p.serveStore(q, m)
+	case *wire.Fetch:
+		p.serveFetch(q, m)
+	case *wire.Probe:
+		p.serveProbe(q)
+	case *wire.Introduce:
+		p.serveIntroduce(q, m)
+	case *wire.Compare:
+		p.serveCompare(q, m)
+	case *wire.Pull:
+		p.servePull(q, m)
 	}
 }
 
-func (p *Peer) serveFind(q inquiry, m *wire.Find) {
-	found, room := new(wire.Found), q.room-1
-	for _, c := range p.table.Closest(m.Point, min(m.Want, keyspace.K)) {
-		if room -= wire.ContactSize(c.Addr); room >= 0 {
-			found.Contacts = append(found.Contacts, c)
-		}
+func (p *Peer) serveGet(get *wire.Get, room int) *wire.Answer {
+	point := get.Key.Point(p.network, get.Home)
+	leads := p.table.Leads(point, p.survey.radius, min(get.Want, keyspace.K))
+	if p.Role() != Serving {
+		room -= wire.EmptyAnswerSize
+		return &wire.Answer{Whole: true, Leads: wire.Fit(leads, &room, wire.LeadSize)}
 	}
-	q.reply(found)
+	answer := p.keeper.Answer(p.now, get, point, leads, room)
+	answer.Home = answer.Home && p.ball().Has(point)
+	return answer
 }
+
+// maxFetches bounds the requests that are out on other peers' behalf.
+const maxFetches = 32
+
+// serveFetch goes one hop, and only to a contact of our own. Any further, and
+// this would be a relay.
+func (p *Peer) serveFetch(q inquiry, m *wire.Fetch) {
+	holder, known := p.table.Has(m.From)
+	if !known || p.fetches == maxFetches {
+		q.refuse(wire.Busy)
+		return
+	}
+	p.fetches++
+	m.Get.Want = 0
+	p.ask(&errand{purpose: q.Purpose}, holder, &m.Get, func(reply *wire.Packet) {
+		p.fetches--
+		room, fetched := q.room-wire.EmptyAnswerSize, new(wire.Answer)
+		if answer, ok := bodyOf[*wire.Answer](reply); ok {
+			fetched.Records = wire.Fit(answer.Records, &room, wire.RecordSize)
+		}
+		q.reply(fetched)
+	})
+}
+
+// tooFar is how many times its radius from a peer a record is still taken,
+// since a publisher may know of nobody closer.
+const tooFar = 4
 
 func (p *Peer) serveStore(q inquiry, m *wire.Store) {
-	r := m.Record
+	point := m.Record.Key().Point(p.network, m.Home)
 	switch {
-	case p.disk.failure != nil:
-		q.refuse(wire.Full)
+	case !p.standing.reachable || p.joining.joined && p.self.Position.To(point)/tooFar > p.ball().Radius:
+		q.refuse(wire.TooFar)
 		return
 	case len(p.disk.waiters) >= maxWaiters:
 		q.refuse(wire.Busy)
@@ -88,32 +149,68 @@ func (p *Peer) serveStore(q inquiry, m *wire.Store) {
 	case !p.hasWorked(q.From()):
 		q.refuse(wire.BadWork)
 		return
-	case r.Keep().Add(network.Skew).Before(p.now) || p.verify(r) != nil:
-		q.refuse(wire.BadRecord)
-		return
 	}
-
-	held, changed, err := p.keeper.Put(p.now, r, m.Home, r.Key().Point(p.network, m.Home))
+	held, _, err := p.hold(m, point, q.from)
 	switch {
-	case errors.Is(err, keeper.ErrOlder) && wire.RecordSize(held.Record) <= q.room:
-		q.reply(&wire.Superseded{By: held.Record})
-		return
-	case err != nil:
+	case errors.Is(err, errBadWork):
+		q.refuse(wire.BadWork)
+	case errors.Is(err, keeper.ErrFull) || errors.Is(err, ErrDisk):
 		q.refuse(wire.Full)
-		return
-	case changed:
-		p.write(heldEntry(held))
+	case p.Role() != Serving:
+		// The record is kept all the same, or catching up would never end.
+		q.refuse(wire.CatchingUp)
+	case err != nil || held.Record != m.Record && wire.EmptyStoredSize+len(held.Record.Signed()) > q.room:
+		q.refuse(wire.BadRecord)
+	default:
+		p.whenSynced(p.disk.written, func(err error) {
+			if err != nil {
+				q.refuse(wire.Full)
+				return
+			}
+			stored := &wire.Stored{Receipt: m.Record.Acknowledge(p.network, p.keys)}
+			if held.Record != m.Record {
+				stored.Newer = held.Record
+			}
+			q.reply(stored)
+		})
 	}
-	p.whenSynced(p.disk.written, func(err error) {
-		if err != nil {
-			q.refuse(wire.Full)
-			return
-		}
-		q.reply(&wire.Stored{Receipt: r.Acknowledge(p.network, p.keys)})
-	})
 }
 
+var errOver = errors.New("the record and all before it have expired")
+
+// hold verifies a copy and keeps it, as Keeper.Put does.
+func (p *Peer) hold(m *wire.Store, point keyspace.Point, from netip.AddrPort) (held keeper.Copy, changed bool, err error) {
+	switch {
+	case p.disk.failure != nil:
+		err = p.disk.failure
+	case m.Record.Keep().Add(network.Skew).Before(p.now):
+		err = errOver
+	case !p.keeper.Has(m.Record, point):
+		err = p.verify(m.Record)
+	}
+	if err != nil {
+		return held, false, err
+	}
+	source := uint32(network.SubnetOf(from.Addr()) * 0x9e3779b97f4a7c15 >> 32)
+	if p.rules.SubnetLimit == 0 {
+		source += uint32(from.Port())
+	}
+	held, changed, err = p.keeper.Put(p.now, keeper.Copy{Record: m.Record, Point: point, Home: m.Home, Source: source})
+	if changed {
+		p.write(heldEntry(held))
+	}
+	return held, changed, err
+}
+
+// verify checks that r was signed by a peer of this network, so that owners cost
+// as much to throw away as any other identity.
 func (p *Peer) verify(r record.Record) error {
 	p.counters.SignatureChecks++
-	return r.Verify(p.now, p.network, p.rules.MaxLifetime, p.keys)
+	if err := r.Verify(p.now, p.network, p.rules.MaxLifetime, p.keys); err != nil {
+		return err
+	}
+	if !p.workOf(r.Owner()).valid {
+		return errBadWork
+	}
+	return nil
 }

@@ -36,52 +36,40 @@ type Surroundings struct {
 // NewSettled returns a peer as it would be some time after joining.
 func NewSettled(now time.Time, cfg Config, s Surroundings) *Peer {
 	p := newPeer(now, cfg)
-	p.address.public = s.Address
-	if neighbours := s.Closest(p.self.Position, keyspace.K); len(neighbours) > 0 {
-		p.settleTable(s, neighbours)
-		if s.Reachable {
-			p.settleKeeper(s, p.self.Position.Depth(neighbours[len(neighbours)-1].Position))
-		}
+	p.settleTable(s)
+	p.standing.address(s.Address).Assume(s.Address)
+	p.standing.public[family(s.Address)] = s.Address
+	if s.Reachable {
+		p.standing.reachable, p.standing.visited, p.repairing.caughtUp = true, now, true
+		p.settleKeeper(s)
+	} else {
+		p.standing.shut, p.standing.backoff, p.standing.nextProbe = 2, maxProbe, now.Add(p.jitter(maxProbe/2))
 	}
 	for _, owned := range s.Owned {
 		p.adopt(owned)
 		p.marks.set(markOf(owned.Record), owned.Record.Seq())
 	}
-	p.joining.joined, p.joining.interval, p.joining.savedLen = true, maxRejoin, p.table.Len()
-	p.after(time.Duration(p.rand.Int64N(int64(maxRejoin))), p.join)
-	p.startUpkeep()
+	p.joining.joined, p.joining.saved = true, p.table.Len()
 	return p
 }
 
-func (p *Peer) settleTable(s Surroundings, neighbours []*wire.Contact) {
-	meet := func(contacts []*wire.Contact) {
-		for _, c := range contacts {
-			p.table.Answered(p.now.Add(-time.Duration(p.rand.Int64N(int64(maxRejoin)))), c)
+func (p *Peer) settleTable(s Surroundings) {
+	for range 256 {
+		point := keyspace.Point(p.rand.Uint64())
+		for _, nearest := range s.Closest(point, 1) {
+			p.surveyed(point, nearest)
+			p.link.roundTrips.add(s.RoundTrip(nearest))
 		}
 	}
-	meet(neighbours)
-	for depth := range p.depth() {
-		for range 2 * keyspace.K {
-			meet(s.Closest(p.self.Position^keyspace.Point((p.rand.Uint64()|1<<63)>>depth), 1))
-		}
-	}
+	p.resize()
+	p.table.Settle(s.Closest)
+	p.resize()
 }
 
-// settleKeeper takes the records for which the peer is among the closest K.
-func (p *Peer) settleKeeper(s Surroundings, depth int) {
-	// All the peers of a bucket are closer to a key than we are, or none: it
-	// depends on whether the key differs from our position at that depth.
-	var sizes [65]int
-	for _, c := range s.Closest(p.self.Position, 8*keyspace.K) {
-		sizes[p.self.Position.Depth(c.Position)]++
-	}
+func (p *Peer) settleKeeper(s Surroundings) {
 	var copies []keeper.Copy
-	for point, r := range s.Records(p.self.Position.Subtree(max(depth-1, 0))) {
-		closer := 0
-		for d := max(depth-1, 0); d < 64; d++ {
-			closer += sizes[d] * int(point.To(p.self.Position)<<d>>63)
-		}
-		if closer < keyspace.K {
+	for point, r := range s.Records(p.self.Position.Subtree(keyspace.Point(0).Depth(keyspace.Point(p.ball().Radius)))) {
+		if p.ball().Has(point) {
 			copies = append(copies, keeper.Copy{
 				Record: r, Point: point, Since: r.Issued().UnixMilli(), Until: r.Keep().Add(network.Skew).UnixMilli(),
 			})

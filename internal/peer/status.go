@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keeper"
-	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -29,7 +28,9 @@ type Status struct {
 	// Owned counts the records that the peer publishes, and Unsaved those of
 	// them whose last version is not saved.
 	Owned, Unsaved int
-	// DiskErr is why writes fail or soon may.
+	// ClockAhead is how far the peer's clock is ahead of most others'.
+	ClockAhead time.Duration
+	// DiskErr is why writes fail, if they do.
 	DiskErr error
 	Counters
 }
@@ -68,6 +69,8 @@ func (t *Traffic) add(addr netip.AddrPort, payload int) {
 	t.Bytes += uint64(headers + payload)
 }
 
+func (t Traffic) plus(u Traffic) Traffic { return Traffic{t.Packets + u.Packets, t.Bytes + u.Bytes} }
+
 // A Drop is a reason for dropping a datagram.
 type Drop uint8
 
@@ -84,6 +87,7 @@ var drops = [...]struct {
 	{"unasked", errUnasked},
 	{"bad_clock", errBadClock},
 	{"bad_work", errBadWork},
+	{"over_limit", errOverLimit},
 }
 
 // Drops is how many reasons there are.
@@ -102,8 +106,13 @@ func dropFor(err error) Drop {
 
 // Role returns the part that the peer plays now. Unlike Status it is cheap.
 func (p *Peer) Role() Role {
-	if !p.joining.joined {
+	switch {
+	case !p.joining.joined:
 		return Joining
+	case !p.standing.reachable:
+		return Client
+	case !p.repairing.caughtUp:
+		return CatchingUp
 	}
 	return Serving
 }
@@ -114,11 +123,9 @@ func (p *Peer) Counters() Counters { return p.counters }
 // Status returns how the peer is doing.
 func (p *Peer) Status(now time.Time) Status {
 	s := Status{
-		Role: p.Role(), Contacts: p.table.Len(), NetworkSize: p.networkSize(),
+		Role: p.Role(), Contacts: p.table.Len(), NetworkSize: int(p.survey.size + 0.5),
+		Addresses: p.standing.addresses(), ClockAhead: p.standing.clockAhead(),
 		HeldBytes: p.keeper.Bytes(), DiskErr: cmp.Or(p.disk.failure, p.disk.low), Counters: p.counters,
-	}
-	if p.address.public.IsValid() {
-		s.Addresses = []netip.AddrPort{p.address.public}
 	}
 	for c := range p.keeper.All() {
 		if c.Record.Live(now) {
@@ -143,12 +150,3 @@ func (p *Peer) Held() iter.Seq[keeper.Copy] { return p.keeper.All() }
 
 // Holds reports whether the peer holds any record of key.
 func (p *Peer) Holds(key record.Key) bool { return len(p.keeper.At(key.Point(p.network, 0))) > 0 }
-
-// networkSize judges by how close our K closest contacts are.
-func (p *Peer) networkSize() int {
-	closest := p.table.Closest(p.self.Position, keyspace.K)
-	if len(closest) < keyspace.K {
-		return len(closest) + min(len(closest), 1)
-	}
-	return int(min(keyspace.K/p.self.Position.To(closest[keyspace.K-1].Position).Share(), 1<<30))
-}

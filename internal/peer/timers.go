@@ -12,6 +12,8 @@ type timer struct {
 	place int // in timers, plus one
 }
 
+func (t *timer) running() bool { return t.place > 0 }
+
 // timers is a heap of the running timers, the earliest first.
 type timers []*timer
 
@@ -31,7 +33,7 @@ func (p *Peer) every(period time.Duration, fire func()) {
 // set starts t or moves it. The zero time stops it.
 func (ts *timers) set(t *timer, at time.Time) {
 	t.at = at
-	switch running := t.place > 0; {
+	switch running := t.running(); {
 	case running && at.IsZero():
 		heap.Remove(ts, t.place-1)
 	case running:

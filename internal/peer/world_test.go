@@ -81,7 +81,7 @@ func (w *world) add() *node {
 func (n *node) start() *node { return n.startWith(n.w.nodes[0].contact) }
 
 func (n *node) startWith(bootstrap ...wire.Contact) *node {
-	cfg := Config{Rules: n.w.rules, Self: n.contact.ID, Keys: identity.NewKeyring(n.secret), Bootstrap: bootstrap, Out: &n.output}
+	cfg := Config{Rules: n.w.rules, Self: n.contact.ID, Keys: identity.NewKeyring(n.secret), Bootstrap: bootstrap, Local: []netip.AddrPort{n.contact.Addr}, Out: &n.output}
 	_, _ = n.w.rand.Read(cfg.Seed[:])
 	var entries []Entry
 	for e, value := range n.saved {
@@ -126,6 +126,9 @@ func (n *node) drain() {
 	n.unsynced = append(n.unsynced, n.output.Writes...)
 	for _, r := range n.output.Results {
 		n.results[r.Call] = append(n.results[r.Call], r)
+	}
+	for _, notice := range n.output.Notices {
+		n.w.Log(n.w.now.Format(time.StampMilli), n.contact.Addr, notice.Message, notice.Details)
 	}
 	n.output.Reset()
 	if at := n.Deadline(); n.wake.IsZero() || at.Before(n.wake) {

@@ -8,7 +8,8 @@ import (
 // Quorum is how many receipts make a record saved.
 const Quorum = 8
 
-// A Receipt is a holder's signed word that a record is on its disk.
+// A Receipt is a holder's signed word that a record is on its disk, or that a
+// version which supersedes it is.
 type Receipt struct {
 	Peer      identity.Key
 	Signature identity.Signature

@@ -185,6 +185,12 @@ func (r Record) Supersedes(old Record) bool {
 	return old.IsZero() || cmp.Or(cmp.Compare(r.Seq(), old.Seq()), cmp.Compare(r.signed, old.signed)) > 0
 }
 
+// Digest returns 64 bits that tell r from any other record, at no cost: a
+// signature is as good as a hash.
+func (r Record) Digest() uint64 {
+	return binary.BigEndian.Uint64([]byte(r.signed[len(r.body()):][:8]))
+}
+
 // A Tag is the start of an owner's key: short enough to list by the dozen, and
 // too long to match on purpose.
 type Tag uint64

@@ -1,164 +1,271 @@
 // Package table is the routing table: whom a peer knows.
 //
-// It is Kademlia's. Each bucket holds K peers that have answered us, and an
-// entry makes way only when it has stopped answering.
+// Kademlia keeps the oldest contacts, which hands a table to Sybils, since they
+// never leave. Here the key space is cut into cells, finer towards the peer's
+// own position, and each cell has a secret random point. Its slot belongs to
+// whoever stands nearest that point. Staying, hurrying or packing IDs together
+// wins nothing: an ID counts for the key space that it covers.
+//
+// Closest to the peer, where a cell would be smaller than the gaps between
+// peers, it knows everyone. Those are its neighbours.
+//
+// Only peers that have answered us get in, and silence is never passed on.
 package table
 
 import (
-	"iter"
+	"cmp"
+	"math"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
-	"time"
 
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
 const (
-	// strikes is how many requests in a row an entry may leave unanswered.
-	strikes = 3
-	// recheck is how long an entry is trusted to be up without being heard.
-	recheck = 15 * time.Minute
+	// The widest bucket has 1<<widest cells, and each next one half as many down
+	// to 1<<narrowest, which is the power of two that holds K.
+	widest, narrowest = 8, 5
+	// neighbourhood is how many peers are expected as neighbours, as a power of two.
+	neighbourhood = 6
+	// packed is how many neighbours may share a stretch in which half a peer is
+	// expected. Honest peers exceed it once in thousands, and it bounds a crowd.
+	packed = 6
 )
 
 // A Table holds the contacts of one peer.
 type Table struct {
 	self        keyspace.Point
 	subnetLimit int
-	buckets     [][]entry // by depth shared with self
+	rand        *rand.Rand
+	// scale is the network's size as a power of two.
+	scale int
+	// buckets are by depth shared with self, and their cells in order of position.
+	buckets    [][]slot
+	neighbours []slot // in order of position
 }
 
-type entry struct {
+// A slot is kept to 24 bytes, for the sake of simulations with billions.
+type slot struct {
 	contact *wire.Contact
-	asked   time.Time
-	silent  int
+	// point is the cell's secret, or a neighbour's position.
+	point keyspace.Point
+	// search is the ticks until the cell's next search, and check until the
+	// contact's next ping.
+	search uint16
+	check  uint8
+	// strikes counts the requests in a row that the contact left unanswered.
+	strikes uint8
+	shared  uint8 // as in wire.Lead
+	// searched is false until the cell's first search, and after losing its contact.
+	searched bool
+	subnet   uint16 // a hash, to rule most slots out without following contact
 }
 
-// New returns an empty table for the peer at self.
-func New(self keyspace.Point, subnetLimit int) *Table {
-	return &Table{self: self, subnetLimit: subnetLimit}
+// New returns an empty table for the peer at self, laid out for a small network.
+func New(self keyspace.Point, subnetLimit int, rand *rand.Rand) *Table {
+	return &Table{self: self, subnetLimit: subnetLimit, rand: rand, scale: neighbourhood}
 }
 
-// Wants reports whether c would be admitted, or moved, if it answered.
+// Resize lays the table out for a network of the given size, if it is far
+// enough from the last one. Contacts keep their slots where they can.
+func (t *Table) Resize(size float64) {
+	scale := min(max(math.Log2(size), neighbourhood), 40)
+	if math.Abs(scale-float64(t.scale)) < 0.7 {
+		return
+	}
+	cells, neighbours := slices.Concat(t.buckets...), t.neighbours
+	grown := scale > float64(t.scale)
+	t.scale = int(math.Round(scale))
+	t.buckets, t.neighbours = make([][]slot, t.scale-neighbourhood), nil
+	for depth := range t.buckets {
+		// No cell is smaller than two peers' share, or most would be empty.
+		width := min(max(widest-depth, narrowest), t.scale-2-depth)
+		first, _ := (t.self ^ 1<<63>>depth).Subtree(depth + 1)
+		t.buckets[depth] = make([]slot, 1<<width)
+		for i := range t.buckets[depth] {
+			within := keyspace.Point(i)<<(64-width) | keyspace.Point(t.rand.Uint64()>>width)
+			t.buckets[depth][i].point = first | within>>(depth+1)
+		}
+	}
+	for _, s := range cells {
+		if cell := t.cell(s.point); cell != nil && !cell.searched && s.searched && (s.contact == nil || t.cell(s.contact.Position) == cell) {
+			if *cell = s; grown {
+				cell.search = 0 // Among so many new peers, one is likely to be nearer.
+			}
+		} else if s.contact != nil {
+			neighbours = append(neighbours, s)
+		}
+	}
+	for _, s := range neighbours {
+		if cell := t.cell(s.contact.Position); cell == nil {
+			t.addNeighbour(s.contact)
+		} else if cell.contact == nil {
+			// It was not chosen for this cell, so it holds it only until a search.
+			s.point, s.search, s.searched = cell.point, 0, false
+			*cell = s
+		}
+	}
+}
+
+// Neighbourhood returns the depth that neighbours share with the peer.
+func (t *Table) Neighbourhood() int { return len(t.buckets) }
+
+// Neighbours returns how many neighbours the table holds.
+func (t *Table) Neighbours() int { return len(t.neighbours) }
+
+// Has returns the contact that the table holds for a peer.
+func (t *Table) Has(id identity.ID) (wire.Contact, bool) {
+	if s := t.find(id); s != nil {
+		return *s.contact, true
+	}
+	return wire.Contact{}, false
+}
+
+// Wants reports whether c is worth a ping: a new neighbour, or a contact that
+// has moved or was silent. Nobody gets into a cell by asking.
 func (t *Table) Wants(c wire.Contact) bool {
-	if e := t.find(c); e != nil {
-		return e.contact.Addr != c.Addr
+	if s := t.find(c.ID); s != nil {
+		return s.contact.Addr != c.Addr || s.strikes > 0
 	}
-	depth := t.self.Depth(c.Position)
-	return (depth >= len(t.buckets) || len(t.buckets[depth]) < keyspace.K) && t.subnetHasRoom(c)
+	return t.cell(c.Position) == nil && t.hasRoomFor(&c)
 }
 
-// Answered notes that c has answered us. The table may keep the pointer.
-func (t *Table) Answered(now time.Time, c *wire.Contact) {
-	if e := t.find(*c); e != nil {
-		*e = entry{contact: c, asked: now}
+// Answered notes that c has answered us, and reports whether that made it a
+// neighbour.
+func (t *Table) Answered(c wire.Contact) (neighbour bool) {
+	cell := t.cell(c.Position)
+	switch s := t.find(c.ID); {
+	case s != nil && s.contact.Addr == c.Addr:
+		s.strikes, s.check = 0, t.checkPeriod()
+	case s != nil:
+		if t.subnetHasRoom(&c, s) {
+			t.seat(s, new(c))
+		}
+	case cell == nil:
+		return t.addNeighbour(new(c))
+	case cell.contact != nil:
+		// Whom we hear from is up to Sybils, so it cannot fill an empty cell. It
+		// can only bring one closer to the truth.
+		shared := uint8(c.Position.Depth(cell.contact.Position))
+		if cell.point.Compare(c.Position, cell.contact.Position) < 0 && t.subnetHasRoom(&c, cell) {
+			t.seat(cell, new(c))
+			cell.shared = shared
+		}
+		cell.shared = max(cell.shared, shared)
+	}
+	return false
+}
+
+// Searched takes the result of a search for point: the nearest peer that
+// answered, and how many bits it shares with the next. The table may keep the
+// pointer. A point that the table did not choose stands in for its cell's own,
+// if that has yet to be searched.
+func (t *Table) Searched(point keyspace.Point, nearest *wire.Contact, shared int) {
+	cell := t.cell(point)
+	if cell == nil || cell.searched && cell.point != point {
 		return
 	}
-	if !t.Wants(*c) {
-		return
-	}
-	depth := t.self.Depth(c.Position)
-	for len(t.buckets) <= depth {
-		t.buckets = append(t.buckets, nil)
-	}
-	t.buckets[depth] = append(t.buckets[depth], entry{contact: c, asked: now})
-}
-
-// Silent notes that c has left a request unanswered.
-func (t *Table) Silent(c wire.Contact) {
-	e := t.find(c)
-	if e == nil || e.contact.Addr != c.Addr {
-		return
-	}
-	if e.silent++; e.silent == strikes {
-		depth := t.self.Depth(c.Position)
-		t.buckets[depth] = slices.DeleteFunc(t.buckets[depth], func(e entry) bool { return e.silent == strikes })
+	cell.point, cell.searched, cell.search = point, true, t.searchPeriod()
+	switch {
+	case t.cell(nearest.Position) != cell || !t.subnetHasRoom(nearest, cell):
+	case cell.contact == nil || cell.strikes > 0 || point.Compare(nearest.Position, cell.contact.Position) <= 0:
+		t.seat(cell, nearest)
+		cell.shared = uint8(shared)
 	}
 }
 
-// Due returns up to n entries that should be pinged, and takes it that they are.
-func (t *Table) Due(now time.Time, n int) (due []wire.Contact) {
-	for _, bucket := range t.buckets {
-		for i := range bucket {
-			if e := &bucket[i]; len(due) < n && (e.silent > 0 || now.Sub(e.asked) > recheck) {
-				e.asked = now
-				due = append(due, *e.contact)
-			}
+func (t *Table) seat(s *slot, c *wire.Contact) {
+	s.contact, s.strikes, s.check, s.subnet = c, 0, t.checkPeriod(), subnetHash(c)
+}
+
+// cell returns the slot of the cell that point lies in, or nil among the neighbours.
+func (t *Table) cell(point keyspace.Point) *slot {
+	depth := t.self.Depth(point)
+	if depth >= len(t.buckets) {
+		return nil
+	}
+	return &t.buckets[depth][t.index(depth, point)]
+}
+
+// index returns the cell of a bucket that is closest to point.
+func (t *Table) index(depth int, point keyspace.Point) int {
+	cell, _ := bits.Mul64(uint64(point)<<(depth+1), uint64(len(t.buckets[depth])))
+	return int(cell)
+}
+
+func (t *Table) find(id identity.ID) *slot {
+	s := t.cell(id.Position)
+	if s == nil {
+		if i, ok := t.neighbourAt(id.Position); ok {
+			s = &t.neighbours[i]
 		}
 	}
-	return due
+	if s == nil || s.contact == nil || s.contact.ID != id {
+		return nil
+	}
+	return s
 }
 
-// Closest returns the n contacts closest to point, the closest first.
-func (t *Table) Closest(point keyspace.Point, n int) []wire.Contact {
-	// The bucket that point falls in is closest, then all deeper ones together,
-	// then each shallower one in turn.
-	var near []*wire.Contact
-	add := func(buckets ...[]entry) {
-		for _, bucket := range buckets {
-			for _, e := range bucket {
-				near = append(near, e.contact)
-			}
+func (t *Table) neighbourAt(position keyspace.Point) (int, bool) {
+	return slices.BinarySearchFunc(t.neighbours, position, func(s slot, p keyspace.Point) int { return cmp.Compare(s.point, p) })
+}
+
+// hasRoomFor reports whether c may be a neighbour. Those who came first stay,
+// so a crowd that moves in cannot make honest neighbours forget each other.
+func (t *Table) hasRoomFor(c *wire.Contact) bool {
+	first, last := c.Position.Subtree(t.scale + 1)
+	from, _ := t.neighbourAt(first)
+	_, taken := t.neighbourAt(c.Position)
+	full := from+packed <= len(t.neighbours) && t.neighbours[from+packed-1].point <= last
+	return !taken && !full && t.subnetHasRoom(c, nil)
+}
+
+func (t *Table) addNeighbour(c *wire.Contact) bool {
+	if !t.hasRoomFor(c) {
+		return false
+	}
+	i, _ := t.neighbourAt(c.Position)
+	t.neighbours = slices.Insert(t.neighbours, i, slot{point: c.Position})
+	t.seat(&t.neighbours[i], c)
+	t.measureNeighbours(i-1, i+1)
+	return true
+}
+
+// measureNeighbours works out how many bits the neighbours from one index to
+// another share with the next one, who may be the peer itself.
+func (t *Table) measureNeighbours(from, to int) {
+	for i := max(from, 0); i <= min(to, len(t.neighbours)-1); i++ {
+		s := &t.neighbours[i]
+		shared := s.point.Depth(t.self)
+		if i > 0 {
+			shared = max(shared, s.point.Depth(t.neighbours[i-1].point))
 		}
-	}
-	depth := min(t.self.Depth(point), len(t.buckets))
-	if depth < len(t.buckets) {
-		if add(t.buckets[depth]); len(near) < n {
-			add(t.buckets[depth+1:]...)
+		if i+1 < len(t.neighbours) {
+			shared = max(shared, s.point.Depth(t.neighbours[i+1].point))
 		}
-	}
-	for depth--; depth >= 0 && len(near) < n; depth-- {
-		add(t.buckets[depth])
-	}
-	slices.SortFunc(near, func(a, b *wire.Contact) int { return point.Compare(a.Position, b.Position) })
-	closest := make([]wire.Contact, min(n, len(near)))
-	for i := range closest {
-		closest[i] = *near[i]
-	}
-	return closest
-}
-
-// All yields every contact.
-func (t *Table) All() iter.Seq[wire.Contact] {
-	return func(yield func(wire.Contact) bool) {
-		for _, bucket := range t.buckets {
-			for _, e := range bucket {
-				if !yield(*e.contact) {
-					return
-				}
-			}
-		}
+		s.shared = uint8(shared)
 	}
 }
 
-// Len returns the number of contacts.
-func (t *Table) Len() (n int) {
-	for _, bucket := range t.buckets {
-		n += len(bucket)
-	}
-	return n
-}
-
-func (t *Table) find(c wire.Contact) *entry {
-	if depth := t.self.Depth(c.Position); depth < len(t.buckets) {
-		for i, e := range t.buckets[depth] {
-			if e.contact.ID == c.ID {
-				return &t.buckets[depth][i]
-			}
-		}
-	}
-	return nil
-}
-
-func (t *Table) subnetHasRoom(c wire.Contact) bool {
+// subnetHasRoom reports whether c is within its subnet's limit, leaving out the
+// slot that it would take.
+func (t *Table) subnetHasRoom(c *wire.Contact, instead *slot) bool {
 	if t.subnetLimit == 0 {
 		return true
 	}
-	subnet, n := network.SubnetOf(c.Addr.Addr()), 0
-	for other := range t.All() {
-		if network.SubnetOf(other.Addr.Addr()) == subnet {
+	hash, subnet, n := subnetHash(c), network.SubnetOf(c.Addr.Addr()), 0
+	for s := range t.slots() {
+		if s.subnet == hash && s.contact != nil && s != instead && network.SubnetOf(s.contact.Addr.Addr()) == subnet {
 			n++
 		}
 	}
 	return n < t.subnetLimit
+}
+
+func subnetHash(c *wire.Contact) uint16 {
+	return uint16(network.SubnetOf(c.Addr.Addr()) * 0x9e3779b97f4a7c15 >> 48)
 }

@@ -47,6 +47,21 @@ func Listen(address string) (*Socket, error) {
 // Addr returns where s listens.
 func (s *Socket) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
 
+// Local returns every address of this machine that s can be reached at.
+func (s *Socket) Local() (local []netip.AddrPort) {
+	bound := s.Addr()
+	if !bound.Addr().IsUnspecified() {
+		return []netip.AddrPort{bound}
+	}
+	addrs, _ := net.InterfaceAddrs() // With none, a node must wait for a stranger to prove itself open.
+	for _, a := range addrs {
+		if prefix, err := netip.ParsePrefix(a.String()); err == nil {
+			local = append(local, netip.AddrPortFrom(prefix.Addr(), bound.Port()))
+		}
+	}
+	return local
+}
+
 // Serve hands each datagram to receive, which must not keep it, until s is closed.
 func (s *Socket) Serve(receive func(from netip.AddrPort, datagram []byte)) {
 	// One byte to spare, so that an oversized datagram is seen to be one.

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -110,10 +111,31 @@ func (c *coder) addr(a *netip.AddrPort) {
 	}
 }
 
-func (c *coder) contact(v *Contact) {
+func (c *coder) id(v *identity.ID) {
 	c.bytes(v.Key[:])
 	number(c, &v.Position, 8)
+}
+
+func (c *coder) contact(v *Contact) {
+	c.id(&v.ID)
 	c.addr(&v.Addr)
+}
+
+func (c *coder) lead(v *Lead) {
+	c.contact(&v.Contact)
+	number(c, &v.Shared, 1)
+}
+
+func (c *coder) place(v *Place) {
+	number(c, &v.Point, 8)
+	number(c, &v.Owner, 8)
+}
+
+func (c *coder) scope(v *Scope) {
+	number(c, &v.Radius, 8)
+	number(c, &v.Salt, 8)
+	c.place(&v.First)
+	c.place(&v.Last)
 }
 
 func (c *coder) key(k *record.Key) {

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 // A Contact is what it takes to ask a peer something.
@@ -12,10 +13,23 @@ type Contact struct {
 	Addr netip.AddrPort
 }
 
-// ContactSize returns the bytes that a contact at addr takes in a message.
-func ContactSize(addr netip.AddrPort) int { return idSize + addrSize(addr) }
+// A Lead is a contact as one peer recommends it to another.
+type Lead struct {
+	Contact
+	// Shared is how many leading bits the contact's position shares with that of
+	// the nearest other peer known. An ID counts for the key space that it has to
+	// itself, so a crowd of any size counts for no more than the room it stands in.
+	Shared uint8
+}
 
-const idSize = len(identity.Key{}) + 8
+// Room returns the share of the key space that l has to itself.
+func (l *Lead) Room() float64 { return (keyspace.Everywhere >> l.Shared >> 1).Share() }
+
+// LeadSize returns the bytes that l takes in a message.
+func LeadSize(l Lead) int { return leadSize + addrSize(l.Addr) }
+
+// leadSize leaves out the address.
+const leadSize = len(identity.Key{}) + 8 + 1
 
 // Append appends v to b as messages carry it.
 func (v *Contact) Append(b []byte) []byte {

@@ -6,7 +6,7 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// A Body is one of the messages in this file.
+// A Body is one of this package's messages.
 type Body interface {
 	kind() kind
 	code(*coder)
@@ -21,20 +21,32 @@ type Request interface {
 	replySize(addr int) int
 }
 
-// Find asks for the contacts closest to a point. With Want 0 it is a ping.
+// Find asks for leads to the peers closest to a point. With Want 0 it is a ping.
 type Find struct {
 	Point keyspace.Point
 	Want  int
 }
 
 // Found answers Find.
-type Found struct{ Contacts []Contact }
+type Found struct {
+	// Home says that the point is near enough for the peer to know everyone there.
+	Home  bool
+	Leads []Lead
+}
 
-// Get asks what a peer holds under a key, and for the contacts closest to it.
+// Probe asks to be pinged by a third peer, to learn whether strangers can get
+// through. It is answered with a Found that names the third peer, if there is one.
+type Probe struct{}
+
+// Introduce asks a peer to ping the one that sent a Probe. It is answered with
+// an empty Found.
+type Introduce struct{ Contact Contact }
+
+// Get asks what a peer holds under a key, and for leads to its home.
 type Get struct {
 	Key  record.Key
 	Home record.Home
-	// Want is how many contacts to name.
+	// Want is how many leads to give.
 	Want int
 	// Limit is how many owners make a page.
 	Limit int
@@ -52,6 +64,9 @@ const MaxLimit = keyspace.K
 
 // Answer answers Get.
 type Answer struct {
+	// Home says that the key belongs on this peer, and that the peer has caught
+	// up: what it lacks is not to be had from its neighbours either.
+	Home bool
 	// Whole says that the holder has no version beyond those listed.
 	Whole bool
 	// More says that it has live records beyond the page.
@@ -61,14 +76,27 @@ type Answer struct {
 	// Others lists its versions for the rest of Get.Have, and any more that fit.
 	Others []record.Version
 	// Records are as many as fit of the listed versions that the asker lacks.
-	Records  []record.Record
-	Contacts []Contact
+	Records []record.Record
+	Leads   []Lead
 }
 
-// The sizes that a holder needs in order to fill an Answer.
+// Fetch asks a peer to put a Get to one of its contacts, which the asker cannot
+// reach. It is answered with an Answer that has only records.
+type Fetch struct {
+	From identity.ID
+	Get  Get
+}
+
+// The sizes that it takes to fill a reply, or to pay for a ping beside it.
 const (
-	EmptyAnswerSize = 5
-	VersionSize     = 14
+	EmptyFoundSize    = 2
+	EmptyAnswerSize   = 5
+	EmptyComparedSize = 10
+	EmptyPulledSize   = 2
+	EmptyStoredSize   = 67
+	VersionSize       = 14
+	PartSize          = 24
+	PingSize          = 116
 )
 
 // RecordSize returns the bytes that r takes in a message.
@@ -81,10 +109,12 @@ type Store struct {
 }
 
 // Stored answers Store with a receipt, once the record is on disk.
-type Stored struct{ Receipt identity.Signature }
-
-// Superseded answers Store with the newer version that the peer holds.
-type Superseded struct{ By record.Record }
+type Stored struct {
+	Receipt identity.Signature
+	// Newer is the version that is on disk instead, if there is one. An owner who
+	// did not know of it has lost count, and must sign again.
+	Newer record.Record
+}
 
 // Refusal says that the peer is alive and will not do what was asked.
 type Refusal struct{ Reason Reason }
@@ -111,97 +141,11 @@ func (r Reason) String() string {
 	return names[r]
 }
 
-type kind uint8
-
-const (
-	kindRefusal kind = iota
-	kindFind
-	kindFound
-	kindGet
-	kindAnswer
-	kindStore
-	kindStored
-	kindSuperseded
-)
-
-var bodies = [...]func() Body{
-	kindRefusal:    func() Body { return new(Refusal) },
-	kindFind:       func() Body { return new(Find) },
-	kindFound:      func() Body { return new(Found) },
-	kindGet:        func() Body { return new(Get) },
-	kindAnswer:     func() Body { return new(Answer) },
-	kindStore:      func() Body { return new(Store) },
-	kindStored:     func() Body { return new(Stored) },
-	kindSuperseded: func() Body { return new(Superseded) },
-}
-
-func (*Refusal) kind() kind    { return kindRefusal }
-func (*Find) kind() kind       { return kindFind }
-func (*Found) kind() kind      { return kindFound }
-func (*Get) kind() kind        { return kindGet }
-func (*Answer) kind() kind     { return kindAnswer }
-func (*Store) kind() kind      { return kindStore }
-func (*Stored) kind() kind     { return kindStored }
-func (*Superseded) kind() kind { return kindSuperseded }
-
-func (m *Find) replySize(addr int) int { return 1 + m.Want*(idSize+addr) }
-func (*Get) replySize(int) int         { return MaxDatagram }
-func (*Store) replySize(int) int       { return 2 + record.MaxSize }
-
-// preambleSize is what Packet.code puts before a body, less the address.
-const preambleSize = 1 + 1 + 1 + 8 + 6
-
-func (p *Packet) code(c *coder) {
-	var k kind
-	if !c.reading {
-		k = p.Body.kind()
+// Fit returns the first items that fit in room, and takes their size from it.
+func Fit[T any](items []T, room *int, size func(T) int) []T {
+	n := 0
+	for ; n < len(items) && size(items[n]) <= *room; n++ {
+		*room -= size(items[n])
 	}
-	number(c, &k, 1)
-	number(c, &p.Purpose, 1)
-	c.flags(&p.Serving)
-	number(c, &p.Position, 8)
-	c.time(&p.Clock)
-	c.addr(&p.To)
-	if int(k) >= len(bodies) || p.Purpose >= Purposes {
-		c.bad = true
-		return
-	}
-	if c.reading {
-		p.Body = bodies[k]()
-	}
-	p.Body.code(c)
+	return items[:n:n]
 }
-
-func (m *Find) code(c *coder) {
-	number(c, &m.Point, 8)
-	number(c, &m.Want, 1)
-}
-
-func (m *Found) code(c *coder) { list(c, &m.Contacts, (*coder).contact) }
-
-func (m *Get) code(c *coder) {
-	c.key(&m.Key)
-	number(c, &m.Home, 2)
-	number(c, &m.Want, 1)
-	number(c, &m.Limit, 1)
-	number(c, &m.From, 8)
-	list(c, &m.Have, (*coder).version)
-	c.bad = c.bad || m.Limit > MaxLimit || len(m.Have) > MaxLimit
-}
-
-func (m *Answer) code(c *coder) {
-	c.flags(&m.Whole, &m.More)
-	list(c, &m.Page, (*coder).version)
-	list(c, &m.Others, (*coder).version)
-	list(c, &m.Records, (*coder).record)
-	list(c, &m.Contacts, (*coder).contact)
-}
-
-func (m *Store) code(c *coder) {
-	number(c, &m.Home, 2)
-	c.record(&m.Record)
-}
-
-func (m *Stored) code(c *coder)     { c.bytes(m.Receipt[:]) }
-func (m *Superseded) code(c *coder) { c.record(&m.By) }
-func (m *Refusal) code(c *coder)    { number(c, &m.Reason, 1) }

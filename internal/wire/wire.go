@@ -27,6 +27,13 @@ const (
 	Amplification = 3
 )
 
+// What a datagram is, by its second byte.
+const (
+	isRequest = iota
+	isReply
+	isBusy
+)
+
 // Where the fields of a header start. A reply has no sender: the asker knows
 // whom it asked.
 const (
@@ -52,6 +59,9 @@ var (
 type Header struct {
 	// Reply tells replies from requests.
 	Reply bool
+	// Busy marks a reply that is only a header: the peer is alive, and would not
+	// even open the request.
+	Busy bool
 	// ID is drawn at random by the asker and repeated in the reply.
 	ID uint64
 	// Salt is drawn at random for each datagram, so that no nonce repeats.
@@ -106,8 +116,7 @@ func (c *Codec) Seal(dst []byte, p *Packet, to identity.Key) ([]byte, error) {
 	defer s.release()
 
 	start := len(dst)
-	dst = append(append(dst, Version, 0), c.network[:idAt-networkAt]...)
-	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, p.ID), p.Salt)
+	dst = c.header(dst, isRequest, p.Header)
 	s.coder = coder{buf: s.plain[:0]}
 	p.code(&s.coder)
 	message := s.buf
@@ -117,7 +126,7 @@ func (c *Codec) Seal(dst []byte, p *Packet, to identity.Key) ([]byte, error) {
 		least := (reply+Amplification-1)/Amplification - requestHeader - identity.Overhead
 		message = append(message, make([]byte, max(least-len(message), 0))...)
 	} else {
-		dst[start+directionAt] = 1
+		dst[start+directionAt] = isReply
 	}
 	if s.bad || len(dst)-start+len(message)+identity.Overhead > MaxDatagram {
 		return nil, ErrTooLarge
@@ -125,10 +134,21 @@ func (c *Codec) Seal(dst []byte, p *Packet, to identity.Key) ([]byte, error) {
 	return c.keys.Seal(dst, message, s.bind(c.network, dst[start:]), to)
 }
 
+// Busy appends to dst the reply that takes no cryptography. Only someone who
+// has seen the request can forge it, and they could as well drop the request.
+func (c *Codec) Busy(dst []byte, request Header) []byte {
+	return c.header(dst, isBusy, Header{ID: request.ID})
+}
+
+func (c *Codec) header(dst []byte, direction byte, h Header) []byte {
+	dst = append(append(dst, Version, direction), c.network[:idAt-networkAt]...)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, h.ID), h.Salt)
+}
+
 // Peek reads a datagram's header. It is cheap, so that garbage is.
 func (c *Codec) Peek(datagram []byte) (Header, error) {
 	switch {
-	case len(datagram) < replyHeader+identity.Overhead || len(datagram) > MaxDatagram:
+	case len(datagram) < replyHeader || len(datagram) > MaxDatagram:
 		return Header{}, ErrMalformed
 	case datagram[0] != Version:
 		return Header{}, ErrVersion
@@ -137,9 +157,11 @@ func (c *Codec) Peek(datagram []byte) (Header, error) {
 	}
 	h := Header{ID: binary.BigEndian.Uint64(datagram[idAt:]), Salt: binary.BigEndian.Uint64(datagram[saltAt:])}
 	switch {
-	case datagram[directionAt] == 1:
+	case datagram[directionAt] == isBusy:
+		h.Reply, h.Busy = true, true
+	case datagram[directionAt] == isReply && len(datagram) >= replyHeader+identity.Overhead:
 		h.Reply = true
-	case datagram[directionAt] == 0 && len(datagram) >= requestHeader+identity.Overhead:
+	case datagram[directionAt] == isRequest && len(datagram) >= requestHeader+identity.Overhead:
 		h.Sender = identity.Key(datagram[senderAt:])
 	default:
 		return Header{}, ErrMalformed
@@ -154,7 +176,9 @@ func (c *Codec) Open(h Header, datagram []byte) (*Packet, error) {
 	defer s.release()
 
 	size := requestHeader
-	if h.Reply {
+	if h.Busy {
+		return nil, ErrMalformed
+	} else if h.Reply {
 		size = replyHeader
 	}
 	message, err := c.keys.Open(s.plain[:0], datagram[size:], s.bind(c.network, datagram[:size]), h.Sender)

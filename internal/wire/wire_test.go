@@ -28,6 +28,8 @@ var (
 	askerID, _    = rules.Puzzle.Try(asker.Key())
 	holderID, _   = rules.Puzzle.Try(holder.Key())
 	contacts      = []Contact{{askerID, netip.MustParseAddrPort("192.0.2.1:7500")}, {holderID, netip.MustParseAddrPort("[2001:db8::2]:7500")}}
+	leads         = []Lead{{contacts[0], 17}, {contacts[1], 21}}
+	scope         = Scope{1 << 53, 0x3333333333333333, Everything}
 
 	multihash = append([]byte{0x12, 32}, bytes.Repeat([]byte{0xcc}, 32)...)
 	sample, _ = record.Draft{
@@ -41,12 +43,18 @@ var (
 var examples = []Body{
 	&Refusal{CatchingUp},
 	&Find{0x0123456789abcdef, 2},
-	&Found{contacts},
+	&Found{true, leads},
 	&Get{Key: sample.Key(), Want: 20, Limit: 20, Have: []record.Version{{Owner: 7}}},
-	&Answer{Whole: true, Page: []record.Version{sample.Version()}, Records: []record.Record{sample}, Contacts: contacts[:1]},
+	&Answer{Home: true, Whole: true, Page: []record.Version{sample.Version()}, Records: []record.Record{sample}, Leads: leads[:1]},
 	&Store{Record: sample},
-	&Stored{receipt},
-	&Superseded{sample},
+	&Stored{Receipt: receipt},
+	&Probe{},
+	&Introduce{contacts[0]},
+	&Fetch{holderID, Get{Key: sample.Key(), Limit: 20}},
+	&Compare{scope, 16},
+	&Compared{true, 1 << 52, []Part{{Everything.Last, 0x4444444444444444}}},
+	&Pull{scope, []uint32{0x55555555}},
+	&Pulled{true, []Store{{Record: sample}}},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

@@ -24,7 +24,7 @@ func TestWithholdSignsAndThenFindsNothing(t *testing.T) {
 	if !answer.Whole || len(answer.Page)+len(answer.Others)+len(answer.Records) > 0 {
 		t.Errorf("the answer is not a plain not-found: %+v", answer)
 	}
-	if want := s.byDistance(content.Point(s.network, 0), s.plan.Attacks[0].Peers)[:keyspace.K]; !slices.Equal(answer.Contacts, want) {
+	if want := s.byDistance(content.Point(s.network, 0), s.plan.Attacks[0].Peers)[:keyspace.K]; !slices.Equal(contactsOf(answer.Leads), want) {
 		t.Error("the contacts are not the closest accomplices")
 	}
 }
@@ -113,8 +113,8 @@ func TestForgeTellsEveryLieAndNoTruth(t *testing.T) {
 		if s.signs(a, r) {
 			t.Fatal("a good receipt")
 		}
-		if m, ok := s.ask(a, &wire.Store{Record: r}).Body.(*wire.Superseded); ok {
-			lies["superseded"] = !s.genuine(m.By) && m.By.Supersedes(r)
+		if m, ok := s.ask(a, &wire.Store{Record: r}).Body.(*wire.Stored); ok && !m.Newer.IsZero() {
+			lies["superseded"] = !s.genuine(m.Newer) && m.Newer.Supersedes(r)
 		}
 		answer := s.get(a)
 		if len(answer.Page) > 0 && len(answer.Records) == 0 {
@@ -126,7 +126,7 @@ func TestForgeTellsEveryLieAndNoTruth(t *testing.T) {
 			}
 			lies[map[bool]string{true: "altered", false: "made up"}[forged.Owner() == r.Owner()]] = true
 		}
-		for _, c := range answer.Contacts {
+		for _, c := range contactsOf(answer.Leads) {
 			switch i := slices.IndexFunc(s.cast, func(other wire.Contact) bool { return other.Key == c.Key }); {
 			case slices.Contains(s.cast, c) || s.plan.Peers[peerAt(c.Addr)].Honest():
 				t.Fatalf("a contact that helps: %v", c)
@@ -152,14 +152,14 @@ func TestForgeTellsEveryLieAndNoTruth(t *testing.T) {
 func TestStallAnswersAtTheLastMomentOrNever(t *testing.T) {
 	s := sybils(t, scenario.Stall)
 	a, waits := s.start(0), map[time.Duration]bool{}
-	for range 20 {
+	for range 40 {
 		if asked := s.now; s.ask(a, &wire.Find{Want: keyspace.K}) == nil {
 			waits[scenario.Forever] = true
 		} else {
 			waits[s.now.Sub(asked)+2*s.plan.Links.Delay(asker, a.id)+stallMargin] = true
 		}
 	}
-	if len(waits) != 3 || !waits[patiences[0]] || !waits[patiences[1]] || !waits[scenario.Forever] {
+	if len(waits) != 4 || !waits[scenario.Forever] || slices.ContainsFunc(a.patiences(), func(d time.Duration) bool { return !waits[d] }) {
 		t.Errorf("the asker waited, margin included, for %v", waits)
 	}
 }
@@ -188,7 +188,7 @@ func TestAnAttackerGetsIntoItsNeighboursTableAndStays(t *testing.T) {
 
 func TestHonestUntil(t *testing.T) {
 	s := newStage(t, `{kind = "sybil", share = 0.2, behave = ["replay"], honest_until = "1m"}`)
-	a := s.start(0)
+	a := s.startSettled(0)
 	first, second := s.issue(asker, false), s.issue(asker, false)
 	if !s.signs(a, first) || !s.signs(a, second) {
 		t.Fatal("no good receipt")

@@ -35,7 +35,11 @@ func (a *Attacker) push() {
 	honest := a.gang.honest
 	rank := int(math.Pow(float64(len(honest)+1), a.rand.Float64())) - 1
 	for _, m := range honest.nearest(a.self.Position, rank, 1, a.elapsed()) {
-		a.ping(a.gang.cfg.Contact(m.peer))
+		if to := a.gang.cfg.Contact(m.peer); rank < 2*keyspace.K {
+			a.milk(to)
+		} else {
+			a.ping(to)
+		}
 	}
 	period := a.pushPeriod()
 	if a.greetings > 0 {

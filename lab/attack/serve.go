@@ -33,11 +33,20 @@ func (a *Attacker) serve(q inquiry) {
 			a.reply(q, &wire.Found{})
 			return
 		}
-		body = &wire.Found{Contacts: a.name(q, m.Point, m.Want, q.room-1)}
+		body = &wire.Found{Home: a.poses(m.Point), Leads: a.name(q, m.Point, m.Want, q.room-wire.EmptyFoundSize)}
 	case *wire.Get:
 		body = a.serveGet(q, m)
 	case *wire.Store:
 		body = a.serveStore(q, m)
+	case *wire.Fetch:
+		body = a.serveGet(q, &m.Get)
+	case *wire.Probe:
+		// A stranger is promised and never sent, so that the asker thinks itself shut in.
+		body = &wire.Found{Leads: a.name(q, keyspace.Point(a.rand.Uint64()), 1, q.room-wire.EmptyFoundSize)}
+	case *wire.Compare:
+		body = a.serveCompare(q, m)
+	case *wire.Pull:
+		body = a.servePull(q, m)
 	default:
 		return
 	}
@@ -63,8 +72,9 @@ func (a *Attacker) serveGet(q inquiry, get *wire.Get) wire.Body {
 		}
 	}
 
-	answer, room := &wire.Answer{Whole: true}, q.room-wire.EmptyAnswerSize
-	records = fill(records, &room, func(record.Record) int { return wire.VersionSize })
+	point := get.Key.Point(a.gang.network, get.Home)
+	answer, room := &wire.Answer{Whole: true, Home: a.poses(point)}, q.room-wire.EmptyAnswerSize
+	records = wire.Fit(records, &room, func(record.Record) int { return wire.VersionSize })
 	for _, r := range records {
 		if len(answer.Page) < get.Limit {
 			answer.Page = append(answer.Page, r.Version())
@@ -73,8 +83,8 @@ func (a *Attacker) serveGet(q inquiry, get *wire.Get) wire.Body {
 		}
 	}
 	records = slices.DeleteFunc(records, func(r record.Record) bool { return !show || slices.Contains(get.Have, r.Version()) })
-	answer.Records = fill(records, &room, wire.RecordSize)
-	answer.Contacts = a.name(q, get.Key.Point(a.gang.network, get.Home), get.Want, room)
+	answer.Records = wire.Fit(records, &room, wire.RecordSize)
+	answer.Leads = a.name(q, point, get.Want, room)
 	return answer
 }
 
@@ -86,7 +96,7 @@ func (a *Attacker) serveStore(q inquiry, store *wire.Store) wire.Body {
 	case a.rand.IntN(2) == 0:
 		return &wire.Stored{Receipt: a.alter(r).Acknowledge(a.gang.network, a.keys)}
 	}
-	return &wire.Superseded{By: a.alter(r)}
+	return &wire.Stored{Newer: a.alter(r)}
 }
 
 // oldest returns the oldest versions that the gang has of the records asked for.
@@ -100,8 +110,15 @@ func (a *Attacker) oldest(get *wire.Get) []record.Record {
 	})
 }
 
-// name returns the contacts for a reply, within room bytes. None is of any help.
-func (a *Attacker) name(q inquiry, point keyspace.Point, want, room int) []wire.Contact {
+// poses reports whether the attacker claims to speak for point. Further out it
+// does better to name accomplices who can pass for holders.
+func (a *Attacker) poses(point keyspace.Point) bool {
+	return point.To(a.self.Position) < keyspace.Radius(2*keyspace.K, float64(a.gang.cfg.Plan.Scenario.Network.Nodes))
+}
+
+// name returns the leads for a reply, within room bytes. None is of any help,
+// and each is said to have all the room that it takes to be trusted.
+func (a *Attacker) name(q inquiry, point keyspace.Point, want, room int) []wire.Lead {
 	g, skip := a.gang, 0
 	want = min(want, keyspace.K)
 	if q.behaviour == scenario.Misroute {
@@ -111,7 +128,11 @@ func (a *Attacker) name(q inquiry, point keyspace.Point, want, room int) []wire.
 	if q.behaviour == scenario.Forge {
 		a.forgeContacts(point, contacts)
 	}
-	return fill(contacts, &room, func(c wire.Contact) int { return wire.ContactSize(c.Addr) })
+	leads := make([]wire.Lead, len(contacts))
+	for i, c := range contacts {
+		leads[i].Contact = c
+	}
+	return wire.Fit(leads, &room, wire.LeadSize)
 }
 
 // drip returns how many of the accomplices closest to point a misrouter holds
@@ -133,9 +154,12 @@ func (a *Attacker) drip(q inquiry, point keyspace.Point, want int) int {
 	return skip
 }
 
-// patiences are the times after which an asker gives up: when a search goes on
-// without a peer, and when its reply is no longer taken.
-var patiences = []time.Duration{time.Second, 3 * time.Second}
+// patiences returns the times after which an asker gives up: when a search goes
+// on without a peer, when it ends without it, and when its reply is no longer taken.
+func (a *Attacker) patiences() []time.Duration {
+	hedge := a.gang.cfg.Plan.Scenario.Network.RTTMedian * 9 / 4
+	return []time.Duration{hedge, hedge * 5 / 2, 3 * time.Second}
+}
 
 const (
 	// stallMargin is how long before the asker gives up a stalled reply arrives.
@@ -152,6 +176,7 @@ type stalledReply struct {
 
 // stall sends a reply at the last moment, or never.
 func (a *Attacker) stall(q inquiry, body wire.Body) {
+	patiences := a.patiences()
 	choice := a.rand.IntN(len(patiences) + 1)
 	if choice == len(patiences) || len(a.stalled) == maxStalled {
 		return
@@ -164,15 +189,4 @@ func (a *Attacker) stall(q inquiry, body wire.Body) {
 	due := a.now.Add(max(wait, 0))
 	i, _ := slices.BinarySearchFunc(a.stalled, due, func(s stalledReply, t time.Time) int { return s.due.Compare(t) })
 	a.stalled = slices.Insert(a.stalled, i, stalledReply{due, q, body})
-}
-
-// fill returns the first items that fit in room, and takes their size from it.
-func fill[T any](items []T, room *int, size func(T) int) []T {
-	for i, item := range items {
-		if size(item) > *room {
-			return items[:i]
-		}
-		*room -= size(item)
-	}
-	return items
 }

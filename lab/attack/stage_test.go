@@ -2,6 +2,7 @@ package attack
 
 import (
 	"iter"
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -91,6 +92,26 @@ func (s *stage) start(i int) *Attacker {
 	return s.Start(s.now, id, s.config(id), nil)
 }
 
+// startSettled is start for an ID that has long been there, in a network with no records.
+func (s *stage) startSettled(i int) *Attacker {
+	id := s.plan.Attacks[0].Peers[i]
+	return s.Start(s.now, id, s.config(id), func() peer.Surroundings {
+		return peer.Surroundings{
+			Address: s.cast[id].Addr, Reachable: true,
+			RoundTrip: func(*wire.Contact) time.Duration { return 0 },
+			Closest: func(point keyspace.Point, n int) (closest []*wire.Contact) {
+				for _, c := range s.byDistance(point, s.honestPeers(false)[:keyspace.K]) {
+					closest = append(closest, &c)
+				}
+				return closest[:min(n, len(closest))]
+			},
+			Records: func(_, _ keyspace.Point) iter.Seq2[keyspace.Point, record.Record] {
+				return maps.All(map[keyspace.Point]record.Record{})
+			},
+		}
+	})
+}
+
 // sent empties the output.
 func (s *stage) sent() []peer.Datagram {
 	datagrams := slices.Clone(s.out.Datagrams)
@@ -133,7 +154,14 @@ func (s *stage) get(a *Attacker) *wire.Answer {
 
 func (s *stage) find(a *Attacker, point keyspace.Point) []wire.Contact {
 	s.Helper()
-	return s.ask(a, &wire.Find{Point: point, Want: keyspace.K}).Body.(*wire.Found).Contacts
+	return contactsOf(s.ask(a, &wire.Find{Point: point, Want: keyspace.K}).Body.(*wire.Found).Leads)
+}
+
+func contactsOf(leads []wire.Lead) (contacts []wire.Contact) {
+	for _, l := range leads {
+		contacts = append(contacts, l.Contact)
+	}
+	return contacts
 }
 
 // issue returns a new version of an owner's record, which lives for a second.

@@ -27,6 +27,8 @@ const (
 	strainHeld = 600
 	// strangers is many times what a node's cache of shared keys holds.
 	strangers = 50_000
+	// sources is how many ports they share. A node gives each a twentieth of its time.
+	sources   = 64
 	floodTime = 10 * time.Second
 )
 
@@ -51,10 +53,14 @@ func strain(ctx context.Context, program, dir string) error {
 	defer d.Close()
 
 	t := target{Node: d.Nodes[0], rules: file.Rules, addr: netip.MustParseAddrPort(d.Nodes[0].Listen)}
-	if t.conn, err = net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(t.addr)); err != nil {
-		return err
+	for range sources {
+		conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(t.addr))
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		t.conns = append(t.conns, conn)
 	}
-	defer t.conn.Close()
 	return t.measure(ctx, d.Nodes)
 }
 
@@ -63,7 +69,7 @@ type target struct {
 	devnet.Node
 	rules network.Rules
 	addr  netip.AddrPort
-	conn  *net.UDPConn
+	conns []*net.UDPConn
 }
 
 func (t target) measure(ctx context.Context, nodes []devnet.Node) error {
@@ -115,7 +121,7 @@ func (t target) flood(ctx context.Context, crowd []stranger) (peakMiB float64, d
 	for i, end := 0, time.Now().Add(floodTime); time.Now().Before(end); {
 		for range 1000 {
 			i++
-			if _, err := t.conn.Write(garbage(i, crowd[i%len(crowd)].request)); err != nil {
+			if _, err := t.conns[0].Write(garbage(i, crowd[i%len(crowd)].request)); err != nil {
 				return 0, 0, err
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"runtime"
 	"sync"
 	"time"
@@ -54,10 +55,10 @@ func (t target) answer(crowd []stranger) (perSecond, perCPUSecond float64, err e
 	began := time.Now()
 	for sent, answered := 0, 0; answered < len(crowd) && err == nil; {
 		if sent < min(answered+window, len(crowd)) {
-			_, err = t.conn.Write(crowd[sent].request)
+			_, err = t.conns[sent%sources].Write(crowd[sent].request)
 			sent++
 		} else {
-			err = t.awaitAnswer(crowd)
+			err = t.awaitAnswer(t.conns[answered%sources], crowd)
 			answered++
 		}
 	}
@@ -68,12 +69,12 @@ func (t target) answer(crowd []stranger) (perSecond, perCPUSecond float64, err e
 }
 
 // awaitAnswer reads and checks the next reply, passing over t's own requests.
-func (t target) awaitAnswer(crowd []stranger) error {
-	if err := t.conn.SetReadDeadline(time.Now().Add(10 * time.Second)); err != nil {
+func (t target) awaitAnswer(conn *net.UDPConn, crowd []stranger) error {
+	if err := conn.SetReadDeadline(time.Now().Add(10 * time.Second)); err != nil {
 		return err
 	}
 	for buf := make([]byte, wire.MaxDatagram); ; {
-		n, err := t.conn.Read(buf)
+		n, err := conn.Read(buf)
 		if err != nil {
 			return err
 		}
@@ -81,12 +82,18 @@ func (t target) awaitAnswer(crowd []stranger) error {
 		if err != nil || !h.Reply || h.ID >= uint64(len(crowd)) {
 			continue
 		}
+		if h.Busy {
+			if _, err := conn.Write(crowd[h.ID].request); err != nil {
+				return err
+			}
+			continue
+		}
 		h.Sender = t.Peer
 		reply, err := crowd[h.ID].codec.Open(h, buf[:n])
 		if err != nil {
 			return err
 		}
-		if a, ok := reply.Body.(*wire.Answer); !ok || len(a.Contacts) == 0 {
+		if a, ok := reply.Body.(*wire.Answer); !ok || len(a.Leads) == 0 {
 			return fmt.Errorf("got %#v for an answer", reply.Body)
 		}
 		return nil

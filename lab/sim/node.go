@@ -84,10 +84,14 @@ func (s *shard) obey(n *node, o order) {
 // config returns what a peer starts with at the given time.
 func (s *shard) config(n *node, at time.Duration) peer.Config {
 	secret := s.Secret(n.id)
-	return peer.Config{
+	cfg := peer.Config{
 		Rules: s.rules, Self: s.firstContact(n.id).ID, Keys: &standIn{s.keys[n.id]}, Out: &s.output,
 		Seed: sha256.Sum256(binary.BigEndian.AppendUint64(secret[:], uint64(at))),
 	}
+	if !n.nat {
+		cfg.Local = []netip.AddrPort{n.addr}
+	}
+	return cfg
 }
 
 // firstContact returns who a peer is, and where it is until it is rebound.

@@ -1,0 +1,105 @@
+package lookup
+
+import (
+	"math"
+
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// honest is the brief's share of honest peers.
+	honest = 0.8
+	// worthless is the trust below which a lead is followed only for want of others.
+	worthless = 0.08
+
+	// What a request that is still out is expected to leave of its lead's doubt:
+	// from the home it need only be answered, and from outside it has further to go.
+	hopeInside, hopeOutside = 0.15, 0.3
+	// A peer's leads are followed until they are expected to leave this much of
+	// its doubt. Witnesses are shared between paths, so more of them come cheap.
+	enoughInside, enoughOutside = 0.17, 0.7
+
+	// stride is how many times closer than the peer that gave it a lead must be.
+	// Honest tables do far better, and a liar cannot drip.
+	stride = 4
+	// maxPath and maxAsked bound the requests of one path, and of a walk.
+	maxPath, maxAsked = 8, 256
+	// maxRoots bounds the paths.
+	maxRoots = 64
+)
+
+// trust returns the chance that a lead from an honest peer is honest too. Where
+// peers stand closer than the network's size explains, the surplus are Sybils.
+func (w *Walk) trust(l *wire.Lead) float64 {
+	if w.plan.Size == 0 {
+		return honest
+	}
+	return honest * min(l.Room()*w.plan.Size*1.25, 1)
+}
+
+// weigh returns the chance that c's leads have brought no honest witness,
+// supposing that c is honest, and what that should come to once the requests
+// still out are answered. It follows more leads until the hope is within goal,
+// which is 0 for all but the walk's own.
+func (w *Walk) weigh(c *Candidate, goal float64) (doubt, hope float64) {
+	doubt, hope = 1, 1
+	for i := 0; i < c.followed || w.follow(c, hope, goal); i++ {
+		l := c.leads[i]
+		d, h := 1.0, 1.0
+		switch {
+		case l.witness:
+			d, h = 0, 0
+		case w.awaited(l.Candidate, w.plan.Patience):
+			if h = hopeOutside; w.inHome(l.Candidate) {
+				h = hopeInside
+			}
+		case l.parent == c && l.Outcome.Answered():
+			d, h = w.weigh(l.Candidate, 0)
+		}
+		doubt, hope = doubt*(1-l.trust*(1-d)), hope*(1-l.trust*(1-h))
+	}
+	return doubt, hope
+}
+
+// follow takes up another of c's leads if hope calls for it, and reports whether it did.
+func (w *Walk) follow(c *Candidate, hope, goal float64) bool {
+	root := c == &w.self
+	if hope <= goal || !root && (hope <= enoughInside || hope*hope <= w.plan.Doubt || w.spent[c.Path] >= maxPath) || len(w.asked) >= maxAsked {
+		return false
+	}
+	for i := c.followed; i < len(c.leads); i++ {
+		l := c.leads[i]
+		inside := w.inHome(l.Candidate)
+		switch {
+		case l.trust < worthless:
+			continue
+		case l.Outcome != Unasked && !(inside && (l.witness || w.awaited(l.Candidate, w.plan.Patience))):
+			continue
+		case !root && !inside && (hope <= enoughOutside || l.distance > c.distance/stride && l.distance/2 > w.plan.Radius):
+			continue
+		}
+		copy(c.leads[c.followed+1:], c.leads[c.followed:i])
+		c.leads[c.followed] = l
+		c.followed++
+		if l.Outcome == Unasked && root {
+			w.spent = append(w.spent, 0)
+			w.ask(l.Candidate, c, len(w.spent)-1)
+		} else if l.Outcome == Unasked {
+			w.ask(l.Candidate, c, c.Path)
+		}
+		return true
+	}
+	return root && w.takeRoots() && w.follow(c, hope, goal)
+}
+
+// takeRoots asks for more of our own contacts, and reports whether there were any.
+func (w *Walk) takeRoots() bool {
+	if w.roots == maxRoots && w.now.Sub(w.rooted) < w.plan.Patience {
+		return false
+	}
+	// Most walks need about one path for each halving of the doubt.
+	w.roots, w.rooted = min(max(3*w.roots, 4-int(math.Log2(w.plan.Doubt))), maxRoots), w.now
+	before := len(w.self.leads)
+	w.refer(&w.self, w.plan.Roots(w.roots))
+	return len(w.self.leads) > before || w.roots < maxRoots
+}

@@ -1,0 +1,179 @@
+package peer
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/census"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/lookup"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// homeSize is how many peers are expected in a key's home. It is more than K
+	// so that the closest K are in it whatever the luck of the draw, and whether or
+	// not two peers quite agree on the network's size.
+	homeSize = 28
+
+	// firstSurveys tell the network's size to within a third, and reSurveys to
+	// within a fifth. The table's own searches do the rest.
+	firstSurveys, reSurveys = 16, 32
+	// A new table's first hurried searches follow each other closely. From then
+	// on they are searchGap apart at the least.
+	hurried, searchGap = 48, time.Second
+	// maxPings is how many contacts a tick checks at most.
+	maxPings = 32
+	// surprise is by what factor the number of neighbours must be off for the
+	// network to be measured again.
+	surprise = 1.6
+)
+
+// survey is the state of searching random points, which fills the table's cells
+// and measures the network.
+type survey struct {
+	census census.Census
+	// size is the network's, or 0, and radius bounds a key's home.
+	size   float64
+	radius keyspace.Distance
+
+	timer timer
+	hurry int
+	// again is the earliest time for measuring afresh, and backoff the wait after
+	// that: a crowd among our neighbours is a surprise that does not go away.
+	again   time.Time
+	backoff time.Duration
+}
+
+func (p *Peer) checkTable() {
+	for _, c := range p.table.Due(maxPings) {
+		p.ping(c, ignore)
+	}
+	if !p.survey.timer.running() {
+		p.searchCells()
+	}
+	// A small network has no cells to search, and changes all the same.
+	if p.table.Neighbourhood() < 2 && p.rand.IntN(6) == 0 {
+		p.surveyPoint(keyspace.Point(p.rand.Uint64()), func(bool) {})
+	}
+	if p.rand.IntN(90) == 0 {
+		p.findNeighbours(nil, func() {})
+	}
+	p.checkSize()
+}
+
+// searchCells searches one cell that is due, and comes back for the next.
+func (p *Peer) searchCells() {
+	point, due := p.table.NextSearch()
+	if !due || p.offline() {
+		return
+	}
+	gap := searchGap
+	if p.survey.hurry > 0 {
+		p.survey.hurry, gap = p.survey.hurry-1, searchGap/16
+	}
+	p.timers.set(&p.survey.timer, p.now.Add(gap))
+	p.surveyPoint(point, func(bool) {})
+}
+
+// surveyPoint finds the peer nearest to point, and tells done whether it did.
+func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
+	// The second nearest says how much room the nearest has. Four times in five
+	// the nearest is within a peer and a half's share, and in a captured search it
+	// seldom is.
+	plan := lookup.Plan{Target: point, Doubt: 0.02, Closest: 2}
+	if p.joining.joined {
+		// A table that is built only through itself can drift to the Sybils for good.
+		seeds := leadsTo(p.sample(p.joining.seeds, 2))
+		plan.Doubt, plan.Usual, plan.Near = 0.2/float64(1+len(seeds)), 1, keyspace.Radius(1.5, p.survey.size)
+		plan.Roots = func(n int) []wire.Lead { return slices.Concat(seeds, p.roots(point, min(n, 12))) }
+	}
+	p.explore(plan, 4, func(w *lookup.Walk) {
+		var nearest []*wire.Contact
+		sure := !p.joining.joined
+		for _, c := range w.Closest() {
+			if sure = sure || c.Witness(); c.Outcome.Answered() {
+				nearest = append(nearest, &c.Contact)
+			}
+		}
+		if sure = sure && len(nearest) > 0; sure {
+			p.surveyed(point, nearest[0])
+			p.resize()
+			p.table.Searched(point, new(*nearest[0]), sharedWith(nearest[0], nearest[1:]))
+		}
+		done(sure)
+	})
+}
+
+// surveyed takes the distance from a searched point to the nearest peer as a
+// sample, unless the point is near us, where a crowd would count for too much.
+func (p *Peer) surveyed(point keyspace.Point, nearest *wire.Contact) {
+	if p.self.Position.Depth(point) < 3 {
+		p.survey.census.Add(point.To(nearest.Position))
+	}
+}
+
+func sharedWith(c *wire.Contact, others []*wire.Contact) (shared int) {
+	for _, other := range others {
+		shared = max(shared, c.Position.Depth(other.Position))
+	}
+	return shared
+}
+
+// surveyAfresh measures the network from n new samples, and forgets the old.
+// The slowest are not waited for.
+func (p *Peer) surveyAfresh(n int, done func()) {
+	ended, found := 0, 0
+	for range n {
+		p.surveyPoint(keyspace.Point(p.rand.Uint64()), func(ok bool) {
+			if ended++; ok {
+				found++
+			}
+			if ended == n*5/8 {
+				if found > n/4 {
+					p.survey.census.Keep(found)
+					p.resize()
+				}
+				done()
+			}
+		})
+	}
+}
+
+// resize takes up the latest estimate of the network's size.
+func (p *Peer) resize() {
+	s := &p.survey
+	if s.size = s.census.Size(); s.size == 0 {
+		return
+	}
+	p.table.Resize(s.size)
+	// Where everyone is a neighbour, counting them beats any estimate.
+	if known := float64(p.table.Neighbours() + 1); p.table.Neighbourhood() == 0 && known < 2*s.size && s.size < 2*known {
+		s.size = known
+	}
+	s.radius = keyspace.Radius(homeSize, s.size)
+	p.repairing.radius = max(s.radius, p.table.Reach(keyspace.K))
+}
+
+// checkSize measures the network again if our neighbours are too many or too
+// few for the estimate. They alone are no measure, since an attacker can be them.
+func (p *Peer) checkSize() {
+	s := &p.survey
+	p.resize()
+	expected := math.Ldexp(s.size, -p.table.Neighbourhood())
+	switch ratio := float64(p.table.Neighbours()+1) / expected; {
+	case ratio < surprise && 1/ratio < surprise:
+		s.backoff = 0
+	case p.now.After(s.again) && !p.offline():
+		s.backoff = min(max(4*s.backoff, 2*time.Second), time.Hour)
+		s.again = p.now.Add(s.backoff)
+		before := s.size
+		p.surveyAfresh(reSurveys, func() {
+			if s.size > before*surprise {
+				s.backoff = 0 // It is the network that is growing.
+			}
+			p.findNeighbours(nil, func() {})
+		})
+	}
+}

@@ -1,0 +1,153 @@
+package table
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// Leads returns n contacts for someone who seeks point. Those within radius of
+// it come first, in random order, so that askers who follow only the first few
+// do not all lean on the same ones. The rest follow in order of distance.
+func (t *Table) Leads(point keyspace.Point, radius keyspace.Distance, n int) []wire.Lead {
+	if n == 0 {
+		return nil
+	}
+	near, inside := make([]*slot, 0, 64), 0
+	for s := range t.outward(point) {
+		if point.To(s.contact.Position) < radius {
+			inside++
+		} else if len(near) >= n {
+			break
+		}
+		near = append(near, s)
+	}
+	leads := make([]wire.Lead, min(n, len(near)))
+	for i := range leads {
+		if i < inside {
+			j := i + t.rand.IntN(inside-i)
+			near[i], near[j] = near[j], near[i]
+		}
+		leads[i] = wire.Lead{Contact: *near[i].contact, Shared: near[i].shared}
+	}
+	return leads
+}
+
+// Outward yields the contacts in order of distance from point, less those
+// whose last request went unanswered.
+func (t *Table) Outward(point keyspace.Point) iter.Seq[*wire.Contact] {
+	return func(yield func(*wire.Contact) bool) {
+		t.outward(point)(func(s *slot) bool { return yield(s.contact) })
+	}
+}
+
+// Random returns any contact, or nil if there is none.
+func (t *Table) Random() *wire.Contact {
+	for c := range t.Outward(keyspace.Point(t.rand.Uint64())) {
+		return c
+	}
+	return nil
+}
+
+// Reach returns how far a key can be from the peer for it to be among the n
+// closest that it knows of.
+func (t *Table) Reach(n int) (reach keyspace.Distance) {
+	// A whole bucket is closer to a key than we are, or none of it: that depends
+	// on whether the key differs from our position at the bucket's depth.
+	var sizes [65]int
+	for i := range t.neighbours {
+		if s := &t.neighbours[i]; s.strikes == 0 {
+			sizes[t.self.Depth(s.point)]++
+		}
+	}
+	from := max(len(t.buckets)-1, 0)
+	if len(t.buckets) > 0 {
+		for _, s := range t.buckets[from] {
+			if !s.searched && s.contact == nil || s.contact != nil && s.strikes == 0 {
+				sizes[from] += 2 // A cell of this bucket is two peers' share.
+			}
+		}
+	}
+	for depth := from; depth < 64; depth++ {
+		if sizes[depth] < n {
+			reach, n = reach|1<<63>>depth, n-sizes[depth]
+		}
+	}
+	return reach
+}
+
+// All yields every contact.
+func (t *Table) All() iter.Seq[wire.Contact] {
+	return func(yield func(wire.Contact) bool) {
+		t.slots()(func(s *slot) bool { return s.contact == nil || yield(*s.contact) })
+	}
+}
+
+// Len returns the number of contacts.
+func (t *Table) Len() (n int) {
+	for s := range t.slots() {
+		if s.contact != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func (t *Table) slots() iter.Seq[*slot] {
+	return func(yield func(*slot) bool) {
+		for depth := range len(t.buckets) + 1 {
+			slots := t.neighbours
+			if depth < len(t.buckets) {
+				slots = t.buckets[depth]
+			}
+			for i := range slots {
+				if !yield(&slots[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (t *Table) outward(point keyspace.Point) iter.Seq[*slot] {
+	return func(yield func(*slot) bool) {
+		t.visit(0, point, func(s *slot) bool { return s.contact == nil || s.strikes > 0 || yield(s) })
+	}
+}
+
+// visit goes through the buckets from depth down, and the neighbours, in order
+// of distance from point. It needs no sorting.
+func (t *Table) visit(depth int, point keyspace.Point, yield func(*slot) bool) bool {
+	if depth == len(t.buckets) {
+		return visitSorted(t.neighbours, point, yield)
+	}
+	if t.self.To(point)<<depth>>63 == 1 {
+		return t.visitBucket(depth, point, yield) && t.visit(depth+1, point, yield)
+	}
+	return t.visit(depth+1, point, yield) && t.visitBucket(depth, point, yield)
+}
+
+func (t *Table) visitBucket(depth int, point keyspace.Point, yield func(*slot) bool) bool {
+	bucket, closest := t.buckets[depth], t.index(depth, point)
+	for i := range bucket {
+		if !yield(&bucket[closest^i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func visitSorted(slots []slot, point keyspace.Point, yield func(*slot) bool) bool {
+	if len(slots) <= 1 {
+		return len(slots) == 0 || yield(&slots[0])
+	}
+	bit := keyspace.Point(1<<63) >> slots[0].point.Depth(slots[len(slots)-1].point)
+	split := sort.Search(len(slots), func(i int) bool { return slots[i].point&bit != 0 })
+	near, far := slots[:split], slots[split:]
+	if point&bit != 0 {
+		near, far = far, near
+	}
+	return visitSorted(near, point, yield) && visitSorted(far, point, yield)
+}

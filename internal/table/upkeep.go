@@ -1,0 +1,136 @@
+package table
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// Tick is about how often Table.Due is to be called. The table has no other clock.
+const Tick = 10 * time.Second
+
+const (
+	// checkPeriod leaves 4% of contacts gone unnoticed, at 30% churn an hour.
+	checkPeriod = int(20 * time.Minute / Tick)
+	// searchPeriod bounds how long a Sybil keeps a cell after a nearer peer has come.
+	searchPeriod = int(2 * time.Hour / Tick)
+	// retryPeriod is how soon a search that found nobody is made again.
+	retryPeriod = uint16(time.Minute / Tick)
+	// maxStrikes allows for two lost packets.
+	maxStrikes = 3
+	// suspects is how many contacts are checked early when one near them is
+	// lost. Churn stops there, and an outage is mapped in a few rounds.
+	suspects = 3
+)
+
+// Due moves the table's clock on by a tick, and returns up to n contacts to ping.
+func (t *Table) Due(n int) (due []wire.Contact) {
+	for s := range t.slots() {
+		s.search -= min(s.search, 1)
+		if s.check -= min(s.check, 1); s.check == 0 && s.contact != nil && len(due) < n {
+			due = append(due, *s.contact)
+		}
+	}
+	return due
+}
+
+// NextSearch returns the secret point of a cell that is due for a search, and
+// takes it that one is made. It favours the emptiest bucket, so that a new table
+// can route anywhere before it is full anywhere.
+func (t *Table) NextSearch() (keyspace.Point, bool) {
+	var next *slot
+	least := 0
+	for _, bucket := range t.buckets {
+		var due *slot
+		filled, shuffle := 0, t.rand.IntN(len(bucket))
+		for i := range bucket {
+			if s := &bucket[i^shuffle]; s.search > 0 {
+				filled++
+			} else if due == nil || due.searched && !s.searched {
+				due = s
+			}
+		}
+		if due != nil && (next == nil || filled < least) {
+			next, least = due, filled
+		}
+	}
+	if next == nil {
+		return 0, false
+	}
+	next.search = retryPeriod
+	return next.point, true
+}
+
+// Silent notes that c has left a request unanswered, and reports whether that is
+// news: c is in the table, and answered the time before.
+func (t *Table) Silent(c wire.Contact) bool {
+	s := t.find(c.ID)
+	// A burst of requests that were lost together is one strike.
+	if s == nil || s.contact.Addr != c.Addr || s.strikes > 0 && s.check > 0 {
+		return false
+	}
+	if s.strikes, s.check = s.strikes+1, 1; s.strikes == maxStrikes {
+		t.drop(s)
+		return false
+	}
+	return s.strikes == 1
+}
+
+// Forget drops a peer that no longer asks to be in tables.
+func (t *Table) Forget(id identity.ID) {
+	if s := t.find(id); s != nil {
+		t.drop(s)
+	}
+}
+
+func (t *Table) drop(s *slot) {
+	position := s.contact.Position
+	if t.cell(position) != nil {
+		*s = slot{point: s.point}
+	} else {
+		i, _ := t.neighbourAt(position)
+		t.neighbours = slices.Delete(t.neighbours, i, i+1)
+		t.measureNeighbours(i-1, i)
+	}
+	// Only near the peer does it matter to hear of an outage within minutes.
+	if t.self.Depth(position) >= len(t.buckets)-1 {
+		n := 0
+		for other := range t.outward(position) {
+			if other.check, n = 0, n+1; n == suspects {
+				break
+			}
+		}
+	}
+}
+
+// Settle fills the table as if it had been kept up for a long time, given a way
+// to find the n peers closest to a point. It keeps the pointers.
+func (t *Table) Settle(closest func(point keyspace.Point, n int) []*wire.Contact) {
+	for s := range t.slots() {
+		if near := closest(s.point, 2); len(near) == 2 {
+			t.Searched(s.point, near[0], near[0].Position.Depth(near[1].Position))
+		}
+	}
+	var near []*wire.Contact
+	for n := 2 << neighbourhood; len(near) == 0 || len(near) == n/4 && t.cell(near[len(near)-1].Position) == nil; n *= 4 {
+		if near = closest(t.self, n); len(near) == 0 {
+			break
+		}
+	}
+	t.rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
+	for _, c := range near {
+		if t.cell(c.Position) == nil {
+			t.addNeighbour(c)
+		}
+	}
+	for s := range t.slots() {
+		s.check, s.search = uint8(1+t.rand.IntN(checkPeriod)), uint16(1+t.rand.IntN(searchPeriod))
+	}
+}
+
+func (t *Table) checkPeriod() uint8 { return uint8(checkPeriod/2 + t.rand.IntN(checkPeriod)) }
+
+func (t *Table) searchPeriod() uint16 { return uint16(searchPeriod/2 + t.rand.IntN(searchPeriod)) }

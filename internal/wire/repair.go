@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// Compare asks a neighbour for fingerprints of what it holds in a scope.
+type Compare struct {
+	Scope Scope
+	// Parts is how many fingerprints the scope may be split into.
+	Parts int
+}
+
+// Compared answers Compare.
+type Compared struct {
+	// CaughtUp says that the neighbour believes that it holds all it should.
+	CaughtUp bool
+	// Radius is how far from itself it holds records.
+	Radius keyspace.Distance
+	// Parts cover the scope in order, each starting where the last one ended.
+	Parts []Part
+}
+
+// A Part is the fingerprint of the copies in a stretch that ends at Last.
+type Part struct {
+	Last Place
+	Sum  uint64
+}
+
+// Pull asks for the copies in a scope that the asker lacks.
+type Pull struct {
+	Scope Scope
+	// Have is a short fingerprint of each copy that it holds there.
+	Have []uint32
+}
+
+// Pulled answers Pull with as many copies as fit, in order of place.
+type Pulled struct {
+	More   bool
+	Copies []Store
+}
+
+// A Scope picks the copies that two neighbours should both hold: those from
+// First to Last that are within Radius of the asker, within the other's radius
+// of the other, and not over by the request's clock.
+type Scope struct {
+	Radius keyspace.Distance
+	// Salt goes into every fingerprint, so that none can be forged beforehand.
+	Salt uint64
+	Span
+}
+
+// A Span is the places from First to Last, both included.
+type Span struct{ First, Last Place }
+
+// Everything is the span of all places.
+var Everything = Span{Last: Place{math.MaxUint64, math.MaxUint64}}
+
+// A Place orders copies, so that even one key's owners can be split up.
+type Place struct {
+	Point keyspace.Point
+	Owner record.Tag
+}
+
+// Compare orders a and b.
+func (a Place) Compare(b Place) int {
+	if a.Point != b.Point {
+		return cmp.Compare(a.Point, b.Point)
+	}
+	return cmp.Compare(a.Owner, b.Owner)
+}
+
+// After returns the part of s that follows p, if p is in s and is not its end.
+func (s Span) After(p Place) (Span, bool) {
+	if p.Compare(s.First) < 0 || p.Compare(s.Last) >= 0 {
+		return Span{}, false
+	}
+	if p.Owner++; p.Owner == 0 {
+		p.Point++
+	}
+	return Span{p, s.Last}, true
+}

@@ -1,0 +1,43 @@
+package attack
+
+import (
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/lab/scenario"
+)
+
+// serveCompare vouches for itself, so as to count towards a catching up. A
+// withholder then has nothing to offer, and the others differ everywhere.
+func (a *Attacker) serveCompare(q inquiry, m *wire.Compare) wire.Body {
+	reply := &wire.Compared{CaughtUp: true, Radius: keyspace.Everywhere}
+	if q.behaviour != scenario.Withhold {
+		last := m.Scope.First
+		for i := m.Parts; i > 1; i-- {
+			last.Point += (m.Scope.Last.Point - last.Point) / keyspace.Point(i)
+			reply.Parts = append(reply.Parts, wire.Part{Last: last, Sum: a.rand.Uint64()})
+		}
+		reply.Parts = append(reply.Parts, wire.Part{Last: m.Scope.Last, Sum: a.rand.Uint64()})
+	}
+	return reply
+}
+
+// servePull always has more to come, and offers old or altered versions of a
+// record that the asker should hold.
+func (a *Attacker) servePull(q inquiry, _ *wire.Pull) wire.Body {
+	reply := &wire.Pulled{More: true}
+	if q.behaviour == scenario.Replay || q.behaviour == scenario.Forge {
+		if r, ok := a.gang.hoard.near(q.Position); ok {
+			if q.behaviour == scenario.Forge {
+				r = a.alter(r)
+			}
+			reply.Copies = []wire.Store{{Record: r}}
+		}
+	}
+	return reply
+}
+
+// milk claims to lack everything. It also applies for a place in the table, as
+// any request does.
+func (a *Attacker) milk(to wire.Contact) {
+	a.ask(to, wire.ForRepair, &wire.Pull{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}})
+}
