@@ -1,0 +1,151 @@
+package tracker
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway"
+)
+
+const (
+	hash    = "info_hash=%00%FF%20456789abcdefghijk"
+	started = hash + "&port=6881&event=started&key=%FE%00"
+)
+
+// A fakeNode gives a set answer, and takes a minute over each publish.
+type fakeNode struct {
+	Node
+	answer    lanternway.Answer
+	failure   error
+	published chan string
+}
+
+func (n *fakeNode) Key() lanternway.PeerKey      { return lanternway.PeerKey{0} }
+func (n *fakeNode) Network() *lanternway.Network { return lanternway.NewNetwork("club") }
+func (n *fakeNode) Status() lanternway.Status    { return lanternway.Status{} }
+
+func (n *fakeNode) Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error) {
+	return n.answer, n.failure
+}
+
+func (n *fakeNode) Provide(_ context.Context, key lanternway.Key, o lanternway.Offer) (lanternway.Saved, error) {
+	n.published <- fmt.Sprint(key, o)
+	time.Sleep(time.Minute)
+	return lanternway.Saved{}, nil
+}
+
+func (n *fakeNode) Withdraw(context.Context, lanternway.Key) (lanternway.Saved, error) {
+	n.published <- "withdraw"
+	time.Sleep(time.Minute)
+	return lanternway.Saved{}, nil
+}
+
+func (n *fakeNode) knows(owner byte, addresses ...string) {
+	r := lanternway.Record{Owner: lanternway.PeerKey{owner}}
+	for _, a := range addresses {
+		r.Addresses = append(r.Addresses, multiaddr.StringCast(a))
+	}
+	n.answer.Records = append(n.answer.Records, r)
+}
+
+func story(t *testing.T, tell func(*testing.T, *fakeNode, *Tracker)) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &fakeNode{published: make(chan string, 100)}
+		tell(t, node, New(node))
+		time.Sleep(2 * lifetime)
+	})
+}
+
+func get(tracker *Tracker, query string, header ...string) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, Path+"?"+query, nil)
+	if header != nil {
+		r.Header.Set(header[0], header[1])
+	}
+	tracker.ServeHTTP(w, r)
+	return w
+}
+
+func expect(t *testing.T, tracker *Tracker, query, want string) {
+	t.Helper()
+	if w := get(tracker, query); w.Code != http.StatusOK || w.Body.String() != want {
+		t.Errorf("%s:\n got %d %q\nwant 200 %q", query, w.Code, w.Body, want)
+	}
+}
+
+func TestPublishesInOrderWithoutWaiting(t *testing.T) {
+	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		began := time.Now()
+		get(tracker, hash+"&port=6881&event=stopped")
+		synctest.Wait()
+		get(tracker, started)
+		if time.Since(began) > 0 {
+			t.Error("a reply waited for its publish")
+		}
+		const want = "withdraw 00ff203435363738396162636465666768696a6b {[/ip4/0.0.0.0/tcp/6881 /ip6/::/tcp/6881] 39m0s true}"
+		if got := <-node.published + " " + <-node.published; got != want {
+			t.Errorf("published %s", got)
+		}
+	})
+}
+
+func TestPeers(t *testing.T) {
+	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		node.knows(0, "/ip4/192.0.2.1/tcp/6881", "/ip4/192.0.2.1/tcp/1") // The client, and another beside it.
+		node.knows(1, "/ip4/192.0.2.2/tcp/1", "/ip4/192.0.2.2/tcp/2", "/ip4/192.0.2.2/tcp/3", "/ip4/192.0.2.2/tcp/4", "/ip4/192.0.2.2/tcp/5")
+		node.knows(2, "/ip6/2001:db8::3/tcp/6881", "/ip4/192.0.2.2/tcp/1")
+		node.knows(3, "/ip4/192.168.1.1/tcp/80", "/ip6/::ffff:127.0.0.1/tcp/22", "/ip4/192.0.2.4/udp/1", "/ip4/192.0.2.4/tcp/1/ws", "/dns4/x/tcp/1")
+		const (
+			v4 = "\xc0\x00\x02"
+			v6 = "6:peers618:\x20\x01\x0d\xb8\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x03\x1a\xe1e"
+		)
+		first := v4 + "\x01\x00\x01" + v4 + "\x02\x00\x01"
+		expect(t, tracker, started, "d8:intervali30e5:peers30:"+first+v4+"\x02\x00\x02"+v4+"\x02\x00\x03"+v4+"\x02\x00\x04"+v6)
+		expect(t, tracker, started+"&numwant=3", "d8:intervali30e5:peers12:"+first+v6)
+		expect(t, tracker, started+"&numwant=0", "d8:intervali30e5:peers0:6:peers60:e")
+	})
+}
+
+func TestIntervalGrowsUnlessTheLookupFails(t *testing.T) {
+	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		node.failure = lanternway.ErrNotFound
+		for _, seconds := range []int{30, 30, 60, 120, 240, 480, 900, 900} {
+			expect(t, tracker, hash+"&port=6881", fmt.Sprintf("d8:intervali%de5:peers0:6:peers60:e", seconds))
+			time.Sleep(time.Duration(seconds) * time.Second)
+		}
+		node.failure = lanternway.ErrTimedOut
+		expect(t, tracker, hash+"&port=6881", "d8:intervali60e5:peers0:6:peers60:15:warning message28:the lookup failed: timed oute")
+	})
+}
+
+func TestRefusalsPublishNothing(t *testing.T) {
+	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		for _, query := range []string{"", "port=1", "port=1&info_hash=short", "port=1&info_hash=%zz", "port=1&" + hash + "x"} {
+			expect(t, tracker, query, "d14:failure reason26:info_hash must be 20 bytese")
+		}
+		for _, port := range []string{"", "0", "-1", "65536", "http"} {
+			expect(t, tracker, hash+"&port="+port, "d14:failure reason32:port must be between 1 and 65535e")
+		}
+		expect(t, tracker, started+"&numwant=all", "d14:failure reason24:numwant must be a numbere")
+
+		for name, value := range map[string]string{
+			"Sec-Fetch-Site": "cross-site", "Origin": "null", "Referer": "https://example.com/", "User-Agent": "Mozilla/5.0 (iPhone)",
+		} {
+			for _, query := range []string{started, hash + "&port=6881&event=stopped"} {
+				if w := get(tracker, query, name, value); w.Code != http.StatusForbidden || !strings.HasPrefix(w.Body.String(), "d14:failure reason") {
+					t.Errorf("with %s: %d %s", name, w.Code, w.Body)
+				}
+			}
+		}
+		if synctest.Wait(); len(node.published) > 0 {
+			t.Errorf("published %s", <-node.published)
+		}
+	})
+}
