@@ -1,0 +1,162 @@
+package ipfs
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway"
+)
+
+const (
+	bitswap = "transport-bitswap"
+	ndjson  = "application/x-ndjson"
+)
+
+// A peer is a record in the peer schema.
+type peer struct {
+	Schema    string
+	ID        string
+	Addrs     []multiaddr.Multiaddr
+	Protocols []string `json:",omitempty"`
+}
+
+func (rt *Router) findProviders(w http.ResponseWriter, r *http.Request) error {
+	key, err := parseCID(r.PathValue("cid"))
+	if err != nil {
+		return err
+	}
+	peers, err := peersIn(rt.node.Find(r.Context(), key, lanternway.Query{}))
+	if err == nil {
+		sendPeers(w, r, "Providers", peers)
+	}
+	return err
+}
+
+func (rt *Router) findPeer(w http.ResponseWriter, r *http.Request) error {
+	id, err := parsePeerID(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	peers, err := rt.locate(r.Context(), id)
+	if err == nil {
+		sendPeers(w, r, "Peers", slices.DeleteFunc(peers, func(p peer) bool { return p.ID != id.String() }))
+	}
+	return err
+}
+
+// locate looks for a node and for a program at once, since their IDs look alike.
+// What others say of an ID counts only if no node has signed for it itself.
+func (rt *Router) locate(ctx context.Context, id peerID) ([]peer, error) {
+	key, err := id.key()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var said lanternway.Answer
+	heard := make(chan error, 1)
+	go func() {
+		var err error
+		said, err = rt.node.Find(ctx, key, lanternway.Query{})
+		heard <- err
+	}()
+	if node, ok := id.peerKey(); ok {
+		if own, err := rt.node.FindPeer(ctx, node, lanternway.Query{}); !errors.Is(err, lanternway.ErrNotFound) {
+			return peersIn(own, err)
+		}
+	}
+	err = <-heard
+	return peersIn(said, err)
+}
+
+// peersIn gathers the addresses of an answer by peer. Clients heed only the
+// first entry for an ID, so a false one must not be able to hide the true one.
+func peersIn(answer lanternway.Answer, err error) (peers []peer, _ error) {
+	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
+		return nil, err
+	}
+	entry := func(id peerID) *peer {
+		name := id.String()
+		at := slices.IndexFunc(peers, func(p peer) bool { return p.ID == name })
+		if at < 0 {
+			at, peers = len(peers), append(peers, peer{Schema: "peer", ID: name, Addrs: []multiaddr.Multiaddr{}})
+		}
+		return &peers[at]
+	}
+	for _, r := range answer.Records {
+		if len(r.Addresses) == 0 {
+			entry(peerIDOf(r.Owner))
+		}
+		for _, a := range r.Addresses {
+			if a, id := splitPeerID(a); id == "" {
+				entry(peerIDOf(r.Owner)).add(a)
+			} else {
+				p := entry(id)
+				p.Protocols = []string{bitswap}
+				p.add(a)
+			}
+		}
+	}
+	return peers, nil
+}
+
+func (p *peer) add(a multiaddr.Multiaddr) {
+	if len(a) > 0 && !slices.ContainsFunc(p.Addrs, a.Equal) {
+		p.Addrs = append(p.Addrs, a)
+	}
+}
+
+// sendPeers streams nothing early even as NDJSON, which has no way to take back
+// a record that turns out to be stale.
+func sendPeers(w http.ResponseWriter, r *http.Request, field string, peers []peer) {
+	query := r.URL.Query()
+	protocols, transports := filterOf(query.Get("filter-protocols")), filterOf(query.Get("filter-addrs"))
+	wanted := []peer{}
+	for _, p := range peers {
+		known := len(p.Addrs) > 0
+		p.Addrs = slices.DeleteFunc(p.Addrs, func(a multiaddr.Multiaddr) bool { return !transports.admits(namesIn(a)) })
+		if protocols.admits(p.Protocols) && (len(p.Addrs) > 0 || !known && transports.admits(nil)) {
+			wanted = append(wanted, p)
+		}
+	}
+	w.Header().Set("Vary", "Accept")
+	if strings.Contains(strings.Join(r.Header.Values("Accept"), ","), ndjson) {
+		send(w, http.StatusOK, ndjson, wanted...)
+	} else {
+		send(w, http.StatusOK, "application/json", map[string][]peer{field: wanted})
+	}
+}
+
+// A filter lists names to want, and names to refuse with "!" before them.
+type filter []string
+
+func filterOf(parameter string) filter {
+	return strings.FieldsFunc(strings.ToLower(parameter), func(r rune) bool { return r == ',' })
+}
+
+func (f filter) admits(names []string) bool {
+	if len(names) == 0 {
+		return len(f) == 0 || slices.Contains(f, "unknown")
+	}
+	wanted, choosy := false, false
+	for _, term := range f {
+		if name, refused := strings.CutPrefix(term, "!"); !refused {
+			wanted, choosy = wanted || slices.Contains(names, name), true
+		} else if slices.Contains(names, name) {
+			return false
+		}
+	}
+	return wanted || !choosy
+}
+
+func namesIn(a multiaddr.Multiaddr) (names []string) {
+	for _, p := range a.Protocols() {
+		names = append(names, p.Name)
+	}
+	return names
+}

@@ -1,0 +1,127 @@
+// Package ipfs makes a node a router for IPFS programs. It speaks Delegated
+// Routing V1 for providers and peers, and takes Kubo's provide call.
+//
+// An IPFS program has a key of its own, while every record is signed by a node.
+// So the node ends each of the program's addresses with /p2p/ and its peer ID,
+// and readers take an address without that ending for the owner's own.
+// journal/clients.md has the reasons.
+package ipfs
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/lease"
+	"github.com/lanternway/lanternway/internal/network"
+)
+
+// Path is the tree at which a Router must be mounted.
+const Path = "/routing/v1/"
+
+// maxBlocks bounds the memory that providing takes, since Kubo announces every
+// block unless it is told otherwise.
+const maxBlocks = 1000
+
+// Node is what a Router needs of a [lanternway.Node].
+type Node interface {
+	lease.Node
+	Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error)
+	FindPeer(context.Context, lanternway.PeerKey, lanternway.Query) (lanternway.Answer, error)
+	Network() *lanternway.Network
+}
+
+// A Router answers requests under Path. It leaves it to the server around it to
+// turn away a PUT from another site's page.
+type Router struct {
+	node        Node
+	leases      *lease.Table
+	rules       network.Rules
+	maxLifetime time.Duration
+	mux         http.ServeMux
+}
+
+// New returns a router that publishes and looks up through node.
+func New(node Node) *Router {
+	n := node.Network()
+	rt := &Router{node: node, leases: lease.NewTable(node, maxBlocks), rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime}
+	rt.mux.Handle("GET "+Path+"providers/{cid...}", handler(rt.findProviders))
+	rt.mux.Handle("GET "+Path+"peers/{id...}", handler(rt.findPeer))
+	rt.mux.Handle("PUT "+Path+"providers/{$}", handler(rt.provide))
+	rt.mux.Handle("PUT "+Path+"providers", handler(rt.provide))
+	for _, known := range []string{"providers/", "peers/", "ipns/", "dht/"} {
+		rt.mux.Handle(Path+known, always(fmt.Errorf("%w: this router only finds providers and peers, and takes provides", errUnsupported)))
+	}
+	rt.mux.Handle(Path, always(errNoRoute))
+	return rt
+}
+
+func (rt *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// An answer may have spent its 60 seconds of freshness in the network already,
+	// and a cache could serve it after it has expired, or after a newer one.
+	w.Header().Set("Cache-Control", "no-store, max-age=0")
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	if r.Method == http.MethodOptions {
+		w.Header().Set("Access-Control-Allow-Methods", "GET, OPTIONS")
+		w.Header().Set("Access-Control-Allow-Headers", "*")
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	rt.mux.ServeHTTP(w, r)
+}
+
+var (
+	errNoRoute     = errors.New("no such route")
+	errUnsupported = errors.New("not supported")
+	errSignature   = errors.New("the signature is not by the key in ID")
+)
+
+// A handler that returns an error has written nothing.
+type handler func(http.ResponseWriter, *http.Request) error
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := h(w, r); err != nil {
+		status := statusOf(err)
+		problem := map[string]any{"type": "about:blank", "title": http.StatusText(status), "status": status, "detail": err.Error()}
+		send(w, status, "application/problem+json", problem)
+	}
+}
+
+func always(err error) handler {
+	return func(http.ResponseWriter, *http.Request) error { return err }
+}
+
+func statusOf(err error) int {
+	switch {
+	case errors.Is(err, errNoRoute):
+		return http.StatusBadRequest
+	case errors.Is(err, errSignature):
+		return http.StatusForbidden
+	case errors.Is(err, lanternway.ErrInvalid):
+		return http.StatusUnprocessableEntity
+	case errors.Is(err, lease.ErrFull), errors.Is(err, lanternway.ErrBusy):
+		return http.StatusTooManyRequests
+	case errors.Is(err, errUnsupported):
+		return http.StatusNotImplemented
+	case errors.Is(err, lanternway.ErrTimedOut) && !errors.Is(err, lanternway.ErrNotSaved):
+		return http.StatusGatewayTimeout
+	}
+	return http.StatusServiceUnavailable
+}
+
+// send writes each document on a line of its own.
+func send[T any](w http.ResponseWriter, status int, mediaType string, documents ...T) {
+	w.Header().Set("Content-Type", mediaType)
+	w.WriteHeader(status)
+	for _, d := range documents {
+		_ = json.NewEncoder(w).Encode(d) // If the caller has gone, there is nobody to tell.
+	}
+}
+
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", lanternway.ErrInvalid, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,213 @@
+package ipfs
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway"
+)
+
+// The CIDs of one block, as Kubo provides it and as it looks for it.
+const (
+	rawCID = "bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy"
+	dagCID = "bafybeigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy"
+)
+
+var (
+	kuboKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))
+	kubo    = peerIDOf(lanternway.PeerKey(kuboKey.Public().(ed25519.PublicKey))).String()
+)
+
+// A fakeNode is at 192.0.2.1 in a public network, and finds what it is given.
+type fakeNode struct {
+	Node
+	providers, peers lanternway.Answer
+	failure          error
+	offers           chan lanternway.Offer
+}
+
+func (n *fakeNode) Network() *lanternway.Network { return lanternway.NewNetwork("club") }
+
+func (n *fakeNode) Status() lanternway.Status {
+	return lanternway.Status{Addresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7500")}}
+}
+
+func (n *fakeNode) Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error) {
+	return n.found(n.providers)
+}
+
+func (n *fakeNode) FindPeer(context.Context, lanternway.PeerKey, lanternway.Query) (lanternway.Answer, error) {
+	return n.found(n.peers)
+}
+
+func (n *fakeNode) found(a lanternway.Answer) (lanternway.Answer, error) {
+	if n.failure == nil && a.Records == nil {
+		return a, lanternway.ErrNotFound
+	}
+	return a, n.failure
+}
+
+func (n *fakeNode) Provide(_ context.Context, _ lanternway.Key, o lanternway.Offer) (lanternway.Saved, error) {
+	select {
+	case n.offers <- o:
+	default:
+	}
+	return lanternway.Saved{}, n.failure
+}
+
+func record(owner byte, addresses ...string) (r lanternway.Record) {
+	r.Owner[0] = owner
+	for _, a := range addresses {
+		r.Addresses = append(r.Addresses, multiaddr.StringCast(a))
+	}
+	return r
+}
+
+func idOf(owner byte) string { return peerIDOf(lanternway.PeerKey{owner}).String() }
+
+func provideBody(id, keys, addresses string) string {
+	payload := fmt.Sprintf(`{"Keys":[%s],"AdvisoryTTL":60000000000,"ID":%q,"Addrs":[%s]}`, keys, id, addresses)
+	digest := sha256.Sum256([]byte(payload))
+	return fmt.Sprintf(`{"Providers":[{"Schema":"bitswap","Signature":"m%s","Payload":%s}]}`,
+		base64.RawStdEncoding.EncodeToString(ed25519.Sign(kuboKey, digest[:])), payload)
+}
+
+func ask(rt *Router, method, path, accept, body string) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(method, Path+path, strings.NewReader(body))
+	r.Header.Set("Accept", accept)
+	rt.ServeHTTP(w, r)
+	return w
+}
+
+func expect(t *testing.T, rt *Router, path, accept, want string) {
+	t.Helper()
+	if w := ask(rt, "GET", path, accept, ""); w.Code != http.StatusOK || w.Header().Get("Content-Type") != accept || strings.TrimSpace(w.Body.String()) != want {
+		t.Errorf("%s:\n got %d %s\nwant 200 %s", path, w.Code, w.Body, want)
+	}
+}
+
+func TestStatuses(t *testing.T) {
+	good := provideBody(kubo, `"`+rawCID+`"`, "")
+	for _, c := range []struct {
+		method, path, body string
+		failure            error
+		want               int
+	}{
+		{"GET", "providers/" + dagCID, "", nil, 200},
+		{"GET", "peers/" + kubo, "", nil, 200},
+		{"GET", "peers/QmYyQSo1c1Ym7orWxLYvCrM2EmxFTANf8wXmmE7DWjhx5N", "", nil, 200},
+		{"PUT", "providers/", good, nil, 200},
+		{"PUT", "providers", good, nil, 200},
+		{"OPTIONS", "providers/" + dagCID, "", nil, 204},
+		{"GET", "nothing", "", nil, 400},
+		{"PUT", "providers/", provideBody(idOf(1), "", ""), nil, 403},
+		{"GET", "providers/nonsense", "", nil, 422},
+		{"GET", "providers/", "", nil, 422},
+		{"GET", "peers/" + dagCID, "", nil, 422},
+		{"PUT", "providers/", "{}", nil, 422},
+		{"PUT", "providers/", provideBody(kubo, `"nonsense"`, ""), nil, 422},
+		{"PUT", "providers/", provideBody(kubo, "", `"nonsense"`), nil, 422},
+		{"GET", "providers/" + dagCID, "", lanternway.ErrBusy, 429},
+		{"GET", "ipns/" + kubo, "", nil, 501},
+		{"PUT", "ipns/" + kubo, "", nil, 501},
+		{"GET", "dht/closest/peers/" + dagCID, "", nil, 501},
+		{"DELETE", "providers/" + dagCID, "", nil, 501},
+		{"PUT", "providers/", `{"Providers":[{"Schema":"peer"}]}`, nil, 501},
+		{"PUT", "providers/", good, lanternway.ErrNotSaved, 503},
+		{"GET", "providers/" + dagCID, "", lanternway.ErrTimedOut, 504},
+		{"GET", "peers/" + kubo, "", lanternway.ErrTimedOut, 504},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := ask(New(&fakeNode{failure: c.failure}), c.method, c.path, "", c.body)
+			if h := w.Header(); w.Code != c.want || h.Get("Access-Control-Allow-Origin") != "*" || !strings.Contains(h.Get("Cache-Control"), "no-store") {
+				t.Errorf("%s %s: got %d %v %s, want %d", c.method, c.path, w.Code, h, w.Body, c.want)
+			}
+		})
+	}
+}
+
+func TestProvidersAndFilters(t *testing.T) {
+	const tcp, quic = "/ip4/192.0.2.2/tcp/1", "/ip4/192.0.2.2/udp/1/quic-v1"
+	node := &fakeNode{}
+	rt, path := New(node), "providers/"+dagCID
+	expect(t, rt, path, "application/json", `{"Providers":[]}`)
+	expect(t, rt, path, ndjson, "")
+
+	node.providers.Records = []lanternway.Record{record(1, tcp), record(2, tcp+"/p2p/"+kubo), record(3, quic+"/p2p/"+kubo), record(4)}
+	owner := `{"Schema":"peer","ID":"` + idOf(1) + `","Addrs":["` + tcp + `"]}`
+	program := `{"Schema":"peer","ID":"` + kubo + `","Addrs":["` + tcp + `","` + quic + `"],"Protocols":["transport-bitswap"]}`
+	nowhere := `{"Schema":"peer","ID":"` + idOf(4) + `","Addrs":[]}`
+	expect(t, rt, path, "application/json", `{"Providers":[`+owner+","+program+","+nowhere+"]}")
+	for query, want := range map[string][]string{
+		"filter-protocols=unknown,transport-bitswap": {owner, program, nowhere},
+		"filter-protocols=Transport-Bitswap":         {program},
+		"filter-protocols=unknown":                   {owner, nowhere},
+		"filter-addrs=!tcp":                          {strings.Replace(program, `"`+tcp+`",`, "", 1)},
+		"filter-addrs=ip4,!udp":                      {owner, strings.Replace(program, `,"`+quic+`"`, "", 1)},
+		"filter-addrs=ip6,unknown":                   {nowhere},
+	} {
+		expect(t, rt, path+"?"+query, ndjson, strings.Join(want, "\n"))
+	}
+}
+
+func TestNobodySpeaksForANode(t *testing.T) {
+	node := &fakeNode{}
+	node.providers.Records = []lanternway.Record{record(2, "/dns4/liar/p2p/"+idOf(1), "/dns4/other")}
+	node.peers.Records = []lanternway.Record{record(1, "/dns4/itself")}
+	expect(t, New(node), "peers/"+idOf(1), ndjson, `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/dns4/itself"]}`)
+}
+
+func TestProvideNamesAddressesThatStrangersCanUse(t *testing.T) {
+	for given, want := range map[string]string{
+		`"/ip4/192.168.1.2/tcp/1","/ip4/10.0.0.2/tcp/1","/ip4/127.0.0.1/tcp/2"`: "/ip4/0.0.0.0/tcp/1",
+		`"/ip4/192.0.2.1/tcp/1"`:                     "/ip4/0.0.0.0/tcp/1",
+		`"/ip6/fd00::1/udp/1/quic-v1"`:               "/ip6/::/udp/1/quic-v1",
+		`"/ip4/192.0.2.9/tcp/1"`:                     "/ip4/192.0.2.9/tcp/1",
+		`"/dns4/example.com/tcp/1/p2p/` + kubo + `"`: "/dns4/example.com/tcp/1",
+		`"/ip6/::1/tcp/1"`:                           "",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := &fakeNode{offers: make(chan lanternway.Offer, 1)}
+			w := ask(New(node), "PUT", "providers/", "", provideBody(kubo, "", given))
+			if w.Code != http.StatusOK {
+				t.Fatalf("%s: %s", given, w.Body)
+			}
+			if got := <-node.offers; fmt.Sprint(got.Addresses) != "["+want+"/p2p/"+kubo+"]" || !got.Once {
+				t.Errorf("%s: published %v", given, got)
+			}
+		})
+	}
+}
+
+func TestFullRouterRefusesUntilRecordsExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var keys []string
+		for i := range maxBlocks {
+			key, _ := lanternway.KeyOf(strings.NewReader(fmt.Sprint(i)))
+			keys = append(keys, `"`+cid.NewCidV1(cid.Raw, key.Multihash()).String()+`"`)
+		}
+		rt := New(&fakeNode{})
+		put := func(keys []string) int {
+			return ask(rt, "PUT", "providers/", "", provideBody(kubo, strings.Join(keys, ","), "")).Code
+		}
+		got := []int{put(keys[1:]), put(keys[:1]), put(keys[1:2])}
+		time.Sleep(2 * time.Minute)
+		if got = append(got, put(keys[:1])); fmt.Sprint(got) != "[200 429 200 200]" {
+			t.Errorf("got %v", got)
+		}
+	})
+}

@@ -1,0 +1,58 @@
+package ipfs
+
+import (
+	"strings"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/lanternway/lanternway"
+)
+
+// parseCID keeps only the multihash: Kubo provides a block under one CID, and
+// looks for it under another.
+func parseCID(s string) (lanternway.Key, error) {
+	c, err := cid.Decode(s)
+	if err != nil {
+		return lanternway.Key{}, invalid("%.80q is not a CID", s)
+	}
+	return lanternway.KeyFromMultihash(c.Hash())
+}
+
+// A peerID is a libp2p peer ID in binary form: a multihash of a public key.
+type peerID string
+
+// ed25519Prefix is the identity multihash of a protobuf that holds an Ed25519
+// key, up to where the key begins.
+const ed25519Prefix = "\x00\x24\x08\x01\x12\x20"
+
+func peerIDOf(key lanternway.PeerKey) peerID { return peerID(ed25519Prefix + string(key[:])) }
+
+// parsePeerID reads either way of writing one: base58, or a CID.
+func parsePeerID(s string) (peerID, error) {
+	c, err := multiaddr.NewComponent("p2p", s)
+	if err != nil {
+		return "", invalid("%.80q is not a peer ID", s)
+	}
+	return peerID(c.RawValue()), nil
+}
+
+func (id peerID) String() string { return multihash.Multihash(id).B58String() }
+
+// peerKey returns the Ed25519 key that id is made of, if it is of that kind.
+func (id peerID) peerKey() (key lanternway.PeerKey, ok bool) {
+	rest, ok := strings.CutPrefix(string(id), ed25519Prefix)
+	return key, ok && copy(key[:], rest) == len(key)
+}
+
+// key is where nodes say how the program with this ID can be reached.
+func (id peerID) key() (lanternway.Key, error) { return lanternway.KeyFromMultihash([]byte(id)) }
+
+// splitPeerID returns a without its /p2p/ ending, and the ID in that, if any.
+func splitPeerID(a multiaddr.Multiaddr) (multiaddr.Multiaddr, peerID) {
+	if last := len(a) - 1; last >= 0 && a[last].Code() == multiaddr.P_P2P {
+		return a[:last], peerID(a[last].RawValue())
+	}
+	return a, ""
+}
