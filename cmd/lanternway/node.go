@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/ipfs"
+	"github.com/lanternway/lanternway/internal/tracker"
 )
 
 type nodeOptions struct {
@@ -71,12 +74,20 @@ func (o *nodeOptions) run(ctx context.Context) (err error) {
 		return err
 	}
 	slim()
-	server.Open(api.Routes(node))
+	server.Open(doors(node))
 	log.Info("started", "network", node.Network().Name, "peer", node.Key(), "listen", node.Addr(), "api", server.URL(), "data", o.config.Dir)
 
 	<-ctx.Done()
 	defer log.Info("stopped")
 	return node.Close()
+}
+
+// doors returns the node's own API, and those that other programs speak.
+func doors(node *lanternway.Node) *http.ServeMux {
+	mux := api.Routes(node)
+	mux.Handle(tracker.Path, tracker.New(node))
+	mux.Handle(ipfs.Path, ipfs.New(node))
+	return mux
 }
 
 const networkHint = `get the network file from your community and pass it with --network, or found one with "lanternway network new NAME"`
