@@ -5,10 +5,14 @@
 DEBIAN += gcc:build-essential
 # The lab's tests join network namespaces, and look for firewall rules left behind.
 DEBIAN += ip:iproute2 nft:nftables nsenter:util-linux
+# The BitTorrent clients that interop/ tests with.
+DEBIAN += aria2c:aria2 mktorrent:mktorrent transmission-daemon:transmission-daemon transmission-remote:transmission-cli
 
 # Go tools are pinned here and built into .tools, to keep them out of go.mod.
 LINT_VERSION := v2.15.0
 LINT := .tools/golangci-lint-$(LINT_VERSION)/golangci-lint
+# Kubo and the tests that use boxo are pinned by a module of their own.
+IPFS := .tools/ipfs .tools/boxo.test
 
 # A test that the race detector makes too slow goes in a file that starts with
 # "//go:build !race". Its package is then tested a second time, without it.
@@ -22,7 +26,7 @@ export PATH := $(PATH):/usr/sbin:/sbin
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
-test: packages lint ## lint, then every test, fuzz corpus and CLI script, under the race detector
+test: packages lint $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector
 	go test -race -timeout 15m ./...
 	$(if $(UNRACED),go test -timeout 15m $(UNRACED))
 
@@ -48,6 +52,12 @@ packages:
 
 $(LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
+
+.tools/ipfs: interop/kubo/go.mod
+	go build -C $(<D) -ldflags=-s -o $(abspath $@) github.com/ipfs/kubo/cmd/ipfs && touch $@
+
+.tools/boxo.test: $(wildcard interop/kubo/*)
+	go test -C $(<D) -c -o $(abspath $@) && touch $@
 
 help:
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' Makefile

@@ -1,0 +1,78 @@
+package interop
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/lab/testbed"
+)
+
+// routing is as in docs/guides/ipfs.md, and leaves Kubo no other router.
+const routing = `{
+  "Type": "custom",
+  "Routers": {"lanternway": {"Type": "http", "Parameters": {"Endpoint": "http://` + api.DefaultAddr + `"}}},
+  "Methods": {
+    "find-providers": {"RouterName": "lanternway"}, "find-peers": {"RouterName": "lanternway"},
+    "provide": {"RouterName": "lanternway"},
+    "get-ipns": {"RouterName": "lanternway"}, "put-ipns": {"RouterName": "lanternway"}
+  }
+}`
+
+func kuboToKubo(t *testing.T, internet *testbed.Internet) {
+	ipfs := tool(t, "ipfs")
+	from, to := join(t, internet), join(t, internet)
+	for _, h := range []*testbed.Host{from.Host, to.Host} {
+		h.Env = []string{"IPFS_TELEMETRY=off"}
+		h.Run(ipfs, "init", "--profile=test") // No bootstrap peers, and no mDNS.
+		h.Run(ipfs, "config", "--json", "Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001", "/ip4/0.0.0.0/udp/4001/quic-v1"]`)
+		h.Run(ipfs, "config", "--json", "Routing", routing)
+		h.Start(ipfs, "daemon")
+		// Any command before this would race the daemon for the folder's lock.
+		testbed.Eventually(t, "Kubo is up", func() bool {
+			_, err := os.Stat(filepath.Join(h.Dir, ".ipfs", "api"))
+			return err == nil
+		})
+	}
+
+	content := randomFile(t, from.Host, "file")
+	cid := from.Run(ipfs, "add", "--quieter", "file")
+	key, err := lanternway.ParseKey(cid)
+	if err != nil {
+		t.Fatal(err)
+	}
+	testbed.Eventually(t, "the file is provided", func() bool { return provides(t, to, from, key) })
+
+	id := from.Run(ipfs, "id", "--format", "<id>")
+	testbed.Eventually(t, "Kubo can be found as a peer", func() bool {
+		addresses, _ := to.Try(ipfs, "routing", "findpeer", id)
+		return strings.Contains(addresses, "/ip4/198.18.")
+	})
+	if peers := to.Run(ipfs, "swarm", "peers"); peers != "" {
+		t.Fatalf("the two have met already: %s", peers)
+	}
+	to.Run(ipfs, "get", "--output", "file", cid)
+	if got, _ := os.ReadFile(filepath.Join(to.Dir, "file")); !bytes.Equal(got, content) {
+		t.Error("the file did not arrive intact")
+	}
+}
+
+// boxo runs the tests in kubo/, which need a node to talk to.
+func boxo(t *testing.T, internet *testbed.Internet) {
+	node := join(t, internet)
+	t.Log(node.Run(tool(t, "boxo.test"), "-test.v", "-api", node.API.URL))
+}
+
+// tool returns a program from the module in kubo/, and builds it if need be.
+func tool(t *testing.T, name string) string {
+	root, _ := filepath.Abs("..")
+	if output, err := exec.Command("make", "-C", root, ".tools/"+name).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return filepath.Join(root, ".tools", name)
+}
