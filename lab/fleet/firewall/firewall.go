@@ -3,7 +3,7 @@
 // Package firewall makes a machine's kernel treat the packets between peers as a plan says. nftables rules lose them,
 // block them, and stand in for NATs. A queue in this process delays them.
 //
-// Packets are dropped only on their way in, since a drop on the way out is an error that the sender can see. The
+// Packets between peers are dropped only on their way in, since the sender can see a drop on the way out. The
 // rules match the addresses of this machine's peers and nothing else. They belong to a socket, so the kernel removes
 // them when the process ends, however it ends. `nft list table ip lanternway` shows them.
 package firewall
@@ -32,7 +32,7 @@ type Firewall struct {
 	// A packet departs, travels, and after its delay arrives.
 	depart, travel, arrive *nftables.Chain
 
-	ours, blocked, natted, holes *nftables.Set
+	everyone, ours, blocked, natted, holes *nftables.Set
 	// A peer that has been rebound listens where it did, and its packets are rewritten on their way.
 	outward, inward, vacated *nftables.Set
 	// sides holds the two sides of each partition, by its index among the events.
@@ -103,6 +103,7 @@ func (f *Firewall) fillSets(l *layout.Layout, machine int) {
 		}
 		return f.table.set(nftables.Set{Name: name, KeyType: addressType}, keys...)
 	}
+	f.everyone = addressesOf("everyone", func(plan.PeerID, *plan.Peer) bool { return true })
 	f.ours = addressesOf("ours", func(id plan.PeerID, _ *plan.Peer) bool { return l.Machine(id) == machine })
 	f.natted = addressesOf("natted", func(id plan.PeerID, p *plan.Peer) bool { return p.NAT && l.Machine(id) == machine })
 	f.blocked = f.table.set(nftables.Set{Name: "blocked", KeyType: classesType}, f.blockedClasses()...)
@@ -145,6 +146,8 @@ func (f *Firewall) addRouters() {
 	f.travel = t.chain("travel", nftables.ChainHookInput, 0)
 	f.arrive = t.chain("arrive", nftables.ChainHookInput, 1)
 
+	// No lie can aim a peer at anything outside the run.
+	t.rule(f.depart, in(f.ours, source), notIn(f.everyone, destination), drop)
 	rebinds := f.plan.Scenario.Network.RebindPerHour > 0
 	if rebinds {
 		t.rule(f.depart, rewrite(source, f.outward))

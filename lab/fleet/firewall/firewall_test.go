@@ -224,7 +224,7 @@ func TestRebindMovesAPeerThatKeepsItsSocket(t *testing.T) {
 	})
 }
 
-func TestLeavesOtherPortsAloneAndNothingBehind(t *testing.T) {
+func TestKeepsPeersInLeavesOtherPortsAloneAndNothingBehind(t *testing.T) {
 	t.Run("raised", func(t *testing.T) {
 		b := newBench(t, []netip.Addr{netip.MustParseAddr("127.0.0.1")}, "network.nodes=2", "network.loss=1")
 		other, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: layout.FirstPort + 2})
@@ -232,7 +232,12 @@ func TestLeavesOtherPortsAloneAndNothingBehind(t *testing.T) {
 		defer other.Close()
 		go b.listen(plan.Nobody, other)
 		b.expectNone(0, b.home(1))
-		b.expectOne(0, other.LocalAddr().(*net.UDPAddr).AddrPort(), b.home(0))
+		outside := other.LocalAddr().(*net.UDPAddr).AddrPort()
+		if _, err := b.sockets[0].WriteToUDPAddrPort(make([]byte, 8), outside); err == nil {
+			t.Error("a peer sent to an address outside the run")
+		}
+		b.sockets = append(b.sockets, other)
+		b.expectOne(2, outside, outside)
 	})
 	if tables, err := new(nftables.Conn).ListTables(); err != nil || len(tables) > 0 {
 		t.Errorf("tables left: %v, %v", tables, err)
