@@ -34,6 +34,8 @@ func Start(log, program string, args ...string) (*Process, error) {
 	// The signal is sent when the starting thread ends. Go ends one early only if a goroutine is locked to it.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	usual := getAhead()
+	starting.Lock()
+	defer starting.Unlock()
 	if err := p.cmd.Start(); err != nil {
 		return nil, err
 	}
@@ -45,15 +47,20 @@ func Start(log, program string, args ...string) (*Process, error) {
 	return p, nil
 }
 
+// starting lets one child start at a time. Each start holds one of Go's processors until the child has had a turn on a
+// core, and a crowd of them would leave none for the rest of the program.
+var starting sync.Mutex
+
 // getAhead lets this program run before its children, if it may, so that it keeps time when they fill the cores. It
 // returns the niceness that the program had.
 var getAhead = sync.OnceValue(func() int {
+	const highest = -20
 	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
 	usual := 20 - priority
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		if id, err := strconv.Atoi(thread.Name()); err == nil {
-			_ = unix.Setpriority(unix.PRIO_PROCESS, id, usual-15)
+			_ = unix.Setpriority(unix.PRIO_PROCESS, id, highest)
 		}
 	}
 	return usual
