@@ -4,7 +4,7 @@
 # installed only if its command is missing. The race detector needs a C compiler.
 DEBIAN += gcc:build-essential
 # The lab's tests join network namespaces, and look for firewall rules left behind.
-DEBIAN += ip:iproute2 nft:nftables nsenter:util-linux
+DEBIAN += ip:iproute2 nft:nftables
 # The BitTorrent clients that interop/ tests with.
 DEBIAN += aria2c:aria2 mktorrent:mktorrent transmission-daemon:transmission-daemon transmission-remote:transmission-cli
 

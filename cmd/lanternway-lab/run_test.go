@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/fleet"
 	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/testbed"
 )
 
 // A real run starts its own program again, so these tests have their binary stand in for the lab's.
@@ -42,16 +43,20 @@ type lab struct {
 	output bytes.Buffer
 }
 
-// startLab starts a run by way of the given command, if there is one.
-func startLab(t *testing.T, through []string, args ...string) *lab {
+// startLab starts a run on a host, or here if that is nil.
+func startLab(t *testing.T, on *testbed.Host, args ...string) *lab {
 	self, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
-	args = slices.Concat(through, []string{self, "run", "--tail", "12s"}, args)
-	l := &lab{Cmd: exec.CommandContext(t.Context(), args[0], args[1:]...), t: t}
+	l := &lab{Cmd: exec.CommandContext(t.Context(), self, append([]string{"run", "--tail", "12s"}, args...)...), t: t}
 	l.Env, l.Stdout, l.Stderr = append(os.Environ(), asLab+"=1"), &l.output, &l.output
-	if err := l.Start(); err != nil {
+	if on == nil {
+		err = l.Start()
+	} else {
+		on.Do(func() { err = l.Start() })
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
 	return l
@@ -73,15 +78,6 @@ func processesUsing(dir string) (found []string) {
 		}
 	}
 	return found
-}
-
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting until " + what)
-		}
-	}
 }
 
 func judged(t *testing.T, dirs ...string) (*check.Report, map[string]int) {
@@ -134,10 +130,10 @@ func TestRunLeavesNoProcessWhenItIsEnded(t *testing.T) {
 	for signal, code := range map[syscall.Signal]int{syscall.SIGTERM: exitNoVerdict, syscall.SIGKILL: -1} {
 		out := t.TempDir()
 		l := startLab(t, nil, "testdata/accidents.toml", "--out", out, "--node", buildNode(t))
-		eventually(t, "nodes run", func() bool { return len(processesUsing(out)) > 5 })
+		testbed.Eventually(t, "nodes run", func() bool { return len(processesUsing(out)) > 5 })
 		l.Process.Signal(signal)
 		l.expectExit(code, "")
-		eventually(t, "no process is left", func() bool { return len(processesUsing(out)) == 0 })
+		testbed.Eventually(t, "no process is left", func() bool { return len(processesUsing(out)) == 0 })
 	}
 }
 
@@ -159,7 +155,12 @@ func TestRunRefusesByName(t *testing.T) {
 func TestRunOnMachinesResumesAfterAnOutage(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	machines, hosts := bridgedMachines(t, 3)
+	lan, hosts := testbed.NewSwitch(t), []string{"10.0.0.1", "10.0.0.2", "10.0.0.3"}
+	var machines []*testbed.Host
+	for i, ip := range hosts {
+		machines = append(machines, testbed.NewHost(t))
+		machines[i].Plug(lan, "eth0", ip+"/24")
+	}
 	node, start := buildNode(t), time.Now().Add(3*time.Second)
 	var dirs []string
 	var labs []*lab
@@ -172,14 +173,14 @@ func TestRunOnMachinesResumesAfterAnOutage(t *testing.T) {
 		labs = append(labs, run(i))
 	}
 
-	eventually(t, "the event begins", func() bool {
+	testbed.Eventually(t, "the event begins", func() bool {
 		text, _ := os.ReadFile(filepath.Join(dirs[2], fleet.LogName))
 		return bytes.Contains(text, []byte("do=kill"))
 	})
 	labs[2].Process.Kill()
 	labs[2].expectExit(-1, "")
 	time.Sleep(6 * time.Second)
-	if rules := within(t, machines[2], "nft list ruleset"); rules != "" || len(processesUsing(dirs[2])) > 0 {
+	if rules := machines[2].Run("nft", "list", "ruleset"); rules != "" || len(processesUsing(dirs[2])) > 0 {
 		t.Fatalf("the killed lab left rules or processes:\n%s%q", rules, processesUsing(dirs[2]))
 	}
 	labs[2] = run(2)
@@ -195,36 +196,6 @@ func TestRunOnMachinesResumesAfterAnOutage(t *testing.T) {
 	if changes["startedold"] != 6 || changes["started"] < 32+5 || report.Lookups.Success == 0 {
 		t.Errorf("want 6 returns on old disks, a machine's peers started again, and answers; got %v and %v", changes, report.Lookups.Success)
 	}
-}
-
-// bridgedMachines returns, for each machine, the command that leads into it and its address. The first has the bridge.
-func bridgedMachines(t *testing.T, n int) (machines [][]string, hosts []string) {
-	for i := range n {
-		holder := exec.CommandContext(t.Context(), "sleep", "600")
-		holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
-		if err := holder.Start(); err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { holder.Wait() })
-		machines = append(machines, []string{"nsenter", "--net", "--target", fmt.Sprint(holder.Process.Pid)})
-		hosts = append(hosts, fmt.Sprint("10.0.0.", i+1))
-		if i == 0 {
-			within(t, machines[0], "ip link add lan type bridge")
-		} else {
-			within(t, machines[0], fmt.Sprintf("ip link add port%d up master lan type veth peer lan netns %d", i, holder.Process.Pid))
-		}
-		within(t, machines[i], "ip link set lo up && ip link set lan up && ip address add dev lan "+hosts[i]+"/24")
-	}
-	return machines, hosts
-}
-
-func within(t *testing.T, machine []string, script string) string {
-	t.Helper()
-	output, err := exec.Command(machine[0], append(slices.Clone(machine[1:]), "sh", "-c", script)...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", script, err, output)
-	}
-	return string(output)
 }
 
 func buildNode(t *testing.T) string {
