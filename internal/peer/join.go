@@ -84,7 +84,7 @@ func (p *Peer) greet(contacts []wire.Contact) {
 			} else if reply == nil {
 				silent = append(silent, c)
 			}
-			if pending--; pending == 0 && len(j.seeds) > 0 && 3*len(silent) > len(contacts) {
+			if pending--; pending == 0 && len(j.seeds) > 0 && 4*len(silent) >= len(contacts) {
 				p.lose(silent...)
 			}
 		})
@@ -182,7 +182,7 @@ func (p *Peer) anyone() (wire.Contact, bool) {
 // worthRemembering returns the peers to start from next time. Some are of those
 // we lost, in case we are on the wrong side of a partition.
 func (p *Peer) worthRemembering() []wire.Contact {
-	lost := p.sample(p.link.lost, maxSeeds/4)
+	lost := p.sample(p.outage.lost, maxSeeds/4)
 	return append(p.sample(slices.Collect(p.table.All()), maxSeeds-len(lost)), lost...)
 }
 

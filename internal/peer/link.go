@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -16,13 +15,6 @@ const (
 	// staleAfter is how long an absence makes joining afresh quicker than
 	// finding out who is gone.
 	staleAfter = 30 * time.Minute
-
-	// outage is the share of contacts falling silent that churn does not explain.
-	outage = 0.35
-	// maxLost bounds the contacts kept from an outage, and lostFor is for how long.
-	maxLost, lostFor = 64, 30 * 24 * time.Hour
-	// healing is how long the two sides of a partition may take to merge.
-	healing = 12 * time.Second
 )
 
 // link is what a peer knows of its own connection to the network.
@@ -30,13 +22,6 @@ type link struct {
 	roundTrips roundTrips
 	// heard is the time of the last reply.
 	heard time.Time
-	// silence is the share of contacts that lately stopped answering.
-	silence float64
-	// lost are contacts that fell silent together. They may be across a
-	// partition, and if nobody kept trying them, it would never heal.
-	lost []wire.Contact
-	// lostAt and foundAt are when one was last lost, and last found again.
-	lostAt, foundAt time.Time
 }
 
 // setClock notices if the peer was not running: stopped, suspended or starved.
@@ -82,65 +67,17 @@ func (p *Peer) heardFrom(c wire.Contact, reply *wire.Packet) {
 	if !p.joining.joined {
 		return
 	}
-	if _, known := p.table.Has(c.ID); known {
-		l.silence -= l.silence / 32
-	}
 	if !reply.Serving {
 		p.table.Forget(c.ID)
 	} else if p.table.Answered(c) {
 		p.welcome(c)
 	}
-	if i := slices.IndexFunc(l.lost, func(lost wire.Contact) bool { return lost.Key == c.Key }); i >= 0 {
-		l.lost = slices.Delete(l.lost, i, i+1)
-		p.found(c)
-	}
-}
-
-// missed takes what a request that timed out teaches.
-func (p *Peer) missed(c wire.Contact) {
-	if l := &p.link; !p.offline() && p.table.Silent(c) {
-		if l.silence += (1 - l.silence) / 32; l.silence > outage {
-			p.lose(c)
-		}
-	}
-}
-
-func (p *Peer) lose(contacts ...wire.Contact) {
-	l := &p.link
-	for _, c := range contacts {
-		switch l.lostAt = p.now; {
-		case slices.Contains(l.lost, c):
-		case len(l.lost) < maxLost:
-			l.lost = append(l.lost, c)
-		default:
-			l.lost[p.rand.IntN(maxLost)] = c
-		}
-	}
-}
-
-// found takes a lost contact that has answered. It may be the first from the
-// other side, so it is asked the way to our neighbours there.
-func (p *Peer) found(c wire.Contact) {
-	if l := &p.link; p.now.Sub(l.foundAt) > healing/4 {
-		l.foundAt = p.now
-		p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
-		p.findNeighbours(&c, func() {})
-		p.tryLost(maxLost)
-	}
-}
-
-func (p *Peer) tryLost(n int) {
-	for _, c := range p.sample(p.link.lost, n) {
-		p.ping(c, ignore)
-	}
+	p.found(c)
 }
 
 func (p *Peer) checkLink() {
 	l, j := &p.link, &p.joining
-	if p.now.Sub(l.lostAt) > lostFor {
-		l.lost = nil
-	}
-	p.tryLost(1)
+	p.checkOutage()
 	switch n := p.table.Len(); {
 	case !j.joined:
 	case n == 0 || p.now.Sub(l.heard) > staleAfter:

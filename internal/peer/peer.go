@@ -76,6 +76,7 @@ type Peer struct {
 	survey   survey
 	courting courting
 	link     link
+	outage   outage
 	standing standing
 
 	keeper    *keeper.Keeper

@@ -2,8 +2,10 @@ package peer
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/record"
@@ -15,8 +17,11 @@ const (
 	// without having signed. With up to 12 they are among the closest K; the
 	// difference is for peers that the publisher never heard of, or gave up on.
 	maxPassed = 5
-	// maxHolders bounds the peers that a record is offered to.
-	maxHolders = 64
+	// maxHolders bounds the peers that a record is offered to at once, and maxNamed
+	// those that an offer keeps track of. Liars make up most of so many.
+	maxHolders, maxNamed = 64, 256
+	// maxOffers is how often a silent peer is offered a record, at the most.
+	maxOffers = 8
 )
 
 // An offer is one try at getting a record signed for.
@@ -24,64 +29,108 @@ type offer struct {
 	*publishing
 	at      location
 	holders []holder // the closest first
-	// Once timer has run out, those who have not answered count as unreachable.
-	timer   timer
-	decided bool
+	// timer ends a round of requests, and out counts those of all rounds that may
+	// yet be answered.
+	timer       timer
+	rounds, out int
+	decided     bool
 }
 
 type holder struct {
 	wire.Contact
-	// alive says that it has answered anything, pending that it may yet answer
-	// the offer, and liar that it has forged an answer.
-	alive, pending, liar bool
-	receipt              *record.Receipt
+	// met says that it answered the walk, answered that it has answered the offer,
+	// and liar that it forged that answer.
+	met, answered, liar bool
+	// asked says that it was in this round, and missed counts the rounds that it
+	// has let pass.
+	asked   bool
+	missed  int
+	receipt *record.Receipt
 }
 
 // spread offers the record to the whole home, and to the closest K if those are
 // more. The offers stand after it is saved.
 func (p *Peer) spread(pub *publishing, at location) {
 	o := &offer{publishing: pub, at: at, holders: p.holdersAt(at)}
+	o.timer.fire = func() {
+		for i := range o.holders {
+			if h := &o.holders[i]; h.asked && !h.answered {
+				h.asked, h.missed = false, h.missed+1
+			}
+		}
+		if !o.enough(maxPassed) {
+			p.offerRound(o)
+		}
+		p.count(o)
+	}
+	p.offerRound(o)
+}
+
+// offerRound asks those who have not answered, and still might.
+func (p *Peer) offerRound(o *offer) {
+	if o.rounds++; o.rounds > maxOffers || o.call.over {
+		return
+	}
+	loss, hearsay := o.loss(), 0
 	for i := range o.holders {
 		h := &o.holders[i]
-		p.ask(&pub.call.errand, h.Contact, &wire.Store{Record: pub.record}, func(reply *wire.Packet) {
-			if !o.decided && !pub.call.over {
+		if h.answered || h.reachable(loss) < 0.05 || !h.met && hearsay == maxHolders {
+			continue
+		}
+		if h.asked, o.out = true, o.out+1; !h.met {
+			hearsay++
+		}
+		p.timers.set(&o.timer, p.now.Add(lookup.LongWait(p.link.patience())))
+		p.ask(&o.call.errand, h.Contact, &wire.Store{Record: o.record}, func(reply *wire.Packet) {
+			if o.out--; !o.decided && !o.call.over {
 				p.collect(o, h, reply)
 				p.count(o)
 			}
 		})
 	}
-	o.timer.fire = func() { p.count(o) }
-	p.timers.set(&o.timer, p.now.Add(lookup.LongWait(p.link.patience())))
 }
 
+// holdersAt returns the peers that may be the closest, with nobody left out who
+// lies nearer than the last of them.
 func (p *Peer) holdersAt(at location) (holders []holder) {
-	near := at.Closest()
-	slices.SortStableFunc(near, func(a, b *lookup.Candidate) int { return at.point.Compare(a.Contact.Position, b.Contact.Position) })
-	live := 0
-	for _, c := range near {
-		if len(holders) == maxHolders || live >= keyspace.K && at.point.To(c.Contact.Position) >= p.survey.radius {
-			break
-		}
-		alive := c.Outcome.Answered() || c.Outcome == lookup.Refused
-		if p.hasWorked(c.Contact.ID) {
-			holders = append(holders, holder{Contact: c.Contact, alive: alive, pending: true})
-		}
-		if alive || c.Outcome == lookup.Unasked {
-			live++
+	var near []holder
+	met := map[identity.Key]bool{}
+	for _, c := range at.Closest() {
+		h := holder{Contact: c.Contact, met: c.Outcome.Answered() || c.Outcome == lookup.Refused}
+		near, met[h.Key] = append(near, h), met[h.Key] || h.met
+	}
+	// A walk leaves out those of our contacts that have just been silent.
+	for c := range p.table.All() {
+		if _, named := met[c.Key]; !named && at.point.To(c.Position) < p.survey.radius {
+			near = append(near, holder{Contact: c})
 		}
 	}
 	if p.standing.reachable && p.self.Position.To(at.point)/tooFar <= p.ball().Radius {
-		holders = append(holders, holder{Contact: wire.Contact{ID: p.self}, alive: true, pending: true})
+		near = append(near, holder{Contact: wire.Contact{ID: p.self}, met: true})
 	}
-	slices.SortStableFunc(holders, func(a, b holder) int { return at.point.Compare(a.Position, b.Position) })
+	slices.SortStableFunc(near, func(a, b holder) int { return at.point.Compare(a.Position, b.Position) })
+
+	sure := 0
+	for _, h := range near {
+		if len(holders) == maxNamed || sure >= keyspace.K/2 && len(holders) > keyspace.K && at.point.To(h.Position) >= p.survey.radius {
+			break
+		}
+		// A peer that has answered at one address is not at the others.
+		if h.met || !met[h.Key] && p.hasWorked(h.ID) {
+			holders = append(holders, h)
+		}
+		if h.met {
+			sure++
+		}
+	}
 	return holders
 }
 
 func (p *Peer) collect(o *offer, h *holder, reply *wire.Packet) {
-	if h.pending = false; reply == nil {
+	if reply == nil || h.receipt != nil || h.liar {
 		return
 	}
-	h.alive, h.liar = true, reply.From() != h.ID
+	h.answered, h.liar = true, reply.From() != h.ID
 	stored, ok := reply.Body.(*wire.Stored)
 	if !ok || h.liar {
 		return
@@ -99,20 +148,18 @@ func (p *Peer) count(o *offer) {
 	if o.decided || o.call.over {
 		return
 	}
-	receipts, passed := o.signers()
-	alive, pending := 0, 0
+	receipts, _ := o.signers()
+	alive := 0
 	for _, h := range o.holders {
-		if h.pending {
-			pending++
-		}
-		if h.alive {
+		if h.met || h.answered {
 			alive++
 		}
 	}
 	// With nothing left to wait for, half of the margin may be spent.
-	saved := len(receipts) == record.Quorum && (passed <= maxPassed || pending == 0 && passed <= maxPassed+4)
+	over := !o.timer.running() && o.out == 0 || !slices.ContainsFunc(o.holders, func(h holder) bool { return !h.answered })
+	saved := o.enough(maxPassed) || over && o.enough(maxPassed+4)
 	forgotten := o.own.newest != o.own.record
-	if o.decided = saved || forgotten || pending == 0; !o.decided {
+	if o.decided = saved || forgotten || over; !o.decided {
 		return
 	}
 	p.timers.stop(&o.timer)
@@ -128,25 +175,53 @@ func (p *Peer) count(o *offer) {
 	}
 }
 
+func (o *offer) enough(margin float64) bool {
+	receipts, passed := o.signers()
+	return len(receipts) == record.Quorum && passed <= margin
+}
+
 // signers returns the closest receipts, up to a quorum, and how many peers that
 // are closer than the last of them may be reachable and have not signed.
-func (o *offer) signers() (receipts []record.Receipt, passed int) {
+func (o *offer) signers() (receipts []record.Receipt, passed float64) {
+	loss := o.loss()
 	for _, h := range o.holders {
 		switch {
 		case len(receipts) == record.Quorum || h.liar:
-		case h.receipt != nil:
-			if !slices.ContainsFunc(receipts, func(r record.Receipt) bool { return r.Peer == h.Key }) {
-				receipts = append(receipts, *h.receipt)
-			}
-		case h.alive || h.pending && o.timer.running():
-			passed++
+		case h.receipt == nil:
+			passed += h.reachable(loss)
+		case !slices.ContainsFunc(receipts, func(r record.Receipt) bool { return r.Peer == h.Key }):
+			receipts = append(receipts, *h.receipt)
 		}
 	}
 	return receipts, passed
 }
 
+// loss returns the chance that a peer who is there lets a round pass. Those that
+// the walk met tell, as it is now and not as it was.
+func (o *offer) loss() float64 {
+	missed, asked := 1, 2
+	for _, h := range o.holders {
+		if !h.met {
+			continue
+		}
+		if missed, asked = missed+h.missed, asked+h.missed; h.answered {
+			asked++
+		}
+	}
+	return float64(missed) / float64(asked)
+}
+
+// reachable returns the chance that h is, or rather twice that, since loss is a
+// guess. Silence means little where most packets are lost.
+func (h *holder) reachable(loss float64) float64 {
+	if h.met || h.answered {
+		return 1
+	}
+	return min(2*math.Pow(loss, float64(h.missed)), 1)
+}
+
 // mayHaveHealed reports whether a partition may have ended so lately that the
 // walk saw only one side of it, and so not the closest peers.
 func (p *Peer) mayHaveHealed(o *offer) bool {
-	return o.at.began.Sub(p.link.foundAt) < healing && o.at.began.Sub(o.began) < healing
+	return o.at.began.Sub(p.outage.foundAt) < healing && o.at.began.Sub(o.began) < healing
 }

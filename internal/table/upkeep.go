@@ -64,9 +64,9 @@ func (t *Table) NextSearch() (keyspace.Point, bool) {
 	return next.point, true
 }
 
-// Silent notes that c has left a request unanswered, and reports whether that is
-// news: c is in the table, and answered the time before.
-func (t *Table) Silent(c wire.Contact) bool {
+// Silent notes that c has left a request unanswered, and reports whether that
+// cost it its place.
+func (t *Table) Silent(c wire.Contact) (dropped bool) {
 	s := t.find(c.ID)
 	// A burst of requests that were lost together is one strike.
 	if s == nil || s.contact.Addr != c.Addr || s.strikes > 0 && s.check > 0 {
@@ -74,9 +74,9 @@ func (t *Table) Silent(c wire.Contact) bool {
 	}
 	if s.strikes, s.check = s.strikes+1, 1; s.strikes == maxStrikes {
 		t.drop(s)
-		return false
+		return true
 	}
-	return s.strikes == 1
+	return false
 }
 
 // Forget drops a peer that no longer asks to be in tables.
