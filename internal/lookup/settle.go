@@ -31,8 +31,8 @@ func (w *Walk) advance() {
 	case doubt <= p.Doubt:
 		w.end(Settled)
 	case slices.ContainsFunc(w.asked, func(c *Candidate) bool { return w.awaited(c, LongWait(p.Patience)) }):
-	case p.Radius == keyspace.Everywhere && slices.ContainsFunc(w.asked, (*Candidate).Witness):
-		// The whole network has been heard, and is too small to prove more.
+	case p.Radius == keyspace.Everywhere && slices.ContainsFunc(w.asked, (*Candidate).Witness) && w.heardMost():
+		// The network is too small to prove more.
 		w.end(Settled)
 	case home.answered > 0 || !slices.ContainsFunc(w.asked, func(c *Candidate) bool { return c.Outcome == Waiting }):
 		w.end(Stuck)
@@ -145,6 +145,12 @@ func (w *Walk) sweep() bool {
 		}
 	}
 	return done
+}
+
+// heardMost reports whether half of the other peers have answered, if the walk is
+// after records. Where packets are lost, the few who have may all be liars.
+func (w *Walk) heardMost() bool {
+	return w.plan.Quorum == 0 || float64(2*w.countHome().answered+1) >= w.plan.Size
 }
 
 // near returns how many peers within Plan.Near have answered.

@@ -27,7 +27,13 @@ type request struct {
 type errand struct {
 	purpose wire.Purpose
 	cost    Traffic
+	// lossy says that it has heard too little before, so its requests are repeated.
+	lossy bool
 }
+
+// repeats gets a request and its reply through two times in three where four
+// packets in ten are lost.
+const repeats = 2
 
 var errUnasked = errors.New("a reply to nothing")
 
@@ -39,12 +45,17 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 		return
 	}
 	id := p.rand.Uint64()
-	size := p.send(&wire.Packet{Header: wire.Header{ID: id}, Purpose: e.purpose, To: to.Addr, Body: body}, to.Key)
-	if size == 0 {
+	if !p.transmit(e, id, to, body) {
 		p.after(0, func() { done(nil) })
 		return
 	}
-	e.cost.add(to.Addr, size)
+	for i := time.Duration(1); e.lossy && i <= repeats; i++ {
+		p.after(p.link.patience()*i/(repeats+1), func() {
+			if p.requests[id] != nil {
+				p.transmit(e, id, to, body)
+			}
+		})
+	}
 
 	r := &request{errand: e, to: to, sent: p.now, done: done}
 	r.timeout.fire = func() {
@@ -57,6 +68,15 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 	}
 	p.requests[id] = r
 	p.timers.set(&r.timeout, p.now.Add(replyWait))
+}
+
+// transmit reports whether the request could be sealed.
+func (p *Peer) transmit(e *errand, id uint64, to wire.Contact, body wire.Request) bool {
+	size := p.send(&wire.Packet{Header: wire.Header{ID: id}, Purpose: e.purpose, To: to.Addr, Body: body}, to.Key)
+	if size > 0 {
+		e.cost.add(to.Addr, size)
+	}
+	return size > 0
 }
 
 func (p *Peer) askSelf(body wire.Request, done func(*wire.Packet)) {

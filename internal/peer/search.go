@@ -96,7 +96,7 @@ func (p *Peer) advance(s *search) {
 		})
 	}
 	if p.timers.set(&s.timer, walk.Deadline()); walk.State() != lookup.Walking {
-		s.over = true
+		s.over, s.call.lossy = true, s.call.lossy || walk.State() == lookup.Stuck
 		s.ended()
 	}
 }
