@@ -98,10 +98,26 @@ func (w *world) restartHolders(event int32) {
 			w.node(peer).disk.kept.backup = image{settled: w.settled != nil && w.Peers[peer].First}
 		}
 		for range plan.BootstrapContacts {
-			o.Contacts = append(o.Contacts, w.drawPeer(peer, func(n *node) bool { return n.awake() && n.serving && !n.nat }))
+			o.Contacts = append(o.Contacts, w.drawContact(peer))
 		}
 		w.give(o)
 	}
+}
+
+// survivors replaces those of a starting peer's contacts that were killed, which
+// the plan could not foresee.
+func (w *world) survivors(peer plan.PeerID, contacts []plan.PeerID) []plan.PeerID {
+	contacts = slices.Clone(contacts)
+	for i, c := range contacts {
+		if _, killed := w.cull.killed[c]; killed {
+			contacts[i] = w.drawContact(peer)
+		}
+	}
+	return contacts
+}
+
+func (w *world) drawContact(peer plan.PeerID) plan.PeerID {
+	return w.drawPeer(peer, func(n *node) bool { return n.awake() && n.serving && !n.nat })
 }
 
 // holders returns the honest peers that are up and hold a record of key.

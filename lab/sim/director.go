@@ -113,6 +113,7 @@ func (w *world) assign(step plan.Step) {
 	switch step.Do {
 	case plan.Start:
 		o.Boot = w.Boot(step)
+		o.Contacts = w.survivors(step.Peer, o.Contacts)
 	case plan.Stop, plan.CutPower:
 		// From here on it is for the plan to bring the peer back, or not.
 		delete(w.cull.killed, step.Peer)
