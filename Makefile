@@ -19,9 +19,10 @@ IPFS := .tools/ipfs .tools/boxo.test
 UNRACED = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build !race' .)))
 
 FUZZTIME ?= 30s
+SEEDS ?= 1000
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test bench lint fmt fuzz packages help
+.PHONY: build test soak bench lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -29,6 +30,10 @@ build: ## build the programs into bin/
 test: packages lint $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector
 	go test -race -timeout 15m ./...
 	$(if $(UNRACED),go test -timeout 15m $(UNRACED))
+
+soak: build ## simulate every network that ever failed, then SEEDS more that are drawn at random
+	go test -timeout 0 ./lab/soak -large
+	bin/lanternway-lab soak --seeds $(SEEDS) --out out/soak
 
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway

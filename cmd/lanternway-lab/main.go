@@ -38,6 +38,7 @@ func execute(ctx context.Context, args []string, stdout, stderr io.Writer) (exit
 	}
 	root.AddCommand(
 		simCommand(),
+		soakCommand(),
 		runCommand(),
 		checkCommand(),
 	)

@@ -1,0 +1,50 @@
+// Package soak looks for broken promises in networks that nobody thought of.
+//
+// A seed stands for a whole scenario: its size, links, load, attackers and
+// accidents. Each one that ever failed is kept in testdata as a file, so that it
+// stays a test however the drawing changes.
+package soak
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/lanternway/lanternway/lab/check"
+	"github.com/lanternway/lanternway/lab/scenario"
+	"github.com/lanternway/lanternway/lab/sim"
+)
+
+// Try simulates the scenario file at path on one core, leaves its history in dir
+// and judges it. A panic is an error, so that one seed does not end a soak.
+func Try(ctx context.Context, path, dir string) (report *check.Report, err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
+		}
+	}()
+	s, err := scenario.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	o := sim.Options{Cores: 1, Replay: Replay(path), Progress: func(_, _ time.Duration) error { return ctx.Err() }}
+	if err := sim.Run(s, dir, o); err != nil {
+		return nil, err
+	}
+	return check.Judge(dir)
+}
+
+// Replay returns the command that runs the scenario file at path again.
+func Replay(path string) string { return fmt.Sprintf("lanternway-lab sim %s --out replay", path) }
+
+// Write draws a seed's scenario into the folder dir, and returns the file's path.
+func Write(seed uint64, dir string) (string, error) {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return "", err
+	}
+	path := filepath.Join(dir, fmt.Sprintf("soak-%d.toml", seed))
+	return path, os.WriteFile(path, []byte(Draw(seed)), 0o600)
+}
