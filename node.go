@@ -48,6 +48,8 @@ type Node struct {
 	addr    netip.AddrPort
 	started time.Time
 	driver  *driver.Driver
+
+	bootstrapPeers int
 }
 
 // Start starts a node, which runs until it is closed; ctx covers only the start.
@@ -78,8 +80,9 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	bootstrap := slices.DeleteFunc(slices.Concat(cfg.Bootstrap, network.Bootstrap), func(c Contact) bool { return c.Key == self.ID().Key })
 	d, err := driver.Start(driver.Config{
-		Rules: network.file().Rules, Identity: self, Bootstrap: slices.Concat(cfg.Bootstrap, network.Bootstrap),
+		Rules: network.file().Rules, Identity: self, Bootstrap: bootstrap,
 		Socket: socket, Disk: disk, Saved: saved, ClockOffset: cfg.ClockOffset,
 		Logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 	})
@@ -89,7 +92,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Node{network: *network, key: self.ID().Key, addr: socket.Addr(), started: time.Now(), driver: d}, nil
+	return &Node{network: *network, key: self.ID().Key, addr: socket.Addr(), started: time.Now(), driver: d, bootstrapPeers: len(bootstrap)}, nil
 }
 
 // Key returns n's peer key.

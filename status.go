@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/peer"
-	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -16,6 +15,8 @@ type Status struct {
 	Addresses []netip.AddrPort
 	// Contacts is the size of the routing table.
 	Contacts int
+	// BootstrapPeers is how many other peers the node was given to join through.
+	BootstrapPeers int
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
 	// Held counts the live records held for others. HeldBytes also has those
@@ -24,6 +25,8 @@ type Status struct {
 	// Published counts the node's own records, its address record included, and
 	// Unsaved those of them whose last version is not saved.
 	Published, Unsaved int
+	// ClockAhead is how far the node's clock is ahead of most other peers'.
+	ClockAhead time.Duration
 	// DiskErr is why the node takes no new records, if its disk is the reason.
 	DiskErr error
 	Uptime  time.Duration
@@ -61,7 +64,7 @@ func (n *Node) Status() Status {
 	status := Status{
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved,
-		DiskErr: s.DiskErr, Uptime: time.Since(n.started),
+		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Unsent: n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
 	}
@@ -72,53 +75,6 @@ func (n *Node) Status() Status {
 		status.Dropped[peer.Drop(reason).String()] = dropped
 	}
 	return status
-}
-
-// A Publication is something that a node provides.
-type Publication struct {
-	Key   Key
-	Offer Offer
-	// Record is the last version, or zero if none has been signed yet.
-	Record Record
-	// Saved reports whether that version is saved.
-	Saved bool
-}
-
-// Published returns what n provides, in an order that does not change.
-func (n *Node) Published() (published []Publication) {
-	var standing []peer.Owned
-	n.driver.Inspect(func(p *peer.Peer, now time.Time) {
-		for o := range p.Owned() {
-			if o.Key.Kind == record.Provider && !o.Withdraw && (o.Renew || !o.Record.IsZero() && o.Record.Live(now)) {
-				standing = append(standing, o)
-			}
-		}
-	})
-	for _, o := range standing {
-		pub := Publication{Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew}, Saved: o.Saved}
-		if !o.Record.IsZero() {
-			pub.Record = recordFrom(o.Record)
-		}
-		published = append(published, pub)
-	}
-	return published
-}
-
-// Held returns the live records that n holds for others. A holder is not told
-// what content they are about, but can test a guess with [Record.Provides].
-func (n *Node) Held() (held []Record) {
-	var live []record.Record
-	n.driver.Inspect(func(p *peer.Peer, now time.Time) {
-		for c := range p.Held() {
-			if c.Record.Live(now) {
-				live = append(live, c.Record)
-			}
-		}
-	})
-	for _, r := range live {
-		held = append(held, recordFrom(r))
-	}
-	return held
 }
 
 // Contacts returns n's routing table.

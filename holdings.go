@@ -1,0 +1,109 @@
+package lanternway
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// A Publication is something that a node provides.
+type Publication struct {
+	Key   Key
+	Offer Offer
+	// Record is the last version, or zero if none has been signed yet.
+	Record Record
+	// Saved reports whether that version is saved.
+	Saved bool
+}
+
+// Published returns what n provides, in an order that does not change.
+func (n *Node) Published() []Publication { return publicationsFrom(slices.Collect(n.standing)) }
+
+// PublishedSoonest returns at most limit of what n provides, and how many there
+// are in all. First come those that are not saved, then the soonest to expire.
+func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) {
+	savedUntil := func(o peer.Owned) int64 {
+		if !o.Saved || o.Record.IsZero() {
+			return 0
+		}
+		return o.Record.Expires().UnixMilli()
+	}
+	first, total := least(n.standing, limit, savedUntil)
+	return publicationsFrom(first), total
+}
+
+// Held returns the live records that n holds for others. A holder is not told
+// what content they are about, but can test a guess with [Record.Provides].
+func (n *Node) Held() []Record { return recordsFrom(slices.Collect(n.live)) }
+
+// HeldSoonest returns at most limit of the records that n holds for others, the
+// soonest to expire first, and how many there are in all.
+func (n *Node) HeldSoonest(limit int) (held []Record, total int) {
+	first, total := least(n.live, limit, func(r record.Record) int64 { return r.Expires().UnixMilli() })
+	return recordsFrom(first), total
+}
+
+// standing yields what n provides. The core waits meanwhile.
+func (n *Node) standing(yield func(peer.Owned) bool) {
+	n.driver.Inspect(func(p *peer.Peer, now time.Time) {
+		for o := range p.Owned() {
+			stands := o.Key.Kind == record.Provider && !o.Withdraw && (o.Renew || !o.Record.IsZero() && o.Record.Live(now))
+			if stands && !yield(o) {
+				return
+			}
+		}
+	})
+}
+
+// live yields what n holds for others. The core waits meanwhile.
+func (n *Node) live(yield func(record.Record) bool) {
+	n.driver.Inspect(func(p *peer.Peer, now time.Time) {
+		for c := range p.Held() {
+			if c.Record.Live(now) && !yield(c.Record) {
+				return
+			}
+		}
+	})
+}
+
+// least returns the limit values of all that rank lowest, in order, and how many
+// values there were. It never holds more than twice the limit.
+func least[T any](all iter.Seq[T], limit int, rank func(T) int64) (kept []T, total int) {
+	trimmed := false
+	trim := func() {
+		slices.SortStableFunc(kept, func(a, b T) int { return cmp.Compare(rank(a), rank(b)) })
+		kept, trimmed = kept[:min(len(kept), max(limit, 0))], true
+	}
+	for v := range all {
+		if total++; limit < 1 || trimmed && rank(v) >= rank(kept[limit-1]) {
+			continue
+		}
+		if kept = append(kept, v); len(kept)/2 == limit {
+			trim()
+		}
+	}
+	trim()
+	return kept, total
+}
+
+func publicationsFrom(owned []peer.Owned) (published []Publication) {
+	for _, o := range owned {
+		pub := Publication{Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew}, Saved: o.Saved}
+		if !o.Record.IsZero() {
+			pub.Record = recordFrom(o.Record)
+		}
+		published = append(published, pub)
+	}
+	return published
+}
+
+func recordsFrom(signed []record.Record) (records []Record) {
+	for _, r := range signed {
+		records = append(records, recordFrom(r))
+	}
+	return records
+}
