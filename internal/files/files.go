@@ -1,5 +1,5 @@
-// Package files reads and writes the two files that make a node a member: the
-// network file, which a community shares, and the node's own identity file.
+// Package files reads and writes the files that people handle: the network
+// file, which a community shares, and a node's identity, config and token files.
 package files
 
 import (
