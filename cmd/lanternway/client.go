@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,10 +26,15 @@ type client struct {
 
 func newClient(cmd *cobra.Command) *client {
 	c := new(client)
-	at := cmd.Flags().String("api", "", "the node's `URL` (default $"+apiVariable+", or http://"+api.DefaultAddr+")")
+	at := cmd.Flags().String("api", "", "the node's `URL` (default $"+apiVariable+", else the config file's, else http://"+api.DefaultAddr+")")
 	cmd.Flags().BoolVar(&c.json, "json", false, "print what the HTTP API answers, one JSON document a line")
-	cmd.PreRun = func(*cobra.Command, []string) {
-		c.Client = api.NewClient(cmp.Or(*at, os.Getenv(apiVariable), api.DefaultAddr))
+	cmd.PreRunE = func(*cobra.Command, []string) (err error) {
+		if *at = cmp.Or(*at, os.Getenv(apiVariable)); *at == "" {
+			*at, err = configuredAPI()
+		}
+		c.Client = api.NewClient(*at)
+		c.Token = os.Getenv(api.TokenVariable)
+		return err
 	}
 	return c
 }
@@ -88,6 +94,12 @@ func size(bytes uint64) string {
 		unit++
 	}
 	return fmt.Sprintf("%.1f %cB", n, "kMGTPE"[unit])
+}
+
+// printable makes a stranger's words safe to show, since they could steer a terminal.
+func printable(s string) string {
+	quoted := strconv.Quote(s)
+	return quoted[1 : len(quoted)-1]
 }
 
 func localTime(t time.Time) string { return t.Local().Format(time.RFC3339) }

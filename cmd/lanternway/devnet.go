@@ -22,7 +22,7 @@ func devnetCommand() *cobra.Command {
 		Short: "Run a private network on this machine, to try things on",
 		Long: `Run a private network on loopback, one process for each node, until interrupted.
 DIR/nodes.json lists the nodes, each with the command that starts it again.`,
-		Args: takes(cobra.NoArgs),
+		Args: takes(cobra.NoArgs), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	nodes := cmd.Flags().Int("nodes", 50, "start `N` nodes")
 	dir := cmd.Flags().String("dir", "", "keep the nodes' data in `DIR` (default: a temporary folder)")
@@ -102,6 +102,7 @@ Try these in another terminal:
   %[3]s peer %[6]v
   %[3]s status
   curl %[5]s/v1/providers/%[7]v
+or see the status page at %[2]s
 
 `, apiVariable, first.API, command, file, last.API, last.Peer, key)
 	return nil

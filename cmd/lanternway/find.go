@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -28,7 +27,7 @@ func findCommand() *cobra.Command {
 }
 
 func peerCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "peer PEERKEY", Short: "Find where a peer can be reached now"}
+	cmd := &cobra.Command{Use: "peer PEERKEY", Short: "Find where a peer can be reached now", ValidArgsFunction: cobra.NoFileCompletions}
 	lookupCommand(cmd, lanternway.ParsePeerKey, (*api.Client).FindPeer)
 	return cmd
 }
@@ -73,10 +72,5 @@ func printAnswer(answer api.Answer) {
 }
 
 func recordLine(r api.Record) string {
-	addresses := make([]string, len(r.Addresses))
-	for i, address := range r.Addresses {
-		// An address is a stranger's word, and must not get to steer the terminal.
-		addresses[i] = strings.Trim(strconv.Quote(address), `"`)
-	}
-	return fmt.Sprintf("%v  %s  until %s", r.Owner, cmp.Or(strings.Join(addresses, ","), "-"), localTime(r.Expires))
+	return fmt.Sprintf("%v  %s  until %s", r.Owner, cmp.Or(printable(strings.Join(r.Addresses, ",")), "-"), localTime(r.Expires))
 }

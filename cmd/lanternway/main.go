@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"strings"
 	"syscall"
 
@@ -17,6 +18,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/version"
 )
 
 // The exit codes, which scripts depend on.
@@ -35,12 +37,13 @@ To try it, run "lanternway devnet".
 
 Exit codes: 0 done, 1 not found, 2 bad usage or input, 3 timed out or not saved,
 4 no node to talk to.`,
-		SilenceErrors: true, SilenceUsage: true,
+		Version: version.String(), SilenceErrors: true, SilenceUsage: true,
 	}
 	cobra.EnableCommandSorting = false
 	root.AddCommand(devnetCommand(), networkCommand(), nodeCommand(),
 		provideCommand(), withdrawCommand(), findCommand(), peerCommand(), statusCommand())
 	root.SetFlagErrorFunc(usageError)
+	root.SetVersionTemplate(fmt.Sprintf("lanternway {{.Version}} (%s, %s/%s)\n", runtime.Version(), runtime.GOOS, runtime.GOARCH))
 
 	if err := root.Execute(); err != nil {
 		if _, told := errors.AsType[toldError](err); !told {

@@ -47,7 +47,7 @@ func networkNewCommand() *cobra.Command {
 			fmt.Println(path)
 			fmt.Fprintf(os.Stderr, `Founded %q. Next:
   1. On a machine that others can reach, run: lanternway node --network %q
-  2. Add that node to the file's bootstrap list, as "lanternway status" shows it.
+  2. Add that node to the file's bootstrap list as "KEY@host:7500". "lanternway status" shows its key.
   3. Give the file to the members. Records are saved once 8 nodes have joined.
 `, network.Name, path)
 			return nil

@@ -8,7 +8,6 @@ import (
 	"math"
 	"net/http"
 	"os"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 
@@ -16,6 +15,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/ipfs"
 	"github.com/lanternway/lanternway/internal/tracker"
 )
@@ -23,6 +23,7 @@ import (
 type nodeOptions struct {
 	config       lanternway.Config
 	network, api string
+	tokenFile    string
 	bootstrap    []string
 }
 
@@ -32,21 +33,34 @@ func nodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run a node",
 		Long: `Run a node until it is interrupted. Its first start mints an identity, which
-takes about a minute on a laptop. It logs to standard error.`,
-		Args: takes(cobra.NoArgs),
+takes about a minute on a laptop. It logs to standard error, and has a status
+page at http://` + api.DefaultAddr + `.
+
+The config file takes the flags' names, as in: clock_offset = "90s". Flags win
+over it. A node that is given --data reads one only if it is given --config too.`,
+		Args: takes(cobra.NoArgs), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := configure(cmd.Flags()); err != nil {
+				return err
+			}
 			ctx, stop := untilStopped(cmd.Context())
 			defer stop()
 			return o.run(ctx)
 		},
 	}
+	// Each flag is also a setting of the config file.
 	flags := cmd.Flags()
+	flags.String("config", defaultConfig(), "the config `FILE`")
 	flags.StringVar(&o.config.Dir, "data", defaultData(), "the `DIR` for the node's identity and records")
 	flags.StringVar(&o.network, "network", "", "the network `FILE` (default: the one that the data folder last joined)")
 	flags.StringVar(&o.config.Listen, "listen", lanternway.DefaultListen, "the UDP `ADDR` for other peers")
-	flags.StringVar(&o.api, "api", api.DefaultAddr, "the loopback `ADDR` for the HTTP API")
+	flags.StringVar(&o.api, "api", api.DefaultAddr, "the `ADDR` for the HTTP API and the status page")
+	flags.StringVar(&o.tokenFile, "token-file", "", "a `FILE` with the token that other machines must show, made if missing; needed for --api beyond loopback")
 	flags.StringArrayVar(&o.bootstrap, "bootstrap", nil, "a `PEER` to join through, as KEY@host:port; may be repeated")
 	flags.DurationVar(&o.config.ClockOffset, "clock-offset", 0, "added to the clock, for a machine where it is wrong and cannot be set")
+	// These marks guide shell completion, and say which settings are paths.
+	cobra.CheckErr(errors.Join(cmd.MarkFlagDirname("data"),
+		cmd.MarkFlagFilename("config", "toml"), cmd.MarkFlagFilename("network", "toml"), cmd.MarkFlagFilename("token-file")))
 	return cmd
 }
 
@@ -60,9 +74,9 @@ func (o *nodeOptions) run(ctx context.Context) (err error) {
 			return hintedError{err, networkHint}
 		}
 	}
-	server, err := api.Listen(o.api, log)
+	server, err := o.listen(log)
 	if err != nil {
-		return hintedError{fmt.Errorf("cannot serve the API: %w", err), "is a node running already? If not, choose another address with --api"}
+		return err
 	}
 	defer server.Close()
 
@@ -88,6 +102,23 @@ func doors(node *lanternway.Node) *http.ServeMux {
 	mux.Handle(tracker.Path, tracker.New(node))
 	mux.Handle(ipfs.Path, ipfs.New(node))
 	return mux
+}
+
+func (o *nodeOptions) listen(log *slog.Logger) (_ *api.Server, err error) {
+	var token string
+	if o.tokenFile != "" {
+		if token, err = files.Token(o.tokenFile); err != nil {
+			return nil, err
+		}
+	}
+	server, err := api.Listen(o.api, token, log)
+	switch {
+	case errors.Is(err, api.ErrExposed):
+		err = hintedError{err, "add --token-file FILE, and the node writes a token there"}
+	case err != nil:
+		err = hintedError{fmt.Errorf("cannot serve the API: %w", err), "is a node running already? If not, choose another address with --api"}
+	}
+	return server, err
 }
 
 const networkHint = `get the network file from your community and pass it with --network, or found one with "lanternway network new NAME"`
@@ -126,19 +157,4 @@ func parseContacts(texts []string) (contacts []lanternway.Contact, err error) {
 		contacts = append(contacts, contact)
 	}
 	return contacts, nil
-}
-
-// defaultData returns where this system keeps a user's data, or "" if it has no such place.
-func defaultData() string {
-	base, err := os.UserConfigDir()
-	if runtime.GOOS == "linux" {
-		if base, err = os.Getenv("XDG_DATA_HOME"), nil; base == "" {
-			base, err = os.UserHomeDir()
-			base = filepath.Join(base, ".local", "share")
-		}
-	}
-	if err != nil {
-		return ""
-	}
-	return filepath.Join(base, "lanternway")
 }

@@ -39,6 +39,7 @@ func TestScripts(t *testing.T) {
 		Dir: "testdata", RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", os.Getenv("GORACE"))
+			env.Setenv("HOME", env.WorkDir)
 			env.Setenv(apiVariable, "127.0.0.1:1") // So that no script reaches the user's own node.
 			env.Values[background{}] = map[string]*exec.Cmd{}
 			return nil
@@ -70,6 +71,7 @@ func start(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 	defer log.Close()
 	cmd := exec.Command("lanternway", args[1:]...)
+	cmd.Env = append(os.Environ(), "HOME="+ts.Getenv("HOME"), "XDG_CONFIG_HOME=", "XDG_DATA_HOME=")
 	cmd.Dir, cmd.Stdout, cmd.Stderr = ts.MkAbs("."), log, log
 	ts.Check(cmd.Start())
 	started(ts)[args[0]] = cmd

@@ -8,29 +8,23 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/api"
-	"github.com/lanternway/lanternway/internal/record"
 )
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show how the node is doing", Args: takes(cobra.NoArgs)}
+	cmd := &cobra.Command{
+		Use: "status", Short: "Show how the node is doing, and how to fix what is wrong",
+		Args: takes(cobra.NoArgs), ValidArgsFunction: cobra.NoFileCompletions,
+	}
 	c := newClient(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		s, err := c.Status(cmd.Context())
-		return c.print(s, err, func() { printStatus(s) })
+		return c.print(s, err, func() { printStatus(s, c.URL) })
 	}
 	return cmd
 }
 
-var roles = map[lanternway.Role]string{
-	lanternway.Joining:    "no peer has answered yet; if this lasts, check the bootstrap peers, and that UDP can leave this machine",
-	lanternway.Client:     "it publishes and looks up, but strangers cannot reach it; to serve them, forward its UDP port",
-	lanternway.CatchingUp: "it routes, and is fetching the records that it should hold",
-	lanternway.Serving:    "it routes, holds records and signs for them",
-}
-
-func printStatus(s api.Status) {
+func printStatus(s api.Status, page string) {
 	var sent api.Traffic
 	for _, t := range s.Sent {
 		sent.Packets += t.Packets
@@ -40,11 +34,13 @@ func printStatus(s api.Status) {
 	for _, n := range s.Dropped {
 		dropped += n
 	}
-	line := func(label, format string, args ...any) { fmt.Printf("%-11s%s\n", label, fmt.Sprintf(format, args...)) }
-
+	for _, f := range s.Diagnosis {
+		printFinding(f)
+		fmt.Println()
+	}
 	line("peer", "%v", s.Peer)
-	line("role", "%s: %s", s.Role, roles[s.Role])
-	line("network", "%s (%.8s), of about %s", s.Network, s.NetworkID, count(max(s.NetworkSize, s.Contacts+1), "peer"))
+	line("role", "%s", s.Role)
+	line("network", "%s (%.8s), of about %s", printable(s.Network), s.NetworkID, count(max(s.NetworkSize, s.Contacts+1), "peer"))
 	line("contacts", "%d", s.Contacts)
 	line("listening", "%s", s.Listen)
 	line("seen at", "%s", cmp.Or(strings.Join(s.Addresses, ", "), "not known yet"))
@@ -53,11 +49,33 @@ func printStatus(s api.Status) {
 	line("holds", "%s for others, %s", count(s.Held, "record"), size(uint64(s.HeldBytes)))
 	line("sent", "%s", traffic(sent))
 	line("received", "%s; dropped %s", traffic(s.Received), count(dropped, "bad packet"))
+	line("memory", "about %s", size(s.MemoryBytes))
 	line("up for", "%v", time.Duration(s.UptimeSeconds)*time.Second)
-	if s.Contacts > 0 && s.Contacts < record.Quorum-1 {
-		line("warning", "it takes %d peers to save a record; wait for more to join", record.Quorum)
+	line("version", "%s", s.Version)
+	line("page", "%s", page)
+}
+
+// printFinding marks a finding in the margin with how much it matters.
+func printFinding(f api.Finding) {
+	paragraph(string(f.Level), f.Title+". "+f.Detail)
+	paragraph("fix", f.Fix)
+}
+
+// paragraph prints text beside a label, in lines that fit a terminal.
+func paragraph(label, text string) {
+	const width = 80 - margin
+	for words := strings.Fields(text); len(words) > 0; label = "" {
+		n, length := 1, len(words[0])
+		for ; n < len(words) && length+1+len(words[n]) <= width; n++ {
+			length += 1 + len(words[n])
+		}
+		line(label, "%s", strings.Join(words[:n], " "))
+		words = words[n:]
 	}
-	if s.DiskError != "" {
-		line("warning", "it signs for nothing until its data folder can be written to: %s", s.DiskError)
-	}
+}
+
+const margin = 11
+
+func line(label, format string, args ...any) {
+	fmt.Printf("%-*s%s\n", margin, label, fmt.Sprintf(format, args...))
 }

@@ -1,5 +1,5 @@
 // Package api is a node's HTTP API: the documents that it exchanges, the Server
-// that answers on loopback, and a Client. openapi.json describes it for others.
+// that answers, and a Client. openapi.json describes it for others.
 package api
 
 import (
@@ -94,23 +94,31 @@ type Step struct {
 
 // Status is a [lanternway.Status] in JSON, with who and where the node is.
 type Status struct {
-	Peer lanternway.PeerKey `json:"peer"`
+	// Diagnosis is never empty. Its first finding says what part the node plays.
+	Diagnosis []Finding `json:"diagnosis"`
+
+	Peer    lanternway.PeerKey `json:"peer"`
+	Version string             `json:"version"`
 	// Bootstrap is what another node needs in order to join through this one.
-	Bootstrap     string          `json:"bootstrap"`
-	Network       string          `json:"network"`
-	NetworkID     string          `json:"network_id"`
-	Role          lanternway.Role `json:"role"`
-	Listen        string          `json:"listen"`
-	Addresses     []string        `json:"addresses"`
-	Contacts      int             `json:"contacts"`
-	NetworkSize   int             `json:"network_size"`
-	Held          int             `json:"held"`
-	HeldBytes     int             `json:"held_bytes"`
-	Published     int             `json:"published"`
-	Unsaved       int             `json:"unsaved"`
-	DiskError     string          `json:"disk_error,omitempty"`
-	Time          time.Time       `json:"time"`
-	UptimeSeconds float64         `json:"uptime_seconds"`
+	Bootstrap      string          `json:"bootstrap"`
+	BootstrapPeers int             `json:"bootstrap_peers"`
+	Network        string          `json:"network"`
+	NetworkID      string          `json:"network_id"`
+	Role           lanternway.Role `json:"role"`
+	Listen         string          `json:"listen"`
+	Addresses      []string        `json:"addresses"`
+	Contacts       int             `json:"contacts"`
+	NetworkSize    int             `json:"network_size"`
+	Held           int             `json:"held"`
+	HeldBytes      int             `json:"held_bytes"`
+	Published      int             `json:"published"`
+	Unsaved        int             `json:"unsaved"`
+	DiskError      string          `json:"disk_error,omitempty"`
+	Time           time.Time       `json:"time"`
+	// ClockAheadSeconds is how far Time is ahead of most other peers' clocks.
+	ClockAheadSeconds float64 `json:"clock_ahead_seconds"`
+	UptimeSeconds     float64 `json:"uptime_seconds"`
+	MemoryBytes       uint64  `json:"memory_bytes"`
 
 	Sent            map[string]Traffic `json:"sent"`
 	Received        Traffic            `json:"received"`
@@ -118,6 +126,28 @@ type Status struct {
 	Unsent          uint64             `json:"unsent"`
 	PuzzleChecks    uint64             `json:"puzzle_checks"`
 	SignatureChecks uint64             `json:"signature_checks"`
+}
+
+// Published is the start of the list of what a node provides.
+type Published struct {
+	Publications []Publication `json:"publications"`
+	Total        int           `json:"total"`
+}
+
+// A Publication is a [lanternway.Publication] in JSON.
+type Publication struct {
+	Key       lanternway.Key `json:"key"`
+	Addresses []string       `json:"addresses"`
+	// Expires is zero until a version has been signed.
+	Expires time.Time `json:"expires,omitzero"`
+	Renew   bool      `json:"renew"`
+	Saved   bool      `json:"saved"`
+}
+
+// Held is the start of the list of what a node holds for others.
+type Held struct {
+	Records []Record `json:"records"`
+	Total   int      `json:"total"`
 }
 
 // A Table is a node's routing table.
@@ -136,6 +166,11 @@ func recordFrom(r lanternway.Record) Record {
 		Owner: r.Owner, Seq: r.Seq, Expires: r.Expires.UTC(), Signed: r.Signed,
 		Addresses: each(r.Addresses, multiaddr.Multiaddr.String),
 	}
+}
+
+func publicationFrom(p lanternway.Publication) Publication {
+	last := recordFrom(p.Record)
+	return Publication{Key: p.Key, Addresses: last.Addresses, Expires: last.Expires, Renew: !p.Offer.Once, Saved: p.Saved}
 }
 
 func receiptFrom(r lanternway.Receipt) Receipt { return Receipt{r.Peer, r.Signature[:]} }

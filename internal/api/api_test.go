@@ -47,6 +47,17 @@ func TestProvideFindWithdraw(t *testing.T) {
 		t.Errorf("found %s", found.body)
 	}
 
+	published := ask(t, owner, "GET /v1/published", "").is(t, 200)
+	checkDocument(t, "Published", published.body)
+	if p := decode[Published](t, published.body); p.Total != 1 || p.Publications[0].Key != s.Key || !p.Publications[0].Expires.Equal(s.Expires) {
+		t.Errorf("published %s", published.body)
+	}
+	held := ask(t, asker, "GET /v1/held?limit=2", "").is(t, 200)
+	checkDocument(t, "Held", held.body)
+	if h := decode[Held](t, held.body); len(h.Records) > 2 || h.Total < len(h.Records) {
+		t.Errorf("held %s", held.body)
+	}
+
 	checkDocument(t, "Saved", ask(t, owner, "DELETE "+sample, "").is(t, 200).body)
 	if gone := decode[Problem](t, ask(t, owner, "GET "+sample, "").is(t, 404).body); gone.Cost.Packets == 0 {
 		t.Error("a lookup that finds nothing reports no cost")
@@ -142,9 +153,12 @@ func TestRefusals(t *testing.T) {
 		{"PUT " + sample, `{"addresses": ["192.0.2.7:6881"]}`, "", 400},
 		{"PUT " + sample, `{"addresses": ["/dns/` + strings.Repeat("a", 2000) + `"]}`, "", 400},
 		{"PUT " + sample, strings.Repeat(" ", maxBody+1), "", 400},
+		{"GET /v1/published?limit=1001", "", "", 400},
+		{"GET /v1/held?limit=0", "", "", 400},
 		{"POST " + sample, "", "", 405},
 		{"GET /v2/status", "", "", 404},
 
+		{"GET /", "", "Host: evil.example", 403},
 		{"GET /v1/status", "", "Host: evil.example", 403},
 		{"GET /v1/status", "", "Host: 127.0.0.1.evil.example:7400", 403},
 		{"GET /v1/status", "", "Host: localhost:7400", 200},
@@ -203,12 +217,12 @@ func TestStatusTableAndMetrics(t *testing.T) {
 func TestRequestsWaitForTheNode(t *testing.T) {
 	server := listen(t)
 	time.AfterFunc(50*time.Millisecond, func() { server.Open(methods{"GET": describe}) })
-	ask(t, NewClient(server.URL()), "GET /", "").is(t, 200)
+	ask(t, NewClient(server.URL()), "GET /openapi.json", "").is(t, 200)
 }
 
-func TestOnlyLoopback(t *testing.T) {
+func TestOnlyLoopbackWithoutAToken(t *testing.T) {
 	for _, addr := range []string{"0.0.0.0:0", "[::]:0", "192.0.2.7:0", "7400"} {
-		if _, err := Listen(addr, slog.Default()); !errors.Is(err, lanternway.ErrInvalid) {
+		if _, err := Listen(addr, "", slog.Default()); !errors.Is(err, lanternway.ErrInvalid) {
 			t.Errorf("listening at %s: %v", addr, err)
 		}
 	}
@@ -258,7 +272,7 @@ func startNetwork(t *testing.T, nodes int) (*lanternway.Testnet, []*Client) {
 }
 
 func listen(t *testing.T) *Server {
-	server, err := Listen("127.0.0.1:0", slog.Default())
+	server, err := Listen("127.0.0.1:0", "", slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,8 +22,10 @@ import (
 // Report. A call that the node does not answer fails with [ErrNoNode].
 type Client struct {
 	// URL is where the node answers, such as http://127.0.0.1:7400.
-	URL  string
-	HTTP *http.Client
+	URL string
+	// Token is what a node on another machine asks for.
+	Token string
+	HTTP  *http.Client
 }
 
 // A Query is a [lanternway.Query] for a Client.
@@ -44,7 +46,7 @@ const (
 // NewClient returns a client for the node at a URL, or at host:port.
 func NewClient(at string) *Client {
 	if !strings.Contains(at, "://") {
-		at = "http://" + at
+		at = localURL(at)
 	}
 	// The zero Transport takes no proxy from the environment, as suits loopback.
 	transport := &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second}
@@ -120,6 +122,9 @@ func call[Reply any](ctx context.Context, c *Client, r request) (reply Reply, er
 	req, err := http.NewRequestWithContext(limited, r.method, c.URL+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return reply, invalid("%q is not the URL of a node", c.URL)
+	}
+	if c.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	response, err := c.HTTP.Do(req)
 	if err == nil {

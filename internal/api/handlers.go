@@ -100,32 +100,6 @@ func (h *handlers) lookUp(w http.ResponseWriter, r *http.Request, find func(lant
 	return nil
 }
 
-func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
-	s, network := h.node.Status(), h.node.Network()
-	status := Status{
-		Peer: h.node.Key(), Bootstrap: h.node.Contact().String(), Network: network.Name, NetworkID: network.ID(),
-		Role: s.Role, Listen: udpMultiaddr(h.node.Addr()), Addresses: each(s.Addresses, udpMultiaddr),
-		Contacts: s.Contacts, NetworkSize: s.NetworkSize,
-		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Published, Unsaved: s.Unsaved,
-		Time: h.node.Now().UTC(), UptimeSeconds: s.Uptime.Round(time.Millisecond).Seconds(),
-		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: s.Dropped, Unsent: s.Unsent,
-		PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
-	}
-	for purpose, sent := range s.Sent {
-		status.Sent[purpose] = Traffic(sent)
-	}
-	if s.DiskErr != nil {
-		status.DiskError = s.DiskErr.Error()
-	}
-	send(w, status)
-	return nil
-}
-
-func (h *handlers) table(w http.ResponseWriter, _ *http.Request) error {
-	send(w, Table{each(h.node.Contacts(), contactFrom)})
-	return nil
-}
-
 func readOffer(r io.Reader) (offer lanternway.Offer, err error) {
 	body, err := io.ReadAll(r)
 	if err != nil || len(bytes.TrimSpace(body)) == 0 {
@@ -159,10 +133,8 @@ func readOffer(r io.Reader) (offer lanternway.Offer, err error) {
 func readQuery(r *http.Request) (q lanternway.Query, early bool, err error) {
 	values := r.URL.Query()
 	q.Cursor = values.Get("cursor")
-	if s := values.Get("limit"); s != "" {
-		if q.Limit, err = strconv.Atoi(s); err != nil || q.Limit < 1 {
-			return q, false, invalid("a limit must be between 1 and %d", lanternway.MaxLimit)
-		}
+	if q.Limit, err = readLimit(r); err != nil {
+		return q, false, err
 	}
 	for name, flag := range map[string]*bool{"early": &early, "explain": &q.Explain} {
 		if s := values.Get(name); s != "" {
@@ -172,6 +144,18 @@ func readQuery(r *http.Request) (q lanternway.Query, early bool, err error) {
 		}
 	}
 	return q, early, nil
+}
+
+func readLimit(r *http.Request) (int, error) {
+	s := r.URL.Query().Get("limit")
+	if s == "" {
+		return lanternway.DefaultLimit, nil
+	}
+	limit, err := strconv.Atoi(s)
+	if err != nil || limit < 1 || limit > lanternway.MaxLimit {
+		return 0, invalid("a limit must be between 1 and %d", lanternway.MaxLimit)
+	}
+	return limit, nil
 }
 
 func (r Report) problem(err error) *Problem {

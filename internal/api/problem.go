@@ -40,6 +40,7 @@ var ErrNoNode = errors.New("no node to talk to")
 
 var (
 	errForbidden = errors.New("forbidden")
+	errToken     = errors.New("a token is needed")
 	errNoRoute   = errors.New("no such route")
 	errMethod    = errors.New("method not allowed")
 	errStarting  = errors.New("the node is still starting")
@@ -57,6 +58,7 @@ var kinds = []struct {
 }{
 	{lanternway.ErrInvalid, http.StatusBadRequest, "invalid", ""},
 	{errForbidden, http.StatusForbidden, "forbidden", ""},
+	{errToken, http.StatusUnauthorized, "token", "it is in the node's token file; send it as a bearer token, or set " + TokenVariable + " for the command"},
 	{errNoRoute, http.StatusNotFound, "no-route", "/openapi.json lists what there is"},
 	{errMethod, http.StatusMethodNotAllowed, "method", ""},
 	{lanternway.ErrNotFound, http.StatusNotFound, "not-found", ""},

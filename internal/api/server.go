@@ -6,18 +6,16 @@ import (
 	_ "embed"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
 	"net/http"
-	"net/netip"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/web"
 )
 
 const (
@@ -30,25 +28,29 @@ const (
 //go:embed openapi.json
 var openAPI []byte
 
-// A Server answers HTTP on loopback. It turns away other sites' pages, and
-// holds requests while the node starts.
+// A Server answers HTTP. It turns away other sites' pages, asks other machines
+// for its token, and holds requests while the node starts. The status page is
+// there from the first moment, so that it can say so.
 type Server struct {
 	http     http.Server
 	listener net.Listener
-	origins  http.CrossOriginProtection
+	door     door
 	open     chan struct{}
 	handler  http.Handler
 }
 
-// Listen starts a server at addr, which is host:port on loopback. It comes
-// before the node, so that nobody mints for a minute to hear of a taken port.
-func Listen(addr string, log *slog.Logger) (*Server, error) {
+// Listen starts a server at addr, which is host:port, and on loopback unless
+// there is a token. It comes before the node, so that nobody mints for a minute
+// to hear of a taken port.
+func Listen(addr, token string, log *slog.Logger) (*Server, error) {
 	host, port, err := net.SplitHostPort(strings.TrimSuffix(strings.TrimPrefix(addr, "http://"), "/"))
-	if host = cmp.Or(host, "127.0.0.1"); err != nil || !isLoopback(host) {
-		return nil, fmt.Errorf("%w: the API can publish in this node's name, so it listens only on a loopback address such as %s, not %q",
-			lanternway.ErrInvalid, DefaultAddr, addr)
+	if err != nil {
+		return nil, invalid("%q is not an address such as %s", addr, DefaultAddr)
 	}
-	s := &Server{open: make(chan struct{})}
+	if host = cmp.Or(host, "127.0.0.1"); token == "" && !isLoopback(host) {
+		return nil, invalid("%w, not %q", ErrExposed, addr)
+	}
+	s := &Server{door: door{token: token}, open: make(chan struct{})}
 	if s.listener, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
 		return nil, err
 	}
@@ -64,8 +66,8 @@ func Listen(addr string, log *slog.Logger) (*Server, error) {
 	return s, nil
 }
 
-// URL returns where s answers.
-func (s *Server) URL() string { return "http://" + s.listener.Addr().String() }
+// URL returns where s answers on this machine.
+func (s *Server) URL() string { return localURL(s.listener.Addr().String()) }
 
 // Open lets requests through to h. It may be called once.
 func (s *Server) Open(h http.Handler) {
@@ -90,6 +92,8 @@ func Routes(node *lanternway.Node) *http.ServeMux {
 	mux.Handle("/v1/providers/{key...}", methods{"GET": h.find, "PUT": h.provide, "DELETE": h.withdraw})
 	mux.Handle("/v1/peers/{key...}", methods{"GET": h.findPeer})
 	mux.Handle("/v1/status", methods{"GET": h.status})
+	mux.Handle("/v1/published", methods{"GET": h.published})
+	mux.Handle("/v1/held", methods{"GET": h.held})
 	mux.Handle("/v1/table", methods{"GET": h.table})
 	mux.Handle("/metrics", methods{"GET": h.metrics})
 	mux.Handle("/openapi.json", methods{"GET": describe})
@@ -100,32 +104,20 @@ func Routes(node *lanternway.Node) *http.ServeMux {
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	if err := s.admit(r); err != nil {
+	page, isPage := web.File(r)
+	switch err := s.door.admit(r); {
+	case isPage && (err == nil || errors.Is(err, errToken)):
+		page.ServeHTTP(w, r) // It holds nothing about the node, and asks for the token itself.
+	case err != nil:
 		fail(w, r, err)
-		return
+	default:
+		select {
+		case <-s.open:
+			s.handler.ServeHTTP(w, r)
+		case <-time.After(startWait):
+			fail(w, r, errStarting)
+		}
 	}
-	s.handler.ServeHTTP(w, r)
-}
-
-func (s *Server) admit(r *http.Request) error {
-	// A foreign name that leads here is a page that has rebound its DNS.
-	if !isLoopback((&url.URL{Host: r.Host}).Hostname()) {
-		return fmt.Errorf("%w: the Host must be localhost or a loopback address", errForbidden)
-	}
-	if s.origins.Check(r) != nil {
-		return fmt.Errorf("%w: another site's page may not change anything here", errForbidden)
-	}
-	select {
-	case <-s.open:
-		return nil
-	case <-time.After(startWait):
-		return errStarting
-	}
-}
-
-func isLoopback(host string) bool {
-	ip, err := netip.ParseAddr(host)
-	return err == nil && ip.IsLoopback() || strings.EqualFold(host, "localhost")
 }
 
 // methods are the handlers of one path. A handler that returns an error has
@@ -155,6 +147,9 @@ func fail(w http.ResponseWriter, r *http.Request, err error) {
 	p := ProblemOf(err)
 	p.Instance = r.URL.Path
 	w.Header().Set("Content-Type", "application/problem+json")
+	if p.Status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
 	w.WriteHeader(p.Status)
 	send(w, p)
 }

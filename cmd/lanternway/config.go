@@ -1,0 +1,117 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/files"
+)
+
+// systemConfig is the config file of the service that the Debian package installs.
+const systemConfig = "/etc/lanternway/config.toml"
+
+// configure sets the flags that the user has not, from the config file.
+func configure(flags *pflag.FlagSet) error {
+	path, named := flags.Lookup("config").Value.String(), flags.Changed("config")
+	// The usual file is about the usual node, and would be wrong for a devnet's.
+	if !named && (flags.Changed("data") || !exists(path)) {
+		return nil
+	}
+	return files.ReadConfig(path, func(setting, value string) error {
+		flag := flags.Lookup(strings.ReplaceAll(setting, "_", "-"))
+		if flag == nil || flag.Name == "config" || flag.Name == "help" {
+			return hintedError{fmt.Errorf("there is no setting called %q", setting), `the settings are the flags in "lanternway node --help"`}
+		}
+		if flag.Changed {
+			return nil
+		}
+		if namesPath(flag) && value != "" {
+			value = resolve(value, filepath.Dir(path))
+		}
+		if err := flag.Value.Set(value); err != nil {
+			return fmt.Errorf("%s cannot be %q: %w", setting, value, err)
+		}
+		return nil
+	})
+}
+
+// configuredAPI returns where the user's own node listens, or else the system's.
+func configuredAPI() (addr string, err error) {
+	addr = api.DefaultAddr
+	for _, path := range []string{defaultConfig(), systemConfig} {
+		if exists(path) {
+			err = files.ReadConfig(path, func(setting, value string) error {
+				if setting == "api" {
+					addr = value
+				}
+				return nil
+			})
+			break
+		}
+	}
+	return addr, err
+}
+
+func namesPath(flag *pflag.Flag) bool {
+	_, file := flag.Annotations[cobra.BashCompFilenameExt]
+	_, folder := flag.Annotations[cobra.BashCompSubdirsInDir]
+	return file || folder
+}
+
+// resolve returns what path means in a file in the given folder.
+func resolve(path, folder string) string {
+	if rest, ok := strings.CutPrefix(path, "~/"); ok {
+		if home, err := os.UserHomeDir(); err == nil {
+			return filepath.Join(home, rest)
+		}
+	}
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(folder, path)
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
+}
+
+// defaultConfig returns where this system keeps a user's settings, or "" if it has no such place.
+func defaultConfig() string {
+	base, err := os.UserConfigDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(base, "lanternway", "config.toml")
+}
+
+// defaultData is the same for a user's data.
+func defaultData() string {
+	var base string
+	var err error
+	switch runtime.GOOS {
+	case "windows":
+		// This is LocalAppData. An identity must not roam to the user's other machines.
+		base, err = os.UserCacheDir()
+	case "darwin":
+		base, err = os.UserConfigDir()
+	default:
+		if base = os.Getenv("XDG_DATA_HOME"); !filepath.IsAbs(base) {
+			base, err = os.UserHomeDir()
+			base = filepath.Join(base, ".local", "share")
+		}
+	}
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(base, "lanternway")
+}

@@ -1,0 +1,196 @@
+package api
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// A Finding is one thing about a node, in words for whoever runs it. The status
+// page and the status command both show these as they are.
+type Finding struct {
+	// Code is for scripts, since the words may change. docs/guides/troubleshooting.md lists them.
+	Code   string `json:"code"`
+	Level  Level  `json:"level"`
+	Title  string `json:"title"`
+	Detail string `json:"detail"`
+	// Fix says what to do, if there is anything.
+	Fix string `json:"fix,omitempty"`
+}
+
+// A Level is how much a Finding matters.
+type Level string
+
+const (
+	levelGood    Level = "good"
+	levelNote    Level = "note"    // it should pass by itself
+	levelWarning Level = "warning" // the node works, but less well than it could
+	levelProblem Level = "problem" // the node does not do its job
+)
+
+const (
+	// settling is how long a new node is given to show what it can do.
+	settling = 30 * time.Second
+	// farOff is the error in a clock that is worth a warning.
+	farOff = 2 * time.Minute
+)
+
+// A patient is all that a diagnosis goes by.
+type patient struct {
+	lanternway.Status
+	listen  netip.AddrPort
+	private bool
+}
+
+// checks each look for one thing, and return nil if they do not find it. The
+// first always finds something, and the rest go from grave to slight.
+var checks = []func(patient) *Finding{standing, badDisk, badClock, tooFewPeers, unsaved, unsent, otherVersion}
+
+func diagnose(p patient) (findings []Finding) {
+	for _, check := range checks {
+		if f := check(p); f != nil {
+			findings = append(findings, *f)
+		}
+	}
+	return findings
+}
+
+func standing(p patient) *Finding {
+	switch p.Role {
+	case lanternway.Joining:
+		return notJoined(p)
+	case lanternway.Client:
+		return unreachable(p)
+	case lanternway.CatchingUp:
+		return &Finding{
+			"catching-up", levelNote, "Reachable, and catching up",
+			"Other peers can reach this node. It is fetching the records that it should hold, and will then serve them.", "",
+		}
+	}
+	return &Finding{
+		"serving", levelGood, "Reachable and serving",
+		"Other peers can reach this node. It guides their lookups, and holds its share of their records.", "",
+	}
+}
+
+func notJoined(p patient) *Finding {
+	if p.BootstrapPeers == 0 {
+		return &Finding{
+			"alone", levelNote, "Waiting for the first members",
+			"This node was given no bootstrap peers, so it waits for others to come to it.",
+			fmt.Sprintf("If you are founding this network, open UDP port %d and add this node to the network file's bootstrap list. "+
+				"If you are joining, ask your community for a newer network file.", p.listen.Port()),
+		}
+	}
+	f := &Finding{
+		"no-peers", levelProblem, "Not connected", "No peer answers, so this node can neither publish nor look anything up. It keeps trying.",
+		"Check that this machine is online and that its firewall lets UDP out. If so, ask your community for a newer network file.",
+	}
+	if p.Uptime < settling {
+		f.Code, f.Level, f.Title = "joining", levelNote, "Joining"
+		f.Detail = "The node has just started. If no peer answers within a few seconds, something is wrong."
+	}
+	switch {
+	case p.ClockAhead.Abs() > network.Skew:
+		f.Detail, f.Fix = "Peers answer, but they refuse this node because of its clock.", "Put the clock right, as it says below."
+	case p.listen.Addr().IsLoopback() && !p.private:
+		f.Fix = fmt.Sprintf("The node listens only on loopback. Start it with --listen :%d.", p.listen.Port())
+	}
+	return f
+}
+
+func unreachable(p patient) *Finding {
+	if p.Uptime < settling {
+		return &Finding{
+			"probing", levelNote, "Connected", "Publishing and lookups work. The node is finding out whether strangers can reach it.",
+			fmt.Sprintf("If this lasts, forward UDP port %d on your router to this machine.", p.listen.Port()),
+		}
+	}
+	return &Finding{
+		"unreachable", levelWarning, "Connected, but not reachable",
+		"Publishing and lookups work. But strangers cannot reach this node, so it holds nothing for the community.",
+		fmt.Sprintf("Forward UDP port %d on your router to this machine, and let it through this machine's firewall. "+
+			"The node notices when the next stranger gets through.", p.listen.Port()),
+	}
+}
+
+func badDisk(p patient) *Finding {
+	if p.DiskErr == nil {
+		return nil
+	}
+	return &Finding{
+		"disk", levelProblem, "The disk is full or failing", fmt.Sprintf("The node takes no new records: %v.", p.DiskErr),
+		"Free some space on the disk that has the node's data folder. The node then carries on by itself.",
+	}
+}
+
+func badClock(p patient) *Finding {
+	if p.ClockAhead.Abs() <= farOff {
+		return nil
+	}
+	off, way := p.ClockAhead.Round(time.Second), "ahead of"
+	if off < 0 {
+		way = "behind"
+	}
+	return &Finding{
+		"clock", levelWarning, "The clock is wrong",
+		fmt.Sprintf("It is %v %s other peers' clocks. Records expire by it, and peers refuse a node that is %.0f minutes off.",
+			off.Abs(), way, network.Skew.Minutes()),
+		fmt.Sprintf("Turn on automatic time for this machine. If you cannot, add %v to the node's --clock-offset.", -off),
+	}
+}
+
+func tooFewPeers(p patient) *Finding {
+	if p.Role == lanternway.Joining || max(p.Contacts+1, p.NetworkSize) >= record.Quorum {
+		return nil
+	}
+	return &Finding{
+		"few-peers", levelWarning, "Too few peers",
+		fmt.Sprintf("It takes %d peers to save a record, and this node knows of %d, itself included.", record.Quorum, p.Contacts+1),
+		"Wait for more members to join. Only those whom strangers can reach count.",
+	}
+}
+
+// unsaved allows for the few records that are being renewed at any moment.
+func unsaved(p patient) *Finding {
+	if 10*p.Unsaved <= p.Published || p.Uptime < settling || p.Role == lanternway.Joining || tooFewPeers(p) != nil {
+		return nil
+	}
+	return &Finding{
+		"unsaved", levelNote, "Not everything is saved yet",
+		fmt.Sprintf("Receipts are missing for %d of this node's %d records. Others may not find those for now.", p.Unsaved, p.Published), "",
+	}
+}
+
+func unsent(p patient) *Finding {
+	var sent uint64
+	for _, t := range p.Sent {
+		sent += t.Packets
+	}
+	if !most(p.Unsent, sent) {
+		return nil
+	}
+	return &Finding{
+		"unsent", levelWarning, "Packets do not leave this machine",
+		fmt.Sprintf("The system has refused %d of the node's %d packets since it started.", p.Unsent, sent),
+		"Unless the machine has been offline, let lanternway send UDP through its firewall.",
+	}
+}
+
+// otherVersion is only a note, since anyone can send such packets.
+func otherVersion(p patient) *Finding {
+	if foreign := p.Dropped["other_version"]; !most(foreign, foreign+p.Received.Packets) {
+		return nil
+	}
+	return &Finding{
+		"version", levelNote, "Others may have moved on", "Most packets that arrive are not in this version of the protocol.",
+		"Ask your community which release of Lanternway it runs.",
+	}
+}
+
+// most reports whether part is most of whole, and too many to be chance.
+func most(part, whole uint64) bool { return part >= 20 && 2*part > whole }

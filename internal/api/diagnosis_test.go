@@ -1,0 +1,61 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway"
+)
+
+func TestDiagnosis(t *testing.T) {
+	guide, err := os.ReadFile("../../docs/guides/troubleshooting.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, tt := range []struct {
+		codes, says string
+		ail         func(*patient)
+	}{
+		{"serving", "", func(*patient) {}},
+		{"catching-up", "", func(p *patient) { p.Role = lanternway.CatchingUp }},
+		{"unreachable", "Forward UDP port 7533", func(p *patient) { p.Role = lanternway.Client }},
+		{"probing", "UDP port 7533", func(p *patient) { p.Role, p.Uptime = lanternway.Client, time.Second }},
+		{"joining", "", func(p *patient) { p.Role, p.Uptime = lanternway.Joining, time.Second }},
+		{"no-peers", "lets UDP out", func(p *patient) { p.Role, p.Contacts, p.NetworkSize, p.Unsaved = lanternway.Joining, 0, 0, 100 }},
+		{"no-peers", "--listen :1", func(p *patient) { p.Role, p.listen = lanternway.Joining, netip.MustParseAddrPort("127.0.0.1:1") }},
+		{"alone", "bootstrap list", func(p *patient) { p.Role, p.BootstrapPeers = lanternway.Joining, 0 }},
+		{"serving disk", "no space left", func(p *patient) { p.DiskErr = errors.New("no space left") }},
+		{"serving", "", func(p *patient) { p.ClockAhead = time.Minute }},
+		{"serving clock", "add -5m0s to", func(p *patient) { p.ClockAhead = 5 * time.Minute }},
+		{"no-peers clock", "because of its clock", func(p *patient) { p.Role, p.ClockAhead = lanternway.Joining, -time.Hour }},
+		{"serving few-peers", "knows of 7", func(p *patient) { p.Contacts, p.NetworkSize, p.Unsaved = 6, 7, 100 }},
+		{"serving", "", func(p *patient) { p.Unsaved = 8 }},
+		{"serving unsaved", "40 of this node's 100", func(p *patient) { p.Unsaved = 40 }},
+		{"serving unsent", "900 of the node's 1000", func(p *patient) { p.Unsent = 900 }},
+		{"serving version", "", func(p *patient) { p.Dropped = map[string]uint64{"other_version": 2000} }},
+	} {
+		p := patient{listen: netip.MustParseAddrPort("[::]:7533"), Status: lanternway.Status{
+			Role: lanternway.Serving, BootstrapPeers: 2, Contacts: 200, NetworkSize: 5000, Published: 100, Uptime: time.Hour,
+			Sent: map[string]lanternway.Traffic{"lookup": {Packets: 1000}}, Received: lanternway.Traffic{Packets: 1000},
+		}}
+		tt.ail(&p)
+		findings := diagnose(p)
+		codes := strings.Join(each(findings, func(f Finding) string { return f.Code }), " ")
+		if codes != tt.codes || !strings.Contains(fmt.Sprint(findings), tt.says) {
+			t.Errorf("got %v, want %s saying %q", findings, tt.codes, tt.says)
+		}
+		for _, f := range findings {
+			if f.Fix == "" && (f.Level == levelWarning || f.Level == levelProblem) {
+				t.Errorf("%s has no fix", f.Code)
+			}
+			if !strings.Contains(string(guide), "`"+f.Code+"`") {
+				t.Errorf("the troubleshooting guide lacks %s", f.Code)
+			}
+		}
+	}
+}

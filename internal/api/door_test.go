@@ -1,0 +1,47 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+func TestToken(t *testing.T) {
+	const here, elsewhere = "127.0.0.1:50000", "192.0.2.7:50000"
+	s := &Server{door: door{token: "sesame"}, open: make(chan struct{})}
+	s.Open(methods{"GET": describe, "PUT": describe})
+
+	for _, tt := range []struct {
+		from, request, header string
+		status                int
+	}{
+		{here, "GET http://localhost/v1/status", "", 200},
+		{here, "GET http://rebound.example/v1/status", "", 401},
+		{here, "GET http://proxy.example/v1/status", "Authorization: Bearer sesame", 200},
+		{elsewhere, "GET http://localhost/v1/status", "", 401},
+		{elsewhere, "GET http://nas/v1/status", "Authorization: Bearer sesam", 401},
+		{elsewhere, "GET http://nas/v1/status", "Authorization: Bearer ", 401},
+		{elsewhere, "GET http://nas/v1/status", "Cookie: token=sesame", 401},
+		{elsewhere, "GET http://nas/v1/status", "Authorization: bearer sesame", 200},
+		{elsewhere, "GET http://nas/v1/status", "Authorization: Basic a3VibzpzZXNhbWU=", 200},
+		{elsewhere, "GET http://nas/announce?token=sesame", "", 200},
+		{elsewhere, "PUT http://nas/v1/providers/x?token=sesame", "Origin: https://evil.example", 403},
+
+		// The page's own files are all that can be had without it.
+		{elsewhere, "GET http://nas/", "", 200},
+		{elsewhere, "GET http://nas/page/page.js", "", 200},
+		{elsewhere, "GET http://nas/page/../v1/status", "", 401},
+		{elsewhere, "PUT http://nas/", "", 401},
+	} {
+		method, url, _ := strings.Cut(tt.request, " ")
+		r, w := httptest.NewRequest(method, url, nil), httptest.NewRecorder()
+		if name, value, ok := strings.Cut(tt.header, ": "); ok {
+			r.Header.Set(name, value)
+		}
+		r.RemoteAddr = tt.from
+		if s.serve(w, r); w.Code != tt.status || (w.Code == http.StatusUnauthorized) != (w.Header().Get("WWW-Authenticate") == "Bearer") {
+			t.Errorf("%+v got %d, %v", tt, w.Code, w.Header())
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/version"
+)
+
+func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
+	s, network := h.node.Status(), h.node.Network()
+	status := Status{
+		Peer: h.node.Key(), Version: version.String(), Network: network.Name, NetworkID: network.ID(),
+		Bootstrap: h.node.Contact().String(), BootstrapPeers: s.BootstrapPeers,
+		Role: s.Role, Listen: udpMultiaddr(h.node.Addr()), Addresses: each(s.Addresses, udpMultiaddr),
+		Contacts: s.Contacts, NetworkSize: s.NetworkSize,
+		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Published, Unsaved: s.Unsaved,
+		Time: h.node.Now().UTC(), ClockAheadSeconds: s.ClockAhead.Round(time.Millisecond).Seconds(),
+		UptimeSeconds: s.Uptime.Round(time.Millisecond).Seconds(), MemoryBytes: memory(),
+		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: s.Dropped, Unsent: s.Unsent,
+		PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
+	}
+	for purpose, sent := range s.Sent {
+		status.Sent[purpose] = Traffic(sent)
+	}
+	if s.DiskErr != nil {
+		status.DiskError = s.DiskErr.Error()
+	}
+	status.Diagnosis = diagnose(patient{Status: s, listen: h.node.Addr(), private: network.Private})
+	send(w, status)
+	return nil
+}
+
+func (h *handlers) published(w http.ResponseWriter, r *http.Request) error {
+	limit, err := readLimit(r)
+	if err == nil {
+		first, total := h.node.PublishedSoonest(limit)
+		send(w, Published{each(first, publicationFrom), total})
+	}
+	return err
+}
+
+func (h *handlers) held(w http.ResponseWriter, r *http.Request) error {
+	limit, err := readLimit(r)
+	if err == nil {
+		first, total := h.node.HeldSoonest(limit)
+		send(w, Held{each(first, recordFrom), total})
+	}
+	return err
+}
+
+func (h *handlers) table(w http.ResponseWriter, _ *http.Request) error {
+	send(w, Table{each(h.node.Contacts(), contactFrom)})
+	return nil
+}
+
+// memory returns the process's private memory. Where the system does not say, the
+// runtime's own count stands in, though much of that has never been touched.
+func memory() uint64 {
+	var size, resident, shared uint64
+	statm, _ := os.ReadFile("/proc/self/statm")
+	if _, err := fmt.Sscan(string(statm), &size, &resident, &shared); err == nil {
+		return (resident - shared) * uint64(os.Getpagesize())
+	}
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	return m.Sys - m.HeapReleased
+}

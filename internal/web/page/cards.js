@@ -1,0 +1,105 @@
+// What the page says about the node, one function for each place.
+
+import { secondsUntil } from "./api.js";
+import { count, el, fact, figure, hostPort, noun, number, short, show, size, span, sum, wait } from "./show.js";
+
+// Joining is a burst, so a day's traffic is not guessed at before this many seconds.
+const typicalAfter = 3600;
+
+export function showFacts(s) {
+  show("network", s.network);
+  show("version", s.version);
+  show("bootstrap", s.bootstrap);
+  show("facts",
+    fact("Others see you at", s.addresses.map(hostPort).join(" and ") || "not known yet"),
+    fact("Listening on", `UDP port ${s.listen.split("/").at(-1)}`),
+    fact("Peer key", short(s.peer)),
+    fact("Up for", span(s.uptime_seconds)));
+}
+
+export function showHealth(s) {
+  // The size is an estimate, and more digits would only be noise.
+  const peers = Math.max(s.network_size, s.contacts + 1);
+  const rounded = peers.toLocaleString("en", { maximumSignificantDigits: 2, notation: peers < 1e6 ? "standard" : "compact", compactDisplay: "long" });
+  show("health",
+    s.role === "joining" ? figure("No peers", "in reach") : figure(`About ${rounded}`, noun(peers, "peer")),
+    el("dl.rows",
+      fact("Peers that you know", number(s.contacts)),
+      fact("Bad packets turned away", number(sum(Object.values(s.dropped))))));
+}
+
+export function showLastLookup(steps, took) {
+  const among = (...outcomes) => `${number(steps.filter((step) => outcomes.includes(step.outcome)).length)} of ${number(steps.length)}`;
+  show("last-lookup",
+    fact("Your last lookup took", wait(took)),
+    fact("Peers in it that stayed silent", among("silent")),
+    fact("Peers in it that were caught lying", among("lied", "impostor")));
+}
+
+export function showCost(s) {
+  const sent = sum(Object.values(s.sent).map((t) => t.bytes));
+  const all = sent + s.received.bytes;
+  show("cost",
+    s.uptime_seconds < typicalAfter
+      ? figure(size(all), "of traffic so far")
+      : figure(size((all / s.uptime_seconds) * 86400), "of traffic a day"),
+    shares(s.sent, sent),
+    el("dl.rows",
+      fact("Sent and received", `${size(sent)} and ${size(s.received.bytes)}`),
+      fact("Memory", `about ${size(s.memory_bytes)}`),
+      fact("Others’ records", size(s.held_bytes))));
+}
+
+const purposes = { lookup: "lookups", publish: "publishing", table: "upkeep", renewal: "renewals" };
+
+// shares draws what the node has sent, by purpose.
+function shares(byPurpose, total) {
+  const parts = Object.entries(byPurpose).filter(([, t]) => t.bytes > total / 200).sort(([, a], [, b]) => b.bytes - a.bytes);
+  const percent = (t) => Math.round((100 * t.bytes) / total);
+  const segment = ([, t]) => {
+    const part = el("span");
+    part.style.flexGrow = percent(t);
+    return part;
+  };
+  const label = ([purpose, t]) => el("li", el("i"), `${percent(t)}% ${purposes[purpose] ?? purpose}`);
+  return [el("div.bar", parts.map(segment)), el("ul.shares", { "aria-label": "Sent for" }, parts.map(label))];
+}
+
+export function showPublished({ publications, total }) {
+  const state = (p) => {
+    if (!p.saved) return el("span.alarm", "not saved yet");
+    return p.renew ? expiry(p, "renews within") : expiry(p);
+  };
+  show("published",
+    figure(number(total), noun(total, "key")),
+    el("ul.rows", publications.map((p) => el("li", lookUpButton("providers", p.key), state(p)))),
+    total === 0 && el("p.quiet", "Nothing yet but where to reach you. Try ", el("code", "lanternway provide FILE"), "."),
+    rest(total - publications.length));
+}
+
+export function showHeld({ records, total }) {
+  show("held",
+    figure(number(total), noun(total, "record")),
+    recordList(records),
+    rest(total - records.length, "These are only addresses, never anyone’s content."));
+}
+
+export function recordList(records) {
+  const row = (r) => el("li", lookUpButton("peers", r.owner), expiry(r), el("div.quiet", r.addresses.map((a) => el("code", a))));
+  return el("ul.rows.records", records.map(row));
+}
+
+function rest(more, remark) {
+  const words = [more > 0 && `And ${count(more, "other")}.`, remark].filter(Boolean).join(" ");
+  return words && el("p.small", words);
+}
+
+// lookUpButton is a key that search.js looks up when it is pressed.
+function lookUpButton(kind, key) {
+  return el("button", { "data-kind": kind, "data-key": key, title: `Look up ${key}` }, key.length > 20 ? `${short(key)}…${key.slice(-6)}` : key);
+}
+
+function expiry({ expires }, verb = "expires in") {
+  const left = secondsUntil(expires);
+  return el("time.quiet", { datetime: expires, title: new Date(expires).toLocaleString() }, left > 0 ? `${verb} ${span(left)}` : "expired");
+}

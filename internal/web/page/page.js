@@ -1,0 +1,88 @@
+// The page asks for the node's status while it is in view, and shows it.
+
+import { ask, hasToken, problemOf, setClock, useToken } from "./api.js";
+import { showCost, showFacts, showHealth, showHeld, showPublished } from "./cards.js";
+import { testOnce } from "./search.js";
+import { el, show } from "./show.js";
+
+const statusPeriod = 2000;
+// A list costs the node a pass over all its records, so lists are asked for
+// less often: this soon if their lengths have changed, and else this late.
+const listsSoon = 5000;
+const listsLate = 60_000;
+
+const node = document.getElementById("node");
+const unlock = document.getElementById("unlock");
+let lists = { at: -Infinity };
+let timer;
+
+async function refresh() {
+  clearTimeout(timer);
+  if (document.hidden) return;
+  try {
+    await showNode(await ask("v1/status"));
+  } catch {
+    showTrouble({
+      level: "problem",
+      title: "The node does not answer",
+      detail: "It has stopped, or cannot be reached from here. This page keeps trying.",
+      fix: "Start it again with “lanternway node”, or “systemctl start lanternway” if it is a service.",
+    });
+  }
+  clearTimeout(timer);
+  if (unlock.hidden) timer = setTimeout(refresh, statusPeriod);
+}
+
+async function showNode(status) {
+  unlock.hidden = problemOf(status) !== "token";
+  if (!unlock.hidden) {
+    const title = hasToken() ? "That is not the token" : "This node needs its token";
+    return showTrouble({ level: "note", title, detail: "You are on another machine than the node. The token is in the token file there." });
+  }
+  if (problemOf(status)) {
+    return showTrouble({ level: "note", title: "Waiting for the node", detail: `It says that ${status.detail}: ${status.hint}.` });
+  }
+
+  setClock(status.time);
+  showDiagnosis(status.diagnosis);
+  showFacts(status);
+  showHealth(status);
+  showCost(status);
+  node.hidden = false;
+  node.classList.remove("stale");
+  testOnce(status);
+
+  await refreshLists(status);
+  showPublished(lists.published);
+  showHeld(lists.held);
+}
+
+async function refreshLists(status) {
+  const lengths = [status.published, status.unsaved, status.held].join();
+  if (performance.now() - lists.at < (lengths === lists.lengths ? listsLate : listsSoon)) return;
+  const [published, held] = await Promise.all([ask("v1/published?limit=6"), ask("v1/held?limit=4")]);
+  lists = { published, held, lengths, at: performance.now() };
+}
+
+function showTrouble(finding) {
+  showDiagnosis([finding]);
+  node.classList.add("stale");
+}
+
+function showDiagnosis(findings) {
+  document.title = `${findings[0].title} · Lanternway`;
+  show("diagnosis", findings.map((f, i) =>
+    el(`div.finding.${f.level}`,
+      el(i === 0 ? "h1" : "h2", f.title),
+      el("p", f.detail),
+      f.fix && el("p.fix", el("strong", "What to do. "), f.fix))));
+}
+
+unlock.addEventListener("submit", (event) => {
+  event.preventDefault();
+  useToken(unlock.elements.token.value.trim());
+  unlock.reset();
+  refresh();
+});
+document.addEventListener("visibilitychange", refresh);
+refresh();

@@ -1,0 +1,70 @@
+// The search box, and what a lookup found.
+
+import { ask, problemOf } from "./api.js";
+import { recordList, showLastLookup } from "./cards.js";
+import { showPaths } from "./paths.js";
+import { count, el, show, size, wait } from "./show.js";
+
+const form = document.getElementById("search");
+const card = document.getElementById("lookup");
+let searches = 0;
+
+// testOnce looks for the node itself, as soon as there is something to find.
+// That shows whether the network works before the user has a key to try.
+export function testOnce(status) {
+  if (searches > 0 || status.role === "joining" || status.published === status.unsaved) return;
+  search("peers", status.peer, "As a test, you looked for yourself");
+}
+
+async function search(kind, key, title) {
+  const mine = ++searches;
+  card.ariaBusy = true;
+  show("answer", el("h3", "Looking…"));
+  const began = performance.now();
+  const reply = await ask(`v1/${kind}/${encodeURIComponent(key)}?explain=true`).catch(() => ({ type: "", detail: "the node does not answer" }));
+  const took = performance.now() - began;
+  if (mine !== searches) return;
+
+  card.ariaBusy = false;
+  if (reply.steps) showLastLookup(reply.steps, took);
+  show("answer", reply.records ? found(kind, reply, title) : failed(reply), reply.steps && effort(reply, took), reply.records && recordList(reply.records));
+  showPaths(reply.steps ?? []);
+}
+
+function found(kind, { records, next }, title) {
+  const providers = `${count(records.length, "peer")} ${records.length === 1 ? "has" : "have"} it`;
+  return el("h3", title ?? (kind === "peers" ? "Found that peer" : next ? `At least ${providers}` : providers));
+}
+
+function failed(problem) {
+  if (problemOf(problem) === "not-found") return el("h3", "Nobody has a live record of that");
+  if (problemOf(problem) === "invalid") return [el("h3", "That is not a key"), el("p.quiet", sentence(problem.detail.replace(/^.*?: /, "")))];
+  return [el("h3", "No answer"), el("p.quiet", [problem.detail, problem.hint].filter(Boolean).map(sentence).join(" "))];
+}
+
+const sentence = (words) => `${words[0].toUpperCase()}${words.slice(1)}.`;
+
+function effort({ records, steps, cost }, took) {
+  const paths = new Set(steps.map((s) => s.path).filter((path) => path >= 0)).size;
+  const asked = `${count(steps.length, "peer")} over ${count(paths, "path")}`;
+  return el("p.quiet", `${records ? "Found in" : "It took"} ${wait(took)}, asking ${asked}, for ${size(cost.bytes)}.`);
+}
+
+function choose(kind) {
+  form.elements.kind.value = kind;
+  form.elements.key.placeholder = kind === "peers" ? "Peer key" : "Hash, CID or magnet";
+}
+
+form.addEventListener("change", () => choose(form.elements.kind.value));
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  search(form.elements.kind.value, form.elements.key.value.trim());
+});
+document.addEventListener("click", (event) => {
+  const { kind, key } = event.target.dataset;
+  if (!key) return;
+  choose(kind);
+  form.elements.key.value = key;
+  form.requestSubmit();
+  card.scrollIntoView({ block: "nearest" });
+});

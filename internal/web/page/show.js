@@ -1,0 +1,58 @@
+// How things are put on the page. Strings only ever become text, never markup.
+
+// el makes an element from a name such as "p.small", with any attributes and
+// children. Children that are false or missing are left out.
+export const el = (name, ...rest) => make("http://www.w3.org/1999/xhtml", name, rest);
+export const svg = (name, ...rest) => make("http://www.w3.org/2000/svg", name, rest);
+
+function make(namespace, name, rest) {
+  const [tag, ...classes] = name.split(".");
+  const element = document.createElementNS(namespace, tag);
+  if (classes.length) element.classList.add(...classes);
+  for (const part of rest.flat().filter(Boolean)) {
+    if (part instanceof Node || typeof part !== "object") element.append(plain(part));
+    else for (const [key, value] of Object.entries(part)) element.setAttribute(key, plain(value));
+  }
+  return element;
+}
+
+// plain blanks out the invisible characters with which a stranger could reorder text.
+const plain = (part) => (typeof part === "string" ? part.replace(/[\p{Cc}\p{Cf}]/gu, "\uFFFD") : part);
+
+// show fills the element with that id. It leaves alone what has not changed,
+// so that the user's selection and focus outlast a refresh.
+export function show(id, ...children) {
+  const parent = document.getElementById(id);
+  const fresh = [...el("div", ...children).childNodes];
+  const old = [...parent.childNodes];
+  if (fresh.length !== old.length) parent.replaceChildren(...fresh);
+  else old.forEach((child, i) => child.isEqualNode(fresh[i]) || child.replaceWith(fresh[i]));
+}
+
+export const fact = (name, value) => el("div", el("dt", name), el("dd", value));
+export const figure = (value, words) => el("p.figure", el("strong", value), ` ${words}`);
+
+export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
+export const number = (n) => n.toLocaleString("en");
+export const noun = (n, word) => (n === 1 ? word : `${word}s`);
+export const count = (n, word) => `${number(n)} ${noun(n, word)}`;
+export const short = (key) => key.slice(0, 8);
+export const wait = (ms) => (ms < 1000 ? `${Math.ceil(ms)}\u00a0ms` : `${(ms / 1000).toFixed(1)}\u00a0s`);
+
+export function size(bytes) {
+  let unit = 0;
+  for (; bytes >= 999.5 && unit < 4; unit++) bytes /= 1000;
+  return `${bytes.toFixed(unit > 0 && bytes < 10 ? 1 : 0)}\u00a0${["B", "kB", "MB", "GB", "TB"][unit]}`;
+}
+
+export function span(seconds) {
+  const units = [[86400, "day"], [3600, "hour"], [60, "minute"]];
+  const [length, unit] = units.find(([length]) => seconds >= 2 * length) ?? [1, "second"];
+  return count(Math.max(Math.round(seconds / length), 0), unit);
+}
+
+// hostPort shortens the multiaddr of a UDP socket.
+export function hostPort(multiaddr) {
+  const [, family, host, , port] = multiaddr.split("/");
+  return family === "ip6" ? `[${host}]:${port}` : `${host}:${port}`;
+}
