@@ -7,6 +7,8 @@ DEBIAN += gcc:build-essential
 DEBIAN += ip:iproute2 nft:nftables
 # The BitTorrent clients that interop/ tests with.
 DEBIAN += aria2c:aria2 mktorrent:mktorrent transmission-daemon:transmission-daemon transmission-remote:transmission-cli
+# The status page is tried in a browser, and the Debian package and its unit in a throw-away root.
+DEBIAN += chromium:chromium dpkg-deb:dpkg systemd-analyze:systemd zip:zip
 
 # Go tools are pinned here and built into .tools, to keep them out of go.mod.
 LINT_VERSION := v2.15.0
@@ -22,7 +24,7 @@ FUZZTIME ?= 30s
 SEEDS ?= 1000
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test soak bench lint fmt fuzz packages help
+.PHONY: build test release screenshots soak bench lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -30,6 +32,16 @@ build: ## build the programs into bin/
 test: packages lint $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector
 	go test -race -timeout 15m ./...
 	$(if $(UNRACED),go test -timeout 15m $(UNRACED))
+	packaging/test
+
+release: ## build static binaries for each system, and Debian packages, into dist/
+	@.ci/install dpkg-deb:dpkg zip:zip
+	rm -rf dist
+	packaging/release dist
+
+screenshots: ## photograph the status page into out/screenshots/, and for the README
+	go test ./internal/web -count 1 -nodes 800 -screenshots $(abspath out/screenshots)
+	cp out/screenshots/readme-light.png out/screenshots/readme-dark.png docs/images/
 
 soak: build ## simulate every network that ever failed, then SEEDS more that are drawn at random
 	go test -timeout 0 ./lab/soak -large
@@ -65,4 +77,4 @@ $(LINT):
 	go test -C $(<D) -c -o $(abspath $@) && touch $@
 
 help:
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-12s %s\n", $$1, $$2 }' Makefile
