@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -19,7 +20,7 @@ type request struct {
 	timeout timer
 	errand  *errand
 	to      wire.Contact
-	sent    time.Time
+	asked   time.Time
 	done    func(*wire.Packet)
 }
 
@@ -44,24 +45,39 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 		p.askSelf(body, done)
 		return
 	}
+	// The wait for the upload cap counts as part of the round trip, as that for a
+	// slow line would. Otherwise walks would hedge, and lengthen the queue.
+	r := &request{errand: e, to: to, asked: p.now, done: done}
+	if !p.mustWait(limit.Requests) {
+		p.post(r, body)
+	} else if !p.holdBack(func() { p.post(r, body) }) {
+		// Silence would pass for evidence that the peer cannot be reached.
+		p.after(0, func() { done(busy(wire.Header{Sender: to.Key}, to)) })
+	}
+}
+
+func busy(h wire.Header, from wire.Contact) *wire.Packet {
+	return &wire.Packet{Header: h, Position: from.Position, Body: &wire.Refusal{Reason: wire.Busy}}
+}
+
+func (p *Peer) post(r *request, body wire.Request) {
 	id := p.rand.Uint64()
-	if !p.transmit(e, id, to, body) {
-		p.after(0, func() { done(nil) })
+	if !p.transmit(r.errand, id, r.to, body) {
+		p.after(0, func() { r.done(nil) })
 		return
 	}
-	for i := time.Duration(1); e.lossy && i <= repeats; i++ {
+	for i := time.Duration(1); r.errand.lossy && i <= repeats; i++ {
 		p.after(p.link.patience()*i/(repeats+1), func() {
-			if p.requests[id] != nil {
-				p.transmit(e, id, to, body)
+			if p.requests[id] != nil && !p.mustWait(limit.Requests) {
+				p.transmit(r.errand, id, r.to, body)
 			}
 		})
 	}
 
-	r := &request{errand: e, to: to, sent: p.now, done: done}
 	r.timeout.fire = func() {
 		delete(p.requests, id)
-		p.missed(to)
-		done(nil)
+		p.missed(r.to)
+		r.done(nil)
 	}
 	if p.requests == nil {
 		p.requests = requests{}
@@ -112,7 +128,7 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 		return errUnasked
 	}
 	h.Sender = r.to.Key
-	reply := &wire.Packet{Header: h, Position: r.to.Position, Body: &wire.Refusal{Reason: wire.Busy}}
+	reply := busy(h, r.to)
 	if !h.Busy {
 		var err error
 		if reply, err = p.codec.Open(h, datagram); err != nil {
@@ -132,7 +148,7 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 		r.done(nil)
 		return errBadWork
 	}
-	p.link.roundTrips.add(p.now.Sub(r.sent))
+	p.link.roundTrips.add(p.now.Sub(r.asked))
 	p.heardFrom(wire.Contact{ID: reply.From(), Addr: r.to.Addr}, reply)
 	r.done(reply)
 	return nil

@@ -138,12 +138,13 @@ func (p *Peer) startOver() {
 	p.join()
 }
 
-// whenJoined runs then once the peer has joined, unless c ends first.
+// whenJoined runs then once the peer has joined and has room for a walk, unless c
+// ends first.
 func (p *Peer) whenJoined(c *call, then func()) {
 	switch j := &p.joining; {
 	case c.over:
 	case j.joined:
-		then()
+		p.whenRoom(c, then)
 	default:
 		j.waiting = append(slices.DeleteFunc(j.waiting, func(w waitingCall) bool { return w.call.over }), waitingCall{c, then})
 	}

@@ -53,15 +53,14 @@ func (p *Peer) warn(message string, details ...any) {
 }
 
 // send completes packet, seals it for a peer and returns the datagram's length,
-// or 0 if there is no sealing it.
+// or 0 if there is no sealing it or no room for it.
 func (p *Peer) send(packet *wire.Packet, to identity.Key) int {
 	packet.Sender, packet.Position, packet.Serving = p.self.Key, p.self.Position, p.standing.reachable
 	packet.Salt, packet.Clock = p.rand.Uint64(), p.now
 	data, err := p.codec.Seal(p.out.spare(), packet, to)
-	if err != nil {
+	if err != nil || !p.emit(Datagram{packet.To, data, packet.Purpose}) {
 		return 0
 	}
-	p.emit(Datagram{packet.To, data, packet.Purpose})
 	return len(data)
 }
 
@@ -73,9 +72,14 @@ func (o *Output) spare() []byte {
 	return o.bytes[len(o.bytes):]
 }
 
-func (p *Peer) emit(d Datagram) {
+// emit is the only way out, so nothing gets round the upload cap.
+func (p *Peer) emit(d Datagram) bool {
+	if !p.pacing.uplink.Send(p.now, onWire(d.To, len(d.Data))) {
+		return false
+	}
 	p.out.bytes = p.out.bytes[:len(p.out.bytes)+len(d.Data)]
 	p.out.Datagrams = append(p.out.Datagrams, d)
 	p.counters.Sent[d.Purpose].add(d.To, len(d.Data))
 	p.standing.acquaintances.Add(p.now, p.door(d.To))
+	return true
 }

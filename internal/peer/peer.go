@@ -45,6 +45,9 @@ type Config struct {
 	Local []netip.AddrPort
 	// Quota is how many bytes of records to hold for others, or 0 for DefaultQuota.
 	Quota int
+	// UploadCap is how many bytes a second the peer may send, with their IP and
+	// UDP headers. It is at least limit.MinCap, or 0 for no cap.
+	UploadCap int
 	// Out receives everything that the peer wants done. Peers that are driven
 	// by one goroutine may share it.
 	Out *Output
@@ -69,6 +72,7 @@ type Peer struct {
 	counters Counters
 
 	gate   limit.Gate
+	pacing pacing
 	worked recent.Map[identity.Key, work]
 
 	table    *table.Table
@@ -105,6 +109,7 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	}
 	p.table = table.New(cfg.Self.Position, cfg.Rules.SubnetLimit, p.rand)
 	p.joining.bootstrap, p.joining.timer.fire = cfg.Bootstrap, p.join
+	p.pacing.uplink, p.pacing.timer.fire = limit.NewUplink(cfg.UploadCap), p.release
 	p.survey.timer.fire = p.searchCells
 	p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
 	p.repairing.partners = recent.New[identity.Key, partner](remembered)
@@ -154,7 +159,7 @@ func (p *Peer) Stop(now time.Time) {
 func (p *Peer) tick() {
 	p.checkLink()
 	p.checkStanding()
-	if p.joining.joined {
+	if p.joining.joined && !p.strained() {
 		p.checkTable()
 		p.checkRecords()
 	}

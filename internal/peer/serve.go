@@ -28,14 +28,17 @@ var (
 	errBadClock  = errors.New("dated too far from our clock")
 	errBadWork   = errors.New("no valid work")
 	errOverLimit = errors.New("over its source's share")
+	errOverCap   = errors.New("no room under the upload cap")
 )
 
 func (p *Peer) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byte) error {
 	if !p.gate.Admits(p.now, from) {
-		if p.gate.Notifies(p.now) {
-			p.emit(Datagram{from, p.codec.Busy(p.out.spare(), h), wire.ForTable})
-		}
+		p.turnAway(h, from)
 		return errOverLimit
+	}
+	if !p.pacing.uplink.Admits(p.now, from, wire.Amplification*len(datagram)) {
+		p.turnAway(h, from)
+		return errOverCap
 	}
 	request, err := p.codec.Open(h, datagram)
 	if err != nil {
@@ -49,6 +52,12 @@ func (p *Peer) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byt
 	err = p.answer(request, from, len(datagram))
 	p.gate.Charge(p.now, from, uint64(record.TagOf(h.Sender)), limit.Request+p.work()-before)
 	return err
+}
+
+func (p *Peer) turnAway(h wire.Header, from netip.AddrPort) {
+	if busy := p.codec.Busy(p.out.spare(), h); p.gate.Notifies(p.now) && p.pacing.uplink.Notifies(p.now, onWire(from, len(busy))) {
+		p.emit(Datagram{from, busy, wire.ForTable})
+	}
 }
 
 // work returns what the peer's cryptography has cost so far, but for handshakes.

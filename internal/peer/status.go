@@ -61,12 +61,16 @@ type Counters struct {
 type Traffic struct{ Packets, Bytes uint64 }
 
 func (t *Traffic) add(addr netip.AddrPort, payload int) {
-	headers := 20 + 8
-	if addr.Addr().Is6() {
-		headers = 40 + 8
-	}
 	t.Packets++
-	t.Bytes += uint64(headers + payload)
+	t.Bytes += uint64(onWire(addr, payload))
+}
+
+// onWire returns the size of a datagram with its IP and UDP headers.
+func onWire(addr netip.AddrPort, payload int) int {
+	if addr.Addr().Is6() {
+		return 40 + 8 + payload
+	}
+	return 20 + 8 + payload
 }
 
 func (t Traffic) plus(u Traffic) Traffic { return Traffic{t.Packets + u.Packets, t.Bytes + u.Bytes} }
@@ -88,6 +92,7 @@ var drops = [...]struct {
 	{"bad_clock", errBadClock},
 	{"bad_work", errBadWork},
 	{"over_limit", errOverLimit},
+	{"over_cap", errOverCap},
 }
 
 // Drops is how many reasons there are.

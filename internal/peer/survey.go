@@ -65,6 +65,10 @@ func (p *Peer) checkTable() {
 
 // searchCells searches one cell that is due, and comes back for the next.
 func (p *Peer) searchCells() {
+	if p.strained() {
+		p.timers.set(&p.survey.timer, p.now.Add(searchGap))
+		return
+	}
 	point, due := p.table.NextSearch()
 	if !due || p.offline() {
 		return

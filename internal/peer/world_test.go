@@ -37,6 +37,8 @@ type node struct {
 	secret  identity.Secret
 	contact wire.Contact
 	offset  time.Duration
+	// adjust, if set, changes the Config at each start.
+	adjust  func(*Config)
 	output  Output
 	wake    time.Time
 	results map[Call][]Result
@@ -83,6 +85,9 @@ func (n *node) start() *node { return n.startWith(n.w.nodes[0].contact) }
 func (n *node) startWith(bootstrap ...wire.Contact) *node {
 	cfg := Config{Rules: n.w.rules, Self: n.contact.ID, Keys: identity.NewKeyring(n.secret), Bootstrap: bootstrap, Local: []netip.AddrPort{n.contact.Addr}, Out: &n.output}
 	_, _ = n.w.rand.Read(cfg.Seed[:])
+	if n.adjust != nil {
+		n.adjust(&cfg)
+	}
 	var entries []Entry
 	for e, value := range n.saved {
 		entries = append(entries, Entry{e.Shelf, e.Key, value})

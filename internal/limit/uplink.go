@@ -1,0 +1,135 @@
+package limit
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/recent"
+)
+
+const (
+	// Window is the span over which an Uplink keeps its cap. It holds for every
+	// longer one too.
+	Window = 30 * time.Second
+	// MinCap is the least that a peer can join and look up with, in bytes a second.
+	MinCap = 20_000
+)
+
+// A Rank is how far ahead of the cap the peer may be for something to be sent.
+// So the lower ranks stop first, and leave what there is to the higher.
+type Rank time.Duration
+
+// The ranks. Strangers rank between heavy and light, by how much they have had.
+const (
+	heavy    = Rank(250 * time.Millisecond)
+	light    = Rank(750 * time.Millisecond)
+	NewWork  = Rank(time.Second)
+	Requests = Rank(1750 * time.Millisecond)
+	Anything = Rank(2 * time.Second)
+)
+
+const (
+	// A source grows heavier while it takes more than one part in fairShare of the
+	// cap, and its subnet at four times that. They can get no heavier than heaviest.
+	fairShare, heaviest = 64, 30 * time.Second
+	// Saying no may take one part in noticeShare.
+	noticeShare = 10
+	// walkBytes is about what one walk sends.
+	walkBytes = 16 << 10
+)
+
+// An Uplink keeps all that a peer sends under a cap. A nil Uplink has no cap.
+type Uplink struct {
+	rate                 time.Duration // in bytes a second, so as to divide by it
+	sent, notices, walks Debt
+	sources              recent.Map[netip.AddrPort, Debt]
+	subnets              recent.Map[network.Subnet, Debt]
+}
+
+// NewUplink returns an Uplink for so many bytes a second, or nil for 0.
+func NewUplink(limit int) *Uplink {
+	if limit == 0 {
+		return nil
+	}
+	// Bytes are earned a little more slowly, so that a burst fits in the window too.
+	const burst = time.Duration(Anything) + 100*time.Millisecond
+	return &Uplink{
+		rate:    time.Duration(float64(limit) * float64(Window) / float64(Window+burst)),
+		sources: recent.New[netip.AddrPort, Debt](sources / 4), subnets: recent.New[network.Subnet, Debt](sources / 4),
+	}
+}
+
+// Wait returns how long it is until something of the given rank may be sent.
+func (u *Uplink) Wait(now time.Time, r Rank) time.Duration {
+	if u == nil {
+		return 0
+	}
+	wait := u.sent.upTo(now, 2*time.Duration(Anything)) - time.Duration(r)
+	if r == NewWork {
+		wait = max(wait, u.walks.upTo(now, 2*time.Duration(Anything))-time.Duration(r))
+	}
+	return max(wait, 0)
+}
+
+// Send books a datagram, unless it would break the cap.
+func (u *Uplink) Send(now time.Time, bytes int) bool {
+	if u == nil {
+		return true
+	}
+	if u.Wait(now, Anything) > 0 {
+		return false
+	}
+	u.sent.Spend(now, u.time(bytes))
+	return true
+}
+
+// Begin books a walk. It sends little at first, so if only what is sent counted,
+// far more would begin than can finish.
+func (u *Uplink) Begin(now time.Time) {
+	if u != nil {
+		u.walks.Spend(now, u.time(walkBytes))
+	}
+}
+
+// Admits reports whether there is room to answer addr, and if so takes it that the
+// answer costs so many bytes. One source can use all that the others leave, and
+// no more.
+func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, bytes int) bool {
+	if u == nil {
+		return true
+	}
+	key := network.SubnetOf(addr.Addr())
+	source, _ := u.sources.Get(addr)
+	subnet, _ := u.subnets.Get(key)
+	weight := float64(source.upTo(now, heaviest)+subnet.upTo(now, heaviest)) / float64(2*heaviest)
+	if u.Wait(now, light-Rank(weight*float64(light-heavy))) > 0 {
+		return false
+	}
+	source.Spend(now, u.time(bytes)*fairShare)
+	subnet.Spend(now, u.time(bytes)*fairShare/4)
+	u.sources.Put(addr, source)
+	u.subnets.Put(key, subnet)
+	return true
+}
+
+// Notifies reports whether so many bytes may go on telling a stranger no.
+func (u *Uplink) Notifies(now time.Time, bytes int) bool {
+	if u == nil {
+		return true
+	}
+	if u.notices.upTo(now, 2*burst) >= burst {
+		return false
+	}
+	u.notices.Spend(now, u.time(bytes)*noticeShare)
+	return true
+}
+
+func (u *Uplink) time(bytes int) time.Duration { return time.Duration(bytes)*time.Second/u.rate + 1 }
+
+// upTo is Owed after forgiving all beyond most. That also keeps a clock that is
+// set back from silencing the peer.
+func (b *Debt) upTo(now time.Time, most time.Duration) time.Duration {
+	b.paid = min(b.paid, now.UnixNano()+int64(most))
+	return b.Owed(now)
+}
