@@ -1,0 +1,63 @@
+package portmap
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"time"
+
+	natpmp "github.com/jackpal/go-nat-pmp"
+)
+
+// natPMP speaks RFC 6886, where making a mapping, checking it and renewing it
+// are all the same small request.
+type natPMP struct {
+	route
+	port, external uint16
+}
+
+func (*natPMP) String() string { return "NAT-PMP" }
+
+func (n *natPMP) forward(ctx context.Context) (netip.AddrPort, error) {
+	client := n.client(patience)
+	address, err := await(ctx, client.GetExternalAddress)
+	if err != nil {
+		return netip.AddrPort{}, plain(err)
+	}
+	// This is seen through even if ctx ends, so that what it maps can be removed.
+	mapped, err := client.AddPortMappingWithDuration("udp", int(n.port), int(n.external), lease)
+	if err != nil {
+		return netip.AddrPort{}, plain(err)
+	}
+	if mapped.InternalPort != n.port || mapped.MappedExternalPort == 0 || mapped.PortMappingLifetimeInSeconds == 0 {
+		return netip.AddrPort{}, errors.New("its answer is not for the mapping that was asked")
+	}
+	n.external = mapped.MappedExternalPort
+	return netip.AddrPortFrom(netip.AddrFrom4(address.ExternalIPAddress), n.external), nil
+}
+
+func (n *natPMP) remove(context.Context) error {
+	_, err := n.client(farewell).AddPortMapping("udp", int(n.port), 0, 0)
+	return err
+}
+
+func (n *natPMP) client(timeout time.Duration) *natpmp.Client {
+	return natpmp.NewClientWithLocalAndTimeout(n.gateway.AsSlice(), n.self.AsSlice(), timeout)
+}
+
+// await stops waiting for call when ctx ends, which the library cannot do.
+func await[T any](ctx context.Context, call func() (*T, error)) (*T, error) {
+	var result *T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
