@@ -27,7 +27,7 @@ func (p *Peer) fill(multiaddrs [][]byte) (filled [][]byte) {
 	for _, m := range multiaddrs {
 		if family := blankIn(m); family < 0 {
 			filled = append(filled, m)
-		} else if a := p.standing.public[family]; a.IsValid() {
+		} else if a := p.standing.faces[family].public; a.IsValid() {
 			filled = append(filled, append(multiaddrOf(a.Addr()), m[len(anyIP[family]):]...))
 		}
 	}

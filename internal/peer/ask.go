@@ -45,6 +45,13 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 		p.askSelf(body, done)
 		return
 	}
+	if !p.canSend(to.Addr) {
+		p.after(0, func() {
+			p.missed(to)
+			done(nil)
+		})
+		return
+	}
 	// The wait for the upload cap counts as part of the round trip, as that for a
 	// slow line would. Otherwise walks would hedge, and lengthen the queue.
 	r := &request{errand: e, to: to, asked: p.now, done: done}
@@ -97,7 +104,7 @@ func (p *Peer) transmit(e *errand, id uint64, to wire.Contact, body wire.Request
 
 func (p *Peer) askSelf(body wire.Request, done func(*wire.Packet)) {
 	p.after(0, func() {
-		request := &wire.Packet{Header: wire.Header{Sender: p.self.Key}, Position: p.self.Position, Body: body}
+		request := &wire.Packet{Header: wire.Header{Sender: p.self.Key}, Position: p.self.Position, BothIPs: true, Body: body}
 		p.serve(inquiry{Packet: request, room: wire.Room(wire.MaxDatagram, netip.AddrPort{}), reply: func(reply wire.Body) {
 			request.Body = reply
 			done(request)

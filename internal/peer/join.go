@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/table"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -25,6 +26,9 @@ const (
 // were given, measure the network through them, then find our neighbours.
 type joining struct {
 	bootstrap, remembered []wire.Contact
+	// nearby are peers on our LAN, and met bounds how fast they are taken on.
+	nearby []wire.Contact
+	met    limit.Debt
 	// seeds are where searches start while the table is young.
 	seeds    []wire.Contact
 	timer    timer
@@ -60,7 +64,36 @@ func (p *Peer) join() {
 			"bootstrap", len(j.bootstrap), "remembered", len(j.remembered))
 	}
 	p.greet(known)
+	if j.trustsNearby() {
+		p.greet(j.nearby)
+	}
 }
+
+// Meet takes a peer that was found on the LAN, whose position need not be known.
+func (p *Peer) Meet(now time.Time, c wire.Contact) {
+	p.Wake(now)
+	j := &p.joining
+	if slices.Contains(j.nearby, c) || j.met.Owed(now) > greeted*time.Second {
+		return
+	}
+	j.met.Spend(now, time.Second)
+	j.nearby = append(j.nearby[max(len(j.nearby)-greeted+1, 0):], c)
+	switch {
+	case !j.joined && j.trustsNearby():
+		p.greet([]wire.Contact{c})
+	case j.joined && p.rules.Allows(c.Addr):
+		// It may have joined others than we did.
+		p.ping(c, func(reply *wire.Packet) {
+			if _, ok := bodyOf[*wire.Found](reply); ok {
+				p.findNeighbours(&wire.Contact{ID: reply.From(), Addr: c.Addr}, func() {})
+			}
+		})
+	}
+}
+
+// trustsNearby reports whether the peers that we were given have had their turn.
+// Anyone can sit on a café's LAN, and would always be the first to answer.
+func (j *joining) trustsNearby() bool { return j.alone || j.interval > minRetry }
 
 // greet makes seeds of those contacts that answer, and then starts the first surveys.
 func (p *Peer) greet(contacts []wire.Contact) {
@@ -70,9 +103,13 @@ func (p *Peer) greet(contacts []wire.Contact) {
 	for _, c := range contacts {
 		p.upkeep(c, &wire.Find{Point: keyspace.Point(p.rand.Uint64()), Want: keyspace.K / 2}, func(reply *wire.Packet) {
 			if found, ok := bodyOf[*wire.Found](reply); ok {
-				p.addSeed(wire.Contact{ID: reply.From(), Addr: c.Addr})
+				// One that strangers may not be told of can only show the way.
+				guide := !p.rules.Allows(c.Addr)
+				if !guide {
+					p.addSeed(wire.Contact{ID: reply.From(), Addr: c.Addr})
+				}
 				for _, l := range found.Leads {
-					if len(contacts) < enoughSeeds && p.rules.Allows(l.Addr) {
+					if (guide || len(contacts) < enoughSeeds) && p.rules.Allows(l.Addr) {
 						p.addSeed(l.Contact)
 					}
 				}
@@ -81,7 +118,7 @@ func (p *Peer) greet(contacts []wire.Contact) {
 					first = false
 					p.after(min(p.link.patience(), time.Duration(len(contacts)-1)*50*time.Millisecond), p.orient)
 				}
-			} else if reply == nil {
+			} else if reply == nil && p.rules.Allows(c.Addr) {
 				silent = append(silent, c)
 			}
 			if pending--; pending == 0 && len(j.seeds) > 0 && 4*len(silent) >= len(contacts) {
@@ -169,13 +206,15 @@ func leadsTo(contacts []wire.Contact) []wire.Lead {
 	return leads
 }
 
-// anyone returns a peer of our own choosing.
-func (p *Peer) anyone() (wire.Contact, bool) {
-	if c := p.table.Random(); c != nil && p.table.Neighbours() > 0 {
-		return *c, true
-	}
-	for _, c := range p.sample(p.joining.seeds, 1) {
+// anyone returns a peer of our own choosing, at an address of version v.
+func (p *Peer) anyone(v wire.IP) (wire.Contact, bool) {
+	if c, ok := p.table.Random(v); ok && p.table.Neighbours() > 0 {
 		return c, true
+	}
+	for _, c := range p.sample(p.joining.seeds, maxSeeds) {
+		if wire.IPOf(c.Addr) == v {
+			return c, true
+		}
 	}
 	return wire.Contact{}, false
 }

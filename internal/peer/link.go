@@ -41,7 +41,7 @@ func (p *Peer) comeBack(away time.Duration) {
 		return
 	}
 	p.inform("back after an absence", "away", away.Round(time.Second))
-	p.poll()
+	p.lookAround()
 	if away > staleAfter {
 		p.startOver()
 		return
@@ -63,14 +63,21 @@ func (p *Peer) heardFrom(c wire.Contact, reply *wire.Packet) {
 	if l.heard = p.now; away > offlineAfter {
 		p.comeBack(away)
 	}
-	p.standing.disputed = p.standing.disputed || reply.To != p.standing.address(reply.To).Get()
-	if !p.joining.joined {
+	// A peer at a private address sees us at one too, and is for nobody else to hear of.
+	if !p.rules.Allows(c.Addr) {
+		return
+	}
+	f := p.standing.face(c.Addr)
+	if f.works, f.disputed = true, f.disputed || reply.To != f.votes.Get(); !p.joining.joined {
 		return
 	}
 	if !reply.Serving {
-		p.table.Forget(c.ID)
+		p.table.Forget(c)
 	} else if p.table.Answered(c) {
 		p.welcome(c)
+	}
+	if found, ok := reply.Body.(*wire.Found); ok && p.rules.Allows(found.Also) && p.canSend(found.Also) {
+		p.table.Claims(c.ID, found.Also)
 	}
 	p.found(c)
 }

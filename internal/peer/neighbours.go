@@ -99,11 +99,13 @@ func (p *Peer) askAround(c wire.Contact) {
 }
 
 // announce shows our neighbours that we serve, and where.
-func (p *Peer) announce() {
+func (p *Peer) announce(v wire.IP) {
 	for c := range p.table.Outward(p.self.Position) {
 		if p.self.Position.Depth(c.Position) < p.table.Neighbourhood() {
 			break
 		}
-		p.askAround(*c)
+		if at, ok := p.table.At(c.ID, v); ok {
+			p.askAround(at)
+		}
 	}
 }

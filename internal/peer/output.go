@@ -55,7 +55,8 @@ func (p *Peer) warn(message string, details ...any) {
 // send completes packet, seals it for a peer and returns the datagram's length,
 // or 0 if there is no sealing it or no room for it.
 func (p *Peer) send(packet *wire.Packet, to identity.Key) int {
-	packet.Sender, packet.Position, packet.Serving = p.self.Key, p.self.Position, p.standing.reachable
+	packet.Sender, packet.Position, packet.Serving = p.self.Key, p.self.Position, p.standing.face(packet.To).open
+	packet.BothIPs = p.standing.faces[wire.IPv4].works && p.standing.faces[wire.IPv6].works
 	packet.Salt, packet.Clock = p.rand.Uint64(), p.now
 	data, err := p.codec.Seal(p.out.spare(), packet, to)
 	if err != nil || !p.emit(Datagram{packet.To, data, packet.Purpose}) {

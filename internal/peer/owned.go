@@ -178,8 +178,12 @@ func (p *Peer) renewAddresses() {
 	self := p.ownedUnder(record.AddressOf(p.self.Key))
 	self.Lifetime, self.Renew = min(p.rules.MaxLifetime, 24*time.Hour), true
 	for _, o := range p.owned.sorted() {
-		if o.Renew && !o.Withdraw && o.latest == nil && p.outOfDate(o) {
+		switch {
+		case !o.Renew || o.Withdraw || !p.outOfDate(o):
+		case o.latest == nil:
 			p.timers.set(&o.timer, p.now)
+		default:
+			p.standing.unannounced = true // It may be signed already, so it is looked at again.
 		}
 	}
 }

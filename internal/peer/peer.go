@@ -41,7 +41,8 @@ type Config struct {
 	// Bootstrap is whom to ask first. Their positions need not be known.
 	Bootstrap []wire.Contact
 	// Local are the machine's own addresses, with the port that the peer listens
-	// on. A peer that is seen at one of them is not behind a NAT.
+	// on. A peer that is seen at one of them is not behind a NAT, or behind
+	// one that forwards the port. The unspecified address stands for any.
 	Local []netip.AddrPort
 	// Quota is how many bytes of records to hold for others, or 0 for DefaultQuota.
 	Quota int
@@ -113,7 +114,8 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	p.survey.timer.fire = p.searchCells
 	p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
 	p.repairing.partners = recent.New[identity.Key, partner](remembered)
-	p.link.heard, p.standing.local = now, cfg.Local
+	p.link.heard = now
+	p.setLocal(cfg.Local)
 	p.every(table.Tick, p.tick)
 	p.every(savePeriod, p.savePeers)
 	p.every(sweepPeriod, p.sweep)

@@ -88,10 +88,13 @@ func (p *Peer) answer(request *wire.Packet, from netip.AddrPort, size int) error
 func (p *Peer) serve(q inquiry) {
 	switch m := q.Body.(type) {
 	case *wire.Find:
-		room, leads := q.room-wire.EmptyFoundSize, p.table.Leads(m.Point, 0, min(m.Want, keyspace.K))
-		q.reply(&wire.Found{Home: p.standing.reachable && p.ball().Has(m.Point), Leads: wire.Fit(leads, &room, wire.LeadSize)})
+		q.reply(p.serveFind(q, m))
 	case *wire.Get:
-		q.reply(p.serveGet(m, q.room))
+		answer := p.serveGet(m, q.room)
+		if q.cannotUse(answer.Leads) {
+			answer.Leads = p.replaceLeads(q, answer.Leads, m.Key.Point(p.network, m.Home), p.survey.radius)
+		}
+		q.reply(answer)
 	case *wire.Store:
 		p.serveStore(q, m)
 	case *wire.Fetch:
@@ -105,6 +108,18 @@ func (p *Peer) serve(q inquiry) {
 	case *wire.Pull:
 		p.servePull(q, m)
 	}
+}
+
+func (p *Peer) serveFind(q inquiry, m *wire.Find) *wire.Found {
+	room, leads := q.room-wire.EmptyFoundSize-wire.AlsoSize, p.table.Leads(m.Point, 0, min(m.Want, keyspace.K))
+	found := &wire.Found{
+		Home: p.standing.reachable && p.ball().Has(m.Point), Leads: wire.Fit(leads, &room, wire.LeadSize),
+		Also: p.standing.faces[wire.IPOf(q.from).Other()].address(),
+	}
+	if q.cannotUse(found.Leads) {
+		found.Leads = p.replaceLeads(q, found.Leads, m.Point, 0)
+	}
+	return found
 }
 
 func (p *Peer) serveGet(get *wire.Get, room int) *wire.Answer {

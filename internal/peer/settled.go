@@ -37,13 +37,14 @@ type Surroundings struct {
 func NewSettled(now time.Time, cfg Config, s Surroundings) *Peer {
 	p := newPeer(now, cfg)
 	p.settleTable(s)
-	p.standing.address(s.Address).Assume(s.Address)
-	p.standing.public[family(s.Address)] = s.Address
+	f := p.standing.face(s.Address)
+	f.votes.Assume(s.Address)
+	f.public, f.works = s.Address, true
 	if s.Reachable {
-		p.standing.reachable, p.standing.visited, p.repairing.caughtUp = true, now, true
+		f.open, f.visited, p.standing.reachable, p.repairing.caughtUp = true, now, true, true
 		p.settleKeeper(s)
 	} else {
-		p.standing.shut, p.standing.backoff, p.standing.nextProbe = 2, maxProbe, now.Add(p.jitter(maxProbe/2))
+		f.shut, f.backoff, f.nextProbe = 2, maxProbe, now.Add(p.jitter(maxProbe/2))
 	}
 	for _, owned := range s.Owned {
 		p.adopt(owned)

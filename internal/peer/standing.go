@@ -6,16 +6,11 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/limit"
-	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/reach"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
 const (
-	// probes is how many peers are asked at once to have a stranger ping us.
-	probes = 6
-	// Probing is repeated at intervals that double between these.
-	minProbe, maxProbe = 4 * time.Second, 10 * time.Minute
 	// maxPolls is how many peers are asked at once for our address. Past a burst
 	// of pollBurst, they are asked pollGap apart.
 	maxPolls, pollBurst, pollGap = 16, 256, 4 * time.Second
@@ -26,24 +21,41 @@ const (
 // standing is how the peer looks from outside.
 type standing struct {
 	local []netip.AddrPort
-	// votes and public are by IP version. public outlasts a vote in turmoil.
-	votes  [2]reach.Address
-	public [2]netip.AddrPort
-	// disputed says that a reply since the last tick showed another address.
-	disputed bool
-	polls    int
-	polled   limit.Debt
+	faces [2]face // by IP version
+	// unannounced says that a record may have been signed with an old address.
+	unannounced bool
+
+	polls  int
+	polled limit.Debt
 	// ahead is how our clock compared with those of the last peers polled.
 	ahead  []time.Duration
 	warned time.Time
 
-	// reachable says that strangers can get through, so the peer serves.
+	// reachable says that a face is open, so the peer serves.
 	reachable     bool
 	acquaintances reach.Acquaintances
-	// visited is when a stranger last did.
-	visited time.Time
-	// shut counts the rounds of probes in a row that failed to.
-	shut      int
+}
+
+// A face is how the peer looks in one IP version. A home often lets strangers
+// through in one and not in the other.
+type face struct {
+	ip wire.IP
+	// routed says that the machine has an address to reach others from, and works
+	// that one of them has answered.
+	routed, works bool
+	// disputed says that a reply since the last tick showed another address.
+	disputed bool
+	votes    reach.Address
+	// public outlasts a vote in turmoil. guess is a local address that may be it.
+	public, guess netip.AddrPort
+
+	// open says that strangers can get through, and assumed that none has shown it.
+	open, assumed bool
+	// shut counts the rounds of probes in a row that no stranger came of, and
+	// changes the events that made earlier rounds meaningless.
+	shut, changes uint8
+	// visited is when a stranger last came.
+	visited   time.Time
 	nextProbe time.Time
 	backoff   time.Duration
 }
@@ -52,26 +64,57 @@ type standing struct {
 // has been talked into forwarding a port. That address then counts as local.
 func (p *Peer) SetLocal(now time.Time, local []netip.AddrPort) {
 	p.Wake(now)
-	p.standing.local, p.standing.disputed = local, true
-	p.probeAfresh()
+	p.setLocal(local)
+	for f := range p.standing.inUse {
+		if f.public.IsValid() && !p.canSend(f.public) {
+			p.setOpen(f, false)
+			*f = face{ip: f.ip, changes: f.changes + 1}
+			p.renewAddresses()
+		} else {
+			f.disputed = true
+			p.probeAfresh(f)
+		}
+	}
+	if !p.joining.joined {
+		p.joining.interval = 0
+		p.join()
+	}
 }
 
 func (p *Peer) checkStanding() {
 	s := &p.standing
-	if s.disputed || p.now.Sub(p.link.heard) > offlineAfter/4 {
-		s.disputed = false
-		p.poll()
+	if s.unannounced {
+		s.unannounced = false
+		p.renewAddresses()
 	}
-	if p.now.Sub(s.visited) > reach.Memory && !p.now.Before(s.nextProbe) {
-		p.probe()
+	for f := range s.inUse {
+		p.checkFace(f)
+	}
+}
+
+func (p *Peer) checkFace(f *face) {
+	// Only a poll shows a new address in a version that the table has no other use for.
+	if f.disputed || p.now.Sub(p.link.heard) > offlineAfter/4 || p.standing.faces[f.ip.Other()].works {
+		f.disputed = false
+		p.poll(f)
+	}
+	if p.now.Sub(f.visited) > reach.Memory && !p.now.Before(f.nextProbe) {
+		p.probe(f)
+	}
+}
+
+// lookAround finds out whether the peer is still where it was.
+func (p *Peer) lookAround() {
+	for f := range p.standing.inUse {
+		p.poll(f)
 	}
 }
 
 // poll asks a peer of our choosing how it sees us, and more while that is in
 // doubt. Other replies say so too, but liars can arrange to send most of those.
-func (p *Peer) poll() {
+func (p *Peer) poll(f *face) {
 	s := &p.standing
-	voter, ok := p.anyone()
+	voter, ok := p.anyone(f.ip)
 	if !ok || s.polls == maxPolls || s.polled.Owed(p.now) > pollBurst*pollGap {
 		return
 	}
@@ -79,44 +122,50 @@ func (p *Peer) poll() {
 	s.polled.Spend(p.now, pollGap)
 	p.ping(voter, func(reply *wire.Packet) {
 		s.polls--
-		if _, ok := bodyOf[*wire.Found](reply); !ok {
+		if _, ok := bodyOf[*wire.Found](reply); !ok || wire.IPOf(reply.To) != f.ip {
 			return
 		}
 		p.compareClocks(reply)
-		votes := s.address(reply.To)
-		if votes.Vote(reply.To); votes.Unsure() {
-			p.poll()
-			p.poll()
+		if f.votes.Vote(reply.To); f.votes.Unsure() {
+			p.poll(f)
+			p.poll(f)
 		}
-		if seen, public := votes.Get(), &s.public[family(reply.To)]; seen.Addr().IsValid() && seen != *public && !votes.Unsure() {
-			p.moved(public, seen)
+		if seen := f.votes.Get(); seen.Addr().IsValid() && seen != f.public && !f.votes.Unsure() {
+			p.moved(f, seen)
 		}
 	})
 }
 
-func (p *Peer) moved(public *netip.AddrPort, to netip.AddrPort) {
-	first := !public.IsValid()
-	*public = to
+func (p *Peer) moved(f *face, to netip.AddrPort) {
+	first := !f.public.IsValid()
+	f.public = to
 	p.inform("this node's public address is known", "address", to)
 	p.renewAddresses()
 	if !first {
-		p.standing.visited = time.Time{}
-		p.announce()
+		f.visited = time.Time{}
+		p.announce(f.ip)
 	}
-	p.probeAfresh()
+	p.probeAfresh(f)
 }
 
-func (s *standing) address(of netip.AddrPort) *reach.Address { return &s.votes[family(of)] }
+func (s *standing) face(of netip.AddrPort) *face { return &s.faces[wire.IPOf(of)] }
 
-func family(addr netip.AddrPort) int {
-	if addr.Addr().Is4() {
-		return 0
+// inUse yields the faces that are worth any upkeep.
+func (s *standing) inUse(yield func(*face) bool) {
+	for i := range s.faces {
+		if f := &s.faces[i]; (f.routed || f.works) && !yield(f) {
+			return
+		}
 	}
-	return 1
 }
 
-func (s *standing) addresses() []netip.AddrPort {
-	return slices.DeleteFunc(slices.Clone(s.public[:]), func(a netip.AddrPort) bool { return !a.IsValid() })
+func (s *standing) addresses() (public []netip.AddrPort) {
+	for f := range s.inUse {
+		if f.public.IsValid() {
+			public = append(public, f.public)
+		}
+	}
+	return public
 }
 
 func (p *Peer) compareClocks(reply *wire.Packet) {
@@ -133,108 +182,4 @@ func (s *standing) clockAhead() time.Duration {
 		return 0
 	}
 	return slices.Sorted(slices.Values(s.ahead))[len(s.ahead)/2]
-}
-
-// door returns what a NAT may let in once we have sent to addr. Some let in every
-// port of that host, but in a private network peers often share one.
-func (p *Peer) door(addr netip.AddrPort) netip.AddrPort {
-	if p.rules.Private {
-		return addr
-	}
-	return netip.AddrPortFrom(addr.Addr(), 0)
-}
-
-// visitedFrom takes an authentic request. Nobody can fake getting through.
-func (p *Peer) visitedFrom(addr netip.AddrPort) {
-	if s := &p.standing; !s.acquaintances.Has(p.door(addr)) && p.rules.Allows(addr) {
-		s.visited, s.shut, s.backoff = p.now, 0, 0
-		p.setReachable(true)
-	}
-}
-
-func (p *Peer) setReachable(reachable bool) {
-	if p.standing.reachable == reachable {
-		return
-	}
-	if p.standing.reachable = reachable; !reachable {
-		p.warn("strangers can no longer reach this node, so it goes on as a client")
-		p.fallBehind()
-		return
-	}
-	p.inform("strangers can reach this node, so it serves")
-	if p.joining.joined {
-		p.announce()
-		p.catchUp()
-	}
-}
-
-func (p *Peer) probeAfresh() {
-	p.standing.shut, p.standing.backoff, p.standing.nextProbe = 0, 0, p.now
-	p.checkStanding()
-}
-
-// probe asks a few peers to have others ping us. Any that arrives from a stranger
-// settles the matter in visitedFrom; this judges what it means if none does.
-func (p *Peer) probe() {
-	s := &p.standing
-	if _, ok := p.anyone(); !ok {
-		return
-	}
-	s.backoff = min(max(2*s.backoff, minProbe), maxProbe)
-	s.nextProbe = p.now.Add(s.backoff)
-
-	var introduced []netip.AddrPort
-	strangers := func() int {
-		return len(slices.DeleteFunc(slices.Clone(introduced), func(a netip.AddrPort) bool { return s.acquaintances.Has(p.door(a)) }))
-	}
-	answered, judgement := 0, new(timer)
-	judgement.fire = func() { p.judgeProbes(answered, strangers()) }
-	p.timers.set(judgement, p.now.Add(2*lookup.LongWait(p.link.patience())))
-	for range probes {
-		c, _ := p.anyone()
-		p.upkeep(c, &wire.Probe{}, func(reply *wire.Packet) {
-			found, ok := bodyOf[*wire.Found](reply)
-			if !ok {
-				return
-			}
-			if answered++; len(found.Leads) > 0 {
-				introduced = append(introduced, found.Leads[0].Addr)
-			}
-			if judgement.running() && 2*(answered-strangers()) >= probes {
-				p.timers.set(judgement, p.now) // The rest cannot change it.
-			}
-		})
-	}
-}
-
-func (p *Peer) judgeProbes(answered, strangers int) {
-	switch s := &p.standing; {
-	case p.now.Sub(s.visited) < reach.Memory || answered == 0:
-	case 2*strangers > answered:
-		if s.shut++; s.shut > 1 {
-			p.setReachable(false)
-		}
-	case s.shut == 0 && slices.ContainsFunc(s.addresses(), func(a netip.AddrPort) bool { return slices.Contains(s.local, a) }):
-		// The network is too small to have a stranger in it, and no NAT is in sight.
-		p.setReachable(true)
-	}
-}
-
-func (p *Peer) serveProbe(q inquiry) {
-	found, third := new(wire.Found), p.table.Random()
-	if third != nil && third.Key != q.Sender && q.room >= wire.EmptyFoundSize+wire.LeadSize(wire.Lead{Contact: *third})+wire.PingSize {
-		found.Leads = []wire.Lead{{Contact: *third}}
-		p.upkeep(*third, &wire.Introduce{Contact: q.asker()}, ignore)
-	}
-	q.Serving = false // The allowance for a ping is spent.
-	q.reply(found)
-}
-
-func (p *Peer) serveIntroduce(q inquiry, m *wire.Introduce) {
-	if p.rules.Allows(m.Contact.Addr) && q.room >= wire.PingSize {
-		// Its reply is of no use to us, and would cost a puzzle check.
-		p.send(&wire.Packet{Header: wire.Header{ID: p.rand.Uint64()}, Purpose: wire.ForTable, To: m.Contact.Addr, Body: &wire.Find{}}, m.Contact.Key)
-	}
-	q.Serving = false
-	q.reply(&wire.Found{})
 }

@@ -37,6 +37,10 @@ type node struct {
 	secret  identity.Secret
 	contact wire.Contact
 	offset  time.Duration
+	// also is its address in the other IP version, if it has one.
+	also netip.AddrPort
+	// lets, if set, says from where datagrams get through to it.
+	lets func(from netip.AddrPort) bool
 	// adjust, if set, changes the Config at each start.
 	adjust  func(*Config)
 	output  Output
@@ -85,6 +89,9 @@ func (n *node) start() *node { return n.startWith(n.w.nodes[0].contact) }
 func (n *node) startWith(bootstrap ...wire.Contact) *node {
 	cfg := Config{Rules: n.w.rules, Self: n.contact.ID, Keys: identity.NewKeyring(n.secret), Bootstrap: bootstrap, Local: []netip.AddrPort{n.contact.Addr}, Out: &n.output}
 	_, _ = n.w.rand.Read(cfg.Seed[:])
+	if n.also.IsValid() {
+		cfg.Local = append(cfg.Local, n.also)
+	}
 	if n.adjust != nil {
 		n.adjust(&cfg)
 	}
@@ -119,10 +126,18 @@ func (n *node) later(d time.Duration, f func()) {
 	})
 }
 
+// addressFor returns n's address in the IP version of to, which is invalid if it has none.
+func (n *node) addressFor(to netip.AddrPort) netip.AddrPort {
+	if wire.IPOf(to) == wire.IPOf(n.contact.Addr) {
+		return n.contact.Addr
+	}
+	return n.also
+}
+
 func (n *node) drain() {
 	for _, d := range n.output.Datagrams {
 		if d.Data = slices.Clone(d.Data); n.w.tap == nil || n.w.tap(n, d) {
-			n.w.deliver(n.contact.Addr, d.To, d.Data)
+			n.w.deliver(n.addressFor(d.To), d.To, d.Data)
 		}
 	}
 	if len(n.unsynced) == 0 && len(n.output.Writes) > 0 {
@@ -201,7 +216,7 @@ func (n *node) expect(key record.Key, want ...record.Record) {
 func (w *world) deliver(from, to netip.AddrPort, datagram []byte) {
 	w.after(oneWay, func() {
 		for _, n := range w.nodes {
-			if n.contact.Addr == to && n.Peer != nil {
+			if n.addressFor(to) == to && from.IsValid() && n.Peer != nil && (n.lets == nil || n.lets(from)) {
 				n.Receive(n.clock(), from, datagram)
 				n.drain()
 			}

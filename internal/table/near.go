@@ -12,11 +12,27 @@ import (
 // it come first, in random order, so that askers who follow only the first few
 // do not all lean on the same ones. The rest follow in order of distance.
 func (t *Table) Leads(point keyspace.Point, radius keyspace.Distance, n int) []wire.Lead {
+	return t.leads(point, radius, n, nil)
+}
+
+// LeadsIn is Leads for someone who has only one IP version.
+func (t *Table) LeadsIn(v wire.IP, point keyspace.Point, radius keyspace.Distance, n int) []wire.Lead {
+	return t.leads(point, radius, n, &v)
+}
+
+func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, only *wire.IP) []wire.Lead {
 	if n == 0 {
 		return nil
 	}
 	near, inside := make([]*slot, 0, 64), 0
 	for s := range t.outward(point) {
+		if only != nil {
+			c, ok := t.in(s, *only, serves)
+			if !ok {
+				continue
+			}
+			s = &slot{contact: &c, shared: s.shared}
+		}
 		if point.To(s.contact.Position) < radius {
 			inside++
 		} else if len(near) >= n {
@@ -43,12 +59,14 @@ func (t *Table) Outward(point keyspace.Point) iter.Seq[*wire.Contact] {
 	}
 }
 
-// Random returns any contact, or nil if there is none.
-func (t *Table) Random() *wire.Contact {
-	for c := range t.Outward(keyspace.Point(t.rand.Uint64())) {
-		return c
+// Random returns any contact that answers in IP version v.
+func (t *Table) Random(v wire.IP) (wire.Contact, bool) {
+	for s := range t.outward(keyspace.Point(t.rand.Uint64())) {
+		if c, ok := t.in(s, v, answers); ok {
+			return c, true
+		}
 	}
-	return nil
+	return wire.Contact{}, false
 }
 
 // Reach returns how far a key can be from the peer for it to be among the n

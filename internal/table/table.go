@@ -46,6 +46,7 @@ type Table struct {
 	// buckets are by depth shared with self, and their cells in order of position.
 	buckets    [][]slot
 	neighbours []slot // in order of position
+	twins      map[identity.ID]twin
 }
 
 // A slot is kept to 24 bytes, for the sake of simulations with billions.
@@ -129,7 +130,7 @@ func (t *Table) Has(id identity.ID) (wire.Contact, bool) {
 // has moved or was silent. Nobody gets into a cell by asking.
 func (t *Table) Wants(c wire.Contact) bool {
 	if s := t.find(c.ID); s != nil {
-		return s.contact.Addr != c.Addr || s.strikes > 0
+		return s.contact.Addr != c.Addr && !t.twins[c.ID].servesAt(c.Addr) || s.strikes > 0
 	}
 	return t.cell(c.Position) == nil && t.hasRoomFor(&c)
 }
@@ -141,6 +142,8 @@ func (t *Table) Answered(c wire.Contact) (neighbour bool) {
 	switch s := t.find(c.ID); {
 	case s != nil && s.contact.Addr == c.Addr:
 		s.strikes, s.check = 0, t.checkPeriod()
+	case s != nil && s.strikes == 0 && s.isTwin(c.Addr):
+		t.setTwin(c.ID, twin{c.Addr, t.checkPeriod(), serves})
 	case s != nil:
 		if t.subnetHasRoom(&c, s) {
 			t.seat(s, new(c))

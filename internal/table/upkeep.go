@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -34,7 +33,7 @@ func (t *Table) Due(n int) (due []wire.Contact) {
 			due = append(due, *s.contact)
 		}
 	}
-	return due
+	return t.twinsDue(due, n)
 }
 
 // NextSearch returns the secret point of a cell that is due for a search, and
@@ -68,6 +67,9 @@ func (t *Table) NextSearch() (keyspace.Point, bool) {
 // cost it its place.
 func (t *Table) Silent(c wire.Contact) (dropped bool) {
 	s := t.find(c.ID)
+	if w, ok := t.twins[c.ID]; ok && w.addr == c.Addr && w.state != claimed {
+		t.twins[c.ID] = twin{w.addr, 1, claimed}
+	}
 	// A burst of requests that were lost together is one strike.
 	if s == nil || s.contact.Addr != c.Addr || s.strikes > 0 && s.check > 0 {
 		return false
@@ -79,9 +81,13 @@ func (t *Table) Silent(c wire.Contact) (dropped bool) {
 	return false
 }
 
-// Forget drops a peer that no longer asks to be in tables.
-func (t *Table) Forget(id identity.ID) {
-	if s := t.find(id); s != nil {
+// Forget drops a peer that no longer asks to be in tables at c's address.
+func (t *Table) Forget(c wire.Contact) {
+	switch s := t.find(c.ID); {
+	case s == nil:
+	case s.isTwin(c.Addr):
+		t.setTwin(c.ID, twin{c.Addr, t.checkPeriod(), answers})
+	default:
 		t.drop(s)
 	}
 }

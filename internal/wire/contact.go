@@ -13,6 +13,26 @@ type Contact struct {
 	Addr netip.AddrPort
 }
 
+// An IP is a version of the Internet Protocol.
+type IP uint8
+
+// The versions, which serve as indexes.
+const (
+	IPv4 IP = iota
+	IPv6
+)
+
+// IPOf returns the version of addr.
+func IPOf(addr netip.AddrPort) IP {
+	if addr.Addr().Is4() {
+		return IPv4
+	}
+	return IPv6
+}
+
+// Other returns the version that v is not.
+func (v IP) Other() IP { return 1 - v }
+
 // A Lead is a contact as one peer recommends it to another.
 type Lead struct {
 	Contact

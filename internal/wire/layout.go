@@ -53,7 +53,7 @@ func (*Compared) kind() kind  { return kindCompared }
 func (*Pull) kind() kind      { return kindPull }
 func (*Pulled) kind() kind    { return kindPulled }
 
-func (m *Find) replySize(addr int) int { return EmptyFoundSize + m.Want*(leadSize+addr) }
+func (m *Find) replySize(addr int) int { return EmptyFoundSize + AlsoSize + m.Want*(leadSize+addr) }
 func (*Get) replySize(int) int         { return MaxDatagram }
 func (*Store) replySize(int) int       { return EmptyStoredSize + record.MaxSize }
 func (*Fetch) replySize(int) int       { return MaxDatagram }
@@ -72,7 +72,7 @@ func (p *Packet) code(c *coder) {
 	}
 	number(c, &k, 1)
 	number(c, &p.Purpose, 1)
-	c.flags(&p.Serving)
+	c.flags(&p.Serving, &p.BothIPs)
 	number(c, &p.Position, 8)
 	c.time(&p.Clock)
 	c.addr(&p.To)
@@ -92,8 +92,11 @@ func (m *Find) code(c *coder) {
 }
 
 func (m *Found) code(c *coder) {
-	c.flags(&m.Home)
-	list(c, &m.Leads, (*coder).lead)
+	also := m.Also.IsValid()
+	c.flags(&m.Home, &also)
+	if list(c, &m.Leads, (*coder).lead); also {
+		c.addr(&m.Also)
+	}
 }
 
 func (*Probe) code(*coder) {}

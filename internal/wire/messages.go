@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"net/netip"
+
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
@@ -32,6 +34,8 @@ type Found struct {
 	// Home says that the point is near enough for the peer to know everyone there.
 	Home  bool
 	Leads []Lead
+	// Also is the sender's address in the other IP version, if it has one.
+	Also netip.AddrPort
 }
 
 // Probe asks to be pinged by a third peer, to learn whether strangers can get
@@ -96,6 +100,7 @@ const (
 	EmptyStoredSize   = 67
 	VersionSize       = 14
 	PartSize          = 24
+	AlsoSize          = 19
 	PingSize          = 116
 )
 

@@ -74,9 +74,13 @@ type Header struct {
 // A Packet is a whole datagram, opened.
 type Packet struct {
 	Header
-	// Sender's claimed position, and whether it asks to be in routing tables.
+	// Sender's claimed position, and whether it asks to be in routing tables at
+	// the address that it sent from.
 	Position keyspace.Point
 	Serving  bool
+	// BothIPs says that the sender can use leads of either IP version. Otherwise it
+	// wants only those of the version that it sent in.
+	BothIPs bool
 	// Purpose is why the request was made. A reply repeats it.
 	Purpose Purpose
 	// Clock is the sender's time.

@@ -43,7 +43,7 @@ var (
 var examples = []Body{
 	&Refusal{CatchingUp},
 	&Find{0x0123456789abcdef, 2},
-	&Found{true, leads},
+	&Found{true, leads, netip.MustParseAddrPort("[2001:db8::7]:7500")},
 	&Get{Key: sample.Key(), Want: 20, Limit: 20, Have: []record.Version{{Owner: 7}}},
 	&Answer{Home: true, Whole: true, Page: []record.Version{sample.Version()}, Records: []record.Record{sample}, Leads: leads[:1]},
 	&Store{Record: sample},

@@ -1,0 +1,133 @@
+package peer
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/lookup"
+	"github.com/lanternway/lanternway/internal/reach"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// probes is how many peers are asked at once to have a stranger ping us.
+	probes = 6
+	// Probing is repeated at intervals that double between these.
+	minProbe, maxProbe = 4 * time.Second, 10 * time.Minute
+)
+
+// door returns what a NAT may let in once we have sent to addr. Some let in every
+// port of that host, but in a private network peers often share one.
+func (p *Peer) door(addr netip.AddrPort) netip.AddrPort {
+	if p.rules.Private {
+		return addr
+	}
+	return netip.AddrPortFrom(addr.Addr(), 0)
+}
+
+// visitedFrom takes an authentic request. Nobody can fake getting through.
+func (p *Peer) visitedFrom(addr netip.AddrPort) {
+	if f := p.standing.face(addr); !p.standing.acquaintances.Has(p.door(addr)) && p.rules.Allows(addr) {
+		f.visited, f.shut, f.backoff, f.assumed = p.now, 0, 0, false
+		p.setOpen(f, true)
+	}
+}
+
+func (p *Peer) setOpen(f *face, open bool) {
+	if f.open == open {
+		return
+	}
+	s, was := &p.standing, p.standing.reachable
+	f.open, s.reachable = open, open || s.faces[f.ip.Other()].open
+	switch {
+	case was && !s.reachable:
+		p.warn("strangers can no longer reach this node, so it goes on as a client")
+		p.fallBehind()
+	case !was:
+		p.inform("strangers can reach this node, so it serves")
+	}
+	if open && p.joining.joined {
+		p.announce(f.ip)
+		p.catchUp()
+	}
+}
+
+func (p *Peer) probeAfresh(f *face) {
+	f.shut, f.backoff, f.nextProbe = 0, 0, p.now
+	f.changes++
+	p.checkFace(f)
+}
+
+// probe asks a few peers to have others ping us. Any that arrives from a stranger
+// settles the matter in visitedFrom; this judges what it means if none does.
+func (p *Peer) probe(f *face) {
+	if _, ok := p.anyone(f.ip); !ok {
+		return
+	}
+	f.backoff = min(max(2*f.backoff, minProbe), maxProbe)
+	f.nextProbe = p.now.Add(f.backoff)
+
+	var introduced []netip.AddrPort
+	strangers := func() int {
+		return len(slices.DeleteFunc(slices.Clone(introduced), func(a netip.AddrPort) bool { return p.standing.acquaintances.Has(p.door(a)) }))
+	}
+	answered, changes, judgement := 0, f.changes, new(timer)
+	judgement.fire = func() {
+		if f.changes == changes {
+			p.judgeProbes(f, answered, strangers())
+		}
+	}
+	p.timers.set(judgement, p.now.Add(2*lookup.LongWait(p.link.patience())))
+	for range probes {
+		c, _ := p.anyone(f.ip)
+		p.upkeep(c, &wire.Probe{}, func(reply *wire.Packet) {
+			found, ok := bodyOf[*wire.Found](reply)
+			if !ok {
+				return
+			}
+			if answered++; len(found.Leads) > 0 {
+				introduced = append(introduced, found.Leads[0].Addr)
+			}
+			if judgement.running() && 2*(answered-strangers()) >= probes {
+				p.timers.set(judgement, p.now) // The rest cannot change it.
+			}
+		})
+	}
+}
+
+func (p *Peer) judgeProbes(f *face, answered, strangers int) {
+	switch {
+	case p.now.Sub(f.visited) < reach.Memory || answered == 0:
+	case 2*strangers > answered:
+		if f.shut = min(f.shut+1, 2); f.shut == 2 {
+			p.setOpen(f, false)
+		}
+	case f.shut == 0 && (!f.open || f.assumed):
+		// The network is too small to have a stranger in it, so it goes by whether a NAT is in sight.
+		f.assumed = slices.ContainsFunc(p.standing.local, func(a netip.AddrPort) bool {
+			return a == f.public || a.Addr().IsUnspecified() && a.Port() == f.public.Port() && wire.IPOf(a) == f.ip
+		})
+		p.setOpen(f, f.assumed)
+	}
+}
+
+func (p *Peer) serveProbe(q inquiry) {
+	found := new(wire.Found)
+	third, ok := p.table.Random(wire.IPOf(q.from))
+	if lead := (wire.Lead{Contact: third}); ok && third.Key != q.Sender && p.rules.Allows(q.from) && q.room >= wire.EmptyFoundSize+wire.LeadSize(lead)+wire.PingSize {
+		found.Leads = []wire.Lead{lead}
+		p.upkeep(third, &wire.Introduce{Contact: q.asker()}, ignore)
+	}
+	q.Serving = false // The allowance for a ping is spent.
+	q.reply(found)
+}
+
+func (p *Peer) serveIntroduce(q inquiry, m *wire.Introduce) {
+	if p.rules.Allows(m.Contact.Addr) && q.room >= wire.PingSize {
+		// Its reply is of no use to us, and would cost a puzzle check.
+		p.send(&wire.Packet{Header: wire.Header{ID: p.rand.Uint64()}, Purpose: wire.ForTable, To: m.Contact.Addr, Body: &wire.Find{}}, m.Contact.Key)
+	}
+	q.Serving = false
+	q.reply(&wire.Found{})
+}
