@@ -9,6 +9,8 @@ DEBIAN += ip:iproute2 nft:nftables
 DEBIAN += aria2c:aria2 mktorrent:mktorrent transmission-daemon:transmission-daemon transmission-remote:transmission-cli
 # The status page is tried in a browser, and the Debian package and its unit in a throw-away root.
 DEBIAN += chromium:chromium dpkg-deb:dpkg systemd-analyze:systemd zip:zip
+# The home router that interop/ tests with, and what makes it forget.
+DEBIAN += miniupnpd:miniupnpd-nftables conntrack:conntrack
 
 # Go tools are pinned here and built into .tools, to keep them out of go.mod.
 LINT_VERSION := v2.15.0

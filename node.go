@@ -33,6 +33,14 @@ type Config struct {
 	Bootstrap []Contact
 	// ClockOffset is added to the machine's clock.
 	ClockOffset time.Duration
+	// UploadCap is the most that the node sends to its peers, in bytes a second over
+	// any half minute, headers included. Zero means DefaultUploadCap, or none on a
+	// private network.
+	UploadCap int
+	// PortMapping is how strangers are to get through a home router.
+	PortMapping PortMapping
+	// MDNS has the node announce its key on the LAN, and join through peers there.
+	MDNS bool
 	// Minting, if set, is called about ten times a second while Start mints an
 	// identity, on Start's goroutine. Each try has the same chance, so tried may
 	// end far below expected, or pass it.
@@ -60,6 +68,9 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	if cfg.Dir == "" {
 		return nil, invalid(errors.New("a node needs a data folder"))
 	}
+	if err := cfg.checkHome(); err != nil {
+		return nil, invalid(err)
+	}
 	if err := files.MakeFolder(cfg.Dir); err != nil {
 		return nil, fmt.Errorf("cannot make the data folder: %w", err)
 	}
@@ -84,6 +95,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	d, err := driver.Start(driver.Config{
 		Rules: network.file().Rules, Identity: self, Bootstrap: bootstrap,
 		Socket: socket, Disk: disk, Saved: saved, ClockOffset: cfg.ClockOffset,
+		UploadCap: cfg.uploadCap(network), Home: cfg.home(network, socket.Addr()),
 		Logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 	})
 	if errors.Is(err, peer.ErrCorrupt) {

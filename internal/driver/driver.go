@@ -20,8 +20,10 @@ import (
 
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/mdns"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/portmap"
 	"github.com/lanternway/lanternway/internal/udp"
 )
 
@@ -36,6 +38,8 @@ type Config struct {
 	// Saved is what Disk held when it was opened.
 	Saved       []peer.Entry
 	ClockOffset time.Duration
+	UploadCap   int
+	Home        Home
 	Logger      *slog.Logger
 }
 
@@ -44,6 +48,7 @@ type Driver struct {
 	socket *udp.Socket
 	disk   Disk
 	offset time.Duration
+	home   Home
 	logger *slog.Logger
 
 	written chan struct{} // signals that the backlog has grown
@@ -58,7 +63,9 @@ type Driver struct {
 	timer    *time.Timer
 	deadline time.Time // that the timer is set for
 	calls    map[peer.Call]chan peer.Result
-	backlog  []peer.Entry // not yet durable, the oldest first
+	backlog  []peer.Entry     // not yet durable, the oldest first
+	machine  []netip.AddrPort // its own addresses
+	mapping  portmap.Mapping
 	stopped  bool
 }
 
@@ -66,12 +73,13 @@ type Driver struct {
 func Start(cfg Config) (_ *Driver, err error) {
 	d := &Driver{
 		socket: cfg.Socket, disk: cfg.Disk, offset: cfg.ClockOffset, logger: cfg.Logger,
+		home: cfg.Home, machine: cfg.Socket.Local(),
 		written: make(chan struct{}, 1), calls: map[peer.Call]chan peer.Result{},
 	}
 	literal, named := splitBootstrap(cfg.Bootstrap)
 	core := peer.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Keys: identity.NewKeyring(cfg.Identity.Secret),
-		Bootstrap: literal, Local: cfg.Socket.Local(), Out: &d.out,
+		Bootstrap: literal, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 	}
 	rand.Read(core.Seed[:])
 	if d.core, err = peer.New(d.Now(), core, slices.Values(cfg.Saved)); err != nil {
@@ -84,6 +92,9 @@ func Start(cfg Config) (_ *Driver, err error) {
 	d.wake()
 	d.workers.Go(func() { d.socket.Serve(d.receive) })
 	d.workers.Go(func() { d.write(ctx) })
+	d.workers.Go(func() {
+		d.watch(ctx, mdns.Config{Network: cfg.Rules.ID(), Key: core.Self.Key, Listen: d.socket.Addr(), Found: d.meet})
+	})
 	if len(named) > 0 {
 		d.workers.Go(func() { d.resolve(ctx, literal, named) })
 	}

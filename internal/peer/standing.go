@@ -71,7 +71,7 @@ func (p *Peer) SetLocal(now time.Time, local []netip.AddrPort) {
 			*f = face{ip: f.ip, changes: f.changes + 1}
 			p.renewAddresses()
 		} else {
-			f.disputed = true
+			f.disputed, f.visited = true, time.Time{}
 			p.probeAfresh(f)
 		}
 	}

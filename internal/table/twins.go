@@ -32,10 +32,10 @@ func (t *Table) Claims(id identity.ID, addr netip.AddrPort) {
 	}
 }
 
-// At returns a contact at the address where it answers in IP version v.
+// At returns a contact at the address that it has, or claims to have, in IP version v.
 func (t *Table) At(id identity.ID, v wire.IP) (wire.Contact, bool) {
 	if s := t.find(id); s != nil {
-		return t.in(s, v, answers)
+		return t.in(s, v, claimed)
 	}
 	return wire.Contact{}, false
 }
@@ -44,8 +44,8 @@ func (t *Table) in(s *slot, v wire.IP, least twinState) (wire.Contact, bool) {
 	if wire.IPOf(s.contact.Addr) == v {
 		return *s.contact, true
 	}
-	w := t.twins[s.contact.ID]
-	return wire.Contact{ID: s.contact.ID, Addr: w.addr}, w.state >= least && wire.IPOf(w.addr) == v
+	w, ok := t.twins[s.contact.ID]
+	return wire.Contact{ID: s.contact.ID, Addr: w.addr}, ok && w.state >= least && wire.IPOf(w.addr) == v
 }
 
 func (s *slot) isTwin(addr netip.AddrPort) bool { return wire.IPOf(addr) != wire.IPOf(s.contact.Addr) }

@@ -113,7 +113,7 @@ func (m *member) start(boot plan.Boot, contacts []wire.Contact) {
 	}
 	args := []string{
 		"node", "--data", string(m.disk), "--network", f.networkFile(), "--listen", self.Addr.String(),
-		"--api", layout.API(m.id).String(), "--clock-offset=" + f.Peers[m.id].Clock.String(),
+		"--api", layout.API(m.id).String(), "--clock-offset=" + f.Peers[m.id].Clock.String(), "--mdns=false", "--port-mapping=off",
 	}
 	for _, c := range contacts {
 		args = append(args, "--bootstrap", files.Contact{Key: c.Key, Host: c.Addr.Addr().String(), Port: c.Addr.Port()}.String())

@@ -1,0 +1,69 @@
+package lanternway
+
+import (
+	"fmt"
+	"net/netip"
+
+	"github.com/lanternway/lanternway/internal/driver"
+	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/portmap"
+)
+
+// Values for Config.UploadCap, in bytes a second.
+const (
+	// DefaultUploadCap fits within a line of one megabit, and is a ceiling that an
+	// ordinary node stays far below.
+	DefaultUploadCap = 100_000
+	// MinUploadCap is the least that a node can work with.
+	MinUploadCap = limit.MinCap
+	// NoUploadCap lets a node send as fast as it is asked to.
+	NoUploadCap = -1
+)
+
+// A PortMapping says how strangers are to get through a home router.
+type PortMapping string
+
+// The ways to get through. Whichever is chosen, the node finds out for itself
+// whether strangers reach it, and works as a client if they do not.
+const (
+	// MapOff leaves the router alone. So does the zero PortMapping.
+	MapOff PortMapping = "off"
+	// MapAuto asks the router by NAT-PMP or UPnP, unless the network is private.
+	MapAuto PortMapping = "auto"
+	// MapManual says that the router has been set to forward the node's port. A
+	// network of a few dozen has no stranger to test that with, and takes this word.
+	MapManual PortMapping = "manual"
+)
+
+// A Mapping is the Protocol by which a router has agreed to forward a port and
+// the External address that it gave, or else the Err that says why it has not.
+type Mapping = portmap.Mapping
+
+// ErrNoRouter is the Err of a Mapping if the machine is not behind a home router.
+var ErrNoRouter = portmap.ErrNoRouter
+
+func (cfg Config) checkHome() error {
+	if cfg.UploadCap > 0 && cfg.UploadCap < MinUploadCap {
+		return fmt.Errorf("an upload cap must be at least %d kB/s", MinUploadCap/1000)
+	}
+	if m := cfg.PortMapping; m != "" && m != MapOff && m != MapAuto && m != MapManual {
+		return fmt.Errorf("port mapping is %s, %s or %s, and not %q", MapAuto, MapManual, MapOff, m)
+	}
+	return nil
+}
+
+// uploadCap returns the cap that applies, or 0.
+func (cfg Config) uploadCap(network *Network) int {
+	if cfg.UploadCap == 0 && !network.Private {
+		return DefaultUploadCap
+	}
+	return max(cfg.UploadCap, 0)
+}
+
+func (cfg Config) home(network *Network, listen netip.AddrPort) driver.Home {
+	return driver.Home{
+		MapPort:   cfg.PortMapping == MapAuto && !network.Private && !listen.Addr().IsLoopback(),
+		Forwarded: cfg.PortMapping == MapManual,
+		MDNS:      cfg.MDNS && !listen.Addr().IsLoopback(),
+	}
+}

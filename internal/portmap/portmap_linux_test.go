@@ -1,0 +1,157 @@
+package portmap
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// These routers misbehave in ways that miniupnpd does not. The ports of both
+// protocols are fixed, so each has a loopback address of its own.
+
+// fake answers UDP at a port of a new gateway, and returns the route to that.
+func fake(t *testing.T, port uint16, answer func(request []byte) []byte) route {
+	r := route{self: netip.MustParseAddr("127.0.0.1")}
+	for i := byte(1); i != 0; i++ {
+		r.gateway = netip.AddrFrom4([4]byte{127, 75, byte(port), i})
+		conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(r.gateway, port)))
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { conn.Close() })
+		go func() {
+			for buf := make([]byte, 1500); ; {
+				n, from, err := conn.ReadFromUDPAddrPort(buf)
+				if err != nil {
+					return
+				}
+				if reply := answer(buf[:n]); reply != nil {
+					conn.WriteToUDPAddrPort(reply, from)
+				}
+			}
+		}()
+		return r
+	}
+	t.Fatal("no loopback address is free")
+	return r
+}
+
+// fakeUPnP serves on its gateway, and claims to be at another address.
+func fakeUPnP(t *testing.T, serve http.HandlerFunc) route {
+	var port atomic.Int32
+	r := fake(t, ssdpPort, func([]byte) []byte {
+		return fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nLOCATION: http://127.9.9.9:%d/root\r\n\r\n", port.Load())
+	})
+	l, err := net.Listen("tcp4", r.gateway.String()+":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	port.Store(int32(l.Addr().(*net.TCPAddr).Port))
+	server := &http.Server{Handler: serve}
+	go server.Serve(l)
+	t.Cleanup(func() { server.Close() })
+	return r
+}
+
+// first returns the first report of a Mapper, which it then closes.
+func first(r route) Mapping {
+	reports := make(chan Mapping, 8)
+	m := start(netip.MustParseAddrPort("0.0.0.0:7500"), func(m Mapping) { reports <- m }, func() (route, error) { return r, nil })
+	defer func() {
+		m.Close()
+		<-m.done
+	}()
+	return <-reports
+}
+
+func TestAFussyRouterIsHumoured(t *testing.T) {
+	t.Parallel()
+	var mapped sync.Map
+	argument := func(body []byte, name string) string {
+		return string(regexp.MustCompile("<" + name + ">([^<]*)").FindSubmatch(body)[1])
+	}
+	r := fakeUPnP(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		reply := func(text string) {
+			fmt.Fprintf(w, `<Envelope xmlns="http://schemas.xmlsoap.org/soap/envelope/"><Body>%s</Body></Envelope>`, text)
+		}
+		refuse := func(code int) {
+			reply(fmt.Sprintf("<Fault><detail><UPnPError><errorCode>%d</errorCode></UPnPError></detail></Fault>", code))
+		}
+		switch _, action, _ := strings.Cut(strings.Trim(r.Header.Get("SOAPAction"), `"`), "#"); {
+		case r.URL.Path == "/root":
+			fmt.Fprint(w, `<?xml version="1.0" encoding="ISO-8859-1"?><root><device><serviceList>
+				<service><serviceType>urn:x:WANIPConnection:1</serviceType><controlURL>/unused</controlURL></service>
+				<service><serviceType>urn:x:WANPPPConnection:1</serviceType><controlURL>/ppp</controlURL></service>
+				</serviceList></device></root>`)
+		case r.URL.Path == "/unused":
+			reply("<r><NewExternalIPAddress>0.0.0.0</NewExternalIPAddress></r>")
+		case action == "GetExternalIPAddress":
+			reply("<r><NewExternalIPAddress>198.18.0.1</NewExternalIPAddress></r>")
+		case argument(body, "NewExternalPort") == "7500":
+			refuse(portTaken)
+		case action == "DeletePortMapping":
+			mapped.Store(argument(body, "NewExternalPort"), "removed")
+		case argument(body, "NewLeaseDuration") != "0":
+			refuse(onlyPermanent)
+		default:
+			reply("")
+		}
+	})
+	m := first(r)
+	if m.Err != nil || m.Protocol != "UPnP" || m.External.Addr().String() != "198.18.0.1" {
+		t.Fatalf("got %+v", m)
+	}
+	if _, ok := mapped.Load(decimal(m.External.Port())); !ok {
+		t.Error("the mapping was left behind")
+	}
+}
+
+func TestABadRouterIsGivenUpOn(t *testing.T) {
+	t.Parallel()
+	for name, r := range map[string]route{
+		"silent": fake(t, 5351, func([]byte) []byte { return nil }),
+		"wrong port": fake(t, 5351, func(request []byte) []byte {
+			return []byte{0, request[1] | 0x80, 8: 1, 2, 3, 4, 15: 1}[:12+4*request[1]]
+		}),
+		"stalling": fakeUPnP(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }),
+		"circular": fakeUPnP(t, func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/root", http.StatusFound) }),
+		"endless": fakeUPnP(t, func(w http.ResponseWriter, _ *http.Request) {
+			for _, err := io.WriteString(w, "<root>"); err == nil; {
+				_, err = io.WriteString(w, "<device>")
+			}
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if m := first(r); m.Err == nil || m.External.IsValid() {
+				t.Errorf("got %+v", m)
+			}
+		})
+	}
+}
+
+func TestASilentRouterDoesNotHoldUpAStop(t *testing.T) {
+	t.Parallel()
+	asked := make(chan struct{}, 16)
+	r := fake(t, 5351, func([]byte) []byte {
+		asked <- struct{}{}
+		return nil
+	})
+	m := start(netip.MustParseAddrPort("0.0.0.0:7500"), func(Mapping) {}, func() (route, error) { return r, nil })
+	<-asked
+	m.Close()
+	select {
+	case <-m.done:
+	case <-time.After(farewell):
+		t.Error("the Mapper is still waiting for the router")
+	}
+}
