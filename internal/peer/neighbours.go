@@ -105,6 +105,7 @@ func (p *Peer) announce(v wire.IP) {
 			break
 		}
 		if at, ok := p.table.At(c.ID, v); ok {
+			p.ping(at, ignore) // The reply to a longer question leaves no allowance for pinging us back.
 			p.askAround(at)
 		}
 	}
