@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/lab/fleet/process"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 )
@@ -138,7 +139,7 @@ func (f *fleet) watch(from, to plan.PeerID) {
 
 // sample writes down a node's memory and, for an even share of those that serve, its routing table.
 func (f *fleet) sample(m *member, l *life) {
-	if private, err := l.PrivateBytes(); err == nil {
+	if private, err := process.PrivateBytes(l.PID()); err == nil {
 		f.book.Write(history.Line{Memory: &history.Memory{Peer: m.id, PrivateBytes: private}})
 	}
 	if !l.serving.Load() || int(m.id)%(1+f.Scenario.Honest()/sampledTables) != 0 {

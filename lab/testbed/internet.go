@@ -22,25 +22,26 @@ type Internet struct {
 	*Switch
 	// Program is the lanternway command, built from this tree.
 	Program string
+	// NetworkFile names the first member as its bootstrap peer.
+	NetworkFile string
 	// Members are the first nodes, and enough to save a record.
 	Members []*Node
 
-	networkFile string
-	hosts       atomic.Int32
+	hosts atomic.Int32
 }
 
 // NewInternet returns once the community is ready to save records.
 func NewInternet(t *testing.T) *Internet {
 	t.Helper()
 	dir := t.TempDir()
-	in := &Internet{Switch: NewSwitch(t), Program: filepath.Join(dir, "lanternway"), networkFile: filepath.Join(dir, "club.toml")}
+	in := &Internet{Switch: NewSwitch(t), Program: filepath.Join(dir, "lanternway"), NetworkFile: filepath.Join(dir, "club.toml")}
 	if output, err := exec.Command("go", "build", "-o", dir, "github.com/lanternway/lanternway/cmd/lanternway").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	network := lanternway.NewNetwork("club")
 	network.Puzzle = lanternway.NewDevnet().Puzzle
 	for len(in.Members) < record.Quorum+4 {
-		if err := network.Write(in.networkFile); err != nil {
+		if err := network.Write(in.NetworkFile); err != nil {
 			t.Fatal(err)
 		}
 		host, ip := in.NewHost(t)
@@ -83,7 +84,7 @@ type Node struct {
 func (in *Internet) StartNode(h *Host, flags ...string) *Node {
 	h.t.Helper()
 	n := &Node{Host: h, API: &api.Client{URL: "http://" + api.DefaultAddr, HTTP: h.HTTP()}}
-	n.Process, n.Stop = h.Start(in.Program, append([]string{"node", "--network", in.networkFile, "--listen", fmt.Sprint(":", Port)}, flags...)...)
+	n.Process, n.Stop = h.Start(in.Program, append([]string{"node", "--network", in.NetworkFile, "--listen", fmt.Sprint(":", Port)}, flags...)...)
 	Eventually(h.t, "the node answers", func() bool {
 		s, err := n.API.Status(h.t.Context())
 		n.Key = s.Peer

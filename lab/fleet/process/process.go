@@ -94,9 +94,12 @@ func (p *Process) Pause() {
 // Resume undoes Pause.
 func (p *Process) Resume() { _ = p.cmd.Process.Signal(syscall.SIGCONT) }
 
-// PrivateBytes returns the memory that the process shares with no other.
-func (p *Process) PrivateBytes() (total int64, err error) {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", p.cmd.Process.Pid))
+// PID returns the ID of the process.
+func (p *Process) PID() int { return p.cmd.Process.Pid }
+
+// PrivateBytes returns the memory that a process shares with no other.
+func PrivateBytes(pid int) (total int64, err error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
 	for line := range bytes.Lines(text) {
 		if fields := bytes.Fields(line); bytes.HasPrefix(line, []byte("Private_")) {
 			kib, _ := strconv.ParseInt(string(fields[1]), 10, 64)
