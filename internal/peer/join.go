@@ -211,10 +211,9 @@ func (p *Peer) anyone(v wire.IP) (wire.Contact, bool) {
 	if c, ok := p.table.Random(v); ok && p.table.Neighbours() > 0 {
 		return c, true
 	}
-	for _, c := range p.sample(p.joining.seeds, maxSeeds) {
-		if wire.IPOf(c.Addr) == v {
-			return c, true
-		}
+	seeds := slices.DeleteFunc(slices.Clone(p.joining.seeds), func(c wire.Contact) bool { return wire.IPOf(c.Addr) != v })
+	for _, c := range p.sample(seeds, 1) {
+		return c, true
 	}
 	return wire.Contact{}, false
 }
