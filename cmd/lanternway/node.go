@@ -58,6 +58,7 @@ over it. A node that is given --data reads one only if it is given --config too.
 	flags.StringVar(&o.tokenFile, "token-file", "", "a `FILE` with the token that other machines must show, made if missing; needed for --api beyond loopback")
 	flags.StringArrayVar(&o.bootstrap, "bootstrap", nil, "a `PEER` to join through, as KEY@host:port; may be repeated")
 	flags.DurationVar(&o.config.ClockOffset, "clock-offset", 0, "added to the clock, for a machine where it is wrong and cannot be set")
+	homeFlags(cmd, &o.config)
 	// These marks guide shell completion, and say which settings are paths.
 	cobra.CheckErr(errors.Join(cmd.MarkFlagDirname("data"),
 		cmd.MarkFlagFilename("config", "toml"), cmd.MarkFlagFilename("network", "toml"), cmd.MarkFlagFilename("token-file")))
