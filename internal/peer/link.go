@@ -89,10 +89,17 @@ func (p *Peer) checkLink() {
 	case !j.joined:
 	case n == 0 || p.now.Sub(l.heard) > staleAfter:
 		p.startOver()
-	case n > j.saved+j.saved/2 && j.saved < maxSeeds:
-		p.savePeers()
 	case n > maxSeeds && !p.young():
 		j.seeds = nil
+	}
+	p.saveNewPeers()
+}
+
+// saveNewPeers writes a young table down whenever it has grown by half, so that a
+// peer that is killed soon after joining does not need its bootstrap peers again.
+func (p *Peer) saveNewPeers() {
+	if j := &p.joining; j.saved < maxSeeds && p.table.Len() > j.saved+j.saved/2 {
+		p.savePeers()
 	}
 }
 

@@ -77,6 +77,7 @@ func (p *Peer) pingOnce(c wire.Contact, answered func()) {
 // welcome takes a new neighbour.
 func (p *Peer) welcome(c wire.Contact) {
 	p.askAround(c)
+	p.saveNewPeers()
 	if p.repairing.caughtUp {
 		p.reconcileSoon(c)
 		p.checkSize()
