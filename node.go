@@ -57,7 +57,7 @@ type Node struct {
 	started time.Time
 	driver  *driver.Driver
 
-	bootstrapPeers int
+	bootstrapPeers, uploadCap int
 }
 
 // Start starts a node, which runs until it is closed; ctx covers only the start.
@@ -104,7 +104,10 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Node{network: *network, key: self.ID().Key, addr: socket.Addr(), started: time.Now(), driver: d, bootstrapPeers: len(bootstrap)}, nil
+	return &Node{
+		network: *network, key: self.ID().Key, addr: socket.Addr(), started: time.Now(), driver: d,
+		bootstrapPeers: len(bootstrap), uploadCap: cfg.uploadCap(network),
+	}, nil
 }
 
 // Key returns n's peer key.

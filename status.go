@@ -13,6 +13,10 @@ type Status struct {
 	Role Role
 	// Addresses are how other peers see the node, at most one for each IP version.
 	Addresses []netip.AddrPort
+	// Mapping is what the router last said. It is zero if it has not been asked.
+	Mapping Mapping
+	// UploadCap is in bytes a second, or 0 if there is none.
+	UploadCap int
 	// Contacts is the size of the routing table.
 	Contacts int
 	// BootstrapPeers is how many other peers the node was given to join through.
@@ -36,7 +40,7 @@ type Status struct {
 	// Sent is by purpose, such as "lookup" or "repair".
 	Sent     map[string]Traffic
 	Received Traffic
-	// Dropped counts bad datagrams by reason, such as "forged" or "replayed".
+	// Dropped counts datagrams that were turned away, by reason, such as "forged" or "over_cap".
 	Dropped map[string]uint64
 	// Unsent counts the datagrams that the system would not take.
 	Unsent                        uint64
@@ -66,6 +70,7 @@ func (n *Node) Status() Status {
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved,
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
+		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap,
 		Unsent: n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
 	}
 	for purpose, sent := range s.Sent {

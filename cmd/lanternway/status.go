@@ -44,10 +44,16 @@ func printStatus(s api.Status, page string) {
 	line("contacts", "%d", s.Contacts)
 	line("listening", "%s", s.Listen)
 	line("seen at", "%s", cmp.Or(strings.Join(s.Addresses, ", "), "not known yet"))
+	if m := s.Mapping; m != nil {
+		paragraph("router", printable(cmp.Or(m.Error, "forwards "+m.External+", by "+m.Protocol)))
+	}
 	line("bootstrap", "%s", s.Bootstrap)
 	line("publishes", "%s, %d not saved", count(s.Published, "record"), s.Unsaved)
 	line("holds", "%s for others, %s", count(s.Held, "record"), size(uint64(s.HeldBytes)))
 	line("sent", "%s", traffic(sent))
+	if s.UploadCapBytes > 0 {
+		line("cap", "%d kB/s", s.UploadCapBytes/1000)
+	}
 	line("received", "%s; dropped %s", traffic(s.Received), count(dropped, "bad packet"))
 	line("memory", "about %s", size(s.MemoryBytes))
 	line("up for", "%v", time.Duration(s.UptimeSeconds)*time.Second)

@@ -107,6 +107,8 @@ type Status struct {
 	Role           lanternway.Role `json:"role"`
 	Listen         string          `json:"listen"`
 	Addresses      []string        `json:"addresses"`
+	Mapping        *Mapping        `json:"mapping,omitempty"`
+	UploadCapBytes int             `json:"upload_cap_bytes"`
 	Contacts       int             `json:"contacts"`
 	NetworkSize    int             `json:"network_size"`
 	Held           int             `json:"held"`
@@ -126,6 +128,13 @@ type Status struct {
 	Unsent          uint64             `json:"unsent"`
 	PuzzleChecks    uint64             `json:"puzzle_checks"`
 	SignatureChecks uint64             `json:"signature_checks"`
+}
+
+// A Mapping is the port that the router says it forwards, or why there is none.
+type Mapping struct {
+	Protocol string `json:"protocol,omitempty"`
+	External string `json:"external,omitempty"`
+	Error    string `json:"error,omitempty"`
 }
 
 // Published is the start of the list of what a node provides.

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -48,7 +50,7 @@ type patient struct {
 
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
-var checks = []func(patient) *Finding{standing, badDisk, badClock, tooFewPeers, unsaved, unsent, otherVersion}
+var checks = []func(patient) *Finding{standing, badDisk, badClock, tooFewPeers, unsaved, unsent, capped, otherVersion}
 
 func diagnose(p patient) (findings []Finding) {
 	for _, check := range checks {
@@ -113,9 +115,32 @@ func unreachable(p patient) *Finding {
 	return &Finding{
 		"unreachable", levelWarning, "Connected, but not reachable",
 		"Publishing and lookups work. But strangers cannot reach this node, so it holds nothing for the community.",
-		fmt.Sprintf("Forward UDP port %d on your router to this machine, and let it through this machine's firewall. "+
-			"The node notices when the next stranger gets through.", p.listen.Port()),
+		wayIn(p),
 	}
+}
+
+// wayIn says what stands between strangers and the node.
+func wayIn(p patient) string {
+	port, mapped, seen := p.listen.Port(), p.Mapping.External, p.Mapping.External
+	if i := slices.IndexFunc(p.Addresses, func(a netip.AddrPort) bool { return a.Addr().Is4() }); i >= 0 {
+		seen = p.Addresses[i]
+	}
+	switch {
+	case !mapped.IsValid():
+		fix := fmt.Sprintf("Forward UDP port %d on your router to this machine, let it through this machine's firewall, "+
+			"and restart the node with --port-mapping manual.", port)
+		if p.Mapping.Err != nil && !errors.Is(p.Mapping.Err, lanternway.ErrNoRouter) {
+			fix += " Or turn on UPnP or NAT-PMP in the router, and the node sees to the port itself."
+		}
+		return fix
+	case mapped.Addr() != seen.Addr():
+		return fmt.Sprintf("Your router forwards from %v, but others see this node at %v, so a second router is in the way. "+
+			"Forward UDP port %d on that one too. If it is your provider's, nothing can be done.", mapped.Addr(), seen.Addr(), mapped.Port())
+	case mapped != seen:
+		return fmt.Sprintf("Your router forwards port %d, but sends this node's packets out from another. "+
+			"Something else here may have UDP port %d, so choose another with --listen.", mapped.Port(), port)
+	}
+	return fmt.Sprintf("Your router says that it forwards the port. Let UDP port %d through this machine's firewall.", port)
 }
 
 func badDisk(p patient) *Finding {
@@ -178,6 +203,19 @@ func unsent(p patient) *Finding {
 		"unsent", levelWarning, "Packets do not leave this machine",
 		fmt.Sprintf("The system has refused %d of the node's %d packets since it started.", p.Unsent, sent),
 		"Unless the machine has been offline, let lanternway send UDP through its firewall.",
+	}
+}
+
+// capped is only a note, since a flood looks the same.
+func capped(p patient) *Finding {
+	shed := p.Dropped["over_cap"]
+	if !most(5*shed, shed+p.Received.Packets) {
+		return nil
+	}
+	return &Finding{
+		"capped", levelNote, "More is asked than the upload cap allows",
+		fmt.Sprintf("To stay under %d kB/s, the node has turned away %d requests since it started. Other peers answer those.", p.UploadCap/1000, shed),
+		"If your line has room to spare, raise --upload-cap.",
 	}
 }
 

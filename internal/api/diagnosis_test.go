@@ -17,6 +17,12 @@ func TestDiagnosis(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	mapped := func(external string) func(*patient) {
+		return func(p *patient) {
+			p.Role, p.Mapping.External = lanternway.Client, netip.MustParseAddrPort(external)
+			p.Addresses = []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7533")}
+		}
+	}
 	for _, tt := range []struct {
 		codes, says string
 		ail         func(*patient)
@@ -24,6 +30,11 @@ func TestDiagnosis(t *testing.T) {
 		{"serving", "", func(*patient) {}},
 		{"catching-up", "", func(p *patient) { p.Role = lanternway.CatchingUp }},
 		{"unreachable", "Forward UDP port 7533", func(p *patient) { p.Role = lanternway.Client }},
+		{"unreachable", "turn on UPnP", func(p *patient) { p.Role, p.Mapping.Err = lanternway.Client, errors.New("no answer") }},
+		{"unreachable", "second router", mapped("100.64.0.9:7533")},
+		{"unreachable", "another with --listen", mapped("192.0.2.1:40000")},
+		{"unreachable", "this machine's firewall", mapped("192.0.2.1:7533")},
+		{"serving capped", "turned away 500", func(p *patient) { p.Dropped = map[string]uint64{"over_cap": 500} }},
 		{"probing", "UDP port 7533", func(p *patient) { p.Role, p.Uptime = lanternway.Client, time.Second }},
 		{"joining", "", func(p *patient) { p.Role, p.Uptime = lanternway.Joining, time.Second }},
 		{"no-peers", "lets UDP out", func(p *patient) { p.Role, p.Contacts, p.NetworkSize, p.Unsaved = lanternway.Joining, 0, 0, 100 }},

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/version"
 )
 
@@ -16,6 +17,7 @@ func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
 		Peer: h.node.Key(), Version: version.String(), Network: network.Name, NetworkID: network.ID(),
 		Bootstrap: h.node.Contact().String(), BootstrapPeers: s.BootstrapPeers,
 		Role: s.Role, Listen: udpMultiaddr(h.node.Addr()), Addresses: each(s.Addresses, udpMultiaddr),
+		Mapping: mappingFrom(s.Mapping), UploadCapBytes: s.UploadCap,
 		Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Published, Unsaved: s.Unsaved,
 		Time: h.node.Now().UTC(), ClockAheadSeconds: s.ClockAhead.Round(time.Millisecond).Seconds(),
@@ -31,6 +33,16 @@ func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
 	}
 	status.Diagnosis = diagnose(patient{Status: s, listen: h.node.Addr(), private: network.Private})
 	send(w, status)
+	return nil
+}
+
+func mappingFrom(m lanternway.Mapping) *Mapping {
+	switch {
+	case m.Err != nil:
+		return &Mapping{Error: m.Err.Error()}
+	case m.External.IsValid():
+		return &Mapping{Protocol: m.Protocol, External: udpMultiaddr(m.External)}
+	}
 	return nil
 }
 

@@ -13,6 +13,7 @@ export function showFacts(s) {
   show("facts",
     fact("Others see you at", s.addresses.map(hostPort).join(" and ") || "not known yet"),
     fact("Listening on", `UDP port ${s.listen.split("/").at(-1)}`),
+    ...(s.mapping?.external ? [fact("Your router forwards", `${hostPort(s.mapping.external)}, by ${s.mapping.protocol}`)] : []),
     fact("Peer key", short(s.peer)),
     fact("Up for", span(s.uptime_seconds)));
 }
@@ -46,6 +47,7 @@ export function showCost(s) {
     shares(s.sent, sent),
     el("dl.rows",
       fact("Sent and received", `${size(sent)} and ${size(s.received.bytes)}`),
+      fact("Upload cap", s.upload_cap_bytes ? `${number(s.upload_cap_bytes / 1000)} kB/s` : "none"),
       fact("Memory", `about ${size(s.memory_bytes)}`),
       fact("Others’ records", size(s.held_bytes))));
 }
