@@ -76,7 +76,7 @@ func withoutMapping(t *testing.T, internet *testbed.Internet) {
 		}
 	}
 	timed(t, "the status says which port to forward", func() bool {
-		status := node.Run(internet.Program, "status")
+		status := strings.Join(strings.Fields(node.Run(internet.Program, "status")), " ")
 		return strings.Contains(status, "not reachable") && strings.Contains(status, "UDP port 7500")
 	})
 	node.Await(lanternway.Client)
@@ -95,9 +95,7 @@ func newAddress(t *testing.T, internet *testbed.Internet) {
 	node := internet.StartNode(r.newHost(2))
 	node.Await(lanternway.Client)
 	r.expectFound(node)
-	r.Run("ip", "address", "delete", r.ip+"/16", "dev", "eth0")
-	r.ip += "0"
-	r.Run("ip", "address", "add", r.ip+"/16", "dev", "eth0")
+	r.move(r.ip + "0")
 	r.expectFound(node)
 }
 
@@ -189,10 +187,19 @@ type router struct {
 func newRouter(t *testing.T, internet *testbed.Internet) *router {
 	r := &router{t: t, internet: internet, lan: testbed.NewSwitch(t)}
 	r.Host, r.ip = internet.NewHost(t)
+	r.move(testbed.RouterPrefix + strings.TrimPrefix(r.ip, "198.18."))
 	r.Plug(r.lan, "lan0", "192.168.1.1/24")
 	r.Run("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
 	r.boot()
 	return r
+}
+
+// move gives the router another address on the internet.
+func (r *router) move(ip string) {
+	r.ip = ip
+	r.Run("ip", "address", "flush", "dev", "eth0")
+	r.Run("ip", "address", "add", ip+"/16", "dev", "eth0")
+	r.Run("ip", "route", "replace", "default", "dev", "eth0")
 }
 
 // boot leaves the router with no mappings and no memory of connections.

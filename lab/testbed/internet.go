@@ -63,8 +63,13 @@ func (in *Internet) NewHost(t *testing.T) (h *Host, ip string) {
 	h, n := NewHost(t), in.hosts.Add(1)
 	ip = fmt.Sprintf("198.18.%d.1", n)
 	h.Plug(in.Switch, "eth0", ip+"/16", fmt.Sprintf("2001:db8:%d::1/32", n))
+	h.Run("ip", "route", "add", RouterPrefix+"0.0/16", "dev", "eth0")
 	return h, ip
 }
+
+// RouterPrefix begins more addresses that are on an Internet, for routers that
+// refuse those set aside for tests. No packet for them leaves the switch.
+const RouterPrefix = "11.0."
 
 // Port is where every Node listens for its peers.
 const Port = 7500
