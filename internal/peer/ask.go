@@ -73,8 +73,8 @@ func (p *Peer) post(r *request, body wire.Request) {
 		p.after(0, func() { r.done(nil) })
 		return
 	}
-	for i := time.Duration(1); r.errand.lossy && i <= repeats; i++ {
-		p.after(p.link.patience()*i/(repeats+1), func() {
+	for i := 1; r.errand.lossy && i <= repeats; i++ {
+		p.after(p.link.patience()*time.Duration(i)/(repeats+1), func() {
 			if p.requests[id] != nil && !p.mustWait(limit.Requests) {
 				p.transmit(r.errand, id, r.to, body)
 			}
