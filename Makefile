@@ -24,9 +24,10 @@ UNRACED = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build !race
 
 FUZZTIME ?= 30s
 SEEDS ?= 1000
+SCENARIOS ?= $(filter-out world,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release screenshots soak bench lint fmt fuzz packages help
+.PHONY: build test release screenshots soak scenarios bench lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -48,6 +49,11 @@ screenshots: ## photograph the status page into out/screenshots/, and for the RE
 soak: build ## simulate every network that ever failed, then SEEDS more that are drawn at random
 	go test -timeout 0 ./lab/soak -large
 	bin/lanternway-lab soak --seeds $(SEEDS) --out out/soak
+
+scenarios: build ## simulate the long SCENARIOS (default: all but world), with reports in out/
+	@failed=; for name in $(SCENARIOS); do \
+		bin/lanternway-lab sim scenarios/$$name.toml --out out/$$name $(FLAGS) || failed="$$failed $$name"; echo; \
+	done; test -z "$$failed" || { echo "Failed:$$failed"; exit 1; }
 
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway

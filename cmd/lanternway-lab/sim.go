@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -63,7 +64,10 @@ func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, replay str
 	limit, show := heap.Tune(s.Network.Nodes), showProgress(cmd.ErrOrStderr(), s.Name)
 	o.Progress = func(done, total time.Duration) error {
 		show(done, total)
-		err := cmp.Or(cmd.Context().Err(), heap.Check(limit))
+		err := heap.Check(limit)
+		if cmd.Context().Err() != nil {
+			err = fmt.Errorf("interrupted after %v of %v, so there is no verdict", done.Round(time.Second), total)
+		}
 		if f.profile && heapProfile.Len() == 0 && (done == total || err != nil) {
 			runtime.GC()
 			err = cmp.Or(err, pprof.WriteHeapProfile(&heapProfile))

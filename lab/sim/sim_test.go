@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/history"
-	"github.com/lanternway/lanternway/lab/report"
 	"github.com/lanternway/lanternway/lab/scenario"
 )
 
@@ -35,25 +33,6 @@ func judge(t *testing.T, dir string) *check.Report {
 		t.Fatal(err)
 	}
 	return r
-}
-
-// Each file in testdata/pass must keep every promise and meet its own [expect].
-func TestScenariosPass(t *testing.T) {
-	paths, _ := filepath.Glob("testdata/pass/*.toml")
-	if len(paths) == 0 {
-		t.Fatal("no scenarios found")
-	}
-	for _, path := range paths {
-		name := strings.TrimSuffix(filepath.Base(path), ".toml")
-		for seed := 1; seed <= 3; seed++ {
-			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
-				t.Parallel()
-				if r := judge(t, simulate(t, "pass/"+name, Options{Cores: 1}, fmt.Sprint("seed=", seed))); !r.Passed {
-					t.Error(report.Summary(r))
-				}
-			})
-		}
-	}
 }
 
 func TestOneSeedGivesOneHistory(t *testing.T) {

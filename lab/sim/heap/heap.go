@@ -43,7 +43,7 @@ func Tune(peers int) (limit int64) {
 // would spend nearly all the time collecting, and then take the machine down.
 func Check(limit int64) error {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	if metrics.Read(live); int64(live[0].Value.Uint64()) < limit/100*95 {
+	if metrics.Read(live); int64(live[0].Value.Uint64()) < limit/10*9 {
 		return nil
 	}
 	return fmt.Errorf("the simulation has outgrown %.1f GiB of memory; use fewer nodes, or allow more with GOMEMLIMIT",
