@@ -2,7 +2,7 @@
 
 **Problem.** The brief's failures show only at scale, and hardening against them takes hundreds of runs. So the simulator has
 to run the node's own core at 50,000 peers in minutes, and repeat a failure exactly. Every figure here is of a simulated network
-with the first, textbook core. The machine had 32 cores and was always busy with other work: identical runs differed by up to
+with the first, textbook core, unless it says otherwise. The machine had 32 cores and was always busy with other work: identical runs differed by up to
 2.5 times in wall time and by a quarter in CPU time.
 
 ## Running peers side by side
@@ -34,6 +34,8 @@ peer's state. So the gains were in the heap (20,000 peers, 7.9 million packets, 
 | `GOGC=200` | 199, 236 | 6.3 |
 | and huge pages | 160, 176 | 6.5 |
 
+With the hardened core, `GOGC=200` took promise-50k to 20.3 GiB, just over its target, so the setting is 150.
+
 Only peers that the plan will restart keep their disk's writes, and a settled peer's first state is derived again when it restarts.
 
 ## Starting settled
@@ -58,14 +60,15 @@ published, just before the warm-up.
 
 | Run | Packets | Wall | Peak memory |
 |---|---|---|---|
+| promise-50k as written, hardened core | 137 million | 3 min | 17.6 GiB |
 | long-day | 113 million | 4 min | 1.0 GiB |
 | promise-50k, Sybils that withhold, replay and stall | 53 million | 2 min | 14.4 GiB |
 | a fifth of world, the same Sybils, `GOMEMLIMIT=24GiB` | 168 million | 9 min | 23.9 GiB, 16.6 of it live |
 | promise-50k as written, `GOMEMLIMIT=24GiB` | | stopped after 10 min, at 8.5 of its 10 | 23 GiB |
 
-The last row is a miss. Sybils that capture a walk also outvote the truth about a peer's address, each change republishes all
-its records, and the walks of those renewals held 11 GiB. An earlier core, which was easier to fool, reached 65 GiB before it
+The last row is a miss of the first core. Sybils that captured a walk also outvoted the truth about a peer's address, each change
+republished all its records, and the walks of those renewals held 11 GiB. An earlier core, which was easier to fool, reached 65 GiB before it
 was killed by hand. That is why a run now stops itself at a limit.
 
-The whole of world has not been run. Five times that fifth is 83 GiB live, too near its 100 GiB. Tables are half of it, walks in
+The whole of world has not been run, and no part of it with the hardened core. Five times that fifth is 83 GiB live, too near its 100 GiB. Tables are half of it, walks in
 progress a quarter, and the simulator's memory of recent addresses 8%.

@@ -1,14 +1,10 @@
 package sim
 
 import (
-	"bytes"
-	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/lanternway/lanternway/lab/check"
-	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/scenario"
 )
 
@@ -35,23 +31,8 @@ func judge(t *testing.T, dir string) *check.Report {
 	return r
 }
 
-func TestOneSeedGivesOneHistory(t *testing.T) {
-	for _, start := range []string{scenario.Settled, scenario.Grown} {
-		t.Run(start, func(t *testing.T) {
-			t.Parallel()
-			var explanations strings.Builder
-			var histories [2][]byte
-			for i, o := range []Options{{Cores: 1}, {Cores: 4, Explain: 2, Explanations: &explanations}} {
-				dir := simulate(t, "everything", o, "start="+start)
-				judge(t, dir)
-				histories[i], _ = os.ReadFile(filepath.Join(dir, history.FileName))
-			}
-			if !bytes.Equal(histories[0], histories[1]) {
-				t.Error("the history on four cores differs from that on one")
-			}
-			if !strings.Contains(explanations.String(), "holder") {
-				t.Errorf("the explanations name no holder:\n%s", &explanations)
-			}
-		})
-	}
+// This is the one run that is small enough for the race detector.
+func TestShardsShareNothing(t *testing.T) {
+	judge(t, simulate(t, "everything", Options{Cores: 2, Explain: 1},
+		"network.nodes=64", "warmup=2s", "attack.1.ids=4", "load.lookups_per_second=1"))
 }

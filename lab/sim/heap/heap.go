@@ -14,14 +14,14 @@ import (
 
 const (
 	// growth is the collector's GOGC. The soft limit takes over for large runs.
-	growth = 200
+	growth = 150
 	// perPeer is a generous guess of how far the heap grows with each peer.
 	perPeer = 512 << 10
 )
 
 // ballast is never touched, so it takes no memory. It keeps a small run from
 // collecting dozens of times a second, which stops every core each time.
-var ballast []byte
+var ballast []byte //nolint:unused // The collector counts it.
 
 // Tune prepares the heap for the given number of peers, and returns the limit
 // on memory that is then in force: GOMEMLIMIT, or else three quarters of the

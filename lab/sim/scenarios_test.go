@@ -1,0 +1,56 @@
+//go:build !race
+
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/report"
+	"github.com/lanternway/lanternway/lab/scenario"
+)
+
+// Each file in testdata/pass must keep every promise and meet its own [expect].
+func TestScenariosPass(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/pass/*.toml")
+	if len(paths) == 0 {
+		t.Fatal("no scenarios found")
+	}
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".toml")
+		for seed := 1; seed <= 3; seed++ {
+			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
+				t.Parallel()
+				if r := judge(t, simulate(t, "pass/"+name, Options{Cores: 1}, fmt.Sprint("seed=", seed))); !r.Passed {
+					t.Error(report.Summary(r))
+				}
+			})
+		}
+	}
+}
+
+func TestOneSeedGivesOneHistory(t *testing.T) {
+	for _, start := range []string{scenario.Settled, scenario.Grown} {
+		t.Run(start, func(t *testing.T) {
+			t.Parallel()
+			var explanations strings.Builder
+			var histories [2][]byte
+			for i, o := range []Options{{Cores: 1}, {Cores: 4, Explain: 2, Explanations: &explanations}} {
+				dir := simulate(t, "everything", o, "start="+start)
+				judge(t, dir)
+				histories[i], _ = os.ReadFile(filepath.Join(dir, history.FileName))
+			}
+			if !bytes.Equal(histories[0], histories[1]) {
+				t.Error("the history on four cores differs from that on one")
+			}
+			if !strings.Contains(explanations.String(), "holder") {
+				t.Errorf("the explanations name no holder:\n%s", &explanations)
+			}
+		})
+	}
+}
