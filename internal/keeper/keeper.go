@@ -98,7 +98,7 @@ func (k *Keeper) Put(now time.Time, c Copy) (Copy, bool, error) {
 	}
 	// An update is taken even over the quota, or a full peer would go stale.
 	k.bytes += len(r.Signed()) - len(held.Record.Signed())
-	held.Record, held.digest, held.Until = r, c.digest, max(held.Until, c.Until)
+	held.Record, held.digest, held.Until, held.HandedOn = r, c.digest, max(held.Until, c.Until), false
 	return *held, true, nil
 }
 

@@ -31,8 +31,7 @@ func (w *Walk) advance() {
 	case doubt <= p.Doubt:
 		w.end(Settled)
 	case slices.ContainsFunc(w.asked, func(c *Candidate) bool { return w.awaited(c, LongWait(p.Patience)) }):
-	case p.Radius == keyspace.Everywhere && slices.ContainsFunc(w.asked, (*Candidate).Witness) && w.heardMost():
-		// The network is too small to prove more.
+	case w.heardAll():
 		w.end(Settled)
 	case home.answered > 0 || !slices.ContainsFunc(w.asked, func(c *Candidate) bool { return c.Outcome == Waiting }):
 		w.end(Stuck)
@@ -147,10 +146,23 @@ func (w *Walk) sweep() bool {
 	return done
 }
 
-// heardMost reports whether half of the other peers have answered, if the walk is
-// after records. Where packets are lost, the few who have may all be liars.
-func (w *Walk) heardMost() bool {
-	return w.plan.Quorum == 0 || float64(2*w.countHome().answered+1) >= w.plan.Size
+// heardAll reports whether the network is too small to prove more than it has.
+// That takes half of its peers, since where packets are lost the few who answer
+// may all be liars, or else a reason to believe that the others are gone.
+func (w *Walk) heardAll() bool {
+	p, answered, witnessed := &w.plan, 0, false
+	for _, c := range w.asked {
+		if c.Outcome.Answered() {
+			answered, witnessed = answered+1, witnessed || c.witness
+		}
+	}
+	switch {
+	case p.Quorum == 0:
+		return witnessed && p.Radius == keyspace.Everywhere
+	case p.Resigned && p.Size < maxRoots:
+		return witnessed || p.Holds
+	}
+	return witnessed && float64(2*answered+1) >= p.Size
 }
 
 // near returns how many peers within Plan.Near have answered.

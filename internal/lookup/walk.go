@@ -43,6 +43,10 @@ type Plan struct {
 	// captured walk sees fewer, so then it squares the doubt and goes on.
 	Usual int
 	Near  keyspace.Distance
+
+	// Resigned says that walks before this one were stuck, so that silence is no
+	// accident. Holds says that the asker has a copy of its own.
+	Resigned, Holds bool
 }
 
 // A Walk is an iterative lookup over disjoint paths.

@@ -12,6 +12,10 @@ import (
 // replyWait is how long a reply is still taken. Lookups go on much sooner.
 const replyWait = 3 * time.Second
 
+// Where many packets are lost, a request is repeated. The last bits of its ID
+// then say which of the copies a reply is to.
+const repeats, copies = 2, 3
+
 // requests are those that await a reply, by ID. Their number is bounded by
 // those of the calls and chores that make them.
 type requests map[uint64]*request
@@ -19,7 +23,9 @@ type requests map[uint64]*request
 type request struct {
 	timeout timer
 	errand  *errand
+	id      uint64
 	to      wire.Contact
+	body    wire.Request
 	asked   time.Time
 	done    func(*wire.Packet)
 }
@@ -28,13 +34,7 @@ type request struct {
 type errand struct {
 	purpose wire.Purpose
 	cost    Traffic
-	// lossy says that it has heard too little before, so its requests are repeated.
-	lossy bool
 }
-
-// repeats gets a request and its reply through two times in three where four
-// packets in ten are lost.
-const repeats = 2
 
 var errUnasked = errors.New("a reply to nothing")
 
@@ -54,10 +54,10 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 	}
 	// The wait for the upload cap counts as part of the round trip, as that for a
 	// slow line would. Otherwise walks would hedge, and lengthen the queue.
-	r := &request{errand: e, to: to, asked: p.now, done: done}
+	r := &request{errand: e, id: p.rand.Uint64() &^ copies, to: to, body: body, asked: p.now, done: done}
 	if !p.mustWait(limit.Requests) {
-		p.post(r, body)
-	} else if !p.holdBack(func() { p.post(r, body) }) {
+		p.post(r)
+	} else if !p.holdBack(func() { p.post(r) }) {
 		// Silence would pass for evidence that the peer cannot be reached.
 		p.after(0, func() { done(busy(wire.Header{Sender: to.Key}, to)) })
 	}
@@ -67,37 +67,40 @@ func busy(h wire.Header, from wire.Contact) *wire.Packet {
 	return &wire.Packet{Header: h, Position: from.Position, Body: &wire.Refusal{Reason: wire.Busy}}
 }
 
-func (p *Peer) post(r *request, body wire.Request) {
-	id := p.rand.Uint64()
-	if !p.transmit(r.errand, id, r.to, body) {
+func (p *Peer) post(r *request) {
+	if !p.transmit(r, 0) {
 		p.after(0, func() { r.done(nil) })
 		return
 	}
-	for i := 1; r.errand.lossy && i <= repeats; i++ {
-		p.after(p.link.patience()*time.Duration(i)/(repeats+1), func() {
-			if p.requests[id] != nil && !p.mustWait(limit.Requests) {
-				p.transmit(r.errand, id, r.to, body)
-			}
-		})
-	}
-
 	r.timeout.fire = func() {
-		delete(p.requests, id)
+		delete(p.requests, r.id)
 		p.missed(r.to)
 		r.done(nil)
 	}
 	if p.requests == nil {
 		p.requests = requests{}
 	}
-	p.requests[id] = r
+	p.requests[r.id] = r
 	p.timers.set(&r.timeout, p.now.Add(replyWait))
+	if p.now.Before(p.link.repeatUntil) {
+		p.repeat(r, 1)
+	}
 }
 
-// transmit reports whether the request could be sealed.
-func (p *Peer) transmit(e *errand, id uint64, to wire.Contact, body wire.Request) bool {
-	size := p.send(&wire.Packet{Header: wire.Header{ID: id}, Purpose: e.purpose, To: to.Addr, Body: body}, to.Key)
+// repeat sends the nth copy of r and those after it, for as long as it is unanswered.
+func (p *Peer) repeat(r *request, n uint64) {
+	p.after(p.link.patience()*2/3, func() {
+		if p.requests[r.id] == r && !p.mustWait(limit.Requests) && p.transmit(r, n) && n < repeats {
+			p.repeat(r, n+1)
+		}
+	})
+}
+
+// transmit sends the nth copy of r, and reports whether it could be sealed.
+func (p *Peer) transmit(r *request, n uint64) bool {
+	size := p.send(&wire.Packet{Header: wire.Header{ID: r.id | n}, Purpose: r.errand.purpose, To: r.to.Addr, Body: r.body}, r.to.Key)
 	if size > 0 {
-		e.cost.add(to.Addr, size)
+		r.errand.cost.add(r.to.Addr, size)
 	}
 	return size > 0
 }
@@ -130,7 +133,7 @@ func bodyOf[T wire.Body](reply *wire.Packet) (body T, ok bool) {
 func ignore(*wire.Packet) {}
 
 func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte) error {
-	r := p.requests[h.ID]
+	r := p.requests[h.ID&^copies]
 	if r == nil {
 		return errUnasked
 	}
@@ -142,7 +145,7 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 			return err
 		}
 	}
-	delete(p.requests, h.ID)
+	delete(p.requests, r.id)
 	p.timers.stop(&r.timeout)
 	r.errand.cost.add(from, len(datagram))
 	p.counters.Received.add(from, len(datagram))
@@ -155,7 +158,7 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 		r.done(nil)
 		return errBadWork
 	}
-	p.link.roundTrips.add(p.now.Sub(r.asked))
+	p.link.answered(p.now, p.now.Sub(r.asked), h.ID != r.id)
 	p.heardFrom(wire.Contact{ID: reply.From(), Addr: r.to.Addr}, reply)
 	r.done(reply)
 	return nil

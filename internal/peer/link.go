@@ -22,6 +22,10 @@ type link struct {
 	roundTrips roundTrips
 	// heard is the time of the last reply.
 	heard time.Time
+	// Requests are repeated until repeatUntil. rescued is the share of the latest
+	// replies that were to a repeat.
+	repeatUntil time.Time
+	rescued     float64
 }
 
 // setClock notices if the peer was not running: stopped, suspended or starved.
@@ -100,6 +104,19 @@ func (p *Peer) checkLink() {
 func (p *Peer) saveNewPeers() {
 	if j := &p.joining; j.saved < maxSeeds && p.table.Len() > j.saved+j.saved/2 {
 		p.savePeers()
+	}
+}
+
+// suspectLoss has requests repeated for a while, after too few were answered. It
+// goes on only if that helps, so the dead and the blocked are not flooded.
+func (l *link) suspectLoss(now time.Time) { l.repeatUntil = now.Add(15 * time.Second) }
+
+// answered takes the time from a request's first copy to its reply.
+func (l *link) answered(now time.Time, took time.Duration, toRepeat bool) {
+	if l.rescued -= l.rescued / 16; !toRepeat {
+		l.roundTrips.add(took)
+	} else if l.rescued += 1.0 / 16; l.rescued > 0.3 {
+		l.suspectLoss(now)
 	}
 }
 

@@ -121,7 +121,6 @@ func (p *Peer) locate(pub *publishing) {
 		}
 		p.located(o, at)
 	})
-	s.call.lossy = pub.tries > 0
 	p.tryLost(6)
 	p.seek(s, at.point)
 }

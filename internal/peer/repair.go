@@ -18,7 +18,7 @@ const (
 	// those waiting their turn.
 	maxSessions, maxQueued = 4, 32
 	// rest is how long a neighbour is passed over after it differed and had
-	// nothing for us. It is behind, or lying.
+	// nothing for us, twice in a row. Once, it may only have been behind.
 	rest = 5 * time.Minute
 	// remembered is how many neighbours' accounts are kept.
 	remembered = 512
@@ -56,6 +56,7 @@ type queuedSession struct {
 type partner struct {
 	pulled  limit.Debt
 	resting time.Time
+	barren  bool // the last session was
 }
 
 // A round is one try at catching up.
@@ -107,9 +108,12 @@ func (p *Peer) reconcileSoon(c wire.Contact) bool {
 		return false
 	}
 	r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {
-		if o.Differed && o.News == 0 {
-			account, _ := r.partners.Get(c.Key)
+		account, known := r.partners.Get(c.Key)
+		barren := o.Differed && o.News == 0
+		if barren && account.barren {
 			account.resting = p.now.Add(p.jitter(rest))
+		}
+		if account.barren = barren; known || barren {
 			r.partners.Put(c.Key, account)
 		}
 	}})
@@ -257,6 +261,9 @@ func (r *round) count(o repair.Outcome) {
 func (p *Peer) endRound(this *round, size int) {
 	r, everyone := &p.repairing, size > witnesses || this.size < witnesses
 	next := &round{number: this.number + 1}
+	if 2*this.whole < this.size {
+		p.link.suspectLoss(p.now)
+	}
 	switch r.round = next; {
 	case this.cutOff > 0 && this.number < maxRounds:
 		p.startRound(next, size)

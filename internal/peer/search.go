@@ -21,6 +21,7 @@ type search struct {
 
 	timer timer
 	over  bool
+	stuck int // how many of its walks were
 }
 
 // A verdict is what lookup.Walk.Heard takes.
@@ -63,7 +64,7 @@ func (p *Peer) seek(s *search, point keyspace.Point) {
 			// Every other holder of the copy checks on it too.
 			plan.Doubt, plan.Quorum = 0.1, min(plan.Quorum, 3)
 		}
-		plan.Usual = plan.Quorum
+		plan.Usual, plan.Resigned, plan.Holds = plan.Quorum, s.stuck > 1, len(p.keeper.At(point)) > 0
 		p.start(s, plan)
 	})
 }
@@ -96,7 +97,10 @@ func (p *Peer) advance(s *search) {
 		})
 	}
 	if p.timers.set(&s.timer, walk.Deadline()); walk.State() != lookup.Walking {
-		s.over, s.call.lossy = true, s.call.lossy || walk.State() == lookup.Stuck
+		if s.over = true; walk.State() == lookup.Stuck {
+			s.stuck++
+			p.link.suspectLoss(p.now)
+		}
 		s.ended()
 	}
 }

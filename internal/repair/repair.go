@@ -72,19 +72,24 @@ func (s *Session) Next(now time.Time) wire.Request {
 	if len(s.todo) == 0 || s.out == window || s.credit == 0 {
 		return nil
 	}
-	// In random order, so that sessions with several neighbours do not all pull
-	// the same records, and so that no part is always the one left over.
-	i, last := s.rand.IntN(len(s.todo)), len(s.todo)-1
-	t := s.todo[i]
-	s.todo[i], s.todo = s.todo[last], s.todo[:last]
+	// Depth first, and one branch at a time until there is news. Otherwise the
+	// credit could be spent before any record is reached.
+	t := s.todo[len(s.todo)-1]
+	var have []uint32
+	if t.parts == 0 {
+		if have = s.view.Have(t.span); len(have) > maxHave {
+			t.parts = fanOut
+		}
+	}
+	if t.parts > 0 && s.out > 0 && s.outcome.News == 0 {
+		return nil
+	}
+	s.todo = s.todo[:len(s.todo)-1]
 	s.out, s.credit = s.out+1, s.credit-1
 
 	scope := wire.Scope{Radius: s.view.Ours.Radius, Salt: s.view.Salt, Span: t.span}
 	if t.parts == 0 {
-		if have := s.view.Have(t.span); len(have) <= maxHave {
-			return &wire.Pull{Scope: scope, Have: have}
-		}
-		t.parts = fanOut
+		return &wire.Pull{Scope: scope, Have: have}
 	}
 	return &wire.Compare{Scope: scope, Parts: t.parts}
 }
@@ -93,7 +98,7 @@ func (s *Session) Next(now time.Time) wire.Request {
 func (s *Session) Compared(clock time.Time, asked *wire.Compare, reply *wire.Compared) {
 	s.out--
 	s.view.Theirs.Radius, s.view.Clock, s.outcome.CaughtUp = reply.Radius, clock, reply.CaughtUp
-	rest, more := asked.Scope.Span, true
+	rest, more, before := asked.Scope.Span, true, len(s.todo)
 	for _, part := range reply.Parts[:min(len(reply.Parts), asked.Parts)] {
 		if !more {
 			break
@@ -111,6 +116,10 @@ func (s *Session) Compared(clock time.Time, asked *wire.Compare, reply *wire.Com
 		}
 		rest, more = rest.After(part.Last)
 	}
+	// In random order, so that sessions with several neighbours do not all pull
+	// the same records, and so that no part is always the one left over.
+	added := s.todo[before:]
+	s.rand.Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
 }
 
 // Pulled takes the reply to a Pull, once the caller has kept news of its copies.
