@@ -15,6 +15,8 @@ const (
 	// maxLost bounds the contacts kept from an outage. They are tried often for
 	// keenFor, and now and then for lostFor.
 	maxLost, keenFor, lostFor = 64, time.Hour, 30 * 24 * time.Hour
+	// unnoticed is how long an outage may have gone on before it is noticed.
+	unnoticed = 2 * time.Minute
 	// healing is how long the two sides of a partition may take to merge.
 	healing = 12 * time.Second
 )
@@ -28,6 +30,12 @@ type outage struct {
 	lost []wire.Contact
 	// lostAt and foundAt are when one was last lost, and last found again.
 	lostAt, foundAt time.Time
+	// began is when the first was lost since one was last found, or zero.
+	began time.Time
+	// unspread are our own records that the other side has yet to be offered, and
+	// spreading counts those that are being offered.
+	unspread  []*own
+	spreading int
 }
 
 type departure struct {
@@ -59,7 +67,9 @@ func (p *Peer) lose(contacts ...wire.Contact) {
 			i := p.rand.IntN(maxLost)
 			o.lost = slices.Delete(o.lost, i, i+1)
 		}
-		o.lost, o.lostAt = append(o.lost, c), p.now
+		if o.lost, o.lostAt = append(o.lost, c), p.now; o.began.IsZero() {
+			o.began = p.now
+		}
 	}
 }
 
@@ -74,6 +84,35 @@ func (p *Peer) found(c wire.Contact) {
 		p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
 		p.findNeighbours(&c, func() {})
 		p.tryLost(maxLost)
+		p.after(healing, p.respread)
+	}
+}
+
+// respread offers the versions that we signed during an outage once more. On the
+// small side of a partition, all who took them may have been Sybils.
+func (p *Peer) respread() {
+	o := &p.outage
+	if !o.began.IsZero() {
+		for _, own := range p.owned.sorted() {
+			if own.saved && own.signed.After(o.began.Add(-unnoticed)) && !own.unspread {
+				own.unspread, o.unspread = true, append(o.unspread, own)
+			}
+		}
+		o.began = time.Time{}
+	}
+	p.spreadNext()
+}
+
+func (p *Peer) spreadNext() {
+	for o := &p.outage; len(o.unspread) > 0 && o.spreading < renewals; o.unspread = o.unspread[1:] {
+		own := o.unspread[0]
+		if own.unspread = false; own.saved {
+			o.spreading++
+			p.locate(&publishing{own: own, intent: own.Intent, began: p.now, record: own.record, call: p.newCall(wire.ForRenewal, PublishTime, func(Result) {
+				o.spreading--
+				p.after(0, p.spreadNext)
+			})})
+		}
 	}
 }
 
@@ -88,6 +127,10 @@ func (p *Peer) tryLost(n int) {
 }
 
 func (p *Peer) checkOutage() {
+	// A call finds an outage out long before any neighbour is dropped.
+	if silent := p.table.Unanswering(); len(silent) > 12+p.table.Len()/16 && !p.offline() {
+		p.lose(silent...)
+	}
 	switch o := &p.outage; {
 	case p.now.Sub(o.lostAt) < keenFor:
 		p.tryLost(1 + len(o.lost)/8)

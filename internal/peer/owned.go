@@ -69,7 +69,8 @@ type own struct {
 	waiting []*publishing
 	timer   timer
 	backoff time.Duration
-	isDue   bool
+	// isDue and unspread say that it is in the queues of those names.
+	isDue, unspread bool
 }
 
 // Owned yields what the peer publishes, in order of key.

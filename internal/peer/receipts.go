@@ -41,6 +41,7 @@ type holder struct {
 	// met says that it answered the walk, answered that it has answered the offer,
 	// and liar that it forged that answer.
 	met, answered, liar bool
+	untried             bool // by the walk
 	// asked says that it was in this round, and missed counts the rounds that it
 	// has let pass.
 	asked   bool
@@ -96,7 +97,7 @@ func (p *Peer) holdersAt(at location) (holders []holder) {
 	var near []holder
 	met := map[identity.Key]bool{}
 	for _, c := range at.Closest() {
-		h := holder{Contact: c.Contact, met: c.Outcome.Answered() || c.Outcome == lookup.Refused}
+		h := holder{Contact: c.Contact, untried: c.Outcome == lookup.Unasked, met: c.Outcome.Answered() || c.Outcome == lookup.Refused}
 		near, met[h.Key] = append(near, h), met[h.Key] || h.met
 	}
 	// A walk leaves out those of our contacts that have just been silent.
@@ -110,9 +111,9 @@ func (p *Peer) holdersAt(at location) (holders []holder) {
 	}
 	slices.SortStableFunc(near, func(a, b holder) int { return at.point.Compare(a.Position, b.Position) })
 
-	sure := 0
+	sure, likely := 0, 0
 	for _, h := range near {
-		if len(holders) == maxNamed || sure >= keyspace.K/2 && len(holders) > keyspace.K && at.point.To(h.Position) >= p.survey.radius {
+		if len(holders) == maxNamed || sure >= keyspace.K/2 && likely >= keyspace.K && at.point.To(h.Position) >= p.survey.radius {
 			break
 		}
 		// A peer that has answered at one address is not at the others.
@@ -121,6 +122,9 @@ func (p *Peer) holdersAt(at location) (holders []holder) {
 		}
 		if h.met {
 			sure++
+		}
+		if h.met || h.untried {
+			likely++
 		}
 	}
 	return holders

@@ -81,6 +81,16 @@ func (t *Table) Silent(c wire.Contact) (dropped bool) {
 	return false
 }
 
+// Unanswering returns the contacts whose last request went unanswered.
+func (t *Table) Unanswering() (silent []wire.Contact) {
+	for s := range t.slots() {
+		if s.strikes > 0 {
+			silent = append(silent, *s.contact)
+		}
+	}
+	return silent
+}
+
 // Forget drops a peer that no longer asks to be in tables at c's address.
 func (t *Table) Forget(c wire.Contact) {
 	switch s := t.find(c.ID); {
