@@ -91,6 +91,9 @@ func (p *Peer) checkLink() {
 	p.checkOutage()
 	switch n := p.table.Len(); {
 	case !j.joined:
+	case n == 0 && p.table.Neighbourhood() == 0 && p.standing.reachable:
+		// It may be the last of a small network to serve, and all that clients have.
+		p.greet(p.sample(slices.Concat(j.bootstrap, j.remembered), 1))
 	case n == 0 || p.now.Sub(l.heard) > staleAfter:
 		p.startOver()
 	case n > maxSeeds && !p.young():

@@ -232,7 +232,8 @@ func (p *Peer) startRound(this *round, size int) {
 	p.resize()
 	partners := p.sample(p.partners(), size)
 	if this.size = len(partners); this.size == 0 {
-		r.round = nil
+		// Either neighbours are yet to be met, or none is left to wait for.
+		r.round, r.caughtUp = nil, len(p.outage.lost) > 0 && p.table.Neighbourhood() == 0 && p.now.Sub(p.outage.lostAt) > healing
 	}
 	for _, c := range partners {
 		r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {
