@@ -46,6 +46,9 @@ type node struct {
 	output  Output
 	wake    time.Time
 	results map[Call][]Result
+	paused  bool
+	// sentTo, if set, collects the addresses that it has sent to.
+	sentTo map[netip.AddrPort]bool
 
 	saved    map[Entry]string // by an entry without its value
 	unsynced []Entry
@@ -111,6 +114,13 @@ func (n *node) startWith(bootstrap ...wire.Contact) *node {
 // kill cuts the power.
 func (n *node) kill() { n.Peer, n.unsynced = nil, nil }
 
+// resume ends a pause.
+func (n *node) resume() {
+	n.paused, n.wake = false, time.Time{}
+	n.sync()
+	n.drain()
+}
+
 func (n *node) backup() map[Entry]string { return maps.Clone(n.saved) }
 
 func (n *node) clock() time.Time { return n.w.now.Add(n.offset) }
@@ -119,7 +129,7 @@ func (n *node) clock() time.Time { return n.w.now.Add(n.offset) }
 func (n *node) later(d time.Duration, f func()) {
 	life := n.Peer
 	n.w.after(d, func() {
-		if n.Peer == life {
+		if n.Peer == life && !n.paused {
 			f()
 			n.drain()
 		}
@@ -136,6 +146,9 @@ func (n *node) addressFor(to netip.AddrPort) netip.AddrPort {
 
 func (n *node) drain() {
 	for _, d := range n.output.Datagrams {
+		if n.sentTo != nil {
+			n.sentTo[d.To] = true
+		}
 		if d.Data = slices.Clone(d.Data); n.w.tap == nil || n.w.tap(n, d) {
 			n.w.deliver(n.addressFor(d.To), d.To, d.Data)
 		}
@@ -216,12 +229,47 @@ func (n *node) expect(key record.Key, want ...record.Record) {
 func (w *world) deliver(from, to netip.AddrPort, datagram []byte) {
 	w.after(oneWay, func() {
 		for _, n := range w.nodes {
-			if n.addressFor(to) == to && from.IsValid() && n.Peer != nil && (n.lets == nil || n.lets(from)) {
+			if n.addressFor(to) == to && from.IsValid() && n.Peer != nil && !n.paused && (n.lets == nil || n.lets(from)) {
 				n.Receive(n.clock(), from, datagram)
 				n.drain()
 			}
 		}
 	})
+}
+
+// cut drops the datagrams between the nodes that apart says are.
+func (w *world) cut(apart func(a, b *node) bool) {
+	w.tap = func(from *node, d Datagram) bool {
+		i := slices.IndexFunc(w.nodes, func(n *node) bool { return n.contact.Addr == d.To })
+		return i < 0 || !apart(from, w.nodes[i]) && !apart(w.nodes[i], from)
+	}
+}
+
+// rewrite has edit change the replies of the liars before they are sent. Only the
+// one who asked can open a box, so it takes both keys.
+func (w *world) rewrite(liars []*node, edit func(to *node, reply *wire.Packet)) {
+	codecs := map[*node]wire.Codec{}
+	for _, n := range w.nodes {
+		codecs[n] = wire.NewCodec(w.rules.ID(), identity.NewKeyring(n.secret))
+	}
+	w.tap = func(from *node, d Datagram) bool {
+		i := slices.IndexFunc(w.nodes, func(n *node) bool { return n.contact.Addr == d.To })
+		theirs, ours := codecs[from], codecs[w.nodes[max(i, 0)]]
+		h, _ := ours.Peek(d.Data)
+		if i < 0 || !h.Reply || h.Busy || !slices.Contains(liars, from) {
+			return true
+		}
+		h.Sender = from.contact.Key
+		reply, err := ours.Open(h, d.Data)
+		if err != nil {
+			w.Fatal(err)
+		}
+		edit(w.nodes[i], reply)
+		if lie, err := theirs.Seal(nil, reply, w.nodes[i].contact.Key); err == nil {
+			w.deliver(from.contact.Addr, d.To, lie)
+		}
+		return false
+	}
 }
 
 // holders returns the running nodes that hold key.
@@ -239,6 +287,15 @@ func (w *world) farthest(key record.Key) []*node {
 	point := key.Point(w.rules.ID(), 0)
 	return slices.SortedFunc(slices.Values(w.nodes), func(a, b *node) int { return point.Compare(b.contact.Position, a.contact.Position) })
 }
+
+func (w *world) closest(key record.Key) []*node {
+	nodes := w.farthest(key)
+	slices.Reverse(nodes)
+	return nodes
+}
+
+// has reports whether n holds exactly r.
+func (n *node) has(r record.Record) bool { return n.keeper.Has(r, r.Key().Point(n.network, 0)) }
 
 func content(i int) record.Key {
 	return record.ProvidersOf(binary.BigEndian.AppendUint64(nil, uint64(i)))

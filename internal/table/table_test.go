@@ -178,7 +178,7 @@ func TestOneSubnetGetsOnlyItsLimit(t *testing.T) {
 
 func TestSilenceHidesAContactAndThenDropsIt(t *testing.T) {
 	table := newTruth(30).table(0)
-	c := *table.Random()
+	c, _ := table.Random(wire.IPv4)
 	named := func() bool { return table.Leads(c.Position, 0, 1)[0].Contact == c }
 
 	elsewhere := c
