@@ -150,15 +150,23 @@ func (w *Walk) sweep() bool {
 // That takes half of its peers, since where packets are lost the few who answer
 // may all be liars, or else a reason to believe that the others are gone.
 func (w *Walk) heardAll() bool {
-	p, answered, witnessed := &w.plan, 0, false
+	p, answered, witnesses, unready := &w.plan, 0, 0, 0
 	for _, c := range w.asked {
-		if c.Outcome.Answered() {
-			answered, witnessed = answered+1, witnessed || c.witness
+		switch {
+		case !c.Outcome.Answered():
+			continue
+		case c.witness:
+			witnesses++
+		case w.inHome(c):
+			unready++
 		}
+		answered++
 	}
+	// A home that is mostly catching up will soon have more to say.
+	witnessed := witnesses > 0 && witnesses >= unready
 	switch {
 	case p.Quorum == 0:
-		return witnessed && p.Radius == keyspace.Everywhere
+		return witnesses > 0 && p.Radius == keyspace.Everywhere
 	case p.Resigned && p.Size < maxRoots:
 		return witnessed || p.Holds
 	}

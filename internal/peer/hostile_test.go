@@ -93,8 +93,8 @@ func (m *mangler) mangle(v reflect.Value) {
 			m.mangle(v.Index(i))
 		}
 	case v.Kind() == reflect.Struct:
-		for i := range v.NumField() {
-			m.mangle(v.Field(i))
+		for _, field := range v.Fields() {
+			m.mangle(field)
 		}
 	}
 }
