@@ -168,7 +168,7 @@ func (w *Walk) heardAll() bool {
 	case p.Quorum == 0:
 		return witnesses > 0 && p.Radius == keyspace.Everywhere
 	case p.Resigned && p.Size < maxRoots:
-		return witnessed || p.Holds
+		return witnessed || p.Holds && unready == 0
 	}
 	return witnessed && float64(2*answered+1) >= p.Size
 }
