@@ -13,8 +13,12 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
-// samples gives an error of about 7%.
-const samples = 256
+const (
+	// samples gives an error of about 7%.
+	samples = 256
+	// changed is more than twenty samples are likely to be off by.
+	changed = 1.5
+)
 
 // A Census holds the latest samples. The zero value is empty.
 type Census struct {
@@ -30,9 +34,13 @@ func (c *Census) Add(gap keyspace.Distance) {
 	c.gaps, c.size = append(c.gaps, float32(max(gap, 1).Share())), 0
 }
 
-// Keep forgets all but the latest n samples, for when the network has changed.
-func (c *Census) Keep(n int) {
-	c.gaps, c.size = slices.Delete(c.gaps, 0, max(len(c.gaps)-n, 0)), 0
+// Recount forgets all but the latest n samples if those show that the network
+// has changed. Otherwise the many old ones are the better measure.
+func (c *Census) Recount(n int) {
+	latest := Census{gaps: c.gaps[max(len(c.gaps)-n, 0):]}
+	if ratio := latest.Size() / c.Size(); ratio > changed || 1/ratio > changed {
+		*c = latest
+	}
 }
 
 // Size returns the estimate, which counts the peer itself, or 0 without samples.

@@ -76,7 +76,7 @@ func TestOldSamplesAreForgotten(t *testing.T) {
 		t.Errorf("a network that grew to 10,000 was estimated at %.0f", c.Size())
 	}
 	add(32, 100)
-	if c.Keep(32); c.Size() > 200 {
+	if c.Recount(32); c.Size() > 200 {
 		t.Errorf("a network that shrank to 100 was estimated at %.0f", c.Size())
 	}
 }

@@ -22,7 +22,7 @@ func (k *Keeper) Answer(now time.Time, get *wire.Get, point keyspace.Point, lead
 	room -= wire.EmptyAnswerSize
 
 	copies := k.At(point)
-	page, more := pageOf(now, get, copies)
+	page, more := k.pageOf(now, get, copies)
 	listed := append(askedOf(get, copies), page...)
 	if get.Limit > 0 && len(copies) <= len(page)+spare {
 		listed = append(listed, copies...)
@@ -71,19 +71,19 @@ func askedOf(get *wire.Get, copies []Copy) (asked []Copy) {
 	return asked
 }
 
-// pageOf returns the live copies that make get's page, and whether there are more.
-func pageOf(now time.Time, get *wire.Get, copies []Copy) (page []Copy, more bool) {
+// pageOf returns the copies that make get's page, and whether there are more.
+func (k *Keeper) pageOf(now time.Time, get *wire.Get, copies []Copy) (page []Copy, more bool) {
 	from, _ := search(copies, get.From)
-	var live int
+	var n int
 	var oldest, newest []Copy
 	for _, c := range copies[from:] {
-		if !c.Record.Live(now) {
+		if get.From == 0 && !c.Record.Live(now) {
 			continue
 		}
-		if live++; get.From == 0 {
+		if n++; get.From == 0 && !k.Cache {
 			oldest = rank(oldest, c, get.Limit, func(a, b Copy) bool { return a.Since < b.Since })
 			newest = rank(newest, c, get.Limit, func(a, b Copy) bool { return a.Record.Seq() > b.Record.Seq() })
-		} else if live <= get.Limit {
+		} else if n <= get.Limit {
 			page = append(page, c)
 		} else {
 			break
@@ -98,7 +98,7 @@ func pageOf(now time.Time, get *wire.Get, copies []Copy) (page []Copy, more bool
 			}
 		}
 	}
-	return page, live > get.Limit
+	return page, n > get.Limit
 }
 
 // rank adds c to best, which keeps the n copies that come first by before.

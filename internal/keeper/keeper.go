@@ -26,9 +26,9 @@ type Copy struct {
 	// the copy may be forgotten, in Unix milliseconds.
 	Since, Until int64
 	Home         record.Home
-	// HandedOn says that the copy has strayed from its key's home, and that the
-	// peer has seen to it that those now there have it.
-	HandedOn bool
+	// Tended says that this version needed copying to somewhere that repair does
+	// not reach, and that the peer has seen to it.
+	Tended bool
 	// Source stands for the network that first sent it.
 	Source uint32
 
@@ -43,6 +43,9 @@ func (c *Copy) Place() wire.Place { return wire.Place{Point: c.Point, Owner: c.o
 type Keeper struct {
 	// Full makes Put act as if the quota were used up.
 	Full bool
+	// Cache marks a keeper that has only the first owners of a key, by tag. It
+	// cannot tell who is long held, so its first page goes by tag too.
+	Cache bool
 
 	// copies is sorted by point, then owner, so a key and a stretch of the key
 	// space are both slices of it.
@@ -98,7 +101,7 @@ func (k *Keeper) Put(now time.Time, c Copy) (Copy, bool, error) {
 	}
 	// An update is taken even over the quota, or a full peer would go stale.
 	k.bytes += len(r.Signed()) - len(held.Record.Signed())
-	held.Record, held.digest, held.Until, held.HandedOn = r, c.digest, max(held.Until, c.Until), false
+	held.Record, held.digest, held.Until, held.Tended = r, c.digest, max(held.Until, c.Until), false
 	return *held, true, nil
 }
 
@@ -118,6 +121,17 @@ func (k *Keeper) Expire(now time.Time) (gone []Copy) {
 // All yields every copy, in order of point.
 func (k *Keeper) All() iter.Seq[Copy] { return slices.Values(k.copies) }
 
+// Lifted yields the copies that are held for a salted home.
+func (k *Keeper) Lifted() iter.Seq[Copy] {
+	return func(yield func(Copy) bool) {
+		for i := range k.copies {
+			if k.copies[i].Home > 0 && !yield(k.copies[i]) {
+				return
+			}
+		}
+	}
+}
+
 // At returns the copies that live at point, in order of owner. The slice is
 // valid until k next changes.
 func (k *Keeper) At(point keyspace.Point) []Copy {
@@ -130,18 +144,29 @@ func (k *Keeper) Has(r record.Record, point keyspace.Point) bool {
 	return found && k.copies[i].Record == r
 }
 
-// Stray returns a copy outside ball that has not been handed on, and takes
-// it that it is.
-func (k *Keeper) Stray(now time.Time, ball Ball) (Copy, bool) {
+// Untended returns up to n copies of one key that need tending and have had
+// none, the longest held first, and takes it that they get it. It looks from a
+// given point onwards, so that neighbours need not all begin with the same key.
+func (k *Keeper) Untended(from keyspace.Point, n int, needs func(*Copy) bool) (copies []Copy) {
+	start := len(k.copies) - len(k.in(wire.Span{First: wire.Place{Point: from}, Last: wire.Everything.Last}))
 	for i := range k.copies {
-		if c := &k.copies[i]; !ball.Has(c.Point) && !c.HandedOn && c.Record.Keep().After(now) {
-			for j, key := 0, k.At(c.Point); j < len(key); j++ {
-				key[j].HandedOn = true
-			}
-			return *c, true
+		c := &k.copies[(start+i)%len(k.copies)]
+		if c.Tended || !needs(c) {
+			continue
 		}
+		key := k.At(c.Point)
+		for j := range key {
+			if !key[j].Tended && needs(&key[j]) {
+				copies = rank(copies, key[j], n, func(a, b Copy) bool { return a.Since < b.Since })
+			}
+		}
+		for _, c := range copies {
+			j, _ := search(key, c.owner)
+			key[j].Tended = true
+		}
+		break
 	}
-	return Copy{}, false
+	return copies
 }
 
 // Bytes returns the size of all records held.

@@ -9,8 +9,6 @@ import (
 const (
 	// honest is the brief's share of honest peers.
 	honest = 0.8
-	// worthless is the trust below which a lead is followed only for want of others.
-	worthless = 0.08
 
 	// What a request that is still out is expected to leave of its lead's doubt:
 	// from the home it need only be answered, and from outside it has further to go.
@@ -22,6 +20,9 @@ const (
 	// stride is how many times closer than the peer that gave it a lead must be.
 	// Honest tables do far better, and a liar cannot drip.
 	stride = 4
+	// Ring is how many homes' worth of peers around the target are close enough
+	// whoever names them. They know the home well, and cache its hot keys.
+	Ring = 4
 	// maxPath and maxAsked bound the requests of one path, and of a walk.
 	maxPath, maxAsked = 8, 256
 	// maxRoots bounds the paths.
@@ -30,12 +31,14 @@ const (
 
 // trust returns the chance that a lead from an honest peer is honest too. Where
 // peers stand closer than the network's size explains, the surplus are Sybils.
-func (w *Walk) trust(l *wire.Lead) float64 {
-	if w.plan.Size == 0 {
-		return honest
+func (l lead) trust() float64 {
+	if l.crowd >= wire.Packed {
+		return 0
 	}
-	return honest * min(l.Room()*w.plan.Size*1.25, 1)
+	return honest * min(1.6/float64(max(l.crowd, 1)), 1)
 }
+
+func (w *Walk) isWitness(c *Candidate) bool { return c.Home || c.Cached && w.FromCaches() }
 
 // weigh returns the chance that c's leads have brought no honest witness,
 // supposing that c is honest, and what that should come to once the requests
@@ -47,16 +50,18 @@ func (w *Walk) weigh(c *Candidate, goal float64) (doubt, hope float64) {
 		l := c.leads[i]
 		d, h := 1.0, 1.0
 		switch {
-		case l.witness:
+		case w.isWitness(l.Candidate):
 			d, h = 0, 0
 		case w.awaited(l.Candidate, w.plan.Patience):
 			if h = hopeOutside; w.inHome(l.Candidate) {
 				h = hopeInside
 			}
+		case l.Hot && w.FromCaches(), (l.Cached || l.Hot) && w.now.Before(w.cachesEnd()):
+			h = 0
 		case l.parent == c && l.Outcome.Answered():
 			d, h = w.weigh(l.Candidate, 0)
 		}
-		doubt, hope = doubt*(1-l.trust*(1-d)), hope*(1-l.trust*(1-h))
+		doubt, hope = doubt*(1-l.trust()*(1-d)), hope*(1-l.trust()*(1-h))
 	}
 	return doubt, hope
 }
@@ -64,26 +69,30 @@ func (w *Walk) weigh(c *Candidate, goal float64) (doubt, hope float64) {
 // follow takes up another of c's leads if hope calls for it, and reports whether it did.
 func (w *Walk) follow(c *Candidate, hope, goal float64) bool {
 	root := c == &w.self
-	if hope <= goal || !root && (hope <= enoughInside || hope*hope <= w.plan.Doubt || w.spent[c.Path] >= maxPath) || len(w.asked) >= maxAsked {
+	if root && w.Crowded() && len(w.paths) >= convincing || hope <= goal || !root && (hope <= enoughInside || hope*hope <= w.plan.Doubt || w.paths[c.Path].spent >= maxPath) || len(w.asked) >= maxAsked {
+		return false
+	}
+	// A path that has failed is left so while the others should be enough.
+	if !root && w.hopeful && (!c.isFresh(w.now) || w.inHome(c)) {
 		return false
 	}
 	for i := c.followed; i < len(c.leads); i++ {
 		l := c.leads[i]
 		inside := w.inHome(l.Candidate)
 		switch {
-		case l.trust < worthless:
+		case l.trust() == 0:
 			continue
-		case l.Outcome != Unasked && !(inside && (l.witness || w.awaited(l.Candidate, w.plan.Patience))):
+		case l.Outcome != Unasked && !(inside && (l.Home || w.awaited(l.Candidate, w.plan.Patience))):
 			continue
-		case !root && !inside && (hope <= enoughOutside || l.distance > c.distance/stride && l.distance/2 > w.plan.Radius):
+		case !root && !inside && (w.Crowded() || hope <= enoughOutside || l.distance > c.distance/stride && l.distance/Ring > w.plan.Radius):
 			continue
 		}
 		copy(c.leads[c.followed+1:], c.leads[c.followed:i])
 		c.leads[c.followed] = l
 		c.followed++
 		if l.Outcome == Unasked && root {
-			w.spent = append(w.spent, 0)
-			w.ask(l.Candidate, c, len(w.spent)-1)
+			w.paths = append(w.paths, path{})
+			w.ask(l.Candidate, c, len(w.paths)-1)
 		} else if l.Outcome == Unasked {
 			w.ask(l.Candidate, c, c.Path)
 		}
@@ -101,5 +110,6 @@ func (w *Walk) takeRoots() bool {
 	w.roots, w.rooted = min(max(3*w.roots, 4-int(math.Log2(w.plan.Doubt))), maxRoots), w.now
 	before := len(w.self.leads)
 	w.refer(&w.self, w.plan.Roots(w.roots))
+	w.survey()
 	return len(w.self.leads) > before || w.roots < maxRoots
 }

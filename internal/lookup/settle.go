@@ -6,21 +6,40 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // advance asks whomever the walk needs now, or ends it.
 func (w *Walk) advance() {
-	p, goal := &w.plan, w.plan.Doubt
-	if w.insists {
-		goal *= goal
+	p, enough := &w.plan, w.plan.Doubt
+	if p.Quorum > 0 && (w.cramped >= suspicious || w.rootsAreCramped()) {
+		// It takes more paths to tell a crowd from a few liars who cry that there is one.
+		enough *= enough
 	}
-	doubt, hope := w.weigh(&w.self, goal)
+	goal := enough
+	if w.insists {
+		goal = p.Doubt * p.Doubt
+	}
+	// Falling back is cheaper than a new path, so that is tried first.
+	w.hopeful = p.Quorum > 0
+	doubt, hope := w.weigh(&w.self, 1)
+	if hope > goal || !w.hopeful {
+		w.hopeful = false
+		doubt, hope = w.weigh(&w.self, goal)
+	}
 	home := w.countHome()
-	wary := p.Wary && hope < doubt && w.pathsAreYoung()
+	wary := (p.Wary || w.FromCaches() || enough < p.Doubt) && w.isUnderWay()
 	switch {
-	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= p.Doubt && !wary:
+	case w.Crowded():
+		if !wary {
+			w.end(Crowded)
+		}
+	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= enough && !wary:
 		w.end(Settled)
-	case p.Quorum > 0 && doubt <= math.Sqrt(p.Doubt) && w.gather(home):
+	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot() > len(w.paths)/2):
+		w.end(Hot)
+	case w.isHot(home):
+	case p.Quorum > 0 && doubt <= math.Sqrt(p.Doubt) && !w.FromCaches() && w.gather(home):
 	case doubt > p.Doubt && hope < doubt || wary:
 	case !w.insists && home.holders > 0:
 		// Few hold the key, which is how it looks when only liars have been heard.
@@ -28,9 +47,11 @@ func (w *Walk) advance() {
 	case !w.sweep() || doubt > goal && hope < doubt && w.pathsAreYoung():
 	case !w.insists && w.near() < p.Usual:
 		w.insist()
+	case w.Cramped() && (doubt > p.Doubt || w.rootsAreCramped()):
+		w.end(Crowded)
 	case doubt <= p.Doubt:
 		w.end(Settled)
-	case slices.ContainsFunc(w.asked, func(c *Candidate) bool { return w.awaited(c, LongWait(p.Patience)) }):
+	case w.awaitsAny(LongWait(p.Patience)):
 	case w.heardAll():
 		w.end(Settled)
 	case home.answered > 0 || !slices.ContainsFunc(w.asked, func(c *Candidate) bool { return c.Outcome == Waiting }):
@@ -38,10 +59,28 @@ func (w *Walk) advance() {
 	}
 }
 
+func (w *Walk) awaitsAny(limit time.Duration) bool {
+	return slices.ContainsFunc(w.asked, func(c *Candidate) bool { return w.awaited(c, limit) })
+}
+
 func (w *Walk) insist() {
 	w.insists, w.sweepEnd, w.opened = true, time.Time{}, w.now
 	w.advance()
 }
+
+// isUnderWay reports whether some path is still going as an honest one would. A
+// liar's can be kept going on fallbacks, so a walk that is in a hurry ignores those.
+func (w *Walk) isUnderWay() bool {
+	return w.pathsAreYoung() && slices.ContainsFunc(w.asked, func(c *Candidate) bool {
+		if c.parent == nil || !w.awaited(c, w.plan.Patience) {
+			return false
+		}
+		return w.plan.Quorum == 0 || c.parent == &w.self || c.parent.isFresh(c.Asked) && !w.inHome(c.parent)
+	})
+}
+
+// isFresh reports whether now is when c answered.
+func (c *Candidate) isFresh(now time.Time) bool { return c.Asked.Add(c.Took).Equal(now) }
 
 // pathsAreYoung reports whether an honest path could still be under way. After
 // that, only a liar's is.
@@ -67,7 +106,10 @@ type count struct {
 
 func (w *Walk) countHome() (n count) {
 	for _, c := range w.asked {
-		if !w.inHome(c) {
+		if c.Cached && w.FromCaches() {
+			n.answered, n.holders = n.answered+1, n.holders+1
+		}
+		if !w.inHome(c) || c.Cached {
 			continue
 		}
 		if c.Outcome.Answered() {
@@ -103,7 +145,7 @@ func (w *Walk) gather(n count) bool {
 	for ; 3*n.holders+2*n.awaited < 3*(w.plan.Quorum+spare) && spare <= 8; n.awaited++ {
 		var best *Candidate
 		for _, c := range w.all {
-			if c.Outcome == Unasked && w.inHome(c) && (best == nil || c.promise() > best.promise()) {
+			if c.Outcome == Unasked && w.inHome(c) && c.Crowd < wire.Packed && (best == nil || c.promise() > best.promise()) {
 				best = c
 			}
 		}
@@ -131,16 +173,30 @@ func (w *Walk) sweep() bool {
 		return true
 	}
 	done, live := true, 0
+	var nearest, first *Candidate
+	together := 0
 	for _, c := range w.Closest() {
-		if live >= w.plan.Closest && (w.plan.Quorum == 0 || !w.inHome(c)) {
+		if live >= w.plan.Closest && !w.mustHear(c, live, nearest) {
 			break
+		}
+		if first == nil || first.Contact.Position.To(c.Contact.Position) >= w.spacing() {
+			first, together = c, 0
+		}
+		// A pack can be heard out for ever, and tells no more than a few of it do.
+		if c.Outcome.Answered() || w.awaited(c, w.plan.Patience) || c.Outcome == Unasked {
+			together++
+		}
+		if c.Outcome == Unasked && (together > wire.Packed || c.Crowd >= wire.Packed && w.plan.Quorum > 0) {
+			continue
 		}
 		if c.Outcome == Unasked && len(w.asked) < maxAsked {
 			w.ask(c, c.Namers[0], -1)
 		}
 		done = done && !w.awaited(c, w.plan.Patience) && (c.named == 1 || !w.awaited(c, wait))
 		if c.Outcome.Answered() || w.awaited(c, w.plan.Patience) {
-			live++
+			if live++; live == 1 {
+				nearest = c
+			}
 		}
 	}
 	return done
@@ -155,7 +211,7 @@ func (w *Walk) heardAll() bool {
 		switch {
 		case !c.Outcome.Answered():
 			continue
-		case c.witness:
+		case c.Home:
 			witnesses++
 		case w.inHome(c):
 			unready++
@@ -171,6 +227,23 @@ func (w *Walk) heardAll() bool {
 		return witnessed || p.Holds && unready == 0
 	}
 	return witnessed && float64(2*answered+1) >= p.Size
+}
+
+// mustHear reports whether a sweep goes on to c after the closest: through the
+// whole home for a quorum, or else through the crowd of the nearest peer.
+func (w *Walk) mustHear(c *Candidate, live int, nearest *Candidate) bool {
+	if w.plan.Quorum > 0 {
+		return w.inHome(c)
+	}
+	return live < wire.Packed && c.Contact.Position.To(nearest.Contact.Position) < w.spacing()
+}
+
+// spacing returns one peer's share of the key space, or 0 if that is not known.
+func (w *Walk) spacing() keyspace.Distance {
+	if w.plan.Size == 0 {
+		return 0
+	}
+	return keyspace.Radius(1, w.plan.Size)
 }
 
 // near returns how many peers within Plan.Near have answered.

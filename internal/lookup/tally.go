@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -15,7 +16,8 @@ type Query struct {
 	// Limit is the length of the page, up to wire.MaxLimit.
 	Limit int
 	// From is 0 for the first page, which mixes long-held and lately renewed
-	// owners. From 1 upwards it goes through all owners in order of tag.
+	// owners. From 1 upwards it goes through all owners in order of tag, and
+	// those that are not live take up places too.
 	From record.Tag
 }
 
@@ -30,6 +32,7 @@ type Tally struct {
 	verify    func(record.Record) error
 	owners    []*owner // the best candidates for the page first
 	witnesses []*Witness
+	byTag     bool
 	confirms  bool // the votes are in, and the page only changes by evidence
 }
 
@@ -48,6 +51,7 @@ type claim struct {
 // A Witness is a peer that has answered.
 type Witness struct {
 	*Candidate
+	home        record.Home
 	whole, more bool
 	said        []record.Version // with Seq 0 for an owner that it lacks
 	fetching    []record.Version // of the follow-up that it has yet to answer
@@ -67,7 +71,7 @@ const (
 
 // NewTally returns an empty tally that believes only what verify passes.
 func NewTally(q Query, verify func(record.Record) error) *Tally {
-	return &Tally{query: q, verify: verify}
+	return &Tally{query: q, verify: verify, byTag: q.From > 0}
 }
 
 // Request returns the first question for a peer, wanting that many contacts.
@@ -95,7 +99,7 @@ func (t *Tally) Heard(c *Candidate, get *wire.Get, a *wire.Answer) (Outcome, []r
 	}
 
 	w := t.witness(c)
-	w.due, w.fetching = time.Time{}, nil
+	w.due, w.fetching, w.home = time.Time{}, nil, get.Home
 	w.whole, w.more = w.whole || a.Whole, w.more || a.More && get.Limit > 0 && len(a.Page) == get.Limit
 	for _, v := range get.Have {
 		w.note(record.Version{Owner: v.Owner})
@@ -105,21 +109,44 @@ func (t *Tally) Heard(c *Candidate, get *wire.Get, a *wire.Answer) (Outcome, []r
 			continue
 		}
 		o := t.owner(v.Owner)
-		if i < len(a.Page) && !t.confirms && t.query.From == 0 {
+		if i < len(a.Page) && !t.confirms && !t.byTag {
 			o.votes += 1 / float64(1+i)
 		}
 		if w.note(v); v.Seq > o.seq() {
 			o.claims = append(o.claims, claim{w, v.Seq})
 		}
 	}
-	slices.SortFunc(t.owners, func(a, b *owner) int { return cmp.Or(cmp.Compare(b.votes, a.votes), cmp.Compare(a.tag, b.tag)) })
+	t.rank()
 	return t.Judge(c), news
+}
+
+// OrderByTag makes the page the live owners with the lowest tags. A cache can
+// speak for those, since it knows that there is nobody between them.
+func (t *Tally) OrderByTag() {
+	for _, o := range t.owners {
+		o.votes = 0
+	}
+	t.byTag = true
+	t.rank()
+}
+
+func (t *Tally) rank() {
+	slices.SortFunc(t.owners, func(a, b *owner) int { return cmp.Or(cmp.Compare(b.votes, a.votes), cmp.Compare(a.tag, b.tag)) })
+}
+
+// Know takes a record that has been verified already.
+func (t *Tally) Know(r record.Record) {
+	if v := r.Version(); v.Owner >= t.query.From && r.Supersedes(t.owner(v.Owner).best) {
+		t.owner(v.Owner).show(r)
+		t.rank()
+	}
 }
 
 // Fetched takes records that came without a word on what else is held, and
 // returns those that are news.
 func (t *Tally) Fetched(records []record.Record) []record.Record {
 	news, _ := t.take(records)
+	t.rank()
 	return news
 }
 
@@ -187,10 +214,39 @@ func (t *Tally) FollowUp(now time.Time, patience time.Duration) (*Witness, *wire
 		if silent || len(fetch) > 0 {
 			w.due, w.fetching = now.Add(patience), fetch
 			w.followUps++
-			return w, &wire.Get{Key: t.query.Key, Have: append(fetch, rest...)}
+			return w, &wire.Get{Key: t.query.Key, Home: w.home, Have: append(fetch, rest...)}
 		}
 	}
 	return nil, nil
+}
+
+// Fetches yields questions that between them ask once for each record of the page
+// that has only been claimed.
+func (t *Tally) Fetches(now time.Time) iter.Seq2[*Witness, *wire.Get] {
+	return func(yield func(*Witness, *wire.Get) bool) {
+		wanted := slices.DeleteFunc(t.page(now), func(o *owner) bool { return len(o.claims) == 0 })
+		for turn := 0; len(wanted) > 0; turn++ {
+			w := wanted[0].claims[turn%len(wanted[0].claims)].by
+			get := &wire.Get{Key: t.query.Key, Home: w.home}
+			wanted = slices.DeleteFunc(wanted, func(o *owner) bool {
+				take := len(get.Have) < batch && o.claimedBy(w)
+				if take {
+					get.Have = append(get.Have, record.Version{Owner: o.tag, Seq: o.seq()})
+				}
+				return take
+			})
+			if !yield(w, get) {
+				return
+			}
+		}
+	}
+}
+
+// Adjourn forgets the witnesses and keeps their records, for a walk that starts over.
+func (t *Tally) Adjourn() {
+	for len(t.witnesses) > 0 {
+		t.dismiss(t.witnesses[0].Candidate)
+	}
 }
 
 // Deadline returns when FollowUp may have more to say, or zero if the page is
@@ -206,7 +262,7 @@ func (t *Tally) Deadline(now time.Time) (deadline time.Time) {
 	return deadline
 }
 
-// Page returns the live records that answer the query, and the Query.From of
+// Page returns the records that answer the query, and the Query.From of
 // the next page, or 0 if there is none.
 func (t *Tally) Page(now time.Time) (records []record.Record, next record.Tag) {
 	verified := 0
@@ -215,7 +271,7 @@ func (t *Tally) Page(now time.Time) (records []record.Record, next record.Tag) {
 		if !o.best.IsZero() {
 			verified++
 		}
-		if o.live(now) {
+		if t.hasPlace(o, now) {
 			records = append(records, o.best)
 		}
 	}
@@ -255,8 +311,8 @@ func (t *Tally) take(records []record.Record) (news []record.Record, ok bool) {
 			if t.verify(r) != nil {
 				return news, false
 			}
-			o.best, news = r, append(news, r)
-			o.claims = slices.DeleteFunc(o.claims, func(c claim) bool { return c.seq <= v.Seq })
+			o.show(r)
+			news = append(news, r)
 		}
 	}
 	return news, true
@@ -265,11 +321,15 @@ func (t *Tally) take(records []record.Record) (news []record.Record, ok bool) {
 // page returns the owners that make the page if all claims are borne out.
 func (t *Tally) page(now time.Time) (page []*owner) {
 	for _, o := range t.owners {
-		if len(page) < t.query.Limit && (o.live(now) || len(o.claims) > 0) {
+		if len(page) < t.query.Limit && (t.hasPlace(o, now) || len(o.claims) > 0) {
 			page = append(page, o)
 		}
 	}
 	return page
+}
+
+func (t *Tally) hasPlace(o *owner, now time.Time) bool {
+	return !o.best.IsZero() && (t.query.From > 0 || o.best.Live(now))
 }
 
 func (t *Tally) owner(tag record.Tag) *owner {
@@ -309,14 +369,16 @@ func (t *Tally) fetchers(v record.Version) (n int) {
 	return n
 }
 
+func (o *owner) show(r record.Record) {
+	o.best, o.claims = r, slices.DeleteFunc(o.claims, func(c claim) bool { return c.seq <= r.Seq() })
+}
+
 func (o *owner) seq() uint64 {
 	if o.best.IsZero() {
 		return 0
 	}
 	return o.best.Seq()
 }
-
-func (o *owner) live(now time.Time) bool { return !o.best.IsZero() && o.best.Live(now) }
 
 func (o *owner) claimedBy(w *Witness) bool {
 	return slices.ContainsFunc(o.claims, func(c claim) bool { return c.by == w })

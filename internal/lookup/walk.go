@@ -70,7 +70,12 @@ type Walk struct {
 	// they are yet to be returned by Next.
 	all, asked []*Candidate
 	sent       int
-	spent      []int // by path
+	paths      []path
+	// These count the paths of which path's fields of the same names are true.
+	answered, cached, arrived, cramped, packed int
+	// hopeful says that the requests still out are taken to be enough.
+	hopeful    bool
+	seenPacked bool
 
 	// rooted is when Plan.Roots was last asked, and roots for how many.
 	rooted time.Time
@@ -89,6 +94,8 @@ type State uint8
 const (
 	Walking State = iota
 	Settled       // it has what its plan asked for
+	Crowded       // the home is too crowded to say
+	Hot           // its caches are being filled
 	Stuck         // it has nobody left to ask
 )
 
@@ -97,6 +104,8 @@ type Candidate struct {
 	Step
 	// Namers are the first and the latest peer to have named it, or nil.
 	Namers [2]*Candidate
+	// Crowd is the largest that any of them gave it.
+	Crowd uint8
 
 	distance keyspace.Distance
 	index    int // in Walk.asked
@@ -105,15 +114,31 @@ type Candidate struct {
 	// named counts its namers, and favoured those of them that hold the key.
 	named, favoured int
 	// leads are its referrals, and the first followed of them count for it.
-	leads           []lead
-	followed        int
-	witness, holder bool
+	leads    []lead
+	followed int
+	Report
+	holder bool
+}
+
+// A Report is what a peer said of itself and the target, as in wire.Answer.
+type Report struct {
+	Home, Crowded, Cached, Hot bool
+	Age                        int
+}
+
+type path struct {
+	spent int
+	// answered says that its first peer has, and cached that one had a cache or
+	// was filling it.
+	answered, cached bool
+	// arrived says that it has had leads into the home. The first of those were
+	// nearly all cramped, or even packed.
+	arrived, cramped, packed bool
 }
 
 type lead struct {
 	*Candidate
-	// trust is the chance that the peer is honest, if whoever named it is.
-	trust float64
+	crowd uint8
 }
 
 // NewWalk returns a walk that has yet to ask anyone.
@@ -138,8 +163,8 @@ func (w *Walk) Next(now time.Time) *Candidate {
 	return w.asked[w.sent-1]
 }
 
-// Heard reports what came of asking c. home is its claim to speak for the target.
-func (w *Walk) Heard(now time.Time, c *Candidate, outcome Outcome, home bool, leads []wire.Lead) {
+// Heard reports what came of asking c.
+func (w *Walk) Heard(now time.Time, c *Candidate, outcome Outcome, report Report, leads []wire.Lead) {
 	for twin := w.known[c.Contact.Position]; twin != nil; twin = twin.twin {
 		if outcome.Answered() && twin.Outcome.Answered() && twin.Contact.Key == c.Contact.Key {
 			outcome = Impostor // One peer at two addresses has one voice.
@@ -149,8 +174,9 @@ func (w *Walk) Heard(now time.Time, c *Candidate, outcome Outcome, home bool, le
 		c.Took = now.Sub(c.Asked)
 	}
 	if outcome.Answered() {
-		c.Named, c.witness, c.holder = len(leads), home, home && outcome > Routed
+		c.Named, c.Report, c.holder = len(leads), report, report.Home && outcome > Routed
 		w.refer(c, leads[:min(len(leads), keyspace.K)])
+		w.note(c)
 	}
 }
 
@@ -176,6 +202,9 @@ func (w *Walk) Deadline() (deadline time.Time) {
 	}
 	sooner(w.sweepEnd)
 	sooner(w.pathsEnd())
+	if w.cached > 0 {
+		sooner(w.cachesEnd())
+	}
 	return deadline
 }
 
@@ -192,15 +221,9 @@ func (w *Walk) Closest() []*Candidate {
 // Asked returns the peers asked so far, in order.
 func (w *Walk) Asked() []*Candidate { return w.asked }
 
-// Quorum returns the plan's.
-func (w *Walk) Quorum() int { return w.plan.Quorum }
-
 // Thorough reports whether the walk has found the home out of the ordinary, and
 // can use all the leads that it can get.
 func (w *Walk) Thorough() bool { return w.insists }
-
-// Witness reports whether c has answered that it speaks for the target.
-func (c *Candidate) Witness() bool { return c.witness }
 
 func (w *Walk) refer(by *Candidate, leads []wire.Lead) {
 	by.leads = slices.Grow(by.leads, len(leads))
@@ -216,10 +239,11 @@ func (w *Walk) refer(by *Candidate, leads []wire.Lead) {
 		if c.Namers[1], c.named = by, c.named+1; c.named == 1 {
 			c.Namers[0] = by
 		}
+		c.Crowd = max(c.Crowd, l.Crowd)
 		if by.holder {
 			c.favoured++
 		}
-		by.leads = append(by.leads, lead{c, w.trust(l)})
+		by.leads = append(by.leads, lead{c, l.Crowd})
 	}
 }
 
@@ -243,7 +267,7 @@ func (w *Walk) ask(c, parent *Candidate, path int) {
 	c.index, w.asked = len(w.asked), append(w.asked, c)
 	if path >= 0 {
 		c.parent = parent
-		w.spent[path]++
+		w.paths[path].spent++
 	}
 }
 

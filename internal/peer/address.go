@@ -34,6 +34,10 @@ func (p *Peer) fill(multiaddrs [][]byte) (filled [][]byte) {
 	return filled
 }
 
+func needsAddress(multiaddrs [][]byte) bool {
+	return len(multiaddrs) == 0 || slices.ContainsFunc(multiaddrs, func(m []byte) bool { return blankIn(m) >= 0 })
+}
+
 // blankIn returns the IP version that multiaddr leaves for the peer to fill in, or -1.
 func blankIn(multiaddr []byte) int {
 	return slices.IndexFunc(anyIP, func(ip []byte) bool { return bytes.HasPrefix(multiaddr, ip) })

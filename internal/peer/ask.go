@@ -160,6 +160,11 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 	}
 	p.link.answered(p.now, p.now.Sub(r.asked), h.ID != r.id)
 	p.heardFrom(wire.Contact{ID: reply.From(), Addr: r.to.Addr}, reply)
+	if answer, ok := reply.Body.(*wire.Answer); ok {
+		if get, ok := r.body.(*wire.Get); ok {
+			answer.Restore(get)
+		}
+	}
 	r.done(reply)
 	return nil
 }

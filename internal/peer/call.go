@@ -27,6 +27,8 @@ type Result struct {
 	Next record.Tag
 	// Receipts are for the record that was saved, from the closest signers.
 	Receipts []record.Receipt
+	// Attacked says that the key's home is crowded, or that IDs are packed around it.
+	Attacked bool
 	// Cost is what this peer had sent and received for the call by now.
 	Cost Traffic
 	// Steps are set if the query asked for an explanation.
@@ -56,9 +58,9 @@ type calls struct {
 // A call is a lookup or publish in progress.
 type call struct {
 	errand
-	id       Call
-	deadline timer
-	over     bool
+	id             Call
+	deadline       timer
+	over, attacked bool
 	// finish hands the call's last result to whoever wanted it.
 	finish func(Result)
 	// ended, if set, clears up after the call.
@@ -111,7 +113,7 @@ func (p *Peer) end(c *call, r Result) {
 	}
 	c.over = true
 	p.timers.stop(&c.deadline)
-	r.Call, r.Cost = c.id, c.cost
+	r.Call, r.Cost, r.Attacked = c.id, c.cost, c.attacked
 	if c.finish(r); c.ended != nil {
 		c.ended(r)
 	}

@@ -155,6 +155,7 @@ func (p *Peer) arrive() {
 	j := &p.joining
 	j.joined, j.interval = true, 0
 	p.inform("joined the network", "size", int(p.survey.size))
+	p.savePeers()
 	p.survey.hurry = hurried
 	p.searchCells()
 	p.findNeighbours(nil, p.catchUp)
@@ -222,7 +223,14 @@ func (p *Peer) anyone(v wire.IP) (wire.Contact, bool) {
 // we lost, in case we are on the wrong side of a partition.
 func (p *Peer) worthRemembering() []wire.Contact {
 	lost := p.sample(p.outage.lost, maxSeeds/4)
-	return append(p.sample(slices.Collect(p.table.All()), maxSeeds-len(lost)), lost...)
+	known := append(p.sample(slices.Collect(p.table.All()), maxSeeds-len(lost)), lost...)
+	// A young table may be all that a few liars had to say.
+	for _, c := range slices.Concat(p.joining.seeds, p.joining.remembered) {
+		if len(known) < greeted && !slices.Contains(known, c) {
+			known = append(known, c)
+		}
+	}
+	return known
 }
 
 // sample returns up to n of contacts, drawn at random.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -26,8 +25,6 @@ type Query struct {
 	Early bool
 	// Explain asks for Result.Steps.
 	Explain bool
-
-	again bool // this is the second look
 }
 
 // Lookup starts a search for live records.
@@ -38,202 +35,102 @@ func (p *Peer) Lookup(now time.Time, q Query) Call {
 	}
 	c := p.open(wire.ForLookup, LookupTime)
 	if !c.over {
-		p.read(c, q)
+		p.attend(&asker{c, q})
 	}
 	p.timers.run(now)
 	return c.id
 }
 
-// A reading is a lookup in progress: a walk, then any follow-ups that it takes
-// to confirm the page, then a wait for the disk.
-type reading struct {
-	search
+// An asker is a call that waits for a reading.
+type asker struct {
+	*call
 	query Query
-	point keyspace.Point
-	tally *lookup.Tally
-	// fetching counts the fetches that are out, which are awaited until fetchEnd.
-	fetching  int
-	fetchEnd  time.Time
-	confirmed bool
 }
 
-// retryPause is the wait before a call whose walk got stuck starts another.
-const retryPause = 500 * time.Millisecond
+// joinable is for how long a reading takes on more askers. Their answer is that
+// much older than their question.
+const joinable = 2 * time.Second
 
-func (p *Peer) read(c *call, q Query) {
-	r := &reading{query: q, point: q.Key.Point(p.network, 0)}
-	r.tally = lookup.NewTally(lookup.Query{Key: q.Key, Limit: q.Limit, From: q.From}, p.verify)
-	r.search = search{
-		call:     c,
-		question: func() wire.Request { return r.tally.Request(p.now, r.want()) },
-		heard: func(from *lookup.Candidate, asked wire.Request, reply wire.Body) verdict {
-			return p.weigh(r, from, asked.(*wire.Get), reply)
-		},
-		ended: func() {
-			if r.walk.State() == lookup.Stuck {
-				p.after(p.jitter(retryPause), func() { p.seek(&r.search, r.point) })
-				return
+// attend gives an asker a reading: one that has just begun for the same page, or a new one.
+func (p *Peer) attend(a *asker) {
+	page := lookup.Query{Key: a.query.Key, Limit: a.query.Limit, From: a.query.From}
+	readings := p.readings[page.Key]
+	i := slices.IndexFunc(readings, func(r *reading) bool {
+		return r.query == page && !r.walked && r.call.deadline.at.Sub(p.now) > LookupTime-joinable
+	})
+	var r *reading
+	if i >= 0 {
+		r = readings[i]
+	} else {
+		r = p.newReading(wire.ForLookup, page, p.conclude)
+		r.shown = func(news []record.Record) { p.showEarly(r.askers, news) }
+		if p.readings == nil {
+			p.readings = map[record.Key][]*reading{}
+		}
+		p.readings[page.Key] = append(readings, r)
+	}
+	r.askers = append(r.askers, a)
+	a.expired = func() Result { return r.resultFor(a, Result{Err: p.whyTimedOut()}) }
+	a.ended = func(Result) {
+		if !slices.ContainsFunc(r.askers, func(a *asker) bool { return !a.over }) {
+			if p.readings[page.Key] = slices.DeleteFunc(p.readings[page.Key], func(other *reading) bool { return other == r }); len(p.readings[page.Key]) == 0 {
+				delete(p.readings, page.Key)
 			}
-			r.timer.fire = func() { p.confirm(r) }
-			p.fetch(r)
-			p.confirm(r)
-		},
+			p.end(r.call, Result{Err: ErrStopped})
+		}
 	}
-	c.expired = func() Result { return r.explain(Result{Err: p.whyTimedOut()}) }
-
-	// Our own copy is one more to choose from, and no evidence of anything.
-	if own := r.tally.Request(p.now, 0); p.Holds(q.Key) {
-		self := &lookup.Candidate{Step: lookup.Step{Contact: wire.Contact{ID: p.self}}}
-		p.weigh(r, self, own, p.keeper.Answer(p.now, own, r.point, nil, wire.MaxDatagram))
+	if i >= 0 {
+		p.showEarly([]*asker{a}, r.tally.Newest())
+	} else {
+		p.read(r)
 	}
-	p.seek(&r.search, r.point)
 }
 
-func (p *Peer) weigh(r *reading, from *lookup.Candidate, asked *wire.Get, reply wire.Body) verdict {
-	answer, ok := reply.(*wire.Answer)
-	if !ok {
-		return verdict{outcome: lookup.Lied}
-	}
-	outcome, news := r.tally.Heard(from, asked, answer)
-	p.showEarly(r, news)
-	return verdict{outcome, answer.Home, answer.Leads[:min(len(answer.Leads), asked.Want)]}
-}
-
-func (p *Peer) showEarly(r *reading, news []record.Record) {
-	if !r.query.Early || len(news) == 0 {
+func (p *Peer) showEarly(askers []*asker, news []record.Record) {
+	if len(news) == 0 || !slices.ContainsFunc(askers, func(a *asker) bool { return a.query.Early }) {
 		return
 	}
 	p.mark(news, func(err error) {
-		if news = p.returnable(news); err == nil && len(news) > 0 && !r.call.over {
-			p.out.Results = append(p.out.Results, Result{Call: r.call.id, Early: true, Records: news})
+		news = p.returnable(news)
+		for _, a := range askers {
+			if err == nil && len(news) > 0 && a.query.Early && !a.over {
+				p.out.Results = append(p.out.Results, Result{Call: a.id, Early: true, Records: slices.Clone(news)})
+			}
 		}
 	})
 }
 
-// fetch has others ask the peers of the home that we could not reach, when so few
-// hold the key that the last honest copy may be on one of them.
-func (p *Peer) fetch(r *reading) {
-	if !r.walk.Thorough() || r.holders() >= r.walk.Quorum() {
-		return
-	}
-	r.fetchEnd = p.now.Add(lookup.LongWait(p.link.patience()))
-	for _, c := range r.walk.Asked() {
-		if c.Outcome != lookup.Waiting && c.Outcome != lookup.Silent || r.point.To(c.Contact.Position) >= p.survey.radius {
-			continue
-		}
-		for _, via := range slices.Compact(c.Namers[:]) {
-			if via.Outcome.Answered() && r.fetching < maxFetches {
-				r.fetching++
-				p.ask(&r.call.errand, via.Contact, &wire.Fetch{From: c.Contact.ID, Get: *r.tally.Request(p.now, 0)}, func(reply *wire.Packet) {
-					if answer, ok := bodyOf[*wire.Answer](reply); ok && !r.confirmed {
-						p.showEarly(r, r.tally.Fetched(answer.Records))
-					}
-					r.fetching--
-					p.confirm(r)
-				})
-			}
-		}
-	}
-}
-
-func (r *reading) holders() (n int) {
-	for _, c := range r.walk.Asked() {
-		if c.Witness() && c.Outcome > lookup.Routed {
-			n++
-		}
-	}
-	return n
-}
-
-func (p *Peer) confirm(r *reading) {
-	if r.confirmed || r.call.over {
-		return
-	}
-	for patience := p.link.patience(); ; {
-		w, get := r.tally.FollowUp(p.now, patience)
-		if w == nil {
-			break
-		}
-		p.ask(&r.call.errand, w.Contact, get, func(reply *wire.Packet) {
-			if answer, ok := bodyOf[*wire.Answer](reply); ok && !r.confirmed {
-				w.Outcome = p.weigh(r, w.Candidate, get, answer).outcome
-				p.confirm(r)
-			}
-		})
-	}
-	deadline := r.tally.Deadline(p.now)
-	if deadline.IsZero() && r.fetching > 0 && p.now.Before(r.fetchEnd) {
-		deadline = r.fetchEnd
-	}
-	if p.timers.set(&r.timer, deadline); deadline.IsZero() {
-		r.confirmed = true
-		p.mend(r)
-		p.conclude(r)
-	}
-}
-
-// maxMends bounds the records that one lookup hands to holders who are behind.
-const maxMends = keyspace.K
-
-// mend sends the newest versions to the holders that showed older ones. Those
-// that showed none are mostly liars, so they get them only if few have any.
-func (p *Peer) mend(r *reading) {
-	mends, scarce := 0, r.holders() < r.walk.Quorum()
-	for _, newest := range r.tally.Newest() {
-		// A version that is still being published needs no help.
-		if p.now.Sub(newest.Issued()) < replyWait || newest.Keep().Before(p.now) {
-			continue
-		}
-		for _, c := range r.walk.Asked() {
-			seq, said := r.tally.Said(c, newest.Version().Owner)
-			if behind := said && seq < newest.Seq(); behind && mends < maxMends && (seq > 0 && c.Witness() || scarce && p.isNear(c, r.point)) {
-				mends++
-				p.ask(&r.call.errand, c.Contact, &wire.Store{Record: newest}, ignore)
-			}
-		}
-	}
-}
-
-func (p *Peer) isNear(c *lookup.Candidate, point keyspace.Point) bool {
-	return c.Witness() || point.To(c.Contact.Position)/2 < p.survey.radius
-}
-
-func (p *Peer) conclude(r *reading) {
-	if r.call.purpose != wire.ForLookup {
-		p.end(r.call, Result{})
+// conclude gives a reading's askers its answer, once the numbers in it are on disk.
+func (p *Peer) conclude(r *reading, err error) {
+	if err != nil {
+		p.tell(r, Result{Err: err})
 		return
 	}
 	page, next := r.tally.Page(p.now)
 	p.mark(r.tally.Newest(), func(err error) {
-		if err == nil && !r.query.again && slices.ContainsFunc(page, p.marks.outdated) {
-			p.lookAgain(r.call, r.query)
+		if now, _ := r.tally.Page(p.now); err == nil && !slices.Equal(now, page) {
+			p.conclude(r, nil) // Another call has seen a newer version meanwhile.
 			return
 		}
 		result := Result{Err: err}
-		switch page = p.returnable(page); {
+		switch outdated := slices.ContainsFunc(page, p.marks.outdated); {
 		case err != nil:
-		case len(page) > 0:
-			result.Records, result.Next = page, next
+		case len(p.returnable(slices.Clone(page))) > 0 || next != 0:
+			result.Records, result.Next = p.returnable(page), next
+		case outdated:
+			result.Err = fmt.Errorf("%w: only versions older than this node has seen were to be had", ErrTimedOut)
 		default:
 			result.Err = ErrNotFound
 		}
-		p.end(r.call, r.explain(result))
+		p.tell(r, result)
 	})
 }
 
-// lookAgain restarts a lookup whose answer another call has overtaken, by seeing
-// or signing a newer version. Once is enough, as that may never have been saved.
-// It waits for the disk and for all else that does, so that a version of our own
-// is sent out first.
-func (p *Peer) lookAgain(c *call, q Query) {
-	q.again = true
-	p.whenSynced(p.marks.written, func(error) {
-		p.after(0, func() {
-			if !c.over {
-				p.read(c, q)
-			}
-		})
-	})
+func (p *Peer) tell(r *reading, result Result) {
+	for _, a := range r.askers {
+		result.Records = slices.Clone(result.Records)
+		p.end(a.call, r.resultFor(a, result))
+	}
 }
 
 // returnable drops the records that a caller must not see. It is the last step
@@ -242,15 +139,11 @@ func (p *Peer) returnable(records []record.Record) []record.Record {
 	return slices.DeleteFunc(records, func(r record.Record) bool { return !r.Live(p.now) || p.marks.outdated(r) })
 }
 
-func (r *reading) explain(result Result) Result {
-	if r.query.Explain && r.walk != nil {
-		for _, c := range r.walk.Asked() {
-			step := c.Step
-			if step.Outcome == lookup.Held {
-				step.Outcome = max(r.tally.Judge(c), lookup.Stale)
-			}
-			result.Steps = append(result.Steps, step)
-		}
+// resultFor completes a's result. The first asker to get one bears the cost.
+func (r *reading) resultFor(a *asker, result Result) Result {
+	a.cost, r.call.cost = a.cost.plus(r.call.cost), Traffic{}
+	if a.attacked = r.attacked; a.query.Explain {
+		result.Steps = r.steps()
 	}
 	return result
 }

@@ -52,6 +52,10 @@ func (p *Peer) mark(records []record.Record, then func(error)) {
 		}
 		m.set(key, r.Seq())
 		m.written = p.write(markEntry(key, r.Seq()))
+		// Otherwise they would come back with an answer that may no longer be given.
+		for _, other := range p.readings[r.Key()] {
+			other.tally.Know(r)
+		}
 	}
 	if len(records) == 0 {
 		then(nil)

@@ -32,7 +32,7 @@ func (p *Peer) findNeighbours(via *wire.Contact, done func()) {
 	if via != nil {
 		plan.Roots = func(int) []wire.Lead { return []wire.Lead{{Contact: *via}} }
 	}
-	p.explore(plan, 8, func(*lookup.Walk) { done() })
+	p.explore(plan, func(*lookup.Walk) { done() })
 }
 
 // consider is told of a serving peer that asked us something.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -38,6 +39,8 @@ type Owned struct {
 	// Record is zero until a version has been signed.
 	Record record.Record
 	Saved  bool
+	// Attacked is as in the Result of its last publish.
+	Attacked bool
 }
 
 const (
@@ -54,15 +57,17 @@ type owned struct {
 	renewing int
 	// located is the last walk, while renewals are waiting that may reuse it.
 	located location
+	// climbed is run up by writes up the ladder.
+	climbed limit.Debt
 }
 
 type own struct {
 	Intent
 	// record is the last version that the peer signed, for a call made at signed.
 	// newest is the same, unless a holder has shown one that the peer forgot.
-	record, newest record.Record
-	signed         time.Time
-	saved          bool
+	record, newest  record.Record
+	signed          time.Time
+	saved, attacked bool
 	// latest is the last publish, while it lasts, and waiting are those that wait
 	// for a walk.
 	latest  *publishing
@@ -77,7 +82,7 @@ type own struct {
 func (p *Peer) Owned() iter.Seq[Owned] {
 	return func(yield func(Owned) bool) {
 		for _, o := range p.owned.sorted() {
-			if !yield(Owned{o.Intent, o.record, o.saved}) {
+			if !yield(Owned{o.Intent, o.record, o.saved, o.attacked}) {
 				return
 			}
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/recent"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/table"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -86,6 +87,9 @@ type Peer struct {
 
 	keeper    *keeper.Keeper
 	repairing repairing
+	tending   tending
+	heat      heat
+	readings  map[record.Key][]*reading
 	owned     owned
 	marks     marks
 }
@@ -111,7 +115,7 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	p.table = table.New(cfg.Self.Position, cfg.Rules.SubnetLimit, p.rand)
 	p.joining.bootstrap, p.joining.timer.fire = cfg.Bootstrap, p.join
 	p.pacing.uplink, p.pacing.timer.fire = limit.NewUplink(cfg.UploadCap), p.release
-	p.survey.timer.fire = p.searchCells
+	p.survey.timer.fire, p.tending.timer.fire = p.searchCells, p.tendNext
 	p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
 	p.repairing.partners = recent.New[identity.Key, partner](remembered)
 	p.link.heard = now

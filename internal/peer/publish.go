@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/ladder"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -44,6 +45,8 @@ type publishing struct {
 	tries  int
 	// record is zero until it is signed.
 	record record.Record
+	// lifted is the version that has been written up the ladder.
+	lifted record.Record
 }
 
 func (p *Peer) publish(c *call, o *own, in Intent) {
@@ -55,7 +58,7 @@ func (p *Peer) publish(c *call, o *own, in Intent) {
 		if o.latest != pub {
 			return
 		}
-		if o.latest, o.saved = nil, r.Err == nil; p.disk.failure == nil {
+		if o.latest, o.saved, o.attacked = nil, r.Err == nil, r.Attacked; p.disk.failure == nil {
 			p.write(o.entry())
 		}
 		if o.backoff = min(max(2*o.backoff, minRenewal), maxRenewal); o.saved {
@@ -80,6 +83,7 @@ func (p *Peer) retry(pub *publishing, reason error) {
 // A location is a walk to a key's home that has settled.
 type location struct {
 	*lookup.Walk
+	home  record.Home
 	point keyspace.Point
 	began time.Time
 }
@@ -94,35 +98,45 @@ func (p *Peer) locate(pub *publishing) {
 	if pub.call.over {
 		return
 	}
+	if !pub.intent.Withdraw && needsAddress(pub.intent.Addresses) && len(p.standing.addresses()) == 0 && p.now.Sub(pub.began) < LookupTime {
+		p.after(retryPause/4, func() { p.locate(pub) }) // The vote on it is still on.
+		return
+	}
 	at := location{point: o.Key.Point(p.network, 0), began: p.now}
 	if last := p.owned.located; pub.call.purpose == wire.ForRenewal && pub.tries == 0 && len(o.waiting) == 0 &&
-		last.Walk != nil && p.now.Sub(last.began) < reuse && last.point.To(at.point) < p.survey.radius/4 {
-		p.issue(pub, location{last.Walk, at.point, last.began})
+		last.Walk != nil && !last.Cramped() && p.now.Sub(last.began) < reuse && last.point.To(at.point) < p.survey.radius/4 {
+		p.issue(pub, location{last.Walk, 0, at.point, last.began})
 		return
 	}
 	if o.waiting = append(o.waiting, pub); len(o.waiting) > 1 {
 		return
 	}
 
-	s := &search{question: func() wire.Request { return p.askAfter(o) }}
-	s.heard = func(_ *lookup.Candidate, _ wire.Request, reply wire.Body) verdict {
+	p.tryLost(6)
+	p.walkTo(pub, 0, func(at location) { p.located(o, at) })
+}
+
+// walkTo walks to one home of pub's key. The location has no walk if that failed.
+func (p *Peer) walkTo(pub *publishing, home record.Home, done func(location)) {
+	o := pub.own
+	at := location{home: home, point: o.Key.Point(p.network, home), began: p.now}
+	s := &search{question: func(*lookup.Candidate) wire.Request { return p.askAfter(o, home) }}
+	s.heard = func(_ *lookup.Candidate, asked wire.Request, reply wire.Body) verdict {
 		answer, ok := reply.(*wire.Answer)
 		if !ok || len(answer.Records) > 0 && !p.recall(o, answer.Records[0]) {
 			return verdict{outcome: lookup.Lied}
 		}
 		// Whoever lives there will do, whether or not it holds the key yet.
-		return verdict{lookup.Held, answer.Home, answer.Leads}
+		return verdictOn(answer, asked.(*wire.Get), lookup.Held)
 	}
 	s.ended = func() { p.end(s.call, Result{}) }
 	s.call = p.newCall(pub.call.purpose, LookupTime, func(r Result) {
-		pub.call.cost = pub.call.cost.plus(r.Cost)
-		if r.Err == nil && s.walk.State() == lookup.Settled {
+		if pub.call.cost = pub.call.cost.plus(r.Cost); r.Err == nil && s.walk.State() != lookup.Stuck {
 			at.Walk = s.walk
 		}
-		p.located(o, at)
+		done(at)
 	})
-	p.tryLost(6)
-	p.seek(s, at.point)
+	p.seek(s, at.point, answering)
 }
 
 func (p *Peer) located(o *own, at location) {
@@ -142,12 +156,12 @@ func (p *Peer) located(o *own, at location) {
 }
 
 // askAfter asks a peer for any version of o that is newer than we know of.
-func (p *Peer) askAfter(o *own) *wire.Get {
+func (p *Peer) askAfter(o *own, home record.Home) *wire.Get {
 	mine := record.Version{Owner: record.TagOf(p.self.Key)}
 	if !o.newest.IsZero() {
 		mine = o.newest.Version()
 	}
-	return &wire.Get{Key: o.Key, Want: keyspace.K, Have: []record.Version{mine}}
+	return &wire.Get{Key: o.Key, Home: home, Want: keyspace.K, Have: []record.Version{mine}}
 }
 
 // recall notes a version that a holder says we signed, and reports whether we did.
@@ -186,6 +200,87 @@ func (p *Peer) issue(pub *publishing, at location) {
 			p.end(pub.call, notSaved(err))
 			return
 		}
-		p.spread(pub, at)
+		p.save(pub, at)
+	})
+}
+
+// climbGap is the time between two of a ladder's homes, over all publishes. The
+// whole ladder fits in PublishTime, and in a home's uplink.
+const climbGap = 100 * time.Millisecond
+
+// save gets pub's record signed for at its key's home, and up the ladder too if
+// that is crowded.
+func (p *Peer) save(pub *publishing, at location) {
+	p.offer(pub, at, func(o *offer) {
+		finish := func() {
+			switch {
+			case o.failure != nil:
+				p.retry(pub, o.failure)
+			case p.mayHaveHealed(pub, at):
+				p.after(pub.began.Add(healing).Sub(p.now), func() { p.locate(pub) })
+			default:
+				p.end(pub.call, Result{Records: []record.Record{pub.record}, Receipts: o.receipts})
+			}
+		}
+		crowded := (at.Cramped() || o.huddled) && p.hasLadder()
+		if pub.call.attacked = crowded || o.packed; !crowded || pub.lifted == pub.record || errors.Is(o.failure, errLostCount) {
+			finish()
+			return
+		}
+		// Even without the receipts, since readers will look there.
+		p.climb(pub, func(err error) {
+			if o.failure = cmp.Or(err, o.failure); err == nil {
+				pub.lifted = pub.record
+			}
+			finish()
+		})
+	})
+}
+
+// hasLadder reports whether the network is large enough for other homes to be elsewhere.
+func (p *Peer) hasLadder() bool { return p.survey.size > 4*homeSize }
+
+// mayHaveHealed reports whether a partition may have ended so lately that the
+// walk saw only one side of it, and so not the closest peers.
+func (p *Peer) mayHaveHealed(pub *publishing, at location) bool {
+	return at.began.Sub(p.outage.foundAt) < healing && at.began.Sub(pub.began) < healing
+}
+
+// climb writes pub's record up the ladder, and calls done unless the call ends first.
+func (p *Peer) climb(pub *publishing, done func(error)) {
+	w, next := ladder.NewWriter(), new(timer)
+	next.fire = func() {
+		if wait := p.owned.climbed.Owed(p.now) - 4*climbGap; wait > 0 && !pub.call.over {
+			p.timers.set(next, p.now.Add(wait))
+			return
+		}
+		switch home, ok := w.Next(); {
+		case pub.call.over:
+		case ok:
+			p.owned.climbed.Spend(p.now, climbGap)
+			p.timers.set(next, p.now)
+			p.saveAt(pub, home, func(clean bool) {
+				w.Wrote(home, clean)
+				p.timers.set(next, p.now)
+			})
+		case w.Out() > 0:
+		case pub.own.newest != pub.own.record:
+			done(errLostCount)
+		case w.Saved():
+			done(nil)
+		default:
+			done(errors.New("the key is under attack, and too few of its other homes are clean"))
+		}
+	}
+	p.timers.set(next, p.now)
+}
+
+func (p *Peer) saveAt(pub *publishing, home record.Home, done func(clean bool)) {
+	p.walkTo(pub, home, func(at location) {
+		if at.Walk == nil || pub.call.over {
+			done(false)
+			return
+		}
+		p.offer(pub, at, func(o *offer) { done(o.failure == nil && !o.huddled && !at.Cramped()) })
 	})
 }

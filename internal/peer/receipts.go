@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -28,13 +29,23 @@ const (
 type offer struct {
 	*publishing
 	at      location
+	size    float64  // of the network
 	holders []holder // the closest first
 	// timer ends a round of requests, and out counts those of all rounds that may
 	// yet be answered.
 	timer       timer
 	rounds, out int
-	decided     bool
+	done        func(*offer)
+
+	// The outcome: the closest receipts, or why they are not enough.
+	receipts []record.Receipt
+	failure  error
+	// packed says that those signers stand too close together to be honest, and
+	// huddled that too few have signed apart from them.
+	packed, huddled bool
 }
+
+var errLostCount = errors.New("holders have a version that this node has forgotten signing")
 
 type holder struct {
 	wire.Contact
@@ -42,6 +53,8 @@ type holder struct {
 	// and liar that it forged that answer.
 	met, answered, liar bool
 	untried             bool // by the walk
+	// vouched says that several peers named it, and crowded that one said it stands in a pack.
+	vouched, crowded bool
 	// asked says that it was in this round, and missed counts the rounds that it
 	// has let pass.
 	asked   bool
@@ -49,17 +62,17 @@ type holder struct {
 	receipt *record.Receipt
 }
 
-// spread offers the record to the whole home, and to the closest K if those are
-// more. The offers stand after it is saved.
-func (p *Peer) spread(pub *publishing, at location) {
-	o := &offer{publishing: pub, at: at, holders: p.holdersAt(at)}
+// offer offers the record to the whole home, and to the closest K if those are
+// more. The offers stand after done has been called.
+func (p *Peer) offer(pub *publishing, at location, done func(*offer)) {
+	o := &offer{publishing: pub, at: at, size: p.survey.size, holders: p.holdersAt(at), done: done}
 	o.timer.fire = func() {
 		for i := range o.holders {
 			if h := &o.holders[i]; h.asked && !h.answered {
 				h.asked, h.missed = false, h.missed+1
 			}
 		}
-		if !o.enough(maxPassed) {
+		if !o.enough(maxPassed) || o.huddled && o.rounds == 1 {
 			p.offerRound(o)
 		}
 		p.count(o)
@@ -82,8 +95,8 @@ func (p *Peer) offerRound(o *offer) {
 			hearsay++
 		}
 		p.timers.set(&o.timer, p.now.Add(lookup.LongWait(p.link.patience())))
-		p.ask(&o.call.errand, h.Contact, &wire.Store{Record: o.record}, func(reply *wire.Packet) {
-			if o.out--; !o.decided && !o.call.over {
+		p.ask(&o.call.errand, h.Contact, &wire.Store{Record: o.record, Home: o.at.home}, func(reply *wire.Packet) {
+			if o.out--; o.done != nil && !o.call.over {
 				p.collect(o, h, reply)
 				p.count(o)
 			}
@@ -98,6 +111,7 @@ func (p *Peer) holdersAt(at location) (holders []holder) {
 	met := map[identity.Key]bool{}
 	for _, c := range at.Closest() {
 		h := holder{Contact: c.Contact, untried: c.Outcome == lookup.Unasked, met: c.Outcome.Answered() || c.Outcome == lookup.Refused}
+		h.vouched, h.crowded = c.Namers[0] != c.Namers[1], c.Crowd >= wire.Packed
 		near, met[h.Key] = append(near, h), met[h.Key] || h.met
 	}
 	// A walk leaves out those of our contacts that have just been silent.
@@ -115,6 +129,10 @@ func (p *Peer) holdersAt(at location) (holders []holder) {
 	for _, h := range near {
 		if len(holders) == maxNamed || sure >= keyspace.K/2 && likely >= keyspace.K && at.point.To(h.Position) >= p.survey.radius {
 			break
+		}
+		// A pack must not take up the places of the honest peers around it.
+		if (h.crowded || at.point.To(h.Position) < keyspace.Radius(1, p.survey.size)) && len(holders) >= 2*keyspace.K {
+			continue
 		}
 		// A peer that has answered at one address is not at the others.
 		if h.met || !met[h.Key] && p.hasWorked(h.ID) {
@@ -149,55 +167,84 @@ func (p *Peer) collect(o *offer, h *holder, reply *wire.Packet) {
 
 // count ends the offer if the record is saved, or cannot be any more.
 func (p *Peer) count(o *offer) {
-	if o.decided || o.call.over {
+	if o.done == nil || o.call.over {
 		return
 	}
-	receipts, _ := o.signers()
 	alive := 0
 	for _, h := range o.holders {
 		if h.met || h.answered {
 			alive++
 		}
 	}
-	// With nothing left to wait for, half of the margin may be spent.
 	over := !o.timer.running() && o.out == 0 || !slices.ContainsFunc(o.holders, func(h holder) bool { return !h.answered })
-	saved := o.enough(maxPassed) || over && o.enough(maxPassed+4)
-	forgotten := o.own.newest != o.own.record
-	if o.decided = saved || forgotten || over; !o.decided {
+	switch {
+	case o.own.newest != o.own.record:
+		o.failure = errLostCount
+	case o.enough(maxPassed) && (!o.huddled || o.rounds > 1 || o.at.Cramped()):
+	case !over:
 		return
+	case o.enough(maxPassed + 4): // With nothing left to wait for, half of the margin may be spent.
+	case alive < record.Quorum:
+		o.failure = fmt.Errorf("it takes %d peers, and only %d answer, this one included", record.Quorum, alive)
+	default:
+		o.failure = fmt.Errorf("fewer than %d of the closest %d peers signed", record.Quorum, keyspace.K)
 	}
 	p.timers.stop(&o.timer)
-	switch {
-	case saved && !forgotten && p.mayHaveHealed(o):
-		p.after(o.began.Add(healing).Sub(p.now), func() { p.locate(o.publishing) })
-	case saved && !forgotten:
-		p.end(o.call, Result{Records: []record.Record{o.record}, Receipts: receipts})
-	case alive < record.Quorum && !forgotten:
-		p.retry(o.publishing, fmt.Errorf("it takes %d peers, and only %d answer, this one included", record.Quorum, alive))
-	default:
-		p.retry(o.publishing, fmt.Errorf("fewer than %d of the closest %d peers signed", record.Quorum, keyspace.K))
-	}
+	done := o.done
+	o.done = nil
+	done(o)
 }
 
+// enough takes the closest receipts, and reports whether they are a quorum with no
+// more than margin peers closer than the last, who may be reachable and have not signed.
 func (o *offer) enough(margin float64) bool {
-	receipts, passed := o.signers()
-	return len(receipts) == record.Quorum && passed <= margin
-}
-
-// signers returns the closest receipts, up to a quorum, and how many peers that
-// are closer than the last of them may be reachable and have not signed.
-func (o *offer) signers() (receipts []record.Receipt, passed float64) {
-	loss := o.loss()
-	for _, h := range o.holders {
-		switch {
-		case len(receipts) == record.Quorum || h.liar:
-		case h.receipt == nil:
-			passed += h.reachable(loss)
-		case !slices.ContainsFunc(receipts, func(r record.Receipt) bool { return r.Peer == h.Key }):
-			receipts = append(receipts, *h.receipt)
+	var (
+		loss, passed    = o.loss(), 0.0
+		signers, others = huddles{spacing: keyspace.Radius(1, o.size)}, huddles{spacing: keyspace.Radius(1, o.size)}
+		reach           keyspace.Distance
+	)
+	o.receipts = o.receipts[:0]
+	for i := range o.holders {
+		switch h := &o.holders[i]; {
+		case h.liar:
+		case h.receipt != nil:
+			signers.add(h.Position, 1)
+			if len(o.receipts) < record.Quorum && !slices.ContainsFunc(o.receipts, func(r record.Receipt) bool { return r.Peer == h.Key }) {
+				o.receipts, reach = append(o.receipts, *h.receipt), o.at.point.To(h.Position)
+			}
+		case len(o.receipts) < record.Quorum:
+			// So a pack that will not sign cannot keep a record from being saved.
+			passed += others.add(h.Position, h.reachable(loss))
 		}
 	}
-	return receipts, passed
+	if o.at.Alarmed() {
+		// The honest peers of a crowded home are there whether or not we heard of them.
+		passed = max(passed, reach.Share()*o.size*5/4-float64(min(signers.count, record.Quorum)))
+	}
+	signed := len(o.receipts) == record.Quorum
+	// Others must say so too, or it may be our idea of the network's size that is off.
+	o.packed = signed && reach < signers.spacing && slices.ContainsFunc(o.holders, func(h holder) bool { return h.crowded })
+	o.huddled = o.packed && signers.count < record.Quorum
+	return signed && passed <= margin
+}
+
+// huddles groups peers, given in order of distance from some point, that stand
+// within spacing of each other.
+type huddles struct {
+	spacing keyspace.Distance
+	first   keyspace.Point
+	weight  float64
+	count   int
+}
+
+// add returns as much of weight as could be honest, with the rest of its huddle.
+func (h *huddles) add(position keyspace.Point, weight float64) float64 {
+	if h.count == 0 || h.first.To(position) >= h.spacing {
+		h.first, h.weight, h.count = position, 0, h.count+1
+	}
+	weight = min(weight, lookup.Cramped-1-h.weight)
+	h.weight += weight
+	return weight
 }
 
 // loss returns the chance that a peer who is there lets a round pass. Those that
@@ -221,11 +268,10 @@ func (h *holder) reachable(loss float64) float64 {
 	if h.met || h.answered {
 		return 1
 	}
-	return min(2*math.Pow(loss, float64(h.missed)), 1)
-}
-
-// mayHaveHealed reports whether a partition may have ended so lately that the
-// walk saw only one side of it, and so not the closest peers.
-func (p *Peer) mayHaveHealed(o *offer) bool {
-	return o.at.began.Sub(p.outage.foundAt) < healing && o.at.began.Sub(o.began) < healing
+	chance := min(2*math.Pow(loss, float64(h.missed)), 1)
+	if h.vouched && h.missed < maxOffers/2 {
+		// Its own uplink may be what loses them.
+		return max(chance, 0.5)
+	}
+	return chance
 }

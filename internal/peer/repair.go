@@ -92,10 +92,7 @@ func (p *Peer) checkRecords() {
 				break
 			}
 		}
-		// A copy far outside the radius gets no repair, and may be the last.
-		if c, ok := p.keeper.Stray(p.now, keeper.Ball{Centre: p.self.Position, Radius: max(r.radius, r.radius+r.radius/2)}); ok {
-			p.read(p.newCall(wire.ForRepair, LookupTime, func(Result) {}), Query{Key: c.Record.Key(), Limit: wire.MaxLimit})
-		}
+		p.checkCopies()
 	}
 }
 

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/lookup"
@@ -12,23 +13,32 @@ import (
 type search struct {
 	call *call
 	walk *lookup.Walk
-	// question returns what to ask the next peer.
-	question func() wire.Request
+	// question returns what to ask a peer.
+	question func(*lookup.Candidate) wire.Request
 	// heard takes a reply, and returns what it makes of the peer.
 	heard func(c *lookup.Candidate, asked wire.Request, reply wire.Body) verdict
-	// ended is called once, when the walk is settled or stuck.
+	// moved, if set, is called whenever the walk may have learned something.
+	moved func()
+	// ended is called once, when it is over.
 	ended func()
 
 	timer timer
 	over  bool
-	stuck int // how many of its walks were
+	stuck int // how many walks before this one were
 }
 
 // A verdict is what lookup.Walk.Heard takes.
 type verdict struct {
 	outcome lookup.Outcome
-	home    bool
+	report  lookup.Report
 	leads   []wire.Lead
+}
+
+// verdictOn returns the verdict on an answer that had the given outcome.
+func verdictOn(a *wire.Answer, asked *wire.Get, outcome lookup.Outcome) verdict {
+	// Only a reader takes the word of a cache.
+	cached := a.Cached && !a.Home && asked.Limit > 0 && a.Age <= int(maxAge/time.Second)
+	return verdict{outcome, lookup.Report{Home: a.Home && !a.Hot, Crowded: a.Crowded, Cached: cached, Age: a.Age, Hot: a.Hot && asked.Limit > 0}, a.Leads[:min(len(a.Leads), asked.Want)]}
 }
 
 // start begins a walk, and fills in what every plan has in common.
@@ -45,27 +55,33 @@ func (p *Peer) start(s *search, plan lookup.Plan) {
 	p.advance(s)
 }
 
-const (
-	// doubt is the chance of hearing only liars that a lookup or a publish leaves,
-	// by the walk's own reckoning. journal/settling.md has how that compares with
-	// what happens.
-	doubt = 1e-5
-	// quorum is how many holders must answer for a walk to end early. Sybils alone
+// A rigour is how sure a walk to a home must be.
+type rigour struct {
+	// doubt is the chance of hearing only liars that it leaves, by its own
+	// reckoning. journal/settling.md has how that compares with what happens.
+	doubt float64
+	// quorum is how many holders must answer for it to end early. Sybils alone
 	// seldom are so many in one home.
-	quorum = 10
+	quorum int
+}
+
+var (
+	// answering is for a lookup or a publish.
+	answering = rigour{1e-5, 10}
+	// caching is less, since to a reader a cache that errs is only one more liar.
+	caching = rigour{1e-3, 6}
+	// handingOn is least, since every other holder of a copy tends it too.
+	handingOn = rigour{0.1, 3}
 )
 
-// seek walks to the home at point, as a lookup and a publish do.
-func (p *Peer) seek(s *search, point keyspace.Point) {
+// seek walks to the home at point.
+func (p *Peer) seek(s *search, point keyspace.Point, r rigour) {
 	p.whenJoined(s.call, func() {
-		plan := lookup.Plan{Target: point, Doubt: doubt, Wary: p.young(), Closest: keyspace.K * 3 / 4, Near: p.survey.radius}
-		plan.Quorum = min(quorum, max(int(p.survey.size)*2/3, 1))
-		if s.call.purpose == wire.ForRepair {
-			// Every other holder of the copy checks on it too.
-			plan.Doubt, plan.Quorum = 0.1, min(plan.Quorum, 3)
-		}
-		plan.Usual, plan.Resigned, plan.Holds = plan.Quorum, s.stuck > 1, len(p.keeper.At(point)) > 0
-		p.start(s, plan)
+		quorum := min(r.quorum, max(int(p.survey.size)*2/3, 1))
+		p.start(s, lookup.Plan{
+			Target: point, Doubt: r.doubt, Wary: p.young(), Quorum: quorum, Closest: quorum * 3 / 2, Usual: quorum, Near: p.survey.radius,
+			Resigned: s.stuck > 1, Holds: len(p.keeper.At(point)) > 0,
+		})
 	})
 }
 
@@ -84,24 +100,25 @@ func (p *Peer) advance(s *search) {
 	walk := s.walk
 	for c := walk.Next(p.now); c != nil; c = walk.Next(p.now) {
 		if !p.hasWorked(c.Contact.ID) {
-			walk.Heard(p.now, c, lookup.Impostor, false, nil)
+			walk.Heard(p.now, c, lookup.Impostor, lookup.Report{}, nil)
 			continue
 		}
-		question := s.question()
+		question := s.question(c)
 		p.ask(&s.call.errand, c.Contact, question, func(reply *wire.Packet) {
 			if !s.call.over {
 				v := p.interpret(s, c, question, reply)
-				walk.Heard(p.now, c, v.outcome, v.home, v.leads)
+				walk.Heard(p.now, c, v.outcome, v.report, v.leads)
 				p.advance(s)
 			}
 		})
 	}
 	if p.timers.set(&s.timer, walk.Deadline()); walk.State() != lookup.Walking {
 		if s.over = true; walk.State() == lookup.Stuck {
-			s.stuck++
 			p.link.suspectLoss(p.now)
 		}
 		s.ended()
+	} else if s.moved != nil {
+		s.moved()
 	}
 }
 
@@ -120,16 +137,22 @@ func (p *Peer) interpret(s *search, c *lookup.Candidate, asked wire.Request, rep
 	return v
 }
 
-// explore walks for the sake of the peers that it meets, asking each for want leads.
-func (p *Peer) explore(plan lookup.Plan, want int, done func(*lookup.Walk)) {
+// explore walks for the sake of the peers that it meets.
+func (p *Peer) explore(plan lookup.Plan, done func(*lookup.Walk)) {
 	plan.Wary = true
-	s, find := new(search), &wire.Find{Point: plan.Target, Want: want}
+	s := new(search)
 	*s = search{
-		call:     p.newCall(wire.ForTable, LookupTime, func(Result) { done(s.walk) }),
-		question: func() wire.Request { return find },
-		heard: func(_ *lookup.Candidate, _ wire.Request, reply wire.Body) verdict {
+		call: p.newCall(wire.ForTable, LookupTime, func(Result) { done(s.walk) }),
+		question: func(c *lookup.Candidate) wire.Request {
+			// Those closest to the target know whether they stand in a crowd.
+			if plan.Target.To(c.Contact.Position) < plan.Near || plan.Target == p.self.Position {
+				return &wire.Find{Point: plan.Target, Want: wire.Packed}
+			}
+			return &wire.Find{Point: plan.Target, Want: 4}
+		},
+		heard: func(_ *lookup.Candidate, asked wire.Request, reply wire.Body) verdict {
 			if found, ok := reply.(*wire.Found); ok {
-				return verdict{lookup.Routed, found.Home, found.Leads[:min(len(found.Leads), want)]}
+				return verdict{lookup.Routed, lookup.Report{Home: found.Home}, found.Leads[:min(len(found.Leads), asked.(*wire.Find).Want)]}
 			}
 			return verdict{outcome: lookup.Lied}
 		},

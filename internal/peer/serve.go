@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/ladder"
 	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
@@ -90,11 +91,7 @@ func (p *Peer) serve(q inquiry) {
 	case *wire.Find:
 		q.reply(p.serveFind(q, m))
 	case *wire.Get:
-		answer := p.serveGet(m, q.room)
-		if q.cannotUse(answer.Leads) {
-			answer.Leads = p.replaceLeads(q, answer.Leads, m.Key.Point(p.network, m.Home), p.survey.radius)
-		}
-		q.reply(answer)
+		p.serveGet(q, m)
 	case *wire.Store:
 		p.serveStore(q, m)
 	case *wire.Fetch:
@@ -111,27 +108,32 @@ func (p *Peer) serve(q inquiry) {
 }
 
 func (p *Peer) serveFind(q inquiry, m *wire.Find) *wire.Found {
-	room, leads := q.room-wire.EmptyFoundSize-wire.AlsoSize, p.table.Leads(m.Point, 0, min(m.Want, keyspace.K))
-	found := &wire.Found{
-		Home: p.standing.reachable && p.ball().Has(m.Point), Leads: wire.Fit(leads, &room, wire.LeadSize),
+	room := q.room - wire.EmptyFoundSize - wire.AlsoSize
+	return &wire.Found{
+		Home: p.standing.reachable && p.ball().Has(m.Point), Leads: wire.Fit(p.leadsFor(q, m.Point, 0, m.Want), &room, wire.LeadSize),
 		Also: p.standing.faces[wire.IPOf(q.from).Other()].address(),
 	}
-	if q.cannotUse(found.Leads) {
-		found.Leads = p.replaceLeads(q, found.Leads, m.Point, 0)
-	}
-	return found
 }
 
-func (p *Peer) serveGet(get *wire.Get, room int) *wire.Answer {
+func (p *Peer) serveGet(q inquiry, get *wire.Get) {
 	point := get.Key.Point(p.network, get.Home)
-	leads := p.table.Leads(point, p.survey.radius, min(get.Want, keyspace.K))
-	if p.Role() != Serving {
-		room -= wire.EmptyAnswerSize
-		return &wire.Answer{Whole: true, Leads: wire.Fit(leads, &room, wire.LeadSize)}
+	home, serving := p.ball().Has(point), p.Role() == Serving
+	if serving && !home && get.Home == 0 && p.serveHot(q, get, point) {
+		return
 	}
-	answer := p.keeper.Answer(p.now, get, point, leads, room)
-	answer.Home = answer.Home && p.ball().Has(point)
-	return answer
+	leads := p.leadsFor(q, point, p.survey.radius, get.Want)
+	if !serving {
+		room := q.room - wire.EmptyAnswerSize
+		q.reply(&wire.Answer{Whole: true, Leads: wire.Fit(leads, &room, wire.LeadSize)})
+		return
+	}
+	answer := p.keeper.Answer(p.now, get, point, leads, q.room)
+	answer.Home = answer.Home && home
+	answer.Crowded = home && p.now.Before(p.tending.waryUntil)
+	if answer.Abridge(get); home && get.Home == 0 {
+		answer = p.ration(q, get, point, answer)
+	}
+	q.reply(answer)
 }
 
 // maxFetches bounds the requests that are out on other peers' behalf.
@@ -207,6 +209,8 @@ func (p *Peer) hold(m *wire.Store, point keyspace.Point, from netip.AddrPort) (h
 	switch {
 	case p.disk.failure != nil:
 		err = p.disk.failure
+	case ladder.LevelOf(m.Home) > ladder.Levels:
+		err = record.ErrMalformed
 	case m.Record.Keep().Add(network.Skew).Before(p.now):
 		err = errOver
 	case !p.keeper.Has(m.Record, point):

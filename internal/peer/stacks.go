@@ -40,16 +40,11 @@ func (p *Peer) canSend(to netip.AddrPort) bool {
 // address returns where the peer may be found in f's version, if anywhere.
 func (f *face) address() netip.AddrPort { return cmp.Or(f.public, f.guess) }
 
-// cannotUse reports whether any of leads is in an IP version that the asker lacks.
-func (q inquiry) cannotUse(leads []wire.Lead) bool {
-	return !q.BothIPs && slices.ContainsFunc(leads, func(l wire.Lead) bool { return wire.IPOf(l.Addr) != wire.IPOf(q.from) })
-}
-
-// replaceLeads returns leads in the asker's IP version, which take no more room.
-func (p *Peer) replaceLeads(q inquiry, leads []wire.Lead, point keyspace.Point, radius keyspace.Distance) []wire.Lead {
-	room := 0
-	for _, l := range leads {
-		room += wire.LeadSize(l)
+// leadsFor returns up to want leads in an IP version that the asker has.
+func (p *Peer) leadsFor(q inquiry, point keyspace.Point, radius keyspace.Distance, want int) []wire.Lead {
+	leads, v := p.table.Leads(point, radius, min(want, keyspace.K)), wire.IPOf(q.from)
+	if !q.BothIPs && slices.ContainsFunc(leads, func(l wire.Lead) bool { return wire.IPOf(l.Addr) != v }) {
+		return p.table.LeadsIn(v, point, radius, len(leads))
 	}
-	return wire.Fit(p.table.LeadsIn(wire.IPOf(q.from), point, radius, len(leads)), &room, wire.LeadSize)
+	return leads
 }

@@ -28,6 +28,10 @@ type Status struct {
 	// Owned counts the records that the peer publishes, and Unsaved those of
 	// them whose last version is not saved.
 	Owned, Unsaved int
+	// Attacked counts those whose keys are under attack. Crowded says that the
+	// peer's own neighbourhood is, or lately was.
+	Attacked int
+	Crowded  bool
 	// ClockAhead is how far the peer's clock is ahead of most others'.
 	ClockAhead time.Duration
 	// DiskErr is why writes fail, if they do.
@@ -129,7 +133,7 @@ func (p *Peer) Counters() Counters { return p.counters }
 func (p *Peer) Status(now time.Time) Status {
 	s := Status{
 		Role: p.Role(), Contacts: p.table.Len(), NetworkSize: int(p.survey.size + 0.5),
-		Addresses: p.standing.addresses(), ClockAhead: p.standing.clockAhead(),
+		Addresses: p.standing.addresses(), ClockAhead: p.standing.clockAhead(), Crowded: now.Before(p.tending.waryUntil),
 		HeldBytes: p.keeper.Bytes(), DiskErr: cmp.Or(p.disk.failure, p.disk.low), Counters: p.counters,
 	}
 	for c := range p.keeper.All() {
@@ -141,6 +145,9 @@ func (p *Peer) Status(now time.Time) Status {
 		if !o.Withdraw && (o.Renew || !o.record.IsZero() && o.record.Live(now)) {
 			if s.Owned++; !o.saved {
 				s.Unsaved++
+			}
+			if o.attacked {
+				s.Attacked++
 			}
 		}
 	}

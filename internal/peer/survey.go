@@ -83,28 +83,28 @@ func (p *Peer) searchCells() {
 
 // surveyPoint finds the peer nearest to point, and tells done whether it did.
 func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
-	// The second nearest says how much room the nearest has. Four times in five
-	// the nearest is within a peer and a half's share, and in a captured search it
-	// seldom is.
-	plan := lookup.Plan{Target: point, Doubt: 0.02, Closest: 2}
+	// Four times in five the nearest is within a peer and a half's share, and in a
+	// captured search it seldom is.
+	// Before joining, every seed gets a path, since only one may be honest.
+	plan := lookup.Plan{Target: point, Doubt: 1e-3, Closest: 1}
 	if p.joining.joined {
 		// A table that is built only through itself can drift to the Sybils for good.
 		seeds := leadsTo(p.sample(p.joining.seeds, 2))
 		plan.Doubt, plan.Usual, plan.Near = 0.2/float64(1+len(seeds)), 1, keyspace.Radius(1.5, p.survey.size)
 		plan.Roots = func(n int) []wire.Lead { return slices.Concat(seeds, p.roots(point, min(n, 12))) }
 	}
-	p.explore(plan, 4, func(w *lookup.Walk) {
+	p.explore(plan, func(w *lookup.Walk) {
 		var nearest []*wire.Contact
 		sure := !p.joining.joined
 		for _, c := range w.Closest() {
-			if sure = sure || c.Witness(); c.Outcome.Answered() {
+			if sure = sure || c.Home; c.Outcome.Answered() {
 				nearest = append(nearest, &c.Contact)
 			}
 		}
 		if sure = sure && len(nearest) > 0; sure {
 			p.surveyed(point, nearest[0])
 			p.resize()
-			p.table.Searched(point, new(*nearest[0]), sharedWith(nearest[0], nearest[1:]))
+			p.table.Searched(point, new(*nearest[0]), p.table.CrowdAt(nearest))
 		}
 		done(sure)
 	})
@@ -118,14 +118,7 @@ func (p *Peer) surveyed(point keyspace.Point, nearest *wire.Contact) {
 	}
 }
 
-func sharedWith(c *wire.Contact, others []*wire.Contact) (shared int) {
-	for _, other := range others {
-		shared = max(shared, c.Position.Depth(other.Position))
-	}
-	return shared
-}
-
-// surveyAfresh measures the network from n new samples, and forgets the old.
+// surveyAfresh measures the network from n new samples.
 // The slowest are not waited for.
 func (p *Peer) surveyAfresh(n int, done func()) {
 	ended, found := 0, 0
@@ -136,7 +129,7 @@ func (p *Peer) surveyAfresh(n int, done func()) {
 			}
 			if ended == n*5/8 {
 				if found > n/4 {
-					p.survey.census.Keep(found)
+					p.survey.census.Recount(found)
 					p.resize()
 				}
 				done()

@@ -31,14 +31,19 @@ func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, onl
 			if !ok {
 				continue
 			}
-			s = &slot{contact: &c, shared: s.shared}
+			s = &slot{contact: &c, point: s.point, crowd: s.crowd}
 		}
-		if point.To(s.contact.Position) < radius {
-			inside++
-		} else if len(near) >= n {
+		within := point.To(s.contact.Position) < radius
+		if !within && len(near) >= n {
 			break
 		}
-		near = append(near, s)
+		// A pack of neighbours is named no more often than one peer in its place.
+		if radius > 0 && t.isPacked(s) && t.rand.IntN(wire.Packed*3/2) > 0 {
+			continue
+		}
+		if near = append(near, s); within {
+			inside++
+		}
 	}
 	leads := make([]wire.Lead, min(n, len(near)))
 	for i := range leads {
@@ -46,9 +51,52 @@ func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, onl
 			j := i + t.rand.IntN(inside-i)
 			near[i], near[j] = near[j], near[i]
 		}
-		leads[i] = wire.Lead{Contact: *near[i].contact, Shared: near[i].shared}
+		leads[i] = wire.Lead{Contact: *near[i].contact, Crowd: t.crowdOf(near[i])}
 	}
 	return leads
+}
+
+func (t *Table) isPacked(s *slot) bool {
+	return t.packs && t.cell(s.point) == nil && t.crowdOf(s) == wire.Packed
+}
+
+// CrowdAt returns the crowd of the first of the peers closest to some point.
+func (t *Table) CrowdAt(closest []*wire.Contact) (crowd int) {
+	for _, c := range closest {
+		if c == closest[0] || c.Position.To(closest[0].Position) < t.spacing {
+			crowd++
+		}
+	}
+	return crowd
+}
+
+func (t *Table) crowdOf(s *slot) uint8 {
+	if t.cell(s.point) != nil {
+		return max(s.crowd, 1)
+	}
+	first, last := s.point.Subtree(keyspace.Point(0).Depth(keyspace.Point(t.spacing)))
+	crowd := uint8(0)
+	for i, _ := t.neighbourAt(first); i < len(t.neighbours) && t.neighbours[i].point <= last && crowd < wire.Packed; i++ {
+		if s.point.To(t.neighbours[i].point) < t.spacing {
+			crowd++
+		}
+	}
+	return max(crowd, 1)
+}
+
+// Cramped returns how much of the key space within radius of point belongs to
+// contacts whose crowd is at least the given one, in peers' shares.
+func (t *Table) Cramped(point keyspace.Point, radius keyspace.Distance, crowd uint8) (shares float64) {
+	for s := range t.outward(point) {
+		if point.To(s.contact.Position) >= radius {
+			break
+		}
+		if n := t.crowdOf(s); n >= crowd {
+			// A packed stretch may hold twice as many as are counted.
+			shares += 1 / float64(n+n/wire.Packed*wire.Packed/2)
+		}
+	}
+	return shares
 }
 
 // Outward yields the contacts in order of distance from point, less those

@@ -31,9 +31,6 @@ const (
 	widest, narrowest = 8, 5
 	// neighbourhood is how many peers are expected as neighbours, as a power of two.
 	neighbourhood = 6
-	// packed is how many neighbours may share a stretch in which half a peer is
-	// expected. Honest peers exceed it once in thousands, and it bounds a crowd.
-	packed = 6
 )
 
 // A Table holds the contacts of one peer.
@@ -43,10 +40,14 @@ type Table struct {
 	rand        *rand.Rand
 	// scale is the network's size as a power of two.
 	scale int
+	// spacing is one peer's share of the key space.
+	spacing keyspace.Distance
 	// buckets are by depth shared with self, and their cells in order of position.
 	buckets    [][]slot
 	neighbours []slot // in order of position
 	twins      map[identity.ID]twin
+	// packs says that a neighbour has been packed. Until then none is looked for.
+	packs bool
 }
 
 // A slot is kept to 24 bytes, for the sake of simulations with billions.
@@ -60,7 +61,7 @@ type slot struct {
 	check  uint8
 	// strikes counts the requests in a row that the contact left unanswered.
 	strikes uint8
-	shared  uint8 // as in wire.Lead
+	crowd   uint8 // as in wire.Lead, for a cell
 	// searched is false until the cell's first search, and after losing its contact.
 	searched bool
 	subnet   uint16 // a hash, to rule most slots out without following contact
@@ -74,11 +75,15 @@ func New(self keyspace.Point, subnetLimit int, rand *rand.Rand) *Table {
 // Resize lays the table out for a network of the given size, if it is far
 // enough from the last one. Contacts keep their slots where they can.
 func (t *Table) Resize(size float64) {
+	t.spacing = keyspace.Radius(1, size)
 	scale := min(max(math.Log2(size), neighbourhood), 40)
 	if math.Abs(scale-float64(t.scale)) < 0.7 {
 		return
 	}
 	cells, neighbours := slices.Concat(t.buckets...), t.neighbours
+	for i := range neighbours {
+		neighbours[i].crowd = t.crowdOf(&neighbours[i])
+	}
 	grown := scale > float64(t.scale)
 	t.scale = int(math.Round(scale))
 	t.buckets, t.neighbours = make([][]slot, t.scale-neighbourhood), nil
@@ -136,9 +141,8 @@ func (t *Table) Wants(c wire.Contact) bool {
 }
 
 // Answered notes that c has answered us, and reports whether that made it a
-// neighbour.
+// neighbour. Whom we hear from is up to Sybils, so it fills no cell.
 func (t *Table) Answered(c wire.Contact) (neighbour bool) {
-	cell := t.cell(c.Position)
 	switch s := t.find(c.ID); {
 	case s != nil && s.contact.Addr == c.Addr:
 		s.strikes, s.check = 0, t.checkPeriod()
@@ -148,26 +152,17 @@ func (t *Table) Answered(c wire.Contact) (neighbour bool) {
 		if t.subnetHasRoom(&c, s) {
 			t.seat(s, new(c))
 		}
-	case cell == nil:
+	case t.cell(c.Position) == nil:
 		return t.addNeighbour(new(c))
-	case cell.contact != nil:
-		// Whom we hear from is up to Sybils, so it cannot fill an empty cell. It
-		// can only bring one closer to the truth.
-		shared := uint8(c.Position.Depth(cell.contact.Position))
-		if cell.point.Compare(c.Position, cell.contact.Position) < 0 && t.subnetHasRoom(&c, cell) {
-			t.seat(cell, new(c))
-			cell.shared = shared
-		}
-		cell.shared = max(cell.shared, shared)
 	}
 	return false
 }
 
 // Searched takes the result of a search for point: the nearest peer that
-// answered, and how many bits it shares with the next. The table may keep the
+// answered, and its crowd. The table may keep the
 // pointer. A point that the table did not choose stands in for its cell's own,
 // if that has yet to be searched.
-func (t *Table) Searched(point keyspace.Point, nearest *wire.Contact, shared int) {
+func (t *Table) Searched(point keyspace.Point, nearest *wire.Contact, crowd int) {
 	cell := t.cell(point)
 	if cell == nil || cell.searched && cell.point != point {
 		return
@@ -177,7 +172,7 @@ func (t *Table) Searched(point keyspace.Point, nearest *wire.Contact, shared int
 	case t.cell(nearest.Position) != cell || !t.subnetHasRoom(nearest, cell):
 	case cell.contact == nil || cell.strikes > 0 || point.Compare(nearest.Position, cell.contact.Position) <= 0:
 		t.seat(cell, nearest)
-		cell.shared = uint8(shared)
+		cell.crowd = uint8(min(crowd, wire.Packed))
 	}
 }
 
@@ -218,12 +213,13 @@ func (t *Table) neighbourAt(position keyspace.Point) (int, bool) {
 }
 
 // hasRoomFor reports whether c may be a neighbour. Those who came first stay,
-// so a crowd that moves in cannot make honest neighbours forget each other.
+// so a crowd that moves in cannot make honest neighbours forget each other, and
+// it gets only so many places in each half of a peer's share.
 func (t *Table) hasRoomFor(c *wire.Contact) bool {
 	first, last := c.Position.Subtree(t.scale + 1)
 	from, _ := t.neighbourAt(first)
 	_, taken := t.neighbourAt(c.Position)
-	full := from+packed <= len(t.neighbours) && t.neighbours[from+packed-1].point <= last
+	full := from+wire.Packed <= len(t.neighbours) && t.neighbours[from+wire.Packed-1].point <= last
 	return !taken && !full && t.subnetHasRoom(c, nil)
 }
 
@@ -234,24 +230,8 @@ func (t *Table) addNeighbour(c *wire.Contact) bool {
 	i, _ := t.neighbourAt(c.Position)
 	t.neighbours = slices.Insert(t.neighbours, i, slot{point: c.Position})
 	t.seat(&t.neighbours[i], c)
-	t.measureNeighbours(i-1, i+1)
+	t.packs = t.packs || t.crowdOf(&t.neighbours[i]) == wire.Packed
 	return true
-}
-
-// measureNeighbours works out how many bits the neighbours from one index to
-// another share with the next one, who may be the peer itself.
-func (t *Table) measureNeighbours(from, to int) {
-	for i := max(from, 0); i <= min(to, len(t.neighbours)-1); i++ {
-		s := &t.neighbours[i]
-		shared := s.point.Depth(t.self)
-		if i > 0 {
-			shared = max(shared, s.point.Depth(t.neighbours[i-1].point))
-		}
-		if i+1 < len(t.neighbours) {
-			shared = max(shared, s.point.Depth(t.neighbours[i+1].point))
-		}
-		s.shared = uint8(shared)
-	}
 }
 
 // subnetHasRoom reports whether c is within its subnet's limit, leaving out the

@@ -109,7 +109,6 @@ func (t *Table) drop(s *slot) {
 	} else {
 		i, _ := t.neighbourAt(position)
 		t.neighbours = slices.Delete(t.neighbours, i, i+1)
-		t.measureNeighbours(i-1, i)
 	}
 	// Only near the peer does it matter to hear of an outage within minutes.
 	if t.self.Depth(position) >= len(t.buckets)-1 {
@@ -126,8 +125,12 @@ func (t *Table) drop(s *slot) {
 // to find the n peers closest to a point. It keeps the pointers.
 func (t *Table) Settle(closest func(point keyspace.Point, n int) []*wire.Contact) {
 	for s := range t.slots() {
-		if near := closest(s.point, 2); len(near) == 2 {
-			t.Searched(s.point, near[0], near[0].Position.Depth(near[1].Position))
+		near := closest(s.point, 3)
+		if t.CrowdAt(near) == 3 {
+			near = closest(s.point, wire.Packed)
+		}
+		if len(near) > 0 {
+			t.Searched(s.point, near[0], t.CrowdAt(near))
 		}
 	}
 	var near []*wire.Contact

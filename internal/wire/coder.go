@@ -123,7 +123,7 @@ func (c *coder) contact(v *Contact) {
 
 func (c *coder) lead(v *Lead) {
 	c.contact(&v.Contact)
-	number(c, &v.Shared, 1)
+	number(c, &v.Crowd, 1)
 }
 
 func (c *coder) place(v *Place) {

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 // A Contact is what it takes to ask a peer something.
@@ -36,14 +35,15 @@ func (v IP) Other() IP { return 1 - v }
 // A Lead is a contact as one peer recommends it to another.
 type Lead struct {
 	Contact
-	// Shared is how many leading bits the contact's position shares with that of
-	// the nearest other peer known. An ID counts for the key space that it has to
-	// itself, so a crowd of any size counts for no more than the room it stands in.
-	Shared uint8
+	// Crowd is how many peers stand within one peer's share of the key space from
+	// the contact, itself included, up to Packed. An ID counts for the room that it
+	// has, so a crowd counts for no more than the space that it stands in.
+	Crowd uint8
 }
 
-// Room returns the share of the key space that l has to itself.
-func (l *Lead) Room() float64 { return (keyspace.Everywhere >> l.Shared >> 1).Share() }
+// Packed is the Crowd of a contact among too many to count. Honest peers reach
+// it once in ten thousand.
+const Packed = 8
 
 // LeadSize returns the bytes that l takes in a message.
 func LeadSize(l Lead) int { return leadSize + addrSize(l.Addr) }

@@ -106,6 +106,7 @@ func (m *Introduce) code(c *coder) { c.contact(&m.Contact) }
 func (m *Get) code(c *coder) {
 	c.key(&m.Key)
 	number(c, &m.Home, 2)
+	c.flags(&m.Hot)
 	number(c, &m.Want, 1)
 	number(c, &m.Limit, 1)
 	number(c, &m.From, 8)
@@ -114,9 +115,12 @@ func (m *Get) code(c *coder) {
 }
 
 func (m *Answer) code(c *coder) {
-	c.flags(&m.Whole, &m.More, &m.Home)
+	c.flags(&m.Whole, &m.More, &m.Home, &m.Crowded, &m.Cached, &m.Hot)
+	number(c, &m.Age, 1)
 	list(c, &m.Page, (*coder).version)
 	list(c, &m.Others, (*coder).version)
+	number(c, &m.SamePage, 3)
+	number(c, &m.SameOthers, 3)
 	list(c, &m.Records, (*coder).record)
 	list(c, &m.Leads, (*coder).lead)
 }

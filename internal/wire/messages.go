@@ -2,6 +2,7 @@ package wire
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -50,12 +51,14 @@ type Introduce struct{ Contact Contact }
 type Get struct {
 	Key  record.Key
 	Home record.Home
+	// Hot says that the asker has been told Answer.Hot, and needs a cache.
+	Hot bool
 	// Want is how many leads to give.
 	Want int
 	// Limit is how many owners make a page.
 	Limit int
 	// From picks the page. Zero is the first page, in an order of the holder's
-	// choosing. Otherwise it is the owners from this tag upwards.
+	// choosing. Otherwise it is the owners from this tag upwards, live or not.
 	From record.Tag
 	// Have lists owners to report on whether or not they are on the page, each
 	// with the version that the asker has already, or 0.
@@ -71,17 +74,78 @@ type Answer struct {
 	// Home says that the key belongs on this peer, and that the peer has caught
 	// up: what it lacks is not to be had from its neighbours either.
 	Home bool
+	// Crowded says that the key's home is or lately was crowded, so that newer
+	// versions may be found only further up the ladder.
+	Crowded bool
+	// Cached says that the peer is not a holder, but has looked the key up because
+	// it is asked so often. Age is how many seconds ago that began.
+	Cached bool
+	Age    int
+	// Hot says that the key is asked for too often to be answered now. Caches are
+	// being filled, and the asker should come back with Get.Hot.
+	Hot bool
 	// Whole says that the holder has no version beyond those listed.
 	Whole bool
-	// More says that it has live records beyond the page.
+	// More says that it has records beyond the page.
 	More bool
-	// Page lists its live records for the page asked, the best first.
+	// Page lists its records for the page asked, the best first.
 	Page []record.Version
 	// Others lists its versions for the rest of Get.Have, and any more that fit.
 	Others []record.Version
+	// SamePage and SameOthers have a bit for each of Get.Have that would have been
+	// in those lists, if the answer is abridged.
+	SamePage, SameOthers uint32
 	// Records are as many as fit of the listed versions that the asker lacks.
 	Records []record.Record
 	Leads   []Lead
+}
+
+// Abridge leaves out the versions that the asker has named itself, so that
+// confirming a page costs next to nothing.
+func (a *Answer) Abridge(get *Get) {
+	a.Page, a.SamePage = abridge(a.Page, get.Have)
+	a.Others, a.SameOthers = abridge(a.Others, get.Have)
+}
+
+func abridge(versions, have []record.Version) (rest []record.Version, same uint32) {
+	return slices.DeleteFunc(versions, func(v record.Version) bool {
+		i := slices.Index(have, v)
+		if i >= 0 {
+			same |= 1 << i
+		}
+		return i >= 0
+	}), same
+}
+
+// Restore undoes Abridge, but for the order: what the asker had comes first.
+func (a *Answer) Restore(get *Get) {
+	a.Page, a.Others = restore(a.Page, get.Have, a.SamePage), restore(a.Others, get.Have, a.SameOthers)
+	a.SamePage, a.SameOthers = 0, 0
+}
+
+func restore(rest, have []record.Version, same uint32) []record.Version {
+	if same == 0 {
+		return rest
+	}
+	versions := make([]record.Version, 0, len(have)+len(rest))
+	for i, v := range have {
+		if same>>i&1 == 1 {
+			versions = append(versions, v)
+		}
+	}
+	return append(versions, rest...)
+}
+
+// Size returns the bytes that a's body takes.
+func (a *Answer) Size() int {
+	size := EmptyAnswerSize + (len(a.Page)+len(a.Others))*VersionSize
+	for _, r := range a.Records {
+		size += RecordSize(r)
+	}
+	for _, l := range a.Leads {
+		size += LeadSize(l)
+	}
+	return size
 }
 
 // Fetch asks a peer to put a Get to one of its contacts, which the asker cannot
@@ -94,7 +158,7 @@ type Fetch struct {
 // The sizes that it takes to fill a reply, or to pay for a ping beside it.
 const (
 	EmptyFoundSize    = 2
-	EmptyAnswerSize   = 5
+	EmptyAnswerSize   = 12
 	EmptyComparedSize = 10
 	EmptyPulledSize   = 2
 	EmptyStoredSize   = 67

@@ -28,7 +28,7 @@ var (
 	askerID, _    = rules.Puzzle.Try(asker.Key())
 	holderID, _   = rules.Puzzle.Try(holder.Key())
 	contacts      = []Contact{{askerID, netip.MustParseAddrPort("192.0.2.1:7500")}, {holderID, netip.MustParseAddrPort("[2001:db8::2]:7500")}}
-	leads         = []Lead{{contacts[0], 17}, {contacts[1], 21}}
+	leads         = []Lead{{contacts[0], 1}, {contacts[1], Packed}}
 	scope         = Scope{1 << 53, 0x3333333333333333, Everything}
 
 	multihash = append([]byte{0x12, 32}, bytes.Repeat([]byte{0xcc}, 32)...)

@@ -242,7 +242,8 @@ func TestARealPeerTakesSpam(t *testing.T) {
 	s := newStage(t, `{kind = "spam", owners = 4, keys = 2}`)
 	key := record.ProvidersOf(s.plan.Multihash(s.plan.Attacks[0].Targets[1]))
 	holder := s.byDistance(key.Point(s.network, 0), s.honestPeers(false))[keyspace.K-1]
-	if p := s.meet(s.start(3), peerAt(holder.Addr), time.Second); !p.Holds(key) || len(slices.Collect(p.Contacts())) > 0 {
+	a := s.start(3)
+	if p := s.meet(a, peerAt(holder.Addr), time.Second); !p.Holds(key) || slices.Contains(slices.Collect(p.Contacts()), s.cast[a.id]) {
 		t.Error("the record is not held, or the spammer is in the table")
 	}
 }

@@ -92,24 +92,30 @@ func (s *stage) start(i int) *Attacker {
 	return s.Start(s.now, id, s.config(id), nil)
 }
 
-// startSettled is start for an ID that has long been there, in a network with no records.
+// startSettled is start for an ID that has long been there, in a network so
+// small that it holds every key.
 func (s *stage) startSettled(i int) *Attacker {
 	id := s.plan.Attacks[0].Peers[i]
-	return s.Start(s.now, id, s.config(id), func() peer.Surroundings {
-		return peer.Surroundings{
-			Address: s.cast[id].Addr, Reachable: true,
-			RoundTrip: func(*wire.Contact) time.Duration { return 0 },
-			Closest: func(point keyspace.Point, n int) (closest []*wire.Contact) {
-				for _, c := range s.byDistance(point, s.honestPeers(false)[:keyspace.K]) {
+	return s.Start(s.now, id, s.config(id), func() peer.Surroundings { return s.around(id, s.honestPeers(false)[:keyspace.K]) })
+}
+
+// around returns what a peer would find among the given ones, with no records.
+func (s *stage) around(id plan.PeerID, peers []plan.PeerID) peer.Surroundings {
+	return peer.Surroundings{
+		Address: s.cast[id].Addr, Reachable: true,
+		RoundTrip: func(*wire.Contact) time.Duration { return 0 },
+		Closest: func(point keyspace.Point, n int) (closest []*wire.Contact) {
+			for _, c := range s.byDistance(point, peers) {
+				if c != s.cast[id] {
 					closest = append(closest, &c)
 				}
-				return closest[:min(n, len(closest))]
-			},
-			Records: func(_, _ keyspace.Point) iter.Seq2[keyspace.Point, record.Record] {
-				return maps.All(map[keyspace.Point]record.Record{})
-			},
-		}
-	})
+			}
+			return closest[:min(n, len(closest))]
+		},
+		Records: func(_, _ keyspace.Point) iter.Seq2[keyspace.Point, record.Record] {
+			return maps.All(map[keyspace.Point]record.Record{})
+		},
+	}
 }
 
 // sent empties the output.
@@ -211,10 +217,7 @@ func (s *stage) honestPeers(ever bool) (peers []plan.PeerID) {
 // meet runs an attacker for a while beside one real peer, and returns that.
 func (s *stage) meet(a *Attacker, id plan.PeerID, d time.Duration) *peer.Peer {
 	s.Helper()
-	p, err := peer.New(s.now, s.config(id), slices.Values([]peer.Entry{}))
-	if err != nil {
-		s.Fatal(err)
-	}
+	p := peer.NewSettled(s.now, s.config(id), s.around(id, s.honestPeers(false)))
 	for end := s.now.Add(d); s.now.Before(end); {
 		a.Wake(s.now)
 		p.Wake(s.now)

@@ -1,0 +1,160 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// Any one path may be a liar's, so what paths say of the home counts only when
+// enough of them say it.
+const (
+	// Cramped is the smallest crowd that is out of the ordinary. One honest peer
+	// in fifty has it.
+	Cramped = 5
+	// suspicious is how many cramped paths it takes to look closer.
+	suspicious = 3
+	// convincing is the fewest paths that can make a majority.
+	convincing = 8
+)
+
+// note takes what c's answer says about its path.
+func (w *Walk) note(c *Candidate) {
+	if c.Path < 0 {
+		return
+	}
+	p := &w.paths[c.Path]
+	set(&p.answered, &w.answered)
+	if c.Cached || c.Hot {
+		set(&p.cached, &w.cached)
+		return
+	}
+	var crowds []uint8
+	for _, l := range c.leads {
+		if w.inHome(l.Candidate) {
+			crowds = append(crowds, l.crowd)
+		}
+	}
+	// Only the first word counts: those after it may be the crowd's own.
+	if len(crowds) == 0 || p.arrived {
+		return
+	}
+	set(&p.arrived, &w.arrived)
+	slices.Sort(crowds)
+	if crowd := crowds[(len(crowds)-1)/4]; crowd >= Cramped {
+		if set(&p.cramped, &w.cramped); crowd >= wire.Packed {
+			set(&p.packed, &w.packed)
+		}
+	}
+}
+
+func set(flag *bool, count *int) {
+	if !*flag {
+		*flag = true
+		*count++
+	}
+}
+
+// Cramped reports whether the home has several times its share of peers. A reader
+// can still ask its way through that, but a writer should not count on it.
+func (w *Walk) Cramped() bool {
+	return w.Crowded() || w.cramped >= min(suspicious, len(w.paths)/2+1) && 3*w.cramped >= w.arrived
+}
+
+// Crowded reports whether most paths find the home packed, so that they may well
+// meet no honest peer there.
+func (w *Walk) Crowded() bool {
+	return w.state == Crowded || w.plan.Quorum > 0 && (w.seenPacked || w.packed >= min(convincing, len(w.paths)/2+1) && 2*w.packed >= w.arrived)
+}
+
+// survey takes what our own contacts say of the home, which needs no second opinion.
+func (w *Walk) survey() {
+	inside, packed := 0, 0
+	for _, l := range w.self.leads {
+		if w.inHome(l.Candidate) {
+			if inside++; l.crowd >= wire.Packed {
+				packed++
+			}
+		}
+	}
+	w.seenPacked = packed >= convincing/2 && 2*packed >= inside
+}
+
+// rootsAreCramped reports whether the crowd reaches as far out as our own contacts.
+func (w *Walk) rootsAreCramped() bool {
+	cramped := 0
+	for _, l := range w.self.leads {
+		if l.crowd >= Cramped {
+			cramped++
+		}
+	}
+	return w.plan.Quorum > 0 && 4*cramped > len(w.self.leads) && cramped >= convincing
+}
+
+// Alarmed reports whether the home may be crowded or have been so, in which case
+// its word is not enough.
+func (w *Walk) Alarmed() bool {
+	witnesses, warnings := 0, 0
+	for _, c := range w.asked {
+		if c.Home && w.inHome(c) {
+			if witnesses++; c.Crowded {
+				warnings++
+			}
+		}
+	}
+	return w.Crowded() || w.packed > suspicious && 3*w.packed >= w.arrived || warnings > suspicious && 3*warnings >= witnesses
+}
+
+// FromCaches reports whether most paths have ended at caches. Only then do those
+// count as witnesses, so liars cannot cut a walk short by posing as one.
+func (w *Walk) FromCaches() bool { return w.cached >= w.convincing() && 2*w.cached >= w.answered }
+
+// isHot reports whether waiting for the caches is the way to an answer.
+func (w *Walk) isHot(home count) bool {
+	hot := w.hot()
+	return hot >= suspicious && w.FromCaches() || hot >= w.convincing() && 2*hot >= home.answered
+}
+
+func (w *Walk) hot() (n int) {
+	for _, c := range w.asked {
+		if c.Hot {
+			n++
+		}
+	}
+	return n
+}
+
+func (w *Walk) convincing() int { return min(convincing, max(w.plan.Quorum, suspicious)) }
+
+// cachesEnd is when paths go on past caches that have turned out to be too few.
+func (w *Walk) cachesEnd() time.Time { return w.opened.Add(w.plan.Patience * 3 / 2) }
+
+// Age returns how old the word of the caches is, leaving out the oldest quarter,
+// which liars could otherwise set.
+func (w *Walk) Age() time.Duration {
+	if !w.FromCaches() {
+		return 0
+	}
+	ages := []int{0}
+	for _, c := range w.asked {
+		if c.Cached {
+			ages = append(ages, c.Age)
+		}
+	}
+	slices.Sort(ages)
+	return time.Duration(ages[len(ages)*3/4]) * time.Second
+}
+
+// Holders returns how many peers have said that the key belongs on them, and shown it.
+func (w *Walk) Holders() (n int) {
+	for _, c := range w.asked {
+		if c.holder {
+			n++
+		}
+	}
+	return n
+}
+
+// Scarce reports whether fewer than a quorum have.
+func (w *Walk) Scarce() bool { return !w.FromCaches() && w.Holders() < w.plan.Quorum }
