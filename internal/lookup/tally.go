@@ -117,7 +117,22 @@ func (t *Tally) Heard(c *Candidate, get *wire.Get, a *wire.Answer) (Outcome, []r
 		}
 	}
 	t.rank()
-	return t.Judge(c), news
+	outcome := t.Judge(c)
+	if slices.ContainsFunc(t.owners, func(o *owner) bool { return o.claimedBy(w) }) && bluffs(get, a) {
+		t.dismiss(c)
+	}
+	return outcome, news
+}
+
+// bluffs reports whether a had room for a record that get lacked, and brought none.
+// Claims are free, so waiting on such a witness would let any liar set the pace.
+func bluffs(get *wire.Get, a *wire.Answer) bool {
+	return !a.Hot && len(a.Page)+len(a.Others) <= wire.MaxLimit && !slices.ContainsFunc(a.Records, func(r record.Record) bool {
+		if i := slices.IndexFunc(get.Have, func(v record.Version) bool { return v.Owner == r.Version().Owner }); i >= 0 {
+			return r.Seq() > get.Have[i].Seq
+		}
+		return get.Limit > 0
+	})
 }
 
 // OrderByTag makes the page the live owners with the lowest tags. A cache can
