@@ -88,10 +88,17 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 	// Before joining, every seed gets a path, since only one may be honest.
 	plan := lookup.Plan{Target: point, Doubt: 1e-3, Closest: 1}
 	if p.joining.joined {
-		// A table that is built only through itself can drift to the Sybils for good.
 		seeds := leadsTo(p.sample(p.joining.seeds, 2))
 		plan.Doubt, plan.Usual, plan.Near = 0.2/float64(1+len(seeds)), 1, keyspace.Radius(1.5, p.survey.size)
-		plan.Roots = func(n int) []wire.Lead { return slices.Concat(seeds, p.roots(point, min(n, 12))) }
+		// A stretch of the table that is built only through itself can drift to the
+		// Sybils for good. So one path starts there, and all others far from it.
+		plan.Roots = func(n int) []wire.Lead {
+			roots := slices.Concat(seeds, p.roots(point, 1))
+			for range min(n, 12) {
+				roots = append(roots, p.roots(keyspace.Point(p.rand.Uint64()), 1)...)
+			}
+			return roots
+		}
 	}
 	p.explore(plan, func(w *lookup.Walk) {
 		var nearest []*wire.Contact
