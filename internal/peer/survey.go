@@ -21,8 +21,9 @@ const (
 	// within a fifth. The table's own searches do the rest.
 	firstSurveys, reSurveys = 16, 32
 	// A new table's first hurried searches follow each other closely. From then
-	// on they are searchGap apart at the least.
-	hurried, searchGap = 48, time.Second
+	// on they are searchGap apart at the least, since each takes a few more of a
+	// home router's entries. A network of under crowdsRouter peers cannot fill those.
+	hurried, searchGap, crowdsRouter = 48, time.Second, 2000
 	// maxPings is how many contacts a tick checks at most.
 	maxPings = 32
 	// surprise is by what factor the number of neighbours must be off for the
@@ -76,6 +77,8 @@ func (p *Peer) searchCells() {
 	gap := searchGap
 	if p.survey.hurry > 0 {
 		p.survey.hurry, gap = p.survey.hurry-1, searchGap/16
+	} else if p.survey.size < crowdsRouter {
+		gap = searchGap / 4
 	}
 	p.timers.set(&p.survey.timer, p.now.Add(gap))
 	p.surveyPoint(point, func(bool) {})
