@@ -3,9 +3,11 @@ package lanternway
 import (
 	"cmp"
 	"iter"
+	"runtime"
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -18,16 +20,25 @@ type Publication struct {
 	Record Record
 	// Saved reports whether that version is saved.
 	Saved bool
+	// Withdrawn marks a key that the node no longer provides. Only Progress has those.
+	Withdrawn bool
+	// Attacked says that the key was under attack at its last publish, and Err why that failed, if it did.
+	Attacked bool
+	Err      error
 }
 
 // Published returns what n provides, in an order that does not change.
 func (n *Node) Published() []Publication { return publicationsFrom(slices.Collect(n.standing)) }
 
 // PublishedSoonest returns at most limit of what n provides, and how many there
-// are in all. First come those that are not saved, then the soonest to expire.
+// are in all. First come those under attack, then those that are not saved, then
+// the soonest to expire.
 func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) {
 	savedUntil := func(o peer.Owned) int64 {
-		if !o.Saved || o.Record.IsZero() {
+		switch {
+		case o.Attacked:
+			return -1
+		case !o.Saved || o.Record.IsZero():
 			return 0
 		}
 		return o.Record.Expires().UnixMilli()
@@ -47,16 +58,23 @@ func (n *Node) HeldSoonest(limit int) (held []Record, total int) {
 	return recordsFrom(first), total
 }
 
-// standing yields what n provides. The core waits meanwhile.
+// standing yields what n provides. The core goes on between strides.
 func (n *Node) standing(yield func(peer.Owned) bool) {
-	n.driver.Inspect(func(p *peer.Peer, now time.Time) {
-		for o := range p.Owned() {
-			stands := o.Key.Kind == record.Provider && !o.Withdraw && (o.Renew || !o.Record.IsZero() && o.Record.Live(now))
-			if stands && !yield(o) {
-				return
+	for from, more := keyspace.Point(0), true; more; runtime.Gosched() {
+		more = false
+		n.driver.Inspect(func(p *peer.Peer, now time.Time) {
+			seen := 0
+			for point, o := range p.Owned(from) {
+				if seen++; seen > peer.Stride {
+					from, more = point, true
+					return
+				}
+				if o.Key.Kind == record.Provider && o.Stands(now) && !yield(o) {
+					return
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 // live yields what n holds for others. The core waits meanwhile.
@@ -92,7 +110,10 @@ func least[T any](all iter.Seq[T], limit int, rank func(T) int64) (kept []T, tot
 
 func publicationsFrom(owned []peer.Owned) (published []Publication) {
 	for _, o := range owned {
-		pub := Publication{Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew}, Saved: o.Saved}
+		pub := Publication{
+			Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew},
+			Saved: o.Saved, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,
+		}
 		if !o.Record.IsZero() {
 			pub.Record = recordFrom(o.Record)
 		}

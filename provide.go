@@ -3,11 +3,13 @@ package lanternway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 // DefaultLifetime is how long a record lives, unless its offer or its network
@@ -34,6 +36,9 @@ type Saved struct {
 	// Cost is what the node had sent and received for the publish when it ended.
 	// It is set even if the publish failed.
 	Cost Traffic
+	// Attacked says that fake peers crowd around the key. A record that is saved all
+	// the same has copies beyond their reach. It too is set if the publish failed.
+	Attacked bool
 }
 
 // Provide publishes that this node has the content with the given key, in place
@@ -43,11 +48,7 @@ type Saved struct {
 // If ctx ends first, the publish goes on. Unless offer.Once is set, the node
 // also keeps trying after ErrNotSaved.
 func (n *Node) Provide(ctx context.Context, key Key, offer Offer) (Saved, error) {
-	in := peer.Intent{Lifetime: cmp.Or(offer.Lifetime, min(DefaultLifetime, n.network.MaxLifetime)), Renew: !offer.Once}
-	for _, a := range offer.Addresses {
-		in.Addresses = append(in.Addresses, a.Bytes())
-	}
-	return n.publish(ctx, key, in)
+	return n.publish(ctx, key, n.intent(offer))
 }
 
 // Withdraw ends this node's record for key. A withdrawal is a version like any
@@ -56,13 +57,76 @@ func (n *Node) Withdraw(ctx context.Context, key Key) (Saved, error) {
 	return n.publish(ctx, key, peer.Intent{Withdraw: true})
 }
 
-func (n *Node) publish(ctx context.Context, key Key, in peer.Intent) (saved Saved, err error) {
+// ProvideAll hands the node many keys, and returns once they are on its disk.
+// The node publishes them in the background, neighbours together and within half
+// of its upload cap, and tries each until it is saved, across restarts too.
+// [Node.Progress] tells how far it has come.
+//
+// Keys that are already provided with the same offer cost nothing, so a call
+// that was cut short can simply be made again.
+func (n *Node) ProvideAll(ctx context.Context, keys []Key, offer Offer) error {
+	return n.entrust(ctx, keys, n.intent(offer))
+}
+
+// WithdrawAll is to Withdraw as ProvideAll is to Provide.
+func (n *Node) WithdrawAll(ctx context.Context, keys []Key) error {
+	return n.entrust(ctx, keys, peer.Intent{Withdraw: true})
+}
+
+// Progress returns the state of those keys that the node provides or has lately
+// withdrawn, and Status.Queued.
+func (n *Node) Progress(keys []Key) (known []Publication, queued int) {
+	for stride := range slices.Chunk(keys, peer.Stride) {
+		var owned []peer.Owned
+		n.driver.Inspect(func(p *peer.Peer, _ time.Time) {
+			for _, key := range stride {
+				if o, ok := p.Owns(record.ProvidersOf(key.Multihash())); ok {
+					owned = append(owned, o)
+				}
+			}
+		})
+		known = append(known, publicationsFrom(owned)...)
+	}
+	n.driver.Inspect(func(p *peer.Peer, _ time.Time) { queued = p.Queued() })
+	return known, queued
+}
+
+func (n *Node) intent(offer Offer) peer.Intent {
+	in := peer.Intent{Lifetime: cmp.Or(offer.Lifetime, min(DefaultLifetime, n.network.MaxLifetime)), Renew: !offer.Once}
+	for _, a := range offer.Addresses {
+		in.Addresses = append(in.Addresses, a.Bytes())
+	}
+	return in
+}
+
+func (n *Node) entrust(ctx context.Context, keys []Key, in peer.Intent) (err error) {
+	for stride := range slices.Chunk(keys, peer.Stride) {
+		intents := make([]peer.Intent, len(stride))
+		for i, key := range stride {
+			if intents[i], err = under(key, in); err != nil {
+				return err
+			}
+		}
+		if err := n.driver.Entrust(ctx, intents); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// under returns in as said under key.
+func under(key Key, in peer.Intent) (_ peer.Intent, err error) {
 	in.Label = key.Multihash()
-	if in.Key, err = key.providers(); err != nil {
+	in.Key, err = key.providers()
+	return in, err
+}
+
+func (n *Node) publish(ctx context.Context, key Key, in peer.Intent) (saved Saved, err error) {
+	if in, err = under(key, in); err != nil {
 		return saved, err
 	}
 	result := n.driver.Publish(ctx, in)
-	if saved.Cost = Traffic(result.Cost); result.Err != nil {
+	if saved.Cost, saved.Attacked = Traffic(result.Cost), result.Attacked; result.Err != nil {
 		return saved, result.Err
 	}
 	saved.Record = recordFrom(result.Records[0])

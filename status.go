@@ -29,6 +29,13 @@ type Status struct {
 	// Published counts the node's own records, its address record included, and
 	// Unsaved those of them whose last version is not saved.
 	Published, Unsaved int
+	// Queued counts the records and withdrawals that the node has yet to save or to
+	// renew, and is at work on.
+	Queued int
+	// Attacked counts its own records whose keys were under attack at their last
+	// publish. Crowded says that a key near the node itself is, or lately was.
+	Attacked int
+	Crowded  bool
 	// ClockAhead is how far the node's clock is ahead of most other peers'.
 	ClockAhead time.Duration
 	// DiskErr is why the node takes no new records, if its disk is the reason.
@@ -68,6 +75,7 @@ func (n *Node) Status() Status {
 	status := Status{
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved,
+		Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap,

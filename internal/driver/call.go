@@ -28,6 +28,11 @@ func (d *Driver) Publish(ctx context.Context, in peer.Intent) peer.Result {
 	return d.call(ctx, make(chan peer.Result, 1), nil, func(now time.Time) peer.Call { return d.core.Publish(now, in) })
 }
 
+// Entrust waits until intents are on disk, to be published in the background.
+func (d *Driver) Entrust(ctx context.Context, intents []peer.Intent) error {
+	return d.call(ctx, make(chan peer.Result, 1), nil, func(now time.Time) peer.Call { return d.core.Entrust(now, intents) }).Err
+}
+
 // Returnable drops the records that have expired, or that another call has
 // outdated, since the core gave them out.
 func (d *Driver) Returnable(records []record.Record) []record.Record {

@@ -125,6 +125,14 @@ func (u *Uplink) Notifies(now time.Time, bytes int) bool {
 	return true
 }
 
+// Takes returns how long so many bytes take at the cap.
+func (u *Uplink) Takes(bytes int) time.Duration {
+	if u == nil {
+		return 0
+	}
+	return u.time(bytes)
+}
+
 func (u *Uplink) time(bytes int) time.Duration { return time.Duration(bytes)*time.Second/u.rate + 1 }
 
 // upTo is Owed after forgiving all beyond most. That also keeps a clock that is

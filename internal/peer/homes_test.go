@@ -77,8 +77,8 @@ func TestAMoveDuringAPublishIsNotMissed(t *testing.T) {
 	// Its Stores are lost for a while, so it has signed and not saved when it moves.
 	until := w.now.Add(8 * time.Second)
 	w.tap = func(from *node, d Datagram) bool {
-		o := n.owned.byKey[content(0)]
-		return from != n || d.Purpose != wire.ForPublish || o.record.IsZero() || w.now.After(until)
+		o, _ := n.Owns(content(0))
+		return from != n || d.Purpose != wire.ForPublish || o.Record.IsZero() || w.now.After(until)
 	}
 	n.Publish(n.clock(), Intent{Key: content(0), Lifetime: time.Hour, Renew: true})
 	n.drain()

@@ -32,10 +32,6 @@ type outage struct {
 	lostAt, foundAt time.Time
 	// began is when the first was lost since one was last found, or zero.
 	began time.Time
-	// unspread are our own records that the other side has yet to be offered, and
-	// spreading counts those that are being offered.
-	unspread  []*own
-	spreading int
 }
 
 type departure struct {
@@ -91,29 +87,16 @@ func (p *Peer) found(c wire.Contact) {
 // respread offers the versions that we signed during an outage once more. On the
 // small side of a partition, all who took them may have been Sybils.
 func (p *Peer) respread() {
-	o := &p.outage
-	if !o.began.IsZero() {
-		for _, own := range p.owned.sorted() {
-			if own.saved && own.signed.After(o.began.Add(-unnoticed)) && !own.unspread {
-				own.unspread, o.unspread = true, append(o.unspread, own)
-			}
-		}
-		o.began = time.Time{}
+	began := p.outage.began
+	if began.IsZero() {
+		return
 	}
-	p.spreadNext()
-}
-
-func (p *Peer) spreadNext() {
-	for o := &p.outage; len(o.unspread) > 0 && o.spreading < renewals; o.unspread = o.unspread[1:] {
-		own := o.unspread[0]
-		if own.unspread = false; own.saved {
-			o.spreading++
-			p.locate(&publishing{own: own, intent: own.Intent, began: p.now, record: own.record, call: p.newCall(wire.ForRenewal, PublishTime, func(Result) {
-				o.spreading--
-				p.after(0, p.spreadNext)
-			})})
+	p.outage.began = time.Time{}
+	p.visitOwned(0, func(o *own) {
+		if o.saved && o.signed.After(began.Add(-unnoticed)) {
+			p.enqueue(o)
 		}
-	}
+	})
 }
 
 // tryLost pings n lost contacts: a third of them the latest, who may be hidden

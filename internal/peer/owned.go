@@ -2,15 +2,16 @@ package peer
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/json"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/tidwall/btree"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
@@ -39,54 +40,138 @@ type Owned struct {
 	// Record is zero until a version has been signed.
 	Record record.Record
 	Saved  bool
-	// Attacked is as in the Result of its last publish.
+	// Owed says that it was entrusted to the peer, and has not been saved since.
+	Owed bool
+	// Attacked and Err are as in the Result of its last publish.
 	Attacked bool
+	Err      error
+}
+
+// Stands reports whether o says that the peer provides something, now or soon.
+func (o Owned) Stands(now time.Time) bool {
+	return !o.Withdraw && (o.Renew || o.Owed || !o.Record.IsZero() && o.Record.Live(now))
 }
 
 const (
-	// renewals is how many of its own records a peer renews at once.
-	renewals = 8
+	// Stride is how many of a peer's own records to deal with at one go, if nothing
+	// else is to wait for more than a few milliseconds.
+	Stride = 256
+	// maxOwned leaves half of the marks for lookups.
+	maxOwned = maxMarks / 2
 	// A renewal that failed is tried again at intervals that double between these.
 	minRenewal, maxRenewal = time.Second, 5 * time.Minute
 )
 
 // owned is everything that this peer publishes.
 type owned struct {
-	byKey    map[record.Key]*own
-	due      []*own // for renewal, in order
-	renewing int
-	// located is the last walk, while renewals are waiting that may reuse it.
-	located location
+	// byPlace is in order of point.
+	byPlace btree.Map[string, *own]
+	// totals count them by each of the states.
+	totals [states]int
 	// climbed is run up by writes up the ladder.
 	climbed limit.Debt
 }
 
+// The states that Status counts. A record may be in several.
+const (
+	isStanding = iota
+	isUnsaved
+	isAttacked
+	isQueued
+
+	states
+)
+
 type own struct {
 	Intent
+	point keyspace.Point
 	// record is the last version that the peer signed, for a call made at signed.
 	// newest is the same, unless a holder has shown one that the peer forgot.
-	record, newest  record.Record
-	signed          time.Time
-	saved, attacked bool
+	record, newest record.Record
+	signed         time.Time
+	// lapses is when the last version that was saved expires, in Unix milliseconds.
+	lapses int64
 	// latest is the last publish, while it lasts, and waiting are those that wait
 	// for a walk.
 	latest  *publishing
 	waiting []*publishing
+	err     error
 	timer   timer
 	backoff time.Duration
-	// isDue and unspread say that it is in the queues of those names.
-	isDue, unspread bool
+	turn    turn
+	counted [states]bool
+
+	saved, owed, attacked bool
 }
 
-// Owned yields what the peer publishes, in order of key.
-func (p *Peer) Owned() iter.Seq[Owned] {
-	return func(yield func(Owned) bool) {
-		for _, o := range p.owned.sorted() {
-			if !yield(Owned{o.Intent, o.record, o.saved, o.attacked}) {
+// Entrust takes on intents, to publish them in the background. The call ends
+// once they are on disk, and the peer then tries each until it is saved, across
+// restarts too. An intent that is already seen to costs nothing.
+func (p *Peer) Entrust(now time.Time, intents []Intent) Call {
+	p.Wake(now)
+	c := p.open(wire.ForPublish, PublishTime)
+	if err := p.checkIntents(intents...); err != nil {
+		p.end(c, Result{Err: err})
+	} else if p.disk.failure != nil {
+		p.end(c, Result{Err: p.disk.failure})
+	}
+	if !c.over {
+		for _, in := range intents {
+			p.entrust(p.ownedUnder(in.Key), in)
+		}
+		p.whenSynced(p.disk.written, func(err error) { p.end(c, Result{Err: err}) })
+	}
+	p.timers.run(now)
+	return c.id
+}
+
+// Owned yields what the peer publishes, in order of point from a given one on.
+func (p *Peer) Owned(from keyspace.Point) iter.Seq2[keyspace.Point, Owned] {
+	return func(yield func(keyspace.Point, Owned) bool) {
+		for o := range p.owned.from(from) {
+			if !yield(o.point, o.view()) {
 				return
 			}
 		}
 	}
+}
+
+// Owns returns what the peer publishes under key, if anything.
+func (p *Peer) Owns(key record.Key) (Owned, bool) {
+	if o, ok := p.owned.byPlace.Get(placeOf(key.Point(p.network, 0), key)); ok {
+		return o.view(), true
+	}
+	return Owned{}, false
+}
+
+// Queued returns Status.Queued. Unlike Status it is cheap.
+func (p *Peer) Queued() int { return p.owned.totals[isQueued] }
+
+func (p *Peer) entrust(o *own, in Intent) {
+	same := o.Withdraw == in.Withdraw && o.Renew == in.Renew && o.Lifetime == in.Lifetime && slices.EqualFunc(o.Addresses, in.Addresses, bytes.Equal)
+	current := o.saved && (in.Withdraw || o.record.Live(p.now.Add(in.Lifetime/3)) && (len(p.standing.addresses()) == 0 || !p.outOfDate(o)))
+	if same && (o.owed || current) {
+		return
+	}
+	// A publish in progress runs on, and no longer has the last word.
+	o.Intent, o.owed, o.saved, o.latest, o.err, o.backoff = in, true, false, nil, nil, 0
+	p.write(o.entry())
+	p.schedule(o, p.now)
+}
+
+func (p *Peer) checkIntents(intents ...Intent) error {
+	room := maxOwned - p.owned.byPlace.Len()
+	for _, in := range intents {
+		if err := p.checkIntent(in); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		if _, known := p.Owns(in.Key); !known {
+			if room--; room < 0 {
+				return fmt.Errorf("%w: a node publishes at most %d keys", ErrInvalid, maxOwned)
+			}
+		}
+	}
+	return nil
 }
 
 func (p *Peer) checkIntent(in Intent) error {
@@ -113,68 +198,116 @@ func (p *Peer) draft(in Intent, earlier record.Record) record.Draft {
 	return d
 }
 
+func placeOf(point keyspace.Point, key record.Key) string {
+	return string(key.Append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+record.KeySize), uint64(point))))
+}
+
 func (p *Peer) ownedUnder(key record.Key) *own {
-	o := p.owned.byKey[key]
-	if o == nil {
-		if p.owned.byKey == nil {
-			p.owned.byKey = map[record.Key]*own{}
-		}
-		o = &own{Intent: Intent{Key: key}}
+	point := key.Point(p.network, 0)
+	o, ok := p.owned.byPlace.Get(placeOf(point, key))
+	if !ok {
+		o = &own{Intent: Intent{Key: key}, point: point}
 		o.timer.fire = func() { p.fallDue(o) }
-		p.owned.byKey[key] = o
+		p.owned.byPlace.Set(placeOf(point, key), o)
 	}
 	return o
 }
 
+func (ow *owned) from(point keyspace.Point) iter.Seq[*own] {
+	return func(yield func(*own) bool) {
+		ow.byPlace.Ascend(placeOf(point, record.Key{}), func(_ string, o *own) bool { return yield(o) })
+	}
+}
+
+// visitOwned calls visit with all from a point on, and pauses after each stride.
+func (p *Peer) visitOwned(from keyspace.Point, visit func(*own)) {
+	visited := 0
+	for o := range p.owned.from(from) {
+		if visited++; visited > Stride {
+			p.after(time.Millisecond, func() { p.visitOwned(o.point, visit) })
+			return
+		}
+		visit(o)
+	}
+}
+
+func (o *own) view() Owned {
+	return Owned{Intent: o.Intent, Record: o.record, Saved: o.saved, Owed: o.owed, Attacked: o.attacked, Err: o.err}
+}
+
+// recount brings the totals up to date with o.
+func (p *Peer) recount(o *own) {
+	stands := o.view().Stands(p.now)
+	for state, is := range [states]bool{
+		isStanding: stands, isUnsaved: stands && !o.saved, isAttacked: stands && o.attacked,
+		isQueued: o.turn.place > 0 || !o.saved && o.standing(p.now),
+	} {
+		if is && !o.counted[state] {
+			p.owned.totals[state]++
+		} else if !is && o.counted[state] {
+			p.owned.totals[state]--
+		}
+		o.counted[state] = is
+	}
+}
+
+// published takes the outcome of o's latest publish.
+func (p *Peer) published(o *own, r Result) {
+	o.latest, o.saved, o.attacked, o.err = nil, r.Err == nil, r.Attacked, r.Err
+	if o.backoff = min(max(2*o.backoff, minRenewal), maxRenewal); o.saved {
+		o.owed, o.backoff, o.lapses = false, 0, o.record.Expires().UnixMilli()
+	}
+	if p.disk.failure == nil {
+		p.write(o.entry())
+	}
+	p.schedule(o, p.now.Add(p.jitter(o.backoff)))
+}
+
 // schedule sets when o next needs attention: at retry if it is not saved and
-// should be, halfway through its life if it renews, or else to be forgotten.
+// should be, halfway through its life if it renews, or else when it expires and
+// when it can be forgotten.
 func (p *Peer) schedule(o *own, retry time.Time) {
 	at := retry
-	switch {
+	switch standing := o.standing(p.now); {
 	case o.record.IsZero():
-	case !o.standing(p.now):
+	case !standing && o.record.Live(p.now):
+		at = o.record.Expires()
+	case !standing:
 		at = o.record.Keep().Add(network.Skew)
 	case o.saved:
-		at = o.record.Expires().Add(-o.Lifetime/3 - p.jitter(o.Lifetime/6))
+		at = p.renewalOf(o)
 	}
 	p.timers.set(&o.timer, at)
+	p.dequeue(o)
+}
+
+// renewalOf returns when a hand that goes round the key space, six times in a
+// lifetime, passes o nearest to the middle of its life. So neighbours fall due
+// together. Each peer's hand points elsewhere.
+func (p *Peer) renewalOf(o *own) time.Time {
+	lap := o.Lifetime / 6
+	phase := time.Duration(keyspace.Distance(o.point-p.self.Position).Share() * float64(lap))
+	return o.record.Expires().Add(-o.Lifetime/2 + lap/2 - phase).Truncate(lap).Add(phase)
 }
 
 // standing reports whether o calls for another version, now or later.
 func (o *own) standing(now time.Time) bool {
 	if o.Withdraw {
-		return !o.saved && !o.record.IsZero() && now.Before(o.record.Keep())
+		return o.owed || !o.saved && !o.record.IsZero() && now.Before(o.record.Keep())
 	}
-	return o.Renew
+	return o.owed || o.Renew
 }
 
 func (p *Peer) fallDue(o *own) {
 	switch {
-	case !o.standing(p.now):
-		delete(p.owned.byKey, o.Key)
-		p.write(Entry{Shelf: ShelfOwned, Key: o.entry().Key})
-	case !o.isDue:
-		o.isDue, p.owned.due = true, append(p.owned.due, o)
-		p.renewNext()
-	}
-}
-
-// renewNext paces renewals, so that a peer with many does not send all at once.
-func (p *Peer) renewNext() {
-	for len(p.owned.due) > 0 && p.owned.renewing < renewals {
-		o := p.owned.due[0]
-		o.isDue, p.owned.due = false, p.owned.due[1:]
-		if o.latest != nil || o.timer.running() {
-			continue // It was published afresh while it waited.
-		}
-		p.owned.renewing++
-		p.publish(p.newCall(wire.ForRenewal, PublishTime, func(Result) {
-			p.owned.renewing--
-			p.after(0, p.renewNext)
-		}), o, o.Intent)
-	}
-	if len(p.owned.due) == 0 {
-		p.owned.due, p.owned.located = nil, location{}
+	case o.standing(p.now):
+		p.enqueue(o)
+	case !o.record.IsZero() && p.now.Before(o.record.Keep().Add(network.Skew)):
+		p.schedule(o, p.now)
+	default:
+		p.dequeue(o)
+		p.owned.byPlace.Delete(placeOf(o.point, o.Key))
+		p.write(Entry{Shelf: ShelfOwned, Key: string(o.Key.Append(nil))})
 	}
 }
 
@@ -183,60 +316,17 @@ func (p *Peer) renewNext() {
 func (p *Peer) renewAddresses() {
 	self := p.ownedUnder(record.AddressOf(p.self.Key))
 	self.Lifetime, self.Renew = min(p.rules.MaxLifetime, 24*time.Hour), true
-	for _, o := range p.owned.sorted() {
+	p.visitOwned(0, func(o *own) {
 		switch {
 		case !o.Renew || o.Withdraw || !p.outOfDate(o):
 		case o.latest == nil:
 			p.timers.set(&o.timer, p.now)
-		default:
-			p.standing.unannounced = true // It may be signed already, so it is looked at again.
+		case !o.latest.record.IsZero():
+			p.standing.unannounced = true // It is signed already, so it is looked at again.
 		}
-	}
+	})
 }
 
 func (p *Peer) outOfDate(o *own) bool {
 	return o.record.IsZero() || !slices.EqualFunc(o.record.Addresses(), p.fill(o.Addresses), bytes.Equal)
-}
-
-func (ow *owned) sorted() []*own {
-	return slices.SortedFunc(maps.Values(ow.byKey), func(a, b *own) int {
-		return cmp.Or(cmp.Compare(a.Key.Kind, b.Key.Kind), bytes.Compare(a.Key.Hash[:], b.Key.Hash[:]))
-	})
-}
-
-// ownOnDisk is JSON because an operator may one day want to rescue the list.
-type ownOnDisk struct {
-	Intent
-	Record []byte `json:"record,omitempty"`
-	Saved  bool   `json:"saved,omitempty"`
-}
-
-func (o *own) entry() Entry {
-	value, _ := json.Marshal(ownOnDisk{o.Intent, []byte(o.record.Signed()), o.saved}) // Plain data cannot fail.
-	return Entry{ShelfOwned, string(o.Key.Append(nil)), string(value)}
-}
-
-func (p *Peer) restoreOwned(e Entry) (err error) {
-	if len(e.Key) != record.KeySize {
-		return errShort
-	}
-	var disk ownOnDisk
-	if err := json.Unmarshal([]byte(e.Value), &disk); err != nil {
-		return err
-	}
-	owned := Owned{Intent: disk.Intent, Saved: disk.Saved}
-	owned.Key = record.KeyFrom([record.KeySize]byte([]byte(e.Key)))
-	if len(disk.Record) > 0 {
-		if owned.Record, err = record.Parse(string(disk.Record)); err != nil {
-			return err
-		}
-	}
-	p.adopt(owned)
-	return nil
-}
-
-func (p *Peer) adopt(owned Owned) {
-	o := p.ownedUnder(owned.Key)
-	o.Intent, o.record, o.newest, o.saved = owned.Intent, owned.Record, owned.Record, owned.Saved
-	p.schedule(o, p.now)
 }

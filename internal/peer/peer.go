@@ -91,6 +91,7 @@ type Peer struct {
 	heat      heat
 	readings  map[record.Key][]*reading
 	owned     owned
+	backlog   backlog
 	marks     marks
 }
 
@@ -116,6 +117,7 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	p.joining.bootstrap, p.joining.timer.fire = cfg.Bootstrap, p.join
 	p.pacing.uplink, p.pacing.timer.fire = limit.NewUplink(cfg.UploadCap), p.release
 	p.survey.timer.fire, p.tending.timer.fire = p.searchCells, p.tendNext
+	p.backlog.timer.fire = p.publishNext
 	p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
 	p.repairing.partners = recent.New[identity.Key, partner](remembered)
 	p.link.heard = now

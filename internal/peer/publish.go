@@ -25,11 +25,13 @@ const (
 func (p *Peer) Publish(now time.Time, in Intent) Call {
 	p.Wake(now)
 	c := p.open(wire.ForPublish, PublishTime)
-	if err := p.checkIntent(in); err != nil {
-		p.end(c, Result{Err: fmt.Errorf("%w: %w", ErrInvalid, err)})
+	if err := p.checkIntents(in); err != nil {
+		p.end(c, Result{Err: err})
 	}
 	if !c.over {
-		p.publish(c, p.ownedUnder(in.Key), in)
+		o := p.ownedUnder(in.Key)
+		o.owed = false
+		p.publish(c, o, in)
 	}
 	p.timers.run(now)
 	return c.id
@@ -43,6 +45,8 @@ type publishing struct {
 	intent Intent
 	began  time.Time
 	tries  int
+	// alone says that it has had its one chance of sharing a neighbour's walk.
+	alone bool
 	// record is zero until it is signed.
 	record record.Record
 	// lifted is the version that has been written up the ladder.
@@ -53,18 +57,12 @@ func (p *Peer) publish(c *call, o *own, in Intent) {
 	pub := &publishing{call: c, own: o, intent: in, began: p.now}
 	o.Intent, o.saved, o.latest = in, false, pub
 	p.timers.stop(&o.timer)
+	p.dequeue(o)
 	c.expired = func() Result { return notSaved(p.whyTimedOut()) }
 	c.ended = func(r Result) {
-		if o.latest != pub {
-			return
+		if o.latest == pub {
+			p.published(o, r)
 		}
-		if o.latest, o.saved, o.attacked = nil, r.Err == nil, r.Attacked; p.disk.failure == nil {
-			p.write(o.entry())
-		}
-		if o.backoff = min(max(2*o.backoff, minRenewal), maxRenewal); o.saved {
-			o.backoff = 0
-		}
-		p.schedule(o, p.now.Add(p.jitter(o.backoff)))
 	}
 	p.locate(pub)
 }
@@ -88,9 +86,6 @@ type location struct {
 	began time.Time
 }
 
-// reuse is for how long the walk for one renewal serves for the keys beside it.
-const reuse = 20 * time.Second
-
 // locate walks to the home of pub's key. All publishes that are waiting by the
 // end of a walk share it, and are signed in the order of their calls.
 func (p *Peer) locate(pub *publishing) {
@@ -102,10 +97,7 @@ func (p *Peer) locate(pub *publishing) {
 		p.after(retryPause/4, func() { p.locate(pub) }) // The vote on it is still on.
 		return
 	}
-	at := location{point: o.Key.Point(p.network, 0), began: p.now}
-	if last := p.owned.located; pub.call.purpose == wire.ForRenewal && pub.tries == 0 && len(o.waiting) == 0 &&
-		last.Walk != nil && !last.Cramped() && p.now.Sub(last.began) < reuse && last.point.To(at.point) < p.survey.radius/4 {
-		p.issue(pub, location{last.Walk, 0, at.point, last.began})
+	if p.follow(pub) {
 		return
 	}
 	if o.waiting = append(o.waiting, pub); len(o.waiting) > 1 {
@@ -113,7 +105,11 @@ func (p *Peer) locate(pub *publishing) {
 	}
 
 	p.tryLost(6)
-	p.walkTo(pub, 0, func(at location) { p.located(o, at) })
+	lead := p.lead(pub)
+	p.walkTo(pub, 0, func(at location) {
+		p.located(o, at)
+		lead(at)
+	})
 }
 
 // walkTo walks to one home of pub's key. The location has no walk if that failed.
@@ -141,9 +137,7 @@ func (p *Peer) walkTo(pub *publishing, home record.Home, done func(location)) {
 
 func (p *Peer) located(o *own, at location) {
 	waiting := o.waiting
-	if o.waiting = nil; len(p.owned.due) > 0 {
-		p.owned.located = at
-	}
+	o.waiting = nil
 	for _, pub := range waiting {
 		switch {
 		case pub.call.over:
@@ -178,13 +172,15 @@ func (p *Peer) recall(o *own, r record.Record) bool {
 	return true
 }
 
+var errOvertaken = errors.New("a later publish under this key has overtaken it")
+
 // issue signs pub's version if it needs signing. It is on disk before anyone
 // else has it, so that its number is never used again.
 func (p *Peer) issue(pub *publishing, at location) {
 	o := pub.own
 	switch forgotten := o.newest != o.record; {
 	case pub.record.IsZero() && o.signed.After(pub.began):
-		p.end(pub.call, notSaved(errors.New("a later publish under this key has overtaken it")))
+		p.end(pub.call, notSaved(errOvertaken))
 		return
 	case pub.record.IsZero() || forgotten && pub.record == o.record:
 		r, err := p.draft(pub.intent, o.newest).Sign(p.network, p.keys)
@@ -194,6 +190,7 @@ func (p *Peer) issue(pub *publishing, at location) {
 		}
 		pub.record, o.record, o.newest, o.signed = r, r, r, pub.began
 		p.write(o.entry())
+		p.recount(o)
 	}
 	p.mark([]record.Record{pub.record}, func(err error) {
 		if err != nil {

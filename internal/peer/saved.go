@@ -2,6 +2,7 @@ package peer
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -46,7 +47,7 @@ func (p *Peer) Snapshot() iter.Seq[Entry] {
 		for c := range p.keeper.All() {
 			entries = append(entries, heldEntry(c))
 		}
-		for _, o := range p.owned.sorted() {
+		for o := range p.owned.from(0) {
 			entries = append(entries, o.entry())
 		}
 		for _, e := range append(entries, p.marks.entries()...) {
@@ -137,4 +138,46 @@ func (p *Peer) sweep() {
 	for _, e := range p.marks.expire(p.now.Add(-p.rules.MaxLifetime - network.Skew)) {
 		p.write(e)
 	}
+}
+
+// ownOnDisk is JSON because an operator may one day want to rescue the list.
+type ownOnDisk struct {
+	Intent
+	Record   []byte `json:"record,omitempty"`
+	Saved    bool   `json:"saved,omitempty"`
+	Owed     bool   `json:"owed,omitempty"`
+	Attacked bool   `json:"attacked,omitempty"`
+}
+
+func (o *own) entry() Entry {
+	value, _ := json.Marshal(ownOnDisk{o.Intent, []byte(o.record.Signed()), o.saved, o.owed, o.attacked}) // Plain data cannot fail.
+	return Entry{ShelfOwned, string(o.Key.Append(nil)), string(value)}
+}
+
+func (p *Peer) restoreOwned(e Entry) (err error) {
+	if len(e.Key) != record.KeySize {
+		return errShort
+	}
+	var disk ownOnDisk
+	if err := json.Unmarshal([]byte(e.Value), &disk); err != nil {
+		return err
+	}
+	owned := Owned{Intent: disk.Intent, Saved: disk.Saved, Owed: disk.Owed, Attacked: disk.Attacked}
+	owned.Key = record.KeyFrom([record.KeySize]byte([]byte(e.Key)))
+	if len(disk.Record) > 0 {
+		if owned.Record, err = record.Parse(string(disk.Record)); err != nil {
+			return err
+		}
+	}
+	p.adopt(owned)
+	return nil
+}
+
+func (p *Peer) adopt(owned Owned) {
+	o := p.ownedUnder(owned.Key)
+	o.Intent, o.record, o.newest, o.saved = owned.Intent, owned.Record, owned.Record, owned.Saved
+	if o.owed, o.attacked = owned.Owed, owned.Attacked; !o.record.IsZero() {
+		o.lapses = o.record.Expires().UnixMilli()
+	}
+	p.schedule(o, p.now)
 }

@@ -28,6 +28,9 @@ type Status struct {
 	// Owned counts the records that the peer publishes, and Unsaved those of
 	// them whose last version is not saved.
 	Owned, Unsaved int
+	// Queued counts the records and withdrawals that the peer has yet to save or to
+	// renew, and is at work on.
+	Queued int
 	// Attacked counts those whose keys are under attack. Crowded says that the
 	// peer's own neighbourhood is, or lately was.
 	Attacked int
@@ -135,20 +138,11 @@ func (p *Peer) Status(now time.Time) Status {
 		Role: p.Role(), Contacts: p.table.Len(), NetworkSize: int(p.survey.size + 0.5),
 		Addresses: p.standing.addresses(), ClockAhead: p.standing.clockAhead(), Crowded: now.Before(p.tending.waryUntil),
 		HeldBytes: p.keeper.Bytes(), DiskErr: cmp.Or(p.disk.failure, p.disk.low), Counters: p.counters,
+		Owned: p.owned.totals[isStanding], Unsaved: p.owned.totals[isUnsaved], Attacked: p.owned.totals[isAttacked], Queued: p.Queued(),
 	}
 	for c := range p.keeper.All() {
 		if c.Record.Live(now) {
 			s.Held++
-		}
-	}
-	for _, o := range p.owned.byKey {
-		if !o.Withdraw && (o.Renew || !o.record.IsZero() && o.record.Live(now)) {
-			if s.Owned++; !o.saved {
-				s.Unsaved++
-			}
-			if o.attacked {
-				s.Attacked++
-			}
 		}
 	}
 	return s

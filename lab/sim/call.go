@@ -55,10 +55,8 @@ func (w *world) intent(key record.Key) peer.Intent {
 
 func (s *shard) addressLine(n *node, key record.Key, step plan.Step) history.Line {
 	answer := calls.Answer{End: s.now, Outcome: history.NotSaved}
-	for owned := range n.core.Owned() {
-		if owned.Key == key && owned.Saved {
-			answer.Outcome, answer.Records = history.OK, [][]byte{[]byte(owned.Record.Signed())}
-		}
+	if owned, _ := n.core.Owns(key); owned.Saved {
+		answer.Outcome, answer.Records = history.OK, [][]byte{[]byte(owned.Record.Signed())}
 	}
 	return s.scribe.Line(step, answer)
 }

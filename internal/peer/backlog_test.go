@@ -1,0 +1,157 @@
+package peer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// archive returns n intents that are like in, for the first n keys.
+func archive(n int, in Intent) (intents []Intent) {
+	for i := range n {
+		in.Key = content(i)
+		intents = append(intents, in)
+	}
+	return intents
+}
+
+func (n *node) handOver(intents ...Intent) {
+	n.w.Helper()
+	if r := n.await(n.Entrust(n.clock(), intents)); r.Err != nil {
+		n.w.Fatal(r.Err)
+	}
+}
+
+// workDownTo runs the world until n has no more than so many records queued.
+func (n *node) workDownTo(left int) {
+	n.w.Helper()
+	for start := n.w.now; n.Queued() > left; n.w.step() {
+		if n.w.now.Sub(start) > 10*time.Minute {
+			n.w.Fatalf("%d records are still queued", n.Queued())
+		}
+	}
+}
+
+func (n *node) recordOf(key record.Key) record.Record {
+	o, _ := n.Owns(key)
+	return o.Record
+}
+
+func TestAnArchiveIsPublishedAcrossPowerCutsAndRenewedByRegion(t *testing.T) {
+	t.Parallel()
+	const keys = 400
+	w := newWorld(t, 50)
+	n, intents := w.nodes[7], archive(keys, Intent{Lifetime: 6 * time.Minute, Renew: true})
+	walks := map[*trail]bool{}
+	w.tap = func(from *node, _ Datagram) bool {
+		if from == n {
+			walks[n.backlog.trail] = true
+		}
+		return true
+	}
+
+	n.handOver(intents...)
+	n.kill()
+	n.start().workDownTo(keys / 2)
+	w.run(syncTime)
+	n.kill()
+	n.start()
+	var done []record.Record
+	for _, o := range n.Owned(0) {
+		if o.Saved && o.Key.Kind == record.Provider {
+			done = append(done, o.Record)
+		}
+	}
+	n.handOver(intents...)
+	n.workDownTo(0)
+	if len(done) < keys/2 || slices.ContainsFunc(done, func(r record.Record) bool { return n.recordOf(r.Key()) != r }) {
+		t.Errorf("of the %d that were saved before the cut, some were published again", len(done))
+	}
+
+	publishing := len(walks)
+	clear(walks)
+	if w.run(4 * time.Minute); publishing > keys/10 || len(walks) > keys/10 {
+		t.Errorf("%d keys took %d walks to publish, and %d to renew", keys, publishing, len(walks))
+	}
+	if s := n.Status(w.now); s.Owned != keys+1 || s.Unsaved > 0 {
+		t.Errorf("%d records, of which %d are not saved", s.Owned, s.Unsaved)
+	}
+	n.kill()
+	for i := 0; i < keys; i += 10 {
+		if r := w.nodes[1].find(content(i)); r.Err != nil || r.Records[0].Expires().Sub(w.now) < 2*time.Minute {
+			t.Fatalf("key %d is missing or was not renewed: %v", i, r.Err)
+		}
+	}
+}
+
+func TestAnArchiveStarvesNothing(t *testing.T) {
+	t.Parallel()
+	const keys = 1000
+	w := newWorld(t, 30)
+	refused := map[bool]int{}
+	n := w.capped(func(_ Datagram, h wire.Header) { refused[h.Busy]++ })
+	theirs := w.nodes[1].save(provide(keys))
+	brief := n.save(Intent{Key: content(keys + 1), Lifetime: 20 * time.Second, Renew: true}).Key()
+	n.handOver(archive(keys, Intent{Lifetime: time.Hour})...)
+
+	clear(refused)
+	began, before := w.now, n.Counters().Sent[wire.ForRenewal].Bytes
+	for range 12 {
+		w.run(5 * time.Second)
+		asked := w.now
+		if n.expect(theirs.Key(), theirs); w.now.Sub(asked) > time.Second {
+			t.Errorf("a lookup took %v", w.now.Sub(asked))
+		}
+		if r := w.nodes[2].find(brief); r.Err != nil {
+			t.Fatalf("a short-lived record lapsed: %v", r.Err)
+		}
+	}
+	if rate := float64(n.Counters().Sent[wire.ForRenewal].Bytes-before) / w.now.Sub(began).Seconds(); rate > limit.MinCap/2 || rate < limit.MinCap/4 {
+		t.Errorf("the backlog sends %.0f bytes a second", rate)
+	}
+	if refused[true] > refused[false]/4 {
+		t.Errorf("%d requests were turned away, and %d answered", refused[true], refused[false])
+	}
+	n.save(provide(keys + 2))
+
+	n.contact.Addr = publicV4(99)
+	n.SetLocal(n.clock(), nil)
+	n.drain()
+	w.run(time.Minute)
+	if r := w.nodes[2].find(record.AddressOf(n.contact.Key)); r.Err != nil || !slices.Equal(r.Records[0].Addresses()[0], n.fill(nil)[0]) || n.Queued() < keys/2 {
+		t.Errorf("the address record did not go ahead of the %d in the queue: %v", n.Queued(), r.Err)
+	}
+}
+
+func TestWhatIsEntrustedIsTriedUntilSavedAndTheLastWordStands(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	n := w.nodes[1]
+	w.cut(func(a, _ *node) bool { return a == n })
+	n.handOver(archive(3, Intent{Lifetime: time.Hour})...)
+	w.run(2 * time.Minute)
+	if o, _ := n.Owns(content(0)); !errors.Is(o.Err, ErrNotSaved) {
+		t.Errorf("the error is %v", o.Err)
+	}
+	n.handOver(Intent{Key: content(1), Withdraw: true})
+	n.Publish(n.clock(), Intent{Key: content(2), Withdraw: true})
+	n.drain()
+	w.tap = nil
+	n.workDownTo(0)
+	w.run(time.Minute)
+	w.nodes[2].expect(content(0), n.recordOf(content(0)))
+	w.nodes[2].expect(content(1))
+	w.nodes[2].expect(content(2))
+
+	if w.run(time.Hour); n.Status(w.now).Owned != 1 {
+		t.Error("an expired record is still counted")
+	}
+	if w.run(time.Hour); n.owned.byPlace.Len() != 1 {
+		t.Error("expired records are not forgotten")
+	}
+}
