@@ -44,6 +44,9 @@ type Answer struct {
 	Steps []Step
 	// Cost is what the node had sent and received for the lookup when it ended.
 	Cost Traffic
+	// Attacked says that fake peers crowd around the key. The promises hold all the
+	// same, and lookups take longer.
+	Attacked bool
 }
 
 // A Step is one peer that a lookup asked, and what came of it.
@@ -64,10 +67,11 @@ type Step struct {
 }
 
 // Find returns the records of those who provide key, within ten seconds. If
-// time runs out after some pages, it returns those, and a cursor for the rest.
+// time runs out after some pages, it returns those, and a cursor for the rest. So a
+// later answer may be short or even empty, and only an empty Next marks the end.
 //
 // It fails with [ErrNotFound] if nobody does, though never when it was given a
-// cursor. Even then the Answer has its Steps and Cost.
+// cursor. Even then the Answer has its Steps, Cost and Attacked.
 func (n *Node) Find(ctx context.Context, key Key, q Query) (Answer, error) {
 	under, err := key.providers()
 	if err != nil {
@@ -91,9 +95,11 @@ func (n *Node) find(ctx context.Context, key record.Key, q Query) (a Answer, err
 		return a, invalid(fmt.Errorf("a limit must be between 1 and %d", MaxLimit))
 	}
 
+	from := at.from
 	records, err := n.readPages(ctx, key, q, limit, &at, &a)
 	switch {
-	case len(records) == 0 && err != nil:
+	// Pages of owners who are gone give nothing, but a caller must get past them.
+	case len(records) == 0 && err != nil && (from == 0 || at.from == from):
 		return a, err
 	case len(records) == 0 && q.Cursor == "":
 		return a, ErrNotFound
@@ -137,6 +143,7 @@ func (n *Node) readPages(ctx context.Context, key record.Key, q Query, limit int
 
 // account adds the cost and the steps of one page.
 func (a *Answer) account(page peer.Result, began time.Time) {
+	a.Attacked = a.Attacked || page.Attacked
 	a.Cost.Packets += page.Cost.Packets
 	a.Cost.Bytes += page.Cost.Bytes
 	first := len(a.Steps)

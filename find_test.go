@@ -1,11 +1,14 @@
 package lanternway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 func TestPagesHaveEveryOwnerOnce(t *testing.T) {
@@ -43,6 +46,58 @@ func TestPagesHaveEveryOwnerOnce(t *testing.T) {
 			t.Fatalf("got %+v", a)
 		}
 	})
+}
+
+func TestPagesGetPastOwnersWhoAreGone(t *testing.T) {
+	t.Parallel()
+	net, key := testnet(t, 20), keyNamed("deserted")
+	slices.SortFunc(net.Nodes, func(a, b *Node) int { return cmp.Compare(record.TagOf(a.Key()), record.TagOf(b.Key())) })
+	const gone, left = 17, 3
+	for i, n := range net.Nodes {
+		if provide(t, n, key); i < gone {
+			_, err := n.Withdraw(t.Context(), key)
+			check(t, err)
+		}
+	}
+	for name, ctx := range map[string]func() context.Context{"at leisure": t.Context, "a page at a time": onePage} {
+		var owners []PeerKey
+		empty := 0
+		for q, first := (Query{Limit: 1}), true; first || q.Cursor != ""; first = false {
+			a, err := net.Nodes[0].Find(ctx(), key, q)
+			if check(t, err); len(a.Records) > 0 {
+				owners = append(owners, a.Records[0].Owner)
+			} else if a.Next != "" {
+				empty++
+			}
+			q.Cursor = a.Next
+		}
+		for _, n := range net.Nodes[gone:] {
+			if len(owners) != left || !slices.Contains(owners, n.Key()) {
+				t.Fatalf("%s: got the owners %v", name, owners)
+			}
+		}
+		if (empty == 0) != (name == "at leisure") {
+			t.Errorf("%s: %d answers were empty", name, empty)
+		}
+	}
+}
+
+// onePage returns a context that has time for one page. It has expired for the
+// first context derived from it, which is the one for all later pages.
+func onePage() context.Context {
+	expired, cancel := context.WithDeadline(context.Background(), time.Time{})
+	defer cancel()
+	return &expiredOnce{expired}
+}
+
+type expiredOnce struct{ context.Context }
+
+func (c *expiredOnce) Deadline() (time.Time, bool) { return time.Time{}, false }
+
+func (c *expiredOnce) Err() error {
+	err := c.Context.Err()
+	c.Context = context.Background()
+	return err
 }
 
 func TestEarlyRecordsAndExplanation(t *testing.T) {
