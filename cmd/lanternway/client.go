@@ -55,6 +55,10 @@ func (c *client) print(reply any, err error, words func()) error {
 	return err
 }
 
+func warnOfAttack(key any) {
+	fmt.Fprintf(os.Stderr, "lanternway: warning: %v is under attack: fake peers crowd around it, so its records are also kept elsewhere\n", key)
+}
+
 const whatHelp = `WHAT is a file, 64 or 40 hex digits, a CID or a magnet link. A file stands for
 its SHA-256; if its name reads as a hash, write ./NAME.`
 

@@ -54,6 +54,9 @@ func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
 		if len(answer.Steps) > 0 && !c.json {
 			explain(os.Stdout, answer.Report)
 		}
+		if answer.Attacked {
+			warnOfAttack(key)
+		}
 		if errors.Is(err, lanternway.ErrNotFound) {
 			err = hintedError{err, fmt.Sprintf("nobody has a live record for %v", key)}
 		}

@@ -16,9 +16,13 @@ import (
 	"github.com/lanternway/lanternway/internal/api"
 )
 
-// atOnce is how many publishes run at a time. A publish mostly waits for other
-// peers, but many more would fill a home line.
-const atOnce = 16
+const (
+	// atOnce is how many publishes run at a time. A publish mostly waits for other
+	// peers, but many more would fill a home line.
+	atOnce = 16
+	// shortList is the longest that is published key by key, with receipts.
+	shortList = 100
+)
 
 func provideCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -36,9 +40,7 @@ func provideCommand() *cobra.Command {
 		if cmd.Flags().Changed("ttl") { // Else the node decides, since its network may allow less.
 			offer.TTLSeconds = new(ttl.Seconds())
 		}
-		return c.publishAll(cmd.Context(), args, "saved", func(ctx context.Context, key lanternway.Key) (api.Saved, error) {
-			return c.Provide(ctx, key, offer)
-		})
+		return c.publishAll(cmd.Context(), args, api.Batch{Offer: offer})
 	}
 	return cmd
 }
@@ -52,78 +54,124 @@ func withdrawCommand() *cobra.Command {
 	}
 	c := newClient(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return c.publishAll(cmd.Context(), args, "withdrawn", c.Withdraw)
+		return c.publishAll(cmd.Context(), args, api.Batch{Withdraw: true})
 	}
 	return cmd
 }
 
-const listHelp = "\nA - reads a list from standard input, one a line."
+const listHelp = `
+A - reads a list from standard input, one a line.
 
-type publisher func(context.Context, lanternway.Key) (api.Saved, error)
+A list of more than 100 is handed to the node, which goes on with it even if this
+command is interrupted or the node restarts. Run it again to see how far it is.`
+
+// A job is the publishing of a list. It goes on past whatever fails alone.
+type job struct {
+	*client
+	// order is what to do with every key, and done is the word for having done it.
+	order api.Batch
+	done  string
+	bar   *progress
+
+	total, saved int
+	gravest      error
+}
 
 // An outcome is what became of one thing that the user named.
 type outcome struct {
 	what  string
+	key   lanternway.Key
 	saved api.Saved
 	err   error
 	// hopeless marks an error that the rest would meet too.
 	hopeless bool
 }
 
-// publishAll goes on past whatever fails alone, and returns the gravest failure.
-func (c *client) publishAll(ctx context.Context, args []string, done string, publish publisher) error {
+// publishAll returns the gravest failure.
+func (c *client) publishAll(ctx context.Context, args []string, order api.Batch) error {
 	list, err := expand(args)
 	if err != nil {
 		return err
 	}
+	j := &job{client: c, order: order, done: "saved", total: len(list), bar: newProgress(func(text string) { fmt.Fprintln(os.Stderr, text) })}
+	if j.bar.shown = time.Now(); order.Withdraw {
+		j.done = "withdrawn"
+	}
+	if len(list) <= shortList {
+		j.oneByOne(ctx, list)
+	} else if err := j.inBatches(ctx, list); err != nil {
+		j.fail(err)
+	}
+	if j.bar.clear(); len(list) != 1 {
+		fmt.Fprintf(os.Stderr, "%d of %d %s\n", j.saved, len(list), j.done)
+	}
+	return j.gravest
+}
+
+func (j *job) oneByOne(ctx context.Context, list []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-
-	bar := newProgress(func(text string) { fmt.Fprintln(os.Stderr, text) })
-	bar.shown = time.Now()
-	var gravest error
-	var ended, saved int
-	for o := range publishEach(ctx, list, publish) {
+	for o := range eachOf(ctx, list, j.publish) {
 		if ctx.Err() != nil {
 			continue
 		}
-		bar.clear()
-		if err := c.printOutcome(o, done); err == nil {
-			saved++
-		} else if gravest == nil || exitCode(err) > exitCode(gravest) {
-			gravest = toldError{err}
-		}
-		if ended++; o.hopeless {
+		if j.printOutcome(o); o.hopeless {
 			cancel()
-		} else if ended < len(list) {
-			bar.show(float64(ended)/float64(len(list)), fmt.Sprintf("%d of %d %s so far", saved, len(list), done))
+		} else if j.saved < j.total {
+			j.showProgress(j.saved)
 		}
 	}
-	if len(list) != 1 {
-		fmt.Fprintf(os.Stderr, "%d of %d %s\n", saved, len(list), done)
-	}
-	return gravest
 }
 
-func (c *client) printOutcome(o outcome, done string) error {
-	err := c.print(o.saved, o.err, func() {
-		key := o.saved.Key.String()
-		line := fmt.Sprintf("%s %s with %s", done, key, count(len(o.saved.Receipts), "receipt"))
-		if o.what != key {
-			line += ": " + o.what
-		}
-		fmt.Println(line)
-	})
+func (j *job) publish(ctx context.Context, o *outcome) {
+	if j.order.Withdraw {
+		o.saved, o.err = j.Withdraw(ctx, o.key)
+	} else {
+		o.saved, o.err = j.Provide(ctx, o.key, j.order.Offer)
+	}
+	o.hopeless = errors.Is(o.err, api.ErrNoNode) || errors.Is(o.err, lanternway.ErrInvalid)
+}
+
+func (j *job) printOutcome(o outcome) {
+	err := j.report(o, o.saved, " with "+count(len(o.saved.Receipts), "receipt"), o.saved.Attacked)
 	if _, fromNode := errors.AsType[*api.Problem](err); fromNode && !o.hopeless {
-		complain(fmt.Errorf("%s: %w", o.what, err))
-	} else if err != nil {
-		complain(err)
+		err = fmt.Errorf("%s: %w", o.what, err)
+	}
+	if err != nil {
+		j.fail(err)
+	}
+}
+
+// report shows the node's reply about o, and counts it if it is saved.
+func (j *job) report(o outcome, reply any, how string, attacked bool) error {
+	if j.bar.clear(); attacked {
+		warnOfAttack(o.key)
+	}
+	err := j.print(reply, o.err, func() {
+		if o.what != o.key.String() {
+			how += ": " + o.what
+		}
+		fmt.Printf("%s %v%s\n", j.done, o.key, how)
+	})
+	if err == nil {
+		j.saved++
 	}
 	return err
 }
 
-// publishEach hashes and publishes several at a time, until ctx ends.
-func publishEach(ctx context.Context, list []string, publish publisher) <-chan outcome {
+func (j *job) fail(err error) {
+	j.bar.clear()
+	if complain(err); j.gravest == nil || exitCode(err) > exitCode(j.gravest) {
+		j.gravest = toldError{err}
+	}
+}
+
+func (j *job) showProgress(saved int) {
+	j.bar.show(float64(saved)/float64(j.total), fmt.Sprintf("%d of %d %s so far", saved, j.total, j.done))
+}
+
+// eachOf finds the keys of several at a time and has then go on with each, until ctx ends.
+func eachOf(ctx context.Context, list []string, then func(context.Context, *outcome)) <-chan outcome {
 	outcomes := make(chan outcome)
 	go func() {
 		defer close(outcomes)
@@ -135,21 +183,16 @@ func publishEach(ctx context.Context, list []string, publish publisher) <-chan o
 				return
 			}
 			running.Go(func() {
-				outcomes <- publishOne(ctx, what, publish)
+				o := outcome{what: what}
+				if o.key, o.err = keyOf(what); o.err == nil {
+					then(ctx, &o)
+				}
+				outcomes <- o
 				<-slots
 			})
 		}
 	}()
 	return outcomes
-}
-
-func publishOne(ctx context.Context, what string, publish publisher) outcome {
-	key, err := keyOf(what)
-	if err != nil {
-		return outcome{what: what, err: err}
-	}
-	saved, err := publish(ctx, key)
-	return outcome{what, saved, err, errors.Is(err, api.ErrNoNode) || errors.Is(err, lanternway.ErrInvalid)}
 }
 
 // expand replaces a - among args with the lines of standard input.

@@ -32,6 +32,7 @@ func TestMain(m *testing.M) {
 //	await FILE REGEXP    wait for a match, and set a variable for each named group
 //	signal NAME SIGNAL   send it INT, TERM or KILL, and wait for it to end
 //	nodes DIR            set $API1, $LISTEN1, $PEER1, $API2... from DIR/nodes.json
+//	hashes N FILE        write a list of the first N numbers, as hashes
 //	gone                 wait until their processes have ended (Linux only)
 func TestScripts(t *testing.T) {
 	t.Parallel()
@@ -45,7 +46,7 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": exits, "start": start, "await": await, "signal": sendSignal, "nodes": setNodes, "gone": gone,
+			"exits": exits, "start": start, "await": await, "signal": sendSignal, "nodes": setNodes, "gone": gone, "hashes": writeHashes,
 		},
 	})
 }
@@ -109,6 +110,16 @@ func setNodes(ts *testscript.TestScript, _ bool, args []string) {
 			ts.Setenv(fmt.Sprint(name, i+1), fmt.Sprint(value))
 		}
 	}
+}
+
+func writeHashes(ts *testscript.TestScript, _ bool, args []string) {
+	n, err := strconv.Atoi(args[0])
+	ts.Check(err)
+	var list []byte
+	for i := range n {
+		list = fmt.Appendf(list, "%040d\n", i)
+	}
+	ts.Check(os.WriteFile(ts.MkAbs(args[1]), list, 0o600))
 }
 
 func gone(ts *testscript.TestScript, _ bool, _ []string) {

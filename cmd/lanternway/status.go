@@ -49,6 +49,9 @@ func printStatus(s api.Status, page string) {
 	}
 	line("bootstrap", "%s", s.Bootstrap)
 	line("publishes", "%s, %d not saved", count(s.Published, "record"), s.Unsaved)
+	if s.Queued > 0 {
+		line("queued", "%d to save or renew", s.Queued)
+	}
 	line("holds", "%s for others, %s", count(s.Held, "record"), size(uint64(s.HeldBytes)))
 	line("sent", "%s", traffic(sent))
 	if s.UploadCapBytes > 0 {

@@ -22,6 +22,24 @@ type Offer struct {
 	Renew      *bool    `json:"renew,omitempty"`
 }
 
+// MaxBatch is how many keys one request may have.
+const MaxBatch = 1000
+
+// A Batch is the body of a request to provide or withdraw many keys in the
+// background, or to hear how far that has come.
+type Batch struct {
+	Keys []lanternway.Key `json:"keys"`
+	Offer
+	Withdraw bool `json:"withdraw,omitempty"`
+}
+
+// Progress answers a request with a Batch.
+type Progress struct {
+	// Publications leaves out the keys that the node does not know.
+	Publications []Publication `json:"publications"`
+	Queued       int           `json:"queued"`
+}
+
 // A Record is a [lanternway.Record] in JSON.
 type Record struct {
 	Owner     lanternway.PeerKey `json:"owner"`
@@ -70,6 +88,8 @@ type Early struct {
 type Report struct {
 	// Cost is what the node had sent and received for the call when it ended.
 	Cost Traffic `json:"cost"`
+	// Attacked says that fake peers crowd around the key.
+	Attacked bool `json:"attacked"`
 	// Steps are set if a lookup was asked to explain itself.
 	Steps []Step `json:"steps,omitempty"`
 }
@@ -115,6 +135,9 @@ type Status struct {
 	HeldBytes      int             `json:"held_bytes"`
 	Published      int             `json:"published"`
 	Unsaved        int             `json:"unsaved"`
+	Queued         int             `json:"queued"`
+	Attacked       int             `json:"attacked"`
+	Crowded        bool            `json:"crowded"`
 	DiskError      string          `json:"disk_error,omitempty"`
 	Time           time.Time       `json:"time"`
 	// ClockAheadSeconds is how far Time is ahead of most other peers' clocks.
@@ -148,9 +171,13 @@ type Publication struct {
 	Key       lanternway.Key `json:"key"`
 	Addresses []string       `json:"addresses"`
 	// Expires is zero until a version has been signed.
-	Expires time.Time `json:"expires,omitzero"`
-	Renew   bool      `json:"renew"`
-	Saved   bool      `json:"saved"`
+	Expires   time.Time `json:"expires,omitzero"`
+	Renew     bool      `json:"renew"`
+	Saved     bool      `json:"saved"`
+	Withdrawn bool      `json:"withdrawn,omitempty"`
+	Attacked  bool      `json:"attacked"`
+	// Error is why the last publish failed, if it did.
+	Error string `json:"error,omitempty"`
 }
 
 // Held is the start of the list of what a node holds for others.
@@ -179,7 +206,14 @@ func recordFrom(r lanternway.Record) Record {
 
 func publicationFrom(p lanternway.Publication) Publication {
 	last := recordFrom(p.Record)
-	return Publication{Key: p.Key, Addresses: last.Addresses, Expires: last.Expires, Renew: !p.Offer.Once, Saved: p.Saved}
+	pub := Publication{
+		Key: p.Key, Addresses: last.Addresses, Expires: last.Expires, Renew: !p.Offer.Once,
+		Saved: p.Saved, Withdrawn: p.Withdrawn, Attacked: p.Attacked,
+	}
+	if p.Err != nil {
+		pub.Error = p.Err.Error()
+	}
+	return pub
 }
 
 func receiptFrom(r lanternway.Receipt) Receipt { return Receipt{r.Peer, r.Signature[:]} }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -67,6 +68,30 @@ func TestProvideFindWithdraw(t *testing.T) {
 	if testnet.Nodes[0].Published()[0].Offer.Once {
 		t.Error("records are not renewed by default")
 	}
+}
+
+func TestBatch(t *testing.T) {
+	_, clients := startNetwork(t, 10)
+	owner, keys := clients[0], `{"keys": ["`+path.Base(sample)+`", "c12fe1c06bba254a9dc9f519b335aa7c1367a88a"]`
+	if p := decode[Progress](t, ask(t, owner, "POST /v1/batch/progress", keys+"}").is(t, 200).body); len(p.Publications) > 0 {
+		t.Errorf("unknown keys have the states %v", p)
+	}
+	for _, step := range []struct {
+		rest  string
+		found int
+	}{{`, "ttl_seconds": 3600, "renew": false}`, 200}, {`, "withdraw": true}`, 404}} {
+		checkDocument(t, "Progress", ask(t, owner, "POST /v1/batch", keys+step.rest).is(t, 202).body)
+		eventually(t, "the batch is saved", func() bool {
+			p := decode[Progress](t, ask(t, owner, "POST /v1/batch/progress", keys+"}").is(t, 200).body)
+			return p.Queued == 0 && p.Publications[0].Saved && p.Publications[1].Saved
+		})
+		ask(t, owner, "GET "+sample, "").is(t, step.found)
+	}
+	tooMany := `{"keys": [` + strings.Repeat(`"`+path.Base(sample)+`", `, MaxBatch) + `"bafkqaaa"]}`
+	for _, bad := range []string{"", `{"keys": ["abc"]}`, `{"keys": [null]}`, keys + `, "ttl_seconds": 1e9}`, keys + `, "ttl": 1}`, tooMany} {
+		ask(t, owner, "POST /v1/batch", bad).is(t, 400)
+	}
+	ask(t, owner, "POST /v1/batch", keys+"}", "Sec-Fetch-Site: cross-site").is(t, 403)
 }
 
 func TestEarly(t *testing.T) {
@@ -249,7 +274,11 @@ func FuzzReadOffer(f *testing.F) {
 	f.Add(`{"addresses": ["/ip4/192.0.2.7/tcp/6881", "/dns/example.org/udp/1"], "ttl_seconds": 3600, "renew": false}`)
 	f.Add(`{"ttl_seconds": 1e300}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		if offer, err := readOffer(strings.NewReader(body)); err == nil && offer.Lifetime != 0 && offer.Lifetime < time.Second {
+		var o Offer
+		if readBody(nil, httptest.NewRequest(http.MethodPut, sample, strings.NewReader(body)), &o, "") != nil {
+			return
+		}
+		if offer, err := o.parse(); err == nil && offer.Lifetime != 0 && offer.Lifetime < time.Second {
 			t.Errorf("a lifetime of %v", offer.Lifetime)
 		}
 	})
@@ -269,6 +298,16 @@ func startNetwork(t *testing.T, nodes int) (*lanternway.Testnet, []*Client) {
 		clients = append(clients, NewClient(server.URL()))
 	}
 	return testnet, clients
+}
+
+// eventually waits for longer than any machine should need.
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("still waiting until %s", what)
+		}
+	}
 }
 
 func listen(t *testing.T) *Server {
@@ -312,7 +351,7 @@ func (r response) is(t *testing.T, status int) response {
 	if r.status != status {
 		t.Fatalf("got %d, want %d: %s", r.status, status, r.body)
 	}
-	if status != http.StatusOK {
+	if status >= http.StatusBadRequest {
 		checkDocument(t, "Problem", r.body)
 		if r.header.Get("Content-Type") != "application/problem+json" || decode[Problem](t, r.body).Status != status {
 			t.Errorf("not a problem document for %d: %v %s", status, r.header, r.body)

@@ -55,16 +55,22 @@ func NewClient(at string) *Client {
 
 // Provide publishes that the node has key, and waits until that is saved.
 func (c *Client) Provide(ctx context.Context, key lanternway.Key, offer Offer) (Saved, error) {
-	body, err := json.Marshal(offer)
-	if err != nil {
-		return Saved{}, invalid("%w", err)
-	}
-	return call[Saved](ctx, c, request{method: http.MethodPut, path: providersOf(key), body: body})
+	return call[Saved](ctx, c, request{method: http.MethodPut, path: providersOf(key), body: offer})
 }
 
 // Withdraw ends the node's record for key, and waits until that is saved.
 func (c *Client) Withdraw(ctx context.Context, key lanternway.Key) (Saved, error) {
 	return call[Saved](ctx, c, request{method: http.MethodDelete, path: providersOf(key)})
+}
+
+// Entrust has the node publish a batch in the background, and waits only until it is on disk.
+func (c *Client) Entrust(ctx context.Context, batch Batch) (Progress, error) {
+	return call[Progress](ctx, c, request{method: http.MethodPost, path: "/v1/batch", body: batch})
+}
+
+// Progress returns the state of up to MaxBatch keys.
+func (c *Client) Progress(ctx context.Context, keys []lanternway.Key) (Progress, error) {
+	return call[Progress](ctx, c, request{method: http.MethodPost, path: "/v1/batch/progress", body: Batch{Keys: keys}})
 }
 
 // Find returns the records of those who provide key.
@@ -89,7 +95,7 @@ func (c *Client) Table(ctx context.Context) (Table, error) {
 
 type request struct {
 	method, path string
-	body         []byte
+	body         any
 	early        func(Early)
 }
 
@@ -119,7 +125,13 @@ func call[Reply any](ctx context.Context, c *Client, r request) (reply Reply, er
 	}
 	limited, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	req, err := http.NewRequestWithContext(limited, r.method, c.URL+r.path, bytes.NewReader(r.body))
+	var body []byte
+	if r.body != nil {
+		if body, err = json.Marshal(r.body); err != nil {
+			return reply, invalid("%w", err)
+		}
+	}
+	req, err := http.NewRequestWithContext(limited, r.method, c.URL+r.path, bytes.NewReader(body))
 	if err != nil {
 		return reply, invalid("%q is not the URL of a node", c.URL)
 	}
@@ -168,7 +180,7 @@ func read(response *http.Response, reply any, early func(Early)) error {
 		switch err := json.Unmarshal(document, reply); {
 		case problem.Type != "":
 			return &problem
-		case response.StatusCode != http.StatusOK:
+		case response.StatusCode/100 != 2:
 			return fmt.Errorf("some other program answers %q", response.Status)
 		default:
 			return err

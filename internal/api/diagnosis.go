@@ -50,7 +50,7 @@ type patient struct {
 
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
-var checks = []func(patient) *Finding{standing, badDisk, badClock, tooFewPeers, unsaved, unsent, capped, otherVersion}
+var checks = []func(patient) *Finding{standing, badDisk, badClock, tooFewPeers, attacked, crowded, unsaved, unsent, capped, otherVersion}
 
 func diagnose(p patient) (findings []Finding) {
 	for _, check := range checks {
@@ -177,6 +177,28 @@ func tooFewPeers(p patient) *Finding {
 		"few-peers", levelWarning, "Too few peers",
 		fmt.Sprintf("It takes %d peers to save a record, and this node knows of %d, itself included.", record.Quorum, p.Contacts+1),
 		"Wait for more members to join. Only those whom strangers can reach count.",
+	}
+}
+
+func attacked(p patient) *Finding {
+	if p.Attacked == 0 {
+		return nil
+	}
+	return &Finding{
+		"attacked", levelWarning, "A key of yours is under attack",
+		fmt.Sprintf("Fake peers crowd around %d of this node's %d keys, so as to hide them. A record that is saved has copies "+
+			"beyond their reach, and can be found all the same.", p.Attacked, p.Published),
+		"Keep the node running, and tell your community. The status page and /v1/published list those keys first.",
+	}
+}
+
+func crowded(p patient) *Finding {
+	if !p.Crowded {
+		return nil
+	}
+	return &Finding{
+		"crowded", levelNote, "A key near this node is under attack",
+		"Fake peers crowd around it, or lately did. The node copies the records that it holds there to other places, which takes some traffic.", "",
 	}
 }
 

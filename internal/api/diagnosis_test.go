@@ -47,6 +47,8 @@ func TestDiagnosis(t *testing.T) {
 		{"serving few-peers", "knows of 7", func(p *patient) { p.Contacts, p.NetworkSize, p.Unsaved = 6, 7, 100 }},
 		{"serving", "", func(p *patient) { p.Unsaved = 8 }},
 		{"serving unsaved", "40 of this node's 100", func(p *patient) { p.Unsaved = 40 }},
+		{"serving attacked", "3 of this node's 100", func(p *patient) { p.Attacked = 3 }},
+		{"serving crowded", "under attack", func(p *patient) { p.Crowded = true }},
 		{"serving unsent", "900 of the node's 1000", func(p *patient) { p.Unsent = 900 }},
 		{"serving version", "", func(p *patient) { p.Dropped = map[string]uint64{"other_version": 2000} }},
 	} {

@@ -16,8 +16,8 @@ import (
 	"github.com/lanternway/lanternway"
 )
 
-// maxBody is far more than the largest offer that fits in a record.
-const maxBody = 64 << 10
+// maxBody is more than the largest offer, with a whole batch of the longest keys.
+const maxBody = 512 << 10
 
 type handlers struct {
 	node               *lanternway.Node
@@ -25,9 +25,13 @@ type handlers struct {
 }
 
 func (h *handlers) provide(w http.ResponseWriter, r *http.Request) error {
-	offer, err := readOffer(http.MaxBytesReader(w, r.Body, maxBody))
+	var body Offer
+	if err := readBody(w, r, &body, `{"addresses": ["/ip4/192.0.2.7/tcp/6881"], "ttl_seconds": 3600, "renew": false}`); err != nil {
+		return err
+	}
+	offer, err := body.parse()
 	if err != nil {
-		return invalid("%w", err)
+		return err
 	}
 	return h.publish(w, r, func(ctx context.Context, key lanternway.Key) (lanternway.Saved, error) {
 		return h.node.Provide(ctx, key, offer)
@@ -45,14 +49,48 @@ func (h *handlers) publish(w http.ResponseWriter, r *http.Request, publish func(
 	}
 	began := time.Now()
 	saved, err := publish(r.Context(), key)
-	h.publishes.count(time.Since(began), err)
+	h.publishes.count(time.Since(began), saved.Attacked, err)
 
-	report := Report{Cost: Traffic(saved.Cost)}
+	report := Report{Cost: Traffic(saved.Cost), Attacked: saved.Attacked}
 	if err != nil {
 		return report.problem(err)
 	}
 	send(w, Saved{key, recordFrom(saved.Record), each(saved.Receipts, receiptFrom), report})
 	return nil
+}
+
+func (h *handlers) entrust(w http.ResponseWriter, r *http.Request) error {
+	batch, err := readBatch(w, r)
+	if err != nil {
+		return err
+	}
+	offer, err := batch.parse()
+	switch {
+	case err != nil:
+	case batch.Withdraw:
+		err = h.node.WithdrawAll(r.Context(), batch.Keys)
+	default:
+		err = h.node.ProvideAll(r.Context(), batch.Keys, offer)
+	}
+	if err == nil {
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusAccepted)
+		send(w, h.progressOf(batch))
+	}
+	return err
+}
+
+func (h *handlers) progress(w http.ResponseWriter, r *http.Request) error {
+	batch, err := readBatch(w, r)
+	if err == nil {
+		send(w, h.progressOf(batch))
+	}
+	return err
+}
+
+func (h *handlers) progressOf(batch Batch) Progress {
+	known, queued := h.node.Progress(batch.Keys)
+	return Progress{each(known, publicationFrom), queued}
 }
 
 func (h *handlers) find(w http.ResponseWriter, r *http.Request) error {
@@ -87,9 +125,9 @@ func (h *handlers) lookUp(w http.ResponseWriter, r *http.Request, find func(lant
 	}
 	began := time.Now()
 	answer, err := find(q)
-	h.lookups.count(time.Since(began), err)
+	h.lookups.count(time.Since(began), answer.Attacked, err)
 
-	switch report := (Report{Traffic(answer.Cost), each(answer.Steps, stepFrom)}); {
+	switch report := (Report{Traffic(answer.Cost), answer.Attacked, each(answer.Steps, stepFrom)}); {
 	case err == nil:
 		send(w, Answer{each(answer.Records, recordFrom), answer.Next, true, report})
 	case streaming:
@@ -100,21 +138,37 @@ func (h *handlers) lookUp(w http.ResponseWriter, r *http.Request, find func(lant
 	return nil
 }
 
-func readOffer(r io.Reader) (offer lanternway.Offer, err error) {
-	body, err := io.ReadAll(r)
-	if err != nil || len(bytes.TrimSpace(body)) == 0 {
-		return offer, err
+// readBody leaves v as it is if there is no body.
+func readBody(w http.ResponseWriter, r *http.Request, v any, example string) error {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
+	if err != nil {
+		return invalid("%w", err)
 	}
 	// A mistyped field would otherwise publish something that was not meant.
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
-	var o Offer
-	if !json.Valid(body) || decoder.Decode(&o) != nil {
-		return offer, errors.New(`the body must be JSON like {"addresses": ["/ip4/192.0.2.7/tcp/6881"], "ttl_seconds": 3600, "renew": false}, with no other fields`)
+	switch err := decoder.Decode(v); {
+	case errors.Is(err, io.EOF):
+	case errors.Is(err, lanternway.ErrInvalid):
+		return err
+	case err != nil || !json.Valid(body):
+		return invalid("the body must be JSON like %s, with no other fields", example)
 	}
+	return nil
+}
+
+func readBatch(w http.ResponseWriter, r *http.Request) (batch Batch, err error) {
+	err = readBody(w, r, &batch, `{"keys": ["c12fe1c06bba254a9dc9f519b335aa7c1367a88a"], "ttl_seconds": 3600}`)
+	if err == nil && (len(batch.Keys) == 0 || len(batch.Keys) > MaxBatch) {
+		err = invalid("a batch must have between 1 and %d keys", MaxBatch)
+	}
+	return batch, err
+}
+
+func (o Offer) parse() (offer lanternway.Offer, err error) {
 	if ttl := o.TTLSeconds; ttl != nil {
 		if *ttl < 1 {
-			return offer, errors.New("a lifetime must be at least 1s")
+			return offer, invalid("a lifetime must be at least 1s")
 		}
 		// The cap only stops an overflow. The node has its own, far lower.
 		offer.Lifetime = time.Duration(min(*ttl, 1<<32) * float64(time.Second))
@@ -122,7 +176,7 @@ func readOffer(r io.Reader) (offer lanternway.Offer, err error) {
 	for _, s := range o.Addresses {
 		address, err := multiaddr.NewMultiaddr(s)
 		if err != nil {
-			return offer, fmt.Errorf("%.80q is not a multiaddr like /ip4/192.0.2.7/tcp/6881", s)
+			return offer, invalid("%.80q is not a multiaddr like /ip4/192.0.2.7/tcp/6881", s)
 		}
 		offer.Addresses = append(offer.Addresses, address)
 	}

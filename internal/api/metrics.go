@@ -36,6 +36,9 @@ func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
 	single(w, "held_bytes", "Room taken by records held for others.", s.HeldBytes)
 	single(w, "published_records", "The node's own records.", s.Published)
 	single(w, "unsaved_records", "The node's own records that are not saved.", s.Unsaved)
+	single(w, "queued_records", "Records and withdrawals that the node is at work on saving.", s.Queued)
+	single(w, "attacked_records", "The node's own records whose keys are under attack.", s.Attacked)
+	single(w, "crowded", "1 while a key near the node is under attack, or lately was.", oneIf(s.Crowded))
 	single(w, "disk_failing", "1 while the data folder cannot be written to.", oneIf(s.DiskErr != nil))
 	labelled(w, "sent_packets_total", "Datagrams sent.", "purpose", packets)
 	labelled(w, "sent_bytes_total", "Bytes sent, with IP and UDP headers.", "purpose", bytes)
@@ -63,10 +66,11 @@ type totals struct {
 	outcomes map[string]uint64
 	within   [len(bounds)]uint64
 	count    uint64
+	attacked uint64
 	seconds  float64
 }
 
-func (c *calls) count(took time.Duration, err error) {
+func (c *calls) count(took time.Duration, attacked bool, err error) {
 	outcome := "done"
 	if err != nil {
 		kind, known := strings.CutPrefix(ProblemOf(err).Type, typePrefix)
@@ -82,6 +86,7 @@ func (c *calls) count(took time.Duration, err error) {
 	}
 	t.outcomes[outcome]++
 	t.count++
+	t.attacked += oneIf(attacked)
 	t.seconds += took.Seconds()
 	for i, bound := range bounds {
 		t.within[i] += oneIf(took.Seconds() <= bound)
@@ -98,6 +103,7 @@ func (c *calls) snapshot() totals {
 
 func (t totals) write(w io.Writer, counter, histogram string) {
 	labelled(w, counter, "Calls made through the API.", "outcome", t.outcomes)
+	single(w, "attacked_"+counter, "Those of them whose key was under attack.", t.attacked)
 	name := family(w, histogram, "histogram", "How long those calls took.")
 	for i, bound := range bounds {
 		fmt.Fprintf(w, "%s_bucket{le=\"%v\"} %d\n", name, bound, t.within[i])

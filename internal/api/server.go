@@ -91,6 +91,8 @@ func Routes(node *lanternway.Node) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("/v1/providers/{key...}", methods{"GET": h.find, "PUT": h.provide, "DELETE": h.withdraw})
 	mux.Handle("/v1/peers/{key...}", methods{"GET": h.findPeer})
+	mux.Handle("/v1/batch", methods{"POST": h.entrust})
+	mux.Handle("/v1/batch/progress", methods{"POST": h.progress})
 	mux.Handle("/v1/status", methods{"GET": h.status})
 	mux.Handle("/v1/published", methods{"GET": h.published})
 	mux.Handle("/v1/held", methods{"GET": h.held})

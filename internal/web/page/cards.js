@@ -69,6 +69,7 @@ function shares(byPurpose, total) {
 
 export function showPublished({ publications, total }) {
   const state = (p) => {
+    if (p.attacked) return el("span.alarm", p.saved ? "under attack, and saved" : "under attack, not saved yet");
     if (!p.saved) return el("span.alarm", "not saved yet");
     return p.renew ? expiry(p, "renews within") : expiry(p);
   };

@@ -27,7 +27,8 @@ async function search(kind, key, title) {
 
   card.ariaBusy = false;
   if (reply.steps) showLastLookup(reply.steps, took);
-  show("answer", reply.records ? found(kind, reply, title) : failed(reply), reply.steps && effort(reply, took), reply.records && recordList(reply.records));
+  show("answer", reply.records ? found(kind, reply, title) : failed(reply), reply.attacked && underAttack(),
+    reply.steps && effort(reply, took), reply.records && recordList(reply.records));
   showPaths(reply.steps ?? []);
 }
 
@@ -41,6 +42,8 @@ function failed(problem) {
   if (problemOf(problem) === "invalid") return [el("h3", "That is not a key"), el("p.quiet", sentence(problem.detail.replace(/^.*?: /, "")))];
   return [el("h3", "No answer"), el("p.quiet", [problem.detail, problem.hint].filter(Boolean).map(sentence).join(" "))];
 }
+
+const underAttack = () => el("p.alarm", "This key is under attack: fake peers crowd around it, so the lookup went to its other places too.");
 
 const sentence = (words) => `${words[0].toUpperCase()}${words.slice(1)}.`;
 

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/api"
+)
+
+const (
+	// The node is asked how much it has left at every tick. Asking after each key
+	// is dear, and takes one part in askShare of the time.
+	tick, askShare = 250 * time.Millisecond, 20
+	// maxStall is longer than any one publish lasts.
+	maxStall = 90 * time.Second
+)
+
+// A batch is a long list that the node publishes by itself.
+type batch struct {
+	*job
+	// waiting has what the user called each key that is not saved yet.
+	waiting map[lanternway.Key][]string
+	// queued is how much the node has left to do, and least the least that it has had.
+	queued, least int
+	// advanced is when that last fell, or a key of ours was saved.
+	advanced time.Time
+	// setback is why a publish last failed.
+	setback string
+}
+
+func (j *job) inBatches(ctx context.Context, list []string) error {
+	b := &batch{job: j, waiting: map[lanternway.Key][]string{}}
+	if err := b.handOver(ctx, list); err != nil {
+		return err
+	}
+	b.least, b.advanced = math.MaxInt, time.Now()
+	for next := time.Now(); len(b.waiting) > 0; {
+		b.showProgress(b.saved + max(len(b.waiting)-b.queued, 0))
+		time.Sleep(tick)
+		began := time.Now()
+		thorough := b.queued == 0 || began.After(next)
+		if err := b.ask(ctx, thorough); err != nil {
+			return hintedError{err, "the node has the list, and goes on with it when it runs; repeat this command to see how far it is"}
+		}
+		if !thorough {
+			continue
+		}
+		if next = began.Add(min(askShare*time.Since(began), maxStall)); time.Since(b.advanced) > maxStall {
+			return notSaved(fmt.Sprintf("%s left, and none saved for %v: %s", count(len(b.waiting), "key"), maxStall, cmp.Or(b.setback, "the node is busy")))
+		}
+	}
+	return nil
+}
+
+// handOver passes keys to the node as they become known, since files take long to hash.
+func (b *batch) handOver(ctx context.Context, list []string) error {
+	taken := 0
+	for part := range slices.Chunk(list, api.MaxBatch) {
+		order := b.order
+		for o := range eachOf(ctx, part, func(context.Context, *outcome) {}) {
+			if o.err != nil {
+				b.fail(o.err)
+			} else {
+				order.Keys, b.waiting[o.key] = append(order.Keys, o.key), append(b.waiting[o.key], o.what)
+			}
+		}
+		if len(order.Keys) == 0 {
+			continue
+		}
+		progress, err := b.Entrust(ctx, order)
+		if err != nil {
+			return b.print(nil, err, nil)
+		}
+		b.take(order.Keys, progress)
+		taken += len(order.Keys)
+		b.bar.show(float64(taken)/float64(b.total), fmt.Sprintf("%d of %d handed to the node", taken, b.total))
+	}
+	return nil
+}
+
+// ask asks after every key that is waiting, or else after any one.
+func (b *batch) ask(ctx context.Context, every bool) error {
+	var all []lanternway.Key
+	for key := range b.waiting {
+		if all = append(all, key); !every {
+			break
+		}
+	}
+	for keys := range slices.Chunk(all, api.MaxBatch) {
+		progress, err := b.Progress(ctx, keys)
+		if err != nil {
+			return err
+		}
+		b.take(keys, progress)
+	}
+	return nil
+}
+
+// take reports those of keys that are saved, and those that will not be.
+func (b *batch) take(keys []lanternway.Key, progress api.Progress) {
+	if b.queued = progress.Queued; b.queued < b.least {
+		b.least, b.advanced = b.queued, time.Now()
+	}
+	states := map[lanternway.Key]api.Publication{}
+	for _, p := range progress.Publications {
+		states[p.Key] = p
+	}
+	for _, key := range keys {
+		p, known := states[key]
+		ours := known && p.Withdrawn == b.order.Withdraw
+		if ours && !p.Saved {
+			b.setback = cmp.Or(p.Error, b.setback)
+			continue
+		}
+		for _, what := range b.waiting[key] {
+			if !ours {
+				b.fail(notSaved(what + ": another call has changed what the node says about it"))
+			} else if err := b.report(outcome{what: what, key: key}, p, "", p.Attacked); err != nil {
+				b.fail(err)
+			}
+		}
+		delete(b.waiting, key)
+		b.advanced = time.Now()
+	}
+}
+
+func notSaved(why string) error {
+	p := api.ProblemOf(lanternway.ErrNotSaved)
+	p.Detail, p.Hint = why, `"lanternway status" may say why; the node keeps trying, and this command can be repeated`
+	return p
+}
