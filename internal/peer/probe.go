@@ -28,14 +28,53 @@ func (p *Peer) door(addr netip.AddrPort) netip.AddrPort {
 
 // visitedFrom takes an authentic request. Nobody can fake getting through.
 func (p *Peer) visitedFrom(addr netip.AddrPort) {
-	if f := p.standing.face(addr); !p.standing.acquaintances.Has(p.door(addr)) && p.rules.Allows(addr) {
+	if f := p.standing.face(addr); !p.standing.acquaintances.Has(p.door(addr)) && p.rules.Allows(addr) && !p.mayHaveForgotten(f) {
 		f.visited, f.shut, f.backoff, f.assumed = p.now, 0, 0, false
 		p.setOpen(f, true)
 	}
 }
 
+// A barrier is what was last found to keep strangers out, or empty. It is kept on disk.
+type barrier struct {
+	kind string
+	// porous is until when it may still let in those whom an earlier life sent to.
+	porous time.Time
+}
+
+// The kinds of barrier.
+const nat, firewall = "nat", "firewall"
+
+// mayHaveForgotten reports whether a visitor may be an acquaintance from before a
+// restart. That is no matter if the port has been forwarded since.
+func (p *Peer) mayHaveForgotten(f *face) bool {
+	b := p.standing.barriers[f.ip]
+	return p.now.Before(b.porous) && (b.kind == firewall || b.kind == nat && !p.standing.direct(f))
+}
+
+// direct reports whether no NAT is in sight.
+func (s *standing) direct(f *face) bool {
+	return slices.ContainsFunc(s.local, func(a netip.AddrPort) bool {
+		return a == f.public || a.Addr().IsUnspecified() && a.Port() == f.public.Port() && wire.IPOf(a) == f.ip
+	})
+}
+
+func (p *Peer) noteBarrier(f *face, open bool) {
+	b, kind := &p.standing.barriers[f.ip], nat
+	if open {
+		kind = ""
+	} else if p.standing.direct(f) {
+		kind = firewall
+	}
+	if kind != b.kind && p.disk.failure == nil {
+		b.kind = kind
+		p.write(Entry{ShelfPeers, barrierKeys[f.ip], kind})
+	}
+}
+
+var barrierKeys = [...]string{wire.IPv4: "barrier4", wire.IPv6: "barrier6"}
+
 func (p *Peer) setOpen(f *face, open bool) {
-	if f.open == open {
+	if p.noteBarrier(f, open); f.open == open {
 		return
 	}
 	s, was := &p.standing, p.standing.reachable
@@ -105,9 +144,7 @@ func (p *Peer) judgeProbes(f *face, answered, strangers int) {
 		}
 	case f.shut == 0 && (!f.open || f.assumed):
 		// The network is too small to have a stranger in it, so it goes by whether a NAT is in sight.
-		f.assumed = slices.ContainsFunc(p.standing.local, func(a netip.AddrPort) bool {
-			return a == f.public || a.Addr().IsUnspecified() && a.Port() == f.public.Port() && wire.IPOf(a) == f.ip
-		})
+		f.assumed = p.standing.direct(f)
 		p.setOpen(f, f.assumed)
 	}
 }

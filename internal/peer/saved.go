@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/reach"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -30,7 +32,7 @@ const (
 	ShelfHeld  Shelf = iota // records held for others
 	ShelfOwned              // what this peer publishes
 	ShelfMarks              // the highest sequence numbers seen
-	ShelfPeers              // whom to ask after a restart
+	ShelfPeers              // whom to ask after a restart, and what kept strangers out
 
 	Shelves = iota // how many there are
 )
@@ -44,6 +46,11 @@ var ErrCorrupt = errors.New("corrupt entry")
 func (p *Peer) Snapshot() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		entries := []Entry{p.peersEntry()}
+		for ip, b := range p.standing.barriers {
+			if b.kind != "" {
+				entries = append(entries, Entry{ShelfPeers, barrierKeys[ip], b.kind})
+			}
+		}
 		for c := range p.keeper.All() {
 			entries = append(entries, heldEntry(c))
 		}
@@ -72,7 +79,7 @@ func (p *Peer) restore(saved iter.Seq[Entry]) error {
 		case ShelfMarks:
 			err = p.marks.restore(e)
 		case ShelfPeers:
-			p.joining.remembered, err = wire.ParseContacts([]byte(e.Value))
+			err = p.restorePeers(e)
 		}
 		if err != nil {
 			return fmt.Errorf("%w among the %v: %w", ErrCorrupt, e.Shelf, err)
@@ -111,6 +118,15 @@ func (p *Peer) peersEntry() Entry {
 		b = c.Append(b)
 	}
 	return Entry{ShelfPeers, "table", string(b)}
+}
+
+func (p *Peer) restorePeers(e Entry) (err error) {
+	if ip := slices.Index(barrierKeys[:], e.Key); ip >= 0 {
+		p.standing.barriers[ip] = barrier{e.Value, p.now.Add(reach.Memory)}
+	} else {
+		p.joining.remembered, err = wire.ParseContacts([]byte(e.Value))
+	}
+	return err
 }
 
 // savePeriod is how often the peers to start from are written down.

@@ -45,6 +45,7 @@ func NewSettled(now time.Time, cfg Config, s Surroundings) *Peer {
 		p.settleKeeper(s)
 	} else {
 		f.shut, f.backoff, f.nextProbe = 2, maxProbe, now.Add(p.jitter(maxProbe/2))
+		p.standing.barriers[f.ip].kind = nat
 	}
 	for _, owned := range s.Owned {
 		p.adopt(owned)

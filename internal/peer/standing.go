@@ -34,6 +34,7 @@ type standing struct {
 	// reachable says that a face is open, so the peer serves.
 	reachable     bool
 	acquaintances reach.Acquaintances
+	barriers      [2]barrier // by IP version
 }
 
 // A face is how the peer looks in one IP version. A home often lets strangers

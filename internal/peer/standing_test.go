@@ -65,3 +65,31 @@ func TestLiarsNeitherPlantAnAddressNorHideAMove(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartBehindANATDoesNotMakeStrangersOfAcquaintances(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{10, 60} {
+		w := newWorld(t, size)
+		client := w.addBehindNAT()
+		w.run(30 * time.Second)
+		client.kill()
+		client.start()
+		// The NAT still lets in whomever the earlier life sent to.
+		for _, n := range w.nodes[:size] {
+			n.ping(client.contact, ignore)
+			n.drain()
+		}
+		for range 60 {
+			if w.run(time.Second); client.standing.reachable {
+				t.Fatalf("among %d peers, it takes itself to be open", size)
+			}
+		}
+
+		client.kill()
+		client.lets, client.adjust = nil, nil
+		client.start()
+		if w.run(time.Minute); client.Role() != Serving {
+			t.Errorf("among %d peers, it is %v once its port is forwarded", size, client.Role())
+		}
+	}
+}
