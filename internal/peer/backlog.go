@@ -45,7 +45,7 @@ type backlog struct {
 	// pace is run up by each publish, and by the bytes sent beyond the count in booked.
 	pace   limit.Debt
 	booked uint64
-	// trail is the latest walk, while there is more in the queue.
+	// trail is the latest walk.
 	trail *trail
 }
 
@@ -99,8 +99,14 @@ func (p *Peer) publishNext() {
 		b.pace.Spend(p.now, max(backlogGap, backlogShare*p.pacing.uplink.Takes(bytes)))
 		p.begin(o)
 	}
-	if len(b.queue) == 0 && b.running == 0 {
-		b.queue, b.trail = nil, nil
+	if len(b.queue) > 0 {
+		return
+	}
+	// An idle peer keeps neither the queue's memory nor a walk that is too old.
+	if b.queue = nil; b.trail != nil && p.now.Sub(b.trail.began) < reuse {
+		p.timers.set(&b.timer, b.trail.began.Add(reuse))
+	} else {
+		b.trail = nil
 	}
 }
 
