@@ -158,7 +158,9 @@ func (p *Peer) judge(r *reading) {
 	base, lifted := r.visits[0].walk, r.ladder != nil && r.ladder.Holds()
 	r.attacked = lifted || base.Crowded()
 	found, _ := r.tally.Page(p.now)
-	if r.walked = lifted || (r.ladder == nil || r.ladder.Empty()) && (base.State() == lookup.Settled || base.Crowded() && len(found) == 0); !r.walked {
+	// Where nobody climbs the ladder, it proves nothing that it is empty.
+	unlifted := base.Crowded() && len(found) == 0 && p.hasLadder()
+	if r.walked = lifted || (r.ladder == nil || r.ladder.Empty()) && (base.State() == lookup.Settled || unlifted); !r.walked {
 		p.readAgain(r, base.State() == lookup.Hot)
 		return
 	}
