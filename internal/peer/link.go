@@ -39,6 +39,14 @@ func (p *Peer) setClock(now time.Time) {
 	}
 }
 
+// pulse keeps a timer running that is never far off, since a pause shows only in
+// a timer that is late. So none longer than twice pausedAfter goes unnoticed.
+func (p *Peer) pulse() {
+	t := new(timer)
+	t.fire = func() { p.timers.set(t, p.now.Add(pausedAfter)) }
+	t.fire()
+}
+
 // comeBack runs after an absence, in which the peer may have missed anything.
 func (p *Peer) comeBack(away time.Duration) {
 	if !p.joining.joined {

@@ -122,6 +122,7 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	p.repairing.partners = recent.New[identity.Key, partner](remembered)
 	p.link.heard = now
 	p.setLocal(cfg.Local)
+	p.pulse()
 	p.every(table.Tick, p.tick)
 	p.every(savePeriod, p.savePeers)
 	p.every(sweepPeriod, p.sweep)
