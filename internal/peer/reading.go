@@ -259,7 +259,7 @@ func (p *Peer) mend(r *reading) {
 			continue
 		}
 		for _, v := range r.visits {
-			if v.walk.State() != lookup.Settled || v.home > 0 && v.walk.Holders() == 0 {
+			if v.walk == nil || v.walk.State() != lookup.Settled || v.home > 0 && v.walk.Holders() == 0 {
 				continue
 			}
 			scarce := v.walk.Scarce()
