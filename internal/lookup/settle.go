@@ -223,7 +223,7 @@ func (w *Walk) heardAll() bool {
 	switch {
 	case p.Quorum == 0:
 		return witnesses > 0 && p.Radius == keyspace.Everywhere
-	case p.Resigned && p.Size < maxRoots:
+	case p.Resigned && (p.Size < maxRoots || len(w.self.leads) < maxRoots && !p.Wary):
 		return witnessed || p.Holds && unready == 0
 	}
 	return witnessed && float64(2*answered+1) >= p.Size

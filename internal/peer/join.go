@@ -63,6 +63,12 @@ func (p *Peer) join() {
 		p.warn("no bootstrap or remembered peer answers; check the network file, and that UDP can leave this machine",
 			"bootstrap", len(j.bootstrap), "remembered", len(j.remembered))
 	}
+	if j.interval > 8*minRetry && len(j.seeds) == 0 && p.standing.reachable && p.keeper.Bytes() > 0 {
+		// Only clients call, so it may be the last to serve, and all that they have.
+		p.survey.census.Add(keyspace.Everywhere)
+		p.resize()
+		p.arrive()
+	}
 	p.greet(known)
 	if j.trustsNearby() {
 		p.greet(j.nearby)
@@ -156,6 +162,10 @@ func (p *Peer) arrive() {
 	j.joined, j.interval = true, 0
 	p.inform("joined the network", "size", int(p.survey.size))
 	p.savePeers()
+	if j.alone {
+		// Its visitors may all be Sybils, and those that it was given across a partition.
+		p.lose(slices.Concat(p.sample(j.remembered, greeted), p.sample(j.bootstrap, greeted))...)
+	}
 	p.survey.hurry = hurried
 	p.searchCells()
 	p.findNeighbours(nil, p.catchUp)
@@ -167,10 +177,10 @@ func (p *Peer) arrive() {
 }
 
 // startOver joins afresh, for when the table is no longer to be trusted.
-func (p *Peer) startOver() {
+func (p *Peer) startOver(seeds ...wire.Contact) {
 	j := &p.joining
 	j.remembered = append(p.worthRemembering(), p.sample(j.remembered, greeted)...)
-	j.seeds, j.joined, j.saved = nil, false, 0
+	j.seeds, j.joined, j.saved = slices.Clone(seeds), false, 0
 	p.table = table.New(p.self.Position, p.rules.SubnetLimit, p.rand)
 	p.fallBehind()
 	p.join()

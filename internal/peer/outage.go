@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,8 +16,8 @@ const (
 	// maxLost bounds the contacts kept from an outage. They are tried often for
 	// keenFor, and now and then for lostFor.
 	maxLost, keenFor, lostFor = 64, time.Hour, 30 * 24 * time.Hour
-	// unnoticed is how long an outage may have gone on before it is noticed.
-	unnoticed = 2 * time.Minute
+	// unnoticed is how long after a publish the outage that it met may be noticed.
+	unnoticed = 30 * time.Second
 	// healing is how long the two sides of a partition may take to merge.
 	healing = 12 * time.Second
 )
@@ -30,8 +31,12 @@ type outage struct {
 	lost []wire.Contact
 	// lostAt and foundAt are when one was last lost, and last found again.
 	lostAt, foundAt time.Time
-	// began is when the first was lost since one was last found, or zero.
+	// began is when the first was lost, or zero once the outage is over.
 	began time.Time
+	// back are those that have been found since it was last mended, and seen is the
+	// network's size when the first was.
+	back []wire.Contact
+	seen float64
 }
 
 type departure struct {
@@ -59,6 +64,9 @@ func (p *Peer) missed(c wire.Contact) {
 func (p *Peer) lose(contacts ...wire.Contact) {
 	o := &p.outage
 	for _, c := range contacts {
+		if c.Key == p.self.Key {
+			continue
+		}
 		if o.lost = slices.DeleteFunc(o.lost, func(lost wire.Contact) bool { return lost == c }); len(o.lost) == maxLost {
 			i := p.rand.IntN(maxLost)
 			o.lost = slices.Delete(o.lost, i, i+1)
@@ -75,25 +83,41 @@ func (p *Peer) found(c wire.Contact) {
 	o, before := &p.outage, len(p.outage.lost)
 	o.dropped = slices.DeleteFunc(o.dropped, func(d departure) bool { return d.Key == c.Key })
 	o.lost = slices.DeleteFunc(o.lost, func(lost wire.Contact) bool { return lost.Key == c.Key })
-	if len(o.lost) < before && p.now.Sub(o.foundAt) > healing/4 {
+	if len(o.lost) == before {
+		return
+	}
+	if o.back = append(o.back, c); len(o.back) == 1 {
+		o.seen = p.survey.size
+		p.after(healing, p.mendOutage)
+	}
+	if p.now.Sub(o.foundAt) > healing/4 {
 		o.foundAt = p.now
 		p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
 		p.findNeighbours(&c, func() {})
 		p.tryLost(maxLost)
-		p.after(healing, p.respread)
 	}
 }
 
-// respread offers the versions that we signed during an outage once more. On the
-// small side of a partition, all who took them may have been Sybils.
-func (p *Peer) respread() {
-	began := p.outage.began
-	if began.IsZero() {
+// mendOutage undoes the harm of having been on the small side of a partition,
+// where most peers are Sybils.
+func (p *Peer) mendOutage() {
+	o, back := &p.outage, p.outage.back
+	o.back = nil
+	// They have the cells that fell empty, and a table cannot mend that through itself.
+	if p.joining.joined && math.Ldexp(float64(p.table.Neighbours()), p.table.Neighbourhood()) > 2*o.seen {
+		p.startOver(p.sample(back, greeted)...)
+		// Homes were wide on that side, so what we took there may belong far away.
+		p.tending.cutOff = o.began.Add(-unnoticed)
+	}
+	// A few who come back may only have been stalling.
+	if o.began.IsZero() || 8*len(back) < len(o.lost) {
 		return
 	}
-	p.outage.began = time.Time{}
+	// The Sybils may also be all who took the versions that we signed.
+	since := o.began.Add(-unnoticed)
+	o.began = time.Time{}
 	p.visitOwned(0, func(o *own) {
-		if o.saved && o.signed.After(began.Add(-unnoticed)) {
+		if o.saved && o.signed.After(since) {
 			p.enqueue(o)
 		}
 	})
@@ -116,9 +140,9 @@ func (p *Peer) checkOutage() {
 	}
 	switch o := &p.outage; {
 	case p.now.Sub(o.lostAt) < keenFor:
-		p.tryLost(1 + len(o.lost)/8)
+		p.tryLost(2 + len(o.lost)/8)
 	case p.now.Sub(o.lostAt) < lostFor:
-		p.tryLost(1)
+		p.tryLost(2)
 	default:
 		o.lost = nil
 	}

@@ -36,6 +36,8 @@ type tending struct {
 	out       int
 	cramped   bool
 	waryUntil time.Time
+	// Strays that were issued after cutOff are in a hurry, until there are none.
+	cutOff time.Time
 }
 
 func (p *Peer) checkCopies() {
@@ -58,7 +60,7 @@ func (p *Peer) checkCopies() {
 	}
 }
 
-// tendNext tends one key that needs it. In a crowd it comes back for the next.
+// tendNext tends one key that needs it. In a crowd or a hurry it comes back for the next.
 func (p *Peer) tendNext() {
 	t, ball := &p.tending, p.ball()
 	if t.out == maxTending || p.Role() != Serving {
@@ -66,18 +68,26 @@ func (p *Peer) tendNext() {
 	}
 	wide := keeper.Ball{Centre: ball.Centre, Radius: max(ball.Radius, ball.Radius+ball.Radius/2)}
 	from := p.self.Position ^ keyspace.Point(p.rand.Uint64N(max(uint64(ball.Radius), 1)))
-	copies := p.keeper.Untended(from, wire.MaxLimit, func(c *keeper.Copy) bool {
-		return (!wide.Has(c.Point) || t.cramped && ball.Has(c.Point) && p.now.Sub(c.Record.Issued()).Abs() > liftAfter) && c.Record.Keep().After(p.now)
-	})
+	var copies []keeper.Copy
+	if !t.cutOff.IsZero() {
+		copies = p.keeper.Untended(from, wire.MaxLimit, func(c *keeper.Copy) bool { return !wide.Has(c.Point) && c.Record.Issued().After(t.cutOff) })
+	}
+	if len(copies) == 0 {
+		t.cutOff = time.Time{}
+		copies = p.keeper.Untended(from, wire.MaxLimit, func(c *keeper.Copy) bool {
+			return (!wide.Has(c.Point) || t.cramped && ball.Has(c.Point) && p.now.Sub(c.Record.Issued()).Abs() > liftAfter) && c.Record.Keep().After(p.now)
+		})
+	}
 	if len(copies) == 0 {
 		return
 	}
+	hurry := t.cramped || !t.cutOff.IsZero()
 	done := func() {
-		if t.out--; t.cramped && !t.timer.running() {
+		if t.out--; hurry && !t.timer.running() {
 			p.tendNext()
 		}
 	}
-	if t.out++; t.cramped {
+	if t.out++; hurry {
 		p.timers.set(&t.timer, p.now.Add(tendGap))
 	}
 	switch c := copies[0]; {
