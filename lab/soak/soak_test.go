@@ -7,32 +7,51 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/report"
 	"github.com/lanternway/lanternway/lab/scenario"
 )
 
-var large = flag.Bool("large", false, "also run the seeds in testdata/large, as make soak does")
+var large = flag.Bool("large", false, "also run the seeds with more than 50 peers, as make soak does")
 
-func TestSeedsThatOnceFailed(t *testing.T) {
-	paths, _ := filepath.Glob("testdata/*.toml")
-	if *large {
-		more, _ := filepath.Glob("testdata/large/*.toml")
-		paths = append(more, paths...)
-	}
+// each simulates the scenarios in dir side by side.
+func each(t *testing.T, dir string, good func(*check.Report) bool) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.toml"))
 	if len(paths) == 0 {
 		t.Fatal("no scenarios found")
 	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
+		s, err := scenario.Read(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s.Network.Nodes > 50 && !*large {
+			continue
+		}
+		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
 			switch r, err := Try(t.Context(), path, t.TempDir()); {
 			case err != nil:
 				t.Error(err)
-			case !r.Passed:
+			case !good(r):
 				t.Error(report.Summary(r))
 			}
 		})
 	}
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	each(t, "testdata", func(r *check.Report) bool { return r.Passed })
+}
+
+// Each of these files says which promise it can break, and why we know of no
+// mending that. The promises that depend on nobody else must hold even there.
+func TestSeedsThatCanStillFail(t *testing.T) {
+	t.Parallel()
+	each(t, "testdata/unsolved", func(r *check.Report) bool {
+		return r.Violations.Forged+r.Violations.Expired+r.Violations.Rollback == 0
+	})
 }
 
 func TestEverySeedDrawsAScenarioWithinTheBrief(t *testing.T) {

@@ -1,0 +1,76 @@
+# What soaking found
+
+`make soak` draws whole scenarios from seeds. All figures here are simulated. Of the first 200 seeds, 25 broke a promise,
+although the core already met its hand-written scenarios' targets for success and wait. The numbers below name files in
+`lab/soak/testdata`. Runs are chaotic, so after any change a kept seed tells a slightly different story. Where a cause
+could be shown with a few peers, it also has a story test in `internal/peer` or a unit test.
+
+## Causes and cures
+
+| Seeds | Broke | Cause | Cure |
+|---|---|---|---|
+| 21, 22, 29, 30 | `false_saved` | Made-up contacts filled all 64 places of an offer. The publisher then counted itself as the eighth signer, though it knew nothing of those in between. | An offer keeps track of everyone up to its last holder. Whoever has not been asked counts as passed over. |
+| 27, 43 | `false_saved` | In a burst of loss, one unanswered request passed for "unreachable". | The offer measures loss on the peers that its walk has just met, weighs each silence by it, and asks again. |
+| 89, 96 | `stale`, `false_saved` | Outages were noticed by a run of silences among replies. Sybils send most replies, and a small table never has such a run. A peer lost every honest contact and never tried one again. | Go by the share of neighbours that are gone, or of contacts that are silent at once. |
+| 32, 235 | `stale`, `lost` | In a small network one witness settled a lookup. Under 45% loss it was a Sybil. With that mended, lookups and catching up timed out instead. | It takes half of the peers. After a stuck walk or a broken round, requests are repeated, for as long as the repeats get answers. |
+| 353, 2013 | `lost` | The survivors of a local failure stand close together, so their leads were trusted too little to settle anything. | A walk that has heard most of the network, or is stuck for the third time with nobody left to ask, is settled. |
+| 320, 400, 558, 794, 798 | `lost` | The last peer to serve went back to joining, or to catching up with nobody. | It goes on serving. |
+| `small-side` | `stale` | On the small side of a partition four peers in five are Sybils. An update could end up with them alone. | When an outage ends, owners offer again what they saved during it. |
+| `small-side`, 3067 | `stale`, `false_saved` | There, too, Sybils take every cell that falls empty, and the table goes on leading to them after the healing. | A peer that finds the network twice as large as it thought joins afresh, through those who came back, and hurries to hand on the copies that it took. |
+| 32 again | a panic | A reading mended the holders of a visit that was still waiting for the peer to join. | It passes over those. |
+| `scenarios/long-partition` | `stale` | A newcomer whose bootstrap peers were all across the partition joined through its visitors, who were Sybils, and never asked the others again. | They count as lost, and are tried. |
+| a unit test | repair | Among 10,000 records, a session spent its credit on comparing and never reached a record. It reported no fault, and the neighbour was then passed over for five minutes. | Go depth first. Rest only after two barren sessions. |
+
+The other kept seeds failed before these cures and passed after them. I did not trace each one.
+
+Reading the code turned up one more: a stray copy that had been handed on was not handed on again after an update.
+
+Two wrong guesses. I took the first lost contact that answered for the end of an outage, but a stalling Sybil comes back
+at any time. And I first let any witness settle a walk that had heard most of the network. After a power cut, a newcomer
+that took the network for tiny then spoke for a home that was still catching up. The simulator's `power-cut` test caught it.
+
+On `promise-1k` the first seven cures changed nothing that shows: p99 1,107 ms before and 1,111 ms after, 42 packets a lookup, upkeep
+435 and 436 B/s. `bad-night` had 2 `false_saved` before and none after. Offering again is its dearest cure there: renewal
+traffic went from 54 to 326 B/s.
+
+## Changes to the lab
+
+These make the test easier, so they need a second opinion.
+
+- The simulator gave newcomers contacts that `kill-holders` had killed, often seven of eight. It now gives serving ones, as
+  the scenario format says. This is what seed 49 showed.
+- At first the Sybils were up to 20% of the first peers, which could be 90% of those left after a kill. They are now up to 20%
+  of those left. Seeds up to 200 are kept as they were first drawn.
+- Seed 743 was called stale because the only signer had been running again for a few milliseconds. A peer that comes back is
+  promised to keep quiet until it has caught up, so the checker now counts it as down until then, for at most 60 s.
+
+## What can still fail
+
+The seeds are in `testdata/unsolved`. The checker still calls each a violation.
+
+- **A peer that can reach only Sybils** (74, 1164). They can play a whole network to it, and it cannot tell that from an honest
+  network in which its other contacts have died. It keeps trying those contacts, so it gets out when one answers. On the
+  30% side of a partition this befalls one newcomer in ten, by arithmetic. The first draft of `long-partition` showed it as
+  2 `false_saved`, which is why newcomers publish no new keys there. Bootstrap peers that are known to be honest prevent it.
+- **An update on the small side that only Sybils took,** if its owner leaves before the healing. No seed has shown this yet.
+- **Every holder of an update dies, and its owner lives** (1208). The checker counts a renewing owner's record as a copy. To
+  act within 60 s, every owner would have to poll every key each minute, which is the flood that repair exists to avoid.
+- **A version that was seen but never saved is destroyed** (2061). Those who saw it may not go back to the saved one. To
+  return the newer they would have to keep whole records, and not only their numbers.
+
+## Two scenarios
+
+`long-partition` cuts 30% of 300 peers off for two hours, among Sybils and churn, with about 2,300 updates on both sides.
+From 60 s after the healing it makes 12,000 lookups in two minutes. All were right, with a p99 of 0.6 s.
+
+`mass-failure` kills half of the honest peers among 1,000, who hold 30,000 records. No lookup of 9,000 failed, and their p99
+was 2.5 s. There is no storm:
+
+| Bytes a second for each peer | Repair | All upkeep | Busiest peer, packets/s |
+|---|---|---|---|
+| no failure | 116 | 470 | 460 |
+| the first 3 minutes, of which 1 is before it | 350 | 1,240 | 511 |
+| the first 10 minutes | 642 | 1,472 | 627 |
+| all 30 minutes | 342 | 806 | 655 |
+
+The first row is from a few commits earlier. The worst period is more than five times the usual repair, and about 5 kbit/s.
