@@ -19,6 +19,7 @@ could be shown with a few peers, it also has a story test in `internal/peer` or 
 | `small-side`, 3067 | `stale`, `false_saved` | There, too, Sybils take every cell that falls empty, and the table goes on leading to them after the healing. | A peer that finds the network twice as large as it thought joins afresh, through those who came back, and hurries to hand on the copies that it took. |
 | 32 again | a panic | A reading mended the holders of a visit that was still waiting for the peer to join. | It passes over those. |
 | `scenarios/long-partition` | `stale` | A newcomer whose bootstrap peers were all across the partition joined through its visitors, who were Sybils, and never asked the others again. | They count as lost, and are tried. |
+| a story test | not found | After half of a small network had died, a home looked as usual again, so nobody fetched from its last holder, who was blocked. | For an hour after an outage, a lookup that finds few holders always fetches. |
 | a unit test | repair | Among 10,000 records, a session spent its credit on comparing and never reached a record. It reported no fault, and the neighbour was then passed over for five minutes. | Go depth first. Rest only after two barren sessions. |
 
 The other kept seeds failed before these cures and passed after them. I did not trace each one.
@@ -48,7 +49,7 @@ These make the test easier, so they need a second opinion.
 
 The seeds are in `testdata/unsolved`. The checker still calls each a violation.
 
-- **A peer that can reach only Sybils** (74, 1164). They can play a whole network to it, and it cannot tell that from an honest
+- **A peer that can reach only Sybils** (74, 1164, 5025). They can play a whole network to it, and it cannot tell that from an honest
   network in which its other contacts have died. It keeps trying those contacts, so it gets out when one answers. On the
   30% side of a partition this befalls one newcomer in ten, by arithmetic. The first draft of `long-partition` showed it as
   2 `false_saved`, which is why newcomers publish no new keys there. Bootstrap peers that are known to be honest prevent it.

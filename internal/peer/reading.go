@@ -170,7 +170,8 @@ func (p *Peer) judge(r *reading) {
 	if base.FromCaches() {
 		r.tally.OrderByTag()
 	}
-	if !lifted && base.Thorough() && base.Scarce() {
+	// After an outage, a home that looks as usual may be made of peers who are new to it.
+	if !lifted && (base.Thorough() || p.now.Sub(p.outage.lostAt) < keenFor) && base.Scarce() {
 		p.fetch(r, r.visits[0])
 	}
 	p.confirm(r)
