@@ -17,7 +17,7 @@ const (
 	// keenFor, and now and then for lostFor.
 	maxLost, keenFor, lostFor = 64, time.Hour, 30 * 24 * time.Hour
 	// unnoticed is how long after a publish the outage that it met may be noticed.
-	unnoticed = 30 * time.Second
+	unnoticed = time.Minute
 	// healing is how long the two sides of a partition may take to merge.
 	healing = 12 * time.Second
 )
@@ -110,7 +110,7 @@ func (p *Peer) mendOutage() {
 		p.tending.cutOff = o.began.Add(-unnoticed)
 	}
 	// A few who come back may only have been stalling.
-	if o.began.IsZero() || 8*len(back) < len(o.lost) {
+	if o.began.IsZero() || 8*len(back) < min(len(o.lost), p.table.Neighbours()) {
 		return
 	}
 	// The Sybils may also be all who took the versions that we signed.
