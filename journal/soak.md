@@ -32,7 +32,7 @@ that took the network for tiny then spoke for a home that was still catching up.
 
 On `promise-1k` the first seven cures changed nothing that shows: p99 1,107 ms before and 1,111 ms after, 42 packets a lookup, upkeep
 435 and 436 B/s. `bad-night` had 2 `false_saved` before and none after. Offering again is its dearest cure there: renewal
-traffic went from 54 to 326 B/s.
+traffic went from 54 to 353 B/s.
 
 ## Changes to the lab
 
@@ -62,16 +62,16 @@ The seeds are in `testdata/unsolved`. The checker still calls each a violation.
 ## Two scenarios
 
 `long-partition` cuts 30% of 300 peers off for two hours, among Sybils and churn, with about 2,300 updates on both sides.
-From 60 s after the healing it makes 12,000 lookups in two minutes. All were right, with a p99 of 0.6 s.
+From 60 s after the healing it makes 12,000 lookups in two minutes. All were right, with a p99 of 0.6 s, on its own seed
+and on 101 and 102.
 
 `mass-failure` kills half of the honest peers among 1,000, who hold 30,000 records. No lookup of 9,000 failed, and their p99
-was 2.5 s. There is no storm:
+was 2.3 s. There is no storm:
 
 | Bytes a second for each peer | Repair | All upkeep | Busiest peer, packets/s |
 |---|---|---|---|
-| no failure | 116 | 470 | 460 |
-| the first 3 minutes, of which 1 is before it | 350 | 1,240 | 511 |
-| the first 10 minutes | 642 | 1,472 | 627 |
-| all 30 minutes | 342 | 806 | 655 |
+| no failure | 121 | 576 | 616 |
+| the first 10 minutes, of which 1 is before it | 635 | 1,953 | 617 |
+| all 30 minutes | 335 | 1,021 | 752 |
 
-The first row is from a few commits earlier. The worst period is more than five times the usual repair, and about 5 kbit/s.
+While it lasts, repair is five times the usual, which is 5 kbit/s. Most of the rest is tables being searched afresh.
