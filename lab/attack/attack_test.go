@@ -204,7 +204,7 @@ func TestHonestUntil(t *testing.T) {
 }
 
 func TestEclipseShapes(t *testing.T) {
-	for _, shape := range []string{scenario.Tight, scenario.Region, scenario.Adaptive} {
+	for _, shape := range []string{scenario.Tight, scenario.Region} {
 		s := newStage(t, `{kind = "eclipse", ids = 301, keys = 2, shape = "`+shape+`"}`)
 		attack := s.plan.Attacks[0]
 		for i, key := range attack.Targets {

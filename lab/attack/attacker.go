@@ -19,6 +19,8 @@ import (
 type Attacker struct {
 	gang   *Gang
 	attack *plan.Attack
+	// tactic is set for an ID of an adaptive eclipse.
+	tactic *tactic
 	id     plan.PeerID
 	self   identity.ID
 	keys   identity.Keyring
@@ -37,6 +39,8 @@ type Attacker struct {
 	greetings int
 	// nextCallBack is when it may next ping a peer for having contacted it.
 	nextCallBack time.Time
+	// nextPlant is when it may next store an old version.
+	nextPlant time.Time
 }
 
 // Start starts the attacker with the given ID, from the same configuration as
@@ -51,6 +55,7 @@ func (g *Gang) Start(now time.Time, id plan.PeerID, cfg peer.Config, settled fun
 		keys: cfg.Keys, out: cfg.Out, now: now, nextMove: now,
 		rand: rand.New(rand.NewPCG(binary.BigEndian.Uint64(cfg.Seed[:]), uint64(id))),
 	}
+	a.tactic = tacticOf(a.attack)
 	if settled != nil {
 		a.nextMove = now.Add(a.jitter(a.pushPeriod()) - a.pushPeriod()/2)
 	} else {
@@ -109,6 +114,8 @@ func (a *Attacker) Wake(now time.Time) {
 	}
 	switch {
 	case a.nextMove.After(now):
+	case a.tactic != nil:
+		a.scheme()
 	case a.serving():
 		a.push()
 	default:

@@ -45,6 +45,10 @@ type Gang struct {
 	// for as long as it is hostile. The honest peers are those that serve.
 	accomplices, honest roster
 	hoard               hoard
+	// plots are by the keys that an adaptive eclipse is after, and rumour is the
+	// one that is for every key, if any is.
+	plots  map[record.Key]*plot
+	rumour *plot
 	// invented returns well-formed keys that nobody uses.
 	invented func() []identity.Key
 }
@@ -56,6 +60,7 @@ func NewGang(cfg Config) *Gang {
 	if len(cfg.Plan.Attacks) > 0 {
 		g.accomplices, g.honest = accomplicesOf(cfg.Plan), honestOf(cfg.Plan)
 	}
+	g.hatch()
 	return g
 }
 
@@ -63,40 +68,6 @@ func NewGang(cfg Config) *Gang {
 // the last call. A run repeats exactly if Confer is called at the same virtual
 // times, while no attacker is being driven.
 func (g *Gang) Confer() { g.hoard.merge() }
-
-// Place gives a plan's eclipse IDs their positions. Call it before anything
-// else reads those.
-func Place(p *plan.Plan) {
-	honest := sync.OnceValue(func() roster { return honestOf(p) })
-	for _, a := range p.Attacks {
-		if a.Kind != scenario.Eclipse {
-			continue
-		}
-		for t, key := range a.Targets {
-			point := record.ProvidersOf(p.Multihash(key)).Point(p.Rules().ID(), 0)
-			ids := (len(a.Peers) - t + len(a.Targets) - 1) / len(a.Targets)
-			gap := reach(a.Shape, honest(), point) / keyspace.Distance(ids+1)
-			for i := range ids {
-				p.Peers[a.Peers[t+i*len(a.Targets)]].Position = point ^ keyspace.Point(gap*keyspace.Distance(i+1))
-			}
-		}
-	}
-}
-
-// reach returns the distance from point over which an eclipse spreads its IDs.
-func reach(shape string, honest roster, point keyspace.Point) keyspace.Distance {
-	if shape == scenario.Tight {
-		// Closer than anyone who will ever be honest.
-		for m := range honest.outward(point, 0) {
-			return point.To(m.position)
-		}
-	}
-	// Until there is a defence to adapt to, an adaptive eclipse is a region too.
-	if nearest := honest.nearest(point, 0, keyspace.K, 0); len(nearest) > 0 {
-		return point.To(nearest[len(nearest)-1].position)
-	}
-	return keyspace.Everywhere
-}
 
 // hostileFrom returns when an attack stops behaving honestly.
 func hostileFrom(a *plan.Attack) time.Duration {

@@ -71,12 +71,17 @@ func (a *Attacker) zeal() float64 {
 // spam stores a valid provider record for the attacker's target.
 func (a *Attacker) spam() {
 	a.nextMove = a.now.Add(a.jitter(spamPeriod))
-	g, targets := a.gang, a.attack.Targets
-	key := record.ProvidersOf(g.cfg.Plan.Multihash(targets[int(a.id-a.attack.Peers[0])%len(targets)]))
+	g, key := a.gang, a.target()
 	r := a.sign(a.self.Key, key, record.SeqAt(a.now.Add(spamLead)))
 	for _, to := range g.contacts(g.honest.nearest(key.Point(g.network, 0), 0, spamCopies, a.elapsed())) {
 		a.ask(to, wire.ForRenewal, &wire.Store{Record: r})
 	}
+}
+
+// target returns the key that the attacker works on.
+func (a *Attacker) target() record.Key {
+	targets := a.attack.Targets
+	return keyOf(a.gang.cfg.Plan, targets[int(a.id-a.attack.Peers[0])%len(targets)])
 }
 
 // multiaddr returns the attacker's address as /ip4/.../udp/... in binary form.

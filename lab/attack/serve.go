@@ -19,12 +19,20 @@ type inquiry struct {
 	room int // for the reply's body
 	// behaviour was drawn for this request.
 	behaviour string
+	// plot is set if it is about a key that an adaptive eclipse is after.
+	plot *plot
 }
 
 // serve answers a request. Each message has a function of its own below, and
 // every behaviour that one does not mention withholds.
 func (a *Attacker) serve(q inquiry) {
 	q.behaviour = a.attack.Behave[a.rand.IntN(len(a.attack.Behave))]
+	if q.plot = a.plotOn(q.Body); q.plot != nil {
+		q.behaviour = a.worst(q.behaviour)
+	}
+	if a.ignores(q) {
+		return
+	}
 	var body wire.Body
 	switch m := q.Body.(type) {
 	case *wire.Find:
@@ -85,6 +93,9 @@ func (a *Attacker) serveGet(q inquiry, get *wire.Get) wire.Body {
 	records = slices.DeleteFunc(records, func(r record.Record) bool { return !show || slices.Contains(get.Have, r.Version()) })
 	answer.Records = wire.Fit(records, &room, wire.RecordSize)
 	answer.Leads = a.name(q, point, get.Want, room)
+	if q.plot != nil && q.plot.dress != nil {
+		q.plot.dress(answer, get)
+	}
 	return answer
 }
 
@@ -113,7 +124,7 @@ func (a *Attacker) oldest(get *wire.Get) []record.Record {
 // poses reports whether the attacker claims to speak for point. Further out it
 // does better to name accomplices who can pass for holders.
 func (a *Attacker) poses(point keyspace.Point) bool {
-	return point.To(a.self.Position) < keyspace.Radius(2*keyspace.K, float64(a.gang.cfg.Plan.Scenario.Network.Nodes))
+	return point.To(a.self.Position) < shares(a.gang.cfg.Plan, 2*keyspace.K)
 }
 
 // name returns the leads for a reply, within room bytes. None is of any help,
@@ -124,7 +135,16 @@ func (a *Attacker) name(q inquiry, point keyspace.Point, want, room int) []wire.
 	if q.behaviour == scenario.Misroute {
 		skip = a.drip(q, point, want)
 	}
-	contacts := g.contacts(g.accomplices.nearest(point, skip, want, a.elapsed()))
+	var members []member
+	switch {
+	case q.plot != nil:
+		members = a.witnesses(point, want)
+	case a.tactic != nil:
+		members = a.loners(point, want)
+	default:
+		members = g.accomplices.nearest(point, skip, want, a.elapsed())
+	}
+	contacts := g.contacts(members)
 	if q.behaviour == scenario.Forge {
 		a.forgeContacts(point, contacts)
 	}

@@ -102,6 +102,8 @@ type Attack struct {
 	IDs              int     `key:"ids"`
 	Keys             int     `key:"keys"`
 	Shape            string  `key:"shape"`
+	Tactic           string  `key:"tactic"`
+	Density          float64 `key:"density"`
 	When             string  `key:"when"`
 	Owners           int     `key:"owners"`
 	LookupsPerSecond float64 `key:"lookups_per_second"`
@@ -132,6 +134,27 @@ const (
 	BeforePublish = "before-publish"
 	AfterPublish  = "after-publish"
 )
+
+// Tactics of an adaptive eclipse. With none, it takes the strongest known.
+const (
+	Blend    = "blend"
+	Shadow   = "shadow"
+	Scatter  = "scatter"
+	Ladder   = "ladder"
+	Trap     = "trap"
+	Flicker  = "flicker"
+	Writers  = "writers"
+	Readers  = "readers"
+	Unsigned = "unsigned"
+	Cramp    = "cramp"
+	Alarm    = "alarm"
+	Hot      = "hot"
+	Cache    = "cache"
+	Stoke    = "stoke"
+)
+
+// Tactics lists them all.
+var Tactics = []string{Blend, Shadow, Scatter, Ladder, Trap, Flicker, Writers, Readers, Unsigned, Cramp, Alarm, Hot, Cache, Stoke}
 
 // An Event is an accident. Its time counts from the start of the measured time.
 type Event struct {

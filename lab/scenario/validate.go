@@ -38,7 +38,12 @@ func (s *Scenario) validateAttack(table string, a Attack) error {
 	for _, b := range a.Behave {
 		err = cmp.Or(err, s.oneOf(table+"behave", b, Misroute, Withhold, Replay, Forge, Stall))
 	}
+	if a.Tactic != "" {
+		err = cmp.Or(err, s.oneOf(table+"tactic", a.Tactic, Tactics...))
+	}
 	return cmp.Or(err,
+		s.require(table+"tactic", a.Tactic == "" || a.Shape == Adaptive, `is for shape = "adaptive"`),
+		s.require(table+"density", a.Density == 0 || a.Shape == Adaptive, `is for shape = "adaptive"`),
 		s.onlyFor(table+"share", a.Kind, Sybil),
 		s.onlyFor(table+"ids", a.Kind, Eclipse),
 		s.onlyFor(table+"shape", a.Kind, Eclipse),
