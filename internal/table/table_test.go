@@ -216,3 +216,22 @@ func TestReachCoversTheKeysThatThePeerIsClosestTo(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionOfShadowsCountsAsACrowd(t *testing.T) {
+	const size = 4000
+	n := newTruth(size)
+	target := n.point()
+	for _, c := range n.closest(target, size/8) {
+		for depth := range 3 {
+			n.peers = append(n.peers, n.mint(c.Position^1<<(50-depth)))
+		}
+	}
+	for range 10 {
+		table := New(^target^keyspace.Point(n.Uint64()>>2), 0, n.Rand)
+		table.Resize(size)
+		table.Settle(n.closest)
+		if there, elsewhere := table.Leads(target, 1, 1)[0].Crowd, table.CrowdAround(target^1<<62); there < 5 || elsewhere > 3 {
+			t.Errorf("the crowd is %d among the shadows, and %d elsewhere", there, elsewhere)
+		}
+	}
+}
