@@ -56,6 +56,8 @@ func (w *Walk) weigh(c *Candidate, goal float64) (doubt, hope float64) {
 			if h = hopeOutside; w.inHome(l.Candidate) {
 				h = hopeInside
 			}
+		case l.Hot && w.plan.Resigned:
+			// It has had time to fill its cache, and a liar would keep us waiting for ever.
 		case l.Hot && w.FromCaches(), (l.Cached || l.Hot) && w.now.Before(w.cachesEnd()):
 			h = 0
 		case l.parent == c && l.Outcome.Answered():
@@ -70,6 +72,9 @@ func (w *Walk) weigh(c *Candidate, goal float64) (doubt, hope float64) {
 func (w *Walk) follow(c *Candidate, hope, goal float64) bool {
 	root := c == &w.self
 	if root && w.Crowded() && len(w.paths) >= convincing || hope <= goal || !root && (hope <= enoughInside || hope*hope <= w.plan.Doubt || w.paths[c.Path].spent >= maxPath) || len(w.asked) >= maxAsked {
+		return false
+	}
+	if !root && w.plan.Choosy && w.Crowded() && w.paths[c.Path].spent >= maxPath/2 {
 		return false
 	}
 	// A path that has failed is left so while the others should be enough.

@@ -12,7 +12,7 @@ import (
 // advance asks whomever the walk needs now, or ends it.
 func (w *Walk) advance() {
 	p, enough := &w.plan, w.plan.Doubt
-	if p.Quorum > 0 && (w.cramped >= suspicious || w.rootsAreCramped()) {
+	if p.Quorum > 0 && (w.cramped >= suspicious || w.Surrounded()) {
 		// It takes more paths to tell a crowd from a few liars who cry that there is one.
 		enough *= enough
 	}
@@ -28,7 +28,7 @@ func (w *Walk) advance() {
 		doubt, hope = w.weigh(&w.self, goal)
 	}
 	home := w.countHome()
-	wary := (p.Wary || w.FromCaches() || enough < p.Doubt) && w.isUnderWay()
+	wary := (p.Wary || w.isUneasy() || w.FromCaches() || enough < p.Doubt) && w.isUnderWay()
 	switch {
 	case w.Crowded():
 		if !wary {
@@ -36,7 +36,7 @@ func (w *Walk) advance() {
 		}
 	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= enough && !wary:
 		w.end(Settled)
-	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot() > len(w.paths)/2):
+	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot() > len(w.paths)/2 && w.cached > len(w.paths)/2):
 		w.end(Hot)
 	case w.isHot(home):
 	case p.Quorum > 0 && doubt <= math.Sqrt(p.Doubt) && !w.FromCaches() && w.gather(home):
@@ -47,7 +47,7 @@ func (w *Walk) advance() {
 	case !w.sweep() || doubt > goal && hope < doubt && w.pathsAreYoung():
 	case !w.insists && w.near() < p.Usual:
 		w.insist()
-	case w.Cramped() && (doubt > p.Doubt || w.rootsAreCramped()):
+	case w.Cramped() && doubt > p.Doubt:
 		w.end(Crowded)
 	case doubt <= p.Doubt:
 		w.end(Settled)

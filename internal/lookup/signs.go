@@ -27,7 +27,10 @@ func (w *Walk) note(c *Candidate) {
 	p := &w.paths[c.Path]
 	set(&p.answered, &w.answered)
 	if c.Cached || c.Hot {
-		set(&p.cached, &w.cached)
+		// Nearly every path meets some liar in the home, where nobody caches.
+		if !w.inHome(c) {
+			set(&p.cached, &w.cached)
+		}
 		return
 	}
 	var crowds []uint8
@@ -59,13 +62,17 @@ func set(flag *bool, count *int) {
 // Cramped reports whether the home has several times its share of peers. A reader
 // can still ask its way through that, but a writer should not count on it.
 func (w *Walk) Cramped() bool {
-	return w.Crowded() || w.cramped >= min(suspicious, len(w.paths)/2+1) && 3*w.cramped >= w.arrived
+	return w.Crowded() || w.Surrounded() || w.cramped >= min(suspicious, len(w.paths)/2+1) && 3*w.cramped >= w.arrived
 }
 
 // Crowded reports whether most paths find the home packed, so that they may well
 // meet no honest peer there.
 func (w *Walk) Crowded() bool {
-	return w.state == Crowded || w.plan.Quorum > 0 && (w.seenPacked || w.packed >= min(convincing, len(w.paths)/2+1) && 2*w.packed >= w.arrived)
+	paths := w.packed
+	if w.plan.Choosy {
+		paths = w.cramped
+	}
+	return w.state == Crowded || w.plan.Quorum > 0 && (w.seenPacked || paths >= min(convincing, len(w.paths)/2+1) && 2*paths >= w.arrived)
 }
 
 // survey takes what our own contacts say of the home, which needs no second opinion.
@@ -81,8 +88,9 @@ func (w *Walk) survey() {
 	w.seenPacked = packed >= convincing/2 && 2*packed >= inside
 }
 
-// rootsAreCramped reports whether the crowd reaches as far out as our own contacts.
-func (w *Walk) rootsAreCramped() bool {
+// Surrounded reports whether the crowd reaches as far out as our own contacts, so
+// that every path may be a liar's from its start.
+func (w *Walk) Surrounded() bool {
 	cramped := 0
 	for _, l := range w.self.leads {
 		if l.crowd >= Cramped {
@@ -90,6 +98,13 @@ func (w *Walk) rootsAreCramped() bool {
 		}
 	}
 	return w.plan.Quorum > 0 && 4*cramped > len(w.self.leads) && cramped >= convincing
+}
+
+// isUneasy reports whether none of our closest contacts stands alone, as in a
+// region with more than its share of Sybils.
+func (w *Walk) isUneasy() bool {
+	roots := w.self.leads
+	return len(roots) >= convincing && !slices.ContainsFunc(roots, func(l lead) bool { return l.crowd <= 1 })
 }
 
 // Alarmed reports whether the home may be crowded or have been so, in which case
@@ -103,7 +118,8 @@ func (w *Walk) Alarmed() bool {
 			}
 		}
 	}
-	return w.Crowded() || w.packed > suspicious && 3*w.packed >= w.arrived || warnings > suspicious && 3*warnings >= witnesses
+	return w.Crowded() || w.Surrounded() || w.cramped >= convincing && 2*w.cramped >= w.arrived ||
+		w.packed > suspicious && 3*w.packed >= w.arrived || warnings > suspicious && 3*warnings >= witnesses
 }
 
 // FromCaches reports whether most paths have ended at caches. Only then do those
@@ -111,8 +127,12 @@ func (w *Walk) Alarmed() bool {
 func (w *Walk) FromCaches() bool { return w.cached >= w.convincing() && 2*w.cached >= w.answered }
 
 // isHot reports whether waiting for the caches is the way to an answer.
+// It is not while half a quorum of holders do answer: then liars are crying it.
 func (w *Walk) isHot(home count) bool {
 	hot := w.hot()
+	if 2*home.holders >= w.plan.Quorum && !w.FromCaches() {
+		return false
+	}
 	return hot >= suspicious && w.FromCaches() || hot >= w.convincing() && 2*hot >= home.answered
 }
 

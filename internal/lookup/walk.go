@@ -34,6 +34,8 @@ type Plan struct {
 	// Wary has the walk wait for every path. Liars can name the target's
 	// neighbours at once, so they win any race that honest paths need more hops for.
 	Wary bool
+	// Choosy has it give up on a home that is only cramped, since there are others.
+	Choosy bool
 	// Quorum is how many holders in the home end the walk as soon as the doubt
 	// allows. Without them it hears out everyone in the home. Zero means neither.
 	Quorum int

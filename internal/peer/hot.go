@@ -27,7 +27,8 @@ const (
 	// The tiers around a key, in homes' worth of peers.
 	innerHomes, outerHomes = lookup.Ring, 128
 	// bare is the size of an answer that corrects a few versions, and sends no record.
-	bare = wire.EmptyAnswerSize + 4*wire.VersionSize
+	corrections = 4
+	bare        = wire.EmptyAnswerSize + corrections*wire.VersionSize
 	// hotKeys is how many keys are watched at once.
 	hotKeys = 8
 	// cachedPages bounds the pages read in search of one page of live records.
@@ -140,7 +141,12 @@ func (p *Peer) ration(q inquiry, get *wire.Get, point keyspace.Point, answer *wi
 	}
 	// A bare confirmation is no longer than a refusal.
 	if get.Limit > 0 && answer.Size() > bare && owed > time.Duration(p.tierOf(q.Position, point))*rationBurst {
+		// It still tells of news, or a flood would leave only replayers to be heard.
+		news := answer.Records[:min(len(answer.Records), corrections)]
 		answer = &wire.Answer{Hot: true}
+		for _, r := range news {
+			answer.Others = append(answer.Others, r.Version())
+		}
 	}
 	w.sent.Spend(p.now, min(time.Duration(wire.PingSize+answer.Size())*time.Second/rationRate, 4*rationBurst-owed))
 	return answer

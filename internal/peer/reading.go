@@ -90,7 +90,11 @@ func (p *Peer) visit(r *reading, home record.Home) {
 	}
 	v.ended = v.moved
 	r.visits = append(r.visits, v)
-	p.seek(&v.search, v.point, r.rigour)
+	if home == 0 {
+		p.seek(&v.search, v.point, r.rigour)
+	} else {
+		p.seek(&v.search, v.point, sampling)
+	}
 }
 
 func (p *Peer) weigh(r *reading, from *lookup.Candidate, asked *wire.Get, reply wire.Body) verdict {
@@ -115,7 +119,7 @@ func (p *Peer) review(r *reading, v *visit) {
 		return
 	}
 	switch {
-	case v.home == 0 && r.ladder == nil && (v.walk.Crowded() || v.over && v.walk.Alarmed()):
+	case v.home == 0 && r.ladder == nil && (v.walk.Crowded() || v.walk.Surrounded() || v.over && v.walk.Alarmed()):
 		r.ladder = ladder.NewReader(p.rand)
 	case v.home > 0 && !v.reported && (v.over || v.walk.Crowded()):
 		v.reported = true

@@ -217,7 +217,7 @@ func (o *offer) enough(margin float64) bool {
 			passed += others.add(h.Position, h.reachable(loss))
 		}
 	}
-	if o.at.Alarmed() {
+	if o.at.Alarmed() || o.at.Cramped() {
 		// The honest peers of a crowded home are there whether or not we heard of them.
 		passed = max(passed, reach.Share()*o.size*5/4-float64(min(signers.count, record.Quorum)))
 	}

@@ -63,15 +63,18 @@ type rigour struct {
 	// quorum is how many holders must answer for it to end early. Sybils alone
 	// seldom are so many in one home.
 	quorum int
+	choosy bool
 }
 
 var (
 	// answering is for a lookup or a publish.
-	answering = rigour{1e-5, 10}
+	answering = rigour{doubt: 1e-5, quorum: 10}
 	// caching is less, since to a reader a cache that errs is only one more liar.
-	caching = rigour{1e-3, 6}
+	caching = rigour{doubt: 1e-3, quorum: 6}
+	// sampling is for a home up the ladder, where two must be wrong at once.
+	sampling = rigour{doubt: 1e-3, quorum: 6, choosy: true}
 	// handingOn is least, since every other holder of a copy tends it too.
-	handingOn = rigour{0.1, 3}
+	handingOn = rigour{doubt: 0.1, quorum: 3}
 )
 
 // seek walks to the home at point.
@@ -79,7 +82,7 @@ func (p *Peer) seek(s *search, point keyspace.Point, r rigour) {
 	p.whenJoined(s.call, func() {
 		quorum := min(r.quorum, max(int(p.survey.size)*2/3, 1))
 		p.start(s, lookup.Plan{
-			Target: point, Doubt: r.doubt, Wary: p.young(), Quorum: quorum, Closest: quorum * 3 / 2, Usual: quorum, Near: p.survey.radius,
+			Target: point, Doubt: r.doubt, Wary: p.young(), Choosy: r.choosy, Quorum: quorum, Closest: quorum * 3 / 2, Usual: quorum, Near: p.survey.radius,
 			Resigned: s.stuck > 1, Holds: len(p.keeper.At(point)) > 0,
 		})
 	})
