@@ -1,0 +1,33 @@
+# Settling: when a lookup has heard enough
+
+All figures are simulated.
+
+## The problem
+A signature shows that a record was once true. It cannot show that there is no newer one, and a Sybil that replays an old
+version is quicker than the honest holders as often as not. So the first record cannot end a lookup. Nor can agreement, which
+Sybils have plenty of. Waiting for all of the closest 20 is safe, and nearly always waits out a dead or blocked peer.
+
+## The rule
+A lookup is settled when both hold:
+
+- The chance that all its [paths](paths.md) met liars is under one in 100,000.
+- Ten peers in the key's home have shown that they hold it, and they outnumber those who are missing there.
+
+Short of ten, it hears out the whole home, and squares the doubt. That is why not-found takes 940 ms where a record takes 263.
+The newest verified version wins, so one honest holder outweighs any number who replay.
+
+MEASURED
+
+## Claims are free
+Holders list versions, which are short, and send the records that fit. A version that was listed and not sent is asked for after
+the walk. At 50,000 peers 98% of walks were over in 800 ms, and yet the 99th percentile of lookups was twice that. I tuned the
+walk for some time before taking the behaviours away one by one:
+
+| | p50 | p99 | p99.9 ms | Packets |
+|---|---|---|---|---|
+| without `forge` | 382 | 730 | 1,009 | 74 |
+| with it, following up every claim (1b1d4d7) | 456 | 1,590 | 2,654 | 78 |
+| with it, ignoring an answer that claims and shows nothing (18dd3b3) | 403 | 909 | 2,121 | 76 |
+
+A liar can still send one true record beside its claim, and then stall. That costs the reader two waits, about 600 ms, and cannot
+be refused: it is also how a lone honest holder looks when a packet is lost.

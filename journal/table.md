@@ -1,0 +1,51 @@
+# Routing table: a secret point in every cell
+
+All figures are simulated.
+
+## The problem
+Kademlia keeps its oldest contacts and fills empty places with whoever comes first. Sybils never leave and always hurry. With
+20% of the IDs they held 28% of the tables of a network four minutes old, and 38% after twelve hours of churn. Every hop of every
+path is a draw from some table, so this share is raised to a power in everything else.
+
+## Options
+| | Commit | Sybils in tables: 4 minutes, 12 hours | Entries at 1,000 peers | Upkeep in long-day |
+|---|---|---|---|---|
+| Buckets of 20, oldest first | 63a9bfe | 28%, 38% | 129 | 256 B/s |
+| Cells with secret points | 6575b9e | 20%, 23% | 450 | 563 B/s |
+
+A cell's place goes to whoever stands nearest a point that only its owner knows, so an ID counts for the key space that it
+covers and nothing else. The same searches measure the network, since the gap to the nearest peer is a sample of its size that
+no attacker can aim at. The widest bucket has 256 cells, which saves about a hop; the price is the upkeep above, and some
+minutes of searching after each join.
+
+## What went wrong
+**Letting any peer that answers take a cell it is nearer for.** It is free, and looked safe since the point is secret. But whom
+we hear from is up to the Sybils: they all get tried, and the honest do not. Only a search fills a cell now.
+
+**Newcomers were captured in their first second.** Sybils name each other's closest at once, so they win any race against
+honest paths, which need another hop. A table filled by those winners was theirs for good. Searches for the table now wait for
+every path, and the first ones use every bootstrap peer. A newcomer whose bootstrap peers are all hostile, dead or blocked is
+still lost, and nothing it can see tells it so.
+
+**A table that looked healthy had stretches that were all Sybils.** The mean share was 19.9%, and one lookup in a grown
+promise-1k returned a stale record all the same: its asker's 21 contacts nearest the key were Sybils. Searches began at the
+contacts nearest the cell, so a few Sybils side by side filled the cells around them, and those the next. I had been watching the
+mean, which cannot show that. The longest run of Sybils in each of 800 grown tables:
+
+| Searches begin | 7 or less | 8 to 11 | 15 to 18 | over 30 | Upkeep while filling |
+|---|---|---|---|---|---|
+| at the nearest contacts (18dd3b3) | 787 | 9 | 3 | 1 | 1,924 B/s |
+| one there, the rest anywhere (ef508c5) | 799 | 0 | 0 | 0 | 2,547 B/s |
+
+**Measuring a crowd by the nearest twin.** To tell packed Sybils from honest peers, a contact first carried the distance to its
+own nearest neighbour. Sybils in pairs beat that. It now carries how many stand within one peer's share of it.
+
+## How fast to fill
+One search a second keeps a newcomer within what a home router can track, and takes six minutes at 1,000 peers. Until then
+paths are a hop longer. A network that small has too few addresses to trouble a router, so there it goes four times as fast:
+
+| promise-1k, grown by joins | p50, p99 ms | Packets a lookup |
+|---|---|---|
+| one search a second | 288, 660 | 50 |
+| four | 266, 580 | 38 |
+| started settled, to compare | 263, 553 | 35 |
