@@ -24,6 +24,9 @@ const (
 	// on they are searchGap apart at the least, since each takes a few more of a
 	// home router's entries. A network of under crowdsRouter peers cannot fill those.
 	hurried, searchGap, crowdsRouter = 48, time.Second, 2000
+	// maxSearches is how many may be out when the hurry is over, so that a slow
+	// network gets fewer of them and not more at once.
+	maxSearches = 3
 	// maxPings is how many contacts a tick checks at most.
 	maxPings = 32
 	// surprise is by what factor the number of neighbours must be off for the
@@ -40,7 +43,8 @@ type survey struct {
 	radius keyspace.Distance
 
 	timer timer
-	hurry int
+	// hurry counts the hurried searches that are left, and searches those that are out.
+	hurry, searches int
 	// again is the earliest time for measuring afresh, and backoff the wait after
 	// that: a crowd among our neighbours is a surprise that does not go away.
 	again   time.Time
@@ -66,8 +70,8 @@ func (p *Peer) checkTable() {
 
 // searchCells searches one cell that is due, and comes back for the next.
 func (p *Peer) searchCells() {
-	if p.strained() {
-		p.timers.set(&p.survey.timer, p.now.Add(searchGap))
+	if p.strained() || p.survey.hurry == 0 && p.survey.searches >= maxSearches {
+		p.timers.set(&p.survey.timer, p.now.Add(searchGap/4))
 		return
 	}
 	point, due := p.table.NextSearch()
@@ -81,7 +85,8 @@ func (p *Peer) searchCells() {
 		gap = searchGap / 4
 	}
 	p.timers.set(&p.survey.timer, p.now.Add(gap))
-	p.surveyPoint(point, func(bool) {})
+	p.survey.searches++
+	p.surveyPoint(point, func(bool) { p.survey.searches-- })
 }
 
 // surveyPoint finds the peer nearest to point, and tells done whether it did.
