@@ -16,7 +16,19 @@ A lookup is settled when both hold:
 Short of ten, it hears out the whole home, and squares the doubt. That is why not-found takes 940 ms where a record takes 263.
 The newest verified version wins, so one honest holder outweighs any number who replay.
 
-MEASURED
+promise-1k with 10 updates and 200 lookups a second, changing only `answering` in `internal/peer/search.go`:
+
+| Doubt | Holders | Missed, of 34,354 | Of those, stale | p50, p99 ms | Packets |
+|---|---|---|---|---|---|
+| 1e-2 | 1 | 10 | 4 | 182, 626 | 12 |
+| 1e-3 | 6 | 0 | 0 | 239, 617 | 21 |
+| 1e-5 | 1 | 0 | 0 | 204, 523 | 28 |
+| **1e-5** | **10** | 1 | 0 | 262, 560 | 35 |
+| 1e-5 | 16 | 0 | 0 | 332, 1,923 | 56 |
+
+More doubt is cheaper and no quicker at the 99th percentile, since fewer paths are fewer hedges. A run this short cannot tell
+the middle three rows apart by their errors. The ten holders are for what the doubt leaves out: an honest holder who missed the
+update, as after a partition. They cost 58 ms and 7 packets. Sixteen is more than many homes have alive and honest.
 
 ## Claims are free
 Holders list versions, which are short, and send the records that fit. A version that was listed and not sent is asked for after
