@@ -13,7 +13,7 @@ could be shown with a few peers, it also has a story test in `internal/peer` or 
 | 27, 43 | `false_saved` | In a burst of loss, one unanswered request passed for "unreachable". | The offer measures loss on the peers that its walk has just met, weighs each silence by it, and asks again. |
 | 89, 96 | `stale`, `false_saved` | Outages were noticed by a run of silences among replies. Sybils send most replies, and a small table never has such a run. A peer lost every honest contact and never tried one again. | Go by the share of neighbours that are gone, or of contacts that are silent at once. |
 | 32, 235 | `stale`, `lost` | In a small network one witness settled a lookup. Under 45% loss it was a Sybil. With that mended, lookups and catching up timed out instead. | It takes half of the peers. After a stuck walk or a broken round, requests are repeated, for as long as the repeats get answers. |
-| 353, 2013 | `lost` | The survivors of a local failure stand close together, so their leads were trusted too little to settle anything. | A walk that has heard most of the network, or is stuck for the third time with nobody left to ask, is settled. |
+| 353, 2013 | `lost` | The survivors of a local failure stand close together, so their leads were trusted too little to settle anything. | A walk that has heard most of the network, or is stuck for the third time with nobody left to ask, is settled. By then one holder is enough, or Sybils could stall it by never claiming the key. |
 | 320, 400, 558, 794, 798 | `lost` | The last peer to serve went back to joining, or to catching up with nobody. | It goes on serving. |
 | `small-side` | `stale` | On the small side of a partition four peers in five are Sybils. An update could end up with them alone. | When an outage ends, owners offer again what they saved during it. |
 | `small-side`, 3067 | `stale`, `false_saved` | There, too, Sybils take every cell that falls empty, and the table goes on leading to them after the healing. | A peer that finds the network twice as large as it thought joins afresh, through those who came back, and hurries to hand on the copies that it took. |

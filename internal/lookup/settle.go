@@ -224,7 +224,8 @@ func (w *Walk) heardAll() bool {
 	case p.Quorum == 0:
 		return witnesses > 0 && p.Radius == keyspace.Everywhere
 	case p.Resigned && (p.Size < maxRoots || len(w.self.leads) < maxRoots && !p.Wary):
-		return witnessed || p.Holds && unready == 0
+		// By now those who do not speak for the key may be Sybils who never will.
+		return witnessed || w.Holders() > 0 || p.Holds && unready == 0
 	}
 	return witnessed && float64(2*answered+1) >= p.Size
 }
