@@ -53,7 +53,7 @@ The seeds are in `testdata/unsolved`. The checker still calls each a violation.
   network in which its other contacts have died. It keeps trying those contacts, so it gets out when one answers. On the
   30% side of a partition this befalls one newcomer in ten, by arithmetic. The first draft of `long-partition` showed it as
   2 `false_saved`, which is why newcomers publish no new keys there. Bootstrap peers that are known to be honest prevent it.
-- **An update on the small side that only Sybils took,** if its owner leaves before the healing. No seed has shown this yet.
+- **An update that only Sybils took** (347), if its owner leaves before the outage ends, or the outage is too short to notice.
 - **Every holder of an update dies, and its owner lives** (1208). The checker counts a renewing owner's record as a copy. To
   act within 60 s, every owner would have to poll every key each minute, which is the flood that repair exists to avoid.
 - **A version that was seen but never saved is destroyed** (2061). Those who saw it may not go back to the saved one. To
