@@ -24,7 +24,6 @@ import (
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/portmap"
-	"github.com/lanternway/lanternway/internal/udp"
 )
 
 // Config is what a Driver starts with.
@@ -33,19 +32,30 @@ type Config struct {
 	Identity  files.Identity
 	Bootstrap []files.Contact
 	// Socket and Disk are the Driver's to close, if Start succeeds.
-	Socket *udp.Socket
+	Socket Socket
 	Disk   Disk
 	// Saved is what Disk held when it was opened.
-	Saved       []peer.Entry
+	Saved []peer.Entry
+	// Settled, if set, takes the place of Saved and of joining. It is for benchmarks.
+	Settled     *peer.Surroundings
 	ClockOffset time.Duration
 	UploadCap   int
 	Home        Home
 	Logger      *slog.Logger
 }
 
+// A Socket is a udp.Socket, or a benchmark's that delays and loses datagrams.
+type Socket interface {
+	Addr() netip.AddrPort
+	Local() []netip.AddrPort
+	Serve(receive func(from netip.AddrPort, datagram []byte))
+	Send(datagrams []peer.Datagram) (failed int)
+	Close() error
+}
+
 // A Driver is a running peer. It is safe for concurrent use.
 type Driver struct {
-	socket *udp.Socket
+	socket Socket
 	disk   Disk
 	offset time.Duration
 	home   Home
@@ -82,7 +92,9 @@ func Start(cfg Config) (_ *Driver, err error) {
 		Bootstrap: literal, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 	}
 	rand.Read(core.Seed[:])
-	if d.core, err = peer.New(d.Now(), core, slices.Values(cfg.Saved)); err != nil {
+	if cfg.Settled != nil {
+		d.core = peer.NewSettled(d.Now(), core, *cfg.Settled)
+	} else if d.core, err = peer.New(d.Now(), core, slices.Values(cfg.Saved)); err != nil {
 		return nil, err
 	}
 
@@ -104,7 +116,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 // Now returns the time by the peer's clock.
 func (d *Driver) Now() time.Time { return time.Now().Add(d.offset) }
 
-// Inspect calls read, which must be quick and change nothing, with the core.
+// Inspect calls read, which must be quick and cause no output, with the core.
 func (d *Driver) Inspect(read func(p *peer.Peer, now time.Time)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

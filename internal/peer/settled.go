@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -53,6 +55,14 @@ func NewSettled(now time.Time, cfg Config, s Surroundings) *Peer {
 	}
 	p.joining.joined, p.joining.saved = true, p.table.Len()
 	return p
+}
+
+// Estrange makes every peer a stranger again, so that a small network costs what
+// a large one does. It forgets the puzzle's verdicts, and takes a new keyring for
+// the same secret.
+func (p *Peer) Estrange(keys identity.Keyring) {
+	p.keys, p.codec = keys, wire.NewCodec(p.network, keys)
+	p.worked = recent.New[identity.Key, work](checkedWork)
 }
 
 func (p *Peer) settleTable(s Surroundings) {
