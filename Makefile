@@ -27,7 +27,7 @@ SEEDS ?= 1000
 SCENARIOS ?= $(filter-out world,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release screenshots soak scenarios bench lint fmt fuzz packages help
+.PHONY: build test release screenshots soak scenarios bench peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -35,6 +35,7 @@ build: ## build the programs into bin/
 test: packages lint $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector
 	go test -race -timeout 15m ./...
 	$(if $(UNRACED),go test -timeout 15m $(UNRACED))
+	go test -C bench ./report
 	packaging/test
 
 release: ## build static binaries for each system, and Debian packages, into dist/
@@ -58,11 +59,15 @@ scenarios: build ## simulate the long SCENARIOS (default: all but world), with r
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway
 
+peers: ## compare with libp2p and Mainline on Linux, in about an hour; bench/README.md has the method
+	@bench/run
+
 lint: $(LINT) ## check formatting and go.mod, then vet and golangci-lint
 	$(LINT) fmt --diff
 	go mod tidy -diff
 	go vet ./...
 	$(LINT) run
+	cd bench && GOOS=linux ../$(LINT) run
 
 fmt: $(LINT) ## format the code
 	$(LINT) fmt
