@@ -104,9 +104,9 @@ func Start(cfg Config) (_ *Driver, err error) {
 	d.wake()
 	d.workers.Go(func() { d.socket.Serve(d.receive) })
 	d.workers.Go(func() { d.write(ctx) })
-	d.workers.Go(func() {
-		d.watch(ctx, mdns.Config{Network: cfg.Rules.ID(), Key: core.Self.Key, Listen: d.socket.Addr(), Found: d.meet})
-	})
+	// No worker may refer to cfg, which would keep all that was saved in memory twice.
+	lan := mdns.Config{Network: cfg.Rules.ID(), Key: core.Self.Key, Listen: d.socket.Addr(), Found: d.meet}
+	d.workers.Go(func() { d.watch(ctx, lan) })
 	if len(named) > 0 {
 		d.workers.Go(func() { d.resolve(ctx, literal, named) })
 	}
