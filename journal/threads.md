@@ -17,3 +17,17 @@ the runtime alone, since that belongs to the program around it.
 
 **Cost.** The API and the protocol share a core, so a node cannot serve more than one core's worth. That is far more than a
 peer's share of the network's load. Writes to disk still run beside both, since a system call does not hold the core.
+
+## How soon it collects garbage
+
+`GOGC=N make bench`, real processes on 6 cores, in turn. Other work loaded the machine, so the CPU figures are rough.
+
+| GOGC | Lookups per CPU-second | Private MiB with 1,850 records | Under a flood |
+|---|---|---|---|
+| 100, Go's default | 393, 354, 308, 316 | 7.9, 7.9 | 10.0, 9.7 |
+| 50 | 367, 275, 278, 272 | 6.2, 6.3 | 8.0, 7.9 |
+| 25 | 334, 338 | 6.2, 6.1 | 7.5, 7.5 |
+
+I first took 50 for every node. But an eighth fewer lookups is too much to pay for 1.7 MiB, so `lanternway node` takes it only
+while its live heap is above 4 MiB, and never if `GOGC` is set. A soft limit was not tried, since no one limit suits both a
+plain node and an archivist.

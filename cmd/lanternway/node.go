@@ -10,6 +10,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -88,7 +90,7 @@ func (o *nodeOptions) run(ctx context.Context) (err error) {
 		}
 		return err
 	}
-	slim()
+	slim(ctx)
 	server.Open(doors(node))
 	log.Info("started", "network", node.Network().Name, "peer", node.Key(), "listen", node.Addr(), "api", server.URL(), "data", o.config.Dir)
 
@@ -142,11 +144,32 @@ func (o *nodeOptions) start(ctx context.Context, log *slog.Logger) (*lanternway.
 
 // slim fits the runtime to a node that has minted. The protocol runs one step
 // at a time, and each further thread costs memory and spins when it wakes.
-func slim() {
+func slim(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
 	}
+	if os.Getenv("GOGC") == "" {
+		go paceCollector(ctx)
+	}
 	debug.FreeOSMemory()
+}
+
+// paceCollector has garbage collected sooner while the heap is large. On a small
+// one, that costs a tenth of the processor time and saves too little.
+func paceCollector(ctx context.Context) {
+	const large, period = 4 << 20, 10 * time.Second
+	for live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}; ; {
+		if metrics.Read(live); live[0].Value.Uint64() > large {
+			debug.SetGCPercent(50)
+		} else {
+			debug.SetGCPercent(100)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(period):
+		}
+	}
 }
 
 func parseContacts(texts []string) (contacts []lanternway.Contact, err error) {
