@@ -106,6 +106,7 @@ func (p *Peer) conclude(r *reading, err error) {
 		p.tell(r, Result{Err: err})
 		return
 	}
+	p.updateOwn(r.tally)
 	page, next := r.tally.Page(p.now)
 	p.mark(r.tally.Newest(), func(err error) {
 		if now, _ := r.tally.Page(p.now); err == nil && !slices.Equal(now, page) {
@@ -124,6 +125,19 @@ func (p *Peer) conclude(r *reading, err error) {
 		}
 		p.tell(r, result)
 	})
+}
+
+// updateOwn replaces a record of our own with the version that we signed last.
+// That may not have reached the holders yet, and theirs can no longer be returned.
+func (p *Peer) updateOwn(tally *lookup.Tally) {
+	for _, held := range tally.Newest() {
+		if held.Owner() != p.self.Key {
+			continue
+		}
+		if o, ok := p.owned.byPlace.Get(placeOf(held.Key().Point(p.network, 0), held.Key())); ok && !o.record.IsZero() {
+			tally.Know(o.record)
+		}
+	}
 }
 
 func (p *Peer) tell(r *reading, result Result) {

@@ -66,6 +66,21 @@ func TestUpdatesAndWithdrawalsReplace(t *testing.T) {
 	reader.expect(content(0))
 }
 
+func TestAnOwnerFindsItsUpdateBeforeTheHoldersHaveIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 100)
+	owner := w.farthest(content(0))[0]
+	old, own := owner.save(provide(0)), owner.ownedUnder(content(0))
+	for owner.Publish(w.now, provide(0)); own.record == old; {
+		owner.drain()
+		w.step()
+	}
+	w.cut(func(a, b *node) bool { return a == owner || b == owner })
+	w.run(200 * time.Millisecond)
+	w.cut(func(*node, *node) bool { return false })
+	owner.expect(content(0), own.record)
+}
+
 func TestRecordsExpireUnlessRenewed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)
