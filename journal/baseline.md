@@ -29,11 +29,11 @@ counts as waiting for ever.
 | short-lives | 99.96% | 2,069, 4,810 | 69 | 100% | 23 false_saved, 5 stale |
 | spam | 26.5% | never | 91 | 92.4% | 1,950 lost |
 | last-signer | 98.4%, and 90.3% for its targets | 3,620, never | 81 | 99.6% | 8 lost, 1 false_saved |
+| homes | 8.2% | never | 120 | 99.7% | 48,677 lost, 22 false_saved |
 | long-day | 59.9% | 4,860, never | 77 | 100% | 1,343 false_saved, 123 stale, 11 lost |
 
 Not one passes. Where Sybils `forge`, that alone explains most of the misses. In long-day they do not: there nothing repairs a
 record whose owner has left, and the Sybils' share of tables grows to 38%.
 
-Not yet run to the end as written: homes, promise-50k, hot-key and the three eclipses. In the first two, Sybils outvote the truth
-about peers' addresses, and the renewals that follow swamp the simulator (see [the simulator](simulator.md)). In smaller networks
-a tight eclipse left no lookup of its target alive, and a region 2%.
+Not yet run to the end as written: promise-50k, hot-key and the three eclipses. In promise-50k, Sybils outvote the truth about
+peers' addresses, and the renewals that follow swamp [the simulator](simulator.md).
