@@ -30,7 +30,7 @@ const strongest = scenario.Shadow
 
 var tactics = map[string]*tactic{
 	scenario.Blend:    {layout: site.blend, density: 2},
-	scenario.Shadow:   {layout: site.shadow, density: 3},
+	scenario.Shadow:   {layout: site.shadow, density: 0.8},
 	scenario.Scatter:  {layout: site.shadow, density: math.SmallestNonzeroFloat32},
 	scenario.Ladder:   {layout: site.climb, density: 7, plants: true, dress: cry(wire.Packed)},
 	scenario.Trap:     {layout: site.trap, density: 3, plants: true},
