@@ -73,9 +73,7 @@ func (k *key) judgeRecords(n *network, all owners, l *lookup) {
 // signers, and that of an owner who renews. If only attackers signed, nothing is known to have been destroyed.
 func (v *version) allCopiesGone(n *network, during history.Call) bool {
 	return slices.ContainsFunc(v.Signers, func(id history.PeerID) bool { return n.peer(id).honest }) &&
-		!slices.ContainsFunc(v.Signers, func(id history.PeerID) bool {
-			return n.peer(id).holds(v.Call, during.Start, during.End) && !n.peer(id).catchingUp(during.Start)
-		}) &&
+		!v.signerUp(n, during.Start, during.End) &&
 		(!v.Renew || !n.peer(v.Peer).holds(v.Call, during.Start, during.End))
 }
 

@@ -70,12 +70,6 @@ func (p *peer) servingThroughout(start, end time.Duration) bool {
 	return slices.ContainsFunc(p.serving, func(s span) bool { return s.covers(start, end) })
 }
 
-// catchingUp reports whether p has just come back, and does not serve yet. It is promised to keep quiet until it has
-// caught up, so it still counts as down, but for no longer than the grace.
-func (p *peer) catchingUp(t time.Duration) bool {
-	return !p.awakeThroughout(t-grace, t) && !p.servingThroughout(t, t)
-}
-
 // awakeUntil returns when p was next stopped or paused, from t on.
 func (p *peer) awakeUntil(t time.Duration) time.Duration {
 	for _, s := range p.awake {

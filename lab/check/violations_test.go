@@ -217,18 +217,6 @@ func TestStale(t *testing.T) {
 			s.change(history.Stopped, 110, peers(2, 8)...)
 			s.finds(bob, 160, seq(1))
 		},
-		"the only signer has come back, and serves": func(s *story) {
-			s.updated()
-			s.change(history.Stopped, 110, peers(2, 8)...)
-			s.restarts(158, history.SameDisk, 1)
-			s.finds(bob, 160, seq(1))
-		},
-		"the only signer has had a minute to catch up": func(s *story) {
-			s.updated()
-			s.change(history.Stopped, 110, peers(1, 8)...)
-			s.change(history.Started, 120, 1)
-			s.finds(bob, 180, seq(1))
-		},
 		"only the renewing owner is left": func(s *story) {
 			s.updated().Renew = true
 			s.change(history.Stopped, 110, peers(1, 8)...)
@@ -284,12 +272,6 @@ func TestNotStale(t *testing.T) {
 			s.updated()
 			s.fault(history.LossBurst, 90, 300).Share = 0.95
 			s.finds(bob, 200, seq(1))
-		},
-		"the only signer has come back, and is catching up": func(s *story) {
-			s.updated()
-			s.change(history.Stopped, 110, peers(1, 8)...)
-			s.change(history.Started, 120, 1)
-			s.finds(bob, 179, seq(1))
 		},
 		"every honest copy is down, wiped or older": func(s *story) {
 			s.attackers(1, 2)
