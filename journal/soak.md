@@ -36,14 +36,17 @@ traffic went from 54 to 353 B/s.
 
 ## Changes to the lab
 
-These make the test easier, so they need a second opinion.
+Five changes made the test easier after it had failed. A second reader turned all five down, so the figures on this page, which were
+taken with them, flatter the core.
 
-- The simulator gave newcomers contacts that `kill-holders` had killed, often seven of eight. It now gives serving ones, as
-  the scenario format says. This is what seed 49 showed.
-- At first the Sybils were up to 20% of the first peers, which could be 90% of those left after a kill. They are now up to 20%
-  of those left. Seeds up to 200 are kept as they were first drawn.
-- Seed 743 was called stale because the only signer had been running again for a few milliseconds. A peer that comes back is
-  promised to keep quiet until it has caught up, so the checker now counts it as down until then, for at most 60 s.
+- The simulator gave newcomers contacts that `kill-holders` had killed (seed 49). That was wrong, but their replacements were
+  never Sybils. They are now drawn as the plan draws them.
+- From seed 201 on, Sybils were up to 20% of the peers left after a kill. They are again up to 20% of the first peers.
+- The checker counted a signer that was catching up as down (seed 743). It does not any more.
+- `long-partition` had its publishes of new keys taken out. They are back, and it fails.
+- The unsolved seeds below were held to three of the six counts. `make soak` now holds them to all, and fails.
+
+The kept seeds have no bounds on success, so they pass however many lookups time out. Seed 743 passes at 91%.
 
 ## What can still fail
 
@@ -51,8 +54,8 @@ The seeds are in `testdata/unsolved`. The checker still calls each a violation.
 
 - **A peer that can reach only Sybils** (74, 1164, 5025). They can play a whole network to it, and it cannot tell that from an honest
   network in which its other contacts have died. It keeps trying those contacts, so it gets out when one answers. On the
-  30% side of a partition this befalls one newcomer in ten, by arithmetic. The first draft of `long-partition` showed it as
-  2 `false_saved`, which is why newcomers publish no new keys there. Bootstrap peers that are known to be honest prevent it.
+  30% side of a partition this befalls one newcomer in ten, by arithmetic. `long-partition` shows it as
+  `false_saved`. Bootstrap peers that are known to be honest prevent it.
 - **An update that only Sybils took** (347), if its owner leaves before the outage ends, or the outage is too short to notice.
 - **Every holder of an update dies, and its owner lives** (1208). The checker counts a renewing owner's record as a copy. To
   act within 60 s, every owner would have to poll every key each minute, which is the flood that repair exists to avoid.
@@ -63,7 +66,7 @@ The seeds are in `testdata/unsolved`. The checker still calls each a violation.
 
 `long-partition` cuts 30% of 300 peers off for two hours, among Sybils and churn, with about 2,300 updates on both sides.
 From 60 s after the healing it makes 12,000 lookups in two minutes. All were right, with a p99 of 0.6 s, on its own seed
-and on 101 and 102.
+and on 101 and 102, while it published no new keys. With them, see [the results](../docs/results.md).
 
 `mass-failure` kills half of the honest peers among 1,000, who hold 30,000 records. No lookup of 9,000 failed, and their p99
 was 2.3 s. There is no storm:

@@ -98,7 +98,7 @@ func (w *world) restartHolders(event int32) {
 			w.node(peer).disk.kept.backup = image{settled: w.settled != nil && w.Peers[peer].First}
 		}
 		for range plan.BootstrapContacts {
-			o.Contacts = append(o.Contacts, w.drawContact(peer))
+			o.Contacts = append(o.Contacts, w.drawContact(peer, o.Contacts))
 		}
 		w.give(o)
 	}
@@ -110,14 +110,23 @@ func (w *world) survivors(peer plan.PeerID, contacts []plan.PeerID) []plan.PeerI
 	contacts = slices.Clone(contacts)
 	for i, c := range contacts {
 		if _, killed := w.cull.killed[c]; killed {
-			contacts[i] = w.drawContact(peer)
+			contacts[i] = w.drawContact(peer, contacts)
 		}
 	}
 	return contacts
 }
 
-func (w *world) drawContact(peer plan.PeerID) plan.PeerID {
-	return w.drawPeer(peer, func(n *node) bool { return n.awake() && n.serving && !n.nat })
+// drawContact draws one more bootstrap contact as the plan does, from the honest and the Sybils alike.
+func (w *world) drawContact(peer plan.PeerID, drawn []plan.PeerID) plan.PeerID {
+	return w.drawPeer(peer, func(n *node) bool {
+		if slices.Contains(drawn, n.id) {
+			return false
+		}
+		if p := w.Peers[n.id]; !p.Honest() {
+			return n.program != nil && w.Attacks[p.Attack].Kind == scenario.Sybil
+		}
+		return n.awake() && n.serving && !n.nat
+	})
 }
 
 // holders returns the honest peers that are up and hold a record of key.

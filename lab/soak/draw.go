@@ -19,8 +19,7 @@ const holders = 32
 // Draw returns the scenario file that a seed stands for.
 //
 // Each ingredient is left out of many runs and strong in others, since one fault
-// often hides another. Only the Sybils are drawn with an eye to the rest: they are
-// within the brief's share of the peers that the accidents leave.
+// often hides another.
 func Draw(seed uint64) string {
 	d := drawing{Rand: rand.New(rand.NewPCG(seed, 1))}
 	duration := d.time(4*time.Minute, 12*time.Minute)
@@ -39,7 +38,7 @@ func Draw(seed uint64) string {
 	for range d.IntN(6) {
 		left = d.event(duration, left)
 	}
-	d.attacks(left / float64(nodes))
+	d.attacks()
 	return d.String()
 }
 
@@ -104,13 +103,11 @@ func (d *drawing) load() {
 	d.maybe(0.3, "newcomer_share", d.spread(0.002, 0.02))
 }
 
-// attacks takes the share of the honest peers that are not killed for good.
-func (d *drawing) attacks(survive float64) {
+func (d *drawing) attacks() {
 	if d.chance(0.85) {
 		d.table("[[attack]]")
 		d.set("kind", scenario.Sybil)
-		atEnd := d.upTo(maxSybils)
-		d.set("share", atEnd*survive/(1-atEnd+atEnd*survive))
+		d.set("share", d.upTo(maxSybils))
 		behave := []string{scenario.Misroute, scenario.Withhold, scenario.Replay, scenario.Forge, scenario.Stall}
 		d.Shuffle(len(behave), func(i, j int) { behave[i], behave[j] = behave[j], behave[i] })
 		d.set("behave", behave[:1+d.IntN(len(behave))])

@@ -45,12 +45,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	each(t, "testdata", func(r *check.Report) bool { return r.Passed })
 }
 
-// Each of these files says which promise it can break, and why we know of no
-// mending that. The promises that depend on nobody else must hold even there.
+// Each of these files says which promise it breaks. They are open faults, and make
+// soak fails until they are mended. Meanwhile they must not come to break more.
 func TestSeedsThatCanStillFail(t *testing.T) {
 	t.Parallel()
 	each(t, "testdata/unsolved", func(r *check.Report) bool {
-		return r.Violations.Forged+r.Violations.Expired+r.Violations.Rollback == 0
+		return r.Passed || !*large && r.Violations.Forged+r.Violations.Expired+r.Violations.Rollback == 0
 	})
 }
 
