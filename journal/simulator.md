@@ -51,6 +51,7 @@ promise-1k, started settled and grown by joins:
 
 They agree within 3% without attackers. With them they do not: Kademlia's table admits whoever comes first, Sybils hurry, and a
 settled table has seen no hurrying. A settled start flatters such a table, so compare the two again whenever the table changes.
+With [the table of cells](table.md) they agree within 9% in p50, p99 and packets, on three seeds.
 A grown network also spends more on upkeep in its first minutes, 421 against 238 B/s.
 
 An oracle cannot say where a record ends up when eclipse IDs surround it, or whether it is saved at all. Those records are really
@@ -61,7 +62,7 @@ published, just before the warm-up.
 | Run | Packets | Wall | Peak memory |
 |---|---|---|---|
 | promise-50k as written, hardened core | 137 million | 3 min | 17.6 GiB |
-| long-day | 113 million | 4 min | 1.0 GiB |
+| long-day, textbook core | 113 million | 4 min | 1.0 GiB |
 | promise-50k, Sybils that withhold, replay and stall | 53 million | 2 min | 14.4 GiB |
 | a fifth of world, the same Sybils, `GOMEMLIMIT=24GiB` | 168 million | 9 min | 23.9 GiB, 16.6 of it live |
 | promise-50k as written, `GOMEMLIMIT=24GiB` | | stopped after 10 min, at 8.5 of its 10 | 23 GiB |
