@@ -31,10 +31,6 @@ type Copy struct {
 	Tended bool
 	// Source stands for the network that first sent it.
 	Source uint32
-	// Due is when to republish it, in Unix milliseconds, or 0 if that is yet to be
-	// chosen. Outranked says that K peers were closer the last time.
-	Due       int64
-	Outranked bool
 
 	owner  record.Tag
 	digest uint64
@@ -124,22 +120,6 @@ func (k *Keeper) Expire(now time.Time) (gone []Copy) {
 
 // All yields every copy, in order of point.
 func (k *Keeper) All() iter.Seq[Copy] { return slices.Values(k.copies) }
-
-// Edit yields every copy, for the caller to set when it is due.
-func (k *Keeper) Edit() iter.Seq[*Copy] {
-	return func(yield func(*Copy) bool) {
-		for i := 0; i < len(k.copies) && yield(&k.copies[i]); i++ {
-		}
-	}
-}
-
-// Find returns the copy that is held in c's place, or nil.
-func (k *Keeper) Find(c Copy) *Copy {
-	if i, found := slices.BinarySearchFunc(k.copies, c, compare); found {
-		return &k.copies[i]
-	}
-	return nil
-}
 
 // Lifted yields the copies that are held for a salted home.
 func (k *Keeper) Lifted() iter.Seq[Copy] {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -37,6 +38,28 @@ func TestAFloodIsShedAndOthersAreStillServed(t *testing.T) {
 				t.Errorf("it shed %d requests, made %d checks, and went from %d timers to %d", shed, checks, timers, len(target.timers))
 			}
 		})
+	}
+}
+
+func TestANeighbourThatClaimsToLackEverythingGetsOnlyItsAllowance(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	for i := range 50 {
+		w.nodes[1].save(provide(i))
+	}
+	target, s, pulled := w.nodes[2], w.stranger(), 0
+	for range 100 {
+		reply, _ := s.ask(target, &wire.Pull{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}}).(*wire.Pulled)
+		for i := 0; reply != nil && i < len(reply.Copies); i++ {
+			pulled += len(reply.Copies[i].Record.Signed())
+		}
+	}
+	if pulled == 0 || pulled > minAllowance*5/4 {
+		t.Errorf("it pulled %d bytes", pulled)
+	}
+	newcomer := w.add().start()
+	if w.run(20 * time.Second); newcomer.keeper.Bytes() < target.keeper.Bytes() {
+		t.Error("an honest newcomer went short")
 	}
 }
 

@@ -79,7 +79,7 @@ func (p *Peer) welcome(c wire.Contact) {
 	p.askAround(c)
 	p.saveNewPeers()
 	if p.repairing.caughtUp {
-		p.handOver(c)
+		p.reconcileSoon(c)
 		p.checkSize()
 	}
 }

@@ -119,6 +119,7 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	p.survey.timer.fire, p.tending.timer.fire = p.searchCells, p.tendNext
 	p.backlog.timer.fire = p.publishNext
 	p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
+	p.repairing.partners = recent.New[identity.Key, partner](remembered)
 	p.link.heard = now
 	p.setLocal(cfg.Local)
 	p.pulse()

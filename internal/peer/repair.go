@@ -4,123 +4,275 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/lookup"
+	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/recent"
+	"github.com/lanternway/lanternway/internal/repair"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// Repair is as in section 2.5 of the Kademlia paper. Each holder republishes
-// each record once an hour, unless it was sent it within the hour, and the closest
-// holder hands a newcomer its share.
 const (
-	republishPeriod = time.Hour
-	// maxRepublished bounds the walks that one tick starts.
-	maxRepublished = 4
+	// maxSessions bounds the neighbours being reconciled with, and maxQueued
+	// those waiting their turn.
+	maxSessions, maxQueued = 4, 32
+	// rest is how long a neighbour is passed over after it differed and had
+	// nothing for us, twice in a row. Once, it may only have been behind.
+	rest = 5 * time.Minute
+	// remembered is how many neighbours' accounts are kept.
+	remembered = 512
+
+	// All neighbours together may pull our whole store this many times in
+	// allowancePeriod. Churn needs about one.
+	allowance, allowancePeriod = 6, 3 * time.Hour
+	minAllowance               = 16 << 10
+
+	// witnesses is how many neighbours a peer catches up with, if they have.
+	witnesses = 10
+	// maxRounds bounds the rounds of catching up that end for want of time.
+	maxRounds = 4
 )
 
-// repairing is the state of keeping our records alive.
+// repairing is the state of keeping our records in line with our neighbours'.
 type repairing struct {
 	// radius is how far from the peer it holds records: a home's radius, or
 	// further where peers are so few that it is among a key's closest K.
 	radius   keyspace.Distance
+	sessions int
+	queue    []queuedSession
+	partners recent.Map[identity.Key, partner]
+
 	caughtUp bool
+	// round is the round of catching up that counts, or nil.
+	round *round
+}
+
+type queuedSession struct {
+	with wire.Contact
+	done func(repair.Outcome)
+}
+
+type partner struct {
+	pulled  limit.Debt
+	resting time.Time
+	barren  bool // the last session was
+}
+
+// A round is one try at catching up.
+type round struct {
+	number                 int
+	size, ended            int
+	whole, vouched, cutOff int
 }
 
 func (p *Peer) ball() keeper.Ball {
 	return keeper.Ball{Centre: p.self.Position, Radius: p.repairing.radius}
 }
 
-// fallBehind stops the peer from speaking for any key until it has met its neighbours.
-func (p *Peer) fallBehind() { p.repairing.caughtUp = false }
-
-// catchUp has nothing to ask for, since records come unasked.
-func (p *Peer) catchUp() { p.repairing.caughtUp = p.joining.joined && p.standing.reachable }
-
-func (p *Peer) checkRecords() {
-	if p.catchUp(); !p.repairing.caughtUp {
-		return
-	}
-	var due []keeper.Copy
-	for c := range p.keeper.Edit() {
-		switch {
-		case c.Due == 0:
-			// It came from the disk, and the key stands in for when it was last sent.
-			c.Due = p.nextTurn().Add(-time.Duration(c.Point % keyspace.Point(republishPeriod))).UnixMilli()
-		case c.Due <= p.now.UnixMilli() && len(due) < maxRepublished:
-			c.Due = p.now.Add(republishPeriod).UnixMilli()
-			if !c.Outranked && c.Record.Keep().After(p.now) && p.closerThan(p.self.Position, c.Point) < keyspace.K {
-				due = append(due, *c)
-			}
-		}
-	}
-	for _, c := range due {
-		p.republish(c)
-	}
-	p.checkCopies()
-}
-
-// nextTurn returns the peer's first hourly turn that is over an hour from now.
-// Holders' turns are spread over the hour, so one goes first and spares the others.
-func (p *Peer) nextTurn() time.Time {
-	return p.now.Add(republishPeriod + time.Duration(p.rand.Int64N(int64(republishPeriod))))
-}
-
-// wasSent notes that someone has stored c here, and so with the other holders too.
-func (p *Peer) wasSent(c keeper.Copy) {
-	held := p.keeper.Find(c)
-	held.Due, held.Outranked = p.nextTurn().UnixMilli(), false
-}
-
-// closerThan counts the contacts that are closer to point than position is, up to K.
-func (p *Peer) closerThan(position, point keyspace.Point) (n int) {
-	for c := range p.table.Outward(point) {
-		if n == keyspace.K || point.To(c.Position) >= point.To(position) {
+// partners returns the peers that share most keys with us.
+func (p *Peer) partners() (partners []wire.Contact) {
+	for c := range p.table.Outward(p.self.Position) {
+		if !p.ball().Has(c.Position) {
 			break
 		}
-		n++
+		partners = append(partners, *c)
 	}
-	return n
+	return partners
 }
 
-// republish looks up the K closest peers, and stores c with them. A holder that
-// is not one of them will not be sent c again, so it stops, or each of those would
-// republish every hour. The paper leaves them to it.
-func (p *Peer) republish(c keeper.Copy) {
-	find := &wire.Find{Point: c.Point, Want: 8}
-	s := &search{question: func(*lookup.Candidate) wire.Request { return find }}
-	s.heard = func(_ *lookup.Candidate, _ wire.Request, reply wire.Body) verdict {
-		if found, ok := reply.(*wire.Found); ok {
-			return verdict{lookup.Routed, lookup.Report{Home: found.Home}, found.Leads[:min(len(found.Leads), find.Want)]}
+func (p *Peer) checkRecords() {
+	switch r := &p.repairing; {
+	case !p.standing.reachable:
+	case !r.caughtUp:
+		p.catchUp()
+	default:
+		for _, c := range p.sample(p.partners(), 4) {
+			if p.reconcileSoon(c) {
+				break
+			}
 		}
-		return verdict{outcome: lookup.Lied}
+		p.checkCopies()
 	}
-	s.ended = func() { p.end(s.call, Result{}) }
-	s.call = p.newCall(wire.ForRepair, LookupTime, func(Result) {
-		closest := slices.DeleteFunc(s.walk.Closest(), func(h *lookup.Candidate) bool { return !h.Outcome.Answered() })
-		closest = closest[:min(len(closest), keyspace.K)]
-		for _, h := range closest {
-			p.ask(&s.call.errand, h.Contact, &wire.Store{Record: c.Record, Home: c.Home}, ignore)
+}
+
+// reconcileSoon queues a session, and reports whether c was due one.
+func (p *Peer) reconcileSoon(c wire.Contact) bool {
+	r := &p.repairing
+	account, _ := r.partners.Get(c.Key)
+	if p.now.Before(account.resting) || len(r.queue) >= maxQueued || p.self.Position.To(c.Position)/2 > r.radius ||
+		slices.ContainsFunc(r.queue, func(q queuedSession) bool { return q.with.Key == c.Key }) {
+		return false
+	}
+	r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {
+		account, known := r.partners.Get(c.Key)
+		barren := o.Differed && o.News == 0
+		if barren && account.barren {
+			account.resting = p.now.Add(p.jitter(rest))
 		}
-		if held := p.keeper.Find(c); held != nil && len(closest) == keyspace.K {
-			held.Outranked = c.Point.Compare(closest[keyspace.K-1].Contact.Position, p.self.Position) < 0
+		if account.barren = barren; known || barren {
+			r.partners.Put(c.Key, account)
 		}
-	})
-	p.start(s, lookup.Plan{Target: c.Point, Doubt: handingOn.doubt, Closest: keyspace.K, Roots: func(n int) []wire.Lead {
-		return p.table.Leads(c.Point, 0, max(n, keyspace.K))
 	}})
+	p.startSessions()
+	return true
 }
 
-// handOver gives a new neighbour the records that it is among the K closest to,
-// if no other peer is closer to them than we are.
-func (p *Peer) handOver(to wire.Contact) {
-	for c := range p.keeper.All() {
-		newcomer := 0
-		if c.Point.Compare(to.Position, p.self.Position) < 0 {
-			newcomer = 1
+func (p *Peer) startSessions() {
+	for r := &p.repairing; r.sessions < maxSessions && len(r.queue) > 0; {
+		next := r.queue[0]
+		r.queue, r.sessions = slices.Delete(r.queue, 0, 1), r.sessions+1
+		view := keeper.View{Keeper: p.keeper, Ours: p.ball(), Theirs: keeper.Ball{Centre: next.with.Position}, Salt: p.rand.Uint64()}
+		p.reconcile(next, repair.NewSession(p.now, view, p.rand))
+	}
+}
+
+func (p *Peer) reconcile(q queuedSession, s *repair.Session) {
+	for request := s.Next(p.now); request != nil; request = s.Next(p.now) {
+		clock := p.now
+		p.ask(&errand{purpose: wire.ForRepair}, q.with, request, func(reply *wire.Packet) {
+			compare, comparing := request.(*wire.Compare)
+			if compared, ok := bodyOf[*wire.Compared](reply); ok && comparing {
+				s.Compared(clock, compare, compared)
+			} else if pulled, ok := bodyOf[*wire.Pulled](reply); ok && !comparing {
+				last, news := p.holdPulled(pulled, q.with)
+				s.Pulled(request.(*wire.Pull), pulled.More, last, news)
+			} else {
+				s.Failed()
+			}
+			p.reconcile(q, s)
+		})
+	}
+	if outcome, done := s.Done(); done {
+		p.repairing.sessions--
+		q.done(outcome)
+		p.startSessions()
+	}
+}
+
+func (p *Peer) holdPulled(pulled *wire.Pulled, from wire.Contact) (last wire.Place, news int) {
+	for i := range pulled.Copies {
+		c := &pulled.Copies[i]
+		last = wire.Place{Point: c.Record.Key().Point(p.network, c.Home), Owner: c.Record.Version().Owner}
+		if !p.ball().Has(last.Point) {
+			continue
 		}
-		if p.closerThan(p.self.Position, c.Point) == newcomer && p.closerThan(to.Position, c.Point) < keyspace.K {
-			p.ask(&errand{purpose: wire.ForRepair}, to, &wire.Store{Record: c.Record, Home: c.Home}, ignore)
+		if _, changed, _ := p.hold(c, last.Point, from.Addr); changed {
+			news++
 		}
+	}
+	return last, news
+}
+
+// viewFor returns what we share with the sender of a Compare or a Pull.
+func (p *Peer) viewFor(q inquiry, scope wire.Scope) (keeper.View, bool) {
+	if !p.joining.joined || p.self.Position.To(q.Position)/tooFar > p.ball().Radius {
+		q.refuse(wire.TooFar)
+		return keeper.View{}, false
+	}
+	theirs := keeper.Ball{Centre: q.Position, Radius: scope.Radius}
+	return keeper.View{Keeper: p.keeper, Ours: p.ball(), Theirs: theirs, Clock: q.Clock, Salt: scope.Salt}, true
+}
+
+// serveCompare answers even while we catch up, or a neighbourhood that had
+// restarted together would wait on itself for ever.
+func (p *Peer) serveCompare(q inquiry, m *wire.Compare) {
+	if view, ok := p.viewFor(q, m.Scope); ok {
+		parts := min(m.Parts, (q.room-wire.EmptyComparedSize)/wire.PartSize)
+		q.reply(&wire.Compared{CaughtUp: p.repairing.caughtUp, Radius: view.Ours.Radius, Parts: view.Split(m.Scope.Span, parts)})
+	}
+}
+
+func (p *Peer) servePull(q inquiry, m *wire.Pull) {
+	view, ok := p.viewFor(q, m.Scope)
+	if !ok {
+		return
+	}
+	account, _ := p.repairing.partners.Get(q.Sender)
+	if account.pulled.Owed(p.now) >= allowancePeriod || !p.hasWorked(q.From()) {
+		q.refuse(wire.Busy)
+		return
+	}
+	pulled, behind := view.Lacking(m.Scope.Span, m.Have, q.room)
+	q.reply(pulled)
+
+	size := 0
+	for _, c := range pulled.Copies {
+		size += len(c.Record.Signed())
+	}
+	share := max(allowance*p.keeper.Bytes()/max(len(p.partners()), 1), minAllowance)
+	account.pulled.Spend(p.now, allowancePeriod*time.Duration(size)/time.Duration(share))
+	p.repairing.partners.Put(q.Sender, account)
+	if c, known := p.table.Has(q.From()); behind && known && p.repairing.caughtUp {
+		p.reconcileSoon(c)
+	}
+}
+
+// fallBehind stops the peer from speaking for any key until it has caught up.
+func (p *Peer) fallBehind() { p.repairing.caughtUp, p.repairing.round = false, nil }
+
+// catchUp reconciles with enough neighbours to hold all that they do.
+func (p *Peer) catchUp() {
+	if r := &p.repairing; !r.caughtUp && r.round == nil && p.joining.joined && p.standing.reachable {
+		// Neighbours are still being met.
+		next := &round{number: 1}
+		r.round = next
+		p.after(3*p.link.patience(), func() { p.startRound(next, witnesses) })
+	}
+}
+
+func (p *Peer) startRound(this *round, size int) {
+	r := &p.repairing
+	if r.round != this {
+		return
+	}
+	p.resize()
+	partners := p.sample(p.partners(), size)
+	if this.size = len(partners); this.size == 0 {
+		// Either neighbours are yet to be met, or none is left to wait for.
+		r.round, r.caughtUp = nil, len(p.outage.lost) > 0 && p.table.Neighbourhood() == 0 && p.now.Sub(p.outage.lostAt) > healing
+	}
+	for _, c := range partners {
+		r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {
+			if this.count(o); this.ended == this.size && r.round == this {
+				p.endRound(this, size)
+			}
+		}})
+	}
+	p.startSessions()
+}
+
+func (r *round) count(o repair.Outcome) {
+	r.ended++
+	switch {
+	case o.Broken && o.News > 0:
+		r.cutOff++
+	case o.Broken:
+	case o.CaughtUp:
+		r.vouched++
+		fallthrough
+	default:
+		r.whole++
+	}
+}
+
+func (p *Peer) endRound(this *round, size int) {
+	r, everyone := &p.repairing, size > witnesses || this.size < witnesses
+	next := &round{number: this.number + 1}
+	if 2*this.whole < this.size {
+		p.link.suspectLoss(p.now)
+	}
+	switch r.round = next; {
+	case this.cutOff > 0 && this.number < maxRounds:
+		p.startRound(next, size)
+	case 2*this.vouched > this.size || everyone && 2*this.whole >= this.size:
+		r.caughtUp, r.round = true, nil
+		p.inform("caught up with the neighbours")
+		p.checkSize()
+	case !everyone:
+		// Too few can vouch for what they hold, so what there is may be anywhere.
+		p.startRound(next, 2*homeSize)
+	default:
+		r.round = nil // The next tick tries again.
 	}
 }

@@ -100,6 +100,10 @@ func (p *Peer) serve(q inquiry) {
 		p.serveProbe(q)
 	case *wire.Introduce:
 		p.serveIntroduce(q, m)
+	case *wire.Compare:
+		p.serveCompare(q, m)
+	case *wire.Pull:
+		p.servePull(q, m)
 	}
 }
 
@@ -173,9 +177,6 @@ func (p *Peer) serveStore(q inquiry, m *wire.Store) {
 		return
 	}
 	held, _, err := p.hold(m, point, q.from)
-	if err == nil && held.Record == m.Record {
-		p.wasSent(held)
-	}
 	switch {
 	case errors.Is(err, errBadWork):
 		q.refuse(wire.BadWork)
