@@ -134,8 +134,8 @@ func (p *Peer) updateOwn(tally *lookup.Tally) {
 		if held.Owner() != p.self.Key {
 			continue
 		}
-		if o, ok := p.owned.byPlace.Get(placeOf(held.Key().Point(p.network, 0), held.Key())); ok && !o.record.IsZero() {
-			tally.Know(o.record)
+		if o, ok := p.Owns(held.Key()); ok && !o.Record.IsZero() {
+			tally.Know(o.Record)
 		}
 	}
 }

@@ -220,7 +220,9 @@ func (p *Peer) save(pub *publishing, at location) {
 			}
 		}
 		crowded := (at.Cramped() || o.huddled) && p.hasLadder()
-		if pub.call.attacked = crowded || o.packed; !crowded || pub.lifted == pub.record || errors.Is(o.failure, errLostCount) {
+		// Our own table tells of a pack even if others are quicker to sign.
+		pub.call.attacked = crowded || o.packed || p.table.Cramped(at.point, keyspace.Radius(1, o.size), wire.Packed) > 0
+		if !crowded || pub.lifted == pub.record || errors.Is(o.failure, errLostCount) {
 			finish()
 			return
 		}
