@@ -52,6 +52,8 @@ type Keeper struct {
 	copies []Copy
 	bytes  int
 	quota  int
+	// shares counts the bytes held for each owner and source, once that matters.
+	shares map[uint64]int
 }
 
 // ErrFull is Put's error for a new owner that there is no room for.
@@ -63,7 +65,7 @@ func New(quota int) *Keeper { return &Keeper{quota: quota} }
 // Restore replaces what k holds with copies, whatever the quota: they were
 // signed for.
 func (k *Keeper) Restore(copies []Copy) {
-	k.copies, k.bytes = copies, 0
+	k.copies, k.bytes, k.shares = copies, 0, nil
 	for i := range copies {
 		copies[i].owner, copies[i].digest = copies[i].Record.Version().Owner, copies[i].Record.Digest()
 		k.bytes += len(copies[i].Record.Signed())
@@ -109,7 +111,7 @@ func (k *Keeper) Expire(now time.Time) (gone []Copy) {
 		if c.Until > now.UnixMilli() {
 			return false
 		}
-		gone = append(gone, c)
+		gone, k.shares = append(gone, c), nil
 		k.bytes -= len(c.Record.Signed())
 		return true
 	})
