@@ -2,7 +2,7 @@ package table
 
 import (
 	"iter"
-	"slices"
+	"math"
 	"sort"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -71,8 +71,38 @@ func (t *Table) CrowdAt(closest []*wire.Contact) (crowd int) {
 	return crowd
 }
 
-// CrowdAround returns 1, since buckets do not show how crowded a region is.
-func (t *Table) CrowdAround(keyspace.Point) uint8 { return 1 }
+// CrowdAround returns the crowd that the whole region around point amounts to, short
+// of packed. A few IDs beside each honest peer make no crowd to speak of, and yet each
+// can halve its chance of a cell. That shows in the mean of some cells: their contacts
+// have more company, or stand nearer the secret points, than the network's size explains.
+func (t *Table) CrowdAround(point keyspace.Point) uint8 {
+	const (
+		cells = 32
+		// Gaps are in shares, and cut off at the size of the smallest cell.
+		longestGap, usualGap = 2, 0.86
+		usualCrowd           = 1.6
+		// With these, nine ordinary regions in ten come to less than 2.
+		margin, steepness = 1.35, 1.5
+	)
+	if len(t.buckets) == 0 {
+		return 1
+	}
+	depth := min(t.self.Depth(point), len(t.buckets)-1)
+	closest, gaps, crowds := t.index(depth, point), 0.0, 0.0
+	for i := range cells {
+		gap, crowd := usualGap, usualCrowd
+		switch s := &t.buckets[depth][closest^i]; {
+		case !s.searched || s.strikes > 0:
+		case s.contact == nil:
+			gap = longestGap
+		default:
+			gap, crowd = float64(s.point.To(s.contact.Position))/float64(t.spacing), float64(s.crowd)
+		}
+		gaps, crowds = gaps+min(gap, longestGap), crowds+crowd
+	}
+	excess := usualGap * cells / gaps * math.Exp2(crowds/cells-usualCrowd)
+	return uint8(min(margin*math.Pow(excess, steepness), wire.Packed-1))
+}
 
 func (t *Table) crowdOf(s *slot) uint8 {
 	if t.cell(s.point) != nil {
@@ -139,7 +169,7 @@ func (t *Table) Reach(n int) (reach keyspace.Distance) {
 	if len(t.buckets) > 0 {
 		for _, s := range t.buckets[from] {
 			if !s.searched && s.contact == nil || s.contact != nil && s.strikes == 0 {
-				sizes[from] += 3 // This bucket holds about a third of its peers.
+				sizes[from] += 2 // A cell of this bucket is two peers' share.
 			}
 		}
 	}
@@ -191,7 +221,7 @@ func (t *Table) outward(point keyspace.Point) iter.Seq[*slot] {
 }
 
 // visit goes through the buckets from depth down, and the neighbours, in order
-// of distance from point.
+// of distance from point. It needs no sorting.
 func (t *Table) visit(depth int, point keyspace.Point, yield func(*slot) bool) bool {
 	if depth == len(t.buckets) {
 		return visitSorted(t.neighbours, point, yield)
@@ -203,14 +233,13 @@ func (t *Table) visit(depth int, point keyspace.Point, yield func(*slot) bool) b
 }
 
 func (t *Table) visitBucket(depth int, point keyspace.Point, yield func(*slot) bool) bool {
-	near := make([]*slot, 0, keyspace.K)
-	for i := range t.buckets[depth] {
-		if s := &t.buckets[depth][i]; s.contact != nil {
-			near = append(near, s)
+	bucket, closest := t.buckets[depth], t.index(depth, point)
+	for i := range bucket {
+		if !yield(&bucket[closest^i]) {
+			return false
 		}
 	}
-	slices.SortFunc(near, func(a, b *slot) int { return point.Compare(a.contact.Position, b.contact.Position) })
-	return !slices.ContainsFunc(near, func(s *slot) bool { return !yield(s) })
+	return true
 }
 
 func visitSorted(slots []slot, point keyspace.Point, yield func(*slot) bool) bool {

@@ -1,7 +1,10 @@
 // Package table is the routing table: whom a peer knows.
 //
-// It is Kademlia's. Each bucket has K slots. Any peer that answers takes a slot
-// that is empty, and keeps it for as long as it goes on answering.
+// Kademlia keeps the oldest contacts, which hands a table to Sybils, since they
+// never leave. Here the key space is cut into cells, finer towards the peer's
+// own position, and each cell has a secret random point. Its slot belongs to
+// whoever stands nearest that point. Staying, hurrying or packing IDs together
+// wins nothing: an ID counts for the key space that it covers.
 //
 // Closest to the peer, where a cell would be smaller than the gaps between
 // peers, it knows everyone. Those are its neighbours.
@@ -12,6 +15,7 @@ package table
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -22,6 +26,9 @@ import (
 )
 
 const (
+	// The widest bucket has 1<<widest cells, and each next one half as many down
+	// to 1<<narrowest, which is the power of two that holds K.
+	widest, narrowest = 8, 5
 	// neighbourhood is how many peers are expected as neighbours, as a power of two.
 	neighbourhood = 6
 )
@@ -35,7 +42,7 @@ type Table struct {
 	scale int
 	// spacing is one peer's share of the key space.
 	spacing keyspace.Distance
-	// buckets are by depth shared with self.
+	// buckets are by depth shared with self, and their cells in order of position.
 	buckets    [][]slot
 	neighbours []slot // in order of position
 	twins      map[identity.ID]twin
@@ -46,7 +53,7 @@ type Table struct {
 // A slot is kept to 24 bytes, for the sake of simulations with billions.
 type slot struct {
 	contact *wire.Contact
-	// point is where the slot's next refresh looks, or a neighbour's position.
+	// point is the cell's secret, or a neighbour's position.
 	point keyspace.Point
 	// search is the ticks until the cell's next search, and check until the
 	// contact's next ping.
@@ -73,28 +80,41 @@ func (t *Table) Resize(size float64) {
 	if math.Abs(scale-float64(t.scale)) < 0.7 {
 		return
 	}
-	old := slices.Collect(t.All())
+	cells, neighbours := slices.Concat(t.buckets...), t.neighbours
+	for i := range neighbours {
+		neighbours[i].crowd = t.crowdOf(&neighbours[i])
+	}
+	grown := scale > float64(t.scale)
 	t.scale = int(math.Round(scale))
-	t.buckets, t.neighbours = append(t.buckets, make([][]slot, 40)...)[:t.scale-neighbourhood], nil
+	t.buckets, t.neighbours = make([][]slot, t.scale-neighbourhood), nil
 	for depth := range t.buckets {
-		if t.buckets[depth] == nil {
-			t.buckets[depth] = make([]slot, keyspace.K)
-			for i := range t.buckets[depth] {
-				t.buckets[depth][i].point = t.somewhereAt(depth)
+		// No cell is smaller than two peers' share, or most would be empty.
+		width := min(max(widest-depth, narrowest), t.scale-2-depth)
+		first, _ := (t.self ^ 1<<63>>depth).Subtree(depth + 1)
+		t.buckets[depth] = make([]slot, 1<<width)
+		for i := range t.buckets[depth] {
+			within := keyspace.Point(i)<<(64-width) | keyspace.Point(t.rand.Uint64()>>width)
+			t.buckets[depth][i].point = first | within>>(depth+1)
+		}
+	}
+	for _, s := range cells {
+		if cell := t.cell(s.point); cell != nil && !cell.searched && s.searched && (s.contact == nil || t.cell(s.contact.Position) == cell) {
+			if *cell = s; grown {
+				cell.search = 0 // Among so many new peers, one is likely to be nearer.
 			}
+		} else if s.contact != nil {
+			neighbours = append(neighbours, s)
 		}
 	}
-	t.rand.Shuffle(len(old), func(i, j int) { old[i], old[j] = old[j], old[i] })
-	for _, c := range old {
-		if t.find(c.ID) == nil {
-			t.Answered(c)
+	for _, s := range neighbours {
+		if cell := t.cell(s.contact.Position); cell == nil {
+			t.addNeighbour(s.contact)
+		} else if cell.contact == nil {
+			// It was not chosen for this cell, so it holds it only until a search.
+			s.point, s.search, s.searched = cell.point, 0, false
+			*cell = s
 		}
 	}
-}
-
-func (t *Table) somewhereAt(depth int) keyspace.Point {
-	first, _ := (t.self ^ 1<<63>>depth).Subtree(depth + 1)
-	return first | keyspace.Point(t.rand.Uint64()>>(depth+1))
 }
 
 // Neighbourhood returns the depth that neighbours share with the peer.
@@ -111,20 +131,17 @@ func (t *Table) Has(id identity.ID) (wire.Contact, bool) {
 	return wire.Contact{}, false
 }
 
-// Wants reports whether c is worth a ping: a peer that there is room for, or a
-// contact that has moved or was silent.
+// Wants reports whether c is worth a ping: a new neighbour, or a contact that
+// has moved or was silent. Nobody gets into a cell by asking.
 func (t *Table) Wants(c wire.Contact) bool {
 	if s := t.find(c.ID); s != nil {
 		return s.contact.Addr != c.Addr && !t.twins[c.ID].servesAt(c.Addr) || s.strikes > 0
 	}
-	if s := t.cell(c.Position); s != nil {
-		return s.contact == nil && t.subnetHasRoom(&c, s)
-	}
-	return t.hasRoomFor(&c)
+	return t.cell(c.Position) == nil && t.hasRoomFor(&c)
 }
 
 // Answered notes that c has answered us, and reports whether that made it a
-// neighbour.
+// neighbour. Whom we hear from is up to Sybils, so it fills no cell.
 func (t *Table) Answered(c wire.Contact) (neighbour bool) {
 	switch s := t.find(c.ID); {
 	case s != nil && s.contact.Addr == c.Addr:
@@ -137,23 +154,25 @@ func (t *Table) Answered(c wire.Contact) (neighbour bool) {
 		}
 	case t.cell(c.Position) == nil:
 		return t.addNeighbour(new(c))
-	case t.Wants(c):
-		t.seat(t.cell(c.Position), new(c))
 	}
 	return false
 }
 
-// Searched takes the result of a search for point: the nearest peer that answered.
-func (t *Table) Searched(point keyspace.Point, nearest *wire.Contact, _ int) {
-	if depth := t.self.Depth(point); depth < len(t.buckets) {
-		for i := range t.buckets[depth] {
-			if s := &t.buckets[depth][i]; s.point == point {
-				s.point, s.searched, s.search = t.somewhereAt(depth), true, t.searchPeriod()
-			}
-		}
+// Searched takes the result of a search for point: the nearest peer that
+// answered, and its crowd. The table may keep the
+// pointer. A point that the table did not choose stands in for its cell's own,
+// if that has yet to be searched.
+func (t *Table) Searched(point keyspace.Point, nearest *wire.Contact, crowd int) {
+	cell := t.cell(point)
+	if cell == nil || cell.searched && cell.point != point {
+		return
 	}
-	if s := t.cell(nearest.Position); s != nil && s.contact == nil && t.subnetHasRoom(nearest, s) {
-		t.seat(s, nearest)
+	cell.point, cell.searched, cell.search = point, true, t.searchPeriod()
+	switch {
+	case t.cell(nearest.Position) != cell || !t.subnetHasRoom(nearest, cell):
+	case cell.contact == nil || cell.strikes > 0 || point.Compare(nearest.Position, cell.contact.Position) <= 0:
+		t.seat(cell, nearest)
+		cell.crowd = uint8(min(crowd, wire.Packed))
 	}
 }
 
@@ -161,22 +180,19 @@ func (t *Table) seat(s *slot, c *wire.Contact) {
 	s.contact, s.strikes, s.check, s.subnet = c, 0, t.checkPeriod(), subnetHash(c)
 }
 
-// cell returns the slot of the peer at point, or else an empty slot of its bucket,
-// or else any. Among the neighbours it returns nil.
+// cell returns the slot of the cell that point lies in, or nil among the neighbours.
 func (t *Table) cell(point keyspace.Point) *slot {
 	depth := t.self.Depth(point)
 	if depth >= len(t.buckets) {
 		return nil
 	}
-	best := &t.buckets[depth][0]
-	for i := range t.buckets[depth] {
-		if s := &t.buckets[depth][i]; s.contact == nil {
-			best = s
-		} else if s.contact.Position == point {
-			return s
-		}
-	}
-	return best
+	return &t.buckets[depth][t.index(depth, point)]
+}
+
+// index returns the cell of a bucket that is closest to point.
+func (t *Table) index(depth int, point keyspace.Point) int {
+	cell, _ := bits.Mul64(uint64(point)<<(depth+1), uint64(len(t.buckets[depth])))
+	return int(cell)
 }
 
 func (t *Table) find(id identity.ID) *slot {

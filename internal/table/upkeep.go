@@ -46,7 +46,7 @@ func (t *Table) NextSearch() (keyspace.Point, bool) {
 		var due *slot
 		filled, shuffle := 0, t.rand.IntN(len(bucket))
 		for i := range bucket {
-			if s := &bucket[(i+shuffle)%len(bucket)]; s.search > 0 {
+			if s := &bucket[i^shuffle]; s.search > 0 {
 				filled++
 			} else if due == nil || due.searched && !s.searched {
 				due = s
@@ -105,7 +105,7 @@ func (t *Table) Forget(c wire.Contact) {
 func (t *Table) drop(s *slot) {
 	position := s.contact.Position
 	if t.cell(position) != nil {
-		*s = slot{point: s.point, searched: s.searched, search: s.search}
+		*s = slot{point: s.point}
 	} else {
 		i, _ := t.neighbourAt(position)
 		t.neighbours = slices.Delete(t.neighbours, i, i+1)
@@ -125,10 +125,12 @@ func (t *Table) drop(s *slot) {
 // to find the n peers closest to a point. It keeps the pointers.
 func (t *Table) Settle(closest func(point keyspace.Point, n int) []*wire.Contact) {
 	for s := range t.slots() {
-		for try := 0; try < keyspace.K && (try == 0 || s.contact == nil); try++ {
-			for _, c := range closest(s.point, 1) {
-				t.Searched(s.point, c, 1)
-			}
+		near := closest(s.point, 3)
+		if t.CrowdAt(near) == 3 {
+			near = closest(s.point, wire.Packed)
+		}
+		if len(near) > 0 {
+			t.Searched(s.point, near[0], t.CrowdAt(near))
 		}
 	}
 	var near []*wire.Contact
