@@ -20,10 +20,11 @@ func (w *Walk) advance() {
 	if w.insists {
 		goal = p.Doubt * p.Doubt
 	}
-	var doubt, hope float64
-	if p.Quorum > 0 {
-		doubt, hope = w.drive()
-	} else {
+	// Falling back is cheaper than a new path, so that is tried first.
+	w.hopeful = p.Quorum > 0
+	doubt, hope := w.weigh(&w.self, 1)
+	if hope > goal || !w.hopeful {
+		w.hopeful = false
 		doubt, hope = w.weigh(&w.self, goal)
 	}
 	home := w.countHome()
