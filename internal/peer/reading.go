@@ -118,12 +118,6 @@ func (p *Peer) review(r *reading, v *visit) {
 	if r.walked || r.call.over || !slices.Contains(r.visits, v) {
 		return
 	}
-	if len(r.tally.Newest()) > 0 && len(r.askers) > 0 {
-		// The first record with a good signature is the answer.
-		r.walked = true
-		p.end(r.call, Result{})
-		return
-	}
 	switch {
 	case v.home == 0 && r.ladder == nil && (v.walk.Crowded() || v.walk.Surrounded() || v.over && v.walk.Alarmed()):
 		r.ladder = ladder.NewReader(p.rand)
