@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -33,12 +34,12 @@ func (w *Walk) advance() {
 		if !wary {
 			w.end(Crowded)
 		}
-	case p.Quorum > 0 && home.holders >= p.Quorum:
+	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= enough && !wary:
 		w.end(Settled)
 	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot() > len(w.paths)/2 && w.cached > len(w.paths)/2):
 		w.end(Hot)
 	case w.isHot(home):
-	case p.Quorum > 0 && home.answered > 0 && !w.FromCaches() && w.gather(home):
+	case p.Quorum > 0 && doubt <= math.Sqrt(p.Doubt) && !w.FromCaches() && w.gather(home):
 	case doubt > p.Doubt && hope < doubt || wary:
 	case !w.insists && home.holders > 0:
 		// Few hold the key, which is how it looks when only liars have been heard.
@@ -126,6 +127,10 @@ func (w *Walk) countHome() (n count) {
 	}
 	return n
 }
+
+// isQuorum allows for the missing: where the honest have died together, those
+// who are left are the Sybils, however many.
+func (n count) isQuorum(quorum int) bool { return n.holders >= quorum && 2*n.answered > 3*n.missing }
 
 // gather asks more of the home until a quorum is likely, and reports whether it
 // is. The longer that takes, the more it asks at once.
