@@ -34,13 +34,16 @@ func (w *Walk) advance() {
 		if !wary {
 			w.end(Crowded)
 		}
-	case w.FromCaches() && home.isQuorum(p.Quorum) && doubt <= enough && !wary:
+	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= enough && !wary:
 		w.end(Settled)
 	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot() > len(w.paths)/2 && w.cached > len(w.paths)/2):
 		w.end(Hot)
 	case w.isHot(home):
-	case p.Quorum > 0 && doubt <= math.Sqrt(p.Doubt) && !w.FromCaches() && !w.sweep():
+	case p.Quorum > 0 && doubt <= math.Sqrt(p.Doubt) && !w.FromCaches() && w.gather(home):
 	case doubt > p.Doubt && hope < doubt || wary:
+	case !w.insists && home.holders > 0:
+		// Few hold the key, which is how it looks when only liars have been heard.
+		w.insist()
 	case !w.sweep() || doubt > goal && hope < doubt && w.pathsAreYoung():
 	case !w.insists && w.near() < p.Usual:
 		w.insist()
@@ -129,8 +132,38 @@ func (w *Walk) countHome() (n count) {
 // who are left are the Sybils, however many.
 func (n count) isQuorum(quorum int) bool { return n.holders >= quorum && 2*n.answered > 3*n.missing }
 
-// sweep hears out the closest peers, and reports whether that is done. It has a
-// deadline, since a liar can always name one more.
+// gather asks more of the home until a quorum is likely, and reports whether it
+// is. The longer that takes, the more it asks at once.
+func (w *Walk) gather(n count) bool {
+	if w.gathering.IsZero() {
+		w.gathering = w.now
+	}
+	spare := 4 * int(w.now.Sub(w.gathering)) / int(w.plan.Patience)
+	if w.insists || !w.sweepEnd.IsZero() {
+		return false
+	}
+	for ; 3*n.holders+2*n.awaited < 3*(w.plan.Quorum+spare) && spare <= 8; n.awaited++ {
+		var best *Candidate
+		for _, c := range w.all {
+			if c.Outcome == Unasked && w.inHome(c) && c.Crowd < wire.Packed && (best == nil || c.promise() > best.promise()) {
+				best = c
+			}
+		}
+		if best == nil || len(w.asked) >= maxAsked {
+			break
+		}
+		w.ask(best, best.Namers[1], -1)
+	}
+	return n.holders+n.awaited >= w.plan.Quorum && n.awaited > 0
+}
+
+// promise ranks candidates by their chance of holding the key. Liars name each
+// other, and what one of them makes up, nobody else names.
+func (c *Candidate) promise() int { return min(c.named, 2) + c.favoured }
+
+// sweep hears out the closest peers, and the whole home if there was to be a
+// quorum, and reports whether that is done. It has a deadline, since a liar can
+// always name one more.
 func (w *Walk) sweep() bool {
 	wait := LongWait(w.plan.Patience)
 	if w.sweepEnd.IsZero() {
@@ -198,10 +231,10 @@ func (w *Walk) heardAll() bool {
 }
 
 // mustHear reports whether a sweep goes on to c after the closest: through the
-// closest K for a quorum, or else through the crowd of the nearest peer.
+// whole home for a quorum, or else through the crowd of the nearest peer.
 func (w *Walk) mustHear(c *Candidate, live int, nearest *Candidate) bool {
 	if w.plan.Quorum > 0 {
-		return live < keyspace.K
+		return w.inHome(c)
 	}
 	return live < wire.Packed && c.Contact.Position.To(nearest.Contact.Position) < w.spacing()
 }
