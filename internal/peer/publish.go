@@ -220,8 +220,7 @@ func (p *Peer) save(pub *publishing, at location) {
 			}
 		}
 		crowded := (at.Cramped() || o.huddled) && p.hasLadder()
-		// Our own table tells of a pack even if others are quicker to sign.
-		pub.call.attacked = crowded || o.packed || p.table.Cramped(at.point, keyspace.Radius(1, o.size), wire.Packed) > 0
+		pub.call.attacked = crowded || o.packed || p.knowsPackAt(at.point)
 		if !crowded || pub.lifted == pub.record || errors.Is(o.failure, errLostCount) {
 			finish()
 			return
@@ -234,6 +233,20 @@ func (p *Peer) save(pub *publishing, at location) {
 			finish()
 		})
 	})
+}
+
+// knowsPackAt reports whether our own contacts are packed around point, which the
+// receipts do not show if others were quicker to sign. A network that has only just
+// grown is at least as large as the table, whatever the estimate says.
+func (p *Peer) knowsPackAt(point keyspace.Point) bool {
+	share, n := keyspace.Radius(1, max(p.survey.size, float64(p.table.Len()))), 0
+	for c := range p.table.Outward(point) {
+		if point.To(c.Position) >= share {
+			break
+		}
+		n++
+	}
+	return n >= wire.Packed
 }
 
 // hasLadder reports whether the network is large enough for other homes to be elsewhere.
