@@ -27,7 +27,7 @@ SEEDS ?= 1000
 SCENARIOS ?= $(filter-out world,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release screenshots soak scenarios bench peers lint fmt fuzz packages help
+.PHONY: build test release screenshots soak scenarios bench floods peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -58,6 +58,9 @@ scenarios: build ## simulate the long SCENARIOS (default: all but world), with r
 
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway
+
+floods: build ## flood a real node from one address, in about five minutes, and see that others are served
+	@go run ./lab/benchmark --floods bin/lanternway
 
 peers: ## compare with libp2p and Mainline on Linux, in about an hour; bench/README.md has the method
 	@bench/run

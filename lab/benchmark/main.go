@@ -3,6 +3,9 @@
 // and counts the CPU time of all the nodes. Before that, it puts one node under
 // strain from strangers and garbage. It needs Linux.
 //
+// With --floods, it floods one node from one address instead, and fails unless
+// the node goes on serving others within its memory bound.
+//
 // Versions are compared by its last line, so its workload must not change.
 package main
 
@@ -10,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/signal"
@@ -25,17 +29,18 @@ import (
 )
 
 func main() {
-	if len(os.Args) != 2 {
-		fmt.Fprintln(os.Stderr, "usage: benchmark PATH/TO/lanternway")
+	floods := flag.Bool("floods", false, "flood one node from one address")
+	if flag.Parse(); flag.NArg() != 1 {
+		fmt.Fprintln(os.Stderr, "usage: benchmark [--floods] PATH/TO/lanternway")
 		os.Exit(2)
 	}
-	if err := run(os.Args[1]); err != nil {
+	if err := run(flag.Arg(0), *floods); err != nil {
 		fmt.Fprintln(os.Stderr, "benchmark:", err)
 		os.Exit(1)
 	}
 }
 
-func run(program string) error {
+func run(program string, floods bool) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	dir, err := os.MkdirTemp("", "lanternway-benchmark-")
@@ -44,6 +49,9 @@ func run(program string) error {
 	}
 	defer os.RemoveAll(dir)
 
+	if floods {
+		return besiege(ctx, program, dir)
+	}
 	if err := strain(ctx, program, filepath.Join(dir, "strain")); err != nil {
 		return err
 	}

@@ -31,12 +31,17 @@ func cpuTime(nodes []devnet.Node) (total time.Duration, err error) {
 }
 
 // privateMiB returns the memory that a process shares with no other.
-func privateMiB(pid int) (mib float64, err error) {
-	rollup, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
-	for line := range strings.Lines(string(rollup)) {
+func privateMiB(pid int) (float64, error) { return sumMiB(pid, "smaps_rollup", "Private_") }
+
+// peakMiB returns the most memory that a process has ever had, its program's text included.
+func peakMiB(pid int) (float64, error) { return sumMiB(pid, "status", "VmHWM") }
+
+func sumMiB(pid int, file, prefix string) (mib float64, err error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+	for line := range strings.Lines(string(text)) {
 		var name string
 		var kib float64
-		if _, err := fmt.Sscan(line, &name, &kib); err == nil && strings.HasPrefix(name, "Private_") {
+		if _, err := fmt.Sscan(line, &name, &kib); err == nil && strings.HasPrefix(name, prefix) {
 			mib += kib / 1024
 		}
 	}

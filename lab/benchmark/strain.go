@@ -32,27 +32,13 @@ const (
 	floodTime = 10 * time.Second
 )
 
-// strain starts a devnet with the production puzzle, and shows what strangers
-// and a flood of garbage cost one of its nodes.
+// strain shows what strangers and a flood of garbage cost a node.
 func strain(ctx context.Context, program, dir string) error {
-	// A check costs the same at any difficulty, so the puzzle can be the real
-	// one without a minute's mint for each stranger.
-	production, path := lanternway.NewDevnet(), filepath.Join(dir, files.NetworkName)
-	production.Puzzle.MemoryKiB, production.Puzzle.Difficulty = lanternway.NewNetwork("").Puzzle.MemoryKiB, 0
-	if err := errors.Join(files.MakeFolder(dir), production.Write(path)); err != nil {
-		return err
-	}
-	file, err := files.ReadNetwork(path)
-	if err != nil {
-		return err
-	}
-	d, err := devnet.Start(ctx, program, dir, strainNodes)
+	d, t, err := startTarget(ctx, program, dir, 0)
 	if err != nil {
 		return err
 	}
 	defer d.Close()
-
-	t := target{Node: d.Nodes[0], rules: file.Rules, addr: netip.MustParseAddrPort(d.Nodes[0].Listen)}
 	for range sources {
 		conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(t.addr))
 		if err != nil {
@@ -64,6 +50,27 @@ func strain(ctx context.Context, program, dir string) error {
 	return t.measure(ctx, d.Nodes)
 }
 
+// startTarget starts a devnet with the production puzzle, and picks one of its nodes.
+func startTarget(ctx context.Context, program, dir string, subnetLimit int) (*devnet.Devnet, target, error) {
+	// A check costs the same at any difficulty, so the puzzle can be the real
+	// one without a minute's mint for each stranger.
+	production, path := lanternway.NewDevnet(), filepath.Join(dir, files.NetworkName)
+	production.Puzzle.MemoryKiB, production.Puzzle.Difficulty = lanternway.NewNetwork("").Puzzle.MemoryKiB, 0
+	production.SubnetLimit = subnetLimit
+	if err := errors.Join(files.MakeFolder(dir), production.Write(path)); err != nil {
+		return nil, target{}, err
+	}
+	file, err := files.ReadNetwork(path)
+	if err != nil {
+		return nil, target{}, err
+	}
+	d, err := devnet.Start(ctx, program, dir, strainNodes)
+	if err != nil {
+		return nil, target{}, err
+	}
+	return d, target{Node: d.Nodes[0], rules: file.Rules, addr: netip.MustParseAddrPort(d.Nodes[0].Listen)}, nil
+}
+
 // A target is the node that is put under strain.
 type target struct {
 	devnet.Node
@@ -72,7 +79,7 @@ type target struct {
 	conns []*net.UDPConn
 }
 
-func (t target) measure(ctx context.Context, nodes []devnet.Node) error {
+func (t *target) measure(ctx context.Context, nodes []devnet.Node) error {
 	held, err := t.fill(ctx, nodes)
 	if err != nil {
 		return err
@@ -96,7 +103,7 @@ func (t target) measure(ctx context.Context, nodes []devnet.Node) error {
 }
 
 // fill has every node publish in turn until t holds enough, and returns the keys.
-func (t target) fill(ctx context.Context, nodes []devnet.Node) (published []record.Key, err error) {
+func (t *target) fill(ctx context.Context, nodes []devnet.Node) (published []record.Key, err error) {
 	var clients []*api.Client
 	for _, n := range nodes {
 		clients = append(clients, api.NewClient(n.API))
@@ -117,7 +124,7 @@ func (t target) fill(ctx context.Context, nodes []devnet.Node) (published []reco
 
 // flood sends t garbage as fast as one core can. It returns t's peak memory
 // meanwhile, and how many datagrams it has dropped.
-func (t target) flood(ctx context.Context, crowd []stranger) (peakMiB float64, dropped uint64, err error) {
+func (t *target) flood(ctx context.Context, crowd []stranger) (mostMiB float64, dropped uint64, err error) {
 	for i, end := 0, time.Now().Add(floodTime); time.Now().Before(end); {
 		for range 1000 {
 			i++
@@ -129,13 +136,13 @@ func (t target) flood(ctx context.Context, crowd []stranger) (peakMiB float64, d
 		if err != nil {
 			return 0, 0, err
 		}
-		peakMiB = max(peakMiB, now)
+		mostMiB = max(mostMiB, now)
 	}
 	status, err := api.NewClient(t.API).Status(ctx)
 	for _, n := range status.Dropped {
 		dropped += n
 	}
-	return peakMiB, dropped, err
+	return mostMiB, dropped, err
 }
 
 // garbage takes turns at noise, a good header over noise, a truncated request

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -10,8 +9,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/devnet"
-	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -23,23 +20,14 @@ type stranger struct {
 }
 
 // meet makes n strangers, each of which asks t for one of keys.
-func (t target) meet(n int, keys []record.Key) []stranger {
+func (t *target) meet(n int, keys []record.Key) []stranger {
 	crowd, cores := make([]stranger, n), min(runtime.GOMAXPROCS(0), 4)
 	var making sync.WaitGroup
 	for core := range cores {
 		making.Go(func() {
 			for i := core; i < n; i += cores {
-				var secret identity.Secret
-				rand.Read(secret[:])
-				id, _ := t.rules.Puzzle.Try(secret.Key())
-				s := &crowd[i]
-				s.codec = wire.NewCodec(t.rules.ID(), identity.NewKeyring(secret))
-				// It fails only for a bad key or an oversized request.
-				s.request, _ = s.codec.Seal(nil, &wire.Packet{
-					Header: wire.Header{ID: uint64(i), Sender: id.Key}, Position: id.Position, Serving: true,
-					Clock: time.Now(), To: t.addr,
-					Body: &wire.Get{Key: keys[i%len(keys)], Want: keyspace.K, Limit: wire.MaxLimit},
-				}, t.Peer)
+				s := t.speaker()
+				crowd[i] = stranger{s.codec, s.seal(uint64(i), getOf(keys[i%len(keys)]))}
 			}
 		})
 	}
@@ -48,7 +36,7 @@ func (t target) meet(n int, keys []record.Key) []stranger {
 }
 
 // answer has t answer the whole crowd, and returns at what rate it did.
-func (t target) answer(crowd []stranger) (perSecond, perCPUSecond float64, err error) {
+func (t *target) answer(crowd []stranger) (perSecond, perCPUSecond float64, err error) {
 	// Enough requests in flight to keep the node busy, and too few to overflow a socket.
 	const window = 32
 	before, err := cpuTime([]devnet.Node{t.Node})
@@ -69,7 +57,7 @@ func (t target) answer(crowd []stranger) (perSecond, perCPUSecond float64, err e
 }
 
 // awaitAnswer reads and checks the next reply, passing over t's own requests.
-func (t target) awaitAnswer(conn *net.UDPConn, crowd []stranger) error {
+func (t *target) awaitAnswer(conn *net.UDPConn, crowd []stranger) error {
 	if err := conn.SetReadDeadline(time.Now().Add(10 * time.Second)); err != nil {
 		return err
 	}
