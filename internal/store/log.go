@@ -2,10 +2,11 @@ package store
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -26,6 +27,11 @@ const (
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A damage is what is wrong with a log that could be read.
+type damage string
+
+func (d damage) Error() string { return string(d) }
 
 type head struct {
 	// seed is secret, so that no stranger's record can pass for a frame when it
@@ -50,17 +56,17 @@ func (h head) bytes() []byte {
 
 func parseHead(log []byte) (h head, err error) {
 	if len(log) < headSize || string(log[:len(magic)]) != magic {
-		return h, errors.New("it does not start as a store of this release does")
+		return h, damage("it does not start as a store of this release does")
 	}
 	fields := log[len(magic):]
 	h = head{binary.BigEndian.Uint32(fields), int64(binary.BigEndian.Uint64(fields[4:]))}
 	if whole := h.bytes(); !slices.Equal(whole, log[:len(whole)]) {
-		return h, errors.New("its head is damaged")
+		return h, damage("its head is damaged")
 	}
 	return h, nil
 }
 
-func entriesSize(entries []peer.Entry) (size int) {
+func entriesSize(entries ...peer.Entry) (size int) {
 	for _, e := range entries {
 		size += 1 + 2 + len(e.Key) + 3 + len(e.Value)
 	}
@@ -68,7 +74,7 @@ func entriesSize(entries []peer.Entry) (size int) {
 }
 
 func (h head) frame(entries []peer.Entry) []byte {
-	size := entriesSize(entries)
+	size := entriesSize(entries...)
 	b := binary.BigEndian.AppendUint32(make([]byte, 4, frameHead+size), uint32(size))
 	for _, e := range entries {
 		b = append(binary.BigEndian.AppendUint16(append(b, byte(e.Shelf)), uint16(len(e.Key))), e.Key...)
@@ -78,64 +84,87 @@ func (h head) frame(entries []peer.Entry) []byte {
 	return b
 }
 
-// body returns the entries of the frame that rest starts with, if it is whole.
-func (h head) body(rest []byte) (cryptobyte.String, bool) {
-	if len(rest) < frameHead {
-		return nil, false
+// next reads the frame at h.end into buf, and returns nil unless it is whole.
+func (h head) next(log *io.SectionReader, buf []byte) ([]byte, error) {
+	left := log.Size() - h.end - frameHead
+	if left < 0 {
+		return nil, nil
 	}
-	end := frameHead + int64(binary.BigEndian.Uint32(rest[4:]))
-	if end > int64(len(rest)) || binary.BigEndian.Uint32(rest) != crc32.Update(h.seed, castagnoli, rest[4:end]) {
-		return nil, false
+	buf = slices.Grow(buf[:0], frameHead)[:frameHead]
+	if _, err := log.ReadAt(buf, h.end); err != nil {
+		return nil, err
 	}
-	return rest[frameHead:end], true
+	size := int64(binary.BigEndian.Uint32(buf[4:]))
+	if size > left {
+		return nil, nil
+	}
+	buf = slices.Grow(buf, int(size))[:frameHead+size]
+	if _, err := log.ReadAt(buf, h.end); err != nil || binary.BigEndian.Uint32(buf) != crc32.Update(h.seed, castagnoli, buf[4:]) {
+		return nil, err
+	}
+	return buf, nil
 }
 
-// replay returns the entries that log leaves standing, in no order, and its
-// head with the end moved to that of the last whole frame.
-func replay(log []byte) (head, []peer.Entry, error) {
-	h, err := parseHead(log)
+// A write is an entry as a frame has it. Its bytes are only lent.
+type write struct {
+	shelf      uint8
+	key, value cryptobyte.String
+}
+
+// place tells keys apart in far less memory than they take.
+func (w write) place() [16]byte {
+	sum := sha256.Sum256(append(append(make([]byte, 0, 128), w.shelf), w.key...))
+	return [16]byte(sum[:])
+}
+
+// replay calls keep with each entry that log leaves standing, and returns its head
+// with the end moved to that of the last whole frame. It goes through the log
+// twice, because a copy of a full one would be most of a node's memory.
+func replay(log *io.SectionReader, keep func(peer.Entry)) (head, error) {
+	latest := map[[16]byte]uint32{}
+	_, err := scan(log, func(n uint32, w write) {
+		if w.value.Empty() {
+			delete(latest, w.place())
+		} else {
+			latest[w.place()] = n
+		}
+	})
 	if err != nil {
-		return h, nil, err
+		return head{}, err
 	}
-	standing, end := values{}, int64(headSize)
-	for {
-		body, whole := h.body(log[end:])
-		if !whole || !standing.apply(body) {
+	return scan(log, func(n uint32, w write) {
+		if latest[w.place()] == n {
+			keep(peer.Entry{Shelf: peer.Shelf(w.shelf), Key: string(w.key), Value: string(w.value)})
+		}
+	})
+}
+
+// scan calls visit with each write in log, numbered from 1.
+func scan(log *io.SectionReader, visit func(n uint32, w write)) (h head, err error) {
+	frame := make([]byte, min(headSize, log.Size()))
+	if _, err = log.ReadAt(frame, 0); err != nil && len(frame) > 0 {
+		return h, err
+	}
+	if h, err = parseHead(frame); err != nil {
+		return h, err
+	}
+	durable, n := h.end, uint32(0)
+	for h.end = headSize; ; h.end += int64(len(frame)) {
+		if frame, err = h.next(log, frame); frame == nil || !parse(frame[frameHead:], func(w write) { n++; visit(n, w) }) {
 			break
 		}
-		end += frameHead + int64(len(body))
 	}
-	if end < h.end {
-		return h, nil, fmt.Errorf("it is damaged or cut short at byte %d of %d", end, h.end)
+	if err == nil && h.end < durable {
+		err = damage(fmt.Sprintf("it is damaged or cut short at byte %d of %d", h.end, durable))
 	}
-	h.end = end
-
-	entries := make([]peer.Entry, 0, len(standing))
-	for at, value := range standing {
-		entries = append(entries, peer.Entry{Shelf: at.shelf, Key: at.key, Value: string(value)})
-	}
-	return h, entries, nil
+	return h, err
 }
 
-type values map[place][]byte
-
-type place struct {
-	shelf peer.Shelf
-	key   string
-}
-
-// apply makes the writes in a frame's body, and reports whether it is well formed.
-func (v values) apply(body cryptobyte.String) bool {
-	for !body.Empty() {
-		var shelf uint8
-		var key, value cryptobyte.String
-		if !body.ReadUint8(&shelf) || !body.ReadUint16LengthPrefixed(&key) || !body.ReadUint24LengthPrefixed(&value) {
+// parse visits the writes in a frame's body, and reports whether it is well formed.
+func parse(body cryptobyte.String, visit func(write)) bool {
+	for w := (write{}); !body.Empty(); visit(w) {
+		if !body.ReadUint8(&w.shelf) || !body.ReadUint16LengthPrefixed(&w.key) || !body.ReadUint24LengthPrefixed(&w.value) {
 			return false
-		}
-		if at := (place{peer.Shelf(shelf), string(key)}); value.Empty() {
-			delete(v, at)
-		} else {
-			v[at] = value
 		}
 	}
 	return true

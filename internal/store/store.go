@@ -6,9 +6,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -37,6 +39,8 @@ const (
 	growth = 64 << 10
 	// slack keeps a small log from being compacted all the time.
 	slack = 512 << 10
+	// compactFrame is about how much of a compacted log goes in one frame.
+	compactFrame = 64 << 10
 	// lockWait gives a node that was just killed the time to die.
 	lockWait = time.Second
 )
@@ -66,11 +70,11 @@ func Open(dir string) (*Store, []peer.Entry, error) {
 	}
 
 	if _, err = os.Stat(s.path); errors.Is(err, fs.ErrNotExist) {
-		err = s.replace(nil)
+		err = s.replace(func(func(peer.Entry)) error { return nil })
 	}
 	var entries []peer.Entry
 	if err == nil {
-		entries, err = s.open()
+		err = s.open(func(e peer.Entry) { entries = append(entries, e) })
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, s.Close())
@@ -130,40 +134,46 @@ func Corrupt(dir string, damage error) error {
 		"the node keeps its identity, but must be told again what it provides", ErrCorrupt, damage, filepath.Join(dir, Name))
 }
 
-// open opens the log, and returns what it holds.
-func (s *Store) open() ([]peer.Entry, error) {
+// open opens the log, and calls keep with all that it holds.
+func (s *Store) open(keep func(peer.Entry)) error {
 	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// A node that was killed may have left frames, or the log's very name, in
 	// the system's cache alone. From here on they count as durable.
-	entries, err := s.read()
-	if err = errors.Join(err, file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err != nil {
-		return nil, errors.Join(err, file.Close())
+	if err = errors.Join(s.read(keep), file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err != nil {
+		return errors.Join(err, file.Close())
 	}
 	s.file = file
-	return entries, nil
+	return nil
 }
 
-func (s *Store) read() ([]peer.Entry, error) {
-	log, err := os.ReadFile(s.path)
+func (s *Store) read(keep func(peer.Entry)) error {
+	file, err := os.Open(s.path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	h, entries, err := replay(log)
-	if err != nil {
-		return nil, Corrupt(filepath.Dir(s.path), err)
+	defer file.Close()
+	if s.size, err = file.Seek(0, io.SeekEnd); err != nil {
+		return err
 	}
-	s.head, s.size, s.live = h, int64(len(log)), int64(entriesSize(entries))
-	return entries, nil
-}
-
-func (s *Store) reopen() (err error) {
-	if s.file == nil {
-		_, err = s.open()
+	s.live = 0
+	s.head, err = replay(io.NewSectionReader(file, 0, s.size), func(e peer.Entry) {
+		s.live += int64(entriesSize(e))
+		keep(e)
+	})
+	if d, ok := errors.AsType[damage](err); ok {
+		return Corrupt(filepath.Dir(s.path), d)
 	}
 	return err
+}
+
+func (s *Store) reopen() error {
+	if s.file != nil {
+		return nil
+	}
+	return s.open(func(peer.Entry) {})
 }
 
 func (s *Store) closeFile() (err error) {
@@ -179,23 +189,29 @@ func (s *Store) compact() error {
 	if err := s.closeFile(); err != nil {
 		return err
 	}
-	entries, err := s.read()
-	if err != nil {
-		return err
+	if err := s.replace(s.read); err != nil {
+		return err // The next use opens the old log again.
 	}
-	return errors.Join(s.replace(entries), s.reopen())
+	return s.reopen()
 }
 
-// replace makes the log one that holds just entries.
-func (s *Store) replace(entries []peer.Entry) error {
-	h := newHead()
-	frame := h.frame(entries)
-	h.end += int64(len(frame))
+// replace makes the log one that holds just the entries that read gives.
+func (s *Store) replace(read func(keep func(peer.Entry)) error) error {
 	return files.Replace(s.path, 0o600, func(f *os.File) error {
-		if _, err := f.WriteAt(h.bytes(), 0); err != nil {
-			return err
+		var entries []peer.Entry
+		var failure error
+		h, size := newHead(), 0
+		flush := func() {
+			n, err := f.WriteAt(h.frame(entries), h.end)
+			h.end, entries, size, failure = h.end+int64(n), entries[:0], 0, cmp.Or(failure, err)
 		}
-		_, err := f.WriteAt(frame, headSize)
-		return err
+		err := read(func(e peer.Entry) {
+			if entries, size = append(entries, e), size+entriesSize(e); size >= compactFrame {
+				flush()
+			}
+		})
+		flush()
+		_, headErr := f.WriteAt(h.bytes(), 0)
+		return cmp.Or(err, failure, headErr)
 	})
 }

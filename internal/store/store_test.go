@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -13,6 +15,11 @@ import (
 
 	"github.com/lanternway/lanternway/internal/peer"
 )
+
+type place struct {
+	shelf peer.Shelf
+	key   string
+}
 
 // A model is what a store should hold.
 type model map[place]string
@@ -66,6 +73,24 @@ func image(t testing.TB, s *Store) []byte {
 	return b
 }
 
+func replayed(log []byte) (h head, entries []peer.Entry, err error) {
+	h, err = replay(io.NewSectionReader(bytes.NewReader(log), 0, int64(len(log))), func(e peer.Entry) { entries = append(entries, e) })
+	return h, entries, err
+}
+
+func TestCompactionKeepsWhatTakesManyFrames(t *testing.T) {
+	var entries []peer.Entry
+	for i := range 1000 {
+		entries = append(entries, peer.Entry{Key: fmt.Sprint(i), Value: strings.Repeat(fmt.Sprint(i), 300)})
+	}
+	dir := t.TempDir()
+	s := open(t, dir, nil)
+	check(t, errors.Join(s.Write(entries), s.Write(entries), s.Tidy(), s.Close()))
+	if s = open(t, dir, model{}.with(entries)); s.head.end > s.live+2*headSize {
+		t.Errorf("the log takes %d bytes for %d", s.head.end, s.live)
+	}
+}
+
 func TestKeepsWhatWasWrittenAndStaysSmall(t *testing.T) {
 	dir, r, want := t.TempDir(), rand.New(rand.NewPCG(1, 1)), model{}
 	for range 4 {
@@ -106,7 +131,7 @@ func TestPowerCutLosesNothingConfirmed(t *testing.T) {
 			if r.IntN(2) == 0 {
 				copy(cut, oldHead)
 			}
-			if _, got, err := replay(cut); err != nil || !want.is(got) && !want.with(entries).is(got) {
+			if _, got, err := replayed(cut); err != nil || !want.is(got) && !want.with(entries).is(got) {
 				t.Fatalf("the log holds neither what it did before the write nor after; error: %v", err)
 			}
 		}
@@ -138,11 +163,11 @@ func sample(t testing.TB) []byte {
 func TestAnyDamageIsNoticed(t *testing.T) {
 	log := sample(t)
 	for at := range log {
-		if _, _, err := replay(log[:at]); err == nil {
+		if _, _, err := replayed(log[:at]); err == nil {
 			t.Fatalf("cut short at %d, and no error", at)
 		}
 		log[at] ^= 1 << (at % 8)
-		if _, _, err := replay(log); err == nil && (at < len(head{}.bytes()) || at >= headSize) {
+		if _, _, err := replayed(log); err == nil && (at < len(head{}.bytes()) || at >= headSize) {
 			t.Fatalf("a bit flipped at %d, and no error", at)
 		}
 		log[at] ^= 1 << (at % 8)
@@ -178,9 +203,9 @@ func FuzzReplay(f *testing.F) {
 	h := head{seed: 7, end: headSize}
 	f.Add(h.frame([]peer.Entry{{Key: "k", Value: "v"}, {Key: "k"}}))
 	f.Fuzz(func(t *testing.T, rest []byte) {
-		values{}.apply(rest)
+		parse(rest, func(write) {})
 		log := slices.Concat(h.bytes(), make([]byte, headSize-len(h.bytes())), rest)
-		if got, _, err := replay(log); err != nil || got.end > int64(len(log)) {
+		if got, _, err := replayed(log); err != nil || got.end > int64(len(log)) {
 			t.Fatalf("the log ends at %d of %d; error: %v", got.end, len(log), err)
 		}
 	})
