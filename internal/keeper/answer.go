@@ -14,6 +14,9 @@ import (
 // that a small key is told whole, withdrawals included, in one round trip.
 const spare = 8
 
+// ranking is how many glances it costs to weigh one copy for a page.
+const ranking = 8
+
 // Answer says what k holds for get, whose key lives at point, within room
 // bytes. It gives as many of leads as fit, and sets Home if there was room to
 // say all that get asked.
@@ -77,6 +80,7 @@ func (k *Keeper) pageOf(now time.Time, get *wire.Get, copies []Copy) (page []Cop
 	var n int
 	var oldest, newest []Copy
 	for _, c := range copies[from:] {
+		k.glances += ranking
 		if get.From == 0 && !c.Record.Live(now) {
 			continue
 		}

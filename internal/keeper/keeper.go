@@ -53,10 +53,11 @@ type Keeper struct {
 	bytes  int
 	quota  int
 	// shares counts the bytes held for each owner and source, once that matters.
-	shares map[uint64]int
+	shares  map[uint64]int
+	glances uint64
 }
 
-// ErrFull is Put's error for a new owner that there is no room for.
+// ErrFull is Put's error for a new owner, or a longer version, that there is no room for.
 var ErrFull = errors.New("the quota is used up")
 
 // New returns a Keeper that takes new owners until it holds quota bytes.
@@ -98,8 +99,9 @@ func (k *Keeper) Put(now time.Time, c Copy) (Copy, bool, error) {
 		return Copy{}, false, ErrFull
 	case !r.Supersedes(held.Record):
 		return *held, false, nil
+	case !k.admitGrowth(held, len(r.Signed())-len(held.Record.Signed())):
+		return Copy{}, false, ErrFull
 	}
-	// An update is taken even over the quota, or a full peer would go stale.
 	k.bytes += len(r.Signed()) - len(held.Record.Signed())
 	held.Record, held.digest, held.Until, held.Tended = r, c.digest, max(held.Until, c.Until), false
 	return *held, true, nil
@@ -171,6 +173,9 @@ func (k *Keeper) Untended(from keyspace.Point, n int, needs func(*Copy) bool) (c
 
 // Bytes returns the size of all records held.
 func (k *Keeper) Bytes() int { return k.bytes }
+
+// Glances measures the work of all answers and views so far, in copies gone through.
+func (k *Keeper) Glances() uint64 { return k.glances }
 
 func (k *Keeper) in(span wire.Span) []Copy {
 	from := sort.Search(len(k.copies), func(i int) bool { return k.copies[i].Place().Compare(span.First) >= 0 })

@@ -26,8 +26,8 @@ func keyOf(n int) record.Key {
 }
 
 // version returns a copy that is issued and ends at the given times after start.
-func version(key, owner int, issued, ends time.Duration) Copy {
-	d := record.Draft{Key: keyOf(key), Seq: record.SeqAt(start.Add(issued)), Expires: start.Add(ends), Keep: start.Add(ends)}
+func version(key, owner int, issued, ends time.Duration, addresses ...[]byte) Copy {
+	d := record.Draft{Key: keyOf(key), Seq: record.SeqAt(start.Add(issued)), Expires: start.Add(ends), Keep: start.Add(ends), Addresses: addresses}
 	binary.BigEndian.PutUint64(d.Owner[:], rand.NewPCG(uint64(owner), 0).Uint64())
 	r, err := d.Sign(network.ID{}, unsigned{})
 	if err != nil {
@@ -106,6 +106,29 @@ func TestThrowAwayOwnersLeaveRoomForRealOnes(t *testing.T) {
 				t.Fatalf("after %s, there was room for only %d real records", name, i)
 			}
 		}
+	}
+}
+
+func TestUpdatesAreNoWayRoundTheQuota(t *testing.T) {
+	const quota = 1 << 20
+	longer := func(key, owner int) Copy {
+		return version(key, owner, time.Second, time.Hour, slices.Repeat([][]byte{make([]byte, 200)}, 3)...)
+	}
+	grow := func(owner func(i int) int) *Keeper {
+		k := New(quota)
+		for i := range 10_000 {
+			takes(k, fresh(i, owner(i)))
+		}
+		for i := range 10_000 {
+			takes(k, longer(i, owner(i)))
+		}
+		return k
+	}
+	if k := grow(func(int) int { return 0 }); k.Bytes() > quota*6/10 || !takes(k, fresh(-1, -1)) || !takes(k, longer(-1, -1)) {
+		t.Errorf("one owner has %d bytes of %d, or left others no room", k.Bytes(), quota)
+	}
+	if k := grow(func(i int) int { return i }); k.Bytes() > quota*5/4 || !takes(k, version(6000, 6000, time.Minute, time.Hour)) {
+		t.Errorf("many owners have %d bytes of %d, or an update that is no longer was declined", k.Bytes(), quota)
 	}
 }
 

@@ -9,6 +9,8 @@ const (
 	// does not apply to the first half of the quota, which an archivist in a small
 	// network may need.
 	partyShare = 64
+	// overdraft is the part by which longer versions may take a store past its quota.
+	overdraft = 4
 )
 
 // admit reports whether there is room for a new copy, and books it if so.
@@ -18,24 +20,45 @@ func (k *Keeper) admit(c *Copy) bool {
 	if free < 0 || len(k.At(c.Point))*size > free/keyShare {
 		return false
 	}
-	if free >= k.quota/2 {
-		k.shares = nil
+	if !k.rationed(free) {
 		return true
-	}
-	if k.shares == nil {
-		k.shares = map[uint64]int{}
-		for i := range k.copies {
-			k.book(&k.copies[i])
-		}
 	}
 	if max(k.shares[uint64(c.owner)], k.shares[uint64(c.Source)]) > free/partyShare {
 		return false
 	}
-	k.book(c)
+	k.book(c, size)
 	return true
 }
 
-func (k *Keeper) book(c *Copy) {
-	k.shares[uint64(c.owner)] += len(c.Record.Signed())
-	k.shares[uint64(c.Source)] += len(c.Record.Signed())
+// admitGrowth is admit for an update that makes held longer by so many bytes. It is
+// far more lenient, or a full peer would go stale, but an owner could otherwise
+// fill its share with short records and then make each five times as long.
+func (k *Keeper) admitGrowth(held *Copy, by int) bool {
+	free := k.quota - k.bytes - by
+	if !k.rationed(free) {
+		return true
+	}
+	if by > 0 && (free < -k.quota/overdraft || k.shares[uint64(held.owner)] > k.quota/partyShare) {
+		return false
+	}
+	k.book(held, by)
+	return true
+}
+
+// rationed reports whether so little room is free that shares count, and if so has them ready.
+func (k *Keeper) rationed(free int) bool {
+	if free >= k.quota/2 {
+		k.shares = nil
+	} else if k.shares == nil {
+		k.shares = map[uint64]int{}
+		for i := range k.copies {
+			k.book(&k.copies[i], len(k.copies[i].Record.Signed()))
+		}
+	}
+	return k.shares != nil
+}
+
+func (k *Keeper) book(c *Copy, bytes int) {
+	k.shares[uint64(c.owner)] += bytes
+	k.shares[uint64(c.Source)] += bytes
 }

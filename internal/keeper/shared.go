@@ -87,6 +87,7 @@ func (v View) copies(span wire.Span) iter.Seq[*Copy] {
 	return func(yield func(*Copy) bool) {
 		copies, over := v.Keeper.in(span), v.Clock.Add(network.Skew).UnixMilli()
 		for i := range copies {
+			v.Keeper.glances++
 			if c := &copies[i]; v.Ours.Has(c.Point) && v.Theirs.Has(c.Point) && c.Until > over && !yield(c) {
 				return
 			}
