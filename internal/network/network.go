@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
@@ -45,8 +46,15 @@ func (r Rules) ID() ID {
 	return sha256.Sum256(append(b, r.Name...))
 }
 
-// carrierNAT is private in all but name (RFC 6598).
-var carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
+// inward are the blocks that are private in all but name, or that lead through a
+// translator to whatever IPv4 address is written into them.
+var inward = []netip.Prefix{
+	netip.MustParsePrefix("0.0.0.0/8"),
+	netip.MustParsePrefix("100.64.0.0/10"), // carriers' NATs
+	netip.MustParsePrefix("::/8"),          // NAT64, among others
+	netip.MustParsePrefix("2002::/16"),     // 6to4
+	netip.MustParsePrefix("fec0::/10"),     // site-local
+}
 
 // Allows reports whether a peer may be sought at addr on a stranger's word.
 // Otherwise a liar could aim our packets at our own home network.
@@ -58,7 +66,7 @@ func (r Rules) Allows(addr netip.AddrPort) bool {
 	if r.Private {
 		return ip.IsGlobalUnicast() || ip.IsLoopback()
 	}
-	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierNAT.Contains(ip)
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !slices.ContainsFunc(inward, func(p netip.Prefix) bool { return p.Contains(ip) })
 }
 
 // A Subnet is a block of addresses that one party is likely to own whole: a
