@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/lease"
 )
 
 const (
@@ -30,7 +32,7 @@ func (rt *Router) findProviders(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	peers, err := peersIn(rt.node.Find(r.Context(), key, lanternway.Query{}))
+	peers, err := rt.peersIn(rt.node.Find(r.Context(), key, lanternway.Query{}))
 	if err == nil {
 		sendPeers(w, r, "Providers", peers)
 	}
@@ -67,16 +69,16 @@ func (rt *Router) locate(ctx context.Context, id peerID) ([]peer, error) {
 	}()
 	if node, ok := id.peerKey(); ok {
 		if own, err := rt.node.FindPeer(ctx, node, lanternway.Query{}); !errors.Is(err, lanternway.ErrNotFound) {
-			return peersIn(own, err)
+			return rt.peersIn(own, err)
 		}
 	}
 	err = <-heard
-	return peersIn(said, err)
+	return rt.peersIn(said, err)
 }
 
 // peersIn gathers the addresses of an answer by peer. Clients heed only the
 // first entry for an ID, so a false one must not be able to hide the true one.
-func peersIn(answer lanternway.Answer, err error) (peers []peer, _ error) {
+func (rt *Router) peersIn(answer lanternway.Answer, err error) (peers []peer, _ error) {
 	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
 		return nil, err
 	}
@@ -93,6 +95,9 @@ func peersIn(answer lanternway.Answer, err error) (peers []peer, _ error) {
 			entry(peerIDOf(r.Owner))
 		}
 		for _, a := range r.Addresses {
+			if rt.leadsInward(a) {
+				continue
+			}
 			if a, id := splitPeerID(a); id == "" {
 				entry(peerIDOf(r.Owner)).add(a)
 			} else {
@@ -103,6 +108,16 @@ func peersIn(answer lanternway.Answer, err error) (peers []peer, _ error) {
 		}
 	}
 	return peers, nil
+}
+
+// leadsInward reports whether a would have a program dial its own machine or LAN.
+func (rt *Router) leadsInward(a multiaddr.Multiaddr) bool {
+	for i := range a {
+		if ip, _ := lease.SplitIP(a[i:]); ip.IsValid() && !rt.rules.Allows(netip.AddrPortFrom(ip, 1)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *peer) add(a multiaddr.Multiaddr) {

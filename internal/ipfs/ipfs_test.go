@@ -164,6 +164,12 @@ func TestProvidersAndFilters(t *testing.T) {
 	}
 }
 
+func TestStrangersCannotAimAProgramAtItsOwnNetwork(t *testing.T) {
+	node := &fakeNode{}
+	node.providers.Records = []lanternway.Record{record(1, "/ip4/192.168.1.1/tcp/80/ws", "/ip6/::1/tcp/22", "/ip6zone/eth0/ip6/fe80::1/tcp/1", "/ip4/192.0.2.2/tcp/1")}
+	expect(t, New(node), "providers/"+dagCID, ndjson, `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/ip4/192.0.2.2/tcp/1"]}`)
+}
+
 func TestNobodySpeaksForANode(t *testing.T) {
 	node := &fakeNode{}
 	node.providers.Records = []lanternway.Record{record(2, "/dns4/liar/p2p/"+idOf(1), "/dns4/other")}

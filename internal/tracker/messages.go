@@ -32,6 +32,10 @@ func parseAnnounce(query url.Values) (a announce, err error) {
 	if len(hash) != 20 {
 		return a, errors.New("info_hash must be 20 bytes")
 	}
+	// A client adds its own to whatever a stranger's torrent has put in the URL.
+	if len(query["info_hash"]) > 1 {
+		return a, errors.New("info_hash must be given once")
+	}
 	port, err := strconv.ParseUint(query.Get("port"), 10, 16)
 	if err != nil || port == 0 {
 		return a, errors.New("port must be between 1 and 65535")

@@ -133,6 +133,8 @@ func TestRefusalsPublishNothing(t *testing.T) {
 		for _, port := range []string{"", "0", "-1", "65536", "http"} {
 			expect(t, tracker, hash+"&port="+port, "d14:failure reason32:port must be between 1 and 65535e")
 		}
+		// A torrent's own announce URL comes first, and must not choose what is published.
+		expect(t, tracker, "info_hash=01234567890123456789&"+started, "d14:failure reason28:info_hash must be given oncee")
 		expect(t, tracker, started+"&numwant=all", "d14:failure reason24:numwant must be a numbere")
 
 		for name, value := range map[string]string{
