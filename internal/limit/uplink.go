@@ -33,6 +33,8 @@ const (
 	// A source grows heavier while it takes more than one part in fairShare of the
 	// cap, and its subnet at four times that. They can get no heavier than heaviest.
 	fairShare, heaviest = 64, 30 * time.Second
+	// Strangers may have one part in answerShare, however much the peer has to send.
+	answerShare = 4
 	// Saying no may take one part in noticeShare.
 	noticeShare = 10
 	// walkBytes is about what one walk sends.
@@ -43,6 +45,7 @@ const (
 type Uplink struct {
 	rate                 time.Duration // in bytes a second, so as to divide by it
 	sent, notices, walks Debt
+	answers              Debt
 	sources              recent.Map[netip.AddrPort, Debt]
 	subnets              recent.Map[network.Subnet, Debt]
 }
@@ -103,9 +106,14 @@ func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, bytes int) bool {
 	source, _ := u.sources.Get(addr)
 	subnet, _ := u.subnets.Get(key)
 	weight := float64(source.upTo(now, heaviest)+subnet.upTo(now, heaviest)) / float64(2*heaviest)
-	if u.Wait(now, light-Rank(weight*float64(light-heavy))) > 0 {
+	rank := light - Rank(weight*float64(light-heavy))
+	if Rank(u.answers.upTo(now, time.Duration(NewWork))) < rank {
+		rank = Requests
+	}
+	if u.Wait(now, rank) > 0 {
 		return false
 	}
+	u.answers.Spend(now, u.time(bytes)*answerShare)
 	source.Spend(now, u.time(bytes)*fairShare)
 	subnet.Spend(now, u.time(bytes)*fairShare/4)
 	u.sources.Put(addr, source)

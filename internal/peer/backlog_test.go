@@ -114,7 +114,7 @@ func TestAnArchiveStarvesNothing(t *testing.T) {
 	if rate := float64(n.Counters().Sent[wire.ForRenewal].Bytes-before) / w.now.Sub(began).Seconds(); rate > limit.MinCap/2 || rate < limit.MinCap/4 {
 		t.Errorf("the backlog sends %.0f bytes a second", rate)
 	}
-	if refused[true] > refused[false] {
+	if refused[true] > refused[false]/4 {
 		t.Errorf("%d requests were turned away, and %d answered", refused[true], refused[false])
 	}
 	n.save(provide(keys + 2))
