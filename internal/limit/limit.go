@@ -37,6 +37,7 @@ const (
 	Handshake = Work(50 * time.Microsecond)
 	Signature = Work(50 * time.Microsecond)
 	Puzzle    = Work(200 * time.Microsecond)
+	Glance    = Work(5 * time.Nanosecond) // at one record held
 )
 
 const (
@@ -73,12 +74,22 @@ func NewGate(bySubnet bool) Gate {
 	return Gate{bySubnet: bySubnet, sources: recent.New[netip.AddrPort, source](sources), subnets: recent.New[network.Subnet, Debt](sources)}
 }
 
+// Source returns what addr counts as. A host has every port for nothing, and in
+// IPv6 every address of a /64.
+func (g *Gate) Source(addr netip.AddrPort) netip.AddrPort {
+	if !g.bySubnet {
+		return addr
+	}
+	host, _ := addr.Addr().Prefix(min(addr.Addr().BitLen(), 64))
+	return netip.AddrPortFrom(host.Addr(), 0)
+}
+
 // Admits reports whether a request from addr is within every share.
 func (g *Gate) Admits(now time.Time, addr netip.AddrPort) bool {
 	if g.quiet.Owed(now) < burst {
 		return true
 	}
-	s, _ := g.sources.Get(addr)
+	s, _ := g.sources.Get(g.Source(addr))
 	subnet, _ := g.subnets.Get(network.SubnetOf(addr.Addr()))
 	return max(s.debt.Owed(now), subnet.Owed(now), g.total.Owed(now)) < burst
 }
@@ -90,7 +101,7 @@ func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w Work)
 		g.quiet.Spend(now, time.Duration(w+Handshake)*idle)
 		return
 	}
-	s, _ := g.sources.Get(addr)
+	s, _ := g.sources.Get(g.Source(addr))
 	if sender == 0 || sender != s.last {
 		w += Handshake
 	}
@@ -98,7 +109,7 @@ func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w Work)
 	g.quiet.Spend(now, min(d*idle, 2*burst-g.quiet.Owed(now)))
 	g.total.Spend(now, d)
 	s.debt.Spend(now, d*perSource)
-	g.sources.Put(addr, source{s.debt, sender})
+	g.sources.Put(g.Source(addr), source{s.debt, sender})
 	if g.bySubnet {
 		key := network.SubnetOf(addr.Addr())
 		subnet, _ := g.subnets.Get(key)

@@ -51,7 +51,11 @@ func TestAFloodGetsOnlyItsShare(t *testing.T) {
 		from         func(int) netip.AddrPort
 		core, served float64
 	}{
-		"one source":   {func(int) netip.AddrPort { return address(0, 1) }, 1.0 / perSource, 0.999},
+		"one source": {func(int) netip.AddrPort { return address(0, 1) }, 1.0 / perSource, 0.999},
+		"one host":   {func(i int) netip.AddrPort { return netip.AddrPortFrom(address(0, 1).Addr(), uint16(i)) }, 1.0 / perSource, 0.999},
+		"one /64": {func(i int) netip.AddrPort {
+			return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 14: byte(i >> 8), byte(i)}), 1)
+		}, 1.0 / perSource, 0.999},
 		"one subnet":   {func(i int) netip.AddrPort { return address(0, i) }, 1.0 / perSubnet, 0.999},
 		"many subnets": {func(i int) netip.AddrPort { return address(i%50_000, 1) }, 1, 0},
 	} {

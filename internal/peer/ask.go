@@ -34,6 +34,8 @@ type request struct {
 type errand struct {
 	purpose wire.Purpose
 	cost    Traffic
+	// once keeps requests from being repeated, where a stranger has paid for only one.
+	once bool
 }
 
 var errUnasked = errors.New("a reply to nothing")
@@ -82,7 +84,7 @@ func (p *Peer) post(r *request) {
 	}
 	p.requests[r.id] = r
 	p.timers.set(&r.timeout, p.now.Add(replyWait))
-	if p.now.Before(p.link.repeatUntil) {
+	if p.now.Before(p.link.repeatUntil) && !r.errand.once {
 		p.repeat(r, 1)
 	}
 }
@@ -98,11 +100,14 @@ func (p *Peer) repeat(r *request, n uint64) {
 
 // transmit sends the nth copy of r, and reports whether it could be sealed.
 func (p *Peer) transmit(r *request, n uint64) bool {
-	size := p.send(&wire.Packet{Header: wire.Header{ID: r.id | n}, Purpose: r.errand.purpose, To: r.to.Addr, Body: r.body}, r.to.Key)
-	if size > 0 {
-		r.errand.cost.add(r.to.Addr, size)
+	size := p.request(r.id|n, r.errand.purpose, r.to, r.body)
+	if size == 0 {
+		return false
 	}
-	return size > 0
+	if r.errand.cost.add(r.to.Addr, size); r.errand.purpose == wire.ForRenewal {
+		p.backlog.unpaid.add(r.to.Addr, size)
+	}
+	return true
 }
 
 func (p *Peer) askSelf(body wire.Request, done func(*wire.Packet)) {

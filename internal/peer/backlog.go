@@ -42,9 +42,11 @@ type backlog struct {
 	queue   queue
 	running int
 	timer   timer
-	// pace is run up by each publish, and by the bytes sent beyond the count in booked.
+	// pace is run up by each publish, and by the requests sent since the last. The
+	// peer's counters will not do for those, since they take a stranger's word for
+	// the purpose of a reply.
 	pace   limit.Debt
-	booked uint64
+	unpaid Traffic
 	// trail is the latest walk.
 	trail *trail
 }
@@ -91,11 +93,11 @@ func (p *Peer) publishNext() {
 			return
 		}
 		// What was sent before a pause has been paid for by the pause.
-		bytes, sent := offerBytes, p.counters.Sent[wire.ForRenewal].Bytes
+		bytes := offerBytes
 		if b.pace.Owed(p.now) > 0 {
-			bytes = max(bytes, int(sent-b.booked))
+			bytes = max(bytes, int(b.unpaid.Bytes))
 		}
-		b.booked = sent
+		b.unpaid = Traffic{}
 		b.pace.Spend(p.now, max(backlogGap, backlogShare*p.pacing.uplink.Takes(bytes)))
 		p.begin(o)
 	}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -57,6 +58,8 @@ type cache struct {
 
 	next    time.Time
 	filling bool
+	// by is the source whose request began it.
+	by netip.AddrPort
 }
 
 // serveHot answers for a hot key from its cache, or says that it soon can. It
@@ -70,9 +73,10 @@ func (p *Peer) serveHot(q inquiry, get *wire.Get, point keyspace.Point) bool {
 	// Caches lean only on peers that are closer, so no two wait for each other.
 	outside := point.Compare(q.Position, p.self.Position) > 0 && p.tierOf(q.Position, point) != inner
 	hot := w.point == point && (w.debt.Owed(p.now) > hotBy || get.Hot && outside)
-	first := hot && w.cache == nil
+	source := p.gate.Source(q.from)
+	first := hot && w.cache == nil && !p.heat.kindledBy(p.now, source)
 	if first {
-		w.cache = &cache{next: p.now.Add(p.turn(point))}
+		w.cache = &cache{next: p.now.Add(p.turn(point)), by: source}
 	}
 	c := w.cache
 	if c == nil {
@@ -168,6 +172,12 @@ func (h *heat) of(now time.Time, point keyspace.Point) *warmth {
 	}
 	*coldest = warmth{point: point}
 	return coldest
+}
+
+// kindledBy reports whether source began a cache that is still in use. It may begin
+// no other meanwhile, or one host could take every place.
+func (h *heat) kindledBy(now time.Time, source netip.AddrPort) bool {
+	return slices.ContainsFunc(h[:], func(w warmth) bool { return w.cache != nil && w.cache.by == source && now.Before(w.cache.next) })
 }
 
 func (w *warmth) owed(now time.Time) time.Duration { return w.debt.Owed(now) + w.sent.Owed(now) }

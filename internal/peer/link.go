@@ -83,9 +83,11 @@ func (p *Peer) heardFrom(c wire.Contact, reply *wire.Packet) {
 	if f.works, f.disputed = true, f.disputed || reply.To != f.votes.Get(); !p.joining.joined {
 		return
 	}
-	if !reply.Serving {
+	switch at, known := p.table.At(c.ID, wire.IPOf(c.Addr)); {
+	case !reply.Serving && known && at != c: // It may well serve where we know it.
+	case !reply.Serving:
 		p.table.Forget(c)
-	} else if p.table.Answered(c) {
+	case p.table.Answered(c):
 		p.welcome(c)
 	}
 	if found, ok := reply.Body.(*wire.Found); ok && p.rules.Allows(found.Also) && p.canSend(found.Also) {

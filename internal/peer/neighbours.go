@@ -35,39 +35,41 @@ func (p *Peer) findNeighbours(via *wire.Contact, done func()) {
 	p.explore(plan, func(*lookup.Walk) { done() })
 }
 
-// consider is told of a serving peer that asked us something.
+// consider is told of a serving peer that asked us something, and has paid for one ping.
 func (p *Peer) consider(c wire.Contact) {
-	switch j := &p.joining; {
+	switch j, e := &p.joining, (errand{purpose: wire.ForTable, once: true}); {
 	case !p.rules.Allows(c.Addr):
 	case j.joined:
 		p.courting.tried.Delete(c)
-		p.court(c)
+		p.court(e, c)
 	case j.alone && len(j.seeds) < enoughSeeds && !p.isCourting(c):
-		p.pingOnce(c, func() { p.greet([]wire.Contact{c}) })
+		p.pingOnce(e, c, func() { p.greet([]wire.Contact{c}) })
 	}
 }
 
 // court pings a peer if the table has a use for it. Only an answer to a request
 // of ours gets a peer admitted.
-func (p *Peer) court(c wire.Contact) {
+func (p *Peer) court(e errand, c wire.Contact) {
 	if c.Key == p.self.Key || !p.table.Wants(c) || p.isCourting(c) {
 		return
 	}
 	if at, ok := p.courting.tried.Get(c); !ok || p.now.Sub(at) > courtAgain {
-		p.courting.tried.Put(c, p.now)
-		p.pingOnce(c, func() {})
+		if p.courting.tried.Put(c, p.now); p.hasWorked(c.ID) {
+			p.pingOnce(e, c, func() {})
+		}
 	}
 }
 
-// isCourting goes by address, so that one source cannot take up every place.
+// isCourting goes by source, so that one cannot take up every place.
 func (p *Peer) isCourting(c wire.Contact) bool {
-	return len(p.courting.out) == maxCourting || slices.Contains(p.courting.out, c.Addr)
+	return len(p.courting.out) == maxCourting || slices.Contains(p.courting.out, p.gate.Source(c.Addr))
 }
 
-func (p *Peer) pingOnce(c wire.Contact, answered func()) {
-	p.courting.out = append(p.courting.out, c.Addr)
-	p.ping(c, func(reply *wire.Packet) {
-		p.courting.out = slices.DeleteFunc(p.courting.out, func(a netip.AddrPort) bool { return a == c.Addr })
+func (p *Peer) pingOnce(e errand, c wire.Contact, answered func()) {
+	source := p.gate.Source(c.Addr)
+	p.courting.out = append(p.courting.out, source)
+	p.ask(&e, c, &wire.Find{}, func(reply *wire.Packet) {
+		p.courting.out = slices.DeleteFunc(p.courting.out, func(a netip.AddrPort) bool { return a == source })
 		if reply != nil {
 			answered()
 		}
@@ -92,7 +94,7 @@ func (p *Peer) askAround(c wire.Contact) {
 		if found, ok := bodyOf[*wire.Found](reply); ok {
 			for _, l := range found.Leads[:min(len(found.Leads), 8)] {
 				if p.rules.Allows(l.Addr) {
-					p.court(l.Contact)
+					p.court(errand{purpose: wire.ForTable}, l.Contact)
 				}
 			}
 		}

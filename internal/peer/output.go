@@ -52,10 +52,15 @@ func (p *Peer) warn(message string, details ...any) {
 	p.out.Notices = append(p.out.Notices, Notice{true, message, details})
 }
 
+// request is send for a request.
+func (p *Peer) request(id uint64, purpose wire.Purpose, to wire.Contact, body wire.Request) int {
+	return p.send(&wire.Packet{Header: wire.Header{ID: id}, Serving: p.standing.face(to.Addr).open, Purpose: purpose, To: to.Addr, Body: body}, to.Key)
+}
+
 // send completes packet, seals it for a peer and returns the datagram's length,
 // or 0 if there is no sealing it or no room for it.
 func (p *Peer) send(packet *wire.Packet, to identity.Key) int {
-	packet.Sender, packet.Position, packet.Serving = p.self.Key, p.self.Position, p.standing.face(packet.To).open
+	packet.Sender, packet.Position = p.self.Key, p.self.Position
 	packet.BothIPs = p.standing.faces[wire.IPv4].works && p.standing.faces[wire.IPv6].works
 	packet.Salt, packet.Clock = p.rand.Uint64(), p.now
 	data, err := p.codec.Seal(p.out.spare(), packet, to)

@@ -70,12 +70,12 @@ type Peer struct {
 	requests requests
 	disk     disk
 	calls    calls
-	fetches  int
 	counters Counters
 
-	gate   limit.Gate
-	pacing pacing
-	worked recent.Map[identity.Key, work]
+	gate    limit.Gate
+	pacing  pacing
+	favours favours
+	worked  recent.Map[identity.Key, work]
 
 	table    *table.Table
 	joining  joining
@@ -120,6 +120,7 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	p.backlog.timer.fire = p.publishNext
 	p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
 	p.repairing.partners = recent.New[identity.Key, partner](remembered)
+	p.favours.pinged = recent.New[netip.AddrPort, limit.Debt](pingedHosts)
 	p.link.heard = now
 	p.setLocal(cfg.Local)
 	p.pulse()

@@ -148,23 +148,3 @@ func (p *Peer) judgeProbes(f *face, answered, strangers int) {
 		p.setOpen(f, f.assumed)
 	}
 }
-
-func (p *Peer) serveProbe(q inquiry) {
-	found := new(wire.Found)
-	third, ok := p.table.Random(wire.IPOf(q.from))
-	if lead := (wire.Lead{Contact: third}); ok && third.Key != q.Sender && p.rules.Allows(q.from) && q.room >= wire.EmptyFoundSize+wire.LeadSize(lead)+wire.PingSize {
-		found.Leads = []wire.Lead{lead}
-		p.upkeep(third, &wire.Introduce{Contact: q.asker()}, ignore)
-	}
-	q.Serving = false // The allowance for a ping is spent.
-	q.reply(found)
-}
-
-func (p *Peer) serveIntroduce(q inquiry, m *wire.Introduce) {
-	if p.rules.Allows(m.Contact.Addr) && q.room >= wire.PingSize {
-		// Its reply is of no use to us, and would cost a puzzle check.
-		p.send(&wire.Packet{Header: wire.Header{ID: p.rand.Uint64()}, Purpose: wire.ForTable, To: m.Contact.Addr, Body: &wire.Find{}}, m.Contact.Key)
-	}
-	q.Serving = false
-	q.reply(&wire.Found{})
-}

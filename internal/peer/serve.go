@@ -37,7 +37,7 @@ func (p *Peer) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byt
 		p.turnAway(h, from)
 		return errOverLimit
 	}
-	if !p.pacing.uplink.Admits(p.now, from, wire.Amplification*len(datagram)) {
+	if !p.pacing.uplink.Admits(p.now, p.gate.Source(from), wire.Amplification*len(datagram)) {
 		p.turnAway(h, from)
 		return errOverCap
 	}
@@ -61,15 +61,21 @@ func (p *Peer) turnAway(h wire.Header, from netip.AddrPort) {
 	}
 }
 
-// work returns what the peer's cryptography has cost so far, but for handshakes.
+// work returns what serving others has cost so far, but for the requests' own handshakes.
 func (p *Peer) work() limit.Work {
-	return limit.Work(p.counters.SignatureChecks)*limit.Signature + limit.Work(p.counters.PuzzleChecks)*limit.Puzzle
+	return limit.Work(p.counters.SignatureChecks)*limit.Signature + limit.Work(p.counters.PuzzleChecks)*limit.Puzzle +
+		limit.Work(p.keeper.Glances())*limit.Glance + limit.Work(p.favours.introductions)*limit.Handshake
 }
 
 func (p *Peer) answer(request *wire.Packet, from netip.AddrPort, size int) error {
 	q := inquiry{Packet: request, from: from, room: wire.Room(size, from)}
+	// Anyone can name us at an address of their own, and pass the datagrams on. Neither
+	// end may then take that address for the other's.
+	relayed := p.isForeign(request.To)
+	request.Serving = request.Serving && !relayed
 	q.reply = func(body wire.Body) {
 		reply := &wire.Packet{Header: wire.Header{ID: request.ID}, Purpose: request.Purpose, To: from, Body: body}
+		reply.Serving = p.standing.face(from).open && !relayed
 		// Whatever we send for this request comes out of one allowance, since its
 		// source address may be a victim's.
 		spare := wire.Amplification*size - p.send(reply, request.Sender)
@@ -134,29 +140,6 @@ func (p *Peer) serveGet(q inquiry, get *wire.Get) {
 		answer = p.ration(q, get, point, answer)
 	}
 	q.reply(answer)
-}
-
-// maxFetches bounds the requests that are out on other peers' behalf.
-const maxFetches = 32
-
-// serveFetch goes one hop, and only to a contact of our own. Any further, and
-// this would be a relay.
-func (p *Peer) serveFetch(q inquiry, m *wire.Fetch) {
-	holder, known := p.table.Has(m.From)
-	if !known || p.fetches == maxFetches {
-		q.refuse(wire.Busy)
-		return
-	}
-	p.fetches++
-	m.Get.Want = 0
-	p.ask(&errand{purpose: q.Purpose}, holder, &m.Get, func(reply *wire.Packet) {
-		p.fetches--
-		room, fetched := q.room-wire.EmptyAnswerSize, new(wire.Answer)
-		if answer, ok := bodyOf[*wire.Answer](reply); ok {
-			fetched.Records = wire.Fit(answer.Records, &room, wire.RecordSize)
-		}
-		q.reply(fetched)
-	})
 }
 
 // tooFar is how many times its radius from a peer a record is still taken,

@@ -40,6 +40,13 @@ func (p *Peer) canSend(to netip.AddrPort) bool {
 // address returns where the peer may be found in f's version, if anywhere.
 func (f *face) address() netip.AddrPort { return cmp.Or(f.public, f.guess) }
 
+// isForeign reports whether the peer knows its address, and addr is another.
+func (p *Peer) isForeign(addr netip.AddrPort) bool {
+	public := p.standing.face(addr).public
+	ours := func(a netip.AddrPort) bool { return p.door(a) == p.door(addr) }
+	return public.IsValid() && public.Port() != 0 && !ours(public) && !slices.ContainsFunc(p.standing.local, ours)
+}
+
 // leadsFor returns up to want leads in an IP version that the asker has.
 func (p *Peer) leadsFor(q inquiry, point keyspace.Point, radius keyspace.Distance, want int) []wire.Lead {
 	leads, v := p.table.Leads(point, radius, min(want, keyspace.K)), wire.IPOf(q.from)

@@ -17,6 +17,7 @@ type stranger struct {
 	*node
 	keyring identity.Keyring
 	wire    wire.Codec
+	purpose wire.Purpose
 }
 
 func (w *world) stranger() *stranger {
@@ -26,10 +27,14 @@ func (w *world) stranger() *stranger {
 	return s
 }
 
-func (s *stranger) seal(to *node, body wire.Request) []byte {
+func (s *stranger) trySeal(to *node, body wire.Request) ([]byte, error) {
 	h := wire.Header{ID: s.w.rand.Uint64(), Sender: s.contact.Key}
-	packet := &wire.Packet{Header: h, Position: s.contact.Position, Serving: true, Clock: s.clock(), To: to.contact.Addr, Body: body}
-	datagram, err := s.wire.Seal(nil, packet, to.contact.Key)
+	packet := &wire.Packet{Header: h, Position: s.contact.Position, Serving: true, Purpose: s.purpose, Clock: s.clock(), To: to.contact.Addr, Body: body}
+	return s.wire.Seal(nil, packet, to.contact.Key)
+}
+
+func (s *stranger) seal(to *node, body wire.Request) []byte {
+	datagram, err := s.trySeal(to, body)
 	if err != nil {
 		s.w.Fatal(err)
 	}

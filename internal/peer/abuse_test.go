@@ -1,0 +1,190 @@
+package peer
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/keeper"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// newGuardedWorld is a public world whose peers tell sources apart as on the internet.
+func newGuardedWorld(t *testing.T, size int) *world {
+	return newPublicWorld(t, size, func(_ int, n *node) { n.w.rules.SubnetLimit = 4 })
+}
+
+// outsider returns a stranger at a public address in a subnet of its own.
+func (w *world) outsider() *stranger {
+	s := w.stranger()
+	s.contact.Addr = publicV4(len(w.nodes))
+	return s
+}
+
+// post sends body from one of the stranger's ports, and does not wait.
+func (s *stranger) post(port int, to *node, body wire.Request) {
+	s.w.deliver(netip.AddrPortFrom(s.contact.Addr.Addr(), uint16(1+port)), to.contact.Addr, s.seal(to, body))
+}
+
+// A relay needs no identity: it names an honest peer at its own address, and passes
+// the sealed datagrams on.
+func TestARelayCannotTakeAPeersPlace(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 20)
+	asker, honest, relay := w.nodes[1], w.nodes[2], publicV4(99)
+	w.tap = func(from *node, d Datagram) bool {
+		if d.To == relay {
+			w.deliver(relay, map[*node]*node{asker: honest, honest: asker}[from].contact.Addr, d.Data)
+		}
+		return true
+	}
+	asker.ping(wire.Contact{ID: honest.contact.ID, Addr: relay}, ignore)
+	asker.drain()
+	w.run(time.Second)
+	for n, other := range map[*node]*node{asker: honest, honest: asker} {
+		if c, _ := n.table.Has(other.contact.ID); c != other.contact {
+			t.Errorf("the peer at %v is now sought at %v", other.contact.Addr, c.Addr)
+		}
+	}
+}
+
+func TestOneHostCannotKeepNeighboursOut(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 10)
+	target, flooder := w.nodes[1], w.outsider()
+	for port := range 2 * maxCourting {
+		flooder.post(port, target, &wire.Find{})
+	}
+	if got := w.outsider(); len(got.send(target, got.seal(target, &wire.Find{}))) < 2 {
+		t.Error("a new neighbour was answered, but not pinged")
+	}
+}
+
+func TestAFalsePositionEarnsNoPing(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 10)
+	target, s := w.nodes[1], w.outsider()
+	s.contact.Position++
+	if got := s.send(target, s.seal(target, &wire.Find{})); len(got) != 1 {
+		t.Errorf("%d datagrams came back", len(got))
+	}
+}
+
+func TestOneHostCannotTakeEveryFetch(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 10)
+	w.nodes[0].save(provide(0))
+	target, dead, flooder := w.nodes[1], w.nodes[2], w.outsider()
+	dead.kill()
+	for port := range 2 * maxFetches {
+		flooder.post(port, target, &wire.Fetch{From: dead.contact.ID})
+	}
+	fetch := &wire.Fetch{From: w.nodes[3].contact.ID, Get: wire.Get{Key: content(0), Limit: 1}}
+	if answer, ok := w.outsider().ask(target, fetch).(*wire.Answer); !ok || len(answer.Records) != 1 {
+		t.Error("another's fetch brought nothing")
+	}
+}
+
+func TestOneHostCannotTakeEveryCache(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	target, s := w.nodes[1], w.stranger()
+	target.survey.radius, target.repairing.radius = 1, 1 // Every key's home is then far away.
+	for i := range 2 * hotKeys {
+		s.contact.Position = ^content(i).Point(w.rules.ID(), 0)
+		s.post(0, target, &wire.Get{Key: content(i), Limit: 1, Hot: true})
+	}
+	w.run(oneWay)
+	if caches := len(slices.DeleteFunc(slices.Clone(target.heat[:]), func(w warmth) bool { return w.cache == nil })); caches != 1 {
+		t.Errorf("one source had %d keys looked up", caches)
+	}
+}
+
+func TestIntroductionsAreNoWayToFloodAVictim(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 10)
+	target, s, victim, hits := w.nodes[1], w.outsider(), publicV4(99).Addr(), 0
+	w.tap = func(_ *node, d Datagram) bool {
+		if d.To.Addr() == victim {
+			hits++
+		}
+		return true
+	}
+	for port := range 1000 {
+		s.post(0, target, &wire.Introduce{Contact: wire.Contact{ID: s.contact.ID, Addr: netip.AddrPortFrom(victim, uint16(1+port))}})
+		w.run(time.Millisecond)
+	}
+	if hits == 0 || hits > 2*probes {
+		t.Errorf("%d datagrams went to the victim in a second", hits)
+	}
+}
+
+func TestNoAmplificationWhileRequestsAreRepeated(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	target, s := w.nodes[1], w.stranger()
+	target.link.suspectLoss(w.now)
+	request := s.seal(target, &wire.Find{})
+	if got := len(slices.Concat(s.send(target, request)...)); got > wire.Amplification*len(request) {
+		t.Errorf("%d bytes came back for %d", got, len(request))
+	}
+}
+
+func TestGoingThroughTheStoreIsChargedFor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	target, s := w.nodes[1], w.stranger()
+	target.keeper.Restore(slices.Repeat([]keeper.Copy{{Record: s.sign(func(*record.Draft) {})}}, 100_000))
+	for range 1000 {
+		s.post(0, target, &wire.Compare{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}, Parts: 16})
+	}
+	if w.run(oneWay); dropped(target, "over_limit") < 900 {
+		t.Errorf("only %d of 1000 comparisons of 100,000 copies were turned away", dropped(target, "over_limit"))
+	}
+}
+
+// A request says what its reply is to be counted as, so a stranger can say "renewal".
+func TestStrangersCannotSlowTheBacklog(t *testing.T) {
+	t.Parallel()
+	left := func(purpose wire.Purpose) int {
+		w := newWorld(t, 30)
+		n, s, asked := w.capped(func(Datagram, wire.Header) {}), w.stranger(), 0
+		s.purpose = purpose
+		s.pester(n, 100*time.Millisecond, &asked)
+		n.handOver(archive(100, Intent{Lifetime: time.Hour})...)
+		w.run(time.Minute)
+		return n.Queued()
+	}
+	if plain, posing := left(wire.ForLookup), left(wire.ForRenewal); posing > plain+5 {
+		t.Errorf("%d of 100 keys are still queued, and %d beside a flood that does not pose as renewals", posing, plain)
+	}
+}
+
+// FuzzHostileRequests sends mangled requests of every kind to a peer that serves.
+func FuzzHostileRequests(f *testing.F) {
+	f.Add(uint64(0))
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		w, m := newWorld(t, 12), mangler{rand.New(rand.NewPCG(seed, 0)), map[reflect.Type][]reflect.Value{}}
+		target, s, r := w.nodes[1], w.stranger(), w.nodes[2].save(provide(0))
+		scope := wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}
+		for range 100 {
+			get := wire.Get{Key: r.Key(), Want: 8, Limit: 20, Have: []record.Version{r.Version()}}
+			for _, body := range []wire.Request{
+				&wire.Find{Want: 8}, &get, &wire.Store{Record: r}, &wire.Probe{}, &wire.Introduce{Contact: s.contact},
+				&wire.Fetch{From: w.nodes[2].contact.ID, Get: get}, &wire.Compare{Scope: scope, Parts: 16}, &wire.Pull{Scope: scope, Have: []uint32{1}},
+			} {
+				m.mangle(reflect.ValueOf(body).Elem())
+				request, err := s.trySeal(target, body)
+				if got := len(slices.Concat(s.send(target, request)...)); err == nil && got > wire.Amplification*len(request) {
+					t.Fatalf("%d bytes came back for a %T of %d", got, body, len(request))
+				}
+			}
+		}
+		w.nodes[3].expect(r.Key(), r)
+	})
+}
