@@ -57,7 +57,8 @@ durable. A bad frame before that mark is damage, and the node refuses to start. 
 
 ## What it gives up
 - Compaction rewrites the whole store and holds up writes meanwhile: 4 ms at a peer's usual share, over half a second at the
-  full quota. It reads the log into memory, and opening 200,000 entries peaked at about 150 MiB.
+  full quota. At first it read the log into memory, and opening 200,000 entries peaked at about 150 MiB. It now goes through the
+  log twice instead ([security.md](security.md)).
 - Compaction needs free disk for a second copy, where bbolt reuses its pages. Without it, the node says that the disk is full.
 - It trusts, as SQLite does by default, that a power cut leaves alone the bytes that a write did not change.
 - Damage to the very last commit goes unnoticed if the power also failed before the mark reached the disk.
