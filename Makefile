@@ -59,7 +59,7 @@ scenarios: build ## simulate the long SCENARIOS (default: all but world), with r
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway
 
-floods: build ## flood a real node from one address, in about five minutes, and see that others are served
+floods: build ## flood a real node from one address, in about six minutes, and see that others are served
 	@go run ./lab/benchmark --floods bin/lanternway
 
 peers: ## compare with libp2p and Mainline on Linux, in about an hour; bench/README.md has the method

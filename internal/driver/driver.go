@@ -180,6 +180,11 @@ func (d *Driver) advance(input func(now time.Time)) (notices []peer.Notice, ok b
 	if failed := d.socket.Send(d.out.Datagrams); failed > 0 {
 		d.unsent.Add(uint64(failed))
 	}
+	for _, host := range d.out.Floods {
+		if s, ok := d.socket.(interface{ Thin(netip.Addr) }); ok {
+			s.Thin(host)
+		}
+	}
 	for _, r := range d.out.Results {
 		d.deliver(r)
 	}

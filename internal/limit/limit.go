@@ -51,6 +51,8 @@ const (
 	// sources is how many are remembered. One that is forgotten has been quiet
 	// while that many others spoke.
 	sources = 4096
+	// A source floods if it is turned away more often than once in floodGap.
+	floodGap = time.Millisecond
 )
 
 // A Gate decides which requests to open. It works before any cryptography, since
@@ -61,6 +63,7 @@ type Gate struct {
 	notices      Debt
 	sources      recent.Map[netip.AddrPort, source]
 	subnets      recent.Map[network.Subnet, Debt]
+	refused      recent.Map[netip.AddrPort, Debt]
 }
 
 type source struct {
@@ -71,7 +74,10 @@ type source struct {
 
 // NewGate returns an open gate. bySubnet is false where many peers share a machine.
 func NewGate(bySubnet bool) Gate {
-	return Gate{bySubnet: bySubnet, sources: recent.New[netip.AddrPort, source](sources), subnets: recent.New[network.Subnet, Debt](sources)}
+	return Gate{
+		bySubnet: bySubnet, sources: recent.New[netip.AddrPort, source](sources), subnets: recent.New[network.Subnet, Debt](sources),
+		refused: recent.New[netip.AddrPort, Debt](sources / 16),
+	}
 }
 
 // Source returns what addr counts as. A host has every port for nothing, and in
@@ -116,6 +122,19 @@ func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w Work)
 		subnet.Spend(now, d*perSubnet)
 		g.subnets.Put(key, subnet)
 	}
+}
+
+// Floods books a request that was turned away. Now and then during a flood from
+// one host, it reports that this is one.
+func (g *Gate) Floods(now time.Time, addr netip.AddrPort) bool {
+	debt, _ := g.refused.Get(g.Source(addr))
+	debt.Spend(now, floodGap)
+	floods := debt.Owed(now) >= burst
+	if floods {
+		debt = Debt{}
+	}
+	g.refused.Put(g.Source(addr), debt)
+	return floods && g.bySubnet
 }
 
 // Notifies reports whether a request that is turned away may be told so. Even

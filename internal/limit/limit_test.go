@@ -65,6 +65,18 @@ func TestAFloodGetsOnlyItsShare(t *testing.T) {
 	}
 }
 
+func TestOnlyAFloodIsTakenForOne(t *testing.T) {
+	for gap, want := range map[time.Duration]bool{2 * floodGap: false, floodGap / 2: true} {
+		g, floods := NewGate(true), false
+		for i := range 10_000 {
+			floods = g.Floods(start.Add(time.Duration(i)*gap), address(0, 1)) || floods
+		}
+		if floods != want {
+			t.Errorf("with a request every %v, a flood is %v", gap, floods)
+		}
+	}
+}
+
 func TestNoticesAreBounded(t *testing.T) {
 	g, sent := NewGate(true), 0
 	for i := range 1_000_000 {

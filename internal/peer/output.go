@@ -17,6 +17,9 @@ type Output struct {
 	Results []Result
 	// Notices are for the log.
 	Notices []Notice
+	// Floods are hosts whose requests had better be dropped before they get here.
+	// In IPv6 each stands for its /64.
+	Floods []netip.Addr
 
 	bytes []byte
 }
@@ -41,7 +44,7 @@ type Notice struct {
 func (o *Output) Reset() {
 	clear(o.Writes)
 	clear(o.Results)
-	*o = Output{o.Datagrams[:0], o.Writes[:0], o.Results[:0], o.Notices[:0], o.bytes[:0]}
+	*o = Output{o.Datagrams[:0], o.Writes[:0], o.Results[:0], o.Notices[:0], o.Floods[:0], o.bytes[:0]}
 }
 
 func (p *Peer) inform(message string, details ...any) {

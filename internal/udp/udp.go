@@ -28,7 +28,10 @@ const (
 
 // A Socket sends and receives datagrams. An IPv4 peer always has an IPv4
 // address, never one mapped into IPv6.
-type Socket struct{ conn *net.UDPConn }
+type Socket struct {
+	conn   *net.UDPConn
+	floods floods
+}
 
 // Listen opens a socket at host:port. With no host, it takes both IP versions.
 func Listen(address string) (*Socket, error) {
@@ -39,7 +42,7 @@ func Listen(address string) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; give an address of this machine as host:port, or just :port", err)
 	}
-	s := &Socket{conn.(*net.UDPConn)}
+	s := &Socket{conn.(*net.UDPConn), floods{hosts: map[netip.Addr]*time.Timer{}}}
 	_ = s.conn.SetReadBuffer(receiveBuffer) // The default works too, with more loss in bursts.
 	return s, nil
 }

@@ -25,6 +25,8 @@ const (
 	// Amplification is how many times longer than its request a reply may be.
 	// Askers pad to make room, so no peer has to remember who proved an address.
 	Amplification = 3
+	// DirectionAt is the place of the byte that is 0 only in a request.
+	DirectionAt = 1
 )
 
 // What a datagram is, by its second byte.
@@ -37,11 +39,10 @@ const (
 // Where the fields of a header start. A reply has no sender: the asker knows
 // whom it asked.
 const (
-	directionAt = 1
-	networkAt   = 2
-	idAt        = networkAt + 4
-	saltAt      = idAt + 8
-	senderAt    = saltAt + 8
+	networkAt = 2
+	idAt      = networkAt + 4
+	saltAt    = idAt + 8
+	senderAt  = saltAt + 8
 
 	replyHeader   = senderAt
 	requestHeader = senderAt + len(identity.Key{})
@@ -130,7 +131,7 @@ func (c *Codec) Seal(dst []byte, p *Packet, to identity.Key) ([]byte, error) {
 		least := (reply+Amplification-1)/Amplification - requestHeader - identity.Overhead
 		message = append(message, make([]byte, max(least-len(message), 0))...)
 	} else {
-		dst[start+directionAt] = isReply
+		dst[start+DirectionAt] = isReply
 	}
 	if s.bad || len(dst)-start+len(message)+identity.Overhead > MaxDatagram {
 		return nil, ErrTooLarge
@@ -161,11 +162,11 @@ func (c *Codec) Peek(datagram []byte) (Header, error) {
 	}
 	h := Header{ID: binary.BigEndian.Uint64(datagram[idAt:]), Salt: binary.BigEndian.Uint64(datagram[saltAt:])}
 	switch {
-	case datagram[directionAt] == isBusy:
+	case datagram[DirectionAt] == isBusy:
 		h.Reply, h.Busy = true, true
-	case datagram[directionAt] == isReply && len(datagram) >= replyHeader+identity.Overhead:
+	case datagram[DirectionAt] == isReply && len(datagram) >= replyHeader+identity.Overhead:
 		h.Reply = true
-	case datagram[directionAt] == isRequest && len(datagram) >= requestHeader+identity.Overhead:
+	case datagram[DirectionAt] == isRequest && len(datagram) >= requestHeader+identity.Overhead:
 		h.Sender = identity.Key(datagram[senderAt:])
 	default:
 		return Header{}, ErrMalformed

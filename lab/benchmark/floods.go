@@ -24,8 +24,9 @@ const (
 	servedBound, patience, memoryBound = 0.99, time.Second, 64
 	// visitGap is the time between two requests of others.
 	visitGap = 20 * time.Millisecond
-	// hoard is more records than a node's quota lets one owner have.
-	hoard = 130_000
+	// hoard is far more records than a node's quota lets one owner have. At the pace
+	// that one source is allowed, it takes hoardTime to get them all in.
+	hoard, hoardTime = 250_000, 210 * time.Second
 )
 
 // flooder is the one address that floods come from, on many ports.
@@ -60,7 +61,7 @@ func besiege(ctx context.Context, program, dir string) error {
 		{"one identity's lookups", floodTime, 200_000, func(i int) []byte { return s.seal(0, getOf(held[i%len(held)])) }},
 		{"fresh identities' lookups", floodTime, 30_000, func(i int) []byte { return t.speaker().seal(0, getOf(held[i%len(held)])) }},
 		{"fresh identities' records", floodTime, 10_000, func(int) []byte { s := t.speaker(); return s.seal(0, s.store(0)) }},
-		{"one identity's records", 15 * floodTime, hoard, func(i int) []byte { return s.seal(0, s.store(i)) }},
+		{"one identity's records", hoardTime, hoard, func(i int) []byte { return s.seal(0, s.store(i)) }},
 		{"longer versions of those", 6 * floodTime, hoard, func(i int) []byte { return s.seal(0, s.store(i, long...)) }},
 		{"comparisons of all it holds", floodTime, 200_000, func(int) []byte { return s.seal(0, &wire.Compare{Scope: everything, Parts: 16}) }},
 	} {

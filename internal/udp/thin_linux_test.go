@@ -1,0 +1,43 @@
+package udp
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+)
+
+func TestOnlyAFloodsRequestsAreThinned(t *testing.T) {
+	const sent, request, reply, last = 100, 0, 1, 2
+	for _, c := range []struct {
+		from      string
+		direction byte
+		thinned   bool
+	}{{"127.1.0.1", request, true}, {"127.1.0.1", reply, false}, {"127.1.0.2", request, false}, {"::1", request, true}, {"::1", reply, false}} {
+		s, err := Listen(":0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Thin(netip.MustParseAddr("127.1.0.1"))
+		s.Thin(netip.IPv6Unspecified())
+		ip := net.ParseIP(c.from)
+		conn, err := net.DialUDP("udp", &net.UDPAddr{IP: ip}, &net.UDPAddr{IP: ip, Port: int(s.Addr().Port())})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range sent {
+			_, _ = conn.Write([]byte{1, c.direction})
+		}
+		_, _ = conn.Write([]byte{1, last})
+		got := 0
+		s.Serve(func(_ netip.AddrPort, datagram []byte) {
+			if datagram[1] == last {
+				_, _ = s.Close(), conn.Close()
+			} else {
+				got++
+			}
+		})
+		if c.thinned && got > sent/3 || !c.thinned && got < sent*2/3 {
+			t.Errorf("%+v: %d of %d got through", c, got, sent)
+		}
+	}
+}
