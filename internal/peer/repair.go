@@ -17,6 +17,9 @@ const (
 	// maxSessions bounds the neighbours being reconciled with, and maxQueued
 	// those waiting their turn.
 	maxSessions, maxQueued = 4, 32
+	// wideSessions takes its place in a round with every neighbour. They have all
+	// restarted, so there is little to pull, and lookups wait for the round to end.
+	wideSessions = 16
 	// rest is how long a neighbour is passed over after it differed and had
 	// nothing for us, twice in a row. Once, it may only have been behind.
 	rest = 5 * time.Minute
@@ -119,7 +122,11 @@ func (p *Peer) reconcileSoon(c wire.Contact) bool {
 }
 
 func (p *Peer) startSessions() {
-	for r := &p.repairing; r.sessions < maxSessions && len(r.queue) > 0; {
+	r, most := &p.repairing, maxSessions
+	if r.round != nil && r.round.size > witnesses {
+		most = wideSessions
+	}
+	for r.sessions < most && len(r.queue) > 0 {
 		next := r.queue[0]
 		r.queue, r.sessions = slices.Delete(r.queue, 0, 1), r.sessions+1
 		view := keeper.View{Keeper: p.keeper, Ours: p.ball(), Theirs: keeper.Ball{Centre: next.with.Position}, Salt: p.rand.Uint64()}
