@@ -109,6 +109,16 @@ func TestThrowAwayOwnersLeaveRoomForRealOnes(t *testing.T) {
 	}
 }
 
+func TestOneOwnerDoesNotUseUpItsSubnetsShare(t *testing.T) {
+	k, neighbour := New(1<<20), fresh(-1, -1)
+	for i := range 10_000 {
+		takes(k, fresh(i, 0))
+	}
+	if neighbour.Source = fresh(0, 0).Source; !takes(k, neighbour) {
+		t.Error("another owner from the same source was declined")
+	}
+}
+
 func TestUpdatesAreNoWayRoundTheQuota(t *testing.T) {
 	const quota = 1 << 20
 	longer := func(key, owner int) Copy {

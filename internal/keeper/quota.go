@@ -45,14 +45,20 @@ func (k *Keeper) admitGrowth(held *Copy, by int) bool {
 	return true
 }
 
-// rationed reports whether so little room is free that shares count, and if so has them ready.
+// rationed reports whether so little room is free that shares count, and if so has
+// them ready. Once counted they count until something expires, or a stranger could
+// have them counted again with every other request.
 func (k *Keeper) rationed(free int) bool {
-	if free >= k.quota/2 {
-		k.shares = nil
-	} else if k.shares == nil {
+	if k.shares == nil && free < k.quota/2 {
 		k.shares = map[uint64]int{}
-		for i := range k.copies {
-			k.book(&k.copies[i], len(k.copies[i].Record.Signed()))
+		for _, c := range k.copies {
+			k.shares[uint64(c.owner)] += len(c.Record.Signed())
+		}
+		// An owner who is far over its own share gets no more, and need not shut out its subnet.
+		for _, c := range k.copies {
+			if k.shares[uint64(c.owner)] <= k.quota/partyShare {
+				k.shares[uint64(c.Source)] += len(c.Record.Signed())
+			}
 		}
 	}
 	return k.shares != nil
