@@ -29,7 +29,8 @@ type Copy struct {
 	// Tended says that this version needed copying to somewhere that repair does
 	// not reach, and that the peer has seen to it.
 	Tended bool
-	// Source stands for the network that first sent it.
+	// Source stands for the subnet that first sent it, and Host for the machine there.
+	Host   uint8
 	Source uint32
 
 	owner  record.Tag
@@ -52,7 +53,7 @@ type Keeper struct {
 	copies []Copy
 	bytes  int
 	quota  int
-	// shares counts the bytes held for each owner and source, once that matters.
+	// shares counts the bytes held for each owner, host and source, once that matters.
 	shares  map[uint64]int
 	glances uint64
 }

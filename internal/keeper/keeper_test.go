@@ -109,13 +109,24 @@ func TestThrowAwayOwnersLeaveRoomForRealOnes(t *testing.T) {
 	}
 }
 
-func TestOneOwnerDoesNotUseUpItsSubnetsShare(t *testing.T) {
-	k, neighbour := New(1<<20), fresh(-1, -1)
-	for i := range 10_000 {
-		takes(k, fresh(i, 0))
+func TestOneHostDoesNotUseUpItsSubnetsShare(t *testing.T) {
+	k := New(1 << 20)
+	from := func(host uint8, i int) Copy {
+		c := fresh(i, i)
+		c.Source, c.Host = 1, host
+		return c
 	}
-	if neighbour.Source = fresh(0, 0).Source; !takes(k, neighbour) {
-		t.Error("another owner from the same source was declined")
+	for i := range 10_000 {
+		takes(k, from(0, i))
+	}
+	if !takes(k, from(1, -1)) {
+		t.Error("another host of the subnet was declined")
+	}
+	for i := range 10_000 {
+		takes(k, from(uint8(i), 10_000+i))
+	}
+	if k.Bytes() > 1<<20*55/100 {
+		t.Errorf("one subnet has %d bytes", k.Bytes())
 	}
 }
 

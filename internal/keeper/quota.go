@@ -5,9 +5,9 @@ package keeper
 const (
 	// keyShare is the part of the free room that one key may hold.
 	keyShare = 16
-	// partyShare is the same for one owner, or for all owners from one source. It
-	// does not apply to the first half of the quota, which an archivist in a small
-	// network may need.
+	// partyShare is the same for one owner, or for all owners from one host. A
+	// subnet may have twice that. It does not apply to the first half of the quota,
+	// which an archivist in a small network may need.
 	partyShare = 64
 	// overdraft is the part by which longer versions may take a store past its quota.
 	overdraft = 4
@@ -23,7 +23,7 @@ func (k *Keeper) admit(c *Copy) bool {
 	if !k.rationed(free) {
 		return true
 	}
-	if max(k.shares[uint64(c.owner)], k.shares[uint64(c.Source)]) > free/partyShare {
+	if max(k.shares[uint64(c.owner)], k.shares[c.host()], k.shares[uint64(c.Source)]/2) > free/partyShare {
 		return false
 	}
 	k.book(c, size)
@@ -51,14 +51,8 @@ func (k *Keeper) admitGrowth(held *Copy, by int) bool {
 func (k *Keeper) rationed(free int) bool {
 	if k.shares == nil && free < k.quota/2 {
 		k.shares = map[uint64]int{}
-		for _, c := range k.copies {
-			k.shares[uint64(c.owner)] += len(c.Record.Signed())
-		}
-		// An owner who is far over its own share gets no more, and need not shut out its subnet.
-		for _, c := range k.copies {
-			if k.shares[uint64(c.owner)] <= k.quota/partyShare {
-				k.shares[uint64(c.Source)] += len(c.Record.Signed())
-			}
+		for i := range k.copies {
+			k.book(&k.copies[i], len(k.copies[i].Record.Signed()))
 		}
 	}
 	return k.shares != nil
@@ -66,5 +60,10 @@ func (k *Keeper) rationed(free int) bool {
 
 func (k *Keeper) book(c *Copy, bytes int) {
 	k.shares[uint64(c.owner)] += bytes
-	k.shares[uint64(c.Source)] += bytes
+	// What a host took beyond its share, before that counted, must not shut out its neighbours.
+	if k.shares[c.host()] += bytes; k.shares[c.host()] <= k.quota/2/partyShare {
+		k.shares[uint64(c.Source)] += bytes
+	}
 }
+
+func (c *Copy) host() uint64 { return (1+uint64(c.Host))<<32 | uint64(c.Source) }

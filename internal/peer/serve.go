@@ -209,7 +209,9 @@ func (p *Peer) hold(m *wire.Store, point keyspace.Point, from netip.AddrPort) (h
 	if p.rules.SubnetLimit == 0 {
 		source += uint32(from.Port())
 	}
-	held, changed, err = p.keeper.Put(p.now, keeper.Copy{Record: m.Record, Point: point, Home: m.Home, Source: source})
+	ip := p.gate.Source(from).Addr().As16()
+	host := ip[6] ^ ip[7] ^ ip[15] // What is left of a source beside its subnet, in either IP version.
+	held, changed, err = p.keeper.Put(p.now, keeper.Copy{Record: m.Record, Point: point, Home: m.Home, Source: source, Host: host})
 	if changed {
 		p.write(heldEntry(held))
 	}
