@@ -1,0 +1,32 @@
+//go:build linux
+
+package main
+
+import (
+	"os/exec"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lanternway/audit/script"
+)
+
+func TestImportsNothingThatItAudits(t *testing.T) {
+	const module = "github.com/lanternway/lanternway"
+	packages, err := exec.Command("go", "list", "-deps", "-test", "./...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range strings.Lines(string(packages)) {
+		if strings.HasPrefix(name, module) && !strings.HasPrefix(name, module+"/audit") {
+			t.Errorf("the audit depends on %s", name)
+		}
+	}
+}
+
+func TestSeedDecidesTheScript(t *testing.T) {
+	a, b, other := script.New(1), script.New(1), script.New(2)
+	if !reflect.DeepEqual(a, b) || reflect.DeepEqual(a.Events, other.Events) {
+		t.Error("the same seed must give the same script, and another seed another")
+	}
+}
