@@ -24,10 +24,11 @@ UNRACED = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build !race
 
 FUZZTIME ?= 30s
 SEEDS ?= 1000
+SEED ?= 1
 SCENARIOS ?= $(filter-out world,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release screenshots soak scenarios bench floods peers lint fmt fuzz packages help
+.PHONY: build test release screenshots soak scenarios audit bench floods peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -55,6 +56,11 @@ scenarios: build ## simulate the long SCENARIOS (default: all but world), with r
 	@failed=; for name in $(SCENARIOS); do \
 		bin/lanternway-lab sim scenarios/$$name.toml --out out/$$name $(FLAGS) || failed="$$failed $$name"; echo; \
 	done; test -z "$$failed" || { echo "Failed:$$failed"; exit 1; }
+
+audit: build ## hold real nodes to the promises with a separate client, for SEED; as root on Linux, in 8 minutes
+	@.ci/install ip:iproute2 nft:nftables
+	go build -o bin/ ./audit
+	bin/audit -seed $(SEED)
 
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway
