@@ -109,11 +109,11 @@ func firewall(e history.Event) error {
 
 // drop drops packets as they arrive, so that their sender is told nothing.
 func drop(table string, matches ...string) error {
-	text := "table ip " + table + " {\nchain in {\ntype filter hook input priority 0\n"
+	text := fmt.Appendf(nil, "table ip %s {\nchain in {\ntype filter hook input priority 0\n", table)
 	for _, match := range matches {
-		text += `iifname "wire" ` + match + " drop\n"
+		text = fmt.Appendf(text, "iifname wire %s drop\n", match)
 	}
-	return feed(text+"}\n}\n", "nft", "-f", "-")
+	return feed(string(text)+"}\n}\n", "nft", "-f", "-")
 }
 
 func chance(percent int) string { return fmt.Sprint("numgen random mod 100 < ", percent) }

@@ -61,7 +61,7 @@ func (j *judge) nearest(key string, count int, eligible func(int) bool) (nodes [
 // holdings checks that a node still has what it signed for, and that one which begins to serve has caught up.
 func (j *judge) holdings(c *history.Call) {
 	if c.Status != http.StatusOK || j.interrupted(c) || c.Total > len(c.Records) {
-		j.report.note("lists of holdings that could not be had whole")
+		j.report.note("lists of holdings that could not be had whole", c)
 		return
 	}
 	held := map[[2]string]int64{}
@@ -96,9 +96,7 @@ func (j *judge) duty(c *history.Call, s standing, near bool) Rule {
 		return Forgot
 	}
 	since := span{j.processAt(c.Node, c.Start).At, c.End}
-	if near && s.saved.End < since.from && slices.ContainsFunc(j.keepers(s.saved, since), func(n int) bool {
-		return throughout(j.serving[n], since) && j.reaches(c.Node, n, since)
-	}) {
+	if near && s.saved.End < since.from && j.withinReach(c.Node, s.saved, since) {
 		return Behind
 	}
 	return ""

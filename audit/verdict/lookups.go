@@ -25,6 +25,9 @@ func (j *judge) lookup(c *history.Call) {
 			page = append(page, r)
 		}
 	}
+	if c.Packets > 5000*max(c.Pages, 1) {
+		j.report.note("lookups that cost over 5,000 packets", c)
+	}
 	if j.interrupted(c) {
 		return
 	}
@@ -108,23 +111,27 @@ func (j *judge) stale(c *history.Call, r history.Record) {
 	if o == nil {
 		return
 	}
-	promised, note := j.healed(settled(c)), ""
+	promised := j.healed(settled(c))
 	if promised && len(o.saved) > 1 && o.saved[1].End < c.Start-minute {
 		j.report.try(Stale)
 	}
+	var note string
+	var newer *history.Call
 	for _, v := range o.saved {
 		switch {
 		case v.End > c.Start || !o.replaces(v, r):
 		case !promised || v.End > c.Start-minute:
-			note = "old versions returned within a minute of an update or an outage"
+			note, newer = "old versions returned within a minute of an update or an outage", v
 		case len(j.keepers(v, during(c))) == 0 && (!v.Renew || !j.keeps(v.Node, v, during(c))):
-			note = "stale versions excused, as no signer was left"
+			note, newer = "stale versions excused, as no signer was left", v
 		default:
 			j.report.add(Stale, fmt.Sprintf("version %d of %.8s was replaced %v before", r.Seq, r.Owner, c.Start-v.End), v, c)
 			return
 		}
 	}
-	j.report.note(note)
+	if newer != nil {
+		j.report.note(note, newer, c)
+	}
 }
 
 // revived finds an offer that its owner has signed anew after it was withdrawn or changed.
@@ -142,7 +149,7 @@ func (j *judge) revived(c *history.Call, r history.Record) {
 			continue
 		}
 		if !j.remembers(o.owner, v.End, c.End) {
-			j.report.note("withdrawn or changed offers returned, that an owner on an old disk had signed anew")
+			j.report.note("withdrawn or changed offers returned, that an owner on an old disk had signed anew", origin, v, c)
 			return
 		}
 		j.report.add(Revived, fmt.Sprintf("version %d of %.8s repeats an offer that had been replaced", r.Seq, r.Owner), origin, v, c)
@@ -164,7 +171,7 @@ func (j *judge) found(c *history.Call, page []history.Record, right bool) {
 			continue
 		}
 		if j.lastSeen[[2]string{o.key, owner}] < c.Start && len(j.keepers(s.saved, during(c))) == 0 && !j.renews(s.saved, c) && !has {
-			j.report.note("misses excused, as no signer was left and the record was never seen again")
+			j.report.note("misses excused, as no signer was left and the record was never seen again", s.saved, c)
 			continue
 		}
 		expected = true
@@ -177,12 +184,23 @@ func (j *judge) found(c *history.Call, page []history.Record, right bool) {
 		return
 	}
 	if answered(c) && len(evidence) > 1 {
-		j.report.note("settled answers that lacked a live record")
+		j.report.note("settled answers that lacked a live record, "+j.circumstance(c, evidence[1:]), evidence...)
 	}
 	j.rate(c.Draw, c, right, evidence...)
 	if j.h.Nodes[c.Node].NAT {
 		j.rate("nat", c, right, evidence...)
 	}
+}
+
+// circumstance says how much excuse a lookup had for missing some versions.
+func (j *judge) circumstance(c *history.Call, missed []*history.Call) string {
+	if j.healed(settled(c)) {
+		return "after a calm minute"
+	}
+	if slices.ContainsFunc(missed, func(v *history.Call) bool { return j.withinReach(c.Node, v, during(c)) }) {
+		return "near an outage, with a signer in reach"
+	}
+	return "near an outage, with no signer in reach"
 }
 
 // lost keeps count of an offer's misses. Like the lab, it wants five of them in the minute.
@@ -195,7 +213,7 @@ func (j *judge) lost(o *offer, c *history.Call, s standing, has bool) {
 		j.report.try(Lost)
 	}
 	if keepers == 1 {
-		j.report.note("records looked up that were down to one signer")
+		j.report.note("records looked up that were down to one signer", s.saved, c)
 	}
 	if has {
 		o.misses = nil

@@ -114,6 +114,11 @@ func (j *judge) keepers(v *history.Call, s span) (nodes []int) {
 	return nodes
 }
 
+// withinReach reports whether one of v's keepers served all the time, where the asker could reach it.
+func (j *judge) withinReach(asker int, v *history.Call, s span) bool {
+	return slices.ContainsFunc(j.keepers(v, s), func(n int) bool { return throughout(j.serving[n], s) && j.reaches(asker, n, s) })
+}
+
 // keeps takes the write to be at either end of the call, since a disk may have been copied or lost in between.
 func (j *judge) keeps(n int, v *history.Call, s span) bool {
 	return throughout(j.up[n], s) && j.remembers(n, v.Start, s.to) && j.remembers(n, v.End, s.to)

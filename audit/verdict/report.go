@@ -46,7 +46,7 @@ type Report struct {
 	count    int // Of all breaches.
 	waits    map[string][]time.Duration
 	failures map[string][]finding
-	notes    map[string]int
+	notes    map[string][]finding
 }
 
 type finding struct {
@@ -83,7 +83,7 @@ func (r *Report) Summary() string {
 	}
 	text = append(text, "\nOf note, but no breach:\n"...)
 	for _, note := range slices.Sorted(maps.Keys(r.notes)) {
-		text = fmt.Appendf(text, "%9d %s\n", r.notes[note], note)
+		text = fmt.Appendf(text, "%9d %s\n", len(r.notes[note]), note)
 	}
 	return string(text) + r.wire()
 }
@@ -100,7 +100,7 @@ func (r *Report) wire() string {
 		packets, peak, lag, late, dropped)
 }
 
-// Evidence has the first breaches of each rule and the first failures of each promised class, with their calls.
+// Evidence has the first breaches of each rule, failures of each promised class and cases of each note, with their calls.
 func (r *Report) Evidence() string {
 	var text []byte
 	list := func(name string, findings []finding) {
@@ -116,6 +116,9 @@ func (r *Report) Evidence() string {
 	}
 	for _, class := range promisedClasses {
 		list(class, r.failures[class])
+	}
+	for _, note := range slices.Sorted(maps.Keys(r.notes)) {
+		list("note", r.notes[note])
 	}
 	return string(text)
 }
@@ -148,6 +151,9 @@ func describe(h *history.History, c *history.Call) string {
 	if c.Op == history.Provide {
 		line += fmt.Sprintf("%s ttl %v renew %t", c.Address, c.TTL, c.Renew)
 	}
+	if c.Reads() {
+		line += fmt.Sprint(" limit ", c.Limit)
+	}
 	line += fmt.Sprintf(" -> %d (%d packets) %s", c.Status, c.Packets, c.Problem)
 	if c.Op == history.Held {
 		return line + fmt.Sprint(c.Total, " records")
@@ -177,7 +183,7 @@ func seconds(d time.Duration) string {
 func newReport(h *history.History) *Report {
 	return &Report{
 		h: h, tried: map[Rule]int{}, breaches: map[Rule][]finding{},
-		waits: map[string][]time.Duration{}, failures: map[string][]finding{}, notes: map[string]int{},
+		waits: map[string][]time.Duration{}, failures: map[string][]finding{}, notes: map[string][]finding{},
 	}
 }
 
@@ -188,10 +194,8 @@ func (r *Report) add(rule Rule, what string, calls ...*history.Call) {
 	r.count++
 }
 
-func (r *Report) note(what string) {
-	if what != "" {
-		r.notes[what]++
-	}
+func (r *Report) note(what string, calls ...*history.Call) {
+	r.notes[what] = append(r.notes[what], finding{what, calls})
 }
 
 func (r *Report) sample(class string, wait time.Duration, failed bool, calls []*history.Call) {
