@@ -2,7 +2,7 @@ package keeper
 
 import "testing"
 
-// BenchmarkRoom offers a keeper three times its quota, and then real records until
+// BenchmarkRoom offers a keeper four times its quota, and then real records until
 // it has no room. It reports counts and not speed, for journal/quotas.md.
 func BenchmarkRoom(b *testing.B) {
 	const quota, offers = 1 << 20, 30_000
