@@ -30,6 +30,27 @@ More doubt is cheaper and no quicker at the 99th percentile, since fewer paths a
 the middle three rows apart by their errors. The ten holders are for what the doubt leaves out: an honest holder who missed the
 update, as after a partition. They cost 58 ms and 7 packets. Sixteen is more than many homes have alive and honest.
 
+## Other rules
+Three rivals were put into the core of fef3376, and given [the same run](paths.md#the-paths-alone) of 10,000 peers, which has the
+command. Each opens the same paths, and differs in when it stops.
+
+| Settled when | Commit | Stale, of 34,000 | p50, p99 ms | Packets | Upkeep B/s |
+|---|---|---|---|---|---|
+| a valid record has come | 20954cb | **1,550** | 85, never | 44 | 530 |
+| the closest 20 have answered | 91f5539 | 0 | 999, **1,920** | 95 | 528 |
+| ten holders have answered | d993770 | 0 | 244, 496 | 72 | 525 |
+| ten holders have, and the doubt is low | fef3376 | 0 | 331, 749 | 70 | 527 |
+
+Against `replay` alone the first record was stale 4,541 times. Against `stall` alone the closest 20 took 2,246 ms at the 99th
+percentile, and the rule 1,180.
+
+**A fixed quorum is quicker, and at the brief's 20% I could not make it err.** It broke no promise against `replay` or `misroute` alone,
+on `bad-night`, or in small tight and regional eclipses. At 50,000 peers against `replay` its p99 was 379 ms against 766, in 114,000
+lookups. With 35% Sybils who replay, on three seeds, it gave 10 stale answers in 102,436 and the rule gave 1.
+
+So waiting for the doubt costs 250 to 390 ms at the 99th percentile and no packets, and buys a margin for homes that have ten Sybils.
+It stays, because a late answer costs time and a stale one breaks a promise. If the wait ever matters more, this is where to get it.
+
 ## Claims are free
 Holders list versions, which are short, and send the records that fit. A version that was listed and not sent is asked for after
 the walk. At 50,000 peers 98% of walks were over in 800 ms, and yet the 99th percentile of lookups was twice that. I tuned the

@@ -18,6 +18,31 @@ covers and nothing else. The same searches measure the network, since the gap to
 no attacker can aim at. The widest bucket has 256 cells, which saves about a hop; the price is the upkeep above, and some
 minutes of searching after each join.
 
+### The table alone
+Those two commits differ in much else. So bda520f puts buckets of 20 into the core of fef3376, and changes nothing but the table. It
+keeps the neighbours, and refreshes a bucket about every six minutes, since the size estimate needs the samples. On the same traffic:
+
+| | Table | Sybils | Entries | p50, p99 ms | Packets a lookup | Upkeep B/s |
+|---|---|---|---|---|---|---|
+| 2,000 peers, after five hours of churn | buckets | 32.3% | 161 | 538, 1,205 | 70 | **261** |
+| | cells | **22.7%** | 539 | **314, 777** | **51** | 632 |
+| 10,000 peers, just started | buckets | 20.0% | 214 | 632, 1,308 | 83 | **290** |
+| | cells | 20.1% | 642 | **331, 749** | **70** | 527 |
+
+Buckets cost about half the upkeep, and neither table missed one of 34,000 lookups. The cells' extra 370 B/s is paid back in
+packets only by a peer that makes three lookups a minute. For the others it buys 430 ms at the 99th percentile, and keeps true the
+four honest leads in five that [the doubt](paths.md) is reckoned from. The second pair of rows shows that the speed is not owed to
+having fewer Sybils. A table of that size without secret points might well have it too, and was not built.
+
+```sh
+git checkout bda520f    # or fef3376
+go run ./cmd/lanternway-lab sim scenarios/promise-50k.toml --out out --set network.nodes=2000 \
+  --set warmup=5h --set duration=10m --set churn.same_disk=0 --set records.per_node=0.4 --set load.zipf=0 \
+  --set load.lookups_per_second=60 --set load.publishes_per_second=0 --set load.updates_per_second=4
+```
+
+The 10,000 peers are the run in [paths](paths.md#the-paths-alone).
+
 ## What went wrong
 **Letting any peer that answers take a cell it is nearer for.** It is free, and looked safe since the point is secret. But whom
 we hear from is up to the Sybils: they all get tried, and the honest do not. Only a search fills a cell now.
