@@ -25,7 +25,7 @@ UNRACED = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build !race
 FUZZTIME ?= 30s
 SEEDS ?= 1000
 SEED ?= 1
-SCENARIOS ?= $(filter-out world,$(basename $(notdir $(wildcard scenarios/*.toml))))
+SCENARIOS ?= $(filter-out world gauntlet,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
 .PHONY: build test release screenshots soak scenarios audit bench floods peers lint fmt fuzz packages help
@@ -52,7 +52,7 @@ soak: build ## simulate every network that ever failed, then SEEDS more that are
 	go test -timeout 0 ./lab/soak -large
 	bin/lanternway-lab soak --seeds $(SEEDS) --out out/soak
 
-scenarios: build ## simulate the long SCENARIOS (default: all but world), with reports in out/
+scenarios: build ## simulate the long SCENARIOS (default: all but world and gauntlet), with reports in out/
 	@failed=; for name in $(SCENARIOS); do \
 		bin/lanternway-lab sim scenarios/$$name.toml --out out/$$name $(FLAGS) || failed="$$failed $$name"; echo; \
 	done; test -z "$$failed" || { echo "Failed:$$failed"; exit 1; }

@@ -29,6 +29,7 @@ type runFlags struct {
 	hosts             []string
 	index             int
 	tail              time.Duration
+	standIn           bool
 }
 
 func runCommand() *cobra.Command {
@@ -46,7 +47,7 @@ func runCommand() *cobra.Command {
 			}
 			o := fleet.Options{
 				Out: f.out, Data: cmp.Or(f.data, filepath.Join(f.out, "lab-data")),
-				Replay: replay, Tail: f.tail, Progress: showProgress(cmd.ErrOrStderr(), s.Name),
+				Replay: replay, Tail: f.tail, StandIn: f.standIn, Progress: showProgress(cmd.ErrOrStderr(), s.Name),
 			}
 			if err := cmp.Or(f.readMachines(cmd, &o), fleet.Check(s, len(f.hosts))); err != nil {
 				return err
@@ -68,6 +69,7 @@ func runCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&f.hosts, "hosts", nil, "the `NAMES` or IPv4 addresses of all the machines, with commas between")
 	cmd.Flags().IntVar(&f.index, "index", 0, "this machine is number `N` of the hosts, from 0")
 	cmd.Flags().StringVar(&f.start, "start", "", "begin the setup at `TIME`, in RFC 3339 or in seconds since 1970")
+	cmd.Flags().BoolVar(&f.standIn, "stand-in", false, "this machine replaces one that was lost with its disk, and writes a history even if the run is over")
 	cmd.MarkFlagsRequiredTogether("hosts", "index", "start")
 	return cmd
 }

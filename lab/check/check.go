@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternway/lanternway/lab/history"
 )
 
 // The numbers in the promises. They are written here again, not imported, so that changing the node cannot change
@@ -44,13 +46,36 @@ func Judge(dirs ...string) (*Report, error) {
 
 	report := &Report{Scenario: r.Scenario, Mode: r.Mode, Nodes: r.Nodes, Seed: r.Seed, Replay: r.Replay, Notes: r.notes}
 	report.listViolations(keys)
-	report.measureCalls(r, keys)
-	report.measureUpkeep(r)
+	report.measureCalls(r, keys, r.measured())
+	report.measureUpkeep(r, r.measured())
+	report.measureMachines(r, r.measured())
 	report.measurePeers(r)
-	d := &r.delays
-	report.Firewall = Firewall{d.Packets(), millis(d.Within(0.5)), millis(d.Within(0.99)), millis(d.Within(1)), d.Dropped}
+	for _, phase := range r.Phases {
+		report.addPhase(r, keys, phase)
+	}
 	report.conclude(r.Expect)
 	return report, nil
+}
+
+// addPhase measures a phase as the whole run was, and keeps the figures.
+func (r *Report) addPhase(run *run, keys []*key, phase history.Phase) {
+	part, during := new(Report), span{phase.From, phase.Until}
+	if during.from >= run.From {
+		part.measureCalls(run, keys, during)
+		part.measureUpkeep(run, during)
+	}
+	part.measureMachines(run, during)
+	for _, k := range keys {
+		for _, f := range k.findings {
+			if during.holds(f.at) {
+				*part.Violations.of(f.rule)++
+			}
+		}
+	}
+	if r.Phases == nil {
+		r.Phases = map[string]*Phase{}
+	}
+	r.Phases[phase.Name] = &Phase{From: (phase.From - run.From).Seconds(), Until: (phase.Until - run.From).Seconds(), Figures: part.Figures}
 }
 
 // A span is the time from one moment up to, but not including, another.
@@ -59,6 +84,9 @@ type span struct{ from, until time.Duration }
 func (s span) holds(t time.Duration) bool            { return s.from <= t && t < s.until }
 func (s span) covers(start, end time.Duration) bool  { return s.from <= start && end < s.until }
 func (s span) touches(start, end time.Duration) bool { return s.from <= end && start < s.until }
+
+// hasMostOf reports whether a driver's stretch of counting belongs to s.
+func (s span) hasMostOf(from, until time.Duration) bool { return s.holds(from + (until-from)/2) }
 
 func (s span) sharedWith(other span) time.Duration {
 	if from, until := max(s.from, other.from), min(s.until, other.until); from < until {

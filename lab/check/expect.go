@@ -24,10 +24,14 @@ type Expectation struct {
 // Validate refuses a scenario that expects something of a field that reports do not have, so that a misspelling is
 // found before the run and not after it.
 func Validate(s *scenario.Scenario) error {
-	blank := new(Report).fields()
+	report := &Report{Phases: map[string]*Phase{}}
+	for _, phase := range s.Phases {
+		report.Phases[phase.Name] = new(Phase)
+	}
+	blank := report.fields()
 	for _, name := range slices.Sorted(maps.Keys(s.Expect)) {
 		// Which purposes there are is known only once there has been traffic.
-		if _, err := field(blank, name); err != nil && !strings.HasPrefix(name, "traffic.") {
+		if _, err := field(blank, name); err != nil && !strings.Contains("."+name, ".traffic.") {
 			return s.Errorf("expect."+name, "%v", err)
 		}
 	}

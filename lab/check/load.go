@@ -22,7 +22,7 @@ type run struct {
 	traffic []*history.Traffic
 	tables  []*history.Table
 	memory  []*history.Memory
-	delays  history.Delays
+	strains []*history.Strain
 }
 
 func load(dirs []string) (*run, error) {
@@ -107,8 +107,8 @@ func (r *run) add(line history.Line) {
 		r.tables = append(r.tables, line.Table)
 	case line.Memory != nil:
 		r.memory = append(r.memory, line.Memory)
-	case line.Delays != nil:
-		r.delays.Merge(*line.Delays)
+	case line.Strain != nil:
+		r.strains = append(r.strains, line.Strain)
 	case line.Note != "" && !slices.Contains(r.notes, line.Note):
 		r.notes = append(r.notes, line.Note)
 	}

@@ -17,6 +17,8 @@ const timelineSlices = 60
 type meter struct {
 	*Report
 	run *run
+	// span is the time in which the calls to be measured began.
+	span span
 
 	lookups, calm, newcomers, targets, absent, publishes, targetPublishes class
 	during                                                                []class // By fault.
@@ -34,11 +36,14 @@ type class struct {
 	byKey   []Tally
 }
 
-func (r *Report) measureCalls(run *run, keys []*key) {
-	m := &meter{Report: r, run: run, during: make([]class, len(run.network.faults)), examples: map[string][]string{}}
+func (r *Report) measureCalls(run *run, keys []*key, during span) {
+	m := &meter{Report: r, run: run, span: during, during: make([]class, len(run.network.faults)), examples: map[string][]string{}}
 	m.startTimeline()
 	r.Apart.EarlyPublishes, r.Apart.EarlyUnsaved = run.omitted.Publishes, run.omitted.Publishes-run.omitted.Saved
-	lookupPrice, publishPrice := run.priceOf(history.ForLookup), run.priceOf(history.ForPublish)
+	if during.until == run.Until {
+		during.until = history.Forever // The last calls go on sending after it.
+	}
+	lookupPrice, publishPrice := run.priceOf(history.ForLookup, during), run.priceOf(history.ForPublish, during)
 	for _, k := range keys {
 		for i := range k.lookups {
 			lookupPrice.add(k.lookups[i].Call)
@@ -58,6 +63,8 @@ func (r *Report) measureCalls(run *run, keys []*key) {
 	}
 	r.Newcomers = m.newcomers.asLookups(lookupPrice)
 	r.Publishes, r.TargetPublishes = m.publishes.asPublishes(publishPrice), m.targetPublishes.asPublishes(publishPrice)
+	r.LookupsPerSecond = ratio(r.Lookups.Count+r.Targets.Count+r.Absent.Count, (m.span.until - m.span.from).Seconds())
+	r.StoppedShare = run.network.stoppedShare(m.span)
 	for _, kind := range slices.Sorted(maps.Keys(m.examples)) {
 		r.Failures = append(r.Failures, Example{Kind: kind, Calls: m.examples[kind]})
 	}
@@ -79,13 +86,16 @@ func (m *meter) sliceAt(t time.Duration) *Slice {
 }
 
 func (m *meter) addLookup(k *key, l *lookup) {
+	if m.span != m.run.measured() && !m.span.holds(l.Start) {
+		return // What lies outside a phase is not even counted apart.
+	}
 	if l.excused {
 		m.Apart.StaleExcused++
 	}
 	switch {
 	case l.FollowUp:
 		m.Apart.FollowUps++
-	case !m.run.measured().holds(l.Start):
+	case !m.span.holds(l.Start):
 	case m.run.network.interrupted(l.Call):
 		m.Apart.Interrupted++
 	case !l.live:
@@ -124,7 +134,7 @@ func (m *meter) addPublish(k *key, p publish) {
 		if result != right {
 			m.Apart.EarlyUnsaved++
 		}
-	case p.Start >= m.run.Until:
+	case !m.span.holds(p.Start):
 	case m.run.network.interrupted(p.Call):
 		m.Apart.Interrupted++
 	case k.targetAt(p.Start):

@@ -129,6 +129,19 @@ func (n *network) connected(a, b history.PeerID, start, end time.Duration) bool 
 		!slices.ContainsFunc(n.faults, func(f fault) bool { return f.inForce.touches(start, end) && f.separates(a, b) })
 }
 
+// stoppedShare returns the share of the peers that were awake when s began that did not stay so.
+func (n *network) stoppedShare(s span) float64 {
+	awake, stopped := 0, 0
+	for i := range n.peers {
+		if until := n.peers[i].awakeUntil(s.from); n.peers[i].honest && until > s.from {
+			if awake++; until < s.until {
+				stopped++
+			}
+		}
+	}
+	return ratio(stopped, awake)
+}
+
 // interrupted reports whether the caller was stopped or paused before the call ended.
 func (n *network) interrupted(c history.Call) bool {
 	return !n.peer(c.Peer).awakeThroughout(c.Start, c.End)

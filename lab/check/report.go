@@ -18,6 +18,24 @@ type Report struct {
 	Replay   string   `json:"replay"`
 	Notes    []string `json:"notes,omitempty"`
 
+	Figures
+	Phases map[string]*Phase `json:"phases,omitempty"`
+
+	TableSybilShare    float64 `json:"table_sybil_share"`
+	TableUnusableShare float64 `json:"table_unusable_share"`
+	TableEntries       float64 `json:"table_entries"`
+	PrivateMiBPerNode  float64 `json:"private_mib_per_node"`
+
+	Expectations []Expectation `json:"expectations,omitempty"`
+	Evidence     []Example     `json:"evidence,omitempty"` // The first few violations of each rule.
+	Failures     []Example     `json:"failures,omitempty"` // The first few calls that failed in each way.
+
+	Faults   []Fault `json:"faults,omitempty"`
+	Timeline []Slice `json:"timeline,omitempty"`
+}
+
+// Figures measure a stretch of a run: all of the measured time, or a phase.
+type Figures struct {
 	Lookups   Lookups `json:"lookups"`   // For live keys, less the targets.
 	Calm      Lookups `json:"calm"`      // The part of Lookups that began well clear of any event.
 	Newcomers Lookups `json:"newcomers"` // The part of Lookups made by peers that had just started.
@@ -30,24 +48,24 @@ type Report struct {
 	Apart      Apart      `json:"apart"`
 	Violations Violations `json:"violations"`
 
-	UpkeepBytesPerNodeS    float64  `json:"upkeep_bytes_per_node_s"`
-	RepairBytesPerNodeS    float64  `json:"repair_bytes_per_node_s"`
-	BusiestNodePacketsS    float64  `json:"busiest_node_packets_s"`
-	NewAddressesPerNodeMin float64  `json:"new_addresses_per_node_min"`
-	TableSybilShare        float64  `json:"table_sybil_share"`
-	TableUnusableShare     float64  `json:"table_unusable_share"`
-	TableEntries           float64  `json:"table_entries"`
-	PrivateMiBPerNode      float64  `json:"private_mib_per_node"`
-	Firewall               Firewall `json:"firewall,omitzero"`
+	LookupsPerSecond       float64 `json:"lookups_per_second"` // Of every class.
+	StoppedShare           float64 `json:"stopped_share"`      // Of the honest peers that were up at first.
+	UpkeepBytesPerNodeS    float64 `json:"upkeep_bytes_per_node_s"`
+	RepairBytesPerNodeS    float64 `json:"repair_bytes_per_node_s"`
+	BusiestNodePacketsS    float64 `json:"busiest_node_packets_s"`
+	NewAddressesPerNodeMin float64 `json:"new_addresses_per_node_min"`
 
 	Traffic map[string]Rate `json:"traffic"` // What an honest serving peer sends, by purpose.
 
-	Expectations []Expectation `json:"expectations,omitempty"`
-	Evidence     []Example     `json:"evidence,omitempty"` // The first few violations of each rule.
-	Failures     []Example     `json:"failures,omitempty"` // The first few calls that failed in each way.
+	Firewall Firewall `json:"firewall,omitzero"`
+	Machines Machines `json:"machines,omitzero"`
+}
 
-	Faults   []Fault `json:"faults,omitempty"`
-	Timeline []Slice `json:"timeline,omitempty"`
+// A Phase is a named part of a run, in seconds from the start of the measured time.
+type Phase struct {
+	From  float64 `json:"from_s"`
+	Until float64 `json:"until_s"`
+	Figures
 }
 
 // Calls measures one class of calls. A call that fails counts as infinitely slow.
@@ -132,6 +150,22 @@ type Firewall struct {
 	LateP99 Millis `json:"late_p99_ms"`
 	Latest  Millis `json:"latest_ms"`
 	Dropped int64  `json:"dropped"` // By the queue, because it had fallen behind.
+}
+
+// Machines says how hard the machines of a real run were working: the share of its cores and the MiB of memory that one
+// used on average, and the same for the machine that used most.
+type Machines struct {
+	CPU        Use `json:"cpu"`
+	BusiestCPU Use `json:"busiest_cpu"`
+	MiB        Use `json:"mib"`
+	FullestMiB Use `json:"fullest_mib"`
+}
+
+// Use is the mean of some [history.Use].
+type Use struct {
+	Nodes float64 `json:"nodes"`
+	Lab   float64 `json:"lab"`
+	All   float64 `json:"all"`
 }
 
 // A Rate is traffic for each honest serving peer and second.

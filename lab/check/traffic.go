@@ -13,16 +13,16 @@ const busyWindow = 10 * time.Second
 // sent and received when a call returned. Lost packets, late replies and what others did in its wake are not traced
 // to their call, so each call is charged for them in proportion to what it is known to have cost.
 type price struct {
-	counted     span // The time for which there are counters, from the start of the measured time.
+	counted     span // The time for which there are counters.
 	sent, known history.Cost
 	calls       int
 }
 
-func (r *run) priceOf(purpose string) *price {
-	p := &price{counted: span{r.From, r.From}}
+func (r *run) priceOf(purpose string, during span) *price {
+	p := &price{counted: span{from: history.Forever}}
 	for _, t := range r.traffic {
-		if t.From >= r.From {
-			p.sent, p.counted.until = sum(p.sent, t.Sent[purpose]), max(p.counted.until, t.Until)
+		if during.hasMostOf(t.From, t.Until) {
+			p.sent, p.counted = sum(p.sent, t.Sent[purpose]), span{min(p.counted.from, t.From), max(p.counted.until, t.Until)}
 		}
 	}
 	return p
@@ -48,11 +48,11 @@ func sum(a, b history.Cost) history.Cost {
 	return history.Cost{Packets: a.Packets + b.Packets, Bytes: a.Bytes + b.Bytes}
 }
 
-func (r *Report) measureUpkeep(run *run) {
+func (r *Report) measureUpkeep(run *run, during span) {
 	sent := map[string]history.Cost{}
 	var newAddresses int64
 	for _, t := range run.traffic {
-		if t.Senders == history.Attackers || !run.measured().holds(t.From) {
+		if t.Senders == history.Attackers || !during.hasMostOf(t.From, t.Until) {
 			continue
 		}
 		r.BusiestNodePacketsS = max(r.BusiestNodePacketsS, float64(t.Busiest)/busyWindow.Seconds())
@@ -68,7 +68,7 @@ func (r *Report) measureUpkeep(run *run) {
 	for i := range run.network.peers {
 		if p := &run.network.peers[i]; p.honest {
 			for _, s := range p.serving {
-				nodeSeconds += s.sharedWith(run.measured()).Seconds()
+				nodeSeconds += s.sharedWith(during).Seconds()
 			}
 		}
 	}

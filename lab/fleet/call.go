@@ -39,6 +39,7 @@ func (m *member) call(step plan.Step) {
 			f.followMu.Lock()
 			defer f.followMu.Unlock()
 			f.followUps.Note(line.Lookup, step.Want)
+			f.brake.Note(line.Lookup, f.Patience(step))
 		}
 	})
 }

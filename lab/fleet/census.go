@@ -53,16 +53,13 @@ func (f *fleet) keepCounting() {
 // count reads every node's counters, and writes down what was sent since the last time.
 func (f *fleet) count(until time.Duration) {
 	f.eachAwake(func(m *member, l *life) { m.read(l, patience) })
-	t, delays := f.tally.turn(until), f.wall.Delays()
-	f.report(t, delays)
+	t := f.tally.turn(until)
+	f.report(t, until)
 	for _, senders := range slices.Sorted(maps.Keys(t.traffic)) {
 		if line := t.traffic[senders]; t.from >= f.From {
 			line.From, line.Until = t.from, until
 			f.book.Write(history.Line{Traffic: line})
 		}
-	}
-	if f.From <= t.from && t.from < f.Until {
-		f.book.Write(history.Line{Delays: &delays})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +23,7 @@ const tick = 100 * time.Millisecond
 
 var errCompleted = errors.New("completed")
 
-// director is the state of handing out the steps. But for the follow-ups, one goroutine owns it.
+// director is the state of handing out the steps. But for the follow-ups and the brake, one goroutine owns it.
 type director struct {
 	steps []plan.Step
 	// rebinds counts, for any peer of any machine, how often its address has changed.
@@ -31,16 +32,27 @@ type director struct {
 
 	followMu  sync.Mutex
 	followUps calls.FollowUps
+	brake     calls.Brake
 }
 
 // direct carries out the steps, each at its time, and leaves nothing running.
 func (f *fleet) direct() {
-	f.steps = slices.DeleteFunc(slices.Concat(f.Setup, f.Script), func(s plan.Step) bool {
-		return s.Peer != plan.Nobody && s.Do != plan.Rebind && !f.ours(s.Peer)
-	})
+	for _, steps := range [][]plan.Step{f.Setup, f.Script} {
+		for _, s := range steps {
+			if s.Peer == plan.Nobody || s.Do == plan.Rebind || f.ours(s.Peer) {
+				f.steps = append(f.steps, s)
+			}
+		}
+	}
 	f.rebinds = map[plan.PeerID]int{}
 	f.gang = attack.NewGang(attack.Config{Plan: f.Plan, Epoch: f.run.Epoch, Contact: f.contact})
 	f.log.Info("began", "machine", f.Machine, "nodes", len(f.members), "steps", len(f.steps), "from", f.From, "until", f.Until)
+	for _, e := range f.byHand {
+		f.log.Info("cut the power by hand", "share", e.Share, "unix_time", f.run.Epoch.Add(f.From+e.At).Unix(), "for", e.Lasts)
+	}
+	// The other machines' steps are most of the lab's memory, and the attackers have read what they need of them.
+	f.Setup, f.Script = nil, nil
+	debug.FreeOSMemory()
 	f.catchUp()
 	f.work.Go(f.keepTime)
 	f.work.Go(f.keepCounting)
@@ -94,12 +106,19 @@ func (f *fleet) do(step plan.Step) {
 		f.rebind(step.Peer)
 	case m == nil:
 		f.startAttacker(step.Peer, f.bootstrap(step))
+	case f.calledOff(step):
 	case isCall(step):
 		m.call(step)
 	default:
 		m.intend(step)
 		m.then(m.change(step))
 	}
+}
+
+func (f *fleet) calledOff(step plan.Step) bool {
+	f.followMu.Lock()
+	defer f.followMu.Unlock()
+	return f.brake.Holds(f.Patience(step))
 }
 
 func (f *fleet) rebind(peer plan.PeerID) {

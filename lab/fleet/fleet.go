@@ -32,6 +32,7 @@ import (
 	"github.com/lanternway/lanternway/lab/fleet/firewall"
 	"github.com/lanternway/lanternway/lab/fleet/layout"
 	"github.com/lanternway/lanternway/lab/fleet/logbook"
+	"github.com/lanternway/lanternway/lab/fleet/process"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
@@ -54,6 +55,8 @@ type Options struct {
 	// Tail is how long the nodes stay up after the measured time. One machine stops once no call is left, but several
 	// cannot ask each other.
 	Tail time.Duration
+	// StandIn lets a machine take the place of one that was lost with its disk, even once the run is over.
+	StandIn bool
 
 	Progress func(done, total time.Duration)
 }
@@ -124,6 +127,8 @@ type fleet struct {
 	scribe calls.Scribe
 	// members holds this machine's honest peers.
 	members map[plan.PeerID]*member
+	// byHand are the events that were left out of the plan, for someone to do to the machines.
+	byHand []scenario.Event
 
 	wall *firewall.Firewall
 	book *logbook.Book
@@ -135,6 +140,7 @@ type fleet struct {
 
 	director
 	tally tally
+	gauge process.Gauge
 }
 
 // lag allows for the driver's reading an answer late, and for the machines' clocks to differ.
@@ -142,7 +148,12 @@ const lag = 500 * time.Millisecond
 
 func newFleet(s *scenario.Scenario, o Options) (f *fleet, err error) {
 	s.Start = scenario.Grown
-	f = &fleet{Plan: plan.New(s), Options: o, members: map[plan.PeerID]*member{}}
+	f = &fleet{Options: o, members: map[plan.PeerID]*member{}}
+	if len(o.Hosts) > 0 {
+		f.byHand = slices.DeleteFunc(slices.Clone(s.Events), func(e scenario.Event) bool { return !e.ByHand })
+		s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.ByHand })
+	}
+	f.Plan = plan.New(s)
 	attack.Place(f.Plan)
 	if f.layout, err = layout.New(f.Plan, o.Hosts); err != nil {
 		return nil, err
@@ -164,6 +175,7 @@ func newFleet(s *scenario.Scenario, o Options) (f *fleet, err error) {
 	epoch := cmp.Or(o.Start, time.Now().Add(time.Second)).Add(s.Setup).Truncate(time.Millisecond).UTC()
 	f.run = f.Plan.Run("run", o.Replay, epoch)
 	f.run.Machine, f.run.Machines, f.run.Lag = o.Machine, len(o.Hosts), lag
+	f.run.Phases = append(f.Prelude(), f.run.Phases...)
 	f.scribe = calls.Scribe{
 		Plan: f.Plan, PublicKey: func(id plan.PeerID) identity.Key { return f.keys[id] },
 		Verifier: check.Verifier{Network: f.rules.ID(), Epoch: epoch, PeerOf: func(key [32]byte) plan.PeerID {
@@ -191,8 +203,8 @@ func lockFolder(dir string) (*os.File, error) {
 // openBooks opens the logbook and the log, and clears away the nodes of any other run.
 func (f *fleet) openBooks() (log *os.File, err error) {
 	path := filepath.Join(f.Data, "logbook.jsonl")
-	if _, err := os.Stat(path); err != nil && f.now() > f.Until {
-		return nil, fmt.Errorf("a run that began at %v is over; choose a later --start", f.Start)
+	if _, err := os.Stat(path); err != nil && f.now() > f.Until && !f.StandIn {
+		return nil, fmt.Errorf("a run that began at %v is over; choose a later --start, or give --stand-in if this machine replaces a lost one", f.Start)
 	}
 	if f.book, err = logbook.Open(path, f.run); err != nil {
 		return nil, err

@@ -33,6 +33,7 @@ type callID struct {
 func (f *fleet) catchUp() {
 	now := f.now()
 	f.tally.turn(now)
+	f.gauge.Read(nil)
 	if !f.book.Resumed && now < grace-f.Scenario.Setup {
 		return
 	}
@@ -97,6 +98,7 @@ func (f *fleet) passOver(step plan.Step, p *past) {
 		f.rebind(step.Peer)
 	case m == nil:
 		f.do(step)
+	case f.Patience(step) > 0: // It may have been called off.
 	case isCall(step):
 		// A publish that was under way may have been seen, so the checker must hear of it.
 		if !p.calls[callID{step.Peer, step.Key, step.At}] {

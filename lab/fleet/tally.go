@@ -3,17 +3,15 @@
 package fleet
 
 import (
-	"bytes"
 	"fmt"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/api"
 	"github.com/lanternway/lanternway/lab/calls"
+	"github.com/lanternway/lanternway/lab/fleet/process"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 )
@@ -29,7 +27,6 @@ type tally struct {
 
 	mu      sync.Mutex
 	stretch stretch
-	cpu     cpuTime
 }
 
 // A stretch is what has been counted since the last census.
@@ -37,7 +34,6 @@ type stretch struct {
 	from               time.Duration
 	traffic            map[history.Senders]*history.Traffic
 	lookups, publishes waits
-	busy               float64
 }
 
 // waits sums up some calls for the log.
@@ -90,28 +86,33 @@ func (t *tally) addTraffic(senders history.Senders, add func(*history.Traffic)) 
 
 // turn ends a stretch and begins the next.
 func (t *tally) turn(at time.Duration) stretch {
-	cpu := readCPU()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	ended := t.stretch
-	ended.busy = 1 - float64(cpu.idle-t.cpu.idle)/float64(max(cpu.all-t.cpu.all, 1))
-	t.stretch, t.cpu = stretch{from: at, traffic: map[history.Senders]*history.Traffic{}}, cpu
+	t.stretch = stretch{from: at, traffic: map[history.Senders]*history.Traffic{}}
 	return ended
 }
 
-// report writes the line of the log that says whether the machine is keeping up.
-func (f *fleet) report(s stretch, delays history.Delays) {
+// report writes the lines of the history and of the log that say whether the machine is keeping up.
+func (f *fleet) report(s stretch, until time.Duration) {
+	var nodes []*process.Process
 	up, serving := 0, 0
 	for _, m := range f.members {
+		if l := m.life.Load(); l != nil {
+			nodes = append(nodes, l.Process)
+		}
 		if l := m.awake(); l != nil {
 			if up++; l.serving.Load() {
 				serving++
 			}
 		}
 	}
+	cpu, memory := f.gauge.Read(nodes)
+	delays := f.wall.Delays()
+	f.book.Write(history.Line{Strain: &history.Strain{Machine: f.Machine, From: s.from, Until: until, CPU: cpu, Memory: memory, Delays: delays}})
 	f.log.Info("census", "up", up, "serving", serving, "lookups", s.lookups.String(), "publishes", s.publishes.String(),
 		"open", f.tally.open.Load(), "packets", delays.Packets(), "late_p99", delays.Within(0.99), "dropped", delays.Dropped,
-		"cpu", fmt.Sprintf("%.0f%%", 100*s.busy), "free_mib", numbersOf("/proc/meminfo", "MemAvailable:")[0]>>10)
+		"cpu", fmt.Sprintf("%d%%, nodes %d%%, lab %d%%", cpu.All/10, cpu.Nodes/10, cpu.Lab/10), "used_mib", memory.All)
 }
 
 func (w waits) String() string {
@@ -121,28 +122,4 @@ func (w waits) String() string {
 	slices.Sort(w.all)
 	return fmt.Sprintf("%d, %d failed, p50 %d ms, p99 %d ms",
 		len(w.all), w.failed, w.all[len(w.all)/2].Milliseconds(), w.all[len(w.all)*99/100].Milliseconds())
-}
-
-// cpuTime is the whole machine's, in ticks.
-type cpuTime struct{ all, idle int64 }
-
-func readCPU() (t cpuTime) {
-	const idle, waitingForDisk = 3, 4
-	ticks := numbersOf("/proc/stat", "cpu ")
-	for _, n := range ticks {
-		t.all += n
-	}
-	t.idle = ticks[idle] + ticks[waitingForDisk]
-	return t
-}
-
-// numbersOf returns the first numbers after a label in one of the kernel's files, and zeros for any that are missing.
-func numbersOf(path, label string) (numbers [8]int64) {
-	text, _ := os.ReadFile(path)
-	_, text, _ = bytes.Cut(text, []byte(label))
-	fields := bytes.Fields(text)
-	for i := range min(len(numbers), len(fields)) {
-		numbers[i], _ = strconv.ParseInt(string(fields[i]), 10, 64)
-	}
-	return numbers
 }

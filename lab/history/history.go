@@ -33,7 +33,7 @@ type Line struct {
 	Traffic *Traffic `json:"traffic,omitempty"`
 	Table   *Table   `json:"table,omitempty"`
 	Memory  *Memory  `json:"memory,omitempty"`
-	Delays  *Delays  `json:"delays,omitempty"`
+	Strain  *Strain  `json:"strain,omitempty"`
 	End     *End     `json:"end,omitempty"`
 }
 
@@ -53,6 +53,8 @@ type Run struct {
 	// Calls that are scheduled from From, and before Until, are measured. All calls are checked for violations.
 	From  time.Duration `json:"from"`
 	Until time.Duration `json:"until"`
+	// Phases are also reported one by one.
+	Phases []Phase `json:"phases,omitempty"`
 
 	// ClockSkew is the most by which a peer's clock is off.
 	ClockSkew time.Duration `json:"clock_skew,omitempty"`
@@ -62,6 +64,13 @@ type Run struct {
 
 	Links  Links             `json:"links"`
 	Expect map[string]string `json:"expect,omitempty"` // As in the scenario: "lookups.success" to ">= 0.999".
+}
+
+// A Phase is a part of a run that has a name.
+type Phase struct {
+	Name  string        `json:"name"`
+	From  time.Duration `json:"from"`
+	Until time.Duration `json:"until"`
 }
 
 // Links are the parameters from which the link model decides which pairs of peers are blocked.

@@ -58,7 +58,8 @@ const (
 )
 
 // Traffic is what a group of peers sent during a stretch of time. A driver may cut the run into as many stretches,
-// and the peers into as many groups, as it likes: the checker adds them up. It must cut at [Run.From] and [Run.Until].
+// and the peers into as many groups, as it likes: the checker adds them up. It must cut at [Run.From] and [Run.Until],
+// and at or near the ends of each phase.
 type Traffic struct {
 	From    time.Duration   `json:"from"`
 	Until   time.Duration   `json:"until"`

@@ -41,13 +41,16 @@ func (w *writer) keepUpdating(key KeyID, owner PeerID) {
 func (w *writer) scheduleAttacks() {
 	for i, a := range w.Attacks {
 		dice := w.dice("attack", i)
+		arrives, span := w.From/2, min(wave, w.From/4)
+		if a.Arrives >= 0 {
+			arrives, span = w.From+a.Arrives, wave
+		}
 		for j, peer := range a.Peers {
 			if !w.Peers[peer].First {
-				at := w.From/2 + part(min(wave, w.From/4), float64(j), float64(len(a.Peers)))
-				w.at(at, func() { w.start(dice, "", peer) })
+				w.at(arrives+part(span, float64(j), float64(len(a.Peers))), func() { w.start(dice, "", peer) })
 			}
 		}
-		w.poisson(w.From, dice, steady(a.LookupsPerSecond), func() {
+		w.poisson(max(w.From, arrives), dice, steady(a.LookupsPerSecond), func() {
 			w.ask(dice, w.lookupOf(a.Targets[dice.IntN(len(a.Targets))]))
 		})
 	}
@@ -82,18 +85,30 @@ func (w *writer) begin(e *Event, index int, dice *rand.Rand) {
 	case scenario.FlashCrowd:
 		w.flashCrowd(e)
 	case scenario.Surge:
-		skew := &zipf{dice: dice, skew: w.Scenario.Load.Zipf}
-		w.poisson(w.now, dice, steady(e.LookupsPerSecond), func() {
-			if w.now < e.Until {
-				w.ask(dice, w.pickLookup(dice, skew))
-			}
-		})
+		w.surge(e, index, dice)
 	case scenario.KillHolders:
 		e.Targets = sample(dice, w.live.members, e.Keys*candidates)
 		w.poisson(w.now, dice, steady(e.LookupsPerSecond), func() {
 			w.ask(dice, Step{Do: Lookup, Key: NoKey, Index: int32(index), Want: 1})
 		})
 	}
+}
+
+func (w *writer) surge(e *Event, index int, dice *rand.Rand) {
+	skew := &zipf{dice: dice, skew: w.Scenario.Load.Zipf}
+	perSecond := func() float64 {
+		if w.now >= e.Until {
+			return 0
+		}
+		return e.LookupsPerSecond
+	}
+	w.poisson(w.now, dice, perSecond, func() {
+		if w.now < e.Until {
+			lookup := w.pickLookup(dice, skew)
+			lookup.Index = int32(index)
+			w.ask(dice, lookup)
+		}
+	})
 }
 
 // strike takes out a share of the honest peers, and brings them back when the event ends.

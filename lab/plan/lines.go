@@ -13,8 +13,26 @@ func (p *Plan) Run(mode, replay string, epoch time.Time) history.Run {
 	s := p.Scenario
 	return history.Run{
 		Scenario: s.Name, Mode: mode, Seed: s.Seed, Nodes: s.Network.Nodes, Replay: replay,
-		Epoch: epoch, From: p.From, Until: p.Until,
+		Epoch: epoch, From: p.From, Until: p.Until, Phases: p.Phases(),
 		ClockSkew: s.Network.ClockSkew, Links: p.Links.Parameters, Expect: s.Expect,
+	}
+}
+
+// Phases returns the scenario's phases.
+func (p *Plan) Phases() (phases []history.Phase) {
+	for _, phase := range p.Scenario.Phases {
+		phases = append(phases, history.Phase{Name: phase.Name, From: p.From + phase.At, Until: p.From + phase.At + phase.Lasts})
+	}
+	return phases
+}
+
+// Prelude returns the phases before the measured time of a network that grows.
+func (p *Plan) Prelude() []history.Phase {
+	at := func(share float64) time.Duration { return part(p.Scenario.Setup, share, 1) - p.Scenario.Setup }
+	return []history.Phase{
+		{Name: "(joins)", From: at(0), Until: at(joinsUntil)},
+		{Name: "(first records)", From: at(recordsFrom), Until: at(recordsFrom + recordsLast)},
+		{Name: "(warm-up)", Until: p.From},
 	}
 }
 

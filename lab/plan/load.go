@@ -40,7 +40,9 @@ func (w *writer) askAsNewcomer(dice *rand.Rand, skew *zipf) {
 	})
 }
 
-func (w *writer) lookupOf(key KeyID) Step { return Step{Do: Lookup, Key: key, Want: w.want(key)} }
+func (w *writer) lookupOf(key KeyID) Step {
+	return Step{Do: Lookup, Key: key, Index: noEvent, Want: w.want(key)}
+}
 
 func (w *writer) pickLookup(dice *rand.Rand, skew *zipf) Step {
 	x := dice.Float64()

@@ -55,7 +55,7 @@ func (w *writer) castFirstPeers() {
 	for i, a := range s.Attacks {
 		attack := Attack{Attack: a, Hostile: w.From + a.HonestUntil}
 		for j := range a.Sybils(s.Network.Nodes) + a.IDs + a.Owners {
-			peer := w.newPeer(Peer{Attack: int16(i), First: a.Kind != scenario.Spam && a.When == scenario.BeforePublish})
+			peer := w.newPeer(Peer{Attack: int16(i), First: a.First()})
 			attack.Peers = append(attack.Peers, peer)
 			if a.Addresses > 0 {
 				w.Peers[peer].Subnet = int32(attack.Peers[j%a.Addresses])
@@ -94,7 +94,7 @@ func (w *writer) joinFirstPeers() {
 
 	joins := make([]Step, len(order))
 	for i, peer := range order {
-		at := part(w.Scenario.Setup, 0.3*math.Sqrt(float64(i)/float64(len(order))), 1) - w.Scenario.Setup
+		at := part(w.Scenario.Setup, joinsUntil*math.Sqrt(float64(i)/float64(len(order))), 1) - w.Scenario.Setup
 		joins[i] = w.boot(peer, Boot{Contacts: w.contacts(dice, peer, serving, nil)})
 		joins[i].At = at
 		if p := w.Peers[peer]; p.Honest() || w.Attacks[p.Attack].Kind == scenario.Sybil {

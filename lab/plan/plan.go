@@ -52,6 +52,15 @@ const (
 	NoKey  KeyID  = -1
 )
 
+// noEvent is the Index of a lookup that no event added.
+const noEvent = -1
+
+// The first peers join, and then save the first records, in these shares of the setup.
+const (
+	joinsUntil               = 0.3
+	recordsFrom, recordsLast = 0.4, 0.5
+)
+
 // A Peer is one identity.
 type Peer struct {
 	// Position is drawn evenly. For an eclipse ID it is the attacker's to overwrite.
@@ -104,8 +113,8 @@ type Step struct {
 	Peer PeerID
 	// Key is NoKey in a lookup for one of the keys that kill-holders picked.
 	Key KeyID
-	// Index is an index into Plan.Events for Begin, End and such a lookup. For
-	// Rebind it counts the rebinds, from 0.
+	// Index is an index into Plan.Events for Begin, End and a lookup that an
+	// event adds. For Rebind it counts the rebinds, from 0.
 	Index int32
 	Do    Verb
 	// Want is how many records a lookup should find. It is 0 for a key that is not live.
@@ -150,6 +159,14 @@ type Boot struct {
 
 // Boot returns what the peer of a Start step has.
 func (p *Plan) Boot(start Step) Boot { return p.boots[start.Index] }
+
+// Patience returns that of the surge that added a step, or 0.
+func (p *Plan) Patience(step Step) time.Duration {
+	if step.Do != Lookup || step.FollowUp || step.Index == noEvent {
+		return 0
+	}
+	return p.Events[step.Index].Patience
+}
 
 // New makes the plan for a scenario. A driver that cannot start settled sets
 // s.Start to scenario.Grown first. That changes nothing but Setup.

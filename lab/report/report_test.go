@@ -17,15 +17,18 @@ func badNight() *check.Report {
 	}
 	return &check.Report{
 		Scenario: "bad <night>", Mode: "sim", Nodes: 600, Seed: 16, Replay: "lanternway-lab sim bad-night.toml",
-		Notes:      []string{"stand-in cryptography", "started settled"},
-		Lookups:    check.Lookups{Calls: lookups, Success: success, EvenSuccess: 0.98, TimedOut: 340, Wrong: 1, FirstP50: 200, FirstP99: 650},
-		Violations: check.Violations{Stale: 1},
-		Evidence:   []check.Example{{Kind: "stale", What: "an old version came back", Calls: []string{"the update", "the lookup"}}},
-		Traffic:    map[string]check.Rate{"table": {Packets: 1, Bytes: 300}, "lookup": {Packets: 9, Bytes: 4100}},
+		Notes: []string{"stand-in cryptography", "started settled"},
+		Figures: check.Figures{
+			Lookups:    check.Lookups{Calls: lookups, Success: success, EvenSuccess: 0.98, TimedOut: 340, Wrong: 1, FirstP50: 200, FirstP99: 650},
+			Violations: check.Violations{Stale: 1},
+			Traffic:    map[string]check.Rate{"table": {Packets: 1, Bytes: 300}, "lookup": {Packets: 9, Bytes: 4100}},
+
+			UpkeepBytesPerNodeS: 300, NewAddressesPerNodeMin: 41, BusiestNodePacketsS: 120,
+		},
+		Evidence: []check.Example{{Kind: "stale", What: "an old version came back", Calls: []string{"the update", "the lookup"}}},
 		Expectations: []check.Expectation{
 			{Field: "lookups.p99_ms", Bound: "<= 2000"}, {Field: "lookups.success", Bound: ">= 0.95", Value: &success, Held: true},
 		},
-		UpkeepBytesPerNodeS: 300, NewAddressesPerNodeMin: 41, BusiestNodePacketsS: 120,
 		Faults:   []check.Fault{{Kind: "power-loss", From: 4, Until: 8}},
 		Timeline: []check.Slice{{At: 5, Lookups: check.Tally{Count: 10, Failed: 1}}, {At: 15}},
 	}

@@ -11,8 +11,8 @@ import (
 func Summary(r *check.Report) string {
 	v := viewOf(r)
 	paragraphs := []string{v.Title + "\n"}
-	if len(v.Calls) > 1 {
-		paragraphs = append(paragraphs, columns(v.Calls, 1))
+	for _, table := range v.Tables {
+		paragraphs = append(paragraphs, columns(table, 1))
 	}
 	var facts, bounds [][]string
 	for _, f := range v.Facts {

@@ -16,10 +16,11 @@ import (
 type view struct {
 	*check.Report
 	Title, Verdict string
-	Calls          [][]string // A table, whose first row names the columns.
-	Facts          []fact
-	Bounds         []bound
-	Purposes       []purpose // The largest first.
+	// Tables each have a first row that names the columns, and at least one more.
+	Tables   [][][]string
+	Facts    []fact
+	Bounds   []bound
+	Purposes []purpose // The largest first.
 }
 
 type fact struct{ Name, Text string }
@@ -45,21 +46,30 @@ func viewOf(r *check.Report) *view {
 	mode := map[string]string{"sim": "simulated", "run": "real processes"}[r.Mode]
 	v.Title = fmt.Sprintf("%s: %s nodes, %s, seed %d", r.Scenario, count(r.Nodes), cmp.Or(mode, r.Mode), r.Seed)
 	v.tabulate()
+	v.tabulatePhases()
+	v.Tables = slices.DeleteFunc(v.Tables, func(rows [][]string) bool { return len(rows) == 1 })
 	v.sortPurposes()
 	v.describePeers()
 	v.conclude()
 	return v
 }
 
-func (v *view) tabulate() {
-	v.Calls = [][]string{{"", "count", "success", "p50", "p99", "p99.9", "packets", "bytes"}}
-	row := func(name string, c check.Calls, success float64) {
-		if c.Count > 0 {
-			v.Calls = append(v.Calls, []string{
-				name, count(c.Count), percent(success), wait(c.P50), wait(c.P99), wait(c.P999), amount(c.PacketsEach), amount(c.BytesEach),
-			})
-		}
+type callTable [][]string
+
+func newCallTable(title string) callTable {
+	return callTable{{title, "count", "success", "p50", "p99", "p99.9", "packets", "bytes"}}
+}
+
+func (t *callTable) add(name string, c check.Calls, success float64) {
+	if c.Count > 0 {
+		*t = append(*t, []string{
+			name, count(c.Count), percent(success), wait(c.P50), wait(c.P99), wait(c.P999), amount(c.PacketsEach), amount(c.BytesEach),
+		})
 	}
+}
+
+func (v *view) tabulate() {
+	table := newCallTable("")
 	classes := []class[check.Lookups]{{"lookups", v.Lookups}, {"newcomers", v.Newcomers}, {"targets", v.Targets}, {"absent", v.Absent}}
 	if v.Calm.Count != v.Lookups.Count {
 		classes = slices.Insert(classes, 1, class[check.Lookups]{"calm", v.Calm})
@@ -70,7 +80,7 @@ func (v *view) tabulate() {
 	var failures []string
 	for _, c := range classes {
 		l := c.calls
-		row(c.name, l.Calls, l.Success)
+		table.add(c.name, l.Calls, l.Success)
 		if causes := some(
 			tally{l.NotFound, "not found"}, tally{l.TimedOut, "timed out"}, tally{l.Incomplete, "incomplete"},
 			tally{l.Wrong, "wrong"}, tally{l.Broken, "broken"},
@@ -78,8 +88,9 @@ func (v *view) tabulate() {
 			failures = append(failures, c.name+": "+causes)
 		}
 	}
-	row("publishes", v.Publishes.Calls, v.Publishes.Saved)
-	row("target publishes", v.TargetPublishes.Calls, v.TargetPublishes.Saved)
+	table.add("publishes", v.Publishes.Calls, v.Publishes.Saved)
+	table.add("target publishes", v.TargetPublishes.Calls, v.TargetPublishes.Saved)
+	v.Tables = append(v.Tables, table)
 
 	if v.Lookups.Count > 0 {
 		v.state("First record", fmt.Sprintf("p50 %s, p99 %s", wait(v.Lookups.FirstP50), wait(v.Lookups.FirstP99)))
@@ -127,10 +138,6 @@ func (v *view) describePeers() {
 }
 
 func (v *view) conclude() {
-	var broken []tally
-	for rule, n := range v.Violations.Each {
-		broken = append(broken, tally{n, rule})
-	}
 	missed := 0
 	for _, e := range v.Expectations {
 		got := cmp.Or(e.Error, never)
@@ -142,12 +149,20 @@ func (v *view) conclude() {
 		}
 	}
 	v.Verdict = "no violations"
-	if list := some(broken...); list != "" {
+	if list := violations(v.Violations); list != "" {
 		v.Verdict = "violations (" + list + ")"
 	}
 	if n := len(v.Bounds); n > 0 {
 		v.Verdict += fmt.Sprintf("; %d of %d expectations met", n-missed, n)
 	}
+}
+
+func violations(v check.Violations) string {
+	var broken []tally
+	for rule, n := range v.Each {
+		broken = append(broken, tally{n, rule})
+	}
+	return some(broken...)
 }
 
 // state adds a fact of one or more lines, unless there is nothing to say.

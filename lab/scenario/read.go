@@ -55,6 +55,7 @@ func Parse(src Source) (*Scenario, error) {
 		// Slow enough for a machine that runs hundreds of real nodes.
 		s.Setup = time.Minute + time.Duration(s.Records.PerNode*float64(6*time.Second))
 	}
+	s.applyScale()
 	if err := s.validate(); err != nil {
 		return nil, err
 	}
@@ -105,9 +106,9 @@ func (s *Scenario) override(tree map[string]any, set string) error {
 }
 
 // subtable finds or makes the table that the key head.rest lies in. An index
-// one past the last attack or event adds another.
+// one past the last attack, event or phase adds another.
 func subtable(tree map[string]any, head, rest string) (table map[string]any, name string, err error) {
-	if head != "attack" && head != "event" {
+	if head != "attack" && head != "event" && head != "phase" {
 		if table, _ = tree[head].(map[string]any); table == nil {
 			table = map[string]any{}
 			tree[head] = table

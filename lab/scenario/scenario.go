@@ -3,7 +3,9 @@
 package scenario
 
 import (
+	"fmt"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -21,6 +23,8 @@ type Scenario struct {
 	Setup    time.Duration `key:"setup"`
 	Warmup   time.Duration `key:"warmup"`
 	Duration time.Duration `key:"duration"`
+	// Scale has already been applied to the other fields.
+	Scale float64 `key:"scale"`
 
 	Network Network  `key:"network"`
 	Churn   Churn    `key:"churn"`
@@ -28,6 +32,7 @@ type Scenario struct {
 	Load    Load     `key:"load"`
 	Attacks []Attack `key:"attack"`
 	Events  []Event  `key:"event"`
+	Phases  []Phase  `key:"phase"`
 	// Expect maps a field of the report to its bound, such as ">= 0.999".
 	Expect map[string]string `key:"expect"`
 
@@ -97,6 +102,9 @@ type Attack struct {
 	// HonestUntil counts from the start of the measured time. It is -Forever
 	// for an attack that is hostile from the start.
 	HonestUntil time.Duration `key:"honest_until,signed"`
+	// Arrives counts from the same moment. It is -Forever for an attack whose
+	// kind and When decide that.
+	Arrives time.Duration `key:"arrives"`
 
 	Share            float64 `key:"share,share"`
 	IDs              int     `key:"ids"`
@@ -165,6 +173,17 @@ type Event struct {
 	Disk             string        `key:"disk"`
 	Keys             int           `key:"keys"`
 	LookupsPerSecond float64       `key:"lookups_per_second"`
+	// ByHand marks a loss of power that, on several machines, is to be a real one.
+	ByHand bool `key:"by_hand"`
+	// Patience, if set, has a surge called off once lookups take longer than it.
+	Patience time.Duration `key:"patience"`
+}
+
+// A Phase is a part of the measured time that is also reported by itself.
+type Phase struct {
+	Name  string        `key:"name"`
+	At    time.Duration `key:"at"`
+	Lasts time.Duration `key:"lasts"`
 }
 
 // Kinds of event.
@@ -201,17 +220,44 @@ func (s *Scenario) Honest() int {
 	return honest
 }
 
+// First reports whether the attack's IDs join with the first peers.
+func (a Attack) First() bool { return a.Kind != Spam && a.When == BeforePublish && a.Arrives < 0 }
+
+// applyScale makes the network larger or smaller, and leaves each peer's share of the load and the attacks as it was.
+func (s *Scenario) applyScale() {
+	whole := func(n *int) { *n = int(math.Round(float64(*n) * s.Scale)) }
+	whole(&s.Network.Nodes)
+	l := &s.Load
+	rates := []*float64{&l.LookupsPerSecond, &l.PublishesPerSecond, &l.UpdatesPerSecond, &l.WithdrawalsPerSecond}
+	for i := range s.Attacks {
+		whole(&s.Attacks[i].IDs)
+		whole(&s.Attacks[i].Owners)
+		rates = append(rates, &s.Attacks[i].LookupsPerSecond)
+	}
+	for i := range s.Events {
+		rates = append(rates, &s.Events[i].LookupsPerSecond)
+	}
+	for _, rate := range rates {
+		*rate *= s.Scale
+	}
+	for field, text := range s.Expect {
+		if b, err := ParseBound(text); err == nil && s.Scale != 1 && strings.HasSuffix(field, ".count") {
+			s.Expect[field] = fmt.Sprintf("%s %.6g", b.comparison, b.limit*s.Scale)
+		}
+	}
+}
+
 // A defaulter is a table that has defaults other than zero.
 type defaulter interface{ setDefaults() }
 
 func (s *Scenario) setDefaults() {
-	s.Seed, s.Start = 1, Settled
+	s.Seed, s.Start, s.Scale = 1, Settled, 1
 	s.Network = Network{Nodes: 1000, RTTMedian: 120 * time.Millisecond, RTTP99: 600 * time.Millisecond, SyncDelay: 5 * time.Millisecond}
 	s.Records = Records{TTL: 24 * time.Hour, PopularProviders: 1}
 }
 
 func (a *Attack) setDefaults() {
-	a.HonestUntil, a.Keys, a.Shape, a.When = -Forever, 1, Tight, BeforePublish
+	a.HonestUntil, a.Arrives, a.Keys, a.Shape, a.When = -Forever, -Forever, 1, Tight, BeforePublish
 }
 
 func (e *Event) setDefaults() {

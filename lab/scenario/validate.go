@@ -17,6 +17,7 @@ func (s *Scenario) validate() error {
 	n, c := s.Network, s.Churn
 	err := cmp.Or(
 		s.oneOf("start", s.Start, Settled, Grown),
+		s.require("scale", s.Scale > 0, "must be above 0"),
 		s.require("setup", s.Setup >= time.Second, "must be at least 1s"),
 		s.require("network.nodes", n.Nodes >= 1 && n.Nodes <= MaxIDs, "must be from 1 to %d", MaxIDs),
 		s.require("network.rtt_p99", n.RTTP99 >= n.RTTMedian, "must be at least rtt_median, which is %v", n.RTTMedian),
@@ -29,6 +30,9 @@ func (s *Scenario) validate() error {
 	}
 	for i, e := range s.Events {
 		err = cmp.Or(err, s.validateEvent(fmt.Sprintf("event.%d.", i), e))
+	}
+	for i := range s.Phases {
+		err = cmp.Or(err, s.validatePhase(i))
 	}
 	return cmp.Or(err, s.require("attack", s.Honest() >= 1, "the shares leave no honest peer"))
 }
@@ -48,6 +52,9 @@ func (s *Scenario) validateAttack(table string, a Attack) error {
 		s.onlyFor(table+"ids", a.Kind, Eclipse),
 		s.onlyFor(table+"shape", a.Kind, Eclipse),
 		s.onlyFor(table+"when", a.Kind, Eclipse),
+		s.onlyFor(table+"arrives", a.Kind, Eclipse, Spam),
+		s.require(table+"arrives", a.Arrives < 0 || !s.given(table+"when"), "takes the place of when, so leave one of them out"),
+		s.require(table+"arrives", a.Arrives <= s.Duration, "comes after the end of the run, at %v", s.Duration),
 		s.onlyFor(table+"owners", a.Kind, Spam),
 		s.onlyFor(table+"keys", a.Kind, Eclipse, Spam),
 		s.onlyFor(table+"lookups_per_second", a.Kind, Eclipse, Spam),
@@ -65,6 +72,17 @@ func (s *Scenario) validateEvent(table string, e Event) error {
 		s.oneOf(table+"disk", e.Disk, SameDisk, OldDisk, EmptyDisk),
 		s.require(table+"at", e.At <= s.Duration, "comes after the end of the run, at %v", s.Duration),
 		s.require(table+"share", e.Share <= 1 || e.Do == JoinWave, "is a share, so it must be between 0 and 1"),
+		s.require(table+"by_hand", !e.ByHand || e.Do == PowerLoss, `is for do = "power-loss"`),
+		s.require(table+"patience", e.Patience == 0 || e.Do == Surge, `is for do = "surge"`),
+	)
+}
+
+func (s *Scenario) validatePhase(i int) error {
+	p, table := s.Phases[i], fmt.Sprintf("phase.%d.", i)
+	return cmp.Or(
+		s.require(table+"name", p.Name != "" && !strings.Contains(p.Name, "."), "must be given, and have no dot in it"),
+		s.require(table+"name", !slices.ContainsFunc(s.Phases[:i], func(other Phase) bool { return other.Name == p.Name }), "is taken"),
+		s.require(table+"lasts", p.Lasts > 0 && p.Lasts <= s.Duration-p.At, "must be above 0, and end by the end of the run, at %v", s.Duration),
 	)
 }
 

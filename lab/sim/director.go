@@ -19,6 +19,7 @@ type director struct {
 	// The steps that remain: first the setup, then the script.
 	setup, script []plan.Step
 	followUps     calls.FollowUps
+	brake         calls.Brake
 	dice          *rand.Rand
 	issued        uint64
 	// open counts the calls that have been ordered and have not ended.
@@ -41,6 +42,10 @@ func (w *world) start() {
 	}
 	w.dice = rand.New(rand.NewPCG(w.Scenario.Seed, 0))
 	w.conditions.loss = w.Scenario.Network.Loss
+	w.cuts = []time.Duration{w.From, w.Until}
+	for _, phase := range w.Phases() {
+		w.cuts = append(w.cuts, phase.From, phase.Until)
+	}
 	w.keepDisks()
 	w.cull.watch(w.Plan)
 
@@ -78,7 +83,7 @@ func (w *world) busy() bool { return w.open > 0 || w.followUps.Pending() }
 // concerns the whole world happens between windows, so it cuts one short.
 func (w *world) direct() {
 	w.horizon = w.now + w.Links.LeastDelay()
-	for _, cut := range [...]time.Duration{w.From, w.Until} {
+	for _, cut := range w.cuts {
 		if cut > w.now {
 			w.horizon = min(w.horizon, cut)
 		}
@@ -118,6 +123,9 @@ func (w *world) assign(step plan.Step) {
 		// From here on it is for the plan to bring the peer back, or not.
 		delete(w.cull.killed, step.Peer)
 	case plan.Lookup:
+		if w.brake.Holds(w.Patience(step)) {
+			return
+		}
 		if _, killed := w.cull.killed[step.Peer]; killed {
 			o.Peer = w.drawCaller(step.Peer)
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/wire"
@@ -17,6 +18,8 @@ type ledger struct {
 	out *history.Writer
 	// counted is the time up to which traffic has been written down.
 	counted time.Duration
+	// cuts are the times at which that is done.
+	cuts []time.Duration
 }
 
 // traffic is what one group of a shard's peers has sent since it was last counted.
@@ -57,6 +60,7 @@ func (w *world) take(n note) {
 	switch line := n.line; {
 	case line.Lookup != nil:
 		w.followUps.Note(line.Lookup, n.call.Want)
+		w.brake.Note(line.Lookup, w.Patience(n.call.Step))
 		w.explainer.consider(line.Lookup, n.call)
 	case line.Publish != nil:
 		w.cull.note(line.Publish)
@@ -66,9 +70,9 @@ func (w *world) take(n note) {
 	w.out.Write(n.line)
 }
 
-// measure reads the counters at both ends of the measured time.
+// measure reads the counters at both ends of the measured time, and of each phase.
 func (w *world) measure() {
-	if w.now == w.From || w.now == w.Until {
+	if slices.Contains(w.cuts, w.now) {
 		w.countTraffic()
 	}
 	if w.now == w.Until {

@@ -5,7 +5,26 @@ import (
 	"time"
 )
 
-// Delays says how well the firewall of a real run kept the packets' delays during the measured time.
+// Strain says how hard one machine of a real run was working during a stretch of time.
+type Strain struct {
+	Machine int           `json:"machine,omitempty"`
+	From    time.Duration `json:"from"`
+	Until   time.Duration `json:"until"`
+	// CPU is in thousandths of all that the machine has, and Memory in MiB at the end of the stretch.
+	CPU    Use    `json:"cpu"`
+	Memory Use    `json:"memory"`
+	Delays Delays `json:"delays"`
+}
+
+// Use says what takes how much of a machine: the honest nodes, the lab with its attackers and its delay queue, and
+// everything together.
+type Use struct {
+	Nodes int64 `json:"nodes"`
+	Lab   int64 `json:"lab"`
+	All   int64 `json:"all"`
+}
+
+// Delays says how well the firewall of a real run kept the packets' delays.
 type Delays struct {
 	// Late[i] counts the packets that were let through less than 2^i quarters of a millisecond late, and are not
 	// counted before it.
