@@ -58,7 +58,7 @@ func (w *writer) saveFirstRecords() {
 	slices.SortStableFunc(w.Setup, func(a, b Step) int { return isNote(a) - isNote(b) })
 	for i := range w.Setup {
 		step := &w.Setup[i]
-		step.At = part(w.Scenario.Setup, recordsFrom+recordsLast*float64(i)/float64(len(steps)), 1) - w.Scenario.Setup
+		step.At = w.saveAt(float64(i), float64(len(steps)))
 		w.issue(step.Key, step.Peer, step.At)
 	}
 }

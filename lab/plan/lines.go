@@ -26,16 +26,6 @@ func (p *Plan) Phases() (phases []history.Phase) {
 	return phases
 }
 
-// Prelude returns the phases before the measured time of a network that grows.
-func (p *Plan) Prelude() []history.Phase {
-	at := func(share float64) time.Duration { return part(p.Scenario.Setup, share, 1) - p.Scenario.Setup }
-	return []history.Phase{
-		{Name: "(joins)", From: at(0), Until: at(joinsUntil)},
-		{Name: "(first records)", From: at(recordsFrom), Until: at(recordsFrom + recordsLast)},
-		{Name: "(warm-up)", Until: p.From},
-	}
-}
-
 // Lines yields the lines of the history that the plan alone decides: the peers,
 // the faults, and the targets of all but kill-holders.
 func (p *Plan) Lines() iter.Seq[history.Line] {

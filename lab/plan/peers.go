@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -79,8 +78,8 @@ func (w *writer) newHonestPeer(nat bool) PeerID {
 	return w.newPeer(Peer{Attack: -1, NAT: nat, Clock: clock.Truncate(time.Millisecond)})
 }
 
-// joinFirstPeers fills the start of the setup with joins. They begin slowly,
-// and with honest peers, so that there is a network to join.
+// joinFirstPeers fills the start of the setup with joins. They begin with
+// honest peers.
 func (w *writer) joinFirstPeers() {
 	dice := w.dice("joins", 0)
 	var order, serving []PeerID
@@ -94,9 +93,8 @@ func (w *writer) joinFirstPeers() {
 
 	joins := make([]Step, len(order))
 	for i, peer := range order {
-		at := part(w.Scenario.Setup, joinsUntil*math.Sqrt(float64(i)/float64(len(order))), 1) - w.Scenario.Setup
 		joins[i] = w.boot(peer, Boot{Contacts: w.contacts(dice, peer, serving, nil)})
-		joins[i].At = at
+		joins[i].At = w.joinAt(float64(i), float64(len(order)))
 		if p := w.Peers[peer]; p.Honest() || w.Attacks[p.Attack].Kind == scenario.Sybil {
 			serving = append(serving, peer)
 		}

@@ -55,12 +55,6 @@ const (
 // noEvent is the Index of a lookup that no event added.
 const noEvent = -1
 
-// The first peers join, and then save the first records, in these shares of the setup.
-const (
-	joinsUntil               = 0.3
-	recordsFrom, recordsLast = 0.4, 0.5
-)
-
 // A Peer is one identity.
 type Peer struct {
 	// Position is drawn evenly. For an eclipse ID it is the attacker's to overwrite.

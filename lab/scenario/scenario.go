@@ -20,7 +20,10 @@ type Scenario struct {
 	Start string `key:"start"`
 	// Setup is the time before the warm-up in which the first peers join and
 	// save the first records.
-	Setup    time.Duration `key:"setup"`
+	Setup time.Duration `key:"setup"`
+	// Joins, if set, is the first part of the setup, in which peers then join at
+	// a steady rate. The first records have the rest of it.
+	Joins    time.Duration `key:"joins"`
 	Warmup   time.Duration `key:"warmup"`
 	Duration time.Duration `key:"duration"`
 	// Scale has already been applied to the other fields.

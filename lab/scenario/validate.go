@@ -19,6 +19,7 @@ func (s *Scenario) validate() error {
 		s.oneOf("start", s.Start, Settled, Grown),
 		s.require("scale", s.Scale > 0, "must be above 0"),
 		s.require("setup", s.Setup >= time.Second, "must be at least 1s"),
+		s.require("joins", s.Joins < s.Setup, "must be shorter than the setup, which is %v", s.Setup),
 		s.require("network.nodes", n.Nodes >= 1 && n.Nodes <= MaxIDs, "must be from 1 to %d", MaxIDs),
 		s.require("network.rtt_p99", n.RTTP99 >= n.RTTMedian, "must be at least rtt_median, which is %v", n.RTTMedian),
 		s.require("churn", c.SameDisk+c.OldDisk+c.EmptyDisk <= 1+1e-9, "same_disk, old_disk and empty_disk add up to more than 1"),
