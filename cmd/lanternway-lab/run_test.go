@@ -113,7 +113,7 @@ func TestRunUnderFirewallFaults(t *testing.T) {
 		"success": report.Lookups.Success, "saved": report.Publishes.Saved, "packets": report.Lookups.PacketsEach,
 		"upkeep": report.UpkeepBytesPerNodeS, "addresses": report.NewAddressesPerNodeMin, "busiest": report.BusiestNodePacketsS,
 		"tables": report.TableEntries, "sybils": report.TableSybilShare, "memory": report.PrivateMiBPerNode,
-		"delayed": float64(report.Firewall.Packets),
+		"delayed": float64(report.Firewall.Packets), "the nodes' CPU": report.Machines.CPU.Nodes, "the lab's memory": report.Machines.MiB.Lab,
 	} {
 		if figure == 0 {
 			t.Errorf("the report has no figure for %s", name)
@@ -164,9 +164,9 @@ func TestRunOnMachinesResumesAfterAnOutage(t *testing.T) {
 	node, start := buildNode(t), time.Now().Add(3*time.Second)
 	var dirs []string
 	var labs []*lab
-	run := func(i int) *lab {
-		return startLab(t, machines[i], "testdata/machines.toml", "--out", dirs[i], "--node", node,
-			"--hosts", strings.Join(hosts, ","), "--index", fmt.Sprint(i), "--start", fmt.Sprint(start.Unix()))
+	run := func(i int, more ...string) *lab {
+		return startLab(t, machines[i], append(more, "testdata/machines.toml", "--out", dirs[i], "--node", node,
+			"--hosts", strings.Join(hosts, ","), "--index", fmt.Sprint(i), "--start", fmt.Sprint(start.Unix()))...)
 	}
 	for i := range machines {
 		dirs = append(dirs, t.TempDir())
@@ -192,6 +192,12 @@ func TestRunOnMachinesResumesAfterAnOutage(t *testing.T) {
 	outage := func(f check.Fault) bool { return f.Kind == "power-loss" && f.Until-f.From >= 6 }
 	if len(report.Faults) != 2 || !slices.ContainsFunc(report.Faults, outage) || report.Apart.Interrupted == 0 {
 		t.Errorf("the report does not show the outage: %+v, %+v", report.Faults, report.Apart)
+	}
+	dirs[1] = t.TempDir()
+	run(1).expectExit(exitNoVerdict, "give --stand-in")
+	run(1, "--stand-in").expectExit(exitPassed, "is done")
+	if _, err := check.Judge(dirs...); err != nil {
+		t.Errorf("with a stand-in for a lost machine: %v", err)
 	}
 	if changes["startedold"] != 6 || changes["started"] < 32+5 || report.Lookups.Success == 0 {
 		t.Errorf("want 6 returns on old disks, a machine's peers started again, and answers; got %v and %v", changes, report.Lookups.Success)

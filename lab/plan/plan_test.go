@@ -167,3 +167,30 @@ func TestSurgeAddsLookupsWhileItLasts(t *testing.T) {
 		t.Errorf("%d more lookups, want about 1000", more)
 	}
 }
+
+func TestLateAttackAndItsLookupsWait(t *testing.T) {
+	p := planOf(t, "attack.2.arrives=3m", "attack.2.lookups_per_second=1")
+	var times []time.Duration
+	for _, step := range p.Script {
+		if step.Do == Start && p.Peers[step.Peer].Attack == 2 || step.Do == Lookup && step.Key == p.Attacks[2].Targets[0] {
+			times = append(times, step.At)
+		}
+	}
+	if len(times) < 300 || times[0] != p.From+3*time.Minute {
+		t.Errorf("the attack's steps are at %v", times)
+	}
+}
+
+func TestSteadyJoinsComeBeforeTheFirstRecords(t *testing.T) {
+	p := planOf(t, "start=grown", "setup=10m", "joins=6m")
+	var lastMinute float64
+	for i, step := range p.Setup {
+		if (step.Do == Start) != (step.At < -4*time.Minute) || step.At >= 0 || i > 0 && step.At < p.Setup[i-1].At {
+			t.Fatalf("step %d is out of place: %+v", i, step)
+		}
+		if step.Do == Start && step.At > -5*time.Minute {
+			lastMinute++
+		}
+	}
+	near(t, "joins in the last minute", lastMinute, 500/6.0, 0.1)
+}

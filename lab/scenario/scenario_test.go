@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -45,6 +46,36 @@ func TestOverrides(t *testing.T) {
 	}
 }
 
+func TestScale(t *testing.T) {
+	s, err := Read("../../scenarios/gauntlet.toml", "scale=0.1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s.Network.Nodes != 5000 || s.Attacks[1].IDs != 1000 || s.Load.LookupsPerSecond != 100 || s.Events[2].LookupsPerSecond != 100 ||
+		s.Records.PerNode != 30 || s.Expect["phases.promise.lookups.count"] != ">= 25000" || s.Expect["phases.promise.lookups.p99_ms"] != "<= 2000" {
+		t.Errorf("a tenth is %+v", s)
+	}
+}
+
+func TestGauntletBeginsWithThePromise(t *testing.T) {
+	promise, err := Read("../../scenarios/promise-50k.toml")
+	gauntlet, otherErr := Read("../../scenarios/gauntlet.toml")
+	if err != nil || otherErr != nil {
+		t.Fatal(err, otherErr)
+	}
+	terms := func(s *Scenario) []any {
+		return []any{s.Seed, s.Warmup, s.Network, s.Churn, s.Records, s.Load, s.Attacks[0]}
+	}
+	if !reflect.DeepEqual(terms(gauntlet), terms(promise)) || gauntlet.Phases[0] != (Phase{Name: "promise", Lasts: promise.Duration}) {
+		t.Errorf("got %+v and %+v, want %+v", terms(gauntlet), gauntlet.Phases[0], terms(promise))
+	}
+	for field, bound := range promise.Expect {
+		if got := gauntlet.Expect["phases.promise."+field]; got != bound {
+			t.Errorf("%s is bound by %q, want %q", field, got, bound)
+		}
+	}
+}
+
 func TestErrorsNameKeyAndLine(t *testing.T) {
 	for _, c := range []struct{ text, set, want string }{
 		{text: "\n[network]\nnodez = 5", want: "s.toml:3: network.nodez: unknown key"},
@@ -62,6 +93,10 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		{text: "[[attack]]\nkind = 'sybil'\nbehave = ['sulk']", want: `s.toml:3: attack.0.behave: is "sulk"`},
 		{text: "[[attack]]\nkind = 'sybil'\nshare = 1", want: "s.toml:1: attack: the shares leave no honest peer"},
 		{text: "[expect]\n'lookups.count' = 'about 5'", want: "s.toml:2: expect.lookups.count: must be one of"},
+		{text: "duration = '1m'\nphase = [{name = 'a', at = '30s', lasts = '1m'}]", want: "s.toml:2: phase.0.lasts: must be above 0, and end by"},
+		{text: "duration = '1m'\nphase = [{name = 'a', lasts = '1s'},\n{name = 'a'}]", want: "s.toml:3: phase.1.name: is taken"},
+		{text: "[[attack]]\nkind = 'eclipse'\nwhen = 'after-publish'\narrives = '0s'", want: "s.toml:4: attack.0.arrives: takes the place of when"},
+		{text: "[[event]]\ndo = 'kill'\nby_hand = true", want: "s.toml:3: event.0.by_hand: is for"},
 		{text: "name = 'a'\nseed = = 1", want: "s.toml:2: "},
 		{set: "network.nodes=0", want: "--set network.nodes=0: network.nodes: must be from 1"},
 		{set: "attack.share=0.1", want: "--set attack.share=0.1: say which attack"},

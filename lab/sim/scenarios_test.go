@@ -54,3 +54,12 @@ func TestOneSeedGivesOneHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestSurgeIsCalledOffWhenLookupsAreSlow(t *testing.T) {
+	t.Parallel()
+	r := judge(t, simulate(t, "pass/friendly", Options{Cores: 1}, "duration=20s", "load.lookups_per_second=1",
+		"event.0.do=surge", "event.0.lookups_per_second=50", "event.0.patience=1ms", "phase.0.name=late", "phase.0.at=5s", "phase.0.lasts=15s"))
+	if late := r.Phases["late"].LookupsPerSecond; late == 0 || late > 2 || r.LookupsPerSecond <= late {
+		t.Errorf("%v lookups a second in all and %v late, want only the load's own by then", r.LookupsPerSecond, late)
+	}
+}
