@@ -59,13 +59,13 @@ func audit(data string, ledger io.Reader) (v verdict, err error) {
 		about := topicOf(r)
 		has := func(who identity.Key, shelf peer.Shelf) bool { return disks[place{who, shelf, about}] >= r.Seq() }
 		if len(l.Receipts) == 0 {
-			v.readers.add(has(identity.Key(l.Peer), peer.ShelfMarks))
+			v.readers.add(has(l.Peer, peer.ShelfMarks))
 		} else {
-			v.owners.add(has(identity.Key(l.Peer), peer.ShelfOwned) && r.Seq() > published[about])
+			v.owners.add(has(l.Peer, peer.ShelfOwned) && r.Seq() > published[about])
 			published[about] = r.Seq()
 		}
 		for _, receipt := range l.Receipts {
-			v.receipts.add(has(identity.Key(receipt.Peer), peer.ShelfHeld))
+			v.receipts.add(has(receipt.Peer, peer.ShelfHeld))
 		}
 		v.recent = append(slices.DeleteFunc(v.recent, func(t time.Time) bool { return l.At.Sub(t) > time.Second }), l.At)
 	}
