@@ -151,6 +151,7 @@ func slim(ctx context.Context) {
 	if os.Getenv("GOGC") == "" {
 		go paceCollector(ctx)
 	}
+	relaxTimers()
 	debug.FreeOSMemory()
 }
 
