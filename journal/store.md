@@ -33,6 +33,26 @@ confirmed write. That drops what was not synced but tears no sector; torn writes
 On a full tmpfs, bbolt and the log returned an error, and took the same write once there was room. Pebble had not
 returned after 10 s.
 
+### Real power cuts, with whole nodes
+[lab/powercut](../lab/powercut) runs a network of 24 nodes on one machine, with 48 clients that publish and look up as fast as they
+can, and writes what they are told in a ledger on another disk. So one cut takes every node at the same instant, and no survivor
+can hide a loss. After each cut, and before any node starts, it reads each store. Every signer must hold its record or a newer
+one, every owner its number, and every reader its mark.
+
+The machines were 2-core virtual ones whose loss of power drops unsynced writes on ext4. All were cut together, 11 to 39 s apart
+at random: 19 times with disks unlimited or at 2,000 operations a second, and 9 more at 300. The stores were compacted many
+times on the way. Two builds that were broken on purpose show that the test can fail.
+
+| Build | Cuts | Cuts that lost something | Receipts lost | Owners' numbers, readers' marks |
+|---|---|---|---|---|
+| as it is, on two machines | 56 | **0** | **0 of 1,673,000** | none of 209,125 and 208,252 |
+| with no sync | 19 | 19 | 1,860 to 24,278 in each | lost in each |
+| signs just before it syncs | 28 | 8 | 2 to 21 in each of those | marks in some |
+
+Between 35 and 541 calls ended in the last second before each of the 56 cuts, and every store opened. The test sees only the eight
+receipts that a publish returns. These machines tear no block, and any sync there saves all renames, so a missing sync of a
+folder would have passed. A compaction lasts milliseconds, and we do not know that any cut hit one.
+
 ### Cost
 
 | | bbolt | pebble | log |
