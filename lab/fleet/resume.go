@@ -4,6 +4,8 @@ package fleet
 
 import (
 	"fmt"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lanternway/lab/calls"
@@ -13,6 +15,9 @@ import (
 
 // grace is how late a machine may begin and still do its first steps, rather than pass over them.
 const grace = 5 * time.Second
+
+// A machine that catches up has so many nodes joining at once, and waits so long for one that does not come to serve.
+const joinsPerCore, longestJoin = 4, 15 * time.Second
 
 // A past is what the logbook says that an earlier process did.
 type past struct {
@@ -46,25 +51,52 @@ func (f *fleet) catchUp() {
 	for ; len(f.steps) > 0 && f.steps[0].At < now; f.steps = f.steps[1:] {
 		f.passOver(f.steps[0], p)
 	}
-	for _, m := range f.members {
-		if m.up {
-			contacts := f.bootstrap(m.boot)
-			m.then(func() { m.start(plan.Boot{}, contacts) })
-		}
-		if m.up && m.paused {
-			m.then(m.pause)
-		}
-	}
+	restarted := f.restart()
 	f.log.Warn("caught up with the plan", "resumed", f.book.Resumed, "away_since", p.until)
 	if !f.book.Resumed {
 		f.book.Write(history.Line{Note: fmt.Sprintf("Machine %d began %v late.", f.Machine, (now - p.until).Round(time.Second))})
 		return
 	}
-	f.awaitMembers()
-	f.book.Write(history.Line{Note: "Some machines went down and were started again. Each outage is marked as a loss of power."})
-	f.book.Write(history.Line{Fault: &history.Fault{
-		Kind: history.PowerLoss, At: p.until, Until: f.now(), Share: 1 / float64(max(len(f.Hosts), 1)), Unplanned: true,
-	}})
+	f.book.Write(history.Line{Note: "Some machines went down, and started their nodes again a few at a time. Each outage is marked as a loss of power."})
+	f.work.Go(func() {
+		restarted.Wait()
+		f.book.Write(history.Line{Fault: &history.Fault{
+			Kind: history.PowerLoss, At: p.until, Until: f.now(), Share: 1 / float64(max(len(f.Hosts), 1)), Unplanned: true,
+		}})
+	})
+}
+
+// restart starts the members that should be up, as fast as they get back into the network. A join takes thousands of
+// packets, and a machine that makes all its nodes' at once is so slow that none succeeds.
+func (f *fleet) restart() *sync.WaitGroup {
+	restarted, room := new(sync.WaitGroup), make(chan struct{}, joinsPerCore*runtime.NumCPU())
+	for _, m := range f.members {
+		if !m.up {
+			continue
+		}
+		contacts := f.bootstrap(m.boot)
+		restarted.Add(1)
+		m.then(func() {
+			defer restarted.Done()
+			if room <- struct{}{}; f.now() < f.Until+f.Tail {
+				m.start(plan.Boot{}, contacts)
+			}
+			go func() {
+				m.awaitServing(longestJoin)
+				<-room
+			}()
+		})
+		if m.paused {
+			m.then(m.pause)
+		}
+	}
+	return restarted
+}
+
+func (m *member) awaitServing(limit time.Duration) {
+	for l := m.life.Load(); l != nil && !l.serving.Load() && limit > 0 && l.sleep(tick); {
+		limit -= tick
+	}
 }
 
 func (f *fleet) recall() *past {
