@@ -39,17 +39,18 @@ can, and writes what they are told in a ledger on another disk. So one cut takes
 can hide a loss. After each cut, and before any node starts, it reads each store. Every signer must hold its record or a newer
 one, every owner its number, and every reader its mark.
 
-The machines were 2-core virtual ones whose loss of power drops unsynced writes on ext4. All were cut together, 11 to 39 s apart
-at random: 19 times with disks unlimited or at 2,000 operations a second, and 9 more at 300. The stores were compacted many
+The machines were 2-core virtual ones whose loss of power drops unsynced writes on ext4. All were cut together, 11 to 41 s apart
+at random: 19 times with disks unlimited or at 2,000 operations a second, and 9 more at 300; later 17 times on newer code. The stores were compacted many
 times on the way. Two builds that were broken on purpose show that the test can fail.
 
 | Build | Cuts | Cuts that lost something | Receipts lost | Owners' numbers, readers' marks |
 |---|---|---|---|---|
-| as it is, on two machines | 56 | **0** | **0 of 1,673,000** | none of 209,125 and 208,252 |
+| unbroken, on two machines | 56 | **0** | **0 of 1,673,000** | none of 209,125 and 208,252 |
+| the same, after compaction was rewritten | 34 | **0** | **0 of 900,056** | none of 112,507 and 111,939 |
 | with no sync | 19 | 19 | 1,860 to 24,278 in each | lost in each |
 | signs just before it syncs | 28 | 8 | 2 to 21 in each of those | marks in some |
 
-Between 35 and 541 calls ended in the last second before each of the 56 cuts, and every store opened. The test sees only the eight
+Between 35 and 640 calls ended in the last second before each of the 90 cuts, and every store opened. The test sees only the eight
 receipts that a publish returns. These machines tear no block, and any sync there saves all renames, so a missing sync of a
 folder would have passed. A compaction lasts milliseconds, and we do not know that any cut hit one.
 
