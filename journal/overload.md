@@ -19,6 +19,11 @@ clock, however many were still out. Table searches are now limited to three at o
 dead. The attackers' processes did less work for each packet, and presumably answered in time more often. Tables filled with them,
 and publishes were called saved on eight Sybils' receipts. The `lost` ones are lookups that timed out for a minute.
 
+## It feeds itself
+On four 2-core machines (147cd2e), 800 joins in three minutes filled the cores, and the network did not recover when they were over.
+Each machine was offered 23,000 packets a second, and every publish failed. Two nodes that we sampled sent 185 and 198 packets a second
+for their tables, and none for anything else. [machines.md](machines.md) has two more such runs.
+
 ## What is left to do
 The simulator's links lose packets but do not queue them, so it cannot show this yet. It needs that first. Then a peer that loses
 most of its contacts at once should distrust those who remain for longer than it now does, and its renewals should slow down together.

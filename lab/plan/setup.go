@@ -33,6 +33,7 @@ func (p *Plan) saveAt(i, n float64) time.Duration {
 	if s.Joins == 0 {
 		return part(s.Setup, 0.4+0.5*i/n, 1) - s.Setup
 	}
+	// The pause is for the last to join, who are still filling their tables.
 	rest := s.Setup - s.Joins
-	return part(rest, 0.15+0.8*i/n, 1) - rest
+	return part(rest, 0.3+0.67*i/n, 1) - rest
 }

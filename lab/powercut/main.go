@@ -4,7 +4,7 @@
 //
 //	powercut LANTERNWAY DATA LEDGER
 //
-// The ledger must be on a disk that the cut spares. docs/lab.md says more.
+// The ledger must be on a disk that the cut spares. docs/machines.md says more.
 package main
 
 import (

@@ -1,0 +1,47 @@
+# 200 peers on two cores
+
+**Problem.** A run of 50,000 nodes has 250 machines of 2 cores, and can be afforded only two or three times. So we looked for what
+would break there, on four such virtual machines with as many peers each. Their packets go through tunnels that use the same cores,
+and the slowest of eight needed nearly twice the CPU of the fastest. All figures are real unless marked, and each is from one run.
+
+## What a machine carries
+At 800 peers most pairs have met, and at 50,000 few have. So some runs used a build that remembers 64 shared keys and not 2,048.
+With it, 4,500 packets a second took 46% of the best machine and 80% of the worst. The nodes had just over half of that and the lab
+a seventh; the rest went to the tunnel and the host. Memory is no limit, at 1.5 GiB. Letting [timers be late](threads.md) saved a third
+of the nodes' part. Past about 5,000 packets a second the worst machine was full, and the network [went down with it](overload.md).
+
+## Joining costs more than the test
+I had feared the 1.5 million first publishes, which are 0.9 million packets a machine. The joins are three times that. In the
+simulator a join takes 7,900 packets at 800 peers. At 50,000 it takes about 5,500 at once, and then 19 a second while the peer
+searches its 700 cells, one each second. The measured load is only about 1,000 packets a second a machine.
+
+| Setup, for 800 peers | What happened |
+|---|---|
+| joins in 3 minutes, ever faster, as was the default | 13,000 packets a second, and collapse |
+| joins in 5 minutes at a steady rate, then 21 publishes a second a machine | up to 96% CPU, and passed |
+| with 64 keys: 6 minutes, then 24 a second | the worst machine was full, and collapse |
+| with 64 keys: 6½ minutes, then 12 a second | up to 82% CPU, and passed |
+
+Simulated with 6,250 peers and `joins = "12m"`, each 200 peers sent up to 4,300 packets a second, and 3,300, 2,300 and 700 in the
+first, fifth and eighth minute after the last join. For 50,000 we reckon a sixth more. So gauntlet gives the joins 15 minutes, waits
+4½, and saves 10 records a second on each machine. That is an estimate, with little to spare. Cheaper joins would shorten it most.
+
+## Coming back
+A machine that had lost power first started its 160 nodes together, each of which joins afresh. It filled at once, had not recovered
+when the run ended eight minutes later, and in the end took the other three with it: 1,732 `lost` and 1 `stale`. Homes do not share
+two cores, so the lab now has four nodes joining for each core. That makes the outage longer and the return gentler than if 4,000
+homes got their power back in the same second, which only the simulator shows.
+
+## The ceiling
+Machines cannot tell each other that p99 has passed 5 s, and steps far beyond it would measure only a collapse. So each calls off
+its own part of the remaining steps when over 5% of their lookups are that slow.
+
+## What was no trouble
+| | |
+|---|---|
+| Deriving the full plan and raising the firewall, on 2 cores | 6 s and 550 MiB, then 55 MiB |
+| Bootstrap peers | each peer draws its own, so by reckoning the first is named about 90 times |
+| Connection tracking | our rules use none, and its table stayed empty |
+| A history, with the collapse above and its follow-ups | 425 to 480 KB a machine |
+
+Four machines cannot show what tunnels to 249 others cost, nor how slow the slowest of 250 is.
