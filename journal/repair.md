@@ -20,7 +20,7 @@ that is 13.4 B/s, or 9.5 for 20 copies.
 
 | long-day | Floor | Reconcile | Republish |
 |---|---|---|---|
-| as written, 3,000 peers | 13.4 | | 415 |
+| as written, 3,000 peers | 13.4 | not run at this commit | 415 |
 | 300 peers | 11.9 | **97** | 398 |
 | the same for three hours, without Sybils | 11.2 | **80** | 347 |
 | the same for three hours, with 3 records a peer and not 30 | 1.9 | 67 | **43** |
@@ -49,6 +49,6 @@ and has nothing is passed over for five minutes. With 20% Sybils trying both, th
 ## Where it loses
 - **It is eight times the floor.** Most of that does not depend on the records: it is 67 B/s with a tenth of them. Comparing less
   often would save it, and spread updates more slowly. I have not tried that.
-- **Republishing is cheaper when there is little to hold.** The lines cross at about 5 records a peer.
+- **Republishing is cheaper when there is little to hold.** By interpolation the two cross at about 5 records a peer.
 - **Republishing is cheaper in a crisis**, since it does not react to one. On `bad-night` it sent 211 B/s against 642, and broke no
   promise either.

@@ -30,7 +30,7 @@ keeps the neighbours, and refreshes a bucket about every six minutes, since the 
 | | cells | 20.1% | 642 | **331, 749** | **70** | 527 |
 
 Buckets cost about half the upkeep, and neither table missed one of 34,000 lookups. The cells' extra 370 B/s is paid back in
-packets only by a peer that makes three lookups a minute. For the others it buys 430 ms at the 99th percentile, and keeps true the
+cheaper lookups only for a peer that makes three lookups a minute. For the others it buys 430 ms at the 99th percentile, and keeps true the
 four honest leads in five that [the doubt](paths.md) is reckoned from. The second pair of rows shows that the speed is not owed to
 having fewer Sybils. A table of that size without secret points might well have it too, and was not built.
 
