@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/driver"
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/store"
 	"github.com/lanternway/lanternway/internal/udp"
@@ -92,8 +93,12 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 	bootstrap := slices.DeleteFunc(slices.Concat(cfg.Bootstrap, network.Bootstrap), func(c Contact) bool { return c.Key == self.ID().Key })
+	var founders []identity.Key
+	for _, c := range network.Bootstrap {
+		founders = append(founders, c.Key)
+	}
 	d, err := driver.Start(driver.Config{
-		Rules: network.file().Rules, Identity: self, Bootstrap: bootstrap,
+		Rules: network.file().Rules, Identity: self, Bootstrap: bootstrap, Founders: founders,
 		Socket: socket, Disk: disk, Saved: saved, ClockOffset: cfg.ClockOffset,
 		UploadCap: cfg.uploadCap(network), Home: cfg.home(network, socket.Addr()),
 		Logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),

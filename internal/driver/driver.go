@@ -31,6 +31,7 @@ type Config struct {
 	Rules     network.Rules
 	Identity  files.Identity
 	Bootstrap []files.Contact
+	Founders  []identity.Key
 	// Socket and Disk are the Driver's to close, if Start succeeds.
 	Socket Socket
 	Disk   Disk
@@ -89,7 +90,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	literal, named := splitBootstrap(cfg.Bootstrap)
 	core := peer.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Keys: identity.NewKeyring(cfg.Identity.Secret),
-		Bootstrap: literal, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
+		Bootstrap: literal, Founders: cfg.Founders, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 	}
 	rand.Read(core.Seed[:])
 	if cfg.Settled != nil {

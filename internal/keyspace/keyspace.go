@@ -52,3 +52,29 @@ func Radius(n, size float64) Distance {
 	}
 	return Distance(n / size * (1 << 64))
 }
+
+// A Draw is a secret lottery among the peers around a point.
+//
+// Whoever is simply nearest can be robbed: an ID right beside a peer takes half of
+// the points that it was nearest to, and each further ID half of the rest. In a
+// draw every ID within reach has one ticket, wherever it stands.
+type Draw struct {
+	Point Point
+	// Reach is one less than a power of two, or 0 for no lottery.
+	Reach Distance
+	Salt  uint64
+}
+
+// To returns the distance to q, were those within reach placed anew at random.
+// The least wins, and is as short as the nearest of so many would be.
+func (d Draw) To(q Point) Distance {
+	if d.Point.To(q) > d.Reach {
+		return d.Point.To(q)
+	}
+	high, low := bits.Mul64(uint64(q)^d.Salt, 0x9e3779b97f4a7c15)
+	high, low = bits.Mul64(high^low^uint64(d.Point), 0xd6e8feb86659fd93)
+	return Distance(high^low) & d.Reach
+}
+
+// Compare orders a and b by To, the winner first.
+func (d Draw) Compare(a, b Point) int { return cmp.Compare(d.To(a), d.To(b)) }

@@ -15,7 +15,7 @@ const (
 	hopeInside, hopeOutside = 0.15, 0.3
 	// A peer's leads are followed until they are expected to leave this much of
 	// its doubt. Witnesses are shared between paths, so more of them come cheap.
-	enoughInside, enoughOutside = 0.17, 0.7
+	enoughInside, enoughOutside = 0.17, 0.3
 
 	// stride is how many times closer than the peer that gave it a lead must be.
 	// Honest tables do far better, and a liar cannot drip.
@@ -25,17 +25,20 @@ const (
 	Ring = 4
 	// maxPath and maxAsked bound the requests of one path, and of a walk.
 	maxPath, maxAsked = 8, 256
+	// maxFailed is how many of a peer's leads may fail before no more are followed.
+	// Each takes a wait, and a liar has any number.
+	maxFailed = 2
 	// maxRoots bounds the paths.
 	maxRoots = 64
 )
 
 // trust returns the chance that a lead from an honest peer is honest too. Where
 // peers stand closer than the network's size explains, the surplus are Sybils.
-func (l lead) trust() float64 {
+func (w *Walk) trust(l lead) float64 {
 	if l.crowd >= wire.Packed {
 		return 0
 	}
-	return honest * min(1.6/float64(max(l.crowd, 1)), 1)
+	return honest / max(float64(l.crowd)/wire.Usual, w.plan.Excess, 1)
 }
 
 func (w *Walk) isWitness(c *Candidate) bool { return c.Home || c.Cached && w.FromCaches() }
@@ -44,9 +47,9 @@ func (w *Walk) isWitness(c *Candidate) bool { return c.Home || c.Cached && w.Fro
 // supposing that c is honest, and what that should come to once the requests
 // still out are answered. It follows more leads until the hope is within goal,
 // which is 0 for all but the walk's own.
-func (w *Walk) weigh(c *Candidate, goal float64) (doubt, hope float64) {
-	doubt, hope = 1, 1
-	for i := 0; i < c.followed || w.follow(c, hope, goal); i++ {
+func (w *Walk) weigh(c *Candidate, goal float64) (float64, float64) {
+	doubt, hope, failed := 1.0, 1.0, 0
+	for i := 0; i < c.followed || failed < maxFailed && !c.misled && w.follow(c, hope, goal); i++ {
 		l := c.leads[i]
 		d, h := 1.0, 1.0
 		switch {
@@ -62,8 +65,15 @@ func (w *Walk) weigh(c *Candidate, goal float64) (doubt, hope float64) {
 			h = 0
 		case l.parent == c && l.Outcome.Answered():
 			d, h = w.weigh(l.Candidate, 0)
+		case c != &w.self && !l.Outcome.Answered():
+			failed++
 		}
-		doubt, hope = doubt*(1-l.trust()*(1-d)), hope*(1-l.trust()*(1-h))
+		doubt, hope = doubt*(1-w.trust(l)*(1-d)), hope*(1-w.trust(l)*(1-h))
+	}
+	// A liar can name any number of witnesses. If that counted for more than an honest
+	// peer so far out can show, a walk would settle on its liars' paths.
+	if c != &w.self && !w.inRing(c) {
+		return max(doubt, enoughOutside), max(hope, enoughOutside)
 	}
 	return doubt, hope
 }
@@ -85,11 +95,11 @@ func (w *Walk) follow(c *Candidate, hope, goal float64) bool {
 		l := c.leads[i]
 		inside := w.inHome(l.Candidate)
 		switch {
-		case l.trust() == 0:
+		case w.trust(l) == 0:
 			continue
 		case l.Outcome != Unasked && !(inside && (l.Home || w.awaited(l.Candidate, w.plan.Patience))):
 			continue
-		case !root && !inside && (w.Crowded() || hope <= enoughOutside || l.distance > c.distance/stride && l.distance/Ring > w.plan.Radius):
+		case !root && !inside && (w.Crowded() || hope <= enoughOutside || l.distance > c.distance/stride && !w.inRing(l.Candidate)):
 			continue
 		}
 		copy(c.leads[c.followed+1:], c.leads[c.followed:i])

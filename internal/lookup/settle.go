@@ -11,12 +11,7 @@ import (
 
 // advance asks whomever the walk needs now, or ends it.
 func (w *Walk) advance() {
-	p, enough := &w.plan, w.plan.Doubt
-	if p.Quorum > 0 && (w.cramped >= suspicious || w.Surrounded()) {
-		// It takes more paths to tell a crowd from a few liars who cry that there is one.
-		enough *= enough
-	}
-	goal := enough
+	p, goal := &w.plan, w.plan.Doubt
 	if w.insists {
 		goal = p.Doubt * p.Doubt
 	}
@@ -28,13 +23,13 @@ func (w *Walk) advance() {
 		doubt, hope = w.weigh(&w.self, goal)
 	}
 	home := w.countHome()
-	wary := (p.Wary || w.isUneasy() || w.FromCaches() || enough < p.Doubt) && w.isUnderWay()
+	wary := (p.Wary || p.Excess > uneasy || w.FromCaches() || w.cramped >= suspicious) && w.isUnderWay()
 	switch {
 	case w.Crowded():
 		if !wary {
 			w.end(Crowded)
 		}
-	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= enough && !wary:
+	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= p.Doubt && !wary:
 		w.end(Settled)
 	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot() > len(w.paths)/2 && w.cached > len(w.paths)/2):
 		w.end(Hot)
@@ -172,12 +167,15 @@ func (w *Walk) sweep() bool {
 	if !w.now.Before(w.sweepEnd) {
 		return true
 	}
-	done, live := true, 0
-	var nearest, first *Candidate
-	together := 0
+	done, live, together := true, 0, 0
+	var first *Candidate
+	span := keyspace.Distance(0)
+	if w.plan.Quorum == 0 {
+		span = w.spanOf(w.mayAnswer)
+	}
 	for _, c := range w.Closest() {
-		if live >= w.plan.Closest && !w.mustHear(c, live, nearest) {
-			break
+		if live >= w.plan.Closest && !w.mustHear(c, span) {
+			continue
 		}
 		if first == nil || first.Contact.Position.To(c.Contact.Position) >= w.spacing() {
 			first, together = c, 0
@@ -194,9 +192,7 @@ func (w *Walk) sweep() bool {
 		}
 		done = done && !w.awaited(c, w.plan.Patience) && (c.named == 1 || !w.awaited(c, wait))
 		if c.Outcome.Answered() || w.awaited(c, w.plan.Patience) {
-			if live++; live == 1 {
-				nearest = c
-			}
+			live++
 		}
 	}
 	return done
@@ -231,12 +227,12 @@ func (w *Walk) heardAll() bool {
 }
 
 // mustHear reports whether a sweep goes on to c after the closest: through the
-// whole home for a quorum, or else through the crowd of the nearest peer.
-func (w *Walk) mustHear(c *Candidate, live int, nearest *Candidate) bool {
+// whole home for a quorum, or else through a span that looks crowded.
+func (w *Walk) mustHear(c *Candidate, span keyspace.Distance) bool {
 	if w.plan.Quorum > 0 {
 		return w.inHome(c)
 	}
-	return live < wire.Packed && c.Contact.Position.To(nearest.Contact.Position) < w.spacing()
+	return span < w.crowdedSpan() && w.plan.Target.To(c.Contact.Position) <= span && w.mayAnswer(c)
 }
 
 // spacing returns one peer's share of the key space, or 0 if that is not known.

@@ -13,6 +13,8 @@ const (
 	// Cramped is the smallest crowd that is out of the ordinary. One honest peer
 	// in fifty has it.
 	Cramped = 5
+	// uneasy is the excess from which a walk waits for every path.
+	uneasy = 1.1
 	// suspicious is how many cramped paths it takes to look closer.
 	suspicious = 3
 	// convincing is the fewest paths that can make a majority.
@@ -98,13 +100,6 @@ func (w *Walk) Surrounded() bool {
 		}
 	}
 	return w.plan.Quorum > 0 && 4*cramped > len(w.self.leads) && cramped >= convincing
-}
-
-// isUneasy reports whether none of our closest contacts stands alone, as in a
-// region with more than its share of Sybils.
-func (w *Walk) isUneasy() bool {
-	roots := w.self.leads
-	return len(roots) >= convincing && !slices.ContainsFunc(roots, func(l lead) bool { return l.crowd <= 1 })
 }
 
 // Alarmed reports whether the home may be crowded or have been so, in which case

@@ -17,12 +17,16 @@ import (
 // A Plan says where a walk goes and what will satisfy it.
 type Plan struct {
 	Target keyspace.Point
-	Self   identity.Key
+	// Draw, if set, stands in for the distance from Target. Its point is Target.
+	Draw keyspace.Draw
+	Self identity.Key
 	// Roots returns the first n peers of our own to start from. It is asked again
 	// if they run out, by when a young table may have more.
 	Roots func(n int) []wire.Lead
 	// Size is the network's, or 0 if that is not known yet.
 	Size float64
+	// Excess is how many times its share of peers the region around Target has.
+	Excess float64
 	// Radius bounds the target's home.
 	Radius keyspace.Distance
 	// Patience is how long a peer may be silent before others are asked instead.
@@ -120,6 +124,8 @@ type Candidate struct {
 	followed int
 	Report
 	holder bool
+	// misled says that a peer whom only it had named turned out to be someone else.
+	misled bool
 }
 
 // A Report is what a peer said of itself and the target, as in wire.Answer.
@@ -145,6 +151,7 @@ type lead struct {
 
 // NewWalk returns a walk that has yet to ask anyone.
 func NewWalk(plan Plan) *Walk {
+	plan.Draw.Point = plan.Target
 	w := &Walk{plan: plan, known: map[keyspace.Point]*Candidate{}}
 	w.self = Candidate{Step: Step{Path: -1}, index: -1, distance: keyspace.Everywhere}
 	return w
@@ -174,6 +181,9 @@ func (w *Walk) Heard(now time.Time, c *Candidate, outcome Outcome, report Report
 	}
 	if c.Outcome = outcome; outcome != Silent {
 		c.Took = now.Sub(c.Asked)
+	}
+	if outcome == Impostor && c.named == 1 && c.Namers[0] != &w.self {
+		c.Namers[0].misled = true
 	}
 	if outcome.Answered() {
 		c.Named, c.Report, c.holder = len(leads), report, report.Home && outcome > Routed
@@ -220,6 +230,34 @@ func (w *Walk) Closest() []*Candidate {
 	return closest
 }
 
+// Span returns how far from the target it takes to have wire.Packed peers. Names
+// are free, so a span that would count as a crowd goes by those who have answered.
+func (w *Walk) Span() keyspace.Distance {
+	return max(w.spanOf(w.mayAnswer), min(w.spanOf(func(c *Candidate) bool { return c.Outcome.Answered() }), w.crowdedSpan()))
+}
+
+func (w *Walk) spanOf(counts func(*Candidate) bool) keyspace.Distance {
+	distances := make([]keyspace.Distance, 0, 64)
+	for _, c := range w.all {
+		if counts(c) {
+			distances = append(distances, w.plan.Target.To(c.Contact.Position))
+		}
+	}
+	if slices.Sort(distances); len(distances) < wire.Packed {
+		return keyspace.Everywhere
+	}
+	return distances[wire.Packed-1]
+}
+
+// crowdedSpan returns the longest span that makes a crowd of twice the usual.
+func (w *Walk) crowdedSpan() keyspace.Distance { return w.spacing() / 2 * (wire.Packed - 1) }
+
+// mayAnswer reports whether c has answered, or nothing speaks against it. Whoever
+// has made up one peer is not believed about the others.
+func (w *Walk) mayAnswer(c *Candidate) bool {
+	return c.Outcome.Answered() || w.awaited(c, w.plan.Patience) || c.Outcome == Unasked && (c.named > 1 || !c.Namers[0].misled)
+}
+
 // Asked returns the peers asked so far, in order.
 func (w *Walk) Asked() []*Candidate { return w.asked }
 
@@ -258,7 +296,7 @@ func (w *Walk) candidate(contact wire.Contact) *Candidate {
 			return c
 		}
 	}
-	c := &Candidate{Step: Step{Contact: contact}, distance: w.plan.Target.To(contact.Position), twin: first}
+	c := &Candidate{Step: Step{Contact: contact}, distance: w.plan.Draw.To(contact.Position), twin: first}
 	w.known[contact.Position], w.all = c, append(w.all, c)
 	return c
 }
@@ -274,6 +312,8 @@ func (w *Walk) ask(c, parent *Candidate, path int) {
 }
 
 func (w *Walk) inHome(c *Candidate) bool { return c.distance < w.plan.Radius }
+
+func (w *Walk) inRing(c *Candidate) bool { return c.distance/Ring <= w.plan.Radius }
 
 // awaited reports whether c was asked less than limit ago, and has not answered.
 func (w *Walk) awaited(c *Candidate, limit time.Duration) bool {

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// replyWait is how long a reply is still taken. Lookups go on much sooner.
+// replyWait is how long a reply is still of use. Lookups go on much sooner.
 const replyWait = 3 * time.Second
 
 // Where many packets are lost, a request is repeated. The last bits of its ID
@@ -76,6 +76,9 @@ func (p *Peer) post(r *request) {
 	}
 	r.timeout.fire = func() {
 		delete(p.requests, r.id)
+		if c, known := p.table.Has(r.to.ID); known && c == r.to {
+			p.lateness.await(r)
+		}
 		p.missed(r.to)
 		r.done(nil)
 	}
@@ -138,9 +141,11 @@ func bodyOf[T wire.Body](reply *wire.Packet) (body T, ok bool) {
 func ignore(*wire.Packet) {}
 
 func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte) error {
-	r := p.requests[h.ID&^copies]
-	if r == nil {
-		return errUnasked
+	r, timely := p.requests[h.ID&^copies]
+	if !timely {
+		if r = p.lateness.find(h.ID &^ copies); r == nil {
+			return errUnasked
+		}
 	}
 	h.Sender = r.to.Key
 	reply := busy(h, r.to)
@@ -152,6 +157,10 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 	}
 	delete(p.requests, r.id)
 	p.timers.stop(&r.timeout)
+	if _, known := p.table.Has(r.to.ID); known || !timely {
+		p.lateness.count(!timely)
+		p.lateness.forget(p.now, r)
+	}
 	r.errand.cost.add(from, len(datagram))
 	p.counters.Received.add(from, len(datagram))
 
@@ -164,6 +173,7 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 		return errBadWork
 	}
 	p.link.answered(p.now, p.now.Sub(r.asked), h.ID != r.id)
+	p.introduction.heard(p.now, r.to.Key)
 	p.heardFrom(wire.Contact{ID: reply.From(), Addr: r.to.Addr}, reply)
 	if answer, ok := reply.Body.(*wire.Answer); ok {
 		if get, ok := r.body.(*wire.Get); ok {

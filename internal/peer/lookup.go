@@ -166,5 +166,8 @@ func (p *Peer) whyTimedOut() error {
 	if !p.joining.joined || p.now.Sub(p.link.heard) > LookupTime/2 {
 		return fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
 	}
+	if p.lateness.isSlow() {
+		return fmt.Errorf("%w: %w", ErrTimedOut, errSlow)
+	}
 	return ErrTimedOut
 }

@@ -14,6 +14,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
@@ -41,6 +42,9 @@ type Config struct {
 	Seed [32]byte
 	// Bootstrap is whom to ask first. Their positions need not be known.
 	Bootstrap []wire.Contact
+	// Founders are the bootstrap peers that the whole community vouches for. Unlike
+	// other peers, each is taken to be honest.
+	Founders []identity.Key
 	// Local are the machine's own addresses, with the port that the peer listens
 	// on. A peer that is seen at one of them is not behind a NAT, or behind
 	// one that forwards the port. The unspecified address stands for any.
@@ -77,13 +81,15 @@ type Peer struct {
 	favours favours
 	worked  recent.Map[identity.Key, work]
 
-	table    *table.Table
-	joining  joining
-	survey   survey
-	courting courting
-	link     link
-	outage   outage
-	standing standing
+	table        *table.Table
+	joining      joining
+	survey       survey
+	courting     courting
+	link         link
+	outage       outage
+	lateness     lateness
+	introduction introduction
+	standing     standing
 
 	keeper    *keeper.Keeper
 	repairing repairing
@@ -101,6 +107,7 @@ func New(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
 	if err := p.restore(saved); err != nil {
 		return nil, err
 	}
+	p.introduction = newIntroduction(cfg.Founders, slices.Concat(cfg.Bootstrap, p.joining.remembered))
 	p.join()
 	return p, nil
 }
@@ -168,6 +175,8 @@ func (p *Peer) Stop(now time.Time) {
 // idle peer wakes its machine as seldom as it can.
 func (p *Peer) tick() {
 	p.checkLink()
+	p.checkIntroduction()
+	p.lateness.forget(p.now, nil)
 	p.checkStanding()
 	if p.joining.joined && !p.strained() {
 		p.checkTable()

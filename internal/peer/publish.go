@@ -209,10 +209,16 @@ const climbGap = 100 * time.Millisecond
 // that is crowded.
 func (p *Peer) save(pub *publishing, at location) {
 	p.offer(pub, at, func(o *offer) {
-		finish := func() {
-			switch {
+		var finish func()
+		finish = func() {
+			switch wait := at.began.Add(showsLate).Sub(p.now); {
+			case pub.call.over:
 			case o.failure != nil:
 				p.retry(pub, o.failure)
+			case o.deserted && wait > 0:
+				p.after(wait, finish)
+			case p.unsure() != nil:
+				p.retry(pub, p.unsure())
 			case p.mayHaveHealed(pub, at):
 				p.after(pub.began.Add(healing).Sub(p.now), func() { p.locate(pub) })
 			default:

@@ -164,7 +164,8 @@ func (p *Peer) judge(r *reading) {
 	found, _ := r.tally.Page(p.now)
 	// Where nobody climbs the ladder, it proves nothing that it is empty.
 	unlifted := base.Crowded() && len(found) == 0 && p.hasLadder()
-	if r.walked = lifted || (r.ladder == nil || r.ladder.Empty()) && (base.State() == lookup.Settled || unlifted); !r.walked {
+	told := lifted || (r.ladder == nil || r.ladder.Empty()) && (base.State() == lookup.Settled || unlifted)
+	if r.walked = told && !p.lateness.isSlow(); !r.walked {
 		p.readAgain(r, base.State() == lookup.Hot)
 		return
 	}

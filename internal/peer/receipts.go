@@ -40,6 +40,8 @@ type offer struct {
 	// The outcome: the closest receipts, or why they are not enough.
 	receipts []record.Receipt
 	failure  error
+	// deserted says that they would not be, were the silent only slow.
+	deserted bool
 	// packed says that those signers stand too close together to be honest, and
 	// huddled that too few have signed apart from them.
 	packed, huddled bool
@@ -53,8 +55,9 @@ type holder struct {
 	// and liar that it forged that answer.
 	met, answered, liar bool
 	untried             bool // by the walk
-	// vouched says that several peers named it, and crowded that one said it stands in a pack.
-	vouched, crowded bool
+	// known says that it is in our table, vouched that several peers named it, and
+	// crowded that one said it stands in a pack.
+	known, vouched, crowded bool
 	// asked says that it was in this round, and missed counts the rounds that it
 	// has let pass.
 	asked   bool
@@ -134,6 +137,7 @@ func (p *Peer) holdersAt(at location) (holders []holder) {
 		if (h.crowded || at.point.To(h.Position) < keyspace.Radius(1, p.survey.size)) && len(holders) >= 2*keyspace.K {
 			continue
 		}
+		_, h.known = p.table.Has(h.ID)
 		// A peer that has answered at one address is not at the others.
 		if h.met || !met[h.Key] && p.hasWorked(h.ID) {
 			holders = append(holders, h)
@@ -202,6 +206,7 @@ func (o *offer) enough(margin float64) bool {
 		loss, passed    = o.loss(), 0.0
 		signers, others = huddles{spacing: keyspace.Radius(1, o.size)}, huddles{spacing: keyspace.Radius(1, o.size)}
 		reach           keyspace.Distance
+		closer          int
 	)
 	o.receipts = o.receipts[:0]
 	for i := range o.holders {
@@ -214,6 +219,9 @@ func (o *offer) enough(margin float64) bool {
 			}
 		case len(o.receipts) < record.Quorum:
 			// So a pack that will not sign cannot keep a record from being saved.
+			if h.vouched || h.known {
+				closer++
+			}
 			passed += others.add(h.Position, h.reachable(loss))
 		}
 	}
@@ -221,6 +229,7 @@ func (o *offer) enough(margin float64) bool {
 		// The honest peers of a crowded home are there whether or not we heard of them.
 		passed = max(passed, reach.Share()*o.size*5/4-float64(min(signers.count, record.Quorum)))
 	}
+	o.deserted = closer > keyspace.K-record.Quorum
 	signed := len(o.receipts) == record.Quorum
 	// Others must say so too, or it may be our idea of the network's size that is off.
 	o.packed = signed && reach < signers.spacing && slices.ContainsFunc(o.holders, func(h holder) bool { return h.crowded })

@@ -48,7 +48,7 @@ func (p *Peer) start(s *search, plan lookup.Plan) {
 		plan.Roots = func(n int) []wire.Lead { return p.roots(plan.Target, n) }
 	}
 	if p.joining.joined {
-		plan.Size, plan.Radius = p.survey.size, p.survey.radius
+		plan.Size, plan.Radius, plan.Excess = p.survey.size, p.survey.radius, p.table.Excess(plan.Target)
 	}
 	s.walk, s.over = lookup.NewWalk(plan), false
 	s.timer.fire = func() { p.advance(s) }
@@ -148,7 +148,7 @@ func (p *Peer) explore(plan lookup.Plan, done func(*lookup.Walk)) {
 		call: p.newCall(wire.ForTable, LookupTime, func(Result) { done(s.walk) }),
 		question: func(c *lookup.Candidate) wire.Request {
 			// Those closest to the target know whether they stand in a crowd.
-			if plan.Target.To(c.Contact.Position) < plan.Near || plan.Target == p.self.Position {
+			if plan.Target.To(c.Contact.Position) < p.survey.radius || plan.Target == p.self.Position {
 				return &wire.Find{Point: plan.Target, Want: wire.Packed}
 			}
 			return &wire.Find{Point: plan.Target, Want: 4}

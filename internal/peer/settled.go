@@ -69,7 +69,7 @@ func (p *Peer) settleTable(s Surroundings) {
 	for range 256 {
 		point := keyspace.Point(p.rand.Uint64())
 		for _, nearest := range s.Closest(point, 1) {
-			p.surveyed(point, nearest)
+			p.surveyed(keyspace.Draw{Point: point}, nearest)
 			p.link.roundTrips.add(s.RoundTrip(nearest))
 		}
 	}

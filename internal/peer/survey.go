@@ -94,9 +94,10 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 	// Four times in five the nearest is within a peer and a half's share, and in a
 	// captured search it seldom is.
 	// Before joining, every seed gets a path, since only one may be honest.
-	plan := lookup.Plan{Target: point, Doubt: 1e-3, Closest: 1}
+	plan := lookup.Plan{Target: point, Draw: keyspace.Draw{Point: point}, Doubt: 1e-3, Closest: 1}
 	if p.joining.joined {
 		seeds := leadsTo(p.sample(p.joining.seeds, 2))
+		plan.Draw = p.table.Draw(point)
 		plan.Doubt, plan.Usual, plan.Near = 0.2/float64(1+len(seeds)), 1, keyspace.Radius(1.5, p.survey.size)
 		// A stretch of the table that is built only through itself can drift to the
 		// Sybils for good. So one path starts there, and all others far from it.
@@ -117,9 +118,9 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 			}
 		}
 		if sure = sure && len(nearest) > 0; sure {
-			p.surveyed(point, nearest[0])
+			p.surveyed(plan.Draw, nearest[0])
 			p.resize()
-			p.table.Searched(point, new(*nearest[0]), p.table.CrowdAt(nearest))
+			p.table.Searched(point, new(*nearest[0]), w.Span())
 		}
 		done(sure)
 	})
@@ -127,9 +128,9 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 
 // surveyed takes the distance from a searched point to the nearest peer as a
 // sample, unless the point is near us, where a crowd would count for too much.
-func (p *Peer) surveyed(point keyspace.Point, nearest *wire.Contact) {
-	if p.self.Position.Depth(point) < 3 {
-		p.survey.census.Add(point.To(nearest.Position))
+func (p *Peer) surveyed(draw keyspace.Draw, nearest *wire.Contact) {
+	if p.self.Position.Depth(draw.Point) < 3 {
+		p.survey.census.Add(draw.To(nearest.Position))
 	}
 }
 

@@ -2,7 +2,6 @@ package table
 
 import (
 	"iter"
-	"math"
 	"sort"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -32,7 +31,7 @@ func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, onl
 			if !ok {
 				continue
 			}
-			s = &slot{contact: &c, point: s.point, crowd: s.crowd}
+			s = &slot{contact: &c, point: s.point, span: s.span}
 		}
 		within := point.To(s.contact.Position) < radius
 		if !within && len(near) >= n {
@@ -46,7 +45,7 @@ func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, onl
 			inside++
 		}
 	}
-	leads, least := make([]wire.Lead, min(n, len(near))), t.CrowdAround(point)
+	leads, least := make([]wire.Lead, min(n, len(near))), t.crowdAround(point)
 	for i := range leads {
 		if i < inside {
 			j := i + t.rand.IntN(inside-i)
@@ -59,81 +58,6 @@ func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, onl
 
 func (t *Table) isPacked(s *slot) bool {
 	return t.packs && t.cell(s.point) == nil && t.crowdOf(s) == wire.Packed
-}
-
-// CrowdAt returns the crowd of the first of the peers closest to some point.
-func (t *Table) CrowdAt(closest []*wire.Contact) (crowd int) {
-	for _, c := range closest {
-		if c == closest[0] || c.Position.To(closest[0].Position) < t.spacing {
-			crowd++
-		}
-	}
-	return crowd
-}
-
-// CrowdAround returns the crowd that the whole region around point amounts to, short
-// of packed. A few IDs beside each honest peer make no crowd to speak of, and yet each
-// can halve its chance of a cell. That shows in the mean of some cells: their contacts
-// have more company, or stand nearer the secret points, than the network's size explains.
-func (t *Table) CrowdAround(point keyspace.Point) uint8 {
-	const (
-		cells = 32
-		// Gaps are in shares, and cut off at the size of the smallest cell.
-		longestGap, usualGap = 2, 0.86
-		usualCrowd           = 1.6
-		// With these, nine ordinary regions in ten come to less than 2.
-		margin, steepness = 1.35, 1.5
-	)
-	if len(t.buckets) == 0 {
-		return 1
-	}
-	depth := min(t.self.Depth(point), len(t.buckets)-1)
-	closest, gaps, crowds := t.index(depth, point), 0.0, 0.0
-	for i := range cells {
-		gap, crowd := usualGap, usualCrowd
-		switch s := &t.buckets[depth][closest^i]; {
-		case !s.searched || s.strikes > 0:
-		case s.contact == nil:
-			gap = longestGap
-		default:
-			gap, crowd = float64(s.point.To(s.contact.Position))/float64(t.spacing), float64(s.crowd)
-		}
-		gaps, crowds = gaps+min(gap, longestGap), crowds+crowd
-	}
-	excess := usualGap * cells / gaps * math.Exp2(crowds/cells-usualCrowd)
-	return uint8(min(margin*math.Pow(excess, steepness), wire.Packed-1))
-}
-
-func (t *Table) crowdOf(s *slot) uint8 {
-	if t.cell(s.point) != nil {
-		return max(s.crowd, 1)
-	}
-	first, last := s.point.Subtree(keyspace.Point(0).Depth(keyspace.Point(t.spacing)))
-	crowd := uint8(0)
-	for i, _ := t.neighbourAt(first); i < len(t.neighbours) && t.neighbours[i].point <= last && crowd < wire.Packed; i++ {
-		if s.point.To(t.neighbours[i].point) < t.spacing {
-			crowd++
-		}
-	}
-	return max(crowd, 1)
-}
-
-// Cramped returns how much of the key space within radius of point belongs to
-// contacts whose crowd is at least the given one, in peers' shares.
-func (t *Table) Cramped(point keyspace.Point, radius keyspace.Distance, crowd uint8) (shares float64) {
-	if t.CrowdAround(point) >= crowd {
-		return float64(radius) / float64(t.spacing)
-	}
-	for s := range t.outward(point) {
-		if point.To(s.contact.Position) >= radius {
-			break
-		}
-		if n := t.crowdOf(s); n >= crowd {
-			// A packed stretch may hold twice as many as are counted.
-			shares += 1 / float64(n+n/wire.Packed*wire.Packed/2)
-		}
-	}
-	return shares
 }
 
 // Outward yields the contacts in order of distance from point, less those

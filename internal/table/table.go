@@ -2,9 +2,9 @@
 //
 // Kademlia keeps the oldest contacts, which hands a table to Sybils, since they
 // never leave. Here the key space is cut into cells, finer towards the peer's
-// own position, and each cell has a secret random point. Its slot belongs to
-// whoever stands nearest that point. Staying, hurrying or packing IDs together
-// wins nothing: an ID counts for the key space that it covers.
+// own position, and each cell has a secret random point. Its slot is drawn by
+// lot among the few peers around that point. Staying, hurrying or packing IDs
+// together wins nothing: a crowd counts for the key space that it covers.
 //
 // Closest to the peer, where a cell would be smaller than the gaps between
 // peers, it knows everyone. Those are its neighbours.
@@ -31,6 +31,8 @@ const (
 	widest, narrowest = 8, 5
 	// neighbourhood is how many peers are expected as neighbours, as a power of two.
 	neighbourhood = 6
+	// drawn is how many peers are expected in the draw for a cell, likewise.
+	drawn = 2
 )
 
 // A Table holds the contacts of one peer.
@@ -38,10 +40,13 @@ type Table struct {
 	self        keyspace.Point
 	subnetLimit int
 	rand        *rand.Rand
+	salt        uint64 // of its draws
 	// scale is the network's size as a power of two.
 	scale int
 	// spacing is one peer's share of the key space.
 	spacing keyspace.Distance
+	// share is the same for the peers that are no part of an attack, as a fraction.
+	share float64
 	// buckets are by depth shared with self, and their cells in order of position.
 	buckets    [][]slot
 	neighbours []slot // in order of position
@@ -61,7 +66,7 @@ type slot struct {
 	check  uint8
 	// strikes counts the requests in a row that the contact left unanswered.
 	strikes uint8
-	crowd   uint8 // as in wire.Lead, for a cell
+	span    span
 	// searched is false until the cell's first search, and after losing its contact.
 	searched bool
 	subnet   uint16 // a hash, to rule most slots out without following contact
@@ -69,21 +74,19 @@ type slot struct {
 
 // New returns an empty table for the peer at self, laid out for a small network.
 func New(self keyspace.Point, subnetLimit int, rand *rand.Rand) *Table {
-	return &Table{self: self, subnetLimit: subnetLimit, rand: rand, scale: neighbourhood}
+	return &Table{self: self, subnetLimit: subnetLimit, rand: rand, salt: rand.Uint64(), scale: neighbourhood}
 }
 
 // Resize lays the table out for a network of the given size, if it is far
 // enough from the last one. Contacts keep their slots where they can.
 func (t *Table) Resize(size float64) {
 	t.spacing = keyspace.Radius(1, size)
+	defer t.gauge()
 	scale := min(max(math.Log2(size), neighbourhood), 40)
 	if math.Abs(scale-float64(t.scale)) < 0.7 {
 		return
 	}
 	cells, neighbours := slices.Concat(t.buckets...), t.neighbours
-	for i := range neighbours {
-		neighbours[i].crowd = t.crowdOf(&neighbours[i])
-	}
 	grown := scale > float64(t.scale)
 	t.scale = int(math.Round(scale))
 	t.buckets, t.neighbours = make([][]slot, t.scale-neighbourhood), nil
@@ -158,22 +161,30 @@ func (t *Table) Answered(c wire.Contact) (neighbour bool) {
 	return false
 }
 
-// Searched takes the result of a search for point: the nearest peer that
-// answered, and its crowd. The table may keep the
-// pointer. A point that the table did not choose stands in for its cell's own,
+// Searched takes the result of a search for point: the winner of its draw among
+// those that answered, and how far it takes to have wire.Packed peers. The table may
+// keep the pointer. A point that the table did not choose stands in for its cell's own,
 // if that has yet to be searched.
-func (t *Table) Searched(point keyspace.Point, nearest *wire.Contact, crowd int) {
+func (t *Table) Searched(point keyspace.Point, winner *wire.Contact, span keyspace.Distance) {
 	cell := t.cell(point)
 	if cell == nil || cell.searched && cell.point != point {
 		return
 	}
-	cell.point, cell.searched, cell.search = point, true, t.searchPeriod()
+	cell.point, cell.searched, cell.search, cell.span = point, true, t.searchPeriod(), spanOf(span)
 	switch {
-	case t.cell(nearest.Position) != cell || !t.subnetHasRoom(nearest, cell):
-	case cell.contact == nil || cell.strikes > 0 || point.Compare(nearest.Position, cell.contact.Position) <= 0:
-		t.seat(cell, nearest)
-		cell.crowd = uint8(min(crowd, wire.Packed))
+	case t.cell(winner.Position) != cell || !t.subnetHasRoom(winner, cell):
+	case cell.contact == nil || cell.strikes > 0 || t.Draw(point).Compare(winner.Position, cell.contact.Position) <= 0:
+		t.seat(cell, winner)
 	}
+}
+
+// Draw returns the lottery that a search for point is to find the winner of.
+func (t *Table) Draw(point keyspace.Point) keyspace.Draw {
+	d, depth := keyspace.Draw{Point: point, Salt: t.salt}, t.self.Depth(point)
+	if depth < len(t.buckets) {
+		d.Reach = keyspace.Everywhere >> max(t.scale-drawn, depth+bits.Len(uint(len(t.buckets[depth]))))
+	}
+	return d
 }
 
 func (t *Table) seat(s *slot, c *wire.Contact) {

@@ -65,7 +65,9 @@ func (n *truth) tick(t *Table) {
 		}
 	}
 	for point, due := t.NextSearch(); due; point, due = t.NextSearch() {
-		t.Searched(point, n.closest(point, 1)[0], 0)
+		near, draw := n.closest(point, wire.Packed), t.Draw(point)
+		winner := slices.MinFunc(near, func(a, b *wire.Contact) int { return draw.Compare(a.Position, b.Position) })
+		t.Searched(point, winner, point.To(near[len(near)-1].Position))
 	}
 }
 
@@ -230,7 +232,7 @@ func TestARegionOfShadowsCountsAsACrowd(t *testing.T) {
 		table := New(^target^keyspace.Point(n.Uint64()>>2), 0, n.Rand)
 		table.Resize(size)
 		table.Settle(n.closest)
-		if there, elsewhere := table.Leads(target, 1, 1)[0].Crowd, table.CrowdAround(target^1<<62); there < 5 || elsewhere > 3 {
+		if there, elsewhere := table.Leads(target, 1, 1)[0].Crowd, table.crowdAround(target^1<<62); there < 5 || elsewhere > 3 {
 			t.Errorf("the crowd is %d among the shadows, and %d elsewhere", there, elsewhere)
 		}
 	}

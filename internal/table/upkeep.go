@@ -105,7 +105,7 @@ func (t *Table) Forget(c wire.Contact) {
 func (t *Table) drop(s *slot) {
 	position := s.contact.Position
 	if t.cell(position) != nil {
-		*s = slot{point: s.point}
+		*s = slot{point: s.point, span: s.span}
 	} else {
 		i, _ := t.neighbourAt(position)
 		t.neighbours = slices.Delete(t.neighbours, i, i+1)
@@ -125,12 +125,10 @@ func (t *Table) drop(s *slot) {
 // to find the n peers closest to a point. It keeps the pointers.
 func (t *Table) Settle(closest func(point keyspace.Point, n int) []*wire.Contact) {
 	for s := range t.slots() {
-		near := closest(s.point, 3)
-		if t.CrowdAt(near) == 3 {
-			near = closest(s.point, wire.Packed)
-		}
-		if len(near) > 0 {
-			t.Searched(s.point, near[0], t.CrowdAt(near))
+		if near, draw := closest(s.point, wire.Packed), t.Draw(s.point); len(near) > 0 {
+			span := s.point.To(near[len(near)-1].Position)
+			slices.SortFunc(near, func(a, b *wire.Contact) int { return draw.Compare(a.Position, b.Position) })
+			t.Searched(s.point, near[0], span)
 		}
 	}
 	var near []*wire.Contact

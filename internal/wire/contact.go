@@ -35,15 +35,16 @@ func (v IP) Other() IP { return 1 - v }
 // A Lead is a contact as one peer recommends it to another.
 type Lead struct {
 	Contact
-	// Crowd is how many peers stand within one peer's share of the key space from
-	// the contact, itself included, up to Packed. An ID counts for the room that it
-	// has, so a crowd counts for no more than the space that it stands in.
+	// Crowd is how densely peers stand around the contact, from 1 up to Packed. An ID
+	// counts for the room that it has, so a crowd counts for no more than the space
+	// that it stands in.
 	Crowd uint8
 }
 
-// Packed is the Crowd of a contact among too many to count. Honest peers reach
-// it once in ten thousand.
-const Packed = 8
+// Usual is the Crowd that the network's size explains: the contact, and one more
+// within a peer's share of the key space. Packed is that of a contact among too
+// many to count. Honest peers reach it once in a thousand.
+const Usual, Packed = 2, 8
 
 // LeadSize returns the bytes that l takes in a message.
 func LeadSize(l Lead) int { return leadSize + addrSize(l.Addr) }

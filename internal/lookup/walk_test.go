@@ -1,0 +1,77 @@
+package lookup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func TestAnOrdinaryWalkSettlesCheaply(t *testing.T) {
+	t.Parallel()
+	const walks = 200
+	asked := 0
+	for seed := range uint64(4) {
+		for n, i := newWorld(seed, 20_000), 0; i < walks/4; i++ {
+			o := n.walk()
+			if asked += len(o.Asked()); o.State() != Settled || o.fooled || o.Alarmed() || o.took > 2*time.Second {
+				t.Fatalf("state %v after %v; fooled: %v; alarmed: %v", o.State(), o.took, o.fooled, o.Alarmed())
+			}
+		}
+	}
+	if asked > 50*walks {
+		t.Errorf("a walk asks %d peers", asked/walks)
+	}
+}
+
+// Cells that went to the nearest peer, and paths that were credited with whatever a
+// liar showed, let each of these fool one walk in a hundred or more.
+func TestShadowsDoNotFoolAWalk(t *testing.T) {
+	for name, place := range map[string]layout{"beside": beside, "aloof": aloof} {
+		for _, a := range []struct {
+			ids     int
+			density float64
+		}{{4000, 0.4}, {4000, 0.8}, {100, 3}} {
+			t.Run(fmt.Sprint(a.ids, " ", name, " at ", a.density), func(t *testing.T) {
+				t.Parallel()
+				n := newWorld(1, 20_000)
+				n.attack(a.ids, a.density, place)
+				for i := range 300 {
+					if o := n.walk(); o.fooled || o.State() == Stuck && !o.Alarmed() {
+						t.Fatalf("walk %d ended in state %v; fooled: %v", i, o.State(), o.fooled)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAWalkThatHearsNothingIsStuck(t *testing.T) {
+	n := newWorld(1, 2000)
+	n.mute = 1
+	if o := n.walk(); o.State() == Settled {
+		t.Errorf("it settled after asking %d peers", len(o.Asked()))
+	}
+}
+
+func TestALiarsLeadsAreGivenUpOn(t *testing.T) {
+	n := newWorld(1, 100)
+	liar, now := n.mint(n.target^1<<63, true), time.Unix(1, 0)
+	w := NewWalk(Plan{
+		Target: n.target, Size: 1000, Radius: keyspace.Radius(28, 1000), Patience: time.Second, Doubt: 1e-5, Quorum: 10,
+		Roots: func(int) []wire.Lead { return []wire.Lead{{Contact: *liar}} },
+	})
+	var madeUp []wire.Lead
+	for i := range keyspace.K {
+		madeUp = append(madeUp, wire.Lead{Contact: *n.mint(n.target^keyspace.Point(i+1), true)})
+	}
+	w.Heard(now, w.Next(now), Routed, Report{}, madeUp)
+	for c := w.Next(now); c != nil; c = w.Next(now) {
+		w.Heard(now, c, Impostor, Report{}, nil)
+	}
+	if spent := w.paths[0].spent; spent > 3 || w.State() == Settled {
+		t.Errorf("the path made %d requests, and the walk's state is %v", spent, w.State())
+	}
+}

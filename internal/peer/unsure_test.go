@@ -1,0 +1,63 @@
+package peer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func TestANewcomerThatHearsFromFewOfItsContactsClaimsNothing(t *testing.T) {
+	for name, founder := range map[string]bool{"any peers": false, "a founder among them": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 30)
+			var given []wire.Contact
+			for _, n := range w.nodes[:8] {
+				given = append(given, n.contact)
+			}
+			newcomer := w.add()
+			if founder {
+				newcomer.adjust = func(cfg *Config) { cfg.Founders = []identity.Key{given[7].Key} }
+			}
+			w.cut(func(a, b *node) bool { return a == newcomer && slices.Contains(given[:5], b.contact) })
+			newcomer.startWith(given...)
+			w.run(2 * time.Minute)
+			r := newcomer.await(newcomer.Publish(newcomer.clock(), provide(1)))
+			if founder && r.Err != nil || !founder && !errors.Is(r.Err, errUnintroduced) {
+				t.Fatalf("got %v", r.Err)
+			}
+
+			w.cut(func(a, b *node) bool { return a == newcomer && slices.Contains(given[:4], b.contact) })
+			w.run(30 * time.Second)
+			newcomer.save(provide(1))
+		})
+	}
+}
+
+func TestSlowPeersAreNotTakenForDead(t *testing.T) {
+	w := newWorld(t, 50)
+	owner, quick := w.nodes[0], w.nodes[:11]
+	w.tap = func(from *node, d Datagram) bool {
+		if !slices.Contains(quick, from) {
+			w.after(5*time.Second, func() { w.deliver(from.contact.Addr, d.To, d.Data) })
+		}
+		return slices.Contains(quick, from)
+	}
+	for i := range 6 {
+		// The quick are enough to sign, and are not the closest.
+		if r := owner.await(owner.Publish(owner.clock(), provide(i))); r.Err == nil {
+			t.Errorf("publish %d was saved by a fifth of the peers, while the rest were only slow", i)
+		}
+		w.run(30 * time.Second)
+	}
+	if n := owner.Status(owner.clock()).Contacts; n < 49 {
+		t.Errorf("%d of 49 contacts are left", n)
+	}
+
+	w.tap = nil
+	w.run(30 * time.Second)
+	owner.save(provide(0))
+}
