@@ -1,65 +1,55 @@
 package table
 
 import (
-	"math"
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// A span is how far from a cell's point it takes to have wire.Packed peers, counted
-// in eighths of a halving of the key space, or 0 if that is not known. Extra IDs
-// shorten it by as much wherever they stand, so they cannot hide in the gaps.
+// A span is how far from a cell's point it takes to have wire.Packed peers, or 0 if
+// that is not known. Extra IDs shorten it by as much wherever they stand, so they
+// cannot hide in the gaps. It is in sixteenths of what a peer's share was at the
+// time, so that it still holds when the whole network has grown or shrunk.
 type span uint8
 
 const (
-	// usualSpan is the mean in peers' shares, with those over longestSpan cut off.
-	// A search that is led astray finds a long one.
+	// usualSpan is the mean in shares, with those over longestSpan cut off. A search
+	// that is led astray finds a long one.
 	usualSpan, longestSpan = 7.8, 12
-	// luck is how much sparser than the rest the sparsest eighth is by chance.
-	luck = 1.06
 	// A region is judged by so many cells, and its middle by a few of them. Those
 	// few count for less, since they often look dense by chance.
 	regionCells, middleCells, middleWeight = 1 << narrowest, 4, 0.8
+	// The sparsest eighth of the key space is luck times sparser than the rest by
+	// chance. Past mostSwollen times, it is more likely that its peers have died.
+	luck, mostSwollen = 1.06, 1.35
 )
 
-func spanOf(d keyspace.Distance) span {
-	return span(min(max(math.Round(-8*math.Log2(d.Share())), 1), math.MaxUint8))
+func (t *Table) spanOf(d keyspace.Distance) span {
+	return span(max(16*min(float64(d)/float64(t.spacing), longestSpan), 1))
 }
 
-// lengths holds each span as a part of the key space.
-var lengths = func() (lengths [math.MaxUint8 + 1]float64) {
-	for s := range lengths {
-		lengths[s] = math.Exp2(-float64(s) / 8)
-	}
-	return lengths
-}()
-
-// shares returns the length of s in peers' shares.
-func (t *Table) shares(s span) float64 {
+func (s span) shares() float64 {
 	if s == 0 {
 		return usualSpan
 	}
-	return min(lengths[s]/t.share, longestSpan)
+	return float64(s) / 16
 }
 
-// gauge measures an honest network's share of the key space for each peer. IDs that
-// are spread over a large part of it swell the estimate of its size, and would hide
-// behind that, so it goes by the sparsest eighth.
+// gauge measures how far extra IDs have swollen the estimate of the network's size.
+// Spread over a large part of the key space, they would hide behind that.
 func (t *Table) gauge() {
-	t.share = t.spacing.Share()
 	sparsest := 0.0
 	for depth, bucket := range t.buckets[:min(len(t.buckets), 3)] {
 		for eighth := range slices.Chunk(bucket, len(bucket)>>(2-depth)) {
 			sum := 0.0
 			for i := range eighth {
-				sum += t.shares(eighth[i].span)
+				sum += eighth[i].span.shares()
 			}
-			sparsest = max(sparsest, sum/float64(len(eighth))/usualSpan)
+			sparsest = max(sparsest, sum/float64(len(eighth)))
 		}
 	}
-	t.share *= max(sparsest/luck, 1)
+	t.swollen = min(max(sparsest/usualSpan/luck, 1), mostSwollen)
 }
 
 // Excess returns how many times its share of peers the region around point has,
@@ -76,9 +66,9 @@ func (t *Table) excessOf(cells int, point keyspace.Point) float64 {
 	depth := min(t.self.Depth(point), len(t.buckets)-1)
 	closest, sum := t.index(depth, point), 0.0
 	for i := range cells {
-		sum += t.shares(t.buckets[depth][closest^i].span)
+		sum += t.buckets[depth][closest^i].span.shares()
 	}
-	return usualSpan * float64(cells) / sum
+	return t.swollen * usualSpan * float64(cells) / sum
 }
 
 // crowdAround returns the crowd that the whole region around point amounts to, short of packed.
@@ -88,7 +78,7 @@ func (t *Table) crowdAround(point keyspace.Point) uint8 {
 
 func (t *Table) crowdOf(s *slot) uint8 {
 	if t.cell(s.point) != nil {
-		return uint8(min(wire.Usual*(wire.Packed-1)/t.shares(s.span), wire.Packed))
+		return uint8(min(wire.Usual*(wire.Packed-1)/s.span.shares(), wire.Packed))
 	}
 	first, last := s.point.Subtree(keyspace.Point(0).Depth(keyspace.Point(t.spacing)))
 	crowd := uint8(0)

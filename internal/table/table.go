@@ -45,8 +45,8 @@ type Table struct {
 	scale int
 	// spacing is one peer's share of the key space.
 	spacing keyspace.Distance
-	// share is the same for the peers that are no part of an attack, as a fraction.
-	share float64
+	// swollen is how many times too large an attack may have made that size.
+	swollen float64
 	// buckets are by depth shared with self, and their cells in order of position.
 	buckets    [][]slot
 	neighbours []slot // in order of position
@@ -170,7 +170,7 @@ func (t *Table) Searched(point keyspace.Point, winner *wire.Contact, span keyspa
 	if cell == nil || cell.searched && cell.point != point {
 		return
 	}
-	cell.point, cell.searched, cell.search, cell.span = point, true, t.searchPeriod(), spanOf(span)
+	cell.point, cell.searched, cell.search, cell.span = point, true, t.searchPeriod(), t.spanOf(span)
 	switch {
 	case t.cell(winner.Position) != cell || !t.subnetHasRoom(winner, cell):
 	case cell.contact == nil || cell.strikes > 0 || t.Draw(point).Compare(winner.Position, cell.contact.Position) <= 0:
