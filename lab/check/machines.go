@@ -12,7 +12,8 @@ func (f *Figures) measureMachines(run *run, during span) {
 	var d history.Delays
 	byMachine := map[int][]*history.Strain{}
 	for _, s := range run.strains {
-		if during.hasMostOf(s.From, s.Until) {
+		// A machine that is overwhelmed takes minutes over one census, and must not be missing from the phases between.
+		if during.sharedWith(span{s.From, s.Until}) > 0 {
 			d.Merge(s.Delays)
 			byMachine[s.Machine] = append(byMachine[s.Machine], s)
 		}

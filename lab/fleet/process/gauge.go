@@ -30,6 +30,8 @@ func (g *Gauge) Read(children []*Process) (cpu, memory history.Use) {
 		ticks, _, kib := useOf(child.PID())
 		used.Nodes, memory.Nodes = used.Nodes+ticks, memory.Nodes+kib
 	}
+	// A child that is being killed is counted in neither way for a moment.
+	used.Nodes = max(used.Nodes, g.used.Nodes)
 
 	const idle, waitingForDisk, kinds = 3, 4, 8
 	var passed int64
