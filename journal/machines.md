@@ -2,7 +2,7 @@
 
 **Problem.** A run of 50,000 nodes has 250 machines of 2 cores, and can be afforded only two or three times. So we looked for what
 would break there, on four such virtual machines with as many peers each. Their packets go through tunnels that use the same cores,
-and the slowest of eight needed nearly twice the CPU of the fastest. All figures are real unless marked, and each is from one run.
+and the slowest of four needed nearly twice the CPU of the fastest. All figures are real unless marked, and each is from one run.
 
 ## What a machine carries
 At 800 peers most pairs have met, and at 50,000 few have. So some runs used a build that remembers 64 shared keys and not 2,048.
@@ -32,9 +32,14 @@ when the run ended eight minutes later, and in the end took the other three with
 two cores, so the lab now has four nodes joining for each core. That makes the outage longer and the return gentler than if 4,000
 homes got their power back in the same second, which only the simulator shows.
 
+With that, the machine was back in 143 s at half of its CPU, and no lookup failed. The same run then broke down as its partition
+healed. The slowest machine went from 1,000 packets a second to 7,000, filled, and never recovered, and the steps of load brought
+down the rest: 1,299 `lost` and 4 `stale`. That is the [open fault](overload.md) in the node, and we have left the scenario as it is.
+
 ## The ceiling
 Machines cannot tell each other that p99 has passed 5 s, and steps far beyond it would measure only a collapse. So each calls off
-its own part of the remaining steps when over 5% of their lookups are that slow.
+its own part of the remaining steps when over 5% of their lookups are that slow. They did so in both runs, but each network was
+failing before its first step, so we have no ceiling yet.
 
 ## What was no trouble
 | | |
@@ -42,6 +47,6 @@ its own part of the remaining steps when over 5% of their lookups are that slow.
 | Deriving the full plan and raising the firewall, on 2 cores | 6 s and 550 MiB, then 55 MiB |
 | Bootstrap peers | each peer draws its own, so by reckoning the first is named about 90 times |
 | Connection tracking | our rules use none, and its table stayed empty |
-| A history, with the collapse above and its follow-ups | 425 to 480 KB a machine |
+| A history, with a collapse and its follow-ups | 425 to 590 KB a machine |
 
 Four machines cannot show what tunnels to 249 others cost, nor how slow the slowest of 250 is.

@@ -22,7 +22,7 @@ and publishes were called saved on eight Sybils' receipts. The `lost` ones are l
 ## It feeds itself
 On four 2-core machines (147cd2e), 800 joins in three minutes filled the cores, and the network did not recover when they were over.
 Each machine was offered 23,000 packets a second, and every publish failed. Two nodes that we sampled sent 185 and 198 packets a second
-for their tables, and none for anything else. [machines.md](machines.md) has two more such runs.
+for their tables, and none for anything else. [machines.md](machines.md) has three more such runs.
 
 ## What is left to do
 The simulator's links lose packets but do not queue them, so it cannot show this yet. It needs that first. Then a peer that loses
