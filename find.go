@@ -121,22 +121,18 @@ func (n *Node) readPages(ctx context.Context, key record.Key, q Query, limit int
 			q.Early(recordFrom(r))
 		}
 	}
-	for began, again := n.driver.Now(), false; !at.done && len(records) < limit; ctx = later {
+	for began := n.driver.Now(); !at.done && len(records) < limit; ctx = later {
 		want := limit - len(records)
 		page := n.driver.Lookup(ctx, at.query(key, want, q), early)
 		a.account(page, began)
 
 		// Records go out of date while later pages are sought, and even on their
-		// way from the core. A page that did so is asked for once more, since its
-		// owners may have newer ones.
-		given := len(page.Records)
+		// way from the core.
 		records, page.Records = n.driver.Returnable(records), n.driver.Returnable(page.Records)
 		if page.Err != nil && !errors.Is(page.Err, ErrNotFound) {
 			return records, page.Err
 		}
-		if again = !again && len(page.Records) < given; !again {
-			records = append(records, at.advance(page, want)...)
-		}
+		records = append(records, at.advance(page, want)...)
 	}
 	return records, nil
 }

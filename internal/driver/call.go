@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/peer"
@@ -33,8 +34,8 @@ func (d *Driver) Entrust(ctx context.Context, intents []peer.Intent) error {
 	return d.call(ctx, make(chan peer.Result, 1), nil, func(now time.Time) peer.Call { return d.core.Entrust(now, intents) }).Err
 }
 
-// Returnable drops the records that have expired, or that another call has
-// outdated, since the core gave them out.
+// Returnable drops the records that have expired, and updates those that another
+// call has outdated, since the core gave them out.
 func (d *Driver) Returnable(records []record.Record) []record.Record {
 	d.Inspect(func(p *peer.Peer, now time.Time) { records = p.Returnable(now, records) })
 	return records
@@ -58,7 +59,7 @@ func (d *Driver) call(ctx context.Context, results chan peer.Result, early func(
 				return result
 			}
 			for _, r := range result.Records {
-				if len(d.Returnable([]record.Record{r})) > 0 {
+				if slices.Contains(d.Returnable([]record.Record{r}), r) {
 					early(r)
 				}
 			}

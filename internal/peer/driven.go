@@ -23,8 +23,8 @@ func (p *Peer) DiskLow(err error) {
 	p.disk.low, p.keeper.Full = err, err != nil
 }
 
-// Returnable drops the records that a caller must not see now, for a driver
-// that has kept some for a while. It reuses the slice.
+// Returnable updates or drops the records that a caller must not see now, for a
+// driver that has kept some for a while. It reuses the slice.
 func (p *Peer) Returnable(now time.Time, records []record.Record) []record.Record {
 	p.setClock(now)
 	return p.returnable(records)

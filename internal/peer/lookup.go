@@ -147,10 +147,16 @@ func (p *Peer) tell(r *reading, result Result) {
 	}
 }
 
-// returnable drops the records that a caller must not see. It is the last step
-// before any result, since time passes and other calls end while a write syncs.
+// returnable updates or drops the records that a caller must not see. It is the last
+// step before any result, since time passes and other calls end while a write syncs.
 func (p *Peer) returnable(records []record.Record) []record.Record {
-	return slices.DeleteFunc(records, func(r record.Record) bool { return !r.Live(p.now) || p.marks.outdated(r) })
+	kept := records[:0]
+	for _, r := range records {
+		if r, ok := p.latest(r); ok && r.Live(p.now) {
+			kept = append(kept, r)
+		}
+	}
+	return kept
 }
 
 // resultFor completes a's result. The first asker to get one bears the cost.

@@ -14,12 +14,27 @@ import (
 // Forgetting a mark early could allow a rollback, so past this, lookups fail.
 const maxMarks = 1 << 20
 
+// maxUpdates bounds the updates that are remembered. It is more than the peer's own
+// backlog signs in LookupTime.
+const maxUpdates = 4096
+
 // marks are the highest sequence numbers that this peer has seen or published.
 // Each is on disk before any caller sees its record, and stays until every
 // older version must have expired.
 type marks struct {
 	seqs    map[markKey]uint64
 	written int // the write that made the latest mark
+	// updates are those of the last LookupTime, the oldest first.
+	updates []update
+}
+
+// An update is a record that raised a mark. A lookup that has the older version
+// on one of its pages gives this one instead, so that the owner is not left out.
+type update struct {
+	key      markKey
+	replaced uint64
+	record   record.Record
+	written  int
 }
 
 // A markKey is a hash of a key and an owner.
@@ -51,7 +66,10 @@ func (p *Peer) mark(records []record.Record, then func(error)) {
 			return
 		}
 		m.set(key, r.Seq())
-		m.written = p.write(markEntry(key, r.Seq()))
+		if m.written = p.write(markEntry(key, r.Seq())); known && len(m.updates) < maxUpdates {
+			m.updates = append(m.updates, update{key, seq, r, m.written})
+			p.after(LookupTime, m.forgetUpdate)
+		}
 		// Otherwise they would come back with an answer that may no longer be given.
 		for _, other := range p.readings[r.Key()] {
 			other.tally.Know(r)
@@ -62,6 +80,30 @@ func (p *Peer) mark(records []record.Record, then func(error)) {
 		return
 	}
 	p.whenSynced(m.written, then)
+}
+
+func (m *marks) forgetUpdate() {
+	if m.updates[0], m.updates = (update{}), m.updates[1:]; len(m.updates) == 0 {
+		m.updates = nil
+	}
+}
+
+// latest returns the version that a caller may see in place of r, if there is one.
+func (p *Peer) latest(r record.Record) (record.Record, bool) {
+	if !p.marks.outdated(r) {
+		return r, true
+	}
+	key := markOf(r)
+	for _, u := range p.marks.updates {
+		switch {
+		case u.key != key || u.record.Seq() <= r.Seq():
+		case u.written > p.disk.synced:
+			return r, u.replaced == r.Seq() // No caller has seen the update yet.
+		default:
+			r = u.record
+		}
+	}
+	return r, !p.marks.outdated(r)
 }
 
 // expire forgets the marks of versions issued before cutoff, and returns the
