@@ -193,3 +193,28 @@ func TestHeavyLossCostsTimeButNoRightAnswer(t *testing.T) {
 		w.nodes[39-i].expect(content(i), saved.Records[0])
 	}
 }
+
+func TestAPeerThatRestartsBesideADesertedRegionHearsItsSurvivors(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 70)
+	saved := w.farthest(content(0))[0].save(Intent{Key: content(0), Lifetime: time.Hour})
+	holders := w.holders(content(0))
+	survivor := w.closest(content(0))[3]
+	for _, n := range holders {
+		if n != survivor {
+			n.kill()
+		}
+	}
+	// Each in turn is then the second closest to the key.
+	rest := slices.DeleteFunc(w.closest(content(0)), func(n *node) bool { return slices.Contains(holders, n) })
+	for _, n := range rest[:5] {
+		n.kill()
+		for n.startWith(rest[5].contact); n.Role() != Serving; {
+			w.step()
+		}
+		if !n.has(saved) {
+			t.Error("it serves without the record")
+		}
+		n.kill()
+	}
+}

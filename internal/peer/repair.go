@@ -234,7 +234,7 @@ func (p *Peer) startRound(this *round, size int) {
 		return
 	}
 	p.resize()
-	partners := p.sample(p.partners(), size)
+	partners := p.spread(p.partners(), size)
 	if this.size = len(partners); this.size == 0 {
 		// Either neighbours are yet to be met, or none is left to wait for.
 		r.round, r.caughtUp = nil, len(p.outage.lost) > 0 && p.table.Neighbourhood() == 0 && p.now.Sub(p.outage.lostAt) > healing
@@ -247,6 +247,19 @@ func (p *Peer) startRound(this *round, size int) {
 		}})
 	}
 	p.startSessions()
+}
+
+// spread returns up to n of partners: the nearest to each of n points that are evenly
+// spaced through our keys. A draw at random would mostly miss the few who are left
+// in a deserted region, and they alone have its records.
+func (p *Peer) spread(partners []wire.Contact, n int) []wire.Contact {
+	step := uint64(p.ball().Radius) / uint64(n)
+	offset := p.rand.Uint64N(step + 1)
+	for i := range min(n, len(partners)) {
+		point := p.self.Position ^ keyspace.Point(offset+uint64(i)*step)
+		slices.SortFunc(partners[i:], func(a, b wire.Contact) int { return point.Compare(a.Position, b.Position) })
+	}
+	return partners[:min(n, len(partners))]
 }
 
 func (r *round) count(o repair.Outcome) {
