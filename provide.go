@@ -46,7 +46,8 @@ type Saved struct {
 // usually takes a second or two, and fails with [ErrNotSaved] within a minute.
 //
 // If ctx ends first, the publish goes on. Unless offer.Once is set, the node
-// also keeps trying after ErrNotSaved.
+// also keeps trying after ErrNotSaved. If it is set, the node goes on renewing
+// whatever it did before.
 func (n *Node) Provide(ctx context.Context, key Key, offer Offer) (Saved, error) {
 	return n.publish(ctx, key, n.intent(offer))
 }

@@ -34,6 +34,25 @@ func (p *Peer) fill(multiaddrs [][]byte) (filled [][]byte) {
 	return filled
 }
 
+// mayComeOf reports whether fill could make filled of multiaddrs, wherever the peer was.
+func mayComeOf(filled, multiaddrs [][]byte) bool {
+	rest := multiaddrs
+	for _, f := range filled {
+		v := slices.IndexFunc(anyIP, func(ip []byte) bool { return len(f) >= len(ip) && f[0] == ip[0] })
+		blanked := f
+		if v >= 0 {
+			blanked = slices.Concat(anyIP[v], f[len(anyIP[v]):])
+		}
+		switch i := slices.IndexFunc(rest, func(m []byte) bool { return bytes.Equal(m, f) || bytes.Equal(m, blanked) }); {
+		case i >= 0:
+			rest = slices.Concat(rest[:i], rest[i+1:])
+		case len(multiaddrs) > 0 || v < 0 || len(f) != len(anyIP[v])+len(codeUDP)+2 || !bytes.HasPrefix(f[len(anyIP[v]):], codeUDP):
+			return false
+		}
+	}
+	return !slices.ContainsFunc(rest, func(m []byte) bool { return blankIn(m) < 0 })
+}
+
 func needsAddress(multiaddrs [][]byte) bool {
 	return len(multiaddrs) == 0 || slices.ContainsFunc(multiaddrs, func(m []byte) bool { return blankIn(m) >= 0 })
 }

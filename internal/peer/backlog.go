@@ -177,6 +177,8 @@ func (p *Peer) shareWalk(pub *publishing, t *trail) {
 		p.end(pub.call, notSaved(errOvertaken))
 	case t.at == nil || len(o.waiting) > 0:
 		p.locate(pub)
+	case o.restored && pub.record.IsZero():
+		p.inquire(pub, location{t.at.Walk, 0, o.point, t.began})
 	default:
 		p.issue(pub, location{t.at.Walk, 0, o.point, t.began})
 	}

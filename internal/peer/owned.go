@@ -84,7 +84,12 @@ const (
 
 type own struct {
 	Intent
-	point keyspace.Point
+	// asked is when the intent was given, in Unix milliseconds.
+	asked int64
+	// trials are the calls for one version only, whose intents take the place of one
+	// that stands only once they are saved.
+	trials []*call
+	point  keyspace.Point
 	// record is the last version that the peer signed, for a call made at signed.
 	// newest is the same, unless a holder has shown one that the peer forgot.
 	record, newest record.Record
@@ -102,6 +107,13 @@ type own struct {
 	counted [states]bool
 
 	saved, owed, attacked bool
+	// restored says that the intent came from a disk, which may be an old one, and
+	// has not been saved since.
+	restored bool
+}
+
+func (o *own) intend(in Intent, asked time.Time) {
+	o.Intent, o.asked, o.trials, o.owed, o.restored = in, asked.UnixMilli(), nil, false, false
 }
 
 // Entrust takes on intents, to publish them in the background. The call ends
@@ -150,11 +162,13 @@ func (p *Peer) Queued() int { return p.owned.totals[isQueued] }
 func (p *Peer) entrust(o *own, in Intent) {
 	same := o.Withdraw == in.Withdraw && o.Renew == in.Renew && o.Lifetime == in.Lifetime && slices.EqualFunc(o.Addresses, in.Addresses, bytes.Equal)
 	current := o.saved && (in.Withdraw || o.record.Live(p.now.Add(in.Lifetime/3)) && (len(p.standing.addresses()) == 0 || !p.outOfDate(o)))
-	if same && (o.owed || current) {
+	if same && (o.owed || current) && !o.onTrial() {
+		o.asked, o.restored = p.now.UnixMilli(), false
 		return
 	}
 	// A publish in progress runs on, and no longer has the last word.
-	o.Intent, o.owed, o.saved, o.latest, o.err, o.backoff = in, true, false, nil, nil, 0
+	o.intend(in, p.now)
+	o.owed, o.saved, o.latest, o.err, o.backoff = true, false, nil, nil, 0
 	p.write(o.entry())
 	p.schedule(o, p.now)
 }
@@ -255,7 +269,7 @@ func (p *Peer) recount(o *own) {
 func (p *Peer) published(o *own, r Result) {
 	o.latest, o.saved, o.attacked, o.err = nil, r.Err == nil, r.Attacked, r.Err
 	if o.backoff = min(max(2*o.backoff, minRenewal), maxRenewal); o.saved {
-		o.owed, o.backoff, o.lapses = false, 0, o.record.Expires().UnixMilli()
+		o.owed, o.restored, o.backoff, o.lapses = false, false, 0, o.record.Expires().UnixMilli()
 	}
 	if p.disk.failure == nil {
 		p.write(o.entry())
@@ -298,8 +312,14 @@ func (o *own) standing(now time.Time) bool {
 	return o.owed || o.Renew
 }
 
+func (o *own) onTrial() bool {
+	return slices.ContainsFunc(o.trials, func(c *call) bool { return !c.over })
+}
+
 func (p *Peer) fallDue(o *own) {
 	switch {
+	case o.onTrial():
+		p.timers.set(&o.timer, p.now.Add(minRenewal))
 	case o.standing(p.now):
 		p.enqueue(o)
 	case !o.record.IsZero() && p.now.Before(o.record.Keep().Add(network.Skew)):

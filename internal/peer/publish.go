@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -22,6 +23,9 @@ const (
 
 // Publish starts to save a new version of one of the peer's provider records.
 // Publishes under one key take effect in the order of their calls.
+//
+// If it fails, the peer keeps trying, unless the intent is for one version only. That
+// leaves whatever stood before, which is still renewed.
 func (p *Peer) Publish(now time.Time, in Intent) Call {
 	p.Wake(now)
 	c := p.open(wire.ForPublish, PublishTime)
@@ -30,7 +34,11 @@ func (p *Peer) Publish(now time.Time, in Intent) Call {
 	}
 	if !c.over {
 		o := p.ownedUnder(in.Key)
-		o.owed = false
+		if o.trials = slices.DeleteFunc(o.trials, func(c *call) bool { return c.over }); !in.Renew && !in.Withdraw && o.standing(p.now) {
+			o.trials = append(o.trials, c)
+		} else {
+			o.intend(in, p.now)
+		}
 		p.publish(c, o, in)
 	}
 	p.timers.run(now)
@@ -55,7 +63,7 @@ type publishing struct {
 
 func (p *Peer) publish(c *call, o *own, in Intent) {
 	pub := &publishing{call: c, own: o, intent: in, began: p.now}
-	o.Intent, o.saved, o.latest = in, false, pub
+	o.saved, o.latest = false, pub
 	p.timers.stop(&o.timer)
 	p.dequeue(o)
 	c.expired = func() Result { return notSaved(p.whyTimedOut()) }
@@ -178,6 +186,16 @@ var errOvertaken = errors.New("a later publish under this key has overtaken it")
 // else has it, so that its number is never used again.
 func (p *Peer) issue(pub *publishing, at location) {
 	o := pub.own
+	if o.superseded() {
+		if o.heed(p.now); pub.call.purpose == wire.ForRenewal {
+			pub.intent = o.Intent
+			if !o.Renew {
+				p.end(pub.call, Result{})
+				return
+			}
+		}
+		pub.record = record.Record{}
+	}
 	switch forgotten := o.newest != o.record; {
 	case pub.record.IsZero() && o.signed.After(pub.began):
 		p.end(pub.call, notSaved(errOvertaken))
@@ -222,7 +240,7 @@ func (p *Peer) save(pub *publishing, at location) {
 			case p.mayHaveHealed(pub, at):
 				p.after(pub.began.Add(healing).Sub(p.now), func() { p.locate(pub) })
 			default:
-				p.end(pub.call, Result{Records: []record.Record{pub.record}, Receipts: o.receipts})
+				p.acknowledge(pub, o.receipts)
 			}
 		}
 		crowded := (at.Cramped() || o.huddled) && p.hasLadder()
@@ -238,6 +256,24 @@ func (p *Peer) save(pub *publishing, at location) {
 			}
 			finish()
 		})
+	})
+}
+
+// acknowledge ends pub as saved. If it was on trial, its intent goes to disk first, or
+// a restart would renew the offer that it has replaced.
+func (p *Peer) acknowledge(pub *publishing, receipts []record.Receipt) {
+	o, written := pub.own, 0
+	if i := slices.Index(o.trials, pub.call); i >= 0 {
+		later := o.trials[i+1:]
+		o.intend(pub.intent, pub.began)
+		o.trials, written = later, p.write(o.entry())
+	}
+	p.whenSynced(written, func(err error) {
+		if err != nil {
+			p.end(pub.call, notSaved(err))
+			return
+		}
+		p.end(pub.call, Result{Records: []record.Record{pub.record}, Receipts: receipts})
 	})
 }
 

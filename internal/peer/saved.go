@@ -159,6 +159,7 @@ func (p *Peer) sweep() {
 // ownOnDisk is JSON because an operator may one day want to rescue the list.
 type ownOnDisk struct {
 	Intent
+	Asked    int64  `json:"asked,omitempty"`
 	Record   []byte `json:"record,omitempty"`
 	Saved    bool   `json:"saved,omitempty"`
 	Owed     bool   `json:"owed,omitempty"`
@@ -166,7 +167,7 @@ type ownOnDisk struct {
 }
 
 func (o *own) entry() Entry {
-	value, _ := json.Marshal(ownOnDisk{o.Intent, []byte(o.record.Signed()), o.saved, o.owed, o.attacked}) // Plain data cannot fail.
+	value, _ := json.Marshal(ownOnDisk{o.Intent, o.asked, []byte(o.record.Signed()), o.saved, o.owed, o.attacked}) // Plain data cannot fail.
 	return Entry{ShelfOwned, string(o.Key.Append(nil)), string(value)}
 }
 
@@ -185,15 +186,17 @@ func (p *Peer) restoreOwned(e Entry) (err error) {
 			return err
 		}
 	}
-	p.adopt(owned)
+	o := p.adopt(owned)
+	o.asked, o.restored = disk.Asked, true
 	return nil
 }
 
-func (p *Peer) adopt(owned Owned) {
+func (p *Peer) adopt(owned Owned) *own {
 	o := p.ownedUnder(owned.Key)
 	o.Intent, o.record, o.newest, o.saved = owned.Intent, owned.Record, owned.Record, owned.Saved
 	if o.owed, o.attacked = owned.Owed, owned.Attacked; !o.record.IsZero() {
 		o.lapses = o.record.Expires().UnixMilli()
 	}
 	p.schedule(o, p.now)
+	return o
 }
