@@ -53,6 +53,9 @@ func (p *Peer) serveFetch(q inquiry, m *wire.Fetch) {
 }
 
 func (p *Peer) serveProbe(q inquiry) {
+	if q.room >= wire.EmptyFoundSize+wire.PingSize {
+		q.room -= p.request(p.rand.Uint64(), wire.ForTable, q.asker(), &wire.Knock{})
+	}
 	found := new(wire.Found)
 	third, ok := p.table.Random(wire.IPOf(q.from))
 	if lead := (wire.Lead{Contact: third}); ok && third.Key != q.Sender && p.rules.Allows(q.from) && q.room >= wire.EmptyFoundSize+wire.LeadSize(lead)+wire.PingSize {

@@ -29,6 +29,8 @@ type Datagram struct {
 	To      netip.AddrPort
 	Data    []byte
 	Purpose wire.Purpose
+	// Aside says to send it from a port of its own, which need not take a reply.
+	Aside bool
 }
 
 // A Notice tells the operator of a change.
@@ -67,7 +69,8 @@ func (p *Peer) send(packet *wire.Packet, to identity.Key) int {
 	packet.BothIPs = p.standing.faces[wire.IPv4].works && p.standing.faces[wire.IPv6].works
 	packet.Salt, packet.Clock = p.rand.Uint64(), p.now
 	data, err := p.codec.Seal(p.out.spare(), packet, to)
-	if err != nil || !p.emit(Datagram{packet.To, data, packet.Purpose}) {
+	_, knock := packet.Body.(*wire.Knock)
+	if err != nil || !p.emit(Datagram{packet.To, data, packet.Purpose, knock}) {
 		return 0
 	}
 	return len(data)

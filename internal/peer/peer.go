@@ -22,6 +22,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/reach"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/table"
@@ -104,6 +105,7 @@ type Peer struct {
 // New starts a peer from what an earlier life saved, which may be nothing.
 func New(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
 	p := newPeer(now, cfg)
+	p.standing.porous = now.Add(reach.Memory)
 	if err := p.restore(saved); err != nil {
 		return nil, err
 	}

@@ -27,28 +27,37 @@ func (p *Peer) door(addr netip.AddrPort) netip.AddrPort {
 }
 
 // visitedFrom takes an authentic request. Nobody can fake getting through.
-func (p *Peer) visitedFrom(addr netip.AddrPort) {
-	if f := p.standing.face(addr); !p.standing.acquaintances.Has(p.door(addr)) && p.rules.Allows(addr) && !p.mayHaveForgotten(f) {
+func (p *Peer) visitedFrom(addr netip.AddrPort, request wire.Body) {
+	f := p.standing.face(addr)
+	if _, knock := request.(*wire.Knock); knock {
+		f.knocked = p.now
+	}
+	if !p.standing.acquaintances.Has(p.door(addr)) && p.rules.Allows(addr) && !p.mayHaveForgotten(f) {
 		f.visited, f.shut, f.backoff, f.assumed = p.now, 0, 0, false
 		p.setOpen(f, true)
 	}
 }
 
-// A barrier is what was last found to keep strangers out, or empty. It is kept on disk.
-type barrier struct {
-	kind string
-	// porous is until when it may still let in those whom an earlier life sent to.
-	porous time.Time
-}
+// A barrier is what was last found to keep strangers out, or empty if that is not known.
+// It is kept on disk.
+type barrier string
 
 // The kinds of barrier.
-const nat, firewall = "nat", "firewall"
+const none, nat, firewall barrier = "none", "nat", "firewall"
 
 // mayHaveForgotten reports whether a visitor may be an acquaintance from before a
 // restart. That is no matter if the port has been forwarded since.
 func (p *Peer) mayHaveForgotten(f *face) bool {
 	b := p.standing.barriers[f.ip]
-	return p.now.Before(b.porous) && (b.kind == firewall || b.kind == nat && !p.standing.direct(f))
+	switch {
+	case !p.now.Before(p.standing.porous) || b == none:
+		return false
+	case b == "":
+		// A founder has nobody to knock for it, and nobody whom it can have sent to.
+		known := slices.Concat(p.joining.bootstrap, p.joining.remembered, p.joining.nearby)
+		return f.knocked.IsZero() && slices.ContainsFunc(known, func(c wire.Contact) bool { return c.Key != p.self.Key })
+	}
+	return b == firewall || !p.standing.direct(f)
 }
 
 // direct reports whether no NAT is in sight.
@@ -61,13 +70,13 @@ func (s *standing) direct(f *face) bool {
 func (p *Peer) noteBarrier(f *face, open bool) {
 	b, kind := &p.standing.barriers[f.ip], nat
 	if open {
-		kind = ""
+		kind = none
 	} else if p.standing.direct(f) {
 		kind = firewall
 	}
-	if kind != b.kind && p.disk.failure == nil {
-		b.kind = kind
-		p.write(Entry{ShelfPeers, barrierKeys[f.ip], kind})
+	if kind != *b && p.disk.failure == nil {
+		*b = kind
+		p.write(Entry{ShelfPeers, barrierKeys[f.ip], string(kind)})
 	}
 }
 
@@ -93,7 +102,7 @@ func (p *Peer) setOpen(f *face, open bool) {
 }
 
 func (p *Peer) probeAfresh(f *face) {
-	f.shut, f.backoff, f.nextProbe = 0, 0, p.now
+	f.shut, f.backoff, f.nextProbe, f.knocked = 0, 0, p.now, time.Time{}
 	f.changes++
 	p.checkFace(f)
 }
@@ -143,8 +152,9 @@ func (p *Peer) judgeProbes(f *face, answered, strangers int) {
 			p.setOpen(f, false)
 		}
 	case f.shut == 0 && (!f.open || f.assumed):
-		// The network is too small to have a stranger in it, so it goes by whether a NAT is in sight.
-		f.assumed = p.standing.direct(f)
+		// The network is too small to have a stranger in it, so it goes by the knocks. Some
+		// NATs let those in from a host that they know, so there must be none in sight.
+		f.assumed = p.standing.direct(f) && p.now.Sub(f.knocked) < 3*maxProbe
 		p.setOpen(f, f.assumed)
 	}
 }

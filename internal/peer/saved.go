@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/reach"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -47,8 +46,8 @@ func (p *Peer) Snapshot() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		entries := []Entry{p.peersEntry()}
 		for ip, b := range p.standing.barriers {
-			if b.kind != "" {
-				entries = append(entries, Entry{ShelfPeers, barrierKeys[ip], b.kind})
+			if b != "" {
+				entries = append(entries, Entry{ShelfPeers, barrierKeys[ip], string(b)})
 			}
 		}
 		for c := range p.keeper.All() {
@@ -122,7 +121,7 @@ func (p *Peer) peersEntry() Entry {
 
 func (p *Peer) restorePeers(e Entry) (err error) {
 	if ip := slices.Index(barrierKeys[:], e.Key); ip >= 0 {
-		p.standing.barriers[ip] = barrier{e.Value, p.now.Add(reach.Memory)}
+		p.standing.barriers[ip] = barrier(e.Value)
 	} else {
 		p.joining.remembered, err = wire.ParseContacts([]byte(e.Value))
 	}

@@ -47,7 +47,7 @@ func (p *Peer) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byt
 		return err
 	}
 	p.counters.Received.add(from, len(datagram))
-	p.visitedFrom(from)
+	p.visitedFrom(from, request.Body)
 
 	before := p.work()
 	err = p.answer(request, from, len(datagram))
@@ -60,7 +60,7 @@ func (p *Peer) turnAway(h wire.Header, from netip.AddrPort) {
 		p.out.Floods = append(p.out.Floods, p.gate.Source(from).Addr())
 	}
 	if busy := p.codec.Busy(p.out.spare(), h); p.gate.Notifies(p.now) && p.pacing.uplink.Notifies(p.now, onWire(from, len(busy))) {
-		p.emit(Datagram{from, busy, wire.ForTable})
+		p.emit(Datagram{To: from, Data: busy, Purpose: wire.ForTable})
 	}
 }
 

@@ -44,10 +44,11 @@ func NewSettled(now time.Time, cfg Config, s Surroundings) *Peer {
 	f.public, f.works = s.Address, true
 	if s.Reachable {
 		f.open, f.visited, p.standing.reachable, p.repairing.caughtUp = true, now, true, true
+		p.standing.barriers[f.ip] = none
 		p.settleKeeper(s)
 	} else {
 		f.shut, f.backoff, f.nextProbe = 2, maxProbe, now.Add(p.jitter(maxProbe/2))
-		p.standing.barriers[f.ip].kind = nat
+		p.standing.barriers[f.ip] = nat
 	}
 	for _, owned := range s.Owned {
 		p.adopt(owned)

@@ -35,6 +35,8 @@ type standing struct {
 	reachable     bool
 	acquaintances reach.Acquaintances
 	barriers      [2]barrier // by IP version
+	// porous is until when a barrier may still let in those whom an earlier life sent to.
+	porous time.Time
 }
 
 // A face is how the peer looks in one IP version. A home often lets strangers
@@ -55,10 +57,10 @@ type face struct {
 	// shut counts the rounds of probes in a row that no stranger came of, and
 	// changes the events that made earlier rounds meaningless.
 	shut, changes uint8
-	// visited is when a stranger last came.
-	visited   time.Time
-	nextProbe time.Time
-	backoff   time.Duration
+	// visited is when a stranger last came, and knocked when a Knock did.
+	visited, knocked time.Time
+	nextProbe        time.Time
+	backoff          time.Duration
 }
 
 // SetLocal replaces Config.Local, for when the machine has moved or a router

@@ -93,3 +93,27 @@ func TestARestartBehindANATDoesNotMakeStrangersOfAcquaintances(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatOnlyRepliesCanReachNeverServes(t *testing.T) {
+	t.Parallel()
+	for name, w := range map[string]*world{"private": newWorld(t, 30), "public": newPublicWorld(t, 12, nil)} {
+		for _, translated := range []bool{false, true} {
+			n := w.firewalled()
+			if !translated {
+				n.adjust = nil
+			}
+			// The second life, on an empty disk, hears from all whom the first sent to.
+			for life := range 2 {
+				clear(n.saved)
+				n.start()
+				for range 60 {
+					if w.run(time.Second); n.standing.reachable {
+						t.Errorf("in a %s network it takes itself to be open: life %d, translated %t", name, life, translated)
+						break
+					}
+				}
+				n.kill()
+			}
+		}
+	}
+}

@@ -150,7 +150,11 @@ func (n *node) drain() {
 			n.sentTo[d.To] = true
 		}
 		if d.Data = slices.Clone(d.Data); n.w.tap == nil || n.w.tap(n, d) {
-			n.w.deliver(n.addressFor(d.To), d.To, d.Data)
+			from := n.addressFor(d.To)
+			if d.Aside {
+				from = netip.AddrPortFrom(from.Addr(), uint16(32768+n.w.events.count%32768))
+			}
+			n.w.deliver(from, d.To, d.Data)
 		}
 	}
 	if len(n.unsynced) == 0 && len(n.output.Writes) > 0 {

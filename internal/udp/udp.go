@@ -88,11 +88,23 @@ func (s *Socket) Send(datagrams []peer.Datagram) (failed int) {
 	}
 	_ = s.conn.SetWriteDeadline(time.Now().Add(sendWait)) // It fails only if the writes will.
 	for _, d := range datagrams {
-		if _, err := s.conn.WriteToUDPAddrPort(d.Data, d.To); err != nil {
+		if s.send(d) != nil {
 			failed++
 		}
 	}
 	return failed
+}
+
+func (s *Socket) send(d peer.Datagram) (err error) {
+	conn := s.conn
+	if d.Aside {
+		if conn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.Addr().Addr(), 0))); err != nil {
+			return err
+		}
+		defer conn.Close()
+	}
+	_, err = conn.WriteToUDPAddrPort(d.Data, d.To)
+	return err
 }
 
 // Close ends Serve.

@@ -19,6 +19,7 @@ const (
 	kindCompared
 	kindPull
 	kindPulled
+	kindKnock
 )
 
 var bodies = [...]func() Body{
@@ -36,6 +37,7 @@ var bodies = [...]func() Body{
 	kindCompared:  func() Body { return new(Compared) },
 	kindPull:      func() Body { return new(Pull) },
 	kindPulled:    func() Body { return new(Pulled) },
+	kindKnock:     func() Body { return new(Knock) },
 }
 
 func (*Refusal) kind() kind   { return kindRefusal }
@@ -52,6 +54,7 @@ func (*Compare) kind() kind   { return kindCompare }
 func (*Compared) kind() kind  { return kindCompared }
 func (*Pull) kind() kind      { return kindPull }
 func (*Pulled) kind() kind    { return kindPulled }
+func (*Knock) kind() kind     { return kindKnock }
 
 func (m *Find) replySize(addr int) int { return EmptyFoundSize + AlsoSize + m.Want*(leadSize+addr) }
 func (*Get) replySize(int) int         { return MaxDatagram }
@@ -59,7 +62,8 @@ func (*Store) replySize(int) int       { return EmptyStoredSize + record.MaxSize
 func (*Fetch) replySize(int) int       { return MaxDatagram }
 func (*Pull) replySize(int) int        { return MaxDatagram }
 func (*Introduce) replySize(int) int   { return EmptyFoundSize + PingSize }
-func (*Probe) replySize(addr int) int  { return EmptyFoundSize + leadSize + addr + PingSize }
+func (*Probe) replySize(addr int) int  { return EmptyFoundSize + leadSize + addr + 2*PingSize }
+func (*Knock) replySize(int) int       { return 0 }
 func (m *Compare) replySize(int) int   { return EmptyComparedSize + m.Parts*PartSize }
 
 // preambleSize is what Packet.code puts before a body, less the address.
@@ -100,6 +104,8 @@ func (m *Found) code(c *coder) {
 }
 
 func (*Probe) code(*coder) {}
+
+func (*Knock) code(*coder) {}
 
 func (m *Introduce) code(c *coder) { c.contact(&m.Contact) }
 

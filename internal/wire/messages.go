@@ -43,6 +43,10 @@ type Found struct {
 // through. It is answered with a Found that names the third peer, if there is one.
 type Probe struct{}
 
+// Knock goes to the sender of a Probe from a port that it has never sent to, so it
+// gets past no firewall that admits only replies. It is not answered.
+type Knock struct{}
+
 // Introduce asks a peer to ping the one that sent a Probe. It is answered with
 // an empty Found.
 type Introduce struct{ Contact Contact }

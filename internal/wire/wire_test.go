@@ -55,6 +55,7 @@ var examples = []Body{
 	&Compared{true, 1 << 52, []Part{{Everything.Last, 0x4444444444444444}}},
 	&Pull{scope, []uint32{0x55555555}},
 	&Pulled{true, []Store{{Record: sample}}},
+	&Knock{},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

@@ -18,6 +18,8 @@ const (
 	scatter   = 1_000_003
 	firstPort = 1024
 	ports     = 60_000
+	// asidePorts come after those, and nobody listens at them.
+	asidePorts = 4096
 )
 
 func addressOf(peer plan.PeerID, subnet int32) netip.AddrPort {

@@ -90,7 +90,9 @@ func (s *shard) send(n *node, d *peer.Datagram) {
 	}
 
 	p := packets.Get().(*packet)
-	p.from, p.to, p.receiver = n.addr, d.To, to
+	if p.from, p.to, p.receiver = n.addr, d.To, to; d.Aside {
+		p.from = netip.AddrPortFrom(n.addr.Addr(), uint16(firstPort+ports+n.dice.Uint64()%asidePorts))
+	}
 	p.arrives, p.tie = leaves+s.Links.Delay(n.id, to), n.nextTie()
 	p.size = int32(copy(p.data[:], d.Data))
 	for inbox := &s.shardOf(to).inbox; ; {
