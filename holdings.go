@@ -2,6 +2,8 @@ package lanternway
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"iter"
 	"runtime"
 	"slices"
@@ -43,7 +45,7 @@ func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) 
 		}
 		return o.Record.Expires().UnixMilli()
 	}
-	first, total := least(n.standing, limit, savedUntil)
+	first, total := least(n.standing, limit, func(a, b peer.Owned) int { return cmp.Compare(savedUntil(a), savedUntil(b)) })
 	return publicationsFrom(first), total
 }
 
@@ -51,11 +53,54 @@ func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) 
 // what content they are about, but can test a guess with [Record.Provides].
 func (n *Node) Held() []Record { return recordsFrom(slices.Collect(n.live)) }
 
+// Holdings are a page of the records that a node holds for others.
+type Holdings struct {
+	Records []Record
+	// Total is how many there are on all pages.
+	Total int
+	// Next is the cursor for the next page, or empty if there is none.
+	Next string
+}
+
 // HeldSoonest returns at most limit of the records that n holds for others, the
-// soonest to expire first, and how many there are in all.
-func (n *Node) HeldSoonest(limit int) (held []Record, total int) {
-	first, total := least(n.live, limit, func(r record.Record) int64 { return r.Expires().UnixMilli() })
-	return recordsFrom(first), total
+// soonest to expire first. The cursor is empty, or the Next of the page before.
+// A record that is renewed meanwhile may come twice.
+func (n *Node) HeldSoonest(limit int, cursor string) (h Holdings, err error) {
+	if limit < 1 {
+		return h, invalid(errors.New("a limit must be at least 1"))
+	}
+	var from expiry
+	if _, err := fmt.Sscanf(cursor, expiryFormat, &from.millis, &from.digest); err != nil && cursor != "" {
+		return h, invalid(errors.New("the cursor is not one that a list of held records returned"))
+	}
+	rest := func(yield func(record.Record) bool) {
+		for r := range n.live {
+			if h.Total++; expiryOf(r).compare(from) > 0 && !yield(r) {
+				return
+			}
+		}
+	}
+	first, _ := least(rest, limit+1, func(a, b record.Record) int { return expiryOf(a).compare(expiryOf(b)) })
+	if len(first) > limit {
+		last := expiryOf(first[limit-1])
+		first, h.Next = first[:limit], fmt.Sprintf(expiryFormat, last.millis, last.digest)
+	}
+	h.Records = recordsFrom(first)
+	return h, nil
+}
+
+// An expiry is a record's place in the order of HeldSoonest.
+type expiry struct {
+	millis int64
+	digest uint64
+}
+
+const expiryFormat = "%x.%x"
+
+func expiryOf(r record.Record) expiry { return expiry{r.Expires().UnixMilli(), r.Digest()} }
+
+func (e expiry) compare(other expiry) int {
+	return cmp.Or(cmp.Compare(e.millis, other.millis), cmp.Compare(e.digest, other.digest))
 }
 
 // standing yields what n provides. The core goes on between strides.
@@ -88,16 +133,16 @@ func (n *Node) live(yield func(record.Record) bool) {
 	})
 }
 
-// least returns the limit values of all that rank lowest, in order, and how many
+// least returns the limit values of all that come first, in order, and how many
 // values there were. It never holds more than twice the limit.
-func least[T any](all iter.Seq[T], limit int, rank func(T) int64) (kept []T, total int) {
+func least[T any](all iter.Seq[T], limit int, compare func(a, b T) int) (kept []T, total int) {
 	trimmed := false
 	trim := func() {
-		slices.SortStableFunc(kept, func(a, b T) int { return cmp.Compare(rank(a), rank(b)) })
+		slices.SortStableFunc(kept, compare)
 		kept, trimmed = kept[:min(len(kept), max(limit, 0))], true
 	}
 	for v := range all {
-		if total++; limit < 1 || trimmed && rank(v) >= rank(kept[limit-1]) {
+		if total++; limit < 1 || trimmed && compare(v, kept[limit-1]) >= 0 {
 			continue
 		}
 		if kept = append(kept, v); len(kept)/2 == limit {

@@ -1,6 +1,7 @@
 package lanternway
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,8 +20,20 @@ func TestSoonest(t *testing.T) {
 		t.Errorf("published %v of %d", published, total)
 	}
 	// In a network of eight, every node has signed for everything.
-	if held, total := n.HeldSoonest(1); total != len(n.Held()) || len(held) != 1 || !held[0].Provides(keyNamed(10)) {
-		t.Errorf("held %v of %d", held, total)
+	page, err := n.HeldSoonest(1, "")
+	if check(t, err); page.Total != len(n.Held()) || len(page.Records) != 1 || !page.Records[0].Provides(keyNamed(10)) {
+		t.Errorf("held %v of %d", page.Records, page.Total)
+	}
+	held := page.Records
+	for page.Next != "" {
+		page, err = n.HeldSoonest(2, page.Next)
+		check(t, err)
+		held = append(held, page.Records...)
+	}
+	for i, minutes := range []int{10, 20, 30, 40} {
+		if len(held) <= i || !held[i].Provides(keyNamed(minutes)) {
+			t.Fatalf("the pages had %v", held)
+		}
 	}
 }
 
@@ -28,7 +41,7 @@ func TestLeastOfAnArchive(t *testing.T) {
 	all := rand.New(rand.NewPCG(1, 2)).Perm(100_000)
 	sorted := slices.Sorted(slices.Values(all))
 	for _, limit := range []int{0, 1, 20, MaxLimit, len(all) + 1} {
-		kept, total := least(slices.Values(all), limit, func(v int) int64 { return int64(v) })
+		kept, total := least(slices.Values(all), limit, cmp.Compare)
 		if total != len(all) || !slices.Equal(kept, sorted[:min(limit, total)]) || cap(kept) > 4*limit {
 			t.Errorf("a limit of %d kept %d of %d, in room for %d", limit, len(kept), total, cap(kept))
 		}

@@ -180,10 +180,11 @@ type Publication struct {
 	Error string `json:"error,omitempty"`
 }
 
-// Held is the start of the list of what a node holds for others.
+// Held is a page of the list of what a node holds for others.
 type Held struct {
 	Records []Record `json:"records"`
 	Total   int      `json:"total"`
+	Next    string   `json:"next,omitempty"`
 }
 
 // A Table is a node's routing table.

@@ -180,6 +180,7 @@ func TestRefusals(t *testing.T) {
 		{"PUT " + sample, strings.Repeat(" ", maxBody+1), "", 400},
 		{"GET /v1/published?limit=1001", "", "", 400},
 		{"GET /v1/held?limit=0", "", "", 400},
+		{"GET /v1/held?cursor=nonsense", "", "", 400},
 		{"POST " + sample, "", "", 405},
 		{"GET /v2/status", "", "", 404},
 

@@ -58,9 +58,12 @@ func (h *handlers) published(w http.ResponseWriter, r *http.Request) error {
 
 func (h *handlers) held(w http.ResponseWriter, r *http.Request) error {
 	limit, err := readLimit(r)
+	if err != nil {
+		return err
+	}
+	page, err := h.node.HeldSoonest(limit, r.URL.Query().Get("cursor"))
 	if err == nil {
-		first, total := h.node.HeldSoonest(limit)
-		send(w, Held{each(first, recordFrom), total})
+		send(w, Held{each(page.Records, recordFrom), page.Total, page.Next})
 	}
 	return err
 }
