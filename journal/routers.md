@@ -10,7 +10,8 @@ was tried, so how common those are is not known. PCP, and IPv6 pinholes, are not
 
 A mapping is a hint. Strangers decide the role, except in a network so small that the node has lately talked to everyone.
 There it serves if the address that peers vote for is one that the router, or the user with `--port-mapping manual`, says is
-forwarded. Without that flag, a port forwarded by hand in a small network would never count.
+forwarded. Without that flag, a port forwarded by hand in a small network would never count. Since [the audit](audit.md), a
+knock must also get through.
 
 Real processes in network namespaces, behind masquerading and miniupnpd 2.3.1, with 12 other members
 (`go test ./interop -run Homes -v`):

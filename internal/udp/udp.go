@@ -1,4 +1,4 @@
-// Package udp is a node's one socket, for IPv4 and IPv6 alike.
+// Package udp is the one socket that a node listens on, for IPv4 and IPv6 alike.
 package udp
 
 import (
