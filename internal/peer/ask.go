@@ -57,11 +57,14 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 	// The wait for the upload cap counts as part of the round trip, as that for a
 	// slow line would. Otherwise walks would hedge, and lengthen the queue.
 	r := &request{errand: e, id: p.rand.Uint64() &^ copies, to: to, body: body, asked: p.now, done: done}
-	if !p.mustWait(limit.Requests) {
-		p.post(r)
-	} else if !p.holdBack(func() { p.post(r) }) {
+	switch {
+	case len(p.pacing.requests) == maxHeldBack || e.purpose == wire.ForTable && !p.pacing.mayAsk(p.now):
 		// Silence would pass for evidence that the peer cannot be reached.
 		p.after(0, func() { done(busy(wire.Header{Sender: to.Key}, to)) })
+	case p.mustWait(limit.Requests):
+		p.holdBack(func() { p.post(r) })
+	default:
+		p.post(r)
 	}
 }
 
@@ -95,10 +98,14 @@ func (p *Peer) post(r *request) {
 // repeat sends the nth copy of r and those after it, for as long as it is unanswered.
 func (p *Peer) repeat(r *request, n uint64) {
 	p.after(p.link.patience()*2/3, func() {
-		if p.requests[r.id] == r && !p.mustWait(limit.Requests) && p.transmit(r, n) && n < repeats {
+		if p.requests[r.id] == r && p.mayRepeat(r) && p.transmit(r, n) && n < repeats {
 			p.repeat(r, n+1)
 		}
 	})
+}
+
+func (p *Peer) mayRepeat(r *request) bool {
+	return !p.mustWait(limit.Requests) && !p.lateness.isSlow() && (r.errand.purpose != wire.ForTable || !p.strained() && p.pacing.mayAsk(p.now))
 }
 
 // transmit sends the nth copy of r, and reports whether it could be sealed.
@@ -160,6 +167,9 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 	if _, known := p.table.Has(r.to.ID); known || !timely {
 		p.lateness.count(!timely)
 		p.lateness.forget(p.now, r)
+	}
+	if timely && r.errand.purpose == wire.ForTable {
+		p.pacing.answered(p.now)
 	}
 	r.errand.cost.add(from, len(datagram))
 	p.counters.Received.add(from, len(datagram))

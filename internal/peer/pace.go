@@ -2,6 +2,7 @@ package peer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/limit"
 )
@@ -10,38 +11,58 @@ import (
 // while none does, so it seldom comes near.
 const maxHeldBack = 256
 
-// pacing holds the peer's own work back for the sake of the upload cap.
+// Silence makes a peer ask more, so an overload would feed itself. Requests for the
+// table that go unanswered are therefore unansweredGap apart, after the first
+// maxUnanswered. New upkeep waits from strainedAt on.
+const unansweredGap, strainedAt, maxUnanswered = 250 * time.Millisecond, 96, 256
+
+// pacing holds the peer's own work back, for the sake of the upload cap and of the network.
 type pacing struct {
 	uplink *limit.Uplink
 	// requests are sent in order. calls wait to begin a walk, and are bounded as calls are.
-	requests []func()
-	calls    []waitingCall
-	timer    timer
+	requests   []func()
+	calls      []waitingCall
+	timer      timer
+	unanswered limit.Debt
 }
 
-// strained reports whether the upload cap leaves no room for upkeep.
-func (p *Peer) strained() bool { return p.mustWait(limit.NewWork) }
+// strained reports whether the upload cap leaves no room for upkeep, or so little
+// of it is answered that more would only add to an overload.
+func (p *Peer) strained() bool {
+	return p.mustWait(limit.NewWork) || p.pacing.unanswered.Owed(p.now) > strainedAt*unansweredGap
+}
+
+// mayAsk books a request for the table's sake, unless too many have gone unanswered.
+func (g *pacing) mayAsk(now time.Time) bool {
+	if g.unanswered.Owed(now) >= maxUnanswered*unansweredGap {
+		return false
+	}
+	g.unanswered.Spend(now, unansweredGap)
+	return true
+}
+
+// answered takes a timely reply to one. It pays for another that gets none.
+func (g *pacing) answered(now time.Time) { g.unanswered.Spend(now, -2*unansweredGap) }
+
+// hasRoom reports whether a call may begin a walk.
+func (p *Peer) hasRoom() bool { return !p.mustWait(limit.NewWork) && !p.lateness.isSlow() }
 
 func (p *Peer) mustWait(r limit.Rank) bool {
 	return len(p.pacing.requests) > 0 || p.pacing.uplink.Wait(p.now, r) > 0
 }
 
-// holdBack queues the sending of a request, unless the queue is full.
-func (p *Peer) holdBack(send func()) bool {
+// holdBack queues the sending of a request.
+func (p *Peer) holdBack(send func()) {
 	g := &p.pacing
-	if len(g.requests) == maxHeldBack {
-		return false
-	}
 	g.requests = append(g.requests, send)
 	p.timers.set(&g.timer, p.now)
-	return true
 }
 
-// whenRoom runs then, which begins a walk, once the upload cap has room for one,
+// whenRoom runs then, which begins a walk, once there is room for one,
 // unless c ends first. Lookups go first, then publishes, then upkeep.
 func (p *Peer) whenRoom(c *call, then func()) {
 	g := &p.pacing
-	if len(g.calls) == 0 && !p.strained() {
+	if len(g.calls) == 0 && p.hasRoom() {
 		g.uplink.Begin(p.now)
 		then()
 		return
@@ -69,6 +90,10 @@ func (p *Peer) release() {
 			return
 		case len(g.requests) > 0:
 			shift(&g.requests)()
+		case p.lateness.isSlow():
+			p.timers.set(&g.timer, p.now.Add(time.Second))
+			p.lookAround() // Only timely replies can show that it is over.
+			return
 		default:
 			if next := shift(&g.calls); !next.call.over {
 				g.uplink.Begin(p.now)

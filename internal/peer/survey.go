@@ -178,7 +178,7 @@ func (p *Peer) checkSize() {
 	switch ratio := float64(p.table.Neighbours()+1) / expected; {
 	case ratio < surprise && 1/ratio < surprise:
 		s.backoff = 0
-	case p.now.After(s.again) && !p.offline():
+	case p.now.After(s.again) && !p.offline() && !p.strained():
 		s.backoff = min(max(4*s.backoff, 2*time.Second), time.Hour)
 		s.again = p.now.Add(s.backoff)
 		before := s.size
