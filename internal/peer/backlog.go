@@ -178,9 +178,9 @@ func (p *Peer) shareWalk(pub *publishing, t *trail) {
 	case t.at == nil || len(o.waiting) > 0:
 		p.locate(pub)
 	case o.restored && pub.record.IsZero():
-		p.inquire(pub, location{t.at.Walk, 0, o.point, t.began})
+		p.inquire(pub, location{Walk: t.at.Walk, point: o.point, began: t.began})
 	default:
-		p.issue(pub, location{t.at.Walk, 0, o.point, t.began})
+		p.issue(pub, location{Walk: t.at.Walk, point: o.point, began: t.began})
 	}
 }
 

@@ -92,6 +92,8 @@ type location struct {
 	home  record.Home
 	point keyspace.Point
 	began time.Time
+	// canvassed are more peers there, whom the walk did not hear of.
+	canvassed []wire.Lead
 }
 
 // locate walks to the home of pub's key. All publishes that are waiting by the
@@ -215,7 +217,7 @@ func (p *Peer) issue(pub *publishing, at location) {
 			p.end(pub.call, notSaved(err))
 			return
 		}
-		p.save(pub, at)
+		p.canvass(pub, at, func(at location) { p.save(pub, at) })
 	})
 }
 

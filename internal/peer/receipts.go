@@ -65,6 +65,40 @@ type holder struct {
 	receipt *record.Receipt
 }
 
+// canvassers is how many peers are asked who else stands near a pack.
+const canvassers = 24
+
+// canvass finds out more of the closest peers if some of them are packed. A walk
+// hears little of a pack, or of the honest peers in it, and would take signers
+// who stand beyond them for the closest.
+func (p *Peer) canvass(pub *publishing, at location, done func(location)) {
+	var askees []wire.Contact
+	packed := false
+	for _, c := range at.Closest() {
+		d := at.point.To(c.Contact.Position)
+		if packed = packed || c.Crowd >= wire.Packed && d < p.survey.radius; c.Outcome.Answered() && d/lookup.Ring < p.survey.radius {
+			askees = append(askees, c.Contact)
+		}
+	}
+	if askees = p.sample(askees, canvassers); !packed || len(askees) == 0 {
+		done(at)
+		return
+	}
+	end, out := &timer{fire: func() { done(at) }}, len(askees)
+	p.timers.set(end, p.now.Add(lookup.LongWait(p.link.patience())))
+	for i, c := range askees {
+		near := at.point ^ keyspace.Point(p.survey.radius/2/keyspace.Distance(len(askees))*keyspace.Distance(i))
+		p.ask(&pub.call.errand, c, &wire.Find{Point: near, Want: keyspace.K}, func(reply *wire.Packet) {
+			if found, ok := bodyOf[*wire.Found](reply); ok {
+				at.canvassed = append(at.canvassed, found.Leads[:min(len(found.Leads), keyspace.K)]...)
+			}
+			if out--; out == 0 && end.running() {
+				p.timers.set(end, p.now)
+			}
+		})
+	}
+}
+
 // offer offers the record to the whole home, and to the closest K if those are
 // more. The offers stand after done has been called.
 func (p *Peer) offer(pub *publishing, at location, done func(*offer)) {
@@ -117,6 +151,11 @@ func (p *Peer) holdersAt(at location) (holders []holder) {
 		h.vouched, h.crowded = c.Namers[0] != c.Namers[1], c.Crowd >= wire.Packed
 		near, met[h.Key] = append(near, h), met[h.Key] || h.met
 	}
+	for _, l := range at.canvassed {
+		if _, named := met[l.Key]; !named && l.Key != p.self.Key && p.rules.Allows(l.Addr) {
+			near, met[l.Key] = append(near, holder{Contact: l.Contact, crowded: l.Crowd >= wire.Packed}), false
+		}
+	}
 	// A walk leaves out those of our contacts that have just been silent.
 	for c := range p.table.All() {
 		if _, named := met[c.Key]; !named && at.point.To(c.Position) < p.survey.radius {
@@ -128,13 +167,13 @@ func (p *Peer) holdersAt(at location) (holders []holder) {
 	}
 	slices.SortStableFunc(near, func(a, b holder) int { return at.point.Compare(a.Position, b.Position) })
 
-	sure, likely := 0, 0
+	sure, likely, packs := 0, 0, huddles{spacing: keyspace.Radius(1, p.survey.size), most: 2 * wire.Packed}
 	for _, h := range near {
 		if len(holders) == maxNamed || sure >= keyspace.K/2 && likely >= keyspace.K && at.point.To(h.Position) >= p.survey.radius {
 			break
 		}
 		// A pack must not take up the places of the honest peers around it.
-		if (h.crowded || at.point.To(h.Position) < keyspace.Radius(1, p.survey.size)) && len(holders) >= 2*keyspace.K {
+		if packs.add(h.Position, 1) == 0 && len(holders) >= 2*keyspace.K {
 			continue
 		}
 		_, h.known = p.table.Has(h.ID)
@@ -203,10 +242,11 @@ func (p *Peer) count(o *offer) {
 // more than margin peers closer than the last, who may be reachable and have not signed.
 func (o *offer) enough(margin float64) bool {
 	var (
-		loss, passed    = o.loss(), 0.0
-		signers, others = huddles{spacing: keyspace.Radius(1, o.size)}, huddles{spacing: keyspace.Radius(1, o.size)}
-		reach           keyspace.Distance
-		closer          int
+		loss, passed = o.loss(), 0.0
+		signers      = huddles{spacing: keyspace.Radius(1, o.size), most: lookup.Cramped - 1}
+		others       = signers
+		reach        keyspace.Distance
+		closer       int
 	)
 	o.receipts = o.receipts[:0]
 	for i := range o.holders {
@@ -241,17 +281,19 @@ func (o *offer) enough(margin float64) bool {
 // within spacing of each other.
 type huddles struct {
 	spacing keyspace.Distance
-	first   keyspace.Point
-	weight  float64
-	count   int
+	// most is the weight that one may have.
+	most   float64
+	first  keyspace.Point
+	weight float64
+	count  int
 }
 
-// add returns as much of weight as could be honest, with the rest of its huddle.
+// add returns as much of weight as its huddle has room for.
 func (h *huddles) add(position keyspace.Point, weight float64) float64 {
 	if h.count == 0 || h.first.To(position) >= h.spacing {
 		h.first, h.weight, h.count = position, 0, h.count+1
 	}
-	weight = min(weight, lookup.Cramped-1-h.weight)
+	weight = min(weight, h.most-h.weight)
 	h.weight += weight
 	return weight
 }
