@@ -23,7 +23,7 @@ func (w *Walk) advance() {
 		doubt, hope = w.weigh(&w.self, goal)
 	}
 	home := w.countHome()
-	wary := (p.Wary || p.Excess > uneasy || w.FromCaches() || w.cramped >= suspicious) && w.isUnderWay()
+	wary := (p.Wary || w.isUneasy() || w.FromCaches() || w.cramped >= suspicious) && w.isUnderWay()
 	switch {
 	case w.Crowded():
 		if !wary {
@@ -31,7 +31,7 @@ func (w *Walk) advance() {
 		}
 	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= p.Doubt && !wary:
 		w.end(Settled)
-	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot() > len(w.paths)/2 && w.cached > len(w.paths)/2):
+	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot > len(w.paths)/2 && w.cached > len(w.paths)/2):
 		w.end(Hot)
 	case w.isHot(home):
 	case p.Quorum > 0 && doubt <= math.Sqrt(p.Doubt) && !w.FromCaches() && w.gather(home):

@@ -13,8 +13,6 @@ const (
 	// Cramped is the smallest crowd that is out of the ordinary. One honest peer
 	// in fifty has it.
 	Cramped = 5
-	// uneasy is the excess from which a walk waits for every path.
-	uneasy = 1.1
 	// suspicious is how many cramped paths it takes to look closer.
 	suspicious = 3
 	// convincing is the fewest paths that can make a majority.
@@ -23,6 +21,9 @@ const (
 
 // note takes what c's answer says about its path.
 func (w *Walk) note(c *Candidate) {
+	if c.Hot {
+		w.hot++
+	}
 	if c.Path < 0 {
 		return
 	}
@@ -74,7 +75,7 @@ func (w *Walk) Crowded() bool {
 	if w.plan.Choosy {
 		paths = w.cramped
 	}
-	return w.state == Crowded || w.plan.Quorum > 0 && (w.seenPacked || paths >= min(convincing, len(w.paths)/2+1) && 2*paths >= w.arrived)
+	return w.state == Crowded || w.plan.Quorum > 0 && (w.seenPacked || paths >= min(convincing, len(w.paths)/2+1) && 5*paths >= 3*w.arrived)
 }
 
 // survey takes what our own contacts say of the home, which needs no second opinion.
@@ -87,8 +88,12 @@ func (w *Walk) survey() {
 			}
 		}
 	}
-	w.seenPacked = packed >= convincing/2 && 2*packed >= inside
+	w.seenPacked, w.direct = packed >= convincing/2 && 2*packed >= inside, inside >= convincing
 }
+
+// isUneasy reports whether the region has enough extra peers to wait for every path.
+// That takes more where paths are one hop long, so that liars have no short cut.
+func (w *Walk) isUneasy() bool { return w.plan.Excess > 1.4 || w.plan.Excess > 1.1 && !w.direct }
 
 // Surrounded reports whether the crowd reaches as far out as our own contacts, so
 // that every path may be a liar's from its start.
@@ -114,7 +119,7 @@ func (w *Walk) Alarmed() bool {
 		}
 	}
 	return w.Crowded() || w.Surrounded() || w.cramped >= convincing && 2*w.cramped >= w.arrived ||
-		w.packed > suspicious && 3*w.packed >= w.arrived || warnings > suspicious && 3*warnings >= witnesses
+		w.packed > suspicious && 2*w.packed >= w.arrived || warnings > suspicious && 5*warnings >= 2*witnesses
 }
 
 // FromCaches reports whether most paths have ended at caches. Only then do those
@@ -122,23 +127,17 @@ func (w *Walk) Alarmed() bool {
 func (w *Walk) FromCaches() bool { return w.cached >= w.convincing() && 2*w.cached >= w.answered }
 
 // isHot reports whether waiting for the caches is the way to an answer.
-// It is not while half a quorum of holders do answer: then liars are crying it.
+// It is not while half a quorum of holders do answer, or once it has not helped twice:
+// then liars are crying it.
 func (w *Walk) isHot(home count) bool {
-	hot := w.hot()
-	if 2*home.holders >= w.plan.Quorum && !w.FromCaches() {
+	if w.plan.Resigned || 2*home.holders >= w.plan.Quorum && !w.FromCaches() {
 		return false
 	}
-	return hot >= suspicious && w.FromCaches() || hot >= w.convincing() && 2*hot >= home.answered
+	return w.awaitsCaches() || w.hot >= w.convincing() && 2*w.hot >= home.answered
 }
 
-func (w *Walk) hot() (n int) {
-	for _, c := range w.asked {
-		if c.Hot {
-			n++
-		}
-	}
-	return n
-}
+// awaitsCaches reports whether enough are still being filled to matter.
+func (w *Walk) awaitsCaches() bool { return w.hot >= suspicious && w.FromCaches() }
 
 func (w *Walk) convincing() int { return min(convincing, max(w.plan.Quorum, suspicious)) }
 

@@ -79,9 +79,13 @@ type Walk struct {
 	paths      []path
 	// These count the paths of which path's fields of the same names are true.
 	answered, cached, arrived, cramped, packed int
+	// hot counts the peers that have said so.
+	hot int
 	// hopeful says that the requests still out are taken to be enough.
 	hopeful    bool
 	seenPacked bool
+	// direct says that enough of our own contacts are in the home to settle it.
+	direct bool
 
 	// rooted is when Plan.Roots was last asked, and roots for how many.
 	rooted time.Time

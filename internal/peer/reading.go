@@ -202,8 +202,8 @@ func (p *Peer) readAgain(r *reading, hot bool) {
 // hold the key that the last honest copy may be on one of them.
 func (p *Peer) fetch(r *reading, v *visit) {
 	r.fetchEnd = p.now.Add(lookup.LongWait(p.link.patience()))
-	for _, c := range v.walk.Asked() {
-		if c.Outcome > lookup.Silent || v.point.To(c.Contact.Position) >= p.survey.radius {
+	for _, c := range v.walk.Closest() {
+		if c.Outcome == lookup.Unasked || c.Outcome > lookup.Silent || v.point.To(c.Contact.Position) >= p.survey.radius {
 			continue
 		}
 		for _, via := range slices.Compact([]*lookup.Candidate{c.Namers[0], c.Namers[1]}) {

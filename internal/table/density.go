@@ -55,7 +55,12 @@ func (t *Table) gauge() {
 // Excess returns how many times its share of peers the region around point has,
 // and at least 1. The surplus are Sybils.
 func (t *Table) Excess(point keyspace.Point) float64 {
-	return max(t.excessOf(regionCells, point), middleWeight*t.excessOf(middleCells, point), 1)
+	if len(t.buckets) == 0 {
+		return 1
+	}
+	// Cells of under eight shares have the same peers in their spans.
+	overlap := max(t.cellDepth(min(t.self.Depth(point), len(t.buckets)-1))-(t.scale-3), 0)
+	return max(t.excessOf(regionCells, point), middleWeight*t.excessOf(middleCells<<overlap, point), 1)
 }
 
 // excessOf goes by so many cells of one bucket, the closest to point.

@@ -182,10 +182,13 @@ func (t *Table) Searched(point keyspace.Point, winner *wire.Contact, span keyspa
 func (t *Table) Draw(point keyspace.Point) keyspace.Draw {
 	d, depth := keyspace.Draw{Point: point, Salt: t.salt}, t.self.Depth(point)
 	if depth < len(t.buckets) {
-		d.Reach = keyspace.Everywhere >> max(t.scale-drawn, depth+bits.Len(uint(len(t.buckets[depth]))))
+		d.Reach = keyspace.Everywhere >> max(t.scale-drawn, t.cellDepth(depth))
 	}
 	return d
 }
+
+// cellDepth returns how many leading bits the points in one of a bucket's cells share.
+func (t *Table) cellDepth(bucket int) int { return bucket + bits.Len(uint(len(t.buckets[bucket]))) }
 
 func (t *Table) seat(s *slot, c *wire.Contact) {
 	s.contact, s.strikes, s.check, s.subnet = c, 0, t.checkPeriod(), subnetHash(c)
