@@ -79,7 +79,9 @@ func (p *Peer) post(r *request) {
 	}
 	r.timeout.fire = func() {
 		delete(p.requests, r.id)
-		if c, known := p.table.Has(r.to.ID); known && c == r.to {
+		// The reply to a Fetch is late whenever the third peer is silent.
+		_, relayed := r.body.(*wire.Fetch)
+		if c, known := p.table.Has(r.to.ID); known && c == r.to && !relayed {
 			p.lateness.await(r)
 		}
 		p.missed(r.to)
