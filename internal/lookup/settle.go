@@ -42,7 +42,7 @@ func (w *Walk) advance() {
 	case !w.sweep() || doubt > goal && hope < doubt && w.pathsAreYoung():
 	case !w.insists && w.near() < p.Usual:
 		w.insist()
-	case w.Cramped() && doubt > p.Doubt:
+	case w.Cramped() && doubt > p.Doubt && !p.Cornered:
 		w.end(Crowded)
 	case doubt <= p.Doubt:
 		w.end(Settled)

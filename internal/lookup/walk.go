@@ -53,6 +53,9 @@ type Plan struct {
 	// Resigned says that walks before this one were stuck, so that silence is no
 	// accident. Holds says that the asker has a copy of its own.
 	Resigned, Holds bool
+	// Cornered says that the key has no other home, so a pack must be asked too. It may
+	// be all that is left of the network.
+	Cornered bool
 }
 
 // A Walk is an iterative lookup over disjoint paths.
@@ -282,6 +285,9 @@ func (w *Walk) refer(by *Candidate, leads []wire.Lead) {
 		}
 		if c.Namers[1], c.named = by, c.named+1; c.named == 1 {
 			c.Namers[0] = by
+		}
+		if w.plan.Cornered {
+			l.Crowd = min(l.Crowd, wire.Packed-1)
 		}
 		c.Crowd = max(c.Crowd, l.Crowd)
 		if by.holder {

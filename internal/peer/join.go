@@ -202,9 +202,9 @@ func (p *Peer) whenJoined(c *call, then func()) {
 // longer than most.
 func (p *Peer) young() bool { return p.table.Len() < min(int(p.survey.size)/4, 4*maxSeeds) }
 
-// roots returns the first n peers to ask on a walk towards point.
-func (p *Peer) roots(point keyspace.Point, n int) []wire.Lead {
-	roots := p.table.Leads(point, p.survey.radius, n)
+// roots returns the first n peers to ask on a walk towards point, as Table.Leads does.
+func (p *Peer) roots(point keyspace.Point, radius keyspace.Distance, n int) []wire.Lead {
+	roots := p.table.Leads(point, radius, n)
 	return append(roots, leadsTo(p.sample(p.joining.seeds, n-len(roots)))...)
 }
 

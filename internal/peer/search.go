@@ -45,7 +45,7 @@ func verdictOn(a *wire.Answer, asked *wire.Get, outcome lookup.Outcome) verdict 
 func (p *Peer) start(s *search, plan lookup.Plan) {
 	plan.Self, plan.Patience = p.self.Key, p.link.patience()
 	if plan.Roots == nil {
-		plan.Roots = func(n int) []wire.Lead { return p.roots(plan.Target, n) }
+		plan.Roots = func(n int) []wire.Lead { return p.roots(plan.Target, p.survey.radius, n) }
 	}
 	if p.joining.joined {
 		plan.Size, plan.Radius, plan.Excess = p.survey.size, p.survey.radius, p.table.Excess(plan.Target)
@@ -81,10 +81,14 @@ var (
 func (p *Peer) seek(s *search, point keyspace.Point, r rigour) {
 	p.whenJoined(s.call, func() {
 		quorum := min(r.quorum, max(int(p.survey.size)*2/3, 1))
-		p.start(s, lookup.Plan{
+		plan := lookup.Plan{
 			Target: point, Doubt: r.doubt, Wary: p.young(), Choosy: r.choosy, Quorum: quorum, Closest: quorum * 3 / 2, Usual: quorum, Near: p.survey.radius,
-			Resigned: s.stuck > 1, Holds: len(p.keeper.At(point)) > 0,
-		})
+			Resigned: s.stuck > 1, Holds: len(p.keeper.At(point)) > 0, Cornered: s.stuck > 0 && !p.hasLadder(),
+		}
+		if plan.Cornered {
+			plan.Roots = func(n int) []wire.Lead { return p.roots(point, 0, n) }
+		}
+		p.start(s, plan)
 	})
 }
 

@@ -102,9 +102,9 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 		// A stretch of the table that is built only through itself can drift to the
 		// Sybils for good. So one path starts there, and all others far from it.
 		plan.Roots = func(n int) []wire.Lead {
-			roots := slices.Concat(seeds, p.roots(point, 1))
+			roots := slices.Concat(seeds, p.roots(point, p.survey.radius, 1))
 			for range min(n, 12) {
-				roots = append(roots, p.roots(keyspace.Point(p.rand.Uint64()), 1)...)
+				roots = append(roots, p.roots(keyspace.Point(p.rand.Uint64()), p.survey.radius, 1)...)
 			}
 			return roots
 		}
