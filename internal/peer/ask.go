@@ -58,7 +58,7 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 	// slow line would. Otherwise walks would hedge, and lengthen the queue.
 	r := &request{errand: e, id: p.rand.Uint64() &^ copies, to: to, body: body, asked: p.now, done: done}
 	switch {
-	case len(p.pacing.requests) == maxHeldBack || e.purpose == wire.ForTable && !p.pacing.mayAsk(p.now):
+	case len(p.pacing.requests) == maxHeldBack || e.purpose == wire.ForTable && !p.pacing.mayAsk(p.now, maxUnanswered):
 		// Silence would pass for evidence that the peer cannot be reached.
 		p.after(0, func() { done(busy(wire.Header{Sender: to.Key}, to)) })
 	case p.mustWait(limit.Requests):
@@ -107,7 +107,7 @@ func (p *Peer) repeat(r *request, n uint64) {
 }
 
 func (p *Peer) mayRepeat(r *request) bool {
-	return !p.mustWait(limit.Requests) && !p.lateness.isSlow() && (r.errand.purpose != wire.ForTable || !p.strained() && p.pacing.mayAsk(p.now))
+	return !p.mustWait(limit.Requests) && !p.lateness.isSlow() && (r.errand.purpose != wire.ForTable || p.pacing.mayAsk(p.now, strainedAt/2))
 }
 
 // transmit sends the nth copy of r, and reports whether it could be sealed.

@@ -13,7 +13,7 @@ const maxHeldBack = 256
 
 // Silence makes a peer ask more, so an overload would feed itself. Requests for the
 // table that go unanswered are therefore unansweredGap apart, after the first
-// maxUnanswered. New upkeep waits from strainedAt on.
+// maxUnanswered. New upkeep waits from strainedAt on, and repeats end at half of that.
 const unansweredGap, strainedAt, maxUnanswered = 250 * time.Millisecond, 96, 256
 
 // pacing holds the peer's own work back, for the sake of the upload cap and of the network.
@@ -32,9 +32,9 @@ func (p *Peer) strained() bool {
 	return p.mustWait(limit.NewWork) || p.pacing.unanswered.Owed(p.now) > strainedAt*unansweredGap
 }
 
-// mayAsk books a request for the table's sake, unless too many have gone unanswered.
-func (g *pacing) mayAsk(now time.Time) bool {
-	if g.unanswered.Owed(now) >= maxUnanswered*unansweredGap {
+// mayAsk books a request for the table's sake, unless so many have gone unanswered.
+func (g *pacing) mayAsk(now time.Time, most time.Duration) bool {
+	if g.unanswered.Owed(now) >= most*unansweredGap {
 		return false
 	}
 	g.unanswered.Spend(now, unansweredGap)
