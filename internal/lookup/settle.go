@@ -29,7 +29,7 @@ func (w *Walk) advance() {
 		if !wary {
 			w.end(Crowded)
 		}
-	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= p.Doubt && !wary:
+	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= p.Doubt && !wary && !(p.Resigned && w.isHot(home)):
 		w.end(Settled)
 	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot > len(w.paths)/2 && w.cached > len(w.paths)/2):
 		w.end(Hot)

@@ -29,6 +29,7 @@ func (w *Walk) note(c *Candidate) {
 	}
 	p := &w.paths[c.Path]
 	set(&p.answered, &w.answered)
+	p.hot, p.witnessed = p.hot || c.Hot, p.witnessed || c.Home || c.Cached
 	if c.Cached || c.Hot {
 		// Nearly every path meets some liar in the home, where nobody caches.
 		if !w.inHome(c) {
@@ -127,10 +128,19 @@ func (w *Walk) Alarmed() bool {
 func (w *Walk) FromCaches() bool { return w.cached >= w.convincing() && 2*w.cached >= w.answered }
 
 // isHot reports whether waiting for the caches is the way to an answer.
-// It is not while half a quorum of holders do answer, or once it has not helped twice:
-// then liars are crying it.
+// It is not while half a quorum of holders do answer: then liars are crying it.
+// Once waiting has not helped twice, it takes more paths than liars have.
 func (w *Walk) isHot(home count) bool {
-	if w.plan.Resigned || 2*home.holders >= w.plan.Quorum && !w.FromCaches() {
+	switch {
+	case w.plan.Resigned:
+		turnedAway := 0
+		for _, p := range w.paths {
+			if p.hot && !p.witnessed {
+				turnedAway++
+			}
+		}
+		return turnedAway >= convincing && 5*turnedAway >= 3*w.answered
+	case 2*home.holders >= w.plan.Quorum && !w.FromCaches():
 		return false
 	}
 	return w.awaitsCaches() || w.hot >= w.convincing() && 2*w.hot >= home.answered

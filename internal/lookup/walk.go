@@ -146,6 +146,8 @@ type path struct {
 	// answered says that its first peer has, and cached that one had a cache or
 	// was filling it.
 	answered, cached bool
+	// hot says that one said so, and witnessed that one spoke for the target.
+	hot, witnessed bool
 	// arrived says that it has had leads into the home. The first of those were
 	// nearly all cramped, or even packed.
 	arrived, cramped, packed bool
