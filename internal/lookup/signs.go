@@ -147,7 +147,9 @@ func (w *Walk) isHot(home count) bool {
 }
 
 // awaitsCaches reports whether enough are still being filled to matter.
-func (w *Walk) awaitsCaches() bool { return w.hot >= suspicious && w.FromCaches() }
+func (w *Walk) awaitsCaches() bool {
+	return w.hot >= suspicious && 5*w.hot >= 2*w.cached && w.FromCaches()
+}
 
 func (w *Walk) convincing() int { return min(convincing, max(w.plan.Quorum, suspicious)) }
 
