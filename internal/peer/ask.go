@@ -107,7 +107,7 @@ func (p *Peer) repeat(r *request, n uint64) {
 }
 
 func (p *Peer) mayRepeat(r *request) bool {
-	return !p.mustWait(limit.Requests) && !p.lateness.isSlow() && (r.errand.purpose != wire.ForTable || p.pacing.mayAsk(p.now, strainedAt/2))
+	return !p.mustWait(limit.Requests) && !p.lateness.isSlow() && (r.errand.purpose != wire.ForTable || p.pacing.mayAsk(p.now, exploreUntil/2))
 }
 
 // transmit sends the nth copy of r, and reports whether it could be sealed.

@@ -13,8 +13,8 @@ const maxHeldBack = 256
 
 // Silence makes a peer ask more, so an overload would feed itself. Requests for the
 // table that go unanswered are therefore unansweredGap apart, after the first
-// maxUnanswered. New upkeep waits from strainedAt on, and repeats end at half of that.
-const unansweredGap, strainedAt, maxUnanswered = 250 * time.Millisecond, 96, 256
+// maxUnanswered. Walks leave those past exploreUntil to pings, and repeats those past half of that.
+const unansweredGap, exploreUntil, maxUnanswered = 250 * time.Millisecond, 96, 256
 
 // pacing holds the peer's own work back, for the sake of the upload cap and of the network.
 type pacing struct {
@@ -26,10 +26,12 @@ type pacing struct {
 	unanswered limit.Debt
 }
 
-// strained reports whether the upload cap leaves no room for upkeep, or so little
-// of it is answered that more would only add to an overload.
-func (p *Peer) strained() bool {
-	return p.mustWait(limit.NewWork) || p.pacing.unanswered.Owed(p.now) > strainedAt*unansweredGap
+// strained reports whether the upload cap leaves no room for upkeep.
+func (p *Peer) strained() bool { return p.mustWait(limit.NewWork) }
+
+// mayExplore reports whether a walk for the table's sake may begin.
+func (p *Peer) mayExplore() bool {
+	return !p.strained() && p.pacing.unanswered.Owed(p.now) <= exploreUntil*unansweredGap
 }
 
 // mayAsk books a request for the table's sake, unless so many have gone unanswered.
@@ -45,7 +47,7 @@ func (g *pacing) mayAsk(now time.Time, most time.Duration) bool {
 func (g *pacing) answered(now time.Time) { g.unanswered.Spend(now, -2*unansweredGap) }
 
 // hasRoom reports whether a call may begin a walk.
-func (p *Peer) hasRoom() bool { return !p.mustWait(limit.NewWork) && !p.lateness.isSlow() }
+func (p *Peer) hasRoom() bool { return !p.strained() && !p.lateness.isSlow() }
 
 func (p *Peer) mustWait(r limit.Rank) bool {
 	return len(p.pacing.requests) > 0 || p.pacing.uplink.Wait(p.now, r) > 0
@@ -90,9 +92,12 @@ func (p *Peer) release() {
 			return
 		case len(g.requests) > 0:
 			shift(&g.requests)()
-		case p.lateness.isSlow():
-			p.timers.set(&g.timer, p.now.Add(time.Second))
-			p.lookAround() // Only timely replies can show that it is over.
+		case p.lateness.isSlow() && slices.ContainsFunc(g.calls, func(w waitingCall) bool { return !w.call.over }):
+			// Only timely replies can show that it is over.
+			p.timers.set(&g.timer, p.now.Add(unansweredGap))
+			for _, c := range p.sample(slices.Collect(p.table.All()), 1) {
+				p.ping(c, ignore)
+			}
 			return
 		default:
 			if next := shift(&g.calls); !next.call.over {

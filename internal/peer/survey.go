@@ -59,10 +59,10 @@ func (p *Peer) checkTable() {
 		p.searchCells()
 	}
 	// A small network has no cells to search, and changes all the same.
-	if p.table.Neighbourhood() < 2 && p.rand.IntN(6) == 0 {
+	if p.table.Neighbourhood() < 2 && p.rand.IntN(6) == 0 && p.mayExplore() {
 		p.surveyPoint(keyspace.Point(p.rand.Uint64()), func(bool) {})
 	}
-	if p.rand.IntN(90) == 0 {
+	if p.rand.IntN(90) == 0 && p.mayExplore() {
 		p.findNeighbours(nil, func() {})
 	}
 	p.checkSize()
@@ -70,7 +70,7 @@ func (p *Peer) checkTable() {
 
 // searchCells searches one cell that is due, and comes back for the next.
 func (p *Peer) searchCells() {
-	if p.strained() || p.survey.hurry == 0 && p.survey.searches >= maxSearches {
+	if !p.mayExplore() || p.survey.hurry == 0 && p.survey.searches >= maxSearches {
 		p.timers.set(&p.survey.timer, p.now.Add(searchGap/4))
 		return
 	}
@@ -178,7 +178,7 @@ func (p *Peer) checkSize() {
 	switch ratio := float64(p.table.Neighbours()+1) / expected; {
 	case ratio < surprise && 1/ratio < surprise:
 		s.backoff = 0
-	case p.now.After(s.again) && !p.offline() && !p.strained():
+	case p.now.After(s.again) && !p.offline() && p.mayExplore():
 		s.backoff = min(max(4*s.backoff, 2*time.Second), time.Hour)
 		s.again = p.now.Add(s.backoff)
 		before := s.size
