@@ -24,7 +24,7 @@ const (
 	// whoever names them. They know the home well, and cache its hot keys.
 	Ring = 4
 	// maxPath and maxAsked bound the requests of one path, and of a walk.
-	maxPath, maxAsked = 8, 16384
+	maxPath, maxAsked = 8, 256
 	// maxFailed is how many of a peer's leads may fail before no more are followed.
 	// Each takes a wait, and a liar has any number.
 	maxFailed = 2

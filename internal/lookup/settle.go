@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -28,11 +29,12 @@ func (w *Walk) advance() {
 		if !wary {
 			w.end(Crowded)
 		}
-	case p.Quorum > 0 && w.FromCaches() && home.isQuorum(p.Quorum) && doubt <= p.Doubt && !wary:
+	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= p.Doubt && !wary && !(p.Resigned && w.isHot(home)):
 		w.end(Settled)
 	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot > len(w.paths)/2 && w.cached > len(w.paths)/2):
 		w.end(Hot)
 	case w.isHot(home):
+	case p.Quorum > 0 && doubt <= math.Sqrt(p.Doubt) && !w.FromCaches() && w.gather(home):
 	case doubt > p.Doubt && hope < doubt || wary:
 	case !w.insists && home.holders > 0:
 		// Few hold the key, which is how it looks when only liars have been heard.
@@ -160,7 +162,7 @@ func (c *Candidate) promise() int { return min(c.named, 2) + c.favoured }
 func (w *Walk) sweep() bool {
 	wait := LongWait(w.plan.Patience)
 	if w.sweepEnd.IsZero() {
-		w.sweepEnd = w.now.Add(4 * wait)
+		w.sweepEnd = w.now.Add(2 * wait)
 	}
 	if !w.now.Before(w.sweepEnd) {
 		return true
@@ -182,7 +184,7 @@ func (w *Walk) sweep() bool {
 		if c.Outcome.Answered() || w.awaited(c, w.plan.Patience) || c.Outcome == Unasked {
 			together++
 		}
-		if c.Outcome == Unasked && together > wire.Packed && w.plan.Quorum == 0 {
+		if c.Outcome == Unasked && (together > wire.Packed || c.Crowd >= wire.Packed && w.plan.Quorum > 0) {
 			continue
 		}
 		if c.Outcome == Unasked && len(w.asked) < maxAsked {

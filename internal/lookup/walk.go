@@ -288,7 +288,9 @@ func (w *Walk) refer(by *Candidate, leads []wire.Lead) {
 		if c.Namers[1], c.named = by, c.named+1; c.named == 1 {
 			c.Namers[0] = by
 		}
-		l.Crowd = wire.Usual
+		if w.plan.Cornered {
+			l.Crowd = min(l.Crowd, wire.Packed-1)
+		}
 		c.Crowd = max(c.Crowd, l.Crowd)
 		if by.holder {
 			c.favoured++

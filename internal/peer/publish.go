@@ -294,7 +294,7 @@ func (p *Peer) knowsPackAt(point keyspace.Point) bool {
 }
 
 // hasLadder reports whether the network is large enough for other homes to be elsewhere.
-func (p *Peer) hasLadder() bool { return false }
+func (p *Peer) hasLadder() bool { return p.survey.size > 4*homeSize }
 
 // mayHaveHealed reports whether a partition may have ended so lately that the
 // walk saw only one side of it, and so not the closest peers.

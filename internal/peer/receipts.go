@@ -20,7 +20,7 @@ const (
 	maxPassed = 5
 	// maxHolders bounds the peers that a record is offered to at once, and maxNamed
 	// those that an offer keeps track of. Liars make up most of so many.
-	maxHolders, maxNamed = 16384, 16384
+	maxHolders, maxNamed = 64, 256
 	// maxOffers is how often a silent peer is offered a record, at the most.
 	maxOffers = 8
 )
@@ -173,7 +173,7 @@ func (p *Peer) holdersAt(at location) (holders []holder) {
 			break
 		}
 		// A pack must not take up the places of the honest peers around it.
-		if packs.add(h.Position, 1) == 0 && len(holders) == maxNamed {
+		if packs.add(h.Position, 1) == 0 && len(holders) >= 2*keyspace.K {
 			continue
 		}
 		_, h.known = p.table.Has(h.ID)

@@ -83,7 +83,7 @@ func (p *Peer) seek(s *search, point keyspace.Point, r rigour) {
 		quorum := min(r.quorum, max(int(p.survey.size)*2/3, 1))
 		plan := lookup.Plan{
 			Target: point, Doubt: r.doubt, Wary: p.young(), Choosy: r.choosy, Quorum: quorum, Closest: quorum * 3 / 2, Usual: quorum, Near: p.survey.radius,
-			Resigned: s.stuck > 1, Holds: len(p.keeper.At(point)) > 0, Cornered: false,
+			Resigned: s.stuck > 1, Holds: len(p.keeper.At(point)) > 0, Cornered: s.stuck > 0 && !p.hasLadder(),
 		}
 		if plan.Cornered {
 			plan.Roots = func(n int) []wire.Lead { return p.roots(point, 0, n) }
@@ -94,7 +94,7 @@ func (p *Peer) seek(s *search, point keyspace.Point, r rigour) {
 
 // want returns how many leads to ask for.
 func (s *search) want() int {
-	if s.walk != nil {
+	if s.walk != nil && s.walk.Thorough() {
 		return keyspace.K
 	}
 	return 8

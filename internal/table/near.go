@@ -38,7 +38,7 @@ func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, onl
 			break
 		}
 		// A pack of neighbours is named no more often than one peer in its place.
-		if t.isPacked(s) && false {
+		if radius > 0 && t.isPacked(s) && t.rand.IntN(wire.Packed*3/2) > 0 {
 			continue
 		}
 		if near = append(near, s); within {
