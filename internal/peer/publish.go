@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/ladder"
 	"github.com/lanternway/lanternway/internal/lookup"
+	"github.com/lanternway/lanternway/internal/offer"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -228,32 +229,33 @@ const climbGap = 100 * time.Millisecond
 // save gets pub's record signed for at its key's home, and up the ladder too if
 // that is crowded.
 func (p *Peer) save(pub *publishing, at location) {
-	p.offer(pub, at, func(o *offer) {
+	p.offer(pub, at, func(o offer.Outcome) {
 		var finish func()
 		finish = func() {
 			switch wait := at.began.Add(showsLate).Sub(p.now); {
 			case pub.call.over:
-			case o.failure != nil:
-				p.retry(pub, o.failure)
-			case o.deserted && wait > 0:
+			case o.Err != nil:
+				p.retry(pub, o.Err)
+			case o.Deserted && wait > 0:
 				p.after(wait, finish)
 			case p.unsure() != nil:
 				p.retry(pub, p.unsure())
 			case p.mayHaveHealed(pub, at):
 				p.after(pub.began.Add(healing).Sub(p.now), func() { p.locate(pub) })
 			default:
-				p.acknowledge(pub, o.receipts)
+				p.acknowledge(pub, o.Receipts)
 			}
 		}
-		crowded := (at.Cramped() || o.huddled) && p.hasLadder()
-		pub.call.attacked = crowded || o.packed || p.knowsPackAt(at.point)
-		if !crowded || pub.lifted == pub.record || errors.Is(o.failure, errLostCount) {
+		crowded := (at.Cramped() || o.Huddled) && p.hasLadder()
+		pub.call.attacked = crowded || o.Packed || p.knowsPackAt(at.point)
+		if !crowded || pub.lifted == pub.record || errors.Is(o.Err, errLostCount) {
 			finish()
 			return
 		}
 		// Even without the receipts, since readers will look there.
 		p.climb(pub, func(err error) {
-			if o.failure = cmp.Or(err, o.failure); err == nil {
+			o.Err = cmp.Or(err, o.Err)
+			if err == nil {
 				pub.lifted = pub.record
 			}
 			finish()
@@ -337,6 +339,6 @@ func (p *Peer) saveAt(pub *publishing, home record.Home, done func(clean bool)) 
 			done(false)
 			return
 		}
-		p.offer(pub, at, func(o *offer) { done(o.failure == nil && !o.huddled && !at.Cramped()) })
+		p.offer(pub, at, func(o offer.Outcome) { done(o.Err == nil && !o.Huddled && !at.Cramped()) })
 	})
 }
