@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/heat"
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
@@ -95,12 +96,12 @@ func TestOneHostCannotTakeEveryCache(t *testing.T) {
 	w := newWorld(t, 10)
 	target, s := w.nodes[1], w.stranger()
 	target.survey.radius, target.repairing.radius = 1, 1 // Every key's home is then far away.
-	for i := range 2 * hotKeys {
+	for i := range 2 * heat.MaxKeys {
 		s.contact.Position = ^content(i).Point(w.rules.ID(), 0)
 		s.post(0, target, &wire.Get{Key: content(i), Limit: 1, Hot: true})
 	}
 	w.run(oneWay)
-	if caches := len(slices.DeleteFunc(slices.Clone(target.heat[:]), func(w warmth) bool { return w.cache == nil })); caches != 1 {
+	if caches := target.heat.Caches(); caches != 1 {
 		t.Errorf("one source had %d keys looked up", caches)
 	}
 }

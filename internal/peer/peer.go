@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/heat"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -95,7 +96,7 @@ type Peer struct {
 	keeper    *keeper.Keeper
 	repairing repairing
 	tending   tending
-	heat      heat
+	heat      heat.Watch
 	readings  map[record.Key][]*reading
 	owned     owned
 	backlog   backlog

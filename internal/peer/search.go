@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/heat"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -37,8 +38,12 @@ type verdict struct {
 // verdictOn returns the verdict on an answer that had the given outcome.
 func verdictOn(a *wire.Answer, asked *wire.Get, outcome lookup.Outcome) verdict {
 	// Only a reader takes the word of a cache.
-	cached := a.Cached && !a.Home && asked.Limit > 0 && a.Age <= int(maxAge/time.Second)
-	return verdict{outcome, lookup.Report{Home: a.Home && !a.Hot, Crowded: a.Crowded, Cached: cached, Age: a.Age, Hot: a.Hot && asked.Limit > 0}, a.Leads[:min(len(a.Leads), asked.Want)]}
+	reader, fresh := asked.Limit > 0, a.Age <= int(heat.MaxAge/time.Second)
+	report := lookup.Report{
+		Home: a.Home && !a.Hot, Crowded: a.Crowded, Age: a.Age,
+		Cached: reader && a.Cached && !a.Home && fresh, Hot: reader && a.Hot,
+	}
+	return verdict{outcome, report, a.Leads[:min(len(a.Leads), asked.Want)]}
 }
 
 // start begins a walk, and fills in what every plan has in common.

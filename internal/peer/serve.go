@@ -127,7 +127,7 @@ func (p *Peer) serveFind(q inquiry, m *wire.Find) *wire.Found {
 func (p *Peer) serveGet(q inquiry, get *wire.Get) {
 	point := get.Key.Point(p.network, get.Home)
 	home, serving := p.ball().Has(point), p.Role() == Serving
-	if serving && !home && get.Home == 0 && p.serveHot(q, get, point) {
+	if serving && !home && get.Home == 0 && p.serveHot(q, p.hotRequest(q, get, point)) {
 		return
 	}
 	leads := p.leadsFor(q, point, p.survey.radius, get.Want)
@@ -139,8 +139,9 @@ func (p *Peer) serveGet(q inquiry, get *wire.Get) {
 	answer := p.keeper.Answer(p.now, get, point, leads, q.room)
 	answer.Home = answer.Home && home
 	answer.Crowded = home && p.now.Before(p.tending.waryUntil)
-	if answer.Abridge(get); home && get.Home == 0 {
-		answer = p.ration(q, get, point, answer)
+	answer.Abridge(get)
+	if home && get.Home == 0 {
+		answer = p.heat.Ration(p.now, p.hotRequest(q, get, point), answer)
 	}
 	q.reply(answer)
 }

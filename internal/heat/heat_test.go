@@ -1,0 +1,63 @@
+package heat
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func request(asker int, tier Tier) Request {
+	return Request{Get: &wire.Get{Limit: 1}, Point: 1, Asker: record.Tag(asker), Tier: tier, Further: true}
+}
+
+func TestACrowdMakesAKeyHotAndOneWhoPollsDoesNot(t *testing.T) {
+	for askers, hot := range map[int]bool{1: false, 2: true} {
+		var (
+			w   Watch
+			due bool
+		)
+		for i := range int(hotBy/coolDown) + 1 {
+			_, due = w.Note(epoch, request(1+i%askers, Distant))
+		}
+		if due != hot {
+			t.Errorf("with %d askers, hot is %t", askers, due)
+		}
+	}
+}
+
+func TestACacheWaitsItsTurnOnceAndIsFilledOnceInAWhile(t *testing.T) {
+	var w Watch
+	r := request(1, Distant)
+	r.Hot = true
+	c, _ := w.Note(epoch, r)
+	if wait := c.Begin(epoch, time.Second, Refresh); wait != time.Second {
+		t.Errorf("the first filling waits %v", wait)
+	}
+	c.Add(epoch, Page{Point: r.Point, AsOf: epoch})
+	if _, due := w.Note(epoch.Add(Refresh), r); due {
+		t.Error("it is due too soon")
+	}
+	later := epoch.Add(2 * Refresh)
+	if _, due := w.Note(later, r); !due || c.Begin(later, time.Second, Refresh) != 0 {
+		t.Error("the second filling does not begin at once")
+	}
+}
+
+func TestTheDistantAreRationedFirst(t *testing.T) {
+	served := map[Tier]int{}
+	for _, tier := range []Tier{Distant, Outer, Inner} {
+		var w Watch
+		for range 1000 {
+			if !w.Ration(epoch, request(1, tier), &wire.Answer{Others: make([]record.Version, 20)}).Hot {
+				served[tier]++
+			}
+		}
+	}
+	if served[Distant] >= served[Outer] || served[Outer] >= served[Inner] || served[Inner] == 1000 {
+		t.Errorf("served, by tier: %v", served)
+	}
+}
