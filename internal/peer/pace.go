@@ -35,8 +35,8 @@ func (p *Peer) mayExplore() bool {
 }
 
 // mayAsk books a request for the table's sake, unless so many have gone unanswered.
-func (g *pacing) mayAsk(now time.Time, most time.Duration) bool {
-	if g.unanswered.Owed(now) >= most*unansweredGap {
+func (g *pacing) mayAsk(now time.Time, most int) bool {
+	if g.unanswered.Owed(now) >= time.Duration(most)*unansweredGap {
 		return false
 	}
 	g.unanswered.Spend(now, unansweredGap)
