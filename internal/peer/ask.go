@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -21,7 +22,7 @@ const repeats, copies = 2, 3
 type requests map[uint64]*request
 
 type request struct {
-	timeout timer
+	timeout timer.Timer
 	errand  *errand
 	id      uint64
 	to      wire.Contact
@@ -77,7 +78,7 @@ func (p *Peer) post(r *request) {
 		p.after(0, func() { r.done(nil) })
 		return
 	}
-	r.timeout.fire = func() {
+	r.timeout.Fire = func() {
 		delete(p.requests, r.id)
 		// The reply to a Fetch is late whenever the third peer is silent.
 		_, relayed := r.body.(*wire.Fetch)
@@ -91,7 +92,7 @@ func (p *Peer) post(r *request) {
 		p.requests = requests{}
 	}
 	p.requests[r.id] = r
-	p.timers.set(&r.timeout, p.now.Add(replyWait))
+	p.timers.Set(&r.timeout, p.now.Add(replyWait))
 	if p.now.Before(p.link.repeatUntil) && !r.errand.once {
 		p.repeat(r, 1)
 	}
@@ -165,7 +166,7 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 		}
 	}
 	delete(p.requests, r.id)
-	p.timers.stop(&r.timeout)
+	p.timers.Stop(&r.timeout)
 	if _, known := p.table.Has(r.to.ID); known || !timely {
 		p.lateness.count(!timely)
 		p.lateness.forget(p.now, r)

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -41,7 +42,7 @@ var window = [...]int{ownAddress: 33, lapsing: 32, absent: 24}
 type backlog struct {
 	queue   queue
 	running int
-	timer   timer
+	timer   timer.Timer
 	// pace is run up by each publish, and by the requests sent since the last. The
 	// peer's counters will not do for those, since they take a stranger's word for
 	// the purpose of a reply.
@@ -73,7 +74,7 @@ func (p *Peer) enqueue(o *own) {
 	}
 	heap.Push(&p.backlog.queue, o)
 	p.recount(o)
-	p.timers.set(&p.backlog.timer, p.now)
+	p.timers.Set(&p.backlog.timer, p.now)
 }
 
 func (p *Peer) dequeue(o *own) {
@@ -89,7 +90,7 @@ func (p *Peer) publishNext() {
 	for len(b.queue) > 0 && b.running < window[b.queue[0].turn.urgency] {
 		o := b.queue[0]
 		if wait := b.pace.Owed(p.now) - backlogBurst; wait > 0 && o.turn.urgency != ownAddress {
-			p.timers.set(&b.timer, p.now.Add(wait))
+			p.timers.Set(&b.timer, p.now.Add(wait))
 			return
 		}
 		// What was sent before a pause has been paid for by the pause.
@@ -106,7 +107,7 @@ func (p *Peer) publishNext() {
 	}
 	// An idle peer keeps neither the queue's memory nor a walk that is too old.
 	if b.queue = nil; b.trail != nil && p.now.Sub(b.trail.began) < reuse {
-		p.timers.set(&b.timer, b.trail.began.Add(reuse))
+		p.timers.Set(&b.timer, b.trail.began.Add(reuse))
 	} else {
 		b.trail = nil
 	}
@@ -117,9 +118,9 @@ func (p *Peer) begin(o *own) {
 	b.running++
 	c := p.newCall(wire.ForRenewal, PublishTime, func(Result) {
 		b.running--
-		p.timers.set(&b.timer, p.now)
+		p.timers.Set(&b.timer, p.now)
 	})
-	if p.dequeue(o); o.saved && o.timer.running() && o.timer.at.After(p.now) {
+	if p.dequeue(o); o.saved && o.timer.Running() && o.timer.At().After(p.now) {
 		p.locate(&publishing{call: c, own: o, intent: o.Intent, began: p.now, record: o.record})
 	} else {
 		p.publish(c, o, o.Intent)

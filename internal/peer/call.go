@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -59,7 +60,7 @@ type calls struct {
 type call struct {
 	errand
 	id             Call
-	deadline       timer
+	deadline       timer.Timer
 	over, attacked bool
 	// finish hands the call's last result to whoever wanted it.
 	finish func(Result)
@@ -102,8 +103,8 @@ func (p *Peer) open(purpose wire.Purpose, limit time.Duration) *call {
 func (p *Peer) newCall(purpose wire.Purpose, limit time.Duration, finish func(Result)) *call {
 	c := &call{errand: errand{purpose: purpose}, finish: finish}
 	c.expired = func() Result { return Result{Err: ErrTimedOut} }
-	c.deadline.fire = func() { p.end(c, c.expired()) }
-	p.timers.set(&c.deadline, p.now.Add(limit))
+	c.deadline.Fire = func() { p.end(c, c.expired()) }
+	p.timers.Set(&c.deadline, p.now.Add(limit))
 	return c
 }
 
@@ -112,7 +113,7 @@ func (p *Peer) end(c *call, r Result) {
 		return
 	}
 	c.over = true
-	p.timers.stop(&c.deadline)
+	p.timers.Stop(&c.deadline)
 	r.Call, r.Cost, r.Attacked = c.id, c.cost, c.attacked
 	if c.finish(r); c.ended != nil {
 		c.ended(r)

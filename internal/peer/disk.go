@@ -69,5 +69,5 @@ func (p *Peer) releaseWaiters() {
 	for _, w := range waiters {
 		p.whenSynced(w.upTo, w.then)
 	}
-	p.timers.run(p.now)
+	p.timers.Run(p.now)
 }

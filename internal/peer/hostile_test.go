@@ -19,7 +19,7 @@ func TestAFloodIsShedAndOthersAreStillServed(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 10)
 			target, visitor, source := w.nodes[1], w.stranger(), w.stranger().contact.Addr
-			before, timers := target.Counters(), len(target.timers)
+			before, timers := target.Counters(), target.timers.Len()
 			var flooder *stranger
 			for i := range 3000 {
 				if i < identities {
@@ -34,8 +34,8 @@ func TestAFloodIsShedAndOthersAreStillServed(t *testing.T) {
 			}
 			after := target.Counters()
 			checks := after.SignatureChecks - before.SignatureChecks + after.PuzzleChecks - before.PuzzleChecks
-			if shed := dropped(target, "over_limit"); shed < 1500 || checks > 1500 || len(target.timers) > timers+20 {
-				t.Errorf("it shed %d requests, made %d checks, and went from %d timers to %d", shed, checks, timers, len(target.timers))
+			if shed := dropped(target, "over_limit"); shed < 1500 || checks > 1500 || target.timers.Len() > timers+20 {
+				t.Errorf("it shed %d requests, made %d checks, and went from %d timers to %d", shed, checks, timers, target.timers.Len())
 			}
 		})
 	}

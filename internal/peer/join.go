@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/table"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -31,7 +32,7 @@ type joining struct {
 	met    limit.Debt
 	// seeds are where searches start while the table is young.
 	seeds    []wire.Contact
-	timer    timer
+	timer    timer.Timer
 	interval time.Duration
 	// surveying is set while the first surveys are out, and joined after them.
 	surveying, joined bool
@@ -56,7 +57,7 @@ func (p *Peer) join() {
 		return
 	}
 	j.interval = min(max(2*j.interval, minRetry), maxRetry)
-	p.timers.set(&j.timer, p.now.Add(p.jitter(j.interval)))
+	p.timers.Set(&j.timer, p.now.Add(p.jitter(j.interval)))
 	known := slices.Concat(p.sample(j.bootstrap, greeted), p.sample(j.remembered, greeted), p.sample(j.seeds, greeted))
 	known = slices.DeleteFunc(known, func(c wire.Contact) bool { return c.Key == p.self.Key })
 	if j.alone = len(known) == 0 || j.interval >= 8*minRetry; j.interval == 8*minRetry && len(known) > 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -32,7 +33,7 @@ type link struct {
 func (p *Peer) setClock(now time.Time) {
 	// The monotonic clock stands still while a laptop sleeps.
 	slept := (now.Round(0).Sub(p.now.Round(0)) - now.Sub(p.now)).Abs()
-	away := max(now.Sub(p.timers.next()), slept)
+	away := max(now.Sub(p.timers.Next()), slept)
 	if p.now = now; away > pausedAfter {
 		p.link.heard = now
 		p.comeBack(away)
@@ -42,9 +43,9 @@ func (p *Peer) setClock(now time.Time) {
 // pulse keeps a timer running that is never far off, since a pause shows only in
 // a timer that is late. So none longer than twice pausedAfter goes unnoticed.
 func (p *Peer) pulse() {
-	t := new(timer)
-	t.fire = func() { p.timers.set(t, p.now.Add(pausedAfter)) }
-	t.fire()
+	t := new(timer.Timer)
+	t.Fire = func() { p.timers.Set(t, p.now.Add(pausedAfter)) }
+	t.Fire()
 }
 
 // comeBack runs after an absence, in which the peer may have missed anything.

@@ -37,7 +37,7 @@ func (p *Peer) Lookup(now time.Time, q Query) Call {
 	if !c.over {
 		p.attend(&asker{c, q})
 	}
-	p.timers.run(now)
+	p.timers.Run(now)
 	return c.id
 }
 
@@ -56,7 +56,7 @@ func (p *Peer) attend(a *asker) {
 	page := lookup.Query{Key: a.query.Key, Limit: a.query.Limit, From: a.query.From}
 	readings := p.readings[page.Key]
 	i := slices.IndexFunc(readings, func(r *reading) bool {
-		return r.query == page && !r.walked && r.call.deadline.at.Sub(p.now) > LookupTime-joinable
+		return r.query == page && !r.walked && r.call.deadline.At().Sub(p.now) > LookupTime-joinable
 	})
 	var r *reading
 	if i >= 0 {

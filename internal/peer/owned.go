@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -101,7 +102,7 @@ type own struct {
 	latest  *publishing
 	waiting []*publishing
 	err     error
-	timer   timer
+	timer   timer.Timer
 	backoff time.Duration
 	turn    turn
 	counted [states]bool
@@ -133,7 +134,7 @@ func (p *Peer) Entrust(now time.Time, intents []Intent) Call {
 		}
 		p.whenSynced(p.disk.written, func(err error) { p.end(c, Result{Err: err}) })
 	}
-	p.timers.run(now)
+	p.timers.Run(now)
 	return c.id
 }
 
@@ -221,7 +222,7 @@ func (p *Peer) ownedUnder(key record.Key) *own {
 	o, ok := p.owned.byPlace.Get(placeOf(point, key))
 	if !ok {
 		o = &own{Intent: Intent{Key: key}, point: point}
-		o.timer.fire = func() { p.fallDue(o) }
+		o.timer.Fire = func() { p.fallDue(o) }
 		p.owned.byPlace.Set(placeOf(point, key), o)
 	}
 	return o
@@ -291,7 +292,7 @@ func (p *Peer) schedule(o *own, retry time.Time) {
 	case o.saved:
 		at = p.renewalOf(o)
 	}
-	p.timers.set(&o.timer, at)
+	p.timers.Set(&o.timer, at)
 	p.dequeue(o)
 }
 
@@ -319,7 +320,7 @@ func (o *own) onTrial() bool {
 func (p *Peer) fallDue(o *own) {
 	switch {
 	case o.onTrial():
-		p.timers.set(&o.timer, p.now.Add(minRenewal))
+		p.timers.Set(&o.timer, p.now.Add(minRenewal))
 	case o.standing(p.now):
 		p.enqueue(o)
 	case !o.record.IsZero() && p.now.Before(o.record.Keep().Add(network.Skew)):
@@ -340,7 +341,7 @@ func (p *Peer) renewAddresses() {
 		switch {
 		case !o.Renew || o.Withdraw || !p.outOfDate(o):
 		case o.latest == nil:
-			p.timers.set(&o.timer, p.now)
+			p.timers.Set(&o.timer, p.now)
 		case !o.latest.record.IsZero():
 			p.standing.unannounced = true // It is signed already, so it is looked at again.
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/timer"
 )
 
 // maxHeldBack bounds the requests that wait for the upload cap. Walks begin only
@@ -22,7 +23,7 @@ type pacing struct {
 	// requests are sent in order. calls wait to begin a walk, and are bounded as calls are.
 	requests   []func()
 	calls      []waitingCall
-	timer      timer
+	timer      timer.Timer
 	unanswered limit.Debt
 }
 
@@ -57,7 +58,7 @@ func (p *Peer) mustWait(r limit.Rank) bool {
 func (p *Peer) holdBack(send func()) {
 	g := &p.pacing
 	g.requests = append(g.requests, send)
-	p.timers.set(&g.timer, p.now)
+	p.timers.Set(&g.timer, p.now)
 }
 
 // whenRoom runs then, which begins a walk, once there is room for one,
@@ -75,7 +76,7 @@ func (p *Peer) whenRoom(c *call, then func()) {
 		i--
 	}
 	g.calls = slices.Insert(g.calls, i, waitingCall{c, then})
-	p.timers.set(&g.timer, p.now)
+	p.timers.Set(&g.timer, p.now)
 }
 
 // release lets go of as much as there is room for, and comes back for the rest.
@@ -88,13 +89,13 @@ func (p *Peer) release() {
 		}
 		switch wait := g.uplink.Wait(p.now, rank); {
 		case wait > 0:
-			p.timers.set(&g.timer, p.now.Add(wait))
+			p.timers.Set(&g.timer, p.now.Add(wait))
 			return
 		case len(g.requests) > 0:
 			shift(&g.requests)()
 		case p.lateness.isSlow() && slices.ContainsFunc(g.calls, func(w waitingCall) bool { return !w.call.over }):
 			// Only timely replies can show that it is over.
-			p.timers.set(&g.timer, p.now.Add(unansweredGap))
+			p.timers.Set(&g.timer, p.now.Add(unansweredGap))
 			for _, c := range p.sample(slices.Collect(p.table.All()), 1) {
 				p.ping(c, ignore)
 			}

@@ -27,6 +27,7 @@ import (
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/table"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -72,7 +73,7 @@ type Peer struct {
 	out     *Output
 
 	now      time.Time
-	timers   timers
+	timers   timer.Heap
 	requests requests
 	disk     disk
 	calls    calls
@@ -124,10 +125,10 @@ func newPeer(now time.Time, cfg Config) *Peer {
 		keeper: keeper.New(cmp.Or(cfg.Quota, DefaultQuota)),
 	}
 	p.table = table.New(cfg.Self.Position, cfg.Rules.SubnetLimit, p.rand)
-	p.joining.bootstrap, p.joining.timer.fire = cfg.Bootstrap, p.join
-	p.pacing.uplink, p.pacing.timer.fire = limit.NewUplink(cfg.UploadCap), p.release
-	p.survey.timer.fire, p.tending.timer.fire = p.searchCells, p.tendNext
-	p.backlog.timer.fire = p.publishNext
+	p.joining.bootstrap, p.joining.timer.Fire = cfg.Bootstrap, p.join
+	p.pacing.uplink, p.pacing.timer.Fire = limit.NewUplink(cfg.UploadCap), p.release
+	p.survey.timer.Fire, p.tending.timer.Fire = p.searchCells, p.tendNext
+	p.backlog.timer.Fire = p.publishNext
 	p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
 	p.repairing.partners = recent.New[identity.Key, partner](remembered)
 	p.favours.pinged = recent.New[netip.AddrPort, limit.Debt](pingedHosts)
@@ -154,16 +155,17 @@ func (p *Peer) Receive(now time.Time, from netip.AddrPort, datagram []byte) {
 	if err != nil {
 		p.counters.Dropped[dropFor(err)]++
 	}
-	p.timers.run(now)
+	p.timers.Run(now)
 }
 
 // Deadline returns when Wake must next be called. Any other call may move it.
-func (p *Peer) Deadline() time.Time { return p.timers.next() }
+// There is always one, since upkeep never stops.
+func (p *Peer) Deadline() time.Time { return p.timers.Next() }
 
 // Wake does whatever is due. Calling it early or late is harmless.
 func (p *Peer) Wake(now time.Time) {
 	p.setClock(now)
-	p.timers.run(now)
+	p.timers.Run(now)
 }
 
 // Stop ends every call and writes what is worth having at the next start.
@@ -220,4 +222,19 @@ func (p *Peer) hasWorked(id identity.ID) bool {
 // started together do not stay in step.
 func (p *Peer) jitter(d time.Duration) time.Duration {
 	return d/2 + time.Duration(p.rand.Int64N(int64(d)+1))
+}
+
+// after runs fire once, d from now.
+func (p *Peer) after(d time.Duration, fire func()) {
+	p.timers.Set(&timer.Timer{Fire: fire}, p.now.Add(d))
+}
+
+// every runs fire for ever, about period apart.
+func (p *Peer) every(period time.Duration, fire func()) {
+	t := new(timer.Timer)
+	t.Fire = func() {
+		p.timers.Set(t, p.now.Add(p.jitter(period)))
+		fire()
+	}
+	p.timers.Set(t, p.now.Add(1+time.Duration(p.rand.Int64N(int64(period)))))
 }

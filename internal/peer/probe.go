@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/reach"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -120,13 +121,13 @@ func (p *Peer) probe(f *face) {
 	strangers := func() int {
 		return len(slices.DeleteFunc(slices.Clone(introduced), func(a netip.AddrPort) bool { return p.standing.acquaintances.Has(p.door(a)) }))
 	}
-	answered, changes, judgement := 0, f.changes, new(timer)
-	judgement.fire = func() {
+	answered, changes, judgement := 0, f.changes, new(timer.Timer)
+	judgement.Fire = func() {
 		if f.changes == changes {
 			p.judgeProbes(f, answered, strangers())
 		}
 	}
-	p.timers.set(judgement, p.now.Add(2*lookup.LongWait(p.link.patience())))
+	p.timers.Set(judgement, p.now.Add(2*lookup.LongWait(p.link.patience())))
 	for range probes {
 		c, _ := p.anyone(f.ip)
 		p.upkeep(c, &wire.Probe{}, func(reply *wire.Packet) {
@@ -137,8 +138,8 @@ func (p *Peer) probe(f *face) {
 			if answered++; len(found.Leads) > 0 {
 				introduced = append(introduced, found.Leads[0].Addr)
 			}
-			if judgement.running() && 2*(answered-strangers()) >= probes {
-				p.timers.set(judgement, p.now) // The rest cannot change it.
+			if judgement.Running() && 2*(answered-strangers()) >= probes {
+				p.timers.Set(judgement, p.now) // The rest cannot change it.
 			}
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/offer"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -42,7 +43,7 @@ func (p *Peer) Publish(now time.Time, in Intent) Call {
 		}
 		p.publish(c, o, in)
 	}
-	p.timers.run(now)
+	p.timers.Run(now)
 	return c.id
 }
 
@@ -65,7 +66,7 @@ type publishing struct {
 func (p *Peer) publish(c *call, o *own, in Intent) {
 	pub := &publishing{call: c, own: o, intent: in, began: p.now}
 	o.saved, o.latest = false, pub
-	p.timers.stop(&o.timer)
+	p.timers.Stop(&o.timer)
 	p.dequeue(o)
 	c.expired = func() Result { return notSaved(p.whyTimedOut()) }
 	c.ended = func(r Result) {
@@ -306,20 +307,20 @@ func (p *Peer) mayHaveHealed(pub *publishing, at location) bool {
 
 // climb writes pub's record up the ladder, and calls done unless the call ends first.
 func (p *Peer) climb(pub *publishing, done func(error)) {
-	w, next := ladder.NewWriter(), new(timer)
-	next.fire = func() {
+	w, next := ladder.NewWriter(), new(timer.Timer)
+	next.Fire = func() {
 		if wait := p.owned.climbed.Owed(p.now) - 4*climbGap; wait > 0 && !pub.call.over {
-			p.timers.set(next, p.now.Add(wait))
+			p.timers.Set(next, p.now.Add(wait))
 			return
 		}
 		switch home, ok := w.Next(); {
 		case pub.call.over:
 		case ok:
 			p.owned.climbed.Spend(p.now, climbGap)
-			p.timers.set(next, p.now)
+			p.timers.Set(next, p.now)
 			p.saveAt(pub, home, func(clean bool) {
 				w.Wrote(home, clean)
-				p.timers.set(next, p.now)
+				p.timers.Set(next, p.now)
 			})
 		case w.Out() > 0:
 		case pub.own.newest != pub.own.record:
@@ -330,7 +331,7 @@ func (p *Peer) climb(pub *publishing, done func(error)) {
 			done(errors.New("the key is under attack, and too few of its other homes are clean"))
 		}
 	}
-	p.timers.set(next, p.now)
+	p.timers.Set(next, p.now)
 }
 
 func (p *Peer) saveAt(pub *publishing, home record.Home, done func(clean bool)) {

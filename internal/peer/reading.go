@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/ladder"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -34,7 +35,7 @@ type reading struct {
 	// walked says that the visits are over and have told enough.
 	walked bool
 
-	timer timer
+	timer timer.Timer
 	// fetching counts the fetches that are out, which are awaited until fetchEnd.
 	fetching int
 	fetchEnd time.Time
@@ -54,9 +55,9 @@ const retryPause = 400 * time.Millisecond
 // newReading returns a reading that calls done once, unless it is never begun.
 func (p *Peer) newReading(purpose wire.Purpose, q lookup.Query, done func(*reading, error)) *reading {
 	r := &reading{query: q, rigour: answering, tally: lookup.NewTally(q, p.verify)}
-	r.timer.fire = func() { p.confirm(r) }
+	r.timer.Fire = func() { p.confirm(r) }
 	r.call = p.newCall(purpose, LookupTime, func(result Result) {
-		p.timers.stop(&r.timer)
+		p.timers.Stop(&r.timer)
 		done(r, result.Err)
 	})
 	r.call.expired = func() Result { return Result{Err: p.whyTimedOut()} }
@@ -237,7 +238,8 @@ func (p *Peer) confirm(r *reading) {
 	if deadline.IsZero() && r.fetching > 0 && p.now.Before(r.fetchEnd) {
 		deadline = r.fetchEnd
 	}
-	if p.timers.set(&r.timer, deadline); deadline.IsZero() {
+	p.timers.Set(&r.timer, deadline)
+	if deadline.IsZero() {
 		p.mend(r)
 		p.end(r.call, Result{})
 	}

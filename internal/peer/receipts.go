@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/offer"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -18,7 +19,7 @@ type offering struct {
 	home record.Home
 	// timer ends a round of requests, and out counts those of all rounds that may
 	// yet be answered.
-	timer timer
+	timer timer.Timer
 	out   int
 	// done is nil once it has been called.
 	done func(offer.Outcome)
@@ -49,8 +50,8 @@ func (p *Peer) canvass(pub *publishing, at location, done func(location)) {
 		done(at)
 		return
 	}
-	end, out := &timer{fire: func() { done(at) }}, len(askees)
-	p.timers.set(end, p.now.Add(lookup.LongWait(p.link.patience())))
+	end, out := &timer.Timer{Fire: func() { done(at) }}, len(askees)
+	p.timers.Set(end, p.now.Add(lookup.LongWait(p.link.patience())))
 	for i, c := range askees {
 		near := at.point ^ keyspace.Point(p.survey.radius/2/keyspace.Distance(len(askees))*keyspace.Distance(i))
 		p.ask(&pub.call.errand, c, &wire.Find{Point: near, Want: keyspace.K}, func(reply *wire.Packet) {
@@ -62,8 +63,8 @@ func (p *Peer) canvass(pub *publishing, at location, done func(location)) {
 				}
 			}
 			out--
-			if out == 0 && end.running() {
-				p.timers.set(end, p.now)
+			if out == 0 && end.Running() {
+				p.timers.Set(end, p.now)
 			}
 		})
 	}
@@ -72,7 +73,7 @@ func (p *Peer) canvass(pub *publishing, at location, done func(location)) {
 // offer collects receipts for pub's record. The requests stand after done has been called.
 func (p *Peer) offer(pub *publishing, at location, done func(offer.Outcome)) {
 	o := &offering{Offer: offer.New(p.homeAt(at)), publishing: pub, home: at.home, done: done}
-	o.timer.fire = func() {
+	o.timer.Fire = func() {
 		if o.EndRound() {
 			p.offerRound(o)
 		}
@@ -103,7 +104,7 @@ func (p *Peer) offerRound(o *offering) {
 	}
 	for _, h := range o.NextRound() {
 		o.out++
-		p.timers.set(&o.timer, p.now.Add(lookup.LongWait(p.link.patience())))
+		p.timers.Set(&o.timer, p.now.Add(lookup.LongWait(p.link.patience())))
 		p.ask(&o.call.errand, h.Contact, &wire.Store{Record: o.record, Home: o.home}, func(reply *wire.Packet) {
 			o.out--
 			if o.done != nil && !o.call.over {
@@ -145,10 +146,10 @@ func (p *Peer) count(o *offering) {
 		return
 	case o.own.newest != o.own.record:
 		o.Err = errLostCount
-	case !o.Settle(o.timer.running() || o.out > 0):
+	case !o.Settle(o.timer.Running() || o.out > 0):
 		return
 	}
-	p.timers.stop(&o.timer)
+	p.timers.Stop(&o.timer)
 	done := o.done
 	o.done = nil
 	done(o.Outcome)

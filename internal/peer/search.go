@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/heat"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/lookup"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -23,7 +24,7 @@ type search struct {
 	// ended is called once, when it is over.
 	ended func()
 
-	timer timer
+	timer timer.Timer
 	over  bool
 	stuck int // how many walks before this one were
 }
@@ -56,7 +57,7 @@ func (p *Peer) start(s *search, plan lookup.Plan) {
 		plan.Size, plan.Radius, plan.Excess = p.survey.size, p.survey.radius, p.table.Excess(plan.Target)
 	}
 	s.walk, s.over = lookup.NewWalk(plan), false
-	s.timer.fire = func() { p.advance(s) }
+	s.timer.Fire = func() { p.advance(s) }
 	p.advance(s)
 }
 
@@ -124,14 +125,18 @@ func (p *Peer) advance(s *search) {
 			}
 		})
 	}
-	if p.timers.set(&s.timer, walk.Deadline()); walk.State() != lookup.Walking {
-		if s.over = true; walk.State() == lookup.Stuck {
-			p.link.suspectLoss(p.now)
+	p.timers.Set(&s.timer, walk.Deadline())
+	if walk.State() == lookup.Walking {
+		if s.moved != nil {
+			s.moved()
 		}
-		s.ended()
-	} else if s.moved != nil {
-		s.moved()
+		return
 	}
+	if walk.State() == lookup.Stuck {
+		p.link.suspectLoss(p.now)
+	}
+	s.over = true
+	s.ended()
 }
 
 func (p *Peer) interpret(s *search, c *lookup.Candidate, asked wire.Request, reply *wire.Packet) verdict {

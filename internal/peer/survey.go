@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/census"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/lookup"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -42,7 +43,7 @@ type survey struct {
 	size   float64
 	radius keyspace.Distance
 
-	timer timer
+	timer timer.Timer
 	// hurry counts the hurried searches that are left, and searches those that are out.
 	hurry, searches int
 	// again is the earliest time for measuring afresh, and backoff the wait after
@@ -55,7 +56,7 @@ func (p *Peer) checkTable() {
 	for _, c := range p.table.Due(maxPings) {
 		p.ping(c, ignore)
 	}
-	if !p.survey.timer.running() {
+	if !p.survey.timer.Running() {
 		p.searchCells()
 	}
 	// A small network has no cells to search, and changes all the same.
@@ -71,7 +72,7 @@ func (p *Peer) checkTable() {
 // searchCells searches one cell that is due, and comes back for the next.
 func (p *Peer) searchCells() {
 	if !p.mayExplore() || p.survey.hurry == 0 && p.survey.searches >= maxSearches {
-		p.timers.set(&p.survey.timer, p.now.Add(searchGap/4))
+		p.timers.Set(&p.survey.timer, p.now.Add(searchGap/4))
 		return
 	}
 	point, due := p.table.NextSearch()
@@ -84,7 +85,7 @@ func (p *Peer) searchCells() {
 	} else if p.survey.size < crowdsRouter {
 		gap = searchGap / 4
 	}
-	p.timers.set(&p.survey.timer, p.now.Add(gap))
+	p.timers.Set(&p.survey.timer, p.now.Add(gap))
 	p.survey.searches++
 	p.surveyPoint(point, func(bool) { p.survey.searches-- })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/table"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -32,7 +33,7 @@ const (
 )
 
 type tending struct {
-	timer     timer
+	timer     timer.Timer
 	out       int
 	cramped   bool
 	waryUntil time.Time
@@ -55,7 +56,7 @@ func (p *Peer) checkCopies() {
 			break
 		}
 	}
-	if !t.timer.running() {
+	if !t.timer.Running() {
 		p.tendNext()
 	}
 }
@@ -83,12 +84,12 @@ func (p *Peer) tendNext() {
 	}
 	hurry := t.cramped || !t.cutOff.IsZero()
 	done := func() {
-		if t.out--; hurry && !t.timer.running() {
+		if t.out--; hurry && !t.timer.Running() {
 			p.tendNext()
 		}
 	}
 	if t.out++; hurry {
-		p.timers.set(&t.timer, p.now.Add(tendGap))
+		p.timers.Set(&t.timer, p.now.Add(tendGap))
 	}
 	switch c := copies[0]; {
 	case !wide.Has(c.Point):
