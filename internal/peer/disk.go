@@ -3,6 +3,9 @@ package peer
 import (
 	"fmt"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/marks"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 // maxWaiters bounds the receipts that may be waiting for a slow disk.
@@ -12,6 +15,7 @@ const maxWaiters = 1024
 // the peer's start.
 type disk struct {
 	written, synced int
+	marked          int // the write that made the latest mark
 	waiters         []waiter
 	failure, low    error
 }
@@ -70,4 +74,39 @@ func (p *Peer) releaseWaiters() {
 		p.whenSynced(w.upTo, w.then)
 	}
 	p.timers.Run(p.now)
+}
+
+// mark remembers the numbers of records, and calls then once that is durable.
+func (p *Peer) mark(records []record.Record, then func(error)) {
+	for _, r := range records {
+		if p.marks.Compare(r) <= 0 {
+			continue
+		}
+		if p.disk.failure != nil {
+			then(p.disk.failure)
+			return
+		}
+		kept, err := p.marks.Raise(r, p.writeMark)
+		if err != nil {
+			then(ErrBusy)
+			return
+		}
+		if kept {
+			p.after(LookupTime, p.marks.ForgetUpdate)
+		}
+		// Otherwise they would come back with an answer that may no longer be given.
+		for _, other := range p.readings[r.Key()] {
+			other.tally.Know(r)
+		}
+	}
+	if len(records) == 0 {
+		then(nil)
+		return
+	}
+	p.whenSynced(p.disk.marked, then)
+}
+
+func (p *Peer) writeMark(m marks.Mark) int {
+	p.disk.marked = p.write(markEntry(m))
+	return p.disk.marked
 }

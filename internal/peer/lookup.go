@@ -73,9 +73,7 @@ func (p *Peer) attend(a *asker) {
 	a.expired = func() Result { return r.resultFor(a, Result{Err: p.whyTimedOut()}) }
 	a.ended = func(Result) {
 		if !slices.ContainsFunc(r.askers, func(a *asker) bool { return !a.over }) {
-			if p.readings[page.Key] = slices.DeleteFunc(p.readings[page.Key], func(other *reading) bool { return other == r }); len(p.readings[page.Key]) == 0 {
-				delete(p.readings, page.Key)
-			}
+			p.dropReading(r)
 			p.end(r.call, Result{Err: ErrStopped})
 		}
 	}
@@ -83,6 +81,14 @@ func (p *Peer) attend(a *asker) {
 		p.showEarly([]*asker{a}, r.tally.Newest())
 	} else {
 		p.read(r)
+	}
+}
+
+func (p *Peer) dropReading(r *reading) {
+	key := r.query.Key
+	p.readings[key] = slices.DeleteFunc(p.readings[key], func(other *reading) bool { return other == r })
+	if len(p.readings[key]) == 0 {
+		delete(p.readings, key)
 	}
 }
 
@@ -114,7 +120,8 @@ func (p *Peer) conclude(r *reading, err error) {
 			return
 		}
 		result := Result{Err: err}
-		switch outdated := slices.ContainsFunc(page, p.marks.outdated); {
+		outdated := slices.ContainsFunc(page, func(r record.Record) bool { return p.marks.Compare(r) < 0 })
+		switch {
 		case err != nil:
 		case len(p.returnable(slices.Clone(page))) > 0 || next != 0:
 			result.Records, result.Next = p.returnable(page), next
@@ -152,7 +159,7 @@ func (p *Peer) tell(r *reading, result Result) {
 func (p *Peer) returnable(records []record.Record) []record.Record {
 	kept := records[:0]
 	for _, r := range records {
-		if r, ok := p.latest(r); ok && r.Live(p.now) {
+		if r, ok := p.marks.Latest(r, p.disk.synced); ok && r.Live(p.now) {
 			kept = append(kept, r)
 		}
 	}
@@ -162,7 +169,8 @@ func (p *Peer) returnable(records []record.Record) []record.Record {
 // resultFor completes a's result. The first asker to get one bears the cost.
 func (r *reading) resultFor(a *asker, result Result) Result {
 	a.cost, r.call.cost = a.cost.plus(r.call.cost), Traffic{}
-	if a.attacked = r.attacked; a.query.Explain {
+	a.attacked = r.attacked
+	if a.query.Explain {
 		result.Steps = r.steps()
 	}
 	return result

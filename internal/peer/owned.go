@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/marks"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
@@ -58,7 +59,7 @@ const (
 	// else is to wait for more than a few milliseconds.
 	Stride = 256
 	// maxOwned leaves half of the marks for lookups.
-	maxOwned = maxMarks / 2
+	maxOwned = marks.Max / 2
 	// A renewal that failed is tried again at intervals that double between these.
 	minRenewal, maxRenewal = time.Second, 5 * time.Minute
 )

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/marks"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/reach"
 	"github.com/lanternway/lanternway/internal/recent"
@@ -101,7 +102,7 @@ type Peer struct {
 	readings  map[record.Key][]*reading
 	owned     owned
 	backlog   backlog
-	marks     marks
+	marks     marks.Set
 }
 
 // New starts a peer from what an earlier life saved, which may be nothing.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keeper"
+	"github.com/lanternway/lanternway/internal/marks"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -56,7 +57,10 @@ func (p *Peer) Snapshot() iter.Seq[Entry] {
 		for o := range p.owned.from(0) {
 			entries = append(entries, o.entry())
 		}
-		for _, e := range append(entries, p.marks.entries()...) {
+		for _, m := range p.marks.All() {
+			entries = append(entries, markEntry(m))
+		}
+		for _, e := range entries {
 			if !yield(e) {
 				return
 			}
@@ -76,7 +80,7 @@ func (p *Peer) restore(saved iter.Seq[Entry]) error {
 		case ShelfOwned:
 			err = p.restoreOwned(e)
 		case ShelfMarks:
-			err = p.marks.restore(e)
+			err = p.restoreMark(e)
 		case ShelfPeers:
 			err = p.restorePeers(e)
 		}
@@ -109,6 +113,18 @@ func (p *Peer) parseHeld(e Entry) (c keeper.Copy, err error) {
 	c.Home = record.Home(binary.BigEndian.Uint16([]byte(e.Key[:2])))
 	c.Point = c.Record.Key().Point(p.network, c.Home)
 	return c, nil
+}
+
+func markEntry(m marks.Mark) Entry {
+	return Entry{ShelfMarks, string(m.Key[:]), string(binary.BigEndian.AppendUint64(nil, m.Seq))}
+}
+
+func (p *Peer) restoreMark(e Entry) error {
+	if len(e.Key) != len(marks.Key{}) || len(e.Value) != 8 {
+		return errShort
+	}
+	p.marks.Restore(marks.Mark{Key: marks.Key([]byte(e.Key)), Seq: binary.BigEndian.Uint64([]byte(e.Value))})
+	return nil
 }
 
 func (p *Peer) peersEntry() Entry {
@@ -150,8 +166,8 @@ func (p *Peer) sweep() {
 	for _, c := range p.keeper.Expire(p.now) {
 		p.write(Entry{Shelf: ShelfHeld, Key: heldEntry(c).Key})
 	}
-	for _, e := range p.marks.expire(p.now.Add(-p.rules.MaxLifetime - network.Skew)) {
-		p.write(e)
+	for _, m := range p.marks.Expire(p.now.Add(-p.rules.MaxLifetime - network.Skew)) {
+		p.write(Entry{Shelf: ShelfMarks, Key: string(m.Key[:])})
 	}
 }
 

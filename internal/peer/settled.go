@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/marks"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
@@ -52,7 +53,7 @@ func NewSettled(now time.Time, cfg Config, s Surroundings) *Peer {
 	}
 	for _, owned := range s.Owned {
 		p.adopt(owned)
-		p.marks.set(markOf(owned.Record), owned.Record.Seq())
+		p.marks.Restore(marks.Of(owned.Record))
 	}
 	p.joining.joined, p.joining.saved = true, p.table.Len()
 	return p

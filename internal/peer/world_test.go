@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"errors"
@@ -349,4 +350,10 @@ func (q *events) Pop() any {
 	e := q.heap[len(q.heap)-1]
 	q.heap = q.heap[:len(q.heap)-1]
 	return e
+}
+
+// sorted keeps the order of a map out of a test, so that it can be replayed.
+func sorted(entries []Entry) []Entry {
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
+	return entries
 }
