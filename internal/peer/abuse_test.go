@@ -129,7 +129,7 @@ func TestNoAmplificationWhileRequestsAreRepeated(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10)
 	target, s := w.nodes[1], w.stranger()
-	target.link.suspectLoss(w.now)
+	target.link.SuspectLoss(w.now)
 	request := s.seal(target, &wire.Find{})
 	if got := len(slices.Concat(s.send(target, request)...)); got > wire.Amplification*len(request) {
 		t.Errorf("%d bytes came back for %d", got, len(request))

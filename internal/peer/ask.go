@@ -3,15 +3,12 @@ package peer
 import (
 	"errors"
 	"net/netip"
-	"time"
 
 	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
-
-// replyWait is how long a reply is still of use. Lookups go on much sooner.
-const replyWait = 3 * time.Second
 
 // Where many packets are lost, a request is repeated. The last bits of its ID
 // then say which of the copies a reply is to.
@@ -22,12 +19,10 @@ const repeats, copies = 2, 3
 type requests map[uint64]*request
 
 type request struct {
+	link.Request
 	timeout timer.Timer
 	errand  *errand
-	id      uint64
-	to      wire.Contact
 	body    wire.Request
-	asked   time.Time
 	done    func(*wire.Packet)
 }
 
@@ -57,9 +52,9 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 	}
 	// The wait for the upload cap counts as part of the round trip, as that for a
 	// slow line would. Otherwise walks would hedge, and lengthen the queue.
-	r := &request{errand: e, id: p.rand.Uint64() &^ copies, to: to, body: body, asked: p.now, done: done}
+	r := &request{Request: link.Request{ID: p.rand.Uint64() &^ copies, To: to, Asked: p.now}, errand: e, body: body, done: done}
 	switch {
-	case len(p.pacing.requests) == maxHeldBack || e.purpose == wire.ForTable && !p.pacing.mayAsk(p.now, maxUnanswered):
+	case len(p.pacing.requests) == maxHeldBack || e.purpose == wire.ForTable && !p.pacing.ration.Ask(p.now):
 		// Silence would pass for evidence that the peer cannot be reached.
 		p.after(0, func() { done(busy(wire.Header{Sender: to.Key}, to)) })
 	case p.mustWait(limit.Requests):
@@ -79,46 +74,50 @@ func (p *Peer) post(r *request) {
 		return
 	}
 	r.timeout.Fire = func() {
-		delete(p.requests, r.id)
+		delete(p.requests, r.ID)
 		// The reply to a Fetch is late whenever the third peer is silent.
 		_, relayed := r.body.(*wire.Fetch)
-		if c, known := p.table.Has(r.to.ID); known && c == r.to && !relayed {
-			p.lateness.await(r)
+		if c, known := p.table.Has(r.To.ID); known && c == r.To && !relayed {
+			p.lateness.Await(r.Request)
 		}
-		p.missed(r.to)
+		p.missed(r.To)
 		r.done(nil)
 	}
 	if p.requests == nil {
 		p.requests = requests{}
 	}
-	p.requests[r.id] = r
-	p.timers.Set(&r.timeout, p.now.Add(replyWait))
-	if p.now.Before(p.link.repeatUntil) && !r.errand.once {
+	p.requests[r.ID] = r
+	p.timers.Set(&r.timeout, p.now.Add(link.ReplyWait))
+	if p.link.Lossy(p.now) && !r.errand.once {
 		p.repeat(r, 1)
 	}
 }
 
 // repeat sends the nth copy of r and those after it, for as long as it is unanswered.
 func (p *Peer) repeat(r *request, n uint64) {
-	p.after(p.link.patience()*2/3, func() {
-		if p.requests[r.id] == r && p.mayRepeat(r) && p.transmit(r, n) && n < repeats {
+	p.after(p.link.Patience()*2/3, func() {
+		if p.requests[r.ID] == r && p.mayRepeat(r) && p.transmit(r, n) && n < repeats {
 			p.repeat(r, n+1)
 		}
 	})
 }
 
 func (p *Peer) mayRepeat(r *request) bool {
-	return !p.mustWait(limit.Requests) && !p.lateness.isSlow() && (r.errand.purpose != wire.ForTable || p.pacing.mayAsk(p.now, exploreUntil/2))
+	if p.mustWait(limit.Requests) || p.lateness.Slow() {
+		return false
+	}
+	return r.errand.purpose != wire.ForTable || p.pacing.ration.Repeat(p.now)
 }
 
 // transmit sends the nth copy of r, and reports whether it could be sealed.
 func (p *Peer) transmit(r *request, n uint64) bool {
-	size := p.request(r.id|n, r.errand.purpose, r.to, r.body)
+	size := p.request(r.ID|n, r.errand.purpose, r.To, r.body)
 	if size == 0 {
 		return false
 	}
-	if r.errand.cost.add(r.to.Addr, size); r.errand.purpose == wire.ForRenewal {
-		p.backlog.unpaid.add(r.to.Addr, size)
+	r.errand.cost.add(r.To.Addr, size)
+	if r.errand.purpose == wire.ForRenewal {
+		p.backlog.unpaid.add(r.To.Addr, size)
 	}
 	return true
 }
@@ -153,26 +152,27 @@ func ignore(*wire.Packet) {}
 func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte) error {
 	r, timely := p.requests[h.ID&^copies]
 	if !timely {
-		if r = p.lateness.find(h.ID &^ copies); r == nil {
+		overdue, ok := p.lateness.Overdue(h.ID &^ copies)
+		if !ok {
 			return errUnasked
 		}
+		r = &request{Request: overdue, errand: new(errand), done: ignore}
 	}
-	h.Sender = r.to.Key
-	reply := busy(h, r.to)
+	h.Sender = r.To.Key
+	reply := busy(h, r.To)
 	if !h.Busy {
 		var err error
 		if reply, err = p.codec.Open(h, datagram); err != nil {
 			return err
 		}
 	}
-	delete(p.requests, r.id)
+	delete(p.requests, r.ID)
 	p.timers.Stop(&r.timeout)
-	if _, known := p.table.Has(r.to.ID); known || !timely {
-		p.lateness.count(!timely)
-		p.lateness.forget(p.now, r)
+	if _, known := p.table.Has(r.To.ID); known || !timely {
+		p.lateness.Replied(p.now, r.ID)
 	}
 	if timely && r.errand.purpose == wire.ForTable {
-		p.pacing.answered(p.now)
+		p.pacing.ration.Answered(p.now)
 	}
 	r.errand.cost.add(from, len(datagram))
 	p.counters.Received.add(from, len(datagram))
@@ -185,9 +185,9 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 		r.done(nil)
 		return errBadWork
 	}
-	p.link.answered(p.now, p.now.Sub(r.asked), h.ID != r.id)
-	p.introduction.heard(p.now, r.to.Key)
-	p.heardFrom(wire.Contact{ID: reply.From(), Addr: r.to.Addr}, reply)
+	p.link.Answered(p.now, p.now.Sub(r.Asked), h.ID != r.ID)
+	p.introduction.heard(p.now, r.To.Key)
+	p.heardFrom(wire.Contact{ID: reply.From(), Addr: r.To.Addr}, reply)
 	if answer, ok := reply.Body.(*wire.Answer); ok {
 		if get, ok := r.body.(*wire.Get); ok {
 			answer.Restore(get)

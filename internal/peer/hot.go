@@ -21,7 +21,7 @@ func (p *Peer) hotRequest(q inquiry, get *wire.Get, point keyspace.Point) heat.R
 func (p *Peer) serveHot(q inquiry, r heat.Request) bool {
 	c, due := p.heat.Note(p.now, r)
 	if due {
-		turn := heat.Turn(r.Point.To(p.self.Position), p.survey.radius, p.link.patience())
+		turn := heat.Turn(r.Point.To(p.self.Position), p.survey.radius, p.link.Patience())
 		first := lookup.Query{Key: r.Key, Limit: wire.MaxLimit, From: 1}
 		p.after(c.Begin(p.now, turn, p.jitter(heat.Refresh)), func() { p.fillCache(c, first) })
 	}

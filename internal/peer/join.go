@@ -123,7 +123,7 @@ func (p *Peer) greet(contacts []wire.Contact) {
 				// The first to answer may be a liar in a hurry, so others get their turn.
 				if first {
 					first = false
-					p.after(min(p.link.patience(), time.Duration(len(contacts)-1)*50*time.Millisecond), p.orient)
+					p.after(min(p.link.Patience(), time.Duration(len(contacts)-1)*50*time.Millisecond), p.orient)
 				}
 			} else if reply == nil && p.rules.Allows(c.Addr) {
 				silent = append(silent, c)

@@ -18,24 +18,14 @@ const (
 	staleAfter = 30 * time.Minute
 )
 
-// link is what a peer knows of its own connection to the network.
-type link struct {
-	roundTrips roundTrips
-	// heard is the time of the last reply.
-	heard time.Time
-	// Requests are repeated until repeatUntil. rescued is the share of the latest
-	// replies that were to a repeat.
-	repeatUntil time.Time
-	rescued     float64
-}
-
 // setClock notices if the peer was not running: stopped, suspended or starved.
 func (p *Peer) setClock(now time.Time) {
 	// The monotonic clock stands still while a laptop sleeps.
 	slept := (now.Round(0).Sub(p.now.Round(0)) - now.Sub(p.now)).Abs()
 	away := max(now.Sub(p.timers.Next()), slept)
-	if p.now = now; away > pausedAfter {
-		p.link.heard = now
+	p.now = now
+	if away > pausedAfter {
+		p.heard = now
 		p.comeBack(away)
 	}
 }
@@ -63,7 +53,7 @@ func (p *Peer) comeBack(away time.Duration) {
 	p.findNeighbours(nil, p.catchUp)
 }
 
-func (p *Peer) offline() bool { return p.now.Sub(p.link.heard) > offlineAfter }
+func (p *Peer) offline() bool { return p.now.Sub(p.heard) > offlineAfter }
 
 // heardFrom takes what any reply teaches.
 func (p *Peer) heardFrom(c wire.Contact, reply *wire.Packet) {
@@ -71,9 +61,9 @@ func (p *Peer) heardFrom(c wire.Contact, reply *wire.Packet) {
 		p.compareClocks(reply)
 		return
 	}
-	l := &p.link
-	away := p.now.Sub(l.heard)
-	if l.heard = p.now; away > offlineAfter {
+	away := p.now.Sub(p.heard)
+	p.heard = p.now
+	if away > offlineAfter {
 		p.comeBack(away)
 	}
 	// A peer at a private address sees us at one too, and is for nobody else to hear of.
@@ -98,14 +88,14 @@ func (p *Peer) heardFrom(c wire.Contact, reply *wire.Packet) {
 }
 
 func (p *Peer) checkLink() {
-	l, j := &p.link, &p.joining
+	j := &p.joining
 	p.checkOutage()
 	switch n := p.table.Len(); {
 	case !j.joined:
 	case n == 0 && p.table.Neighbourhood() == 0 && p.standing.reachable:
 		// It may be the last of a small network to serve, and all that clients have.
 		p.greet(p.sample(slices.Concat(j.bootstrap, j.remembered), 1))
-	case n == 0 || p.now.Sub(l.heard) > staleAfter:
+	case n == 0 || p.now.Sub(p.heard) > staleAfter:
 		p.startOver()
 	case n > maxSeeds && !p.young():
 		j.seeds = nil
@@ -119,40 +109,4 @@ func (p *Peer) saveNewPeers() {
 	if j := &p.joining; j.saved < maxSeeds && p.table.Len() > j.saved+j.saved/2 {
 		p.savePeers()
 	}
-}
-
-// suspectLoss has requests repeated for a while, after too few were answered. It
-// goes on only if that helps, so the dead and the blocked are not flooded.
-func (l *link) suspectLoss(now time.Time) { l.repeatUntil = now.Add(15 * time.Second) }
-
-// answered takes the time from a request's first copy to its reply.
-func (l *link) answered(now time.Time, took time.Duration, toRepeat bool) {
-	if l.rescued -= l.rescued / 16; !toRepeat {
-		l.roundTrips.add(took)
-	} else if l.rescued += 1.0 / 16; l.rescued > 0.3 {
-		l.suspectLoss(now)
-	}
-}
-
-// roundTrips are the latest times that replies took.
-type roundTrips struct {
-	millis [32]uint16
-	n      int
-}
-
-func (r *roundTrips) add(d time.Duration) {
-	r.millis[r.n%len(r.millis)] = uint16(d.Milliseconds())
-	r.n++
-}
-
-// patience returns how long to wait for a stranger before also asking another.
-// It goes by the median, which peers who hurry or stall can hardly move.
-func (l *link) patience() time.Duration {
-	r := l.roundTrips
-	if r.n == 0 {
-		return 300 * time.Millisecond
-	}
-	millis := r.millis[:min(r.n, len(r.millis))]
-	slices.Sort(millis)
-	return min(max(time.Duration(millis[len(millis)/2])*time.Millisecond*9/4, 50*time.Millisecond), replyWait/3)
 }

@@ -177,10 +177,10 @@ func (r *reading) resultFor(a *asker, result Result) Result {
 }
 
 func (p *Peer) whyTimedOut() error {
-	if !p.joining.joined || p.now.Sub(p.link.heard) > LookupTime/2 {
+	if !p.joining.joined || p.now.Sub(p.heard) > LookupTime/2 {
 		return fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
 	}
-	if p.lateness.isSlow() {
+	if p.lateness.Slow() {
 		return fmt.Errorf("%w: %w", ErrTimedOut, errSlow)
 	}
 	return ErrTimedOut

@@ -2,9 +2,9 @@ package peer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/timer"
 )
 
@@ -12,19 +12,14 @@ import (
 // while none does, so it seldom comes near.
 const maxHeldBack = 256
 
-// Silence makes a peer ask more, so an overload would feed itself. Requests for the
-// table that go unanswered are therefore unansweredGap apart, after the first
-// maxUnanswered. Walks leave those past exploreUntil to pings, and repeats those past half of that.
-const unansweredGap, exploreUntil, maxUnanswered = 250 * time.Millisecond, 96, 256
-
 // pacing holds the peer's own work back, for the sake of the upload cap and of the network.
 type pacing struct {
 	uplink *limit.Uplink
 	// requests are sent in order. calls wait to begin a walk, and are bounded as calls are.
-	requests   []func()
-	calls      []waitingCall
-	timer      timer.Timer
-	unanswered limit.Debt
+	requests []func()
+	calls    []waitingCall
+	timer    timer.Timer
+	ration   link.Ration
 }
 
 // strained reports whether the upload cap leaves no room for upkeep.
@@ -32,23 +27,11 @@ func (p *Peer) strained() bool { return p.mustWait(limit.NewWork) }
 
 // mayExplore reports whether a walk for the table's sake may begin.
 func (p *Peer) mayExplore() bool {
-	return !p.strained() && p.pacing.unanswered.Owed(p.now) <= exploreUntil*unansweredGap
+	return !p.strained() && p.pacing.ration.MayExplore(p.now)
 }
-
-// mayAsk books a request for the table's sake, unless so many have gone unanswered.
-func (g *pacing) mayAsk(now time.Time, most int) bool {
-	if g.unanswered.Owed(now) >= time.Duration(most)*unansweredGap {
-		return false
-	}
-	g.unanswered.Spend(now, unansweredGap)
-	return true
-}
-
-// answered takes a timely reply to one. It pays for another that gets none.
-func (g *pacing) answered(now time.Time) { g.unanswered.Spend(now, -2*unansweredGap) }
 
 // hasRoom reports whether a call may begin a walk.
-func (p *Peer) hasRoom() bool { return !p.strained() && !p.lateness.isSlow() }
+func (p *Peer) hasRoom() bool { return !p.strained() && !p.lateness.Slow() }
 
 func (p *Peer) mustWait(r limit.Rank) bool {
 	return len(p.pacing.requests) > 0 || p.pacing.uplink.Wait(p.now, r) > 0
@@ -93,9 +76,9 @@ func (p *Peer) release() {
 			return
 		case len(g.requests) > 0:
 			shift(&g.requests)()
-		case p.lateness.isSlow() && slices.ContainsFunc(g.calls, func(w waitingCall) bool { return !w.call.over }):
+		case p.lateness.Slow() && slices.ContainsFunc(g.calls, func(w waitingCall) bool { return !w.call.over }):
 			// Only timely replies can show that it is over.
-			p.timers.Set(&g.timer, p.now.Add(unansweredGap))
+			p.timers.Set(&g.timer, p.now.Add(link.UnansweredGap))
 			for _, c := range p.sample(slices.Collect(p.table.All()), 1) {
 				p.ping(c, ignore)
 			}

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/marks"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/reach"
@@ -89,9 +90,10 @@ type Peer struct {
 	joining      joining
 	survey       survey
 	courting     courting
-	link         link
+	heard        time.Time // of the last reply
+	link         link.Gauge
+	lateness     link.Lateness
 	outage       outage
-	lateness     lateness
 	introduction introduction
 	standing     standing
 
@@ -121,7 +123,7 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	net := cfg.Rules.ID()
 	p := &Peer{
 		rules: cfg.Rules, network: net, self: cfg.Self, keys: cfg.Keys, codec: wire.NewCodec(net, cfg.Keys),
-		rand: rand.New(rand.NewChaCha8(cfg.Seed)), out: cfg.Out, now: now,
+		rand: rand.New(rand.NewChaCha8(cfg.Seed)), out: cfg.Out, now: now, heard: now,
 		gate: limit.NewGate(cfg.Rules.SubnetLimit > 0), worked: recent.New[identity.Key, work](checkedWork),
 		keeper: keeper.New(cmp.Or(cfg.Quota, DefaultQuota)),
 	}
@@ -133,7 +135,6 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
 	p.repairing.partners = recent.New[identity.Key, partner](remembered)
 	p.favours.pinged = recent.New[netip.AddrPort, limit.Debt](pingedHosts)
-	p.link.heard = now
 	p.setLocal(cfg.Local)
 	p.pulse()
 	p.every(table.Tick, p.tick)
@@ -182,7 +183,7 @@ func (p *Peer) Stop(now time.Time) {
 func (p *Peer) tick() {
 	p.checkLink()
 	p.checkIntroduction()
-	p.lateness.forget(p.now, nil)
+	p.lateness.Expire(p.now)
 	p.checkStanding()
 	if p.joining.joined && !p.strained() {
 		p.checkTable()

@@ -127,7 +127,7 @@ func (p *Peer) probe(f *face) {
 			p.judgeProbes(f, answered, strangers())
 		}
 	}
-	p.timers.Set(judgement, p.now.Add(2*lookup.LongWait(p.link.patience())))
+	p.timers.Set(judgement, p.now.Add(2*lookup.LongWait(p.link.Patience())))
 	for range probes {
 		c, _ := p.anyone(f.ip)
 		p.upkeep(c, &wire.Probe{}, func(reply *wire.Packet) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/ladder"
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/offer"
 	"github.com/lanternway/lanternway/internal/record"
@@ -233,7 +234,7 @@ func (p *Peer) save(pub *publishing, at location) {
 	p.offer(pub, at, func(o offer.Outcome) {
 		var finish func()
 		finish = func() {
-			switch wait := at.began.Add(showsLate).Sub(p.now); {
+			switch wait := at.began.Add(link.ShowsLate).Sub(p.now); {
 			case pub.call.over:
 			case o.Err != nil:
 				p.retry(pub, o.Err)

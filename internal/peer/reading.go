@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/ladder"
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
@@ -166,7 +167,7 @@ func (p *Peer) judge(r *reading) {
 	// Where nobody climbs the ladder, it proves nothing that it is empty.
 	unlifted := base.Crowded() && len(found) == 0 && p.hasLadder()
 	told := lifted || (r.ladder == nil || r.ladder.Empty()) && (base.State() == lookup.Settled || unlifted)
-	if r.walked = told && !p.lateness.isSlow(); !r.walked {
+	if r.walked = told && !p.lateness.Slow(); !r.walked {
 		p.readAgain(r, base.State() == lookup.Hot)
 		return
 	}
@@ -202,7 +203,7 @@ func (p *Peer) readAgain(r *reading, hot bool) {
 // fetch has others ask the peers of the home that we could not reach, when so few
 // hold the key that the last honest copy may be on one of them.
 func (p *Peer) fetch(r *reading, v *visit) {
-	r.fetchEnd = p.now.Add(lookup.LongWait(p.link.patience()))
+	r.fetchEnd = p.now.Add(lookup.LongWait(p.link.Patience()))
 	for _, c := range v.walk.Closest() {
 		if c.Outcome == lookup.Unasked || c.Outcome > lookup.Silent || v.point.To(c.Contact.Position) >= p.survey.radius {
 			continue
@@ -227,7 +228,7 @@ func (p *Peer) confirm(r *reading) {
 	if r.call.over || !r.walked {
 		return
 	}
-	for patience := p.link.patience(); ; {
+	for patience := p.link.Patience(); ; {
 		w, get := r.tally.FollowUp(p.now, patience)
 		if w == nil {
 			break
@@ -263,7 +264,7 @@ func (p *Peer) mend(r *reading) {
 	mends := 0
 	for _, newest := range r.tally.Newest() {
 		// A version that is still being published needs no help.
-		if p.now.Sub(newest.Issued()) < replyWait || newest.Keep().Before(p.now) {
+		if p.now.Sub(newest.Issued()) < link.ReplyWait || newest.Keep().Before(p.now) {
 			continue
 		}
 		for _, v := range r.visits {

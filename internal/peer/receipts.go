@@ -51,7 +51,7 @@ func (p *Peer) canvass(pub *publishing, at location, done func(location)) {
 		return
 	}
 	end, out := &timer.Timer{Fire: func() { done(at) }}, len(askees)
-	p.timers.Set(end, p.now.Add(lookup.LongWait(p.link.patience())))
+	p.timers.Set(end, p.now.Add(lookup.LongWait(p.link.Patience())))
 	for i, c := range askees {
 		near := at.point ^ keyspace.Point(p.survey.radius/2/keyspace.Distance(len(askees))*keyspace.Distance(i))
 		p.ask(&pub.call.errand, c, &wire.Find{Point: near, Want: keyspace.K}, func(reply *wire.Packet) {
@@ -104,7 +104,7 @@ func (p *Peer) offerRound(o *offering) {
 	}
 	for _, h := range o.NextRound() {
 		o.out++
-		p.timers.Set(&o.timer, p.now.Add(lookup.LongWait(p.link.patience())))
+		p.timers.Set(&o.timer, p.now.Add(lookup.LongWait(p.link.Patience())))
 		p.ask(&o.call.errand, h.Contact, &wire.Store{Record: o.record, Home: o.home}, func(reply *wire.Packet) {
 			o.out--
 			if o.done != nil && !o.call.over {

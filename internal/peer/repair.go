@@ -224,7 +224,7 @@ func (p *Peer) catchUp() {
 		// Neighbours are still being met.
 		next := &round{number: 1}
 		r.round = next
-		p.after(3*p.link.patience(), func() { p.startRound(next, witnesses) })
+		p.after(3*p.link.Patience(), func() { p.startRound(next, witnesses) })
 	}
 }
 
@@ -280,7 +280,7 @@ func (p *Peer) endRound(this *round, size int) {
 	r, everyone := &p.repairing, size > witnesses || this.size < witnesses
 	next := &round{number: this.number + 1}
 	if 2*this.whole < this.size {
-		p.link.suspectLoss(p.now)
+		p.link.SuspectLoss(p.now)
 	}
 	switch r.round = next; {
 	case this.cutOff > 0 && this.number < maxRounds:

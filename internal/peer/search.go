@@ -49,7 +49,7 @@ func verdictOn(a *wire.Answer, asked *wire.Get, outcome lookup.Outcome) verdict 
 
 // start begins a walk, and fills in what every plan has in common.
 func (p *Peer) start(s *search, plan lookup.Plan) {
-	plan.Self, plan.Patience = p.self.Key, p.link.patience()
+	plan.Self, plan.Patience = p.self.Key, p.link.Patience()
 	if plan.Roots == nil {
 		plan.Roots = func(n int) []wire.Lead { return p.roots(plan.Target, p.survey.radius, n) }
 	}
@@ -133,7 +133,7 @@ func (p *Peer) advance(s *search) {
 		return
 	}
 	if walk.State() == lookup.Stuck {
-		p.link.suspectLoss(p.now)
+		p.link.SuspectLoss(p.now)
 	}
 	s.over = true
 	s.ended()

@@ -97,7 +97,7 @@ func (p *Peer) checkStanding() {
 
 func (p *Peer) checkFace(f *face) {
 	// Only a poll shows a new address in a version that the table has no other use for.
-	if f.disputed || p.now.Sub(p.link.heard) > offlineAfter/4 || p.standing.faces[f.ip.Other()].works {
+	if f.disputed || p.now.Sub(p.heard) > offlineAfter/4 || p.standing.faces[f.ip.Other()].works {
 		f.disputed = false
 		p.poll(f)
 	}

@@ -21,7 +21,7 @@ func (p *Peer) unsure() error {
 	switch {
 	case p.introduction.needed > 0:
 		return errUnintroduced
-	case p.lateness.isSlow():
+	case p.lateness.Slow():
 		return errSlow
 	}
 	return nil
@@ -74,54 +74,5 @@ func (p *Peer) checkIntroduction() {
 		for _, c := range p.sample(in.unheard, greeted) {
 			p.ping(c, ignore)
 		}
-	}
-}
-
-const (
-	// A contact's reply still shows that it is there for lateFor after it was given
-	// up on. maxOverdue bounds the requests that are remembered for that.
-	lateFor, maxOverdue = 15 * time.Second, 256
-	// showsLate is how long it takes for enough of them to have come.
-	showsLate = 8 * time.Second
-	// tooLate is a larger share of contacts than Sybils who stall could be.
-	tooLate = 0.4
-)
-
-// lateness tells contacts that are slow from those that are gone.
-type lateness struct {
-	overdue []*request
-	// share is how many of the latest replies from contacts were late.
-	share float64
-}
-
-func (l *lateness) isSlow() bool { return l.share > tooLate }
-
-func (l *lateness) count(late bool) {
-	if l.share -= l.share / 32; late {
-		l.share += 1.0 / 32
-	}
-}
-
-// await remembers a request that has been given up on.
-func (l *lateness) await(r *request) {
-	if len(l.overdue) == maxOverdue {
-		l.overdue = slices.Delete(l.overdue, 0, 1)
-	}
-	l.overdue = append(l.overdue, &request{id: r.id, to: r.to, asked: r.asked, errand: new(errand), done: ignore})
-}
-
-// find returns the overdue request with the given ID, or nil.
-func (l *lateness) find(id uint64) *request {
-	if i := slices.IndexFunc(l.overdue, func(r *request) bool { return r.id == id }); i >= 0 {
-		return l.overdue[i]
-	}
-	return nil
-}
-
-// forget drops r, and the requests that are too old.
-func (l *lateness) forget(now time.Time, r *request) {
-	l.overdue = slices.DeleteFunc(l.overdue, func(other *request) bool { return other == r || now.Sub(other.asked) > replyWait+lateFor })
-	if len(l.overdue) == 0 {
-		l.overdue = nil
 	}
 }
