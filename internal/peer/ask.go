@@ -186,7 +186,7 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 		return errBadWork
 	}
 	p.link.Answered(p.now, p.now.Sub(r.Asked), h.ID != r.ID)
-	p.introduction.heard(p.now, r.To.Key)
+	p.introduction.Heard(p.now, r.To.Key)
 	p.heardFrom(wire.Contact{ID: reply.From(), Addr: r.To.Addr}, reply)
 	if answer, ok := reply.Body.(*wire.Answer); ok {
 		if get, ok := r.body.(*wire.Get); ok {

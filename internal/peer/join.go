@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/introduction"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/table"
@@ -18,7 +19,7 @@ const (
 	greeted = 16
 	// enoughSeeds is how many independent starts make it safe not to take on
 	// the peers that those name.
-	enoughSeeds = 6
+	enoughSeeds = introduction.Enough
 	// maxSeeds bounds the seeds, and the peers remembered across a restart.
 	maxSeeds = 64
 )

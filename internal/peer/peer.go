@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/heat"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/introduction"
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
@@ -94,7 +95,7 @@ type Peer struct {
 	link         link.Gauge
 	lateness     link.Lateness
 	outage       outage
-	introduction introduction
+	introduction introduction.Introduction
 	standing     standing
 
 	keeper    *keeper.Keeper
@@ -114,7 +115,7 @@ func New(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
 	if err := p.restore(saved); err != nil {
 		return nil, err
 	}
-	p.introduction = newIntroduction(cfg.Founders, slices.Concat(cfg.Bootstrap, p.joining.remembered))
+	p.introduction = introduction.New(cfg.Founders, slices.Concat(cfg.Bootstrap, p.joining.remembered))
 	p.join()
 	return p, nil
 }
