@@ -234,7 +234,7 @@ func (p *Peer) anyone(v wire.IP) (wire.Contact, bool) {
 // worthRemembering returns the peers to start from next time. Some are of those
 // we lost, in case we are on the wrong side of a partition.
 func (p *Peer) worthRemembering() []wire.Contact {
-	lost := p.sample(p.outage.lost, maxSeeds/4)
+	lost := p.sample(p.outage.Lost(), maxSeeds/4)
 	known := append(p.sample(slices.Collect(p.table.All()), maxSeeds-len(lost)), lost...)
 	// A young table may be all that a few liars had to say.
 	for _, c := range slices.Concat(p.joining.seeds, p.joining.remembered) {

@@ -26,6 +26,7 @@ import (
 	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/marks"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/outage"
 	"github.com/lanternway/lanternway/internal/reach"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
@@ -94,7 +95,8 @@ type Peer struct {
 	heard        time.Time // of the last reply
 	link         link.Gauge
 	lateness     link.Lateness
-	outage       outage
+	outage       outage.Memory
+	reunion      reunion
 	introduction introduction.Introduction
 	standing     standing
 

@@ -303,7 +303,7 @@ func (p *Peer) hasLadder() bool { return p.survey.size > 4*homeSize }
 // mayHaveHealed reports whether a partition may have ended so lately that the
 // walk saw only one side of it, and so not the closest peers.
 func (p *Peer) mayHaveHealed(pub *publishing, at location) bool {
-	return at.began.Sub(p.outage.foundAt) < healing && at.began.Sub(pub.began) < healing
+	return at.began.Sub(p.reunion.foundAt) < healing && at.began.Sub(pub.began) < healing
 }
 
 // climb writes pub's record up the ladder, and calls done unless the call ends first.

@@ -178,7 +178,7 @@ func (p *Peer) judge(r *reading) {
 		r.tally.OrderByTag()
 	}
 	// After an outage, a home that looks as usual may be made of peers who are new to it.
-	if !lifted && (base.Thorough() || p.now.Sub(p.outage.lostAt) < keenFor) && base.Scarce() {
+	if !lifted && (base.Thorough() || p.outage.Recent(p.now)) && base.Scarce() {
 		p.fetch(r, r.visits[0])
 	}
 	p.confirm(r)

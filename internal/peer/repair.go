@@ -235,9 +235,11 @@ func (p *Peer) startRound(this *round, size int) {
 	}
 	p.resize()
 	partners := p.spread(p.partners(), size)
-	if this.size = len(partners); this.size == 0 {
+	this.size = len(partners)
+	if this.size == 0 {
 		// Either neighbours are yet to be met, or none is left to wait for.
-		r.round, r.caughtUp = nil, len(p.outage.lost) > 0 && p.table.Neighbourhood() == 0 && p.now.Sub(p.outage.lostAt) > healing
+		r.round = nil
+		r.caughtUp = len(p.outage.Lost()) > 0 && p.table.Neighbourhood() == 0 && p.outage.Quiet(p.now) > healing
 	}
 	for _, c := range partners {
 		r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {
