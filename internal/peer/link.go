@@ -71,7 +71,11 @@ func (p *Peer) heardFrom(c wire.Contact, reply *wire.Packet) {
 		return
 	}
 	f := p.standing.face(c.Addr)
-	if f.works, f.disputed = true, f.disputed || reply.To != f.votes.Get(); !p.joining.joined {
+	f.works = true
+	if reply.To != f.votes.Get() {
+		f.disputed = true
+	}
+	if !p.joining.joined {
 		return
 	}
 	switch at, known := p.table.At(c.ID, wire.IPOf(c.Addr)); {

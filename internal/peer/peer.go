@@ -138,7 +138,8 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
 	p.repairing.partners = recent.New[identity.Key, partner](remembered)
 	p.favours.pinged = recent.New[netip.AddrPort, limit.Debt](pingedHosts)
-	p.setLocal(cfg.Local)
+	p.standing.local = reach.NewLocal(cfg.Local, p.rules.Allows)
+	p.standing.faces = [2]face{{ip: wire.IPv4}, {ip: wire.IPv6}}
 	p.pulse()
 	p.every(table.Tick, p.tick)
 	p.every(savePeriod, p.savePeers)

@@ -3,7 +3,6 @@ package peer
 import (
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/reach"
@@ -11,12 +10,8 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-const (
-	// probes is how many peers are asked at once to have a stranger ping us.
-	probes = 6
-	// Probing is repeated at intervals that double between these.
-	minProbe, maxProbe = 4 * time.Second, 10 * time.Minute
-)
+// probes is how many peers are asked at once to have a stranger ping us.
+const probes = 6
 
 // door returns what a NAT may let in once we have sent to addr. Some let in every
 // port of that host, but in a private network peers often share one.
@@ -31,50 +26,33 @@ func (p *Peer) door(addr netip.AddrPort) netip.AddrPort {
 func (p *Peer) visitedFrom(addr netip.AddrPort, request wire.Body) {
 	f := p.standing.face(addr)
 	if _, knock := request.(*wire.Knock); knock {
-		f.knocked = p.now
+		f.evidence.Knock(p.now)
 	}
 	if !p.standing.acquaintances.Has(p.door(addr)) && p.rules.Allows(addr) && !p.mayHaveForgotten(f) {
-		f.visited, f.shut, f.backoff, f.assumed = p.now, 0, 0, false
+		f.evidence.Visit(p.now)
 		p.setOpen(f, true)
 	}
 }
-
-// A barrier is what was last found to keep strangers out, or empty if that is not known.
-// It is kept on disk.
-type barrier string
-
-// The kinds of barrier.
-const none, nat, firewall barrier = "none", "nat", "firewall"
 
 // mayHaveForgotten reports whether a visitor may be an acquaintance from before a
 // restart. That is no matter if the port has been forwarded since.
 func (p *Peer) mayHaveForgotten(f *face) bool {
 	b := p.standing.barriers[f.ip]
 	switch {
-	case !p.now.Before(p.standing.porous) || b == none:
+	case !p.now.Before(p.standing.porous) || b == reach.None:
 		return false
-	case b == "":
+	case b == reach.Unknown:
 		// A founder has nobody to knock for it, and nobody whom it can have sent to.
 		known := slices.Concat(p.joining.bootstrap, p.joining.remembered, p.joining.nearby)
-		return f.knocked.IsZero() && slices.ContainsFunc(known, func(c wire.Contact) bool { return c.Key != p.self.Key })
+		return !f.evidence.Knocked() && slices.ContainsFunc(known, func(c wire.Contact) bool { return c.Key != p.self.Key })
 	}
-	return b == firewall || !p.standing.direct(f)
+	return b == reach.Firewall || !p.standing.direct(f)
 }
 
-// direct reports whether no NAT is in sight.
-func (s *standing) direct(f *face) bool {
-	return slices.ContainsFunc(s.local, func(a netip.AddrPort) bool {
-		return a == f.public || a.Addr().IsUnspecified() && a.Port() == f.public.Port() && wire.IPOf(a) == f.ip
-	})
-}
+func (s *standing) direct(f *face) bool { return s.local.Direct(f.ip, f.public) }
 
 func (p *Peer) noteBarrier(f *face, open bool) {
-	b, kind := &p.standing.barriers[f.ip], nat
-	if open {
-		kind = none
-	} else if p.standing.direct(f) {
-		kind = firewall
-	}
+	b, kind := &p.standing.barriers[f.ip], reach.BarrierOf(open, p.standing.direct(f))
 	if kind != *b && p.disk.failure == nil {
 		*b = kind
 		p.write(Entry{ShelfPeers, barrierKeys[f.ip], string(kind)})
@@ -84,7 +62,8 @@ func (p *Peer) noteBarrier(f *face, open bool) {
 var barrierKeys = [...]string{wire.IPv4: "barrier4", wire.IPv6: "barrier6"}
 
 func (p *Peer) setOpen(f *face, open bool) {
-	if p.noteBarrier(f, open); f.open == open {
+	p.noteBarrier(f, open)
+	if f.open == open {
 		return
 	}
 	s, was := &p.standing, p.standing.reachable
@@ -102,9 +81,8 @@ func (p *Peer) setOpen(f *face, open bool) {
 	}
 }
 
-func (p *Peer) probeAfresh(f *face) {
-	f.shut, f.backoff, f.nextProbe, f.knocked = 0, 0, p.now, time.Time{}
-	f.changes++
+func (p *Peer) probeAfresh(f *face, moved bool) {
+	f.evidence.Restart(p.now, moved)
 	p.checkFace(f)
 }
 
@@ -114,19 +92,17 @@ func (p *Peer) probe(f *face) {
 	if _, ok := p.anyone(f.ip); !ok {
 		return
 	}
-	f.backoff = min(max(2*f.backoff, minProbe), maxProbe)
-	f.nextProbe = p.now.Add(f.backoff)
-
+	round := f.evidence.Begin(p.now)
 	var introduced []netip.AddrPort
 	strangers := func() int {
 		return len(slices.DeleteFunc(slices.Clone(introduced), func(a netip.AddrPort) bool { return p.standing.acquaintances.Has(p.door(a)) }))
 	}
-	answered, changes, judgement := 0, f.changes, new(timer.Timer)
-	judgement.Fire = func() {
-		if f.changes == changes {
-			p.judgeProbes(f, answered, strangers())
+	judgement := &timer.Timer{Fire: func() {
+		round.Strangers = strangers()
+		if open, tells := f.evidence.Judge(p.now, round, f.open, p.standing.direct(f)); tells {
+			p.setOpen(f, open)
 		}
-	}
+	}}
 	p.timers.Set(judgement, p.now.Add(2*lookup.LongWait(p.link.Patience())))
 	for range probes {
 		c, _ := p.anyone(f.ip)
@@ -135,27 +111,13 @@ func (p *Peer) probe(f *face) {
 			if !ok {
 				return
 			}
-			if answered++; len(found.Leads) > 0 {
+			round.Answered++
+			if len(found.Leads) > 0 {
 				introduced = append(introduced, found.Leads[0].Addr)
 			}
-			if judgement.Running() && 2*(answered-strangers()) >= probes {
+			if judgement.Running() && 2*(round.Answered-strangers()) >= probes {
 				p.timers.Set(judgement, p.now) // The rest cannot change it.
 			}
 		})
-	}
-}
-
-func (p *Peer) judgeProbes(f *face, answered, strangers int) {
-	switch {
-	case p.now.Sub(f.visited) < reach.Memory || answered == 0:
-	case 2*strangers > answered:
-		if f.shut = min(f.shut+1, 2); f.shut == 2 {
-			p.setOpen(f, false)
-		}
-	case f.shut == 0 && (!f.open || f.assumed):
-		// The network is too small to have a stranger in it, so it goes by the knocks. Some
-		// NATs let those in from a host that they know, so there must be none in sight.
-		f.assumed = p.standing.direct(f) && p.now.Sub(f.knocked) < 3*maxProbe
-		p.setOpen(f, f.assumed)
 	}
 }

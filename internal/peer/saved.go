@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keeper"
 	"github.com/lanternway/lanternway/internal/marks"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/reach"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -47,7 +48,7 @@ func (p *Peer) Snapshot() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		entries := []Entry{p.peersEntry()}
 		for ip, b := range p.standing.barriers {
-			if b != "" {
+			if b != reach.Unknown {
 				entries = append(entries, Entry{ShelfPeers, barrierKeys[ip], string(b)})
 			}
 		}
@@ -137,7 +138,7 @@ func (p *Peer) peersEntry() Entry {
 
 func (p *Peer) restorePeers(e Entry) (err error) {
 	if ip := slices.Index(barrierKeys[:], e.Key); ip >= 0 {
-		p.standing.barriers[ip] = barrier(e.Value)
+		p.standing.barriers[ip] = reach.Barrier(e.Value)
 	} else {
 		p.joining.remembered, err = wire.ParseContacts([]byte(e.Value))
 	}

@@ -120,7 +120,7 @@ func (p *Peer) serveFind(q inquiry, m *wire.Find) *wire.Found {
 	room := q.room - wire.EmptyFoundSize - wire.AlsoSize
 	return &wire.Found{
 		Home: p.standing.reachable && p.ball().Has(m.Point), Leads: wire.Fit(p.leadsFor(q, m.Point, 0, m.Want), &room, wire.LeadSize),
-		Also: p.standing.faces[wire.IPOf(q.from).Other()].address(),
+		Also: p.standing.address(wire.IPOf(q.from).Other()),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/marks"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/reach"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -44,12 +45,13 @@ func NewSettled(now time.Time, cfg Config, s Surroundings) *Peer {
 	f.votes.Assume(s.Address)
 	f.public, f.works = s.Address, true
 	if s.Reachable {
-		f.open, f.visited, p.standing.reachable, p.repairing.caughtUp = true, now, true, true
-		p.standing.barriers[f.ip] = none
+		f.evidence.Visit(now)
+		f.open, p.standing.reachable, p.repairing.caughtUp = true, true, true
+		p.standing.barriers[f.ip] = reach.None
 		p.settleKeeper(s)
 	} else {
-		f.shut, f.backoff, f.nextProbe = 2, maxProbe, now.Add(p.jitter(maxProbe/2))
-		p.standing.barriers[f.ip] = nat
+		f.evidence = reach.Shut(now.Add(p.jitter(reach.MaxProbe / 2)))
+		p.standing.barriers[f.ip] = reach.NAT
 	}
 	for _, owned := range s.Owned {
 		p.adopt(owned)

@@ -20,7 +20,7 @@ const (
 
 // standing is how the peer looks from outside.
 type standing struct {
-	local []netip.AddrPort
+	local reach.Local
 	faces [2]face // by IP version
 	// unannounced says that a record may have been signed with an old address.
 	unannounced bool
@@ -34,7 +34,7 @@ type standing struct {
 	// reachable says that a face is open, so the peer serves.
 	reachable     bool
 	acquaintances reach.Acquaintances
-	barriers      [2]barrier // by IP version
+	barriers      [2]reach.Barrier // by IP version
 	// porous is until when a barrier may still let in those whom an earlier life sent to.
 	porous time.Time
 }
@@ -43,39 +43,32 @@ type standing struct {
 // through in one and not in the other.
 type face struct {
 	ip wire.IP
-	// routed says that the machine has an address to reach others from, and works
-	// that one of them has answered.
-	routed, works bool
-	// disputed says that a reply since the last tick showed another address.
-	disputed bool
-	votes    reach.Address
-	// public outlasts a vote in turmoil. guess is a local address that may be it.
-	public, guess netip.AddrPort
+	// works says that a peer has answered in this version, and disputed that a reply
+	// since the last tick showed another address.
+	works, disputed bool
+	// open says that strangers can get through.
+	open     bool
+	evidence reach.Evidence
 
-	// open says that strangers can get through, and assumed that none has shown it.
-	open, assumed bool
-	// shut counts the rounds of probes in a row that no stranger came of, and
-	// changes the events that made earlier rounds meaningless.
-	shut, changes uint8
-	// visited is when a stranger last came, and knocked when a Knock did.
-	visited, knocked time.Time
-	nextProbe        time.Time
-	backoff          time.Duration
+	votes reach.Address
+	// public outlasts a vote in turmoil.
+	public netip.AddrPort
 }
 
 // SetLocal replaces Config.Local, for when the machine has moved or a router
 // has been talked into forwarding a port. That address then counts as local.
 func (p *Peer) SetLocal(now time.Time, local []netip.AddrPort) {
 	p.Wake(now)
-	p.setLocal(local)
+	p.standing.local = reach.NewLocal(local, p.rules.Allows)
 	for f := range p.standing.inUse {
 		if f.public.IsValid() && !p.canSend(f.public) {
 			p.setOpen(f, false)
-			*f = face{ip: f.ip, changes: f.changes + 1}
+			f.evidence.Clear()
+			*f = face{ip: f.ip, evidence: f.evidence}
 			p.renewAddresses()
 		} else {
-			f.disputed, f.visited = true, time.Time{}
-			p.probeAfresh(f)
+			f.disputed = true
+			p.probeAfresh(f, true)
 		}
 	}
 	if !p.joining.joined {
@@ -101,7 +94,7 @@ func (p *Peer) checkFace(f *face) {
 		f.disputed = false
 		p.poll(f)
 	}
-	if p.now.Sub(f.visited) > reach.Memory && !p.now.Before(f.nextProbe) {
+	if f.evidence.Due(p.now) {
 		p.probe(f)
 	}
 }
@@ -129,7 +122,8 @@ func (p *Peer) poll(f *face) {
 			return
 		}
 		p.compareClocks(reply)
-		if f.votes.Vote(reply.To); f.votes.Unsure() {
+		f.votes.Vote(reply.To)
+		if f.votes.Unsure() {
 			p.poll(f)
 			p.poll(f)
 		}
@@ -145,10 +139,9 @@ func (p *Peer) moved(f *face, to netip.AddrPort) {
 	p.inform("this node's public address is known", "address", to)
 	p.renewAddresses()
 	if !first {
-		f.visited = time.Time{}
 		p.announce(f.ip)
 	}
-	p.probeAfresh(f)
+	p.probeAfresh(f, !first)
 }
 
 func (s *standing) face(of netip.AddrPort) *face { return &s.faces[wire.IPOf(of)] }
@@ -156,7 +149,7 @@ func (s *standing) face(of netip.AddrPort) *face { return &s.faces[wire.IPOf(of)
 // inUse yields the faces that are worth any upkeep.
 func (s *standing) inUse(yield func(*face) bool) {
 	for i := range s.faces {
-		if f := &s.faces[i]; (f.routed || f.works) && !yield(f) {
+		if f := &s.faces[i]; (s.local.Routed(f.ip) || f.works) && !yield(f) {
 			return
 		}
 	}
