@@ -123,7 +123,7 @@ func TestAnArchiveStarvesNothing(t *testing.T) {
 	n.SetLocal(n.clock(), nil)
 	n.drain()
 	w.run(time.Minute)
-	if r := w.nodes[2].find(record.AddressOf(n.contact.Key)); r.Err != nil || !slices.Equal(r.Records[0].Addresses()[0], n.fill(nil)[0]) || n.Queued() < keys/2 {
+	if r := w.nodes[2].find(record.AddressOf(n.contact.Key)); r.Err != nil || !slices.Equal(r.Records[0].Addresses()[0], n.multiaddr()) || n.Queued() < keys/2 {
 		t.Errorf("the address record did not go ahead of the %d in the queue: %v", n.Queued(), r.Err)
 	}
 }

@@ -88,7 +88,7 @@ func TestAMoveDuringAPublishIsNotMissed(t *testing.T) {
 	n.contact.Addr = publicV4(99)
 	n.becomes(Serving, n.contact.Addr)
 	for _, key := range []record.Key{content(0), record.AddressOf(n.contact.Key)} {
-		if r := w.nodes[2].find(key); r.Err != nil || !slices.Equal(r.Records[0].Addresses()[0], n.fill(nil)[0]) {
+		if r := w.nodes[2].find(key); r.Err != nil || !slices.Equal(r.Records[0].Addresses()[0], n.multiaddr()) {
 			t.Errorf("a record has the old address, or is missing: %v", r.Err)
 		}
 	}

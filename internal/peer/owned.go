@@ -1,9 +1,7 @@
 package peer
 
 import (
-	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -11,6 +9,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/lanternway/lanternway/internal/intent"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/marks"
@@ -20,21 +19,8 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// An Intent is what an owner wants said under a key. The peer signs versions
-// of it for as long as it stands.
-type Intent struct {
-	Key record.Key `json:"-"`
-	// Label is the caller's name for the key, kept for Owned.
-	Label []byte `json:"label,omitempty"`
-	// Addresses are binary multiaddrs. An unspecified IP address in one stands
-	// for the peer's public one, and none at all for the peer's own address.
-	Addresses [][]byte      `json:"addresses,omitempty"`
-	Lifetime  time.Duration `json:"lifetime,omitempty"`
-	// Renew keeps the record alive until it is withdrawn.
-	Renew bool `json:"renew,omitempty"`
-	// Withdraw ends the record. The other fields do not matter then.
-	Withdraw bool `json:"withdraw,omitempty"`
-}
+// An Intent is what an owner wants said under a key.
+type Intent = intent.Intent
 
 // Owned is an intent and the state of its last version.
 type Owned struct {
@@ -162,9 +148,7 @@ func (p *Peer) Owns(key record.Key) (Owned, bool) {
 func (p *Peer) Queued() int { return p.owned.totals[isQueued] }
 
 func (p *Peer) entrust(o *own, in Intent) {
-	same := o.Withdraw == in.Withdraw && o.Renew == in.Renew && o.Lifetime == in.Lifetime && slices.EqualFunc(o.Addresses, in.Addresses, bytes.Equal)
-	current := o.saved && (in.Withdraw || o.record.Live(p.now.Add(in.Lifetime/3)) && (len(p.standing.addresses()) == 0 || !p.outOfDate(o)))
-	if same && (o.owed || current) && !o.onTrial() {
+	if o.Same(in) && p.seenTo(o) && !o.onTrial() {
 		o.asked, o.restored = p.now.UnixMilli(), false
 		return
 	}
@@ -175,43 +159,35 @@ func (p *Peer) entrust(o *own, in Intent) {
 	p.schedule(o, p.now)
 }
 
+// seenTo reports whether o's intent is being worked on, or is saved in a version that is
+// good for a while yet.
+func (p *Peer) seenTo(o *own) bool {
+	switch {
+	case o.owed:
+		return true
+	case !o.saved:
+		return false
+	case o.Withdraw:
+		return true
+	}
+	moved := len(p.standing.addresses()) > 0 && p.outOfDate(o)
+	return !moved && o.record.Live(p.now.Add(o.Lifetime/3))
+}
+
 func (p *Peer) checkIntents(intents ...Intent) error {
 	room := maxOwned - p.owned.byPlace.Len()
 	for _, in := range intents {
-		if err := p.checkIntent(in); err != nil {
+		if err := in.Check(p.rules.MaxLifetime); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 		if _, known := p.Owns(in.Key); !known {
-			if room--; room < 0 {
+			room--
+			if room < 0 {
 				return fmt.Errorf("%w: a node publishes at most %d keys", ErrInvalid, maxOwned)
 			}
 		}
 	}
 	return nil
-}
-
-func (p *Peer) checkIntent(in Intent) error {
-	switch {
-	case in.Key.Kind != record.Provider:
-		return errors.New("only provider records can be published")
-	case !in.Withdraw && (in.Lifetime < time.Second || in.Lifetime > p.rules.MaxLifetime):
-		return fmt.Errorf("a lifetime must be between 1s and %v", p.rules.MaxLifetime)
-	}
-	return record.Draft{Addresses: in.Addresses}.Check()
-}
-
-// draft returns the version of in that follows earlier, which may be zero.
-func (p *Peer) draft(in Intent, earlier record.Record) record.Draft {
-	d := record.Draft{Key: in.Key, Owner: p.self.Key, Seq: record.SeqAt(p.now), Withdrawn: in.Withdraw, Expires: p.now}
-	if !in.Withdraw {
-		d.Expires, d.Addresses = p.now.Add(in.Lifetime), p.fill(in.Addresses)
-	}
-	d.Keep = d.Expires
-	if !earlier.IsZero() {
-		d.Seq = max(d.Seq, earlier.Seq()+1)
-		d.Keep = slices.MaxFunc([]time.Time{d.Keep, earlier.Keep()}, time.Time.Compare)
-	}
-	return d
 }
 
 func placeOf(point keyspace.Point, key record.Key) string {
@@ -239,7 +215,8 @@ func (ow *owned) from(point keyspace.Point) iter.Seq[*own] {
 func (p *Peer) visitOwned(from keyspace.Point, visit func(*own)) {
 	visited := 0
 	for o := range p.owned.from(from) {
-		if visited++; visited > Stride {
+		visited++
+		if visited > Stride {
 			p.after(time.Millisecond, func() { p.visitOwned(o.point, visit) })
 			return
 		}
@@ -270,7 +247,8 @@ func (p *Peer) recount(o *own) {
 // published takes the outcome of o's latest publish.
 func (p *Peer) published(o *own, r Result) {
 	o.latest, o.saved, o.attacked, o.err = nil, r.Err == nil, r.Attacked, r.Err
-	if o.backoff = min(max(2*o.backoff, minRenewal), maxRenewal); o.saved {
+	o.backoff = min(max(2*o.backoff, minRenewal), maxRenewal)
+	if o.saved {
 		o.owed, o.restored, o.backoff, o.lapses = false, false, 0, o.record.Expires().UnixMilli()
 	}
 	if p.disk.failure == nil {
@@ -291,19 +269,10 @@ func (p *Peer) schedule(o *own, retry time.Time) {
 	case !standing:
 		at = o.record.Keep().Add(network.Skew)
 	case o.saved:
-		at = p.renewalOf(o)
+		at = o.Renewal(o.record.Expires(), keyspace.Distance(o.point-p.self.Position))
 	}
 	p.timers.Set(&o.timer, at)
 	p.dequeue(o)
-}
-
-// renewalOf returns when a hand that goes round the key space, six times in a
-// lifetime, passes o nearest to the middle of its life. So neighbours fall due
-// together. Each peer's hand points elsewhere.
-func (p *Peer) renewalOf(o *own) time.Time {
-	lap := o.Lifetime / 6
-	phase := time.Duration(keyspace.Distance(o.point-p.self.Position).Share() * float64(lap))
-	return o.record.Expires().Add(-o.Lifetime/2 + lap/2 - phase).Truncate(lap).Add(phase)
 }
 
 // standing reports whether o calls for another version, now or later.
@@ -349,6 +318,4 @@ func (p *Peer) renewAddresses() {
 	})
 }
 
-func (p *Peer) outOfDate(o *own) bool {
-	return o.record.IsZero() || !slices.EqualFunc(o.record.Addresses(), p.fill(o.Addresses), bytes.Equal)
-}
+func (p *Peer) outOfDate(o *own) bool { return o.Outdates(o.record, p.standing.addresses()) }

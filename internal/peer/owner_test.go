@@ -13,7 +13,7 @@ import (
 
 // offerAt is a renewed offer at a port of ip.
 func offerAt(i int, ip netip.Addr, port byte) Intent {
-	return Intent{Key: content(i), Lifetime: 10 * time.Minute, Renew: true, Addresses: [][]byte{append(multiaddrOf(ip), 0x06, 0, port)}}
+	return Intent{Key: content(i), Lifetime: 10 * time.Minute, Renew: true, Addresses: [][]byte{append(ip4(ip), 0x06, 0, port)}}
 }
 
 var elsewhere = netip.MustParseAddr("192.0.2.1")

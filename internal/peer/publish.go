@@ -37,7 +37,8 @@ func (p *Peer) Publish(now time.Time, in Intent) Call {
 	}
 	if !c.over {
 		o := p.ownedUnder(in.Key)
-		if o.trials = slices.DeleteFunc(o.trials, func(c *call) bool { return c.over }); !in.Renew && !in.Withdraw && o.standing(p.now) {
+		o.trials = slices.DeleteFunc(o.trials, func(c *call) bool { return c.over })
+		if !in.Renew && !in.Withdraw && o.standing(p.now) {
 			o.trials = append(o.trials, c)
 		} else {
 			o.intend(in, p.now)
@@ -82,7 +83,8 @@ func notSaved(reason error) Result { return Result{Err: fmt.Errorf("%w: %w", Err
 
 // retry starts over after a pause, or gives up for the reason given.
 func (p *Peer) retry(pub *publishing, reason error) {
-	if pub.tries++; pub.tries > publishRetries {
+	pub.tries++
+	if pub.tries > publishRetries {
 		p.end(pub.call, notSaved(reason))
 		return
 	}
@@ -106,14 +108,15 @@ func (p *Peer) locate(pub *publishing) {
 	if pub.call.over {
 		return
 	}
-	if !pub.intent.Withdraw && needsAddress(pub.intent.Addresses) && len(p.standing.addresses()) == 0 && p.now.Sub(pub.began) < LookupTime {
+	if pub.intent.NeedsAddress() && len(p.standing.addresses()) == 0 && p.now.Sub(pub.began) < LookupTime {
 		p.after(retryPause/4, func() { p.locate(pub) }) // The vote on it is still on.
 		return
 	}
 	if p.follow(pub) {
 		return
 	}
-	if o.waiting = append(o.waiting, pub); len(o.waiting) > 1 {
+	o.waiting = append(o.waiting, pub)
+	if len(o.waiting) > 1 {
 		return
 	}
 
@@ -140,7 +143,8 @@ func (p *Peer) walkTo(pub *publishing, home record.Home, done func(location)) {
 	}
 	s.ended = func() { p.end(s.call, Result{}) }
 	s.call = p.newCall(pub.call.purpose, LookupTime, func(r Result) {
-		if pub.call.cost = pub.call.cost.plus(r.Cost); r.Err == nil && s.walk.State() != lookup.Stuck {
+		pub.call.cost = pub.call.cost.plus(r.Cost)
+		if r.Err == nil && s.walk.State() != lookup.Stuck {
 			at.Walk = s.walk
 		}
 		done(at)
@@ -192,7 +196,8 @@ var errOvertaken = errors.New("a later publish under this key has overtaken it")
 func (p *Peer) issue(pub *publishing, at location) {
 	o := pub.own
 	if o.superseded() {
-		if o.heed(p.now); pub.call.purpose == wire.ForRenewal {
+		o.heed(p.now)
+		if pub.call.purpose == wire.ForRenewal {
 			pub.intent = o.Intent
 			if !o.Renew {
 				p.end(pub.call, Result{})
@@ -206,8 +211,9 @@ func (p *Peer) issue(pub *publishing, at location) {
 		p.end(pub.call, notSaved(errOvertaken))
 		return
 	case pub.record.IsZero() || forgotten && pub.record == o.record:
-		r, err := p.draft(pub.intent, o.newest).Sign(p.network, p.keys)
-		if err = cmp.Or(err, p.disk.failure); err != nil {
+		draft := pub.intent.Draft(p.now, p.self.Key, p.standing.addresses(), o.newest)
+		r, err := draft.Sign(p.network, p.keys)
+		if err := cmp.Or(err, p.disk.failure); err != nil {
 			p.end(pub.call, notSaved(err))
 			return
 		}

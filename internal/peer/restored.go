@@ -52,11 +52,7 @@ func (o *own) superseded() bool {
 	return o.restored && o.Key.Kind == record.Provider && o.newest != o.record && o.newest.Issued().UnixMilli() > o.asked
 }
 
-// heed has the newest version stand in for the intent. A record does not say whether it was
-// to be renewed, so a changed offer is if the old one was, unless it has expired.
+// heed has the newest version stand in for the intent.
 func (o *own) heed(now time.Time) {
-	r := o.newest
-	if o.record, o.owed = r, false; r.Withdrawn() || o.Withdraw || !mayComeOf(r.Addresses(), o.Addresses) {
-		o.Withdraw, o.Renew, o.Addresses = r.Withdrawn(), o.Renew && !o.Withdraw && r.Live(now), r.Addresses()
-	}
+	o.Intent, o.record, o.owed = o.Heed(now, o.newest), o.newest, false
 }

@@ -106,7 +106,8 @@ func (p *Peer) parseHeld(e Entry) (c keeper.Copy, err error) {
 	if len(e.Key) < 2 || len(e.Value) < 16 {
 		return c, errShort
 	}
-	if c.Record, err = record.Parse(e.Value[16:]); err != nil {
+	c.Record, err = record.Parse(e.Value[16:])
+	if err != nil {
 		return c, err
 	}
 	times := []byte(e.Value[:16])
@@ -198,7 +199,8 @@ func (p *Peer) restoreOwned(e Entry) (err error) {
 	owned := Owned{Intent: disk.Intent, Saved: disk.Saved, Owed: disk.Owed, Attacked: disk.Attacked}
 	owned.Key = record.KeyFrom([record.KeySize]byte([]byte(e.Key)))
 	if len(disk.Record) > 0 {
-		if owned.Record, err = record.Parse(string(disk.Record)); err != nil {
+		owned.Record, err = record.Parse(string(disk.Record))
+		if err != nil {
 			return err
 		}
 	}
@@ -210,7 +212,8 @@ func (p *Peer) restoreOwned(e Entry) (err error) {
 func (p *Peer) adopt(owned Owned) *own {
 	o := p.ownedUnder(owned.Key)
 	o.Intent, o.record, o.newest, o.saved = owned.Intent, owned.Record, owned.Record, owned.Saved
-	if o.owed, o.attacked = owned.Owed, owned.Attacked; !o.record.IsZero() {
+	o.owed, o.attacked = owned.Owed, owned.Attacked
+	if !o.record.IsZero() {
 		o.lapses = o.record.Expires().UnixMilli()
 	}
 	p.schedule(o, p.now)

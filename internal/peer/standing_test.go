@@ -59,7 +59,7 @@ func TestLiarsNeitherPlantAnAddressNorHideAMove(t *testing.T) {
 		}
 		for _, key := range []record.Key{content(0), record.AddressOf(victim.contact.Key)} {
 			r := w.nodes[2].find(key)
-			if want := multiaddrOf(c.truth.Addr()); len(r.Records) != 1 || !slices.Equal(r.Records[0].Addresses()[0][:len(want)], want) {
+			if want := ip4(c.truth.Addr()); len(r.Records) != 1 || !slices.Equal(r.Records[0].Addresses()[0][:len(want)], want) {
 				t.Fatalf("a record does not say %v: %v", c.truth, r.Err)
 			}
 		}

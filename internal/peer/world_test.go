@@ -357,3 +357,11 @@ func sorted(entries []Entry) []Entry {
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
 	return entries
 }
+
+// ip4 returns the start of a multiaddr.
+func ip4(ip netip.Addr) []byte { return append([]byte{0x04}, ip.AsSlice()...) }
+
+// multiaddr returns the first address that n would publish now, if it were given none.
+func (n *node) multiaddr() []byte {
+	return Intent{}.Draft(n.now, n.self.Key, n.standing.addresses(), record.Record{}).Addresses[0]
+}

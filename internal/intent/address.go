@@ -1,10 +1,12 @@
-package peer
+package intent
 
 import (
 	"bytes"
 	"encoding/binary"
 	"net/netip"
 	"slices"
+
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // Multiaddr protocol codes, as varints.
@@ -16,19 +18,24 @@ var (
 	anyIP = [][]byte{multiaddrOf(netip.IPv4Unspecified()), multiaddrOf(netip.IPv6Unspecified())}
 )
 
-// fill puts the public address into multiaddrs as Intent.Addresses describes.
+// fill puts the public addresses into multiaddrs as Intent.Addresses describes.
 // One that needs an address which the peer lacks is left out.
-func (p *Peer) fill(multiaddrs [][]byte) (filled [][]byte) {
+func fill(multiaddrs [][]byte, public []netip.AddrPort) (filled [][]byte) {
 	if len(multiaddrs) == 0 {
-		for _, a := range p.standing.addresses() {
+		for _, a := range public {
 			filled = append(filled, binary.BigEndian.AppendUint16(append(multiaddrOf(a.Addr()), codeUDP...), a.Port()))
 		}
 	}
 	for _, m := range multiaddrs {
-		if family := blankIn(m); family < 0 {
+		v := blankIn(m)
+		if v < 0 {
 			filled = append(filled, m)
-		} else if a := p.standing.faces[family].public; a.IsValid() {
-			filled = append(filled, append(multiaddrOf(a.Addr()), m[len(anyIP[family]):]...))
+			continue
+		}
+		for _, a := range public {
+			if wire.IPOf(a) == wire.IP(v) {
+				filled = append(filled, append(multiaddrOf(a.Addr()), m[len(anyIP[v]):]...))
+			}
 		}
 	}
 	return filled
@@ -38,23 +45,21 @@ func (p *Peer) fill(multiaddrs [][]byte) (filled [][]byte) {
 func mayComeOf(filled, multiaddrs [][]byte) bool {
 	rest := multiaddrs
 	for _, f := range filled {
-		v := slices.IndexFunc(anyIP, func(ip []byte) bool { return len(f) >= len(ip) && f[0] == ip[0] })
-		blanked := f
-		if v >= 0 {
-			blanked = slices.Concat(anyIP[v], f[len(anyIP[v]):])
+		blanked, afterIP := f, []byte(nil)
+		if v := slices.IndexFunc(anyIP, func(ip []byte) bool { return len(f) >= len(ip) && f[0] == ip[0] }); v >= 0 {
+			afterIP = f[len(anyIP[v]):]
+			blanked = slices.Concat(anyIP[v], afterIP)
 		}
-		switch i := slices.IndexFunc(rest, func(m []byte) bool { return bytes.Equal(m, f) || bytes.Equal(m, blanked) }); {
+		i := slices.IndexFunc(rest, func(m []byte) bool { return bytes.Equal(m, f) || bytes.Equal(m, blanked) })
+		onlyUDP := len(afterIP) == len(codeUDP)+2 && bytes.HasPrefix(afterIP, codeUDP)
+		switch {
 		case i >= 0:
 			rest = slices.Concat(rest[:i], rest[i+1:])
-		case len(multiaddrs) > 0 || v < 0 || len(f) != len(anyIP[v])+len(codeUDP)+2 || !bytes.HasPrefix(f[len(anyIP[v]):], codeUDP):
+		case len(multiaddrs) > 0 || !onlyUDP:
 			return false
 		}
 	}
 	return !slices.ContainsFunc(rest, func(m []byte) bool { return blankIn(m) < 0 })
-}
-
-func needsAddress(multiaddrs [][]byte) bool {
-	return len(multiaddrs) == 0 || slices.ContainsFunc(multiaddrs, func(m []byte) bool { return blankIn(m) >= 0 })
 }
 
 // blankIn returns the IP version that multiaddr leaves for the peer to fill in, or -1.
