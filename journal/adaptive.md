@@ -1,7 +1,7 @@
 # The adaptive attacker
 
-It was written from docs/protocol.md and then from the core, by someone who wrote neither. It won at once, and after three rounds of
-fixes it still wins, by less. docs/attackers.md describes the tactics, and docs/threat-model.md has the last round's table.
+It was written from docs/protocol.md and then from the core, by someone who wrote neither. It won at once, and after the three rounds
+of fixes on this page it still won, by less. [The fourth](shadows.md) changed the table. docs/attackers.md describes the tactics.
 
 All figures are simulated, on one seed, and from short runs of 500 to 1,000 target lookups and one or two updates:
 
@@ -68,7 +68,7 @@ A flash crowd of 540 lookups a second among 6,000 peers went from 52% to 94% suc
 **Wrong guess:** that the distance to the secret points would be enough, since it cannot be faked. An ID right beside an honest peer
 takes half of its cells and shortens no distance.
 
-## What still wins
+## What still won
 
 With 10,000 IDs among 50,000 peers, for 30 to 50 measured seconds:
 
@@ -102,8 +102,4 @@ made 25 of 589 lookups stale, and 100 at each of 20 keys 83 of 531. Most paths t
 | both | shadow 0.4: 0; shadow 0.8: 3 | p50 518 ms, 109 packets |
 | trust halves with each of a crowd | 100 IDs: 25 to 7; 200 IDs: 31 to 6; 300 IDs: 14 to 7; shadow 0.4: 14 | none when calm, but 18 time-outs at 300 IDs |
 
-None closes the hole, whose root is the rule for cells. A cell could go to one of *all* the peers within about four shares of its point,
-picked by a secret hash. Honest peers should then keep about 0.8 / (1 + density) of the cells, which is what the doubt supposes, and the
-number of peers found would measure the density far better. That is untested, and every search for a cell would cost more.
-
-The crowd that will not sign needs a writer who asks everyone in a packed home, up to a few hundred. That is untested too.
+None closes the hole. [Shadows](shadows.md) has what did.

@@ -1,4 +1,4 @@
-# Overload: an open fault
+# Overload: silence must not breed requests
 
 ## What happened
 promise-1k on real processes passed with nothing missed (18dd3b3: p50 297 ms, p99 686 ms). The next run (ef508c5, same seed) shared
@@ -24,6 +24,23 @@ On four 2-core machines (147cd2e), 800 joins in three minutes filled the cores, 
 Each machine was offered 23,000 packets a second, and every publish failed. Two nodes that we sampled sent 185 and 198 packets a second
 for their tables, and none for anything else. [machines.md](machines.md) has three more such runs.
 
-## What is left to do
-The simulator's links lose packets but do not queue them, so it cannot show this yet. It needs that first. Then a peer that loses
-most of its contacts at once should distrust those who remain for longer than it now does, and its renewals should slow down together.
+Four real machines then collapsed in the same way, [four times](machines.md), and never came back. Sampled nodes sent 190 packets a
+second for their tables, and nothing else.
+
+## The cures
+The simulator shows the storm after all, with uplinks so thin that a walk's first burst overflows them:
+`lanternway-lab sim scenarios/promise-1k.toml --set start=settled --set network.uplink_kbit=40`.
+
+- **Silence is rationed.** After 256 unanswered requests for its table, a peer sends four a second, and each answer pays for two. Walks
+  stop first, so that pings and repair go on. There, upkeep fell from 34,404 to 1,743 B/s, and Sybils in tables from 98% to 20%. Lookups
+  still time out at 40 kbit/s. At 200 kbit/s, 99.99% succeed.
+- **A late reply is a sign of life.** It keeps a contact in the table. While over 40% of contacts' replies are late, which is more than
+  Sybils could arrange, a peer begins no walk and concludes nothing. That also takes the load off.
+- **A publish that most of the home ignores waits 8 s**, for the late replies to come. Without that, the first publish of an overload was
+  still saved by the quick alone. `TestSlowPeersAreNotTakenForDead` caught it.
+
+What went wrong on the way: I first stopped all upkeep while the ration was spent. Searches took each new token, so pings and repair
+never ran, in just the outage that needs them. And a Fetch is answered late whenever its third peer is dead, which passed for overload.
+
+## What is left
+A node does not find out its own uplink. On one under about 200 kbit/s it needs to be given its upload cap.

@@ -1,0 +1,63 @@
+# Shadows: a lottery for cells, and no credit for what a liar shows
+
+All figures are simulated. "The model" is `internal/lookup/world_test.go`: real tables and walks among 50,000 peers, with no messages
+and no churn. It does 10,000 walks in seconds, where the simulator takes minutes. In it every liar names accomplices and passes for a
+holder, and a walk is *fooled* if it settles without hearing an honest one. "10,000 x 0.8" is so many IDs, so many to a share.
+
+## The problem
+[The adaptive attacker](adaptive.md) spread its 10,000 IDs thinly over a quarter of the network, and 7.4% of its target's lookups were
+stale (223 of 2,997; 58 publishes falsely saved). There were three causes, and I had guessed only the first.
+
+**1. The nearest peer can be robbed.** Each ID beside an honest peer halves its share of the secret points, so 44% of the IDs there
+held 24% of the cells. A cell is now drawn by a secret hash among the peers within about four shares of its point. The hash stands in
+for the low bits of the distance, so the winner's distance is still a sample of the network's size, and the search is the same search.
+That alone took stale answers to 25 of 2,997.
+
+**2. A liar's path counted for more than an honest one.** An honest peer 1,000 shares away knows one peer in the home, and a liar
+names eight. The doubt credited each path with what it showed, so the walk stopped when its liars had finished. At 42% honest, a
+reckoned 10⁻⁵ was really 1%, even when the density was known. I found this only by working out why the model disagreed with the sum.
+A far peer is now followed until its leads leave 0.3 of its doubt, and is never credited with less.
+
+**3. The density could be hidden.** IDs in the largest gaps have no company, and swell the size estimate that they are compared with.
+A cell now keeps its *span*, the distance that holds 8 peers, which does not depend on where they stand. A region is compared with
+the sparsest eighth of the table. The walk's trust in every lead is divided by the result.
+
+| In the model | Ordinary walk: requests; p50, p99 ms | Fooled per 10,000, at 10,000 x 0.4 | x 0.6 | x 0.8 |
+|---|---|---|---|---|
+| the lottery alone | 38; 357, 821 | 120 | | 358 |
+| and always waiting for every path | 40; 496, 901 | 33 | | 118 |
+| or a doubt of 10⁻⁷ instead | 38; 333, 736 | 110 | | 485 |
+| density by contacts' own reports, and waiting | 37; 474, 891 | 13 | | 95 |
+| density by spans, and waiting | 38; 481, 913 | 3 | | 108 |
+| spans, and credit capped | 47; 442, 951 | 1 | 19 | 0 of 3,333 |
+| **and against the sparsest eighth** | 44; 446, 966 | 0 of 15,000 | 0.7 | 0 of 2,500 |
+
+The rows have 4,000 to 20,000 walks each, on three or four networks, and small constants differ between them. Only the last was committed.
+
+## What lost
+- **Asking contacts how dense their neighbourhood is.** Each knows that to 12%, for nothing. But a third of the contacts saying "dense"
+  in an attack cannot be told from a fifth saying so as a lie. With Sybils crying it everywhere, a walk took 152 requests.
+- **Always waiting for every path.** It adds a third to the median, and the capped credit gains more. A walk waits only where the
+  excess is over 1.1.
+- **Opening more paths the longer a walk takes**, to win back the tail. The p99 went from 1,169 to 1,404 ms, since each further Sybil
+  is another claim to follow up. What did win it back, from 2,038 ms, was to stop following a peer after two of its leads have failed.
+- **Spans as absolute distances.** After a partition, the old ones looked dense beside the new size. Holders lifted every record, and
+  bad-night's repair went from 642 to 3,681 B/s. They are kept in shares.
+
+## What it costs
+20 seconds of 50,000 peers under the brief's conditions, before and after: 79 packets a lookup and 99; p50 417 and 529 ms; p99 1,031 and
+1,251 ms. That is paid by every key, for an attack on one. I found no way round it: an attacker who adds a fifth more IDs everywhere
+cannot be seen, and then a third of all peers are liars. [Cheaper rules](paths.md) do as well at exactly 20%, and would lose here.
+
+## The other tactics
+On 10,000 peers, with 865 lookups of the target each:
+
+| Tactic | Before | Cause | Cure | After |
+|---|---|---|---|---|
+| ladder | 4,631 packets | 3 cramped paths squared the doubt | with an honest doubt that is not needed | 1,454 |
+| ladder, trap, writers, readers | 1 to 23 innocent keys falsely saved | a key at the edge of a pack never heard of the honest peers inside it | canvass the home first | none; trap not rerun |
+| alarm | others' p99 6.4 s | a third of the paths could raise it, and liars begin 36% | it takes half | 2.6 s |
+| hot | 96.8% | three criers among caches kept a reader retrying | from the third try it takes three fifths of the paths | 100% |
+| flicker | 98.7% | one cache that was filling kept a walk hoping until its deadline | a bug | 100% |
+
+`readers` and `unsigned` still keep a key from being *saved*, though it is found. See [the threat model](../docs/threat-model.md).
