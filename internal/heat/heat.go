@@ -21,6 +21,9 @@ const (
 	// A key is hot once it is asked for more than once in each coolDown, and has
 	// got hotBy ahead of that. Then one lookup of ours saves more than it costs.
 	coolDown, hotBy = 500 * time.Millisecond, 3 * time.Second
+	// It is warm by the same measure at these. A peer far out sees about a hundredth
+	// of a key's lookups, so by then those near it have caches.
+	warmDown, warmBy = 4 * time.Second, 12 * time.Second
 	// A holder spends rationRate bytes a second on one key, and up to rationBurst
 	// ahead of that. It is most of a slow home uplink.
 	rationRate, rationBurst = 90_000, 100 * time.Millisecond
@@ -59,7 +62,8 @@ type Request struct {
 	Point  keyspace.Point
 	Asker  record.Tag
 	Source netip.AddrPort
-	Tier   Tier
+	// Tier is the asker's, and Ours our own.
+	Tier, Ours Tier
 	// Further says that the asker stands further from the key than we do.
 	Further bool
 }
@@ -73,8 +77,8 @@ type Watch struct{ keys [MaxKeys]warmth }
 
 type warmth struct {
 	point keyspace.Point
-	// debt is run up by requests, and sent by the bytes of answers.
-	debt, sent limit.Debt
+	// debt and interest are run up by requests, and sent by the bytes of answers.
+	debt, interest, sent limit.Debt
 	// asker is the last, since one who polls is no crowd.
 	asker record.Tag
 	cache *Cache
@@ -87,8 +91,10 @@ func (h *Watch) Note(now time.Time, r Request) (c *Cache, due bool) {
 	if r.Limit > 0 && r.Asker != w.asker && w.debt.Owed(now) < 2*hotBy {
 		w.asker = r.Asker
 		w.debt.Spend(now, coolDown)
+		w.interest.Spend(now, min(warmDown, 2*warmBy-w.interest.Owed(now)))
 	}
-	hot := w.debt.Owed(now) > hotBy || r.Hot && r.MayUseCache()
+	// Every peer on a reader's way would be far more caches than there are readers.
+	hot := w.debt.Owed(now) > hotBy || r.Hot && r.MayUseCache() && r.Ours == Inner
 	switch {
 	case !hot || w.point != r.Point:
 		return w.cache, false
@@ -99,6 +105,12 @@ func (h *Watch) Note(now time.Time, r Request) (c *Cache, due bool) {
 	}
 	w.cache = &Cache{by: r.Source}
 	return w.cache, true
+}
+
+// Diverts reports whether r is to be sent to the peers around the key's home before
+// its holders. The key is then too warm for those, and too cool for a cache of ours.
+func (h *Watch) Diverts(now time.Time, r Request) bool {
+	return r.Limit > 0 && r.Tier != Inner && r.Ours != Inner && h.of(now, r.Point).interest.Owed(now) > warmBy
 }
 
 // Ration returns as much of answer as r's key can afford. It keeps one key from
@@ -160,4 +172,4 @@ func (h *Watch) kindledBy(now time.Time, source netip.AddrPort) bool {
 
 func (w *warmth) inUse(now time.Time) bool { return w.cache != nil && now.Before(w.cache.next) }
 
-func (w *warmth) owed(now time.Time) time.Duration { return w.debt.Owed(now) + w.sent.Owed(now) }
+func (w *warmth) owed(now time.Time) time.Duration { return w.interest.Owed(now) + w.sent.Owed(now) }

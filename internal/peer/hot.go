@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"slices"
+
 	"github.com/lanternway/lanternway/internal/heat"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/lookup"
@@ -12,7 +14,8 @@ import (
 func (p *Peer) hotRequest(q inquiry, get *wire.Get, point keyspace.Point) heat.Request {
 	return heat.Request{
 		Get: get, Point: point, Asker: record.TagOf(q.Sender), Source: p.gate.Source(q.from),
-		Tier: heat.TierAt(point.To(q.Position), p.survey.radius), Further: point.Compare(q.Position, p.self.Position) > 0,
+		Tier: heat.TierAt(point.To(q.Position), p.survey.radius), Ours: heat.TierAt(point.To(p.self.Position), p.survey.radius),
+		Further: point.Compare(q.Position, p.self.Position) > 0,
 	}
 }
 
@@ -39,6 +42,15 @@ func (p *Peer) serveHot(q inquiry, r heat.Request) bool {
 		return true
 	}
 	return false
+}
+
+// divert puts the leads into a home behind those around it.
+func (p *Peer) divert(leads []wire.Lead, point keyspace.Point) []wire.Lead {
+	inside := 0
+	for inside < len(leads) && point.To(leads[inside].Position) < p.survey.radius {
+		inside++
+	}
+	return slices.Concat(leads[inside:], leads[:inside])
 }
 
 // fillCache reads pages into c from q on, for as long as it wants more.

@@ -131,6 +131,9 @@ func (p *Peer) serveGet(q inquiry, get *wire.Get) {
 		return
 	}
 	leads := p.leadsFor(q, point, p.survey.radius, get.Want)
+	if serving && !home && get.Home == 0 && p.heat.Diverts(p.now, p.hotRequest(q, get, point)) {
+		leads = p.divert(leads, point)
+	}
 	if !serving {
 		room := q.room - wire.EmptyAnswerSize
 		q.reply(&wire.Answer{Whole: true, Leads: wire.Fit(leads, &room, wire.LeadSize)})
