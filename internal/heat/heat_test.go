@@ -32,7 +32,7 @@ func TestACrowdMakesAKeyHotAndOneWhoPollsDoesNot(t *testing.T) {
 func TestACacheWaitsItsTurnOnceAndIsFilledOnceInAWhile(t *testing.T) {
 	var w Watch
 	r := request(1, Distant)
-	r.Hot = true
+	r.Hot, r.Ours = true, Inner
 	c, _ := w.Note(epoch, r)
 	if wait := c.Begin(epoch, time.Second, Refresh); wait != time.Second {
 		t.Errorf("the first filling waits %v", wait)
@@ -44,6 +44,17 @@ func TestACacheWaitsItsTurnOnceAndIsFilledOnceInAWhile(t *testing.T) {
 	later := epoch.Add(2 * Refresh)
 	if _, due := w.Note(later, r); !due || c.Begin(later, time.Second, Refresh) != 0 {
 		t.Error("the second filling does not begin at once")
+	}
+}
+
+func TestAWarmKeyIsDivertedAndNotCached(t *testing.T) {
+	var w Watch
+	for i := range 10 {
+		now, r := epoch.Add(time.Duration(i)*time.Second), request(1+i, Distant)
+		r.Hot, r.Ours = true, Outer
+		if c, _ := w.Note(now, r); c != nil || w.Diverts(now, r) != (i >= 3) {
+			t.Fatalf("request %d began a cache, or was wrongly diverted or not", i)
+		}
 	}
 }
 

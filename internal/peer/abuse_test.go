@@ -95,7 +95,8 @@ func TestOneHostCannotTakeEveryCache(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10)
 	target, s := w.nodes[1], w.stranger()
-	target.survey.radius, target.repairing.radius = 1, 1 // Every key's home is then far away.
+	// It is then in no key's home, and near enough to half of them to heed a cry of hot.
+	target.survey.radius, target.repairing.radius = keyspace.Everywhere/8, 1
 	for i := range 2 * heat.MaxKeys {
 		s.contact.Position = ^content(i).Point(w.rules.ID(), 0)
 		s.post(0, target, &wire.Get{Key: content(i), Limit: 1, Hot: true})
