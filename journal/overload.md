@@ -31,7 +31,7 @@ second for their tables, and nothing else.
 The simulator shows the storm after all, with uplinks so thin that a walk's first burst overflows them:
 `lanternway-lab sim scenarios/promise-1k.toml --set start=settled --set network.uplink_kbit=40`.
 
-- **Silence is rationed.** After 256 unanswered requests for its table, a peer sends four a second, and each answer pays for two. Walks
+- **Silence is rationed.** After 512 unanswered requests for its table, a peer sends four a second, and each answer pays for two. Walks
   stop first, so that pings and repair go on. There, upkeep fell from 34,404 to 1,743 B/s, and Sybils in tables from 98% to 20%. Lookups
   still time out at 40 kbit/s. At 200 kbit/s, 99.99% succeed.
 - **A late reply is a sign of life.** It keeps a contact in the table. While over 40% of contacts' replies are late, which is more than

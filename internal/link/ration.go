@@ -10,7 +10,7 @@ import (
 // Walks leave those past exploreUntil to pings, and repeats those past repeatUntil.
 const (
 	UnansweredGap                            = 250 * time.Millisecond
-	repeatUntil, exploreUntil, maxUnanswered = 48, 96, 256
+	repeatUntil, exploreUntil, maxUnanswered = 48, 96, 512
 )
 
 // A Ration bounds the requests for the routing table's sake that go unanswered.

@@ -15,7 +15,7 @@ const (
 	hopeInside, hopeOutside = 0.15, 0.3
 	// A peer's leads are followed until they are expected to leave this much of
 	// its doubt. Witnesses are shared between paths, so more of them come cheap.
-	enoughInside, enoughOutside = 0.17, 0.3
+	enoughInside, enoughOutside, enoughToExplore = 0.17, 0.3, 0.7
 
 	// stride is how many times closer than the peer that gave it a lead must be.
 	// Honest tables do far better, and a liar cannot drip.
@@ -99,7 +99,7 @@ func (w *Walk) follow(c *Candidate, hope, goal float64) bool {
 			continue
 		case l.Outcome != Unasked && !(inside && (l.Home || w.awaited(l.Candidate, w.plan.Patience))):
 			continue
-		case !root && !inside && (w.Crowded() || hope <= enoughOutside || l.distance > c.distance/stride && !w.inRing(l.Candidate)):
+		case !root && !inside && (w.Crowded() || hope <= w.enoughOutside() || l.distance > c.distance/stride && !w.inRing(l.Candidate)):
 			continue
 		}
 		copy(c.leads[c.followed+1:], c.leads[c.followed:i])
@@ -114,6 +114,15 @@ func (w *Walk) follow(c *Candidate, hope, goal float64) bool {
 		return true
 	}
 	return root && w.takeRoots() && w.follow(c, hope, goal)
+}
+
+// enoughOutside asks less of a walk that only explores: it waits for all its paths,
+// so those of liars win no race.
+func (w *Walk) enoughOutside() float64 {
+	if w.plan.Quorum == 0 {
+		return enoughToExplore
+	}
+	return enoughOutside
 }
 
 // takeRoots asks for more of our own contacts, and reports whether there were any.

@@ -81,7 +81,7 @@ func (p *Peer) searchCells() {
 	}
 	gap := searchGap
 	if p.survey.hurry > 0 {
-		p.survey.hurry, gap = p.survey.hurry-1, searchGap/16
+		p.survey.hurry, gap = p.survey.hurry-1, searchGap/6
 	} else if p.survey.size < crowdsRouter {
 		gap = searchGap / 4
 	}
@@ -94,8 +94,8 @@ func (p *Peer) searchCells() {
 func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 	// Four times in five the nearest is within a peer and a half's share, and in a
 	// captured search it seldom is.
-	// Before joining, every seed gets a path, since only one may be honest.
-	plan := lookup.Plan{Target: point, Draw: keyspace.Draw{Point: point}, Doubt: 1e-3, Closest: 1}
+	// Before joining, nearly every seed gets a path, since only one may be honest.
+	plan := lookup.Plan{Target: point, Draw: keyspace.Draw{Point: point}, Doubt: 1e-2, Closest: 1}
 	if p.joining.joined {
 		seeds := leadsTo(p.sample(p.joining.seeds, 2))
 		plan.Draw = p.table.Draw(point)
