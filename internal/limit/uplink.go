@@ -26,6 +26,8 @@ const (
 	light    = Rank(750 * time.Millisecond)
 	NewWork  = Rank(time.Second)
 	Requests = Rank(1750 * time.Millisecond)
+	// owed is for their own share. A queue of requests keeps the peer a datagram past Requests.
+	owed     = Rank(1900 * time.Millisecond)
 	Anything = Rank(2 * time.Second)
 )
 
@@ -108,7 +110,7 @@ func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, bytes int) bool {
 	weight := float64(source.upTo(now, heaviest)+subnet.upTo(now, heaviest)) / float64(2*heaviest)
 	rank := light - Rank(weight*float64(light-heavy))
 	if Rank(u.answers.upTo(now, time.Duration(NewWork))) < rank {
-		rank = Requests
+		rank = owed
 	}
 	if u.Wait(now, rank) > 0 {
 		return false
