@@ -5,7 +5,7 @@ Renewals fell due at random, so they seldom shared a walk. Listing, counting or 
 through all of them under the driver's lock.
 
 **Choice.** A long list is *entrusted* to the node: written down, marked as owed, and tried until saved. It joins renewals
-and second tries in one queue (`internal/peer/backlog.go`).
+and second tries in one queue (`internal/backlog`).
 
 - **Order.** The address record, then whatever has a version out there, by when that lapses, then the rest. Within each, by
   point. The less urgent may not fill the window, so a renewal never waits for an archive.

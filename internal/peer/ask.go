@@ -117,7 +117,8 @@ func (p *Peer) transmit(r *request, n uint64) bool {
 	}
 	r.errand.cost.add(r.To.Addr, size)
 	if r.errand.purpose == wire.ForRenewal {
-		p.backlog.unpaid.add(r.To.Addr, size)
+		// The peer's counters will not do, since they take a stranger's word for the purpose of a reply.
+		p.backlog.queue.Sent(onWire(r.To.Addr, size))
 	}
 	return true
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/lanternway/lanternway/internal/backlog"
 	"github.com/lanternway/lanternway/internal/intent"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
@@ -91,7 +92,7 @@ type own struct {
 	err     error
 	timer   timer.Timer
 	backoff time.Duration
-	turn    turn
+	turn    backlog.Turn
 	counted [states]bool
 
 	saved, owed, attacked bool
@@ -233,7 +234,7 @@ func (p *Peer) recount(o *own) {
 	stands := o.view().Stands(p.now)
 	for state, is := range [states]bool{
 		isStanding: stands, isUnsaved: stands && !o.saved, isAttacked: stands && o.attacked,
-		isQueued: o.turn.place > 0 || !o.saved && o.standing(p.now),
+		isQueued: o.turn.Queued() || !o.saved && o.standing(p.now),
 	} {
 		if is && !o.counted[state] {
 			p.owned.totals[state]++

@@ -106,7 +106,7 @@ type Peer struct {
 	heat      heat.Watch
 	readings  map[record.Key][]*reading
 	owned     owned
-	backlog   backlog
+	backlog   renewing
 	marks     marks.Set
 }
 
