@@ -74,7 +74,8 @@ type call struct {
 // half seen, and being saved does no harm.
 func (p *Peer) Cancel(id Call) {
 	if c := p.calls.open[id]; c != nil {
-		if c.finish = func(Result) { delete(p.calls.open, id) }; c.purpose == wire.ForLookup {
+		c.finish = func(Result) { delete(p.calls.open, id) }
+		if c.purpose == wire.ForLookup {
 			p.end(c, Result{})
 		}
 	}
@@ -88,7 +89,8 @@ func (p *Peer) open(purpose wire.Purpose, limit time.Duration) *call {
 		delete(p.calls.open, id)
 		p.out.Results = append(p.out.Results, r)
 	})
-	if c.id = id; len(p.calls.open) >= maxCalls {
+	c.id = id
+	if len(p.calls.open) >= maxCalls {
 		p.end(c, Result{Err: ErrBusy})
 		return c
 	}
@@ -115,7 +117,8 @@ func (p *Peer) end(c *call, r Result) {
 	c.over = true
 	p.timers.Stop(&c.deadline)
 	r.Call, r.Cost, r.Attacked = c.id, c.cost, c.attacked
-	if c.finish(r); c.ended != nil {
+	c.finish(r)
+	if c.ended != nil {
 		c.ended(r)
 	}
 }

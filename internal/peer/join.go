@@ -61,7 +61,8 @@ func (p *Peer) join() {
 	p.timers.Set(&j.timer, p.now.Add(p.jitter(j.interval)))
 	known := slices.Concat(p.sample(j.bootstrap, greeted), p.sample(j.remembered, greeted), p.sample(j.seeds, greeted))
 	known = slices.DeleteFunc(known, func(c wire.Contact) bool { return c.Key == p.self.Key })
-	if j.alone = len(known) == 0 || j.interval >= 8*minRetry; j.interval == 8*minRetry && len(known) > 0 {
+	j.alone = len(known) == 0 || j.interval >= 8*minRetry
+	if j.interval == 8*minRetry && len(known) > 0 {
 		p.warn("no bootstrap or remembered peer answers; check the network file, and that UDP can leave this machine",
 			"bootstrap", len(j.bootstrap), "remembered", len(j.remembered))
 	}
@@ -129,7 +130,8 @@ func (p *Peer) greet(contacts []wire.Contact) {
 			} else if reply == nil && p.rules.Allows(c.Addr) {
 				silent = append(silent, c)
 			}
-			if pending--; pending == 0 && len(j.seeds) > 0 && 4*len(silent) >= len(contacts) {
+			pending--
+			if pending == 0 && len(j.seeds) > 0 && 4*len(silent) >= len(contacts) {
 				p.lose(silent...)
 			}
 		})
@@ -153,7 +155,8 @@ func (p *Peer) orient() {
 	}
 	j.surveying = true
 	p.surveyAfresh(firstSurveys, func() {
-		if j.surveying = false; p.survey.size > 0 {
+		j.surveying = false
+		if p.survey.size > 0 {
 			p.arrive()
 		}
 	})

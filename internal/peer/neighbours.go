@@ -54,7 +54,8 @@ func (p *Peer) court(e errand, c wire.Contact) {
 		return
 	}
 	if at, ok := p.courting.tried.Get(c); !ok || p.now.Sub(at) > courtAgain {
-		if p.courting.tried.Put(c, p.now); p.hasWorked(c.ID) {
+		p.courting.tried.Put(c, p.now)
+		if p.hasWorked(c.ID) {
 			p.pingOnce(e, c, func() {})
 		}
 	}

@@ -167,7 +167,8 @@ func (p *Peer) judge(r *reading) {
 	// Where nobody climbs the ladder, it proves nothing that it is empty.
 	unlifted := base.Crowded() && len(found) == 0 && p.hasLadder()
 	told := lifted || (r.ladder == nil || r.ladder.Empty()) && (base.State() == lookup.Settled || unlifted)
-	if r.walked = told && !p.lateness.Slow(); !r.walked {
+	r.walked = told && !p.lateness.Slow()
+	if !r.walked {
 		p.readAgain(r, base.State() == lookup.Hot)
 		return
 	}

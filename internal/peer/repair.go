@@ -103,8 +103,9 @@ func (p *Peer) checkRecords() {
 func (p *Peer) reconcileSoon(c wire.Contact) bool {
 	r := &p.repairing
 	account, _ := r.partners.Get(c.Key)
-	if p.now.Before(account.resting) || len(r.queue) >= maxQueued || p.self.Position.To(c.Position)/2 > r.radius ||
-		slices.ContainsFunc(r.queue, func(q queuedSession) bool { return q.with.Key == c.Key }) {
+	queued := slices.ContainsFunc(r.queue, func(q queuedSession) bool { return q.with.Key == c.Key })
+	sharesKeys := p.self.Position.To(c.Position)/2 <= r.radius
+	if queued || !sharesKeys || len(r.queue) >= maxQueued || p.now.Before(account.resting) {
 		return false
 	}
 	r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {
@@ -113,7 +114,8 @@ func (p *Peer) reconcileSoon(c wire.Contact) bool {
 		if barren && account.barren {
 			account.resting = p.now.Add(p.jitter(rest))
 		}
-		if account.barren = barren; known || barren {
+		account.barren = barren
+		if known || barren {
 			r.partners.Put(c.Key, account)
 		}
 	}})
@@ -243,7 +245,8 @@ func (p *Peer) startRound(this *round, size int) {
 	}
 	for _, c := range partners {
 		r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {
-			if this.count(o); this.ended == this.size && r.round == this {
+			this.count(o)
+			if this.ended == this.size && r.round == this {
 				p.endRound(this, size)
 			}
 		}})
@@ -284,7 +287,8 @@ func (p *Peer) endRound(this *round, size int) {
 	if 2*this.whole < this.size {
 		p.link.SuspectLoss(p.now)
 	}
-	switch r.round = next; {
+	r.round = next
+	switch {
 	case this.cutOff > 0 && this.number < maxRounds:
 		p.startRound(next, size)
 	case 2*this.vouched > this.size || everyone && 2*this.whole >= this.size:

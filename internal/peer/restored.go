@@ -34,7 +34,8 @@ func (p *Peer) inquire(pub *publishing, at location) {
 			if answer, ok := bodyOf[*wire.Answer](reply); ok && len(answer.Records) > 0 {
 				p.recall(o, answer.Records[0])
 			}
-			if awaited--; awaited != 0 || pub.call.over {
+			awaited--
+			if awaited != 0 || pub.call.over {
 				return
 			}
 			if o.latest == pub {

@@ -114,11 +114,13 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 		var nearest []*wire.Contact
 		sure := !p.joining.joined
 		for _, c := range w.Closest() {
-			if sure = sure || c.Home; c.Outcome.Answered() {
+			sure = sure || c.Home
+			if c.Outcome.Answered() {
 				nearest = append(nearest, &c.Contact)
 			}
 		}
-		if sure = sure && len(nearest) > 0; sure {
+		sure = sure && len(nearest) > 0
+		if sure {
 			p.surveyed(plan.Draw, nearest[0])
 			p.resize()
 			p.table.Searched(point, new(*nearest[0]), w.Span())
@@ -141,7 +143,8 @@ func (p *Peer) surveyAfresh(n int, done func()) {
 	ended, found := 0, 0
 	for range n {
 		p.surveyPoint(keyspace.Point(p.rand.Uint64()), func(ok bool) {
-			if ended++; ok {
+			ended++
+			if ok {
 				found++
 			}
 			if ended == n*5/8 {
@@ -158,7 +161,8 @@ func (p *Peer) surveyAfresh(n int, done func()) {
 // resize takes up the latest estimate of the network's size.
 func (p *Peer) resize() {
 	s := &p.survey
-	if s.size = s.census.Size(); s.size == 0 {
+	s.size = s.census.Size()
+	if s.size == 0 {
 		return
 	}
 	p.table.Resize(s.size)

@@ -47,7 +47,8 @@ func (p *Peer) checkCopies() {
 	if cramped && !t.cramped {
 		p.warn("far too many peers stand near this node: a key here is under attack, and its records are being copied elsewhere")
 	}
-	if t.cramped = cramped; cramped && p.table.Cramped(p.self.Position, p.survey.radius, wire.Packed) >= alarming {
+	t.cramped = cramped
+	if cramped && p.table.Cramped(p.self.Position, p.survey.radius, wire.Packed) >= alarming {
 		t.waryUntil = p.now.Add(wary)
 	}
 	for c := range p.keeper.Lifted() {
@@ -76,7 +77,9 @@ func (p *Peer) tendNext() {
 	if len(copies) == 0 {
 		t.cutOff = time.Time{}
 		copies = p.keeper.Untended(from, wire.MaxLimit, func(c *keeper.Copy) bool {
-			return (!wide.Has(c.Point) || t.cramped && ball.Has(c.Point) && p.now.Sub(c.Record.Issued()).Abs() > liftAfter) && c.Record.Keep().After(p.now)
+			stray := !wide.Has(c.Point)
+			toLift := t.cramped && ball.Has(c.Point) && p.now.Sub(c.Record.Issued()).Abs() > liftAfter
+			return (stray || toLift) && c.Record.Keep().After(p.now)
 		})
 	}
 	if len(copies) == 0 {
@@ -84,11 +87,13 @@ func (p *Peer) tendNext() {
 	}
 	hurry := t.cramped || !t.cutOff.IsZero()
 	done := func() {
-		if t.out--; hurry && !t.timer.Running() {
+		t.out--
+		if hurry && !t.timer.Running() {
 			p.tendNext()
 		}
 	}
-	if t.out++; hurry {
+	t.out++
+	if hurry {
 		p.timers.Set(&t.timer, p.now.Add(tendGap))
 	}
 	switch c := copies[0]; {
