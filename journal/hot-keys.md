@@ -23,3 +23,21 @@ steady load easily. The hard part is the onset, when the caches need the very ho
 I took the livelock for a matter of pacing, and tuned pauses to no effect. The cause was that a retry cost as much as a first try.
 Now a reader fetches the records that it has heard of before it walks again, and an answer leaves out what the asker has. So the
 second walk needs only confirmations, which are no longer than a refusal. Caches also fill in turn, the nearest first.
+
+## At full size
+The first run of `hot-key` as written, with 4,400 lookups a second over all keys, missed two bounds and gave one stale answer. The
+cut-down runs had one key, and had been over in 15 s. These rows have its warm-up cut to 20 s, but for the second.
+
+| | Target's p99, ms | Others' p99 | Busiest peer, packets/s | Stale |
+|---|---|---|---|---|
+| 1cf9214 | 3,149 | 3,722 | 1,315 | 1 |
+| go round a few caches that are filling, and never settle while most paths are turned away (ab17a45) | 2,994 | 3,206 | 1,251 | 0 |
+| send a warm key's readers to the caches around its home | 2,142 | 2,249 | 1,248 | 0 |
+
+- **The worst keys were not the hottest.** At about 100 lookups a second, the peers that readers start from see one a second, which is
+  just too few to keep a cache. The onset filled those caches, and half a minute later they lapsed one by one. Readers then met too few
+  to count, fell back on the holders, were told "hot", and on their next try had every peer on the way start a cache. Keeping all
+  those caches fresh would take more lookups than the readers make. Now such a peer only names the ring around the home first.
+- **I took the busiest peer for a holder**, and it did not move whatever I did to the caches. It was a newcomer, searching for its
+  table in its first ten seconds. The same figure was in promise-50k all along.
+- I did not trace the stale answer. My guess is a third try that took "hot" for silence, and settled on the Sybils who were left.
