@@ -242,7 +242,23 @@ func (w *Walk) Closest() []*Candidate {
 // Span returns how far from the target it takes to have wire.Packed peers. Names
 // are free, so a span that would count as a crowd goes by those who have answered.
 func (w *Walk) Span() keyspace.Distance {
-	return max(w.spanOf(w.mayAnswer), min(w.spanOf(func(c *Candidate) bool { return c.Outcome.Answered() }), w.crowdedSpan()))
+	answered := w.spanOf(func(c *Candidate) bool { return c.Outcome.Answered() })
+	return min(max(w.spanOf(w.mayAnswer), min(answered, w.crowdedSpan())), w.reputedSpan())
+}
+
+// reputedSpan returns the span that most of our own contacts give the region, if they
+// call it dense. They are mostly honest even where the peers that they lead to are not.
+func (w *Walk) reputedSpan() keyspace.Distance {
+	var crowds []uint8
+	for _, root := range w.self.leads[:w.self.followed] {
+		if len(root.leads) > 0 {
+			crowds = append(crowds, slices.MinFunc(root.leads, func(a, b lead) int { return cmp.Compare(a.crowd, b.crowd) }).crowd)
+		}
+	}
+	if slices.Sort(crowds); len(crowds) < 2 || crowds[(len(crowds)-1)/2] <= wire.Usual {
+		return keyspace.Everywhere
+	}
+	return w.spacing() * (wire.Packed - 1) * wire.Usual / (wire.Usual + 1)
 }
 
 func (w *Walk) spanOf(counts func(*Candidate) bool) keyspace.Distance {

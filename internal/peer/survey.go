@@ -30,6 +30,8 @@ const (
 	maxSearches = 3
 	// maxPings is how many contacts a tick checks at most.
 	maxPings = 32
+	// dense is an excess that is seldom chance.
+	dense = 1.25
 	// surprise is by what factor the number of neighbours must be off for the
 	// network to be measured again.
 	surprise = 1.6
@@ -100,6 +102,11 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 		seeds := leadsTo(p.sample(p.joining.seeds, 2))
 		plan.Draw = p.table.Draw(point)
 		plan.Doubt, plan.Usual, plan.Near = 0.2/float64(1+len(seeds)), 1, keyspace.Radius(1.5, p.survey.size)
+		// Where Sybils are dense, so few paths would leave each new table with fewer honest
+		// peers there than the tables that it was built from.
+		if p.table.Excess(point) > dense {
+			plan.Doubt /= 10
+		}
 		// A stretch of the table that is built only through itself can drift to the
 		// Sybils for good. So one path starts there, and all others far from it.
 		plan.Roots = func(n int) []wire.Lead {

@@ -29,6 +29,15 @@ func (t *Table) spanOf(d keyspace.Distance) span {
 	return span(max(16*min(float64(d)/float64(t.spacing), longestSpan), 1))
 }
 
+// toward returns what s becomes when a search finds another. It lengthens slowly,
+// since a search that liars have captured misses the honest peers.
+func (s span) toward(found span) span {
+	if s == 0 || found < s {
+		return found
+	}
+	return s + (found-s+3)/4
+}
+
 func (s span) shares() float64 {
 	if s == 0 {
 		return usualSpan

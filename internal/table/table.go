@@ -170,7 +170,7 @@ func (t *Table) Searched(point keyspace.Point, winner *wire.Contact, span keyspa
 	if cell == nil || cell.searched && cell.point != point {
 		return
 	}
-	cell.point, cell.searched, cell.search, cell.span = point, true, t.searchPeriod(), t.spanOf(span)
+	cell.point, cell.searched, cell.search, cell.span = point, true, t.searchPeriod(), cell.span.toward(t.spanOf(span))
 	switch {
 	case t.cell(winner.Position) != cell || !t.subnetHasRoom(winner, cell):
 	case cell.contact == nil || cell.strikes > 0 || t.Draw(point).Compare(winner.Position, cell.contact.Position) <= 0:
