@@ -36,10 +36,10 @@ func (l *Lateness) Slow() bool { return l.share > tooLate }
 
 // Await remembers a request to a contact that has been given up on.
 func (l *Lateness) Await(r Request) {
-	if len(l.overdue) == maxOverdue {
-		l.overdue = slices.Delete(l.overdue, 0, 1)
+	// If the newest pushed the oldest out, a flood would be forgotten before its replies came.
+	if len(l.overdue) < maxOverdue {
+		l.overdue = append(l.overdue, &r)
 	}
-	l.overdue = append(l.overdue, &r)
 }
 
 // Overdue returns the awaited request with the given ID, if there is one.
@@ -56,9 +56,11 @@ func (l *Lateness) Overdue(id uint64) (Request, bool) {
 func (l *Lateness) Replied(now time.Time, id uint64) {
 	awaited := len(l.overdue)
 	l.overdue = slices.DeleteFunc(l.overdue, func(r *Request) bool { return r.ID == id })
-	l.share -= l.share / 32
-	if len(l.overdue) < awaited {
-		l.share += 1.0 / 32
+	switch {
+	case len(l.overdue) < awaited:
+		l.share += (1 - l.share) / 32
+	case awaited < maxOverdue: // Otherwise late ones are being missed, so timely ones do not count.
+		l.share -= l.share / 32
 	}
 	l.Expire(now)
 }

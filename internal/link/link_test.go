@@ -64,3 +64,17 @@ func TestSilenceStopsRepeatsThenWalksThenPings(t *testing.T) {
 		t.Error("a reply made no room")
 	}
 }
+
+func TestAFloodOfLateRepliesIsNotForgotten(t *testing.T) {
+	var l Lateness
+	now := time.Unix(1, 0)
+	for id := range uint64(10 * maxOverdue) {
+		l.Await(Request{ID: id, Asked: now})
+	}
+	for id := range uint64(maxOverdue) {
+		l.Replied(now.Add(10*time.Second), id)
+	}
+	if !l.Slow() {
+		t.Error("the link is not slow")
+	}
+}
