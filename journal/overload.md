@@ -42,5 +42,9 @@ The simulator shows the storm after all, with uplinks so thin that a walk's firs
 What went wrong on the way: I first stopped all upkeep while the ration was spent. Searches took each new token, so pings and repair
 never ran, in just the outage that needs them. And a Fetch is answered late whenever its third peer is dead, which passed for overload.
 
+On real machines at 40fcb5c, a partition and a paced power cut now heal. Overload by *load* still did not end when the load did, and
+bad-night on machines too small for it still gave stale answers and false receipts. One cause was that a busy peer remembered only its
+latest 256 overdue requests, so it never recognised the late replies. That is mended, and has not been run on those machines again.
+
 ## What is left
 A node does not find out its own uplink. On one under about 200 kbit/s it needs to be given its upload cap.

@@ -61,3 +61,24 @@ On 10,000 peers, with 865 lookups of the target each:
 | flicker | 98.7% | one cache that was filling kept a walk hoping until its deadline | a bug | 100% |
 
 `readers` and `unsigned` still keep a key from being *saved*, though it is found. See [the threat model](../docs/threat-model.md).
+
+## The whole scenario: a miss
+The short runs had no stale answer in 2,997, and the model about one in 20,000. `eclipse-adaptive` as written had **17 in 6,012**
+(ab17a45). Both of the former use tables that were settled on the truth. Half of the stale readers were newcomers, who make 8% of
+the lookups and had found their contacts by real searches.
+
+A search has two or three paths, and among shadows more than half are captured. The cell then goes to a Sybil, and its span looks
+ordinary, so the table is worse there and does not know it. The next newcomer builds on such tables. By arithmetic, honest peers keep
+their share only with about six paths, and with fewer they dwindle to nothing over some hours.
+
+So a span now lengthens only slowly, a search takes the word of its first peers that a region is dense, and searches there have about
+three times the paths. With 2,000 shadows among 10,000 peers, after 12 minutes of four times the usual churn:
+
+| | Stale, of 2,123 | Upkeep, B/s | Upkeep with no shadows, at 5,000 peers and the usual churn |
+|---|---|---|---|
+| 62317b0 | 10 | 2,564 | 709 |
+| searching harder | 2 | 3,569 | 729 |
+
+It stays, since a stale answer breaks a promise and upkeep does not. It does not close the hole, and it takes the scenario further
+past its bound on upkeep. [The results](../docs/results.md) have the latest runs. What I would try next is a smaller table, searched
+with more care, since what a region's share depends on is the paths in each search and not the number of searches.
