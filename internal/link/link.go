@@ -45,11 +45,18 @@ func (g *Gauge) Patience() time.Duration {
 	if g.n == 0 {
 		return 300 * time.Millisecond
 	}
+	return min(max(g.median()*9/4, 50*time.Millisecond), ReplyWait*2/3)
+}
+
+// Sluggish reports whether round trips are longer than any distance explains. Then
+// datagrams are queueing somewhere, and each one more makes that worse.
+func (g *Gauge) Sluggish() bool { return g.n >= len(g.millis)/2 && g.median() > time.Second }
+
+func (g *Gauge) median() time.Duration {
 	scratch := g.millis
 	sorted := scratch[:min(g.n, len(scratch))]
 	slices.Sort(sorted)
-	median := time.Duration(sorted[len(sorted)/2]) * time.Millisecond
-	return min(max(median*9/4, 50*time.Millisecond), ReplyWait/3)
+	return time.Duration(sorted[len(sorted)/2]) * time.Millisecond
 }
 
 // SuspectLoss has requests repeated for a while, after too few were answered. It

@@ -103,7 +103,7 @@ func (p *Peer) repeat(r *request, n uint64) {
 }
 
 func (p *Peer) mayRepeat(r *request) bool {
-	if p.mustWait(limit.Requests) || p.lateness.Slow() {
+	if p.mustWait(limit.Requests) || p.lateness.Slow() || p.link.Sluggish() {
 		return false
 	}
 	return r.errand.purpose != wire.ForTable || p.pacing.ration.Repeat(p.now)
