@@ -20,7 +20,7 @@ that is 13.4 B/s, or 9.5 for 20 copies.
 
 | long-day | Floor | Reconcile | Republish |
 |---|---|---|---|
-| as written, 3,000 peers | 13.4 | not run at this commit | 415 |
+| as written, 3,000 peers | 13.4 | **121** (62317b0) | 415 |
 | 300 peers | 11.9 | **97** | 398 |
 | the same for three hours, without Sybils | 11.2 | **80** | 347 |
 | the same for three hours, with 3 records a peer and not 30 | 1.9 | 67 | **43** |

@@ -78,3 +78,13 @@ was 2.3 s. There is no storm:
 | all 30 minutes | 335 | 1,021 | 752 |
 
 While it lasts, repair is five times the usual, which is 5 kbit/s. Most of the rest is tables being searched afresh.
+
+## Since then
+A newcomer that hears from only a minority of the peers it started from now calls nothing saved, unless one is from the network's own
+file. That ends `long-partition`'s false receipts. It also makes the scenario miss its own bounds: 97.5% of publishes are saved, and
+99.6% of lookups succeed while the partition lasts. The bounds are as they were. From 60 s after the healing all 11,711 were right.
+
+With the harsher draw, 6 of the 300 seeds up to 400 that have at most 300 peers failed (5e3bd9b). Seed 131 was a bug: the survivors of
+a failure stood close enough to pass for a pack, and nobody asked them. In the other five (6, 9, 164, 241, 296), `kill-holders` or a
+power cut leaves Sybils as most of a small network. Refusing to answer there would break the promise about the last signer instead,
+since a reader cannot tell whether it has heard that one.
