@@ -30,10 +30,12 @@ counts as waiting for ever.
 | spam | 26.5% | never | 91 | 92.4% | 1,950 lost |
 | last-signer | 98.4%, and 90.3% for its targets | 3,620, never | 81 | 99.6% | 8 lost, 1 false_saved |
 | homes | 8.2% | never | 120 | 99.7% | 48,677 lost, 22 false_saved |
+| promise-50k | 20.1% | never | 103 | 91.7% | 31,320 lost, 7 false_saved, 1 stale |
+| eclipse-tight | 20.5%, and 0% for its target | never | 104 | 98.4% | 12,688 lost, 3,796 stale |
 | long-day | 59.9% | 4,860, never | 77 | 100% | 1,343 false_saved, 123 stale, 11 lost |
 
 Not one passes. Where Sybils `forge`, that alone explains most of the misses. In long-day they do not: there nothing repairs a
 record whose owner has left, and the Sybils' share of tables grows to 38%.
 
-Not yet run to the end as written: promise-50k, hot-key and the three eclipses. In promise-50k, Sybils outvote the truth about
+Not yet run to the end as written: hot-key, eclipse-region and eclipse-adaptive. promise-50k takes 66 GiB, since Sybils outvote the truth about
 peers' addresses, and the renewals that follow swamp [the simulator](simulator.md).

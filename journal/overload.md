@@ -44,7 +44,13 @@ never ran, in just the outage that needs them. And a Fetch is answered late when
 
 On real machines at 40fcb5c, a partition and a paced power cut now heal. Overload by *load* still did not end when the load did, and
 bad-night on machines too small for it still gave stale answers and false receipts. One cause was that a busy peer remembered only its
-latest 256 overdue requests, so it never recognised the late replies. That is mended, and has not been run on those machines again.
+latest 256 overdue requests, so it never recognised the late replies. That is mended.
+
+The other was that a queue of one to three seconds makes no reply late, and has every walk hedge. While its median round trip is over a
+second, a peer now runs one walk at a time, repeats nothing and searches no cells. 240 real nodes, held to two cores, joined within a
+minute and were then given 2,500 lookups a second for 25 s. Without that rule the joins alone filled the cores for good, and no lookup
+succeeded. With it the queue emptied 15 s after the joins, and about 100 s after the surge; all 652 calm lookups were right, and 6 records
+went unfound for a minute meanwhile. It is one run each, on a machine with other work, and has not been tried on the small machines again.
 
 ## What is left
 A node does not find out its own uplink. On one under about 200 kbit/s it needs to be given its upload cap.
