@@ -13,7 +13,7 @@ path is a draw from some table, so this share is raised to a power in everything
 | Buckets of 20, oldest first | 63a9bfe | 28%, 38% | 129 | 256 B/s |
 | Cells with secret points | 6575b9e | 20%, 23% | 450 | 563 B/s |
 
-A cell's place goes to whoever stands nearest a point that only its owner knows, so an ID counts for the key space that it
+A cell's place goes to whoever stands nearest a point that only its owner knows (since changed to [a lottery](shadows.md) among the nearest), so an ID counts for the key space that it
 covers and nothing else. The same searches measure the network, since the gap to the nearest peer is a sample of its size that
 no attacker can aim at. The widest bucket has 256 cells, which saves about a hop; the price is the upkeep above, and some
 minutes of searching after each join.
