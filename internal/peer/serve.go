@@ -127,11 +127,12 @@ func (p *Peer) serveFind(q inquiry, m *wire.Find) *wire.Found {
 func (p *Peer) serveGet(q inquiry, get *wire.Get) {
 	point := get.Key.Point(p.network, get.Home)
 	home, serving := p.ball().Has(point), p.Role() == Serving
-	if serving && !home && get.Home == 0 && p.serveHot(q, p.hotRequest(q, get, point)) {
+	hot, onTheWay := p.hotRequest(q, get, point), serving && !home && get.Home == 0
+	if onTheWay && p.serveHot(q, hot) {
 		return
 	}
 	leads := p.leadsFor(q, point, p.survey.radius, get.Want)
-	if serving && !home && get.Home == 0 && p.heat.Diverts(p.now, p.hotRequest(q, get, point)) {
+	if onTheWay && p.heat.Diverts(p.now, hot) {
 		leads = p.divert(leads, point)
 	}
 	if !serving {
@@ -144,7 +145,7 @@ func (p *Peer) serveGet(q inquiry, get *wire.Get) {
 	answer.Crowded = home && p.now.Before(p.tending.waryUntil)
 	answer.Abridge(get)
 	if home && get.Home == 0 {
-		answer = p.heat.Ration(p.now, p.hotRequest(q, get, point), answer)
+		answer = p.heat.Ration(p.now, hot, answer)
 	}
 	q.reply(answer)
 }
