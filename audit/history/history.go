@@ -91,7 +91,7 @@ const (
 	Find     Op = "find"
 	Browse   Op = "browse" // A find that follows its cursor to the end.
 	Locate   Op = "locate" // A peer's address record.
-	Held     Op = "held"   // What the node holds for others.
+	Held     Op = "held"   // What the node holds for others, to the end of its cursor.
 	Misuse   Op = "misuse" // A request that must be turned away.
 )
 

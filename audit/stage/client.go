@@ -45,7 +45,7 @@ func (st *stage) send(ctx context.Context, c *history.Call) {
 			c.Status, c.Problem = 0, err.Error()
 		}
 		c.Pages++
-		if next == "" || c.Op != history.Browse || c.Pages == 100 {
+		if next == "" || c.Op != history.Browse && c.Op != history.Held || c.Pages == 100 {
 			break
 		}
 	}
@@ -122,7 +122,7 @@ func request(ctx context.Context, c *history.Call, cursor string) *http.Request 
 	case history.Locate:
 		path = "peers/" + c.Key
 	case history.Held:
-		path = "held?limit=1000"
+		path = "held?limit=1000&cursor=" + url.QueryEscape(cursor)
 	case history.Misuse:
 		return misuse(ctx, c)
 	}

@@ -58,50 +58,6 @@ func (j *judge) nearest(key string, count int, eligible func(int) bool) (nodes [
 	return nodes[:min(count, len(nodes))]
 }
 
-// holdings checks that a node still has what it signed for, and that one which begins to serve has caught up.
-func (j *judge) holdings(c *history.Call) {
-	if c.Status != http.StatusOK || j.interrupted(c) || c.Total > len(c.Records) {
-		j.report.note("lists of holdings that could not be had whole", c)
-		return
-	}
-	held := map[[2]string]int64{}
-	for _, r := range c.Records {
-		held[[2]string{j.open(r).Key, r.Owner}] = r.Seq
-	}
-	for _, key := range slices.Sorted(maps.Keys(j.offers)) {
-		near := c.Draw == "serving" && slices.Contains(j.nearest(key, quorum, func(n int) bool {
-			return !j.h.Nodes[n].NAT && (n == c.Node || len(j.up[n]) > 0 && j.up[n][0].from < c.End && j.up[n][len(j.up[n])-1].to > c.End)
-		}), c.Node)
-		for _, o := range j.offers[key] {
-			s := j.standing(o, c)
-			rule := j.duty(c, s, near)
-			if rule == "" {
-				continue
-			}
-			j.report.try(rule)
-			if has := held[[2]string{key, j.h.Nodes[o.owner].Peer}]; has < version(s.saved).Seq {
-				j.report.add(rule, fmt.Sprintf("node %d has version %d of node %d's record", c.Node, has, o.owner), s.saved, c)
-			}
-		}
-	}
-}
-
-// duty is the rule, if any, by which a node must have a version. It must catch up on the keys that it is among the 8
-// closest to, if they were saved before it started, and a signer served within its reach from then on.
-func (j *judge) duty(c *history.Call, s standing, near bool) Rule {
-	if !s.live || s.renewed {
-		return ""
-	}
-	if slices.Contains(j.keepers(s.saved, during(c)), c.Node) {
-		return Forgot
-	}
-	since := span{j.processAt(c.Node, c.Start).At, c.End}
-	if near && s.saved.End < since.from && j.withinReach(c.Node, s.saved, since) {
-		return Behind
-	}
-	return ""
-}
-
 // roles checks that open nodes serve again after a calm minute, that others never say so, and that none crashed.
 func (j *judge) roles() {
 	for n, node := range j.h.Nodes {

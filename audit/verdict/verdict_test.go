@@ -76,6 +76,11 @@ func TestRules(t *testing.T) {
 
 		{"a signer restarts with it", "", func(y *story) { y.restart(110, 0, h.Same); y.held(0, y.first) }},
 		{"a signer restarts without it", Forgot, func(y *story) { y.restart(110, 0, h.Same); y.held(0) }},
+		{"not on any page", Forgot, func(y *story) { c := y.held(0); c.Pages, c.Total = 2, 1001 }},
+		{"on two pages", "", func(y *story) { y.held(0, y.save(105, time.Hour).Records[0], y.first).Pages = 2 }},
+		{"shortened between pages", "", func(y *story) { y.save(112, 30*s); y.held(0).Pages = 2 }},
+		{"shortened, with one page", Forgot, func(y *story) { y.save(112, 30*s); y.held(0) }},
+		{"lengthened between pages", Forgot, func(y *story) { y.save(112, time.Hour); y.held(0).Pages = 2 }},
 		{"an empty disk has caught up", "", func(y *story) { y.restart(110, 0, h.Empty); y.held(0, y.first) }},
 		{"an empty disk has not", Behind, func(y *story) { y.restart(110, 0, h.Empty); y.held(0) }},
 
@@ -220,7 +225,12 @@ func (y *story) miss(from, to int) {
 	}
 }
 
-func (y *story) held(n int, records ...h.Record) { y.call(112, n, h.Held, records...).Draw = "serving" }
+// held is node n's list as it begins to serve.
+func (y *story) held(n int, records ...h.Record) *h.Call {
+	c := y.call(112, n, h.Held, records...)
+	c.Draw, c.Pages = "serving", 1
+	return c
+}
 
 // backAfter has the reader see a second version, restart, and return the first.
 func (y *story) backAfter(disk h.Disk, copied int) {
