@@ -25,8 +25,9 @@ empty disk, whose NAT is still open to all whom it could be introduced to.
 | `paged` | 98.59% | 100% |
 | `behind` | 4 | 10 |
 
-**The run still fails.** All 10 are one node, which finished catching up 0.3 s after 30 others had left without a word. They made it
-6th to 8th closest to 8 keys, for which it had been 31st to 35th. It takes longer than that to notice a silence, and I know of no cure.
+**That run failed.** All 10 are one node, which finished catching up 0.3 s after 30 others had left without a word. They made it
+6th to 8th closest to 8 keys, for which it had been 31st to 35th. No node can know of a silent departure at once, so the check was wrong,
+and [has been replaced](#the-check-for-catching-up).
 
 **Simulated**, the cures cost nothing that shows: p99 of lookups went from 810 to 800 ms in `promise-1k`, and from 3,779 to 3,710 ms in
 `bad-night`. A real devnet of 50 serves in 1.4 s.
@@ -35,3 +36,24 @@ empty disk, whose NAT is still open to all whom it could be introduced to.
 run out, if it is still live or names the same addresses. Once holders have forgotten a withdrawal, nothing contradicts the old disk. And
 a NAT that lets in every port of a known host passes the Knock, so after a quick restart on an empty disk it still fools its node for
 some minutes.
+
+## The check for catching up
+
+`behind` asked a node that begins to serve for the records that it was among the 8 closest to at that instant. It now asks for the
+closest 20, counts peers that left in the last 3 s, and gives 60 s for the records that only those peers excuse. The six old histories,
+all real, were judged by both:
+
+| Commit, seed | Old | New: lacking at once | New: not shown within 60 s |
+|---|---|---|---|
+| about 03a6af5, 1 | 0 | 24 | 0 |
+| about 03a6af5, 2 | 4 | 24 | 3 |
+| about 03a6af5, 3 | 0 | 8 | 0 |
+| e643598, 2 | 4 | 20 | 13 |
+| e643598, 3 | 0 | 0 | 0 |
+| ef42711, 2 | 10 | 0 | 52 |
+
+The last column says nothing of the node. Those runs asked for no list after a minute, and the check does not pass what it cannot see,
+so only a new run can settle it. Of the last row's 10, 9 are among the 52, and one was let off.
+
+Of the other 8 old breaches, 7 remain. In the eighth the node listed four copies of one record, one of them newer than was required, and
+the audit had gone by the last in the list. It now goes by the newest, since the list does not say which home a copy is for.

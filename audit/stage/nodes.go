@@ -70,13 +70,18 @@ func (st *stage) arguments(e history.Event) []string {
 	return args
 }
 
-// watch follows a process's role. It asks what the node holds when it first answers, and when it first serves.
+// watch follows a process's role. It asks what the node holds when it first answers, when it first serves, and just
+// within a minute of that.
 func (st *stage) watch(ctx context.Context, n int, process *os.Process, ended chan struct{}) {
-	last, served, wait := "", false, 20*time.Millisecond
+	last, wait := "", 20*time.Millisecond
+	var later <-chan time.Time // Nil until it has served.
+	list := func(why string) { st.send(ctx, &history.Call{Node: n, Op: history.Held, Draw: why, Due: st.now()}) }
 	for {
 		select {
 		case <-ended:
 			return
+		case <-later:
+			list("later")
 		case <-time.After(wait):
 		}
 		role := roleOf(ctx, n)
@@ -84,11 +89,11 @@ func (st *stage) watch(ctx context.Context, n int, process *os.Process, ended ch
 			continue
 		}
 		st.note(history.Event{Kind: history.Role, Nodes: []int{n}, Name: role})
-		if role == "serving" && !served {
-			served = true
-			st.send(ctx, &history.Call{Node: n, Op: history.Held, Draw: "serving", Due: st.now()})
+		if role == "serving" && later == nil {
+			later = time.After(time.Minute - time.Second)
+			list("serving")
 		} else if last == "" {
-			st.send(ctx, &history.Call{Node: n, Op: history.Held, Draw: "started", Due: st.now()})
+			list("started")
 		}
 		last, wait = role, 500*time.Millisecond
 	}

@@ -17,37 +17,69 @@ func (j *judge) holdings(c *history.Call) {
 	}
 	held := j.list(c)
 	for _, key := range slices.Sorted(maps.Keys(j.offers)) {
-		near := c.Draw == "serving" && slices.Contains(j.nearest(key, quorum, func(n int) bool {
-			return !j.h.Nodes[n].NAT && (n == c.Node || len(j.up[n]) > 0 && j.up[n][0].from < c.End && j.up[n][len(j.up[n])-1].to > c.End)
-		}), c.Node)
+		near := c.Draw == "serving" && j.near(c.Node, key, span{c.End, c.End})
+		knownNear := near && j.near(c.Node, key, span{c.End - unnoticed, c.End})
 		for _, o := range j.offers[key] {
-			s := j.standing(o, c)
-			rule := j.duty(c, s, near)
-			if rule == "" {
-				continue
-			}
-			j.report.try(rule)
-			if j.lacks(held, o, s.saved) {
-				j.report.add(rule, fmt.Sprintf("node %d has version %d of node %d's record", c.Node, held.seqs[o], o.owner), s.saved, c)
+			switch s := j.standing(o, c); {
+			case !s.live || s.renewed:
+			case slices.Contains(j.keepers(s.saved, during(c)), c.Node):
+				j.demand(Forgot, held, o, s.saved)
+			case !near || !j.fetchable(s.saved, c):
+			case knownNear || !j.lacks(held, o, s.saved):
+				j.demand(Behind, held, o, s.saved)
+			default:
+				j.demandLater(c, o, s.saved)
 			}
 		}
 	}
 }
 
-// duty is the rule, if any, by which a node must have a version. It must catch up on the keys that it is among the 8
-// closest to, if they were saved before it started, and a signer served within its reach from then on.
-func (j *judge) duty(c *history.Call, s standing, near bool) Rule {
-	if !s.live || s.renewed {
-		return ""
-	}
-	if slices.Contains(j.keepers(s.saved, during(c)), c.Node) {
-		return Forgot
-	}
+// near reports whether a node is among the 20 closest to a key. An open peer has a rank from its first answer until
+// it stops for good, and here counts if it had one at any time in s.
+func (j *judge) near(node int, key string, s span) bool {
+	return slices.Contains(j.nearest(key, closest, func(n int) bool {
+		up := j.up[n]
+		return !j.h.Nodes[n].NAT && len(up) > 0 && span{up[0].from, up[len(up)-1].to}.overlaps(s)
+	}), node)
+}
+
+// fetchable reports whether v was saved before c's node started, and a signer served within its reach from then on.
+func (j *judge) fetchable(v, c *history.Call) bool {
 	since := span{j.processAt(c.Node, c.Start).At, c.End}
-	if near && s.saved.End < since.from && j.withinReach(c.Node, s.saved, since) {
-		return Behind
+	return v.End < since.from && j.withinReach(c.Node, v, since)
+}
+
+func (j *judge) demand(rule Rule, held listing, o *offer, v *history.Call) {
+	j.report.try(rule)
+	if j.lacks(held, o, v) {
+		j.report.add(rule, fmt.Sprintf("node %d has version %d of node %d's record", held.Node, held.seqs[o], o.owner), v, held.Call)
 	}
-	return ""
+}
+
+// demandLater gives a node a minute for a version that is near only because others have just left without a word.
+// It must then show it, unless it cannot have had a fair chance. To have no list to show it in is no excuse.
+func (j *judge) demandLater(c *history.Call, o *offer, v *history.Call) {
+	first, second := span{c.Start, c.Start + minute/2}, span{c.Start + minute/2, c.Start + minute}
+	evidence := []*history.Call{v, c}
+	for _, later := range j.lists[c.Node] {
+		if later.Start <= c.Start || later.Start > second.to || !j.whole(later) {
+			continue
+		}
+		if !j.lacks(j.list(later), o, v) {
+			j.report.try(Behind)
+			j.report.note("records fetched within a minute, by a node that could not have known them to be its own", v, c, later)
+			return
+		}
+		evidence = append(evidence, later)
+	}
+	s := j.standing(o, &history.Call{Start: second.to, End: second.to})
+	if !s.live || j.when(version(v).Expires)-j.skew < second.to || !throughout(j.up[c.Node], span{first.from, second.to}) ||
+		!j.withinReach(c.Node, v, first) && !j.withinReach(c.Node, v, second) {
+		j.report.note("records owed within a minute, in which they ended, the node stopped or no signer stayed in reach", evidence...)
+		return
+	}
+	j.report.try(Behind)
+	j.report.add(Behind, fmt.Sprintf("node %d did not show node %d's record within a minute", c.Node, o.owner), evidence...)
 }
 
 // whole reports whether a call has all that its node holds. The total may change between pages, so it binds only a

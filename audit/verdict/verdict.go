@@ -24,12 +24,13 @@ const (
 	lag             = 250 * time.Millisecond // How long after it was made an answer may be noted.
 	overtime        = time.Second            // How long past its deadline a call may end.
 	rolePoll        = 2 * time.Second        // How late a change of role may be noted.
+	unnoticed       = 3 * time.Second        // How long a peer that left without a word may be taken to be there.
 )
 
 // Judge checks a history.
 func Judge(h *history.History) *Report {
 	j := &judge{
-		timeline: newTimeline(h), h: h, report: newReport(h), opened: map[string]opened{},
+		timeline: newTimeline(h), h: h, report: newReport(h), opened: map[string]opened{}, lists: map[int][]*history.Call{},
 		number: map[string]int{}, offers: map[string][]*offer{}, shown: map[sighting][]shown{}, lastSeen: map[[2]string]time.Duration{},
 	}
 	for n, node := range h.Nodes {
@@ -64,6 +65,7 @@ type judge struct {
 	offers    map[string][]*offer // By the key that is signed.
 	shown     map[sighting][]shown
 	lastSeen  map[[2]string]time.Duration // By key and owner, anywhere.
+	lists     map[int][]*history.Call     // Of what each node holds.
 }
 
 type opened struct {
@@ -86,6 +88,9 @@ type shown struct {
 func (j *judge) enter(c *history.Call) {
 	if c.Writes() {
 		j.enterWrite(c)
+	}
+	if c.Op == history.Held {
+		j.lists[c.Node] = append(j.lists[c.Node], c)
 	}
 	for _, r := range c.Records {
 		key := j.open(r).Key

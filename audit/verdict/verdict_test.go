@@ -82,7 +82,28 @@ func TestRules(t *testing.T) {
 		{"shortened, with one page", Forgot, func(y *story) { y.save(112, 30*s); y.held(0) }},
 		{"lengthened between pages", Forgot, func(y *story) { y.save(112, time.Hour); y.held(0).Pages = 2 }},
 		{"an empty disk has caught up", "", func(y *story) { y.restart(110, 0, h.Empty); y.held(0, y.first) }},
-		{"an empty disk has not", Behind, func(y *story) { y.restart(110, 0, h.Empty); y.held(0) }},
+		{"an empty disk has not", Behind, func(y *story) { y.returns(0) }},
+		{"an old disk has not", Behind, func(y *story) {
+			y.event(102, h.Copy, 0)
+			y.save(105, time.Hour)
+			y.restart(110, 0, h.Old)
+			y.held(0, y.first)
+		}},
+		{"the 9th closest has not", Behind, func(y *story) { y.returns(8) }},
+		{"the 20th closest has not", Behind, func(y *story) { y.returns(19) }},
+		{"the 20th closest is a minute late", Behind, func(y *story) { y.returns(19); y.later(171, 19, y.first) }},
+		{"the 21st closest has not", "", func(y *story) { y.returns(20) }},
+		{"the closest has not, as others leave", Behind, func(y *story) { y.leave(111, 7); y.returns(8); y.later(171, 8, y.first) }},
+		{"the 20th since 3 s has not", Behind, func(y *story) { y.leave(109, 1); y.returns(20); y.later(171, 20, y.first) }},
+		{"the 20th since 2 s has it in a minute", "", func(y *story) { y.leave(110, 1); y.returns(20); y.later(171, 20, y.first) }},
+		{"the 2nd since 1 s has it in a minute", "", func(y *story) { y.exodus(); y.later(171, 25, y.first) }},
+		{"it lacks it after a minute", Behind, func(y *story) { y.exodus(); y.later(171, 25) }},
+		{"it has it only after 61 s", Behind, func(y *story) { y.exodus(); y.later(173, 25, y.first) }},
+		{"it is never asked again", Behind, func(y *story) { y.exodus() }},
+		{"it lacks it after a short cut", Behind, func(y *story) { y.exodus(); y.cut(120, 130, 25); y.later(171, 25) }},
+		{"it lacks it after a long cut", "", func(y *story) { y.exodus(); y.cut(120, 165, 25); y.later(171, 25) }},
+		{"it lacks what was withdrawn since", "", func(y *story) { y.exodus(); y.call(120, owner, h.Withdraw).Status = 503; y.later(171, 25) }},
+		{"it is killed within the minute", "", func(y *story) { y.exodus(); y.event(150, h.Kill, 25) }},
 
 		{"a lookup of 12 s", Overdue, func(y *story) { y.find(110).End = 122 * s }},
 		{"a paused lookup of 12 s", "", func(y *story) { y.find(110).End = 122 * s; y.event(111, h.Pause, reader) }},
@@ -230,6 +251,21 @@ func (y *story) held(n int, records ...h.Record) *h.Call {
 	c := y.call(112, n, h.Held, records...)
 	c.Draw, c.Pages = "serving", 1
 	return c
+}
+
+func (y *story) later(at, n int, records ...h.Record) {
+	y.call(at, n, h.Held, records...).Draw = "later"
+}
+
+// returns has node n serve on an empty disk, with nothing on it.
+func (y *story) returns(n int) { y.restart(110, n, h.Empty); y.held(n) }
+
+// exodus makes node 25 the second closest, a second before it serves with nothing. One signer stays.
+func (y *story) exodus() {
+	for n := 1; n < 25; n++ {
+		y.event(111, h.Leave, n)
+	}
+	y.returns(25)
 }
 
 // backAfter has the reader see a second version, restart, and return the first.
