@@ -24,10 +24,12 @@ func (j *judge) publish(c *history.Call) {
 		return
 	}
 	j.rollback(c, version(c))
+	j.shortKeep(c)
 	signers := map[int]bool{}
 	for _, receipt := range c.Receipts {
 		if n, member := j.number[receipt.Peer]; member && j.h.Network.Receipted(receipt.Peer, version(c).Signed, receipt.Signature) {
 			signers[n] = true
+			j.unready(c, n)
 		}
 	}
 	nearest := j.nearest(keyOf(c), closest, func(n int) bool {
@@ -45,6 +47,33 @@ func (j *judge) asAsked(c *history.Call) bool {
 	}
 	signedAt := j.when(r.Expires) - c.TTL - j.processAt(c.Node, c.Start).Clock
 	return c.Op == history.Withdraw || slices.Equal(r.Addresses, []string{c.Address}) && c.Start-lag < signedAt && signedAt < c.End+j.skew+lag
+}
+
+// shortKeep checks that holders are told to keep a version until all those before it have expired. If they forgot it
+// sooner, an older one could come back, long after any run has ended.
+func (j *judge) shortKeep(c *history.Call) {
+	for _, v := range j.offer(keyOf(c), j.h.Nodes[c.Node].Peer).saved {
+		if v.End > c.Start || !j.remembers(c.Node, v.Start, c.End) || !j.remembers(c.Node, v.End, c.End) {
+			continue
+		}
+		j.report.try(ShortKeep)
+		if early := j.open(version(v)).Expires - j.open(version(c)).Keep; early > 0 {
+			j.report.add(ShortKeep, fmt.Sprintf("it is kept until %d ms before an earlier version expires", early), v, c)
+		}
+	}
+}
+
+// unready checks that a signer has said that it serves, since it last started. Otherwise it could sign while catching
+// up, and no list of its holdings would be held against it.
+func (j *judge) unready(c *history.Call, signer int) {
+	since := span{j.processAt(signer, c.Start).At, c.End + rolePoll}
+	if !throughout(j.up[signer], span{c.Start, since.to}) {
+		return
+	}
+	j.report.try(Unready)
+	if !slices.ContainsFunc(j.serving[signer], since.overlaps) {
+		j.report.add(Unready, fmt.Sprintf("node %d signed, but had not served since it started", signer), c)
+	}
 }
 
 func (j *judge) nearest(key string, count int, eligible func(int) bool) (nodes []int) {

@@ -15,6 +15,11 @@ func (j *judge) holdings(c *history.Call) {
 		j.report.note("lists of holdings that could not be had whole", c)
 		return
 	}
+	for _, r := range c.Records {
+		if signed := j.open(r); signed.err != nil || signed.Owner != r.Owner || signed.Seq != r.Seq {
+			j.report.add(Forged, fmt.Sprintf("the record of %.8s is held, but is not as it was signed", r.Owner), c)
+		}
+	}
 	held := j.list(c)
 	for _, key := range slices.Sorted(maps.Keys(j.offers)) {
 		near := c.Draw == "serving" && j.near(c.Node, key, span{c.End, c.End})

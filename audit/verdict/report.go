@@ -24,6 +24,8 @@ const (
 	Revived      Rule = "revived"
 	Forgot       Rule = "forgot"
 	Behind       Rule = "behind"
+	Unready      Rule = "unready"
+	ShortKeep    Rule = "short_keep"
 	Overdue      Rule = "overdue"
 	NotServing   Rule = "not_serving"
 	FalseServing Rule = "false_serving"
@@ -32,7 +34,8 @@ const (
 )
 
 var rules = []Rule{
-	Forged, Expired, Rollback, Stale, FalseSaved, Lost, Revived, Forgot, Behind, Overdue, NotServing, FalseServing, Crashed, Interface,
+	Forged, Expired, Rollback, Stale, FalseSaved, Lost, Revived, Forgot, Behind, Unready, ShortKeep,
+	Overdue, NotServing, FalseServing, Crashed, Interface,
 }
 
 // Of each of these classes of call, 99% must succeed on a healed network, and lookups within 5 s.

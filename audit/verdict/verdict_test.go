@@ -34,6 +34,8 @@ func TestRules(t *testing.T) {
 		{"another key's record", Forged, func(y *story) { y.find(110, y.first).Key = strings.Repeat("cd", 32) }},
 		{"shown otherwise than signed", Forged, func(y *story) { r := y.first; r.Seq++; y.find(110, r) }},
 		{"content nobody asked for", Forged, func(y *story) { y.find(110, y.sign(105, time.Hour, "/ip4/192.0.2.1/tcp/9")) }},
+		{"a bad signature held", Forged, func(y *story) { r := y.first; r.Signed = slices.Clone(r.Signed); r.Signed[90]++; y.held(20, r) }},
+		{"a higher number said to be held", Forged, func(y *story) { r := y.first; r.Seq++; y.held(0, r) }},
 		{"a withdrawal returned", Forged, func(y *story) { y.find(110, y.save(105, 0).Records[0]) }},
 
 		{"just before expiry", "", func(y *story) { y.find(114, y.save(105, 10*s).Records[0]) }},
@@ -104,6 +106,11 @@ func TestRules(t *testing.T) {
 		{"it lacks it after a long cut", "", func(y *story) { y.exodus(); y.cut(120, 165, 25); y.later(171, 25) }},
 		{"it lacks what was withdrawn since", "", func(y *story) { y.exodus(); y.call(120, owner, h.Withdraw).Status = 503; y.later(171, 25) }},
 		{"it is killed within the minute", "", func(y *story) { y.exodus(); y.event(150, h.Kill, 25) }},
+
+		{"signing as it begins to serve", "", func(y *story) { y.catchesUp(0, 116); y.save(115, time.Hour) }},
+		{"signing while catching up", Unready, func(y *story) { y.catchesUp(0, 118); y.save(115, time.Hour) }},
+		{"a withdrawal forgotten too soon", ShortKeep, func(y *story) { y.keep = time.Time{}; y.save(105, 0) }},
+		{"the same, from an empty disk", "", func(y *story) { y.keep = time.Time{}; y.restart(102, owner, h.Empty); y.save(105, 0) }},
 
 		{"a lookup of 12 s", Overdue, func(y *story) { y.find(110).End = 122 * s }},
 		{"a paused lookup of 12 s", "", func(y *story) { y.find(110).End = 122 * s; y.event(111, h.Pause, reader) }},
@@ -179,6 +186,7 @@ type story struct {
 	secrets []ed25519.PrivateKey
 	key     string
 	first   h.Record
+	keep    time.Time // When all that has been signed will have expired.
 }
 
 var hash = strings.Repeat("ab", 32)
@@ -260,6 +268,13 @@ func (y *story) later(at, n int, records ...h.Record) {
 // returns has node n serve on an empty disk, with nothing on it.
 func (y *story) returns(n int) { y.restart(110, n, h.Empty); y.held(n) }
 
+// catchesUp restarts node n, which serves only from the given time.
+func (y *story) catchesUp(n, until int) {
+	y.restart(110, n, h.Same)
+	y.Events[len(y.Events)-1].Name = "catching-up"
+	y.event(until, h.Role, n).Name = "serving"
+}
+
 // exodus makes node 25 the second closest, a second before it serves with nothing. One signer stays.
 func (y *story) exodus() {
 	for n := 1; n < 25; n++ {
@@ -301,7 +316,10 @@ func (y *story) sign(at int, ttl time.Duration, address string) h.Record {
 	now := y.Start.Add(time.Duration(at) * s)
 	r := h.Record{Owner: y.Nodes[owner].Peer, Seq: now.UnixMilli(), Expires: now.Add(ttl)}
 	body, _ := hex.DecodeString(y.key + r.Owner)
-	for _, date := range []int64{r.Seq, r.Expires.UnixMilli(), r.Expires.UnixMilli()} {
+	if r.Expires.After(y.keep) {
+		y.keep = r.Expires
+	}
+	for _, date := range []int64{r.Seq, r.Expires.UnixMilli(), y.keep.UnixMilli()} {
 		body = append(body, binary.BigEndian.AppendUint64(nil, uint64(date))[2:]...)
 	}
 	if address == "" {
