@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -44,6 +45,25 @@ func TestACacheWaitsItsTurnOnceAndIsFilledOnceInAWhile(t *testing.T) {
 	later := epoch.Add(2 * Refresh)
 	if _, due := w.Note(later, r); !due || c.Begin(later, time.Second, Refresh) != 0 {
 		t.Error("the second filling does not begin at once")
+	}
+}
+
+// A cry of hot is not heeded far from the key, but one host can pose as a crowd anywhere.
+func TestOneSourceBeginsOneCacheInAnyTier(t *testing.T) {
+	for _, tier := range []Tier{Distant, Outer, Inner} {
+		var w Watch
+		for key := range keyspace.Point(2 * MaxKeys) {
+			for asker := range int(hotBy/coolDown) + 1 {
+				r := request(1+asker, Distant)
+				r.Point, r.Ours = 1+key, tier
+				if c, due := w.Note(epoch, r); due {
+					c.Begin(epoch, 0, Refresh)
+				}
+			}
+		}
+		if w.Caches() != 1 {
+			t.Errorf("in tier %d, one source began %d caches", tier, w.Caches())
+		}
 	}
 }
 

@@ -97,9 +97,13 @@ func TestOneHostCannotTakeEveryCache(t *testing.T) {
 	target, s := w.nodes[1], w.stranger()
 	// It is then in no key's home, and near enough to half of them to heed a cry of hot.
 	target.survey.radius, target.repairing.radius = keyspace.Everywhere/8, 1
-	for i := range 2 * heat.MaxKeys {
-		s.contact.Position = ^content(i).Point(w.rules.ID(), 0)
-		s.post(0, target, &wire.Get{Key: content(i), Limit: 1, Hot: true})
+	for i, cries := 0, 0; cries < 2*heat.MaxKeys; i++ {
+		point := content(i).Point(w.rules.ID(), 0)
+		if heat.TierAt(point.To(target.contact.Position), target.survey.radius) == heat.Inner {
+			s.contact.Position = ^point
+			s.post(0, target, &wire.Get{Key: content(i), Limit: 1, Hot: true})
+			cries++
+		}
 	}
 	w.run(oneWay)
 	if caches := target.heat.Caches(); caches != 1 {

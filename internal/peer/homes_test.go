@@ -68,6 +68,8 @@ func TestInASmallNetworkTheMappingDecidesTheRole(t *testing.T) {
 	n.becomes(Client, lanAddress, n.contact.Addr) // The router has only said that it forwards the port.
 	n.lets = nil
 	n.becomes(Serving, lanAddress, n.contact.Addr)
+	n.becomes(Client, lanAddress) // Knocks still get in, but a NAT is in sight.
+	n.becomes(Serving, lanAddress, n.contact.Addr)
 	n.becomes(Client, lanAddress, publicV4(99))
 	n.becomes(Serving, lanAddress, netip.MustParseAddrPort("0.0.0.0:7500"))
 }
