@@ -40,15 +40,16 @@ func (c *coder) bytes(b []byte) {
 
 // number codes a big-endian integer of size bytes.
 func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int](c *coder, v *T, size int) {
-	var b [8]byte
 	if c.reading {
-		copy(b[8-size:], c.take(size))
-		*v = T(binary.BigEndian.Uint64(b[:]))
+		var n uint64
+		for _, b := range c.take(size) {
+			n = n<<8 | uint64(b)
+		}
+		*v = T(n)
 		return
 	}
 	c.bad = c.bad || uint64(*v)>>(8*size) != 0
-	binary.BigEndian.PutUint64(b[:], uint64(*v))
-	c.buf = append(c.buf, b[8-size:]...)
+	c.buf = binary.BigEndian.AppendUint64(c.buf, uint64(*v)<<(64-8*size))[:len(c.buf)+size]
 }
 
 // flags codes up to eight booleans in a byte, the first in the lowest bit.
@@ -95,19 +96,17 @@ func addrSize(a netip.AddrPort) int { return 1 + a.Addr().BitLen()/8 + 2 }
 
 // addr codes the length of an IP address, the address, and a port.
 func (c *coder) addr(a *netip.AddrPort) {
-	size, ip, port := a.Addr().BitLen()/8, a.Addr().As16(), a.Port()
-	number(c, &size, 1)
-	if size != 4 && size != 16 {
+	size, ip, port := a.Addr().BitLen()/8, a.Addr(), a.Port()
+	switch number(c, &size, 1); {
+	case size != 4 && size != 16:
 		c.bad = true
-		return
+	case c.reading:
+		ip, _ = netip.AddrFromSlice(c.take(size))
+	default:
+		c.buf = append(c.buf, ip.AsSlice()...)
 	}
-	if c.reading {
-		ip = [16]byte{10: 0xff, 11: 0xff}
-	}
-	c.bytes(ip[16-size:])
-	number(c, &port, 2)
-	if c.reading {
-		*a = netip.AddrPortFrom(netip.AddrFrom16(ip).Unmap(), port)
+	if number(c, &port, 2); c.reading {
+		*a = netip.AddrPortFrom(ip.Unmap(), port)
 	}
 }
 
