@@ -22,7 +22,11 @@ func (t *Timer) Running() bool { return t.place > 0 }
 func (t *Timer) At() time.Time { return t.at }
 
 // A Heap has the running timers. The zero value is empty.
-type Heap struct{ running byTime }
+type Heap struct {
+	running byTime
+	// next is the earliest of them, which a driver asks for after every call.
+	next time.Time
+}
 
 // Set starts t or moves it. The zero time stops it.
 func (h *Heap) Set(t *Timer, at time.Time) {
@@ -31,10 +35,12 @@ func (h *Heap) Set(t *Timer, at time.Time) {
 	case running && at.IsZero():
 		heap.Remove(&h.running, t.place-1)
 	case running:
+		h.running[t.place-1].at = at
 		heap.Fix(&h.running, t.place-1)
 	case !at.IsZero():
 		heap.Push(&h.running, t)
 	}
+	h.noteNext()
 }
 
 // Stop stops t if it is running.
@@ -44,17 +50,31 @@ func (h *Heap) Stop(t *Timer) { h.Set(t, time.Time{}) }
 func (h *Heap) Len() int { return len(h.running) }
 
 // Next returns the time of the earliest timer. There must be one.
-func (h *Heap) Next() time.Time { return h.running[0].at }
+func (h *Heap) Next() time.Time { return h.next }
 
 // Run fires the timers that are due by now, the earliest first, and any that those
 // set to be.
 func (h *Heap) Run(now time.Time) {
 	for h.Len() > 0 && !h.Next().After(now) {
-		heap.Pop(&h.running).(*Timer).Fire()
+		t := heap.Pop(&h.running).(*Timer)
+		h.noteNext()
+		t.Fire()
 	}
 }
 
-type byTime []*Timer
+func (h *Heap) noteNext() {
+	if h.Len() > 0 {
+		h.next = h.running[0].at
+	}
+}
+
+type byTime []entry
+
+// An entry repeats its timer's time, so that ordering them need not visit each timer.
+type entry struct {
+	at    time.Time
+	timer *Timer
+}
 
 func (ts *byTime) Len() int           { return len(*ts) }
 func (ts *byTime) Less(i, j int) bool { return (*ts)[i].at.Before((*ts)[j].at) }
@@ -62,18 +82,21 @@ func (ts *byTime) Less(i, j int) bool { return (*ts)[i].at.Before((*ts)[j].at) }
 func (ts *byTime) Swap(i, j int) {
 	s := *ts
 	s[i], s[j] = s[j], s[i]
-	s[i].place, s[j].place = i+1, j+1
+	s[i].timer.place, s[j].timer.place = i+1, j+1
 }
 
 func (ts *byTime) Push(x any) {
 	t := x.(*Timer)
-	*ts = append(*ts, t)
+	*ts = append(*ts, entry{t.at, t})
 	t.place = len(*ts)
 }
 
 func (ts *byTime) Pop() any {
 	s, last := *ts, len(*ts)-1
-	t := s[last]
-	s[last], t.place, *ts = nil, 0, s[:last]
+	t := s[last].timer
+	s[last], t.place, *ts = entry{}, 0, s[:last]
+	if last < cap(s)/4 && cap(s) > 16 {
+		*ts = append(make(byTime, 0, 2*last), *ts...) // A burst of requests is over.
+	}
 	return t
 }
