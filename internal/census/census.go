@@ -50,9 +50,7 @@ func (c *Census) Size() float64 {
 	}
 	// Gaps are exponential. Their median gives the scale, which says where to
 	// cut them off, and then this is the most likely rate.
-	sorted := slices.Clone(c.gaps)
-	slices.Sort(sorted)
-	limit := 1.5 * float64(sorted[len(sorted)/2]) / math.Ln2
+	limit := 1.5 * float64(median(c.gaps)) / math.Ln2
 	var met, searched float64
 	for _, gap := range c.gaps {
 		if searched += min(float64(gap), limit); float64(gap) < limit {
@@ -61,4 +59,24 @@ func (c *Census) Size() float64 {
 	}
 	c.size = 1 + met/searched
 	return c.size
+}
+
+// median returns what sorting gaps would put in the middle. Positive floats are
+// in the order of their bits, so it finds the answer a byte at a time.
+func median(gaps []float32) float32 {
+	found, rank := uint32(0), len(gaps)/2
+	for shift := 24; shift >= 0; shift -= 8 {
+		var counts [256]int
+		for _, gap := range gaps {
+			if b := (math.Float32bits(gap) ^ found) >> shift; b < 256 {
+				counts[b]++
+			}
+		}
+		b := uint32(0)
+		for ; rank >= counts[b]; b++ {
+			rank -= counts[b]
+		}
+		found |= b << shift
+	}
+	return math.Float32frombits(found)
 }

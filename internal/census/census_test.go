@@ -3,6 +3,7 @@ package census
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -78,5 +79,16 @@ func TestOldSamplesAreForgotten(t *testing.T) {
 	add(32, 100)
 	if c.Recount(32); c.Size() > 200 {
 		t.Errorf("a network that shrank to 100 was estimated at %.0f", c.Size())
+	}
+}
+
+func TestMedianIsTheSameAsSorting(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	var gaps []float32
+	for range samples {
+		gaps = append(gaps, float32(math.Ldexp(float64(1+dice.IntN(40))/41, -dice.IntN(4))))
+		if got, want := median(gaps), slices.Sorted(slices.Values(gaps))[len(gaps)/2]; got != want {
+			t.Fatalf("the median of %d gaps is %v, and not %v", len(gaps), want, got)
+		}
 	}
 }
