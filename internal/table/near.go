@@ -113,14 +113,7 @@ func (t *Table) All() iter.Seq[wire.Contact] {
 }
 
 // Len returns the number of contacts.
-func (t *Table) Len() (n int) {
-	for s := range t.slots() {
-		if s.contact != nil {
-			n++
-		}
-	}
-	return n
-}
+func (t *Table) Len() int { return t.contacts }
 
 func (t *Table) slots() iter.Seq[*slot] {
 	return func(yield func(*slot) bool) {

@@ -50,6 +50,7 @@ type Table struct {
 	// buckets are by depth shared with self, and their cells in order of position.
 	buckets    [][]slot
 	neighbours []slot // in order of position
+	contacts   int    // in both
 	twins      map[identity.ID]twin
 	// packs says that a neighbour has been packed. Until then none is looked for.
 	packs bool
@@ -90,16 +91,7 @@ func (t *Table) Resize(size float64) {
 	grown := scale > float64(t.scale)
 	t.scale = int(math.Round(scale))
 	t.buckets, t.neighbours = make([][]slot, t.scale-neighbourhood), nil
-	for depth := range t.buckets {
-		// No cell is smaller than two peers' share, or most would be empty.
-		width := min(max(widest-depth, narrowest), t.scale-2-depth)
-		first, _ := (t.self ^ 1<<63>>depth).Subtree(depth + 1)
-		t.buckets[depth] = make([]slot, 1<<width)
-		for i := range t.buckets[depth] {
-			within := keyspace.Point(i)<<(64-width) | keyspace.Point(t.rand.Uint64()>>width)
-			t.buckets[depth][i].point = first | within>>(depth+1)
-		}
-	}
+	t.drawCells()
 	for _, s := range cells {
 		if cell := t.cell(s.point); cell != nil && !cell.searched && s.searched && (s.contact == nil || t.cell(s.contact.Position) == cell) {
 			if *cell = s; grown {
@@ -116,6 +108,30 @@ func (t *Table) Resize(size float64) {
 			// It was not chosen for this cell, so it holds it only until a search.
 			s.point, s.search, s.searched = cell.point, 0, false
 			*cell = s
+		}
+	}
+	t.contacts = 0
+	for range t.All() {
+		t.contacts++
+	}
+}
+
+// drawCells fills the buckets with empty cells, all in one piece of memory.
+func (t *Table) drawCells() {
+	// No cell is smaller than two peers' share, or most would be empty.
+	widthAt := func(depth int) int { return min(max(widest-depth, narrowest), t.scale-2-depth) }
+	total := 0
+	for depth := range t.buckets {
+		total += 1 << widthAt(depth)
+	}
+	cells := make([]slot, total)
+	for depth := range t.buckets {
+		width := widthAt(depth)
+		first, _ := (t.self ^ 1<<63>>depth).Subtree(depth + 1)
+		t.buckets[depth], cells = cells[:1<<width], cells[1<<width:]
+		for i := range t.buckets[depth] {
+			within := keyspace.Point(i)<<(64-width) | keyspace.Point(t.rand.Uint64()>>width)
+			t.buckets[depth][i].point = first | within>>(depth+1)
 		}
 	}
 }
@@ -191,6 +207,9 @@ func (t *Table) Draw(point keyspace.Point) keyspace.Draw {
 func (t *Table) cellDepth(bucket int) int { return bucket + bits.Len(uint(len(t.buckets[bucket]))) }
 
 func (t *Table) seat(s *slot, c *wire.Contact) {
+	if s.contact == nil {
+		t.contacts++
+	}
 	s.contact, s.strikes, s.check, s.subnet = c, 0, t.checkPeriod(), subnetHash(c)
 }
 

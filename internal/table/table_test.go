@@ -237,3 +237,18 @@ func TestARegionOfShadowsCountsAsACrowd(t *testing.T) {
 		}
 	}
 }
+
+func TestLenKeepsCountThroughChurnAndResizing(t *testing.T) {
+	n := newTruth(1000)
+	table := n.table(0)
+	for _, size := range []int{900, 300, 50} {
+		n.peers = n.peers[:size]
+		table.Resize(float64(size))
+		for range 2 * checkPeriod {
+			n.tick(table)
+		}
+		if want := len(slices.Collect(table.All())); table.Len() != want {
+			t.Errorf("among %d peers, Len is %d for %d contacts", size, table.Len(), want)
+		}
+	}
+}

@@ -104,6 +104,7 @@ func (t *Table) Forget(c wire.Contact) {
 
 func (t *Table) drop(s *slot) {
 	position := s.contact.Position
+	t.contacts--
 	if t.cell(position) != nil {
 		*s = slot{point: s.point, span: s.span}
 	} else {
@@ -121,16 +122,10 @@ func (t *Table) drop(s *slot) {
 	}
 }
 
-// Settle fills the table as if it had been kept up for a long time, given a way
+// Settle fills an empty table as if it had been kept up for a long time, given a way
 // to find the n peers closest to a point. It keeps the pointers.
 func (t *Table) Settle(closest func(point keyspace.Point, n int) []*wire.Contact) {
-	for s := range t.slots() {
-		if near, draw := closest(s.point, wire.Packed), t.Draw(s.point); len(near) > 0 {
-			span := s.point.To(near[len(near)-1].Position)
-			slices.SortFunc(near, func(a, b *wire.Contact) int { return draw.Compare(a.Position, b.Position) })
-			t.Searched(s.point, near[0], span)
-		}
-	}
+	t.settleCells(closest)
 	var near []*wire.Contact
 	for n := 2 << neighbourhood; len(near) == 0 || len(near) == n/4 && t.cell(near[len(near)-1].Position) == nil; n *= 4 {
 		if near = closest(t.self, n); len(near) == 0 {
@@ -145,6 +140,22 @@ func (t *Table) Settle(closest func(point keyspace.Point, n int) []*wire.Contact
 	}
 	for s := range t.slots() {
 		s.check, s.search = uint8(1+t.rand.IntN(checkPeriod)), uint16(1+t.rand.IntN(searchPeriod))
+	}
+}
+
+func (t *Table) settleCells(closest func(point keyspace.Point, n int) []*wire.Contact) {
+	var seated [1 << 16]bool // by subnetHash, which spares nearly every count of a subnet
+	for s := range t.slots() {
+		near, draw := closest(s.point, wire.Packed), t.Draw(s.point)
+		if len(near) == 0 {
+			continue
+		}
+		s.searched, s.search, s.span = true, t.searchPeriod(), t.spanOf(s.point.To(near[len(near)-1].Position))
+		winner := slices.MinFunc(near, func(a, b *wire.Contact) int { return draw.Compare(a.Position, b.Position) })
+		if t.cell(winner.Position) == s && (!seated[subnetHash(winner)] || t.subnetHasRoom(winner, s)) {
+			t.seat(s, winner)
+			seated[s.subnet] = true
+		}
 	}
 }
 
