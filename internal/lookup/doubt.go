@@ -68,7 +68,8 @@ func (w *Walk) weigh(c *Candidate, goal float64) (float64, float64) {
 		case c != &w.self && !l.Outcome.Answered():
 			failed++
 		}
-		doubt, hope = doubt*(1-w.trust(l)*(1-d)), hope*(1-w.trust(l)*(1-h))
+		trust := w.trust(l)
+		doubt, hope = doubt*(1-trust*(1-d)), hope*(1-trust*(1-h))
 	}
 	// A liar can name any number of witnesses. If that counted for more than an honest
 	// peer so far out can show, a walk would settle on its liars' paths.

@@ -154,7 +154,7 @@ func (w *Walk) gather(n count) bool {
 
 // promise ranks candidates by their chance of holding the key. Liars name each
 // other, and what one of them makes up, nobody else names.
-func (c *Candidate) promise() int { return min(c.named, 2) + c.favoured }
+func (c *Candidate) promise() int32 { return min(c.named, 2) + c.favoured }
 
 // sweep hears out the closest peers, and the whole home if there was to be a
 // quorum, and reports whether that is done. It has a deadline, since a liar can

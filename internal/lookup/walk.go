@@ -7,6 +7,7 @@ package lookup
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
@@ -79,7 +80,9 @@ type Walk struct {
 	// they are yet to be returned by Next.
 	all, asked []*Candidate
 	sent       int
-	paths      []path
+	// sorted are those that Closest has put in order of distance so far.
+	sorted []*Candidate
+	paths  []path
 	// These count the paths of which path's fields of the same names are true.
 	answered, cached, arrived, cramped, packed int
 	// hot counts the peers that have said so.
@@ -115,24 +118,25 @@ const (
 // A Candidate is a peer that a walk has heard of.
 type Candidate struct {
 	Step
-	// Namers are the first and the latest peer to have named it, or nil.
-	Namers [2]*Candidate
-	// Crowd is the largest that any of them gave it.
-	Crowd uint8
-
-	distance keyspace.Distance
-	index    int // in Walk.asked
-	twin     *Candidate
-	parent   *Candidate
-	// named counts its namers, and favoured those of them that hold the key.
-	named, favoured int
-	// leads are its referrals, and the first followed of them count for it.
-	leads    []lead
-	followed int
 	Report
+	// Crowd is the largest that any of its namers gave it.
+	Crowd  uint8
 	holder bool
 	// misled says that a peer whom only it had named turned out to be someone else.
 	misled bool
+
+	distance keyspace.Distance
+	parent   *Candidate
+	// leads are its referrals, and the first followed of them count for it.
+	followed int
+	leads    []lead
+
+	// Namers are the first and the latest peer to have named it, or nil.
+	Namers [2]*Candidate
+	// named counts its namers, and favoured those of them that hold the key.
+	named, favoured int32
+	index           int // in Walk.asked
+	twin            *Candidate
 }
 
 // A Report is what a peer said of itself and the target, as in wire.Answer.
@@ -234,9 +238,11 @@ func LongWait(patience time.Duration) time.Duration { return max(patience*5/2, 4
 
 // Closest returns every peer heard of that is not a proven liar, the closest first.
 func (w *Walk) Closest() []*Candidate {
-	closest := slices.DeleteFunc(slices.Clone(w.all), func(c *Candidate) bool { return c.Outcome == Impostor || c.Outcome == Lied })
-	slices.SortStableFunc(closest, func(a, b *Candidate) int { return cmp.Compare(a.distance, b.distance) })
-	return closest
+	for _, c := range w.all[len(w.sorted):] {
+		i := sort.Search(len(w.sorted), func(i int) bool { return w.sorted[i].distance > c.distance })
+		w.sorted = slices.Insert(w.sorted, i, c)
+	}
+	return slices.DeleteFunc(slices.Clone(w.sorted), func(c *Candidate) bool { return c.Outcome == Impostor || c.Outcome == Lied })
 }
 
 // Span returns how far from the target it takes to have wire.Packed peers. Names
