@@ -51,6 +51,7 @@ type Keeper struct {
 	// copies is sorted by point, then owner, so a key and a stretch of the key
 	// space are both slices of it.
 	copies []Copy
+	lifted int // of them
 	bytes  int
 	quota  int
 	// shares counts the bytes held for each owner, host and source, once that matters.
@@ -67,10 +68,10 @@ func New(quota int) *Keeper { return &Keeper{quota: quota} }
 // Restore replaces what k holds with copies, whatever the quota: they were
 // signed for.
 func (k *Keeper) Restore(copies []Copy) {
-	k.copies, k.bytes, k.shares = copies, 0, nil
+	k.copies, k.lifted, k.bytes, k.shares = copies, 0, 0, nil
 	for i := range copies {
 		copies[i].owner, copies[i].digest = copies[i].Record.Version().Owner, copies[i].Record.Digest()
-		k.bytes += len(copies[i].Record.Signed())
+		k.count(&copies[i], +1)
 	}
 	slices.SortFunc(copies, compare)
 }
@@ -88,8 +89,12 @@ func (k *Keeper) Put(now time.Time, c Copy) (Copy, bool, error) {
 		if k.Full || !k.admit(&c) {
 			return Copy{}, false, ErrFull
 		}
+		if n := len(k.copies); n == cap(k.copies) {
+			// A store's size is steady, so the usual doubling would mostly stay empty.
+			k.copies = append(make([]Copy, 0, n+n/16+4), k.copies...)
+		}
 		k.copies = slices.Insert(k.copies, i, c)
-		k.bytes += len(r.Signed())
+		k.count(&c, +1)
 		return c, true, nil
 	}
 
@@ -115,7 +120,7 @@ func (k *Keeper) Expire(now time.Time) (gone []Copy) {
 			return false
 		}
 		gone, k.shares = append(gone, c), nil
-		k.bytes -= len(c.Record.Signed())
+		k.count(&c, -1)
 		return true
 	})
 	return gone
@@ -127,7 +132,7 @@ func (k *Keeper) All() iter.Seq[Copy] { return slices.Values(k.copies) }
 // Lifted yields the copies that are held for a salted home.
 func (k *Keeper) Lifted() iter.Seq[Copy] {
 	return func(yield func(Copy) bool) {
-		for i := range k.copies {
+		for i := 0; k.lifted > 0 && i < len(k.copies); i++ {
 			if k.copies[i].Home > 0 && !yield(k.copies[i]) {
 				return
 			}
@@ -172,11 +177,34 @@ func (k *Keeper) Untended(from keyspace.Point, n int, needs func(*Copy) bool) (c
 	return copies
 }
 
+// HasStrays reports whether any copy outside b has had no tending.
+func (k *Keeper) HasStrays(b Ball) bool { return hasStrays(k.copies, b) }
+
+// hasStrays passes over whole subtrees that lie in b, so it looks at few copies.
+func hasStrays(copies []Copy, b Ball) bool {
+	n := len(copies)
+	if n == 0 || b.Centre.To(copies[0].Point)|keyspace.Everywhere>>copies[0].Point.Depth(copies[n-1].Point) < b.Radius {
+		return false
+	}
+	if n == 1 {
+		return !copies[0].Tended
+	}
+	return hasStrays(copies[:n/2], b) || hasStrays(copies[n/2:], b)
+}
+
 // Bytes returns the size of all records held.
 func (k *Keeper) Bytes() int { return k.bytes }
 
 // Glances measures the work of all answers and views so far, in copies gone through.
 func (k *Keeper) Glances() uint64 { return k.glances }
+
+// count adds c to the totals, or with -1 takes it out of them.
+func (k *Keeper) count(c *Copy, sign int) {
+	k.bytes += sign * len(c.Record.Signed())
+	if c.Home > 0 {
+		k.lifted += sign
+	}
+}
 
 func (k *Keeper) in(span wire.Span) []Copy {
 	from := sort.Search(len(k.copies), func(i int) bool { return k.copies[i].Place().Compare(span.First) >= 0 })

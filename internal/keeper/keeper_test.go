@@ -176,3 +176,17 @@ func TestAnAnswerWithoutRoomClaimsNothing(t *testing.T) {
 		t.Error("an answer that left a version out reads as if there were none")
 	}
 }
+
+func TestHasStraysFindsTheFurthestUntendedCopy(t *testing.T) {
+	k, centre := New(1<<20), fresh(0, 0).Point
+	for i := range 100 {
+		takes(k, fresh(i, i))
+	}
+	outward := slices.SortedFunc(k.All(), func(a, b Copy) int { return centre.Compare(a.Point, b.Point) })
+	for _, furthest := range slices.Backward(outward) {
+		if radius := centre.To(furthest.Point); !k.HasStrays(Ball{centre, radius}) || k.HasStrays(Ball{centre, radius + 1}) {
+			t.Fatalf("the furthest stray is not found at %v", furthest.Point)
+		}
+		k.Untended(furthest.Point, 1, func(*Copy) bool { return true })
+	}
+}

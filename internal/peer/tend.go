@@ -76,6 +76,9 @@ func (p *Peer) tendNext() {
 	}
 	if len(copies) == 0 {
 		t.cutOff = time.Time{}
+		if !t.cramped && !p.keeper.HasStrays(wide) {
+			return
+		}
 		copies = p.keeper.Untended(from, wire.MaxLimit, func(c *keeper.Copy) bool {
 			stray := !wide.Has(c.Point)
 			toLift := t.cramped && ball.Has(c.Point) && p.now.Sub(c.Record.Issued()).Abs() > liftAfter
