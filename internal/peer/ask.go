@@ -160,12 +160,9 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 		r = &request{Request: overdue, errand: new(errand), done: ignore}
 	}
 	h.Sender = r.To.Key
-	reply := busy(h, r.To)
-	if !h.Busy {
-		var err error
-		if reply, err = p.codec.Open(h, datagram); err != nil {
-			return err
-		}
+	reply, err := p.openReply(h, r.To, datagram)
+	if err != nil {
+		return err
 	}
 	delete(p.requests, r.ID)
 	p.timers.Stop(&r.timeout)
@@ -196,4 +193,11 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 	}
 	r.done(reply)
 	return nil
+}
+
+func (p *Peer) openReply(h wire.Header, from wire.Contact, datagram []byte) (*wire.Packet, error) {
+	if h.Busy {
+		return busy(h, from), nil
+	}
+	return p.codec.Open(h, datagram)
 }

@@ -68,6 +68,8 @@ type call struct {
 	ended func(Result)
 	// expired says why the call had not ended by its deadline.
 	expired func() Result
+	// listeners wait for replies that are of no use once the call is over.
+	listeners []func(*wire.Packet)
 }
 
 // Cancel ends a lookup without a result. A publish goes on: it may already be
@@ -121,6 +123,20 @@ func (p *Peer) end(c *call, r Result) {
 	if c.ended != nil {
 		c.ended(r)
 	}
+	// A request to a silent peer outlasts its call by seconds, and must not keep
+	// a whole walk in memory for that long.
+	c.finish, c.ended, c.expired, c.listeners = nil, nil, nil, nil
+}
+
+// askFor is ask on behalf of c, whose end makes done forgotten.
+func (p *Peer) askFor(c *call, to wire.Contact, body wire.Request, done func(*wire.Packet)) {
+	i := len(c.listeners)
+	c.listeners = append(c.listeners, done)
+	p.ask(&c.errand, to, body, func(reply *wire.Packet) {
+		if !c.over {
+			c.listeners[i](reply)
+		}
+	})
 }
 
 func (p *Peer) endAll(err error) {

@@ -238,7 +238,7 @@ func (p *Peer) anyone(v wire.IP) (wire.Contact, bool) {
 // we lost, in case we are on the wrong side of a partition.
 func (p *Peer) worthRemembering() []wire.Contact {
 	lost := p.sample(p.outage.Lost(), maxSeeds/4)
-	known := append(p.sample(slices.Collect(p.table.All()), maxSeeds-len(lost)), lost...)
+	known := append(p.draw(slices.AppendSeq(make([]wire.Contact, 0, p.table.Len()), p.table.All()), maxSeeds-len(lost)), lost...)
 	// A young table may be all that a few liars had to say.
 	for _, c := range slices.Concat(p.joining.seeds, p.joining.remembered) {
 		if len(known) < greeted && !slices.Contains(known, c) {
@@ -253,11 +253,15 @@ func (p *Peer) sample(contacts []wire.Contact, n int) []wire.Contact {
 	if n == 0 {
 		return nil
 	}
-	drawn := slices.Clone(contacts)
-	n = min(n, len(drawn))
+	return p.draw(slices.Clone(contacts), n)
+}
+
+// draw is sample for contacts that may be shuffled.
+func (p *Peer) draw(contacts []wire.Contact, n int) []wire.Contact {
+	n = min(n, len(contacts))
 	for i := range n {
-		j := i + p.rand.IntN(len(drawn)-i)
-		drawn[i], drawn[j] = drawn[j], drawn[i]
+		j := i + p.rand.IntN(len(contacts)-i)
+		contacts[i], contacts[j] = contacts[j], contacts[i]
 	}
-	return drawn[:n]
+	return contacts[:n]
 }

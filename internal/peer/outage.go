@@ -55,7 +55,7 @@ func (p *Peer) found(c wire.Contact) {
 	if p.now.Sub(r.foundAt) > healing/4 {
 		r.foundAt = p.now
 		p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
-		p.findNeighbours(&c, func() {})
+		p.findNeighbours(new(c), func() {})
 		p.tryLost(outage.MaxLost)
 	}
 }

@@ -49,6 +49,19 @@ func (o *Output) Reset() {
 	*o = Output{o.Datagrams[:0], o.Writes[:0], o.Results[:0], o.Notices[:0], o.Floods[:0], o.bytes[:0]}
 }
 
+// Spare returns room for one datagram, which Add then takes.
+func (o *Output) Spare() []byte {
+	if cap(o.bytes)-len(o.bytes) < wire.MaxDatagram {
+		o.bytes = make([]byte, 0, 64*wire.MaxDatagram)
+	}
+	return o.bytes[len(o.bytes):]
+}
+
+// Add queues a datagram whose data was appended to Spare.
+func (o *Output) Add(d Datagram) {
+	o.bytes, o.Datagrams = o.bytes[:len(o.bytes)+len(d.Data)], append(o.Datagrams, d)
+}
+
 func (p *Peer) inform(message string, details ...any) {
 	p.out.Notices = append(p.out.Notices, Notice{false, message, details})
 }
@@ -68,7 +81,7 @@ func (p *Peer) send(packet *wire.Packet, to identity.Key) int {
 	packet.Sender, packet.Position = p.self.Key, p.self.Position
 	packet.BothIPs = p.standing.faces[wire.IPv4].works && p.standing.faces[wire.IPv6].works
 	packet.Salt, packet.Clock = p.rand.Uint64(), p.now
-	data, err := p.codec.Seal(p.out.spare(), packet, to)
+	data, err := p.codec.Seal(p.out.Spare(), packet, to)
 	_, knock := packet.Body.(*wire.Knock)
 	if err != nil || !p.emit(Datagram{packet.To, data, packet.Purpose, knock}) {
 		return 0
@@ -76,21 +89,12 @@ func (p *Peer) send(packet *wire.Packet, to identity.Key) int {
 	return len(data)
 }
 
-// spare returns room for one datagram, which emit then takes.
-func (o *Output) spare() []byte {
-	if cap(o.bytes)-len(o.bytes) < wire.MaxDatagram {
-		o.bytes = make([]byte, 0, 64*wire.MaxDatagram)
-	}
-	return o.bytes[len(o.bytes):]
-}
-
 // emit is the only way out, so nothing gets round the upload cap.
 func (p *Peer) emit(d Datagram) bool {
 	if !p.pacing.uplink.Send(p.now, onWire(d.To, len(d.Data))) {
 		return false
 	}
-	p.out.bytes = p.out.bytes[:len(p.out.bytes)+len(d.Data)]
-	p.out.Datagrams = append(p.out.Datagrams, d)
+	p.out.Add(d)
 	p.counters.Sent[d.Purpose].add(d.To, len(d.Data))
 	p.standing.acquaintances.Add(p.now, p.door(d.To))
 	return true

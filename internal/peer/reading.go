@@ -248,8 +248,8 @@ func (p *Peer) confirm(r *reading) {
 }
 
 func (p *Peer) followUp(r *reading, w *lookup.Witness, get *wire.Get) {
-	p.ask(&r.call.errand, w.Contact, get, func(reply *wire.Packet) {
-		if answer, ok := bodyOf[*wire.Answer](reply); ok && !r.call.over {
+	p.askFor(r.call, w.Contact, get, func(reply *wire.Packet) {
+		if answer, ok := bodyOf[*wire.Answer](reply); ok {
 			w.Outcome = p.weigh(r, w.Candidate, get, answer).outcome
 			p.confirm(r)
 		}

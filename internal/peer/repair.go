@@ -74,7 +74,8 @@ func (p *Peer) ball() keeper.Ball {
 }
 
 // partners returns the peers that share most keys with us.
-func (p *Peer) partners() (partners []wire.Contact) {
+func (p *Peer) partners() []wire.Contact {
+	partners := make([]wire.Contact, 0, homeSize*3/2)
 	for c := range p.table.Outward(p.self.Position) {
 		if !p.ball().Has(c.Position) {
 			break
@@ -90,7 +91,7 @@ func (p *Peer) checkRecords() {
 	case !r.caughtUp:
 		p.catchUp()
 	default:
-		for _, c := range p.sample(p.partners(), 4) {
+		for _, c := range p.draw(p.partners(), 4) {
 			if p.reconcileSoon(c) {
 				break
 			}

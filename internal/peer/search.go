@@ -117,12 +117,10 @@ func (p *Peer) advance(s *search) {
 			continue
 		}
 		question := s.question(c)
-		p.ask(&s.call.errand, c.Contact, question, func(reply *wire.Packet) {
-			if !s.call.over {
-				v := p.interpret(s, c, question, reply)
-				walk.Heard(p.now, c, v.outcome, v.report, v.leads)
-				p.advance(s)
-			}
+		p.askFor(s.call, c.Contact, question, func(reply *wire.Packet) {
+			v := p.interpret(s, c, question, reply)
+			walk.Heard(p.now, c, v.outcome, v.report, v.leads)
+			p.advance(s)
 		})
 	}
 	p.timers.Set(&s.timer, walk.Deadline())

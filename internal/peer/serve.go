@@ -59,7 +59,7 @@ func (p *Peer) turnAway(h wire.Header, from netip.AddrPort) {
 	if p.gate.Floods(p.now, from) {
 		p.out.Floods = append(p.out.Floods, p.gate.Source(from).Addr())
 	}
-	if busy := p.codec.Busy(p.out.spare(), h); p.gate.Notifies(p.now) && p.pacing.uplink.Notifies(p.now, onWire(from, len(busy))) {
+	if busy := p.codec.Busy(p.out.Spare(), h); p.gate.Notifies(p.now) && p.pacing.uplink.Notifies(p.now, onWire(from, len(busy))) {
 		p.emit(Datagram{To: from, Data: busy, Purpose: wire.ForTable})
 	}
 }

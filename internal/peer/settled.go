@@ -83,13 +83,19 @@ func (p *Peer) settleTable(s Surroundings) {
 }
 
 func (p *Peer) settleKeeper(s Surroundings) {
-	var copies []keeper.Copy
-	for point, r := range s.Records(p.self.Position.Subtree(keyspace.Point(0).Depth(keyspace.Point(p.ball().Radius)))) {
+	records, n := s.Records(p.self.Position.Subtree(keyspace.Point(0).Depth(keyspace.Point(p.ball().Radius)))), 0
+	for point := range records {
+		if p.ball().Has(point) {
+			n++
+		}
+	}
+	copies := slices.Grow([]keeper.Copy(nil), n)
+	for point, r := range records {
 		if p.ball().Has(point) {
 			copies = append(copies, keeper.Copy{
 				Record: r, Point: point, Since: r.Issued().UnixMilli(), Until: r.Keep().Add(network.Skew).UnixMilli(),
 			})
 		}
 	}
-	p.keeper.Restore(slices.Clone(copies))
+	p.keeper.Restore(copies)
 }

@@ -146,8 +146,8 @@ func (a *Attacker) reply(q inquiry, body wire.Body) {
 func (a *Attacker) send(to identity.Key, addr netip.AddrPort, p *wire.Packet) {
 	p.Sender, p.Position, p.Serving = a.self.Key, a.self.Position, a.serving()
 	p.Salt, p.Clock = a.rand.Uint64(), a.now
-	if data, err := a.codec.Seal(make([]byte, 0, wire.MaxDatagram), p, to); err == nil {
-		a.out.Datagrams = append(a.out.Datagrams, peer.Datagram{To: addr, Data: data, Purpose: p.Purpose})
+	if data, err := a.codec.Seal(a.out.Spare(), p, to); err == nil {
+		a.out.Add(peer.Datagram{To: addr, Data: data, Purpose: p.Purpose})
 	}
 }
 
