@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -38,7 +39,7 @@ type entry struct {
 // and how many packets there have been in the last ten seconds.
 func (m *Meter) Note(addr netip.AddrPort, now time.Duration) (isNew bool, packets int) {
 	ms := int32(now.Milliseconds())
-	if int(m.used) >= len(m.seen)*3/4 {
+	if int(m.used) >= len(m.seen)*7/8 {
 		m.rebuild(ms)
 	}
 	hash := hashOf(addr)
@@ -69,7 +70,7 @@ func (m *Meter) find(hash uint32) *entry {
 	return &m.seen[i]
 }
 
-// rebuild drops the forgotten addresses and leaves the table half full.
+// rebuild drops the forgotten addresses and leaves the table two thirds full.
 func (m *Meter) rebuild(ms int32) {
 	old := m.seen
 	m.used = 0
@@ -78,7 +79,8 @@ func (m *Meter) rebuild(ms int32) {
 			m.used++
 		}
 	}
-	m.seen = make([]entry, 16+2*m.used)
+	m.seen = slices.Grow([]entry(nil), int(16+m.used*3/2))
+	m.seen = m.seen[:cap(m.seen)]
 	for _, e := range old {
 		if e.fresh(ms) {
 			*m.find(e.addr) = e

@@ -28,6 +28,7 @@ type node struct {
 	// program is nil while the node is down. core is the same, if it is honest.
 	program program
 	core    *peer.Peer
+	keyring standIn
 
 	id                   plan.PeerID
 	nat, paused, serving bool
@@ -85,7 +86,7 @@ func (s *shard) obey(n *node, o order) {
 func (s *shard) config(n *node, at time.Duration) peer.Config {
 	secret := s.Secret(n.id)
 	cfg := peer.Config{
-		Rules: s.rules, Self: s.firstContact(n.id).ID, Keys: &standIn{s.keys[n.id]}, Out: &s.output,
+		Rules: s.rules, Self: s.firstContact(n.id).ID, Keys: &n.keyring, Out: &s.output,
 		Seed: sha256.Sum256(binary.BigEndian.AppendUint64(secret[:], uint64(at))),
 	}
 	if !n.nat {

@@ -42,7 +42,7 @@ func newShard(w *world, index int) *shard {
 	for id := plan.PeerID(index); int(id) < len(w.Peers); id += plan.PeerID(len(w.shards)) {
 		p := &w.Peers[id]
 		w.keys[id] = standInKey(w.Secret(id), id)
-		s.nodes = append(s.nodes, node{id: id, addr: addressOf(id, p.Subnet), clock: p.Clock, nat: p.NAT})
+		s.nodes = append(s.nodes, node{id: id, keyring: standIn{w.keys[id]}, addr: addressOf(id, p.Subnet), clock: p.Clock, nat: p.NAT})
 	}
 	return s
 }
