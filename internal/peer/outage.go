@@ -5,22 +5,30 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/outage"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// healing is how long the two sides of a partition may take to merge.
-const healing = 12 * time.Second
+const (
+	// healing is how long the two sides of a partition may take to merge.
+	healing = 12 * time.Second
+	// Past a burst of newcomerBurst, newcomers are asked the way newcomerGap apart.
+	newcomerBurst, newcomerGap = 4, 2 * time.Minute
+)
 
 // A reunion is the state of meeting again those whom an outage took.
 type reunion struct {
 	// foundAt is when one was last asked the way.
 	foundAt time.Time
-	// back are those that have been found since the last mending, and seen is the
-	// network's size when the first was.
-	back []wire.Contact
-	seen float64
+	// guides may have shown the way to another side since the last mending, and seen
+	// is the network's size before the first did. back counts the lost among them.
+	guides []wire.Contact
+	seen   float64
+	back   int
+	// newcomers bounds how many are asked for a guide.
+	newcomers limit.Debt
 }
 
 // missed takes what a request that timed out teaches. It goes by the neighbours
@@ -47,32 +55,63 @@ func (p *Peer) found(c wire.Contact) {
 		return
 	}
 	r := &p.reunion
-	r.back = append(r.back, c)
-	if len(r.back) == 1 {
-		r.seen = p.survey.size
-		p.after(healing, p.mendOutage)
-	}
+	r.back++
+	p.noteGuide(c)
 	if p.now.Sub(r.foundAt) > healing/4 {
 		r.foundAt = p.now
 		p.courting.tried = recent.New[wire.Contact, time.Time](maxCourting)
-		p.findNeighbours(new(c), func() {})
+		p.findNeighbours(&c, func() {})
 		p.tryLost(outage.MaxLost)
+	}
+}
+
+// askNewcomer takes a stranger that does not serve yet, and reports whether it will be
+// sent a question, of a ping's size. If all the honest peers that we started from
+// are lost, nobody else can show us the way out from among Sybils.
+func (p *Peer) askNewcomer(c wire.Contact) bool {
+	r := &p.reunion
+	if !p.outage.Recent(p.now) || r.newcomers.Owed(p.now) > (newcomerBurst-1)*newcomerGap || !p.rules.Allows(c.Addr) {
+		return false
+	}
+	if _, tried := p.courting.tried.Get(c); tried {
+		return false
+	}
+	p.courting.tried.Put(c, p.now)
+	r.newcomers.Spend(p.now, newcomerGap)
+	// By then it has a table.
+	p.after(healing/2, func() {
+		p.ask(&errand{purpose: wire.ForTable, once: true}, c, &wire.Find{Point: p.self.Position, Want: 1}, func(reply *wire.Packet) {
+			if found, ok := bodyOf[*wire.Found](reply); ok && len(found.Leads) > 0 && p.rules.Allows(found.Leads[0].Addr) {
+				p.noteGuide(found.Leads[0].Contact)
+				p.findNeighbours(&found.Leads[0].Contact, func() {})
+			}
+		})
+	})
+	return true
+}
+
+func (p *Peer) noteGuide(c wire.Contact) {
+	r := &p.reunion
+	r.guides = append(r.guides, c)
+	if len(r.guides) == 1 {
+		r.seen = p.survey.size
+		p.after(healing, p.mendOutage)
 	}
 }
 
 // mendOutage undoes the harm of having been on the small side of a partition,
 // where most peers are Sybils.
 func (p *Peer) mendOutage() {
-	back := p.reunion.back
-	p.reunion.back = nil
+	guides, back := p.reunion.guides, p.reunion.back
+	p.reunion.guides, p.reunion.back = nil, 0
 	// They have the cells that fell empty, and a table cannot mend that through itself.
 	if p.joining.joined && math.Ldexp(float64(p.table.Neighbours()), p.table.Neighbourhood()) > 2*p.reunion.seen {
-		p.startOver(p.sample(back, greeted)...)
+		p.startOver(p.sample(guides, greeted)...)
 		// Homes were wide on that side, so what we took there may belong far away.
 		p.tending.cutOff = p.outage.Since()
 	}
 	since := p.outage.Since()
-	if !p.outage.End(len(back), p.table.Neighbours()) {
+	if back == 0 || !p.outage.End(back, p.table.Neighbours()) {
 		return
 	}
 	// The Sybils may also be all who took the versions that we signed.

@@ -118,6 +118,9 @@ func (p *Peer) serve(q inquiry) {
 
 func (p *Peer) serveFind(q inquiry, m *wire.Find) *wire.Found {
 	room := q.room - wire.EmptyFoundSize - wire.AlsoSize
+	if !q.Serving && room >= wire.PingSize && p.askNewcomer(q.asker()) {
+		room -= wire.PingSize
+	}
 	return &wire.Found{
 		Home: p.standing.reachable && p.ball().Has(m.Point), Leads: wire.Fit(p.leadsFor(q, m.Point, 0, m.Want), &room, wire.LeadSize),
 		Also: p.standing.address(wire.IPOf(q.from).Other()),

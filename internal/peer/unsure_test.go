@@ -61,3 +61,31 @@ func TestSlowPeersAreNotTakenForDead(t *testing.T) {
 	w.run(30 * time.Second)
 	owner.save(provide(0))
 }
+
+func TestANewcomerShowsTheWayOutOfAnIsland(t *testing.T) {
+	w := newWorld(t, 120)
+	mainland := slices.Clone(w.nodes)
+	island := []*node{w.add().startWith()}
+	for range 24 {
+		island = append(island, w.add().startWith(island[0].contact))
+	}
+	castaway := w.add()
+	var given []wire.Contact
+	for _, n := range slices.Concat(mainland[:3], island[:5]) {
+		given = append(given, n.contact)
+	}
+	w.cut(func(a, b *node) bool {
+		return a == castaway && slices.Contains(mainland[:3], b) || slices.Contains(island, a) && !slices.Contains(island, b) && b != castaway
+	})
+	w.run(time.Minute)
+	castaway.startWith(given...)
+	saved := mainland[9].save(provide(0))
+	w.run(time.Minute)
+	if r := castaway.find(content(0)); len(r.Records) > 0 {
+		t.Fatal("it was never cut off")
+	}
+
+	w.add().startWith(castaway.contact, mainland[5].contact)
+	w.run(time.Minute)
+	castaway.expect(content(0), saved)
+}
