@@ -23,6 +23,8 @@ const (
 	// The sparsest eighth of the key space is luck times sparser than the rest by
 	// chance. Past mostSwollen times, it is more likely that its peers have died.
 	luck, mostSwollen = 1.06, 1.35
+	// A young table judges a region by at least so many cells, however far they are.
+	fewestCells = 6
 )
 
 func (t *Table) spanOf(d keyspace.Distance) span {
@@ -38,27 +40,41 @@ func (s span) toward(found span) span {
 	return s + (found-s+3)/4
 }
 
-func (s span) shares() float64 {
-	if s == 0 {
-		return usualSpan
+func (s span) shares() float64 { return float64(s) / 16 }
+
+// A mean is of the spans that are known.
+type mean struct{ sum, n float64 }
+
+func (m *mean) add(s span) {
+	if s != 0 {
+		m.sum, m.n = m.sum+s.shares(), m.n+1
 	}
-	return float64(s) / 16
 }
 
-// gauge measures how far extra IDs have swollen the estimate of the network's size.
-// Spread over a large part of the key space, they would hide behind that.
+// with returns the mean as if it had n more spans, all of the given length, so that a few prove little.
+func (m mean) with(n, shares float64) float64 { return (m.sum + n*shares) / (m.n + n) }
+
+// gauge measures what a span is where nobody attacks. Most tables find them short,
+// since they lengthen slowly. And extra IDs that are spread over a large part of the key
+// space swell the estimate of the network's size, and would hide behind that.
 func (t *Table) gauge() {
-	sparsest := 0.0
+	var all mean
+	eighths := make([]mean, 0, 7)
 	for depth, bucket := range t.buckets[:min(len(t.buckets), 3)] {
 		for eighth := range slices.Chunk(bucket, len(bucket)>>(2-depth)) {
-			sum := 0.0
+			var m mean
 			for i := range eighth {
-				sum += eighth[i].span.shares()
+				m.add(eighth[i].span)
 			}
-			sparsest = max(sparsest, sum/float64(len(eighth)))
+			eighths, all = append(eighths, m), mean{all.sum + m.sum, all.n + m.n}
 		}
 	}
-	t.swollen = min(max(sparsest/usualSpan/luck, 1), mostSwollen)
+	typical := all.with(fewestCells, usualSpan)
+	t.usual = min(typical, usualSpan)
+	t.unattacked = t.usual
+	for _, m := range eighths {
+		t.unattacked = max(t.unattacked, min(m.with(max(regionCells-m.n, 0), typical)/luck, mostSwollen*t.usual))
+	}
 }
 
 // Excess returns how many times its share of peers the region around point has,
@@ -78,11 +94,12 @@ func (t *Table) excessOf(cells int, point keyspace.Point) float64 {
 		return 1
 	}
 	depth := min(t.self.Depth(point), len(t.buckets)-1)
-	closest, sum := t.index(depth, point), 0.0
-	for i := range cells {
-		sum += t.buckets[depth][closest^i].span.shares()
+	bucket, closest := t.buckets[depth], t.index(depth, point)
+	var m mean
+	for i := 0; i < cells || i < len(bucket) && m.n < min(fewestCells, float64(cells)); i++ {
+		m.add(bucket[closest^i].span)
 	}
-	return t.swollen * usualSpan * float64(cells) / sum
+	return t.unattacked / m.with(min(max(float64(cells)-m.n, 0), 2), t.unattacked)
 }
 
 // crowdAround returns the crowd that the whole region around point amounts to, short of packed.
@@ -91,8 +108,12 @@ func (t *Table) crowdAround(point keyspace.Point) uint8 {
 }
 
 func (t *Table) crowdOf(s *slot) uint8 {
-	if t.cell(s.point) != nil {
-		return uint8(min(wire.Usual*(wire.Packed-1)/s.span.shares(), wire.Packed))
+	switch {
+	case t.cell(s.point) == nil:
+	case s.span == 0:
+		return 1
+	default:
+		return uint8(min(wire.Usual*(wire.Packed-1)/s.span.shares()*t.usual/usualSpan, wire.Packed))
 	}
 	first, last := s.point.Subtree(keyspace.Point(0).Depth(keyspace.Point(t.spacing)))
 	crowd := uint8(0)

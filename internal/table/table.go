@@ -45,8 +45,9 @@ type Table struct {
 	scale int
 	// spacing is one peer's share of the key space.
 	spacing keyspace.Distance
-	// swollen is how many times too large an attack may have made that size.
-	swollen float64
+	// usual is what this table finds a span to be, in shares, where it should be usualSpan.
+	// unattacked is that or more, if some part of the key space is sparser than chance explains.
+	usual, unattacked float64
 	// buckets are by depth shared with self, and their cells in order of position.
 	buckets    [][]slot
 	neighbours []slot // in order of position
@@ -261,10 +262,6 @@ func (t *Table) addNeighbour(c *wire.Contact) bool {
 		return false
 	}
 	i, _ := t.neighbourAt(c.Position)
-	if n := len(t.neighbours); n == cap(t.neighbours) {
-		// Their number is steady, so the usual doubling would mostly stay empty.
-		t.neighbours = append(make([]slot, 0, n+n/16+8), t.neighbours...)
-	}
 	t.neighbours = slices.Insert(t.neighbours, i, slot{point: c.Position})
 	t.seat(&t.neighbours[i], c)
 	t.packs = t.packs || t.crowdOf(&t.neighbours[i]) == wire.Packed

@@ -37,11 +37,11 @@ func (t *Table) Due(n int) (due []wire.Contact) {
 }
 
 // NextSearch returns the secret point of a cell that is due for a search, and
-// takes it that one is made. It favours the emptiest bucket, so that a new table
-// can route anywhere before it is full anywhere.
+// takes it that one is made. It favours the bucket with the least share filled, so
+// that a new table can route anywhere before it is full anywhere.
 func (t *Table) NextSearch() (keyspace.Point, bool) {
 	var next *slot
-	least := 0
+	least := 0.0
 	for _, bucket := range t.buckets {
 		var due *slot
 		filled, shuffle := 0, t.rand.IntN(len(bucket))
@@ -52,8 +52,8 @@ func (t *Table) NextSearch() (keyspace.Point, bool) {
 				due = s
 			}
 		}
-		if due != nil && (next == nil || filled < least) {
-			next, least = due, filled
+		if share := float64(filled) / float64(len(bucket)); due != nil && (next == nil || share < least) {
+			next, least = due, share
 		}
 	}
 	if next == nil {
