@@ -32,16 +32,14 @@ const (
 	maxRoots = 64
 )
 
-// trustsIn returns, by a lead's crowd, the chance that it is honest if its namer is.
-// Where peers stand closer than the network's size explains, the surplus are Sybils.
-func trustsIn(excess float64) (trusts [wire.Packed + 1]float64) {
-	for crowd := range wire.Packed {
-		trusts[crowd] = honest / max(float64(crowd)/wire.Usual, excess, 1)
+// trust returns the chance that a lead from an honest peer is honest too. Where
+// peers stand closer than the network's size explains, the surplus are Sybils.
+func (w *Walk) trust(l lead) float64 {
+	if l.crowd >= wire.Packed {
+		return 0
 	}
-	return trusts
+	return honest / max(float64(l.crowd)/wire.Usual, w.plan.Excess, 1)
 }
-
-func (w *Walk) trust(l lead) float64 { return w.trusts[min(l.crowd, wire.Packed)] }
 
 func (w *Walk) isWitness(c *Candidate) bool { return c.Home || c.Cached && w.FromCaches() }
 

@@ -86,9 +86,8 @@ func (p *Peer) attend(a *asker) {
 
 func (p *Peer) dropReading(r *reading) {
 	key := r.query.Key
-	if others := slices.DeleteFunc(p.readings[key], func(other *reading) bool { return other == r }); len(others) > 0 {
-		p.readings[key] = others
-	} else {
+	p.readings[key] = slices.DeleteFunc(p.readings[key], func(other *reading) bool { return other == r })
+	if len(p.readings[key]) == 0 {
 		delete(p.readings, key)
 	}
 }

@@ -83,7 +83,7 @@ func (p *Peer) searchCells() {
 	}
 	gap := searchGap
 	if p.survey.hurry > 0 {
-		p.survey.hurry, gap = p.survey.hurry-1, searchGap/6
+		p.survey.hurry, gap = p.survey.hurry-1, searchGap/5
 	} else if p.survey.size < crowdsRouter {
 		gap = searchGap / 4
 	}
@@ -190,6 +190,8 @@ func (p *Peer) checkSize() {
 	switch ratio := float64(p.table.Neighbours()+1) / expected; {
 	case ratio < surprise && 1/ratio < surprise:
 		s.backoff = 0
+	case s.hurry > 0 && s.timer.Running():
+		// Those searches are samples too, and we may have yet to meet our neighbours.
 	case p.now.After(s.again) && !p.offline() && p.mayExplore():
 		s.backoff = min(max(4*s.backoff, 2*time.Second), time.Hour)
 		s.again = p.now.Add(s.backoff)
