@@ -210,6 +210,8 @@ func (t *Table) cellDepth(bucket int) int { return bucket + bits.Len(uint(len(t.
 func (t *Table) seat(s *slot, c *wire.Contact) {
 	if s.contact == nil {
 		t.contacts++
+	} else if *s.contact == *c {
+		c = s.contact // Most searches find whom they found before, and other tables may share that copy.
 	}
 	s.contact, s.strikes, s.check, s.subnet = c, 0, t.checkPeriod(), subnetHash(c)
 }
