@@ -71,5 +71,36 @@ The last row is a miss of the first core. Sybils that captured a walk also outvo
 republished all its records, and the walks of those renewals held 11 GiB. An earlier core, which was easier to fool, reached 65 GiB before it
 was killed by hand. That is why a run now stops itself at a limit.
 
-The whole of world has not been run, and no part of it with the hardened core. Five times that fifth is 83 GiB live, too near its 100 GiB. Tables are half of it, walks in
-progress a quarter, and the simulator's memory of recent addresses 8%.
+## Cheaper, with the same histories
+
+Measured at 50,000 peers, world with the hardened core came to about 96 GiB live, which leaves the collector no room in 100. So the core
+and the simulator were trimmed, and after each batch of changes promise-1k, bad-night and a short promise-50k had to give the same history, byte for byte.
+These are single runs on one core of the busy machine, and repeats differed by up to a tenth. They leave out the last two changes below.
+
+| Run | CPU s before | after | Peak GiB before | after |
+|---|---|---|---|---|
+| promise-1k | 16 | 13 | 0.42 | 0.38 |
+| bad-night | 101 | 86 | 0.83 | 0.67 |
+| promise-50k, scale 0.1 | 175 | 152 | 2.27 | 2.05 |
+| long-day, scale 0.33, 30 minutes | 51 | 43 | 0.67 | 0.63 |
+| eclipse-adaptive, scale 0.1, 100 s | 130 | 89 | 2.34 | 1.71 |
+| world, scale 0.025, 60 s, after the first batch | 277 | 226 | 6.4 | 5.2 |
+
+The profile is flat: no line has 4%, and most hot lines wait for memory. The time came in many pieces of 1 to 5%, such as settling a table
+in linear time, a median without a sort, and timers that are ordered without being visited. The memory came in fewer:
+- Nearly every walk asks some silent peer, and that request kept the whole walk alive for 3 s. Letting go took candidates from 260 to 64 MiB at 50,000 peers.
+- Each bucket was an allocation just over a size class. One for all cells took tables from 664 to 598 MiB.
+- Stores and lists of neighbours doubled when they grew by one.
+- A meter's entry went from 8 bytes to 6, and a search that finds the same peer again keeps the contact that the table had.
+
+I expected 5 to 10% from a profile-guided build. It gave nothing (44.7 against 44.5 s, and 48.4 against 48.7), so there is none.
+
+## Towards world
+
+A twentieth of world was run in a twentieth of 94 GiB, before those last two changes, and stopped by hand at 132 of its 150 s. It then had 3.8 GiB live: tables 39%,
+meters 15%, the peers' fixed state 10%, stores 7% and walks 4%. It had taken 53 core-minutes, and half of them went to the collector, which by the end
+had almost no room. The heap gets only about 87% of `GOMEMLIMIT`, and the process peaked at 95% of it.
+
+At the full 2 million, the plan, the first records and the history's first lines take 35 s of one core and 1.8 GiB, and settling takes 0.85 ms a peer, on all cores.
+From these, and tables of 832 cells, the whole should have about 78 GiB live, and take about 1,100 core-minutes with `GOMEMLIMIT=100GiB`.
+That is an extrapolation. The whole has not been run.
