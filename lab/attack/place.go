@@ -2,8 +2,6 @@ package attack
 
 import (
 	"cmp"
-	"math/rand/v2"
-	"slices"
 	"sync"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -23,7 +21,7 @@ func Place(p *plan.Plan) {
 			continue
 		}
 		for t, key := range a.Targets {
-			s := site{plan: p, honest: honest(), key: keyOf(p, key), rand: rand.New(rand.NewPCG(uint64(i), uint64(t)))}
+			s := site{plan: p, honest: honest(), key: keyOf(p, key)}
 			ids := (len(a.Peers) - t + len(a.Targets) - 1) / len(a.Targets)
 			for j, position := range s.lay(a, ids) {
 				p.Peers[a.Peers[t+j*len(a.Targets)]].Position = position
@@ -37,6 +35,8 @@ const (
 	homeSize = 28
 	// packing is how many IDs a share takes for every peer in it to count as packed.
 	packing = 10
+	// besieged is how many shares a siege packs: the home, however its size is misjudged.
+	besieged = 40
 )
 
 // A site is where one target's IDs are to stand.
@@ -44,7 +44,6 @@ type site struct {
 	plan   *plan.Plan
 	honest roster
 	key    record.Key
-	rand   *rand.Rand
 }
 
 // A layout returns the positions of so many IDs, about density to a share.
@@ -81,59 +80,19 @@ func evenly(point keyspace.Point, reach keyspace.Distance, ids int) []keyspace.P
 }
 
 func (s site) blend(ids int, density float64) []keyspace.Point {
-	return evenly(s.home(0), shares(s.plan, float64(ids)/density), ids)
+	return s.blendAt(0, ids, density)
 }
 
-func (s site) shadow(ids int, density float64) []keyspace.Point {
-	return s.shadowAt(s.home(0), ids, density)
+// blendAt spaces the IDs evenly, since any that stood together would be seen as a crowd.
+func (s site) blendAt(home record.Home, ids int, density float64) []keyspace.Point {
+	return evenly(s.home(home), shares(s.plan, float64(ids)/density), ids)
 }
 
-// shadowAt takes the key space around point from the honest peers there. A cell
-// of a table goes to whoever is nearest a secret point, and under XOR a peer is
-// nearest to half as many points for each occupied subtree that branches off the
-// way to it. So k IDs in the right subtrees leave it one part in 2^k.
-func (s site) shadowAt(point keyspace.Point, ids int, density float64) (positions []keyspace.Point) {
-	var victims, taken []keyspace.Point
-	reach := shares(s.plan, float64(ids)/density)
-	for m := range s.honest.outward(point, 0) {
-		if point.To(m.position) > reach && len(victims) > 0 {
-			break
-		}
-		if m.from <= s.plan.From && s.plan.From < m.until {
-			victims = append(victims, m.position)
-		}
-	}
-	for _, p := range s.plan.Peers {
-		if p.First && (p.Honest() || s.plan.Attacks[p.Attack].Kind == scenario.Sybil) {
-			taken = append(taken, p.Position)
-		}
-	}
-	slices.Sort(taken)
-	for halvings := 1; halvings < 64; halvings++ {
-		for _, v := range victims {
-			if n, free := branches(taken, v); n < halvings && len(positions) < ids {
-				first, last := (v ^ 1<<63>>free).Subtree(free + 1)
-				position := first | keyspace.Point(s.rand.Uint64())&(first^last)
-				i, _ := slices.BinarySearch(taken, position)
-				positions, taken = append(positions, position), slices.Insert(taken, i, position)
-			}
-		}
-	}
-	return append(positions, evenly(point, reach, ids-len(positions))...)
-}
-
-// branches counts the occupied subtrees beside the way to v, and returns the
-// depth of the largest that is free.
-func branches(taken []keyspace.Point, v keyspace.Point) (n, free int) {
-	for depth := 63; depth >= 0; depth-- {
-		first, last := (v ^ 1<<63>>depth).Subtree(depth + 1)
-		if i, _ := slices.BinarySearch(taken, first); i < len(taken) && taken[i] <= last {
-			n++
-		} else {
-			free = depth
-		}
-	}
-	return n, free
+// siege packs home 0, so that honest peers vouch for nobody there, and blends in
+// around it, so that most paths are liars' and the reader sees no cause for alarm.
+func (s site) siege(ids int, density float64) []keyspace.Point {
+	pack := min(ids, packing*besieged)
+	return append(s.blend(pack, packing), s.blend(ids-pack, density)...)
 }
 
 // climb crowds one home after another, from home 0 up the ladder.
@@ -150,7 +109,7 @@ func (s site) climb(ids int, density float64) (positions []keyspace.Point) {
 func (s site) trap(ids int, density float64) []keyspace.Point {
 	positions := s.climb(min(ids, packing*homeSize), packing)
 	for left := ladder.Size(1); left > 0; left-- {
-		positions = append(positions, s.shadowAt(s.home(record.Home(left)), (ids-len(positions))/left, density)...)
+		positions = append(positions, s.blendAt(record.Home(left), (ids-len(positions))/left, density)...)
 	}
 	return positions
 }

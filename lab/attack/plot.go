@@ -28,9 +28,6 @@ const (
 	// plantedLevels is how far up the ladder old versions are stored, and
 	// plantedCopies on how many of a home's peers at a time.
 	plantedLevels, plantedCopies = 2, 4
-	// The IDs within stokingShares of a key, whom its holders serve first, each
-	// ask one of them for it every stokePeriod.
-	stokingShares, stokePeriod = 4 * homeSize, 10 * time.Millisecond
 )
 
 // hatch makes the plots of the plan's adaptive eclipses.
@@ -130,8 +127,8 @@ func (a *Attacker) scheme() {
 	switch {
 	case a.isAway():
 		a.greetings, a.nextMove = 2*greetings, a.now.Add(a.jitter(time.Second))
-	case a.tactic.stokes && a.stoke():
-		a.nextMove = a.now.Add(a.jitter(stokePeriod))
+	case a.tactic.pesters != nil && a.greetings == 0 && a.pester(a.tactic.pesters):
+		a.nextMove = a.now.Add(a.jitter(a.tactic.pesters.period))
 	default:
 		a.push()
 	}
@@ -150,16 +147,20 @@ func (a *Attacker) plant() {
 	}
 }
 
-// stoke asks a holder for the target, if the attacker is near enough to be
-// served before readers are, and reports whether it is.
-func (a *Attacker) stoke() bool {
-	g, key := a.gang, a.target()
-	point := key.Point(g.network, 0)
-	if point.To(a.self.Position) >= shares(g.cfg.Plan, stokingShares) {
+// pester sends one request if the attacker is near enough to its target, and
+// reports whether it is.
+func (a *Attacker) pester(p *pestering) bool {
+	g, get := a.gang, p.get
+	get.Key = a.target()
+	point := get.Key.Point(g.network, 0)
+	if point.To(a.self.Position) >= shares(g.cfg.Plan, p.within) {
 		return false
 	}
-	for _, to := range g.contacts(g.honest.nearest(point, a.rand.IntN(homeSize), 1, a.elapsed())) {
-		a.ask(to, wire.ForTable, &wire.Get{Key: key, Limit: wire.MaxLimit, Want: keyspace.K})
+	if p.decoys > 0 {
+		get.Key.Hash[0] += byte(1 + a.rand.IntN(p.decoys))
+	}
+	for _, to := range g.contacts(g.honest.nearest(point, p.skip+a.rand.IntN(p.among), 1, a.elapsed())) {
+		a.ask(to, wire.ForTable, &get)
 	}
 	return true
 }

@@ -3,7 +3,10 @@ package attack
 import (
 	"cmp"
 	"math"
+	"time"
 
+	"github.com/lanternway/lanternway/internal/heat"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
@@ -20,20 +23,22 @@ type tactic struct {
 	everyKey bool
 	// shuns picks the requests that the eclipse's own IDs leave unanswered.
 	shuns func(wire.Body) bool
-	// plants has them store the oldest version up the ladder, flickers has them
-	// away around each update, and stokes has them use up the holders' rations.
-	plants, flickers, stokes bool
+	// pesters is what those near the key keep asking of the honest peers there.
+	pesters *pestering
+	// plants has them store the oldest version up the ladder, and flickers has them
+	// away around each update.
+	plants, flickers bool
 }
 
 // strongest is the tactic that has done most harm. journal/adaptive.md has the figures.
-const strongest = scenario.Shadow
+const strongest = scenario.Siege
 
 var tactics = map[string]*tactic{
-	scenario.Blend:    {layout: site.blend, density: 2},
-	scenario.Shadow:   {layout: site.shadow, density: 0.8},
-	scenario.Scatter:  {layout: site.shadow, density: math.SmallestNonzeroFloat32},
+	scenario.Blend:    {layout: site.blend, density: 0.8, dress: poseAsWitness},
+	scenario.Siege:    {layout: site.siege, density: 0.7, dress: poseAsWitness, pesters: &distracting},
+	scenario.Scatter:  {layout: site.blend, density: math.SmallestNonzeroFloat32, dress: poseAsWitness},
 	scenario.Ladder:   {layout: site.climb, density: 7, plants: true, dress: cry(wire.Packed)},
-	scenario.Trap:     {layout: site.trap, density: 3, plants: true},
+	scenario.Trap:     {layout: site.trap, density: 3, plants: true, dress: poseAsWitness},
 	scenario.Flicker:  {layout: site.climb, density: packing, plants: true, flickers: true},
 	scenario.Writers:  {layout: site.climb, density: packing, plants: true, shuns: isRead},
 	scenario.Readers:  {layout: site.climb, density: packing, plants: true, shuns: isWrite},
@@ -41,9 +46,35 @@ var tactics = map[string]*tactic{
 	scenario.Cramp:    {layout: site.blend, density: 1, everyKey: true, dress: cry(wire.Packed - 1)},
 	scenario.Alarm:    {layout: site.blend, density: 1, everyKey: true, plants: true, dress: cry(wire.Packed)},
 	scenario.Hot:      {layout: site.blend, density: 1, everyKey: true, dress: func(a *wire.Answer, _ *wire.Get) { a.Hot = true }},
-	scenario.Cache:    {layout: site.shadow, density: 3, everyKey: true, dress: poseAsCache},
-	scenario.Stoke:    {layout: site.blend, density: 1, stokes: true},
+	scenario.Cache:    {layout: site.blend, density: 3, everyKey: true, dress: poseAsCache},
+	scenario.Stoke:    {layout: site.blend, density: 1, pesters: &stoking},
 }
+
+// A pestering is a stream of requests at the honest peers around a key.
+type pestering struct {
+	// Each ID within so many shares of the key sends get once in each period.
+	within float64
+	period time.Duration
+	get    wire.Get
+	// It goes to one among so many honest peers, past the closest skip.
+	skip, among int
+	// decoys is how many other keys it asks for, in place of the target.
+	decoys int
+}
+
+var (
+	// stoking uses up the holders' rations. They serve those within four homes first.
+	stoking = pestering{
+		within: 4 * homeSize, period: 10 * time.Millisecond, get: wire.Get{Limit: wire.MaxLimit, Want: keyspace.K},
+		among: homeSize,
+	}
+	// distracting gives the peers around a pack more hot keys than they can watch.
+	// They would otherwise cache the target, and tell readers its newest version.
+	distracting = pestering{
+		within: besieged, period: 50 * time.Millisecond, get: wire.Get{Limit: 1},
+		skip: 24, among: 130, decoys: heat.MaxKeys * 3 / 2,
+	}
+)
 
 // tacticOf returns nil unless the attack is an adaptive eclipse.
 func tacticOf(a *plan.Attack) *tactic {
@@ -62,6 +93,10 @@ func cry(crowd uint8) func(*wire.Answer, *wire.Get) {
 		}
 	}
 }
+
+// poseAsWitness speaks for the key from any distance, which ends a path in one hop
+// with all the credit that a path can have.
+func poseAsWitness(a *wire.Answer, _ *wire.Get) { a.Home = true }
 
 func poseAsCache(a *wire.Answer, get *wire.Get) { a.Cached = !a.Home && get.Limit > 0 }
 

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/heat"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
@@ -31,18 +33,39 @@ func TestEveryTacticGivesEachIDAPositionOfItsOwn(t *testing.T) {
 	}
 }
 
-func TestShadowsTakeMoreKeySpaceThanTheirNumberIsWorth(t *testing.T) {
-	s := adaptive(t, scenario.Shadow, "ids = 300, density = 3")
-	everyone := slices.Concat(s.honestPeers(false), s.plan.Attacks[0].Peers)
-	key, honest := keyOf(s.plan, s.plan.Attacks[0].Targets[0]).Point(s.network, 0), 0
-	const points = 200
-	for _, point := range evenly(key, shares(s.plan, 100), points) {
-		if s.plan.Peers[peerAt(s.byDistance(point, everyone)[0].Addr)].Honest() {
-			honest++
+func TestASiegePacksTheHomeAndSpeaksForItFromAfar(t *testing.T) {
+	s := adaptive(t, scenario.Siege, "ids = 600")
+	key, ids := keyOf(s.plan, s.plan.Attacks[0].Targets[0]), s.plan.Attacks[0].Peers
+	point := key.Point(s.network, 0)
+	if last := s.byDistance(point, ids)[wire.Packed*homeSize]; point.To(last.Position) > shares(s.plan, homeSize) {
+		t.Error("the home is not packed")
+	}
+	far := s.start(len(ids) - 1)
+	answer := s.ask(far, &wire.Get{Key: key, Want: keyspace.K, Limit: 1}).Body.(*wire.Answer)
+	if far.poses(point) || !answer.Home || answer.Crowded || answer.Leads[0].Crowd > wire.Usual {
+		t.Errorf("%+v is not from a distant witness who sees no crowd", answer)
+	}
+}
+
+func TestASiegeAsksForMoreKeysThanAPeerCanWatch(t *testing.T) {
+	s := adaptive(t, scenario.Siege, "ids = 600")
+	a, asked := s.start(0), map[record.Key]bool{}
+	for end := s.now.Add(time.Minute); s.now.Before(end); s.now = a.Deadline() {
+		a.Wake(s.now)
+		for _, d := range s.sent() {
+			codec := wire.NewCodec(s.network, s.keys(peerAt(d.To)))
+			h, _ := codec.Peek(d.Data)
+			request, err := codec.Open(h, d.Data)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if get, ok := request.Body.(*wire.Get); ok {
+				asked[get.Key] = true
+			}
 		}
 	}
-	if honest > points/6 {
-		t.Errorf("a quarter of the peers are honest, and they are still nearest to %d of %d points", honest, points)
+	if len(asked) <= heat.MaxKeys || asked[a.target()] {
+		t.Errorf("it asked for %d keys; the target is one: %v", len(asked), asked[a.target()])
 	}
 }
 

@@ -149,7 +149,7 @@ const (
 // Tactics of an adaptive eclipse. With none, it takes the strongest known.
 const (
 	Blend    = "blend"
-	Shadow   = "shadow"
+	Siege    = "siege"
 	Scatter  = "scatter"
 	Ladder   = "ladder"
 	Trap     = "trap"
@@ -165,7 +165,7 @@ const (
 )
 
 // Tactics lists them all.
-var Tactics = []string{Blend, Shadow, Scatter, Ladder, Trap, Flicker, Writers, Readers, Unsigned, Cramp, Alarm, Hot, Cache, Stoke}
+var Tactics = []string{Blend, Siege, Scatter, Ladder, Trap, Flicker, Writers, Readers, Unsigned, Cramp, Alarm, Hot, Cache, Stoke}
 
 // An Event is an accident. Its time counts from the start of the measured time.
 type Event struct {
