@@ -264,6 +264,10 @@ func (t *Table) addNeighbour(c *wire.Contact) bool {
 		return false
 	}
 	i, _ := t.neighbourAt(c.Position)
+	if n := len(t.neighbours); n == cap(t.neighbours) {
+		// Their number is steady, so the usual doubling would mostly stay empty.
+		t.neighbours = append(make([]slot, 0, n+n/16+8), t.neighbours...)
+	}
 	t.neighbours = slices.Insert(t.neighbours, i, slot{point: c.Position})
 	t.seat(&t.neighbours[i], c)
 	t.packs = t.packs || t.crowdOf(&t.neighbours[i]) == wire.Packed
