@@ -100,7 +100,8 @@ I expected 5 to 10% from a profile-guided build. It gave nothing (44.7 against 4
 A twentieth of world was run in a twentieth of 94 GiB, before those last two changes, and stopped by hand at 132 of its 150 s. It then had 3.8 GiB live: tables 39%,
 meters 15%, the peers' fixed state 10%, stores 7% and walks 4%. It had taken 53 core-minutes, and half of them went to the collector, which by the end
 had almost no room. The heap gets only about 87% of `GOMEMLIMIT`, and the process peaked at 95% of it.
+After them, a fortieth ran to its end and passed within `GOMEMLIMIT=2500MiB`, in 20 core-minutes, with 1.8 GiB live and a peak of 2.3.
 
 At the full 2 million, the plan, the first records and the history's first lines take 35 s of one core and 1.8 GiB, and settling takes 0.85 ms a peer, on all cores.
-From these, and tables of 832 cells, the whole should have about 78 GiB live, and take about 1,100 core-minutes with `GOMEMLIMIT=100GiB`.
+From these, and tables of 832 cells, the whole should have about 78 GiB live, and take 900 to 1,100 core-minutes with `GOMEMLIMIT=100GiB`.
 That is an extrapolation. The whole has not been run.
