@@ -59,12 +59,17 @@ func (m *Memory) Drop(now time.Time, c wire.Contact, remaining int) (lost []wire
 
 // Lose remembers c, in place of one drawn at random if there is no room.
 func (m *Memory) Lose(now time.Time, c wire.Contact, random *rand.Rand) {
+	before := len(m.lost)
 	m.lost = slices.DeleteFunc(m.lost, func(lost wire.Contact) bool { return lost == c })
+	// A peer that is alone greets the same dead for ever, and must get to see that it is.
+	if len(m.lost) == before {
+		m.lostAt = now
+	}
 	if len(m.lost) == MaxLost {
 		i := random.IntN(MaxLost)
 		m.lost = slices.Delete(m.lost, i, i+1)
 	}
-	m.lost, m.lostAt = append(m.lost, c), now
+	m.lost = append(m.lost, c)
 	if m.began.IsZero() {
 		m.began = now
 	}
