@@ -49,7 +49,7 @@ func (w *Walk) advance() {
 	case w.awaitsAny(LongWait(p.Patience)):
 	case w.heardAll():
 		w.end(Settled)
-	case home.answered > 0 || !slices.ContainsFunc(w.asked, func(c *Candidate) bool { return c.Outcome == Waiting }):
+	case home.answered+p.Shunned > 0 || !slices.ContainsFunc(w.asked, func(c *Candidate) bool { return c.Outcome == Waiting }):
 		w.end(Stuck)
 	}
 }
@@ -223,7 +223,7 @@ func (w *Walk) heardAll() bool {
 		// By now those who do not speak for the key may be Sybils who never will.
 		return witnessed || w.Holders() > 0 || p.Holds && unready == 0
 	}
-	return witnessed && float64(2*answered+1) >= p.Size
+	return witnessed && float64(2*answered+1+p.Shunned) >= p.Size
 }
 
 // mustHear reports whether a sweep goes on to c after the closest: through the

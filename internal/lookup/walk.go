@@ -26,6 +26,8 @@ type Plan struct {
 	Roots func(n int) []wire.Lead
 	// Size is the network's, or 0 if that is not known yet.
 	Size float64
+	// Shunned is how many of its peers are known not to be worth asking.
+	Shunned int
 	// Excess is how many times its share of peers the region around Target has.
 	Excess float64
 	// Radius bounds the target's home.

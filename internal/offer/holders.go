@@ -28,9 +28,9 @@ type Home struct {
 	// Self is the publisher if it would hold the record, or else nil.
 	Self *identity.ID
 
-	// Knows reports whether a peer is one of Contacts, and HasWorked whether it has
-	// solved the puzzle. That is dear, so it is asked of as few as can be.
-	Knows, HasWorked func(identity.ID) bool
+	// Knows reports whether a peer is one of Contacts, and Credible whether it has solved
+	// the puzzle and is no known liar. That is dear, so it is asked of as few as can be.
+	Knows, Credible func(identity.ID) bool
 }
 
 // A Holder is a peer that may be among the closest to a key.
@@ -93,7 +93,7 @@ func (home *Home) holders() (holders []Holder) {
 		}
 		h.known = home.Knows(h.ID)
 		// A peer that has answered at one address is not at the others.
-		if h.met || !met[h.Key] && home.HasWorked(h.ID) {
+		if h.met || !met[h.Key] && home.Credible(h.ID) {
 			holders = append(holders, h)
 		}
 		if h.met {
@@ -127,9 +127,10 @@ func (home *Home) named() (near []Holder, met map[identity.Key]bool) {
 			met[l.Key] = false
 		}
 	}
+	// A thin home's last signers stand beyond it, where the walk has heard of only a few.
 	for c := range home.Contacts {
-		if _, named := met[c.Key]; !named && home.has(c.Position) {
-			near = append(near, Holder{Contact: c})
+		if _, named := met[c.Key]; !named && home.Point.To(c.Position)/2 < home.Radius {
+			near = append(near, Holder{Contact: c, untried: !home.has(c.Position)})
 		}
 	}
 	if home.Self != nil {

@@ -104,7 +104,8 @@ func (o *Offer) Settle(waiting bool) bool {
 	if o.enough(maxPassed) {
 		// The honest peers around a huddle get one round in which to sign too.
 		if !o.Huddled || o.rounds > 1 || o.cramped {
-			return true
+			// So do the many who were passed over as one, and may be all that an outage has left.
+			return !o.Deserted || o.rounds > 1 || !slices.ContainsFunc(o.holders, func(h Holder) bool { return h.asked && !h.answered })
 		}
 	}
 	if waiting && slices.ContainsFunc(o.holders, func(h Holder) bool { return !h.answered }) {

@@ -20,8 +20,8 @@ var share = keyspace.Radius(1, size)
 func walked(n int, spacing keyspace.Distance, outcome lookup.Outcome) Home {
 	home := Home{
 		Radius: 28 * share, Size: size, Contacts: slices.Values([]wire.Contact{}),
-		Knows:     func(identity.ID) bool { return false },
-		HasWorked: func(identity.ID) bool { return true },
+		Knows:    func(identity.ID) bool { return false },
+		Credible: func(identity.ID) bool { return true },
 	}
 	for i := range n {
 		id := identity.ID{Key: identity.Key{byte(i), byte(i >> 8)}, Position: keyspace.Point(keyspace.Distance(i) * spacing)}
@@ -130,5 +130,34 @@ func TestAPackNeitherTakesEveryPlaceNorBlocksASave(t *testing.T) {
 	sign(round[2*keyspace.K:])
 	if !o.Settle(true) || o.Err != nil {
 		t.Errorf("the honest peers' receipts are not enough: %v", o.Err)
+	}
+}
+
+func TestContactsBetweenAThinHomeAndItsLastSignerAreNotPassedOver(t *testing.T) {
+	home := walked(record.Quorum, 7*share, lookup.Routed)
+	var between []wire.Contact
+	for i := range keyspace.K {
+		between = append(between, wire.Contact{ID: identity.ID{Key: identity.Key{byte(i), 1}, Position: keyspace.Point(keyspace.Distance(29+i) * share)}})
+	}
+	home.Contacts = slices.Values(between)
+	o := New(home)
+	sign(slices.DeleteFunc(o.NextRound(), func(h *Holder) bool { return !h.met }))
+	if o.Settle(true) {
+		t.Errorf("the end is %+v", o.Outcome)
+	}
+}
+
+func TestSurvivorsWhoStandTogetherGetARoundInWhichToSign(t *testing.T) {
+	home := walked(keyspace.K+record.Quorum, 1, lookup.Routed)
+	home.Knows = func(identity.ID) bool { return true }
+	o := New(home)
+	round := o.NextRound()
+	sign(round[keyspace.K:])
+	if o.Settle(true) {
+		t.Fatal("the quickest were taken for the closest")
+	}
+	sign(round[:record.Quorum])
+	if !o.Settle(true) || o.Err != nil || o.Receipts[0].Peer != round[0].Key {
+		t.Errorf("the end is %+v", o.Outcome)
 	}
 }

@@ -205,7 +205,9 @@ func (p *Peer) whenJoined(c *call, then func()) {
 
 // young reports whether the table is still being filled, so that its paths are
 // longer than most.
-func (p *Peer) young() bool { return p.table.Len() < min(int(p.survey.size)/4, 4*maxSeeds) }
+func (p *Peer) young() bool {
+	return p.table.Len() < min(int(p.survey.size)/4, 4*maxSeeds) && !p.company.bereft(p.now)
+}
 
 // roots returns the first n peers to ask on a walk towards point, as Table.Leads does.
 func (p *Peer) roots(point keyspace.Point, radius keyspace.Distance, n int) []wire.Lead {
@@ -225,6 +227,10 @@ func leadsTo(contacts []wire.Contact) []wire.Lead {
 // anyone returns a peer of our own choosing, at an address of version v.
 func (p *Peer) anyone(v wire.IP) (wire.Contact, bool) {
 	if c, ok := p.table.Random(v); ok && p.table.Neighbours() > 0 {
+		// Where liars are most of the table, they would decide where we are and whether we serve.
+		for i := 0; i < maxSeeds && p.liars.has(c.Key); i++ {
+			c, _ = p.table.Random(v)
+		}
 		return c, true
 	}
 	seeds := slices.DeleteFunc(slices.Clone(p.joining.seeds), func(c wire.Contact) bool { return wire.IPOf(c.Addr) != v })

@@ -89,6 +89,7 @@ func (p *Peer) heardFrom(c wire.Contact, reply *wire.Packet) {
 		p.table.Claims(c.ID, found.Also)
 	}
 	p.found(c)
+	p.payArrears(c)
 }
 
 func (p *Peer) checkLink() {

@@ -88,10 +88,15 @@ func (p *Peer) welcome(c wire.Contact) {
 }
 
 // askAround asks one neighbour for others.
-func (p *Peer) askAround(c wire.Contact) {
+func (p *Peer) askAround(c wire.Contact) { p.askAroundOr(c, func() {}) }
+
+func (p *Peer) askAroundOr(c wire.Contact, silent func()) {
 	first, last := p.self.Position.Subtree(p.table.Neighbourhood())
 	somewhere := first | keyspace.Point(p.rand.Uint64())&(first^last)
 	p.upkeep(c, &wire.Find{Point: somewhere, Want: 8}, func(reply *wire.Packet) {
+		if reply == nil {
+			silent()
+		}
 		if found, ok := bodyOf[*wire.Found](reply); ok {
 			for _, l := range found.Leads[:min(len(found.Leads), 8)] {
 				if p.rules.Allows(l.Addr) {

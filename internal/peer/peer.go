@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/arrears"
 	"github.com/lanternway/lanternway/internal/heat"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/introduction"
@@ -99,6 +100,8 @@ type Peer struct {
 	reunion      reunion
 	introduction introduction.Introduction
 	standing     standing
+	liars        liars
+	company      company
 
 	keeper    *keeper.Keeper
 	repairing repairing
@@ -107,6 +110,7 @@ type Peer struct {
 	readings  map[record.Key][]*reading
 	owned     owned
 	backlog   renewing
+	arrears   arrears.Book
 	marks     marks.Set
 }
 
@@ -117,6 +121,7 @@ func New(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
 	if err := p.restore(saved); err != nil {
 		return nil, err
 	}
+	p.standing.inherited = p.standing.barriers
 	p.introduction = introduction.New(cfg.Founders, slices.Concat(cfg.Bootstrap, p.joining.remembered))
 	p.join()
 	return p, nil
@@ -191,6 +196,7 @@ func (p *Peer) tick() {
 	p.checkStanding()
 	if p.joining.joined && !p.strained() {
 		p.checkTable()
+		p.checkCompany()
 		p.checkRecords()
 	}
 }

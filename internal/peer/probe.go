@@ -39,7 +39,7 @@ func (p *Peer) visitedFrom(addr netip.AddrPort, request wire.Body) {
 func (p *Peer) mayHaveForgotten(f *face) bool {
 	b := p.standing.barriers[f.ip]
 	switch {
-	case !p.now.Before(p.standing.porous) || b == reach.None:
+	case !p.now.Before(p.standing.porous) || b == reach.None || p.standing.inherited[f.ip] == reach.None:
 		return false
 	case b == reach.Unknown:
 		// A founder has nobody to knock for it, and nobody whom it can have sent to.
@@ -108,7 +108,7 @@ func (p *Peer) probe(f *face) {
 		c, _ := p.anyone(f.ip)
 		p.upkeep(c, &wire.Probe{}, func(reply *wire.Packet) {
 			found, ok := bodyOf[*wire.Found](reply)
-			if !ok {
+			if !ok || p.liars.has(c.Key) {
 				return
 			}
 			round.Answered++

@@ -167,7 +167,7 @@ func (p *Peer) judge(r *reading) {
 	// Where nobody climbs the ladder, it proves nothing that it is empty.
 	unlifted := base.Crowded() && len(found) == 0 && p.hasLadder()
 	told := lifted || (r.ladder == nil || r.ladder.Empty()) && (base.State() == lookup.Settled || unlifted)
-	r.walked = told && !p.lateness.Slow()
+	r.walked = told && !p.lateness.Slow() && !p.unmasking()
 	if !r.walked {
 		p.readAgain(r, base.State() == lookup.Hot)
 		return
@@ -181,6 +181,9 @@ func (p *Peer) judge(r *reading) {
 	// After an outage, a home that looks as usual may be made of peers who are new to it.
 	if !lifted && (base.Thorough() || p.outage.Recent(p.now)) && base.Scarce() {
 		p.fetch(r, r.visits[0])
+	}
+	if !lifted && len(found) > 0 && !base.FromCaches() && (base.Holders() < r.rigour.quorum || p.company.bereft(p.now)) {
+		p.askAgain(r, r.visits[0])
 	}
 	p.confirm(r)
 }
@@ -213,16 +216,35 @@ func (p *Peer) fetch(r *reading, v *visit) {
 			if !via.Outcome.Answered() || r.fetching == maxFetches {
 				continue
 			}
-			r.fetching++
-			p.ask(&r.call.errand, via.Contact, &wire.Fetch{From: c.Contact.ID, Get: *r.tally.Request(p.now, 0)}, func(reply *wire.Packet) {
-				if answer, ok := bodyOf[*wire.Answer](reply); ok && !r.call.over {
-					r.show(r.tally.Fetched(answer.Records))
-				}
-				r.fetching--
-				p.confirm(r)
-			})
+			p.fetchFrom(r, via.Contact, &wire.Fetch{From: c.Contact.ID, Get: *r.tally.Request(p.now, 0)})
 		}
 	}
+}
+
+// slowest is a round trip that few honest peers exceed.
+const slowest = link.ReplyWait / 3
+
+// askAgain gives our own contacts in the home another chance, and more time than quick
+// Sybils have taught us to. The last honest one may be far away, or have lost a packet.
+func (p *Peer) askAgain(r *reading, v *visit) {
+	for c := range p.table.All() {
+		heard := func(asked *lookup.Candidate) bool { return asked.Contact == c && asked.Outcome > lookup.Silent }
+		if v.point.To(c.Position) < p.repairing.radius && !p.liars.has(c.Key) && !slices.ContainsFunc(v.walk.Asked(), heard) && r.fetching < 2*maxFetches {
+			r.fetchEnd = p.now.Add(max(lookup.LongWait(p.link.Patience()), slowest))
+			p.fetchFrom(r, c, r.tally.Request(p.now, 0))
+		}
+	}
+}
+
+func (p *Peer) fetchFrom(r *reading, c wire.Contact, request wire.Request) {
+	r.fetching++
+	p.ask(&r.call.errand, c, request, func(reply *wire.Packet) {
+		if answer, ok := bodyOf[*wire.Answer](reply); ok && !r.call.over {
+			r.show(r.tally.Fetched(answer.Records))
+		}
+		r.fetching--
+		p.confirm(r)
+	})
 }
 
 func (p *Peer) confirm(r *reading) {

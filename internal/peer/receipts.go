@@ -79,14 +79,42 @@ func (p *Peer) offer(pub *publishing, at location, done func(offer.Outcome)) {
 		}
 		p.count(o)
 	}
+	for _, c := range p.outage.Lost() {
+		p.owe(o.own, c)
+	}
 	p.offerRound(o)
+}
+
+// owe keeps o's record for a peer that is away, if it belongs there.
+func (p *Peer) owe(o *own, c wire.Contact) {
+	if o.point.To(c.Position) < p.repairing.radius && !p.liars.has(c.Key) {
+		p.arrears.Owe(o.Key, c.Position)
+	}
+}
+
+// payArrears gives a peer that has answered the records that it missed.
+func (p *Peer) payArrears(c wire.Contact) {
+	for _, key := range p.arrears.Collect(c.Position) {
+		o, _ := p.Owns(key)
+		p.whenSynced(p.disk.written, func(err error) {
+			if err != nil || o.Record.IsZero() {
+				return
+			}
+			p.ask(&errand{purpose: wire.ForRepair}, c, &wire.Store{Record: o.Record}, func(reply *wire.Packet) {
+				if reply == nil && p.company.bereft(p.now) {
+					p.arrears.Owe(key, c.Position) // It may be the only one.
+				}
+			})
+		})
+	}
 }
 
 func (p *Peer) homeAt(at location) offer.Home {
 	home := offer.Home{
 		Point: at.point, Radius: p.survey.radius, Size: p.survey.size,
 		Walked: at.Closest(), Cramped: at.Cramped(), Alarmed: at.Alarmed(),
-		Canvassed: at.canvassed, Contacts: p.table.All(), HasWorked: p.hasWorked,
+		Canvassed: at.canvassed, Contacts: p.table.All(),
+		Credible: func(id identity.ID) bool { return !p.liars.has(id.Key) && p.hasWorked(id) },
 		Knows: func(id identity.ID) bool {
 			_, known := p.table.Has(id)
 			return known
@@ -107,6 +135,9 @@ func (p *Peer) offerRound(o *offering) {
 		p.timers.Set(&o.timer, p.now.Add(lookup.LongWait(p.link.Patience())))
 		p.ask(&o.call.errand, h.Contact, &wire.Store{Record: o.record, Home: o.home}, func(reply *wire.Packet) {
 			o.out--
+			if _, known := p.table.Has(h.ID); known && reply == nil && !h.Decided() {
+				p.owe(o.own, h.Contact)
+			}
 			if o.done != nil && !o.call.over {
 				p.collect(o, h, reply)
 				p.count(o)

@@ -80,7 +80,9 @@ func (p *Peer) partners() []wire.Contact {
 		if !p.ball().Has(c.Position) {
 			break
 		}
-		partners = append(partners, *c)
+		if !p.liars.has(c.Key) {
+			partners = append(partners, *c)
+		}
 	}
 	return partners
 }
@@ -242,7 +244,7 @@ func (p *Peer) startRound(this *round, size int) {
 	if this.size == 0 {
 		// Either neighbours are yet to be met, or none is left to wait for.
 		r.round = nil
-		r.caughtUp = len(p.outage.Lost()) > 0 && p.table.Neighbourhood() == 0 && p.outage.Quiet(p.now) > healing
+		r.caughtUp = len(p.outage.Lost())+p.shunned() > 0 && p.table.Neighbourhood() == 0 && p.outage.Quiet(p.now) > healing
 	}
 	for _, c := range partners {
 		r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {

@@ -50,9 +50,6 @@ func verdictOn(a *wire.Answer, asked *wire.Get, outcome lookup.Outcome) verdict 
 // start begins a walk, and fills in what every plan has in common.
 func (p *Peer) start(s *search, plan lookup.Plan) {
 	plan.Self, plan.Patience = p.self.Key, p.link.Patience()
-	if plan.Roots == nil {
-		plan.Roots = func(n int) []wire.Lead { return p.roots(plan.Target, p.survey.radius, n) }
-	}
 	if p.joining.joined {
 		plan.Size, plan.Radius, plan.Excess = p.survey.size, p.survey.radius, p.table.Excess(plan.Target)
 	}
@@ -89,11 +86,13 @@ func (p *Peer) seek(s *search, point keyspace.Point, r rigour) {
 		quorum := min(r.quorum, max(int(p.survey.size)*2/3, 1))
 		plan := lookup.Plan{
 			Target: point, Doubt: r.doubt, Wary: p.young(), Choosy: r.choosy, Quorum: quorum, Closest: quorum * 3 / 2, Usual: quorum, Near: p.survey.radius,
-			Resigned: s.stuck > 1, Holds: len(p.keeper.At(point)) > 0, Cornered: s.stuck > 0 && !p.hasLadder(),
+			Resigned: s.stuck > 1, Holds: len(p.keeper.At(point)) > 0, Cornered: s.stuck > 0 && !p.hasLadder(), Shunned: p.shunned(),
 		}
+		radius := p.survey.radius
 		if plan.Cornered {
-			plan.Roots = func(n int) []wire.Lead { return p.roots(point, 0, n) }
+			radius = 0
 		}
+		plan.Roots = func(n int) []wire.Lead { return p.liars.without(p.roots(point, radius, n)) }
 		p.start(s, plan)
 	})
 }
@@ -113,6 +112,7 @@ func (p *Peer) advance(s *search) {
 	walk := s.walk
 	for c := walk.Next(p.now); c != nil; c = walk.Next(p.now) {
 		if !p.hasWorked(c.Contact.ID) {
+			p.blameNamers(c)
 			walk.Heard(p.now, c, lookup.Impostor, lookup.Report{}, nil)
 			continue
 		}
@@ -143,18 +143,31 @@ func (p *Peer) interpret(s *search, c *lookup.Candidate, asked wire.Request, rep
 	case reply == nil:
 		return verdict{outcome: lookup.Silent}
 	case reply.From() != c.Contact.ID:
+		p.blameNamers(c)
 		return verdict{outcome: lookup.Impostor}
-	case refused || !reply.Serving:
+	case refused:
 		return verdict{outcome: lookup.Refused}
 	}
 	v := s.heard(c, asked, reply.Body)
+	if !reply.Serving {
+		return verdict{outcome: lookup.Refused} // Its records are as good as any. It may only have moved.
+	}
 	v.leads = slices.DeleteFunc(v.leads, func(l wire.Lead) bool { return !p.rules.Allows(l.Addr) })
+	if v.outcome == lookup.Lied {
+		p.blameForger(c.Contact.Key, reply.Body)
+	}
+	if s.call.purpose != wire.ForTable {
+		v.leads = p.liars.without(v.leads)
+	}
 	return v
 }
 
 // explore walks for the sake of the peers that it meets.
 func (p *Peer) explore(plan lookup.Plan, done func(*lookup.Walk)) {
 	plan.Wary = true
+	if plan.Roots == nil {
+		plan.Roots = func(n int) []wire.Lead { return p.roots(plan.Target, p.survey.radius, n) }
+	}
 	s := new(search)
 	*s = search{
 		call: p.newCall(wire.ForTable, LookupTime, func(Result) { done(s.walk) }),

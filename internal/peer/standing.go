@@ -34,7 +34,8 @@ type standing struct {
 	// reachable says that a face is open, so the peer serves.
 	reachable     bool
 	acquaintances reach.Acquaintances
-	barriers      [2]reach.Barrier // by IP version
+	// barriers are by IP version, and inherited are those that the last life ended with.
+	barriers, inherited [2]reach.Barrier
 	// porous is until when a barrier may still let in those whom an earlier life sent to.
 	porous time.Time
 }

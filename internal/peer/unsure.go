@@ -3,9 +3,10 @@ package peer
 import "errors"
 
 // Sybils answer whatever happens. So when honest peers do not, those who are left
-// can pass for the whole network. These are the two signs of that which a peer can see.
+// can pass for the whole network. These are the signs of that which a peer can see.
 var (
 	errUnintroduced = errors.New("most of the peers that this node started from do not answer, and the rest may be hiding the network from it")
+	errLiars        = errors.New("most of the peers that this node knows have lied to it")
 	errSlow         = errors.New("many peers answer too late to be heard; this machine or its link may be overloaded")
 )
 
@@ -16,6 +17,8 @@ func (p *Peer) unsure() error {
 		return errUnintroduced
 	case p.lateness.Slow():
 		return errSlow
+	case p.unmasking():
+		return errLiars
 	}
 	return nil
 }

@@ -1,0 +1,107 @@
+package peer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func pause(nodes []*node) {
+	for _, n := range nodes {
+		n.paused = true
+	}
+}
+
+func resume(nodes []*node) {
+	for _, n := range nodes {
+		n.resume()
+	}
+}
+
+func kill(nodes []*node) {
+	for _, n := range nodes {
+		n.kill()
+	}
+}
+
+func TestAReaderLeftAloneWithLiarsDoesNotBelieveThem(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	honest, liars, reader := w.nodes[:10], w.nodes[10:16], w.addBehindNAT()
+	honest[1].save(provide(0))
+	w.rewrite(liars, func(_ *node, reply *wire.Packet) {
+		if answer, ok := reply.Body.(*wire.Answer); ok {
+			for i := range answer.Leads {
+				answer.Leads[i].Position++
+			}
+		}
+	})
+	for i := range 8 {
+		reader.find(content(1 + i))
+	}
+	for _, n := range w.nodes[:16] {
+		if reader.liars.has(n.contact.Key) != slices.Contains(liars, n) {
+			t.Fatalf("%v was misjudged", n.contact.Addr)
+		}
+	}
+
+	w.tap = nil
+	pause(liars)
+	honest[1].save(provide(0))
+	pause(honest)
+	resume(liars)
+	w.run(time.Minute)
+	if r := reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+}
+
+func TestTheOneHolderOfAnUpdateIsHeardThoughItIsFarAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	far, rest, reader := w.nodes[0], w.nodes[9:16], w.addBehindNAT()
+	far.save(provide(0))
+	pause(rest)
+	saved := far.save(provide(0))
+	kill(w.nodes[1:9])
+	resume(rest)
+	w.tap = func(from *node, d Datagram) bool {
+		if from == far && d.To == reader.contact.Addr {
+			w.after(700*time.Millisecond, func() { w.deliver(far.contact.Addr, d.To, d.Data) })
+		}
+		return from != far
+	}
+	w.run(time.Minute)
+	reader.expect(content(0), saved)
+}
+
+func TestAnOwnerGivesAnUpdateToThePeerThatMissedIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	away, owner := w.nodes[3], w.addBehindNAT()
+	// It hears of nothing from the others, as if they were Sybils.
+	w.cut(func(a, b *node) bool { return a == away && b != owner })
+	away.paused = true
+	saved := owner.save(provide(0))
+	w.run(10 * time.Second)
+	away.resume()
+	w.run(30 * time.Second)
+	if !away.has(saved) {
+		t.Error("it still lacks the record")
+	}
+}
+
+func TestAnOwnerNoticesThatEveryHolderIsGone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 50)
+	owner := w.addBehindNAT()
+	saved := owner.save(provide(0))
+	kill(w.holders(content(0)))
+	w.run(time.Minute)
+	if !slices.ContainsFunc(w.holders(content(0)), func(n *node) bool { return n.has(saved) }) {
+		t.Error("nobody has the record")
+	}
+}

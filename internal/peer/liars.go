@@ -1,0 +1,75 @@
+package peer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/lookup"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// maxLiars is more Sybils than it takes to play a small network.
+const maxLiars = 128
+
+// liars are the latest peers to have said what no honest one can, whatever it was told.
+// Their word on a key counts for nothing, or a peer that an outage has left alone with
+// them would believe them. They stay in the table, where they show how dense Sybils are.
+type liars struct {
+	tags []record.Tag
+	// caught is when the last one was.
+	caught time.Time
+}
+
+func (l *liars) has(key identity.Key) bool { return slices.Contains(l.tags, record.TagOf(key)) }
+
+func (l *liars) add(now time.Time, key identity.Key) {
+	if !l.has(key) {
+		l.tags, l.caught = append(l.tags[max(len(l.tags)-maxLiars+1, 0):], record.TagOf(key)), now
+	}
+}
+
+// without returns the leads that are not to liars.
+func (l *liars) without(leads []wire.Lead) []wire.Lead {
+	return slices.DeleteFunc(leads, func(lead wire.Lead) bool { return l.has(lead.Key) })
+}
+
+// blameNamers takes a peer that does not stand where it was said to. Honest peers
+// check that before they name anyone.
+func (p *Peer) blameNamers(c *lookup.Candidate) {
+	for _, namer := range c.Namers {
+		if namer.Outcome.Answered() {
+			p.liars.add(p.now, namer.Contact.Key)
+		}
+	}
+}
+
+// blameForger takes a reply that was no good. Only a false signature is proof, since an
+// owner can date a record so that one honest clock takes it and another does not.
+func (p *Peer) blameForger(key identity.Key, reply wire.Body) {
+	answer, ok := reply.(*wire.Answer)
+	if ok && slices.ContainsFunc(answer.Records, func(r record.Record) bool { return errors.Is(p.verify(r), record.ErrForged) }) {
+		p.liars.add(p.now, key)
+	}
+}
+
+// unmasking reports whether most of the network has turned out to be liars, and more
+// still do. The rest may only not have been asked enough.
+func (p *Peer) unmasking() bool {
+	return p.now.Sub(p.liars.caught) < LookupTime && 2*p.shunned() > p.table.Len()
+}
+
+// shunned returns how many peers are liars, in a network so small that we know them all.
+func (p *Peer) shunned() (n int) {
+	if p.table.Neighbourhood() > 0 {
+		return 0
+	}
+	for c := range p.table.All() {
+		if p.liars.has(c.Key) {
+			n++
+		}
+	}
+	return n
+}
