@@ -52,6 +52,9 @@ promise-1k, started settled and grown by joins:
 They agree within 3% without attackers. With them they do not: Kademlia's table admits whoever comes first, Sybils hurry, and a
 settled table has seen no hurrying. A settled start flatters such a table, so compare the two again whenever the table changes.
 With [the table of cells](table.md) they agree within 9% in p50, p99 and packets, on three seeds.
+[Spans](shadows.md) then parted them again, by 32% in p99 and 27% in packets. That was the node's fault, and only the comparison
+showed it: a span lengthens slowly, so a table that has searched twice finds all its spans short (6.7 shares against 7.7), and took
+every region for dense. It now compares a region with the rest of itself.
 A grown network also spends more on upkeep in its first minutes, 421 against 238 B/s.
 
 An oracle cannot say where a record ends up when eclipse IDs surround it, or whether it is saved at all. Those records are really
