@@ -130,7 +130,11 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 		if sure {
 			p.surveyed(plan.Draw, nearest[0])
 			p.resize()
-			p.table.Searched(point, new(*nearest[0]), w.Span())
+			span := keyspace.Distance(0) // It is kept in shares, and the first estimates of those are wild.
+			if p.joining.joined {
+				span = w.Span()
+			}
+			p.table.Searched(point, new(*nearest[0]), span)
 		}
 		done(sure)
 	})

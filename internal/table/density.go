@@ -28,6 +28,9 @@ const (
 )
 
 func (t *Table) spanOf(d keyspace.Distance) span {
+	if d == 0 {
+		return 0
+	}
 	return span(max(16*min(float64(d)/float64(t.spacing), longestSpan), 1))
 }
 

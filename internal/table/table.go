@@ -179,7 +179,7 @@ func (t *Table) Answered(c wire.Contact) (neighbour bool) {
 }
 
 // Searched takes the result of a search for point: the winner of its draw among
-// those that answered, and how far it takes to have wire.Packed peers. The table may
+// those that answered, and how far it takes to have wire.Packed peers, or 0. The table may
 // keep the pointer. A point that the table did not choose stands in for its cell's own,
 // if that has yet to be searched.
 func (t *Table) Searched(point keyspace.Point, winner *wire.Contact, span keyspace.Distance) {
