@@ -9,6 +9,9 @@ import (
 const (
 	// honest is the brief's share of honest peers.
 	honest = 0.8
+	// Dense is an excess that is seldom chance. Past it, an answer allows for up to
+	// drift times as much: Sybils never leave, and so hold more cells than their number.
+	Dense, drift = 1.25, 1.3
 
 	// What a request that is still out is expected to leave of its lead's doubt:
 	// from the home it need only be answered, and from outside it has further to go.
@@ -38,7 +41,7 @@ func (w *Walk) trust(l lead) float64 {
 	if l.crowd >= wire.Packed {
 		return 0
 	}
-	return honest / max(float64(l.crowd)/wire.Usual, w.plan.Excess, 1)
+	return honest / max(float64(l.crowd)/wire.Usual, w.excess, 1)
 }
 
 func (w *Walk) isWitness(c *Candidate) bool { return c.Home || c.Cached && w.FromCaches() }

@@ -75,6 +75,8 @@ type Walk struct {
 	plan  Plan
 	now   time.Time
 	state State
+	// excess is what trust goes by.
+	excess float64
 	// self refers the walk to its first peers.
 	self  Candidate
 	known map[keyspace.Point]*Candidate
@@ -168,6 +170,9 @@ type lead struct {
 func NewWalk(plan Plan) *Walk {
 	plan.Draw.Point = plan.Target
 	w := &Walk{plan: plan, known: map[keyspace.Point]*Candidate{}}
+	if w.excess = plan.Excess; plan.Quorum > 0 {
+		w.excess *= min(max(plan.Excess/Dense, 1), drift)
+	}
 	w.self = Candidate{Step: Step{Path: -1}, index: -1, distance: keyspace.Everywhere}
 	return w
 }

@@ -30,8 +30,6 @@ const (
 	maxSearches = 3
 	// maxPings is how many contacts a tick checks at most.
 	maxPings = 32
-	// dense is an excess that is seldom chance.
-	dense = 1.25
 	// surprise is by what factor the number of neighbours must be off for the
 	// network to be measured again.
 	surprise = 1.6
@@ -65,7 +63,8 @@ func (p *Peer) checkTable() {
 	if p.table.Neighbourhood() < 2 && p.rand.IntN(6) == 0 && p.mayExplore() {
 		p.surveyPoint(keyspace.Point(p.rand.Uint64()), func(bool) {})
 	}
-	if p.rand.IntN(90) == 0 && p.mayExplore() {
+	// A newcomer's first walk may have been captured, and then only Sybils know that it is here.
+	if (p.rand.IntN(90) == 0 || p.young() && p.rand.IntN(4) == 0) && p.mayExplore() {
 		p.findNeighbours(nil, func() {})
 	}
 	p.checkSize()
@@ -99,22 +98,13 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 	// Before joining, nearly every seed gets a path, since only one may be honest.
 	plan := lookup.Plan{Target: point, Draw: keyspace.Draw{Point: point}, Doubt: 1e-2, Closest: 1}
 	if p.joining.joined {
-		seeds := leadsTo(p.sample(p.joining.seeds, 2))
-		plan.Draw = p.table.Draw(point)
+		seeds := p.sample(p.joining.seeds, 2)
+		plan.Draw, plan.Roots = p.table.Draw(point), p.scatteredRoots(point, seeds)
 		plan.Doubt, plan.Usual, plan.Near = 0.2/float64(1+len(seeds)), 1, keyspace.Radius(1.5, p.survey.size)
 		// Where Sybils are dense, so few paths would leave each new table with fewer honest
 		// peers there than the tables that it was built from.
-		if p.table.Excess(point) > dense {
-			plan.Doubt /= 10
-		}
-		// A stretch of the table that is built only through itself can drift to the
-		// Sybils for good. So one path starts there, and all others far from it.
-		plan.Roots = func(n int) []wire.Lead {
-			roots := slices.Concat(seeds, p.roots(point, p.survey.radius, 1))
-			for range min(n, 12) {
-				roots = append(roots, p.roots(keyspace.Point(p.rand.Uint64()), p.survey.radius, 1)...)
-			}
-			return roots
+		if p.table.Excess(point) > lookup.Dense {
+			plan.Doubt /= 2
 		}
 	}
 	p.explore(plan, func(w *lookup.Walk) {
@@ -138,6 +128,19 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 		}
 		done(sure)
 	})
+}
+
+// scatteredRoots begins a walk for the table's sake. A stretch of the table that is built
+// only through itself can fall to the Sybils for good. So after the seeds one path starts
+// near point, and all others anywhere.
+func (p *Peer) scatteredRoots(point keyspace.Point, seeds []wire.Contact) func(n int) []wire.Lead {
+	return func(n int) []wire.Lead {
+		roots := slices.Concat(leadsTo(seeds), p.roots(point, p.survey.radius, 1))
+		for range min(n, 12) {
+			roots = append(roots, p.roots(keyspace.Point(p.rand.Uint64()), p.survey.radius, 1)...)
+		}
+		return roots
+	}
 }
 
 // surveyed takes the distance from a searched point to the nearest peer as a
