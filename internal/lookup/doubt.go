@@ -57,7 +57,9 @@ func (w *Walk) weigh(c *Candidate, goal float64) (float64, float64) {
 		d, h := 1.0, 1.0
 		switch {
 		case w.isWitness(l.Candidate):
-			d, h = 0, 0
+			if d, h = 0, 0; l.Home && !w.inRing(l.Candidate) {
+				d, h = enoughOutside, enoughOutside
+			}
 		case w.awaited(l.Candidate, w.plan.Patience):
 			if h = hopeOutside; w.inHome(l.Candidate) {
 				h = hopeInside

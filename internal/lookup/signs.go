@@ -66,7 +66,7 @@ func set(flag *bool, count *int) {
 // Cramped reports whether the home has several times its share of peers. A reader
 // can still ask its way through that, but a writer should not count on it.
 func (w *Walk) Cramped() bool {
-	return w.Crowded() || w.Surrounded() || w.cramped >= min(suspicious, len(w.paths)/2+1) && 3*w.cramped >= w.arrived
+	return w.Crowded() || w.Surrounded() || w.isDenounced() || w.cramped >= min(suspicious, len(w.paths)/2+1) && 3*w.cramped >= w.arrived
 }
 
 // Crowded reports whether most paths find the home packed, so that they may well
@@ -119,8 +119,18 @@ func (w *Walk) Alarmed() bool {
 			}
 		}
 	}
-	return w.Crowded() || w.Surrounded() || w.cramped >= convincing && 2*w.cramped >= w.arrived ||
-		w.packed > suspicious && 2*w.packed >= w.arrived || warnings > suspicious && 5*warnings >= 2*witnesses
+	return w.Crowded() || w.Surrounded() || w.isDenounced() || warnings > suspicious && 5*warnings >= 2*witnesses
+}
+
+func (w *Walk) isDenounced() bool {
+	return w.cramped >= convincing && w.areEnough(w.cramped) || w.packed > suspicious && w.areEnough(w.packed)
+}
+
+// areEnough reports whether the warnings of so many paths are to be heeded. A walk
+// opens paths until enough succeed, and at a packed home only liars' do. So where they
+// may be half of the paths no majority is to be had, and a few warnings must do.
+func (w *Walk) areEnough(warnings int) bool {
+	return float64(warnings) >= float64(w.arrived)*min(0.4, 1.6*(1.4-w.plan.Excess))
 }
 
 // FromCaches reports whether most paths have ended at caches. Only then do those
