@@ -34,6 +34,19 @@ func (t *Table) spanOf(d keyspace.Distance) span {
 	return span(max(16*min(float64(d)/float64(t.spacing), longestSpan), 1))
 }
 
+// spanAmong returns the span at point, where sorted are all the peers around it.
+func (t *Table) spanAmong(sorted []slot, point keyspace.Point) (found span) {
+	n := 0
+	visitSorted(sorted, point, func(s *slot) bool {
+		// The first is the one at point.
+		if n++; n > wire.Packed {
+			found = t.spanOf(point.To(s.point))
+		}
+		return found == 0
+	})
+	return found
+}
+
 // toward returns what s becomes when a search finds another. It lengthens slowly,
 // since a search that liars have captured misses the honest peers.
 func (s span) toward(found span) span {

@@ -89,6 +89,10 @@ func (t *Table) Resize(size float64) {
 		return
 	}
 	cells, neighbours := slices.Concat(t.buckets...), t.neighbours
+	// A neighbour that is to have a cell must not pass for one who stands alone.
+	for i := range neighbours {
+		neighbours[i].span = t.spanAmong(neighbours, neighbours[i].point)
+	}
 	grown := scale > float64(t.scale)
 	t.scale = int(math.Round(scale))
 	t.buckets, t.neighbours = make([][]slot, t.scale-neighbourhood), nil
