@@ -35,14 +35,20 @@ const (
 	maxRoots = 64
 )
 
-// trust returns the chance that a lead from an honest peer is honest too. Where
-// peers stand closer than the network's size explains, the surplus are Sybils.
-func (w *Walk) trust(l lead) float64 {
-	if l.crowd >= wire.Packed {
-		return 0
+// trustsIn returns, by a lead's crowd, the chance that it is honest if its namer is.
+// Where peers stand closer than the network's size explains, the surplus are Sybils.
+func trustsIn(plan Plan) (trusts [wire.Packed + 1]float64) {
+	excess := plan.Excess
+	if plan.Quorum > 0 {
+		excess *= min(max(excess/Dense, 1), drift)
 	}
-	return honest / max(float64(l.crowd)/wire.Usual, w.excess, 1)
+	for crowd := range wire.Packed {
+		trusts[crowd] = honest / max(float64(crowd)/wire.Usual, excess, 1)
+	}
+	return trusts
 }
+
+func (w *Walk) trust(l lead) float64 { return w.trusts[min(l.crowd, wire.Packed)] }
 
 func (w *Walk) isWitness(c *Candidate) bool { return c.Home || c.Cached && w.FromCaches() }
 

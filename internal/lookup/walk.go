@@ -72,11 +72,10 @@ type Plan struct {
 // A liar can spoil its own path, within a budget, or pass for a good one. Either
 // way it moves the doubt by no more than its place in our table was worth.
 type Walk struct {
-	plan  Plan
-	now   time.Time
-	state State
-	// excess is what trust goes by.
-	excess float64
+	plan   Plan
+	now    time.Time
+	state  State
+	trusts [wire.Packed + 1]float64
 	// self refers the walk to its first peers.
 	self  Candidate
 	known map[keyspace.Point]*Candidate
@@ -169,10 +168,7 @@ type lead struct {
 // NewWalk returns a walk that has yet to ask anyone.
 func NewWalk(plan Plan) *Walk {
 	plan.Draw.Point = plan.Target
-	w := &Walk{plan: plan, known: map[keyspace.Point]*Candidate{}}
-	if w.excess = plan.Excess; plan.Quorum > 0 {
-		w.excess *= min(max(plan.Excess/Dense, 1), drift)
-	}
+	w := &Walk{plan: plan, trusts: trustsIn(plan), known: map[keyspace.Point]*Candidate{}}
 	w.self = Candidate{Step: Step{Path: -1}, index: -1, distance: keyspace.Everywhere}
 	return w
 }
@@ -226,10 +222,9 @@ func (w *Walk) Deadline() (deadline time.Time) {
 			deadline = t
 		}
 	}
-	for _, c := range w.asked {
-		if c.Outcome == Waiting {
-			sooner(c.Asked.Add(w.plan.Patience))
-			sooner(c.Asked.Add(LongWait(w.plan.Patience)))
+	for _, limit := range [...]time.Duration{w.plan.Patience, LongWait(w.plan.Patience)} {
+		if first := slices.IndexFunc(w.asked, func(c *Candidate) bool { return w.awaited(c, limit) }); first >= 0 {
+			sooner(w.asked[first].Asked.Add(limit))
 		}
 	}
 	sooner(w.sweepEnd)

@@ -86,8 +86,9 @@ func (p *Peer) attend(a *asker) {
 
 func (p *Peer) dropReading(r *reading) {
 	key := r.query.Key
-	p.readings[key] = slices.DeleteFunc(p.readings[key], func(other *reading) bool { return other == r })
-	if len(p.readings[key]) == 0 {
+	if others := slices.DeleteFunc(p.readings[key], func(other *reading) bool { return other == r }); len(others) > 0 {
+		p.readings[key] = others
+	} else {
 		delete(p.readings, key)
 	}
 }

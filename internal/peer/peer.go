@@ -76,6 +76,9 @@ type Peer struct {
 	codec   wire.Codec
 	rand    *rand.Rand
 	out     *Output
+	// dice and source are what rand points to, close at hand for every datagram.
+	dice   rand.Rand
+	source rand.ChaCha8
 
 	now      time.Time
 	timers   timer.Heap
@@ -131,10 +134,12 @@ func newPeer(now time.Time, cfg Config) *Peer {
 	net := cfg.Rules.ID()
 	p := &Peer{
 		rules: cfg.Rules, network: net, self: cfg.Self, keys: cfg.Keys, codec: wire.NewCodec(net, cfg.Keys),
-		rand: rand.New(rand.NewChaCha8(cfg.Seed)), out: cfg.Out, now: now, heard: now,
+		out: cfg.Out, now: now, heard: now,
 		gate: limit.NewGate(cfg.Rules.SubnetLimit > 0), worked: recent.New[identity.Key, work](checkedWork),
 		keeper: keeper.New(cmp.Or(cfg.Quota, DefaultQuota)),
 	}
+	p.source.Seed(cfg.Seed)
+	p.dice, p.rand = *rand.New(&p.source), &p.dice
 	p.table = table.New(cfg.Self.Position, cfg.Rules.SubnetLimit, p.rand)
 	p.joining.bootstrap, p.joining.timer.Fire = cfg.Bootstrap, p.join
 	p.pacing.uplink, p.pacing.timer.Fire = limit.NewUplink(cfg.UploadCap), p.release
@@ -193,6 +198,9 @@ func (p *Peer) tick() {
 	p.checkLink()
 	p.checkIntroduction()
 	p.lateness.Expire(p.now)
+	if len(p.requests) == 0 && len(p.readings) == 0 && len(p.calls.open) == 0 {
+		p.requests, p.readings, p.calls.open = nil, nil, nil // A map never shrinks.
+	}
 	p.checkStanding()
 	if p.joining.joined && !p.strained() {
 		p.checkTable()

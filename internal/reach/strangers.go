@@ -16,14 +16,19 @@ const Memory = 5 * time.Minute
 // It is a Bloom filter in two generations. Its errors only make strangers look
 // familiar, which delays a proof and never fakes one.
 type Acquaintances struct {
-	young, old [128]uint64
-	turned     time.Time
+	turned time.Time
+	old    *filter // nil until there is one
+	young  filter
 }
+
+type filter [128]uint64
 
 // Add notes that a datagram went to addr.
 func (a *Acquaintances) Add(now time.Time, addr netip.AddrPort) {
-	if now.Sub(a.turned) > Memory {
-		a.young, a.old, a.turned = [128]uint64{}, a.young, now
+	if a.turned.IsZero() {
+		a.turned = now
+	} else if now.Sub(a.turned) > Memory {
+		a.young, a.old, a.turned = filter{}, new(a.young), now
 	}
 	word, mask := locate(addr)
 	a.young[word] |= mask
@@ -32,7 +37,7 @@ func (a *Acquaintances) Add(now time.Time, addr netip.AddrPort) {
 // Has reports whether a datagram may lately have gone to addr.
 func (a *Acquaintances) Has(addr netip.AddrPort) bool {
 	word, mask := locate(addr)
-	return a.young[word]&mask == mask || a.old[word]&mask == mask
+	return a.young[word]&mask == mask || a.old != nil && a.old[word]&mask == mask
 }
 
 func locate(addr netip.AddrPort) (word int, mask uint64) {

@@ -9,13 +9,13 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// forgeContacts alters the accomplices closest to point. Every forgery keeps an
+// forgeLeads alters the accomplices closest to point. Every forgery keeps an
 // accomplice's address, so none aims an honest peer's packets out of the lab.
-func (a *Attacker) forgeContacts(point keyspace.Point, contacts []wire.Contact) {
+func (a *Attacker) forgeLeads(point keyspace.Point, leads []wire.Lead) {
 	g := a.gang
-	holders := g.honest.nearest(point, 0, len(contacts), a.elapsed())
-	for i := range contacts {
-		c := &contacts[i]
+	holders := g.honest.nearest(point, 0, len(leads), a.elapsed())
+	for i := range leads {
+		c := &leads[i]
 		// Halfway to the key is closer than the accomplice, and still plausible.
 		closer := point ^ keyspace.Point(a.rand.Uint64N(uint64(point.To(c.Position))/2+1))
 		switch lie := a.rand.IntN(3); {

@@ -144,13 +144,12 @@ func (a *Attacker) name(q inquiry, point keyspace.Point, want, room int) []wire.
 	default:
 		members = g.accomplices.nearest(point, skip, want, a.elapsed())
 	}
-	contacts := g.contacts(members)
-	if q.behaviour == scenario.Forge {
-		a.forgeContacts(point, contacts)
+	leads := make([]wire.Lead, len(members))
+	for i, m := range members {
+		leads[i].Contact = g.cfg.Contact(m.peer)
 	}
-	leads := make([]wire.Lead, len(contacts))
-	for i, c := range contacts {
-		leads[i].Contact = c
+	if q.behaviour == scenario.Forge {
+		a.forgeLeads(point, leads)
 	}
 	return wire.Fit(leads, &room, wire.LeadSize)
 }

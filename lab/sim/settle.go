@@ -178,13 +178,14 @@ func (s *shard) settledCore(n *node, out *peer.Output) *peer.Peer {
 }
 
 func (w *world) surroundings(n *node) peer.Surroundings {
+	var contacts []*wire.Contact
 	return peer.Surroundings{
 		Address:   w.firstContact(n.id).Addr,
 		Reachable: !n.nat,
 		RoundTrip: func(c *wire.Contact) time.Duration { return 2 * w.Links.Delay(n.id, claimedPeer(c.Key)) },
 		Records:   w.settled.records,
 		Closest: func(point keyspace.Point, count int) []*wire.Contact {
-			contacts := make([]*wire.Contact, 0, count)
+			contacts = contacts[:0]
 			w.settled.walk(point, func(i int) bool {
 				if other := w.settled.ids[i]; other != n.id && w.connected(n.id, other) && len(contacts) < count {
 					contacts = append(contacts, &w.settled.contacts[i])
