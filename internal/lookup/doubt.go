@@ -9,9 +9,10 @@ import (
 const (
 	// honest is the brief's share of honest peers.
 	honest = 0.8
-	// Dense is an excess that is seldom chance. Past it, an answer allows for up to
-	// drift times as much: Sybils never leave, and so hold more cells than their number.
-	Dense, drift = 1.25, 1.3
+	// Dense is an excess that is seldom chance. What is over it counts twice for an answer,
+	// since Sybils never leave, and so hold more cells than their number. That stops at
+	// densest, beyond which there would not be paths enough.
+	Dense, densest = 1.25, 2.1
 
 	// What a request that is still out is expected to leave of its lead's doubt:
 	// from the home it need only be answered, and from outside it has further to go.
@@ -40,7 +41,7 @@ const (
 func trustsIn(plan Plan) (trusts [wire.Packed + 1]float64) {
 	excess := plan.Excess
 	if plan.Quorum > 0 {
-		excess *= min(max(excess/Dense, 1), drift)
+		excess = max(excess, min(2*excess-Dense, densest))
 	}
 	for crowd := range wire.Packed {
 		trusts[crowd] = honest / max(float64(crowd)/wire.Usual, excess, 1)

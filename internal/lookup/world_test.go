@@ -26,6 +26,8 @@ type world struct {
 	estimates  []float64
 	// mute is the share of requests that get no reply.
 	mute float64
+	// boast has liars pass for holders at any distance.
+	boast bool
 }
 
 // A view is what one honest peer knows.
@@ -156,7 +158,7 @@ func (n *world) answer(c *wire.Contact, want int) (home bool, leads []wire.Lead)
 	for _, accomplice := range near[:want] {
 		leads = append(leads, wire.Lead{Contact: *accomplice})
 	}
-	return n.target.To(c.Position) < keyspace.Radius(40, n.size), leads
+	return n.boast || n.target.To(c.Position) < keyspace.Radius(40, n.size), leads
 }
 
 // An outcome is what came of one walk.

@@ -238,6 +238,19 @@ func TestARegionOfShadowsCountsAsACrowd(t *testing.T) {
 	}
 }
 
+func TestAPackIsStillOneWhenTheTableGrows(t *testing.T) {
+	n := newTruth(2000)
+	table := n.table(0)
+	centre := table.self ^ 1<<63>>table.Neighbourhood()
+	for range 100 {
+		table.Answered(*n.mint(centre ^ keyspace.Point(n.Uint64N(uint64(table.spacing)*4))))
+	}
+	table.Resize(4000)
+	if crowd := table.Leads(centre, 1, 1)[0].Crowd; crowd < 5 {
+		t.Errorf("a member of the pack has a crowd of %d", crowd)
+	}
+}
+
 func TestLenKeepsCountThroughChurnAndResizing(t *testing.T) {
 	n := newTruth(1000)
 	table := n.table(0)
