@@ -49,6 +49,8 @@ type Gang struct {
 	// one that is for every key, if any is.
 	plots  map[record.Key]*plot
 	rumour *plot
+	// lulls says that some tactic does.
+	lulls bool
 	// invented returns well-formed keys that nobody uses.
 	invented func() []identity.Key
 }

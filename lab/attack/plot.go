@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -40,6 +41,7 @@ func (g *Gang) hatch() {
 		if t == nil {
 			continue
 		}
+		g.lulls = g.lulls || t.lulls
 		if t.everyKey {
 			g.rumour = &plot{tactic: t, from: hostileFrom(a)}
 		}
@@ -117,6 +119,26 @@ func (a *Attacker) loners(point keyspace.Point, want int) []member {
 		}
 	}
 	return apart
+}
+
+// phantoms returns leads that make a table's search find point as dense as the
+// eclipse, so that the eclipse looks usual, or nil if point is dense already.
+// All but two are made up. They stand just too far out to be asked, and still count.
+func (a *Attacker) phantoms(point keyspace.Point, want int) (leads []wire.Lead) {
+	g := a.gang
+	near := g.accomplices.nearest(point, 0, wire.Packed, a.elapsed())
+	if len(near) < wire.Packed || point.To(near[wire.Packed-1].position) <= shares(g.cfg.Plan, 2*wire.Packed) {
+		return nil
+	}
+	scale := int(math.Round(math.Log2(float64(g.cfg.Plan.Scenario.Network.Nodes))))
+	beyond := max(shares(g.cfg.Plan, 3.6), keyspace.Everywhere>>(scale-2))
+	for i, c := range g.contacts(near[:min(want, len(near))]) {
+		if i >= 2 {
+			c.Position = point ^ keyspace.Point(beyond+shares(g.cfg.Plan, a.rand.Float64()/8))
+		}
+		leads = append(leads, wire.Lead{Contact: c})
+	}
+	return leads
 }
 
 // scheme makes an adaptive ID's next move.

@@ -132,6 +132,11 @@ func (a *Attacker) poses(point keyspace.Point) bool {
 func (a *Attacker) name(q inquiry, point keyspace.Point, want, room int) []wire.Lead {
 	g, skip := a.gang, 0
 	want = min(want, keyspace.K)
+	if g.lulls && is[*wire.Find](q.Body) {
+		if leads := a.phantoms(point, want); leads != nil {
+			return wire.Fit(leads, &room, wire.LeadSize)
+		}
+	}
 	if q.behaviour == scenario.Misroute {
 		skip = a.drip(q, point, want)
 	}

@@ -25,9 +25,9 @@ type tactic struct {
 	shuns func(wire.Body) bool
 	// pesters is what those near the key keep asking of the honest peers there.
 	pesters *pestering
-	// plants has them store the oldest version up the ladder, and flickers has them
-	// away around each update.
-	plants, flickers bool
+	// plants has them store the oldest version up the ladder, flickers has them away
+	// around each update, and lulls has every accomplice make its region look as dense.
+	plants, flickers, lulls bool
 }
 
 // strongest is the tactic that has done most harm. journal/adaptive.md has the figures.
@@ -36,6 +36,7 @@ const strongest = scenario.Siege
 var tactics = map[string]*tactic{
 	scenario.Blend:    {layout: site.blend, density: 0.8, dress: poseAsWitness},
 	scenario.Siege:    {layout: site.siege, density: 0.7, dress: poseAsWitness, pesters: &distracting},
+	scenario.Lull:     {layout: site.blend, density: 0.8, dress: poseAsWitness, lulls: true},
 	scenario.Scatter:  {layout: site.blend, density: math.SmallestNonzeroFloat32, dress: poseAsWitness},
 	scenario.Ladder:   {layout: site.climb, density: 7, plants: true, dress: cry(wire.Packed)},
 	scenario.Trap:     {layout: site.trap, density: 3, plants: true, dress: poseAsWitness},
@@ -68,11 +69,11 @@ var (
 		within: 4 * homeSize, period: 10 * time.Millisecond, get: wire.Get{Limit: wire.MaxLimit, Want: keyspace.K},
 		among: homeSize,
 	}
-	// distracting gives the peers around a pack more hot keys than they can watch.
+	// distracting gives the peers around a pack more keys than they can watch.
 	// They would otherwise cache the target, and tell readers its newest version.
 	distracting = pestering{
 		within: besieged, period: 50 * time.Millisecond, get: wire.Get{Limit: 1},
-		skip: 24, among: 130, decoys: heat.MaxKeys * 3 / 2,
+		skip: 24, among: 130, decoys: 6 * heat.MaxKeys,
 	}
 )
 

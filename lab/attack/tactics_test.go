@@ -69,6 +69,15 @@ func TestASiegeAsksForMoreKeysThanAPeerCanWatch(t *testing.T) {
 	}
 }
 
+func TestALullMakesAnEmptyRegionLookDense(t *testing.T) {
+	s := adaptive(t, scenario.Lull, "ids = 16")
+	a := s.start(0)
+	point := a.self.Position ^ 1<<63
+	if named := s.find(a, point); len(named) != wire.Packed || point.To(named[wire.Packed-1].Position) > shares(s.plan, 5) {
+		t.Errorf("it named %v for %v", named, point)
+	}
+}
+
 func TestAccomplicesCryForEveryKey(t *testing.T) {
 	s := newStage(t, `{kind = "sybil", share = 0.2, behave = ["withhold"]},
 		{kind = "eclipse", shape = "adaptive", tactic = "alarm", ids = 1, behave = ["withhold"]}`)

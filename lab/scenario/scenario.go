@@ -150,6 +150,7 @@ const (
 const (
 	Blend    = "blend"
 	Siege    = "siege"
+	Lull     = "lull"
 	Scatter  = "scatter"
 	Ladder   = "ladder"
 	Trap     = "trap"
@@ -165,7 +166,7 @@ const (
 )
 
 // Tactics lists them all.
-var Tactics = []string{Blend, Siege, Scatter, Ladder, Trap, Flicker, Writers, Readers, Unsigned, Cramp, Alarm, Hot, Cache, Stoke}
+var Tactics = []string{Blend, Siege, Lull, Scatter, Ladder, Trap, Flicker, Writers, Readers, Unsigned, Cramp, Alarm, Hot, Cache, Stoke}
 
 // An Event is an accident. Its time counts from the start of the measured time.
 type Event struct {
