@@ -1,7 +1,8 @@
 # The adaptive attacker
 
 It was written from docs/protocol.md and then from the core, by someone who wrote neither. It won at once, and after the three rounds
-of fixes on this page it still won, by less. [The fourth](shadows.md) changed the table. docs/attackers.md describes the tactics.
+of fixes on this page it still won, by less. [The fourth](shadows.md) changed the table, and it then won again with
+[a siege](#the-siege). docs/attackers.md describes the tactics.
 
 All figures are simulated, on one seed, and from short runs of 500 to 1,000 target lookups and one or two updates:
 
@@ -103,3 +104,63 @@ made 25 of 589 lookups stale, and 100 at each of 20 keys 83 of 531. Most paths t
 | trust halves with each of a crowd | 100 IDs: 25 to 7; 200 IDs: 31 to 6; 300 IDs: 14 to 7; shadow 0.4: 14 | none when calm, but 18 time-outs at 300 IDs |
 
 None closes the hole. [Shadows](shadows.md) has what did.
+
+## The siege
+
+The attacker was rewritten against b4e568a, again by someone who wrote none of the defence. [The threat model](../docs/threat-model.md)
+has every tactic, from the command above with `warmup=62s`, `duration=62s`, `records.per_node=0.05` and 10 target lookups a second.
+`flicker` ran for 175 s. So few records and updates say little about false saves, of which there were none.
+
+**Why it wins.** Three things that are each harmless alone:
+
+1. 400 IDs pack the home. Honest peers call everyone there packed, the honest holders too, and no path follows such a lead.
+2. The rest stand 0.7 to a share around it, so that over half of the paths are liars', who call nobody packed. The alarm needs half.
+   The walk does notice the excess, but answers it with more paths, which only makes the liars' majority surer.
+3. The honest peers just outside the pack are then asked so often that they cache the key, and they do read the ladder. So the pack
+   asks each for 48 other keys. A peer watches 8, and the target is dropped as the coldest before it can get warm.
+
+| 2,000 IDs among 10,000 peers | Stale |
+|---|---|
+| 1 and 2, at 0.8 | 1 of 589 |
+| and decoys, 6 requests a second to each peer, at 0.6 | 4 of 277 |
+| 30 a second, for 32 keys | 110 of 277 |
+| 65 a second, for 48 keys | 108 of 277 |
+| 65 a second, for 12 keys, at 0.7, for 6 minutes | 583 of 3,615 |
+| **65 a second, for 48 keys, at 0.7, for 4 minutes** | 913 of 2,360 |
+| 130 a second, for 96 keys | 852 of 2,360 |
+
+With 12 keys the decoys get hot themselves, and other lookups' cost rose to 279 packets. But the stale share fell from 36% to 1%
+in five minutes, probably as the target slipped into one cache after another. With 48 it held steady. The pack alone, with its decoys, won nothing.
+
+Among 10,000 peers the pack is a larger part of a reader's contacts, and more readers go up the ladder. **Wrong guess:** that 1 and 2
+would do, since they fool 95% of the walks in [the model](shadows.md). The model has no caches.
+
+**What might end it.** In the model, with 10,000 IDs among 50,000 peers and 400 walks for each figure. The columns give the IDs
+to a share in the home and around it, and the figures are the walks that were fooled. None of this is in the node.
+
+| The alarm is raised | 10, 0.7 | 10, 0.2 | 4, 0.7 | 2, 0.2 |
+|---|---|---|---|---|
+| as now | 93% | 20% | 19% | |
+| by a quarter of the paths being packed | 12% | 0.3% | 18% | |
+| by 3 cramped paths, where the excess is over 1.1 | 0.5% | 12% | 0 | |
+| by 3 cramped paths | 0.5% | 0.3% | | 5.5% |
+| the same, and `home` counts only within 4 homes | 0 | 0 | | 2.0% |
+
+Three paths are few enough for ordinary Sybils to raise the alarm about any key, and the model does not count that price. The last
+column is a second hole: a home that is just short of cramped, in a region that is just short of an excess.
+
+**The other openings.**
+
+- *Setting `home` from afar.* A walk takes anyone's word for it, so a liar escapes the cap on a far peer's credit. In the model, with
+  2 in the home and 1.2 around it, that fooled 13 of 600 walks against 2. Kept, in `blend`, `siege`, `scatter` and `trap`.
+- *Where to stand.* In the model a siege at 0.8 fooled 97% when spaced evenly, 98% when it filled the emptiest stretches first, and 85% from
+  beside honest peers. So `shadow` is gone, and the even spacing of `blend` serves for all.
+- *Lowering the usual span.* A search counts names that it never asks. With 20% Sybils making up peers 3.6 shares from each searched
+  point, the mean span found among 3,000 peers fell from 7.6 to 6.2, which should hide an excess of 1.2 from newcomers. Kept, as `lull`: with 600 IDs
+  there, after 8 minutes at a churn of 2 an hour, it had 13 stale answers in 1,761 where `blend` had none. Counting only peers who have
+  answered, or whom two paths name, should end it; that has not been tried.
+- *`flicker`* had its stale answer from a reader beside the crowd, 34 s after it came. Its contacts in the home were all liars, and an
+  honest peer up the ladder had the planted version.
+- *`unsigned` did not hang.* No key in its region is ever saved, so every owner there keeps walking, offering and climbing. With 300
+  IDs, renewals took 376 B/s for each peer of the network, against 5 when the same IDs sign. The run that was stopped had seven times
+  the region, and more records.
