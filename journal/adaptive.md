@@ -130,7 +130,8 @@ has every tactic, from the command above with `warmup=62s`, `duration=62s`, `rec
 | 130 a second, for 96 keys | 852 of 2,360 |
 
 With 12 keys the decoys get hot themselves, and other lookups' cost rose to 279 packets. But the stale share fell from 36% to 1%
-in five minutes, probably as the target slipped into one cache after another. With 48 it held steady. The pack alone, with its decoys, won nothing.
+in five minutes, probably as the target slipped into one cache after another. With 48 it held steady. With 10,000 IDs among
+50,000 peers it made 224 of 277 stale, in 30 s. The pack alone, with its decoys, won nothing.
 
 Among 10,000 peers the pack is a larger part of a reader's contacts, and more readers go up the ladder. **Wrong guess:** that 1 and 2
 would do, since they fool 95% of the walks in [the model](shadows.md). The model has no caches.
