@@ -60,4 +60,4 @@ and without all three. Twenty seeds cannot rule out a small gain, but that is al
 - Catching up costs no traffic that shows. The scenarios owe nothing in the first 60 s after a fault, which is when it acts, and
   `TestAPeerThatComesBackCatchesUpBeforeItSpeaks` fails without it.
 
-**With everything on, seeds 2 and 19 break the promise.** I have not traced them. [Soaking](soak.md) lists what is known to fail.
+**With everything on, seeds 2 and 19 broke the promise.** They have since come to pass, and I never traced them. [Soaking](soak.md) lists what is known to fail.

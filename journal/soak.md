@@ -52,15 +52,19 @@ The kept seeds have no bounds on success, so they pass however many lookups time
 
 The seeds are in `testdata/unsolved`. The checker still calls each a violation.
 
-- **A peer that can reach only Sybils** (74, 1164, 5025). They can play a whole network to it, and it cannot tell that from an honest
-  network in which its other contacts have died. It keeps trying those contacts, so it gets out when one answers. On the
-  30% side of a partition this befalls one newcomer in ten, by arithmetic. `long-partition` shows it as
-  `false_saved`. Bootstrap peers that are known to be honest prevent it.
-- **An update that only Sybils took** (347), if its owner leaves before the outage ends, or the outage is too short to notice.
-- **Every holder of an update dies, and its owner lives** (1208). The checker counts a renewing owner's record as a copy. To
-  act within 60 s, every owner would have to poll every key each minute, which is the flood that repair exists to avoid.
+- **A peer that can reach only Sybils who tell no provable lie** (10046, 10208, 10278, 10545, 10635, 11399, 11844, 12391, 12836). It gets the very datagrams that it
+  would get in a small honest network whose newer copies are gone, and there it must answer. No honest peer knows its address,
+  so only bootstrap peers that are known to be honest prevent it.
+- **Every holder of an update dies, and its owner lives** (1208). The checker counts a renewing owner's record as a copy. In a network too
+  large to watch whole, every owner would have to poll every key each minute, which is the flood that repair exists to avoid. In a
+  small one it now notices, but 12401 and 12923 still give a few stale answers. I did not trace why.
+- **A restarted signer that is slow to serve** (12727), probably because Sybils promise it strangers who never come. This one could be mended.
 - **A version that was seen but never saved is destroyed** (2061). Those who saw it may not go back to the saved one. To
-  return the newer they would have to keep whole records, and not only their numbers.
+  return the newer they would have to keep whole records, and not only their numbers. The seed passes at present, by chance.
+- **A last signer whom no honest peer knows** (12402, 12708). In 12402 it changes its address while all who knew it are behind NATs, so
+  it cannot call them and only Sybils could tell them. Before liars were shunned, their replays hid this.
+
+Runs are chaotic, so some of these pass on a given commit, and some in `testdata` may pass by luck.
 
 ## Two scenarios
 
@@ -86,5 +90,39 @@ file. That ends `long-partition`'s false receipts. It also makes the scenario mi
 
 With the harsher draw, 6 of the 300 seeds up to 400 that have at most 300 peers failed (5e3bd9b). Seed 131 was a bug: the survivors of
 a failure stood close enough to pass for a pack, and nobody asked them. In the other five (6, 9, 164, 241, 296), `kill-holders` or a
-power cut leaves Sybils as most of a small network. Refusing to answer there would break the promise about the last signer instead,
-since a reader cannot tell whether it has heard that one.
+power cut leaves Sybils as most of a small network. I thought that nothing could be done there, and was wrong.
+
+## When Sybils are most of what is left
+
+To get more failures I took the first 400 seeds from 10001 that have at most 110 peers, replaying Sybils, and `kill-holders` or the
+loss of over half. Each lookup was traced with `--explain-key`.
+
+| Seeds | Cause | Cure |
+|---|---|---|
+| 74, 296, 505, 1164, 5025 | The reader or the publisher heard only Sybils, and had seen nearly all of them forge. It forgot that after each walk. | Proven liars are not asked again. With nobody else, a call times out. |
+| 11257, 11964, 12042 | The same, for a newcomer who had not caught them all yet. | It claims nothing while most are liars and more are being caught. |
+| 6 | The last honest holder was 430 ms away. Quick Sybils had set the wait to 400. | With few holders, ask our own contacts again and wait a second. |
+| 241, 347, 694 | Only Sybils took an update, and the owner did not see an outage end. | It remembers who missed a version, and sends it when they answer. |
+| 164, 12401, 12659 | The holders died, and a survivor had an old copy from the home's edge. | Owners in a small network watch its size, and hand on their latest versions. |
+| 458 | Survivors passed for a pack, so 13 who were about to sign counted as 4. | They get one round. |
+| 11828 | The last signers stood beyond a thin home, where an offer left out the publisher's own contacts. | It counts them, out to twice the home. |
+| 10044 | Liars' answers to probes told a restarted signer that it was behind a NAT. | Those do not count, and one that served before believes its first visitor. |
+| 12147 | A table that had lost most contacts passed for young, and walks never gave up. | It does not. |
+| 558 | The last peer to serve lost the same dead contact every 10 s, and waited for that to end. | That is no new loss. |
+
+Seeds 9, 574 and 652 passed before I had traced them. Of the first 200 of the 400, 18 failed before and 3 after; of all 400, 8 fail. Those
+are the seeds that I worked on. Of 179 fresh seeds with at most 130 peers (20001 to 20300) none failed, where 5 of 164 had (401 to 700).
+
+Most of the gain is from shunning liars, and **an attacker who never forges escapes that**. Being behind is no proof: an owner could give
+a version to Sybils alone, and so have the honest shunned.
+
+| | Before | After |
+|---|---|---|
+| `promise-1k`, settled: p99, packets a lookup, upkeep | 575 ms, 36, 711 B/s | 591 ms, 36, 694 B/s |
+| `bad-night`: the same | 3,142 ms, 56, 3,810 B/s | 3,301 ms, 57, 3,708 B/s |
+| `long-partition`: lookups, p99, publishes | 99.87%, 2,044 ms, 97.6% | 99.08%, 3,481 ms, 97.6% |
+| the 200 harsh seeds: lookups, publishes | 98.9%, 94.6% | 97.9%, 90.2% |
+
+The loss in `long-partition` is all during the partition, and nearly all not-found. Its Sybils reach both sides, and I take it that their replays
+used to bring records across. Asking liars as a last resort won back a third of it, and gave 11 failing seeds where there had been 9, so I left it out. Fewer
+publishes are saved in the harsh seeds because liars' receipts no longer make up the eight.
