@@ -82,3 +82,44 @@ three times the paths. With 2,000 shadows among 10,000 peers, after 12 minutes o
 It stays, since a stale answer breaks a promise and upkeep does not. It does not close the hole, and it takes the scenario further
 past its bound on upkeep. [The results](../docs/results.md) have the latest runs. What I would try next is a smaller table, searched
 with more care, since what a region's share depends on is the paths in each search and not the number of searches.
+
+## The rest of the hole
+At 497ecff the whole scenario had 4 stale answers in 6,012, and an upkeep of 1,906 B/s. I had put them down to tables that drift, and
+meant to build a smaller one. Printing every walk that heard no honest holder showed four plainer faults instead.
+
+| Who was fooled | Cause | Cure |
+|---|---|---|
+| A newcomer inside the region, with no honest peer among its 48 closest | Its one walk for neighbours was captured, and every later one began at those neighbours | Those walks begin all over the table, and are repeated while it is young |
+| A newcomer outside it | Cells that it had yet to search counted as ordinary, and hid the few that were dense | Only searched cells count, and the wide buckets fill sooner |
+| An old peer whose table had just grown a bucket | Neighbours that moved into cells had no span, so members of a pack passed for loners | They take the span that the neighbours showed |
+| An old peer, by chance | Sybils never leave, so under churn they hold 65% of the cells where they are 56% of the peers | What is over an excess of 1.25 counts twice |
+
+The last took walks that heard at most two honest holders from 13 in 5,871 to 1, for 320 packets in place of 227. My first form of it
+had no ceiling, and 64 paths were then too few to settle some walks.
+
+Searching harder had been overdone. With 2,000 shadows among 10,000 peers and four times the churn:
+
+| Doubt of a search in a dense region | Requests | Honest winners (44% are due) | Upkeep B/s |
+|---|---|---|---|
+| a tenth of the usual | 39 | 42% | 2,717 |
+| a third | 29 | 41% | 2,408 |
+| two thirds | 22 | 41% | 2,212 |
+
+It is now a half. An ordinary search takes 8 requests.
+
+## The siege
+[The rewritten attacker](adaptive.md) then packed the home, blended its other IDs in around it, and made 43 of 6,010 lookups stale.
+Honest peers vouch for nobody in a pack, so only liars' paths succeed there, and a walk opens paths until enough have. The doubt
+multiplies the successes and ignores the failures, so it cannot see that. What should have seen it was the alarm, but that took half
+of the paths, and the honest had 45%.
+
+- **Letting each warning raise the doubt** is the textbook test between two hypotheses. By arithmetic it tells nothing where liars are
+  half of the paths, so I did not build it.
+- **Asking the packed peers whether they exist** fails against a pack that ignores readers. Not built.
+- **Heeding fewer warnings where the region is dense** was chosen: two fifths, falling to any four at an excess of 1.4. With a witness
+  from beyond the ring credited like any far peer, that left 3 stale, all of the third kind above. With that mended there were none in
+  6,010, nor at a sixth of the density.
+
+It is paid for under `alarm`, where a fifth of all peers cry "crowded" about every key. Other lookups' p99 went from 2.6 to 4.7 s, on
+832 lookups. Letting the share fall from an excess of 1.0 made that 5.1 s, since ordinary regions reach 1.15 by chance. A higher bar
+for the ladder's own homes did not help (6.5 s), and let `trap` have a stale answer.
