@@ -165,3 +165,12 @@ column is a second hole: a home that is just short of cramped, in a region that 
 - *`unsigned` did not hang.* No key in its region is ever saved, so every owner there keeps walking, offering and climbing. With 300
   IDs, renewals took 376 B/s for each peer of the network, against 5 when the same IDs sign. The run that was stopped had seven times
   the region, and more records.
+
+**After 8f5c198,** which heeds fewer warnings as the excess grows, the siege at 0.7 had no stale answer in 277 among 10,000 peers. A thinner one
+stays under that slope. In the model at 59a71ac, with 10,000 IDs among 50,000 peers:
+
+| IDs to a share around the pack | 0.2 | 0.25 | 0.3 | 0.4 | 0.55 | 0.7 |
+|---|---|---|---|---|---|---|
+| Fooled, of 400 | 10 | 33 | 25 | 11 | 0 | 1 |
+
+So the default is 0.25, which made 6 of 277 lookups stale in the simulator, in 30 s at that size. Among 10,000 peers the model is not fooled at any of the densities tried, so short runs there do not show this.

@@ -35,7 +35,7 @@ const strongest = scenario.Siege
 
 var tactics = map[string]*tactic{
 	scenario.Blend:    {layout: site.blend, density: 0.8, dress: poseAsWitness},
-	scenario.Siege:    {layout: site.siege, density: 0.7, dress: poseAsWitness, pesters: &distracting},
+	scenario.Siege:    {layout: site.siege, density: 0.25, dress: poseAsWitness, pesters: &distracting},
 	scenario.Lull:     {layout: site.blend, density: 0.8, dress: poseAsWitness, lulls: true},
 	scenario.Scatter:  {layout: site.blend, density: math.SmallestNonzeroFloat32, dress: poseAsWitness},
 	scenario.Ladder:   {layout: site.climb, density: 7, plants: true, dress: cry(wire.Packed)},
