@@ -23,13 +23,15 @@ func (w *Walk) advance() {
 		doubt, hope = w.weigh(&w.self, goal)
 	}
 	home := w.countHome()
-	wary := (p.Wary || w.isUneasy() || w.FromCaches() || w.cramped >= suspicious) && w.isUnderWay()
+	wary := (p.Wary || w.isUneasy() || w.FromCaches() || w.warned[Cramped] >= suspicious) && w.isUnderWay()
 	switch {
 	case w.Crowded():
 		if !wary {
 			w.end(Crowded)
 		}
 	case p.Quorum > 0 && home.isQuorum(p.Quorum) && doubt <= p.Doubt && !wary && !(p.Resigned && w.isHot(home)):
+		w.end(Settled)
+	case p.Choosy && home.isEmpty(p.Quorum) && doubt <= p.Doubt && !wary:
 		w.end(Settled)
 	case w.isHot(home) && (!w.awaitsAny(p.Patience) || w.hot > len(w.paths)/2 && w.cached > len(w.paths)/2):
 		w.end(Hot)
@@ -93,7 +95,8 @@ func (w *Walk) end(state State) {
 
 // A count says what has come of the requests to the home.
 type count struct {
-	answered, holders int
+	// bare speak for the key and hold nothing.
+	answered, holders, bare int
 	// awaited may yet answer in good time. missing have not answered, although
 	// several peers say that they are there.
 	awaited, missing int
@@ -112,6 +115,8 @@ func (w *Walk) countHome() (n count) {
 		}
 		if c.holder {
 			n.holders++
+		} else if c.Home {
+			n.bare++
 		}
 		if w.awaited(c, w.plan.Patience) {
 			n.awaited++
@@ -126,6 +131,9 @@ func (w *Walk) countHome() (n count) {
 // isQuorum allows for the missing: where the honest have died together, those
 // who are left are the Sybils, however many.
 func (n count) isQuorum(quorum int) bool { return n.holders >= quorum && 2*n.answered > 3*n.missing }
+
+// isEmpty will do for one home among several. Liars pass for holders of any key.
+func (n count) isEmpty(quorum int) bool { return n.bare >= quorum && n.bare > 2*n.holders }
 
 // gather asks more of the home until a quorum is likely, and reports whether it
 // is. The longer that takes, the more it asks at once.

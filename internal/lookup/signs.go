@@ -47,12 +47,10 @@ func (w *Walk) note(c *Candidate) {
 	if len(crowds) == 0 || p.arrived {
 		return
 	}
-	set(&p.arrived, &w.arrived)
+	p.arrived = true
 	slices.Sort(crowds)
-	if crowd := crowds[(len(crowds)-1)/4]; crowd >= Cramped {
-		if set(&p.cramped, &w.cramped); crowd >= wire.Packed {
-			set(&p.packed, &w.packed)
-		}
+	for crowd := range min(crowds[(len(crowds)-1)/4], wire.Packed) + 1 {
+		w.warned[crowd]++
 	}
 }
 
@@ -66,17 +64,17 @@ func set(flag *bool, count *int) {
 // Cramped reports whether the home has several times its share of peers. A reader
 // can still ask its way through that, but a writer should not count on it.
 func (w *Walk) Cramped() bool {
-	return w.Crowded() || w.Surrounded() || w.isDenounced() || w.cramped >= min(suspicious, len(w.paths)/2+1) && 3*w.cramped >= w.arrived
+	return w.Crowded() || w.Surrounded() || w.isDenounced() || w.warned[Cramped] >= min(suspicious, len(w.paths)/2+1) && 3*w.warned[Cramped] >= w.warned[0]
 }
 
 // Crowded reports whether most paths find the home packed, so that they may well
 // meet no honest peer there.
 func (w *Walk) Crowded() bool {
-	paths := w.packed
+	paths := w.warned[wire.Packed]
 	if w.plan.Choosy {
-		paths = w.cramped
+		paths = w.warned[Cramped]
 	}
-	return w.state == Crowded || w.plan.Quorum > 0 && (w.seenPacked || paths >= min(convincing, len(w.paths)/2+1) && 5*paths >= 3*w.arrived)
+	return w.state == Crowded || w.plan.Quorum > 0 && (w.seenPacked || paths >= min(convincing, len(w.paths)/2+1) && 5*paths >= 3*w.warned[0])
 }
 
 // survey takes what our own contacts say of the home, which needs no second opinion.
@@ -108,6 +106,11 @@ func (w *Walk) Surrounded() bool {
 	return w.plan.Quorum > 0 && 4*cramped > len(w.self.leads) && cramped >= convincing
 }
 
+// Suspect reports whether enough paths call the home dense for its word to be checked
+// against others'. Liars can have that said of any key, but nothing more sure would do:
+// at a crowded home honest paths fail, and the walk opens more until liars' are enough.
+func (w *Walk) Suspect() bool { return w.warned[Cramped-1] > suspicious }
+
 // Alarmed reports whether the home may be crowded or have been so, in which case
 // its word is not enough.
 func (w *Walk) Alarmed() bool {
@@ -123,14 +126,13 @@ func (w *Walk) Alarmed() bool {
 }
 
 func (w *Walk) isDenounced() bool {
-	return w.cramped >= convincing && w.areEnough(w.cramped) || w.packed > suspicious && w.areEnough(w.packed)
+	return w.warned[Cramped] >= convincing && w.areEnough(w.warned[Cramped]) || w.warned[wire.Packed] > suspicious && w.areEnough(w.warned[wire.Packed])
 }
 
-// areEnough reports whether the warnings of so many paths are to be heeded. A walk
-// opens paths until enough succeed, and at a packed home only liars' do. So where they
-// may be half of the paths no majority is to be had, and a few warnings must do.
+// areEnough reports whether the warnings of so many paths are to be believed. Where
+// liars may be half of the paths no majority is to be had, and a few must do.
 func (w *Walk) areEnough(warnings int) bool {
-	return float64(warnings) >= float64(w.arrived)*min(0.4, 1.6*(1.4-w.plan.Excess))
+	return float64(warnings) >= float64(w.warned[0])*min(0.5, 2*(1.4-w.plan.Excess))
 }
 
 // FromCaches reports whether most paths have ended at caches. Only then do those

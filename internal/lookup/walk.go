@@ -87,7 +87,10 @@ type Walk struct {
 	sorted []*Candidate
 	paths  []path
 	// These count the paths of which path's fields of the same names are true.
-	answered, cached, arrived, cramped, packed int
+	answered, cached int
+	// warned counts, for each crowd, the paths whose first leads into the home nearly
+	// all had that or more. The first is thus of all that have arrived.
+	warned [wire.Packed + 1]int
 	// hot counts the peers that have said so.
 	hot int
 	// hopeful says that the requests still out are taken to be enough.
@@ -155,9 +158,8 @@ type path struct {
 	answered, cached bool
 	// hot says that one said so, and witnessed that one spoke for the target.
 	hot, witnessed bool
-	// arrived says that it has had leads into the home. The first of those were
-	// nearly all cramped, or even packed.
-	arrived, cramped, packed bool
+	// arrived says that it has had leads into the home.
+	arrived bool
 }
 
 type lead struct {

@@ -196,7 +196,7 @@ func (n *world) walk() outcome {
 		slices.SortFunc(replies, func(a, b reply) int { return a.at.Compare(b.at) })
 		switch deadline := w.Deadline(); {
 		case w.State() != Walking || deadline.IsZero() && len(replies) == 0:
-			return outcome{w, now.Sub(began), fooled && w.State() == Settled && !w.Alarmed()}
+			return outcome{w, now.Sub(began), fooled && w.State() == Settled && !w.Alarmed() && !w.Suspect()}
 		case len(replies) == 0 || !deadline.IsZero() && deadline.Before(replies[0].at):
 			now = deadline
 		default:

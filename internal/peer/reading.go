@@ -121,7 +121,7 @@ func (p *Peer) review(r *reading, v *visit) {
 		return
 	}
 	switch {
-	case v.home == 0 && r.ladder == nil && p.hasLadder() && (v.walk.Crowded() || v.walk.Surrounded() || v.over && v.walk.Alarmed()):
+	case v.home == 0 && r.ladder == nil && p.hasLadder() && (v.walk.Crowded() || v.walk.Surrounded() || v.walk.Suspect() || v.over && v.walk.Alarmed()):
 		r.ladder = ladder.NewReader(p.rand)
 	case v.home > 0 && !v.reported && (v.over || v.walk.Crowded()):
 		v.reported = true
