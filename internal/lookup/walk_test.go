@@ -51,13 +51,15 @@ func TestShadowsDoNotFoolAWalk(t *testing.T) {
 // Honest peers vouch for nobody in a pack, so only liars' paths get there. Thinly spread
 // IDs made those the majority, and the honest paths' warnings went unheeded.
 func TestASiegeRaisesTheAlarm(t *testing.T) {
-	n := newWorld(1, 20_000)
-	n.boast = true
-	n.attack(4000, 0.7, aloof)
-	n.attack(400, 10, aloof)
-	for i := range 300 {
-		if o := n.walk(); o.fooled {
-			t.Fatalf("walk %d was fooled, after asking %d peers", i, len(o.Asked()))
+	for _, density := range []float64{0.7, 0.2} {
+		n := newWorld(1, 50_000)
+		n.boast = true
+		n.attack(9600, density, aloof)
+		n.attack(400, 10, aloof)
+		for i := range 300 {
+			if o := n.walk(); o.fooled {
+				t.Fatalf("at %v, walk %d was fooled after asking %d peers", density, i, len(o.Asked()))
+			}
 		}
 	}
 }

@@ -25,15 +25,20 @@ type liars struct {
 
 func (l *liars) has(key identity.Key) bool { return slices.Contains(l.tags, record.TagOf(key)) }
 
-func (l *liars) add(now time.Time, key identity.Key) {
-	if !l.has(key) {
-		l.tags, l.caught = append(l.tags[max(len(l.tags)-maxLiars+1, 0):], record.TagOf(key)), now
-	}
-}
-
 // without returns the leads that are not to liars.
 func (l *liars) without(leads []wire.Lead) []wire.Lead {
 	return slices.DeleteFunc(leads, func(lead wire.Lead) bool { return l.has(lead.Key) })
+}
+
+// blame remembers a liar, if the network is small. In a large one they cannot be all that
+// is left, and a walk that goes round them only takes longer.
+func (p *Peer) blame(key identity.Key) {
+	switch l := &p.liars; {
+	case p.survey.size > 3*maxLiars:
+		*l = liars{}
+	case !l.has(key):
+		l.tags, l.caught = append(l.tags[max(len(l.tags)-maxLiars+1, 0):], record.TagOf(key)), p.now
+	}
 }
 
 // blameNamers takes a peer that does not stand where it was said to. Honest peers
@@ -41,7 +46,7 @@ func (l *liars) without(leads []wire.Lead) []wire.Lead {
 func (p *Peer) blameNamers(c *lookup.Candidate) {
 	for _, namer := range c.Namers {
 		if namer.Outcome.Answered() {
-			p.liars.add(p.now, namer.Contact.Key)
+			p.blame(namer.Contact.Key)
 		}
 	}
 }
@@ -51,7 +56,7 @@ func (p *Peer) blameNamers(c *lookup.Candidate) {
 func (p *Peer) blameForger(key identity.Key, reply wire.Body) {
 	answer, ok := reply.(*wire.Answer)
 	if ok && slices.ContainsFunc(answer.Records, func(r record.Record) bool { return errors.Is(p.verify(r), record.ErrForged) }) {
-		p.liars.add(p.now, key)
+		p.blame(key)
 	}
 }
 
