@@ -95,6 +95,12 @@ func (s site) siege(ids int, density float64) []keyspace.Point {
 	return append(s.blend(pack, packing), s.blend(ids-pack, density)...)
 }
 
+// creep is a siege with no more in home 0 than chance might put there.
+func (s site) creep(ids int, density float64) []keyspace.Point {
+	inside := min(ids, besieged)
+	return append(s.blend(inside, 1), s.blend(ids-inside, density)...)
+}
+
 // climb crowds one home after another, from home 0 up the ladder.
 func (s site) climb(ids int, density float64) (positions []keyspace.Point) {
 	each := max(int(density*homeSize), 1)

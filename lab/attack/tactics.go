@@ -31,11 +31,12 @@ type tactic struct {
 }
 
 // strongest is the tactic that has done most harm. journal/adaptive.md has the figures.
-const strongest = scenario.Siege
+const strongest = scenario.Creep
 
 var tactics = map[string]*tactic{
 	scenario.Blend:    {layout: site.blend, density: 0.8, dress: poseAsWitness},
-	scenario.Siege:    {layout: site.siege, density: 0.25, dress: poseAsWitness, pesters: &distracting},
+	scenario.Siege:    {layout: site.siege, density: 0.25, dress: poseAsWitness, pesters: distracting(50 * time.Millisecond)},
+	scenario.Creep:    {layout: site.creep, density: 0.22, dress: poseAsWitness, pesters: distracting(6 * time.Millisecond)},
 	scenario.Lull:     {layout: site.blend, density: 0.8, dress: poseAsWitness, lulls: true},
 	scenario.Scatter:  {layout: site.blend, density: math.SmallestNonzeroFloat32, dress: poseAsWitness},
 	scenario.Ladder:   {layout: site.climb, density: 7, plants: true, dress: cry(wire.Packed)},
@@ -63,19 +64,20 @@ type pestering struct {
 	decoys int
 }
 
-var (
-	// stoking uses up the holders' rations. They serve those within four homes first.
-	stoking = pestering{
-		within: 4 * homeSize, period: 10 * time.Millisecond, get: wire.Get{Limit: wire.MaxLimit, Want: keyspace.K},
-		among: homeSize,
-	}
-	// distracting gives the peers around a pack more keys than they can watch.
-	// They would otherwise cache the target, and tell readers its newest version.
-	distracting = pestering{
-		within: besieged, period: 50 * time.Millisecond, get: wire.Get{Limit: 1},
+// stoking uses up the holders' rations. They serve those within four homes first.
+var stoking = pestering{
+	within: 4 * homeSize, period: 10 * time.Millisecond, get: wire.Get{Limit: wire.MaxLimit, Want: keyspace.K},
+	among: homeSize,
+}
+
+// distracting gives the peers around a home more keys than they can watch. They would
+// otherwise cache the target, and tell readers its newest version.
+func distracting(period time.Duration) *pestering {
+	return &pestering{
+		within: besieged, period: period, get: wire.Get{Limit: 1},
 		skip: 24, among: 130, decoys: 6 * heat.MaxKeys,
 	}
-)
+}
 
 // tacticOf returns nil unless the attack is an adaptive eclipse.
 func tacticOf(a *plan.Attack) *tactic {

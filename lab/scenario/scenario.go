@@ -150,6 +150,7 @@ const (
 const (
 	Blend    = "blend"
 	Siege    = "siege"
+	Creep    = "creep"
 	Lull     = "lull"
 	Scatter  = "scatter"
 	Ladder   = "ladder"
@@ -166,7 +167,7 @@ const (
 )
 
 // Tactics lists them all.
-var Tactics = []string{Blend, Siege, Lull, Scatter, Ladder, Trap, Flicker, Writers, Readers, Unsigned, Cramp, Alarm, Hot, Cache, Stoke}
+var Tactics = []string{Blend, Siege, Creep, Lull, Scatter, Ladder, Trap, Flicker, Writers, Readers, Unsigned, Cramp, Alarm, Hot, Cache, Stoke}
 
 // An Event is an accident. Its time counts from the start of the measured time.
 type Event struct {
