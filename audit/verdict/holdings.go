@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/audit/history"
 )
@@ -30,7 +31,7 @@ func (j *judge) holdings(c *history.Call) {
 			case slices.Contains(j.keepers(s.saved, during(c)), c.Node):
 				j.demand(Forgot, held, o, s.saved)
 			case !near || !j.fetchable(s.saved, c):
-			case knownNear || !j.lacks(held, o, s.saved):
+			case knownNear || !j.lacks(Behind, held, o, s.saved):
 				j.demand(Behind, held, o, s.saved)
 			default:
 				j.demandLater(c, o, s.saved)
@@ -56,35 +57,45 @@ func (j *judge) fetchable(v, c *history.Call) bool {
 
 func (j *judge) demand(rule Rule, held listing, o *offer, v *history.Call) {
 	j.report.try(rule)
-	if j.lacks(held, o, v) {
-		j.report.add(rule, fmt.Sprintf("node %d has version %d of node %d's record", held.Node, held.seqs[o], o.owner), v, held.Call)
+	if j.lacks(rule, held, o, v) {
+		j.report.add(rule, fmt.Sprintf("node %d has versions %d of node %d's record", held.Node, held.seqs[o], o.owner), v, held.Call)
 	}
 }
 
 // demandLater gives a node a minute for a version that is near only because others have just left without a word.
 // It must then show it, unless it cannot have had a fair chance. To have no list to show it in is no excuse.
 func (j *judge) demandLater(c *history.Call, o *offer, v *history.Call) {
-	first, second := span{c.Start, c.Start + minute/2}, span{c.Start + minute/2, c.Start + minute}
+	due := c.Start + minute
 	evidence := []*history.Call{v, c}
 	for _, later := range j.lists[c.Node] {
-		if later.Start <= c.Start || later.Start > second.to || !j.whole(later) {
+		if later.Start <= c.Start || later.Start > due || !j.whole(later) {
 			continue
 		}
-		if !j.lacks(j.list(later), o, v) {
+		if !j.lacks(Behind, j.list(later), o, v) {
 			j.report.try(Behind)
 			j.report.note("records fetched within a minute, by a node that could not have known them to be its own", v, c, later)
 			return
 		}
 		evidence = append(evidence, later)
 	}
-	s := j.standing(o, &history.Call{Start: second.to, End: second.to})
-	if !s.live || j.when(version(v).Expires)-j.skew < second.to || !throughout(j.up[c.Node], span{first.from, second.to}) ||
-		!j.withinReach(c.Node, v, first) && !j.withinReach(c.Node, v, second) {
-		j.report.note("records owed within a minute, in which they ended, the node stopped or no signer stayed in reach", evidence...)
+	live := j.standing(o, &history.Call{Start: due, End: due}).live && j.when(version(v).Expires)-j.skew >= due
+	there := j.processAt(c.Node, due).At <= c.Start && throughout(j.up[c.Node], span{due - time.Second, due})
+	if !live || !there || j.chance(c.Node, v, span{c.Start, due}) < minute/2 {
+		j.report.note("records owed within a minute, that ended, whose node was gone by then, or whose signers were mostly out of reach", evidence...)
 		return
 	}
 	j.report.try(Behind)
 	j.report.add(Behind, fmt.Sprintf("node %d did not show node %d's record within a minute", c.Node, o.owner), evidence...)
+}
+
+// chance is for how much of s a node was up with one of v's signers in its reach, in whole seconds.
+func (j *judge) chance(node int, v *history.Call, s span) (total time.Duration) {
+	for at := s.from; at < s.to; at += time.Second {
+		if second := (span{at, at + time.Second}); throughout(j.up[node], second) && j.withinReach(node, v, second) {
+			total += time.Second
+		}
+	}
+	return total
 }
 
 // whole reports whether a call has all that its node holds. The total may change between pages, so it binds only a
@@ -93,27 +104,50 @@ func (j *judge) whole(c *history.Call) bool {
 	return c.Status == http.StatusOK && !j.interrupted(c) && (c.Pages > 1 || c.Total <= len(c.Records))
 }
 
-// listing is the newest version of each offer that a node says it holds.
+// listing is the versions of each offer that a node says it holds. It may have a copy for each of a key's homes.
 type listing struct {
 	*history.Call
-	seqs map[*offer]int64
+	seqs map[*offer][]int64
 }
 
 func (j *judge) list(c *history.Call) listing {
-	l := listing{c, map[*offer]int64{}}
+	l := listing{c, map[*offer][]int64{}}
 	for _, r := range c.Records {
 		if o := j.offer(j.open(r).Key, r.Owner); o != nil {
-			l.seqs[o] = max(l.seqs[o], r.Seq)
+			l.seqs[o] = append(l.seqs[o], r.Seq)
 		}
 	}
 	return l
 }
 
-// lacks reports whether a list has neither v's version nor a newer one. Pages go by expiry, so a shorter life that
-// arrives between two of them can take a record behind the cursor.
-func (j *judge) lacks(l listing, o *offer, v *history.Call) bool {
-	slipped := l.Pages > 1 && l.seqs[o] == 0 && slices.ContainsFunc(o.writes, func(w *history.Call) bool {
-		return w != v && w.End > v.Start && w.Start < l.End && w.Start+w.TTL < j.when(version(v).Expires)-j.skew
-	})
-	return l.seqs[o] < version(v).Seq && !slipped
+// lacks reports whether a list has neither v's version nor a newer one. Any copy shows that v was not forgotten. But
+// the list does not say which copy the node would answer with, so it has caught up only if none is older.
+func (j *judge) lacks(rule Rule, l listing, o *offer, v *history.Call) bool {
+	switch seqs := l.seqs[o]; {
+	case len(seqs) == 0:
+		return !j.slipped(l, o, v)
+	case rule == Forgot:
+		return slices.Max(seqs) < version(v).Seq
+	default:
+		return slices.Min(seqs) < version(v).Seq
+	}
+}
+
+// slipped reports whether an update of v can have arrived between two pages, which go by expiry, and taken the record
+// from ahead of the cursor to behind it.
+func (j *judge) slipped(l listing, o *offer, v *history.Call) bool {
+	cursors := map[int]time.Duration{}
+	for _, r := range l.Records {
+		if r.Page < l.Pages-1 {
+			cursors[r.Page] = j.when(r.Expires)
+		}
+	}
+	for _, cursor := range cursors {
+		if cursor <= j.when(version(v).Expires) && slices.ContainsFunc(o.writes, func(w *history.Call) bool {
+			return o.mayFollow(w, v) && w.Start < l.End && w.Start+w.TTL-j.skew <= cursor
+		}) {
+			return true
+		}
+	}
+	return false
 }

@@ -59,6 +59,11 @@ func (o *offer) replaces(v *history.Call, r history.Record) bool {
 	})
 }
 
+// mayFollow reports whether another write can have made a newer version than the one that v saved.
+func (o *offer) mayFollow(w, v *history.Call) bool {
+	return w != v && w.End > v.Start && (!acknowledged(w) || o.replaces(w, version(v)))
+}
+
 func version(saved *history.Call) history.Record { return saved.Records[0] }
 
 // standing is what may be expected of an offer during a call.
@@ -98,9 +103,8 @@ func (j *judge) renews(v, c *history.Call) bool {
 // on an old disk takes up again whatever it was renewing or had not finished.
 func (j *judge) inDoubt(o *offer, v, c *history.Call) bool {
 	return slices.ContainsFunc(o.writes, func(w *history.Call) bool {
-		later := w.End > v.Start && (!acknowledged(w) || o.replaces(w, version(v)))
 		resumed := (w.Renew || !acknowledged(w)) && !j.remembers(o.owner, v.End, c.End) && j.remembers(o.owner, w.Start, c.End)
-		return w != v && w.Start < c.End && (later || resumed) && (w.Op == history.Withdraw || w.Start+w.TTL-j.skew < c.End)
+		return w != v && w.Start < c.End && (o.mayFollow(w, v) || resumed) && (w.Op == history.Withdraw || w.Start+w.TTL-j.skew < c.End)
 	})
 }
 

@@ -80,9 +80,11 @@ func TestRules(t *testing.T) {
 		{"a signer restarts without it", Forgot, func(y *story) { y.restart(110, 0, h.Same); y.held(0) }},
 		{"not on any page", Forgot, func(y *story) { c := y.held(0); c.Pages, c.Total = 2, 1001 }},
 		{"on two pages", "", func(y *story) { y.held(0, y.save(105, time.Hour).Records[0], y.first).Pages = 2 }},
-		{"shortened between pages", "", func(y *story) { y.save(112, 30*s); y.held(0).Pages = 2 }},
+		{"shortened between pages", "", func(y *story) { y.save(112, 30*s); y.paged(time.Minute) }},
+		{"shortened, but still ahead of the cursor", Forgot, func(y *story) { y.save(112, 30*s); y.paged(10 * s) }},
+		{"shortened, when the cursor had passed it", Forgot, func(y *story) { y.save(112, 30*s); y.paged(2 * time.Hour) }},
 		{"shortened, with one page", Forgot, func(y *story) { y.save(112, 30*s); y.held(0) }},
-		{"lengthened between pages", Forgot, func(y *story) { y.save(112, time.Hour); y.held(0).Pages = 2 }},
+		{"lengthened between pages", Forgot, func(y *story) { y.save(112, time.Hour); y.paged(time.Minute) }},
 		{"an empty disk has caught up", "", func(y *story) { y.restart(110, 0, h.Empty); y.held(0, y.first) }},
 		{"an empty disk has not", Behind, func(y *story) { y.returns(0) }},
 		{"an old disk has not", Behind, func(y *story) {
@@ -90,6 +92,11 @@ func TestRules(t *testing.T) {
 			y.save(105, time.Hour)
 			y.restart(110, 0, h.Old)
 			y.held(0, y.first)
+		}},
+		{"one of its copies has not", Behind, func(y *story) {
+			second := y.save(105, time.Hour).Records[0]
+			y.restart(110, 0, h.Empty)
+			y.held(0, y.first, second)
 		}},
 		{"the 9th closest has not", Behind, func(y *story) { y.returns(8) }},
 		{"the 20th closest has not", Behind, func(y *story) { y.returns(19) }},
@@ -103,6 +110,13 @@ func TestRules(t *testing.T) {
 		{"it has it only after 61 s", Behind, func(y *story) { y.exodus(); y.later(173, 25, y.first) }},
 		{"it is never asked again", Behind, func(y *story) { y.exodus() }},
 		{"it lacks it after a short cut", Behind, func(y *story) { y.exodus(); y.cut(120, 130, 25); y.later(171, 25) }},
+		{"it lacks it after a short cut halfway", Behind, func(y *story) { y.exodus(); y.cut(140, 144, 25); y.later(171, 25) }},
+		{"it lacks it after a short pause", Behind, func(y *story) {
+			y.exodus()
+			y.event(120, h.Pause, 25)
+			y.event(128, h.Resume, 25)
+			y.later(171, 25)
+		}},
 		{"it lacks it after a long cut", "", func(y *story) { y.exodus(); y.cut(120, 165, 25); y.later(171, 25) }},
 		{"it lacks what was withdrawn since", "", func(y *story) { y.exodus(); y.call(120, owner, h.Withdraw).Status = 503; y.later(171, 25) }},
 		{"it is killed within the minute", "", func(y *story) { y.exodus(); y.event(150, h.Kill, 25) }},
@@ -259,6 +273,14 @@ func (y *story) held(n int, records ...h.Record) *h.Call {
 	c := y.call(112, n, h.Held, records...)
 	c.Draw, c.Pages = "serving", 1
 	return c
+}
+
+// paged is node 0's list in two pages, without the record. The first ends at another key's, which has the given life.
+func (y *story) paged(life time.Duration) {
+	key := y.key
+	y.key = proof.ContentKey(strings.Repeat("cd", 32))
+	y.held(0, y.sign(112, life, "/ip4/192.0.2.1/tcp/1")).Pages = 2
+	y.key = key
 }
 
 func (y *story) later(at, n int, records ...h.Record) {
