@@ -56,4 +56,24 @@ The last column says nothing of the node. Those runs asked for no list after a m
 so only a new run can settle it. Of the last row's 10, 9 are among the 52, and one was let off.
 
 Of the other 8 old breaches, 7 remain. In the eighth the node listed four copies of one record, one of them newer than was required, and
-the audit had gone by the last in the list. It now goes by the newest, since the list does not say which home a copy is for.
+the audit had gone by the last in the list. The replacement went by the newest, since the list does not say which home a copy is for.
+
+**A second reader** found the ranking and the grace as strict, and tightened three excuses before seeing any new run. Going by the newest
+copy was looser than the old check, so now none may be older, which brings the eighth breach back. It may also blame a stale copy on the
+ladder, and did not in the runs below. A pause, or a short cut at the half minute, let off a record that was owed; now any 30 s with a signer
+in reach make it due. And a shorter life excuses a missing record only if it crosses a cursor of that list.
+
+## Three runs of a4713cd
+
+**Real**, each seed once, about 41,500 calls each. No node was starved: calls left at most 11 ms late, and the wire shed nothing and was over
+250 ms late in one second, far from any breach. [The figures](../audit/README.md#results) for success are all above 99%, and only `behind` broke.
+
+- **Seed 2 passed.**
+- **Seed 3 failed**, with 54. Node 35 started on an empty disk, and 3 s later was cut off with two others. At 103.8 s it began to serve without 54
+  of the 67 records that it owed (call 8866), though node 51 had signed them and was in its reach. It never finished a round of catching up.
+  `startRound` takes a peer that has no partner, and has lost nobody for 12 s, to be the last one left. It went on serving for 13 s after the healing.
+- **Seed 4 failed**, with 7. Node 35 restarted 5 s after 30 had left, and served at 296.2 s (call 26246) without 3 records and with old versions
+  of 4. It was 20th closest to each. It had taken 51 peers for 114 on joining, so its radius probably ended just short of those keys.
+
+Both nodes had the records a minute later. Neither is cured. Also, for over a minute after the exodus, lookups of up to 100 records on the
+two most crowded keys took as long as 9 s. They are nearly all of `skewed`'s failures.
