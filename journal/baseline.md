@@ -32,10 +32,13 @@ counts as waiting for ever.
 | homes | 8.2% | never | 120 | 99.7% | 48,677 lost, 22 false_saved |
 | promise-50k | 20.1% | never | 103 | 91.7% | 31,320 lost, 7 false_saved, 1 stale |
 | eclipse-tight | 20.5%, and 0% for its target | never | 104 | 98.4% | 12,688 lost, 3,796 stale |
+| eclipse-region | 19.1%, and 0% for its target | never | 104 | 94.3% | 12,265 lost, 3,279 stale, 1 false_saved |
+| eclipse-adaptive, which was still `region` | 19.0%, and 0% for its target | never | 104 | 94.6% | 12,631 lost, 3,982 stale, 1 false_saved |
+| hot-key, with a fifth of the peers and of the load | 23.5%, and 1.6% for its target | never | 101 | 99.7% | 7,131 lost, 107 false_saved, 11 stale |
 | long-day | 59.9% | 4,860, never | 77 | 100% | 1,343 false_saved, 123 stale, 11 lost |
 
 Not one passes. Where Sybils `forge`, that alone explains most of the misses. In long-day they do not: there nothing repairs a
 record whose owner has left, and the Sybils' share of tables grows to 38%.
 
-Not yet run to the end as written: hot-key, eclipse-region and eclipse-adaptive. promise-50k takes 66 GiB, since Sybils outvote the truth about
+hot-key as written has no verdict: it was stopped at 86 GiB, 22 s before its end. promise-50k takes 66 GiB, since Sybils outvote the truth about
 peers' addresses, and the renewals that follow swamp [the simulator](simulator.md).

@@ -120,6 +120,36 @@ of the paths, and the honest had 45%.
   from beyond the ring credited like any far peer, that left 3 stale, all of the third kind above. With that mended there were none in
   6,010, nor at a sixth of the density.
 
-It is paid for under `alarm`, where a fifth of all peers cry "crowded" about every key. Other lookups' p99 went from 2.6 to 4.7 s, on
-832 lookups. Letting the share fall from an excess of 1.0 made that 5.1 s, since ordinary regions reach 1.15 by chance. A higher bar
-for the ladder's own homes did not help (6.5 s), and let `trap` have a stale answer.
+It was paid for under `alarm`, where a fifth of all peers cry "crowded" about every key: other lookups' p99 went from 2.6 to 4.7 s.
+And the attacker thinned its siege to stay under the new share, and had 6 stale in 277.
+
+**A vote cannot settle it.** Under the thin siege about 36% of a fooled walk's paths warn, and under `alarm` 36% of any walk's do. So
+the reader has to look at the ladder either way, and the cure was to make looking cheap. It had been slow because a ladder's empty home
+was heard out to the last peer, and then some liar had claimed to hold the key. Now 6 bare witnesses end that walk. Walks fooled in the
+model, of 2,000, with the IDs to a share in the home and around it:
+
+| The reader goes to the ladder on | 10, 0.2 | 4, 0.2 | 2, 0.2 | 1.4, 0.2 | Ordinary walks that go, of 2,000 |
+|---|---|---|---|---|---|
+| two fifths of its paths | 51 | 18 | 13 | 17 | 0 |
+| 4 paths with a crowd of 5 | 0 | 0 | 13 | 17 | 1 |
+| **4 paths with a crowd of 4** | 0 | 0 | 2 | 17 | 3 |
+| 3 paths with a crowd of 4 | 0 | 0 | 1 | 14 | 16 |
+
+In the simulator the thin siege then had none stale in 724, and `alarm`'s p99 fell to 2.2 s, for 152 packets a lookup in place of 106.
+
+## What is left: the creep
+The last column shows no sign at all. With its IDs spread evenly over the whole key space, the attacker is a third of all peers, and
+nothing can show that. A few more in the home, no more than chance might put there, make it half. Each path is then a liar's with chance
+0.66 where the walk reckons 0.44, and fourteen paths make that 1 in 300 where it reckons 1 in 100,000. Fooled in the model, of 4,000:
+
+| | 0.6, 0.2 | 1, 0.2 | 1.4, 0.2 | Ordinary walk: requests; p50, p99 ms |
+|---|---|---|---|---|
+| as it is | 30 | 32 | 27 | 43; 435, 909 |
+| less trust for each of a crowd | 13 | 27 | 11 | 44; 431, 943 |
+| no witness beyond a home and a half | 22 | 29 | 22 | 44; 434, 907 |
+| more paths once 4 have seen a crowd of 3 | 25 | 33 | 3 | 44; 434, 1,028 |
+| always wait for every path | 2 | 9 | 8 | 45; 650, 1,059 |
+| all but the fourth together | 0 | 4 | 2 | 47; 661, 1,058 |
+
+None closes it, and what comes nearest adds half to every median. By arithmetic it takes twice the paths for every key. The promises are
+for a fifth of the IDs, so I left it, and made it the attacker's default, which `eclipse-adaptive` therefore fails.
