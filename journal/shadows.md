@@ -140,11 +140,11 @@ In the simulator the thin siege then had none stale in 724, and `alarm`'s p99 fe
 ## What is left: the creep
 The last column shows no sign at all. With its IDs spread evenly over the whole key space, the attacker is a third of all peers, and
 nothing can show that. A few more in the home, no more than chance might put there, make it half. Each path is then a liar's with chance
-0.66 where the walk reckons 0.44, and fourteen paths make that 1 in 300 where it reckons 1 in 100,000. Fooled in the model, of 4,000:
+0.66 where the walk reckons 0.44, and fourteen paths make that 1 in 300 where it reckons 1 in 100,000. Fooled in the model, of 4,000, with the last rule above:
 
 | | 0.6, 0.2 | 1, 0.2 | 1.4, 0.2 | Ordinary walk: requests; p50, p99 ms |
 |---|---|---|---|---|
-| as it is | 30 | 32 | 27 | 43; 435, 909 |
+| nothing more | 30 | 32 | 27 | 43; 435, 909 |
 | less trust for each of a crowd | 13 | 27 | 11 | 44; 431, 943 |
 | no witness beyond a home and a half | 22 | 29 | 22 | 44; 434, 907 |
 | more paths once 4 have seen a crowd of 3 | 25 | 33 | 3 | 44; 434, 1,028 |
