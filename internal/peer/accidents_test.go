@@ -160,6 +160,46 @@ func TestTheLastPeerToServeGoesOnServing(t *testing.T) {
 	}
 }
 
+func TestAPeerThatWasCutOffBeforeItCaughtUpStillHasTo(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 12)
+			owner, back := w.nodes[1], w.nodes[2]
+			owner.save(provide(0))
+			w.run(time.Second)
+			if back.kill(); disk == "empty" {
+				clear(back.saved)
+			}
+			newest := owner.save(provide(0))
+			owner.kill()
+			client := w.addBehindNAT()
+			back.start()
+			w.tap = func(from *node, d Datagram) bool { return from != back || d.Purpose != wire.ForRepair }
+			w.run(2 * time.Second)
+			// Someone still answers it, so it does not take itself to be offline.
+			w.cut(func(a, b *node) bool { return a == back && b != client })
+			for range 90 {
+				back.ping(client.contact, ignore)
+				back.drain()
+				if w.run(time.Second); disk == "empty" && back.Role() == Serving {
+					t.Fatal("it serves with nothing")
+				}
+			}
+			w.tap = nil
+			for range 3000 {
+				if w.run(10 * time.Millisecond); back.Role() == Serving && back.table.Len() > 0 && !back.has(newest) {
+					t.Fatal("it serves the old version, with neighbours at hand")
+				}
+			}
+			if back.Role() != Serving {
+				t.Errorf("it is still %v", back.Role())
+			}
+		})
+	}
+}
+
 func TestASmallPartitionHealsHoweverLongItWas(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 20)

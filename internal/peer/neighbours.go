@@ -82,6 +82,10 @@ func (p *Peer) pingOnce(e errand, c wire.Contact, answered func()) {
 func (p *Peer) welcome(c wire.Contact) {
 	p.askAround(c)
 	p.saveNewPeers()
+	if p.repairing.alone {
+		p.fallBehind()
+		p.catchUp()
+	}
 	if p.repairing.caughtUp {
 		p.reconcileSoon(c)
 		p.checkSize()

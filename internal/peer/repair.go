@@ -46,7 +46,10 @@ type repairing struct {
 	queue    []queuedSession
 	partners recent.Map[identity.Key, partner]
 
-	caughtUp bool
+	// alone says that it has caught up only for want of anyone to do so with.
+	caughtUp, alone bool
+	// veteran says that it may have signed for records, in this life or on this disk.
+	veteran bool
 	// round is the round of catching up that counts, or nil.
 	round *round
 }
@@ -221,7 +224,10 @@ func (p *Peer) servePull(q inquiry, m *wire.Pull) {
 }
 
 // fallBehind stops the peer from speaking for any key until it has caught up.
-func (p *Peer) fallBehind() { p.repairing.caughtUp, p.repairing.round = false, nil }
+func (p *Peer) fallBehind() {
+	r := &p.repairing
+	r.caughtUp, r.alone, r.round = false, false, nil
+}
 
 // catchUp reconciles with enough neighbours to hold all that they do.
 func (p *Peer) catchUp() {
@@ -244,7 +250,10 @@ func (p *Peer) startRound(this *round, size int) {
 	if this.size == 0 {
 		// Either neighbours are yet to be met, or none is left to wait for.
 		r.round = nil
-		r.caughtUp = len(p.outage.Lost())+p.shunned() > 0 && p.table.Neighbourhood() == 0 && p.outage.Quiet(p.now) > healing
+		deserted := len(p.outage.Lost())+p.shunned() > 0 && p.table.Neighbourhood() == 0 && p.outage.Quiet(p.now) > healing
+		// It may be a record's last signer. Anyone else could only mislead.
+		r.alone = deserted && r.veteran
+		r.caughtUp = r.alone
 	}
 	for _, c := range partners {
 		r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {
@@ -295,7 +304,7 @@ func (p *Peer) endRound(this *round, size int) {
 	case this.cutOff > 0 && this.number < maxRounds:
 		p.startRound(next, size)
 	case 2*this.vouched > this.size || everyone && 2*this.whole >= this.size:
-		r.caughtUp, r.round = true, nil
+		r.caughtUp, r.veteran, r.round = true, true, nil
 		p.inform("caught up with the neighbours")
 		p.checkSize()
 	case !everyone:

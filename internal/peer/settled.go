@@ -47,7 +47,7 @@ func NewSettled(now time.Time, cfg Config, s Surroundings) *Peer {
 	if s.Reachable {
 		f.evidence.Visit(now)
 		f.open, p.standing.reachable, p.repairing.caughtUp = true, true, true
-		p.standing.barriers[f.ip] = reach.None
+		p.standing.barriers[f.ip], p.repairing.veteran = reach.None, true
 		p.settleKeeper(s)
 	} else {
 		f.evidence = reach.Shut(now.Add(p.jitter(reach.MaxProbe / 2)))
