@@ -48,7 +48,8 @@ The fifth flood was lengthened from 150 to 210 s, since the node now takes its r
 - With the fixes above alone, 94 to 99% were served. Most of the rest were lost in the socket's queue, which such a flood fills in a few
   milliseconds. So on Linux a socket filter now drops 15 in 16 of a flooder's requests. Dropping them all would hide when it stops.
 - The first tenth of a second of a flood still costs others their requests: 3 to 5 of 500 in three runs, where the bound is 5.
-  The later floods find the filter in place.
+  The later floods find the filter in place. On a machine with more work than cores it was 7, and the run failed (75ecc30). The node
+  had served the flooder's whole burst, about 5,000 requests, before it called it one. It now does so after 512, and lost 1 on that machine.
 - Compaction read the whole log into memory. It now goes through it twice, and the collector runs sooner on a heap of over 16 MiB.
 - **A wrong guess.** A steady 1.1% went unserved, and I blamed one owner's hoard for using up its subnet's share. It was the earlier
   flood of fresh owners.

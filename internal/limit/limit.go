@@ -53,6 +53,9 @@ const (
 	sources = 4096
 	// A source floods if it is turned away more often than once in floodGap.
 	floodGap = time.Millisecond
+	// It does too if it is rush requests ahead of the most that its share could pay for.
+	// Until it had used up its burst, others' datagrams would find the socket's queue full.
+	rush, rushGap = 512, time.Duration(Request) * perSource
 )
 
 // A Gate decides which requests to open. It works before any cryptography, since
@@ -67,7 +70,7 @@ type Gate struct {
 }
 
 type source struct {
-	debt Debt
+	debt, pace Debt
 	// last is who last proved to be there. Anyone else costs a handshake.
 	last uint64
 }
@@ -101,11 +104,11 @@ func (g *Gate) Admits(now time.Time, addr netip.AddrPort) bool {
 }
 
 // Charge books the work of an admitted request. sender tells peers apart, and
-// is 0 if the request was not authentic.
-func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w Work) {
+// is 0 if the request was not authentic. It reports whether a flood has begun.
+func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w Work) (floods bool) {
 	if g.quiet.Owed(now) < burst {
 		g.quiet.Spend(now, time.Duration(w+Handshake)*idle)
-		return
+		return false
 	}
 	s, _ := g.sources.Get(g.Source(addr))
 	if sender == 0 || sender != s.last {
@@ -115,13 +118,19 @@ func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w Work)
 	g.quiet.Spend(now, min(d*idle, 2*burst-g.quiet.Owed(now)))
 	g.total.Spend(now, d)
 	s.debt.Spend(now, d*perSource)
-	g.sources.Put(g.Source(addr), source{s.debt, sender})
+	s.pace.Spend(now, rushGap)
+	if floods = s.pace.Owed(now) >= rush*rushGap; floods {
+		s.pace = Debt{}
+	}
+	s.last = sender
+	g.sources.Put(g.Source(addr), s)
 	if g.bySubnet {
 		key := network.SubnetOf(addr.Addr())
 		subnet, _ := g.subnets.Get(key)
 		subnet.Spend(now, d*perSubnet)
 		g.subnets.Put(key, subnet)
 	}
+	return floods && g.bySubnet
 }
 
 // Floods books a request that was turned away. Now and then during a flood from

@@ -77,6 +77,18 @@ func TestOnlyAFloodIsTakenForOne(t *testing.T) {
 	}
 }
 
+func TestAFloodIsSeenLongBeforeItsBurstIsSpent(t *testing.T) {
+	for gap, want := range map[time.Duration]bool{rushGap: false, rushGap / 10: true} {
+		g, floods := NewGate(true), false
+		for i := range 1000 {
+			floods = g.Charge(start.Add(time.Duration(i)*gap), address(0, 1), 1, Request) || floods
+		}
+		if floods != want {
+			t.Errorf("with a request every %v, a flood is %v", gap, floods)
+		}
+	}
+}
+
 func TestNoticesAreBounded(t *testing.T) {
 	g, sent := NewGate(true), 0
 	for i := range 1_000_000 {

@@ -51,13 +51,19 @@ func (p *Peer) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byt
 
 	before := p.work()
 	err = p.answer(request, from, len(datagram))
-	p.gate.Charge(p.now, from, uint64(record.TagOf(h.Sender)), limit.Request+p.work()-before)
+	if p.gate.Charge(p.now, from, uint64(record.TagOf(h.Sender)), limit.Request+p.work()-before) {
+		p.noteFlood(from)
+	}
 	return err
+}
+
+func (p *Peer) noteFlood(from netip.AddrPort) {
+	p.out.Floods = append(p.out.Floods, p.gate.Source(from).Addr())
 }
 
 func (p *Peer) turnAway(h wire.Header, from netip.AddrPort) {
 	if p.gate.Floods(p.now, from) {
-		p.out.Floods = append(p.out.Floods, p.gate.Source(from).Addr())
+		p.noteFlood(from)
 	}
 	if busy := p.codec.Busy(p.out.Spare(), h); p.gate.Notifies(p.now) && p.pacing.uplink.Notifies(p.now, onWire(from, len(busy))) {
 		p.emit(Datagram{To: from, Data: busy, Purpose: wire.ForTable})
