@@ -63,6 +63,11 @@ copy was looser than the old check, so now none may be older, which brings the e
 ladder, and did not in the runs below. A pause, or a short cut at the half minute, let off a record that was owed; now any 30 s with a signer
 in reach make it due. And a shorter life excuses a missing record only if it crosses a cursor of that list.
 
+**A third reader** checked that tightening (d9fddbe). Five breaches that its tests add slip past the check before it, and both checks give the same
+counts on four histories. It is as strict or stricter, but for one sliver: the cursor's excuse now allows for the clocks' skew, so an update that
+expires within 4 s of the old version can excuse a missing record, even when its receipt shows that it stayed ahead of the cursor. It should go by
+an acknowledged update's true expiry. That is not mended, and the excuse let off no demand in the runs of c1b737a.
+
 ## Three runs of a4713cd
 
 **Real**, each seed once, about 41,500 calls each. No node was starved: calls left at most 11 ms late, and the wire shed nothing and was over
@@ -75,5 +80,23 @@ in reach make it due. And a shorter life excuses a missing record only if it cro
 - **Seed 4 failed**, with 7. Node 35 restarted 5 s after 30 had left, and served at 296.2 s (call 26246) without 3 records and with old versions
   of 4. It was 20th closest to each. It had taken 51 peers for 114 on joining, so its radius probably ended just short of those keys.
 
-Both nodes had the records a minute later. Neither is cured. Also, for over a minute after the exodus, lookups of up to 100 records on the
+Both nodes had the records a minute later. 75ecc30 cures the first. Also, for over a minute after the exodus, lookups of up to 100 records on the
 two most crowded keys took as long as 9 s. They are nearly all of `skewed`'s failures.
+
+## Three runs of c1b737a
+
+**Real**, each seed once, about 41,600 calls each. The wire shed nothing, and was over 250 ms late in one second, far from any breach.
+Success is above 99% in every class that is promised, and only `behind` broke.
+
+- **Seed 3 passed**, but did not try the cure: node 35 finished a round inside the same cut, and so was never alone.
+- **Seed 4 passed**, with nothing cured: this time node 35 took the network for 51, not 114.
+- **Seed 5 failed**, with 18 on three nodes. Each began to serve without records that a serving signer in its reach held, which breaks the promise.
+  The causes are read from the logs and the code, and not tested.
+
+| Node | Its list | Lacked | Rank | Likely cause |
+|---|---|---|---|---|
+| 10, on an old disk, in a partition | call 21422, at 244.4 s | 9, such as call 18832's | 1 to 8 | Its neighbourhood had restarted with it, and node 29 was the only signer serving in its reach. A round ends when most of 10 witnesses have caught up, so far ones can vouch while the one for its own region has not |
+| 56, restarted 5 s after 30 left | call 26323, at 296.0 s | 3, such as call 24273's | 14 to 17 | It took the network for 195. All three keys lie just past half of the keyspace from it, as did seed 4's seven, so `Reach` probably counted the far half as 20 peers or more |
+| 117, new 1 s after 30 left | call 26385, at 296.9 s | 6, such as call 22476's | 20 | Its estimate of 39 was not too large. The keys all lie 0.66 to 0.67 of the keyspace away, so its radius ended short, or no witness covered that stretch |
+
+All but one were in the nodes' lists a minute later, and none led to a `stale` or `lost`. None of the three is cured.
