@@ -50,3 +50,11 @@ failing before its first step, so we have no ceiling yet.
 | A history, with a collapse and its follow-ups | 425 to 590 KB a machine |
 
 Four machines cannot show what tunnels to 249 others cost, nor how slow the slowest of 250 is.
+
+## Four that passed, and twenty-five
+With [the cures for overload](overload.md), four machines passed (497ecff), and twenty-five broke no promise (607a443).
+[The results](../docs/results.md#on-real-machines) have the phases. Overload now ends when the load does: in the half minute after the last step, p99 was 860 ms.
+
+A packet costs more as the network grows, since more peers are strangers and each machine has more tunnels. The steady load took 15% of a
+machine among four, and 28% among twenty-five. Machines that came back from the power cut were nearly full for three minutes, and that
+missed the bound on `power-back`. Among 250 both will be worse, so joins and packets have to be cheaper before that run is paid for.

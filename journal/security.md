@@ -50,6 +50,8 @@ The fifth flood was lengthened from 150 to 210 s, since the node now takes its r
 - The first tenth of a second of a flood still costs others their requests: 3 to 5 of 500 in three runs, where the bound is 5.
   The later floods find the filter in place. On a machine with more work than cores it was 7, and the run failed (75ecc30). The node
   had served the flooder's whole burst, about 5,000 requests, before it called it one. It now does so after 512, and lost 1 on that machine.
+- Held to three cores, the last three floods fail: 60 to 97% are served. From about the 110th second the 23 neighbours copy the hoard, and the
+  node was seen to get an eighth of a core. One such run ended when the benchmark could not open a reply.
 - Compaction read the whole log into memory. It now goes through it twice, and the collector runs sooner on a heap of over 16 MiB.
 - **A wrong guess.** A steady 1.1% went unserved, and I blamed one owner's hoard for using up its subnet's share. It was the earlier
   flood of fresh owners.

@@ -54,7 +54,7 @@ settled table has seen no hurrying. A settled start flatters such a table, so co
 With [the table of cells](table.md) they agree within 9% in p50, p99 and packets, on three seeds.
 [Spans](shadows.md) then parted them again, by 32% in p99 and 27% in packets. That was the node's fault, and only the comparison
 showed it: a span lengthens slowly, so a table that has searched twice finds all its spans short (6.7 shares against 7.7), and took
-every region for dense. It now compares a region with the rest of itself.
+every region for dense. It now compares a region with the rest of itself, and they agree within 9.9% on three seeds (75ecc30).
 A grown network also spends more on upkeep in its first minutes, 421 against 238 B/s.
 
 An oracle cannot say where a record ends up when eclipse IDs surround it, or whether it is saved at all. Those records are really
@@ -64,7 +64,8 @@ published, just before the warm-up.
 
 | Run | Packets | Wall | Peak memory |
 |---|---|---|---|
-| promise-50k as written, hardened core | 137 million | 3 min | 17.6 GiB |
+| promise-50k as written (c1b737a), on 12 cores of the busy machine | | 5 min 40 s | 16.3 GiB; up to 17.9 on 4 cores |
+| long-day (75ecc30), on 14 | | 16 min 36 s; 21 min on 6 | 3.6 GiB |
 | long-day, textbook core | 113 million | 4 min | 1.0 GiB |
 | promise-50k, Sybils that withhold, replay and stall | 53 million | 2 min | 14.4 GiB |
 | a fifth of world, the same Sybils, `GOMEMLIMIT=24GiB` | 168 million | 9 min | 23.9 GiB, 16.6 of it live |
