@@ -124,11 +124,10 @@ func (t *Table) crowdAround(point keyspace.Point) uint8 {
 }
 
 func (t *Table) crowdOf(s *slot) uint8 {
-	switch {
-	case t.cell(s.point) == nil:
-	case s.span == 0:
-		return 1
-	default:
+	if t.cell(s.point) != nil {
+		if s.span == 0 {
+			return 1
+		}
 		return uint8(min(wire.Usual*(wire.Packed-1)/s.span.shares()*t.usual/usualSpan, wire.Packed))
 	}
 	first, last := s.point.Subtree(keyspace.Point(0).Depth(keyspace.Point(t.spacing)))
