@@ -38,7 +38,8 @@ type Writer struct {
 	level        int
 	next         record.Home
 	out          int
-	clean, spent [Levels + 1]int
+	// A home that is neither could not be written to, for some other reason.
+	clean, crowded [Levels + 1]int
 }
 
 // NewWriter returns a Writer at the foot of the ladder.
@@ -47,7 +48,7 @@ func NewWriter() *Writer { return &Writer{level: 1, next: First(1)} }
 // Next returns a home to write to now, if there is one.
 func (w *Writer) Next() (record.Home, bool) {
 	if w.next == First(w.level+1) {
-		if spoiled := w.spent[w.level] - w.clean[w.level]; 4*spoiled <= Size(w.level) || w.level == Levels {
+		if 4*w.crowded[w.level] <= Size(w.level) || w.level == Levels {
 			return 0, false
 		}
 		w.level++
@@ -56,10 +57,17 @@ func (w *Writer) Next() (record.Home, bool) {
 	return w.next - 1, true
 }
 
-// Wrote reports whether the record was saved at home, beyond a crowd's reach.
-func (w *Writer) Wrote(home record.Home, clean bool) {
+// A Writing is what came of writing to one home.
+type Writing struct{ Saved, Crowded bool }
+
+// Wrote takes what came of a home that Next gave. Only crowds drive a writer higher. Where
+// packets are lost every home fails, and all 340 would be a flood.
+func (w *Writer) Wrote(home record.Home, result Writing) {
 	w.out--
-	if w.spent[LevelOf(home)]++; clean {
+	switch {
+	case result.Crowded:
+		w.crowded[LevelOf(home)]++
+	case result.Saved:
 		w.clean[LevelOf(home)]++
 	}
 }

@@ -12,7 +12,7 @@ func write(crowded map[record.Home]bool) (written map[record.Home]bool, tried in
 	w, written := NewWriter(), map[record.Home]bool{}
 	for home, ok := w.Next(); ok; home, ok = w.Next() {
 		written[home], tried = !crowded[home], tried+1
-		w.Wrote(home, !crowded[home])
+		w.Wrote(home, Writing{Saved: true, Crowded: crowded[home]})
 	}
 	return written, tried, w.Saved()
 }
@@ -92,5 +92,16 @@ func TestAFalseAlarmCostsTwoHomes(t *testing.T) {
 func TestALadderThatCannotBeReadIsNotEmpty(t *testing.T) {
 	if r, _ := read(rand.New(rand.NewPCG(1, 1)), func(record.Home) Finding { return Spoiled }); r.Empty() || r.Holds() {
 		t.Error("it came to a conclusion")
+	}
+}
+
+func TestFailuresWithoutACrowdDriveNobodyHigher(t *testing.T) {
+	w, written := NewWriter(), 0
+	for home, ok := w.Next(); ok; home, ok = w.Next() {
+		w.Wrote(home, Writing{})
+		written++
+	}
+	if written != Size(1) || w.Saved() {
+		t.Errorf("%d homes were tried; saved: %v", written, w.Saved())
 	}
 }

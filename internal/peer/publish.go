@@ -325,8 +325,8 @@ func (p *Peer) climb(pub *publishing, done func(error)) {
 		case ok:
 			p.owned.climbed.Spend(p.now, climbGap)
 			p.timers.Set(next, p.now)
-			p.saveAt(pub, home, func(clean bool) {
-				w.Wrote(home, clean)
+			p.saveAt(pub, home, func(result ladder.Writing) {
+				w.Wrote(home, result)
 				p.timers.Set(next, p.now)
 			})
 		case w.Out() > 0:
@@ -341,12 +341,12 @@ func (p *Peer) climb(pub *publishing, done func(error)) {
 	p.timers.Set(next, p.now)
 }
 
-func (p *Peer) saveAt(pub *publishing, home record.Home, done func(clean bool)) {
+func (p *Peer) saveAt(pub *publishing, home record.Home, done func(ladder.Writing)) {
 	p.walkTo(pub, home, func(at location) {
 		if at.Walk == nil || pub.call.over {
-			done(false)
+			done(ladder.Writing{})
 			return
 		}
-		p.offer(pub, at, func(o offer.Outcome) { done(o.Err == nil && !o.Huddled && !at.Cramped()) })
+		p.offer(pub, at, func(o offer.Outcome) { done(ladder.Writing{Saved: o.Err == nil, Crowded: o.Huddled || at.Cramped()}) })
 	})
 }

@@ -53,7 +53,7 @@ func (p *Peer) checkCopies() {
 	}
 	for c := range p.keeper.Lifted() {
 		if p.rand.Int64N(int64(descent/table.Tick)) == 0 {
-			p.tend([]keeper.Copy{c}, 0, func(bool) {})
+			p.tend([]keeper.Copy{c}, 0, func(ladder.Writing) {})
 			break
 		}
 	}
@@ -101,7 +101,7 @@ func (p *Peer) tendNext() {
 	}
 	switch c := copies[0]; {
 	case !wide.Has(c.Point):
-		p.tend(copies, c.Home, func(bool) { done() })
+		p.tend(copies, c.Home, func(ladder.Writing) { done() })
 	// A whole level's holders need be no more than one home's.
 	case p.rand.IntN(ladder.Size(ladder.LevelOf(c.Home))) == 0 && p.table.Cramped(c.Point, p.survey.radius, lookup.Cramped) >= alarming:
 		p.lift(copies, ladder.NewWriter(), done)
@@ -119,9 +119,9 @@ func (p *Peer) lift(copies []keeper.Copy, w *ladder.Writer, done func()) {
 		if !ok {
 			break
 		}
-		p.tend(copies, home, func(clean bool) {
+		p.tend(copies, home, func(result ladder.Writing) {
 			p.after(0, func() {
-				w.Wrote(home, clean)
+				w.Wrote(home, result)
 				p.lift(copies, w, done)
 			})
 		})
@@ -132,8 +132,8 @@ func (p *Peer) lift(copies []keeper.Copy, w *ladder.Writer, done func()) {
 }
 
 // tend walks to a home of the copies' key, gives them to whoever there lacks
-// them, and tells done whether the home is clean.
-func (p *Peer) tend(copies []keeper.Copy, home record.Home, done func(clean bool)) {
+// them, and tells done how that went.
+func (p *Peer) tend(copies []keeper.Copy, home record.Home, done func(ladder.Writing)) {
 	get := &wire.Get{Key: copies[0].Record.Key(), Home: home, Want: 8}
 	for _, c := range copies {
 		get.Have = append(get.Have, c.Record.Version())
@@ -153,7 +153,7 @@ func (p *Peer) tend(copies []keeper.Copy, home record.Home, done func(clean bool
 	}
 	s.ended = func() { p.end(s.call, Result{}) }
 	s.call = p.newCall(wire.ForRepair, LookupTime, func(r Result) {
-		done(r.Err == nil && s.walk.State() == lookup.Settled && !s.walk.Cramped())
+		done(ladder.Writing{Saved: r.Err == nil && s.walk.State() == lookup.Settled, Crowded: s.walk != nil && s.walk.Cramped()})
 	})
 	p.seek(s, get.Key.Point(p.network, home), handingOn)
 }
