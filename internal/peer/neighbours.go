@@ -80,6 +80,7 @@ func (p *Peer) pingOnce(e errand, c wire.Contact, answered func()) {
 
 // welcome takes a new neighbour.
 func (p *Peer) welcome(c wire.Contact) {
+	p.surveyTable()
 	p.askAround(c)
 	p.saveNewPeers()
 	if p.repairing.alone {

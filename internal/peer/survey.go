@@ -188,6 +188,24 @@ func (p *Peer) resize() {
 	p.repairing.radius = max(s.radius, p.table.Reach(keyspace.K))
 }
 
+// surveyTable measures a network that has outgrown a table without cells, from that table.
+// To a peer with too small an estimate everyone is packed, so its searches get nowhere,
+// and it tells others that every key is under attack.
+func (p *Peer) surveyTable() {
+	if p.table.Neighbourhood() > 0 || float64(p.table.Neighbours()) < 2*p.survey.size {
+		return
+	}
+	for range reSurveys {
+		point := keyspace.Point(p.rand.Uint64())
+		for nearest := range p.table.Outward(point) {
+			p.surveyed(keyspace.Draw{Point: point}, nearest)
+			break
+		}
+	}
+	p.survey.census.Recount(reSurveys * 3 / 4)
+	p.resize()
+}
+
 // checkSize measures the network again if our neighbours are too many or too
 // few for the estimate. They alone are no measure, since an attacker can be them.
 func (p *Peer) checkSize() {
