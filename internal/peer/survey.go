@@ -146,9 +146,16 @@ func (p *Peer) scatteredRoots(point keyspace.Point, seeds []wire.Contact) func(n
 // surveyed takes the distance from a searched point to the nearest peer as a
 // sample, unless the point is near us, where a crowd would count for too much.
 func (p *Peer) surveyed(draw keyspace.Draw, nearest *wire.Contact) {
-	if p.self.Position.Depth(draw.Point) < 3 {
-		p.survey.census.Add(draw.To(nearest.Position))
+	if p.self.Position.Depth(draw.Point) >= 3 {
+		return
 	}
+	gap := draw.To(nearest.Position)
+	// Where packets are lost a search misses many, and the network would seem to shrink.
+	for known := range p.table.Outward(draw.Point) {
+		gap = min(gap, draw.To(known.Position))
+		break
+	}
+	p.survey.census.Add(gap)
 }
 
 // surveyAfresh measures the network from n new samples.
