@@ -54,3 +54,18 @@ went unfound for a minute meanwhile. It is one run each, on a machine with other
 
 ## What is left
 A node does not find out its own uplink. On one under about 200 kbit/s it needs to be given its upload cap.
+
+## A storm on the ladder
+About one soak seed in fifty took a hundred times as long as the rest to simulate. Seed 2 was stopped at 19 GiB. In it two thirds of the
+peers come back together under 25% loss. Each finds few others serving, and its searches miss nearly half of those, so it takes the
+network for a third of its size, and every key for crowded. That alone costs four more homes. But a home that *failed* counted as
+spoiled, and under loss most do, so each renewal went up all four levels. Requests in the worst 10 s, simulated, with 250 peers:
+
+| | Renewals' Gets up the ladder | It ends |
+|---|---|---|
+| a table without cells measures the network from itself | 570,000, and rising | not seen to |
+| and spans are stretched when the estimate jumps (my guess; not kept) | 440,000, and rising | not seen to |
+| only crowded homes drive a writer higher | over 175,000 | after 50 s |
+| **the first and third, and known contacts count in a sample** | 29,000 | after 20 s |
+
+Estimates under heavy loss are still about half of the truth.
