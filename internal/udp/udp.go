@@ -30,6 +30,7 @@ const (
 // address, never one mapped into IPv6.
 type Socket struct {
 	conn   *net.UDPConn
+	raw    syscall.RawConn
 	floods floods
 }
 
@@ -42,7 +43,8 @@ func Listen(address string) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; give an address of this machine as host:port, or just :port", err)
 	}
-	s := &Socket{conn.(*net.UDPConn), floods{hosts: map[netip.Addr]*time.Timer{}}}
+	s := &Socket{conn: conn.(*net.UDPConn), floods: floods{hosts: map[netip.Addr]*time.Timer{}}}
+	s.raw, _ = s.conn.SyscallConn()         // It fails only for a conn that was never opened.
 	_ = s.conn.SetReadBuffer(receiveBuffer) // The default works too, with more loss in bursts.
 	return s, nil
 }
@@ -83,25 +85,32 @@ func (s *Socket) Serve(receive func(from netip.AddrPort, datagram []byte)) {
 // Send sends datagrams, and returns how many the system would not take. Those
 // are as good as lost on the way, which the protocol expects.
 func (s *Socket) Send(datagrams []peer.Datagram) (failed int) {
-	if len(datagrams) == 0 {
-		return 0
-	}
-	_ = s.conn.SetWriteDeadline(time.Now().Add(sendWait)) // It fails only if the writes will.
+	var deadline time.Time
 	for _, d := range datagrams {
-		if s.send(d) != nil {
+		if s.send(d, &deadline) != nil {
 			failed++
 		}
 	}
 	return failed
 }
 
-func (s *Socket) send(d peer.Datagram) (err error) {
+var errMustWait = errors.New("the datagram cannot be sent at once")
+
+// send sets the deadline of a batch only when a datagram first has to wait. It is a timer,
+// which wakes the process later on for nothing, at an eighth of the cost of an answer.
+func (s *Socket) send(d peer.Datagram, deadline *time.Time) (err error) {
 	conn := s.conn
 	if d.Aside {
 		if conn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.Addr().Addr(), 0))); err != nil {
 			return err
 		}
 		defer conn.Close()
+	} else if err = s.sendAtOnce(d); !errors.Is(err, errMustWait) {
+		return err
+	}
+	if deadline.IsZero() {
+		*deadline = time.Now().Add(sendWait)
+		_ = s.conn.SetWriteDeadline(*deadline) // It fails only if the writes will.
 	}
 	_, err = conn.WriteToUDPAddrPort(d.Data, d.To)
 	return err
