@@ -1,10 +1,14 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
+	"slices"
 	"testing"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 	"golang.org/x/crypto/nacl/box"
 )
@@ -20,10 +24,45 @@ func TestABoxIsPlainNaCl(t *testing.T) {
 	from := alice.Key()
 	public, _ := x25519.EdPublicKeyToX25519(from[:])
 	nonce := nonceFor(from, bob.Key(), header)
-	message, ok := box.Open(nil, sealed, &nonce, (*[32]byte)(public), (*[32]byte)(NewKeyring(bob).(*keyring).exchange))
+	message, ok := box.Open(nil, sealed, &nonce, (*[32]byte)(public), (*[32]byte)(exchangeKey(bob)))
 	if !ok || string(message) != "hello" {
 		t.Errorf("opened %q, %v", message, ok)
 	}
+}
+
+func exchangeKey(s Secret) []byte {
+	return x25519.EdPrivateKeyToX25519([]byte(ed25519.NewKeyFromSeed(s[:])))
+}
+
+// Half of all strings are no point, and most of the rest are outside the prime-order subgroup.
+func FuzzAgreementIsX25519(f *testing.F) {
+	for _, point := range curve.EIGHT_TORSION {
+		key, _ := point.MarshalBinary()
+		f.Add(alice[:], key)
+	}
+	for i := range 64 {
+		secret, key := sha256.Sum256([]byte{0, byte(i)}), sha256.Sum256([]byte{1, byte(i)})
+		f.Add(secret[:], key[:])
+		// Around the field's prime, past which an encoding is not canonical, with either sign.
+		f.Add(secret[:], slices.Concat([]byte{0xe0 + byte(i/2)}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f | byte(i)<<7}))
+	}
+	f.Fuzz(func(t *testing.T, secretBytes, keyBytes []byte) {
+		var secret Secret
+		var key Key
+		copy(secret[:], secretBytes)
+		copy(key[:], keyBytes)
+		got, err := NewKeyring(secret).(*keyring).sharedWith(key)
+
+		public, _ := x25519.EdPublicKeyToX25519(key[:])
+		if _, refusal := x25519.X25519(exchangeKey(secret), public); (err == nil) != (refusal == nil) {
+			t.Fatalf("got %v, and X25519 %v", err, refusal)
+		}
+		if want := new([32]byte); err == nil {
+			if box.Precompute(want, (*[32]byte)(public), (*[32]byte)(exchangeKey(secret))); *got != *want {
+				t.Errorf("agreed on %x, want %x", *got, *want)
+			}
+		}
+	})
 }
 
 func TestABoxOpensOnceAndOnlyAsItWasSent(t *testing.T) {
