@@ -100,6 +100,20 @@ func TestTheKeylessSignatureIsRefused(t *testing.T) {
 	}
 }
 
+func TestAGoodSignatureVouchesForNothingElse(t *testing.T) {
+	k, signature := NewKeyring(bob), NewKeyring(alice).Sign([]byte("hello"))
+	damaged := signature
+	damaged[40]++
+	for range 2 {
+		if !k.Verify(alice.Key(), []byte("hello"), signature) {
+			t.Error("a good signature failed")
+		}
+		if k.Verify(bob.Key(), []byte("hello"), signature) || k.Verify(alice.Key(), []byte("hello!"), signature) || k.Verify(alice.Key(), []byte("hello"), damaged) {
+			t.Error("it passed with another signer, message or signature")
+		}
+	}
+}
+
 func TestWorkFixesThePosition(t *testing.T) {
 	puzzle, valid := Puzzle{MemoryKiB: 8, Difficulty: 4}, 0
 	for i := range 256 {

@@ -21,6 +21,8 @@ const (
 	// the peer is being flooded. docs/protocol.md says why a replay gains
 	// nothing even then.
 	openedBoxes = 1 << 15
+	// goodSignatures covers the records that a peer's programs keep asking for.
+	goodSignatures = 1024
 )
 
 // Key returns the public key of s.
@@ -46,6 +48,7 @@ func NewKeyring(s Secret) Keyring {
 		exchange: exchange,
 		shared:   recent.New[Key, *[32]byte](sharedKeys),
 		opened:   recent.New[uint64, struct{}](openedBoxes),
+		verified: recent.New[[sha256.Size]byte, struct{}](goodSignatures),
 	}
 }
 
@@ -55,14 +58,21 @@ type keyring struct {
 	exchange *scalar.Scalar
 	shared   recent.Map[Key, *[32]byte]
 	opened   recent.Map[uint64, struct{}]
+	verified recent.Map[[sha256.Size]byte, struct{}]
 }
 
 func (k *keyring) Sign(message []byte) Signature {
 	return Signature(ed25519.Sign(k.signing, message))
 }
 
-func (*keyring) Verify(signer Key, message []byte, signature Signature) bool {
-	return Verify(signer, message, signature)
+func (k *keyring) Verify(signer Key, message []byte, signature Signature) bool {
+	// The hash is kept whole, since a forger chooses both sides of a collision.
+	claim := sha256.Sum256(append(append(append(make([]byte, 0, 512), signer[:]...), signature[:]...), message...))
+	if _, good := k.verified.Get(claim); !good && !Verify(signer, message, signature) {
+		return false
+	}
+	k.verified.Put(claim, struct{}{})
+	return true
 }
 
 func (k *keyring) Seal(dst, message, header []byte, to Key) ([]byte, error) {
