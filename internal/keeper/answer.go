@@ -14,6 +14,9 @@ import (
 // that a small key is told whole, withdrawals included, in one round trip.
 const spare = 8
 
+// mostTold is the most versions that an answer lists.
+const mostTold = 2 * wire.MaxLimit
+
 // ranking is how many glances it costs to weigh one copy for a page.
 const ranking = 8
 
@@ -24,69 +27,71 @@ func (k *Keeper) Answer(now time.Time, get *wire.Get, point keyspace.Point, lead
 	a := new(wire.Answer)
 	room -= wire.EmptyAnswerSize
 
+	// These lists stay on the stack. On the heap they were most of a holder's garbage.
 	copies := k.At(point)
-	page, more := k.pageOf(now, get, copies)
-	listed := append(askedOf(get, copies), page...)
-	if get.Limit > 0 && len(copies) <= len(page)+spare {
-		listed = append(listed, copies...)
+	page, more := k.pageOf(make([]*Copy, 0, wire.MaxLimit), now, get, copies)
+	told := askedOf(make([]*Copy, 0, mostTold), get, copies)
+	for _, c := range page {
+		told = include(told, c)
 	}
-	var told []record.Record
-	for _, c := range listed {
-		if !slices.Contains(told, c.Record) {
-			told = append(told, c.Record)
+	if get.Limit > 0 && len(copies) <= len(page)+spare {
+		for i := range copies {
+			told = include(told, &copies[i])
 		}
 	}
 	if room -= len(told) * wire.VersionSize; room < 0 {
 		return a // The asker did not pad; saying less would read as holding less.
 	}
 	a.Home, a.Whole, a.More = true, len(told) == len(copies), more
+	a.Page, a.Others = slices.Grow(a.Page, len(page)), slices.Grow(a.Others, len(told)-len(page))
 	for _, c := range page {
 		a.Page = append(a.Page, c.Record.Version())
 	}
 
-	var lacking []record.Record
-	for _, r := range told {
-		v := r.Version()
-		if !slices.Contains(a.Page, v) {
+	lacking := make([]record.Record, 0, mostTold)
+	for _, c := range told {
+		v := c.Record.Version()
+		if !slices.Contains(page, c) {
 			a.Others = append(a.Others, v)
 		}
 		if !slices.ContainsFunc(get.Have, func(have record.Version) bool { return have.Owner == v.Owner && have.Seq >= v.Seq }) {
-			lacking = append(lacking, r)
+			lacking = append(lacking, c.Record)
 		}
 	}
 
 	// One record comes before the leads, so that most keys need no second
 	// request, and the rest after them, so that no key starves the routing.
 	first := min(len(lacking), 1)
-	a.Records = wire.Fit(lacking[:first], &room, wire.RecordSize)
+	before := wire.Fit(lacking[:first], &room, wire.RecordSize)
 	a.Leads = wire.Fit(leads, &room, wire.LeadSize)
-	a.Records = append(a.Records, wire.Fit(lacking[first:], &room, wire.RecordSize)...)
+	a.Records = slices.Concat(before, wire.Fit(lacking[first:], &room, wire.RecordSize))
 	return a
 }
 
-// askedOf returns the copies of the owners that get names, in its order.
-func askedOf(get *wire.Get, copies []Copy) (asked []Copy) {
+// askedOf adds to asked the copies of the owners that get names, in its order.
+func askedOf(asked []*Copy, get *wire.Get, copies []Copy) []*Copy {
 	for _, v := range get.Have {
 		if i, ok := search(copies, v.Owner); ok {
-			asked = append(asked, copies[i])
+			asked = include(asked, &copies[i])
 		}
 	}
 	return asked
 }
 
-// pageOf returns the copies that make get's page, and whether there are more.
-func (k *Keeper) pageOf(now time.Time, get *wire.Get, copies []Copy) (page []Copy, more bool) {
+// pageOf fills an empty page with the copies that get asks for, and reports whether there are more.
+func (k *Keeper) pageOf(page []*Copy, now time.Time, get *wire.Get, copies []Copy) (_ []*Copy, more bool) {
 	from, _ := search(copies, get.From)
 	var n int
-	var oldest, newest []Copy
-	for _, c := range copies[from:] {
+	oldest, newest := make([]ranked, 0, wire.MaxLimit), make([]ranked, 0, wire.MaxLimit)
+	for i := from; i < len(copies); i++ {
+		c := &copies[i]
 		k.glances += ranking
 		if get.From == 0 && !c.Record.Live(now) {
 			continue
 		}
 		if n++; get.From == 0 && !k.Cache {
-			oldest = rank(oldest, c, get.Limit, func(a, b Copy) bool { return a.Since < b.Since })
-			newest = rank(newest, c, get.Limit, func(a, b Copy) bool { return a.Record.Seq() > b.Record.Seq() })
+			oldest = rank(oldest, ranked{c, c.Since}, get.Limit)
+			newest = rank(newest, ranked{c, -int64(c.Record.Seq())}, get.Limit)
 		} else if n <= get.Limit {
 			page = append(page, c)
 		} else {
@@ -96,19 +101,31 @@ func (k *Keeper) pageOf(now time.Time, get *wire.Get, copies []Copy) (page []Cop
 	// The first page takes turns between the longest held, whom latecomers
 	// cannot displace, and the last renewed, who are the likeliest to be up.
 	for i := range oldest {
-		for _, c := range []Copy{oldest[i], newest[i]} {
-			if len(page) < get.Limit && !slices.Contains(page, c) {
-				page = append(page, c)
+		for _, c := range []*Copy{oldest[i].Copy, newest[i].Copy} {
+			if len(page) < get.Limit {
+				page = include(page, c)
 			}
 		}
 	}
 	return page, n > get.Limit
 }
 
-// rank adds c to best, which keeps the n copies that come first by before.
-func rank(best []Copy, c Copy, n int, before func(a, b Copy) bool) []Copy {
+func include(list []*Copy, c *Copy) []*Copy {
+	if slices.Contains(list, c) {
+		return list
+	}
+	return append(list, c)
+}
+
+type ranked struct {
+	*Copy
+	by int64
+}
+
+// rank adds c to best, which keeps the n lowest in order. The earlier wins a tie.
+func rank(best []ranked, c ranked, n int) []ranked {
 	i := len(best)
-	for i > 0 && before(c, best[i-1]) {
+	for i > 0 && c.by < best[i-1].by {
 		i--
 	}
 	if i >= n {

@@ -162,15 +162,16 @@ func (k *Keeper) Untended(from keyspace.Point, n int, needs func(*Copy) bool) (c
 		if c.Tended || !needs(c) {
 			continue
 		}
+		var oldest []ranked
 		key := k.At(c.Point)
 		for j := range key {
 			if !key[j].Tended && needs(&key[j]) {
-				copies = rank(copies, key[j], n, func(a, b Copy) bool { return a.Since < b.Since })
+				oldest = rank(oldest, ranked{&key[j], key[j].Since}, n)
 			}
 		}
-		for _, c := range copies {
-			j, _ := search(key, c.owner)
-			key[j].Tended = true
+		for _, c := range oldest {
+			copies = append(copies, *c.Copy)
+			c.Tended = true
 		}
 		break
 	}

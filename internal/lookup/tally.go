@@ -215,8 +215,8 @@ func (t *Tally) FollowUp(now time.Time, patience time.Duration) (*Witness, *wire
 		if !w.due.IsZero() {
 			continue
 		}
-		var fetch, rest []record.Version
-		silent := false
+		var fetch []record.Version
+		rest, silent := make([]record.Version, 0, wire.MaxLimit), false
 		for _, o := range page {
 			v := record.Version{Owner: o.tag, Seq: o.seq()}
 			if len(fetch) < batch && o.claimedBy(w) && t.fetchers(v) < 2 {
@@ -334,7 +334,8 @@ func (t *Tally) take(records []record.Record) (news []record.Record, ok bool) {
 }
 
 // page returns the owners that make the page if all claims are borne out.
-func (t *Tally) page(now time.Time) (page []*owner) {
+func (t *Tally) page(now time.Time) []*owner {
+	page := make([]*owner, 0, wire.MaxLimit)
 	for _, o := range t.owners {
 		if len(page) < t.query.Limit && (t.hasPlace(o, now) || len(o.claims) > 0) {
 			page = append(page, o)
