@@ -3,6 +3,7 @@ package udp
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -38,4 +39,20 @@ func TestOneSocketForBothVersions(t *testing.T) {
 		t.Fatal(err)
 	}
 	<-done
+}
+
+func TestAnOldDeadlineFailsNoSend(t *testing.T) {
+	s, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.conn.SetWriteDeadline(time.Unix(1, 0))
+	datagrams := []peer.Datagram{{To: s.Addr(), Data: []byte{1}}, {To: s.Addr(), Data: []byte{2}, Aside: true}}
+	if failed := s.Send(datagrams); failed != 0 {
+		t.Errorf("%d sends failed", failed)
+	}
+	s.Close()
+	if failed := s.Send(datagrams[:1]); failed != 1 {
+		t.Error("a closed socket took a datagram")
+	}
 }
