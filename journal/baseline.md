@@ -16,7 +16,7 @@ alternating with those of the first hardened version.
 | **Lookups per CPU-second** | | **178, 158, 162** | 157, 175, 210 |
 
 The difference in the last row is within the noise. The same baseline gave 242 to 278 on a busy machine, so only figures taken
-side by side can be compared. The later version's p99 on loopback is a regression whose cause has not been found.
+side by side can be compared. The later version's p99 on loopback is a regression, which [speed.md](speed.md) explains.
 
 ## Textbook S/Kademlia in the lab: 63a9bfe
 The same core, at the last commit before any hardening. All runs are simulated, on each scenario's own seed. A lookup that fails

@@ -34,7 +34,7 @@ being saved. The figures are the share of a machine that its nodes took just bef
 
 `make bench` on 3 cores of a busy machine, four times each in turn, gave 311, 276, 335 and 313 lookups per CPU-second without it,
 and 372, 422, 427 and 436 with 2 ms. So `lanternway node` takes 2 ms on Linux. Its timers may be that late, which is little beside
-a round trip. I took the benchmark's p99 of 205 ms for a cost of this, but about one lookup in a hundred pauses and starts over
+a round trip. I took the benchmark's p99 of 205 ms for a cost of this, but about one lookup in a hundred [pauses](speed.md)
 with either build, and the p99 falls on one side of them or the other.
 
 ## How soon it collects garbage
