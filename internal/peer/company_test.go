@@ -105,3 +105,19 @@ func TestAnOwnerNoticesThatEveryHolderIsGone(t *testing.T) {
 		t.Error("nobody has the record")
 	}
 }
+
+func TestTheSizeOfASmallNetworkFallsWithTheContactsThatAreLost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40)
+	survivor := w.nodes[0]
+	kill(w.nodes[7:])
+	// Calls are what keeps a peer from measuring: those that go unanswered use up its ration.
+	for i := range 90 {
+		survivor.Publish(survivor.clock(), provide(i))
+		survivor.drain()
+		w.run(time.Second)
+	}
+	if s := survivor.Status(survivor.clock()); s.NetworkSize != 7 {
+		t.Errorf("it takes the network for %d peers, with %d contacts left", s.NetworkSize, s.Contacts)
+	}
+}

@@ -187,8 +187,10 @@ func (p *Peer) resize() {
 		return
 	}
 	p.table.Resize(s.size)
-	// Where everyone is a neighbour, counting them beats any estimate.
-	if known := float64(p.table.Neighbours() + 1); p.table.Neighbourhood() == 0 && known < 2*s.size && s.size < 2*known {
+	// Where everyone is a neighbour, counting them beats any estimate, unless that shows that
+	// we have yet to meet them. Those whom we lost we have met.
+	known, lost := float64(p.table.Neighbours()+1), float64(len(p.outage.Lost()))
+	if p.table.Neighbourhood() == 0 && known < 2*s.size && s.size < 2*(known+lost) {
 		s.size = known
 	}
 	s.radius = keyspace.Radius(homeSize, s.size)
