@@ -21,6 +21,8 @@ type offering struct {
 	// yet be answered.
 	timer timer.Timer
 	out   int
+	// readback counts as done where readers do not rely on this home alone.
+	readback readback
 	// done is nil once it has been called.
 	done func(offer.Outcome)
 }
@@ -73,6 +75,7 @@ func (p *Peer) canvass(pub *publishing, at location, done func(location)) {
 // offer collects receipts for pub's record. The requests stand after done has been called.
 func (p *Peer) offer(pub *publishing, at location, done func(offer.Outcome)) {
 	o := &offering{Offer: offer.New(p.homeAt(at)), publishing: pub, home: at.home, done: done}
+	o.readback.done = at.home > 0 || at.Cramped() && p.hasLadder()
 	o.timer.Fire = func() {
 		if o.EndRound() {
 			p.offerRound(o)
@@ -167,6 +170,10 @@ func (p *Peer) collect(o *offering, h *offer.Holder, reply *wire.Packet) {
 		h.Lied()
 	default:
 		h.Signed(receipt)
+		if h.Key != p.self.Key {
+			o.readback.unasked = append(o.readback.unasked, h.Contact)
+			p.readBack(o)
+		}
 	}
 }
 
@@ -179,6 +186,11 @@ func (p *Peer) count(o *offering) {
 		o.Err = errLostCount
 	case !o.Settle(o.timer.Running() || o.out > 0):
 		return
+	case o.Err != nil || o.readback.done:
+	case o.out+o.readback.out > 0:
+		return
+	default:
+		o.Err = errWithheld
 	}
 	p.timers.Stop(&o.timer)
 	done := o.done
