@@ -43,7 +43,7 @@ func TestAReaderLeftAloneWithLiarsDoesNotBelieveThem(t *testing.T) {
 		reader.find(content(1 + i))
 	}
 	for _, n := range w.nodes[:16] {
-		if reader.liars.has(n.contact.Key) != slices.Contains(liars, n) {
+		if reader.liars.knows(n.contact.Key) != slices.Contains(liars, n) {
 			t.Fatalf("%v was misjudged", n.contact.Addr)
 		}
 	}
@@ -119,5 +119,24 @@ func TestTheSizeOfASmallNetworkFallsWithTheContactsThatAreLost(t *testing.T) {
 	}
 	if s := survivor.Status(survivor.clock()); s.NetworkSize != 7 {
 		t.Errorf("it takes the network for %d peers, with %d contacts left", s.NetworkSize, s.Contacts)
+	}
+}
+
+func TestAFewLiarsAreStillAsked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	honest, liars, reader := w.nodes[:12], w.nodes[12:16], w.addBehindNAT()
+	for _, liar := range liars {
+		reader.blame(liar.contact.Key)
+	}
+	shuns := func() bool { return reader.liars.has(liars[0].contact.Key) }
+	if shuns() {
+		t.Error("it shuns a quarter of its contacts")
+	}
+	kill(honest[2:])
+	reader.find(content(0))
+	w.run(time.Minute)
+	if !shuns() {
+		t.Error("it asks liars who are most of those left")
 	}
 }

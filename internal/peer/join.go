@@ -228,7 +228,7 @@ func leadsTo(contacts []wire.Contact) []wire.Lead {
 func (p *Peer) anyone(v wire.IP) (wire.Contact, bool) {
 	if c, ok := p.table.Random(v); ok && p.table.Neighbours() > 0 {
 		// Where liars are most of the table, they would decide where we are and whether we serve.
-		for i := 0; i < maxSeeds && p.liars.has(c.Key); i++ {
+		for i := 0; i < maxSeeds && p.liars.knows(c.Key); i++ {
 			c, _ = p.table.Random(v)
 		}
 		return c, true

@@ -21,9 +21,15 @@ type liars struct {
 	tags []record.Tag
 	// caught is when the last one was.
 	caught time.Time
+	// rife says that they are enough to crowd out the honest. Until then they are asked like
+	// anyone, since what they replay may be all that crosses a partition.
+	rife bool
 }
 
-func (l *liars) has(key identity.Key) bool { return slices.Contains(l.tags, record.TagOf(key)) }
+// has reports whether key is a liar's who is to be shunned.
+func (l *liars) has(key identity.Key) bool { return l.rife && l.knows(key) }
+
+func (l *liars) knows(key identity.Key) bool { return slices.Contains(l.tags, record.TagOf(key)) }
 
 // without returns the leads that are not to liars.
 func (l *liars) without(leads []wire.Lead) []wire.Lead {
@@ -36,9 +42,30 @@ func (p *Peer) blame(key identity.Key) {
 	switch l := &p.liars; {
 	case p.survey.size > 3*maxLiars:
 		*l = liars{}
-	case !l.has(key):
+	case !l.knows(key):
 		l.tags, l.caught = append(l.tags[max(len(l.tags)-maxLiars+1, 0):], record.TagOf(key)), p.now
+		p.weighLiars()
 	}
+}
+
+// weighLiars compares their number with that of the other contacts who answer.
+func (p *Peer) weighLiars() {
+	l := &p.liars
+	if len(l.tags) == 0 {
+		return
+	}
+	lying, others := 0, 0
+	for c := range p.table.All() {
+		if l.knows(c.Key) {
+			lying++
+		}
+	}
+	for c := range p.table.Outward(p.self.Position) {
+		if !l.knows(c.Key) {
+			others++
+		}
+	}
+	l.rife = lying >= others
 }
 
 // blameNamers takes a peer that does not stand where it was said to. Honest peers

@@ -197,6 +197,7 @@ func (p *Peer) Stop(now time.Time) {
 func (p *Peer) tick() {
 	p.checkLink()
 	p.checkIntroduction()
+	p.weighLiars()
 	p.lateness.Expire(p.now)
 	if len(p.requests) == 0 && len(p.readings) == 0 && len(p.calls.open) == 0 {
 		p.requests, p.readings, p.calls.open = nil, nil, nil // A map never shrinks.

@@ -108,7 +108,7 @@ func (p *Peer) probe(f *face) {
 		c, _ := p.anyone(f.ip)
 		p.upkeep(c, &wire.Probe{}, func(reply *wire.Packet) {
 			found, ok := bodyOf[*wire.Found](reply)
-			if !ok || p.liars.has(c.Key) {
+			if !ok || p.liars.knows(c.Key) {
 				return
 			}
 			round.Answered++
