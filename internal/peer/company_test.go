@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -120,6 +121,28 @@ func TestTheSizeOfASmallNetworkFallsWithTheContactsThatAreLost(t *testing.T) {
 	if s := survivor.Status(survivor.clock()); s.NetworkSize != 7 {
 		t.Errorf("it takes the network for %d peers, with %d contacts left", s.NetworkSize, s.Contacts)
 	}
+}
+
+func TestTheLastSignerStaysKnownThoughSybilsVoteItAnotherAddress(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	last, sybils := w.nodes[0], w.nodes[12:16]
+	// As behind a forwarded port, it knows its address only from the vote.
+	last.contact.Addr = netip.MustParseAddrPort("10.9.9.9:7600")
+	w.run(2 * time.Minute)
+	reader := w.addBehindNAT()
+	saved := w.nodes[1].save(provide(0))
+	kill(w.nodes[1:12])
+	w.rewrite(sybils, func(to *node, reply *wire.Packet) {
+		if withhold(to, reply); to == last {
+			reply.To = netip.MustParseAddrPort("10.6.6.6:666")
+		}
+	})
+	w.run(3 * time.Minute)
+	if _, known := reader.table.Has(last.contact.ID); !known {
+		t.Error("the reader has forgotten it")
+	}
+	reader.expect(content(0), saved)
 }
 
 func TestAFewLiarsAreStillAsked(t *testing.T) {

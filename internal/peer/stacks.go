@@ -27,9 +27,9 @@ func (s *standing) address(v wire.IP) netip.AddrPort {
 
 // isForeign reports whether the peer knows its address, and addr is another.
 func (p *Peer) isForeign(addr netip.AddrPort) bool {
-	public := p.standing.face(addr).public
+	f := p.standing.face(addr)
 	ours := func(a netip.AddrPort) bool { return p.door(a) == p.door(addr) }
-	return public.IsValid() && public.Port() != 0 && !ours(public) && !slices.ContainsFunc(p.standing.local.Addresses, ours)
+	return f.public.IsValid() && f.public.Port() != 0 && !ours(f.public) && !ours(f.former) && !slices.ContainsFunc(p.standing.local.Addresses, ours)
 }
 
 // leadsFor returns up to want leads in an IP version that the asker has.

@@ -52,8 +52,9 @@ type face struct {
 	evidence reach.Evidence
 
 	votes reach.Address
-	// public outlasts a vote in turmoil.
-	public netip.AddrPort
+	// public outlasts a vote in turmoil. former is what it was before, and may still be
+	// the truth if an outage has left the vote to Sybils.
+	public, former netip.AddrPort
 }
 
 // SetLocal replaces Config.Local, for when the machine has moved or a router
@@ -119,7 +120,7 @@ func (p *Peer) poll(f *face) {
 	s.polled.Spend(p.now, pollGap)
 	p.ping(voter, func(reply *wire.Packet) {
 		s.polls--
-		if _, ok := bodyOf[*wire.Found](reply); !ok || wire.IPOf(reply.To) != f.ip {
+		if _, ok := bodyOf[*wire.Found](reply); !ok || wire.IPOf(reply.To) != f.ip || p.liars.knows(voter.Key) {
 			return
 		}
 		p.compareClocks(reply)
@@ -136,7 +137,7 @@ func (p *Peer) poll(f *face) {
 
 func (p *Peer) moved(f *face, to netip.AddrPort) {
 	first := !f.public.IsValid()
-	f.public = to
+	f.public, f.former = to, f.public
 	p.inform("this node's public address is known", "address", to)
 	p.renewAddresses()
 	if !first {

@@ -90,15 +90,17 @@ func TestANewcomerShowsTheWayOutOfAnIsland(t *testing.T) {
 	castaway.expect(content(0), saved)
 }
 
+// withhold has a peer say that it holds nothing.
+func withhold(_ *node, reply *wire.Packet) {
+	if answer, ok := reply.Body.(*wire.Answer); ok {
+		reply.Body = &wire.Answer{Home: answer.Home, Whole: true, Leads: answer.Leads}
+	}
+}
+
 func TestARecordThatNoSignerHandsOutIsNotSaved(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 16)
 	sybils, owner := w.nodes[:16], w.addBehindNAT()
-	withhold := func(_ *node, reply *wire.Packet) {
-		if answer, ok := reply.Body.(*wire.Answer); ok {
-			reply.Body = &wire.Answer{Home: answer.Home, Whole: true, Leads: answer.Leads}
-		}
-	}
 	w.rewrite(sybils, withhold)
 	if r := owner.await(owner.Publish(owner.clock(), provide(0))); !errors.Is(r.Err, errWithheld) {
 		t.Fatalf("got %v", r.Err)
