@@ -182,7 +182,7 @@ func (p *Peer) judge(r *reading) {
 	if !lifted && (base.Thorough() || p.outage.Recent(p.now)) && base.Scarce() {
 		p.fetch(r, r.visits[0])
 	}
-	if !lifted && len(found) > 0 && !base.FromCaches() && (base.Holders() < r.rigour.quorum || p.company.bereft(p.now)) {
+	if !lifted && len(found)+r.fetching > 0 && !base.FromCaches() && (base.Holders() < r.rigour.quorum || p.company.bereft(p.now)) {
 		p.askAgain(r, r.visits[0])
 	}
 	p.confirm(r)
