@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/census"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -120,6 +122,17 @@ func TestTheSizeOfASmallNetworkFallsWithTheContactsThatAreLost(t *testing.T) {
 	}
 	if s := survivor.Status(survivor.clock()); s.NetworkSize != 7 {
 		t.Errorf("it takes the network for %d peers, with %d contacts left", s.NetworkSize, s.Contacts)
+	}
+}
+
+func TestANetworkIsNoSmallerThanTheContactsThatAnswer(t *testing.T) {
+	t.Parallel()
+	n := newWorld(t, 40).nodes[0]
+	n.survey.census = census.Census{}
+	n.survey.census.Add(keyspace.Everywhere / 4)
+	n.resize()
+	if size := n.Status(n.clock()).NetworkSize; size != 40 {
+		t.Errorf("one search that ended early made it %d peers", size)
 	}
 }
 

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -186,6 +187,7 @@ func (p *Peer) resize() {
 	if s.size == 0 {
 		return
 	}
+	s.size = max(s.size, p.leastSize())
 	p.table.Resize(s.size)
 	// Where everyone is a neighbour, counting them beats any estimate, unless that shows that
 	// we have yet to meet them. Those whom we lost we have met.
@@ -213,6 +215,19 @@ func (p *Peer) surveyTable() {
 	}
 	p.survey.census.Recount(reSurveys * 3 / 4)
 	p.resize()
+}
+
+// leastSize returns in how many 64ths of the key space a contact answers, so a pack counts for
+// one. Searches that lose most of their packets end early, and make any network look tiny.
+func (p *Peer) leastSize() float64 {
+	if p.table.Neighbourhood() > 0 {
+		return 0
+	}
+	var parts uint64
+	for c := range p.table.Outward(p.self.Position) {
+		parts |= 1 << (c.Position >> 58)
+	}
+	return float64(bits.OnesCount64(parts))
 }
 
 // checkSize measures the network again if our neighbours are too many or too
