@@ -217,14 +217,14 @@ func (p *Peer) surveyTable() {
 	p.resize()
 }
 
-// leastSize returns in how many 64ths of the key space a contact answers, so a pack counts for
+// leastSize returns in how many 64ths of the key space we have a contact, so a pack counts for
 // one. Searches that lose most of their packets end early, and make any network look tiny.
 func (p *Peer) leastSize() float64 {
 	if p.table.Neighbourhood() > 0 {
 		return 0
 	}
 	var parts uint64
-	for c := range p.table.Outward(p.self.Position) {
+	for c := range p.table.All() {
 		parts |= 1 << (c.Position >> 58)
 	}
 	return float64(bits.OnesCount64(parts))
