@@ -57,12 +57,15 @@ The seeds are in `testdata/unsolved`. The checker still calls each a violation.
   so only bootstrap peers that are known to be honest prevent it.
 - **Every holder of an update dies, and its owner lives** (1208). The checker counts a renewing owner's record as a copy. In a network too
   large to watch whole, every owner would have to poll every key each minute, which is the flood that repair exists to avoid. In a
-  small one it now notices, but 12401 and 12923 still give a few stale answers. I did not trace why.
+  small one it now notices. In 12401 and 12659 the one survivor is blocked from the owner, who is behind a NAT and can reach only Sybils, so
+  nothing honest connects them. 12923 passes at present, and I did not trace it.
+- **A last signer who is blocked from the reader.** In 10654 the reader can reach only Sybils, as in the first case. In 3078 eleven others answer
+  as holders, so nobody fetches from it. That could be mended by always fetching after an outage, at the price of a wait in most lookups.
 - **A restarted signer that is slow to serve** (12727), probably because Sybils promise it strangers who never come. This one could be mended.
 - **A version that was seen but never saved is destroyed** (2061). Those who saw it may not go back to the saved one. To
   return the newer they would have to keep whole records, and not only their numbers. The seed passes at present, by chance.
-- **A last signer whom no honest peer knows** (12402, 12708). In 12402 it changes its address while all who knew it are behind NATs, so
-  it cannot call them and only Sybils could tell them. Before liars were shunned, their replays hid this.
+- **A last signer whom no honest peer knows** (12708, and 12402 if its Sybils only withhold). In 12402 it changes its address while all who knew it are behind NATs, so
+  it cannot call them and only Sybils could tell them.
 
 Runs are chaotic, so some of these pass on a given commit, and some in `testdata` may pass by luck.
 
@@ -126,3 +129,30 @@ a version to Sybils alone, and so have the honest shunned.
 The loss in `long-partition` is all during the partition, and nearly all not-found. Its Sybils reach both sides, and I take it that their replays
 used to bring records across. Asking liars as a last resort won back a third of it, and gave 11 failing seeds where there had been 9, so I left it out. Fewer
 publishes are saved in the harsh seeds because liars' receipts no longer make up the eight.
+
+## Receipts, sizes and addresses
+
+The draw has changed, so today's seeds 166 and 189 are kept as 166b and 189b.
+
+| Seeds | Cause | Cure |
+|---|---|---|
+| 189b | With most honest peers down, one owner restarted with eight Sybils to start from, and another's eight signers were all Sybils. Both took the receipts. | A record is saved only once another signer hands it out. |
+| 166b, 12147 | A peer with 6 contacts left took the network for 35, and had no ration left to measure it. Each lookup took three walks among stalling Sybils. | Lost contacts explain the gap, so it counts those that are left. Of 10 runs of that scenario 3 failed before, and none after. |
+| 110 | Under 40% loss a newcomer put 575 peers at 5, and passed over the closest as a pack. | The size is at least what the table shows. |
+| 12461, 12402 | Sybils voted the last signer a false address. It took its clients' requests for relayed, and they forgot it. In 12402, which I did not trace, the first cure was enough. | Liars have no vote, and the former address still counts. |
+| 10357 | Both honest holders had just lost a packet, and a replay that came by Fetch did not earn them a second chance. | It does. |
+
+Reading back stops only Sybils who sign and then withhold from everyone. **One who shows a record to its owner alone escapes it**, and the owner in 189b is still
+captured: it only no longer says "saved". I first let only contacts that answer bound the size. A story test showed that this threw a table away when peers were slow.
+
+Liars are now shunned only while they are half of those who answer. In `long-partition` that gave 99.72%, and shunning from a third on 99.34%.
+
+| | Before | After |
+|---|---|---|
+| `promise-1k`: p99, packets a publish, upkeep | 592 ms, 102, 687 B/s | 581 ms, 105, 684 B/s |
+| `bad-night`: the same | 3,267 ms, 144, 3,873 B/s | 3,260 ms, 148, 3,875 B/s |
+| `long-partition`: lookups, p99, publishes | 99.18%, 2,508 ms, 97.6% | 99.80%, 2,156 ms, 97.6% |
+| 200 harsh seeds, before the last change to the size: lookups, publishes, seeds that fail | 96.4%, 85.1%, 10 | 97.0%, 86.3%, 11 |
+
+The harsh seeds are the first from 10001 with at most 110 peers, replaying Sybils and `kill-holders`. No fewer of them fail: those that I traced leave
+a reader or an owner with only Sybils in reach, and which seeds do so changes with every commit. 3078, 10654 and 12659 went from `testdata` to `unsolved` that way.
