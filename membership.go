@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,7 @@ func identityIn(ctx context.Context, cfg Config, network files.Network) (files.I
 // mint tries random keys on every core until one solves the network's puzzle.
 func mint(ctx context.Context, network files.Network, progress func(tried, expected uint64)) (files.Identity, error) {
 	cores := runtime.GOMAXPROCS(0)
+	defer roomForGarbage(network.Puzzle, cores)()
 	ctx, stop := context.WithCancel(ctx)
 	var miners sync.WaitGroup
 	defer miners.Wait()
@@ -95,5 +97,25 @@ func mint(ctx context.Context, network files.Network, progress func(tried, expec
 				progress(tried.Load(), uint64(network.Puzzle.Tries()))
 			}
 		}
+	}
+}
+
+// roomForGarbage makes the collector run less often until release is called.
+//
+// Every try leaves its memory as garbage. On a small heap that means a collection
+// every few tries, and four cores mint more slowly than one. The collector paces
+// itself by the live heap, so an untouched block cures that without a change to
+// settings that belong to the whole program.
+func roomForGarbage(p Puzzle, cores int) (release func()) {
+	tries := min(p.Tries(), 64*float64(cores))
+	size := min(int64(tries)*int64(p.MemoryKiB)<<10, 256<<20, debug.SetMemoryLimit(-1)/4)
+	if size < 4<<20 {
+		return func() {}
+	}
+	block := make([]byte, size)
+	return func() {
+		runtime.KeepAlive(block)
+		block = nil
+		debug.FreeOSMemory()
 	}
 }

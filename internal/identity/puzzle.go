@@ -5,7 +5,8 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/lanternway/lanternway/internal/argon"
+	"golang.org/x/crypto/argon2"
+
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
@@ -35,8 +36,8 @@ func (p Puzzle) Try(key Key) (ID, bool) {
 	if p.Free() {
 		return ID{key, keyspace.Point(binary.BigEndian.Uint64(key[:]))}, true
 	}
-	out := argon.Sum(key[:], p.Salt[:], p.MemoryKiB)
-	position, work := binary.BigEndian.Uint64(out[:]), binary.BigEndian.Uint64(out[8:])
+	out := argon2.IDKey(key[:], p.Salt[:], 1, p.MemoryKiB, 1, 16)
+	position, work := binary.BigEndian.Uint64(out), binary.BigEndian.Uint64(out[8:])
 	return ID{key, keyspace.Point(position)}, bits.LeadingZeros64(work) >= int(p.Difficulty)
 }
 
