@@ -73,7 +73,7 @@ func (w *Walk) weigh(c *Candidate, goal float64) (float64, float64) {
 			}
 		case l.Hot && w.plan.Resigned:
 			// It has had time to fill its cache, and a liar would keep us waiting for ever.
-		case l.Hot && w.awaitsCaches(), (l.Cached || l.Hot) && w.now.Before(w.cachesEnd()):
+		case l.Hot && w.awaitsCaches(), (l.Cached || l.Hot) && w.cached > 0 && w.now.Before(w.cachesEnd()):
 			h = 0
 		case l.parent == c && l.Outcome.Answered():
 			d, h = w.weigh(l.Candidate, 0)
