@@ -13,7 +13,7 @@ hear one. These are there so that one exists:
 - **Reconciling.** Neighbours [compare what they hold](repair.md) every ten seconds.
 - **Mending.** A reader sends the newest version to the holders that showed it an older one.
 - **Offering again.** When an outage ends, owners offer again what they saved during it, in case only Sybils took it.
-- **Catching up.** A peer that has been away neither signs nor says what a key holds until it has reconciled with ten neighbours.
+- **Catching up.** A peer that has been away neither signs nor says what a key holds until it has reconciled with its neighbours.
 
 Going back is a separate promise, and rests on none of them. A reader writes the highest number that it has seen to disk before it
 returns the record. Holders keep a version until all before it have expired, and a number is at least the time of signing.

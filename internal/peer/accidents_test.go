@@ -258,3 +258,37 @@ func TestAPeerThatRestartsBesideADesertedRegionHearsItsSurvivors(t *testing.T) {
 		n.kill()
 	}
 }
+
+func TestAPeerThatComesBackFindsARecordThatOnlyOneNeighbourHas(t *testing.T) {
+	t.Parallel()
+	w, elsewhere := newWorld(t, 60), newWorld(t, 12)
+	for i := range 8 {
+		saved, near := elsewhere.nodes[1].save(provide(i)), w.closest(content(i))
+		back, holder, courier := near[0], near[1+i], near[len(near)-1]
+		back.kill()
+		w.cut(func(a, b *node) bool { return a == holder && b != courier && b != back })
+		courier.upkeep(holder.contact, &wire.Store{Record: saved}, ignore)
+		courier.drain()
+		w.run(100 * time.Millisecond)
+		for back.startWith(holder.contact, courier.contact); back.Role() != Serving; {
+			w.step()
+		}
+		if !back.has(saved) {
+			t.Errorf("it serves without the record that neighbour %d has", 1+i)
+		}
+		w.tap = nil
+		w.run(30 * time.Second)
+	}
+}
+
+func TestEveryNeighbourKnowsANewcomerWithinAMinute(t *testing.T) {
+	t.Parallel()
+	for size := 50; size < 54; size++ {
+		w := newWorld(t, size)
+		for i, n := range w.nodes {
+			if known := n.Status(n.clock()).Contacts; known < size-1 {
+				t.Errorf("peer %d of %d knows only %d", i, size, known)
+			}
+		}
+	}
+}

@@ -35,7 +35,7 @@ func (p *Peer) checkCompany() {
 		for _, c := range p.sample(slices.DeleteFunc(given, p.isUseless), 1) {
 			p.askAround(c)
 		}
-		answering := p.answering(p.self.Position)
+		answering := p.nearest(p.self.Position, p.table.Len())
 		p.callOn(p.sample(answering, 1))
 		n = min(len(answering), crowd)
 	}
@@ -64,8 +64,7 @@ func (p *Peer) oweAll() {
 		for _, c := range silent {
 			p.owe(o, c)
 		}
-		closest := p.answering(o.point)
-		for _, c := range closest[:min(len(closest), keyspace.K)] {
+		for _, c := range p.nearest(o.point, keyspace.K) {
 			p.arrears.Owe(o.Key, c.Position)
 		}
 	})
@@ -76,19 +75,24 @@ func (p *Peer) oweAll() {
 func (p *Peer) callOn(contacts []wire.Contact) {
 	for _, c := range contacts {
 		p.askAroundOr(c, func() {
-			if next := p.answering(c.Position); !p.offline() {
-				p.callOn(p.sample(next[:min(len(next), keyspace.K/2)], 2))
+			if !p.offline() {
+				p.callOn(p.draw(p.nearest(c.Position, keyspace.K/2), 2))
 			}
 		})
 	}
 }
 
-// answering returns the contacts that do, but for the liars, the closest to point first.
-func (p *Peer) answering(point keyspace.Point) (contacts []wire.Contact) {
+// nearest returns the n contacts closest to point that answer, leaving out the liars.
+func (p *Peer) nearest(point keyspace.Point, n int) (contacts []wire.Contact) {
 	for c := range p.table.Outward(point) {
-		contacts = append(contacts, *c)
+		if len(contacts) == n {
+			break
+		}
+		if !p.isUseless(*c) {
+			contacts = append(contacts, *c)
+		}
 	}
-	return slices.DeleteFunc(contacts, p.isUseless)
+	return contacts
 }
 
 func (p *Peer) isUseless(c wire.Contact) bool { return c.Key == p.self.Key || p.liars.has(c.Key) }

@@ -81,7 +81,7 @@ func (p *Peer) pingOnce(e errand, c wire.Contact, answered func()) {
 // welcome takes a new neighbour.
 func (p *Peer) welcome(c wire.Contact) {
 	p.surveyTable()
-	p.askAround(c)
+	p.callAt(c)
 	p.saveNewPeers()
 	if p.repairing.alone {
 		p.fallBehind()
@@ -113,6 +113,15 @@ func (p *Peer) askAroundOr(c wire.Contact, silent func()) {
 	})
 }
 
+// announceAgain is for when contacts have become neighbours, who may not know us.
+func (p *Peer) announceAgain() {
+	for i := range p.standing.faces {
+		if f := &p.standing.faces[i]; f.open && p.joining.joined {
+			p.after(0, func() { p.announce(f.ip) })
+		}
+	}
+}
+
 // announce shows our neighbours that we serve, and where.
 func (p *Peer) announce(v wire.IP) {
 	for c := range p.table.Outward(p.self.Position) {
@@ -120,8 +129,15 @@ func (p *Peer) announce(v wire.IP) {
 			break
 		}
 		if at, ok := p.table.At(c.ID, v); ok {
-			p.ping(at, ignore) // The reply to a longer question leaves no allowance for pinging us back.
-			p.askAround(at)
+			p.callAt(at)
 		}
 	}
+}
+
+// callAt lets a neighbour get to know us, and asks it for others.
+func (p *Peer) callAt(c wire.Contact) {
+	if p.standing.face(c.Addr).open {
+		p.ping(c, ignore) // The reply to a longer question leaves no allowance for pinging us back.
+	}
+	p.askAround(c)
 }

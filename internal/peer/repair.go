@@ -17,8 +17,8 @@ const (
 	// maxSessions bounds the neighbours being reconciled with, and maxQueued
 	// those waiting their turn.
 	maxSessions, maxQueued = 4, 32
-	// wideSessions takes its place in a round with every neighbour. They have all
-	// restarted, so there is little to pull, and lookups wait for the round to end.
+	// wideSessions takes its place once a round of catching up is under way. By
+	// then there is little left to pull twice, and lookups wait for the round to end.
 	wideSessions = 16
 	// rest is how long a neighbour is passed over after it differed and had
 	// nothing for us, twice in a row. Once, it may only have been behind.
@@ -30,11 +30,6 @@ const (
 	// allowancePeriod. Churn needs about one.
 	allowance, allowancePeriod = 6, 3 * time.Hour
 	minAllowance               = 16 << 10
-
-	// witnesses is how many neighbours a peer catches up with, if they have.
-	witnesses = 10
-	// maxRounds bounds the rounds of catching up that end for want of time.
-	maxRounds = 4
 )
 
 // repairing is the state of keeping our records in line with our neighbours'.
@@ -63,13 +58,6 @@ type partner struct {
 	pulled  limit.Debt
 	resting time.Time
 	barren  bool // the last session was
-}
-
-// A round is one try at catching up.
-type round struct {
-	number                 int
-	size, ended            int
-	whole, vouched, cutOff int
 }
 
 func (p *Peer) ball() keeper.Ball {
@@ -131,7 +119,7 @@ func (p *Peer) reconcileSoon(c wire.Contact) bool {
 
 func (p *Peer) startSessions() {
 	r, most := &p.repairing, maxSessions
-	if r.round != nil && r.round.size > witnesses {
+	if r.round != nil && r.round.ended >= maxSessions {
 		most = wideSessions
 	}
 	for r.sessions < most && len(r.queue) > 0 {
@@ -220,97 +208,5 @@ func (p *Peer) servePull(q inquiry, m *wire.Pull) {
 	p.repairing.partners.Put(q.Sender, account)
 	if c, known := p.table.Has(q.From()); behind && known && p.repairing.caughtUp {
 		p.reconcileSoon(c)
-	}
-}
-
-// fallBehind stops the peer from speaking for any key until it has caught up.
-func (p *Peer) fallBehind() {
-	r := &p.repairing
-	r.caughtUp, r.alone, r.round = false, false, nil
-}
-
-// catchUp reconciles with enough neighbours to hold all that they do.
-func (p *Peer) catchUp() {
-	if r := &p.repairing; !r.caughtUp && r.round == nil && p.joining.joined && p.standing.reachable {
-		// Neighbours are still being met.
-		next := &round{number: 1}
-		r.round = next
-		p.after(3*p.link.Patience(), func() { p.startRound(next, witnesses) })
-	}
-}
-
-func (p *Peer) startRound(this *round, size int) {
-	r := &p.repairing
-	if r.round != this {
-		return
-	}
-	p.resize()
-	partners := p.spread(p.partners(), size)
-	this.size = len(partners)
-	if this.size == 0 {
-		// Either neighbours are yet to be met, or none is left to wait for.
-		r.round = nil
-		deserted := len(p.outage.Lost())+p.shunned() > 0 && p.table.Neighbourhood() == 0 && p.outage.Quiet(p.now) > healing
-		// It may be a record's last signer. Anyone else could only mislead.
-		r.alone = deserted && r.veteran
-		r.caughtUp = r.alone
-	}
-	for _, c := range partners {
-		r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {
-			this.count(o)
-			if this.ended == this.size && r.round == this {
-				p.endRound(this, size)
-			}
-		}})
-	}
-	p.startSessions()
-}
-
-// spread returns up to n of partners: the nearest to each of n points that are evenly
-// spaced through our keys. A draw at random would mostly miss the few who are left
-// in a deserted region, and they alone have its records.
-func (p *Peer) spread(partners []wire.Contact, n int) []wire.Contact {
-	step := uint64(p.ball().Radius) / uint64(n)
-	offset := p.rand.Uint64N(step + 1)
-	for i := range min(n, len(partners)) {
-		point := p.self.Position ^ keyspace.Point(offset+uint64(i)*step)
-		slices.SortFunc(partners[i:], func(a, b wire.Contact) int { return point.Compare(a.Position, b.Position) })
-	}
-	return partners[:min(n, len(partners))]
-}
-
-func (r *round) count(o repair.Outcome) {
-	r.ended++
-	switch {
-	case o.Broken && o.News > 0:
-		r.cutOff++
-	case o.Broken:
-	case o.CaughtUp:
-		r.vouched++
-		fallthrough
-	default:
-		r.whole++
-	}
-}
-
-func (p *Peer) endRound(this *round, size int) {
-	r, everyone := &p.repairing, size > witnesses || this.size < witnesses
-	next := &round{number: this.number + 1}
-	if 2*this.whole < this.size {
-		p.link.SuspectLoss(p.now)
-	}
-	r.round = next
-	switch {
-	case this.cutOff > 0 && this.number < maxRounds:
-		p.startRound(next, size)
-	case 2*this.vouched > this.size || everyone && 2*this.whole >= this.size:
-		r.caughtUp, r.veteran, r.round = true, true, nil
-		p.inform("caught up with the neighbours")
-		p.checkSize()
-	case !everyone:
-		// Too few can vouch for what they hold, so what there is may be anywhere.
-		p.startRound(next, 2*homeSize)
-	default:
-		r.round = nil // The next tick tries again.
 	}
 }

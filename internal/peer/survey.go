@@ -188,7 +188,11 @@ func (p *Peer) resize() {
 		return
 	}
 	s.size = max(s.size, p.leastSize())
+	before := p.table.Neighbourhood()
 	p.table.Resize(s.size)
+	if p.table.Neighbourhood() < before {
+		p.announceAgain()
+	}
 	// Where everyone is a neighbour, counting them beats any estimate, unless that shows that
 	// we have yet to meet them. Those whom we lost we have met.
 	known, lost := float64(p.table.Neighbours()+1), float64(len(p.outage.Lost()))
@@ -230,16 +234,23 @@ func (p *Peer) leastSize() float64 {
 	return float64(bits.OnesCount64(parts))
 }
 
+// neighboursMet returns our neighbours as a share of those that the estimate expects.
+func (p *Peer) neighboursMet() float64 {
+	return float64(p.table.Neighbours()+1) / math.Ldexp(p.survey.size, -p.table.Neighbourhood())
+}
+
+// hurrying reports whether a new table's first searches are still being made.
+func (p *Peer) hurrying() bool { return p.survey.hurry > 0 && p.survey.timer.Running() }
+
 // checkSize measures the network again if our neighbours are too many or too
 // few for the estimate. They alone are no measure, since an attacker can be them.
 func (p *Peer) checkSize() {
 	s := &p.survey
 	p.resize()
-	expected := math.Ldexp(s.size, -p.table.Neighbourhood())
-	switch ratio := float64(p.table.Neighbours()+1) / expected; {
+	switch ratio := p.neighboursMet(); {
 	case ratio < surprise && 1/ratio < surprise:
 		s.backoff = 0
-	case s.hurry > 0 && s.timer.Running():
+	case p.hurrying():
 		// Those searches are samples too, and we may have yet to meet our neighbours.
 	case p.now.After(s.again) && !p.offline() && p.mayExplore():
 		s.backoff = min(max(4*s.backoff, 2*time.Second), time.Hour)
