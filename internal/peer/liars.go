@@ -54,18 +54,29 @@ func (p *Peer) weighLiars() {
 	if len(l.tags) == 0 {
 		return
 	}
-	lying, others := 0, 0
-	for c := range p.table.All() {
-		if l.knows(c.Key) {
-			lying++
-		}
-	}
+	others := 0
 	for c := range p.table.Outward(p.self.Position) {
 		if !l.knows(c.Key) {
 			others++
 		}
 	}
-	l.rife = lying >= others
+	l.rife = p.lying() >= others
+}
+
+// lying counts the liars that our walks start from. Seeds are among those, and a
+// newcomer may have more of them than its table has room for.
+func (p *Peer) lying() (n int) {
+	for c := range p.table.All() {
+		if p.liars.knows(c.Key) {
+			n++
+		}
+	}
+	for _, c := range p.joining.seeds {
+		if _, counted := p.table.Has(c.ID); !counted && p.liars.knows(c.Key) {
+			n++
+		}
+	}
+	return n
 }
 
 // blameNamers takes a peer that does not stand where it was said to. Honest peers
@@ -94,14 +105,9 @@ func (p *Peer) unmasking() bool {
 }
 
 // shunned returns how many peers are liars, in a network so small that we know them all.
-func (p *Peer) shunned() (n int) {
-	if p.table.Neighbourhood() > 0 {
+func (p *Peer) shunned() int {
+	if p.table.Neighbourhood() > 0 || !p.liars.rife {
 		return 0
 	}
-	for c := range p.table.All() {
-		if p.liars.has(c.Key) {
-			n++
-		}
-	}
-	return n
+	return p.lying()
 }
