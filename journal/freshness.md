@@ -61,3 +61,24 @@ and without all three. Twenty seeds cannot rule out a small gain, but that is al
   `TestAPeerThatComesBackCatchesUpBeforeItSpeaks` fails without it.
 
 **With everything on, seeds 2 and 19 broke the promise.** They have since come to pass, and I never traced them. [Soaking](soak.md) lists what is known to fail.
+
+## Catching up with whom
+A peer used to ask ten neighbours, spread through its keys, and all the others only if most of the ten had restarted too.
+[The audit](audit.md) kept finding peers that served without a record which one neighbour in their reach had. I mended the choice of
+the ten twice. The third try, in which each one that failed gave way to the next nearest, was written before I saw that no sample can do:
+after an accident any one neighbour may be the last to have a record. In a story test with one holder, ten witnesses missed it 6 times in 8.
+
+Asking everyone is less code, and nearly free, since a neighbour that agrees costs one exchange. One run each:
+
+| | p99 ms, ten; all | Repair B/s, ten; all |
+|---|---|---|
+| `promise-1k` | 595; 584 | 115; 116 |
+| `bad-night` | 3,167; 3,225 | 631; 673 |
+| `mass-failure` | 2,553; 2,633 | 312; 320 |
+
+The audit's other cause was a newcomer that took 40 peers for 195, and so caught up on too few keys. While it has met far fewer neighbours
+than it expects, it now waits for its first searches, which are samples of the size too. And a round is made again if the peer has meanwhile
+come to be among the closest 20 to keys that it did not compare.
+
+That work showed one more fault. A peer that strangers reached before it had joined never announced itself, so some neighbours did not
+know it a minute later. Of 40 networks of 30 to 69 peers, 19 had such a gap, and now one has.

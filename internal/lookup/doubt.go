@@ -112,7 +112,7 @@ func (w *Walk) follow(c *Candidate, hope, goal float64) bool {
 			continue
 		case l.Outcome != Unasked && !(inside && (l.Home || w.awaited(l.Candidate, w.plan.Patience))):
 			continue
-		case !root && !inside && (w.Crowded() || hope <= w.enoughOutside() || l.distance > c.distance/stride && !w.inRing(l.Candidate)):
+		case !root && !inside && (w.Crowded() || hope <= w.enoughFar() || l.distance > c.distance/stride && !w.inRing(l.Candidate)):
 			continue
 		}
 		copy(c.leads[c.followed+1:], c.leads[c.followed:i])
@@ -129,9 +129,9 @@ func (w *Walk) follow(c *Candidate, hope, goal float64) bool {
 	return root && w.takeRoots() && w.follow(c, hope, goal)
 }
 
-// enoughOutside asks less of a walk that only explores: it waits for all its paths,
+// enoughFar asks less of a walk that only explores: it waits for all its paths,
 // so those of liars win no race.
-func (w *Walk) enoughOutside() float64 {
+func (w *Walk) enoughFar() float64 {
 	if w.plan.Quorum == 0 {
 		return enoughToExplore
 	}
