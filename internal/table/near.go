@@ -25,7 +25,12 @@ func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, onl
 		return nil
 	}
 	near, inside := make([]*slot, 0, 64), 0
+	// A crowd around us is no way to a distant point, and in a young table it would be the only one.
+	swamped := t.packs && len(t.neighbours) > 2<<neighbourhood && t.cell(point) != nil
 	for s := range t.outward(point) {
+		if swamped && t.cell(s.point) == nil {
+			continue
+		}
 		if only != nil {
 			c, ok := t.in(s, *only, serves)
 			if !ok {
