@@ -144,10 +144,20 @@ func (j *judge) slipped(l listing, o *offer, v *history.Call) bool {
 	}
 	for _, cursor := range cursors {
 		if cursor <= j.when(version(v).Expires) && slices.ContainsFunc(o.writes, func(w *history.Call) bool {
-			return o.mayFollow(w, v) && w.Start < l.End && w.Start+w.TTL-j.skew <= cursor
+			return o.mayFollow(w, v) && w.Start < l.End && j.soonestExpiry(w) <= cursor
 		}) {
 			return true
 		}
 	}
 	return false
+}
+
+// soonestExpiry is the earliest that a write's version can expire. The clocks' skew leaves that in doubt only if no
+// acknowledgement shows the version.
+func (j *judge) soonestExpiry(w *history.Call) time.Duration {
+	soonest := w.Start + w.TTL - j.skew
+	if acknowledged(w) {
+		return max(soonest, j.when(version(w).Expires))
+	}
+	return soonest
 }

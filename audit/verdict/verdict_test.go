@@ -82,6 +82,11 @@ func TestRules(t *testing.T) {
 		{"on two pages", "", func(y *story) { y.held(0, y.save(105, time.Hour).Records[0], y.first).Pages = 2 }},
 		{"shortened between pages", "", func(y *story) { y.save(112, 30*s); y.paged(time.Minute) }},
 		{"shortened, but still ahead of the cursor", Forgot, func(y *story) { y.save(112, 30*s); y.paged(10 * s) }},
+		{"saved just ahead of the cursor, with skew", Forgot, func(y *story) { y.skew(); y.save(112, 30*s); y.paged(29 * s) }},
+		{"saved at the cursor, with skew", "", func(y *story) { y.skew(); y.save(112, 30*s); y.paged(30 * s) }},
+		{"lengthened by less than the skew", Forgot, func(y *story) { y.skew(); y.save(112, time.Hour-10*s); y.paged(time.Hour - 13*s) }},
+		{"unsaved, within the skew of the cursor", "", func(y *story) { y.skew(); y.save(112, 30*s).Status = 503; y.paged(26 * s) }},
+		{"unsaved, beyond the skew of the cursor", Forgot, func(y *story) { y.skew(); y.save(112, 30*s).Status = 503; y.paged(25 * s) }},
 		{"shortened, when the cursor had passed it", Forgot, func(y *story) { y.save(112, 30*s); y.paged(2 * time.Hour) }},
 		{"shortened, with one page", Forgot, func(y *story) { y.save(112, 30*s); y.held(0) }},
 		{"lengthened between pages", Forgot, func(y *story) { y.save(112, time.Hour); y.paged(time.Minute) }},
@@ -282,6 +287,9 @@ func (y *story) paged(life time.Duration) {
 	y.held(0, y.sign(112, life, "/ip4/192.0.2.1/tcp/1")).Pages = 2
 	y.key = key
 }
+
+// skew sets two clocks 4 s apart.
+func (y *story) skew() { y.Events[2*reader].Clock, y.Events[2*hidden].Clock = 2*s, -2*s }
 
 func (y *story) later(at, n int, records ...h.Record) {
 	y.call(at, n, h.Held, records...).Draw = "later"
