@@ -66,7 +66,8 @@ in reach make it due. And a shorter life excuses a missing record only if it cro
 **A third reader** checked that tightening (d9fddbe). Five breaches that its tests add slip past the check before it, and both checks give the same
 counts on four histories. It is as strict or stricter, but for one sliver: the cursor's excuse now allows for the clocks' skew, so an update that
 expires within 4 s of the old version can excuse a missing record, even when its receipt shows that it stayed ahead of the cursor. It should go by
-an acknowledged update's true expiry. That is not mended, and the excuse let off no demand in the runs of c1b737a.
+an acknowledged update's true expiry. It now does, and two stories that slipped past it before are breaches. The excuse let off no demand in the runs
+of c1b737a, and the two later histories that were judged both ways have the same reports.
 
 ## Three runs of a4713cd
 
@@ -100,3 +101,26 @@ Success is above 99% in every class that is promised, and only `behind` broke.
 | 117, new 1 s after 30 left | call 26385, at 296.9 s | 6, such as call 22476's | 20 | Its estimate of 39 was not too large. The keys all lie 0.66 to 0.67 of the keyspace away, so its radius ended short, or no witness covered that stretch |
 
 All but one were in the nodes' lists a minute later, and none led to a `stale` or `lost`. None of the three is cured.
+
+## Four runs after catching up with every neighbour
+
+**Real**, at "peer: count the liars among a newcomer's seeds", each seed once and two at a time, about 41,500 calls each. The wire shed nothing,
+and was over 250 ms late only at 120 and 121 s of seed 5, far from any breach. Success is above 99% in every class that is promised.
+**Seed 7 passed, and seeds 4, 5 and 6 failed**, on `behind` alone and one node each. Seed 5's nodes 10 and 56 did not fail again.
+The causes are read from the histories, the logs and the code, and not tested.
+
+| Seed, node | Its list | Lacked | Cause |
+|---|---|---|---|
+| 6, 124, new in a calm | call 35231, at 380.0 s | 40, at 0.50 to 0.53 of the keyspace from it | Its records end at 0.265, so it took 57 peers for 105 or more, and had cells. `Reach` counts 2 for each that is filled or unsearched, and so made 20 or more of the far half's 17 |
+| 5, 117, new 1 s after 30 left | call 26371, at 296.9 s | 5, at 0.658 to 0.671 | Its records end at 0.656, which is just what `Reach` gives if it counts node 111. That had left 3.7 s before, from beyond its partners. Without it, `Reach` gives 0.672 |
+| 4, 18, catching up as 30 left | call 25860, at 291.7 s | 1, at 0.502 | They had left 3.7 s before, and made it 18th closest where it had been 43rd. It probably still counted them |
+
+The last two miss the check's 3 s by under a second. All 46 records were in the nodes' next lists, within a minute.
+
+**Slow lookups on crowded keys.** A page has at most 20 owners, and a larger limit reads pages one after another, each with its own walk.
+After a fall in its contacts a reader asks the silent ones in the home once more and waits 1 s, and it does so for every page. The slow calls
+take 5.6 to 5.8 s, in steps of 1.15 s, and up to 7.9 s in seed 6. None is over 5 s from about a minute after the exodus, but calls of 3 to 5 s go on to the end.
+
+**Publishes that fail with 503** after the exodus: 2 in seed 4, and 12 in the six runs before. The 11 that were looked at are for keys in the deserted region, whose
+8th closest peer is about 0.3 to 0.6 of the keyspace away, in a close group. Other owners saved under such keys in 0.2 s. Probably the walk calls that home cramped.
+The publisher then supposes 1.25 peers for each share out to the 8th signer, which is about 20 or more, and no receipts can be enough.
