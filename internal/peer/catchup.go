@@ -16,6 +16,8 @@ const (
 	fringe = 3
 	// enoughVouchers make up for most of the others being silent.
 	enoughVouchers = keyspace.K / 2
+	// maxRoll has room for the neighbours and the nearest bucket, unless they are in a crowd.
+	maxRoll = 160
 	// maxRounds bounds the rounds of catching up that are made over again at once.
 	maxRounds = 4
 )
@@ -54,8 +56,8 @@ func (p *Peer) startRound(this *round) {
 		return
 	}
 	p.resize()
-	if p.hurrying() && p.neighboursMet() < 1/surprise {
-		// If it is the estimate that is wrong, we would catch up on too few keys.
+	if p.hurrying() && (p.neighboursMet() < 1/surprise || p.table.Neighbourhood() == 1) {
+		// If the network is smaller than we think, we would catch up on too few keys.
 		p.after(searchGap, func() { p.startRound(this) })
 		return
 	}
@@ -72,7 +74,7 @@ func (p *Peer) startRound(this *round) {
 		r.queue = append(r.queue, queuedSession{c, func(o repair.Outcome) {
 			this.count(o)
 			if this.ended == this.size && r.round == this {
-				p.endRound(this)
+				p.callRoll(this)
 			}
 		}})
 	}
@@ -107,6 +109,30 @@ func (r *round) count(o repair.Outcome) {
 		fallthrough
 	default:
 		r.whole++
+	}
+}
+
+// callRoll ends a round once we are sure that no further keys have become ours. Those
+// who stood closer to them may have left while it lasted.
+func (p *Peer) callRoll(this *round) {
+	var present []keyspace.Point
+	roll, ended := slices.DeleteFunc(p.nearest(p.self.Position, maxRoll), func(c wire.Contact) bool {
+		return p.self.Position.Depth(c.Position) < p.table.Neighbourhood()-1
+	}), 0
+	if this.radius == keyspace.Everywhere || len(roll) == 0 {
+		p.endRound(this)
+		return
+	}
+	for _, c := range roll {
+		p.ping(c, func(reply *wire.Packet) {
+			if reply != nil {
+				present = append(present, c.Position)
+			}
+			ended++
+			if p.repairing.round == this && (ended == len(roll) || p.table.ReachAmong(keyspace.K, present) <= this.radius) {
+				p.endRound(this)
+			}
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package table
 
 import (
 	"iter"
+	"slices"
 	"sort"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -85,22 +86,35 @@ func (t *Table) Random(v wire.IP) (wire.Contact, bool) {
 
 // Reach returns how far a key can be from the peer for it to be among the n
 // closest that it knows of.
-func (t *Table) Reach(n int) (reach keyspace.Distance) {
+func (t *Table) Reach(n int) keyspace.Distance {
+	return t.reach(n, func(s *slot) bool { return s.contact == nil && !s.searched || s.contact != nil && s.strikes == 0 })
+}
+
+// ReachAmong is Reach if the only contacts left are those at the given positions.
+func (t *Table) ReachAmong(n int, present []keyspace.Point) keyspace.Distance {
+	return t.reach(n, func(s *slot) bool {
+		return s.contact == nil && !s.searched || s.contact != nil && slices.Contains(present, s.contact.Position)
+	})
+}
+
+func (t *Table) reach(n int, occupied func(*slot) bool) (reach keyspace.Distance) {
 	// A whole bucket is closer to a key than we are, or none of it: that depends
 	// on whether the key differs from our position at the bucket's depth.
 	var sizes [65]int
 	for i := range t.neighbours {
-		if s := &t.neighbours[i]; s.strikes == 0 {
+		if s := &t.neighbours[i]; occupied(s) {
 			sizes[t.self.Depth(s.point)]++
 		}
 	}
 	from := max(len(t.buckets)-1, 0)
 	if len(t.buckets) > 0 {
-		for _, s := range t.buckets[from] {
-			if !s.searched && s.contact == nil || s.contact != nil && s.strikes == 0 {
-				sizes[from] += 2 // A cell of this bucket is two peers' share.
+		for i := range t.buckets[from] {
+			if occupied(&t.buckets[from][i]) {
+				sizes[from]++
 			}
 		}
+		// That is how many share these cells when they are about K. Were they more, it would not matter.
+		sizes[from] = sizes[from] * 4 / 3
 	}
 	for depth := from; depth < 64; depth++ {
 		if sizes[depth] < n {
