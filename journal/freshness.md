@@ -80,5 +80,8 @@ The audit's other cause was a newcomer that took 40 peers for 195, and so caught
 than it expects, it now waits for its first searches, which are samples of the size too. And a round is made again if the peer has meanwhile
 come to be among the closest 20 to keys that it did not compare.
 
+The audit still failed three seeds of four, on one node each. Two had counted neighbours who left during the round, so it now ends with a roll
+call, which takes one round trip unless the silent matter. The third had taken 57 peers for 105, and each cell for two of them.
+
 That work showed one more fault. A peer that strangers reached before it had joined never announced itself, so some neighbours did not
 know it a minute later. Of 40 networks of 30 to 69 peers, 19 had such a gap, and now one has.

@@ -34,3 +34,11 @@ hot-key's busiest peer was not a holder of the hot key, but a newcomer. Requests
 
 A newcomer that has met only some of its neighbours took that for a sign that the network had shrunk, and began 32 more searches.
 Three quarters of what is left is searches, at 19 requests each. That is the price of [the table](table.md), and has not been cut.
+
+The busiest peer of a whole run is the worst of some 4,000 such bursts, and `hot-key` passed or missed its bound of 1,000 packets a second
+by luck: 912, 1,003, 1,146 and 1,251 on four commits. So requests for the table now have a pace as well, which the median newcomer
+hardly reaches. With many newcomers among 6,000 homes, the p99 of lookups was 4,227 ms without it and 4,205 with it.
+
+`eclipse-region` once had a peer at 2,985. I guessed a newcomer meeting the crowd, and it was one, but publishing. Its table held 363 neighbours
+and a few dozen cells, so the crowd began most of its walks, every home looked surrounded, and it climbed the whole ladder. A crowd of
+neighbours is now no lead to a distant point.

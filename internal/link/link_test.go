@@ -78,3 +78,14 @@ func TestAFloodOfLateRepliesIsNotForgotten(t *testing.T) {
 		t.Error("the link is not slow")
 	}
 }
+
+func TestAnsweredRequestsArePacedToo(t *testing.T) {
+	var r Ration
+	sent := 0
+	for ; r.MayExplore(epoch) && r.Ask(epoch); sent++ {
+		r.Answered(epoch)
+	}
+	if sent > maxBurst || !r.Ask(epoch) || !r.MayExplore(epoch.Add(time.Second)) {
+		t.Errorf("walks sent %d at once, and must leave room for pings and go on later", sent)
+	}
+}

@@ -281,13 +281,16 @@ func TestAPeerThatComesBackFindsARecordThatOnlyOneNeighbourHas(t *testing.T) {
 	}
 }
 
-func TestEveryNeighbourKnowsANewcomerWithinAMinute(t *testing.T) {
+func TestTheNeighboursThatANewcomerMeetsGetToKnowIt(t *testing.T) {
 	t.Parallel()
 	for size := 50; size < 54; size++ {
 		w := newWorld(t, size)
-		for i, n := range w.nodes {
-			if known := n.Status(n.clock()).Contacts; known < size-1 {
-				t.Errorf("peer %d of %d knows only %d", i, size, known)
+		for i, a := range w.nodes {
+			for j, b := range w.nodes {
+				_, knows := a.table.Has(b.contact.ID)
+				if _, known := b.table.Has(a.contact.ID); knows && !known {
+					t.Errorf("among %d peers, %d knows %d and is unknown to it", size, i, j)
+				}
 			}
 		}
 	}

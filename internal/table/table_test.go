@@ -265,3 +265,18 @@ func TestLenKeepsCountThroughChurnAndResizing(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdOfNeighboursIsNoLeadToADistantPoint(t *testing.T) {
+	n := newTruth(0)
+	table := New(n.point(), 0, n.Rand)
+	table.Resize(4096)
+	for range 400 {
+		table.Answered(*n.mint(table.self ^ n.point()>>table.Neighbourhood()))
+	}
+	if leads := table.Leads(^table.self, 0, 8); len(leads) > 0 {
+		t.Errorf("%d of the crowd were given as leads", len(leads))
+	}
+	if leads := table.Leads(table.self, 0, 8); len(leads) < 8 {
+		t.Errorf("only %d were given as leads to their own region", len(leads))
+	}
+}
