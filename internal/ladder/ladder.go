@@ -35,9 +35,9 @@ func LevelOf(home record.Home) (level int) {
 
 // A Writer goes through the homes that a record is to be written to.
 type Writer struct {
-	level        int
-	next         record.Home
-	out          int
+	level int
+	next  record.Home
+	out   int
 	// A home that is neither could not be written to, for some other reason.
 	clean, crowded [Levels + 1]int
 }
