@@ -67,7 +67,9 @@ func (l *Lateness) Replied(now time.Time, id uint64) {
 
 // Expire forgets the requests that are too old.
 func (l *Lateness) Expire(now time.Time) {
-	l.overdue = slices.DeleteFunc(l.overdue, func(r *Request) bool { return now.Sub(r.Asked) > ReplyWait+lateFor })
+	for len(l.overdue) > 0 && now.Sub(l.overdue[0].Asked) > ReplyWait+lateFor {
+		l.overdue = slices.Delete(l.overdue, 0, 1)
+	}
 	if len(l.overdue) == 0 {
 		l.overdue = nil
 	}
