@@ -194,5 +194,9 @@ func (w *Walk) Holders() (n int) {
 	return n
 }
 
-// Scarce reports whether fewer than a quorum have.
+// Deserted reports whether fewer than a quorum have answered from the home itself. Peers
+// further out then speak for the key, but need not have its last version.
+func (w *Walk) Deserted() bool { return !w.FromCaches() && w.countHome().answered < w.plan.Quorum }
+
+// Scarce reports whether the holders are fewer than a quorum.
 func (w *Walk) Scarce() bool { return !w.FromCaches() && w.Holders() < w.plan.Quorum }

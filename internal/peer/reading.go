@@ -179,7 +179,7 @@ func (p *Peer) judge(r *reading) {
 		r.tally.OrderByTag()
 	}
 	// After an outage, a home that looks as usual may be made of peers who are new to it.
-	if !lifted && (base.Thorough() || p.outage.Recent(p.now)) && base.Scarce() {
+	if !lifted && (base.Thorough() || p.outage.Recent(p.now)) && (base.Scarce() || base.Deserted()) {
 		p.fetch(r, r.visits[0])
 	}
 	if !lifted && len(found)+r.fetching > 0 && !base.FromCaches() && (base.Holders() < r.rigour.quorum || p.company.bereft(p.now)) {
