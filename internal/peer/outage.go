@@ -14,6 +14,8 @@ import (
 const (
 	// healing is how long the two sides of a partition may take to merge.
 	healing = 12 * time.Second
+	// settling is how long a new table may take to learn the network's size.
+	settling = 2 * time.Minute
 	// Past a burst of newcomerBurst, newcomers are asked the way newcomerGap apart.
 	newcomerBurst, newcomerGap = 4, 2 * time.Minute
 )
@@ -27,6 +29,10 @@ type reunion struct {
 	guides []wire.Contact
 	seen   float64
 	back   int
+	// rejoinedFor is the size that last had the peer join afresh. Where packets are lost, a
+	// new table would be as surprised by it as the old one, and so on for ever.
+	rejoinedFor float64
+	rejoinedAt  time.Time
 	// newcomers bounds how many are asked for a guide.
 	newcomers limit.Debt
 }
@@ -92,9 +98,14 @@ func (p *Peer) askNewcomer(c wire.Contact) bool {
 
 func (p *Peer) noteGuide(c wire.Contact) {
 	r := &p.reunion
+	// Only neighbours get into the table by answering, and all who are in it may be Sybils.
+	p.addSeed(c)
 	r.guides = append(r.guides, c)
 	if len(r.guides) == 1 {
-		r.seen = p.survey.size
+		r.seen = max(p.survey.size, p.sizeByNeighbours())
+		if p.now.Sub(r.rejoinedAt) < settling {
+			r.seen = max(r.seen, r.rejoinedFor)
+		}
 		p.after(healing, p.mendOutage)
 	}
 }
@@ -105,7 +116,8 @@ func (p *Peer) mendOutage() {
 	guides, back := p.reunion.guides, p.reunion.back
 	p.reunion.guides, p.reunion.back = nil, 0
 	// They have the cells that fell empty, and a table cannot mend that through itself.
-	if p.joining.joined && math.Ldexp(float64(p.table.Neighbours()), p.table.Neighbourhood()) > 2*p.reunion.seen {
+	if size := p.sizeByNeighbours(); p.joining.joined && size > 2*p.reunion.seen {
+		p.reunion.rejoinedAt, p.reunion.rejoinedFor = p.now, size
 		p.startOver(p.sample(guides, greeted)...)
 		// Homes were wide on that side, so what we took there may belong far away.
 		p.tending.cutOff = p.outage.Since()
@@ -120,6 +132,10 @@ func (p *Peer) mendOutage() {
 			p.enqueue(o)
 		}
 	})
+}
+
+func (p *Peer) sizeByNeighbours() float64 {
+	return math.Ldexp(float64(p.table.Neighbours()), p.table.Neighbourhood())
 }
 
 // tryLost pings n lost contacts: a third of them the latest, who may be hidden

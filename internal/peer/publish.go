@@ -307,9 +307,10 @@ func (p *Peer) knowsPackAt(point keyspace.Point) bool {
 func (p *Peer) hasLadder() bool { return p.survey.size > 4*homeSize }
 
 // mayHaveHealed reports whether a partition may have ended so lately that the
-// walk saw only one side of it, and so not the closest peers.
+// walk saw only one side of it, and so not the closest peers. A version that is saved
+// already is being offered again for just that reason, and has had its wait.
 func (p *Peer) mayHaveHealed(pub *publishing, at location) bool {
-	return at.began.Sub(p.reunion.foundAt) < healing && at.began.Sub(pub.began) < healing
+	return !pub.own.saved && at.began.Sub(p.reunion.foundAt) < healing && at.began.Sub(pub.began) < healing
 }
 
 // climb writes pub's record up the ladder, and calls done unless the call ends first.
