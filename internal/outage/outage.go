@@ -43,18 +43,27 @@ type departure struct {
 // Drop takes a neighbour that has left the table, where so many others remain. If churn
 // does not explain that, it returns all who lately left, for the caller to Lose.
 func (m *Memory) Drop(now time.Time, c wire.Contact, remaining int) (lost []wire.Contact) {
-	m.dropped = slices.DeleteFunc(m.dropped, func(d departure) bool { return now.Sub(d.at) > lately })
+	m.expire(now)
 	m.dropped = append(m.dropped, departure{c, now})
 	n := len(m.dropped)
 	tooMany, ongoing := unexplained*n > n+remaining || n == MaxLost, m.Quiet(now) < time.Minute
 	if !tooMany && !ongoing {
 		return nil
 	}
-	for _, d := range m.dropped {
-		lost = append(lost, d.Contact)
-	}
-	m.dropped = nil
+	lost, m.dropped = m.Dropped(), nil
 	return lost
+}
+
+// Dropped returns the neighbours who lately left, and were taken for churn.
+func (m *Memory) Dropped() (dropped []wire.Contact) {
+	for _, d := range m.dropped {
+		dropped = append(dropped, d.Contact)
+	}
+	return dropped
+}
+
+func (m *Memory) expire(now time.Time) {
+	m.dropped = slices.DeleteFunc(m.dropped, func(d departure) bool { return now.Sub(d.at) > lately })
 }
 
 // Lose remembers c, in place of one drawn at random if there is no room.
@@ -94,6 +103,7 @@ func (m *Memory) Recent(now time.Time) bool { return m.Quiet(now) < keenFor }
 
 // Tick returns how many of the lost to try this time. In the end it gives up on them.
 func (m *Memory) Tick(now time.Time) (tries int) {
+	m.expire(now)
 	switch {
 	case m.Recent(now):
 		return 2 + len(m.lost)/8

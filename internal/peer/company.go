@@ -19,8 +19,28 @@ const (
 // company is the fewest and the most contacts that have lately been answering.
 type company struct {
 	fewest, most int
-	// thinned is when many were lost, unless they have been made up for.
+	// thinned is when many were lost, unless they have been made up for, and before is
+	// how many there were until then.
 	thinned time.Time
+	before  int
+}
+
+// count takes the number that answer now, and reports whether it has fallen by a third or grown by half.
+func (c *company) count(now time.Time, n int) (changed bool) {
+	c.fewest, c.most = min(c.fewest, n), max(c.most, n)
+	if 2*c.most <= 3*c.fewest {
+		return false
+	}
+	switch {
+	case n < c.most && c.bereft(now):
+		c.thinned = now
+	case n < c.most:
+		c.thinned, c.before = now, c.most
+	case 3*n >= 2*c.before:
+		c.thinned = time.Time{}
+	}
+	c.fewest, c.most = n, n
+	return true
 }
 
 // bereft reports whether Sybils may be so many of those who are left that they make a quorum.
@@ -35,20 +55,17 @@ func (p *Peer) checkCompany() {
 		for _, c := range p.sample(slices.DeleteFunc(given, p.isUseless), 1) {
 			p.askAround(c)
 		}
+		// What passed for churn may have been a partition that took the last honest peer.
+		for _, c := range p.sample(p.outage.Dropped(), 2) {
+			p.ping(c, ignore)
+		}
 		answering := p.nearest(p.self.Position, p.table.Len())
 		p.callOn(p.sample(answering, 1))
 		n = min(len(answering), crowd)
 	}
 	// Those who signed for us may all be gone, or may have been all that we could see.
-	c := &p.company
-	c.fewest, c.most = min(c.fewest, n), max(c.most, n)
-	if 2*c.most > 3*c.fewest && !p.offline() {
+	if !p.offline() && p.company.count(p.now, n) {
 		p.oweAll()
-		next := company{fewest: n, most: n}
-		if n < c.most {
-			next.thinned = p.now
-		}
-		*c = next
 	}
 }
 
@@ -67,7 +84,12 @@ func (p *Peer) oweAll() {
 		for _, c := range p.nearest(o.point, keyspace.K) {
 			p.arrears.Owe(o.Key, c.Position)
 		}
+		// We may be the only one left to serve, with an old copy from when the home was elsewhere.
+		if p.Holds(o.Key) {
+			p.arrears.Owe(o.Key, p.self.Position)
+		}
 	})
+	p.payArrears(wire.Contact{ID: p.self})
 }
 
 // callOn asks contacts for others, and two more near each that is silent. That

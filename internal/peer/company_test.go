@@ -176,3 +176,74 @@ func TestAFewLiarsAreStillAsked(t *testing.T) {
 		t.Error("it asks liars who are most of those left")
 	}
 }
+
+func TestARestartedPeerServesThoughSybilsPromiseItStrangers(t *testing.T) {
+	t.Parallel()
+	// In a private network a knock would pass for a stranger.
+	w := newWorld(t, 0)
+	w.rules.Private = false
+	for i := range byte(12) {
+		n := w.add()
+		n.contact.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{81, i, 0, 1}), 7500)
+		n.start()
+		w.run(5 * time.Second)
+	}
+	w.run(time.Minute)
+	last, sybils := w.nodes[0], w.nodes[8:12]
+	kill(w.nodes[:8])
+	w.run(time.Minute)
+	madeUp := w.add().contact
+	w.rewrite(sybils, func(_ *node, reply *wire.Packet) {
+		if found, ok := reply.Body.(*wire.Found); ok && len(found.Leads) == 1 {
+			madeUp.Addr = netip.AddrPortFrom(madeUp.Addr.Addr().Next(), 7500)
+			found.Leads[0].Contact = madeUp
+		}
+	})
+	last.startWith(sybils[0].contact, sybils[1].contact, sybils[2].contact, sybils[3].contact)
+	w.run(30 * time.Second)
+	if role := last.Role(); role != Serving {
+		t.Errorf("its role is %v", role)
+	}
+}
+
+func TestTheLastSignerStaysKnownThoughSybilsSplitTheVoteOnItsNewAddress(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	last, reader, sybils := w.nodes[0], w.nodes[1], w.nodes[12:16]
+	kill(w.nodes[2:12])
+	w.rewrite(sybils, func(to *node, reply *wire.Packet) {
+		if to == last {
+			reply.To = netip.MustParseAddrPort("10.6.6.6:666")
+		}
+	})
+	last.contact.Addr = netip.MustParseAddrPort("10.9.9.9:7600")
+	w.run(3 * time.Minute)
+	if c, _ := reader.table.Has(last.contact.ID); c != last.contact {
+		t.Error("the reader does not know where it is")
+	}
+}
+
+func TestOneContactThatWasCutOffIsMetAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	away, reader := w.nodes[5], w.addBehindNAT()
+	w.run(time.Minute)
+	w.cut(func(a, b *node) bool { return a == away && b == reader })
+	for i := range 12 {
+		reader.find(content(i))
+		w.run(10 * time.Second)
+	}
+	if _, known := reader.table.Has(away.contact.ID); known {
+		t.Fatal("it was never dropped")
+	}
+	// The others name nobody, as if they were Sybils.
+	w.rewrite(w.nodes, func(_ *node, reply *wire.Packet) {
+		if found, ok := reply.Body.(*wire.Found); ok {
+			found.Leads = nil
+		}
+	})
+	w.run(30 * time.Second)
+	if _, known := reader.table.Has(away.contact.ID); !known {
+		t.Error("it was forgotten")
+	}
+}

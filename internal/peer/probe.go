@@ -99,6 +99,7 @@ func (p *Peer) probe(f *face) {
 	}
 	judgement := &timer.Timer{Fire: func() {
 		round.Strangers = strangers()
+		round.Veteran = (f.open || p.standing.inherited[f.ip] == reach.None) && p.table.Neighbourhood() == 0
 		if open, tells := f.evidence.Judge(p.now, round, f.open, p.standing.direct(f)); tells {
 			p.setOpen(f, open)
 		}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -82,7 +83,7 @@ func (p *Peer) offer(pub *publishing, at location, done func(offer.Outcome)) {
 		}
 		p.count(o)
 	}
-	for _, c := range p.outage.Lost() {
+	for _, c := range slices.Concat(p.outage.Lost(), p.outage.Dropped()) {
 		p.owe(o.own, c)
 	}
 	p.offerRound(o)

@@ -25,9 +25,13 @@ func (s *standing) address(v wire.IP) netip.AddrPort {
 	return cmp.Or(s.faces[v].public, s.local.Guess(v))
 }
 
-// isForeign reports whether the peer knows its address, and addr is another.
+// isForeign reports whether the peer knows its address, and addr is another. It does
+// not know while the vote is split, nor where Sybils may be enough to have won it.
 func (p *Peer) isForeign(addr netip.AddrPort) bool {
 	f := p.standing.face(addr)
+	if !f.votes.Get().Addr().IsValid() || p.company.bereft(p.now) {
+		return false
+	}
 	ours := func(a netip.AddrPort) bool { return p.door(a) == p.door(addr) }
 	return f.public.IsValid() && f.public.Port() != 0 && !ours(f.public) && !ours(f.former) && !slices.ContainsFunc(p.standing.local.Addresses, ours)
 }

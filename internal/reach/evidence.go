@@ -53,8 +53,11 @@ type Round struct {
 	// Answered counts the peers that did, and Strangers those of the peers they
 	// introduced that we have not sent to.
 	Answered, Strangers int
+	// Veteran says that the peer has served, in a network so small that it knows everyone.
+	Veteran bool
 
-	era uint8
+	era   uint8
+	began time.Time
 }
 
 // Shut returns the evidence of a peer that has long been shut, and probes again at next.
@@ -92,12 +95,16 @@ func (e *Evidence) Due(now time.Time) bool {
 func (e *Evidence) Begin(now time.Time) Round {
 	e.backoff = min(max(2*e.backoff, minProbe), MaxProbe)
 	e.nextRound = now.Add(e.backoff)
-	return Round{era: e.era}
+	return Round{era: e.era, began: now}
 }
 
 // Judge returns whether a peer is open after r, if r tells anything that a Visit has not.
 // direct is as in Local.Direct.
 func (e *Evidence) Judge(now time.Time, r Round, wasOpen, direct bool) (open, tells bool) {
+	// There only Sybils have strangers to promise, and they may be all who are left to ask.
+	if r.Veteran && direct && e.knocked.After(r.began) {
+		r.Strangers, e.shut = 0, 0
+	}
 	switch {
 	case r.era != e.era || r.Answered == 0 || now.Sub(e.visited) < Memory:
 	case 2*r.Strangers > r.Answered:
