@@ -32,7 +32,9 @@ type joining struct {
 	nearby []wire.Contact
 	met    limit.Debt
 	// seeds are where searches start while the table is young.
-	seeds    []wire.Contact
+	seeds []wire.Contact
+	// hearsay are the leads of greeted peers who do not serve.
+	hearsay  []wire.Contact
 	timer    timer.Timer
 	interval time.Duration
 	// surveying is set while the first surveys are out, and joined after them.
@@ -118,8 +120,12 @@ func (p *Peer) greet(contacts []wire.Contact) {
 					p.addSeed(wire.Contact{ID: reply.From(), Addr: c.Addr})
 				}
 				for _, l := range found.Leads {
-					if (guide || len(contacts) < enoughSeeds) && p.rules.Allows(l.Addr) {
+					switch {
+					case !p.rules.Allows(l.Addr):
+					case guide || len(contacts) < enoughSeeds:
 						p.addSeed(l.Contact)
+					case !reply.Serving && len(j.hearsay) < maxSeeds/2 && !slices.Contains(j.hearsay, l.Contact):
+						j.hearsay = append(j.hearsay, l.Contact)
 					}
 				}
 				// The first to answer may be a liar in a hurry, so others get their turn.
@@ -171,6 +177,7 @@ func (p *Peer) arrive() {
 		// Its visitors may all be Sybils, and those that it was given across a partition.
 		p.lose(slices.Concat(p.sample(j.remembered, greeted), p.sample(j.bootstrap, greeted))...)
 	}
+	p.followHearsay()
 	p.survey.hurry = hurried
 	p.searchCells()
 	p.findNeighbours(nil, p.catchUp)
@@ -179,6 +186,18 @@ func (p *Peer) arrive() {
 	for _, w := range waiting {
 		p.whenJoined(w.call, w.then)
 	}
+}
+
+// followHearsay is for a network so small that those who serve may be Sybils, but for one
+// whom only the clients name. In a large one it would let a liar choose most of our seeds.
+func (p *Peer) followHearsay() {
+	if p.survey.size < maxSeeds/2 {
+		for _, c := range p.joining.hearsay {
+			p.addSeed(c)
+			p.court(errand{purpose: wire.ForTable}, c)
+		}
+	}
+	p.joining.hearsay = nil
 }
 
 // startOver joins afresh, for when the table is no longer to be trusted.
