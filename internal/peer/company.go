@@ -51,10 +51,7 @@ func (c *company) bereft(now time.Time) bool { return now.Sub(c.thinned) < uphea
 func (p *Peer) checkCompany() {
 	n := crowd
 	if p.table.Neighbourhood() < 2 {
-		given := slices.Concat(p.joining.bootstrap, p.joining.remembered)
-		for _, c := range p.sample(slices.DeleteFunc(given, p.isUseless), 1) {
-			p.askAround(c)
-		}
+		p.askGiven()
 		// What passed for churn may have been a partition that took the last honest peer.
 		for _, c := range p.sample(p.outage.Dropped(), 2) {
 			p.ping(c, ignore)
@@ -66,6 +63,18 @@ func (p *Peer) checkCompany() {
 	// Those who signed for us may all be gone, or may have been all that we could see.
 	if !p.offline() && p.company.count(p.now, n) {
 		p.oweAll()
+	}
+}
+
+// askGiven asks for neighbours among the peers that we started from and that are no contacts.
+// The fewer contacts there are, the likelier it is that they are all Sybils.
+func (p *Peer) askGiven() {
+	given := slices.DeleteFunc(slices.Concat(p.joining.bootstrap, p.joining.remembered), func(c wire.Contact) bool {
+		_, known := p.table.Has(c.ID)
+		return known || p.isUseless(c)
+	})
+	for _, c := range p.sample(given, max(4-p.table.Len()/8, 1)) {
+		p.askAround(c)
 	}
 }
 

@@ -208,15 +208,17 @@ func (p *Peer) readAgain(r *reading, hot bool) {
 // hold the key that the last honest copy may be on one of them.
 func (p *Peer) fetch(r *reading, v *visit) {
 	r.fetchEnd = p.now.Add(lookup.LongWait(p.link.Patience()))
+	// Where only Sybils serve, the clients that we started from are the honest go-betweens.
+	clients := slices.DeleteFunc(v.walk.Closest(), func(c *lookup.Candidate) bool { return c.Outcome != lookup.Refused || p.hasLadder() })
 	for _, c := range v.walk.Closest() {
 		if c.Outcome == lookup.Unasked || c.Outcome > lookup.Silent || v.point.To(c.Contact.Position) >= p.survey.radius {
 			continue
 		}
-		for _, via := range slices.Compact([]*lookup.Candidate{c.Namers[0], c.Namers[1]}) {
-			if !via.Outcome.Answered() || r.fetching == maxFetches {
-				continue
+		namers := slices.DeleteFunc(slices.Compact([]*lookup.Candidate{c.Namers[0], c.Namers[1]}), func(via *lookup.Candidate) bool { return !via.Outcome.Answered() })
+		for _, via := range slices.Concat(namers, clients[:min(len(clients), 3)]) {
+			if r.fetching < maxFetches {
+				p.fetchFrom(r, via.Contact, &wire.Fetch{From: c.Contact.ID, Get: *r.tally.Request(p.now, 0)})
 			}
-			p.fetchFrom(r, via.Contact, &wire.Fetch{From: c.Contact.ID, Get: *r.tally.Request(p.now, 0)})
 		}
 	}
 }
