@@ -59,9 +59,7 @@ The seeds are in `testdata/unsolved`. The checker still calls each a violation.
   large to watch whole, every owner would have to poll every key each minute, which is the flood that repair exists to avoid. In a
   small one it now notices. In 12401 and 12659 the one survivor is blocked from the owner, who is behind a NAT and can reach only Sybils, so
   nothing honest connects them. 12923 passes at present, and I did not trace it.
-- **A last signer who is blocked from the reader.** In 10654 the reader can reach only Sybils, as in the first case. In 3078 eleven others answer
-  as holders, so nobody fetches from it. That could be mended by always fetching after an outage, at the price of a wait in most lookups.
-- **A restarted signer that is slow to serve** (12727), probably because Sybils promise it strangers who never come. This one could be mended.
+- **A last signer who is blocked from the reader.** In 10654 the reader can reach only Sybils, as in the first case.
 - **A version that was seen but never saved is destroyed** (2061). Those who saw it may not go back to the saved one. To
   return the newer they would have to keep whole records, and not only their numbers. The seed passes at present, by chance.
 - **A last signer whom no honest peer knows** (12708, and 12402 if its Sybils only withhold). In 12402 it changes its address while all who knew it are behind NATs, so
