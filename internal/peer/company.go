@@ -46,6 +46,12 @@ func (c *company) count(now time.Time, n int) (changed bool) {
 // bereft reports whether Sybils may be so many of those who are left that they make a quorum.
 func (c *company) bereft(now time.Time) bool { return now.Sub(c.thinned) < upheaval }
 
+// decimated is bereft for a peer that has only just started: in a network so small that it knows
+// everyone, more of them are lost than are left.
+func (p *Peer) decimated() bool {
+	return p.joining.joined && p.table.Neighbourhood() == 0 && len(p.outage.Lost()) > p.table.Len()
+}
+
 // checkCompany keeps a small network together. It has few cells or none, so no search
 // mends a table that was filled while the honest peers were away.
 func (p *Peer) checkCompany() {

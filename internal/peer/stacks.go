@@ -29,7 +29,7 @@ func (s *standing) address(v wire.IP) netip.AddrPort {
 // not know while the vote is split, nor where Sybils may be enough to have won it.
 func (p *Peer) isForeign(addr netip.AddrPort) bool {
 	f := p.standing.face(addr)
-	if !f.votes.Get().Addr().IsValid() || p.company.bereft(p.now) {
+	if !f.votes.Get().Addr().IsValid() || p.company.bereft(p.now) || p.decimated() {
 		return false
 	}
 	ours := func(a netip.AddrPort) bool { return p.door(a) == p.door(addr) }

@@ -96,6 +96,11 @@ func (p *Peer) checkFace(f *face) {
 		f.disputed = false
 		p.poll(f)
 	}
+	// It may be the last honest peer to have served, and then no stranger will be sent its way.
+	if s := &p.standing; !f.open && s.inherited[f.ip] == reach.None && p.now.Before(s.porous) && p.decimated() {
+		f.evidence.Visit(p.now)
+		p.setOpen(f, true)
+	}
 	if f.evidence.Due(p.now) {
 		p.probe(f)
 	}
