@@ -22,6 +22,9 @@ const (
 	receiveBuffer = 1 << 20
 	// sendWait is how long a full send buffer may hold up the node.
 	sendWait = 50 * time.Millisecond
+	// One read in quietReads wakes the runtime's monitor, without which a flood
+	// would never give the rest of the node a turn.
+	quietReads = 64
 	// wsaEADDRINUSE is how Windows spells syscall.EADDRINUSE.
 	wsaEADDRINUSE = syscall.Errno(10048)
 )
@@ -71,15 +74,24 @@ func (s *Socket) Local() (local []netip.AddrPort) {
 func (s *Socket) Serve(receive func(from netip.AddrPort, datagram []byte)) {
 	// One byte to spare, so that an oversized datagram is seen to be one.
 	buf := make([]byte, wire.MaxDatagram+1)
-	for {
+	quiet, ordinary := s.quietReader(buf), s.reader(buf)
+	for turn := 1; ; turn++ {
+		read := quiet
+		if turn%quietReads == 0 {
+			read = ordinary
+		}
 		// Other errors are about one datagram, and anyone can provoke them.
-		switch n, from, err := s.conn.ReadFromUDPAddrPort(buf); {
+		switch n, from, err := read(); {
 		case err == nil:
 			receive(unmap(from), buf[:n])
 		case errors.Is(err, net.ErrClosed):
 			return
 		}
 	}
+}
+
+func (s *Socket) reader(buf []byte) func() (int, netip.AddrPort, error) {
+	return func() (int, netip.AddrPort, error) { return s.conn.ReadFromUDPAddrPort(buf) }
 }
 
 // Send sends datagrams, and returns how many the system would not take. Those

@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"bytes"
 	"net/netip"
 	"testing"
 	"time"
@@ -55,4 +56,23 @@ func TestAnOldDeadlineFailsNoSend(t *testing.T) {
 	if failed := s.Send(datagrams[:1]); failed != 1 {
 		t.Error("a closed socket took a datagram")
 	}
+}
+
+func TestBothKindsOfReadAgree(t *testing.T) {
+	s, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	send := func(n int) { s.Send([]peer.Datagram{{To: s.Addr(), Data: bytes.Repeat([]byte{byte(n)}, n)}}) }
+	n := 0
+	send(n)
+	s.Serve(func(from netip.AddrPort, b []byte) {
+		if from != s.Addr() || !bytes.Equal(b, bytes.Repeat([]byte{byte(n)}, n)) {
+			t.Errorf("datagram %d is %v from %v", n, b, from)
+		}
+		if n++; n > 2*quietReads {
+			s.Close()
+		}
+		send(n)
+	})
 }

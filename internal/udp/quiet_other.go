@@ -1,0 +1,13 @@
+//go:build !(linux && (amd64 || arm64 || arm))
+
+package udp
+
+import (
+	"net/netip"
+
+	"github.com/lanternway/lanternway/internal/peer"
+)
+
+func (*Socket) sendAtOnce(peer.Datagram) error { return errMustWait }
+
+func (s *Socket) quietReader(buf []byte) func() (int, netip.AddrPort, error) { return s.reader(buf) }
