@@ -101,8 +101,9 @@ func Start(cfg Config) (_ *Driver, err error) {
 
 	ctx, cancel := context.WithCancel(context.Background())
 	d.cancel, d.close = cancel, sync.OnceValue(d.shutDown)
-	d.timer = time.AfterFunc(time.Hour, d.wake)
+	d.timer = time.NewTimer(time.Hour)
 	d.wake()
+	d.workers.Go(func() { d.keepTime(ctx) })
 	d.workers.Go(func() { d.socket.Serve(d.receive) })
 	d.workers.Go(func() { d.write(ctx) })
 	// No worker may refer to cfg, which would keep all that was saved in memory twice.
@@ -147,6 +148,18 @@ func (d *Driver) shutDown() error {
 
 func (d *Driver) receive(from netip.AddrPort, datagram []byte) {
 	d.step(func(now time.Time) { d.core.Receive(now, from, datagram) })
+}
+
+// keepTime is one goroutine for all deadlines, since a new one for each would have to grow its stack again.
+func (d *Driver) keepTime(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.timer.C:
+			d.wake()
+		}
+	}
 }
 
 func (d *Driver) wake() {
