@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"sync"
 	"syscall"
@@ -36,7 +37,7 @@ func Start(log, program string, args ...string) (*Process, error) {
 	usual := getAhead()
 	starting.Lock()
 	defer starting.Unlock()
-	if err := p.cmd.Start(); err != nil {
+	if err := startAsBatch(p.cmd); err != nil {
 		return nil, err
 	}
 	_ = unix.Setpriority(unix.PRIO_PGRP, p.cmd.Process.Pid, usual)
@@ -45,6 +46,20 @@ func Start(log, program string, args ...string) (*Process, error) {
 		close(p.ended)
 	}()
 	return p, nil
+}
+
+// startAsBatch starts a child that interrupts nobody when it wakes. Whoever hands out a burst of packets can then
+// finish it first. A child inherits that from the thread that starts it.
+func startAsBatch(cmd *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if own, err := unix.SchedGetAttr(0, 0); err == nil {
+		batch := *own
+		batch.Policy = unix.SCHED_BATCH
+		_ = unix.SchedSetAttr(0, &batch, 0) // A refusal costs only time.
+		defer func() { _ = unix.SchedSetAttr(0, own, 0) }()
+	}
+	return cmd.Start()
 }
 
 // starting lets one child start at a time. Each start holds one of Go's processors until the child has had a turn on a
