@@ -16,8 +16,9 @@ import (
 
 const (
 	firstQueue = 7400
-	// tick is how often a queue is tended. Packets are late by about half of it.
-	tick = time.Millisecond
+	// tick is how often a queue is tended. Packets are late by about half of it. It keeps out of step with the
+	// kernel's own tick, whose samples of the cores' use would otherwise always fall on a burst, or never.
+	tick = 1070 * time.Microsecond
 )
 
 // A delayer holds each packet in the kernel until its pair's delay has passed.
