@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -89,7 +90,11 @@ func (w *writer) joinFirstPeers() {
 		}
 	}
 	rest := order[min(BootstrapContacts, w.Scenario.Honest()):]
-	copy(rest, sample(dice, rest, len(rest)))
+	if w.Scenario.Joins == 0 {
+		copy(rest, sample(dice, rest, len(rest)))
+	} else {
+		w.takeTurns(rest)
+	}
 
 	joins := make([]Step, len(order))
 	for i, peer := range order {
@@ -100,6 +105,22 @@ func (w *writer) joinFirstPeers() {
 		}
 	}
 	w.Setup = append(joins, w.Setup...)
+}
+
+// takeTurns mixes the kinds of peer evenly, and keeps each in order of number. Positions
+// owe nothing to numbers, but machines do, and a shuffle would give some their joins in bursts.
+func (w *writer) takeTurns(peers []PeerID) {
+	kinds, turn := map[Peer][]PeerID{}, map[PeerID]float64{}
+	for _, peer := range peers {
+		kind := Peer{Attack: w.Peers[peer].Attack, NAT: w.Peers[peer].NAT}
+		kinds[kind] = append(kinds[kind], peer)
+	}
+	for _, kind := range kinds {
+		for i, peer := range kind {
+			turn[peer] = (float64(i) + 0.5) / float64(len(kind))
+		}
+	}
+	slices.SortStableFunc(peers, func(a, b PeerID) int { return cmp.Compare(turn[a], turn[b]) })
 }
 
 // contacts draws a peer's bootstrap contacts evenly from two lists.

@@ -194,3 +194,16 @@ func TestSteadyJoinsComeBeforeTheFirstRecords(t *testing.T) {
 	}
 	near(t, "joins in the last minute", lastMinute, 500/6.0, 0.1)
 }
+
+func TestSteadyJoinsGoRoundTheMachines(t *testing.T) {
+	const machines = 10
+	p := planOf(t, "start=grown", "setup=10m", "joins=6m")
+	var joined [machines]int
+	for _, step := range p.Setup {
+		if step.Do == Start && p.Peers[step.Peer].Honest() && !p.Peers[step.Peer].NAT {
+			if joined[step.Peer%machines]++; slices.Max(joined[:]) > slices.Min(joined[:])+1 {
+				t.Fatalf("at %v the machines have had %v joins", step.At, joined)
+			}
+		}
+	}
+}
