@@ -58,3 +58,28 @@ With [the cures for overload](overload.md), four machines passed (497ecff), and 
 A packet costs more as the network grows, since more peers are strangers and each machine has more tunnels. The steady load took 15% of a
 machine among four, and 28% among twenty-five. Machines that came back from the power cut were nearly full for three minutes, and that
 missed the bound on `power-back`. Among 250 both will be worse, so joins and packets have to be cheaper before that run is paid for.
+
+## Before 250
+Four machines took 520 joins in 75 s, with 64 keys, at 9,000 packets a second each. A packet cost 160 µs: 77 in the nodes, 20 in the lab,
+27 in the tunnel's process and the rest in the kernel. The twenty-five had needed over twice that, so hosts differ more than our builds do.
+
+| Builds in turn, the mean of four machines | µs a packet | As a multiple of the tunnel's |
+|---|---|---|
+| before, twice | 160, 159 | 5.9, 5.8 |
+| [cheaper nodes](speed.md#letting-the-monitor-sleep), **under `SCHED_BATCH`** | 154 | 5.6 |
+| and the delay queue tended every 4.3 ms | 153 | 5.5 |
+| the same without `SCHED_BATCH` | 160 | 5.7 |
+| every 9.7 ms | 142 | 5.4 |
+| every 9.6 ms while it is busy, twice | 167, 162 | 5.6, 5.6 |
+
+The hosts drifted by as much as we gained, so the last column takes the tunnel, which we did not change, for a yardstick. By it a machine
+is about 5% cheaper. I expected much of letting packets go in bursts. It showed no sure gain and makes them late, so it was left out.
+One try found a trap: with a queue tended every 4 ms, in step with the kernel's tick, machines with the same load read from 15% to 58%.
+The usual millisecond divides that tick too, so it is now 1.07.
+
+**The joins need longer.** We simulated the first 9 minutes of 50,000 joins in 15. A machine's 200 peers sent 2,000 packets a second at
+2½ minutes, 3,000 at 5 and 4,150 at 9, which points to 5,200 at the end. That filled a machine among the twenty-five, whose own joins
+had peaked at about 3,400. By reckoning, 24 minutes bring it down to 3,300. Joins now also go round the machines in turn, and the
+busiest sent only a tenth more than the mean. But one newcomer among 22,000 sent 2,400 to 5,000 packets a second for 40 s, and we do not know why.
+
+Judging twenty-five histories takes 4 s on one core and 190 MiB. Each machine hosts 40 of the eclipse's IDs.

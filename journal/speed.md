@@ -15,16 +15,20 @@ It is a scratch program that is not in the repository. It counts a node's CPU fo
 | Key agreement on the Edwards curve | A third of the trickle | 51 µs to 40 alone; trickle: on to 169, 172, 159 |
 | Good signatures are remembered | 14% of `make bench` | 3% |
 | An answer's lists stay on the stack | Half of 190 KB of garbage a lookup | `Keeper.Answer` from 7.3% to 3.5% |
-| Argon2id reuses its memory | Two fifths of a cold lookup, and the collector besides | a trickle of strangers who need a check: 484, 493, 448 µs to 352, 404, 344 |
 
 Without vector instructions (`-tags purego`) the Edwards route gains nothing: 61 µs against 63.
 
-Argon2id is now [our own code](../internal/argon/argon.go), against our habit, since we found no library that can be given memory. In
-a loop it is only a tenth faster than the library, 151 µs against 168, because there the library's memory is warm too. Three cores mint
-11,900 to 14,000 tries a second in 16 MB, where they made 7,000 to 7,400 in 100 MB.
+**Argon2id stays the library's.** It allocates for every check, which with the collector is two fifths of a cold lookup. We wrote our own,
+which reused its memory (abce054), and took it out again: the gain is not worth keeping a cryptographic primitive for.
+
+| | The library | Our own |
+|---|---|---|
+| One check in a loop, µs | 168 | 151 |
+| A trickle of strangers who need a check, µs | 484, 493, 448 | 352, 404, 344 |
+| Minting on three cores, tries a second | 7,000 to 7,400, in 100 MB | 11,900 to 14,000, in 16 MB |
 
 ## Result
-| Taken in turn | 23b45f9 | Before, 26956e2 | After |
+| Taken in turn | 23b45f9 | Before, 26956e2 | After, with our own Argon2id |
 |---|---|---|---|
 | `make bench`, lookups per CPU-second | 352, 327, 316 | 505, 544, 444 | 650, 586, 650 |
 | the same without its first part, before the last step | 337, 335 | 534, 515 | 680, 616 |
@@ -32,10 +36,26 @@ a loop it is only a tenth faster than the library, 151 µs against 168, because 
 | Trickle, µs | | 223, 251, 224 | 184, 203, 185 |
 | A cold lookup in `bench/`, ms (promise, seed 1, once) | | 19.7 | 9.4 |
 
-That is 1.8 to 2.06 times the baseline, and 1.9 on average: just short of the aim.
+That is 1.8 to 2.06 times the baseline, and 1.9 on average: just short of the aim. With the next section's steps it is still short. On another
+day, in turn, the baseline gave 373, 342 and 372, b88cdc9 gave 600 and 595, and those steps 679, 685 and 654. That is 1.86 times.
 
 `make floods` **failed with both builds**, once each on the same busy cores. Under one identity's records 6,290 of 10,500 others were
 served before, and 6,274 after. Each also missed one other row, with 491 of 500. The peaks were 56.8 and 57.2 MiB. The cause is not known.
+
+## Letting the monitor sleep
+Every ordinary system call wakes the runtime's monitor thread, which took a tenth of a node's time. So on Linux the socket
+[sends and receives](../internal/udp/quiet.go) by raw calls. They cannot block, and are our only use of package unsafe. A sleeping
+monitor preempts nobody, so one read in 64 is an ordinary one. Deadlines also have one goroutine now, since each new one grew its stack.
+
+Runs in turn on the same virtual machines differed by a tenth with nothing changed. So the builds ran side by side, as 27 each of the 160
+nodes on each of four 2-core machines, through the joins, with 64 shared keys. These are a node's µs for each datagram received.
+
+| Before | 121, 129, 114, 129 |
+|---|---|
+| **Those two steps** | **100, 105, 94, 105** |
+| and `GOGC=400`, which takes 15 MiB and not 6 | 102, 108, 97, 108 |
+| and huge pages for the heap | 102, 107, 95, 105 |
+| and for the program too | 99, 105, 93, 105 |
 
 ## The floor
 A lookup in `make bench` has 28 datagrams of about 560 bytes, and 38% of lookups bring a record that is new to their node.
@@ -50,28 +70,27 @@ A lookup in `make bench` has 28 datagrams of about 560 bytes, and 38% of lookups
 | The same, if the datagrams must wake 50 processes (a C program took 115 to 211 for them) | 220 to 320 |
 
 We are at 1,540 to 1,700, which is ten times the floor, or about six times with the waking. The floor is reckoned with warm caches,
-which 50 processes on 3 cores never have, and leaves out HTTP and the updates among the calls. A lookup makes 162 system calls and
-48 thread switches. The runtime's monitor thread takes 11%, allocation and collection 9%, the disk 7% and HTTP with JSON 6%.
+which 50 processes on 3 cores never have, and leaves out HTTP and the updates among the calls. Before the raw calls, a lookup made 162 system calls and
+48 thread switches. The runtime's monitor thread took 11%, allocation and collection 9%, the disk 7% and HTTP with JSON 6%.
 
 ## The p99 of 205 ms
-Every slow lookup is for the most popular key, whose holders ration it and answer *hot*. A walk then hopes for caches until
+Before b88cdc9, every slow lookup was for the most popular key, whose holders ration it and answer *hot*. A walk then hopes for caches until
 `cachesEnd`, at 75 ms. But `Walk.Deadline` names that moment only if a cache has been seen, and none is counted inside the home. So the
 walk sleeps, with nothing outstanding, until `pathsEnd` at four times the least patience of 50 ms. The faster the nodes, the more is
-rationed, so one or two lookups in a hundred do this. Curing it changes what the core decides, and is not done yet. Once each:
+rationed, so one or two lookups in a hundred do this. Curing it changes what the core decides. Once each:
 
 | | p99, ms | Packets |
 |---|---|---|
-| as it is | 204 | 29 |
+| as it was | 204 | 29 |
 | wake at `cachesEnd` after a *hot* answer too | 82 | 29 |
 | in `weigh`, hope for caches only once one has been seen | 16 | 29 |
 
-The second would send more requests to holders who are busy, so it must first be tried on the hot-key scenario.
+We took the second cure (b88cdc9). Its price is that more requests can go to holders who are busy.
 
 ## Tried and left
 | | Gain | Why not |
 |---|---|---|
-| Socket calls that bypass the scheduler, so the monitor sleeps on | trickle: 184, 203, 185 µs to 161, 171, 157, and 1.1 switches; `make bench` 670 to 781, once | needs package unsafe |
-| `SCHED_BATCH` | 689 to 732, once | the policy is the operator's to choose |
+| `SCHED_BATCH` | 689 to 732, once | the policy is the operator's to choose, and the lab [does](machines.md#before-250) |
 | Timer slack of 10 ms | trickle: 1 to 2% | every timer is later |
 | `fdatasync` | 725 to 721 | none here, on an ext4 without a journal; not tried on one with |
 | circl's X25519 | 35 µs and 7 to convert, against 40 | no faster, and one more dependency |
