@@ -23,7 +23,7 @@ searches its 700 cells, one each second. The measured load is only about 1,000 p
 | with 64 keys: 6½ minutes, then 12 a second | up to 82% CPU, and passed |
 
 Simulated with 6,250 peers and `joins = "12m"`, each 200 peers sent up to 4,300 packets a second, and 3,300, 2,300 and 700 in the
-first, fifth and eighth minute after the last join. For 50,000 we reckon a sixth more. So gauntlet gives the joins 15 minutes, waits
+first, fifth and eighth minute after the last join. For 50,000 we reckon a sixth more. So gauntlet first gave the joins 15 minutes. It waits
 4½, and saves 10 records a second on each machine. That is an estimate, with little to spare. Cheaper joins would shorten it most.
 
 ## Coming back
