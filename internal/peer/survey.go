@@ -62,7 +62,7 @@ func (p *Peer) checkTable() {
 	}
 	// A small network has no cells to search, and changes all the same.
 	if p.table.Neighbourhood() < 2 && p.rand.IntN(6) == 0 && p.mayExplore() {
-		p.surveyPoint(keyspace.Point(p.rand.Uint64()), func(bool) {})
+		p.surveyPoint(p.anywhere(), func(bool) {})
 	}
 	// A newcomer's first walk may have been captured, and then only Sybils know that it is here.
 	if (p.rand.IntN(90) == 0 || p.young() && p.rand.IntN(4) == 0) && p.mayExplore() {
@@ -89,18 +89,23 @@ func (p *Peer) searchCells() {
 	}
 	p.timers.Set(&p.survey.timer, p.now.Add(gap))
 	p.survey.searches++
-	p.surveyPoint(point, func(bool) { p.survey.searches-- })
+	p.surveyPoint(p.table.Draw(point), func(bool) { p.survey.searches-- })
 }
 
-// surveyPoint finds the peer nearest to point, and tells done whether it did.
-func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
+// anywhere returns a draw that the peer nearest to a random point wins. A cell's lottery
+// would not do for measuring afresh: among far more peers than expected, a search hears of too few.
+func (p *Peer) anywhere() keyspace.Draw { return keyspace.Draw{Point: keyspace.Point(p.rand.Uint64())} }
+
+// surveyPoint finds the winner of draw, and tells done whether it did.
+func (p *Peer) surveyPoint(draw keyspace.Draw, done func(found bool)) {
+	point := draw.Point
 	// Four times in five the nearest is within a peer and a half's share, and in a
 	// captured search it seldom is.
 	// Before joining, nearly every seed gets a path, since only one may be honest.
-	plan := lookup.Plan{Target: point, Draw: keyspace.Draw{Point: point}, Doubt: 1e-2, Closest: 1}
+	plan := lookup.Plan{Target: point, Draw: draw, Doubt: 1e-2, Closest: 1}
 	if p.joining.joined {
 		seeds := p.sample(p.joining.seeds, 2)
-		plan.Draw, plan.Roots = p.table.Draw(point), p.scatteredRoots(point, seeds)
+		plan.Roots = p.scatteredRoots(point, seeds)
 		plan.Doubt, plan.Usual, plan.Near = 0.2/float64(1+len(seeds)), 1, keyspace.Radius(1.5, p.survey.size)
 		// Where Sybils are dense, so few paths would leave each new table with fewer honest
 		// peers there than the tables that it was built from.
@@ -119,13 +124,15 @@ func (p *Peer) surveyPoint(point keyspace.Point, done func(found bool)) {
 		}
 		sure = sure && len(nearest) > 0
 		if sure {
-			p.surveyed(plan.Draw, nearest[0])
+			p.surveyed(draw, nearest[0])
 			p.resize()
-			span := keyspace.Distance(0) // It is kept in shares, and the first estimates of those are wild.
-			if p.joining.joined {
-				span = w.Span()
-			}
-			p.table.Searched(point, new(*nearest[0]), span)
+		}
+		switch {
+		case sure && !p.joining.joined:
+			// A span is kept in shares, and the first estimates of those are wild.
+			p.table.Searched(point, new(*nearest[0]), 0)
+		case sure && draw.Reach > 0:
+			p.table.Searched(point, new(*nearest[0]), w.Span())
 		}
 		done(sure)
 	})
@@ -164,7 +171,7 @@ func (p *Peer) surveyed(draw keyspace.Draw, nearest *wire.Contact) {
 func (p *Peer) surveyAfresh(n int, done func()) {
 	ended, found := 0, 0
 	for range n {
-		p.surveyPoint(keyspace.Point(p.rand.Uint64()), func(ok bool) {
+		p.surveyPoint(p.anywhere(), func(ok bool) {
 			ended++
 			if ok {
 				found++
@@ -211,9 +218,9 @@ func (p *Peer) surveyTable() {
 		return
 	}
 	for range reSurveys {
-		point := keyspace.Point(p.rand.Uint64())
-		for nearest := range p.table.Outward(point) {
-			p.surveyed(keyspace.Draw{Point: point}, nearest)
+		draw := p.anywhere()
+		for nearest := range p.table.Outward(draw.Point) {
+			p.surveyed(draw, nearest)
 			break
 		}
 	}
@@ -250,7 +257,7 @@ func (p *Peer) checkSize() {
 	switch ratio := p.neighboursMet(); {
 	case ratio < surprise && 1/ratio < surprise:
 		s.backoff = 0
-	case p.hurrying():
+	case p.hurrying() && ratio < 2*surprise:
 		// Those searches are samples too, and we may have yet to meet our neighbours.
 	case p.now.After(s.again) && !p.offline() && p.mayExplore():
 		s.backoff = min(max(4*s.backoff, 2*time.Second), time.Hour)

@@ -94,6 +94,12 @@ func (t *Table) Resize(size float64) {
 		neighbours[i].span = t.spanAmong(neighbours, neighbours[i].point)
 	}
 	grown := scale > float64(t.scale)
+	if scale > float64(t.scale)+1.5 {
+		// Spans are kept in shares, and those were far too large.
+		for i := range cells {
+			cells[i].span = 0
+		}
+	}
 	t.scale = int(math.Round(scale))
 	t.buckets, t.neighbours = make([][]slot, t.scale-neighbourhood), nil
 	t.drawCells()
