@@ -102,7 +102,7 @@ func (p *Peer) noteGuide(c wire.Contact) {
 	p.addSeed(c)
 	r.guides = append(r.guides, c)
 	if len(r.guides) == 1 {
-		r.seen = max(p.survey.size, p.sizeByNeighbours())
+		r.seen = p.survey.size
 		if p.now.Sub(r.rejoinedAt) < settling {
 			r.seen = max(r.seen, r.rejoinedFor)
 		}
@@ -116,7 +116,7 @@ func (p *Peer) mendOutage() {
 	guides, back := p.reunion.guides, p.reunion.back
 	p.reunion.guides, p.reunion.back = nil, 0
 	// They have the cells that fell empty, and a table cannot mend that through itself.
-	if size := p.sizeByNeighbours(); p.joining.joined && size > 2*p.reunion.seen {
+	if size := math.Ldexp(float64(p.table.Neighbours()), p.table.Neighbourhood()); p.joining.joined && size > 2*p.reunion.seen {
 		p.reunion.rejoinedAt, p.reunion.rejoinedFor = p.now, size
 		p.startOver(p.sample(guides, greeted)...)
 		// Homes were wide on that side, so what we took there may belong far away.
@@ -132,10 +132,6 @@ func (p *Peer) mendOutage() {
 			p.enqueue(o)
 		}
 	})
-}
-
-func (p *Peer) sizeByNeighbours() float64 {
-	return math.Ldexp(float64(p.table.Neighbours()), p.table.Neighbourhood())
 }
 
 // tryLost pings n lost contacts: a third of them the latest, who may be hidden
