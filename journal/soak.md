@@ -52,7 +52,7 @@ The kept seeds have no bounds on success, so they pass however many lookups time
 
 The seeds are in `testdata/unsolved`. The checker still calls each a violation.
 
-- **A peer that can reach only Sybils who tell no provable lie** (10046, 10208, 10278, 10545, 10635, 11399, 11844, 12391, 12836). It gets the very datagrams that it
+- **A peer that can reach only Sybils who tell no provable lie** (793, 10046, 10208, 10278, 10545, 10635, 11399, 11844, 12391, 12836). It gets the very datagrams that it
   would get in a small honest network whose newer copies are gone, and there it must answer. No honest peer knows its address,
   so only bootstrap peers that are known to be honest prevent it.
 - **Every holder of an update dies, and its owner lives** (1208). The checker counts a renewing owner's record as a copy. In a network too
@@ -154,3 +154,35 @@ Liars are now shunned only while they are half of those who answer. In `long-par
 
 The harsh seeds are the first from 10001 with at most 110 peers, replaying Sybils and `kill-holders`. No fewer of them fail: those that I traced leave
 a reader or an owner with only Sybils in reach, and which seeds do so changes with every commit. 3078, 10654 and 12659 went from `testdata` to `unsolved` that way.
+
+## A second reading, and 577 fresh seeds
+
+A second reader traced the three seeds that had been moved.
+
+- **10654 stays unsolved.** In it, as in six fresh seeds, the reader is blocked from every honest peer that serves.
+- **12659 stays unsolved**, with its owner blocked from the one survivor. But in the run that had it moved, the survivor *was* the owner, and answered with an old
+  copy of its own record. That is mended.
+- **3078 was curable, and is back.** The eleven holders stood outside a deserted home. Fetching whenever the home has under ten *holders* cost
+  `bad-night` 250 ms at p99, on three seeds. Fetching when under ten *answer* there costs about 80. The seed had since come to pass by chance, and 40 other
+  seeds of its scenario passed too, so the cure rests on the old trace.
+- **12727 is back.** It failed on no build that I could find. Its supposed cause is real, and has a story test. On other seeds its scenario fails half the time,
+  and the four that I looked at have readers with only Sybils in reach.
+
+| Seeds | Cause | Cure |
+|---|---|---|
+| 27b | The last signer moved, and Sybils split the vote on where to. It took every request for relayed, and was in no table. | It does not judge that on a split vote, or in a thinned network. |
+| 793 | A later partition took the last honest contact, and one loss in 21 passed for churn. | A small network tries those again too. |
+| 939 | Lost contacts came back, won no cell by answering, and were forgotten. | They become seeds. |
+| 783, 3635 | A newcomer's honest peers were all clients, and their leads were dropped. | In a tiny network it follows them, and fetches through them. On 30 seeds of 783's scenario, 21 failed before and 9 after. |
+
+Of the 577 seeds up to 1,000 that have at most 130 peers, 4 failed before and 1 after. They are the seeds that I worked on. That one is 793, now with a newcomer who starts
+from Sybils alone. 10044 passes or fails by chance: a peer comes back with old copies, is blocked from the last signer, and knows all the rest
+for liars. If it answers that is `stale`, and if not it is `lost`: not answering cured it, and made two other seeds of 250 fail.
+
+**Seed 242 is a real flood, and is not cured.** 800 peers join 468 under 30% loss. Peers send about 50 kB/s on average over those five minutes, and it ends
+within a minute of the loss. One loop in it is mended: lost packets passed for a partition healing, so newcomers joined afresh up to five times. With
+130 peers that took joins from 836 to 699, and processor time from 67 to 61 s, where it is 21 s without the loss. A stricter rule gave 566 and 51 s, showed no gain at full
+size, and broke 189b: a peer whose neighbours came back in two steps kept its table of Sybils, and its estimate stood still at under half of the truth. The
+estimate of the size lags far behind, tables that were measured by it call every home cramped, and renewals climb the whole ladder. Counting silent
+contacts in the estimate, and not measuring while many are silent, each gained under a tenth, and are left out. The seeds that stormed (2, 240, 242, 259, 656, 672, 688) are
+kept, but only judged for violations.
