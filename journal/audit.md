@@ -66,56 +66,48 @@ in reach make it due. And a shorter life excuses a missing record only if it cro
 **A third reader** checked that tightening (d9fddbe). Five breaches that its tests add slip past the check before it, and both checks give the same
 counts on four histories. It is as strict or stricter, but for one sliver: the cursor's excuse now allows for the clocks' skew, so an update that
 expires within 4 s of the old version can excuse a missing record, even when its receipt shows that it stayed ahead of the cursor. It should go by
-an acknowledged update's true expiry. It now does, and two stories that slipped past it before are breaches. The excuse let off no demand in the runs
+an acknowledged update's true expiry. It now does (0d23bb1). The excuse let off no demand in the runs
 of c1b737a, and the two later histories that were judged both ways have the same reports.
 
-## Three runs of a4713cd
+**A fourth reader** found 0d23bb1 at least as strict. It takes the later of the old bound and the true expiry, so it can only excuse less. With the old
+check put back, two of its new stories slip past, and every other story is judged the same.
 
-**Real**, each seed once, about 41,500 calls each. No node was starved: calls left at most 11 ms late, and the wire shed nothing and was over
-250 ms late in one second, far from any breach. [The figures](../audit/README.md#results) for success are all above 99%, and only `behind` broke.
+## What broke `behind`
 
-- **Seed 2 passed.**
-- **Seed 3 failed**, with 54. Node 35 started on an empty disk, and 3 s later was cut off with two others. At 103.8 s it began to serve without 54
-  of the 67 records that it owed (call 8866), though node 51 had signed them and was in its reach. It never finished a round of catching up.
-  `startRound` takes a peer that has no partner, and has lost nobody for 12 s, to be the last one left. It went on serving for 13 s after the healing.
-- **Seed 4 failed**, with 7. Node 35 restarted 5 s after 30 had left, and served at 296.2 s (call 26246) without 3 records and with old versions
-  of 4. It was 20th closest to each. It had taken 51 peers for 114 on joining, so its radius probably ended just short of those keys.
+All runs are **real**, each seed once, with about 41,500 calls. In each breach a node began to serve without records that a serving signer in its reach
+held. All but one of the records were in its list a minute later, and none led to a `stale` or `lost`. The wire was never over 250 ms late near a breach.
+The causes are read from the histories, the logs and the code, and not tested. "30 left" is the exodus at 288 s.
 
-Both nodes had the records a minute later. 75ecc30 cures the first. Also, for over a minute after the exodus, lookups of up to 100 records on the
-two most crowded keys took as long as 9 s. They are nearly all of `skewed`'s failures.
-
-## Three runs of c1b737a
-
-**Real**, each seed once, about 41,600 calls each. The wire shed nothing, and was over 250 ms late in one second, far from any breach.
-Success is above 99% in every class that is promised, and only `behind` broke.
-
-- **Seed 3 passed**, but did not try the cure: node 35 finished a round inside the same cut, and so was never alone.
-- **Seed 4 passed**, with nothing cured: this time node 35 took the network for 51, not 114.
-- **Seed 5 failed**, with 18 on three nodes. Each began to serve without records that a serving signer in its reach held, which breaks the promise.
-  The causes are read from the logs and the code, and not tested.
-
-| Node | Its list | Lacked | Rank | Likely cause |
+| Commit, seed | Node | Its list | Lacked | Likely cause |
 |---|---|---|---|---|
-| 10, on an old disk, in a partition | call 21422, at 244.4 s | 9, such as call 18832's | 1 to 8 | Its neighbourhood had restarted with it, and node 29 was the only signer serving in its reach. A round ends when most of 10 witnesses have caught up, so far ones can vouch while the one for its own region has not |
-| 56, restarted 5 s after 30 left | call 26323, at 296.0 s | 3, such as call 24273's | 14 to 17 | It took the network for 195. All three keys lie just past half of the keyspace from it, as did seed 4's seven, so `Reach` probably counted the far half as 20 peers or more |
-| 117, new 1 s after 30 left | call 26385, at 296.9 s | 6, such as call 22476's | 20 | Its estimate of 39 was not too large. The keys all lie 0.66 to 0.67 of the keyspace away, so its radius ended short, or no witness covered that stretch |
+| a4713cd, 3 | 35, on an empty disk, cut off with two others | call 8866, at 103.8 s | 54 | With no partner, it took itself for the last peer left. 75ecc30 cures that, though the next run of this seed did not try the cure |
+| a4713cd, 4 | 35, restarted 5 s after 30 left | call 26246, at 296.2 s | 7 | It took 51 peers for 114, so its radius ended short. At c1b737a it passed by a luckier estimate |
+| c1b737a, 5 | 10, on an old disk, in a partition | call 21422, at 244.4 s | 9 | Node 29 was the only signer in its reach, and a round ended when most of 10 witnesses had vouched |
+| | 56, restarted 5 s after 30 left | call 26323, at 296.0 s | 3 | It took the network for 195, and counted the far half of the keyspace as 20 peers or more |
+| | 117, new 1 s after 30 left | call 26385, at 296.9 s | 6 | It was 20th closest, and its radius ended short, or no witness covered that stretch |
+| 95f639d, 4 | 18, catching up as 30 left | call 25860, at 291.7 s | 1 | It still counted those who had left 3.7 s before |
+| 95f639d, 5 | 117 again | call 26371, at 296.9 s | 5 | The same, for one peer beyond its partners |
+| 95f639d, 6 | 124, new in a calm | call 35231, at 380.0 s | 40 | It took 57 peers for 105 or more, and `Reach` counted 2 for each cell that was filled or unsearched |
 
-All but one were in the nodes' lists a minute later, and none led to a `stale` or `lost`. None of the three is cured.
+After c1b737a a peer catches up with every neighbour. After 95f639d it ends with a roll call, and counts cells more carefully.
 
-## Four runs after catching up with every neighbour
+## Four runs of 96073e3
 
-**Real**, at "peer: count the liars among a newcomer's seeds", each seed once and two at a time, about 41,500 calls each. The wire shed nothing,
-and was over 250 ms late only at 120 and 121 s of seed 5, far from any breach. Success is above 99% in every class that is promised.
-**Seed 7 passed, and seeds 4, 5 and 6 failed**, on `behind` alone and one node each. Seed 5's nodes 10 and 56 did not fail again.
-The causes are read from the histories, the logs and the code, and not tested.
+**Real**, each seed once and two at a time, on a machine with a load of 35 to 100. **Seeds 4, 6 and 8 passed, and seed 5 failed** with 3 `behind`.
+None of the three breaches of 95f639d came back. The wire was on time, but for seed 5: it was up to 0.5 s late in five seconds between 115 and 122 s, and shed
+3,770 packets. That is two minutes before the breach, at which it was 123 ms late at most and shed nothing.
 
-| Seed, node | Its list | Lacked | Cause |
-|---|---|---|---|
-| 6, 124, new in a calm | call 35231, at 380.0 s | 40, at 0.50 to 0.53 of the keyspace from it | Its records end at 0.265, so it took 57 peers for 105 or more, and had cells. `Reach` counts 2 for each that is filled or unsearched, and so made 20 or more of the far half's 17 |
-| 5, 117, new 1 s after 30 left | call 26371, at 296.9 s | 5, at 0.658 to 0.671 | Its records end at 0.656, which is just what `Reach` gives if it counts node 111. That had left 3.7 s before, from beyond its partners. Without it, `Reach` gives 0.672 |
-| 4, 18, catching up as 30 left | call 25860, at 291.7 s | 1, at 0.502 | They had left 3.7 s before, and made it 18th closest where it had been 43rd. It probably still counted them |
+**The breach.** Nodes 62, 33 and 10 restarted with their neighbourhood, on old disks and inside a partition. They began to serve at 245.2, 245.7 and 248.0 s
+(calls 21562, 21607 and 21830) with about 980 records each, and all without the same one (call 14295's). Node 29 was again the only signer serving in their reach. Three others who
+restarted with them on that side had the record by 248.5 s, and these three had it a minute later. No lookup missed it. Probably their sessions with node 29 stopped short:
+a round needs only half of its sessions whole, and one that runs out of credit counts as whole. The logs do not show sessions, so that is not proven. It is not cured.
 
-The last two miss the check's 3 s by under a second. All 46 records were in the nodes' next lists, within a minute.
+**No breach, but a saved record is gone.** In seed 6, call 21212 was saved on the small side of a partition. Four signers still had their disks, three of them
+after a restart, and all left at 288 s, 22 s after the partition had healed. No lookup ever found the record, so they had not handed it on by then. The promise ends with the last signer.
+
+The slow lookups below go on. So do the 503s: 9 in seed 4 and 3 in seed 8, all after the exodus.
+
+## Seen at 95f639d, and no breach
 
 **Slow lookups on crowded keys.** A page has at most 20 owners, and a larger limit reads pages one after another, each with its own walk.
 After a fall in its contacts a reader asks the silent ones in the home once more and waits 1 s, and it does so for every page. The slow calls

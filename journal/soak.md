@@ -186,3 +186,19 @@ size, and broke 189b: a peer whose neighbours came back in two steps kept its ta
 estimate of the size lags far behind, tables that were measured by it call every home cramped, and renewals climb the whole ladder. Counting silent
 contacts in the estimate, and not measuring while many are silent, each gained under a tenth, and are left out. The seeds that stormed (2, 240, 242, 259, 656, 672, 688) are
 kept, but only judged for violations.
+
+## A second reading of 793 and 10044
+
+A reader who had not moved them traced both, at 96073e3. Neither move loosens `make soak`. The ordinary suite now holds them to three of the six counts.
+
+- **793: upheld.** It passes at 96073e3 by chance, so I traced a build from shortly before, where it has 3 `stale`. Both readers are newcomers whose eight bootstrap
+  peers are all Sybils, and no step of their traced lookups reached an honest peer. The Sybils only stall and replay. Eight honest peers that never got the update would look the same,
+  and a rule that refused them would refuse every newcomer. Only a bootstrap peer that is known to be honest helps.
+- **10044: upheld as a general claim, but this seed can be cured.** Peer 15 was down for 249 s and missed an update. It is blocked from peer 27, the only other honest one, and shuns
+  the nine Sybils. It would see the same if 27 were dead and nothing had been updated, and if it were then the last signer, silence would be `lost`. So no rule is right in both worlds.
+  But the promises say which way to err: time out rather than guess, and catch up before saying what a key holds. Peer 15 asks nobody and answers from its old disk, at first
+  even before it serves. **The fault should stay open as a choice that was made, and not as one that could not be avoided.**
+
+The cure that I tried, and did not land: a peer that restarted with copies ends no lookup while it has finished no round of catching up and all its contacts are shunned liars.
+10044 then passes, and its lookups fall from 96.5% to 93.6%. Success and violations stay the same in 16 other unsolved seeds and 20 other seeds of its scenario, and 17 kept seeds still pass.
+I did not run the 250 seeds of which not answering broke two, so it may break those as well.
