@@ -42,3 +42,9 @@ hardly reaches. With many newcomers among 6,000 homes, the p99 of lookups was 4,
 `eclipse-region` once had a peer at 2,985. I guessed a newcomer meeting the crowd, and it was one, but publishing. Its table held 363 neighbours
 and a few dozen cells, so the crowd began most of its walks, every home looked surrounded, and it climbed the whole ladder. A crowd of
 neighbours is now no lead to a distant point.
+
+## An estimate that only crept up
+In a network that was growing to 10,000, one newcomer's first searches were led astray, and it took 7,000 peers for 140. It gathered 1,000
+neighbours, called every home packed, and climbed the whole ladder. It did measure again, and got 152, 228, 333 and 416. A cell's lottery is
+among four shares, and where those hold 200 peers a search hears of eight, so each measurement could be only a little larger than the last.
+Measuring afresh now goes by plain distance, and spans that were taken at a far smaller size are forgotten. In the same run nobody then climbed past the first level.

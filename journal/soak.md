@@ -184,7 +184,8 @@ within a minute of the loss. One loop in it is mended: lost packets passed for a
 130 peers that took joins from 836 to 699, and processor time from 67 to 61 s, where it is 21 s without the loss. A stricter rule gave 566 and 51 s, showed no gain at full
 size, and broke 189b: a peer whose neighbours came back in two steps kept its table of Sybils, and its estimate stood still at under half of the truth. The
 estimate of the size lags far behind, tables that were measured by it call every home cramped, and renewals climb the whole ladder. Counting silent
-contacts in the estimate, and not measuring while many are silent, each gained under a tenth, and are left out. The seeds that stormed (2, 240, 242, 259, 656, 672, 688) are
+contacts in the estimate, and not measuring while many are silent, each gained under a tenth, and are left out. Measuring afresh [by plain distance](joining.md#an-estimate-that-only-crept-up) has since taken 242 to 29 kB/s.
+The seeds that stormed (2, 240, 242, 259, 656, 672, 688) are
 kept, but only judged for violations.
 
 ## A second reading of 793 and 10044

@@ -39,6 +39,19 @@ which reused its memory (abce054), and took it out again: the gain is not worth 
 That is 1.8 to 2.06 times the baseline, and 1.9 on average: just short of the aim. With the next section's steps it is still short. On another
 day, in turn, the baseline gave 373, 342 and 372, b88cdc9 gave 600 and 595, and those steps 679, 685 and 654. That is 1.86 times.
 
+The figure of record is from a machine of 32 cores that ran nothing else, in turn, three times each. There every node has a core to wake on,
+which costs both builds more for each lookup.
+
+| `make bench` | 23b45f9 | 96073e3 |
+|---|---|---|
+| Lookups per CPU-second | 182, 185, 198 | **392, 411, 417** |
+| p50, ms | 2.7, 2.7, 2.5 | 1.4, 1.4, 1.4 |
+| p99, ms | 7, 7, 6 | **296, 11, 224** |
+| Seconds for its 15,837 lookups | 6.4, 6.3, 5.8 | **15.5, 12.0, 14.1** |
+
+That is 2.2 times by the medians, and 1.98 for our worst run against the baseline's best. The baseline has the better tail and ends sooner.
+It rations nobody, and here each of 50 nodes asks the same few holders far more than a stranger may.
+
 `make floods` **failed with both builds**, once each on the same busy cores. Under one identity's records 6,290 of 10,500 others were
 served before, and 6,274 after. Each also missed one other row, with 491 of 500. The peaks were 56.8 and 57.2 MiB. The cause is not known.
 
