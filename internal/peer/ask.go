@@ -32,6 +32,8 @@ type errand struct {
 	cost    Traffic
 	// once keeps requests from being repeated, where a stranger has paid for only one.
 	once bool
+	// insistent has them repeated even where few packets are lost.
+	insistent bool
 }
 
 var errUnasked = errors.New("a reply to nothing")
@@ -88,7 +90,7 @@ func (p *Peer) post(r *request) {
 	}
 	p.requests[r.ID] = r
 	p.timers.Set(&r.timeout, p.now.Add(link.ReplyWait))
-	if p.link.Lossy(p.now) && !r.errand.once {
+	if r.errand.insistent || p.link.Lossy(p.now) && !r.errand.once {
 		p.repeat(r, 1)
 	}
 }

@@ -147,7 +147,7 @@ func (p *Peer) endRound(this *round) {
 		r.round = &round{number: this.number + 1}
 		p.startRound(r.round)
 	case !lossy || this.vouched >= enoughVouchers:
-		r.caughtUp, r.veteran, r.round = true, true, nil
+		r.caughtUp, r.veteran, r.rusty, r.round = true, true, false, nil
 		p.inform("caught up with the neighbours")
 		p.checkSize()
 	default:

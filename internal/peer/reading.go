@@ -167,7 +167,7 @@ func (p *Peer) judge(r *reading) {
 	// Where nobody climbs the ladder, it proves nothing that it is empty.
 	unlifted := base.Crowded() && len(found) == 0 && p.hasLadder()
 	told := lifted || (r.ladder == nil || r.ladder.Empty()) && (base.State() == lookup.Settled || unlifted)
-	r.walked = told && !p.lateness.Slow() && !p.unmasking()
+	r.walked = told && !p.lateness.Slow() && !p.unmasking() && !p.stranded()
 	if !r.walked {
 		p.readAgain(r, base.State() == lookup.Hot)
 		return
@@ -208,14 +208,16 @@ func (p *Peer) readAgain(r *reading, hot bool) {
 // hold the key that the last honest copy may be on one of them.
 func (p *Peer) fetch(r *reading, v *visit) {
 	r.fetchEnd = p.now.Add(lookup.LongWait(p.link.Patience()))
-	// Where only Sybils serve, the clients that we started from are the honest go-betweens.
-	clients := slices.DeleteFunc(v.walk.Closest(), func(c *lookup.Candidate) bool { return c.Outcome != lookup.Refused || p.hasLadder() })
+	// Where only Sybils serve, the honest go-betweens are clients, or have yet to catch up.
+	clients := slices.DeleteFunc(v.walk.Closest(), func(c *lookup.Candidate) bool {
+		return c.Home || c.Outcome != lookup.Refused && !c.Outcome.Answered() || p.hasLadder()
+	})
 	for _, c := range v.walk.Closest() {
 		if c.Outcome == lookup.Unasked || c.Outcome > lookup.Silent || v.point.To(c.Contact.Position) >= p.survey.radius {
 			continue
 		}
 		namers := slices.DeleteFunc(slices.Compact([]*lookup.Candidate{c.Namers[0], c.Namers[1]}), func(via *lookup.Candidate) bool { return !via.Outcome.Answered() })
-		for _, via := range slices.Concat(namers, clients[:min(len(clients), 3)]) {
+		for _, via := range slices.Concat(namers, clients[:min(len(clients), 6)]) {
 			if r.fetching < maxFetches {
 				p.fetchFrom(r, via.Contact, &wire.Fetch{From: c.Contact.ID, Get: *r.tally.Request(p.now, 0)})
 			}

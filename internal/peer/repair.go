@@ -44,7 +44,8 @@ type repairing struct {
 	// alone says that it has caught up only for want of anyone to do so with.
 	caughtUp, alone bool
 	// veteran says that it may have signed for records, in this life or on this disk.
-	veteran bool
+	// rusty says that it has not finished a round since it read them from there.
+	veteran, rusty bool
 	// round is the round of catching up that counts, or nil.
 	round *round
 }
@@ -126,14 +127,18 @@ func (p *Peer) startSessions() {
 		next := r.queue[0]
 		r.queue, r.sessions = slices.Delete(r.queue, 0, 1), r.sessions+1
 		view := keeper.View{Keeper: p.keeper, Ours: p.ball(), Theirs: keeper.Ball{Centre: next.with.Position}, Salt: p.rand.Uint64()}
-		p.reconcile(next, repair.NewSession(p.now, view, p.rand))
+		s := repair.NewSession(p.now, view, p.rand)
+		if !r.caughtUp {
+			s.BePatient()
+		}
+		p.reconcile(next, s)
 	}
 }
 
 func (p *Peer) reconcile(q queuedSession, s *repair.Session) {
 	for request := s.Next(p.now); request != nil; request = s.Next(p.now) {
 		clock := p.now
-		p.ask(&errand{purpose: wire.ForRepair}, q.with, request, func(reply *wire.Packet) {
+		p.ask(&errand{purpose: wire.ForRepair, insistent: !p.repairing.caughtUp}, q.with, request, func(reply *wire.Packet) {
 			compare, comparing := request.(*wire.Compare)
 			if compared, ok := bodyOf[*wire.Compared](reply); ok && comparing {
 				s.Compared(clock, compare, compared)

@@ -89,7 +89,7 @@ func (p *Peer) restore(saved iter.Seq[Entry]) error {
 			return fmt.Errorf("%w among the %v: %w", ErrCorrupt, e.Shelf, err)
 		}
 	}
-	p.repairing.veteran = len(copies) > 0
+	p.repairing.veteran, p.repairing.rusty = len(copies) > 0, len(copies) > 0
 	p.keeper.Restore(copies)
 	return nil
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// fanOut is how many parts a span that differs is split into.
+	// fanOut is how many parts a span that differs is split into, at most.
 	fanOut = 16
 	// maxHave is the most copies that a Pull lists. It fits in the padding.
 	maxHave = 64
@@ -25,6 +25,8 @@ const (
 	// A session starts with credit for this many requests, and earns as many again
 	// with each reply that brings news. A liar who always differs runs it out.
 	credit = 6
+	// It takes no more than one request for so many copies to pull every part of a store.
+	copiesEach = 20
 	// maxTime ends a session with a neighbour who has news without end.
 	maxTime = 30 * time.Second
 )
@@ -64,6 +66,15 @@ func NewSession(now time.Time, view keeper.View, rand *rand.Rand) *Session {
 	return &Session{view: view, rand: rand, deadline: now.Add(maxTime), todo: []task{{wire.Everything, 1}}, credit: credit}
 }
 
+// BePatient has the session go on through parts that bring no news. That is for when there
+// will be no next time: a neighbour who is behind in many may have something in one.
+func (s *Session) BePatient() {
+	all := s.view
+	all.Theirs = all.Ours
+	_, held := all.Sum(wire.Everything)
+	s.credit += held / copiesEach
+}
+
 // Next returns a request to send now, or nil. Call it until it returns nil.
 func (s *Session) Next(now time.Time) wire.Request {
 	if len(s.todo) > 0 && now.After(s.deadline) {
@@ -78,7 +89,7 @@ func (s *Session) Next(now time.Time) wire.Request {
 	var have []uint32
 	if t.parts == 0 {
 		if have = s.view.Have(t.span); len(have) > maxHave {
-			t.parts = fanOut
+			t.parts = min(1+len(have)*4/3/maxHave, fanOut)
 		}
 	}
 	if t.parts > 0 && s.out > 0 && s.outcome.News == 0 {

@@ -64,7 +64,10 @@ func honest(v keeper.View) neighbour {
 
 // reconcile runs a session in which each request takes 10 ms, and counts them.
 func reconcile(ours keeper.View, with neighbour) (outcome Outcome, requests int) {
-	s := NewSession(start, ours, rand.New(rand.NewPCG(1, 2)))
+	return finish(NewSession(start, ours, rand.New(rand.NewPCG(1, 2))), ours, with)
+}
+
+func finish(s *Session, ours keeper.View, with neighbour) (outcome Outcome, requests int) {
 	for ; ; requests++ {
 		request := s.Next(start.Add(time.Duration(requests) * 10 * time.Millisecond))
 		if request == nil {
@@ -161,6 +164,18 @@ func TestALiarCannotKeepASessionGoing(t *testing.T) {
 	} {
 		if outcome, requests := reconcile(holding(600), c.liar); requests > c.most {
 			t.Errorf("a neighbour that %s cost %d requests, which came to %+v", name, requests, outcome)
+		}
+	}
+}
+
+func TestAPatientSessionFindsTheOneRecordOfANeighbourWhoIsBehind(t *testing.T) {
+	for key := 2000; key < 2020; key++ {
+		ours, theirs := holding(1000), holding(800)
+		put(theirs, version(key, key, 0))
+		s := NewSession(start, ours, rand.New(rand.NewPCG(1, 2)))
+		s.BePatient()
+		if outcome, _ := finish(s, ours, honest(theirs)); outcome.News != 1 {
+			t.Errorf("key %d came to %+v", key, outcome)
 		}
 	}
 }
