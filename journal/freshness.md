@@ -83,5 +83,10 @@ come to be among the closest 20 to keys that it did not compare.
 The audit still failed three seeds of four, on one node each. Two had counted neighbours who left during the round, so it now ends with a roll
 call, which takes one round trip unless the silent matter. The third had taken 57 peers for 105, and each cell for two of them.
 
+Then one seed of four failed, and asking everyone turned out not to be hearing everyone. A session stops after 6 requests without news, so
+that a liar cannot keep it going, and a neighbour who is behind in many parts looks like such a liar. In a unit test it missed that
+neighbour's one new record 20 times in 20. While catching up, a session now has credit for every part, and repeats what is late. My first try, a
+fixed 34, missed 7 times in 20, since a part that was just too large to pull was split in 16.
+
 That work showed one more fault. A peer that strangers reached before it had joined never announced itself, so some neighbours did not
 know it a minute later. Of 40 networks of 30 to 69 peers, 19 had such a gap, and now one has.

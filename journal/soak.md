@@ -203,3 +203,5 @@ A reader who had not moved them traced both, at 96073e3. Neither move loosens `m
 The cure that I tried, and did not land: a peer that restarted with copies ends no lookup while it has finished no round of catching up and all its contacts are shunned liars.
 10044 then passes, and its lookups fall from 96.5% to 93.6%. Success and violations stay the same in 16 other unsolved seeds and 20 other seeds of its scenario, and 17 kept seeds still pass.
 I did not run the 250 seeds of which not answering broke two, so it may break those as well.
+
+That rule has since been taken up (c63d8f6), since a time-out is no wrong answer. On that build 10044 has no `stale`, and 11 `lost`.
