@@ -205,3 +205,11 @@ The cure that I tried, and did not land: a peer that restarted with copies ends 
 I did not run the 250 seeds of which not answering broke two, so it may break those as well.
 
 That rule has since been taken up (c63d8f6), since a time-out is no wrong answer. On that build 10044 has no `stale`, and 11 `lost`.
+
+## A table that a partition left to Sybils
+
+Seed 423 had one `stale` among 262 peers, three minutes after two partitions had healed. Eleven of the reader's twelve paths began at Sybils. They
+are on every side, so they had won the cells that fell empty, and a cell is searched only every two hours. Joining afresh mends that, but only
+where the network turns out twice as large. Now the cells that were searched during an outage are searched again when the lost come back. On
+five seeds of that scenario Sybils' share of all tables fell from 27.2–29.7% to 25.9–29.0%, lower on each, for 8% more upkeep. Refreshing whole
+tables would have cost every peer a join, all at once, and I did not build it.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/outage"
 	"github.com/lanternway/lanternway/internal/recent"
@@ -18,6 +19,8 @@ const (
 	settling = 2 * time.Minute
 	// Past a burst of newcomerBurst, newcomers are asked the way newcomerGap apart.
 	newcomerBurst, newcomerGap = 4, 2 * time.Minute
+	// manyLost are more than fall silent together by chance, and maxMakeshift more cells than a table has.
+	manyLost, maxMakeshift = 8, 1024
 )
 
 // A reunion is the state of meeting again those whom an outage took.
@@ -33,6 +36,8 @@ type reunion struct {
 	// new table would be as surprised by it as the old one, and so on for ever.
 	rejoinedFor float64
 	rejoinedAt  time.Time
+	// makeshift are the cells that were searched while many contacts were lost.
+	makeshift []keyspace.Point
 	// newcomers bounds how many are asked for a guide.
 	newcomers limit.Debt
 }
@@ -122,6 +127,12 @@ func (p *Peer) mendOutage() {
 		// Homes were wide on that side, so what we took there may belong far away.
 		p.tending.cutOff = p.outage.Since()
 	}
+	if back >= manyLost {
+		for _, point := range p.reunion.makeshift {
+			p.table.SearchAgain(point)
+		}
+		p.reunion.makeshift = nil
+	}
 	since := p.outage.Since()
 	if back == 0 || !p.outage.End(back, p.table.Neighbours()) {
 		return
@@ -132,6 +143,16 @@ func (p *Peer) mendOutage() {
 			p.enqueue(o)
 		}
 	})
+}
+
+// noteSearch takes a cell's search. Sybils are on every side of a partition, so
+// while one lasts they win more than their share, and would keep it for hours.
+func (p *Peer) noteSearch(point keyspace.Point) {
+	switch r := &p.reunion; {
+	case len(p.outage.Lost()) < manyLost || !p.outage.Recent(p.now):
+	case len(r.makeshift) < maxMakeshift && !slices.Contains(r.makeshift, point):
+		r.makeshift = append(r.makeshift, point)
+	}
 }
 
 // tryLost pings n lost contacts: a third of them the latest, who may be hidden

@@ -133,6 +133,7 @@ func (p *Peer) surveyPoint(draw keyspace.Draw, done func(found bool)) {
 			p.table.Searched(point, new(*nearest[0]), 0)
 		case sure && draw.Reach > 0:
 			p.table.Searched(point, new(*nearest[0]), w.Span())
+			p.noteSearch(point)
 		}
 		done(sure)
 	})

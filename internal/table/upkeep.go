@@ -63,6 +63,13 @@ func (t *Table) NextSearch() (keyspace.Point, bool) {
 	return next.point, true
 }
 
+// SearchAgain makes the cell that point lies in due for a search.
+func (t *Table) SearchAgain(point keyspace.Point) {
+	if cell := t.cell(point); cell != nil {
+		cell.search = 0
+	}
+}
+
 // Silent notes that c has left a request unanswered, and reports whether that
 // cost it its place.
 func (t *Table) Silent(c wire.Contact) (dropped bool) {
