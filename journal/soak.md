@@ -213,3 +213,7 @@ are on every side, so they had won the cells that fell empty, and a cell is sear
 where the network turns out twice as large. Now the cells that were searched during an outage are searched again when the lost come back. On
 five seeds of that scenario Sybils' share of all tables fell from 27.2–29.7% to 25.9–29.0%, lower on each, for 8% more upkeep. Refreshing whole
 tables would have cost every peer a join, all at once, and I did not build it.
+
+**Seed 891 is the same fault by another door, and is open.** A peer restarted on the small side of a partition, lost nobody, and filled its cells with Sybils
+alone. At the healing its neighbours went from 80 to 250, but that must not make a peer join afresh through them, or any crowd could take its table. It
+did measure the network again, through its Sybils, and for 200 s found no change. Giving those searches more paths should mend it, and is not tried yet.
