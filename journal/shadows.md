@@ -152,4 +152,5 @@ nothing can show that. A few more in the home, no more than chance might put the
 | all but the fourth together | 0 | 4 | 2 | 47; 661, 1,058 |
 
 None closes it, and what comes nearest adds half to every median. By arithmetic it takes twice the paths for every key. The promises are
-for a fifth of the IDs, so I left it, and made it the attacker's default, which `eclipse-adaptive` therefore fails.
+for a fifth of the IDs, so I left it, and made it the attacker's default, which `eclipse-adaptive` therefore fails:
+19 and 25 stale answers in about 6,000 on two seeds, and one false receipt (c63d8f6). It meets every other bound.

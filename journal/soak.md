@@ -216,4 +216,5 @@ tables would have cost every peer a join, all at once, and I did not build it.
 
 **Seed 891 is the same fault by another door, and is open.** A peer restarted on the small side of a partition, lost nobody, and filled its cells with Sybils
 alone. At the healing its neighbours went from 80 to 250, but that must not make a peer join afresh through them, or any crowd could take its table. It
-did measure the network again, through its Sybils, and for 200 s found no change. Giving those searches more paths should mend it, and is not tried yet.
+did measure the network again, through its Sybils, and for 200 s found no change. I gave those searches as many paths as a newcomer's first, from the healing on. That peer then
+found the larger network within 15 s, and the run had no violation. But with that change throughout, kept seed 9 has 1 `lost`, which I have yet to trace, so it is not in.
