@@ -208,21 +208,36 @@ func (p *Peer) readAgain(r *reading, hot bool) {
 // hold the key that the last honest copy may be on one of them.
 func (p *Peer) fetch(r *reading, v *visit) {
 	r.fetchEnd = p.now.Add(lookup.LongWait(p.link.Patience()))
-	// Where only Sybils serve, the honest go-betweens are clients, or have yet to catch up.
-	clients := slices.DeleteFunc(v.walk.Closest(), func(c *lookup.Candidate) bool {
-		return c.Home || c.Outcome != lookup.Refused && !c.Outcome.Answered() || p.hasLadder()
-	})
-	for _, c := range v.walk.Closest() {
+	closest := v.walk.Closest()
+	bystanders := p.bystanders(closest)
+	for _, c := range closest {
 		if c.Outcome == lookup.Unasked || c.Outcome > lookup.Silent || v.point.To(c.Contact.Position) >= p.survey.radius {
 			continue
 		}
 		namers := slices.DeleteFunc(slices.Compact([]*lookup.Candidate{c.Namers[0], c.Namers[1]}), func(via *lookup.Candidate) bool { return !via.Outcome.Answered() })
-		for _, via := range slices.Concat(namers, clients[:min(len(clients), 6)]) {
+		for _, via := range slices.Concat(namers, bystanders) {
 			if r.fetching < maxFetches {
 				p.fetchFrom(r, via.Contact, &wire.Fetch{From: c.Contact.ID, Get: *r.tally.Request(p.now, 0)})
 			}
 		}
 	}
+}
+
+// maxBystanders is how many are asked to fetch from each peer.
+const maxBystanders = 6
+
+// bystanders returns those of closest who replied and do not speak for the key. In a small network
+// where only Sybils serve, the honest go-betweens are clients, or have yet to catch up.
+func (p *Peer) bystanders(closest []*lookup.Candidate) (found []*lookup.Candidate) {
+	if p.hasLadder() {
+		return nil
+	}
+	for _, c := range closest {
+		if len(found) < maxBystanders && !c.Home && (c.Outcome == lookup.Refused || c.Outcome.Answered()) {
+			found = append(found, c)
+		}
+	}
+	return found
 }
 
 // slowest is a round trip that few honest peers exceed.

@@ -87,29 +87,28 @@ func (t *Table) Random(v wire.IP) (wire.Contact, bool) {
 // Reach returns how far a key can be from the peer for it to be among the n
 // closest that it knows of.
 func (t *Table) Reach(n int) keyspace.Distance {
-	return t.reach(n, func(s *slot) bool { return s.contact == nil && !s.searched || s.contact != nil && s.strikes == 0 })
+	return t.reach(n, func(s *slot) bool { return s.strikes == 0 })
 }
 
 // ReachAmong is Reach if the only contacts left are those at the given positions.
 func (t *Table) ReachAmong(n int, present []keyspace.Point) keyspace.Distance {
-	return t.reach(n, func(s *slot) bool {
-		return s.contact == nil && !s.searched || s.contact != nil && slices.Contains(present, s.contact.Position)
-	})
+	return t.reach(n, func(s *slot) bool { return slices.Contains(present, s.contact.Position) })
 }
 
-func (t *Table) reach(n int, occupied func(*slot) bool) (reach keyspace.Distance) {
+// reach counts the contacts that are present, and the cells that have yet to be searched.
+func (t *Table) reach(n int, present func(*slot) bool) (reach keyspace.Distance) {
 	// A whole bucket is closer to a key than we are, or none of it: that depends
 	// on whether the key differs from our position at the bucket's depth.
 	var sizes [65]int
 	for i := range t.neighbours {
-		if s := &t.neighbours[i]; occupied(s) {
+		if s := &t.neighbours[i]; present(s) {
 			sizes[t.self.Depth(s.point)]++
 		}
 	}
 	from := max(len(t.buckets)-1, 0)
 	if len(t.buckets) > 0 {
 		for i := range t.buckets[from] {
-			if occupied(&t.buckets[from][i]) {
+			if s := &t.buckets[from][i]; s.contact == nil && !s.searched || s.contact != nil && present(s) {
 				sizes[from]++
 			}
 		}
