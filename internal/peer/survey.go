@@ -106,7 +106,11 @@ func (p *Peer) surveyPoint(draw keyspace.Draw, done func(found bool)) {
 	if p.joining.joined {
 		seeds := p.sample(p.joining.seeds, 2)
 		plan.Roots = p.scatteredRoots(point, seeds)
-		plan.Doubt, plan.Usual, plan.Near = 0.2/float64(1+len(seeds)), 1, keyspace.Radius(1.5, p.survey.size)
+		plan.Usual, plan.Near = 1, keyspace.Radius(1.5, p.survey.size)
+		// Measuring afresh keeps its many paths, since the table may be what is wrong.
+		if draw.Reach > 0 {
+			plan.Doubt = 0.2 / float64(1+len(seeds))
+		}
 		// Where Sybils are dense, so few paths would leave each new table with fewer honest
 		// peers there than the tables that it was built from.
 		if p.table.Excess(point) > lookup.Dense {
