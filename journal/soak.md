@@ -218,3 +218,13 @@ tables would have cost every peer a join, all at once, and I did not build it.
 alone. At the healing its neighbours went from 80 to 250, but that must not make a peer join afresh through them, or any crowd could take its table. It
 did measure the network again, through its Sybils, and for 200 s found no change. Those searches now have as many paths as a newcomer's first. With the history the same up to the healing,
 that peer found the larger network within 15 s, and a third of its cells were honest 30 s later. The run then had no violation.
+
+That change made kept seed 9 fail, with 1 `lost`. There one honest server is left of 33 peers, after a minute at 79% loss. I guessed that clients had dropped it for its silence.
+They had not: one had joined afresh, which threw that server away with its table, and then took 78 s to draw it again from the 24 peers that it remembered.
+
+| When only known liars answer | Seed 9 | Lookups, B/s a peer | Other small seeds |
+|---|---|---|---|
+| nothing special | 1 `lost` | 8,147 | pass |
+| walks start from the silent, the lost and the remembered | passes | 36,064 | not run |
+| the same, two of each at a time | passes | 72,064: a walk asks for more roots until it has had them all | 12402 fails |
+| **each tick asks 16 of the remembered, not 4** | passes | 8,246 | pass |

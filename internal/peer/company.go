@@ -79,7 +79,11 @@ func (p *Peer) askGiven() {
 		_, known := p.table.Has(c.ID)
 		return known || p.isUseless(c)
 	})
-	for _, c := range p.sample(given, max(4-p.table.Len()/8, 1)) {
+	n := max(4-p.table.Len()/8, 1)
+	if p.onlyLiarsAnswer() {
+		n = greeted
+	}
+	for _, c := range p.sample(given, n) {
 		p.askAround(c)
 	}
 }

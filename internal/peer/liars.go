@@ -107,7 +107,11 @@ func (p *Peer) unmasking() bool {
 // stranded reports whether only liars have answered since a restart. Nothing then shows
 // how old our own copies are, and it is better to time out than to guess.
 func (p *Peer) stranded() bool {
-	return p.repairing.rusty && p.shunned() > 0 && len(p.nearest(p.self.Position, 1)) == 0
+	return p.repairing.rusty && p.onlyLiarsAnswer()
+}
+
+func (p *Peer) onlyLiarsAnswer() bool {
+	return p.shunned() > 0 && len(p.nearest(p.self.Position, 1)) == 0
 }
 
 // shunned returns how many peers are liars, in a network so small that we know them all.
