@@ -151,6 +151,17 @@ nothing can show that. A few more in the home, no more than chance might put the
 | always wait for every path | 2 | 9 | 8 | 45; 650, 1,059 |
 | all but the fourth together | 0 | 4 | 2 | 47; 661, 1,058 |
 
-None closes it, and what comes nearest adds half to every median. By arithmetic it takes twice the paths for every key. The promises are
-for a fifth of the IDs, so I left it, and made it the attacker's default, which `eclipse-adaptive` therefore fails:
+None closes it, and what comes nearest adds half to every median. With no sign to go by, only more paths for every key help. These have 40 IDs at 1 to a
+share and 9,960 at 0.2, on four networks, and liars who pass for holders at any distance (64eeb47):
+
+| The doubt that a walk may leave | Fooled, of 12,000 | Ordinary walk: requests; p50, p99 ms |
+|---|---|---|
+| **10⁻⁵** | 194 | 43; 435, 953 |
+| 10⁻⁷ | 24 | 59; 454, 912 |
+| 10⁻¹⁰ | 2 | 84; 480, 974 |
+
+So twice the requests make it a hundred times rarer, for little more waiting, and still do not end it. `promise-50k` allows 130 packets where a lookup takes 99, and even 10⁻⁷ would go over.
+I also thought of asking the peers in the home whom no witness names. Witnesses who name truly, behind first hops that do not, leave no such peers, so I did not build it.
+
+The promises are for a fifth of the IDs, so I left it, and made it the attacker's default, which `eclipse-adaptive` therefore fails:
 19 and 25 stale answers in about 6,000 on two seeds, and one false receipt (c63d8f6). It meets every other bound.
