@@ -116,3 +116,30 @@ take 5.6 to 5.8 s, in steps of 1.15 s, and up to 7.9 s in seed 6. None is over 5
 **Publishes that fail with 503** after the exodus: 2 in seed 4, and 12 in the six runs before. The 11 that were looked at are for keys in the deserted region, whose
 8th closest peer is about 0.3 to 0.6 of the keyspace away, in a close group. Other owners saved under such keys in 0.2 s. Probably the walk calls that home cramped.
 The publisher then supposes 1.25 peers for each share out to the 8th signer, which is about 20 or more, and no receipts can be enough.
+
+## Six runs of 64eeb47
+
+**Real**, each seed once and two at a time, at nice -10 on a machine with a load of 50 to 100. **Seeds 4, 6, 8 and 21 passed, and seeds 5 and 22 failed.**
+No answer was forged, expired, rolled back, stale or falsely saved, and nothing was lost or forgotten. `behind` held in all 74,237 tries.
+
+| Seed | Calls | `skewed` | `nat` | `publish` | Broken | Seconds in which the wire was over 250 ms late | Its worst |
+|---|---|---|---|---|---|---|---|
+| 4 | 41,548 | 99.90% | 99.84% | 99.67% | none | 0 | 185 ms |
+| 5 | 41,731 | 99.50% | **96.84%** | 99.80% | `nat` | 2 | 381 ms |
+| 6 | 41,198 | 99.77% | 99.95% | 100% | none | 0 | 186 ms |
+| 8 | 41,493 | 99.80% | 100% | 99.86% | none | 2 | 306 ms |
+| 21 | 41,612 | 99.83% | 99.76% | 99.60% | none | 1 | 330 ms |
+| 22 | 41,589 | 99.91% | 100% | **97.95%** | `publish` | 1 | 291 ms |
+
+The wire shed nothing, and was on time at both breaches. Their causes are read from the histories, the logs and the protocol, and not tested. Neither is cured.
+
+**Seed 5: a node never joined again.** Node 82, behind a NAT, started on an empty disk at 237.5 s, cut off from all six bootstrap peers. The cut healed at 269.2 s.
+Five of them then served within its reach for 18.8 s, and left for good at 288 s. It did not join in that time, and afterwards had nobody to ask. All its 153 lookups and
+publishes, from call 20826 to call 41583, ended with "no peer answers". In three earlier runs of this seed it joined 17.1, 8.5 and 6.6 s after the healing.
+Probably the pause between its tries grows to 20 s or so, and a waiting call does not cut it short.
+
+**Seed 22: 45 of 2,194 publishes on a healed network were not saved.** These are [the 503s](#seen-at-95f639d-and-no-breach) that had stayed under 1% so far. The exodus left 7 of 52
+serving peers in one half of the keyspace, and 40 of the failures came after it, from call 26738 to call 41411. From 296 s on, they go by how far the key is from
+the 8th closest peer that its owner could reach: none of 268 publishes failed under 16 shares, and 40 of 164 beyond. The other five were at 14 to 19 shares, and three of those came
+before any fault (calls 1283, 1408 and 2141), so a gap by chance is enough. The 19 failures of seeds 4, 8 and 21 were all beyond 15 shares too. At most 3 of the closest 20 were blocked, and lookups later
+returned 32 of seed 22's 38 unsaved offers. That fits the guess above: the publisher supposes peers in a stretch that is really empty.
