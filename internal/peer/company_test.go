@@ -247,3 +247,40 @@ func TestOneContactThatWasCutOffIsMetAgain(t *testing.T) {
 		t.Error("it was forgotten")
 	}
 }
+
+// Beside a deserted half, the other looks like a crowd that hides the closest peers.
+func TestAKeyInADesertedHalfCanBeSaved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 80)
+	spared := 0
+	for _, n := range w.nodes {
+		if n.contact.Position>>63 != w.nodes[0].contact.Position>>63 {
+			if spared++; spared > 5 {
+				n.kill()
+			}
+		}
+	}
+	for range 10 {
+		w.add().start()
+	}
+	w.run(time.Minute)
+	for i, n := range w.nodes {
+		if n.Peer != nil {
+			n.save(provide(i))
+		}
+	}
+}
+
+func TestACallHasANewcomerTryToJoinAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	saved := w.nodes[1].save(provide(1))
+	for wait := range 4 {
+		n := w.add()
+		n.lets = func(netip.AddrPort) bool { return false }
+		n.start()
+		w.run(2*time.Minute + time.Duration(wait)*maxRetry/4)
+		n.lets = nil
+		n.expect(content(1), saved)
+	}
+}

@@ -15,6 +15,8 @@ import (
 const (
 	// A peer that has not joined tries again at intervals that double between these.
 	minRetry, maxRetry = time.Second, 30 * time.Second
+	// eagerRetry is the longest that a call waits for one of the later tries.
+	eagerRetry = 4 * time.Second
 	// greeted is how many bootstrap peers one try asks, and how many remembered ones.
 	greeted = 16
 	// enoughSeeds is how many independent starts make it safe not to take on
@@ -219,6 +221,9 @@ func (p *Peer) whenJoined(c *call, then func()) {
 		p.whenRoom(c, then)
 	default:
 		j.waiting = append(slices.DeleteFunc(j.waiting, func(w waitingCall) bool { return w.call.over }), waitingCall{c, then})
+		if soon := p.now.Add(eagerRetry); j.interval > 8*minRetry && j.timer.At().After(soon) {
+			p.timers.Set(&j.timer, soon)
+		}
 	}
 }
 

@@ -114,9 +114,11 @@ func (p *Peer) payArrears(c wire.Contact) {
 }
 
 func (p *Peer) homeAt(at location) offer.Home {
+	// A crowd hides nobody from a peer that knows everyone, and there a gap is only a gap.
+	hides := p.table.Neighbourhood() > 0
 	home := offer.Home{
 		Point: at.point, Radius: p.survey.radius, Size: p.survey.size,
-		Walked: at.Closest(), Cramped: at.Cramped(), Alarmed: at.Alarmed(),
+		Walked: at.Closest(), Cramped: hides && at.Cramped(), Alarmed: hides && at.Alarmed(),
 		Canvassed: at.canvassed, Contacts: p.table.All(),
 		Credible: func(id identity.ID) bool { return !p.liars.has(id.Key) && p.hasWorked(id) },
 		Knows: func(id identity.ID) bool {
