@@ -131,7 +131,7 @@ No answer was forged, expired, rolled back, stale or falsely saved, and nothing 
 | 21 | 41,612 | 99.83% | 99.76% | 99.60% | none | 1 | 330 ms |
 | 22 | 41,589 | 99.91% | 100% | **97.95%** | `publish` | 1 | 291 ms |
 
-The wire shed nothing, and was on time at both breaches. Their causes are read from the histories, the logs and the protocol, and not tested. Neither is cured.
+The wire shed nothing, and was on time at both breaches. Their causes are read from the histories, the logs and the protocol, and not tested. Neither was cured at that commit.
 
 **Seed 5: a node never joined again.** Node 82, behind a NAT, started on an empty disk at 237.5 s, cut off from all six bootstrap peers. The cut healed at 269.2 s.
 Five of them then served within its reach for 18.8 s, and left for good at 288 s. It did not join in that time, and afterwards had nobody to ask. All its 153 lookups and
@@ -143,3 +143,28 @@ serving peers in one half of the keyspace, and 40 of the failures came after it,
 the 8th closest peer that its owner could reach: none of 268 publishes failed under 16 shares, and 40 of 164 beyond. The other five were at 14 to 19 shares, and three of those came
 before any fault (calls 1283, 1408 and 2141), so a gap by chance is enough. The 19 failures of seeds 4, 8 and 21 were all beyond 15 shares too. At most 3 of the closest 20 were blocked, and lookups later
 returned 32 of seed 22's 38 unsaved offers. That fits the guess above: the publisher supposes peers in a stretch that is really empty.
+
+## Four runs of 94ddd24
+
+**Real**, with the audit unchanged, each seed once and two at a time, at nice -10 on a machine with a load of 50 to 270. **All four passed.** Seeds 23 and 24 were new.
+
+| Seed | Calls | `skewed` | `nat` | `publish` | Far publishes, none failed | Seconds in which the wire was over 250 ms late | Its worst |
+|---|---|---|---|---|---|---|---|
+| 5 | 41,797 | 99.74% | 99.90% | 100% | 44 | 7 | 588 ms |
+| 22 | 41,509 | 99.93% | 100% | 100% | 244 | 2 | 296 ms |
+| 23 | 41,213 | 99.69% | 99.85% | 100% | 243 | 0 | 221 ms |
+| 24 | 41,379 | 99.94% | 100% | 100% | 87 | 0 | 145 ms |
+
+A publish is *far* if it was made on a healed network, and the 8th closest peer that its owner could reach was 16 shares or more from the key.
+In seed 5 the wire shed 89,486 packets from 119 to 122 s, at the end of the first storm. It shed none otherwise.
+
+**Node 82 joined.** In seed 5 it again started on an empty disk at 237.4 s, cut off from the bootstrap peers until 269.2 s. It was a client 3.5 s after the healing,
+against 6.6, 8.5 and 17.1 s and never before. Publishes that had waited up to 28 s were then saved, and none of the 124 lookups and publishes that it began after
+the healing timed out or failed to save. That is one trial, and calls were waiting all the time, so it says nothing of an idle node.
+
+**Far publishes are saved.** Seed 22 again left 7 of 52 serving peers in one half. Of its 164 far publishes from 296 s on, none failed where 40 had, and they took
+0.36 s at the median and 13.1 s at p99. All 8,476 publishes on a healed network were saved. In outages 3 to 7% still fail.
+
+**That did not cost `false_saved`,** which held in all 13,667 tries. The 8th signer was at worst the 13th closest for a far publish, as at 64eeb47, and the 14th for any, where the
+promise allows the 20th. Counting peers that had served for under a minute changes neither figure. But every node here is honest, so these runs cannot say
+whether supposing fewer peers helps an attacker in a small network.
