@@ -98,10 +98,10 @@ func (p *Peer) blameForger(key identity.Key, reply wire.Body) {
 	}
 }
 
-// unmasking reports whether most of the network has turned out to be liars, and more
+// unmasking reports whether most of our contacts have turned out to be liars, and more
 // still do. The rest may only not have been asked enough.
 func (p *Peer) unmasking() bool {
-	return p.now.Sub(p.liars.caught) < LookupTime && 2*p.shunned() > p.table.Len()
+	return p.now.Sub(p.liars.caught) < LookupTime && p.liars.rife && 2*p.lying() > p.table.Len()
 }
 
 // stranded reports whether only liars have answered since a restart. Nothing then shows
