@@ -149,7 +149,7 @@ func (p *Peer) walkTo(pub *publishing, home record.Home, done func(location)) {
 		}
 		done(at)
 	})
-	p.seek(s, at.point, answering)
+	p.seek(s, at.point, saving)
 }
 
 func (p *Peer) located(o *own, at location) {

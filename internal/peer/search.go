@@ -70,8 +70,10 @@ type rigour struct {
 }
 
 var (
-	// answering is for a lookup or a publish.
+	// answering is for a lookup.
 	answering = rigour{doubt: 1e-5, quorum: 10}
+	// saving is more, since a fooled reader errs once, and a fooled publisher loses its record.
+	saving = rigour{doubt: 1e-5, quorum: 13}
 	// caching is less, since to a reader a cache that errs is only one more liar.
 	caching = rigour{doubt: 1e-3, quorum: 6}
 	// sampling is for a home up the ladder, where two must be wrong at once.
