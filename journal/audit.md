@@ -168,3 +168,6 @@ the healing timed out or failed to save. That is one trial, and calls were waiti
 **That did not cost `false_saved`,** which held in all 13,667 tries. The 8th signer was at worst the 13th closest for a far publish, as at 64eeb47, and the 14th for any, where the
 promise allows the 20th. Counting peers that had served for under a minute changes neither figure. But every node here is honest, so these runs cannot say
 whether supposing fewer peers helps an attacker in a small network.
+
+**The two cures** each have a story test that failed before it. A waiting call now brings the next try at joining to within 4 s. Trying that often with no call waiting would have had
+every cut-off home call the bootstrap peers seven times as much. And a publisher supposes no unseen peers where it knows everyone: beside a deserted half, the other had looked like a crowd.

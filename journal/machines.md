@@ -83,3 +83,17 @@ had peaked at about 3,400. By reckoning, 24 minutes bring it down to 3,300. Join
 busiest sent only a tenth more than the mean. But one newcomer among 22,000 sent 2,400 to 5,000 packets a second for 40 s, and we do not know why.
 
 Judging twenty-five histories takes 4 s on one core and 190 MiB. Each machine hosts 40 of the eclipse's IDs.
+
+## Two hundred and fifty
+Twenty-five went first again (64eeb47), with the joins in 14 minutes, and met every bound. `power-back` now had a p99 of 1.0 s, and the ceiling had gone from 878 lookups a second to 1,573.
+The simulator grew 50,000 peers by joins too, with no violation.
+
+**We took three cores a machine, and not two.** There was money for one run. Among the twenty-five the busiest machine had been at 83% in the partition, and
+a lookup among 50,000 takes half as many packets again. Two cores would have cost about 600 core-hours and three did cost 878. In the event the busiest machine
+averaged 75% of three cores while the first records were saved, so on two it would have been full. Starting 250 machines took 9 minutes where we had allowed 4, so the setup was cut to
+33 minutes, with the joins in 19½.
+
+[It passed](../docs/results.md#50000-real-nodes) (94ddd24). A packet cost about 330 µs of a machine, and the nodes had a third of that.
+
+**Wrong guess:** that the eclipse would have shown its worst within its phase. Its IDs arrived at 5m10s, and were all 8 of the target's signers two minutes later. But the target's lookups
+took 104 packets then, and about 120 by the end. Probably most tables had yet to search that cell again, so this run says less about a siege of hours than the simulated ones do.

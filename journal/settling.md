@@ -51,6 +51,26 @@ lookups. With 35% Sybils who replay, on three seeds, it gave 10 stale answers in
 So waiting for the doubt costs 250 to 390 ms at the 99th percentile and no packets, and buys a margin for homes that have ten Sybils.
 It stays, because a late answer costs time and a stale one breaks a promise. If the wait ever matters more, this is where to get it.
 
+## A publisher hears thirteen
+On seed 102 of `long-day` one publish of 43,295 was falsely saved, in a calm (94ddd24). Chance had put 11 Sybils within 33 shares of its key, where 7 are usual. They were all
+8 signers, and at the run's end five of the publisher's six closest contacts. One in 100,000 is what the doubt allows, and these runs make 130,000 publishes. But a fooled
+reader errs once, and a fooled publisher loses its record for good.
+
+Sybils who fool a walk must also make up its quorum by themselves, and each one more is much less likely. In [the model](shadows.md), among 3,000 peers, with the doubt
+raised to 0.03 so that there is something to count:
+
+| Quorum | Fooled, of 40,000 | At 10⁻⁵: requests; p50, p99 ms |
+|---|---|---|
+| 10 | 11 | 26; 273, 627 |
+| 12 | 1 | 29; 286, 618 |
+| **13** | 0 | 30; 288, 626 |
+| 14 | 0 | 31; 294, 670 |
+
+So a publisher now waits for 13, and readers stay at 10. Any change deals that seed's cards again, so its passing now proves nothing; the table is the evidence.
+
+I first meant to walk again whenever the 8th signer is far from the key. But an ordinary 8th signer is as far out as the 13th peer, and forgers can fill a gap with
+names. By arithmetic it gained tenfold at best, for a new rule. It was not built.
+
 ## Claims are free
 Holders list versions, which are short, and send the records that fit. A version that was listed and not sent is asked for after
 the walk. At 50,000 peers 98% of walks were over in 800 ms, and yet the 99th percentile of lookups was twice that. I tuned the

@@ -228,3 +228,15 @@ They had not: one had joined afresh, which threw that server away with its table
 | walks start from the silent, the lost and the remembered | passes | 36,064 | not run |
 | the same, two of each at a time | passes | 72,064: a walk asks for more roots until it has had them all | 12402 fails |
 | **each tick asks 16 of the remembered, not 4** | passes | 8,246 | pass |
+
+## A thousand more, nearly
+
+At 94ddd24 I stopped at about seed 900. Two had failed, and so had one kept seed.
+
+- **793** is the unsolved one.
+- **653**, with 2 `stale`. A newcomer's 8 bootstrap peers were all Sybils, since four in five honest peers were paused. It caught over a hundred lying, and believed the rest.
+  Timing out while most contacts are being unmasked had been only for networks without cells, and is now for any. With the history the same up to 150 s, both answers
+  became time-outs. That peer still never finds the network, and Sybils who forge nothing would still fool it.
+- **Kept seed 939**, with 1 `stale`, 66 s after a partition and 48 s after 40% loss had ended. Most of the key's holders had been killed. The reader still took 34 peers for 109, and
+  had never met the last signer. Where the whole network is one home, leads are drawn at random, and none of the honest peers that it asked happened to name that one.
+  **It passes again by luck, and is not cured.**
