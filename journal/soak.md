@@ -240,3 +240,9 @@ At 94ddd24 I stopped at about seed 900. Two had failed, and so had one kept seed
 - **Kept seed 939**, with 1 `stale`, 66 s after a partition and 48 s after 40% loss had ended. Most of the key's holders had been killed. The reader still took 34 peers for 109, and
   had never met the last signer. Where the whole network is one home, leads are drawn at random, and none of the honest peers that it asked happened to name that one.
   **It passes again by luck, and is not cured.**
+
+At 38dafd4 **kept seed 10277 fails**, with 2 `stale`. `kill-holders` leaves 2 honest servers of 59 peers, and they are blocked from each other. One reader is one of them, and the
+other is blocked from that one. So nobody in a reader's reach has the newer version, and only timing out would be right. That is the open choice of seed 10044. I have left it among the kept seeds, where it fails `make soak`.
+
+The two slowest of the thousand, 386 and 916, each double a network of 1,400 within 30 s. Neither breaks a promise, but their upkeep averages 17 and 12 kB/s a peer, four fifths of it for tables.
+Among 300 peers a join costs about 0.9 MB when 60 come together, and 2.6 MB when 300 do, with or without loss. I have not traced the difference.
