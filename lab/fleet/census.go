@@ -126,7 +126,7 @@ func (f *fleet) watch(from, to plan.PeerID) {
 			continue
 		}
 		m.meterMu.Lock()
-		isNew, _ := m.meter.Note(f.contact(ends[1]).Addr, time.Since(began))
+		isNew := m.meter.Note(f.contact(ends[1]).Addr, time.Since(began))
 		m.meterMu.Unlock()
 		if l := m.awake(); l != nil && isNew {
 			f.tally.addTraffic(l.senders(), func(t *history.Traffic) { t.NewAddresses++ })

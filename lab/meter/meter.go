@@ -52,9 +52,8 @@ func (e entry) free() bool { return e[0]|e[1]|e[2] == 0 }
 
 func (e entry) fresh(ms int32) bool { return ms-e.ms() < memoryMS }
 
-// Note counts a packet to or from addr. It reports whether the address is new,
-// and how many packets there have been in the last ten seconds.
-func (m *Meter) Note(addr netip.AddrPort, now time.Duration) (isNew bool, packets int) {
+// Note remembers a packet to or from addr, and reports whether the address is new.
+func (m *Meter) Note(addr netip.AddrPort, now time.Duration) (isNew bool) {
 	if len(m.seen) == 0 || m.ms(now) >= 1<<timeBits {
 		m.rebase(now)
 	}
@@ -68,13 +67,27 @@ func (m *Meter) Note(addr netip.AddrPort, now time.Duration) (isNew bool, packet
 		m.used++
 	}
 	*e = entryOf(hash, ms)
-	return isNew, m.count(now)
+	return isNew
 }
 
 // Knows reports whether a packet went to or from addr within Memory. A NAT
 // admits no others.
 func (m *Meter) Knows(addr netip.AddrPort, now time.Duration) bool {
 	return len(m.seen) > 0 && m.find(hashOf(addr)).fresh(m.ms(now))
+}
+
+// Count adds a packet, and returns how many there have been in the last ten seconds.
+func (m *Meter) Count(now time.Duration) int {
+	// The offset keeps the seconds of a run's setup positive.
+	second := int32((now + 1000*time.Hour) / time.Second)
+	for s := max(m.second, second-spanSeconds) + 1; s <= second; s++ {
+		m.inSpan -= m.seconds[s%spanSeconds]
+		m.seconds[s%spanSeconds] = 0
+	}
+	m.second = second
+	m.seconds[second%spanSeconds]++
+	m.inSpan++
+	return int(m.inSpan)
 }
 
 func (m *Meter) ms(now time.Duration) int32 { return int32(now.Milliseconds()) - m.base }
@@ -108,19 +121,6 @@ func (m *Meter) rebuild(ms int32) {
 	for _, e := range kept {
 		*m.find(e.hash()) = e
 	}
-}
-
-func (m *Meter) count(now time.Duration) int {
-	// The offset keeps the seconds of a run's setup positive.
-	second := int32((now + 1000*time.Hour) / time.Second)
-	for s := max(m.second, second-spanSeconds) + 1; s <= second; s++ {
-		m.inSpan -= m.seconds[s%spanSeconds]
-		m.seconds[s%spanSeconds] = 0
-	}
-	m.second = second
-	m.seconds[second%spanSeconds]++
-	m.inSpan++
-	return int(m.inSpan)
 }
 
 // hashOf has 31 bits. Among the few thousand addresses that a peer remembers,

@@ -28,7 +28,7 @@ func TestAgainstTheObviousWay(t *testing.T) {
 		if m.Knows(addr, now) != known {
 			t.Fatalf("at %v: Knows is not %v", now, known)
 		}
-		if isNew, packets := m.Note(addr, now); isNew == known || packets != len(times) {
+		if isNew, packets := m.Note(addr, now), m.Count(now); isNew == known || packets != len(times) {
 			t.Fatalf("at %v: got %v, %d; want %v, %d", now, isNew, packets, !known, len(times))
 		}
 	}

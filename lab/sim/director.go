@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -39,6 +40,9 @@ func (w *world) start() {
 	w.out.Write(history.Line{Note: "Signatures and encryption were cheap stand-ins of the same size."})
 	for line := range w.Lines() {
 		w.out.Write(line)
+	}
+	if w.stride = plan.PeerID(1 + (w.Scenario.Network.Nodes-1)/sampledMeters); w.stride > 1 {
+		w.out.Write(history.Line{Note: fmt.Sprintf("New addresses were counted at one peer in %d.", w.stride)})
 	}
 	w.dice = rand.New(rand.NewPCG(w.Scenario.Seed, 0))
 	w.conditions.loss = w.Scenario.Network.Loss

@@ -10,8 +10,13 @@ import (
 	"github.com/lanternway/lanternway/lab/plan"
 )
 
-// sampledTables is about the most routing tables that a history holds.
-const sampledTables = 2000
+const (
+	// sampledTables is about the most routing tables that a history holds.
+	sampledTables = 2000
+	// sampledMeters is the most peers whose new addresses are counted. To remember
+	// everyone's would take a tenth of a large run's memory, for one average.
+	sampledMeters = 100_000
+)
 
 // ledger is the state of writing the history.
 type ledger struct {
@@ -20,6 +25,8 @@ type ledger struct {
 	counted time.Duration
 	// cuts are the times at which that is done.
 	cuts []time.Duration
+	// stride is how many peers each one stands for, of those whose new addresses are counted.
+	stride plan.PeerID
 }
 
 // traffic is what one group of a shard's peers has sent since it was last counted.

@@ -130,8 +130,9 @@ func (s *shard) meter(n *node, other netip.AddrPort) {
 		return
 	}
 	t := &s.traffic[n.group]
-	isNew, lately := n.meter.Note(other, s.now)
-	if t.busiest = max(t.busiest, int64(lately)); isNew {
-		t.newAddresses++
+	t.busiest = max(t.busiest, int64(n.meter.Count(s.now)))
+	sampled := n.id%s.stride == 0
+	if (sampled || n.nat) && n.meter.Note(other, s.now) && sampled {
+		t.newAddresses += int64(s.stride)
 	}
 }
