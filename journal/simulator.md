@@ -108,4 +108,4 @@ After them, a fortieth ran to its end and passed within `GOMEMLIMIT=2500MiB`, in
 
 At the full 2 million, the plan, the first records and the history's first lines take 35 s of one core and 1.8 GiB, and settling takes 0.85 ms a peer, on all cores.
 From these, and tables of 832 cells, the whole should have about 78 GiB live, and take 900 to 1,100 core-minutes with `GOMEMLIMIT=100GiB`.
-That is an extrapolation. The whole has not been run.
+That was an extrapolation, and [too hopeful](world.md#memory).
