@@ -24,6 +24,8 @@ One key at that rate among 400,000 peers, for 9 s:
 | counts from the first request | 4,968 | 871 |
 | and is half as long | 2,208 | 869 |
 
+With both, `hot-key` passes on its own seed: its target has the same p99, and other keys go from 2,268 to 2,175 ms. Neither is in the node yet.
+
 ## Packets
 Beyond some 100,000 peers most paths have a third hop. Among 400,000 a lookup asks 20 of its own contacts, 34 of their leads and 20 more, mostly in the home.
 Following one lead into the home from the second hop, and not two, saved 1 packet of 145: the quorum then has to be gathered instead.
@@ -31,3 +33,10 @@ Following one lead into the home from the second hop, and not two, saved 1 packe
 ## Newcomers
 About one lookup in a hundred timed out among peers with young tables, each after some 3,000 packets. In the one that I traced, among 200,000 peers, a table of 115 took the region for 1.46 times
 as dense as it was. The walk then trusted each lead so little that it had made all of its 256 requests, and heard 27 holders, before its doubt was low enough.
+
+Among 600,000, some 480 newcomers made a lookup every second, 6,870 in all. The larger limit is not in the node yet.
+
+| Requests that a walk may make | Stuck three times | Failed | Packets a lookup | Busiest peer, packets/s |
+|---|---|---|---|---|
+| 256 | 12 | 6 | 284 | 2,011 |
+| 512 | 0 | 1 | 281 | 4,583 |
