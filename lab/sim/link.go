@@ -132,7 +132,10 @@ func (s *shard) meter(n *node, other netip.AddrPort) {
 	t := &s.traffic[n.group]
 	t.busiest = max(t.busiest, int64(n.meter.Count(s.now)))
 	sampled := n.id%s.stride == 0
-	if (sampled || n.nat) && n.meter.Note(other, s.now) && sampled {
+	if !sampled && !n.nat {
+		return
+	}
+	if isNew := n.meter.Note(other, s.now); isNew && sampled {
 		t.newAddresses += int64(s.stride)
 	}
 }
