@@ -9,12 +9,14 @@ All figures are simulated. The first run of `world` as written (38dafd4) stopped
 | the bounds | 950, 2,500 | 160 |
 
 ## Memory
-I had reckoned on 78 GiB live and 1,100 core-minutes. It reached 86 GiB, which is all that the heap gets of 100, and most of its 2,600 core-minutes went to the collector.
-The lab's memory of whom each peer has talked to grows for two minutes, and serves one average. It is now kept for a sample of 100,000.
+I had reckoned on 78 GiB live and 1,100 core-minutes. It reached 86 GiB, which is all that the heap gets of 100, and slowed from 2 simulated seconds a minute to almost none.
+After 2,600 core-minutes I raised the collector's limit in the running process, and the lab's own check of memory then ended the run.
+The lab's memory of whom each peer has talked to grows for two minutes, and serves one average. It was about a tenth of the heap at a hundredth of the size, and is now kept for a
+sample of 100,000. The whole has not been run since.
 
 ## The first seconds of a hot key
 Lookups that began in the first ten seconds had a p99 of 4,208 ms, and later ones about 2,240. The most popular key goes from nothing to 2,550 lookups a second, and took 7 s to settle.
-The caches nearest to it were full after half a second. Readers were held up by those far out, which are asked seldom, begin late, and then say "hot" for a whole turn although the wave has passed.
+Among 400,000 peers, where I traced it, the caches nearest to it were full after half a second. Readers were held up by those far out, which are asked seldom, begin late, and then say "hot" for a whole turn although the wave has passed.
 
 One key at that rate among 400,000 peers, for 9 s:
 
