@@ -28,9 +28,11 @@ type Cache struct {
 	// end is the first tag that it cannot speak for, or 0 if it has every owner.
 	end record.Tag
 
-	// next is when it may be filled again, and by the source whose request began it.
+	// since is when we were first asked for its key, and by the source whose request began it.
+	since time.Time
+	by    netip.AddrPort
+	// next is when it may be filled again.
 	next time.Time
-	by   netip.AddrPort
 	// While it is filling, read are the records so far, which are as of readAt.
 	filling bool
 	read    []record.Record
@@ -47,22 +49,23 @@ type Page struct {
 	AsOf time.Time
 }
 
-// Turn returns how long a peer at distance d from a key waits before first filling its
-// cache. Caches fill from the key outwards, each from those closer than itself, and all
+// Turn returns how long after a key's first request a peer at distance d from it may fill
+// its cache. Caches fill from the key outwards, each from those closer than itself, and all
 // at once would crush those.
 func Turn(d, radius keyspace.Distance, patience time.Duration) time.Duration {
 	rings := float64(d) / float64(radius) / innerHomes
 	if rings < 1 {
 		return 0
 	}
-	return time.Duration((2 + math.Log2(rings)) * float64(patience) * 3 / 2)
+	return time.Duration((2 + math.Log2(rings)) * float64(patience) * 3 / 4)
 }
 
-// Begin starts a filling, and returns when to read the first page: at once, or after
-// turn if c is new. The filling after it is due refresh later.
+// Begin starts a filling, and returns when to read the first page: at once, or in its
+// turn if c is new. A peer far out is seldom asked, and by when it finds the key hot its turn
+// may be past. The filling after it is due refresh later.
 func (c *Cache) Begin(now time.Time, turn, refresh time.Duration) (wait time.Duration) {
 	if c.next.IsZero() {
-		wait = max(turn, 0)
+		wait = max(c.since.Add(turn).Sub(now), 0)
 	}
 	c.filling, c.next = true, now.Add(wait+refresh)
 	return wait

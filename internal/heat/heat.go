@@ -81,6 +81,8 @@ type warmth struct {
 	debt, interest, sent limit.Debt
 	// asker is the last, since one who polls is no crowd.
 	asker record.Tag
+	// since is when the interest began.
+	since time.Time
 	cache *Cache
 }
 
@@ -88,6 +90,9 @@ type warmth struct {
 // if it has one. If that is due to be filled, the caller must Begin to.
 func (h *Watch) Note(now time.Time, r Request) (c *Cache, due bool) {
 	w := h.of(now, r.Point)
+	if w.interest.Owed(now) == 0 {
+		w.since = now
+	}
 	if r.Limit > 0 && r.Asker != w.asker && w.debt.Owed(now) < 2*hotBy {
 		w.asker = r.Asker
 		w.debt.Spend(now, coolDown)
@@ -103,7 +108,7 @@ func (h *Watch) Note(now time.Time, r Request) (c *Cache, due bool) {
 	case h.kindledBy(now, r.Source):
 		return nil, false
 	}
-	w.cache = &Cache{by: r.Source}
+	w.cache = &Cache{since: w.since, by: r.Source}
 	return w.cache, true
 }
 

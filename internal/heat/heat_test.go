@@ -48,6 +48,20 @@ func TestACacheWaitsItsTurnOnceAndIsFilledOnceInAWhile(t *testing.T) {
 	}
 }
 
+func TestATurnCountsFromTheFirstRequest(t *testing.T) {
+	var w Watch
+	for i := 0; ; i++ {
+		passed := time.Duration(i) * coolDown / 4
+		now := epoch.Add(passed)
+		if c, due := w.Note(now, request(1+i, Distant)); due {
+			if wait := c.Begin(now, time.Minute, Refresh); wait != time.Minute-passed {
+				t.Errorf("%v after the first request, it waits %v of a minute", passed, wait)
+			}
+			return
+		}
+	}
+}
+
 // A cry of hot is not heeded far from the key, but one host can pose as a crowd anywhere.
 func TestOneSourceBeginsOneCacheInAnyTier(t *testing.T) {
 	for _, tier := range []Tier{Distant, Outer, Inner} {
