@@ -27,27 +27,35 @@ const (
 	// Ring is how many homes' worth of peers around the target are close enough
 	// whoever names them. They know the home well, and cache its hot keys.
 	Ring = 4
-	// maxPath and maxAsked bound the requests of one path, and of a walk.
-	maxPath, maxAsked = 8, 256
+	// maxRoots bounds the paths, and maxPath and maxAsked the requests of one and of a walk.
+	// In a large network, a region that looks dense can take them all.
+	maxRoots, maxPath = 64, 8
+	maxAsked          = maxRoots * maxPath
 	// maxFailed is how many of a peer's leads may fail before no more are followed.
 	// Each takes a wait, and a liar has any number.
 	maxFailed = 2
-	// maxRoots bounds the paths.
-	maxRoots = 64
 )
 
 // trustsIn returns, by a lead's crowd, the chance that it is honest if its namer is.
 // Where peers stand closer than the network's size explains, the surplus are Sybils.
-func trustsIn(plan Plan) (trusts [wire.Packed + 1]float64) {
-	excess := plan.Excess
-	if plan.Quorum > 0 {
-		excess = max(excess, min(2*excess-Dense, densest))
-	}
+func trustsIn(excess float64) (trusts [wire.Packed + 1]float64) {
 	for crowd := range wire.Packed {
 		trusts[crowd] = honest / max(float64(crowd)/wire.Usual, excess, 1)
 	}
 	return trusts
 }
+
+// feared returns the excess that a walk allows for while it has requests to spare.
+func (p Plan) feared() float64 {
+	if p.Quorum == 0 {
+		return p.Excess
+	}
+	return max(p.Excess, min(2*p.Excess-Dense, densest))
+}
+
+// mayRelent reports whether the walk has spent what it can on an excess that it only fears.
+// Paths of three hops cannot make up for that, and one region in a thousand looks so by chance.
+func (w *Walk) mayRelent() bool { return 2*len(w.asked) > maxAsked && w.trusts != trustsIn(w.plan.Excess) }
 
 func (w *Walk) trust(l lead) float64 { return w.trusts[min(l.crowd, wire.Packed)] }
 

@@ -48,6 +48,9 @@ func (w *Walk) advance() {
 		w.end(Crowded)
 	case doubt <= p.Doubt:
 		w.end(Settled)
+	case w.mayRelent():
+		w.trusts = trustsIn(p.Excess)
+		w.advance()
 	case w.awaitsAny(LongWait(p.Patience)):
 	case w.heardAll():
 		w.end(Settled)

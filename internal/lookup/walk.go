@@ -170,7 +170,7 @@ type lead struct {
 // NewWalk returns a walk that has yet to ask anyone.
 func NewWalk(plan Plan) *Walk {
 	plan.Draw.Point = plan.Target
-	w := &Walk{plan: plan, trusts: trustsIn(plan), known: map[keyspace.Point]*Candidate{}}
+	w := &Walk{plan: plan, trusts: trustsIn(plan.feared()), known: map[keyspace.Point]*Candidate{}}
 	w.self = Candidate{Step: Step{Path: -1}, index: -1, distance: keyspace.Everywhere}
 	return w
 }
