@@ -26,14 +26,18 @@ import (
 )
 
 const (
-	// The widest bucket has 1<<widest cells, and each next one half as many down
-	// to 1<<narrowest, which is the power of two that holds K.
-	widest, narrowest = 8, 5
+	// A bucket has at least 1<<narrowest cells, which is the power of two that holds K.
+	narrowest = 5
 	// neighbourhood is how many peers are expected as neighbours, as a power of two.
 	neighbourhood = 6
 	// drawn is how many peers are expected in the draw for a cell, likewise.
 	drawn = 2
 )
+
+// widths are the cells of the first buckets, as powers of two. Four give a walk its
+// first hop. The contacts that it starts from share four or five bits with its target,
+// so their next two buckets give the second.
+var widths = [64]int{8, 7, 6, 5, 7, 6}
 
 // A Table holds the contacts of one peer.
 type Table struct {
@@ -130,7 +134,7 @@ func (t *Table) Resize(size float64) {
 // drawCells fills the buckets with empty cells, all in one piece of memory.
 func (t *Table) drawCells() {
 	// No cell is smaller than two peers' share, or most would be empty.
-	widthAt := func(depth int) int { return min(max(widest-depth, narrowest), t.scale-2-depth) }
+	widthAt := func(depth int) int { return min(max(widths[depth], narrowest), t.scale-2-depth) }
 	total := 0
 	for depth := range t.buckets {
 		total += 1 << widthAt(depth)
