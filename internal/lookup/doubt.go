@@ -55,7 +55,9 @@ func (p Plan) feared() float64 {
 
 // mayRelent reports whether the walk has spent what it can on an excess that it only fears.
 // Paths of three hops cannot make up for that, and one region in a thousand looks so by chance.
-func (w *Walk) mayRelent() bool { return 2*len(w.asked) > maxAsked && w.trusts != trustsIn(w.plan.Excess) }
+func (w *Walk) mayRelent() bool {
+	return 2*len(w.asked) > maxAsked && w.trusts != trustsIn(w.plan.Excess)
+}
 
 func (w *Walk) trust(l lead) float64 { return w.trusts[min(l.crowd, wire.Packed)] }
 

@@ -40,7 +40,7 @@ func (t *Table) spanAmong(sorted []slot, point keyspace.Point) (found span) {
 	visitSorted(sorted, point, func(s *slot) bool {
 		// The first is the one at point.
 		if n++; n > wire.Packed {
-			found = t.spanOf(point.To(s.point))
+			found = t.spanOf(point.To(s.position()))
 		}
 		return found == 0
 	})
@@ -124,16 +124,16 @@ func (t *Table) crowdAround(point keyspace.Point) uint8 {
 }
 
 func (t *Table) crowdOf(s *slot) uint8 {
-	if t.cell(s.point) != nil {
+	if t.cell(s.position()) != nil {
 		if s.span == 0 {
 			return 1
 		}
 		return uint8(min(wire.Usual*(wire.Packed-1)/s.span.shares()*t.usual/usualSpan, wire.Packed))
 	}
-	first, last := s.point.Subtree(keyspace.Point(0).Depth(keyspace.Point(t.spacing)))
+	first, last := s.position().Subtree(keyspace.Point(0).Depth(keyspace.Point(t.spacing)))
 	crowd := uint8(0)
-	for i, _ := t.neighbourAt(first); i < len(t.neighbours) && t.neighbours[i].point <= last && crowd < wire.Packed; i++ {
-		if s.point.To(t.neighbours[i].point) < t.spacing {
+	for i, _ := t.neighbourAt(first); i < len(t.neighbours) && t.neighbours[i].position() <= last && crowd < wire.Packed; i++ {
+		if s.position().To(t.neighbours[i].position()) < t.spacing {
 			crowd++
 		}
 	}

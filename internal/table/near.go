@@ -29,7 +29,7 @@ func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, onl
 	// A crowd around us is no way to a distant point, and in a young table it would be the only one.
 	swamped := t.packs && len(t.neighbours) > 2<<neighbourhood && t.cell(point) != nil
 	for s := range t.outward(point) {
-		if swamped && t.cell(s.point) == nil {
+		if swamped && t.cell(s.position()) == nil {
 			continue
 		}
 		if only != nil {
@@ -37,7 +37,7 @@ func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, onl
 			if !ok {
 				continue
 			}
-			s = &slot{contact: &c, point: s.point, span: s.span}
+			s = &slot{contact: &c, span: s.span}
 		}
 		within := point.To(s.contact.Position) < radius
 		if !within && len(near) >= n {
@@ -63,7 +63,7 @@ func (t *Table) leads(point keyspace.Point, radius keyspace.Distance, n int, onl
 }
 
 func (t *Table) isPacked(s *slot) bool {
-	return t.packs && t.cell(s.point) == nil && t.crowdOf(s) == wire.Packed
+	return t.packs && t.cell(s.position()) == nil && t.crowdOf(s) == wire.Packed
 }
 
 // Outward yields the contacts in order of distance from point, less those
@@ -102,7 +102,7 @@ func (t *Table) reach(n int, present func(*slot) bool) (reach keyspace.Distance)
 	var sizes [65]int
 	for i := range t.neighbours {
 		if s := &t.neighbours[i]; present(s) {
-			sizes[t.self.Depth(s.point)]++
+			sizes[t.self.Depth(s.position())]++
 		}
 	}
 	from := max(len(t.buckets)-1, 0)
@@ -181,8 +181,8 @@ func visitSorted(slots []slot, point keyspace.Point, yield func(*slot) bool) boo
 	if len(slots) <= 1 {
 		return len(slots) == 0 || yield(&slots[0])
 	}
-	bit := keyspace.Point(1<<63) >> slots[0].point.Depth(slots[len(slots)-1].point)
-	split := sort.Search(len(slots), func(i int) bool { return slots[i].point&bit != 0 })
+	bit := keyspace.Point(1<<63) >> slots[0].position().Depth(slots[len(slots)-1].position())
+	split := sort.Search(len(slots), func(i int) bool { return slots[i].position()&bit != 0 })
 	near, far := slots[:split], slots[split:]
 	if point&bit != 0 {
 		near, far = far, near

@@ -14,6 +14,9 @@ package table
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -39,12 +42,16 @@ const (
 // so their next two buckets give the second.
 var widths = [64]int{8, 7, 6, 5, 7, 6}
 
+// fullWidth returns a bucket's width in a network that is large enough for it.
+func fullWidth(bucket int) int { return max(widths[bucket], narrowest) }
+
 // A Table holds the contacts of one peer.
 type Table struct {
 	self        keyspace.Point
 	subnetLimit int
 	rand        *rand.Rand
-	salt        uint64 // of its draws
+	salt        uint64    // of its draws
+	secret      [2]uint64 // of its cells' points
 	// scale is the network's size as a power of two.
 	scale int
 	// spacing is one peer's share of the key space.
@@ -61,11 +68,9 @@ type Table struct {
 	packs bool
 }
 
-// A slot is kept to 24 bytes, for the sake of simulations with billions.
+// A slot is kept to 16 bytes, for the sake of simulations with billions.
 type slot struct {
 	contact *wire.Contact
-	// point is the cell's secret, or a neighbour's position.
-	point keyspace.Point
 	// search is the ticks until the cell's next search, and check until the
 	// contact's next ping.
 	search uint16
@@ -78,9 +83,14 @@ type slot struct {
 	subnet   uint16 // a hash, to rule most slots out without following contact
 }
 
+func (s *slot) position() keyspace.Point { return s.contact.Position }
+
 // New returns an empty table for the peer at self, laid out for a small network.
 func New(self keyspace.Point, subnetLimit int, rand *rand.Rand) *Table {
-	return &Table{self: self, subnetLimit: subnetLimit, rand: rand, salt: rand.Uint64(), scale: neighbourhood}
+	return &Table{
+		self: self, subnetLimit: subnetLimit, rand: rand, scale: neighbourhood,
+		salt: rand.Uint64(), secret: [...]uint64{rand.Uint64(), rand.Uint64()},
+	}
 }
 
 // Resize lays the table out for a network of the given size, if it is far
@@ -92,28 +102,25 @@ func (t *Table) Resize(size float64) {
 	if math.Abs(scale-float64(t.scale)) < 0.7 {
 		return
 	}
-	cells, neighbours := slices.Concat(t.buckets...), t.neighbours
+	before, neighbours := *t, t.neighbours
 	// A neighbour that is to have a cell must not pass for one who stands alone.
 	for i := range neighbours {
-		neighbours[i].span = t.spanAmong(neighbours, neighbours[i].point)
-	}
-	grown := scale > float64(t.scale)
-	if scale > float64(t.scale)+1.5 {
-		// Spans are kept in shares, and those were far too large.
-		for i := range cells {
-			cells[i].span = 0
-		}
+		neighbours[i].span = t.spanAmong(neighbours, neighbours[i].position())
 	}
 	t.scale = int(math.Round(scale))
 	t.buckets, t.neighbours = make([][]slot, t.scale-neighbourhood), nil
-	t.drawCells()
-	for _, s := range cells {
-		if cell := t.cell(s.point); cell != nil && !cell.searched && s.searched && (s.contact == nil || t.cell(s.contact.Position) == cell) {
-			if *cell = s; grown {
-				cell.search = 0 // Among so many new peers, one is likely to be nearer.
+	t.cutCells()
+	for point, s := range before.cells() {
+		if scale > float64(before.scale)+1.5 {
+			s.span = 0 // Spans are kept in shares, and those were far too large.
+		}
+		if t.keeps(point, s) {
+			if t.scale > before.scale {
+				s.search = 0 // Among so many new peers, one is likely to be nearer.
 			}
+			*t.cell(point) = *s
 		} else if s.contact != nil {
-			neighbours = append(neighbours, s)
+			neighbours = append(neighbours, *s)
 		}
 	}
 	for _, s := range neighbours {
@@ -121,7 +128,7 @@ func (t *Table) Resize(size float64) {
 			t.addNeighbour(s.contact)
 		} else if cell.contact == nil {
 			// It was not chosen for this cell, so it holds it only until a search.
-			s.point, s.search, s.searched = cell.point, 0, false
+			s.search, s.searched = 0, false
 			*cell = s
 		}
 	}
@@ -131,24 +138,65 @@ func (t *Table) Resize(size float64) {
 	}
 }
 
-// drawCells fills the buckets with empty cells, all in one piece of memory.
-func (t *Table) drawCells() {
+// keeps reports whether s, which was searched for point, can go on as the cell that point now lies in.
+func (t *Table) keeps(point keyspace.Point, s *slot) bool {
+	cell := t.cell(point)
+	return cell != nil && s.searched && t.pointOf(point) == point && (s.contact == nil || t.cell(s.position()) == cell)
+}
+
+// cutCells fills the buckets with empty cells, all in one piece of memory.
+func (t *Table) cutCells() {
 	// No cell is smaller than two peers' share, or most would be empty.
-	widthAt := func(depth int) int { return min(max(widths[depth], narrowest), t.scale-2-depth) }
+	widthAt := func(depth int) int { return min(fullWidth(depth), t.scale-2-depth) }
 	total := 0
 	for depth := range t.buckets {
 		total += 1 << widthAt(depth)
 	}
 	cells := make([]slot, total)
 	for depth := range t.buckets {
-		width := widthAt(depth)
-		first, _ := (t.self ^ 1<<63>>depth).Subtree(depth + 1)
-		t.buckets[depth], cells = cells[:1<<width], cells[1<<width:]
-		for i := range t.buckets[depth] {
-			within := keyspace.Point(i)<<(64-width) | keyspace.Point(t.rand.Uint64()>>width)
-			t.buckets[depth][i].point = first | within>>(depth+1)
+		n := 1 << widthAt(depth)
+		t.buckets[depth], cells = cells[:n], cells[n:]
+	}
+}
+
+// cells yields every cell, and its secret point.
+func (t *Table) cells() iter.Seq2[keyspace.Point, *slot] {
+	return func(yield func(keyspace.Point, *slot) bool) {
+		for depth, bucket := range t.buckets {
+			for i := range bucket {
+				if !yield(t.pointOf(t.start(depth, i)), &bucket[i]) {
+					return
+				}
+			}
 		}
 	}
+}
+
+// start returns where one of a bucket's cells begins.
+func (t *Table) start(bucket, cell int) keyspace.Point {
+	first, _ := (t.self ^ 1<<63>>bucket).Subtree(bucket + 1)
+	return first | keyspace.Point(cell)<<(64-t.cellDepth(bucket))
+}
+
+// pointOf returns the secret point of the cell that p lies in. A cell that a larger network
+// would cut in two has the point of one of the halves, so that its contact can stay.
+func (t *Table) pointOf(p keyspace.Point) keyspace.Point {
+	bucket := t.self.Depth(p)
+	depth := t.cellDepth(bucket)
+	for p, _ = p.Subtree(depth); depth <= bucket+fullWidth(bucket); depth++ {
+		p |= t.hash(p, depth) & (1 << 63 >> depth)
+	}
+	return p | t.hash(p, depth)>>depth
+}
+
+// hash is a strong one, since a search shows its point to those whom it asks.
+func (t *Table) hash(p keyspace.Point, depth int) keyspace.Point {
+	in := make([]byte, 0, 32)
+	for _, word := range [...]uint64{t.secret[0], t.secret[1], uint64(p), uint64(depth)} {
+		in = binary.BigEndian.AppendUint64(in, word)
+	}
+	sum := sha256.Sum256(in)
+	return keyspace.Point(binary.BigEndian.Uint64(sum[:]))
 }
 
 // Neighbourhood returns the depth that neighbours share with the peer.
@@ -198,10 +246,10 @@ func (t *Table) Answered(c wire.Contact) (neighbour bool) {
 // if that has yet to be searched.
 func (t *Table) Searched(point keyspace.Point, winner *wire.Contact, span keyspace.Distance) {
 	cell := t.cell(point)
-	if cell == nil || cell.searched && cell.point != point {
+	if cell == nil || cell.searched && t.pointOf(point) != point {
 		return
 	}
-	cell.point, cell.searched, cell.search, cell.span = point, true, t.searchPeriod(), cell.span.toward(t.spanOf(span))
+	cell.searched, cell.search, cell.span = true, t.searchPeriod(), cell.span.toward(t.spanOf(span))
 	switch {
 	case t.cell(winner.Position) != cell || !t.subnetHasRoom(winner, cell):
 	case cell.contact == nil || cell.strikes > 0 || t.Draw(point).Compare(winner.Position, cell.contact.Position) <= 0:
@@ -259,7 +307,7 @@ func (t *Table) find(id identity.ID) *slot {
 }
 
 func (t *Table) neighbourAt(position keyspace.Point) (int, bool) {
-	return slices.BinarySearchFunc(t.neighbours, position, func(s slot, p keyspace.Point) int { return cmp.Compare(s.point, p) })
+	return slices.BinarySearchFunc(t.neighbours, position, func(s slot, p keyspace.Point) int { return cmp.Compare(s.position(), p) })
 }
 
 // hasRoomFor reports whether c may be a neighbour. Those who came first stay,
@@ -269,7 +317,7 @@ func (t *Table) hasRoomFor(c *wire.Contact) bool {
 	first, last := c.Position.Subtree(t.scale + 1)
 	from, _ := t.neighbourAt(first)
 	_, taken := t.neighbourAt(c.Position)
-	full := from+wire.Packed <= len(t.neighbours) && t.neighbours[from+wire.Packed-1].point <= last
+	full := from+wire.Packed <= len(t.neighbours) && t.neighbours[from+wire.Packed-1].position() <= last
 	return !taken && !full && t.subnetHasRoom(c, nil)
 }
 
@@ -282,7 +330,7 @@ func (t *Table) addNeighbour(c *wire.Contact) bool {
 		// Their number is steady, so the usual doubling would mostly stay empty.
 		t.neighbours = append(make([]slot, 0, n+n/16+8), t.neighbours...)
 	}
-	t.neighbours = slices.Insert(t.neighbours, i, slot{point: c.Position})
+	t.neighbours = slices.Insert(t.neighbours, i, slot{})
 	t.seat(&t.neighbours[i], c)
 	t.packs = t.packs || t.crowdOf(&t.neighbours[i]) == wire.Packed
 	return true

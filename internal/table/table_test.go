@@ -280,3 +280,22 @@ func TestACrowdOfNeighboursIsNoLeadToADistantPoint(t *testing.T) {
 		t.Errorf("only %d were given as leads to their own region", len(leads))
 	}
 }
+
+func TestACellThatIsCutLeavesItsPointToOnePart(t *testing.T) {
+	n := newTruth(0)
+	table := New(n.point(), 0, n.Rand)
+	var before []keyspace.Point
+	for size := 128.0; size < 1<<20; size *= 2 {
+		table.Resize(size)
+		var points []keyspace.Point
+		for point, s := range table.cells() {
+			if points = append(points, point); table.cell(point) != s {
+				t.Fatalf("among %v peers, %v is outside its cell", size, point)
+			}
+		}
+		if slices.ContainsFunc(before, func(p keyspace.Point) bool { return !slices.Contains(points, p) }) {
+			t.Fatalf("among %v peers, a point is lost", size)
+		}
+		before = points
+	}
+}

@@ -40,27 +40,26 @@ func (t *Table) Due(n int) (due []wire.Contact) {
 // takes it that one is made. It favours the bucket with the least share filled, so
 // that a new table can route anywhere before it is full anywhere.
 func (t *Table) NextSearch() (keyspace.Point, bool) {
-	var next *slot
-	least := 0.0
-	for _, bucket := range t.buckets {
-		var due *slot
-		filled, shuffle := 0, t.rand.IntN(len(bucket))
+	var next keyspace.Point
+	least := 1.0
+	for depth, bucket := range t.buckets {
+		due, filled, shuffle := -1, 0, t.rand.IntN(len(bucket))
 		for i := range bucket {
 			if s := &bucket[i^shuffle]; s.search > 0 {
 				filled++
-			} else if due == nil || due.searched && !s.searched {
-				due = s
+			} else if due < 0 || bucket[due].searched && !s.searched {
+				due = i ^ shuffle
 			}
 		}
-		if share := float64(filled) / float64(len(bucket)); due != nil && (next == nil || share < least) {
-			next, least = due, share
+		if share := float64(filled) / float64(len(bucket)); share < least {
+			next, least = t.start(depth, due), share
 		}
 	}
-	if next == nil {
+	if least == 1 {
 		return 0, false
 	}
-	next.search = retryPeriod
-	return next.point, true
+	t.cell(next).search = retryPeriod
+	return t.pointOf(next), true
 }
 
 // SearchAgain makes the cell that point lies in due for a search.
@@ -113,7 +112,7 @@ func (t *Table) drop(s *slot) {
 	position := s.contact.Position
 	t.contacts--
 	if t.cell(position) != nil {
-		*s = slot{point: s.point, span: s.span}
+		*s = slot{span: s.span}
 	} else {
 		i, _ := t.neighbourAt(position)
 		t.neighbours = slices.Delete(t.neighbours, i, i+1)
@@ -152,12 +151,12 @@ func (t *Table) Settle(closest func(point keyspace.Point, n int) []*wire.Contact
 
 func (t *Table) settleCells(closest func(point keyspace.Point, n int) []*wire.Contact) {
 	var seated [1 << 16]bool // by subnetHash, which spares nearly every count of a subnet
-	for s := range t.slots() {
-		near, draw := closest(s.point, wire.Packed), t.Draw(s.point)
+	for point, s := range t.cells() {
+		near, draw := closest(point, wire.Packed), t.Draw(point)
 		if len(near) == 0 {
 			continue
 		}
-		s.searched, s.search, s.span = true, t.searchPeriod(), t.spanOf(s.point.To(near[len(near)-1].Position))
+		s.searched, s.search, s.span = true, t.searchPeriod(), t.spanOf(point.To(near[len(near)-1].Position))
 		winner := slices.MinFunc(near, func(a, b *wire.Contact) int { return draw.Compare(a.Position, b.Position) })
 		if t.cell(winner.Position) == s && (!seated[subnetHash(winner)] || t.subnetHasRoom(winner, s)) {
 			t.seat(s, winner)
