@@ -68,6 +68,17 @@ func (k *Keeper) Answer(now time.Time, get *wire.Get, point keyspace.Point, lead
 	return a
 }
 
+// Corrections returns the records at point that are newer than one that get has.
+func (k *Keeper) Corrections(get *wire.Get, point keyspace.Point) (newer []record.Record) {
+	copies := k.At(point)
+	for _, had := range get.Have {
+		if i, ok := search(copies, had.Owner); ok && had.Seq > 0 && copies[i].Record.Seq() > had.Seq {
+			newer = append(newer, copies[i].Record)
+		}
+	}
+	return newer
+}
+
 // askedOf adds to asked the copies of the owners that get names, in its order.
 func askedOf(asked []*Copy, get *wire.Get, copies []Copy) []*Copy {
 	for _, v := range get.Have {

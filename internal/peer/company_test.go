@@ -81,6 +81,24 @@ func TestTheOneHolderOfAnUpdateIsHeardThoughItIsFarAway(t *testing.T) {
 	reader.expect(content(0), saved)
 }
 
+func TestTheOneHolderOfAnUpdateIsHeardThoughItHasFallenBehind(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	behind, rest, reader := w.nodes[0], w.nodes[9:16], w.addBehindNAT()
+	behind.save(provide(0))
+	pause(rest)
+	saved := behind.save(provide(0))
+	kill(w.nodes[1:9])
+	resume(rest)
+	w.cut(func(a, b *node) bool { return a == behind && b != reader })
+	for asked := 0; asked < 5; w.run(time.Second) {
+		if behind.fallBehind(); reader.company.bereft(w.now) {
+			reader.expect(content(0), saved)
+			asked++
+		}
+	}
+}
+
 func TestAnOwnerGivesAnUpdateToThePeerThatMissedIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)

@@ -244,10 +244,11 @@ func (p *Peer) bystanders(closest []*lookup.Candidate) (found []*lookup.Candidat
 const slowest = link.ReplyWait / 3
 
 // askAgain gives our own contacts in the home another chance, and more time than quick
-// Sybils have taught us to. The last honest one may be far away, or have lost a packet.
+// Sybils have taught us to. The last honest one may be far away, or have lost a packet,
+// or be catching up and able only to correct what we have found.
 func (p *Peer) askAgain(r *reading, v *visit) {
 	for c := range p.table.All() {
-		heard := func(asked *lookup.Candidate) bool { return asked.Contact == c && asked.Outcome > lookup.Silent }
+		heard := func(asked *lookup.Candidate) bool { return asked.Contact == c && asked.Home }
 		if v.point.To(c.Position) < p.repairing.radius && !p.liars.has(c.Key) && !slices.ContainsFunc(v.walk.Asked(), heard) && r.fetching < 2*maxFetches {
 			r.fetchEnd = p.now.Add(max(lookup.LongWait(p.link.Patience()), slowest))
 			p.fetchFrom(r, c, r.tally.Request(p.now, 0))

@@ -145,8 +145,7 @@ func (p *Peer) serveGet(q inquiry, get *wire.Get) {
 		leads = p.divert(leads, point)
 	}
 	if !serving {
-		room := q.room - wire.EmptyAnswerSize
-		q.reply(&wire.Answer{Whole: true, Leads: wire.Fit(leads, &room, wire.LeadSize)})
+		q.reply(p.abstention(get, point, leads, q.room))
 		return
 	}
 	answer := p.keeper.Answer(p.now, get, point, leads, q.room)
@@ -157,6 +156,17 @@ func (p *Peer) serveGet(q inquiry, get *wire.Get) {
 		answer = p.heat.Ration(p.now, hot, answer)
 	}
 	q.reply(answer)
+}
+
+// abstention is the answer of a peer that does not speak for keys. One that has only fallen
+// behind may be an update's last signer, and a correction can mislead nobody.
+func (p *Peer) abstention(get *wire.Get, point keyspace.Point, leads []wire.Lead, room int) *wire.Answer {
+	answer := &wire.Answer{Whole: true}
+	if room -= wire.EmptyAnswerSize; p.repairing.veteran && !p.repairing.rusty {
+		answer.Records = wire.Fit(p.keeper.Corrections(get, point), &room, wire.RecordSize)
+	}
+	answer.Leads = wire.Fit(leads, &room, wire.LeadSize)
+	return answer
 }
 
 // tooFar is how many times its radius from a peer a record is still taken,
