@@ -248,7 +248,7 @@ const slowest = link.ReplyWait / 3
 // or be catching up and able only to correct what we have found.
 func (p *Peer) askAgain(r *reading, v *visit) {
 	for c := range p.table.All() {
-		heard := func(asked *lookup.Candidate) bool { return asked.Contact == c && asked.Home }
+		heard := func(asked *lookup.Candidate) bool { return asked.Contact == c && (asked.Home || asked.Hot) }
 		if v.point.To(c.Position) < p.repairing.radius && !p.liars.has(c.Key) && !slices.ContainsFunc(v.walk.Asked(), heard) && r.fetching < 2*maxFetches {
 			r.fetchEnd = p.now.Add(max(lookup.LongWait(p.link.Patience()), slowest))
 			p.fetchFrom(r, c, r.tally.Request(p.now, 0))
