@@ -64,6 +64,17 @@ func TestASiegeRaisesTheAlarm(t *testing.T) {
 	}
 }
 
+func TestLongPathsSettleWhereARegionLooksDenseByChance(t *testing.T) {
+	t.Parallel()
+	n := newWorld(1, 1_000_000)
+	n.fright = 1.7
+	for i := range 10 {
+		if o := n.walk(); o.State() != Settled || o.fooled {
+			t.Errorf("walk %d ended in state %v after asking %d peers; fooled: %v", i, o.State(), len(o.Asked()), o.fooled)
+		}
+	}
+}
+
 func TestAWalkThatHearsNothingIsStuck(t *testing.T) {
 	n := newWorld(1, 2000)
 	n.mute = 1

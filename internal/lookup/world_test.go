@@ -28,6 +28,8 @@ type world struct {
 	mute float64
 	// boast has liars pass for holders at any distance.
 	boast bool
+	// fright is the least excess that a reader's table shows.
+	fright float64
 }
 
 // A view is what one honest peer knows.
@@ -178,7 +180,7 @@ func (n *world) walk() outcome {
 	v := n.viewOf(reader, true)
 	w := NewWalk(Plan{
 		Target: n.target, Self: reader.Key, Size: v.size, Radius: v.radius, Near: v.radius, Patience: 270 * time.Millisecond,
-		Doubt: 1e-5, Excess: v.Excess(n.target), Quorum: 10, Closest: 15, Usual: 10,
+		Doubt: 1e-5, Excess: max(v.Excess(n.target), n.fright), Quorum: 10, Closest: 15, Usual: 10,
 		Roots: func(want int) []wire.Lead { return v.Leads(n.target, v.radius, want) },
 	})
 	type reply struct {
