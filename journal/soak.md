@@ -246,3 +246,12 @@ other is blocked from that one. So nobody in a reader's reach has the newer vers
 
 The two slowest of the thousand, 386 and 916, each double a network of 1,400 within 30 s. Neither breaks a promise, but their upkeep averages 17 and 12 kB/s a peer, four fifths of it for tables.
 Among 300 peers a join costs about 0.9 MB when 60 come together, and 2.6 MB when 300 do, with or without loss. I have not traced the difference.
+
+## A last signer that has fallen behind
+A change to the table (73e65ed) dealt a story test's cards again, and its reader got a stale answer. So it did on 8 of 60 other deals. The only holder of the update had lost all its contacts,
+and was waiting to be sure of that before it served alone. Until then it gave leads and nothing else, as any peer does that is catching up.
+
+The reader could time out whenever a peer in the home is catching up, but then any Sybil could stop it. Instead that peer now sends its records that are newer than the reader's (6eaf70b). That cannot
+make an answer older, or make one out of nothing. A peer that has yet to catch up since it started still says nothing, as promised. None of 120 deals fails now.
+
+Asking every contact in the home again, unless it was a witness, also asked the holders who had just said "hot". `make bench` fell from about 400 to 326, 345 and 387 until those were left out (4b35a75).

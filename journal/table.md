@@ -16,7 +16,7 @@ path is a draw from some table, so this share is raised to a power in everything
 A cell's place goes to whoever stands nearest a point that only its owner knows (since changed to [a lottery](shadows.md) among the nearest), so an ID counts for the key space that it
 covers and nothing else. The same searches measure the network, since the gap to the nearest peer is a sample of its size that
 no attacker can aim at. The widest bucket has 256 cells, which saves about a hop; the price is the upkeep above, and some
-minutes of searching after each join.
+minutes of searching after each join. Two deeper buckets were [widened later](world.md#packets-cells-for-the-second-hop).
 
 ### The table alone
 Those two commits differ in much else. So bda520f puts buckets of 20 into the core of fef3376, and changes nothing but the table. It
