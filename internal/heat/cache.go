@@ -28,7 +28,7 @@ type Cache struct {
 	// end is the first tag that it cannot speak for, or 0 if it has every owner.
 	end record.Tag
 
-	// since is when we were first asked for its key, and by the source whose request began it.
+	// since is when the rush for its key began, and by the source whose request began it.
 	since time.Time
 	by    netip.AddrPort
 	// next is when it may be filled again.
@@ -49,7 +49,7 @@ type Page struct {
 	AsOf time.Time
 }
 
-// Turn returns how long after a key's first request a peer at distance d from it may fill
+// Turn returns how long after the rush for a key began a peer at distance d from it may fill
 // its cache. Caches fill from the key outwards, each from those closer than itself, and all
 // at once would crush those.
 func Turn(d, radius keyspace.Distance, patience time.Duration) time.Duration {

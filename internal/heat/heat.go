@@ -81,7 +81,7 @@ type warmth struct {
 	debt, interest, sent limit.Debt
 	// asker is the last, since one who polls is no crowd.
 	asker record.Tag
-	// since is when the interest began.
+	// since is when the debt began.
 	since time.Time
 	cache *Cache
 }
@@ -90,7 +90,7 @@ type warmth struct {
 // if it has one. If that is due to be filled, the caller must Begin to.
 func (h *Watch) Note(now time.Time, r Request) (c *Cache, due bool) {
 	w := h.of(now, r.Point)
-	if w.interest.Owed(now) == 0 {
+	if w.debt.Owed(now) == 0 {
 		w.since = now
 	}
 	if r.Limit > 0 && r.Asker != w.asker && w.debt.Owed(now) < 2*hotBy {

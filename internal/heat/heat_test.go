@@ -48,14 +48,15 @@ func TestACacheWaitsItsTurnOnceAndIsFilledOnceInAWhile(t *testing.T) {
 	}
 }
 
-func TestATurnCountsFromTheFirstRequest(t *testing.T) {
+func TestATurnCountsFromWhenTheRushBegan(t *testing.T) {
 	var w Watch
+	w.Note(epoch.Add(-2*coolDown), request(-1, Distant))
 	for i := 0; ; i++ {
 		passed := time.Duration(i) * coolDown / 4
 		now := epoch.Add(passed)
 		if c, due := w.Note(now, request(1+i, Distant)); due {
 			if wait := c.Begin(now, time.Minute, Refresh); wait != time.Minute-passed {
-				t.Errorf("%v after the first request, it waits %v of a minute", passed, wait)
+				t.Errorf("%v into the rush, it waits %v of a minute", passed, wait)
 			}
 			return
 		}
