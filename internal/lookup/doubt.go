@@ -31,6 +31,8 @@ const (
 	// In a large network, a region that looks dense can take them all.
 	maxRoots, maxPath = 64, 8
 	maxAsked          = maxRoots * maxPath
+	// weary is more requests than liars can spend with half of the paths.
+	weary = 5 * maxRoots
 	// maxFailed is how many of a peer's leads may fail before no more are followed.
 	// Each takes a wait, and a liar has any number.
 	maxFailed = 2
@@ -56,7 +58,11 @@ func (p Plan) feared() float64 {
 // mayRelent reports whether the walk has spent what it can on an excess that it only fears.
 // Paths of three hops cannot make up for that, and one region in a thousand looks so by chance.
 func (w *Walk) mayRelent() bool {
-	return 2*len(w.asked) > maxAsked && w.trusts != trustsIn(w.plan.Excess)
+	spent := 0 // Only on paths, since a liar in the home can name any number to be heard out.
+	for _, p := range w.paths {
+		spent += p.spent
+	}
+	return spent > weary && w.trusts != trustsIn(w.plan.Excess)
 }
 
 func (w *Walk) trust(l lead) float64 { return w.trusts[min(l.crowd, wire.Packed)] }

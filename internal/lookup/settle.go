@@ -48,10 +48,10 @@ func (w *Walk) advance() {
 		w.end(Crowded)
 	case doubt <= p.Doubt:
 		w.end(Settled)
+	case w.awaitsAny(LongWait(p.Patience)):
 	case w.mayRelent():
 		w.trusts = trustsIn(p.Excess)
 		w.advance()
-	case w.awaitsAny(LongWait(p.Patience)):
 	case w.heardAll():
 		w.end(Settled)
 	case home.answered+p.Shunned > 0 || !slices.ContainsFunc(w.asked, func(c *Candidate) bool { return c.Outcome == Waiting }):

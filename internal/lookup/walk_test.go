@@ -75,6 +75,38 @@ func TestLongPathsSettleWhereARegionLooksDenseByChance(t *testing.T) {
 	}
 }
 
+func TestMadeUpNamesDoNotWearAWalkDown(t *testing.T) {
+	n, radius, now := newWorld(1, 100), keyspace.Radius(28, 50_000), time.Unix(1, 0)
+	ring := func(count int, from keyspace.Distance, liar func(int) bool) (leads []wire.Lead) {
+		for i := range count {
+			leads = append(leads, wire.Lead{Contact: *n.mint(n.target^keyspace.Point(uint64(from)+n.Uint64N(uint64(radius))), liar(i))})
+		}
+		return leads
+	}
+	// Half of the paths are liars', and the others lead nowhere.
+	roots := ring(maxRoots, 10*radius, func(i int) bool { return i%2 == 0 })
+	home := ring(keyspace.K, 0, func(int) bool { return true })
+	w := NewWalk(Plan{
+		Target: n.target, Size: 50_000, Radius: radius, Patience: time.Second, Doubt: 1e-5, Excess: 1.7, Quorum: 10,
+		Roots: func(want int) []wire.Lead { return roots[:want] },
+	})
+	for c := w.Next(now); c != nil; c = w.Next(now) {
+		switch liar, inside := lies(&c.Contact), w.inHome(c); {
+		case liar && inside:
+			w.Heard(now, c, Held, Report{Home: true}, ring(keyspace.K, 0, func(int) bool { return false }))
+		case liar:
+			w.Heard(now, c, Routed, Report{}, home[c.index%12:][:8])
+		case inside:
+			w.Heard(now, c, Impostor, Report{}, nil)
+		default:
+			w.Heard(now, c, Routed, Report{}, nil)
+		}
+	}
+	if w.State() != Stuck || len(w.Asked()) <= weary {
+		t.Errorf("its state is %v after asking %d peers", w.State(), len(w.Asked()))
+	}
+}
+
 func TestAWalkThatHearsNothingIsStuck(t *testing.T) {
 	n := newWorld(1, 2000)
 	n.mute = 1
