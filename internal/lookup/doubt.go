@@ -56,13 +56,14 @@ func (p Plan) feared() float64 {
 }
 
 // mayRelent reports whether the walk has spent what it can on an excess that it only fears.
-// Paths of three hops cannot make up for that, and one region in a thousand looks so by chance.
+// Paths of three hops cannot make up for that, and one middle in a thousand looks so by chance.
+// If it is so, the crowds that honest peers give their leads still count.
 func (w *Walk) mayRelent() bool {
 	spent := 0 // Only on paths, since a liar in the home can name any number to be heard out.
 	for _, p := range w.paths {
 		spent += p.spent
 	}
-	return spent > weary && w.trusts != trustsIn(w.plan.Excess)
+	return spent > weary && w.trusts != trustsIn(w.plan.BroadExcess)
 }
 
 func (w *Walk) trust(l lead) float64 { return w.trusts[min(l.crowd, wire.Packed)] }

@@ -50,7 +50,7 @@ func (w *Walk) advance() {
 		w.end(Settled)
 	case w.awaitsAny(LongWait(p.Patience)):
 	case w.mayRelent():
-		w.trusts = trustsIn(p.Excess)
+		w.trusts = trustsIn(p.BroadExcess)
 		w.advance()
 	case w.heardAll():
 		w.end(Settled)

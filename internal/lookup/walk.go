@@ -28,8 +28,9 @@ type Plan struct {
 	Size float64
 	// Shunned is how many of its peers are known not to be worth asking.
 	Shunned int
-	// Excess is how many times its share of peers the region around Target has.
-	Excess float64
+	// Excess is how many times its share of peers the region around Target has, or its
+	// middle. BroadExcess is for the region alone.
+	Excess, BroadExcess float64
 	// Radius bounds the target's home.
 	Radius keyspace.Distance
 	// Patience is how long a peer may be silent before others are asked instead.

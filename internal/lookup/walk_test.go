@@ -66,7 +66,7 @@ func TestASiegeRaisesTheAlarm(t *testing.T) {
 
 func TestLongPathsSettleWhereARegionLooksDenseByChance(t *testing.T) {
 	t.Parallel()
-	n := newWorld(1, 1_000_000)
+	n := newWorld(1, 2_000_000)
 	n.fright = 1.7
 	for i := range 10 {
 		if o := n.walk(); o.State() != Settled || o.fooled {

@@ -28,7 +28,7 @@ type world struct {
 	mute float64
 	// boast has liars pass for holders at any distance.
 	boast bool
-	// fright is the least excess that a reader's table shows.
+	// fright is the least excess that a reader's table shows in a region's middle.
 	fright float64
 }
 
@@ -180,7 +180,7 @@ func (n *world) walk() outcome {
 	v := n.viewOf(reader, true)
 	w := NewWalk(Plan{
 		Target: n.target, Self: reader.Key, Size: v.size, Radius: v.radius, Near: v.radius, Patience: 270 * time.Millisecond,
-		Doubt: 1e-5, Excess: max(v.Excess(n.target), n.fright), Quorum: 10, Closest: 15, Usual: 10,
+		Doubt: 1e-5, Quorum: 10, Closest: 15, Usual: 10, Excess: max(v.Excess(n.target), n.fright), BroadExcess: v.BroadExcess(n.target),
 		Roots: func(want int) []wire.Lead { return v.Leads(n.target, v.radius, want) },
 	})
 	type reply struct {

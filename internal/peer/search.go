@@ -51,7 +51,8 @@ func verdictOn(a *wire.Answer, asked *wire.Get, outcome lookup.Outcome) verdict 
 func (p *Peer) start(s *search, plan lookup.Plan) {
 	plan.Self, plan.Patience = p.self.Key, p.link.Patience()
 	if p.joining.joined {
-		plan.Size, plan.Radius, plan.Excess = p.survey.size, p.survey.radius, p.table.Excess(plan.Target)
+		plan.Size, plan.Radius = p.survey.size, p.survey.radius
+		plan.Excess, plan.BroadExcess = p.table.Excess(plan.Target), p.table.BroadExcess(plan.Target)
 	}
 	s.walk, s.over = lookup.NewWalk(plan), false
 	s.timer.Fire = func() { p.advance(s) }

@@ -101,7 +101,12 @@ func (t *Table) Excess(point keyspace.Point) float64 {
 	}
 	// Cells of under eight shares have the same peers in their spans.
 	overlap := max(t.cellDepth(min(t.self.Depth(point), len(t.buckets)-1))-(t.scale-3), 0)
-	return max(t.excessOf(regionCells, point), middleWeight*t.excessOf(middleCells<<overlap, point), 1)
+	return max(t.BroadExcess(point), middleWeight*t.excessOf(middleCells<<overlap, point))
+}
+
+// BroadExcess is Excess without regard to the region's middle, so chance has little part in it.
+func (t *Table) BroadExcess(point keyspace.Point) float64 {
+	return max(t.excessOf(regionCells, point), 1)
 }
 
 // excessOf goes by so many cells of one bucket, the closest to point.
