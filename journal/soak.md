@@ -252,6 +252,9 @@ A change to the table (73e65ed) dealt a story test's cards again, and its reader
 and was waiting to be sure of that before it served alone. Until then it gave leads and nothing else, as any peer does that is catching up.
 
 The reader could time out whenever a peer in the home is catching up, but then any Sybil could stop it. Instead that peer now sends its records that are newer than the reader's (6eaf70b). That cannot
-make an answer older, or make one out of nothing. A peer that has yet to catch up since it started still says nothing, as promised. None of 120 deals fails now.
+make an answer older, or make one out of nothing. None of 120 deals fails now.
+
+A peer that has yet to catch up since it started still says nothing, as promised, for it cannot know that its disk is not an old one. So **the same story with a restart is still stale**, in 20 lookups of 20,
+for as long as that signer can reach no other server. Letting it correct too cures that, but would need the promise reworded.
 
 Asking every contact in the home again, unless it was a witness, also asked the holders who had just said "hot". `make bench` fell from about 400 to 326, 345 and 387 until those were left out (4b35a75).

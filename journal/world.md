@@ -40,6 +40,8 @@ One key at that rate among 400,000 peers, for 9 s:
 | counts from the first request | 4,968 | 871 |
 | **and is half as long** (9c1e5d1) | 2,208 | 869 |
 
+Two requests some seconds before the crowd then used up a turn, so it now counts from when the rush began.
+
 ## Regions that look dense by chance
 About one lookup in a hundred timed out among peers with young tables, each after some 3,000 packets. In the one that I traced, a table of 115 took the region for 1.46 times
 as dense as it was. The walk then trusted each lead so little that it had made all of its 256 requests before its doubt was low enough. Among 600,000 peers, a limit of 512 took
@@ -49,10 +51,20 @@ newcomers' failures from 6 to 1 of 6,870, and the busiest peer from 2,011 packet
 by chance. A walk [counts most of that twice](shadows.md), and 64 paths of three hops cannot make up for it. I believe that the old limit had hidden this: a walk ran out of requests before it had
 taken 64 contacts, and on its third try then passed for one in a tiny network, which settles on any doubt.
 
-A walk that has spent what it can now counts the excess once (6e996d2). On the same lookups that took 13 failures of 18,099 to 2.
+So a walk that has spent what it can now *relents*. On 18,099 lookups among 2 million, with the table dealt afresh for the last two rows:
 
-**What is left** is an excess of about 1.6 or more. `world` had 908 time-outs in 4.7 million lookups, nearly all after over 2,000 packets, and the same asker would fail again there until its cells are
-next searched. Believing less than the table shows would end that. But a real attack of 10,000 IDs looks the same, and a time-out is better than a stale answer.
+| It then allows for | Timed out |
+|---|---|
+| as much as before (with the widest table above) | 13 |
+| the excess counted once (6e996d2, the same table) | 2 |
+| the same, but only when its paths are spent and nobody is awaited (d29fdaf) | 8 |
+| **the excess of the whole region, counted once** (95c5139) | 0 |
+
+The second `world` ran with the second row, and had 908 time-outs in 4.7 million lookups, nearly all of this kind. A reviewer then showed that liars could force that rule: it counted every request,
+and names in the home are free. 29 of 64 paths fooled a walk where it had taken 38. Hence the third row.
+
+I had meant to leave the rest, since a real attack looks the same. But it does not to the peers on the way. They have 32 cells where the asker has 4, and what they see is in the `crowd`
+of their leads, which still counts.
 
 ## Memory
 I had reckoned on 78 GiB live and 1,100 core-minutes. The heap gets only about 87% of the limit, and the first run slowed to almost nothing as it got there.
