@@ -113,7 +113,7 @@ func (h *Watch) Note(now time.Time, r Request) (c *Cache, due bool) {
 }
 
 // Diverts reports whether r is to be sent to the peers around the key's home before
-// its holders. The key is then too warm for those, and too cool for a cache of ours.
+// its holders. The key is then too warm for those.
 func (h *Watch) Diverts(now time.Time, r Request) bool {
 	return r.Limit > 0 && r.Tier != Inner && r.Ours != Inner && h.of(now, r.Point).interest.Owed(now) > warmBy
 }

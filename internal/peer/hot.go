@@ -31,7 +31,10 @@ func (p *Peer) serveHot(q inquiry, r heat.Request) bool {
 	if c == nil || !r.MayUseCache() {
 		return false
 	}
-	leads := func() []wire.Lead { return p.leadsFor(q, r.Point, p.survey.radius, min(r.Want, 2)) }
+	leads := func() []wire.Lead {
+		all := p.leadsOnward(q, r)
+		return all[:min(len(all), 2)]
+	}
 	if answer := c.Answer(p.now, r, leads, q.room); answer != nil {
 		q.reply(p.heat.Ration(p.now, r, answer))
 		return true
@@ -44,10 +47,14 @@ func (p *Peer) serveHot(q inquiry, r heat.Request) bool {
 	return false
 }
 
-// divert puts the leads into a home behind those around it.
-func (p *Peer) divert(leads []wire.Lead, point keyspace.Point) []wire.Lead {
-	inside := 0
-	for inside < len(leads) && point.To(leads[inside].Position) < p.survey.radius {
+// leadsOnward returns the leads for a key whose home is elsewhere. If it is warm,
+// those into the home go behind those around it.
+func (p *Peer) leadsOnward(q inquiry, r heat.Request) []wire.Lead {
+	leads, inside := p.leadsFor(q, r.Point, p.survey.radius, r.Want), 0
+	if !p.heat.Diverts(p.now, r) {
+		return leads
+	}
+	for inside < len(leads) && r.Point.To(leads[inside].Position) < p.survey.radius {
 		inside++
 	}
 	return slices.Concat(leads[inside:], leads[:inside])

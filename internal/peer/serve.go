@@ -137,12 +137,14 @@ func (p *Peer) serveGet(q inquiry, get *wire.Get) {
 	point := get.Key.Point(p.network, get.Home)
 	home, serving := p.ball().Has(point), p.Role() == Serving
 	hot, onTheWay := p.hotRequest(q, get, point), serving && !home && get.Home == 0
-	if onTheWay && p.serveHot(q, hot) {
+	var leads []wire.Lead
+	switch {
+	case !onTheWay:
+		leads = p.leadsFor(q, point, p.survey.radius, get.Want)
+	case p.serveHot(q, hot):
 		return
-	}
-	leads := p.leadsFor(q, point, p.survey.radius, get.Want)
-	if onTheWay && p.heat.Diverts(p.now, hot) {
-		leads = p.divert(leads, point)
+	default:
+		leads = p.leadsOnward(q, hot)
 	}
 	if !serving {
 		q.reply(p.abstention(get, point, leads, q.room))
