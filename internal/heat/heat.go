@@ -115,7 +115,12 @@ func (h *Watch) Note(now time.Time, r Request) (c *Cache, due bool) {
 // Diverts reports whether r is to be sent to the peers around the key's home before
 // its holders. The key is then too warm for those.
 func (h *Watch) Diverts(now time.Time, r Request) bool {
-	return r.Limit > 0 && r.Tier != Inner && r.Ours != Inner && h.of(now, r.Point).interest.Owed(now) > warmBy
+	return r.Limit > 0 && r.Tier != Inner && h.Spares(now, r.Point, r.Ours)
+}
+
+// Spares reports whether a peer in the given tier should spare the holders at point.
+func (h *Watch) Spares(now time.Time, point keyspace.Point, ours Tier) bool {
+	return ours != Inner && slices.ContainsFunc(h.keys[:], func(w warmth) bool { return w.point == point && w.interest.Owed(now) > warmBy })
 }
 
 // Ration returns as much of answer as r's key can afford. It keeps one key from

@@ -14,9 +14,13 @@ import (
 func (p *Peer) hotRequest(q inquiry, get *wire.Get, point keyspace.Point) heat.Request {
 	return heat.Request{
 		Get: get, Point: point, Asker: record.TagOf(q.Sender), Source: p.gate.Source(q.from),
-		Tier: heat.TierAt(point.To(q.Position), p.survey.radius), Ours: heat.TierAt(point.To(p.self.Position), p.survey.radius),
+		Tier: heat.TierAt(point.To(q.Position), p.survey.radius), Ours: p.tierAt(point),
 		Further: point.Compare(q.Position, p.self.Position) > 0,
 	}
+}
+
+func (p *Peer) tierAt(point keyspace.Point) heat.Tier {
+	return heat.TierAt(point.To(p.self.Position), p.survey.radius)
 }
 
 // serveHot answers for a hot key from its cache, or says that it soon can. It
@@ -47,14 +51,19 @@ func (p *Peer) serveHot(q inquiry, r heat.Request) bool {
 	return false
 }
 
-// leadsOnward returns the leads for a key whose home is elsewhere. If it is warm,
-// those into the home go behind those around it.
+// leadsOnward returns the leads for a key whose home is elsewhere.
 func (p *Peer) leadsOnward(q inquiry, r heat.Request) []wire.Lead {
-	leads, inside := p.leadsFor(q, r.Point, p.survey.radius, r.Want), 0
-	if !p.heat.Diverts(p.now, r) {
-		return leads
+	leads := p.leadsFor(q, r.Point, p.survey.radius, r.Want)
+	if p.heat.Diverts(p.now, r) {
+		return p.divert(leads, r.Point)
 	}
-	for inside < len(leads) && r.Point.To(leads[inside].Position) < p.survey.radius {
+	return leads
+}
+
+// divert puts the leads into a home behind those around it.
+func (p *Peer) divert(leads []wire.Lead, point keyspace.Point) []wire.Lead {
+	inside := 0
+	for inside < len(leads) && point.To(leads[inside].Position) < p.survey.radius {
 		inside++
 	}
 	return slices.Concat(leads[inside:], leads[:inside])

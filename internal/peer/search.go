@@ -95,7 +95,14 @@ func (p *Peer) seek(s *search, point keyspace.Point, r rigour) {
 		if plan.Cornered {
 			radius = 0
 		}
-		plan.Roots = func(n int) []wire.Lead { return p.liars.without(p.roots(point, radius, n)) }
+		plan.Roots = func(n int) []wire.Lead {
+			roots := p.liars.without(p.roots(point, radius, n))
+			// We take the advice that we would give to another reader.
+			if s.call.purpose == wire.ForLookup && p.heat.Spares(p.now, point, p.tierAt(point)) {
+				return p.divert(roots, point)
+			}
+			return roots
+		}
 		p.start(s, plan)
 	})
 }
