@@ -43,8 +43,8 @@ func (p *Peer) serveHot(q inquiry, r heat.Request) bool {
 		q.reply(p.heat.Ration(p.now, r, answer))
 		return true
 	}
-	// Sending a crowd on to the holders would drown the lookups that fill the caches.
-	if c.Filling() && r.Limit > 0 && r.Tier == heat.Distant {
+	// Sending a crowd on to the holders would drown the lookups that fill the inner caches.
+	if c.Filling() && r.Limit > 0 && (r.Tier == heat.Distant || r.Ours == heat.Inner) {
 		q.reply(&wire.Answer{Hot: true})
 		return true
 	}
