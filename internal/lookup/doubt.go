@@ -17,6 +17,8 @@ const (
 	// What a request that is still out is expected to leave of its lead's doubt:
 	// from the home it need only be answered, and from outside it has further to go.
 	hopeInside, hopeOutside = 0.15, 0.3
+	// hopeOfCaches is the same for a cache that does not count yet.
+	hopeOfCaches = 0.5
 	// A peer's leads are followed until they are expected to leave this much of
 	// its doubt. Witnesses are shared between paths, so more of them come cheap.
 	enoughInside, enoughOutside, enoughToExplore = 0.17, 0.3, 0.7
@@ -91,7 +93,10 @@ func (w *Walk) weigh(c *Candidate, goal float64) (float64, float64) {
 		case l.Hot && w.plan.Resigned:
 			// It has had time to fill its cache, and a liar would keep us waiting for ever.
 		case l.Hot && w.awaitsCaches(), (l.Cached || l.Hot) && w.cached > 0 && w.now.Before(w.cachesEnd()):
-			h = 0
+			// Until there are enough caches to count, more paths are a better hope than the holders.
+			if h = 0; w.cachesLead() && !w.FromCaches() {
+				h = hopeOfCaches
+			}
 		case l.parent == c && l.Outcome.Answered():
 			d, h = w.weigh(l.Candidate, 0)
 		case c != &w.self && !l.Outcome.Answered():

@@ -137,7 +137,10 @@ func (w *Walk) areEnough(warnings int) bool {
 
 // FromCaches reports whether most paths have ended at caches. Only then do those
 // count as witnesses, so liars cannot cut a walk short by posing as one.
-func (w *Walk) FromCaches() bool { return w.cached >= w.convincing() && 2*w.cached >= w.answered }
+func (w *Walk) FromCaches() bool { return w.cached >= w.convincing() && w.cachesLead() }
+
+// cachesLead reports whether they are most of those that have been answered, however few.
+func (w *Walk) cachesLead() bool { return w.cached >= suspicious && 2*w.cached >= w.answered }
 
 // isHot reports whether waiting for the caches is the way to an answer.
 // It is not while half a quorum of holders do answer: then liars are crying it.
@@ -166,7 +169,12 @@ func (w *Walk) awaitsCaches() bool {
 func (w *Walk) convincing() int { return min(convincing, max(w.plan.Quorum, suspicious)) }
 
 // cachesEnd is when paths go on past caches that have turned out to be too few.
-func (w *Walk) cachesEnd() time.Time { return w.opened.Add(w.plan.Patience * 3 / 2) }
+func (w *Walk) cachesEnd() time.Time {
+	if w.cachesLead() {
+		return w.opened.Add(LongWait(w.plan.Patience))
+	}
+	return w.opened.Add(w.plan.Patience * 3 / 2)
+}
 
 // Age returns how old the word of the caches is, leaving out the oldest quarter,
 // which liars could otherwise set.
