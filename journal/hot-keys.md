@@ -41,3 +41,22 @@ cut-down runs had one key, and had been over in 15 s. These rows have its warm-u
 - **I took the busiest peer for a holder**, and it did not move whatever I did to the caches. It was a newcomer, searching for its
   table in its first ten seconds. The same figure was in promise-50k all along.
 - I did not trace the stale answer. My guess is a third try that took "hot" for silence, and settled on the Sybils who were left.
+
+## After the table was widened
+[More cells for the second hop](world.md#packets-cells-for-the-second-hop) bring every path closer to the holders, and `hot-key` failed: its target's p99 was 2,861 ms, and the busiest peer had 1,048 packets a second.
+These are runs of 55 s without a warm-up, each row adding to the one before. The bounds are 2,500 and 1,000.
+
+| | Seed 20: target's p99 ms, busiest peer | Seed 102 |
+|---|---|---|
+| the narrower table | 2,127, 829 | 2,203, 1,093 |
+| the wider one (95c5139) | 2,548, 1,046 | |
+| a cache too names the ring before the home | 2,396, 1,018 | |
+| and a warm peer begins its own lookups there | 2,248, 958 | 2,302, 1,182 |
+| an inner cache that is filling says "hot" to outer ones | 2,246, 970 | 2,362, 1,161 |
+| **a reader with a few caches opens more paths** | 1,939, 863 | 1,865, 1,100 |
+
+The last row is the one that matters, and was there to be had all along. By arithmetic, about one reader in thirty has fewer than 8 caches among its first 16 contacts. It went on to the home and asked
+all of it, several times over, where a few more contacts would have done.
+
+**Seed 102 is still over the bound,** as it is with the narrower table. Its peak is in the first six seconds, when a key of 330 lookups a second has no caches at all. Turns that were up to four times
+as long, keeping outer caches out of the home, and longer pauses between tries each took 5% off that at best. The longer turns and pauses also made readers wait longer.
