@@ -60,3 +60,5 @@ all of it, several times over, where a few more contacts would have done.
 
 **Seed 102 is still over the bound,** as it is with the narrower table. Its peak is in the first six seconds, when a key of 330 lookups a second has no caches at all. Turns that were up to four times
 as long, keeping outer caches out of the home, and longer pauses between tries each took 5% off that at best. The longer turns and pauses also made readers wait longer.
+
+**`hot-key` as written still fails** (796e90b). Its target's p99 is now 2,048 ms, but the busiest peer has 1,047 packets a second, as it had before these cures. I have yet to find out which peer that is.
