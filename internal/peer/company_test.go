@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/census"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -62,15 +63,21 @@ func TestAReaderLeftAloneWithLiarsDoesNotBelieveThem(t *testing.T) {
 	}
 }
 
-func TestTheOneHolderOfAnUpdateIsHeardThoughItIsFarAway(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 16)
-	far, rest, reader := w.nodes[0], w.nodes[9:16], w.addBehindNAT()
-	far.save(provide(0))
+// oneHolderLeft returns a world in which only holder has saved, and the other servers have the version before it.
+func oneHolderLeft(t *testing.T) (w *world, holder, reader *node, saved record.Record) {
+	w = newWorld(t, 16)
+	holder, rest, reader := w.nodes[0], w.nodes[9:16], w.addBehindNAT()
+	holder.save(provide(0))
 	pause(rest)
-	saved := far.save(provide(0))
+	saved = holder.save(provide(0))
 	kill(w.nodes[1:9])
 	resume(rest)
+	return w, holder, reader, saved
+}
+
+func TestTheOneHolderOfAnUpdateIsHeardThoughItIsFarAway(t *testing.T) {
+	t.Parallel()
+	w, far, reader, saved := oneHolderLeft(t)
 	w.tap = func(from *node, d Datagram) bool {
 		if from == far && d.To == reader.contact.Addr {
 			w.after(700*time.Millisecond, func() { w.deliver(far.contact.Addr, d.To, d.Data) })
@@ -83,13 +90,7 @@ func TestTheOneHolderOfAnUpdateIsHeardThoughItIsFarAway(t *testing.T) {
 
 func TestTheOneHolderOfAnUpdateIsHeardThoughItHasFallenBehind(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 16)
-	behind, rest, reader := w.nodes[0], w.nodes[9:16], w.addBehindNAT()
-	behind.save(provide(0))
-	pause(rest)
-	saved := behind.save(provide(0))
-	kill(w.nodes[1:9])
-	resume(rest)
+	w, behind, reader, saved := oneHolderLeft(t)
 	w.cut(func(a, b *node) bool { return a == behind && b != reader })
 	for asked := 0; asked < 5; w.run(time.Second) {
 		if behind.fallBehind(); reader.company.bereft(w.now) {
