@@ -134,6 +134,11 @@ const (
 	Replay   = "replay"
 	Forge    = "forge"
 	Stall    = "stall"
+
+	// These three are defined by their aim, and use whatever the protocol allows.
+	Bluff  = "bluff"  // keep a call open by claims that are never proved
+	Decoy  = "decoy"  // get the gang's own records onto the page in place of real ones
+	Freeze = "freeze" // bend what a peer measures, so that it stalls or settles too soon
 )
 
 // Shapes of an eclipse, and when its IDs arrive.
