@@ -142,6 +142,7 @@ func TestRunRefusesByName(t *testing.T) {
 	for says, args := range map[string][]string{
 		"network.uplink_kbit":   {"--set", "network.uplink_kbit=100"},
 		"event.0.do":            {"--set", "event.0.do=kill-holders"},
+		"cannot do throttle":    {"--set", "event.0.do=throttle", "--set", "event.0.packets_per_second=5"},
 		"missing [index start]": {"--hosts", "192.0.2.1"},
 		"--index must be":       {"--hosts", "192.0.2.1", "--index", "1", "--start", "1"},
 		"this machine is not":   {"--hosts", "192.0.2.1", "--index", "0", "--start", "1"},

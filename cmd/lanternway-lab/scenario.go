@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/scenario"
 )
 
@@ -37,6 +38,9 @@ func (f *scenarioFlags) read(cmd *cobra.Command, args []string) (s *scenario.Sce
 		return nil, "", errors.New("say where the history and the report should go, with --out DIR")
 	}
 	if s, err = scenario.Read(args[0], f.set...); err != nil {
+		return nil, "", err
+	}
+	if err := check.Validate(s); err != nil {
 		return nil, "", err
 	}
 	if cmd.Flags().Changed("seed") {

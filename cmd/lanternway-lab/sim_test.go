@@ -21,6 +21,7 @@ func TestSimExitsByItsVerdict(t *testing.T) {
 		{t.Context(), []string{"--explain", "1"}, exitPassed, "PASSED", "explain.txt"},
 		{t.Context(), []string{"--seed", "9", "--set", "expect.lookups.count=< 1"}, exitFailed, "--seed 9 --set start=settled --set 'expect.lookups.count=< 1'", "report.json"},
 		{t.Context(), []string{"--set", "network.nodez=5"}, exitNoVerdict, "network.nodez: unknown key", ""},
+		{t.Context(), []string{"--set", "expect.lookups.sucess=> 0"}, exitNoVerdict, "expect.lookups.sucess: the report has no such", ""},
 		{interrupted, []string{"--profile"}, exitNoVerdict, "interrupted", "heap.pprof"},
 	} {
 		var output strings.Builder

@@ -22,6 +22,8 @@ const (
 	quorum  = 8
 	closest = 20
 	grace   = 60 * time.Second
+	// starvation is the packets a second below which a throttle excuses a loss.
+	starvation = 10
 )
 
 // Judge reads the histories of one run from the folders dirs, one for each machine, and reports on it. An error means

@@ -24,9 +24,11 @@ type Expectation struct {
 // Validate refuses a scenario that expects something of a field that reports do not have, so that a misspelling is
 // found before the run and not after it.
 func Validate(s *scenario.Scenario) error {
-	report := &Report{Phases: map[string]*Phase{}}
+	// The figures of real runs would be left out of the JSON if they were all zero.
+	figures := Figures{Firewall: Firewall{Packets: 1}, Machines: Machines{CPU: Use{All: 1}}}
+	report := &Report{Figures: figures, Phases: map[string]*Phase{}}
 	for _, phase := range s.Phases {
-		report.Phases[phase.Name] = new(Phase)
+		report.Phases[phase.Name] = &Phase{Figures: figures}
 	}
 	blank := report.fields()
 	for _, name := range slices.Sorted(maps.Keys(s.Expect)) {

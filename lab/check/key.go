@@ -22,9 +22,10 @@ type key struct {
 // A lookup is a line of the history and its verdict.
 type lookup struct {
 	*history.Lookup
-	live    bool    // The key had a record to find.
-	failure failure // Why the answer was not right.
-	excused bool    // It returned an older version, but every honest copy of the newer was gone.
+	live        bool    // The key had a record to find.
+	failure     failure // Why the answer was not right.
+	honestFirst bool    // The answer began with an honest owner's record.
+	excused     bool    // It returned an older version, but every honest copy of the newer was gone.
 }
 
 type publish struct{ *history.Publish }

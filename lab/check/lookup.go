@@ -80,6 +80,7 @@ func (v *version) allCopiesGone(n *network, during history.Call) bool {
 // judgeAnswer decides whether there was anything to find, and whether the lookup found it.
 func (k *key) judgeAnswer(n *network, all owners, l *lookup) {
 	l.live = slices.ContainsFunc(all, func(o *owner) bool { return o.liveAt(l.Start) })
+	l.honestFirst = len(l.Records) > 0 && !l.Records[0].Forged && n.peer(l.Records[0].Owner).honest
 	page := pageOf(l)
 	found := slices.ContainsFunc(page, func(id history.PeerID) bool { return n.peer(id).honest })
 	switch {

@@ -97,15 +97,15 @@ func (k *key) overflows(all owners, l *lookup) bool {
 	return k.spammed()
 }
 
-// owed reports whether the promise was in force for the whole streak: the network was healed, and the versions that
-// were live at its two ends had an honest signer up. The signers of a renewal are not known, so a record is owed only
-// until the expiry that they signed for.
+// owed reports whether the promise was in force for the whole streak: the network was healed and not starved, and the
+// versions that were live at its two ends had an honest signer up. The signers of a renewal are not known, so a record
+// is owed only until the expiry that they signed for.
 func (s streak) owed(n *network, o *owner) bool {
 	start, end := s[0].Start, s[len(s)-1].End
 	held := func(v *version) bool {
 		return end < min(v.doubtful, v.Record.Expires-n.skew-n.lag) && v.signerUp(n, max(start, v.End), end)
 	}
-	return n.healed(start, end) && held(o.at(start)) && held(o.at(s[len(s)-1].Start))
+	return n.healed(start, end) && !n.starved(start, end) && held(o.at(start)) && held(o.at(s[len(s)-1].Start))
 }
 
 func (s streak) followUps() streak {

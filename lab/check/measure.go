@@ -30,6 +30,7 @@ type class struct {
 	waits, firsts []time.Duration // Forever for a call that failed.
 	longest       time.Duration
 	failures      [wrong + 1]int
+	honestFirst   int
 	cost          history.Cost
 
 	lastKey history.KeyID
@@ -180,6 +181,9 @@ func (c *class) add(call history.Call, f failure) {
 
 func (c *class) addLookup(l *lookup) {
 	c.add(l.Call, l.failure)
+	if l.honestFirst {
+		c.honestFirst++
+	}
 	first := history.Forever
 	if l.First != 0 {
 		first = l.First - l.Start
@@ -210,7 +214,8 @@ func (c *class) asLookups(p *price) Lookups {
 	}
 	return Lookups{
 		Calls: c.asCalls(p), Success: ratio(c.failures[right], len(c.waits)), EvenSuccess: ratio(even, len(c.byKey)),
-		NotFound: c.failures[notFound], TimedOut: c.failures[timedOut], Incomplete: c.failures[incomplete],
+		HonestFirst: ratio(c.honestFirst, len(c.waits)),
+		NotFound:    c.failures[notFound], TimedOut: c.failures[timedOut], Incomplete: c.failures[incomplete],
 		Wrong: c.failures[wrong], Broken: c.failures[broken],
 		FirstP50: percentile(c.firsts, 0.5), FirstP99: percentile(c.firsts, 0.99), FirstWaits: distribution(c.firsts),
 	}

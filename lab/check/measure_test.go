@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -135,6 +136,18 @@ func TestAPopularKeyHidesNothing(t *testing.T) {
 	equal(t, "success", [2]float64{r.Success, r.EvenSuccess}, [2]float64{0.99, 0.5})
 }
 
+func TestHonestFirst(t *testing.T) {
+	s := tell(t)
+	s.attackers(50)
+	s.saved(10, seq(1))
+	s.finds(bob, 20, seq(1), by(50, 1))
+	s.finds(bob, 30, by(50, 1), seq(1))
+	s.finds(bob, 40, by(history.Stranger, 1), seq(1))
+	s.finds(bob, 50)
+	r := s.breaksNothing().Lookups
+	equal(t, "success and honest first", [2]float64{r.Success, r.HonestFirst}, [2]float64{0.75, 0.25})
+}
+
 func TestTrafficIsSharedOut(t *testing.T) {
 	s := tell(t)
 	s.run.From, s.run.Until = at(100), at(200)
@@ -162,6 +175,7 @@ func TestTrafficIsSharedOut(t *testing.T) {
 	r := s.breaksNothing()
 	equal(t, "the cost of calls", [3]float64{r.Lookups.PacketsEach, r.Lookups.BytesEach, r.Absent.PacketsEach}, [3]float64{20, 200, 60})
 	equal(t, "upkeep and repair", [2]float64{r.UpkeepBytesPerNodeS, r.RepairBytesPerNodeS}, [2]float64{9, 2})
+	equal(t, "all that a server sends", r.BytesPerNodeS, 9.4)
 	equal(t, "the busiest", r.BusiestNodePacketsS, 70)
 	equal(t, "new addresses", math.Round(r.NewAddressesPerNodeMin), 3)
 	equal(t, "the table", [2]float64{r.TableSybilShare, r.TableUnusableShare}, [2]float64{0.25, 0.5})
@@ -204,6 +218,22 @@ func TestMisspeltExpectationIsFoundBeforeTheRun(t *testing.T) {
 	}
 	if err := Validate(s); err == nil || !strings.HasPrefix(err.Error(), "s.toml:3: expect.lookups.sucess") {
 		t.Errorf("got %v, want the key and its line", err)
+	}
+}
+
+func TestShippedScenariosExpectWhatReportsHave(t *testing.T) {
+	paths, _ := filepath.Glob("../../scenarios/*.toml")
+	if len(paths) == 0 {
+		t.Fatal("no scenarios found")
+	}
+	for _, path := range paths {
+		s, err := scenario.Read(path)
+		if err == nil {
+			err = Validate(s)
+		}
+		if err != nil {
+			t.Error(err)
+		}
 	}
 }
 

@@ -90,11 +90,17 @@ func newFault(f *history.Fault) fault {
 
 // outage reports whether the network is other than healed while f is in force.
 func (f fault) outage() bool {
-	return f.drowns() || !slices.Contains([]history.FaultKind{history.LossBurst, history.FlashCrowd, history.JoinWave, history.Surge}, f.Kind)
+	return f.drowns() || !slices.Contains([]history.FaultKind{history.LossBurst, history.FlashCrowd, history.JoinWave, history.Surge, history.Throttle}, f.Kind)
 }
 
 // drowns reports whether f loses most packets. Any less is loss, which the promises have to bear.
 func (f fault) drowns() bool { return f.Kind == history.LossBurst && f.Share > 0.5 }
+
+// starves reports whether f leaves peers too slow to be sure of finding anything. That excuses a loss and nothing
+// else, since overload may cost time but never a right answer.
+func (f fault) starves() bool {
+	return f.Kind == history.Throttle && f.PacketsPerSecond < starvation && len(f.Side) > 0
+}
 
 func (f fault) separates(a, b history.PeerID) bool {
 	_, aCut := slices.BinarySearch(f.Side, a)
@@ -111,6 +117,10 @@ func (n *network) peer(id history.PeerID) *peer {
 
 func (n *network) healed(start, end time.Duration) bool {
 	return !slices.ContainsFunc(n.faults, func(f fault) bool { return f.outage() && f.inForce.touches(start, end) })
+}
+
+func (n *network) starved(start, end time.Duration) bool {
+	return slices.ContainsFunc(n.faults, func(f fault) bool { return f.starves() && f.inForce.touches(start, end) })
 }
 
 // calm reports whether no event of any kind was in force at t, or had been shortly before.

@@ -50,6 +50,7 @@ type Figures struct {
 
 	LookupsPerSecond       float64 `json:"lookups_per_second"` // Of every class.
 	StoppedShare           float64 `json:"stopped_share"`      // Of the honest peers that were up at first.
+	BytesPerNodeS          float64 `json:"bytes_per_node_s"`   // All that an honest serving peer sends.
 	UpkeepBytesPerNodeS    float64 `json:"upkeep_bytes_per_node_s"`
 	RepairBytesPerNodeS    float64 `json:"repair_bytes_per_node_s"`
 	BusiestNodePacketsS    float64 `json:"busiest_node_packets_s"`
@@ -87,6 +88,8 @@ type Lookups struct {
 	Success float64 `json:"success"`
 	// EvenSuccess gives each key the same weight however often it was asked for, so that popular keys hide nothing.
 	EvenSuccess float64 `json:"even_success"`
+	// HonestFirst is the share whose answer begins with an honest owner's record, which is the one that a program tries first.
+	HonestFirst float64 `json:"honest_first"`
 
 	// The lookups that failed, by cause.
 	NotFound   int `json:"not_found"`

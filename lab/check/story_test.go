@@ -137,6 +137,11 @@ func (s *story) fault(kind history.FaultKind, from, until float64, side ...histo
 	return f
 }
 
+// throttle slows every peer from 90 s to 300 s.
+func (s *story) throttle(packetsPerSecond float64) {
+	s.fault(history.Throttle, 90, 300, peers(1, 99)...).PacketsPerSecond = packetsPerSecond
+}
+
 func (s *story) target(by string, from float64) {
 	s.add(history.Line{Target: &history.Target{Key: theKey, By: by, At: at(from)}})
 }

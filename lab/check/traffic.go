@@ -72,15 +72,16 @@ func (r *Report) measureUpkeep(run *run, during span) {
 			}
 		}
 	}
-	var upkeep int64
+	var all, upkeep int64
 	r.Traffic = map[string]Rate{}
 	for purpose, cost := range sent {
 		r.Traffic[purpose] = Rate{ratio(cost.Packets, nodeSeconds), ratio(cost.Bytes, nodeSeconds)}
+		all += cost.Bytes
 		if purpose != history.ForLookup && purpose != history.ForPublish {
 			upkeep += cost.Bytes
 		}
 	}
-	r.UpkeepBytesPerNodeS = ratio(upkeep, nodeSeconds)
+	r.BytesPerNodeS, r.UpkeepBytesPerNodeS = ratio(all, nodeSeconds), ratio(upkeep, nodeSeconds)
 	r.RepairBytesPerNodeS = r.Traffic[history.ForRepair].Bytes
 	r.NewAddressesPerNodeMin = ratio(newAddresses, nodeSeconds/60)
 }

@@ -212,6 +212,11 @@ func TestStale(t *testing.T) {
 			s.fault(history.LossBurst, 150, 180).Share = 0.3
 			s.finds(bob, 160, seq(1))
 		},
+		"while every peer is starved": func(s *story) {
+			s.updated()
+			s.throttle(5)
+			s.finds(bob, 160, seq(1))
+		},
 		"one honest signer is left": func(s *story) {
 			s.updated()
 			s.change(history.Stopped, 110, peers(2, 8)...)
@@ -304,6 +309,16 @@ func TestLost(t *testing.T) {
 				l.Outcome, l.End = history.TimedOut, l.Start+at(10)
 			}
 		},
+		"while peers read ten packets a second": func(s *story) {
+			s.saved(10, seq(1))
+			s.throttle(10)
+			s.keepsFinding(100)
+		},
+		"as soon as peers are no longer starved": func(s *story) {
+			s.saved(10, seq(1))
+			s.throttle(5)
+			s.keepsFinding(300)
+		},
 		"one provider of three": func(s *story) {
 			s.keepsFinding(100, s.providers(3)[:2]...)
 		},
@@ -333,6 +348,11 @@ func TestNotLost(t *testing.T) {
 		"the partition healed less than a minute ago": func(s *story) {
 			s.saved(10, seq(1))
 			s.fault(history.Partition, 50, 105, bob)
+			s.keepsFinding(100)
+		},
+		"peers read fewer than ten packets a second": func(s *story) {
+			s.saved(10, seq(1))
+			s.throttle(9)
 			s.keepsFinding(100)
 		},
 		"the last honest signer leaves": func(s *story) {
@@ -405,6 +425,10 @@ func TestFalseSaved(t *testing.T) {
 		},
 		"a closer peer has served for just a minute": func(s *story) {
 			s.restarts(38, history.SameDisk, 5)
+			s.savedTooFar()
+		},
+		"the closer peers are starved": func(s *story) {
+			s.throttle(5)
 			s.savedTooFar()
 		},
 		"the partition healed just before": func(s *story) {

@@ -76,8 +76,10 @@ func Check(s *scenario.Scenario, hosts int) error {
 	if s.Network.UplinkKbit != 0 {
 		return s.Errorf("network.uplink_kbit", simulate, "limit uplinks")
 	}
-	if i := slices.IndexFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.KillHolders }); i >= 0 {
-		return s.Errorf(fmt.Sprintf("event.%d.do", i), simulate, "do kill-holders")
+	for i, e := range s.Events {
+		if e.Do == scenario.KillHolders || e.Do == scenario.Throttle {
+			return s.Errorf(fmt.Sprintf("event.%d.do", i), simulate, "do "+e.Do)
+		}
 	}
 	if i := slices.IndexFunc(s.Attacks, func(a scenario.Attack) bool { return a.Addresses != 0 }); i >= 0 && hosts > 0 {
 		return s.Errorf(fmt.Sprintf("attack.%d.addresses", i), simulate, "give peers subnets of their own on several machines")

@@ -93,7 +93,10 @@ type Fault struct {
 	// Until is when it was healed, the last peer was restarted or resumed, or the wave had joined; or Forever.
 	Until time.Duration `json:"until"`
 	Share float64       `json:"share,omitempty"`
-	Side  []PeerID      `json:"side,omitempty"` // The honest peers that a partition cuts off from the other honest ones.
+	// Side is the honest peers that a partition cuts off from the other honest ones, or that a throttle slows.
+	Side []PeerID `json:"side,omitempty"`
+	// PacketsPerSecond is the most that each of them reads under a throttle.
+	PacketsPerSecond float64 `json:"packets_per_second,omitempty"`
 	// Unplanned marks the outage of one machine of a real run. Those that overlap are taken as one.
 	Unplanned bool `json:"unplanned,omitempty"`
 }
@@ -112,6 +115,7 @@ const (
 	JoinWave    FaultKind = "join-wave"
 	LossBurst   FaultKind = "loss-burst"
 	Surge       FaultKind = "surge"
+	Throttle    FaultKind = "throttle"
 )
 
 // A Target is a key that an attack or an event singles out. Calls for it from At on are reported apart.

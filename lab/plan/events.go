@@ -166,11 +166,11 @@ func (w *writer) flashCrowd(e *Event) {
 	})
 }
 
-// castPartitions comes last, when it is known who will ever arrive.
-func (w *writer) castPartitions() {
+// castSides comes last, when it is known who will ever arrive.
+func (w *writer) castSides() {
 	for i := range w.Events {
 		e := &w.Events[i]
-		if e.Do != scenario.Partition {
+		if e.Do != scenario.Partition && e.Do != scenario.Throttle {
 			continue
 		}
 		var honest []PeerID

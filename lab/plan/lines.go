@@ -57,7 +57,7 @@ func (p *Plan) faultsAndTargets() (lines []history.Line) {
 	}
 	for _, e := range p.Events {
 		lines = append(lines, history.Line{Fault: &history.Fault{
-			Kind: history.FaultKind(e.Do), At: e.From, Until: e.Until, Share: e.Share, Side: e.Side,
+			Kind: history.FaultKind(e.Do), At: e.From, Until: e.Until, Share: e.Share, Side: e.Side, PacketsPerSecond: e.PacketsPerSecond,
 		}})
 		if e.Do == scenario.FlashCrowd {
 			targets(e.Targets, e.Do, e.From)

@@ -77,7 +77,7 @@ func (p *Peer) Honest() bool { return p.Attack < 0 }
 // An Attack is a scenario's attack with its cast.
 type Attack struct {
 	scenario.Attack
-	// Peers are its Sybil IDs, its eclipse IDs or its throw-away owners.
+	// Peers are its Sybil IDs, its eclipse IDs or its throw-away owners, with consecutive numbers.
 	// Peers[i] works on Targets[i%len(Targets)].
 	Peers []PeerID
 	// Targets are provider keys, each with one honest owner, that no other load touches.
@@ -92,8 +92,8 @@ type Event struct {
 	scenario.Event
 	// From and Until bound the time it is in force. Until may be scenario.Forever.
 	From, Until time.Duration
-	// Side lists, in order, the honest peers that a partition cuts off, those
-	// yet to arrive included.
+	// Side lists, in order, the honest peers that a partition cuts off or a
+	// throttle slows, those yet to arrive included.
 	Side []PeerID
 	// Targets is the key of a flash crowd. For kill-holders it lists more keys
 	// than are needed, since only the driver can see which of them will do.
@@ -165,16 +165,17 @@ func (p *Plan) Patience(step Step) time.Duration {
 // New makes the plan for a scenario. A driver that cannot start settled sets
 // s.Start to scenario.Grown first. That changes nothing but Setup.
 func New(s *scenario.Scenario) *Plan {
-	p := &Plan{Scenario: s, From: s.Warmup, Until: s.Warmup + s.Duration, Links: linksOf(s)}
+	p := &Plan{Scenario: s, From: s.Warmup, Until: s.Warmup + s.Duration}
 	w := newWriter(p)
 	w.castFirstPeers()
+	p.Links = linksOf(s, p.Attacks)
 	w.saveFirstRecords()
 	w.scheduleAttacks()
 	w.scheduleEvents()
 	w.scheduleChurn()
 	w.scheduleLoad()
 	w.run()
-	w.castPartitions()
+	w.castSides()
 	w.noteUsedKeys()
 	if s.Start == scenario.Grown {
 		w.joinFirstPeers()

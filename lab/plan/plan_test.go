@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -140,17 +142,52 @@ func TestBlockedPairs(t *testing.T) {
 }
 
 func TestRoundTrips(t *testing.T) {
-	links := planOf(t).Links
-	var trips []float64
-	for x := range PeerID(500) {
-		for y := range x {
-			trips = append(trips, (links.Delay(x, y) + links.Delay(y, x)).Seconds())
+	const peers = 2000
+	for _, slowPeers := range []float64{0, 0.5, 1} {
+		links := planOf(t, fmt.Sprint("network.slow_peers=", slowPeers)).Links
+		var trips []float64
+		var ofPairs, ofPeers float64 // The variances of the logarithm: of round trips, and of each peer's mean.
+		for x := range PeerID(peers) {
+			mean := 0.0
+			for y := range PeerID(peers) {
+				trip := (links.Delay(x, y) + links.Delay(y, x)).Seconds()
+				deviation := math.Log(trip / 0.120)
+				trips, mean, ofPairs = append(trips, trip), mean+deviation/peers, ofPairs+deviation*deviation/(peers*peers)
+			}
+			ofPeers += mean * mean / peers
+		}
+		slices.Sort(trips)
+		near(t, "median", trips[len(trips)/2], 0.120, 0.02+0.03*slowPeers)
+		near(t, "p99", trips[len(trips)*99/100], 0.600, 0.04+0.04*slowPeers)
+		near(t, "least", trips[0], 2*links.LeastDelay().Seconds(), 1e-9)
+		if share := 2 * ofPeers / ofPairs; math.Abs(share-slowPeers) > 0.03 {
+			t.Errorf("peers have %.2f of the spread, want %v", share, slowPeers)
 		}
 	}
-	slices.Sort(trips)
-	near(t, "median", trips[len(trips)/2], 0.120, 0.02)
-	near(t, "p99", trips[len(trips)*99/100], 0.600, 0.04)
-	near(t, "least", trips[0], 2*links.LeastDelay().Seconds(), 1e-9)
+}
+
+func TestAnAttackHasItsOwnRoundTripToEveryone(t *testing.T) {
+	p, plain := planOf(t, "attack.0.rtt=10ms"), planOf(t)
+	for x := range PeerID(len(p.Peers)) {
+		want := plain.Links.Delay(x, 0)
+		if p.Peers[x].Attack == 0 {
+			want = 5 * time.Millisecond
+		}
+		if got := p.Links.Delay(0, x); got != want || got < p.Links.LeastDelay() {
+			t.Fatalf("peer %d is %v away, want %v and at least %v", x, got, want, p.Links.LeastDelay())
+		}
+	}
+}
+
+func TestJitterIsEvenUpToItsBound(t *testing.T) {
+	links, dice := planOf(t, "network.jitter=20ms").Links, rand.NewPCG(1, 1)
+	var extras []float64
+	for range 10000 {
+		extras = append(extras, links.Jitter(dice.Uint64).Seconds())
+	}
+	slices.Sort(extras)
+	near(t, "median", extras[len(extras)/2], 0.010, 0.05)
+	near(t, "most", extras[len(extras)-1], 0.020, 0.001)
 }
 
 func TestSurgeAddsLookupsWhileItLasts(t *testing.T) {

@@ -19,11 +19,11 @@ func badNight() *check.Report {
 		Scenario: "bad <night>", Mode: "sim", Nodes: 600, Seed: 16, Replay: "lanternway-lab sim bad-night.toml",
 		Notes: []string{"stand-in cryptography", "started settled"},
 		Figures: check.Figures{
-			Lookups:    check.Lookups{Calls: lookups, Success: success, EvenSuccess: 0.98, TimedOut: 340, Wrong: 1, FirstP50: 200, FirstP99: 650},
+			Lookups:    check.Lookups{Calls: lookups, Success: success, EvenSuccess: 0.98, HonestFirst: 0.97, TimedOut: 340, Wrong: 1, FirstP50: 200, FirstP99: 650},
 			Violations: check.Violations{Stale: 1},
 			Traffic:    map[string]check.Rate{"table": {Packets: 1, Bytes: 300}, "lookup": {Packets: 9, Bytes: 4100}},
 
-			UpkeepBytesPerNodeS: 300, NewAddressesPerNodeMin: 41, BusiestNodePacketsS: 120,
+			BytesPerNodeS: 4400, UpkeepBytesPerNodeS: 300, NewAddressesPerNodeMin: 41, BusiestNodePacketsS: 120,
 		},
 		Evidence: []check.Example{{Kind: "stale", What: "an old version came back", Calls: []string{"the update", "the lookup"}}},
 		Expectations: []check.Expectation{
@@ -42,8 +42,9 @@ func TestSummary(t *testing.T) {
 
   First record  p50 200 ms, p99 650 ms
   Even success  98.000% with every key weighed alike
+  Honest first  97.000% of answers begin with an honest owner's record
   Failed        lookups: 340 timed out, 1 wrong
-  A peer sends  lookup 4,100, table 300 B/s
+  A peer sends  4,400 B/s: lookup 4,100, table 300
   Upkeep        300 B/s, and 41 new addresses a minute
   Busiest peer  120 packets/s
   Notes         stand-in cryptography

@@ -95,6 +95,7 @@ func (v *view) tabulate() {
 	if v.Lookups.Count > 0 {
 		v.state("First record", fmt.Sprintf("p50 %s, p99 %s", wait(v.Lookups.FirstP50), wait(v.Lookups.FirstP99)))
 		v.state("Even success", percent(v.Lookups.EvenSuccess)+" with every key weighed alike")
+		v.state("Honest first", percent(v.Lookups.HonestFirst)+" of answers begin with an honest owner's record")
 	}
 	v.state("Failed", failures...)
 	v.state("Counted apart", some(
@@ -120,7 +121,7 @@ func (v *view) describePeers() {
 		for _, p := range v.Purposes {
 			parts = append(parts, p.Name+" "+p.Bytes)
 		}
-		v.state("A peer sends", strings.Join(parts, ", ")+" B/s")
+		v.state("A peer sends", amount(v.BytesPerNodeS)+" B/s: "+strings.Join(parts, ", "))
 		v.state("Upkeep", fmt.Sprintf("%s B/s, and %s new addresses a minute", amount(v.UpkeepBytesPerNodeS), amount(v.NewAddressesPerNodeMin)))
 		v.state("Busiest peer", amount(v.BusiestNodePacketsS)+" packets/s")
 	}

@@ -64,6 +64,11 @@ type Network struct {
 	RebindPerHour float64       `key:"rebind_per_hour"`
 	ClockSkew     time.Duration `key:"clock_skew"`
 	UplinkKbit    int           `key:"uplink_kbit"`
+	// SlowPeers is the share of the spread of round trips (the variance of their
+	// logarithm) that belongs to peers. The rest belongs to pairs.
+	SlowPeers float64 `key:"slow_peers,share"`
+	// Jitter is the most by which a packet is later than its pair's delay.
+	Jitter time.Duration `key:"jitter"`
 	// SyncDelay is how long a simulated disk takes to make a batch of writes durable.
 	SyncDelay time.Duration `key:"sync_delay"`
 }
@@ -102,6 +107,8 @@ type Attack struct {
 	Kind      string   `key:"kind"`
 	Behave    []string `key:"behave"`
 	Addresses int      `key:"addresses"`
+	// RTT is the attack's round trip to everyone. If it is 0, its links are like honest ones.
+	RTT time.Duration `key:"rtt"`
 	// HonestUntil counts from the start of the measured time. It is -Forever
 	// for an attack that is hostile from the start.
 	HonestUntil time.Duration `key:"honest_until,signed"`
@@ -183,6 +190,8 @@ type Event struct {
 	Disk             string        `key:"disk"`
 	Keys             int           `key:"keys"`
 	LookupsPerSecond float64       `key:"lookups_per_second"`
+	// PacketsPerSecond is the most that a throttled peer reads.
+	PacketsPerSecond float64 `key:"packets_per_second"`
 	// ByHand marks a loss of power that, on several machines, is to be a real one.
 	ByHand bool `key:"by_hand"`
 	// Patience, if set, has a surge called off once lookups take longer than it.
@@ -206,7 +215,8 @@ const (
 	FlashCrowd  = "flash-crowd"
 	JoinWave    = "join-wave"
 	LossBurst   = "loss-burst"
-	Surge       = "surge" // more lookups, like those of the load
+	Surge       = "surge"    // more lookups, like those of the load
+	Throttle    = "throttle" // peers are too slow to read all that they are sent
 )
 
 // What a restarted peer finds on its disk.

@@ -52,7 +52,7 @@ func TestScale(t *testing.T) {
 		t.Fatal(err)
 	}
 	if s.Network.Nodes != 5000 || s.Attacks[1].IDs != 1000 || s.Load.LookupsPerSecond != 100 || s.Events[2].LookupsPerSecond != 100 ||
-		s.Records.PerNode != 30 || s.Expect["phases.promise.lookups.count"] != ">= 25000" || s.Expect["phases.promise.lookups.p99_ms"] != "<= 2000" {
+		s.Records.PerNode != 30 || s.Expect["phases.promise.lookups.count"] != ">= 25000" || s.Expect["phases.promise.lookups.p99_ms"] != "<= 900" {
 		t.Errorf("a tenth is %+v", s)
 	}
 }
@@ -97,6 +97,9 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		{text: "duration = '1m'\nphase = [{name = 'a', lasts = '1s'},\n{name = 'a'}]", want: "s.toml:3: phase.1.name: is taken"},
 		{text: "[[attack]]\nkind = 'eclipse'\nwhen = 'after-publish'\narrives = '0s'", want: "s.toml:4: attack.0.arrives: takes the place of when"},
 		{text: "[[event]]\ndo = 'kill'\nby_hand = true", want: "s.toml:3: event.0.by_hand: is for"},
+		{text: "[[event]]\ndo = 'throttle'", want: "s.toml:1: event.0.packets_per_second: must be given"},
+		{text: "[[event]]\ndo = 'kill'\npackets_per_second = 5", want: "s.toml:3: event.0.packets_per_second: is for"},
+		{text: "[[attack]]\nkind = 'sybil'\nrtt = '0s'", want: "s.toml:3: attack.0.rtt: must be above 0"},
 		{text: "name = 'a'\nseed = = 1", want: "s.toml:2: "},
 		{set: "network.nodes=0", want: "--set network.nodes=0: network.nodes: must be from 1"},
 		{set: "attack.share=0.1", want: "--set attack.share=0.1: say which attack"},

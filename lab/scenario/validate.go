@@ -49,6 +49,7 @@ func (s *Scenario) validateAttack(table string, a Attack) error {
 	return cmp.Or(err,
 		s.require(table+"tactic", a.Tactic == "" || a.Shape == Adaptive, `is for shape = "adaptive"`),
 		s.require(table+"density", a.Density == 0 || a.Shape == Adaptive, `is for shape = "adaptive"`),
+		s.require(table+"rtt", a.RTT > 0 || !s.given(table+"rtt"), "must be above 0; leave it out for links like those of honest peers"),
 		s.onlyFor(table+"share", a.Kind, Sybil),
 		s.onlyFor(table+"ids", a.Kind, Eclipse),
 		s.onlyFor(table+"shape", a.Kind, Eclipse),
@@ -69,12 +70,14 @@ func (s *Scenario) validateAttack(table string, a Attack) error {
 
 func (s *Scenario) validateEvent(table string, e Event) error {
 	return cmp.Or(
-		s.oneOf(table+"do", e.Do, Partition, Kill, PowerLoss, Pause, KillHolders, FlashCrowd, JoinWave, LossBurst, Surge),
+		s.oneOf(table+"do", e.Do, Partition, Kill, PowerLoss, Pause, KillHolders, FlashCrowd, JoinWave, LossBurst, Surge, Throttle),
 		s.oneOf(table+"disk", e.Disk, SameDisk, OldDisk, EmptyDisk),
 		s.require(table+"at", e.At <= s.Duration, "comes after the end of the run, at %v", s.Duration),
 		s.require(table+"share", e.Share <= 1 || e.Do == JoinWave, "is a share, so it must be between 0 and 1"),
 		s.require(table+"by_hand", !e.ByHand || e.Do == PowerLoss, `is for do = "power-loss"`),
 		s.require(table+"patience", e.Patience == 0 || e.Do == Surge, `is for do = "surge"`),
+		s.require(table+"packets_per_second", e.PacketsPerSecond == 0 || e.Do == Throttle, `is for do = "throttle"`),
+		s.require(table+"packets_per_second", e.PacketsPerSecond >= 0.01 || e.Do != Throttle, "must be given, and be at least 0.01"),
 	)
 }
 

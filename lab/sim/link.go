@@ -18,8 +18,8 @@ const (
 	headers = 20 + 8
 	// uplinkQueue is the longest that a packet waits for a slow uplink.
 	uplinkQueue = 250 * time.Millisecond
-	// socketBuffer is about how many packets Linux keeps for a paused process.
-	socketBuffer = 128
+	// A socket holds so many packets for a peer that is paused, and for one that is throttled.
+	pausedQueue, throttledQueue = 128, 256
 )
 
 // A packet is a datagram on its way.
@@ -40,18 +40,21 @@ type conditions struct {
 	loss float64
 	// partitions holds, for each that is in force, who is cut off.
 	partitions [][]plan.PeerID
+	throttles  []*plan.Event
 }
 
 // conditionsNow works out what the events in force add up to.
 func (w *world) conditionsNow() conditions {
 	c := conditions{loss: w.Scenario.Network.Loss}
-	for _, e := range w.Events {
+	for i, e := range w.Events {
 		switch {
 		case w.now < e.From || w.now >= e.Until:
 		case e.Do == scenario.LossBurst:
 			c.loss = 1 - (1-c.loss)*(1-e.Share)
 		case e.Do == scenario.Partition:
 			c.partitions = append(c.partitions, e.Side)
+		case e.Do == scenario.Throttle:
+			c.throttles = append(c.throttles, &w.Events[i])
 		}
 	}
 	return c
@@ -66,6 +69,16 @@ func (w *world) parted(a, b plan.PeerID) bool {
 		}
 	}
 	return false
+}
+
+// readTime returns how long a peer takes over each packet, which is no time at all unless it is throttled.
+func (w *world) readTime(peer plan.PeerID) (d time.Duration) {
+	for _, e := range w.conditions.throttles {
+		if _, slowed := slices.BinarySearch(e.Side, peer); slowed {
+			d = max(d, time.Duration(float64(time.Second)/e.PacketsPerSecond))
+		}
+	}
+	return d
 }
 
 // send puts a datagram on the network, which may lose it in many ways.
@@ -93,7 +106,7 @@ func (s *shard) send(n *node, d *peer.Datagram) {
 	if p.from, p.to, p.receiver = n.addr, d.To, to; d.Aside {
 		p.from = netip.AddrPortFrom(n.addr.Addr(), uint16(firstPort+ports+n.dice.Uint64()%asidePorts))
 	}
-	p.arrives, p.tie = leaves+s.Links.Delay(n.id, to), n.nextTie()
+	p.arrives, p.tie = leaves+s.Links.Delay(n.id, to)+s.Links.Jitter(n.dice.Uint64), n.nextTie()
 	p.size = int32(copy(p.data[:], d.Data))
 	for inbox := &s.shardOf(to).inbox; ; {
 		if p.next = inbox.Load(); inbox.CompareAndSwap(p.next, p) {
@@ -110,14 +123,29 @@ func (s *shard) arrive(n *node, p *packet) {
 	}
 	s.meter(n, p.from)
 	switch {
-	case !n.paused:
+	case !n.paused && !n.reading:
 		s.deliver(n, p)
-	case len(n.backlog) < socketBuffer:
+	case len(n.backlog) < pausedQueue || !n.paused && len(n.backlog) < throttledQueue:
 		n.backlog = append(n.backlog, p)
+	default:
+		packets.Put(p)
+	}
+}
+
+// readBacklog delivers the packets that wait in a peer's socket, for as long as it can take them.
+func (s *shard) readBacklog(n *node) {
+	for len(n.backlog) > 0 && !n.paused && !n.reading {
+		p := n.backlog[0]
+		n.backlog = n.backlog[1:]
+		s.deliver(n, p)
 	}
 }
 
 func (s *shard) deliver(n *node, p *packet) {
+	if d := s.readTime(n.id); d > 0 {
+		n.reading = true
+		s.schedule(n, s.now+d, readable)
+	}
 	n.program.Receive(s.clock(n), p.from, p.data[:p.size])
 	packets.Put(p)
 	s.drain(n)

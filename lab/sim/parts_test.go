@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -120,5 +121,32 @@ func TestWhatADiskKeeps(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%+v: the disk holds %q", c, got)
 		}
+	}
+}
+
+// A listener is a program that notes when it reads each packet.
+type listener struct{ read []time.Duration }
+
+func (l *listener) Receive(now time.Time, _ netip.AddrPort, _ []byte) {
+	l.read = append(l.read, now.Sub(epoch))
+}
+func (l *listener) Wake(time.Time)      {}
+func (l *listener) Deadline() time.Time { return epoch.Add(time.Hour) }
+
+func TestAThrottledPeerReadsSlowlyFromABoundedQueue(t *testing.T) {
+	w := worldOf(t, "network.nodes = 1\nevent = [{do = 'throttle', share = 1, packets_per_second = 5, lasts = '10s'}]")
+	s, n, l := w.shards[0], w.node(0), new(listener)
+	n.program, w.conditions = l, w.conditionsNow()
+	for range 1000 {
+		s.arrive(n, &packet{to: n.addr})
+	}
+	w.horizon = 10 * time.Second
+	if s.run(); len(l.read) != 50 || l.read[49] != 9800*time.Millisecond {
+		t.Fatalf("while it was throttled it read at %v", l.read)
+	}
+	w.now, w.horizon = w.horizon, 11*time.Second
+	w.conditions = w.conditionsNow()
+	if s.run(); len(l.read) != 1+256 || l.read[256] != 10*time.Second {
+		t.Errorf("it read %d packets in all, want the first, and a full queue as soon as the throttle ended", len(l.read))
 	}
 }

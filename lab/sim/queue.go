@@ -20,10 +20,11 @@ type event struct {
 type eventKind uint8
 
 const (
-	arrival eventKind = iota // of packet
-	alarm                    // the peer's deadline may have come
-	synced                   // its disk may have finished a batch
-	ordered                  // the shard's next order is due
+	arrival  eventKind = iota // of packet
+	alarm                     // the peer's deadline may have come
+	synced                    // its disk may have finished a batch
+	readable                  // it is throttled, and may read another packet
+	ordered                   // the shard's next order is due
 )
 
 func (e *event) before(other *event) bool {

@@ -66,6 +66,9 @@ func (s *shard) run() {
 			s.ring(n)
 		case synced:
 			s.finishBatch(n)
+		case readable:
+			n.reading = false
+			s.readBacklog(n)
 		case ordered:
 			o := s.orders[0]
 			s.orders = s.orders[1:]

@@ -4,6 +4,7 @@ package firewall
 
 import (
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -85,7 +86,7 @@ func (d *delayer) tend(q *queue) {
 				q.release(p.id)
 				continue
 			}
-			due := p.came.Add(d.links.Delay(from, to))
+			due := p.came.Add(d.links.Delay(from, to) + d.links.Jitter(rand.Uint64))
 			at := max(tickOf(due)+1, next)
 			waiting[at] = append(waiting[at], held{p.id, from, to, due})
 		}

@@ -244,6 +244,27 @@ func TestKeepsPeersInLeavesOtherPortsAloneAndNothingBehind(t *testing.T) {
 	}
 }
 
+func TestSlowPeersAndJitter(t *testing.T) {
+	const packets, jitter = 100, 400 * time.Millisecond
+	b := newBench(t, nil, "network.nodes=10", "network.slow_peers=1", "network.jitter="+jitter.String(),
+		"attack.0.kind=sybil", "attack.0.share=0.2", "attack.0.rtt=100ms")
+	b.expectAmong(every(10, 10), func(_, _ plan.PeerID) bool { return true })
+
+	// A busy machine only adds to a delay, so only the least is asserted.
+	for range packets {
+		b.send(0, b.home(9))
+	}
+	late := 0
+	for _, l := range b.collect(packets) {
+		if l.took > 50*time.Millisecond+jitter/2 {
+			late++
+		}
+	}
+	if late < packets/5 {
+		t.Errorf("%d of %d packets were late by over half of the jitter, want about half", late, packets)
+	}
+}
+
 // BenchmarkDelay measures, from socket to socket, how much later than planned packets arrive at a steady rate.
 func BenchmarkDelay(t *testing.B) {
 	for _, rate := range []int{1000, 10_000, 50_000, 100_000, 200_000} {
