@@ -22,9 +22,16 @@ type FollowUps struct {
 	until map[plan.KeyID]time.Duration
 }
 
-// Note takes a lookup that has ended, and the number of records that its step wanted.
-func (f *FollowUps) Note(l *history.Lookup, want uint8) {
-	if l.FollowUp || l.Outcome == history.Broken || len(l.Records) >= int(want) {
+// Note takes a lookup that has ended, and the number of records that its step wanted. Only those of
+// honest owners count as found, so a page that attackers have filled is followed up like an empty one.
+func (f *FollowUps) Note(l *history.Lookup, want uint8, honest func(plan.PeerID) bool) {
+	found := 0
+	for _, r := range l.Records {
+		if !r.Forged && honest(r.Owner) {
+			found++
+		}
+	}
+	if l.FollowUp || l.Outcome == history.Broken || found >= int(want) {
 		return
 	}
 	if f.until == nil {

@@ -6,6 +6,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -55,8 +56,29 @@ func Judge(dirs ...string) (*Report, error) {
 	for _, phase := range r.Phases {
 		report.addPhase(r, keys, phase)
 	}
+	report.warnOfUnsaved(r, keys)
 	report.conclude(r.Expect)
 	return report, nil
+}
+
+// warnOfUnsaved says so if first publishes failed. A record that was never saved is never live, so a network that
+// collapsed before the measured time would otherwise show few lookups, and few failures.
+func (r *Report) warnOfUnsaved(run *run, keys []*key) {
+	all, unsaved := run.omitted.Publishes, run.omitted.Publishes-run.omitted.Saved
+	for _, k := range keys {
+		for _, p := range k.publishes {
+			if p.Start < run.From {
+				if all++; p.Outcome != history.OK {
+					unsaved++
+				}
+			}
+		}
+	}
+	if unsaved > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d of the %d publishes before the measured time failed. "+
+			"Lookups for keys that were never saved count as absent and not as failures, and there were %d of those.",
+			unsaved, all, r.Apart.UnsavedLookups))
+	}
 }
 
 // addPhase measures a phase as the whole run was, and keeps the figures.

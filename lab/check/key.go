@@ -17,6 +17,8 @@ type key struct {
 	lookups   []lookup
 	publishes []publish
 	findings  []finding
+	// attacked is when an attacker's record was first seen under the key.
+	attacked time.Duration
 }
 
 // A lookup is a line of the history and its verdict.
@@ -55,6 +57,7 @@ func (k *key) judge(n *network) {
 		k.judgeRecords(n, owners, &k.lookups[i])
 	}
 	k.judgeRollbacks(n)
+	k.attacked = k.firstAttacked(n)
 	for i := range k.lookups {
 		k.judgeAnswer(n, owners, &k.lookups[i])
 	}
@@ -81,6 +84,12 @@ func (k *key) calls(yield func(history.Call) bool) {
 
 func (k *key) targetAt(t time.Duration) bool {
 	return slices.ContainsFunc(k.targets, func(target history.Target) bool { return target.At <= t })
+}
+
+// neverSaved reports whether the key had been published by t, but never with success.
+func (k *key) neverSaved(t time.Duration) bool {
+	return len(k.publishes) > 0 && k.publishes[0].End <= t &&
+		!slices.ContainsFunc(k.publishes, func(p publish) bool { return p.Outcome == history.OK && p.End <= t })
 }
 
 func (k *key) spammed() bool {

@@ -16,12 +16,13 @@ const (
 	timedOut
 	broken
 	incomplete // It held records, but left out one that it should have held.
+	buried     // It held attackers' records in place of one that it should have held.
 	unsaved    // It was a publish, and was not acknowledged.
 	wrong      // It was a violation.
 )
 
 func (f failure) String() string {
-	return [...]string{"right", "not found", "timed out", "broken", "incomplete", "not saved", "wrong"}[f]
+	return [...]string{"right", "not found", "timed out", "broken", "incomplete", "buried", "not saved", "wrong"}[f]
 }
 
 // judgeRecords looks for forged, expired and stale records. A lookup counts once under each rule that it breaks.
@@ -81,38 +82,28 @@ func (v *version) allCopiesGone(n *network, during history.Call) bool {
 func (k *key) judgeAnswer(n *network, all owners, l *lookup) {
 	l.live = slices.ContainsFunc(all, func(o *owner) bool { return o.liveAt(l.Start) })
 	l.honestFirst = len(l.Records) > 0 && !l.Records[0].Forged && n.peer(l.Records[0].Owner).honest
-	page := pageOf(l)
-	found := slices.ContainsFunc(page, func(id history.PeerID) bool { return n.peer(id).honest })
+	page := pageOf(n, l)
 	switch {
 	case l.failure == wrong:
 	case l.Outcome == history.TimedOut:
 		l.failure = timedOut
 	case l.Outcome != history.OK && l.Outcome != history.NotFound:
 		l.failure = broken
-	case !found && !slices.ContainsFunc(all, func(o *owner) bool { return o.findable(l.Call) != nil }):
+	case len(page.honest) == 0 && !slices.ContainsFunc(all, func(o *owner) bool { return o.findable(l.Call) != nil }):
 		// A record that may have ended during the call need not be found. If it is not, the key was absent.
 		l.live = false
-	case len(page) == 0:
+	case len(page.honest)+len(page.attackers) == 0:
 		l.failure = notFound
-	case !found:
-		l.failure = incomplete
-	case len(page) < l.limit() && !k.spammed():
+	case len(page.honest) == 0:
+		l.failure = buried
+	case len(page.honest) < l.limit() && !k.spammed():
 		for _, o := range all {
-			if v := o.findable(l.Call); v != nil && v.since <= l.Start-grace && !slices.Contains(page, o.id) {
-				l.failure = incomplete
+			if v := o.findable(l.Call); v != nil && v.since <= l.Start-grace && k.leavesOut(page, v) {
+				if l.failure = incomplete; page.full() {
+					l.failure = buried
+				}
 				break
 			}
 		}
 	}
-}
-
-// pageOf returns the owners whose records a lookup returned. Only strangers appear more than once.
-func pageOf(l *lookup) []history.PeerID {
-	page := make([]history.PeerID, 0, len(l.Records))
-	for _, r := range l.Records {
-		if !r.Forged && !r.Withdrawn && (r.Owner == history.Stranger || !slices.Contains(page, r.Owner)) {
-			page = append(page, r.Owner)
-		}
-	}
-	return page
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/lanternway/lanternway/lab/history"
 )
 
 // After a miss the driver asks again six times, ten seconds apart. A peer or two that it asks may be stopped during
@@ -15,19 +13,26 @@ const (
 	longestGap     = 30 * time.Second
 )
 
+// An answer is a lookup and the page that it returned.
+type answer struct {
+	*lookup
+	page page
+}
+
 // A streak is a run of lookups that all missed one owner's record.
-type streak []*lookup
+type streak []answer
 
 // judgeLosses looks for records that lookups kept missing.
 func (k *key) judgeLosses(n *network, all owners) {
 	if !slices.ContainsFunc(k.lookups, func(l lookup) bool { return l.FollowUp }) {
 		return
 	}
-	// Leaving out full pages first spares a key with many owners from going through them once for each.
-	var telling []*lookup
+	// Leaving out pages full of honest records spares a key with many owners from going through them once for each.
+	var telling []answer
 	for i := range k.lookups {
-		if l := &k.lookups[i]; (l.FollowUp || len(l.Records) < l.limit()) && !n.interrupted(l.Call) {
-			telling = append(telling, l)
+		l := &k.lookups[i]
+		if page := pageOf(n, l); (l.FollowUp || len(page.honest) < page.limit) && !n.interrupted(l.Call) {
+			telling = append(telling, answer{l, page})
 		}
 	}
 	for _, o := range all {
@@ -52,7 +57,7 @@ func (k *key) judgeLosses(n *network, all owners) {
 
 // longStreak returns the first streak that went on for a minute with no excuse, or nil. Any miss is part of a streak,
 // but only the driver's follow-ups can complete it or break it.
-func (k *key) longStreak(n *network, all owners, o *owner, lookups []*lookup) streak {
+func (k *key) longStreak(n *network, all owners, o *owner, lookups []answer) streak {
 	var s streak
 	for _, l := range lookups {
 		missed := k.misses(all, l, o)
@@ -76,16 +81,15 @@ func (k *key) longStreak(n *network, all owners, o *owner, lookups []*lookup) st
 }
 
 // misses reports whether o had a record to find, and l had room for it but returned no version of it. Nothing says
-// which records belong on the first page of a key that has more than a page of them, so there only an empty answer
-// is a miss, and the key counts once.
-func (k *key) misses(all owners, l *lookup, o *owner) bool {
-	return len(l.Records) < l.limit() && o.findable(l.Call) != nil &&
-		!slices.ContainsFunc(l.Records, func(r history.Record) bool { return r.Owner == o.id && !r.Forged }) &&
-		(len(l.Records) == 0 || !k.overflows(all, l))
+// which records belong on the first page of a key that has more than a page of them, so there only an answer with
+// no honest record is a miss, and the key counts once.
+func (k *key) misses(all owners, l answer, o *owner) bool {
+	v := o.findable(l.Call)
+	return v != nil && k.leavesOut(l.page, v) && (len(l.page.honest) == 0 || !k.overflows(all, l))
 }
 
 // overflows reports whether the key had more records than l asked for.
-func (k *key) overflows(all owners, l *lookup) bool {
+func (k *key) overflows(all owners, l answer) bool {
 	live := 0
 	for _, o := range all {
 		if o.liveAt(l.Start) {
@@ -109,5 +113,5 @@ func (s streak) owed(n *network, o *owner) bool {
 }
 
 func (s streak) followUps() streak {
-	return slices.DeleteFunc(slices.Clone(s), func(l *lookup) bool { return !l.FollowUp })
+	return slices.DeleteFunc(slices.Clone(s), func(l answer) bool { return !l.FollowUp })
 }

@@ -101,6 +101,9 @@ func (m *meter) addLookup(k *key, l *lookup) {
 		m.Apart.Interrupted++
 	case !l.live:
 		m.absent.addLookup(l)
+		if k.neverSaved(l.Start) {
+			m.Apart.UnsavedLookups++
+		}
 		m.noteFailure("absent", l.failure, l)
 	case k.targetAt(l.Start):
 		m.targets.addLookup(l)
@@ -216,7 +219,7 @@ func (c *class) asLookups(p *price) Lookups {
 		Calls: c.asCalls(p), Success: ratio(c.failures[right], len(c.waits)), EvenSuccess: ratio(even, len(c.byKey)),
 		HonestFirst: ratio(c.honestFirst, len(c.waits)),
 		NotFound:    c.failures[notFound], TimedOut: c.failures[timedOut], Incomplete: c.failures[incomplete],
-		Wrong: c.failures[wrong], Broken: c.failures[broken],
+		Buried: c.failures[buried], Wrong: c.failures[wrong], Broken: c.failures[broken],
 		FirstP50: percentile(c.firsts, 0.5), FirstP99: percentile(c.firsts, 0.99), FirstWaits: distribution(c.firsts),
 	}
 }

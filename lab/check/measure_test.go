@@ -61,8 +61,23 @@ func TestWhatIsARightAnswer(t *testing.T) {
 			s.target(history.BySpam, 0)
 			s.providers(3)
 			s.finds(bob, 100, spam...)
-		}, "targets, incomplete"},
-		"before the key is singled out": {func(s *story) { s.target("kill-holders", 30); s.finds(bob, 20, s.providers(1)...) }, "lookups"},
+		}, "targets, buried"},
+		"the only provider among attackers": {func(s *story) { s.finds(bob, 100, s.decoys(19, s.providers(1)...)...) }, "lookups"},
+		"attackers in place of one provider": {func(s *story) {
+			s.finds(bob, 100, s.decoys(18, s.providers(3)[:2]...)...)
+		}, "lookups, buried"},
+		"one attacker on the page of a popular key": {func(s *story) {
+			s.finds(bob, 100, s.decoys(1, s.providers(30)[:19]...)...)
+		}, "lookups, buried"},
+		"attackers in place of a provider who came after them": {func(s *story) {
+			s.run.From = at(50)
+			page := s.decoys(19, s.providers(1)...)
+			s.finds(bob, 15, page...)
+			s.saved(20, seq(1))
+			s.finds(bob, 100, page...)
+		}, "lookups"},
+		"attackers on the page of an absent key": {func(s *story) { s.finds(bob, 100, s.decoys(20)...) }, "absent"},
+		"before the key is singled out":          {func(s *story) { s.target("kill-holders", 30); s.finds(bob, 20, s.providers(1)...) }, "lookups"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := tell(t)
@@ -122,6 +137,20 @@ func TestSomeCallsAreCountedApart(t *testing.T) {
 	equal(t, "apart", r.Apart, Apart{Interrupted: 1, FollowUps: 6, EarlyPublishes: 11, EarlyUnsaved: 1})
 	equal(t, "the counts", [3]int{r.Lookups.Count, r.Calm.Count, r.Publishes.Count}, [3]int{3, 2, 0})
 	equal(t, "success", r.Lookups.Success, 1)
+}
+
+func TestFailedFirstPublishesAreWarnedOf(t *testing.T) {
+	s := tell(t)
+	s.run.From = at(50)
+	s.saved(10, seq(1)).Key++
+	s.finds(bob, 100).Key += 2
+	equal(t, "warnings when all was saved", len(s.breaksNothing().Warnings), 0)
+
+	s.notSaved(10, seq(1))
+	s.add(history.Line{Omitted: &history.Omitted{Publishes: 10, Saved: 8}})
+	s.finds(bob, 100)
+	equal(t, "the warning", strings.Join(s.breaksNothing().Warnings, "\n"), "3 of the 12 publishes before the measured time failed. "+
+		"Lookups for keys that were never saved count as absent and not as failures, and there were 1 of those.")
 }
 
 func TestAPopularKeyHidesNothing(t *testing.T) {

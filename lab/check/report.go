@@ -10,6 +10,9 @@ import (
 // A Report is the verdict on a run, and its measurements. As JSON it is report.json, whose fields docs/lab.md explains
 // and a scenario's expectations name.
 type Report struct {
+	// Warnings say why the figures may look better than the run was. They come first, to be read first.
+	Warnings []string `json:"warnings,omitempty"`
+
 	Scenario string   `json:"scenario"`
 	Mode     string   `json:"mode"`
 	Nodes    int      `json:"nodes"`
@@ -95,6 +98,7 @@ type Lookups struct {
 	NotFound   int `json:"not_found"`
 	TimedOut   int `json:"timed_out"`
 	Incomplete int `json:"incomplete"`
+	Buried     int `json:"buried"`
 	Wrong      int `json:"wrong"`
 	Broken     int `json:"broken"`
 
@@ -117,6 +121,8 @@ type Apart struct {
 	StaleExcused   int `json:"stale_excused"`
 	EarlyPublishes int `json:"early_publishes"` // Made before the measured time.
 	EarlyUnsaved   int `json:"early_unsaved"`
+	// UnsavedLookups is the part of Absent that was for keys whose publishes had all failed.
+	UnsavedLookups int `json:"unsaved_lookups"`
 }
 
 // Violations counts the broken promises.

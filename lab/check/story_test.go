@@ -115,6 +115,15 @@ func (s *story) providers(n history.PeerID) (records []history.Record) {
 	return records
 }
 
+// decoys returns valid records of n attackers, and then any others.
+func (s *story) decoys(n history.PeerID, others ...history.Record) (page []history.Record) {
+	for id := 200 - n; id < 200; id++ {
+		s.add(history.Line{Peer: &history.Peer{ID: id, Attacker: true}})
+		page = append(page, by(id, 1))
+	}
+	return append(page, others...)
+}
+
 func (s *story) change(kind history.ChangeKind, when float64, ids ...history.PeerID) {
 	for _, id := range ids {
 		s.add(history.Line{Change: &history.Change{Peer: id, At: at(when), Kind: kind}})

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -326,6 +327,32 @@ func TestLost(t *testing.T) {
 			s.providers(50)
 			s.keepsFinding(100)
 		},
+		"it is buried in spam": func(s *story) {
+			s.target(history.BySpam, 0)
+			s.saved(10, seq(1))
+			s.keepsFinding(100, slices.Repeat([]history.Record{by(history.Stranger, 1)}, 20)...)
+		},
+		"attackers fill the page of an ordinary key": func(s *story) {
+			s.saved(10, seq(1))
+			s.keepsFinding(100, s.decoys(20)...)
+		},
+		"it was there first, and has been updated since the attackers came": func(s *story) {
+			s.finds(bob, 50, s.decoys(19, seq(1))...)
+			s.updated()
+			s.keepsFinding(200, s.decoys(20)...)
+		},
+		"attackers push out one provider of three": func(s *story) {
+			s.keepsFinding(100, s.decoys(18, s.providers(3)[:2]...)...)
+		},
+		"attackers push out several pages, which count once": func(s *story) {
+			s.providers(50)
+			s.keepsFinding(100, s.decoys(20)...)
+		},
+		"it came after the attackers, but the page has room": func(s *story) {
+			s.finds(bob, 5, s.decoys(19)...)
+			s.saved(10, seq(1))
+			s.keepsFinding(100, s.decoys(19)...)
+		},
 		"one of the askers is killed": func(s *story) {
 			s.saved(10, seq(1))
 			s.change(history.Stopped, 130.5, s.keepsFinding(100)[3].Peer)
@@ -384,10 +411,18 @@ func TestNotLost(t *testing.T) {
 		"it lies beyond the page": func(s *story) {
 			s.keepsFinding(100, s.providers(50)[:20]...)
 		},
-		"it is buried in spam": func(s *story) {
-			s.target(history.BySpam, 0)
+		"it came after the attackers who fill the page": func(s *story) {
+			s.finds(bob, 5, s.decoys(20)...)
 			s.saved(10, seq(1))
-			s.keepsFinding(100, by(history.Stranger, 1))
+			s.keepsFinding(100, s.decoys(20)...)
+		},
+		"it shares the page with attackers": func(s *story) {
+			s.saved(10, seq(1))
+			s.keepsFinding(100, s.decoys(19, seq(1))...)
+		},
+		"a spam target shows one of its providers": func(s *story) {
+			s.target(history.BySpam, 0)
+			s.keepsFinding(100, s.decoys(19, s.providers(3)[0])...)
 		},
 		"answers trail a record that is updated all the time": func(s *story) {
 			s.saved(10, seq(1))

@@ -38,7 +38,7 @@ func (m *member) call(step plan.Step) {
 		if line.Lookup != nil {
 			f.followMu.Lock()
 			defer f.followMu.Unlock()
-			f.followUps.Note(line.Lookup, step.Want)
+			f.followUps.Note(line.Lookup, step.Want, f.Honest)
 			f.brake.Note(line.Lookup, f.Patience(step))
 		}
 	})

@@ -111,7 +111,7 @@ type Step struct {
 	// event adds. For Rebind it counts the rebinds, from 0.
 	Index int32
 	Do    Verb
-	// Want is how many records a lookup should find. It is 0 for a key that is not live.
+	// Want is how many honest owners' records a lookup should find. It is 0 for a key that is not live.
 	Want uint8
 	// Newcomer marks a lookup whose peer was started for it.
 	Newcomer bool
@@ -153,6 +153,9 @@ type Boot struct {
 
 // Boot returns what the peer of a Start step has.
 func (p *Plan) Boot(start Step) Boot { return p.boots[start.Index] }
+
+// Honest reports whether an ID is that of an honest peer, and not an attacker's or a stranger's.
+func (p *Plan) Honest(id PeerID) bool { return id >= 0 && p.Peers[id].Honest() }
 
 // Patience returns that of the surge that added a step, or 0.
 func (p *Plan) Patience(step Step) time.Duration {

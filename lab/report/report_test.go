@@ -83,3 +83,18 @@ func TestPageStandsAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestWarningsComeBeforeAnyFigure(t *testing.T) {
+	r, dir := badNight(), t.TempDir()
+	r.Warnings = []string{"the first publishes failed"}
+	if err := Write(dir, r); err != nil {
+		t.Fatal(err)
+	}
+	data, _ := os.ReadFile(filepath.Join(dir, JSONName))
+	page, _ := os.ReadFile(filepath.Join(dir, HTMLName))
+	for _, text := range []string{Summary(r), string(data), string(page)} {
+		if top, _, _ := strings.Cut(text, "lookups"); !strings.Contains(top, r.Warnings[0]) {
+			t.Errorf("no warning at the top of:\n%s", top)
+		}
+	}
+}

@@ -11,6 +11,9 @@ import (
 func Summary(r *check.Report) string {
 	v := viewOf(r)
 	paragraphs := []string{v.Title + "\n"}
+	for _, warning := range r.Warnings {
+		paragraphs = append(paragraphs, "WARNING: "+warning+"\n")
+	}
 	for _, table := range v.Tables {
 		paragraphs = append(paragraphs, columns(table, 1))
 	}

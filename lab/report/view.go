@@ -83,7 +83,7 @@ func (v *view) tabulate() {
 		table.add(c.name, l.Calls, l.Success)
 		if causes := some(
 			tally{l.NotFound, "not found"}, tally{l.TimedOut, "timed out"}, tally{l.Incomplete, "incomplete"},
-			tally{l.Wrong, "wrong"}, tally{l.Broken, "broken"},
+			tally{l.Buried, "buried"}, tally{l.Wrong, "wrong"}, tally{l.Broken, "broken"},
 		); causes != "" {
 			failures = append(failures, c.name+": "+causes)
 		}
