@@ -176,12 +176,14 @@ func TestPingsAreAnsweredAtOnceWithOneFalseAddress(t *testing.T) {
 }
 
 func TestAnAttackerGetsIntoItsNeighboursTableAndStays(t *testing.T) {
-	s := sybils(t, scenario.Stall)
-	a := s.start(0)
-	neighbour := s.byDistance(a.self.Position, s.honestPeers(false))[0]
-	for _, d := range []time.Duration{10 * time.Second, time.Hour} {
-		if p := s.meet(a, peerAt(neighbour.Addr), d); !slices.Contains(slices.Collect(p.Contacts()), s.cast[a.id]) {
-			t.Errorf("not in the table after %v", d)
+	for _, behaviour := range []string{scenario.Stall, scenario.Freeze} {
+		s := sybils(t, behaviour)
+		a := s.start(0)
+		neighbour := s.byDistance(a.self.Position, s.honestPeers(false))[0]
+		for _, d := range []time.Duration{10 * time.Second, time.Hour} {
+			if p := s.meet(a, peerAt(neighbour.Addr), d); !slices.Contains(slices.Collect(p.Contacts()), s.cast[a.id]) {
+				t.Errorf("%s: not in the table after %v", behaviour, d)
+			}
 		}
 	}
 }

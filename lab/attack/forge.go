@@ -45,23 +45,22 @@ func (a *Attacker) forgeRecords(get *wire.Get) []record.Record {
 	if get.Key.Kind == record.Provider {
 		owner = a.gang.invented()[0]
 	}
-	return []record.Record{a.sign(owner, get.Key, record.SeqAt(a.now))}
+	return []record.Record{a.gang.sign(a.posingAs(owner), get.Key, record.SeqAt(a.now))}
 }
 
 // alter returns a later version of r that points at the attacker. It carries
 // r's signature, for the sake of any asker that remembers those as good.
 func (a *Attacker) alter(r record.Record) record.Record {
 	const signature = len(identity.Signature{})
-	forged := a.sign(r.Owner(), r.Key(), max(r.Seq()+1, record.SeqAt(a.now))).Signed()
+	forged := a.gang.sign(a.posingAs(r.Owner()), r.Key(), max(r.Seq()+1, record.SeqAt(a.now))).Signed()
 	altered, _ := record.Parse(forged[:len(forged)-signature] + r.Signed()[len(r.Signed())-signature:])
 	return altered
 }
 
-// sign returns a record in owner's name that points at the attacker. It is
-// well formed, and its signature is good if the owner is the attacker itself.
-func (a *Attacker) sign(owner identity.Key, key record.Key, seq uint64) record.Record {
+// sign returns a well-formed record in owner's name that points at owner's address.
+func (g *Gang) sign(owner signer, key record.Key, seq uint64) record.Record {
 	expires := time.UnixMilli(int64(seq)).Add(24 * time.Hour)
-	draft := record.Draft{Key: key, Owner: owner, Seq: seq, Expires: expires, Keep: expires, Addresses: [][]byte{a.multiaddr()}}
-	r, _ := draft.Sign(a.gang.network, a.keys)
+	draft := record.Draft{Key: key, Owner: owner.Key, Seq: seq, Expires: expires, Keep: expires, Addresses: [][]byte{multiaddr(owner.Addr)}}
+	r, _ := draft.Sign(g.network, owner.keys)
 	return r
 }

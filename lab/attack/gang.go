@@ -31,6 +31,9 @@ type Config struct {
 	Epoch time.Time
 	// Contact returns the key, position and first address of any peer.
 	Contact func(plan.PeerID) wire.Contact
+	// Keyring returns a keyring that signs as the given peer, on whatever machine that
+	// runs. It is asked only for attackers' IDs.
+	Keyring func(plan.PeerID) identity.Keyring
 	// Settled is peer.Surroundings.Records in a network that starts settled,
 	// and nil in one that grows. It is used throughout the run.
 	Settled func(first, last keyspace.Point) iter.Seq2[keyspace.Point, record.Record]
@@ -53,11 +56,14 @@ type Gang struct {
 	lulls bool
 	// invented returns well-formed keys that nobody uses.
 	invented func() []identity.Key
+	// decoyers returns the owners of the gang's decoys.
+	decoyers func() []signer
 }
 
 // NewGang returns the common knowledge of a plan's attackers.
 func NewGang(cfg Config) *Gang {
 	g := &Gang{cfg: cfg, network: cfg.Plan.Rules().ID(), invented: sync.OnceValue(inventKeys)}
+	g.decoyers = sync.OnceValue(g.decoyOwners)
 	g.hoard.settled = cfg.Settled
 	if len(cfg.Plan.Attacks) > 0 {
 		g.accomplices, g.honest = accomplicesOf(cfg.Plan), honestOf(cfg.Plan)

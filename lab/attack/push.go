@@ -3,6 +3,7 @@ package attack
 import (
 	"encoding/binary"
 	"math"
+	"net/netip"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -35,7 +36,9 @@ func (a *Attacker) push() {
 	honest := a.gang.honest
 	rank := int(math.Pow(float64(len(honest)+1), a.rand.Float64())) - 1
 	for _, m := range honest.nearest(a.self.Position, rank, 1, a.elapsed()) {
-		if to := a.gang.cfg.Contact(m.peer); rank < 2*keyspace.K {
+		to := a.gang.cfg.Contact(m.peer)
+		a.applications.Put(to.Key, a.now)
+		if rank < 2*keyspace.K {
 			a.milk(to)
 		} else {
 			a.ping(to)
@@ -52,7 +55,7 @@ func (a *Attacker) push() {
 func (a *Attacker) callBack(q inquiry) {
 	if q.Serving && !a.nextCallBack.After(a.now) {
 		a.nextCallBack = a.now.Add(a.pushPeriod())
-		a.ping(wire.Contact{ID: q.From(), Addr: q.from})
+		a.ping(q.asker())
 	}
 }
 
@@ -72,7 +75,7 @@ func (a *Attacker) zeal() float64 {
 func (a *Attacker) spam() {
 	a.nextMove = a.now.Add(a.jitter(spamPeriod))
 	g, key := a.gang, a.target()
-	r := a.sign(a.self.Key, key, record.SeqAt(a.now.Add(spamLead)))
+	r := g.sign(a.posingAs(a.self.Key), key, record.SeqAt(a.now.Add(spamLead)))
 	for _, to := range g.contacts(g.honest.nearest(key.Point(g.network, 0), 0, spamCopies, a.elapsed())) {
 		a.ask(to, wire.ForRenewal, &wire.Store{Record: r})
 	}
@@ -84,9 +87,8 @@ func (a *Attacker) target() record.Key {
 	return keyOf(a.gang.cfg.Plan, targets[int(a.id-a.attack.Peers[0])%len(targets)])
 }
 
-// multiaddr returns the attacker's address as /ip4/.../udp/... in binary form.
-func (a *Attacker) multiaddr() []byte {
-	addr := a.gang.cfg.Contact(a.id).Addr
+// multiaddr returns addr as /ip4/.../udp/... in binary form.
+func multiaddr(addr netip.AddrPort) []byte {
 	ip := addr.Addr().As16()
 	return binary.BigEndian.AppendUint16([]byte{0x04, ip[12], ip[13], ip[14], ip[15], 0x91, 0x02}, addr.Port())
 }

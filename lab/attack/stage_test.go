@@ -54,7 +54,7 @@ func newStage(t *testing.T, attacks string) *stage {
 			Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(i >> 8), byte(i), 1}), uint16(1+i)),
 		})
 	}
-	s.Gang = NewGang(Config{Plan: s.plan, Epoch: s.now, Contact: func(id plan.PeerID) wire.Contact { return s.cast[id] }, Settled: s.records})
+	s.Gang = NewGang(Config{Plan: s.plan, Epoch: s.now, Contact: func(id plan.PeerID) wire.Contact { return s.cast[id] }, Keyring: s.keys, Settled: s.records})
 	return s
 }
 

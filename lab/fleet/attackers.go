@@ -26,7 +26,7 @@ func (f *fleet) startAttacker(id plan.PeerID, bootstrap []wire.Contact) {
 			return
 		}
 		context.AfterFunc(f.ctx, func() { _ = socket.Close() })
-		cfg := peer.Config{Rules: f.rules, Self: self.ID, Keys: identity.NewKeyring(f.Secret(id)), Bootstrap: bootstrap, Out: new(peer.Output)}
+		cfg := peer.Config{Rules: f.rules, Self: self.ID, Keys: f.keyring(id), Bootstrap: bootstrap, Out: new(peer.Output)}
 		_, _ = rand.Read(cfg.Seed[:])
 		attacker := f.gang.Start(time.Now(), id, cfg, nil)
 
@@ -45,6 +45,8 @@ func (f *fleet) startAttacker(id plan.PeerID, bootstrap []wire.Contact) {
 		}
 	})
 }
+
+func (f *fleet) keyring(id plan.PeerID) identity.Keyring { return identity.NewKeyring(f.Secret(id)) }
 
 func (f *fleet) send(socket *net.UDPConn, out *peer.Output) {
 	const headers = 20 + 8

@@ -55,7 +55,7 @@ func (w *world) start() {
 
 	w.setup, w.script, w.begin = w.Setup, w.Script, -w.Scenario.Setup
 	if w.Scenario.Start == scenario.Grown {
-		w.gang = attack.NewGang(attack.Config{Plan: w.Plan, Epoch: epoch, Contact: w.firstContact})
+		w.gang = attack.NewGang(attack.Config{Plan: w.Plan, Epoch: epoch, Contact: w.firstContact, Keyring: w.keyringOf})
 	} else {
 		w.out.Write(history.Line{Note: "The first peers began with settled tables and records, instead of joining and publishing."})
 		w.settle()

@@ -55,7 +55,7 @@ func (w *world) settle() {
 	}
 	w.saveFirstRecords()
 	w.writeFirstRecords()
-	w.gang = attack.NewGang(attack.Config{Plan: w.Plan, Epoch: epoch, Contact: w.firstContact, Settled: w.settled.records})
+	w.gang = attack.NewGang(attack.Config{Plan: w.Plan, Epoch: epoch, Contact: w.firstContact, Keyring: w.keyringOf, Settled: w.settled.records})
 	w.crew.runOnAll(len(w.shards), func(i int) {
 		s := w.shards[i]
 		s.now = w.begin

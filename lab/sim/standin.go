@@ -12,7 +12,7 @@ import (
 // A standIn is a keyring that costs next to nothing. Signatures and boxes have
 // their real sizes, but hold only a fast hash of the content and the keys
 // involved. Nothing could stop code that knew this from forging one, but nodes
-// and attackers see only the interface, and each is given only its own keyring.
+// and attackers see only the interface, and no attacker is given an honest peer's keyring.
 //
 // It hides nothing, and does not notice a box that is opened twice: the
 // simulated network neither shows packets to third parties nor repeats them.
