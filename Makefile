@@ -28,7 +28,7 @@ SEED ?= 1
 SCENARIOS ?= $(filter-out world gauntlet,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release screenshots soak scenarios audit bench floods peers lint fmt fuzz packages help
+.PHONY: build test release screenshots soak scenarios mutants audit bench floods peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -56,6 +56,9 @@ scenarios: build ## simulate the long SCENARIOS (default: all but world and gaun
 	@failed=; for name in $(SCENARIOS); do \
 		bin/lanternway-lab sim scenarios/$$name.toml --out out/$$name $(FLAGS) || failed="$$failed $$name"; echo; \
 	done; test -z "$$failed" || { echo "Failed:$$failed"; exit 1; }
+
+mutants: ## weaken the node in each of the listed ways, or in those named by MUTANTS, and see that the lab catches it
+	@go run ./lab/mutants -seed $(SEED) $(MUTANTS)
 
 audit: build ## hold real nodes to the promises with a separate client, for SEED; as root on Linux, in 8 minutes
 	@.ci/install ip:iproute2 nft:nftables

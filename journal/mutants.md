@@ -1,0 +1,45 @@
+# Mutants: does the lab notice a weaker node?
+
+All runs are simulated. The seconds are real.
+
+## The problem
+A review weakened the node by hand and found that the lab's main scenarios still passed. A node with no expiry check, no repair or
+no rollback guard passed `promise-1k`, and so did one with a third of the paths. A pass therefore said little about those defences,
+just when the core was about to be rewritten.
+
+## Options
+- **Switches in the node** are the easiest to write, but would ship code that turns the defences off.
+- **Patch files** depend on the lines around each change, and need a copy of the tree.
+- **Exact text replacements through `go build -overlay`** were chosen. The whole list is one short file, and a test that takes under
+  a second says when it has gone out of date.
+
+Every mutant is caught by a scenario, even where a unit test would be quicker. Unit tests are replaced together with the core that
+they test, while a scenario sees only calls and their answers. Each mutant also names its symptom, so that a run which fails for
+an unrelated reason is not a catch.
+
+## Results
+`make mutants` took 2 min 47 s on 8 cores of a busy shared machine, from an empty build cache. The node is that of 4aabb97. The seconds
+include compiling, and the unmutated node's run the first time that a scenario is used. Seeds 2 and 3 catch all eight too.
+
+| Mutant | Scenario | Symptom with seed 1 | Seconds | Earlier tests that catch it |
+|---|---|---|---|---|
+| `first-answer` | `old-versions` | 4,921 stale answers in 36,076 | 31 | 6 |
+| `third-of-the-paths` | `old-versions` | 66 stale answers | 9 | **only 6 of the soak's saved seeds** |
+| `four-receipts` | `publishers` | 143 falsely saved records | 8 | 6 |
+| `no-signature-check` | `forgers` | 2,534 forged answers | 5 | 3 |
+| `no-expiry-check` | `expiring` | 769 expired answers | 7 | 3 |
+| `no-rollback-guard` | `cut-off` | 42 rollbacks | 8 | 3 |
+| `no-repair` | `turnover` | 24% of lookups succeed | 73 | 7 |
+| `no-salted-replicas` | `eclipsed` | 78% of the attacked key's lookups succeed | 17 | **none** |
+
+The last column counts failing tests in `internal/{peer,lookup,marks,offer,record,repair,ladder,keeper}` and `lab/{sim,attack}` at 4aabb97.
+The two mutants that passed all of those were also run through `lab/soak`. The long scenarios of `make scenarios` were not tried.
+
+## What failed
+The first scenario for `no-salted-replicas` was a tight eclipse, and the mutant survived it: every lookup succeeded, with up to
+5,000 attacking IDs or up to 3,000 honest peers. Routing tables admit few IDs from one tight cluster, so lookups reach the honest holders
+around it without any salted replica. The adaptive eclipse with 1,000 IDs did not catch it either. It took 3,000 IDs spread over the
+key's region, helped by 20% Sybils.
+
+`third-of-the-paths` gives a wrong answer only about once in 500 lookups, even when nearly every key has an old version and every
+Sybil serves it. That is why its scenario makes 36,000 lookups. A milder weakening would need a longer run.
