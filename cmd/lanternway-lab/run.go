@@ -47,7 +47,7 @@ func runCommand() *cobra.Command {
 			}
 			o := fleet.Options{
 				Out: f.out, Data: cmp.Or(f.data, filepath.Join(f.out, "lab-data")),
-				Replay: replay, Tail: f.tail, StandIn: f.standIn, Progress: showProgress(cmd.ErrOrStderr(), s.Name),
+				Replay: replay, Commit: commit(cmd.Context()), Tail: f.tail, StandIn: f.standIn, Progress: showProgress(cmd.ErrOrStderr(), s.Name),
 			}
 			if err := cmp.Or(f.readMachines(cmd, &o), fleet.Check(s, len(f.hosts))); err != nil {
 				return err

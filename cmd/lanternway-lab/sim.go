@@ -57,7 +57,7 @@ func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, replay str
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(f.cores))
 	}
 	var explanations, cpuProfile, heapProfile bytes.Buffer
-	o := sim.Options{Replay: replay, Explanations: &explanations, Explain: f.explain}
+	o := sim.Options{Replay: replay, Commit: commit(cmd.Context()), Explanations: &explanations, Explain: f.explain}
 	for _, key := range f.explainKeys {
 		o.ExplainKeys = append(o.ExplainKeys, plan.KeyID(key))
 	}

@@ -107,7 +107,7 @@ func (s *soaking) try(ctx context.Context, seed uint64) error {
 		return os.RemoveAll(dir)
 	}
 	s.failed++
-	s.print("seed %d FAILED, with %d peers: %+v\n    %s\n", seed, r.Nodes, r.Violations, soak.Replay(path))
+	s.print("seed %d FAILED, with %d peers: %+v, storm: %v\n    %s\n", seed, r.Nodes, r.Violations, r.Storm != nil, soak.Replay(path))
 	return report.Write(dir, r)
 }
 

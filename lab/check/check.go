@@ -47,7 +47,7 @@ func Judge(dirs ...string) (*Report, error) {
 	}
 	workers.Wait()
 
-	report := &Report{Scenario: r.Scenario, Mode: r.Mode, Nodes: r.Nodes, Seed: r.Seed, Replay: r.Replay, Notes: r.notes}
+	report := &Report{Scenario: r.Scenario, Mode: r.Mode, Nodes: r.Nodes, Seed: r.Seed, Replay: r.Replay, Commit: r.Commit, Notes: r.notes}
 	report.listViolations(keys)
 	report.measureCalls(r, keys, r.measured())
 	report.measureUpkeep(r, r.measured())
@@ -56,6 +56,7 @@ func Judge(dirs ...string) (*Report, error) {
 	for _, phase := range r.Phases {
 		report.addPhase(r, keys, phase)
 	}
+	report.describeStorm(r)
 	report.warnOfUnsaved(r, keys)
 	report.conclude(r.Expect)
 	return report, nil

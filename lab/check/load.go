@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/lab/history"
 )
@@ -23,13 +24,16 @@ type run struct {
 	tables  []*history.Table
 	memory  []*history.Memory
 	strains []*history.Strain
+	// storm is the first for which a machine stopped, and ended is when the last machine did.
+	storm *history.Storm
+	ended time.Duration
 }
 
 func load(dirs []string) (*run, error) {
 	if len(dirs) == 0 {
 		return nil, errors.New("no history to check")
 	}
-	r := &run{keys: map[history.KeyID]*key{}}
+	r := &run{keys: map[history.KeyID]*key{}, ended: longAgo}
 	seen := map[int]string{}
 	for _, dir := range dirs {
 		head, err := r.read(dir)
@@ -52,6 +56,7 @@ func load(dirs []string) (*run, error) {
 			return nil, fmt.Errorf("the history of machine %d is missing; give the folders of all %d machines", machine, r.Machines)
 		}
 	}
+	r.cutShort()
 	r.network = newNetwork(r.Run, r.peers, r.changes, r.faults)
 	return r, r.checkCallers()
 }
@@ -109,6 +114,10 @@ func (r *run) add(line history.Line) {
 		r.memory = append(r.memory, line.Memory)
 	case line.Strain != nil:
 		r.strains = append(r.strains, line.Strain)
+	case line.Storm != nil && (r.storm == nil || line.Storm.At < r.storm.At):
+		r.storm = line.Storm
+	case line.End != nil:
+		r.ended = max(r.ended, line.End.At)
 	case line.Note != "" && !slices.Contains(r.notes, line.Note):
 		r.notes = append(r.notes, line.Note)
 	}

@@ -17,8 +17,10 @@ type Report struct {
 	Mode     string   `json:"mode"`
 	Nodes    int      `json:"nodes"`
 	Seed     uint64   `json:"seed"`
-	Passed   bool     `json:"passed"` // There was no violation, and every expectation held.
+	Passed   bool     `json:"passed"` // There was no violation and no storm, and every expectation held.
 	Replay   string   `json:"replay"`
+	Commit   string   `json:"commit,omitempty"`
+	Storm    *Storm   `json:"storm,omitempty"`
 	Notes    []string `json:"notes,omitempty"`
 
 	Figures

@@ -33,7 +33,7 @@ func (m *member) call(step plan.Step) {
 		}
 		answer.End = f.now()
 		line := f.scribe.Line(step, answer)
-		f.book.Write(line)
+		f.record(line)
 		f.tally.addCall(step, answer)
 		if line.Lookup != nil {
 			f.followMu.Lock()

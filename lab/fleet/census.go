@@ -28,7 +28,7 @@ const (
 // began gives the meters a clock that never goes back.
 var began = time.Now()
 
-// keepCounting takes a census every ten seconds, and at both ends of the measured time.
+// keepCounting takes a census every ten seconds, and at both ends of the measured time, until there is a storm.
 func (f *fleet) keepCounting() {
 	for {
 		now := f.now()
@@ -46,21 +46,29 @@ func (f *fleet) keepCounting() {
 		if !f.sleepUntil(next) {
 			return
 		}
-		f.count(next)
+		if s := f.storms.Judge(f.count(next), next); s != nil {
+			s.Machine = f.Machine
+			f.book.Write(history.Line{Storm: s})
+			f.log.Error("stopping for a storm", "calm", s.Calm, "honest", s.Honest, "attackers", s.Attackers, "calls", s.Calls, "failed", s.Failed)
+			f.tally.stormed.Store(true)
+			return
+		}
 	}
 }
 
-// count reads every node's counters, and writes down what was sent since the last time.
-func (f *fleet) count(until time.Duration) {
+// count reads every node's counters, and writes down what was sent since the last time, which it returns.
+func (f *fleet) count(until time.Duration) (from time.Duration) {
 	f.eachAwake(func(m *member, l *life) { m.read(l, patience) })
 	t := f.tally.turn(until)
 	f.report(t, until)
 	for _, senders := range slices.Sorted(maps.Keys(t.traffic)) {
-		if line := t.traffic[senders]; t.from >= f.From {
-			line.From, line.Until = t.from, until
+		line := t.traffic[senders]
+		line.From, line.Until = t.from, until
+		if f.storms.Note(history.Line{Traffic: line}); t.from >= f.From {
 			f.book.Write(history.Line{Traffic: line})
 		}
 	}
+	return t.from
 }
 
 // eachAwake visits the running nodes a few at a time, so as not to crowd out the calls that are being measured.

@@ -82,7 +82,7 @@ func (f *fleet) over() bool {
 	f.followMu.Lock()
 	defer f.followMu.Unlock()
 	idle := f.tally.open.Load() == 0 && !f.followUps.Pending() && f.tally.sampled.Load()
-	return f.now() > f.Until+f.Tail || len(f.Hosts) == 0 && idle
+	return f.tally.stormed.Load() || f.now() > f.Until+f.Tail || len(f.Hosts) == 0 && idle
 }
 
 // keepTime does what is due every second.

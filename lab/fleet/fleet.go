@@ -36,6 +36,7 @@ import (
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
+	"github.com/lanternway/lanternway/lab/storm"
 )
 
 // Options say where a scenario is run.
@@ -44,7 +45,8 @@ type Options struct {
 	Node string
 	// Out is the folder for the history and the log. Data is the one for the nodes' folders and the logbook.
 	Out, Data string
-	Replay    string
+	// Replay is the command that would run it again, at Commit.
+	Replay, Commit string
 
 	// Hosts are the addresses of all the machines, and Machine is the index of this one. With no hosts, the caller
 	// must be alone in a network namespace.
@@ -141,8 +143,9 @@ type fleet struct {
 	work sync.WaitGroup
 
 	director
-	tally tally
-	gauge process.Gauge
+	tally  tally
+	storms *storm.Watch
+	gauge  process.Gauge
 }
 
 // lag allows for the driver's reading an answer late, and for the machines' clocks to differ.
@@ -175,8 +178,9 @@ func newFleet(s *scenario.Scenario, o Options) (f *fleet, err error) {
 	}
 	// A second is time enough to raise the firewall.
 	epoch := cmp.Or(o.Start, time.Now().Add(time.Second)).Add(s.Setup).Truncate(time.Millisecond).UTC()
-	f.run = f.Plan.Run("run", o.Replay, epoch)
+	f.run = f.Plan.Run("run", o.Replay, o.Commit, epoch)
 	f.run.Machine, f.run.Machines, f.run.Lag = o.Machine, len(o.Hosts), lag
+	f.storms = storm.NewWatch(f.Plan)
 	f.run.Phases = append(f.Prelude(), f.run.Phases...)
 	f.scribe = calls.Scribe{
 		Plan: f.Plan, PublicKey: func(id plan.PeerID) identity.Key { return f.keys[id] },
@@ -267,6 +271,12 @@ func (f *fleet) sleepUntil(t time.Duration) bool {
 	case <-f.ctx.Done():
 	}
 	return f.ctx.Err() == nil
+}
+
+// record writes a line that the storm watch needs to see too.
+func (f *fleet) record(line history.Line) {
+	f.storms.Note(line)
+	f.book.Write(line)
 }
 
 // must ends the run if there is an error, and reports whether there was none.

@@ -214,7 +214,7 @@ func (m *member) backUp() {
 
 func (m *member) note(c history.Change) {
 	c.Peer, c.At = m.id, m.f.now()
-	m.f.book.Write(history.Line{Change: &c})
+	m.f.record(history.Line{Change: &c})
 }
 
 func (m *member) logFile() string { return string(m.disk) + ".log" }

@@ -24,6 +24,8 @@ type tally struct {
 	open, broken, crashes atomic.Int64
 	// answered is set once any node has, and sampled once the tables and the memory have been written down.
 	answered, sampled atomic.Bool
+	// stormed is set once the storm watch has called the run off.
+	stormed atomic.Bool
 
 	mu      sync.Mutex
 	stretch stretch

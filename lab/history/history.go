@@ -34,6 +34,7 @@ type Line struct {
 	Table   *Table   `json:"table,omitempty"`
 	Memory  *Memory  `json:"memory,omitempty"`
 	Strain  *Strain  `json:"strain,omitempty"`
+	Storm   *Storm   `json:"storm,omitempty"`
 	End     *End     `json:"end,omitempty"`
 }
 
@@ -43,7 +44,8 @@ type Run struct {
 	Mode     string `json:"mode"` // "sim" or "run"
 	Seed     uint64 `json:"seed"`
 	Nodes    int    `json:"nodes"`
-	Replay   string `json:"replay"` // The command that runs it again.
+	Replay   string `json:"replay"`           // The command that runs it again.
+	Commit   string `json:"commit,omitempty"` // What the lab was built from.
 
 	// This is history number Machine, from 0, of Machines. Both are 0 when there is only one.
 	Machine  int `json:"machine,omitempty"`
@@ -84,6 +86,24 @@ type Links struct {
 // End is the last line. A history without it was cut short, and is not judged.
 type End struct {
 	At time.Duration `json:"at"`
+}
+
+// A Storm is the traffic for which a driver stopped the run early, at At. It counts from From.
+type Storm struct {
+	Machine int           `json:"machine,omitempty"`
+	From    time.Duration `json:"from"`
+	At      time.Duration `json:"at"`
+	// Calm is the packets that a healthy network would have sent, and Limit the scenario's multiple of them.
+	Calm  int64   `json:"calm"`
+	Limit float64 `json:"limit"`
+	// Honest and Attackers are the packets that were sent, by purpose.
+	Honest    map[string]int64 `json:"honest"`
+	Attackers map[string]int64 `json:"attackers"`
+	// Flood says that most of them were the attackers' own, or can have been answers to those.
+	Flood bool `json:"flood,omitempty"`
+	// Failed is how many of the Calls that ended timed out, broke or were not saved.
+	Calls  int `json:"calls"`
+	Failed int `json:"failed"`
 }
 
 // A Fault is one of the scenario's events. What it does to each peer is told by [Change] lines.

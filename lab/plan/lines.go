@@ -9,10 +9,10 @@ import (
 )
 
 // Run returns the first line of a history. epoch is the true time at time 0.
-func (p *Plan) Run(mode, replay string, epoch time.Time) history.Run {
+func (p *Plan) Run(mode, replay, commit string, epoch time.Time) history.Run {
 	s := p.Scenario
 	return history.Run{
-		Scenario: s.Name, Mode: mode, Seed: s.Seed, Nodes: s.Network.Nodes, Replay: replay,
+		Scenario: s.Name, Mode: mode, Seed: s.Seed, Nodes: s.Network.Nodes, Replay: replay, Commit: commit,
 		Epoch: epoch, From: p.From, Until: p.Until, Phases: p.Phases(),
 		ClockSkew: s.Network.ClockSkew, Links: p.Links.Parameters, Expect: s.Expect,
 	}

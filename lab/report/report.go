@@ -1,5 +1,5 @@
 // Package report shows the checker's report to people and to programs: as a summary for a terminal, as report.json,
-// and as report.html, a page with charts that needs no other file.
+// as report.html, a page with charts that needs no other file, and as figures.txt, which is small enough to commit.
 package report
 
 import (
@@ -14,11 +14,12 @@ import (
 
 // The names of the files that Write makes.
 const (
-	JSONName = "report.json"
-	HTMLName = "report.html"
+	JSONName    = "report.json"
+	HTMLName    = "report.html"
+	FiguresName = "figures.txt"
 )
 
-// Write saves both forms of the report in the folder dir, which it makes if need be.
+// Write saves the three files in the folder dir, which it makes if need be.
 func Write(dir string, r *check.Report) error {
 	var data, html bytes.Buffer
 	enc := json.NewEncoder(&data)
@@ -27,13 +28,17 @@ func Write(dir string, r *check.Report) error {
 	if err := enc.Encode(r); err != nil {
 		return fmt.Errorf("encoding the report: %w", err)
 	}
+	plain, err := figures(r)
+	if err != nil {
+		return fmt.Errorf("listing the figures: %w", err)
+	}
 	if err := page.Execute(&html, viewOf(r)); err != nil {
 		return fmt.Errorf("drawing the report: %w", err)
 	}
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return fmt.Errorf("making the folder for the report: %w", err)
 	}
-	for name, content := range map[string][]byte{JSONName: data.Bytes(), HTMLName: html.Bytes()} {
+	for name, content := range map[string][]byte{JSONName: data.Bytes(), HTMLName: html.Bytes(), FiguresName: plain} {
 		if err := os.WriteFile(filepath.Join(dir, name), content, 0o644); err != nil { //nolint:gosec // A report is for sharing.
 			return fmt.Errorf("writing the report: %w", err)
 		}

@@ -98,3 +98,21 @@ func TestWarningsComeBeforeAnyFigure(t *testing.T) {
 		}
 	}
 }
+
+func TestFiguresSayHowToRepeatThem(t *testing.T) {
+	r := badNight()
+	r.Commit, r.Seed = "0123abc", math.MaxUint64
+	text, err := figures(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line, want := range map[string]bool{
+		"replay = lanternway-lab sim bad-night.toml": true, "commit = 0123abc": true, "seed = 18446744073709551615": true, "passed = false": true,
+		"lookups.success = 0.9899999": true, "lookups.p99_ms = never": true, "violations.stale = 1": true, "missed = lookups.p99_ms <= 2000": true,
+		"lookups.waits": false, "violations.lost": false, "timeline": false,
+	} {
+		if strings.Contains(string(text), "\n"+line) != want {
+			t.Errorf("%q is listed: %v, want %v, in:\n%s", line, !want, want, text)
+		}
+	}
+}

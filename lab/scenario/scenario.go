@@ -28,6 +28,8 @@ type Scenario struct {
 	Duration time.Duration `key:"duration"`
 	// Scale has already been applied to the other fields.
 	Scale float64 `key:"scale"`
+	// Storm is the multiple of the calm rate of traffic at which a failing run is stopped, or 0 for never.
+	Storm float64 `key:"storm"`
 
 	Network Network  `key:"network"`
 	Churn   Churn    `key:"churn"`
@@ -271,7 +273,7 @@ func (s *Scenario) applyScale() {
 type defaulter interface{ setDefaults() }
 
 func (s *Scenario) setDefaults() {
-	s.Seed, s.Start, s.Scale = 1, Settled, 1
+	s.Seed, s.Start, s.Scale, s.Storm = 1, Settled, 1, 3
 	s.Network = Network{Nodes: 1000, RTTMedian: 120 * time.Millisecond, RTTP99: 600 * time.Millisecond, SyncDelay: 5 * time.Millisecond}
 	s.Records = Records{TTL: 24 * time.Hour, PopularProviders: 1}
 }

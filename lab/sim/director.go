@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
+	"github.com/lanternway/lanternway/lab/storm"
 )
 
 // director is the state of handing out the script.
@@ -38,8 +39,9 @@ type order struct {
 // start prepares the peers, and writes the lines that are known beforehand.
 func (w *world) start() {
 	w.out.Write(history.Line{Note: "Signatures and encryption were cheap stand-ins of the same size."})
+	w.watch = storm.NewWatch(w.Plan)
 	for line := range w.Lines() {
-		w.out.Write(line)
+		w.record(line)
 	}
 	if w.stride = plan.PeerID(1 + (w.Scenario.Network.Nodes-1)/sampledMeters); w.stride > 1 {
 		w.out.Write(history.Line{Note: fmt.Sprintf("New addresses were counted at one peer in %d.", w.stride)})

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
+	"github.com/lanternway/lanternway/lab/storm"
 )
 
 const (
@@ -23,8 +24,11 @@ type ledger struct {
 	out *history.Writer
 	// counted is the time up to which traffic has been written down.
 	counted time.Duration
-	// cuts are the times at which that is done.
-	cuts []time.Duration
+	// cuts are the exact times at which that is done. In between it is done every storm.Every.
+	cuts  []time.Duration
+	watch *storm.Watch
+	// storm is set once the watch has called the run off.
+	storm *history.Storm
 	// stride is how many peers each one stands for, of those whose new addresses are counted.
 	stride plan.PeerID
 }
@@ -74,13 +78,21 @@ func (w *world) take(n note) {
 	case line.Change == nil:
 		return
 	}
-	w.out.Write(n.line)
+	w.record(n.line)
 }
 
-// measure reads the counters at both ends of the measured time, and of each phase.
+// record writes a line that the storm watch needs to see too.
+func (w *world) record(line history.Line) {
+	w.watch.Note(line)
+	w.out.Write(line)
+}
+
+// measure reads the counters at both ends of the measured time, and of each phase, and often enough to see a storm.
 func (w *world) measure() {
-	if slices.Contains(w.cuts, w.now) {
+	if slices.Contains(w.cuts, w.now) || w.now-w.counted >= storm.Every {
+		from := w.counted
 		w.countTraffic()
+		w.storm = w.watch.Judge(from, w.now)
 	}
 	if w.now == w.Until {
 		w.sampleTables()
@@ -100,7 +112,7 @@ func (w *world) countTraffic() {
 			line.Busiest = max(line.Busiest, t.busiest)
 			*t = traffic{}
 		}
-		w.out.Write(history.Line{Traffic: line})
+		w.record(history.Line{Traffic: line})
 	}
 	w.counted = w.now
 }
@@ -121,15 +133,20 @@ func (w *world) sampleTables() {
 	}
 }
 
-// finish ends the history. Only a paused peer can still have calls open.
+// finish ends the history. Calls are still open only at a paused peer or after a storm, and count as interrupted.
 func (w *world) finish() {
 	for _, s := range w.shards {
 		s.now = w.now
 		for i := range s.nodes {
-			s.abandonCalls(&s.nodes[i])
+			if n := &s.nodes[i]; len(n.calls) > 0 {
+				s.halt(n, plan.Stop)
+			}
 		}
 	}
 	w.collect()
 	w.countTraffic()
+	if w.storm != nil {
+		w.out.Write(history.Line{Storm: w.storm})
+	}
 	w.out.Write(history.Line{End: &history.End{At: w.now}})
 }

@@ -63,3 +63,12 @@ func TestSurgeIsCalledOffWhenLookupsAreSlow(t *testing.T) {
 		t.Errorf("%v lookups a second in all and %v late, want only the load's own by then", r.LookupsPerSecond, late)
 	}
 }
+
+// Under so low a limit any traffic is a runaway, once it has used up the burst that each peer is allowed.
+func TestAStormEndsTheRunWithAVerdict(t *testing.T) {
+	t.Parallel()
+	r := judge(t, simulate(t, "pass/friendly", Options{Cores: 1}, "storm=0.001", "network.nodes=30", "duration=10m", "load.lookups_per_second=200"))
+	if s := r.Storm; r.Passed || s == nil || s.At >= 600 || s.Whose != "honest peers" || s.Purpose != "lookup" || r.Lookups.Broken > 0 {
+		t.Error(report.Summary(r))
+	}
+}
