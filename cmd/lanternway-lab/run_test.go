@@ -114,6 +114,7 @@ func TestRunUnderFirewallFaults(t *testing.T) {
 		"upkeep": report.UpkeepBytesPerNodeS, "addresses": report.NewAddressesPerNodeMin, "busiest": report.BusiestNodePacketsS,
 		"tables": report.TableEntries, "sybils": report.TableSybilShare, "memory": report.PrivateMiBPerNode,
 		"delayed": float64(report.Firewall.Packets), "the nodes' CPU": report.Machines.CPU.Nodes, "the lab's memory": report.Machines.MiB.Lab,
+		"puzzle checks": report.PuzzleChecksPerNodeS,
 	} {
 		if figure == 0 {
 			t.Errorf("the report has no figure for %s", name)
@@ -122,6 +123,13 @@ func TestRunUnderFirewallFaults(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(out, "lab-data")); err == nil || len(processesUsing(out)) > 0 {
 		t.Errorf("the run left its data, or processes: %q", processesUsing(out))
 	}
+}
+
+func TestRunSaysWhenAnEclipseRulesOutThePuzzle(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	startLab(t, nil, "testdata/machines.toml", "--out", t.TempDir(), "--set", "attack.1.kind=eclipse", "--set", "attack.1.ids=4").
+		expectExit(exitPassed, "There was no identity puzzle")
 }
 
 func TestRunLeavesNoProcessWhenItIsEnded(t *testing.T) {

@@ -60,6 +60,7 @@ type Figures struct {
 	RepairBytesPerNodeS    float64 `json:"repair_bytes_per_node_s"`
 	BusiestNodePacketsS    float64 `json:"busiest_node_packets_s"`
 	NewAddressesPerNodeMin float64 `json:"new_addresses_per_node_min"`
+	PuzzleChecksPerNodeS   float64 `json:"puzzle_checks_per_node_s"`
 
 	Traffic map[string]Rate `json:"traffic"` // What an honest serving peer sends, by purpose.
 

@@ -50,7 +50,7 @@ func sum(a, b history.Cost) history.Cost {
 
 func (r *Report) measureUpkeep(run *run, during span) {
 	sent := map[string]history.Cost{}
-	var newAddresses int64
+	var newAddresses, puzzleChecks int64
 	for _, t := range run.traffic {
 		if t.Senders == history.Attackers || !during.hasMostOf(t.From, t.Until) {
 			continue
@@ -58,6 +58,7 @@ func (r *Report) measureUpkeep(run *run, during span) {
 		r.BusiestNodePacketsS = max(r.BusiestNodePacketsS, float64(t.Busiest)/busyWindow.Seconds())
 		if t.Senders == history.Servers {
 			newAddresses += t.NewAddresses
+			puzzleChecks += t.PuzzleChecks
 			for purpose, cost := range t.Sent {
 				sent[purpose] = sum(sent[purpose], cost)
 			}
@@ -83,6 +84,7 @@ func (r *Report) measureUpkeep(run *run, during span) {
 	}
 	r.BytesPerNodeS, r.UpkeepBytesPerNodeS = ratio(all, nodeSeconds), ratio(upkeep, nodeSeconds)
 	r.RepairBytesPerNodeS = r.Traffic[history.ForRepair].Bytes
+	r.PuzzleChecksPerNodeS = ratio(puzzleChecks, nodeSeconds)
 	r.NewAddressesPerNodeMin = ratio(newAddresses, nodeSeconds/60)
 }
 

@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
@@ -151,6 +152,9 @@ type fleet struct {
 // lag allows for the driver's reading an answer late, and for the machines' clocks to differ.
 const lag = 500 * time.Millisecond
 
+// production is the puzzle that a new network gets.
+var production = lanternway.NewNetwork("").Puzzle
+
 func newFleet(s *scenario.Scenario, o Options) (f *fleet, err error) {
 	s.Start = scenario.Grown
 	f = &fleet{Options: o, members: map[plan.PeerID]*member{}}
@@ -159,6 +163,7 @@ func newFleet(s *scenario.Scenario, o Options) (f *fleet, err error) {
 		s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.ByHand })
 	}
 	f.Plan = plan.New(s)
+	f.UsePuzzle(production.MemoryKiB)
 	attack.Place(f.Plan)
 	if f.layout, err = layout.New(f.Plan, o.Hosts); err != nil {
 		return nil, err

@@ -42,6 +42,7 @@ func (f *fleet) writeHistory() error {
 
 // writePlan writes this machine's share of the lines that the plan decides, and returns the roll of the first peers.
 func (f *fleet) writePlan(out *history.Writer) check.Roll {
+	out.Write(history.Line{Note: f.puzzleNote()})
 	if slices.ContainsFunc(f.Events, func(e plan.Event) bool { return e.Do == scenario.PowerLoss }) {
 		out.Write(history.Line{Note: "The scenario's power cuts were imitated by SIGKILL, which spares what a node had written but not synced."})
 	}
@@ -66,6 +67,15 @@ func (f *fleet) writePlan(out *history.Writer) check.Roll {
 		}
 	}
 	return check.NewRoll(f.run.Links, first)
+}
+
+func (f *fleet) puzzleNote() string {
+	p := f.rules.Puzzle
+	if p.Free() {
+		return "There was no identity puzzle, since the eclipse's IDs choose their positions. Nodes were spared its checks."
+	}
+	return fmt.Sprintf("Identities were checked at full cost, by Argon2id with %d KiB. The difficulty was %d bits instead of %d, which spares only the minting.",
+		p.MemoryKiB, p.Difficulty, production.Difficulty)
 }
 
 // mayOmit reports whether a count can stand for a publish. Only runs on several machines are large enough to need that.

@@ -66,7 +66,10 @@ func (t *tally) addSince(senders history.Senders, before, now api.Status) {
 		packets += sent.Packets
 	}
 	censuses := max(1, (now.UptimeSeconds-before.UptimeSeconds)/censusEvery.Seconds())
-	t.addTraffic(senders, func(line *history.Traffic) { line.Busiest = max(line.Busiest, int64(float64(packets)/censuses)) })
+	t.addTraffic(senders, func(line *history.Traffic) {
+		line.Busiest = max(line.Busiest, int64(float64(packets)/censuses))
+		line.PuzzleChecks += int64(now.PuzzleChecks - before.PuzzleChecks)
+	})
 }
 
 func (t *tally) addSent(senders history.Senders, purpose string, c history.Cost) {

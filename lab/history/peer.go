@@ -69,6 +69,8 @@ type Traffic struct {
 	// NewAddresses counts the times that one of the group exchanged a packet with an address with which it had
 	// exchanged none for two minutes.
 	NewAddresses int64 `json:"new_addresses,omitempty"`
+	// PuzzleChecks counts the identities whose work they checked.
+	PuzzleChecks int64 `json:"puzzle_checks,omitempty"`
 	// Busiest is the most packets that one of the group sent and received in ten seconds.
 	Busiest int64 `json:"busiest,omitempty"`
 }

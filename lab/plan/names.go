@@ -3,6 +3,7 @@ package plan
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
@@ -10,19 +11,37 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// Rules returns the rules of the run's network. It has no puzzle, which grants
-// attackers their positions for free. A driver whose peers share addresses may
+// Rules returns the rules of the run's network. Unless UsePuzzle has been called it has no
+// puzzle, which grants attackers their positions for free. A driver whose peers share addresses may
 // change SubnetLimit and Private, since the network's ID does not cover them.
 func (p *Plan) Rules() network.Rules {
 	return network.Rules{
 		Name:        "lab",
-		Puzzle:      identity.Puzzle{Salt: p.derive("network", 0)},
+		Puzzle:      identity.Puzzle{MemoryKiB: p.puzzleKiB, Salt: p.derive("network", 0)},
 		MaxLifetime: max(48*time.Hour, p.Scenario.Records.TTL),
 		SubnetLimit: subnetLimit,
 	}
 }
 
 const subnetLimit = 2
+
+// UsePuzzle gives the network a puzzle that fills so much memory, and moves every peer to where its key then puts it.
+// Call it before anything reads positions or rules. The difficulty is 0, so that every key is valid and nobody has to
+// mint. That makes no difference to a check, which is one hash at any difficulty.
+//
+// It reports false, and changes nothing, if there is an eclipse: its IDs choose their positions, which a puzzle prevents.
+func (p *Plan) UsePuzzle(memoryKiB uint32) bool {
+	if slices.ContainsFunc(p.Attacks, func(a Attack) bool { return a.IDs > 0 }) {
+		return false
+	}
+	p.puzzleKiB = memoryKiB
+	puzzle := p.Rules().Puzzle
+	for i := range p.Peers {
+		id, _ := puzzle.Try(p.Secret(PeerID(i)).Key())
+		p.Peers[i].Position = id.Position
+	}
+	return true
+}
 
 // Secret returns a peer's private key.
 func (p *Plan) Secret(peer PeerID) identity.Secret { return p.derive("peer", int32(peer)) }

@@ -21,7 +21,7 @@ type (
 )
 
 // A Plan is a scenario with every choice made. Drivers only read it, once the
-// eclipse IDs have been placed.
+// puzzle has been chosen and the eclipse IDs placed.
 type Plan struct {
 	Scenario *scenario.Scenario
 	// From and Until bound the measured time.
@@ -44,6 +44,8 @@ type Plan struct {
 	// usedLater says, by KeyID, whether anything after the setup may name a key.
 	usedLater []bool
 	boots     []Boot
+	// puzzleKiB is 0 if the network has no puzzle.
+	puzzleKiB uint32
 }
 
 // Nobody and NoKey fill the fields of a Step that do not apply.
@@ -57,7 +59,7 @@ const noEvent = -1
 
 // A Peer is one identity.
 type Peer struct {
-	// Position is drawn evenly. For an eclipse ID it is the attacker's to overwrite.
+	// Position is drawn evenly, or decided by the puzzle. For an eclipse ID it is the attacker's to overwrite.
 	Position keyspace.Point
 	// Clock is how far the peer's clock is ahead.
 	Clock time.Duration

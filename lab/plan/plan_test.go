@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/scenario"
 )
@@ -241,6 +242,21 @@ func TestSteadyJoinsGoRoundTheMachines(t *testing.T) {
 			if joined[step.Peer%machines]++; slices.Max(joined[:]) > slices.Min(joined[:])+1 {
 				t.Fatalf("at %v the machines have had %v joins", step.At, joined)
 			}
+		}
+	}
+}
+
+func TestThePuzzlePlacesEveryoneUnlessThereIsAnEclipse(t *testing.T) {
+	if p := planOf(t); p.UsePuzzle(8) || !reflect.DeepEqual(p, planOf(t)) {
+		t.Error("an eclipse was given a puzzle")
+	}
+	p := planOf(t, "attack.1.ids=0")
+	if !p.UsePuzzle(8) || p.Rules().Puzzle.MemoryKiB != 8 {
+		t.Fatal("there is no puzzle")
+	}
+	for i, peer := range p.Peers {
+		if !p.Rules().Puzzle.Check(identity.ID{Key: p.Secret(PeerID(i)).Key(), Position: peer.Position}) {
+			t.Fatalf("peer %d does not stand where its key puts it", i)
 		}
 	}
 }

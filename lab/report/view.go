@@ -125,6 +125,9 @@ func (v *view) describePeers() {
 		v.state("Upkeep", fmt.Sprintf("%s B/s, and %s new addresses a minute", amount(v.UpkeepBytesPerNodeS), amount(v.NewAddressesPerNodeMin)))
 		v.state("Busiest peer", amount(v.BusiestNodePacketsS)+" packets/s")
 	}
+	if v.PuzzleChecksPerNodeS > 0 {
+		v.state("Puzzle checks", amount(v.PuzzleChecksPerNodeS)+" a second by each peer")
+	}
 	if v.TableEntries > 0 {
 		v.state("Tables", fmt.Sprintf("%s entries, %.1f%% Sybil, %.1f%% unusable", amount(v.TableEntries), 100*v.TableSybilShare, 100*v.TableUnusableShare))
 	}
