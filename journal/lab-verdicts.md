@@ -46,7 +46,7 @@ as a runaway of honest renewals, so it fails `make soak` until the node is mende
 **What it does not catch.**
 - A collapse below 30 times the calm rate goes on while an event is in force, as in `brownout`. Its bounds judge it instead.
 - Full cores cap a real machine's traffic. With 120 real nodes and 400 lookups a second on one core, nearly every call failed, but traffic
-  stayed below the calm rate, and one reading of the counters took three minutes. The log's census shows that case.
+  stayed at about the calm rate, and one reading of the counters took three minutes. The log's census shows that case.
 
 ## The puzzle in real runs
 **The problem.** No run had used the puzzle, although its checks are two fifths of a cold lookup's CPU time.
@@ -61,11 +61,13 @@ as a runaway of honest renewals, so it fails `make soak` until the node is mende
 Positions come from the hash, so a real run works them out for the whole plan before anything reads them, at 0.2 ms a peer. An eclipse
 needs chosen positions, at some 100,000 tries each in a large network, so it runs with no puzzle and its report says so.
 
-Real, `promise-1k` at 400 peers, two runs side by side on a shared machine of 32 cores:
+Real, `promise-1k` on a shared machine of 32 cores, one run each. The two of 400 peers ran side by side, and those of 1,000 in turn.
 
-| | Nodes' CPU while joining | While measured | Success | p50, p99 |
-|---|---|---|---|---|
-| No puzzle | 9% | 1% | 100% | 279, 693 ms |
-| Puzzle | 12% | 1% | 100% | 274, 613 ms |
+| Peers | Puzzle | Nodes' CPU while joining | While measured | Checks a second, each | Success | p50, p99 |
+|---|---|---|---|---|---|---|
+| 400 | none | 9% | 1% | | 100% | 279, 693 ms |
+| 400 | yes | 12% | 1% | 0.06 | 100% | 274, 613 ms |
+| 1,000 | none | 25% | 8% | | 100% | 273, 649 ms |
+| 1,000 | yes | 33% | 6% | 0.28 | 100% | 274, 637 ms |
 
-A network so small hides most of the cost, since a node soon has everyone's result in its cache: it made 0.06 checks a second.
+Joins take about a third more CPU time. Networks so small hide the rest of the cost, since a node soon has everyone's result in its cache.

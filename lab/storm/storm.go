@@ -23,7 +23,7 @@ import (
 // Every is how often a driver reads its traffic counters and calls [Watch.Judge].
 const Every = 10 * time.Second
 
-// The prices of the calm rate, in packets. They are round figures from calm simulated networks of 300 to 5,000 peers.
+// The prices of the calm rate, in packets. They are round figures from calm simulated networks of 300 to 500 peers.
 const (
 	perPeerSecond = 2
 	perJoin       = 10_000
