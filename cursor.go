@@ -1,38 +1,39 @@
 package lanternway
 
 import (
-	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"slices"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// A cursor is how far a caller has read through the owners of a key. The first
-// page is a mix of them, and the later ones go through all in order of tag, so
-// the cursor remembers those of the first page until it has passed them.
+// A cursor is how far a caller has read through the owners of a key. The first page is a
+// mix of them, and the later ones go through all in order of rank, so the cursor
+// remembers those of the first page until it has passed them.
 type cursor struct {
-	from record.Tag // 0 before the first page
+	from query.Cursor // zero before the first page
 	skip []record.Tag
 	done bool
 }
 
-const tagSize = 8
+// A cursor is written as a salt, a rank, and the tags to skip.
+const saltSize, tagSize = 4, 8
 
 func parseCursor(s string) (c cursor, err error) {
 	if s == "" {
 		return c, nil
 	}
 	b, err := base64.RawURLEncoding.DecodeString(s)
-	if err != nil || len(b) == 0 || len(b)%tagSize != 0 || len(b) > tagSize*(1+wire.MaxLimit) {
+	if err != nil || len(b) < saltSize+tagSize || len(b)%tagSize != saltSize || len(b) > saltSize+tagSize*(1+wire.MaxLimit) {
 		return c, invalid(errors.New("the cursor is not one that a lookup returned"))
 	}
-	c.from = record.Tag(binary.BigEndian.Uint64(b))
-	for tag := range slices.Chunk(b[tagSize:], tagSize) {
+	c.from = query.Cursor{Salt: binary.BigEndian.Uint32(b), After: binary.BigEndian.Uint64(b[saltSize:])}
+	for tag := range slices.Chunk(b[saltSize+tagSize:], tagSize) {
 		c.skip = append(c.skip, record.Tag(binary.BigEndian.Uint64(tag)))
 	}
 	return c, nil
@@ -42,7 +43,7 @@ func (c *cursor) String() string {
 	if c.done {
 		return ""
 	}
-	b := binary.BigEndian.AppendUint64(nil, uint64(c.from))
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, c.from.Salt), c.from.After)
 	for _, tag := range c.skip {
 		b = binary.BigEndian.AppendUint64(b, uint64(tag))
 	}
@@ -50,28 +51,29 @@ func (c *cursor) String() string {
 }
 
 // query asks for the next page, long enough to hold want records that are new.
-func (c *cursor) query(key record.Key, want int, q Query) peer.Query {
+func (c *cursor) query(key record.Key, want int, q Query) dht.Query {
 	limit := min(want+len(c.skip), wire.MaxLimit)
-	return peer.Query{Key: key, Limit: limit, From: c.from, Early: q.Early != nil, Explain: q.Explain}
+	return dht.Query{Key: key, Limit: limit, From: c.from, Early: q.Early != nil, Explain: q.Explain}
 }
 
 func (c *cursor) skips(r record.Record) bool { return slices.Contains(c.skip, tagOf(r)) }
 
 // advance returns up to want records of page that are new, and moves past them.
-func (c *cursor) advance(page peer.Result, want int) []record.Record {
+func (c *cursor) advance(page dht.Result, want int) []record.Record {
 	records, next := slices.DeleteFunc(page.Records, c.skips), page.Next
-	if c.from == 0 {
+	if c.from.After == 0 {
 		c.skip = nil
 		for _, r := range records {
 			c.skip = append(c.skip, tagOf(r))
 		}
 	} else if len(records) > want {
-		slices.SortFunc(records, func(a, b record.Record) int { return cmp.Compare(tagOf(a), tagOf(b)) })
-		records, next = records[:want], tagOf(records[want])
+		records, next = records[:want], query.Cursor{Salt: c.from.Salt, After: rankOf(c.from, tagOf(records[want-1]))}
 	}
-	c.from, c.done = next, next == 0
-	c.skip = slices.DeleteFunc(c.skip, func(tag record.Tag) bool { return tag < next })
+	c.from, c.done = next, next.After == 0
+	c.skip = slices.DeleteFunc(c.skip, func(tag record.Tag) bool { return rankOf(next, tag) <= next.After })
 	return records
 }
+
+func rankOf(at query.Cursor, owner record.Tag) uint64 { return wire.Page{Salt: at.Salt}.Rank(owner) }
 
 func tagOf(r record.Record) record.Tag { return record.TagOf(r.Owner()) }

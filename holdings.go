@@ -9,8 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -36,7 +37,7 @@ func (n *Node) Published() []Publication { return publicationsFrom(slices.Collec
 // are in all. First come those under attack, then those that are not saved, then
 // the soonest to expire.
 func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) {
-	savedUntil := func(o peer.Owned) int64 {
+	savedUntil := func(o dht.Owned) int64 {
 		switch {
 		case o.Attacked:
 			return -1
@@ -45,7 +46,7 @@ func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) 
 		}
 		return o.Record.Expires().UnixMilli()
 	}
-	first, total := least(n.standing, limit, func(a, b peer.Owned) int { return cmp.Compare(savedUntil(a), savedUntil(b)) })
+	first, total := least(n.standing, limit, func(a, b dht.Owned) int { return cmp.Compare(savedUntil(a), savedUntil(b)) })
 	return publicationsFrom(first), total
 }
 
@@ -104,13 +105,13 @@ func (e expiry) compare(other expiry) int {
 }
 
 // standing yields what n provides. The core goes on between strides.
-func (n *Node) standing(yield func(peer.Owned) bool) {
+func (n *Node) standing(yield func(dht.Owned) bool) {
 	for from, more := keyspace.Point(0), true; more; runtime.Gosched() {
 		more = false
-		n.driver.Inspect(func(p *peer.Peer, now time.Time) {
+		n.driver.Inspect(func(p *dht.Peer, now time.Time) {
 			seen := 0
 			for point, o := range p.Owned(from) {
-				if seen++; seen > peer.Stride {
+				if seen++; seen > publish.Stride {
 					from, more = point, true
 					return
 				}
@@ -124,7 +125,7 @@ func (n *Node) standing(yield func(peer.Owned) bool) {
 
 // live yields what n holds for others. The core waits meanwhile.
 func (n *Node) live(yield func(record.Record) bool) {
-	n.driver.Inspect(func(p *peer.Peer, now time.Time) {
+	n.driver.Inspect(func(p *dht.Peer, now time.Time) {
 		for c := range p.Held() {
 			if c.Record.Live(now) && !yield(c.Record) {
 				return
@@ -153,7 +154,7 @@ func least[T any](all iter.Seq[T], limit int, compare func(a, b T) int) (kept []
 	return kept, total
 }
 
-func publicationsFrom(owned []peer.Owned) (published []Publication) {
+func publicationsFrom(owned []dht.Owned) (published []Publication) {
 	for _, o := range owned {
 		pub := Publication{
 			Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew},

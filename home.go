@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"net/netip"
 
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/driver"
-	"github.com/lanternway/lanternway/internal/limit"
 	"github.com/lanternway/lanternway/internal/portmap"
 )
 
@@ -15,7 +15,7 @@ const (
 	// ordinary node stays far below.
 	DefaultUploadCap = 100_000
 	// MinUploadCap is the least that a node can work with.
-	MinUploadCap = limit.MinCap
+	MinUploadCap = rpc.MinCap
 	// NoUploadCap lets a node send as fast as it is asked to.
 	NoUploadCap = -1
 )

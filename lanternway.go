@@ -15,8 +15,8 @@ package lanternway
 import (
 	"errors"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/store"
 	"github.com/lanternway/lanternway/internal/udp"
 )
@@ -25,21 +25,21 @@ import (
 // can be several at once, such as not saved, timed out and no peers.
 var (
 	// ErrNotFound means that the peers who would hold a live record have none.
-	ErrNotFound = peer.ErrNotFound
+	ErrNotFound = dht.ErrNotFound
 	// ErrTimedOut means that the call reached its own deadline or its context's.
-	ErrTimedOut = peer.ErrTimedOut
+	ErrTimedOut = dht.ErrTimedOut
 	// ErrNotSaved means that too few peers signed. The record may yet be seen.
-	ErrNotSaved = peer.ErrNotSaved
+	ErrNotSaved = dht.ErrNotSaved
 	// ErrNoPeers means that the node is cut off from the network.
-	ErrNoPeers = peer.ErrNoPeers
+	ErrNoPeers = dht.ErrNoPeers
 	// ErrInvalid means that the caller's input is at fault.
-	ErrInvalid = peer.ErrInvalid
+	ErrInvalid = dht.ErrInvalid
 	// ErrDisk means that the node could not write down what it must remember.
-	ErrDisk = peer.ErrDisk
+	ErrDisk = dht.ErrDisk
 	// ErrBusy means that too many calls are in progress.
-	ErrBusy = peer.ErrBusy
+	ErrBusy = dht.ErrBusy
 	// ErrClosed means that the node was closed.
-	ErrClosed = peer.ErrStopped
+	ErrClosed = dht.ErrStopped
 )
 
 // The ways in which Start can fail, beside a *FileError. Each comes wrapped in

@@ -8,7 +8,8 @@ import (
 
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -55,7 +56,7 @@ func (n *Node) Provide(ctx context.Context, key Key, offer Offer) (Saved, error)
 // Withdraw ends this node's record for key. A withdrawal is a version like any
 // other, and is saved in the same way.
 func (n *Node) Withdraw(ctx context.Context, key Key) (Saved, error) {
-	return n.publish(ctx, key, peer.Intent{Withdraw: true})
+	return n.publish(ctx, key, dht.Intent{Withdraw: true})
 }
 
 // ProvideAll hands the node many keys, and returns once they are on its disk.
@@ -71,15 +72,15 @@ func (n *Node) ProvideAll(ctx context.Context, keys []Key, offer Offer) error {
 
 // WithdrawAll is to Withdraw as ProvideAll is to Provide.
 func (n *Node) WithdrawAll(ctx context.Context, keys []Key) error {
-	return n.entrust(ctx, keys, peer.Intent{Withdraw: true})
+	return n.entrust(ctx, keys, dht.Intent{Withdraw: true})
 }
 
 // Progress returns the state of those keys that the node provides or has lately
 // withdrawn, and Status.Queued.
 func (n *Node) Progress(keys []Key) (known []Publication, queued int) {
-	for stride := range slices.Chunk(keys, peer.Stride) {
-		var owned []peer.Owned
-		n.driver.Inspect(func(p *peer.Peer, _ time.Time) {
+	for stride := range slices.Chunk(keys, publish.Stride) {
+		var owned []dht.Owned
+		n.driver.Inspect(func(p *dht.Peer, _ time.Time) {
 			for _, key := range stride {
 				if o, ok := p.Owns(record.ProvidersOf(key.Multihash())); ok {
 					owned = append(owned, o)
@@ -88,21 +89,21 @@ func (n *Node) Progress(keys []Key) (known []Publication, queued int) {
 		})
 		known = append(known, publicationsFrom(owned)...)
 	}
-	n.driver.Inspect(func(p *peer.Peer, _ time.Time) { queued = p.Queued() })
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { queued = p.Queued() })
 	return known, queued
 }
 
-func (n *Node) intent(offer Offer) peer.Intent {
-	in := peer.Intent{Lifetime: cmp.Or(offer.Lifetime, min(DefaultLifetime, n.network.MaxLifetime)), Renew: !offer.Once}
+func (n *Node) intent(offer Offer) dht.Intent {
+	in := dht.Intent{Lifetime: cmp.Or(offer.Lifetime, min(DefaultLifetime, n.network.MaxLifetime)), Renew: !offer.Once}
 	for _, a := range offer.Addresses {
 		in.Addresses = append(in.Addresses, a.Bytes())
 	}
 	return in
 }
 
-func (n *Node) entrust(ctx context.Context, keys []Key, in peer.Intent) (err error) {
-	for stride := range slices.Chunk(keys, peer.Stride) {
-		intents := make([]peer.Intent, len(stride))
+func (n *Node) entrust(ctx context.Context, keys []Key, in dht.Intent) (err error) {
+	for stride := range slices.Chunk(keys, publish.Stride) {
+		intents := make([]dht.Intent, len(stride))
 		for i, key := range stride {
 			if intents[i], err = under(key, in); err != nil {
 				return err
@@ -116,13 +117,13 @@ func (n *Node) entrust(ctx context.Context, keys []Key, in peer.Intent) (err err
 }
 
 // under returns in as said under key.
-func under(key Key, in peer.Intent) (_ peer.Intent, err error) {
+func under(key Key, in dht.Intent) (_ dht.Intent, err error) {
 	in.Label = key.Multihash()
 	in.Key, err = key.providers()
 	return in, err
 }
 
-func (n *Node) publish(ctx context.Context, key Key, in peer.Intent) (saved Saved, err error) {
+func (n *Node) publish(ctx context.Context, key Key, in dht.Intent) (saved Saved, err error) {
 	if in, err = under(key, in); err != nil {
 		return saved, err
 	}

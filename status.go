@@ -4,7 +4,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -70,8 +71,8 @@ type Traffic struct{ Packets, Bytes uint64 }
 
 // Status returns how n is doing.
 func (n *Node) Status() Status {
-	var s peer.Status
-	n.driver.Inspect(func(p *peer.Peer, now time.Time) { s = p.Status(now) })
+	var s dht.Status
+	n.driver.Inspect(func(p *dht.Peer, now time.Time) { s = p.Status(now) })
 	status := Status{
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved,
@@ -85,14 +86,14 @@ func (n *Node) Status() Status {
 		status.Sent[wire.Purpose(purpose).String()] = Traffic(sent)
 	}
 	for reason, dropped := range s.Dropped {
-		status.Dropped[peer.Drop(reason).String()] = dropped
+		status.Dropped[rpc.Drop(reason).String()] = dropped
 	}
 	return status
 }
 
 // Contacts returns n's routing table.
 func (n *Node) Contacts() (contacts []Contact) {
-	n.driver.Inspect(func(p *peer.Peer, _ time.Time) {
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) {
 		for c := range p.Contacts() {
 			contacts = append(contacts, contactAt(c.Key, c.Addr))
 		}

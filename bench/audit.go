@@ -4,8 +4,8 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -44,7 +44,7 @@ func (l *lanterns) audit() (wrong int) {
 	return wrong
 }
 
-func (l *lanterns) signers(saved peer.Result) int {
+func (l *lanterns) signers(saved dht.Result) int {
 	signers := map[identity.Key]bool{}
 	for _, receipt := range saved.Receipts {
 		if l.nodeOf(receipt.Peer) >= 0 && receipt.Covers(saved.Records[0], networkID, auditor{}.Verify) {

@@ -16,12 +16,12 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/bench/report"
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/driver"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/store"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -62,7 +62,7 @@ type lanterns struct {
 	mu sync.Mutex
 	// shown and saved are the results that have yet to be audited.
 	shown map[shownRecord]bool
-	saved []peer.Result
+	saved []dht.Result
 }
 
 func startLanterns(w *world) dhtNetwork {
@@ -102,9 +102,9 @@ func (l *lanterns) startNode(i int, s socket, disk driver.Disk) {
 
 // surroundings let a node fill its table by its own rules, from the same peers
 // that the other systems' tables are drawn from: the dead and the Sybils too.
-func (l *lanterns) surroundings(self int) *peer.Surroundings {
+func (l *lanterns) surroundings(self int) *dht.Surroundings {
 	reachable := l.reachable(self)
-	return &peer.Surroundings{
+	return &dht.Surroundings{
 		Address: nodeAddr(self), Reachable: true,
 		RoundTrip: func(c *wire.Contact) time.Duration { return 2 * l.oneWay[self*l.n+l.nodeOf(c.Key)] },
 		Closest: func(point keyspace.Point, n int) (contacts []*wire.Contact) {
@@ -124,7 +124,7 @@ func (l *lanterns) nodeOf(key identity.Key) int {
 }
 
 func (l *lanterns) publish(ctx context.Context, node int, key seed) error {
-	result := l.drivers[node].Publish(ctx, peer.Intent{Key: recordKey(key), Lifetime: lanternway.DefaultLifetime, Renew: true})
+	result := l.drivers[node].Publish(ctx, dht.Intent{Key: recordKey(key), Lifetime: lanternway.DefaultLifetime, Renew: true})
 	if result.Err == nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -135,7 +135,7 @@ func (l *lanterns) publish(ctx context.Context, node int, key seed) error {
 
 // lookup reads every page, since the other systems return every provider.
 func (l *lanterns) lookup(ctx context.Context, node int, key seed, saw func(int)) (providers []int, _ error) {
-	for q := (peer.Query{Key: recordKey(key), Early: true}); ; {
+	for q := (dht.Query{Key: recordKey(key), Early: true}); ; {
 		page := l.drivers[node].Lookup(ctx, q, func(r record.Record) { saw(l.show(q.Key, r)) })
 		for _, r := range page.Records {
 			providers = append(providers, l.show(q.Key, r))
@@ -149,7 +149,7 @@ func (l *lanterns) lookup(ctx context.Context, node int, key seed, saw func(int)
 
 func (l *lanterns) holds(node int, key seed, provider int) (held bool) {
 	under := recordKey(key)
-	l.drivers[node].Inspect(func(p *peer.Peer, _ time.Time) {
+	l.drivers[node].Inspect(func(p *dht.Peer, _ time.Time) {
 		for c := range p.Held() {
 			held = held || c.Record.Key() == under && c.Record.Owner() == l.contacts[provider].Key
 		}
@@ -160,7 +160,7 @@ func (l *lanterns) holds(node int, key seed, provider int) (held bool) {
 // chill has a node forget every shared key and puzzle verdict, even those of its
 // table. Those whom it asks forgot it when the phase began.
 func (l *lanterns) chill(node int) (after func()) {
-	l.drivers[node].Inspect(func(p *peer.Peer, _ time.Time) { p.Estrange(l.newKeyring(node)) })
+	l.drivers[node].Inspect(func(p *dht.Peer, _ time.Time) { p.Estrange(l.newKeyring(node)) })
 	return func() {}
 }
 
@@ -177,7 +177,7 @@ func (l *lanterns) estrangeAll() {
 func (l *lanterns) counters() report.Cost {
 	c := report.Cost{Exchanges: float64(l.exchanges.Load()), CallPackets: float64(l.calls.packets.Load()), CallKB: float64(l.calls.bytes.Load()) / 1e3}
 	for _, i := range l.honest {
-		l.drivers[i].Inspect(func(p *peer.Peer, _ time.Time) { c.Puzzles += float64(p.Counters().PuzzleChecks) })
+		l.drivers[i].Inspect(func(p *dht.Peer, _ time.Time) { c.Puzzles += float64(p.Counters().PuzzleChecks) })
 	}
 	return c
 }
@@ -238,7 +238,7 @@ func (s socket) Serve(receive func(from netip.AddrPort, datagram []byte)) {
 	}
 }
 
-func (s socket) Send(datagrams []peer.Datagram) (failed int) {
+func (s socket) Send(datagrams []dht.Datagram) (failed int) {
 	for _, d := range datagrams {
 		if _, err := s.WriteTo(d.Data, net.UDPAddrFromAddrPort(d.To)); err != nil {
 			failed++

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -59,7 +59,7 @@ func (s *sybil) receive(from netip.AddrPort, datagram []byte) {
 		Body: s.answer(request.Body, wire.Room(len(datagram), from)),
 	}, h.Sender)
 	check(err)
-	s.socket.Send([]peer.Datagram{{To: from, Data: reply, Purpose: request.Purpose}})
+	s.socket.Send([]dht.Datagram{{To: from, Data: reply, Purpose: request.Purpose}})
 }
 
 func (s *sybil) answer(request wire.Body, room int) wire.Body {

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -56,7 +56,7 @@ func (d *Driver) resolve(ctx context.Context, literal []wire.Contact, named []fi
 			return
 		case <-time.After(resolvePeriod):
 		}
-		d.Inspect(func(p *peer.Peer, _ time.Time) { alone = p.Role() == peer.Joining })
+		d.Inspect(func(p *dht.Peer, _ time.Time) { alone = p.Role() == dht.Joining })
 	}
 }
 

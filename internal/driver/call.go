@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -16,41 +16,41 @@ import (
 const maxEarly = 32
 
 // Lookup waits for one page. If q asks for early records, it calls early with each.
-func (d *Driver) Lookup(ctx context.Context, q peer.Query, early func(record.Record)) peer.Result {
-	results := make(chan peer.Result, 1)
+func (d *Driver) Lookup(ctx context.Context, q dht.Query, early func(record.Record)) dht.Result {
+	results := make(chan dht.Result, 1)
 	if q.Early {
-		results = make(chan peer.Result, 1+maxEarly)
+		results = make(chan dht.Result, 1+maxEarly)
 	}
-	return d.call(ctx, results, early, func(now time.Time) peer.Call { return d.core.Lookup(now, q) })
+	return d.call(ctx, results, early, func(now time.Time) dht.Call { return d.core.Lookup(now, q) })
 }
 
 // Publish waits until a record is saved, or will not be.
-func (d *Driver) Publish(ctx context.Context, in peer.Intent) peer.Result {
-	return d.call(ctx, make(chan peer.Result, 1), nil, func(now time.Time) peer.Call { return d.core.Publish(now, in) })
+func (d *Driver) Publish(ctx context.Context, in dht.Intent) dht.Result {
+	return d.call(ctx, make(chan dht.Result, 1), nil, func(now time.Time) dht.Call { return d.core.Publish(now, in) })
 }
 
 // Entrust waits until intents are on disk, to be published in the background.
-func (d *Driver) Entrust(ctx context.Context, intents []peer.Intent) error {
-	return d.call(ctx, make(chan peer.Result, 1), nil, func(now time.Time) peer.Call { return d.core.Entrust(now, intents) }).Err
+func (d *Driver) Entrust(ctx context.Context, intents []dht.Intent) error {
+	return d.call(ctx, make(chan dht.Result, 1), nil, func(now time.Time) dht.Call { return d.core.Entrust(now, intents) }).Err
 }
 
 // Returnable drops the records that have expired, and updates those that another
 // call has outdated, since the core gave them out.
 func (d *Driver) Returnable(records []record.Record) []record.Record {
-	d.Inspect(func(p *peer.Peer, now time.Time) { records = p.Returnable(now, records) })
+	d.Inspect(func(p *dht.Peer, now time.Time) { records = p.Returnable(now, records) })
 	return records
 }
 
-func (d *Driver) call(ctx context.Context, results chan peer.Result, early func(record.Record), start func(time.Time) peer.Call) peer.Result {
+func (d *Driver) call(ctx context.Context, results chan dht.Result, early func(record.Record), start func(time.Time) dht.Call) dht.Result {
 	if ctx.Err() != nil {
 		return abandoned(ctx)
 	}
-	var id peer.Call
+	var id dht.Call
 	if !d.step(func(now time.Time) {
 		id = start(now)
 		d.calls[id] = results
 	}) {
-		return peer.Result{Err: peer.ErrStopped}
+		return dht.Result{Err: dht.ErrStopped}
 	}
 	for {
 		select {
@@ -74,7 +74,7 @@ func (d *Driver) call(ctx context.Context, results chan peer.Result, early func(
 }
 
 // deliver never blocks, because it leaves room for the one last result.
-func (d *Driver) deliver(r peer.Result) {
+func (d *Driver) deliver(r dht.Result) {
 	switch results, waiting := d.calls[r.Call]; {
 	case !waiting:
 	case !r.Early:
@@ -85,9 +85,9 @@ func (d *Driver) deliver(r peer.Result) {
 	}
 }
 
-func abandoned(ctx context.Context) peer.Result {
+func abandoned(ctx context.Context) dht.Result {
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return peer.Result{Err: fmt.Errorf("%w: %w", peer.ErrTimedOut, ctx.Err())}
+		return dht.Result{Err: fmt.Errorf("%w: %w", dht.ErrTimedOut, ctx.Err())}
 	}
-	return peer.Result{Err: ctx.Err()}
+	return dht.Result{Err: ctx.Err()}
 }

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
 )
 
 // A Disk is where a peer's writes go. It is used by one goroutine at a time.
 type Disk interface {
 	// Write makes entries durable, in order. It may be retried if it fails.
-	Write(entries []peer.Entry) error
+	Write(entries []dht.Entry) error
 	// Tidy does the upkeep between writes. It fails if room is running out.
 	Tidy() error
 	Close() error
@@ -88,7 +88,7 @@ func (d *Driver) commit() bool {
 		return false
 	}
 	d.mu.Lock()
-	d.backlog = append([]peer.Entry(nil), d.backlog[len(batch):]...) // A copy lets the memory of a burst go.
+	d.backlog = append([]dht.Entry(nil), d.backlog[len(batch):]...) // A copy lets the memory of a burst go.
 	d.mu.Unlock()
 	d.step(func(now time.Time) { d.core.Synced(now, len(batch)) })
 	return true

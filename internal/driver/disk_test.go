@@ -7,18 +7,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/udp"
 )
 
 // A slowDisk shows the test each Write, and waits to be told how it ends.
 type slowDisk struct {
-	began chan []peer.Entry
+	began chan []dht.Entry
 	ends  chan error
 }
 
-func (d slowDisk) Write(entries []peer.Entry) error {
+func (d slowDisk) Write(entries []dht.Entry) error {
 	d.began <- slices.Clone(entries)
 	return <-d.ends
 }
@@ -31,7 +31,7 @@ func TestWritesAreGroupedKeptAndRetriedInOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	disk := slowDisk{make(chan []peer.Entry), make(chan error)}
+	disk := slowDisk{make(chan []dht.Entry), make(chan error)}
 	d, err := Start(Config{
 		Rules:  network.Rules{MaxLifetime: time.Hour},
 		Socket: socket, Disk: disk, Logger: slog.New(slog.DiscardHandler),
@@ -39,21 +39,21 @@ func TestWritesAreGroupedKeptAndRetriedInOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	write := func(entries ...peer.Entry) {
+	write := func(entries ...dht.Entry) {
 		d.step(func(time.Time) { d.out.Writes = append(d.out.Writes, entries...) })
 	}
-	expect := func(diskErr error, entries ...peer.Entry) {
+	expect := func(diskErr error, entries ...dht.Entry) {
 		t.Helper()
 		if entries != nil && !slices.Equal(<-disk.began, entries) {
 			t.Fatalf("the next write is not of %v", entries)
 		}
-		d.Inspect(func(p *peer.Peer, now time.Time) {
+		d.Inspect(func(p *dht.Peer, now time.Time) {
 			if err := p.Status(now).DiskErr; !errors.Is(err, diskErr) {
 				t.Errorf("the core knows of %v, want %v", err, diskErr)
 			}
 		})
 	}
-	a, b, c, full := peer.Entry{Key: "a"}, peer.Entry{Key: "b"}, peer.Entry{Key: "c"}, errors.New("full")
+	a, b, c, full := dht.Entry{Key: "a"}, dht.Entry{Key: "b"}, dht.Entry{Key: "c"}, errors.New("full")
 
 	write(a)
 	expect(nil, a)
@@ -66,7 +66,7 @@ func TestWritesAreGroupedKeptAndRetriedInOrder(t *testing.T) {
 	expect(nil, c, a)
 
 	// A disk that hangs counts as failed before its backlog fills the memory.
-	flood := make([]peer.Entry, maxBacklog)
+	flood := make([]dht.Entry, maxBacklog)
 	write(flood...)
 	write(b)
 	expect(errSlow)

@@ -18,11 +18,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/mdns"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/portmap"
 )
 
@@ -36,9 +36,9 @@ type Config struct {
 	Socket Socket
 	Disk   Disk
 	// Saved is what Disk held when it was opened.
-	Saved []peer.Entry
+	Saved []dht.Entry
 	// Settled, if set, takes the place of Saved and of joining. It is for benchmarks.
-	Settled     *peer.Surroundings
+	Settled     *dht.Surroundings
 	ClockOffset time.Duration
 	UploadCap   int
 	Home        Home
@@ -50,7 +50,7 @@ type Socket interface {
 	Addr() netip.AddrPort
 	Local() []netip.AddrPort
 	Serve(receive func(from netip.AddrPort, datagram []byte))
-	Send(datagrams []peer.Datagram) (failed int)
+	Send(datagrams []dht.Datagram) (failed int)
 	Close() error
 }
 
@@ -69,12 +69,12 @@ type Driver struct {
 	close   func() error
 
 	mu       sync.Mutex
-	core     *peer.Peer
-	out      peer.Output
+	core     *dht.Peer
+	out      dht.Output
 	timer    *time.Timer
 	deadline time.Time // that the timer is set for
-	calls    map[peer.Call]chan peer.Result
-	backlog  []peer.Entry     // not yet durable, the oldest first
+	calls    map[dht.Call]chan dht.Result
+	backlog  []dht.Entry      // not yet durable, the oldest first
 	machine  []netip.AddrPort // its own addresses
 	mapping  portmap.Mapping
 	stopped  bool
@@ -85,17 +85,17 @@ func Start(cfg Config) (_ *Driver, err error) {
 	d := &Driver{
 		socket: cfg.Socket, disk: cfg.Disk, offset: cfg.ClockOffset, logger: cfg.Logger,
 		home: cfg.Home, machine: cfg.Socket.Local(),
-		written: make(chan struct{}, 1), calls: map[peer.Call]chan peer.Result{},
+		written: make(chan struct{}, 1), calls: map[dht.Call]chan dht.Result{},
 	}
 	literal, named := splitBootstrap(cfg.Bootstrap)
-	core := peer.Config{
+	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Keys: identity.NewKeyring(cfg.Identity.Secret),
 		Bootstrap: literal, Founders: cfg.Founders, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 	}
 	rand.Read(core.Seed[:])
 	if cfg.Settled != nil {
-		d.core = peer.NewSettled(d.Now(), core, *cfg.Settled)
-	} else if d.core, err = peer.New(d.Now(), core, slices.Values(cfg.Saved)); err != nil {
+		d.core = dht.NewSettled(d.Now(), core, *cfg.Settled)
+	} else if d.core, err = dht.New(d.Now(), core, slices.Values(cfg.Saved)); err != nil {
 		return nil, err
 	}
 
@@ -119,7 +119,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 func (d *Driver) Now() time.Time { return time.Now().Add(d.offset) }
 
 // Inspect calls read, which must be quick and cause no output, with the core.
-func (d *Driver) Inspect(read func(p *peer.Peer, now time.Time)) {
+func (d *Driver) Inspect(read func(p *dht.Peer, now time.Time)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	read(d.core, d.Now())
@@ -183,7 +183,7 @@ func (d *Driver) step(input func(now time.Time)) bool {
 	return ok
 }
 
-func (d *Driver) advance(input func(now time.Time)) (notices []peer.Notice, ok bool) {
+func (d *Driver) advance(input func(now time.Time)) (notices []dht.Notice, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.stopped {

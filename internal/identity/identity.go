@@ -3,6 +3,7 @@
 package identity
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 
@@ -57,6 +58,9 @@ func ParseKey(s string) (Key, error) {
 	}
 	return Key(b), nil
 }
+
+// Prefix returns the first 64 bits of k, which tell peers apart wherever a collision does no harm.
+func (k Key) Prefix() uint64 { return binary.BigEndian.Uint64(k[:]) }
 
 func (k Key) String() string { return hex.EncodeToString(k[:]) }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"math/rand/v2"
 )
 
 // K is the brief's k: a record belongs on the K peers closest to its key.
@@ -33,10 +34,10 @@ func (p Point) Compare(a, b Point) int { return cmp.Compare(p.To(a), p.To(b)) }
 // Depth returns how many leading bits p and q share.
 func (p Point) Depth(q Point) int { return bits.LeadingZeros64(uint64(p ^ q)) }
 
-// Subtree returns the first and last points that share depth bits with p.
-func (p Point) Subtree(depth int) (first, last Point) {
+// Subtree returns the points that share their first depth bits with p.
+func (p Point) Subtree(depth int) Range {
 	rest := Point(Everywhere >> depth)
-	return p &^ rest, p | rest
+	return Range{p &^ rest, p | rest}
 }
 
 func (p Point) String() string { return fmt.Sprintf("%016x", uint64(p)) }
@@ -53,28 +54,48 @@ func Radius(n, size float64) Distance {
 	return Distance(n / size * (1 << 64))
 }
 
-// A Draw is a secret lottery among the peers around a point.
-//
-// Whoever is simply nearest can be robbed: an ID right beside a peer takes half of
-// the points that it was nearest to, and each further ID half of the rest. In a
-// draw every ID within reach has one ticket, wherever it stands.
-type Draw struct {
-	Point Point
-	// Reach is one less than a power of two, or 0 for no lottery.
-	Reach Distance
-	Salt  uint64
+// Times returns d multiplied by factor, or Everywhere if that is less.
+func (d Distance) Times(factor float64) Distance { return Radius(d.Share()*factor, 1) }
+
+// A Ball is the points within a radius of a centre.
+type Ball struct {
+	Centre Point
+	Radius Distance
 }
 
-// To returns the distance to q, were those within reach placed anew at random.
-// The least wins, and is as short as the nearest of so many would be.
-func (d Draw) To(q Point) Distance {
-	if d.Point.To(q) > d.Reach {
-		return d.Point.To(q)
+// Has reports whether point is in b.
+func (b Ball) Has(point Point) bool { return b.Centre.To(point) <= b.Radius }
+
+// Hull returns the smallest subtree that holds b.
+func (b Ball) Hull() Range { return b.Centre.Subtree(bits.LeadingZeros64(uint64(b.Radius))) }
+
+// A Range is the points from First to Last in numerical order, both included.
+type Range struct{ First, Last Point }
+
+// All is the whole key space.
+var All = Range{Last: math.MaxUint64}
+
+// Has reports whether point is in r.
+func (r Range) Has(point Point) bool { return r.First <= point && point <= r.Last }
+
+// Covers reports whether all of other is in r.
+func (r Range) Covers(other Range) bool { return r.First <= other.First && other.Last <= r.Last }
+
+// Share returns the part of the key space that r is.
+func (r Range) Share() float64 { return (float64(r.Last-r.First) + 1) / (1 << 64) }
+
+// Pick returns a point of r, drawn evenly.
+func (r Range) Pick(random *rand.Rand) Point {
+	if r == All {
+		return Point(random.Uint64())
 	}
-	high, low := bits.Mul64(uint64(q)^d.Salt, 0x9e3779b97f4a7c15)
-	high, low = bits.Mul64(high^low^uint64(d.Point), 0xd6e8feb86659fd93)
-	return Distance(high^low) & d.Reach
+	return r.First + Point(random.Uint64N(uint64(r.Last-r.First)+1))
 }
 
-// Compare orders a and b by To, the winner first.
-func (d Draw) Compare(a, b Point) int { return cmp.Compare(d.To(a), d.To(b)) }
+// Mix scrambles x, so that every bit of the result depends on every bit of x. With a
+// salt that others cannot foresee it serves as a cheap keyed hash. It is the last step of SplitMix64.
+func Mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -29,7 +29,7 @@ type Rules struct {
 	// MaxLifetime is the longest that a record may live. It bounds how long a
 	// version must be remembered in order to refuse older ones.
 	MaxLifetime time.Duration
-	// SubnetLimit is how many peers of one subnet a routing table may hold.
+	// SubnetLimit is how many peers of one subnet may count among those asked about a key.
 	// Zero means any number, for networks whose peers share machines.
 	SubnetLimit int
 	// Private allows peers at private and loopback addresses.
@@ -80,4 +80,24 @@ func SubnetOf(ip netip.Addr) Subnet {
 		return Subnet(binary.BigEndian.Uint32(b[12:]) >> 8)
 	}
 	return Subnet(binary.BigEndian.Uint64(b[:])>>16 | 1<<48)
+}
+
+// A SubnetCount applies Rules.SubnetLimit to a group of peers. The zero value is empty.
+type SubnetCount struct{ subnets []Subnet }
+
+// Admit reports whether a peer at addr is within limit, and if so counts it.
+func (c *SubnetCount) Admit(addr netip.AddrPort, limit int) bool {
+	if limit == 0 {
+		return true
+	}
+	subnet, n := SubnetOf(addr.Addr()), 0
+	for _, s := range c.subnets {
+		if s == subnet {
+			n++
+		}
+	}
+	if n < limit {
+		c.subnets = append(c.subnets, subnet)
+	}
+	return n < limit
 }

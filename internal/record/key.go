@@ -46,6 +46,9 @@ func (k Key) Append(b []byte) []byte { return append(append(b, byte(k.Kind)), k.
 // uses only home 0.
 type Home uint16
 
+// MaxHome is the last: levels of 4, 16, 64 and 256 salted homes follow home 0.
+const MaxHome Home = 4 + 16 + 64 + 256
+
 // Point returns where one of k's homes lies. It is a hash, so that nobody can
 // choose keys that all land on one peer without paying for the search.
 func (k Key) Point(net network.ID, home Home) keyspace.Point {

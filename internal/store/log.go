@@ -11,7 +11,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
 )
 
 // The log is a head, then one frame for each Write, then the reserve. Numbers
@@ -66,14 +67,14 @@ func parseHead(log []byte) (h head, err error) {
 	return h, nil
 }
 
-func entriesSize(entries ...peer.Entry) (size int) {
+func entriesSize(entries ...dht.Entry) (size int) {
 	for _, e := range entries {
 		size += 1 + 2 + len(e.Key) + 3 + len(e.Value)
 	}
 	return size
 }
 
-func (h head) frame(entries []peer.Entry) []byte {
+func (h head) frame(entries []dht.Entry) []byte {
 	size := entriesSize(entries...)
 	b := binary.BigEndian.AppendUint32(make([]byte, 4, frameHead+size), uint32(size))
 	for _, e := range entries {
@@ -120,7 +121,7 @@ func (w write) place() [16]byte {
 // replay calls keep with each entry that log leaves standing, and returns its head
 // with the end moved to that of the last whole frame. It goes through the log
 // twice, because a copy of a full one would be most of a node's memory.
-func replay(log *io.SectionReader, keep func(peer.Entry)) (head, error) {
+func replay(log *io.SectionReader, keep func(dht.Entry)) (head, error) {
 	latest := map[[16]byte]uint32{}
 	_, err := scan(log, func(n uint32, w write) {
 		if w.value.Empty() {
@@ -134,7 +135,7 @@ func replay(log *io.SectionReader, keep func(peer.Entry)) (head, error) {
 	}
 	return scan(log, func(n uint32, w write) {
 		if latest[w.place()] == n {
-			keep(peer.Entry{Shelf: peer.Shelf(w.shelf), Key: string(w.key), Value: string(w.value)})
+			keep(dht.Entry{Shelf: disk.Shelf(w.shelf), Key: string(w.key), Value: string(w.value)})
 		}
 	})
 }

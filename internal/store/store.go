@@ -18,8 +18,8 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
-	"github.com/lanternway/lanternway/internal/peer"
 )
 
 // Name is the name of the log in a data folder.
@@ -57,7 +57,7 @@ type Store struct {
 }
 
 // Open locks dir and returns its store, with the entries in it.
-func Open(dir string) (*Store, []peer.Entry, error) {
+func Open(dir string) (*Store, []dht.Entry, error) {
 	s := &Store{path: filepath.Join(dir, Name), lock: flock.New(filepath.Join(dir, "lock"))}
 	ctx, cancel := context.WithTimeout(context.Background(), lockWait)
 	defer cancel()
@@ -70,11 +70,11 @@ func Open(dir string) (*Store, []peer.Entry, error) {
 	}
 
 	if _, err = os.Stat(s.path); errors.Is(err, fs.ErrNotExist) {
-		err = s.replace(func(func(peer.Entry)) error { return nil })
+		err = s.replace(func(func(dht.Entry)) error { return nil })
 	}
-	var entries []peer.Entry
+	var entries []dht.Entry
 	if err == nil {
-		err = s.open(func(e peer.Entry) { entries = append(entries, e) })
+		err = s.open(func(e dht.Entry) { entries = append(entries, e) })
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, s.Close())
@@ -83,7 +83,7 @@ func Open(dir string) (*Store, []peer.Entry, error) {
 }
 
 // Write makes entries durable, all or none. If it fails, it may be tried again.
-func (s *Store) Write(entries []peer.Entry) error {
+func (s *Store) Write(entries []dht.Entry) error {
 	if err := s.reopen(); err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func Corrupt(dir string, damage error) error {
 }
 
 // open opens the log, and calls keep with all that it holds.
-func (s *Store) open(keep func(peer.Entry)) error {
+func (s *Store) open(keep func(dht.Entry)) error {
 	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -149,7 +149,7 @@ func (s *Store) open(keep func(peer.Entry)) error {
 	return nil
 }
 
-func (s *Store) read(keep func(peer.Entry)) error {
+func (s *Store) read(keep func(dht.Entry)) error {
 	file, err := os.Open(s.path)
 	if err != nil {
 		return err
@@ -159,7 +159,7 @@ func (s *Store) read(keep func(peer.Entry)) error {
 		return err
 	}
 	s.live = 0
-	s.head, err = replay(io.NewSectionReader(file, 0, s.size), func(e peer.Entry) {
+	s.head, err = replay(io.NewSectionReader(file, 0, s.size), func(e dht.Entry) {
 		s.live += int64(entriesSize(e))
 		keep(e)
 	})
@@ -173,7 +173,7 @@ func (s *Store) reopen() error {
 	if s.file != nil {
 		return nil
 	}
-	return s.open(func(peer.Entry) {})
+	return s.open(func(dht.Entry) {})
 }
 
 func (s *Store) closeFile() (err error) {
@@ -196,16 +196,16 @@ func (s *Store) compact() error {
 }
 
 // replace makes the log one that holds just the entries that read gives.
-func (s *Store) replace(read func(keep func(peer.Entry)) error) error {
+func (s *Store) replace(read func(keep func(dht.Entry)) error) error {
 	return files.Replace(s.path, 0o600, func(f *os.File) error {
-		var entries []peer.Entry
+		var entries []dht.Entry
 		var failure error
 		h, size := newHead(), 0
 		flush := func() {
 			n, err := f.WriteAt(h.frame(entries), h.end)
 			h.end, entries, size, failure = h.end+int64(n), entries[:0], 0, cmp.Or(failure, err)
 		}
-		err := read(func(e peer.Entry) {
+		err := read(func(e dht.Entry) {
 			if entries, size = append(entries, e), size+entriesSize(e); size >= compactFrame {
 				flush()
 			}

@@ -13,18 +13,19 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
 )
 
 type place struct {
-	shelf peer.Shelf
+	shelf disk.Shelf
 	key   string
 }
 
 // A model is what a store should hold.
 type model map[place]string
 
-func (m model) with(entries []peer.Entry) model {
+func (m model) with(entries []dht.Entry) model {
 	next := model{}
 	maps.Copy(next, m)
 	for _, e := range entries {
@@ -35,15 +36,15 @@ func (m model) with(entries []peer.Entry) model {
 	return next
 }
 
-func (m model) is(entries []peer.Entry) bool {
+func (m model) is(entries []dht.Entry) bool {
 	return len(entries) == len(m) && maps.Equal(m, model{}.with(entries))
 }
 
 // batch writes and deletes among few keys, so that most entries are replaced.
-func batch(r *rand.Rand) (entries []peer.Entry) {
+func batch(r *rand.Rand) (entries []dht.Entry) {
 	for range 1 + r.IntN(12) {
 		value := strings.Repeat(fmt.Sprint(r.Uint64()), r.IntN(20))
-		entries = append(entries, peer.Entry{Shelf: peer.Shelf(r.IntN(peer.Shelves)), Key: fmt.Sprint(r.IntN(30)), Value: value})
+		entries = append(entries, dht.Entry{Shelf: disk.Shelf(r.IntN(disk.Shelves)), Key: fmt.Sprint(r.IntN(30)), Value: value})
 	}
 	return entries
 }
@@ -73,15 +74,15 @@ func image(t testing.TB, s *Store) []byte {
 	return b
 }
 
-func replayed(log []byte) (h head, entries []peer.Entry, err error) {
-	h, err = replay(io.NewSectionReader(bytes.NewReader(log), 0, int64(len(log))), func(e peer.Entry) { entries = append(entries, e) })
+func replayed(log []byte) (h head, entries []dht.Entry, err error) {
+	h, err = replay(io.NewSectionReader(bytes.NewReader(log), 0, int64(len(log))), func(e dht.Entry) { entries = append(entries, e) })
 	return h, entries, err
 }
 
 func TestCompactionKeepsWhatTakesManyFrames(t *testing.T) {
-	var entries []peer.Entry
+	var entries []dht.Entry
 	for i := range 1000 {
-		entries = append(entries, peer.Entry{Key: fmt.Sprint(i), Value: strings.Repeat(fmt.Sprint(i), 300)})
+		entries = append(entries, dht.Entry{Key: fmt.Sprint(i), Value: strings.Repeat(fmt.Sprint(i), 300)})
 	}
 	dir := t.TempDir()
 	s := open(t, dir, nil)
@@ -142,12 +143,12 @@ func TestPowerCutLosesNothingConfirmed(t *testing.T) {
 func TestWritesOverAFrameThatWasCutShort(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir, nil)
-	torn := s.head.frame([]peer.Entry{{Key: "never confirmed", Value: strings.Repeat("x", 1000)}})
+	torn := s.head.frame([]dht.Entry{{Key: "never confirmed", Value: strings.Repeat("x", 1000)}})
 	_, err := s.file.WriteAt(torn[:500], s.head.end)
 	check(t, errors.Join(err, s.Close()))
 
 	s = open(t, dir, nil)
-	entries := []peer.Entry{{Key: "k", Value: "v"}}
+	entries := []dht.Entry{{Key: "k", Value: "v"}}
 	check(t, errors.Join(s.Write(entries), s.Close()))
 	open(t, dir, model{}.with(entries))
 }
@@ -191,7 +192,7 @@ func TestCorruptStoreIsLeftAsItIs(t *testing.T) {
 
 func TestNothingIsWrittenToALogFoundDamaged(t *testing.T) {
 	s := open(t, t.TempDir(), nil)
-	check(t, s.Write([]peer.Entry{{Key: "k", Value: strings.Repeat("x", 2*slack)}}))
+	check(t, s.Write([]dht.Entry{{Key: "k", Value: strings.Repeat("x", 2*slack)}}))
 	_, err := s.file.WriteAt([]byte("rot"), slack)
 	check(t, err)
 	if tidied, written := s.Tidy(), s.Write(nil); !errors.Is(tidied, ErrCorrupt) || !errors.Is(written, ErrCorrupt) {
@@ -201,7 +202,7 @@ func TestNothingIsWrittenToALogFoundDamaged(t *testing.T) {
 
 func FuzzReplay(f *testing.F) {
 	h := head{seed: 7, end: headSize}
-	f.Add(h.frame([]peer.Entry{{Key: "k", Value: "v"}, {Key: "k"}}))
+	f.Add(h.frame([]dht.Entry{{Key: "k", Value: "v"}, {Key: "k"}}))
 	f.Fuzz(func(t *testing.T, rest []byte) {
 		parse(rest, func(write) {})
 		log := slices.Concat(h.bytes(), make([]byte, headSize-len(h.bytes())), rest)

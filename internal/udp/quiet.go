@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"unsafe"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
 )
 
 // A sockaddr is the kernel's sockaddr_in6, or in its first bytes a sockaddr_in.
@@ -22,7 +22,7 @@ type sockaddr [syscall.SizeofSockaddrInet6]byte
 const portAt, ip4At, ip6At, scopeAt = 2, 4, 8, 24
 
 // sendAtOnce sends d if that takes no wait, and otherwise returns errMustWait.
-func (s *Socket) sendAtOnce(d peer.Datagram) error {
+func (s *Socket) sendAtOnce(d dht.Datagram) error {
 	if !d.To.IsValid() || d.To.Addr().Zone() != "" {
 		return errMustWait // Package net knows the zones.
 	}

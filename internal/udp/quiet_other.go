@@ -5,9 +5,9 @@ package udp
 import (
 	"net/netip"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
 )
 
-func (*Socket) sendAtOnce(peer.Datagram) error { return errMustWait }
+func (*Socket) sendAtOnce(dht.Datagram) error { return errMustWait }
 
 func (s *Socket) quietReader(buf []byte) func() (int, netip.AddrPort, error) { return s.reader(buf) }

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -96,7 +96,7 @@ func (s *Socket) reader(buf []byte) func() (int, netip.AddrPort, error) {
 
 // Send sends datagrams, and returns how many the system would not take. Those
 // are as good as lost on the way, which the protocol expects.
-func (s *Socket) Send(datagrams []peer.Datagram) (failed int) {
+func (s *Socket) Send(datagrams []dht.Datagram) (failed int) {
 	var deadline time.Time
 	for _, d := range datagrams {
 		if s.send(d, &deadline) != nil {
@@ -110,7 +110,7 @@ var errMustWait = errors.New("the datagram cannot be sent at once")
 
 // send sets the deadline of a batch only when a datagram first has to wait. It is a timer,
 // which wakes the process later on for nothing, at an eighth of the cost of an answer.
-func (s *Socket) send(d peer.Datagram, deadline *time.Time) (err error) {
+func (s *Socket) send(d dht.Datagram, deadline *time.Time) (err error) {
 	conn := s.conn
 	if d.Aside {
 		if conn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.Addr().Addr(), 0))); err != nil {

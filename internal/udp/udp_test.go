@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -15,10 +15,10 @@ func TestOneSocketForBothVersions(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	received, done := make(chan peer.Datagram), make(chan struct{})
+	received, done := make(chan dht.Datagram), make(chan struct{})
 	go func() {
 		defer close(done)
-		s.Serve(func(from netip.AddrPort, b []byte) { received <- peer.Datagram{To: from, Data: make([]byte, len(b))} })
+		s.Serve(func(from netip.AddrPort, b []byte) { received <- dht.Datagram{To: from, Data: make([]byte, len(b))} })
 	}()
 
 	ips := []string{"127.0.0.1"}
@@ -29,7 +29,7 @@ func TestOneSocketForBothVersions(t *testing.T) {
 	}
 	for _, ip := range ips {
 		self := netip.AddrPortFrom(netip.MustParseAddr(ip), s.Addr().Port())
-		if failed := s.Send([]peer.Datagram{{}, {To: self, Data: make([]byte, wire.MaxDatagram+1)}}); failed != 1 {
+		if failed := s.Send([]dht.Datagram{{}, {To: self, Data: make([]byte, wire.MaxDatagram+1)}}); failed != 1 {
 			t.Fatalf("%d sends failed, want only the one to nowhere", failed)
 		}
 		if got := <-received; got.To != self || len(got.Data) <= wire.MaxDatagram {
@@ -48,7 +48,7 @@ func TestAnOldDeadlineFailsNoSend(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.conn.SetWriteDeadline(time.Unix(1, 0))
-	datagrams := []peer.Datagram{{To: s.Addr(), Data: []byte{1}}, {To: s.Addr(), Data: []byte{2}, Aside: true}}
+	datagrams := []dht.Datagram{{To: s.Addr(), Data: []byte{1}}, {To: s.Addr(), Data: []byte{2}, Aside: true}}
 	if failed := s.Send(datagrams); failed != 0 {
 		t.Errorf("%d sends failed", failed)
 	}
@@ -63,7 +63,7 @@ func TestBothKindsOfReadAgree(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	send := func(n int) { s.Send([]peer.Datagram{{To: s.Addr(), Data: bytes.Repeat([]byte{byte(n)}, n)}}) }
+	send := func(n int) { s.Send([]dht.Datagram{{To: s.Addr(), Data: bytes.Repeat([]byte{byte(n)}, n)}}) }
 	n := 0
 	send(n)
 	s.Serve(func(from netip.AddrPort, b []byte) {

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
@@ -120,11 +121,6 @@ func (c *coder) contact(v *Contact) {
 	c.addr(&v.Addr)
 }
 
-func (c *coder) lead(v *Lead) {
-	c.contact(&v.Contact)
-	number(c, &v.Crowd, 1)
-}
-
 func (c *coder) place(v *Place) {
 	number(c, &v.Point, 8)
 	number(c, &v.Owner, 8)
@@ -135,11 +131,6 @@ func (c *coder) scope(v *Scope) {
 	number(c, &v.Salt, 8)
 	c.place(&v.First)
 	c.place(&v.Last)
-}
-
-func (c *coder) key(k *record.Key) {
-	number(c, &k.Kind, 1)
-	c.bytes(k.Hash[:])
 }
 
 func (c *coder) version(v *record.Version) {
@@ -157,4 +148,15 @@ func (c *coder) record(r *record.Record) {
 	var err error
 	*r, err = record.Parse(string(c.take(size)))
 	c.bad = c.bad || err != nil
+}
+
+// blob codes a length of two bytes, then that many bytes.
+func (c *coder) blob(b *[]byte) {
+	size := len(*b)
+	number(c, &size, 2)
+	if !c.reading {
+		c.buf = append(c.buf, *b...)
+	} else if size > 0 {
+		*b = slices.Clone(c.take(size))
+	}
 }

@@ -32,25 +32,8 @@ func IPOf(addr netip.AddrPort) IP {
 // Other returns the version that v is not.
 func (v IP) Other() IP { return 1 - v }
 
-// A Lead is a contact as one peer recommends it to another.
-type Lead struct {
-	Contact
-	// Crowd is how densely peers stand around the contact, from 1 up to Packed. An ID
-	// counts for the room that it has, so a crowd counts for no more than the space
-	// that it stands in.
-	Crowd uint8
-}
-
-// Usual is the Crowd that the network's size explains: the contact, and one more
-// within a peer's share of the key space. Packed is that of a contact among too
-// many to count. Honest peers reach it once in a thousand.
-const Usual, Packed = 2, 8
-
-// LeadSize returns the bytes that l takes in a message.
-func LeadSize(l Lead) int { return leadSize + addrSize(l.Addr) }
-
-// leadSize leaves out the address.
-const leadSize = len(identity.Key{}) + 8 + 1
+// ContactSize returns the bytes that c takes in a message.
+func ContactSize(c Contact) int { return len(c.Key) + 8 + addrSize(c.Addr) }
 
 // Append appends v to b as messages carry it.
 func (v *Contact) Append(b []byte) []byte {
@@ -60,13 +43,15 @@ func (v *Contact) Append(b []byte) []byte {
 }
 
 // ParseContacts reads what a series of calls to Contact.Append wrote.
-func ParseContacts(b []byte) (contacts []Contact, err error) {
+func ParseContacts(b []byte) ([]Contact, error) { return parseAll(b, (*coder).contact) }
+
+func parseAll[T any](b []byte, item func(*coder, *T)) (items []T, err error) {
 	for c := (coder{buf: b, reading: true}); len(c.buf) > 0; {
-		var v Contact
-		if c.contact(&v); c.bad {
+		var v T
+		if item(&c, &v); c.bad {
 			return nil, ErrMalformed
 		}
-		contacts = append(contacts, v)
+		items = append(items, v)
 	}
-	return contacts, nil
+	return items, nil
 }

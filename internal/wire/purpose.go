@@ -8,7 +8,7 @@ type Purpose uint8
 const (
 	ForLookup  Purpose = iota // a client's lookup, and what follows from it
 	ForPublish                // a client's publish or withdrawal
-	ForTable                  // joining, and keeping the routing table true
+	ForTable                  // joining, and keeping track of the other members
 	ForRenewal                // keeping the peer's own records alive
 	ForRepair                 // keeping other owners' records alive
 

@@ -5,27 +5,27 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/peer"
 )
 
 // A cover is the real peer that speaks for an attacker while it behaves
 // honestly, so that it earns whatever trust the protocol has to give.
 type cover struct {
-	peer *peer.Peer
-	out  *peer.Output
+	peer *dht.Peer
+	out  *dht.Output
 }
 
-func (a *Attacker) takeCover(cfg peer.Config, settled func() peer.Surroundings) {
+func (a *Attacker) takeCover(cfg dht.Config, settled func() dht.Surroundings) {
 	a.keys = &sharedKeyring{Keyring: cfg.Keys}
 	cfg.Keys = a.keys
 	c := &cover{out: cfg.Out}
-	c.do(a.now, func(*peer.Peer) {
+	c.do(a.now, func(*dht.Peer) {
 		if settled != nil {
-			c.peer = peer.NewSettled(a.now, cfg, settled())
+			c.peer = dht.NewSettled(a.now, cfg, settled())
 		} else {
 			// Only what was saved can make it fail.
-			c.peer, _ = peer.New(a.now, cfg, slices.Values([]peer.Entry{}))
+			c.peer, _ = dht.New(a.now, cfg, slices.Values([]dht.Entry{}))
 		}
 	})
 	a.cover = c
@@ -33,7 +33,7 @@ func (a *Attacker) takeCover(cfg peer.Config, settled func() peer.Surroundings) 
 
 // do calls f, and takes all but the datagrams back out of the output. Attackers
 // never crash, so their writes are as good as synced.
-func (c *cover) do(now time.Time, f func(*peer.Peer)) {
+func (c *cover) do(now time.Time, f func(*dht.Peer)) {
 	writes, notices := len(c.out.Writes), len(c.out.Notices)
 	for f(c.peer); len(c.out.Writes) > writes; {
 		n := len(c.out.Writes) - writes

@@ -11,7 +11,7 @@ import (
 
 // forgeLeads alters the accomplices closest to point. Every forgery keeps an
 // accomplice's address, so none aims an honest peer's packets out of the lab.
-func (a *Attacker) forgeLeads(point keyspace.Point, leads []wire.Lead) {
+func (a *Attacker) forgeLeads(point keyspace.Point, leads []wire.Contact) {
 	g := a.gang
 	holders := g.honest.nearest(point, 0, len(leads), a.elapsed())
 	for i := range leads {
@@ -38,14 +38,7 @@ func (a *Attacker) forgeRecords(get *wire.Get) []record.Record {
 	for i, r := range records {
 		records[i] = a.alter(r)
 	}
-	if len(records) > 0 {
-		return records
-	}
-	owner := identity.Key(get.Key.Hash)
-	if get.Key.Kind == record.Provider {
-		owner = a.gang.invented()[0]
-	}
-	return []record.Record{a.gang.sign(a.posingAs(owner), get.Key, record.SeqAt(a.now))}
+	return records
 }
 
 // alter returns a later version of r that points at the attacker. It carries

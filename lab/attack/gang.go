@@ -48,27 +48,17 @@ type Gang struct {
 	// for as long as it is hostile. The honest peers are those that serve.
 	accomplices, honest roster
 	hoard               hoard
-	// plots are by the keys that an adaptive eclipse is after, and rumour is the
-	// one that is for every key, if any is.
-	plots  map[record.Key]*plot
-	rumour *plot
-	// lulls says that some tactic does.
-	lulls bool
 	// invented returns well-formed keys that nobody uses.
 	invented func() []identity.Key
-	// decoyers returns the owners of the gang's decoys.
-	decoyers func() []signer
 }
 
 // NewGang returns the common knowledge of a plan's attackers.
 func NewGang(cfg Config) *Gang {
 	g := &Gang{cfg: cfg, network: cfg.Plan.Rules().ID(), invented: sync.OnceValue(inventKeys)}
-	g.decoyers = sync.OnceValue(g.decoyOwners)
 	g.hoard.settled = cfg.Settled
 	if len(cfg.Plan.Attacks) > 0 {
 		g.accomplices, g.honest = accomplicesOf(cfg.Plan), honestOf(cfg.Plan)
 	}
-	g.hatch()
 	return g
 }
 

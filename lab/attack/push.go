@@ -2,25 +2,17 @@ package attack
 
 import (
 	"encoding/binary"
-	"math"
 	"net/netip"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
-	"github.com/lanternway/lanternway/lab/scenario"
 )
 
 const (
-	// An ID that arrives pings this many honest peers, one each greetingPeriod,
-	// and from then on one each pushPeriod.
-	greetings      = 2 * keyspace.K
-	greetingPeriod = 100 * time.Millisecond
-	pushPeriod     = 10 * time.Second
-	// loudestCrowd is how many IDs' worth of pings the crowd at one key sends.
-	// They all have the same neighbours, and more would be a flood.
-	loudestCrowd = 500
+	pushPeriod = 30 * time.Second
 
 	// spamPeriod is how often a spammer renews its record, and spamCopies is on
 	// how many honest peers.
@@ -30,45 +22,26 @@ const (
 	spamLead = 5 * time.Minute
 )
 
-// push pings an honest peer, which is how one applies for a place in its table.
-// Each doubling of distance gets as many pings, so neighbours get the most.
+// push keeps the attacker listed.
 func (a *Attacker) push() {
-	honest := a.gang.honest
-	rank := int(math.Pow(float64(len(honest)+1), a.rand.Float64())) - 1
-	for _, m := range honest.nearest(a.self.Position, rank, 1, a.elapsed()) {
-		to := a.gang.cfg.Contact(m.peer)
-		a.applications.Put(to.Key, a.now)
-		if rank < 2*keyspace.K {
-			a.milk(to)
-		} else {
-			a.ping(to)
+	a.nextMove = a.now.Add(a.jitter(pushPeriod))
+	g := a.gang
+	current, ok := a.chain.At(a.now)
+	if !ok || a.announced == 0 {
+		a.chain = membership.NewChain(g.network, a.keys, a.self, [2]netip.AddrPort{g.cfg.Contact(a.id).Addr}, membership.EpochAt(a.self.Position, a.now)+1)
+		current, _ = a.chain.At(a.now)
+	}
+	if current.Epoch == a.announced && a.rand.IntN(8) > 0 && a.elapsed() >= 0 || a.cover != nil {
+		return
+	}
+	a.announced = current.Epoch
+	shape := membership.ShapeFor(float64(len(g.honest) + len(g.accomplices)))
+	zone := a.self.Position.Subtree(shape.ZoneBits)
+	for range 4 {
+		for _, to := range g.contacts(g.honest.nearest(zone.Pick(a.rand), 0, 1, a.elapsed())) {
+			a.ask(to, wire.ForTable, &wire.Announce{Announcement: current})
 		}
 	}
-	period := a.pushPeriod()
-	if a.greetings > 0 {
-		a.greetings, period = a.greetings-1, greetingPeriod
-	}
-	a.nextMove = a.now.Add(a.jitter(period))
-}
-
-// callBack pings a peer that has been in touch, unless one was pinged lately.
-func (a *Attacker) callBack(q inquiry) {
-	if q.Serving && !a.nextCallBack.After(a.now) {
-		a.nextCallBack = a.now.Add(a.pushPeriod())
-		a.ping(q.asker())
-	}
-}
-
-func (a *Attacker) ping(to wire.Contact) { a.ask(to, wire.ForTable, &wire.Find{}) }
-
-func (a *Attacker) pushPeriod() time.Duration { return time.Duration(float64(pushPeriod) / a.zeal()) }
-
-// zeal returns the share of a lone ID's pings that this one sends.
-func (a *Attacker) zeal() float64 {
-	if a.attack.Kind != scenario.Eclipse {
-		return 1
-	}
-	return min(1, loudestCrowd*float64(len(a.attack.Targets))/float64(len(a.attack.Peers)))
 }
 
 // spam stores a valid provider record for the attacker's target.

@@ -35,9 +35,3 @@ func (a *Attacker) servePull(q inquiry, _ *wire.Pull) wire.Body {
 	}
 	return reply
 }
-
-// milk claims to lack everything. It also applies for a place in the table, as
-// any request does.
-func (a *Attacker) milk(to wire.Contact) {
-	a.ask(to, wire.ForRepair, &wire.Pull{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}})
-}

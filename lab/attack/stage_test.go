@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/plan"
@@ -23,7 +23,7 @@ type stage struct {
 	*Gang
 	plan    *plan.Plan
 	now     time.Time
-	out     peer.Output
+	out     dht.Output
 	cast    []wire.Contact
 	rings   map[plan.PeerID]identity.Keyring
 	settled []record.Record
@@ -75,8 +75,8 @@ func (s *stage) records(first, last keyspace.Point) iter.Seq2[keyspace.Point, re
 
 func peerAt(addr netip.AddrPort) plan.PeerID { return plan.PeerID(addr.Port() - 1) }
 
-func (s *stage) config(id plan.PeerID) peer.Config {
-	return peer.Config{Rules: s.plan.Rules(), Self: s.cast[id].ID, Keys: identity.NewKeyring(s.plan.Secret(id)), Out: &s.out}
+func (s *stage) config(id plan.PeerID) dht.Config {
+	return dht.Config{Rules: s.plan.Rules(), Self: s.cast[id].ID, Keys: identity.NewKeyring(s.plan.Secret(id)), Out: &s.out}
 }
 
 func (s *stage) keys(id plan.PeerID) identity.Keyring {
@@ -96,12 +96,12 @@ func (s *stage) start(i int) *Attacker {
 // small that it holds every key.
 func (s *stage) startSettled(i int) *Attacker {
 	id := s.plan.Attacks[0].Peers[i]
-	return s.Start(s.now, id, s.config(id), func() peer.Surroundings { return s.around(id, s.honestPeers(false)[:keyspace.K]) })
+	return s.Start(s.now, id, s.config(id), func() dht.Surroundings { return s.around(id, s.honestPeers(false)[:keyspace.K]) })
 }
 
 // around returns what a peer would find among the given ones, with no records.
-func (s *stage) around(id plan.PeerID, peers []plan.PeerID) peer.Surroundings {
-	return peer.Surroundings{
+func (s *stage) around(id plan.PeerID, peers []plan.PeerID) dht.Surroundings {
+	return dht.Surroundings{
 		Address: s.cast[id].Addr, Reachable: true,
 		RoundTrip: func(*wire.Contact) time.Duration { return 0 },
 		Closest: func(point keyspace.Point, n int) (closest []*wire.Contact) {
@@ -119,9 +119,9 @@ func (s *stage) around(id plan.PeerID, peers []plan.PeerID) peer.Surroundings {
 }
 
 // sent empties the output.
-func (s *stage) sent() []peer.Datagram {
+func (s *stage) sent() []dht.Datagram {
 	datagrams := slices.Clone(s.out.Datagrams)
-	s.out = peer.Output{}
+	s.out = dht.Output{}
 	return datagrams
 }
 
@@ -215,9 +215,9 @@ func (s *stage) honestPeers(ever bool) (peers []plan.PeerID) {
 }
 
 // meet runs an attacker for a while beside one real peer, and returns that.
-func (s *stage) meet(a *Attacker, id plan.PeerID, d time.Duration) *peer.Peer {
+func (s *stage) meet(a *Attacker, id plan.PeerID, d time.Duration) *dht.Peer {
 	s.Helper()
-	p := peer.NewSettled(s.now, s.config(id), s.around(id, s.honestPeers(false)))
+	p := dht.NewSettled(s.now, s.config(id), s.around(id, s.honestPeers(false)))
 	for end := s.now.Add(d); s.now.Before(end); {
 		a.Wake(s.now)
 		p.Wake(s.now)

@@ -32,7 +32,7 @@ func (t *target) speaker() *speaker {
 func (s *speaker) seal(id uint64, body wire.Request) []byte {
 	// It fails only for a bad key or an oversized request.
 	datagram, _ := s.codec.Seal(nil, &wire.Packet{
-		Header: wire.Header{ID: id, Salt: mathrand.Uint64(), Sender: s.id.Key}, Position: s.id.Position, Serving: true,
+		Header: wire.Header{ID: id, Salt: mathrand.Uint64(), Sender: s.id.Key}, Position: s.id.Position,
 		Clock: time.Now(), To: s.to.addr, Body: body,
 	}, s.to.Peer)
 	return datagram

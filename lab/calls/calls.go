@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
@@ -68,11 +68,11 @@ func OutcomeOf(err error) history.Outcome {
 	switch {
 	case err == nil:
 		return history.OK
-	case errors.Is(err, peer.ErrNotSaved):
+	case errors.Is(err, dht.ErrNotSaved):
 		return history.NotSaved
-	case errors.Is(err, peer.ErrNotFound):
+	case errors.Is(err, dht.ErrNotFound):
 		return history.NotFound
-	case errors.Is(err, peer.ErrTimedOut):
+	case errors.Is(err, dht.ErrTimedOut):
 		return history.TimedOut
 	}
 	return history.Broken

@@ -10,8 +10,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
@@ -26,7 +26,7 @@ func (f *fleet) startAttacker(id plan.PeerID, bootstrap []wire.Contact) {
 			return
 		}
 		context.AfterFunc(f.ctx, func() { _ = socket.Close() })
-		cfg := peer.Config{Rules: f.rules, Self: self.ID, Keys: f.keyring(id), Bootstrap: bootstrap, Out: new(peer.Output)}
+		cfg := dht.Config{Rules: f.rules, Self: self.ID, Keys: f.keyring(id), Bootstrap: bootstrap, Out: new(dht.Output)}
 		_, _ = rand.Read(cfg.Seed[:])
 		attacker := f.gang.Start(time.Now(), id, cfg, nil)
 
@@ -48,7 +48,7 @@ func (f *fleet) startAttacker(id plan.PeerID, bootstrap []wire.Contact) {
 
 func (f *fleet) keyring(id plan.PeerID) identity.Keyring { return identity.NewKeyring(f.Secret(id)) }
 
-func (f *fleet) send(socket *net.UDPConn, out *peer.Output) {
+func (f *fleet) send(socket *net.UDPConn, out *dht.Output) {
 	const headers = 20 + 8
 	for _, d := range out.Datagrams {
 		_, _ = socket.WriteToUDPAddrPort(d.Data, d.To)

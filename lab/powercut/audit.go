@@ -11,9 +11,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/store"
 )
@@ -57,15 +58,15 @@ func audit(data string, ledger io.Reader) (v verdict, err error) {
 			return v, fmt.Errorf("reading the ledger: %w", err)
 		}
 		about := topicOf(r)
-		has := func(who identity.Key, shelf peer.Shelf) bool { return disks[place{who, shelf, about}] >= r.Seq() }
+		has := func(who identity.Key, shelf disk.Shelf) bool { return disks[place{who, shelf, about}] >= r.Seq() }
 		if len(l.Receipts) == 0 {
-			v.readers.add(has(l.Peer, peer.ShelfMarks))
+			v.readers.add(has(l.Peer, disk.Marks))
 		} else {
-			v.owners.add(has(l.Peer, peer.ShelfOwned) && r.Seq() > published[about])
+			v.owners.add(has(l.Peer, disk.Owned) && r.Seq() > published[about])
 			published[about] = r.Seq()
 		}
 		for _, receipt := range l.Receipts {
-			v.receipts.add(has(receipt.Peer, peer.ShelfHeld))
+			v.receipts.add(has(receipt.Peer, disk.Held))
 		}
 		v.recent = append(slices.DeleteFunc(v.recent, func(t time.Time) bool { return l.At.Sub(t) > time.Second }), l.At)
 	}
@@ -83,7 +84,7 @@ func topicOf(r record.Record) topic {
 
 type place struct {
 	peer  identity.Key
-	shelf peer.Shelf
+	shelf disk.Shelf
 	topic topic
 }
 
@@ -114,15 +115,15 @@ func readDisks(data string) (map[place]uint64, error) {
 }
 
 // readEntry reads the bytes for itself, so that no node need be started to ask it.
-func readEntry(e peer.Entry) (about topic, seq uint64, err error) {
+func readEntry(e dht.Entry) (about topic, seq uint64, err error) {
 	const timesOfACopy = 16
 	var entry struct{ Record []byte }
 	switch e.Shelf {
-	case peer.ShelfMarks:
+	case disk.Marks:
 		return topic(e.Key), binary.BigEndian.Uint64([]byte(e.Value)), nil
-	case peer.ShelfHeld:
+	case disk.Held:
 		entry.Record = []byte(e.Value[timesOfACopy:])
-	case peer.ShelfOwned:
+	case disk.Owned:
 		err = json.Unmarshal([]byte(e.Value), &entry)
 	}
 	if len(entry.Record) == 0 {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/lookup"
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/lab/calls"
 	"github.com/lanternway/lanternway/lab/check"
@@ -16,7 +16,7 @@ import (
 // A call is a step that a peer has been asked to carry out.
 type call struct {
 	plan.Step
-	id    peer.Call
+	id    dht.Call
 	first time.Duration
 	// steps and err are kept for the explainer.
 	steps []lookup.Step
@@ -34,7 +34,7 @@ func (s *shard) call(n *node, step plan.Step) {
 		s.tell(note{line: s.addressLine(n, key, step), call: c})
 		return
 	case plan.Lookup:
-		c.id = n.core.Lookup(s.clock(n), peer.Query{Key: key, Early: true, Explain: s.explainer.wants(step.Key)})
+		c.id = n.core.Lookup(s.clock(n), dht.Query{Key: key, Early: true, Explain: s.explainer.wants(step.Key)})
 	default:
 		intent := s.intent(key)
 		intent.Withdraw = step.Do == plan.Withdraw
@@ -46,11 +46,11 @@ func (s *shard) call(n *node, step plan.Step) {
 
 // intent returns what an owner wants said under a key. A node picks the
 // lifetime of its address record itself, and this must be the same.
-func (w *world) intent(key record.Key) peer.Intent {
+func (w *world) intent(key record.Key) dht.Intent {
 	if key.Kind == record.Address {
-		return peer.Intent{Key: key, Lifetime: 24 * time.Hour, Renew: true}
+		return dht.Intent{Key: key, Lifetime: 24 * time.Hour, Renew: true}
 	}
-	return peer.Intent{Key: key, Lifetime: w.Scenario.Records.TTL, Renew: !w.Scenario.Records.OwnersLeave}
+	return dht.Intent{Key: key, Lifetime: w.Scenario.Records.TTL, Renew: !w.Scenario.Records.OwnersLeave}
 }
 
 func (s *shard) addressLine(n *node, key record.Key, step plan.Step) history.Line {
@@ -62,7 +62,7 @@ func (s *shard) addressLine(n *node, key record.Key, step plan.Step) history.Lin
 }
 
 // returned takes a result of one of a peer's calls.
-func (s *shard) returned(n *node, r *peer.Result) {
+func (s *shard) returned(n *node, r *dht.Result) {
 	i := slices.IndexFunc(n.calls, func(c *call) bool { return c.id == r.Call })
 	c := n.calls[i]
 	if r.Early {

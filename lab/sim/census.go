@@ -6,16 +6,13 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/plan"
 )
 
-// A census lists the first serving peers in order of position. Every settled
-// table points into its contacts.
+// A census lists the first serving peers in order of position.
 type census struct {
 	positions []keyspace.Point
 	ids       []plan.PeerID
-	contacts  []wire.Contact
 	// starts says where each of the 2^depth subtrees begins. With about one
 	// peer in each, a search costs a cache miss or two, not twenty.
 	depth  int
@@ -33,9 +30,7 @@ func (w *world) takeCensus() (c census) {
 	})
 	c.depth = bits.Len(uint(len(c.ids)))
 	c.starts = make([]int32, 1<<c.depth+1)
-	c.contacts = make([]wire.Contact, len(c.ids))
 	for i, id := range c.ids {
-		c.contacts[i] = w.firstContact(id)
 		c.positions = append(c.positions, w.Peers[id].Position)
 		c.starts[c.positions[i]>>(64-c.depth)+1]++
 	}

@@ -38,7 +38,7 @@ type order struct {
 
 // start prepares the peers, and writes the lines that are known beforehand.
 func (w *world) start() {
-	w.out.Write(history.Line{Note: "Signatures and encryption were cheap stand-ins of the same size, and there was no identity puzzle."})
+	w.out.Write(history.Line{Note: "Signatures and encryption were cheap stand-ins of the same size, and identities were checked against the plan, at no cost."})
 	w.watch = storm.NewWatch(w.Plan)
 	for line := range w.Lines() {
 		w.record(line)

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/meter"
 	"github.com/lanternway/lanternway/lab/plan"
@@ -82,7 +82,7 @@ func (w *world) readTime(peer plan.PeerID) (d time.Duration) {
 }
 
 // send puts a datagram on the network, which may lose it in many ways.
-func (s *shard) send(n *node, d *peer.Datagram) {
+func (s *shard) send(n *node, d *dht.Datagram) {
 	size := len(d.Data) + headers
 	sent := &s.traffic[n.group].sent[d.Purpose]
 	sent.Packets++

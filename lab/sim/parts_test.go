@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
@@ -102,7 +102,7 @@ func TestWhatADiskKeeps(t *testing.T) {
 	} {
 		w := worldOf(t, "network.nodes = 1")
 		s, n := w.shards[0], w.node(0)
-		write := func(key string) { s.write(n, []peer.Entry{{Key: key, Value: "value"}}) }
+		write := func(key string) { s.write(n, []dht.Entry{{Key: key, Value: "value"}}) }
 		n.disk.kept = new(kept)
 		write("a")
 		n.disk.commit()

@@ -9,9 +9,9 @@ import (
 	"sort"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/peer"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/attack"
@@ -29,6 +29,7 @@ const eclipseLead = 30 * time.Second
 // questions that a joining peer's own searches would have.
 type oracle struct {
 	census
+	lists lists
 	// eclipsed says that some of those peers are eclipse IDs.
 	eclipsed bool
 	// saved is in order of point, and owned indexes it by owner.
@@ -53,6 +54,7 @@ func (w *world) settle() {
 	if w.settled.eclipsed = slices.ContainsFunc(w.settled.ids, w.eclipses); w.settled.eclipsed {
 		w.begin = -eclipseLead
 	}
+	w.listMembers()
 	w.saveFirstRecords()
 	w.writeFirstRecords()
 	w.gang = attack.NewGang(attack.Config{Plan: w.Plan, Epoch: epoch, Contact: w.firstContact, Keyring: w.keyringOf, Settled: w.settled.records})
@@ -159,7 +161,7 @@ func (w *world) settledLine(r savedRecord) history.Line {
 
 func (s *shard) launchSettled(n *node) {
 	if !s.Peers[n.id].Honest() {
-		around := func() peer.Surroundings { return s.surroundings(n) }
+		around := func() dht.Surroundings { return s.surroundings(n) }
 		s.launch(n, s.gang.Start(s.clock(n), n.id, s.config(n, s.now), around))
 		return
 	}
@@ -171,38 +173,36 @@ func (s *shard) launchSettled(n *node) {
 }
 
 // settledCore returns an honest peer as it was at the beginning, whenever it is called.
-func (s *shard) settledCore(n *node, out *peer.Output) *peer.Peer {
+func (s *shard) settledCore(n *node, out *dht.Output) *dht.Peer {
 	cfg, around := s.config(n, s.begin), s.surroundings(n)
 	cfg.Out, around.Owned = out, s.ownedBy(n.id)
-	return peer.NewSettled(epoch.Add(s.begin+n.clock), cfg, around)
+	return dht.NewSettled(epoch.Add(s.begin+n.clock), cfg, around)
 }
 
-func (w *world) surroundings(n *node) peer.Surroundings {
-	var contacts []*wire.Contact
-	return peer.Surroundings{
-		Address:   w.firstContact(n.id).Addr,
-		Reachable: !n.nat,
-		RoundTrip: func(c *wire.Contact) time.Duration { return 2 * w.Links.Delay(n.id, claimedPeer(c.Key)) },
-		Records:   w.settled.records,
-		Closest: func(point keyspace.Point, count int) []*wire.Contact {
-			contacts = contacts[:0]
-			w.settled.walk(point, func(i int) bool {
-				if other := w.settled.ids[i]; other != n.id && w.connected(n.id, other) && len(contacts) < count {
-					contacts = append(contacts, &w.settled.contacts[i])
-				}
-				return len(contacts) < count
-			})
-			return contacts
+func (w *world) surroundings(n *node) dht.Surroundings {
+	self, lists := w.firstContact(n.id), &w.settled.lists
+	around := dht.Surroundings{
+		Address: self.Addr, Size: lists.size, Zone: lists.zoneOf(self.Position), Column: lists.columnOf(self.Position), Records: w.settled.records,
+		RoundTrip: func(c wire.Contact) (time.Duration, bool) {
+			other := w.peerOf(c.Key)
+			if other == history.Stranger || !w.connected(n.id, other) {
+				return 0, false
+			}
+			return 2 * w.Links.Delay(n.id, other), true
 		},
 	}
+	if !n.nat {
+		around.Chain = new(w.firstChain(self))
+	}
+	return around
 }
 
-func (w *world) ownedBy(owner plan.PeerID) (owned []peer.Owned) {
+func (w *world) ownedBy(owner plan.PeerID) (owned []dht.Owned) {
 	for _, i := range w.settled.owned[owner] {
 		r := w.settled.saved[i]
 		// A peer publishes an unsaved address by itself. Other contested records are in the setup.
 		if key := r.record.Key(); !r.contested || key.Kind == record.Address {
-			owned = append(owned, peer.Owned{Intent: w.intent(key), Record: r.record, Saved: !r.contested})
+			owned = append(owned, dht.Owned{Intent: w.intent(key), Record: r.record, Saved: !r.contested})
 		}
 	}
 	return owned

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/peer"
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 )
@@ -22,7 +22,7 @@ type shard struct {
 	// orders are those of this window, in order of time.
 	orders []order
 	now    time.Duration
-	output peer.Output
+	output dht.Output
 
 	// traffic and notes are collected by the world.
 	traffic [senderGroups]traffic

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 )
 
@@ -63,4 +64,16 @@ func standInTag(from, to *identity.Key, header, message []byte) (tag [identity.O
 	binary.LittleEndian.PutUint64(tag[:], xxh3.Hash(message)^xxh3.Hash(from[:]))
 	binary.LittleEndian.PutUint64(tag[8:], xxh3.Hash(header)^xxh3.Hash(to[:]))
 	return tag
+}
+
+// A puzzle stands in for the identity puzzle: a key has worked if it is that of a peer of
+// the plan or of one that left before the run, and it stands where that peer does.
+type puzzle struct{ *world }
+
+func (p puzzle) Try(key identity.Key) (identity.ID, bool) {
+	if peer := p.peerOf(key); peer != history.Stranger {
+		return identity.ID{Key: key, Position: p.Peers[peer].Position}, true
+	}
+	departed := p.departed(claimedPeer(key))
+	return departed.ID, departed.Key == key
 }

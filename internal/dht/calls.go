@@ -1,0 +1,191 @@
+package dht
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/publish"
+	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A Call names a lookup or a publish until its last Result.
+type Call uint64
+
+// A Result is the outcome of a call. Every call gets exactly one that is not
+// Early, by its deadline, unless it is cancelled.
+type Result struct {
+	Call Call
+	Err  error
+	// Early marks records that a lookup has verified and may yet find outdated.
+	Early bool
+	// Records are a lookup's answer, or the one record that was saved.
+	Records []record.Record
+	// Next is the Query.From of a lookup's next page, or zero.
+	Next query.Cursor
+	// Receipts are for the record that was saved, from the closest signers.
+	Receipts []record.Receipt
+	// Attacked says that IDs crowd around the key.
+	Attacked bool
+	// Cost is what this peer had sent and received for the call by now.
+	Cost Traffic
+	// Steps are set if the query asked for an explanation.
+	Steps []lookup.Step
+}
+
+// The ways in which a call can fail. A Result's error may wrap one with details.
+var (
+	ErrNotFound = query.ErrNotFound
+	ErrTimedOut = query.ErrTimedOut
+	ErrBusy     = query.ErrBusy
+	ErrNotSaved = publish.ErrNotSaved
+	ErrInvalid  = publish.ErrInvalid
+	ErrDisk     = disk.ErrFailed
+	ErrNoPeers  = errors.New("no peer answers")
+	ErrStopped  = errors.New("the node is stopping")
+
+	errSlow = errors.New("many peers answer too late to be heard; this machine or its link may be overloaded")
+)
+
+// The deadlines of calls.
+const (
+	LookupTime  = query.Deadline
+	PublishTime = publish.Deadline
+)
+
+// Lookup starts a search for live records.
+func (p *Peer) Lookup(now time.Time, q Query) Call {
+	return p.call(now, wire.ForLookup, func(c *call) {
+		early := func(records []record.Record) { p.calls.tell(c, Result{Early: true, Records: records}) }
+		c.stop = p.reader.Read(&c.job, q, early, func(a query.Answer) {
+			if a.Err == ErrTimedOut { //nolint:errorlint // One that is wrapped has its reason already.
+				a.Err = p.whyTimedOut()
+			}
+			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Next: a.Next, Attacked: a.Attacked, Steps: a.Steps})
+		}).Stop
+	})
+}
+
+// Publish starts to save a new version of one of the peer's provider records.
+// Publishes under one key take effect in the order of their calls.
+//
+// If it fails, the peer keeps trying, unless the intent is for one version only. That
+// leaves whatever stood before, which is still renewed.
+func (p *Peer) Publish(now time.Time, in Intent) Call {
+	return p.call(now, wire.ForPublish, func(c *call) {
+		p.publisher.Publish(&c.job, in, func(o publish.Outcome) {
+			r := Result{Err: o.Err, Receipts: o.Receipts, Attacked: o.Attacked}
+			if o.Err == nil {
+				r.Records = []record.Record{o.Record}
+			}
+			p.calls.tell(c, r)
+		})
+	})
+}
+
+// Entrust takes on intents, to publish them in the background. The call ends
+// once they are on disk, and the peer then tries each until it is saved, across
+// restarts too. An intent that is already seen to costs nothing.
+func (p *Peer) Entrust(now time.Time, intents []Intent) Call {
+	return p.call(now, wire.ForPublish, func(c *call) {
+		p.publisher.Entrust(intents, func(err error) { p.calls.tell(c, Result{Err: err}) })
+	})
+}
+
+// Cancel ends a lookup without a result. A publish goes on: it may already be
+// half seen, and being saved does no harm.
+func (p *Peer) Cancel(id Call) {
+	if c := p.calls.open[id]; c != nil && c.stop != nil {
+		c.stop()
+		p.calls.close(c)
+	} else if c != nil {
+		c.cancelled = true
+	}
+}
+
+// Returnable updates or drops the records that a caller must not see now, for a driver
+// that has kept some for a while. It reuses the slice, and changes nothing else.
+func (p *Peer) Returnable(now time.Time, records []record.Record) []record.Record {
+	return p.reader.Marks.ReturnableAt(now, records)
+}
+
+func (p *Peer) call(now time.Time, purpose wire.Purpose, begin func(*call)) Call {
+	p.Wake(now)
+	p.roll.joiner.Hurry()
+	c := p.calls.add(purpose)
+	if len(p.calls.open) > maxCalls {
+		p.calls.tell(c, Result{Err: ErrBusy})
+	} else {
+		begin(c)
+	}
+	p.env.RunDue()
+	return c.id
+}
+
+func (p *Peer) whyTimedOut() error {
+	switch {
+	case p.roll.Size() == 0 || p.env.Since(p.watch.heard) > LookupTime/2:
+		return fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
+	case p.ep.Gauge.FullPatience() > rpc.ReplyWait:
+		return fmt.Errorf("%w: %w", ErrTimedOut, errSlow)
+	}
+	return ErrTimedOut
+}
+
+// maxCalls bounds the calls in progress.
+const maxCalls = 1024
+
+// calls are those that the driver has made and that have not ended.
+type calls struct {
+	out  *[]Result
+	last Call
+	open map[Call]*call
+}
+
+type call struct {
+	id  Call
+	job rpc.Job
+	// stop ends a lookup. cancelled says that nobody waits for a publish any more.
+	stop      func()
+	cancelled bool
+}
+
+func (cs *calls) add(purpose wire.Purpose) *call {
+	if cs.last++; cs.open == nil {
+		cs.open = map[Call]*call{}
+	}
+	c := &call{id: cs.last, job: rpc.Job{Purpose: purpose}}
+	cs.open[c.id] = c
+	return c
+}
+
+func (cs *calls) tell(c *call, r Result) {
+	if cs.open[c.id] != c {
+		return
+	}
+	if r.Call, r.Cost = c.id, c.job.Cost; !c.cancelled {
+		*cs.out = append(*cs.out, r)
+	}
+	if !r.Early {
+		cs.close(c)
+	}
+}
+
+func (cs *calls) close(c *call) {
+	if delete(cs.open, c.id); len(cs.open) == 0 {
+		cs.open = nil // A map never shrinks.
+	}
+}
+
+func (cs *calls) endAll(err error) {
+	for _, id := range slices.Sorted(maps.Keys(cs.open)) {
+		cs.tell(cs.open[id], Result{Err: err})
+	}
+}

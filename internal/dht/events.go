@@ -1,0 +1,155 @@
+package dht
+
+import (
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// serve gives a request to the part that answers it.
+func (p *Peer) serve(q *rpc.Inquiry) {
+	if q.Sender != p.env.Self.Key {
+		p.nat.Visited(q)
+		p.roll.joiner.Visited()
+		p.repairer.Heard()
+	}
+	switch m := q.Body.(type) {
+	case *wire.Ping:
+		q.Reply(&wire.Pong{})
+	case *wire.Find:
+		q.Reply(p.table.Serve(q, m))
+	case *wire.Get:
+		p.server.ServeGet(q, m, p.repairer.Duty(m.Point))
+	case *wire.Store:
+		p.server.ServeStore(q, m, p.repairer.Duty)
+	case *wire.Fetch:
+		p.relay.Serve(q, m)
+	case *wire.Sync:
+		p.roll.ServeSync(q, m)
+	case *wire.Announce:
+		p.roll.announcer.ServeAnnounce(q, m)
+	case *wire.Compare:
+		p.repairer.ServeCompare(q, m)
+	case *wire.Pull:
+		p.repairer.ServePull(q, m)
+	case *wire.Probe:
+		p.knocker.ServeProbe(q, m)
+	case *wire.Introduce:
+		p.knocker.ServeIntroduce(m)
+	}
+}
+
+// replied tells the parts that a peer has answered.
+func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
+	if refusal, ok := reply.Body.(*wire.Refusal); ok && refusal.Reason == wire.BadClock {
+		return // We cannot work together.
+	}
+	away := p.env.Since(p.watch.heard)
+	if p.watch.heard = p.env.Now(); away > offlineAfter {
+		p.comeBack(away)
+	}
+	if p.table.Silent(from.Position) {
+		p.publisher.Returned(from)
+	}
+	p.table.Replied(from)
+	p.roll.book.Heard(from.Key)
+	p.nat.Replied(from)
+	p.repairer.Heard()
+}
+
+// listed runs when the lists have become more complete.
+func (p *Peer) listed() {
+	if !p.ep.Gauge.Full() || p.roll.Zone.Passes() < membership.FullPasses/4 {
+		p.nat.Check()
+	}
+	p.takePlace()
+}
+
+// moved runs when the peer's address has changed, or whether strangers reach it there.
+func (p *Peer) moved() {
+	if len(p.nat.Addresses()) > 0 {
+		p.publisher.Moved()
+	}
+	p.takePlace()
+}
+
+// takePlace has a peer that strangers can reach listed and caught up, once it knows its zone.
+func (p *Peer) takePlace() {
+	if p.roll.Knows(p.env.Self.Position) {
+		p.roll.announcer.Serve(p.nat.Open())
+		p.repairer.Review()
+		// A peer that is killed soon after joining should not need its bootstrap peers again.
+		if p.roll.Zone.Len() > p.roll.saved+p.roll.saved/2 {
+			p.saveMembers()
+		}
+	}
+}
+
+const (
+	// offlineAfter is how long without any reply means that the fault may be ours.
+	offlineAfter = 30 * time.Second
+	// pausedAfter is how late a wake-up must be to count as a pause.
+	pausedAfter = 5 * time.Second
+	// staleAfter is how long an absence leaves the lists too old to rely on.
+	staleAfter = membership.Lifetime - membership.RenewalPeriod
+	// savePeriod is how often the lists are written down.
+	savePeriod = time.Hour
+	// When a third fewer peers answer than did, the peer offers again what it signed in the last reofferFor.
+	reofferFor = time.Hour
+)
+
+// watch is the state of noticing that the peer has been away, or that many others have gone.
+type watch struct {
+	// heard is when the last reply came.
+	heard time.Time
+	// pulse is never far off, since a pause shows only in a timer that is late.
+	pulse timer.Timer
+	// bestRate is the highest share of peers that have answered since the last fall.
+	bestRate float64
+}
+
+func (p *Peer) startWatch() {
+	w := &p.watch
+	w.heard, w.pulse.Fire = p.env.Now(), func() {
+		p.env.Reset(&w.pulse, pausedAfter)
+		p.takePlace()
+		rate := p.ep.Gauge.ResponseRate()
+		if w.bestRate = max(w.bestRate, rate); rate < w.bestRate*2/3 {
+			w.bestRate = rate
+			p.publisher.Reoffer(p.env.Now().Add(-reofferFor))
+		}
+	}
+	p.env.Reset(&w.pulse, pausedAfter)
+	p.env.Every(savePeriod, p.env.Rand, p.saveMembers)
+}
+
+// setClock notices if the peer was not running: stopped, suspended or starved.
+func (p *Peer) setClock(now time.Time) {
+	// The monotonic clock stands still while a laptop sleeps.
+	last := p.env.Now()
+	away := max(now.Sub(p.env.Next()), now.Round(0).Sub(last.Round(0))-now.Sub(last))
+	if p.env.MoveTo(now); away > pausedAfter {
+		p.watch.heard = now
+		p.comeBack(away)
+	}
+}
+
+// comeBack runs after an absence, in which the peer may have missed anything.
+func (p *Peer) comeBack(away time.Duration) {
+	if p.roll.Size() == 0 || p.roll.Zone.Len() <= 1 && p.roll.Lapsed.Len() == 0 && away < staleAfter {
+		return
+	}
+	p.env.Inform("back after an absence", "away", away.Round(time.Second))
+	p.table.Forgive()
+	p.repairer.FallBehind()
+	if away > staleAfter {
+		p.roll.joiner.Join()
+	}
+	p.env.After(0, func() {
+		p.nat.Check()
+		p.takePlace()
+	})
+}

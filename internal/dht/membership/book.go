@@ -1,0 +1,120 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// bookSize bounds each kind of contact in a Book.
+	bookSize = 64
+	// A newcomer is Introduced once enoughGiven of the peers that it was given have
+	// answered, or half of them, and in any case after introductionTime.
+	enoughGiven, introductionTime = 6, 10 * time.Minute
+)
+
+// A Book is the address book: peers to turn to when the lists are empty, young or cut off.
+type Book struct {
+	env     *env.Env
+	members *Members
+	// given are the bootstrap peers, of which answered have.
+	given    []wire.Contact
+	answered []identity.Key
+	founders []identity.Key
+	// nearby were found on the LAN, and old were members too long ago for any list.
+	nearby, old []wire.Contact
+	// seeds are members of our zone that joining found, by several independent paths.
+	seeds   []wire.Contact
+	started time.Time
+	// settled says that the peer has been introduced, in this life or an earlier one.
+	settled bool
+}
+
+// NewBook returns a Book with the bootstrap peers, whose positions need not be known. Founders
+// are those that the whole community vouches for.
+func NewBook(e *env.Env, members *Members, given []wire.Contact, founders []identity.Key) *Book {
+	b := &Book{env: e, members: members, founders: founders, started: e.Now()}
+	b.SetGiven(given)
+	return b
+}
+
+// SetGiven replaces the bootstrap peers.
+func (b *Book) SetGiven(given []wire.Contact) {
+	b.given = slices.DeleteFunc(slices.Clone(given), func(c wire.Contact) bool { return c.Key == b.env.Self.Key })
+}
+
+// Seeds returns up to n of the members of our zone that joining found.
+func (b *Book) Seeds(n int) []wire.Contact { return b.sample(b.seeds, n) }
+
+// Entrances returns up to n peers to reach the network through, of every kind that there is.
+func (b *Book) Entrances(n int) []wire.Contact {
+	var listed []wire.Contact
+	for _, r := range []*Roster{&b.members.Zone.Roster, &b.members.Lapsed} {
+		for range n / 2 {
+			if e, ok := b.members.Draw(r); ok {
+				c, _ := b.members.Contact(e)
+				listed = append(listed, c)
+			}
+		}
+	}
+	entrances := b.sample(b.given, n/2)
+	for _, c := range b.sample(slices.Concat(b.given, b.seeds, b.old, listed), 4*n) {
+		if len(entrances) < n && !slices.ContainsFunc(entrances, func(other wire.Contact) bool { return other.Key == c.Key && other.Addr == c.Addr }) {
+			entrances = append(entrances, c)
+		}
+	}
+	return entrances
+}
+
+// Heard takes the key of a peer that has answered.
+func (b *Book) Heard(key identity.Key) {
+	if !b.settled && !slices.Contains(b.answered, key) && slices.ContainsFunc(b.given, func(c wire.Contact) bool { return c.Key == key }) {
+		b.answered = append(b.answered, key)
+	}
+}
+
+// Introduced reports whether the peer has reason to think that what it sees is the network. If
+// most of the peers that it was given are silent, the rest may all be Sybils, showing it only each other.
+func (b *Book) Introduced() bool {
+	keys := make([]identity.Key, 0, 8)
+	for _, c := range b.given {
+		if !b.settled && !slices.Contains(keys, c.Key) {
+			keys = append(keys, c.Key)
+		}
+	}
+	b.settled = b.settled || len(keys) < enoughGiven || len(b.answered) >= min(enoughGiven, (len(keys)+1)/2) ||
+		slices.ContainsFunc(b.answered, func(k identity.Key) bool { return slices.Contains(b.founders, k) }) ||
+		b.env.Since(b.started) > introductionTime
+	return b.settled
+}
+
+// keep puts some of the members that the lists are forgetting in the book: as large a share of
+// it as they were of the zone. So those who were lost in a partition stay for many hours.
+func (b *Book) keep(forgotten []Entry) {
+	share := (bookSize*len(forgotten) + b.members.Zone.Len()) / (len(forgotten) + b.members.Zone.Len() + 1)
+	for _, e := range env.Draw(b.env.Rand, forgotten, share) {
+		if c, ok := b.members.Contact(e); ok {
+			b.old = b.add(b.old, c)
+		}
+	}
+}
+
+// add puts c among contacts, in place of a random one if there are enough.
+func (b *Book) add(contacts []wire.Contact, c wire.Contact) []wire.Contact {
+	switch {
+	case slices.Contains(contacts, c):
+	case len(contacts) < bookSize:
+		contacts = append(contacts, c)
+	default:
+		contacts[b.env.Rand.IntN(bookSize)] = c
+	}
+	return contacts
+}
+
+func (b *Book) sample(contacts []wire.Contact, n int) []wire.Contact {
+	return env.Draw(b.env.Rand, slices.Clone(contacts), n)
+}

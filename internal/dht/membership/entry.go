@@ -1,0 +1,90 @@
+package membership
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// An Entry is one member in a Roster. Only what scans need is decoded.
+type Entry struct {
+	Position keyspace.Point
+	date     unix
+	body     string
+}
+
+// In a Roster an entry is a head, of its position and its date, and a body with these fields.
+const (
+	headSize = 8 + 4
+
+	ipv4At      = len(identity.Key{})
+	ipv6At      = ipv4At + 4 + 2
+	renewalsAt  = ipv6At + 16 + 2
+	linkAt      = renewalsAt + 1
+	signatureAt = linkAt + len(wire.Link{})
+	bodySize    = signatureAt + len(identity.Signature{})
+)
+
+// ID returns who the member is.
+func (e Entry) ID() (id identity.ID) {
+	copy(id.Key[:], e.body)
+	id.Position = e.Position
+	return id
+}
+
+// Addrs returns where the member serves, by IP version.
+func (e Entry) Addrs() [2]netip.AddrPort {
+	return [2]netip.AddrPort{addrOf(e.body[ipv4At:ipv6At]), addrOf(e.body[ipv6At:renewalsAt])}
+}
+
+// Announcement returns the entry as it travels.
+func (e Entry) Announcement() wire.Announcement {
+	a := wire.Announcement{ID: e.ID(), Addrs: e.Addrs(), Epoch: EpochAt(e.Position, e.date.time()), Renewals: e.body[renewalsAt], Link: e.link()}
+	copy(a.Signature[:], e.body[signatureAt:])
+	return a
+}
+
+// Live reports whether the member's announcement is still good.
+func (e Entry) Live(now time.Time) bool { return e.date > lapsedBy(now) }
+
+// lapsedBy returns the latest date of an announcement that has lapsed by now.
+func lapsedBy(now time.Time) unix { return unixOf(now) - unix(Lifetime/time.Second) }
+
+func (e Entry) link() (link wire.Link) {
+	copy(link[:], e.body[linkAt:])
+	return link
+}
+
+func entryOf(a wire.Announcement) Entry {
+	var body [bodySize]byte
+	copy(body[:], a.Key[:])
+	putAddr(body[ipv4At:ipv6At], a.Addrs[wire.IPv4])
+	putAddr(body[ipv6At:renewalsAt], a.Addrs[wire.IPv6])
+	body[renewalsAt] = a.Renewals
+	copy(body[linkAt:], a.Link[:])
+	copy(body[signatureAt:], a.Signature[:])
+	return Entry{a.Position, dateOf(a.Position, a.Epoch), string(body[:])}
+}
+
+// putAddr writes an IP address and a port. No address is all zeros.
+func putAddr(field []byte, addr netip.AddrPort) {
+	if addr.IsValid() {
+		ip := addr.Addr().As16()
+		copy(field, ip[len(ip)-(len(field)-2):])
+		binary.BigEndian.PutUint16(field[len(field)-2:], addr.Port())
+	}
+}
+
+func addrOf(field string) netip.AddrPort {
+	size := len(field) - 2
+	port := uint16(field[size])<<8 | uint16(field[size+1])
+	if port == 0 {
+		return netip.AddrPort{}
+	}
+	ip, _ := netip.AddrFromSlice([]byte(field[:size]))
+	return netip.AddrPortFrom(ip, port)
+}

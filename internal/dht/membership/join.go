@@ -1,0 +1,178 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// A peer that has not joined tries again at intervals that double between these.
+	minRetry, maxRetry = time.Second, 30 * time.Second
+	// lonelyRetry is the interval by which it is plain that nobody whom it knows answers.
+	lonelyRetry = 2 * minRetry
+	// entrances is how many peers one try begins with.
+	entrances = 16
+	// reunionGap is the time between two calls on peers who are no longer listed.
+	reunionGap = 6 * time.Second
+	// A bootstrap peer is called on as if the network had only so many members, whatever its size.
+	givenCallers = 100
+)
+
+// A Locator finds members of our own zone through the given peers, by as many independent
+// paths. It calls done with those members and the network's size, or with none if nobody answers.
+type Locator func(entrances []wire.Contact, done func(seeds []wire.Contact, size float64))
+
+// A Joiner gets a peer into the network, and back in touch with any part that it has lost.
+type Joiner struct {
+	env     *env.Env
+	ep      *rpc.Endpoint
+	members *Members
+	book    *Book
+	gossip  *Gossip
+	locate  Locator
+	job     rpc.Job
+
+	timer    timer.Timer
+	interval time.Duration
+	// joined says that the last try found someone. visited says that some peer has asked us something.
+	joined, trying, visited bool
+	// Joined is called after each try that has found someone, or has shown that there is nobody to find.
+	Joined func()
+}
+
+// NewJoiner returns a Joiner that has not begun to Join.
+func NewJoiner(e *env.Env, ep *rpc.Endpoint, gossip *Gossip, locate Locator) *Joiner {
+	j := &Joiner{
+		env: e, ep: ep, members: gossip.members, book: gossip.book, gossip: gossip, locate: locate,
+		job: rpc.Job{Purpose: wire.ForTable}, Joined: func() {},
+	}
+	j.timer.Fire = j.try
+	e.Every(reunionGap, e.Rand, j.reunite)
+	return j
+}
+
+// Join starts over, as a peer must that has been away for long. It keeps the lists, and does
+// not rely on them until they have been compared again.
+func (j *Joiner) Join() {
+	j.members.distrust()
+	j.joined, j.interval = false, 0
+	j.env.Reset(&j.timer, 0)
+}
+
+// Hurry has a peer that has not joined try again soon, since something has changed or someone is waiting.
+func (j *Joiner) Hurry() {
+	if j.timer.Running() && j.timer.At().Sub(j.env.Now()) > minRetry {
+		j.env.Reset(&j.timer, minRetry)
+	}
+}
+
+// Visited notes that a peer has asked us something, so our own link works.
+func (j *Joiner) Visited() { j.visited = true }
+
+// Meet takes a peer that was found on the LAN.
+func (j *Joiner) Meet(c wire.Contact) {
+	if slices.Contains(j.book.nearby, c) {
+		return
+	}
+	j.book.nearby = j.book.add(j.book.nearby, c)
+	if j.joined {
+		j.gossip.Visit(c) // It may have joined others than we did.
+	} else if j.timer.Running() {
+		j.env.Reset(&j.timer, 0)
+	}
+}
+
+func (j *Joiner) try() {
+	if j.trying {
+		return
+	}
+	through := j.book.Entrances(entrances)
+	// Anyone can sit on a café's LAN, so the peers that we know of get the first try to themselves.
+	if j.interval > 0 || len(through) == 0 {
+		through = append(through, j.book.sample(j.book.nearby, entrances/2)...)
+	}
+	if len(through) == 0 {
+		j.failed(true)
+		return
+	}
+	j.trying = true
+	j.locate(through, func(seeds []wire.Contact, size float64) {
+		if j.trying = false; len(seeds) == 0 {
+			j.failed(false)
+			return
+		}
+		j.env.Inform("joined the network", "size", int(size))
+		j.joined, j.book.seeds = true, j.book.sample(seeds, bookSize)
+		if size > 2*j.members.size {
+			j.members.distrust() // What we have listed so far was an island.
+		}
+		j.members.suppose(size)
+		j.gossip.hurry()
+		j.Joined()
+	})
+}
+
+// failed ends a try that found nobody. A peer that knows of nobody is the first of its network. One that
+// others can reach, and that can reach none of those it knows, may be the last. Either goes by its own list.
+func (j *Joiner) failed(first bool) {
+	j.interval = min(max(2*j.interval, minRetry), maxRetry)
+	j.env.Reset(&j.timer, j.env.Jitter(j.interval))
+	if j.interval == lonelyRetry && !first {
+		j.env.Warn("no bootstrap or remembered peer answers; check the network file, and that UDP can leave this machine",
+			"bootstrap", len(j.book.given), "remembered", j.members.Zone.Len()+j.members.Lapsed.Len()+len(j.book.old))
+	}
+	if m := j.members; !m.complete && (first || j.visited && j.interval >= lonelyRetry) {
+		for range completePasses {
+			m.passed(&m.Zone)
+		}
+		j.Joined()
+	}
+}
+
+// reunite calls on one peer that is not listed any more, or never was. If it answers, it may be
+// on the other side of a partition, and one comparison brings the two sides together.
+func (j *Joiner) reunite() {
+	c, ok := j.stranger()
+	if !ok || j.members.size == 0 || j.ep.Congested() {
+		return
+	}
+	j.ep.Call(&j.job, c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
+		if _, ok := rpc.BodyOf[*wire.Pong](reply); !ok {
+			return
+		}
+		if _, listed := j.members.Get(reply.Position); !listed {
+			j.gossip.Visit(c)
+		}
+	})
+	// A peer that has lost touch with everyone may be listing a zone that is no more.
+	if j.joined && !j.trying && j.ep.Gauge.ResponseRate() == 0 {
+		j.joined = false
+		j.env.Reset(&j.timer, 0)
+	}
+}
+
+func (j *Joiner) stranger() (wire.Contact, bool) {
+	b, m := j.book, j.members
+	var choices []wire.Contact
+	if e, ok := m.Draw(&m.Lapsed); ok {
+		c, _ := m.Contact(e)
+		choices = append(choices, c, c) // They are the likeliest to be there still.
+	}
+	choices = append(choices, b.sample(b.old, 1)...)
+	// Those that have yet to answer a newcomer are its only check on the rest.
+	unheard := slices.DeleteFunc(slices.Clone(b.given), func(c wire.Contact) bool { return slices.Contains(b.answered, c.Key) })
+	if !b.Introduced() {
+		choices = unheard
+	} else if j.env.Rand.Float64()*m.size < givenCallers {
+		choices = append(choices, b.sample(unheard, 1)...)
+	}
+	for _, c := range env.Draw(j.env.Rand, choices, 1) {
+		return c, true
+	}
+	return wire.Contact{}, false
+}

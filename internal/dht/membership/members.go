@@ -1,0 +1,254 @@
+// Package membership keeps track of who serves in the network.
+//
+// Think of the members as a grid. The leading bits of a position say which zone it is in, and the
+// trailing bits which column. A peer lists every member of its own zone and of its own column.
+// Its column has a few dozen members in every zone, and each of those lists that whole zone. So
+// any key's neighbourhood is one question away.
+//
+// A member is listed by its own signed announcement, and stays listed until that lapses. Nobody
+// else can add, move or remove it, and silence does not remove it either. Announcements spread
+// by gossip, in which a liar can only leave things out.
+package membership
+
+import (
+	"errors"
+	"iter"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// HomeSize is how many members are expected in a key's home, and how many it has at
+	// least. As many fit in one datagram. docs/design.md derives what it buys.
+	HomeSize = 24
+
+	// A list is Complete after completePasses of gossip, and is worth as many
+	// independent lists as it has had passes, up to FullPasses.
+	completePasses, FullPasses = 3, 16
+
+	// maxListed bounds a list. It has room for a full zone and twice the brief's attacker. Beyond
+	// it, a list takes only members who stand apart from any crowd, and a quarter more at most.
+	maxListed = 32_000
+	// Members who have lapsed are remembered for lapsedFor, since they may only be beyond a
+	// partition. A crowd is believed in for CrowdLingers after it has lapsed.
+	lapsedFor, CrowdLingers = 150 * time.Minute, time.Hour
+	// sweepPeriod is how often lapsed members are moved aside. Those who join a crowd are
+	// junior for between one and two of these.
+	sweepPeriod = 5 * time.Minute
+)
+
+// A List is the members of a zone or of a column.
+type List struct {
+	Roster
+	// within and columnBits say who belongs in it.
+	within     keyspace.Range
+	columnBits int
+	// passes counts how often gossip has been through all of it.
+	passes int
+}
+
+// Passes returns how many times the whole list has been compared with those of others, each
+// time with peers drawn afresh. It is at most FullPasses.
+func (l *List) Passes() int { return l.passes }
+
+// Members is what one peer knows of the others.
+type Members struct {
+	Zone, Column List
+	// Lapsed are the members of the zone whose announcements have lapsed.
+	Lapsed Roster
+	// Joined is told of each member that was not in the zone's list before, or has moved.
+	Joined func(Entry)
+
+	env      *env.Env
+	families *rpc.Families
+	shape    Shape
+	size     float64
+	// known is the part of the zone whose list is complete, if complete is set. The zone
+	// may have grown since.
+	known    keyspace.Range
+	complete bool
+	// juniors are the positions of those who have joined a crowd, in this sweep and the last.
+	juniors [2]map[keyspace.Point]bool
+}
+
+// NewMembers returns empty lists. It keeps the pointer to families.
+func NewMembers(e *env.Env, families *rpc.Families) *Members {
+	return &Members{Zone: List{within: keyspace.All}, Column: List{within: keyspace.All}, env: e, families: families, Joined: func(Entry) {}}
+}
+
+// Size returns the estimate of how many members the network has, or 0 if there is none yet.
+func (m *Members) Size() float64 { return m.size }
+
+// Shape returns how the peer divides the network.
+func (m *Members) Shape() Shape { return m.shape }
+
+// Radius returns the distance from a point within which n members are expected.
+func (m *Members) Radius(n float64) keyspace.Distance { return keyspace.Radius(n, m.size) }
+
+// Knows reports whether the zone's list has everyone around point.
+func (m *Members) Knows(point keyspace.Point) bool { return m.complete && m.known.Has(point) }
+
+// Junior reports whether a member has joined a crowd in the last few minutes.
+func (m *Members) Junior(position keyspace.Point) bool {
+	return m.juniors[0][position] || m.juniors[1][position]
+}
+
+// Get returns the live member at position, from either list.
+func (m *Members) Get(position keyspace.Point) (Entry, bool) {
+	e, ok := m.listFor(position).Get(position)
+	return e, ok && e.Live(m.env.Now())
+}
+
+// Live yields the live members of r, the closest to point first.
+func (m *Members) Live(r *Roster, point keyspace.Point) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		lapsed := lapsedBy(m.env.Now())
+		for e := range r.Outward(point) {
+			if e.date > lapsed && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// Contact returns how to reach a member, and whether we can try.
+func (m *Members) Contact(e Entry) (wire.Contact, bool) {
+	addr := m.families.Pick(e.Addrs())
+	return wire.Contact{ID: e.ID(), Addr: addr}, addr.IsValid()
+}
+
+// Draw returns a member of r other than ourselves, by picking a random point and then one of the
+// few closest to it. So a crowd is drawn no more often than the space that it stands in.
+func (m *Members) Draw(r *Roster) (e Entry, ok bool) {
+	within := m.Zone.within
+	if r == &m.Column.Roster {
+		within = keyspace.All
+	}
+	// Taking only the closest would favour those who stand alone.
+	const choices = 4
+	seen := 0
+	for other := range r.Outward(within.Pick(m.env.Rand)) {
+		if _, usable := m.Contact(other); !usable || other.Position == m.env.Self.Position {
+			continue
+		}
+		if seen++; m.env.Rand.IntN(seen) == 0 {
+			e = other
+		}
+		if seen == choices {
+			break
+		}
+	}
+	return e, seen > 0
+}
+
+// DrawAny is Draw from the zone or the column, with equal chances. An attacker who
+// floods one of them is then still a minority.
+func (m *Members) DrawAny() (Entry, bool) {
+	if m.Column.Len() > 1 && m.env.Rand.IntN(2) == 0 {
+		return m.Draw(&m.Column.Roster)
+	}
+	return m.Draw(&m.Zone.Roster)
+}
+
+// ErrBadAnnouncement is the error for an announcement that no honest peer would pass on.
+var ErrBadAnnouncement = errors.New("a false announcement")
+
+// Admit lists a if it is news, and reports whether it was.
+func (m *Members) Admit(a wire.Announcement) (news bool, err error) {
+	held, known := m.held(a.Position)
+	if !m.wants(a, held, known) {
+		return false, nil
+	}
+	if !Authentic(a, m.env.Network, m.env.Verify) || !(known && held.ID() == a.ID) && !m.env.HasWorked(a.ID) {
+		return false, ErrBadAnnouncement
+	}
+	m.put(a)
+	return true, nil
+}
+
+// Renew applies a renewal if it is news, and reports whether it was.
+func (m *Members) Renew(r wire.Renewal) bool {
+	held, known := m.held(r.Position)
+	if !known || held.link() == r.Link {
+		return false
+	}
+	a, ok := renew(held.Announcement(), r.Link)
+	if ok = ok && m.wants(a, held, true); ok {
+		m.put(a)
+	}
+	return ok
+}
+
+// held returns the last announcement seen for a position, lapsed or not.
+func (m *Members) held(position keyspace.Point) (Entry, bool) {
+	if e, ok := m.listFor(position).Get(position); ok {
+		return e, true
+	}
+	return m.Lapsed.Get(position)
+}
+
+// wants makes all the checks of an announcement that cost nothing.
+func (m *Members) wants(a wire.Announcement, held Entry, known bool) bool {
+	now, date := m.env.Now(), dateOf(a.Position, a.Epoch)
+	// A new announcement is dated at the start of its member's next epoch.
+	latest := now.Add(network.Skew + epochSeconds*time.Second)
+	switch {
+	case a.Epoch > EpochAt(a.Position, latest) || date <= lapsedBy(now):
+		return false
+	case known && date <= held.date:
+		return false
+	case !m.Zone.within.Has(a.Position) && !m.inColumn(a.Position):
+		return false
+	case slices.ContainsFunc(a.Addrs[:], func(addr netip.AddrPort) bool { return addr.IsValid() && !m.env.Rules.Allows(addr) }):
+		return false
+	}
+	l := m.listFor(a.Position)
+	return known || l.Len() < maxListed || l.Len() < maxListed*5/4 && !m.crowded(l, a.Position)
+}
+
+func (m *Members) put(a wire.Announcement) {
+	e := entryOf(a)
+	if m.inColumn(a.Position) {
+		m.Column.put(e)
+	}
+	if !m.Zone.within.Has(a.Position) {
+		return
+	}
+	before, listed := m.Zone.Get(a.Position)
+	m.Zone.put(e)
+	if !listed && m.complete && m.crowded(&m.Zone, a.Position) {
+		if m.juniors[0] == nil {
+			m.juniors[0] = map[keyspace.Point]bool{}
+		}
+		m.juniors[0][a.Position] = true
+	}
+	if !listed || before.Addrs() != a.Addrs {
+		m.Joined(e)
+	}
+}
+
+// crowded reports whether l has twice as many members around point as it should.
+func (m *Members) crowded(l *List, point keyspace.Point) bool {
+	around := keyspace.Ball{Centre: point, Radius: m.Radius(math.Ldexp(HomeSize, l.columnBits))}.Hull()
+	return float64(l.Count(around)) > 2*math.Ldexp(around.Share()*m.size, -l.columnBits)
+}
+
+func (m *Members) listFor(position keyspace.Point) *List {
+	if m.Zone.within.Has(position) {
+		return &m.Zone
+	}
+	return &m.Column
+}
+
+// inColumn is false for everyone while one zone is the whole network.
+func (m *Members) inColumn(position keyspace.Point) bool {
+	return m.shape.ZoneBits > 0 && SameColumn(position, m.env.Self.Position, m.Column.columnBits)
+}

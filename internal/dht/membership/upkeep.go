@@ -1,0 +1,128 @@
+package membership
+
+import (
+	"math"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+)
+
+// suppose takes others' word for the network's size, for as long as we cannot count.
+func (m *Members) suppose(size float64) {
+	if !m.complete {
+		m.resize(size)
+	}
+}
+
+// passed notes that gossip has been through all of l once more.
+func (m *Members) passed(l *List) {
+	l.passes = min(l.passes+1, FullPasses)
+	if l == &m.Zone && l.passes >= completePasses {
+		m.known, m.complete = l.within, true
+	}
+	m.recount()
+}
+
+// distrust has both lists compared afresh before they are relied on.
+func (m *Members) distrust() { m.Zone.passes, m.Column.passes, m.complete = 0, 0, false }
+
+// recount estimates the network's size from each list that is complete, and takes the lower.
+// An attacker can only add members, and seldom to both lists. An estimate that is too low makes
+// homes wider than they need be, which is safe.
+func (m *Members) recount() {
+	size := math.Inf(1)
+	if m.complete {
+		size = float64(evenCount(&m.Zone.Roster, m.known)) / m.known.Share()
+	} else if m.Zone.Len() >= maxListed {
+		size = float64(m.Zone.Len()) / m.Zone.within.Share() // What we were told was far too low.
+	}
+	if m.shape.ZoneBits > 0 && m.Column.passes >= completePasses {
+		// The column is the smaller sample. One standard deviation keeps chance from often making it the lower.
+		n := float64(evenCount(&m.Column.Roster, keyspace.All))
+		size = min(size, math.Ldexp(n+math.Sqrt(n), m.Column.columnBits))
+	}
+	if !math.IsInf(size, 1) {
+		m.resize(size)
+	}
+}
+
+func (m *Members) resize(size float64) {
+	m.size = max(size, 1)
+	if shape := m.shape.resized(m.size); shape != m.shape {
+		m.reshape(shape)
+	}
+}
+
+// reshape sorts the members into the lists of a new shape. A list that has grown has to be filled.
+func (m *Members) reshape(shape Shape) {
+	old := m.shape
+	m.shape = shape
+	if shape.ZoneBits == 0 && old.ZoneBits == 0 {
+		return
+	}
+	zone, column := m.Zone.Clone(), m.Column.Clone()
+	m.Zone.within, m.Column.columnBits = m.env.Self.Position.Subtree(shape.ZoneBits), shape.ColumnBits
+	if shape.ZoneBits < old.ZoneBits {
+		m.Zone.passes = 0
+	} else if m.known.Covers(m.Zone.within) {
+		m.known = m.Zone.within
+	}
+	if shape.ColumnBits < old.ColumnBits {
+		m.Column.passes = 0
+	} else if old.ZoneBits == 0 {
+		m.Column.passes = m.Zone.passes // The zone was everyone.
+	}
+
+	outside := func(e Entry) bool { return !m.Zone.within.Has(e.Position) }
+	m.Zone.deleteFunc(outside)
+	m.Lapsed.deleteFunc(outside)
+	m.Column.deleteFunc(func(e Entry) bool { return !m.inColumn(e.Position) })
+	for e := range zone.In(keyspace.All) {
+		if m.inColumn(e.Position) {
+			m.Column.put(e)
+		}
+	}
+	for e := range column.In(m.Zone.within) {
+		m.Zone.put(e)
+	}
+}
+
+// sweep moves the members who have lapsed aside, and returns those that it forgets for good.
+func (m *Members) sweep() (forgotten []Entry) {
+	now := m.env.Now()
+	m.juniors = [2]map[keyspace.Point]bool{nil, m.juniors[0]}
+	m.Column.deleteFunc(func(e Entry) bool { return !e.Live(now) })
+	m.Zone.deleteFunc(func(e Entry) bool {
+		if !e.Live(now) && m.Lapsed.Len() < maxListed {
+			m.Lapsed.put(e)
+		}
+		return !e.Live(now)
+	})
+	m.Lapsed.deleteFunc(func(e Entry) bool {
+		_, back := m.Zone.Get(e.Position)
+		over := !e.Live(now.Add(-lapsedFor))
+		if over && !back {
+			forgotten = append(forgotten, e)
+		}
+		return over || back
+	})
+	m.recount()
+	return forgotten
+}
+
+// Lately yields the members in a range of the zone that are live, or lapsed within CrowdLingers.
+// They are not in order.
+func (m *Members) Lately(within keyspace.Range) func(yield func(Entry) bool) {
+	return func(yield func(Entry) bool) {
+		then := m.env.Now().Add(-CrowdLingers)
+		for e := range m.Zone.In(within) {
+			if e.Live(then) && !yield(e) {
+				return
+			}
+		}
+		for e := range m.Lapsed.In(within) {
+			if _, back := m.Zone.Get(e.Position); !back && e.Live(then) && !yield(e) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package nat
+
+import "net/netip"
+
+// lead is by how many votes a value must be ahead to be believed, and how far
+// ahead it can get. Replacing it therefore takes twice as many net votes, which
+// liars who are a third of the voters manage once in four billion tries.
+const lead = 16
+
+// A ballot is a running majority vote.
+type ballot[T comparable] struct {
+	believed, leader T
+	margin           int
+}
+
+func (b *ballot[T]) cast(v T) {
+	switch {
+	case b.margin == 0:
+		*b = ballot[T]{leader: v, margin: 1}
+	case v != b.leader:
+		b.margin--
+	case b.margin < lead:
+		b.margin++
+	}
+	if b.margin == lead {
+		b.believed = b.leader
+	}
+}
+
+// unsure allows for a lone liar.
+func (b *ballot[T]) unsure() bool { return b.leader != b.believed || b.margin < lead-1 }
+
+// An Address is a peer's public address in one IP version, as other peers
+// report it. The zero value is unknown.
+type Address struct {
+	ip ballot[netip.Addr]
+	// The port has its own vote, since some NATs show a new one to everybody.
+	port ballot[uint16]
+}
+
+// Vote takes one peer's report. Voters must be of our choosing.
+func (a *Address) Vote(seen netip.AddrPort) {
+	a.ip.cast(seen.Addr())
+	a.port.cast(seen.Port())
+}
+
+// Assume settles the vote for addr.
+func (a *Address) Assume(addr netip.AddrPort) {
+	for range 2 * lead {
+		a.Vote(addr)
+	}
+}
+
+// Get returns the address. Its IP is invalid unless the voters agree on one, and
+// its port 0 unless they agree on that.
+func (a *Address) Get() netip.AddrPort { return netip.AddrPortFrom(a.ip.believed, a.port.believed) }
+
+// Unsure reports whether more votes could soon change the address.
+func (a *Address) Unsure() bool {
+	return a.ip.unsure() || a.port.unsure() && (a.port.margin > 1 || a.port.believed != 0)
+}

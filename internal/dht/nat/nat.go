@@ -1,0 +1,290 @@
+// Package nat finds out how a peer looks from outside: at which addresses, whether strangers
+// can reach it there, how its clock compares, and how quickly and how often others answer it.
+//
+// All of that comes from polling peers that it draws at random, one vote for each draw. A
+// stranger cannot vote by talking to us, so liars have only their share of the members.
+package nat
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// pollGap is the time between two polls while nothing is in doubt.
+	pollGap = 6 * time.Second
+	// While something is, up to maxPolls are out at once, within a budget for a few moves in a row.
+	maxPolls, pollBurst, pollsPerSecond = 16, 256, 0.5
+	// lateWait is how long a poll's reply is still taken. An overloaded network shows in such late ones.
+	lateWait = time.Minute
+	// clockVotes is how many polls the clock is compared by, and farOff the error that is worth a warning.
+	clockVotes, farOff = 15, 2 * time.Minute
+	// maxVisitors bounds the peers that a founder remembers, to have someone to poll.
+	maxVisitors = 8
+)
+
+// A Monitor follows how one peer looks from outside.
+type Monitor struct {
+	// Changed is called when Addresses or Open would return something new.
+	Changed func()
+
+	env     *env.Env
+	ep      *rpc.Endpoint
+	journal *disk.Journal
+	members *membership.Members
+	book    *membership.Book
+	job     rpc.Job
+
+	local         Local
+	families      [2]family
+	acquaintances Acquaintances
+	visitors      []wire.Contact
+
+	polls  int
+	budget *rate.Limiter
+	// ahead is how our clock compared with those of the last peers polled.
+	ahead  []time.Duration
+	warned time.Time
+}
+
+// A family is how the peer looks in one IP version. A home often lets strangers
+// through in one and not in the other.
+type family struct {
+	ip    wire.IP
+	votes Address
+	// public is the address that last won the vote. It stands while the vote is split.
+	public netip.AddrPort
+	dialBack
+}
+
+// NewMonitor starts polling. local are the machine's own addresses.
+func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *membership.Members, book *membership.Book, local []netip.AddrPort) *Monitor {
+	m := &Monitor{
+		env: e, ep: ep, journal: journal, members: members, book: book, job: rpc.Job{Purpose: wire.ForTable}, Changed: func() {},
+		families: [2]family{{ip: wire.IPv4}, {ip: wire.IPv6}}, budget: rate.NewLimiter(pollsPerSecond, pollBurst),
+	}
+	m.setLocal(local)
+	e.Every(pollGap, e.Rand, m.Check)
+	return m
+}
+
+// Addresses returns how others see the peer, at most one for each IP version.
+func (m *Monitor) Addresses() (public []netip.AddrPort) {
+	for _, f := range m.families {
+		if f.public.IsValid() {
+			public = append(public, f.public)
+		}
+	}
+	return public
+}
+
+// Open returns, by IP version, the addresses at which strangers can reach the peer.
+func (m *Monitor) Open() (addrs [2]netip.AddrPort) {
+	for v, f := range m.families {
+		if f.open && m.env.Rules.Allows(f.public) {
+			addrs[v] = f.public
+		}
+	}
+	return addrs
+}
+
+// ClockAhead returns how far the peer's clock is ahead of most others'.
+func (m *Monitor) ClockAhead() time.Duration {
+	if len(m.ahead) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(m.ahead))[len(m.ahead)/2]
+}
+
+// SetLocal takes the machine's new addresses, or a port that a router has agreed to forward.
+func (m *Monitor) SetLocal(local []netip.AddrPort) {
+	m.setLocal(local)
+	for i := range m.families {
+		f := &m.families[i]
+		if f.restart(); !m.ep.Families.Usable[f.ip] && f.public.IsValid() {
+			m.setOpen(f, false)
+			*f, m.ep.Families.Working[f.ip] = family{ip: f.ip}, false
+			m.Changed()
+		}
+	}
+	m.Check()
+}
+
+func (m *Monitor) setLocal(local []netip.AddrPort) {
+	m.local = NewLocal(local, m.env.Rules.Allows)
+	for _, v := range [...]wire.IP{wire.IPv4, wire.IPv6} {
+		m.ep.Families.Usable[v] = m.local.Routed(v) || !m.local.Routed(v.Other())
+	}
+}
+
+// Sent takes the destination of a datagram.
+func (m *Monitor) Sent(to netip.AddrPort) {
+	m.acquaintances.Add(m.env.Now(), to)
+	m.acquaintances.Add(m.env.Now(), m.door(to))
+}
+
+// Replied takes any reply. It is no vote, but shows that an IP version works.
+func (m *Monitor) Replied(from wire.Contact) {
+	if m.env.Rules.Allows(from.Addr) {
+		m.ep.Families.Working[wire.IPOf(from.Addr)] = true
+	}
+}
+
+// Check polls a peer in each IP version, and tests whether strangers get through if that is due.
+func (m *Monitor) Check() {
+	for i := range m.families {
+		if f := &m.families[i]; m.local.Routed(f.ip) || m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()] {
+			m.poll(f)
+			m.probe(f)
+		}
+	}
+}
+
+func (m *Monitor) poll(f *family) {
+	voter, ok := m.voter(f.ip)
+	if !ok || m.ep.Congested() {
+		return
+	}
+	// An IP version that does not work here must not make the whole network look silent.
+	gauged := m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()]
+	sent, sample := m.env.Now(), rpc.Sample(0)
+	if gauged {
+		sample = m.ep.Gauge.Begin()
+	}
+	m.polls++
+	m.env.After(m.ep.Gauge.Patience(), func() {
+		m.polls--
+		m.pollAgain(f)
+	})
+	m.ep.Call(&m.job, voter, &wire.Ping{}, lateWait, func(reply *wire.Packet) {
+		if reply == nil {
+			return
+		}
+		if gauged {
+			m.ep.Gauge.End(sample, m.env.Since(sent))
+		}
+		if !reply.Busy {
+			m.count(f, voter, reply)
+		}
+	})
+}
+
+// pollAgain asks more peers while the address is in doubt, and they answer.
+func (m *Monitor) pollAgain(f *family) {
+	for range 2 {
+		doubt := f.votes.Unsure() || !m.ep.Gauge.Full()
+		if doubt && m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.budget.AllowN(m.env.Now(), 1) {
+			m.poll(f)
+		}
+	}
+}
+
+func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
+	m.compareClocks(reply.Clock)
+	// A peer at a private address sees us at one too.
+	if _, ok := reply.Body.(*wire.Pong); !ok || wire.IPOf(reply.To) != f.ip || !m.env.Rules.Allows(voter.Addr) {
+		return
+	}
+	f.votes.Vote(reply.To)
+	seen := f.votes.Get()
+	if !seen.Addr().IsValid() || seen == f.public || f.votes.Unsure() {
+		m.pollAgain(f)
+		return
+	}
+	m.env.Inform("this node's public address is known", "address", seen)
+	if f.public.IsValid() {
+		m.setOpen(f, false)
+	}
+	f.public = seen
+	f.restart()
+	m.save(f)
+	m.Changed()
+	m.probe(f)
+}
+
+// voter draws a peer to poll in one IP version: a member, or failing that whomever we know.
+func (m *Monitor) voter(v wire.IP) (wire.Contact, bool) {
+	// Most members have IPv4, and a few draws find one with IPv6.
+	for range 4 {
+		if e, ok := m.members.DrawAny(); ok && e.Addrs()[v].IsValid() && m.members.Knows(m.env.Self.Position) {
+			return wire.Contact{ID: e.ID(), Addr: e.Addrs()[v]}, true
+		}
+	}
+	others := m.book.Seeds(maxPolls)
+	if len(others) == 0 {
+		others = slices.Concat(m.book.Entrances(maxPolls), m.visitors)
+	}
+	others = slices.DeleteFunc(others, func(c wire.Contact) bool { return wire.IPOf(c.Addr) != v })
+	for _, c := range env.Draw(m.env.Rand, others, 1) {
+		return c, true
+	}
+	return wire.Contact{}, false
+}
+
+func (m *Monitor) compareClocks(theirs time.Time) {
+	m.ahead = append(m.ahead[max(len(m.ahead)-clockVotes+1, 0):], m.env.Since(theirs))
+	enough := len(m.ahead) > clockVotes/2 || m.members.Size() == 0
+	if ahead := m.ClockAhead(); ahead.Abs() > farOff && enough && m.env.Since(m.warned) > time.Hour {
+		m.warned = m.env.Now()
+		m.env.Warn("this machine's clock is off; set it, or start the node with --clock-offset", "offset", -ahead.Round(time.Second))
+	}
+}
+
+// openKeys are where the addresses at which the peer was open are on disk, by IP version.
+var openKeys = [...]string{wire.IPv4: "open4", wire.IPv6: "open6"}
+
+func (m *Monitor) save(f *family) {
+	if m.journal.Err() == nil && (f.open || f.saved) {
+		f.saved = f.open
+		m.journal.Write(m.entry(f))
+	}
+}
+
+func (m *Monitor) entry(f *family) disk.Entry {
+	e := disk.Entry{Shelf: disk.Peers, Key: openKeys[f.ip]}
+	if f.open && f.public.IsValid() {
+		e.Value = f.public.String()
+	}
+	return e
+}
+
+// Entries returns what m has on disk.
+func (m *Monitor) Entries() []disk.Entry {
+	return []disk.Entry{m.entry(&m.families[wire.IPv4]), m.entry(&m.families[wire.IPv6])}
+}
+
+// Restore takes the entries of an earlier life, by key. A peer that was open takes itself to be so
+// still, until the vote shows another address or probes fail. So it needs nobody's help to serve again.
+func (m *Monitor) Restore(saved map[string]string) {
+	for v, key := range openKeys {
+		if addr, err := netip.ParseAddrPort(saved[key]); err == nil && m.ep.Families.Usable[v] {
+			f := &m.families[v]
+			f.public, f.open, f.saved = addr, true, true
+		}
+	}
+}
+
+// Assume puts m in the state of a peer that has long been at addr. It is for simulations.
+func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Contact) (time.Duration, bool)) {
+	f := &m.families[wire.IPOf(addr)]
+	f.votes.Assume(addr)
+	f.public, f.open, m.ep.Families.Working[f.ip] = addr, open, true
+	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))
+	for !m.ep.Gauge.Full() {
+		sample := m.ep.Gauge.Begin()
+		if voter, ok := m.voter(f.ip); ok {
+			if took, answers := roundTrip(voter); answers {
+				m.ep.Gauge.End(sample, took)
+			}
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package publish
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// Multiaddr protocol codes, as varints.
+var (
+	codeIP4 = []byte{0x04}
+	codeIP6 = []byte{0x29}
+	codeUDP = []byte{0x91, 0x02}
+
+	anyIP = [][]byte{multiaddrOf(netip.IPv4Unspecified()), multiaddrOf(netip.IPv6Unspecified())}
+)
+
+// fill puts the public addresses into multiaddrs as Intent.Addresses describes.
+// One that needs an address which the peer lacks is left out.
+func fill(multiaddrs [][]byte, public []netip.AddrPort) (filled [][]byte) {
+	if len(multiaddrs) == 0 {
+		for _, a := range public {
+			filled = append(filled, binary.BigEndian.AppendUint16(append(multiaddrOf(a.Addr()), codeUDP...), a.Port()))
+		}
+	}
+	for _, m := range multiaddrs {
+		v := blankIn(m)
+		if v < 0 {
+			filled = append(filled, m)
+			continue
+		}
+		for _, a := range public {
+			if wire.IPOf(a) == wire.IP(v) {
+				filled = append(filled, append(multiaddrOf(a.Addr()), m[len(anyIP[v]):]...))
+			}
+		}
+	}
+	return filled
+}
+
+// mayComeOf reports whether fill could make filled of multiaddrs, wherever the peer was.
+func mayComeOf(filled, multiaddrs [][]byte) bool {
+	rest := multiaddrs
+	for _, f := range filled {
+		blanked, afterIP := f, []byte(nil)
+		if v := slices.IndexFunc(anyIP, func(ip []byte) bool { return len(f) >= len(ip) && f[0] == ip[0] }); v >= 0 {
+			afterIP = f[len(anyIP[v]):]
+			blanked = slices.Concat(anyIP[v], afterIP)
+		}
+		i := slices.IndexFunc(rest, func(m []byte) bool { return bytes.Equal(m, f) || bytes.Equal(m, blanked) })
+		onlyUDP := len(afterIP) == len(codeUDP)+2 && bytes.HasPrefix(afterIP, codeUDP)
+		switch {
+		case i >= 0:
+			rest = slices.Concat(rest[:i], rest[i+1:])
+		case len(multiaddrs) > 0 || !onlyUDP:
+			return false
+		}
+	}
+	return !slices.ContainsFunc(rest, func(m []byte) bool { return blankIn(m) < 0 })
+}
+
+// blankIn returns the IP version that multiaddr leaves for the peer to fill in, or -1.
+func blankIn(multiaddr []byte) int {
+	return slices.IndexFunc(anyIP, func(ip []byte) bool { return bytes.HasPrefix(multiaddr, ip) })
+}
+
+func multiaddrOf(ip netip.Addr) []byte {
+	if ip.Is4() {
+		return slices.Concat(codeIP4, ip.AsSlice())
+	}
+	return slices.Concat(codeIP6, ip.AsSlice())
+}

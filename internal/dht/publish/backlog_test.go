@@ -1,0 +1,62 @@
+package publish
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+type item struct {
+	name string
+	turn Turn
+}
+
+func (i *item) Turn() *Turn { return &i.turn }
+
+func TestTheOrderIsUrgencyThenFailuresThenPoint(t *testing.T) {
+	var q Queue[*item]
+	for name, need := range map[string]Need{
+		"a": {Kind: record.Address, Point: 9},
+		"b": {Point: 8, Lapses: epoch.Add(time.Minute), Lifetime: time.Hour},
+		"c": {Point: 1, Lapses: epoch.Add(time.Hour), Lifetime: time.Hour},
+		"d": {Point: 2},
+		"e": {Point: 3, Lapses: epoch},
+		"f": {Point: 1, Backoff: time.Second},
+	} {
+		q.Push(epoch, &item{name: name}, need)
+	}
+	var order []string
+	for q.Len() > 0 {
+		next, _, _ := q.Next(epoch, limit.NewUplink(0))
+		order = append(order, next.name)
+	}
+	if !slices.IsSorted(order) {
+		t.Errorf("the order is %v", order)
+	}
+}
+
+func TestOnlyThePeersOwnAddressPassesThePace(t *testing.T) {
+	var q Queue[*item]
+	uplink := limit.NewUplink(rpc.MinCap)
+	for range window[absent] {
+		q.Push(epoch, new(item), Need{})
+	}
+	_, wait, ok := q.Next(epoch, uplink)
+	for ok {
+		q.Done()
+		_, wait, ok = q.Next(epoch, uplink)
+	}
+	if wait == 0 {
+		t.Fatal("a slow uplink held nothing back")
+	}
+	address := new(item)
+	q.Push(epoch, address, Need{Kind: record.Address})
+	if next, _, _ := q.Next(epoch, uplink); next != address || address.turn.Queued() {
+		t.Error("the address waits")
+	}
+}

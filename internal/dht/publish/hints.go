@@ -1,0 +1,100 @@
+package publish
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// Hints are kept for at most maxHinted members, of maxHints keys each, and for hintFor.
+	maxHinted, maxHints, hintFor = 64, 64, 3 * time.Hour
+	// hintGap is the time between two tries, each at the next member.
+	hintGap = 2 * time.Second
+)
+
+// hints is hinted hand-off. A record that was saved while most of its home was away may be on
+// Sybils alone, so its owner gives it to the absent members when they come back.
+type hints struct {
+	env *env.Env
+	ep  *rpc.Endpoint
+	// latest returns the last version under a key.
+	latest func(record.Key) record.Record
+
+	// queue has the member who has waited longest for a try first.
+	queue []*hint
+	timer timer.Timer
+}
+
+type hint struct {
+	to    wire.Contact
+	keys  []record.Key
+	added time.Time
+}
+
+func (h *hints) add(key record.Key, missed []wire.Contact) {
+	for _, c := range missed {
+		i := slices.IndexFunc(h.queue, func(owed *hint) bool { return owed.to == c })
+		if i < 0 {
+			h.queue = append(h.queue[max(len(h.queue)-maxHinted+1, 0):], &hint{to: c})
+			i = len(h.queue) - 1
+		}
+		owed := h.queue[i]
+		if owed.added = h.env.Now(); !slices.Contains(owed.keys, key) {
+			owed.keys = append(owed.keys[max(len(owed.keys)-maxHints+1, 0):], key)
+		}
+	}
+	if len(h.queue) > 0 && !h.timer.Running() {
+		h.timer.Fire = h.next
+		h.env.Reset(&h.timer, hintGap)
+	}
+}
+
+// Returned takes a peer that has answered after a silence, and gives it what it has missed.
+func (p *Publisher) Returned(c wire.Contact) {
+	if i := slices.IndexFunc(p.hints.queue, func(owed *hint) bool { return owed.to == c }); i >= 0 {
+		p.hints.deliver(p.hints.queue[i])
+	}
+}
+
+func (h *hints) next() {
+	h.queue = slices.DeleteFunc(h.queue, func(owed *hint) bool { return len(owed.keys) == 0 || h.env.Since(owed.added) > hintFor })
+	if len(h.queue) == 0 {
+		h.queue = nil
+		return
+	}
+	first := h.queue[0]
+	h.queue = append(h.queue[1:], first)
+	h.env.Reset(&h.timer, hintGap)
+	if !h.ep.Congested() {
+		h.deliver(first)
+	}
+}
+
+// deliver sends a member the latest that it is owed, and goes on for as long as it answers.
+func (h *hints) deliver(owed *hint) {
+	if len(owed.keys) == 0 {
+		return
+	}
+	key := owed.keys[len(owed.keys)-1]
+	paid := func() {
+		owed.keys = slices.DeleteFunc(owed.keys, func(other record.Key) bool { return other == key })
+		h.deliver(owed)
+	}
+	r := h.latest(key)
+	if r.IsZero() {
+		paid()
+		return
+	}
+	h.ep.Call(&rpc.Job{Purpose: wire.ForRepair}, owed.to, &wire.Store{Record: r}, rpc.ReplyWait, func(reply *wire.Packet) {
+		// One that is catching up keeps the record all the same.
+		if refusal, refused := rpc.BodyOf[*wire.Refusal](reply); reply != nil && (!refused || refusal.Reason != wire.Busy) {
+			paid()
+		}
+	})
+}

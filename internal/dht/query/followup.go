@@ -1,0 +1,120 @@
+package query
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// claimants is how many of those who claim a version are asked for it, in each round of follow-ups.
+// All of a round's requests share one wait, so liars can add three waits to a lookup and no more.
+var claimants = [...]int{1, 4, wire.MaxLimit}
+
+// recordsEach is how many records of the usual size fit in an answer.
+const recordsEach = 6
+
+// A followUp is a request to a witness about particular owners.
+type followUp struct {
+	to  *witness
+	get *wire.Get
+	// claimed is how many of get.Have, from the first, are for versions that it has claimed.
+	claimed int
+}
+
+// followUps returns what must still be asked before the page can be returned: for the records
+// behind the claims that matter, and about each owner on the page, of every replica that has not spoken of it.
+func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests []*followUp) {
+	// Witnesses who are asked anyway come first, which saves requests.
+	witnesses := slices.Clone(t.witnesses)
+	random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
+	add := func(w *witness, o *owner, claimed bool) {
+		i := slices.IndexFunc(requests, func(f *followUp) bool {
+			return f.to == w && len(f.get.Have) < wire.MaxLimit && (!claimed || f.claimed < recordsEach)
+		})
+		if i < 0 {
+			i, requests = len(requests), append(requests, &followUp{to: w, get: new(w.about)})
+		}
+		f, have := requests[i], record.Version{Owner: o.tag, Seq: o.seq()}
+		if !claimed {
+			f.get.Have = append(f.get.Have, have)
+			return
+		}
+		f.get.Have, f.claimed = slices.Insert(f.get.Have, f.claimed, have), f.claimed+1
+		// One that has a full request goes to the back, so that a page of large records is spread over many.
+		if f.claimed == recordsEach {
+			witnesses = append(slices.DeleteFunc(witnesses, func(other *witness) bool { return other == w }), w)
+		}
+	}
+
+	// Claims matter until the page is full of owners that most replicas list.
+	majority, solid, onPage := t.majority(), 0, 0
+	for _, o := range t.ranked(now) {
+		if solid == t.page.Limit {
+			break
+		}
+		asked := map[uint64]int{}
+		for _, w := range slices.Clone(witnesses) {
+			if seq := w.claim(o); seq > 0 && asked[seq] < claimants[round] {
+				asked[seq]++
+				add(w, o, true)
+			}
+		}
+		dead, common := !o.best.IsZero() && !o.best.Live(now) && len(asked) == 0, len(o.places) >= majority
+		if common && !dead {
+			solid++
+		}
+		// An owner that only a few list is asked about beforehand too, if its record has been shown.
+		if !dead && (common || !o.best.IsZero()) && onPage < t.page.Limit {
+			onPage++
+			for _, w := range witnesses {
+				if w.owes(o.tag) {
+					add(w, o, false)
+				}
+			}
+		}
+	}
+	for _, f := range requests {
+		for _, have := range f.get.Have {
+			f.to.asked = append(f.to.asked, have.Owner)
+		}
+	}
+	return requests
+}
+
+// claim returns the number of a version of o's that w has listed and that nobody has shown, or 0.
+func (w *witness) claim(o *owner) (seq uint64) {
+	for _, v := range w.claims {
+		if v.Owner == o.tag && v.Seq > o.seq() && v.Seq != o.refused && !w.out {
+			seq = cmp.Or(seq, v.Seq)
+		}
+	}
+	return seq
+}
+
+// followedUp takes the answer to f, or nil if there was none in time. A witness that
+// had room to show what it claimed and did not is out, and its claims with it.
+func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
+	w := f.to
+	if a == nil {
+		w.out = true
+		return nil
+	}
+	news, honest := t.show(a.Records)
+	for _, v := range a.Others {
+		if slices.Contains(w.asked, v.Owner) && !w.lists(v.Owner) {
+			w.claims = append(w.claims, v)
+		}
+	}
+	full := a.Size() > wire.MaxDatagram/4
+	for i, have := range f.get.Have[:f.claimed] {
+		if w.claim(t.owner(have.Owner)) > 0 && (i == 0 || !full) {
+			honest = false
+		}
+	}
+	w.out = w.out || !honest
+	return news
+}

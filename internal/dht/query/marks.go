@@ -1,0 +1,118 @@
+package query
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// ErrBusy is the error for a peer that has no room for more calls, or to remember more versions.
+var ErrBusy = errors.New("the node is too busy")
+
+// sweepPeriod is how often marks that are no longer needed are removed.
+const sweepPeriod = 5 * time.Minute
+
+// Marks are a peer's high-water marks: the highest sequence number that it has seen or published
+// for each key and owner. A mark is on disk before any caller sees its record, and stays until
+// every older version must have expired. So no caller is ever shown a rollback.
+type Marks struct {
+	env     *env.Env
+	journal *disk.Journal
+	set     markSet
+	// written is the write that made the latest mark.
+	written int
+}
+
+// NewMarks returns an empty set of marks.
+func NewMarks(e *env.Env, journal *disk.Journal) *Marks {
+	m := &Marks{env: e, journal: journal}
+	e.Every(sweepPeriod, e.Rand, m.sweep)
+	return m
+}
+
+// Raise remembers the numbers of records, and calls then once that is durable.
+func (m *Marks) Raise(records []record.Record, then func(error)) {
+	for _, r := range records {
+		if m.set.Compare(r) <= 0 {
+			continue
+		}
+		if err := m.journal.Err(); err != nil {
+			then(err)
+			return
+		}
+		kept, err := m.set.Raise(r, func(raised mark) int {
+			m.written = m.journal.Write(raised.entry())
+			return m.written
+		})
+		if err != nil {
+			then(ErrBusy)
+			return
+		}
+		if kept {
+			m.env.After(Deadline, m.set.ForgetUpdate)
+		}
+	}
+	if len(records) == 0 {
+		then(nil)
+		return
+	}
+	m.journal.WhenDurable(m.written, then)
+}
+
+// Outdated reports whether a newer version than r has been seen.
+func (m *Marks) Outdated(r record.Record) bool { return m.set.Compare(r) < 0 }
+
+// Returnable updates or drops the records that a caller must not see, and reuses the slice. It is
+// the last step before any result, since time passes and other calls end while a write syncs.
+func (m *Marks) Returnable(records []record.Record) []record.Record {
+	return m.ReturnableAt(m.env.Now(), records)
+}
+
+// ReturnableAt is Returnable for a caller that knows the time better than the clock does. It changes nothing.
+func (m *Marks) ReturnableAt(now time.Time, records []record.Record) []record.Record {
+	kept := records[:0]
+	for _, r := range records {
+		if r, ok := m.set.Latest(r, m.journal.Durable()); ok && r.Live(now) {
+			kept = append(kept, r)
+		}
+	}
+	return kept
+}
+
+// Assume takes it that r's mark is on disk. It is for simulations.
+func (m *Marks) Assume(r record.Record) { m.set.Restore(markOf(r)) }
+
+// Restore takes an entry that an earlier life wrote.
+func (m *Marks) Restore(e disk.Entry) error {
+	if len(e.Key) != len(markKey{}) || len(e.Value) != 8 {
+		return disk.ErrShort
+	}
+	m.set.Restore(mark{Key: markKey([]byte(e.Key)), Seq: binary.BigEndian.Uint64([]byte(e.Value))})
+	return nil
+}
+
+// Entries returns what m has on disk.
+func (m *Marks) Entries() (entries []disk.Entry) {
+	for _, mark := range m.set.All() {
+		entries = append(entries, mark.entry())
+	}
+	return entries
+}
+
+func (m *Marks) sweep() {
+	if m.journal.Err() != nil {
+		return
+	}
+	for _, old := range m.set.Expire(m.env.Now().Add(-m.env.Rules.MaxLifetime - network.Skew)) {
+		m.journal.Write(disk.Entry{Shelf: disk.Marks, Key: string(old.Key[:])})
+	}
+}
+
+func (m mark) entry() disk.Entry {
+	return disk.Entry{Shelf: disk.Marks, Key: string(m.Key[:]), Value: string(binary.BigEndian.AppendUint64(nil, m.Seq))}
+}

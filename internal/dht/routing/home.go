@@ -1,0 +1,145 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// Rings is how many groups of members beyond a home a lookup may ask, when the home has died.
+	Rings = 4
+
+	// A home may be crowded if it has over CrowdCount members. It is crowded if, besides, a stretch of it
+	// where CrowdStretch of a member is expected has CrowdProof of them, which is as many
+	// announcements as fit in a datagram. Honest members are that dense once in 50,000 tries.
+	CrowdCount, CrowdStretch, CrowdProof = 4 * membership.HomeSize, 0.8, 7
+
+	// walkTime is what it costs to go past one member in order of distance.
+	walkTime = 40 * time.Nanosecond
+)
+
+// Home returns the members of a point's home: all within the radius, and at least the closest
+// HomeSize. An attacker's IDs add to the first of those groups, and can take nobody's place in it.
+func (t *Table) Home(point keyspace.Point) []membership.Entry {
+	return t.ring(t.homeOf(point), 0)
+}
+
+func (t *Table) homeOf(point keyspace.Point) keyspace.Ball {
+	return keyspace.Ball{Centre: point, Radius: t.members.Radius(membership.HomeSize)}
+}
+
+// ring returns a home for 0, and otherwise the nth group of HomeSize members beyond it.
+func (t *Table) ring(home keyspace.Ball, n int) []membership.Entry {
+	entries, ring, walked := make([]membership.Entry, 0, 2*membership.HomeSize), 0, 0
+	for e := range t.members.Live(&t.members.Zone.Roster, home.Centre) {
+		if len(entries) >= membership.HomeSize && !home.Has(e.Position) {
+			if ring == min(n, Rings) {
+				break
+			}
+			entries, ring = entries[:0], ring+1
+		}
+		entries, walked = append(entries, e), walked+1
+	}
+	t.env.Spend(time.Duration(walked) * walkTime)
+	if ring < n {
+		return nil
+	}
+	return entries
+}
+
+// lingering counts the members of a home that have lately lapsed. A crowd counts for an hour
+// after it has gone, which gives the salted replicas time to bring the home up to date.
+func (t *Table) lingering(home keyspace.Ball) (n int) {
+	then := t.env.Now().Add(-membership.CrowdLingers)
+	for e := range t.members.Lapsed.In(home.Hull()) {
+		if home.Has(e.Position) && e.Live(then) {
+			n++
+		}
+	}
+	for e := range t.members.Zone.In(home.Hull()) {
+		if home.Has(e.Position) && !e.Live(t.env.Now()) {
+			n++
+		}
+	}
+	return n
+}
+
+// Spread puts entries in an order such that any number of the first are a fair sample. It is random,
+// but takes turns among the parts of the ball, so IDs that are packed together get only the turns
+// of the part that they stand in. Those who have just joined a crowd come last, so that the holders
+// are still found until they have copied their records elsewhere.
+func (t *Table) Spread(ball keyspace.Ball, entries []membership.Entry) []membership.Entry {
+	env.Draw(t.env.Rand, entries, len(entries))
+	if len(entries) <= membership.HomeSize {
+		return entries
+	}
+	// Chance alone puts few parts over a fair number, so ordinary homes are simply shuffled.
+	const parts, fair = membership.HomeSize, 3
+	type turn struct{ round, index int }
+	var taken [2][parts]int
+	turns := make([]turn, len(entries))
+	for i, e := range entries {
+		part, junior := min(ball.Centre.To(e.Position)/(ball.Radius/parts+1), parts-1), 0
+		if t.members.Junior(e.Position) {
+			junior = 1
+		}
+		turns[i] = turn{max(taken[junior][part]-fair+1, 0) + junior*len(entries), i}
+		taken[junior][part]++
+	}
+	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.round, b.round) })
+	spread := make([]membership.Entry, len(entries))
+	for i, turn := range turns {
+		spread[i] = entries[turn.index]
+	}
+	return spread
+}
+
+// name returns contacts for the first n entries that the asker can use, within the subnet limit.
+func (t *Table) name(entries []membership.Entry, families rpc.Families, n int) []wire.Contact {
+	var subnets network.SubnetCount
+	contacts := make([]wire.Contact, 0, min(n, len(entries)))
+	for _, e := range entries {
+		if len(contacts) == n {
+			break
+		}
+		if addr := families.Pick(e.Addrs()); addr.IsValid() && subnets.Admit(addr, t.env.Rules.SubnetLimit) {
+			contacts = append(contacts, wire.Contact{ID: e.ID(), Addr: addr})
+		}
+	}
+	return contacts
+}
+
+// Stretch draws a part of home to test for a crowd, in a network of the given size.
+func Stretch(e *env.Env, home keyspace.Ball, size float64) keyspace.Range {
+	first := home.Centre ^ keyspace.Range{Last: keyspace.Point(home.Radius)}.Pick(e.Rand)
+	return keyspace.Range{First: first, Last: first + min(keyspace.Point(keyspace.Radius(CrowdStretch, size)), keyspace.All.Last-first)}
+}
+
+// Crowded reports whether our own list shows a crowd in the home of point. It makes
+// the test that a lookup from elsewhere would have each of its paths make.
+func (t *Table) Crowded(point keyspace.Point) bool {
+	m, home := t.members, t.homeOf(point)
+	if !m.Knows(point) || m.Zone.Count(home.Hull())+m.Lapsed.Count(home.Hull()) <= CrowdCount {
+		return false
+	}
+	if len(t.Home(point))+t.lingering(home) <= CrowdCount {
+		return false
+	}
+	for range Paths {
+		n := 0
+		for range m.Lately(Stretch(t.env, home, m.Size())) {
+			if n++; n == CrowdProof {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,214 @@
+// Package rpc is a peer's one way in and out. It seals and opens datagrams, matches
+// replies to requests, sends requests in order of priority within the upload cap, and
+// decides which strangers' requests there is room to serve.
+//
+// It knows nothing of what the messages mean.
+package rpc
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// An Endpoint sends and receives for one peer.
+type Endpoint struct {
+	Hooks
+	// Gauge measures the link. Whoever polls peers at random feeds it.
+	Gauge Gauge
+	// Families are the IP versions that the peer can use.
+	Families Families
+	Counters Counters
+
+	env       *env.Env
+	codec     wire.Codec
+	out       *Outbox
+	gate      Gate
+	uplink    *Uplink
+	pending   map[uint64]*request
+	scheduler scheduler
+}
+
+// Hooks are how an Endpoint tells the rest of the peer what happens. All must be set.
+type Hooks struct {
+	// Serve takes an authentic request. It may reply later.
+	Serve func(*Inquiry)
+	// Replied takes every reply, before whoever asked gets it. Missed takes every
+	// peer that let a request go unanswered.
+	Replied func(from wire.Contact, reply *wire.Packet)
+	Missed  func(wire.Contact)
+	// Sent takes the destination of every datagram.
+	Sent func(to netip.AddrPort)
+}
+
+// NewEndpoint returns an Endpoint that sends at most uploadCap bytes a second, or any number for 0.
+func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
+	ep := &Endpoint{
+		env: e, codec: wire.NewCodec(e.Network, e.Keys), out: out,
+		gate: NewGate(e.Rules.SubnetLimit > 0), uplink: NewUplink(uploadCap),
+		Families: Families{Usable: [2]bool{true, true}},
+	}
+	ep.scheduler.timer.Fire = ep.release
+	return ep
+}
+
+// Rekey takes up a change of the Env's keyring.
+func (ep *Endpoint) Rekey() { ep.codec = wire.NewCodec(ep.env.Network, ep.env.Keys) }
+
+// Source returns what addr counts as when shares are given out. See Gate.Source.
+func (ep *Endpoint) Source(addr netip.AddrPort) netip.AddrPort { return ep.gate.Source(addr) }
+
+// Takes returns how long so many bytes take at the upload cap.
+func (ep *Endpoint) Takes(bytes int) time.Duration { return ep.uplink.Takes(bytes) }
+
+// Receive takes a datagram, which it does not keep.
+func (ep *Endpoint) Receive(from netip.AddrPort, datagram []byte) {
+	h, err := ep.codec.Peek(datagram)
+	switch {
+	case err != nil:
+	case h.Reply:
+		err = ep.receiveReply(h, from, datagram)
+	default:
+		err = ep.receiveRequest(h, from, datagram)
+	}
+	if err != nil {
+		ep.Counters.Dropped[dropFor(err)]++
+	}
+}
+
+// An Inquiry is a request that is being served.
+type Inquiry struct {
+	*wire.Packet
+	// Addr is where it came from. That may be forged, so all that is sent there
+	// because of the request must fit in Room.
+	Addr netip.AddrPort
+	// Room is the bytes that the reply's body may take.
+	Room  int
+	Reply func(wire.Body)
+}
+
+// Refuse replies with a refusal.
+func (q *Inquiry) Refuse(reason wire.Reason) { q.Reply(&wire.Refusal{Reason: reason}) }
+
+// Asker returns who sent q, and from where. Its position is only a claim.
+func (q *Inquiry) Asker() wire.Contact { return wire.Contact{ID: q.From(), Addr: q.Addr} }
+
+var (
+	errBadClock  = errors.New("dated too far from our clock")
+	errOverLimit = errors.New("over its source's share")
+	errOverCap   = errors.New("no room under the upload cap")
+	errUnasked   = errors.New("a reply to nothing")
+)
+
+func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byte) error {
+	now := ep.env.Now()
+	if !ep.gate.Admits(now, from) {
+		ep.turnAway(h, from)
+		return errOverLimit
+	}
+	if !ep.uplink.Admits(now, ep.Source(from), wire.Amplification*len(datagram)) {
+		ep.turnAway(h, from)
+		return errOverCap
+	}
+	request, err := ep.codec.Open(h, datagram)
+	if err != nil {
+		ep.gate.Charge(now, from, 0, requestTime)
+		return err
+	}
+	ep.Counters.Received.add(from, len(datagram))
+
+	q := &Inquiry{Packet: request, Addr: from, Room: wire.Room(len(datagram), from), Reply: func(body wire.Body) {
+		ep.send(&wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Body: body}, h.Sender)
+	}}
+	before := ep.env.Spent()
+	if request.Clock.Sub(now).Abs() > network.Skew {
+		q.Refuse(wire.BadClock)
+		err = errBadClock
+	} else {
+		ep.Serve(q)
+	}
+	if ep.gate.Charge(now, from, h.Sender.Prefix(), requestTime+ep.env.Spent()-before) {
+		ep.noteFlood(from)
+	}
+	return err
+}
+
+// turnAway tells an asker that we are alive and busy, without any cryptography.
+func (ep *Endpoint) turnAway(h wire.Header, from netip.AddrPort) {
+	now := ep.env.Now()
+	if ep.gate.Floods(now, from) {
+		ep.noteFlood(from)
+	}
+	if busy := ep.codec.Busy(ep.out.Spare(), h); ep.gate.Notifies(now) && ep.uplink.Notifies(now, OnWire(from, len(busy))) {
+		ep.emit(Datagram{To: from, Data: busy, Purpose: wire.ForTable})
+	}
+}
+
+func (ep *Endpoint) noteFlood(from netip.AddrPort) {
+	ep.out.Floods = append(ep.out.Floods, ep.Source(from).Addr())
+}
+
+// Tell sends a request that needs no reply, at once, and returns the datagram's length.
+func (ep *Endpoint) Tell(purpose wire.Purpose, to wire.Contact, body wire.Request) int {
+	ep.env.Spend(handshakeTime)
+	return ep.send(&wire.Packet{Header: wire.Header{ID: ep.env.Rand.Uint64()}, Purpose: purpose, To: to.Addr, Body: body}, to.Key)
+}
+
+// send completes packet, seals it for a peer and returns the datagram's length,
+// or 0 if there is no sealing it or no room for it.
+func (ep *Endpoint) send(packet *wire.Packet, to identity.Key) int {
+	packet.Sender, packet.Position = ep.env.Self.Key, ep.env.Self.Position
+	packet.BothIPs = ep.Families.Working == [2]bool{true, true}
+	packet.Salt, packet.Clock = ep.env.Rand.Uint64(), ep.env.Now()
+	data, err := ep.codec.Seal(ep.out.Spare(), packet, to)
+	_, knock := packet.Body.(*wire.Knock)
+	if err != nil || !ep.emit(Datagram{packet.To, data, packet.Purpose, knock}) {
+		return 0
+	}
+	return len(data)
+}
+
+// emit is the only way out, so nothing gets round the upload cap.
+func (ep *Endpoint) emit(d Datagram) bool {
+	if !ep.uplink.Send(ep.env.Now(), OnWire(d.To, len(d.Data))) {
+		return false
+	}
+	ep.out.Add(d)
+	ep.Counters.Sent[d.Purpose].add(d.To, len(d.Data))
+	if !d.Aside {
+		ep.Sent(d.To)
+	}
+	return true
+}
+
+// Families says which IP versions a peer can use. To a peer with one version, those that
+// have only the other are like peers that it is blocked from.
+type Families struct {
+	// Usable is false for a version that the machine plainly lacks, and Working is true
+	// for one in which a peer has answered.
+	Usable, Working [2]bool
+}
+
+// Pick returns the best of a peer's addresses, which are by IP version, or an invalid one if none will do.
+func (f Families) Pick(addrs [2]netip.AddrPort) netip.AddrPort {
+	for _, good := range [...][2]bool{f.Working, f.Usable} {
+		for v, addr := range addrs {
+			if addr.IsValid() && good[v] && f.Usable[v] {
+				return addr
+			}
+		}
+	}
+	return netip.AddrPort{}
+}
+
+// Families returns the IP versions that q's sender can use.
+func (q *Inquiry) Families() (f Families) {
+	v := wire.IPOf(q.Addr)
+	f.Usable[v], f.Working[v], f.Usable[v.Other()] = true, true, q.BothIPs
+	return f
+}

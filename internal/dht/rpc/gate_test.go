@@ -1,0 +1,104 @@
+package rpc
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/timer"
+)
+
+var start = time.Unix(1<<30, 0)
+
+func TestDebtIsPaidOffInTime(t *testing.T) {
+	var d timer.Bucket
+	d.Spend(start, time.Second)
+	d.Spend(start, time.Second)
+	for after, want := range map[time.Duration]time.Duration{0: 2 * time.Second, time.Second: time.Second, time.Minute: 0, -24 * time.Hour: 0} {
+		if got := d.Owed(start.Add(after)); got != want {
+			t.Errorf("after %v, %v is owed", after, got)
+		}
+	}
+}
+
+func address(subnet, host int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(subnet >> 8), byte(subnet), byte(host)}), 7500)
+}
+
+// flood sends 50,000 requests a second from ever new identities, beside 100 from
+// honest peers. It returns the share of a core that the flood got, and the share
+// of the honest requests that were admitted.
+func flood(from func(i int) netip.AddrPort) (core, served float64) {
+	const seconds, perSecond, honestEvery = 20, 50_000, 500
+	g := NewGate(true)
+	try := func(i int, addr netip.AddrPort) float64 {
+		now := start.Add(time.Duration(i) * time.Second / perSecond)
+		if !g.Admits(now, addr) {
+			return 0
+		}
+		g.Charge(now, addr, uint64(i+1), Request+Puzzle)
+		return 1
+	}
+	for i := range seconds * perSecond {
+		core += try(i, from(i)) * time.Duration(Request+Puzzle+Handshake).Seconds() / seconds
+		if i%honestEvery == 0 {
+			served += try(i, address(60_000+i/honestEvery%1000, 1)) / (seconds * perSecond / honestEvery)
+		}
+	}
+	return core, served
+}
+
+func TestAFloodGetsOnlyItsShare(t *testing.T) {
+	for name, c := range map[string]struct {
+		from         func(int) netip.AddrPort
+		core, served float64
+	}{
+		"one source": {func(int) netip.AddrPort { return address(0, 1) }, 1.0 / perSource, 0.999},
+		"one host":   {func(i int) netip.AddrPort { return netip.AddrPortFrom(address(0, 1).Addr(), uint16(i)) }, 1.0 / perSource, 0.999},
+		"one /64": {func(i int) netip.AddrPort {
+			return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 14: byte(i >> 8), byte(i)}), 1)
+		}, 1.0 / perSource, 0.999},
+		"one subnet":   {func(i int) netip.AddrPort { return address(0, i) }, 1.0 / perSubnet, 0.999},
+		"many subnets": {func(i int) netip.AddrPort { return address(i%50_000, 1) }, 1, 0},
+	} {
+		if core, served := flood(c.from); core > 1.1*c.core || core < c.core/2 || served < c.served {
+			t.Errorf("%s took %.3f of a core, and %.3f of the others were served", name, core, served)
+		}
+	}
+}
+
+func TestOnlyAFloodIsTakenForOne(t *testing.T) {
+	for gap, want := range map[time.Duration]bool{2 * floodGap: false, floodGap / 2: true} {
+		g, floods := NewGate(true), false
+		for i := range 10_000 {
+			floods = g.Floods(start.Add(time.Duration(i)*gap), address(0, 1)) || floods
+		}
+		if floods != want {
+			t.Errorf("with a request every %v, a flood is %v", gap, floods)
+		}
+	}
+}
+
+func TestAFloodIsSeenLongBeforeItsBurstIsSpent(t *testing.T) {
+	for gap, want := range map[time.Duration]bool{rushGap: false, rushGap / 10: true} {
+		g, floods := NewGate(true), false
+		for i := range 1000 {
+			floods = g.Charge(start.Add(time.Duration(i)*gap), address(0, 1), 1, Request) || floods
+		}
+		if floods != want {
+			t.Errorf("with a request every %v, a flood is %v", gap, floods)
+		}
+	}
+}
+
+func TestNoticesAreBounded(t *testing.T) {
+	g, sent := NewGate(true), 0
+	for i := range 1_000_000 {
+		if g.Notifies(start.Add(time.Duration(i) * 10 * time.Microsecond)) {
+			sent++
+		}
+	}
+	if sent < 1000 || sent > 6000 {
+		t.Errorf("%d notices in 10 s", sent)
+	}
+}

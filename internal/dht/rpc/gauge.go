@@ -1,0 +1,77 @@
+package rpc
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// samples is how many polls a Gauge remembers. A median of so many stays among the
+	// honest peers' round trips even if a third of the peers lie.
+	samples = 32
+	// Patience is this many halves of the median round trip, which nine honest replies in ten beat.
+	patienceHalves = 5
+	// minPatience is what no measurement can take away. Attackers who answer at once
+	// must not teach a peer to give honest ones less time than the open internet needs.
+	minPatience = 300 * time.Millisecond
+	// maxPatience keeps attackers who answer late from making ordinary lookups slow.
+	maxPatience = time.Second
+
+	unanswered = math.MaxUint16
+)
+
+// A Gauge measures how long peers take to answer, and how many do. Its samples must come
+// from peers that we drew at random, one for each draw. Nothing that a stranger causes may
+// be fed to it, or that stranger would decide what it says. The zero value is ready.
+type Gauge struct {
+	millis [samples]uint16
+	taken  int
+}
+
+// A Sample is a poll that may yet be answered.
+type Sample int
+
+// Begin takes a poll that has been sent. It counts as unanswered until End.
+func (g *Gauge) Begin() Sample {
+	g.millis[g.taken%samples] = unanswered
+	g.taken++
+	return Sample(g.taken - 1)
+}
+
+// End takes the round trip of a poll, however late.
+func (g *Gauge) End(s Sample, took time.Duration) {
+	if g.taken-int(s) <= samples {
+		g.millis[s%samples] = uint16(min(took.Milliseconds(), unanswered-1))
+	}
+}
+
+// Full reports whether g has all the samples that it has room for.
+func (g *Gauge) Full() bool { return g.taken >= samples }
+
+// Patience returns how long to give a peer in the ordinary course of a lookup.
+func (g *Gauge) Patience() time.Duration { return min(g.FullPatience(), maxPatience) }
+
+// FullPatience is Patience without its upper bound, for when too few have answered to go on without the rest.
+func (g *Gauge) FullPatience() time.Duration {
+	var median time.Duration
+	if sorted, answered := g.sorted(); answered > 0 {
+		median = time.Duration(sorted[answered/2]) * time.Millisecond
+	}
+	return max(median*patienceHalves/2, minPatience)
+}
+
+// ResponseRate returns the share of peers that have lately answered. Samples that have
+// not been taken yet count as answered.
+func (g *Gauge) ResponseRate() float64 {
+	_, answered := g.sorted()
+	return 1 - float64(min(g.taken, samples)-answered)/samples
+}
+
+func (g *Gauge) sorted() (millis [samples]uint16, answered int) {
+	millis = g.millis
+	taken := millis[:min(g.taken, samples)]
+	slices.Sort(taken)
+	answered, _ = slices.BinarySearch(taken, unanswered)
+	return millis, answered
+}

@@ -1,0 +1,106 @@
+package rpc
+
+import (
+	"errors"
+	"net/netip"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// An Outbox collects what an Endpoint wants of the socket.
+type Outbox struct {
+	// Datagrams are to be sent. Their bytes are valid until Reset.
+	Datagrams []Datagram
+	// Floods are hosts whose requests had better be dropped before they get here.
+	// In IPv6 each stands for its /64.
+	Floods []netip.Addr
+
+	bytes []byte
+}
+
+// A Datagram is a UDP payload and its destination.
+type Datagram struct {
+	To      netip.AddrPort
+	Data    []byte
+	Purpose wire.Purpose
+	// Aside says to send it from a port of its own, which need not take a reply.
+	Aside bool
+}
+
+// Reset empties o and keeps its memory.
+func (o *Outbox) Reset() { *o = Outbox{o.Datagrams[:0], o.Floods[:0], o.bytes[:0]} }
+
+// Spare returns room for one datagram, which Add then takes.
+func (o *Outbox) Spare() []byte {
+	if cap(o.bytes)-len(o.bytes) < wire.MaxDatagram {
+		o.bytes = make([]byte, 0, 64*wire.MaxDatagram)
+	}
+	return o.bytes[len(o.bytes):]
+}
+
+// Add queues a datagram whose data was appended to Spare.
+func (o *Outbox) Add(d Datagram) {
+	o.bytes, o.Datagrams = o.bytes[:len(o.bytes)+len(d.Data)], append(o.Datagrams, d)
+}
+
+// Counters only ever grow.
+type Counters struct {
+	Sent [wire.Purposes]Traffic
+	// Received has only the datagrams that were not dropped unopened.
+	Received Traffic
+	Dropped  [Drops]uint64
+}
+
+// Traffic counts datagrams, and their bytes with IP and UDP headers.
+type Traffic struct{ Packets, Bytes uint64 }
+
+// Plus returns the sum of t and u.
+func (t Traffic) Plus(u Traffic) Traffic { return Traffic{t.Packets + u.Packets, t.Bytes + u.Bytes} }
+
+func (t *Traffic) add(addr netip.AddrPort, payload int) {
+	t.Packets++
+	t.Bytes += uint64(OnWire(addr, payload))
+}
+
+// OnWire returns the size of a datagram with its IP and UDP headers.
+func OnWire(addr netip.AddrPort, payload int) int {
+	if addr.Addr().Is6() {
+		return 40 + 8 + payload
+	}
+	return 20 + 8 + payload
+}
+
+// A Drop is a reason for dropping a datagram.
+type Drop uint8
+
+var drops = [...]struct {
+	name string
+	err  error
+}{
+	{"malformed", wire.ErrMalformed},
+	{"other_version", wire.ErrVersion},
+	{"other_network", wire.ErrNetwork},
+	{"bad_key", identity.ErrBadKey},
+	{"forged", identity.ErrForged},
+	{"replayed", identity.ErrReplayed},
+	{"unasked", errUnasked},
+	{"bad_clock", errBadClock},
+	{"bad_work", errImpostor},
+	{"over_limit", errOverLimit},
+	{"over_cap", errOverCap},
+}
+
+// Drops is how many reasons there are.
+const Drops = len(drops)
+
+func (d Drop) String() string { return drops[d].name }
+
+func dropFor(err error) Drop {
+	for d := range drops {
+		if errors.Is(err, drops[d].err) {
+			return Drop(d)
+		}
+	}
+	return 0
+}

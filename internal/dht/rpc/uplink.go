@@ -1,0 +1,147 @@
+package rpc
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/recent"
+	"github.com/lanternway/lanternway/internal/timer"
+)
+
+const (
+	// Window is the span over which an Uplink keeps its cap. It holds for every
+	// longer one too.
+	Window = 30 * time.Second
+	// MinCap is the least that a peer can join and look up with, in bytes a second.
+	MinCap = 20_000
+)
+
+// A Rank is how far ahead of the cap the peer may be for something to be sent.
+// So the lower ranks stop first, and leave what there is to the higher.
+type Rank time.Duration
+
+// The ranks. Strangers rank between heavy and light, by how much they have had.
+const (
+	heavy    = Rank(250 * time.Millisecond)
+	light    = Rank(750 * time.Millisecond)
+	NewWork  = Rank(time.Second)
+	Requests = Rank(1750 * time.Millisecond)
+	// owed is for their own share. A queue of requests keeps the peer a datagram past Requests.
+	owed     = Rank(1900 * time.Millisecond)
+	Anything = Rank(2 * time.Second)
+)
+
+const (
+	// A source grows heavier while it takes more than one part in fairShare of the
+	// cap, and its subnet at four times that. They can get no heavier than heaviest.
+	fairShare, heaviest = 64, 30 * time.Second
+	// Strangers may have one part in answerShare, however much the peer has to send.
+	answerShare = 4
+	// Saying no may take one part in noticeShare.
+	noticeShare = 10
+	// lookupBytes is about what one lookup sends.
+	lookupBytes = 12 << 10
+)
+
+// An Uplink keeps all that a peer sends under a cap. A nil Uplink has no cap.
+type Uplink struct {
+	rate                 time.Duration // in bytes a second, so as to divide by it
+	sent, notices, begun timer.Bucket
+	answers              timer.Bucket
+	sources              recent.Map[netip.AddrPort, timer.Bucket]
+	subnets              recent.Map[network.Subnet, timer.Bucket]
+}
+
+// NewUplink returns an Uplink for so many bytes a second, or nil for 0.
+func NewUplink(limit int) *Uplink {
+	if limit == 0 {
+		return nil
+	}
+	// Bytes are earned a little more slowly, so that a burst fits in the window too.
+	const burst = time.Duration(Anything) + 100*time.Millisecond
+	return &Uplink{
+		rate:    time.Duration(float64(limit) * float64(Window) / float64(Window+burst)),
+		sources: recent.New[netip.AddrPort, timer.Bucket](sources / 4), subnets: recent.New[network.Subnet, timer.Bucket](sources / 4),
+	}
+}
+
+// Wait returns how long it is until something of the given rank may be sent.
+func (u *Uplink) Wait(now time.Time, r Rank) time.Duration {
+	if u == nil {
+		return 0
+	}
+	wait := u.sent.Forgive(now, 2*time.Duration(Anything)) - time.Duration(r)
+	if r == NewWork {
+		wait = max(wait, u.begun.Forgive(now, 2*time.Duration(Anything))-time.Duration(r))
+	}
+	return max(wait, 0)
+}
+
+// Send books a datagram, unless it would break the cap.
+func (u *Uplink) Send(now time.Time, bytes int) bool {
+	if u == nil {
+		return true
+	}
+	if u.Wait(now, Anything) > 0 {
+		return false
+	}
+	u.sent.Spend(now, u.time(bytes))
+	return true
+}
+
+// Begin books a lookup or a publish. It sends little at first, so if only what is sent counted,
+// far more would begin than can finish.
+func (u *Uplink) Begin(now time.Time) {
+	if u != nil {
+		u.begun.Spend(now, u.time(lookupBytes))
+	}
+}
+
+// Admits reports whether there is room to answer addr, and if so takes it that the
+// answer costs so many bytes. One source can use all that the others leave, and
+// no more.
+func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, bytes int) bool {
+	if u == nil {
+		return true
+	}
+	key := network.SubnetOf(addr.Addr())
+	source, _ := u.sources.Get(addr)
+	subnet, _ := u.subnets.Get(key)
+	weight := float64(source.Forgive(now, heaviest)+subnet.Forgive(now, heaviest)) / float64(2*heaviest)
+	rank := light - Rank(weight*float64(light-heavy))
+	if Rank(u.answers.Forgive(now, time.Duration(NewWork))) < rank {
+		rank = owed
+	}
+	if u.Wait(now, rank) > 0 {
+		return false
+	}
+	u.answers.Spend(now, u.time(bytes)*answerShare)
+	source.Spend(now, u.time(bytes)*fairShare)
+	subnet.Spend(now, u.time(bytes)*fairShare/4)
+	u.sources.Put(addr, source)
+	u.subnets.Put(key, subnet)
+	return true
+}
+
+// Notifies reports whether so many bytes may go on telling a stranger no.
+func (u *Uplink) Notifies(now time.Time, bytes int) bool {
+	if u == nil {
+		return true
+	}
+	if u.notices.Forgive(now, 2*burst) >= burst {
+		return false
+	}
+	u.notices.Spend(now, u.time(bytes)*noticeShare)
+	return true
+}
+
+// Takes returns how long so many bytes take at the cap.
+func (u *Uplink) Takes(bytes int) time.Duration {
+	if u == nil {
+		return 0
+	}
+	return u.time(bytes)
+}
+
+func (u *Uplink) time(bytes int) time.Duration { return time.Duration(bytes)*time.Second/u.rate + 1 }

@@ -1,0 +1,119 @@
+package dht
+
+import (
+	"cmp"
+	"iter"
+	"net/netip"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// Status is how a peer is doing.
+type Status struct {
+	Role Role
+	// Addresses are how other peers see this one, at most one for each IP version.
+	Addresses []netip.AddrPort
+	// Contacts counts the members that the peer lists and would ask.
+	Contacts int
+	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
+	NetworkSize int
+	// Held counts the live records held for others. HeldBytes also has those that
+	// are over and are kept to contradict older versions.
+	Held, HeldBytes int
+	// Owned counts the records that the peer publishes, and Unsaved those of
+	// them whose last version is not saved.
+	Owned, Unsaved int
+	// Queued counts the records and withdrawals that the peer has yet to save or to
+	// renew, and is at work on.
+	Queued int
+	// Attacked counts those whose keys are under attack. Crowded says that the
+	// peer's own neighbourhood is, or lately was.
+	Attacked int
+	Crowded  bool
+	// ClockAhead is how far the peer's clock is ahead of most others'.
+	ClockAhead time.Duration
+	// DiskErr is why writes fail, if they do.
+	DiskErr error
+	Counters
+}
+
+// Counters only ever grow.
+type Counters struct {
+	rpc.Counters
+	PuzzleChecks, SignatureChecks uint64
+}
+
+// A Role is the part that a peer plays.
+type Role uint8
+
+// The roles.
+const (
+	Joining    Role = iota // does not know its zone yet
+	Client                 // publishes and looks up, but strangers cannot reach it
+	CatchingUp             // is listed, but does not yet speak for any key
+	Serving                // is listed, holds records and signs for them
+)
+
+func (r Role) String() string { return [...]string{"joining", "client", "catching-up", "serving"}[r] }
+
+// Role returns the part that the peer plays now. Unlike Status it is cheap.
+func (p *Peer) Role() Role {
+	switch {
+	case !p.roll.Knows(p.env.Self.Position):
+		return Joining
+	case p.nat.Open() == [2]netip.AddrPort{}:
+		return Client
+	case !p.repairer.CaughtUp():
+		return CatchingUp
+	}
+	return Serving
+}
+
+// Counters returns the peer's counters. Unlike Status it is cheap.
+func (p *Peer) Counters() Counters {
+	return Counters{p.ep.Counters, p.env.Checks.Puzzles, p.env.Checks.Signatures}
+}
+
+// Queued returns Status.Queued. Unlike Status it is cheap.
+func (p *Peer) Queued() int { return p.publisher.Totals().Queued }
+
+// Status returns how the peer is doing.
+func (p *Peer) Status(now time.Time) Status {
+	totals := p.publisher.Totals()
+	s := Status{
+		Role: p.Role(), NetworkSize: int(p.roll.Size() + 0.5), Addresses: p.nat.Addresses(), ClockAhead: p.nat.ClockAhead(),
+		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
+		Owned: totals.Standing, Unsaved: totals.Unsaved, Attacked: totals.Attacked, Queued: totals.Queued,
+	}
+	for range p.Contacts() {
+		s.Contacts++
+	}
+	for c := range p.Held() {
+		if c.Record.Live(now) {
+			s.Held++
+		}
+	}
+	return s
+}
+
+// Contacts yields the members that the peer lists and would ask.
+func (p *Peer) Contacts() iter.Seq[wire.Contact] { return p.table.Contacts() }
+
+// Held yields the copies that the peer holds for others.
+func (p *Peer) Held() iter.Seq[storage.Copy] { return p.server.All() }
+
+// Holds reports whether the peer holds any record of key in its own home.
+func (p *Peer) Holds(key record.Key) bool { return len(p.server.At(key.Point(p.env.Network, 0))) > 0 }
+
+// Owned yields what the peer publishes, in order of point from a given one on.
+func (p *Peer) Owned(from keyspace.Point) iter.Seq2[keyspace.Point, Owned] {
+	return p.publisher.Owned(from)
+}
+
+// Owns returns what the peer publishes under key, if anything.
+func (p *Peer) Owns(key record.Key) (Owned, bool) { return p.publisher.Owns(key) }

@@ -1,0 +1,192 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+var start = time.Unix(1<<30, 0)
+
+// unsigned spares the tests the signatures, which a keeper does not look at.
+type unsigned struct{ identity.Keyring }
+
+func (unsigned) Sign([]byte) (s identity.Signature) { return s }
+
+func keyOf(n int) record.Key {
+	return record.ProvidersOf(binary.BigEndian.AppendUint64(nil, uint64(n)))
+}
+
+// version returns a copy that is issued and ends at the given times after start.
+func version(key, owner int, issued, ends time.Duration, addresses ...[]byte) Copy {
+	d := record.Draft{Key: keyOf(key), Seq: record.SeqAt(start.Add(issued)), Expires: start.Add(ends), Keep: start.Add(ends), Addresses: addresses}
+	binary.BigEndian.PutUint64(d.Owner[:], rand.NewPCG(uint64(owner), 0).Uint64())
+	r, err := d.Sign(network.ID{}, unsigned{})
+	if err != nil {
+		panic(err)
+	}
+	return Copy{Record: r, Point: d.Key.Point(network.ID{}, 0), Source: uint32(owner)}
+}
+
+func fresh(key, owner int) Copy { return version(key, owner, 0, time.Hour) }
+
+func takes(k *Store, c Copy) bool {
+	_, changed, err := k.Put(start, c)
+	return changed && err == nil
+}
+
+func TestTheNewestVersionIsKeptUntilAllOlderOnesAreOver(t *testing.T) {
+	k, older, newer := New(1<<20), version(0, 0, 0, 10*time.Hour), version(0, 0, time.Second, time.Minute)
+	if !takes(k, older) || !takes(k, newer) {
+		t.Fatal("an update was not taken")
+	}
+	if gone := k.Expire(start.Add(10 * time.Hour)); len(gone) > 0 {
+		t.Fatal("the newer version was forgotten while the older could be replayed")
+	}
+	if held, changed, _ := k.Put(start, older); changed || held.Record != newer.Record {
+		t.Error("the older version came back")
+	}
+	if gone := k.Expire(start.Add(10*time.Hour + network.Skew)); len(gone) != 1 || k.Bytes() != 0 {
+		t.Errorf("%d copies were removed, and %d bytes are left", len(gone), k.Bytes())
+	}
+}
+
+func TestAFullStoreDeclinesAndNeverEvicts(t *testing.T) {
+	const quota = 1 << 20
+	k := New(quota)
+	var taken []Copy
+	for i := range 20_000 {
+		if c := fresh(i, i); takes(k, c) {
+			taken = append(taken, c)
+		}
+	}
+	if k.Bytes() > quota || k.Bytes() < quota*9/10 {
+		t.Errorf("%d bytes are held, of a quota of %d", k.Bytes(), quota)
+	}
+	if _, _, err := k.Put(start, fresh(-1, -1)); !errors.Is(err, ErrFull) {
+		t.Errorf("a new owner got %v", err)
+	}
+	if slices.ContainsFunc(taken, func(c Copy) bool { return !k.Has(c.Record, c.Point) }) {
+		t.Error("a record was evicted")
+	}
+	if k.Full = true; !takes(k, version(0, 0, time.Second, time.Hour)) {
+		t.Error("an update was declined")
+	}
+	k.Expire(start.Add(2 * time.Hour))
+	if k.Full = false; !takes(k, fresh(-1, -1)) {
+		t.Error("expiry made no room")
+	}
+}
+
+func TestThrowAwayOwnersLeaveRoomForRealOnes(t *testing.T) {
+	const quota, real = 1 << 20, 1000
+	for name, junk := range map[string]func(i int) Copy{
+		"many owners under one key": func(i int) Copy { return fresh(0, i) },
+		"one owner from everywhere": func(i int) Copy { c := fresh(i, 0); c.Source = uint32(i); return c },
+		"many owners from a few networks": func(i int) Copy {
+			c := fresh(i, i)
+			c.Source = uint32(i % 16)
+			return c
+		},
+	} {
+		k := New(quota)
+		for i := range 20_000 {
+			takes(k, junk(i))
+		}
+		for i := range real {
+			if !takes(k, fresh(-1-i, -1-i)) {
+				t.Fatalf("after %s, there was room for only %d real records", name, i)
+			}
+		}
+	}
+}
+
+func TestOneHostDoesNotUseUpItsSubnetsShare(t *testing.T) {
+	k := New(1 << 20)
+	from := func(host uint8, i int) Copy {
+		c := fresh(i, i)
+		c.Source, c.Host = 1, host
+		return c
+	}
+	for i := range 10_000 {
+		takes(k, from(0, i))
+	}
+	if !takes(k, from(1, -1)) {
+		t.Error("another host of the subnet was declined")
+	}
+	for i := range 10_000 {
+		takes(k, from(uint8(i), 10_000+i))
+	}
+	if k.Bytes() > 1<<20*55/100 {
+		t.Errorf("one subnet has %d bytes", k.Bytes())
+	}
+}
+
+func TestUpdatesAreNoWayRoundTheQuota(t *testing.T) {
+	const quota = 1 << 20
+	longer := func(key, owner int) Copy {
+		return version(key, owner, time.Second, time.Hour, slices.Repeat([][]byte{make([]byte, 200)}, 3)...)
+	}
+	grow := func(owner func(i int) int) *Store {
+		k := New(quota)
+		for i := range 10_000 {
+			takes(k, fresh(i, owner(i)))
+		}
+		for i := range 10_000 {
+			takes(k, longer(i, owner(i)))
+		}
+		return k
+	}
+	if k := grow(func(int) int { return 0 }); k.Bytes() > quota*6/10 || !takes(k, fresh(-1, -1)) || !takes(k, longer(-1, -1)) {
+		t.Errorf("one owner has %d bytes of %d, or left others no room", k.Bytes(), quota)
+	}
+	if k := grow(func(i int) int { return i }); k.Bytes() > quota*5/4 || !takes(k, version(6000, 6000, time.Minute, time.Hour)) {
+		t.Errorf("many owners have %d bytes of %d, or an update that is no longer was declined", k.Bytes(), quota)
+	}
+}
+
+func TestTheFirstPageMixesTheLongHeldAndTheLatelyRenewed(t *testing.T) {
+	k := New(32 << 20)
+	var all []record.Version
+	for i := range 100 {
+		at := time.Duration(i) * time.Second
+		c, _, _ := k.Put(start.Add(at), version(0, i, at, time.Hour))
+		all = append(all, c.Record.Version())
+	}
+	a := k.Answer(start.Add(time.Minute*2), &wire.Get{Key: keyOf(0), Limit: 20}, fresh(0, 0).Point, nil, 1100)
+	for _, v := range slices.Concat(all[:10], all[90:]) {
+		if !slices.Contains(a.Page, v) || !a.More || a.Whole {
+			t.Fatalf("the page lacks owner %d, or does not say that there is more", slices.Index(all, v))
+		}
+	}
+}
+
+func TestAnAnswerWithoutRoomClaimsNothing(t *testing.T) {
+	k := New(1 << 20)
+	takes(k, fresh(0, 0))
+	if a := k.Answer(start, &wire.Get{Key: keyOf(0), Limit: 20}, fresh(0, 0).Point, nil, 10); a.Home || a.Whole {
+		t.Error("an answer that left a version out reads as if there were none")
+	}
+}
+
+func TestHasStraysFindsTheFurthestUntendedCopy(t *testing.T) {
+	k, centre := New(1<<20), fresh(0, 0).Point
+	for i := range 100 {
+		takes(k, fresh(i, i))
+	}
+	outward := slices.SortedFunc(k.All(), func(a, b Copy) int { return centre.Compare(a.Point, b.Point) })
+	for _, furthest := range slices.Backward(outward) {
+		if radius := centre.To(furthest.Point); !k.HasStrays(Ball{centre, radius}) || k.HasStrays(Ball{centre, radius + 1}) {
+			t.Fatalf("the furthest stray is not found at %v", furthest.Point)
+		}
+		k.Untended(furthest.Point, 1, func(*Copy) bool { return true })
+	}
+}

@@ -1,0 +1,93 @@
+package storage
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A View is what a store holds of the keys that its peer shares with one
+// neighbour. Both ends build the same view, and it is equal when they agree.
+type View struct {
+	Store        *Store
+	Ours, Theirs keyspace.Ball
+	// Clock is the asker's. Copies that are over by it are left out, so that
+	// ends whose clocks differ do not argue about them.
+	Clock time.Time
+	Salt  uint64
+}
+
+// Sum returns the fingerprint of the copies in span, and how many they are.
+func (v View) Sum(span wire.Span) (sum uint64, n int) {
+	for c := range v.copies(span) {
+		sum, n = sum+v.print(c), n+1
+	}
+	return sum, n
+}
+
+// Split cuts span into at most n parts with about as many copies in each.
+func (v View) Split(span wire.Span, n int) []wire.Part {
+	each := 0
+	if n > 1 {
+		_, count := v.Sum(span)
+		each = (count + n - 1) / n
+	}
+	parts, count := make([]wire.Part, 1, max(n, 1)), 0
+	for c := range v.copies(span) {
+		if each > 0 && count == each {
+			parts, count = append(parts, wire.Part{}), 0
+		}
+		last := &parts[len(parts)-1]
+		last.Last, last.Sum, count = c.Place(), last.Sum+v.print(c), count+1
+	}
+	parts[len(parts)-1].Last = span.Last
+	return parts
+}
+
+// Have returns a short fingerprint of each copy in span.
+func (v View) Have(span wire.Span) (have []uint32) {
+	for c := range v.copies(span) {
+		have = append(have, uint32(v.print(c)))
+	}
+	return have
+}
+
+// Lacking returns the copies in span that have does not list, within room bytes.
+// It also reports whether have lists any that this end lacks.
+func (v View) Lacking(span wire.Span, have []uint32, room int) (pulled *wire.Pulled, behind bool) {
+	pulled, room = new(wire.Pulled), room-wire.EmptyPulledSize
+	matched := 0
+	for c := range v.copies(span) {
+		if slices.Contains(have, uint32(v.print(c))) {
+			matched++
+		} else if room -= 2 + wire.RecordSize(c.Record); room >= 0 {
+			pulled.Copies = append(pulled.Copies, wire.Store{Record: c.Record, Home: c.Home})
+		} else {
+			pulled.More = true
+			return pulled, false
+		}
+	}
+	return pulled, matched < len(have)
+}
+
+func (v View) copies(span wire.Span) iter.Seq[*Copy] {
+	return func(yield func(*Copy) bool) {
+		copies, over := v.Store.in(span), v.Clock.Add(network.Skew).UnixMilli()
+		for i := range copies {
+			v.Store.glances++
+			if c := &copies[i]; v.Ours.Has(c.Point) && v.Theirs.Has(c.Point) && c.Until > over && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// print scrambles a copy's digest with the salt. Sums of plain digests could be
+// made to cancel by an owner who signs enough records.
+func (v View) print(c *Copy) uint64 {
+	return keyspace.Mix(c.digest ^ uint64(c.Point) ^ v.Salt)
+}
