@@ -2,16 +2,20 @@ package wire
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"net/netip"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -28,7 +32,6 @@ var (
 	askerID, _    = rules.Puzzle.Try(asker.Key())
 	holderID, _   = rules.Puzzle.Try(holder.Key())
 	contacts      = []Contact{{askerID, netip.MustParseAddrPort("192.0.2.1:7500")}, {holderID, netip.MustParseAddrPort("[2001:db8::2]:7500")}}
-	leads         = []Lead{{contacts[0], 1}, {contacts[1], Packed}}
 	scope         = Scope{1 << 53, 0x3333333333333333, Everything}
 
 	multihash = append([]byte{0x12, 32}, bytes.Repeat([]byte{0xcc}, 32)...)
@@ -39,28 +42,71 @@ var (
 	receipt = sample.Acknowledge(net, identity.NewKeyring(holder))
 )
 
+var (
+	point          = sample.Key().Point(net, 0)
+	firstPage      = Page{Limit: 20, Salt: 0x66666666}
+	signed, second = announce(0), announce(2)
+)
+
+// announce makes the asker's announcement by the words of docs/protocol.md. Package
+// membership has a test that its own come out the same.
+func announce(renewals int) Announcement {
+	a := Announcement{ID: askerID, Addrs: [2]netip.AddrPort{contacts[0].Addr, netip.MustParseAddrPort("[2001:db8::1]:7500")}, Epoch: 3_000_000}
+	sign := func(purpose string) identity.Signature {
+		b := a.Append(append([]byte("lanternway 2 "+purpose), net[:]...))
+		return identity.NewKeyring(asker).Sign(b[:len(b)-len(a.Signature)])
+	}
+	seed := sign("chain")
+	sum := sha256.Sum256(seed[:])
+	chain := []Link{Link(sum[:])}
+	for range 36 {
+		sum = sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(a.Position)), chain[0][:]...))
+		chain = slices.Insert(chain, 0, Link(sum[:]))
+	}
+	a.Link = chain[0]
+	a.Signature = sign("member")
+	a.Epoch, a.Renewals, a.Link = a.Epoch+2*uint32(renewals), uint8(renewals), chain[renewals]
+	return a
+}
+
+// filterOf makes a filter of 8 bytes with one announcement in it, likewise.
+func filterOf(a Announcement, salt uint32) []byte {
+	date := 600*uint64(a.Epoch) + keyspace.Mix(uint64(a.Position))%600
+	hash, filter := keyspace.Mix(uint64(a.Position)^keyspace.Mix(date<<32|uint64(salt))), make([]byte, 8)
+	for i := range 4 {
+		bit := (hash >> (16 * i) & 0xffff) * 64 >> 16
+		filter[bit/8] |= 1 << (bit % 8)
+	}
+	return filter
+}
+
 // examples has one message of every kind.
 var examples = []Body{
 	&Refusal{CatchingUp},
-	&Find{0x0123456789abcdef, 2},
-	&Found{true, leads, netip.MustParseAddrPort("[2001:db8::7]:7500")},
-	&Get{Key: sample.Key(), Want: 20, Limit: 20, Have: []record.Version{{Owner: 7}}},
-	&Answer{Home: true, Whole: true, Page: []record.Version{sample.Version()}, Records: []record.Record{sample}, Leads: leads[:1]},
+	&Ping{},
+	&Pong{},
+	&Find{Point: point, Radius: 1 << 48, Ring: 1},
+	&Found{Whole: true, Size: 2_000_000, Count: 25, Contacts: contacts},
+	&Get{Point: point, Page: firstPage, Stripe: 3, Have: []record.Version{{Owner: 7, Seq: 9}}},
+	&Answer{Replica: true, Whole: true, Lacks: 1, Page: []record.Version{sample.Version()}, Others: []record.Version{{Owner: 8, Seq: 10}}, Records: []record.Record{sample}},
 	&Store{Record: sample},
 	&Stored{Receipt: receipt},
-	&Probe{},
-	&Introduce{contacts[0]},
-	&Fetch{holderID, Get{Key: sample.Key(), Limit: 20}},
+	&Fetch{0x0123456789abcdef, Get{Point: point, Page: firstPage}},
+	&Sync{Range: keyspace.All, Column: 8, Since: 1_799_999_700, Salt: 0x77777777, Filter: filterOf(signed, 0x77777777)},
+	&Synced{Covers: true, Through: keyspace.All.Last, Announcements: []Announcement{signed}, Renewals: []Renewal{{second.Position, second.Link}}},
+	&Announce{signed},
 	&Compare{scope, 16},
 	&Compared{true, 1 << 52, []Part{{Everything.Last, 0x4444444444444444}}},
 	&Pull{scope, []uint32{0x55555555}},
-	&Pulled{true, []Store{{Record: sample}}},
-	&Knock{},
+	&Pulled{true, []Store{{Record: sample, Home: 4}}},
+	&Probe{0x0123456789abcdef, 0x8888888888888888},
+	&Introduce{contacts[0], 0x8888888888888888},
+	&Knock{0x8888888888888888},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.
 func exchange(body Body) (p *Packet, from, to identity.Secret) {
-	p = &Packet{Header: Header{ID: 0x1111111111111111, Salt: 0x2222222222222200 + uint64(body.kind())}, Serving: true, Clock: now, Body: body}
+	p = &Packet{Header: Header{ID: 0x1111111111111111, Salt: 0x2222222222222200 + uint64(body.kind())}, BothIPs: true, Clock: now, Body: body}
 	if _, ok := body.(Request); ok {
 		p.Sender, p.Position, p.To = askerID.Key, askerID.Position, contacts[1].Addr
 		return p, asker, holder
@@ -89,7 +135,10 @@ func TestEveryMessageSurvivesTheTrip(t *testing.T) {
 	if len(examples) != len(bodies) {
 		t.Fatal("a message has no example")
 	}
-	for _, body := range examples {
+	for i, body := range examples {
+		if body.kind() != kind(i) {
+			t.Fatalf("%T is out of order", body)
+		}
 		want, from, to := exchange(body)
 		codec, datagram := NewCodec(net, identity.NewKeyring(to)), seal(t, body)
 		h, err := codec.Peek(datagram)
@@ -106,7 +155,7 @@ func TestPaddingMakesRoomForTheReply(t *testing.T) {
 	for _, body := range examples {
 		if request, ok := body.(Request); ok {
 			to := contacts[1].Addr
-			need := min(request.replySize(addrSize(to)), Room(MaxDatagram, to))
+			need := min(request.replySize(), Room(MaxDatagram, to))
 			if room := Room(len(seal(t, body)), to); room < need {
 				t.Errorf("%T leaves room for %d bytes of %d", body, room, need)
 			}
@@ -135,9 +184,16 @@ func TestVectors(t *testing.T) {
 	}
 	hex("multihash", multihash)
 	say("key", sample.Key())
-	say("point", sample.Key().Point(net, 0))
+	say("point", point)
+	say("point.home4", sample.Key().Point(net, 4))
 	hex("record", sample.Signed())
 	hex("receipt", receipt)
+	hex("announcement", signed.Append(nil))
+	hex("announcement.renewed", second.Append(nil))
+	b.WriteString("\n# Mix of 1, the asker's rank with salt 66666666, and a filter of its announcement with salt 77777777.\n")
+	hex("mix", keyspace.Mix(1))
+	hex("rank", firstPage.Rank(sample.Version().Owner))
+	hex("filter", filterOf(signed, 0x77777777))
 	b.WriteString("\n# Requests go from the asker to the holder, and replies back. Messages are shown without padding.\n")
 	for _, body := range examples {
 		name := strings.ToLower(reflect.TypeOf(body).Elem().Name())
@@ -190,4 +246,16 @@ func FuzzMessage(f *testing.F) {
 func FuzzParseContacts(f *testing.F) {
 	f.Add(contacts[1].Append(contacts[0].Append(nil)))
 	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = ParseContacts(b) })
+}
+
+func FuzzParseAnnouncements(f *testing.F) {
+	f.Add(second.Append(signed.Append(nil)))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		announcements, _ := ParseAnnouncements(b)
+		for _, a := range announcements {
+			if again, err := ParseAnnouncements(a.Append(nil)); err != nil || again[0] != a {
+				t.Errorf("%+v came back as %+v, %v", a, again, err)
+			}
+		}
+	})
 }

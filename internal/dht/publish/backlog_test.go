@@ -9,8 +9,6 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-
 type item struct {
 	name string
 	turn Turn
@@ -32,7 +30,7 @@ func TestTheOrderIsUrgencyThenFailuresThenPoint(t *testing.T) {
 	}
 	var order []string
 	for q.Len() > 0 {
-		next, _, _ := q.Next(epoch, limit.NewUplink(0))
+		next, _, _ := q.Next(epoch, rpc.NewUplink(0).Takes)
 		order = append(order, next.name)
 	}
 	if !slices.IsSorted(order) {
@@ -42,7 +40,7 @@ func TestTheOrderIsUrgencyThenFailuresThenPoint(t *testing.T) {
 
 func TestOnlyThePeersOwnAddressPassesThePace(t *testing.T) {
 	var q Queue[*item]
-	uplink := limit.NewUplink(rpc.MinCap)
+	uplink := rpc.NewUplink(rpc.MinCap).Takes
 	for range window[absent] {
 		q.Push(epoch, new(item), Need{})
 	}

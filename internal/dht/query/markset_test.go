@@ -22,10 +22,10 @@ func version(t *testing.T, seq uint64) record.Record {
 }
 
 func TestAnUpdateStandsInForAnOlderVersionOnceItIsDurable(t *testing.T) {
-	var s Set
+	var s markSet
 	older, seen, update := version(t, 1), version(t, 2), version(t, 3)
-	s.Restore(Of(seen))
-	if kept, err := s.Raise(update, func(Mark) int { return 1 }); !kept || err != nil {
+	s.Restore(markOf(seen))
+	if kept, err := s.Raise(update, func(mark) int { return 1 }); !kept || err != nil {
 		t.Fatalf("kept: %t, %v", kept, err)
 	}
 	if r, ok := s.Latest(seen, 0); !ok || r != seen {
@@ -44,9 +44,9 @@ func TestAnUpdateStandsInForAnOlderVersionOnceItIsDurable(t *testing.T) {
 }
 
 func TestAMarkOutlastsItsCutoff(t *testing.T) {
-	var s Set
+	var s markSet
 	r := version(t, 5)
-	s.Restore(Of(r))
+	s.Restore(markOf(r))
 	if len(s.Expire(r.Issued())) != 0 || s.Compare(version(t, 4)) >= 0 {
 		t.Error("it went early")
 	}

@@ -40,8 +40,8 @@ func put(v storage.View, s wire.Store) (wire.Place, bool) {
 
 // holding returns the view of a peer with one record under each of n keys.
 func holding(n int) storage.View {
-	all := storage.Ball{Radius: keyspace.Everywhere}
-	v := storage.View{Store: storage.New(1 << 30), Ours: all, Theirs: all, Clock: start}
+	all := keyspace.Ball{Radius: keyspace.Everywhere}
+	v := storage.View{Store: storage.NewStore(1 << 30), Ours: all, Theirs: all, Clock: start}
 	for key := range n {
 		put(v, version(key, key, 0))
 	}

@@ -4,22 +4,12 @@ import (
 	"net/netip"
 	"testing"
 	"time"
-
-	"github.com/lanternway/lanternway/internal/timer"
 )
 
-var start = time.Unix(1<<30, 0)
+// puzzleTime is what checking a new identity costs.
+const puzzleTime = 200 * time.Microsecond
 
-func TestDebtIsPaidOffInTime(t *testing.T) {
-	var d timer.Bucket
-	d.Spend(start, time.Second)
-	d.Spend(start, time.Second)
-	for after, want := range map[time.Duration]time.Duration{0: 2 * time.Second, time.Second: time.Second, time.Minute: 0, -24 * time.Hour: 0} {
-		if got := d.Owed(start.Add(after)); got != want {
-			t.Errorf("after %v, %v is owed", after, got)
-		}
-	}
-}
+var start = time.Unix(1<<30, 0)
 
 func address(subnet, host int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(subnet >> 8), byte(subnet), byte(host)}), 7500)
@@ -36,11 +26,11 @@ func flood(from func(i int) netip.AddrPort) (core, served float64) {
 		if !g.Admits(now, addr) {
 			return 0
 		}
-		g.Charge(now, addr, uint64(i+1), Request+Puzzle)
+		g.Charge(now, addr, uint64(i+1), requestTime+puzzleTime)
 		return 1
 	}
 	for i := range seconds * perSecond {
-		core += try(i, from(i)) * time.Duration(Request+Puzzle+Handshake).Seconds() / seconds
+		core += try(i, from(i)) * (requestTime + puzzleTime + handshakeTime).Seconds() / seconds
 		if i%honestEvery == 0 {
 			served += try(i, address(60_000+i/honestEvery%1000, 1)) / (seconds * perSecond / honestEvery)
 		}
@@ -83,7 +73,7 @@ func TestAFloodIsSeenLongBeforeItsBurstIsSpent(t *testing.T) {
 	for gap, want := range map[time.Duration]bool{rushGap: false, rushGap / 10: true} {
 		g, floods := NewGate(true), false
 		for i := range 1000 {
-			floods = g.Charge(start.Add(time.Duration(i)*gap), address(0, 1), 1, Request) || floods
+			floods = g.Charge(start.Add(time.Duration(i)*gap), address(0, 1), 1, requestTime) || floods
 		}
 		if floods != want {
 			t.Errorf("with a request every %v, a flood is %v", gap, floods)

@@ -2,7 +2,7 @@ package storage
 
 import "testing"
 
-// BenchmarkRoom offers a keeper four times its quota, and then real records until
+// BenchmarkRoom offers a store four times its quota, and then real records until
 // it has no room. It reports counts and not speed, for journal/quotas.md.
 func BenchmarkRoom(b *testing.B) {
 	const quota, offers = 1 << 20, 30_000
@@ -21,7 +21,7 @@ func BenchmarkRoom(b *testing.B) {
 		b.Run(flood.name, func(b *testing.B) {
 			var taken, room int
 			for b.Loop() {
-				k := New(quota)
+				k := NewStore(quota)
 				taken = fill(k, offers, func(i int) Copy {
 					c := fresh(i%flood.keys, i%flood.owners)
 					c.Source = uint32(i % flood.networks)

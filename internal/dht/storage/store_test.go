@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
-	"github.com/lanternway/lanternway/internal/wire"
 )
 
 var start = time.Unix(1<<30, 0)
 
-// unsigned spares the tests the signatures, which a keeper does not look at.
+// unsigned spares the tests the signatures, which a store does not look at.
 type unsigned struct{ identity.Keyring }
 
 func (unsigned) Sign([]byte) (s identity.Signature) { return s }
@@ -43,8 +43,13 @@ func takes(k *Store, c Copy) bool {
 	return changed && err == nil
 }
 
+func holds(k *Store, c Copy) bool {
+	held, _ := k.Get(c.Point, c.Record.Version().Owner)
+	return held.Record == c.Record
+}
+
 func TestTheNewestVersionIsKeptUntilAllOlderOnesAreOver(t *testing.T) {
-	k, older, newer := New(1<<20), version(0, 0, 0, 10*time.Hour), version(0, 0, time.Second, time.Minute)
+	k, older, newer := NewStore(1<<20), version(0, 0, 0, 10*time.Hour), version(0, 0, time.Second, time.Minute)
 	if !takes(k, older) || !takes(k, newer) {
 		t.Fatal("an update was not taken")
 	}
@@ -61,7 +66,7 @@ func TestTheNewestVersionIsKeptUntilAllOlderOnesAreOver(t *testing.T) {
 
 func TestAFullStoreDeclinesAndNeverEvicts(t *testing.T) {
 	const quota = 1 << 20
-	k := New(quota)
+	k := NewStore(quota)
 	var taken []Copy
 	for i := range 20_000 {
 		if c := fresh(i, i); takes(k, c) {
@@ -74,7 +79,7 @@ func TestAFullStoreDeclinesAndNeverEvicts(t *testing.T) {
 	if _, _, err := k.Put(start, fresh(-1, -1)); !errors.Is(err, ErrFull) {
 		t.Errorf("a new owner got %v", err)
 	}
-	if slices.ContainsFunc(taken, func(c Copy) bool { return !k.Has(c.Record, c.Point) }) {
+	if slices.ContainsFunc(taken, func(c Copy) bool { return !holds(k, c) }) {
 		t.Error("a record was evicted")
 	}
 	if k.Full = true; !takes(k, version(0, 0, time.Second, time.Hour)) {
@@ -97,7 +102,7 @@ func TestThrowAwayOwnersLeaveRoomForRealOnes(t *testing.T) {
 			return c
 		},
 	} {
-		k := New(quota)
+		k := NewStore(quota)
 		for i := range 20_000 {
 			takes(k, junk(i))
 		}
@@ -110,7 +115,7 @@ func TestThrowAwayOwnersLeaveRoomForRealOnes(t *testing.T) {
 }
 
 func TestOneHostDoesNotUseUpItsSubnetsShare(t *testing.T) {
-	k := New(1 << 20)
+	k := NewStore(1 << 20)
 	from := func(host uint8, i int) Copy {
 		c := fresh(i, i)
 		c.Source, c.Host = 1, host
@@ -136,7 +141,7 @@ func TestUpdatesAreNoWayRoundTheQuota(t *testing.T) {
 		return version(key, owner, time.Second, time.Hour, slices.Repeat([][]byte{make([]byte, 200)}, 3)...)
 	}
 	grow := func(owner func(i int) int) *Store {
-		k := New(quota)
+		k := NewStore(quota)
 		for i := range 10_000 {
 			takes(k, fresh(i, owner(i)))
 		}
@@ -153,40 +158,16 @@ func TestUpdatesAreNoWayRoundTheQuota(t *testing.T) {
 	}
 }
 
-func TestTheFirstPageMixesTheLongHeldAndTheLatelyRenewed(t *testing.T) {
-	k := New(32 << 20)
-	var all []record.Version
-	for i := range 100 {
-		at := time.Duration(i) * time.Second
-		c, _, _ := k.Put(start.Add(at), version(0, i, at, time.Hour))
-		all = append(all, c.Record.Version())
-	}
-	a := k.Answer(start.Add(time.Minute*2), &wire.Get{Key: keyOf(0), Limit: 20}, fresh(0, 0).Point, nil, 1100)
-	for _, v := range slices.Concat(all[:10], all[90:]) {
-		if !slices.Contains(a.Page, v) || !a.More || a.Whole {
-			t.Fatalf("the page lacks owner %d, or does not say that there is more", slices.Index(all, v))
-		}
-	}
-}
-
-func TestAnAnswerWithoutRoomClaimsNothing(t *testing.T) {
-	k := New(1 << 20)
-	takes(k, fresh(0, 0))
-	if a := k.Answer(start, &wire.Get{Key: keyOf(0), Limit: 20}, fresh(0, 0).Point, nil, 10); a.Home || a.Whole {
-		t.Error("an answer that left a version out reads as if there were none")
-	}
-}
-
 func TestHasStraysFindsTheFurthestUntendedCopy(t *testing.T) {
-	k, centre := New(1<<20), fresh(0, 0).Point
+	k, centre := NewStore(1<<20), fresh(0, 0).Point
 	for i := range 100 {
 		takes(k, fresh(i, i))
 	}
 	outward := slices.SortedFunc(k.All(), func(a, b Copy) int { return centre.Compare(a.Point, b.Point) })
-	for _, furthest := range slices.Backward(outward) {
-		if radius := centre.To(furthest.Point); !k.HasStrays(Ball{centre, radius}) || k.HasStrays(Ball{centre, radius + 1}) {
+	for _, furthest := range slices.Backward(outward[1:]) { // The centre is in every ball.
+		if radius := centre.To(furthest.Point); !k.HasStrays(keyspace.Ball{Centre: centre, Radius: radius - 1}) || k.HasStrays(keyspace.Ball{Centre: centre, Radius: radius}) {
 			t.Fatalf("the furthest stray is not found at %v", furthest.Point)
 		}
-		k.Untended(furthest.Point, 1, func(*Copy) bool { return true })
+		k.Untended(1, func(c *Copy) bool { return c.Point == furthest.Point }, func(_, _ *Copy) bool { return false })
 	}
 }

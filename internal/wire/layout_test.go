@@ -1,0 +1,84 @@
+package wire
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+func sizeOf(body Body) int {
+	var c coder
+	body.code(&c)
+	return len(c.buf)
+}
+
+// Replies are filled by these sizes. One that is too small makes a reply that cannot be
+// sent, or that is longer than its request has paid for.
+func TestTheSizesAreThoseOfTheEncodings(t *testing.T) {
+	answer, onlyIPv4 := examples[kindAnswer].(*Answer), signed
+	onlyIPv4.Addrs[IPv6] = netip.AddrPort{}
+	for name, c := range map[string]struct{ said, is int }{
+		"an empty Found":     {EmptyFoundSize, sizeOf(&Found{})},
+		"an empty Answer":    {EmptyAnswerSize, sizeOf(&Answer{})},
+		"an empty Synced":    {EmptySyncedSize, sizeOf(&Synced{})},
+		"an empty Compared":  {EmptyComparedSize, sizeOf(&Compared{})},
+		"an empty Pulled":    {EmptyPulledSize, sizeOf(&Pulled{})},
+		"a Stored":           {EmptyStoredSize + len(sample.Signed()), sizeOf(&Stored{Missed: sample})},
+		"an Answer":          {answer.Size(), sizeOf(answer)},
+		"a version":          {EmptyAnswerSize + VersionSize, sizeOf(&Answer{Page: make([]record.Version, 1)})},
+		"a record":           {EmptyAnswerSize + RecordSize(sample), sizeOf(&Answer{Records: []record.Record{sample}})},
+		"a part":             {EmptyComparedSize + PartSize, sizeOf(&Compared{Parts: make([]Part, 1)})},
+		"a renewal":          {EmptySyncedSize + RenewalSize, sizeOf(&Synced{Renewals: make([]Renewal, 1)})},
+		"an IPv4 contact":    {ContactSize(contacts[0]), len(contacts[0].Append(nil))},
+		"an IPv6 contact":    {ContactSize(contacts[1]), len(contacts[1].Append(nil))},
+		"an announcement":    {signed.Size(), len(signed.Append(nil))},
+		"one with only IPv4": {onlyIPv4.Size(), len(onlyIPv4.Append(nil))},
+		"a Knock over IPv6":  {KnockSize, len(seal(t, &Knock{}))},
+		"a reply's overhead": {MaxDatagram - Room(MaxDatagram, contacts[0].Addr), len(seal(t, &Pong{}))},
+	} {
+		if c.said != c.is {
+			t.Errorf("%s is said to take %d bytes, and takes %d", name, c.said, c.is)
+		}
+	}
+}
+
+func TestAHomeOf24FitsInOneReplyOverIPv4(t *testing.T) {
+	if size, room := EmptyFoundSize+24*ContactSize(contacts[0]), Room(MaxDatagram, contacts[0].Addr); size > room {
+		t.Errorf("it takes %d bytes of %d", size, room)
+	}
+}
+
+func TestAMessageThatIsCutShortIsMalformed(t *testing.T) {
+	for _, body := range examples {
+		p, _, _ := exchange(body)
+		message := encode(p)
+		for n := range message {
+			c := coder{buf: message[:n], reading: true}
+			if new(Packet).code(&c); !c.bad {
+				t.Errorf("%d of the %d bytes of a %T were enough", n, len(message), body)
+			}
+		}
+	}
+}
+
+func TestFieldsOutOfRangeAreNeitherWrittenNorRead(t *testing.T) {
+	swapped := signed
+	swapped.Addrs[IPv4], swapped.Addrs[IPv6] = signed.Addrs[IPv6], signed.Addrs[IPv4]
+	for name, body := range map[string]Body{
+		"a page that is too long":         &Get{Page: Page{Limit: MaxLimit + 1}},
+		"too many owners":                 &Get{Have: make([]record.Version, MaxLimit+1)},
+		"a range that runs backwards":     &Sync{Range: keyspace.Range{First: 1}},
+		"a column of 64 bits":             &Sync{Column: 64},
+		"an announcement with no address": &Announce{},
+		"addresses of the wrong versions": &Announce{swapped},
+	} {
+		var w coder
+		body.code(&w)
+		r := coder{buf: w.buf, reading: true}
+		if bodies[body.kind()]().code(&r); !w.bad || !r.bad {
+			t.Errorf("%s: refused by the writer %t, and by the reader %t", name, w.bad, r.bad)
+		}
+	}
+}
