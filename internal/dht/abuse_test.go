@@ -1,0 +1,160 @@
+package dht
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// newGuardedWorld is a public world whose peers tell sources apart as on the internet.
+func newGuardedWorld(t *testing.T, size int) *world {
+	return newPublicWorld(t, size, func(_ int, n *node) { n.w.rules.SubnetLimit = 4 })
+}
+
+// outsider returns a stranger at a public address in a subnet of its own.
+func (w *world) outsider() *stranger {
+	s := w.stranger()
+	s.contact.Addr = publicV4(len(w.nodes))
+	return s
+}
+
+// post sends body from one of the stranger's ports, and does not wait.
+func (s *stranger) post(port int, to *node, body wire.Request) {
+	s.w.deliver(netip.AddrPortFrom(s.contact.Addr.Addr(), uint16(1+port)), to.contact.Addr, s.seal(to, body))
+}
+
+// A relay needs no identity: it names an honest peer at its own address, and passes
+// the sealed datagrams on.
+func TestARelayCannotTakeAPeersPlace(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 20)
+	asker, honest, relay := w.nodes[1], w.nodes[2], publicV4(99)
+	w.tap = func(from *node, d Datagram) bool {
+		if d.To == relay {
+			w.deliver(relay, map[*node]*node{asker: honest, honest: asker}[from].contact.Addr, d.Data)
+		}
+		return true
+	}
+	asker.request(wire.Contact{ID: honest.contact.ID, Addr: relay}, &wire.Ping{})
+	w.run(time.Second)
+	for n, other := range map[*node]*node{asker: honest, honest: asker} {
+		if c, _ := n.listed(other); c != other.contact {
+			t.Errorf("the peer at %v is now sought at %v", other.contact.Addr, c.Addr)
+		}
+	}
+}
+
+func TestOneHostCannotKeepNewMembersOut(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 10)
+	target, host := w.nodes[1], w.outsider().contact.Addr.Addr()
+	for port := range 128 {
+		flooder := w.stranger()
+		flooder.contact.Addr = netip.AddrPortFrom(host, uint16(1+port))
+		flooder.post(port, target, flooder.announce())
+	}
+	newcomer := w.outsider()
+	newcomer.ask(target, newcomer.announce())
+	if c, _ := target.listed(newcomer.node); c != newcomer.contact {
+		t.Error("a new member was not listed")
+	}
+}
+
+func TestAFalsePositionEarnsOnlyAReply(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 10)
+	target, s := w.nodes[1], w.outsider()
+	s.contact.Position++
+	for _, body := range []wire.Request{&wire.Find{}, s.announce()} {
+		if got := s.send(target, s.seal(target, body)); len(got) != 1 {
+			t.Errorf("%d datagrams came back for a %T", len(got), body)
+		}
+	}
+	if _, listed := target.listed(s.node); listed {
+		t.Error("it is listed")
+	}
+}
+
+func TestOneHostCannotTakeEveryFetch(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 10)
+	w.nodes[0].save(provide(0))
+	target, dead, flooder := w.nodes[1], w.nodes[2], w.outsider()
+	dead.kill()
+	for port := range 128 { // twice as many as a relay has room for
+		flooder.post(port, target, &wire.Fetch{From: dead.contact.Position})
+	}
+	fetch := &wire.Fetch{From: w.nodes[3].contact.Position, Get: *w.get(content(0), 1)}
+	if answer, ok := w.outsider().ask(target, fetch).(*wire.Answer); !ok || len(answer.Records) != 1 {
+		t.Error("another's fetch brought nothing")
+	}
+}
+
+func TestIntroductionsAreNoWayToFloodAVictim(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 10)
+	target, s, victim, hits := w.nodes[1], w.outsider(), publicV4(99).Addr(), 0
+	w.tap = func(_ *node, d Datagram) bool {
+		if d.To.Addr() == victim {
+			hits++
+		}
+		return true
+	}
+	for port := range 1000 {
+		s.post(0, target, &wire.Introduce{Contact: wire.Contact{ID: s.contact.ID, Addr: netip.AddrPortFrom(victim, uint16(1+port))}})
+		w.run(time.Millisecond)
+	}
+	if hits == 0 || hits > 12 { // two rounds of probes
+		t.Errorf("%d datagrams went to the victim in a second", hits)
+	}
+}
+
+func TestNoAmplificationUnderHeavyLoss(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	target, s := w.nodes[1], w.stranger()
+	dice := rand.New(w.rand)
+	w.tap = func(*node, Datagram) bool { return dice.Float64() > 0.4 }
+	w.run(2 * time.Minute)
+	request := s.seal(target, &wire.Find{})
+	if got := len(slices.Concat(s.send(target, request)...)); got > wire.Amplification*len(request) {
+		t.Errorf("%d bytes came back for %d", got, len(request))
+	}
+}
+
+func TestGoingThroughTheStoreIsChargedFor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	target, s := w.nodes[1], w.stranger()
+	target.server.Restore(slices.Repeat([]storage.Copy{{Record: s.sign(func(*record.Draft) {})}}, 100_000))
+	for range 1000 {
+		s.post(0, target, &wire.Compare{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}, Parts: 16})
+	}
+	if w.run(oneWay); dropped(target, "over_limit") < 900 {
+		t.Errorf("only %d of 1000 comparisons of 100,000 copies were turned away", dropped(target, "over_limit"))
+	}
+}
+
+// A request says what its reply is to be counted as, so a stranger can say "renewal".
+func TestStrangersCannotSlowTheBacklog(t *testing.T) {
+	t.Parallel()
+	left := func(purpose wire.Purpose) int {
+		w := newWorld(t, 30)
+		n, s, asked := w.capped(func(Datagram, wire.Header) {}), w.stranger(), 0
+		s.purpose = purpose
+		s.pester(n, 100*time.Millisecond, &asked)
+		n.handOver(archive(100, Intent{Lifetime: time.Hour})...)
+		w.run(time.Minute)
+		return n.Queued()
+	}
+	if plain, posing := left(wire.ForLookup), left(wire.ForRenewal); posing > plain+5 {
+		t.Errorf("%d of 100 keys are still queued, and %d beside a flood that does not pose as renewals", posing, plain)
+	}
+}

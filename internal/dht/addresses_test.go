@@ -1,0 +1,173 @@
+package dht
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func publicV4(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(i), 1}), 7500)
+}
+
+func publicV6(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 1, 0xd, 0xb8, 0, byte(i), 15: 1}), 7500)
+}
+
+// newPublicWorld is like newWorld with the rules of the internet. Each node has
+// an IPv4 address, unless place gives it others.
+func newPublicWorld(t *testing.T, size int, place func(i int, n *node)) *world {
+	w := newWorld(t, 0)
+	w.rules.Private = false
+	for i := range size {
+		n := w.add()
+		if n.contact.Addr = publicV4(i); place != nil {
+			place(i, n)
+		}
+		n.startWith(wire.Contact{ID: w.nodes[0].contact.ID, Addr: w.nodes[0].addressFor(n.contact.Addr)})
+		w.run(time.Second / 2)
+	}
+	w.run(2 * time.Minute)
+	return w
+}
+
+// firewalled adds a node that, in IPv4, hears only from those it has sent to.
+func (w *world) firewalled() *node {
+	n, sentTo := w.add(), map[netip.AddrPort]bool{}
+	n.contact.Addr = publicV4(len(w.nodes))
+	n.lets = func(from netip.AddrPort) bool { return sentTo[from] || from.Addr().Is6() }
+	n.adjust = func(cfg *Config) { cfg.Local[0] = lanAddress }
+	w.tap = func(from *node, d Datagram) bool {
+		sentTo[d.To] = sentTo[d.To] || from == n
+		return true
+	}
+	return n
+}
+
+var lanAddress = netip.MustParseAddrPort("192.168.1.2:7500")
+
+func (n *node) becomes(role Role, local ...netip.AddrPort) {
+	n.w.Helper()
+	n.SetLocal(n.clock(), local)
+	n.drain()
+	if n.w.run(time.Minute); n.Role() != role {
+		n.w.Fatalf("with the addresses %v, the node is %v", local, n.Role())
+	}
+}
+
+func TestInASmallNetworkWhatGetsThroughDecidesTheRole(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 10, nil)
+	n := w.firewalled().start()
+	firewall := n.lets
+	w.run(time.Minute)
+	// Whatever the router has said, and whatever addresses the machine has, only a knock counts.
+	for _, local := range [][]netip.AddrPort{
+		{lanAddress}, {lanAddress, n.contact.Addr}, {lanAddress, publicV4(99)}, {lanAddress, netip.MustParseAddrPort("0.0.0.0:7500")},
+	} {
+		n.lets = firewall
+		n.becomes(Client, local...)
+		n.lets = nil
+		n.becomes(Serving, local...)
+	}
+}
+
+func TestAMoveDuringAPublishIsNotMissed(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 12, nil)
+	n := w.nodes[1]
+	// Its Stores are lost for a while, so it has signed and not saved when it moves.
+	until := w.now.Add(8 * time.Second)
+	w.tap = func(from *node, d Datagram) bool {
+		o, _ := n.Owns(content(0))
+		return from != n || d.Purpose != wire.ForPublish || o.Record.IsZero() || w.now.After(until)
+	}
+	n.Publish(n.clock(), Intent{Key: content(0), Lifetime: time.Hour, Renew: true})
+	n.drain()
+	w.run(time.Second)
+	n.contact.Addr = publicV4(99)
+	n.becomes(Serving, n.contact.Addr)
+	for _, key := range []record.Key{content(0), record.AddressOf(n.contact.Key)} {
+		if r := w.nodes[2].find(key); r.Err != nil || !slices.Equal(r.Records[0].Addresses()[0], n.multiaddr()) {
+			t.Errorf("a record has the old address, or is missing: %v", r.Err)
+		}
+	}
+}
+
+func TestAPeerOnTheLANOnlyShowsTheWay(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 12, nil)
+	guide, n := w.nodes[1], w.add()
+	n.contact.Addr = publicV4(99)
+	onLAN := map[*node]netip.AddrPort{n: lanAddress, guide: netip.MustParseAddrPort("192.168.1.3:7500")}
+	w.tap = func(from *node, d Datagram) bool {
+		if !d.To.Addr().IsPrivate() {
+			return true
+		}
+		to := map[*node]*node{n: guide, guide: n}[from]
+		if to == nil {
+			t.Fatal("a stranger has heard of a private address")
+		}
+		to.later(0, func() { to.Receive(to.clock(), onLAN[from], d.Data) })
+		return false
+	}
+	n.startWith().Meet(n.clock(), wire.Contact{ID: guide.contact.ID, Addr: onLAN[guide]})
+	guide.Meet(guide.clock(), wire.Contact{ID: n.contact.ID, Addr: onLAN[n]})
+	n.drain()
+	w.run(time.Minute)
+
+	if s := n.Status(n.clock()); s.Role != Serving || !slices.Equal(s.Addresses, []netip.AddrPort{n.contact.Addr}) {
+		t.Errorf("the node is %v at %v", s.Role, s.Addresses)
+	}
+	for n := range onLAN {
+		for c := range n.Contacts() {
+			if c.Addr.Addr().IsPrivate() {
+				t.Errorf("%v is listed", c.Addr)
+			}
+		}
+	}
+}
+
+func TestPeersOfOneIPVersionFindThoseOfTheOther(t *testing.T) {
+	t.Parallel()
+	// Three in ten have both versions, and all of those join in the commoner one.
+	for name, addresses := range map[string][2]func(int) netip.AddrPort{"mostly IPv4": {publicV4, publicV6}, "mostly IPv6": {publicV6, publicV4}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			common, rare := addresses[0], addresses[1]
+			w := newPublicWorld(t, 100, func(i int, n *node) {
+				if n.contact.Addr = common(i); i%10 < 3 {
+					n.also = rare(i)
+				} else if i%20 == 19 {
+					n.contact.Addr = rare(i)
+				}
+			})
+			w.tap = func(from *node, d Datagram) bool {
+				if !from.addressFor(d.To).IsValid() {
+					t.Fatalf("%v sends to %v", from.contact.Addr, d.To)
+				}
+				return true
+			}
+			for i := range 10 {
+				odd, usual := w.nodes[19+20*(i%5)], w.nodes[5+10*i]
+				usual.expect(content(i), odd.save(provide(i)))
+				saved := usual.save(provide(10 + i))
+				odd.expect(content(10+i), saved)
+				for _, step := range odd.explain(content(10 + i)).Steps {
+					if !odd.addressFor(step.Contact.Addr).IsValid() {
+						t.Fatalf("%v was referred to %v", odd.contact.Addr, step.Contact.Addr)
+					}
+				}
+			}
+			for _, n := range w.nodes {
+				if s := n.Status(n.clock()); s.Role != Serving || n.also.IsValid() != (len(s.Addresses) == 2) {
+					t.Errorf("%v is %v at %v", n.contact.Addr, s.Role, s.Addresses)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,82 @@
+package dht
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/publish"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func TestANewcomerThatHearsFromFewOfItsContactsClaimsNothing(t *testing.T) {
+	t.Parallel()
+	for name, founder := range map[string]bool{"any peers": false, "a founder among them": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 30)
+			var given []wire.Contact
+			for _, n := range w.nodes[:8] {
+				given = append(given, n.contact)
+			}
+			newcomer := w.add()
+			if founder {
+				newcomer.adjust = func(cfg *Config) { cfg.Founders = []identity.Key{given[7].Key} }
+			}
+			w.cut(func(a, b *node) bool { return a == newcomer && slices.Contains(given[:5], b.contact) })
+			newcomer.startWith(given...)
+			w.run(2 * time.Minute)
+			r := newcomer.await(newcomer.Publish(newcomer.clock(), provide(1)))
+			if founder && r.Err != nil || !founder && !errors.Is(r.Err, publish.ErrUnintroduced) {
+				t.Fatalf("got %v", r.Err)
+			}
+
+			w.cut(func(a, b *node) bool { return a == newcomer && slices.Contains(given[:4], b.contact) })
+			w.run(30 * time.Second)
+			newcomer.save(provide(1))
+		})
+	}
+}
+
+func TestANewcomerShowsTheWayOutOfAnIsland(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 120)
+	mainland := slices.Clone(w.nodes)
+	island := []*node{w.add().startWith()}
+	for range 24 {
+		island = append(island, w.add().startWith(island[0].contact))
+	}
+	castaway := w.add()
+	var given []wire.Contact
+	for _, n := range slices.Concat(mainland[:3], island[:5]) {
+		given = append(given, n.contact)
+	}
+	w.cut(func(a, b *node) bool {
+		return a == castaway && slices.Contains(mainland[:3], b) || slices.Contains(island, a) && !slices.Contains(island, b) && b != castaway
+	})
+	w.run(time.Minute)
+	castaway.startWith(given...)
+	saved := mainland[9].save(provide(0))
+	w.run(time.Minute)
+	if r := castaway.find(content(0)); len(r.Records) > 0 {
+		t.Fatal("it was never cut off")
+	}
+
+	w.add().startWith(castaway.contact, mainland[5].contact)
+	w.run(time.Minute)
+	castaway.expect(content(0), saved)
+}
+
+func TestARecordThatNoSignerHandsOutIsNotSaved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	sybils, owner := w.nodes[:16], w.addBehindNAT()
+	w.rewrite(sybils, withhold)
+	if r := owner.await(owner.Publish(owner.clock(), provide(0))); !errors.Is(r.Err, publish.ErrWithheld) {
+		t.Fatalf("got %v", r.Err)
+	}
+
+	w.rewrite(sybils[1:], withhold)
+	owner.save(provide(0))
+}

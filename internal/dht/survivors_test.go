@@ -1,0 +1,235 @@
+package dht
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func pause(nodes []*node) {
+	for _, n := range nodes {
+		n.paused = true
+	}
+}
+
+func resume(nodes []*node) {
+	for _, n := range nodes {
+		n.resume()
+	}
+}
+
+func kill(nodes []*node) {
+	for _, n := range nodes {
+		n.kill()
+	}
+}
+
+func TestAReaderLeftAloneWithLiarsDoesNotGoBackAndHeedsTheFirstHonestPeer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	honest, liars, reader, other := w.nodes[:10], w.nodes[10:16], w.addBehindNAT(), w.addBehindNAT()
+	old := honest[1].save(provide(0))
+	pause(liars)
+	newest := honest[1].save(provide(0))
+	reader.expect(content(0), newest)
+	pause(honest)
+	resume(liars)
+	w.intercept(liars, replay(old))
+	w.run(time.Minute)
+	if r := reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+	honest[0].resume()
+	other.expect(content(0), newest)
+}
+
+// oneHolderLeft returns a world in which only holder has saved, and the other servers have the version before it.
+func oneHolderLeft(t *testing.T) (w *world, holder, reader *node, saved record.Record) {
+	w = newWorld(t, 16)
+	holder, rest, reader := w.nodes[0], w.nodes[9:16], w.addBehindNAT()
+	holder.save(provide(0))
+	pause(rest)
+	saved = holder.save(provide(0))
+	kill(w.nodes[1:9])
+	resume(rest)
+	return w, holder, reader, saved
+}
+
+func TestTheOneHolderOfAnUpdateIsHeardThoughItIsFarAway(t *testing.T) {
+	t.Parallel()
+	w, far, reader, saved := oneHolderLeft(t)
+	w.tap = func(from *node, d Datagram) bool {
+		if from == far && d.To == reader.contact.Addr {
+			w.after(700*time.Millisecond, func() { w.deliver(far.contact.Addr, d.To, d.Data) })
+		}
+		return from != far
+	}
+	w.run(time.Minute)
+	reader.expect(content(0), saved)
+}
+
+func TestTheOneHolderOfAnUpdateIsHeardThoughItHasFallenBehind(t *testing.T) {
+	t.Parallel()
+	w, behind, reader, saved := oneHolderLeft(t)
+	w.cut(func(a, b *node) bool { return a == behind && b != reader })
+	w.repeat(time.Second, behind.repairer.FallBehind)
+	for range 5 {
+		reader.expect(content(0), saved)
+		w.run(time.Second)
+	}
+}
+
+func TestAnOwnerGivesAnUpdateToThePeerThatMissedIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	away, owner := w.nodes[3], w.addBehindNAT()
+	// It hears of nothing from the others, as if they were Sybils.
+	w.cut(func(a, b *node) bool { return a == away && b != owner })
+	away.paused = true
+	saved := owner.save(provide(0))
+	w.run(10 * time.Second)
+	away.resume()
+	w.run(30 * time.Second)
+	if !away.has(saved) {
+		t.Error("it still lacks the record")
+	}
+}
+
+func TestANetworkIsNoSmallerThanTheContactsThatAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 39)
+	w.rewrite(w.nodes, func(_ *node, reply *wire.Packet) {
+		if found, ok := reply.Body.(*wire.Found); ok {
+			found.Size = 4
+		}
+	})
+	n := w.add().start()
+	if w.run(time.Minute); n.Status(n.clock()).NetworkSize != 40 {
+		t.Errorf("what it was told on joining made it %d peers", n.Status(n.clock()).NetworkSize)
+	}
+}
+
+func TestMembersThatHaveLiedAreStillAsked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	honest, liars, reader := w.nodes[:12], w.nodes[12:16], w.addBehindNAT()
+	saved, wrong := honest[1].save(provide(0)), honest[1].save(provide(1))
+	w.rewrite(liars, func(_ *node, reply *wire.Packet) {
+		if answer, ok := reply.Body.(*wire.Answer); ok {
+			answer.Records = []record.Record{wrong}
+		}
+	})
+	for _, want := range []lookup.Outcome{lookup.Lied, lookup.Held} {
+		r := reader.explain(content(0))
+		if !slices.Equal(r.Records, []record.Record{saved}) {
+			t.Fatalf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+		}
+		for _, liar := range liars {
+			if got := outcomeOf(liar, r); got != want {
+				t.Errorf("%v is %v, want %v", liar.contact.Addr, got, want)
+			}
+		}
+		w.tap = nil
+	}
+}
+
+func TestARestartedPeerServesThoughSybilsPromiseItStrangers(t *testing.T) {
+	t.Parallel()
+	// In a private network a knock would pass for a stranger.
+	w := newWorld(t, 0)
+	w.rules.Private = false
+	for i := range byte(12) {
+		n := w.add()
+		n.contact.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{81, i, 0, 1}), 7500)
+		n.start()
+		w.run(5 * time.Second)
+	}
+	w.run(time.Minute)
+	last, sybils := w.nodes[0], w.nodes[8:12]
+	kill(w.nodes[:8])
+	w.run(time.Minute)
+	madeUp := w.add().contact
+	madeUp.Addr = publicV4(99)
+	w.rewrite(sybils, func(_ *node, reply *wire.Packet) {
+		if found, ok := reply.Body.(*wire.Found); ok && len(found.Contacts) > 0 {
+			madeUp.Addr = netip.AddrPortFrom(madeUp.Addr.Addr().Next(), 7500)
+			found.Contacts[0] = madeUp
+		}
+	})
+	last.startWith(sybils[0].contact, sybils[1].contact, sybils[2].contact, sybils[3].contact)
+	w.run(30 * time.Second)
+	if role := last.Role(); role != Serving {
+		t.Errorf("its role is %v", role)
+	}
+}
+
+func TestOneContactThatWasCutOffIsMetAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	away, reader := w.nodes[5], w.addBehindNAT()
+	w.run(time.Minute)
+	w.cut(func(a, b *node) bool { return a == away && b == reader })
+	for i := range 12 {
+		reader.find(content(i))
+		w.run(10 * time.Second)
+	}
+	if slices.Contains(slices.Collect(reader.Contacts()), away.contact) {
+		t.Fatal("it was never taken for silent")
+	}
+	// The others name nobody, as if they were Sybils.
+	w.rewrite(w.nodes, func(_ *node, reply *wire.Packet) {
+		switch m := reply.Body.(type) {
+		case *wire.Found:
+			m.Contacts = nil
+		case *wire.Synced:
+			m.Announcements, m.Renewals = nil, nil
+		}
+	})
+	if got := outcomeOf(away, reader.explain(content(0))); !got.Answered() || !slices.Contains(slices.Collect(reader.Contacts()), away.contact) {
+		t.Errorf("in the first lookup after the cut it is %v, or it is no contact afterwards", got)
+	}
+}
+
+// Beside a deserted half, the other looks like a crowd that hides the closest peers.
+func TestAKeyInADesertedHalfCanBeSaved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 80)
+	spared := 0
+	for _, n := range w.nodes {
+		if n.contact.Position>>63 != w.nodes[0].contact.Position>>63 {
+			if spared++; spared > 5 {
+				n.kill()
+			}
+		}
+	}
+	for range 10 {
+		w.add().start()
+	}
+	w.run(time.Minute)
+	for i, n := range w.nodes {
+		if n.Peer != nil {
+			n.save(provide(i))
+		}
+	}
+}
+
+func TestACallHasANewcomerTryToJoinAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	saved := w.nodes[1].save(provide(1))
+	const longestRetry = 30 * time.Second
+	for wait := range 4 {
+		n := w.add()
+		n.lets = func(netip.AddrPort) bool { return false }
+		n.start()
+		w.run(2*time.Minute + time.Duration(wait)*longestRetry/4)
+		n.lets = nil
+		n.expect(content(1), saved)
+	}
+}
