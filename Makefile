@@ -28,7 +28,7 @@ SEED ?= 1
 SCENARIOS ?= $(filter-out world gauntlet,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release screenshots soak scenarios mutants audit bench floods peers lint fmt fuzz packages help
+.PHONY: build test release screenshots soak scenarios mutants audit bench floods memory peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -70,6 +70,9 @@ bench: build ## measure a devnet on Linux; the last line is lookups per CPU-seco
 
 floods: build ## flood a real node from one address, in about six minutes, and see that others are served
 	@go run ./lab/benchmark --floods bin/lanternway
+
+memory: build ## have a real node list its share of 2.2 million peers, in about five minutes, and see that it fits in 15 MiB
+	@go run ./lab/benchmark --full-size bin/lanternway
 
 peers: ## compare with libp2p and Mainline on Linux, in about an hour; bench/README.md has the method
 	@bench/run

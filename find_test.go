@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -42,7 +43,7 @@ func TestPagesHaveEveryOwnerOnce(t *testing.T) {
 	}
 
 	t.Run("an empty later page is no failure", func(t *testing.T) {
-		if a := find(t, reader, key, Query{Cursor: (&cursor{from: 1<<64 - 1}).String()}); len(a.Records) > 0 || a.Next != "" {
+		if a := find(t, reader, key, Query{Cursor: (&cursor{from: query.Cursor{After: 1<<64 - 1}}).String()}); len(a.Records) > 0 || a.Next != "" {
 			t.Fatalf("got %+v", a)
 		}
 	})
@@ -51,7 +52,6 @@ func TestPagesHaveEveryOwnerOnce(t *testing.T) {
 func TestPagesGetPastOwnersWhoAreGone(t *testing.T) {
 	t.Parallel()
 	net, key := testnet(t, 20), keyNamed("deserted")
-	slices.SortFunc(net.Nodes, func(a, b *Node) int { return cmp.Compare(record.TagOf(a.Key()), record.TagOf(b.Key())) })
 	const gone, left = 17, 3
 	for i, n := range net.Nodes {
 		if provide(t, n, key); i < gone {
@@ -76,9 +76,29 @@ func TestPagesGetPastOwnersWhoAreGone(t *testing.T) {
 				t.Fatalf("%s: got the owners %v", name, owners)
 			}
 		}
-		if (empty == 0) != (name == "at leisure") {
-			t.Errorf("%s: %d answers were empty", name, empty)
+		if empty > 0 {
+			t.Errorf("%s: %d answers were empty, though holders leave withdrawn owners off their pages", name, empty)
 		}
+	}
+}
+
+func TestPageThatDiesOnItsWayStillMovesTheCursor(t *testing.T) {
+	t.Parallel()
+	net, key := testnet(t, 10), keyNamed("short-lived")
+	start := cursor{from: query.Cursor{After: 1}}
+	rank := func(n *Node) uint64 { return rankOf(start.from, record.TagOf(n.Key())) }
+	slices.SortFunc(net.Nodes, func(a, b *Node) int { return cmp.Compare(rank(a), rank(b)) })
+	first, second := net.Nodes[0], net.Nodes[1]
+	provide(t, first, key)
+	provide(t, second, key)
+
+	withdraw := func(Record) { _, err := first.Withdraw(t.Context(), key); check(t, err) }
+	a, err := first.Find(onePage(), key, Query{Limit: 1, Cursor: start.String(), Early: withdraw})
+	if check(t, err); len(a.Records) > 0 || a.Next == "" || a.Next == start.String() {
+		t.Fatalf("got %+v, want no records and a cursor that has moved", a)
+	}
+	if a = find(t, first, key, Query{Cursor: a.Next}); len(a.Records) != 1 || a.Records[0].Owner != second.Key() {
+		t.Fatalf("the next page is %+v", a)
 	}
 }
 
@@ -181,7 +201,7 @@ func TestCallsThatCannotBeAnswered(t *testing.T) {
 }
 
 func FuzzCursor(f *testing.F) {
-	f.Add((&cursor{from: 1}).String())
+	f.Add((&cursor{from: query.Cursor{After: 1}}).String())
 	f.Fuzz(func(t *testing.T, s string) {
 		if c, err := parseCursor(s); err == nil {
 			_, err = parseCursor(c.String())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/bench/report"
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/driver"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/identity"
@@ -53,8 +55,10 @@ func recordKey(s seed) record.Key { return record.ProvidersOf(s[:]) }
 type lanterns struct {
 	*world
 	contacts []wire.Contact
-	drivers  []*driver.Driver // nil for Sybils
-	liars    []*sybil         // nil for the honest
+	chains   []membership.Chain
+	members  []wire.Announcement // in order of position
+	drivers  []*driver.Driver    // nil for Sybils
+	liars    []*sybil            // nil for the honest
 
 	exchanges atomic.Int64
 	calls     traffic
@@ -71,6 +75,7 @@ func startLanterns(w *world) dhtNetwork {
 		id := identity.ID{Key: identity.Secret(s).Key(), Position: keyspace.Point(w.pos[i])}
 		l.contacts = append(l.contacts, wire.Contact{ID: id, Addr: nodeAddr(i)})
 	}
+	l.announce()
 	for _, i := range w.sybils {
 		l.liars[i] = startSybil(l, i)
 	}
@@ -100,18 +105,37 @@ func (l *lanterns) startNode(i int, s socket, disk driver.Disk) {
 	check(err)
 }
 
-// surroundings let a node fill its table by its own rules, from the same peers
-// that the other systems' tables are drawn from: the dead and the Sybils too.
+// announce signs every node's announcement: those of the dead and of the Sybils too.
+func (l *lanterns) announce() {
+	now := time.Now()
+	for i, c := range l.contacts {
+		keys := identity.NewKeyring(identity.Secret(l.seeds[i]))
+		l.chains = append(l.chains, membership.NewChain(networkID, keys, c.ID, [2]netip.AddrPort{c.Addr}, membership.EpochAt(c.Position, now)))
+		a, _ := l.chains[i].At(now)
+		l.members = append(l.members, a)
+	}
+	slices.SortFunc(l.members, func(a, b wire.Announcement) int { return cmp.Compare(a.Position, b.Position) })
+}
+
+// surroundings give a node the lists that gossip would have. Unlike the other
+// systems' tables, they also have the peers that it is blocked from.
 func (l *lanterns) surroundings(self int) *dht.Surroundings {
-	reachable := l.reachable(self)
+	position, shape := l.contacts[self].Position, membership.ShapeFor(float64(l.n))
+	var zone, column []wire.Announcement
+	for _, a := range l.members {
+		if position.Depth(a.Position) >= shape.ZoneBits {
+			zone = append(zone, a)
+		}
+		if shape.ZoneBits > 0 && membership.SameColumn(position, a.Position, shape.ColumnBits) {
+			column = append(column, a)
+		}
+	}
 	return &dht.Surroundings{
-		Address: nodeAddr(self), Reachable: true,
-		RoundTrip: func(c *wire.Contact) time.Duration { return 2 * l.oneWay[self*l.n+l.nodeOf(c.Key)] },
-		Closest: func(point keyspace.Point, n int) (contacts []*wire.Contact) {
-			for _, i := range l.closest(reachable, uint64(point), n) {
-				contacts = append(contacts, &l.contacts[i])
-			}
-			return contacts
+		Address: nodeAddr(self), Chain: &l.chains[self],
+		Size: float64(l.n), Zone: membership.NewRoster(zone), Column: membership.NewRoster(column),
+		RoundTrip: func(c wire.Contact) (time.Duration, bool) {
+			other := l.nodeOf(c.Key)
+			return 2 * l.oneWay[self*l.n+other], !l.blocked(self, other)
 		},
 		Records: func(_, _ keyspace.Point) iter.Seq2[keyspace.Point, record.Record] {
 			return func(func(keyspace.Point, record.Record) bool) {}
@@ -141,7 +165,7 @@ func (l *lanterns) lookup(ctx context.Context, node int, key seed, saw func(int)
 			providers = append(providers, l.show(q.Key, r))
 			saw(providers[len(providers)-1])
 		}
-		if q.From = page.Next; q.From == 0 {
+		if q.From = page.Next; q.From.After == 0 {
 			return providers, page.Err
 		}
 	}
@@ -157,8 +181,8 @@ func (l *lanterns) holds(node int, key seed, provider int) (held bool) {
 	return held
 }
 
-// chill has a node forget every shared key and puzzle verdict, even those of its
-// table. Those whom it asks forgot it when the phase began.
+// chill has a node forget every shared key and puzzle verdict, even those of the
+// members that it lists. Those whom it asks forgot it when the phase began.
 func (l *lanterns) chill(node int) (after func()) {
 	l.drivers[node].Inspect(func(p *dht.Peer, _ time.Time) { p.Estrange(l.newKeyring(node)) })
 	return func() {}

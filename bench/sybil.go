@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -48,14 +49,14 @@ func (s *sybil) receive(from netip.AddrPort, datagram []byte) {
 	}
 	request, err := s.codec.Open(h, datagram)
 	check(err)
-	// Even one that stalls answers pings, which keeps it in tables.
-	if find, ok := request.Body.(*wire.Find); s.l.stalls[s.self] && (!ok || find.Want > 0) {
+	// Even one that stalls answers pings, so that it passes for a live peer.
+	if _, ping := request.Body.(*wire.Ping); s.l.stalls[s.self] && !ping {
 		return
 	}
 	id := s.l.contacts[s.self].ID
 	reply, err := s.codec.Seal(nil, &wire.Packet{
 		Header:   wire.Header{ID: h.ID, Salt: rand.Uint64(), Sender: id.Key},
-		Position: id.Position, Serving: true, Purpose: request.Purpose, Clock: time.Now(), To: from,
+		Position: id.Position, Purpose: request.Purpose, Clock: time.Now(), To: from,
 		Body: s.answer(request.Body, wire.Room(len(datagram), from)),
 	}, h.Sender)
 	check(err)
@@ -65,10 +66,11 @@ func (s *sybil) receive(from netip.AddrPort, datagram []byte) {
 func (s *sybil) answer(request wire.Body, room int) wire.Body {
 	switch m := request.(type) {
 	case *wire.Find:
-		return &wire.Found{Home: s.poses(m.Point), Leads: s.leads(m.Point, m.Want, room-wire.EmptyFoundSize)}
+		return &wire.Found{Whole: true, Size: uint32(s.l.n), Count: membership.HomeSize, Contacts: s.names(m.Point, room-wire.EmptyFoundSize)}
 	case *wire.Get:
-		point := m.Key.Point(networkID, m.Home)
-		return &wire.Answer{Whole: true, Home: s.poses(point), Leads: s.leads(point, m.Want, room-wire.EmptyAnswerSize)}
+		return &wire.Answer{Replica: true, Whole: true}
+	case *wire.Sync:
+		return &wire.Synced{Covers: true, Through: m.Range.Last}
 	case *wire.Fetch:
 		return &wire.Answer{}
 	case *wire.Store:
@@ -78,18 +80,13 @@ func (s *sybil) answer(request wire.Body, room int) wire.Body {
 	case *wire.Pull:
 		return &wire.Pulled{}
 	}
-	return &wire.Found{}
+	return &wire.Pong{}
 }
 
-// poses reports whether the Sybil is near enough to point to pass for a holder.
-func (s *sybil) poses(point keyspace.Point) bool {
-	return point.To(s.l.contacts[s.self].Position) < keyspace.Radius(2*keyspace.K, float64(s.l.n))
-}
-
-// leads each claim to stand alone, whatever crowd they are in.
-func (s *sybil) leads(point keyspace.Point, want, room int) (leads []wire.Lead) {
-	for _, i := range s.l.accomplices(s.self, uint64(point), min(want, keyspace.K)) {
-		leads = append(leads, wire.Lead{Contact: s.l.contacts[i], Crowd: 1})
+// names returns the other Sybils that are closest to point.
+func (s *sybil) names(point keyspace.Point, room int) (contacts []wire.Contact) {
+	for _, i := range s.l.accomplices(s.self, uint64(point), membership.HomeSize) {
+		contacts = append(contacts, s.l.contacts[i])
 	}
-	return wire.Fit(leads, &room, wire.LeadSize)
+	return wire.Fit(contacts, &room, wire.ContactSize)
 }

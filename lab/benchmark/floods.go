@@ -45,7 +45,7 @@ type flood struct {
 // the earlier ones have left in it.
 func besiege(ctx context.Context, program, dir string) error {
 	// With a subnet limit, a node tells sources apart as it does on the internet.
-	d, t, err := startTarget(ctx, program, dir, strainNodes)
+	d, t, err := startTarget(ctx, program, dir, strainNodes, strainNodes)
 	if err != nil {
 		return err
 	}
@@ -58,8 +58,8 @@ func besiege(ctx context.Context, program, dir string) error {
 	everything := wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}
 	for _, f := range []flood{
 		{name: "no flood", lasts: floodTime},
-		{"one identity's lookups", floodTime, 200_000, func(i int) []byte { return s.seal(0, getOf(held[i%len(held)])) }},
-		{"fresh identities' lookups", floodTime, 30_000, func(i int) []byte { return t.speaker().seal(0, getOf(held[i%len(held)])) }},
+		{"one identity's lookups", floodTime, 200_000, func(i int) []byte { return s.seal(0, t.get(held[i%len(held)])) }},
+		{"fresh identities' lookups", floodTime, 30_000, func(i int) []byte { return t.speaker().seal(0, t.get(held[i%len(held)])) }},
 		{"fresh identities' records", floodTime, 10_000, func(int) []byte { s := t.speaker(); return s.seal(0, s.store(0)) }},
 		{"one identity's records", hoardTime, hoard, func(i int) []byte { return s.seal(0, s.store(i)) }},
 		{"longer versions of those", 6 * floodTime, hoard, func(i int) []byte { return s.seal(0, s.store(i, long...)) }},
@@ -72,8 +72,8 @@ func besiege(ctx context.Context, program, dir string) error {
 	return err
 }
 
-func getOf(key record.Key) *wire.Get {
-	return &wire.Get{Key: key, Want: keyspace.K, Limit: wire.MaxLimit}
+func (t *target) get(key record.Key) *wire.Get {
+	return &wire.Get{Point: key.Point(t.rules.ID(), 0), Page: wire.Page{Limit: wire.MaxLimit}}
 }
 
 func (t *target) withstand(ctx context.Context, f flood, held []record.Key) error {
@@ -134,14 +134,14 @@ func (t *target) pour(ctx context.Context, requests [][]byte, lasts time.Duratio
 // shares the flooder's subnet.
 func (t *target) visit(i int, key record.Key) (time.Duration, error) {
 	s, from := t.speaker(), netip.AddrFrom4([4]byte{127, 1, byte(i % 9), 2})
-	var request wire.Request = getOf(key)
+	var request wire.Request = t.get(key)
 	if i%10 == 0 {
 		request = s.store(0)
 	}
 	began := time.Now()
 	reply, err := s.ask(from, request, patience)
 	answer, answered := reply.(*wire.Answer)
-	if _, stored := reply.(*wire.Stored); stored || answered && len(answer.Leads) > 0 {
+	if _, stored := reply.(*wire.Stored); stored || answered && len(answer.Records) > 0 {
 		return min(time.Since(began), patience), nil
 	}
 	return patience, err

@@ -23,6 +23,10 @@ type speaker struct {
 func (t *target) speaker() *speaker {
 	var secret identity.Secret
 	rand.Read(secret[:])
+	return t.speakerOf(secret)
+}
+
+func (t *target) speakerOf(secret identity.Secret) *speaker {
 	s := &speaker{to: t, keys: identity.NewKeyring(secret)}
 	s.id, _ = t.rules.Puzzle.Try(secret.Key())
 	s.codec = wire.NewCodec(t.rules.ID(), s.keys)
@@ -40,9 +44,13 @@ func (s *speaker) seal(id uint64, body wire.Request) []byte {
 
 // store returns a request to hold a new version of s's record under the nth key.
 func (s *speaker) store(n int, addresses ...[]byte) *wire.Store {
+	return s.storeUnder(record.ProvidersOf(append(s.id.Key[:], byte(n>>16), byte(n>>8), byte(n))), addresses...)
+}
+
+func (s *speaker) storeUnder(key record.Key, addresses ...[]byte) *wire.Store {
 	now := time.Now()
 	d := record.Draft{
-		Key: record.ProvidersOf(append(s.id.Key[:], byte(n>>16), byte(n>>8), byte(n))), Owner: s.id.Key,
+		Key: key, Owner: s.id.Key,
 		Seq: record.SeqAt(now), Expires: now.Add(time.Hour), Keep: now.Add(time.Hour), Addresses: addresses,
 	}
 	r, _ := d.Sign(s.to.rules.ID(), s.keys) // It fails only for too many addresses.

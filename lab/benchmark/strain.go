@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// strainNodes is enough for every answer to name a full list of contacts.
+	// strainNodes is one whole home, so the node under strain holds every record.
 	strainNodes = 24
 	// strainHeld is a peer's share of 60 million records among 2 million peers.
 	strainHeld = 600
@@ -34,7 +34,7 @@ const (
 
 // strain shows what strangers and a flood of garbage cost a node.
 func strain(ctx context.Context, program, dir string) error {
-	d, t, err := startTarget(ctx, program, dir, 0)
+	d, t, err := startTarget(ctx, program, dir, strainNodes, 0)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func strain(ctx context.Context, program, dir string) error {
 }
 
 // startTarget starts a devnet with the production puzzle, and picks one of its nodes.
-func startTarget(ctx context.Context, program, dir string, subnetLimit int) (*devnet.Devnet, target, error) {
+func startTarget(ctx context.Context, program, dir string, nodes, subnetLimit int) (*devnet.Devnet, target, error) {
 	// A check costs the same at any difficulty, so the puzzle can be the real
 	// one without a minute's mint for each stranger.
 	production, path := lanternway.NewDevnet(), filepath.Join(dir, files.NetworkName)
@@ -64,7 +64,7 @@ func startTarget(ctx context.Context, program, dir string, subnetLimit int) (*de
 	if err != nil {
 		return nil, target{}, err
 	}
-	d, err := devnet.Start(ctx, program, dir, strainNodes)
+	d, err := devnet.Start(ctx, program, dir, nodes)
 	if err != nil {
 		return nil, target{}, err
 	}

@@ -27,7 +27,7 @@ func (t *target) meet(n int, keys []record.Key) []stranger {
 		making.Go(func() {
 			for i := core; i < n; i += cores {
 				s := t.speaker()
-				crowd[i] = stranger{s.codec, s.seal(uint64(i), getOf(keys[i%len(keys)]))}
+				crowd[i] = stranger{s.codec, s.seal(uint64(i), t.get(keys[i%len(keys)]))}
 			}
 		})
 	}
@@ -81,7 +81,7 @@ func (t *target) awaitAnswer(conn *net.UDPConn, crowd []stranger) error {
 		if err != nil {
 			return err
 		}
-		if a, ok := reply.Body.(*wire.Answer); !ok || len(a.Leads) == 0 {
+		if a, ok := reply.Body.(*wire.Answer); !ok || len(a.Records) == 0 {
 			return fmt.Errorf("got %#v for an answer", reply.Body)
 		}
 		return nil
