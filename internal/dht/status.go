@@ -53,7 +53,7 @@ type Role uint8
 
 // The roles.
 const (
-	Joining    Role = iota // does not know its zone yet
+	Joining    Role = iota // does not know its zone yet, or anyone in it
 	Client                 // publishes and looks up, but strangers cannot reach it
 	CatchingUp             // is listed, but does not yet speak for any key
 	Serving                // is listed, holds records and signs for them
@@ -64,7 +64,7 @@ func (r Role) String() string { return [...]string{"joining", "client", "catchin
 // Role returns the part that the peer plays now. Unlike Status it is cheap.
 func (p *Peer) Role() Role {
 	switch {
-	case !p.roll.Knows(p.env.Self.Position):
+	case !p.roll.Knows(p.env.Self.Position) || p.roll.Zone.Len() == 0:
 		return Joining
 	case p.nat.Open() == [2]netip.AddrPort{}:
 		return Client
