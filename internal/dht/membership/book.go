@@ -50,6 +50,16 @@ func (b *Book) SetGiven(given []wire.Contact) {
 // Seeds returns up to n of the members of our zone that joining found.
 func (b *Book) Seeds(n int) []wire.Contact { return b.sample(b.seeds, n) }
 
+// Substitute sometimes returns a seed to ask in place of a listed member. It never does while half of
+// those answer, and does every other time once none do. Only a member can correct its address, and it needs
+// other peers' help for that, so a list whose addresses have all changed could not otherwise recover.
+func (b *Book) Substitute(responseRate float64) (wire.Contact, bool) {
+	if responseRate >= 0.5 || len(b.seeds) == 0 || b.env.Rand.Float64() >= 0.5-responseRate {
+		return wire.Contact{}, false
+	}
+	return b.Seeds(1)[0], true
+}
+
 // Entrances returns up to n peers to reach the network through, of every kind that there is.
 func (b *Book) Entrances(n int) []wire.Contact {
 	var listed []wire.Contact

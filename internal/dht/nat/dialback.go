@@ -135,6 +135,9 @@ func (m *Monitor) knockers(v wire.IP) (helper wire.Contact, via keyspace.Point, 
 		}
 		return wire.Contact{ID: e.ID(), Addr: e.Addrs()[v]}, true
 	}
+	if seed, ok := m.substitute(v); ok {
+		return seed, seed.Position, false, true
+	}
 	if helper, ok = draw(); !ok {
 		helper, ok = m.voter(v)
 		return helper, helper.Position, false, ok

@@ -156,6 +156,9 @@ func (m *Monitor) poll(f *family) {
 	}
 	// An IP version that does not work here must not make the whole network look silent.
 	gauged := m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()]
+	if seed, ok := m.substitute(f.ip); ok {
+		voter, gauged = seed, false // It says nothing about how many members answer.
+	}
 	sent, sample := m.env.Now(), rpc.Sample(0)
 	if gauged {
 		sample = m.ep.Gauge.Begin()
@@ -228,6 +231,11 @@ func (m *Monitor) voter(v wire.IP) (wire.Contact, bool) {
 		return c, true
 	}
 	return wire.Contact{}, false
+}
+
+func (m *Monitor) substitute(v wire.IP) (wire.Contact, bool) {
+	seed, ok := m.book.Substitute(m.ep.Gauge.ResponseRate())
+	return seed, ok && wire.IPOf(seed.Addr) == v
 }
 
 func (m *Monitor) compareClocks(theirs time.Time) {
