@@ -30,8 +30,8 @@ const (
 	MapOff PortMapping = "off"
 	// MapAuto asks the router by NAT-PMP or UPnP, unless the network is private.
 	MapAuto PortMapping = "auto"
-	// MapManual says that the router has been set to forward the node's port. A
-	// network of a few dozen has no stranger to test that with, and takes this word.
+	// MapManual says that the router has been set to forward the node's port, so
+	// there is no need to ask it. The node behaves as with MapOff.
 	MapManual PortMapping = "manual"
 )
 
@@ -62,8 +62,7 @@ func (cfg Config) uploadCap(network *Network) int {
 
 func (cfg Config) home(network *Network, listen netip.AddrPort) driver.Home {
 	return driver.Home{
-		MapPort:   cfg.PortMapping == MapAuto && !network.Private && !listen.Addr().IsLoopback(),
-		Forwarded: cfg.PortMapping == MapManual,
-		MDNS:      cfg.MDNS && !listen.Addr().IsLoopback(),
+		MapPort: cfg.PortMapping == MapAuto && !network.Private && !listen.Addr().IsLoopback(),
+		MDNS:    cfg.MDNS && !listen.Addr().IsLoopback(),
 	}
 }

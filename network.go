@@ -17,7 +17,7 @@ type Network struct {
 	Puzzle Puzzle
 	// MaxLifetime is the longest that a record may live.
 	MaxLifetime time.Duration
-	// SubnetLimit is how many peers of one /24 or /48 a routing table may hold.
+	// SubnetLimit is how many peers of one /24 or /48 may count towards one lookup or publish.
 	// Zero means any number.
 	SubnetLimit int
 	// Private allows peers at private and loopback addresses.

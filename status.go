@@ -18,7 +18,8 @@ type Status struct {
 	Mapping Mapping
 	// UploadCap is in bytes a second, or 0 if there is none.
 	UploadCap int
-	// Contacts is the size of the routing table.
+	// Contacts is the size of the routing table: the members that the node lists, less
+	// those that have just been silent. That is everyone, in a network of up to 10,000.
 	Contacts int
 	// BootstrapPeers is how many other peers the node was given to join through.
 	BootstrapPeers int
@@ -60,10 +61,10 @@ type Role string
 
 // The roles.
 const (
-	Joining    Role = "joining"     // has no contacts yet
+	Joining    Role = "joining"     // has yet to list the members around it
 	Client     Role = "client"      // publishes and looks up, but strangers cannot reach it
-	CatchingUp Role = "catching-up" // routes, but does not yet speak for any key
-	Serving    Role = "serving"     // routes, holds records and signs for them
+	CatchingUp Role = "catching-up" // is listed, but does not yet speak for any key
+	Serving    Role = "serving"     // is listed, holds records and signs for them
 )
 
 // Traffic counts datagrams, and their bytes with IP and UDP headers.

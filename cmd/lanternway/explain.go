@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/api"
 )
 
@@ -25,22 +26,19 @@ var meanings = map[string]string{
 	"waiting":  "had not answered by the end",
 }
 
-// explain shows whom a lookup asked on each path, and what came of it.
+// explain shows whom a lookup asked on each path, and what came of it. A path begins with a peer
+// that was asked who stands near the key, or with the node's own list, and goes on with those whom it named first.
 func explain(out io.Writer, report api.Report) {
-	paths, outcomes := map[int][]api.Step{}, map[string]int{}
+	paths, outcomes, peers := map[int][]api.Step{}, map[string]int{}, map[lanternway.PeerKey]bool{}
 	for _, s := range report.Steps {
-		paths[s.Path] = append(paths[s.Path], s)
+		paths[s.Path], peers[s.Peer] = append(paths[s.Path], s), true
 		outcomes[s.Outcome]++
 	}
 
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "PATH\tASKED AT\tPEER\tADDRESS\tNAMED BY\tREPLY IN\tWHAT CAME OF IT")
-	// As unsigned numbers, the steps that belong to no path come last.
-	for _, path := range slices.SortedFunc(maps.Keys(paths), func(a, b int) int { return cmp.Compare(uint(a), uint(b)) }) {
+	for _, path := range slices.Sorted(maps.Keys(paths)) {
 		label := fmt.Sprint(path + 1)
-		if path < 0 {
-			label = "sweep"
-		}
 		for _, s := range paths[path] {
 			fmt.Fprintf(w, "%s\t%.0f ms\t%.8s\t%s\t%s\t%s\t%s\n", label, s.AskedMS, s.Peer, s.Address, namer(s, report.Steps), took(s), meaning(s))
 			label = ""
@@ -52,7 +50,8 @@ func explain(out io.Writer, report api.Report) {
 	for _, outcome := range slices.Sorted(maps.Keys(outcomes)) {
 		totals = append(totals, fmt.Sprint(outcomes[outcome], " ", outcome))
 	}
-	fmt.Fprintf(out, "\nAsked %s (%s), for %s.\n\n", count(len(report.Steps), "peer"), strings.Join(totals, ", "), traffic(report.Cost))
+	fmt.Fprintf(out, "\nAsked %s (%s: %s), for %s.\n\n",
+		count(len(peers), "peer"), count(len(report.Steps), "question"), strings.Join(totals, ", "), traffic(report.Cost))
 }
 
 func namer(s api.Step, steps []api.Step) string {
@@ -70,9 +69,8 @@ func took(s api.Step) string {
 }
 
 func meaning(s api.Step) string {
-	text := cmp.Or(meanings[s.Outcome], s.Outcome)
-	if s.Named > 0 {
-		text += "; named " + count(s.Named, "peer")
+	if s.Outcome == "routed" && s.Named > 0 {
+		return "named " + count(s.Named, "peer") + " near the key"
 	}
-	return text
+	return cmp.Or(meanings[s.Outcome], s.Outcome)
 }

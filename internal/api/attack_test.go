@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -47,7 +48,8 @@ func TestAnAttackIsToldOf(t *testing.T) {
 	if saved, err := owner.Provide(t.Context(), key, Offer{}); err != nil || saved.Attacked {
 		t.Fatalf("before any attack, got %v, %v", saved, err)
 	}
-	for range 12 {
+	// A lookup asks everyone in a home of fewer, so those do no harm and are not told of.
+	for range routing.CrowdCount {
 		joinBeside(t, testnet.Network, key)
 	}
 	eventually(t, "a publish tells of the attack", func() bool {

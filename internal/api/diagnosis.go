@@ -37,6 +37,8 @@ const (
 const (
 	// settling is how long a new node is given to show what it can do.
 	settling = 30 * time.Second
+	// listing is how long it is given to list the members of its zone, once peers answer.
+	listing = 10 * time.Minute
 	// farOff is the error in a clock that is worth a warning.
 	farOff = 2 * time.Minute
 )
@@ -92,7 +94,10 @@ func notJoined(p patient) *Finding {
 		"no-peers", levelProblem, "Not connected", "No peer answers, so this node can neither publish nor look anything up. It keeps trying.",
 		"Check that this machine is online and that its firewall lets UDP out. If so, ask your community for a newer network file.",
 	}
-	if p.Uptime < settling {
+	if p.Uptime < listing && p.Contacts > 0 && p.Received.Packets > 0 {
+		f.Code, f.Level, f.Title = "joining", levelNote, "Joining"
+		f.Detail, f.Fix = "Peers answer, and the node is learning who the members are. In a large network that takes a minute or two.", ""
+	} else if p.Uptime < settling {
 		f.Code, f.Level, f.Title = "joining", levelNote, "Joining"
 		f.Detail = "The node has just started. If no peer answers within a few seconds, something is wrong."
 	}
@@ -127,8 +132,8 @@ func wayIn(p patient) string {
 	}
 	switch {
 	case !mapped.IsValid():
-		fix := fmt.Sprintf("Forward UDP port %d on your router to this machine, let it through this machine's firewall, "+
-			"and restart the node with --port-mapping manual.", port)
+		fix := fmt.Sprintf("Forward UDP port %d on your router to this machine, and let it through this machine's firewall. "+
+			"The node notices within ten minutes, or at once if you restart it.", port)
 		if p.Mapping.Err != nil && !errors.Is(p.Mapping.Err, lanternway.ErrNoRouter) {
 			fix += " Or turn on UPnP or NAT-PMP in the router, and the node sees to the port itself."
 		}
@@ -186,8 +191,8 @@ func attacked(p patient) *Finding {
 	}
 	return &Finding{
 		"attacked", levelWarning, "A key of yours is under attack",
-		fmt.Sprintf("Fake peers crowd around %d of this node's %d keys, so as to hide them. A record that is saved has copies "+
-			"beyond their reach, and can be found all the same.", p.Attacked, p.Published),
+		fmt.Sprintf("Fake peers crowd around %d of this node's %d keys, so as to hide them. A record that is saved "+
+			"can be found all the same.", p.Attacked, p.Published),
 		"Keep the node running, and tell your community. The status page and /v1/published list those keys first.",
 	}
 }

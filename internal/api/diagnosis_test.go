@@ -37,6 +37,7 @@ func TestDiagnosis(t *testing.T) {
 		{"serving capped", "turned away 500", func(p *patient) { p.Dropped = map[string]uint64{"over_cap": 500} }},
 		{"probing", "UDP port 7533", func(p *patient) { p.Role, p.Uptime = lanternway.Client, time.Second }},
 		{"joining", "", func(p *patient) { p.Role, p.Uptime = lanternway.Joining, time.Second }},
+		{"joining", "", func(p *patient) { p.Role, p.Uptime, p.Received.Packets = lanternway.Joining, 2*time.Minute, 3000 }},
 		{"no-peers", "lets UDP out", func(p *patient) { p.Role, p.Contacts, p.NetworkSize, p.Unsaved = lanternway.Joining, 0, 0, 100 }},
 		{"no-peers", "--listen :1", func(p *patient) { p.Role, p.listen = lanternway.Joining, netip.MustParseAddrPort("127.0.0.1:1") }},
 		{"alone", "bootstrap list", func(p *patient) { p.Role, p.BootstrapPeers = lanternway.Joining, 0 }},

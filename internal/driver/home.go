@@ -18,9 +18,8 @@ const watchPeriod = 5 * time.Second
 
 // Home says what a peer does about the network that its machine is on.
 type Home struct {
-	// MapPort has the router asked to forward the port, and Forwarded says that
-	// someone has seen to that already.
-	MapPort, Forwarded bool
+	// MapPort has the router asked to forward the port.
+	MapPort bool
 	// MDNS has the peer announce itself on the LAN, and look for others there.
 	MDNS bool
 }
@@ -32,12 +31,10 @@ func (d *Driver) Mapping() portmap.Mapping {
 	return d.mapping
 }
 
-// local returns the addresses at which the core may take itself to be open.
+// local returns the addresses of the machine, and the router's if it forwards a port. A change
+// in them has the core test again whether strangers get through.
 func (d *Driver) local(machine []netip.AddrPort) []netip.AddrPort {
 	local := slices.Clone(machine)
-	if d.home.Forwarded {
-		local = append(local, netip.AddrPortFrom(netip.IPv4Unspecified(), d.socket.Addr().Port()))
-	}
 	if external := d.mapping.External; external.Addr().IsGlobalUnicast() {
 		local = append(local, external)
 	}

@@ -103,7 +103,7 @@ type networkFile struct {
 	Puzzle      string    `toml:"puzzle"`
 	MemoryKiB   uint32    `toml:"memory_kib,omitempty"`
 	Difficulty  uint8     `toml:"difficulty,omitempty"`
-	SubnetLimit int       `toml:"subnet_limit" comment:"The rest may be changed at any time.\nHow many peers of one /24 or /48 a routing table may hold; 0 for any number."`
+	SubnetLimit int       `toml:"subnet_limit" comment:"The rest may be changed at any time.\nHow many peers of one /24 or /48 may count towards one lookup or publish; 0 for any number."`
 	Private     bool      `toml:"private" comment:"Whether peers may have private and loopback addresses."`
 	Bootstrap   []Contact `toml:"bootstrap,multiline" comment:"Whom a new member asks first, each as \"KEY@host:port\"."`
 }

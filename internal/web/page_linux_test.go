@@ -50,7 +50,7 @@ func TestEveryday(t *testing.T) {
 	b.enter(searchBox, popular.String())
 	b.shows("#answer", "3 peers have it")
 	b.shows("#answer", "/ip4/192.0.2.7/tcp/6881")
-	b.shows("#answer", fmt.Sprintf("asking %d peers", b.count("#paths .peer")))
+	b.shows("#answer", fmt.Sprintf("asking %d questions", b.count("#paths .peer")))
 	b.shows("#paths", "had the answer")
 	b.fits("everyday")
 	b.portray("readme", "#lookup")
@@ -140,7 +140,7 @@ func TestBadDay(t *testing.T) {
 	b.shows("#last-lookup", "3 of 45")
 	b.shows("#published", "And 99,999 others")
 	b.shows("#published", "not saved yet")
-	b.shows("#answer", "45 peers over 17 paths")
+	b.shows("#answer", "45 questions over 17 paths")
 	b.shows("#paths", "2 lied")
 	b.fits("bad-day")
 
@@ -155,22 +155,23 @@ func TestBadDay(t *testing.T) {
 	b.shows("#steps", "The first 300 of 2,000 steps")
 }
 
-// stagedSteps has 17 paths of up to three steps, and then steps on no path.
+// stagedSteps has 17 paths of up to three steps, and then more holders at their ends.
 func stagedSteps(n int) (steps []api.Step) {
 	odd := map[int]string{3: "silent", 15: "lied", 9: "waiting", 19: "impostor", 22: "stale", 26: "silent", 30: "refused", 37: "lied", 41: "waiting"}
 	for i := range n {
 		s := api.Step{Peer: sha256.Sum256([]byte{byte(i)}), Address: fmt.Sprintf("/ip4/203.0.113.%d/udp/7500", i%256), AskedMS: float64(9 * i), TookMS: 80}
 		switch {
 		case i < 17:
-			s.Path, s.By, s.Outcome = i, -1, "routed"
+			s.Path, s.By, s.Named, s.Outcome = i, -1, 24, "routed"
 		case i < 34:
 			s.By = []int{0, 1, 2, 4, 5, 7, 8, 11, 12, 13, 16, 17, 18, 21, 23, 24, 27}[i-17]
 			s.Path, s.Outcome = steps[s.By].Path, "held"
 			if s.By >= 17 {
-				steps[s.By].Outcome = "routed"
+				steps[s.By].Named, steps[s.By].Outcome = 24, "routed"
 			}
 		default:
-			s.Path, s.By, s.Outcome = -1, []int{20, 25, 25, 28, 31}[i%5], "held"
+			s.By = []int{20, 25, 25, 28, 31}[i%5]
+			s.Path, s.Outcome = steps[s.By].Path, "held"
 		}
 		if outcome, ok := odd[i]; ok {
 			s.Outcome = outcome

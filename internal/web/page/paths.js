@@ -17,17 +17,20 @@ const diamond = "M0 -7L7 0L0 7L-7 0Z";
 const outcomes = {
   held: { shape: dot(5), words: "had the answer" },
   stale: { shape: dot(4.5), words: "had an older version" },
-  routed: { shape: dot(3.5), words: "pointed onward" },
+  routed: { shape: dot(3.5), words: "named peers near the key" },
+  empty: { shape: dot(2), words: "had nothing" },
   waiting: { shape: dot(3.5), words: "not waited for" },
   silent: { shape: cross, words: "stayed silent" },
   refused: { shape: "M-4 0H4", words: "declined" },
   lied: { shape: diamond, words: "lied" },
   impostor: { shape: diamond, words: "had a false identity" },
 };
-const outcomeOf = (step) => outcomes[step.outcome] ?? { shape: dot(3.5), words: step.outcome };
-const mark = (step) => svg(`path.mark.${step.outcome}`, { d: outcomeOf(step).shape });
+// The API says "routed" both of a peer that gave a list and of a holder without a record.
+const kindOf = (step) => (step.outcome === "routed" && !step.named ? "empty" : step.outcome);
+const outcomeOf = (step) => outcomes[kindOf(step)] ?? { shape: dot(3.5), words: step.outcome };
+const mark = (kind, { shape }) => svg(`path.mark.${kind}`, { d: shape });
 
-const hint = "You are in the middle, and each ring is one more hop. Dotted lines are extra questions to the key’s neighbours. Pick a peer for its story.";
+const hint = "You are in the middle. The first ring is peers that you knew, and any further ring is those whom they named. Pick a peer for its story.";
 
 export function showPaths(steps) {
   const { peers, rings } = layOut(steps.slice(0, maxSteps));
@@ -77,8 +80,7 @@ function draw(peers, rings, caption) {
   for (const p of peers) {
     p.link = svg("path.link", { d: curve(p) });
     p.link.classList.toggle("fruitful", p.fruitful);
-    p.link.classList.toggle("aside", p.path < 0);
-    p.mark = svg("g.peer", { transform: `translate(${point(p.angle, p.radius)})` }, svg("circle.target", { r: 14 }), mark(p));
+    p.mark = svg("g.peer", { transform: `translate(${point(p.angle, p.radius)})` }, svg("circle.target", { r: 14 }), mark(kindOf(p), outcomeOf(p)));
     for (const part of [p.link, p.mark]) part.style.setProperty("--delay", `${(replayMS * p.asked_ms) / lastAsked}ms`);
   }
   const edge = radius + 12;
@@ -110,22 +112,20 @@ const namer = (p) => (p.parent.peer ? short(p.parent.peer) : "your own table");
 
 function story(p) {
   const reply = p.took_ms ? `, in ${wait(p.took_ms)}` : "";
-  const path = p.path < 0 ? "A neighbour of the key" : `Path ${p.path + 1}, hop ${p.hop}`;
-  return `${short(p.peer)} at ${hostPort(p.address)}: ${outcomeOf(p).words}${reply}. ${path}, named by ${namer(p)}.`;
+  return `${short(p.peer)} at ${hostPort(p.address)}: ${outcomeOf(p).words}${reply}. Path ${p.path + 1}, hop ${p.hop}, named by ${namer(p)}.`;
 }
 
 function legend(steps) {
-  return el("ul.legend", Object.entries(outcomes).map(([outcome, { words }]) => {
-    const n = steps.filter((s) => s.outcome === outcome).length;
-    return n > 0 && el("li", svg("svg", { viewBox: "-9 -9 18 18", width: 18, height: 18, "aria-hidden": true }, mark({ outcome })), `${number(n)} ${words}`);
+  return el("ul.legend", Object.entries(outcomes).map(([kind, outcome]) => {
+    const n = steps.filter((s) => kindOf(s) === kind).length;
+    return n > 0 && el("li", svg("svg", { viewBox: "-9 -9 18 18", width: 18, height: 18, "aria-hidden": true }, mark(kind, outcome)), `${number(n)} ${outcome.words}`);
   }));
 }
 
 function table(peers, total) {
   const row = (tag, cells) => el("tr", cells.map((cell) => el(tag, cell)));
-  const order = (p) => (p.path < 0 ? total : p.path);
-  const rows = peers.toSorted((a, b) => order(a) - order(b)).map((p) =>
-    row("td", [p.path < 0 ? "neighbour" : p.path + 1, short(p.peer), hostPort(p.address), namer(p), wait(p.asked_ms), p.took_ms ? wait(p.took_ms) : "–", outcomeOf(p).words]));
+  const rows = peers.toSorted((a, b) => a.path - b.path).map((p) =>
+    row("td", [p.path + 1, short(p.peer), hostPort(p.address), namer(p), wait(p.asked_ms), p.took_ms ? wait(p.took_ms) : "–", outcomeOf(p).words]));
   return el("details",
     el("summary", peers.length < total ? `The first ${peers.length} of ${count(total, "step")}` : "Every step"),
     el("div", el("table", row("th", ["Path", "Peer", "Address", "Named by", "Asked at", "Reply in", "What came of it"]), rows)));

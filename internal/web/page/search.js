@@ -43,13 +43,13 @@ function failed(problem) {
   return [el("h3", "No answer"), el("p.quiet", [problem.detail, problem.hint].filter(Boolean).map(sentence).join(" "))];
 }
 
-const underAttack = () => el("p.alarm", "This key is under attack: fake peers crowd around it, so the lookup went to its other places too.");
+const underAttack = () => el("p.alarm", "This key is under attack: fake peers crowd around it, so the lookup had to ask more widely.");
 
 const sentence = (words) => `${words[0].toUpperCase()}${words.slice(1)}.`;
 
 function effort({ records, steps, cost }, took) {
-  const paths = new Set(steps.map((s) => s.path).filter((path) => path >= 0)).size;
-  const asked = `${count(steps.length, "peer")} over ${count(paths, "path")}`;
+  const paths = new Set(steps.map((s) => s.path)).size;
+  const asked = `${count(steps.length, "question")} over ${count(paths, "path")}`;
   return el("p.quiet", `${records ? "Found in" : "It took"} ${wait(took)}, asking ${asked}, for ${size(cost.bytes)}.`);
 }
 
