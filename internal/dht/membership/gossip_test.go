@@ -1,0 +1,235 @@
+package membership_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A peer has all the parts of package membership, and no others.
+type peer struct {
+	*rpctest.Node
+	*membership.Members
+	announcer *membership.Announcer
+}
+
+// join starts a peer, which is told by seeds that the network has the given size. Without seeds it is the first.
+func join(node *rpctest.Node, seeds []*rpctest.Node, size int) *peer {
+	e, ep := node.Env, node.Endpoint
+	m := membership.NewMembers(e, &ep.Families)
+	gossip := membership.NewGossip(e, ep, m, membership.NewBook(e, m, rpctest.Contacts(seeds), nil))
+	p := &peer{node, m, membership.NewAnnouncer(e, ep, gossip)}
+	membership.NewJoiner(e, ep, gossip, func(_ []wire.Contact, done func([]wire.Contact, float64)) {
+		done(rpctest.Contacts(seeds), float64(size))
+	}).Join()
+	node.Serve = func(q *rpc.Inquiry) {
+		switch request := q.Body.(type) {
+		case *wire.Sync:
+			m.ServeSync(q, request)
+		case *wire.Announce:
+			p.announcer.ServeAnnounce(q, request)
+		default:
+			q.Reply(&wire.Pong{})
+		}
+	}
+	return p
+}
+
+func (p *peer) announce() { p.announcer.Serve([2]netip.AddrPort{p.Addr}) }
+
+// lacks counts the nodes that p does not list at their addresses.
+func (p *peer) lacks(nodes []*rpctest.Node) (n int) {
+	for _, node := range nodes {
+		if e, listed := p.Get(node.Position); !listed || e.Addrs()[wire.IPv4] != node.Addr {
+			n++
+		}
+	}
+	return n
+}
+
+// serveFrom has nodes answer Sync from the lists of grid.
+func serveFrom(grid *membershiptest.Grid, nodes []*rpctest.Node) {
+	for _, node := range nodes {
+		var m *membership.Members
+		node.Serve = func(q *rpc.Inquiry) {
+			if m == nil {
+				m, _ = grid.Settle(node)
+			}
+			if sync, ok := q.Body.(*wire.Sync); ok {
+				m.ServeSync(q, sync)
+			}
+		}
+	}
+}
+
+func TestANewcomerListsEveryoneThoughAThirdOfTheMembersLie(t *testing.T) {
+	for name, corrupt := range map[string]func(liars []*rpctest.Node){
+		"are silent":           func([]*rpctest.Node) {},
+		"show only each other": func(liars []*rpctest.Node) { serveFrom(membershiptest.NewGrid(liars), liars) },
+		"say that there is nothing": func(liars []*rpctest.Node) {
+			for _, liar := range liars {
+				liar.Serve = rpctest.Always(&wire.Synced{Covers: true, Through: keyspace.All.Last})
+			}
+		},
+		"always have more": func(liars []*rpctest.Node) {
+			for _, liar := range liars {
+				liar.Serve = func(q *rpc.Inquiry) {
+					if sync, ok := q.Body.(*wire.Sync); ok {
+						q.Reply(&wire.Synced{Covers: true, Through: sync.Range.First})
+					}
+				}
+			}
+		},
+		"forge": func(liars []*rpctest.Node) {
+			for _, liar := range liars {
+				forged := membershiptest.Announce(liar)
+				forged.Position++
+				liar.Serve = rpctest.Always(&wire.Synced{Covers: true, Through: keyspace.All.Last, Announcements: []wire.Announcement{forged}})
+			}
+		},
+	} {
+		net := rpctest.New(1)
+		nodes := net.Scatter(1200, rpctest.Anywhere)
+		serveFrom(membershiptest.NewGrid(nodes), nodes[400:])
+		corrupt(nodes[:400])
+		p := join(net.Add(1), nodes[395:411], len(nodes))
+		took := net.Until(5*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
+		if p.lacks(nodes) > 0 || p.Zone.Len() != len(nodes) || took == 5*time.Minute {
+			t.Errorf("among liars who %s, it lists %d and lacks %d after %v", name, p.Zone.Len(), p.lacks(nodes), took)
+		}
+	}
+}
+
+func TestANewcomerToALargeNetworkListsItsZoneAndItsColumnAndNobodyElse(t *testing.T) {
+	net := rpctest.New(1)
+	nodes := net.Scatter(11_000, rpctest.Anywhere)
+	serveFrom(membershiptest.NewGrid(nodes), nodes)
+	self, shape := keyspace.Point(net.Rand.Uint64()), membership.ShapeFor(11_000)
+	p := join(net.Add(self), rpctest.Closest(self, nodes)[:16], len(nodes))
+	net.Until(5*time.Minute, func() bool { return min(p.Zone.Passes(), p.Column.Passes()) == membership.FullPasses })
+	wanted := slices.DeleteFunc(slices.Clone(nodes), func(node *rpctest.Node) bool {
+		return self.Depth(node.Position) < shape.ZoneBits && !membership.SameColumn(self, node.Position, shape.ColumnBits)
+	})
+	if p.lacks(wanted) > 0 || p.lacks(nodes) != len(nodes)-len(wanted) {
+		t.Errorf("it lacks %d of the %d that it should list, and %d of all", p.lacks(wanted), len(wanted), p.lacks(nodes))
+	}
+}
+
+func TestASyncIsAnsweredInFullOverAsManyPagesAsItTakes(t *testing.T) {
+	net := rpctest.New(1)
+	nodes := net.Scatter(200, rpctest.Anywhere)
+	serveFrom(membershiptest.NewGrid(nodes), nodes)
+	var got, want []keyspace.Point
+	for _, node := range rpctest.Closest(0, nodes) {
+		want = append(want, node.Position)
+	}
+	for rest := keyspace.All; len(got) <= len(want); {
+		synced := nodes[0].Ask(nodes[1], &wire.Sync{Range: rest}).(*wire.Synced)
+		for _, a := range synced.Announcements {
+			got = append(got, a.Position)
+		}
+		if rest.First = synced.Through + 1; synced.Through == rest.Last {
+			break
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("%d announcements came, of %d", len(got), len(want))
+	}
+}
+
+func TestAPeerTakesOnlyTheSendersOwnAnnouncement(t *testing.T) {
+	net := rpctest.New(1)
+	p, nodes := join(net.Add(1), nil, 0), net.Scatter(2, rpctest.Anywhere)
+	announce := &wire.Announce{Announcement: membershiptest.Announce(nodes[0])}
+	if nodes[1].Ask(p.Node, announce); p.Zone.Len() > 0 {
+		t.Error("a stranger can push others' announcements")
+	}
+	if nodes[0].Ask(p.Node, announce); p.lacks(nodes[:1]) > 0 {
+		t.Error("the member is not listed")
+	}
+}
+
+// community returns n peers that have joined through the first, and announced themselves.
+func community(net *rpctest.Network, n int) (peers []*peer, nodes []*rpctest.Node) {
+	nodes = net.Scatter(n, rpctest.Anywhere)
+	for i, node := range nodes {
+		p := join(node, nodes[:min(i, 1)], i)
+		net.Until(time.Minute, func() bool { return p.Knows(p.Position) })
+		p.announce()
+		peers = append(peers, p)
+	}
+	net.Advance(time.Minute)
+	return peers, nodes
+}
+
+func lacking(peers []*peer, nodes []*rpctest.Node) (n int) {
+	for _, p := range peers {
+		n += p.lacks(nodes)
+	}
+	return n
+}
+
+func TestThoseWhoServeAreAlwaysListedAndThoseWhoStopLapse(t *testing.T) {
+	net := rpctest.New(1)
+	peers, nodes := community(net, 16)
+	peers[0].announcer.Serve([2]netip.AddrPort{})
+	for minute := range 60 {
+		if n := lacking(peers, nodes[1:]); n > 0 {
+			t.Fatalf("after %d minutes, the lists lack %d entries", minute, n)
+		}
+		net.Advance(time.Minute)
+	}
+	if n := lacking(peers, nodes[:1]); n < len(peers) {
+		t.Errorf("%d peers list one that stopped serving an hour ago", len(peers)-n)
+	}
+}
+
+func TestAMemberThatMovesIsSoonListedAtItsNewAddress(t *testing.T) {
+	net := rpctest.New(1)
+	peers, nodes := community(net, 16)
+	peers[3].Move(netip.MustParseAddrPort("192.0.2.1:7500"))
+	peers[3].announce()
+	if net.Advance(time.Minute); lacking(peers, nodes) > 0 {
+		t.Errorf("%d peers have the old address", lacking(peers, nodes))
+	}
+}
+
+func TestSilenceUnlistsNobodyAndALongPartitionHeals(t *testing.T) {
+	net := rpctest.New(1)
+	peers, nodes := community(net, 8)
+	for i, node := range nodes {
+		node.Admits = func(from netip.AddrPort) bool {
+			return slices.IndexFunc(nodes, func(other *rpctest.Node) bool { return other.Addr == from })%2 == i%2
+		}
+	}
+	if net.Advance(membership.Lifetime - membership.RenewalPeriod); lacking(peers, nodes) > 0 {
+		t.Error("a member was unlisted before its announcement had lapsed")
+	}
+	if net.Advance(4 * time.Hour); lacking(peers, nodes) != 8*4 || peers[0].Lapsed.Len() > 0 {
+		t.Fatal("the sides have not forgotten each other")
+	}
+	for _, node := range nodes {
+		node.Admits = nil
+	}
+	if net.Advance(2 * time.Minute); lacking(peers, nodes) > 0 {
+		t.Errorf("the lists lack %d entries", lacking(peers, nodes))
+	}
+}
+
+func TestAMemberSignsANewChainBeforeItsLastOneLapses(t *testing.T) {
+	net := rpctest.New(1)
+	peers, nodes := community(net, 1)
+	for minute := range 2 * membership.ChainLength * int(membership.RenewalPeriod/time.Minute) {
+		if net.Advance(time.Minute); lacking(peers, nodes) > 0 {
+			t.Fatalf("it lapsed after %d minutes", minute)
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package membership
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func admit(m *Members, nodes []*rpctest.Node) (news int) {
+	for _, node := range nodes {
+		if fresh, _ := m.Admit(chainOf(node).signed); fresh {
+			news++
+		}
+	}
+	return news
+}
+
+// complete returns the lists of a client that has been through all n members of a network.
+func complete(net *rpctest.Network, n int) (*Members, []*rpctest.Node) {
+	nodes := net.Scatter(1+n, rpctest.Anywhere)
+	m := listsOf(nodes[0])
+	admit(m, nodes[1:])
+	for range FullPasses {
+		m.passed(&m.Zone)
+	}
+	return m, nodes[1:]
+}
+
+func TestEveryShapeHasAZoneThatFitsAndContactsInEveryOther(t *testing.T) {
+	var shape Shape
+	// The network grows to a billion, and shrinks again.
+	for step := range 2000 {
+		size := math.Pow(1e9, 1-math.Abs(float64(step)/1000-1))
+		shape = shape.resized(size)
+		zone := math.Ldexp(size, -shape.ZoneBits)
+		if zone > maxZone || shape.ZoneBits > 0 && (zone < minZone || shape.Contacts(size) < minContacts || shape.Contacts(size) > 3*minContacts) {
+			t.Fatalf("%.0f members are divided as %+v", size, shape)
+		}
+	}
+}
+
+func TestAnEstimateThatWobblesDoesNotChangeTheShapeBackAndForth(t *testing.T) {
+	for size := 5000.0; size < 1e8; size *= 1.01 {
+		shape := ShapeFor(size).resized(size * 1.05).resized(size / 1.05).resized(size * 1.05)
+		if again := shape.resized(size / 1.05); again != shape {
+			t.Fatalf("around %.0f members, it goes between %+v and %+v", size, shape, again)
+		}
+	}
+}
+
+func TestTheEstimateOfAnEvenNetworkIsItsSize(t *testing.T) {
+	for _, n := range []int{1, 8, 100, 3000} {
+		if m, _ := complete(rpctest.New(1), n); m.Size() != float64(n) {
+			t.Errorf("%d members were taken for %.0f", n, m.Size())
+		}
+	}
+}
+
+func TestACrowdAddsLittleToTheEstimateAndIsSeldomDrawn(t *testing.T) {
+	net := rpctest.New(1)
+	m, _ := complete(net, 2000)
+	home := keyspace.Ball{Centre: 0xa5 << 56, Radius: m.Radius(HomeSize)}
+	admit(m, net.Scatter(4000, home))
+	if m.recount(); m.Size() > 2100 {
+		t.Errorf("2,000 members and a crowd were taken for %.0f", m.Size())
+	}
+	drawn := 0
+	for range 10_000 {
+		if e, _ := m.DrawAny(); home.Has(e.Position) {
+			drawn++
+		}
+	}
+	if drawn > 250 {
+		t.Errorf("a crowd in %.3f of the key space had %d of 10,000 draws", home.Radius.Share(), drawn)
+	}
+}
+
+func TestOnlyThoseWhoJoinACrowdAreJuniorAndNotForLong(t *testing.T) {
+	net := rpctest.New(1)
+	m, old := complete(net, 1000)
+	apart, crowd := net.Add(0x11<<56), net.Scatter(200, keyspace.Ball{Centre: 0xa5 << 56, Radius: m.Radius(HomeSize)})
+	admit(m, append(crowd, apart))
+	junior := func(node *rpctest.Node) bool { return m.Junior(node.Position) }
+	if m.sweep(); slices.ContainsFunc(old, junior) || junior(apart) || !junior(crowd[199]) {
+		t.Error("the wrong members are junior")
+	}
+	if m.sweep(); slices.ContainsFunc(crowd, junior) {
+		t.Error("some are junior after two sweeps")
+	}
+}
+
+func TestAFloodOfAnnouncementsIsBoundedAndDisplacesNobody(t *testing.T) {
+	net := rpctest.New(1)
+	m, honest := complete(net, 1000)
+	admit(m, net.Scatter(maxListed+1000, keyspace.Ball{Centre: 0xa5 << 56, Radius: 1 << 58}))
+	if m.Zone.Len() != maxListed {
+		t.Errorf("%d are listed after a flood in one place", m.Zone.Len())
+	}
+	if admit(m, []*rpctest.Node{net.Add(0x11 << 56)}) != 1 {
+		t.Error("a newcomer who stands apart was shut out")
+	}
+	admit(m, net.Scatter(maxListed/3, rpctest.Anywhere))
+	if m.Zone.Len() > maxListed*5/4 {
+		t.Errorf("%d are listed after a flood everywhere", m.Zone.Len())
+	}
+	if net.Advance(epochSeconds * time.Second); admit(m, honest) != len(honest) {
+		t.Error("a listed member could not announce itself again")
+	}
+}
+
+func TestAZoneThatIsHalvedKeepsWhatItKnewAndOneThatIsDoubledClaimsNoMore(t *testing.T) {
+	net := rpctest.New(1)
+	m, nodes := complete(net, maxZone+1000)
+	self, shape := m.env.Self.Position, m.Shape()
+	elsewhere := self ^ 1<<63
+	for _, node := range nodes {
+		want := self.Depth(node.Position) >= 1 || SameColumn(self, node.Position, shape.ColumnBits)
+		if _, listed := m.Get(node.Position); listed != want {
+			t.Fatalf("in %+v, %v is listed by %v: %t", shape, node.Position, self, listed)
+		}
+	}
+	if shape.ZoneBits != 1 || !m.Knows(self) || m.Knows(elsewhere) {
+		t.Errorf("the shape is %+v, or the wrong half is known", shape)
+	}
+	if m.resize(minZone); m.Shape().ZoneBits != 0 || !m.Knows(self) || m.Knows(elsewhere) {
+		t.Error("the half that has yet to be filled is known, or the other is not")
+	}
+}
+
+func TestLapsedMembersAreRememberedAndThenLeaveOnlyASampleInTheBook(t *testing.T) {
+	net := rpctest.New(1)
+	m, _ := complete(net, 500)
+	book := NewBook(m.env, m, nil, nil)
+	net.Advance(Lifetime)
+	if book.keep(m.sweep()); m.Zone.Len() != 0 || m.Lapsed.Len() != 500 || len(slices.Collect(m.Lately(keyspace.All))) != 500 {
+		t.Errorf("%d are listed, and %d lapsed", m.Zone.Len(), m.Lapsed.Len())
+	}
+	net.Advance(lapsedFor)
+	if book.keep(m.sweep()); m.Lapsed.Len() != 0 || len(book.old) > bookSize || len(book.Entrances(entrances)) != entrances {
+		t.Errorf("%d are lapsed, and %d in the book", m.Lapsed.Len(), len(book.old))
+	}
+}
+
+func saved(b *Book) map[string]string {
+	entries := map[string]string{}
+	for _, e := range b.Entries() {
+		entries[e.Key] = e.Value
+	}
+	return entries
+}
+
+func TestARestartKeepsTheListsAndDoesNotRelyOnThemYet(t *testing.T) {
+	net := rpctest.New(1)
+	m, nodes := complete(net, 300)
+	net.Advance(Lifetime)
+	admit(m, nodes[:200])
+	m.sweep()
+
+	again := NewMembers(m.env, m.families)
+	if err := NewBook(m.env, again, nil, nil).Restore(saved(NewBook(m.env, m, nil, nil))); err != nil {
+		t.Fatal(err)
+	}
+	same := func(a, b *Roster) bool {
+		return slices.Equal(slices.Collect(a.In(keyspace.All)), slices.Collect(b.In(keyspace.All)))
+	}
+	if !same(&m.Zone.Roster, &again.Zone.Roster) || !same(&m.Lapsed, &again.Lapsed) || again.Size() != m.Size() || again.Knows(0) {
+		t.Errorf("%d are listed and %d lapsed, of %.0f", again.Zone.Len(), again.Lapsed.Len(), again.Size())
+	}
+}
+
+func TestAPeerThatHasLearnedNothingWritesNothingAndDamageIsAnError(t *testing.T) {
+	_, m, chain := pair()
+	book := NewBook(m.env, m, nil, nil)
+	if entries := book.Entries(); entries != nil {
+		t.Errorf("it writes %v", entries)
+	}
+	whole := string(chain.signed.Append(nil))
+	for _, damaged := range []map[string]string{{oldKey: "x"}, {sizeKey: "x"}, {sizeKey: "1", membersKey: whole[:len(whole)-1]}} {
+		if book.Restore(damaged) == nil {
+			t.Errorf("%q was restored", damaged)
+		}
+	}
+}
+
+func TestANewcomerIsNotIntroducedByAFewOfManyGivenPeers(t *testing.T) {
+	net := rpctest.New(1)
+	m, nodes := complete(net, 30)
+	given := rpctest.Contacts(nodes[:20])
+	for name, c := range map[string]struct {
+		heard []*rpctest.Node
+		want  bool
+	}{
+		"five, over and over": {slices.Repeat(nodes[1:6], 3), false},
+		"strangers":           {nodes[20:], false},
+		"six":                 {nodes[1:7], true},
+		"a founder":           {nodes[:1], true},
+	} {
+		book := NewBook(m.env, m, given, []identity.Key{nodes[0].Key})
+		for _, node := range c.heard {
+			book.Heard(node.Key)
+		}
+		if book.Introduced() != c.want {
+			t.Errorf("having heard %s, introduced is %t", name, !c.want)
+		}
+	}
+}
+
+func TestTheLongestSyncIsWithinWhatAnAnnouncePaysFor(t *testing.T) {
+	net := rpctest.New(1)
+	m, nodes := complete(net, 2*sliceSize)
+	us, them := nodes[0], nodes[1]
+	ipv6 := netip.MustParseAddrPort("[2001:db8::1]:7500")
+	them.Move(ipv6)
+	g := &Gossip{env: m.env}
+	us.Ask(them, g.request(session{list: &m.Zone, rest: keyspace.All}))
+	if sent := us.Endpoint.Counters.Sent[0].Bytes; them.Asked != 1 || sent > uint64(rpc.OnWire(ipv6, wire.MaxSyncSize)) {
+		t.Errorf("it takes %d bytes with its headers", sent)
+	}
+}

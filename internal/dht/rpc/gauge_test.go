@@ -1,0 +1,61 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+)
+
+// gauged returns a gauge after many polls, of which the ith took as long as took says, or went unanswered for 0.
+func gauged(took func(i int) time.Duration) *Gauge {
+	g := new(Gauge)
+	for i := range 10 * samples {
+		if s := g.Begin(); took(i) > 0 {
+			g.End(s, took(i))
+		}
+	}
+	return g
+}
+
+func TestAThirdOfThePeersCannotMovePatienceBeyondTheHonestRoundTrips(t *testing.T) {
+	const fastest, slowest = 200 * time.Millisecond, 300 * time.Millisecond
+	for _, lie := range []time.Duration{0, time.Nanosecond, time.Hour} {
+		g := gauged(func(i int) time.Duration {
+			if i%3 == 0 {
+				return lie
+			}
+			return fastest + time.Duration(i%11)*(slowest-fastest)/10
+		})
+		if p := g.FullPatience(); p < fastest*patienceHalves/2 || p > slowest*patienceHalves/2 {
+			t.Errorf("liars who take %v make patience %v", lie, p)
+		}
+	}
+}
+
+func TestNoMeasurementTakesPatienceOutOfItsBounds(t *testing.T) {
+	for _, took := range []time.Duration{0, time.Nanosecond, time.Hour} {
+		g := gauged(func(int) time.Duration { return took })
+		if p := g.Patience(); p < minPatience || p > maxPatience || g.FullPatience() < p {
+			t.Errorf("round trips of %v make patience %v, or %v in full", took, p, g.FullPatience())
+		}
+	}
+}
+
+func TestTheResponseRateIsThatOfTheLatestPolls(t *testing.T) {
+	if rate := new(Gauge).ResponseRate(); rate != 1 {
+		t.Errorf("before any poll it is %v", rate)
+	}
+	if rate := gauged(func(i int) time.Duration { return time.Duration(i % 4) }).ResponseRate(); rate != 0.75 {
+		t.Errorf("with a quarter silent it is %v", rate)
+	}
+}
+
+func TestAReplyThatWasHeldBackCannotTakeALaterPollsPlace(t *testing.T) {
+	var g Gauge
+	old := g.Begin()
+	for range samples {
+		g.Begin()
+	}
+	if g.End(old, time.Millisecond); g.ResponseRate() != 0 {
+		t.Errorf("the rate is %v", g.ResponseRate())
+	}
+}
