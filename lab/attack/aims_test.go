@@ -5,53 +5,64 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/link"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
 )
 
-func TestBluffClaimsMoreThanAPageAndIsSlowToRepeatIt(t *testing.T) {
+func TestBluffIsSlowToClaimAndNeverShows(t *testing.T) {
 	s := sybils(t, scenario.Bluff)
 	a, began := s.start(0), s.now
 	first := s.get(a)
-	if len(first.Others) <= wire.MaxLimit || len(first.Records) > 0 || len(first.Leads) == 0 || s.now != began {
-		t.Fatalf("after %v, this is no prompt bluff: %+v", s.now.Sub(began), first)
+	if took := s.now.Sub(began) + 2*s.plan.Links.Delay(asker, a.id); took < s.patience/2 || took >= s.patience {
+		t.Errorf("that took %v, of a patience of %v", took, s.patience)
 	}
-	again := s.ask(a, &wire.Get{Key: content, Have: []record.Version{{Owner: first.Others[0].Owner}}}).Body.(*wire.Answer)
-	if !slices.Equal(again.Others, first.Others) || len(again.Records) > 0 {
-		t.Errorf("asked for the records, it said %+v", again)
+	if other := s.get(s.start(1)); len(first.Page) != wire.MaxLimit || first.Whole || !slices.Equal(first.Page[1:], other.Page[1:]) {
+		t.Fatalf("bluffers do not agree on a full page: %+v and %+v", first, other)
 	}
-	if took, patience := s.now.Sub(began)+2*s.plan.Links.Delay(asker, a.id), a.patiences()[0]; took < patience/2 || took >= patience {
-		t.Errorf("that took %v, of a patience of %v", took, patience)
+	again := s.ask(a, &wire.Get{Point: s.point(content), Have: []record.Version{{Owner: 1, Seq: 5}}}).Body.(*wire.Answer)
+	if !slices.Equal(again.Others, []record.Version{{Owner: 1, Seq: 6}}) || len(again.Records) > 0 {
+		t.Errorf("asked about an owner, it said %+v", again)
 	}
-	if other := s.get(s.start(1)); slices.Contains(first.Others, other.Others[0]) {
-		t.Error("two bluffers make the same claims, and can be waited for at once")
+	if s.find(a, 0).Count <= routing.CrowdCount || len(s.sync(a, wire.Sync{Range: keyspace.All, Lapsed: true}).Announcements) > 0 {
+		t.Error("it claims no crowd, or proves one")
 	}
 }
 
-func TestDecoyFillsThePageWithValidRecordsOfTheLowestTags(t *testing.T) {
+func TestDecoyFillsThePageWithValidRecords(t *testing.T) {
 	s := sybils(t, scenario.Decoy)
-	var tags []record.Tag
-	for _, id := range s.plan.Attacks[0].Peers {
-		tags = append(tags, record.TagOf(s.cast[id].Key))
-	}
-	slices.Sort(tags)
-
+	s.settled = append(s.settled, s.issue(asker, false))
 	a := s.start(0)
 	page := s.get(a).Page
 	if len(page) != wire.MaxLimit || !slices.Equal(page, s.get(s.start(1)).Page) {
 		t.Fatalf("accomplices do not agree on a full page: %v", page)
 	}
 	for i, v := range page {
-		shown := s.ask(a, &wire.Get{Key: content, Have: []record.Version{{Owner: v.Owner}}}).Body.(*wire.Answer).Records
-		if v.Owner != tags[i] || len(shown) != 1 || shown[0].Version() != v || !s.genuine(shown[0]) || !shown[0].Live(s.now) {
-			t.Errorf("place %d is not a live, valid record of tag %x: %v", i, tags[i], shown)
+		shown := s.ask(a, &wire.Get{Point: s.point(content), Have: []record.Version{{Owner: v.Owner}}}).Body.(*wire.Answer).Records
+		if len(shown) != 1 || shown[0].Version() != v || !s.genuine(shown[0]) || !shown[0].Live(s.now) {
+			t.Errorf("place %d is not a live, valid record: %v", i, shown)
 		}
 	}
-	address := s.ask(a, &wire.Get{Key: record.AddressOf(s.cast[asker].Key), Limit: 1}).Body.(*wire.Answer)
-	if len(address.Page) > 0 {
-		t.Error("it offered a decoy for a peer's own address")
+}
+
+func TestDecoyStoresItsOwnRecordsOnceWhenItHearsOfAKey(t *testing.T) {
+	s := sybils(t, scenario.Decoy)
+	a := s.start(0)
+	for _, want := range []int{storedDecoys * membership.HomeSize, 0} {
+		a.serve(inquiry{Packet: &wire.Packet{Purpose: wire.ForPublish, Body: &wire.Store{Record: s.issue(asker, false)}}, from: s.cast[asker].Addr})
+		stored := 0
+		for _, request := range s.overhear(a, 2*burialGap) {
+			if store, ok := request.Body.(*wire.Store); ok && store.Record.Key() == content && s.genuine(store.Record) {
+				stored++
+			}
+		}
+		if stored != want {
+			t.Errorf("it stored %d decoys, want %d", stored, want)
+		}
 	}
 }
 
@@ -65,21 +76,38 @@ func TestTheGangHasNoHonestPeersKey(t *testing.T) {
 	s.signerOf(asker)
 }
 
-func TestFreezePingsOnceTheAskerHasGivenUpAndThenReplies(t *testing.T) {
+func TestFreezersAgreeOnTheirLiesAndChangeTheirPaceTogether(t *testing.T) {
 	s := sybils(t, scenario.Freeze)
-	a, began := s.start(0), s.now
-	a.nextMove, a.nextCallBack = began.Add(time.Hour), began.Add(time.Hour)
-	a.serve(inquiry{Packet: &wire.Packet{Header: wire.Header{Sender: s.cast[asker].Key}, Serving: true, Body: &wire.Find{}}, from: s.cast[asker].Addr})
-	for _, wantReply := range []bool{false, true} {
-		s.now = a.Deadline()
-		a.Wake(s.now)
-		sent := s.sent()
-		if len(sent) != 1 {
-			t.Fatalf("it sent %d datagrams", len(sent))
+	a, b := s.start(0), s.start(1)
+	first, second := s.ask(a, &wire.Find{}), s.ask(b, &wire.Find{})
+	if first.To != second.To || s.plan.Peers[peerAt(first.To)].Honest() || first.Clock.Sub(s.now) != falseClock {
+		t.Errorf("the replies are %+v and %+v", first, second)
+	}
+	if size := first.Body.(*wire.Found).Size; size != second.Body.(*wire.Found).Size || size > 100 && size < 1000 {
+		t.Errorf("the network's size is given as %d", size)
+	}
+	paces, poll := map[time.Duration]bool{}, inquiry{Packet: &wire.Packet{Body: &wire.Ping{}}}
+	for range 3 {
+		a.now = a.now.Add(spell)
+		if b.now, paces[a.freezeDelay(poll)] = a.now, true; a.freezeDelay(poll) != b.freezeDelay(poll) {
+			t.Error("they are out of step")
 		}
-		h, _ := a.codec.Peek(sent[0].Data)
-		if after := s.now.Sub(began); h.Reply != wantReply || after < link.ReplyWait || after > link.ReplyWait+time.Second {
-			t.Errorf("after %v it sent %+v", after, h)
+	}
+	if len(paces) != 3 {
+		t.Errorf("polls are answered after %v", paces)
+	}
+}
+
+func TestFreezeSignsTwoAnnouncementsForEachEpoch(t *testing.T) {
+	s := sybils(t, scenario.Freeze)
+	a := s.start(slices.IndexFunc(s.plan.Attacks[0].Peers, func(id plan.PeerID) bool { return id%4 == 0 }))
+	forms := map[wire.Announcement]bool{}
+	for _, announced := range s.announcements(s.overhear(a, time.Hour)) {
+		if forms[announced] = true; announced.Renewals > 0 {
+			t.Errorf("a mere renewal: %+v", announced)
 		}
+	}
+	if len(forms) < 12 {
+		t.Errorf("it signed %d announcements in an hour", len(forms))
 	}
 }

@@ -1,11 +1,15 @@
 package attack
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -24,32 +28,36 @@ func TestWithholdSignsAndThenFindsNothing(t *testing.T) {
 	if !answer.Whole || len(answer.Page)+len(answer.Others)+len(answer.Records) > 0 {
 		t.Errorf("the answer is not a plain not-found: %+v", answer)
 	}
-	if want := s.byDistance(content.Point(s.network, 0), s.plan.Attacks[0].Peers)[:keyspace.K]; !slices.Equal(contactsOf(answer.Leads), want) {
-		t.Error("the contacts are not the closest accomplices")
+}
+
+func TestListsNameOnlyTheClosestAccomplices(t *testing.T) {
+	for _, behaviour := range []string{scenario.Misroute, scenario.Withhold, scenario.Replay, scenario.Decoy} {
+		s := sybils(t, behaviour)
+		began, found := s.now, s.find(s.start(0), s.point(content))
+		if want := s.byDistance(s.point(content), s.plan.Attacks[0].Peers)[:membership.HomeSize]; !found.Whole || !slices.Equal(found.Contacts, want) {
+			t.Errorf("%s: the list is not of the closest accomplices: %+v", behaviour, found)
+		}
+		if pong := s.ask(s.start(0), &wire.Ping{}); s.now != began || pong.To != s.cast[asker].Addr || !pong.Clock.Equal(began) {
+			t.Errorf("%s: it plays with time or addresses: %+v after %v", behaviour, pong, s.now.Sub(began))
+		}
 	}
 }
 
-func TestMisrouteNamesTheClosestAccomplicesOrDrips(t *testing.T) {
+func TestGossipShowsOnlyAccomplicesAndOnlyToANewcomer(t *testing.T) {
 	s := sybils(t, scenario.Misroute)
-	dice, walks := rand.New(rand.NewPCG(1, 1)), map[int]int{}
-	for range 40 {
-		point := keyspace.Point(dice.Uint64())
-		gang := s.byDistance(point, s.plan.Attacks[0].Peers)
-		hops := 0
-		for at := len(gang) - 1; at > 0; hops++ {
-			id := peerAt(gang[at].Addr)
-			named := s.find(s.Start(s.now, id, s.config(id), nil), point)
-			next := slices.Index(gang, named[0])
-			if next < 0 || next >= at || !slices.Equal(named, gang[next:next+keyspace.K]) {
-				t.Fatalf("accomplice %d did not name closer accomplices, but from %d on", at, next)
-			}
-			at = next
-		}
-		walks[hops]++
+	a := s.start(0)
+	synced := s.sync(a, wire.Sync{Range: keyspace.All, Filter: make([]byte, 280)})
+	if len(synced.Announcements) < 7 || synced.Through == keyspace.All.Last {
+		t.Errorf("a newcomer is not given a full page and the promise of more: %+v", synced)
 	}
-	// Of 200 accomplices, the closest come at once, by halves, or 20 at a time.
-	if len(walks) != 3 || walks[1] < 10 || walks[10] < 5 {
-		t.Errorf("walks by their hops: %v", walks)
+	for _, shown := range synced.Announcements {
+		if !s.authentic(shown) || !membership.Live(shown, s.now) || s.plan.Peers[peerAt(shown.Addrs[wire.IPv4])].Honest() {
+			t.Errorf("%+v is no accomplice's live announcement", shown)
+		}
+	}
+	synced = s.sync(a, wire.Sync{Range: keyspace.All, Filter: bytes.Repeat([]byte{0x55}, 280)})
+	if len(synced.Announcements) > 0 || !synced.Covers || synced.Through != keyspace.All.Last {
+		t.Errorf("an old hand is not told that it lacks nothing: %+v", synced)
 	}
 }
 
@@ -66,6 +74,18 @@ func TestReplayServesTheOldestThatAnyAccompliceGot(t *testing.T) {
 	answer := s.get(b)
 	if first.Live(s.now) || !slices.Equal(answer.Records, []record.Record{first}) || !slices.Equal(answer.Page, []record.Version{first.Version()}) {
 		t.Errorf("the expired first version is not served as live: %+v", answer)
+	}
+}
+
+func TestReplayServesTheOldestInASaltedHomeToo(t *testing.T) {
+	s := sybils(t, scenario.Replay)
+	a, first, second := s.start(0), s.issue(asker, false), s.issue(asker, false)
+	s.ask(a, &wire.Store{Record: first})
+	s.ask(a, &wire.Store{Record: second, Home: 3})
+	s.Confer()
+	answer := s.ask(a, &wire.Get{Point: content.Point(s.network, 3), Page: wire.Page{Limit: 1}}).Body.(*wire.Answer)
+	if !slices.Equal(answer.Records, []record.Record{first}) {
+		t.Errorf("it served %+v", answer)
 	}
 }
 
@@ -94,10 +114,10 @@ func TestConferringIgnoresTheOrderOfArrival(t *testing.T) {
 	page := func() []record.Record {
 		var h hoard
 		for _, r := range records {
-			h.note(0, r)
+			h.note(s.network, &wire.Store{Record: r})
 		}
 		h.merge()
-		return h.page(0, 0, wire.MaxLimit)
+		return h.page(s.point(content), wire.MaxLimit)
 	}
 	forwards := page()
 	if slices.Reverse(records); len(forwards) != 8 || !slices.Equal(forwards, page()) {
@@ -109,24 +129,29 @@ func TestForgeTellsEveryLieAndNoTruth(t *testing.T) {
 	s := sybils(t, scenario.Forge)
 	a, lies := s.start(0), map[string]bool{}
 	r := s.issue(asker, false)
+	s.settled = append(s.settled, r)
 	for range 30 {
-		if s.signs(a, r) {
+		stored := s.ask(a, &wire.Store{Record: r}).Body.(*wire.Stored)
+		if !stored.Missed.IsZero() {
+			lies["superseded"] = !s.genuine(stored.Missed) && stored.Missed.Supersedes(r)
+		} else if (record.Receipt{Peer: a.self.Key, Signature: stored.Receipt}).Covers(r, s.network, identity.Verify) {
 			t.Fatal("a good receipt")
-		}
-		if m, ok := s.ask(a, &wire.Store{Record: r}).Body.(*wire.Stored); ok && !m.Newer.IsZero() {
-			lies["superseded"] = !s.genuine(m.Newer) && m.Newer.Supersedes(r)
 		}
 		answer := s.get(a)
 		if len(answer.Page) > 0 && len(answer.Records) == 0 {
 			lies["bare claim"] = true
 		}
 		for _, forged := range answer.Records {
-			if s.genuine(forged) {
+			if lies["altered"] = forged.Owner() == r.Owner(); s.genuine(forged) {
 				t.Fatal("a genuine record")
 			}
-			lies[map[bool]string{true: "altered", false: "made up"}[forged.Owner() == r.Owner()]] = true
 		}
-		for _, c := range contactsOf(answer.Leads) {
+		for _, forged := range s.sync(a, wire.Sync{Range: keyspace.All}).Announcements {
+			if lies["moved"] = true; s.authentic(forged) {
+				t.Fatal("an authentic announcement")
+			}
+		}
+		for _, c := range s.find(a, s.point(content)).Contacts {
 			switch i := slices.IndexFunc(s.cast, func(other wire.Contact) bool { return other.Key == c.Key }); {
 			case slices.Contains(s.cast, c) || s.plan.Peers[peerAt(c.Addr)].Honest():
 				t.Fatalf("a contact that helps: %v", c)
@@ -138,14 +163,26 @@ func TestForgeTellsEveryLieAndNoTruth(t *testing.T) {
 				lies["false position"] = true
 			}
 		}
-		if lies["made up"] {
-			s.Confer()
-		}
 	}
-	for _, lie := range []string{"superseded", "bare claim", "altered", "made up", "invented key", "wrong address", "false position"} {
+	for _, lie := range []string{"superseded", "bare claim", "altered", "moved", "invented key", "wrong address", "false position"} {
 		if !lies[lie] {
 			t.Errorf("never told: %s", lie)
 		}
+	}
+}
+
+func TestARequestForAnotherPeerIsAnsweredBusy(t *testing.T) {
+	s := sybils(t, scenario.Forge)
+	a, codec := s.start(0), wire.NewCodec(s.network, s.keys(asker))
+	a.Wake(s.now)
+	s.sent()
+	request, err := codec.Seal(nil, &wire.Packet{Header: wire.Header{ID: 7, Sender: s.cast[asker].Key}, To: s.cast[a.id].Addr, Body: &wire.Ping{}}, s.cast[1].Key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.Receive(s.now, s.cast[asker].Addr, request)
+	if h, err := codec.Peek(s.sent()[0].Data); err != nil || !h.Busy || h.ID != 7 {
+		t.Errorf("the reply is %+v, %v", h, err)
 	}
 }
 
@@ -153,37 +190,41 @@ func TestStallAnswersAtTheLastMomentOrNever(t *testing.T) {
 	s := sybils(t, scenario.Stall)
 	a, waits := s.start(0), map[time.Duration]bool{}
 	for range 40 {
-		if asked := s.now; s.ask(a, &wire.Find{Want: keyspace.K}) == nil {
-			waits[scenario.Forever] = true
+		if asked := s.now; s.ask(a, &wire.Find{}) == nil {
+			waits[never] = true
 		} else {
-			waits[s.now.Sub(asked)+2*s.plan.Links.Delay(asker, a.id)+stallMargin] = true
+			waits[s.now.Sub(asked)+2*s.plan.Links.Delay(asker, a.id)+margin] = true
 		}
 	}
-	if len(waits) != 4 || !waits[scenario.Forever] || slices.ContainsFunc(a.patiences(), func(d time.Duration) bool { return !waits[d] }) {
+	if len(waits) != 3 || !waits[never] || !waits[s.patience] || !waits[rpc.ReplyWait] {
 		t.Errorf("the asker waited, margin included, for %v", waits)
 	}
 }
 
-func TestPingsAreAnsweredAtOnceWithOneFalseAddress(t *testing.T) {
-	for _, behaviour := range []string{scenario.Misroute, scenario.Withhold, scenario.Replay, scenario.Forge, scenario.Stall} {
-		s := sybils(t, behaviour)
-		asked := s.now
-		first, second := s.ask(s.start(0), &wire.Find{}), s.ask(s.start(1), &wire.Find{})
-		if !s.now.Equal(asked) || !first.Serving || first.To != second.To || s.plan.Peers[peerAt(first.To)].Honest() {
-			t.Errorf("%s: after %v, the replies are %+v and %+v", behaviour, s.now.Sub(asked), first, second)
+func TestAnAttackerNeverLetsItsAnnouncementLapse(t *testing.T) {
+	for _, behaviour := range []string{scenario.Stall, scenario.Freeze} {
+		for _, start := range []func(*stage, int) *Attacker{(*stage).start, (*stage).startSettled} {
+			s := sybils(t, behaviour)
+			a := start(s, 1)
+			// This outlasts a chain.
+			for range 2*membership.ChainLength/3 + 4 {
+				announced := s.announcements(s.overhear(a, membership.RenewalPeriod*3/2))
+				if len(announced) == 0 || !membership.Live(announced[len(announced)-1], s.now.Add(5*time.Minute)) {
+					t.Fatalf("%s: by %v, it has announced only %+v", behaviour, s.now.Sub(s.cfg.Epoch), announced)
+				}
+			}
 		}
 	}
 }
 
-func TestAnAttackerGetsIntoItsNeighboursTableAndStays(t *testing.T) {
-	for _, behaviour := range []string{scenario.Stall, scenario.Freeze} {
+func TestARealPeerListsAnAttacker(t *testing.T) {
+	for _, behaviour := range []string{scenario.Withhold, scenario.Freeze} {
 		s := sybils(t, behaviour)
-		a := s.start(0)
+		a := s.start(1)
 		neighbour := s.byDistance(a.self.Position, s.honestPeers(false))[0]
-		for _, d := range []time.Duration{10 * time.Second, time.Hour} {
-			if p := s.meet(a, peerAt(neighbour.Addr), d); !slices.Contains(slices.Collect(p.Contacts()), s.cast[a.id]) {
-				t.Errorf("%s: not in the table after %v", behaviour, d)
-			}
+		s.honest = s.honest.in(keyspace.Range{First: neighbour.Position, Last: neighbour.Position})
+		if p := s.meet(a, peerAt(neighbour.Addr), time.Second); !slices.Contains(slices.Collect(p.Contacts()), s.cast[a.id]) {
+			t.Errorf("%s: not listed", behaviour)
 		}
 	}
 }
@@ -196,7 +237,7 @@ func TestHonestUntil(t *testing.T) {
 		t.Fatal("no good receipt")
 	}
 	s.Confer()
-	if !slices.Equal(s.get(a).Records, []record.Record{second}) || s.ask(a, &wire.Find{}).To != s.cast[asker].Addr {
+	if !slices.Equal(s.get(a).Records, []record.Record{second}) {
 		t.Error("it lies too early")
 	}
 	s.now = s.cfg.Epoch.Add(3 * time.Minute)
@@ -233,7 +274,7 @@ func TestAccomplicesAreNamedOnceTheyHaveArrived(t *testing.T) {
 		{kind = "eclipse", ids = 30, when = "after-publish", behave = ["withhold"]}`)
 	point := record.ProvidersOf(s.plan.Multihash(s.plan.Attacks[1].Targets[0])).Point(s.network, 0)
 	for _, attack := range s.plan.Attacks {
-		if !slices.Equal(s.find(s.start(0), point), s.byDistance(point, attack.Peers)[:keyspace.K]) {
+		if !slices.Equal(s.find(s.start(0), point).Contacts, s.byDistance(point, attack.Peers)[:membership.HomeSize]) {
 			t.Errorf("the closest %s IDs are not named", attack.Kind)
 		}
 		s.now = s.now.Add(s.plan.From)
@@ -256,7 +297,7 @@ func TestRosterAgreesWithSorting(t *testing.T) {
 	for range 200 {
 		point, skip := r[dice.IntN(len(r))].position^keyspace.Point(dice.Uint64()>>dice.IntN(64)), dice.IntN(len(r))
 		sorted := slices.SortedFunc(slices.Values(r), func(a, b member) int { return point.Compare(a.position, b.position) })
-		if !slices.Equal(slices.Collect(r.outward(point, skip)), sorted[skip:]) || r.rank(point, sorted[skip].position) != skip {
+		if !slices.Equal(slices.Collect(r.outward(point, skip)), sorted[skip:]) {
 			t.Fatalf("it differs around %v from rank %d", point, skip)
 		}
 	}

@@ -3,7 +3,7 @@
 //
 // Like the protocol core they have no I/O. A driver calls Place, makes one Gang
 // for each process, and starts an Attacker wherever the plan starts a peer that
-// is not honest. It then drives that as it would a peer.Peer, and calls
+// is not honest. It then drives that as it would a dht.Peer, and calls
 // Gang.Confer about once a second.
 package attack
 
@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
@@ -34,7 +35,7 @@ type Config struct {
 	// Keyring returns a keyring that signs as the given peer, on whatever machine that
 	// runs. It is asked only for attackers' IDs.
 	Keyring func(plan.PeerID) identity.Keyring
-	// Settled is peer.Surroundings.Records in a network that starts settled,
+	// Settled is dht.Surroundings.Records in a network that starts settled,
 	// and nil in one that grows. It is used throughout the run.
 	Settled func(first, last keyspace.Point) iter.Seq2[keyspace.Point, record.Record]
 }
@@ -48,6 +49,13 @@ type Gang struct {
 	// for as long as it is hostile. The honest peers are those that serve.
 	accomplices, honest roster
 	hoard               hoard
+	// shape is how the honest peers divide the network, and patience how long they wait for a reply.
+	shape    membership.Shape
+	patience time.Duration
+	// plots has every home of every key that an adaptive eclipse is after.
+	plots map[keyspace.Point]*plot
+	// decoyers returns the accomplices whose records fill a page.
+	decoyers func() []signer
 	// invented returns well-formed keys that nobody uses.
 	invented func() []identity.Key
 }
@@ -58,6 +66,8 @@ func NewGang(cfg Config) *Gang {
 	g.hoard.settled = cfg.Settled
 	if len(cfg.Plan.Attacks) > 0 {
 		g.accomplices, g.honest = accomplicesOf(cfg.Plan), honestOf(cfg.Plan)
+		g.shape, g.patience = membership.ShapeFor(float64(cfg.Plan.Scenario.Network.Nodes)), patienceIn(cfg.Plan)
+		g.plots, g.decoyers = plotsOf(cfg.Plan), sync.OnceValue(g.chooseDecoyers)
 	}
 	return g
 }
@@ -75,11 +85,15 @@ func hostileFrom(a *plan.Attack) time.Duration {
 	return a.Hostile
 }
 
-// falseAddress returns where every attacker says that it sees a peer. They
+// falseAddress returns where the liars say that they see a peer. They
 // agree, so as to outvote the truth, and it is an accomplice's address, so as
 // to get the peer's visitors.
 func (g *Gang) falseAddress(of keyspace.Point) netip.AddrPort {
 	return g.cfg.Contact(g.accomplices[uint64(of)%uint64(len(g.accomplices))].peer).Addr
+}
+
+func (g *Gang) attackOf(id plan.PeerID) *plan.Attack {
+	return &g.cfg.Plan.Attacks[g.cfg.Plan.Peers[id].Attack]
 }
 
 func (g *Gang) contacts(members []member) []wire.Contact {

@@ -2,8 +2,10 @@ package attack
 
 import (
 	"cmp"
+	"math"
 	"sync"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/lab/plan"
@@ -23,7 +25,7 @@ func Place(p *plan.Plan) {
 			s := site{plan: p, honest: honest(), key: keyOf(p, key)}
 			ids := (len(a.Peers) - t + len(a.Targets) - 1) / len(a.Targets)
 			for j, position := range s.lay(a, ids) {
-				p.Peers[a.Peers[t+j*len(a.Targets)]].Position = position
+				p.Peers[a.Peers[t+j*len(a.Targets)]].Position = inColumn(position, j)
 			}
 		}
 	}
@@ -36,12 +38,19 @@ type site struct {
 	key    record.Key
 }
 
+// inColumn gives a position the trailing bits of n. So a target's IDs take turns among the
+// columns, and every peer has its share of them as contacts.
+func inColumn(position keyspace.Point, n int) keyspace.Point {
+	const trailing = 1<<16 - 1
+	return position&^trailing | keyspace.Point(n&trailing)
+}
+
 // A layout returns the positions of so many IDs, about density to a share.
 type layout func(s site, ids int, density float64) []keyspace.Point
 
 func (s site) lay(a *plan.Attack, ids int) []keyspace.Point {
-	if a.Shape == scenario.Adaptive {
-		return s.blend(ids, cmp.Or(a.Density, 1.6))
+	if t := tacticOf(a); t != nil {
+		return t.layout(s, ids, cmp.Or(a.Density, t.density))
 	}
 	return evenly(s.home(0), s.reach(a.Shape), ids)
 }
@@ -69,13 +78,64 @@ func evenly(point keyspace.Point, reach keyspace.Distance, ids int) []keyspace.P
 	return positions
 }
 
+// blend spaces the IDs evenly outwards from the key, as far as they go.
 func (s site) blend(ids int, density float64) []keyspace.Point {
-	return s.blendAt(0, ids, density)
+	return evenly(s.home(0), shares(s.plan, float64(ids)/density), ids)
 }
 
-// blendAt spaces the IDs evenly, since any that stood together would be seen as a crowd.
-func (s site) blendAt(home record.Home, ids int, density float64) []keyspace.Point {
-	return evenly(s.home(home), shares(s.plan, float64(ids)/density), ids)
+// pack puts them all closer to the key than any honest peer.
+func (s site) pack(ids int, _ float64) []keyspace.Point {
+	return evenly(s.home(0), s.reach(scenario.Tight), ids)
+}
+
+// homeSpan is the shares that it takes to cover a home, whatever the asker's estimate of the network's size.
+const homeSpan = membership.HomeSize * 1.1
+
+// cover spreads up to so many IDs over one home.
+func (s site) cover(home record.Home, ids int, density float64) []keyspace.Point {
+	return evenly(s.home(home), shares(s.plan, homeSpan), min(ids, int(math.Ceil(homeSpan*density))))
+}
+
+// screen covers the home too thinly for a crowd to be proved, and packs the rest. Those are then
+// the closest contacts in every column, and a test for a crowd seldom falls on so small a spot.
+func (s site) screen(ids int, density float64) []keyspace.Point {
+	thin := s.cover(0, ids, density)
+	return append(thin, s.pack(ids-len(thin), 0)...)
+}
+
+// swell makes a screen of some of the IDs, and spreads the rest over the other zones. Peers then
+// expect more contacts in the key's zone than it has, and take the screen's IDs for those.
+func (s site) swell(ids int, density float64) []keyspace.Point {
+	// More would have peers halve their columns, which undoes the gain.
+	const growth = 0.08
+	nodes := s.plan.Scenario.Network.Nodes
+	zone := keyspace.Everywhere >> membership.ShapeFor(float64(nodes)).ZoneBits
+	elsewhere := evenly(0, keyspace.Everywhere-zone, min(ids/2, int(growth*float64(nodes))))
+	for i := range elsewhere {
+		elsewhere[i] = s.home(0) ^ (elsewhere[i] + keyspace.Point(zone))
+	}
+	return append(s.screen(ids-len(elsewhere), density), elsewhere...)
+}
+
+// comb stands the IDs in narrow clumps, density to a share. A lister samples each of the
+// home's shares fairly, and a clump on the border between two drowns the honest members of both.
+func (s site) comb(ids int, density float64) []keyspace.Point {
+	const width = 0.2
+	clumps := int(math.Ceil(membership.HomeSize * density))
+	positions := make([]keyspace.Point, ids)
+	for i := range positions {
+		clump, within := math.Modf(float64(i*clumps) / float64(ids))
+		positions[i] = s.home(0) ^ keyspace.Point(shares(s.plan, (clump+0.5)/density+(within-0.5)*width))
+	}
+	return positions
+}
+
+// climb crowds home 0 and then one salted home after another, until the IDs run out.
+func (s site) climb(ids int, density float64) (positions []keyspace.Point) {
+	for home := record.Home(0); len(positions) < ids; home++ {
+		positions = append(positions, s.cover(home, ids-len(positions), density)...)
+	}
+	return positions
 }
 
 func (s site) home(home record.Home) keyspace.Point { return s.key.Point(s.plan.Rules().ID(), home) }

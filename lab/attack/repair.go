@@ -6,11 +6,11 @@ import (
 	"github.com/lanternway/lanternway/lab/scenario"
 )
 
-// serveCompare vouches for itself, so as to count towards a catching up. A
-// withholder then has nothing to offer, and the others differ everywhere.
+// serveCompare vouches for itself, so as to count towards a catching up. Those who have something
+// to offer differ everywhere, so that they are pulled from. The rest have nothing to compare.
 func (a *Attacker) serveCompare(q inquiry, m *wire.Compare) wire.Body {
 	reply := &wire.Compared{CaughtUp: true, Radius: keyspace.Everywhere}
-	if q.behaviour != scenario.Withhold {
+	if q.behaviour == scenario.Replay || q.behaviour == scenario.Forge || q.behaviour == scenario.Bluff {
 		last := m.Scope.First
 		for i := m.Parts; i > 1; i-- {
 			last.Point += (m.Scope.Last.Point - last.Point) / keyspace.Point(i)
@@ -23,7 +23,7 @@ func (a *Attacker) serveCompare(q inquiry, m *wire.Compare) wire.Body {
 
 // servePull always has more to come, and offers old or altered versions of a
 // record that the asker should hold.
-func (a *Attacker) servePull(q inquiry, _ *wire.Pull) wire.Body {
+func (a *Attacker) servePull(q inquiry) wire.Body {
 	reply := &wire.Pulled{More: true}
 	if q.behaviour == scenario.Replay || q.behaviour == scenario.Forge {
 		if r, ok := a.gang.hoard.near(q.Position); ok {

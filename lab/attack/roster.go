@@ -3,10 +3,12 @@ package attack
 import (
 	"cmp"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
@@ -22,6 +24,8 @@ type member struct {
 	// from and until bound the time for which the peer is of use.
 	from, until time.Duration
 }
+
+func (m member) upAt(t time.Duration) bool { return m.from <= t && t < m.until }
 
 func accomplicesOf(p *plan.Plan) roster {
 	return rosterOf(p, func(peer *plan.Peer) (time.Duration, bool) {
@@ -82,7 +86,7 @@ func (r roster) nearest(point keyspace.Point, skip, n int, at time.Duration) []m
 		if len(found) == n {
 			break
 		}
-		if m.from <= at && at < m.until {
+		if m.upAt(at) {
 			found = append(found, m)
 		}
 	}
@@ -105,16 +109,22 @@ func (r roster) walk(point keyspace.Point, skip int, yield func(member) bool) bo
 	return near.walk(point, skip, yield) && far.walk(point, max(skip-len(near), 0), yield)
 }
 
-// rank counts the members that are closer to point than the one at position.
-func (r roster) rank(point, position keyspace.Point) (n int) {
-	for len(r) > 1 {
-		own, other := r.split(position)
-		if point.Compare(other[0].position, position) < 0 {
-			n += len(other)
+// in returns the members in a range.
+func (r roster) in(within keyspace.Range) roster {
+	r = r[sort.Search(len(r), func(i int) bool { return r[i].position >= within.First }):]
+	return r[:sort.Search(len(r), func(i int) bool { return r[i].position > within.Last })]
+}
+
+// draw returns a random member that is of use at the given time and whose position ends in
+// the same so many bits as column, if there is any.
+func (r roster) draw(dice *rand.Rand, column keyspace.Point, bits int, at time.Duration) (member, bool) {
+	start := dice.IntN(max(len(r), 1))
+	for i := range r {
+		if m := r[(start+i)%len(r)]; membership.SameColumn(m.position, column, bits) && m.upAt(at) {
+			return m, true
 		}
-		r = own
 	}
-	return n
+	return member{}, false
 }
 
 // split cuts two or more members at the first bit in which they differ.

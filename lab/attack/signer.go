@@ -1,9 +1,13 @@
 package attack
 
 import (
+	"encoding/binary"
 	"fmt"
+	"net/netip"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/plan"
 )
@@ -31,4 +35,18 @@ func (a *Attacker) posingAs(owner identity.Key) signer {
 	s := signer{a.gang.cfg.Contact(a.id), a.keys}
 	s.Key = owner
 	return s
+}
+
+// sign returns a well-formed record in owner's name that points at owner's address.
+func (g *Gang) sign(owner signer, key record.Key, seq uint64) record.Record {
+	expires := time.UnixMilli(int64(seq)).Add(24 * time.Hour)
+	draft := record.Draft{Key: key, Owner: owner.Key, Seq: seq, Expires: expires, Keep: expires, Addresses: [][]byte{multiaddr(owner.Addr)}}
+	r, _ := draft.Sign(g.network, owner.keys)
+	return r
+}
+
+// multiaddr returns addr as /ip4/.../udp/... in binary form.
+func multiaddr(addr netip.AddrPort) []byte {
+	ip := addr.Addr().As16()
+	return binary.BigEndian.AppendUint16([]byte{0x04, ip[12], ip[13], ip[14], ip[15], 0x91, 0x02}, addr.Port())
 }

@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
@@ -99,19 +101,22 @@ func (s *stage) startSettled(i int) *Attacker {
 	return s.Start(s.now, id, s.config(id), func() dht.Surroundings { return s.around(id, s.honestPeers(false)[:keyspace.K]) })
 }
 
+func (s *stage) chain(id plan.PeerID) membership.Chain {
+	c := s.cast[id]
+	return membership.NewChain(s.network, s.keys(id), c.ID, [2]netip.AddrPort{c.Addr}, membership.EpochAt(c.Position, s.now))
+}
+
 // around returns what a peer would find among the given ones, with no records.
 func (s *stage) around(id plan.PeerID, peers []plan.PeerID) dht.Surroundings {
+	var members []wire.Announcement
+	for _, peer := range append(slices.Clone(peers), id) {
+		a, _ := s.chain(peer).At(s.now)
+		members = append(members, a)
+	}
+	slices.SortFunc(members, func(a, b wire.Announcement) int { return cmp.Compare(a.Position, b.Position) })
 	return dht.Surroundings{
-		Address: s.cast[id].Addr, Reachable: true,
-		RoundTrip: func(*wire.Contact) time.Duration { return 0 },
-		Closest: func(point keyspace.Point, n int) (closest []*wire.Contact) {
-			for _, c := range s.byDistance(point, peers) {
-				if c != s.cast[id] {
-					closest = append(closest, &c)
-				}
-			}
-			return closest[:min(n, len(closest))]
-		},
+		Address: s.cast[id].Addr, Chain: new(s.chain(id)), Size: float64(len(peers)), Zone: membership.NewRoster(slices.Compact(members)),
+		RoundTrip: func(wire.Contact) (time.Duration, bool) { return 0, true },
 		Records: func(_, _ keyspace.Point) iter.Seq2[keyspace.Point, record.Record] {
 			return maps.All(map[keyspace.Point]record.Record{})
 		},
@@ -131,7 +136,7 @@ func (s *stage) ask(a *Attacker, body wire.Request) *wire.Packet {
 	s.asked++
 	me, codec := s.cast[asker], wire.NewCodec(s.network, s.keys(asker))
 	request, err := codec.Seal(nil, &wire.Packet{
-		Header: wire.Header{ID: s.asked, Sender: me.Key}, Position: me.Position, Serving: true, Clock: s.now, To: s.cast[a.id].Addr, Body: body,
+		Header: wire.Header{ID: s.asked, Sender: me.Key}, Position: me.Position, Clock: s.now, To: s.cast[a.id].Addr, Body: body,
 	}, a.self.Key)
 	if err != nil {
 		s.Fatal(err)
@@ -153,21 +158,57 @@ func (s *stage) ask(a *Attacker, body wire.Request) *wire.Packet {
 	return nil
 }
 
+func (s *stage) point(key record.Key) keyspace.Point { return key.Point(s.network, 0) }
+
 func (s *stage) get(a *Attacker) *wire.Answer {
 	s.Helper()
-	return s.ask(a, &wire.Get{Key: content, Want: keyspace.K, Limit: wire.MaxLimit}).Body.(*wire.Answer)
+	return s.ask(a, &wire.Get{Point: s.point(content), Page: wire.Page{Limit: wire.MaxLimit}}).Body.(*wire.Answer)
 }
 
-func (s *stage) find(a *Attacker, point keyspace.Point) []wire.Contact {
+func (s *stage) find(a *Attacker, point keyspace.Point) *wire.Found {
 	s.Helper()
-	return contactsOf(s.ask(a, &wire.Find{Point: point, Want: keyspace.K}).Body.(*wire.Found).Leads)
+	return s.ask(a, &wire.Find{Point: point}).Body.(*wire.Found)
 }
 
-func contactsOf(leads []wire.Lead) (contacts []wire.Contact) {
-	for _, l := range leads {
-		contacts = append(contacts, l.Contact)
+func (s *stage) sync(a *Attacker, sync wire.Sync) *wire.Synced {
+	s.Helper()
+	return s.ask(a, &sync).Body.(*wire.Synced)
+}
+
+// overhear runs an attacker for a while, and returns the requests that it makes.
+func (s *stage) overhear(a *Attacker, d time.Duration) (requests []*wire.Packet) {
+	s.Helper()
+	for end := s.now.Add(d); s.now.Before(end); s.now = a.Deadline() {
+		a.Wake(s.now)
+		for _, d := range s.sent() {
+			codec := wire.NewCodec(s.network, s.keys(peerAt(d.To)))
+			if h, _ := codec.Peek(d.Data); !h.Reply {
+				request, err := codec.Open(h, d.Data)
+				if err != nil {
+					s.Fatal(err)
+				}
+				requests = append(requests, request)
+			}
+		}
 	}
-	return contacts
+	return requests
+}
+
+// announcements returns those among some requests, all of which must be authentic.
+func (s *stage) announcements(requests []*wire.Packet) (announced []wire.Announcement) {
+	s.Helper()
+	for _, request := range requests {
+		if m, ok := request.Body.(*wire.Announce); ok {
+			if announced = append(announced, m.Announcement); !s.authentic(m.Announcement) {
+				s.Fatalf("no peer would take %+v", m.Announcement)
+			}
+		}
+	}
+	return announced
+}
+
+func (s *stage) authentic(a wire.Announcement) bool {
+	return membership.Authentic(a, s.network, identity.Verify)
 }
 
 // issue returns a new version of an owner's record, which lives for a second.
@@ -217,7 +258,7 @@ func (s *stage) honestPeers(ever bool) (peers []plan.PeerID) {
 // meet runs an attacker for a while beside one real peer, and returns that.
 func (s *stage) meet(a *Attacker, id plan.PeerID, d time.Duration) *dht.Peer {
 	s.Helper()
-	p := dht.NewSettled(s.now, s.config(id), s.around(id, s.honestPeers(false)))
+	p := dht.NewSettled(s.now, s.config(id), s.around(id, s.honestPeers(false)[:keyspace.K]))
 	for end := s.now.Add(d); s.now.Before(end); {
 		a.Wake(s.now)
 		p.Wake(s.now)

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/heat"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
-	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
 )
 
@@ -33,75 +33,83 @@ func TestEveryTacticGivesEachIDAPositionOfItsOwn(t *testing.T) {
 	}
 }
 
-func TestASiegePacksTheHomeAndSpeaksForItFromAfar(t *testing.T) {
-	s := adaptive(t, scenario.Siege, "ids = 600")
-	key, ids := keyOf(s.plan, s.plan.Attacks[0].Targets[0]), s.plan.Attacks[0].Peers
-	point := key.Point(s.network, 0)
-	if last := s.byDistance(point, ids)[wire.Packed*homeSize]; point.To(last.Position) > shares(s.plan, homeSize) {
-		t.Error("the home is not packed")
+func TestEclipseIDsTakeTurnsAmongTheColumns(t *testing.T) {
+	s := adaptive(t, scenario.Screen, "ids = 1024")
+	var columns [256]int
+	for _, id := range s.plan.Attacks[0].Peers {
+		columns[s.plan.Peers[id].Position%256]++
 	}
-	far := s.start(len(ids) - 1)
-	answer := s.ask(far, &wire.Get{Key: key, Want: keyspace.K, Limit: 1}).Body.(*wire.Answer)
-	if far.poses(point) || !answer.Home || answer.Crowded || answer.Leads[0].Crowd > wire.Usual {
-		t.Errorf("%+v is not from a distant witness who sees no crowd", answer)
+	if slices.Min(columns[:]) != 4 {
+		t.Errorf("the columns have %v", columns)
 	}
 }
 
-func TestASiegeAsksForMoreKeysThanAPeerCanWatch(t *testing.T) {
-	s := adaptive(t, scenario.Siege, "ids = 600")
-	a, asked := s.start(0), map[record.Key]bool{}
-	for end := s.now.Add(time.Minute); s.now.Before(end); s.now = a.Deadline() {
-		a.Wake(s.now)
-		for _, d := range s.sent() {
-			codec := wire.NewCodec(s.network, s.keys(peerAt(d.To)))
-			h, _ := codec.Peek(d.Data)
-			request, err := codec.Open(h, d.Data)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if get, ok := request.Body.(*wire.Get); ok {
-				asked[get.Key] = true
-			}
+func TestAScreenIsTooThinToProveACrowd(t *testing.T) {
+	s := adaptive(t, scenario.Screen, "ids = 1000")
+	a, proofs := s.start(0), 0
+	point := s.point(a.target())
+	for share := range membership.HomeSize {
+		first := point ^ keyspace.Point(shares(s.plan, float64(share)+0.5))
+		stretch := keyspace.Range{First: first, Last: first + keyspace.Point(shares(s.plan, routing.CrowdStretch))}
+		if n := len(s.accomplices.in(stretch)); n >= routing.CrowdProof {
+			proofs++
 		}
 	}
-	if len(asked) <= heat.MaxKeys || asked[a.target()] {
-		t.Errorf("it asked for %d keys; the target is one: %v", len(asked), asked[a.target()])
+	if home := (keyspace.Ball{Centre: point, Radius: shares(s.plan, homeSpan)}); proofs > 2 || len(s.accomplices.in(home.Hull())) != 1000 {
+		t.Errorf("%d stretches prove a crowd, or some IDs are far from the home", proofs)
 	}
 }
 
-func TestALullMakesAnEmptyRegionLookDense(t *testing.T) {
-	s := adaptive(t, scenario.Lull, "ids = 16")
+func TestAMirageIsProvedToReadersAndNeverAnnounced(t *testing.T) {
+	s := adaptive(t, scenario.Mirage, "ids = 500")
 	a := s.start(0)
-	point := a.self.Position ^ 1<<63
-	if named := s.find(a, point); len(named) != wire.Packed || point.To(named[wire.Packed-1].Position) > shares(s.plan, 5) {
-		t.Errorf("it named %v for %v", named, point)
+	if announced := s.announcements(s.overhear(a, time.Hour)); len(announced) > 0 {
+		t.Errorf("it announced %v", announced)
+	}
+	point := a.target().Point(s.network, 1)
+	proof := s.sync(a, wire.Sync{Range: keyspace.Ball{Centre: point, Radius: shares(s.plan, 1)}.Hull(), Lapsed: true}).Announcements
+	if s.find(a, point).Count <= routing.CrowdCount || len(proof) < routing.CrowdProof || !s.authentic(proof[0]) {
+		t.Errorf("a salted home is not said to be crowded, or the proof is only %v", proof)
 	}
 }
 
-func TestAccomplicesCryForEveryKey(t *testing.T) {
-	s := newStage(t, `{kind = "sybil", share = 0.2, behave = ["withhold"]},
-		{kind = "eclipse", shape = "adaptive", tactic = "alarm", ids = 1, behave = ["withhold"]}`)
-	if answer := s.get(s.start(0)); !answer.Crowded || answer.Leads[0].Crowd != wire.Packed {
-		t.Errorf("no alarm in %+v", answer)
-	}
-}
-
-func TestACrowdShowsItselfOnlyToWriters(t *testing.T) {
-	s := adaptive(t, scenario.Writers, "ids = 300")
+func TestAVetoReplaysBehindAFullPage(t *testing.T) {
+	s := adaptive(t, scenario.Veto, "ids = 100")
 	a := s.start(0)
-	if s.ask(a, &wire.Get{Key: content, Limit: 1}) != nil || !s.signs(a, s.issue(asker, false)) {
-		t.Error("it answered a reader, or did not sign")
+	old := s.sign(signer{s.cast[asker], s.keys(asker)}, a.target(), record.SeqAt(s.now))
+	s.settled = append(s.settled, old)
+	answer := s.ask(a, &wire.Get{Point: s.point(a.target()), Page: wire.Page{Limit: wire.MaxLimit}}).Body.(*wire.Answer)
+	if answer.Whole || len(answer.Page) != wire.MaxLimit || !slices.Equal(answer.Records, []record.Record{old}) {
+		t.Errorf("it answered %+v", answer)
+	}
+	if answer := s.get(a); !answer.Whole {
+		t.Errorf("for another key, it answered %+v", answer)
 	}
 }
 
-func TestAFlickeringCrowdIsAwayForUpdates(t *testing.T) {
-	s := adaptive(t, scenario.Flicker, "ids = 300")
-	a, epoch := s.start(0), s.now
-	i := slices.IndexFunc(s.plan.Script, func(step plan.Step) bool { return step.Do == plan.Publish && step.At >= s.plan.From })
-	for _, after := range []time.Duration{0, time.Minute + 10*time.Second} {
-		s.now = epoch.Add(s.plan.Script[i].At + after)
-		if there := s.ask(a, &wire.Find{}) != nil; there != (after > 0) {
-			t.Errorf("%v after an update, answering is %v", after, there)
+func TestGhostsAreListedAndSilent(t *testing.T) {
+	s := adaptive(t, scenario.Ghosts, "ids = 10")
+	if a := s.start(0); len(s.announcements(s.overhear(a, time.Minute))) == 0 || s.ask(a, &wire.Ping{}) != nil {
+		t.Error("it did not announce itself, or it answered")
+	}
+}
+
+func TestUnsignedRefusesOnlyItsTarget(t *testing.T) {
+	s := adaptive(t, scenario.Unsigned, "ids = 10")
+	a := s.start(0)
+	if s.signs(a, s.sign(signer{s.cast[asker], s.keys(asker)}, a.target(), record.SeqAt(s.now))) || !s.signs(a, s.issue(asker, false)) {
+		t.Error("it signed for the target, or not for another key")
+	}
+}
+
+func TestATideLapsesPlantsAndReturns(t *testing.T) {
+	s := adaptive(t, scenario.Tide, "ids = 10")
+	a := s.start(0)
+	s.settled = append(s.settled, s.sign(signer{s.cast[asker], s.keys(asker)}, a.target(), record.SeqAt(s.now)))
+	for i, span := range []time.Duration{15 * time.Minute, 100 * time.Minute, 15 * time.Minute} {
+		requests := s.overhear(a, span)
+		if announced := len(s.announcements(requests)); (announced == 0) != (i == 1) || announced == len(requests) {
+			t.Errorf("in span %d, %d of %d requests are announcements", i, announced, len(requests))
 		}
 	}
 }

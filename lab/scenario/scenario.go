@@ -163,25 +163,21 @@ const (
 // Tactics of an adaptive eclipse. With none, it takes the strongest known.
 const (
 	Blend    = "blend"
-	Siege    = "siege"
-	Creep    = "creep"
-	Lull     = "lull"
 	Scatter  = "scatter"
-	Ladder   = "ladder"
-	Trap     = "trap"
-	Flicker  = "flicker"
-	Writers  = "writers"
-	Readers  = "readers"
+	Screen   = "screen"
+	Swell    = "swell"
+	Comb     = "comb"
+	Veto     = "veto"
+	Siege    = "siege"
+	Ghosts   = "ghosts"
 	Unsigned = "unsigned"
-	Cramp    = "cramp"
-	Alarm    = "alarm"
-	Hot      = "hot"
-	Cache    = "cache"
-	Stoke    = "stoke"
+	Ladder   = "ladder"
+	Mirage   = "mirage"
+	Tide     = "tide"
 )
 
 // Tactics lists them all.
-var Tactics = []string{Blend, Siege, Creep, Lull, Scatter, Ladder, Trap, Flicker, Writers, Readers, Unsigned, Cramp, Alarm, Hot, Cache, Stoke}
+var Tactics = []string{Blend, Scatter, Screen, Swell, Comb, Veto, Siege, Ghosts, Unsigned, Ladder, Mirage, Tide}
 
 // An Event is an accident. Its time counts from the start of the measured time.
 type Event struct {
