@@ -22,6 +22,9 @@ IPFS := .tools/ipfs .tools/boxo.test
 # "//go:build !race". Its package is then tested a second time, without it.
 UNRACED = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build !race' .)))
 
+# We release for 32-bit machines, where an int cannot hold a duration. These packages are tested as such a build too.
+CORE = ./internal/dht/... ./internal/wire ./internal/record ./internal/keyspace ./internal/timer
+
 FUZZTIME ?= 30s
 SEEDS ?= 1000
 SEED ?= 1
@@ -36,6 +39,7 @@ build: ## build the programs into bin/
 test: packages lint $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector
 	go test -race -timeout 15m ./...
 	$(if $(UNRACED),go test -timeout 15m $(UNRACED))
+	GOARCH=386 go test -timeout 15m $(CORE)
 	go test -C bench ./report
 	packaging/test
 

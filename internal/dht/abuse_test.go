@@ -3,6 +3,7 @@ package dht
 import (
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -157,4 +158,36 @@ func TestStrangersCannotSlowTheBacklog(t *testing.T) {
 	if plain, posing := left(wire.ForLookup), left(wire.ForRenewal); posing > plain+5 {
 		t.Errorf("%d of 100 keys are still queued, and %d beside a flood that does not pose as renewals", posing, plain)
 	}
+}
+
+// FuzzHostileRequests sends mangled requests of every kind to a peer that serves.
+func FuzzHostileRequests(f *testing.F) {
+	f.Add(uint64(0))
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		w, m := newWorld(t, 12), mangler{rand.New(rand.NewPCG(seed, 0)), map[reflect.Type][]reflect.Value{}}
+		target, s, r := w.nodes[1], w.stranger(), w.nodes[2].save(provide(0))
+		scope := wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}
+		for range 100 {
+			get := wire.Get{Point: w.pointOf(r.Key()), Page: wire.Page{Limit: 20}, Have: []record.Version{r.Version()}}
+			for _, body := range []wire.Request{
+				&wire.Ping{}, &wire.Find{}, &wire.Sync{Range: keyspace.All, Filter: []byte{1}}, &wire.Knock{},
+				&get, &wire.Store{Record: r}, &wire.Probe{}, &wire.Introduce{Contact: s.contact},
+				&wire.Fetch{From: w.nodes[2].contact.Position, Get: get}, &wire.Compare{Scope: scope, Parts: 16}, &wire.Pull{Scope: scope, Have: []uint32{1}},
+			} {
+				m.mangle(reflect.ValueOf(body).Elem())
+				request, err := s.trySeal(target, body)
+				if got := len(slices.Concat(s.send(target, request)...)); err == nil && got > wire.Amplification*len(request) {
+					t.Fatalf("%d bytes came back for a %T of %d", got, body, len(request))
+				}
+			}
+		}
+		// One of these may make it a member, and members are sent gossip that they did not ask for.
+		for range 100 {
+			announce := s.announce()
+			m.mangle(reflect.ValueOf(announce).Elem())
+			request, _ := s.trySeal(target, announce)
+			s.send(target, request)
+		}
+		w.nodes[3].expect(r.Key(), r)
+	})
 }

@@ -140,18 +140,11 @@ func TestNoAmplification(t *testing.T) {
 	}
 	target := w.holders(content(0))[0]
 	scope := wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}
-	for _, ask := range []func(*stranger) wire.Request{
-		func(*stranger) wire.Request { return &wire.Ping{} },
-		func(*stranger) wire.Request { return &wire.Find{} },
-		func(*stranger) wire.Request { return &wire.Find{Radius: keyspace.Everywhere, Ring: 1} },
-		func(*stranger) wire.Request { return w.get(content(0), 20) },
-		func(*stranger) wire.Request { return &wire.Sync{Range: keyspace.All} },
-		func(*stranger) wire.Request { return &wire.Probe{} },
-		func(*stranger) wire.Request { return &wire.Pull{Scope: scope} },
-		func(s *stranger) wire.Request { return s.announce() },
+	for _, body := range []wire.Request{
+		&wire.Ping{}, &wire.Find{}, &wire.Find{Radius: keyspace.Everywhere, Ring: 1}, w.get(content(0), 20),
+		&wire.Sync{Range: keyspace.All}, &wire.Probe{}, &wire.Pull{Scope: scope},
 	} {
 		s := w.stranger()
-		body := ask(s)
 		request := s.seal(target, body)
 		if got := len(slices.Concat(s.send(target, request)...)); got == 0 || got > 3*len(request) {
 			t.Errorf("%d bytes came back for a %T of %d", got, body, len(request))
