@@ -132,6 +132,24 @@ func TestAPeerOnTheLANOnlyShowsTheWay(t *testing.T) {
 	}
 }
 
+func TestIslandsOnOneLANMerge(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5)
+	founder := w.add().startWith()
+	for range 4 {
+		w.add().startWith(founder.contact)
+	}
+	w.run(time.Minute)
+	founder.Meet(founder.clock(), w.nodes[1].contact)
+	founder.drain()
+	w.run(3 * time.Minute)
+	for i, n := range w.nodes {
+		if n.contacts() != len(w.nodes)-1 {
+			t.Errorf("node %d knows %d others", i, n.contacts())
+		}
+	}
+}
+
 func TestPeersOfOneIPVersionFindThoseOfTheOther(t *testing.T) {
 	t.Parallel()
 	// Three in ten have both versions, and all of those join in the commoner one.

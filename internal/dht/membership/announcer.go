@@ -38,6 +38,7 @@ type Announcer struct {
 func NewAnnouncer(e *env.Env, ep *rpc.Endpoint, gossip *Gossip) *Announcer {
 	a := &Announcer{env: e, ep: ep, members: gossip.members, gossip: gossip, job: rpc.Job{Purpose: wire.ForTable}}
 	a.timer.Fire = func() { a.announce(false) }
+	gossip.Discovered = a.introduce
 	return a
 }
 
@@ -112,6 +113,14 @@ func (a *Announcer) announce(toNeighbours bool) {
 	}
 	for _, c := range recipients {
 		a.ep.Call(&a.job, c, &wire.Announce{Announcement: current}, rpc.ReplyWait, func(*wire.Packet) {})
+	}
+}
+
+// introduce gives our announcement to a peer that knows members whom we did not. Gossip only pulls, so
+// they would otherwise not hear of us, nor of those whom we list, until our next renewal.
+func (a *Announcer) introduce(c wire.Contact) {
+	if self, listed := a.members.Get(a.env.Self.Position); listed {
+		a.ep.Call(&a.job, c, &wire.Announce{Announcement: self.Announcement()}, rpc.ReplyWait, func(*wire.Packet) {})
 	}
 }
 
