@@ -101,6 +101,21 @@ func TestAnOwnerGivesAnUpdateToThePeerThatMissedIt(t *testing.T) {
 	}
 }
 
+func TestTheSizeOfASmallNetworkFallsWithTheContactsThatAreLost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40)
+	survivor := w.nodes[0]
+	kill(w.nodes[7:])
+	for i := range 90 {
+		survivor.Publish(survivor.clock(), provide(i))
+		survivor.drain()
+		w.run(time.Second)
+	}
+	if s := survivor.Status(survivor.clock()); s.NetworkSize != 7 {
+		t.Errorf("it takes the network for %d peers, with %d contacts left", s.NetworkSize, s.Contacts)
+	}
+}
+
 func TestANetworkIsNoSmallerThanTheContactsThatAnswer(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 39)
