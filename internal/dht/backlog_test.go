@@ -3,10 +3,13 @@ package dht
 import (
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // archive returns n intents that are like in, for the first n keys.
@@ -38,6 +41,45 @@ func (n *node) workDownTo(left int) {
 func (n *node) recordOf(key record.Key) record.Record {
 	o, _ := n.Owns(key)
 	return o.Record
+}
+
+func TestAnArchiveStarvesNothing(t *testing.T) {
+	t.Parallel()
+	const keys = 1000
+	w := newWorld(t, 30)
+	refused := map[bool]int{}
+	n := w.capped(func(_ Datagram, h wire.Header) { refused[h.Busy]++ })
+	theirs := w.nodes[1].save(provide(keys))
+	brief := n.save(Intent{Key: content(keys + 1), Lifetime: 20 * time.Second, Renew: true}).Key()
+	n.handOver(archive(keys, Intent{Lifetime: time.Hour})...)
+
+	clear(refused)
+	began, before := w.now, n.Counters().Sent[wire.ForRenewal].Bytes
+	for range 12 {
+		w.run(5 * time.Second)
+		asked := w.now
+		if n.expect(theirs.Key(), theirs); w.now.Sub(asked) > time.Second {
+			t.Errorf("a lookup took %v", w.now.Sub(asked))
+		}
+		if r := w.nodes[2].find(brief); r.Err != nil {
+			t.Fatalf("a short-lived record lapsed: %v", r.Err)
+		}
+	}
+	if rate := float64(n.Counters().Sent[wire.ForRenewal].Bytes-before) / w.now.Sub(began).Seconds(); rate > rpc.MinCap/2 || rate < rpc.MinCap/4 {
+		t.Errorf("the backlog sends %.0f bytes a second", rate)
+	}
+	if refused[true] > refused[false]/4 {
+		t.Errorf("%d requests were turned away, and %d answered", refused[true], refused[false])
+	}
+	n.save(provide(keys + 2))
+
+	n.contact.Addr = publicV4(99)
+	n.SetLocal(n.clock(), nil)
+	n.drain()
+	w.run(time.Minute)
+	if r := w.nodes[2].find(record.AddressOf(n.contact.Key)); r.Err != nil || !slices.Equal(r.Records[0].Addresses()[0], n.multiaddr()) || n.Queued() < keys/2 {
+		t.Errorf("the address record did not go ahead of the %d in the queue: %v", n.Queued(), r.Err)
+	}
 }
 
 func TestWhatIsEntrustedIsTriedUntilSavedAndTheLastWordStands(t *testing.T) {

@@ -308,7 +308,7 @@ func (p *Publisher) work() {
 		}
 		job := &rpc.Job{Purpose: wire.ForRenewal}
 		done := func(Outcome) {
-			p.backlog.Sent(int(job.Cost.Bytes) / 2) // About half of it was received.
+			p.backlog.Sent(job.Sent)
 			p.backlog.Done()
 			p.env.Reset(&p.timer, 0)
 		}
