@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -41,6 +42,57 @@ func (n *node) workDownTo(left int) {
 func (n *node) recordOf(key record.Key) record.Record {
 	o, _ := n.Owns(key)
 	return o.Record
+}
+
+func TestAnArchiveIsPublishedAcrossPowerCutsAndRenewedWithLittleRouting(t *testing.T) {
+	t.Parallel()
+	const keys = 400
+	w := newWorld(t, 50)
+	n, intents := w.nodes[7], archive(keys, Intent{Lifetime: 6 * time.Minute, Renew: true})
+	tap, finds := w.wiretap(), 0
+	w.tap = func(from *node, d Datagram) bool {
+		if from == n && d.Purpose == wire.ForRenewal {
+			_, packet := tap.open(from, d)
+			if _, ok := rpc.BodyOf[*wire.Find](packet); ok {
+				finds++
+			}
+		}
+		return true
+	}
+
+	n.handOver(intents...)
+	n.kill()
+	n.start().workDownTo(keys / 2)
+	w.run(syncTime)
+	n.kill()
+	n.start()
+	var done []record.Record
+	for _, o := range n.Owned(0) {
+		if o.Saved && o.Key.Kind == record.Provider {
+			done = append(done, o.Record)
+		}
+	}
+	n.handOver(intents...)
+	n.workDownTo(0)
+	if len(done) < keys/2 || slices.ContainsFunc(done, func(r record.Record) bool { return n.recordOf(r.Key()) != r }) {
+		t.Errorf("of the %d that were saved before the cut, some were published again", len(done))
+	}
+
+	// Finding a home from nothing takes one request on each path. A tenth of the keys may cost that.
+	const most = keys / 10 * routing.Paths
+	publishing := finds
+	if w.run(4 * time.Minute); publishing > most || finds-publishing > most {
+		t.Errorf("%d keys took %d requests for lists to publish, and %d to renew", keys, publishing, finds-publishing)
+	}
+	if s := n.Status(w.now); s.Owned != keys+1 || s.Unsaved > 0 {
+		t.Errorf("%d records, of which %d are not saved", s.Owned, s.Unsaved)
+	}
+	n.kill()
+	for i := 0; i < keys; i += 10 {
+		if r := w.nodes[1].find(content(i)); r.Err != nil || r.Records[0].Expires().Sub(w.now) < 2*time.Minute {
+			t.Fatalf("key %d is missing or was not renewed: %v", i, r.Err)
+		}
+	}
 }
 
 func TestAnArchiveStarvesNothing(t *testing.T) {

@@ -29,6 +29,8 @@ const (
 	Stride = 256
 	// maxOwned leaves half of the high-water marks for lookups.
 	maxOwned = 1 << 19
+	// youngWindow is how many of the backlog may be in progress while the lists are young.
+	youngWindow = 2
 	// A renewal that failed is tried again at intervals that double between these.
 	minRenewal, maxRenewal = time.Second, 5 * time.Minute
 )
@@ -49,6 +51,8 @@ type Needs struct {
 	Addresses func() []netip.AddrPort
 	// Introduced reports whether the peer has reason to think that it sees the real network.
 	Introduced func() bool
+	// Young reports whether the peer's lists are too new to be relied on alone.
+	Young func() bool
 	// TimedOut returns the likeliest reason why peers have not answered.
 	TimedOut func() error
 }
@@ -299,6 +303,11 @@ func (p *Publisher) dequeue(o *own) {
 // work begins as much of the backlog as its pace allows, and comes back for the rest.
 func (p *Publisher) work() {
 	for {
+		// With young lists a publish asks dozens of peers the way, and joining needs the link more.
+		if p.backlog.running >= youngWindow && p.Young() {
+			p.env.Reset(&p.timer, time.Second)
+			return
+		}
 		o, wait, ok := p.backlog.Next(p.env.Now(), p.Finder.Endpoint.Takes)
 		if wait > 0 {
 			p.env.Reset(&p.timer, wait)
