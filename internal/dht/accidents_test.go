@@ -1,6 +1,7 @@
 package dht
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -171,6 +172,25 @@ func TestASmallPartitionHealsHoweverLongItWas(t *testing.T) {
 	w.run(time.Minute)
 	right[2].expect(content(0), saved[0])
 	left[2].expect(content(1), saved[1])
+}
+
+func TestHeavyLossCostsTimeButNoRightAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40)
+	dice := rand.New(w.rand)
+	w.tap = func(*node, Datagram) bool { return dice.Float64() > 0.4 }
+	for i, owner := range w.nodes[:20] {
+		saved := owner.await(owner.Publish(w.now, provide(i)))
+		if saved.Err != nil {
+			t.Fatal(saved.Err)
+		}
+		for _, r := range saved.Receipts {
+			if slices.IndexFunc(w.closest(content(i)), func(n *node) bool { return n.contact.Key == r.Peer }) >= 20 {
+				t.Error("a signer is not among the closest")
+			}
+		}
+		w.nodes[39-i].expect(content(i), saved.Records[0])
+	}
 }
 
 func TestAPeerThatComesBackFindsARecordThatOnlyOneNeighbourHas(t *testing.T) {
