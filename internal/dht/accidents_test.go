@@ -159,6 +159,45 @@ func TestTheLastPeerToServeGoesOnServing(t *testing.T) {
 	}
 }
 
+func TestAPeerThatWasCutOffBeforeItCaughtUpStillHasTo(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 12)
+			owner, back := w.nodes[1], w.nodes[2]
+			owner.save(provide(0))
+			w.run(time.Second)
+			if back.kill(); disk == "empty" {
+				clear(back.saved)
+			}
+			newest := owner.save(provide(0))
+			owner.kill()
+			client := w.addBehindNAT()
+			back.start()
+			w.tap = func(from *node, d Datagram) bool { return from != back || d.Purpose != wire.ForRepair }
+			w.run(2 * time.Second)
+			// Someone still answers it, so it does not take itself to be offline.
+			w.cut(func(a, b *node) bool { return a == back && b != client })
+			for range 90 {
+				back.request(client.contact, &wire.Ping{})
+				if w.run(time.Second); disk == "empty" && back.Role() == Serving {
+					t.Fatal("it serves with nothing")
+				}
+			}
+			w.tap = nil
+			for range 3000 {
+				if w.run(10 * time.Millisecond); back.Role() == Serving && back.contacts() > 0 && !back.has(newest) {
+					t.Fatal("it serves the old version, with neighbours at hand")
+				}
+			}
+			if back.Role() != Serving {
+				t.Errorf("it is still %v", back.Role())
+			}
+		})
+	}
+}
+
 func TestASmallPartitionHealsHoweverLongItWas(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 20)
@@ -190,6 +229,29 @@ func TestHeavyLossCostsTimeButNoRightAnswer(t *testing.T) {
 			}
 		}
 		w.nodes[39-i].expect(content(i), saved.Records[0])
+	}
+}
+
+func TestAPeerThatRestartsBesideADesertedRegionHearsItsSurvivors(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 70)
+	saved := w.farthest(content(0))[0].save(Intent{Key: content(0), Lifetime: time.Hour})
+	holders := w.holders(content(0))
+	survivor := w.closest(content(0))[3]
+	for _, n := range holders {
+		if n != survivor {
+			n.kill()
+		}
+	}
+	// Each in turn is then the second closest to the key.
+	rest := slices.DeleteFunc(w.closest(content(0)), func(n *node) bool { return slices.Contains(holders, n) })
+	for _, n := range rest[:5] {
+		n.kill()
+		n.startWith(rest[5].contact).awaitServing()
+		if !n.has(saved) {
+			t.Error("it serves without the record")
+		}
+		n.kill()
 	}
 }
 
