@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -187,5 +189,26 @@ func TestPeersOfOneIPVersionFindThoseOfTheOther(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAMemberIsListedOnlyInTheIPVersionInWhichItIsOpen(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 20, func(i int, n *node) { n.also = publicV6(i) })
+	n := w.firewalled()
+	n.also = publicV6(99)
+	n.start()
+	w.run(2 * time.Minute)
+	for _, other := range w.nodes[:20] {
+		inIPv4 := other.table.List(&wire.Find{Point: n.contact.Position}, rpc.Families{Usable: [2]bool{wire.IPv4: true}}, membership.HomeSize)
+		named := slices.ContainsFunc(inIPv4.Contacts, func(c wire.Contact) bool { return c.Key == n.contact.Key })
+		if c, _ := other.listed(n); c.Addr != n.also || named {
+			t.Fatalf("%v lists it at %v, or hands it out in IPv4", other.contact.Addr, c.Addr)
+		}
+	}
+	// The laptop is carried to a place without IPv6.
+	n.also = netip.AddrPort{}
+	if n.becomes(Client, lanAddress); len(n.Status(n.clock()).Addresses) != 1 {
+		t.Error("it still gives its IPv6 address")
 	}
 }

@@ -78,6 +78,27 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 	}
 }
 
+// pioneer has a member serve at its machine's own address in its other IP version, without proof, if too
+// few members have that version to give any. Otherwise a network whose bootstrap peers are listed in one
+// version would never come to use the other. Polls and probes correct it as soon as there is anyone to ask.
+func (m *Monitor) pioneer(f *family) {
+	local := m.local.public[f.ip]
+	if f.public.IsValid() || !local.IsValid() || !m.families[f.ip.Other()].open || !m.members.Knows(m.env.Self.Position) {
+		return
+	}
+	others := 0
+	for e := range m.members.Zone.In(keyspace.All) {
+		if e.Addrs()[f.ip].IsValid() {
+			if others++; others == probes {
+				return
+			}
+		}
+	}
+	f.public = local
+	m.setOpen(f, true)
+	f.restart()
+}
+
 func (m *Monitor) setOpen(f *family, open bool) {
 	if open {
 		f.restart()

@@ -1,6 +1,7 @@
 package nat
 
 import (
+	"cmp"
 	"net/netip"
 
 	"github.com/lanternway/lanternway/internal/wire"
@@ -8,7 +9,9 @@ import (
 
 // Local is what the machine's own addresses say about the IP versions that it has.
 type Local struct {
-	routed [2]bool // by IP version
+	// Both are by IP version. public is one address that needs no NAT, if there is any.
+	routed [2]bool
+	public [2]netip.AddrPort
 }
 
 // NewLocal sorts addresses by which of them are public.
@@ -18,7 +21,7 @@ func NewLocal(addresses []netip.AddrPort, public func(netip.AddrPort) bool) Loca
 		switch v := wire.IPOf(a); {
 		case !a.Addr().IsGlobalUnicast():
 		case public(a):
-			l.routed[v] = true
+			l.routed[v], l.public[v] = true, cmp.Or(l.public[v], a)
 		case v == wire.IPv4:
 			l.routed[v] = true // by a NAT
 		}

@@ -143,6 +143,7 @@ func (m *Monitor) Replied(from wire.Contact) {
 func (m *Monitor) Check() {
 	for i := range m.families {
 		if f := &m.families[i]; m.local.Routed(f.ip) || m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()] {
+			m.pioneer(f)
 			m.poll(f)
 			m.probe(f)
 		}
