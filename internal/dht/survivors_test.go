@@ -101,6 +101,18 @@ func TestAnOwnerGivesAnUpdateToThePeerThatMissedIt(t *testing.T) {
 	}
 }
 
+func TestAnOwnerNoticesThatEveryHolderIsGone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 50)
+	owner := w.addBehindNAT()
+	saved := owner.save(provide(0))
+	kill(w.holders(content(0)))
+	w.run(time.Minute)
+	if !slices.ContainsFunc(w.holders(content(0)), func(n *node) bool { return n.has(saved) }) {
+		t.Error("nobody has the record")
+	}
+}
+
 func TestTheSizeOfASmallNetworkFallsWithTheContactsThatAreLost(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 40)
@@ -128,6 +140,28 @@ func TestANetworkIsNoSmallerThanTheContactsThatAnswer(t *testing.T) {
 	if w.run(time.Minute); n.Status(n.clock()).NetworkSize != 40 {
 		t.Errorf("what it was told on joining made it %d peers", n.Status(n.clock()).NetworkSize)
 	}
+}
+
+func TestTheLastSignerStaysKnownThoughSybilsVoteItAnotherAddress(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	last, sybils := w.nodes[0], w.nodes[12:16]
+	// As behind a forwarded port, it knows its address only from the vote.
+	last.contact.Addr = netip.MustParseAddrPort("10.9.9.9:7600")
+	w.run(2 * time.Minute)
+	reader := w.addBehindNAT()
+	saved := w.nodes[1].save(provide(0))
+	kill(w.nodes[1:12])
+	w.rewrite(sybils, func(to *node, reply *wire.Packet) {
+		if withhold(to, reply); to == last {
+			reply.To = netip.MustParseAddrPort("10.6.6.6:666")
+		}
+	})
+	w.run(3 * time.Minute)
+	if c, _ := reader.listed(last); c != last.contact {
+		t.Errorf("the reader seeks it at %v", c.Addr)
+	}
+	reader.expect(content(0), saved)
 }
 
 func TestMembersThatHaveLiedAreStillAsked(t *testing.T) {

@@ -36,12 +36,22 @@ type Address struct {
 	ip ballot[netip.Addr]
 	// The port has its own vote, since some NATs show a new one to everybody.
 	port ballot[uint16]
+	// half says that half a vote has been cast by silence.
+	half bool
 }
 
 // Vote takes one peer's report. Voters must be of our choosing.
 func (a *Address) Vote(seen netip.AddrPort) {
 	a.ip.cast(seen.Addr())
 	a.port.cast(seen.Port())
+}
+
+// Abstain takes a voter that was silent, which is half a vote for the address that stands, if any does. So
+// it takes over a third of all who are drawn to move a peer, and liars cannot once the honest have died.
+func (a *Address) Abstain(standing netip.AddrPort) {
+	if a.half = !a.half; !a.half && standing.IsValid() {
+		a.Vote(standing)
+	}
 }
 
 // Assume settles the vote for addr.

@@ -165,12 +165,20 @@ func (m *Monitor) poll(f *family) {
 		sample = m.ep.Gauge.Begin()
 	}
 	m.polls++
+	silent := true
 	m.env.After(m.ep.Gauge.Patience(), func() {
 		m.polls--
-		m.pollAgain(f)
+		m.pollAgain(f, false)
+	})
+	m.env.After(m.ep.Gauge.FullPatience(), func() {
+		if silent {
+			f.votes.Abstain(f.public)
+			// While the gauge says that most peers answer, each silence is news, and may be the first of many.
+			m.pollAgain(f, m.ep.Gauge.ResponseRate() > 0.5)
+		}
 	})
 	m.ep.Call(&m.job, voter, &wire.Ping{}, lateWait, func(reply *wire.Packet) {
-		if reply == nil {
+		if silent = reply == nil; silent {
 			return
 		}
 		if gauged {
@@ -182,10 +190,10 @@ func (m *Monitor) poll(f *family) {
 	})
 }
 
-// pollAgain asks more peers while the address is in doubt, and they answer.
-func (m *Monitor) pollAgain(f *family) {
+// pollAgain asks more peers after a surprise, and while the address is in doubt.
+func (m *Monitor) pollAgain(f *family, surprised bool) {
 	for range 2 {
-		doubt := f.votes.Unsure() || !m.ep.Gauge.Full()
+		doubt := surprised || f.votes.Unsure() || !m.ep.Gauge.Full()
 		if doubt && m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.budget.AllowN(m.env.Now(), 1) {
 			m.poll(f)
 		}
@@ -201,7 +209,7 @@ func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
 	f.votes.Vote(reply.To)
 	seen := f.votes.Get()
 	if !seen.Addr().IsValid() || seen == f.public || f.votes.Unsure() {
-		m.pollAgain(f)
+		m.pollAgain(f, false)
 		return
 	}
 	m.env.Inform("this node's public address is known", "address", seen)
