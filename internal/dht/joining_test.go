@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -37,6 +38,36 @@ func TestANewcomerThatHearsFromFewOfItsContactsClaimsNothing(t *testing.T) {
 			newcomer.save(provide(1))
 		})
 	}
+}
+
+func TestSlowPeersAreNotTakenForDead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 50)
+	owner, quick := w.nodes[0], w.nodes[:11]
+	w.tap = func(from *node, d Datagram) bool {
+		if !slices.Contains(quick, from) {
+			w.after(5*time.Second, func() { w.deliver(from.contact.Addr, d.To, d.Data) })
+		}
+		return slices.Contains(quick, from)
+	}
+	for i := range 6 {
+		// The quick are enough to sign, and are not the closest.
+		r := owner.await(owner.Publish(owner.clock(), provide(i)))
+		slowSigner := slices.ContainsFunc(r.Receipts, func(receipt record.Receipt) bool {
+			return !slices.ContainsFunc(quick, func(n *node) bool { return n.contact.Key == receipt.Peer })
+		})
+		if r.Err == nil && (!slowSigner || !w.signedByTheClosest(r)) {
+			t.Errorf("publish %d was saved without the closest peers, which were only slow", i)
+		}
+		w.run(30 * time.Second)
+	}
+	if n := owner.Status(owner.clock()).Contacts; n < 49 {
+		t.Errorf("%d of 49 contacts are left", n)
+	}
+
+	w.tap = nil
+	w.run(30 * time.Second)
+	owner.save(provide(0))
 }
 
 func TestANewcomerShowsTheWayOutOfAnIsland(t *testing.T) {
