@@ -314,8 +314,8 @@ func TestALookupCostsTheSameHoweverLongTheRoundTrip(t *testing.T) {
 	saved, reader := w.nodes[1].save(provide(0)), w.addBehindNAT()
 	w.run(time.Minute)
 	usual := reader.find(content(0)).Cost
-	for _, ms := range []time.Duration{500, 550, 600, 700, 900} {
-		trip := ms * time.Millisecond
+	for _, ms := range []int{500, 550, 600, 700, 900} {
+		trip := time.Duration(ms) * time.Millisecond
 		reader.delay = trip/2 - oneWay
 		w.run(5 * time.Minute)
 		began := w.now
