@@ -107,8 +107,8 @@ type watch struct {
 	heard time.Time
 	// pulse is never far off, since a pause shows only in a timer that is late.
 	pulse timer.Timer
-	// bestRate is the highest share of peers that have answered since the last fall.
-	bestRate float64
+	// fallen says that a third fewer peers answer than usual.
+	fallen bool
 }
 
 func (p *Peer) startWatch() {
@@ -116,11 +116,13 @@ func (p *Peer) startWatch() {
 	w.heard, w.pulse.Fire = p.env.Now(), func() {
 		p.env.Reset(&w.pulse, pausedAfter)
 		p.takePlace()
-		rate := p.ep.Gauge.ResponseRate()
-		if w.bestRate = max(w.bestRate, rate); rate < w.bestRate*2/3 {
-			w.bestRate = rate
+		g := &p.ep.Gauge
+		fallen := g.ResponseRate() < g.UsualRate()*2/3
+		if fallen && !w.fallen {
 			p.publisher.Reoffer(p.env.Now().Add(-reofferFor))
 		}
+		w.fallen = fallen
+		g.Pass(pausedAfter)
 	}
 	p.env.Reset(&w.pulse, pausedAfter)
 	p.env.Every(savePeriod, p.env.Rand, p.saveMembers)

@@ -8,6 +8,7 @@ package nat
 import (
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -160,10 +161,8 @@ func (m *Monitor) poll(f *family) {
 	if seed, ok := m.substitute(f.ip); ok {
 		voter, gauged = seed, false // It says nothing about how many members answer.
 	}
-	sent, sample := m.env.Now(), rpc.Sample(0)
-	if gauged {
-		sample = m.ep.Gauge.Begin()
-	}
+	// A poll becomes a sample when it is answered or overdue. Otherwise a burst of them would look like an outage.
+	sent, sample := m.env.Now(), sync.OnceValue(m.ep.Gauge.Begin)
 	m.polls++
 	silent := true
 	m.env.After(m.ep.Gauge.Patience(), func() {
@@ -171,7 +170,8 @@ func (m *Monitor) poll(f *family) {
 		m.pollAgain(f, false)
 	})
 	m.env.After(m.ep.Gauge.FullPatience(), func() {
-		if silent {
+		if silent && gauged {
+			sample()
 			f.votes.Abstain(f.public)
 			// While the gauge says that most peers answer, each silence is news, and may be the first of many.
 			m.pollAgain(f, m.ep.Gauge.ResponseRate() > 0.5)
@@ -182,7 +182,7 @@ func (m *Monitor) poll(f *family) {
 			return
 		}
 		if gauged {
-			m.ep.Gauge.End(sample, m.env.Since(sent))
+			m.ep.Gauge.End(sample(), m.env.Since(sent))
 		}
 		if !reply.Busy {
 			m.count(f, voter, reply)

@@ -17,6 +17,8 @@ const (
 	minPatience = 300 * time.Millisecond
 	// maxPatience keeps attackers who answer late from making ordinary lookups slow.
 	maxPatience = time.Second
+	// usualSpan is the time that UsualRate is an average over.
+	usualSpan = 80 * time.Second
 
 	unanswered = math.MaxUint16
 )
@@ -27,6 +29,8 @@ const (
 type Gauge struct {
 	millis [samples]uint16
 	taken  int
+	// usualSilence is a running average of the share of peers that do not answer.
+	usualSilence float64
 }
 
 // A Sample is a poll that may yet be answered.
@@ -66,6 +70,15 @@ func (g *Gauge) FullPatience() time.Duration {
 func (g *Gauge) ResponseRate() float64 {
 	_, answered := g.sorted()
 	return 1 - float64(min(g.taken, samples)-answered)/samples
+}
+
+// UsualRate returns what ResponseRate has been over the last minute or two. Peers that have only
+// become slow are heard again within that time, so it does not take them for gone.
+func (g *Gauge) UsualRate() float64 { return 1 - g.usualSilence }
+
+// Pass takes the time that has gone by since the last call, which should be a few seconds.
+func (g *Gauge) Pass(d time.Duration) {
+	g.usualSilence += (1 - g.ResponseRate() - g.usualSilence) * min(float64(d)/float64(usualSpan), 1)
 }
 
 func (g *Gauge) sorted() (millis [samples]uint16, answered int) {
