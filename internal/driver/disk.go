@@ -21,6 +21,9 @@ const (
 	// maxBacklog is how many writes may wait before the disk counts as failed,
 	// which is what stops the core from making more.
 	maxBacklog = 1 << 16
+	// maxBatch is about the most bytes that share a sync. The disk takes a copy of a batch to
+	// write it, and again whenever it reads it back.
+	maxBatch = 256 << 10
 	// retryPeriod is how often a disk in trouble is tried again.
 	retryPeriod = time.Second
 )
@@ -76,13 +79,25 @@ func (d *Driver) tidy() <-chan time.Time {
 	return time.After(max(retryPeriod, 20*time.Since(began)))
 }
 
+// commit writes what is in the backlog now, and reports whether it could.
 func (d *Driver) commit() bool {
 	d.mu.Lock()
-	batch := d.backlog
+	todo := d.backlog
 	d.mu.Unlock()
-	if len(batch) == 0 {
-		return true
+	for len(todo) > 0 {
+		n := 0
+		for size := 0; n < len(todo) && size < maxBatch; n++ {
+			size += len(todo[n].Key) + len(todo[n].Value)
+		}
+		if !d.commitBatch(todo[:n]) {
+			return false
+		}
+		todo = todo[n:]
 	}
+	return true
+}
+
+func (d *Driver) commitBatch(batch []dht.Entry) bool {
 	if err := d.disk.Write(batch); err != nil {
 		d.step(func(now time.Time) { d.core.DiskFailed(now, err) })
 		return false

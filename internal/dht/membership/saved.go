@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,10 +13,16 @@ import (
 
 // The keys of the entries on disk. That of the old contacts is from the first release, which kept nothing else.
 const (
-	oldKey     = "table"
-	sizeKey    = "size"
-	membersKey = "members"
+	oldKey  = "table"
+	sizeKey = "size"
+	// The lists are written in numbered pages. pagesKey has how many, since earlier and longer lists may have left more.
+	pagesKey = "pages"
 )
+
+// pageSize is about how many bytes a page has. Small pages keep down the memory that it takes to write and read them.
+const pageSize = 32_000
+
+func pageKey(n int) string { return "members " + strconv.Itoa(n) }
 
 // Entries returns all that is worth having after a restart: the lists, so that silence
 // cannot shrink them, and the address book.
@@ -24,25 +31,32 @@ func (b *Book) Entries() []disk.Entry {
 	if m.size == 0 {
 		return nil // It has learned nothing, and must not write that over what it knew.
 	}
-	var old, members []byte
+	var old, page []byte
+	var entries []disk.Entry
+	turnPage := func() {
+		entries, page = append(entries, disk.Entry{Shelf: disk.Peers, Key: pageKey(len(entries)), Value: string(page)}), page[:0]
+	}
 	for _, c := range slices.Concat(b.old, b.sample(b.seeds, max(bookSize/4-m.Zone.Len(), 0))) {
 		old = c.Append(old)
 	}
 	for _, r := range []*Roster{&m.Lapsed, &m.Column.Roster, &m.Zone.Roster} {
 		for e := range r.In(keyspace.All) {
 			a := e.Announcement()
-			members = a.Append(members)
+			if page = a.Append(page); len(page) >= pageSize {
+				turnPage()
+			}
 		}
 	}
+	turnPage()
 	size := strconv.Itoa(int(m.size))
 	if b.settled {
 		size += introduced
 	}
-	return []disk.Entry{
-		{Shelf: disk.Peers, Key: membersKey, Value: string(members)},
-		{Shelf: disk.Peers, Key: sizeKey, Value: size},
-		{Shelf: disk.Peers, Key: oldKey, Value: string(old)},
-	}
+	return append(entries,
+		disk.Entry{Shelf: disk.Peers, Key: pagesKey, Value: strconv.Itoa(len(entries))},
+		disk.Entry{Shelf: disk.Peers, Key: sizeKey, Value: size},
+		disk.Entry{Shelf: disk.Peers, Key: oldKey, Value: string(old)},
+	)
 }
 
 const introduced = " introduced"
@@ -58,14 +72,20 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 	if err != nil {
 		return err
 	}
-	announcements, err := wire.ParseAnnouncements([]byte(saved[membersKey]))
+	pages, err := strconv.Atoi(cmp.Or(saved[pagesKey], "0"))
 	if err != nil {
 		return err
 	}
 	b.settled = settled
 	b.members.resize(float64(size))
-	for _, a := range announcements {
-		b.members.put(a)
+	for n := range pages {
+		announcements, err := wire.ParseAnnouncements([]byte(saved[pageKey(n)]))
+		if err != nil {
+			return err
+		}
+		for _, a := range announcements {
+			b.members.put(a)
+		}
 	}
 	b.keep(b.members.sweep())
 	return nil
