@@ -33,6 +33,10 @@ func cpuTime(nodes []devnet.Node) (total time.Duration, err error) {
 // privateMiB returns the memory that a process shares with no other.
 func privateMiB(pid int) (float64, error) { return sumMiB(pid, "smaps_rollup", "Private_") }
 
+// anonymousMiB is privateMiB for a process that is the only one to run its program. It
+// leaves out the program's text, which nodes would otherwise share.
+func anonymousMiB(pid int) (float64, error) { return sumMiB(pid, "smaps_rollup", "Anonymous") }
+
 // peakMiB returns the most memory that a process has ever had, its program's text included.
 func peakMiB(pid int) (float64, error) { return sumMiB(pid, "status", "VmHWM") }
 

@@ -55,7 +55,7 @@ func startTarget(ctx context.Context, program, dir string, nodes, subnetLimit in
 	// A check costs the same at any difficulty, so the puzzle can be the real
 	// one without a minute's mint for each stranger.
 	production, path := lanternway.NewDevnet(), filepath.Join(dir, files.NetworkName)
-	production.Puzzle.MemoryKiB, production.Puzzle.Difficulty = lanternway.NewNetwork("").Puzzle.MemoryKiB, 0
+	production.Puzzle = lanternway.Puzzle{MemoryKiB: lanternway.NewNetwork("").Puzzle.MemoryKiB}
 	production.SubnetLimit = subnetLimit
 	if err := errors.Join(files.MakeFolder(dir), production.Write(path)); err != nil {
 		return nil, target{}, err

@@ -49,7 +49,7 @@ const sentence = (words) => `${words[0].toUpperCase()}${words.slice(1)}.`;
 
 function effort({ records, steps, cost }, took) {
   const paths = new Set(steps.map((s) => s.path)).size;
-  const asked = `${count(steps.length, "question")} over ${count(paths, "path")}`;
+  const asked = count(steps.length, "question") + (paths > 1 ? ` over ${count(paths, "path")}` : "");
   return el("p.quiet", `${records ? "Found in" : "It took"} ${wait(took)}, asking ${asked}, for ${size(cost.bytes)}.`);
 }
 
