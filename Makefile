@@ -75,7 +75,7 @@ bench: build ## measure a devnet on Linux; the last line is lookups per CPU-seco
 floods: build ## flood a real node from one address, in about six minutes, and see that others are served
 	@go run ./lab/benchmark --floods bin/lanternway
 
-memory: build ## have a real node list its share of 2.2 million peers, in about five minutes, and see that it fits in 15 MiB
+memory: build ## have a real node list its share of 2.2 million peers, and see that it fits in 15 MiB
 	@go run ./lab/benchmark --full-size bin/lanternway
 
 peers: ## compare with libp2p and Mainline on Linux, in about an hour; bench/README.md has the method

@@ -158,13 +158,13 @@ func slim(ctx context.Context) {
 // paceCollector has garbage collected sooner while the heap is large. On a small
 // one, that costs a tenth of the processor time and saves too little.
 func paceCollector(ctx context.Context) {
-	const large, huge, period = 4 << 20, 16 << 20, 10 * time.Second
+	const large, huge, period = 3 << 20, 16 << 20, 10 * time.Second
 	for live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}; ; {
 		switch metrics.Read(live); {
 		case live[0].Value.Uint64() > huge:
 			debug.SetGCPercent(20) // One stranger's records can make it so, and must fit in 64 MiB.
 		case live[0].Value.Uint64() > large:
-			debug.SetGCPercent(50)
+			debug.SetGCPercent(25) // Lists of full size make it so, and must fit in 15 MiB.
 		default:
 			debug.SetGCPercent(100)
 		}

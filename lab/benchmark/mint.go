@@ -23,7 +23,7 @@ func nthSecret(n int) (secret identity.Secret) {
 }
 
 // mint returns the numbers of the other members whose positions are wanted. Trying them all takes
-// about ten minutes of processor time, so the result is kept in out/ if that can be written.
+// a quarter of an hour of processor time, so the result is kept in out/ if that can be written.
 func (t *target) mint(ctx context.Context, wanted func(keyspace.Point) bool) (numbers []int) {
 	isWanted := func(n int) bool {
 		id, _ := t.rules.Puzzle.Try(nthSecret(n).Key())

@@ -183,7 +183,7 @@ func TestAPeerThatHasLearnedNothingWritesNothingAndDamageIsAnError(t *testing.T)
 		t.Errorf("it writes %v", entries)
 	}
 	whole := string(chain.signed.Append(nil))
-	for _, damaged := range []map[string]string{{oldKey: "x"}, {sizeKey: "x"}, {sizeKey: "1", membersKey: whole[:len(whole)-1]}} {
+	for _, damaged := range []map[string]string{{oldKey: "x"}, {sizeKey: "x"}, {sizeKey: "1", pagesKey: "1", pageKey(0): whole[:len(whole)-1]}} {
 		if book.Restore(damaged) == nil {
 			t.Errorf("%q was restored", damaged)
 		}
