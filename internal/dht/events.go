@@ -80,7 +80,9 @@ func (p *Peer) moved() {
 func (p *Peer) takePlace() {
 	if p.roll.Knows(p.env.Self.Position) {
 		p.roll.announcer.Serve(p.nat.Open())
-		p.repairer.Review()
+		if !p.repairer.CaughtUp() {
+			p.repairer.Review()
+		}
 		// A peer that is killed soon after joining should not need its bootstrap peers again.
 		if p.roll.Zone.Len() > p.roll.saved+p.roll.saved/2 {
 			p.saveMembers()

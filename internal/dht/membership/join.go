@@ -127,7 +127,7 @@ func (j *Joiner) failed(first bool) {
 			"bootstrap", len(j.book.given), "remembered", j.members.Zone.Len()+j.members.Lapsed.Len()+len(j.book.old))
 	}
 	if m := j.members; !m.complete && (first || j.visited && j.interval >= lonelyRetry) {
-		for range completePasses {
+		for !m.complete {
 			m.passed(&m.Zone)
 		}
 		j.Joined()

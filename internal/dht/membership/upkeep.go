@@ -16,7 +16,9 @@ func (m *Members) suppose(size float64) {
 // passed notes that gossip has been through all of l once more.
 func (m *Members) passed(l *List) {
 	l.passes = min(l.passes+1, FullPasses)
-	if l == &m.Zone && l.passes >= completePasses {
+	// A few passes may all have been with liars. That shows if the list is far shorter than others say.
+	plausible := float64(l.Len()) >= m.size*l.within.Share()*3/4 || l.passes == FullPasses
+	if l == &m.Zone && l.passes >= completePasses && plausible {
 		m.known, m.complete = l.within, true
 	}
 	m.recount()
@@ -35,7 +37,7 @@ func (m *Members) recount() {
 	} else if m.Zone.Len() >= maxListed {
 		size = float64(m.Zone.Len()) / m.Zone.within.Share() // What we were told was far too low.
 	}
-	if m.shape.ZoneBits > 0 && m.Column.passes >= completePasses {
+	if m.shape.ZoneBits > 0 && m.Column.passes == FullPasses {
 		// The column is the smaller sample. One standard deviation keeps chance from often making it the lower.
 		n := float64(evenCount(&m.Column.Roster, keyspace.All))
 		size = min(size, math.Ldexp(n+math.Sqrt(n), m.Column.columnBits))

@@ -17,9 +17,9 @@ import (
 const (
 	// Rounds of probes that fail are repeated at intervals that double between these.
 	minProbeGap, maxProbeGap = 2 * time.Second, 10 * time.Minute
-	// A round has so many probes, and an open peer is shut once so many rounds in a row have
-	// failed. About half of an open peer's probes get through, so that is wrong once in 100,000.
-	probes, failedRounds = 6, 3
+	// A round has so many probes. An open peer is shut once shutAfter in a row have been answered and have
+	// brought no knock. Even if two thirds of those who answer are Sybils, that is wrong once in 17,000 times.
+	probes, shutAfter = 8, 24
 )
 
 // A dialBack is the state of testing whether strangers get through, in one IP version.
@@ -31,6 +31,7 @@ type dialBack struct {
 	open, saved bool
 	// expected are the knocks of the latest round.
 	expected []knock
+	// failed counts the probes that were answered since a knock last came.
 	failed   int
 	backoff  time.Duration
 	due      time.Time
@@ -124,22 +125,24 @@ func (m *Monitor) probe(f *family) {
 	wait := 3 * m.ep.Gauge.FullPatience()
 	f.backoff = min(max(2*f.backoff, minProbeGap), maxProbeGap)
 	f.expected, f.due = nil, m.env.Now().Add(wait+f.backoff)
-	due, answered := f.due, false
+	due, answered := f.due, 0
 	for range probes {
-		helper, via, stranger, ok := m.knockers(f.ip)
+		helper, via, stranger, ok := m.knockers(f)
 		if !ok {
 			break
 		}
 		k := knock{m.env.Rand.Uint64(), stranger}
 		f.expected = append(f.expected, k)
 		m.ep.Call(&m.job, helper, &wire.Probe{Via: via, Nonce: k.nonce}, wait, func(reply *wire.Packet) {
-			answered = answered || reply != nil
+			if reply != nil {
+				answered++
+			}
 		})
 	}
 	m.env.After(wait, func() {
-		// If nobody answered, the round says nothing about strangers.
-		if f.due.Equal(due) && answered {
-			if f.failed++; f.failed >= failedRounds {
+		// A probe that was not answered says nothing about strangers.
+		if f.due.Equal(due) {
+			if f.failed += answered; f.failed >= shutAfter {
 				m.setOpen(f, false)
 			}
 		}
@@ -148,7 +151,11 @@ func (m *Monitor) probe(f *family) {
 
 // knockers draws whom to ask, and who is to knock: a stranger if the zone has one, and otherwise
 // anyone. Where we have sent to every member, it is enough that those can reach us.
-func (m *Monitor) knockers(v wire.IP) (helper wire.Contact, via keyspace.Point, stranger, ok bool) {
+//
+// A peer that is open has the helper itself knock. A stranger's knock may fail to come only
+// because that stranger is gone, and an outage must not make those who are left stop serving.
+func (m *Monitor) knockers(f *family) (helper wire.Contact, via keyspace.Point, stranger, ok bool) {
+	v := f.ip
 	draw := func() (wire.Contact, bool) {
 		e, ok := m.members.Draw(&m.members.Zone.Roster)
 		if !ok || !e.Addrs()[v].IsValid() {
@@ -163,7 +170,7 @@ func (m *Monitor) knockers(v wire.IP) (helper wire.Contact, via keyspace.Point, 
 		helper, ok = m.voter(v)
 		return helper, helper.Position, false, ok
 	}
-	for range 8 {
+	for i := 0; i < probes && !f.open; i++ {
 		if c, ok := draw(); ok && m.door(c.Addr) != m.door(helper.Addr) && !m.acquaintances.Has(m.door(c.Addr)) {
 			return helper, c.Position, true, true
 		}
