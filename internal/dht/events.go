@@ -99,8 +99,10 @@ const (
 	staleAfter = membership.Lifetime - membership.RenewalPeriod
 	// savePeriod is how often the lists are written down.
 	savePeriod = time.Hour
-	// When a third fewer peers answer than did, the peer offers again what it signed in the last reofferFor.
+	// When most honest peers seem to be gone, the peer offers again what it signed in the last reofferFor.
 	reofferFor = time.Hour
+	// collapse is a fall of the response rate that chance does not explain.
+	collapse = 0.3
 )
 
 // watch is the state of noticing that the peer has been away, or that many others have gone.
@@ -109,7 +111,7 @@ type watch struct {
 	heard time.Time
 	// pulse is never far off, since a pause shows only in a timer that is late.
 	pulse timer.Timer
-	// fallen says that a third fewer peers answer than usual.
+	// fallen says that the response rate has collapsed.
 	fallen bool
 }
 
@@ -119,7 +121,7 @@ func (p *Peer) startWatch() {
 		p.env.Reset(&w.pulse, pausedAfter)
 		p.takePlace()
 		g := &p.ep.Gauge
-		fallen := g.ResponseRate() < g.UsualRate()*2/3
+		fallen := g.ResponseRate() < g.UsualRate()-collapse
 		if fallen && !w.fallen {
 			p.publisher.Reoffer(p.env.Now().Add(-reofferFor))
 		}

@@ -32,9 +32,9 @@ type dialBack struct {
 	// expected are the knocks of the latest round.
 	expected []knock
 	// failed counts the probes that were answered since a knock last came.
-	failed   int
-	backoff  time.Duration
-	due      time.Time
+	failed  int
+	backoff time.Duration
+	due     time.Time
 }
 
 type knock struct {
