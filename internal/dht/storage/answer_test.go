@@ -41,3 +41,63 @@ func TestThereIsNoAnswerWithoutRoomForEveryVersion(t *testing.T) {
 		t.Error("an answer that left a version out reads as if there were none")
 	}
 }
+
+func TestAReadersSaltDecidesWhichLatecomersItSees(t *testing.T) {
+	k, all := popular(100)
+	seen := map[record.Version]bool{}
+	for salt := range uint32(100) {
+		a, _ := k.Answer(start, &wire.Get{Point: point, Page: wire.Page{Limit: 20, Salt: salt}}, 1100)
+		for _, v := range a.Page {
+			seen[v] = true
+		}
+	}
+	if len(seen) != len(all) {
+		t.Errorf("100 readers saw %d of %d owners", len(seen), len(all))
+	}
+}
+
+func TestAnAnswerFitsItsRoomAndIsWholeOnlyIfItListsEverything(t *testing.T) {
+	for n := range 40 {
+		k, _ := popular(n)
+		for room := 0; room < wire.MaxDatagram; room += 13 {
+			a, ok := k.Answer(start, &wire.Get{Point: point, Page: wire.Page{Limit: 20}}, room)
+			if ok && (a.Size() > room || a.Whole != (len(a.Page)+len(a.Others) == n) || a.More != (n > 20)) {
+				t.Fatalf("with %d owners and %d bytes, the answer takes %d and is %+v", n, room, a.Size(), a)
+			}
+		}
+	}
+}
+
+func TestADeadVersionIsToldOfAndTakesNoPlaceOnAPage(t *testing.T) {
+	k, _ := popular(2)
+	dead := version(0, 0, time.Minute, time.Minute)
+	takes(k, dead)
+	a, _ := k.Answer(start.Add(2*time.Minute), &wire.Get{Point: point, Page: wire.Page{Limit: 1}}, 1100)
+	if len(a.Page) != 1 || a.More || !slices.Equal(a.Others, []record.Version{dead.Record.Version()}) || !slices.Contains(a.Records, dead.Record) {
+		t.Errorf("the answer is %+v", a)
+	}
+}
+
+func TestAnOwnerAskedAboutByNameIsReportedOnlyIfItDiffers(t *testing.T) {
+	k, all := popular(100)
+	have := slices.Concat(all[:4], []record.Version{{Owner: 1, Seq: 1}, {Owner: 2}})
+	have[0].Seq--
+	have[1].Seq = 0
+	have[3].Seq++
+	a, _ := k.Answer(start, &wire.Get{Point: point, Have: have}, 1100)
+	if !slices.Equal(a.Others, all[:2]) || len(a.Records) != 2 || a.Lacks != 1<<3|1<<4 || a.Whole {
+		t.Errorf("the answer is %+v", a)
+	}
+}
+
+func TestHoldersWithDifferentStripesSendAWholePageBetweenThem(t *testing.T) {
+	k, _ := popular(20)
+	sent := map[record.Record]bool{}
+	for stripe := range uint8(20) {
+		a, _ := k.Answer(start, &wire.Get{Point: point, Page: wire.Page{Limit: 20}, Stripe: stripe}, 500)
+		sent[a.Records[0]] = true
+	}
+	if len(sent) != 20 {
+		t.Errorf("%d different records were sent", len(sent))
+	}
+}

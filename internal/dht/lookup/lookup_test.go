@@ -1,0 +1,302 @@
+package lookup
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func TestAnHonestLookupIsTwoRoundTripsAndOneRequestToEachPeer(t *testing.T) {
+	s := newScene()
+	r := s.look()
+	sent := s.us.Endpoint.Counters.Sent[wire.ForLookup].Packets
+	if !r.settled || r.took != 2*rpctest.RoundTrip || r.heard(s.members) != len(s.members) || sent != routing.Paths+membership.HomeSize {
+		t.Errorf("settled is %t after %v and %d requests, and %d were heard", r.settled, r.took, sent, r.heard(s.members))
+	}
+}
+
+// lies are what listers may answer with, given a scene and the Sybils that stand in its home.
+var lies = map[string]func(s *scene, sybils []*rpctest.Node) func(*rpc.Inquiry){
+	"are silent":  func(*scene, []*rpctest.Node) func(*rpc.Inquiry) { return rpctest.Silent },
+	"refuse":      func(*scene, []*rpctest.Node) func(*rpc.Inquiry) { return rpctest.Always(&wire.Refusal{}) },
+	"name nobody": func(*scene, []*rpctest.Node) func(*rpc.Inquiry) { return rpctest.Always(listOf(nil)) },
+	"name only Sybils": func(_ *scene, sybils []*rpctest.Node) func(*rpc.Inquiry) {
+		return rpctest.Always(listOf(rpctest.Contacts(sybils)))
+	},
+	"agree on invented members": func(s *scene, _ []*rpctest.Node) func(*rpc.Inquiry) { return rpctest.Always(listOf(s.invent())) },
+	"invent members in pairs, anew for each ring": func(s *scene, _ []*rpctest.Node) func(*rpc.Inquiry) {
+		var invented []wire.Contact
+		asked := 0
+		return func(q *rpc.Inquiry) {
+			if asked++; asked%2 == 1 {
+				invented = s.invent()
+			}
+			q.Reply(listOf(invented))
+		}
+	},
+	"each invent their own": func(s *scene, _ []*rpctest.Node) func(*rpc.Inquiry) {
+		return func(q *rpc.Inquiry) { q.Reply(listOf(s.invent())) }
+	},
+	"each name other members who are gone": func(s *scene, _ []*rpctest.Node) func(*rpc.Inquiry) {
+		return func(q *rpc.Inquiry) { q.Reply(listOf(rpctest.Contacts(s.Scatter(membership.HomeSize, home)))) }
+	},
+	"name honest members at wrong addresses": func(s *scene, _ []*rpctest.Node) func(*rpc.Inquiry) {
+		contacts := rpctest.Contacts(s.members[len(s.members)/2:])
+		for i := range contacts {
+			contacts[i].Addr = s.spares[i].Addr
+		}
+		return rpctest.Always(listOf(contacts))
+	},
+}
+
+func TestOneHonestListIsEnoughToHearFromHonestMembers(t *testing.T) {
+	for name, lie := range lies {
+		s := newScene()
+		sybils := s.Scatter(Quorum, home)
+		serve(sybils, rpctest.Always(&wire.Answer{Replica: true}))
+		serve(slices.Concat(s.listers[1:], s.spares), lie(s, sybils))
+		s.listers[0].Lag = patience / 2 // The liars are first.
+		if r := s.look(); !r.settled || r.heard(s.members) < ownNames {
+			t.Errorf("among listers who %s, settled is %t, and %d honest members were heard", name, r.settled, r.heard(s.members))
+		}
+	}
+}
+
+func TestAThirdOfTheListersCanAddLittleTimeAndFewRequests(t *testing.T) {
+	const liars = routing.Paths / 3
+	for name, lie := range lies {
+		s := newScene()
+		serve(s.listers[:liars], lie(s, s.Scatter(Quorum, home)))
+		r := s.look()
+		if extra := len(r.Members()) - len(s.members); r.heard(s.members) != len(s.members) || extra > liars*ownNames || r.took > patience+rpctest.RoundTrip {
+			t.Errorf("with listers who %s, %d honest members were heard and %d others asked, in %v", name, r.heard(s.members), extra, r.took)
+		}
+	}
+}
+
+func TestNothingIsSentToAnInventedMemberOrAPrivateAddress(t *testing.T) {
+	s := newScene()
+	private := s.Scatter(1, home)[0]
+	private.Move(netip.MustParseAddrPort("192.168.0.1:7500"))
+	invented := s.invent()
+	serve(s.listers[:2], rpctest.Always(listOf(invented)))
+	serve(s.listers[2:4], rpctest.Always(listOf([]wire.Contact{private.Contact})))
+	s.us.Sent = func(to netip.AddrPort) {
+		if to == private.Addr || slices.ContainsFunc(invented, func(c wire.Contact) bool { return c.Addr == to }) {
+			t.Errorf("a request went to %v", to)
+		}
+	}
+	if r := s.look(); r.Steps()[0].Outcome != Lied {
+		t.Errorf("a lister who invents members is shown as %v", r.Steps()[0].Outcome)
+	}
+}
+
+func TestListsThatComeLateCannotKeepALookupOpen(t *testing.T) {
+	s := newScene()
+	s.members[0].Serve = rpctest.Silent
+	for i, liar := range s.listers[:8] {
+		liar.Serve, liar.Lag = rpctest.Always(listOf(rpctest.Contacts(s.Scatter(ownNames, home)))), time.Duration(1+i)*(patience-50*time.Millisecond)
+	}
+	if r := s.look(); !r.settled || r.took > 2*patience {
+		t.Errorf("settled is %t after %v", r.settled, r.took)
+	}
+}
+
+func TestAQuorumThatAnswersFirstDoesNotEndTheWaitForTheRest(t *testing.T) {
+	s := newScene()
+	s.members[0].Lag = patience - 2*rpctest.RoundTrip
+	if r := s.look(); r.heard(s.members[:1]) != 1 {
+		t.Errorf("the lookup ended after %v without the slowest member", r.took)
+	}
+}
+
+func TestOneSubnetOrOneKeyCannotMakeAQuorum(t *testing.T) {
+	for name, lists := range map[string]func(s *scene, i int) []wire.Contact{
+		"subnet": func(s *scene, _ int) []wire.Contact {
+			sybil := s.Scatter(1, home)[0]
+			sybil.Move(netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(1+s.Rand.IntN(65535))))
+			sybil.Serve = rpctest.Always(&wire.Answer{})
+			return []wire.Contact{sybil.Contact}
+		},
+		"key": func(s *scene, i int) []wire.Contact {
+			s.members[0].Alias(s.members[i].Addr)
+			return []wire.Contact{{ID: s.members[0].ID, Addr: s.members[i].Addr}}
+		},
+	} {
+		s := newScene()
+		for i, liar := range s.listers {
+			liar.Serve = rpctest.Always(listOf(lists(s, i)))
+		}
+		serve(s.spares, rpctest.Silent)
+		if r := s.look(); r.replicas() > s.Rules.SubnetLimit || r.last.round == 0 {
+			t.Errorf("one %s counts as %d replicas", name, r.replicas())
+		}
+	}
+}
+
+func TestACrowdIsBelievedOnOneListersProofAndNeverOnAClaim(t *testing.T) {
+	announce := func(nodes []*rpctest.Node) (all []wire.Announcement) {
+		for _, node := range nodes {
+			all = append(all, membershiptest.Announce(node))
+		}
+		return all
+	}
+	for name, c := range map[string]struct {
+		spoil   func(s *scene, proof []wire.Announcement) []wire.Announcement
+		crowded bool
+	}{
+		"a proof":           {func(_ *scene, p []wire.Announcement) []wire.Announcement { return p }, true},
+		"one too few":       {func(_ *scene, p []wire.Announcement) []wire.Announcement { return p[1:] }, false},
+		"one member twice":  {func(_ *scene, p []wire.Announcement) []wire.Announcement { return append(p[1:], p[1]) }, false},
+		"one from far away": {func(s *scene, p []wire.Announcement) []wire.Announcement { return append(p[1:], announce(s.beyond)[0]) }, false},
+		"one forged":        {func(_ *scene, p []wire.Announcement) []wire.Announcement { p[6].Signature[0]++; return p }, false},
+		"one without work": {func(s *scene, p []wire.Announcement) []wire.Announcement {
+			outsider := rpctest.New(2).Add(p[0].Position)
+			return append(p[1:], membershiptest.Announce(outsider))
+		}, false},
+		"one that lapsed long ago": {func(s *scene, p []wire.Announcement) []wire.Announcement {
+			e := s.Add(p[0].Position).Env
+			old, _ := membership.NewChain(e.Network, e.Keys, e.Self, p[0].Addrs, p[0].Epoch-12).At(time.Unix(1<<30, 0))
+			return append(p[1:], old)
+		}, false},
+	} {
+		s := newScene()
+		s.listers[0].Serve = func(q *rpc.Inquiry) {
+			sync, ok := q.Body.(*wire.Sync)
+			if !ok {
+				q.Reply(&wire.Found{Whole: true, Count: 1000})
+				return
+			}
+			var crowd []*rpctest.Node
+			for range routing.CrowdProof {
+				crowd = append(crowd, s.Add(sync.Range.Pick(s.Rand)))
+			}
+			q.Reply(&wire.Synced{Announcements: c.spoil(s, announce(crowd))})
+		}
+		if r := s.look(); !r.settled || r.Crowded() != c.crowded || r.Attacked() != c.crowded {
+			t.Errorf("shown %s, crowded is %t", name, r.Crowded())
+		}
+	}
+}
+
+func TestOneSurvivorIsEnoughOnceOthersHaveAnsweredAsUsual(t *testing.T) {
+	s := newScene()
+	serve(slices.Concat(s.members[1:], s.beyond), rpctest.Silent)
+	r := s.look()
+	if !r.settled || r.heard(s.members) != 1 || r.took >= lastPhaseEnd/2 || s.members[1].Asked <= minRounds {
+		t.Errorf("settled is %t after %v, and the silent were asked %d times", r.settled, r.took, s.members[1].Asked)
+	}
+}
+
+func TestSybilsCannotSettleALookupWhileEveryoneElseIsSlow(t *testing.T) {
+	s := newScene()
+	for _, nodes := range [][]*rpctest.Node{s.members[6:], s.beyond[6:], s.listers[4:], s.spares[12:]} {
+		for _, honest := range nodes {
+			honest.Lag = 3 * time.Second
+		}
+	}
+	if r := s.look(); r.heard(s.members[6:]) == 0 {
+		t.Errorf("it ended after %v with only the quarter who were quick", r.took)
+	}
+}
+
+func TestALookupThatHearsNoMemberEndsUnsettledAndInTime(t *testing.T) {
+	s := newScene()
+	serve(slices.Concat(s.members, s.beyond), rpctest.Silent)
+	if r := s.look(); r.settled || r.took != lastPhaseEnd {
+		t.Errorf("settled is %t after %v", r.settled, r.took)
+	}
+	if s.Advance(rpc.ReplyWait); s.Len() > 0 {
+		t.Errorf("%d timers are left", s.Len())
+	}
+}
+
+func TestWhenAHomeHasDiedThoseBeyondItAreAsked(t *testing.T) {
+	for name, lie := range lies {
+		s := newScene()
+		serve(s.members, rpctest.Silent)
+		serve(slices.Concat(s.listers[:3], s.spares[:9]), lie(s, nil))
+		if r := s.look(); !r.settled || r.heard(s.beyond) < Quorum {
+			t.Errorf("with a fifth of listers who %s, settled is %t, and %d were heard", name, r.settled, r.heard(s.beyond))
+		}
+	}
+}
+
+// relayThrough has nodes relay to members, and answer all else as before.
+func relayThrough(nodes, members []*rpctest.Node) {
+	grid := membershiptest.NewGrid(members)
+	for _, node := range nodes {
+		m, _ := grid.Settle(node)
+		relay, otherwise := &Relay{Endpoint: node.Endpoint, Members: m}, node.Serve
+		node.Serve = func(q *rpc.Inquiry) {
+			if fetch, ok := q.Body.(*wire.Fetch); ok {
+				relay.Serve(q, fetch)
+			} else {
+				otherwise(q)
+			}
+		}
+	}
+}
+
+func TestAHolderThatIsBlockedFromUsAloneIsAskedThroughOthers(t *testing.T) {
+	s := newScene()
+	serve(slices.Concat(s.members[2:], s.beyond), rpctest.Silent)
+	s.members[0].Admits = func(from netip.AddrPort) bool { return from != s.us.Addr }
+	relayThrough(slices.Concat(s.listers, s.spares), s.members)
+	if r := s.look(); r.fetched == 0 || r.heard(s.members[:1]) > 0 {
+		t.Errorf("%d answers were fetched", r.fetched)
+	}
+}
+
+func TestARelayGoesOnlyToMembersAndOneSourceCannotUseItUp(t *testing.T) {
+	s := newScene()
+	relay, gone, there := s.listers[0], s.members[0], s.members[1]
+	relayThrough([]*rpctest.Node{relay}, s.members)
+	if s.us.Ask(relay, &wire.Fetch{From: s.beyond[0].Position}); s.beyond[0].Asked > 0 {
+		t.Error("it went to a peer that it does not list")
+	}
+	gone.Serve = rpctest.Silent
+	for range 2 * maxRelayed {
+		s.us.Endpoint.Tell(wire.ForLookup, relay.Contact, &wire.Fetch{From: gone.Position})
+	}
+	_, served := s.spares[0].Ask(relay, &wire.Fetch{From: there.Position}).(*wire.Answer)
+	if gone.Asked != relayedEach || !served {
+		t.Errorf("one source had %d fetches made, and another was served: %t", gone.Asked, served)
+	}
+}
+
+func TestANewcomerFindsItsZoneThoughAllButOneEntranceLeadNowhere(t *testing.T) {
+	s := newScene()
+	entrances := s.Scatter(routing.Paths, rpctest.Anywhere)
+	serve(entrances, rpctest.Always(listOf(s.invent())))
+	entrances[0].Serve, entrances[0].Lag = rpctest.Always(&wire.Found{Contacts: rpctest.Contacts(s.listers)}), patience/2
+	var seeds []wire.Contact
+	s.finder().Locate(rpctest.Contacts(entrances), func(found []wire.Contact, _ float64) { seeds = found })
+	if s.Advance(time.Minute); !slices.Contains(seeds, s.listers[0].Contact) {
+		t.Errorf("none of the %d seeds is from the honest entrance", len(seeds))
+	}
+}
+
+func TestTheLevelsShareOutTheSaltedHomes(t *testing.T) {
+	next := record.Home(1)
+	for level := 1; level <= Levels; level++ {
+		for _, h := range Level(level) {
+			if h != next || LevelOf(h) != level {
+				t.Fatalf("home %d is in level %d, and said to be in %d", h, level, LevelOf(h))
+			}
+			next++
+		}
+	}
+	if next != record.MaxHome+1 || LevelOf(0) != 0 || LevelOf(next) <= Levels {
+		t.Errorf("the levels end before home %d", next)
+	}
+}

@@ -1,0 +1,117 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	size                 = 100_000
+	point keyspace.Point = 0xa5a5_a5a5_a5a5_a5a5
+	// patience is that of a gauge which has measured nothing.
+	patience = 300 * time.Millisecond
+)
+
+var home = keyspace.Ball{Centre: point, Radius: keyspace.Radius(membership.HomeSize, size)}
+
+// A scene is the few peers of a large network that one lookup meets, and the asker's Directory.
+// At first all of them are honest, and answer at once.
+type scene struct {
+	*rpctest.Network
+	us *rpctest.Node
+	// members are those of the home, and beyond those of the first ring.
+	members, beyond []*rpctest.Node
+	listers, spares []*rpctest.Node
+}
+
+func newScene() *scene {
+	net := rpctest.New(1)
+	s := &scene{
+		Network: net, us: net.Add(1), members: net.Scatter(membership.HomeSize, home),
+		beyond:  net.Scatter(membership.HomeSize, keyspace.Ball{Centre: point ^ (home.Hull().Last - home.Hull().First + 1), Radius: home.Radius}),
+		listers: net.Scatter(routing.Paths, rpctest.Anywhere), spares: net.Scatter(3*routing.Paths, rpctest.Anywhere),
+	}
+	serve(slices.Concat(s.members, s.beyond), rpctest.Always(&wire.Answer{Replica: true}))
+	serve(slices.Concat(s.listers, s.spares), func(q *rpc.Inquiry) {
+		if find, ok := q.Body.(*wire.Find); ok {
+			q.Reply(listOf(rpctest.Contacts([routing.Rings + 1][]*rpctest.Node{s.members, s.beyond}[find.Ring])))
+		}
+	})
+	return s
+}
+
+func serve(nodes []*rpctest.Node, how func(*rpc.Inquiry)) {
+	for _, node := range nodes {
+		node.Serve = how
+	}
+}
+
+func listOf(contacts []wire.Contact) *wire.Found {
+	return &wire.Found{Whole: true, Size: size, Count: uint16(len(contacts)), Contacts: contacts}
+}
+
+// invent returns a list's worth of contacts right beside the point, whose keys have done no work.
+func (s *scene) invent() []wire.Contact {
+	contacts := rpctest.Contacts(s.Scatter(membership.HomeSize, keyspace.Ball{Centre: point, Radius: 1 << 20}))
+	for i := range contacts {
+		contacts[i].Key[0]++
+	}
+	return contacts
+}
+
+func (*scene) Size() float64                        { return size }
+func (*scene) Lapsed(keyspace.Point) []wire.Contact { return nil }
+func (*scene) Crowded(keyspace.Point) bool          { return false }
+
+func (*scene) List(*wire.Find, rpc.Families, int) *wire.Found { return &wire.Found{} }
+
+func (s *scene) Route(keyspace.Point) routing.Route {
+	return routing.Route{Listers: rpctest.Contacts(s.listers)}
+}
+
+func (s *scene) Spare(keyspace.Point) routing.Route {
+	return routing.Route{Listers: env.Draw(s.Rand, rpctest.Contacts(s.spares), routing.Paths)}
+}
+
+func (s *scene) finder() Finder { return Finder{s.us.Env, s.us.Endpoint, s} }
+
+// A result is a lookup that has ended.
+type result struct {
+	*Lookup
+	settled bool
+	took    time.Duration
+	// fetched counts the answers that came through relays.
+	fetched int
+}
+
+// look makes a lookup in which every Answer counts as a replica's.
+func (s *scene) look() (r result) {
+	over := false
+	r.Lookup = s.finder().Start(new(rpc.Job), Plan{
+		Point:    point,
+		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point} },
+		Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome, p.Replica = Held, true },
+		Fetched:  func(*wire.Answer) { r.fetched++ },
+		Done:     func(settled bool) { r.settled, over = settled, true },
+	})
+	r.took = s.Until(time.Minute, func() bool { return over })
+	return r
+}
+
+// heard counts the nodes whose answers the lookup took.
+func (r result) heard(nodes []*rpctest.Node) (n int) {
+	for _, p := range r.Members() {
+		if p.Replica && slices.Contains(rpctest.Contacts(nodes), p.Contact) {
+			n++
+		}
+	}
+	return n
+}

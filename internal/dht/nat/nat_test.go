@@ -1,0 +1,173 @@
+package nat
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A scene is one Monitor among members who answer polls and knock.
+type scene struct {
+	*rpctest.Network
+	*Monitor
+	us      *rpctest.Node
+	members []*rpctest.Node
+	// sentTo is where we have sent, which a NAT would remember.
+	sentTo []netip.AddrPort
+}
+
+func newScene(members int) *scene {
+	net := rpctest.New(1)
+	s := &scene{Network: net, us: net.Add(1), members: net.Scatter(members, rpctest.Anywhere)}
+	grid := membershiptest.NewGrid(s.members)
+	for _, node := range s.members {
+		m, _ := grid.Settle(node)
+		knocker := NewKnocker(node.Env, node.Endpoint, m)
+		node.Serve = func(q *rpc.Inquiry) {
+			switch request := q.Body.(type) {
+			case *wire.Ping:
+				q.Reply(&wire.Pong{})
+			case *wire.Probe:
+				knocker.ServeProbe(q, request)
+			case *wire.Introduce:
+				knocker.ServeIntroduce(request)
+			}
+		}
+	}
+	m, book := grid.Settle(s.us)
+	s.Monitor = NewMonitor(s.us.Env, s.us.Endpoint, disk.NewJournal(s.us.Env, new([]disk.Entry)), m, book, nil)
+	s.us.Serve, s.us.Replied = s.Visited, func(from wire.Contact, _ *wire.Packet) { s.Replied(from) }
+	s.us.Sent = func(to netip.AddrPort) {
+		s.Sent(to)
+		s.sentTo = append(s.sentTo, to)
+	}
+	return s
+}
+
+// Two kinds of NAT: one lets in only what we have sent to, and the other every port of those hosts.
+func (s *scene) byPort(from netip.AddrPort) bool { return slices.Contains(s.sentTo, from) }
+func (s *scene) byHost(from netip.AddrPort) bool {
+	return slices.ContainsFunc(s.sentTo, func(to netip.AddrPort) bool { return to.Addr() == from.Addr() })
+}
+
+func (s *scene) open() bool { return s.Open()[wire.IPv4].IsValid() }
+
+func TestAPeerThatStrangersReachLearnsItsAddressAndOpens(t *testing.T) {
+	s := newScene(300)
+	for _, silent := range s.members[:100] {
+		silent.Serve = rpctest.Silent
+	}
+	if s.Advance(30 * time.Second); s.Open()[wire.IPv4] != s.us.Addr {
+		t.Errorf("its addresses are %v, and it is open at %v", s.Addresses(), s.Open())
+	}
+	if s.Until(15*time.Minute, func() bool { return !s.open() }); !s.open() {
+		t.Error("it did not stay open")
+	}
+}
+
+func TestAPeerBehindANATNeverOpensThoughLiarsKnockThemselves(t *testing.T) {
+	for name, nat := range map[string]func(*scene, netip.AddrPort) bool{"port": (*scene).byPort, "host": (*scene).byHost} {
+		s := newScene(1000)
+		s.us.Admits = func(from netip.AddrPort) bool { return nat(s, from) }
+		for _, liar := range s.members[:333] {
+			liar.Serve = func(q *rpc.Inquiry) {
+				q.Reply(&wire.Pong{})
+				if probe, ok := q.Body.(*wire.Probe); ok {
+					liar.Endpoint.Tell(wire.ForTable, q.Asker(), &wire.Knock{Nonce: probe.Nonce})
+				}
+			}
+		}
+		if took := s.Until(4*time.Minute, s.open); s.open() || !slices.Equal(s.Addresses(), []netip.AddrPort{s.us.Addr}) {
+			t.Errorf("behind a NAT that filters by %s, after %v it has %v and is open at %v", name, took, s.Addresses(), s.Open())
+		}
+	}
+}
+
+func TestAnOpenPeerShutsBehindAFirewallButNotBecauseItsLinkIsDown(t *testing.T) {
+	s := newScene(300)
+	s.Until(time.Minute, s.open)
+	s.us.Admits = func(netip.AddrPort) bool { return false }
+	if s.Advance(2 * Memory); !s.open() {
+		t.Error("rounds that nobody answered have shut it")
+	}
+
+	s = newScene(300)
+	s.Until(time.Minute, s.open)
+	s.us.Admits = s.byPort
+	if s.Advance(Memory + time.Minute); s.open() {
+		t.Error("it is open behind a firewall")
+	}
+}
+
+func TestAMoveIsNoticedAndTheOldAddressGivenUp(t *testing.T) {
+	s := newScene(300)
+	s.Advance(time.Minute)
+	s.us.Move(moved)
+	if s.Advance(time.Minute); s.Open()[wire.IPv4] != moved || !slices.Equal(s.Addresses(), []netip.AddrPort{moved}) {
+		t.Errorf("its addresses are %v, and it is open at %v", s.Addresses(), s.Open())
+	}
+}
+
+func TestAStrangerCannotVoteOrOpenAPeerByTalkingToIt(t *testing.T) {
+	s := newScene(300)
+	s.us.Admits = s.byPort
+	s.Advance(time.Minute)
+	s.us.Admits, s.Changed = nil, func() { t.Error("the peer has changed its mind") }
+	for _, member := range s.members {
+		member.Serve = rpctest.Silent
+	}
+	for i, stranger := range s.Scatter(100, rpctest.Anywhere) {
+		stranger.Endpoint.Tell(wire.ForTable, s.us.Contact, &wire.Ping{})
+		stranger.Endpoint.Tell(wire.ForTable, s.us.Contact, &wire.Knock{Nonce: uint64(i)})
+	}
+	s.Advance(time.Second)
+}
+
+func TestOnlyAMajorityOfOtherClocksMakesOursLookWrong(t *testing.T) {
+	for wrong, want := range map[int]time.Duration{60: 0, 300: -5 * time.Minute} {
+		s := newScene(300)
+		for _, node := range s.members[:wrong] {
+			serve := node.Serve
+			node.Serve = func(q *rpc.Inquiry) {
+				node.Env.Clock = timer.NewClock(s.Now().Add(5 * time.Minute))
+				serve(q)
+			}
+		}
+		if s.Advance(time.Minute); s.ClockAhead().Round(time.Second) != want {
+			t.Errorf("with %d of 300 clocks fast, ours seems %v ahead", wrong, s.ClockAhead())
+		}
+	}
+}
+
+func TestAPeerThatWasOpenIsSoAgainAfterARestart(t *testing.T) {
+	s, again := newScene(50), newScene(50)
+	s.Advance(time.Minute)
+	saved := map[string]string{}
+	for _, e := range s.Entries() {
+		saved[e.Key] = e.Value
+	}
+	if again.Restore(saved); !again.open() || again.Open() != s.Open() {
+		t.Errorf("it is open at %v", again.Open())
+	}
+}
+
+func TestAKnockerCannotBeAimedAtAVictimOrAtItsOwnLAN(t *testing.T) {
+	s := newScene(1)
+	attacker, knocker, victim, neighbour := s.Add(2), s.members[0], s.Add(3), s.Add(4)
+	neighbour.Move(netip.MustParseAddrPort("192.168.0.2:7500"))
+	for range 100 {
+		attacker.Endpoint.Tell(wire.ForTable, knocker.Contact, &wire.Introduce{Contact: victim.Contact})
+		attacker.Endpoint.Tell(wire.ForTable, knocker.Contact, &wire.Introduce{Contact: neighbour.Contact})
+	}
+	if s.Advance(time.Second); victim.Asked != probes || neighbour.Asked > 0 {
+		t.Errorf("the victim had %d knocks, and the neighbour %d", victim.Asked, neighbour.Asked)
+	}
+}

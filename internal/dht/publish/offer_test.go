@@ -1,0 +1,65 @@
+package publish
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/keyspace"
+)
+
+const networkSize = 1 << 16
+
+// spell makes members from letters, the closest to point 0 first and gap members' worth of space apart:
+// s signed, S signed at the third try, r refused, l lied, and a digit was silent for so many tries.
+func spell(letters string, gap int) (members []*lookup.Peer) {
+	rounds := 0
+	for i, letter := range letters {
+		p := &lookup.Peer{Tries: 1, Replica: letter == 's' || letter == 'S'}
+		p.Contact.Position = keyspace.Point(keyspace.Radius(float64((i+1)*gap), networkSize))
+		p.Outcome = map[rune]lookup.Outcome{'s': lookup.Held, 'S': lookup.Held, 'r': lookup.Refused, 'l': lookup.Lied}[letter]
+		if letter == 'S' {
+			p.Tries = 3
+		} else if p.Outcome == lookup.Unasked {
+			p.Outcome, p.Tries = lookup.Silent, int(letter-'0')
+		}
+		members, rounds = append(members, p), max(rounds, p.Tries)
+	}
+	for _, p := range members {
+		p.Prompt = p.Replied() && p.Tries < rounds
+	}
+	return members
+}
+
+func TestThoseWhoMayBeReachableAndCloserThanTheQuorumArePassedOver(t *testing.T) {
+	const quorum = "ssssssss"
+	many := strings.Repeat
+	for name, c := range map[string]struct {
+		letters     string
+		least, most float64
+	}{
+		"the closest signed":               {quorum + "rrrrrrrrrrrrrrrr", 0, 0},
+		"closer members refused":           {"rrrrrssssrrrrssss", 9, 9},
+		"closer members lied":              {many("l", 16) + quorum, 0, 0},
+		"silence after one try":            {many("1", 16) + many("s", 16), 16, 16},
+		"silence on a clean link":          {many("2", 16) + many("s", 16), 1, maxPassed},
+		"silence on a lossy link":          {many("3", 16) + many("sssS", 4), 16, 16},
+		"long silence on a lossy link":     {many("9", 16) + many("sssS", 4), 1, maxPassed},
+		"far more refused than a home has": {many("r", 30) + quorum + many("r", 82), 6, 6},
+	} {
+		if passed, signed := passedOver(spell(c.letters, 1), 0, networkSize, false); !signed || passed < c.least || passed > c.most {
+			t.Errorf("%s: %.1f were passed over", name, passed)
+		}
+	}
+	if _, signed := passedOver(spell("sssssssrrl1", 1), 0, networkSize, false); signed {
+		t.Error("seven are a quorum")
+	}
+}
+
+func TestInACrowdThoseWhoWereNotAskedArePassedOverToo(t *testing.T) {
+	// The last signer stands where 24 honest members should be closer.
+	if passed, _ := passedOver(spell("ssssssss", 3), 0, networkSize, true); math.Round(passed) < 24 {
+		t.Errorf("%.1f were passed over", passed)
+	}
+}

@@ -1,0 +1,272 @@
+package publish
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+var errSilence = errors.New("nobody answers")
+
+// A scene is an owner, and 24 members who are the home of every key.
+type scene struct {
+	*rpctest.Network
+	*Publisher
+	// holders are the closest to the key of an offering first. Each has a store of its own.
+	holders []*rpctest.Node
+	stores  map[*rpctest.Node]*storage.Server
+	// stalled stops the owner's disk.
+	stalled bool
+}
+
+func newScene() *scene {
+	net := rpctest.New(1)
+	us := net.Add(1)
+	s := &scene{Network: net, stores: map[*rpctest.Node]*storage.Server{}}
+	s.holders = rpctest.Closest(offering().Key.Point(us.Env.Network, 0), net.Scatter(24, rpctest.Anywhere))
+	s.behave(s.holders)
+	m, book := membershiptest.NewGrid(s.holders).Settle(us)
+	journal := disk.NewJournal(us.Env, new([]disk.Entry))
+	s.Publisher = NewPublisher(Needs{
+		Finder: lookup.Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: routing.NewTable(us.Env, m, book)}, Journal: journal,
+		Mark:      func(_ []record.Record, then func(error)) { journal.WhenDurable(journal.Written(), then) },
+		Addresses: func() []netip.AddrPort { return []netip.AddrPort{us.Addr} }, Introduced: book.Introduced, TimedOut: func() error { return errSilence },
+	})
+	net.Every(20*time.Millisecond, net.Rand, func() {
+		if !s.stalled {
+			journal.Synced(journal.Written() - journal.Durable())
+		}
+	})
+	return s
+}
+
+// behave makes nodes honest holders that have nothing.
+func (s *scene) behave(nodes []*rpctest.Node) {
+	for _, node := range nodes {
+		journal := disk.NewJournal(node.Env, new([]disk.Entry))
+		server := storage.NewServer(node.Env, node.Endpoint, journal, 1<<20)
+		s.stores[node], node.Serve = server, func(q *rpc.Inquiry) {
+			switch request := q.Body.(type) {
+			case *wire.Get:
+				server.ServeGet(q, request, storage.Replica)
+			case *wire.Store:
+				server.ServeStore(q, request, func(keyspace.Point) storage.Duty { return storage.Replica })
+				journal.Synced(journal.Written() - journal.Durable())
+			default:
+				q.Reply(&wire.Found{})
+			}
+		}
+	}
+}
+
+func serve(nodes []*rpctest.Node, how func(*rpc.Inquiry)) {
+	for _, node := range nodes {
+		node.Serve = how
+	}
+}
+
+// holding counts the nodes that hold r.
+func (s *scene) holding(nodes []*rpctest.Node, r record.Record) (n int) {
+	for _, node := range nodes {
+		if c, ok := s.stores[node].Get(r.Key().Point(s.env.Network, 0), r.Version().Owner); ok && c.Record == r {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *scene) publish(in Intent) (o Outcome) {
+	job := &rpc.Job{Purpose: wire.ForPublish}
+	s.Publish(job, in, func(outcome Outcome) { o = outcome })
+	s.Until(2*Deadline, func() bool { return job.Over })
+	return o
+}
+
+// restart replaces the publisher with one that has only the given entries.
+func (s *scene) restart(saved []disk.Entry) {
+	for o := range s.shelf.from(0) {
+		s.Stop(&o.timer)
+	}
+	s.Publisher = NewPublisher(s.Needs)
+	for _, e := range saved {
+		s.Restore(e)
+	}
+}
+
+func TestASavedRecordHasReceiptsFromTheClosestEightWhoSigned(t *testing.T) {
+	s := newScene()
+	serve(s.holders[:3], rpctest.Silent)
+	s.holders[3].Lag = 100 * time.Millisecond
+	o := s.publish(offering())
+	if o.Err != nil || len(o.Receipts) != record.Quorum || s.holding(s.holders, o.Record) != 21 {
+		t.Fatalf("there are %d receipts (%v)", len(o.Receipts), o.Err)
+	}
+	for i, r := range o.Receipts {
+		if r.Peer != s.holders[3+i].Key || !r.Covers(o.Record, s.env.Network, s.env.Verify) {
+			t.Errorf("receipt %d is not member %d's", i, 3+i)
+		}
+	}
+}
+
+func TestARecordIsNotCalledSavedWithoutGoodReason(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*scene)
+		want  error
+	}{
+		"nobody answers":                      {func(s *scene) { serve(s.holders, rpctest.Silent) }, errSilence},
+		"seven answer":                        {func(s *scene) { serve(s.holders[7:], rpctest.Silent) }, ErrNotSaved},
+		"the closest 13 refuse":               {func(s *scene) { serve(s.holders[:13], rpctest.Always(&wire.Refusal{Reason: wire.Full})) }, ErrNotSaved},
+		"17 receipts are false":               {func(s *scene) { serve(s.holders[7:], rpctest.Always(&wire.Stored{})) }, ErrNotSaved},
+		"the owner may be seeing only Sybils": {func(s *scene) { s.Introduced = func() bool { return false } }, ErrUnintroduced},
+		"all sign and none keeps it": {func(s *scene) {
+			for _, node := range s.holders {
+				node.Serve = func(q *rpc.Inquiry) {
+					if store, ok := q.Body.(*wire.Store); ok {
+						q.Reply(&wire.Stored{Receipt: store.Record.Acknowledge(node.Env.Network, node.Env.Keys)})
+					}
+				}
+			}
+		}, ErrWithheld},
+	} {
+		s := newScene()
+		c.spoil(s)
+		began := s.Now()
+		if o := s.publish(offering()); !errors.Is(o.Err, c.want) || s.Since(began) > Deadline || s.Totals().Unsaved != 1 {
+			t.Errorf("%s: the error is %v after %v", name, o.Err, s.Since(began))
+		}
+	}
+}
+
+func TestAThirdOfTheHomeCannotStopAPublish(t *testing.T) {
+	for name, how := range map[string]func(*rpc.Inquiry){
+		"are silent": rpctest.Silent, "refuse": rpctest.Always(&wire.Refusal{}), "give false receipts": rpctest.Always(&wire.Stored{}),
+	} {
+		s := newScene()
+		serve(s.holders[:8], how)
+		if o := s.publish(offering()); o.Err != nil {
+			t.Errorf("when the closest 8 %s: %v", name, o.Err)
+		}
+	}
+}
+
+func TestNoVersionLeavesBeforeItIsOnTheOwnersDisk(t *testing.T) {
+	s := newScene()
+	s.stalled = true
+	if o := s.publish(offering()); o.Err == nil || s.Finder.Endpoint.Counters.Sent[wire.ForPublish].Packets > 0 {
+		t.Errorf("requests were sent, or it was saved (%v)", o.Err)
+	}
+}
+
+func TestAnOwnerWithoutItsDiskSignsAboveWhatItHadSigned(t *testing.T) {
+	s := newScene()
+	// Its clock was ahead then.
+	d := offering().Draft(s.Now().Add(5*time.Minute), s.env.Self.Key, nil, record.Record{})
+	forgotten, _ := d.Sign(s.env.Network, s.env.Keys)
+	s.holders[0].Ask(s.holders[20], &wire.Store{Record: forgotten})
+	o := s.publish(offering())
+	if o.Err != nil || !o.Record.Supersedes(forgotten) || o.Record.Keep().Before(forgotten.Keep()) || s.holding(s.holders, o.Record) != 24 {
+		t.Errorf("the error is %v, or the new version does not outlast the old", o.Err)
+	}
+}
+
+// short is an offering that is renewed several times before the scene's announcements lapse.
+func short() Intent {
+	in := offering()
+	in.Lifetime = 4 * time.Minute
+	return in
+}
+
+func TestARecordIsRenewedBeforeItExpiresAndAcrossARestart(t *testing.T) {
+	s := newScene()
+	s.publish(short())
+	for second := 0; second < 15*60; second += 10 {
+		if second == 5*60 {
+			s.restart(s.Entries())
+		}
+		s.Advance(10 * time.Second)
+		if c := slices.Collect(s.stores[s.holders[0]].All())[0]; !c.Record.Live(s.Now().Add(time.Minute)) {
+			t.Fatalf("after %d s the holders' version is about to expire", second)
+		}
+	}
+}
+
+func TestAnOldDiskDoesNotBringBackWhatWasWithdrawn(t *testing.T) {
+	s := newScene()
+	s.publish(short())
+	backup := s.Entries()
+	s.Advance(time.Second)
+	withdrawal := s.publish(Intent{Key: short().Key, Withdraw: true}).Record
+	s.restart(backup)
+	if s.Advance(5 * time.Minute); s.holding(s.holders, withdrawal) != 24 || s.Totals().Standing > 0 {
+		t.Errorf("%d hold the withdrawal, and the totals are %+v", s.holding(s.holders, withdrawal), s.Totals())
+	}
+}
+
+func TestWhatIsEntrustedIsTriedUntilItIsSaved(t *testing.T) {
+	s := newScene()
+	serve(s.holders, rpctest.Silent)
+	s.Entrust([]Intent{offering()}, func(error) {})
+	s.Advance(3 * time.Minute)
+	s.behave(s.holders)
+	if s.Advance(time.Minute); s.Totals() != (Totals{Standing: 1}) || s.holding(s.holders, s.Latest(offering().Key)) != 24 {
+		t.Errorf("the totals are %+v", s.Totals())
+	}
+}
+
+func TestMembersWhoMissedARecordAreGivenItOnlyIfFewHaveIt(t *testing.T) {
+	for away, want := range map[int]int{16: 16, 4: 0} {
+		s := newScene()
+		absent := s.holders[24-away:]
+		serve(absent, rpctest.Silent)
+		o := s.publish(offering())
+		s.Advance(5 * time.Minute)
+		s.behave(absent)
+		if s.Advance(time.Minute); o.Err != nil || s.holding(absent, o.Record) != want || len(s.hints.queue) > 0 {
+			t.Errorf("of %d who were away, %d have the record (%v)", away, s.holding(absent, o.Record), o.Err)
+		}
+	}
+}
+
+func TestAMemberWhoReturnsIsGivenTheLatestVersionAtOnce(t *testing.T) {
+	s := newScene()
+	absent := s.holders[8:]
+	serve(absent, rpctest.Silent)
+	s.publish(offering())
+	latest := s.publish(offering()).Record
+	s.behave(absent)
+	s.Returned(absent[15].Contact)
+	if s.Advance(rpctest.RoundTrip); s.holding(absent[15:], latest) != 1 {
+		t.Error("it does not have it")
+	}
+}
+
+func TestHintsAreBoundedInNumberAndInTime(t *testing.T) {
+	net := rpctest.New(1)
+	us, gone := net.Add(1), rpctest.Contacts(net.Scatter(2*maxHinted, rpctest.Anywhere))
+	h := hints{env: us.Env, ep: us.Endpoint, latest: func(key record.Key) record.Record { return us.Sign(key, 0) }}
+	h.add(offering().Key, gone)
+	for i := range 2 * maxHints {
+		h.add(record.ProvidersOf([]byte(strconv.Itoa(i))), gone[len(gone)-1:])
+	}
+	if len(h.queue) != maxHinted || len(h.queue[maxHinted-1].keys) != maxHints {
+		t.Errorf("%d members are owed, the last %d keys", len(h.queue), len(h.queue[len(h.queue)-1].keys))
+	}
+	net.Advance(hintFor + time.Minute)
+	if sent := us.Endpoint.Counters.Sent[wire.ForRepair].Packets; net.Len() > 0 || sent > uint64(hintFor/hintGap) {
+		t.Errorf("%d requests were sent, and %d timers are left", sent, net.Len())
+	}
+}

@@ -1,0 +1,278 @@
+package query
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+var key = record.ProvidersOf([]byte("content"))
+
+// patience is that of a gauge which has measured nothing.
+const patience = 300 * time.Millisecond
+
+// A scene is a reader, and the members of a network that it lists in full. They hold nothing at first.
+type scene struct {
+	*rpctest.Network
+	Reader
+	members *membership.Members
+	journal *disk.Journal
+	// nodes are the closest to the key first.
+	nodes []*rpctest.Node
+	// stalled stops the reader's disk.
+	stalled bool
+}
+
+// newScene with 24 members makes all of them the home of every key.
+func newScene(members int) *scene {
+	net := rpctest.New(1)
+	us := net.Add(1)
+	s := &scene{Network: net, journal: disk.NewJournal(us.Env, new([]disk.Entry))}
+	s.nodes = rpctest.Closest(key.Point(us.Env.Network, 0), net.Scatter(members, rpctest.Anywhere))
+	m, book := membershiptest.NewGrid(s.nodes).Settle(us)
+	s.members, s.Reader = m, Reader{
+		Finder: lookup.Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: routing.NewTable(us.Env, m, book)},
+		Marks:  NewMarks(us.Env, s.journal), Own: func(record.Key) record.Record { return record.Record{} },
+	}
+	net.Every(5*time.Millisecond, net.Rand, func() {
+		if !s.stalled {
+			s.journal.Synced(s.journal.Written() - s.journal.Durable())
+		}
+	})
+	s.hold(s.nodes)
+	return s
+}
+
+// hold has nodes answer honestly that they hold records, the first for longest, at home 0 and the first level.
+func (s *scene) hold(nodes []*rpctest.Node, records ...record.Record) {
+	store := storage.NewStore(1 << 30)
+	for i, r := range records {
+		for home := range record.Home(5) {
+			store.Put(s.Now().Add(time.Duration(i)*time.Millisecond), storage.Copy{Record: r, Point: key.Point(s.Finder.Env.Network, home)})
+		}
+	}
+	serve(nodes, func(q *rpc.Inquiry) {
+		get, ok := q.Body.(*wire.Get)
+		if !ok {
+			q.Reply(&wire.Found{})
+			return
+		}
+		answer, _ := store.Answer(s.Now(), get, q.Room)
+		answer.Replica = true
+		q.Reply(answer)
+	})
+}
+
+func serve(nodes []*rpctest.Node, how func(*rpc.Inquiry)) {
+	for _, node := range nodes {
+		node.Serve = how
+	}
+}
+
+// versions returns an older and a newer record from each of n new owners.
+func (s *scene) versions(n int) (older, newer []record.Record) {
+	for _, owner := range s.Scatter(n, rpctest.Anywhere) {
+		older, newer = append(older, owner.Sign(key, time.Minute)), append(newer, owner.Sign(key, 0))
+	}
+	return older, newer
+}
+
+func (s *scene) read(q Query) (a Answer, took time.Duration) {
+	job := new(rpc.Job)
+	q.Key = key
+	s.Read(job, q, nil, func(answer Answer) { a = answer })
+	took = s.Until(time.Minute, func() bool { return job.Over })
+	return a, took
+}
+
+// among counts the records that are also in others.
+func among(records, others []record.Record) int {
+	return len(slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return !slices.Contains(others, r) }))
+}
+
+func TestOneHonestHolderOutweighsAnyNumberWithOlderVersions(t *testing.T) {
+	// With 1 owner the record comes at once, with 15 it is claimed, and with 100 it is not even listed.
+	for _, owners := range []int{1, 15, 100} {
+		s := newScene(24)
+		older, newer := s.versions(owners)
+		s.hold(s.nodes, older...)
+		slices.Reverse(newer)
+		s.hold(s.nodes[23:], newer...)
+		s.nodes[23].Lag = patience / 2
+		if a, _ := s.read(Query{}); a.Err != nil || len(a.Records) != min(owners, wire.MaxLimit) || among(a.Records, newer) != len(a.Records) {
+			t.Errorf("of %d owners, %d came, %d of them up to date (%v)", owners, len(a.Records), among(a.Records, newer), a.Err)
+		}
+	}
+}
+
+func TestOneHoldersWithdrawalEndsARecord(t *testing.T) {
+	s := newScene(24)
+	owner := s.Add(2)
+	d := record.Draft{Key: key, Owner: owner.Key, Seq: record.SeqAt(s.Now()), Expires: s.Now(), Keep: s.Now().Add(time.Hour), Withdrawn: true}
+	withdrawal, _ := d.Sign(owner.Env.Network, owner.Env.Keys)
+	s.hold(s.nodes, owner.Sign(key, time.Minute))
+	s.hold(s.nodes[:1], withdrawal)
+	if a, _ := s.read(Query{}); !errors.Is(a.Err, ErrNotFound) {
+		t.Errorf("%d records came (%v)", len(a.Records), a.Err)
+	}
+}
+
+func TestNotFoundTakesAnAnswerAndSilenceIsATimeOut(t *testing.T) {
+	s := newScene(24)
+	if a, _ := s.read(Query{}); !errors.Is(a.Err, ErrNotFound) {
+		t.Errorf("from holders with nothing: %v", a.Err)
+	}
+	for name, how := range map[string]func(*rpc.Inquiry){"silent": rpctest.Silent, "catching up": rpctest.Always(&wire.Answer{Whole: true})} {
+		serve(s.nodes, how)
+		if a, took := s.read(Query{}); !errors.Is(a.Err, ErrTimedOut) || took > Deadline {
+			t.Errorf("from holders who are %s: %v after %v", name, a.Err, took)
+		}
+	}
+}
+
+func TestLiesChangeNoAnswerAndCostAtMostThreeWaits(t *testing.T) {
+	for name, lie := range map[string]func(s *scene, real record.Record) *wire.Answer{
+		"claim a newer version": func(s *scene, real record.Record) *wire.Answer {
+			return &wire.Answer{Page: []record.Version{{Owner: real.Version().Owner, Seq: real.Seq() + 1 + s.Rand.Uint64N(3)}}}
+		},
+		"claim a page of other owners": func(*scene, record.Record) *wire.Answer {
+			a := &wire.Answer{More: true}
+			for owner := range record.Tag(wire.MaxLimit) {
+				a.Page = append(a.Page, record.Version{Owner: owner, Seq: 1})
+			}
+			return a
+		},
+		"forge a newer version": func(s *scene, real record.Record) *wire.Answer {
+			d := record.Draft{Key: key, Owner: real.Owner(), Seq: real.Seq() + 1, Expires: real.Expires(), Keep: real.Keep()}
+			forged, _ := d.Sign(s.Finder.Env.Network, s.nodes[0].Env.Keys)
+			return &wire.Answer{Page: []record.Version{forged.Version()}, Records: []record.Record{forged}}
+		},
+		"show another key's record": func(s *scene, _ record.Record) *wire.Answer {
+			return &wire.Answer{Records: []record.Record{s.nodes[0].Sign(record.ProvidersOf(nil), 0)}}
+		},
+	} {
+		for _, stall := range []bool{false, true} {
+			s := newScene(24)
+			_, real := s.versions(1)
+			s.hold(s.nodes, real...)
+			serve(s.nodes[:11], func(q *rpc.Inquiry) {
+				if a := lie(s, real[0]); !stall || len(q.Body.(*wire.Get).Have) == 0 {
+					a.Replica = true
+					q.Reply(a)
+				}
+			})
+			if a, took := s.read(Query{}); !slices.Equal(a.Records, real) || took > 3*patience+2*rpctest.RoundTrip {
+				t.Errorf("with liars who %s (stalling: %t), %d records came after %v (%v)", name, stall, len(a.Records), took, a.Err)
+			}
+		}
+	}
+}
+
+func TestLiarsWhoClaimWhatOneHolderHasCannotHideIt(t *testing.T) {
+	s := newScene(24)
+	older, newer := s.versions(15)
+	s.hold(s.nodes, newer...)
+	honest := s.nodes[0].Serve
+	s.hold(s.nodes[1:], older...)
+	serve(s.nodes[1:12], func(q *rpc.Inquiry) {
+		reply := q.Reply
+		q.Reply = func(body wire.Body) {
+			body.(*wire.Answer).Records = nil
+			reply(body)
+		}
+		honest(q)
+	})
+	if a, _ := s.read(Query{}); among(a.Records, newer) != len(newer) {
+		t.Errorf("%d of %d records are up to date (%v)", among(a.Records, newer), len(a.Records), a.Err)
+	}
+}
+
+func TestAMinorityCannotPushRealOwnersOffTheFirstPage(t *testing.T) {
+	s := newScene(24)
+	real, _ := s.versions(wire.MaxLimit)
+	decoys, _ := s.versions(wire.MaxLimit)
+	s.hold(s.nodes, real...)
+	s.hold(s.nodes[:11], decoys...)
+	if a, _ := s.read(Query{}); among(a.Records, real) != wire.MaxLimit {
+		t.Errorf("%d of %d records are real (%v)", among(a.Records, real), len(a.Records), a.Err)
+	}
+}
+
+func TestThePagesAfterTheFirstGiveEveryOwnerOnce(t *testing.T) {
+	s := newScene(24)
+	all, _ := s.versions(70)
+	// No holder has them all.
+	s.hold(s.nodes[:12], all[:50]...)
+	s.hold(s.nodes[12:], all[20:]...)
+	a, _ := s.read(Query{Limit: 8})
+	var got []record.Record
+	for a.Next != (Cursor{}) && len(got) <= len(all) {
+		if a, _ = s.read(Query{Limit: 8, From: a.Next}); a.Err != nil || len(a.Records) > 8 {
+			t.Fatalf("a page has %d records (%v)", len(a.Records), a.Err)
+		}
+		got = append(got, a.Records...)
+	}
+	if len(got) != len(all) || among(all, got) != len(all) {
+		t.Errorf("%d records came, of %d owners", len(got), among(all, got))
+	}
+}
+
+func TestNoCallerIsShownARollbackEvenAfterARestart(t *testing.T) {
+	s := newScene(24)
+	older, newer := s.versions(1)
+	s.hold(s.nodes, newer...)
+	s.read(Query{})
+	saved := s.Marks.Entries()
+	s.Marks = NewMarks(s.Finder.Env, s.journal)
+	for _, e := range saved {
+		s.Marks.Restore(e)
+	}
+	s.hold(s.nodes, older...)
+	if a, _ := s.read(Query{}); len(a.Records) > 0 || !errors.Is(a.Err, ErrTimedOut) {
+		t.Errorf("%d records came (%v)", len(a.Records), a.Err)
+	}
+}
+
+func TestNoCallerSeesARecordBeforeItsNumberIsOnDisk(t *testing.T) {
+	s := newScene(24)
+	_, newer := s.versions(1)
+	s.hold(s.nodes, newer...)
+	var shown []record.Record
+	show := func(records []record.Record) { shown = append(shown, records...) }
+	s.stalled = true
+	s.Read(new(rpc.Job), Query{Key: key, Early: true}, show, func(a Answer) { show(a.Records) })
+	if s.Advance(time.Second); len(shown) > 0 {
+		t.Error("a crash could now roll the record back")
+	}
+	s.stalled = false
+	if s.Advance(time.Second); !slices.Equal(shown, slices.Repeat(newer, 2)) {
+		t.Errorf("it was shown %d times, and not once early and once in the answer", len(shown))
+	}
+}
+
+func TestACrowdedHomeIsOutweighedByItsSaltedHomes(t *testing.T) {
+	s := newScene(3000)
+	older, newer := s.versions(1)
+	crowd := s.Scatter(400, keyspace.Ball{Centre: key.Point(s.Finder.Env.Network, 0), Radius: s.members.Radius(membership.HomeSize)})
+	for _, sybil := range crowd {
+		s.members.Admit(membershiptest.Announce(sybil))
+	}
+	s.hold(s.nodes, newer...)
+	s.hold(append(crowd, s.nodes[:40]...), older...)
+	if a, _ := s.read(Query{}); !slices.Equal(a.Records, newer) || !a.Attacked {
+		t.Errorf("%d records are up to date, and attacked is %t (%v)", among(a.Records, newer), a.Attacked, a.Err)
+	}
+}
