@@ -8,7 +8,6 @@ package nat
 import (
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -162,7 +161,13 @@ func (m *Monitor) poll(f *family) {
 		voter, gauged = seed, false // It says nothing about how many members answer.
 	}
 	// A poll becomes a sample when it is answered or overdue. Otherwise a burst of them would look like an outage.
-	sent, sample := m.env.Now(), sync.OnceValue(m.ep.Gauge.Begin)
+	sent, begun := m.env.Now(), (*rpc.Sample)(nil)
+	sample := func() rpc.Sample {
+		if begun == nil {
+			begun = new(m.ep.Gauge.Begin())
+		}
+		return *begun
+	}
 	m.polls++
 	silent := true
 	m.env.After(m.ep.Gauge.Patience(), func() {
