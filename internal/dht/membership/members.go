@@ -71,6 +71,8 @@ type Members struct {
 	families *rpc.Families
 	shape    Shape
 	size     float64
+	// counted is the length of the zone's list when size was estimated.
+	counted int
 	// known is the part of the zone whose list is complete, if complete is set. The zone
 	// may have grown since.
 	known    keyspace.Range
@@ -229,6 +231,9 @@ func (m *Members) put(a wire.Announcement) {
 			m.juniors[0] = map[keyspace.Point]bool{}
 		}
 		m.juniors[0][a.Position] = true
+	}
+	if m.complete && m.Zone.Len() > m.counted*5/4 {
+		m.recount()
 	}
 	if !listed || before.Addrs() != a.Addrs {
 		m.Joined(e)

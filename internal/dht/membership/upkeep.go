@@ -32,6 +32,7 @@ func (m *Members) distrust() { m.Zone.passes, m.Column.passes, m.complete = 0, 0
 // homes wider than they need be, which is safe.
 func (m *Members) recount() {
 	size := math.Inf(1)
+	m.counted = m.Zone.Len()
 	if m.complete {
 		size = float64(evenCount(&m.Zone.Roster, m.known)) / m.known.Share()
 	} else if m.Zone.Len() >= maxListed {

@@ -50,8 +50,8 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 		}
 	}
 
-	// Claims matter until the page is full of owners that most replicas list.
-	majority, solid, onPage := t.majority(), 0, 0
+	// Claims matter until the page is full of owners that have been shown, or that most replicas list.
+	majority, solid := t.majority(), 0
 	for _, o := range t.ranked(now) {
 		if solid == t.page.Limit {
 			break
@@ -64,12 +64,8 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 			}
 		}
 		dead, common := !o.best.IsZero() && !o.best.Live(now) && len(asked) == 0, len(o.places) >= majority
-		if common && !dead {
+		if !dead && (common || !o.best.IsZero()) {
 			solid++
-		}
-		// An owner that only a few list is asked about beforehand too, if its record has been shown.
-		if !dead && (common || !o.best.IsZero()) && onPage < t.page.Limit {
-			onPage++
 			for _, w := range witnesses {
 				if w.owes(o.tag) {
 					add(w, o, false)

@@ -14,6 +14,8 @@ const (
 	// proof is how many homes of a level must fail for a reader to go higher. A writer stops at a level of
 	// which three quarters are clean, and a reader misses those in 8 draws once in 65,000 times.
 	proof = 8
+	// maxSampled bounds the homes that one reading visits: enough for each level, and the last one twice.
+	maxSampled = (lookup.Levels + 1) * proof
 )
 
 // A sampler picks the salted homes that a reader visits. A writer fills every home of every level up to its
@@ -29,7 +31,7 @@ type sampler struct {
 // next returns a home to visit now, if there is one.
 func (s *sampler) next() (record.Home, bool) {
 	// Each home that fails shows that more will.
-	if s.clean >= cleanHomes || s.out >= min(cleanHomes-s.clean+2*s.failed, proof) {
+	if s.clean >= cleanHomes || s.failed+s.out >= maxSampled || s.out >= min(cleanHomes-s.clean+2*s.failed, proof) {
 		return 0, false
 	}
 	if spent := len(s.untried) == 0 || s.failedHere+s.out >= proof && s.level < lookup.Levels; spent {
