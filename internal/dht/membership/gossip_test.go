@@ -102,7 +102,7 @@ func TestANewcomerListsEveryoneThoughAThirdOfTheMembersLie(t *testing.T) {
 		corrupt(nodes[:400])
 		p := join(net.Add(1), nodes[395:411], len(nodes))
 		took := net.Until(5*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
-		if p.lacks(nodes) > 0 || p.Zone.Len() != len(nodes) || took == 5*time.Minute {
+		if p.lacks(nodes) > 0 || p.Zone.Len() != len(nodes) || took > 90*time.Second {
 			t.Errorf("among liars who %s, it lists %d and lacks %d after %v", name, p.Zone.Len(), p.lacks(nodes), took)
 		}
 	}

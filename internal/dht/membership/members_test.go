@@ -107,8 +107,9 @@ func TestAFloodOfAnnouncementsIsBoundedAndDisplacesNobody(t *testing.T) {
 	if admit(m, []*rpctest.Node{net.Add(0x11 << 56)}) != 1 {
 		t.Error("a newcomer who stands apart was shut out")
 	}
+	m.size = 1 << 30 // Nowhere looks crowded to a peer that has been told so.
 	admit(m, net.Scatter(maxListed/3, rpctest.Anywhere))
-	if m.Zone.Len() > maxListed*5/4 {
+	if m.Zone.Len() != maxListed*5/4 {
 		t.Errorf("%d are listed after a flood everywhere", m.Zone.Len())
 	}
 	if net.Advance(epochSeconds * time.Second); admit(m, honest) != len(honest) {

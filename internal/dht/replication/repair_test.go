@@ -144,6 +144,9 @@ func TestAPeerWhoseLinkIsDownDoesNotTakeSilenceForAgreement(t *testing.T) {
 	s := newScene(30)
 	s.settle(s.nodes[1:])
 	h := s.start(s.nodes[0])
+	// It has served before, so it may be the last holder of something.
+	h.Assume()
+	h.FallBehind()
 	h.Admits = func(netip.AddrPort) bool { return false }
 	if s.Until(3*time.Minute, h.CaughtUp); h.CaughtUp() {
 		t.Error("it has caught up with nobody")
