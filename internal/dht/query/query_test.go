@@ -211,6 +211,17 @@ func TestAMinorityCannotPushRealOwnersOffTheFirstPage(t *testing.T) {
 	}
 }
 
+func TestAFifthOfTheHomeKeepsItsFirstChoiceOnThePage(t *testing.T) {
+	s := newScene(24)
+	real, _ := s.versions(1)
+	decoys, _ := s.versions(wire.MaxLimit)
+	s.hold(s.nodes, decoys...)
+	s.hold(s.nodes[:5], real...)
+	if a, _ := s.read(Query{}); among(a.Records, real) != 1 {
+		t.Errorf("all %d records are decoys (%v)", len(a.Records), a.Err)
+	}
+}
+
 func TestThePagesAfterTheFirstGiveEveryOwnerOnce(t *testing.T) {
 	s := newScene(24)
 	all, _ := s.versions(70)
