@@ -1,6 +1,8 @@
 package attack
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -17,12 +19,19 @@ import (
 func TestBluffIsSlowToClaimAndNeverShows(t *testing.T) {
 	s := sybils(t, scenario.Bluff)
 	a, began := s.start(0), s.now
-	first := s.get(a)
+	s.get(a)
 	if took := s.now.Sub(began) + 2*s.plan.Links.Delay(asker, a.id); took < s.patience/2 || took >= s.patience {
 		t.Errorf("that took %v, of a patience of %v", took, s.patience)
 	}
-	if other := s.get(s.start(1)); len(first.Page) != wire.MaxLimit || first.Whole || !slices.Equal(first.Page[1:], other.Page[1:]) {
-		t.Fatalf("bluffers do not agree on a full page: %+v and %+v", first, other)
+	pages := map[string]int{}
+	for i := range 20 {
+		answer := s.get(s.start(i))
+		if pages[fmt.Sprint(answer.Page)] = len(answer.Page); answer.Whole || len(answer.Records) > 0 {
+			t.Errorf("this is no bluff: %+v", answer)
+		}
+	}
+	if !slices.Equal(slices.Sorted(maps.Values(pages)), []int{0, wire.MaxLimit}) {
+		t.Errorf("bluffers should list nothing, or the same full page: %v", pages)
 	}
 	again := s.ask(a, &wire.Get{Point: s.point(content), Have: []record.Version{{Owner: 1, Seq: 5}}}).Body.(*wire.Answer)
 	if !slices.Equal(again.Others, []record.Version{{Owner: 1, Seq: 6}}) || len(again.Records) > 0 {

@@ -11,9 +11,9 @@ import (
 // bluff answers a reader with versions that do not exist. All bluffers make the same claims, since
 // a reader asks only a few of those who claim one version in each round of follow-ups.
 //
-// Half of them claim made-up owners' records at once. The rest keep back their claims until
+// Half of them claim a page of made-up owners at once. The rest keep back their claims until
 // they are asked about a real owner, and so are still to be waited for in the next round.
-func (a *Attacker) bluff(q inquiry, get *wire.Get) *wire.Answer {
+func (a *Attacker) bluff(get *wire.Get) *wire.Answer {
 	answer := &wire.Answer{Replica: true, More: true}
 	if get.Limit == 0 {
 		for _, have := range get.Have {
@@ -21,23 +21,12 @@ func (a *Attacker) bluff(q inquiry, get *wire.Get) *wire.Answer {
 		}
 		return answer
 	}
-	if veto(q, get, answer); len(answer.Page) > 0 && a.rand.IntN(2) == 0 {
-		answer.Page[0].Seq = 1
+	if a.rand.IntN(2) == 0 {
+		for i := range get.Limit {
+			answer.Page = append(answer.Page, record.Version{Owner: record.Tag(keyspace.Mix(uint64(get.Salt) + uint64(i))), Seq: 1})
+		}
 	}
 	return answer
-}
-
-// veto fills the page of an answer with made-up owners, the same for every accomplice, and says that there is more.
-// Their sequence numbers are 0, so there is nothing to show for them. If most replicas answer so, the reader takes its page
-// for full and never asks them about the real owners. It then drops those, since somebody might have had a newer version.
-func veto(q inquiry, get *wire.Get, answer *wire.Answer) {
-	answer.Whole, answer.Page, answer.Others = false, nil, nil
-	room := q.room - wire.EmptyAnswerSize
-	for i := 0; i < get.Limit && room >= wire.VersionSize; i++ {
-		answer.Page = append(answer.Page, record.Version{Owner: record.Tag(keyspace.Mix(uint64(get.Salt) + uint64(i)))})
-		room -= wire.VersionSize
-	}
-	answer.Records = wire.Fit(answer.Records, &room, wire.RecordSize)
 }
 
 // bluffDelay has each step of a call take as long as it may. Lists are the exception half of the time, since

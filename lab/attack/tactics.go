@@ -20,9 +20,9 @@ type tactic struct {
 	layout layout
 	// density is for a scenario that gives none.
 	density float64
-	// These are what every accomplice does when it is asked about a target: it vetoes
-	// the real records, refuses to sign for one, or boasts of a crowd in the home.
-	vetoes, refuses, boasts bool
+	// These are what every accomplice does when it is asked about a target: it votes for
+	// decoys, refuses to sign for one, or boasts of a crowd in the home.
+	outvotes, refuses, boasts bool
 	// These are what the eclipse's own IDs do: answer nothing, or plant the oldest version.
 	silent, plants bool
 	// unlisted, if set, says at which times they do not announce themselves.
@@ -31,6 +31,9 @@ type tactic struct {
 
 // strongest is the tactic that has done most harm.
 const strongest = scenario.Siege
+
+// In a plot to outvote the holders, one ID in replayers replays instead.
+const replayers = 32
 
 // The densities at which a crowd is seldom proved, and nearly always.
 const thin, thick = 5, 8
@@ -41,8 +44,8 @@ var tactics = map[string]*tactic{
 	scenario.Screen:   {layout: site.screen, density: thin},
 	scenario.Swell:    {layout: site.swell, density: thin},
 	scenario.Comb:     {layout: site.comb, density: 0.5},
-	scenario.Veto:     {layout: site.blend, density: 2.5, vetoes: true},
-	scenario.Siege:    {layout: site.swell, density: thin, vetoes: true},
+	scenario.Outvote:  {layout: site.blend, density: 2.5, outvotes: true},
+	scenario.Siege:    {layout: site.screen, density: thin, outvotes: true},
 	scenario.Ghosts:   {layout: site.screen, density: thin, silent: true},
 	scenario.Unsigned: {layout: site.pack, refuses: true},
 	scenario.Ladder:   {layout: site.climb, density: thick, plants: true},
@@ -105,6 +108,19 @@ func (a *Attacker) plotOn(request wire.Body) (p *plot) {
 		return nil
 	}
 	return p
+}
+
+// worstFor returns the behaviour that serves a plot best. An old version is the worst that a reader can be
+// given, and one replayer is enough for that, so in a plot to outvote the holders most accomplices are decoys.
+func (a *Attacker) worstFor(q inquiry) string {
+	replays := slices.Contains(a.attack.Behave, scenario.Replay)
+	switch {
+	case q.plot.outvotes && (!replays || a.id%replayers != 0):
+		return scenario.Decoy
+	case replays:
+		return scenario.Replay
+	}
+	return q.behaviour
 }
 
 // plant has a replayer store its target's oldest version on an honest member of one of the key's homes. It stays

@@ -73,16 +73,15 @@ func TestAMirageIsProvedToReadersAndNeverAnnounced(t *testing.T) {
 	}
 }
 
-func TestAVetoReplaysBehindAFullPage(t *testing.T) {
-	s := adaptive(t, scenario.Veto, "ids = 100")
-	a := s.start(0)
-	old := s.sign(signer{s.cast[asker], s.keys(asker)}, a.target(), record.SeqAt(s.now))
-	s.settled = append(s.settled, old)
+func TestAnOutvotingEclipseOffersDecoysOnlyForItsTarget(t *testing.T) {
+	s := adaptive(t, scenario.Outvote, "ids = 100")
+	a := s.start(1)
+	s.settled = append(s.settled, s.sign(signer{s.cast[asker], s.keys(asker)}, a.target(), record.SeqAt(s.now)), s.issue(asker, false))
 	answer := s.ask(a, &wire.Get{Point: s.point(a.target()), Page: wire.Page{Limit: wire.MaxLimit}}).Body.(*wire.Answer)
-	if answer.Whole || len(answer.Page) != wire.MaxLimit || !slices.Equal(answer.Records, []record.Record{old}) {
+	if len(answer.Page) != wire.MaxLimit || len(answer.Records) != 1 || !s.genuine(answer.Records[0]) {
 		t.Errorf("it answered %+v", answer)
 	}
-	if answer := s.get(a); !answer.Whole {
+	if answer := s.get(a); len(answer.Page) > 1 {
 		t.Errorf("for another key, it answered %+v", answer)
 	}
 }

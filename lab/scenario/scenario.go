@@ -167,7 +167,7 @@ const (
 	Screen   = "screen"
 	Swell    = "swell"
 	Comb     = "comb"
-	Veto     = "veto"
+	Outvote  = "outvote"
 	Siege    = "siege"
 	Ghosts   = "ghosts"
 	Unsigned = "unsigned"
@@ -177,7 +177,7 @@ const (
 )
 
 // Tactics lists them all.
-var Tactics = []string{Blend, Scatter, Screen, Swell, Comb, Veto, Siege, Ghosts, Unsigned, Ladder, Mirage, Tide}
+var Tactics = []string{Blend, Scatter, Screen, Swell, Comb, Outvote, Siege, Ghosts, Unsigned, Ladder, Mirage, Tide}
 
 // An Event is an accident. Its time counts from the start of the measured time.
 type Event struct {
