@@ -5,6 +5,8 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -13,7 +15,7 @@ import (
 func (p *Peer) serve(q *rpc.Inquiry) {
 	if q.Sender != p.env.Self.Key {
 		p.nat.Visited(q)
-		p.roll.joiner.Visited()
+		p.roll.joiner.Visited(q.Asker())
 		p.repairer.Heard()
 	}
 	switch m := q.Body.(type) {
@@ -22,9 +24,9 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 	case *wire.Find:
 		q.Reply(p.table.Serve(q, m))
 	case *wire.Get:
-		p.server.ServeGet(q, m, p.repairer.Duty(m.Point))
+		p.server.ServeGet(q, m, p.duty(m.Point))
 	case *wire.Store:
-		p.server.ServeStore(q, m, p.repairer.Duty)
+		p.server.ServeStore(q, m, p.duty)
 	case *wire.Fetch:
 		p.relay.Serve(q, m)
 	case *wire.Sync:
@@ -40,6 +42,15 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 	case *wire.Introduce:
 		p.knocker.ServeIntroduce(m)
 	}
+}
+
+// duty returns what the peer owes for a point. One that is not open may still be listed and
+// asked, and must then sign and vouch for nothing, as its role says.
+func (p *Peer) duty(point keyspace.Point) storage.Duty {
+	if p.Role() == Client {
+		return min(p.repairer.Duty(point), storage.Behind)
+	}
+	return p.repairer.Duty(point)
 }
 
 // replied tells the parts that a peer has answered.

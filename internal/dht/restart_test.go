@@ -2,8 +2,11 @@ package dht
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 func TestAFounderIsJoiningUntilSomeoneComes(t *testing.T) {
@@ -38,5 +41,33 @@ func TestANetworkRestartsWithEveryPeerAtANewAddress(t *testing.T) {
 			}
 		}
 		w.nodes[1].expect(content(1), w.nodes[2].save(provide(1)))
+	}
+}
+
+func TestAMemberOnAnEmptyDiskRejoinsThroughThoseWhoAskItThings(t *testing.T) {
+	w := newWorld(t, 20)
+	r, n := w.nodes[2].save(provide(1)), w.nodes[1]
+	w.nodes[0].kill()
+	n.kill()
+	clear(n.saved)
+	if n.start().awaitServing(); !n.has(r) || n.contacts() < len(w.nodes)-2 {
+		t.Fatalf("it serves with %d contacts, and has the record: %v", n.contacts(), n.has(r))
+	}
+}
+
+func TestAClientThatIsStillListedSignsNothing(t *testing.T) {
+	w := newWorld(t, 12)
+	n := w.nodes[1]
+	n.kill()
+	clear(n.saved)
+	// Every member reaches it, and no knock does.
+	n.lets = func(from netip.AddrPort) bool { return from.Port() == n.contact.Addr.Port() }
+	n.start()
+	w.run(time.Minute)
+	for i := range 10 {
+		saved := n.await(n.Publish(n.clock(), provide(i)))
+		if saved.Err != nil || n.Role() != Client || slices.ContainsFunc(saved.Receipts, func(r record.Receipt) bool { return r.Peer == n.contact.Key }) {
+			t.Fatalf("as a %v, it signed or failed: %v", n.Role(), saved.Err)
+		}
 	}
 }

@@ -39,7 +39,9 @@ type Joiner struct {
 
 	timer    timer.Timer
 	interval time.Duration
-	// joined says that the last try found someone. visited says that some peer has asked us something.
+	// visitors have asked us something since the last try began.
+	visitors []wire.Contact
+	// joined says that the last try found someone. visited says that some try has included a visitor.
 	joined, trying, visited bool
 	// Joined is called after each try that has found someone, or has shown that there is nobody to find.
 	Joined func()
@@ -71,8 +73,13 @@ func (j *Joiner) Hurry() {
 	}
 }
 
-// Visited notes that a peer has asked us something, so our own link works.
-func (j *Joiner) Visited() { j.visited = true }
+// Visited takes a peer that has asked us something. That shows that our own link works, and it may be
+// from a network that lists us still, so the next try asks it back before we go by our own list.
+func (j *Joiner) Visited(c wire.Contact) {
+	if !j.joined && len(j.visitors) < entrances/2 && !slices.Contains(j.visitors, c) && j.env.Rules.Allows(c.Addr) {
+		j.visitors = append(j.visitors, c)
+	}
+}
 
 // Meet takes a peer that was found on the LAN.
 func (j *Joiner) Meet(c wire.Contact) {
@@ -99,6 +106,9 @@ func (j *Joiner) try() {
 	if len(through) == 0 {
 		j.failed(true)
 		return
+	}
+	if j.interval > 0 && len(j.visitors) > 0 {
+		through, j.visitors, j.visited = append(through, j.visitors...), nil, true
 	}
 	j.trying = true
 	j.locate(through, func(seeds []wire.Contact, size float64) {
