@@ -78,28 +78,21 @@ func TestVersionsThatNobodyShowsCostAFewWaitsHoweverManyClaimThem(t *testing.T) 
 	}
 }
 
-// Half of the keys are picked so that the liars in their homes are a quorum by themselves.
+// The liars are the closest 16 to the first key, so in its home and in those near it they are a quorum by themselves.
 func TestAThirdOfMembersReplayingFromFastLinksSettleNoLookup(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 90)
-	honest, liars, reader := w.nodes[:60], w.nodes[60:], w.addBehindNAT()
-	var keys []int
-	for i := 0; len(keys) < 40; i++ {
-		inHome := 0
-		for _, e := range reader.table.Home(w.pointOf(content(i))) {
-			if slices.ContainsFunc(liars, func(n *node) bool { return n.contact.Position == e.Position }) {
-				inHome++
-			}
-		}
-		if len(keys) < 20 || inHome >= lookup.Quorum {
-			keys = append(keys, i)
-		} else if i > 10_000 {
-			t.Fatal("the liars have a quorum in no home")
+	liars := w.closest(content(0))[:16]
+	for _, n := range w.nodes[1:] {
+		if len(liars) < 30 && !slices.Contains(liars, n) {
+			liars = append(liars, n)
 		}
 	}
+	honest := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(liars, n) })
+	reader := w.addBehindNAT()
 	var old, newest []record.Record
-	for n, i := range keys {
-		old, newest = append(old, honest[n].save(provide(i))), append(newest, honest[n].save(provide(i)))
+	for i, owner := range honest[:40] {
+		old, newest = append(old, owner.save(provide(i))), append(newest, owner.save(provide(i)))
 	}
 	// A liar's round trip is 40 ms, and an honest member's from 140 to 612.
 	for i, n := range honest {
@@ -306,8 +299,7 @@ func TestAPeerWhoseRememberedMembersAreGonePublishesThroughOneBootstrapPeer(t *t
 	w.nodes[21].expect(content(1), n.save(provide(1)))
 }
 
-// On a 32-bit machine an int holds 2.1 s of nanoseconds, and a few times a round trip overflows it.
-// "make test" runs this package as such a build too.
+// These round trips are where arithmetic on nanoseconds overflows 32 bits, and "make test" runs such a build too.
 func TestALookupCostsTheSameHoweverLongTheRoundTrip(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 40)
