@@ -95,9 +95,11 @@ func (m *Monitor) pioneer(f *family) {
 			}
 		}
 	}
-	f.public = local
-	m.setOpen(f, true)
+	// A knock may have opened it already, so setOpen would tell nobody of the address.
+	f.public, f.open = local, true
 	f.restart()
+	m.save(f)
+	m.Changed()
 }
 
 func (m *Monitor) setOpen(f *family, open bool) {

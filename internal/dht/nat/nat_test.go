@@ -171,3 +171,14 @@ func TestAKnockerCannotBeAimedAtAVictimOrAtItsOwnLAN(t *testing.T) {
 		t.Errorf("the victim had %d knocks, and the neighbour %d", victim.Asked, neighbour.Asked)
 	}
 }
+
+func TestAPioneerTellsOfItsAddressThoughAKnockCameFirst(t *testing.T) {
+	s := newScene(3)
+	s.setLocal([]netip.AddrPort{s.us.Addr})
+	s.families[wire.IPv4].open, s.families[wire.IPv6].open = true, true
+	var told []netip.AddrPort
+	s.Changed = func() { told = s.Addresses() }
+	if s.Advance(time.Minute); !slices.Equal(told, []netip.AddrPort{s.us.Addr}) {
+		t.Errorf("it has %v, and told of %v", s.Addresses(), told)
+	}
+}
