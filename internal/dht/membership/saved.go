@@ -78,17 +78,31 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 	}
 	b.settled = settled
 	b.members.resize(float64(size))
+	var members []Entry
 	for n := range pages {
 		announcements, err := wire.ParseAnnouncements([]byte(saved[pageKey(n)]))
 		if err != nil {
 			return err
 		}
 		for _, a := range announcements {
-			b.members.put(a)
+			members = append(members, entryOf(a))
 		}
 	}
+	b.members.fill(members)
 	b.keep(b.members.sweep())
 	return nil
+}
+
+// fill makes both lists at once. Putting the members in one by one would copy a leaf for each,
+// and leave the lists scattered over a heap several times their size.
+func (m *Members) fill(members []Entry) {
+	slices.SortFunc(members, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(b.date, a.date)) })
+	members = slices.CompactFunc(members, func(a, b Entry) bool { return a.Position == b.Position })
+	rosterOf := func(belongs func(keyspace.Point) bool) Roster {
+		entries := slices.DeleteFunc(slices.Clone(members), func(e Entry) bool { return !belongs(e.Position) })
+		return Roster{leavesOf(nil, keyspace.All, entries), len(entries)}
+	}
+	m.Zone.Roster, m.Column.Roster = rosterOf(m.Zone.within.Has), rosterOf(m.inColumn)
 }
 
 // Assume gives a peer the lists that it would have some time after joining a network of the given
