@@ -300,3 +300,19 @@ func TestTheLevelsShareOutTheSaltedHomes(t *testing.T) {
 		t.Errorf("the levels end before home %d", next)
 	}
 }
+
+func TestInADenseHomeAFewHonestListsAreAskedInFull(t *testing.T) {
+	s := newScene()
+	sybils := s.Scatter(5*len(s.members), home)
+	serve(sybils, rpctest.Always(&wire.Answer{Replica: true}))
+	serve(s.listers, rpctest.Silent)
+	// No two lists share a name, and each has its honest members last.
+	for i, lister := range s.listers[:6] {
+		list := listOf(rpctest.Contacts(slices.Concat(sybils[20*i:][:20], s.members[4*i:][:4])))
+		list.Count = routing.CrowdCount
+		lister.Serve = rpctest.Always(list)
+	}
+	if r := s.look(); r.heard(s.members) != len(s.members) {
+		t.Errorf("%d honest members were heard", r.heard(s.members))
+	}
+}

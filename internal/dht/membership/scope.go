@@ -44,6 +44,9 @@ func (s Shape) resized(size float64) Shape {
 	return s
 }
 
+// NarrowestZone returns the most ZoneBits that a peer may have in a network of the given size.
+func NarrowestZone(size float64) int { return max(math.Ilogb(size/minZone), 0) }
+
 // Contacts returns how many members a column should have in each zone.
 func (s Shape) Contacts(size float64) float64 { return math.Ldexp(size, -s.ZoneBits-s.ColumnBits) }
 

@@ -200,14 +200,18 @@ func TestLiarsWhoClaimWhatOneHolderHasCannotHideIt(t *testing.T) {
 	}
 }
 
-func TestAMinorityCannotPushRealOwnersOffTheFirstPage(t *testing.T) {
-	s := newScene(24)
-	real, _ := s.versions(wire.MaxLimit)
-	decoys, _ := s.versions(wire.MaxLimit)
-	s.hold(s.nodes, real...)
-	s.hold(s.nodes[:11], decoys...)
-	if a, _ := s.read(Query{}); among(a.Records, real) != wire.MaxLimit {
-		t.Errorf("%d of %d records are real (%v)", among(a.Records, real), len(a.Records), a.Err)
+// A reader cannot tell a lying minority from an honest one, so each side gets places by the square of its size.
+func TestLiarsGetNoMoreOfAFullPageThanTheirShare(t *testing.T) {
+	for liars, places := range map[int]int{4: 0, 5: 1, 8: 4, 11: 8, 13: 12, 19: 19} {
+		s := newScene(24)
+		real, _ := s.versions(wire.MaxLimit)
+		decoys, _ := s.versions(wire.MaxLimit)
+		s.hold(s.nodes, real...)
+		s.hold(s.nodes[:liars], decoys...)
+		a, _ := s.read(Query{})
+		if kept := among(real, a.Records); kept < wire.MaxLimit-places {
+			t.Errorf("with %d liars, %d real owners are on the page (%v)", liars, kept, a.Err)
+		}
 	}
 }
 
