@@ -48,7 +48,7 @@ func TestAnAttackIsToldOf(t *testing.T) {
 		t.Fatalf("before any attack, got %v, %v", saved, err)
 	}
 	// A lookup asks everyone in a home of fewer, so those do no harm and are not told of.
-	for range routing.CrowdCount + 1 - len(testnet.Nodes) {
+	for range routing.CrowdCount + 1 {
 		joinBeside(t, testnet.Network, key)
 	}
 	eventually(t, "a publish tells of the attack", func() bool {
