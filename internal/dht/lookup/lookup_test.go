@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -314,5 +315,17 @@ func TestInADenseHomeAFewHonestListsAreAskedInFull(t *testing.T) {
 	}
 	if r := s.look(); r.heard(s.members) != len(s.members) {
 		t.Errorf("%d honest members were heard", r.heard(s.members))
+	}
+}
+
+func TestSybilsFromBeyondTheHomeMakeNoQuorumThoughEveryListNamesThem(t *testing.T) {
+	s := newScene()
+	far := slices.DeleteFunc(s.Scatter(4*Quorum, rpctest.Anywhere), func(n *rpctest.Node) bool {
+		return point.To(n.Position) <= keyspace.Radius(2*membership.HomeSize, size)
+	})
+	serve(far, rpctest.Always(&wire.Answer{Replica: true}))
+	serve(s.listers, rpctest.Always(listOf(rpctest.Contacts(far[:membership.HomeSize]))))
+	if r := s.look(); r.heard(s.members) < Quorum {
+		t.Errorf("settled is %t, and %d honest members were heard", r.settled, r.heard(s.members))
 	}
 }
