@@ -17,6 +17,7 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.nat.Visited(q)
 		p.roll.joiner.Visited(q.Asker())
 		p.repairer.Heard()
+		p.recheck(q.Asker())
 	}
 	switch m := q.Body.(type) {
 	case *wire.Ping:
@@ -41,6 +42,17 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.knocker.ServeProbe(q, m)
 	case *wire.Introduce:
 		p.knocker.ServeIntroduce(m)
+	}
+}
+
+// recheck pings a member that had fallen silent, now that it has asked us something from its listed
+// address. Only its reply ends the silence, since a peer that can send may still hear nothing.
+func (p *Peer) recheck(c wire.Contact) {
+	if !p.table.Silent(c.Position) || p.ep.Congested() {
+		return
+	}
+	if e, listed := p.roll.Get(c.Position); listed && e.ID() == c.ID && e.Addrs()[wire.IPOf(c.Addr)] == c.Addr {
+		p.ep.Call(&rpc.Job{Purpose: wire.ForTable}, c, &wire.Ping{}, rpc.ReplyWait, func(*wire.Packet) {})
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 func TestAFounderIsJoiningUntilSomeoneComes(t *testing.T) {
@@ -71,5 +72,21 @@ func TestAClientThatIsStillListedSignsNothing(t *testing.T) {
 		if saved.Err != nil || n.Role() != Client || slices.ContainsFunc(saved.Receipts, func(r record.Receipt) bool { return r.Peer == n.contact.Key }) {
 			t.Fatalf("as a %v, it signed or failed: %v", n.Role(), saved.Err)
 		}
+	}
+}
+
+func TestASilentMemberThatAsksSomethingIsAskedAgain(t *testing.T) {
+	w := newWorld(t, 20)
+	n, away := w.nodes[1], w.nodes[2]
+	away.lets = func(netip.AddrPort) bool { return false }
+	n.find(content(1))
+	w.run(10 * time.Second)
+	if !n.table.Silent(away.contact.Position) {
+		t.Fatal("it counts as answering, though it can only send")
+	}
+	away.lets = nil
+	away.request(n.contact, &wire.Ping{})
+	if w.run(4 * oneWay); n.table.Silent(away.contact.Position) {
+		t.Fatal("it is still passed over")
 	}
 }
