@@ -28,6 +28,8 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.server.ServeGet(q, m, p.duty(m.Point))
 	case *wire.Store:
 		p.server.ServeStore(q, m, p.duty)
+	case *wire.Reserve:
+		p.server.ServeReserve(m)
 	case *wire.Fetch:
 		p.relay.Serve(q, m)
 	case *wire.Sync:

@@ -102,6 +102,7 @@ var examples = []Body{
 	&Probe{0x0123456789abcdef, 0x8888888888888888},
 	&Introduce{contacts[0], 0x8888888888888888},
 	&Knock{0x8888888888888888},
+	&Reserve{CommitmentTo(sample)},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

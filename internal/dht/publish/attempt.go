@@ -153,7 +153,8 @@ func (a *attempt) sign() {
 			a.fail(err)
 			return
 		}
-		a.p.Finder.Endpoint.Admit(a.job, func() { a.stop = newOffer(a.p.Finder, a.job, a.record, a.recall, a.offered).stop })
+		first := a.tries == 0 && o.lapses <= e.Now().UnixMilli()
+		a.p.Finder.Endpoint.Admit(a.job, func() { a.stop = newOffer(a.p.Finder, a.job, a.record, first, a.recall, a.offered).stop })
 	})
 }
 

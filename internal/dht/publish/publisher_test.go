@@ -63,6 +63,8 @@ func (s *scene) behave(nodes []*rpctest.Node) {
 			switch request := q.Body.(type) {
 			case *wire.Get:
 				server.ServeGet(q, request, storage.Replica)
+			case *wire.Reserve:
+				server.ServeReserve(request)
 			case *wire.Store:
 				server.ServeStore(q, request, func(keyspace.Point) storage.Duty { return storage.Replica })
 				journal.Synced(journal.Written() - journal.Durable())
@@ -268,5 +270,30 @@ func TestHintsAreBoundedInNumberAndInTime(t *testing.T) {
 	net.Advance(hintFor + time.Minute)
 	if sent := us.Endpoint.Counters.Sent[wire.ForRepair].Packets; net.Len() > 0 || sent > uint64(hintFor/hintGap) {
 		t.Errorf("%d requests were sent, and %d timers are left", sent, net.Len())
+	}
+}
+
+func TestASybilThatHearsOfANewKeyFirstCannotGetAheadOfItsProvider(t *testing.T) {
+	s := newScene()
+	sybil, honest, accomplices := s.holders[0], s.holders[1:], s.Scatter(wire.MaxLimit, rpctest.Anywhere)
+	sybil.Serve = func(q *rpc.Inquiry) {
+		store, ok := q.Body.(*wire.Store)
+		if !ok {
+			return
+		}
+		// Its link takes no time at all.
+		for _, accomplice := range accomplices {
+			decoy := accomplice.Sign(store.Record.Key(), 0)
+			for _, node := range honest {
+				s.stores[node].Put(s.Now().Add(-rpctest.RoundTrip), storage.Copy{Record: decoy, Point: decoy.Key().Point(s.env.Network, 0)})
+			}
+		}
+	}
+	r := s.publish(offering()).Record
+	for _, node := range honest {
+		a, _ := s.stores[node].Answer(s.Now(), &wire.Get{Point: r.Key().Point(s.env.Network, 0), Page: wire.Page{Limit: 2}}, wire.MaxDatagram)
+		if !a.More || a.Page[0] != r.Version() {
+			t.Fatalf("a holder's page is %v, and the provider is %v", a.Page, r.Version())
+		}
 	}
 }

@@ -6,6 +6,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -74,13 +75,13 @@ func (s *Store) Restore(copies []Copy) {
 	slices.SortFunc(copies, compare)
 }
 
-// Put holds c, of which the record, point, home and source must be set. It
-// returns the copy now held and whether that changed. The copy may be of a
+// Put holds c, of which the record, point, home and source must be set, and Since may be.
+// It returns the copy now held and whether that changed. The copy may be of a
 // newer version than c.
 func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 	r := c.Record
 	// A reader's clock may be behind ours, and it must still be contradicted.
-	c.Since, c.Until = now.UnixMilli(), r.Keep().Add(network.Skew).UnixMilli()
+	c.Since, c.Until = cmp.Or(c.Since, now.UnixMilli()), r.Keep().Add(network.Skew).UnixMilli()
 	c.owner, c.digest = r.Version().Owner, r.Digest()
 	i, found := slices.BinarySearchFunc(s.copies, c, compare)
 	if !found {
