@@ -15,6 +15,7 @@ import (
 func (p *Peer) serve(q *rpc.Inquiry) {
 	if q.Sender != p.env.Self.Key {
 		p.nat.Visited(q)
+		p.table.Visited(q.Asker())
 		p.roll.joiner.Visited(q.Asker())
 		p.repairer.Heard()
 		p.recheck(q.Asker())

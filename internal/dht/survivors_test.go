@@ -284,3 +284,20 @@ func TestACallHasANewcomerTryToJoinAgain(t *testing.T) {
 		n.expect(content(1), saved)
 	}
 }
+
+func TestTheLastSignerStaysKnownThoughSybilsSplitTheVoteOnItsNewAddress(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	last, reader, sybils := w.nodes[0], w.nodes[1], w.nodes[12:16]
+	kill(w.nodes[2:12])
+	w.rewrite(sybils, func(to *node, reply *wire.Packet) {
+		if to == last {
+			reply.To = netip.MustParseAddrPort("10.6.6.6:666")
+		}
+	})
+	last.contact.Addr = netip.MustParseAddrPort("10.9.9.9:7600")
+	w.run(3 * time.Minute)
+	if c, _ := reader.listed(last); c != last.contact {
+		t.Error("the reader does not know where it is")
+	}
+}

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -40,6 +41,8 @@ const (
 	// Members who have lapsed are remembered for lapsedFor, since they may only be beyond a
 	// partition. A crowd is believed in for CrowdLingers after it has lapsed.
 	lapsedFor, CrowdLingers = 150 * time.Minute, time.Hour
+	// sightings is how many members we remember having seen at another address, at least.
+	sightings = 64
 	// sweepPeriod is how often lapsed members are moved aside. Those who join a crowd are
 	// junior for between one and two of these.
 	sweepPeriod = 5 * time.Minute
@@ -79,11 +82,16 @@ type Members struct {
 	complete bool
 	// juniors are the positions of those who have joined a crowd, in this sweep and the last.
 	juniors [2]map[keyspace.Point]bool
+	// sighted has where some members have been heard from, who are silent where they are listed.
+	sighted recent.Map[keyspace.Point, netip.AddrPort]
 }
 
 // NewMembers returns empty lists. It keeps the pointer to families.
 func NewMembers(e *env.Env, families *rpc.Families) *Members {
-	return &Members{Zone: List{within: keyspace.All}, Column: List{within: keyspace.All}, env: e, families: families, Joined: func(Entry) {}}
+	return &Members{
+		Zone: List{within: keyspace.All}, Column: List{within: keyspace.All}, Joined: func(Entry) {},
+		env: e, families: families, sighted: recent.New[keyspace.Point, netip.AddrPort](sightings),
+	}
 }
 
 // Size returns the estimate of how many members the network has, or 0 if there is none yet.
@@ -123,8 +131,25 @@ func (m *Members) Live(r *Roster, point keyspace.Point) iter.Seq[Entry] {
 
 // Contact returns how to reach a member, and whether we can try.
 func (m *Members) Contact(e Entry) (wire.Contact, bool) {
-	addr := m.families.Pick(e.Addrs())
+	addr := m.families.Pick(m.Addrs(e))
 	return wire.Contact{ID: e.ID(), Addr: addr}, addr.IsValid()
+}
+
+// Addrs returns where to reach a member, by IP version.
+func (m *Members) Addrs(e Entry) [2]netip.AddrPort {
+	addrs := e.Addrs()
+	if addr, ok := m.sighted.Get(e.Position); ok {
+		addrs[wire.IPOf(addr)] = addr
+	}
+	return addrs
+}
+
+// Sight has us use addr for a member in place of the one that it announced, or with a zero addr no longer.
+// A member that has moved needs honest peers to tell it where to, and until then only they know.
+func (m *Members) Sight(position keyspace.Point, addr netip.AddrPort) {
+	if m.sighted.Delete(position); addr.IsValid() {
+		m.sighted.Put(position, addr)
+	}
 }
 
 // Draw returns a member of r other than ourselves, by picking a random point and then one of the
@@ -213,7 +238,8 @@ func (m *Members) wants(a wire.Announcement, held Entry, known bool) bool {
 		return false
 	}
 	l := m.listFor(a.Position)
-	return known || l.Len() < maxListed || l.Len() < maxListed*5/4 && !m.crowded(l, a.Position)
+	_, listed := l.Get(a.Position)
+	return listed || l.Len() < maxListed || l.Len() < maxListed*5/4 && !m.crowded(l, a.Position)
 }
 
 func (m *Members) put(a wire.Announcement) {
@@ -236,6 +262,7 @@ func (m *Members) put(a wire.Announcement) {
 		m.recount()
 	}
 	if !listed || before.Addrs() != a.Addrs {
+		m.sighted.Delete(a.Position)
 		m.Joined(e)
 	}
 }

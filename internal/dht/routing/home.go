@@ -110,7 +110,7 @@ func (t *Table) name(entries []membership.Entry, families rpc.Families, n int) [
 		if len(contacts) == n {
 			break
 		}
-		if addr := families.Pick(e.Addrs()); addr.IsValid() && subnets.Admit(addr, t.env.Rules.SubnetLimit) {
+		if addr := families.Pick(t.members.Addrs(e)); addr.IsValid() && subnets.Admit(addr, t.env.Rules.SubnetLimit) {
 			contacts = append(contacts, wire.Contact{ID: e.ID(), Addr: addr})
 		}
 	}
