@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -29,12 +31,13 @@ type soaking struct {
 
 	mu           sync.Mutex
 	done, failed int
+	causes       map[soak.Cause]int
 	// right counts the calm lookups that succeeded, and saved the publishes.
 	calm, right, publishes, saved float64
 }
 
 func soakCommand() *cobra.Command {
-	s := new(soaking)
+	s := &soaking{causes: map[soak.Cause]int{}}
 	s.cmd = &cobra.Command{
 		Use:   "soak --out DIR",
 		Short: "Simulate many networks that are drawn at random, and judge each",
@@ -73,6 +76,9 @@ func (s *soaking) run(ctx context.Context) error {
 
 	s.print("%d seeds, %d failed. In calm times %.3f%% of %.0f lookups succeeded. At all times %.2f%% of %.0f publishes were saved.\n",
 		s.done, s.failed, 100*s.right/max(s.calm, 1), s.calm, 100*s.saved/max(s.publishes, 1), s.publishes)
+	for _, cause := range slices.Sorted(maps.Keys(s.causes)) {
+		s.print("    %d failed: %s\n", s.causes[cause], cause)
+	}
 	if err := cmp.Or(errs...); err != nil || s.failed == 0 {
 		return err
 	}
@@ -99,6 +105,7 @@ func (s *soaking) try(ctx context.Context, seed uint64) error {
 	s.done++
 	if err != nil {
 		s.failed++
+		s.causes[soak.Unexplained]++
 		s.print("seed %d could not be judged: %v\n    %s\n", seed, err, soak.Replay(path))
 		return nil
 	}
@@ -107,7 +114,10 @@ func (s *soaking) try(ctx context.Context, seed uint64) error {
 		return os.RemoveAll(dir)
 	}
 	s.failed++
-	s.print("seed %d FAILED, with %d peers: %+v, storm: %v\n    %s\n", seed, r.Nodes, r.Violations, r.Storm != nil, soak.Replay(path))
+	cause := soak.CauseOf(r)
+	s.causes[cause]++
+	s.print("seed %d FAILED, with %d peers: %+v, storm: %v (%s)\n    %s\n",
+		seed, r.Nodes, r.Violations, r.Storm != nil, cause, soak.Replay(path))
 	return report.Write(dir, r)
 }
 

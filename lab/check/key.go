@@ -40,6 +40,20 @@ type finding struct {
 	calls []fmt.Stringer
 }
 
+// comesFrom reports whether f is explained by a call whose peer had no path, as pathless says. That explains nothing that the peer could
+// have refused by itself, and it explains a loss only if that peer was the publisher.
+func (f finding) comesFrom(pathless func(history.Call) bool) bool {
+	return slices.ContainsFunc(f.calls, func(call fmt.Stringer) bool {
+		switch c := call.(type) {
+		case publish:
+			return pathless(c.Call) && (f.rule == stale || f.rule == lost || f.rule == falseSaved)
+		case *lookup:
+			return pathless(c.Call) && f.rule == stale
+		}
+		return false
+	})
+}
+
 // judge applies every rule to the key's calls.
 func (k *key) judge(n *network) {
 	slices.SortStableFunc(k.publishes, func(a, b publish) int { return cmp.Compare(a.End, b.End) })

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+
+	"github.com/lanternway/lanternway/lab/history"
 )
 
 // A Report is the verdict on a run, and its measurements. As JSON it is report.json, whose fields docs/lab.md explains
@@ -30,6 +32,11 @@ type Report struct {
 	TableUnusableShare float64 `json:"table_unusable_share"`
 	TableEntries       float64 `json:"table_entries"`
 	PrivateMiBPerNode  float64 `json:"private_mib_per_node"`
+
+	// CutOff is the part of Violations that came from a peer with no path to an honest one during its call.
+	// Stranded is the part of that in which the peer had had none since it started.
+	CutOff   Violations `json:"cut_off,omitzero"`
+	Stranded Violations `json:"stranded,omitzero"`
 
 	Expectations []Expectation `json:"expectations,omitempty"`
 	Evidence     []Example     `json:"evidence,omitempty"` // The first few violations of each rule.
@@ -263,8 +270,18 @@ func (r *Report) listViolations(keys []*key) {
 	}
 	slices.SortStableFunc(all, func(a, b finding) int { return cmp.Or(cmp.Compare(a.rule, b.rule), cmp.Compare(a.at, b.at)) })
 	for _, f := range all {
-		count := r.Violations.of(f.rule)
-		if *count++; *count > examples {
+		// Those that the lack of a path explains have examples of their own, so as not to crowd out the rest.
+		*r.Violations.of(f.rule)++
+		nth := *r.Violations.of(f.rule) - *r.CutOff.of(f.rule)
+		if f.comesFrom(func(c history.Call) bool { return c.CutOff }) {
+			*r.CutOff.of(f.rule)++
+			nth, f.what = *r.CutOff.of(f.rule), f.what+"; the caller had no path to an honest peer"
+		}
+		if f.comesFrom(func(c history.Call) bool { return c.Stranded }) {
+			*r.Stranded.of(f.rule)++
+			f.what += ", and never had"
+		}
+		if nth > examples {
 			continue
 		}
 		example := Example{Kind: f.rule.String(), What: f.what}

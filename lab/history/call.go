@@ -20,6 +20,10 @@ type Call struct {
 	Outcome Outcome       `json:"outcome"`
 	// Cost is what the calling node had sent and received for the call when it returned.
 	Cost Cost `json:"cost,omitzero"`
+	// CutOff says that the calling peer had no path to any honest peer during the call, and Stranded that it
+	// had had none since it started. Only the simulator can tell.
+	CutOff   bool `json:"cut_off,omitempty"`
+	Stranded bool `json:"stranded,omitempty"`
 }
 
 // Outcome is how a call ended.

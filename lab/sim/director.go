@@ -62,6 +62,7 @@ func (w *world) start() {
 		w.out.Write(history.Line{Note: "The first peers began with settled tables and records, instead of joining and publishing."})
 		w.settle()
 	}
+	w.drawAtlas()
 	w.now, w.counted = w.begin, w.begin
 }
 

@@ -70,10 +70,12 @@ func (w *world) take(n note) {
 	}
 	switch line := n.line; {
 	case line.Lookup != nil:
+		w.mark(&line.Lookup.Call)
 		w.followUps.Note(line.Lookup, n.call.Want, w.Honest)
 		w.brake.Note(line.Lookup, w.Patience(n.call.Step))
 		w.explainer.consider(line.Lookup, n.call)
 	case line.Publish != nil:
+		w.mark(&line.Publish.Call)
 		w.cull.note(line.Publish)
 	case line.Change == nil:
 		return

@@ -146,6 +146,10 @@ func (s *shard) deliver(n *node, p *packet) {
 		n.reading = true
 		s.schedule(n, s.now+d, readable)
 	}
+	if n.leads != nil {
+		s.atlas.follow(n.leads, p.from)
+		s.atlas.search(n.leads, p.data[:p.size])
+	}
 	n.program.Receive(s.clock(n), p.from, p.data[:p.size])
 	packets.Put(p)
 	s.drain(n)

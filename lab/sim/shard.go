@@ -90,5 +90,8 @@ func (s *shard) tell(n note) {
 
 func (s *shard) change(n *node, c history.Change) {
 	c.Peer, c.At = n.id, s.now
+	if c.Kind == history.Stopped || c.Kind == history.Paused || c.Kind == history.Rebound {
+		n.left, n.leftAt = true, s.now
+	}
 	s.tell(note{line: history.Line{Change: &c}})
 }

@@ -63,6 +63,8 @@ func (d *drawing) network(nodes int) {
 		d.set("rtt_median", time.Duration(median)*time.Millisecond)
 		d.set("rtt_p99", time.Duration(median*d.between(2, 6))*time.Millisecond)
 	}
+	d.maybe(0.3, "slow_peers", d.between(0.1, 0.9))
+	d.maybe(0.3, "jitter", time.Duration(d.spread(1, 100))*time.Millisecond)
 	d.maybe(0.8, "loss", d.spread(0.005, 0.05))
 	if d.maybe(0.8, "blocked_pairs", d.upTo(maxBlocked)) {
 		d.maybe(0.4, "one_way", d.Float64())
@@ -108,10 +110,11 @@ func (d *drawing) attacks() {
 		d.table("[[attack]]")
 		d.set("kind", scenario.Sybil)
 		d.set("share", d.upTo(maxSybils))
-		behave := []string{scenario.Misroute, scenario.Withhold, scenario.Replay, scenario.Forge, scenario.Stall}
+		behave := []string{scenario.Misroute, scenario.Withhold, scenario.Replay, scenario.Forge, scenario.Stall, scenario.Bluff, scenario.Freeze}
 		d.Shuffle(len(behave), func(i, j int) { behave[i], behave[j] = behave[j], behave[i] })
 		d.set("behave", behave[:1+d.IntN(len(behave))])
 		d.maybe(0.2, "addresses", int(d.spread(1, 50)))
+		d.maybe(0.2, "rtt", time.Duration(d.spread(10, 100))*time.Millisecond)
 		d.maybe(0.2, "honest_until", d.time(time.Second, 3*time.Minute))
 	}
 	if d.chance(0.1) {

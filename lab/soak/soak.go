@@ -37,6 +37,27 @@ func Try(ctx context.Context, path, dir string) (report *check.Report, err error
 	return check.Judge(dir)
 }
 
+// A Cause is what is known of why a run failed.
+type Cause string
+
+// The causes. No protocol could have prevented the first two.
+const (
+	Stranded    Cause = "peers that never had a path to an honest one"
+	CutOff      Cause = "peers that had lost their last path to an honest one"
+	Unexplained Cause = "unexplained"
+)
+
+// CauseOf returns the cause that accounts for all that went wrong in a run that failed.
+func CauseOf(r *check.Report) Cause {
+	switch {
+	case r.Storm != nil || r.CutOff != r.Violations || r.CutOff == check.Violations{}:
+		return Unexplained
+	case r.Stranded == r.Violations:
+		return Stranded
+	}
+	return CutOff
+}
+
 // Replay returns the command that runs the scenario file at path again.
 func Replay(path string) string { return fmt.Sprintf("lanternway-lab sim %s --out replay", path) }
 

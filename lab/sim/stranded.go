@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/plan"
+	"github.com/lanternway/lanternway/lab/scenario"
+)
+
+// No protocol can help a peer that has no path to any honest one, so the history marks the calls
+// of such peers. They are judged like any others.
+//
+// The mark must never be given wrongly, so it does not depend on what the peer made of anything. Every address that
+// it was given, had on disk or was sent since it started is a lead. A lead is a path if an honest peer that strangers
+// can reach was awake there at any moment of the time in question, unless the pair was blocked or parted throughout.
+
+// tracedPeers is the size of the largest plan in which leads are followed. Each peer needs a bit for every other.
+const tracedPeers = 20_000
+
+// An atlas numbers all the addresses at which strangers could ever reach an honest peer.
+type atlas struct {
+	addresses []netip.AddrPort
+	numbers   map[netip.AddrPort]int
+}
+
+// leads are a set of those numbers. They are nil for a peer that is not traced.
+type leads []uint64
+
+func (w *world) drawAtlas() {
+	if len(w.Peers) > tracedPeers {
+		return
+	}
+	w.atlas.numbers = map[netip.AddrPort]int{}
+	add := func(peer plan.PeerID, subnet int32) {
+		if addr := addressOf(peer, subnet); w.Honest(peer) && !w.Peers[peer].NAT {
+			w.atlas.numbers[addr], w.atlas.addresses = len(w.atlas.addresses), append(w.atlas.addresses, addr)
+		}
+	}
+	for peer := range w.Peers {
+		add(plan.PeerID(peer), w.Peers[peer].Subnet)
+	}
+	for _, step := range w.Script {
+		if step.Do == plan.Rebind {
+			add(step.Peer, w.subnetAfter(step))
+		}
+	}
+	if w.Scenario.Start == scenario.Grown {
+		return
+	}
+	// The first peers of a settled start know each other.
+	first := w.atlas.noLeads()
+	for peer, p := range w.Peers {
+		if p.First {
+			w.atlas.follow(first, addressOf(plan.PeerID(peer), p.Subnet))
+		}
+	}
+	for peer, p := range w.Peers {
+		if p.First && p.Honest() {
+			w.node(plan.PeerID(peer)).leads = slices.Clone(first)
+		}
+	}
+}
+
+func (w *world) subnetAfter(rebind plan.Step) int32 { return int32(len(w.Peers)) + rebind.Index }
+
+func (a *atlas) noLeads() leads {
+	if a.numbers == nil {
+		return nil
+	}
+	return make(leads, len(a.addresses)/64+1)
+}
+
+func (a *atlas) follow(l leads, addr netip.AddrPort) {
+	if i, ok := a.numbers[addr]; ok && l != nil {
+		l[i/64] |= 1 << (i % 64)
+	}
+}
+
+// search follows any six bytes that are an IPv4 address and a port. The simulator's encryption hides nothing.
+func (a *atlas) search(l leads, data []byte) {
+	for i := 0; l != nil && i+6 <= len(data); i++ {
+		if data[i+3] == 1 { // The address of every traced peer ends so.
+			a.follow(l, netip.AddrPortFrom(netip.AddrFrom4([4]byte(data[i:])), binary.BigEndian.Uint16(data[i+4:])))
+		}
+	}
+}
+
+// mark says whether the caller had no path during a call that has just ended, or none since it started.
+func (w *world) mark(c *history.Call) {
+	if n := w.node(c.Peer); n.leads != nil && n.core != nil && n.started <= c.Start {
+		c.CutOff = !w.hadPath(n, c.Start)
+		c.Stranded = c.CutOff && !w.hadPath(n, n.started)
+	}
+}
+
+func (w *world) hadPath(n *node, since time.Duration) bool {
+	for i, addr := range w.atlas.addresses {
+		if n.leads[i/64]>>(i%64)&1 == 0 {
+			continue
+		}
+		other := w.node(peerAt(addr))
+		there := other.awake() && other.addr == addr || other.left && other.leftAt >= since
+		if other != n && there && w.connected(n.id, other.id) && !w.partedSince(n.id, other.id, since) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) partedSince(a, b plan.PeerID, since time.Duration) bool {
+	return slices.ContainsFunc(w.Events, func(e plan.Event) bool {
+		_, aCut := slices.BinarySearch(e.Side, a)
+		_, bCut := slices.BinarySearch(e.Side, b)
+		return e.Do == scenario.Partition && e.From <= since && w.now < e.Until && aCut != bCut
+	})
+}
