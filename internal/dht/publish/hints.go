@@ -35,6 +35,8 @@ type hint struct {
 	to    wire.Contact
 	keys  []record.Key
 	added time.Time
+	// busy says that a request to it is out. There is never more than one.
+	busy bool
 }
 
 func (h *hints) add(key record.Key, missed []wire.Contact) {
@@ -72,29 +74,35 @@ func (h *hints) next() {
 	h.queue = append(h.queue[1:], first)
 	h.env.Reset(&h.timer, hintGap)
 	if !h.ep.Congested() {
-		h.deliver(first)
+		// Most tries find the member still away, and a Ping is a fraction of a Store.
+		h.ask(first, &wire.Ping{}, func() {})
 	}
 }
 
-// deliver sends a member the latest that it is owed, and goes on for as long as it answers.
+// deliver sends a member the latest that it is owed.
 func (h *hints) deliver(owed *hint) {
+	owed.keys = slices.DeleteFunc(owed.keys, func(key record.Key) bool { return h.latest(key).IsZero() })
 	if len(owed.keys) == 0 {
 		return
 	}
 	key := owed.keys[len(owed.keys)-1]
-	paid := func() {
+	// Any answer will do. A member that is catching up keeps the record all the same.
+	h.ask(owed, &wire.Store{Record: h.latest(key)}, func() {
 		owed.keys = slices.DeleteFunc(owed.keys, func(other record.Key) bool { return other == key })
-		h.deliver(owed)
-	}
-	r := h.latest(key)
-	if r.IsZero() {
-		paid()
+	})
+}
+
+// ask sends a member one request. If that is answered, it calls answered and goes on to deliver.
+func (h *hints) ask(owed *hint, request wire.Request, answered func()) {
+	if owed.busy {
 		return
 	}
-	h.ep.Call(&rpc.Job{Purpose: wire.ForRepair}, owed.to, &wire.Store{Record: r}, rpc.ReplyWait, func(reply *wire.Packet) {
-		// One that is catching up keeps the record all the same.
+	owed.busy = true
+	h.ep.Call(&rpc.Job{Purpose: wire.ForRepair}, owed.to, request, rpc.ReplyWait, func(reply *wire.Packet) {
+		owed.busy = false
 		if refusal, refused := rpc.BodyOf[*wire.Refusal](reply); reply != nil && (!refused || refusal.Reason != wire.Busy) {
-			paid()
+			answered()
+			h.deliver(owed)
 		}
 	})
 }
