@@ -6,6 +6,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -77,11 +78,11 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if p.watch.heard = p.env.Now(); away > offlineAfter {
 		p.comeBack(away)
 	}
-	if p.table.Silent(from.Position) {
+	silent := p.table.Silent(from.Position)
+	if p.table.Replied(from); silent && !p.table.Silent(from.Position) {
 		p.publisher.Returned(from)
 	}
-	p.table.Replied(from)
-	p.roll.book.Heard(from.Key)
+	p.roll.book.Heard(identity.ID{Key: from.Key, Position: reply.Position})
 	p.nat.Replied(from)
 	p.repairer.Heard()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -21,9 +22,9 @@ const (
 type Book struct {
 	env     *env.Env
 	members *Members
-	// given are the bootstrap peers, of which answered have.
+	// given are the bootstrap peers. answered has the positions of those that have.
 	given    []wire.Contact
-	answered []identity.Key
+	answered map[identity.Key]keyspace.Point
 	founders []identity.Key
 	// nearby were found on the LAN, and old were members too long ago for any list.
 	nearby, old []wire.Contact
@@ -80,11 +81,28 @@ func (b *Book) Entrances(n int) []wire.Contact {
 	return entrances
 }
 
-// Heard takes the key of a peer that has answered.
-func (b *Book) Heard(key identity.Key) {
-	if !b.settled && !slices.Contains(b.answered, key) && slices.ContainsFunc(b.given, func(c wire.Contact) bool { return c.Key == key }) {
-		b.answered = append(b.answered, key)
+// Heard takes a peer that has answered.
+func (b *Book) Heard(id identity.ID) {
+	if slices.ContainsFunc(b.given, func(c wire.Contact) bool { return c.Key == id.Key }) {
+		if b.answered == nil {
+			b.answered = map[identity.Key]keyspace.Point{}
+		}
+		b.answered[id.Key] = id.Position
 	}
+}
+
+// Missing returns some of the bootstrap peers that a peer which has just started cannot account for: they
+// have not answered, or its list lacks them. Any one of them may be its only way out of an island of Sybils.
+func (b *Book) Missing() (missing []wire.Contact) {
+	if b.env.Since(b.started) > introductionTime {
+		return nil
+	}
+	for _, c := range b.given {
+		if position, heard := b.answered[c.Key]; !heard || b.members.lacks(position) {
+			missing = append(missing, c)
+		}
+	}
+	return env.Draw(b.env.Rand, missing, entrances/2)
 }
 
 // Introduced reports whether the peer has reason to think that what it sees is the network. If
@@ -97,7 +115,7 @@ func (b *Book) Introduced() bool {
 		}
 	}
 	b.settled = b.settled || len(keys) < enoughGiven || len(b.answered) >= min(enoughGiven, (len(keys)+1)/2) ||
-		slices.ContainsFunc(b.answered, func(k identity.Key) bool { return slices.Contains(b.founders, k) }) ||
+		slices.ContainsFunc(b.founders, func(k identity.Key) bool { _, heard := b.answered[k]; return heard }) ||
 		b.env.Since(b.started) > introductionTime
 	return b.settled
 }

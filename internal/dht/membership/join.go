@@ -118,11 +118,9 @@ func (j *Joiner) try() {
 		}
 		j.env.Inform("joined the network", "size", int(size))
 		j.joined, j.book.seeds = true, j.book.sample(seeds, bookSize)
-		if size > 2*j.members.size {
-			j.members.distrust() // What we have listed so far was an island.
-		}
+		j.members.distrust() // What we have listed so far may have been an island.
 		j.members.suppose(size)
-		j.gossip.hurry()
+		j.gossip.begin(j.book.seeds)
 		j.Joined()
 	})
 }
@@ -144,21 +142,22 @@ func (j *Joiner) failed(first bool) {
 	}
 }
 
-// reunite calls on one peer that is not listed any more, or never was. If it answers, it may be
+// reunite calls on peers that are not listed any more, or never were. If one answers, it may be
 // on the other side of a partition, and one comparison brings the two sides together.
 func (j *Joiner) reunite() {
-	c, ok := j.stranger()
-	if !ok || j.members.size == 0 || j.ep.Congested() {
+	if j.members.size == 0 || j.ep.Congested() {
 		return
 	}
-	j.ep.Call(&j.job, c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
-		if _, ok := rpc.BodyOf[*wire.Pong](reply); !ok {
-			return
-		}
-		if _, listed := j.members.Get(reply.Position); !listed {
-			j.gossip.Visit(c)
-		}
-	})
+	for _, c := range append(j.book.Missing(), j.stranger()...) {
+		j.ep.Call(&j.job, c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
+			if _, ok := rpc.BodyOf[*wire.Pong](reply); !ok {
+				return
+			}
+			if _, listed := j.members.Get(reply.Position); !listed {
+				j.gossip.Visit(c)
+			}
+		})
+	}
 	// A peer that has lost touch with everyone may be listing a zone that is no more.
 	if j.joined && !j.trying && j.ep.Gauge.ResponseRate() == 0 {
 		j.joined = false
@@ -166,7 +165,8 @@ func (j *Joiner) reunite() {
 	}
 }
 
-func (j *Joiner) stranger() (wire.Contact, bool) {
+// stranger draws one such peer, if there is any.
+func (j *Joiner) stranger() []wire.Contact {
 	b, m := j.book, j.members
 	var choices []wire.Contact
 	if e, ok := m.Draw(&m.Lapsed); ok {
@@ -174,15 +174,8 @@ func (j *Joiner) stranger() (wire.Contact, bool) {
 		choices = append(choices, c, c) // They are the likeliest to be there still.
 	}
 	choices = append(choices, b.sample(b.old, 1)...)
-	// Those that have yet to answer a newcomer are its only check on the rest.
-	unheard := slices.DeleteFunc(slices.Clone(b.given), func(c wire.Contact) bool { return slices.Contains(b.answered, c.Key) })
-	if !b.Introduced() {
-		choices = unheard
-	} else if j.env.Rand.Float64()*m.size < givenCallers {
-		choices = append(choices, b.sample(unheard, 1)...)
+	if j.env.Rand.Float64()*m.size < givenCallers {
+		choices = append(choices, b.sample(b.given, 1)...)
 	}
-	for _, c := range env.Draw(j.env.Rand, choices, 1) {
-		return c, true
-	}
-	return wire.Contact{}, false
+	return env.Draw(j.env.Rand, choices, 1)
 }

@@ -117,6 +117,12 @@ func (m *Members) Get(position keyspace.Point) (Entry, bool) {
 	return e, ok && e.Live(m.env.Now())
 }
 
+// lacks reports whether a member at position belongs in the zone's list, and is not in it.
+func (m *Members) lacks(position keyspace.Point) bool {
+	_, listed := m.Get(position)
+	return !listed && m.Zone.within.Has(position)
+}
+
 // Live yields the live members of r, the closest to point first.
 func (m *Members) Live(r *Roster, point keyspace.Point) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {

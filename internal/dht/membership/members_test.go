@@ -206,7 +206,7 @@ func TestANewcomerIsNotIntroducedByAFewOfManyGivenPeers(t *testing.T) {
 	} {
 		book := NewBook(m.env, m, given, []identity.Key{nodes[0].Key})
 		for _, node := range c.heard {
-			book.Heard(node.Key)
+			book.Heard(node.ID)
 		}
 		if book.Introduced() != c.want {
 			t.Errorf("having heard %s, introduced is %t", name, !c.want)
