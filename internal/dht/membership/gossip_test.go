@@ -233,3 +233,22 @@ func TestAMemberSignsANewChainBeforeItsLastOneLapses(t *testing.T) {
 		}
 	}
 }
+
+func TestAYoungColumnIsComparedOnlyWithMembersOfOurOwnZone(t *testing.T) {
+	net := rpctest.New(1)
+	nodes := net.Scatter(11_000, rpctest.Anywhere)
+	serveFrom(membershiptest.NewGrid(nodes), nodes)
+	us := net.Add(keyspace.Point(net.Rand.Uint64()))
+	p := join(us, rpctest.Closest(us.Position, nodes)[:16], len(nodes))
+	// The others are whomever our first partner chose to name.
+	for _, node := range nodes {
+		if us.Position.Depth(node.Position) == 0 {
+			node.Serve = func(*rpc.Inquiry) {
+				if p.Column.Passes() < membership.FullPasses {
+					t.Error("a member of the other zone was asked")
+				}
+			}
+		}
+	}
+	net.Until(5*time.Minute, func() bool { return p.Column.Passes() == membership.FullPasses })
+}

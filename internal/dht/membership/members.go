@@ -160,11 +160,15 @@ func (m *Members) Sight(position keyspace.Point, addr netip.AddrPort) {
 
 // Draw returns a member of r other than ourselves, by picking a random point and then one of the
 // few closest to it. So a crowd is drawn no more often than the space that it stands in.
-func (m *Members) Draw(r *Roster) (e Entry, ok bool) {
-	within := m.Zone.within
-	if r == &m.Column.Roster {
-		within = keyspace.All
+func (m *Members) Draw(r *Roster) (Entry, bool) {
+	// Liars may have filled a young column with their accomplices. The part in our own zone is not their work.
+	if r == &m.Column.Roster && m.Column.passes == FullPasses {
+		return m.draw(r, keyspace.All)
 	}
+	return m.draw(r, m.Zone.within)
+}
+
+func (m *Members) draw(r *Roster, within keyspace.Range) (e Entry, ok bool) {
 	// Taking only the closest would favour those who stand alone.
 	const choices = 4
 	seen := 0

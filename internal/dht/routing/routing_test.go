@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -140,5 +141,16 @@ func TestAStrangersRadiusCannotMakeUsGoThroughTheZone(t *testing.T) {
 	found := table.list(&wire.Find{Point: here, Radius: keyspace.Everywhere})
 	if found.Count > 3*membership.HomeSize || len(table.list(&wire.Find{Point: here, Ring: 255}).Contacts) > 0 || table.env.Spent() > 300*walkTime {
 		t.Errorf("it counts %d members, and spent %v", found.Count, table.env.Spent())
+	}
+}
+
+func TestIDsPackedAroundAKeyTakeFewPlacesInAReferral(t *testing.T) {
+	net := rpctest.New(1)
+	honest := net.Scatter(twoZones, rpctest.Anywhere)
+	table := tableOf(net, honest)
+	table.admit(inColumn(net, elsewhere, 60))
+	found := table.List(&wire.Find{Point: elsewhere}, rpc.Families{Usable: [2]bool{true, true}}, Paths)
+	if n := among(found.Contacts, honest); n < Paths/2 || found.Count < 3*Paths {
+		t.Errorf("%d of those named are honest, and it would ask %d", n, found.Count)
 	}
 }
