@@ -36,7 +36,7 @@ const strongest = scenario.Siege
 const replayers = 32
 
 // The densities at which a crowd is seldom proved, and nearly always.
-const thin, thick = 5, 8
+const thin, thick = 5, 9.5
 
 var tactics = map[string]*tactic{
 	scenario.Blend:    {layout: site.blend, density: 2.5},
@@ -50,7 +50,7 @@ var tactics = map[string]*tactic{
 	scenario.Unsigned: {layout: site.pack, refuses: true},
 	scenario.Ladder:   {layout: site.climb, density: thick, plants: true},
 	scenario.Mirage:   {layout: site.climb, density: thick, plants: true, boasts: true, unlisted: func(time.Duration) bool { return true }},
-	scenario.Tide:     {layout: site.climb, density: 10 * thick, plants: true, unlisted: ebbing},
+	scenario.Tide:     {layout: site.climb, density: 4 * thick, plants: true, unlisted: ebbing},
 }
 
 // ebbing has a crowd announce itself for ten minutes in every two hours. So it lapses
