@@ -12,8 +12,8 @@ const (
 	// than minZone. The gap keeps a peer from changing its mind over and over.
 	maxZone, minZone = 10_000, 4_000
 	// minContacts is the fewest members that a column is meant to have in each zone. A lookup
-	// asks 16, and the rest are for when those are gone or outnumbered.
-	minContacts = 24
+	// asks 20, and the rest are for when those are gone or outnumbered.
+	minContacts = 28
 )
 
 // A Shape says how a peer divides the network. Each peer chooses its own, from its estimate of

@@ -50,7 +50,7 @@ func inColumn(net *rpctest.Network, point keyspace.Point, n int) (nodes []*rpcte
 	return nodes
 }
 
-func TestAPointInOurZoneNeedsNobodyAndOneElsewhereSixteenOfItsZone(t *testing.T) {
+func TestAPointInOurZoneNeedsNobodyAndOneElsewhereTwentyOfItsZone(t *testing.T) {
 	net := rpctest.New(1)
 	table := tableOf(net, net.Scatter(twoZones, rpctest.Anywhere))
 	if r := table.Route(here); r.Own != Paths || len(r.Listers)+len(r.Referrers) > 0 {
