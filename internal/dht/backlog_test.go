@@ -80,10 +80,11 @@ func TestAnArchiveIsPublishedAcrossPowerCutsAndRenewedWithLittleRouting(t *testi
 		t.Errorf("of the %d that were saved before the cut, some were published again", len(done))
 	}
 
-	// Finding a home from nothing takes one request on each path. A tenth of the keys may cost that.
+	// Finding a home from nothing takes one request on each path. A tenth of the keys may cost that while
+	// the lists are young. By the time of the renewals they are complete, and hardly a request is needed.
 	const most = keys / 10 * routing.Paths
 	publishing := finds
-	if w.run(4 * time.Minute); publishing > most || finds-publishing > most {
+	if w.run(4 * time.Minute); publishing > most || finds-publishing > keys/10 {
 		t.Errorf("%d keys took %d requests for lists to publish, and %d to renew", keys, publishing, finds-publishing)
 	}
 	if s := n.Status(w.now); s.Owned != keys+1 || s.Unsaved > 0 {

@@ -58,8 +58,8 @@ func TestSlowPeersAreNotTakenForDead(t *testing.T) {
 		slowSigner := slices.ContainsFunc(r.Receipts, func(receipt record.Receipt) bool {
 			return !slices.ContainsFunc(quick, func(n *node) bool { return n.contact.Key == receipt.Peer })
 		})
-		if r.Err == nil && (!slowSigner || !w.signedByTheClosest(r)) {
-			t.Errorf("publish %d was saved without the closest peers, which were only slow", i)
+		if r.Err != nil || !slowSigner || !w.signedByTheClosest(r) {
+			t.Errorf("publish %d did not wait for the closest peers, which were only slow (%v)", i, r.Err)
 		}
 		w.run(30 * time.Second)
 	}

@@ -83,7 +83,11 @@ func TestAnOwnerFindsItsUpdateBeforeTheHoldersHaveIt(t *testing.T) {
 	w.cut(func(a, b *node) bool { return a == owner || b == owner })
 	w.run(200 * time.Millisecond)
 	w.cut(func(*node, *node) bool { return false })
-	owner.expect(content(0), owner.recordOf(content(0)))
+	update := owner.recordOf(content(0))
+	if slices.ContainsFunc(w.nodes, func(n *node) bool { return n != owner && n.has(update) }) {
+		t.Fatal("a holder has the update already")
+	}
+	owner.expect(content(0), update)
 }
 
 func TestRecordsExpireUnlessRenewed(t *testing.T) {

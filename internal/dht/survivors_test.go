@@ -81,9 +81,13 @@ func TestTheOneHolderOfAnUpdateIsHeardThoughItHasFallenBehind(t *testing.T) {
 	w, behind, reader, saved := oneHolderLeft(t)
 	w.cut(func(a, b *node) bool { return a == behind && b != reader })
 	w.repeat(time.Second, behind.repairer.FallBehind)
-	for range 5 {
-		reader.expect(content(0), saved)
-		w.run(time.Second)
+	// The reader asks before it has noticed who is dead, and again once it has had time to.
+	for range 2 {
+		for range 5 {
+			reader.expect(content(0), saved)
+			w.run(time.Second)
+		}
+		w.run(time.Minute)
 	}
 }
 
@@ -185,6 +189,9 @@ func TestMembersThatHaveLiedAreStillAsked(t *testing.T) {
 			if got := outcomeOf(liar, r); got != want {
 				t.Errorf("%v is %v, want %v", liar.contact.Addr, got, want)
 			}
+		}
+		if slices.ContainsFunc(honest, func(n *node) bool { return outcomeOf(n, r) == lookup.Lied }) {
+			t.Error("an honest member was taken for a liar")
 		}
 		w.tap = nil
 	}

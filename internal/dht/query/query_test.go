@@ -201,8 +201,9 @@ func TestLiarsWhoClaimWhatOneHolderHasCannotHideIt(t *testing.T) {
 }
 
 // A reader cannot tell a lying minority from an honest one, so each side gets places by the square of its size.
+// A minority takes neither the head of the page nor the place of any of those who have been held longest.
 func TestLiarsGetNoMoreOfAFullPageThanTheirShare(t *testing.T) {
-	for liars, places := range map[int]int{4: 0, 5: 1, 8: 4, 11: 8, 13: 12, 19: 19} {
+	for liars, places := range []int{0, 0, 0, 0, 0, 1, 2, 3, 4, 5, 7, 8, 10, 12, 13, 15, 16, 17, 18, 19} {
 		s := newScene(24)
 		real, _ := s.versions(wire.MaxLimit)
 		decoys, _ := s.versions(wire.MaxLimit)
@@ -210,7 +211,11 @@ func TestLiarsGetNoMoreOfAFullPageThanTheirShare(t *testing.T) {
 		s.hold(s.nodes[:liars], decoys...)
 		a, _ := s.read(Query{})
 		if kept := among(real, a.Records); kept < wire.MaxLimit-places {
-			t.Errorf("with %d liars, %d real owners are on the page (%v)", liars, kept, a.Err)
+			t.Fatalf("with %d liars, %d real owners are on the page (%v)", liars, kept, a.Err)
+		}
+		seniors := real[:wire.MaxLimit/2]
+		if 2*liars < len(s.nodes) && (a.Records[0] != real[0] || among(seniors, a.Records) < len(seniors)) {
+			t.Errorf("%d liars took the head of the page, or the place of an owner who was there first", liars)
 		}
 	}
 }
