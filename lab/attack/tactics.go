@@ -30,7 +30,7 @@ type tactic struct {
 }
 
 // strongest is the tactic that has done most harm.
-const strongest = scenario.Siege
+const strongest = scenario.Outvote
 
 // In a plot to outvote the holders, one ID in replayers replays instead.
 const replayers = 32
@@ -44,8 +44,7 @@ var tactics = map[string]*tactic{
 	scenario.Screen:   {layout: site.screen, density: thin},
 	scenario.Swell:    {layout: site.swell, density: thin},
 	scenario.Comb:     {layout: site.comb, density: 0.5},
-	scenario.Outvote:  {layout: site.blend, density: 2.5, outvotes: true},
-	scenario.Siege:    {layout: site.screen, density: thin, outvotes: true},
+	scenario.Outvote:  {layout: site.blend, density: 4, outvotes: true},
 	scenario.Ghosts:   {layout: site.screen, density: thin, silent: true},
 	scenario.Unsigned: {layout: site.pack, refuses: true},
 	scenario.Ladder:   {layout: site.climb, density: thick, plants: true},

@@ -168,7 +168,6 @@ const (
 	Swell    = "swell"
 	Comb     = "comb"
 	Outvote  = "outvote"
-	Siege    = "siege"
 	Ghosts   = "ghosts"
 	Unsigned = "unsigned"
 	Ladder   = "ladder"
@@ -177,7 +176,7 @@ const (
 )
 
 // Tactics lists them all.
-var Tactics = []string{Blend, Scatter, Screen, Swell, Comb, Outvote, Siege, Ghosts, Unsigned, Ladder, Mirage, Tide}
+var Tactics = []string{Blend, Scatter, Screen, Swell, Comb, Outvote, Ghosts, Unsigned, Ladder, Mirage, Tide}
 
 // An Event is an accident. Its time counts from the start of the measured time.
 type Event struct {
