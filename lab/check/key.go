@@ -40,18 +40,21 @@ type finding struct {
 	calls []fmt.Stringer
 }
 
-// comesFrom reports whether f is explained by a call whose peer had no path, as pathless says. That explains nothing that the peer could
-// have refused by itself, and it explains a loss only if that peer was the publisher.
+// comesFrom reports whether f is explained by callers that had no path, as pathless says: either the publisher, or
+// every reader. That explains no record that a reader could have refused by itself.
 func (f finding) comesFrom(pathless func(history.Call) bool) bool {
-	return slices.ContainsFunc(f.calls, func(call fmt.Stringer) bool {
+	publisher, readers := false, f.rule != falseSaved
+	for _, call := range f.calls {
 		switch c := call.(type) {
 		case publish:
-			return pathless(c.Call) && (f.rule == stale || f.rule == lost || f.rule == falseSaved)
+			publisher = pathless(c.Call)
 		case *lookup:
-			return pathless(c.Call) && f.rule == stale
+			readers = readers && pathless(c.Call)
+		case answer:
+			readers = readers && pathless(c.Call)
 		}
-		return false
-	})
+	}
+	return (f.rule == stale || f.rule == lost || f.rule == falseSaved) && (publisher || readers)
 }
 
 // judge applies every rule to the key's calls.

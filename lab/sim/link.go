@@ -148,7 +148,7 @@ func (s *shard) deliver(n *node, p *packet) {
 	}
 	if n.leads != nil {
 		s.atlas.follow(n.leads, p.from)
-		s.atlas.search(n.leads, p.data[:p.size])
+		s.search(n.leads, p.data[:p.size])
 	}
 	n.program.Receive(s.clock(n), p.from, p.data[:p.size])
 	packets.Put(p)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"net/netip"
 	"slices"
@@ -14,8 +15,8 @@ import (
 // No protocol can help a peer that has no path to any honest one, so the history marks the calls
 // of such peers. They are judged like any others.
 //
-// The mark must never be given wrongly, so it does not depend on what the peer made of anything. Every address that
-// it was given, had on disk or was sent since it started is a lead. A lead is a path if an honest peer that strangers
+// The mark must never be given wrongly, so it does not depend on what the peer made of anything. Every peer that
+// it was given, had on disk, heard from or was told of since it started is a lead. A lead is a path if an honest peer that strangers
 // can reach was awake there at any moment of the time in question, unless the pair was blocked or parted throughout.
 
 // tracedPeers is the size of the largest plan in which leads are followed. Each peer needs a bit for every other.
@@ -29,6 +30,8 @@ type atlas struct {
 
 // leads are a set of those numbers. They are nil for a peer that is not traced.
 type leads []uint64
+
+func (l leads) has(n int) bool { return l[n/64]>>(n%64)&1 == 1 }
 
 func (w *world) drawAtlas() {
 	if len(w.Peers) > tracedPeers {
@@ -80,11 +83,18 @@ func (a *atlas) follow(l leads, addr netip.AddrPort) {
 	}
 }
 
-// search follows any six bytes that are an IPv4 address and a port. The simulator's encryption hides nothing.
-func (a *atlas) search(l leads, data []byte) {
+// search follows every peer whose address and position are both somewhere in data, which the simulator's encryption does
+// not hide. That finds all contacts and announcements, and leaves out the addresses in records, which are the users' business.
+func (w *world) search(l leads, data []byte) {
 	for i := 0; l != nil && i+6 <= len(data); i++ {
-		if data[i+3] == 1 { // The address of every traced peer ends so.
-			a.follow(l, netip.AddrPortFrom(netip.AddrFrom4([4]byte(data[i:])), binary.BigEndian.Uint16(data[i+4:])))
+		if data[i+3] != 1 { // The IP address of every traced peer ends so.
+			continue
+		}
+		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte(data[i:])), binary.BigEndian.Uint16(data[i+4:]))
+		if n, ok := w.atlas.numbers[addr]; ok && !l.has(n) {
+			if position := uint64(w.Peers[peerAt(addr)].Position); bytes.Contains(data, binary.BigEndian.AppendUint64(nil, position)) {
+				w.atlas.follow(l, addr)
+			}
 		}
 	}
 }
@@ -99,7 +109,7 @@ func (w *world) mark(c *history.Call) {
 
 func (w *world) hadPath(n *node, since time.Duration) bool {
 	for i, addr := range w.atlas.addresses {
-		if n.leads[i/64]>>(i%64)&1 == 0 {
+		if !n.leads.has(i) {
 			continue
 		}
 		other := w.node(peerAt(addr))
