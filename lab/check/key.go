@@ -38,6 +38,8 @@ type finding struct {
 	at    time.Duration
 	what  string
 	calls []fmt.Stringer
+	// lastCopyCutOff says that of those known to have had the newer version only the owner was up, with no path to an honest peer.
+	lastCopyCutOff bool
 }
 
 // comesFrom reports whether f is explained by callers that had no path, as pathless says: either the publisher, or
@@ -82,7 +84,7 @@ func (k *key) judge(n *network) {
 }
 
 func (k *key) violates(r rule, at time.Duration, what string, calls ...fmt.Stringer) {
-	k.findings = append(k.findings, finding{r, at, what, calls})
+	k.findings = append(k.findings, finding{rule: r, at: at, what: what, calls: calls})
 }
 
 // calls yields every call that was really made.

@@ -63,8 +63,12 @@ func (k *key) judgeRecords(n *network, all owners, l *lookup) {
 				l.excused = true
 				continue
 			}
+			first := !broke[stale]
 			violates(stale, fmt.Sprintf("owner %d's seq %d was returned %v after seq %d was acknowledged",
 				r.Owner, r.Seq, l.Start-v.End, v.Record.Seq), v.publish)
+			if f := &k.findings[len(k.findings)-1]; first {
+				f.lastCopyCutOff = r.OwnerCutOff && !v.signerUp(n, l.Start, l.End)
+			}
 			break
 		}
 	}

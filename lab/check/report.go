@@ -33,7 +33,7 @@ type Report struct {
 	TableEntries       float64 `json:"table_entries"`
 	PrivateMiBPerNode  float64 `json:"private_mib_per_node"`
 
-	// CutOff is the part of Violations that came from a peer with no path to an honest one during its call.
+	// CutOff is the part of Violations that came from a caller, or an owner with the last copy, that had no path to an honest peer.
 	// Stranded is the part of that in which the peer had had none since it started.
 	CutOff   Violations `json:"cut_off,omitzero"`
 	Stranded Violations `json:"stranded,omitzero"`
@@ -273,9 +273,9 @@ func (r *Report) listViolations(keys []*key) {
 		// Those that the lack of a path explains have examples of their own, so as not to crowd out the rest.
 		*r.Violations.of(f.rule)++
 		nth := *r.Violations.of(f.rule) - *r.CutOff.of(f.rule)
-		if f.comesFrom(func(c history.Call) bool { return c.CutOff }) {
+		if f.lastCopyCutOff || f.comesFrom(func(c history.Call) bool { return c.CutOff }) {
 			*r.CutOff.of(f.rule)++
-			nth, f.what = *r.CutOff.of(f.rule), f.what+"; the caller had no path to an honest peer"
+			nth, f.what = *r.CutOff.of(f.rule), f.what+"; the reader or the owner had no path to an honest peer"
 		}
 		if f.comesFrom(func(c history.Call) bool { return c.Stranded }) {
 			*r.Stranded.of(f.rule)++

@@ -79,6 +79,8 @@ type Record struct {
 	Digest    uint32        `json:"digest,omitempty"` // Of the signed bytes.
 	// Forged is the driver's finding that the owner did not sign these bytes for the key that was asked.
 	Forged bool `json:"forged,omitempty"`
+	// OwnerCutOff says that the owner had had no path to any honest peer for a minute when a lookup for the record began.
+	OwnerCutOff bool `json:"owner_cut_off,omitempty"`
 }
 
 // Digest returns a short fingerprint of a signed record. It need not resist an attacker, since the signature does

@@ -71,6 +71,7 @@ func (w *world) take(n note) {
 	switch line := n.line; {
 	case line.Lookup != nil:
 		w.mark(&line.Lookup.Call)
+		w.markOwners(line.Lookup)
 		w.followUps.Note(line.Lookup, n.call.Want, w.Honest)
 		w.brake.Note(line.Lookup, w.Patience(n.call.Step))
 		w.explainer.consider(line.Lookup, n.call)

@@ -107,6 +107,16 @@ func (w *world) mark(c *history.Call) {
 	}
 }
 
+// markOwners says which of a lookup's records have an owner that could not have given anyone a newer one lately.
+func (w *world) markOwners(l *history.Lookup) {
+	for i, r := range l.Records {
+		if w.Honest(r.Owner) {
+			n := w.node(r.Owner)
+			l.Records[i].OwnerCutOff = n.leads != nil && n.core != nil && !w.hadPath(n, l.Start-time.Minute)
+		}
+	}
+}
+
 func (w *world) hadPath(n *node, since time.Duration) bool {
 	for i, addr := range w.atlas.addresses {
 		if !n.leads.has(i) {
