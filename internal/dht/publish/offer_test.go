@@ -39,19 +39,23 @@ func TestThoseWhoMayBeReachableAndCloserThanTheQuorumArePassedOver(t *testing.T)
 		letters     string
 		least, most float64
 	}{
-		"the closest signed":               {quorum + "rrrrrrrrrrrrrrrr", 0, 0},
-		"closer members refused":           {"rrrrrssssrrrrssss", 9, 9},
-		"closer members lied":              {many("l", 16) + quorum, 0, 0},
-		"silence after one try":            {many("1", 16) + many("s", 16), 16, 16},
-		"silence on a clean link":          {many("3", 16) + many("s", 16), 0.1, maxPassed},
-		"silence after two tries":          {many("2", 16) + many("s", 16), 16, 16},
-		"silence on a lossy link":          {many("3", 16) + many("sssS", 4), 16, 16},
-		"long silence on a lossy link":     {many("9", 16) + many("sssS", 4), 1, maxPassed},
-		"far more refused than a home has": {many("r", 30) + quorum + many("r", 82), 6, 6},
+		"the closest signed":           {quorum + "rrrrrrrrrrrrrrrr", 0, 0},
+		"closer members refused":       {"rrrrrssssrrrrssss", 9, 9},
+		"closer members lied":          {many("l", 16) + quorum, 0, 0},
+		"silence after one try":        {many("1", 16) + many("s", 16), 16, 16},
+		"silence on a clean link":      {many("3", 16) + many("s", 16), 0.1, maxPassed},
+		"silence after two tries":      {many("2", 16) + many("s", 16), 16, 16},
+		"silence on a lossy link":      {many("3", 16) + many("sssS", 4), 16, 16},
+		"long silence on a lossy link": {many("9", 16) + many("sssS", 4), 1, maxPassed},
+		"the rings were asked too":     {many("r", 30) + quorum + many("r", 82), 30, 30},
 	} {
 		if passed, signed := passedOver(spell(c.letters, 1), 0, networkSize, false); !signed || passed < c.least || passed > c.most {
 			t.Errorf("%s: %.1f were passed over", name, passed)
 		}
+	}
+	// The same members, but in a network so much smaller that all of them stand in the home.
+	if passed, _ := passedOver(spell(many("r", 30)+quorum+many("r", 82), 1), 0, networkSize/6, false); passed != 6 {
+		t.Errorf("far more refused than a home has: %.1f were passed over", passed)
 	}
 	if _, signed := passedOver(spell("sssssssrrl1", 1), 0, networkSize, false); signed {
 		t.Error("seven are a quorum")
