@@ -91,7 +91,7 @@ func (w *witness) claim(o *owner) (seq uint64) {
 	return seq
 }
 
-// followedUp takes the answer to f, or nil if there was none in time. A witness that
+// followedUp takes the answer to f, or nil if it was something else. A witness that
 // had room to show what it claimed and did not is out, and its claims with it.
 func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
 	w := f.to
@@ -113,4 +113,18 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
 	}
 	w.out = w.out || !honest
 	return news
+}
+
+// unanswered takes the follow-ups of a round that had no answer in time. Their witnesses are out, so that a few
+// cannot stall a query. But if that is over a third of the requests, packets are being lost, and the liars might be
+// all who are left. Then they are asked again, if there is a round for it.
+func (t *tally) unanswered(requests []*followUp, asked int, again bool) {
+	for _, f := range requests {
+		if !again || 3*len(requests) <= asked {
+			f.to.out = true
+		}
+		f.to.asked = slices.DeleteFunc(f.to.asked, func(tag record.Tag) bool {
+			return slices.ContainsFunc(f.get.Have, func(v record.Version) bool { return v.Owner == tag })
+		})
+	}
 }
