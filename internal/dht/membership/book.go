@@ -94,7 +94,7 @@ func (b *Book) Heard(id identity.ID) {
 // Missing returns some of the bootstrap peers that a peer which has just started cannot account for: they
 // have not answered, or its list lacks them. Any one of them may be its only way out of an island of Sybils.
 func (b *Book) Missing() (missing []wire.Contact) {
-	if b.env.Since(b.started) > introductionTime {
+	if !b.young() {
 		return nil
 	}
 	for _, c := range b.given {
@@ -104,6 +104,8 @@ func (b *Book) Missing() (missing []wire.Contact) {
 	}
 	return env.Draw(b.env.Rand, missing, entrances/2)
 }
+
+func (b *Book) young() bool { return b.env.Since(b.started) <= introductionTime }
 
 // Introduced reports whether the peer has reason to think that what it sees is the network. If
 // most of the peers that it was given are silent, the rest may all be Sybils, showing it only each other.
@@ -116,7 +118,7 @@ func (b *Book) Introduced() bool {
 	}
 	b.settled = b.settled || len(keys) < enoughGiven || len(b.answered) >= min(enoughGiven, (len(keys)+1)/2) ||
 		slices.ContainsFunc(b.founders, func(k identity.Key) bool { _, heard := b.answered[k]; return heard }) ||
-		b.env.Since(b.started) > introductionTime
+		!b.young()
 	return b.settled
 }
 

@@ -39,6 +39,8 @@ type Joiner struct {
 
 	timer    timer.Timer
 	interval time.Duration
+	// listed is how long the zone's list was at the last reunion.
+	listed int
 	// visitors have asked us something since the last try began.
 	visitors []wire.Contact
 	// joined says that the last try found someone. visited says that some try has included a visitor.
@@ -74,9 +76,11 @@ func (j *Joiner) Hurry() {
 }
 
 // Visited takes a peer that has asked us something. That shows that our own link works, and it may be
-// from a network that lists us still, so the next try asks it back before we go by our own list.
+// from a network that lists us still, so the next try asks it back before we go by our own list. If we have
+// joined, and list neither it nor ourselves, what we joined may have been an island.
 func (j *Joiner) Visited(c wire.Contact) {
-	if !j.joined && len(j.visitors) < entrances/2 && !slices.Contains(j.visitors, c) && j.env.Rules.Allows(c.Addr) {
+	lost := !j.joined || j.members.lacks(j.env.Self.Position) && j.members.lacks(c.Position)
+	if lost && len(j.visitors) < entrances/2 && !slices.Contains(j.visitors, c) && j.env.Rules.Allows(c.Addr) {
 		j.visitors = append(j.visitors, c)
 	}
 }
@@ -118,7 +122,9 @@ func (j *Joiner) try() {
 		}
 		j.env.Inform("joined the network", "size", int(size))
 		j.joined, j.book.seeds = true, j.book.sample(seeds, bookSize)
-		j.members.distrust() // What we have listed so far may have been an island.
+		if j.members.complete {
+			j.members.distrust() // What we have listed so far may have been an island.
+		}
 		j.members.suppose(size)
 		j.gossip.begin(j.book.seeds)
 		j.Joined()
@@ -148,7 +154,11 @@ func (j *Joiner) reunite() {
 	if j.members.size == 0 || j.ep.Congested() {
 		return
 	}
-	for _, c := range append(j.book.Missing(), j.stranger()...) {
+	calls := append(j.book.Missing(), j.stranger()...)
+	if j.joined {
+		calls, j.visitors = append(calls, j.book.sample(j.visitors, 1)...), nil
+	}
+	for _, c := range calls {
 		j.ep.Call(&j.job, c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
 			if _, ok := rpc.BodyOf[*wire.Pong](reply); !ok {
 				return
@@ -158,8 +168,11 @@ func (j *Joiner) reunite() {
 			}
 		})
 	}
-	// A peer that has lost touch with everyone may be listing a zone that is no more.
-	if j.joined && !j.trying && j.ep.Gauge.ResponseRate() == 0 {
+	// A peer that has lost touch with everyone may be listing a zone that is no more. One whose list
+	// has stopped growing far short of what it was told may have heard only liars.
+	m := j.members
+	stalled := !m.complete && !m.plausible() && m.Zone.Len() == j.listed
+	if j.listed = m.Zone.Len(); j.joined && !j.trying && (stalled || j.ep.Gauge.ResponseRate() == 0) {
 		j.joined = false
 		j.env.Reset(&j.timer, 0)
 	}

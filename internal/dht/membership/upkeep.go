@@ -17,12 +17,14 @@ func (m *Members) suppose(size float64) {
 func (m *Members) passed(l *List) {
 	l.passes = min(l.passes+1, FullPasses)
 	// A few passes may all have been with liars. That shows if the list is far shorter than others say.
-	plausible := float64(l.Len()) >= m.size*l.within.Share()*3/4 || l.passes == FullPasses
-	if l == &m.Zone && l.passes >= completePasses && plausible {
+	if l == &m.Zone && (l.passes >= completePasses && m.plausible() || l.passes == FullPasses) {
 		m.known, m.complete = l.within, true
 	}
 	m.recount()
 }
+
+// plausible reports whether the zone's list is about as long as the network's size says.
+func (m *Members) plausible() bool { return float64(m.Zone.Len()) >= m.size*m.Zone.within.Share()*3/4 }
 
 // distrust has both lists compared afresh before they are relied on.
 func (m *Members) distrust() { m.Zone.passes, m.Column.passes, m.complete = 0, 0, false }
