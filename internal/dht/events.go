@@ -127,7 +127,7 @@ const (
 	// savePeriod is how often the lists are written down.
 	savePeriod = time.Hour
 	// When most honest peers seem to be gone, the peer offers again what it signed in the last reofferFor.
-	reofferFor = time.Hour
+	reofferFor, firstReofferGap = time.Hour, time.Minute
 	// collapse is a fall of the response rate that chance does not explain.
 	collapse = 0.3
 )
@@ -140,6 +140,9 @@ type watch struct {
 	pulse timer.Timer
 	// fallen says that the response rate has collapsed.
 	fallen bool
+	// reoffered is when the peer last offered its records again, and reofferGap how soon after that it may once more.
+	reoffered  time.Time
+	reofferGap time.Duration
 }
 
 func (p *Peer) startWatch() {
@@ -147,16 +150,25 @@ func (p *Peer) startWatch() {
 	w.heard, w.pulse.Fire = p.env.Now(), func() {
 		p.env.Reset(&w.pulse, pausedAfter)
 		p.takePlace()
-		g := &p.ep.Gauge
-		fallen := g.ResponseRate() < g.UsualRate()-collapse
-		if fallen && !w.fallen {
-			p.publisher.Reoffer(p.env.Now().Add(-reofferFor))
-		}
-		w.fallen = fallen
-		g.Pass(pausedAfter)
+		p.reoffer()
+		p.ep.Gauge.Pass(pausedAfter)
 	}
 	p.env.Reset(&w.pulse, pausedAfter)
 	p.env.Every(savePeriod, p.env.Rand, p.saveMembers)
+}
+
+// reoffer has an owner stand in for holders who may all be gone. It does so when the response rate
+// collapses. While most members are silent a further loss hardly shows, so it goes on at intervals that double.
+func (p *Peer) reoffer() {
+	g, w := &p.ep.Gauge, &p.watch
+	fallen := g.ResponseRate() < g.UsualRate()-collapse
+	if fallen && !w.fallen || p.env.Since(w.reoffered) > reofferFor {
+		w.reofferGap = 0
+	}
+	if w.fallen = fallen; (fallen || g.ResponseRate() < 0.5) && p.env.Since(w.reoffered) >= w.reofferGap {
+		w.reoffered, w.reofferGap = p.env.Now(), max(2*w.reofferGap, firstReofferGap)
+		p.publisher.Reoffer(p.env.Now().Add(-reofferFor))
+	}
 }
 
 // setClock notices if the peer was not running: stopped, suspended or starved.
