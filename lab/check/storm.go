@@ -23,6 +23,8 @@ type Storm struct {
 	Honest    map[string]int64 `json:"honest_packets"`
 	Attackers map[string]int64 `json:"attacker_packets"`
 	Calls     Tally            `json:"calls"`
+	// CutOff is how many of the failed calls were made by a peer that had no path to an honest one.
+	CutOff int `json:"cut_off,omitempty"`
 }
 
 // cutShort ends the measured time and the phases when the last machine of a run that stormed did, and forgets the
@@ -55,7 +57,7 @@ func (r *Report) describeStorm(run *run) {
 	}
 	r.Storm = &Storm{
 		At: (s.At - run.From).Seconds(), Multiple: ratio(all, s.Calm), Limit: s.Limit, Whose: whose, Purpose: purpose,
-		Honest: s.Honest, Attackers: s.Attackers, Calls: Tally{Count: s.Calls, Failed: s.Failed},
+		Honest: s.Honest, Attackers: s.Attackers, Calls: Tally{Count: s.Calls, Failed: s.Failed}, CutOff: s.CutOff,
 	}
 	r.Warnings = append(r.Warnings, fmt.Sprintf("A storm ended the run %s. In its last %v, traffic was %.1f times the calm rate, "+
 		"and %d of %d calls failed. It came from the %s, who sent %.0f%% of all packets, and %.0f%% of theirs "+

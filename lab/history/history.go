@@ -104,6 +104,8 @@ type Storm struct {
 	// Failed is how many of the Calls that ended timed out, broke or were not saved.
 	Calls  int `json:"calls"`
 	Failed int `json:"failed"`
+	// CutOff is how many of those were made by a peer that had no path to an honest one.
+	CutOff int `json:"cut_off,omitempty"`
 }
 
 // A Fault is one of the scenario's events. What it does to each peer is told by [Change] lines.

@@ -49,10 +49,12 @@ const (
 
 // CauseOf returns the cause that accounts for all that went wrong in a run that failed.
 func CauseOf(r *check.Report) Cause {
-	switch {
-	case r.Storm != nil || r.CutOff != r.Violations || r.CutOff == check.Violations{}:
+	switch storm := r.Storm; {
+	case r.CutOff != r.Violations, storm == nil && r.Violations == check.Violations{}:
 		return Unexplained
-	case r.Stranded == r.Violations:
+	case storm != nil && 2*storm.CutOff <= storm.Calls.Count:
+		return Unexplained // A run is called off when most calls fail. Here it was not for want of a path.
+	case storm == nil && r.Stranded == r.Violations:
 		return Stranded
 	}
 	return CutOff

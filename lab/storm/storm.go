@@ -65,10 +65,10 @@ type Watch struct {
 
 // A stretch is what happened between two readings of the counters.
 type stretch struct {
-	from              time.Duration
-	calm              float64
-	honest, attackers packets
-	calls, failed     int
+	from                  time.Duration
+	calm                  float64
+	honest, attackers     packets
+	calls, failed, cutOff int
 }
 
 // packets counts what was sent, by purpose.
@@ -96,9 +96,9 @@ func (w *Watch) Note(line history.Line) {
 	case line.Change != nil && line.Change.Kind == history.Stopped:
 		w.up--
 	case line.Lookup != nil && !line.Lookup.FollowUp:
-		s.addCall(line.Lookup.Outcome, perLookup)
+		s.addCall(line.Lookup.Call, perLookup)
 	case line.Publish != nil && !line.Publish.Settled:
-		s.addCall(line.Publish.Outcome, perPublish)
+		s.addCall(line.Publish.Call, perPublish)
 	case line.Traffic != nil:
 		sent := s.honest
 		if line.Traffic.Senders == history.Attackers {
@@ -110,10 +110,12 @@ func (w *Watch) Note(line history.Line) {
 	}
 }
 
-func (s *stretch) addCall(outcome history.Outcome, price float64) {
+func (s *stretch) addCall(c history.Call, price float64) {
 	s.calm += price
-	if s.calls++; outcome != history.OK && outcome != history.NotFound {
-		s.failed++
+	if s.calls++; c.Outcome != history.OK && c.Outcome != history.NotFound {
+		if s.failed++; c.CutOff {
+			s.cutOff++
+		}
 	}
 }
 
@@ -136,7 +138,7 @@ func (w *Watch) Judge(from, now time.Duration) *history.Storm {
 	}
 	return &history.Storm{
 		From: all.from, At: now, Limit: w.limit, Calm: int64(all.calm), Honest: all.honest, Attackers: all.attackers,
-		Flood: all.attackers.total() > all.unprovoked(), Calls: all.calls, Failed: all.failed,
+		Flood: all.attackers.total() > all.unprovoked(), Calls: all.calls, Failed: all.failed, CutOff: all.cutOff,
 	}
 }
 
@@ -167,6 +169,7 @@ func sum(stretches []stretch) stretch {
 	all.from = stretches[0].from
 	for _, s := range stretches {
 		all.calm, all.calls, all.failed = all.calm+s.calm, all.calls+s.calls, all.failed+s.failed
+		all.cutOff += s.cutOff
 		all.honest.add(s.honest)
 		all.attackers.add(s.attackers)
 	}
