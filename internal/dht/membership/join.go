@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -124,6 +125,10 @@ func (j *Joiner) try() {
 		j.joined, j.book.seeds = true, j.book.sample(seeds, bookSize)
 		if j.members.complete {
 			j.members.distrust() // What we have listed so far may have been an island.
+		}
+		// If that size is a lie, a narrower zone may have none of those whom we know.
+		if m := j.members; m.shape.resized(size).ZoneBits > m.shape.ZoneBits {
+			j.book.keep(slices.Collect(m.Zone.In(keyspace.All)))
 		}
 		j.members.suppose(size)
 		j.gossip.begin(j.book.seeds)
