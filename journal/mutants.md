@@ -45,22 +45,22 @@ key's region, helped by 20% Sybils.
 Sybil serves it. That is why its scenario makes 36,000 lookups. A milder weakening would need a longer run.
 
 ## On the grid of members
-The core was then replaced, and the list with it. Seed 1 catches all twelve, in 5 min 42 s on 5 cores of a busy machine.
+The core was then replaced, and the list with it. Seed 1 catches all twelve, in about 6 minutes on 5 cores of a busy machine.
 
 | Mutant | Scenario | Symptom |
 |---|---|---|
-| `first-answer` | `old-versions` | 3,450 stale answers |
-| `no-patience` | `fast-replayers` | 183 stale answers |
-| `third-of-the-paths` | `two-zones` | 20 stale answers in 36,000 |
+| `first-answer` | `old-versions` | 3,444 stale answers |
+| `no-patience` | `fast-replayers` | 186 stale answers |
+| `third-of-the-paths` | `two-zones` | 26 stale answers in 36,000 |
 | `no-last-phase` | `last-holder` | 85% of lookups succeed, against 99% |
-| `no-crowd-proof` | `false-crowds` | 211 packets a lookup |
-| `no-salted-replicas` | `eclipsed` | 24% of the attacked key's lookups succeed |
+| `no-crowd-proof` | `false-crowds` | 258 packets a lookup |
+| `no-salted-replicas` | `eclipsed` | 4% of the attacked key's lookups succeed |
 | `four-receipts` | `publishers` | 143 falsely saved records |
-| `no-signature-check` | `forgers` | 3,765 forged answers |
+| `no-signature-check` | `forgers` | 3,799 forged answers |
 | `no-announcement-check` | `forgers` | 78% of lookups succeed |
 | `no-expiry-check` | `expiring` | 757 expired answers |
 | `no-rollback-guard` | `cut-off` | 42 rollbacks |
-| `no-repair` | `turnover` | 14% of lookups succeed |
+| `no-repair` | `turnover` | 13% of lookups succeed |
 
 Up to 10,000 members every peer lists everyone, and a lookup has no paths to cut, so `third-of-the-paths` needed a larger network.
 `no-salted-replicas` survived the `region` eclipse, which leaves the edge of a home to honest members, so its crowd now covers the whole home.
