@@ -123,12 +123,12 @@ func Parse(signed string) (Record, error) {
 // still proves that older versions are over.
 func (r Record) Verify(now time.Time, net network.ID, maxLifetime time.Duration, keys identity.Keyring) error {
 	switch body := r.body(); {
-	case r.Issued().After(now.Add(network.Skew)):
-		return ErrFuture
 	case r.Keep().After(r.Issued().Add(maxLifetime)):
 		return ErrLifetime
 	case !keys.Verify(r.Owner(), signable("record", net, body), identity.Signature([]byte(r.signed[len(body):]))):
 		return ErrForged
+	case r.Issued().After(now.Add(network.Skew)):
+		return ErrFuture // This comes last, since it is taken for an honest mistake.
 	}
 	return nil
 }
