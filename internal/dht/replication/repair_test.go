@@ -185,7 +185,10 @@ func TestTheNearestTakeOverADeadHomesKeysAtOnceAndTheRestWhenItLapses(t *testing
 	if s.Advance(5 * time.Minute); replicas() < record.Quorum {
 		t.Errorf("while the dead are silent, the key has %d replicas", replicas())
 	}
-	s.Advance(15 * time.Minute)
+	if s.Advance(10 * time.Minute); replicas() < lookup.Quorum {
+		t.Errorf("after a quarter of an hour, the key has %d replicas", replicas())
+	}
+	s.Advance(5 * time.Minute)
 	for _, alive := range holders {
 		renewed := membershiptest.Announce(alive.Node)
 		for _, h := range holders {
