@@ -18,7 +18,9 @@ func (m *Members) ServeSync(q *rpc.Inquiry, sync *wire.Sync) {
 	case sync.Lapsed:
 		entries = m.Lately(sync.Range)
 	case m.Zone.within.Covers(sync.Range):
-	case int(sync.Column) >= m.Column.columnBits && m.inColumn(q.Position):
+	case m.shape.ZoneBits > 0 && SameColumn(q.Position, m.env.Self.Position, min(int(sync.Column), m.Column.columnBits)):
+		// If the asker's column is wider than ours, other partners have the rest. Were we to say
+		// that we do not cover it, only liars would ever finish a slice.
 		entries = m.Column.In(sync.Range)
 	default:
 		reply.Covers = false
