@@ -44,11 +44,17 @@ func TestANewcomerThatHearsFromFewOfItsContactsClaimsNothing(t *testing.T) {
 
 func TestSlowPeersAreNotTakenForDead(t *testing.T) {
 	t.Parallel()
+	for _, delay := range []time.Duration{5 * time.Second, 7 * time.Second, 9 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) { slowPeersAreNotTakenForDead(t, delay) })
+	}
+}
+
+func slowPeersAreNotTakenForDead(t *testing.T, delay time.Duration) {
 	w := newWorld(t, 50)
 	owner, quick := w.nodes[0], w.nodes[:11]
 	w.tap = func(from *node, d Datagram) bool {
 		if !slices.Contains(quick, from) {
-			w.after(5*time.Second, func() { w.deliver(from.contact.Addr, d.To, d.Data) })
+			w.after(delay, func() { w.deliver(from.contact.Addr, d.To, d.Data) })
 		}
 		return slices.Contains(quick, from)
 	}

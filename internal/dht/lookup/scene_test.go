@@ -99,7 +99,7 @@ func (s *scene) look() (r result) {
 		Point:    point,
 		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point} },
 		Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome, p.Replica = Held, true },
-		Fetched:  func(*wire.Answer) { r.fetched++ },
+		Fetched:  func(*wire.Answer) bool { r.fetched++; return false },
 		Done:     func(settled bool) { r.settled, over = settled, true },
 	})
 	r.took = s.Until(time.Minute, func() bool { return over })

@@ -21,8 +21,8 @@ const recordsEach = 6
 type followUp struct {
 	to  *witness
 	get *wire.Get
-	// claimed is how many of get.Have, from the first, are for versions that it has claimed.
-	claimed int
+	// claims are the versions that it is asked to show. Their owners come first in get.Have.
+	claims []record.Version
 }
 
 // followUps returns what must still be asked before the page can be returned: for the records
@@ -31,9 +31,10 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 	// Witnesses who are asked anyway come first, which saves requests.
 	witnesses := slices.Clone(t.witnesses)
 	random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	add := func(w *witness, o *owner, claimed bool) {
+	add := func(w *witness, o *owner, claim uint64) {
+		claimed := claim > 0
 		i := slices.IndexFunc(requests, func(f *followUp) bool {
-			return f.to == w && len(f.get.Have) < wire.MaxLimit && (!claimed || f.claimed < recordsEach)
+			return f.to == w && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < recordsEach)
 		})
 		if i < 0 {
 			i, requests = len(requests), append(requests, &followUp{to: w, get: new(w.about)})
@@ -43,32 +44,34 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 			f.get.Have = append(f.get.Have, have)
 			return
 		}
-		f.get.Have, f.claimed = slices.Insert(f.get.Have, f.claimed, have), f.claimed+1
+		f.get.Have = slices.Insert(f.get.Have, len(f.claims), have)
+		f.claims = append(f.claims, record.Version{Owner: o.tag, Seq: claim})
 		// One that has a full request goes to the back, so that a page of large records is spread over many.
-		if f.claimed == recordsEach {
+		if len(f.claims) == recordsEach {
 			witnesses = append(slices.DeleteFunc(witnesses, func(other *witness) bool { return other == w }), w)
 		}
 	}
 
 	// Claims matter until the page is full of owners that have been shown, or that most replicas list.
-	majority, solid := t.majority(), 0
+	majority, solid := t.voters()/2+1, 0
 	for _, o := range t.ranked(now) {
 		if solid == t.page.Limit {
 			break
 		}
-		asked := map[uint64]int{}
+		claimed := false
 		for _, w := range slices.Clone(witnesses) {
-			if seq := w.claim(o); seq > 0 && asked[seq] < claimants[round] {
-				asked[seq]++
-				add(w, o, true)
+			claim := record.Version{Owner: o.tag, Seq: w.claim(o)}
+			if claimed = claimed || claim.Seq > 0; claim.Seq > 0 && t.chased[claim] < claimants[round] {
+				t.chased[claim]++
+				add(w, o, claim.Seq)
 			}
 		}
-		dead, common := !o.best.IsZero() && !o.best.Live(now) && len(asked) == 0, len(o.places) >= majority
+		dead, common := !o.best.IsZero() && !o.best.Live(now) && !claimed, len(o.places) >= majority
 		if !dead && (common || !o.best.IsZero()) {
 			solid++
 			for _, w := range witnesses {
 				if w.owes(o.tag) {
-					add(w, o, false)
+					add(w, o, 0)
 				}
 			}
 		}
@@ -95,6 +98,9 @@ func (w *witness) claim(o *owner) (seq uint64) {
 // had room to show what it claimed and did not is out, and its claims with it.
 func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
 	w := f.to
+	for _, claim := range f.claims {
+		t.chased[claim]--
+	}
 	if a == nil {
 		w.out = true
 		return nil
@@ -106,7 +112,7 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
 		}
 	}
 	full := a.Size() > wire.MaxDatagram/4
-	for i, have := range f.get.Have[:f.claimed] {
+	for i, have := range f.get.Have[:len(f.claims)] {
 		if w.claim(t.owner(have.Owner)) > 0 && (i == 0 || !full) {
 			honest = false
 		}

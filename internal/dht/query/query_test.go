@@ -296,3 +296,20 @@ func TestACrowdedHomeIsOutweighedByItsSaltedHomes(t *testing.T) {
 		t.Errorf("%d records are up to date, and attacked is %t (%v)", among(a.Records, newer), a.Attacked, a.Err)
 	}
 }
+
+func TestACrowdTooThinToBeProvedCannotOutvoteTheRealOwner(t *testing.T) {
+	s := newScene(24)
+	real, _ := s.versions(1)
+	decoys, _ := s.versions(wire.MaxLimit)
+	tally := newTally(key, wire.Page{Limit: wire.MaxLimit}, nil)
+	for i := range 100 {
+		w := &witness{votes: true}
+		for _, r := range map[bool][]record.Record{true: real, false: decoys}[i < 10] {
+			w.claims, w.onPage = append(w.claims, r.Version()), w.onPage+1
+		}
+		tally.witnesses = append(tally.witnesses, w)
+	}
+	if !slices.Contains(tally.ranked(s.Now())[:wire.MaxLimit], tally.owner(real[0].Version().Owner)) {
+		t.Error("90 voters have kept the first choice of 10 off the page")
+	}
+}
