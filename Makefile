@@ -49,7 +49,7 @@ release: ## build static binaries for each system, and Debian packages, into dis
 	packaging/release dist
 
 screenshots: ## photograph the status page into out/screenshots/, and for the README
-	go test ./internal/web -count 1 -nodes 120 -screenshots $(abspath out/screenshots)
+	go test ./internal/gateway/web -count 1 -nodes 120 -screenshots $(abspath out/screenshots)
 	cp out/screenshots/readme-light.png out/screenshots/readme-dark.png docs/images/
 
 soak: build ## simulate every network that ever failed, then SEEDS more that are drawn at random

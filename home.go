@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/driver"
-	"github.com/lanternway/lanternway/internal/portmap"
+	"github.com/lanternway/lanternway/internal/host/portmap"
 )
 
 // Values for Config.UploadCap, in bytes a second.

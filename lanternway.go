@@ -17,8 +17,8 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
-	"github.com/lanternway/lanternway/internal/store"
-	"github.com/lanternway/lanternway/internal/udp"
+	"github.com/lanternway/lanternway/internal/host/store"
+	"github.com/lanternway/lanternway/internal/host/udp"
 )
 
 // The ways in which a call can fail. Test for them with [errors.Is]. An error

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/store"
+	"github.com/lanternway/lanternway/internal/host/store"
 )
 
 func TestRestartNeedsNothingButTheFolder(t *testing.T) {

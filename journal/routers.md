@@ -27,7 +27,7 @@ miniupnpd refuses every range that is set aside for tests as an outer address, s
 
 ## The LAN
 
-`internal/mdns` is two messages on `x/net/dns/dnsmessage`. `hashicorp/mdns` would have brought a whole DNS library, and was
+`internal/host/mdns` is two messages on `x/net/dns/dnsmessage`. `hashicorp/mdns` would have brought a whole DNS library, and was
 not tried here. A peer found on the LAN is asked only once the bootstrap peers have had a try, since anyone on a café's network
 would answer first. On a public network it only names others: it is no seed, casts no vote, and enters no table.
 

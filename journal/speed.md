@@ -57,7 +57,7 @@ served before, and 6,274 after. Each also missed one other row, with 491 of 500.
 
 ## Letting the monitor sleep
 Every ordinary system call wakes the runtime's monitor thread, which took a tenth of a node's time. So on Linux the socket
-[sends and receives](../internal/udp/quiet.go) by raw calls. They cannot block, and are our only use of package unsafe. A sleeping
+[sends and receives](../internal/host/udp/quiet.go) by raw calls. They cannot block, and are our only use of package unsafe. A sleeping
 monitor preempts nobody, so one read in 64 is an ordinary one. Deadlines also have one goroutine now, since each new one grew its stack.
 
 Runs in turn on the same virtual machines differed by a tenth with nothing changed. So the builds ran side by side, as 27 each of the 160

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/lanternway/lanternway/internal/api"
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
 // systemConfig is the config file of the service that the Debian package installs.

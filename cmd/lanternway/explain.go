@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
 // meanings put a step's outcome in a volunteer's words. One that is missing

@@ -4,7 +4,7 @@ import (
 	"os"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
 func Example_explain() {

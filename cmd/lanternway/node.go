@@ -16,10 +16,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/api"
 	"github.com/lanternway/lanternway/internal/files"
-	"github.com/lanternway/lanternway/internal/ipfs"
-	"github.com/lanternway/lanternway/internal/tracker"
+	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/gateway/ipfs"
+	"github.com/lanternway/lanternway/internal/gateway/tracker"
 )
 
 type nodeOptions struct {

@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/api"
 	"github.com/lanternway/lanternway/internal/devnet"
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
 // TestKillAndRestart kills every node in the midst of publishing. Each must

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/host/udp"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/udp"
 )
 
 // A slowDisk shows the test each Write, and waits to be told how it ends.

@@ -20,10 +20,10 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/host/mdns"
+	"github.com/lanternway/lanternway/internal/host/portmap"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/mdns"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/portmap"
 )
 
 // Config is what a Driver starts with.

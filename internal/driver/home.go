@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/host/mdns"
+	"github.com/lanternway/lanternway/internal/host/portmap"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/mdns"
-	"github.com/lanternway/lanternway/internal/portmap"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
 func TestCheckCatchesWrongAnswers(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/api"
 	"github.com/lanternway/lanternway/internal/devnet"
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/api"
 	"github.com/lanternway/lanternway/internal/devnet"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
 // The workload is a fixed amount of work, so that a faster version or machine

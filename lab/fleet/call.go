@@ -6,7 +6,7 @@ import (
 	"context"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/lab/calls"
 	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/history"

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/lab/calls"
 	"github.com/lanternway/lanternway/lab/fleet/process"
 	"github.com/lanternway/lanternway/lab/history"

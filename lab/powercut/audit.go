@@ -14,9 +14,9 @@ import (
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/host/store"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
-	"github.com/lanternway/lanternway/internal/store"
 )
 
 // A verdict counts the promises in a ledger, and those that the disks do not keep.

@@ -21,8 +21,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/api"
 	"github.com/lanternway/lanternway/internal/devnet"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
 // Each node has so many writers, and each writer so many keys. They are few enough that most writes are soon

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/web"
+	"github.com/lanternway/lanternway/internal/gateway/web"
 )
 
 const (

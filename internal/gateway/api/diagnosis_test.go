@@ -13,7 +13,7 @@ import (
 )
 
 func TestDiagnosis(t *testing.T) {
-	guide, err := os.ReadFile("../../docs/guides/troubleshooting.md")
+	guide, err := os.ReadFile("../../../docs/guides/troubleshooting.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/api"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
 var nodes = flag.Int("nodes", 10, "the size of the network in TestEveryday")

@@ -16,7 +16,7 @@ import (
 	"github.com/multiformats/go-multibase"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/lease"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 // maxBody is room for some thousands of keys. Kubo sends a hundred at a time.
