@@ -248,6 +248,19 @@ func TestStale(t *testing.T) {
 	})
 }
 
+func TestTheLackOfAPathExplainsAViolationAndDoesNotExcuseIt(t *testing.T) {
+	s := tell(t)
+	s.updated()
+	s.finds(bob, 160, seq(1))
+	s.finds(bob, 170, seq(1)).CutOff = true
+	stranded := s.finds(carol, 180, seq(1))
+	stranded.CutOff, stranded.Stranded = true, true
+	s.finds(carol, 190, seq(1)).Records[0].OwnerCutOff = true // The signers are up.
+	r := s.breaks(Violations{Stale: 4})
+	equal(t, "cut off", r.CutOff, Violations{Stale: 2})
+	equal(t, "stranded", r.Stranded, Violations{Stale: 1})
+}
+
 func TestNotStale(t *testing.T) {
 	stories(t, Violations{}, map[string]func(*story){
 		"just within the minute": func(s *story) {

@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/lab/plan"
+)
+
+// The proof that a peer had no path is sound only if no way of naming a peer escapes the search.
+func TestAPeerHasAPathThroughAnyoneItWasToldOfWhoWasUpMeanwhile(t *testing.T) {
+	w := worldOf(t, "name = \"paths\"\nstart = \"grown\"\n[network]\nnodes = 30\n")
+	w.drawAtlas()
+	n, other := w.node(0), w.node(plan.PeerID(1))
+	other.left, other.leftAt = true, time.Minute
+
+	contact := w.firstContact(other.id)
+	announcement, _ := w.firstChain(contact).At(epoch)
+	for name, data := range map[string][]byte{"a contact": contact.Append(nil), "an announcement": announcement.Append(nil)} {
+		if n.leads = w.atlas.noLeads(); w.hadPath(n, 0) {
+			t.Fatal("it has a path, and knows nobody")
+		}
+		if w.search(n.leads, slices.Concat([]byte("before"), data)); !w.hadPath(n, 0) {
+			t.Errorf("%s is no lead", name)
+		}
+		if w.hadPath(n, 2*time.Minute) {
+			t.Error("a peer that had stopped is a path")
+		}
+	}
+}
