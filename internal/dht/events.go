@@ -6,7 +6,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
-	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -82,7 +81,8 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if p.table.Replied(from); silent && !p.table.Silent(from.Position) {
 		p.publisher.Returned(from)
 	}
-	p.roll.book.Heard(identity.ID{Key: from.Key, Position: reply.Position})
+	from.Position = reply.Position
+	p.roll.joiner.Heard(from)
 	p.nat.Replied(from)
 	p.repairer.Heard()
 }
@@ -127,7 +127,10 @@ const (
 	// savePeriod is how often the lists are written down.
 	savePeriod = time.Hour
 	// When most honest peers seem to be gone, the peer offers again what it signed in the last reofferFor.
-	reofferFor, firstReofferGap = time.Hour, time.Minute
+	reofferFor = time.Hour
+	// While most members are silent, a new version has few holders and their loss hardly shows. So it is
+	// offered three more times, reofferGap apart.
+	reofferGap = 90 * time.Second
 	// collapse is a fall of the response rate that chance does not explain.
 	collapse = 0.3
 )
@@ -140,9 +143,8 @@ type watch struct {
 	pulse timer.Timer
 	// fallen says that the response rate has collapsed.
 	fallen bool
-	// reoffered is when the peer last offered its records again, and reofferGap how soon after that it may once more.
-	reoffered  time.Time
-	reofferGap time.Duration
+	// reoffered is when the peer last offered its records again.
+	reoffered time.Time
 }
 
 func (p *Peer) startWatch() {
@@ -157,18 +159,19 @@ func (p *Peer) startWatch() {
 	p.env.Every(savePeriod, p.env.Rand, p.saveMembers)
 }
 
-// reoffer has an owner stand in for holders who may all be gone. It does so when the response rate
-// collapses. While most members are silent a further loss hardly shows, so it goes on at intervals that double.
+// reoffer has an owner stand in for holders who may all be gone.
 func (p *Peer) reoffer() {
-	g, w := &p.ep.Gauge, &p.watch
+	g, w, now := &p.ep.Gauge, &p.watch, p.env.Now()
 	fallen := g.ResponseRate() < g.UsualRate()-collapse
-	if fallen && !w.fallen || p.env.Since(w.reoffered) > reofferFor {
-		w.reofferGap = 0
+	switch {
+	case fallen && !w.fallen:
+		p.publisher.Reoffer(now.Add(-reofferFor))
+		w.reoffered = now
+	case g.ResponseRate() < 0.5 && now.Sub(w.reoffered) >= reofferGap:
+		p.publisher.Reoffer(now.Add(-3 * reofferGap))
+		w.reoffered = now
 	}
-	if w.fallen = fallen; (fallen || g.ResponseRate() < 0.5) && p.env.Since(w.reoffered) >= w.reofferGap {
-		w.reoffered, w.reofferGap = p.env.Now(), max(2*w.reofferGap, firstReofferGap)
-		p.publisher.Reoffer(p.env.Now().Add(-reofferFor))
-	}
+	w.fallen = fallen
 }
 
 // setClock notices if the peer was not running: stopped, suspended or starved.

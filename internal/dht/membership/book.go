@@ -81,14 +81,16 @@ func (b *Book) Entrances(n int) []wire.Contact {
 	return entrances
 }
 
-// Heard takes a peer that has answered.
-func (b *Book) Heard(id identity.ID) {
-	if slices.ContainsFunc(b.given, func(c wire.Contact) bool { return c.Key == id.Key }) {
-		if b.answered == nil {
-			b.answered = map[identity.Key]keyspace.Point{}
-		}
-		b.answered[id.Key] = id.Position
+// Heard takes a peer that has answered, and reports whether it is a bootstrap peer that had not before.
+func (b *Book) Heard(id identity.ID) bool {
+	if _, heard := b.answered[id.Key]; heard || !slices.ContainsFunc(b.given, func(c wire.Contact) bool { return c.Key == id.Key }) {
+		return false
 	}
+	if b.answered == nil {
+		b.answered = map[identity.Key]keyspace.Point{}
+	}
+	b.answered[id.Key] = id.Position
+	return true
 }
 
 // Missing returns some of the bootstrap peers that a peer which has just started cannot account for: they

@@ -86,6 +86,13 @@ func (j *Joiner) Visited(c wire.Contact) {
 	}
 }
 
+// Heard takes a peer that has answered. A bootstrap peer that was too slow to be a seed is compared with at once.
+func (j *Joiner) Heard(c wire.Contact) {
+	if j.book.Heard(c.ID) && j.joined && j.members.lacks(c.Position) {
+		j.gossip.Visit(c)
+	}
+}
+
 // Meet takes a peer that was found on the LAN.
 func (j *Joiner) Meet(c wire.Contact) {
 	if slices.Contains(j.book.nearby, c) {
