@@ -1,0 +1,61 @@
+# The grid: list the members, and stop guessing who is honest
+
+All figures are simulated. [docs/design.md](../docs/design.md) describes the design that won. Most other pages of this journal are
+about the core that it replaced, which is at 4aabb97.
+
+## The problem
+The first core found a key's home by a walk through strangers, and guessed from signs how many of its paths were honest. Liars helped to
+write those signs. Each failing seed had added a rule, until one type had 275 methods, and attackers written from its source turned
+the rules against it. [In the baseline](baseline.md), `freeze` alone leaves 11% of lookups succeeding and `bluff` alone 32%.
+
+## Options
+1. **The walk, with fewer rules and more paths** (4a9158c). A fixed number of paths, a constant patience, and no lookup settles
+   before 400 ms. It is the old core less 413 lines.
+2. **Zone lists, with a secret sample of each other zone.** This was the first sketch, and was not built. A sample has to be drawn again as its members leave,
+   and the members that it is drawn through can capture it. That needs a second protocol with defences of its own.
+3. **Zone lists and column lists.** The column is a sample of every zone that nobody chooses, and the same gossip keeps both.
+
+| Short runs of 40 s to 2 minutes | 4aabb97 | The walk, 12 paths | The walk, 24 paths | The grid |
+|---|---|---|---|---|
+| promise-50k: p50, p99 ms | 507, 1,177 | 400, 435 | 400, 457 | GRID50 |
+| packets a lookup | 84 | 90 | 124 | GRIDPK |
+| p99 ms of absent keys, of publishes | 1,584, 2,370 | 1,767, 1,905 | 1,831, 1,905 | GRIDAB |
+| worst-sybils without `decoy`: success, p99 ms | | | 99.96%, 2,003 | 100%, 1,493 |
+| eclipse-adaptive: stale of the target's lookups | 21 of 5,963, in full | | 1 of 2,997 | GRIDEC |
+
+The grid's figures for promise-50k and eclipse-adaptive are from full runs. Each design faced its own attackers: the grid's were rewritten from its source,
+and the walk's were only retimed.
+
+**The walk has the shorter tail for keys that exist, and needs less upkeep:** 713 B/s, where the grid takes about twice that once its members have begun to renew. I had
+expected its hops to make it slow. In fact most of the old tail came from the old rules.
+
+It lost on stale answers. They fall only as packets and waits rise: 5, 1 and 0 in 2,997 with 16, 24 and 32 paths, where the aim is 1 in 100,000 and 90 packets. And a walk has no list of who
+belongs in a home, so it cannot tell a home that is silent from one that is small. The rules for outages and small networks would all have had to stay.
+It was not run beyond 200,000 peers, where its p99 was 504 ms.
+
+## Decisions within the grid
+- **Renewals by hash chain.** By arithmetic, signing afresh every 30 minutes costs about 2,070 B/s a member in full lists, and every 60 leaves 22% of a list dead. A link is 24 bytes.
+  The price that remains is a list of which 11% are gone or blocked. That misses the old bound of 8% on tables. It costs users one patience in nearly every lookup, and no answers.
+- **One bound for a whole list.** A bound for each part of it never converges, since peers that keep different members offer them to each other for ever.
+- **Subnet limits when a list is used, and not when it is filled.** At admission, whoever came first could keep the honest peers of its subnet out.
+- **A home is a radius, and at least the closest 24.** By count alone, an attacker's IDs push honest members out. By radius alone, chance leaves some homes with too few.
+- **Twenty paths.** I began with 16. Where half of the honest peers are behind NATs the Sybils are a third of the members, and the formula then gives 2 stale answers in a million.
+  Twenty give a twentieth of that, for about 7 more packets.
+
+## What attacks from the source found
+Each of these was a wrong guess of mine about an invariant.
+
+| Attack | What happened | What had to hold |
+|---|---|---|
+| Liars name one honest member at six addresses, and answer "busy" there | 61% of publishes saved | One ID counts once, and a reply without a key proves nothing |
+| Fast liars name Sybils from five homes away | 84 to 92% success | Only the home votes, and the first phase reaches no further than 1.5 radii |
+| Three empty replies make a newcomer's list "complete", and the network's size 1 | 20,000 packets a second | A list that is far shorter than others say is not complete |
+| IDs packed at the key are everyone's closest contacts | 49 stale in 1,196 | Listers are drawn at random, and so are referrals |
+| A home too thin for a proof uses up the shared requests | the same runs | An honest list's allowance grows with the home |
+| A newcomer's first partner fills its column with Sybils, who are then its next partners | 40 stale in 220,706, all of newcomers among those traced | A young column's partners come from the zone |
+| Honest peers with a narrower column say that they do not cover a request, and liars that they do | 24 stale in 56,849, while the network grew | Honest partners must be able to finish a pass |
+| Most peers become 7 s slow, and the first two replies complete a quorum | a false receipt | A publisher ends its last phase only between rounds |
+
+## Waiting
+Follow-ups first began when the lookup had ended, so each forger's claim added a round trip. Starting them at the quorum hides them in the wait for the silent. In 20 s of promise-50k
+among 14,000 peers, p50 and p99 went from 452 and 932 ms to 412 and 822. Before that I had blamed slow lists, and shortened their names' patience. That alone gained 36 ms of p99 and nothing of p50.
