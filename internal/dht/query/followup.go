@@ -121,15 +121,13 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
 	return news
 }
 
-// unanswered takes the follow-ups of a round that had no answer in time. Their witnesses are out, so that a few
-// cannot stall a query. But if that is over a third of the requests, packets are being lost, and the liars might be
-// all who are left. Then they are asked again, if there is a round for it.
-func (t *tally) unanswered(requests []*followUp, asked int, again bool) {
-	for _, f := range requests {
-		if !again || 3*len(requests) <= asked {
-			f.to.out = true
-		}
-		f.to.asked = slices.DeleteFunc(f.to.asked, func(tag record.Tag) bool {
+// unanswered takes a follow-up that had no answer in time. Its witness is out, so that it cannot
+// stall the query any further, unless it is to be asked again.
+func (t *tally) unanswered(f *followUp, again bool) {
+	out := f.to.out
+	t.followedUp(f, nil)
+	if again {
+		f.to.out, f.to.asked = out, slices.DeleteFunc(f.to.asked, func(tag record.Tag) bool {
 			return slices.ContainsFunc(f.get.Have, func(v record.Version) bool { return v.Owner == tag })
 		})
 	}

@@ -313,3 +313,23 @@ func TestACrowdTooThinToBeProvedCannotOutvoteTheRealOwner(t *testing.T) {
 		t.Error("90 voters have kept the first choice of 10 off the page")
 	}
 }
+
+func TestWhenPacketsAreBeingLostAWitnessIsAskedAgainForWhatItClaimed(t *testing.T) {
+	s := newScene(24)
+	older, newer := s.versions(1)
+	s.hold(s.nodes, older...)
+	asked := 0
+	serve(s.nodes[:1], func(q *rpc.Inquiry) {
+		if asked++; asked == 1 {
+			q.Reply(&wire.Answer{Replica: true, Whole: true, Page: []record.Version{newer[0].Version()}})
+		} else if asked > 2 {
+			q.Reply(&wire.Answer{Replica: true, Whole: true, Records: newer})
+		}
+	})
+	for range 16 {
+		s.Finder.Endpoint.Gauge.Begin()
+	}
+	if a, _ := s.read(Query{}); among(a.Records, newer) != 1 {
+		t.Errorf("after %d requests to the only honest holder, its version was not returned (%v)", asked, a.Err)
+	}
+}
