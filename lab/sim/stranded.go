@@ -83,7 +83,7 @@ func (a *atlas) follow(l leads, addr netip.AddrPort) {
 	}
 }
 
-// search follows every peer whose address and position are both somewhere in data, which the simulator's encryption does
+// search follows every peer whose position and address stand together in data, which the simulator's encryption does
 // not hide. That finds all contacts and announcements, and leaves out the addresses in records, which are the users' business.
 func (w *world) search(l leads, data []byte) {
 	for i := 0; l != nil && i+6 <= len(data); i++ {
@@ -92,7 +92,7 @@ func (w *world) search(l leads, data []byte) {
 		}
 		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte(data[i:])), binary.BigEndian.Uint16(data[i+4:]))
 		if n, ok := w.atlas.numbers[addr]; ok && !l.has(n) {
-			if position := uint64(w.Peers[peerAt(addr)].Position); bytes.Contains(data, binary.BigEndian.AppendUint64(nil, position)) {
+			if position := uint64(w.Peers[peerAt(addr)].Position); bytes.Contains(data[max(i-16, 0):i], binary.BigEndian.AppendUint64(nil, position)) {
 				w.atlas.follow(l, addr)
 			}
 		}
