@@ -42,6 +42,8 @@ type Joiner struct {
 	interval time.Duration
 	// listed is how long the zone's list was at the last reunion.
 	listed int
+	// compared is run up by comparisons with peers that have answered and are not listed.
+	compared timer.Bucket
 	// visitors have asked us something since the last try began.
 	visitors []wire.Contact
 	// joined says that the last try found someone. visited says that some try has included a visitor.
@@ -86,9 +88,15 @@ func (j *Joiner) Visited(c wire.Contact) {
 	}
 }
 
-// Heard takes a peer that has answered. A bootstrap peer that was too slow to be a seed is compared with at once.
+// Heard takes a peer that has answered. If our list lacks it, or has it elsewhere, it knows something that we do not.
+// So it is compared with: at once if it is a bootstrap peer that was too slow to be a seed, and otherwise within a budget.
 func (j *Joiner) Heard(c wire.Contact) {
-	if j.book.Heard(c.ID) && j.joined && j.members.lacks(c.Position) {
+	m, now, given := j.members, j.env.Now(), j.book.Heard(c.ID)
+	if !j.joined || !m.Zone.within.Has(c.Position) || !given && (!m.complete || j.compared.Owed(now) > 0) {
+		return
+	}
+	if e, listed := m.Get(c.Position); !listed || e.Addrs()[wire.IPOf(c.Addr)] != c.Addr {
+		j.compared.Spend(now, visitGap)
 		j.gossip.Visit(c)
 	}
 }
