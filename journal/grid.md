@@ -34,13 +34,13 @@ belongs in a home, so it cannot tell a home that is silent from one that is smal
 It was not run beyond 200,000 peers, where its p99 was 504 ms.
 
 ## Decisions within the grid
-- **Renewals by hash chain.** By arithmetic, signing afresh every 30 minutes costs about 2,070 B/s a member in full lists, and every 60 leaves 22% of a list dead. A link is 24 bytes.
+- **Renewals by hash chain.** By arithmetic, signing afresh every 30 minutes costs about 2,070 B/s a member in full lists, and every 60 leaves 22% of a list dead. A renewal by a link is 24 bytes.
   The price that remains is a list of which 11% are gone or blocked. That misses the old bound of 8% on tables. It costs users one patience in nearly every lookup, and no answers.
-- **One bound for a whole list.** A bound for each part of it never converges, since peers that keep different members offer them to each other for ever.
+- **One cap on the length of a whole list.** A cap for each part of it never converges, since peers that keep different members offer them to each other for ever.
 - **Subnet limits when a list is used, and not when it is filled.** At admission, whoever came first could keep the honest peers of its subnet out.
 - **A home is a radius, and at least the closest 24.** By count alone, an attacker's IDs push honest members out. By radius alone, chance leaves some homes with too few.
-- **Twenty paths.** I began with 16. Where half of the honest peers are behind NATs the Sybils are a third of the members, and the formula then gives 2 stale answers in a million.
-  Twenty give a twentieth of that, for about 7 more packets.
+- **Twenty paths.** I began with 16. Where half of the honest peers are behind NATs the Sybils are a third of the members, and the formula then gives 4 stale answers in a million.
+  Twenty give an eighteenth of that, for about 7 more packets.
 
 ## What attacks from the source found
 Each of these was a wrong guess of mine about an invariant.
@@ -51,7 +51,7 @@ Each of these was a wrong guess of mine about an invariant.
 | Fast liars name Sybils from five homes away | 84 to 92% success | Only the home votes, and the first phase reaches no further than 1.5 radii |
 | Three empty replies make a newcomer's list "complete", and the network's size 1 | 20,000 packets a second | A list that is far shorter than others say is not complete |
 | IDs packed at the key are everyone's closest contacts | 49 stale in 1,196 | Listers are drawn at random, and so are referrals |
-| A home too thin for a proof uses up the shared requests | the same runs | An honest list's allowance grows with the home |
+| In a dense home, liars use up the 128 requests for members whom two listers name | the same runs | More of each lister's own names are asked in a dense home |
 | A newcomer's first partner fills its column with Sybils, who are then its next partners | 40 stale in 220,706, all of newcomers among those traced | A young column's partners come from the zone |
 | Honest peers with a narrower column say that they do not cover a request, and liars that they do | 24 stale in 56,849, while the network grew | Honest partners must be able to finish a pass |
 | Most peers become 7 s slow, and the first two replies complete a quorum | a false receipt | A publisher ends its last phase only between rounds |

@@ -20,7 +20,7 @@ ahead. That costs a first publish about 25 packets and 160 ms.
 |---|---|---|
 | The median place among the replicas (until e9b852e) | they get no place | they veto a verified record. Chance gives them 0.6% of homes, and an eclipse any home |
 | Priority *p* / *k*² | one place | a fifth of the voters keep their first choice. 110 IDs left the target 40% success |
-| The same, with *k*² at least *k* times the voters beyond 24 | one place | about 7 honest voters keep theirs against 100 |
+| *p* / (*k* × max(*k*, voters − 24)) | one place | about 7 honest voters keep theirs against 100 |
 
 A reader cannot tell a lying minority from an honest one, so any rule that protects the one gives something to the other. The median with one reserved place would give 11 liars of 24
 one place where this rule gives them 8, and 13 liars 19 places where it gives them 12. I chose the rule that degrades evenly.
