@@ -193,3 +193,24 @@ func FuzzHostileRequests(f *testing.F) {
 		w.nodes[3].expect(r.Key(), r)
 	})
 }
+
+// An announcement is not tied to its address, so this is far above the bound on other requests.
+func TestAnAnnouncementOfAVictimsAddressBringsItLittleOnceItHasLapsed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	s, bytes := w.stranger(), 0
+	w.tap = func(_ *node, d Datagram) bool {
+		if d.To == s.contact.Addr {
+			bytes += len(d.Data)
+		}
+		return true
+	}
+	s.send(w.nodes[1], s.seal(w.nodes[1], s.announce()))
+	if w.run(time.Hour); bytes > 500_000 {
+		t.Errorf("the victim was sent %d bytes in the first hour", bytes)
+	}
+	bytes = 0
+	if w.run(time.Hour); bytes > 100_000 {
+		t.Errorf("the victim was sent %d bytes in the second hour", bytes)
+	}
+}

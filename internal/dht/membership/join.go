@@ -207,6 +207,11 @@ func (j *Joiner) stranger() []wire.Contact {
 		choices = append(choices, c, c) // They are the likeliest to be there still.
 	}
 	choices = append(choices, b.sample(b.old, 1)...)
+	// The smaller side of a partition has lost more members than it has left, and always calls. Others call
+	// so seldom that a whole network sends a lost address little, since that may be the address of an attacker's victim.
+	if j.env.Rand.IntN(max(m.Zone.Len(), 1)) >= m.Lapsed.Len()+len(b.old) {
+		choices = nil
+	}
 	if j.env.Rand.Float64()*m.size < givenCallers {
 		choices = append(choices, b.sample(b.given, 1)...)
 	}
