@@ -138,8 +138,8 @@ func TestOneSubnetOrOneKeyCannotMakeAQuorum(t *testing.T) {
 			liar.Serve = rpctest.Always(listOf(lists(s, i)))
 		}
 		serve(s.spares, rpctest.Silent)
-		if r := s.look(); r.replicas() > s.Rules.SubnetLimit || r.last.round == 0 {
-			t.Errorf("one %s counts as %d replicas", name, r.replicas())
+		if r := s.look(); len(r.Replicas()) > s.Rules.SubnetLimit || r.last.round == 0 {
+			t.Errorf("one %s counts as %d replicas", name, len(r.Replicas()))
 		}
 	}
 }
