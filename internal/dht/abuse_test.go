@@ -183,6 +183,19 @@ func FuzzHostileRequests(f *testing.F) {
 				}
 			}
 		}
+		// Only the address in an announcement is exempt from the bound. Its source is not.
+		for range 100 {
+			other := w.stranger()
+			source := other.contact.Addr
+			other.contact.Addr = netip.AddrPortFrom(source.Addr(), source.Port()+1)
+			announce := other.announce()
+			other.contact.Addr = source
+			m.mangle(reflect.ValueOf(announce).Elem())
+			request, err := other.trySeal(target, announce)
+			if got := len(slices.Concat(other.send(target, request)...)); err == nil && got > wire.Amplification*len(request) {
+				t.Fatalf("%d bytes came back for an announcement of %d", got, len(request))
+			}
+		}
 		// One of these may make it a member, and members are sent gossip that they did not ask for.
 		for range 100 {
 			announce := s.announce()
@@ -198,19 +211,20 @@ func FuzzHostileRequests(f *testing.F) {
 func TestAnAnnouncementOfAVictimsAddressBringsItLittleOnceItHasLapsed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)
-	s, bytes := w.stranger(), 0
+	s := w.stranger()
+	bytes := len(slices.Concat(s.send(w.nodes[1], s.seal(w.nodes[1], s.announce()))...))
+	// Set only now, because send replaces the tap.
 	w.tap = func(_ *node, d Datagram) bool {
 		if d.To == s.contact.Addr {
 			bytes += len(d.Data)
 		}
 		return true
 	}
-	s.send(w.nodes[1], s.seal(w.nodes[1], s.announce()))
-	if w.run(time.Hour); bytes > 500_000 {
+	if w.run(time.Hour); bytes < 10_000 || bytes > 500_000 { // Much less means that nothing is being measured.
 		t.Errorf("the victim was sent %d bytes in the first hour", bytes)
 	}
 	bytes = 0
-	if w.run(time.Hour); bytes > 100_000 {
+	if w.run(time.Hour); bytes > 50_000 {
 		t.Errorf("the victim was sent %d bytes in the second hour", bytes)
 	}
 }
