@@ -82,23 +82,43 @@ func TestPagesGetPastOwnersWhoAreGone(t *testing.T) {
 	}
 }
 
-func TestPageThatDiesOnItsWayStillMovesTheCursor(t *testing.T) {
-	t.Parallel()
-	net, key := testnet(t, 10), keyNamed("short-lived")
-	start := cursor{from: query.Cursor{After: 1}}
+// findPageThatDies asks for a page of one record, which is withdrawn on its way. It returns the
+// node that asked, the cursor that it asked from, the answer, and the owner who comes next.
+func findPageThatDies(ctx context.Context, t *testing.T, key Key) (reader *Node, from string, a Answer, next PeerKey) {
+	net, start := testnet(t, 10), cursor{from: query.Cursor{After: 1}}
 	rank := func(n *Node) uint64 { return rankOf(start.from, record.TagOf(n.Key())) }
 	slices.SortFunc(net.Nodes, func(a, b *Node) int { return cmp.Compare(rank(a), rank(b)) })
 	first, second := net.Nodes[0], net.Nodes[1]
 	provide(t, first, key)
 	provide(t, second, key)
 
-	withdraw := func(Record) { _, err := first.Withdraw(t.Context(), key); check(t, err) }
-	a, err := first.Find(onePage(), key, Query{Limit: 1, Cursor: start.String(), Early: withdraw})
-	if check(t, err); len(a.Records) > 0 || a.Next == "" || a.Next == start.String() {
+	withdraw := func(r Record) {
+		if r.Owner == first.Key() {
+			_, err := first.Withdraw(t.Context(), key)
+			check(t, err)
+		}
+	}
+	a, err := first.Find(ctx, key, Query{Limit: 1, Cursor: start.String(), Early: withdraw})
+	check(t, err)
+	return first, start.String(), a, second.Key()
+}
+
+func TestPageThatDiesOnItsWayStillMovesTheCursor(t *testing.T) {
+	t.Parallel()
+	key := keyNamed("short-lived")
+	reader, from, a, next := findPageThatDies(onePage(), t, key)
+	if len(a.Records) > 0 || a.Next == "" || a.Next == from {
 		t.Fatalf("got %+v, want no records and a cursor that has moved", a)
 	}
-	if a = find(t, first, key, Query{Cursor: a.Next}); len(a.Records) != 1 || a.Records[0].Owner != second.Key() {
+	if a = find(t, reader, key, Query{Cursor: a.Next}); len(a.Records) != 1 || a.Records[0].Owner != next {
 		t.Fatalf("the next page is %+v", a)
+	}
+}
+
+func TestPageThatDiesOnItsWayIsMadeUpForIfThereIsTime(t *testing.T) {
+	t.Parallel()
+	if _, _, a, next := findPageThatDies(t.Context(), t, keyNamed("short-lived")); len(a.Records) != 1 || a.Records[0].Owner != next {
+		t.Fatalf("got %+v, want the record of the next owner", a)
 	}
 }
 
