@@ -52,7 +52,7 @@ The core was then replaced, and the list with it. Seed 1 catches all twelve, in 
 | `first-answer` | `old-versions` | 3,444 stale answers |
 | `no-patience` | `fast-replayers` | 186 stale answers |
 | `third-of-the-paths` | `two-zones` | 26 stale answers in 36,000 |
-| `no-last-phase` | `last-holder` | 85% of lookups succeed, against 99% |
+| `no-last-phase` | `last-holder` | 74% of lookups succeed, against 99.7% |
 | `no-crowd-proof` | `false-crowds` | 258 packets a lookup |
 | `no-salted-replicas` | `eclipsed` | 4% of the attacked key's lookups succeed |
 | `four-receipts` | `publishers` | 143 falsely saved records |
@@ -64,5 +64,5 @@ The core was then replaced, and the list with it. Seed 1 catches all twelve, in 
 
 Up to 10,000 members every peer lists everyone, and a lookup has no paths to cut, so `third-of-the-paths` needed a larger network.
 `no-salted-replicas` survived the `region` eclipse, which leaves the edge of a home to honest members, so its crowd now covers the whole home.
-`last-holder` was first written with a fifth of all pairs blocked. The real node then reached only 94%, because readers who get the record
-through a relay still time out. That is a weakness of the node; the scenario now has the usual 5%.
+`last-holder` was first written with a fifth of all pairs blocked. The real node then reached only 94%, because readers who got the record
+through a relay still timed out. That was a weakness of the node. It has been mended, and the scenario has its 20% again.
