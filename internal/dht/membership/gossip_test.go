@@ -252,3 +252,18 @@ func TestAYoungColumnIsComparedOnlyWithMembersOfOurOwnZone(t *testing.T) {
 	}
 	net.Until(5*time.Minute, func() bool { return p.Column.Passes() == membership.FullPasses })
 }
+
+func TestANewcomerWhoseSeedsNearlyAllLieTrustsNoListUntilItIsWhole(t *testing.T) {
+	for seed := range uint64(4) {
+		net := rpctest.New(seed)
+		nodes := net.Scatter(5000, rpctest.Anywhere)
+		liars := nodes[:2000]
+		serveFrom(membershiptest.NewGrid(nodes), nodes)
+		serveFrom(membershiptest.NewGrid(liars), liars)
+		p := join(net.Add(1), nodes[1970:2001], len(nodes))
+		net.Until(10*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
+		if p.lacks(nodes) > len(nodes)/100 {
+			t.Errorf("after %d passes it lacks %d members", p.Zone.Passes(), p.lacks(nodes))
+		}
+	}
+}

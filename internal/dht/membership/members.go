@@ -54,8 +54,8 @@ type List struct {
 	// within and columnBits say who belongs in it.
 	within     keyspace.Range
 	columnBits int
-	// passes counts how often gossip has been through all of it.
-	passes int
+	// passes counts how often gossip has been through all of it, and passedLen is how long it was the last time.
+	passes, passedLen int
 }
 
 // Passes returns how many times the whole list has been compared with those of others, each

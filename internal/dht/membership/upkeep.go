@@ -15,7 +15,12 @@ func (m *Members) suppose(size float64) {
 
 // passed notes that gossip has been through all of l once more.
 func (m *Members) passed(l *List) {
-	l.passes = min(l.passes+1, FullPasses)
+	// A young list that has just grown much shows that the partners before had kept members from us.
+	// Those passes then count for nothing, and nor do the column's, whose partners came from the zone.
+	if l.passes < FullPasses && l.Len() > l.passedLen+l.passedLen/16+HomeSize {
+		l.passes, m.Column.passes = 0, 0
+	}
+	l.passes, l.passedLen = min(l.passes+1, FullPasses), l.Len()
 	// A few passes may all have been with liars. That shows if the list is far shorter than others say.
 	if l == &m.Zone && (l.passes >= completePasses && m.plausible() || l.passes == FullPasses) {
 		m.known, m.complete = l.within, true
