@@ -18,7 +18,7 @@ const (
 	// maxPatience keeps attackers who answer late from making ordinary lookups slow.
 	maxPatience = time.Second
 	// usualSpan is the time that UsualRate is an average over.
-	usualSpan = 80 * time.Second
+	usualSpan = 30 * time.Second
 
 	unanswered = math.MaxUint16
 )
@@ -72,7 +72,7 @@ func (g *Gauge) ResponseRate() float64 {
 	return 1 - float64(min(g.taken, samples)-answered)/samples
 }
 
-// UsualRate returns what ResponseRate has been over the last minute or two. Peers that have only
+// UsualRate returns what ResponseRate has been over the last minute or so. Peers that have only
 // become slow are heard again within that time, so it does not take them for gone.
 func (g *Gauge) UsualRate() float64 { return 1 - g.usualSilence }
 
