@@ -329,3 +329,18 @@ func TestSybilsFromBeyondTheHomeMakeNoQuorumThoughEveryListNamesThem(t *testing.
 		t.Errorf("settled is %t, and %d honest members were heard", r.settled, r.heard(s.members))
 	}
 }
+
+func TestOneHonestEntranceIsEnoughToLearnTheNetworksSize(t *testing.T) {
+	for _, lie := range []uint32{1, 1 << 30} {
+		s := newScene()
+		us := s.Add(point)
+		list := listOf(rpctest.Contacts(s.Scatter(5, home)))
+		list.Size = lie
+		serve(s.listers[1:], rpctest.Always(list))
+		var told float64
+		Finder{us.Env, us.Endpoint, s}.Locate(rpctest.Contacts(s.listers[:8]), func(_ []wire.Contact, size float64) { told = size })
+		if s.Advance(10 * time.Second); told != size {
+			t.Errorf("among seven who say %d, the size is taken to be %v", lie, told)
+		}
+	}
+}
