@@ -51,10 +51,11 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 // recheck pings a member that had fallen silent, now that it has asked us something from its listed
 // address. Only its reply ends the silence, since a peer that can send may still hear nothing.
 func (p *Peer) recheck(c wire.Contact) {
-	if !p.table.Silent(c.Position) || p.ep.Congested() {
+	if !p.table.Silent(c.Position) || p.ep.Congested() || p.watch.rechecks.Owed(p.env.Now()) >= recheckBurst*recheckGap {
 		return
 	}
 	if e, listed := p.roll.Get(c.Position); listed && e.ID() == c.ID && e.Addrs()[wire.IPOf(c.Addr)] == c.Addr {
+		p.watch.rechecks.Spend(p.env.Now(), recheckGap)
 		p.ep.Call(&rpc.Job{Purpose: wire.ForTable}, c, &wire.Ping{}, rpc.ReplyWait, func(*wire.Packet) {})
 	}
 }
@@ -124,6 +125,8 @@ const (
 	pausedAfter = 5 * time.Second
 	// staleAfter is how long an absence leaves the lists too old to rely on.
 	staleAfter = membership.Lifetime - membership.RenewalPeriod
+	// Under heavy loss every member is silent and every request would cause a Ping. So after a burst, one in recheckGap does.
+	recheckBurst, recheckGap = 64, 500 * time.Millisecond
 	// savePeriod is how often the lists are written down.
 	savePeriod = time.Hour
 	// When most honest peers seem to be gone, the peer offers again what it signed in the last reofferFor.
@@ -139,6 +142,8 @@ const (
 type watch struct {
 	// heard is when the last reply came.
 	heard time.Time
+	// rechecks is run up by pinging silent members.
+	rechecks timer.Bucket
 	// pulse is never far off, since a pause shows only in a timer that is late.
 	pulse timer.Timer
 	// fallen says that the response rate has collapsed.

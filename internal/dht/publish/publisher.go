@@ -323,7 +323,8 @@ func (p *Publisher) work() {
 		}
 		if p.shelf.recount(p.env.Now(), o); o.saved && o.timer.Running() && o.timer.At().After(p.env.Now()) {
 			again := p.newAttempt(job, o, o.Intent)
-			again.record = o.record
+			// It is saved already, so one offer is enough. Retries would multiply the traffic just when the network is failing.
+			again.record, again.tries = o.record, retries
 			again.start(done)
 		} else {
 			p.replace(job, o, o.Intent, done)
