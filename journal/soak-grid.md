@@ -1,1 +1,56 @@
 # Soaking the grid
+
+[soak.md](soak.md) tells what the soak found in the first core. This page is about its successor. All figures are simulated.
+
+Nearly every failure has the same setting. An accident leaves one to five honest members among the Sybils, who are
+a fifth of the peers before it and most of them after. The design says that one honest entrance, one honest list and one
+honest member are each enough, and these networks test that literally.
+
+## What broke, and the cure
+
+| Seen as | Invariant | Cause and cure |
+|---|---|---|
+| Seed 6 never ended. In `long-partition` each peer sent 900 B/s of Stores. | Background work is bounded. | Every reply from a member that stayed marked as silent began another chain of hints, and each probe was a whole Store. A hint now has one request out, and probes with a Ping (19 B/s). |
+| A newcomer listed only Sybils, though it was given an honest peer (574, 783, 155). | One honest entrance is enough. | Gossip drew its partners at random from a list that liars had filled. Each seed that the list lacks now gets a turn. A bootstrap peer that it lacks is asked again for ten minutes, by lookups too. Any peer that answers from where the list does not have it is compared with. |
+| Such a newcomer settled on a majority of its seven Sybils (21161, 12391). | One honest list is enough. | The quorum goes by the largest size that any lister gives. All of an entrance's names are asked, and it is asked for every ring. |
+| A peer that joined again under heavy loss was told that the network had 2^30 members, and dropped its list (26307, 25124). | Nobody else can remove a member. | It keeps a sample in its address book, and joins again when its list stalls far short of what it was told. |
+| Honest peers that restarted together formed an island, although the rest kept asking them (20112). | One contact between two parts joins them. | A peer that lists neither itself nor a visitor calls that visitor back. |
+| `false_saved` at 35 to 50% loss (20108, 21001, 23068). | Only a dense home excuses passing members over. | The members of the rings were counted as a crowd. Only those within the home's radius are now. |
+| A popular key was stale at 40% loss (23034, 20535). | Silence is no lie. | One lost follow-up put an honest witness out. Witnesses are asked again when many are lost. |
+| The last survivor's neighbours stayed behind for minutes (10277, 23193). | One holder is enough to restore a record. | Each neighbour could pull a quarter of its store, and routine sessions went to the dead. The shares of the silent now go to those who are left, and so do extra sessions. |
+| Only the owner had an update, and did not notice (374). | An owner stands in for lost holders. | A second collapse hardly shows in the response rate. While most members are silent, a new version is offered three more times. |
+| A storm at 78% loss (30512). | Loss must not cause traffic without bound. | Pings to silent members have a budget, and a record that is saved already is offered once, without retries. |
+| A ring's one honest member was given two tries (10357). | Nobody is taken for dead before the third try. | The last phase waits for that. |
+
+## Showing that there was no path
+
+The simulator follows every honest peer that a client could have known of, whatever the client made of it
+([docs/lab.md](../docs/lab.md#soaking)). That gives two causes that no protocol can mend:
+
+- **Never had a path.** A newcomer is given eight contacts, and all are Sybils, dead or blocked.
+- **Had lost its last path.** A client behind a NAT is blocked from the one survivor, or an owner is. To that client this looks
+  exactly like a network in which the survivor is among those who answer. Timing out in the one case would mean `lost` in the other.
+
+The proof errs towards "unexplained". A client that was once told of an honest peer, in a list that it had no reason to keep, counts as having a path.
+
+## Rates
+
+RATES
+
+## What is left
+
+- A newcomer is told of the one peer that will survive, by a lister that dies before gossip brings the announcement (10278, 12659).
+- The last signer restarts a moment before a lookup, and says nothing until it has caught up (743).
+- A spammed key's real provider loses its seniority when nearly all holders are replaced (25094).
+- Where `freeze` Sybils are most of those who answer, they stretch a peer's patience until its lookups time out (32368, 33112). No promise breaks, but the run is called off as a storm.
+- A kept seed is one roll of the dice, and any change to the core rolls again. Of about 60 small ones, two to four changed their verdict
+  with each change, mostly to or from a failure for want of a path.
+
+## Wrong guesses
+
+- Seed 6 and the Stores of the long partition looked like two faults. They were both the hints.
+- The three lookups that `long-partition` misses after it heals looked like slow repair. They are for one key, which a newcomer with no path had saved on eight Sybils.
+- Offering all of the last hour's records again at doubling intervals cured 374, and cost 750 B/s for twenty minutes of a partition. Only new versions are repeated now.
+- A common reserve beside the neighbours' allowances would have let one attacker pull several times as much, as the tests showed.
+- Calling back every unlisted visitor of a young peer sent more than one reply to a stranger's request.
+- The first proof counted the addresses inside replayed records as paths, and so left many stranded newcomers unexplained.
