@@ -56,6 +56,7 @@ Each of these was a wrong guess of mine about an invariant.
 | Honest peers with a narrower column say that they do not cover a request, and liars that they do | 24 stale in 56,849, while the network grew | Honest partners must be able to finish a pass |
 | 31 of a newcomer's 38 seeds are Sybils, and they finish slices far faster than honest peers | 16 passes with a third of the zone missing; 12 stale in 200,000 at 40% Sybils | Passes count afresh when a list grows much |
 | Most of a newcomer's bootstrap peers say that the network has 1 member. Its zone is then wider than any honest peer covers | `freeze`: 3 stale and 92 not found in 114,074 | The size is the one that fits the IDs in all lists. I had thought that too low an estimate was always safe |
+| Fast liars, who are a third of the members, happen to be half of a peer's 32 polls | its patience falls to the floor, and a story test reads an old version | Patience also goes by the last 128 polls |
 | Most peers become 7 s slow, and the first two replies complete a quorum | a false receipt | A publisher ends its last phase only between rounds |
 
 ## Waiting

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// samples is how many polls a Gauge remembers. A median of so many stays among the
-	// honest peers' round trips even if a third of the peers lie.
-	samples = 32
+	// samples is how many polls a Gauge goes by, to follow a change quickly. A third of the peers who lie
+	// are half of so many once in 27 times, and half of history once in 15,000.
+	samples, history = 32, 128
 	// Patience is this many halves of the median round trip, which nine honest replies in ten beat.
 	patienceHalves = 5
 	// minPatience is what no measurement can take away. Attackers who answer at once
@@ -27,8 +27,10 @@ const (
 // from peers that we drew at random, one for each draw. Nothing that a stranger causes may
 // be fed to it, or that stranger would decide what it says. The zero value is ready.
 type Gauge struct {
-	millis [samples]uint16
+	millis [history]uint16
 	taken  int
+	// median is that of the latest samples or of the whole history, whichever is longer.
+	median time.Duration
 	// usualSilence is a running average of the share of peers that do not answer.
 	usualSilence float64
 }
@@ -38,7 +40,7 @@ type Sample int
 
 // Begin takes a poll that has been sent. It counts as unanswered until End.
 func (g *Gauge) Begin() Sample {
-	g.millis[g.taken%samples] = unanswered
+	g.millis[g.taken%history] = unanswered
 	g.taken++
 	return Sample(g.taken - 1)
 }
@@ -46,7 +48,8 @@ func (g *Gauge) Begin() Sample {
 // End takes the round trip of a poll, however late.
 func (g *Gauge) End(s Sample, took time.Duration) {
 	if g.taken-int(s) <= samples {
-		g.millis[s%samples] = uint16(min(took.Milliseconds(), unanswered-1))
+		g.millis[s%history] = uint16(min(took.Milliseconds(), unanswered-1))
+		g.median = max(g.medianOf(samples), g.medianOf(history))
 	}
 }
 
@@ -58,18 +61,14 @@ func (g *Gauge) Patience() time.Duration { return min(g.FullPatience(), maxPatie
 
 // FullPatience is Patience without its upper bound, for when too few have answered to go on without the rest.
 func (g *Gauge) FullPatience() time.Duration {
-	var median time.Duration
-	if sorted, answered := g.sorted(); answered > 0 {
-		median = time.Duration(sorted[answered/2]) * time.Millisecond
-	}
-	return max(median*patienceHalves/2, minPatience)
+	return max(g.median*patienceHalves/2, minPatience)
 }
 
 // ResponseRate returns the share of peers that have lately answered. Samples that have
 // not been taken yet count as answered.
 func (g *Gauge) ResponseRate() float64 {
-	_, answered := g.sorted()
-	return 1 - float64(min(g.taken, samples)-answered)/samples
+	var room [samples]uint16
+	return 1 - float64(min(g.taken, samples)-len(g.answered(room[:0], samples)))/samples
 }
 
 // UsualRate returns what ResponseRate has been over the last minute or so. Peers that have only
@@ -81,10 +80,22 @@ func (g *Gauge) Pass(d time.Duration) {
 	g.usualSilence += (1 - g.ResponseRate() - g.usualSilence) * min(float64(d)/float64(usualSpan), 1)
 }
 
-func (g *Gauge) sorted() (millis [samples]uint16, answered int) {
-	millis = g.millis
-	taken := millis[:min(g.taken, samples)]
-	slices.Sort(taken)
-	answered, _ = slices.BinarySearch(taken, unanswered)
-	return millis, answered
+func (g *Gauge) medianOf(n int) time.Duration {
+	var room [history]uint16
+	millis := g.answered(room[:0], n)
+	if len(millis) == 0 {
+		return 0
+	}
+	slices.Sort(millis)
+	return time.Duration(millis[len(millis)/2]) * time.Millisecond
+}
+
+// answered appends the round trips of those of the last n polls that had a reply.
+func (g *Gauge) answered(millis []uint16, n int) []uint16 {
+	for i := max(g.taken-n, 0); i < g.taken; i++ {
+		if took := g.millis[i%history]; took != unanswered {
+			millis = append(millis, took)
+		}
+	}
+	return millis
 }

@@ -59,3 +59,17 @@ func TestAReplyThatWasHeldBackCannotTakeALaterPollsPlace(t *testing.T) {
 		t.Errorf("the rate is %v", g.ResponseRate())
 	}
 }
+
+func TestARunOfQuickRepliesDoesNotShortenPatience(t *testing.T) {
+	var g Gauge
+	for i := range history {
+		took := 400 * time.Millisecond
+		if i >= history-samples {
+			took = time.Millisecond
+		}
+		g.End(g.Begin(), took)
+	}
+	if p := g.Patience(); p != time.Second {
+		t.Errorf("it is %v", p)
+	}
+}
