@@ -51,6 +51,36 @@ func TestAReaderLeftAloneWithLiarsDoesNotGoBackAndHeedsTheFirstHonestPeer(t *tes
 	other.expect(content(0), newest)
 }
 
+func TestAReaderLeftAloneWithLiarsDoesNotBelieveThem(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	honest, liars, reader := w.nodes[:10], w.nodes[10:16], w.addBehindNAT()
+	wrong := honest[1].save(provide(0))
+	w.rewrite(liars, func(_ *node, reply *wire.Packet) {
+		if answer, ok := reply.Body.(*wire.Answer); ok {
+			answer.Records = []record.Record{wrong}
+		}
+	})
+	for i := range 8 {
+		reader.find(content(1 + i))
+	}
+	for _, n := range w.nodes[:16] {
+		if reader.table.Liar(n.contact.Position) != slices.Contains(liars, n) {
+			t.Fatalf("%v was misjudged", n.contact.Addr)
+		}
+	}
+
+	w.tap = nil
+	pause(liars)
+	honest[1].save(provide(0))
+	pause(honest)
+	resume(liars)
+	w.run(time.Minute)
+	if r := reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+}
+
 // oneHolderLeft returns a world in which only holder has saved, and the other servers have the version before it.
 func oneHolderLeft(t *testing.T) (w *world, holder, reader *node, saved record.Record) {
 	w = newWorld(t, 16)
