@@ -134,8 +134,13 @@ func (m *Monitor) Sent(to netip.AddrPort) {
 
 // Replied takes any reply. It is no vote, but shows that an IP version works.
 func (m *Monitor) Replied(from wire.Contact) {
-	if m.env.Rules.Allows(from.Addr) {
-		m.ep.Families.Working[wire.IPOf(from.Addr)] = true
+	v, working := wire.IPOf(from.Addr), &m.ep.Families.Working
+	if working[v] || !m.env.Rules.Allows(from.Addr) {
+		return
+	}
+	// The polls that follow joining were all in the other version.
+	if working[v] = true; working[v.Other()] {
+		m.env.After(0, func() { m.poll(&m.families[v]) })
 	}
 }
 
@@ -230,8 +235,8 @@ func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
 
 // voter draws a peer to poll in one IP version: a member, or failing that whomever we know.
 func (m *Monitor) voter(v wire.IP) (wire.Contact, bool) {
-	// Most members have IPv4, and a few draws find one with IPv6.
-	for range 4 {
+	// Most members have IPv4, and few may have IPv6. A vote that finds no voter stops until the next routine poll.
+	for range [...]int{wire.IPv4: 4, wire.IPv6: 64}[v] {
 		if e, ok := m.members.DrawAny(); ok && e.Addrs()[v].IsValid() && m.members.Knows(m.env.Self.Position) {
 			return wire.Contact{ID: e.ID(), Addr: e.Addrs()[v]}, true
 		}
