@@ -35,7 +35,15 @@ The proof errs towards "unexplained". A client that was once told of an honest p
 
 ## Rates
 
-RATES
+| | Fresh seeds | Peers | Failed | Never had a path | Had lost its last path | Unexplained |
+|---|---|---|---|---|---|---|
+| Before (2d9c162, without the new ingredients) | 322 | up to 100 | 15 (4.7%) | not traced | not traced | not traced |
+| After (3ceffc3, seeds from 30000) | 592 | up to 100 | 4 | 0 | 2 | 2 |
+| After (45a8424, seeds from 32000) | 2,424 | up to 80 | 28 | 11 | 9 | 8 |
+
+That is 32 of 3,016, or 1.1%. **It misses the aim that only clients that never had a path fail.** No fresh seed with more than
+100 peers was run, and the last two cures in the table above came after these runs. The kept seeds of more than 50 peers were run once,
+on an earlier build: 56 of 66 passed. Eight of the other ten failed only for want of a path.
 
 ## What is left
 
@@ -43,6 +51,8 @@ RATES
 - The last signer restarts a moment before a lookup, and says nothing until it has caught up (743).
 - A spammed key's real provider loses its seniority when nearly all holders are replaced (25094).
 - Where `freeze` Sybils are most of those who answer, they stretch a peer's patience until its lookups time out (32368, 33112). No promise breaks, but the run is called off as a storm.
+- Among the unexplained fresh seeds, 32271 and 32949 are newcomers in a network that is mostly Sybils.
+  31051, 35621, 35865 and 36896 have not been examined, and nor has the storm of 36161.
 - A kept seed is one roll of the dice, and any change to the core rolls again. Of about 60 small ones, two to four changed their verdict
   with each change, mostly to or from a failure for want of a path.
 
