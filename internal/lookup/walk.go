@@ -21,42 +21,31 @@ type Plan struct {
 	// Draw, if set, stands in for the distance from Target. Its point is Target.
 	Draw keyspace.Draw
 	Self identity.Key
-	// Roots returns the first n peers of our own to start from. It is asked again
-	// if they run out, by when a young table may have more.
+	// Roots returns the first n peers of our own to start from.
 	Roots func(n int) []wire.Lead
 	// Size is the network's, or 0 if that is not known yet.
 	Size float64
-	// Shunned is how many of its peers are known not to be worth asking.
-	Shunned int
-	// Excess is how many times its share of peers the region around Target has, or its
-	// middle. BroadExcess is for the region alone.
-	Excess, BroadExcess float64
 	// Radius bounds the target's home.
 	Radius keyspace.Distance
 	// Patience is how long a peer may be silent before others are asked instead.
 	// Its answer is still taken when it comes.
 	Patience time.Duration
 
-	// Doubt is the chance, which the walk may leave, of having heard only liars.
-	Doubt float64
-	// Wary has the walk wait for every path. Liars can name the target's
-	// neighbours at once, so they win any race that honest paths need more hops for.
-	Wary bool
+	// Paths is how many disjoint paths it opens, all at once.
+	Paths int
+	// Floor is how long honest paths are given, however soon a quorum answers. Liars can
+	// name the target's neighbours at once, so they would win any race.
+	Floor time.Duration
 	// Choosy has it give up on a home that is only cramped, since there are others.
 	Choosy bool
-	// Quorum is how many holders in the home end the walk as soon as the doubt
-	// allows. Without them it hears out everyone in the home. Zero means neither.
+	// Quorum is how many holders in the home end the walk once most paths have arrived.
+	// Without them it hears out everyone in the home. Zero means neither.
 	Quorum int
 	// Closest is how many of the closest peers it hears out, short of a quorum.
 	Closest int
-	// Usual is how many peers should answer from within Near of the target. A
-	// captured walk sees fewer, so then it squares the doubt and goes on.
-	Usual int
-	Near  keyspace.Distance
 
-	// Resigned says that walks before this one were stuck, so that silence is no
-	// accident. Holds says that the asker has a copy of its own.
-	Resigned, Holds bool
+	// Resigned says that walks before this one were stuck, so that silence is no accident.
+	Resigned bool
 	// Cornered says that the key has no other home, so a pack must be asked too. It may
 	// be all that is left of the network.
 	Cornered bool
@@ -64,19 +53,14 @@ type Plan struct {
 
 // A Walk is an iterative lookup over disjoint paths.
 //
-// Each path starts from a contact of our own table and follows only its own
-// referrals, and no peer outside the home serves on two. A path ends at
-// witnesses: peers who speak for the target. The walk keeps track of the chance
-// that every path has met a liar, and asks whoever it takes to bring that below
-// Plan.Doubt. Hedging, falling back and opening more paths are all that one rule.
-//
-// A liar can spoil its own path, within a budget, or pass for a good one. Either
-// way it moves the doubt by no more than its place in our table was worth.
+// Each of a fixed number of paths starts from a contact of our own table and follows
+// only its own referrals, and no peer outside the home serves on two. Whoever any path
+// names in the home is asked, so one honest path is enough. A liar can spoil its own
+// path, within that path's budget, or pass for a good one, and either way has one vote.
 type Walk struct {
-	plan   Plan
-	now    time.Time
-	state  State
-	trusts [wire.Packed + 1]float64
+	plan  Plan
+	now   time.Time
+	state State
 	// self refers the walk to its first peers.
 	self  Candidate
 	known map[keyspace.Point]*Candidate
@@ -89,25 +73,10 @@ type Walk struct {
 	paths  []path
 	// These count the paths of which path's fields of the same names are true.
 	answered, cached int
-	// warned counts, for each crowd, the paths whose first leads into the home nearly
-	// all had that or more. The first is thus of all that have arrived.
-	warned [wire.Packed + 1]int
 	// hot counts the peers that have said so.
 	hot int
-	// hopeful says that the requests still out are taken to be enough.
-	hopeful    bool
-	seenPacked bool
-	// direct says that enough of our own contacts are in the home to settle it.
-	direct bool
 
-	// rooted is when Plan.Roots was last asked, and roots for how many.
-	rooted time.Time
-	roots  int
-
-	insists bool
-	// opened is when the walk began or began to insist, and gathering when it
-	// began to look for a quorum.
-	opened, gathering, sweepEnd time.Time
+	opened, sweepEnd time.Time
 }
 
 // A State is how far a walk has come.
@@ -133,34 +102,20 @@ type Candidate struct {
 	misled bool
 
 	distance keyspace.Distance
-	parent   *Candidate
-	// leads are its referrals, and the first followed of them count for it.
-	followed int
 	leads    []lead
 
 	// Namers are the first and the latest peer to have named it, or nil.
 	Namers [2]*Candidate
-	// named counts its namers, and favoured those of them that hold the key.
-	named, favoured int32
-	index           int // in Walk.asked
-	twin            *Candidate
+	// named counts its namers.
+	named int32
+	index int // in Walk.asked
+	twin  *Candidate
 }
 
 // A Report is what a peer said of itself and the target, as in wire.Answer.
 type Report struct {
 	Home, Crowded, Cached, Hot bool
 	Age                        int
-}
-
-type path struct {
-	spent int
-	// answered says that its first peer has, and cached that one had a cache or
-	// was filling it.
-	answered, cached bool
-	// hot says that one said so, and witnessed that one spoke for the target.
-	hot, witnessed bool
-	// arrived says that it has had leads into the home.
-	arrived bool
 }
 
 type lead struct {
@@ -171,7 +126,7 @@ type lead struct {
 // NewWalk returns a walk that has yet to ask anyone.
 func NewWalk(plan Plan) *Walk {
 	plan.Draw.Point = plan.Target
-	w := &Walk{plan: plan, trusts: trustsIn(plan.feared()), known: map[keyspace.Point]*Candidate{}}
+	w := &Walk{plan: plan, known: map[keyspace.Point]*Candidate{}}
 	w.self = Candidate{Step: Step{Path: -1}, index: -1, distance: keyspace.Everywhere}
 	return w
 }
@@ -181,6 +136,8 @@ func (w *Walk) Next(now time.Time) *Candidate {
 	if w.sent == len(w.asked) && w.state == Walking {
 		if w.now = now; w.opened.IsZero() {
 			w.opened = now
+			w.refer(&w.self, w.plan.Roots(2*w.plan.Paths)) // Half are to stand in for the silent.
+			w.paths = make([]path, min(w.plan.Paths, len(w.self.leads)))
 		}
 		w.advance()
 	}
@@ -231,6 +188,8 @@ func (w *Walk) Deadline() (deadline time.Time) {
 		}
 	}
 	sooner(w.sweepEnd)
+	sooner(w.opened.Add(w.plan.Floor))
+	sooner(w.stragglersEnd())
 	sooner(w.pathsEnd())
 	if w.cached > 0 {
 		sooner(w.cachesEnd())
@@ -261,7 +220,7 @@ func (w *Walk) Span() keyspace.Distance {
 // call it dense. They are mostly honest even where the peers that they lead to are not.
 func (w *Walk) reputedSpan() keyspace.Distance {
 	var crowds []uint8
-	for _, root := range w.self.leads[:w.self.followed] {
+	for _, root := range w.self.leads {
 		if len(root.leads) > 0 {
 			crowds = append(crowds, slices.MinFunc(root.leads, func(a, b lead) int { return cmp.Compare(a.crowd, b.crowd) }).crowd)
 		}
@@ -297,9 +256,9 @@ func (w *Walk) mayAnswer(c *Candidate) bool {
 // Asked returns the peers asked so far, in order.
 func (w *Walk) Asked() []*Candidate { return w.asked }
 
-// Thorough reports whether the walk has found the home out of the ordinary, and
+// Thorough reports whether the walk has had to hear the whole home out, and
 // can use all the leads that it can get.
-func (w *Walk) Thorough() bool { return w.insists }
+func (w *Walk) Thorough() bool { return !w.sweepEnd.IsZero() }
 
 func (w *Walk) refer(by *Candidate, leads []wire.Lead) {
 	by.leads = slices.Grow(by.leads, len(leads))
@@ -319,9 +278,6 @@ func (w *Walk) refer(by *Candidate, leads []wire.Lead) {
 			l.Crowd = min(l.Crowd, wire.Packed-1)
 		}
 		c.Crowd = max(c.Crowd, l.Crowd)
-		if by.holder {
-			c.favoured++
-		}
 		by.leads = append(by.leads, lead{c, l.Crowd})
 	}
 }
@@ -345,8 +301,7 @@ func (w *Walk) ask(c, parent *Candidate, path int) {
 	c.Outcome, c.Asked, c.Path, c.By = Waiting, w.now, path, parent.index
 	c.index, w.asked = len(w.asked), append(w.asked, c)
 	if path >= 0 {
-		c.parent = parent
-		w.paths[path].spent++
+		w.paths[path].members = append(w.paths[path].members, c)
 	}
 }
 

@@ -64,46 +64,13 @@ func TestASiegeRaisesTheAlarm(t *testing.T) {
 	}
 }
 
-func TestLongPathsSettleWhereARegionLooksDenseByChance(t *testing.T) {
+func TestLongPathsSettle(t *testing.T) {
 	t.Parallel()
 	n := newWorld(1, 2_000_000)
-	n.fright = 1.7
 	for i := range 10 {
 		if o := n.walk(); o.State() != Settled || o.fooled {
 			t.Errorf("walk %d ended in state %v after asking %d peers; fooled: %v", i, o.State(), len(o.Asked()), o.fooled)
 		}
-	}
-}
-
-func TestMadeUpNamesDoNotWearAWalkDown(t *testing.T) {
-	n, radius, now := newWorld(1, 100), keyspace.Radius(28, 50_000), time.Unix(1, 0)
-	ring := func(count int, from keyspace.Distance, liar func(int) bool) (leads []wire.Lead) {
-		for i := range count {
-			leads = append(leads, wire.Lead{Contact: *n.mint(n.target^keyspace.Point(uint64(from)+n.Uint64N(uint64(radius))), liar(i))})
-		}
-		return leads
-	}
-	// Half of the paths are liars', and the others lead nowhere.
-	roots := ring(maxRoots, 10*radius, func(i int) bool { return i%2 == 0 })
-	home := ring(keyspace.K, 0, func(int) bool { return true })
-	w := NewWalk(Plan{
-		Target: n.target, Size: 50_000, Radius: radius, Patience: time.Second, Doubt: 1e-5, Excess: 1.7, Quorum: 10,
-		Roots: func(want int) []wire.Lead { return roots[:want] },
-	})
-	for c := w.Next(now); c != nil; c = w.Next(now) {
-		switch liar, inside := lies(&c.Contact), w.inHome(c); {
-		case liar && inside:
-			w.Heard(now, c, Held, Report{Home: true}, ring(keyspace.K, 0, func(int) bool { return false }))
-		case liar:
-			w.Heard(now, c, Routed, Report{}, home[c.index%12:][:8])
-		case inside:
-			w.Heard(now, c, Impostor, Report{}, nil)
-		default:
-			w.Heard(now, c, Routed, Report{}, nil)
-		}
-	}
-	if w.State() != Stuck || len(w.Asked()) <= weary {
-		t.Errorf("its state is %v after asking %d peers", w.State(), len(w.Asked()))
 	}
 }
 
@@ -119,7 +86,7 @@ func TestALiarsLeadsAreGivenUpOn(t *testing.T) {
 	n := newWorld(1, 100)
 	liar, now := n.mint(n.target^1<<63, true), time.Unix(1, 0)
 	w := NewWalk(Plan{
-		Target: n.target, Size: 1000, Radius: keyspace.Radius(28, 1000), Patience: time.Second, Doubt: 1e-5, Quorum: 10,
+		Target: n.target, Size: 1000, Radius: keyspace.Radius(28, 1000), Patience: time.Second, Paths: 16, Quorum: 10,
 		Roots: func(int) []wire.Lead { return []wire.Lead{{Contact: *liar}} },
 	})
 	var madeUp []wire.Lead
@@ -130,7 +97,7 @@ func TestALiarsLeadsAreGivenUpOn(t *testing.T) {
 	for c := w.Next(now); c != nil; c = w.Next(now) {
 		w.Heard(now, c, Impostor, Report{}, nil)
 	}
-	if spent := w.paths[0].spent; spent > 3 || w.State() == Settled {
+	if spent := len(w.paths[0].members); spent > 3 || w.State() == Settled {
 		t.Errorf("the path made %d requests, and the walk's state is %v", spent, w.State())
 	}
 }

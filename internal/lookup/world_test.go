@@ -28,8 +28,6 @@ type world struct {
 	mute float64
 	// boast has liars pass for holders at any distance.
 	boast bool
-	// fright is the least excess that a reader's table shows in a region's middle.
-	fright float64
 }
 
 // A view is what one honest peer knows.
@@ -179,8 +177,8 @@ func (n *world) walk() outcome {
 	}
 	v := n.viewOf(reader, true)
 	w := NewWalk(Plan{
-		Target: n.target, Self: reader.Key, Size: v.size, Radius: v.radius, Near: v.radius, Patience: 270 * time.Millisecond,
-		Doubt: 1e-5, Quorum: 10, Closest: 15, Usual: 10, Excess: max(v.Excess(n.target), n.fright), BroadExcess: v.BroadExcess(n.target),
+		Target: n.target, Self: reader.Key, Size: v.size, Radius: v.radius, Patience: 300 * time.Millisecond,
+		Paths: 16, Floor: 400 * time.Millisecond, Quorum: 10, Closest: 15,
 		Roots: func(want int) []wire.Lead { return v.Leads(n.target, v.radius, want) },
 	})
 	type reply struct {
@@ -198,7 +196,7 @@ func (n *world) walk() outcome {
 		slices.SortFunc(replies, func(a, b reply) int { return a.at.Compare(b.at) })
 		switch deadline := w.Deadline(); {
 		case w.State() != Walking || deadline.IsZero() && len(replies) == 0:
-			return outcome{w, now.Sub(began), fooled && w.State() == Settled && !w.Alarmed() && !w.Suspect()}
+			return outcome{w, now.Sub(began), fooled && w.State() == Settled && !w.Alarmed()}
 		case len(replies) == 0 || !deadline.IsZero() && deadline.Before(replies[0].at):
 			now = deadline
 		default:

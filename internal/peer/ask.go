@@ -19,7 +19,8 @@ const repeats, copies = 2, 3
 type requests map[uint64]*request
 
 type request struct {
-	link.Request
+	ID      uint64
+	To      wire.Contact
 	timeout timer.Timer
 	errand  *errand
 	body    wire.Request
@@ -52,9 +53,7 @@ func (p *Peer) ask(e *errand, to wire.Contact, body wire.Request, done func(*wir
 		})
 		return
 	}
-	// The wait for the upload cap counts as part of the round trip, as that for a
-	// slow line would. Otherwise walks would hedge, and lengthen the queue.
-	r := &request{Request: link.Request{ID: p.rand.Uint64() &^ copies, To: to, Asked: p.now}, errand: e, body: body, done: done}
+	r := &request{ID: p.rand.Uint64() &^ copies, To: to, errand: e, body: body, done: done}
 	switch {
 	case len(p.pacing.requests) == maxHeldBack || e.purpose == wire.ForTable && !p.pacing.ration.Ask(p.now):
 		// Silence would pass for evidence that the peer cannot be reached.
@@ -77,11 +76,6 @@ func (p *Peer) post(r *request) {
 	}
 	r.timeout.Fire = func() {
 		delete(p.requests, r.ID)
-		// The reply to a Fetch is late whenever the third peer is silent.
-		_, relayed := r.body.(*wire.Fetch)
-		if c, known := p.table.Has(r.To.ID); known && c == r.To && !relayed {
-			p.lateness.Await(r.Request)
-		}
 		p.missed(r.To)
 		r.done(nil)
 	}
@@ -97,7 +91,7 @@ func (p *Peer) post(r *request) {
 
 // repeat sends the nth copy of r and those after it, for as long as it is unanswered.
 func (p *Peer) repeat(r *request, n uint64) {
-	p.after(p.link.Patience()*2/3, func() {
+	p.after(link.Patience*2/3, func() {
 		if p.requests[r.ID] == r && p.mayRepeat(r) && p.transmit(r, n) && n < repeats {
 			p.repeat(r, n+1)
 		}
@@ -105,7 +99,7 @@ func (p *Peer) repeat(r *request, n uint64) {
 }
 
 func (p *Peer) mayRepeat(r *request) bool {
-	if p.mustWait(limit.Requests) || p.lateness.Slow() || p.link.Sluggish() {
+	if p.mustWait(limit.Requests) {
 		return false
 	}
 	return r.errand.purpose != wire.ForTable || p.pacing.ration.Repeat(p.now)
@@ -155,11 +149,7 @@ func ignore(*wire.Packet) {}
 func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte) error {
 	r, timely := p.requests[h.ID&^copies]
 	if !timely {
-		overdue, ok := p.lateness.Overdue(h.ID &^ copies)
-		if !ok {
-			return errUnasked
-		}
-		r = &request{Request: overdue, errand: new(errand), done: ignore}
+		return errUnasked
 	}
 	h.Sender = r.To.Key
 	reply, err := p.openReply(h, r.To, datagram)
@@ -168,10 +158,7 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 	}
 	delete(p.requests, r.ID)
 	p.timers.Stop(&r.timeout)
-	if _, known := p.table.Has(r.To.ID); known || !timely {
-		p.lateness.Replied(p.now, r.ID)
-	}
-	if timely && r.errand.purpose == wire.ForTable {
+	if r.errand.purpose == wire.ForTable {
 		p.pacing.ration.Answered(p.now)
 	}
 	r.errand.cost.add(from, len(datagram))
@@ -185,7 +172,7 @@ func (p *Peer) receiveReply(h wire.Header, from netip.AddrPort, datagram []byte)
 		r.done(nil)
 		return errBadWork
 	}
-	p.link.Answered(p.now, p.now.Sub(r.Asked), h.ID != r.ID)
+	p.link.Answered(p.now, h.ID != r.ID)
 	p.introduction.Heard(p.now, r.To.Key)
 	p.heardFrom(wire.Contact{ID: reply.From(), Addr: r.To.Addr}, reply)
 	if answer, ok := reply.Body.(*wire.Answer); ok {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/repair"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -46,7 +47,7 @@ func (p *Peer) catchUp() {
 		// Neighbours are still being met.
 		next := &round{number: 1}
 		r.round = next
-		p.after(3*p.link.Patience(), func() { p.startRound(next) })
+		p.after(3*link.Patience, func() { p.startRound(next) })
 	}
 }
 

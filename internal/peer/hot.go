@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/heat"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -28,7 +29,7 @@ func (p *Peer) tierAt(point keyspace.Point) heat.Tier {
 func (p *Peer) serveHot(q inquiry, r heat.Request) bool {
 	c, due := p.heat.Note(p.now, r)
 	if due {
-		turn := heat.Turn(r.Point.To(p.self.Position), p.survey.radius, p.link.Patience())
+		turn := heat.Turn(r.Point.To(p.self.Position), p.survey.radius, link.Patience)
 		first := lookup.Query{Key: r.Key, Limit: wire.MaxLimit, From: 1}
 		p.after(c.Begin(p.now, turn, p.jitter(heat.Refresh)), func() { p.fillCache(c, first) })
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/introduction"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/limit"
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/table"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -133,7 +134,7 @@ func (p *Peer) greet(contacts []wire.Contact) {
 				// The first to answer may be a liar in a hurry, so others get their turn.
 				if first {
 					first = false
-					p.after(min(p.link.Patience(), time.Duration(len(contacts)-1)*50*time.Millisecond), p.orient)
+					p.after(min(link.Patience, time.Duration(len(contacts)-1)*50*time.Millisecond), p.orient)
 				}
 			} else if reply == nil && p.rules.Allows(c.Addr) {
 				silent = append(silent, c)

@@ -28,7 +28,7 @@ type courting struct {
 
 // findNeighbours walks to our own position, from via if that is not nil.
 func (p *Peer) findNeighbours(via *wire.Contact, done func()) {
-	plan := lookup.Plan{Target: p.self.Position, Doubt: 1e-3, Closest: 4}
+	plan := lookup.Plan{Target: p.self.Position, Paths: paths / 2, Closest: 4}
 	plan.Roots = p.scatteredRoots(plan.Target, p.sample(p.joining.seeds, greeted))
 	if via != nil {
 		plan.Roots = func(int) []wire.Lead { return []wire.Lead{{Contact: *via}} }

@@ -12,9 +12,6 @@ import (
 // while none does, so it seldom comes near.
 const maxHeldBack = 256
 
-// fewRequests are fewer than any walk has out.
-const fewRequests = 8
-
 // pacing holds the peer's own work back, for the sake of the upload cap and of the network.
 type pacing struct {
 	uplink *limit.Uplink
@@ -30,16 +27,11 @@ func (p *Peer) strained() bool { return p.mustWait(limit.NewWork) }
 
 // mayExplore reports whether a walk for the table's sake may begin.
 func (p *Peer) mayExplore() bool {
-	return !p.strained() && !p.link.Sluggish() && p.pacing.ration.MayExplore(p.now)
+	return !p.strained() && p.pacing.ration.MayExplore(p.now)
 }
 
 // hasRoom reports whether a call may begin a walk.
-func (p *Peer) hasRoom() bool { return !p.strained() && !p.choked() }
-
-// choked reports whether replies take so long that walks must go one at a time, or not at all.
-func (p *Peer) choked() bool {
-	return p.lateness.Slow() || len(p.requests) > fewRequests && p.link.Sluggish()
-}
+func (p *Peer) hasRoom() bool { return !p.strained() }
 
 func (p *Peer) mustWait(r limit.Rank) bool {
 	return len(p.pacing.requests) > 0 || p.pacing.uplink.Wait(p.now, r) > 0
@@ -84,15 +76,6 @@ func (p *Peer) release() {
 			return
 		case len(g.requests) > 0:
 			shift(&g.requests)()
-		case p.choked() && slices.ContainsFunc(g.calls, func(w waitingCall) bool { return !w.call.over }):
-			// Only timely replies can show that it is over.
-			p.timers.Set(&g.timer, p.now.Add(link.UnansweredGap))
-			if len(p.requests) < fewRequests {
-				for _, c := range p.sample(slices.Collect(p.table.All()), 1) {
-					p.ping(c, ignore)
-				}
-			}
-			return
 		default:
 			if next := shift(&g.calls); !next.call.over {
 				g.uplink.Begin(p.now)

@@ -98,7 +98,6 @@ type Peer struct {
 	courting     courting
 	heard        time.Time // of the last reply
 	link         link.Gauge
-	lateness     link.Lateness
 	outage       outage.Memory
 	reunion      reunion
 	introduction introduction.Introduction
@@ -198,7 +197,6 @@ func (p *Peer) tick() {
 	p.checkLink()
 	p.checkIntroduction()
 	p.weighLiars()
-	p.lateness.Expire(p.now)
 	if len(p.requests) == 0 && len(p.readings) == 0 && len(p.calls.open) == 0 {
 		p.requests, p.readings, p.calls.open = nil, nil, nil // A map never shrinks.
 	}

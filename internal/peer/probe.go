@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/reach"
 	"github.com/lanternway/lanternway/internal/timer"
@@ -104,7 +105,7 @@ func (p *Peer) probe(f *face) {
 			p.setOpen(f, open)
 		}
 	}}
-	p.timers.Set(judgement, p.now.Add(2*lookup.LongWait(p.link.Patience())))
+	p.timers.Set(judgement, p.now.Add(2*lookup.LongWait(link.Patience)))
 	for range probes {
 		c, _ := p.anyone(f.ip)
 		p.upkeep(c, &wire.Probe{}, func(reply *wire.Packet) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/ladder"
-	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/offer"
 	"github.com/lanternway/lanternway/internal/record"
@@ -238,14 +237,11 @@ const climbGap = 100 * time.Millisecond
 // that is crowded.
 func (p *Peer) save(pub *publishing, at location) {
 	p.offer(pub, at, func(o offer.Outcome) {
-		var finish func()
-		finish = func() {
-			switch wait := at.began.Add(link.ShowsLate).Sub(p.now); {
+		finish := func() {
+			switch {
 			case pub.call.over:
 			case o.Err != nil:
 				p.retry(pub, o.Err)
-			case o.Deserted && wait > 0:
-				p.after(wait, finish)
 			case p.unsure() != nil:
 				p.retry(pub, p.unsure())
 			case p.mayHaveHealed(pub, at):

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -32,7 +33,7 @@ func (p *Peer) readBack(o *offering) {
 			b.failed++
 			p.readBack(o)
 		}}
-		p.timers.Set(late, p.now.Add(p.link.Patience()))
+		p.timers.Set(late, p.now.Add(link.Patience))
 		get := &wire.Get{Key: o.own.Key, Have: []record.Version{{Owner: record.TagOf(p.self.Key)}}}
 		p.ask(&o.call.errand, shift(&b.unasked), get, func(reply *wire.Packet) {
 			b.out--

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/link"
 	"github.com/lanternway/lanternway/internal/lookup"
 	"github.com/lanternway/lanternway/internal/offer"
 	"github.com/lanternway/lanternway/internal/record"
@@ -54,7 +55,7 @@ func (p *Peer) canvass(pub *publishing, at location, done func(location)) {
 		return
 	}
 	end, out := &timer.Timer{Fire: func() { done(at) }}, len(askees)
-	p.timers.Set(end, p.now.Add(lookup.LongWait(p.link.Patience())))
+	p.timers.Set(end, p.now.Add(lookup.LongWait(link.Patience)))
 	for i, c := range askees {
 		near := at.point ^ keyspace.Point(p.survey.radius/2/keyspace.Distance(len(askees))*keyspace.Distance(i))
 		p.ask(&pub.call.errand, c, &wire.Find{Point: near, Want: keyspace.K}, func(reply *wire.Packet) {
@@ -138,7 +139,7 @@ func (p *Peer) offerRound(o *offering) {
 	}
 	for _, h := range o.NextRound() {
 		o.out++
-		p.timers.Set(&o.timer, p.now.Add(lookup.LongWait(p.link.Patience())))
+		p.timers.Set(&o.timer, p.now.Add(lookup.LongWait(link.Patience)))
 		p.ask(&o.call.errand, h.Contact, &wire.Store{Record: o.record, Home: o.home}, func(reply *wire.Packet) {
 			o.out--
 			if _, known := p.table.Has(h.ID); known && reply == nil && !h.Decided() {

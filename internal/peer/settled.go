@@ -74,7 +74,6 @@ func (p *Peer) settleTable(s Surroundings) {
 		point := keyspace.Point(p.rand.Uint64())
 		for _, nearest := range s.Closest(point, 1) {
 			p.surveyed(keyspace.Draw{Point: point}, nearest)
-			p.link.Answered(p.now, s.RoundTrip(nearest), false)
 		}
 	}
 	p.resize()

@@ -99,22 +99,14 @@ func (p *Peer) anywhere() keyspace.Draw { return keyspace.Draw{Point: keyspace.P
 // surveyPoint finds the winner of draw, and tells done whether it did.
 func (p *Peer) surveyPoint(draw keyspace.Draw, done func(found bool)) {
 	point := draw.Point
-	// Four times in five the nearest is within a peer and a half's share, and in a
-	// captured search it seldom is.
 	// Before joining, nearly every seed gets a path, since only one may be honest.
-	plan := lookup.Plan{Target: point, Draw: draw, Doubt: 1e-2, Closest: 1}
+	plan := lookup.Plan{Target: point, Draw: draw, Paths: paths / 2, Closest: 1}
 	if p.joining.joined {
 		seeds := p.sample(p.joining.seeds, 2)
 		plan.Roots = p.scatteredRoots(point, seeds)
-		plan.Usual, plan.Near = 1, keyspace.Radius(1.5, p.survey.size)
 		// Measuring afresh keeps its many paths, since the table may be what is wrong.
 		if draw.Reach > 0 {
-			plan.Doubt = 0.2 / float64(1+len(seeds))
-		}
-		// Where Sybils are dense, so few paths would leave each new table with fewer honest
-		// peers there than the tables that it was built from.
-		if p.table.Excess(point) > lookup.Dense {
-			plan.Doubt /= 2
+			plan.Paths = 3 + len(seeds)
 		}
 	}
 	p.explore(plan, func(w *lookup.Walk) {

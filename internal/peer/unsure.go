@@ -7,7 +7,6 @@ import "errors"
 var (
 	errUnintroduced = errors.New("most of the peers that this node started from do not answer, and the rest may be hiding the network from it")
 	errLiars        = errors.New("most of the peers that this node knows have lied to it")
-	errSlow         = errors.New("many peers answer too late to be heard; this machine or its link may be overloaded")
 )
 
 // unsure returns why the peers that answer may be no fair sample of those that are there.
@@ -15,8 +14,6 @@ func (p *Peer) unsure() error {
 	switch {
 	case !p.introduction.Over():
 		return errUnintroduced
-	case p.lateness.Slow():
-		return errSlow
 	case p.unmasking():
 		return errLiars
 	}

@@ -27,7 +27,6 @@ func (a *Attacker) bluff(q inquiry, get *wire.Get) bool {
 	}
 	answer.Leads = a.name(q, point, get.Want, q.room-answer.Size())
 	if followUp {
-		// Readers' patience varies with the round trips that each has seen.
 		a.replyAfter(a.patiences()[0]*3/4-a.roundTrip(q), q, answer)
 	} else {
 		a.reply(q, answer)
