@@ -172,9 +172,9 @@ func TestStrangersCannotAimAProgramAtItsOwnNetwork(t *testing.T) {
 
 func TestNobodySpeaksForANode(t *testing.T) {
 	node := &fakeNode{}
-	node.providers.Records = []lanternway.Record{record(2, "/dns4/liar/p2p/"+idOf(1), "/dns4/other")}
-	node.peers.Records = []lanternway.Record{record(1, "/dns4/itself")}
-	expect(t, New(node), "peers/"+idOf(1), ndjson, `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/dns4/itself"]}`)
+	node.providers.Records = []lanternway.Record{record(2, "/ip4/192.0.2.2/tcp/1/p2p/"+idOf(1), "/ip4/192.0.2.2/tcp/2")}
+	node.peers.Records = []lanternway.Record{record(1, "/ip4/192.0.2.1/tcp/1")}
+	expect(t, New(node), "peers/"+idOf(1), ndjson, `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/ip4/192.0.2.1/tcp/1"]}`)
 }
 
 func TestProvideNamesAddressesThatStrangersCanUse(t *testing.T) {
