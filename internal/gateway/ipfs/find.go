@@ -1,22 +1,25 @@
 package ipfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"net/netip"
 	"slices"
 	"strings"
 
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/gateway/vet"
 )
 
 const (
 	bitswap = "transport-bitswap"
 	ndjson  = "application/x-ndjson"
+
+	// maxPerOwner is room for Kubo's four transports over both IP versions.
+	maxPerOwner = 8
 )
 
 // A peer is a record in the peer schema.
@@ -82,42 +85,18 @@ func (rt *Router) peersIn(answer lanternway.Answer, err error) (peers []peer, _ 
 	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
 		return nil, err
 	}
-	entry := func(id peerID) *peer {
-		name := id.String()
-		at := slices.IndexFunc(peers, func(p peer) bool { return p.ID == name })
+	for _, lead := range vet.Leads(rt.rules, answer.Records, maxPerOwner, func(vet.Lead) bool { return true }) {
+		address, program := splitPeerID(lead.Address)
+		id := cmp.Or(program, peerIDOf(lead.Owner)).String()
+		at := slices.IndexFunc(peers, func(p peer) bool { return p.ID == id })
 		if at < 0 {
-			at, peers = len(peers), append(peers, peer{Schema: "peer", ID: name, Addrs: []multiaddr.Multiaddr{}})
+			at, peers = len(peers), append(peers, peer{Schema: "peer", ID: id, Addrs: []multiaddr.Multiaddr{}})
 		}
-		return &peers[at]
-	}
-	for _, r := range answer.Records {
-		if len(r.Addresses) == 0 {
-			entry(peerIDOf(r.Owner))
-		}
-		for _, a := range r.Addresses {
-			if rt.leadsInward(a) {
-				continue
-			}
-			if a, id := splitPeerID(a); id == "" {
-				entry(peerIDOf(r.Owner)).add(a)
-			} else {
-				p := entry(id)
-				p.Protocols = []string{bitswap}
-				p.add(a)
-			}
+		if peers[at].add(address); program != "" {
+			peers[at].Protocols = []string{bitswap}
 		}
 	}
 	return peers, nil
-}
-
-// leadsInward reports whether a would have a program dial its own machine or LAN.
-func (rt *Router) leadsInward(a multiaddr.Multiaddr) bool {
-	for i := range a {
-		if ip, _ := lease.SplitIP(a[i:]); ip.IsValid() && !rt.rules.Allows(netip.AddrPortFrom(ip, 1)) {
-			return true
-		}
-	}
-	return false
 }
 
 func (p *peer) add(a multiaddr.Multiaddr) {

@@ -170,6 +170,19 @@ func TestStrangersCannotAimAProgramAtItsOwnNetwork(t *testing.T) {
 	expect(t, New(node), "providers/"+dagCID, ndjson, `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/ip4/192.0.2.2/tcp/1"]}`)
 }
 
+func TestOneOwnerCannotFillAnAnswer(t *testing.T) {
+	var victims []string
+	for i := range byte(13) {
+		victims = append(victims, fmt.Sprintf("/ip4/198.51.100.%d/tcp/443/p2p/%s", 1+i, idOf(100+i)))
+	}
+	node := &fakeNode{}
+	node.providers.Records = []lanternway.Record{record(9, victims...), record(1, "/unix/run/docker.sock", "/ip4/192.0.2.2/tcp/1")}
+	lines := strings.Fields(ask(New(node), "GET", "providers/"+dagCID, ndjson, "").Body.String())
+	if len(lines) != maxPerOwner+1 || lines[1] != `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/ip4/192.0.2.2/tcp/1"]}` {
+		t.Errorf("got %s", lines)
+	}
+}
+
 func TestNobodySpeaksForANode(t *testing.T) {
 	node := &fakeNode{}
 	node.providers.Records = []lanternway.Record{record(2, "/ip4/192.0.2.2/tcp/1/p2p/"+idOf(1), "/ip4/192.0.2.2/tcp/2")}
