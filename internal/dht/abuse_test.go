@@ -64,7 +64,7 @@ func TestOneHostCannotKeepNewMembersOut(t *testing.T) {
 		flooder.post(port, target, flooder.announce())
 	}
 	newcomer := w.outsider()
-	newcomer.ask(target, newcomer.announce())
+	newcomer.join(target)
 	if c, _ := target.listed(newcomer.node); c != newcomer.contact {
 		t.Error("a new member was not listed")
 	}
@@ -183,36 +183,24 @@ func FuzzHostileRequests(f *testing.F) {
 				}
 			}
 		}
-		// Only the address in an announcement is exempt from the bound. Its source is not.
-		for range 100 {
-			other := w.stranger()
-			source := other.contact.Addr
-			other.contact.Addr = netip.AddrPortFrom(source.Addr(), source.Port()+1)
-			announce := other.announce()
-			other.contact.Addr = source
-			m.mangle(reflect.ValueOf(announce).Elem())
-			request, err := other.trySeal(target, announce)
-			if got := len(slices.Concat(other.send(target, request)...)); err == nil && got > wire.Amplification*len(request) {
-				t.Fatalf("%d bytes came back for an announcement of %d", got, len(request))
-			}
-		}
-		// One of these may make it a member, and members are sent gossip that they did not ask for.
 		for range 100 {
 			announce := s.announce()
 			m.mangle(reflect.ValueOf(announce).Elem())
-			request, _ := s.trySeal(target, announce)
-			s.send(target, request)
+			request, err := s.trySeal(target, announce)
+			if got := len(slices.Concat(s.send(target, request)...)); err == nil && got > wire.Amplification*len(request) {
+				t.Fatalf("%d bytes came back for an announcement of %d", got, len(request))
+			}
 		}
 		w.nodes[3].expect(r.Key(), r)
 	})
 }
 
-// An announcement is not tied to its address, so this is far above the bound on other requests.
-func TestAnAnnouncementOfAVictimsAddressBringsItLittleOnceItHasLapsed(t *testing.T) {
+func TestAnAnnouncementOfAVictimsAddressIsNotAmplified(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)
 	s := w.stranger()
-	bytes := len(slices.Concat(s.send(w.nodes[1], s.seal(w.nodes[1], s.announce()))...))
+	request := s.seal(w.nodes[1], s.announce())
+	bytes := len(slices.Concat(s.send(w.nodes[1], request)...))
 	// Set only now, because send replaces the tap.
 	w.tap = func(_ *node, d Datagram) bool {
 		if d.To == s.contact.Addr {
@@ -220,11 +208,7 @@ func TestAnAnnouncementOfAVictimsAddressBringsItLittleOnceItHasLapsed(t *testing
 		}
 		return true
 	}
-	if w.run(time.Hour); bytes < 10_000 || bytes > 500_000 { // Much less means that nothing is being measured.
-		t.Errorf("the victim was sent %d bytes in the first hour", bytes)
-	}
-	bytes = 0
-	if w.run(time.Hour); bytes > 50_000 {
-		t.Errorf("the victim was sent %d bytes in the second hour", bytes)
+	if w.run(2 * time.Hour); bytes == 0 || bytes > wire.Amplification*len(request) {
+		t.Errorf("the victim was sent %d bytes for an announcement of %d", bytes, len(request))
 	}
 }

@@ -91,6 +91,20 @@ func (s *stranger) announce() *wire.Announce {
 	return &wire.Announce{Announcement: a}
 }
 
+// join announces the stranger to a peer, and answers the Ping that tests its address.
+func (s *stranger) join(to *node) {
+	for _, datagram := range s.send(to, s.seal(to, s.announce())) {
+		if h, _ := s.wire.Peek(datagram); !h.Reply {
+			pong := &wire.Packet{Header: wire.Header{ID: h.ID}, Position: s.contact.Position, Clock: s.clock(), To: to.contact.Addr, Body: &wire.Pong{}}
+			reply, err := s.wire.Seal(nil, pong, to.contact.Key)
+			if err != nil {
+				s.w.Fatal(err)
+			}
+			s.send(to, reply)
+		}
+	}
+}
+
 func dropped(n *node, reason string) uint64 {
 	for d, count := range n.Counters().Dropped {
 		if rpc.Drop(d).String() == reason {

@@ -35,6 +35,7 @@ func TestTheSizesAreThoseOfTheEncodings(t *testing.T) {
 		"an IPv6 contact":    {ContactSize(contacts[1]), len(contacts[1].Append(nil))},
 		"an announcement":    {signed.Size(), len(signed.Append(nil))},
 		"one with only IPv4": {onlyIPv4.Size(), len(onlyIPv4.Append(nil))},
+		"a Ping over IPv6":   {PingSize, len(seal(t, &Ping{}))},
 		"a Knock over IPv6":  {KnockSize, len(seal(t, &Knock{}))},
 		"a reply's overhead": {MaxDatagram - Room(MaxDatagram, contacts[0].Addr), len(seal(t, &Pong{}))},
 	} {

@@ -3,10 +3,10 @@ package membership
 import (
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -15,8 +15,8 @@ const (
 	// told is how many members of each list are given a new announcement or renewal. Gossip
 	// does the rest, unless all of them are Sybils, gone or blocked: about once in 10,000.
 	told = 10
-	// visitGap is the least time between two comparisons with members who have announced themselves to us.
-	visitGap = 10 * time.Second
+	// maxChecks bounds the announced addresses that are being tried. An announcement that finds no room comes by gossip.
+	maxChecks = 512
 )
 
 // An Announcer keeps a peer listed for as long as it serves.
@@ -28,10 +28,11 @@ type Announcer struct {
 	job     rpc.Job
 
 	// addrs are where the peer serves, if anywhere.
-	addrs   [2]netip.AddrPort
-	chain   Chain
-	timer   timer.Timer
-	visited timer.Bucket
+	addrs [2]netip.AddrPort
+	chain Chain
+	timer timer.Timer
+	// checking are the members whose new addresses are being tried.
+	checking []keyspace.Point
 }
 
 // NewAnnouncer returns an Announcer for a peer that does not serve yet.
@@ -61,26 +62,44 @@ func (a *Announcer) Assume(chain Chain) {
 	a.schedule(current)
 }
 
-// ServeAnnounce takes a member's own announcement.
+// ServeAnnounce takes a member's own announcement. One with a new address is listed only once the member has
+// answered there. Otherwise one datagram could have a whole zone send to an address that never asked for it.
 func (a *Announcer) ServeAnnounce(q *rpc.Inquiry, m *wire.Announce) {
 	announced := m.Announcement
-	_, listed := a.members.Get(announced.Position)
 	if announced.Key != q.Sender {
 		q.Refuse(wire.BadRecord)
 		return
 	}
-	news, err := a.members.Admit(announced)
+	news, err := a.members.vet(announced)
 	if err != nil {
 		q.Refuse(wire.BadWork)
 		return
 	}
 	q.Reply(&wire.Pong{})
-	// A newcomer may know members who are cut off from all of ours. It gets a request only
-	// if its padding has paid for one, since its address may be anybody's.
-	if now := a.env.Now(); news && !listed && a.visited.Owed(now) == 0 && q.Room >= wire.MaxSyncSize {
-		a.visited.Spend(now, visitGap)
-		a.gossip.Visit(q.Asker())
+	held, known := a.members.held(announced.Position)
+	switch {
+	case !news:
+	case known && held.Addrs() == announced.Addrs:
+		a.members.put(announced)
+	case q.Room >= wire.PingSize:
+		a.check(announced)
 	}
+}
+
+// check lists a member if it answers at the address that we would use for it.
+func (a *Announcer) check(announced wire.Announcement) {
+	c := wire.Contact{ID: announced.ID, Addr: a.ep.Families.Pick(announced.Addrs)}
+	if !c.Addr.IsValid() || len(a.checking) == maxChecks || slices.Contains(a.checking, c.Position) {
+		return
+	}
+	a.checking = append(a.checking, c.Position)
+	a.ep.Call(&a.job, c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
+		a.checking = slices.DeleteFunc(a.checking, func(p keyspace.Point) bool { return p == c.Position })
+		held, known := a.members.held(c.Position)
+		if _, ok := rpc.BodyOf[*wire.Pong](reply); ok && a.members.wants(announced, held, known) {
+			a.members.put(announced)
+		}
+	})
 }
 
 // announce gives out the announcement that is due. Neighbours are told of a new one at once, as

@@ -13,9 +13,11 @@ import (
 const (
 	// bookSize bounds each kind of contact in a Book.
 	bookSize = 64
-	// A newcomer is Introduced once enoughGiven of the peers that it was given have
-	// answered, or half of them, and in any case after introductionTime.
-	enoughGiven, introductionTime = 6, 10 * time.Minute
+	// A newcomer is Introduced once enoughGiven of the peers that it was given have answered, or half of
+	// them. The rest may be beyond a partition, so otherwise it waits for as long as one is remembered.
+	enoughGiven, introductionTime = 6, lapsedFor
+	// youngFor is how long a peer that has been introduced still asks the peers that its list lacks.
+	youngFor = 10 * time.Minute
 )
 
 // A Book is the address book: peers to turn to when the lists are empty, young or cut off.
@@ -28,6 +30,8 @@ type Book struct {
 	founders []identity.Key
 	// nearby were found on the LAN, and old were members too long ago for any list.
 	nearby, old []wire.Contact
+	// callers came to us while we were not listed, and have answered when we called back.
+	callers []wire.Contact
 	// seeds are members of our zone that joining found, by several independent paths.
 	seeds   []wire.Contact
 	started time.Time
@@ -93,10 +97,10 @@ func (b *Book) Heard(id identity.ID) bool {
 	return true
 }
 
-// Missing returns some of the bootstrap peers that a peer which has just started cannot account for: they
+// Missing returns some of the bootstrap peers and callers that a peer which has just started cannot account for: they
 // have not answered, or its list lacks them. Any one of them may be its only way out of an island of Sybils.
 func (b *Book) Missing() (missing []wire.Contact) {
-	if !b.young() {
+	if b.env.Since(b.started) > youngFor && b.Introduced() {
 		return nil
 	}
 	for _, c := range b.given {
@@ -104,10 +108,13 @@ func (b *Book) Missing() (missing []wire.Contact) {
 			missing = append(missing, c)
 		}
 	}
+	for _, c := range b.callers {
+		if b.members.lacks(c.Position) && b.members.lacks(b.env.Self.Position) {
+			missing = append(missing, c)
+		}
+	}
 	return env.Draw(b.env.Rand, missing, entrances/2)
 }
-
-func (b *Book) young() bool { return b.env.Since(b.started) <= introductionTime }
 
 // Introduced reports whether the peer has reason to think that what it sees is the network. If
 // most of the peers that it was given are silent, the rest may all be Sybils, showing it only each other.
@@ -120,7 +127,7 @@ func (b *Book) Introduced() bool {
 	}
 	b.settled = b.settled || len(keys) < enoughGiven || len(b.answered) >= min(enoughGiven, (len(keys)+1)/2) ||
 		slices.ContainsFunc(b.founders, func(k identity.Key) bool { _, heard := b.answered[k]; return heard }) ||
-		!b.young()
+		b.env.Since(b.started) > introductionTime
 	return b.settled
 }
 

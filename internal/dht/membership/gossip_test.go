@@ -152,7 +152,14 @@ func TestAPeerTakesOnlyTheSendersOwnAnnouncement(t *testing.T) {
 	if nodes[1].Ask(p.Node, announce); p.Zone.Len() > 0 {
 		t.Error("a stranger can push others' announcements")
 	}
-	if nodes[0].Ask(p.Node, announce); p.lacks(nodes[:1]) > 0 {
+	nodes[0].Serve = func(*rpc.Inquiry) {}
+	nodes[0].Ask(p.Node, announce)
+	if net.Until(time.Minute, func() bool { return p.Zone.Len() > 0 }); p.Zone.Len() > 0 {
+		t.Error("a member is listed at an address where it does not answer")
+	}
+	nodes[0].Serve = func(q *rpc.Inquiry) { q.Reply(&wire.Pong{}) }
+	nodes[0].Ask(p.Node, announce)
+	if net.Until(time.Second, func() bool { return p.Zone.Len() > 0 }); p.lacks(nodes[:1]) > 0 {
 		t.Error("the member is not listed")
 	}
 }

@@ -20,6 +20,8 @@ const (
 	entrances = 16
 	// reunionGap is the time between two calls on peers who are no longer listed.
 	reunionGap = 6 * time.Second
+	// visitGap is the least time between two comparisons with peers that have answered and are not listed.
+	visitGap = 10 * time.Second
 	// A bootstrap peer is called on as if the network had only so many members, whatever its size.
 	givenCallers = 100
 )
@@ -174,19 +176,14 @@ func (j *Joiner) reunite() {
 	if j.members.size == 0 || j.ep.Congested() {
 		return
 	}
-	calls := append(j.book.Missing(), j.stranger()...)
-	if j.joined {
-		calls, j.visitors = append(calls, j.book.sample(j.visitors, 1)...), nil
+	for _, c := range append(j.book.Missing(), j.stranger()...) {
+		j.call(c, func() {})
 	}
-	for _, c := range calls {
-		j.ep.Call(&j.job, c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
-			if _, ok := rpc.BodyOf[*wire.Pong](reply); !ok {
-				return
-			}
-			if _, listed := j.members.Get(reply.Position); !listed {
-				j.gossip.Visit(c)
-			}
-		})
+	if j.joined {
+		for _, c := range j.book.sample(j.visitors, 1) {
+			j.call(c, func() { j.book.callers = j.book.add(j.book.callers, c) })
+		}
+		j.visitors = nil
 	}
 	// A peer that has lost touch with everyone may be listing a zone that is no more. One whose list
 	// has stopped growing far short of what it was told may have heard only liars.
@@ -198,7 +195,20 @@ func (j *Joiner) reunite() {
 	}
 }
 
-// stranger draws one such peer, if there is any.
+// call pings c. If it answers and is not listed, it is compared with, and unlisted is called.
+func (j *Joiner) call(c wire.Contact, unlisted func()) {
+	j.ep.Call(&j.job, c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
+		if _, ok := rpc.BodyOf[*wire.Pong](reply); !ok {
+			return
+		}
+		if _, listed := j.members.Get(reply.Position); !listed {
+			j.gossip.Visit(c)
+			unlisted()
+		}
+	})
+}
+
+// stranger draws a peer that is not listed any more, or never was, if there is any.
 func (j *Joiner) stranger() []wire.Contact {
 	b, m := j.book, j.members
 	var choices []wire.Contact

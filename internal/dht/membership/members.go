@@ -200,6 +200,14 @@ var ErrBadAnnouncement = errors.New("a false announcement")
 
 // Admit lists a if it is news, and reports whether it was.
 func (m *Members) Admit(a wire.Announcement) (news bool, err error) {
+	if news, err = m.vet(a); news {
+		m.put(a)
+	}
+	return news, err
+}
+
+// vet reports whether a is news, and authentic.
+func (m *Members) vet(a wire.Announcement) (news bool, err error) {
 	held, known := m.held(a.Position)
 	if !m.wants(a, held, known) {
 		return false, nil
@@ -207,7 +215,6 @@ func (m *Members) Admit(a wire.Announcement) (news bool, err error) {
 	if !Authentic(a, m.env.Network, m.env.Verify) || !(known && held.ID() == a.ID) && !m.env.HasWorked(a.ID) {
 		return false, ErrBadAnnouncement
 	}
-	m.put(a)
 	return true, nil
 }
 

@@ -2,16 +2,13 @@ package membership
 
 import (
 	"math"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/wire"
 )
 
 func admit(m *Members, nodes []*rpctest.Node) (news int) {
@@ -211,18 +208,5 @@ func TestANewcomerIsNotIntroducedByAFewOfManyGivenPeers(t *testing.T) {
 		if book.Introduced() != c.want {
 			t.Errorf("having heard %s, introduced is %t", name, !c.want)
 		}
-	}
-}
-
-func TestTheLongestSyncIsWithinWhatAnAnnouncePaysFor(t *testing.T) {
-	net := rpctest.New(1)
-	m, nodes := complete(net, 2*sliceSize)
-	us, them := nodes[0], nodes[1]
-	ipv6 := netip.MustParseAddrPort("[2001:db8::1]:7500")
-	them.Move(ipv6)
-	g := &Gossip{env: m.env}
-	us.Ask(them, g.request(session{list: &m.Zone, rest: keyspace.All}))
-	if sent := us.Endpoint.Counters.Sent[0].Bytes; them.Asked != 1 || sent > uint64(rpc.OnWire(ipv6, wire.MaxSyncSize)) {
-		t.Errorf("it takes %d bytes with its headers", sent)
 	}
 }

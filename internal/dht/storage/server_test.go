@@ -117,7 +117,10 @@ func TestAPeerSaysAndSignsNoMoreThanItsDutyAllows(t *testing.T) {
 		s.duty = duty
 		_, signed := s.store(s.owner.Sign(keyOf(1), 0)).(*wire.Stored)
 		get := &wire.Get{Point: keyOf(0).Point(s.env.Network, 0), Page: wire.Page{Limit: 20}, Have: []record.Version{older.Version()}}
-		a := s.owner.Ask(s.holder, get).(*wire.Answer)
+		a, answered := s.owner.Ask(s.holder, get).(*wire.Answer)
+		if !answered {
+			a = new(wire.Answer)
+		}
 		if got := (does{len(s.writes) == 2, signed, slices.Contains(a.Records, newer), len(a.Page) > 0, a.Replica}); got != want {
 			t.Errorf("with duty %d it %+v", duty, got)
 		}
