@@ -127,7 +127,7 @@ func TestAPeerSpeaksForAKeyOnlyOnceItHasWhatAnyOneNeighbourHad(t *testing.T) {
 		s := newScene(100)
 		s.settle(s.nodes[1:])[only].give(s.record)
 		h := s.start(s.nodes[0])
-		if h.Review(); h.Duty(s.point) != storage.Learning {
+		if h.Review(); h.Duty(s.point) != storage.Behind {
 			t.Errorf("it starts with duty %d", h.Duty(s.point))
 		}
 		took := s.Until(time.Minute, h.CaughtUp)

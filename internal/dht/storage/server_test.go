@@ -105,11 +105,10 @@ func TestWhatFailsVerificationIsNeitherHeldNorSignedFor(t *testing.T) {
 func TestAPeerSaysAndSignsNoMoreThanItsDutyAllows(t *testing.T) {
 	type does struct{ keeps, signs, corrects, lists, vouches bool }
 	for duty, want := range map[Duty]does{
-		None:     {corrects: true, lists: true},
-		Learning: {keeps: true},
-		Behind:   {keeps: true, corrects: true},
-		Nearby:   {true, true, true, true, false},
-		Replica:  {true, true, true, true, true},
+		None:    {corrects: true, lists: true},
+		Behind:  {keeps: true, corrects: true},
+		Nearby:  {true, true, true, true, false},
+		Replica: {true, true, true, true, true},
 	} {
 		s := newScene()
 		older, newer := s.owner.Sign(keyOf(0), time.Minute), s.owner.Sign(keyOf(0), 0)
@@ -117,10 +116,7 @@ func TestAPeerSaysAndSignsNoMoreThanItsDutyAllows(t *testing.T) {
 		s.duty = duty
 		_, signed := s.store(s.owner.Sign(keyOf(1), 0)).(*wire.Stored)
 		get := &wire.Get{Point: keyOf(0).Point(s.env.Network, 0), Page: wire.Page{Limit: 20}, Have: []record.Version{older.Version()}}
-		a, answered := s.owner.Ask(s.holder, get).(*wire.Answer)
-		if !answered {
-			a = new(wire.Answer)
-		}
+		a := s.owner.Ask(s.holder, get).(*wire.Answer)
 		if got := (does{len(s.writes) == 2, signed, slices.Contains(a.Records, newer), len(a.Page) > 0, a.Replica}); got != want {
 			t.Errorf("with duty %d it %+v", duty, got)
 		}
