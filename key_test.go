@@ -16,7 +16,9 @@ var spellings = map[string]string{
 	"QmdfTbBqBPQ7VNxZEYEj14VmRuZBkqFbiwReogJgS1zR1n":              emptySHA256,
 	"bafkreihdwdcefgh4dqkjv67uzcmw7ojee6xedzdetojuzjevtenxquvyku": emptySHA256,
 	"bafybeihdwdcefgh4dqkjv67uzcmw7ojee6xedzdetojuzjevtenxquvyku": emptySHA256,
-	"magnet:?xt=urn:btmh:1220" + emptySHA256:                      emptySHA256,
+
+	// Clients announce a version 2 torrent by the first 20 bytes of its hash.
+	"magnet:?xt=urn:btmh:1220" + emptySHA256: emptySHA256[:40],
 
 	infoHash: infoHash,
 	"magnet:?dn=100%&xt=urn:btih:" + infoHash:                             infoHash,
