@@ -116,7 +116,8 @@ func digestKey(digest []byte) (Key, bool) {
 }
 
 // magnetKey prefers a version 1 info hash, which is what every client of a
-// hybrid torrent announces.
+// hybrid torrent announces. Of a version 2 hash they announce the first 20 bytes
+// (BEP 52), and a tracker cannot tell those from a version 1 hash.
 func magnetKey(query string) (Key, error) {
 	values, _ := url.ParseQuery(query) // Names are often badly escaped, and do not matter here.
 	var key Key
@@ -131,8 +132,8 @@ func magnetKey(query string) (Key, error) {
 			}
 		}
 		if text, ok := strings.CutPrefix(topic, "urn:btmh:"); ok {
-			if b, err := hex.DecodeString(text); err == nil {
-				key, _ = KeyFromMultihash(b)
+			if b, err := hex.DecodeString(text); err == nil && len(b) == 34 && b[0] == multihash.SHA2_256 && b[1] == 32 {
+				key, _ = digestKey(b[2:22])
 			}
 		}
 	}
