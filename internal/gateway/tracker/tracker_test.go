@@ -107,8 +107,8 @@ func TestPeers(t *testing.T) {
 			v6 = "6:peers618:\x20\x01\x0d\xb8\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x03\x1a\xe1e"
 		)
 		first := v4 + "\x01\x00\x01" + v4 + "\x02\x00\x01"
-		expect(t, tracker, started, "d8:intervali30e5:peers30:"+first+v4+"\x02\x00\x02"+v4+"\x02\x00\x03"+v4+"\x02\x00\x04"+v6)
-		expect(t, tracker, started+"&numwant=3", "d8:intervali30e5:peers12:"+first+v6)
+		expect(t, tracker, started, "d8:completei4e10:incompletei0e8:intervali30e5:peers30:"+first+v4+"\x02\x00\x02"+v4+"\x02\x00\x03"+v4+"\x02\x00\x04"+v6)
+		expect(t, tracker, started+"&numwant=3", "d8:completei4e10:incompletei0e8:intervali30e5:peers12:"+first+v6)
 		expect(t, tracker, started+"&numwant=0", "d8:intervali30e5:peers0:6:peers60:e")
 	})
 }
@@ -117,7 +117,7 @@ func TestIntervalGrowsUnlessTheLookupFails(t *testing.T) {
 	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
 		node.failure = lanternway.ErrNotFound
 		for _, seconds := range []int{30, 30, 60, 120, 240, 480, 900, 900} {
-			expect(t, tracker, hash+"&port=6881", fmt.Sprintf("d8:intervali%de5:peers0:6:peers60:e", seconds))
+			expect(t, tracker, hash+"&port=6881", fmt.Sprintf("d8:completei0e10:incompletei0e8:intervali%de5:peers0:6:peers60:e", seconds))
 			time.Sleep(time.Duration(seconds) * time.Second)
 		}
 		node.failure = lanternway.ErrTimedOut
