@@ -55,7 +55,7 @@ over it. A node that is given --data reads one only if it is given --config too.
 	flags.String("config", defaultConfig(), "the config `FILE`")
 	flags.StringVar(&o.config.Dir, "data", defaultData(), "the `DIR` for the node's identity and records")
 	flags.StringVar(&o.network, "network", "", "the network `FILE` (default: the one that the data folder last joined)")
-	flags.StringVar(&o.config.Listen, "listen", lanternway.DefaultListen, "the UDP `ADDR` for other peers")
+	flags.StringVar(&o.config.Listen, "listen", lanternway.DefaultListen, "the UDP `ADDR` for other peers; by TCP it is a tracker, for this machine only")
 	flags.StringVar(&o.api, "api", api.DefaultAddr, "the `ADDR` for the HTTP API and the status page")
 	flags.StringVar(&o.tokenFile, "token-file", "", "a `FILE` with the token that other machines must show, made if missing; needed for --api beyond loopback")
 	flags.StringArrayVar(&o.bootstrap, "bootstrap", nil, "a `PEER` to join through, as KEY@host:port; may be repeated")
@@ -91,7 +91,16 @@ func (o *nodeOptions) run(ctx context.Context) (err error) {
 		return err
 	}
 	slim(ctx)
-	server.Open(doors(node))
+	torrents := tracker.New(node)
+	server.Open(doors(node, torrents))
+	// A node that keeps to loopback has no use for it, and a devnet needs such TCP ports for its APIs.
+	if !node.Addr().Addr().IsLoopback() {
+		if port, err := torrents.Listen(); err != nil {
+			log.Warn("BitTorrent clients that are bound to an interface cannot reach the tracker", "error", err)
+		} else {
+			defer port.Close()
+		}
+	}
 	log.Info("started", "network", node.Network().Name, "peer", node.Key(), "listen", node.Addr(), "api", server.URL(), "data", o.config.Dir)
 
 	<-ctx.Done()
@@ -100,9 +109,10 @@ func (o *nodeOptions) run(ctx context.Context) (err error) {
 }
 
 // doors returns the node's own API, and those that other programs speak.
-func doors(node *lanternway.Node) *http.ServeMux {
+func doors(node *lanternway.Node, torrents *tracker.Tracker) *http.ServeMux {
 	mux := api.Routes(node)
-	mux.Handle(tracker.Path, tracker.New(node))
+	mux.Handle(tracker.Path, torrents)
+	mux.Handle(tracker.ScrapePath, torrents)
 	mux.Handle(ipfs.Path, ipfs.New(node))
 	return mux
 }

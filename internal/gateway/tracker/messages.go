@@ -5,42 +5,58 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"strconv"
-	"time"
+
+	"github.com/anacrolix/torrent/bencode"
 
 	"github.com/lanternway/lanternway"
 )
 
-// An announce is the part of a client's request that matters here. Clients
-// disagree on what "left" means for a magnet link, and "ip" is not theirs to say.
+// An announce is the part of a client's request that matters here. "ip" is not the client's to say.
 type announce struct {
-	key   lanternway.Key
-	port  uint16
+	hash string
+	// from is where the client listens, as this machine sees it.
+	from  netip.AddrPort
 	event string
 	want  int
+	// downloading says that the client lacks something, and starved that it has also received nothing.
+	// aria2 claims to lack nothing until it has a magnet link's metadata.
+	downloading, starved bool
 }
 
-// client goes by the port, since a client takes a new peer ID at each start.
-func (a announce) client() string { return strconv.Itoa(int(a.port)) }
+func (a announce) key() lanternway.Key { return keyOf(a.hash) }
 
-func parseAnnounce(query url.Values) (a announce, err error) {
-	hash := query.Get("info_hash")
-	if len(hash) != 20 {
-		return a, errors.New("info_hash must be 20 bytes")
+// client goes by the port, since a client takes a new peer ID at each start.
+func (a announce) client() string { return strconv.Itoa(int(a.from.Port())) }
+
+// hashSize is that of a version 1 info hash. Clients cut one of version 2 down to it (BEP 52).
+const hashSize = 20
+
+var errHash = errors.New("info_hash must be 20 bytes")
+
+func keyOf(hash string) lanternway.Key {
+	key, _ := lanternway.ParseKey(hex.EncodeToString([]byte(hash))) // Any 20 bytes are a key.
+	return key
+}
+
+func parseAnnounce(r *http.Request) (a announce, err error) {
+	query := r.URL.Query()
+	if a.hash = query.Get("info_hash"); len(a.hash) != hashSize {
+		return a, errHash
 	}
 	// A client adds its own to whatever a stranger's torrent has put in the URL.
-	if len(query["info_hash"]) > 1 {
-		return a, errors.New("info_hash must be given once")
+	for _, name := range []string{"info_hash", "port"} {
+		if len(query[name]) > 1 {
+			return a, fmt.Errorf("%s must be given once", name)
+		}
 	}
 	port, err := strconv.ParseUint(query.Get("port"), 10, 16)
 	if err != nil || port == 0 {
 		return a, errors.New("port must be between 1 and 65535")
 	}
-	a.port, a.event, a.want = uint16(port), query.Get("event"), maxPeers
+	a.from, a.event, a.want = netip.AddrPortFrom(ipOf(r.RemoteAddr), uint16(port)), query.Get("event"), maxPeers
 	if s := query.Get("numwant"); s != "" {
 		want, err := strconv.Atoi(s)
 		if err != nil {
@@ -50,35 +66,55 @@ func parseAnnounce(query url.Values) (a announce, err error) {
 			a.want = min(want, maxPeers)
 		}
 	}
-	a.key, err = lanternway.ParseKey(hex.EncodeToString([]byte(hash)))
-	return a, err
+	isZero := func(name string) bool { return query.Get(name) == "" || query.Get(name) == "0" }
+	a.downloading = !isZero("left")
+	a.starved = a.downloading && isZero("downloaded")
+	return a, nil
 }
 
+func ipOf(hostPort string) netip.Addr {
+	addr, _ := netip.ParseAddrPort(hostPort)
+	return addr.Addr().Unmap()
+}
+
+// A reply answers an announce. It has no counts if nothing was looked up.
 type reply struct {
-	interval time.Duration
-	peers    []netip.AddrPort
-	warning  string
+	Complete   *int   `bencode:"complete,omitempty"`
+	Incomplete *int   `bencode:"incomplete,omitempty"`
+	Interval   int    `bencode:"interval"`
+	Peers      []byte `bencode:"peers"`
+	Peers6     []byte `bencode:"peers6"`
+	Warning    string `bencode:"warning message,omitempty"`
 }
 
-// write bencodes r, with its keys in the order that the format demands.
-func (r reply) write(w io.Writer) {
-	var peers4, peers6 []byte
-	for _, p := range r.peers {
-		list := &peers6
+func (r *reply) describe(s swarm) {
+	r.Complete, r.Incomplete = &s.Complete, &s.Incomplete
+	for _, p := range s.peers {
 		if p.Addr().Is4() {
-			list = &peers4
+			r.Peers = appendCompact(r.Peers, p)
+		} else {
+			r.Peers6 = appendCompact(r.Peers6, p)
 		}
-		*list = binary.BigEndian.AppendUint16(append(*list, p.Addr().AsSlice()...), p.Port())
 	}
-	fmt.Fprintf(w, "d8:intervali%de", max(r.interval/time.Second, 1))
-	fmt.Fprintf(w, "5:peers%d:%s6:peers6%d:%s", len(peers4), peers4, len(peers6), peers6)
-	if r.warning != "" {
-		fmt.Fprintf(w, "15:warning message%d:%s", len(r.warning), r.warning)
-	}
-	fmt.Fprint(w, "e")
+}
+
+func appendCompact(b []byte, p netip.AddrPort) []byte {
+	return binary.BigEndian.AppendUint16(append(b, p.Addr().AsSlice()...), p.Port())
+}
+
+// counts are what a scrape says about one torrent. Nobody counts finished downloads, so that is always 0.
+type counts struct {
+	Complete   int `bencode:"complete"`
+	Downloaded int `bencode:"downloaded"`
+	Incomplete int `bencode:"incomplete"`
+}
+
+func send(w http.ResponseWriter, status int, message any) {
+	w.Header().Set("Content-Type", "text/plain")
+	w.WriteHeader(status)
+	_ = bencode.NewEncoder(w).Encode(message) // If the client has gone, there is nobody to tell.
 }
 
 func refuse(w http.ResponseWriter, status int, reason string) {
-	w.WriteHeader(status)
-	fmt.Fprintf(w, "d14:failure reason%d:%se", len(reason), reason)
+	send(w, status, map[string]string{"failure reason": reason})
 }

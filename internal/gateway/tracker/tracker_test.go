@@ -135,6 +135,7 @@ func TestRefusalsPublishNothing(t *testing.T) {
 		}
 		// A torrent's own announce URL comes first, and must not choose what is published.
 		expect(t, tracker, "info_hash=01234567890123456789&"+started, "d14:failure reason28:info_hash must be given oncee")
+		expect(t, tracker, "port=22&"+started, "d14:failure reason23:port must be given oncee")
 		expect(t, tracker, started+"&numwant=all", "d14:failure reason24:numwant must be a numbere")
 
 		for name, value := range map[string]string{

@@ -1,0 +1,112 @@
+package tracker
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/anacrolix/torrent/bencode"
+)
+
+// The little of BitTorrent's peer protocol that an introduction takes (BEP 3, 10 and 55).
+const (
+	// greeting opens a connection, before the info hash and a peer ID. The bit that is set offers extensions.
+	greeting     = "\x13BitTorrent protocol\x00\x00\x00\x00\x00\x10\x00\x00"
+	peerIDSize   = 20
+	greetingSize = len(greeting) + hashSize + peerIDSize
+	// An extended message has a second byte that names the extension. Zero is for the list of them.
+	extended, extensionList = 20, 0
+	ourExtensions           = "d1:md12:ut_holepunchi1eee"
+	// holepunchConnect asks a peer to connect to an address.
+	holepunchConnect = 1
+)
+
+const (
+	// introductionTime is ample for a program on this machine.
+	introductionTime = 10 * time.Second
+	// maxHeard is more than a client says before it lists its extensions.
+	maxHeard = 1 << 20
+)
+
+// introduce has a client connect to peers for a torrent. A tracker cannot speak first, but a peer
+// can, so the node connects to the client as one and sends the holepunch extension's "connect".
+// It asks for no pieces, and hangs up.
+func introduce(ctx context.Context, client netip.AddrPort, hash string, peers []netip.AddrPort) error {
+	ctx, cancel := context.WithTimeout(ctx, introductionTime)
+	defer cancel()
+	conn, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, client)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	context.AfterFunc(ctx, func() { conn.Close() })
+
+	hello := []byte(greeting + hash + rand.Text()[:peerIDSize])
+	if _, err := conn.Write(appendExtended(hello, extensionList, []byte(ourExtensions))); err != nil {
+		return err
+	}
+	heard := bufio.NewReader(io.LimitReader(conn, maxHeard))
+	holepunch, err := readHolepunchNumber(heard)
+	if err != nil {
+		return err
+	}
+	var messages []byte
+	for _, p := range peers {
+		head := []byte{holepunchConnect, 0}
+		if p.Addr().Is6() {
+			head[1] = 1
+		}
+		noError := make([]byte, 4)
+		messages = appendExtended(messages, holepunch, append(appendCompact(head, p), noError...))
+	}
+	if _, err := conn.Write(messages); err != nil {
+		return err
+	}
+	// Closing with something unread would reset the connection, and the client might lose our messages.
+	if err := conn.CloseWrite(); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, heard)
+	return err
+}
+
+// readHolepunchNumber returns the number by which a client knows the holepunch extension.
+func readHolepunchNumber(r *bufio.Reader) (byte, error) {
+	if _, err := r.Discard(greetingSize); err != nil {
+		return 0, err
+	}
+	for {
+		var size uint32
+		if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+			return 0, err
+		}
+		message, err := io.ReadAll(io.LimitReader(r, int64(size)))
+		if err != nil {
+			return 0, err
+		}
+		if list, ok := bytes.CutPrefix(message, []byte{extended, extensionList}); ok {
+			var extensions struct {
+				Numbers map[string]int `bencode:"m"`
+			}
+			if err := bencode.Unmarshal(list, &extensions); err != nil {
+				return 0, err
+			}
+			if number := byte(extensions.Numbers["ut_holepunch"]); number != 0 {
+				return number, nil
+			}
+			return 0, errors.New("the client does not have the holepunch extension")
+		}
+	}
+}
+
+func appendExtended(b []byte, extension byte, payload []byte) []byte {
+	return slices.Concat(binary.BigEndian.AppendUint32(b, uint32(2+len(payload))), []byte{extended, extension}, payload)
+}
