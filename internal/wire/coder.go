@@ -131,6 +131,7 @@ func (c *coder) scope(v *Scope) {
 	number(c, &v.Salt, 8)
 	c.place(&v.First)
 	c.place(&v.Last)
+	number(c, &v.Tier, 1)
 }
 
 func (c *coder) version(v *record.Version) {

@@ -52,7 +52,15 @@ type Scope struct {
 	// Salt goes into every fingerprint, so that none can be forged beforehand.
 	Salt uint64
 	Span
+	// Tier, unless it is 0, leaves out the copies of whoever holds more than TierBytes at that peer.
+	Tier uint8
 }
+
+// Tiers is the highest Scope.Tier. A higher one means the same.
+const Tiers = 5
+
+// TierBytes returns the limit of a tier, which is from 1 KiB to 256.
+func TierBytes(tier uint8) int { return 256 << (2 * min(tier, Tiers)) }
 
 // A Span is the places from First to Last, both included.
 type Span struct{ First, Last Place }

@@ -32,7 +32,7 @@ var (
 	askerID, _    = rules.Puzzle.Try(asker.Key())
 	holderID, _   = rules.Puzzle.Try(holder.Key())
 	contacts      = []Contact{{askerID, netip.MustParseAddrPort("192.0.2.1:7500")}, {holderID, netip.MustParseAddrPort("[2001:db8::2]:7500")}}
-	scope         = Scope{1 << 53, 0x3333333333333333, Everything}
+	scope         = Scope{1 << 53, 0x3333333333333333, Everything, 2}
 
 	multihash = append([]byte{0x12, 32}, bytes.Repeat([]byte{0xcc}, 32)...)
 	sample, _ = record.Draft{

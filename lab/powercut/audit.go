@@ -116,13 +116,13 @@ func readDisks(data string) (map[place]uint64, error) {
 
 // readEntry reads the bytes for itself, so that no node need be started to ask it.
 func readEntry(e dht.Entry) (about topic, seq uint64, err error) {
-	const timesOfACopy = 16
+	const headOfACopy = 26
 	var entry struct{ Record []byte }
 	switch e.Shelf {
 	case disk.Marks:
 		return topic(e.Key), binary.BigEndian.Uint64([]byte(e.Value)), nil
 	case disk.Held:
-		entry.Record = []byte(e.Value[timesOfACopy:])
+		entry.Record = []byte(e.Value[headOfACopy:])
 	case disk.Owned:
 		err = json.Unmarshal([]byte(e.Value), &entry)
 	}

@@ -84,7 +84,7 @@ func (s *scene) settle(nodes []*rpctest.Node) (holders []holder) {
 }
 
 func (h holder) give(r record.Record) {
-	h.server.Hold(&wire.Store{Record: r}, r.Key().Point(h.env.Network, 0), h.Addr)
+	h.server.Hold(&wire.Store{Record: r}, r.Key().Point(h.env.Network, 0), h.Contact)
 }
 
 func (h holder) has(r record.Record) bool {

@@ -1,69 +1,104 @@
 package storage
 
-// Nothing is ever evicted, so room is rationed as it is given out: the fuller
-// the store, the less that any one party may have of it.
-const (
-	// keyShare is the part of the free room that one key may hold.
-	keyShare = 16
-	// partyShare is the same for one owner, or for all owners from one host. A
-	// subnet may have twice that. It does not apply to the first half of the quota,
-	// which an archivist in a small network may need.
-	partyShare = 64
-	// overdraft is the part by which longer versions may take a store past its quota.
-	overdraft = 4
+import (
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// admit reports whether there is room for a new copy, and books it if so.
-func (s *Store) admit(c *Copy) bool {
-	size := len(c.Record.Signed())
-	free := s.quota - s.bytes - size
-	if free < 0 || len(s.At(c.Point))*size > free/keyShare {
-		return false
+// Nothing is ever evicted, so room is rationed as it is given out. Every copy is charged, at the memory
+// that it takes, to the identity that caused it. That is its owner, whose signature says so however the
+// copy came and however often the peer restarts. Only a salted copy is charged to its sender, since anyone
+// can replay an honest record to 340 salted homes. An identity may take more only while its total stays
+// within the share, which is the same for all, and halves with each step by which the store fills. In the
+// last part of the store the share is one short record. So those who hold much run out first, and it takes
+// about 25,000 accounts to fill a store of the default size. journal/room.md has the arithmetic.
+const (
+	// A record is charged in whole grains. That is how Go allocates it, and it lets most records gain an address for nothing.
+	grain = 64
+	// overhead is the memory that a copy takes beside its record: the Copy, its run's spare room, and an account.
+	overhead = 96
+	// leastShare is the cost of a record with an address in each IP version.
+	leastShare = 3*grain + overhead
+	// The share is leastShare while less than one part in reserve of the quota is free,
+	// and doubles with each further part in steps.
+	reserve, steps = 4, 80
+)
+
+// A payer is an account that copies are charged to. An identity has one as an owner and one as a
+// sender, so that what an honest peer passes on takes no room from its own records.
+type payer uint32
+
+// shortTag is long enough, since a key that shares an honest one's must also solve the puzzle.
+func shortTag(tag record.Tag) uint32 { return uint32(tag >> 32) }
+
+func (c *Copy) payer() payer {
+	if c.Home > 0 {
+		return payer(^c.Sender)
 	}
-	if !s.rationed(free) {
-		return true
-	}
-	if max(s.shares[uint64(c.owner)], s.shares[c.host()], s.shares[uint64(c.Source)]/2) > free/partyShare {
-		return false
-	}
-	s.book(c, size)
-	return true
+	return payer(shortTag(c.owner))
 }
 
-// admitGrowth is admit for an update that makes held longer by so many bytes. It is
-// far more lenient, or a full peer would go stale, but an owner could otherwise
-// fill its share with short records and then make each five times as long.
-func (s *Store) admitGrowth(held *Copy, by int) bool {
-	free := s.quota - s.bytes - by
-	if !s.rationed(free) {
-		return true
-	}
-	if by > 0 && (free < -s.quota/overdraft || s.shares[uint64(held.owner)] > s.quota/partyShare) {
-		return false
-	}
-	s.book(held, by)
-	return true
+func (c *Copy) cost() int { return (len(c.Record.Signed())+grain-1)/grain*grain + overhead }
+
+// A ledger says how much of the quota is used, and by whom.
+type ledger struct {
+	quota, used int
+	// accounts is nil until it is first needed, which in most stores is never.
+	accounts map[payer]int32
 }
 
-// rationed reports whether so little room is free that shares count, and if so has
-// them ready. Once counted they count until something expires, or a stranger could
-// have them counted again with every other request.
-func (s *Store) rationed(free int) bool {
-	if s.shares == nil && free < s.quota/2 {
-		s.shares = map[uint64]int{}
-		for i := range s.copies {
-			s.book(&s.copies[i], len(s.copies[i].Record.Signed()))
+func (l *ledger) book(p payer, cost int) {
+	if l.used += cost; l.accounts == nil {
+		return
+	}
+	if l.accounts[p] += int32(cost); l.accounts[p] == 0 {
+		delete(l.accounts, p)
+	}
+}
+
+// share returns the most that one payer may hold, if it takes so much more.
+func (l *ledger) share(more int) int64 {
+	free := int64(l.quota - l.used - more)
+	if free < 0 {
+		return 0
+	}
+	return leastShare << min(max(free*steps/int64(l.quota)-steps/reserve, 0), 32)
+}
+
+// Tight reports whether the store is so full that the share may matter. Neighbours then
+// hold different parts of a hoard, and their stores never become equal.
+func (s *Store) Tight() bool { return int64(s.ledger.used) > s.ledger.share(0) }
+
+// admits reports whether there is room for a new copy. A popular key has many owners who each
+// hold little, so it also must leave as much room as it takes, or it could shut out the keys around it.
+func (s *Store) admits(c *Copy) bool {
+	return len(s.At(c.Point))*c.cost() <= s.ledger.quota-s.ledger.used && s.affords(c.payer(), c.cost())
+}
+
+// affords reports whether p may take so much more.
+func (s *Store) affords(p payer, more int) bool {
+	share := s.ledger.share(more)
+	return int64(s.ledger.used+more) <= share || int64(s.account(p)+more) <= share
+}
+
+// inTier reports whether c's payer holds little enough for a tier of a wire.Scope.
+func (s *Store) inTier(c *Copy, tier uint8) bool {
+	if tier == 0 {
+		return true
+	}
+	s.glances += ranking
+	return s.account(c.payer()) <= wire.TierBytes(tier)
+}
+
+// account returns the cost of all that is charged to p.
+func (s *Store) account(p payer) int {
+	if s.ledger.accounts == nil {
+		s.ledger.accounts = map[payer]int32{}
+		for _, x := range []*index{&s.copies, &s.stubs} {
+			for c := range x.in(wire.Everything) {
+				s.ledger.accounts[c.payer()] += int32(c.cost())
+			}
 		}
 	}
-	return s.shares != nil
+	return int(s.ledger.accounts[p])
 }
-
-func (s *Store) book(c *Copy, bytes int) {
-	s.shares[uint64(c.owner)] += bytes
-	// What a host took beyond its share, before that counted, must not shut out its neighbours.
-	if s.shares[c.host()] += bytes; s.shares[c.host()] <= s.quota/2/partyShare {
-		s.shares[uint64(c.Source)] += bytes
-	}
-}
-
-func (c *Copy) host() uint64 { return (1+uint64(c.Host))<<32 | uint64(c.Source) }

@@ -1,47 +1,163 @@
 package storage
 
-import "testing"
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
 
-// BenchmarkRoom offers a store four times its quota, and then real records until
-// it has no room. It reports counts and not speed, for journal/quotas.md.
-func BenchmarkRoom(b *testing.B) {
-	const quota, offers = 1 << 20, 30_000
-	for _, flood := range []struct {
-		name                   string
-		keys, owners, networks int
-	}{
-		{"spread out", offers, offers, offers},
-		{"one key", 1, offers, offers},
-		{"16 keys", 16, offers, offers},
-		{"one owner", offers, 1, offers},
-		{"one network", offers, offers, 1},
-		{"16 networks", offers, offers, 16},
-		{"256 networks", offers, offers, 256},
-	} {
-		b.Run(flood.name, func(b *testing.B) {
-			var taken, room int
-			for b.Loop() {
-				k := NewStore(quota)
-				taken = fill(k, offers, func(i int) Copy {
-					c := fresh(i%flood.keys, i%flood.owners)
-					c.Source = uint32(i % flood.networks)
-					return c
-				})
-				room = fill(k, offers, func(i int) Copy { return fresh(-1-i, -1-i) })
-			}
-			b.ReportMetric(float64(taken), "taken")
-			b.ReportMetric(float64(room), "left")
-			b.ReportMetric(0, "ns/op")
-		})
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// defaultQuota is dht.DefaultQuota, which this package cannot import.
+const defaultQuota = 25 << 20
+
+// long returns a version of nearly the greatest size.
+func long(key, owner int, issued time.Duration) Copy {
+	return version(key, owner, issued, time.Hour, slices.Repeat([][]byte{make([]byte, 200)}, 3)...)
+}
+
+// salted returns c as a sender would offer it for a salted home.
+func salted(c Copy, home record.Home, sender int) Copy {
+	c.Home, c.Point, c.Sender = home, c.Record.Key().Point(network.ID{}, home), uint32(sender)
+	return c
+}
+
+// fill offers copies until one is declined, and returns how many were taken.
+func fill(k *Store, offer func(i int) Copy) (taken int) {
+	for takes(k, offer(taken)) {
+		taken++
+	}
+	return taken
+}
+
+// restart returns a store with what k has on disk.
+func restart(t *testing.T, k *Store) *Store {
+	t.Helper()
+	var copies []Copy
+	for _, e := range k.Entries() {
+		c, err := ParseEntry(network.ID{}, e)
+		if err != nil {
+			t.Fatal(err)
+		}
+		copies = append(copies, c)
+	}
+	k = NewStore(k.ledger.quota)
+	k.Restore(copies)
+	return k
+}
+
+// hoard has each ID in turn take all that it can in both of its accounts, which is the order that leaves least.
+func hoard(k *Store, ids int) {
+	for id := 1; id <= ids; id++ {
+		fill(k, func(i int) Copy { return fresh(id<<16|i, id) })
+		fill(k, func(i int) Copy { return salted(fresh(id<<16|i, -2-i), 1, id) })
 	}
 }
 
-// fill offers n copies, and returns how many were taken.
-func fill(k *Store, n int, offer func(i int) Copy) (taken int) {
-	for i := range n {
-		if takes(k, offer(i)) {
-			taken++
+func TestHoardersLeaveRoomForAnOwnerWhoHoldsLittle(t *testing.T) {
+	for ids, want := range map[int]int{1: 1000, 10: 64, 100: 8, 1000: 1, 10_000: 1} {
+		k := NewStore(defaultQuota)
+		hoard(k, ids)
+		used := k.ledger.used
+		got := fill(k, func(i int) Copy { return fresh(-1-i, -1) })
+		t.Logf("%d IDs take %d%%, and leave a newcomer %d records", ids, 100*int64(used)/defaultQuota, got)
+		if got < want {
+			t.Errorf("after %d IDs, a new owner had room for %d records, and not %d", ids, got, want)
 		}
 	}
-	return taken
+}
+
+func TestThrowAwayOwnersLeaveRoomForRealOnes(t *testing.T) {
+	const quota, real = 1 << 20, 1000
+	for name, junk := range map[string]func(i int) Copy{
+		"many owners under one key": func(i int) Copy { return fresh(0, i) },
+		"one owner from everywhere": func(i int) Copy { c := fresh(i, 0); c.Source, c.Sender = uint32(i), uint32(i); return c },
+		"one sender's replays":      func(i int) Copy { return salted(fresh(i, i), 1, 0) },
+	} {
+		k := NewStore(quota)
+		for i := range 20_000 {
+			takes(k, junk(i))
+		}
+		for i := range real {
+			if !takes(k, fresh(-1-i, -1-i)) {
+				t.Fatalf("after %s, there was room for only %d real records", name, i)
+			}
+		}
+	}
+}
+
+func TestAnArchiveAndAPopularKeyFitSideBySide(t *testing.T) {
+	k := NewStore(defaultQuota)
+	for owner := range 10_000 {
+		if !takes(k, fresh(0, 1+owner)) {
+			t.Fatalf("a key had room for %d providers", owner)
+		}
+	}
+	if got := fill(k, func(i int) Copy { return fresh(1+i, 0) }); got < 40_000 {
+		t.Errorf("an archivist had room for %d records", got)
+	}
+}
+
+func TestReplaysAreNotChargedToTheOwner(t *testing.T) {
+	k := NewStore(1 << 20)
+	for sender := range 4 {
+		fill(k, func(i int) Copy { return salted(fresh(sender<<16|i/340, 0), record.Home(1+i%340), 1+sender) })
+	}
+	if !takes(k, fresh(-1, 0)) {
+		t.Error("the owner was declined")
+	}
+}
+
+func TestARestartForgivesNothing(t *testing.T) {
+	k := NewStore(1 << 20)
+	hoard(k, 3)
+	after := restart(t, k)
+	if takes(after, fresh(-1, 3)) || takes(after, salted(fresh(-1, -1), 1, 3)) || after.ledger.used != k.ledger.used {
+		t.Errorf("a hoarder got more, or %d bytes in use became %d", k.ledger.used, after.ledger.used)
+	}
+}
+
+func TestLongerVersionsAreNoWayRoundTheQuota(t *testing.T) {
+	const quota = 1 << 20
+	grow := func(owners int) *Store {
+		k := NewStore(quota)
+		for i := range 10_000 {
+			takes(k, fresh(i, i%owners))
+		}
+		for i := range 10_000 {
+			takes(k, long(i, i%owners, time.Second))
+		}
+		return k
+	}
+	for _, owners := range []int{1, 43} {
+		if k := grow(owners); k.ledger.used > quota*3/4 || !takes(k, fresh(-1, -1)) || !takes(k, long(-1, -1, time.Second)) {
+			t.Errorf("%d owners use %d bytes of %d, or left others no room", owners, k.ledger.used, quota)
+		}
+	}
+	if k := grow(10_000); k.ledger.used > quota || !takes(k, version(3000, 3000, time.Minute, time.Hour)) {
+		t.Errorf("many owners use %d bytes of %d, or an update that is no longer was declined", k.ledger.used, quota)
+	}
+}
+
+func TestAVersionThatIsDeclinedStillEndsTheOneBefore(t *testing.T) {
+	k := NewStore(1 << 20)
+	hoard(k, 2)
+	old, between, longer := fresh(1<<16, 1), version(1<<16, 1, time.Second, time.Hour), long(1<<16, 1, time.Minute)
+	if _, changed, err := k.Put(start, longer); !changed || !errors.Is(err, ErrFull) {
+		t.Fatalf("changed: %t, %v", changed, err)
+	}
+	for _, k := range []*Store{restart(t, k), k} {
+		if takes(k, old) || takes(k, between) || len(k.At(old.Point)) > 0 {
+			t.Error("an older version is served")
+		}
+		if shorter := version(1<<16, 1, time.Hour, time.Hour); !takes(k, shorter) || !holds(k, shorter) {
+			t.Error("a later version that fits was declined")
+		}
+	}
+	takes(k, long(1<<16|1, 1, time.Minute))
+	if k.Expire(start.Add(2 * time.Hour)); k.ledger.used != 0 || len(k.ledger.accounts) > 0 || len(k.Entries()) > 0 {
+		t.Errorf("%d bytes are still charged for", k.ledger.used)
+	}
 }

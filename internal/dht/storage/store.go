@@ -10,7 +10,6 @@ import (
 	"errors"
 	"iter"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -31,9 +30,13 @@ type Copy struct {
 	// Tended says that this version needed copying to somewhere that repair does
 	// not reach, and that the peer has seen to it.
 	Tended bool
-	// Source stands for the subnet that first sent it, and Host for the machine there.
-	Host   uint8
+	// Stub says that the version was too long for the room that its owner had left. Record then has
+	// no addresses. It is shown to nobody, and only keeps older versions from coming back.
+	Stub bool
+	// Source stands for the subnet that first sent it.
 	Source uint32
+	// Sender stands for the peer that first sent it, who pays for it if Home is a salted one.
+	Sender uint32
 
 	owner  record.Tag
 	digest uint64
@@ -47,92 +50,116 @@ type Store struct {
 	// Full makes Put act as if the quota were used up.
 	Full bool
 
-	// copies is sorted by point, then owner, so a key and a stretch of the key
-	// space are both slices of it.
-	copies []Copy
-	salted int // of them
-	bytes  int
-	quota  int
-	// shares counts the bytes held for each owner, host and source, once that matters.
-	shares  map[uint64]int
-	glances uint64
+	copies, stubs index
+	salted        int // of the copies
+	bytes         int
+	ledger        ledger
+	glances       uint64
 }
 
 // ErrFull is Put's error for a new owner, or a longer version, that there is no room for.
 var ErrFull = errors.New("the quota is used up")
 
-// NewStore returns a Store that takes new owners until it holds quota bytes.
-func NewStore(quota int) *Store { return &Store{quota: quota} }
+// NewStore returns a Store whose copies may take quota bytes of memory.
+func NewStore(quota int) *Store { return &Store{ledger: ledger{quota: quota}} }
 
 // Restore replaces what s holds with copies, whatever the quota: they were
 // signed for.
 func (s *Store) Restore(copies []Copy) {
-	s.copies, s.salted, s.bytes, s.shares = copies, 0, 0, nil
+	*s = Store{Full: s.Full, ledger: ledger{quota: s.ledger.quota}, glances: s.glances}
 	for i := range copies {
-		copies[i].owner, copies[i].digest = copies[i].Record.Version().Owner, copies[i].Record.Digest()
-		s.count(&copies[i], +1)
+		c := &copies[i]
+		c.owner, c.digest = c.Record.Version().Owner, c.Record.Digest()
+		if s.count(c, +1); c.Stub {
+			s.stubs.insert(*c)
+		}
 	}
-	slices.SortFunc(copies, compare)
+	s.copies = indexOf(slices.DeleteFunc(copies, func(c Copy) bool { return c.Stub }))
 }
 
-// Put holds c, of which the record, point, home and source must be set, and Since may be.
-// It returns the copy now held and whether that changed. The copy may be of a
-// newer version than c.
+// Put holds c, of which the record, point, home, source and sender must be set, and Since may be.
+// It returns the copy now held and whether that changed. The copy may be of a newer version than c.
+// Something may have changed even if the error is ErrFull: the copy is then a stub.
 func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 	r := c.Record
 	// A reader's clock may be behind ours, and it must still be contradicted.
 	c.Since, c.Until = cmp.Or(c.Since, now.UnixMilli()), r.Keep().Add(network.Skew).UnixMilli()
 	c.owner, c.digest = r.Version().Owner, r.Digest()
-	i, found := slices.BinarySearchFunc(s.copies, c, compare)
-	if !found {
-		if s.Full || !s.admit(&c) {
+	switch held := cmp.Or(s.copies.find(c.Place()), s.stubs.find(c.Place())); {
+	case held == nil:
+		if s.Full || !s.admits(&c) {
 			return Copy{}, false, ErrFull
 		}
-		if n := len(s.copies); n == cap(s.copies) {
-			// A store's size is steady, so the usual doubling would mostly stay empty.
-			s.copies = append(make([]Copy, 0, n+n/16+4), s.copies...)
-		}
-		s.copies = slices.Insert(s.copies, i, c)
+		s.copies.insert(c)
 		s.count(&c, +1)
 		return c, true, nil
-	}
-
-	held := &s.copies[i]
-	switch {
 	case held.Record.Key() != r.Key() || held.Record.Owner() != r.Owner():
 		// Only someone colliding with itself gets here. The place is taken.
 		return Copy{}, false, ErrFull
-	case !r.Supersedes(held.Record):
-		return *held, false, nil
-	case !s.admitGrowth(held, len(r.Signed())-len(held.Record.Signed())):
+	case held.Stub && r.Seq() < held.Record.Seq():
 		return Copy{}, false, ErrFull
+	case !held.Stub && !r.Supersedes(held.Record):
+		return *held, false, nil
+	default:
+		return s.update(held, c)
 	}
-	s.bytes += len(r.Signed()) - len(held.Record.Signed())
-	held.Record, held.digest, held.Until, held.Tended = r, c.digest, max(held.Until, c.Until), false
-	return *held, true, nil
 }
 
-// Expire forgets the copies whose time is over, and returns them.
+// update puts the version in c in the place of held. If it is longer than there is room for, the older
+// version must go all the same, since its owner has replaced it. A stub is left instead.
+func (s *Store) update(held *Copy, c Copy) (next Copy, changed bool, err error) {
+	next = *held
+	next.Record, next.digest, next.Until, next.Tended, next.Stub = c.Record, c.digest, max(held.Until, c.Until), false, false
+	if growth := next.cost() - held.cost(); growth > 0 && !s.affords(held.payer(), growth) {
+		next.Record, next.Stub, err = c.Record.Stub(), true, ErrFull
+	}
+	changed = next.Record != held.Record || next.Stub != held.Stub
+	s.count(held, -1)
+	s.count(&next, +1)
+	switch {
+	case next.Stub == held.Stub:
+		*held = next
+	case next.Stub:
+		s.copies.remove(next.Place())
+		s.stubs.insert(next)
+	default:
+		s.stubs.remove(next.Place())
+		s.copies.insert(next)
+	}
+	return next, changed, err
+}
+
+// Expire forgets the copies and stubs whose time is over, and returns them.
 func (s *Store) Expire(now time.Time) (gone []Copy) {
-	s.copies = slices.DeleteFunc(s.copies, func(c Copy) bool {
+	over := func(c Copy) bool {
 		if c.Until > now.UnixMilli() {
 			return false
 		}
-		gone, s.shares = append(gone, c), nil
+		gone = append(gone, c)
 		s.count(&c, -1)
 		return true
-	})
+	}
+	s.copies.removeFunc(over)
+	s.stubs.removeFunc(over)
 	return gone
 }
 
-// All yields every copy, in order of point.
-func (s *Store) All() iter.Seq[Copy] { return slices.Values(s.copies) }
+// All yields every copy but the stubs, in order of point.
+func (s *Store) All() iter.Seq[Copy] {
+	return func(yield func(Copy) bool) {
+		for c := range s.copies.in(wire.Everything) {
+			if !yield(*c) {
+				return
+			}
+		}
+	}
+}
 
 // Salted yields the copies that are held for a salted home.
 func (s *Store) Salted() iter.Seq[Copy] {
 	return func(yield func(Copy) bool) {
-		for i := 0; s.salted > 0 && i < len(s.copies); i++ {
-			if s.copies[i].Home > 0 && !yield(s.copies[i]) {
+		for c := range s.All() {
+			if s.salted == 0 || c.Home > 0 && !yield(c) {
 				return
 			}
 		}
@@ -141,14 +168,12 @@ func (s *Store) Salted() iter.Seq[Copy] {
 
 // At returns the copies that live at point, in order of owner. The slice is
 // valid until s next changes.
-func (s *Store) At(point keyspace.Point) []Copy {
-	return s.in(wire.Span{First: wire.Place{Point: point}, Last: wire.Place{Point: point, Owner: wire.Everything.Last.Owner}})
-}
+func (s *Store) At(point keyspace.Point) []Copy { return s.copies.at(point) }
 
 // Get returns the copy of an owner's record at point, if there is one.
 func (s *Store) Get(point keyspace.Point, owner record.Tag) (Copy, bool) {
-	if i, found := slices.BinarySearchFunc(s.copies, Copy{Point: point, owner: owner}, compare); found {
-		return s.copies[i], true
+	if c := s.copies.find(wire.Place{Point: point, Owner: owner}); c != nil {
+		return *c, true
 	}
 	return Copy{}, false
 }
@@ -157,8 +182,8 @@ func (s *Store) Get(point keyspace.Point, owner record.Tag) (Copy, bool) {
 // held first, and takes it that they get it. Of the keys that have any, it picks the best.
 func (s *Store) Untended(n int, needs func(*Copy) bool, better func(a, b *Copy) bool) (copies []Copy) {
 	var best *Copy
-	for i := range s.copies {
-		if c := &s.copies[i]; !c.Tended && needs(c) && (best == nil || better(c, best)) {
+	for c := range s.copies.in(wire.Everything) {
+		if s.glances++; !c.Tended && needs(c) && (best == nil || better(c, best)) {
 			best = c
 		}
 	}
@@ -179,7 +204,9 @@ func (s *Store) Untended(n int, needs func(*Copy) bool, better func(a, b *Copy) 
 }
 
 // HasStrays reports whether any copy outside b has had no tending.
-func (s *Store) HasStrays(b keyspace.Ball) bool { return hasStrays(s.copies, b) }
+func (s *Store) HasStrays(b keyspace.Ball) bool {
+	return slices.ContainsFunc(s.copies.runs, func(run []Copy) bool { return hasStrays(run, b) })
+}
 
 // hasStrays passes over whole subtrees that lie in b, so it looks at few copies.
 func hasStrays(copies []Copy, b keyspace.Ball) bool {
@@ -201,16 +228,11 @@ func (s *Store) Glances() uint64 { return s.glances }
 
 // count adds c to the totals, or with -1 takes it out of them.
 func (s *Store) count(c *Copy, sign int) {
-	s.bytes += sign * len(c.Record.Signed())
-	if c.Home > 0 {
+	s.ledger.book(c.payer(), sign*c.cost())
+	if c.Stub {
+		return
+	}
+	if s.bytes += sign * len(c.Record.Signed()); c.Home > 0 {
 		s.salted += sign
 	}
 }
-
-func (s *Store) in(span wire.Span) []Copy {
-	from := sort.Search(len(s.copies), func(i int) bool { return s.copies[i].Place().Compare(span.First) >= 0 })
-	rest := s.copies[from:]
-	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].Place().Compare(span.Last) > 0 })]
-}
-
-func compare(a, b Copy) int { return a.Place().Compare(b.Place()) }

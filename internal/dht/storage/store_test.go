@@ -33,7 +33,7 @@ func version(key, owner int, issued, ends time.Duration, addresses ...[]byte) Co
 	if err != nil {
 		panic(err)
 	}
-	return Copy{Record: r, Point: d.Key.Point(network.ID{}, 0), Source: uint32(owner)}
+	return Copy{Record: r, Point: d.Key.Point(network.ID{}, 0), Source: uint32(owner), Sender: uint32(owner)}
 }
 
 func fresh(key, owner int) Copy { return version(key, owner, 0, time.Hour) }
@@ -73,8 +73,8 @@ func TestAFullStoreDeclinesAndNeverEvicts(t *testing.T) {
 			taken = append(taken, c)
 		}
 	}
-	if k.Bytes() > quota || k.Bytes() < quota*9/10 {
-		t.Errorf("%d bytes are held, of a quota of %d", k.Bytes(), quota)
+	if used := k.ledger.used; used > quota || used < quota*9/10 {
+		t.Errorf("%d bytes are used, of a quota of %d", used, quota)
 	}
 	if _, _, err := k.Put(start, fresh(-1, -1)); !errors.Is(err, ErrFull) {
 		t.Errorf("a new owner got %v", err)
@@ -88,73 +88,6 @@ func TestAFullStoreDeclinesAndNeverEvicts(t *testing.T) {
 	k.Expire(start.Add(2 * time.Hour))
 	if k.Full = false; !takes(k, fresh(-1, -1)) {
 		t.Error("expiry made no room")
-	}
-}
-
-func TestThrowAwayOwnersLeaveRoomForRealOnes(t *testing.T) {
-	const quota, real = 1 << 20, 1000
-	for name, junk := range map[string]func(i int) Copy{
-		"many owners under one key": func(i int) Copy { return fresh(0, i) },
-		"one owner from everywhere": func(i int) Copy { c := fresh(i, 0); c.Source = uint32(i); return c },
-		"many owners from a few networks": func(i int) Copy {
-			c := fresh(i, i)
-			c.Source = uint32(i % 16)
-			return c
-		},
-	} {
-		k := NewStore(quota)
-		for i := range 20_000 {
-			takes(k, junk(i))
-		}
-		for i := range real {
-			if !takes(k, fresh(-1-i, -1-i)) {
-				t.Fatalf("after %s, there was room for only %d real records", name, i)
-			}
-		}
-	}
-}
-
-func TestOneHostDoesNotUseUpItsSubnetsShare(t *testing.T) {
-	k := NewStore(1 << 20)
-	from := func(host uint8, i int) Copy {
-		c := fresh(i, i)
-		c.Source, c.Host = 1, host
-		return c
-	}
-	for i := range 10_000 {
-		takes(k, from(0, i))
-	}
-	if !takes(k, from(1, -1)) {
-		t.Error("another host of the subnet was declined")
-	}
-	for i := range 10_000 {
-		takes(k, from(uint8(i), 10_000+i))
-	}
-	if k.Bytes() > 1<<20*55/100 {
-		t.Errorf("one subnet has %d bytes", k.Bytes())
-	}
-}
-
-func TestUpdatesAreNoWayRoundTheQuota(t *testing.T) {
-	const quota = 1 << 20
-	longer := func(key, owner int) Copy {
-		return version(key, owner, time.Second, time.Hour, slices.Repeat([][]byte{make([]byte, 200)}, 3)...)
-	}
-	grow := func(owner func(i int) int) *Store {
-		k := NewStore(quota)
-		for i := range 10_000 {
-			takes(k, fresh(i, owner(i)))
-		}
-		for i := range 10_000 {
-			takes(k, longer(i, owner(i)))
-		}
-		return k
-	}
-	if k := grow(func(int) int { return 0 }); k.Bytes() > quota*6/10 || !takes(k, fresh(-1, -1)) || !takes(k, longer(-1, -1)) {
-		t.Errorf("one owner has %d bytes of %d, or left others no room", k.Bytes(), quota)
-	}
-	if k := grow(func(i int) int { return i }); k.Bytes() > quota*5/4 || !takes(k, version(6000, 6000, time.Minute, time.Hour)) {
-		t.Errorf("many owners have %d bytes of %d, or an update that is no longer was declined", k.Bytes(), quota)
 	}
 }
 

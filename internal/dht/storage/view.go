@@ -19,6 +19,8 @@ type View struct {
 	// ends whose clocks differ do not argue about them.
 	Clock time.Time
 	Salt  uint64
+	// Tier is as in a wire.Scope.
+	Tier uint8
 }
 
 // Sum returns the fingerprint of the copies in span, and how many they are.
@@ -76,10 +78,10 @@ func (v View) Lacking(span wire.Span, have []uint32, room int) (pulled *wire.Pul
 
 func (v View) copies(span wire.Span) iter.Seq[*Copy] {
 	return func(yield func(*Copy) bool) {
-		copies, over := v.Store.in(span), v.Clock.Add(network.Skew).UnixMilli()
-		for i := range copies {
+		over := v.Clock.Add(network.Skew).UnixMilli()
+		for c := range v.Store.copies.in(span) {
 			v.Store.glances++
-			if c := &copies[i]; v.Ours.Has(c.Point) && v.Theirs.Has(c.Point) && c.Until > over && !yield(c) {
+			if v.Ours.Has(c.Point) && v.Theirs.Has(c.Point) && c.Until > over && v.Store.inTier(c, v.Tier) && !yield(c) {
 				return
 			}
 		}
