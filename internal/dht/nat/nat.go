@@ -156,12 +156,14 @@ func (m *Monitor) Check() {
 }
 
 func (m *Monitor) poll(f *family) {
+	// An address that is in doubt cannot wait for a busy link, since all that is published meanwhile would lack it.
 	voter, ok := m.voter(f.ip)
-	if !ok || m.ep.Congested() {
+	congested := m.ep.Congested()
+	if !ok || congested && !f.votes.Unsure() {
 		return
 	}
-	// An IP version that does not work here must not make the whole network look silent.
-	gauged := m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()]
+	// An IP version that does not work here must not make the whole network look silent, nor our own queue make it look slow.
+	gauged := !congested && (m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()])
 	if seed, ok := m.substitute(f.ip); ok {
 		voter, gauged = seed, false // It says nothing about how many members answer.
 	}
