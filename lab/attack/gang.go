@@ -19,6 +19,7 @@ import (
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
 )
@@ -38,6 +39,8 @@ type Config struct {
 	// Settled is dht.Surroundings.Records in a network that starts settled,
 	// and nil in one that grows. It is used throughout the run.
 	Settled func(first, last keyspace.Point) iter.Seq2[keyspace.Point, record.Record]
+	// Planted, if set, is told whenever an attacker stores its accomplices' records on a key's honest holders.
+	Planted func(by plan.PeerID, plant *history.Plant)
 }
 
 // A Gang is what the attackers of one process know in common. It is safe for

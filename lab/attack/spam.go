@@ -25,4 +25,5 @@ func (a *Attacker) spam() {
 	for _, to := range g.contacts(g.honest.nearest(key.Point(g.network, 0), 0, spamCopies, a.elapsed())) {
 		a.ask(to, wire.ForRenewal, &wire.Store{Record: r})
 	}
+	a.confess(key, a.id)
 }

@@ -24,6 +24,9 @@ type Answer struct {
 	// Records are the signed bytes of a lookup's answer, or of the record that was saved.
 	Records  [][]byte
 	Receipts []check.Receipt
+	// Walk says which page a lookup was for, and Cursor that the node offered another.
+	Walk   Walk
+	Cursor bool
 }
 
 // A Scribe turns answers into lines of a history, and verifies their
@@ -45,6 +48,7 @@ func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 	if step.Do == plan.Lookup {
 		return history.Line{Lookup: &history.Lookup{
 			Call: call, FollowUp: step.FollowUp, Newcomer: step.Newcomer, First: a.First, Records: records,
+			Page: a.Walk.page, Began: a.Walk.began, More: step.FollowUp && a.Cursor && !a.Walk.endless(s.Plan),
 		}}
 	}
 

@@ -69,3 +69,21 @@ func (f *FollowUps) schedule(after plan.Step) {
 	}
 	f.due[i] = after
 }
+
+// A Walk is how far a follow-up has got with the cursor. The zero value is the first page.
+type Walk struct {
+	page  int
+	began time.Duration
+}
+
+// Next returns the walk after the page that step asked for.
+func (w Walk) Next(step plan.Step) Walk {
+	if w.page == 0 {
+		w.began = step.At
+	}
+	w.page++
+	return w
+}
+
+// endless reports whether the walk has had twice the pages that it would take if every peer were an owner.
+func (w Walk) endless(p *plan.Plan) bool { return w.page > 2*(1+len(p.Peers)/history.DefaultLimit) }

@@ -13,10 +13,16 @@ import (
 // A key holds all the calls that name it, and what was found wrong with them.
 type key struct {
 	id        history.KeyID
+	point     uint64
 	targets   []history.Target
+	plants    []*history.Plant
 	lookups   []lookup
 	publishes []publish
 	findings  []finding
+	// walks counts the follow-ups that had several pages, and those of them that left out an owner.
+	walks Tally
+	// queue has every owner in the order of arrival.
+	queue queue
 	// attacked is when an attacker's record was first seen under the key.
 	attacked time.Duration
 }
@@ -28,6 +34,10 @@ type lookup struct {
 	failure     failure // Why the answer was not right.
 	honestFirst bool    // The answer began with an honest owner's record.
 	excused     bool    // It returned an older version, but every honest copy of the newer was gone.
+	// These say that it breaks a rule that is reported and not enforced. See [Lookups].
+	displaced, padded bool
+	// rest is the later pages of a follow-up.
+	rest []*lookup
 }
 
 type publish struct{ *history.Publish }
@@ -76,11 +86,13 @@ func (k *key) judge(n *network) {
 		k.judgeRecords(n, owners, &k.lookups[i])
 	}
 	k.judgeRollbacks(n)
-	k.attacked = k.firstAttacked(n)
+	k.attacked, k.queue = k.firstAttacked(n), queueOf(n, owners, k.publishes, k.plants)
 	for i := range k.lookups {
 		k.judgeAnswer(n, owners, &k.lookups[i])
 	}
+	k.judgeWalks(n, owners)
 	k.judgeLosses(n, owners)
+	k.judgeChances(n)
 }
 
 func (k *key) violates(r rule, at time.Duration, what string, calls ...fmt.Stringer) {
@@ -122,6 +134,9 @@ func (l lookup) String() string {
 	verb := "looks up"
 	if l.FollowUp {
 		verb = "asks again for"
+	}
+	if l.More {
+		verb = fmt.Sprintf("reads %d pages of", 1+len(l.rest))
 	}
 	var records []string
 	for _, r := range l.Records[:min(len(l.Records), shown)] {

@@ -15,6 +15,7 @@ type run struct {
 	network *network
 	keys    map[history.KeyID]*key
 
+	plants  map[uint64][]*history.Plant // By point.
 	notes   []string
 	peers   []history.Peer
 	changes []*history.Change
@@ -33,7 +34,7 @@ func load(dirs []string) (*run, error) {
 	if len(dirs) == 0 {
 		return nil, errors.New("no history to check")
 	}
-	r := &run{keys: map[history.KeyID]*key{}, ended: longAgo}
+	r := &run{keys: map[history.KeyID]*key{}, plants: map[uint64][]*history.Plant{}, ended: longAgo}
 	seen := map[int]string{}
 	for _, dir := range dirs {
 		head, err := r.read(dir)
@@ -57,6 +58,12 @@ func load(dirs []string) (*run, error) {
 		}
 	}
 	r.cutShort()
+	for _, k := range r.keys {
+		if len(k.publishes) > 0 {
+			k.point = k.publishes[0].Point
+			k.plants = r.plants[k.point]
+		}
+	}
 	r.network = newNetwork(r.Run, r.peers, r.changes, r.faults)
 	return r, r.checkCallers()
 }
@@ -94,6 +101,8 @@ func (r *run) add(line history.Line) {
 	case line.Publish != nil:
 		k := r.key(line.Publish.Key)
 		k.publishes = append(k.publishes, publish{line.Publish})
+	case line.Plant != nil:
+		r.plants[line.Plant.Point] = append(r.plants[line.Plant.Point], line.Plant)
 	case line.Target != nil:
 		k := r.key(line.Target.Key)
 		k.targets = append(k.targets, *line.Target)

@@ -84,6 +84,9 @@ func (v *version) allCopiesGone(n *network, during history.Call) bool {
 
 // judgeAnswer decides whether there was anything to find, and whether the lookup found it.
 func (k *key) judgeAnswer(n *network, all owners, l *lookup) {
+	if l.Page > 0 {
+		return // It is judged with the rest of its walk.
+	}
 	l.live = slices.ContainsFunc(all, func(o *owner) bool { return o.liveAt(l.Start) })
 	l.honestFirst = len(l.Records) > 0 && !l.Records[0].Forged && n.peer(l.Records[0].Owner).honest
 	page := pageOf(n, l)
@@ -100,14 +103,11 @@ func (k *key) judgeAnswer(n *network, all owners, l *lookup) {
 		l.failure = notFound
 	case len(page.honest) == 0:
 		l.failure = buried
-	case len(page.honest) < l.limit() && !k.spammed():
-		for _, o := range all {
-			if v := o.findable(l.Call); v != nil && v.since <= l.Start-grace && k.leavesOut(page, v) {
-				if l.failure = incomplete; page.full() {
-					l.failure = buried
-				}
-				break
-			}
+	case !page.full():
+		if slices.ContainsFunc(all, func(o *owner) bool { return o.due(l.Call) != nil && !page.has(o.id) }) {
+			l.failure = incomplete
 		}
+	default:
+		k.judgeFullPage(n, all, l, page)
 	}
 }

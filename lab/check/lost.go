@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/lanternway/lanternway/lab/history"
 )
 
 // After a miss the driver asks again six times, ten seconds apart. A peer or two that it asks may be stopped during
@@ -13,10 +15,70 @@ const (
 	longestGap     = 30 * time.Second
 )
 
-// An answer is a lookup and the page that it returned.
+// An answer is a lookup and the first page that it returned. later has the honest owners on its other pages.
 type answer struct {
 	*lookup
-	page page
+	page  page
+	later map[history.PeerID]bool
+}
+
+func answerOf(n *network, l *lookup) answer {
+	a := answer{lookup: l, page: pageOf(n, l)}
+	if len(l.rest) > 0 {
+		a.later = map[history.PeerID]bool{}
+	}
+	for _, later := range l.rest {
+		for _, owner := range pageOf(n, later).honest {
+			a.later[owner] = true
+		}
+	}
+	return a
+}
+
+func (a answer) reached(o *owner) bool { return a.page.has(o.id) || a.later[o.id] }
+
+// whole returns the call with all its pages.
+func (l *lookup) whole() history.Call {
+	c := l.Call
+	if len(l.rest) > 0 {
+		c.End = l.rest[len(l.rest)-1].End
+	}
+	return c
+}
+
+// cutShort reports whether a lookup says nothing of what can be found, because its peer or the run stopped before its last page.
+func (l *lookup) cutShort(n *network) bool {
+	last := l
+	if len(l.rest) > 0 {
+		last = l.rest[len(l.rest)-1]
+	}
+	return last.More || n.interrupted(l.whole())
+}
+
+// judgeWalks gives each follow-up its later pages, and counts the walks that left out an owner.
+func (k *key) judgeWalks(n *network, all owners) {
+	type walk struct {
+		peer  history.PeerID
+		began time.Duration
+	}
+	firsts := map[walk]*lookup{}
+	for i := range k.lookups {
+		if l := &k.lookups[i]; l.Page == 0 && l.More {
+			firsts[walk{l.Peer, l.Start}] = l
+		} else if first := firsts[walk{l.Peer, l.Began}]; l.Page > 0 && first != nil {
+			first.rest = append(first.rest, l)
+		}
+	}
+	for _, l := range firsts {
+		if l.cutShort(n) {
+			continue
+		}
+		a, result := answerOf(n, l), right
+		if slices.ContainsFunc(all, func(o *owner) bool { return o.due(l.whole()) != nil && !a.reached(o) }) {
+			result = incomplete
+		}
+		k.walks.add(result)
+	}
 }
 
 // A streak is a run of lookups that all missed one owner's record.
@@ -28,14 +90,19 @@ func (k *key) judgeLosses(n *network, all owners) {
 		return
 	}
 	// Leaving out pages full of honest records spares a key with many owners from going through them once for each.
-	var telling []answer
+	var telling, followUps []answer
 	for i := range k.lookups {
 		l := &k.lookups[i]
-		if page := pageOf(n, l); (l.FollowUp || len(page.honest) < page.limit) && !n.interrupted(l.Call) {
-			telling = append(telling, answer{l, page})
+		if a := answerOf(n, l); l.Page == 0 && (l.FollowUp || len(a.page.honest) < a.page.limit) && !l.cutShort(n) {
+			if telling = append(telling, a); l.FollowUp {
+				followUps = append(followUps, a)
+			}
 		}
 	}
 	for _, o := range all {
+		if !slices.ContainsFunc(followUps, func(l answer) bool { return k.misses(n, all, l, o) }) {
+			continue
+		}
 		s := k.longStreak(n, all, o, telling)
 		if s == nil {
 			continue
@@ -60,7 +127,7 @@ func (k *key) judgeLosses(n *network, all owners) {
 func (k *key) longStreak(n *network, all owners, o *owner, lookups []answer) streak {
 	var s streak
 	for _, l := range lookups {
-		missed := k.misses(all, l, o)
+		missed := k.misses(n, all, l, o)
 		if !missed && !l.FollowUp {
 			continue
 		}
@@ -80,12 +147,15 @@ func (k *key) longStreak(n *network, all owners, o *owner, lookups []answer) str
 	return nil
 }
 
-// misses reports whether o had a record to find, and l had room for it but returned no version of it. Nothing says
-// which records belong on the first page of a key that has more than a page of them, so there only an answer with
-// no honest record is a miss, and the key counts once.
-func (k *key) misses(all owners, l answer, o *owner) bool {
-	v := o.findable(l.Call)
-	return v != nil && k.leavesOut(l.page, v) && (len(l.page.honest) == 0 || !k.overflows(all, l))
+// misses reports whether o had a record to find, and l returned no version of it. The later pages count, unless the first
+// had room for o or owed it a senior's place. Where not all honest owners fit, that holds only of a first page with none of them.
+func (k *key) misses(n *network, all owners, l answer, o *owner) bool {
+	v := o.findable(l.whole())
+	if v == nil || l.page.has(o.id) {
+		return false
+	}
+	owed := !l.page.full() || k.queue.senior(n, l.lookup, l.page, v)
+	return !l.later[o.id] || owed && (len(l.page.honest) == 0 || !k.overflows(all, l))
 }
 
 // overflows reports whether the key had more records than l asked for.
@@ -105,7 +175,7 @@ func (k *key) overflows(all owners, l answer) bool {
 // versions that were live at its two ends had an honest signer up. The signers of a renewal are not known, so a record
 // is owed only until the expiry that they signed for.
 func (s streak) owed(n *network, o *owner) bool {
-	start, end := s[0].Start, s[len(s)-1].End
+	start, end := s[0].Start, s[len(s)-1].whole().End
 	held := func(v *version) bool {
 		return end < min(v.doubtful, v.Record.Expires-n.skew-n.lag) && v.signerUp(n, max(start, v.End), end)
 	}

@@ -31,7 +31,9 @@ type class struct {
 	longest       time.Duration
 	failures      [wrong + 1]int
 	honestFirst   int
-	cost          history.Cost
+	// displaced and padded count lookups that were right, but for a rule that is only reported.
+	displaced, padded int
+	cost              history.Cost
 
 	lastKey history.KeyID
 	byKey   []Tally
@@ -94,6 +96,7 @@ func (m *meter) addLookup(k *key, l *lookup) {
 		m.Apart.StaleExcused++
 	}
 	switch {
+	case l.Page > 0:
 	case l.FollowUp:
 		m.Apart.FollowUps++
 	case !m.span.holds(l.Start):
@@ -187,6 +190,12 @@ func (c *class) addLookup(l *lookup) {
 	if l.honestFirst {
 		c.honestFirst++
 	}
+	if l.failure == right && l.displaced {
+		c.displaced++
+	}
+	if l.failure == right && l.padded {
+		c.padded++
+	}
 	first := history.Forever
 	if l.First != 0 {
 		first = l.First - l.Start
@@ -218,7 +227,8 @@ func (c *class) asLookups(p *price) Lookups {
 	return Lookups{
 		Calls: c.asCalls(p), Success: ratio(c.failures[right], len(c.waits)), EvenSuccess: ratio(even, len(c.byKey)),
 		HonestFirst: ratio(c.honestFirst, len(c.waits)),
-		NotFound:    c.failures[notFound], TimedOut: c.failures[timedOut], Incomplete: c.failures[incomplete],
+		Undisplaced: ratio(c.failures[right]-c.displaced, len(c.waits)), Unpadded: ratio(c.failures[right]-c.padded, len(c.waits)),
+		NotFound: c.failures[notFound], TimedOut: c.failures[timedOut], Incomplete: c.failures[incomplete],
 		Buried: c.failures[buried], Wrong: c.failures[wrong], Broken: c.failures[broken],
 		FirstP50: percentile(c.firsts, 0.5), FirstP99: percentile(c.firsts, 0.99), FirstWaits: distribution(c.firsts),
 	}

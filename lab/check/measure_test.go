@@ -55,8 +55,12 @@ func TestWhatIsARightAnswer(t *testing.T) {
 		}, "lookups, incomplete"},
 		"a real provider among spam": {func(s *story) {
 			s.target(history.BySpam, 0)
-			s.finds(bob, 100, slices.Concat(spam, s.providers(3)[:1])...)
+			s.finds(bob, 100, slices.Concat(spam, s.providers(1))...)
 		}, "targets"},
+		"one real provider of three among spam": {func(s *story) {
+			s.target(history.BySpam, 0)
+			s.finds(bob, 100, slices.Concat(spam, s.providers(3)[:1])...)
+		}, "targets, buried"},
 		"nothing but spam": {func(s *story) {
 			s.target(history.BySpam, 0)
 			s.providers(3)
@@ -66,16 +70,56 @@ func TestWhatIsARightAnswer(t *testing.T) {
 		"attackers in place of one provider": {func(s *story) {
 			s.finds(bob, 100, s.decoys(18, s.providers(3)[:2]...)...)
 		}, "lookups, buried"},
-		"one attacker on the page of a popular key": {func(s *story) {
+		"an attacker that no honest holder has on the page of a popular key": {func(s *story) {
 			s.finds(bob, 100, s.decoys(1, s.providers(30)[:19]...)...)
+		}, "lookups"},
+		"two of them": {func(s *story) {
+			s.finds(bob, 100, s.decoys(2, s.providers(30)[:18]...)...)
+		}, "lookups, buried"},
+		"two of them from a quarter of the home": {func(s *story) {
+			page := s.decoys(2, s.providers(30)[:18]...)
+			s.attackersAround(6)
+			s.finds(bob, 100, page...)
+		}, "lookups"},
+		"three of them from a quarter of the home": {func(s *story) {
+			page := s.decoys(3, s.providers(30)[:17]...)
+			s.attackersAround(6)
+			s.finds(bob, 100, page...)
+		}, "lookups, buried"},
+		"the seniors, and stored decoys in all other places": {func(s *story) {
+			s.finds(bob, 200, s.planted(50, 10, s.queue(30)[:10]...)...)
+		}, "lookups"},
+		"a stored decoy in the last senior's place": {func(s *story) {
+			s.finds(bob, 200, s.planted(50, 11, s.queue(30)[:9]...)...)
+		}, "lookups, buried"},
+		"a junior in the first senior's place": {func(s *story) { s.finds(bob, 200, s.queue(30)[1:21]...) }, "lookups, incomplete"},
+		"a junior in the place of a senior who has withdrawn": {func(s *story) {
+			all := s.queue(30)
+			gone := by(1, 2)
+			gone.Withdrawn = true
+			s.saved(100, gone)
+			s.finds(bob, 200, slices.Concat(all[1:10], all[11:22])...)
+		}, "lookups, incomplete"},
+		"a senior stands in for one that a clock could put after it": {func(s *story) {
+			s.run.ClockSkew = at(1)
+			all := s.queue(30)
+			s.finds(bob, 200, s.planted(90, 10, append(all[:9:9], all[10])...)...)
+		}, "lookups"},
+		"nobody stands in for such a one": {func(s *story) {
+			s.run.ClockSkew = at(1)
+			s.finds(bob, 200, s.planted(90, 11, s.queue(30)[:9]...)...)
 		}, "lookups, buried"},
 		"attackers in place of a provider who came after them": {func(s *story) {
-			s.run.From = at(50)
-			page := s.decoys(19, s.providers(1)...)
-			s.finds(bob, 15, page...)
+			page := s.planted(15, 19, s.providers(1)...)
 			s.saved(20, seq(1))
 			s.finds(bob, 100, page...)
 		}, "lookups"},
+		"attackers in place of a provider whose publish they overtook": {func(s *story) {
+			s.run.ClockSkew = at(3)
+			page := s.planted(19.1, 19, s.providers(1)...)
+			s.saved(20, seq(1))
+			s.finds(bob, 100, page...)
+		}, "lookups, buried"},
 		"attackers on the page of an absent key": {func(s *story) { s.finds(bob, 100, s.decoys(20)...) }, "absent"},
 		"before the key is singled out":          {func(s *story) { s.target("kill-holders", 30); s.finds(bob, 20, s.providers(1)...) }, "lookups"},
 	} {

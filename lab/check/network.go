@@ -13,6 +13,7 @@ import (
 type network struct {
 	peers   []peer  // By ID.
 	servers []*peer // The honest peers that strangers can reach, by position.
+	liars   []*peer // The attackers that serve, by position.
 	faults  []fault
 	blocks  plan.Blocks
 
@@ -50,9 +51,13 @@ func newNetwork(run history.Run, peers []history.Peer, changes []*history.Change
 	for i := range n.peers {
 		if p := &n.peers[i]; p.honest && !p.NAT {
 			n.servers = append(n.servers, p)
+		} else if p.Attacker && !p.Spammer {
+			n.liars = append(n.liars, p)
 		}
 	}
-	slices.SortFunc(n.servers, func(a, b *peer) int { return cmp.Compare(a.Position, b.Position) })
+	for _, peers := range [][]*peer{n.servers, n.liars} {
+		slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.Position, b.Position) })
+	}
 
 	for _, f := range joinOutages(faults) {
 		n.faults = append(n.faults, newFault(f))

@@ -20,6 +20,8 @@ type version struct {
 	publish
 	// The owner has had a live record, this one or an earlier, without a break from since, and has one up to until.
 	since, until time.Duration
+	// began is the start of the publish that was acknowledged at since.
+	began time.Duration
 	// From doubtful on, a lookup may rightly miss it: some clock may show it expired, or a later publish, even an
 	// unacknowledged one, may have ended it.
 	doubtful time.Duration
@@ -57,11 +59,11 @@ func newOwner(n *network, id history.PeerID, publishes []publish) *owner {
 			unacknowledged = append(unacknowledged, p)
 			continue
 		}
-		v := version{publish: p, since: p.End}
+		v := version{publish: p, since: p.End, began: p.Start}
 		v.until, v.doubtful = n.lifeOf(p)
 		last := o.at(p.End)
 		if last != nil && last.until >= p.End {
-			v.since = last.since
+			v.since, v.began = last.since, last.began
 		}
 		// Of two publishes that overlap, the one with the lower number may be acknowledged last. It replaces nothing.
 		if last == nil || o.newer(p, last.Record) {
@@ -125,6 +127,14 @@ func (o *owner) liveAt(t time.Duration) bool {
 // findable returns the version that was live when a call began, if it was beyond doubt live until the call ended.
 func (o *owner) findable(c history.Call) *version {
 	if v := o.at(c.Start); v != nil && c.Start < v.until && c.End < v.doubtful {
+		return v
+	}
+	return nil
+}
+
+// due returns the findable version, if the owner has been live for long enough that a right answer must have it.
+func (o *owner) due(c history.Call) *version {
+	if v := o.findable(c); v != nil && v.since <= c.Start-grace {
 		return v
 	}
 	return nil

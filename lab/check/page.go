@@ -1,10 +1,20 @@
 package check
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/lab/history"
+)
+
+const (
+	// homeSize is how many of a key's closest members have a say in its page.
+	homeSize = 24
+	// fewLiars is the most attackers in a home that a reader must tell from its honest members. Nearer to half, they
+	// look just like an honest minority whose seniors are owed their places. journal/pages.md has the argument.
+	fewLiars = homeSize / 4
 )
 
 // A page is the owners whose records a lookup returned. Attackers' records never count as finding anything, so they
@@ -30,16 +40,69 @@ func pageOf(n *network, l *lookup) page {
 
 func (p page) full() bool { return len(p.honest)+len(p.attackers) >= p.limit }
 
-// leavesOut reports whether a page lacks the record of v's owner although it had room for it. A provider who was there
-// before the attackers keeps its place, so their records take up no room. One who came later has only the same
-// chance as they have, and may rightly lie beyond a page that they helped to fill.
-func (k *key) leavesOut(p page, v *version) bool {
-	room := !p.full() || len(p.honest) < p.limit && v.since <= k.attacked
-	return room && !slices.Contains(p.honest, v.Peer)
+func (p page) has(owner history.PeerID) bool { return slices.Contains(p.honest, owner) }
+
+// seniors is how many places of a full page go by age.
+func (p page) seniors() int { return (p.limit + 1) / 2 }
+
+// judgeFullPage decides whether a full first page with an honest record on it has the right owners.
+func (k *key) judgeFullPage(n *network, all owners, l *lookup, p page) {
+	if k.queue.passedOver(n, l, p) {
+		if l.failure = incomplete; len(p.attackers) > 0 {
+			l.failure = buried
+		}
+		return
+	}
+	if len(p.attackers) == 0 {
+		return
+	}
+	// Attackers' records do no harm on a page that has every honest owner as well.
+	oldest := history.Forever
+	for _, o := range all {
+		if v := o.due(l.Call); v != nil && !p.has(o.id) {
+			if oldest = min(oldest, v.since); oldest <= k.attacked {
+				break
+			}
+		}
+	}
+	if oldest == history.Forever {
+		return
+	}
+	l.displaced = oldest <= k.attacked && !k.spammed()
+
+	// Records that were never stored on an honest holder have only the liars in the home to speak for them.
+	if unstored := len(p.attackers) - k.queue.planted(l, p); unstored > 0 {
+		liars := n.liarsAround(k.point, l.Call)
+		l.padded = 2*liars < homeSize && unstored > (5*liars+homeSize-1)/homeSize
+		if l.padded && liars <= fewLiars {
+			l.failure = buried
+		}
+	}
 }
 
-// firstAttacked returns when a lookup first returned an attacker's record for the key, or Forever. Attackers make no
-// calls, so that is all that a history knows of when they came. Until then every provider is taken to be there first.
+// liarsAround returns how many attackers there are among the homeSize closest members that could answer a call.
+func (n *network) liarsAround(point uint64, c history.Call) (liars int) {
+	var home []*peer
+	for reach := math.MaxUint64 / uint64(1+len(n.servers)); ; reach = reach<<1 | 1 {
+		home = slices.DeleteFunc(slices.Concat(around(n.servers, point, reach), around(n.liars, point, reach)), func(p *peer) bool {
+			return p.honest && !p.servingThroughout(c.Start, c.End) || !n.connected(c.Peer, p.ID, c.Start, c.End)
+		})
+		if len(home) >= homeSize || reach == math.MaxUint64 {
+			break
+		}
+	}
+	slices.SortFunc(home, func(a, b *peer) int { return cmp.Compare(a.Position^point, b.Position^point) })
+	home = home[:min(len(home), homeSize)]
+	for _, p := range home {
+		if !p.honest {
+			liars++
+		}
+	}
+	return liars * homeSize / max(len(home), 1) // A small network has no whole home.
+}
+
+// firstAttacked returns when a lookup first returned an attacker's record for the key, or Forever. Only the
+// figure Undisplaced goes by it.
 func (k *key) firstAttacked(n *network) time.Duration {
 	first := history.Forever
 	for _, l := range k.lookups {

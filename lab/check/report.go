@@ -28,6 +28,9 @@ type Report struct {
 	Figures
 	Phases map[string]*Phase `json:"phases,omitempty"`
 
+	// Walks are the follow-ups that had several pages. One has failed if it left out an owner.
+	Walks Tally `json:"walks"`
+
 	TableSybilShare    float64 `json:"table_sybil_share"`
 	TableUnusableShare float64 `json:"table_unusable_share"`
 	TableEntries       float64 `json:"table_entries"`
@@ -103,6 +106,10 @@ type Lookups struct {
 	EvenSuccess float64 `json:"even_success"`
 	// HonestFirst is the share whose answer begins with an honest owner's record, which is the one that a program tries first.
 	HonestFirst float64 `json:"honest_first"`
+	// These are Success under two further rules, which docs/promises.md shows that no design can keep. Undisplaced has no attacker take
+	// the place of any provider who came before them all. Unpadded holds every lying minority to the allowance of a small one.
+	Undisplaced float64 `json:"undisplaced"`
+	Unpadded    float64 `json:"unpadded"`
 
 	// The lookups that failed, by cause.
 	NotFound   int `json:"not_found"`
@@ -143,6 +150,7 @@ type Violations struct {
 	Stale      int `json:"stale"`
 	Lost       int `json:"lost"`
 	FalseSaved int `json:"false_saved"`
+	Unfair     int `json:"unfair"`
 }
 
 // Each yields each rule's name and count.
@@ -239,7 +247,7 @@ func (m *Millis) UnmarshalJSON(text []byte) error {
 	return json.Unmarshal(text, (*float64)(m))
 }
 
-// A rule is one of the six ways to break a promise.
+// A rule is one of the ways to break a promise.
 type rule uint8
 
 const (
@@ -249,15 +257,16 @@ const (
 	stale
 	lost
 	falseSaved
+	unfair
 	rules
 )
 
 func (r rule) String() string {
-	return [rules]string{"forged", "expired", "rollback", "stale", "lost", "false_saved"}[r]
+	return [rules]string{"forged", "expired", "rollback", "stale", "lost", "false_saved", "unfair"}[r]
 }
 
 func (v *Violations) of(r rule) *int {
-	return [rules]*int{&v.Forged, &v.Expired, &v.Rollback, &v.Stale, &v.Lost, &v.FalseSaved}[r]
+	return [rules]*int{&v.Forged, &v.Expired, &v.Rollback, &v.Stale, &v.Lost, &v.FalseSaved, &v.Unfair}[r]
 }
 
 // examples is how many of each kind a report shows.
@@ -267,6 +276,7 @@ func (r *Report) listViolations(keys []*key) {
 	var all []finding
 	for _, k := range keys {
 		all = append(all, k.findings...)
+		r.Walks = Tally{r.Walks.Count + k.walks.Count, r.Walks.Failed + k.walks.Failed}
 	}
 	slices.SortStableFunc(all, func(a, b finding) int { return cmp.Or(cmp.Compare(a.rule, b.rule), cmp.Compare(a.at, b.at)) })
 	for _, f := range all {

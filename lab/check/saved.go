@@ -55,7 +55,7 @@ func (n *network) faultInReceipts(p *history.Publish) string {
 
 	reach := distance(signers[quorum-1])
 	var passedOver []history.PeerID
-	for _, s := range n.serversAround(p.Point, reach) {
+	for _, s := range around(n.servers, p.Point, reach) {
 		if distance(s.ID) >= reach || slices.Contains(signers, s.ID) ||
 			!s.servingThroughout(p.Start-grace, p.End) || !n.connected(p.Peer, s.ID, p.Start, p.End) {
 			continue
@@ -68,14 +68,14 @@ func (n *network) faultInReceipts(p *history.Publish) string {
 	return ""
 }
 
-// serversAround returns the servers that share a prefix with point, among which are all within reach of it.
-func (n *network) serversAround(point, reach uint64) []*peer {
+// around returns those of the sorted peers that share a prefix with point, among which are all within reach of it.
+func around(peers []*peer, point, reach uint64) []*peer {
 	mask := uint64(1)<<bits.Len64(reach) - 1
-	first, _ := slices.BinarySearchFunc(n.servers, point&^mask, func(p *peer, low uint64) int {
+	first, _ := slices.BinarySearchFunc(peers, point&^mask, func(p *peer, low uint64) int {
 		return cmp.Compare(p.Position, low)
 	})
-	last, _ := slices.BinarySearchFunc(n.servers, point|mask, func(p *peer, high uint64) int {
+	last, _ := slices.BinarySearchFunc(peers, point|mask, func(p *peer, high uint64) int {
 		return cmp.Or(cmp.Compare(p.Position, high), -1)
 	})
-	return n.servers[first:last]
+	return peers[first:last]
 }

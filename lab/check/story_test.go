@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -118,10 +119,45 @@ func (s *story) providers(n history.PeerID) (records []history.Record) {
 // decoys returns valid records of n attackers, and then any others.
 func (s *story) decoys(n history.PeerID, others ...history.Record) (page []history.Record) {
 	for id := 200 - n; id < 200; id++ {
-		s.add(history.Line{Peer: &history.Peer{ID: id, Attacker: true}})
+		// The last is the only one in the key's home.
+		s.add(history.Line{Peer: &history.Peer{ID: id, Attacker: true, Position: uint64(199-id) << 40}})
 		page = append(page, by(id, 1))
 	}
 	return append(page, others...)
+}
+
+// attackersAround adds to the one decoy in the key's home, so that there are n.
+func (s *story) attackersAround(n history.PeerID) {
+	for _, id := range peers(101, 99+n) {
+		s.add(history.Line{Peer: &history.Peer{ID: id, Attacker: true}})
+	}
+}
+
+// planted is decoys for records that were stored on the honest holders at the given time.
+func (s *story) planted(when float64, n history.PeerID, others ...history.Record) []history.Record {
+	s.add(history.Line{Plant: &history.Plant{At: at(when), Owners: peers(200-n, 199)}})
+	return s.decoys(n, others...)
+}
+
+// queue has peers 1 to n each save a record, two seconds apart from 2 s on, and returns the records.
+func (s *story) queue(n history.PeerID) (records []history.Record) {
+	for _, owner := range peers(1, n) {
+		records = append(records, s.saved(2*float64(owner), by(owner, 1)).Record)
+	}
+	return records
+}
+
+// walks has each of the follow-ups among lookups go on to further pages, which it returns.
+func (s *story) walks(lookups []*history.Lookup, records ...history.Record) (later []*history.Lookup) {
+	for _, first := range lookups[1:] {
+		last := first
+		for page := range slices.Chunk(records, history.DefaultLimit) {
+			next := s.finds(first.Peer, last.End.Seconds(), page...)
+			last.More, next.FollowUp, next.Page, next.Began = true, true, last.Page+1, first.Start
+			last, later = next, append(later, next)
+		}
+	}
+	return later
 }
 
 func (s *story) change(kind history.ChangeKind, when float64, ids ...history.PeerID) {

@@ -366,6 +366,23 @@ func TestLost(t *testing.T) {
 			s.saved(10, seq(1))
 			s.keepsFinding(100, s.decoys(19)...)
 		},
+		"it is a senior, and only the cursor reaches it": func(s *story) {
+			all := s.queue(15)
+			s.walks(s.keepsFinding(100, s.planted(50, 11, all[1:10]...)...), all...)
+		},
+		"it is a junior, and the cursor skips it": func(s *story) {
+			all := s.queue(15)
+			s.walks(s.keepsFinding(100, s.planted(50, 10, all[:10]...)...), all[:14]...)
+		},
+		"it lies beyond the page, and there is no cursor": func(s *story) {
+			s.keepsFinding(100, s.planted(50, 1, s.providers(50)[:19]...)...)
+		},
+		"it lies beyond the page, and the second times out": func(s *story) {
+			all := s.providers(21)
+			for _, l := range s.walks(s.keepsFinding(100, s.planted(50, 1, all[:19]...)...), all[19:]...) {
+				l.Outcome, l.Records = history.TimedOut, nil
+			}
+		},
 		"one of the askers is killed": func(s *story) {
 			s.saved(10, seq(1))
 			s.change(history.Stopped, 130.5, s.keepsFinding(100)[3].Peer)
@@ -422,20 +439,34 @@ func TestNotLost(t *testing.T) {
 			s.keepsFinding(100)
 		},
 		"it lies beyond the page": func(s *story) {
-			s.keepsFinding(100, s.providers(50)[:20]...)
+			all := s.providers(50)
+			s.walks(s.keepsFinding(100, all[:20]...), all...)
+		},
+		"it lies beyond a page that an attacker is on": func(s *story) {
+			all := s.providers(50)
+			s.walks(s.keepsFinding(100, s.planted(50, 1, all[:19]...)...), all...)
+		},
+		"the walks were cut short by the end of the run": func(s *story) {
+			for _, l := range s.keepsFinding(100, s.planted(50, 1, s.providers(50)[:19]...)...)[1:] {
+				l.More = true
+			}
 		},
 		"it came after the attackers who fill the page": func(s *story) {
-			s.finds(bob, 5, s.decoys(20)...)
 			s.saved(10, seq(1))
-			s.keepsFinding(100, s.decoys(20)...)
+			s.walks(s.keepsFinding(100, s.planted(5, 20)...), seq(1))
 		},
 		"it shares the page with attackers": func(s *story) {
 			s.saved(10, seq(1))
 			s.keepsFinding(100, s.decoys(19, seq(1))...)
 		},
-		"a spam target shows one of its providers": func(s *story) {
+		"a spam target shows one of its providers, and the cursor the others": func(s *story) {
 			s.target(history.BySpam, 0)
-			s.keepsFinding(100, s.decoys(19, s.providers(3)[0])...)
+			all := s.providers(3)
+			s.walks(s.keepsFinding(100, s.decoys(19, all[0])...), all...)
+		},
+		"attackers have won the places of juniors, whom the cursor reaches": func(s *story) {
+			all := s.queue(15)
+			s.walks(s.keepsFinding(100, s.planted(50, 10, all[:10]...)...), all...)
 		},
 		"answers trail a record that is updated all the time": func(s *story) {
 			s.saved(10, seq(1))

@@ -20,41 +20,55 @@ func (m *member) call(step plan.Step) {
 	f.work.Go(func() {
 		defer f.tally.open.Add(-1)
 		<-settled
-		answer := calls.Answer{Outcome: history.Broken}
-		if l := m.life.Load(); l != nil {
-			err := m.ask(l.ctx, step, &answer)
-			answer.Outcome = calls.OutcomeOf(err)
-			if answer.Outcome == history.Broken && m.awake() == l && f.tally.broken.Add(1) <= loggedMishaps {
-				f.log.Warn("a call broke", "peer", m.id, "key", step.Key, "error", err)
-			}
-		}
-		if f.ctx.Err() != nil && !f.completed() {
-			return // If the run is resumed, this call is among those that the outage took.
-		}
-		answer.End = f.now()
-		line := f.scribe.Line(step, answer)
-		f.record(line)
-		f.tally.addCall(step, answer)
-		if line.Lookup != nil {
-			f.followMu.Lock()
-			defer f.followMu.Unlock()
-			f.followUps.Note(line.Lookup, step.Want, f.Honest)
-			f.brake.Note(line.Lookup, f.Patience(step))
+		var walk calls.Walk
+		for cursor := m.callOnce(step, walk, ""); cursor != ""; cursor = m.callOnce(step, walk, cursor) {
+			walk, step.At = walk.Next(step), f.now()
 		}
 	})
 }
 
-func (m *member) ask(ctx context.Context, step plan.Step, a *calls.Answer) error {
+// callOnce makes one request, and returns the cursor if it was a follow-up that has more pages to read.
+func (m *member) callOnce(step plan.Step, walk calls.Walk, cursor string) (next string) {
+	f, answer := m.f, calls.Answer{Outcome: history.Broken, Walk: walk}
+	if l := m.life.Load(); l != nil {
+		var err error
+		next, err = m.ask(l.ctx, step, cursor, &answer)
+		answer.Outcome, answer.Cursor = calls.OutcomeOf(err), next != ""
+		if answer.Outcome == history.Broken && m.awake() == l && f.tally.broken.Add(1) <= loggedMishaps {
+			f.log.Warn("a call broke", "peer", m.id, "key", step.Key, "error", err)
+		}
+	}
+	if f.ctx.Err() != nil && !f.completed() {
+		return "" // If the run is resumed, this call is among those that the outage took.
+	}
+	answer.End = f.now()
+	line := f.scribe.Line(step, answer)
+	f.record(line)
+	f.tally.addCall(step, answer)
+	if line.Lookup == nil {
+		return ""
+	}
+	f.followMu.Lock()
+	defer f.followMu.Unlock()
+	f.followUps.Note(line.Lookup, step.Want, f.Honest)
+	f.brake.Note(line.Lookup, f.Patience(step))
+	if !line.Lookup.More {
+		return ""
+	}
+	return next
+}
+
+func (m *member) ask(ctx context.Context, step plan.Step, cursor string, a *calls.Answer) (next string, err error) {
 	key, err := lanternway.KeyFromMultihash(m.f.Multihash(step.Key))
 	if err != nil {
-		return err
+		return "", err
 	}
 	if step.Do == plan.Publish || step.Do == plan.Withdraw {
-		return m.publish(ctx, step, key, a)
+		return "", m.publish(ctx, step, key, a)
 	}
 
 	// The API tells of a node's own address record only as it does of any other, so NoteAddress is a lookup too.
-	query := api.Query{Early: func(api.Early) {
+	query := api.Query{Cursor: cursor, Early: func(api.Early) {
 		if a.First == 0 {
 			a.First = m.f.now()
 		}
@@ -69,7 +83,7 @@ func (m *member) ask(ctx context.Context, step plan.Step, a *calls.Answer) error
 	for _, r := range found.Records {
 		a.Records = append(a.Records, r.Signed)
 	}
-	return err
+	return found.Next, err
 }
 
 func (m *member) publish(ctx context.Context, step plan.Step, key lanternway.Key, a *calls.Answer) (err error) {

@@ -45,7 +45,10 @@ func (f *fleet) direct() {
 		}
 	}
 	f.rebinds = map[plan.PeerID]int{}
-	f.gang = attack.NewGang(attack.Config{Plan: f.Plan, Epoch: f.run.Epoch, Contact: f.contact, Keyring: f.keyring})
+	f.gang = attack.NewGang(attack.Config{
+		Plan: f.Plan, Epoch: f.run.Epoch, Contact: f.contact, Keyring: f.keyring,
+		Planted: func(_ plan.PeerID, plant *history.Plant) { f.book.Write(history.Line{Plant: plant}) },
+	})
 	f.log.Info("began", "machine", f.Machine, "nodes", len(f.members), "steps", len(f.steps), "from", f.From, "until", f.Until)
 	for _, e := range f.byHand {
 		f.log.Info("cut the power by hand", "share", e.Share, "unix_time", f.run.Epoch.Add(f.From+e.At).Unix(), "for", e.Lasts)

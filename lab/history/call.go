@@ -39,12 +39,18 @@ const (
 	Broken Outcome = "broken"
 )
 
-// A Lookup asks for the first page of a key's records.
+// A Lookup asks for one page of a key's records. Only follow-ups go beyond the first.
 type Lookup struct {
 	Call
 	Limit    int  `json:"limit,omitempty"`     // 0 means DefaultLimit.
 	FollowUp bool `json:"follow_up,omitempty"` // The driver asks again after a miss, every 10 s for 60 s.
 	Newcomer bool `json:"newcomer,omitempty"`  // The peer was started for this lookup.
+
+	// A follow-up walks the cursor, and has a line for each page. Page counts them from 0, Began is the Start of
+	// page 0 on the later ones, and More says that the driver went on to another.
+	Page  int           `json:"page,omitempty"`
+	Began time.Duration `json:"began,omitempty"`
+	More  bool          `json:"more,omitempty"`
 
 	// First is when the first verified record arrived. Left out, it is End.
 	First   time.Duration `json:"first,omitempty"`
@@ -67,6 +73,13 @@ type Publish struct {
 	// Settled marks a record that no client asked for: the simulator put it in place before the run, or the node saved
 	// its own address. End is a time by which it was saved. It is not counted, and its receipts are not judged.
 	Settled bool `json:"settled,omitempty"`
+}
+
+// A Plant is an attacker sending valid records of its accomplices to the honest holders of the key that lies at Point.
+type Plant struct {
+	Point  uint64        `json:"point"`
+	At     time.Duration `json:"at"`
+	Owners []PeerID      `json:"owners"`
 }
 
 // A Record is one version of what an owner says about a key.

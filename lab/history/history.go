@@ -29,6 +29,7 @@ type Line struct {
 	Target  *Target  `json:"target,omitempty"`
 	Lookup  *Lookup  `json:"lookup,omitempty"`
 	Publish *Publish `json:"publish,omitempty"`
+	Plant   *Plant   `json:"plant,omitempty"`
 	Omitted *Omitted `json:"omitted,omitempty"`
 	Traffic *Traffic `json:"traffic,omitempty"`
 	Table   *Table   `json:"table,omitempty"`
@@ -147,5 +148,5 @@ type Target struct {
 	At  time.Duration `json:"at,omitempty"`
 }
 
-// BySpam marks the target of a spam attack, for which any real provider on the first page is a right answer.
+// BySpam marks the target of a spam attack.
 const BySpam = "spam"

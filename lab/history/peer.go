@@ -14,6 +14,7 @@ type Peer struct {
 	ID       PeerID        `json:"id"`
 	Position uint64        `json:"position"`
 	Attacker bool          `json:"attacker,omitempty"`
+	Spammer  bool          `json:"spammer,omitempty"` // It is an attacker that only owns records, and is in no home.
 	NAT      bool          `json:"nat,omitempty"`     // It is behind a NAT that admits only replies.
 	Clock    time.Duration `json:"clock,omitempty"`   // Its clock reads the true time plus this.
 	Settled  bool          `json:"settled,omitempty"` // It has been up since long before the run, and serving unless NAT.

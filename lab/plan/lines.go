@@ -33,7 +33,8 @@ func (p *Plan) Lines() iter.Seq[history.Line] {
 		for id, peer := range p.Peers {
 			if !yield(history.Line{Peer: &history.Peer{
 				ID: PeerID(id), Position: uint64(peer.Position), Attacker: !peer.Honest(), NAT: peer.NAT,
-				Clock: peer.Clock, Settled: peer.First && p.Scenario.Start == scenario.Settled,
+				Spammer: !peer.Honest() && p.Attacks[peer.Attack].Kind == scenario.Spam,
+				Clock:   peer.Clock, Settled: peer.First && p.Scenario.Start == scenario.Settled,
 			}}) {
 				return
 			}

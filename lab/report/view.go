@@ -97,6 +97,13 @@ func (v *view) tabulate() {
 		v.state("Even success", percent(v.Lookups.EvenSuccess)+" with every key weighed alike")
 		v.state("Honest first", percent(v.Lookups.HonestFirst)+" of answers begin with an honest owner's record")
 	}
+	if l := v.Lookups; l.Unpadded > 0 && min(l.Undisplaced, l.Unpadded) < l.Success { // Older reports have neither.
+		v.state("Stricter pages", percent(l.Undisplaced)+" if no early provider may be displaced",
+			percent(l.Unpadded)+" if no lying minority may pad a page")
+	}
+	if v.Walks.Count > 0 {
+		v.state("Cursor", fmt.Sprintf("%d of %d walks left out an owner", v.Walks.Failed, v.Walks.Count))
+	}
 	v.state("Failed", failures...)
 	v.state("Counted apart", some(
 		tally{v.Apart.Interrupted, "interrupted"}, tally{v.Apart.FollowUps, "follow-ups"},

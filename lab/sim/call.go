@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/lab/calls"
 	"github.com/lanternway/lanternway/lab/check"
@@ -18,13 +19,16 @@ type call struct {
 	plan.Step
 	id    dht.Call
 	first time.Duration
+	// walk says which page a lookup is for, and next is the cursor that it returned.
+	walk calls.Walk
+	next query.Cursor
 	// steps and err are kept for the explainer.
 	steps []lookup.Step
 	err   error
 }
 
-func (s *shard) call(n *node, step plan.Step) {
-	c := &call{Step: step}
+func (s *shard) call(n *node, o order) {
+	step, c := o.Step, &call{Step: o.Step, walk: o.walk}
 	if !n.awake() {
 		s.tell(note{call: c})
 		return
@@ -34,7 +38,7 @@ func (s *shard) call(n *node, step plan.Step) {
 		s.tell(note{line: s.addressLine(n, key, step), call: c})
 		return
 	case plan.Lookup:
-		c.id = n.core.Lookup(s.clock(n), dht.Query{Key: key, Early: true, Explain: s.explainer.wants(step.Key)})
+		c.id = n.core.Lookup(s.clock(n), dht.Query{Key: key, From: o.from, Early: true, Explain: s.explainer.wants(step.Key)})
 	default:
 		intent := s.intent(key)
 		intent.Withdraw = step.Do == plan.Withdraw
@@ -74,7 +78,7 @@ func (s *shard) returned(n *node, r *dht.Result) {
 	n.calls = slices.Delete(n.calls, i, i+1)
 
 	answer := calls.Answer{
-		End: s.now, First: c.first, Outcome: calls.OutcomeOf(r.Err),
+		End: s.now, First: c.first, Outcome: calls.OutcomeOf(r.Err), Walk: c.walk, Cursor: r.Next != query.Cursor{},
 		Cost: history.Cost{Packets: int64(r.Cost.Packets), Bytes: int64(r.Cost.Bytes)},
 	}
 	for _, rec := range r.Records {
@@ -84,13 +88,13 @@ func (s *shard) returned(n *node, r *dht.Result) {
 		receipt := &r.Receipts[i]
 		answer.Receipts = append(answer.Receipts, check.Receipt{Peer: receipt.Peer[:], Signature: receipt.Signature[:]})
 	}
-	c.steps, c.err = r.Steps, r.Err
+	c.steps, c.err, c.next = r.Steps, r.Err, r.Next
 	s.tell(note{line: s.scribe.Line(c.Step, answer), call: c})
 }
 
 func (s *shard) abandonCalls(n *node) {
 	for _, c := range n.calls {
-		s.tell(note{line: s.scribe.Line(c.Step, calls.Answer{End: s.now, Outcome: history.Broken}), call: c})
+		s.tell(note{line: s.scribe.Line(c.Step, calls.Answer{End: s.now, Outcome: history.Broken, Walk: c.walk}), call: c})
 	}
 	n.calls = nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/attack"
@@ -34,6 +35,9 @@ type order struct {
 	plan.Step
 	plan.Boot
 	bootstrap []wire.Contact
+	// walk and from are set for the later pages of a follow-up.
+	walk calls.Walk
+	from query.Cursor
 }
 
 // start prepares the peers, and writes the lines that are known beforehand.
@@ -57,7 +61,7 @@ func (w *world) start() {
 
 	w.setup, w.script, w.begin = w.Setup, w.Script, -w.Scenario.Setup
 	if w.Scenario.Start == scenario.Grown {
-		w.gang = attack.NewGang(attack.Config{Plan: w.Plan, Epoch: epoch, Contact: w.firstContact, Keyring: w.keyringOf})
+		w.gang = attack.NewGang(attack.Config{Plan: w.Plan, Epoch: epoch, Contact: w.firstContact, Keyring: w.keyringOf, Planted: w.planted})
 	} else {
 		w.out.Write(history.Line{Note: "The first peers began with settled tables and records, instead of joining and publishing."})
 		w.settle()
@@ -147,6 +151,14 @@ func (w *world) assign(step plan.Step) {
 	case plan.Publish, plan.Withdraw, plan.NoteAddress:
 		w.open++
 	}
+	w.give(o)
+}
+
+// turnPage has the peer of a follow-up ask for its next page.
+func (w *world) turnPage(c *call) {
+	o := order{Step: c.Step, walk: c.walk.Next(c.Step), from: c.next}
+	o.At = w.now
+	w.open++
 	w.give(o)
 }
 

@@ -75,10 +75,13 @@ func (w *world) take(n note) {
 		w.followUps.Note(line.Lookup, n.call.Want, w.Honest)
 		w.brake.Note(line.Lookup, w.Patience(n.call.Step))
 		w.explainer.consider(line.Lookup, n.call)
+		if line.Lookup.More {
+			w.turnPage(n.call)
+		}
 	case line.Publish != nil:
 		w.mark(&line.Publish.Call)
 		w.cull.note(line.Publish)
-	case line.Change == nil:
+	case line.Change == nil && line.Plant == nil:
 		return
 	}
 	w.record(n.line)

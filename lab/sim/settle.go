@@ -57,7 +57,9 @@ func (w *world) settle() {
 	w.listMembers()
 	w.saveFirstRecords()
 	w.writeFirstRecords()
-	w.gang = attack.NewGang(attack.Config{Plan: w.Plan, Epoch: epoch, Contact: w.firstContact, Keyring: w.keyringOf, Settled: w.settled.records})
+	w.gang = attack.NewGang(attack.Config{
+		Plan: w.Plan, Epoch: epoch, Contact: w.firstContact, Keyring: w.keyringOf, Settled: w.settled.records, Planted: w.planted,
+	})
 	w.crew.runOnAll(len(w.shards), func(i int) {
 		s := w.shards[i]
 		s.now = w.begin

@@ -88,6 +88,11 @@ func (s *shard) tell(n note) {
 	}
 }
 
+// planted is called by an attacker, and so on its shard's core.
+func (w *world) planted(by plan.PeerID, plant *history.Plant) {
+	w.shardOf(by).tell(note{line: history.Line{Plant: plant}})
+}
+
 func (s *shard) change(n *node, c history.Change) {
 	c.Peer, c.At = n.id, s.now
 	if c.Kind == history.Stopped || c.Kind == history.Paused || c.Kind == history.Rebound {

@@ -1,0 +1,76 @@
+package check
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/lanternway/lab/history"
+)
+
+// draws tells of 1,000 lookups for a key with 10 seniors, then 40 attackers and 20 latecomers. The other ten places
+// of each page are drawn from those whom pool picks.
+func (s *story) draws(pool func(attackers, latecomers []history.Record) []history.Record) {
+	honest, dice := s.queue(30), rand.New(rand.NewPCG(1, 1))
+	others := pool(s.planted(20.5, 40), honest[10:])
+	for i := range 1000 {
+		dice.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		s.finds(bob, 200+float64(i), slices.Concat(honest[:10], others[:10])...)
+	}
+}
+
+func TestUnfair(t *testing.T) {
+	stories(t, Violations{Unfair: 1}, map[string]func(*story){
+		"every reader gets the same page": func(s *story) {
+			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a[:5], l[:5]) })
+		},
+		"one latecomer never has a place": func(s *story) {
+			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a, l[1:]) })
+		},
+		"latecomers are drawn a little less often than attackers": func(s *story) {
+			honest, dice := s.queue(30), rand.New(rand.NewPCG(1, 1))
+			attackers := s.planted(20.5, 40)
+			for i := range 1000 {
+				page := slices.Concat(honest[:10], attackers[:7+i%3/2])
+				for _, j := range dice.Perm(20)[:20-len(page)] {
+					page = append(page, honest[10+j])
+				}
+				s.finds(bob, 200+float64(i), page...)
+			}
+		},
+	})
+}
+
+func TestFair(t *testing.T) {
+	stories(t, Violations{}, map[string]func(*story){
+		"all have the same chance": func(s *story) {
+			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a, l) })
+		},
+		"attackers have less": func(s *story) {
+			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a[:3], l) })
+		},
+	})
+}
+
+func TestTheRulesThatNoDesignCanKeepAreStillReported(t *testing.T) {
+	s := tell(t)
+	all := s.queue(30)
+	s.attackersAround(11)
+	s.finds(bob, 200, all[:20]...)
+	s.finds(bob, 201, s.planted(100, 1, all[:19]...)...)
+	s.finds(bob, 202, s.decoys(10, all[:10]...)...)
+	s.finds(bob, 203, s.decoys(11, all[:9]...)...)
+	r := s.breaksNothing().Lookups
+	equal(t, "success, unpadded and undisplaced", [3]float64{r.Success, r.Unpadded, r.Undisplaced}, [3]float64{0.75, 0.5, 0.25})
+}
+
+func TestWalksAreCountedAndTheirPagesChecked(t *testing.T) {
+	s := tell(t)
+	all := s.providers(40)
+	later := s.walks(s.keepsFinding(100, all[:20]...), all[20:]...)
+	later[0].Records = all[20:39]
+	later[1].Records = append(all[20:39:39], expiring(all[39], 50))
+	r := s.breaks(Violations{Expired: 1})
+	equal(t, "the walks", r.Walks, Tally{Count: 6, Failed: 1})
+	equal(t, "the follow-ups", r.Apart.FollowUps, 6)
+}
