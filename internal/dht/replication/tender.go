@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -24,6 +25,14 @@ const (
 	// The holders of a salted home go through the key's homes again about once in revisit, each.
 	// Between them all that is every few minutes.
 	revisit = 90 * time.Minute
+	// Writing a key's homes takes from a hundred packets to tens of thousands, and any owner can cause it with one
+	// Store. So each owner's records get ownerRate bytes a second, which pays for the revisits of three keys, and may
+	// be ownerBurst ahead of that, which is a first level for four. A record whose owner is in debt waits.
+	ownerRate, ownerBurst = 20, 6 * time.Hour
+	// debtors is how many owners' debts are kept.
+	debtors = 4096
+	// maxGlances bounds the search for a key to tend, which goes through the whole store for each that it passes over.
+	maxGlances = 1 << 20
 )
 
 // A Tender copies records to where repair does not reach, for owners who may be long gone.
@@ -35,13 +44,14 @@ type Tender struct {
 	finder lookup.Finder
 	timer  timer.Timer
 	busy   bool
+	debts  recent.Map[record.Tag, timer.Bucket]
 	// crowded says that the peer stood in a crowd when it last looked.
 	crowded bool
 }
 
 // NewTender starts a Tender.
 func NewTender(r *Repairer, finder lookup.Finder) *Tender {
-	t := &Tender{Repairer: r, finder: finder}
+	t := &Tender{Repairer: r, finder: finder, debts: recent.New[record.Tag, timer.Bucket](debtors)}
 	t.timer.Fire = t.next
 	r.env.Every(repairGap, r.env.Rand, t.tick)
 	return t
@@ -60,11 +70,15 @@ func (t *Tender) tick() {
 	if !t.CaughtUp() || t.busy {
 		return
 	}
+	var due []storage.Copy
 	for c := range t.server.Salted() {
-		if homes := len(lookup.Level(lookup.LevelOf(c.Home))); t.env.Rand.Int64N(int64(revisit/repairGap)*int64(homes)) == 0 {
-			t.rewrite([]storage.Copy{c})
-			return
+		if homes := int64(1) << (2 * lookup.LevelOf(c.Home)); t.env.Rand.Int64N(int64(revisit/repairGap)*homes) == 0 && t.solvent(&c) {
+			due = append(due, c)
 		}
+	}
+	if len(due) > 0 {
+		t.rewrite(env.Draw(t.env.Rand, due, 1))
+		return
 	}
 	if !t.timer.Running() {
 		t.next()
@@ -86,10 +100,14 @@ func (t *Tender) next() {
 	}
 	// Each holder goes in an order of its own, so that between them they are soon through.
 	order := t.env.Rand.Uint64()
-	for t.crowded {
+	for began := t.server.Glances(); t.crowded; {
+		if t.server.Glances()-began > maxGlances {
+			t.env.Reset(&t.timer, tendGap)
+			return
+		}
 		copies := t.server.Untended(wire.MaxLimit,
 			func(c *storage.Copy) bool {
-				return now.Sub(c.Record.Issued()).Abs() > saltAfter && c.Record.Keep().After(now)
+				return now.Sub(c.Record.Issued()).Abs() > saltAfter && c.Record.Keep().After(now) && t.solvent(c)
 			},
 			func(a, b *storage.Copy) bool {
 				return keyspace.Mix(uint64(a.Point)^order) < keyspace.Mix(uint64(b.Point)^order)
@@ -125,6 +143,7 @@ func (t *Tender) rewrite(copies []storage.Copy) {
 	}
 	done := func(error) {
 		t.busy = false
+		t.charge(copies, copier.Job.Sent)
 		t.env.Reset(&t.timer, tendGap)
 	}
 	t.busy = true
@@ -135,4 +154,18 @@ func (t *Tender) rewrite(copies []storage.Copy) {
 			done(nil)
 		}
 	})
+}
+
+func (t *Tender) solvent(c *storage.Copy) bool {
+	debt, _ := t.debts.Get(c.Place().Owner)
+	return debt.Owed(t.env.Now()) < ownerBurst
+}
+
+// charge divides the bytes that were sent for copies among their owners.
+func (t *Tender) charge(copies []storage.Copy, sent int) {
+	for _, c := range copies {
+		debt, _ := t.debts.Get(c.Place().Owner)
+		debt.Spend(t.env.Now(), time.Duration(sent/len(copies))*time.Second/ownerRate)
+		t.debts.Put(c.Place().Owner, debt)
+	}
 }

@@ -53,8 +53,10 @@ type Store struct {
 	copies, stubs index
 	salted        int // of the copies
 	bytes         int
-	ledger        ledger
-	glances       uint64
+	// rewritten is the size of the updates that were taken lately.
+	rewritten int
+	ledger    ledger
+	glances   uint64
 }
 
 // ErrFull is Put's error for a new owner, or a longer version, that there is no room for.
@@ -114,6 +116,9 @@ func (s *Store) update(held *Copy, c Copy) (next Copy, changed bool, err error) 
 		next.Record, next.Stub, err = c.Record.Stub(), true, ErrFull
 	}
 	changed = next.Record != held.Record || next.Stub != held.Stub
+	if err == nil {
+		s.rewritten += len(c.Record.Signed())
+	}
 	s.count(held, -1)
 	s.count(&next, +1)
 	switch {
@@ -222,6 +227,10 @@ func hasStrays(copies []Copy, b keyspace.Ball) bool {
 
 // Bytes returns the size of all records held.
 func (s *Store) Bytes() int { return s.bytes }
+
+// Turnover returns the size of all records held, and of the updates of the last three hours or so.
+// That is what a neighbour may have had to copy in that time.
+func (s *Store) Turnover() int { return s.bytes + s.rewritten }
 
 // Glances measures the work of all answers and views so far, in copies gone through.
 func (s *Store) Glances() uint64 { return s.glances }
