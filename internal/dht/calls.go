@@ -44,7 +44,7 @@ type Result struct {
 var (
 	ErrNotFound = query.ErrNotFound
 	ErrTimedOut = query.ErrTimedOut
-	ErrBusy     = query.ErrBusy
+	ErrBusy     = errors.New("the node is too busy")
 	ErrNotSaved = publish.ErrNotSaved
 	ErrInvalid  = publish.ErrInvalid
 	ErrDisk     = disk.ErrFailed

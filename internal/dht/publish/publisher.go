@@ -27,7 +27,7 @@ const (
 	// Stride is how many of a peer's own records to deal with at one go, if nothing
 	// else is to wait for more than a few milliseconds.
 	Stride = 256
-	// maxOwned leaves half of the high-water marks for lookups.
+	// maxOwned bounds the keys that one peer publishes.
 	maxOwned = 1 << 19
 	// youngWindow is how many of the backlog may be in progress while the lists are young.
 	youngWindow = 2

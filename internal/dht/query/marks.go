@@ -2,7 +2,6 @@ package query
 
 import (
 	"encoding/binary"
-	"errors"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
@@ -11,15 +10,12 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// ErrBusy is the error for a peer that has no room for more calls, or to remember more versions.
-var ErrBusy = errors.New("the node is too busy")
-
 // sweepPeriod is how often marks that are no longer needed are removed.
 const sweepPeriod = 5 * time.Minute
 
 // Marks are a peer's high-water marks: the highest sequence number that it has seen or published
 // for each key and owner. A mark is on disk before any caller sees its record, and stays until
-// every older version must have expired. So no caller is ever shown a rollback.
+// every older version must have expired or a floor has taken its place. So no caller is ever shown a rollback.
 type Marks struct {
 	env     *env.Env
 	journal *disk.Journal
@@ -30,13 +26,14 @@ type Marks struct {
 
 // NewMarks returns an empty set of marks.
 func NewMarks(e *env.Env, journal *disk.Journal) *Marks {
-	m := &Marks{env: e, journal: journal}
+	m := &Marks{env: e, journal: journal, set: markSet{self: record.TagOf(e.Self.Key)}}
 	e.Every(sweepPeriod, e.Rand, m.sweep)
 	return m
 }
 
 // Raise remembers the numbers of records, and calls then once that is durable.
 func (m *Marks) Raise(records []record.Record, then func(error)) {
+	m.makeRoom()
 	for _, r := range records {
 		if m.set.Compare(r) <= 0 {
 			continue
@@ -45,15 +42,7 @@ func (m *Marks) Raise(records []record.Record, then func(error)) {
 			then(err)
 			return
 		}
-		kept, err := m.set.Raise(r, func(raised mark) int {
-			m.written = m.journal.Write(raised.entry())
-			return m.written
-		})
-		if err != nil {
-			then(ErrBusy)
-			return
-		}
-		if kept {
+		if m.set.Raise(r, m.write) {
 			m.env.After(Deadline, m.set.ForgetUpdate)
 		}
 	}
@@ -64,7 +53,7 @@ func (m *Marks) Raise(records []record.Record, then func(error)) {
 	m.journal.WhenDurable(m.written, then)
 }
 
-// Outdated reports whether a newer version than r has been seen.
+// Outdated reports whether a newer version than r may have been seen.
 func (m *Marks) Outdated(r record.Record) bool { return m.set.Compare(r) < 0 }
 
 // Returnable updates or drops the records that a caller must not see, and reuses the slice. It is
@@ -89,10 +78,12 @@ func (m *Marks) Assume(r record.Record) { m.set.Restore(markOf(r)) }
 
 // Restore takes an entry that an earlier life wrote.
 func (m *Marks) Restore(e disk.Entry) error {
-	if len(e.Key) != len(markKey{}) || len(e.Value) != 8 {
+	if len(e.Key) != len(markKey{}) || len(e.Value) < 8 {
 		return disk.ErrShort
 	}
-	m.set.Restore(mark{Key: markKey([]byte(e.Key)), Seq: binary.BigEndian.Uint64([]byte(e.Value))})
+	var value [16]byte // The first release wrote only the number.
+	copy(value[:], e.Value)
+	m.set.Restore(mark{markKey([]byte(e.Key)), level{binary.BigEndian.Uint64(value[:]), record.Tag(binary.BigEndian.Uint64(value[8:]))}})
 	return nil
 }
 
@@ -104,15 +95,36 @@ func (m *Marks) Entries() (entries []disk.Entry) {
 	return entries
 }
 
-func (m *Marks) sweep() {
+// makeRoom writes the floors before it erases the marks. Writes become durable in order, so a crash leaves one or both.
+func (m *Marks) makeRoom() {
 	if m.journal.Err() != nil {
 		return
 	}
-	for _, old := range m.set.Expire(m.env.Now().Add(-m.env.Rules.MaxLifetime - network.Skew)) {
+	floors, folded := m.set.Fold()
+	for _, floor := range floors {
+		m.write(floor)
+	}
+	m.erase(folded)
+}
+
+func (m *Marks) sweep() {
+	if m.journal.Err() == nil {
+		m.erase(m.set.Expire(m.env.Now().Add(-m.env.Rules.MaxLifetime - network.Skew)))
+	}
+}
+
+func (m *Marks) write(raised mark) int {
+	m.written = m.journal.Write(raised.entry())
+	return m.written
+}
+
+func (m *Marks) erase(marks []mark) {
+	for _, old := range marks {
 		m.journal.Write(disk.Entry{Shelf: disk.Marks, Key: string(old.Key[:])})
 	}
 }
 
 func (m mark) entry() disk.Entry {
-	return disk.Entry{Shelf: disk.Marks, Key: string(m.Key[:]), Value: string(binary.BigEndian.AppendUint64(nil, m.Seq))}
+	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.Seq), uint64(m.Owner))
+	return disk.Entry{Shelf: disk.Marks, Key: string(m.Key[:]), Value: string(value)}
 }

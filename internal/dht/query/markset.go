@@ -4,43 +4,58 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"errors"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// MaxMarks is six new records a second for the default lifetime of two days.
-// Forgetting a mark early could allow a rollback, so past this, lookups fail.
-const MaxMarks = 1 << 20
+// MaxMarks is how many marks a peer keeps for other owners' records. They take under 5 MiB.
+const MaxMarks = 100_000
 
 // maxUpdates bounds the updates that are remembered. It is more than the peer's own
 // backlog signs in the time of a lookup.
 const maxUpdates = 4096
 
-// errNoMarks is Raise's error when there are MaxMarks marks.
-var errNoMarks = errors.New("no room for another mark")
-
-// A markKey is a hash of a record's key and owner.
+// A markKey is a hash of a record's key and owner, or else a floorKey.
 type markKey [16]byte
 
 // A mark is the highest number seen under a markKey.
 type mark struct {
 	Key markKey
+	level
+}
+
+type level struct {
 	Seq uint64
+	// Owner is anyone for a mark of the first release, which did not note it.
+	Owner record.Tag
 }
 
 // markOf returns the mark that r would set.
 func markOf(r record.Record) mark {
 	owner := r.Owner()
 	sum := sha256.Sum256(append(r.Key().Append(make([]byte, 0, 96)), owner[:]...))
-	return mark{markKey(sum[:]), r.Seq()}
+	return mark{markKey(sum[:]), level{r.Seq(), record.TagOf(owner)}}
+}
+
+// anyone stands for all owners.
+const anyone record.Tag = 0
+
+// floorKey is where an owner's floor is kept. A floor is a mark for all the keys under which the owner has none of
+// its own. Marks are only ever forgotten by raising a floor to them, so forgetting never allows a rollback.
+func floorKey(owner record.Tag) (key markKey) {
+	binary.BigEndian.PutUint64(key[:], uint64(owner))
+	return key
 }
 
 // A markSet is one peer's marks. The zero value is empty.
 type markSet struct {
-	seqs    map[markKey]uint64
+	// self is the peer. The own marks are for what it has published, which is bounded otherwise, and are never folded.
+	self    record.Tag
+	own     int
+	levels  map[markKey]level
 	updates []update // the oldest first
 }
 
@@ -53,24 +68,29 @@ type update struct {
 	written  int
 }
 
-// Compare returns +1 if r is newer than any version seen, -1 if it is outdated, and otherwise 0.
-func (s *markSet) Compare(r record.Record) int { return cmp.Compare(r.Seq(), s.seqs[markOf(r).Key]) }
+// Compare returns +1 if r is newer than any version that may have been seen, -1 if it is older, and otherwise 0.
+func (s *markSet) Compare(r record.Record) int { return cmp.Compare(r.Seq(), s.seq(markOf(r))) }
+
+// seq returns the highest number that may have been seen for m's key and owner.
+func (s *markSet) seq(m mark) uint64 {
+	if l, ok := s.levels[m.Key]; ok {
+		return l.Seq
+	}
+	return max(s.levels[floorKey(m.Owner)].Seq, s.levels[floorKey(anyone)].Seq)
+}
 
 // Raise sets the mark of r, which must be newer, and has write store it. If it keeps r as
 // an update, the caller must ForgetUpdate once the lookups now in progress are over.
-func (s *markSet) Raise(r record.Record, write func(mark) int) (kept bool, err error) {
+func (s *markSet) Raise(r record.Record, write func(mark) int) (kept bool) {
 	m := markOf(r)
-	replaced, known := s.seqs[m.Key]
-	if !known && len(s.seqs) >= MaxMarks {
-		return false, errNoMarks
-	}
+	replaced, known := s.levels[m.Key]
 	s.Restore(m)
 	written := write(m)
 	if !known || len(s.updates) == maxUpdates {
-		return false, nil
+		return false
 	}
-	s.updates = append(s.updates, update{m.Key, replaced, r, written})
-	return true, nil
+	s.updates = append(s.updates, update{m.Key, replaced.Seq, r, written})
+	return true
 }
 
 // ForgetUpdate drops the oldest update.
@@ -85,47 +105,61 @@ func (s *markSet) ForgetUpdate() {
 // Latest returns the version that a caller may see in place of r, if there is one,
 // when the writes up to synced are durable.
 func (s *markSet) Latest(r record.Record, synced int) (record.Record, bool) {
-	key := markOf(r).Key
-	if r.Seq() >= s.seqs[key] {
+	m := markOf(r)
+	if r.Seq() >= s.seq(m) {
 		return r, true
 	}
 	for _, u := range s.updates {
 		switch {
-		case u.key != key || u.record.Seq() <= r.Seq():
+		case u.key != m.Key || u.record.Seq() <= r.Seq():
 		case u.written > synced:
 			return r, u.replaced == r.Seq() // No caller has seen the update yet.
 		default:
 			r = u.record
 		}
 	}
-	return r, r.Seq() >= s.seqs[key]
+	return r, r.Seq() >= s.seq(m)
 }
 
 // Restore takes a mark that is on disk already.
 func (s *markSet) Restore(m mark) {
-	if s.seqs == nil {
-		s.seqs = map[markKey]uint64{}
+	if s.levels == nil {
+		s.levels = map[markKey]level{}
 	}
-	s.seqs[m.Key] = m.Seq
+	s.remove(m.Key)
+	if s.levels[m.Key] = m.level; m.Owner == s.self {
+		s.own++
+	}
+}
+
+func (s *markSet) remove(key markKey) {
+	if l, ok := s.levels[key]; ok && l.Owner == s.self {
+		s.own--
+	}
+	delete(s.levels, key)
 }
 
 // Expire forgets the marks of versions issued before cutoff, and returns them.
 func (s *markSet) Expire(cutoff time.Time) []mark {
-	expired := s.matching(func(seq uint64) bool { return seq < record.SeqAt(cutoff) })
-	for _, m := range expired {
-		delete(s.seqs, m.Key)
+	return s.forget(func(m mark) bool { return m.Seq < record.SeqAt(cutoff) })
+}
+
+func (s *markSet) forget(match func(mark) bool) []mark {
+	gone := s.matching(match)
+	for _, m := range gone {
+		s.remove(m.Key)
 	}
-	return expired
+	return gone
 }
 
 // All returns every mark.
-func (s *markSet) All() []mark { return s.matching(func(uint64) bool { return true }) }
+func (s *markSet) All() []mark { return s.matching(func(mark) bool { return true }) }
 
 // matching keeps the order of a map out of its result, so that runs can be replayed.
-func (s *markSet) matching(match func(seq uint64) bool) (marks []mark) {
-	for key, seq := range s.seqs {
-		if match(seq) {
-			marks = append(marks, mark{key, seq})
+func (s *markSet) matching(match func(mark) bool) (marks []mark) {
+	for key, l := range s.levels {
+		if m := (mark{key, l}); match(m) {
+			marks = append(marks, m)
 		}
 	}
 	slices.SortFunc(marks, func(a, b mark) int { return bytes.Compare(a.Key[:], b.Key[:]) })

@@ -25,8 +25,8 @@ func TestAnUpdateStandsInForAnOlderVersionOnceItIsDurable(t *testing.T) {
 	var s markSet
 	older, seen, update := version(t, 1), version(t, 2), version(t, 3)
 	s.Restore(markOf(seen))
-	if kept, err := s.Raise(update, func(mark) int { return 1 }); !kept || err != nil {
-		t.Fatalf("kept: %t, %v", kept, err)
+	if !s.Raise(update, func(mark) int { return 1 }) {
+		t.Fatal("it was not kept")
 	}
 	if r, ok := s.Latest(seen, 0); !ok || r != seen {
 		t.Error("the update counts before it is on disk")
