@@ -46,6 +46,8 @@ type Joiner struct {
 	listed int
 	// compared is run up by comparisons with peers that have answered and are not listed.
 	compared timer.Bucket
+	// calledBack is run up by calls on visitors.
+	calledBack timer.Bucket
 	// visitors have asked us something since the last try began.
 	visitors []wire.Contact
 	// joined says that the last try found someone. visited says that some try has included a visitor.
@@ -84,9 +86,19 @@ func (j *Joiner) Hurry() {
 // from a network that lists us still, so the next try asks it back before we go by our own list. If we have
 // joined, and list neither it nor ourselves, what we joined may have been an island.
 func (j *Joiner) Visited(c wire.Contact) {
-	lost := !j.joined || j.members.lacks(j.env.Self.Position) && j.members.lacks(c.Position)
-	if lost && len(j.visitors) < entrances/2 && !slices.Contains(j.visitors, c) && j.env.Rules.Allows(c.Addr) {
-		j.visitors = append(j.visitors, c)
+	now := j.env.Now()
+	switch {
+	case !j.env.Rules.Allows(c.Addr):
+	case !j.joined:
+		if len(j.visitors) < entrances/2 && !slices.Contains(j.visitors, c) {
+			j.visitors = append(j.visitors, c)
+		}
+	case j.members.complete && j.members.lacks(j.env.Self.Position) && j.members.lacks(c.Position):
+		// Its address may be forged, so calls back are few.
+		if j.calledBack.Owed(now) < 2*reunionGap && !slices.Contains(j.book.callers, c) {
+			j.calledBack.Spend(now, reunionGap)
+			j.call(c, func() { j.book.callers = j.book.add(j.book.callers, c) })
+		}
 	}
 }
 
@@ -139,7 +151,7 @@ func (j *Joiner) try() {
 			return
 		}
 		j.env.Inform("joined the network", "size", int(size))
-		j.joined, j.book.seeds = true, j.book.sample(seeds, bookSize)
+		j.joined, j.book.seeds, j.visitors = true, j.book.sample(seeds, bookSize), nil
 		if j.members.complete {
 			j.members.distrust() // What we have listed so far may have been an island.
 		}
@@ -178,12 +190,6 @@ func (j *Joiner) reunite() {
 	}
 	for _, c := range append(j.book.Missing(), j.stranger()...) {
 		j.call(c, func() {})
-	}
-	if j.joined {
-		for _, c := range j.book.sample(j.visitors, 1) {
-			j.call(c, func() { j.book.callers = j.book.add(j.book.callers, c) })
-		}
-		j.visitors = nil
 	}
 	// A peer that has lost touch with everyone may be listing a zone that is no more. One whose list
 	// has stopped growing far short of what it was told may have heard only liars.
