@@ -120,7 +120,7 @@ func (p *Peer) call(now time.Time, purpose wire.Purpose, begin func(*call)) Call
 	p.Wake(now)
 	p.roll.joiner.Hurry()
 	c := p.calls.add(purpose)
-	if len(p.calls.open) > maxCalls {
+	if len(p.calls.open) > maxCalls || p.ep.Delay(purpose) > maxDelay[purpose] {
 		p.calls.tell(c, Result{Err: ErrBusy})
 	} else {
 		begin(c)
@@ -133,7 +133,7 @@ func (p *Peer) whyTimedOut() error {
 	switch {
 	case p.roll.Size() == 0 || p.env.Since(p.watch.heard) > LookupTime/2:
 		return fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
-	case p.ep.Gauge.FullPatience() > rpc.ReplyWait:
+	case p.ep.Strained():
 		return fmt.Errorf("%w: %w", ErrTimedOut, errSlow)
 	}
 	return ErrTimedOut
@@ -141,6 +141,10 @@ func (p *Peer) whyTimedOut() error {
 
 // maxCalls bounds the calls in progress.
 const maxCalls = 1024
+
+// maxDelay is the longest that a call is expected to queue. One that would wait longer is turned
+// away at once, so that those that are taken have time to finish.
+var maxDelay = [...]time.Duration{wire.ForLookup: LookupTime / 5, wire.ForPublish: PublishTime / 2}
 
 // calls are those that the driver has made and that have not ended.
 type calls struct {

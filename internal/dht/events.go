@@ -90,7 +90,7 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 
 // listed runs when the lists have become more complete.
 func (p *Peer) listed() {
-	if !p.ep.Gauge.Full() || p.roll.Zone.Passes() < membership.FullPasses/4 {
+	if p.nat.Learning() || p.roll.Zone.Passes() < membership.FullPasses/4 {
 		p.nat.Check()
 	}
 	p.takePlace()
@@ -155,19 +155,22 @@ type watch struct {
 func (p *Peer) startWatch() {
 	w := &p.watch
 	w.heard, w.pulse.Fire = p.env.Now(), func() {
-		p.env.Reset(&w.pulse, pausedAfter)
+		p.env.Reset(&w.pulse, rpc.Tick)
 		p.takePlace()
 		p.reoffer()
-		p.ep.Gauge.Pass(pausedAfter)
+		p.ep.Gauge.Tick()
 	}
-	p.env.Reset(&w.pulse, pausedAfter)
+	p.env.Reset(&w.pulse, rpc.Tick)
 	p.env.Every(savePeriod, p.env.Rand, p.saveMembers)
 }
 
 // reoffer has an owner stand in for holders who may all be gone.
 func (p *Peer) reoffer() {
+	if p.ep.Strained() {
+		return // The silent may only be slow, and would be slower for it.
+	}
 	g, w, now := &p.ep.Gauge, &p.watch, p.env.Now()
-	fallen := g.ResponseRate() < g.UsualRate()-collapse
+	fallen := g.ResponseRate() < g.AliveRate()-collapse
 	switch {
 	case fallen && !w.fallen:
 		p.publisher.Reoffer(now.Add(-reofferFor))
@@ -187,6 +190,8 @@ func (p *Peer) setClock(now time.Time) {
 	if p.env.MoveTo(now); away > pausedAfter {
 		p.watch.heard = now
 		p.comeBack(away)
+	} else if away > p.ep.Backlog() {
+		p.ep.SetBacklog(away) // Replies may have come in that time, and must be read before anyone is given up on.
 	}
 }
 

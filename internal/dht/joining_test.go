@@ -44,7 +44,7 @@ func TestANewcomerThatHearsFromFewOfItsContactsClaimsNothing(t *testing.T) {
 
 func TestSlowPeersAreNotTakenForDead(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{5 * time.Second, 7 * time.Second, 9 * time.Second} {
+	for _, delay := range []time.Duration{5 * time.Second, 7 * time.Second, 9 * time.Second, 12 * time.Second, 20 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) { slowPeersAreNotTakenForDead(t, delay) })
 	}
 }

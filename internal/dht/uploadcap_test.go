@@ -21,9 +21,9 @@ func (w *world) capped(replies func(Datagram, wire.Header)) *node {
 			return true
 		}
 		size := rpc.OnWire(d.To, len(d.Data))
-		w.after(rpc.Window, func() { inWindow -= size })
-		if inWindow += size; float64(inWindow) > rpc.MinCap*rpc.Window.Seconds() {
-			w.Fatalf("%d bytes were sent in %v", inWindow, rpc.Window)
+		w.after(rpc.CapSpan, func() { inWindow -= size })
+		if inWindow += size; float64(inWindow) > rpc.MinCap*rpc.CapSpan.Seconds() {
+			w.Fatalf("%d bytes were sent in %v", inWindow, rpc.CapSpan)
 		}
 		if h, _ := codec.Peek(d.Data); h.Reply {
 			replies(d, h)

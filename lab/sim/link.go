@@ -150,7 +150,11 @@ func (s *shard) deliver(n *node, p *packet) {
 		s.atlas.follow(n.leads, p.from)
 		s.search(n.leads, p.data[:p.size])
 	}
-	n.program.Receive(s.clock(n), p.from, p.data[:p.size])
+	if waited := s.now - p.arrives; waited > 0 && n.core != nil {
+		n.core.ReceiveLate(s.clock(n), waited, p.from, p.data[:p.size]) // A real socket stamps each datagram.
+	} else {
+		n.program.Receive(s.clock(n), p.from, p.data[:p.size])
+	}
 	packets.Put(p)
 	s.drain(n)
 }

@@ -31,7 +31,7 @@ func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
 		}
 	}
 	e, listed := r.Members.Get(fetch.From)
-	if !listed || len(r.sources) == maxRelayed || out == relayedEach {
+	if !listed || len(r.sources) == maxRelayed || out == relayedEach || r.Endpoint.Strained() {
 		q.Refuse(wire.Busy)
 		return
 	}

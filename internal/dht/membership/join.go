@@ -185,7 +185,7 @@ func (j *Joiner) failed(first bool) {
 // reunite calls on peers that are not listed any more, or never were. If one answers, it may be
 // on the other side of a partition, and one comparison brings the two sides together.
 func (j *Joiner) reunite() {
-	if j.members.size == 0 || j.ep.Congested() {
+	if j.members.size == 0 || j.ep.Defers() {
 		return
 	}
 	for _, c := range append(j.book.Missing(), j.stranger()...) {
@@ -195,7 +195,7 @@ func (j *Joiner) reunite() {
 	// has stopped growing far short of what it was told may have heard only liars.
 	m := j.members
 	stalled := !m.complete && !m.plausible() && m.Zone.Len() == j.listed
-	if j.listed = m.Zone.Len(); j.joined && !j.trying && (stalled || j.ep.Gauge.ResponseRate() == 0) {
+	if j.listed = m.Zone.Len(); j.joined && !j.trying && (stalled || j.ep.Gauge.AliveRate() == 0) {
 		j.joined = false
 		j.env.Reset(&j.timer, 0)
 	}

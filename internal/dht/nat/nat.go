@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -49,7 +50,8 @@ type Monitor struct {
 	acquaintances Acquaintances
 	visitors      []wire.Contact
 
-	polls  int
+	// polls are out. drawn counts those that went to members drawn from the lists.
+	polls, drawn  int
 	budget *rate.Limiter
 	// ahead is how our clock compared with those of the last peers polled.
 	ahead  []time.Duration
@@ -71,6 +73,12 @@ func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *me
 	m := &Monitor{
 		env: e, ep: ep, journal: journal, members: members, book: book, job: rpc.Job{Purpose: wire.ForTable}, Changed: func() {},
 		families: [2]family{{ip: wire.IPv4}, {ip: wire.IPv6}}, budget: rate.NewLimiter(pollsPerSecond, pollBurst),
+	}
+	ep.Window.Member = func(position keyspace.Point) (wire.Contact, bool) {
+		if member, listed := members.Get(position); listed {
+			return members.Contact(member)
+		}
+		return wire.Contact{}, false
 	}
 	m.setLocal(local)
 	e.Every(pollGap, e.Rand, m.Check)
@@ -104,6 +112,10 @@ func (m *Monitor) ClockAhead() time.Duration {
 	}
 	return slices.Sorted(slices.Values(m.ahead))[len(m.ahead)/2]
 }
+
+// Learning reports whether the gauge still needs polls. The seeds that are polled before
+// the lists are there do not count, since they are the peers that were quickest to answer.
+func (m *Monitor) Learning() bool { return m.drawn < rpc.Samples && m.members.Knows(m.env.Self.Position) }
 
 // SetLocal takes the machine's new addresses, or a port that a router has agreed to forward.
 func (m *Monitor) SetLocal(local []netip.AddrPort) {
@@ -156,14 +168,12 @@ func (m *Monitor) Check() {
 }
 
 func (m *Monitor) poll(f *family) {
-	// An address that is in doubt cannot wait for a busy link, since all that is published meanwhile would lack it.
 	voter, ok := m.voter(f.ip)
-	congested := m.ep.Congested()
-	if !ok || congested && !f.votes.Unsure() {
+	if !ok {
 		return
 	}
-	// An IP version that does not work here must not make the whole network look silent, nor our own queue make it look slow.
-	gauged := !congested && (m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()])
+	// An IP version that does not work here must not make the whole network look silent.
+	gauged := m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()]
 	if seed, ok := m.substitute(f.ip); ok {
 		voter, gauged = seed, false // It says nothing about how many members answer.
 	}
@@ -175,7 +185,9 @@ func (m *Monitor) poll(f *family) {
 		}
 		return *begun
 	}
-	m.polls++
+	if m.polls++; gauged && m.members.Knows(m.env.Self.Position) {
+		m.drawn++
+	}
 	silent := true
 	m.env.After(m.ep.Gauge.Patience(), func() {
 		m.polls--
@@ -185,19 +197,25 @@ func (m *Monitor) poll(f *family) {
 		if silent && gauged {
 			sample()
 			f.votes.Abstain(f.public)
-			// While the gauge says that most peers answer, each silence is news, and may be the first of many.
-			m.pollAgain(f, m.ep.Gauge.ResponseRate() > 0.5)
+			m.pollAgain(f, m.ep.Gauge.Surprising(false))
 		}
 	})
-	m.ep.Call(&m.job, voter, &wire.Ping{}, lateWait, func(reply *wire.Packet) {
+	m.ep.Poll(voter, lateWait, func(reply *wire.Packet) {
 		if silent = reply == nil; silent {
 			return
 		}
-		if gauged {
-			m.ep.Gauge.End(sample(), m.env.Since(sent))
-		}
-		if !reply.Busy {
+		took := m.env.Since(sent)
+		if reply.Busy {
+			took = max(took, rpc.ReplyWait) // It is there and gives no answers, like a peer that is too slow.
+		} else {
 			m.count(f, voter, reply)
+		}
+		if gauged {
+			m.ep.Gauge.End(sample(), took)
+			m.ep.Window.Enrol(reply.Position, took)
+		}
+		if took <= m.ep.Gauge.Patience() && m.ep.Gauge.Surprising(true) {
+			m.pollAgain(f, true)
 		}
 	})
 }
@@ -205,8 +223,8 @@ func (m *Monitor) poll(f *family) {
 // pollAgain asks more peers after a surprise, and while the address is in doubt.
 func (m *Monitor) pollAgain(f *family, surprised bool) {
 	for range 2 {
-		doubt := surprised || f.votes.Unsure() || !m.ep.Gauge.Full()
-		if doubt && m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.budget.AllowN(m.env.Now(), 1) {
+		doubt := surprised || f.votes.Unsure() || m.Learning()
+		if doubt && m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.ep.Backlog() < m.ep.Gauge.Patience() && m.budget.AllowN(m.env.Now(), 1) {
 			m.poll(f)
 		}
 	}
@@ -308,12 +326,14 @@ func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Con
 	f.votes.Assume(addr)
 	f.public, f.open, m.ep.Families.Working[f.ip] = addr, open, true
 	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))
-	for !m.ep.Gauge.Full() {
+	for ; m.drawn < rpc.Samples; m.drawn++ {
 		sample := m.ep.Gauge.Begin()
 		if voter, ok := m.voter(f.ip); ok {
 			if took, answers := roundTrip(voter); answers {
 				m.ep.Gauge.End(sample, took)
+				m.ep.Window.Enrol(voter.Position, took)
 			}
 		}
 	}
+	m.ep.Gauge.Assume()
 }

@@ -212,7 +212,7 @@ func (a *attempt) acknowledge(receipts []record.Receipt) {
 
 // retry starts over after a pause, or gives up for the reason given.
 func (a *attempt) retry(reason error) {
-	if a.tries == retries {
+	if a.tries == retries || !a.p.Finder.Endpoint.MayRetry() {
 		a.fail(reason)
 		return
 	}

@@ -73,7 +73,7 @@ func (h *hints) next() {
 	first := h.queue[0]
 	h.queue = append(h.queue[1:], first)
 	h.env.Reset(&h.timer, hintGap)
-	if !h.ep.Congested() {
+	if !h.ep.Defers() {
 		// Most tries find the member still away, and a Ping is a fraction of a Store.
 		h.ask(first, &wire.Ping{}, func() {})
 	}

@@ -31,6 +31,8 @@ const (
 	maxOwned = 1 << 19
 	// youngWindow is how many of the backlog may be in progress while the lists are young.
 	youngWindow = 2
+	// holdBackFor is the time between two looks at a backlog that is being held back.
+	holdBackFor = 2 * time.Second
 	// A renewal that failed is tried again at intervals that double between these.
 	minRenewal, maxRenewal = time.Second, 5 * time.Minute
 )
@@ -300,12 +302,20 @@ func (p *Publisher) dequeue(o *own) {
 	p.shelf.recount(p.env.Now(), o)
 }
 
+// holdsBack reports whether the backlog had better wait. With young lists a publish asks dozens
+// of peers the way, and under strain it is likely to fail.
+func (p *Publisher) holdsBack() bool {
+	if ep := p.Finder.Endpoint; ep.Strained() {
+		return p.backlog.running > 0 || ep.Defers()
+	}
+	return p.backlog.running >= youngWindow && p.Young()
+}
+
 // work begins as much of the backlog as its pace allows, and comes back for the rest.
 func (p *Publisher) work() {
 	for {
-		// With young lists a publish asks dozens of peers the way, and joining needs the link more.
-		if p.backlog.running >= youngWindow && p.Young() {
-			p.env.Reset(&p.timer, time.Second)
+		if p.backlog.Len() > 0 && p.holdsBack() {
+			p.env.Reset(&p.timer, p.env.Jitter(holdBackFor))
 			return
 		}
 		o, wait, ok := p.backlog.Next(p.env.Now(), p.Finder.Endpoint.Takes)

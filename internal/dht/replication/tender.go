@@ -87,7 +87,7 @@ func (t *Tender) tick() {
 
 // next tends one key, and comes back for another.
 func (t *Tender) next() {
-	if !t.CaughtUp() || t.busy || t.ep.Congested() {
+	if !t.CaughtUp() || t.busy || t.ep.Defers() {
 		return
 	}
 	now, wide := t.env.Now(), keyspace.Ball{Centre: t.env.Self.Position, Radius: t.radius.Times(1.5)}

@@ -1,6 +1,6 @@
 // Package rpc is a peer's one way in and out. It seals and opens datagrams, matches
-// replies to requests, sends requests in order of priority within the upload cap, and
-// decides which strangers' requests there is room to serve.
+// replies to requests, sends requests in order of priority within a congestion window and the
+// upload cap, and decides which strangers' requests there is room to serve.
 //
 // It knows nothing of what the messages mean.
 package rpc
@@ -21,6 +21,8 @@ type Endpoint struct {
 	Hooks
 	// Gauge measures the link. Whoever polls peers at random feeds it.
 	Gauge Gauge
+	// Window limits the requests in flight. The same polls feed it.
+	Window Window
 	// Families are the IP versions that the peer can use.
 	Families Families
 	Counters Counters
@@ -32,6 +34,7 @@ type Endpoint struct {
 	uplink    *Uplink
 	pending   map[uint64]*request
 	scheduler scheduler
+	backlog   backlog
 }
 
 // Hooks are how an Endpoint tells the rest of the peer what happens. All must be set.
@@ -53,7 +56,7 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 		gate: NewGate(e.Rules.SubnetLimit > 0), uplink: NewUplink(uploadCap),
 		Families: Families{Usable: [2]bool{true, true}},
 	}
-	ep.scheduler.timer.Fire = ep.release
+	ep.scheduler.timer.Fire, ep.Window.timer.Fire, ep.Window.limit = ep.release, ep.echo, firstWindow
 	return ep
 }
 
@@ -102,11 +105,16 @@ var (
 	errBadClock  = errors.New("dated too far from our clock")
 	errOverLimit = errors.New("over its source's share")
 	errOverCap   = errors.New("no room under the upload cap")
+	errTooLate   = errors.New("it has waited until its sender gave up")
 	errUnasked   = errors.New("a reply to nothing")
 )
 
 func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byte) error {
 	now := ep.env.Now()
+	if ep.Backlog() > ReplyWait {
+		ep.turnAway(h, from)
+		return errTooLate
+	}
 	if !ep.gate.Admits(now, from) {
 		ep.turnAway(h, from)
 		return errOverLimit

@@ -6,10 +6,13 @@ import (
 	"time"
 )
 
+// Plenty is a share of the members that is more than Sybils alone can make up.
+const Plenty = 0.4
+
 const (
-	// samples is how many polls a Gauge goes by, to follow a change quickly. A third of the peers who lie
+	// Samples is how many polls a Gauge goes by, to follow a change quickly. A third of the peers who lie
 	// are half of so many once in 27 times, and half of history once in 15,000.
-	samples, history = 32, 128
+	Samples, history = 32, 128
 	// Patience is this many halves of the median round trip, which nine honest replies in ten beat.
 	patienceHalves = 5
 	// minPatience is what no measurement can take away. Attackers who answer at once
@@ -17,8 +20,12 @@ const (
 	minPatience = 300 * time.Millisecond
 	// maxPatience keeps attackers who answer late from making ordinary lookups slow.
 	maxPatience = time.Second
-	// usualSpan is the time that UsualRate is an average over.
-	usualSpan = 30 * time.Second
+
+	// Tick is how often a Gauge must be told that time has passed.
+	Tick = 5 * time.Second
+	// A poll's silence shows that its member is gone only after so many ticks, which is 25 to 30 s. That is
+	// long enough to hear from a peer that is merely slow, and leaves time to find a last survivor within a minute.
+	ripeAfter = 6
 
 	unanswered = math.MaxUint16
 )
@@ -31,8 +38,10 @@ type Gauge struct {
 	taken  int
 	// median is that of the latest samples or of the whole history, whichever is longer.
 	median time.Duration
-	// usualSilence is a running average of the share of peers that do not answer.
-	usualSilence float64
+	// common is the round trip that Plenty of the latest polls took at least.
+	common time.Duration
+	// takenBy is what taken was at each of the last ticks, the earliest first.
+	takenBy [ripeAfter]int
 }
 
 // A Sample is a poll that may yet be answered.
@@ -42,60 +51,105 @@ type Sample int
 func (g *Gauge) Begin() Sample {
 	g.millis[g.taken%history] = unanswered
 	g.taken++
+	g.update()
 	return Sample(g.taken - 1)
 }
 
 // End takes the round trip of a poll, however late.
 func (g *Gauge) End(s Sample, took time.Duration) {
-	if g.taken-int(s) <= samples {
-		g.millis[s%history] = uint16(min(took.Milliseconds(), unanswered-1))
-		g.median = max(g.medianOf(samples), g.medianOf(history))
+	if g.taken-int(s) <= history {
+		g.millis[s%history] = millisOf(took)
+		g.median = max(medianOf(g.sorted(Samples)), medianOf(g.sorted(history)))
+		g.update()
 	}
 }
 
-// Full reports whether g has all the samples that it has room for.
-func (g *Gauge) Full() bool { return g.taken >= samples }
+// Tick notes that a Tick has passed.
+func (g *Gauge) Tick() { g.takenBy[copy(g.takenBy[:], g.takenBy[1:])] = g.taken }
+
+// Assume has the polls so far count as long past. It is for simulations.
+func (g *Gauge) Assume() {
+	for range ripeAfter {
+		g.Tick()
+	}
+}
 
 // Patience returns how long to give a peer in the ordinary course of a lookup.
-func (g *Gauge) Patience() time.Duration { return min(g.FullPatience(), maxPatience) }
+func (g *Gauge) Patience() time.Duration {
+	return min(max(g.median*patienceHalves/2, minPatience), maxPatience)
+}
 
 // FullPatience is Patience without its upper bound, for when too few have answered to go on without the rest.
+// It takes Plenty of all members to stretch it, since Sybils may be most of those who answer.
 func (g *Gauge) FullPatience() time.Duration {
-	return max(g.median*patienceHalves/2, minPatience)
+	return max(min(g.median, g.common)*patienceHalves/2, g.Patience())
 }
+
+// Slow reports whether Plenty of the members answer later than any ordinary lookup waits.
+func (g *Gauge) Slow() bool { return g.common > maxPatience }
 
 // ResponseRate returns the share of peers that have lately answered. Samples that have
 // not been taken yet count as answered.
-func (g *Gauge) ResponseRate() float64 {
-	var room [samples]uint16
-	return 1 - float64(min(g.taken, samples)-len(g.answered(room[:0], samples)))/samples
+func (g *Gauge) ResponseRate() float64 { return g.share(g.taken-Samples, g.taken, unanswered-1) }
+
+// PromptRate returns the share of peers that have lately answered within Patience.
+func (g *Gauge) PromptRate() float64 {
+	return g.share(g.taken-Samples, g.taken, uint16(g.Patience().Milliseconds()))
 }
 
-// UsualRate returns what ResponseRate has been over the last minute or so. Peers that have only
-// become slow are heard again within that time, so it does not take them for gone.
-func (g *Gauge) UsualRate() float64 { return 1 - g.usualSilence }
-
-// Pass takes the time that has gone by since the last call, which should be a few seconds.
-func (g *Gauge) Pass(d time.Duration) {
-	g.usualSilence += (1 - g.ResponseRate() - g.usualSilence) * min(float64(d)/float64(usualSpan), 1)
+// AliveRate returns the share of members that may be there, however slow. It rises with
+// ResponseRate, and falls only once the silent have had a long time to answer.
+func (g *Gauge) AliveRate() float64 {
+	ripe := max(g.takenBy[0], g.taken-history+Samples)
+	return max(g.share(ripe-Samples, ripe, unanswered-1), g.ResponseRate())
 }
 
-func (g *Gauge) medianOf(n int) time.Duration {
-	var room [history]uint16
-	millis := g.answered(room[:0], n)
-	if len(millis) == 0 {
-		return 0
+// Surprising reports whether a poll's outcome suggests that the samples are out of date, so that more should be taken.
+func (g *Gauge) Surprising(prompt bool) bool {
+	if prompt {
+		return g.Slow()
 	}
-	slices.Sort(millis)
-	return time.Duration(millis[len(millis)/2]) * time.Millisecond
+	// After a collapse, this goes on until nearly all the samples from before it are replaced.
+	first := g.taken - Samples
+	return g.ResponseRate() > 0.5 || g.share(first, first+Samples/4, unanswered-1) > 0.5
 }
 
-// answered appends the round trips of those of the last n polls that had a reply.
-func (g *Gauge) answered(millis []uint16, n int) []uint16 {
+// share returns how many of the samples from first up to end were answered within so many milliseconds.
+func (g *Gauge) share(first, end int, within uint16) float64 {
+	n := 0
+	for i := first; i < end; i++ {
+		if i < 0 || g.millis[i%history] <= within {
+			n++
+		}
+	}
+	return float64(n) / float64(end-first)
+}
+
+func (g *Gauge) update() {
+	// With few samples, a few late ones would be Plenty.
+	millis, plenty := g.sorted(Samples), int(math.Ceil(Plenty*float64(min(max(g.taken, Samples/4), Samples))))
+	if g.common = 0; len(millis) >= plenty {
+		g.common = time.Duration(millis[len(millis)-plenty]) * time.Millisecond
+	}
+}
+
+// sorted returns the round trips of those of the last n polls that had a reply, the shortest first.
+func (g *Gauge) sorted(n int) []uint16 {
+	millis := make([]uint16, 0, history)
 	for i := max(g.taken-n, 0); i < g.taken; i++ {
 		if took := g.millis[i%history]; took != unanswered {
 			millis = append(millis, took)
 		}
 	}
+	slices.Sort(millis)
 	return millis
+}
+
+func millisOf(d time.Duration) uint16 { return uint16(min(d.Milliseconds(), unanswered-1)) }
+
+func medianOf(millis []uint16) time.Duration {
+	if len(millis) == 0 {
+		return 0
+	}
+	return time.Duration(millis[len(millis)/2]) * time.Millisecond
 }

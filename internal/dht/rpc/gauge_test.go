@@ -8,7 +8,7 @@ import (
 // gauged returns a gauge after many polls, of which the ith took as long as took says, or went unanswered for 0.
 func gauged(took func(i int) time.Duration) *Gauge {
 	g := new(Gauge)
-	for i := range 10 * samples {
+	for i := range 10 * Samples {
 		if s := g.Begin(); took(i) > 0 {
 			g.End(s, took(i))
 		}
@@ -52,7 +52,7 @@ func TestTheResponseRateIsThatOfTheLatestPolls(t *testing.T) {
 func TestAReplyThatWasHeldBackCannotTakeALaterPollsPlace(t *testing.T) {
 	var g Gauge
 	old := g.Begin()
-	for range samples {
+	for range Samples {
 		g.Begin()
 	}
 	if g.End(old, time.Millisecond); g.ResponseRate() != 0 {
@@ -64,7 +64,7 @@ func TestARunOfQuickRepliesDoesNotShortenPatience(t *testing.T) {
 	var g Gauge
 	for i := range history {
 		took := 400 * time.Millisecond
-		if i >= history-samples {
+		if i >= history-Samples {
 			took = time.Millisecond
 		}
 		g.End(g.Begin(), took)

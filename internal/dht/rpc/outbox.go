@@ -89,6 +89,7 @@ var drops = [...]struct {
 	{"bad_work", errImpostor},
 	{"over_limit", errOverLimit},
 	{"over_cap", errOverCap},
+	{"overloaded", errTooLate},
 }
 
 // Drops is how many reasons there are.

@@ -143,11 +143,11 @@ func TestOurOwnQueueKeepsToTheCapAndNeverCountsAgainstAPeer(t *testing.T) {
 	net := rpctest.New(1)
 	us, them, _ := congested(net)
 	us.Missed = func(wire.Contact) { t.Fatal("a peer that answers at once was taken for silent") }
-	net.Advance(rpc.Window)
+	net.Advance(rpc.CapSpan)
 	if sent := us.Endpoint.Counters.Sent[wire.ForRepair].Bytes; sent > 30*rpc.MinCap || sent < 27*rpc.MinCap || !us.Endpoint.Congested() {
-		t.Errorf("%d bytes were sent in %v", sent, rpc.Window)
+		t.Errorf("%d bytes were sent in %v", sent, rpc.CapSpan)
 	}
-	if net.Advance(2 * rpc.Window); them.Asked != 3000 || us.Endpoint.Congested() {
+	if net.Advance(2 * rpc.CapSpan); them.Asked != 3000 || us.Endpoint.Congested() {
 		t.Errorf("%d requests arrived", them.Asked)
 	}
 }

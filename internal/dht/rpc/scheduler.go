@@ -2,43 +2,76 @@ package rpc
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// A scheduler holds the peer's own work back for the sake of the upload cap. Jobs begin
-// only while no request waits, so the requests that wait are those of a few jobs.
+// However much more urgent work there is, upkeep gets one turn in upkeepShare, so that nothing expires for want of it.
+const upkeepShare = 4
+
+// A scheduler holds the peer's own work back for the sake of the window and the upload cap. Jobs begin
+// only while no request waits, so the requests that wait are those of a few jobs, and what has begun is finished.
 type scheduler struct {
 	// Both are in order of priority, and then of arrival.
 	requests []*request
 	jobs     []waitingJob
 	timer    timer.Timer
+	// begun counts the jobs that have. retried is run up by retries, and each job that begins pays off one.
+	begun, retried int
+	// capped is when a job last had to wait for the upload cap.
+	capped time.Time
 }
 
 type waitingJob struct {
 	*Job
 	begin func()
+	// since is when it came, and after is how many jobs had begun by then.
+	since time.Time
+	after int
 }
 
 // Admit calls begin once there is room for another lookup or publish, unless the job is over first.
 func (ep *Endpoint) Admit(job *Job, begin func()) {
 	s := &ep.scheduler
 	s.jobs = slices.DeleteFunc(s.jobs, func(w waitingJob) bool { return w.Over })
-	s.jobs = insert(s.jobs, waitingJob{job, begin}, func(w waitingJob) wire.Purpose { return w.Purpose })
+	s.jobs = insert(s.jobs, waitingJob{job, begin, ep.env.Now(), s.begun}, func(w waitingJob) wire.Purpose { return w.Purpose })
 	ep.env.Reset(&s.timer, 0)
 }
 
-// Congested reports whether the peer's own requests are waiting, so that upkeep had better skip a turn.
-func (ep *Endpoint) Congested() bool {
-	return len(ep.scheduler.requests) > 0 || ep.uplink.Wait(ep.env.Now(), NewWork) > 0
+// Delay estimates how long a new job would wait to begin and to be heard, from how quickly the queue has moved.
+func (ep *Endpoint) Delay(purpose wire.Purpose) time.Duration {
+	s, ahead := &ep.scheduler, 0
+	var each time.Duration
+	for _, w := range s.jobs {
+		if w.Purpose > purpose {
+			break
+		}
+		if w.Over {
+			continue
+		}
+		// A burst that has only just come says nothing yet.
+		if ahead++; each == 0 && ep.env.Since(w.since) > minPatience {
+			each = ep.env.Since(w.since) / time.Duration(s.begun-w.after+1)
+		}
+	}
+	return each*time.Duration(ahead) + ep.Backlog()
 }
+
+// Congested reports whether the peer has more to send than there is room for, or is strained.
+func (ep *Endpoint) Congested() bool {
+	return len(ep.scheduler.requests) > 0 || ep.uplink.Wait(ep.env.Now(), NewWork) > 0 || ep.Strained()
+}
+
+// Defers reports whether periodic upkeep should skip this turn. It skips most while the peer is congested, and never all.
+func (ep *Endpoint) Defers() bool { return ep.Congested() && ep.env.Rand.IntN(upkeepShare) > 0 }
 
 func (ep *Endpoint) enqueue(r *request) {
 	switch s := &ep.scheduler; {
 	case r.to.Key == ep.env.Self.Key:
 		ep.askSelf(r)
-	case len(s.requests) == 0 && ep.uplink.Wait(ep.env.Now(), Requests) == 0:
+	case len(s.requests) == 0 && ep.wait(Requests) == 0:
 		ep.transmit(r)
 	default:
 		s.requests = insert(s.requests, r, func(r *request) wire.Purpose { return r.job.Purpose })
@@ -46,27 +79,53 @@ func (ep *Endpoint) enqueue(r *request) {
 	}
 }
 
+// wait returns 0 if something of the given rank may be sent, and otherwise when to ask again.
+func (ep *Endpoint) wait(rank Rank) time.Duration {
+	return max(ep.uplink.Wait(ep.env.Now(), rank), ep.windowWait())
+}
+
 // release lets go of as much as there is room for, and comes back for the rest.
 func (ep *Endpoint) release() {
-	s := &ep.scheduler
-	for len(s.requests)+len(s.jobs) > 0 {
-		rank := NewWork
-		if len(s.requests) > 0 {
-			rank = Requests
-		}
-		if wait := ep.uplink.Wait(ep.env.Now(), rank); wait > 0 {
+	s, now := &ep.scheduler, ep.env.Now()
+	for len(s.requests) > 0 {
+		if wait := ep.wait(Requests); wait > 0 {
 			ep.env.Reset(&s.timer, wait)
 			return
 		}
-		if len(s.requests) > 0 {
-			if r := shift(&s.requests); r.heard != nil && !r.job.Over {
-				ep.transmit(r)
-			}
-		} else if next := shift(&s.jobs); !next.Over {
-			ep.uplink.Begin(ep.env.Now())
-			next.begin()
+		if r := take(&s.requests, 0); r.heard != nil && !r.job.Over {
+			ep.transmit(r)
 		}
 	}
+	for len(s.jobs) > 0 {
+		if wait := ep.wait(NewWork); wait > 0 {
+			if ep.uplink.Wait(now, NewWork) > 0 {
+				s.capped = now
+			}
+			ep.env.Reset(&s.timer, wait)
+			return
+		}
+		if next := take(&s.jobs, s.nextJob()); !next.Over {
+			s.begun, s.retried = s.begun+1, max(s.retried-1, 0)
+			ep.uplink.Begin(now)
+			next.begin()
+			if len(s.jobs) > 0 {
+				ep.env.Reset(&s.timer, time.Microsecond) // The next must see what this one is about to send.
+			}
+			return
+		}
+	}
+}
+
+// nextJob returns the index of the most urgent job, or now and then of the one that has waited longest.
+func (s *scheduler) nextJob() (next int) {
+	if s.begun%upkeepShare == 0 {
+		for i, w := range s.jobs {
+			if w.since.Before(s.jobs[next].since) {
+				next = i
+			}
+		}
+	}
+	return next
 }
 
 // insert puts item behind all others of its own priority or a better one.
@@ -78,8 +137,8 @@ func insert[T any](queue []T, item T, priority func(T) wire.Purpose) []T {
 	return slices.Insert(queue, i, item)
 }
 
-func shift[T any](queue *[]T) T {
-	first := (*queue)[0]
-	*queue = slices.Delete(*queue, 0, 1)
-	return first
+func take[T any](queue *[]T, i int) T {
+	item := (*queue)[i]
+	*queue = slices.Delete(*queue, i, i+1)
+	return item
 }

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// Window is the span over which an Uplink keeps its cap. It holds for every
+	// CapSpan is the span over which an Uplink keeps its cap. It holds for every
 	// longer one too.
-	Window = 30 * time.Second
+	CapSpan = 30 * time.Second
 	// MinCap is the least that a peer can join and look up with, in bytes a second.
 	MinCap = 20_000
 )
@@ -58,10 +58,10 @@ func NewUplink(limit int) *Uplink {
 	if limit == 0 {
 		return nil
 	}
-	// Bytes are earned a little more slowly, so that a burst fits in the window too.
+	// Bytes are earned a little more slowly, so that a burst fits in that span too.
 	const burst = time.Duration(Anything) + 100*time.Millisecond
 	return &Uplink{
-		rate:    time.Duration(float64(limit) * float64(Window) / float64(Window+burst)),
+		rate:    time.Duration(float64(limit) * float64(CapSpan) / float64(CapSpan+burst)),
 		sources: recent.New[netip.AddrPort, timer.Bucket](sources / 4), subnets: recent.New[network.Subnet, timer.Bucket](sources / 4),
 	}
 }

@@ -1,0 +1,64 @@
+package lookup
+
+import (
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+)
+
+// This file tells slow peers from dead ones. Where honest peers are slow, those who have answered are the
+// Sybils, and a lookup must not settle. Where they are dead it must, since one survivor has to be enough.
+
+// usualShare is how many of the members that are alive must be heard, for the network to be answering as usual.
+const usualShare = 0.75
+
+// heardOut reports whether those who have not answered can be taken to be gone, and not merely slow.
+func (l *Lookup) heardOut() bool {
+	if l.plan.Question == nil {
+		return true
+	}
+	replicas, busy, near := 0, 0, l.home().Radius.Times(maxReach)
+	for _, p := range l.inHome(func(p *Peer) bool { return l.plan.Point.To(p.Contact.Position) <= near && (p.Replica || p.busy) }) {
+		if p.Replica {
+			replicas++
+		} else {
+			busy++
+		}
+	}
+	switch {
+	case busy >= l.quorum() && replicas < l.quorum():
+		return false // The home has said that it is there.
+	case replicas >= l.quorum()*3/2 || answerRate(l.steps) >= lossyRate:
+		return true // Chance does not bring so many Sybils together.
+	case l.last.round == 0:
+		// It does sometimes bring a quorum of them, so others must be answering in time too.
+		fewListers := len(l.last.controls) < routing.Paths/2
+		return !l.Endpoint.Strained() && l.Endpoint.Gauge.PromptRate() >= rpc.Plenty && (fewListers || answerRate(l.last.controls) >= rpc.Plenty)
+	}
+	return answerRate(l.last.controls) >= l.expectedRate()
+}
+
+// expectedRate returns the share of the controls who must have answered by now.
+//
+// At first that is most of those who may be alive. With time it falls, to where Plenty have been heard, so that some are
+// honest, or at most Plenty are missing. Sybils who answer polls and nothing else can therefore cost time, and no more.
+// After a collapse that leaves less, lookups time out until the gauge has given the silent long enough to answer.
+func (l *Lookup) expectedRate() float64 {
+	alive := l.Endpoint.Gauge.AliveRate()
+	usual := usualShare * alive
+	if l.Endpoint.Strained() {
+		return max(usual, rpc.Plenty)
+	}
+	least := min(usual, rpc.Plenty, alive-rpc.Plenty)
+	return usual - (usual-least)*min(float64(l.Env.Since(l.began))/float64(rpc.ReplyWait), 1)
+}
+
+// answerRate returns the share of peers who have said anything but that they are busy.
+func answerRate(peers []*Peer) float64 {
+	answered := 0
+	for _, p := range peers {
+		if p.Replied() && (p.Outcome > Refused || !p.busy) {
+			answered++
+		}
+	}
+	return float64(answered) / float64(max(len(peers), 1))
+}

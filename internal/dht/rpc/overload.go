@@ -1,0 +1,93 @@
+package rpc
+
+import "time"
+
+// An Overload is what keeps a peer from doing all that is asked of it.
+type Overload uint8
+
+// The overloads.
+const (
+	None      Overload = iota
+	Processor          // datagrams wait to be read
+	Link               // what the peer sends queues on the way, most likely at its own uplink
+	Cap                // its own work waits for the upload cap
+	Peers              // much of the network answers late
+)
+
+func (o Overload) String() string { return [...]string{"", "processor", "link", "cap", "peers"}[o] }
+
+const (
+	// lingers is how long an overload is believed in after the last sign of it.
+	lingers = 10 * time.Second
+	// While the peer is strained, one job in retryShare may ask again, after a burst of retryBurst.
+	retryShare, retryBurst = 10, 3
+)
+
+// A backlog is how far behind the peer is with reading its socket.
+type backlog struct {
+	// delay is how long the last datagram had waited. If no other is read before until, none was waiting.
+	delay time.Duration
+	until time.Time
+	// grave is when a datagram had last waited for longer than any patience.
+	grave time.Time
+}
+
+// SetBacklog takes how long the datagram that is read next has waited, or how late the peer has been woken.
+func (ep *Endpoint) SetBacklog(delay time.Duration) {
+	b, now := &ep.backlog, ep.env.Now()
+	if b.delay, b.until = delay, now.Add(min(delay, maxPatience)); delay > maxPatience {
+		b.grave = now
+	}
+}
+
+// Backlog returns how long the datagrams that are being read now have waited.
+func (ep *Endpoint) Backlog() time.Duration {
+	if ep.env.Now().Before(ep.backlog.until) {
+		return ep.backlog.delay
+	}
+	return 0
+}
+
+// timeLeft returns 0 if a wait is over, and otherwise when to ask again. A wait is not over until all that
+// arrived within it has been read. Or else the peer's own slowness would leave it with the quickest replies alone.
+func (ep *Endpoint) timeLeft(began time.Time, wait time.Duration) time.Duration {
+	left := wait - ep.env.Since(began)
+	if left > 0 {
+		return left
+	}
+	return max(min(left+ep.Backlog(), ep.backlog.until.Sub(ep.env.Now())), 0)
+}
+
+// Strained reports whether replies are so late, by our fault or by that of the network, that silence says little.
+func (ep *Endpoint) Strained() bool { return ep.behind() || ep.Gauge.Slow() }
+
+func (ep *Endpoint) behind() bool { return ep.env.Since(ep.backlog.grave) < lingers }
+
+// MayRetry reports whether a job may ask the silent again, and if so books that. While the
+// peer is strained the first requests are probably still queued somewhere, so there is a budget.
+func (ep *Endpoint) MayRetry() bool {
+	s := &ep.scheduler
+	if !ep.Strained() {
+		return true
+	}
+	if s.retried+retryShare > retryShare*retryBurst {
+		return false
+	}
+	s.retried += retryShare
+	return true
+}
+
+// Overload returns what has held the peer back in the last few seconds, if anything.
+func (ep *Endpoint) Overload() Overload {
+	switch w := &ep.Window; {
+	case ep.behind():
+		return Processor
+	case ep.env.Since(w.cut) < lingers:
+		return w.cause
+	case ep.Gauge.Slow():
+		return Peers
+	case ep.env.Since(ep.scheduler.capped) < lingers:
+		return Cap
+	}
+	return None
+}
