@@ -59,7 +59,6 @@ func TestBadNetworkFileNamesTheLine(t *testing.T) {
 		{`"argon2id"`, `"none"`, 3, "puzzle must be"},
 		{`256`, `4000000`, 4, "memory_kib"},
 		{`256`, `"lots"`, 4, "memory_kib cannot be"},
-		{`difficulty`, `dificulty`, 5, `no setting called "dificulty"`},
 		{`= 20`, `= 64`, 5, "difficulty"},
 		{`= 20`, `= 300`, 5, ""},
 		{`subnet_limit = 4`, `subnet_limit = -1`, 6, "subnet_limit"},

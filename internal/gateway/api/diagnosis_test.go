@@ -40,7 +40,7 @@ func TestDiagnosis(t *testing.T) {
 		{"joining", "", func(p *patient) { p.Role, p.Uptime, p.Received.Packets = lanternway.Joining, 2*time.Minute, 3000 }},
 		{"no-peers", "lets UDP out", func(p *patient) { p.Role, p.Contacts, p.NetworkSize, p.Unsaved = lanternway.Joining, 0, 0, 100 }},
 		{"no-peers", "--listen :1", func(p *patient) { p.Role, p.listen = lanternway.Joining, netip.MustParseAddrPort("127.0.0.1:1") }},
-		{"alone", "bootstrap list", func(p *patient) { p.Role, p.BootstrapPeers = lanternway.Joining, 0 }},
+		{"alone", "lanternway invite", func(p *patient) { p.Role, p.BootstrapPeers = lanternway.Joining, 0 }},
 		{"serving disk", "no space left", func(p *patient) { p.DiskErr = errors.New("no space left") }},
 		{"serving", "", func(p *patient) { p.ClockAhead = time.Minute }},
 		{"serving clock", "add -5m0s to", func(p *patient) { p.ClockAhead = 5 * time.Minute }},
