@@ -2,17 +2,11 @@ package lanternway
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
 	"reflect"
-	"runtime"
-	"runtime/debug"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/lanternway/lanternway/internal/files"
 )
@@ -27,95 +21,64 @@ func membership(ctx context.Context, cfg Config) (*Network, files.Identity, erro
 	case network != nil:
 		err = invalid(network.file().Check())
 	case errors.Is(err, fs.ErrNotExist):
-		err = fmt.Errorf("%w: %s has joined none yet; give it a community's network file, or found a new network", ErrNoNetwork, cfg.Dir)
+		err = fmt.Errorf("%w: %s has joined none yet; give it a community's link or network file, or found a new network", ErrNoNetwork, cfg.Dir)
 	default:
 		network = last
 	}
 	if err != nil {
 		return nil, files.Identity{}, err
 	}
-	self, err := identityIn(ctx, cfg, network.file())
-	if err == nil && !reflect.DeepEqual(network, last) {
-		err = network.Write(path)
+	for _, setting := range network.Ignored() {
+		cfg.Logger.Warn("ignoring a setting of the network; it is from a later release, or misspelt", "setting", setting)
 	}
-	return network, self, err
+	self, err := identityIn(ctx, cfg, network.file())
+	if err != nil || reflect.DeepEqual(network, last) {
+		return network, self, err
+	}
+	if last != nil && last.ID() == network.ID() && last.Difficulty() > network.Difficulty() {
+		cfg.Logger.Warn("this link or network file lacks a raise of the difficulty that the last one had; is it an old one?",
+			"difficulty", network.Difficulty(), "before", last.Difficulty())
+	}
+	// Only now, so that whoever gives up on the work that a new file asks for still has the old one.
+	return network, self, network.Write(path)
 }
 
-// identityIn reads the identity in cfg's data folder, or mints one.
+// identityIn returns the identity in cfg's data folder, once that has done all the work that the network asks.
 func identityIn(ctx context.Context, cfg Config, network files.Network) (files.Identity, error) {
 	path := filepath.Join(cfg.Dir, files.IdentityName)
 	self, err := files.ReadIdentity(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		if self, err = mint(ctx, network, cfg.Minting); err == nil {
-			err = self.Write(path)
+		// The link is kept first, since a mint is long enough to be interrupted.
+		if err = network.Write(filepath.Join(cfg.Dir, files.NetworkName)); err == nil {
+			self, err = mint(ctx, network, cfg.Minting)
 		}
 	case err != nil:
 	case self.Network != network.ID():
-		err = fmt.Errorf("%w: %s was made for network %.8s, and %q is %.8s; use another folder, or the network file that it was made with",
-			ErrOtherNetwork, cfg.Dir, self.Network, network.Name, network.ID())
+		err = otherNetwork(cfg.Dir, self, network)
 	case !network.Puzzle.Check(self.ID()):
 		err = &FileError{Path: path, Err: errors.New("it does not solve the network's puzzle; remove it to become a new peer")}
+	case network.Puzzle.Work(self.ID().Key, self.Stamp) < network.FinalDifficulty():
+		cfg.Logger.Info("the network's difficulty has been raised, so this identity needs more work; it keeps its key and its records",
+			"difficulty", network.FinalDifficulty())
+		self, err = stamp(ctx, network, cfg.Minting, self)
+	default:
+		return self, nil
 	}
-	return self, err
+	if err != nil {
+		return files.Identity{}, err
+	}
+	return self, self.Write(path)
 }
 
-// mint tries random keys on every core until one solves the network's puzzle.
-func mint(ctx context.Context, network files.Network, progress func(tried, expected uint64)) (files.Identity, error) {
-	cores := runtime.GOMAXPROCS(0)
-	defer roomForGarbage(network.Puzzle, cores)()
-	ctx, stop := context.WithCancel(ctx)
-	var miners sync.WaitGroup
-	defer miners.Wait()
-	defer stop()
-
-	var tried atomic.Uint64
-	minted := make(chan files.Identity, cores)
-	for range cores {
-		miners.Go(func() {
-			for self := (files.Identity{Network: network.ID()}); ctx.Err() == nil; tried.Add(1) {
-				rand.Read(self.Secret[:])
-				if id, ok := network.Puzzle.Try(self.Secret.Key()); ok {
-					self.Position = id.Position
-					minted <- self
-					return
-				}
-			}
-		})
-	}
-
-	ticker := time.NewTicker(100 * time.Millisecond)
-	defer ticker.Stop()
-	for {
-		select {
-		case self := <-minted:
-			return self, nil
-		case <-ctx.Done():
-			return files.Identity{}, fmt.Errorf("minting an identity: %w", ctx.Err())
-		case <-ticker.C:
-			if progress != nil {
-				progress(tried.Load(), uint64(network.Puzzle.Tries()))
-			}
+// otherNetwork explains why self cannot join network, and recognises a file whose difficulty was changed by hand.
+func otherNetwork(dir string, self files.Identity, network files.Network) error {
+	for unedited := network; unedited.Puzzle.Difficulty > 0; {
+		if unedited.Puzzle.Difficulty--; unedited.ID() == self.Network {
+			return fmt.Errorf(`%w: the file's difficulty has been edited; set it back to %d, and run "lanternway network raise FILE %d"`,
+				ErrOtherNetwork, unedited.Puzzle.Difficulty, network.Puzzle.Difficulty)
 		}
 	}
-}
-
-// roomForGarbage makes the collector run less often until release is called.
-//
-// Every try leaves its memory as garbage. On a small heap that means a collection
-// every few tries, and four cores mint more slowly than one. The collector paces
-// itself by the live heap, so an untouched block cures that without a change to
-// settings that belong to the whole program.
-func roomForGarbage(p Puzzle, cores int) (release func()) {
-	tries := min(p.Tries(), 64*float64(cores))
-	size := min(int64(tries)*int64(p.MemoryKiB)<<10, 256<<20, debug.SetMemoryLimit(-1)/4)
-	if size < 4<<20 {
-		return func() {}
-	}
-	block := make([]byte, size)
-	return func() {
-		runtime.KeepAlive(block)
-		block = nil
-		debug.FreeOSMemory()
-	}
+	return fmt.Errorf("%w: %s was made for network %.8s, and %q is %.8s; use another folder, or the network file that it was made with",
+		ErrOtherNetwork, dir, self.Network, network.Name, network.ID())
 }

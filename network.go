@@ -2,6 +2,9 @@ package lanternway
 
 import (
 	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/files"
@@ -15,6 +18,8 @@ type Network struct {
 	Name string
 	// Puzzle is the work that an identity costs.
 	Puzzle Puzzle
+	// Raises ask more work of the members, each from some time on. See [Network.Raise].
+	Raises []Raise
 	// MaxLifetime is the longest that a record may live.
 	MaxLifetime time.Duration
 	// SubnetLimit is how many peers of one /24 or /48 may count towards one lookup or publish.
@@ -22,9 +27,16 @@ type Network struct {
 	SubnetLimit int
 	// Private allows peers at private and loopback addresses.
 	Private bool
-	// Bootstrap is whom a new member asks first.
+	// Bootstrap is whom a new member asks first. The community vouches for them.
 	Bootstrap []Contact
+	// Peers are asked as well, but nobody vouches for them. [Node.Invite] fills them in.
+	Peers []Contact
+
+	unknown map[string]any
 }
+
+// A Raise is a Difficulty that members must meet From some time on.
+type Raise = network.Raise
 
 // A Puzzle prices identities. Minting one takes about 2^Difficulty Argon2id
 // hashes of MemoryKiB each, under the network's Salt, and checking it takes one.
@@ -56,13 +68,45 @@ func NewDevnet() *Network {
 	return n
 }
 
-// LoadNetwork reads a network file. What is wrong inside one is a [*FileError].
-func LoadNetwork(path string) (*Network, error) {
-	f, err := files.ReadNetwork(path)
+// LoadNetwork reads a link, or the network file at a path. A file may also hold
+// a link. What is wrong inside either is a [*FileError].
+func LoadNetwork(linkOrPath string) (*Network, error) {
+	read := files.ReadNetwork
+	if files.IsLink(linkOrPath) {
+		read = files.ParseLink
+	}
+	f, err := read(linkOrPath)
 	if err != nil {
 		return nil, err
 	}
-	return &Network{f.Name, f.Puzzle, f.MaxLifetime, f.SubnetLimit, f.Private, f.Bootstrap}, nil
+	return &Network{f.Name, f.Puzzle, f.Raises, f.MaxLifetime, f.SubnetLimit, f.Private, f.Bootstrap, f.Peers, f.Unknown}, nil
+}
+
+// Link returns all of n on one line, for [LoadNetwork] or the command "lanternway node".
+func (n *Network) Link() (string, error) { return n.file().Link() }
+
+// Ignored returns the names of the settings that n was loaded with and this
+// release does not know. Write and Link pass them on.
+func (n *Network) Ignored() []string { return slices.Sorted(maps.Keys(n.unknown)) }
+
+// Difficulty returns the work that an identity needs once every raise applies.
+func (n *Network) Difficulty() uint8 { return n.file().FinalDifficulty() }
+
+// Raise makes membership cost more from a given time on, and leaves n the same network.
+//
+// A node that starts with n adds the work to its identity, and keeps its key and its records. One that has
+// not by then can still publish and look up, but the nodes that have n no longer count it as a member.
+func (n *Network) Raise(difficulty uint8, from time.Time) error {
+	if difficulty <= n.Difficulty() {
+		return invalid(fmt.Errorf("the difficulty is %d already", n.Difficulty()))
+	}
+	raised := *n
+	raised.Raises = append(slices.Clone(n.Raises), Raise{Difficulty: difficulty, From: from.UTC().Truncate(time.Second)})
+	if err := raised.file().Check(); err != nil {
+		return invalid(err)
+	}
+	*n = raised
+	return nil
 }
 
 // Write writes n as a network file, replacing any file at path.
@@ -72,7 +116,7 @@ func (n *Network) Write(path string) error { return n.file().Write(path) }
 func (n *Network) ID() string { return n.file().ID().String() }
 
 func (n *Network) file() files.Network {
-	return files.Network{Bootstrap: n.Bootstrap, Rules: network.Rules{
-		Name: n.Name, Puzzle: n.Puzzle, MaxLifetime: n.MaxLifetime, SubnetLimit: n.SubnetLimit, Private: n.Private,
+	return files.Network{Bootstrap: n.Bootstrap, Peers: n.Peers, Unknown: n.unknown, Rules: network.Rules{
+		Name: n.Name, Puzzle: n.Puzzle, Raises: n.Raises, MaxLifetime: n.MaxLifetime, SubnetLimit: n.SubnetLimit, Private: n.Private,
 	}}
 }

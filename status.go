@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	members "github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -40,6 +41,10 @@ type Status struct {
 	Crowded  bool
 	// ClockAhead is how far the node's clock is ahead of most other peers'.
 	ClockAhead time.Duration
+	// Outdated says that most members have a network file with a [Raise] that this node's lacks.
+	Outdated bool
+	// Objections are from bootstrap peers of another network or version.
+	Objections Objections
 	// DiskErr is why the node takes no new records, if its disk is the reason.
 	DiskErr error
 	Uptime  time.Duration
@@ -55,6 +60,10 @@ type Status struct {
 	Unsent                        uint64
 	PuzzleChecks, SignatureChecks uint64
 }
+
+// Objections counts how many of the bootstrap peers that were Asked say that they are of another
+// Network, or speak an Older or a Newer version of the protocol. None of that can be proved, so the node acts on none of it.
+type Objections = members.Objections
 
 // A Role is the part that a node plays.
 type Role string
@@ -80,6 +89,7 @@ func (n *Node) Status() Status {
 		Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
+		Outdated: s.Outdated, Objections: s.Objections,
 		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap,
 		Unsent: n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
 	}

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -37,6 +38,9 @@ type Status struct {
 	Crowded  bool
 	// ClockAhead is how far the peer's clock is ahead of most others'.
 	ClockAhead time.Duration
+	// Outdated says that most members have a network file with a raise that the peer's lacks.
+	Outdated   bool
+	Objections membership.Objections
 	// DiskErr is why writes fail, if they do.
 	DiskErr error
 	Counters
@@ -89,6 +93,7 @@ func (p *Peer) Status(now time.Time) Status {
 		Role: p.Role(), NetworkSize: p.networkSize(), Addresses: p.nat.Addresses(), ClockAhead: p.nat.ClockAhead(),
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Attacked: totals.Attacked, Queued: totals.Queued,
+		Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(),
 	}
 	for range p.Contacts() {
 		s.Contacts++

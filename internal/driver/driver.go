@@ -89,7 +89,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	}
 	literal, named := splitBootstrap(cfg.Bootstrap)
 	core := dht.Config{
-		Rules: cfg.Rules, Self: cfg.Identity.ID(), Keys: identity.NewKeyring(cfg.Identity.Secret),
+		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
 		Bootstrap: literal, Founders: cfg.Founders, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 	}
 	rand.Read(core.Seed[:])

@@ -91,11 +91,7 @@ func SyncFolder(dir string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-func writeTOML(path string, perm os.FileMode, heading string, v any) error {
-	text, err := toml.Marshal(v)
-	if err != nil {
-		return err
-	}
+func writeText(path string, perm os.FileMode, heading string, text []byte) error {
 	return Replace(path, perm, func(f *os.File) error {
 		_, err := fmt.Fprintf(f, "%s\n\n%s", heading, text)
 		return err
@@ -106,10 +102,19 @@ var wrongType = regexp.MustCompile(`^cannot decode TOML (.+?) into`)
 
 // decode refuses keys that v has no place for, since they are likely typos.
 func decode(path string, text []byte, v any) error {
+	unknown, err := decodeKnown(path, text, v)
+	if len(unknown) > 0 {
+		line, _ := unknown[0].Position()
+		return &Error{path, line, fmt.Errorf("there is no setting called %q", strings.Join(unknown[0].Key(), "."))}
+	}
+	return err
+}
+
+// decodeKnown fills v, and returns the keys that it has no place for.
+func decodeKnown(path string, text []byte, v any) (unknown []toml.DecodeError, _ error) {
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return &Error{path, line, fmt.Errorf("there is no setting called %q", strings.Join(unknown.Errors[0].Key(), "."))}
+	if missing, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return missing.Errors, nil
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
@@ -118,12 +123,12 @@ func decode(path string, text []byte, v any) error {
 		if m := wrongType.FindStringSubmatch(what); m != nil {
 			what = fmt.Sprintf("%s cannot be this %s", strings.Join(bad.Key(), "."), m[1])
 		}
-		return &Error{path, line, errors.New(what)}
+		return nil, &Error{path, line, errors.New(what)}
 	}
 	if err != nil {
-		return &Error{Path: path, Err: err}
+		return nil, &Error{Path: path, Err: err}
 	}
-	return nil
+	return nil, nil
 }
 
 // hex32 is 32 bytes that a file writes as 64 hex digits.

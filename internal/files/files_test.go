@@ -59,6 +59,8 @@ func TestBadNetworkFileNamesTheLine(t *testing.T) {
 		{`"argon2id"`, `"none"`, 3, "puzzle must be"},
 		{`256`, `4000000`, 4, "memory_kib"},
 		{`256`, `"lots"`, 4, "memory_kib cannot be"},
+		{`subnet_limit = 4`, `raises = ["22 tomorrow"]`, 6, "a difficulty and a time"},
+		{`subnet_limit = 4`, `raises = ["41 from 2030-01-31T00:00:00Z"]`, 6, "40 at most"},
 		{`= 20`, `= 64`, 5, "difficulty"},
 		{`= 20`, `= 300`, 5, ""},
 		{`subnet_limit = 4`, `subnet_limit = -1`, 6, "subnet_limit"},
@@ -85,7 +87,7 @@ func FuzzNetworkFile(f *testing.F) {
 
 func TestIdentityFileIsPrivate(t *testing.T) {
 	path := filepath.Join(t.TempDir(), IdentityName)
-	want := Identity{network.ID{1}, identity.Secret{2}, 1<<63 | 3}
+	want := Identity{network.ID{1}, identity.Secret{2}, 1<<63 | 3, 1<<47 | 4}
 	// What a crash left behind must not lend its mode to the key.
 	if err := errors.Join(os.WriteFile(path+".new", nil, 0o644), want.Write(path)); err != nil {
 		t.Fatal(err)

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"strconv"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
@@ -18,6 +20,8 @@ type Identity struct {
 	Network  network.ID
 	Secret   identity.Secret
 	Position keyspace.Point
+	// Stamp is 0 until a raise of the difficulty asks for more work than the key has.
+	Stamp identity.Stamp
 }
 
 // ID returns the public part of i.
@@ -45,18 +49,23 @@ func ReadIdentity(path string) (Identity, error) {
 	if err != nil || f.Key != identity.Secret(f.Secret).Key() {
 		return Identity{}, &Error{Path: path, Err: errors.New("it is damaged; restore it from a backup, or remove it to become a new peer")}
 	}
-	return Identity{network.ID(f.Network), identity.Secret(f.Secret), keyspace.Point(position)}, nil
+	return Identity{network.ID(f.Network), identity.Secret(f.Secret), keyspace.Point(position), f.Stamp}, nil
 }
 
 // Write replaces the file at path with i, for only its user to read.
 func (i Identity) Write(path string) error {
-	f := identityFile{hex32(i.Network), i.Secret.Key(), i.Position.String(), hex32(i.Secret)}
-	return writeTOML(path, 0o600, "# A Lanternway identity. Keep it secret: whoever has it can publish as this peer.", f)
+	f := identityFile{hex32(i.Network), i.Secret.Key(), i.Position.String(), hex32(i.Secret), i.Stamp}
+	text, err := toml.Marshal(f)
+	if err != nil {
+		return err
+	}
+	return writeText(path, 0o600, "# A Lanternway identity. Keep it secret: whoever has it can publish as this peer.", text)
 }
 
 type identityFile struct {
-	Network  hex32        `toml:"network"`
-	Key      identity.Key `toml:"key"`
-	Position string       `toml:"position"`
-	Secret   hex32        `toml:"secret"`
+	Network  hex32          `toml:"network"`
+	Key      identity.Key   `toml:"key"`
+	Position string         `toml:"position"`
+	Secret   hex32          `toml:"secret"`
+	Stamp    identity.Stamp `toml:"stamp,omitempty"`
 }

@@ -3,12 +3,16 @@ package files
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
@@ -20,7 +24,11 @@ const DefaultMaxLifetime = 48 * time.Hour
 // A Network is what a network file says.
 type Network struct {
 	network.Rules
-	Bootstrap []Contact
+	// Bootstrap are the peers that the community vouches for, and Peers are others that were up when a link was made.
+	Bootstrap, Peers []Contact
+	// Unknown has the settings that this release does not know. They are ignored, and are
+	// written out again so that an old node's link still has them.
+	Unknown map[string]any
 }
 
 // A Contact is a peer and where to reach it, written KEY@host:port.
@@ -59,29 +67,45 @@ func (c *Contact) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// ReadNetwork reads a network file. What is wrong inside one is an *Error.
+// ReadNetwork reads a network file, or a file that holds a link. What is wrong inside one is an *Error.
 func ReadNetwork(path string) (Network, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return Network{}, err
+	}
+	if IsLink(string(text)) {
+		return parseLink(path, string(text))
 	}
 	return parseNetwork(path, text)
 }
 
 // Write replaces the file at path with n.
 func (n Network) Write(path string) error {
-	if err := n.Check(); err != nil {
+	text, err := n.text()
+	if err != nil {
 		return err
+	}
+	return writeText(path, 0o644, "# A Lanternway network. Give this file to every member. It holds no secret.", text)
+}
+
+func (n Network) text() ([]byte, error) {
+	if err := n.Check(); err != nil {
+		return nil, err
 	}
 	f := networkFile{
 		Name: n.Name, Salt: n.Puzzle.Salt, MaxLifetime: duration(n.MaxLifetime),
 		Puzzle: argon2id, MemoryKiB: n.Puzzle.MemoryKiB, Difficulty: n.Puzzle.Difficulty,
-		SubnetLimit: n.SubnetLimit, Private: n.Private, Bootstrap: n.Bootstrap,
+		SubnetLimit: n.SubnetLimit, Private: n.Private, Raises: n.Raises, Peers: n.Peers, Bootstrap: n.Bootstrap,
 	}
 	if n.Puzzle.Free() {
 		f.Puzzle = noPuzzle
 	}
-	return writeTOML(path, 0o644, "# A Lanternway network. Give this file to every member. It holds no secret.", f)
+	known, err := toml.Marshal(f)
+	if err != nil || len(n.Unknown) == 0 {
+		return known, err
+	}
+	unknown, err := toml.Marshal(n.Unknown)
+	return append(known, unknown...), err
 }
 
 // Check reports whether a node can run under n.
@@ -97,24 +121,27 @@ const (
 )
 
 type networkFile struct {
-	Name        string    `toml:"name" comment:"These settings are the network: whoever changes one has founded another."`
-	Salt        hex32     `toml:"salt"`
-	MaxLifetime duration  `toml:"max_lifetime"`
-	Puzzle      string    `toml:"puzzle"`
-	MemoryKiB   uint32    `toml:"memory_kib,omitempty"`
-	Difficulty  uint8     `toml:"difficulty,omitempty"`
-	SubnetLimit int       `toml:"subnet_limit" comment:"The rest may be changed at any time.\nHow many peers of one /24 or /48 may count towards one lookup or publish; 0 for any number."`
-	Private     bool      `toml:"private" comment:"Whether peers may have private and loopback addresses."`
-	Bootstrap   []Contact `toml:"bootstrap,multiline" comment:"Whom a new member asks first, each as \"KEY@host:port\"."`
+	Name        string          `toml:"name" comment:"These settings are the network: whoever changes one has founded another.\nTo make identities cost more, run \"lanternway network raise\"."`
+	Salt        hex32           `toml:"salt"`
+	MaxLifetime duration        `toml:"max_lifetime"`
+	Puzzle      string          `toml:"puzzle"`
+	MemoryKiB   uint32          `toml:"memory_kib,omitempty"`
+	Difficulty  uint8           `toml:"difficulty,omitempty"`
+	SubnetLimit int             `toml:"subnet_limit" comment:"The rest may be changed at any time.\nHow many peers of one /24 or /48 may count towards one lookup or publish; 0 for any number."`
+	Private     bool            `toml:"private" comment:"Whether peers may have private and loopback addresses."`
+	Raises      []network.Raise `toml:"raises,multiline,omitempty" comment:"The difficulty that members must meet from each time on."`
+	Peers       []Contact       `toml:"peers,multiline,omitempty" comment:"Members that were up when this node was invited."`
+	Bootstrap   []Contact       `toml:"bootstrap,multiline" comment:"Whom a new member asks first, each as \"KEY@host:port\"."`
 }
 
 func parseNetwork(path string, text []byte) (Network, error) {
 	f := networkFile{MaxLifetime: duration(DefaultMaxLifetime)}
-	if err := decode(path, text, &f); err != nil {
+	unknown, err := decodeKnown(path, text, &f)
+	if err != nil {
 		return Network{}, err
 	}
-	n := Network{Bootstrap: f.Bootstrap, Rules: network.Rules{
-		Name: f.Name, Puzzle: identity.Puzzle{MemoryKiB: f.MemoryKiB, Difficulty: f.Difficulty, Salt: f.Salt},
+	n := Network{Bootstrap: f.Bootstrap, Peers: f.Peers, Rules: network.Rules{
+		Name: f.Name, Puzzle: identity.Puzzle{MemoryKiB: f.MemoryKiB, Difficulty: f.Difficulty, Salt: f.Salt}, Raises: f.Raises,
 		MaxLifetime: time.Duration(f.MaxLifetime), SubnetLimit: f.SubnetLimit, Private: f.Private,
 	}}
 	setting, err := n.fault()
@@ -124,7 +151,13 @@ func parseNetwork(path string, text []byte) (Network, error) {
 	if err != nil {
 		return Network{}, &Error{path, lineOf(setting, text), err}
 	}
-	return n, nil
+	if len(unknown) > 0 {
+		err = decode(path, text, &n.Unknown)
+		maps.DeleteFunc(n.Unknown, func(setting string, _ any) bool {
+			return !slices.ContainsFunc(unknown, func(e toml.DecodeError) bool { return e.Key()[0] == setting })
+		})
+	}
+	return n, err
 }
 
 // fault returns the first setting that is wrong, and how. The upper limits keep
@@ -139,6 +172,8 @@ func (n Network) fault() (setting string, err error) {
 		return "memory_kib", errors.New("memory_kib must be between 8 and 65536")
 	case p.Difficulty > 40 || p.Free() && p.Difficulty > 0:
 		return "difficulty", errors.New("difficulty must be between 0 and 40, and needs a memory_kib")
+	case n.FinalDifficulty() > 40 || p.Free() && len(n.Raises) > 0:
+		return "raises", errors.New("the difficulty can be raised to 40 at most, and only with a memory_kib")
 	case n.SubnetLimit < 0:
 		return "subnet_limit", errors.New("subnet_limit must be 0 or more")
 	}

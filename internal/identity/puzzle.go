@@ -2,7 +2,6 @@ package identity
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 
 	"golang.org/x/crypto/argon2"
@@ -25,20 +24,25 @@ type Puzzle struct {
 	Salt [32]byte
 }
 
+// A Stamp is further work for a key that exists already: a number that is hashed together with it.
+// It lets a peer meet a raised difficulty and keep its key and position. Stamp 0 stands for the key alone.
+type Stamp uint64
+
+// StampSize is how many bytes a Stamp has. The highest difficulty uses one 256th of those numbers.
+const StampSize = 6
+
+const hashSize = 16
+
 // Free reports whether p is no puzzle at all.
 func (p Puzzle) Free() bool { return p.MemoryKiB == 0 }
-
-// Tries returns how many keys a mint is expected to try.
-func (p Puzzle) Tries() float64 { return math.Exp2(float64(p.Difficulty)) }
 
 // Try returns the ID that key would have, and whether it is valid.
 func (p Puzzle) Try(key Key) (ID, bool) {
 	if p.Free() {
 		return ID{key, keyspace.Point(binary.BigEndian.Uint64(key[:]))}, true
 	}
-	out := argon2.IDKey(key[:], p.Salt[:], 1, p.MemoryKiB, 1, 16)
-	position, work := binary.BigEndian.Uint64(out), binary.BigEndian.Uint64(out[8:])
-	return ID{key, keyspace.Point(position)}, bits.LeadingZeros64(work) >= int(p.Difficulty)
+	out := p.hash(key[:])
+	return ID{key, keyspace.Point(binary.BigEndian.Uint64(out))}, workIn(out) >= p.Difficulty
 }
 
 // Check reports whether id has done its work and stands where it claims to.
@@ -49,4 +53,34 @@ func (p Puzzle) Check(id ID) bool {
 	}
 	minted, ok := p.Try(id.Key)
 	return ok && minted == id
+}
+
+// Work returns the highest difficulty that key meets with stamp. It costs as much as one try.
+func (p Puzzle) Work(key Key, stamp Stamp) uint8 {
+	if p.Free() {
+		return 0
+	}
+	return workIn(p.hash(stamp.password(key)))
+}
+
+// Miner returns a Work that allocates its memory only once. It is not safe for concurrent use.
+func (p Puzzle) Miner() (work func(Key, Stamp) uint8) {
+	if p.Free() {
+		return p.Work
+	}
+	h := newHasher(p)
+	return func(key Key, stamp Stamp) uint8 { return workIn(h.hash(stamp.password(key))) }
+}
+
+func (p Puzzle) hash(password []byte) []byte {
+	return argon2.IDKey(password, p.Salt[:], 1, p.MemoryKiB, 1, hashSize)
+}
+
+func workIn(hash []byte) uint8 { return uint8(bits.LeadingZeros64(binary.BigEndian.Uint64(hash[8:]))) }
+
+func (s Stamp) password(key Key) []byte {
+	if s == 0 {
+		return key[:]
+	}
+	return binary.BigEndian.AppendUint64(key[:], uint64(s))
 }

@@ -26,6 +26,8 @@ type Rules struct {
 	Name string
 	// Puzzle prices identities. Its salt makes the network unique.
 	Puzzle identity.Puzzle
+	// Raises have made the puzzle harder for members since the network was founded.
+	Raises []Raise
 	// MaxLifetime is the longest that a record may live. It bounds how long a
 	// version must be remembered in order to refuse older ones.
 	MaxLifetime time.Duration

@@ -14,6 +14,8 @@ type Announcement struct {
 	identity.ID
 	// Addrs are by IP version. At least one is valid.
 	Addrs [2]netip.AddrPort
+	// Stamp is the peer's further work, if a raise of the difficulty has asked for any.
+	Stamp identity.Stamp
 	// Epoch dates the latest renewal, or the signature if there has been none.
 	Epoch uint32
 	// Renewals counts those since the signature, and Link is the last that was revealed.
@@ -37,6 +39,9 @@ const RenewalSize = 8 + len(Link{})
 // Size returns the bytes that a takes in a message.
 func (a *Announcement) Size() int {
 	size := len(a.Key) + 8 + 1 + 4 + 1 + len(a.Link) + len(a.Signature)
+	if a.Stamp != 0 {
+		size += identity.StampSize
+	}
 	for _, addr := range a.Addrs {
 		if addr.IsValid() {
 			size += addrSize(addr)
@@ -58,7 +63,8 @@ func ParseAnnouncements(b []byte) ([]Announcement, error) { return parseAll(b, (
 func (c *coder) announcement(a *Announcement) {
 	c.id(&a.ID)
 	has := [2]bool{a.Addrs[IPv4].IsValid(), a.Addrs[IPv6].IsValid()}
-	c.flags(&has[IPv4], &has[IPv6])
+	stamped := a.Stamp != 0
+	c.flags(&has[IPv4], &has[IPv6], &stamped)
 	for v := range a.Addrs {
 		if has[v] {
 			c.addr(&a.Addrs[v])
@@ -66,6 +72,9 @@ func (c *coder) announcement(a *Announcement) {
 		}
 	}
 	c.bad = c.bad || has == [2]bool{}
+	if stamped {
+		number(c, &a.Stamp, identity.StampSize)
+	}
 	number(c, &a.Epoch, 4)
 	number(c, &a.Renewals, 1)
 	c.bytes(a.Link[:])

@@ -203,6 +203,17 @@ func TestVectors(t *testing.T) {
 		hex(name+".datagram", seal(t, body))
 	}
 
+	b.WriteString("\n# With a raised difficulty: the work of the asker's key with stamp 999999999999, and where stamps go.\n")
+	const stamp = 0x999999999999
+	stamped, pong := signed, &Packet{Position: holderID.Position, Clock: now, To: contacts[0].Addr, Raise: Raise{22, stamp}, Body: &Pong{}}
+	stamped.Stamp = stamp
+	say("stamp.work", rules.Puzzle.Work(asker.Key(), stamp))
+	hex("stamp.announcement", stamped.Append(nil))
+	hex("stamp.pong.message", encode(pong))
+	b.WriteString("\n# What a peer of another network answers to the Ping.\n")
+	mismatch, _ := AppendMismatch(nil, seal(t, &Ping{}))
+	hex("mismatch.datagram", mismatch)
+
 	if *update {
 		if err := os.WriteFile(file, []byte(b.String()), 0o644); err != nil {
 			t.Fatal(err)

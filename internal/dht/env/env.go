@@ -22,13 +22,16 @@ type Env struct {
 	Rules   network.Rules
 	Network network.ID
 	Self    identity.ID
-	Keys    identity.Keyring
+	// Stamp is the further work of Self, if a raise has asked for any.
+	Stamp identity.Stamp
+	Keys  identity.Keyring
 	// Notify receives what the operator should know.
 	Notify func(Notice)
 	Checks Checks
 
 	puzzle   Puzzle
 	verdicts recent.Map[identity.Key, verdict]
+	work     recent.Map[stamped, uint8]
 	spent    time.Duration
 }
 
@@ -53,6 +56,11 @@ type Notice struct {
 type verdict struct {
 	position keyspace.Point
 	valid    bool
+}
+
+type stamped struct {
+	key   identity.Key
+	stamp identity.Stamp
 }
 
 // What the checks cost on a server's core, as measured in journal/puzzle.md.
@@ -92,6 +100,23 @@ func (e *Env) HasWorked(id identity.ID) bool {
 	return e.free() || e.try(id.Key) == verdict{id.Position, true}
 }
 
+// MeetsRaises reports whether key, with stamp, has the work that raises ask of a member at a given time.
+// That is on top of HasWorked, and costs nothing until a raise applies.
+func (e *Env) MeetsRaises(key identity.Key, stamp identity.Stamp, at time.Time) bool {
+	difficulty := e.Rules.DifficultyAt(at)
+	if difficulty == e.Rules.Puzzle.Difficulty {
+		return true
+	}
+	work, known := e.work.Get(stamped{key, stamp})
+	if !known {
+		work = e.Rules.Puzzle.Work(key, stamp)
+		e.Checks.Puzzles++
+		e.Spend(puzzleTime)
+	}
+	e.work.Put(stamped{key, stamp}, work)
+	return work >= difficulty
+}
+
 // Verify is Keyring.Verify, and counts.
 func (e *Env) Verify(signer identity.Key, message []byte, signature identity.Signature) bool {
 	e.countSignature()
@@ -118,7 +143,9 @@ func (e *Env) Spend(d time.Duration) { e.spent += d }
 func (e *Env) Spent() time.Duration { return e.spent }
 
 // ForgetVerdicts makes every key cost a puzzle check again.
-func (e *Env) ForgetVerdicts() { e.verdicts = recent.New[identity.Key, verdict](rememberedVerdicts) }
+func (e *Env) ForgetVerdicts() {
+	e.verdicts, e.work = recent.New[identity.Key, verdict](rememberedVerdicts), recent.New[stamped, uint8](rememberedVerdicts)
+}
 
 func (e *Env) countSignature() {
 	e.Checks.Signatures++

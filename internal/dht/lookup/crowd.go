@@ -35,7 +35,7 @@ func proves(e *env.Env, stretch keyspace.Range, shown []wire.Announcement) bool 
 		if repeated || !stretch.Has(a.Position) || !membership.Live(a, e.Now().Add(-membership.CrowdLingers)) {
 			return false
 		}
-		if !membership.Authentic(a, e.Network, e.Verify) || !e.HasWorked(a.ID) {
+		if !membership.Authentic(a, e.Network, e.Verify) || !e.HasWorked(a.ID) || !membership.MeetsRaises(e, a) {
 			return false
 		}
 	}

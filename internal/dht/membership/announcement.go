@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
@@ -96,6 +97,13 @@ func Authentic(a wire.Announcement, net network.ID, verify func(identity.Key, []
 	return verify(a.Key, signable("member", net, a), a.Signature)
 }
 
+// MeetsRaises reports whether a has the work that will be asked of members when its chain runs out. So a raise takes effect over
+// the half day before its date, as each chain ends, and repair sees it as slow churn. By that date nobody without the work is listed.
+func MeetsRaises(e *env.Env, a wire.Announcement) bool {
+	last := dateOf(a.Position, a.Epoch+(ChainLength-uint32(a.Renewals))*renewalEpochs)
+	return e.MeetsRaises(a.Key, a.Stamp, last.time().Add(Lifetime))
+}
+
 // renew returns a with a later link, and reports whether that is one of its chain.
 func renew(a wire.Announcement, link wire.Link) (wire.Announcement, bool) {
 	for end := link; a.Renewals < ChainLength; {
@@ -121,9 +129,10 @@ func follow(position keyspace.Point, link wire.Link, steps int) wire.Link {
 	return link
 }
 
-// signable returns what is signed of an announcement that has had no renewal.
+// signable returns what is signed of an announcement that has had no renewal. The stamp
+// is left out: it proves itself, and a member that adds one can then go on with its chain.
 func signable(purpose string, net network.ID, a wire.Announcement) []byte {
-	a.Renewals, a.Signature = 0, identity.Signature{}
+	a.Stamp, a.Renewals, a.Signature = 0, 0, identity.Signature{}
 	b := append(append(append(make([]byte, 0, 256), "lanternway 2 "...), purpose...), net[:]...)
 	b = a.Append(b)
 	return b[:len(b)-len(a.Signature)]

@@ -106,6 +106,7 @@ func (a *Announcer) check(announced wire.Announcement) {
 // they will be asked for the peer's share of the records long before gossip reaches them.
 func (a *Announcer) announce(toNeighbours bool) {
 	current := a.current()
+	current.Stamp = a.env.Stamp
 	_, _ = a.members.Admit(current) // It is our own.
 	a.schedule(current)
 
@@ -139,7 +140,9 @@ func (a *Announcer) announce(toNeighbours bool) {
 // they would otherwise not hear of us, nor of those whom we list, until our next renewal.
 func (a *Announcer) introduce(c wire.Contact) {
 	if self, listed := a.members.Get(a.env.Self.Position); listed {
-		a.ep.Call(&a.job, c, &wire.Announce{Announcement: self.Announcement()}, rpc.ReplyWait, func(*wire.Packet) {})
+		current := self.Announcement()
+		current.Stamp = a.env.Stamp
+		a.ep.Call(&a.job, c, &wire.Announce{Announcement: current}, rpc.ReplyWait, func(*wire.Packet) {})
 	}
 }
 

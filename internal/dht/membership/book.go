@@ -28,6 +28,8 @@ type Book struct {
 	given    []wire.Contact
 	answered map[identity.Key]keyspace.Point
 	founders []identity.Key
+	// mismatched has the version of each that says that we do not belong with it.
+	mismatched map[identity.Key]uint8
 	// nearby were found on the LAN, and old were members too long ago for any list.
 	nearby, old []wire.Contact
 	// callers came to us while we were not listed, and have answered when we called back.
@@ -87,6 +89,7 @@ func (b *Book) Entrances(n int) []wire.Contact {
 
 // Heard takes a peer that has answered, and reports whether it is a bootstrap peer that had not before.
 func (b *Book) Heard(id identity.ID) bool {
+	delete(b.mismatched, id.Key)
 	if _, heard := b.answered[id.Key]; heard || !slices.ContainsFunc(b.given, func(c wire.Contact) bool { return c.Key == id.Key }) {
 		return false
 	}

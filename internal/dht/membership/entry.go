@@ -26,7 +26,8 @@ const (
 	renewalsAt  = ipv6At + 16 + 2
 	linkAt      = renewalsAt + 1
 	signatureAt = linkAt + len(wire.Link{})
-	bodySize    = signatureAt + len(identity.Signature{})
+	stampAt     = signatureAt + len(identity.Signature{})
+	bodySize    = stampAt + identity.StampSize
 )
 
 // ID returns who the member is.
@@ -45,6 +46,9 @@ func (e Entry) Addrs() [2]netip.AddrPort {
 func (e Entry) Announcement() wire.Announcement {
 	a := wire.Announcement{ID: e.ID(), Addrs: e.Addrs(), Epoch: EpochAt(e.Position, e.date.time()), Renewals: e.body[renewalsAt], Link: e.link()}
 	copy(a.Signature[:], e.body[signatureAt:])
+	for _, b := range []byte(e.body[stampAt:]) {
+		a.Stamp = a.Stamp<<8 | identity.Stamp(b)
+	}
 	return a
 }
 
@@ -67,6 +71,7 @@ func entryOf(a wire.Announcement) Entry {
 	body[renewalsAt] = a.Renewals
 	copy(body[linkAt:], a.Link[:])
 	copy(body[signatureAt:], a.Signature[:])
+	copy(body[stampAt:], binary.BigEndian.AppendUint64(nil, uint64(a.Stamp))[8-identity.StampSize:])
 	return Entry{a.Position, dateOf(a.Position, a.Epoch), string(body[:])}
 }
 

@@ -212,7 +212,7 @@ func (m *Members) vet(a wire.Announcement) (news bool, err error) {
 	if !m.wants(a, held, known) {
 		return false, nil
 	}
-	if !Authentic(a, m.env.Network, m.env.Verify) || !(known && held.ID() == a.ID) && !m.env.HasWorked(a.ID) {
+	if !Authentic(a, m.env.Network, m.env.Verify) || !(known && held.ID() == a.ID) && !m.env.HasWorked(a.ID) || !MeetsRaises(m.env, a) {
 		return false, ErrBadAnnouncement
 	}
 	return true, nil

@@ -56,6 +56,7 @@ type Monitor struct {
 	// ahead is how our clock compared with those of the last peers polled.
 	ahead  []time.Duration
 	warned time.Time
+	raise  raiseVote
 }
 
 // A family is how the peer looks in one IP version. A home often lets strangers
@@ -232,6 +233,7 @@ func (m *Monitor) pollAgain(f *family, surprised bool) {
 
 func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
 	m.compareClocks(reply.Clock)
+	m.compareDifficulty(reply.Raise.Difficulty)
 	// A peer at a private address sees us at one too.
 	if _, ok := reply.Body.(*wire.Pong); !ok || wire.IPOf(reply.To) != f.ip || !m.env.Rules.Allows(voter.Addr) {
 		return

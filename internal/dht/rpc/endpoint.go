@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -26,6 +27,9 @@ type Endpoint struct {
 	// Families are the IP versions that the peer can use.
 	Families Families
 	Counters Counters
+	// Mismatched, if set, takes the unproven word of a peer that we asked: it speaks the given
+	// version, or if that is ours, is of another network.
+	Mismatched func(from wire.Contact, version uint8)
 
 	env       *env.Env
 	codec     wire.Codec
@@ -35,6 +39,8 @@ type Endpoint struct {
 	pending   map[uint64]*request
 	scheduler scheduler
 	backlog   backlog
+	// mismatches is run up by those that we send.
+	mismatches timer.Bucket
 }
 
 // Hooks are how an Endpoint tells the rest of the peer what happens. All must be set.
@@ -74,6 +80,7 @@ func (ep *Endpoint) Receive(from netip.AddrPort, datagram []byte) {
 	h, err := ep.codec.Peek(datagram)
 	switch {
 	case err != nil:
+		err = ep.receiveForeign(from, datagram, err)
 	case h.Reply:
 		err = ep.receiveReply(h, from, datagram)
 	default:
@@ -130,8 +137,8 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	}
 	ep.Counters.Received.add(from, len(datagram))
 
-	q := &Inquiry{Packet: request, Addr: from, Room: wire.Room(len(datagram), from), Reply: func(body wire.Body) {
-		ep.send(&wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Body: body}, h.Sender)
+	q := &Inquiry{Packet: request, Addr: from, Room: wire.Room(len(datagram), from) - ep.raise().Size(), Reply: func(body wire.Body) {
+		ep.send(&wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Raise: ep.raise(), Body: body}, h.Sender)
 	}}
 	before := ep.env.Spent()
 	if request.Clock.Sub(now).Abs() > network.Skew {
@@ -144,6 +151,14 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 		ep.noteFlood(from)
 	}
 	return err
+}
+
+// raise returns what our replies say of the network's difficulty and of our work.
+func (ep *Endpoint) raise() wire.Raise {
+	if len(ep.env.Rules.Raises) == 0 && ep.env.Stamp == 0 {
+		return wire.Raise{}
+	}
+	return wire.Raise{Difficulty: ep.env.Rules.FinalDifficulty(), Stamp: ep.env.Stamp}
 }
 
 // turnAway tells an asker that we are alive and busy, without any cryptography.

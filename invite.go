@@ -1,0 +1,87 @@
+package lanternway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/netip"
+	"regexp"
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// invitedPeers is how many other members an invitation names. If a fifth of the members are
+// fake, all of them are in one invitation of 15,000. Each adds about 70 characters to the link.
+const invitedPeers = 6
+
+// Invite returns n's network for a newcomer, with Peers that have just answered: n itself, if strangers
+// can reach it, and a few members drawn at random. [Network.Link] puts that on one line.
+//
+// host, unless it is empty, is the name or address at which others reach n, with a port if that
+// is not the one that n listens on. The first node of a network may need it, since nobody has seen it yet.
+func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
+	status, network := n.Status(), n.Network()
+	network.Peers = nil
+	if status.Role != Joining {
+		network.Peers = n.answering(ctx)
+	}
+	own, err := n.ownContacts(status, host, len(network.Peers) == 0)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	if network.Peers = append(own, network.Peers...); len(network.Peers)+len(network.Bootstrap) == 0 {
+		return nil, invalid(errors.New("the node knows no other peer, nor an address at which a newcomer could reach it; give its host"))
+	}
+	return network, ctx.Err()
+}
+
+// answering looks up a random key, and returns some of the other members that answered.
+func (n *Node) answering(ctx context.Context) (peers []Contact) {
+	lookup := n.driver.Lookup(ctx, dht.Query{Key: record.ProvidersOf([]byte(rand.Text())), Explain: true}, nil)
+	for _, i := range mathrand.Perm(len(lookup.Steps)) {
+		step := lookup.Steps[i]
+		c := contactAt(step.Contact.Key, step.Contact.Addr)
+		if step.Outcome.Answered() && c.Key != n.key && !slices.Contains(peers, c) && len(peers) < invitedPeers {
+			peers = append(peers, c)
+		}
+	}
+	return peers
+}
+
+// ownContacts returns where a newcomer can reach n. If n is alone, nobody can have told it, so it goes by the machine's addresses.
+func (n *Node) ownContacts(status Status, host string, alone bool) (own []Contact, err error) {
+	var addrs []netip.AddrPort
+	switch {
+	case host != "":
+		c, err := n.contactOn(host)
+		return []Contact{c}, err
+	case status.Role == Serving || status.Role == CatchingUp:
+		addrs = status.Addresses
+	case alone:
+		addrs = append([]netip.AddrPort{status.Mapping.External}, n.local()...)
+	}
+	for _, addr := range addrs {
+		if n.network.file().Allows(addr) && addr.Addr().IsLoopback() == n.addr.Addr().IsLoopback() && len(own) < invitedPeers {
+			own = append(own, contactAt(n.key, addr))
+		}
+	}
+	return own, nil
+}
+
+func (n *Node) contactOn(host string) (Contact, error) {
+	if c, err := files.ParseContact(n.key.String() + "@" + host); err == nil {
+		return c, nil
+	}
+	c, err := files.ParseContact(Contact{Key: n.key, Host: host, Port: n.addr.Port()}.String())
+	if _, notIP := netip.ParseAddr(host); err != nil || notIP != nil && !hostName.MatchString(host) {
+		return Contact{}, fmt.Errorf("%q is not a host such as first.example.org or 192.0.2.7:7500", host)
+	}
+	return c, nil
+}
+
+var hostName = regexp.MustCompile(`^[\w.-]+$`)
