@@ -34,7 +34,7 @@ func configure(flags *pflag.FlagSet) error {
 		if flag.Changed {
 			return nil
 		}
-		if namesPath(flag) && value != "" {
+		if namesPath(flag) && value != "" && !files.IsLink(value) {
 			value = resolve(value, filepath.Dir(path))
 		}
 		if err := flag.Value.Set(value); err != nil {

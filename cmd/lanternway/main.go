@@ -40,7 +40,7 @@ Exit codes: 0 done, 1 not found, 2 bad usage or input, 3 timed out or not saved,
 		Version: version.String(), SilenceErrors: true, SilenceUsage: true,
 	}
 	cobra.EnableCommandSorting = false
-	root.AddCommand(devnetCommand(), networkCommand(), nodeCommand(),
+	root.AddCommand(devnetCommand(), networkCommand(), nodeCommand(), inviteCommand(), serviceCommand(),
 		provideCommand(), withdrawCommand(), findCommand(), peerCommand(), statusCommand())
 	root.SetFlagErrorFunc(usageError)
 	root.SetVersionTemplate(fmt.Sprintf("lanternway {{.Version}} (%s, %s/%s)\n", runtime.Version(), runtime.GOOS, runtime.GOARCH))

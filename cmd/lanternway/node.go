@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"math"
 	"net/http"
 	"os"
 	"runtime"
@@ -20,6 +20,7 @@ import (
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/ipfs"
 	"github.com/lanternway/lanternway/internal/gateway/tracker"
+	"github.com/lanternway/lanternway/internal/host/service"
 )
 
 type nodeOptions struct {
@@ -32,29 +33,40 @@ type nodeOptions struct {
 func nodeCommand() *cobra.Command {
 	var o nodeOptions
 	cmd := &cobra.Command{
-		Use:   "node",
+		Use:   "node [LINK]",
 		Short: "Run a node",
-		Long: `Run a node until it is interrupted. Its first start mints an identity, which
-takes about a minute on a laptop. It logs to standard error, and has a status
+		Long: `Run a node until it is interrupted. It logs to standard error, and has a status
 page at http://` + api.DefaultAddr + `.
+
+The first start needs a LINK, which "lanternway invite" prints for any member,
+or a network file. It mints an identity, which takes about a minute on a laptop.
+The data folder remembers both, so from then on "lanternway node" is enough.
 
 The config file takes the flags' names, as in: clock_offset = "90s". Flags win
 over it. A node that is given --data reads one only if it is given --config too.`,
-		Args: takes(cobra.NoArgs), ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := configure(cmd.Flags()); err != nil {
-				return err
+		Args: takes(cobra.MaximumNArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 0 && cmd.Flags().Changed("network") {
+				return usageError(cmd, errors.New("give a link or --network, and not both"))
 			}
 			ctx, stop := untilStopped(cmd.Context())
 			defer stop()
-			return o.run(ctx)
+			return service.Run(ctx, func(ctx context.Context, log io.Writer) error {
+				if err := configure(cmd.Flags()); err != nil {
+					return err
+				}
+				if len(args) > 0 {
+					o.network = args[0]
+				}
+				return o.run(ctx, slog.New(slog.NewTextHandler(log, nil)))
+			})
 		},
 	}
 	// Each flag is also a setting of the config file.
 	flags := cmd.Flags()
 	flags.String("config", defaultConfig(), "the config `FILE`")
 	flags.StringVar(&o.config.Dir, "data", defaultData(), "the `DIR` for the node's identity and records")
-	flags.StringVar(&o.network, "network", "", "the network `FILE` (default: the one that the data folder last joined)")
+	flags.StringVar(&o.network, "network", "", "the network `FILE`, or a link (default: the one that the data folder last joined)")
 	flags.StringVar(&o.config.Listen, "listen", lanternway.DefaultListen, "the UDP `ADDR` for other peers; by TCP it is a tracker, for this machine only")
 	flags.StringVar(&o.api, "api", api.DefaultAddr, "the `ADDR` for the HTTP API and the status page")
 	flags.StringVar(&o.tokenFile, "token-file", "", "a `FILE` with the token that other machines must show, made if missing; needed for --api beyond loopback")
@@ -67,8 +79,7 @@ over it. A node that is given --data reads one only if it is given --config too.
 	return cmd
 }
 
-func (o *nodeOptions) run(ctx context.Context) (err error) {
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	if o.config.Bootstrap, err = parseContacts(o.bootstrap); err != nil {
 		return err
 	}
@@ -134,17 +145,13 @@ func (o *nodeOptions) listen(log *slog.Logger) (_ *api.Server, err error) {
 	return server, err
 }
 
-const networkHint = `get the network file from your community and pass it with --network, or found one with "lanternway network new NAME"`
+const networkHint = `get a link from a member, who runs "lanternway invite"; or pass a network file with --network, or found a network with "lanternway network new NAME"`
 
 func (o *nodeOptions) start(ctx context.Context, log *slog.Logger) (*lanternway.Node, error) {
 	bar := newProgress(func(text string) { log.Info(text) })
 	defer bar.clear()
 	o.config.Logger = log
-	o.config.Minting = func(tried, expected uint64) {
-		// Minting is a lottery, so the bar shows the chance of having won by now.
-		bar.show(-math.Expm1(-float64(tried)/float64(expected)),
-			fmt.Sprintf("minting an identity: %d tries, of %d on average", tried, expected))
-	}
+	o.config.Minting = showMinting(bar)
 	node, err := lanternway.Start(ctx, o.config)
 	if errors.Is(err, lanternway.ErrNoNetwork) {
 		err = hintedError{err, networkHint}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -26,7 +27,8 @@ func (p *progress) show(share float64, text string) {
 	const width, period = 20, 5 * time.Second
 	if p.terminal {
 		full := int(share * width)
-		p.drawn, _ = fmt.Fprintf(os.Stderr, "\r[%-*s] %s", width, strings.Repeat("=", full), text)
+		line := fmt.Sprintf("[%-*s] %s", width, strings.Repeat("=", full), text)
+		p.drawn, _ = fmt.Fprintf(os.Stderr, "\r%-*s", max(p.drawn-1, 0), line) // The last one may have been longer.
 	} else if time.Since(p.shown) >= period {
 		p.shown = time.Now()
 		p.tell(text)
@@ -39,4 +41,44 @@ func (p *progress) clear() {
 		fmt.Fprintf(os.Stderr, "\r%*s\r", p.drawn, "")
 		p.drawn = 0
 	}
+}
+
+// showMinting returns a lanternway.Config.Minting that draws on bar.
+//
+// Each try has the same chance, so the time that is left is always that of an average mint, however long this one
+// has taken. A countdown would be a lie. What does grow is the chance of having won by now, and the bar shows that.
+func showMinting(bar *progress) func(tried, expected uint64) {
+	var began time.Time
+	var before uint64
+	var explained bool
+	return func(tried, expected uint64) {
+		if began.IsZero() {
+			began, before = time.Now(), tried
+		}
+		// It takes a second to learn this machine's speed.
+		elapsed := time.Since(began)
+		if elapsed < time.Second || tried == before {
+			return
+		}
+		left := elapsed.Seconds() * float64(expected) / float64(tried-before)
+		if !explained {
+			explained = true
+			bar.tell(fmt.Sprintf("minting is a lottery: on this machine it takes %s on average, and one time in 20 over %s", roughly(left), roughly(3*left)))
+		}
+		bar.show(-math.Expm1(-float64(tried)/float64(expected)),
+			fmt.Sprintf("minting an identity: %d tries, about %s left", tried, roughly(left)))
+	}
+}
+
+// roughly writes so many seconds in the largest unit of which there are two.
+func roughly(seconds float64) string {
+	for _, unit := range []struct {
+		name    string
+		seconds float64
+	}{{"days", 86400}, {"hours", 3600}, {"minutes", 60}} {
+		if seconds >= 2*unit.seconds {
+			return fmt.Sprintf("%.0f %s", seconds/unit.seconds, unit.name)
+		}
+	}
+	return count(int(math.Ceil(seconds)), "second")
 }

@@ -52,7 +52,7 @@ type patient struct {
 
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
-var checks = []func(patient) *Finding{standing, badDisk, badClock, tooFewPeers, attacked, crowded, unsaved, unsent, capped, otherVersion}
+var checks = []func(patient) *Finding{standing, objections, badDisk, badClock, tooFewPeers, outdated, attacked, crowded, unsaved, unsent, capped, otherVersion}
 
 func diagnose(p patient) (findings []Finding) {
 	for _, check := range checks {
@@ -86,13 +86,13 @@ func notJoined(p patient) *Finding {
 		return &Finding{
 			"alone", levelNote, "Waiting for the first members",
 			"This node was given no bootstrap peers, so it waits for others to come to it.",
-			fmt.Sprintf("If you are founding this network, open UDP port %d and add this node to the network file's bootstrap list. "+
-				"If you are joining, ask your community for a newer network file.", p.listen.Port()),
+			fmt.Sprintf("If you are founding this network, open UDP port %d and give the others what \"lanternway invite\" prints. "+
+				"If you are joining, ask a member for a link.", p.listen.Port()),
 		}
 	}
 	f := &Finding{
 		"no-peers", levelProblem, "Not connected", "No peer answers, so this node can neither publish nor look anything up. It keeps trying.",
-		"Check that this machine is online and that its firewall lets UDP out. If so, ask your community for a newer network file.",
+		"Check that this machine is online and that its firewall lets UDP out. If so, ask a member for a new link.",
 	}
 	if p.Uptime < listing && p.Contacts > 0 && p.Received.Packets > 0 {
 		f.Code, f.Level, f.Title = "joining", levelNote, "Joining"
@@ -104,6 +104,8 @@ func notJoined(p patient) *Finding {
 	switch {
 	case p.ClockAhead.Abs() > network.Skew:
 		f.Detail, f.Fix = "Peers answer, but they refuse this node because of its clock.", "Put the clock right, as it says below."
+	case objections(p) != nil && objections(p).Level == levelProblem:
+		f.Detail, f.Fix = "Peers answer, but they turn this node away.", "See the next finding."
 	case p.listen.Addr().IsLoopback() && !p.private:
 		f.Fix = fmt.Sprintf("The node listens only on loopback. Start it with --listen :%d.", p.listen.Port())
 	}

@@ -23,6 +23,9 @@ func TestDiagnosis(t *testing.T) {
 			p.Addresses = []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7533")}
 		}
 	}
+	objected := func(role lanternway.Role, o lanternway.Objections) func(*patient) {
+		return func(p *patient) { p.Role, p.Objections = role, o }
+	}
 	for _, tt := range []struct {
 		codes, says string
 		ail         func(*patient)
@@ -41,6 +44,14 @@ func TestDiagnosis(t *testing.T) {
 		{"no-peers", "lets UDP out", func(p *patient) { p.Role, p.Contacts, p.NetworkSize, p.Unsaved = lanternway.Joining, 0, 0, 100 }},
 		{"no-peers", "--listen :1", func(p *patient) { p.Role, p.listen = lanternway.Joining, netip.MustParseAddrPort("127.0.0.1:1") }},
 		{"alone", "lanternway invite", func(p *patient) { p.Role, p.BootstrapPeers = lanternway.Joining, 0 }},
+		{"no-peers other-network", "2 of its 3", objected(lanternway.Joining, lanternway.Objections{Asked: 3, Network: 2})},
+		{"no-peers other-version", "too old", objected(lanternway.Joining, lanternway.Objections{Asked: 3, Newer: 2, Older: 1})},
+		{"serving other-version", "too new", objected(lanternway.Serving, lanternway.Objections{Asked: 2, Older: 2})},
+		{"no-peers objection", "may be a lie", objected(lanternway.Joining, lanternway.Objections{Asked: 1, Network: 1})},
+		{"no-peers objection", "lets UDP out", objected(lanternway.Joining, lanternway.Objections{Asked: 4, Newer: 2})},
+		{"serving", "", objected(lanternway.Serving, lanternway.Objections{Asked: 1, Newer: 1})},
+		{"serving", "", objected(lanternway.Serving, lanternway.Objections{Asked: 2, Network: 2})},
+		{"serving outdated", "keeps its key", func(p *patient) { p.Outdated = true }},
 		{"serving disk", "no space left", func(p *patient) { p.DiskErr = errors.New("no space left") }},
 		{"serving", "", func(p *patient) { p.ClockAhead = time.Minute }},
 		{"serving clock", "add -5m0s to", func(p *patient) { p.ClockAhead = 5 * time.Minute }},

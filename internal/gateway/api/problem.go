@@ -70,7 +70,8 @@ var kinds = []struct {
 	{lanternway.ErrDisk, http.StatusServiceUnavailable, "disk", "free some space on the disk that has the node's data folder"},
 	{lanternway.ErrBusy, http.StatusServiceUnavailable, "busy", "make fewer calls at once"},
 	{lanternway.ErrClosed, http.StatusServiceUnavailable, "stopping", "start the node again"},
-	{errStarting, http.StatusServiceUnavailable, "starting", "its first start mints an identity, which can take minutes"},
+	{errUnhealthy, http.StatusServiceUnavailable, "unhealthy", `"lanternway status" says why, and what to do`},
+	{errStarting, http.StatusServiceUnavailable, "starting", "its first start mints an identity, which can take minutes; its log says how many"},
 }
 
 // ProblemOf describes any error as a Problem.

@@ -97,6 +97,8 @@ func Routes(node *lanternway.Node) *http.ServeMux {
 	mux.Handle("/v1/published", methods{"GET": h.published})
 	mux.Handle("/v1/held", methods{"GET": h.held})
 	mux.Handle("/v1/table", methods{"GET": h.table})
+	mux.Handle("/v1/invitation", methods{"GET": h.invite})
+	mux.Handle(healthPath, methods{"GET": h.health})
 	mux.Handle("/metrics", methods{"GET": h.metrics})
 	mux.Handle("/openapi.json", methods{"GET": describe})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { fail(w, r, errNoRoute) })
@@ -110,15 +112,26 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	switch err := s.door.admit(r); {
 	case isPage && (err == nil || errors.Is(err, errToken)):
 		page.ServeHTTP(w, r) // It holds nothing about the node, and asks for the token itself.
+	case r.URL.Path == healthPath && (err == nil || errors.Is(err, errToken)):
+		s.pass(w, r, 0)
 	case err != nil:
 		fail(w, r, err)
 	default:
-		select {
-		case <-s.open:
-			s.handler.ServeHTTP(w, r)
-		case <-time.After(startWait):
-			fail(w, r, errStarting)
-		}
+		s.pass(w, r, startWait)
+	}
+}
+
+// pass gives a request to the node, if that has started or does so within wait.
+func (s *Server) pass(w http.ResponseWriter, r *http.Request, wait time.Duration) {
+	select {
+	case <-s.open:
+	case <-time.After(wait):
+	}
+	select {
+	case <-s.open:
+		s.handler.ServeHTTP(w, r)
+	default:
+		fail(w, r, errStarting)
 	}
 }
 

@@ -32,9 +32,13 @@ func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
 	if s.DiskErr != nil {
 		status.DiskError = s.DiskErr.Error()
 	}
-	status.Diagnosis = diagnose(patient{Status: s, listen: h.node.Addr(), private: network.Private})
+	status.Diagnosis = diagnose(h.patient(s))
 	send(w, status)
 	return nil
+}
+
+func (h *handlers) patient(s lanternway.Status) patient {
+	return patient{Status: s, listen: h.node.Addr(), private: h.node.Network().Private}
 }
 
 func mappingFrom(m lanternway.Mapping) *Mapping {

@@ -9,7 +9,6 @@ const typicalAfter = 3600;
 export function showFacts(s) {
   show("network", s.network);
   show("version", s.version);
-  show("bootstrap", s.bootstrap);
   show("facts",
     fact("Others see you at", s.addresses.map(hostPort).join(" and ") || "not known yet"),
     fact("Listening on", `UDP port ${s.listen.split("/").at(-1)}`),

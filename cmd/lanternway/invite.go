@@ -1,0 +1,42 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/lanternway"
+)
+
+func inviteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "invite", Short: "Print a link with which anyone can join this node's network",
+		Long: `Print a link with which anyone can join, by running "lanternway node LINK".
+
+It holds the network file, and the addresses of some members that have just
+answered, this node among them if strangers can reach it. It holds no secret,
+and works for as long as one of those members or a bootstrap peer is up.`,
+		Args: takes(cobra.NoArgs), ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	c := newClient(cmd)
+	host := cmd.Flags().String("host", "", "the `NAME` or address at which others reach this node, with :PORT if that is not the one that it listens on")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		invitation, err := c.Invite(cmd.Context(), *host)
+		if errors.Is(err, lanternway.ErrInvalid) {
+			err = hintedError{err, "say where others reach this machine, as in: lanternway invite --host first.example.org"}
+		}
+		return c.print(invitation, err, func() {
+			fmt.Println(invitation.Link)
+			if len(invitation.Peers) == 0 {
+				fmt.Fprintln(os.Stderr, "lanternway: warning: no member has answered, so the link names only the network's bootstrap peers")
+			}
+			fmt.Fprintln(os.Stderr, `To join, run "lanternway node LINK" with the line above.`)
+			for _, peer := range invitation.Peers {
+				fmt.Fprintln(os.Stderr, "  through", printable(peer))
+			}
+		})
+	}
+	return cmd
+}

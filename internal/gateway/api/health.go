@@ -1,0 +1,36 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+)
+
+// healthPath is for supervisors, who want an answer at once and may have no token.
+const healthPath = "/healthz"
+
+var errUnhealthy = errors.New("the node is not doing its job")
+
+// Health is the answer of a node that is doing its job.
+type Health struct {
+	// Code is that of the first finding of its diagnosis.
+	Code string `json:"code"`
+}
+
+// Health fails with a [*Problem] unless the node is doing its job.
+func (c *Client) Health(ctx context.Context) (Health, error) {
+	return call[Health](ctx, c, request{method: http.MethodGet, path: healthPath})
+}
+
+// health gives only a finding's code, since its words may name addresses and paths.
+func (h *handlers) health(w http.ResponseWriter, _ *http.Request) error {
+	findings := diagnose(h.patient(h.node.Status()))
+	for _, f := range findings {
+		if f.Level == levelProblem || f.Code == "joining" {
+			return fmt.Errorf("%w: %s", errUnhealthy, f.Code)
+		}
+	}
+	send(w, Health{findings[0].Code})
+	return nil
+}

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/lanternway"
+)
+
+func TestAnInvitationNamesOnlyPeersThatAreUp(t *testing.T) {
+	testnet, clients := startNetwork(t, 10)
+	// The founder is among those that go, so a newcomer depends on the link's peers.
+	var up []string
+	for i, n := range testnet.Nodes {
+		if i < 5 {
+			n.Close()
+		} else {
+			up = append(up, n.Contact().String())
+		}
+	}
+	body := ask(t, clients[9], "GET /v1/invitation", "").is(t, 200).body
+	checkDocument(t, "Invitation", body)
+	invitation := decode[Invitation](t, body)
+	if len(invitation.Peers) < 2 || invitation.Peers[0] != up[4] || slices.ContainsFunc(invitation.Peers, func(p string) bool { return !slices.Contains(up, p) }) {
+		t.Fatalf("it names %v, and these are up: %v", invitation.Peers, up)
+	}
+
+	network, err := lanternway.LoadNetwork(invitation.Link)
+	if err != nil {
+		t.Fatal(err)
+	}
+	newcomer, err := lanternway.Start(t.Context(), lanternway.Config{Dir: t.TempDir(), Network: network, Listen: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer newcomer.Close()
+	eventually(t, "the newcomer has joined", func() bool { return newcomer.Status().Role != lanternway.Joining })
+	checkDocument(t, "Health", ask(t, clients[9], "GET /healthz", "").is(t, 200).body)
+}
+
+func TestHealthNeedsNoToken(t *testing.T) {
+	network := lanternway.NewDevnet()
+	network.Bootstrap = []lanternway.Contact{{Key: lanternway.PeerKey{9}, Host: "127.0.0.1", Port: 9}}
+	node, err := lanternway.Start(t.Context(), lanternway.Config{Dir: t.TempDir(), Network: network, Listen: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer node.Close()
+	s := &Server{open: make(chan struct{})}
+	expect := func(path, problem string) {
+		t.Helper()
+		w := httptest.NewRecorder()
+		if s.serve(w, httptest.NewRequest(http.MethodGet, path, nil)); decode[Problem](t, w.Body.String()).Type != typePrefix+problem {
+			t.Errorf("another machine gets %s, want %s", w.Body, problem)
+		}
+	}
+	expect("/healthz", "forbidden")
+	s.door.token = "a secret"
+	expect("/healthz", "starting")
+	s.Open(Routes(node))
+	expect("/healthz", "unhealthy")
+	expect("/v1/invitation", "token")
+}
