@@ -142,7 +142,12 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 		{"other_network", flipped(2)},
 	} {
 		before := dropped(target, c.reason)
-		if len(s.send(target, c.datagram)) > 0 || dropped(target, c.reason) != before+1 {
+		// Only a request of another network or version is answered, and only with that news.
+		var want [][]byte
+		if c.reason == "other_version" || c.reason == "other_network" {
+			want = [][]byte{slices.Concat([]byte{wire.Version, 3}, c.datagram[2:14], make([]byte, 8))}
+		}
+		if !slices.EqualFunc(s.send(target, c.datagram), want, slices.Equal) || dropped(target, c.reason) != before+1 {
 			t.Errorf("a datagram was not dropped as %s", c.reason)
 		}
 	}
