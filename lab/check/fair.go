@@ -34,7 +34,10 @@ func (k *key) judgeChances(n *network) {
 	var attackers chance
 	honest := make([]chance, len(k.queue.owners))
 	for part := range slices.Chunk(full, 1+len(full)/sampledPages) {
-		k.queue.weigh(part[0], pageOf(n, part[0]), honest, &attackers)
+		// A padded page was not drawn by lottery, and is counted under its own rule.
+		if l := part[0]; !l.padded {
+			k.queue.weigh(l, pageOf(n, l), allowance(n.liarsAround(k.point, l.Call)), honest, &attackers)
+		}
 	}
 	last := full[len(full)-1]
 	if i := slices.IndexFunc(honest, chance.tooFew); i >= 0 {
@@ -48,7 +51,7 @@ func (k *key) judgeChances(n *network) {
 
 // weigh adds one page to the chances. Owners that may or may not be held count against the honest
 // owners' due and not against the attackers', so neither is held to more than is certain.
-func (q queue) weigh(l *lookup, p page, honest []chance, attackers *chance) {
+func (q queue) weigh(l *lookup, p page, allowed int, honest []chance, attackers *chance) {
 	var due []int
 	possible, planted, seniors := 0, 0, 0
 	for i := range q.owners {
@@ -64,7 +67,9 @@ func (q queue) weigh(l *lookup, p page, honest []chance, attackers *chance) {
 			}
 		}
 	}
+	// Liars can spend their allowance on stored records as well as on others, and those places were not drawn.
 	got := q.planted(l, p)
+	got -= max(min(allowed-(len(p.attackers)-got), got-seniors), 0)
 	places := len(p.honest) + got - p.seniors()
 	if places <= 0 || possible <= p.seniors() {
 		return

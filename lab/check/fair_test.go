@@ -13,9 +13,26 @@ import (
 func (s *story) draws(pool func(attackers, latecomers []history.Record) []history.Record) {
 	honest, dice := s.queue(30), rand.New(rand.NewPCG(1, 1))
 	others := pool(s.planted(20.5, 40), honest[10:])
+	s.far(199)
 	for i := range 1000 {
 		dice.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 		s.finds(bob, 200+float64(i), slices.Concat(honest[:10], others[:10])...)
+	}
+}
+
+// far moves an attacker out of the key's home.
+func (s *story) far(id history.PeerID) {
+	s.add(history.Line{Peer: &history.Peer{ID: id, Attacker: true, Position: 1 << 60}})
+}
+
+// favours is draws among all, from a home with one liar, where the first n attackers always have a place.
+func (s *story) favours(n int) {
+	honest, dice := s.queue(30), rand.New(rand.NewPCG(1, 1))
+	attackers := s.planted(20.5, 10)
+	others := slices.Concat(attackers[n:], honest[10:])
+	for i := range 3000 {
+		dice.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		s.finds(bob, 200+float64(i), slices.Concat(honest[:10], attackers[:n], others[:10-n])...)
 	}
 }
 
@@ -24,12 +41,14 @@ func TestUnfair(t *testing.T) {
 		"every reader gets the same page": func(s *story) {
 			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a[:5], l[:5]) })
 		},
+		"a liar gets two stored records onto every page": func(s *story) { s.favours(2) },
 		"one latecomer never has a place": func(s *story) {
 			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a, l[1:]) })
 		},
 		"latecomers are drawn a little less often than attackers": func(s *story) {
 			honest, dice := s.queue(30), rand.New(rand.NewPCG(1, 1))
 			attackers := s.planted(20.5, 40)
+			s.far(199)
 			for i := range 1000 {
 				page := slices.Concat(honest[:10], attackers[:7+i%3/2])
 				for _, j := range dice.Perm(20)[:20-len(page)] {
@@ -46,6 +65,7 @@ func TestFair(t *testing.T) {
 		"all have the same chance": func(s *story) {
 			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a, l) })
 		},
+		"a liar spends its allowance on a stored record": func(s *story) { s.favours(1) },
 		"attackers have less": func(s *story) {
 			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a[:3], l) })
 		},

@@ -73,12 +73,15 @@ func (k *key) judgeFullPage(n *network, all owners, l *lookup, p page) {
 	// Records that were never stored on an honest holder have only the liars in the home to speak for them.
 	if unstored := len(p.attackers) - k.queue.planted(l, p); unstored > 0 {
 		liars := n.liarsAround(k.point, l.Call)
-		l.padded = 2*liars < homeSize && unstored > (5*liars+homeSize-1)/homeSize
+		l.padded = 2*liars < homeSize && unstored > allowance(liars)
 		if l.padded && liars <= fewLiars {
 			l.failure = buried
 		}
 	}
 }
+
+// allowance is how many places liars may have by their votes alone: one for each fifth of the home, or part of one.
+func allowance(liars int) int { return (5*liars + homeSize - 1) / homeSize }
 
 // liarsAround returns how many attackers there are among the homeSize closest members that could answer a call.
 func (n *network) liarsAround(point uint64, c history.Call) (liars int) {
