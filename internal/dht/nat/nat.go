@@ -51,8 +51,8 @@ type Monitor struct {
 	visitors      []wire.Contact
 
 	// polls are out. drawn counts those that went to members drawn from the lists.
-	polls, drawn  int
-	budget *rate.Limiter
+	polls, drawn int
+	budget       *rate.Limiter
 	// ahead is how our clock compared with those of the last peers polled.
 	ahead  []time.Duration
 	warned time.Time
@@ -116,7 +116,9 @@ func (m *Monitor) ClockAhead() time.Duration {
 
 // Learning reports whether the gauge still needs polls. The seeds that are polled before
 // the lists are there do not count, since they are the peers that were quickest to answer.
-func (m *Monitor) Learning() bool { return m.drawn < rpc.Samples && m.members.Knows(m.env.Self.Position) }
+func (m *Monitor) Learning() bool {
+	return m.drawn < rpc.Samples && m.members.Knows(m.env.Self.Position)
+}
 
 // SetLocal takes the machine's new addresses, or a port that a router has agreed to forward.
 func (m *Monitor) SetLocal(local []netip.AddrPort) {

@@ -58,16 +58,18 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 		if solid == t.page.Limit {
 			break
 		}
-		claimed := false
-		for _, w := range slices.Clone(witnesses) {
+		claiming := slices.DeleteFunc(slices.Clone(witnesses), func(w *witness) bool { return w.claim(o) == 0 })
+		for _, w := range claiming {
+			// A minority may all be bluffing. Each is put to the test at once, or they could take a round each.
 			claim := record.Version{Owner: o.tag, Seq: w.claim(o)}
-			if claimed = claimed || claim.Seq > 0; claim.Seq > 0 && t.chased[claim] < claimants[round] {
+			if t.chased[claim] < claimants[round] || len(claiming) < majority && !w.tested {
 				t.chased[claim]++
+				w.tested = true
 				add(w, o, claim.Seq)
 			}
 		}
-		dead, common := !o.best.IsZero() && !o.best.Live(now) && !claimed, len(o.places) >= majority
-		if !dead && (common || !o.best.IsZero()) {
+		dead := !o.best.IsZero() && !o.best.Live(now) && len(claiming) == 0
+		if !dead && (len(o.places) >= majority || !o.best.IsZero()) {
 			solid++
 			for _, w := range witnesses {
 				if w.owes(o.tag) {
@@ -95,7 +97,7 @@ func (w *witness) claim(o *owner) (seq uint64) {
 }
 
 // followedUp takes the answer to f, or nil if it was something else. A witness that
-// had room to show what it claimed and did not is out, and its claims with it.
+// had room to show what it claimed, before or in this answer, and did not is out, and its claims with it.
 func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
 	w := f.to
 	for _, claim := range f.claims {
@@ -112,7 +114,7 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
 		}
 	}
 	full := a.Size() > wire.MaxDatagram/4
-	for i, have := range f.get.Have[:len(f.claims)] {
+	for i, have := range f.get.Have {
 		if w.claim(t.owner(have.Owner)) > 0 && (i == 0 || !full) {
 			honest = false
 		}

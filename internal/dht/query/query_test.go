@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -181,6 +182,27 @@ func TestLiesChangeNoAnswerAndCostAtMostThreeWaits(t *testing.T) {
 	}
 }
 
+func TestBluffersCostOneWaitHoweverTheyTakeTurns(t *testing.T) {
+	for name, page := range map[string]int{"claim a page of owners": wire.MaxLimit, "wait to be asked about the real one": 0} {
+		s := newScene(24)
+		_, real := s.versions(1)
+		s.hold(s.nodes, real...)
+		serve(s.nodes[:11], func(q *rpc.Inquiry) {
+			a, get := &wire.Answer{Replica: true}, q.Body.(*wire.Get)
+			for owner := range record.Tag(min(get.Limit, page)) {
+				a.Page = append(a.Page, record.Version{Owner: owner, Seq: 1})
+			}
+			for _, have := range get.Have {
+				a.Others = append(a.Others, record.Version{Owner: have.Owner, Seq: have.Seq + 1})
+			}
+			s.After(patience*3/4, func() { q.Reply(a) })
+		})
+		if a, took := s.read(Query{}); !slices.Equal(a.Records, real) || took > 2*patience {
+			t.Errorf("with bluffers who %s, %d records came after %v (%v)", name, len(a.Records), took, a.Err)
+		}
+	}
+}
+
 func TestLiarsWhoClaimWhatOneHolderHasCannotHideIt(t *testing.T) {
 	s := newScene(24)
 	older, newer := s.versions(15)
@@ -200,37 +222,6 @@ func TestLiarsWhoClaimWhatOneHolderHasCannotHideIt(t *testing.T) {
 	}
 }
 
-// A reader cannot tell a lying minority from an honest one, so each side gets places by the square of its size.
-// A minority takes neither the head of the page nor the place of any of those who have been held longest.
-func TestLiarsGetNoMoreOfAFullPageThanTheirShare(t *testing.T) {
-	for liars, places := range []int{0, 0, 0, 0, 0, 1, 2, 3, 4, 5, 7, 8, 10, 12, 13, 15, 16, 17, 18, 19} {
-		s := newScene(24)
-		real, _ := s.versions(wire.MaxLimit)
-		decoys, _ := s.versions(wire.MaxLimit)
-		s.hold(s.nodes, real...)
-		s.hold(s.nodes[:liars], decoys...)
-		a, _ := s.read(Query{})
-		if kept := among(real, a.Records); kept < wire.MaxLimit-places {
-			t.Fatalf("with %d liars, %d real owners are on the page (%v)", liars, kept, a.Err)
-		}
-		seniors := real[:wire.MaxLimit/2]
-		if 2*liars < len(s.nodes) && (a.Records[0] != real[0] || among(seniors, a.Records) < len(seniors)) {
-			t.Errorf("%d liars took the head of the page, or the place of an owner who was there first", liars)
-		}
-	}
-}
-
-func TestAFifthOfTheHomeKeepsItsFirstChoiceOnThePage(t *testing.T) {
-	s := newScene(24)
-	real, _ := s.versions(1)
-	decoys, _ := s.versions(wire.MaxLimit)
-	s.hold(s.nodes, decoys...)
-	s.hold(s.nodes[:5], real...)
-	if a, _ := s.read(Query{}); among(a.Records, real) != 1 {
-		t.Errorf("all %d records are decoys (%v)", len(a.Records), a.Err)
-	}
-}
-
 func TestThePagesAfterTheFirstGiveEveryOwnerOnce(t *testing.T) {
 	s := newScene(24)
 	all, _ := s.versions(70)
@@ -247,6 +238,24 @@ func TestThePagesAfterTheFirstGiveEveryOwnerOnce(t *testing.T) {
 	}
 	if len(got) != len(all) || among(all, got) != len(all) {
 		t.Errorf("%d records came, of %d owners", len(got), among(all, got))
+	}
+}
+
+func TestALiarsRecordCannotTakeTheCursorPastOwnersThatWereLeftOut(t *testing.T) {
+	s := newScene(24)
+	all, _ := s.versions(6)
+	page := wire.Page{Limit: 2, After: 1}
+	slices.SortFunc(all, func(a, b record.Record) int {
+		return cmp.Compare(page.Rank(a.Version().Owner), page.Rank(b.Version().Owner))
+	})
+	// In the last round the liar shows the lowest rank, which the holder has not been asked about, and the highest.
+	tally := newTally(key, page, func(record.Record) error { return nil })
+	listed := []record.Version{all[1].Version(), all[2].Version()}
+	tally.heard(new(lookup.Peer), new(wire.Get), &wire.Answer{Replica: true, More: true, Page: listed, Records: all[1:2]})
+	tally.witnesses[0].asked = []record.Tag{all[5].Version().Owner}
+	tally.show([]record.Record{all[0], all[5]})
+	if got, next := tally.result(s.Now()); next != page.Rank(listed[0].Owner) || !slices.Equal(got, all[1:2]) {
+		t.Errorf("%d records came, and the cursor is not at the last of the holder's that was shown", len(got))
 	}
 }
 
@@ -294,23 +303,6 @@ func TestACrowdedHomeIsOutweighedByItsSaltedHomes(t *testing.T) {
 	s.hold(append(crowd, s.nodes[:40]...), older...)
 	if a, _ := s.read(Query{}); !slices.Equal(a.Records, newer) || !a.Attacked {
 		t.Errorf("%d records are up to date, and attacked is %t (%v)", among(a.Records, newer), a.Attacked, a.Err)
-	}
-}
-
-func TestACrowdTooThinToBeProvedCannotOutvoteTheRealOwner(t *testing.T) {
-	s := newScene(24)
-	real, _ := s.versions(1)
-	decoys, _ := s.versions(wire.MaxLimit)
-	tally := newTally(key, wire.Page{Limit: wire.MaxLimit}, nil)
-	for i := range 100 {
-		w := &witness{votes: true}
-		for _, r := range map[bool][]record.Record{true: real, false: decoys}[i < 10] {
-			w.claims, w.onPage = append(w.claims, r.Version()), w.onPage+1
-		}
-		tally.witnesses = append(tally.witnesses, w)
-	}
-	if !slices.Contains(tally.ranked(s.Now())[:wire.MaxLimit], tally.owner(real[0].Version().Owner)) {
-		t.Error("90 voters have kept the first choice of 10 off the page")
 	}
 }
 

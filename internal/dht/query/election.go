@@ -1,0 +1,140 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// The first page is an election among the replicas' own pages. A plain majority would not do: chance gives Sybils
+// most of some homes, and a reader cannot tell a lying minority from an honest one. So a minority is given what it
+// would need if it were the honest side, and more of it the likelier that is.
+
+// A standing is why an owner has a right to a place. The page is filled in this order.
+type standing uint8
+
+const (
+	// firstChoice heads the pages of a fifth of a home. So the first provider keeps a place against any likely number of liars.
+	firstChoice standing = iota
+	// senior is in the first half of most voters' pages.
+	senior
+	// rivalSenior is in the first half of two fifths of the pages. Only two sides can be that large, and a page has
+	// room for the seniors of both, so liars must outnumber honest voters by half again before a senior is left out.
+	rivalSenior
+	// common is on most voters' pages.
+	common
+	// rare is on fewer. Such owners share what is left in proportion to their voters, so that a few liars
+	// cannot hide what the last holder has.
+	rare
+)
+
+// ranked returns the owners that may belong on the page, the best first. Pages after the first go by rank alone.
+func (t *tally) ranked(now time.Time) []*owner {
+	for _, o := range t.owners {
+		o.places, o.listed = o.places[:0], 0
+	}
+	for _, w := range t.witnesses {
+		for place, v := range w.claims[:w.onPage] {
+			// A witness that is out keeps its vote only for what has been shown.
+			if o := t.owner(v.Owner); !w.out || !o.best.IsZero() {
+				if o.listed = min(cmp.Or(o.listed, place+1), place+1); w.votes {
+					o.places = append(o.places, place+1)
+				}
+			}
+		}
+	}
+	var owners []*owner
+	voters := t.voters()
+	for _, o := range t.owners {
+		if t.page.Rank(o.tag) > t.page.After && (o.listed > 0 || !o.best.IsZero() && o.best.Live(now)) {
+			if owners = append(owners, o); t.page.After == 0 {
+				o.standing, o.priority = elect(o, voters, t.page)
+			}
+		}
+	}
+	slices.SortFunc(owners, func(a, b *owner) int {
+		return cmp.Or(cmp.Compare(a.standing, b.standing), cmp.Compare(a.priority, b.priority),
+			cmp.Compare(t.page.Rank(a.tag), t.page.Rank(b.tag)), cmp.Compare(a.tag, b.tag))
+	})
+	return owners
+}
+
+// elect returns an owner's standing, and its priority there. The lowest comes first.
+func elect(o *owner, voters int, page wire.Page) (standing, float64) {
+	places := o.places
+	slices.Sort(places)
+	// by returns the place that so many voters give it, or a better one.
+	by := func(votes int) int {
+		if votes = max(votes, 1); votes > len(places) {
+			return page.Limit + 1
+		}
+		return places[votes-1]
+	}
+	firsts, _ := slices.BinarySearch(places, 2)
+	median, rival := by(voters/2+1), by((2*voters+4)/5)
+	switch {
+	case firsts > 0 && float64(firsts) >= fifth(voters, page):
+		return firstChoice, -float64(firsts)
+	case median <= page.Seniors():
+		return senior, float64(median)
+	case rival <= page.Seniors():
+		return rivalSenior, float64(rival)
+	case median <= page.Limit:
+		return common, float64(median)
+	}
+	// Members of a crowded home count as one voter here, since they may have the only copies.
+	priority := float64(cmp.Or(o.listed, page.Limit+1))
+	for k, place := range places {
+		priority = min(priority, float64(place)/float64(k+1))
+	}
+	return rare, priority
+}
+
+// fifth returns how many voters it takes to have a first choice on the page. On a short page that is more than a
+// fifth, so that first choices never fill it. In a home that is too dense it is fewer, since fewer of its honest members are asked.
+func fifth(voters int, page wire.Page) float64 {
+	const home = membership.HomeSize
+	return float64(min(voters, home)) / 5 * wire.MaxLimit / float64(page.Limit) * home / float64(max(voters, home))
+}
+
+func (t *tally) voters() (voters int) {
+	for _, w := range t.witnesses {
+		if w.votes {
+			voters++
+		}
+	}
+	return voters
+}
+
+// close reports whether so many silent members could give a first page another head. Liars answer in time,
+// so in a close election those who are only slow are honest, and mostly decide it.
+func (t *tally) close(silent int) bool {
+	heads := map[record.Tag]int{}
+	for _, w := range t.witnesses {
+		if w.votes && !w.out && w.onPage > 0 {
+			heads[w.claims[0].Owner]++
+		}
+	}
+	votes := slices.Sorted(maps.Values(heads))
+	if t.page.After > 0 || len(votes) < 2 {
+		return false
+	}
+	first, second := votes[len(votes)-1], votes[len(votes)-2]
+	return first <= second+silent && 2*first <= 3*second
+}
+
+// present puts the winners of a first page in the order in which a caller should try them:
+// the head of the page, then those that most voters have, then the rest.
+func (t *tally) present(winners []*owner) {
+	if t.page.After > 0 || len(winners) == 0 {
+		return
+	}
+	majority := t.voters()/2 + 1
+	lacks := func(o *owner) int { return max(majority-len(o.places), 0) }
+	slices.SortStableFunc(winners[1:], func(a, b *owner) int { return cmp.Compare(lacks(a), lacks(b)) })
+}
