@@ -1,0 +1,108 @@
+//go:build !race
+
+package dht
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A hoarder is an attacker's ID, with the keys that it has taken room under at one holder.
+type hoarder struct {
+	*stranger
+	holder *node
+	keys   []record.Key
+}
+
+var longAddresses = slices.Repeat([][]byte{make([]byte, 200)}, 3)
+
+// offer sends h's holder a new version under key, at a pace that its gate allows.
+func (h *hoarder) offer(key record.Key, home record.Home, addresses [][]byte) record.Record {
+	r := h.sign(func(d *record.Draft) { d.Key, d.Addresses, d.Expires = key, addresses, h.w.now.Add(47*time.Hour) })
+	h.post(0, h.holder, &wire.Store{Record: r, Home: home})
+	h.w.run(3 * time.Millisecond)
+	return r
+}
+
+// hoard takes room under new keys until the holder declines.
+func (h *hoarder) hoard(next *int, home record.Home, addresses [][]byte) {
+	for taken := true; taken; {
+		var last record.Record
+		for range 10 {
+			*next++
+			if last = h.offer(content(*next), home, addresses); home == 0 {
+				h.keys = append(h.keys, last.Key())
+			}
+		}
+		h.w.run(oneWay)
+		_, taken = h.holder.server.Get(last.Key().Point(h.w.rules.ID(), home), last.Version().Owner)
+	}
+}
+
+// The network is smaller than a home, so every key is in the home under attack. The quota is the real one.
+func TestAHundredIDsOnTenAddressesDoNotStopAnHonestPublish(t *testing.T) {
+	t.Parallel()
+	const size = 10
+	cheap := func(cfg *Config) { cfg.Keys = plainKeys{cfg.Keys} } // Signatures would be most of the test's time.
+	w := newPublicWorld(t, size, func(_ int, n *node) { n.w.rules.SubnetLimit, n.adjust = 4, cheap })
+	honest, began := w.nodes, w.now
+	var gang []*hoarder
+	for i := range 100 {
+		h := &hoarder{stranger: w.stranger(), holder: honest[i%size]}
+		h.contact.Addr, h.wire = publicV4(100+i%10), wire.NewCodec(w.rules.ID(), plainKeys{h.keyring})
+		gang, w.nodes = append(gang, h), w.nodes[:size]
+	}
+	var saved []record.Record
+	publish := func() {
+		in := Intent{Key: content(-1 - len(saved)), Lifetime: 24 * time.Hour}
+		saved = append(saved, honest[len(saved)%size].save(in))
+	}
+
+	// One after another, which leaves the least, each ID takes all that it can from one holder, and repair spreads it.
+	next := 0
+	gang[0].hoard(&next, 0, longAddresses)
+	w.run(5 * time.Minute)
+	for i, h := range gang[1:] {
+		h.hoard(&next, 0, nil)
+		if h.hoard(&next, 1, longAddresses); i%10 == 0 {
+			w.run(time.Minute)
+			publish()
+		}
+	}
+	// Then they make their records longer, and try again at a holder that has restarted, for the rest of the hour.
+	for round := 0; w.now.Sub(began) < time.Hour; round++ {
+		for _, h := range gang[1:] {
+			for _, key := range h.keys[round*len(h.keys)/8%len(h.keys):][:max(len(h.keys)/8, 1)] {
+				h.offer(key, 0, longAddresses)
+			}
+		}
+		victim := honest[round%size]
+		victim.kill()
+		victim.start().awaitServing()
+		for _, h := range gang {
+			if h.holder == victim {
+				h.hoard(&next, 0, longAddresses)
+			}
+		}
+		w.run(3 * time.Minute)
+		publish()
+	}
+
+	newcomer := w.add()
+	newcomer.adjust, newcomer.contact.Addr = cheap, publicV4(size)
+	newcomer.start().awaitServing()
+	w.run(5 * time.Minute)
+	for _, n := range w.nodes {
+		if n.server.Bytes() > DefaultQuota || slices.ContainsFunc(saved, func(r record.Record) bool { return !n.has(r) }) {
+			t.Errorf("%v holds %d bytes, or lacks an honest record", n.contact.Addr, n.server.Bytes())
+		}
+	}
+	for _, r := range saved {
+		newcomer.expect(r.Key(), r)
+	}
+	t.Logf("%d keys were tried and %d honest records saved; the newcomer holds %d bytes", next, len(saved), newcomer.server.Bytes())
+}

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/lanternway/internal/devnet"
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/host/store"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// hoarders is how many requests are out at once.
+const hoarders = 8
+
+// A hoardShape is a way to fill a store: owner after owner takes up to each records, with these addresses.
+type hoardShape struct {
+	name      string
+	each      int
+	addresses [][]byte
+}
+
+// cram measures the memory of a node whose marks and store are both full, for several ways of filling the store.
+func cram(ctx context.Context, program, dir string) (err error) {
+	for i, shape := range []hoardShape{
+		{"most owners", 1, nil},
+		{"smallest", hoard, nil},
+		{"largest", hoard, slices.Repeat([][]byte{make([]byte, 205)}, 3)},
+	} {
+		if failure := shape.measure(ctx, program, filepath.Join(dir, fmt.Sprint(i))); failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", shape.name, failure))
+		}
+	}
+	return err
+}
+
+// measure uses two nodes, so that there is a neighbour who copies the hoard.
+func (h hoardShape) measure(ctx context.Context, program, dir string) error {
+	d, t, err := startTarget(ctx, program, dir, 2, strainNodes)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(d.Close(), fillMarks(t.Data)); err != nil {
+		return err
+	}
+	for _, life := range []string{"filled", "restarted"} {
+		if d, err = devnet.Start(ctx, program, dir, 2); err != nil {
+			return err
+		}
+		t.Node, t.addr = d.Nodes[0], netip.MustParseAddrPort(d.Nodes[0].Listen)
+		// What is left when the shape's owners are declined goes to single short records.
+		for _, shape := range []hoardShape{h, {each: 1}} {
+			err = cmp.Or(err, t.hoard(ctx, shape))
+		}
+		s, statusErr := api.NewClient(t.API).Status(ctx)
+		peak, peakErr := peakMiB(t.PID)
+		if err := cmp.Or(err, statusErr, peakErr, d.Close()); err != nil {
+			return err
+		}
+		fmt.Printf("%-13s%-11s%d records, %.1f MiB at the peak\n", h.name, life, s.Held, peak)
+		if peak > memoryBound {
+			return fmt.Errorf("the node must stay within %d MiB", memoryBound)
+		}
+	}
+	return nil
+}
+
+// fillMarks gives the node in dir one more high-water mark than it keeps, so that it also has to fold them.
+func fillMarks(dir string) error {
+	s, _, err := store.Open(dir)
+	if err != nil {
+		return err
+	}
+	for owner := uint64(1); owner <= query.MaxMarks/1000+1 && err == nil; owner++ {
+		entries := make([]dht.Entry, 1000)
+		for i := range entries {
+			value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, record.SeqAt(time.Now())-uint64(i)), owner)
+			entries[i] = dht.Entry{Shelf: disk.Marks, Key: rand.Text()[:16], Value: string(value)}
+		}
+		err = s.Write(entries)
+	}
+	return errors.Join(err, s.Close())
+}
+
+// hoard has new owners take room until one gets none.
+func (t *target) hoard(ctx context.Context, shape hoardShape) error {
+	var requests atomic.Uint32
+	group, running := errgroup.WithContext(ctx)
+	for range hoarders {
+		group.Go(func() error {
+			for s, held := t.speaker(), 0; running.Err() == nil; {
+				// Each comes from another subnet, so that the node's gate does not set the pace.
+				n := requests.Add(1)
+				reply, err := s.ask(netip.AddrFrom4([4]byte{127, 4, byte(n), 1}), s.store(held, shape.addresses...), patience)
+				refusal, refused := reply.(*wire.Refusal)
+				full := refused && refusal.Reason == wire.Full
+				if err != nil || full && held == 0 {
+					return err
+				}
+				// A node that is catching up keeps the record all the same.
+				if reply != nil && (!refused || refusal.Reason == wire.CatchingUp) {
+					held++
+				}
+				if full || held == shape.each {
+					s, held = t.speaker(), 0
+				}
+			}
+			return running.Err()
+		})
+	}
+	return group.Wait()
+}
