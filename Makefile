@@ -31,7 +31,7 @@ SEED ?= 1
 SCENARIOS ?= $(filter-out world gauntlet,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release screenshots soak scenarios mutants audit bench floods memory peers lint fmt fuzz packages help
+.PHONY: build test release screenshots soak scenarios mutants audit bench floods full-store memory peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -74,6 +74,9 @@ bench: build ## measure a devnet on Linux; the last line is lookups per CPU-seco
 
 floods: build ## flood a real node from one address, in about six minutes, and see that others are served
 	@go run ./lab/benchmark --floods bin/lanternway
+
+full-store: build ## fill a real node's store and marks in the worst ways, and see that it fits in 64 MiB
+	@go run ./lab/benchmark --full-store bin/lanternway
 
 memory: build ## have a real node list its share of 2.2 million peers, and see that it fits in 15 MiB
 	@go run ./lab/benchmark --full-size bin/lanternway

@@ -90,7 +90,7 @@ func startLanterns(w *world) dhtNetwork {
 
 func openStore(dir string) driver.Disk {
 	check(files.MakeFolder(dir))
-	disk, _, err := store.Open(dir)
+	disk, err := store.Open(dir)
 	check(err)
 	return disk
 }

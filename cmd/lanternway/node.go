@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -151,7 +152,14 @@ func (o *nodeOptions) start(ctx context.Context, log *slog.Logger) (*lanternway.
 	bar := newProgress(func(text string) { log.Info(text) })
 	defer bar.clear()
 	o.config.Logger = log
-	o.config.Minting = showMinting(bar)
+	// A full store is read before paceCollector runs. A node that has to mint has none, and makes much garbage.
+	usual, show := debug.SetGCPercent(tightPace), showMinting(bar)
+	relax := sync.OnceFunc(func() { debug.SetGCPercent(usual) })
+	defer relax()
+	o.config.Minting = func(tried, expected uint64) {
+		relax()
+		show(tried, expected)
+	}
 	node, err := lanternway.Start(ctx, o.config)
 	if errors.Is(err, lanternway.ErrNoNetwork) {
 		err = hintedError{err, networkHint}
@@ -172,6 +180,9 @@ func slim(ctx context.Context) {
 	debug.FreeOSMemory()
 }
 
+// tightPace is by how many percent a large heap may grow between collections.
+const tightPace = 15
+
 // paceCollector has garbage collected sooner while the heap is large. On a small
 // one, that costs a tenth of the processor time and saves too little.
 func paceCollector(ctx context.Context) {
@@ -179,7 +190,7 @@ func paceCollector(ctx context.Context) {
 	for live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}; ; {
 		switch metrics.Read(live); {
 		case live[0].Value.Uint64() > huge:
-			debug.SetGCPercent(20) // One stranger's records can make it so, and must fit in 64 MiB.
+			debug.SetGCPercent(tightPace) // One stranger's records can make it so, and must fit in 64 MiB.
 		case live[0].Value.Uint64() > large:
 			debug.SetGCPercent(25) // Lists of full size make it so, and must fit in 15 MiB.
 		default:

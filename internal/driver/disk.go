@@ -108,3 +108,14 @@ func (d *Driver) commitBatch(batch []dht.Entry) bool {
 	d.step(func(now time.Time) { d.core.Synced(now, len(batch)) })
 	return true
 }
+
+// restore starts a peer from what read gives, and fails unless that was all that the disk holds.
+func restore(now time.Time, cfg dht.Config, read func(keep func(dht.Entry)) error) (*dht.Peer, error) {
+	var readErr error
+	p, err := dht.New(now, cfg, func(yield func(dht.Entry) bool) {
+		if wanted := true; read != nil {
+			readErr = read(func(e dht.Entry) { wanted = wanted && yield(e) })
+		}
+	})
+	return p, errors.Join(readErr, err)
+}

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,8 +34,8 @@ type Config struct {
 	// Socket and Disk are the Driver's to close, if Start succeeds.
 	Socket Socket
 	Disk   Disk
-	// Saved is what Disk held when it was opened.
-	Saved []dht.Entry
+	// Saved, if set, reads what Disk holds.
+	Saved func(keep func(dht.Entry)) error
 	// Settled, if set, takes the place of Saved and of joining. It is for benchmarks.
 	Settled     *dht.Surroundings
 	ClockOffset time.Duration
@@ -95,7 +94,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	rand.Read(core.Seed[:])
 	if cfg.Settled != nil {
 		d.core = dht.NewSettled(d.Now(), core, *cfg.Settled)
-	} else if d.core, err = dht.New(d.Now(), core, slices.Values(cfg.Saved)); err != nil {
+	} else if d.core, err = restore(d.Now(), core, cfg.Saved); err != nil {
 		return nil, err
 	}
 
@@ -106,7 +105,6 @@ func Start(cfg Config) (_ *Driver, err error) {
 	d.workers.Go(func() { d.keepTime(ctx) })
 	d.workers.Go(func() { d.socket.Serve(d.receive) })
 	d.workers.Go(func() { d.write(ctx) })
-	// No worker may refer to cfg, which would keep all that was saved in memory twice.
 	lan := mdns.Config{Network: cfg.Rules.ID(), Key: core.Self.Key, Listen: d.socket.Addr(), Found: d.meet}
 	d.workers.Go(func() { d.watch(ctx, lan) })
 	if len(named) > 0 {

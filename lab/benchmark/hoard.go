@@ -25,8 +25,14 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// hoarders is how many requests are out at once.
-const hoarders = 8
+const (
+	// hoarders is how many requests are out at once.
+	hoarders = 8
+	// compacting is enough updates of long records to double a full log, so that it is compacted.
+	compacting = 40_000
+)
+
+var longest = slices.Repeat([][]byte{make([]byte, 205)}, 3)
 
 // A hoardShape is a way to fill a store: owner after owner takes up to each records, with these addresses.
 type hoardShape struct {
@@ -40,7 +46,7 @@ func cram(ctx context.Context, program, dir string) (err error) {
 	for i, shape := range []hoardShape{
 		{"most owners", 1, nil},
 		{"smallest", hoard, nil},
-		{"largest", hoard, slices.Repeat([][]byte{make([]byte, 205)}, 3)},
+		{"largest", hoard, longest},
 	} {
 		if failure := shape.measure(ctx, program, filepath.Join(dir, fmt.Sprint(i))); failure != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", shape.name, failure))
@@ -58,14 +64,21 @@ func (h hoardShape) measure(ctx context.Context, program, dir string) error {
 	if err := cmp.Or(d.Close(), fillMarks(t.Data)); err != nil {
 		return err
 	}
+	rewriter := t.speaker()
 	for _, life := range []string{"filled", "restarted"} {
 		if d, err = devnet.Start(ctx, program, dir, 2); err != nil {
 			return err
 		}
 		t.Node, t.addr = d.Nodes[0], netip.MustParseAddrPort(d.Nodes[0].Listen)
+		if life == "filled" {
+			err = t.rewrite(ctx, rewriter, 1)
+		}
 		// What is left when the shape's owners are declined goes to single short records.
 		for _, shape := range []hoardShape{h, {each: 1}} {
 			err = cmp.Or(err, t.hoard(ctx, shape))
+		}
+		if life == "restarted" {
+			err = cmp.Or(err, t.rewrite(ctx, rewriter, compacting))
 		}
 		s, statusErr := api.NewClient(t.API).Status(ctx)
 		peak, peakErr := peakMiB(t.PID)
@@ -82,7 +95,7 @@ func (h hoardShape) measure(ctx context.Context, program, dir string) error {
 
 // fillMarks gives the node in dir one more high-water mark than it keeps, so that it also has to fold them.
 func fillMarks(dir string) error {
-	s, _, err := store.Open(dir)
+	s, err := store.Open(dir)
 	if err != nil {
 		return err
 	}
@@ -104,9 +117,7 @@ func (t *target) hoard(ctx context.Context, shape hoardShape) error {
 	for range hoarders {
 		group.Go(func() error {
 			for s, held := t.speaker(), 0; running.Err() == nil; {
-				// Each comes from another subnet, so that the node's gate does not set the pace.
-				n := requests.Add(1)
-				reply, err := s.ask(netip.AddrFrom4([4]byte{127, 4, byte(n), 1}), s.store(held, shape.addresses...), patience)
+				reply, err := s.ask(spread(int(requests.Add(1))), s.store(held, shape.addresses...), patience)
 				refusal, refused := reply.(*wire.Refusal)
 				full := refused && refusal.Reason == wire.Full
 				if err != nil || full && held == 0 {
@@ -125,3 +136,15 @@ func (t *target) hoard(ctx context.Context, shape hoardShape) error {
 	}
 	return group.Wait()
 }
+
+// rewrite has s store about so many versions of a few long records.
+func (t *target) rewrite(ctx context.Context, s *speaker, versions int) (err error) {
+	for i := 0; i < max(versions, 2*hoarders) && err == nil; i++ {
+		_, err = s.ask(spread(i), s.store(i%(2*hoarders), longest...), patience)
+		err = cmp.Or(err, ctx.Err())
+	}
+	return err
+}
+
+// spread gives each request another subnet, so that the node's gate does not set the pace.
+func spread(request int) netip.Addr { return netip.AddrFrom4([4]byte{127, 4, byte(request), 1}) }

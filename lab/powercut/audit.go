@@ -97,17 +97,17 @@ func readDisks(data string) (map[place]uint64, error) {
 		if err != nil {
 			return nil, err
 		}
-		s, entries, err := store.Open(filepath.Dir(path))
+		s, err := store.Open(filepath.Dir(path))
 		if err != nil {
 			return nil, err
 		}
 		who := id.Secret.Key()
-		for _, e := range entries {
+		readErr := s.Read(func(e dht.Entry) {
 			about, seq, entryErr := readEntry(e)
 			at := place{who, e.Shelf, about}
 			seqs[at], err = max(seqs[at], seq), errors.Join(err, entryErr)
-		}
-		if err := errors.Join(err, s.Close()); err != nil {
+		})
+		if err := errors.Join(err, readErr, s.Close()); err != nil {
 			return nil, fmt.Errorf("%s: %w", filepath.Dir(path), err)
 		}
 	}

@@ -96,7 +96,6 @@ func TestANeighbourWithEndlessDecoysGetsFewPullsAndLeavesRoom(t *testing.T) {
 		}
 		s.Advance(30 * time.Minute)
 		r := s.few(1)[0]
-		t.Log(name, pulls)
 		if h.give(r); !h.has(r) || pulls > 2500 {
 			t.Errorf("with %s it got %d pulls, and left room for an honest record: %t", name, pulls, h.has(r))
 		}
@@ -128,7 +127,6 @@ func TestOneOwnerInACrowdedHomeBuysLittleCopying(t *testing.T) {
 		}
 		s.Advance(repairGap)
 	}
-	t.Log(stores)
 	// A first level takes about 100 Stores. Without a budget, two of the holders write one for each update.
 	if stores == 0 || stores > len(holders)*8*100 {
 		t.Errorf("%d updates had the holders send %d Stores to salted homes", updates, stores)

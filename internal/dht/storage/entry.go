@@ -55,6 +55,18 @@ func ParseEntry(net network.ID, e disk.Entry) (c Copy, err error) {
 	return c, nil
 }
 
+// Load takes an entry that an earlier life wrote, whatever the quota: it was signed for.
+func (s *Store) Load(net network.ID, e disk.Entry) error {
+	c, err := ParseEntry(net, e)
+	if err != nil {
+		return err
+	}
+	c.owner, c.digest = c.Record.Version().Owner, c.Record.Digest()
+	s.indexFor(&c).insert(c)
+	s.count(&c, +1)
+	return nil
+}
+
 // Entries returns what s has on disk.
 func (s *Store) Entries() (entries []disk.Entry) {
 	for _, x := range []*index{&s.copies, &s.stubs} {

@@ -11,7 +11,7 @@ import (
 // can replay an honest record to 340 salted homes. An identity may take more only while its total stays
 // within the share, which is the same for all, and halves with each step by which the store fills. In the
 // last part of the store the share is one short record. So those who hold much run out first, and it takes
-// about 25,000 accounts to fill a store of the default size. journal/room.md has the arithmetic.
+// about 22,000 accounts to fill a store of the default size. journal/room.md has the arithmetic.
 const (
 	// A record is charged in whole grains. That is how Go allocates it, and it lets most records gain an address for nothing.
 	grain = 64

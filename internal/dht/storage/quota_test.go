@@ -11,7 +11,7 @@ import (
 )
 
 // defaultQuota is dht.DefaultQuota, which this package cannot import.
-const defaultQuota = 25 << 20
+const defaultQuota = 22 << 20
 
 // long returns a version of nearly the greatest size.
 func long(key, owner int, issued time.Duration) Copy {
@@ -35,17 +35,13 @@ func fill(k *Store, offer func(i int) Copy) (taken int) {
 // restart returns a store with what k has on disk.
 func restart(t *testing.T, k *Store) *Store {
 	t.Helper()
-	var copies []Copy
+	after := NewStore(k.ledger.quota)
 	for _, e := range k.Entries() {
-		c, err := ParseEntry(network.ID{}, e)
-		if err != nil {
+		if err := after.Load(network.ID{}, e); err != nil {
 			t.Fatal(err)
 		}
-		copies = append(copies, c)
 	}
-	k = NewStore(k.ledger.quota)
-	k.Restore(copies)
-	return k
+	return after
 }
 
 // hoard has each ID in turn take all that it can in both of its accounts, which is the order that leaves least.
@@ -95,7 +91,7 @@ func TestAnArchiveAndAPopularKeyFitSideBySide(t *testing.T) {
 			t.Fatalf("a key had room for %d providers", owner)
 		}
 	}
-	if got := fill(k, func(i int) Copy { return fresh(1+i, 0) }); got < 40_000 {
+	if got := fill(k, func(i int) Copy { return fresh(1+i, 0) }); got < 30_000 {
 		t.Errorf("an archivist had room for %d records", got)
 	}
 }
@@ -159,5 +155,11 @@ func TestAVersionThatIsDeclinedStillEndsTheOneBefore(t *testing.T) {
 	takes(k, long(1<<16|1, 1, time.Minute))
 	if k.Expire(start.Add(2 * time.Hour)); k.ledger.used != 0 || len(k.ledger.accounts) > 0 || len(k.Entries()) > 0 {
 		t.Errorf("%d bytes are still charged for", k.ledger.used)
+	}
+}
+
+func TestAnArchivistAloneGetsOverHalfOfAStore(t *testing.T) {
+	if got := fill(NewStore(defaultQuota), func(i int) Copy { return fresh(i, 0) }); got < 44_000 {
+		t.Errorf("it had room for %d records", got)
 	}
 }

@@ -65,18 +65,15 @@ var ErrFull = errors.New("the quota is used up")
 // NewStore returns a Store whose copies may take quota bytes of memory.
 func NewStore(quota int) *Store { return &Store{ledger: ledger{quota: quota}} }
 
-// Restore replaces what s holds with copies, whatever the quota: they were
-// signed for.
+// Restore replaces what s holds with copies, whatever the quota. It is for simulations.
 func (s *Store) Restore(copies []Copy) {
 	*s = Store{Full: s.Full, ledger: ledger{quota: s.ledger.quota}, glances: s.glances}
 	for i := range copies {
 		c := &copies[i]
 		c.owner, c.digest = c.Record.Version().Owner, c.Record.Digest()
-		if s.count(c, +1); c.Stub {
-			s.stubs.insert(*c)
-		}
+		s.count(c, +1)
 	}
-	s.copies = indexOf(slices.DeleteFunc(copies, func(c Copy) bool { return c.Stub }))
+	s.copies = indexOf(copies)
 }
 
 // Put holds c, of which the record, point, home, source and sender must be set, and Since may be.
@@ -121,17 +118,20 @@ func (s *Store) update(held *Copy, c Copy) (next Copy, changed bool, err error) 
 	}
 	s.count(held, -1)
 	s.count(&next, +1)
-	switch {
-	case next.Stub == held.Stub:
+	if next.Stub == held.Stub {
 		*held = next
-	case next.Stub:
-		s.copies.remove(next.Place())
-		s.stubs.insert(next)
-	default:
-		s.stubs.remove(next.Place())
-		s.copies.insert(next)
+	} else {
+		s.indexFor(held).remove(next.Place())
+		s.indexFor(&next).insert(next)
 	}
 	return next, changed, err
+}
+
+func (s *Store) indexFor(c *Copy) *index {
+	if c.Stub {
+		return &s.stubs
+	}
+	return &s.copies
 }
 
 // Expire forgets the copies and stubs whose time is over, and returns them.

@@ -56,30 +56,50 @@ type Store struct {
 	live int64 // what the log would shrink to, when that was last known
 }
 
-// Open locks dir and returns its store, with the entries in it.
-func Open(dir string) (*Store, []dht.Entry, error) {
+// Open locks dir and returns its store, which it has checked for damage.
+func Open(dir string) (*Store, error) {
 	s := &Store{path: filepath.Join(dir, Name), lock: flock.New(filepath.Join(dir, "lock"))}
 	ctx, cancel := context.WithTimeout(context.Background(), lockWait)
 	defer cancel()
 	_, err := s.lock.TryLockContext(ctx, lockWait/20)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, nil, fmt.Errorf("%w: another node runs in %s; stop it, or give this one a folder of its own", ErrInUse, dir)
+		return nil, fmt.Errorf("%w: another node runs in %s; stop it, or give this one a folder of its own", ErrInUse, dir)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("cannot lock the data folder: %w", err)
+		return nil, fmt.Errorf("cannot lock the data folder: %w", err)
 	}
 
 	if _, err = os.Stat(s.path); errors.Is(err, fs.ErrNotExist) {
 		err = s.replace(func(func(dht.Entry)) error { return nil })
 	}
-	var entries []dht.Entry
 	if err == nil {
-		err = s.open(func(e dht.Entry) { entries = append(entries, e) })
+		err = s.reopen()
 	}
 	if err != nil {
-		return nil, nil, errors.Join(err, s.Close())
+		return nil, errors.Join(err, s.Close())
 	}
-	return s, entries, nil
+	return s, nil
+}
+
+// Read calls keep with each entry. It gives one at a time, since all those of a full store would be most of a node's memory.
+func (s *Store) Read(keep func(dht.Entry)) error {
+	file, err := os.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if s.size, err = file.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
+	s.live = 0
+	s.head, err = replay(io.NewSectionReader(file, 0, s.size), func(e dht.Entry) {
+		s.live += int64(entriesSize(e))
+		keep(e)
+	})
+	if d, ok := errors.AsType[damage](err); ok {
+		return Corrupt(filepath.Dir(s.path), d)
+	}
+	return err
 }
 
 // Write makes entries durable, all or none. If it fails, it may be tried again.
@@ -134,46 +154,22 @@ func Corrupt(dir string, damage error) error {
 		"the node keeps its identity, but must be told again what it provides", ErrCorrupt, damage, filepath.Join(dir, Name))
 }
 
-// open opens the log, and calls keep with all that it holds.
-func (s *Store) open(keep func(dht.Entry)) error {
+// reopen opens the log, unless it is open.
+func (s *Store) reopen() error {
+	if s.file != nil {
+		return nil
+	}
 	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	// A node that was killed may have left frames, or the log's very name, in
 	// the system's cache alone. From here on they count as durable.
-	if err = errors.Join(s.read(keep), file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err != nil {
+	if err = errors.Join(s.Read(func(dht.Entry) {}), file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.file = file
 	return nil
-}
-
-func (s *Store) read(keep func(dht.Entry)) error {
-	file, err := os.Open(s.path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if s.size, err = file.Seek(0, io.SeekEnd); err != nil {
-		return err
-	}
-	s.live = 0
-	s.head, err = replay(io.NewSectionReader(file, 0, s.size), func(e dht.Entry) {
-		s.live += int64(entriesSize(e))
-		keep(e)
-	})
-	if d, ok := errors.AsType[damage](err); ok {
-		return Corrupt(filepath.Dir(s.path), d)
-	}
-	return err
-}
-
-func (s *Store) reopen() error {
-	if s.file != nil {
-		return nil
-	}
-	return s.open(func(dht.Entry) {})
 }
 
 func (s *Store) closeFile() (err error) {
@@ -189,7 +185,7 @@ func (s *Store) compact() error {
 	if err := s.closeFile(); err != nil {
 		return err
 	}
-	if err := s.replace(s.read); err != nil {
+	if err := s.replace(s.Read); err != nil {
 		return err // The next use opens the old log again.
 	}
 	return s.reopen()

@@ -58,8 +58,10 @@ func check(t testing.TB, err error) {
 
 func open(t testing.TB, dir string, want model) *Store {
 	t.Helper()
-	s, entries, err := Open(dir)
+	s, err := Open(dir)
 	check(t, err)
+	var entries []dht.Entry
+	check(t, s.Read(func(e dht.Entry) { entries = append(entries, e) }))
 	t.Cleanup(func() { check(t, s.Close()) })
 	if !want.is(entries) {
 		t.Fatalf("opened with %d entries, which are not the %d written", len(entries), len(want))
@@ -180,7 +182,7 @@ func TestCorruptStoreIsLeftAsItIs(t *testing.T) {
 	log[len(log)-1]++
 	path := filepath.Join(dir, Name)
 	check(t, os.WriteFile(path, log, 0o600))
-	if _, _, err := Open(dir); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), path) {
+	if _, err := Open(dir); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), path) {
 		t.Fatalf("got %v", err)
 	}
 	if after, err := os.ReadFile(path); err != nil || !slices.Equal(after, log) {
