@@ -17,7 +17,9 @@ import (
 
 // A Publication is something that a node provides.
 type Publication struct {
-	Key   Key
+	Key Key
+	// Name is what [Node.SetNames] was told that it is called, if anything.
+	Name  string
 	Offer Offer
 	// Record is the last version, or zero if none has been signed yet.
 	Record Record
@@ -31,7 +33,7 @@ type Publication struct {
 }
 
 // Published returns what n provides, in an order that does not change.
-func (n *Node) Published() []Publication { return publicationsFrom(slices.Collect(n.standing)) }
+func (n *Node) Published() []Publication { return n.publicationsFrom(slices.Collect(n.standing)) }
 
 // PublishedSoonest returns at most limit of what n provides, and how many there
 // are in all. First come those under attack, then those that are not saved, then
@@ -47,7 +49,7 @@ func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) 
 		return o.Record.Expires().UnixMilli()
 	}
 	first, total := least(n.standing, limit, func(a, b dht.Owned) int { return cmp.Compare(savedUntil(a), savedUntil(b)) })
-	return publicationsFrom(first), total
+	return n.publicationsFrom(first), total
 }
 
 // Held returns the live records that n holds for others. A holder is not told
@@ -154,13 +156,13 @@ func least[T any](all iter.Seq[T], limit int, compare func(a, b T) int) (kept []
 	return kept, total
 }
 
-func publicationsFrom(owned []dht.Owned) (published []Publication) {
+func (n *Node) publicationsFrom(owned []dht.Owned) (published []Publication) {
 	for _, o := range owned {
 		pub := Publication{
 			Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew},
 			Saved: o.Saved, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,
 		}
-		if !o.Record.IsZero() {
+		if pub.Name = n.names.Of(pub.Key.String()); !o.Record.IsZero() {
 			pub.Record = recordFrom(o.Record)
 		}
 		published = append(published, pub)

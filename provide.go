@@ -87,7 +87,7 @@ func (n *Node) Progress(keys []Key) (known []Publication, queued int) {
 				}
 			}
 		})
-		known = append(known, publicationsFrom(owned)...)
+		known = append(known, n.publicationsFrom(owned)...)
 	}
 	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { queued = p.Queued() })
 	return known, queued

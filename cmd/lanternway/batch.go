@@ -33,7 +33,7 @@ type batch struct {
 	setback string
 }
 
-func (j *job) inBatches(ctx context.Context, list []string) error {
+func (j *job) inBatches(ctx context.Context, list []item) error {
 	b := &batch{job: j, waiting: map[lanternway.Key][]string{}}
 	if err := b.handOver(ctx, list); err != nil {
 		return err
@@ -58,15 +58,16 @@ func (j *job) inBatches(ctx context.Context, list []string) error {
 }
 
 // handOver passes keys to the node as they become known, since files take long to hash.
-func (b *batch) handOver(ctx context.Context, list []string) error {
+func (b *batch) handOver(ctx context.Context, list []item) error {
 	taken := 0
 	for part := range slices.Chunk(list, api.MaxBatch) {
-		order := b.order
+		order, items := b.order, []item(nil)
 		for o := range eachOf(ctx, part, func(context.Context, *outcome) {}) {
 			if o.err != nil {
 				b.fail(o.err)
 			} else {
 				order.Keys, b.waiting[o.key] = append(order.Keys, o.key), append(b.waiting[o.key], o.what)
+				items = append(items, o.item)
 			}
 		}
 		if len(order.Keys) == 0 {
@@ -75,6 +76,9 @@ func (b *batch) handOver(ctx context.Context, list []string) error {
 		progress, err := b.Entrust(ctx, order)
 		if err != nil {
 			return b.print(nil, err, nil)
+		}
+		if !order.Withdraw {
+			b.name(ctx, items...)
 		}
 		b.take(order.Keys, progress)
 		taken += len(order.Keys)
@@ -120,7 +124,7 @@ func (b *batch) take(keys []lanternway.Key, progress api.Progress) {
 		for _, what := range b.waiting[key] {
 			if !ours {
 				b.fail(notSaved(what + ": another call has changed what the node says about it"))
-			} else if err := b.report(outcome{what: what, key: key}, p, "", p.Attacked); err != nil {
+			} else if err := b.report(outcome{item: item{what: what, key: key}}, p, "", p.Attacked); err != nil {
 				b.fail(err)
 			}
 		}

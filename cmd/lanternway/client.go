@@ -5,14 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
@@ -57,29 +55,6 @@ func (c *client) print(reply any, err error, words func()) error {
 
 func warnOfAttack(key any) {
 	fmt.Fprintf(os.Stderr, "lanternway: warning: %v is under attack: fake peers crowd around it, so its records are also kept elsewhere\n", key)
-}
-
-const whatHelp = `WHAT is a file, 64 or 40 hex digits, a CID or a magnet link. A file stands for
-its SHA-256; if its name reads as a hash, write ./NAME.`
-
-// keyOf returns the key that the user means by what.
-func keyOf(what string) (lanternway.Key, error) {
-	key, invalid := lanternway.ParseKey(what)
-	if invalid == nil {
-		return key, nil
-	}
-	f, err := os.Open(what)
-	if errors.Is(err, fs.ErrPermission) {
-		return key, err
-	}
-	if err != nil {
-		return key, hintedError{invalid, "there is no file of that name either"}
-	}
-	defer f.Close()
-	if info, err := f.Stat(); err == nil && info.IsDir() {
-		return key, hintedError{fmt.Errorf("%s is a folder", what), "for all the files in it: find FOLDER -type f | lanternway provide -"}
-	}
-	return lanternway.KeyOf(f)
 }
 
 // count returns n and a noun, such as "1 peer" or "2 peers".

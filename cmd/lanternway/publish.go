@@ -1,12 +1,10 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -28,7 +26,7 @@ func provideCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "provide WHAT...",
 		Short: "Say that this node has some content",
-		Long:  "Say that this node has some content, and wait until that is saved.\n\n" + whatHelp + listHelp,
+		Long:  provideHelp + whatHelp + listHelp,
 		Args:  takes(cobra.MinimumNArgs(1)),
 	}
 	c := newClient(cmd)
@@ -40,7 +38,12 @@ func provideCommand() *cobra.Command {
 		if cmd.Flags().Changed("ttl") { // Else the node decides, since its network may allow less.
 			offer.TTLSeconds = new(ttl.Seconds())
 		}
-		return c.publishAll(cmd.Context(), args, api.Batch{Offer: offer})
+		err := c.publishAll(cmd.Context(), args, api.Batch{Offer: offer})
+		if err == nil && len(*addresses) == 0 && !c.json {
+			fmt.Fprintln(os.Stderr, "lanternway: note: others can see that you have it, but not fetch it, since a node serves no files; "+
+				"seed it as a torrent, or say where it is served with --address")
+		}
+		return err
 	}
 	return cmd
 }
@@ -59,8 +62,18 @@ func withdrawCommand() *cobra.Command {
 	return cmd
 }
 
+const provideHelp = `Say that this node has some content, and wait until that is saved.
+
+A node serves no files, so --address says where another program does. For a
+BitTorrent client on port 6881 that is /ip4/0.0.0.0/tcp/6881, in which the node
+fills in your public address. The names of files stay on this machine, for
+"lanternway list" and the status page.
+
+`
+
 const listHelp = `
-A - reads a list from standard input, one a line.
+A folder stands for the files in it and below it, apart from hidden ones and
+links. A - reads a list from standard input, one a line.
 
 A list of more than 100 is handed to the node, which goes on with it even if this
 command is interrupted or the node restarts. Run it again to see how far it is.`
@@ -79,10 +92,8 @@ type job struct {
 
 // An outcome is what became of one thing that the user named.
 type outcome struct {
-	what  string
-	key   lanternway.Key
+	item
 	saved api.Saved
-	err   error
 	// hopeless marks an error that the rest would meet too.
 	hopeless bool
 }
@@ -92,6 +103,11 @@ func (c *client) publishAll(ctx context.Context, args []string, order api.Batch)
 	list, err := expand(args)
 	if err != nil {
 		return err
+	}
+	for i, it := range list {
+		if it.private && !order.Withdraw {
+			list[i].err = hintedError{fmt.Errorf("%s is a private torrent", printable(it.what)), "only its own tracker may hear of it; to publish it all the same, give its info hash"}
+		}
 	}
 	j := &job{client: c, order: order, done: "saved", total: len(list), bar: newProgress(func(text string) { fmt.Fprintln(os.Stderr, text) })}
 	if j.bar.shown = time.Now(); order.Withdraw {
@@ -108,7 +124,7 @@ func (c *client) publishAll(ctx context.Context, args []string, order api.Batch)
 	return j.gravest
 }
 
-func (j *job) oneByOne(ctx context.Context, list []string) {
+func (j *job) oneByOne(ctx context.Context, list []item) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for o := range eachOf(ctx, list, j.publish) {
@@ -127,9 +143,21 @@ func (j *job) publish(ctx context.Context, o *outcome) {
 	if j.order.Withdraw {
 		o.saved, o.err = j.Withdraw(ctx, o.key)
 	} else {
+		j.name(ctx, o.item)
 		o.saved, o.err = j.Provide(ctx, o.key, j.order.Offer)
 	}
 	o.hopeless = errors.Is(o.err, api.ErrNoNode) || errors.Is(o.err, lanternway.ErrInvalid)
+}
+
+// name tells the node what items are called. A record is of use without a name, so a failure stops nothing.
+func (j *job) name(ctx context.Context, items ...item) {
+	names := map[lanternway.Key]string{}
+	for _, it := range items {
+		if it.name != "" {
+			names[it.key] = it.name
+		}
+	}
+	j.setNames(ctx, names)
 }
 
 func (j *job) printOutcome(o outcome) {
@@ -149,7 +177,7 @@ func (j *job) report(o outcome, reply any, how string, attacked bool) error {
 	}
 	err := j.print(reply, o.err, func() {
 		if o.what != o.key.String() {
-			how += ": " + o.what
+			how += ": " + printable(o.what)
 		}
 		fmt.Printf("%s %v%s\n", j.done, o.key, how)
 	})
@@ -171,20 +199,20 @@ func (j *job) showProgress(saved int) {
 }
 
 // eachOf finds the keys of several at a time and has then go on with each, until ctx ends.
-func eachOf(ctx context.Context, list []string, then func(context.Context, *outcome)) <-chan outcome {
+func eachOf(ctx context.Context, list []item, then func(context.Context, *outcome)) <-chan outcome {
 	outcomes := make(chan outcome)
 	go func() {
 		defer close(outcomes)
 		var running sync.WaitGroup
 		defer running.Wait()
 		slots := make(chan struct{}, atOnce)
-		for _, what := range list {
+		for _, it := range list {
 			if slots <- struct{}{}; ctx.Err() != nil {
 				return
 			}
 			running.Go(func() {
-				o := outcome{what: what}
-				if o.key, o.err = keyOf(what); o.err == nil {
+				o := outcome{item: it.hashed()}
+				if o.err == nil {
 					then(ctx, &o)
 				}
 				outcomes <- o
@@ -193,24 +221,4 @@ func eachOf(ctx context.Context, list []string, then func(context.Context, *outc
 		}
 	}()
 	return outcomes
-}
-
-// expand replaces a - among args with the lines of standard input.
-func expand(args []string) (list []string, err error) {
-	lines := bufio.NewScanner(os.Stdin)
-	for _, arg := range args {
-		if arg != "-" {
-			list = append(list, arg)
-			continue
-		}
-		for lines.Scan() {
-			if line := strings.TrimSpace(lines.Text()); line != "" {
-				list = append(list, line)
-			}
-		}
-	}
-	if err := lines.Err(); err != nil {
-		return nil, fmt.Errorf("reading the list: %w", err)
-	}
-	return list, nil
 }

@@ -1,5 +1,5 @@
 // Package files reads and writes the files that people handle: the network
-// file, which a community shares, and a node's identity, config and token files.
+// file, which a community shares, and a node's identity, config, token and names files.
 package files
 
 import (
@@ -20,6 +20,7 @@ import (
 const (
 	NetworkName  = "network.toml"
 	IdentityName = "identity.toml"
+	NamesName    = "names.jsonl"
 )
 
 // An Error says what is wrong with a file, and where.

@@ -160,16 +160,20 @@ type Mapping struct {
 	Error    string `json:"error,omitempty"`
 }
 
-// Published is the start of the list of what a node provides.
+// Published is a page of the list of what a node provides.
 type Published struct {
 	Publications []Publication `json:"publications"`
 	Total        int           `json:"total"`
+	// Next is the cursor for the next page of the library, if there is one.
+	Next string `json:"next,omitempty"`
 }
 
 // A Publication is a [lanternway.Publication] in JSON.
 type Publication struct {
-	Key       lanternway.Key `json:"key"`
-	Addresses []string       `json:"addresses"`
+	Key lanternway.Key `json:"key"`
+	// Name is what the node's owner calls it. No peer is told.
+	Name      string   `json:"name,omitempty"`
+	Addresses []string `json:"addresses"`
 	// Expires is zero until a version has been signed.
 	Expires   time.Time `json:"expires,omitzero"`
 	Renew     bool      `json:"renew"`
@@ -208,7 +212,7 @@ func recordFrom(r lanternway.Record) Record {
 func publicationFrom(p lanternway.Publication) Publication {
 	last := recordFrom(p.Record)
 	pub := Publication{
-		Key: p.Key, Addresses: last.Addresses, Expires: last.Expires, Renew: !p.Offer.Once,
+		Key: p.Key, Name: p.Name, Addresses: last.Addresses, Expires: last.Expires, Renew: !p.Offer.Once,
 		Saved: p.Saved, Withdrawn: p.Withdrawn, Attacked: p.Attacked,
 	}
 	if p.Err != nil {

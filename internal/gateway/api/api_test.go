@@ -70,6 +70,25 @@ func TestProvideFindWithdraw(t *testing.T) {
 	}
 }
 
+func TestLibrary(t *testing.T) {
+	_, clients := startNetwork(t, 8)
+	owner := clients[0]
+	checkDocument(t, "Names", ask(t, owner, "POST /v1/names", `{"names": {"`+path.Base(sample)+`": "hello.txt"}}`).is(t, 200).body)
+	ask(t, owner, "PUT "+sample, "").is(t, 200)
+	ask(t, owner, "PUT /v1/providers/bafkqaaa", "").is(t, 200)
+	first := ask(t, owner, "GET /v1/library?limit=1", "").is(t, 200).body
+	second := ask(t, owner, "GET /v1/library?limit=1&cursor="+decode[Published](t, first).Next, "").is(t, 200).body
+	checkDocument(t, "Published", first)
+	checkDocument(t, "Published", second)
+	if p := decode[Published](t, second); p.Total != 2 || p.Next != "" || p.Publications[0].Name != "hello.txt" {
+		t.Errorf("the pages were %s%s", first, second)
+	}
+	ask(t, owner, "GET /v1/library?cursor=nonsense", "").is(t, 400)
+	for _, body := range []string{"", `{"names": {"nonsense": "x"}}`, `{"names": {"bafkqaaa": "` + strings.Repeat("x", 5000) + `"}}`} {
+		ask(t, owner, "POST /v1/names", body).is(t, 400)
+	}
+}
+
 func TestBatch(t *testing.T) {
 	_, clients := startNetwork(t, 10)
 	owner, keys := clients[0], `{"keys": ["`+path.Base(sample)+`", "c12fe1c06bba254a9dc9f519b335aa7c1367a88a"]`

@@ -95,6 +95,8 @@ func Routes(node *lanternway.Node) *http.ServeMux {
 	mux.Handle("/v1/batch/progress", methods{"POST": h.progress})
 	mux.Handle("/v1/status", methods{"GET": h.status})
 	mux.Handle("/v1/published", methods{"GET": h.published})
+	mux.Handle("/v1/library", methods{"GET": h.library})
+	mux.Handle("/v1/names", methods{"POST": h.setNames})
 	mux.Handle("/v1/held", methods{"GET": h.held})
 	mux.Handle("/v1/table", methods{"GET": h.table})
 	mux.Handle("/v1/invitation", methods{"GET": h.invite})

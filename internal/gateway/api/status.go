@@ -55,7 +55,7 @@ func (h *handlers) published(w http.ResponseWriter, r *http.Request) error {
 	limit, err := readLimit(r)
 	if err == nil {
 		first, total := h.node.PublishedSoonest(limit)
-		send(w, Published{each(first, publicationFrom), total})
+		send(w, Published{Publications: each(first, publicationFrom), Total: total})
 	}
 	return err
 }

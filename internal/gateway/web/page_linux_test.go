@@ -28,6 +28,7 @@ func TestEveryday(t *testing.T) {
 	for i := range 9 {
 		provide(t, node, keyNumber(i), "/ip4/0.0.0.0/tcp/6881", time.Duration(3+2*i)*time.Hour)
 	}
+	must(t, node.SetNames(map[lanternway.Key]string{keyNumber(0): "holiday.mkv", keyNumber(1): "films/1928/" + strings.Repeat("Steamboat_Willie_", 5) + ".mkv"}))
 	popular := keyNumber(100)
 	for i, owner := range network[:3] {
 		provide(t, owner, popular, fmt.Sprintf("/ip4/192.0.2.%d/tcp/6881", 7+i*31), time.Duration(5+7*i)*time.Hour)
@@ -46,6 +47,7 @@ func TestEveryday(t *testing.T) {
 	b.shows("#published", "And 3 others")
 	b.shows("#published li", keyNumber(0).String()[:8])
 	b.shows("#published li", "renews within 3 hours")
+	b.shows("#published li", "holiday.mkv")
 
 	b.enter(searchBox, popular.String())
 	b.shows("#answer", "3 peers have it")

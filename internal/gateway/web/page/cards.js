@@ -74,9 +74,9 @@ export function showPublished({ publications, total }) {
   };
   show("published",
     figure(number(total), noun(total, "key")),
-    el("ul.rows", publications.map((p) => el("li", lookUpButton("providers", p.key), state(p)))),
+    el("ul.rows.library", publications.map((p) => el("li", lookUpButton("providers", p.key), state(p), p.name && el("div.name", p.name)))),
     total === 0 && el("p.quiet", "Nothing yet but where to reach you. Try ", el("code", "lanternway provide FILE"), "."),
-    rest(total - publications.length));
+    rest(total - publications.length, total > publications.length && "“lanternway list” has them all."));
 }
 
 export function showHeld({ records, total }) {

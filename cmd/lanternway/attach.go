@@ -1,0 +1,152 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/gateway/torrent"
+	"github.com/lanternway/lanternway/internal/gateway/tracker"
+)
+
+const passwordVariable = "LANTERNWAY_CLIENT_PASSWORD"
+
+// programs are the BitTorrent clients that can be attached.
+var programs = map[string]struct {
+	open func(url.URL) torrent.Client
+	// at is where its remote control is by default, and setting is what turns that on.
+	at, setting string
+	// bound says that it binds its sockets to network interfaces, even when it has not been told to.
+	bound bool
+}{
+	"qbittorrent":  {torrent.QBittorrent, "http://127.0.0.1:8080", "Web UI", runtime.GOOS == "linux"},
+	"transmission": {torrent.Transmission, "http://127.0.0.1:9091", "remote access", false},
+}
+
+func attachCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "attach qbittorrent|transmission [URL]",
+		Short: "Add this node's tracker to a running BitTorrent client's torrents",
+		Long: `Add this node's tracker to the torrents of a running qBittorrent or Transmission.
+Every member can then see that you have them. Private torrents are left alone,
+and other trackers stay. Run it again after adding torrents.
+
+URL is where the client's Web UI or remote access is, by default
+http://127.0.0.1:8080 for qBittorrent and http://127.0.0.1:9091 for Transmission.
+With --user, it asks for the password unless that is in $` + passwordVariable + `.`,
+		Args: takes(cobra.RangeArgs(1, 2)), ValidArgs: []string{"qbittorrent", "transmission"},
+	}
+	c := newClient(cmd)
+	user := cmd.Flags().String("user", "", "log in to the client as `NAME`")
+	announceURL := cmd.Flags().String("tracker", "", "the `URL` at which the client reaches the tracker, if it is on another machine or in a container")
+	undo := cmd.Flags().Bool("undo", false, "take the tracker off instead")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx := cmd.Context()
+		program, known := programs[strings.ToLower(args[0])]
+		if !known {
+			return usageError(cmd, fmt.Errorf("%q is not a client that can be attached", args[0]))
+		}
+		at, err := controlURL(append(args, program.at)[1], *user)
+		if err != nil {
+			return err
+		}
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		onLoopback, onInterfaces := c.URL+tracker.Path, boundTrackerURL(status)
+		if *announceURL == "" && program.bound && serves(ctx, onInterfaces) {
+			*announceURL = onInterfaces
+		}
+		*announceURL = cmp.Or(*announceURL, onLoopback)
+
+		ours := []string{*announceURL, onLoopback, onInterfaces, "http://" + api.DefaultAddr + tracker.Path}
+		var result torrent.Result
+		if *undo {
+			result, err = torrent.Detach(ctx, program.open(at), ours)
+		} else {
+			result, err = torrent.Attach(ctx, program.open(at), *announceURL, ours)
+		}
+		switch c.setNames(ctx, result.Names); {
+		case errors.Is(err, torrent.ErrLogin):
+			return hintedError{err, "give the user name of its " + program.setting + " with --user, and the password when asked"}
+		case err != nil:
+			return hintedError{err, "is it running, with its " + program.setting + " turned on at " + at.Host + "? It is safe to run this again"}
+		}
+		return c.print(result, nil, func() { printAttached(result, *announceURL, *undo) })
+	}
+	return cmd
+}
+
+// controlURL returns the URL of a client's remote control, with the user and password in it.
+func controlURL(text, user string) (url.URL, error) {
+	if !strings.Contains(text, "://") {
+		text = "http://" + text
+	}
+	at, err := url.Parse(text)
+	if err != nil {
+		return url.URL{}, err
+	}
+	password, set := os.LookupEnv(passwordVariable)
+	if stdin := int(os.Stdin.Fd()); user != "" && !set && term.IsTerminal(stdin) {
+		fmt.Fprintf(os.Stderr, "Password for %s: ", user)
+		var typed []byte
+		typed, err = term.ReadPassword(stdin)
+		password = string(typed)
+		fmt.Fprintln(os.Stderr)
+	}
+	if user != "" {
+		at.User = url.UserPassword(user, password)
+	}
+	return *at, err
+}
+
+// boundTrackerURL returns where a client reaches the tracker from a socket that is bound to an interface.
+// Linux takes 0.0.0.0 to mean that socket's own address, so the URL outlasts a VPN's changes of address.
+func boundTrackerURL(s api.Status) string {
+	family, port := path.Split(s.Listen) // Such as /ip4/10.8.0.2/udp/ and 7500.
+	host := path.Base(strings.TrimSuffix(family, "/udp/"))
+	if net.ParseIP(host).IsUnspecified() {
+		host = "0.0.0.0"
+	}
+	return "http://" + net.JoinHostPort(host, port) + tracker.Path
+}
+
+// serves reports whether something answers HTTP at a URL. A node that keeps to loopback has no tracker on its own port.
+func serves(ctx context.Context, url string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return false
+	}
+	response, err := new(http.Transport).RoundTrip(r)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}
+
+func printAttached(r torrent.Result, announceURL string, undone bool) {
+	if undone {
+		fmt.Printf("Took the tracker off %s.\n", count(r.Changed, "torrent"))
+	} else {
+		fmt.Printf("Added %s to %s; %d had it already.\n", announceURL, count(r.Changed, "torrent"), r.Unchanged)
+	}
+	if r.Private > 0 {
+		fmt.Printf("Left alone %s.\n", count(r.Private, "private torrent"))
+	}
+	if r.Unread > 0 {
+		fmt.Printf("Left alone %s, until the metadata says whether it is private.\n", count(r.Unread, "magnet link"))
+	}
+}

@@ -1,0 +1,95 @@
+package torrent
+
+import (
+	"context"
+	"crypto/sha1"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// The keys of each are out of order, so that a hash of anything but these very bytes would be wrong.
+const (
+	v1     = "d4:name4:film6:lengthi1e6:pieces20:01234567890123456789e"
+	v2     = "d4:name4:film9:file treede12:meta versioni2ee"
+	hybrid = "d4:name4:film12:meta versioni2e6:pieces0:7:privatei1ee"
+)
+
+func fileWith(info string) string { return "d8:announce3:url4:info" + info + "e" }
+
+func TestRead(t *testing.T) {
+	first := func(info string) string { return fmt.Sprintf("%x", sha1.Sum([]byte(info))) }
+	second := func(info string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(info)))[:40] }
+	for info, want := range map[string]string{
+		v1:     "{film [" + first(v1) + "] false}",
+		v2:     "{film [" + second(v2) + "] false}",
+		hybrid: "{film [" + first(hybrid) + " " + second(hybrid) + "] true}",
+	} {
+		if got, err := Read(strings.NewReader(fileWith(info))); err != nil || fmt.Sprint(got) != want {
+			t.Errorf("%s: got %v, %v; want %s", info, got, err, want)
+		}
+	}
+	for _, text := range []string{"", "<html>", "de", fileWith("de"), fileWith("i1e"), fileWith(v1)[:40], fileWith("d6:pieces99999999999:e")} {
+		if got, err := Read(strings.NewReader(text)); err == nil {
+			t.Errorf("%q is %v", text, got)
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	for _, info := range []string{v1, v2, hybrid} {
+		f.Add(fileWith(info))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if file, err := Read(strings.NewReader(text)); err == nil && len(file.Keys) == 0 {
+			t.Fatal("a torrent has no key")
+		}
+	})
+}
+
+// A fakeClient has one torrent, and notes what is done to it.
+type fakeClient struct {
+	torrent
+	done []string
+}
+
+func (c *fakeClient) torrents(context.Context) ([]torrent, error) { return []torrent{c.torrent}, nil }
+
+func (c *fakeClient) add(_ context.Context, _ torrent, url string) error {
+	c.done = append(c.done, "+"+url)
+	return nil
+}
+
+func (c *fakeClient) remove(_ context.Context, _ torrent, url string) error {
+	c.done = append(c.done, "-"+url)
+	return nil
+}
+
+func TestWhichTorrentsGetTheTracker(t *testing.T) {
+	for _, c := range []struct {
+		trackers        string
+		private, unread bool
+		attach, detach  string
+	}{
+		{trackers: "", attach: "+ours"},
+		{trackers: "theirs", attach: "+ours"},
+		{trackers: "theirs ours", detach: "-ours"},
+		{trackers: "alias theirs", attach: "+ours -alias", detach: "-alias"},
+		{trackers: "alias ours", attach: "-alias", detach: "-alias -ours"},
+		{trackers: "theirs", private: true},
+		{trackers: "", private: true},
+		{trackers: "alias", private: true, attach: "+ours -alias"},
+		{trackers: "theirs", unread: true},
+		{trackers: "", unread: true, attach: "+ours"},
+		{trackers: "alias", unread: true, attach: "+ours -alias", detach: "-alias"},
+	} {
+		one := torrent{File: File{Private: c.private}, unread: c.unread, trackers: strings.Fields(c.trackers)}
+		attached, detached, urls := &fakeClient{torrent: one}, &fakeClient{torrent: one}, []string{"ours", "alias"}
+		r, _ := Attach(t.Context(), attached, "ours", urls)
+		Detach(t.Context(), detached, urls)
+		if strings.Join(attached.done, " ") != c.attach || strings.Join(detached.done, " ") != c.detach || (r.Changed == 1) != (c.attach != "") {
+			t.Errorf("%+v: attaching did %s and says %+v, and detaching did %s", c, attached.done, r, detached.done)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package torrent
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+)
+
+// sessionHeader has a token that Transmission hands out with a 409, and wants back in each call.
+const sessionHeader = "X-Transmission-Session-Id"
+
+type transmission struct {
+	rpc, session string
+	http         *http.Client
+}
+
+// Transmission returns the Transmission whose remote access is at a URL, which may have a user and password.
+func Transmission(at url.URL) Client {
+	if at.Path == "" || at.Path == "/" {
+		at.Path = "/transmission/rpc"
+	}
+	return &transmission{rpc: at.String(), http: newHTTP()}
+}
+
+// A listing is the reply to torrent-get, with whichever fields were asked for.
+type listing struct {
+	Torrents []struct {
+		HashString, Name        string
+		IsPrivate               bool
+		MetadataPercentComplete float64
+		Trackers                []struct {
+			ID       int
+			Announce string
+		}
+	}
+}
+
+func (c *transmission) torrents(ctx context.Context) (all []torrent, err error) {
+	var listed listing
+	fields := []string{"hashString", "name", "isPrivate", "metadataPercentComplete", "trackers"}
+	err = c.call(ctx, "torrent-get", map[string]any{"fields": fields}, &listed)
+	for _, l := range listed.Torrents {
+		t := torrent{id: l.HashString, File: File{Name: l.Name, Keys: keysOf(l.HashString), Private: l.IsPrivate}, unread: l.MetadataPercentComplete < 1}
+		for _, tracker := range l.Trackers {
+			t.trackers = append(t.trackers, tracker.Announce)
+		}
+		all = append(all, t)
+	}
+	return all, err
+}
+
+func (c *transmission) add(ctx context.Context, t torrent, announceURL string) error {
+	return c.call(ctx, "torrent-set", map[string]any{"ids": []string{t.id}, "trackerAdd": []string{announceURL}}, nil)
+}
+
+// remove asks for the tracker's number first, since those change whenever a torrent's trackers do.
+func (c *transmission) remove(ctx context.Context, t torrent, announceURL string) error {
+	var listed listing
+	err := c.call(ctx, "torrent-get", map[string]any{"ids": []string{t.id}, "fields": []string{"trackers"}}, &listed)
+	for _, l := range listed.Torrents {
+		for _, tracker := range l.Trackers {
+			if tracker.Announce == announceURL {
+				return c.call(ctx, "torrent-set", map[string]any{"ids": []string{t.id}, "trackerRemove": []int{tracker.ID}}, nil)
+			}
+		}
+	}
+	return err
+}
+
+func (c *transmission) call(ctx context.Context, method string, arguments map[string]any, results any) error {
+	body, _ := json.Marshal(map[string]any{"method": method, "arguments": arguments}) // Plain data cannot fail.
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, c.rpc, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	r.Header.Set(sessionHeader, c.session)
+	response, err := c.http.Do(r)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if session := response.Header.Get(sessionHeader); response.StatusCode == http.StatusConflict && session != "" && c.session == "" {
+		c.session = session
+		return c.call(ctx, method, arguments, results)
+	}
+	reply := struct {
+		Result    string
+		Arguments any
+	}{Arguments: results}
+	if err := readReply(response, &reply); err != nil {
+		return err
+	}
+	if reply.Result != "success" {
+		return fmt.Errorf("%s failed: %q", method, reply.Result)
+	}
+	return nil
+}

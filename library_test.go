@@ -1,0 +1,38 @@
+package lanternway
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestLibraryKeepsItsNamesAcrossARestart(t *testing.T) {
+	t.Parallel()
+	cfg := Config{Dir: t.TempDir(), Network: NewDevnet()}
+	n := start(t, cfg)
+	var keys []Key
+	names := map[Key]string{keyNamed("never provided"): "a"}
+	for i := range 10 {
+		keys = append(keys, keyNamed(i))
+		names[keyNamed(i)] = fmt.Sprint("file ", (9-i)/3) // Several keys have each name.
+	}
+	check(t, n.SetNames(names))
+	check(t, n.ProvideAll(t.Context(), append(keys, keyNamed("nameless")), Offer{}))
+	check(t, n.WithdrawAll(t.Context(), keys[:1]))
+	check(t, n.Close())
+
+	n = start(t, cfg)
+	var got []string
+	for page := (Library{}); len(got) == 0 || page.Next != ""; {
+		var err error
+		if page, err = n.Library(2, page.Next); err != nil || page.Total != 10 || len(page.Publications) != 2 {
+			t.Fatalf("got %+v, %v", page, err)
+		}
+		for _, p := range page.Publications {
+			got = append(got, p.Name)
+		}
+	}
+	if want := []string{"", "file 0", "file 0", "file 0", "file 1", "file 1", "file 1", "file 2", "file 2", "file 2"}; !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+}
