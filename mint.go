@@ -14,8 +14,9 @@ import (
 	"github.com/lanternway/lanternway/internal/identity"
 )
 
-// mintingKiB bounds the memory that all miners fill together. The usual puzzle allows for 128 cores.
-const mintingKiB = 32 << 10
+// mintingKiB bounds the memory that all miners fill together. The usual puzzle allows for 48 cores. The collector lets the
+// heap grow to twice that, and the whole process then stays within 64 MiB.
+const mintingKiB = 12 << 10
 
 // mint returns a new identity whose key meets the network's final difficulty.
 func mint(ctx context.Context, network files.Network, progress func(tried, expected uint64)) (files.Identity, error) {
