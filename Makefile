@@ -32,7 +32,7 @@ SEED ?= 1
 SCENARIOS ?= $(filter-out world gauntlet,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release screenshots soak scenarios mutants audit bench floods full-store memory peers lint fmt fuzz packages help
+.PHONY: build test release platforms screenshots soak scenarios mutants audit bench floods full-store memory peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -48,6 +48,11 @@ release: ## build static binaries for each system, and Debian packages, into dis
 	@.ci/install dpkg-deb:dpkg zip:zip
 	rm -rf dist
 	packaging/release dist
+
+platforms: ## run the Dockerfile with buildah, and the Windows service under Wine; as root on Linux
+	@.ci/install ip:iproute2 buildah:buildah wine:wine x86_64-w64-mingw32-ld:binutils-mingw-w64-x86-64
+	packaging/test-image
+	packaging/test-windows
 
 screenshots: ## photograph the status page into out/screenshots/, and for the README
 	go test ./internal/gateway/web -count 1 -nodes 120 -screenshots $(abspath out/screenshots)

@@ -43,15 +43,14 @@ func Install(args []string) (notes string, err error) {
 		return "", fmt.Errorf("cannot create the service: %w", err)
 	}
 	defer s.Close()
-	if err := errors.Join(
-		s.SetRecoveryActions([]mgr.RecoveryAction{{Type: mgr.ServiceRestart, Delay: 10 * time.Second}}, 0),
-		s.SetRecoveryActionsOnNonCrashFailures(true),
-		eventlog.InstallAsEventCreate(name, eventlog.Error|eventlog.Warning|eventlog.Info),
-		s.Start(),
-	); err != nil {
+	if err := errors.Join(eventlog.InstallAsEventCreate(name, eventlog.Error|eventlog.Warning|eventlog.Info), s.Start()); err != nil {
 		return "", fmt.Errorf("cannot start the service: %w", err)
 	}
-	return fmt.Sprintf(`The node starts with Windows, and logs to the Event Viewer, under Application.
+	restart := []mgr.RecoveryAction{{Type: mgr.ServiceRestart, Delay: 10 * time.Second}}
+	if err := errors.Join(s.SetRecoveryActions(restart, 0), s.SetRecoveryActionsOnNonCrashFailures(true)); err != nil {
+		notes = fmt.Sprintf("The node may not be started again if it fails: %v\n", err)
+	}
+	return notes + fmt.Sprintf(`The node starts with Windows, and logs to the Event Viewer, under Application.
 Windows does not ask whether a service may be reached. To let other peers in, run:
   netsh advfirewall firewall add rule name=Lanternway dir=in action=allow protocol=UDP program="%s"`, program), nil
 }
