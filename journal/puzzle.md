@@ -46,4 +46,4 @@ By arithmetic, an identity costs 3.3 core-minutes, and 10,000 cost 23 core-days.
 Four cores at first made 2,400 to 2,900 tries a second, *half* as many as one. The library allocates the whole 256 KiB for
 each hash, so on a node's small heap the collector ran every few tries. Holding an untouched block while minting makes it
 run less often: 4,600 tries a second with 8 MiB, 8,700 to 13,700 with 32 MiB, and 14,700 to 17,100 with 128 MiB. We hold
-16 MiB for each core, and give it back afterwards. An Argon2id that reused its memory would make this needless.
+16 MiB for each core, and give it back afterwards. An Argon2id that reused its memory would make this needless, and [has since](minting.md).

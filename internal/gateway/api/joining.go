@@ -75,8 +75,8 @@ func outdated(p patient) *Finding {
 	}
 	return &Finding{
 		"outdated", levelWarning, "The network file is out of date",
-		"Most members have one that raises the difficulty. From the date in it they will not count this node as a member, " +
-			"and what they publish may not reach it. It can still publish and look up.",
+		"Most members have one that raises the difficulty. From the date in it they will not count this node as a member. " +
+			"It can still publish and look up.",
 		"Get a new link or network file from a member, and start the node with it. It keeps its key and its records.",
 	}
 }

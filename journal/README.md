@@ -1,0 +1,65 @@
+# The journal
+
+Each page is one decision: the problem, the options with their numbers, and what failed. Pages are not rewritten when the code moves on.
+[docs/design.md](../docs/design.md) says how things are now.
+
+The protocol core has been replaced once. The **first core** was `internal/peer` and the packages around it, up to commit 4aabb97. It walked from
+peer to peer, as other Kademlias do. [grid.md](grid.md) says why it lost, and [baseline.md](baseline.md) has the figures that later work is measured against.
+
+## The present core
+| | |
+|---|---|
+| [grid.md](grid.md) | Why every peer lists members, and the design that lost |
+| [soak-grid.md](soak-grid.md) | What random accidents found in it |
+| [pages.md](pages.md) | Who is on a first page |
+| [raising.md](raising.md) | Raising the difficulty without founding another network |
+| [invitations.md](invitations.md) | Links, peers of the wrong network or version, and the test beside the last release |
+
+## Around the core
+These decisions still stand. Where a page is marked †, its figures were taken with the first core, and it may name that core's packages.
+
+| | |
+|---|---|
+| [transport.md](transport.md) † | One NaCl box between static keys |
+| [puzzle.md](puzzle.md) † | What an identity costs |
+| [minting.md](minting.md) | Minting within 64 MiB, and how long is left |
+| [store.md](store.md) † | The log on disk |
+| [threads.md](threads.md) † | How many threads a node gets |
+| [routers.md](routers.md) † | Home routers, the upload cap and two IP versions |
+| [clients.md](clients.md) † | Publishing for BitTorrent and IPFS programs |
+| [services.md](services.md) | Services for macOS and Windows, the image, and `/healthz` |
+
+## The lab
+| | |
+|---|---|
+| [baseline.md](baseline.md) † | The two starting lines |
+| [simulator.md](simulator.md) † | How the simulator scales |
+| [attackers.md](attackers.md) † | Showing that each attacker does harm |
+| [firewall.md](firewall.md) † | Faults on real packets |
+| [machines.md](machines.md) † | 200 real peers on two cores |
+| [lab-verdicts.md](lab-verdicts.md) † | Three things that the lab did not see |
+| [mutants.md](mutants.md) | Whether the lab notices a weaker node |
+
+## The first core
+**These pages are about code that is gone.** The problems in them are still real, and some of the cures were carried over. To read the code, check out 4aabb97.
+
+| | |
+|---|---|
+| [table.md](table.md) | The routing table |
+| [paths.md](paths.md) | Disjoint paths |
+| [settling.md](settling.md) | When a lookup has heard enough |
+| [freshness.md](freshness.md) | How the newest version is heard |
+| [eclipse.md](eclipse.md) | Salted homes |
+| [adaptive.md](adaptive.md) | An attacker written from the source |
+| [shadows.md](shadows.md) | The table's answer to that attacker |
+| [joining.md](joining.md) | Whom a newcomer believes |
+| [repair.md](repair.md) | Repair between neighbours |
+| [quotas.md](quotas.md) | Rationing a holder's room |
+| [hot-keys.md](hot-keys.md) | Caches for popular keys |
+| [archivist.md](archivist.md) | Publishing 100,000 keys |
+| [overload.md](overload.md) | Silence that bred requests |
+| [speed.md](speed.md) | Where the processor time went |
+| [security.md](security.md) | A security review, and floods from one address |
+| [audit.md](audit.md) | What a separate client found |
+| [soak.md](soak.md) | What random accidents found |
+| [world.md](world.md) | Two million peers |
