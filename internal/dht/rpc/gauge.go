@@ -107,7 +107,9 @@ func (g *Gauge) AliveRate() float64 {
 // Surprising reports whether a poll's outcome suggests that the samples are out of date, so that more should be taken.
 func (g *Gauge) Surprising(prompt bool) bool {
 	if prompt {
-		return g.Slow()
+		// One reply must not end a run of polls while the latest fare far worse than those before. A collapse
+		// that is measured only by routine polls takes so long to show that it passes for the usual rate.
+		return g.Slow() || g.share(g.taken-Samples/4, g.taken, unanswered-1) < g.ResponseRate()-0.25
 	}
 	// After a collapse, this goes on until nearly all the samples from before it are replaced.
 	first := g.taken - Samples
