@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -38,18 +39,22 @@ type Result struct {
 	Cost Traffic
 	// Steps are set if the query asked for an explanation.
 	Steps []lookup.Step
+	// Presence is set if it asked who is online. Its cost is included in Cost.
+	Presence presence.Findings
 }
 
 // The ways in which a call can fail. A Result's error may wrap one with details.
 var (
-	ErrNotFound = query.ErrNotFound
-	ErrTimedOut = query.ErrTimedOut
-	ErrBusy     = errors.New("the node is too busy")
-	ErrNotSaved = publish.ErrNotSaved
-	ErrInvalid  = publish.ErrInvalid
-	ErrDisk     = disk.ErrFailed
-	ErrNoPeers  = errors.New("no peer answers")
-	ErrStopped  = errors.New("the node is stopping")
+	ErrNotFound   = query.ErrNotFound
+	ErrTimedOut   = query.ErrTimedOut
+	ErrBusy       = errors.New("the node is too busy")
+	ErrNotSaved   = publish.ErrNotSaved
+	ErrInvalid    = publish.ErrInvalid
+	ErrDisk       = disk.ErrFailed
+	ErrNoPeers    = errors.New("no peer answers")
+	ErrStopped    = errors.New("the node is stopping")
+	ErrFewHolders = publish.ErrFewHolders
+	ErrAlone      = publish.ErrAlone
 
 	errSlow = errors.New("many peers answer too late to be heard; this machine or its link may be overloaded")
 )
@@ -64,12 +69,18 @@ const (
 func (p *Peer) Lookup(now time.Time, q Query) Call {
 	return p.call(now, wire.ForLookup, func(c *call) {
 		early := func(records []record.Record) { p.calls.tell(c, Result{Early: true, Records: records}) }
-		c.stop = p.reader.Read(&c.job, q, early, func(a query.Answer) {
+		done := func(a query.Answer, found presence.Findings) {
 			if a.Err == ErrTimedOut { //nolint:errorlint // One that is wrapped has its reason already.
 				a.Err = p.whyTimedOut()
 			}
-			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Next: a.Next, Attacked: a.Attacked, Steps: a.Steps})
-		}).Stop
+			c.job.Cost = c.job.Cost.Plus(found.Cost)
+			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Next: a.Next, Attacked: a.Attacked, Steps: a.Steps, Presence: found})
+		}
+		if q.Online {
+			c.stop = p.checker.Search(&p.reader, &c.job, q, early, done).Stop
+		} else {
+			c.stop = p.reader.Read(&c.job, q, early, func(a query.Answer) { done(a, presence.Findings{}) }).Stop
+		}
 	})
 }
 
@@ -131,12 +142,19 @@ func (p *Peer) call(now time.Time, purpose wire.Purpose, begin func(*call)) Call
 
 func (p *Peer) whyTimedOut() error {
 	switch {
+	case p.alone():
+		return fmt.Errorf("%w: %w: %w", ErrTimedOut, ErrNoPeers, ErrAlone)
 	case p.roll.Size() == 0 || p.env.Since(p.watch.heard) > LookupTime/2:
 		return fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
 	case p.ep.Strained():
 		return fmt.Errorf("%w: %w", ErrTimedOut, errSlow)
 	}
 	return ErrTimedOut
+}
+
+// alone reports whether the peer knows of nobody, and nobody has come to it.
+func (p *Peer) alone() bool {
+	return p.watch.visited.IsZero() && p.roll.Zone.Len() == 0 && len(p.roll.book.Entrances(2)) == 0
 }
 
 // maxCalls bounds the calls in progress.

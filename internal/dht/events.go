@@ -14,7 +14,9 @@ import (
 // serve gives a request to the part that answers it.
 func (p *Peer) serve(q *rpc.Inquiry) {
 	if q.Sender != p.env.Self.Key {
+		p.watch.visited = p.env.Now()
 		p.nat.Visited(q)
+		p.knocker.Visited(q)
 		p.table.Visited(q.Asker())
 		p.roll.joiner.Visited(q.Asker())
 		p.repairer.Heard()
@@ -45,6 +47,12 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.knocker.ServeProbe(q, m)
 	case *wire.Introduce:
 		p.knocker.ServeIntroduce(m)
+	case *wire.Beat:
+		p.witness.ServeBeat(q, m)
+	case *wire.Who:
+		p.witness.ServeWho(q, m)
+	case *wire.Seek:
+		p.witness.ServeSeek(q, m)
 	}
 }
 
@@ -105,7 +113,9 @@ func (p *Peer) moved() {
 }
 
 // takePlace has a peer that strangers can reach listed and caught up, once it knows its zone.
+// Any other peer sends its heartbeats.
 func (p *Peer) takePlace() {
+	p.witness.Pulse(p.nat.Open())
 	if p.roll.Knows(p.env.Self.Position) {
 		p.roll.announcer.Serve(p.nat.Open())
 		if !p.repairer.CaughtUp() {
@@ -140,8 +150,8 @@ const (
 
 // watch is the state of noticing that the peer has been away, or that many others have gone.
 type watch struct {
-	// heard is when the last reply came.
-	heard time.Time
+	// heard is when the last reply came, and visited the last request.
+	heard, visited time.Time
 	// rechecks is run up by pinging silent members.
 	rechecks timer.Bucket
 	// pulse is never far off, since a pause shows only in a timer that is late.
@@ -158,6 +168,7 @@ func (p *Peer) startWatch() {
 		p.env.Reset(&w.pulse, rpc.Tick)
 		p.takePlace()
 		p.reoffer()
+		p.publisher.Review(p.networkSize)
 		p.ep.Gauge.Tick()
 	}
 	p.env.Reset(&w.pulse, rpc.Tick)

@@ -23,6 +23,8 @@ type Status struct {
 	Contacts int
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
+	// Unheard is for how long no other peer has answered this one, nor asked it anything if it is a member.
+	Unheard time.Duration
 	// Held counts the live records held for others. HeldBytes also has those that
 	// are over and are kept to contradict older versions.
 	Held, HeldBytes int
@@ -94,6 +96,9 @@ func (p *Peer) Status(now time.Time) Status {
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Attacked: totals.Attacked, Queued: totals.Queued,
 		Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(),
+	}
+	if s.Unheard = now.Sub(p.watch.heard); s.Role >= CatchingUp && !p.watch.visited.IsZero() {
+		s.Unheard = min(s.Unheard, now.Sub(p.watch.visited))
 	}
 	for range p.Contacts() {
 		s.Contacts++

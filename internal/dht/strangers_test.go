@@ -164,6 +164,7 @@ func TestNoAmplification(t *testing.T) {
 	for _, body := range []wire.Request{
 		&wire.Ping{}, &wire.Find{}, &wire.Find{Radius: keyspace.Everywhere, Ring: 1}, w.get(content(0), 20),
 		&wire.Sync{Range: keyspace.All}, &wire.Probe{}, &wire.Pull{Scope: scope},
+		&wire.Probe{Visitor: true}, &wire.Who{}, &wire.Seek{Peer: target.contact.ID},
 	} {
 		s := w.stranger()
 		request := s.seal(target, body)

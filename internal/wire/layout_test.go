@@ -36,6 +36,9 @@ func TestTheSizesAreThoseOfTheEncodings(t *testing.T) {
 		"an announcement":    {signed.Size(), len(signed.Append(nil))},
 		"one with only IPv4": {onlyIPv4.Size(), len(onlyIPv4.Append(nil))},
 		"a Ping over IPv6":   {PingSize, len(seal(t, &Ping{}))},
+		"a Probed":           {MaxProbedSize, sizeOf(examples[kindProbed])},
+		"a Seen":             {seenSize, sizeOf(examples[kindSeen])},
+		"a usual contact":    {ipv4ContactSize, ContactSize(contacts[0])},
 		"a Knock over IPv6":  {KnockSize, len(seal(t, &Knock{}))},
 		"a reply's overhead": {MaxDatagram - Room(MaxDatagram, contacts[0].Addr), len(seal(t, &Pong{}))},
 	} {

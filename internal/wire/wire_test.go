@@ -46,6 +46,7 @@ var (
 	point          = sample.Key().Point(net, 0)
 	firstPage      = Page{Limit: 20, Salt: 0x66666666}
 	signed, second = announce(0), announce(2)
+	heartbeat      = Heartbeat{now, identity.NewKeyring(asker).Sign(binary.BigEndian.AppendUint64(append([]byte("lanternway 2 heartbeat"), net[:]...), record.SeqAt(now)))}
 )
 
 // announce makes the asker's announcement by the words of docs/protocol.md. Package
@@ -99,10 +100,15 @@ var examples = []Body{
 	&Compared{true, 1 << 52, []Part{{Everything.Last, 0x4444444444444444}}},
 	&Pull{scope, []uint32{0x55555555}},
 	&Pulled{true, []Store{{Record: sample, Home: 4}}},
-	&Probe{0x0123456789abcdef, 0x8888888888888888},
+	&Probe{0x0123456789abcdef, 0x8888888888888888, false},
 	&Introduce{contacts[0], 0x8888888888888888},
 	&Knock{0x8888888888888888},
 	&Reserve{CommitmentTo(sample)},
+	&Probed{contacts[1].Addr},
+	&Beat{heartbeat},
+	&Who{askerID.Position},
+	&Seek{askerID},
+	&Seen{heartbeat},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

@@ -117,6 +117,11 @@ func (e *Env) MeetsRaises(key identity.Key, stamp identity.Stamp, at time.Time) 
 	return work >= difficulty
 }
 
+// IDOf returns the ID of a key that has worked, such as that of a verified record's owner.
+func (e *Env) IDOf(key identity.Key) identity.ID {
+	return identity.ID{Key: key, Position: e.try(key).position}
+}
+
 // Verify is Keyring.Verify, and counts.
 func (e *Env) Verify(signer identity.Key, message []byte, signature identity.Signature) bool {
 	e.countSignature()

@@ -5,12 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/recent"
-	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -20,15 +17,29 @@ const (
 	// A round has so many probes. An open peer is shut once shutAfter in a row have been answered and have
 	// brought no knock. Even if two thirds of those who answer are Sybils, that is wrong once in 17,000 times.
 	probes, shutAfter = 8, 24
+	// A shut peer spreads a round's probes out so that one goes at least this often, and soon notices a port that has been forwarded.
+	shutProbeGap = maxProbeGap / probes
+	// A peer that is open without proof probes this often. It steps down once so many strangers' knocks
+	// have failed, and then takes no acquaintance's knock until none has failed for doubtLasts.
+	unprovenGap, maxMissed, doubtLasts = time.Minute, 4, 30 * time.Minute
 )
 
 // A dialBack is the state of testing whether strangers get through, in one IP version.
 //
 // We choose a member that we have not sent to, and ask another to have it knock, from a port of its
 // own. A liar can withhold a knock. It cannot fake one, since a NAT would not let it in.
+//
+// We may have sent to every member. Then a knock from a new port has to do, although some NATs admit every
+// port of a host that was sent to. Such a verdict is unproven, and stands only until strangers fail to get in.
 type dialBack struct {
 	// open is the verdict, and saved says that it is on disk.
 	open, saved bool
+	// proven says that a stranger has got in at this address. entered is when one last seemed to, and opened when the verdict came.
+	proven          bool
+	entered, opened time.Time
+	// missed counts the strangers who have failed to since then, the last of them at missedAt.
+	missed   int
+	missedAt time.Time
 	// expected are the knocks of the latest round.
 	expected []knock
 	// failed counts the probes that were answered since a knock last came.
@@ -64,18 +75,75 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 	f, stranger := &m.families[wire.IPOf(q.Addr)], !m.acquaintances.Has(m.door(q.Addr))
 	if k, ok := q.Body.(*wire.Knock); ok {
 		i := slices.IndexFunc(f.expected, func(e knock) bool { return e.nonce == k.Nonce })
-		if i >= 0 && (stranger || !f.expected[i].stranger && !m.acquaintances.Has(q.Addr)) {
+		switch {
+		case i < 0:
+		case stranger:
+			m.enter(f)
+		case !f.expected[i].stranger && !m.acquaintances.Has(q.Addr) && !m.inDoubt(f):
 			m.setOpen(f, true)
 		}
 		return
 	}
 	first := m.members.Zone.Len() <= 1 && m.members.Knows(m.env.Self.Position) && len(m.book.Seeds(1)) == 0
-	if stranger && (f.open || first) {
-		m.setOpen(f, true)
+	if stranger && (f.open || first || m.inDoubt(f)) {
+		m.enter(f)
 	}
-	if first && len(m.visitors) < maxVisitors && !slices.Contains(m.visitors, q.Asker()) {
-		m.visitors = append(m.visitors, q.Asker())
-		m.env.After(0, m.Check)
+	if first && !slices.Contains(m.visitors, q.Asker()) {
+		// Later visitors only take the places of earlier ones, who may have left, and cause no poll.
+		if len(m.visitors) < maxVisitors {
+			m.env.After(0, m.Check)
+		}
+		m.visitors = append(m.visitors[max(len(m.visitors)-maxVisitors+1, 0):], q.Asker())
+	}
+}
+
+// enter takes a stranger who has got in. That is no proof while the NAT may remember whom an earlier life sent to.
+func (m *Monitor) enter(f *family) {
+	f.entered, f.missed = m.env.Now(), 0
+	if !f.proven && !f.entered.Before(m.forgotten) {
+		if f.proven = true; f.open {
+			m.save(f)
+		}
+	}
+	m.setOpen(f, true)
+}
+
+// Listed takes a member who is new to our list. It has announced itself to those around it, so if we are one of them
+// and it is a stranger to us still, it did not get in. We are about to send to it, after which it could tell us nothing.
+func (m *Monitor) Listed(e membership.Entry) {
+	if e.Position == m.env.Self.Position || m.env.Self.Position.To(e.Position) > m.members.Radius(membership.HomeSize) {
+		return
+	}
+	for v, addr := range e.Addrs() {
+		// It used IPv4 if both of us have that.
+		if f := &m.families[v]; f.open && addr.IsValid() {
+			if m.env.Since(f.opened) > unprovenGap && !m.acquaintances.Has(m.door(addr)) {
+				m.miss(f, maxMissed)
+			}
+			return
+		}
+	}
+}
+
+// unproven reports whether f may be behind a NAT that admits only the hosts that we have sent to.
+func (m *Monitor) unproven(f *family) bool {
+	return !f.proven && f.public != m.local.public[f.ip] && m.env.Since(f.entered) > Memory
+}
+
+func (m *Monitor) inDoubt(f *family) bool {
+	return f.missed >= maxMissed && m.env.Since(f.missedAt) < doubtLasts
+}
+
+// miss takes strangers who have failed to get in. Liars can invent those, so they count only against a verdict that has no proof.
+func (m *Monitor) miss(f *family, strangers int) {
+	if !m.unproven(f) {
+		return
+	}
+	if m.env.Since(f.missedAt) >= doubtLasts {
+		f.missed = 0
+	}
+	if f.missed, f.missedAt = f.missed+strangers, m.env.Now(); m.inDoubt(f) {
+		m.setOpen(f, false)
 	}
 }
 
@@ -104,13 +172,16 @@ func (m *Monitor) pioneer(f *family) {
 
 func (m *Monitor) setOpen(f *family, open bool) {
 	if open {
-		f.restart()
-		f.due = m.env.Now().Add(Memory)
+		// The knocks of the round stay expected, since a later one may be a stranger's.
+		f.failed, f.backoff, f.due = 0, 0, m.env.Now().Add(Memory)
+		if m.unproven(f) {
+			f.due = m.env.Now().Add(unprovenGap)
+		}
 	}
 	if f.open == open {
 		return
 	}
-	if f.open = open; open {
+	if f.open, f.opened = open, m.env.Now(); open {
 		m.env.Inform("strangers can reach this node, so it serves")
 	} else {
 		m.env.Warn("strangers can no longer reach this node, so it goes on as a client")
@@ -126,22 +197,34 @@ func (m *Monitor) probe(f *family) {
 	}
 	wait := 3 * m.ep.Gauge.FullPatience()
 	f.backoff = min(max(2*f.backoff, minProbeGap), maxProbeGap)
-	f.expected, f.due = nil, m.env.Now().Add(wait+f.backoff)
-	due, answered := f.due, 0
-	for range probes {
+	gap := f.backoff
+	if !f.open {
+		gap = min(gap, shutProbeGap)
+	}
+	f.expected, f.due = nil, m.env.Now().Add(wait+gap)
+	due, answered, missed := f.due, 0, 0
+	for range probes * gap / f.backoff {
 		helper, via, stranger, ok := m.knockers(f)
 		if !ok {
 			break
 		}
 		k := knock{m.env.Rand.Uint64(), stranger}
 		f.expected = append(f.expected, k)
-		m.ep.Call(&m.job, helper, &wire.Probe{Via: via, Nonce: k.nonce}, wait, func(reply *wire.Packet) {
+		probe := &wire.Probe{Via: via, Nonce: k.nonce, Visitor: !stranger && m.unproven(f)}
+		m.ep.Call(&m.job, helper, probe, wait, func(reply *wire.Packet) {
 			if reply != nil {
 				answered++
+			}
+			// If that client's knock comes, we have our proof, and this counts for nothing.
+			if probed, ok := rpc.BodyOf[*wire.Probed](reply); ok && probe.Visitor && !m.acquaintances.Has(m.door(probed.Knocker)) {
+				missed++
 			}
 		})
 	}
 	m.env.After(wait, func() {
+		if missed > 0 {
+			m.miss(f, missed)
+		}
 		// A probe that was not answered says nothing about strangers.
 		if f.due.Equal(due) {
 			if f.failed += answered; f.failed >= shutAfter {
@@ -152,7 +235,7 @@ func (m *Monitor) probe(f *family) {
 }
 
 // knockers draws whom to ask, and who is to knock: a stranger if the zone has one, and otherwise
-// anyone. Where we have sent to every member, it is enough that those can reach us.
+// anyone. Where we have sent to every member, the helper may know a client who is a stranger.
 //
 // A peer that is open has the helper itself knock. A stranger's knock may fail to come only
 // because that stranger is gone, and an outage must not make those who are left stop serving.
@@ -178,49 +261,4 @@ func (m *Monitor) knockers(f *family) (helper wire.Contact, via keyspace.Point, 
 		}
 	}
 	return helper, helper.Position, false, true
-}
-
-// A Knocker does the knocking for other peers.
-type Knocker struct {
-	env     *env.Env
-	ep      *rpc.Endpoint
-	members *membership.Members
-	knocked recent.Map[netip.AddrPort, timer.Bucket]
-}
-
-const (
-	// After a round's worth, one host is knocked at on others' word once in knockGap.
-	knockGap = time.Second
-	// knockedHosts is how many are remembered. To have one forgotten, a flood must be spread over that many.
-	knockedHosts = 128
-)
-
-// NewKnocker returns a Knocker.
-func NewKnocker(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Knocker {
-	return &Knocker{e, ep, members, recent.New[netip.AddrPort, timer.Bucket](knockedHosts)}
-}
-
-// ServeProbe passes a probe on, or knocks if the asker has named nobody else.
-func (k *Knocker) ServeProbe(q *rpc.Inquiry, probe *wire.Probe) {
-	q.Reply(&wire.Pong{})
-	if q.Room < wire.KnockSize {
-		return
-	}
-	if probe.Via == 0 || probe.Via == k.env.Self.Position {
-		k.ep.Tell(wire.ForTable, q.Asker(), &wire.Knock{Nonce: probe.Nonce})
-	} else if e, listed := k.members.Get(probe.Via); listed {
-		if via, ok := k.members.Contact(e); ok {
-			k.ep.Tell(wire.ForTable, via, &wire.Introduce{Contact: q.Asker(), Nonce: probe.Nonce})
-		}
-	}
-}
-
-// ServeIntroduce knocks. That sends less than the request was long, and seldom to any one host.
-func (k *Knocker) ServeIntroduce(m *wire.Introduce) {
-	host, now := k.ep.Source(m.Contact.Addr), k.env.Now()
-	if spent, _ := k.knocked.Get(host); k.env.Rules.Allows(m.Contact.Addr) && spent.Owed(now) < probes*knockGap {
-		spent.Spend(now, knockGap)
-		k.knocked.Put(host, spent)
-		k.ep.Tell(wire.ForTable, m.Contact, &wire.Knock{Nonce: m.Nonce})
-	}
 }

@@ -8,6 +8,7 @@ package nat
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,7 +30,7 @@ const (
 	lateWait = time.Minute
 	// clockVotes is how many polls the clock is compared by, and farOff the error that is worth a warning.
 	clockVotes, farOff = 15, 2 * time.Minute
-	// maxVisitors bounds the peers that a founder remembers, to have someone to poll.
+	// maxVisitors bounds the peers that a founder remembers to have someone to poll, and a helper to have someone knock.
 	maxVisitors = 8
 )
 
@@ -49,6 +50,8 @@ type Monitor struct {
 	families      [2]family
 	acquaintances Acquaintances
 	visitors      []wire.Contact
+	// forgotten is when the NAT will have forgotten whom an earlier life sent to.
+	forgotten time.Time
 
 	// polls are out. drawn counts those that went to members drawn from the lists.
 	polls, drawn int
@@ -249,6 +252,7 @@ func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
 	m.env.Inform("this node's public address is known", "address", seen)
 	if f.public.IsValid() {
 		m.setOpen(f, false)
+		f.dialBack = dialBack{saved: f.saved}
 	}
 	f.public = seen
 	f.restart()
@@ -293,6 +297,9 @@ func (m *Monitor) compareClocks(theirs time.Time) {
 // openKeys are where the addresses at which the peer was open are on disk, by IP version.
 var openKeys = [...]string{wire.IPv4: "open4", wire.IPv6: "open6"}
 
+// withoutProof follows such an address if no stranger had got in there.
+const withoutProof = " unproven"
+
 func (m *Monitor) save(f *family) {
 	if m.journal.Err() == nil && (f.open || f.saved) {
 		f.saved = f.open
@@ -303,7 +310,9 @@ func (m *Monitor) save(f *family) {
 func (m *Monitor) entry(f *family) disk.Entry {
 	e := disk.Entry{Shelf: disk.Peers, Key: openKeys[f.ip]}
 	if f.open && f.public.IsValid() {
-		e.Value = f.public.String()
+		if e.Value = f.public.String(); !f.proven {
+			e.Value += withoutProof
+		}
 	}
 	return e
 }
@@ -316,10 +325,14 @@ func (m *Monitor) Entries() []disk.Entry {
 // Restore takes the entries of an earlier life, by key. A peer that was open takes itself to be so
 // still, until the vote shows another address or probes fail. So it needs nobody's help to serve again.
 func (m *Monitor) Restore(saved map[string]string) {
+	if len(saved) > 0 {
+		m.forgotten = m.env.Now().Add(Memory)
+	}
 	for v, key := range openKeys {
-		if addr, err := netip.ParseAddrPort(saved[key]); err == nil && m.ep.Families.Usable[v] {
+		text, unproven := strings.CutSuffix(saved[key], withoutProof)
+		if addr, err := netip.ParseAddrPort(text); err == nil && m.ep.Families.Usable[v] {
 			f := &m.families[v]
-			f.public, f.open, f.saved = addr, true, true
+			f.public, f.open, f.saved, f.proven, f.opened = addr, true, true, !unproven, m.env.Now()
 		}
 	}
 }
@@ -328,7 +341,7 @@ func (m *Monitor) Restore(saved map[string]string) {
 func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Contact) (time.Duration, bool)) {
 	f := &m.families[wire.IPOf(addr)]
 	f.votes.Assume(addr)
-	f.public, f.open, m.ep.Families.Working[f.ip] = addr, open, true
+	f.public, f.open, f.proven, m.ep.Families.Working[f.ip] = addr, open, open, true
 	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))
 	for ; m.drawn < rpc.Samples; m.drawn++ {
 		sample := m.ep.Gauge.Begin()

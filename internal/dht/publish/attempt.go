@@ -20,10 +20,16 @@ const (
 	retries, firstPause = 3, 800 * time.Millisecond
 	// A record that names the peer's address waits up to addressWait for the vote on it.
 	addressWait, addressGap = 10 * time.Second, 100 * time.Millisecond
+	// A peer that seems to be alone may only be waiting for a bootstrap peer's name to resolve.
+	aloneWait = 2 * time.Second
 )
 
 // The reasons why a record may not be saved, beside too few receipts.
 var (
+	// ErrFewHolders means that some members have signed, and that the network has too few who answer to make a quorum.
+	ErrFewHolders = errors.New("short of holders")
+	// ErrAlone means that the peer is the first of its network, so nobody holds the record yet.
+	ErrAlone        = errors.New("nobody has joined this node yet")
 	ErrUnintroduced = errors.New("most of the peers that this node started from do not answer, and the rest may be hiding the network from it")
 	ErrWithheld     = errors.New("the peers that signed for the record do not hand it out")
 	errOvertaken    = errors.New("a later publish under this key has overtaken it")
@@ -64,7 +70,9 @@ func (a *attempt) start(done func(Outcome)) {
 func (a *attempt) try() {
 	switch e := a.p.env; {
 	case a.job.Over:
-	case a.intent.NeedsAddress() && len(a.p.Addresses()) == 0 && e.Since(a.began) < addressWait:
+	case a.p.Alone() && e.Since(a.began) >= aloneWait:
+		a.fail(ErrAlone)
+	case a.p.Alone(), a.intent.NeedsAddress() && len(a.p.Addresses()) == 0 && e.Since(a.began) < addressWait:
 		e.After(addressGap, a.try)
 	case a.own.restored && a.record.IsZero() && a.job.Purpose == wire.ForRenewal:
 		a.p.Finder.Endpoint.Admit(a.job, a.inquire)
@@ -182,6 +190,8 @@ func (a *attempt) conclude(o *offer, err error) {
 	switch {
 	case a.own.forgot():
 		a.retry(errLostCount)
+	case errors.Is(err, ErrFewHolders):
+		a.fail(err) // Asking the same members again would not make them more.
 	case err != nil:
 		a.retry(err)
 	case !a.p.Introduced():

@@ -55,6 +55,8 @@ type Needs struct {
 	Introduced func() bool
 	// Young reports whether the peer's lists are too new to be relied on alone.
 	Young func() bool
+	// Alone reports whether the peer is the first of its network, and nobody has joined it yet.
+	Alone func() bool
 	// TimedOut returns the likeliest reason why peers have not answered.
 	TimedOut func() error
 }
@@ -79,6 +81,8 @@ type Publisher struct {
 	hints   hints
 	// calls numbers the publishes, so that those under one key take effect in order.
 	calls uint64
+	// short says that some record waits for the network to have more members.
+	short bool
 }
 
 // NewPublisher returns a Publisher that has nothing to publish yet.
@@ -174,7 +178,7 @@ func (p *Publisher) Moved() {
 	self.Lifetime, self.Renew = min(p.env.Rules.MaxLifetime, 24*time.Hour), true
 	p.visit(0, func(o *own) {
 		// One that is being published is looked at again when that ends.
-		if o.latest == nil && o.outdated(p.Addresses()) {
+		if o.latest == nil && (o.outdated(p.Addresses()) || errors.Is(o.err, ErrAlone)) {
 			p.env.Reset(&o.timer, 0)
 		}
 	})
@@ -185,6 +189,19 @@ func (p *Publisher) Reoffer(since time.Time) {
 	p.visit(0, func(o *own) {
 		if o.saved && o.signed.After(since) {
 			p.enqueue(o)
+		}
+	})
+}
+
+// Review has the records that were short of holders offered again, once the network has enough members that answer.
+func (p *Publisher) Review(members func() int) {
+	if !p.short || members() < record.Quorum {
+		return
+	}
+	p.short = false
+	p.visit(0, func(o *own) {
+		if o.latest == nil && !o.saved && o.standing(p.env.Now()) {
+			p.env.Reset(&o.timer, 0)
 		}
 	})
 }
@@ -245,13 +262,16 @@ func (p *Publisher) replace(job *rpc.Job, o *own, in Intent, done func(Outcome))
 func (p *Publisher) published(o *own, outcome Outcome) {
 	o.latest, o.saved, o.attacked, o.err = nil, outcome.Err == nil, outcome.Attacked, outcome.Err
 	o.backoff = min(max(2*o.backoff, minRenewal), maxRenewal)
+	if errors.Is(o.err, ErrFewHolders) {
+		p.short, o.backoff = true, maxRenewal // Repair spreads it meanwhile, and Review knows when to try again.
+	}
 	if o.saved {
 		o.owed, o.restored, o.backoff, o.lapses = false, false, 0, o.record.Expires().UnixMilli()
 	}
 	if p.Journal.Err() == nil {
 		p.Journal.Write(o.entry())
 	}
-	if p.schedule(o, p.env.Now().Add(p.env.Jitter(o.backoff))); o.saved && o.outdated(p.Addresses()) {
+	if p.schedule(o, p.env.Now().Add(p.env.Jitter(o.backoff))); (o.saved || errors.Is(o.err, ErrFewHolders)) && o.outdated(p.Addresses()) {
 		p.env.Reset(&o.timer, 0)
 	}
 }

@@ -1,0 +1,197 @@
+package presence
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/recent"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// Limit is the longest that a check takes.
+	Limit = 2 * time.Second
+	// listers is how many peers are asked who the witnesses are, if our own list does not say.
+	listers = 8
+	// A verdict is reused for so long, since one owner often has many keys. At least so many are remembered.
+	verdictLifetime, verdicts = 10 * time.Second, 256
+)
+
+// A Checker finds out whether other peers are online.
+type Checker struct {
+	env      *env.Env
+	ep       *rpc.Endpoint
+	members  *membership.Members
+	table    *routing.Table
+	verdicts recent.Map[identity.Key, verdict]
+}
+
+type verdict struct {
+	state State
+	at    time.Time
+}
+
+// NewChecker returns a Checker.
+func NewChecker(e *env.Env, ep *rpc.Endpoint, members *membership.Members, table *routing.Table) *Checker {
+	return &Checker{e, ep, members, table, recent.New[identity.Key, verdict](verdicts)}
+}
+
+// Known returns a peer's state as far as that can be told without asking.
+func (c *Checker) Known(key identity.Key) State {
+	if key == c.env.Self.Key {
+		return Online
+	}
+	if v, ok := c.verdicts.Get(key); ok && c.env.Since(v.at) < verdictLifetime {
+		return v.state
+	}
+	return Unknown
+}
+
+// A check asks about one peer. Like a lookup it takes the union of several lists, and gives everyone a fixed time.
+// One fresh heartbeat ends it. The peer is gone only if none has come in that time, and enough witnesses have said so.
+type check struct {
+	*Checker
+	peer   identity.ID
+	asking *rpc.Fanout
+	limit  timer.Timer
+	done   func(State)
+	// lists are the witnesses by each of so many sources. crowds counts the sources that said there are too many to name.
+	lists           [][]wire.Contact
+	sources, crowds int
+	said            map[wire.Contact]testimony
+}
+
+type testimony uint8
+
+const (
+	silence testimony = iota
+	denial
+	// vouching is a real heartbeat that is not fresh by our clock. A clock is wrong, or the witness is replaying it.
+	vouching
+)
+
+// Check calls done within Limit, and never before it has returned, unless stop is called first.
+func (c *Checker) Check(job *rpc.Job, key identity.Key, done func(State)) (stop func()) {
+	k := &check{Checker: c, peer: c.env.IDOf(key), done: done, said: map[wire.Contact]testimony{}}
+	k.asking, k.limit.Fire = c.ep.Fanout(job, k.review), func() { k.finish(k.judge()) }
+	c.env.Reset(&k.limit, Limit)
+
+	route := c.table.Route(k.peer.Position)
+	if route.Own > 0 {
+		k.sources++
+		k.take(witnessesOf(c.members, k.peer.Position, c.ep.Families))
+	}
+	for _, lister := range route.Listers[:min(len(route.Listers), max(listers-route.Own, 0))] {
+		k.sources++
+		k.asking.Ask(lister, &wire.Who{Position: k.peer.Position}, c.ep.Gauge.Patience(), func(reply *wire.Packet, _ bool) {
+			if found, ok := rpc.BodyOf[*wire.Found](reply); ok && found.Whole {
+				k.take(found)
+			}
+		})
+	}
+	if !k.asking.Waiting() {
+		c.env.Reset(&k.limit, 0)
+	}
+	return k.stop
+}
+
+// take asks the witnesses in a list who have not been asked yet.
+func (k *check) take(found *wire.Found) {
+	var list []wire.Contact
+	for _, c := range found.Contacts[:min(len(found.Contacts), wire.MaxWitnesses)] {
+		_, asked := k.said[c]
+		if !asked && (k.peer.Position.To(c.Position) > k.members.Radius(farthest) || !k.ep.Families.Usable[wire.IPOf(c.Addr)] || !k.env.Rules.Allows(c.Addr)) {
+			continue
+		}
+		if !asked && !k.env.HasWorked(c.ID) {
+			return // No honest list has such a member.
+		}
+		if list = append(list, c); !asked {
+			k.ask(c)
+		}
+	}
+	if found.Count > wire.MaxWitnesses {
+		k.crowds++
+	} else if len(list) > 0 {
+		k.lists = append(k.lists, list)
+	}
+}
+
+func (k *check) ask(witness wire.Contact) {
+	wait := k.ep.Gauge.Patience()
+	// A member is among its own witnesses. While it is silent, the honest ones are still waiting for it too.
+	if witness.Key == k.peer.Key {
+		wait += fetchWait
+	}
+	k.said[witness] = silence
+	k.asking.Ask(witness, &wire.Seek{Peer: k.peer}, wait, func(reply *wire.Packet, _ bool) {
+		seen, ok := rpc.BodyOf[*wire.Seen](reply)
+		if !ok {
+			return
+		}
+		beat := seen.Heartbeat
+		switch off := k.env.Since(beat.At).Abs(); {
+		case witness.Key == k.peer.Key:
+			k.finish(Online)
+		case off > network.Skew+Lifetime || !k.env.Verify(k.peer.Key, signable(k.env.Network, beat.At), beat.Signature):
+			k.said[witness] = denial
+		case off > Lifetime:
+			k.said[witness] = vouching
+		default:
+			k.finish(Online)
+		}
+	})
+}
+
+// review ends the check once everyone has had their time, unless a late reply could still decide it.
+func (k *check) review() {
+	if k.asking.Waiting() {
+		return
+	}
+	if state := k.judge(); state != Unknown {
+		k.finish(state)
+	}
+}
+
+// judge goes by the lists, so that a liar's accomplices count only within its own. It takes half of the sources to say
+// that the peer is gone, since a few liars may be the only ones whom we hear, and most of each list to vouch for it.
+func (k *check) judge() State {
+	denied, vouched := 0, 0
+	for _, list := range k.lists {
+		switch {
+		case 2*k.count(list, vouching) > len(list):
+			vouched++
+		case 3*k.count(list, denial) >= len(list) && k.count(list, denial) > k.count(list, vouching):
+			denied++
+		}
+	}
+	switch {
+	case 2*vouched > k.sources:
+		return Online
+	case 2*denied >= k.sources && denied > 2*k.crowds && !k.ep.Strained():
+		return Gone
+	}
+	return Unknown
+}
+
+func (k *check) count(list []wire.Contact, t testimony) int {
+	return len(slices.DeleteFunc(slices.Clone(list), func(c wire.Contact) bool { return k.said[c] != t }))
+}
+
+func (k *check) finish(state State) {
+	k.stop()
+	k.verdicts.Put(k.peer.Key, verdict{state, k.env.Now()})
+	k.done(state)
+}
+
+func (k *check) stop() {
+	k.asking.Close()
+	k.env.Stop(&k.limit)
+}

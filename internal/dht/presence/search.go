@@ -1,0 +1,223 @@
+package presence
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// prompt is how long after its start a search that has someone online stops waiting to hear about the rest.
+	// It leaves the caller its answer within Limit.
+	prompt = Limit * 19 / 20
+	// If nobody on a first page is online, up to maxPages more are read, in up to maxStrands at once.
+	maxPages, maxStrands = 12, 8
+	// congestedGap is how often a search looks whether the upload cap has room for more checks.
+	congestedGap = 50 * time.Millisecond
+)
+
+// Findings say who of the owners on a page is online.
+type Findings struct {
+	// States does not change the order of the records. See States.Sort.
+	States States
+	// FirstOnline is when the first of the owners was found to be, or zero.
+	FirstOnline time.Time
+	// Cost is what the checks and the further pages have added to the query's.
+	Cost rpc.Traffic
+}
+
+// A Search is a query whose owners are checked, each as soon as its record arrives.
+//
+// Records outlive their owners' visits by up to a day, so a first page may have only owners who have left. Then the search
+// reads on, and puts those whom it finds online in the last places of the page. The cursor still reaches those who made room.
+type Search struct {
+	*Checker
+	reader *query.Reader
+	query  query.Query
+	done   func(query.Answer, Findings)
+	began  time.Time
+
+	// page is valid once settled is set. further are the settled records of other pages.
+	page    query.Answer
+	settled time.Time
+	further []record.Record
+	// jobs are the checks' and then each further page's, of which reading have not ended.
+	jobs    []*rpc.Job
+	reading int
+
+	// states has the owners whose checks have ended, and seen all of them, with when that was. queue are those whose checks have not begun.
+	states States
+	seen   map[identity.Key]time.Time
+	queue  []identity.Key
+	stops  []func()
+	timer  timer.Timer
+}
+
+// Search is like reader.Read. It ends at most Limit after the page has settled.
+func (c *Checker) Search(reader *query.Reader, job *rpc.Job, q query.Query, early func([]record.Record), done func(query.Answer, Findings)) *Search {
+	s := &Search{
+		Checker: c, reader: reader, query: q, done: done, began: c.env.Now(),
+		jobs: []*rpc.Job{{Purpose: job.Purpose}}, states: States{}, seen: map[identity.Key]time.Time{},
+	}
+	s.timer.Fire, q.Early = s.advance, true
+	s.stops = append(s.stops, reader.Read(job, q, func(records []record.Record) {
+		if s.want(records); s.query.Early {
+			early(records)
+		}
+	}, func(page query.Answer) {
+		s.page, s.settled = page, c.env.Now()
+		s.want(page.Records)
+	}).Stop)
+	return s
+}
+
+// Stop ends s without an answer.
+func (s *Search) Stop() {
+	s.jobs[0].Over = true
+	s.env.Stop(&s.timer)
+	for _, stop := range s.stops {
+		stop()
+	}
+}
+
+// want has the owners of records checked.
+func (s *Search) want(records []record.Record) {
+	for _, r := range records {
+		if _, seen := s.seen[r.Owner()]; seen {
+			continue
+		}
+		s.seen[r.Owner()] = time.Time{}
+		if state := s.Known(r.Owner()); state != Unknown {
+			s.learn(r.Owner(), state)
+		} else {
+			s.queue = append(s.queue, r.Owner())
+		}
+	}
+	s.env.Reset(&s.timer, 0)
+}
+
+func (s *Search) learn(owner identity.Key, state State) {
+	s.states[owner], s.seen[owner] = state, s.env.Now()
+	s.env.Reset(&s.timer, 0)
+}
+
+// advance takes every step that has become possible, and sets the timer for the next that time alone will bring.
+func (s *Search) advance() {
+	for ; len(s.queue) > 0 && !s.ep.Congested(); s.queue = s.queue[1:] {
+		owner := s.queue[0]
+		s.stops = append(s.stops, s.Check(s.jobs[0], owner, func(state State) { s.learn(owner, state) }))
+	}
+	if len(s.queue) > 0 {
+		s.env.Reset(&s.timer, congestedGap)
+	}
+	if s.settled.IsZero() {
+		return
+	}
+	found := s.found()
+	if !found && s.query.From.After == 0 && s.page.Next.After != 0 && len(s.jobs) == 1 {
+		// Someone who is online has nearly always shown it by then. Those who are gone take longer.
+		if !s.checking(s.page.Records) || s.reached(s.began.Add(2*s.ep.Gauge.Patience())) {
+			s.readOn()
+		}
+	}
+	waiting := s.checking(s.page.Records) || !found && (s.reading > 0 || s.checking(s.further))
+	if !waiting || s.reached(s.settled.Add(Limit)) || found && s.reached(s.began.Add(prompt)) {
+		s.finish()
+	}
+}
+
+// reached reports whether t has come. If not, it has advance run again by then.
+func (s *Search) reached(t time.Time) bool {
+	if !t.After(s.env.Now()) {
+		return true
+	}
+	if !s.timer.Running() || t.Before(s.timer.At()) {
+		s.env.Set(&s.timer, t)
+	}
+	return false
+}
+
+func (s *Search) online(r record.Record) bool { return s.states[r.Owner()] == Online }
+
+func (s *Search) found() bool {
+	return slices.ContainsFunc(s.page.Records, s.online) || slices.ContainsFunc(s.further, s.online)
+}
+
+func (s *Search) checking(records []record.Record) bool {
+	return slices.ContainsFunc(records, func(r record.Record) bool { _, ended := s.states[r.Owner()]; return !ended })
+}
+
+// readOn reads the key's other owners. One page after another would take too long, so it cuts the order of
+// ranks into strands that a page is likely to cover, and reads them side by side.
+func (s *Search) readOn() {
+	order := wire.Page{Salt: s.page.Next.Salt}
+	// Half of a first page has the lowest ranks of all. How low they are tells how many owners there are.
+	ranks := []uint64{math.MaxUint64}
+	for _, r := range s.page.Records {
+		ranks = append(ranks, order.Rank(r.Version().Owner))
+	}
+	slices.Sort(ranks)
+	nth := max(len(s.page.Records)/2, 1)
+	owners := float64(nth) * math.MaxUint64 / float64(ranks[nth-1])
+	strands := uint64(min(math.Ceil(owners/(wire.MaxLimit/2)), maxStrands))
+	for i, width := uint64(0), math.MaxUint64/strands; i < strands; i++ {
+		s.read(query.Cursor{Salt: order.Salt, After: max(i*width, 1)}, (i+1)*width)
+	}
+}
+
+// read reads a strand from a cursor up to the rank end, or until someone is online.
+func (s *Search) read(from query.Cursor, end uint64) {
+	job := &rpc.Job{Purpose: s.jobs[0].Purpose}
+	s.jobs, s.reading = append(s.jobs, job), s.reading+1
+	s.stops = append(s.stops, s.reader.Read(job, query.Query{Key: s.query.Key, From: from, Early: true}, s.want, func(page query.Answer) {
+		s.reading, s.further = s.reading-1, append(s.further, page.Records...)
+		if s.want(page.Records); page.Next.After != 0 && page.Next.After < end && len(s.jobs) <= maxPages && !s.found() {
+			s.read(page.Next, end)
+		}
+	}).Stop)
+}
+
+func (s *Search) finish() {
+	s.Stop()
+	a, found := s.page, Findings{States: s.states}
+	// Time has passed, in which a record may have expired or another call may have seen a newer one.
+	if a.Records = s.reader.Marks.Returnable(s.merged()); a.Err == nil && len(a.Records) == 0 && a.Next.After == 0 {
+		a.Err = query.ErrNotFound
+	}
+	for _, r := range a.Records {
+		if at := s.seen[r.Owner()]; s.online(r) && (found.FirstOnline.IsZero() || at.Before(found.FirstOnline)) {
+			found.FirstOnline = at
+		}
+	}
+	for _, job := range s.jobs {
+		found.Cost = found.Cost.Plus(job.Cost)
+	}
+	s.done(a, found)
+}
+
+// merged returns the page with those in it who were found online further on. They take at most
+// a quarter of its places, from the end, so the owners who were there first stay.
+func (s *Search) merged() []record.Record {
+	page, limit := s.page.Records, min(cmp.Or(max(s.query.Limit, 0), wire.MaxLimit), wire.MaxLimit)
+	var extra []record.Record
+	for _, r := range s.further {
+		same := func(other record.Record) bool { return other.Owner() == r.Owner() }
+		if s.online(r) && len(extra) < max(limit/4, 1) && !slices.ContainsFunc(page, same) && !slices.ContainsFunc(extra, same) {
+			extra = append(extra, r)
+		}
+	}
+	for i := len(page) - 1; i >= limit/2 && len(page)+len(extra) > limit; i-- {
+		if !s.online(page[i]) {
+			page = slices.Delete(page, i, i+1)
+		}
+	}
+	return append(page, extra[:min(len(extra), limit-len(page))]...)
+}

@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
+)
+
+// MaxWitnesses is the most members that keep one peer's heartbeats.
+const MaxWitnesses = 16
+
+// A Heartbeat is a peer's signature of the time, which shows that it was running then. The zero value is none.
+type Heartbeat struct {
+	At        time.Time
+	Signature identity.Signature
+}
+
+// Beat gives a witness the sender's heartbeat. It is not answered.
+type Beat struct{ Heartbeat Heartbeat }
+
+// Who asks who the witnesses of the peer at a position are. It is answered with a Found.
+type Who struct{ Position keyspace.Point }
+
+// Seek asks a witness, or the peer itself, for a peer's heartbeat.
+type Seek struct{ Peer identity.ID }
+
+// Seen answers Seek. Without a heartbeat, it says that none has come for a while.
+type Seen struct{ Heartbeat Heartbeat }
+
+func (*Beat) kind() kind { return kindBeat }
+func (*Who) kind() kind  { return kindWho }
+func (*Seek) kind() kind { return kindSeek }
+func (*Seen) kind() kind { return kindSeen }
+
+// ipv4ContactSize is what a contact usually takes, and seenSize what a Seen with a heartbeat does.
+const ipv4ContactSize, seenSize = 47, 71
+
+func (*Beat) replySize() int { return 0 }
+func (*Who) replySize() int  { return EmptyFoundSize + MaxWitnesses*ipv4ContactSize }
+func (*Seek) replySize() int { return seenSize }
+
+func (m *Beat) code(c *coder) { c.heartbeat(&m.Heartbeat) }
+
+func (m *Who) code(c *coder) { number(c, &m.Position, 8) }
+
+func (m *Seek) code(c *coder) { c.id(&m.Peer) }
+
+func (m *Seen) code(c *coder) {
+	alive := !m.Heartbeat.At.IsZero()
+	if c.flags(&alive); alive {
+		c.heartbeat(&m.Heartbeat)
+	}
+}
+
+func (c *coder) heartbeat(h *Heartbeat) {
+	c.time(&h.At)
+	c.bytes(h.Signature[:])
+}
