@@ -30,6 +30,11 @@ var (
 	ErrTimedOut = dht.ErrTimedOut
 	// ErrNotSaved means that too few peers signed. The record may yet be seen.
 	ErrNotSaved = dht.ErrNotSaved
+	// ErrFewHolders comes with ErrNotSaved if the network has fewer than 8 members that strangers can reach.
+	// Lookups return the record all the same, and the node saves it once there are enough, unless it is for once only.
+	ErrFewHolders = dht.ErrFewHolders
+	// ErrAlone means that the node is the first of its network, and nobody has joined it yet.
+	ErrAlone = dht.ErrAlone
 	// ErrNoPeers means that the node is cut off from the network.
 	ErrNoPeers = dht.ErrNoPeers
 	// ErrInvalid means that the caller's input is at fault.

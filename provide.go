@@ -45,6 +45,7 @@ type Saved struct {
 // Provide publishes that this node has the content with the given key, in place
 // of anything that it said before. It returns once the record is saved, which
 // usually takes a second or two, and fails with [ErrNotSaved] within a minute.
+// In a network too small to save anything it returns at once, also with [ErrFewHolders].
 //
 // If ctx ends first, the publish goes on. Unless offer.Once is set, the node
 // also keeps trying after ErrNotSaved. If it is set, the node goes on renewing

@@ -23,7 +23,19 @@ type Record struct {
 	Addresses []multiaddr.Multiaddr
 	// Signed is the record as its owner signed it. See [ParseRecord].
 	Signed []byte
+	// Presence is set in the answer to a Query that has Online.
+	Presence Presence
 }
+
+// A Presence says whether the node of a record's owner is running.
+type Presence string
+
+// The presences. A node that stops may count as Online for another 65 seconds.
+const (
+	Online  Presence = "online"
+	Offline Presence = "offline"
+	Unknown Presence = "unknown" // It could not be learned in time.
+)
 
 // ParseRecord checks that signed is a record that its owner issued in the given
 // network. It does not check what key the record is for, nor that it is live.

@@ -26,6 +26,8 @@ type Status struct {
 	BootstrapPeers int
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
+	// Unheard is for how long no other peer has been heard from.
+	Unheard time.Duration
 	// Held counts the live records held for others. HeldBytes also has those
 	// that are over, and are kept to contradict older versions.
 	Held, HeldBytes int
@@ -86,7 +88,7 @@ func (n *Node) Status() Status {
 	status := Status{
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved,
-		Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
+		Unheard: s.Unheard, Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Outdated: s.Outdated, Objections: s.Objections,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -31,6 +32,8 @@ type batch struct {
 	advanced time.Time
 	// setback is why a publish last failed.
 	setback string
+	// findable counts the keys that are waiting only for the network to grow, as of the last time that all were asked after.
+	findable int
 }
 
 func (j *job) inBatches(ctx context.Context, list []item) error {
@@ -49,6 +52,9 @@ func (j *job) inBatches(ctx context.Context, list []item) error {
 		}
 		if !thorough {
 			continue
+		}
+		if b.findable == len(b.waiting) && b.findable > 0 {
+			return notSaved(fmt.Sprintf("%s not saved yet: %s", count(b.findable, "key"), strings.TrimPrefix(b.setback, "not saved: ")))
 		}
 		if next = began.Add(min(askShare*time.Since(began), maxStall)); time.Since(b.advanced) > maxStall {
 			return notSaved(fmt.Sprintf("%s left, and none saved for %v: %s", count(len(b.waiting), "key"), maxStall, cmp.Or(b.setback, "the node is busy")))
@@ -90,6 +96,7 @@ func (b *batch) handOver(ctx context.Context, list []item) error {
 // ask asks after every key that is waiting, or else after any one.
 func (b *batch) ask(ctx context.Context, every bool) error {
 	var all []lanternway.Key
+	b.findable = 0
 	for key := range b.waiting {
 		if all = append(all, key); !every {
 			break
@@ -118,7 +125,9 @@ func (b *batch) take(keys []lanternway.Key, progress api.Progress) {
 		p, known := states[key]
 		ours := known && p.Withdrawn == b.order.Withdraw
 		if ours && !p.Saved {
-			b.setback = cmp.Or(p.Error, b.setback)
+			if b.setback = cmp.Or(p.Error, b.setback); p.Findable {
+				b.findable++
+			}
 			continue
 		}
 		for _, what := range b.waiting[key] {

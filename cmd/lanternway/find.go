@@ -18,7 +18,7 @@ func findCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "find WHAT",
 		Short: "Find who has some content",
-		Long:  "Find who has some content. Each line has a peer, its addresses and their expiry.\n\n" + whatHelp,
+		Long:  "Find who has some content. Each line has a peer, its addresses, their expiry, and whether\nthe peer is online. Those who are come first.\n\n" + whatHelp,
 	}
 	q := lookupCommand(cmd, keyOf, (*api.Client).Find)
 	cmd.Flags().IntVar(&q.Limit, "limit", lanternway.DefaultLimit, "show at most `N` providers")
@@ -27,7 +27,7 @@ func findCommand() *cobra.Command {
 }
 
 func peerCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "peer PEERKEY", Short: "Find where a peer can be reached now", ValidArgsFunction: cobra.NoFileCompletions}
+	cmd := &cobra.Command{Use: "peer PEERKEY", Short: "Find where a peer is, and whether it is online", ValidArgsFunction: cobra.NoFileCompletions}
 	lookupCommand(cmd, lanternway.ParsePeerKey, (*api.Client).FindPeer)
 	return cmd
 }
@@ -38,6 +38,7 @@ func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
 ) *api.Query {
 	c, q := newClient(cmd), new(api.Query)
 	early := cmd.Flags().Bool("early", false, "show records as they arrive, before the answer is settled")
+	noCheck := cmd.Flags().Bool("no-check", false, "do not find out who is online, which takes up to two seconds")
 	cmd.Flags().BoolVar(&q.Explain, "explain", false, "show each path, and what went wrong on it")
 	cmd.Args = takes(cobra.ExactArgs(1))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -45,7 +46,7 @@ func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
 		if err != nil {
 			return err
 		}
-		if *early {
+		if q.Online = !*noCheck; *early {
 			q.Early = func(r api.Early) {
 				_ = c.print(r, nil, func() { fmt.Println(recordLine(r.Record), " (early)") })
 			}
@@ -75,5 +76,5 @@ func printAnswer(answer api.Answer) {
 }
 
 func recordLine(r api.Record) string {
-	return fmt.Sprintf("%v  %s  until %s", r.Owner, cmp.Or(printable(strings.Join(r.Addresses, ",")), "-"), localTime(r.Expires))
+	return strings.TrimSpace(fmt.Sprintf("%v  %s  until %s  %s", r.Owner, cmp.Or(printable(strings.Join(r.Addresses, ",")), "-"), localTime(r.Expires), r.Online))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
@@ -45,14 +46,16 @@ func printStatus(s api.Status, page string) {
 	}
 	line("peer", "%v", s.Peer)
 	line("role", "%s", s.Role)
-	line("network", "%s (%.8s), of about %s", printable(s.Network), s.NetworkID, count(max(s.NetworkSize, s.Contacts+1), "peer"))
+	line("network", "%s (%.8s), of about %s", printable(s.Network), s.NetworkID, count(max(s.NetworkSize, s.Contacts, 1), "reachable peer"))
 	line("contacts", "%d", s.Contacts)
 	line("listening", "%s", s.Listen)
 	line("seen at", "%s", cmp.Or(strings.Join(s.Addresses, ", "), "not known yet"))
 	if m := s.Mapping; m != nil {
 		paragraph("router", printable(cmp.Or(m.Error, "forwards "+m.External+", by "+m.Protocol)))
 	}
-	line("bootstrap", "%s", s.Bootstrap)
+	if s.Role != lanternway.Client { // Nobody can join through a node that strangers cannot reach.
+		line("bootstrap", "%s", s.Bootstrap)
+	}
 	line("publishes", "%s, %d not saved", count(s.Published, "record"), s.Unsaved)
 	if s.Queued > 0 {
 		line("queued", "%d to save or renew", s.Queued)

@@ -3,6 +3,8 @@
 package api
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"time"
@@ -47,6 +49,26 @@ type Record struct {
 	Expires   time.Time          `json:"expires"`
 	Addresses []string           `json:"addresses"`
 	Signed    []byte             `json:"signed"`
+	Online    Presence           `json:"online,omitzero"`
+}
+
+// A Presence is a [lanternway.Presence] in JSON: true, false or null, and left out if it was not asked for.
+type Presence lanternway.Presence
+
+var presences = map[Presence]string{Presence(lanternway.Online): "true", Presence(lanternway.Offline): "false"}
+
+// MarshalJSON implements [json.Marshaler].
+func (p Presence) MarshalJSON() ([]byte, error) { return []byte(cmp.Or(presences[p], "null")), nil }
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (p *Presence) UnmarshalJSON(text []byte) error {
+	*p = Presence(lanternway.Unknown)
+	for presence, word := range presences {
+		if word == string(text) {
+			*p = presence
+		}
+	}
+	return nil
 }
 
 // Saved answers a publish.
@@ -180,6 +202,8 @@ type Publication struct {
 	Saved     bool      `json:"saved"`
 	Withdrawn bool      `json:"withdrawn,omitempty"`
 	Attacked  bool      `json:"attacked"`
+	// Findable is as in a Problem.
+	Findable bool `json:"findable,omitempty"`
 	// Error is why the last publish failed, if it did.
 	Error string `json:"error,omitempty"`
 }
@@ -204,7 +228,7 @@ type Contact struct {
 
 func recordFrom(r lanternway.Record) Record {
 	return Record{
-		Owner: r.Owner, Seq: r.Seq, Expires: r.Expires.UTC(), Signed: r.Signed,
+		Owner: r.Owner, Seq: r.Seq, Expires: r.Expires.UTC(), Signed: r.Signed, Online: Presence(r.Presence),
 		Addresses: each(r.Addresses, multiaddr.Multiaddr.String),
 	}
 }
@@ -216,7 +240,7 @@ func publicationFrom(p lanternway.Publication) Publication {
 		Saved: p.Saved, Withdrawn: p.Withdrawn, Attacked: p.Attacked,
 	}
 	if p.Err != nil {
-		pub.Error = p.Err.Error()
+		pub.Error, pub.Findable = p.Err.Error(), errors.Is(p.Err, lanternway.ErrFewHolders)
 	}
 	return pub
 }

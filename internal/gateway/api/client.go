@@ -34,6 +34,7 @@ type Query struct {
 	Cursor  string
 	Early   func(Early)
 	Explain bool
+	Online  bool
 }
 
 // How long a client waits before it takes the node for hung. The node ends a
@@ -111,6 +112,9 @@ func (q Query) request(path string) request {
 	}
 	if q.Early != nil {
 		values.Set("early", "true")
+	}
+	if q.Online {
+		values.Set("online", "true")
 	}
 	if q.Explain {
 		values.Set("explain", "true")

@@ -50,6 +50,19 @@ type patient struct {
 	private bool
 }
 
+// cutOff reports whether a node that has joined has nobody left to talk to. Its role is then only what it last was.
+func (p patient) cutOff() bool {
+	return p.Unheard > settling || p.Role == lanternway.Client && p.Contacts == 0
+}
+
+// members counts the peers that strangers can reach and that answer, the node included if it is one.
+func (p patient) members() int {
+	if p.Role == lanternway.Client {
+		return max(p.Contacts, p.NetworkSize)
+	}
+	return max(p.Contacts+1, p.NetworkSize)
+}
+
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
 var checks = []func(patient) *Finding{standing, objections, badDisk, badClock, tooFewPeers, outdated, attacked, crowded, unsaved, unsent, capped, otherVersion}
@@ -64,12 +77,14 @@ func diagnose(p patient) (findings []Finding) {
 }
 
 func standing(p patient) *Finding {
-	switch p.Role {
-	case lanternway.Joining:
+	switch {
+	case p.Role == lanternway.Joining:
 		return notJoined(p)
-	case lanternway.Client:
+	case p.cutOff():
+		return unheard(p)
+	case p.Role == lanternway.Client:
 		return unreachable(p)
-	case lanternway.CatchingUp:
+	case p.Role == lanternway.CatchingUp:
 		return &Finding{
 			"catching-up", levelNote, "Reachable, and catching up",
 			"Other peers can reach this node. It is fetching the records that it should hold, and will then serve them.", "",
@@ -112,16 +127,34 @@ func notJoined(p patient) *Finding {
 	return f
 }
 
+func unheard(p patient) *Finding {
+	if p.BootstrapPeers == 0 && p.Role != lanternway.Client {
+		return &Finding{
+			"no-peers", levelWarning, "Nobody else is here",
+			"Other peers have reached this node before, but none is heard from now. Either they are all off, or this machine is offline.",
+			fmt.Sprintf("If a member's node is running, check that this machine is online and that UDP port %d still leads to it.", p.listen.Port()),
+		}
+	}
+	return &Finding{
+		"no-peers", levelProblem, "Not connected", "The members that this node knows have stopped answering, so it can find nothing of theirs, and they nothing new of its own. It keeps trying.",
+		"Check that this machine is online. If so, the community's reachable nodes may all be off: ask whoever runs one.",
+	}
+}
+
 func unreachable(p patient) *Finding {
+	works := "Publishing and lookups work."
+	if p.members() < record.Quorum {
+		works = "Lookups work."
+	}
 	if p.Uptime < settling {
 		return &Finding{
-			"probing", levelNote, "Connected", "Publishing and lookups work. The node is finding out whether strangers can reach it.",
+			"probing", levelNote, "Connected", works + " The node is finding out whether strangers can reach it.",
 			fmt.Sprintf("If this lasts, forward UDP port %d on your router to this machine.", p.listen.Port()),
 		}
 	}
 	return &Finding{
 		"unreachable", levelWarning, "Connected, but not reachable",
-		"Publishing and lookups work. But strangers cannot reach this node, so it holds nothing for the community.",
+		works + " But strangers cannot reach this node, so it holds nothing for the community.",
 		wayIn(p),
 	}
 }
@@ -135,7 +168,7 @@ func wayIn(p patient) string {
 	switch {
 	case !mapped.IsValid():
 		fix := fmt.Sprintf("Forward UDP port %d on your router to this machine, and let it through this machine's firewall. "+
-			"The node notices within ten minutes, or at once if you restart it.", port)
+			"The node notices within a minute or two.", port)
 		if p.Mapping.Err != nil && !errors.Is(p.Mapping.Err, lanternway.ErrNoRouter) {
 			fix += " Or turn on UPnP or NAT-PMP in the router, and the node sees to the port itself."
 		}
@@ -177,13 +210,14 @@ func badClock(p patient) *Finding {
 }
 
 func tooFewPeers(p patient) *Finding {
-	if p.Role == lanternway.Joining || max(p.Contacts+1, p.NetworkSize) >= record.Quorum {
+	if p.Role == lanternway.Joining || p.cutOff() || p.members() >= record.Quorum {
 		return nil
 	}
 	return &Finding{
 		"few-peers", levelWarning, "Too few peers",
-		fmt.Sprintf("It takes %d peers to save a record, and this node knows of %d, itself included.", record.Quorum, p.Contacts+1),
-		"Wait for more members to join. Only those whom strangers can reach count.",
+		fmt.Sprintf("It takes %d peers that strangers can reach to save a record, and this node knows of %d. Until there are more, "+
+			"records can be found, but only while one of those is running.", record.Quorum, p.members()),
+		"Ask more members to forward their ports. The node then saves its records by itself.",
 	}
 }
 
@@ -211,7 +245,7 @@ func crowded(p patient) *Finding {
 
 // unsaved allows for the few records that are being renewed at any moment.
 func unsaved(p patient) *Finding {
-	if 10*p.Unsaved <= p.Published || p.Uptime < settling || p.Role == lanternway.Joining || tooFewPeers(p) != nil {
+	if 10*p.Unsaved <= p.Published || p.Uptime < settling || p.Role == lanternway.Joining || p.cutOff() || tooFewPeers(p) != nil {
 		return nil
 	}
 	return &Finding{

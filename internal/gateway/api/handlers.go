@@ -190,7 +190,7 @@ func readQuery(r *http.Request) (q lanternway.Query, early bool, err error) {
 	if q.Limit, err = readLimit(r); err != nil {
 		return q, false, err
 	}
-	for name, flag := range map[string]*bool{"early": &early, "explain": &q.Explain} {
+	for name, flag := range map[string]*bool{"early": &early, "explain": &q.Explain, "online": &q.Online} {
 		if s := values.Get(name); s != "" {
 			if *flag, err = strconv.ParseBool(s); err != nil {
 				return q, false, invalid("%s must be true or false", name)

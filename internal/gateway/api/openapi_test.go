@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"path"
+	"slices"
 	"testing"
 )
 
@@ -16,6 +17,7 @@ type schema struct {
 	Properties           map[string]*schema
 	AdditionalProperties *schema
 	Items                *schema
+	AnyOf                []*schema
 }
 
 type schemas map[string]*schema
@@ -36,9 +38,14 @@ func (all schemas) check(t *testing.T, at string, s *schema, value any) {
 		return
 	}
 	var fits bool
+	is := func(name string) bool {
+		return s.Type == name || slices.ContainsFunc(s.AnyOf, func(one *schema) bool { return one.Type == name })
+	}
 	switch v := value.(type) {
+	case nil:
+		fits = is("null")
 	case bool:
-		fits = s.Type == "boolean"
+		fits = is("boolean")
 	case string:
 		fits = s.Type == "string"
 	case float64:

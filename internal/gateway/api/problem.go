@@ -21,6 +21,8 @@ type Problem struct {
 	Hint string `json:"hint,omitempty"`
 	// Settled is true for not-found, the one problem that is also an answer.
 	Settled bool `json:"settled,omitempty"`
+	// Findable is true for not-saved if readers get the record all the same, and the network is only too small to save it.
+	Findable bool `json:"findable,omitempty"`
 	Report
 }
 
@@ -67,6 +69,10 @@ var kinds = []struct {
 	{lanternway.ErrTimedOut, http.StatusGatewayTimeout, "timed-out", "try again; a time-out does not mean that nothing is there"},
 	{lanternway.ErrNoPeers, http.StatusServiceUnavailable, "no-peers",
 		"check the node's bootstrap peers, and that UDP can leave this machine"},
+	{lanternway.ErrFewHolders, http.StatusServiceUnavailable, "not-saved",
+		"wait for more peers to join; the node saves it by itself once there are enough, unless told not to renew it"},
+	{lanternway.ErrAlone, http.StatusServiceUnavailable, "no-peers",
+		"if you are founding this network, invite its first members, and what you provide is published when they come; if not, get a network file that names some peers"},
 	{lanternway.ErrDisk, http.StatusServiceUnavailable, "disk", "free some space on the disk that has the node's data folder"},
 	{lanternway.ErrBusy, http.StatusServiceUnavailable, "busy", "make fewer calls at once"},
 	{lanternway.ErrClosed, http.StatusServiceUnavailable, "stopping", "start the node again"},
@@ -79,7 +85,7 @@ func ProblemOf(err error) *Problem {
 	if p, ok := errors.AsType[*Problem](err); ok {
 		return p
 	}
-	p := &Problem{Detail: err.Error(), Settled: errors.Is(err, lanternway.ErrNotFound)}
+	p := &Problem{Detail: err.Error(), Settled: errors.Is(err, lanternway.ErrNotFound), Findable: errors.Is(err, lanternway.ErrFewHolders)}
 	for _, k := range kinds {
 		if errors.Is(err, k.err) {
 			if p.Type == "" {

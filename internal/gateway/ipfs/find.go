@@ -35,7 +35,7 @@ func (rt *Router) findProviders(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	peers, err := rt.peersIn(rt.node.Find(r.Context(), key, lanternway.Query{}))
+	peers, err := rt.peersIn(rt.node.Find(r.Context(), key, lanternway.Query{Online: true}))
 	if err == nil {
 		sendPeers(w, r, "Providers", peers)
 	}
@@ -67,7 +67,7 @@ func (rt *Router) locate(ctx context.Context, id peerID) ([]peer, error) {
 	heard := make(chan error, 1)
 	go func() {
 		var err error
-		said, err = rt.node.Find(ctx, key, lanternway.Query{})
+		said, err = rt.node.Find(ctx, key, lanternway.Query{Online: true})
 		heard <- err
 	}()
 	if node, ok := id.peerKey(); ok {

@@ -33,7 +33,7 @@ type swarm struct {
 }
 
 func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
-	answer, err := t.node.Find(ctx, a.key(), lanternway.Query{Limit: a.want + 1}) // One may be the client itself.
+	answer, err := t.node.Find(ctx, a.key(), lanternway.Query{Limit: a.want + 1, Online: true}) // One may be the client itself.
 	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
 		return s, err
 	}

@@ -19,10 +19,10 @@ export function showFacts(s) {
 
 export function showHealth(s) {
   // The size is an estimate, and more digits would only be noise.
-  const peers = Math.max(s.network_size, s.contacts + 1);
+  const peers = Math.max(s.network_size, s.contacts, 1);
   const rounded = peers.toLocaleString("en", { maximumSignificantDigits: 2, notation: peers < 1e6 ? "standard" : "compact", compactDisplay: "long" });
   show("health",
-    s.role === "joining" ? figure("No peers", "in reach") : figure(`About ${rounded}`, noun(peers, "peer")),
+    s.role === "joining" || s.diagnosis[0].code === "no-peers" ? figure("No peers", "in reach") : figure(`About ${rounded}`, noun(peers, "peer")),
     el("dl.rows",
       fact("Peers that you know", number(s.contacts)),
       fact("Bad packets turned away", number(sum(Object.values(s.dropped))))));
@@ -69,7 +69,7 @@ function shares(byPurpose, total) {
 export function showPublished({ publications, total }) {
   const state = (p) => {
     if (p.attacked) return el("span.alarm", p.saved ? "under attack, and saved" : "under attack, not saved yet");
-    if (!p.saved) return el("span.alarm", "not saved yet");
+    if (!p.saved) return el("span.alarm", p.findable ? "can be found, not saved yet" : "not saved yet");
     return p.renew ? expiry(p, "renews within") : expiry(p);
   };
   show("published",
@@ -87,8 +87,14 @@ export function showHeld({ records, total }) {
 }
 
 export function recordList(records) {
-  const row = (r) => el("li", lookUpButton("peers", r.owner), expiry(r), el("div.quiet", r.addresses.map((a) => el("code", a))));
+  const row = (r) => el("li", lookUpButton("peers", r.owner), expiry(r), el("div.quiet", presence(r), r.addresses.map((a) => el("code", a))));
   return el("ul.rows.records", records.map(row));
+}
+
+// presence says nothing of a record whose owner was not checked.
+function presence({ online }) {
+  if (online === undefined) return [];
+  return el(online ? "span.presence.online" : "span.presence", online ? "online" : online === false ? "offline" : "may be offline");
 }
 
 function rest(more, remark) {

@@ -21,7 +21,7 @@ async function search(kind, key, title) {
   card.ariaBusy = true;
   show("answer", el("h3", "Looking…"));
   const began = performance.now();
-  const reply = await ask(`v1/${kind}/${encodeURIComponent(key)}?explain=true`).catch(() => ({ type: "", detail: "the node does not answer" }));
+  const reply = await ask(`v1/${kind}/${encodeURIComponent(key)}?explain=true&online=true`).catch(() => ({ type: "", detail: "the node does not answer" }));
   const took = performance.now() - began;
   if (mine !== searches) return;
 
