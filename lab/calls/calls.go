@@ -27,6 +27,10 @@ type Answer struct {
 	// Walk says which page a lookup was for, and Cursor that the node offered another.
 	Walk   Walk
 	Cursor bool
+	// These are as in a history.Lookup that asks who is online. Presences are those of Records.
+	Presences []history.Presence
+	Answered  time.Duration
+	CheckCost history.Cost
 }
 
 // A Scribe turns answers into lines of a history, and verifies their
@@ -45,9 +49,13 @@ func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 	for _, signed := range a.Records {
 		records = append(records, s.Verifier.Record(key.Append(nil), signed))
 	}
+	for i, presence := range a.Presences {
+		records[i].Presence = presence
+	}
 	if step.Do == plan.Lookup {
 		return history.Line{Lookup: &history.Lookup{
 			Call: call, FollowUp: step.FollowUp, Newcomer: step.Newcomer, First: a.First, Records: records,
+			Online: s.AsksOnline(step), Answered: a.Answered, CheckCost: a.CheckCost,
 			Page: a.Walk.page, Began: a.Walk.began, More: step.FollowUp && a.Cursor && !a.Walk.endless(s.Plan),
 		}}
 	}
@@ -65,6 +73,11 @@ func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 		p.Signers, p.BadReceipts = s.Verifier.Signers(a.Records[0], a.Receipts)
 	}
 	return history.Line{Publish: p}
+}
+
+// AsksOnline reports whether a lookup is to ask who is online.
+func (s *Scribe) AsksOnline(step plan.Step) bool {
+	return s.Plan.Scenario.Load.Online && step.Do == plan.Lookup && !step.FollowUp
 }
 
 // OutcomeOf returns the outcome of a call that a node ended with err.

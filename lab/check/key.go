@@ -33,7 +33,9 @@ type lookup struct {
 	live        bool    // The key had a record to find.
 	failure     failure // Why the answer was not right.
 	honestFirst bool    // The answer began with an honest owner's record.
-	excused     bool    // It returned an older version, but every honest copy of the newer was gone.
+	// If it asked who is online: the key had an honest provider that was up, and the answer began with one.
+	providerUp, onlineFirst bool
+	excused                 bool // It returned an older version, but every honest copy of the newer was gone.
 	// These say that it breaks a rule that is reported and not enforced. See [Lookups].
 	displaced, padded bool
 	// rest is the later pages of a follow-up.

@@ -89,6 +89,9 @@ func (k *key) judgeAnswer(n *network, all owners, l *lookup) {
 	}
 	l.live = slices.ContainsFunc(all, func(o *owner) bool { return o.liveAt(l.Start) })
 	l.honestFirst = len(l.Records) > 0 && !l.Records[0].Forged && n.peer(l.Records[0].Owner).honest
+	if l.Online {
+		l.judgeOnline(n, all)
+	}
 	page := pageOf(n, l)
 	switch {
 	case l.failure == wrong:

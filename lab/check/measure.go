@@ -22,6 +22,7 @@ type meter struct {
 
 	lookups, calm, newcomers, targets, absent, publishes, targetPublishes class
 	during                                                                []class // By fault.
+	online                                                                onlineMeter
 	examples                                                              map[string][]string
 }
 
@@ -64,7 +65,7 @@ func (r *Report) measureCalls(run *run, keys []*key, during span) {
 	for i := range m.during {
 		r.Faults[i].Lookups = m.during[i].asLookups(lookupPrice)
 	}
-	r.Newcomers = m.newcomers.asLookups(lookupPrice)
+	r.Newcomers, r.Online = m.newcomers.asLookups(lookupPrice), m.online.report(lookupPrice)
 	r.Publishes, r.TargetPublishes = m.publishes.asPublishes(publishPrice), m.targetPublishes.asPublishes(publishPrice)
 	r.LookupsPerSecond = ratio(r.Lookups.Count+r.Targets.Count+r.Absent.Count, (m.span.until - m.span.from).Seconds())
 	r.StoppedShare = run.network.stoppedShare(m.span)
@@ -91,6 +92,11 @@ func (m *meter) sliceAt(t time.Duration) *Slice {
 func (m *meter) addLookup(k *key, l *lookup) {
 	if m.span != m.run.measured() && !m.span.holds(l.Start) {
 		return // What lies outside a phase is not even counted apart.
+	}
+	if l.Online && m.span.holds(l.Start) && !m.run.network.interrupted(l.Call) {
+		if m.online.addLookup(m.run.network, l); l.providerUp && !l.onlineFirst {
+			m.noteFailure("online", incomplete, l)
+		}
 	}
 	if l.excused {
 		m.Apart.StaleExcused++

@@ -66,6 +66,10 @@ func (p *peer) awakeThroughout(start, end time.Duration) bool {
 	return slices.ContainsFunc(p.awake, func(s span) bool { return s.covers(start, end) })
 }
 
+func (p *peer) awakeDuring(start, end time.Duration) bool {
+	return slices.ContainsFunc(p.awake, func(s span) bool { return s.touches(start, end) })
+}
+
 func (p *peer) servingThroughout(start, end time.Duration) bool {
 	return slices.ContainsFunc(p.serving, func(s span) bool { return s.covers(start, end) })
 }

@@ -56,6 +56,7 @@ type Figures struct {
 	Newcomers Lookups `json:"newcomers"` // The part of Lookups made by peers that had just started.
 	Targets   Lookups `json:"targets"`   // For live keys that an attack or an event singled out.
 	Absent    Lookups `json:"absent"`    // For keys that were not live.
+	Online    Online  `json:"online"`    // Those of all classes that asked who is online.
 
 	Publishes       Publishes `json:"publishes"`
 	TargetPublishes Publishes `json:"target_publishes"`

@@ -68,7 +68,7 @@ func (m *member) ask(ctx context.Context, step plan.Step, cursor string, a *call
 	}
 
 	// The API tells of a node's own address record only as it does of any other, so NoteAddress is a lookup too.
-	query := api.Query{Cursor: cursor, Early: func(api.Early) {
+	query := api.Query{Online: m.f.scribe.AsksOnline(step), Cursor: cursor, Early: func(api.Early) {
 		if a.First == 0 {
 			a.First = m.f.now()
 		}
@@ -81,7 +81,9 @@ func (m *member) ask(ctx context.Context, step plan.Step, cursor string, a *call
 	}
 	a.Cost = costOf(found.Cost)
 	for _, r := range found.Records {
-		a.Records = append(a.Records, r.Signed)
+		if a.Records = append(a.Records, r.Signed); query.Online {
+			a.Presences, a.Answered = append(a.Presences, history.Presence(r.Online)), m.f.now()
+		}
 	}
 	return found.Next, err
 }

@@ -55,6 +55,12 @@ type Lookup struct {
 	// First is when the first verified record arrived. Left out, it is End.
 	First   time.Duration `json:"first,omitempty"`
 	Records []Record      `json:"records,omitempty"`
+
+	// Online says that it asked who is online. Answered is when an owner on the page was first known to be, and
+	// CheckCost the part of Cost that finding out took. A real run knows neither, and gives End and nothing.
+	Online    bool          `json:"online,omitempty"`
+	Answered  time.Duration `json:"answered,omitempty"`
+	CheckCost Cost          `json:"check_cost,omitzero"`
 }
 
 // A Publish saves a new record, an update or a withdrawal. The calling peer is the owner.
@@ -94,7 +100,19 @@ type Record struct {
 	Forged bool `json:"forged,omitempty"`
 	// OwnerCutOff says that the owner had had no path to any honest peer for a minute when a lookup for the record began.
 	OwnerCutOff bool `json:"owner_cut_off,omitempty"`
+	// Presence is what the lookup said of the owner, if it was asked to.
+	Presence Presence `json:"presence,omitempty"`
 }
+
+// A Presence says whether an owner is online.
+type Presence string
+
+// The presences.
+const (
+	Online  Presence = "online"
+	Offline Presence = "offline"
+	Unknown Presence = "unknown"
+)
 
 // Digest returns a short fingerprint of a signed record. It need not resist an attacker, since the signature does
 // that: it only tells apart two records that claim to be the same version.

@@ -88,6 +88,7 @@ func (v *view) tabulate() {
 			failures = append(failures, c.name+": "+causes)
 		}
 	}
+	table.add("online first", v.Online.Calls, v.Online.First)
 	table.add("publishes", v.Publishes.Calls, v.Publishes.Saved)
 	table.add("target publishes", v.TargetPublishes.Calls, v.TargetPublishes.Saved)
 	v.Tables = append(v.Tables, table)
@@ -100,6 +101,12 @@ func (v *view) tabulate() {
 	if l := v.Lookups; l.Unpadded > 0 && min(l.Undisplaced, l.Unpadded) < l.Success { // Older reports have neither.
 		v.state("Stricter pages", percent(l.Undisplaced)+" if no early provider may be displaced",
 			percent(l.Unpadded)+" if no lying minority may pad a page")
+	}
+	if o := v.Online; o.Count > 0 {
+		v.state("First online", fmt.Sprintf("p50 %s, p99 %s", wait(o.AnsweredP50), wait(o.AnsweredP99)),
+			fmt.Sprintf("checking adds %s packets and %s bytes", amount(o.CheckPacketsEach), amount(o.CheckBytesEach)))
+		v.state("Owners up", fmt.Sprintf("%s called offline, %s unknown", percent(o.Up.Offline), percent(o.Up.Unknown)))
+		v.state("Owners down", fmt.Sprintf("%s called online, %s unknown", percent(o.Down.Online), percent(o.Down.Unknown)))
 	}
 	if v.Walks.Count > 0 {
 		v.state("Cursor", fmt.Sprintf("%d of %d walks left out an owner", v.Walks.Failed, v.Walks.Count))

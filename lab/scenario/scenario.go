@@ -102,6 +102,8 @@ type Load struct {
 	UpdatesPerSecond     float64 `key:"updates_per_second"`
 	WithdrawalsPerSecond float64 `key:"withdrawals_per_second"`
 	NewcomerShare        float64 `key:"newcomer_share,share"`
+	// Online has every lookup but the follow-ups ask who is online.
+	Online bool `key:"online"`
 }
 
 // An Attack is one colluding group of attackers.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/lab/calls"
@@ -38,7 +39,7 @@ func (s *shard) call(n *node, o order) {
 		s.tell(note{line: s.addressLine(n, key, step), call: c})
 		return
 	case plan.Lookup:
-		c.id = n.core.Lookup(s.clock(n), dht.Query{Key: key, From: o.from, Early: true, Explain: s.explainer.wants(step.Key)})
+		c.id = n.core.Lookup(s.clock(n), dht.Query{Key: key, From: o.from, Early: true, Online: s.scribe.AsksOnline(step), Explain: s.explainer.wants(step.Key)})
 	default:
 		intent := s.intent(key)
 		intent.Withdraw = step.Do == plan.Withdraw
@@ -81,6 +82,9 @@ func (s *shard) returned(n *node, r *dht.Result) {
 		End: s.now, First: c.first, Outcome: calls.OutcomeOf(r.Err), Walk: c.walk, Cursor: r.Next != query.Cursor{},
 		Cost: history.Cost{Packets: int64(r.Cost.Packets), Bytes: int64(r.Cost.Bytes)},
 	}
+	if s.scribe.AsksOnline(c.Step) {
+		s.notePresence(n, r, &answer)
+	}
 	for _, rec := range r.Records {
 		answer.Records = append(answer.Records, []byte(rec.Signed()))
 	}
@@ -90,6 +94,20 @@ func (s *shard) returned(n *node, r *dht.Result) {
 	}
 	c.steps, c.err, c.next = r.Steps, r.Err, r.Next
 	s.tell(note{line: s.scribe.Line(c.Step, answer), call: c})
+}
+
+var presences = map[presence.State]history.Presence{presence.Online: history.Online, presence.Unknown: history.Unknown, presence.Gone: history.Offline}
+
+// notePresence puts r's records in the order in which a node's API shows them, and adds to answer who is online.
+func (s *shard) notePresence(n *node, r *dht.Result, answer *calls.Answer) {
+	found := r.Presence
+	found.States.Sort(r.Records)
+	for _, rec := range r.Records {
+		answer.Presences = append(answer.Presences, presences[found.States[rec.Owner()]])
+	}
+	if answer.CheckCost = (history.Cost{Packets: int64(found.Cost.Packets), Bytes: int64(found.Cost.Bytes)}); !found.FirstOnline.IsZero() {
+		answer.Answered = found.FirstOnline.Sub(epoch) - n.clock
+	}
 }
 
 func (s *shard) abandonCalls(n *node) {
