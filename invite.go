@@ -16,7 +16,7 @@ import (
 )
 
 // invitedPeers is how many other members an invitation names. If a fifth of the members are
-// fake, all of them are in one invitation of 15,000. Each adds about 70 characters to the link.
+// fake, all of them are in one invitation of 15,000. Each adds about 80 characters to the link.
 const invitedPeers = 6
 
 // Invite returns n's network for a newcomer, with Peers that have just answered: n itself, if strangers

@@ -9,10 +9,10 @@ who came later depended on the peers in it.
 | A URL with a parameter for each setting | A shell breaks it at `&`, and it is a second format to keep in step |
 | Packed binary fields | The shortest, but a later release's settings need a scheme of their own |
 | The network's ID and some peers, who hand over the file | A new message, which must be answered before the asker has minted |
-| **The network file, compressed** | 300 to 1,000 characters |
+| **The network file, compressed** | 400 to 1,200 characters |
 
 So there is one parser, and unknown settings pass through an older node's link. zlib's checksum catches a link that has lost its end, which could otherwise read
-as a file with fewer settings.
+as a file with fewer settings. It is in base32, which is a fifth longer than base64, because chat programs take underscores for emphasis.
 
 The link's peers are some that answer a lookup of a random key, so they are up now and the inviter did not choose them. They go in `peers` and not in `bootstrap`,
 because one answer from a bootstrap peer is enough for a newcomer to trust what it sees. Each invitation replaces them, so links do not grow as they are passed on.

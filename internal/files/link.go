@@ -3,7 +3,7 @@ package files
 import (
 	"bytes"
 	"compress/zlib"
-	"encoding/base64"
+	"encoding/base32"
 	"errors"
 	"io"
 	"regexp"
@@ -15,6 +15,9 @@ const LinkPrefix = "lanternway:"
 
 // maxLinkText bounds what a stranger's link can unpack to.
 const maxLinkText = 64 << 10
+
+// linkEncoding has only letters and digits, since chat programs take the underscores of base64 for emphasis.
+var linkEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
 var comments = regexp.MustCompile(`(?m)^# .*\n`)
 
@@ -29,7 +32,7 @@ func (n Network) Link() (string, error) {
 	w := zlib.NewWriter(&packed)
 	_, err = w.Write(comments.ReplaceAll(text, nil))
 	err = errors.Join(err, w.Close())
-	return LinkPrefix + base64.RawURLEncoding.EncodeToString(packed.Bytes()), err
+	return LinkPrefix + linkEncoding.EncodeToString(packed.Bytes()), err
 }
 
 // IsLink reports whether s is meant as a link, rather than as a path or as the text of a network file.
@@ -41,16 +44,24 @@ func ParseLink(link string) (Network, error) { return parseLink("the link", link
 func parseLink(path, link string) (Network, error) {
 	encoded, ok := strings.CutPrefix(strings.Join(strings.Fields(link), ""), LinkPrefix)
 	if !ok {
-		return Network{}, &Error{Path: path, Err: errors.New("it must begin with " + LinkPrefix)}
+		return Network{}, &Error{Path: path, Err: errors.New("it is not a Lanternway link")}
 	}
-	// zlib ends with a checksum, so a link that has lost its end cannot pass for a network with fewer settings.
-	r, err := zlib.NewReader(base64.NewDecoder(base64.RawURLEncoding, strings.NewReader(encoded)))
-	var text []byte
-	if err == nil {
-		text, err = io.ReadAll(io.LimitReader(r, maxLinkText))
-	}
+	text, err := unpack(encoded)
 	if err != nil || len(text) == maxLinkText {
 		return Network{}, &Error{Path: path, Err: errors.New("it is cut short or damaged; copy all of it again")}
 	}
 	return parseNetwork(path, text)
+}
+
+// unpack checks zlib's checksum, so a link that has lost its end cannot pass for a network with fewer settings.
+func unpack(encoded string) ([]byte, error) {
+	packed, err := linkEncoding.DecodeString(encoded)
+	if err != nil {
+		return nil, err
+	}
+	r, err := zlib.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(r, maxLinkText))
 }

@@ -3,7 +3,6 @@ package files
 import (
 	"bytes"
 	"compress/zlib"
-	"encoding/base64"
 	"maps"
 	"reflect"
 	"slices"
@@ -50,7 +49,7 @@ func TestALinkCannotUnpackWithoutBound(t *testing.T) {
 	w := zlib.NewWriter(&packed)
 	w.Write([]byte(goodFile + strings.Repeat("\n", maxLinkText)))
 	w.Close()
-	if _, err := ParseLink(LinkPrefix + base64.RawURLEncoding.EncodeToString(packed.Bytes())); err == nil {
+	if _, err := ParseLink(LinkPrefix + linkEncoding.EncodeToString(packed.Bytes())); err == nil {
 		t.Error("it was taken")
 	}
 }
