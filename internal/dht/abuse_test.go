@@ -176,6 +176,7 @@ func FuzzHostileRequests(f *testing.F) {
 				&get, &wire.Store{Record: r}, &wire.Probe{}, &wire.Introduce{Contact: s.contact},
 				&wire.Beat{}, &wire.Who{}, &wire.Seek{Peer: w.nodes[2].contact.ID},
 				&wire.Fetch{From: w.nodes[2].contact.Position, Get: get}, &wire.Compare{Scope: scope, Parts: 16}, &wire.Pull{Scope: scope, Have: []uint32{1}},
+				&wire.Recall{Point: get.Point, Limit: 1},
 			} {
 				m.mangle(reflect.ValueOf(body).Elem())
 				request, err := s.trySeal(target, body)

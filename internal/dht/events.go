@@ -43,6 +43,8 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.repairer.ServeCompare(q, m)
 	case *wire.Pull:
 		p.repairer.ServePull(q, m)
+	case *wire.Recall:
+		p.repairer.ServeRecall(q, m)
 	case *wire.Probe:
 		p.knocker.ServeProbe(q, m)
 	case *wire.Introduce:

@@ -247,7 +247,7 @@ func TestAStrangerWithoutWorkLearnsNothingOfAStore(t *testing.T) {
 	target, scope := w.nodes[1], wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}
 	for _, s := range []*stranger{unminted, misplaced} {
 		s.contact.Position = target.contact.Position ^ 1
-		for _, body := range []wire.Request{&wire.Compare{Scope: scope, Parts: 47}, &wire.Pull{Scope: scope}} {
+		for _, body := range []wire.Request{&wire.Compare{Scope: scope, Parts: 47}, &wire.Pull{Scope: scope}, &wire.Recall{Limit: 1}} {
 			if refusal, ok := s.ask(target, body).(*wire.Refusal); !ok || refusal.Reason != wire.BadWork {
 				t.Errorf("a %T was not refused for its lack of work", body)
 			}

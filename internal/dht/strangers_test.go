@@ -165,6 +165,7 @@ func TestNoAmplification(t *testing.T) {
 		&wire.Ping{}, &wire.Find{}, &wire.Find{Radius: keyspace.Everywhere, Ring: 1}, w.get(content(0), 20),
 		&wire.Sync{Range: keyspace.All}, &wire.Probe{}, &wire.Pull{Scope: scope},
 		&wire.Probe{Visitor: true}, &wire.Who{}, &wire.Seek{Peer: target.contact.ID},
+		&wire.Recall{Point: w.pointOf(content(0)), Limit: wire.MaxTenures},
 	} {
 		s := w.stranger()
 		request := s.seal(target, body)

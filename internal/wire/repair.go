@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
@@ -42,6 +43,41 @@ type Pull struct {
 type Pulled struct {
 	More   bool
 	Copies []Store
+}
+
+// Recall asks a neighbour how long it has held the owners at a point, beginning with the oldest.
+type Recall struct {
+	Point keyspace.Point
+	// MaxAge, unless it is 0, leaves out those held for more than so many milliseconds.
+	MaxAge uint64
+	// Limit is how many it should list at most.
+	Limit int
+}
+
+// Recalled answers Recall.
+type Recalled struct{ Tenures []Tenure }
+
+// A Tenure is what a holder knows of an owner beside its record.
+type Tenure struct {
+	Owner record.Tag
+	// Age is how long it has been held, in milliseconds. Unlike a time, that means the same by any clock.
+	Age uint64
+	// Source stands for the subnet that the owner sends from, or is 0.
+	Source uint32
+}
+
+// The sizes of a Recalled, and the most that one has.
+const (
+	EmptyRecalledSize = 1
+	TenureSize        = 8 + ageSize + 4
+	MaxTenures        = 64
+
+	ageSize = 5
+)
+
+// AgeOf returns the age of what began at since, which is in Unix milliseconds.
+func AgeOf(now time.Time, since int64) uint64 {
+	return uint64(min(max(now.UnixMilli()-since, 0), 1<<(8*ageSize)-1))
 }
 
 // A Scope picks the copies that two neighbours should both hold: those from

@@ -109,6 +109,8 @@ var examples = []Body{
 	&Who{askerID.Position},
 	&Seek{askerID},
 	&Seen{heartbeat},
+	&Recall{point, 86_400_000, MaxTenures},
+	&Recalled{[]Tenure{{sample.Version().Owner, 3_600_000, 0x99999999}}},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

@@ -100,6 +100,8 @@ func (a *Attacker) plotOn(request wire.Body) (p *plot) {
 		p = plots[m.Point]
 	case *wire.Get:
 		p = plots[m.Point]
+	case *wire.Recall:
+		p = plots[m.Point]
 	case *wire.Store:
 		p = plots[m.Record.Key().Point(a.gang.network, 0)]
 	}

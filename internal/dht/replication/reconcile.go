@@ -77,6 +77,8 @@ func (r *Repairer) hold(pulled *wire.Pulled, from wire.Contact) (last wire.Place
 		}
 		if news++; update {
 			r.fedBy(from, len(c.Record.Signed()))
+		} else {
+			r.heir.pulled(last.Point)
 		}
 	}
 	return last, news, room

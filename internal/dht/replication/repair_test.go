@@ -65,6 +65,8 @@ func (s *scene) start(node *rpctest.Node) holder {
 			r.server.ServeStore(q, request, r.Duty)
 		case *wire.Compare:
 			r.ServeCompare(q, request)
+		case *wire.Recall:
+			r.ServeRecall(q, request)
 		case *wire.Pull:
 			r.ServePull(q, request)
 		}

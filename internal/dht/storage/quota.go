@@ -24,6 +24,9 @@ const (
 	reserve, steps = 4, 80
 )
 
+// accounting is how many glances it costs to look up an account.
+const accounting = 8
+
 // A payer is an account that copies are charged to. An identity has one as an owner and one as a
 // sender, so that what an honest peer passes on takes no room from its own records.
 type payer uint32
@@ -86,7 +89,7 @@ func (s *Store) inTier(c *Copy, tier uint8) bool {
 	if tier == 0 {
 		return true
 	}
-	s.glances += ranking
+	s.glances += accounting
 	return s.account(c.payer()) <= wire.TierBytes(tier)
 }
 

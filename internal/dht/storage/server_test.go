@@ -136,3 +136,17 @@ func TestTheDiskGivesBackEachCopyUntilItIsOver(t *testing.T) {
 		t.Errorf("the writes are %v", s.writes)
 	}
 }
+
+func TestACopysSourceIsWhereItsOwnerLastSentFrom(t *testing.T) {
+	s := newScene()
+	source := func() uint32 { return s.At(keyOf(0).Point(s.env.Network, 0))[0].Source }
+	relay := s.Add(3)
+	if relay.Ask(s.holder, &wire.Store{Record: s.owner.Sign(keyOf(0), 2*time.Minute)}); source() != 0 {
+		t.Error("the record counts as coming from the peer that passed it on")
+	}
+	s.store(s.owner.Sign(keyOf(0), time.Minute))
+	own := source()
+	if relay.Ask(s.holder, &wire.Store{Record: s.owner.Sign(keyOf(0), 0)}); own == 0 || source() != own {
+		t.Errorf("the source was %d, and is %d after an update that was passed on", own, source())
+	}
+}

@@ -33,7 +33,9 @@ type Copy struct {
 	// Stub says that the version was too long for the room that its owner had left. Record then has
 	// no addresses. It is shown to nobody, and only keeps older versions from coming back.
 	Stub bool
-	// Source stands for the subnet that first sent it.
+	// Arrival says how the owner first came. It is not kept on disk.
+	Arrival Arrival
+	// Source stands for the subnet from which the owner itself last sent a version, or is 0 if that is not known.
 	Source uint32
 	// Sender stands for the peer that first sent it, who pays for it if Home is a salted one.
 	Sender uint32
@@ -41,6 +43,19 @@ type Copy struct {
 	owner  record.Tag
 	digest uint64
 }
+
+// An Arrival is how a copy came to a holder, which decides what its Since says about who was there first.
+type Arrival uint8
+
+// The arrivals.
+const (
+	// Handed is by repair or from the disk. The owner may be far older.
+	Handed Arrival = iota
+	// Witnessed is by a Store to a replica, which would have had any owner who came before.
+	Witnessed
+	// Astray is by a Store to a peer that was no replica, and may have had nothing else of the key.
+	Astray
+)
 
 // Place returns where c comes in the order of copies.
 func (c *Copy) Place() wire.Place { return wire.Place{Point: c.Point, Owner: c.owner} }
@@ -109,6 +124,7 @@ func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 func (s *Store) update(held *Copy, c Copy) (next Copy, changed bool, err error) {
 	next = *held
 	next.Record, next.digest, next.Until, next.Tended, next.Stub = c.Record, c.digest, max(held.Until, c.Until), false, false
+	next.Source = cmp.Or(c.Source, held.Source)
 	if growth := next.cost() - held.cost(); growth > 0 && !s.affords(held.payer(), growth) {
 		next.Record, next.Stub, err = c.Record.Stub(), true, ErrFull
 	}
@@ -195,11 +211,11 @@ func (s *Store) Untended(n int, needs func(*Copy) bool, better func(a, b *Copy) 
 	if best == nil {
 		return nil
 	}
-	var oldest []ranked
+	oldest := make(shortlist, 0, n)
 	key := s.At(best.Point)
 	for i := range key {
-		if c := &key[i]; !c.Tended && needs(c) {
-			oldest = rank(oldest, ranked{c, uint64(c.Since)}, n)
+		if c := (ranked{&key[i], uint64(key[i].Since)}); !c.Tended && needs(c.Copy) && oldest.wants(c) {
+			oldest = oldest.add(c)
 		}
 	}
 	for _, c := range oldest {

@@ -1,0 +1,170 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// provide has n new owners store a record on the holders, gap apart, and returns the owners in that order.
+func (s *scene) provide(holders []holder, n int, gap time.Duration) (owners []record.Tag) {
+	for _, owner := range s.Scatter(n, rpctest.Anywhere) {
+		store := &wire.Store{Record: owner.Sign(key, 0)}
+		for _, h := range holders {
+			if h.Ball().Has(s.point) {
+				owner.Endpoint.Call(new(rpc.Job), h.Contact, store, time.Second, func(*wire.Packet) {})
+			}
+		}
+		owners = append(owners, store.Record.Version().Owner)
+		s.Advance(gap)
+	}
+	s.Advance(time.Second)
+	return owners
+}
+
+// order returns the key's owners, the one held longest first.
+func (s *scene) order(h holder) (owners []record.Tag) {
+	for _, c := range h.server.Oldest(s.point, 0, len(h.server.At(s.point))) {
+		owners = append(owners, c.Place().Owner)
+	}
+	return owners
+}
+
+// lie has holders say that the given owners came first, long ago and from one subnet.
+func lie(holders []holder, owners []record.Tag) {
+	for _, h := range holders {
+		honest := h.Serve
+		h.Serve = func(q *rpc.Inquiry) {
+			recall, ok := q.Body.(*wire.Recall)
+			if !ok {
+				honest(q)
+				return
+			}
+			reply := new(wire.Recalled)
+			for i := range recall.Limit {
+				reply.Tenures = append(reply.Tenures, wire.Tenure{Owner: owners[i%len(owners)], Age: 1 << 39, Source: 1})
+			}
+			q.Reply(reply)
+		}
+	}
+}
+
+func TestANewHolderLearnsTheOrderAndSourcesThatMostOfTheHomeGives(t *testing.T) {
+	// With 3 owners, they come closer together than honest holders' replies do. With 150, the poll has several pages.
+	for owners, gap := range map[int]time.Duration{3: 2 * time.Millisecond, 150: time.Second} {
+		s := newScene(25)
+		holders := s.settle(s.nodes[1:])
+		want := s.provide(holders, owners, gap)
+		for i, h := range holders {
+			h.Lag = time.Duration(i) * 5 * time.Millisecond
+		}
+		lie(holders[:11], want[owners-2:])
+		h := s.start(s.nodes[0])
+		h.Review()
+		if s.Advance(2 * time.Minute); !slices.Equal(s.order(h), want) {
+			t.Errorf("it has %d owners in another order", owners)
+		}
+		if !slices.EqualFunc(h.server.At(s.point), holders[23].server.At(s.point), func(a, b storage.Copy) bool { return a.Source == b.Source }) {
+			t.Errorf("it has other sources for %d owners", owners)
+		}
+	}
+}
+
+func TestTheOrderOutlastsHoldersWhoAreReplacedHalfAtATime(t *testing.T) {
+	s := newScene(24)
+	holders := s.settle(s.nodes)
+	want := s.provide(holders, 12, 10*time.Millisecond)
+	lie(holders[18:], want[10:])
+	for generation := range 6 {
+		s.Advance(3 * time.Minute) // Nobody renews an announcement here, so all must be over within the life of one.
+		for i := generation % 2; i < 18; i += 2 {
+			holders[i] = s.start(s.nodes[i])
+			holders[i].Review()
+		}
+	}
+	s.Advance(time.Minute)
+	for i, h := range holders[:18] {
+		if !slices.Equal(s.order(h), want) {
+			t.Errorf("holder %d has %d owners in another order", i, len(s.order(h)))
+		}
+	}
+}
+
+func TestAHolderThatSawWhoCameFirstIsNotOutvoted(t *testing.T) {
+	s := newScene(24)
+	holders := s.settle(s.nodes)
+	want := s.provide(holders, 1, 0)
+	want = append(want, s.provide(holders[1:], 3, time.Second)...)
+	lie(holders[1:], want[1:])
+	if s.Advance(5 * time.Minute); len(s.order(holders[0])) != 4 || s.order(holders[0])[0] != want[0] {
+		t.Error("liars have put their owners ahead, or they were never pulled")
+	}
+}
+
+func TestRecordsStoredOnAPeerBeforeItIsAReplicaAreNotFirstThere(t *testing.T) {
+	s := newScene(25)
+	holders := s.settle(s.nodes[1:])
+	want := s.provide(holders, 1, time.Second)
+	h, attacker := s.start(s.nodes[0]), s.Add(5)
+	decoy := &wire.Store{Record: attacker.Sign(key, 0)}
+	for _, to := range append(holders, h) {
+		attacker.Ask(to.Node, decoy)
+	}
+	h.server.At(s.point)[0].Since -= 2 * newFor.Milliseconds()
+	h.Review()
+	if s.Advance(time.Minute); !slices.Equal(s.order(h), append(want, decoy.Record.Version().Owner)) {
+		t.Error("the attacker is first")
+	}
+}
+
+func TestAFloodThatCameAllAtOnceStaysBehindThoseBeforeIt(t *testing.T) {
+	s := newScene(25)
+	holders := s.settle(s.nodes[1:])
+	first := s.provide(holders, 2, time.Second)
+	var flood []record.Record
+	for _, owner := range s.Scatter(200, rpctest.Anywhere) {
+		flood = append(flood, owner.Sign(key, 0))
+	}
+	for _, h := range holders {
+		s.Rand.Shuffle(len(flood), func(i, j int) { flood[i], flood[j] = flood[j], flood[i] })
+		for _, r := range flood {
+			h.give(r)
+			h.server.Redate(wire.Place{Point: s.point, Owner: r.Version().Owner}, s.Now().UnixMilli()+s.Rand.Int64N(500), 0)
+		}
+	}
+	s.Advance(time.Minute)
+	late := s.provide(holders, 1, 0)[0]
+	h := s.start(s.nodes[0])
+	h.Review()
+	s.Advance(3 * time.Minute)
+	if c, _ := h.server.Get(s.point, late); !slices.Equal(s.order(h)[:2], first) || c.Source == 0 {
+		t.Errorf("the first owners have lost their places, or the poll did not get past the flood (source %d)", c.Source)
+	}
+}
+
+func TestInventedKeysCauseFewPolls(t *testing.T) {
+	s := newScene(3)
+	holders, polls := s.settle(s.nodes), 0
+	honest := holders[1].Serve
+	holders[1].Serve = func(q *rpc.Inquiry) {
+		if _, ok := q.Body.(*wire.Recall); ok && q.Sender == holders[0].Key {
+			polls++
+		}
+		honest(q)
+	}
+	for _, owner := range s.Scatter(2, rpctest.Anywhere) {
+		for i := range 600 {
+			holders[1].give(owner.Sign(record.ProvidersOf([]byte{byte(i), byte(i >> 8)}), 0))
+		}
+	}
+	const watched = 10 * time.Minute
+	if s.Advance(watched); polls < pollBurst || float64(polls) > pollBurst+pollsPerSecond*watched.Seconds() {
+		t.Errorf("there were %d polls", polls)
+	}
+}

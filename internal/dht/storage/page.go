@@ -1,0 +1,112 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// ranking is how many glances it costs to weigh one copy for a page.
+const ranking = 2
+
+// pageOf fills an empty page with live copies, and reports whether there are more.
+//
+// Half of a first page goes to those held longest, whom no latecomer can displace. The rest is a lottery by rank, which differs
+// from reader to reader and which no owner can choose. One source may win a third of the lottery, and more only if places are left.
+// The owners whose source is not known count as one, so a subnet that sends its records by way of others wins two thirds at most.
+//
+// A rank that owners cannot choose has no index, so this goes through all copies. It looks at the records of only a few.
+func (s *Store) pageOf(page []*Copy, now time.Time, p wire.Page, copies []Copy) (_ []*Copy, more bool) {
+	s.glances += ranking * uint64(len(copies))
+	var room [3][wire.MaxLimit + 1]ranked // The lists stay on the stack.
+	var seniors, drawn shortlist
+	lowest := shortlist(room[0][: 0 : p.Limit+1])
+	if p.After == 0 {
+		seniors, drawn = room[1][:0:p.Seniors()], room[2][:0:p.Limit-p.Seniors()]
+	}
+	for i := range copies {
+		if c := (ranked{&copies[i], uint64(copies[i].Since)}); seniors.wants(c) && c.Record.Live(now) {
+			seniors = seniors.add(c)
+		}
+	}
+	for i := range copies {
+		c := ranked{&copies[i], p.Rank(copies[i].owner)}
+		if lowest.wants(c) && c.by > p.After && c.Record.Live(now) {
+			lowest = lowest.add(c)
+		}
+		if !drawn.wants(c) {
+			continue
+		}
+		switch worst, full := drawn.lastFrom(c.Source, max(cap(drawn)/3, 1)); {
+		case full && drawn[worst].by <= c.by, seniors.has(c.Copy), !c.Record.Live(now):
+		case full:
+			drawn = slices.Delete(drawn, worst, worst+1).add(c)
+		default:
+			drawn = drawn.add(c)
+		}
+	}
+	for _, best := range []shortlist{seniors, drawn, lowest} {
+		for _, c := range best {
+			if len(page) < p.Limit {
+				page = include(page, c.Copy)
+			}
+		}
+	}
+	return page, len(lowest) > p.Limit
+}
+
+// Oldest returns up to n copies at point, live or not, of those first held at or after from. The one held longest comes first.
+func (s *Store) Oldest(point keyspace.Point, from int64, n int) (copies []Copy) {
+	oldest, all := make(shortlist, 0, max(n, 0)), s.At(point)
+	s.glances += uint64(len(all))
+	for i := range all {
+		if c := (ranked{&all[i], uint64(all[i].Since)}); c.Since >= from && oldest.wants(c) {
+			oldest = oldest.add(c)
+		}
+	}
+	for _, c := range oldest {
+		copies = append(copies, *c.Copy)
+	}
+	return copies
+}
+
+type ranked struct {
+	*Copy
+	by uint64
+}
+
+// A shortlist keeps the lowest of what is added, in order, and as many as its capacity. The earlier wins a tie.
+type shortlist []ranked
+
+func (l shortlist) wants(c ranked) bool {
+	return len(l) < cap(l) || len(l) > 0 && c.by < l[len(l)-1].by
+}
+
+// add takes a copy that l wants.
+func (l shortlist) add(c ranked) shortlist {
+	l = l[:min(len(l)+1, cap(l))]
+	i := len(l) - 1
+	for ; i > 0 && c.by < l[i-1].by; i-- {
+		l[i] = l[i-1]
+	}
+	l[i] = c
+	return l
+}
+
+func (l shortlist) has(c *Copy) bool {
+	return slices.ContainsFunc(l, func(listed ranked) bool { return listed.Copy == c })
+}
+
+// lastFrom returns where the nth copy from a source is, if l has so many.
+func (l shortlist) lastFrom(source uint32, n int) (i int, ok bool) {
+	for i := range l {
+		if l[i].Source == source {
+			if n--; n == 0 {
+				return i, true
+			}
+		}
+	}
+	return 0, false
+}
