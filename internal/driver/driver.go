@@ -145,7 +145,18 @@ func (d *Driver) shutDown() error {
 }
 
 func (d *Driver) receive(from netip.AddrPort, datagram []byte) {
-	d.step(func(now time.Time) { d.core.Receive(now, from, datagram) })
+	var arrived time.Time
+	if s, ok := d.socket.(interface{ Arrived() time.Time }); ok {
+		arrived = s.Arrived()
+	}
+	d.step(func(now time.Time) {
+		if arrived.IsZero() {
+			d.core.Receive(now, from, datagram)
+		} else {
+			// This includes the wait for the lock. If the clock is set meanwhile, a few datagrams seem late.
+			d.core.ReceiveLate(now, max(now.Sub(arrived)-d.offset, 0), from, datagram)
+		}
+	})
 }
 
 // keepTime is one goroutine for all deadlines, since a new one for each would have to grow its stack again.

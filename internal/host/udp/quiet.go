@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -41,15 +42,30 @@ func (s *Socket) sendAtOnce(d dht.Datagram) error {
 	return errno
 }
 
+// stampArrivals has the kernel note when each datagram arrives. Without that, a node knows only how late its timers are.
+func (s *Socket) stampArrivals() {
+	_ = s.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_TIMESTAMP, 1) })
+}
+
+// A stamp is the control message that says when a datagram arrived.
+type stamp struct {
+	syscall.Cmsghdr
+	at syscall.Timeval
+}
+
 // quietReader returns a function that waits for a datagram and reads it into buf.
 func (s *Socket) quietReader(buf []byte) func() (int, netip.AddrPort, error) {
 	var from sockaddr
+	var arrival stamp
 	var n uintptr
 	var errno syscall.Errno
+	data := syscall.Iovec{Base: &buf[0]}
+	data.SetLen(len(buf))
+	message := syscall.Msghdr{Name: &from[0], Iov: &data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&arrival))}
 	try := func(fd uintptr) bool {
-		size := uint32(len(from))
-		n, _, errno = syscall.RawSyscall6(syscall.SYS_RECVFROM, fd,
-			uintptr(unsafe.Pointer(&buf[0])), uintptr(len(buf)), 0, uintptr(unsafe.Pointer(&from)), uintptr(unsafe.Pointer(&size)))
+		message.Namelen, arrival.Type = uint32(len(from)), 0
+		message.SetControllen(int(unsafe.Sizeof(arrival)))
+		n, _, errno = syscall.RawSyscall(syscall.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
 		return errno != syscall.EAGAIN
 	}
 	zones := zones{0: ""}
@@ -59,6 +75,9 @@ func (s *Socket) quietReader(buf []byte) func() (int, netip.AddrPort, error) {
 		}
 		if errno != 0 {
 			return 0, netip.AddrPort{}, errno
+		}
+		if arrival.Type == syscall.SCM_TIMESTAMP {
+			s.arrived = time.Unix(arrival.at.Unix())
 		}
 		return int(n), from.addrPort(zones), nil
 	}

@@ -10,4 +10,6 @@ import (
 
 func (*Socket) sendAtOnce(dht.Datagram) error { return errMustWait }
 
+func (*Socket) stampArrivals() {}
+
 func (s *Socket) quietReader(buf []byte) func() (int, netip.AddrPort, error) { return s.reader(buf) }

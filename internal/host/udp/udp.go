@@ -35,6 +35,8 @@ type Socket struct {
 	conn   *net.UDPConn
 	raw    syscall.RawConn
 	floods floods
+	// arrived is when the datagram that is being served did, or zero. Only Serve's goroutine uses it.
+	arrived time.Time
 }
 
 // Listen opens a socket at host:port. With no host, it takes both IP versions.
@@ -49,6 +51,7 @@ func Listen(address string) (*Socket, error) {
 	s := &Socket{conn: conn.(*net.UDPConn), floods: floods{hosts: map[netip.Addr]*time.Timer{}}}
 	s.raw, _ = s.conn.SyscallConn()         // It fails only for a conn that was never opened.
 	_ = s.conn.SetReadBuffer(receiveBuffer) // The default works too, with more loss in bursts.
+	s.stampArrivals()
 	return s, nil
 }
 
@@ -77,6 +80,7 @@ func (s *Socket) Serve(receive func(from netip.AddrPort, datagram []byte)) {
 	quiet, ordinary := s.quietReader(buf), s.reader(buf)
 	for turn := 1; ; turn++ {
 		read := quiet
+		s.arrived = time.Time{}
 		if turn%quietReads == 0 {
 			read = ordinary
 		}
@@ -89,6 +93,10 @@ func (s *Socket) Serve(receive func(from netip.AddrPort, datagram []byte)) {
 		}
 	}
 }
+
+// Arrived returns when the datagram that Serve is handing over reached this machine, or the zero
+// time if the system does not say. It must be called from Serve's receive.
+func (s *Socket) Arrived() time.Time { return s.arrived }
 
 func (s *Socket) reader(buf []byte) func() (int, netip.AddrPort, error) {
 	return func() (int, netip.AddrPort, error) { return s.conn.ReadFromUDPAddrPort(buf) }
