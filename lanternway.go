@@ -41,7 +41,7 @@ var (
 	ErrInvalid = dht.ErrInvalid
 	// ErrDisk means that the node could not write down what it must remember.
 	ErrDisk = dht.ErrDisk
-	// ErrBusy means that too many calls are in progress.
+	// ErrBusy means that too many calls are in progress, or that the node is overloaded and could not have finished this one in time.
 	ErrBusy = dht.ErrBusy
 	// ErrClosed means that the node was closed.
 	ErrClosed = dht.ErrStopped

@@ -47,6 +47,8 @@ type Status struct {
 	Outdated bool
 	// Objections are from bootstrap peers of another network or version.
 	Objections Objections
+	// Overload is what has kept the node from doing all that it is asked in the last few seconds, if anything.
+	Overload Overload
 	// DiskErr is why the node takes no new records, if its disk is the reason.
 	DiskErr error
 	Uptime  time.Duration
@@ -78,6 +80,17 @@ const (
 	Serving    Role = "serving"     // is listed, holds records and signs for them
 )
 
+// An Overload is what a node is short of. Calls then take longer, and some end at once with [ErrBusy].
+type Overload string
+
+// The overloads. The zero value is none.
+const (
+	OverloadProcessor Overload = "processor" // datagrams wait to be read
+	OverloadLink      Overload = "link"      // what the node sends queues on the way, most likely at its own uplink
+	OverloadCap       Overload = "cap"       // its own work waits for the upload cap
+	OverloadPeers     Overload = "peers"     // much of the network answers late
+)
+
 // Traffic counts datagrams, and their bytes with IP and UDP headers.
 type Traffic struct{ Packets, Bytes uint64 }
 
@@ -91,7 +104,7 @@ func (n *Node) Status() Status {
 		Unheard: s.Unheard, Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
-		Outdated: s.Outdated, Objections: s.Objections,
+		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections,
 		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap,
 		Unsent: n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
 	}

@@ -43,6 +43,8 @@ type Status struct {
 	// Outdated says that most members have a network file with a raise that the peer's lacks.
 	Outdated   bool
 	Objections membership.Objections
+	// Overload is what has lately kept the peer from doing all that it is asked, if anything.
+	Overload rpc.Overload
 	// DiskErr is why writes fail, if they do.
 	DiskErr error
 	Counters
@@ -95,7 +97,7 @@ func (p *Peer) Status(now time.Time) Status {
 		Role: p.Role(), NetworkSize: p.networkSize(), Addresses: p.nat.Addresses(), ClockAhead: p.nat.ClockAhead(),
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Attacked: totals.Attacked, Queued: totals.Queued,
-		Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(),
+		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(),
 	}
 	if s.Unheard = now.Sub(p.watch.heard); s.Role >= CatchingUp && !p.watch.visited.IsZero() {
 		s.Unheard = min(s.Unheard, now.Sub(p.watch.visited))

@@ -160,6 +160,7 @@ type Status struct {
 	Queued         int             `json:"queued"`
 	Attacked       int             `json:"attacked"`
 	Crowded        bool            `json:"crowded"`
+	Overload       string          `json:"overload,omitempty"`
 	DiskError      string          `json:"disk_error,omitempty"`
 	Time           time.Time       `json:"time"`
 	// ClockAheadSeconds is how far Time is ahead of most other peers' clocks.

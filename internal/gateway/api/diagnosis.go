@@ -65,7 +65,7 @@ func (p patient) members() int {
 
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
-var checks = []func(patient) *Finding{standing, objections, badDisk, badClock, tooFewPeers, outdated, attacked, crowded, unsaved, unsent, capped, otherVersion}
+var checks = []func(patient) *Finding{standing, objections, badDisk, badClock, tooFewPeers, outdated, overloaded, attacked, crowded, unsaved, unsent, capped, otherVersion}
 
 func diagnose(p patient) (findings []Finding) {
 	for _, check := range checks {
@@ -219,6 +219,33 @@ func tooFewPeers(p patient) *Finding {
 			"records can be found, but only while one of those is running.", record.Quorum, p.members()),
 		"Ask more members to forward their ports. The node then saves its records by itself.",
 	}
+}
+
+func overloaded(p patient) *Finding {
+	const effect = " Calls take longer, and some are turned away as busy. Answers stay right."
+	switch p.Overload {
+	case lanternway.OverloadProcessor:
+		return &Finding{
+			"overloaded", levelWarning, "Overloaded: this machine is too busy", "Packets wait for the node to read them." + effect,
+			"Make fewer calls at once, or give the node more of the processor.",
+		}
+	case lanternway.OverloadLink:
+		return &Finding{
+			"overloaded", levelNote, "Overloaded: the link is full",
+			"What the node sends is queueing on the way, so it has slowed down to leave room for other traffic." + effect, "",
+		}
+	case lanternway.OverloadCap:
+		return &Finding{
+			"overloaded", levelNote, "Overloaded: at the upload cap",
+			fmt.Sprintf("The node's own work waits, so as to stay under %d kB/s.", p.UploadCap/1000) + effect, "If your line has room to spare, raise --upload-cap.",
+		}
+	case lanternway.OverloadPeers:
+		return &Finding{
+			"overloaded", levelWarning, "Overloaded: other peers are slow", "Much of the network answers late, so the node sends less." + effect,
+			"Wait. If it lasts and other members do not see it, check this machine's connection.",
+		}
+	}
+	return nil
 }
 
 func attacked(p patient) *Finding {

@@ -20,7 +20,7 @@ func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
 		Mapping: mappingFrom(s.Mapping), UploadCapBytes: s.UploadCap,
 		Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Published, Unsaved: s.Unsaved,
-		Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
+		Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded, Overload: string(s.Overload),
 		Time: h.node.Now().UTC(), ClockAheadSeconds: s.ClockAhead.Round(time.Millisecond).Seconds(),
 		UptimeSeconds: s.Uptime.Round(time.Millisecond).Seconds(), MemoryBytes: memory(),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: s.Dropped, Unsent: s.Unsent,
