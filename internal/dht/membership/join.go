@@ -70,7 +70,7 @@ func NewJoiner(e *env.Env, ep *rpc.Endpoint, gossip *Gossip, locate Locator) *Jo
 // Join starts over, as a peer must that has been away for long. It keeps the lists, and does
 // not rely on them until they have been compared again.
 func (j *Joiner) Join() {
-	j.members.distrust()
+	j.members.resume()
 	j.joined, j.interval = false, 0
 	j.env.Reset(&j.timer, 0)
 }

@@ -17,6 +17,8 @@ const (
 	sizeKey = "size"
 	// The lists are written in numbered pages. pagesKey has how many, since earlier and longer lists may have left more.
 	pagesKey = "pages"
+	// passesKey has how many passes both lists had had.
+	passesKey = "passes"
 )
 
 // pageSize is about how many bytes a page has. Small pages keep down the memory that it takes to write and read them.
@@ -54,6 +56,7 @@ func (b *Book) Entries() []disk.Entry {
 	}
 	return append(entries,
 		disk.Entry{Shelf: disk.Peers, Key: pagesKey, Value: strconv.Itoa(len(entries))},
+		disk.Entry{Shelf: disk.Peers, Key: passesKey, Value: strconv.Itoa(m.passes())},
 		disk.Entry{Shelf: disk.Peers, Key: sizeKey, Value: size},
 		disk.Entry{Shelf: disk.Peers, Key: oldKey, Value: string(old)},
 	)
@@ -90,6 +93,8 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 	}
 	b.members.fill(members)
 	b.keep(b.members.sweep())
+	passes, _ := strconv.Atoi(saved[passesKey]) // Without it the lists are compared afresh.
+	b.members.Zone.passes, b.members.Column.passes = passes, passes
 	return nil
 }
 

@@ -34,6 +34,29 @@ func (m *Members) plausible() bool { return float64(m.Zone.Len()) >= m.size*m.Zo
 // distrust has both lists compared afresh before they are relied on.
 func (m *Members) distrust() { m.Zone.passes, m.Column.passes, m.complete = 0, 0, false }
 
+// resume is distrust for lists that have only been out of use. If hardly any member has lapsed meanwhile they keep
+// most of their passes, so a restart costs a few comparisons. They lose those too if the next pass finds much missing.
+func (m *Members) resume() {
+	kept, live := max(m.passes()-completePasses, 0), 0
+	for e := range m.Zone.In(keyspace.All) {
+		if e.Live(m.env.Now()) {
+			live++
+		}
+	}
+	if m.distrust(); float64(live) >= m.size*m.Zone.within.Share()*7/8 {
+		m.Zone.passes, m.Zone.passedLen = kept, m.Zone.Len()
+		m.Column.passes, m.Column.passedLen = kept, m.Column.Len()
+	}
+}
+
+// passes returns how many passes both lists have had, or the zone's if that is everyone.
+func (m *Members) passes() int {
+	if m.shape.ZoneBits == 0 {
+		return m.Zone.passes
+	}
+	return min(m.Zone.passes, m.Column.passes)
+}
+
 // recount estimates the network's size from each list that is complete, and takes the lower.
 // An attacker can only add members, and seldom to both lists. An estimate that is too low makes
 // homes wider than they need be, which is safe.
