@@ -148,6 +148,8 @@ const (
 	reofferGap = 90 * time.Second
 	// collapse is a fall of the response rate that chance does not explain.
 	collapse = 0.3
+	// silenceSpan is the time that the fall is measured over.
+	silenceSpan = 30 * time.Second
 )
 
 // watch is the state of noticing that the peer has been away, or that many others have gone.
@@ -158,6 +160,8 @@ type watch struct {
 	rechecks timer.Bucket
 	// pulse is never far off, since a pause shows only in a timer that is late.
 	pulse timer.Timer
+	// silence is a running average of the share of members that do not answer.
+	silence float64
 	// fallen says that the response rate has collapsed.
 	fallen bool
 	// reoffered is when the peer last offered its records again.
@@ -179,11 +183,12 @@ func (p *Peer) startWatch() {
 
 // reoffer has an owner stand in for holders who may all be gone.
 func (p *Peer) reoffer() {
-	if p.ep.Strained() {
+	if !p.ep.SilenceCounts() {
 		return // The silent may only be slow, and would be slower for it.
 	}
 	g, w, now := &p.ep.Gauge, &p.watch, p.env.Now()
-	fallen := g.ResponseRate() < g.AliveRate()-collapse
+	fallen := g.ResponseRate() < 1-w.silence-collapse
+	w.silence += (1 - g.ResponseRate() - w.silence) * float64(rpc.Tick) / float64(silenceSpan)
 	switch {
 	case fallen && !w.fallen:
 		p.publisher.Reoffer(now.Add(-reofferFor))

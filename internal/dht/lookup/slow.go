@@ -32,7 +32,7 @@ func (l *Lookup) heardOut() bool {
 	case l.last.round == 0:
 		// It does sometimes bring a quorum of them, so others must be answering in time too.
 		fewListers := len(l.last.controls) < routing.Paths/2
-		return !l.Endpoint.Strained() && l.Endpoint.Gauge.PromptRate() >= rpc.Plenty && (fewListers || answerRate(l.last.controls) >= rpc.Plenty)
+		return !l.Endpoint.Strained() && l.Endpoint.Gauge.ResponseRate() >= rpc.Plenty && (fewListers || answerRate(l.last.controls) >= rpc.Plenty)
 	}
 	return answerRate(l.last.controls) >= l.expectedRate()
 }

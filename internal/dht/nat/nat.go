@@ -78,6 +78,11 @@ func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *me
 		env: e, ep: ep, journal: journal, members: members, book: book, job: rpc.Job{Purpose: wire.ForTable}, Changed: func() {},
 		families: [2]family{{ip: wire.IPv4}, {ip: wire.IPv6}}, budget: rate.NewLimiter(pollsPerSecond, pollBurst),
 	}
+	ep.Resample = func() {
+		for i := range m.families {
+			m.pollAgain(&m.families[i], ep.Gauge.Surprising(false))
+		}
+	}
 	ep.Window.Member = func(position keyspace.Point) (wire.Contact, bool) {
 		if member, listed := members.Get(position); listed {
 			return members.Contact(member)
@@ -194,7 +199,7 @@ func (m *Monitor) poll(f *family) {
 	if m.polls++; gauged && m.members.Knows(m.env.Self.Position) {
 		m.drawn++
 	}
-	silent := true
+	silent, idle := true, m.ep.Idle()
 	m.env.After(m.ep.Gauge.Patience(), func() {
 		m.polls--
 		m.pollAgain(f, false)
@@ -218,7 +223,7 @@ func (m *Monitor) poll(f *family) {
 		}
 		if gauged {
 			m.ep.Gauge.End(sample(), took)
-			m.ep.Window.Enrol(reply.Position, took)
+			m.ep.Window.Enrol(reply.Position, took, idle)
 		}
 		if took <= m.ep.Gauge.Patience() && m.ep.Gauge.Surprising(true) {
 			m.pollAgain(f, true)
@@ -348,7 +353,7 @@ func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Con
 		if voter, ok := m.voter(f.ip); ok {
 			if took, answers := roundTrip(voter); answers {
 				m.ep.Gauge.End(sample, took)
-				m.ep.Window.Enrol(voter.Position, took)
+				m.ep.Window.Enrol(voter.Position, took, true)
 			}
 		}
 	}

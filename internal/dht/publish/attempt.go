@@ -54,6 +54,8 @@ type attempt struct {
 	// record is zero until it is signed. salted is the version that the salted homes have.
 	record, salted record.Record
 	attacked       bool
+	// repeat says that record is saved already.
+	repeat bool
 }
 
 func (p *Publisher) newAttempt(job *rpc.Job, o *own, in Intent) *attempt {
@@ -161,8 +163,13 @@ func (a *attempt) sign() {
 			a.fail(err)
 			return
 		}
-		first := a.tries == 0 && o.lapses <= e.Now().UnixMilli()
-		a.p.Finder.Endpoint.Admit(a.job, func() { a.stop = newOffer(a.p.Finder, a.job, a.record, first, a.recall, a.offered).stop })
+		kind := later
+		if a.repeat {
+			kind = repeated
+		} else if a.tries == 0 && o.lapses <= e.Now().UnixMilli() {
+			kind = first
+		}
+		a.p.Finder.Endpoint.Admit(a.job, func() { a.stop = newOffer(a.p.Finder, a.job, a.record, kind, a.recall, a.offered).stop })
 	})
 }
 
@@ -222,7 +229,7 @@ func (a *attempt) acknowledge(receipts []record.Receipt) {
 
 // retry starts over after a pause, or gives up for the reason given.
 func (a *attempt) retry(reason error) {
-	if a.tries == retries || !a.p.Finder.Endpoint.MayRetry() {
+	if a.tries == retries || !a.p.Finder.Endpoint.MayRetry(a.job) {
 		a.fail(reason)
 		return
 	}

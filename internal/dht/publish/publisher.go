@@ -354,7 +354,7 @@ func (p *Publisher) work() {
 		if p.shelf.recount(p.env.Now(), o); o.saved && o.timer.Running() && o.timer.At().After(p.env.Now()) {
 			again := p.newAttempt(job, o, o.Intent)
 			// It is saved already, so one offer is enough. Retries would multiply the traffic just when the network is failing.
-			again.record, again.tries = o.record, retries
+			again.record, again.tries, again.repeat = o.record, retries, true
 			again.start(done)
 		} else {
 			p.replace(job, o, o.Intent, done)

@@ -22,6 +22,8 @@ type Endpoint struct {
 	Hooks
 	// Gauge measures the link. Whoever polls peers at random feeds it.
 	Gauge Gauge
+	// Resample asks whoever that is for more polls, since other requests suggest that the Gauge is out of date.
+	Resample func()
 	// Window limits the requests in flight. The same polls feed it.
 	Window Window
 	// Families are the IP versions that the peer can use.
@@ -60,9 +62,10 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 	ep := &Endpoint{
 		env: e, codec: wire.NewCodec(e.Network, e.Keys), out: out,
 		gate: NewGate(e.Rules.SubnetLimit > 0), uplink: NewUplink(uploadCap),
-		Families: Families{Usable: [2]bool{true, true}},
+		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {},
 	}
-	ep.scheduler.timer.Fire, ep.Window.timer.Fire, ep.Window.limit = ep.release, ep.echo, firstWindow
+	ep.scheduler.timer.Fire = ep.release
+	ep.Window.start(ep.measure)
 	return ep
 }
 

@@ -90,18 +90,13 @@ func (g *Gauge) Slow() bool { return g.common > maxPatience }
 
 // ResponseRate returns the share of peers that have lately answered. Samples that have
 // not been taken yet count as answered.
-func (g *Gauge) ResponseRate() float64 { return g.share(g.taken-Samples, g.taken, unanswered-1) }
-
-// PromptRate returns the share of peers that have lately answered within Patience.
-func (g *Gauge) PromptRate() float64 {
-	return g.share(g.taken-Samples, g.taken, uint16(g.Patience().Milliseconds()))
-}
+func (g *Gauge) ResponseRate() float64 { return g.share(g.taken-Samples, g.taken) }
 
 // AliveRate returns the share of members that may be there, however slow. It rises with
 // ResponseRate, and falls only once the silent have had a long time to answer.
 func (g *Gauge) AliveRate() float64 {
 	ripe := max(g.takenBy[0], g.taken-history+Samples)
-	return max(g.share(ripe-Samples, ripe, unanswered-1), g.ResponseRate())
+	return max(g.share(ripe-Samples, ripe), g.ResponseRate())
 }
 
 // Surprising reports whether a poll's outcome suggests that the samples are out of date, so that more should be taken.
@@ -109,18 +104,18 @@ func (g *Gauge) Surprising(prompt bool) bool {
 	if prompt {
 		// One reply must not end a run of polls while the latest fare far worse than those before. A collapse
 		// that is measured only by routine polls takes so long to show that it passes for the usual rate.
-		return g.Slow() || g.share(g.taken-Samples/4, g.taken, unanswered-1) < g.ResponseRate()-0.25
+		return g.Slow() || g.share(g.taken-Samples/4, g.taken) < g.ResponseRate()-0.25
 	}
 	// After a collapse, this goes on until nearly all the samples from before it are replaced.
 	first := g.taken - Samples
-	return g.ResponseRate() > 0.5 || g.share(first, first+Samples/4, unanswered-1) > 0.5
+	return g.ResponseRate() > 0.5 || g.share(first, first+Samples/4) > 0.5
 }
 
-// share returns how many of the samples from first up to end were answered within so many milliseconds.
-func (g *Gauge) share(first, end int, within uint16) float64 {
+// share returns how many of the samples from first up to end were answered.
+func (g *Gauge) share(first, end int) float64 {
 	n := 0
 	for i := first; i < end; i++ {
-		if i < 0 || g.millis[i%history] <= within {
+		if i < 0 || g.millis[i%history] != unanswered {
 			n++
 		}
 	}

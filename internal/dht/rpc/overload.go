@@ -1,6 +1,9 @@
 package rpc
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // An Overload is what keeps a peer from doing all that is asked of it.
 type Overload uint8
@@ -19,7 +22,7 @@ func (o Overload) String() string { return [...]string{"", "processor", "link", 
 const (
 	// lingers is how long an overload is believed in after the last sign of it.
 	lingers = 10 * time.Second
-	// While the peer is strained, one job in retryShare may ask again, after a burst of retryBurst.
+	// The budget is one retry for every retryShare jobs, after a burst of retryBurst.
 	retryShare, retryBurst = 10, 3
 )
 
@@ -61,13 +64,19 @@ func (ep *Endpoint) timeLeft(began time.Time, wait time.Duration) time.Duration 
 // Strained reports whether replies are so late, by our fault or by that of the network, that silence says little.
 func (ep *Endpoint) Strained() bool { return ep.behind() || ep.Gauge.Slow() }
 
+// SilenceCounts reports whether a request without a reply says anything about its peer. It does
+// not under strain, nor when we have just been sending more than the link carries.
+func (ep *Endpoint) SilenceCounts() bool {
+	return !ep.Strained() && ep.env.Since(ep.Window.lowered) >= lingers
+}
+
 func (ep *Endpoint) behind() bool { return ep.env.Since(ep.backlog.grave) < lingers }
 
-// MayRetry reports whether a job may ask the silent again, and if so books that. While the
-// peer is strained the first requests are probably still queued somewhere, so there is a budget.
-func (ep *Endpoint) MayRetry() bool {
+// MayRetry reports whether a job may ask the silent again, and if so books that. There is a budget while the peer
+// is strained, since the first requests are probably still queued somewhere, and while jobs as urgent have yet to begin.
+func (ep *Endpoint) MayRetry(job *Job) bool {
 	s := &ep.scheduler
-	if !ep.Strained() {
+	if !ep.Strained() && !slices.ContainsFunc(s.jobs, func(w waitingJob) bool { return !w.Over && w.Purpose <= job.Purpose }) {
 		return true
 	}
 	if s.retried+retryShare > retryShare*retryBurst {

@@ -11,8 +11,8 @@ import (
 // However much more urgent work there is, upkeep gets one turn in upkeepShare, so that nothing expires for want of it.
 const upkeepShare = 4
 
-// A scheduler holds the peer's own work back for the sake of the window and the upload cap. Jobs begin
-// only while no request waits, so the requests that wait are those of a few jobs, and what has begun is finished.
+// A scheduler holds the peer's own work back for the sake of the window and the upload cap. A job begins only
+// while no request of its own priority waits, so the requests that wait are those of a few jobs, and what has begun is finished.
 type scheduler struct {
 	// Both are in order of priority, and then of arrival.
 	requests []*request
@@ -20,7 +20,7 @@ type scheduler struct {
 	timer    timer.Timer
 	// begun counts the jobs that have. retried is run up by retries, and each job that begins pays off one.
 	begun, retried int
-	// capped is when a job last had to wait for the upload cap.
+	// capped is when anything last had to wait for the upload cap.
 	capped time.Time
 }
 
@@ -86,9 +86,24 @@ func (ep *Endpoint) wait(rank Rank) time.Duration {
 
 // release lets go of as much as there is room for, and comes back for the rest.
 func (ep *Endpoint) release() {
-	s, now := &ep.scheduler, ep.env.Now()
-	for len(s.requests) > 0 {
-		if wait := ep.wait(Requests); wait > 0 {
+	s := &ep.scheduler
+	for len(s.requests)+len(s.jobs) > 0 {
+		next, due := s.nextJob()
+		if due && ep.wait(NewWork) == 0 {
+			if ep.begin(take(&s.jobs, next)) && len(s.requests)+len(s.jobs) > 0 {
+				ep.env.Reset(&s.timer, time.Microsecond) // The next must see what this one is about to send.
+				return
+			}
+			continue
+		}
+		rank := Requests
+		if len(s.requests) == 0 {
+			rank = NewWork
+		}
+		if wait := ep.wait(rank); wait > 0 {
+			if ep.uplink.Wait(ep.env.Now(), rank) > 0 {
+				s.capped = ep.env.Now()
+			}
 			ep.env.Reset(&s.timer, wait)
 			return
 		}
@@ -96,36 +111,35 @@ func (ep *Endpoint) release() {
 			ep.transmit(r)
 		}
 	}
-	for len(s.jobs) > 0 {
-		if wait := ep.wait(NewWork); wait > 0 {
-			if ep.uplink.Wait(now, NewWork) > 0 {
-				s.capped = now
-			}
-			ep.env.Reset(&s.timer, wait)
-			return
-		}
-		if next := take(&s.jobs, s.nextJob()); !next.Over {
-			s.begun, s.retried = s.begun+1, max(s.retried-1, 0)
-			ep.uplink.Begin(now)
-			next.begin()
-			if len(s.jobs) > 0 {
-				ep.env.Reset(&s.timer, time.Microsecond) // The next must see what this one is about to send.
-			}
-			return
-		}
-	}
 }
 
-// nextJob returns the index of the most urgent job, or now and then of the one that has waited longest.
-func (s *scheduler) nextJob() (next int) {
-	if s.begun%upkeepShare == 0 {
-		for i, w := range s.jobs {
-			if w.since.Before(s.jobs[next].since) {
-				next = i
-			}
+// begin begins a job unless it is over, and reports whether it did.
+func (ep *Endpoint) begin(job waitingJob) bool {
+	if job.Over {
+		return false
+	}
+	s := &ep.scheduler
+	s.begun, s.retried = s.begun+1, max(s.retried-1, 0)
+	ep.uplink.Begin(ep.env.Now())
+	job.begin()
+	return true
+}
+
+// nextJob returns the index of the job whose turn it is, and whether it comes before the requests that wait. That is the most
+// urgent job, and it goes ahead of less urgent requests. But on upkeep's turn it is the oldest, and all requests go first.
+func (s *scheduler) nextJob() (next int, due bool) {
+	if len(s.jobs) == 0 {
+		return 0, false
+	}
+	if s.begun%upkeepShare > 0 {
+		return 0, len(s.requests) == 0 || s.jobs[0].Purpose < s.requests[0].job.Purpose
+	}
+	for i, w := range s.jobs {
+		if w.since.Before(s.jobs[next].since) {
+			next = i
 		}
 	}
-	return next
+	return next, len(s.requests) == 0
 }
 
 // insert puts item behind all others of its own priority or a better one.

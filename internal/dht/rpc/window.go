@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -10,19 +11,19 @@ import (
 
 const (
 	// The bounds of a window, and its size until anything is known, in bytes.
-	minWindow, firstWindow, maxWindow = 2 * wire.MaxDatagram, 256 << 10, 16 << 20
+	minWindow, firstWindow, maxWindow = 2 * wire.MaxDatagram, 20 << 10, 16 << 20
 	// busyBytes is more than one ordinary lookup has in flight, so that those cause no echoes.
 	busyBytes = 16 << 10
 	// targetDelay is the queueing that a peer may cause. It is LEDBAT's (RFC 6817).
 	targetDelay = 100 * time.Millisecond
-	// The first echo follows a burst by echoAfter. Up to maxEchoes are out, echoGap apart.
-	echoAfter, echoGap, maxEchoes = 25 * time.Millisecond, 100 * time.Millisecond, 4
+	// Echoes follow a burst by echoAfter, and are at least echoGap apart. Up to maxEchoes are out.
+	echoAfter, echoGap, maxEchoes = 40 * time.Millisecond, 200 * time.Millisecond, 4
 	// The window is cut while delayed echoes lead prompt ones by cutLead. If a fifth of the members lie, that is 1 time in 64.
 	cutLead = 3
 )
 
 // A Window limits the bytes of requests in flight, so that they do not queue at our uplink, in our
-// own socket or in others'. A request is in flight until it is answered or has had its patience.
+// own socket or in others'. A request is in flight until it is answered, or for a short time.
 //
 // Round trips to different peers differ by more than the queue that we look for, and an attacker decides how many of
 // its own there are. So the window does not go by ordinary replies. While it is busy it sends echoes: it pings
@@ -36,26 +37,43 @@ type Window struct {
 	// oldest and newest are the ends of the list of requests that may be in flight.
 	oldest, newest *request
 
-	// panel has the members who answered the latest polls, and shortest their round trips in milliseconds.
+	// panel has the members who answered the latest polls, or 0 for a vacant place. shortest has their round trips in milliseconds.
 	panel    [Samples]keyspace.Point
 	shortest [Samples]uint16
-	enrolled int
+	replaced int
 
-	timer        timer.Timer
+	// timer sends the next echoes, and echoed is when it last did.
+	timer  timer.Timer
+	echoed time.Time
+	// echoes are out, and lead is by how many the delayed have lately outnumbered the prompt.
 	echoes, lead int
-	// cut is when the limit was last lowered, and cause why.
-	cut   time.Time
-	cause Overload
+	// cut is when the limit was last found too high, and cause why. lowered is when it was not at its least already.
+	cut, lowered time.Time
+	cause        Overload
 }
+
+// start sets up a window that knows nothing of the link yet. It begins with a suspicion, so that its first burst is measured.
+func (w *Window) start(measure func()) { w.limit, w.lead, w.timer.Fire = firstWindow, 1, measure }
 
 // Limit returns how many bytes may be in flight.
 func (w *Window) Limit() int { return w.limit }
 
-// Enrol takes a member that was drawn at random, and has answered a poll after a round trip.
-func (w *Window) Enrol(position keyspace.Point, took time.Duration) {
-	i := w.enrolled % Samples
-	w.panel[i], w.shortest[i] = position, millisOf(took)
-	w.enrolled++
+// Idle reports whether so little is in flight that it cannot have made a queue.
+func (ep *Endpoint) Idle() bool {
+	ep.windowWait()
+	return ep.Window.used < minWindow/2 && ep.Backlog() < targetDelay/4
+}
+
+// Enrol takes a member that was drawn at random, and has answered a poll after a round trip. If the peer was not idle when
+// it sent that, the round trip may include the very queue that we look for. So the member is taken only for a vacant place.
+func (w *Window) Enrol(position keyspace.Point, took time.Duration, idle bool) {
+	i := slices.Index(w.panel[:], 0)
+	if i < 0 && idle {
+		i, w.replaced = w.replaced%Samples, w.replaced+1
+	}
+	if i >= 0 {
+		w.panel[i], w.shortest[i] = position, millisOf(took)
+	}
 }
 
 // launch counts r as in flight.
@@ -67,7 +85,7 @@ func (ep *Endpoint) launch(r *request, size int) {
 		w.newest.next = r
 	}
 	if w.newest = r; w.busy() && !w.timer.Running() {
-		ep.env.Reset(&w.timer, echoAfter)
+		ep.env.Reset(&w.timer, max(echoAfter, echoGap-ep.env.Since(w.echoed)))
 	}
 }
 
@@ -77,8 +95,13 @@ func (w *Window) land(r *request) { w.used, r.size = w.used-r.size, 0 }
 // windowWait returns 0 if the window has room, and otherwise when to ask again if no reply comes.
 func (ep *Endpoint) windowWait() time.Duration {
 	w := &ep.Window
+	// A request to a member that has left is in nobody's queue, and must not keep its room for long.
+	hold := minPatience
+	if ep.Strained() {
+		hold = maxPatience
+	}
 	for r := w.oldest; r != nil; r = w.oldest {
-		if left := ep.timeLeft(r.sent, ep.Gauge.Patience()); r.size > 0 && left > 0 {
+		if left := ep.timeLeft(r.sent, hold); r.size > 0 && left > 0 {
 			if w.used < w.limit {
 				return 0
 			}
@@ -91,47 +114,77 @@ func (ep *Endpoint) windowWait() time.Duration {
 	return 0
 }
 
-func (w *Window) busy() bool { return w.used >= min(w.limit/2, busyBytes) }
+// busy reports whether what is in flight is worth measuring.
+func (w *Window) busy() bool {
+	return w.used >= min(w.limit*3/4, busyBytes) || w.lead > 0 && w.used >= minWindow
+}
 
-func (ep *Endpoint) echo() {
+// measure sends an echo after a burst, and several if there is a delay to confirm.
+func (ep *Endpoint) measure() {
 	w := &ep.Window
-	if ep.windowWait(); !w.busy() || w.enrolled == 0 {
+	if ep.windowWait(); !w.busy() {
 		return
 	}
-	ep.env.Reset(&w.timer, echoGap)
-	i := ep.env.Rand.IntN(min(w.enrolled, Samples))
+	w.echoed = ep.env.Now()
+	n := 1
+	if w.lead > 0 && w.limit > minWindow {
+		n = max(cutLead-w.lead, 1)
+	}
+	for range min(n, maxEchoes-w.echoes) {
+		for _, i := range ep.env.Rand.Perm(Samples) {
+			if w.panel[i] != 0 {
+				ep.echo(i)
+				break
+			}
+		}
+	}
+}
+
+// echo pings the ith member of the panel, and adjusts the limit by how long that takes.
+func (ep *Endpoint) echo(i int) {
+	w := &ep.Window
 	member, listed := w.Member(w.panel[i])
-	if !listed || w.echoes == maxEchoes {
+	if !listed {
+		w.panel[i] = 0
 		return
 	}
-	sent, used := ep.env.Now(), w.used
+	sent, used, full := ep.env.Now(), w.used, len(ep.scheduler.requests)+len(ep.scheduler.jobs) > 0
 	w.echoes++
 	ep.Poll(member, 2*ep.Gauge.FullPatience()+maxPatience, func(reply *wire.Packet) {
-		if w.echoes--; reply == nil || w.panel[i] != member.Position {
+		if w.echoes--; w.panel[i] != member.Position {
+			return
+		}
+		if reply == nil {
+			w.panel[i] = 0
 			return
 		}
 		took := millisOf(ep.env.Since(sent))
 		w.shortest[i] = min(w.shortest[i], took)
-		if delay := time.Duration(took-w.shortest[i]) * time.Millisecond; delay < targetDelay && !reply.Busy {
-			w.prompt(used, delay)
-		} else {
-			ep.delayed(used, sent)
+		delay := time.Duration(took-w.shortest[i]) * time.Millisecond
+		if delay < targetDelay && !reply.Busy {
+			if w.lead = max(w.lead-1, 0); full && used >= w.limit/2 {
+				w.grow(delay)
+			}
+		} else if w.lead = min(w.lead+1, cutLead); w.lead == cutLead && !sent.Before(w.cut) {
+			ep.cut(used) // An echo that was sent before the last cut cannot show that it was too little.
 		}
 	})
 }
 
-// prompt takes an echo that met little queueing when so many bytes were in flight.
-func (w *Window) prompt(used int, delay time.Duration) {
-	if w.lead = max(w.lead-1, 0); used >= w.limit/2 {
-		w.limit = min(w.limit+int(float64(w.limit)*(1-float64(delay)/float64(targetDelay))/4), maxWindow)
+// grow raises the limit by up to a quarter, and the more the shorter the queue. Until the first cut it may double.
+func (w *Window) grow(delay time.Duration) {
+	gain := 1 - float64(delay)/float64(targetDelay)
+	if !w.cut.IsZero() {
+		gain /= 4
 	}
+	w.limit = min(w.limit+int(float64(w.limit)*gain), maxWindow)
 }
 
-// delayed takes an echo that met a queue. One that was sent before the last cut cannot show that it was too little.
-func (ep *Endpoint) delayed(used int, sent time.Time) {
+// cut halves the limit, or lowers it to what was in flight if that is less.
+func (ep *Endpoint) cut(used int) {
 	w := &ep.Window
-	if w.lead = min(w.lead+1, cutLead); w.lead < cutLead || sent.Before(w.cut) {
-		return
+	if w.limit > minWindow {
+		w.lowered = ep.env.Now()
 	}
 	w.limit, w.cut, w.cause = max(min(w.limit/2, used), minWindow), ep.env.Now(), Link
 	if ep.Backlog() >= targetDelay/2 {
