@@ -259,6 +259,21 @@ func TestALiarsRecordCannotTakeTheCursorPastOwnersThatWereLeftOut(t *testing.T) 
 	}
 }
 
+func TestThereIsMoreIfALiarsRecordHasPushedAnOwnerOffTheLastPage(t *testing.T) {
+	s := newScene(24)
+	all, _ := s.versions(2)
+	page := wire.Page{Limit: 1, After: 1}
+	if page.Rank(all[0].Version().Owner) > page.Rank(all[1].Version().Owner) {
+		slices.Reverse(all)
+	}
+	tally := newTally(key, page, func(record.Record) error { return nil })
+	tally.heard(new(lookup.Peer), new(wire.Get), &wire.Answer{Replica: true, Whole: true, Page: []record.Version{all[1].Version()}})
+	tally.show(all[:1])
+	if _, next := tally.result(s.Now()); next == 0 {
+		t.Error("the cursor ends before the honest holder's owner")
+	}
+}
+
 func TestNoCallerIsShownARollbackEvenAfterARestart(t *testing.T) {
 	s := newScene(24)
 	older, newer := s.versions(1)
