@@ -73,3 +73,36 @@ func TestARunOfQuickRepliesDoesNotShortenPatience(t *testing.T) {
 		t.Errorf("it is %v", p)
 	}
 }
+
+func TestSybilsWhoAreMostOfThoseWhoAnswerCannotStretchTheFullPatience(t *testing.T) {
+	g := gauged(func(i int) time.Duration {
+		return [10]time.Duration{20 * time.Second, 20 * time.Second, 20 * time.Second, time.Millisecond}[i%10]
+	})
+	if g.FullPatience() > maxPatience || g.Slow() {
+		t.Errorf("it is %v", g.FullPatience())
+	}
+}
+
+func TestSilenceMeansGoneOnlyOnceALateReplyHasHadTimeToCome(t *testing.T) {
+	for late, want := range map[bool]float64{true: 1, false: 0} {
+		g := gauged(func(int) time.Duration { return time.Millisecond })
+		g.Assume()
+		var polls []Sample
+		for range Samples {
+			polls = append(polls, g.Begin())
+		}
+		for range ripeAfter - 1 {
+			if g.Tick(); g.AliveRate() != 1 {
+				t.Fatalf("after a short silence, the share that is alive is %v", g.AliveRate())
+			}
+		}
+		for _, s := range polls {
+			if late {
+				g.End(s, 20*time.Second)
+			}
+		}
+		if g.Tick(); g.AliveRate() != want || g.Slow() != late {
+			t.Errorf("with late replies %t, the share that is alive is %v, and slow is %t", late, g.AliveRate(), g.Slow())
+		}
+	}
+}

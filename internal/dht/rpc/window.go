@@ -16,8 +16,8 @@ const (
 	busyBytes = 16 << 10
 	// targetDelay is the queueing that a peer may cause. It is LEDBAT's (RFC 6817).
 	targetDelay = 100 * time.Millisecond
-	// Echoes follow a burst by echoAfter, and are at least echoGap apart. Up to maxEchoes are out.
-	echoAfter, echoGap, maxEchoes = 40 * time.Millisecond, 200 * time.Millisecond, 4
+	// Echoes follow a burst by echoAfter, and are at least echoGap apart. A member that is silent for echoWait leaves the panel.
+	echoAfter, echoGap, echoWait = 40 * time.Millisecond, 200 * time.Millisecond, 30 * time.Second
 	// The window is cut while delayed echoes lead prompt ones by cutLead. If a fifth of the members lie, that is 1 time in 64.
 	cutLead = 3
 )
@@ -45,8 +45,9 @@ type Window struct {
 	// timer sends the next echoes, and echoed is when it last did.
 	timer  timer.Timer
 	echoed time.Time
-	// echoes are out, and lead is by how many the delayed have lately outnumbered the prompt.
-	echoes, lead int
+	// lead is by how many delayed echoes have lately outnumbered prompt ones. While that is cutLead, delay is the last one's.
+	lead  int
+	delay time.Duration
 	// cut is when the limit was last found too high, and cause why. lowered is when it was not at its least already.
 	cut, lowered time.Time
 	cause        Overload
@@ -96,9 +97,9 @@ func (w *Window) land(r *request) { w.used, r.size = w.used-r.size, 0 }
 func (ep *Endpoint) windowWait() time.Duration {
 	w := &ep.Window
 	// A request to a member that has left is in nobody's queue, and must not keep its room for long.
-	hold := minPatience
+	hold := minPatience + w.delay
 	if ep.Strained() {
-		hold = maxPatience
+		hold = max(hold, maxPatience)
 	}
 	for r := w.oldest; r != nil; r = w.oldest {
 		if left := ep.timeLeft(r.sent, hold); r.size > 0 && left > 0 {
@@ -130,7 +131,7 @@ func (ep *Endpoint) measure() {
 	if w.lead > 0 && w.limit > minWindow {
 		n = max(cutLead-w.lead, 1)
 	}
-	for range min(n, maxEchoes-w.echoes) {
+	for range n {
 		for _, i := range ep.env.Rand.Perm(Samples) {
 			if w.panel[i] != 0 {
 				ep.echo(i)
@@ -149,9 +150,8 @@ func (ep *Endpoint) echo(i int) {
 		return
 	}
 	sent, used, full := ep.env.Now(), w.used, len(ep.scheduler.requests)+len(ep.scheduler.jobs) > 0
-	w.echoes++
-	ep.Poll(member, 2*ep.Gauge.FullPatience()+maxPatience, func(reply *wire.Packet) {
-		if w.echoes--; w.panel[i] != member.Position {
+	ep.Poll(member, echoWait, func(reply *wire.Packet) {
+		if w.panel[i] != member.Position {
 			return
 		}
 		if reply == nil {
@@ -162,11 +162,17 @@ func (ep *Endpoint) echo(i int) {
 		w.shortest[i] = min(w.shortest[i], took)
 		delay := time.Duration(took-w.shortest[i]) * time.Millisecond
 		if delay < targetDelay && !reply.Busy {
-			if w.lead = max(w.lead-1, 0); full && used >= w.limit/2 {
+			if w.lead, w.delay = max(w.lead-1, 0), 0; full && used >= w.limit/2 {
 				w.grow(delay)
 			}
-		} else if w.lead = min(w.lead+1, cutLead); w.lead == cutLead && !sent.Before(w.cut) {
-			ep.cut(used) // An echo that was sent before the last cut cannot show that it was too little.
+			return
+		}
+		if w.lead = min(w.lead+1, cutLead); w.lead < cutLead {
+			return
+		}
+		// An echo that was sent before the last cut cannot show that it was too little.
+		if w.delay = min(delay, ReplyWait); !sent.Before(w.cut) {
+			ep.cut(used)
 		}
 	})
 }

@@ -1,0 +1,122 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// withReplayers returns a world in which a fifth of the members answer with the old version of each record.
+func withReplayers(t *testing.T) (w *world, honest, liars []*node, newest []record.Record) {
+	w = newWorld(t, 70)
+	honest, liars = w.nodes[:56:56], w.nodes[56:70:70]
+	var old []record.Record
+	for i, owner := range honest[:6] {
+		old, newest = append(old, owner.save(provide(i))), append(newest, owner.save(provide(i)))
+	}
+	w.intercept(liars, replay(old...))
+	return w, honest, liars, newest
+}
+
+func TestWhileHonestPeersAreSlowALookupIsRightOrTimesOut(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{2 * time.Second, 7 * time.Second, 12 * time.Second, 20 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			w, honest, _, newest := withReplayers(t)
+			reader := w.addBehindNAT()
+			w.run(2 * time.Minute)
+			for _, n := range honest {
+				n.delay = delay / 2
+			}
+			for i := range 24 {
+				want := newest[i%len(newest)]
+				r := reader.find(want.Key())
+				if !slices.Equal(r.Records, []record.Record{want}) && (!errors.Is(r.Err, ErrTimedOut) || delay < LookupTime/2) {
+					t.Fatalf("lookup %d gave %d records and error %v, and not the newest version", i, len(r.Records), r.Err)
+				}
+			}
+			if overload := reader.Status(reader.clock()).Overload; overload != rpc.Peers && overload != rpc.Link {
+				t.Errorf("the overload is %q", overload)
+			}
+
+			for _, n := range honest {
+				n.delay = 0
+			}
+			w.run(time.Minute)
+			reader.expectWithin(1500*time.Millisecond, newest[0].Key(), newest[0])
+			if overload := reader.Status(reader.clock()).Overload; overload != rpc.None {
+				t.Errorf("a minute later the overload is %q", overload)
+			}
+		})
+	}
+}
+
+func TestTheLastSurvivorIsFoundWithinAMinuteThoughSybilsPlayAtBeingSlow(t *testing.T) {
+	t.Parallel()
+	w, honest, liars, newest := withReplayers(t)
+	reader, want := w.addBehindNAT(), newest[0]
+	w.run(2 * time.Minute)
+	survivor := honest[slices.IndexFunc(honest, func(n *node) bool { return n.has(want) })]
+	kill(slices.DeleteFunc(slices.Clone(honest), func(n *node) bool { return n == survivor }))
+	w.intercept(liars, func(x *exchange) {
+		if _, poll := x.request.(*wire.Ping); poll {
+			x.wait = 20 * time.Second
+		} else {
+			withhold(x.asker, x.reply)
+		}
+	})
+	for began := w.now; ; {
+		r := reader.find(want.Key())
+		if slices.Equal(r.Records, []record.Record{want}) {
+			break
+		}
+		if !errors.Is(r.Err, ErrTimedOut) || w.now.Sub(began) > 50*time.Second {
+			t.Fatalf("after %v a lookup gave %d records and error %v", w.now.Sub(began), len(r.Records), r.Err)
+		}
+	}
+	w.run(time.Minute)
+	reader.expect(want.Key(), want)
+}
+
+func TestARestartCostsAFractionOfAJoin(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 60)
+	n := w.add()
+	start := func() {
+		n.start()
+		w.run(20 * time.Second)
+		if n.Role() != Serving {
+			t.Fatalf("after 20 s it is %v", n.Role())
+		}
+	}
+	syncs := 0
+	tap := w.wiretap()
+	w.tap = func(from *node, d Datagram) bool {
+		if from == n {
+			if _, packet := tap.open(from, d); packet != nil {
+				if _, sync := packet.Body.(*wire.Sync); sync {
+					syncs++
+				}
+			}
+		}
+		return true
+	}
+	start()
+	joining := syncs
+	n.Stop(n.clock())
+	n.drain()
+	w.run(time.Second)
+	n.kill()
+	syncs = 0
+	if start(); 2*syncs > joining {
+		t.Errorf("joining took %d comparisons, and restarting %d", joining, syncs)
+	}
+}
