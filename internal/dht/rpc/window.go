@@ -42,9 +42,10 @@ type Window struct {
 	shortest [Samples]uint16
 	replaced int
 
-	// timer sends the next echoes, and echoed is when it last did.
-	timer  timer.Timer
-	echoed time.Time
+	// timer sends the next echoes, and echoed is when it last did. unmeasured bytes have been sent since.
+	timer      timer.Timer
+	echoed     time.Time
+	unmeasured int
 	// lead is by how many delayed echoes have lately outnumbered prompt ones. While that is cutLead, delay is the last one's.
 	lead  int
 	delay time.Duration
@@ -85,8 +86,10 @@ func (ep *Endpoint) launch(r *request, size int) {
 	} else {
 		w.newest.next = r
 	}
-	if w.newest = r; w.busy() && !w.timer.Running() {
-		ep.env.Reset(&w.timer, max(echoAfter, echoGap-ep.env.Since(w.echoed)))
+	// Echoes are load too, so there is at most one for a dozen requests, and fewer the longer the queue.
+	w.newest, w.unmeasured = r, w.unmeasured+size
+	if w.busy() && w.unmeasured >= minWindow && !w.timer.Running() {
+		ep.env.Reset(&w.timer, max(echoAfter, echoGap+w.delay-ep.env.Since(w.echoed)))
 	}
 }
 
@@ -126,7 +129,7 @@ func (ep *Endpoint) measure() {
 	if ep.windowWait(); !w.busy() {
 		return
 	}
-	w.echoed = ep.env.Now()
+	w.echoed, w.unmeasured = ep.env.Now(), 0
 	n := 1
 	if w.lead > 0 && w.limit > minWindow {
 		n = max(cutLead-w.lead, 1)
