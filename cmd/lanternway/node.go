@@ -186,7 +186,8 @@ const tightPace = 15
 // paceCollector has garbage collected sooner while the heap is large. On a small
 // one, that costs a tenth of the processor time and saves too little.
 func paceCollector(ctx context.Context) {
-	const large, huge, period = 3 << 20, 16 << 20, 10 * time.Second
+	const large, huge, ceiling, period = 3 << 20, 16 << 20, 48 << 20, 10 * time.Second
+	given := debug.SetMemoryLimit(-1)
 	for live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}; ; {
 		switch metrics.Read(live); {
 		case live[0].Value.Uint64() > huge:
@@ -195,6 +196,13 @@ func paceCollector(ctx context.Context) {
 			debug.SetGCPercent(25) // Lists of full size make it so, and must fit in 15 MiB.
 		default:
 			debug.SetGCPercent(100)
+		}
+		// A burst of garbage, as from compacting a full store, outruns any pace. So there is also a ceiling,
+		// which leaves room for the program's text. Only a node that itself publishes a great deal lives above it.
+		if live[0].Value.Uint64() > ceiling*5/6 {
+			debug.SetMemoryLimit(given)
+		} else {
+			debug.SetMemoryLimit(min(ceiling, given))
 		}
 		select {
 		case <-ctx.Done():
