@@ -49,7 +49,7 @@ queue sent 43 kB/s and saved 20,000 keys an hour. With 100,000 keys, on the wall
   so by arithmetic 100,000 keys share only about one walk in six. There the gain is the pace and the memory of the list, and
   the default cap allows about 10,000 keys an hour. That only just renews 100,000 keys twice a day, so more need a higher cap.
 - Where every peer holds everything, 100,000 plain records take 15.8 MB of the 16.8 that one owner may have of a quota. Past
-  that, holders decline. I did not run that case.
+  that, holders decline. I did not run that case. Since [room.md](room.md), one owner may have 44,000 at a holder.
 - At the lowest cap, 20 kB/s, one publish is almost half a second of sending, and the node turned away 21 of 78 requests.
   A quarter of the cap is now kept for answers ([security.md](security.md)).
 - After a sleep in which all 100,000 fall due, queueing them holds the core once for 58 ms.

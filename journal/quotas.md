@@ -1,6 +1,6 @@
 # Quotas: ration room as it is given out
 
-The figures are counts from the keeper alone, without a network.
+[room.md](room.md) has the design that replaced this one. The figures are counts from the keeper alone, without a network.
 
 ## The problem
 A receipt is a promise to keep a record until it expires, so a full peer cannot evict. It can only decline. Whoever fills the disk
