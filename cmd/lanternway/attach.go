@@ -22,7 +22,12 @@ import (
 	"github.com/lanternway/lanternway/internal/gateway/tracker"
 )
 
-const passwordVariable = "LANTERNWAY_CLIENT_PASSWORD"
+const (
+	passwordVariable = "LANTERNWAY_CLIENT_PASSWORD"
+	// announcesAtOnce is how many libtorrent has in progress. That many to an address
+	// that it cannot reach keep all others waiting.
+	announcesAtOnce = 50
+)
 
 // programs are the BitTorrent clients that can be attached.
 var programs = map[string]struct {
@@ -142,6 +147,9 @@ func printAttached(r torrent.Result, announceURL string, undone bool) {
 		fmt.Printf("Took the tracker off %s.\n", count(r.Changed, "torrent"))
 	} else {
 		fmt.Printf("Added %s to %s; %d had it already.\n", announceURL, count(r.Changed, "torrent"), r.Unchanged)
+	}
+	if r.Replaced >= announcesAtOnce {
+		fmt.Println("Restart the client, or it may spend some minutes more on announces to the tracker's old address.")
 	}
 	if r.Private > 0 {
 		fmt.Printf("Left alone %s.\n", count(r.Private, "private torrent"))

@@ -43,6 +43,8 @@ type Result struct {
 	// Changed got the tracker or lost it, and Unchanged were as they should be.
 	Changed   int `json:"changed"`
 	Unchanged int `json:"unchanged"`
+	// Replaced are those of the changed that had the tracker under another URL.
+	Replaced int `json:"replaced"`
 	// Private were left alone, and so were Unread, which are magnet links that may turn out to be private.
 	Private int `json:"private"`
 	Unread  int `json:"unread"`
@@ -76,6 +78,7 @@ func Attach(ctx context.Context, c Client, announceURL string, aliases []string)
 		if err := r.remove(ctx, c, t, others, !has); err != nil {
 			return r, err
 		}
+		r.Replaced += min(len(others), 1)
 		for _, key := range t.Keys {
 			r.Names[key] = t.Name
 		}

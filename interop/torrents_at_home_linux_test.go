@@ -1,0 +1,257 @@
+package interop
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/lab/testbed"
+)
+
+const (
+	// boundURL is what attach gives qBittorrent.
+	boundURL = "http://0.0.0.0:7500/announce"
+	// foreignURL is some other tracker, which refuses every connection.
+	foreignURL = "http://198.18.1.1:6969/announce"
+)
+
+// TestBitTorrentAtHome has real clients move files between homes. Each wait in it is
+// limited to two minutes, and every way in which these stories used to fail took four or more.
+func TestBitTorrentAtHome(t *testing.T) {
+	t.Parallel()
+	internet := testbed.NewInternet(t)
+	var all sync.WaitGroup
+	for name, tell := range map[string]story{
+		"500 torrents": func(t *testing.T, internet *testbed.Internet) {
+			hundredsOfTorrents(t, internet, newHome(t, internet))
+		},
+		"500 torrents in a VPN": func(t *testing.T, internet *testbed.Internet) {
+			hundredsOfTorrents(t, internet, newHomeInVPN(t, internet, true))
+		},
+		"a VPN that the node is not in": nodeOutsideTheVPN,
+		"magnets, find and scrape":      magnets,
+		"a folder of torrents":          folderOfTorrents,
+		"the downloader comes first":    downloaderFirst,
+		"attach":                        attachBothClients,
+		"a stranger on the LAN":         strangerOnTheLAN,
+		"the README's example":          readmeExample,
+	} {
+		all.Go(func() { t.Run(name, func(t *testing.T) { tell(t, internet) }) })
+	}
+	all.Wait()
+}
+
+// hundredsOfTorrents has seeds that name the tracker on loopback. It starts a download just as
+// the client announces all its seeds, and then has it upload one of those.
+func hundredsOfTorrents(t *testing.T, internet *testbed.Internet, collector *home) {
+	friend, wanted := newHome(t, internet).reachable(), makeTorrent("wanted", version1, announceURL)
+	friend.seed(wanted)
+	collector.reachable().finds(wanted.save(t, collector.Host), friend)
+	var collection []made
+	for i := range 500 {
+		collection = append(collection, makeTorrent(fmt.Sprint("old-", i), version1, announceURL))
+	}
+	collector.seed(collection...)
+
+	collector.attach("Added " + boundURL + " to 500 torrents; 0 had it already.\nRestart")
+	collector.restartQBittorrent(len(collection))
+	collector.open(friend.torrents()["wanted"].Magnet)
+	if collector.boundTo != "" {
+		collector.attach("to 1 torrent; 500 had it already") // The link's own tracker is out of a bound client's reach.
+	}
+	collector.gets(wanted)
+
+	testbed.Eventually(t, "all 500 are saved, and listed by name", func() bool {
+		page, _ := collector.API.Library(t.Context(), "")
+		saved := 0
+		for _, p := range page.Publications {
+			if p.Saved && strings.HasPrefix(p.Name, "old-") {
+				saved++
+			}
+		}
+		return saved == len(collection)
+	})
+	last := collection[len(collection)-1]
+	friend.open("", last)
+	friend.gets(last)
+}
+
+func nodeOutsideTheVPN(t *testing.T, internet *testbed.Internet) {
+	h, m := newHomeInVPN(t, internet, false), makeTorrent("hidden", version1, announceURL)
+	h.seed(m)
+	h.attach("to 1 torrent")
+	timed(t, "qBittorrent shows why it is refused", func() bool { return strings.Contains(fmt.Sprint(h.trackers(m)), "put both in the same VPN") })
+	h.lanternway("0 keys", "list")
+}
+
+func magnets(t *testing.T, internet *testbed.Internet) {
+	from, to := newHome(t, internet).reachable(), newHome(t, internet)
+	v1, v2 := makeTorrent("v1", version1, announceURL), makeTorrent("v2", version2, announceURL)
+	hybrid, byV2 := makeTorrent("hybrid", version1|version2, announceURL), makeTorrent("hybrid-by-v2", version1|version2, announceURL)
+	from.seed(v1, v2, hybrid, byV2)
+	for _, m := range []made{v1, v2, hybrid, byV2} {
+		magnet := from.torrents()[m.name].Magnet // So the hashes are qBittorrent's own work.
+		if m.name == byV2.name {
+			magnet = regexp.MustCompile(`xt=urn:btih:\w+&`).ReplaceAllString(magnet, "")
+		}
+		to.finds(magnet, from)
+		to.finds(m.save(t, to.Host), from)
+		if m.name == v1.name {
+			if scraped := to.Run("transmission-show", "--scrape", "v1.torrent"); !strings.Contains(scraped, "1 seeders, 0 leechers") {
+				t.Errorf("a scrape says: %s", scraped)
+			}
+		}
+		to.open(magnet)
+	}
+	for _, m := range []made{v1, v2, hybrid, byV2} {
+		to.gets(m)
+	}
+	if got := to.trackers(v1); got[0].Seeds < 1 {
+		t.Errorf("qBittorrent has no count of seeders: %+v", got)
+	}
+	timed(t, "the downloader counts as a seeder", func() bool {
+		return strings.Contains(to.Run("transmission-show", "--scrape", "v1.torrent"), "2 seeders, 0 leechers")
+	})
+}
+
+// folderOfTorrents has a seeder that knows of no tracker.
+func folderOfTorrents(t *testing.T, internet *testbed.Internet) {
+	from, to := newHome(t, internet).reachable(), newHome(t, internet)
+	alone, hybrid := makeTorrent("alone", version1, ""), makeTorrent("hybrid", version1|version2, "")
+	from.seed(alone, hybrid)
+	os.Mkdir(filepath.Join(from.Dir, "torrents"), 0o700)
+	write(t, from.Host, "torrents/hybrid.torrent", hybrid.file)
+
+	from.lanternway("3 of 3 saved", "provide", alone.save(t, from.Host), "torrents", "--address", "/ip4/0.0.0.0/tcp/6881")
+	from.lanternway("saved    hybrid", "list")
+	to.open(regexp.MustCompile(`xt=urn:btih:\w+&`).ReplaceAllString(from.torrents()["hybrid"].Magnet, ""), alone)
+	timed(t, "qBittorrent has both", func() bool { return len(to.torrents()) == 2 })
+	to.attach("to 2 torrents")
+	to.gets(alone)
+	to.gets(hybrid)
+}
+
+// downloaderFirst has a downloader that the seeder cannot dial, and that will not announce again for five minutes.
+func downloaderFirst(t *testing.T, internet *testbed.Internet) {
+	from, to, m := newHome(t, internet).reachable(), newHome(t, internet), makeTorrent("late", version1, announceURL)
+	to.open("", m)
+	timed(t, "the downloader has been told of nobody", func() bool {
+		trackers := to.trackers(m)
+		return len(trackers) > 0 && trackers[0].Seeds == 0
+	})
+	from.seed(m)
+	to.gets(m)
+}
+
+func attachBothClients(t *testing.T, internet *testbed.Internet) {
+	r := newRouter(t, internet)
+	from := (&home{Node: internet.StartNode(r.newHost(2)), t: t, program: internet.Program, router: r}).reachable()
+	to := newHome(t, internet)
+	open, closed := makeTorrent("open", version1, foreignURL), makeTorrent("closed", version1|private, foreignURL)
+	write(t, from.Host, open.name, open.content)
+	write(t, from.Host, closed.name, closed.content)
+	transmission(t, from.Host, open.save(t, from.Host))
+	from.Run("transmission-remote", "127.0.0.1", "--port", "6881", "--add", closed.save(t, from.Host))
+	from.Await(lanternway.Client)
+
+	const done = " to 1 torrent; 0 had it already.\nLeft alone 1 private torrent."
+	from.lanternway(announceURL+done, "attach", "transmission")
+	to.finds(open.save(t, to.Host), from)
+	to.open("", open, closed)
+	timed(t, "qBittorrent has both", func() bool { return len(to.torrents()) == 2 })
+	if said, err := to.Try(to.program, "attach", "qbittorrent"); err == nil || !strings.Contains(said, "with --user") {
+		t.Errorf("without a login: %s", said)
+	}
+	to.attach(boundURL + done)
+	to.gets(open)
+	to.attach("to 0 torrents; 1 had it already")
+
+	if got := to.trackers(open); len(got) != 2 || got[0].Tier == got[1].Tier {
+		t.Errorf("the tracker is not in a tier of its own: %+v", got)
+	}
+	trackersOf := func(number string) string {
+		return from.Run("transmission-remote", "127.0.0.1", "--torrent", number, "--info-trackers")
+	}
+	if len(to.trackers(closed)) != 1 || strings.Contains(trackersOf("2"), "127.0.0.1") || !strings.Contains(trackersOf("1"), "127.0.0.1") {
+		t.Errorf("the private torrent has the trackers %+v, and %s", to.trackers(closed), trackersOf("2"))
+	}
+	for _, h := range []*home{from, to} {
+		h.lanternway("open\n1 key", "list")
+	}
+
+	from.lanternway("off 1 torrent", "attach", "transmission", "--undo")
+	to.attach("off 1 torrent", "--undo")
+	if got := to.trackers(open); len(got) != 1 || got[0].URL != foreignURL || strings.Contains(trackersOf("1"), "127.0.0.1") {
+		t.Errorf("the trackers are left as %+v, and %s", got, trackersOf("1"))
+	}
+}
+
+func strangerOnTheLAN(t *testing.T, internet *testbed.Internet) {
+	r := newRouter(t, internet)
+	node, stranger := internet.StartNode(r.newHost(2)), r.newHost(3)
+	status := func(from *testbed.Host, url, userAgent string) int {
+		request, _ := http.NewRequest(http.MethodGet, url, nil)
+		request.Host = "127.0.0.1:7400"
+		request.Header.Set("User-Agent", userAgent)
+		if response, err := from.HTTP().Do(request); err == nil {
+			return response.StatusCode
+		}
+		return 0
+	}
+	const port, announce = "http://192.168.1.2:7500", "/announce?info_hash=01234567890123456789&port=6881"
+	testbed.Eventually(t, "the tracker answers its own machine", func() bool { return status(node.Host, port+"/scrape", "") == http.StatusOK })
+	for _, url := range []string{port + announce, port + "/scrape", port + "/v1/status", "http://192.168.1.2:7400" + announce} {
+		if got := status(stranger, url, ""); got != 0 {
+			t.Errorf("a stranger gets %d from %s", got, url)
+		}
+	}
+	for _, path := range []string{"/", "/v1/status", "/metrics", "/routing/v1/providers/bafkqaaa"} {
+		if got := status(node.Host, port+path, ""); got != http.StatusNotFound {
+			t.Errorf("the tracker's port answers %s with %d", path, got)
+		}
+	}
+	if got := status(node.Host, port+announce, "Mozilla/5.0"); got != http.StatusForbidden {
+		t.Errorf("a page gets %d", got)
+	}
+	if page, err := node.API.Library(t.Context(), ""); err != nil || page.Total > 0 {
+		t.Errorf("the node publishes %+v, %v", page, err)
+	}
+}
+
+// readmeExample runs the README's own lines, the first two as the sender and the rest as the receiver.
+func readmeExample(t *testing.T, internet *testbed.Internet) {
+	readme, err := os.ReadFile("../README.md")
+	example := regexp.MustCompile("(?s)```sh\n(transmission-create .*?)\n\n(.*?)```").FindSubmatch(readme)
+	if err != nil || example == nil {
+		t.Fatalf("the README has no such example: %v", err)
+	}
+	var homes [2]*home
+	for i := range homes {
+		r := newRouter(t, internet)
+		h := &home{Node: internet.StartNode(r.newHost(2)), t: t, program: internet.Program, router: r}
+		h.Env = []string{"PATH=" + filepath.Dir(internet.Program) + ":" + os.Getenv("PATH")}
+		os.Mkdir(filepath.Join(h.Dir, ".aria2"), 0o700)
+		write(t, h.Host, ".aria2/aria2.conf", []byte("enable-dht=false\nenable-dht6=false\nenable-peer-exchange=false\nbt-enable-lpd=false\n"))
+		h.Await(lanternway.Client)
+		homes[i] = h
+	}
+	from, to := homes[0].reachable(), homes[1]
+	content := randomFile(t, from.Host, "holiday.mkv")
+	create, seed, _ := strings.Cut(string(example[1]), "\n")
+	from.Run("sh", "-ec", create)
+	from.Start("sh", "-ec", "exec "+seed)
+	torrent, _ := os.ReadFile(filepath.Join(from.Dir, "holiday.torrent"))
+	write(t, to.Host, "holiday.torrent", torrent)
+	to.finds("holiday.torrent", from)
+	to.Run("sh", "-ec", string(example[2]))
+	if got, _ := os.ReadFile(filepath.Join(to.Dir, "holiday.mkv")); !bytes.Equal(got, content) {
+		t.Error("the file has not arrived intact")
+	}
+}
