@@ -46,6 +46,6 @@ form of the first row, and `TestUpgradingFromTheLastRelease` raises a network of
 ## What is left
 - A position is still ground at the founding price. An attacker pays the raised one only for the IDs that it keeps.
 - If only a share *f* of the members have the new file by the date, a record from one of the others misses all of them with a chance of (1 − *f*)²⁴.
-  That is 6 in 100 million at a half, and 8% at a tenth. While *f* is under a half, nobody is told either. So set a distant date.
+  That is 6 in 100 million at a half, and 8% at a tenth. While *f* is under a half, nobody is told either, and those who have the file see the others as offline. So set a distant date.
 - A node is down while it adds the work, which takes as long as a mint.
 - No scenario of the lab has a raise, so nothing is measured at full size or under attack.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
@@ -69,6 +70,8 @@ func TestARaiseLosesNoRecordAndShutsOutNoOwner(t *testing.T) {
 			reader.expect(r.Key(), r)
 		}
 	}
+
+	informed[1].expectState(weak.Key(), uninformed[0], presence.Online)
 
 	// A latecomer is a member again at once, as the same peer.
 	late := uninformed[2].restartRaised(from)

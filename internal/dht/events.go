@@ -1,6 +1,7 @@
 package dht
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
@@ -117,7 +118,11 @@ func (p *Peer) moved() {
 // takePlace has a peer that strangers can reach listed and caught up, once it knows its zone.
 // Any other peer sends its heartbeats.
 func (p *Peer) takePlace() {
-	p.witness.Pulse(p.nat.Open())
+	listedAt := p.nat.Open()
+	if p.nat.Outdated() {
+		listedAt = [2]netip.AddrPort{} // Most members will stop listing it, and then nobody would fetch its heartbeats.
+	}
+	p.witness.Pulse(listedAt)
 	if p.roll.Knows(p.env.Self.Position) {
 		p.roll.announcer.Serve(p.nat.Open())
 		if !p.repairer.CaughtUp() {
