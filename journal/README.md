@@ -12,6 +12,7 @@ peer to peer, as other Kademlias do. [grid.md](grid.md) says why it lost, and [b
 | [grid.md](grid.md) | Why every peer lists members, and the design that lost |
 | [soak-grid.md](soak-grid.md) | What random accidents found in it |
 | [pages.md](pages.md) | Who is on a first page |
+| [room.md](room.md) | Quotas and high-water marks that cannot be used up |
 | [raising.md](raising.md) | Raising the difficulty without founding another network |
 | [invitations.md](invitations.md) | Links, peers of the wrong network or version, and the test beside the last release |
 
