@@ -49,5 +49,5 @@ refuses new keys rather than forget old ones, so that the program hears of it.
 - **Answers may not be cached, and NDJSON is not early.** A cache would add its age to the 60 seconds, and could serve a record
   that has expired. A stream cannot take back a record that turns out to be stale.
 - **The announce interval is the time since the client started,** from 30 s to 15 min. `left` cannot tell a download from a
-  seed, since aria2 sends 0 for a fresh magnet link.
+  seed, since aria2 sends 0 for a fresh magnet link. [bittorrent.md](bittorrent.md) has what was added for clients that do say.
 - **Transmission's uTP is off in the tests.** The two that fetch from aria2 took 55 and 85 s with it on, and 22 and 29 s without.

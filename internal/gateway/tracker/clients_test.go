@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/anacrolix/torrent/bencode"
+	"github.com/anacrolix/torrent/mse"
 
 	"github.com/lanternway/lanternway"
 )
@@ -180,9 +181,14 @@ func TestIntroduction(t *testing.T) {
 	go func() {
 		conn, _ := client.Accept()
 		defer conn.Close()
+		stream, _, err := mse.ReceiveHandshake(conn, func(try func([]byte) bool) { try([]byte(hash)) }, mse.DefaultCryptoSelector)
+		if err != nil {
+			heard <- err.Error()
+			return
+		}
 		// A keep-alive and "have none" come before the list of extensions.
-		io.WriteString(conn, greeting+hash+"-qB4520-012345678901"+"\x00\x00\x00\x00"+"\x00\x00\x00\x01\x0f"+"\x00\x00\x00\x1b\x14\x00d1:md12:ut_holepunchi4eee")
-		all, _ := io.ReadAll(conn)
+		io.WriteString(stream, greeting+hash+"-qB4520-012345678901"+"\x00\x00\x00\x00"+"\x00\x00\x00\x01\x0f"+"\x00\x00\x00\x1b\x14\x00d1:md12:ut_holepunchi4eee")
+		all, _ := io.ReadAll(stream)
 		heard <- string(all)
 	}()
 	peers := []netip.AddrPort{netip.MustParseAddrPort("192.0.2.2:6881"), netip.MustParseAddrPort("[2001:db8::3]:1")}

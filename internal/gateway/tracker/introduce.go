@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/anacrolix/torrent/bencode"
+	"github.com/anacrolix/torrent/mse"
 )
 
 // The little of BitTorrent's peer protocol that an introduction takes (BEP 3, 10 and 55).
@@ -49,11 +50,17 @@ func introduce(ctx context.Context, client netip.AddrPort, hash string, peers []
 	defer conn.Close()
 	context.AfterFunc(ctx, func() { conn.Close() })
 
-	hello := []byte(greeting + hash + rand.Text()[:peerIDSize])
-	if _, err := conn.Write(appendExtended(hello, extensionList, []byte(ourExtensions))); err != nil {
+	// A stranger who redirects a client's announce chooses both the port and the hash. In the clear, that
+	// would put 20 bytes of theirs before any server on this machine. Encrypted, they choose none.
+	stream, _, err := mse.InitiateHandshake(conn, []byte(hash), nil, mse.AllSupportedCrypto)
+	if err != nil {
 		return err
 	}
-	heard := bufio.NewReader(io.LimitReader(conn, maxHeard))
+	hello := []byte(greeting + hash + rand.Text()[:peerIDSize])
+	if _, err := stream.Write(appendExtended(hello, extensionList, []byte(ourExtensions))); err != nil {
+		return err
+	}
+	heard := bufio.NewReader(io.LimitReader(stream, maxHeard))
 	holepunch, err := readHolepunchNumber(heard)
 	if err != nil {
 		return err
@@ -67,7 +74,7 @@ func introduce(ctx context.Context, client netip.AddrPort, hash string, peers []
 		noError := make([]byte, 4)
 		messages = appendExtended(messages, holepunch, append(appendCompact(head, p), noError...))
 	}
-	if _, err := conn.Write(messages); err != nil {
+	if _, err := stream.Write(messages); err != nil {
 		return err
 	}
 	// Closing with something unread would reset the connection, and the client might lose our messages.
