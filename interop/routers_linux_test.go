@@ -24,6 +24,8 @@ func TestHomes(t *testing.T) {
 		"NAT-PMP":            mappedBy("NAT-PMP", "enable_upnp=no\nenable_natpmp=yes"),
 		"no mapping":         withoutMapping,
 		"forwarded by hand":  forwardedByHand,
+		"stopped":            goesOffline(os.Interrupt),
+		"killed":             goesOffline(os.Kill),
 		"new address":        newAddress,
 		"asleep and moved":   asleepAndMoved,
 		"a way in on a LAN":  wayInOnALAN,
@@ -84,7 +86,7 @@ func withoutMapping(t *testing.T, internet *testbed.Internet) {
 
 func forwardedByHand(t *testing.T, internet *testbed.Internet) {
 	r := newRouter(t, internet)
-	r.Run("nft", "add rule inet filter prerouting iifname eth0 udp dport 7500 dnat ip to 192.168.1.2; add rule inet filter forward ct status dnat accept")
+	r.forward()
 	node := internet.StartNode(r.newHost(2), "--port-mapping", "manual")
 	node.Await(lanternway.Serving)
 	r.expectOpen(node)
@@ -227,6 +229,11 @@ allow 1024-65535 192.168.1.0/24 1024-65535
 `))
 	_, stop = r.Start("miniupnpd", "-d", "-f", "miniupnpd.conf", "-P", r.t.TempDir()+"/pid")
 	return stop
+}
+
+// forward does by hand what a guide tells the owner of the router's first host to do.
+func (r *router) forward() {
+	r.Run("nft", "add rule inet filter prerouting iifname eth0 udp dport 7500 dnat ip to 192.168.1.2; add rule inet filter forward ct status dnat accept")
 }
 
 func (r *router) forwards() bool {

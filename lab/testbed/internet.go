@@ -30,14 +30,21 @@ type Internet struct {
 	hosts atomic.Int32
 }
 
-// NewInternet returns once the community is ready to save records.
-func NewInternet(t *testing.T) *Internet {
+// NewEmptyInternet returns one on which no community has been founded yet.
+func NewEmptyInternet(t *testing.T) *Internet {
 	t.Helper()
 	dir := t.TempDir()
 	in := &Internet{Switch: NewSwitch(t), Program: filepath.Join(dir, "lanternway"), NetworkFile: filepath.Join(dir, "club.toml")}
 	if output, err := exec.Command("go", "build", "-o", dir, "github.com/lanternway/lanternway/cmd/lanternway").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
+	return in
+}
+
+// NewInternet returns once the community is ready to save records.
+func NewInternet(t *testing.T) *Internet {
+	t.Helper()
+	in := NewEmptyInternet(t)
 	network := lanternway.NewNetwork("club")
 	network.Puzzle = lanternway.NewDevnet().Puzzle
 	for len(in.Members) < record.Quorum+4 {
@@ -88,8 +95,14 @@ type Node struct {
 // itself. It returns once the API answers.
 func (in *Internet) StartNode(h *Host, flags ...string) *Node {
 	h.t.Helper()
+	return in.RunNode(h, append([]string{"--network", in.NetworkFile, "--listen", fmt.Sprint(":", Port)}, flags...)...)
+}
+
+// RunNode is StartNode with no arguments but those given.
+func (in *Internet) RunNode(h *Host, args ...string) *Node {
+	h.t.Helper()
 	n := &Node{Host: h, API: &api.Client{URL: "http://" + api.DefaultAddr, HTTP: h.HTTP()}}
-	n.Process, n.Stop = h.Start(in.Program, append([]string{"node", "--network", in.NetworkFile, "--listen", fmt.Sprint(":", Port)}, flags...)...)
+	n.Process, n.Stop = h.Start(in.Program, append([]string{"node"}, args...)...)
 	Eventually(h.t, "the node answers", func() bool {
 		s, err := n.API.Status(h.t.Context())
 		n.Key = s.Peer
@@ -104,5 +117,14 @@ func (n *Node) Await(role lanternway.Role) {
 	Eventually(n.t, fmt.Sprintf("the node in %s is %s", n.Dir, role), func() bool {
 		s, err := n.API.Status(n.t.Context())
 		return err == nil && s.Role == role && s.Published > 0 && s.Unsaved == 0
+	})
+}
+
+// AwaitRole is Await for a network that may be too small to save anything.
+func (n *Node) AwaitRole(role lanternway.Role) {
+	n.t.Helper()
+	Eventually(n.t, fmt.Sprintf("the node in %s is %s", n.Dir, role), func() bool {
+		s, err := n.API.Status(n.t.Context())
+		return err == nil && s.Role == role
 	})
 }
