@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"maps"
 	"net/netip"
 	"time"
 
@@ -10,8 +11,12 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// spreadTime is how long a new announcement takes to reach a member's witnesses, at the worst.
-const spreadTime = 5 * time.Minute
+const (
+	// spreadTime is how long a new announcement takes to reach a member's witnesses, at the worst.
+	spreadTime = 5 * time.Minute
+	// opinions is how many members a peer in a crowd asks who its witnesses are, in each Period.
+	opinions = 4
+)
 
 // A Beacon sends a peer's heartbeats to its witnesses, unless they can come and fetch them.
 type Beacon struct {
@@ -25,6 +30,8 @@ type Beacon struct {
 	// told has when each of the present witnesses was last sent a heartbeat.
 	told map[wire.Contact]time.Time
 	last wire.Heartbeat
+	// consulted is when others were last asked who the witnesses are.
+	consulted time.Time
 }
 
 // NewBeacon returns a Beacon, which sends nothing until Pulse is called.
@@ -42,14 +49,50 @@ func (b *Beacon) Pulse(open [2]netip.AddrPort) {
 		b.told = nil
 		return
 	}
-	told := make(map[wire.Contact]time.Time, wire.MaxWitnesses)
-	for _, c := range witnessesOf(b.members, b.env.Self.Position, b.ep.Families).Contacts {
-		if told[c] = b.told[c]; now.Sub(told[c]) >= Period && c.Key != b.env.Self.Key {
+	witnesses, told := witnessesOf(b.members, b.env.Self.Position, b.ep.Families), make(map[wire.Contact]time.Time, wire.MaxWitnesses)
+	for _, c := range witnesses.Contacts {
+		if told[c] = b.told[c]; now.Sub(told[c]) >= Period {
 			told[c] = now
-			b.ep.Tell(wire.ForTable, c, &wire.Beat{Heartbeat: b.heartbeat()})
+			b.beat(c)
 		}
 	}
-	b.told = told
+	if b.told = told; witnesses.Count > wire.MaxWitnesses && now.Sub(b.consulted) >= Period {
+		b.consulted = now
+		b.consult()
+	}
+}
+
+// consult sends heartbeats to those whom readers will be sent to. A crowd in our own list may have been
+// shown to us alone, so as to keep the heartbeats from the witnesses that everyone else knows.
+func (b *Beacon) consult() {
+	told := maps.Clone(b.told)
+	for range opinions {
+		e, drawn := b.members.Draw(&b.members.Zone.Roster)
+		if !drawn {
+			return
+		}
+		lister, _ := b.members.Contact(e)
+		b.ep.Call(&rpc.Job{Purpose: wire.ForTable}, lister, &wire.Who{Position: b.env.Self.Position}, rpc.ReplyWait, func(reply *wire.Packet) {
+			found, ok := rpc.BodyOf[*wire.Found](reply)
+			for i := 0; ok && i < min(len(found.Contacts), wire.MaxWitnesses); i++ {
+				// Only members get one, at their announced addresses, so a liar cannot aim them.
+				e, listed := b.members.Get(found.Contacts[i].Position)
+				if !listed {
+					continue
+				}
+				if c, usable := b.members.Contact(e); usable && told[c].IsZero() {
+					told[c] = b.env.Now()
+					b.beat(c)
+				}
+			}
+		})
+	}
+}
+
+func (b *Beacon) beat(witness wire.Contact) {
+	if witness.Key != b.env.Self.Key {
+		b.ep.Tell(wire.ForTable, witness, &wire.Beat{Heartbeat: b.heartbeat()})
+	}
 }
 
 // Assume puts b in the state of a peer that has long served at open. It is for simulations.

@@ -1,0 +1,230 @@
+package presence
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const place = keyspace.Point(0x9e3779b97f4a7c15)
+
+// A scene is an owner at place, the members who witness it, and a reader far away.
+type scene struct {
+	*rpctest.Network
+	owner, reader *rpctest.Node
+	// members are the closest to the owner first, without the owner itself.
+	members []*rpctest.Node
+	checker *Checker
+	// known is the list of an owner behind a NAT.
+	known *membership.Members
+	gone  bool
+}
+
+// newScene makes the owner a member, or else puts it behind a NAT. extra more members stand right beside it.
+func newScene(size, extra int, member bool) *scene {
+	net := rpctest.New(1)
+	s := &scene{Network: net, owner: net.Add(place), reader: net.Add(^place)}
+	s.members = rpctest.Closest(place, slices.Concat(net.Scatter(size, rpctest.Anywhere), net.Scatter(extra, keyspace.Ball{Centre: place, Radius: 1 << 30})))
+	listed := s.members
+	if member {
+		listed = append(slices.Clone(listed), s.owner)
+	}
+	grid := membershiptest.NewGrid(listed)
+	for _, node := range listed {
+		var w *Witness // Few of a large network are ever asked.
+		node.Serve = func(q *rpc.Inquiry) {
+			if w == nil {
+				m, _ := grid.Settle(node)
+				w = NewWitness(NewBeacon(node.Env, node.Endpoint, m))
+				w.Assume([2]netip.AddrPort{node.Addr})
+			}
+			serve(w, q)
+		}
+	}
+	if !member {
+		m, _ := grid.Settle(s.owner)
+		beacon := NewBeacon(s.owner.Env, s.owner.Endpoint, m)
+		var sentTo []netip.AddrPort
+		s.known, s.owner.Sent = m, func(to netip.AddrPort) { sentTo = append(sentTo, to) }
+		s.owner.Admits = func(from netip.AddrPort) bool { return slices.Contains(sentTo, from) }
+		net.Every(3*time.Second, net.Rand, func() {
+			if !s.gone {
+				beacon.Pulse([2]netip.AddrPort{})
+			}
+		})
+	}
+	m, book := grid.Settle(s.reader)
+	s.checker = NewChecker(s.reader.Env, s.reader.Endpoint, m, routing.NewTable(s.reader.Env, m, book))
+	net.Advance(10 * time.Second)
+	return s
+}
+
+func serve(w *Witness, q *rpc.Inquiry) {
+	switch m := q.Body.(type) {
+	case *wire.Beat:
+		w.ServeBeat(q, m)
+	case *wire.Who:
+		w.ServeWho(q, m)
+	case *wire.Seek:
+		w.ServeSeek(q, m)
+	}
+}
+
+func (s *scene) kill() { s.gone, s.owner.Serve = true, rpctest.Silent }
+
+func (s *scene) expect(t *testing.T, want State) {
+	t.Helper()
+	var got []State
+	s.checker.Check(new(rpc.Job), s.owner.Key, func(state State) { got = append(got, state) })
+	if s.Advance(Limit); !slices.Equal(got, []State{want}) {
+		t.Errorf("the states are %v, want %v", got, want)
+	}
+}
+
+// deny has nodes say at once that they have heard nothing.
+func deny(nodes []*rpctest.Node) {
+	for _, node := range nodes {
+		node.Serve = rpctest.Always(&wire.Seen{})
+	}
+}
+
+func TestAnOwnerIsOnlineUntilALifetimeAfterItHasGone(t *testing.T) {
+	for _, size := range []int{1, 300, 12_000} {
+		for _, member := range []bool{false, true} {
+			s := newScene(size, 0, member)
+			s.Advance(time.Minute)
+			s.expect(t, Online)
+			s.kill()
+			s.Advance(Lifetime)
+			s.expect(t, Gone)
+		}
+	}
+}
+
+func TestOneHonestWitnessIsEnoughThoughTheLiarsAreFaster(t *testing.T) {
+	s := newScene(300, 0, false)
+	deny(s.members[:Witnesses-1])
+	s.members[Witnesses-1].Lag = 200 * time.Millisecond
+	s.expect(t, Online)
+
+	// The reader is blocked from this member, and it is slow to answer the one witness who asks it.
+	s = newScene(300, 0, true)
+	deny(s.members[1:])
+	s.owner.Admits, s.owner.Lag = func(from netip.AddrPort) bool { return from != s.reader.Addr }, 800*time.Millisecond
+	s.expect(t, Online)
+}
+
+func TestOneHonestListerIsEnough(t *testing.T) {
+	s := newScene(12_000, 0, false)
+	accomplices, asked := s.members[wire.MaxWitnesses:][:Witnesses], 0
+	for _, node := range s.members {
+		honest := node.Serve
+		node.Serve = func(q *rpc.Inquiry) {
+			if _, who := q.Body.(*wire.Who); who {
+				if asked++; asked < listers {
+					q.Reply(&wire.Found{Whole: true, Count: Witnesses, Contacts: rpctest.Contacts(accomplices)})
+					return
+				}
+			}
+			honest(q)
+		}
+	}
+	if s.expect(t, Online); asked != listers {
+		t.Errorf("%d listers were asked", asked)
+	}
+}
+
+func TestIDsThatArePlacedBesideAnOwnerCannotMakeItLookGone(t *testing.T) {
+	for extra, want := range map[int]State{Witnesses: Online, 500: Unknown} {
+		s := newScene(300, extra, false)
+		deny(s.members[:extra])
+		s.expect(t, want)
+	}
+}
+
+func TestACrowdThatOnlyTheOwnerIsShownDoesNotSwallowItsHeartbeats(t *testing.T) {
+	s := newScene(300, 0, false)
+	for _, sybil := range s.Scatter(100, keyspace.Ball{Centre: place, Radius: 1 << 30}) {
+		if _, err := s.known.Admit(membershiptest.Announce(sybil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.Advance(3 * Lifetime)
+	s.expect(t, Online)
+}
+
+func TestLiarsCannotKeepAnOwnerOnline(t *testing.T) {
+	s := newScene(300, 0, false)
+	last := Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now())
+	s.kill()
+	s.Advance(Lifetime + time.Second)
+	s.members[0].Serve = rpctest.Always(&wire.Seen{Heartbeat: last})
+	s.members[1].Serve = rpctest.Always(&wire.Seen{Heartbeat: wire.Heartbeat{At: s.Now(), Signature: last.Signature}})
+	s.members[2].Serve = rpctest.Always(&wire.Seen{Heartbeat: Sign(s.owner.Env.Network, s.members[2].Env.Keys, s.Now())})
+	s.expect(t, Gone)
+}
+
+func TestAnOwnerWhoseClockIsWrongIsOnlineByMostWitnessesWord(t *testing.T) {
+	for _, off := range []time.Duration{-5 * time.Minute, 5 * time.Minute} {
+		s := newScene(300, 0, false)
+		s.kill()
+		s.Advance(Lifetime)
+		s.owner.Env.Clock = timer.NewClock(s.Now().Add(off))
+		for _, witness := range s.members[:wire.MaxWitnesses] {
+			s.owner.Endpoint.Tell(wire.ForTable, witness.Contact, &wire.Beat{Heartbeat: Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now().Add(off))})
+		}
+		s.Advance(time.Second)
+		s.expect(t, Online)
+	}
+}
+
+func TestSilenceIsNoVerdict(t *testing.T) {
+	s := newScene(300, 0, false)
+	deny(s.members[:2])
+	for _, node := range s.members[2:] {
+		node.Serve = rpctest.Silent
+	}
+	s.expect(t, Unknown)
+}
+
+func TestAWitnessAsksAMemberOnceHoweverManyAskIt(t *testing.T) {
+	for _, gone := range []bool{false, true} {
+		s := newScene(300, 0, true)
+		if gone {
+			s.kill()
+		}
+		for range 200 {
+			for _, node := range s.members {
+				s.reader.Endpoint.Tell(wire.ForLookup, node.Contact, &wire.Seek{Peer: s.owner.ID})
+			}
+			s.Advance(Period / 201)
+		}
+		if s.owner.Asked == 0 || s.owner.Asked > 2*farthest {
+			t.Errorf("the member was sent %d requests", s.owner.Asked)
+		}
+	}
+}
+
+func TestAFullWitnessDeniesNobody(t *testing.T) {
+	s := newScene(1, 0, false)
+	witness := s.members[0]
+	for _, flooder := range s.Scatter(maxWatched, rpctest.Anywhere) {
+		flooder.Endpoint.Tell(wire.ForTable, witness.Contact, &wire.Beat{Heartbeat: wire.Heartbeat{At: s.Now()}})
+		s.Advance(time.Millisecond)
+	}
+	s.Advance(time.Second)
+	s.expect(t, Online)
+	if _, refused := s.reader.Ask(witness, &wire.Seek{Peer: s.reader.ID}).(*wire.Refusal); !refused {
+		t.Error("it speaks of a peer for whom it may have had no room")
+	}
+}
