@@ -13,6 +13,8 @@ peer to peer, as other Kademlias do. [grid.md](grid.md) says why it lost, and [b
 | [soak-grid.md](soak-grid.md) | What random accidents found in it |
 | [pages.md](pages.md) | Who is on a first page |
 | [room.md](room.md) | Quotas and high-water marks that cannot be used up |
+| [small.md](small.md) | Networks of two members and up, and how long 10,000 files take |
+| [online.md](online.md) | Telling which providers are online |
 | [raising.md](raising.md) | Raising the difficulty without founding another network |
 | [invitations.md](invitations.md) | Links, peers of the wrong network or version, and the test beside the last release |
 
