@@ -14,8 +14,8 @@ The costs are reckoned, for 2 million peers with 30 records each.
 | | Standing cost | A check | Why not |
 |---|---|---|---|
 | Ping the address in the record | none | 2 datagrams | It fails behind NATs, and lets any owner aim every reader at a victim. |
-| Short lifetimes, or heartbeats to each key's holders | 720 datagrams a minute for each peer, 4 kB/s | free | It is three times all other upkeep, and grows with a peer's library. |
-| A one-minute address record | a publish a minute, 500 B/s | a lookup, 90 datagrams | It writes to 24 disks a minute for each peer. |
+| Short lifetimes, or heartbeats to each key's holders | 720 datagrams a minute for each peer, 2.3 kB/s | free | It is twice all other upkeep, and grows with a peer's library. |
+| A one-minute address record | a publish a minute, over 200 B/s | a lookup, 90 datagrams | It writes to 24 disks a minute for each peer. |
 | A relay passes the reader's challenge on | keep-alives and their replies | 3 round trips | A challenge cannot be cached, so a popular provider would answer every reader once for each relay. It also depends on how long the NAT keeps a mapping. |
 | Every peer sends signed heartbeats to its neighbours | 70 B/s for every peer | 2 round trips | It adds 6% to a member's upkeep, which is over its bound already. |
 | **Clients send them, and a member's are fetched on demand** | **70 B/s for a client, nothing for a member** | **2 or 3 round trips** | Chosen. |
@@ -39,7 +39,7 @@ All of this is simulated. `scenarios/online-day.toml` has 30% churn, owners who 
 | Departed owners called online, and unknown | 0%, 0.66% |
 
 Of the 34 misses, 32 began with a provider who had left within the last 65 seconds. The answer's p99 is the point at which a search stops waiting for its last checks, so it says only that someone had been found by then.
-The cost is that of the popular keys, which have a full page to check and often several more. A key with one provider adds about 20 packets.
+The cost is that of the popular keys, which have a full page to check and often several more. A key with one provider adds 16 packets.
 
 On real processes behind masquerading routers, a provider was marked offline 63 seconds after it was stopped or killed.
 

@@ -61,6 +61,7 @@ func TestEveryday(t *testing.T) {
 	b.shows("#answer", "Found that peer")
 	b.do(chromedp.Click(chromedp.CSS("#published button")))
 	b.shows("#answer", "1 peer has it")
+	b.shows("#answer .presence.online", "online")
 	b.enter(searchBox, "magnet:?xt=urn:btih:c12fe1c06bba254a9dc9f519b335aa7c1367a88a&tr=http://127.0.0.1/announce")
 	b.shows("#answer", "Nobody has a live record")
 	b.enter(searchBox, "nonsense")
