@@ -128,8 +128,8 @@ func (p *Peer) takePlace() {
 		if !p.repairer.CaughtUp() {
 			p.repairer.Review()
 		}
-		// A peer that is killed soon after joining should not need its bootstrap peers again.
-		if p.roll.Zone.Len() > p.roll.saved+p.roll.saved/2 {
+		// A peer that is killed soon after joining, or after the network has grown, should not have to fetch it all again.
+		if p.roll.Zone.Len() > p.roll.saved+p.roll.saved/16 || p.roll.savedYoung && !p.roll.young() {
 			p.saveMembers()
 		}
 	}
