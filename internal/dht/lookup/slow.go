@@ -11,6 +11,12 @@ import (
 // usualShare is how many of the members that are alive must be heard, for the network to be answering as usual.
 const usualShare = 0.75
 
+// easingTime is how long the share of the controls who must have answered takes to fall to its least.
+const easingTime = rpc.ReplyWait / 2
+
+// strainedRate is how many must be heard under strain, when dropped polls make the members seem fewer than they are.
+const strainedRate = 0.6
+
 // heardOut reports whether those who have not answered can be taken to be gone, and not merely slow.
 func (l *Lookup) heardOut() bool {
 	if l.plan.Question == nil {
@@ -27,7 +33,7 @@ func (l *Lookup) heardOut() bool {
 	switch {
 	case busy >= l.quorum() && replicas < l.quorum():
 		return false // The home has said that it is there.
-	case replicas >= l.quorum()*3/2 || answerRate(l.steps) >= lossyRate:
+	case replicas >= l.majority()*3/2 || answerRate(l.steps) >= lossyRate:
 		return true // Chance does not bring so many Sybils together.
 	case l.last.round == 0:
 		// It does sometimes bring a quorum of them, so others must be answering in time too.
@@ -46,10 +52,24 @@ func (l *Lookup) expectedRate() float64 {
 	alive := l.Endpoint.Gauge.AliveRate()
 	usual := usualShare * alive
 	if l.Endpoint.Strained() {
-		return max(usual, rpc.Plenty)
+		return max(usual, strainedRate)
 	}
 	least := min(usual, rpc.Plenty, alive-rpc.Plenty)
-	return usual - (usual-least)*min(float64(l.Env.Since(l.began))/float64(rpc.ReplyWait), 1)
+	return usual - (usual-least)*min(float64(l.Env.Since(l.began))/float64(easingTime), 1)
+}
+
+// collapsed reports whether most of the network has just fallen silent. No lookup can settle until the gauge
+// has seen whether that is death or slowness, and if it is slowness, asking again would make it worse.
+func (l *Lookup) collapsed() bool {
+	g, heard := &l.Endpoint.Gauge, answerRate(l.steps)
+	return g.ResponseRate() < 0.5 && heard < min(rpc.Plenty, g.AliveRate()-rpc.Plenty)
+}
+
+// MayBeSlow reports whether there is any sign that some of the silent are only slow. A reader needs one
+// honest answer and can disregard that. A publisher must know how many it has passed over.
+func (l *Lookup) MayBeSlow() bool {
+	g := &l.Endpoint.Gauge
+	return l.Endpoint.Strained() || g.SomeLate() || l.last.round > 0 && answerRate(l.last.controls) < usualShare*g.AliveRate()
 }
 
 // answerRate returns the share of peers who have said anything but that they are busy.

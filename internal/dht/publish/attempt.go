@@ -229,7 +229,7 @@ func (a *attempt) acknowledge(receipts []record.Receipt) {
 
 // retry starts over after a pause, or gives up for the reason given.
 func (a *attempt) retry(reason error) {
-	if a.tries == retries || !a.p.Finder.Endpoint.MayRetry(a.job) {
+	if a.tries == retries || !a.p.Finder.Endpoint.MayRetry(a.job, false) {
 		a.fail(reason)
 		return
 	}

@@ -49,22 +49,22 @@ func TestThoseWhoMayBeReachableAndCloserThanTheQuorumArePassedOver(t *testing.T)
 		"long silence on a lossy link": {many("9", 16) + many("sssS", 4), 1, maxPassed},
 		"the rings were asked too":     {many("r", 30) + quorum + many("r", 82), 30, 30},
 	} {
-		if passed, signed := passedOver(spell(c.letters, 1), 0, networkSize, false); !signed || passed < c.least || passed > c.most {
+		if passed, signed := passedOver(spell(c.letters, 1), 0, networkSize, false, false); !signed || passed < c.least || passed > c.most {
 			t.Errorf("%s: %.1f were passed over", name, passed)
 		}
 	}
 	// The same members, but in a network so much smaller that all of them stand in the home.
-	if passed, _ := passedOver(spell(many("r", 30)+quorum+many("r", 82), 1), 0, networkSize/6, false); passed != 6 {
+	if passed, _ := passedOver(spell(many("r", 30)+quorum+many("r", 82), 1), 0, networkSize/6, false, false); passed != 6 {
 		t.Errorf("far more refused than a home has: %.1f were passed over", passed)
 	}
-	if _, signed := passedOver(spell("sssssssrrl1", 1), 0, networkSize, false); signed {
+	if _, signed := passedOver(spell("sssssssrrl1", 1), 0, networkSize, false, false); signed {
 		t.Error("seven are a quorum")
 	}
 }
 
 func TestInACrowdThoseWhoWereNotAskedArePassedOverToo(t *testing.T) {
 	// The last signer stands where 24 honest members should be closer.
-	if passed, _ := passedOver(spell("ssssssss", 3), 0, networkSize, true); math.Round(passed) < 24 {
+	if passed, _ := passedOver(spell("ssssssss", 3), 0, networkSize, true, false); math.Round(passed) < 24 {
 		t.Errorf("%.1f were passed over", passed)
 	}
 }

@@ -40,6 +40,8 @@ type Gauge struct {
 	median time.Duration
 	// common is the round trip that Plenty of the latest polls took at least.
 	common time.Duration
+	// slowTicks is how many more ticks the network counts as slow for.
+	slowTicks int
 	// takenBy is what taken was at each of the last ticks, the earliest first.
 	takenBy [ripeAfter]int
 }
@@ -65,7 +67,11 @@ func (g *Gauge) End(s Sample, took time.Duration) {
 }
 
 // Tick notes that a Tick has passed.
-func (g *Gauge) Tick() { g.takenBy[copy(g.takenBy[:], g.takenBy[1:])] = g.taken }
+func (g *Gauge) Tick() {
+	g.takenBy[copy(g.takenBy[:], g.takenBy[1:])] = g.taken
+	g.slowTicks = max(g.slowTicks-1, 0)
+	g.update()
+}
 
 // Assume has the polls so far count as long past. It is for simulations.
 func (g *Gauge) Assume() {
@@ -86,7 +92,13 @@ func (g *Gauge) FullPatience() time.Duration {
 }
 
 // Slow reports whether Plenty of the members answer later than any ordinary lookup waits.
-func (g *Gauge) Slow() bool { return g.common > maxPatience }
+// That holds for a while after, unless most are prompt again, since the slowest also drop many of the polls.
+func (g *Gauge) Slow() bool { return g.slowTicks > 0 }
+
+// SomeLate reports whether more members answer that late than a few stragglers would explain. Sybils can make it so.
+func (g *Gauge) SomeLate() bool {
+	return max(g.lateShare(g.taken-Samples, g.taken), g.lateShare(g.taken-history, g.taken)) >= 1.0/8
+}
 
 // ResponseRate returns the share of peers that have lately answered. Samples that have
 // not been taken yet count as answered.
@@ -95,9 +107,11 @@ func (g *Gauge) ResponseRate() float64 { return g.share(g.taken-Samples, g.taken
 // AliveRate returns the share of members that may be there, however slow. It rises with
 // ResponseRate, and falls only once the silent have had a long time to answer.
 func (g *Gauge) AliveRate() float64 {
-	ripe := max(g.takenBy[0], g.taken-history+Samples)
-	return max(g.share(ripe-Samples, ripe), g.ResponseRate())
+	return max(g.share(g.ripe()-Samples, g.ripe()), g.ResponseRate())
 }
+
+// ripe returns how many polls have had that long, or more if there is no room to remember enough of those.
+func (g *Gauge) ripe() int { return max(g.takenBy[0], g.taken-history+Samples) }
 
 // Surprising reports whether a poll's outcome suggests that the samples are out of date, so that more should be taken.
 func (g *Gauge) Surprising(prompt bool) bool {
@@ -128,6 +142,24 @@ func (g *Gauge) update() {
 	if g.common = 0; len(millis) >= plenty {
 		g.common = time.Duration(millis[len(millis)-plenty]) * time.Millisecond
 	}
+	// The latest polls understate it, since many of their replies are still to come.
+	switch {
+	case g.ResponseRate()-g.lateShare(g.taken-Samples, g.taken) >= 0.5 && g.common <= maxPatience:
+		g.slowTicks = 0
+	case g.common > maxPatience || g.lateShare(g.ripe()-Samples, g.ripe()) >= Plenty:
+		g.slowTicks = ripeAfter
+	}
+}
+
+// lateShare returns how many of the samples from first up to end were answered after maxPatience.
+func (g *Gauge) lateShare(first, end int) float64 {
+	n := 0
+	for i := max(first, 0); i < end; i++ {
+		if took := g.millis[i%history]; took > millisOf(maxPatience) && took != unanswered {
+			n++
+		}
+	}
+	return float64(n) / float64(end-first)
 }
 
 // sorted returns the round trips of those of the last n polls that had a reply, the shortest first.

@@ -78,7 +78,7 @@ func TestSybilsWhoAreMostOfThoseWhoAnswerCannotStretchTheFullPatience(t *testing
 	g := gauged(func(i int) time.Duration {
 		return [10]time.Duration{20 * time.Second, 20 * time.Second, 20 * time.Second, time.Millisecond}[i%10]
 	})
-	if g.FullPatience() > maxPatience || g.Slow() {
+	if g.Assume(); g.FullPatience() > maxPatience || g.Slow() {
 		t.Errorf("it is %v", g.FullPatience())
 	}
 }

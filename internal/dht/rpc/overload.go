@@ -3,6 +3,8 @@ package rpc
 import (
 	"slices"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // An Overload is what keeps a peer from doing all that is asked of it.
@@ -22,7 +24,7 @@ func (o Overload) String() string { return [...]string{"", "processor", "link", 
 const (
 	// lingers is how long an overload is believed in after the last sign of it.
 	lingers = 10 * time.Second
-	// The budget is one retry for every retryShare jobs, after a burst of retryBurst.
+	// The budget is one retry for every retryShare jobs, after a burst of retryBurst that is for users' calls.
 	retryShare, retryBurst = 10, 3
 )
 
@@ -73,13 +75,14 @@ func (ep *Endpoint) SilenceCounts() bool {
 func (ep *Endpoint) behind() bool { return ep.env.Since(ep.backlog.grave) < lingers }
 
 // MayRetry reports whether a job may ask the silent again, and if so books that. There is a budget while the peer
-// is strained, since the first requests are probably still queued somewhere, and while jobs as urgent have yet to begin.
-func (ep *Endpoint) MayRetry(job *Job) bool {
+// is strained, since the first requests are probably still queued somewhere, while jobs as urgent have yet to begin,
+// and if the caller expects it to be futile.
+func (ep *Endpoint) MayRetry(job *Job, futile bool) bool {
 	s := &ep.scheduler
-	if !ep.Strained() && !slices.ContainsFunc(s.jobs, func(w waitingJob) bool { return !w.Over && w.Purpose <= job.Purpose }) {
+	if !futile && !ep.Strained() && !slices.ContainsFunc(s.jobs, func(w waitingJob) bool { return !w.Over && w.Purpose <= job.Purpose }) {
 		return true
 	}
-	if s.retried+retryShare > retryShare*retryBurst {
+	if s.retried+retryShare > retryShare*retryBurst || s.retried > 0 && job.Purpose > wire.ForPublish {
 		return false
 	}
 	s.retried += retryShare

@@ -134,7 +134,7 @@ func TestAPeerThatIsFarBehindShedsLoadUntilItHasCaughtUp(t *testing.T) {
 	retries := 0
 	for range 100 {
 		us.Endpoint.Admit(job, func() {})
-		if net.Advance(time.Millisecond); us.Endpoint.MayRetry(job) {
+		if net.Advance(time.Millisecond); us.Endpoint.MayRetry(job, false) {
 			retries++
 		}
 	}
@@ -143,7 +143,7 @@ func TestAPeerThatIsFarBehindShedsLoadUntilItHasCaughtUp(t *testing.T) {
 	}
 
 	net.Advance(time.Minute + 10*time.Second)
-	if _, served := them.Ask(us, &wire.Ping{}).(*wire.Pong); !served || us.Endpoint.Overload() != rpc.None || !us.Endpoint.MayRetry(job) {
+	if _, served := them.Ask(us, &wire.Ping{}).(*wire.Pong); !served || us.Endpoint.Overload() != rpc.None || !us.Endpoint.MayRetry(job, false) {
 		t.Errorf("afterwards served is %t, and the overload %q", served, us.Endpoint.Overload())
 	}
 }
