@@ -29,10 +29,11 @@ CORE = ./internal/dht/... ./internal/wire ./internal/record ./internal/keyspace 
 FUZZTIME ?= 30s
 SEEDS ?= 1000
 SEED ?= 1
+CORES ?= 0,1
 SCENARIOS ?= $(filter-out world gauntlet,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release platforms screenshots soak scenarios mutants audit bench floods full-store memory peers lint fmt fuzz packages help
+.PHONY: build test release platforms screenshots soak scenarios mutants audit bench surge floods full-store memory peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -77,6 +78,9 @@ audit: build ## hold real nodes to the promises with a separate client, for SEED
 
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway
+
+surge: build ## hold a real devnet to CORES, offer it five times what it can carry, and see that it copes and recovers
+	@go run ./lab/benchmark --surge $(CORES) bin/lanternway
 
 floods: build ## flood a real node from one address, in about six minutes, and see that others are served
 	@go run ./lab/benchmark --floods bin/lanternway

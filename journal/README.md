@@ -60,7 +60,7 @@ These decisions still stand. Where a page is marked †, its figures were taken 
 | [quotas.md](quotas.md) | Rationing a holder's room |
 | [hot-keys.md](hot-keys.md) | Caches for popular keys |
 | [archivist.md](archivist.md) | Publishing 100,000 keys |
-| [overload.md](overload.md) | Silence that bred requests |
+| [overload.md](overload.md) | Silence that bred requests, telling slow from dead, and congestion control |
 | [speed.md](speed.md) | Where the processor time went |
 | [security.md](security.md) | A security review, and floods from one address |
 | [audit.md](audit.md) | What a separate client found |

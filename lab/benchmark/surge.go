@@ -48,6 +48,7 @@ type surge struct {
 	// cores are the nodes', as taskset takes them. out, if set, gets a report for each load, as lab/plot reads them.
 	cores, out string
 
+	nodes   []devnet.Node
 	clients []*api.Client
 	keys    []lanternway.Key
 	saved   []api.Saved
@@ -84,9 +85,13 @@ func (s *surge) run(ctx context.Context, program, dir string) error {
 	show("calm", "%d nodes on cores %s carry %.0f lookups a second; at a tenth of that, the p99 is %.0f ms", surgeNodes, s.cores, capacity, ms(calm))
 
 	var steps []func() []outcome
+	var cores []float64
 	began := time.Now()
 	for _, load := range loads {
+		before, _ := cpuTime(s.nodes) // If a node has died, its lookups show that.
 		steps = append(steps, s.offer(ctx, load*capacity, stepTime))
+		after, _ := cpuTime(s.nodes)
+		cores = append(cores, float64(after-before)/float64(stepTime))
 	}
 	var watches []func() []outcome
 	for range recoveryBound/spanTime + 1 {
@@ -96,7 +101,7 @@ func (s *surge) run(ctx context.Context, program, dir string) error {
 	for _, step := range steps {
 		all = append(all, step()...)
 	}
-	err = s.judgeLoads(all, began, capacity)
+	err = s.judgeLoads(all, began, capacity, cores)
 
 	var last time.Duration
 	for i, watch := range watches {
@@ -109,7 +114,7 @@ func (s *surge) run(ctx context.Context, program, dir string) error {
 	return errors.Join(err, ctx.Err())
 }
 
-func (s *surge) judgeLoads(all []outcome, began time.Time, capacity float64) (err error) {
+func (s *surge) judgeLoads(all []outcome, began time.Time, capacity float64, cores []float64) (err error) {
 	peak, kept := 0.0, 1.0
 	for i, load := range loads {
 		from, until := began.Add(time.Duration(i)*stepTime+stepWarmup), began.Add(time.Duration(i+1)*stepTime)
@@ -121,8 +126,8 @@ func (s *surge) judgeLoads(all []outcome, began time.Time, capacity float64) (er
 		}
 		peak = max(peak, perSecond[right])
 		kept = min(kept, perSecond[right]/peak)
-		show(fmt.Sprintf("%.2f times", load), "%6.0f offered a second: %5.0f right, %5.0f busy, %5.0f failed, %.0f wrong",
-			load*capacity, perSecond[right], perSecond[busy], perSecond[failed], perSecond[wrong])
+		show(fmt.Sprintf("%.2f times", load), "%6.0f offered a second: %5.0f right, %5.0f busy, %5.0f failed, %.0f wrong, on %.2f cores",
+			load*capacity, perSecond[right], perSecond[busy], perSecond[failed], perSecond[wrong], cores[i])
 		err = errors.Join(err, s.report(load*capacity, perSecond[right]))
 	}
 	if show("kept", "%.0f%% of a peak of %.0f", 100*kept, peak); !(kept >= keptBound) {
@@ -165,7 +170,7 @@ func (s *surge) start(ctx context.Context, program, dir string) (stop func(), er
 			s.clients = append(s.clients, client)
 		}
 		if len(nodes) > 0 {
-			s.open = make(chan struct{}, maxOpen)
+			s.nodes, s.open = nodes, make(chan struct{}, maxOpen)
 			return func() { _ = cmd.Cancel(); <-ended }, nil
 		}
 	}
