@@ -42,6 +42,8 @@ type Gauge struct {
 	common time.Duration
 	// slowTicks is how many more ticks the network counts as slow for.
 	slowTicks int
+	// deserted says that fewer than Plenty are alive.
+	deserted bool
 	// takenBy is what taken was at each of the last ticks, the earliest first.
 	takenBy [ripeAfter]int
 }
@@ -142,6 +144,7 @@ func (g *Gauge) update() {
 	if g.common = 0; len(millis) >= plenty {
 		g.common = time.Duration(millis[len(millis)-plenty]) * time.Millisecond
 	}
+	g.deserted = g.AliveRate() < Plenty
 	// The latest polls understate it, since many of their replies are still to come.
 	switch {
 	case g.ResponseRate()-g.lateShare(g.taken-Samples, g.taken) >= 0.5 && g.common <= maxPatience:

@@ -71,7 +71,7 @@ func (ep *Endpoint) enqueue(r *request) {
 	switch s := &ep.scheduler; {
 	case r.to.Key == ep.env.Self.Key:
 		ep.askSelf(r)
-	case len(s.requests) == 0 && ep.wait(Requests) == 0:
+	case len(s.requests) == 0 && ep.wait(r.job, Requests) == 0:
 		ep.transmit(r)
 	default:
 		s.requests = insert(s.requests, r, func(r *request) wire.Purpose { return r.job.Purpose })
@@ -80,8 +80,12 @@ func (ep *Endpoint) enqueue(r *request) {
 }
 
 // wait returns 0 if something of the given rank may be sent, and otherwise when to ask again.
-func (ep *Endpoint) wait(rank Rank) time.Duration {
-	return max(ep.uplink.Wait(ep.env.Now(), rank), ep.windowWait())
+func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
+	wait := ep.uplink.Wait(ep.env.Now(), rank)
+	if ep.exempt(job) {
+		return wait
+	}
+	return max(wait, ep.windowWait())
 }
 
 // release lets go of as much as there is room for, and comes back for the rest.
@@ -89,18 +93,21 @@ func (ep *Endpoint) release() {
 	s := &ep.scheduler
 	for len(s.requests)+len(s.jobs) > 0 {
 		next, due := s.nextJob()
-		if due && ep.wait(NewWork) == 0 {
+		if due && ep.wait(s.jobs[next].Job, NewWork) == 0 {
 			if ep.begin(take(&s.jobs, next)) && len(s.requests)+len(s.jobs) > 0 {
 				ep.env.Reset(&s.timer, time.Microsecond) // The next must see what this one is about to send.
 				return
 			}
 			continue
 		}
-		rank := Requests
-		if len(s.requests) == 0 {
-			rank = NewWork
+		var job *Job
+		rank := NewWork
+		if len(s.requests) > 0 {
+			job, rank = s.requests[0].job, Requests
+		} else {
+			job = s.jobs[next].Job
 		}
-		if wait := ep.wait(rank); wait > 0 {
+		if wait := ep.wait(job, rank); wait > 0 {
 			if ep.uplink.Wait(ep.env.Now(), rank) > 0 {
 				s.capped = ep.env.Now()
 			}

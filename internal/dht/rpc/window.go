@@ -78,8 +78,17 @@ func (w *Window) Enrol(position keyspace.Point, took time.Duration, idle bool) {
 	}
 }
 
+// exempt reports whether a job's requests go outside the window. Users' calls do once most members are gone. Those
+// calls then need many requests, and the echoes mean nothing, since Sybils may be most of those who answer them.
+func (ep *Endpoint) exempt(job *Job) bool {
+	return job.Purpose <= wire.ForPublish && ep.Gauge.deserted && !ep.Strained()
+}
+
 // launch counts r as in flight.
 func (ep *Endpoint) launch(r *request, size int) {
+	if ep.exempt(r.job) {
+		return
+	}
 	w := &ep.Window
 	if r.size, w.used = size, w.used+size; w.oldest == nil {
 		w.oldest = r
