@@ -95,7 +95,7 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	}
 	from.Position = reply.Position
 	p.roll.joiner.Heard(from)
-	p.nat.Replied(from)
+	p.nat.Replied(from, reply)
 	p.repairer.Heard()
 }
 

@@ -73,6 +73,9 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 		return
 	}
 	f, stranger := &m.families[wire.IPOf(q.Addr)], !m.acquaintances.Has(m.door(q.Addr))
+	if q.To == f.public {
+		f.doubted = time.Time{}
+	}
 	if k, ok := q.Body.(*wire.Knock); ok {
 		i := slices.IndexFunc(f.expected, func(e knock) bool { return e.nonce == k.Nonce })
 		switch {

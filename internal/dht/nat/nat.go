@@ -28,6 +28,8 @@ const (
 	maxPolls, pollBurst, pollsPerSecond = 16, 256, 0.5
 	// lateWait is how long a poll's reply is still taken. An overloaded network shows in such late ones.
 	lateWait = time.Minute
+	// abandonedAfter is long enough for any honest peer that is in touch to have shown the standing address.
+	abandonedAfter = 30 * time.Second
 	// clockVotes is how many polls the clock is compared by, and farOff the error that is worth a warning.
 	clockVotes, farOff = 15, 2 * time.Minute
 	// maxVisitors bounds the peers that a founder remembers to have someone to poll, and a helper to have someone knock.
@@ -69,7 +71,21 @@ type family struct {
 	votes Address
 	// public is the address that last won the vote. It stands while the vote is split.
 	public netip.AddrPort
+	// doubted is when a reply first showed another address, if no datagram has come for public since.
+	doubted time.Time
 	dialBack
+}
+
+// abandoned takes the address that a datagram was sent to, and reports whether for some time all have
+// been sent to others than the standing one. So one honest peer is enough to hold it against any number of liars.
+func (f *family) abandoned(now time.Time, to netip.AddrPort) bool {
+	switch {
+	case !f.public.IsValid() || to == f.public || f.public.Port() == 0 && to.Addr() == f.public.Addr():
+		f.doubted = time.Time{}
+	case f.doubted.IsZero():
+		f.doubted = now
+	}
+	return !f.doubted.IsZero() && now.Sub(f.doubted) > abandonedAfter
 }
 
 // NewMonitor starts polling. local are the machine's own addresses.
@@ -155,10 +171,17 @@ func (m *Monitor) Sent(to netip.AddrPort) {
 	m.acquaintances.Add(m.env.Now(), m.door(to))
 }
 
-// Replied takes any reply. It is no vote, but shows that an IP version works.
-func (m *Monitor) Replied(from wire.Contact) {
+// Replied takes any reply, which shows that an IP version works. It is a vote only if the standing address is
+// abandoned. Polls alone cannot move a peer while most members are silent, and by then it has nothing to lose.
+func (m *Monitor) Replied(from wire.Contact, reply *wire.Packet) {
 	v, working := wire.IPOf(from.Addr), &m.ep.Families.Working
-	if working[v] || !m.env.Rules.Allows(from.Addr) {
+	if !m.env.Rules.Allows(from.Addr) {
+		return
+	}
+	if f := &m.families[v]; reply.To.IsValid() && wire.IPOf(reply.To) == v && f.abandoned(m.env.Now(), reply.To) {
+		m.vote(f, reply.To)
+	}
+	if working[v] {
 		return
 	}
 	// The polls that follow joining were all in the other version.
@@ -248,22 +271,29 @@ func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
 	if _, ok := reply.Body.(*wire.Pong); !ok || wire.IPOf(reply.To) != f.ip || !m.env.Rules.Allows(voter.Addr) {
 		return
 	}
-	f.votes.Vote(reply.To)
+	if !m.vote(f, reply.To) {
+		m.pollAgain(f, false)
+	}
+}
+
+// vote takes one report of the peer's address, and reports whether that has changed it.
+func (m *Monitor) vote(f *family, reported netip.AddrPort) bool {
+	f.votes.Vote(reported)
 	seen := f.votes.Get()
 	if !seen.Addr().IsValid() || seen == f.public || f.votes.Unsure() {
-		m.pollAgain(f, false)
-		return
+		return false
 	}
 	m.env.Inform("this node's public address is known", "address", seen)
 	if f.public.IsValid() {
-		m.setOpen(f, false)
-		f.dialBack = dialBack{saved: f.saved}
+		// The verdict stands until probes overturn it. Liars can withhold every knock, and the address that is listed is dead in any case.
+		f.dialBack = dialBack{open: f.open, saved: f.saved}
 	}
-	f.public = seen
+	f.public, f.doubted = seen, time.Time{}
 	f.restart()
 	m.save(f)
 	m.Changed()
 	m.probe(f)
+	return true
 }
 
 // voter draws a peer to poll in one IP version: a member, or failing that whomever we know.

@@ -44,7 +44,7 @@ func newScene(members int) *scene {
 	}
 	m, book := grid.Settle(s.us)
 	s.Monitor = NewMonitor(s.us.Env, s.us.Endpoint, disk.NewJournal(s.us.Env, new([]disk.Entry)), m, book, nil)
-	s.us.Serve, s.us.Replied = s.Visited, func(from wire.Contact, _ *wire.Packet) { s.Replied(from) }
+	s.us.Serve, s.us.Replied = s.Visited, s.Replied
 	s.us.Sent = func(to netip.AddrPort) {
 		s.Sent(to)
 		s.sentTo = append(s.sentTo, to)
@@ -113,6 +113,26 @@ func TestAMoveIsNoticedAndTheOldAddressGivenUp(t *testing.T) {
 	s.us.Move(moved)
 	if s.Advance(time.Minute); s.Open()[wire.IPv4] != moved || !slices.Equal(s.Addresses(), []netip.AddrPort{moved}) {
 		t.Errorf("its addresses are %v, and it is open at %v", s.Addresses(), s.Open())
+	}
+}
+
+func TestAMoveIsNoticedThoughMostMembersAreSilent(t *testing.T) {
+	s := newScene(300)
+	s.Advance(time.Minute)
+	for _, silent := range s.members[60:] {
+		silent.Serve = rpctest.Silent
+	}
+	s.Advance(time.Minute)
+	s.us.Move(moved)
+	for _, member := range s.members[:60] {
+		s.us.Ask(member, &wire.Ping{}) // as gossip and lookups would
+		s.Advance(time.Second)
+	}
+	for _, member := range s.members[:60] {
+		s.us.Ask(member, &wire.Ping{})
+	}
+	if !slices.Equal(s.Addresses(), []netip.AddrPort{moved}) {
+		t.Errorf("its addresses are %v", s.Addresses())
 	}
 }
 
