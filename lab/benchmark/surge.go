@@ -171,7 +171,7 @@ func (s *surge) start(ctx context.Context, program, dir string) (stop func(), er
 		}
 		if len(nodes) > 0 {
 			s.nodes, s.open = nodes, make(chan struct{}, maxOpen)
-			return func() { _ = cmd.Cancel(); <-ended }, nil
+			return func() { _, _ = cmd.Cancel(), <-ended }, nil
 		}
 	}
 }

@@ -222,7 +222,7 @@ func (m *Monitor) poll(f *family) {
 	if m.polls++; gauged && m.members.Knows(m.env.Self.Position) {
 		m.drawn++
 	}
-	silent, idle := true, m.ep.Idle()
+	silent, idle := true, m.ep.Window.Idle()
 	m.env.After(m.ep.Gauge.Patience(), func() {
 		m.polls--
 		m.pollAgain(f, false)

@@ -65,7 +65,7 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {},
 	}
 	ep.scheduler.timer.Fire = ep.release
-	ep.Window.start(ep.measure)
+	ep.Window.start(ep)
 	return ep
 }
 

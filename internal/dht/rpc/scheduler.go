@@ -82,10 +82,10 @@ func (ep *Endpoint) enqueue(r *request) {
 // wait returns 0 if something of the given rank may be sent, and otherwise when to ask again.
 func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
 	wait := ep.uplink.Wait(ep.env.Now(), rank)
-	if ep.exempt(job) {
+	if ep.Window.exempt(job) {
 		return wait
 	}
-	return max(wait, ep.windowWait())
+	return max(wait, ep.Window.wait())
 }
 
 // release lets go of as much as there is room for, and comes back for the rest.

@@ -33,6 +33,7 @@ type Window struct {
 	// Member returns how to reach the member at a position.
 	Member func(keyspace.Point) (wire.Contact, bool)
 
+	ep          *Endpoint
 	limit, used int
 	// oldest and newest are the ends of the list of requests that may be in flight.
 	oldest, newest *request
@@ -55,15 +56,17 @@ type Window struct {
 }
 
 // start sets up a window that knows nothing of the link yet. It begins with a suspicion, so that its first burst is measured.
-func (w *Window) start(measure func()) { w.limit, w.lead, w.timer.Fire = firstWindow, 1, measure }
+func (w *Window) start(ep *Endpoint) {
+	w.ep, w.limit, w.lead, w.timer.Fire = ep, firstWindow, 1, w.measure
+}
 
 // Limit returns how many bytes may be in flight.
 func (w *Window) Limit() int { return w.limit }
 
 // Idle reports whether so little is in flight that it cannot have made a queue.
-func (ep *Endpoint) Idle() bool {
-	ep.windowWait()
-	return ep.Window.used < minWindow/2 && ep.Backlog() < targetDelay/4
+func (w *Window) Idle() bool {
+	w.wait()
+	return w.used < minWindow/2 && w.ep.Backlog() < targetDelay/4
 }
 
 // Enrol takes a member that was drawn at random, and has answered a poll after a round trip. If the peer was not idle when
@@ -80,16 +83,15 @@ func (w *Window) Enrol(position keyspace.Point, took time.Duration, idle bool) {
 
 // exempt reports whether a job's requests go outside the window. Users' calls do once most members are gone. Those
 // calls then need many requests, and the echoes mean nothing, since Sybils may be most of those who answer them.
-func (ep *Endpoint) exempt(job *Job) bool {
-	return job.Purpose <= wire.ForPublish && ep.Gauge.deserted && !ep.Strained()
+func (w *Window) exempt(job *Job) bool {
+	return job.Purpose <= wire.ForPublish && w.ep.Gauge.deserted && !w.ep.Strained()
 }
 
 // launch counts r as in flight.
-func (ep *Endpoint) launch(r *request, size int) {
-	if ep.exempt(r.job) {
+func (w *Window) launch(r *request, size int) {
+	if w.exempt(r.job) {
 		return
 	}
-	w := &ep.Window
 	if r.size, w.used = size, w.used+size; w.oldest == nil {
 		w.oldest = r
 	} else {
@@ -98,23 +100,22 @@ func (ep *Endpoint) launch(r *request, size int) {
 	// Echoes are load too, so there is at most one for a dozen requests, and fewer the longer the queue.
 	w.newest, w.unmeasured = r, w.unmeasured+size
 	if w.busy() && w.unmeasured >= minWindow && !w.timer.Running() {
-		ep.env.Reset(&w.timer, max(echoAfter, echoGap+w.delay-ep.env.Since(w.echoed)))
+		w.ep.env.Reset(&w.timer, max(echoAfter, echoGap+w.delay-w.ep.env.Since(w.echoed)))
 	}
 }
 
 // land takes r out of flight, if it is not already.
 func (w *Window) land(r *request) { w.used, r.size = w.used-r.size, 0 }
 
-// windowWait returns 0 if the window has room, and otherwise when to ask again if no reply comes.
-func (ep *Endpoint) windowWait() time.Duration {
-	w := &ep.Window
+// wait returns 0 if the window has room, and otherwise when to ask again if no reply comes.
+func (w *Window) wait() time.Duration {
 	// A request to a member that has left is in nobody's queue, and must not keep its room for long.
 	hold := minPatience + w.delay
-	if ep.Strained() {
+	if w.ep.Strained() {
 		hold = max(hold, maxPatience)
 	}
 	for r := w.oldest; r != nil; r = w.oldest {
-		if left := ep.timeLeft(r.sent, hold); r.size > 0 && left > 0 {
+		if left := w.ep.timeLeft(r.sent, hold); r.size > 0 && left > 0 {
 			if w.used < w.limit {
 				return 0
 			}
@@ -133,20 +134,19 @@ func (w *Window) busy() bool {
 }
 
 // measure sends an echo after a burst, and several if there is a delay to confirm.
-func (ep *Endpoint) measure() {
-	w := &ep.Window
-	if ep.windowWait(); !w.busy() {
+func (w *Window) measure() {
+	if w.wait(); !w.busy() {
 		return
 	}
-	w.echoed, w.unmeasured = ep.env.Now(), 0
+	w.echoed, w.unmeasured = w.ep.env.Now(), 0
 	n := 1
 	if w.lead > 0 && w.limit > minWindow {
 		n = max(cutLead-w.lead, 1)
 	}
 	for range n {
-		for _, i := range ep.env.Rand.Perm(Samples) {
+		for _, i := range w.ep.env.Rand.Perm(Samples) {
 			if w.panel[i] != 0 {
-				ep.echo(i)
+				w.echo(i)
 				break
 			}
 		}
@@ -154,15 +154,14 @@ func (ep *Endpoint) measure() {
 }
 
 // echo pings the ith member of the panel, and adjusts the limit by how long that takes.
-func (ep *Endpoint) echo(i int) {
-	w := &ep.Window
+func (w *Window) echo(i int) {
 	member, listed := w.Member(w.panel[i])
 	if !listed {
 		w.panel[i] = 0
 		return
 	}
-	sent, used, full := ep.env.Now(), w.used, len(ep.scheduler.requests)+len(ep.scheduler.jobs) > 0
-	ep.Poll(member, echoWait, func(reply *wire.Packet) {
+	sent, used, full := w.ep.env.Now(), w.used, len(w.ep.scheduler.requests)+len(w.ep.scheduler.jobs) > 0
+	w.ep.Poll(member, echoWait, func(reply *wire.Packet) {
 		if w.panel[i] != member.Position {
 			return
 		}
@@ -170,7 +169,7 @@ func (ep *Endpoint) echo(i int) {
 			w.panel[i] = 0
 			return
 		}
-		took := millisOf(ep.env.Since(sent))
+		took := millisOf(w.ep.env.Since(sent))
 		w.shortest[i] = min(w.shortest[i], took)
 		delay := time.Duration(took-w.shortest[i]) * time.Millisecond
 		if delay < targetDelay && !reply.Busy {
@@ -184,7 +183,7 @@ func (ep *Endpoint) echo(i int) {
 		}
 		// An echo that was sent before the last cut cannot show that it was too little.
 		if w.delay = min(delay, ReplyWait); !sent.Before(w.cut) {
-			ep.cut(used)
+			w.shrink(used)
 		}
 	})
 }
@@ -198,14 +197,13 @@ func (w *Window) grow(delay time.Duration) {
 	w.limit = min(w.limit+int(float64(w.limit)*gain), maxWindow)
 }
 
-// cut halves the limit, or lowers it to what was in flight if that is less.
-func (ep *Endpoint) cut(used int) {
-	w := &ep.Window
+// shrink halves the limit, or lowers it to what was in flight if that is less.
+func (w *Window) shrink(used int) {
 	if w.limit > minWindow {
-		w.lowered = ep.env.Now()
+		w.lowered = w.ep.env.Now()
 	}
-	w.limit, w.cut, w.cause = max(min(w.limit/2, used), minWindow), ep.env.Now(), Link
-	if ep.Backlog() >= targetDelay/2 {
+	w.limit, w.cut, w.cause = max(min(w.limit/2, used), minWindow), w.ep.env.Now(), Link
+	if w.ep.Backlog() >= targetDelay/2 {
 		w.cause = Processor
 	}
 }
