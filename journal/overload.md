@@ -1,6 +1,77 @@
-# Overload: silence must not breed requests
+# Overload
 
-## What happened
+[docs/overload.md](../docs/overload.md) says what a peer does. This page says why. Figures are simulated unless they say real, and most are
+from scenarios that were scaled down: `brownout` with 600 peers, and `thin-uplinks` with 400. [The first core's story](#the-first-core) is at the end.
+
+## Wrong answers
+
+The grid began with no congestion control. In `brownout` it gave 1,351 stale answers and 2 false receipts, each peer sent 40 kB/s, and it had not recovered
+five minutes after the cause had gone. Slowness led to a wrong answer in five ways.
+
+1. At its deadline a lookup settled on whoever had answered.
+2. The last phase asks up to 96 members, of whom 19 are Sybils, so they made a quorum.
+3. A wait ended while honest replies lay unread in the peer's own socket, behind the Sybils'.
+4. A `busy` counted as a sign that the network was answering.
+5. A publisher took three quick silences for death.
+
+**Slow and dead cannot always be told apart.** A fifth who are fast, a fifth who are slow and the rest dead look the same whichever fifth is the Sybils. So every
+rule here rests on a share that Sybils cannot make up, 40%, and on time. We considered:
+
+| Evidence of slowness | Verdict |
+|---|---|
+| The peer's own backlog | Kept. It is immediate, and when all machines are starved it is enough by itself. |
+| Late replies to polls | Kept, from 40% of all polls. The median of those that were answered belongs to `freeze` Sybils once most honest peers are dead. |
+| Late replies to any request | No. The attacker decides how many of those there are, which is how the first core was frozen. |
+| Requests that still come from silent members | No. Sybils can send all that we get, and an honest member asks us too seldom. |
+| Waiting longer | Kept: 25 s before a silent poll counts as dead. It must be over 20 s for slow peers, and leave a last survivor found within 60. |
+
+One story has 11 of 12 peers die, and expects the very next lookup to succeed. That is the same picture as 11 slow peers and a Sybil. It passes because its
+record is seconds old, and such a record cannot be stale whoever shows it. An older one times out for half a minute.
+
+## The window
+
+| Option | Verdict |
+|---|---|
+| Go by loss | A sixth of the listed members are always silent, and after an accident most are. |
+| Go by the median round trip of all replies | Round trips differ by more than the 100 ms that we look for, and a crowd around a key would own the median. |
+| Go by the median of fresh polls | With a third Sybils, no threshold both ignores them when they are late and notices a queue when they are fast. |
+| **Ping members again, and compare each with itself** | Honest echoes agree, so the liars are a clear minority either way. |
+
+With endless work behind an uplink with a deep buffer, a peer sends 98% or more of what the link carries, at 100 kbit/s, 1 Mbit/s and 10 Mbit/s. Its packets queue for 90 to 120 ms at the median
+(`go test ./internal/dht/rpc -run Uplink -v`).
+
+What went wrong on the way:
+
+- **The first window made 100 kbit/s worse**: 86% of lookups succeeded, where 99.9% had with no control, at 194 packets each. Echoes on a timer found the queue empty between bursts, so the window grew
+  until every burst overflowed. They now follow bursts. And the peer blamed its own drops on others, took over their keys, and filled the link with repair.
+- **Silent requests kept their room for a whole patience**, so a small window stalled with the link idle. They keep it for 300 ms, and the measured queue.
+- **Echoes called for echoes.** Five a second from every peer were enough to keep `brownout` starved by themselves.
+- **After a mass death the Sybils had all the echoes**, since silence is no vote. Users' calls then go outside the window.
+- **I began with a window of 256 kB**, so as to disturb nothing. But a newcomer's slowest lookups were those whose requests queued behind its own joining. With 20 kB their p99 fell from 2,129 to 1,357 ms (`homes`, 3,000 peers).
+
+## Upkeep after an accident
+
+| `mass-failure`, in bytes a second | Renewals | Repair | All upkeep |
+|---|---|---|---|
+| With the window | 950 | 624 | 1,880 |
+| A saved version is offered again without a publish's proof, and the radius widens in a round every two minutes | 250 | 476 | 1,028 |
+
+I guessed that the 16 passes made a restart dear. They are a tenth of a join. The cost was that the list on disk was a third short, since it was written only when it had grown by half.
+
+## What is left
+
+- **Some machines starved, and the rest not.** With `--set event.0.share=` 0.3, 0.5, 0.7 and 0.85, `brownout` had 0, 2, 4 and 0 wrong answers or receipts, in 9,500 lookups and 1,100 publishes each. The quick peers keep
+  the others' sockets full, so replies are 51 s late and most are dropped, which looks like death. Before the publisher's rule and the budget for a fresh collapse, the last had 44.
+- **Publishes in `bad-night` have a p99 of 19 s**, and the aim is 5. The small side of its partition hears 41% of the members, and until the silence is 25 s old that could be slowness. Without the publisher's rule the p99 is 5.1 s,
+  and starved machines cause false receipts. We chose the receipts.
+- **`doubling` misses its bound on upkeep.** Every newcomer fetches 9,000 announcements and every other peer 4,500, and a request must be a third as long as its reply. That alone is 2,000 B/s of the 3,000. A token that
+  proves the asker's address would save the padding, which is about 200.
+- **At 10 packets a second**, which is little more than the load needs, 41% of lookups succeed, and 50 records went unfound for a minute.
+- Replies to others are limited only by the upload cap.
+
+## The first core
+
+### What happened
 promise-1k on real processes passed with nothing missed (18dd3b3: p50 297 ms, p99 686 ms). The next run (ef508c5, same seed) shared
 its 32 cores with about twice as much other work, and collapsed. The firewall's delay queue ran 2 s late at the median and 8 s at
 worst, and dropped 21% of 62 million packets. That is far outside the scenario, so its latencies mean nothing. Two things in it do:
@@ -19,7 +90,7 @@ clock, however many were still out. Table searches are now limited to three at o
 dead. The attackers' processes did less work for each packet, and presumably answered in time more often. Tables filled with them,
 and publishes were called saved on eight Sybils' receipts. The `lost` ones are lookups that timed out for a minute.
 
-## It feeds itself
+### It feeds itself
 On four 2-core machines (147cd2e), 800 joins in three minutes filled the cores, and the network did not recover when they were over.
 Each machine was offered 23,000 packets a second, and every publish failed. Two nodes that we sampled sent 185 and 198 packets a second
 for their tables, and none for anything else. [machines.md](machines.md) has three more such runs.
@@ -27,7 +98,7 @@ for their tables, and none for anything else. [machines.md](machines.md) has thr
 Four real machines then collapsed in the same way, [four times](machines.md), and never came back. Sampled nodes sent 190 packets a
 second for their tables, and nothing else.
 
-## The cures
+### The cures
 The simulator shows the storm after all, with uplinks so thin that a walk's first burst overflows them:
 `lanternway-lab sim scenarios/promise-1k.toml --set start=settled --set network.uplink_kbit=40`.
 
@@ -52,10 +123,10 @@ minute and were then given 2,500 lookups a second for 25 s. Without that rule th
 succeeded. With it the queue emptied 15 s after the joins, and about 100 s after the surge; all 652 calm lookups were right, and 6 records
 went unfound for a minute meanwhile. It is one run each, on a machine with other work, and has not been tried on the small machines again.
 
-## What is left
+### What was left
 A node does not find out its own uplink. On one under about 200 kbit/s it needs to be given its upload cap.
 
-## A storm on the ladder
+### A storm on the ladder
 About one soak seed in fifty took a hundred times as long as the rest to simulate. Seed 2 was stopped at 19 GiB. In it two thirds of the
 peers come back together under 25% loss. Each finds few others serving, and its searches miss nearly half of those, so it takes the
 network for a third of its size, and every key for crowded. That alone costs four more homes. But a home that *failed* counted as
