@@ -100,6 +100,39 @@ func TestOneHostCannotTakeEveryFetch(t *testing.T) {
 	}
 }
 
+func TestOneHostCannotTakeEveryCache(t *testing.T) {
+	t.Parallel()
+	w := newGuardedWorld(t, 12)
+	saved := w.nodes[0].save(provide(0))
+	target, flooder, lookups := w.nodes[1], w.outsider(), 0
+	w.tap = func(from *node, d Datagram) bool {
+		if from == target && d.Purpose == wire.ForLookup && d.Data[wire.DirectionAt] == 0 {
+			lookups++
+		}
+		return true
+	}
+	flood := func() {
+		for port := range 1500 { // more pages than a cache remembers, each asked for from several ports
+			flooder.post(port, target, &wire.Get{Page: wire.Page{Limit: 1}, Cached: content(1 + port/2)})
+			flooder.post(port, target, &wire.Get{Page: wire.Page{Limit: 1}, Cached: content(1)})
+			w.run(time.Millisecond)
+		}
+	}
+	if flood(); lookups > 0 {
+		t.Errorf("one host had %d requests made", lookups)
+	}
+
+	get := &wire.Get{Page: wire.Page{Limit: 1}, Cached: content(0)}
+	for _, reader := range w.nodes[2:12] {
+		reader.request(target.contact, get)
+	}
+	w.run(time.Second)
+	flood()
+	if answer, ok := w.outsider().ask(target, get).(*wire.Answer); !ok || !slices.Equal(answer.Records, []record.Record{saved}) {
+		t.Errorf("a page that others wanted is gone: %+v", answer)
+	}
+}
+
 func TestIntroductionsAreNoWayToFloodAVictim(t *testing.T) {
 	t.Parallel()
 	w := newGuardedWorld(t, 10)
@@ -177,6 +210,7 @@ func FuzzHostileRequests(f *testing.F) {
 				&wire.Beat{}, &wire.Who{}, &wire.Seek{Peer: w.nodes[2].contact.ID},
 				&wire.Fetch{From: w.nodes[2].contact.Position, Get: get}, &wire.Compare{Scope: scope, Parts: 16}, &wire.Pull{Scope: scope, Have: []uint32{1}},
 				&wire.Recall{Point: get.Point, Limit: 1},
+				&wire.Get{Page: get.Page, Cached: r.Key()}, &wire.Get{Have: get.Have, Cached: r.Key()},
 			} {
 				m.mangle(reflect.ValueOf(body).Elem())
 				request, err := s.trySeal(target, body)

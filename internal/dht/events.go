@@ -27,9 +27,11 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 	case *wire.Ping:
 		q.Reply(&wire.Pong{})
 	case *wire.Find:
-		q.Reply(p.table.Serve(q, m))
+		found := p.table.Serve(q, m)
+		found.Advice = p.adviser.Listed(q, m)
+		q.Reply(found)
 	case *wire.Get:
-		p.server.ServeGet(q, m, p.duty(m.Point))
+		p.serveGet(q, m)
 	case *wire.Store:
 		p.server.ServeStore(q, m, p.duty)
 	case *wire.Reserve:
@@ -56,6 +58,17 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.witness.ServeWho(q, m)
 	case *wire.Seek:
 		p.witness.ServeSeek(q, m)
+	}
+}
+
+// serveGet answers as a cache, or as a holder unless the key is hot and the reader can go to caches.
+func (p *Peer) serveGet(q *rpc.Inquiry, get *wire.Get) {
+	if get.ToCache() {
+		p.cache.Serve(q, get)
+	} else if advice := p.adviser.Asked(q, get); advice.Hot() {
+		q.Reply(&wire.Answer{Advice: advice})
+	} else {
+		p.server.ServeGet(q, get, p.duty(get.Point))
 	}
 }
 
@@ -212,6 +225,7 @@ func (p *Peer) setClock(now time.Time) {
 	away := max(now.Sub(p.env.Next()), now.Round(0).Sub(last.Round(0))-now.Sub(last))
 	if p.env.MoveTo(now); away > pausedAfter {
 		p.watch.heard = now
+		p.cache.Clear()
 		p.comeBack(away)
 	} else if away > p.ep.Backlog() {
 		p.ep.SetBacklog(away) // Replies may have come in that time, and must be read before anyone is given up on.

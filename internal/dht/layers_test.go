@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"nat", "routing"},
 	{"lookup"},
 	{"query", "replication"},
-	{"presence", "publish"},
+	{"cache", "presence", "publish"},
 	{"."},
 }
 

@@ -134,6 +134,11 @@ func (c *coder) scope(v *Scope) {
 	number(c, &v.Tier, 1)
 }
 
+func (c *coder) advice(v *Advice) {
+	number(c, &v.Open, 1)
+	number(c, &v.Needed, 1)
+}
+
 func (c *coder) version(v *record.Version) {
 	number(c, &v.Owner, 8)
 	number(c, &v.Seq, 6)

@@ -54,6 +54,10 @@ func (t *tally) ranked(now time.Time) []*owner {
 		if t.page.Rank(o.tag) > t.page.After && (o.listed > 0 || !o.best.IsZero() && o.best.Live(now)) {
 			if owners = append(owners, o); t.page.After == 0 {
 				o.standing, o.priority = elect(o, voters, t.page)
+				// Caches must agree on a page, or each reader would ask them all about the differences. So there the fringe gets no places of its own.
+				if (t.cached || t.fill) && (o.standing == rare || o.fringe(voters)) {
+					o.standing, o.priority = rare, -float64(len(o.places))
+				}
 			}
 		}
 	}
@@ -100,6 +104,12 @@ func elect(o *owner, voters int, page wire.Page) (standing, float64) {
 func fifth(voters int, page wire.Page) float64 {
 	const home = membership.HomeSize
 	return float64(min(voters, home)) / 5 * wire.MaxLimit / float64(page.Limit) * home / float64(max(voters, home))
+}
+
+// fringe reports whether fewer than a third of the voters list o. Chance hardly ever leaves the honest
+// ones so few. An attacker's placed IDs can, so among more voters than chance explains nobody is fringe.
+func (o *owner) fringe(voters int) bool {
+	return 3*len(o.places) < min(voters, membership.HomeSize) && voters <= membership.HomeSize*3/2
 }
 
 func (t *tally) voters() (voters int) {

@@ -23,6 +23,23 @@ type followUp struct {
 	get *wire.Get
 	// claims are the versions that it is asked to show. Their owners come first in get.Have.
 	claims []record.Version
+	// owners are all that it is about.
+	owners []*owner
+}
+
+// relayed reports whether f goes to a cache that may have to ask the key's holders first.
+func (f *followUp) relayed() bool {
+	page := f.to.claims[:f.to.onPage]
+	return f.get.ToCache() && slices.ContainsFunc(f.get.Have, func(have record.Version) bool {
+		return !slices.ContainsFunc(page, func(v record.Version) bool { return v.Owner == have.Owner })
+	})
+}
+
+// declined takes a refusal of an optional follow-up. The cache may be the only honest one, so its owners are left out.
+func (f *followUp) declined() {
+	for _, o := range f.owners {
+		o.declined = true
+	}
 }
 
 // followUps returns what must still be asked before the page can be returned: for the records
@@ -31,16 +48,23 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 	// Witnesses who are asked anyway come first, which saves requests.
 	witnesses := slices.Clone(t.witnesses)
 	random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
+	voters := t.voters()
 	add := func(w *witness, o *owner, claim uint64) {
-		claimed := claim > 0
+		// Liars can list other owners for every reader. If caches had to ask the holders about them all, there might as well be no caches.
+		claimed, optional := claim > 0, t.cached && claim == 0 && o.fringe(voters)
 		i := slices.IndexFunc(requests, func(f *followUp) bool {
-			return f.to == w && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < recordsEach)
+			return f.to == w && f.get.Optional == optional && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < recordsEach)
 		})
 		if i < 0 {
 			i, requests = len(requests), append(requests, &followUp{to: w, get: new(w.about)})
 		}
 		f, have := requests[i], record.Version{Owner: o.tag, Seq: o.seq()}
-		if !claimed {
+		if f.get.Optional, f.owners = optional, append(f.owners, o); !claimed {
+			if t.cached && o.best.IsZero() {
+				// The record is on its way from another cache, and this one would have to get it from the holders.
+				have.Seq = t.leastClaim(o)
+				o.floor = max(o.floor, have.Seq)
+			}
 			f.get.Have = append(f.get.Have, have)
 			return
 		}
@@ -53,9 +77,13 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 	}
 
 	// Claims matter until the page is full of owners that have been shown, or that most replicas list.
-	majority, solid := t.voters()/2+1, 0
+	// Caches that were filled at different times disagree about a place or two, so there a third will do.
+	majority, solid, places := voters/2+1, 0, t.places()
+	if t.cached {
+		majority = max((voters+2)/3, 1)
+	}
 	for _, o := range t.ranked(now) {
-		if solid == t.page.Limit {
+		if solid == places {
 			break
 		}
 		claiming := slices.DeleteFunc(slices.Clone(witnesses), func(w *witness) bool { return w.claim(o) == 0 })
@@ -69,7 +97,7 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 			}
 		}
 		dead := !o.best.IsZero() && !o.best.Live(now) && len(claiming) == 0
-		if !dead && (len(o.places) >= majority || !o.best.IsZero()) {
+		if !dead && !o.declined && (len(o.places) >= majority || !o.best.IsZero()) {
 			solid++
 			for _, w := range witnesses {
 				if w.owes(o.tag) {
@@ -84,6 +112,16 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 		}
 	}
 	return requests
+}
+
+// leastClaim returns the lowest number that any witness claims for o, or 0.
+func (t *tally) leastClaim(o *owner) (least uint64) {
+	for _, w := range t.witnesses {
+		if seq := w.claim(o); seq > 0 {
+			least = min(cmp.Or(least, seq), seq)
+		}
+	}
+	return least
 }
 
 // claim returns the number of a version of o's that w has listed and that nobody has shown, or 0.
@@ -104,7 +142,7 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
 		t.chased[claim]--
 	}
 	if a == nil {
-		w.out = true
+		w.out, w.mute = true, true
 		return nil
 	}
 	news, honest := t.show(a.Records)
@@ -126,10 +164,11 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
 // unanswered takes a follow-up that had no answer in time. Its witness is out, so that it cannot
 // stall the query any further, unless it is to be asked again.
 func (t *tally) unanswered(f *followUp, again bool) {
-	out := f.to.out
+	out, mute := f.to.out, f.to.mute
 	t.followedUp(f, nil)
 	if again {
-		f.to.out, f.to.asked = out, slices.DeleteFunc(f.to.asked, func(tag record.Tag) bool {
+		f.to.out, f.to.mute = out, mute
+		f.to.asked = slices.DeleteFunc(f.to.asked, func(tag record.Tag) bool {
 			return slices.ContainsFunc(f.get.Have, func(v record.Version) bool { return v.Owner == tag })
 		})
 	}

@@ -57,6 +57,20 @@ func (s *Store) pageOf(page []*Copy, now time.Time, p wire.Page, copies []Copy) 
 	return page, len(lowest) > p.Limit
 }
 
+// withSpares adds the next owners by rank to a first page. They make every cached answer longer, so a key gets none until it has lost an owner.
+func (s *Store) withSpares(page []*Copy, now time.Time, p wire.Page, copies []Copy) []*Copy {
+	if !slices.ContainsFunc(copies, func(c Copy) bool { return !c.Record.Live(now) }) {
+		return page
+	}
+	lowest, _ := s.pageOf(nil, now, wire.Page{Limit: wire.MaxLimit, Salt: p.Salt, After: 1}, copies)
+	for _, c := range lowest {
+		if len(page) < p.Limit+wire.MaxSpares {
+			page = include(page, c)
+		}
+	}
+	return page
+}
+
 // Oldest returns up to n copies at point, live or not, of those first held at or after from. The one held longest comes first.
 func (s *Store) Oldest(point keyspace.Point, from int64, n int) (copies []Copy) {
 	oldest, all := make(shortlist, 0, max(n, 0)), s.At(point)

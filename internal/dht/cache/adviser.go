@@ -1,0 +1,160 @@
+package cache
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// All rates are in lookups a second. Answering 200 fills a 1 Mbit/s uplink.
+const (
+	// hotRate is that from which a key is hot.
+	hotRate = 60
+	// Under a lasting load there are never so many groups that each has less than leastRate. In a flash crowd
+	// they open until each has easyRate, and readers would rather wait for that than give one over mostRate.
+	leastRate, easyRate, mostRate = 12, 25, 80
+	// The rate is averaged over two spans: one to notice a flash crowd by, and one to plan by.
+	shortSpan, longSpan = time.Second / 2, 16 * time.Second
+	// maxMetered is how many points a peer keeps track of, in each of its two roles.
+	maxMetered = 32
+)
+
+// An Adviser notices which keys are hot, and tells their readers over how many groups of caches to spread.
+type Adviser struct {
+	env     *env.Env
+	ep      *rpc.Endpoint
+	members *membership.Members
+
+	finds, gets meters
+}
+
+// NewAdviser returns an Adviser for which no key is hot.
+func NewAdviser(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Adviser {
+	return &Adviser{env: e, ep: ep, members: members}
+}
+
+// Listed counts a Find, and returns the advice for its sender.
+func (a *Adviser) Listed(q *rpc.Inquiry, find *wire.Find) wire.Advice {
+	if !find.Reader || !a.members.Knows(find.Point) {
+		return wire.Advice{}
+	}
+	// Each reader asks only routing.Paths members of the zone, so each Find stands for many.
+	return a.count(&a.finds, q, find.Point, max(float64(a.members.Zone.Len())/routing.Paths, 1))
+}
+
+// Asked counts a Get for a holder, and returns the advice to decline it with, if any.
+// That is for the readers who need no listers, since the key is in their own zone.
+func (a *Adviser) Asked(q *rpc.Inquiry, get *wire.Get) wire.Advice {
+	if !get.Optional || q.Sender == a.env.Self.Key {
+		return wire.Advice{}
+	}
+	return a.count(&a.gets, q, get.Point, 1)
+}
+
+// Own returns the advice for the peer's own lookups. It is one lister's and not a majority's, so it takes a lasting rate.
+func (a *Adviser) Own(point keyspace.Point) wire.Advice {
+	if m := a.finds.at(a.env.Now(), point); m != nil && m.long >= hotRate {
+		return a.advice(m)
+	}
+	return wire.Advice{}
+}
+
+// count returns the advice that the requests before q give, and then takes q to stand for so many readers.
+func (a *Adviser) count(ms *meters, q *rpc.Inquiry, point keyspace.Point, readers float64) wire.Advice {
+	m := ms.track(a.env.Now(), point)
+	advice := a.advice(m)
+	m.add(readers * m.weigh(a.ep.Source(q.Addr)))
+	return advice
+}
+
+func (a *Adviser) advice(m *meter) wire.Advice {
+	if !m.hot() {
+		return wire.Advice{}
+	}
+	most := float64(query.MostGroups(a.members.Size()))
+	return wire.Advice{Open: uint8(min(m.open, most)), Needed: uint8(min(m.short/mostRate, most))}
+}
+
+// A meter estimates how many sources a second ask about one point.
+type meter struct {
+	point keyspace.Point
+	// short and long are the rate over those spans, and open is how many groups are, all as of at.
+	short, long, open float64
+	at                time.Time
+	// seen has a bit for each source that has been counted, and is cleared when half are set.
+	// So however often a few sources ask, they count only once.
+	seen uint64
+}
+
+// pass brings m up to date. More groups mean less work for each cache, and more for the holders who fill them,
+// so their number grows with the square root of the rate. They open no faster than the holders can fill them.
+func (m *meter) pass(now time.Time) {
+	d := max(now.Sub(m.at), 0).Seconds()
+	m.short, m.long = m.short*math.Exp(-d/shortSpan.Seconds()), m.long*math.Exp(-d/longSpan.Seconds())
+	wanted := max(min(m.long/leastRate, math.Sqrt(2*m.long)), m.short/easyRate)
+	if m.open, m.at = min(max(wanted, query.MinGroups), m.open+d/query.GroupGap.Seconds()), now; !m.hot() {
+		m.open = 1
+	}
+}
+
+func (m *meter) add(readers float64) {
+	m.short, m.long = m.short+readers/shortSpan.Seconds(), m.long+readers/longSpan.Seconds()
+}
+
+func (m *meter) hot() bool { return max(m.short, m.long) >= hotRate }
+
+// weigh returns 0 for a source that may have been counted. Any other also stands for the new ones whose bits happened to be set.
+func (m *meter) weigh(source netip.AddrPort) float64 {
+	ip := source.Addr().As16()
+	hash := keyspace.Mix(binary.BigEndian.Uint64(ip[:]) ^ keyspace.Mix(binary.BigEndian.Uint64(ip[8:])<<16^uint64(source.Port())^uint64(m.point)))
+	bit, free := uint64(1)<<(hash%64), bits.OnesCount64(^m.seen)
+	if m.seen&bit != 0 {
+		return 0
+	}
+	if m.seen |= bit; free <= 32 {
+		m.seen = 0
+	}
+	return 64 / float64(free)
+}
+
+// meters are those of the points that are asked about most.
+type meters []meter
+
+// at returns the meter of a point, up to date, or nil.
+func (ms meters) at(now time.Time, point keyspace.Point) *meter {
+	i := slices.IndexFunc(ms, func(m meter) bool { return m.point == point })
+	if i < 0 {
+		return nil
+	}
+	ms[i].pass(now)
+	return &ms[i]
+}
+
+// track is at, but makes a meter if there is none. That takes the place of the coolest, if it is long forgotten or there is no room.
+func (ms *meters) track(now time.Time, point keyspace.Point) *meter {
+	if m := ms.at(now, point); m != nil {
+		return m
+	}
+	coolest, least := 0, math.Inf(1)
+	for i, m := range *ms {
+		if rate := m.long / (1 + now.Sub(m.at).Seconds()/longSpan.Seconds()); rate < least {
+			coolest, least = i, rate
+		}
+	}
+	if len(*ms) == 0 || len(*ms) < maxMetered && now.Sub((*ms)[coolest].at) < longSpan {
+		coolest, *ms = len(*ms), append(*ms, meter{})
+	}
+	(*ms)[coolest] = meter{point: point, open: 1, at: now}
+	return &(*ms)[coolest]
+}

@@ -1,0 +1,120 @@
+package lookup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// This file has what a lookup does about hot keys. That a key is hot is only advice, which costs
+// time if it is false. So it is taken by a majority, of the listers or else of the members.
+
+// enoughAdvice is how many must agree that a key is hot for a lookup to act before it has heard the rest.
+const enoughAdvice = routing.Paths / 2
+
+// heedAdvice leaves the home alone if the key is hot. It reports whether the lookup must do nothing else for now.
+func (l *Lookup) heedAdvice() (hold bool) {
+	listing := l.listing.Waiting()
+	allHeard := !listing && !l.asking.Waiting()
+	if !l.diverted {
+		listers := poll{l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Open) }), nil}
+		if listers.hot() > 0 {
+			listers.needed = l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Needed) })
+		}
+		advice := cmp.Or(listers.result(!listing), l.members.poll().result(allHeard))
+		if !advice.Hot() || l.crowded {
+			if allHeard || l.Quorate() {
+				l.insist()
+			}
+			// The first lists may be mostly Sybils', so a quarter that say hot are reason to wait for more.
+			return listing && !l.crowded && listers.cold() < enoughAdvice && 3*listers.hot() >= listers.cold()
+		}
+		l.diverted = true
+		l.asking.Close()
+		l.plan.Hot(advice)
+	}
+	if !listing {
+		l.finish(false)
+	}
+	return true
+}
+
+// A poll is the advice of several peers, with each of its two figures sorted by itself.
+type poll struct{ open, needed []int }
+
+func (ms members) poll() (p poll) {
+	if !slices.ContainsFunc(ms, func(m *Peer) bool { return m.advice.Hot() }) {
+		return p
+	}
+	for _, m := range ms {
+		if m.advice.Hot() || m.Outcome.Answered() {
+			p.open, p.needed = append(p.open, int(m.advice.Open)), append(p.needed, int(m.advice.Needed))
+		}
+	}
+	slices.Sort(p.open)
+	slices.Sort(p.needed)
+	return p
+}
+
+func (p poll) hot() int { return len(p.open) - p.cold() }
+
+func (p poll) cold() int {
+	n, _ := slices.BinarySearch(p.open, 1)
+	return n
+}
+
+// result returns the advice of those who say hot, if they are most. Liars may be half of the first to
+// answer, so before the poll is final the middle half must nearly agree. A high Needed makes readers wait, so that is taken low.
+func (p poll) result(final bool) wire.Advice {
+	n, open := p.hot(), p.open[p.cold():]
+	if n <= p.cold() || !final && (n < enoughAdvice || open[n*3/4] > 2*open[n/4]) {
+		return wire.Advice{}
+	}
+	return wire.Advice{Open: uint8(open[n/2]), Needed: uint8(p.needed[p.cold()+n/4])}
+}
+
+// insist asks again those who have declined. Otherwise an attacker could make a
+// key hot for its honest holders alone, and the Sybils would be the only ones heard.
+func (l *Lookup) insist() {
+	for _, p := range l.members {
+		if p.advice.Hot() {
+			l.ask(p, l.patience())
+		}
+	}
+}
+
+// declined returns the advice that a reply gives in place of an answer, if the question allowed that.
+func declined(question wire.Request, reply wire.Body) wire.Advice {
+	get, _ := question.(*wire.Get)
+	if answer, ok := reply.(*wire.Answer); ok && get != nil && get.Optional {
+		return answer.Advice
+	}
+	return wire.Advice{}
+}
+
+// retry is the last phase of a lookup among caches. There are other groups to go to, so it never settles for less than a quorum.
+// Everyone has had a patience by now, so it waits for nobody in particular, and only leaves longer and longer between rounds.
+func (l *Lookup) retry() {
+	switch last := &l.last; {
+	case last.timer.Running():
+	case last.round > 0 && l.enough() && l.heardOut() && len(l.inHome(func(p *Peer) bool { return p.Outcome >= Lied })) >= l.quorum():
+		l.finish(true) // Caches that lack the page can still refute it. If they did not count, liars would all lack it.
+	case l.plan.Retry(last.round):
+		last.round++
+		l.Env.Reset(&last.timer, l.patience()+l.Env.Jitter(l.patience()*time.Duration(last.round-1)/2))
+		for _, list := range l.lists.all {
+			list.late, l.lists.fresh = false, true
+		}
+		for _, p := range l.members {
+			if p.undecided() && !l.members.answeredElsewhere(p) {
+				l.ask(p, 0)
+			}
+		}
+		l.askMembers()
+	default:
+		l.finish(false)
+	}
+}

@@ -1,0 +1,185 @@
+package query
+
+import (
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// This file reads a hot key from caches. Its readers take their salts from a short list that they all
+// share, so that many want the very same page. Each page has a group of caches: the members around
+// a point that is hashed from it. A reader asks one group as it would ask the home. See docs/caches.md.
+
+const (
+	// maxGroups bounds the groups of one key. A network that has no room for MinGroups uses no caches.
+	MinGroups, maxGroups = 4, 64
+	// The newest salt is the time in units of saltPeriod, so each minute one group begins and the oldest ends.
+	saltPeriod = time.Minute
+	// Groups open GroupGap apart. Filling one takes a tenth of a second of each holder's uplink, at 1 Mbit/s.
+	GroupGap = 250 * time.Millisecond
+	// longestTurn bounds the wait for a group to open.
+	longestTurn = Deadline / 2
+	// A reader asks a group again at most maxRetries times.
+	maxRetries = 5
+	// So many caches of a bare quorum may leave follow-ups unanswered.
+	fewMute = 2
+)
+
+// A detour is the part of a reading that goes to caches.
+type detour struct {
+	// groups is how many there are to choose from, or 0 if the reading has not been diverted.
+	groups int
+	// turn is the wait for the first to open.
+	turn timer.Timer
+	// group is the lookup of the latest, and warm how many had the page when it was last retried.
+	group *lookup.Lookup
+	warm  int
+}
+
+// MostGroups returns how many groups a key may have in a network of the given size. In a small one, they would be the holders again.
+func MostGroups(size float64) int {
+	if most := int(size / (2 * membership.HomeSize)); most >= MinGroups {
+		return min(most, maxGroups)
+	}
+	return 0
+}
+
+// SaltAt returns the salt of the group in a slot. Slot 0 has the newest.
+func SaltAt(now time.Time, slot int) uint32 {
+	return uint32(now.Unix()/int64(saltPeriod.Seconds())) - uint32(slot)
+}
+
+// GroupPoint returns where the caches of one page of the key at point stand, in a network of the given size. That is
+// in the key's zone, so they all list its holders. The golden ratio spaces the groups of successive salts evenly.
+func GroupPoint(point keyspace.Point, page wire.Page, size float64) keyspace.Point {
+	const golden = 0x9e3779b97f4a7c15
+	offset := uint64(page.Salt)*golden + keyspace.Mix(page.After^uint64(page.Limit))
+	return point ^ keyspace.Point(offset>>membership.NarrowestZone(size))
+}
+
+// begin goes to the key's home, unless this peer is one of its listers and has seen for itself that the key is hot.
+func (g *Reading) begin() {
+	if point := g.query.Key.Point(g.env.Network, 0); g.mayDivert() && g.Advice(point).Hot() && !g.Finder.Directory.Crowded(point) {
+		g.divert(g.Advice(point))
+	} else {
+		g.visit(0)
+	}
+}
+
+// mayDivert is false for a cache's own reading, whose age would otherwise have no bound.
+func (g *Reading) mayDivert() bool {
+	size := g.Finder.Directory.Size()
+	return g.Advice != nil && !g.tally.fill && g.detour.groups == 0 && (size == 0 || MostGroups(size) > 0)
+}
+
+// divert picks a group at random, and asks it as soon as it is open.
+func (g *Reading) divert(advice wire.Advice) {
+	d, open := &g.detour, min(int(advice.Open), maxGroups)
+	d.groups = min(max(open, int(advice.Needed), MinGroups), open+int(longestTurn/GroupGap), maxGroups)
+	slot := g.env.Rand.IntN(d.groups)
+	g.startOver(true)
+	g.open, d.turn.Fire = g.open+1, func() {
+		g.open--
+		g.visitGroup(slot)
+	}
+	g.env.Reset(&d.turn, time.Duration(max(slot+1-open, 0))*GroupGap)
+}
+
+// visitGroup asks the group in a slot.
+func (g *Reading) visitGroup(slot int) {
+	d, size := &g.detour, g.Finder.Directory.Size()
+	if g.home != nil {
+		size = g.home.Size()
+	}
+	if d.warm = 0; g.tally.page.After == 0 {
+		g.tally.page.Salt = SaltAt(g.env.Now(), slot)
+	}
+	d.group = g.look(lookup.Plan{
+		// Sybils have their pages ready while honest caches are still filling.
+		Enough: func(*lookup.Lookup) bool {
+			warm, filling, idle := g.tally.caches()
+			return warm > filling+idle
+		},
+		Retry: g.retryGroup,
+		Done: func(settled bool) {
+			if g.open--; !settled || d.group.Crowded() {
+				g.leaveGroup()
+				return
+			}
+			g.tally.enfranchise(d.group)
+			g.chase()
+			g.followUp()
+		},
+	}, wire.Get{Point: GroupPoint(g.query.Key.Point(g.env.Network, 0), g.tally.page, size), Cached: g.query.Key})
+}
+
+// retryGroup reports whether a group that has no quorum yet is worth asking again.
+func (g *Reading) retryGroup(round int) bool {
+	warm, filling, idle := g.tally.caches()
+	progress := warm > g.detour.warm || filling > warm
+	g.detour.warm = warm
+	return round == 0 || progress && idle <= warm+filling && round < maxRetries
+}
+
+// heardGroup reports whether a quorum of the group has answered all that it was asked, or all but a few
+// of one have. It is only through those answers that honest caches can refute a version that they did not list.
+func (g *Reading) heardGroup() bool {
+	mute := 0
+	for _, w := range g.tally.witnesses {
+		if w.mute {
+			mute++
+		}
+	}
+	return mute <= fewMute || len(g.tally.witnesses)-mute >= lookup.Quorum
+}
+
+// leaveGroup goes on to another group, since to insist on the home would only keep the caches from being filled.
+// But if this one is mostly idle, too few read the key for that to matter. And when most members have died, no group has a quorum.
+func (g *Reading) leaveGroup() {
+	warm, filling, idle := g.tally.caches()
+	if idle > warm+filling || g.Finder.Endpoint.Gauge.ResponseRate() < 0.5 || g.tally.page.After > 0 {
+		g.goHome()
+		return
+	}
+	g.startOver(true)
+	g.visitGroup(g.env.Rand.IntN(g.detour.groups))
+}
+
+func (g *Reading) goHome() {
+	g.stopAsking()
+	g.open = 0
+	if g.startOver(false); g.tally.page.After == 0 {
+		g.tally.page.Salt = g.env.Rand.Uint32()
+	}
+	g.visit(0)
+}
+
+// startOver forgets the witnesses so far. The records that they have shown stay good.
+func (g *Reading) startOver(cached bool) {
+	g.following.Close()
+	g.following, g.unanswered, g.round = g.Finder.Endpoint.Fanout(g.job, g.followUp), nil, 0
+	g.tally.cached, g.tally.witnesses, g.tally.chased = cached, nil, map[record.Version]int{}
+	for _, o := range g.tally.owners {
+		o.declined, o.floor = false, 0
+	}
+}
+
+// caches counts the witnesses that have the page, that are fetching it, and that have not been asked for it enough to do so.
+func (t *tally) caches() (warm, filling, idle int) {
+	for _, w := range t.witnesses {
+		switch {
+		case w.Replica:
+			warm++
+		case w.filling:
+			filling++
+		default:
+			idle++
+		}
+	}
+	return warm, filling, idle
+}
