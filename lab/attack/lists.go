@@ -30,7 +30,7 @@ func (a *Attacker) serveFind(q inquiry, find *wire.Find) *wire.Found {
 		a.forgeContacts(find.Point, found.Contacts)
 		found.Count = uint16(a.rand.IntN(2 * routing.CrowdCount))
 	case q.behaviour == scenario.Freeze:
-		found.Size = falseSize(q.Position)
+		found.Size, found.Advice = falseSize(q.Position), falseAdvice(q.Position)
 	}
 	room := q.room - wire.EmptyFoundSize
 	found.Contacts = wire.Fit(found.Contacts, &room, wire.ContactSize)

@@ -44,6 +44,10 @@ func (a *Attacker) delay(q inquiry) time.Duration {
 func (a *Attacker) lastMoment(q inquiry) time.Duration {
 	wait := a.gang.patience
 	switch m := q.Body.(type) {
+	case *wire.Get:
+		if m.ToCache() && m.Limit == 0 {
+			wait *= 2 // An honest cache might have to ask the holders.
+		}
 	case *wire.Sync:
 		if !m.Lapsed {
 			wait *= 2

@@ -19,6 +19,7 @@ func (w *writer) scheduleLoad() {
 	each("publishes", l.PublishesPerSecond, w.publishNew)
 	each("updates", l.UpdatesPerSecond, w.update)
 	each("withdrawals", l.WithdrawalsPerSecond, w.withdraw)
+	each("replacements", l.ReplacementsPerSecond, w.replace)
 }
 
 // ask has a peer that is drawn evenly make a lookup.
@@ -95,6 +96,23 @@ func (w *writer) withdraw(dice *rand.Rand, _ *zipf) {
 	if ok {
 		w.write(Step{Do: Withdraw, Peer: w.records[key][i].owner, Key: key})
 		w.retire(key, i, settling)
+	}
+}
+
+// replace has a provider give way to a new one, under a key that is drawn as lookups draw theirs. One time
+// in ten it is the oldest that is still up, since a large key's first page would otherwise seldom lose a senior.
+func (w *writer) replace(dice *rand.Rand, skew *zipf) {
+	key, i, ok := w.pickRecord(dice, skew.rank, func(key KeyID) bool { return len(w.records[key]) > 1 })
+	if !ok {
+		return
+	}
+	if dice.IntN(10) == 0 {
+		i = slices.IndexFunc(w.records[key], func(r liveRecord) bool { return w.ready(r.owner) })
+	}
+	if owner, ok := w.up.draw(dice.IntN, func(peer PeerID) bool { return w.ready(peer) && w.find(key, peer) < 0 }); ok {
+		w.write(Step{Do: Withdraw, Peer: w.records[key][i].owner, Key: key})
+		w.retire(key, i, settling)
+		w.publish(key, owner)
 	}
 }
 

@@ -101,7 +101,9 @@ type Load struct {
 	PublishesPerSecond   float64 `key:"publishes_per_second"`
 	UpdatesPerSecond     float64 `key:"updates_per_second"`
 	WithdrawalsPerSecond float64 `key:"withdrawals_per_second"`
-	NewcomerShare        float64 `key:"newcomer_share,share"`
+	// ReplacementsPerSecond each have one provider of a key withdraw, and a new one publish.
+	ReplacementsPerSecond float64 `key:"replacements_per_second"`
+	NewcomerShare         float64 `key:"newcomer_share,share"`
 	// Online has every lookup but the follow-ups ask who is online.
 	Online bool `key:"online"`
 }
@@ -150,6 +152,9 @@ const (
 	Bluff  = "bluff"  // keep a call open by claims that are never proved
 	Decoy  = "decoy"  // get the gang's own records onto the page in place of real ones
 	Freeze = "freeze" // bend what a peer measures, so that it stalls or settles too soon
+
+	// Starve is for spam attacks, whose IDs then store nothing. They try to slow a key's readers, and to overload its holders through its caches.
+	Starve = "starve"
 )
 
 // Shapes of an eclipse, and when its IDs arrive.
@@ -247,7 +252,7 @@ func (s *Scenario) applyScale() {
 	whole := func(n *int) { *n = int(math.Round(float64(*n) * s.Scale)) }
 	whole(&s.Network.Nodes)
 	l := &s.Load
-	rates := []*float64{&l.LookupsPerSecond, &l.PublishesPerSecond, &l.UpdatesPerSecond, &l.WithdrawalsPerSecond}
+	rates := []*float64{&l.LookupsPerSecond, &l.PublishesPerSecond, &l.UpdatesPerSecond, &l.WithdrawalsPerSecond, &l.ReplacementsPerSecond}
 	for i := range s.Attacks {
 		whole(&s.Attacks[i].IDs)
 		whole(&s.Attacks[i].Owners)
