@@ -118,9 +118,9 @@ func (g *Gauge) ripe() int { return max(g.takenBy[0], g.taken-history+Samples) }
 // Surprising reports whether a poll's outcome suggests that the samples are out of date, so that more should be taken.
 func (g *Gauge) Surprising(prompt bool) bool {
 	if prompt {
-		// One reply must not end a run of polls while the latest fare far worse than those before. A collapse
-		// that is measured only by routine polls takes so long to show that it passes for the usual rate.
-		return g.Slow() || g.share(g.taken-Samples/4, g.taken) < g.ResponseRate()-0.25
+		// One reply must not end a run of polls while the latest fare far worse, or far better, than those before. Routine
+		// polls alone take minutes to show a change, so a collapse would pass for the usual rate, and its end go unnoticed.
+		return g.Slow() || math.Abs(g.share(g.taken-Samples/4, g.taken)-g.ResponseRate()) > 0.25
 	}
 	// After a collapse, this goes on until nearly all the samples from before it are replaced.
 	first := g.taken - Samples
