@@ -1,5 +1,7 @@
 # Hot keys: caches that must prove as much as holders
 
+This page is about the first core, at 4aabb97. [caches.md](caches.md) has the present design.
+
 All figures are simulated, from a cut-down hot-key in which a key with 1,000 providers goes from nothing to 340 lookups a second.
 The designs that failed were not committed.
 
