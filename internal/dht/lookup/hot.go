@@ -42,6 +42,21 @@ func (l *Lookup) heedAdvice() (hold bool) {
 	return true
 }
 
+// Advisers returns the listers and members who have said that the point is hot.
+func (l *Lookup) Advisers() (contacts []wire.Contact) {
+	for _, list := range l.lists.all {
+		if list.from != nil && list.Advice.Hot() {
+			contacts = append(contacts, list.from.Contact)
+		}
+	}
+	for _, p := range l.members {
+		if p.advice.Hot() && !slices.Contains(contacts, p.Contact) {
+			contacts = append(contacts, p.Contact)
+		}
+	}
+	return contacts
+}
+
 // A poll is the advice of several peers, with each of its two figures sorted by itself.
 type poll struct{ open, needed []int }
 

@@ -93,8 +93,9 @@ func (g *Reading) divert(advice wire.Advice) {
 // visitGroup asks the group in a slot.
 func (g *Reading) visitGroup(slot int) {
 	d, size := &g.detour, g.Finder.Directory.Size()
+	var advisers []wire.Contact
 	if g.home != nil {
-		size = g.home.Size()
+		size, advisers = g.home.Size(), g.home.Advisers()
 	}
 	if d.warm = 0; g.tally.page.After == 0 {
 		g.tally.page.Salt = SaltAt(g.env.Now(), slot)
@@ -105,7 +106,8 @@ func (g *Reading) visitGroup(slot int) {
 			warm, filling, idle := g.tally.caches()
 			return warm > filling+idle
 		},
-		Retry: g.retryGroup,
+		Advisers: advisers,
+		Retry:    g.retryGroup,
 		Done: func(settled bool) {
 			if g.open--; !settled || d.group.Crowded() {
 				g.leaveGroup()
