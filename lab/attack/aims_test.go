@@ -120,3 +120,22 @@ func TestFreezeSignsTwoAnnouncementsForEachEpoch(t *testing.T) {
 		t.Errorf("it signed %d announcements in an hour", len(forms))
 	}
 }
+
+func TestAFeignerAnswersOnceAndIsThenBusy(t *testing.T) {
+	s := sybils(t, scenario.Feign)
+	a := s.start(0)
+	first, answered := s.ask(a, &wire.Get{}).Body.(*wire.Answer)
+	_, refused := s.ask(a, &wire.Get{Have: []record.Version{{Seq: 1}}}).Body.(*wire.Refusal)
+	if !answered || first.Replica || !refused {
+		t.Errorf("it answered %+v, and then refused: %t", first, refused)
+	}
+}
+
+func TestADraggerAnswersPollsLateAndReadersNever(t *testing.T) {
+	s := sybils(t, scenario.Drag)
+	a := s.start(0)
+	s.overhear(a, time.Minute)
+	if asked := s.now; s.ask(a, &wire.Ping{}) == nil || s.now.Sub(asked) != lateAnswer || s.ask(a, &wire.Get{}) != nil {
+		t.Error("it did not answer the poll late, or it answered the reader")
+	}
+}

@@ -2,9 +2,12 @@ package attack
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/scenario"
 )
@@ -18,6 +21,14 @@ type listing struct {
 	chain membership.Chain
 	// epoch is that of the last form of it that was given out, or 0.
 	epoch uint32
+	// told are those who were last given it, at toldAt.
+	told   []keyspace.Point
+	toldAt time.Time
+}
+
+// tested reports whether a Ping from the given position may be that peer's test of the announced address.
+func (l *listing) tested(by keyspace.Point, now time.Time) bool {
+	return now.Sub(l.toldAt) < rpc.ReplyWait && slices.Contains(l.told, by)
 }
 
 // assume takes a chain that the network has seen already.
@@ -54,10 +65,12 @@ func (a *Attacker) newChain(addr netip.AddrPort, epoch uint32) membership.Chain 
 
 // announce tells honest members of the attacker's zone and column. With several forms, they get them in turn.
 func (a *Attacker) announce(forms ...wire.Announcement) {
-	g := a.gang
+	g, l := a.gang, &a.listing
+	l.told, l.toldAt = l.told[:0], a.now
 	tell := func(among roster, columnBits int) {
 		for i := range told {
 			if m, ok := among.draw(a.rand, a.self.Position, columnBits, a.elapsed()); ok {
+				l.told = append(l.told, m.position)
 				a.ask(g.cfg.Contact(m.peer), wire.ForTable, &wire.Announce{Announcement: forms[i%len(forms)]})
 			}
 		}

@@ -112,3 +112,13 @@ func TestATideLapsesPlantsAndReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestARealPeerListsAGhost(t *testing.T) {
+	s := adaptive(t, scenario.Ghosts, "ids = 10")
+	a := s.start(0)
+	neighbour := s.byDistance(a.self.Position, s.honestPeers(false))[0]
+	s.honest = s.honest.in(keyspace.Range{First: neighbour.Position, Last: neighbour.Position})
+	if p := s.meet(a, peerAt(neighbour.Addr), time.Millisecond); !slices.Contains(slices.Collect(p.Contacts()), s.cast[a.id]) {
+		t.Error("it is not listed")
+	}
+}

@@ -26,7 +26,7 @@ func patienceIn(p *plan.Plan) time.Duration {
 	return gauge.Patience()
 }
 
-// delay returns how long the reply to q is held back. Only three behaviours play with time.
+// delay returns how long the reply to q is held back. Only some behaviours play with time.
 func (a *Attacker) delay(q inquiry) time.Duration {
 	switch q.behaviour {
 	case scenario.Stall:
@@ -36,6 +36,8 @@ func (a *Attacker) delay(q inquiry) time.Duration {
 		return a.bluffDelay(q)
 	case scenario.Freeze:
 		return a.freezeDelay(q)
+	case scenario.Drag:
+		return dragDelay(q)
 	}
 	return 0
 }

@@ -148,10 +148,12 @@ const (
 	Forge    = "forge"
 	Stall    = "stall"
 
-	// These three are defined by their aim, and use whatever the protocol allows.
+	// These are defined by their aim, and use whatever the protocol allows.
 	Bluff  = "bluff"  // keep a call open by claims that are never proved
 	Decoy  = "decoy"  // get the gang's own records onto the page in place of real ones
 	Freeze = "freeze" // bend what a peer measures, so that it stalls or settles too soon
+	Feign  = "feign"  // pose as a home that is overloaded, which a reader must wait for
+	Drag   = "drag"   // have a peer take the whole network for overloaded
 
 	// Starve is for spam attacks, whose IDs then store nothing. They try to slow a key's readers, and to overload its holders through its caches.
 	Starve = "starve"
