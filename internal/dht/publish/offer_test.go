@@ -68,3 +68,13 @@ func TestInACrowdThoseWhoWereNotAskedArePassedOverToo(t *testing.T) {
 		t.Errorf("%.1f were passed over", passed)
 	}
 }
+
+func TestNamingMembersAtManyAddressesDoesNotMakeAHomeLookDense(t *testing.T) {
+	members := spell(strings.Repeat("r", 13)+"ssssssss1", 1)
+	for range 100 {
+		members = append(members, new(*members[len(members)-1]))
+	}
+	if passed, _ := passedOver(members, 0, networkSize, false, false); passed != 13 {
+		t.Errorf("%.1f of 13 were passed over", passed)
+	}
+}
