@@ -107,7 +107,9 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 		p.publisher.Returned(from)
 	}
 	from.Position = reply.Position
-	p.roll.joiner.Heard(from)
+	if !reply.Busy { // That reply has no seal, so it may be from a liar who has named a bootstrap peer at its own address.
+		p.roll.joiner.Heard(from)
+	}
 	p.nat.Replied(from, reply)
 	p.repairer.Heard()
 }

@@ -119,3 +119,36 @@ func TestARecordThatNoSignerHandsOutIsNotSaved(t *testing.T) {
 	w.rewrite(sybils[1:], withhold)
 	owner.save(provide(0))
 }
+
+// Anyone can say "busy" in another's name, since that reply has no seal.
+func TestALiarCannotIntroduceANewcomerInAFoundersName(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	var given []wire.Contact
+	for _, n := range w.nodes[:8] {
+		given = append(given, n.contact)
+	}
+	newcomer, liar := w.add(), w.stranger()
+	newcomer.adjust = func(cfg *Config) { cfg.Founders = []identity.Key{given[0].Key} }
+	for _, n := range w.nodes[:7] {
+		n.kill()
+	}
+	w.rewrite(w.nodes[7:8], func(_ *node, reply *wire.Packet) {
+		if found, ok := reply.Body.(*wire.Found); ok {
+			found.Contacts[0] = wire.Contact{ID: given[0].ID, Addr: liar.contact.Addr}
+		}
+	})
+	lie, posed := w.tap, false
+	w.tap = func(from *node, d Datagram) bool {
+		if h, err := liar.wire.Peek(d.Data); err == nil && d.To == liar.contact.Addr {
+			posed = true
+			w.deliver(d.To, from.contact.Addr, liar.wire.Busy(nil, h))
+		}
+		return lie(from, d)
+	}
+	newcomer.startWith(given...)
+	w.run(2 * time.Minute)
+	if r := newcomer.await(newcomer.Publish(newcomer.clock(), provide(1))); !posed || !errors.Is(r.Err, publish.ErrUnintroduced) {
+		t.Errorf("the liar was asked: %t, and the publish gave %v", posed, r.Err)
+	}
+}
