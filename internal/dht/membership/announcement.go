@@ -100,8 +100,8 @@ func Authentic(a wire.Announcement, net network.ID, verify func(identity.Key, []
 // MeetsRaises reports whether a has the work that will be asked of members when its chain runs out. So a raise takes effect over
 // the half day before its date, as each chain ends, and repair sees it as slow churn. By that date nobody without the work is listed.
 func MeetsRaises(e *env.Env, a wire.Announcement) bool {
-	last := dateOf(a.Position, a.Epoch+(ChainLength-uint32(a.Renewals))*renewalEpochs)
-	return e.MeetsRaises(a.Key, a.Stamp, last.time().Add(Lifetime))
+	last := dateOf(a.Position, a.Epoch).time().Add((ChainLength - time.Duration(a.Renewals)) * RenewalPeriod)
+	return e.MeetsRaises(a.Key, a.Stamp, last.Add(Lifetime))
 }
 
 // renew returns a with a later link, and reports whether that is one of its chain.

@@ -3,6 +3,7 @@ package membership
 import (
 	"encoding/hex"
 	"errors"
+	"math"
 	"net/netip"
 	"os"
 	"strings"
@@ -177,5 +178,15 @@ func TestAMemberIsNewsOnceAnEpochAndAReplayCannotMoveItBack(t *testing.T) {
 	}
 	if e, _ := m.Get(node.Position); news > 7 || m.env.Checks.Signatures > 7 || e.Addrs() == first.Addrs {
 		t.Errorf("in 6 epochs it was news %d times, and is listed at %v", news, e.Addrs())
+	}
+}
+
+func TestADateThatWrapsAroundDoesNotEscapeARaise(t *testing.T) {
+	net := rpctest.New(1)
+	net.Rules.Raises = []network.Raise{{Difficulty: 1, From: net.Now()}}
+	node := net.Add(1)
+	a := chainOf(node).signed
+	if a.Epoch = math.MaxUint32/epochSeconds - 2; Live(a, net.Now()) && MeetsRaises(node.Env, a) {
+		t.Error("an ID without the work can be part of the proof of a crowd")
 	}
 }
