@@ -186,13 +186,18 @@ func (m *Members) draw(r *Roster, within keyspace.Range) (e Entry, ok bool) {
 	return e, seen > 0
 }
 
-// DrawAny is Draw from the zone or the column, with equal chances. An attacker who
-// floods one of them is then still a minority.
+// DrawAny is Draw from the zone or the column, with equal chances unless one of them is flooded. Half of the draws
+// from a flooded list, with the Sybils' usual share of the other, would be enough to outvote the honest.
 func (m *Members) DrawAny() (Entry, bool) {
-	if m.Column.Len() > 1 && m.env.Rand.IntN(2) == 0 {
+	if m.Column.Len() > 1 && (m.env.Rand.IntN(2) == 0 || m.flooded(&m.Zone)) && !m.flooded(&m.Column) {
 		return m.Draw(&m.Column.Roster)
 	}
 	return m.Draw(&m.Zone.Roster)
+}
+
+// flooded reports whether l has a quarter more members than the network's size explains. That size is the lower of the two lists' estimates.
+func (m *Members) flooded(l *List) bool {
+	return float64(l.Len()) > math.Ldexp(m.size*l.within.Share(), -l.columnBits)*5/4
 }
 
 // ErrBadAnnouncement is the error for an announcement that no honest peer would pass on.

@@ -2,9 +2,12 @@ package membership
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/wire"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/identity"
@@ -207,6 +210,43 @@ func TestANewcomerIsNotIntroducedByAFewOfManyGivenPeers(t *testing.T) {
 		}
 		if book.Introduced() != c.want {
 			t.Errorf("having heard %s, introduced is %t", name, !c.want)
+		}
+	}
+}
+
+func TestIDsThatFillOneListGetFewOfThePolls(t *testing.T) {
+	const honest, ids = 50_000, 10_000
+	for name, place := range map[string]func(m *Members, p keyspace.Point) keyspace.Point{
+		"zone":   func(m *Members, p keyspace.Point) keyspace.Point { return p >> m.shape.ZoneBits },
+		"column": func(m *Members, p keyspace.Point) keyspace.Point { return p << m.shape.ColumnBits },
+	} {
+		net := rpctest.New(1)
+		m, added := listsOf(net.Add(0)), map[keyspace.Point]bool{}
+		m.suppose(honest)
+		list := func(p keyspace.Point) {
+			m.put(wire.Announcement{ID: identity.ID{Position: p}, Addrs: [2]netip.AddrPort{netip.MustParseAddrPort("11.0.0.1:1")}})
+		}
+		for range honest {
+			list(keyspace.All.Pick(net.Rand))
+		}
+		for range FullPasses + 1 {
+			m.passed(&m.Zone)
+			m.passed(&m.Column)
+		}
+		for range ids {
+			p := place(m, keyspace.All.Pick(net.Rand))
+			added[p] = true
+			list(p)
+		}
+		m.recount()
+		drawn := 0
+		for range 1000 {
+			if e, _ := m.DrawAny(); added[e.Position] {
+				drawn++
+			}
+		}
+		if drawn > 1000*ids/(honest+ids) {
+			t.Errorf("IDs that fill our %s had %d of 1,000 draws", name, drawn)
 		}
 	}
 }
