@@ -344,3 +344,76 @@ func TestOneHonestEntranceIsEnoughToLearnTheNetworksSize(t *testing.T) {
 		}
 	}
 }
+
+// busyFor refuses so many requests as busy, and answers the rest.
+func busyFor(requests int) func(*rpc.Inquiry) {
+	return func(q *rpc.Inquiry) {
+		if requests--; requests >= 0 {
+			q.Refuse(wire.Busy)
+		} else {
+			q.Reply(&wire.Answer{Replica: true})
+		}
+	}
+}
+
+func TestAHomeThatIsBusyIsAskedLongerThanOneThatIsSilent(t *testing.T) {
+	s := newScene()
+	serve(s.beyond, rpctest.Silent)
+	for _, honest := range s.members[6:] {
+		honest.Serve = busyFor(1 + minRounds)
+	}
+	if r := s.look(); !r.settled || r.heard(s.members) != len(s.members) {
+		t.Errorf("settled is %t after %v, and %d were heard", r.settled, r.took, r.heard(s.members))
+	}
+}
+
+func TestSybilsWhoSayThatTheyAreBusyCannotHideAThinHome(t *testing.T) {
+	s := newScene()
+	serve(s.beyond, rpctest.Silent)
+	serve(s.members[:Quorum], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
+	if r := s.look(); !r.settled || r.took >= lastPhaseEnd/2 {
+		t.Errorf("settled is %t after %v", r.settled, r.took)
+	}
+}
+
+func TestFetchesForOthersCannotKeepARelaysOwnLookupFromBeginning(t *testing.T) {
+	s := newScene()
+	slow := s.spares[0]
+	slow.Serve, slow.Lag = rpctest.Always(&wire.Answer{}), patience-2*rpctest.RoundTrip
+	relayThrough([]*rpctest.Node{s.us}, []*rpctest.Node{slow})
+	var flood func()
+	flood = func() {
+		for _, stranger := range s.spares[1:][:maxRelayed/relayedEach] {
+			stranger.Endpoint.Tell(wire.ForLookup, s.us.Contact, &wire.Fetch{From: slow.Position, Get: wire.Get{Have: make([]record.Version, wire.MaxLimit)}})
+		}
+		s.After(10*time.Millisecond, flood)
+	}
+	flood()
+	s.Advance(time.Second)
+	begun := false
+	s.us.Endpoint.Admit(&rpc.Job{Purpose: wire.ForLookup}, func() { begun = true })
+	if took := s.Until(10*time.Second, func() bool { return begun }); took > 2*patience {
+		t.Errorf("its own lookup waited %v to begin", took)
+	}
+}
+
+func TestIDsAddedToAHomeDoNotMakeUpForItsSlowMembers(t *testing.T) {
+	for _, ids := range []int{20, 64} {
+		s := newScene()
+		sybils := s.Scatter(ids, home)
+		serve(sybils, rpctest.Always(&wire.Answer{Replica: true}))
+		for _, honest := range slices.Concat(s.members, s.beyond, s.listers[6:], s.spares) {
+			honest.Lag = 3 * time.Second
+		}
+		for i := range rpc.Samples {
+			s.us.Endpoint.Gauge.End(s.us.Endpoint.Gauge.Begin(), [...]time.Duration{0, 3 * time.Second, 3 * time.Second}[i%3])
+		}
+		for i, liar := range s.listers[:6] {
+			first := min(i/2*membership.HomeSize, max(ids-membership.HomeSize, 0))
+			liar.Serve = rpctest.Always(listOf(rpctest.Contacts(sybils[first:min(first+membership.HomeSize, ids)])))
+		}
+		if r := s.look(); r.settled && r.heard(s.members) == 0 {
+			t.Errorf("it settled after %v on the word of %d IDs", r.took, ids)
+		}
+	}
+}

@@ -31,7 +31,9 @@ func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
 		}
 	}
 	e, listed := r.Members.Get(fetch.From)
-	if !listed || len(r.sources) == maxRelayed || out == relayedEach || r.Endpoint.Strained() {
+	// None of our own calls begins while a fetch waits to be sent, so once they are being held up the queue must get to empty.
+	holdsUp := r.Endpoint.Delay(wire.ForPublish) > r.Endpoint.Gauge.Patience()
+	if !listed || len(r.sources) == maxRelayed || out == relayedEach || holdsUp || r.Endpoint.Strained() {
 		q.Refuse(wire.Busy)
 		return
 	}

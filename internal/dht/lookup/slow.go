@@ -30,11 +30,16 @@ func (l *Lookup) heardOut() bool {
 			busy++
 		}
 	}
+	unheard := len(l.steps) - countAnswers(l.steps)
 	switch {
-	case busy >= l.quorum() && replicas < l.quorum():
-		return false // The home has said that it is there.
-	case replicas >= l.majority()*3/2 || answerRate(l.steps) >= lossyRate:
-		return true // Chance does not bring so many Sybils together.
+	case busy >= l.quorum() && replicas < l.quorum() && l.last.round <= minRounds:
+		// The home has said that it is there, which earns it one more round. An overloaded member serves a good share of those
+		// whom it replies to, so by then some honest one has. Any longer, and a few Sybils could hide a key by saying so for ever.
+		return false
+	case (replicas >= l.majority()*3/2 || answerRate(l.steps) >= lossyRate) && (unheard < Quorum || l.Endpoint.Prompt()):
+		// Chance does not bring so many Sybils together. An attacker does, so if the unheard could be the
+		// honest part of the home, peers drawn at random must be answering in time too.
+		return true
 	case l.last.round == 0:
 		// It does sometimes bring a quorum of them, so others must be answering in time too.
 		fewListers := len(l.last.controls) < routing.Paths/2
@@ -74,11 +79,14 @@ func (l *Lookup) MayBeSlow() bool {
 
 // answerRate returns the share of peers who have said anything but that they are busy.
 func answerRate(peers []*Peer) float64 {
-	answered := 0
+	return float64(countAnswers(peers)) / float64(max(len(peers), 1))
+}
+
+func countAnswers(peers []*Peer) (answered int) {
 	for _, p := range peers {
 		if p.Replied() && (p.Outcome > Refused || !p.busy) {
 			answered++
 		}
 	}
-	return float64(answered) / float64(max(len(peers), 1))
+	return answered
 }

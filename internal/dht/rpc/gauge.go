@@ -106,6 +106,13 @@ func (g *Gauge) SomeLate() bool {
 // not been taken yet count as answered.
 func (g *Gauge) ResponseRate() float64 { return g.share(g.taken-Samples, g.taken) }
 
+// promptRate is ResponseRate without those who answered later than any ordinary lookup waits.
+func (g *Gauge) promptRate() float64 {
+	millis := g.sorted(Samples)
+	prompt, _ := slices.BinarySearch(millis, millisOf(maxPatience)+1)
+	return g.ResponseRate() - float64(len(millis)-prompt)/Samples
+}
+
 // AliveRate returns the share of members that may be there, however slow. It rises with
 // ResponseRate, and falls only once the silent have had a long time to answer.
 func (g *Gauge) AliveRate() float64 {

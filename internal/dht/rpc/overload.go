@@ -66,6 +66,10 @@ func (ep *Endpoint) timeLeft(began time.Time, wait time.Duration) time.Duration 
 // Strained reports whether replies are so late, by our fault or by that of the network, that silence says little.
 func (ep *Endpoint) Strained() bool { return ep.behind() || ep.Gauge.Slow() }
 
+// Prompt reports whether more members are being heard in time than Sybils could account for. That asks less
+// than not being Strained, which Sybils can bring about now and then by answering late.
+func (ep *Endpoint) Prompt() bool { return !ep.behind() && ep.Gauge.promptRate() >= Plenty }
+
 // SilenceCounts reports whether a request without a reply says anything about its peer. It does
 // not under strain, nor when we have just been sending more than the link carries.
 func (ep *Endpoint) SilenceCounts() bool {
