@@ -228,8 +228,9 @@ func (m *Monitor) probe(f *family) {
 		if missed > 0 {
 			m.miss(f, missed)
 		}
-		// A probe that was not answered says nothing about strangers.
-		if f.due.Equal(due) {
+		// A probe that was not answered says nothing about strangers. While most members are silent, all
+		// who do answer may be Sybils, who would like nothing better than to shut the last honest holder.
+		if f.due.Equal(due) && m.ep.Gauge.ResponseRate() >= 0.5 {
 			if f.failed += answered; f.failed >= shutAfter {
 				m.setOpen(f, false)
 			}

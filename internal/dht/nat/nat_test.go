@@ -107,6 +107,19 @@ func TestAnOpenPeerShutsBehindAFirewallButNotBecauseItsLinkIsDown(t *testing.T) 
 	}
 }
 
+func TestLiarsWhoAreAllThatAnswerCannotShutAPeer(t *testing.T) {
+	s := newScene(300)
+	s.Until(time.Minute, s.open)
+	for i, member := range s.members {
+		if member.Serve = rpctest.Silent; i < 100 {
+			member.Serve = func(q *rpc.Inquiry) { q.Reply(&wire.Pong{}) }
+		}
+	}
+	if s.Until(30*time.Minute, func() bool { return !s.open() }); !s.open() {
+		t.Error("it has been shut")
+	}
+}
+
 func TestAMoveIsNoticedAndTheOldAddressGivenUp(t *testing.T) {
 	s := newScene(300)
 	s.Advance(time.Minute)
