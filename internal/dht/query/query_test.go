@@ -274,6 +274,21 @@ func TestThereIsMoreIfALiarsRecordHasPushedAnOwnerOffTheLastPage(t *testing.T) {
 	}
 }
 
+func TestAHolderWhoShowsAnotherKeyAtTheSamePointIsNoLiar(t *testing.T) {
+	s := newScene(24)
+	ours, _ := s.versions(1)
+	foreign := s.Add(7).Sign(record.ProvidersOf([]byte("twin")), 0)
+	for _, twins := range []bool{true, false} {
+		tally, holder := newTally(key, wire.Page{Limit: 2}, func(record.Record) error { return nil }), new(lookup.Peer)
+		tally.twin = func(record.Key) bool { return twins }
+		shown := []record.Record{foreign, ours[0]}
+		tally.heard(holder, new(wire.Get), &wire.Answer{Replica: true, Whole: true, Page: []record.Version{foreign.Version(), ours[0].Version()}, Records: shown})
+		if got, _ := tally.result(s.Now()); holder.Replica != twins || twins && !slices.Equal(got, ours) {
+			t.Errorf("with twins %t, the holder is %v and %d records came", twins, holder.Outcome, len(got))
+		}
+	}
+}
+
 func TestNoCallerIsShownARollbackEvenAfterARestart(t *testing.T) {
 	s := newScene(24)
 	older, newer := s.versions(1)
