@@ -41,6 +41,11 @@ All of this is simulated. `scenarios/online-day.toml` has 30% churn, owners who 
 Of the 34 misses, 32 began with a provider who had left within the last 65 seconds. The answer's p99 is the point at which a search stops waiting for its last checks, so it says only that someone had been found by then.
 The cost is that of the popular keys, which have a full page to check and often several more. A key with one provider adds 16 packets.
 
+With 14,000 peers, which is more than one zone, and a tenth of them killed, the first record was right in 99.78% of 1,788 answers. The first provider was known to be online after 190 ms, with a p99 of 459 ms. Checking added
+171 packets and 37 kB. Live owners were called offline 0.03% of the time, and departed ones unknown 5%.
+
+In `homes.toml` with 1,000 peers, a member's upkeep was 625 B/s with heartbeats and 622 without. New members send them for their first 5 minutes.
+
 On real processes behind masquerading routers, a provider was marked offline 63 seconds after it was stopped or killed.
 
 ## Wrong guesses, and what is left
@@ -50,4 +55,5 @@ On real processes behind masquerading routers, a provider was marked offline 63 
 - **A short wait for every witness** would let three quick liars beat the honest ones, who are still fetching a slow member's heartbeat. A member is among its own witnesses, so the reader gives that one a second more, which covers them all.
 - **Reading further pages one after another** takes a lookup and a round of checks for each, about a second. Five pages would not fit in 2 seconds, which is why they are read in strands.
 - A peer that is still joining a large network has no listers, and says `null` of everyone. It has no witnesses either, so for its first minute it may look offline.
+- Checks do not go through the caches of a hot key. The witnesses of its earliest providers, and those providers themselves if they are members, get a small request from every reader who asks who is online.
 - With 1,000 providers of whom only one or two are online, 13 pages will mostly miss them. Holders would have to know who is online to do better.

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -227,6 +228,15 @@ func TestFullRouterRefusesUntilRecordsExpire(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if got = append(got, put(keys[:1])); fmt.Sprint(got) != "[200 429 200 200]" {
 			t.Errorf("got %v", got)
+		}
+	})
+}
+
+func TestAProgramCanProvideInANetworkTooSmallToSave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router := New(&fakeNode{failure: errors.Join(lanternway.ErrNotSaved, lanternway.ErrFewHolders)})
+		if w := ask(router, "PUT", "providers/", "", provideBody(kubo, `"`+rawCID+`"`, "")); w.Code != 200 {
+			t.Errorf("got %d: %s", w.Code, w.Body)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -130,7 +131,10 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 		}
 	}
 	for _, outcome := range outcomes {
-		err = cmp.Or(outcome.Wait(ctx), err)
+		// A program asks only to be found, which it is in a network too small to save anything. Its lease sees to the rest.
+		if failure := outcome.Wait(ctx); !errors.Is(failure, lanternway.ErrFewHolders) {
+			err = cmp.Or(failure, err)
+		}
 	}
 	return err
 }
