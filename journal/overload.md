@@ -25,6 +25,9 @@ rule here rests on a share that Sybils cannot make up, 40%, and on time. We cons
 | Requests that still come from silent members | No. Sybils can send all that we get, and an honest member asks us too seldom. |
 | Waiting longer | Kept: 25 s before a silent poll counts as dead. It must be over 20 s for slow peers, and leave a last survivor found within 60. |
 
+At first 40% was the only bar. `make audit` then had 96% of its real lookups right, since its exodus leaves just under 40%, and every newcomer timed out for its first half minute.
+So a lookup that has asked many takes a smaller share, if that is clearly more than a fifth. The audit's other slow lookups were lists of several pages, each with a last phase of 3.3 s.
+
 One story has 11 of 12 peers die, and expects the very next lookup to succeed. That is the same picture as 11 slow peers and a Sybil. It passes because its
 record is seconds old, and such a record cannot be stale whoever shows it. An older one times out for half a minute.
 

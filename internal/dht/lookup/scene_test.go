@@ -71,8 +71,9 @@ func (*scene) Size() float64                        { return size }
 func (*scene) Lapsed(keyspace.Point) []wire.Contact { return nil }
 func (*scene) Crowded(keyspace.Point) bool          { return false }
 
-func (*scene) Caught(keyspace.Point)    {}
-func (*scene) Liar(keyspace.Point) bool { return false }
+func (*scene) Caught(keyspace.Point)      {}
+func (*scene) Silent(keyspace.Point) bool { return false }
+func (*scene) Liar(keyspace.Point) bool   { return false }
 
 func (*scene) List(*wire.Find, rpc.Families, int) *wire.Found { return &wire.Found{} }
 

@@ -1,8 +1,11 @@
 package lookup
 
 import (
+	"math"
+
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 // This file tells slow peers from dead ones. Where honest peers are slow, those who have answered are the
@@ -10,6 +13,9 @@ import (
 
 // usualShare is how many of the members that are alive must be heard, for the network to be answering as usual.
 const usualShare = 0.75
+
+// sybilShare is the share of the members that the promises allow to be Sybils.
+const sybilShare = 0.2
 
 // easingTime is how long the share of the controls who must have answered takes to fall to its least.
 const easingTime = rpc.ReplyWait / 2
@@ -45,7 +51,7 @@ func (l *Lookup) heardOut() bool {
 		fewListers := len(l.last.controls) < routing.Paths/2
 		return !l.Endpoint.Strained() && l.Endpoint.Gauge.ResponseRate() >= rpc.Plenty && (fewListers || answerRate(l.last.controls) >= rpc.Plenty)
 	}
-	return answerRate(l.last.controls) >= l.expectedRate()
+	return answerRate(l.last.controls) >= l.expectedRate() || l.beyondSybils()
 }
 
 // expectedRate returns the share of the controls who must have answered by now.
@@ -63,28 +69,54 @@ func (l *Lookup) expectedRate() float64 {
 	return usual - (usual-least)*min(float64(l.Env.Since(l.began))/float64(easingTime), 1)
 }
 
+// beyondSybils reports whether so many peers have been asked that a share well under Plenty is no accident of a network
+// in which only a fifth, the Sybils, answer. That is believed only while nobody is known to answer late.
+func (l *Lookup) beyondSybils() bool {
+	// Our own list is as fair a sample as the controls, and in a small network it is everyone.
+	heard := map[keyspace.Point]bool{}
+	for _, p := range l.steps {
+		if p.By < 0 {
+			heard[p.Contact.Position] = heard[p.Contact.Position] || p.gaveAnswer()
+		}
+	}
+	asked, answered := float64(len(heard)), 0.0
+	for _, did := range heard {
+		if did {
+			answered++
+		}
+	}
+	// The margin is two and a half standard deviations.
+	return answered > sybilShare*asked+math.Sqrt(asked) && !l.Endpoint.Strained() && !l.Endpoint.Gauge.SomeLate()
+}
+
 // collapsed reports whether most of the network has just fallen silent. No lookup can settle until the gauge
 // has seen whether that is death or slowness, and if it is slowness, asking again would make it worse.
 func (l *Lookup) collapsed() bool {
 	g, heard := &l.Endpoint.Gauge, answerRate(l.steps)
+	if !g.SomeLate() && (l.last.round == 0 || heard > sybilShare*5/4) {
+		return false // A larger sample may yet be beyond the Sybils.
+	}
 	return g.ResponseRate() < 0.5 && heard < min(rpc.Plenty, g.AliveRate()-rpc.Plenty)
 }
 
 // MayBeSlow reports whether there is any sign that some of the silent are only slow. A reader needs one
 // honest answer and can disregard that. A publisher must know how many it has passed over.
 func (l *Lookup) MayBeSlow() bool {
-	g := &l.Endpoint.Gauge
-	return l.Endpoint.Strained() || g.SomeLate() || l.last.round > 0 && answerRate(l.last.controls) < usualShare*g.AliveRate()
+	return l.Endpoint.Strained() || l.Endpoint.Gauge.SomeLate() || l.last.round > 0 && l.fewerThanUsual()
 }
 
-// answerRate returns the share of peers who have said anything but that they are busy.
+func (l *Lookup) fewerThanUsual() bool {
+	return answerRate(l.last.controls) < usualShare*l.Endpoint.Gauge.AliveRate()
+}
+
+// answerRate returns the share of peers who gave an answer.
 func answerRate(peers []*Peer) float64 {
 	return float64(countAnswers(peers)) / float64(max(len(peers), 1))
 }
 
 func countAnswers(peers []*Peer) (answered int) {
 	for _, p := range peers {
-		if p.Replied() && (p.Outcome > Refused || !p.busy) {
+		if p.gaveAnswer() {
 			answered++
 		}
 	}
