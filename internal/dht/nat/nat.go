@@ -6,6 +6,7 @@
 package nat
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -99,12 +100,7 @@ func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *me
 			m.pollAgain(&m.families[i], ep.Gauge.Surprising(false))
 		}
 	}
-	ep.Window.Member = func(position keyspace.Point) (wire.Contact, bool) {
-		if member, listed := members.Get(position); listed {
-			return members.Contact(member)
-		}
-		return wire.Contact{}, false
-	}
+	ep.Window.Member = m.polled
 	m.setLocal(local)
 	e.Every(pollGap, e.Rand, m.Check)
 	return m
@@ -311,6 +307,19 @@ func (m *Monitor) voter(v wire.IP) (wire.Contact, bool) {
 	others = slices.DeleteFunc(others, func(c wire.Contact) bool { return wire.IPOf(c.Addr) != v })
 	for _, c := range env.Draw(m.env.Rand, others, 1) {
 		return c, true
+	}
+	return wire.Contact{}, false
+}
+
+// polled returns how to reach a peer that has answered a poll. Until the lists are there, that is a seed.
+func (m *Monitor) polled(position keyspace.Point) (wire.Contact, bool) {
+	if member, listed := m.members.Get(position); listed {
+		return m.members.Contact(member)
+	}
+	for _, seed := range m.book.Seeds(math.MaxInt) {
+		if seed.Position == position {
+			return seed, true
+		}
 	}
 	return wire.Contact{}, false
 }
