@@ -20,13 +20,13 @@ const (
 	starveGap, starveEach = 100 * time.Millisecond, 8
 )
 
-// falseAdvice says that every key is hot. Half of the readers are told to wait for groups that do not
-// exist, and the rest to crowd into one. All liars tell one reader the same, so that their votes add up.
+// falseAdvice says that every key is hot. Half of the readers are told to wait for groups that never
+// open, and the rest to spread over too many. All liars tell one reader the same, so that their votes add up.
 func falseAdvice(reader keyspace.Point) wire.Advice {
 	if keyspace.Mix(uint64(reader))%2 == 0 {
-		return wire.Advice{Open: 255, Needed: 255}
+		return wire.Advice{Open: 1, Needed: 255}
 	}
-	return wire.Advice{Open: 1}
+	return wire.Advice{Open: 255}
 }
 
 // serveAboutHotKeys answers a Get for the behaviours that play on hot keys, and otherwise returns nil.

@@ -19,25 +19,29 @@ const enoughAdvice = routing.Paths / 2
 func (l *Lookup) heedAdvice() (hold bool) {
 	listing := l.listing.Waiting()
 	allHeard := !listing && !l.asking.Waiting()
-	if !l.diverted {
-		listers := poll{l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Open) }), nil}
-		if listers.hot() > 0 {
-			listers.needed = l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Needed) })
-		}
-		advice := cmp.Or(listers.result(!listing), l.members.poll().result(allHeard))
-		if !advice.Hot() || l.crowded {
-			if allHeard || l.Quorate() {
-				l.insist()
-			}
-			// The first lists may be mostly Sybils', so a quarter that say hot are reason to wait for more.
-			return listing && !l.crowded && listers.cold() < enoughAdvice && 3*listers.hot() >= listers.cold()
-		}
-		l.diverted = true
-		l.asking.Close()
-		l.plan.Hot(advice)
+	listers := poll{open: l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Open) })}
+	if listers.hot() > 0 {
+		listers.needed = l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Needed) })
 	}
-	if !listing {
-		l.finish(false)
+	// If the listers are divided, the holders can still decide.
+	advice := l.members.poll().result(allHeard || l.diverted)
+	if 2*listers.hot() >= 3*listers.cold() {
+		advice = cmp.Or(listers.result(!listing || l.diverted), advice)
+	}
+	switch {
+	case l.diverted:
+	case advice.Hot() && !l.crowded:
+		l.diverted, l.plan.Heard = true, func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome = max(p.Outcome, Routed) }
+		l.plan.Hot(advice)
+	default:
+		if allHeard || l.Quorate() {
+			l.insist()
+		}
+		// The first lists may be mostly Sybils', so a quarter that say hot are reason to wait for more.
+		return listing && !l.crowded && listers.cold() < enoughAdvice && 3*listers.hot() >= listers.cold()
+	}
+	if allHeard {
+		l.finish(advice.Hot()) // The quickest may have been liars, whom the rest have now outvoted.
 	}
 	return true
 }
@@ -82,13 +86,17 @@ func (p poll) cold() int {
 }
 
 // result returns the advice of those who say hot, if they are most. Liars may be half of the first to
-// answer, so before the poll is final the middle half must nearly agree. A high Needed makes readers wait, so that is taken low.
+// answer, so before the poll is final the middle half must nearly agree. A high Needed makes readers wait, so it takes two thirds of the final poll.
 func (p poll) result(final bool) wire.Advice {
 	n, open := p.hot(), p.open[p.cold():]
 	if n <= p.cold() || !final && (n < enoughAdvice || open[n*3/4] > 2*open[n/4]) {
 		return wire.Advice{}
 	}
-	return wire.Advice{Open: uint8(open[n/2]), Needed: uint8(p.needed[p.cold()+n/4])}
+	advice := wire.Advice{Open: uint8(open[n/2]), Needed: uint8(p.needed[len(p.needed)/3])}
+	if !final && advice.Needed >= advice.Open {
+		return wire.Advice{}
+	}
+	return advice
 }
 
 // insist asks again those who have declined. Otherwise an attacker could make a

@@ -34,6 +34,8 @@ const (
 type detour struct {
 	// groups is how many there are to choose from, or 0 if the reading has not been diverted.
 	groups int
+	// rush says that readers come so fast that an idle group will soon have been asked enough to fill.
+	rush bool
 	// turn is the wait for the first to open.
 	turn timer.Timer
 	// group is the lookup of the latest, and warm how many had the page when it was last retried.
@@ -80,7 +82,9 @@ func (g *Reading) mayDivert() bool {
 // divert picks a group at random, and asks it as soon as it is open.
 func (g *Reading) divert(advice wire.Advice) {
 	d, open := &g.detour, min(int(advice.Open), maxGroups)
-	d.groups = min(max(open, int(advice.Needed), MinGroups), open+int(longestTurn/GroupGap), maxGroups)
+	if d.groups, d.rush = open, advice.Needed > 0; d.rush {
+		d.groups = min(max(open, int(advice.Needed), MinGroups), open+int(longestTurn/GroupGap), maxGroups)
+	}
 	slot := g.env.Rand.IntN(d.groups)
 	g.startOver(true)
 	g.open, d.turn.Fire = g.open+1, func() {
@@ -123,9 +127,9 @@ func (g *Reading) visitGroup(slot int) {
 // retryGroup reports whether a group that has no quorum yet is worth asking again.
 func (g *Reading) retryGroup(round int) bool {
 	warm, filling, idle := g.tally.caches()
-	progress := warm > g.detour.warm || filling > warm
+	progress := round == 0 || warm > g.detour.warm || filling > warm
 	g.detour.warm = warm
-	return round == 0 || progress && idle <= warm+filling && round < maxRetries
+	return round == 0 && g.detour.rush || progress && idle <= warm+filling && round < maxRetries
 }
 
 // heardGroup reports whether a quorum of the group has answered all that it was asked, or all but a few
