@@ -59,7 +59,7 @@ func TestAnnouncementsAndFiltersAreThoseOfTheTestVectors(t *testing.T) {
 		}
 	}
 	f := filter{make([]byte, 8), 0x77777777}
-	if f.add(entryOf(want[0])); string(f.bits) != string(vectors["filter"]) {
+	if f.add(entryOf(want[0]).head); string(f.bits) != string(vectors["filter"]) {
 		t.Errorf("the filter is %x", f.bits)
 	}
 }

@@ -12,20 +12,23 @@ import (
 
 // An Entry is one member in a Roster. Only what scans need is decoded.
 type Entry struct {
-	Position keyspace.Point
-	date     unix
-	body     string
+	head
+	renewal, body string
 }
 
-// In a Roster an entry is a head, of its position and its date, and a body with these fields.
+// A head is all that gossip needs to know of a member, unless its partner lacks it.
+type head struct {
+	Position keyspace.Point
+	date     unix
+}
+
+// An entry's renewal is how many there have been, and the last link. Its body has the other fields.
 const (
-	headSize = 8 + 4
+	renewalSize = 1 + len(wire.Link{})
 
 	ipv4At      = len(identity.Key{})
 	ipv6At      = ipv4At + 4 + 2
-	renewalsAt  = ipv6At + 16 + 2
-	linkAt      = renewalsAt + 1
-	signatureAt = linkAt + len(wire.Link{})
+	signatureAt = ipv6At + 16 + 2
 	stampAt     = signatureAt + len(identity.Signature{})
 	bodySize    = stampAt + identity.StampSize
 )
@@ -39,12 +42,12 @@ func (e Entry) ID() (id identity.ID) {
 
 // Addrs returns where the member serves, by IP version.
 func (e Entry) Addrs() [2]netip.AddrPort {
-	return [2]netip.AddrPort{addrOf(e.body[ipv4At:ipv6At]), addrOf(e.body[ipv6At:renewalsAt])}
+	return [2]netip.AddrPort{addrOf(e.body[ipv4At:ipv6At]), addrOf(e.body[ipv6At:signatureAt])}
 }
 
 // Announcement returns the entry as it travels.
 func (e Entry) Announcement() wire.Announcement {
-	a := wire.Announcement{ID: e.ID(), Addrs: e.Addrs(), Epoch: EpochAt(e.Position, e.date.time()), Renewals: e.body[renewalsAt], Link: e.link()}
+	a := wire.Announcement{ID: e.ID(), Addrs: e.Addrs(), Epoch: EpochAt(e.Position, e.date.time()), Renewals: e.renewals(), Link: e.link()}
 	copy(a.Signature[:], e.body[signatureAt:])
 	for _, b := range []byte(e.body[stampAt:]) {
 		a.Stamp = a.Stamp<<8 | identity.Stamp(b)
@@ -58,8 +61,10 @@ func (e Entry) Live(now time.Time) bool { return e.date > lapsedBy(now) }
 // lapsedBy returns the latest date of an announcement that has lapsed by now.
 func lapsedBy(now time.Time) unix { return unixOf(now) - unix(Lifetime/time.Second) }
 
+func (e Entry) renewals() uint8 { return e.renewal[0] }
+
 func (e Entry) link() (link wire.Link) {
-	copy(link[:], e.body[linkAt:])
+	copy(link[:], e.renewal[1:])
 	return link
 }
 
@@ -67,12 +72,11 @@ func entryOf(a wire.Announcement) Entry {
 	var body [bodySize]byte
 	copy(body[:], a.Key[:])
 	putAddr(body[ipv4At:ipv6At], a.Addrs[wire.IPv4])
-	putAddr(body[ipv6At:renewalsAt], a.Addrs[wire.IPv6])
-	body[renewalsAt] = a.Renewals
-	copy(body[linkAt:], a.Link[:])
+	putAddr(body[ipv6At:signatureAt], a.Addrs[wire.IPv6])
 	copy(body[signatureAt:], a.Signature[:])
 	copy(body[stampAt:], binary.BigEndian.AppendUint64(nil, uint64(a.Stamp))[8-identity.StampSize:])
-	return Entry{a.Position, dateOf(a.Position, a.Epoch), string(body[:])}
+	both := string([]byte{a.Renewals}) + string(a.Link[:]) + string(body[:])
+	return Entry{head{a.Position, dateOf(a.Position, a.Epoch)}, both[:renewalSize], both[renewalSize:]}
 }
 
 // putAddr writes an IP address and a port. No address is all zeros.

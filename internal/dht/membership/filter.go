@@ -22,7 +22,7 @@ func newFilter(entries int, salt uint32) filter {
 	return filter{make([]byte, max((entries*bitsEach+7)/8, minFilter)), salt}
 }
 
-func (f filter) add(e Entry) {
+func (f filter) add(e head) {
 	h := f.hash(e)
 	for i := range probes {
 		bit := f.bit(h, i)
@@ -30,7 +30,7 @@ func (f filter) add(e Entry) {
 	}
 }
 
-func (f filter) has(e Entry) bool {
+func (f filter) has(e head) bool {
 	if len(f.bits) == 0 {
 		return false
 	}
@@ -43,7 +43,7 @@ func (f filter) has(e Entry) bool {
 	return true
 }
 
-func (f filter) hash(e Entry) uint64 {
+func (f filter) hash(e head) uint64 {
 	return keyspace.Mix(uint64(e.Position) ^ keyspace.Mix(uint64(e.date)<<32|uint64(f.salt)))
 }
 

@@ -56,12 +56,22 @@ func TestARosterAgreesWithAPlainMap(t *testing.T) {
 			return slices.SortedFunc(maps.Values(model), func(a, b Entry) int { return p.Compare(a.Position, b.Position) })
 		}
 		inRange := slices.DeleteFunc(from(0), func(e Entry) bool { return !within.Has(e.Position) })
+		oldest, room := dateOf(a, dice.Uint32N(1000)), dice.IntN(len(inRange)+2)
+		var recent, offered []head
+		for _, e := range inRange {
+			if e.date >= oldest {
+				recent = append(recent, e.head)
+			}
+		}
+		passed := r.offer(within, oldest, func(head) bool { return true }, func(e Entry) bool { offered = append(offered, e.head); return true })
 		got, found := r.Get(point)
 		_, has := model[point]
 		for name, ok := range map[string]bool{
 			"Len":     r.Len() == len(model),
 			"Get":     found == has && got == model[point],
 			"In":      slices.Equal(slices.Collect(r.In(within)), inRange),
+			"heads":   slices.Equal(r.heads(make([]head, 0, room), within, oldest), recent[:min(room, len(recent))]),
+			"offer":   passed == len(inRange) && slices.Equal(offered, recent),
 			"Count":   r.Count(within) == len(inRange),
 			"Nth":     len(model) == 0 || r.Nth(len(model)/3) == from(0)[len(model)/3],
 			"Outward": slices.Equal(slices.Collect(r.Outward(point)), from(point)),
@@ -81,17 +91,17 @@ func TestAFilterHasAllThatWasAddedAndEachSaltMakesOtherMistakes(t *testing.T) {
 	for range sliceSize {
 		added = append(added, entryAt(keyspace.Point(dice.Uint64()), 0))
 		for _, f := range filters {
-			f.add(added[len(added)-1])
+			f.add(added[len(added)-1].head)
 		}
 	}
-	if slices.ContainsFunc(added, func(e Entry) bool { return !filters[0].has(e) }) {
+	if slices.ContainsFunc(added, func(e Entry) bool { return !filters[0].has(e.head) }) {
 		t.Error("an entry is missing")
 	}
 	once, twice := 0, 0
 	for i := range others {
 		// The same members at later dates are the hardest to tell apart.
-		if e := entryAt(added[i%sliceSize].Position, uint32(1+i/sliceSize)); filters[0].has(e) {
-			if once++; filters[1].has(e) {
+		if e := entryAt(added[i%sliceSize].Position, uint32(1+i/sliceSize)); filters[0].has(e.head) {
+			if once++; filters[1].has(e.head) {
 				twice++
 			}
 		}
@@ -99,7 +109,7 @@ func TestAFilterHasAllThatWasAddedAndEachSaltMakesOtherMistakes(t *testing.T) {
 	if once > others/15 || twice > once/12 {
 		t.Errorf("of %d, %d got past one filter and %d past both", others, once, twice)
 	}
-	if (filter{}).has(added[0]) {
+	if (filter{}).has(added[0].head) {
 		t.Error("a filter of no bytes has something")
 	}
 }

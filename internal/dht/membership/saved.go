@@ -103,11 +103,10 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 func (m *Members) fill(members []Entry) {
 	slices.SortFunc(members, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(b.date, a.date)) })
 	members = slices.CompactFunc(members, func(a, b Entry) bool { return a.Position == b.Position })
-	rosterOf := func(belongs func(keyspace.Point) bool) Roster {
-		entries := slices.DeleteFunc(slices.Clone(members), func(e Entry) bool { return !belongs(e.Position) })
-		return Roster{leavesOf(nil, keyspace.All, entries), len(entries)}
+	those := func(belongs func(keyspace.Point) bool) Roster {
+		return rosterOf(slices.DeleteFunc(slices.Clone(members), func(e Entry) bool { return !belongs(e.Position) }))
 	}
-	m.Zone.Roster, m.Column.Roster = rosterOf(m.Zone.within.Has), rosterOf(m.inColumn)
+	m.Zone.Roster, m.Column.Roster = those(m.Zone.within.Has), those(m.inColumn)
 }
 
 // Assume gives a peer the lists that it would have some time after joining a network of the given

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -13,41 +14,64 @@ const scanTime = 10 * time.Nanosecond
 // ServeSync gives the asker the announcements that it lacks, in order of position, as far as there is room.
 func (m *Members) ServeSync(q *rpc.Inquiry, sync *wire.Sync) {
 	reply := &wire.Synced{Covers: true, Through: sync.Range.Last}
-	entries := m.Zone.In(sync.Range)
+	list := &m.Zone
 	switch {
-	case sync.Lapsed:
-		entries = m.Lately(sync.Range)
-	case m.Zone.within.Covers(sync.Range):
+	case sync.Lapsed || m.Zone.within.Covers(sync.Range):
 	case m.shape.ZoneBits > 0 && SameColumn(q.Position, m.env.Self.Position, min(int(sync.Column), m.Column.columnBits)):
 		// If the asker's column is wider than ours, other partners have the rest. Were we to say
 		// that we do not cover it, only liars would ever finish a slice.
-		entries = m.Column.In(sync.Range)
+		list = &m.Column
 	default:
 		reply.Covers = false
 	}
 
-	oldest := max(unix(sync.Since), lapsedBy(m.env.Now())+1)
-	if sync.Lapsed {
-		oldest = 0
-	}
-	known, room, scanned := filter{sync.Filter, sync.Salt}, q.Room-wire.EmptySyncedSize, 0
-	for e := range entries {
-		scanned++
-		if e.date < oldest || !SameColumn(e.Position, q.Position, int(sync.Column)) || known.has(e) {
-			continue
-		}
-		if !add(reply, e, sync.Since > 0, &room) {
+	known, room := filter{sync.Filter, sync.Salt}, q.Room-wire.EmptySyncedSize
+	lacked := func(h head) bool { return SameColumn(h.Position, q.Position, int(sync.Column)) && !known.has(h) }
+	fits := func(e Entry) bool {
+		fit := add(reply, e, sync.Since > 0, &room)
+		if !fit {
 			reply.Through = e.Position - 1
-			break
 		}
+		return fit
+	}
+	scanned := 0
+	if sync.Lapsed {
+		for e := range m.Lately(sync.Range) {
+			if scanned++; lacked(e.head) && !fits(e) {
+				break
+			}
+		}
+	} else {
+		scanned = list.offer(sync.Range, max(unix(sync.Since), lapsedBy(m.env.Now())+1), lacked, fits)
 	}
 	m.env.Spend(time.Duration(scanned) * scanTime)
 	q.Reply(reply)
 }
 
+// offer gives fits the members in a range that are dated oldest or later and are lacked, until one does not fit.
+// It returns how many members it went past, of any date.
+func (r *Roster) offer(within keyspace.Range, oldest unix, lacked func(head) bool, fits func(Entry) bool) int {
+	var room [128]head
+	for rest := within; ; {
+		heads := r.heads(room[:0], rest, oldest)
+		for _, h := range heads {
+			if !lacked(h) {
+				continue
+			}
+			if e, _ := r.Get(h.Position); !fits(e) {
+				return r.Count(keyspace.Range{First: within.First, Last: h.Position})
+			}
+		}
+		if len(heads) < len(room) || heads[len(room)-1].Position == within.Last {
+			return r.Count(within)
+		}
+		rest.First = heads[len(room)-1].Position + 1
+	}
+}
+
 // add puts e in reply, as a renewal if brief allows it, and reports whether there was room.
 func add(reply *wire.Synced, e Entry, brief bool, room *int) bool {
-	if brief && e.body[renewalsAt] > 0 {
+	if brief && e.renewals() > 0 {
 		if *room -= wire.RenewalSize; *room >= 0 {
 			reply.Renewals = append(reply.Renewals, wire.Renewal{Position: e.Position, Link: e.link()})
 		}
