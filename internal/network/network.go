@@ -85,7 +85,12 @@ func SubnetOf(ip netip.Addr) Subnet {
 }
 
 // A SubnetCount applies Rules.SubnetLimit to a group of peers. The zero value is empty.
-type SubnetCount struct{ subnets []Subnet }
+type SubnetCount struct {
+	// The first n are in few, which is enough for most groups and needs no allocation. The rest are in more.
+	few  [32]Subnet
+	n    int
+	more []Subnet
+}
 
 // Admit reports whether a peer at addr is within limit, and if so counts it.
 func (c *SubnetCount) Admit(addr netip.AddrPort, limit int) bool {
@@ -93,13 +98,20 @@ func (c *SubnetCount) Admit(addr netip.AddrPort, limit int) bool {
 		return true
 	}
 	subnet, n := SubnetOf(addr.Addr()), 0
-	for _, s := range c.subnets {
-		if s == subnet {
-			n++
+	for _, subnets := range [...][]Subnet{c.few[:c.n], c.more} {
+		for _, s := range subnets {
+			if s == subnet {
+				n++
+			}
 		}
 	}
-	if n < limit {
-		c.subnets = append(c.subnets, subnet)
+	switch {
+	case n >= limit:
+		return false
+	case c.n < len(c.few):
+		c.few[c.n], c.n = subnet, c.n+1
+	default:
+		c.more = append(c.more, subnet)
 	}
-	return n < limit
+	return true
 }

@@ -29,6 +29,10 @@ type Env struct {
 	Notify func(Notice)
 	Checks Checks
 
+	// These are behind Clock and Rand. They are used for every datagram, so they are kept close.
+	clock    timer.Clock
+	dice     rand.Rand
+	source   rand.ChaCha8
 	puzzle   Puzzle
 	verdicts recent.Map[identity.Key, verdict]
 	work     recent.Map[stamped, uint8]
@@ -78,10 +82,10 @@ var ErrBadWork = errors.New("no valid work")
 // New returns the Env of a peer that starts now. seed must be secret. If puzzle is nil,
 // that of the rules applies.
 func New(now time.Time, rules network.Rules, self identity.ID, keys identity.Keyring, seed [32]byte, puzzle Puzzle) *Env {
-	e := &Env{
-		Clock: timer.NewClock(now), Rand: rand.New(rand.NewChaCha8(seed)), Rules: rules, Network: rules.ID(),
-		Self: self, Keys: keys, Notify: func(Notice) {}, puzzle: puzzle,
-	}
+	e := &Env{clock: *timer.NewClock(now), Rules: rules, Network: rules.ID(), Self: self, Keys: keys, Notify: func(Notice) {}, puzzle: puzzle}
+	e.source.Seed(seed)
+	e.dice = *rand.New(&e.source)
+	e.Clock, e.Rand = &e.clock, &e.dice
 	e.ForgetVerdicts()
 	return e
 }

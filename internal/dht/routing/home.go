@@ -38,7 +38,12 @@ func (t *Table) homeOf(point keyspace.Point) keyspace.Ball {
 
 // ring returns a home for 0, and otherwise the nth group of HomeSize members beyond it.
 func (t *Table) ring(home keyspace.Ball, n int) []membership.Entry {
-	entries, ring, walked := make([]membership.Entry, 0, 2*membership.HomeSize), 0, 0
+	return t.ringIn(make([]membership.Entry, 0, 2*membership.HomeSize), home, n)
+}
+
+// ringIn is ring in the room of an empty slice, which can then be on the caller's stack.
+func (t *Table) ringIn(entries []membership.Entry, home keyspace.Ball, n int) []membership.Entry {
+	ring, walked := 0, 0
 	for e := range t.members.Live(&t.members.Zone.Roster, home.Centre) {
 		if len(entries) >= membership.HomeSize && !home.Has(e.Position) {
 			if ring == min(n, Rings) {
@@ -82,24 +87,24 @@ func (t *Table) Spread(ball keyspace.Ball, entries []membership.Entry) []members
 		return entries
 	}
 	// Chance alone puts few parts over a fair number, so ordinary homes are simply shuffled.
-	const parts, fair = membership.HomeSize, 3
+	const parts, fair, usual = membership.HomeSize, 3, 4 * membership.HomeSize
 	type turn struct{ round, index int }
 	var taken [2][parts]int
-	turns := make([]turn, len(entries))
+	turns := make([]turn, 0, usual)
 	for i, e := range entries {
 		part, junior := min(ball.Centre.To(e.Position)/(ball.Radius/parts+1), parts-1), 0
 		if t.members.Junior(e.Position) {
 			junior = 1
 		}
-		turns[i] = turn{max(taken[junior][part]-fair+1, 0) + junior*len(entries), i}
+		turns = append(turns, turn{max(taken[junior][part]-fair+1, 0) + junior*len(entries), i})
 		taken[junior][part]++
 	}
 	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.round, b.round) })
-	spread := make([]membership.Entry, len(entries))
+	shuffled := append(make([]membership.Entry, 0, usual), entries...)
 	for i, turn := range turns {
-		spread[i] = entries[turn.index]
+		entries[i] = shuffled[turn.index]
 	}
-	return spread
+	return entries
 }
 
 // name returns contacts for the first n entries that the asker can use, within the subnet limit.
