@@ -11,6 +11,7 @@ import (
 	"iter"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
@@ -57,6 +58,8 @@ type Gang struct {
 	patience time.Duration
 	// plots has every home of every key that an adaptive eclipse is after.
 	plots map[keyspace.Point]*plot
+	// shown has, by peer, the announcement that was last made up for it. It only saves work.
+	shown []atomic.Pointer[wire.Announcement]
 	// decoyers returns the accomplices whose records fill a page.
 	decoyers func() []signer
 	// invented returns well-formed keys that nobody uses.
@@ -70,6 +73,7 @@ func NewGang(cfg Config) *Gang {
 	if len(cfg.Plan.Attacks) > 0 {
 		g.accomplices, g.honest = accomplicesOf(cfg.Plan), honestOf(cfg.Plan)
 		g.shape, g.patience = membership.ShapeFor(float64(cfg.Plan.Scenario.Network.Nodes)), patienceIn(cfg.Plan)
+		g.shown = make([]atomic.Pointer[wire.Announcement], len(cfg.Plan.Peers))
 		g.plots, g.decoyers = plotsOf(cfg.Plan), sync.OnceValue(g.chooseDecoyers)
 	}
 	return g

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"net/netip"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
@@ -83,15 +84,26 @@ func (a *Attacker) showAccomplices(q inquiry, sync *wire.Sync, synced *wire.Sync
 		if !sync.Lapsed && tacticOf(g.attackOf(m.peer)).hides(a.elapsed()) {
 			continue
 		}
-		// It is no later than the accomplice's own announcement, and so takes that one's place nowhere.
-		s := g.signerOf(m.peer)
-		shown, _ := membership.NewChain(g.network, s.keys, s.ID, [2]netip.AddrPort{s.Addr}, membership.EpochAt(m.position, a.now)-1).At(a.now)
+		shown := g.show(m, a.now)
 		if room -= shown.Size(); room < 0 {
 			synced.Through = m.position - 1
 			return
 		}
 		synced.Announcements = append(synced.Announcements, shown)
 	}
+}
+
+// show returns an announcement of m that is no later than its own, and so takes that one's place nowhere.
+// Making one takes 72 hashes, so the last is kept.
+func (g *Gang) show(m member, now time.Time) wire.Announcement {
+	epoch, last := membership.EpochAt(m.position, now)-1, &g.shown[m.peer]
+	if shown := last.Load(); shown != nil && shown.Epoch == epoch {
+		return *shown
+	}
+	s := g.signerOf(m.peer)
+	shown, _ := membership.NewChain(g.network, s.keys, s.ID, [2]netip.AddrPort{s.Addr}, epoch).At(now)
+	last.Store(&shown)
+	return shown
 }
 
 func announcementSize(a wire.Announcement) int { return a.Size() }

@@ -25,7 +25,17 @@ const tracedPeers = 20_000
 // An atlas numbers all the addresses at which strangers could ever reach an honest peer.
 type atlas struct {
 	addresses []netip.AddrPort
-	numbers   map[netip.AddrPort]int
+	// first has the number of each peer's first address, if it has one, and rebound those of the later ones.
+	first   []int32
+	rebound map[netip.AddrPort]int
+}
+
+func (a *atlas) number(addr netip.AddrPort) (int, bool) {
+	if peer := peerAt(addr); peer >= 0 && int(peer) < len(a.first) && a.first[peer] >= 0 && a.addresses[a.first[peer]] == addr {
+		return int(a.first[peer]), true
+	}
+	n, ok := a.rebound[addr]
+	return n, ok
 }
 
 // leads are a set of those numbers. They are nil for a peer that is not traced.
@@ -37,18 +47,18 @@ func (w *world) drawAtlas() {
 	if len(w.Peers) > tracedPeers {
 		return
 	}
-	w.atlas.numbers = map[netip.AddrPort]int{}
-	add := func(peer plan.PeerID, subnet int32) {
-		if addr := addressOf(peer, subnet); w.Honest(peer) && !w.Peers[peer].NAT {
-			w.atlas.numbers[addr], w.atlas.addresses = len(w.atlas.addresses), append(w.atlas.addresses, addr)
+	a := &w.atlas
+	a.first, a.rebound = slices.Repeat([]int32{-1}, len(w.Peers)), map[netip.AddrPort]int{}
+	open := func(peer plan.PeerID) bool { return w.Honest(peer) && !w.Peers[peer].NAT }
+	for peer := range plan.PeerID(len(w.Peers)) {
+		if open(peer) {
+			a.first[peer], a.addresses = int32(len(a.addresses)), append(a.addresses, addressOf(peer, w.Peers[peer].Subnet))
 		}
 	}
-	for peer := range w.Peers {
-		add(plan.PeerID(peer), w.Peers[peer].Subnet)
-	}
 	for _, step := range w.Script {
-		if step.Do == plan.Rebind {
-			add(step.Peer, w.subnetAfter(step))
+		if step.Do == plan.Rebind && open(step.Peer) {
+			addr := addressOf(step.Peer, w.subnetAfter(step))
+			a.rebound[addr], a.addresses = len(a.addresses), append(a.addresses, addr)
 		}
 	}
 	if w.Scenario.Start == scenario.Grown {
@@ -71,14 +81,14 @@ func (w *world) drawAtlas() {
 func (w *world) subnetAfter(rebind plan.Step) int32 { return int32(len(w.Peers)) + rebind.Index }
 
 func (a *atlas) noLeads() leads {
-	if a.numbers == nil {
+	if a.first == nil {
 		return nil
 	}
 	return make(leads, len(a.addresses)/64+1)
 }
 
 func (a *atlas) follow(l leads, addr netip.AddrPort) {
-	if i, ok := a.numbers[addr]; ok && l != nil {
+	if i, ok := a.number(addr); ok && l != nil {
 		l[i/64] |= 1 << (i % 64)
 	}
 }
@@ -87,11 +97,13 @@ func (a *atlas) follow(l leads, addr netip.AddrPort) {
 // not hide. That finds all contacts and announcements, and leaves out the addresses in records, which are the users' business.
 func (w *world) search(l leads, data []byte) {
 	for i := 0; l != nil && i+6 <= len(data); i++ {
-		if data[i+3] != 1 { // The IP address of every traced peer ends so.
-			continue
+		skip := bytes.IndexByte(data[i+3:len(data)-2], 1) // The IP address of every traced peer ends so.
+		if skip < 0 {
+			return
 		}
+		i += skip
 		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte(data[i:])), binary.BigEndian.Uint16(data[i+4:]))
-		if n, ok := w.atlas.numbers[addr]; ok && !l.has(n) {
+		if n, ok := w.atlas.number(addr); ok && !l.has(n) {
 			if position := uint64(w.Peers[peerAt(addr)].Position); bytes.Contains(data[max(i-16, 0):i], binary.BigEndian.AppendUint64(nil, position)) {
 				w.atlas.follow(l, addr)
 			}
