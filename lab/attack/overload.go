@@ -13,7 +13,7 @@ const lateAnswer = 4 * time.Second
 // sign that the home is alive. When the reader asks again with what it has found, it says that it is too busy to answer.
 func feign(get *wire.Get) wire.Body {
 	if len(get.Have) == 0 {
-		return &wire.Answer{Whole: true}
+		return &wire.Answer{}
 	}
 	return &wire.Refusal{Reason: wire.Busy}
 }

@@ -43,7 +43,7 @@ func (f *followUp) declined() {
 }
 
 // followUps returns what must still be asked before the page can be returned: for the records
-// behind the claims that matter, and about each owner on the page, of every replica that has not spoken of it.
+// behind the claims that matter, and about each owner on the page, of every holder that has not spoken of it.
 func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests []*followUp) {
 	// Witnesses who are asked anyway come first, which saves requests.
 	witnesses := slices.Clone(t.witnesses)
@@ -64,6 +64,8 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 				// The record is on its way from another cache, and this one would have to get it from the holders.
 				have.Seq = t.leastClaim(o)
 				o.floor = max(o.floor, have.Seq)
+			} else if w.behind() {
+				have.Seq = max(have.Seq, 1) // It only corrects, and the version to be corrected may still be on its way.
 			}
 			f.get.Have = append(f.get.Have, have)
 			return

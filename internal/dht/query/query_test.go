@@ -77,6 +77,23 @@ func (s *scene) hold(nodes []*rpctest.Node, records ...record.Record) {
 	})
 }
 
+// holdBehind has nodes hold records as members do that have not caught up since a restart.
+func (s *scene) holdBehind(nodes []*rpctest.Node, records ...record.Record) {
+	for _, node := range nodes {
+		server := storage.NewServer(node.Env, node.Endpoint, disk.NewJournal(node.Env, new([]disk.Entry)), 1<<30)
+		for _, r := range records {
+			server.Put(s.Now(), storage.Copy{Record: r, Point: key.Point(node.Env.Network, 0)})
+		}
+		node.Serve = func(q *rpc.Inquiry) {
+			if get, ok := q.Body.(*wire.Get); ok {
+				server.ServeGet(q, get, storage.Behind)
+			} else {
+				q.Reply(&wire.Found{})
+			}
+		}
+	}
+}
+
 func serve(nodes []*rpctest.Node, how func(*rpc.Inquiry)) {
 	for _, node := range nodes {
 		node.Serve = how
@@ -115,6 +132,36 @@ func TestOneHonestHolderOutweighsAnyNumberWithOlderVersions(t *testing.T) {
 		s.nodes[23].Lag = patience / 2
 		if a, _ := s.read(Query{}); a.Err != nil || len(a.Records) != min(owners, wire.MaxLimit) || among(a.Records, newer) != len(a.Records) {
 			t.Errorf("of %d owners, %d came, %d of them up to date (%v)", owners, len(a.Records), among(a.Records, newer), a.Err)
+		}
+	}
+}
+
+// Replayers may be a quorum, or all who claim to have caught up. They may also list a version and show it only
+// when they are asked for it, so that the last phase has nothing to put to the others.
+func TestAHolderThatIsCatchingUpOutweighsAnyNumberWithOlderVersions(t *testing.T) {
+	for _, c := range []struct {
+		replayers, owners int
+		coy               bool
+	}{{23, 1, false}, {23, 1, true}, {23, 15, false}, {23, 100, false}, {1, 1, false}, {1, 1, true}, {5, 15, true}} {
+		s := newScene(24)
+		older, newer := s.versions(c.owners)
+		s.hold(s.nodes[:c.replayers], older...)
+		s.holdBehind(s.nodes[c.replayers:], newer...)
+		if replay := s.nodes[0].Serve; c.coy {
+			serve(s.nodes[:c.replayers], func(q *rpc.Inquiry) {
+				if get, ok := q.Body.(*wire.Get); !ok || get.Limit == 0 {
+					replay(q)
+					return
+				}
+				a := &wire.Answer{Replica: true, Whole: true}
+				for _, r := range older {
+					a.Page = append(a.Page, r.Version())
+				}
+				q.Reply(a)
+			})
+		}
+		if a, _ := s.read(Query{}); a.Err != nil || len(a.Records) != min(c.owners, wire.MaxLimit) || among(a.Records, newer) != len(a.Records) {
+			t.Errorf("%+v: %d came, %d of them up to date (%v)", c, len(a.Records), among(a.Records, newer), a.Err)
 		}
 	}
 }
