@@ -31,10 +31,11 @@ We chose the attacker of 10,000 IDs over the largest archive. In a network of 50
 | | Records in a store | If a longer version does not fit |
 |---|---|---|
 | Charge every copy at the greatest size | 26,700 | Cannot happen. But 10,000 IDs then fill the store, and an archivist gets a third as much |
-| Decline it | 80,000 | The holder serves a version that it knows to be replaced |
-| **Decline it, and keep a stub** | 80,000 | The holder serves nothing, and refuses older versions |
+| **Decline it** | 80,000 | The holder goes on serving the older version |
+| Decline it, and keep a stub | 80,000 | The holder serves nothing, and refuses older versions |
 
-A stub is the new version without its addresses. We would rather miss a record than return a stale one. Sizes are rounded up to 64 bytes, as the allocator does, so a usual record can gain an IPv6 address at no cost. A withdrawal is never longer, and always fits.
+A stub is the new version without its addresses. It was built first, since we would rather miss a record than return a stale one, and a review took it out. Holders fill alike, so an update that one declines is often declined by all.
+It is then never acknowledged, the older version is still the saved one, and the stubs had erased it everywhere, which breaks the first promise. Nor did they prevent a stale answer, since any Sybil can replay the older version. Sizes are rounded up to 64 bytes, as the allocator does, so a usual record can gain an IPv6 address at no cost. A withdrawal is never longer, and always fits.
 
 ## Repair and salting
 A quota is no use if repair stops working beside it. Each row is a test in `replication/abuse_test.go`, run on the code before and after.

@@ -191,9 +191,6 @@ func (r Record) Digest() uint64 {
 	return binary.BigEndian.Uint64([]byte(r.signed[len(r.body()):][:8]))
 }
 
-// Stub returns r without its addresses. That is a note of which version r was, and does not verify.
-func (r Record) Stub() Record { return Record{r.signed[:addressesAt] + r.signed[len(r.body()):]} }
-
 // A Tag is the start of an owner's key: short enough to list by the dozen, and
 // too long to match on purpose.
 type Tag uint64

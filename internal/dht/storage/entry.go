@@ -13,22 +13,19 @@ import (
 // A copy's entry on disk is laid out like this, with numbers big-endian:
 //
 //	key:   home (2 bytes), the record's key, its owner
-//	value: format (1), stub (1), source (4), sender (4), since (8), until (8), record
+//	value: format (1), source (4), sender (4), since (8), until (8), record
 //
 // The first release wrote the value from since on. That begins with a zero, which no format is.
 const (
 	format             = 1
-	headSize, timeSize = 10, 16
+	headSize, timeSize = 9, 16
 )
 
 // Entry returns c as it is kept on disk.
 func (c *Copy) Entry() disk.Entry {
 	owner := c.Record.Owner()
 	key := append(c.Record.Key().Append(binary.BigEndian.AppendUint16(nil, uint16(c.Home))), owner[:]...)
-	b := append(make([]byte, 0, headSize+timeSize), format, 0)
-	if c.Stub {
-		b[1] = 1
-	}
+	b := append(make([]byte, 0, headSize+timeSize), format)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, c.Source), c.Sender)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(c.Since)), uint64(c.Until))
 	return disk.Entry{Shelf: disk.Held, Key: string(key), Value: string(b) + c.Record.Signed()}
@@ -41,7 +38,7 @@ func ParseEntry(net network.ID, e disk.Entry) (c Copy, err error) {
 		return c, disk.ErrShort
 	}
 	if head := []byte(value[:headSize]); head[0] == format {
-		c.Stub, c.Source, c.Sender = head[1] == 1, binary.BigEndian.Uint32(head[2:]), binary.BigEndian.Uint32(head[6:])
+		c.Source, c.Sender = binary.BigEndian.Uint32(head[1:]), binary.BigEndian.Uint32(head[5:])
 		value = value[headSize:]
 	}
 	// The clone takes only the memory that the copy is charged for.
@@ -62,17 +59,15 @@ func (s *Store) Load(net network.ID, e disk.Entry) error {
 		return err
 	}
 	c.owner, c.digest = c.Record.Version().Owner, c.Record.Digest()
-	s.indexFor(&c).insert(c)
+	s.copies.insert(c)
 	s.count(&c, +1)
 	return nil
 }
 
 // Entries returns what s has on disk.
 func (s *Store) Entries() (entries []disk.Entry) {
-	for _, x := range []*index{&s.copies, &s.stubs} {
-		for c := range x.in(wire.Everything) {
-			entries = append(entries, c.Entry())
-		}
+	for c := range s.copies.in(wire.Everything) {
+		entries = append(entries, c.Entry())
 	}
 	return entries
 }

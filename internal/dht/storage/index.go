@@ -78,15 +78,6 @@ func (x *index) insert(c Copy) {
 	}
 }
 
-// remove takes out the copy at a place, which must be there.
-func (x *index) remove(place wire.Place) {
-	i := x.runFor(place.Point)
-	j := rankOf(x.runs[i], place)
-	if x.runs[i] = slices.Delete(x.runs[i], j, j+1); len(x.runs[i]) == 0 {
-		x.runs = slices.Delete(x.runs, i, i+1)
-	}
-}
-
 // removeFunc takes out the copies that gone picks, and gives back the memory that they took.
 func (x *index) removeFunc(gone func(Copy) bool) {
 	var runs [][]Copy

@@ -22,7 +22,8 @@ func TestAnIndexAgreesWithOneSortedSlice(t *testing.T) {
 		p := draw()
 		c, i := Copy{Point: p.Point, owner: p.Owner}, rankOf(model, p)
 		if i < len(model) && model[i] == c {
-			x.remove(x.find(p).Place())
+			found := *x.find(p)
+			x.removeFunc(func(c Copy) bool { return c == found })
 			model = slices.Delete(model, i, i+1)
 		} else {
 			x.insert(c)

@@ -97,10 +97,8 @@ func (s *Store) inTier(c *Copy, tier uint8) bool {
 func (s *Store) account(p payer) int {
 	if s.ledger.accounts == nil {
 		s.ledger.accounts = map[payer]int32{}
-		for _, x := range []*index{&s.copies, &s.stubs} {
-			for c := range x.in(wire.Everything) {
-				s.ledger.accounts[c.payer()] += int32(c.cost())
-			}
+		for c := range s.copies.in(wire.Everything) {
+			s.ledger.accounts[c.payer()] += int32(c.cost())
 		}
 	}
 	return int(s.ledger.accounts[p])

@@ -84,6 +84,19 @@ func TestThrowAwayOwnersLeaveRoomForRealOnes(t *testing.T) {
 	}
 }
 
+// Shares go by identity, so what these owners take depends on their number and the quota, and not on their networks.
+func TestManyOwnersFromAFewNetworksLeaveRoomForRealOnes(t *testing.T) {
+	k := NewStore(defaultQuota)
+	for i := range 20_000 {
+		c := fresh(i, i)
+		c.Source = uint32(i % 16)
+		takes(k, c)
+	}
+	if got := fill(k, func(i int) Copy { return fresh(-1-i, -1-i) }); got < 1000 {
+		t.Errorf("there was room for only %d real records", got)
+	}
+}
+
 func TestAnArchiveAndAPopularKeyFitSideBySide(t *testing.T) {
 	k := NewStore(defaultQuota)
 	for owner := range 10_000 {
@@ -127,8 +140,8 @@ func TestLongerVersionsAreNoWayRoundTheQuota(t *testing.T) {
 		}
 		return k
 	}
-	for _, owners := range []int{1, 43} {
-		if k := grow(owners); k.ledger.used > quota*3/4 || !takes(k, fresh(-1, -1)) || !takes(k, long(-1, -1, time.Second)) {
+	for owners, most := range map[int]int{1: quota * 6 / 10, 43: quota * 3 / 4} {
+		if k := grow(owners); k.ledger.used > most || !takes(k, fresh(-1, -1)) || !takes(k, long(-1, -1, time.Second)) {
 			t.Errorf("%d owners use %d bytes of %d, or left others no room", owners, k.ledger.used, quota)
 		}
 	}
@@ -137,16 +150,17 @@ func TestLongerVersionsAreNoWayRoundTheQuota(t *testing.T) {
 	}
 }
 
-func TestAVersionThatIsDeclinedStillEndsTheOneBefore(t *testing.T) {
+// The update may be declined everywhere. The version before it is then still the saved one.
+func TestAnUpdateThatIsDeclinedLeavesTheSavedVersion(t *testing.T) {
 	k := NewStore(1 << 20)
 	hoard(k, 2)
-	old, between, longer := fresh(1<<16, 1), version(1<<16, 1, time.Second, time.Hour), long(1<<16, 1, time.Minute)
-	if _, changed, err := k.Put(start, longer); !changed || !errors.Is(err, ErrFull) {
+	saved, longer := fresh(1<<16, 1), long(1<<16, 1, time.Minute)
+	if _, changed, err := k.Put(start, longer); changed || !errors.Is(err, ErrFull) {
 		t.Fatalf("changed: %t, %v", changed, err)
 	}
 	for _, k := range []*Store{restart(t, k), k} {
-		if takes(k, old) || takes(k, between) || len(k.At(old.Point)) > 0 {
-			t.Error("an older version is served")
+		if !holds(k, saved) {
+			t.Error("the saved version is gone")
 		}
 		if shorter := version(1<<16, 1, time.Hour, time.Hour); !takes(k, shorter) || !holds(k, shorter) {
 			t.Error("a later version that fits was declined")

@@ -30,9 +30,6 @@ type Copy struct {
 	// Tended says that this version needed copying to somewhere that repair does
 	// not reach, and that the peer has seen to it.
 	Tended bool
-	// Stub says that the version was too long for the room that its owner had left. Record then has
-	// no addresses. It is shown to nobody, and only keeps older versions from coming back.
-	Stub bool
 	// Arrival says how the owner first came. It is not kept on disk.
 	Arrival Arrival
 	// Source stands for the subnet from which the owner itself last sent a version, or is 0 if that is not known.
@@ -65,9 +62,9 @@ type Store struct {
 	// Full makes Put act as if the quota were used up.
 	Full bool
 
-	copies, stubs index
-	salted        int // of the copies
-	bytes         int
+	copies index
+	salted int // of the copies
+	bytes  int
 	// rewritten is the size of the updates that were taken lately.
 	rewritten int
 	ledger    ledger
@@ -93,13 +90,12 @@ func (s *Store) Restore(copies []Copy) {
 
 // Put holds c, of which the record, point, home, source and sender must be set, and Since may be.
 // It returns the copy now held and whether that changed. The copy may be of a newer version than c.
-// Something may have changed even if the error is ErrFull: the copy is then a stub.
 func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 	r := c.Record
 	// A reader's clock may be behind ours, and it must still be contradicted.
 	c.Since, c.Until = cmp.Or(c.Since, now.UnixMilli()), r.Keep().Add(network.Skew).UnixMilli()
 	c.owner, c.digest = r.Version().Owner, r.Digest()
-	switch held := cmp.Or(s.copies.find(c.Place()), s.stubs.find(c.Place())); {
+	switch held := s.copies.find(c.Place()); {
 	case held == nil:
 		if s.Full || !s.admits(&c) {
 			return Copy{}, false, ErrFull
@@ -110,47 +106,30 @@ func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 	case held.Record.Key() != r.Key() || held.Record.Owner() != r.Owner():
 		// Only someone colliding with itself gets here. The place is taken.
 		return Copy{}, false, ErrFull
-	case held.Stub && r.Seq() < held.Record.Seq():
-		return Copy{}, false, ErrFull
-	case !held.Stub && !r.Supersedes(held.Record):
+	case !r.Supersedes(held.Record):
 		return *held, false, nil
 	default:
 		return s.update(held, c)
 	}
 }
 
-// update puts the version in c in the place of held. If it is longer than there is room for, the older
-// version must go all the same, since its owner has replaced it. A stub is left instead.
-func (s *Store) update(held *Copy, c Copy) (next Copy, changed bool, err error) {
-	next = *held
-	next.Record, next.digest, next.Until, next.Tended, next.Stub = c.Record, c.digest, max(held.Until, c.Until), false, false
+// update puts the version in c in the place of held. If it is longer than there is room for, the
+// older version stays: every holder may decline the update, and then the older is still the saved one.
+func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
+	next := *held
+	next.Record, next.digest, next.Until, next.Tended = c.Record, c.digest, max(held.Until, c.Until), false
 	next.Source = cmp.Or(c.Source, held.Source)
 	if growth := next.cost() - held.cost(); growth > 0 && !s.affords(held.payer(), growth) {
-		next.Record, next.Stub, err = c.Record.Stub(), true, ErrFull
+		return Copy{}, false, ErrFull
 	}
-	changed = next.Record != held.Record || next.Stub != held.Stub
-	if err == nil {
-		s.rewritten += len(c.Record.Signed())
-	}
+	s.rewritten += len(c.Record.Signed())
 	s.count(held, -1)
 	s.count(&next, +1)
-	if next.Stub == held.Stub {
-		*held = next
-	} else {
-		s.indexFor(held).remove(next.Place())
-		s.indexFor(&next).insert(next)
-	}
-	return next, changed, err
+	*held = next
+	return next, true, nil
 }
 
-func (s *Store) indexFor(c *Copy) *index {
-	if c.Stub {
-		return &s.stubs
-	}
-	return &s.copies
-}
-
-// Expire forgets the copies and stubs whose time is over, and returns them.
+// Expire forgets the copies whose time is over, and returns them.
 func (s *Store) Expire(now time.Time) (gone []Copy) {
 	over := func(c Copy) bool {
 		if c.Until > now.UnixMilli() {
@@ -161,11 +140,10 @@ func (s *Store) Expire(now time.Time) (gone []Copy) {
 		return true
 	}
 	s.copies.removeFunc(over)
-	s.stubs.removeFunc(over)
 	return gone
 }
 
-// All yields every copy but the stubs, in order of point.
+// All yields every copy, in order of point.
 func (s *Store) All() iter.Seq[Copy] {
 	return func(yield func(Copy) bool) {
 		for c := range s.copies.in(wire.Everything) {
@@ -254,9 +232,6 @@ func (s *Store) Glances() uint64 { return s.glances }
 // count adds c to the totals, or with -1 takes it out of them.
 func (s *Store) count(c *Copy, sign int) {
 	s.ledger.book(c.payer(), sign*c.cost())
-	if c.Stub {
-		return
-	}
 	if s.bytes += sign * len(c.Record.Signed()); c.Home > 0 {
 		s.salted += sign
 	}
