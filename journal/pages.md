@@ -17,6 +17,10 @@ against 10 sees the same thing whichever side lies. If the 10 are honest they ar
 thousand. With NATs, dead members and slow ones, liars were at least half of those heard in 2.1% of lookups. So the checker enforces that rule up to a quarter of the home, and reports the figure for
 any minority as `unpadded`. No design below reaches 99.9% of it on all three seeds.
 
+**Nor that every provider of a hot key gets readers in every run.** The first rule for fairness took each page for an independent draw. Caches share a few dozen draws among all readers, so a fair lottery failed it.
+Weighing only the first page of each lottery was proposed, and a review turned it down: it missed a cache that is fair to its first reader alone, two lotteries in the place of four, and a single one with under 1,000 readers.
+Each lottery now has the weight of one page, spread over all its readers. That is still less power than independent draws give: with 25 lotteries, attackers who are due half of the drawn places must take half as many again to be seen.
+
 ## At a reader
 The reader holds an election among the replicas' pages.
 

@@ -4,6 +4,8 @@ package calls
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -24,13 +26,21 @@ type Answer struct {
 	// Records are the signed bytes of a lookup's answer, or of the record that was saved.
 	Records  [][]byte
 	Receipts []check.Receipt
-	// Walk says which page a lookup was for, and Cursor that the node offered another.
+	// Walk says which page a lookup was for, and Cursor is a hash of the cursor for the next, or 0 if there is none.
 	Walk   Walk
-	Cursor bool
+	Cursor uint32
 	// These are as in a history.Lookup that asks who is online. Presences are those of Records.
 	Presences []history.Presence
 	Answered  time.Duration
 	CheckCost history.Cost
+}
+
+// HashOf returns the Answer.Cursor for a cursor in any form, of which the zero value is none.
+func HashOf[C comparable](cursor C) uint32 {
+	if cursor == *new(C) {
+		return 0
+	}
+	return max(crc32.ChecksumIEEE(fmt.Append(nil, cursor)), 1)
 }
 
 // A Scribe turns answers into lines of a history, and verifies their
@@ -56,7 +66,7 @@ func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 		return history.Line{Lookup: &history.Lookup{
 			Call: call, FollowUp: step.FollowUp, Newcomer: step.Newcomer, First: a.First, Records: records,
 			Online: s.AsksOnline(step), Answered: a.Answered, CheckCost: a.CheckCost,
-			Page: a.Walk.page, Began: a.Walk.began, More: step.FollowUp && a.Cursor && !a.Walk.endless(s.Plan),
+			Page: a.Walk.page, Began: a.Walk.began, Cursor: a.Cursor, More: step.FollowUp && a.Cursor != 0 && !a.Walk.endless(s.Plan),
 		}}
 	}
 

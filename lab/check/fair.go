@@ -11,6 +11,8 @@ const (
 	sampledPages = 4096
 	// deviations is by how many standard deviations a count must be off. Chance does that less than once in a million times.
 	deviations = 5
+	// fewestLotteries is how many must share a key's pages. A hot key has four groups of caches or more, of which one may fail.
+	fewestLotteries = 3
 )
 
 // A chance counts places on pages, and how many a fair lottery would have given on average.
@@ -21,8 +23,10 @@ func (c chance) tooMany() bool { return c.got > c.due+deviations*math.Sqrt(c.due
 
 // judgeChances weighs the places beyond the seniors', over all of a key's full pages. Each honest owner must get
 // an equal share of those that go to stored records, and the attackers together no more than theirs. A key counts once.
+//
+// Readers of a cache share its lottery, so their pages are not independent draws. Pages with the same cursor have the weight of one between them.
 func (k *key) judgeChances(n *network) {
-	var full []*lookup
+	var full, sample []*lookup
 	for i := range k.lookups {
 		if l := &k.lookups[i]; l.Page == 0 && len(l.Records) >= l.limit() && n.healed(l.Start-grace, l.End) {
 			full = append(full, l)
@@ -31,27 +35,45 @@ func (k *key) judgeChances(n *network) {
 	if len(full) == 0 {
 		return
 	}
-	var attackers chance
-	honest := make([]chance, len(k.queue.owners))
+	readers, most := map[uint32]int{}, 0
 	for part := range slices.Chunk(full, 1+len(full)/sampledPages) {
 		// A padded page was not drawn by lottery, and is counted under its own rule.
 		if l := part[0]; !l.padded {
-			k.queue.weigh(l, pageOf(n, l), allowance(n.liarsAround(k.point, l.Call)), honest, &attackers)
+			if sample = append(sample, l); l.Cursor != 0 {
+				readers[l.Cursor]++
+				most = max(most, readers[l.Cursor])
+			}
 		}
 	}
-	last := full[len(full)-1]
-	if i := slices.IndexFunc(honest, chance.tooFew); i >= 0 {
-		k.violates(unfair, last.End, fmt.Sprintf("owner %d was on %.0f first pages of key %d, where an equal chance gives %.0f",
-			k.queue.owners[i].id, honest[i].got, k.id, honest[i].due), last)
-	} else if attackers.tooMany() {
-		k.violates(unfair, last.End, fmt.Sprintf("attackers' stored records had %.0f places on first pages of key %d, where an equal chance gives %.0f",
-			attackers.got, k.id, attackers.due), last)
+	var attackers, latecomers chance
+	honest := make([]chance, len(k.queue.owners))
+	for _, l := range sample {
+		k.queue.weigh(l, pageOf(n, l), allowance(n.liarsAround(k.point, l.Call)), ratio(1, max(readers[l.Cursor], 1)), honest, &attackers)
 	}
+	// A few shared lotteries say little about any one owner, and still much about half of them.
+	for _, c := range honest[len(honest)/2:] {
+		latecomers.got, latecomers.due = latecomers.got+c.got, latecomers.due+c.due
+	}
+	var what string
+	switch i := slices.IndexFunc(honest, chance.tooFew); {
+	case i >= 0:
+		what = fmt.Sprintf("owner %d was on %.0f first pages of key %d, where an equal chance gives %.0f", k.queue.owners[i].id, honest[i].got, k.id, honest[i].due)
+	case most > 1 && latecomers.tooFew():
+		what = fmt.Sprintf("the later half of the owners had %.0f places on first pages of key %d, where an equal chance gives %.0f", latecomers.got, k.id, latecomers.due)
+	case attackers.tooMany():
+		what = fmt.Sprintf("attackers' stored records had %.0f places on first pages of key %d, where an equal chance gives %.0f", attackers.got, k.id, attackers.due)
+	case chance{float64(most), ratio(len(sample), fewestLotteries)}.tooMany():
+		what = fmt.Sprintf("one lottery drew %d of %d first pages of key %d", most, len(sample), k.id)
+	default:
+		return
+	}
+	last := full[len(full)-1]
+	k.violates(unfair, last.End, what, last)
 }
 
 // weigh adds one page to the chances. Owners that may or may not be held count against the honest
 // owners' due and not against the attackers', so neither is held to more than is certain.
-func (q queue) weigh(l *lookup, p page, allowed int, honest []chance, attackers *chance) {
+func (q queue) weigh(l *lookup, p page, allowed int, weight float64, honest []chance, attackers *chance) {
 	var due []int
 	possible, planted, seniors := 0, 0, 0
 	for i := range q.owners {
@@ -75,10 +97,10 @@ func (q queue) weigh(l *lookup, p page, allowed int, honest []chance, attackers 
 		return
 	}
 	for _, i := range due {
-		if honest[i].due += ratio(places, possible-p.seniors()); p.has(q.owners[i].id) {
-			honest[i].got++
+		if honest[i].due += weight * ratio(places, possible-p.seniors()); p.has(q.owners[i].id) {
+			honest[i].got += weight
 		}
 	}
-	attackers.got += float64(got - seniors)
-	attackers.due += min(ratio(places, max(planted+len(due)-p.seniors(), 1)), 1) * float64(planted-seniors)
+	attackers.got += weight * float64(got-seniors)
+	attackers.due += weight * min(ratio(places, max(planted+len(due)-p.seniors(), 1)), 1) * float64(planted-seniors)
 }

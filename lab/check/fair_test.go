@@ -20,6 +20,19 @@ func (s *story) draws(pool func(attackers, latecomers []history.Record) []histor
 	}
 }
 
+// shares tells of lookups for a key with 60 owners, whose readers share a few lotteries. The last owners, as many as without says,
+// are in none of those.
+func (s *story) shares(lookups, lotteries, without int) {
+	honest, dice := s.queue(60), rand.New(rand.NewPCG(1, 1))
+	others := slices.Clone(honest[10 : 60-without])
+	for lottery := range lotteries {
+		dice.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		for i := range lookups / lotteries {
+			s.finds(bob, float64(1000+lottery*lookups/lotteries+i), slices.Concat(honest[:10], others[:10])...).Cursor = uint32(1 + lottery)
+		}
+	}
+}
+
 // far moves an attacker out of the key's home.
 func (s *story) far(id history.PeerID) {
 	s.add(history.Line{Peer: &history.Peer{ID: id, Attacker: true, Position: 1 << 60}})
@@ -40,6 +53,24 @@ func TestUnfair(t *testing.T) {
 	stories(t, Violations{Unfair: 1}, map[string]func(*story){
 		"every reader gets the same page": func(s *story) {
 			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a[:5], l[:5]) })
+		},
+		"readers share one lottery":                         func(s *story) { s.shares(100, 1, 0) },
+		"readers share two":                                 func(s *story) { s.shares(500, 2, 0) },
+		"readers share lotteries that leave out latecomers": func(s *story) { s.shares(320, 16, 30) },
+		"readers share many lotteries that leave out one":   func(s *story) { s.shares(2000, 200, 1) },
+		"only the first reader of each lottery gets a fair page": func(s *story) {
+			honest, dice := s.queue(30), rand.New(rand.NewPCG(1, 1))
+			attackers := s.planted(20.5, 20)
+			others := slices.Concat(attackers, honest[10:])
+			s.far(199)
+			for i := range 2000 {
+				drawn := attackers
+				if i%100 == 0 {
+					dice.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+					drawn = others
+				}
+				s.finds(bob, 200+float64(i), slices.Concat(honest[:10], drawn[:10])...).Cursor = uint32(1 + i/100)
+			}
 		},
 		"a liar gets two stored records onto every page": func(s *story) { s.favours(2) },
 		"one latecomer never has a place": func(s *story) {
@@ -65,6 +96,7 @@ func TestFair(t *testing.T) {
 		"all have the same chance": func(s *story) {
 			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a, l) })
 		},
+		"readers share a few fair lotteries":             func(s *story) { s.shares(2000, 4, 0) },
 		"a liar spends its allowance on a stored record": func(s *story) { s.favours(1) },
 		"attackers have less": func(s *story) {
 			s.draws(func(a, l []history.Record) []history.Record { return slices.Concat(a[:3], l) })

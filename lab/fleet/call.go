@@ -33,7 +33,7 @@ func (m *member) callOnce(step plan.Step, walk calls.Walk, cursor string) (next 
 	if l := m.life.Load(); l != nil {
 		var err error
 		next, err = m.ask(l.ctx, step, cursor, &answer)
-		answer.Outcome, answer.Cursor = calls.OutcomeOf(err), next != ""
+		answer.Outcome, answer.Cursor = calls.OutcomeOf(err), calls.HashOf(next)
 		if answer.Outcome == history.Broken && m.awake() == l && f.tally.broken.Add(1) <= loggedMishaps {
 			f.log.Warn("a call broke", "peer", m.id, "key", step.Key, "error", err)
 		}

@@ -52,6 +52,9 @@ type Lookup struct {
 	Began time.Duration `json:"began,omitempty"`
 	More  bool          `json:"more,omitempty"`
 
+	// Cursor is a hash of the cursor that the node offered, or 0. First pages with the same one were drawn by the same lottery.
+	Cursor uint32 `json:"cursor,omitempty"`
+
 	// First is when the first verified record arrived. Left out, it is End.
 	First   time.Duration `json:"first,omitempty"`
 	Records []Record      `json:"records,omitempty"`

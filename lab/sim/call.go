@@ -79,7 +79,7 @@ func (s *shard) returned(n *node, r *dht.Result) {
 	n.calls = slices.Delete(n.calls, i, i+1)
 
 	answer := calls.Answer{
-		End: s.now, First: c.first, Outcome: calls.OutcomeOf(r.Err), Walk: c.walk, Cursor: r.Next != query.Cursor{},
+		End: s.now, First: c.first, Outcome: calls.OutcomeOf(r.Err), Walk: c.walk, Cursor: calls.HashOf(r.Next),
 		Cost: history.Cost{Packets: int64(r.Cost.Packets), Bytes: int64(r.Cost.Bytes)},
 	}
 	if s.scribe.AsksOnline(c.Step) {

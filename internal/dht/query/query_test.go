@@ -288,6 +288,21 @@ func TestThePagesAfterTheFirstGiveEveryOwnerOnce(t *testing.T) {
 	}
 }
 
+// The lab weighs pages with the same salt as one, since caches share theirs. It would not see a few salts in the place of many.
+func TestEachReadingOfAQuietKeyDrawsItsOwnLottery(t *testing.T) {
+	s := newScene(24)
+	all, _ := s.versions(30)
+	s.hold(s.nodes, all...)
+	salts := map[uint32]bool{}
+	for range 100 {
+		a, _ := s.read(Query{})
+		salts[a.Next.Salt] = true
+	}
+	if len(salts) != 100 {
+		t.Errorf("100 readings had %d salts", len(salts))
+	}
+}
+
 func TestALiarsRecordCannotTakeTheCursorPastOwnersThatWereLeftOut(t *testing.T) {
 	s := newScene(24)
 	all, _ := s.versions(6)
