@@ -43,6 +43,27 @@ type leads []uint64
 
 func (l leads) has(n int) bool { return l[n/64]>>(n%64)&1 == 1 }
 
+// A past is all the leads of a peer's earlier lives on its disk, the first of which began at since. A peer that
+// had a path then was not stranded, whether or not it wrote the lead down.
+type past struct {
+	leads leads
+	since time.Duration
+}
+
+// remember is called before a peer starts again.
+func (n *node) remember(disk history.Disk) {
+	switch {
+	case disk == history.EmptyDisk:
+		n.past = past{}
+	case n.past.leads == nil:
+		n.past = past{n.leads, n.started}
+	default:
+		for i, bits := range n.leads {
+			n.past.leads[i] |= bits
+		}
+	}
+}
+
 func (w *world) drawAtlas() {
 	if len(w.Peers) > tracedPeers {
 		return
@@ -111,11 +132,11 @@ func (w *world) search(l leads, data []byte) {
 	}
 }
 
-// mark says whether the caller had no path during a call that has just ended, or none since it started.
+// mark says whether the caller had no path during a call that has just ended, or none since it first started on its disk.
 func (w *world) mark(c *history.Call) {
 	if n := w.node(c.Peer); n.leads != nil && n.core != nil && n.started <= c.Start {
-		c.CutOff = !w.hadPath(n, c.Start)
-		c.Stranded = c.CutOff && !w.hadPath(n, n.started)
+		c.CutOff = !w.hadPath(n, n.leads, c.Start)
+		c.Stranded = c.CutOff && !w.everHadPath(n)
 	}
 }
 
@@ -124,14 +145,18 @@ func (w *world) markOwners(l *history.Lookup) {
 	for i, r := range l.Records {
 		if w.Honest(r.Owner) {
 			n := w.node(r.Owner)
-			l.Records[i].OwnerCutOff = n.leads != nil && n.core != nil && !w.hadPath(n, l.Start-time.Minute)
+			l.Records[i].OwnerCutOff = n.leads != nil && n.core != nil && !w.hadPath(n, n.leads, l.Start-time.Minute)
 		}
 	}
 }
 
-func (w *world) hadPath(n *node, since time.Duration) bool {
+func (w *world) everHadPath(n *node) bool {
+	return w.hadPath(n, n.leads, n.started) || n.past.leads != nil && w.hadPath(n, n.past.leads, n.past.since)
+}
+
+func (w *world) hadPath(n *node, through leads, since time.Duration) bool {
 	for i, addr := range w.atlas.addresses {
-		if !n.leads.has(i) {
+		if !through.has(i) {
 			continue
 		}
 		other := w.node(peerAt(addr))
