@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -51,6 +50,9 @@ func (t *Table) ringIn(entries []membership.Entry, home keyspace.Ball, n int) []
 			}
 			entries, ring = entries[:0], ring+1
 		}
+		if len(entries) == cap(entries) {
+			entries = slices.Grow(entries, max(t.members.Zone.Count(home.Hull())-len(entries), 1)) // A crowd may be thousands.
+		}
 		entries, walked = append(entries, e), walked+1
 	}
 	t.env.Spend(time.Duration(walked) * walkTime)
@@ -88,21 +90,30 @@ func (t *Table) Spread(ball keyspace.Ball, entries []membership.Entry) []members
 	}
 	// Chance alone puts few parts over a fair number, so ordinary homes are simply shuffled.
 	const parts, fair, usual = membership.HomeSize, 3, 4 * membership.HomeSize
-	type turn struct{ round, index int }
 	var taken [2][parts]int
-	turns := make([]turn, 0, usual)
-	for i, e := range entries {
+	// It is a counting sort by round. places has each entry's round at first, and then where it goes.
+	places, starts := make([]int, 0, usual), append(make([]int, 0, 2*usual), make([]int, 2*len(entries)+1)...)
+	for _, e := range entries {
 		part, junior := min(ball.Centre.To(e.Position)/(ball.Radius/parts+1), parts-1), 0
 		if t.members.Junior(e.Position) {
 			junior = 1
 		}
-		turns = append(turns, turn{max(taken[junior][part]-fair+1, 0) + junior*len(entries), i})
+		round := max(taken[junior][part]-fair+1, 0) + junior*len(entries)
+		places = append(places, round)
+		starts[round+1]++
 		taken[junior][part]++
 	}
-	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.round, b.round) })
-	shuffled := append(make([]membership.Entry, 0, usual), entries...)
-	for i, turn := range turns {
-		entries[i] = shuffled[turn.index]
+	for round := 1; round < len(starts); round++ {
+		starts[round] += starts[round-1]
+	}
+	for i, round := range places {
+		places[i] = starts[round]
+		starts[round]++
+	}
+	for i := range entries {
+		for j := places[i]; j != i; j = places[i] {
+			entries[i], entries[j], places[i], places[j] = entries[j], entries[i], places[j], j
+		}
 	}
 	return entries
 }
