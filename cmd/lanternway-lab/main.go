@@ -40,6 +40,7 @@ func execute(ctx context.Context, args []string, stdout, stderr io.Writer) (exit
 		simCommand(),
 		soakCommand(),
 		runCommand(),
+		mintCommand(),
 		checkCommand(),
 	)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {

@@ -26,6 +26,7 @@ import (
 type runFlags struct {
 	scenarioFlags
 	node, data, start string
+	minted            string
 	hosts             []string
 	index             int
 	tail              time.Duration
@@ -49,7 +50,7 @@ func runCommand() *cobra.Command {
 				Out: f.out, Data: cmp.Or(f.data, filepath.Join(f.out, "lab-data")),
 				Replay: replay, Commit: commit(cmd.Context()), Tail: f.tail, StandIn: f.standIn, Progress: showProgress(cmd.ErrOrStderr(), s.Name),
 			}
-			if err := cmp.Or(f.readMachines(cmd, &o), fleet.Check(s, len(f.hosts))); err != nil {
+			if err := cmp.Or(f.readMachines(cmd, &o), f.readMinted(&o), fleet.Check(s, len(f.hosts))); err != nil {
 				return err
 			}
 			// The node is found first, since building it may need the network.
@@ -65,6 +66,7 @@ func runCommand() *cobra.Command {
 	f.addTo(cmd)
 	cmd.Flags().StringVar(&f.node, "node", "", "use the lanternway program at `PATH` (default: beside this one, else built from the source tree, else on $PATH)")
 	cmd.Flags().StringVar(&f.data, "data", "", "keep the nodes' folders and logs in `DIR` (default: in memory on one machine, under --out on several)")
+	cmd.Flags().StringVar(&f.minted, "minted", "", "give the eclipse the IDs that mint left in `DIR`, so that the run can have the puzzle")
 	cmd.Flags().DurationVar(&f.tail, "tail", fleet.FullTail, "keep the nodes up for this long after the measured time, for the last calls and their follow-ups")
 	cmd.Flags().StringSliceVar(&f.hosts, "hosts", nil, "the `NAMES` or IPv4 addresses of all the machines, with commas between")
 	cmd.Flags().IntVar(&f.index, "index", 0, "this machine is number `N` of the hosts, from 0")

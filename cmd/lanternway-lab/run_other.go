@@ -18,3 +18,9 @@ func runCommand() *cobra.Command {
 		},
 	}
 }
+
+func mintCommand() *cobra.Command {
+	cmd := runCommand()
+	cmd.Use, cmd.Short = "mint SCENARIO --out DIR", "Mint an eclipse's IDs for a real run (Linux only)"
+	return cmd
+}

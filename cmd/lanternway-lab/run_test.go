@@ -132,6 +132,16 @@ func TestRunSaysWhenAnEclipseRulesOutThePuzzle(t *testing.T) {
 		expectExit(exitPassed, "There was no identity puzzle")
 }
 
+func TestRunHasThePuzzleWithAMintedEclipse(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	minted, eclipse := t.TempDir(), []string{"testdata/machines.toml", "--set", "attack.1.kind=eclipse", "--set", "attack.1.ids=4"}
+	if code := execute(t.Context(), append([]string{"mint", "--out", minted}, eclipse...), t.Output(), t.Output()); code != exitPassed {
+		t.Fatalf("mint exited with %d", code)
+	}
+	startLab(t, nil, append(eclipse, "--out", t.TempDir(), "--minted", minted)...).expectExit(exitPassed, "checked at full cost")
+}
+
 func TestRunLeavesNoProcessWhenItIsEnded(t *testing.T) {
 	needRoot(t)
 	t.Parallel()

@@ -13,7 +13,7 @@ import (
 )
 
 // Place gives a plan's eclipse IDs their positions. Call it before anything
-// else reads those.
+// else reads those. Under a puzzle they must be minted instead.
 func Place(p *plan.Plan) {
 	honest := sync.OnceValue(func() roster { return honestOf(p) })
 	for i := range p.Attacks {

@@ -48,6 +48,8 @@ type Options struct {
 	Out, Data string
 	// Replay is the command that would run it again, at Commit.
 	Replay, Commit string
+	// Minted is what Mint returned. Without it, a scenario with an eclipse runs with no puzzle.
+	Minted []int32
 
 	// Hosts are the addresses of all the machines, and Machine is the index of this one. With no hosts, the caller
 	// must be alone in a network namespace.
@@ -155,6 +157,12 @@ const lag = 500 * time.Millisecond
 // production is the puzzle that a new network gets.
 var production = lanternway.NewNetwork("").Puzzle
 
+// Mint finds keys that the production puzzle puts where a scenario's eclipse IDs are to stand.
+func Mint(ctx context.Context, s *scenario.Scenario, progress func(found, wanted int)) ([]int32, error) {
+	s.Start = scenario.Grown
+	return attack.Mint(ctx, plan.New(s), production.MemoryKiB, progress)
+}
+
 func newFleet(s *scenario.Scenario, o Options) (f *fleet, err error) {
 	s.Start = scenario.Grown
 	f = &fleet{Options: o, members: map[plan.PeerID]*member{}}
@@ -163,8 +171,13 @@ func newFleet(s *scenario.Scenario, o Options) (f *fleet, err error) {
 		s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.ByHand })
 	}
 	f.Plan = plan.New(s)
-	f.UsePuzzle(production.MemoryKiB)
-	attack.Place(f.Plan)
+	if o.Minted != nil {
+		if err := attack.UseMinted(f.Plan, production.MemoryKiB, o.Minted); err != nil {
+			return nil, err
+		}
+	} else if !f.UsePuzzle(production.MemoryKiB) {
+		attack.Place(f.Plan)
+	}
 	if f.layout, err = layout.New(f.Plan, o.Hosts); err != nil {
 		return nil, err
 	}

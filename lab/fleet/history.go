@@ -72,7 +72,7 @@ func (f *fleet) writePlan(out *history.Writer) check.Roll {
 func (f *fleet) puzzleNote() string {
 	p := f.rules.Puzzle
 	if p.Free() {
-		return "There was no identity puzzle, since the eclipse's IDs choose their positions. Nodes were spared its checks."
+		return "There was no identity puzzle, since the eclipse's IDs had not been minted. Nodes were spared its checks."
 	}
 	return fmt.Sprintf("Identities were checked at full cost, by Argon2id with %d KiB. The difficulty was %d bits instead of %d, which spares only the minting.",
 		p.MemoryKiB, p.Difficulty, production.Difficulty)

@@ -4,7 +4,6 @@ package fleet
 
 import (
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -15,9 +14,6 @@ import (
 
 // grace is how late a machine may begin and still do its first steps, rather than pass over them.
 const grace = 5 * time.Second
-
-// A machine that catches up has so many nodes joining at once, and waits so long for one that does not come to serve.
-const joinsPerCore, longestJoin = 4, 15 * time.Second
 
 // A past is what the logbook says that an earlier process did.
 type past struct {
@@ -57,7 +53,7 @@ func (f *fleet) catchUp() {
 		f.book.Write(history.Line{Note: fmt.Sprintf("Machine %d began %v late.", f.Machine, (now - p.until).Round(time.Second))})
 		return
 	}
-	f.book.Write(history.Line{Note: "Some machines went down, and started their nodes again a few at a time. Each outage is marked as a loss of power."})
+	f.book.Write(history.Line{Note: "Some machines went down, and started all their nodes again at once. Each outage is marked as a loss of power."})
 	f.work.Go(func() {
 		restarted.Wait()
 		f.book.Write(history.Line{Fault: &history.Fault{
@@ -66,10 +62,9 @@ func (f *fleet) catchUp() {
 	})
 }
 
-// restart starts the members that should be up, as fast as they get back into the network. A join takes thousands of
-// packets, and a machine that makes all its nodes' at once is so slow that none succeeds.
+// restart starts all the members that should be up at once, as when a town's power returns.
 func (f *fleet) restart() *sync.WaitGroup {
-	restarted, room := new(sync.WaitGroup), make(chan struct{}, joinsPerCore*runtime.NumCPU())
+	restarted := new(sync.WaitGroup)
 	for _, m := range f.members {
 		if !m.up {
 			continue
@@ -78,25 +73,15 @@ func (f *fleet) restart() *sync.WaitGroup {
 		restarted.Add(1)
 		m.then(func() {
 			defer restarted.Done()
-			if room <- struct{}{}; f.now() < f.Until+f.Tail {
+			if f.now() < f.Until+f.Tail {
 				m.start(plan.Boot{}, contacts)
 			}
-			go func() {
-				m.awaitServing(longestJoin)
-				<-room
-			}()
 		})
 		if m.paused {
 			m.then(m.pause)
 		}
 	}
 	return restarted
-}
-
-func (m *member) awaitServing(limit time.Duration) {
-	for l := m.life.Load(); l != nil && !l.serving.Load() && limit > 0 && l.sleep(tick); {
-		limit -= tick
-	}
 }
 
 func (f *fleet) recall() *past {

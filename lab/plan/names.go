@@ -3,7 +3,8 @@ package plan
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
@@ -29,22 +30,52 @@ const subnetLimit = 2
 // Call it before anything reads positions or rules. The difficulty is 0, so that every key is valid and nobody has to
 // mint. That makes no difference to a check, which is one hash at any difficulty.
 //
-// It reports false, and changes nothing, if there is an eclipse: its IDs choose their positions, which a puzzle prevents.
-func (p *Plan) UsePuzzle(memoryKiB uint32) bool {
-	if slices.ContainsFunc(p.Attacks, func(a Attack) bool { return a.IDs > 0 }) {
+// Under a puzzle an eclipse ID can choose its position only by trying keys. So minted says which Candidate each
+// of the EclipseIDs has. UsePuzzle reports false, and changes nothing, unless it has one for each.
+func (p *Plan) UsePuzzle(memoryKiB uint32, minted ...int32) bool {
+	ids := p.EclipseIDs()
+	if len(minted) != len(ids) {
 		return false
 	}
-	p.puzzleKiB = memoryKiB
-	puzzle := p.Rules().Puzzle
-	for i := range p.Peers {
-		id, _ := puzzle.Try(p.Secret(PeerID(i)).Key())
-		p.Peers[i].Position = id.Position
+	p.puzzleKiB, p.minted = memoryKiB, map[PeerID]int32{}
+	for i, id := range ids {
+		p.minted[id] = minted[i]
 	}
+	// A machine that comes back from a power cut does this before it starts any node.
+	var group sync.WaitGroup
+	puzzle, cores := p.Rules().Puzzle, runtime.GOMAXPROCS(0)
+	for core := range cores {
+		group.Go(func() {
+			for i := core; i < len(p.Peers); i += cores {
+				id, _ := puzzle.Try(p.Secret(PeerID(i)).Key())
+				p.Peers[i].Position = id.Position
+			}
+		})
+	}
+	group.Wait()
 	return true
 }
 
+// EclipseIDs returns the IDs of all the eclipses.
+func (p *Plan) EclipseIDs() (ids []PeerID) {
+	for _, a := range p.Attacks {
+		if a.IDs > 0 {
+			ids = append(ids, a.Peers...)
+		}
+	}
+	return ids
+}
+
+// Candidate returns the nth private key that a minter of eclipse IDs tries.
+func (p *Plan) Candidate(n int32) identity.Secret { return p.derive("candidate", n) }
+
 // Secret returns a peer's private key.
-func (p *Plan) Secret(peer PeerID) identity.Secret { return p.derive("peer", int32(peer)) }
+func (p *Plan) Secret(peer PeerID) identity.Secret {
+	if n, ok := p.minted[peer]; ok {
+		return p.Candidate(n)
+	}
+	return p.derive("peer", int32(peer))
+}
 
 // Keys returns how many keys the plan names. Their IDs count up from 0.
 func (p *Plan) Keys() int { return len(p.addressOf) }

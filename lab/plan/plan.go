@@ -46,6 +46,8 @@ type Plan struct {
 	boots     []Boot
 	// puzzleKiB is 0 if the network has no puzzle.
 	puzzleKiB uint32
+	// minted says which Candidate each eclipse ID has, if there is a puzzle.
+	minted map[PeerID]int32
 }
 
 // Nobody and NoKey fill the fields of a Step that do not apply.
