@@ -122,6 +122,19 @@ func TestAWaitLastsUntilAllThatArrivedWithinItHasBeenRead(t *testing.T) {
 	}
 }
 
+func TestAWaitThatABacklogHasRevivedEndsWithACall(t *testing.T) {
+	net := rpctest.New(1)
+	us, calls := answering(net, 0), 0
+	f, _ := fanOut(us, func() { calls++ }, answering(net, time.Hour))
+	net.Advance(patience + time.Millisecond)
+	if us.Endpoint.SetBacklog(5 * time.Millisecond); calls != 1 || !f.Waiting() {
+		t.Fatalf("after %d calls, waiting is %t", calls, f.Waiting())
+	}
+	if net.Advance(5 * time.Millisecond); calls != 2 || f.Waiting() {
+		t.Errorf("after %d calls, waiting is %t", calls, f.Waiting())
+	}
+}
+
 func TestAPeerThatIsFarBehindShedsLoadUntilItHasCaughtUp(t *testing.T) {
 	net := rpctest.New(1)
 	us, them, job := answering(net, 0), answering(net, 0), new(rpc.Job)
