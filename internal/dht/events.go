@@ -102,6 +102,11 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if p.watch.heard = p.env.Now(); away > offlineAfter {
 		p.comeBack(away)
 	}
+	if reply.Busy {
+		p.roll.Alternate(from.Position) // That reply has no seal, so it must not keep a member at an address that is a liar's.
+	} else {
+		p.table.Visited(from)
+	}
 	silent := p.table.Silent(from.Position)
 	if p.table.Replied(from); silent && !p.table.Silent(from.Position) {
 		p.publisher.Returned(from)

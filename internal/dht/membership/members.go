@@ -83,14 +83,14 @@ type Members struct {
 	// juniors are the positions of those who have joined a crowd, in this sweep and the last.
 	juniors [2]map[keyspace.Point]bool
 	// sighted has where some members have been heard from, who are silent where they are listed.
-	sighted recent.Map[keyspace.Point, netip.AddrPort]
+	sighted recent.Map[keyspace.Point, sighting]
 }
 
 // NewMembers returns empty lists. It keeps the pointer to families.
 func NewMembers(e *env.Env, families *rpc.Families) *Members {
 	return &Members{
 		Zone: List{within: keyspace.All}, Column: List{within: keyspace.All}, Joined: func(Entry) {},
-		env: e, families: families, sighted: recent.New[keyspace.Point, netip.AddrPort](sightings),
+		env: e, families: families, sighted: recent.New[keyspace.Point, sighting](sightings),
 	}
 }
 
@@ -144,17 +144,28 @@ func (m *Members) Contact(e Entry) (wire.Contact, bool) {
 // Addrs returns where to reach a member, by IP version.
 func (m *Members) Addrs(e Entry) [2]netip.AddrPort {
 	addrs := e.Addrs()
-	if addr, ok := m.sighted.Get(e.Position); ok {
-		addrs[wire.IPOf(addr)] = addr
+	if s, ok := m.sighted.Get(e.Position); ok && s.inUse {
+		addrs[wire.IPOf(s.addr)] = s.addr
 	}
 	return addrs
 }
 
-// Sight has us use addr for a member in place of the one that it announced, or with a zero addr no longer.
+type sighting struct {
+	addr  netip.AddrPort
+	inUse bool
+}
+
+// Sight has us use addr for a member in place of the one that it announced.
 // A member that has moved needs honest peers to tell it where to, and until then only they know.
 func (m *Members) Sight(position keyspace.Point, addr netip.AddrPort) {
-	if m.sighted.Delete(position); addr.IsValid() {
-		m.sighted.Put(position, addr)
+	m.sighted.Put(position, sighting{addr, true})
+}
+
+// Alternate has us try a member's other address, if it has been sighted. Neither is given
+// up: a liar may have relayed the sighting, and a lost datagram must not undo a true one.
+func (m *Members) Alternate(position keyspace.Point) {
+	if s, ok := m.sighted.Get(position); ok {
+		m.sighted.Put(position, sighting{s.addr, !s.inUse})
 	}
 }
 

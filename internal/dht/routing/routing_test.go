@@ -154,3 +154,28 @@ func TestIDsPackedAroundAKeyTakeFewPlacesInAReferral(t *testing.T) {
 		t.Errorf("%d of those named are honest, and it would ask %d", n, found.Count)
 	}
 }
+
+func TestAMemberThatWasHeardElsewhereIsTriedAtBothAddressesInTurn(t *testing.T) {
+	net := rpctest.New(1)
+	nodes := net.Scatter(2, rpctest.Anywhere)
+	table, announced := tableOf(net, nodes), nodes[0].Contact
+	moved := wire.Contact{ID: announced.ID, Addr: nodes[1].Addr}
+	entry, _ := table.members.Get(announced.Position)
+	for i, step := range []struct {
+		event    func(wire.Contact)
+		at, want wire.Contact
+	}{
+		{table.Visited, moved, announced}, // It is not silent yet.
+		{table.Missed, announced, announced},
+		{table.Visited, moved, moved},
+		{table.Replied, moved, moved},
+		{table.Missed, moved, moved}, // One datagram may be lost.
+		{table.Missed, moved, announced},
+		{table.Missed, announced, moved},
+	} {
+		step.event(step.at)
+		if c, _ := table.members.Contact(entry); c != step.want {
+			t.Fatalf("after step %d it is sought at %v", i, c.Addr)
+		}
+	}
+}
