@@ -387,7 +387,7 @@ func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Con
 	f.votes.Assume(addr)
 	f.public, f.open, f.proven, m.ep.Families.Working[f.ip] = addr, open, open, true
 	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))
-	for ; m.drawn < rpc.Samples; m.drawn++ {
+	for ; m.drawn < rpc.History; m.drawn++ {
 		sample := m.ep.Gauge.Begin()
 		if voter, ok := m.voter(f.ip); ok {
 			if took, answers := roundTrip(voter); answers {

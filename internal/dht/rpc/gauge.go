@@ -11,8 +11,10 @@ const Plenty = 0.4
 
 const (
 	// Samples is how many polls a Gauge goes by, to follow a change quickly. A third of the peers who lie
-	// are half of so many once in 27 times, and half of history once in 15,000.
-	Samples, history = 32, 128
+	// are half of so many once in 27 times, and half of its History once in 15,000.
+	Samples, History = 32, 128
+	// clearMajority is a share of so few replies that liars who are a third of the members seldom make up.
+	clearMajority = 5.0 / 8
 	// Patience is this many halves of the median round trip, which nine honest replies in ten beat.
 	patienceHalves = 5
 	// minPatience is what no measurement can take away. Attackers who answer at once
@@ -34,9 +36,9 @@ const (
 // from peers that we drew at random, one for each draw. Nothing that a stranger causes may
 // be fed to it, or that stranger would decide what it says. The zero value is ready.
 type Gauge struct {
-	millis [history]uint16
+	millis [History]uint16
 	taken  int
-	// median is that of the latest samples or of the whole history, whichever is longer.
+	// median is that of the whole history, or what a clearMajority of the latest replies took, if that is longer.
 	median time.Duration
 	// common is the round trip that Plenty of the latest polls took at least.
 	common time.Duration
@@ -53,7 +55,7 @@ type Sample int
 
 // Begin takes a poll that has been sent. It counts as unanswered until End.
 func (g *Gauge) Begin() Sample {
-	g.millis[g.taken%history] = unanswered
+	g.millis[g.taken%History] = unanswered
 	g.taken++
 	g.update()
 	return Sample(g.taken - 1)
@@ -61,9 +63,9 @@ func (g *Gauge) Begin() Sample {
 
 // End takes the round trip of a poll, however late.
 func (g *Gauge) End(s Sample, took time.Duration) {
-	if g.taken-int(s) <= history {
-		g.millis[s%history] = millisOf(took)
-		g.median = max(medianOf(g.sorted(Samples)), medianOf(g.sorted(history)))
+	if g.taken-int(s) <= History {
+		g.millis[s%History] = millisOf(took)
+		g.median = max(leastOf(g.sorted(Samples), clearMajority), leastOf(g.sorted(History), 0.5))
 		g.update()
 	}
 }
@@ -93,13 +95,13 @@ func (g *Gauge) FullPatience() time.Duration {
 	return max(min(g.median, g.common)*patienceHalves/2, g.Patience())
 }
 
-// Slow reports whether Plenty of the members answer later than any ordinary lookup waits.
+// Slow reports whether Plenty of the members, and most of those who answer at all, do so later than any ordinary lookup waits.
 // That holds for a while after, unless most are prompt again, since the slowest also drop many of the polls.
 func (g *Gauge) Slow() bool { return g.slowTicks > 0 }
 
 // SomeLate reports whether more members answer that late than a few stragglers would explain. Sybils can make it so.
 func (g *Gauge) SomeLate() bool {
-	return max(g.lateShare(g.taken-Samples, g.taken), g.lateShare(g.taken-history, g.taken)) >= 1.0/8
+	return max(g.lateShare(g.taken-Samples, g.taken), g.lateShare(g.taken-History, g.taken)) >= 1.0/8
 }
 
 // ResponseRate returns the share of peers that have lately answered. Samples that have
@@ -120,7 +122,7 @@ func (g *Gauge) AliveRate() float64 {
 }
 
 // ripe returns how many polls have had that long, or more if there is no room to remember enough of those.
-func (g *Gauge) ripe() int { return max(g.takenBy[0], g.taken-history+Samples) }
+func (g *Gauge) ripe() int { return max(g.takenBy[0], g.taken-History+Samples) }
 
 // Surprising reports whether a poll's outcome suggests that the samples are out of date, so that more should be taken.
 func (g *Gauge) Surprising(prompt bool) bool {
@@ -138,7 +140,7 @@ func (g *Gauge) Surprising(prompt bool) bool {
 func (g *Gauge) share(first, end int) float64 {
 	n := 0
 	for i := first; i < end; i++ {
-		if i < 0 || g.millis[i%history] != unanswered {
+		if i < 0 || g.millis[i%History] != unanswered {
 			n++
 		}
 	}
@@ -153,10 +155,12 @@ func (g *Gauge) update() {
 	}
 	g.deserted = g.AliveRate() < Plenty
 	// The latest polls understate it, since many of their replies are still to come.
-	switch {
-	case g.ResponseRate()-g.lateShare(g.taken-Samples, g.taken) >= 0.5 && g.common <= maxPatience:
+	switch ripe := g.ripe(); {
+	case min(g.median, g.common) > maxPatience:
+		g.slowTicks = ripeAfter
+	case g.promptRate() >= 0.5:
 		g.slowTicks = 0
-	case g.common > maxPatience || g.lateShare(g.ripe()-Samples, g.ripe()) >= Plenty:
+	case g.lateShare(ripe-Samples, ripe) >= max(Plenty, clearMajority*g.share(ripe-Samples, ripe)):
 		g.slowTicks = ripeAfter
 	}
 }
@@ -165,7 +169,7 @@ func (g *Gauge) update() {
 func (g *Gauge) lateShare(first, end int) float64 {
 	n := 0
 	for i := max(first, 0); i < end; i++ {
-		if took := g.millis[i%history]; took > millisOf(maxPatience) && took != unanswered {
+		if took := g.millis[i%History]; took > millisOf(maxPatience) && took != unanswered {
 			n++
 		}
 	}
@@ -174,9 +178,9 @@ func (g *Gauge) lateShare(first, end int) float64 {
 
 // sorted returns the round trips of those of the last n polls that had a reply, the shortest first.
 func (g *Gauge) sorted(n int) []uint16 {
-	millis := make([]uint16, 0, history)
+	millis := make([]uint16, 0, History)
 	for i := max(g.taken-n, 0); i < g.taken; i++ {
-		if took := g.millis[i%history]; took != unanswered {
+		if took := g.millis[i%History]; took != unanswered {
 			millis = append(millis, took)
 		}
 	}
@@ -186,9 +190,10 @@ func (g *Gauge) sorted(n int) []uint16 {
 
 func millisOf(d time.Duration) uint16 { return uint16(min(d.Milliseconds(), unanswered-1)) }
 
-func medianOf(millis []uint16) time.Duration {
+// leastOf returns the time that a share of the sorted round trips took at least.
+func leastOf(millis []uint16, share float64) time.Duration {
 	if len(millis) == 0 {
 		return 0
 	}
-	return time.Duration(millis[len(millis)/2]) * time.Millisecond
+	return time.Duration(millis[int((1-share)*float64(len(millis)))]) * time.Millisecond
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -62,9 +63,9 @@ func TestAReplyThatWasHeldBackCannotTakeALaterPollsPlace(t *testing.T) {
 
 func TestARunOfQuickRepliesDoesNotShortenPatience(t *testing.T) {
 	var g Gauge
-	for i := range history {
+	for i := range History {
 		took := 400 * time.Millisecond
-		if i >= history-Samples {
+		if i >= History-Samples {
 			took = time.Millisecond
 		}
 		g.End(g.Begin(), took)
@@ -104,5 +105,31 @@ func TestSilenceMeansGoneOnlyOnceALateReplyHasHadTimeToCome(t *testing.T) {
 		if g.Tick(); g.AliveRate() != want || g.Slow() != late {
 			t.Errorf("with late replies %t, the share that is alive is %v, and slow is %t", late, g.AliveRate(), g.Slow())
 		}
+	}
+}
+
+func TestAThirdWhoAnswerLateSeldomMakeTheNetworkSlow(t *testing.T) {
+	slowShare := func(late float64) float64 {
+		var g Gauge
+		dice, slow := rand.New(rand.NewPCG(1, 2)), 0
+		const polls = 20_000
+		for i := range polls {
+			switch s := g.Begin(); {
+			case dice.Float64() < late:
+				g.End(s, 4*time.Second)
+			case dice.Float64() < 0.85:
+				g.End(s, 100*time.Millisecond)
+			}
+			if i%3 == 0 {
+				g.Tick()
+			}
+			if g.Slow() {
+				slow++
+			}
+		}
+		return float64(slow) / polls
+	}
+	if third, most := slowShare(1.0/3), slowShare(2.0/3); third > 0.02 || most < 0.99 {
+		t.Errorf("it is slow %.3f of the time with a third late, and %.3f with two thirds", third, most)
 	}
 }
