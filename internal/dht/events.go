@@ -36,6 +36,8 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.server.ServeStore(q, m, p.duty)
 	case *wire.Reserve:
 		p.server.ServeReserve(m)
+	case *wire.Overloaded:
+		p.warner.ServeOverloaded(q)
 	case *wire.Fetch:
 		p.relay.Serve(q, m)
 	case *wire.Sync:
@@ -198,6 +200,7 @@ func (p *Peer) startWatch() {
 	w.heard, w.pulse.Fire = p.env.Now(), func() {
 		p.env.Reset(&w.pulse, rpc.Tick)
 		p.takePlace()
+		p.warner.Review()
 		p.reoffer()
 		p.publisher.Review(p.networkSize)
 		p.ep.Gauge.Tick()

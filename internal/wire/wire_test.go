@@ -111,6 +111,7 @@ var examples = []Body{
 	&Seen{heartbeat},
 	&Recall{point, 86_400_000, MaxTenures},
 	&Recalled{[]Tenure{{sample.Version().Owner, 3_600_000, 0x99999999}}},
+	&Overloaded{},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

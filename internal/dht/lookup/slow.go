@@ -102,7 +102,7 @@ func (l *Lookup) collapsed() bool {
 // MayBeSlow reports whether there is any sign that some of the silent are only slow. A reader needs one
 // honest answer and can disregard that. A publisher must know how many it has passed over.
 func (l *Lookup) MayBeSlow() bool {
-	return l.Endpoint.Strained() || l.Endpoint.Gauge.SomeLate() || l.last.round > 0 && l.fewerThanUsual()
+	return l.Endpoint.Strained() || l.Endpoint.Warnings.Some(l.Env.Now()) || l.Endpoint.Gauge.SomeLate() || l.last.round > 0 && l.fewerThanUsual()
 }
 
 func (l *Lookup) fewerThanUsual() bool {

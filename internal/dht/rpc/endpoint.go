@@ -26,6 +26,8 @@ type Endpoint struct {
 	Resample func()
 	// Window limits the requests in flight. The same polls feed it.
 	Window Window
+	// Warnings are fed by whoever knows the peer's neighbours.
+	Warnings Warnings
 	// Families are the IP versions that the peer can use.
 	Families Families
 	Counters Counters

@@ -64,7 +64,13 @@ func (ep *Endpoint) timeLeft(began time.Time, wait time.Duration) time.Duration 
 }
 
 // Strained reports whether replies are so late, by our fault or by that of the network, that silence says little.
-func (ep *Endpoint) Strained() bool { return ep.behind() || ep.Gauge.Slow() }
+func (ep *Endpoint) Strained() bool { return ep.behind() || ep.peersSlow() }
+
+// peersSlow reports whether much of the network answers late, or says that it is overloaded and does not answer.
+// IDs that are placed around the peer can send it many warnings, but cannot silence the members whom it polls.
+func (ep *Endpoint) peersSlow() bool {
+	return ep.Gauge.Slow() || ep.Warnings.atLeast(manyWarnings, ep.env.Now()) && ep.Gauge.promptRate() < 0.5
+}
 
 // Prompt reports whether more members are being heard in time than Sybils could account for. That asks less
 // than not being Strained, which Sybils can bring about now and then by answering late.
@@ -100,7 +106,7 @@ func (ep *Endpoint) Overload() Overload {
 		return Processor
 	case ep.env.Since(w.cut) < lingers:
 		return w.cause
-	case ep.Gauge.Slow():
+	case ep.peersSlow():
 		return Peers
 	case ep.env.Since(ep.scheduler.capped) < lingers:
 		return Cap

@@ -1,0 +1,48 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A Warner tells a member's neighbours when it is overloaded, and takes their word when they are.
+// Those who still sign pass that on to publishers, who then do not take the silent for dead.
+type Warner struct {
+	Env      *env.Env
+	Endpoint *rpc.Endpoint
+	Members  *membership.Members
+
+	warned time.Time
+}
+
+// Review warns the closest members, if the peer is behind with its reading and has not said so lately.
+func (w *Warner) Review() {
+	if w.Endpoint.Overload() != rpc.Processor || w.Env.Since(w.warned) < rpc.WarningGap {
+		return
+	}
+	if _, listed := w.Members.Get(w.Env.Self.Position); !listed {
+		return
+	}
+	w.warned = w.Env.Now()
+	told := 0
+	for e := range w.Members.Live(&w.Members.Zone.Roster, w.Env.Self.Position) {
+		if c, ok := w.Members.Contact(e); ok && c.Key != w.Env.Self.Key {
+			w.Endpoint.Tell(wire.ForTable, c, &wire.Overloaded{})
+			if told++; told == rpc.Neighbours {
+				return
+			}
+		}
+	}
+}
+
+// ServeOverloaded takes a warning. Only a listed member nearby can give one, so an attacker has only its share of them.
+func (w *Warner) ServeOverloaded(q *rpc.Inquiry) {
+	e, listed := w.Members.Get(q.Position)
+	if listed && e.ID() == q.From() && w.Env.Self.Position.To(q.Position) <= w.Members.Radius(rpc.Neighbours*5/4) {
+		w.Endpoint.Warnings.Add(w.Env.Now(), q.Position)
+	}
+}

@@ -1,0 +1,43 @@
+package rpc
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+)
+
+const (
+	// WarningGap is how often an overloaded member tells its neighbours so, and warningLife how long they believe it.
+	WarningGap, warningLife = 45 * time.Second, time.Minute
+	// Neighbours is how many members it tells, and so about how many can warn any one peer.
+	Neighbours = 48
+	// A publish can be wrongly called saved only if over half of a home is overloaded, so someWarnings
+	// is a quarter of the neighbours. manyWarnings is Plenty of them.
+	someWarnings, manyWarnings = 12, 20
+)
+
+// Warnings are the latest from neighbours who say that they are overloaded. A peer that drops most of what it is sent
+// looks dead to everyone who asks it, but it can still send. The zero value is ready.
+type Warnings struct {
+	// latest has one for each neighbour, the newest first.
+	latest []warning
+}
+
+type warning struct {
+	from keyspace.Point
+	at   time.Time
+}
+
+// Add takes a neighbour's warning.
+func (w *Warnings) Add(now time.Time, from keyspace.Point) {
+	others := slices.DeleteFunc(w.latest, func(old warning) bool { return old.from == from })
+	w.latest = slices.Insert(others[:min(len(others), manyWarnings-1)], 0, warning{from, now})
+}
+
+// Some reports whether enough neighbours are overloaded to matter to a publisher. Sybils can make that true, and cannot make it false.
+func (w *Warnings) Some(now time.Time) bool { return w.atLeast(someWarnings, now) }
+
+func (w *Warnings) atLeast(n int, now time.Time) bool {
+	return len(w.latest) >= n && now.Sub(w.latest[n-1].at) < warningLife
+}
