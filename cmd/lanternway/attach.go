@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -51,7 +52,7 @@ and other trackers stay. Run it again after adding torrents.
 
 URL is where the client's Web UI or remote access is, by default
 http://127.0.0.1:8080 for qBittorrent and http://127.0.0.1:9091 for Transmission.
-With --user, it asks for the password unless that is in $` + passwordVariable + `.`,
+With --user, it reads the password from standard input, unless that is in $` + passwordVariable + `.`,
 		Args: takes(cobra.RangeArgs(1, 2)), ValidArgs: []string{"qbittorrent", "transmission"},
 	}
 	c := newClient(cmd)
@@ -106,17 +107,27 @@ func controlURL(text, user string) (url.URL, error) {
 		return url.URL{}, err
 	}
 	password, set := os.LookupEnv(passwordVariable)
-	if stdin := int(os.Stdin.Fd()); user != "" && !set && term.IsTerminal(stdin) {
-		fmt.Fprintf(os.Stderr, "Password for %s: ", user)
-		var typed []byte
-		typed, err = term.ReadPassword(stdin)
-		password = string(typed)
-		fmt.Fprintln(os.Stderr)
+	if user != "" && !set {
+		password, err = askPassword(user)
 	}
 	if user != "" {
 		at.User = url.UserPassword(user, password)
 	}
 	return *at, err
+}
+
+// askPassword reads a line from standard input, which a terminal does not show.
+func askPassword(user string) (string, error) {
+	stdin := int(os.Stdin.Fd())
+	if !term.IsTerminal(stdin) {
+		lines := bufio.NewScanner(os.Stdin)
+		lines.Scan()
+		return lines.Text(), lines.Err()
+	}
+	fmt.Fprintf(os.Stderr, "Password for %s: ", user)
+	defer fmt.Fprintln(os.Stderr)
+	typed, err := term.ReadPassword(stdin)
+	return string(typed), err
 }
 
 // boundTrackerURL returns where a client reaches the tracker from a socket that is bound to an interface.

@@ -25,7 +25,7 @@ and works for as long as one of those members or a bootstrap peer is up.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		invitation, err := c.Invite(cmd.Context(), *host)
 		if errors.Is(err, lanternway.ErrInvalid) {
-			err = hintedError{err, "say where others reach this machine, as in: lanternway invite --host first.example.org"}
+			err = hintedError{err, `if others can reach this machine, say where, as in "lanternway invite --host first.example.org"; if not, see "lanternway status"`}
 		}
 		return c.print(invitation, err, func() {
 			fmt.Println(invitation.Link)

@@ -39,7 +39,7 @@ func provideCommand() *cobra.Command {
 			offer.TTLSeconds = new(ttl.Seconds())
 		}
 		err := c.publishAll(cmd.Context(), args, api.Batch{Offer: offer})
-		if err == nil && len(*addresses) == 0 && !c.json {
+		if (err == nil || onlyShortOfHolders(err)) && len(*addresses) == 0 && !c.json {
 			fmt.Fprintln(os.Stderr, "lanternway: note: others can see that you have it, but not fetch it, since a node serves no files; "+
 				"seed it as a torrent, or say where it is served with --address")
 		}
@@ -88,6 +88,8 @@ type job struct {
 
 	total, saved int
 	gravest      error
+	// shortage is the node's word that the network is too small to save a record. It is the same for all, and is told once.
+	shortage error
 }
 
 // An outcome is what became of one thing that the user named.
@@ -118,22 +120,33 @@ func (c *client) publishAll(ctx context.Context, args []string, order api.Batch)
 	} else if err := j.inBatches(ctx, list); err != nil {
 		j.fail(err)
 	}
+	if j.shortage != nil {
+		j.fail(j.shortage)
+		j.done = "saved" // Withdrawals are then in effect without being saved.
+	}
 	if j.bar.clear(); len(list) != 1 {
 		fmt.Fprintf(os.Stderr, "%d of %d %s\n", j.saved, len(list), j.done)
 	}
 	return j.gravest
 }
 
+// onlyShortOfHolders reports whether err is about a record that readers get, in a network that is too small to save it.
+func onlyShortOfHolders(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && problem.Findable
+}
+
 func (j *job) oneByOne(ctx context.Context, list []item) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	left := len(list)
 	for o := range eachOf(ctx, list, j.publish) {
-		if ctx.Err() != nil {
+		if left--; ctx.Err() != nil {
 			continue
 		}
 		if j.printOutcome(o); o.hopeless {
 			cancel()
-		} else if j.saved < j.total {
+		} else if left > 0 {
 			j.showProgress(j.saved)
 		}
 	}
@@ -162,6 +175,16 @@ func (j *job) name(ctx context.Context, items ...item) {
 
 func (j *job) printOutcome(o outcome) {
 	err := j.report(o, o.saved, " with "+count(len(o.saved.Receipts), "receipt"), o.saved.Attacked)
+	if onlyShortOfHolders(err) {
+		did := "published"
+		if j.order.Withdraw {
+			did = "withdrawn"
+		}
+		if j.shortage = err; !j.json {
+			o.printLine(did, " but not saved yet")
+		}
+		return
+	}
 	if _, fromNode := errors.AsType[*api.Problem](err); fromNode && !o.hopeless {
 		err = fmt.Errorf("%s: %w", o.what, err)
 	}
@@ -175,16 +198,18 @@ func (j *job) report(o outcome, reply any, how string, attacked bool) error {
 	if j.bar.clear(); attacked {
 		warnOfAttack(o.key)
 	}
-	err := j.print(reply, o.err, func() {
-		if o.what != o.key.String() {
-			how += ": " + printable(o.what)
-		}
-		fmt.Printf("%s %v%s\n", j.done, o.key, how)
-	})
+	err := j.print(reply, o.err, func() { o.printLine(j.done, how) })
 	if err == nil {
 		j.saved++
 	}
 	return err
+}
+
+func (o outcome) printLine(did, how string) {
+	if o.what != o.key.String() {
+		how += ": " + printable(o.what)
+	}
+	fmt.Printf("%s %v%s\n", did, o.key, how)
 }
 
 func (j *job) fail(err error) {

@@ -53,7 +53,7 @@ func printStatus(s api.Status, page string) {
 	if m := s.Mapping; m != nil {
 		paragraph("router", printable(cmp.Or(m.Error, "forwards "+m.External+", by "+m.Protocol)))
 	}
-	if s.Role != lanternway.Client { // Nobody can join through a node that strangers cannot reach.
+	if s.Role == lanternway.Serving || s.Role == lanternway.CatchingUp { // Only then is it known where strangers reach the node.
 		line("bootstrap", "%s", s.Bootstrap)
 	}
 	line("publishes", "%s, %d not saved", count(s.Published, "record"), s.Unsaved)

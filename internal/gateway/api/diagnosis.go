@@ -121,6 +121,8 @@ func notJoined(p patient) *Finding {
 		f.Detail, f.Fix = "Peers answer, but they refuse this node because of its clock.", "Put the clock right, as it says below."
 	case objections(p) != nil && objections(p).Level == levelProblem:
 		f.Detail, f.Fix = "Peers answer, but they turn this node away.", "See the next finding."
+	case objections(p) != nil && p.Objections.Asked == 1: // Its answer has come through, so no firewall is in the way.
+		f.Detail, f.Fix = "The only bootstrap peer answers, but it turns this node away.", "See the next finding."
 	case p.listen.Addr().IsLoopback() && !p.private:
 		f.Fix = fmt.Sprintf("The node listens only on loopback. Start it with --listen :%d.", p.listen.Port())
 	}

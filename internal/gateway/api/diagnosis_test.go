@@ -52,6 +52,7 @@ func TestDiagnosis(t *testing.T) {
 		{"no-peers other-version", "too old", objected(lanternway.Joining, lanternway.Objections{Asked: 3, Newer: 2, Older: 1})},
 		{"serving other-version", "too new", objected(lanternway.Serving, lanternway.Objections{Asked: 2, Older: 2})},
 		{"no-peers objection", "may be a lie", objected(lanternway.Joining, lanternway.Objections{Asked: 1, Network: 1})},
+		{"no-peers objection", "only bootstrap peer answers", objected(lanternway.Joining, lanternway.Objections{Asked: 1, Network: 1})},
 		{"no-peers objection", "lets UDP out", objected(lanternway.Joining, lanternway.Objections{Asked: 4, Newer: 2})},
 		{"serving", "", objected(lanternway.Serving, lanternway.Objections{Asked: 1, Newer: 1})},
 		{"serving", "", objected(lanternway.Serving, lanternway.Objections{Asked: 2, Network: 2})},

@@ -22,7 +22,7 @@ export function showHealth(s) {
   const peers = Math.max(s.network_size, s.contacts, 1);
   const rounded = peers.toLocaleString("en", { maximumSignificantDigits: 2, notation: peers < 1e6 ? "standard" : "compact", compactDisplay: "long" });
   show("health",
-    s.role === "joining" || s.diagnosis[0].code === "no-peers" ? figure("No peers", "in reach") : figure(`About ${rounded}`, noun(peers, "peer")),
+    s.role === "joining" || s.diagnosis[0].code === "no-peers" ? figure("No peers", "in reach") : figure(`About ${rounded}`, noun(peers, "reachable peer")),
     el("dl.rows",
       fact("Peers that you know", number(s.contacts)),
       fact("Bad packets turned away", number(sum(Object.values(s.dropped))))));
