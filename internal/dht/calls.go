@@ -201,6 +201,7 @@ func (cs *calls) tell(c *call, r Result) {
 }
 
 func (cs *calls) close(c *call) {
+	c.stop = nil // Requests that are still out refer to the job, and must not keep the whole lookup alive.
 	if delete(cs.open, c.id); len(cs.open) == 0 {
 		cs.open = nil // A map never shrinks.
 	}

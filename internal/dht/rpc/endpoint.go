@@ -35,14 +35,16 @@ type Endpoint struct {
 	// version, or if that is ours, is of another network.
 	Mismatched func(from wire.Contact, version uint8)
 
-	env       *env.Env
-	codec     wire.Codec
-	out       *Outbox
-	gate      Gate
-	uplink    *Uplink
-	pending   map[uint64]*request
-	scheduler scheduler
-	backlog   backlog
+	env    *env.Env
+	codec  wire.Codec
+	out    *Outbox
+	gate   Gate
+	uplink *Uplink
+	// pending are the requests that are out, and mostPending is how many that map has grown to hold.
+	pending     map[uint64]*request
+	mostPending int
+	scheduler   scheduler
+	backlog     backlog
 	// mismatches is run up by those that we send.
 	mismatches timer.Bucket
 }
@@ -64,7 +66,7 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 	ep := &Endpoint{
 		env: e, codec: wire.NewCodec(e.Network, e.Keys), out: out,
 		gate: NewGate(e.Rules.SubnetLimit > 0), uplink: NewUplink(uploadCap),
-		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {},
+		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {}, pending: map[uint64]*request{},
 	}
 	ep.scheduler.timer.Fire = ep.release
 	ep.Window.start(ep)
