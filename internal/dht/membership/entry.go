@@ -68,6 +68,11 @@ func (e Entry) link() (link wire.Link) {
 	return link
 }
 
+// renewed returns e with the date and the link of a, which is e's announcement after some renewals.
+func (e Entry) renewed(a wire.Announcement) Entry {
+	return Entry{head{a.Position, dateOf(a.Position, a.Epoch)}, string([]byte{a.Renewals}) + string(a.Link[:]), e.body}
+}
+
 func entryOf(a wire.Announcement) Entry {
 	var body [bodySize]byte
 	copy(body[:], a.Key[:])
@@ -75,8 +80,7 @@ func entryOf(a wire.Announcement) Entry {
 	putAddr(body[ipv6At:signatureAt], a.Addrs[wire.IPv6])
 	copy(body[signatureAt:], a.Signature[:])
 	copy(body[stampAt:], binary.BigEndian.AppendUint64(nil, uint64(a.Stamp))[8-identity.StampSize:])
-	both := string([]byte{a.Renewals}) + string(a.Link[:]) + string(body[:])
-	return Entry{head{a.Position, dateOf(a.Position, a.Epoch)}, both[:renewalSize], both[renewalSize:]}
+	return Entry{body: string(body[:])}.renewed(a)
 }
 
 // putAddr writes an IP address and a port. No address is all zeros.

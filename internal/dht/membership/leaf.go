@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"runtime"
 	"sort"
+	"sync"
 	"unique"
+	"unsafe"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
@@ -48,7 +50,17 @@ func leafOf(entries []Entry) shared {
 		putHead(heads[:n*headsEach], i, e)
 		copy(bodies[i*bodySize:], e.body)
 	}
-	return shared(unique.Make(parts{string(heads[:n*headsEach]), unique.Make(string(bodies[:n*bodySize]))}))
+	return share(heads[:n*headsEach], unique.Make(string(bodies[:n*bodySize])))
+}
+
+var scratch = sync.Pool{New: func() any { return new([leafSize * headsEach]byte) }}
+
+// share interns a leaf. A string in a struct would be allocated for each call, which made a fifth of a large simulation's
+// garbage. So Make is lent a buffer. That is safe because it copies the strings of any value that it keeps.
+func share(heads []byte, bodies unique.Handle[string]) shared {
+	room := scratch.Get().(*[leafSize * headsEach]byte)
+	defer scratch.Put(room)
+	return shared(unique.Make(parts{unsafe.String(&room[0], copy(room[:], heads)), bodies}))
 }
 
 // with returns s with e in place of its ith entry.
@@ -63,7 +75,7 @@ func (s shared) with(i int, e Entry) shared {
 	var room [leafSize * headsEach]byte
 	heads := room[:copy(room[:], l.heads)]
 	putHead(heads, i, e)
-	return shared(unique.Make(parts{string(heads), s.parts().bodies}))
+	return share(heads, s.parts().bodies)
 }
 
 func putHead(heads []byte, i int, e Entry) {

@@ -242,7 +242,7 @@ func (m *Members) Renew(r wire.Renewal) bool {
 	}
 	a, ok := renew(held.Announcement(), r.Link)
 	if ok = ok && m.wants(a, held, true); ok {
-		m.put(a)
+		m.putEntry(held.renewed(a))
 	}
 	return ok
 }
@@ -275,27 +275,28 @@ func (m *Members) wants(a wire.Announcement, held Entry, known bool) bool {
 	return listed || l.Len() < maxListed || l.Len() < maxListed*5/4 && !m.crowded(l, a.Position)
 }
 
-func (m *Members) put(a wire.Announcement) {
-	e := entryOf(a)
-	if m.inColumn(a.Position) {
+func (m *Members) put(a wire.Announcement) { m.putEntry(entryOf(a)) }
+
+func (m *Members) putEntry(e Entry) {
+	if m.inColumn(e.Position) {
 		m.Column.put(e)
 	}
-	if !m.Zone.within.Has(a.Position) {
+	if !m.Zone.within.Has(e.Position) {
 		return
 	}
-	before, listed := m.Zone.Get(a.Position)
+	before, listed := m.Zone.Get(e.Position)
 	m.Zone.put(e)
-	if !listed && m.complete && m.crowded(&m.Zone, a.Position) {
+	if !listed && m.complete && m.crowded(&m.Zone, e.Position) {
 		if m.juniors[0] == nil {
 			m.juniors[0] = map[keyspace.Point]bool{}
 		}
-		m.juniors[0][a.Position] = true
+		m.juniors[0][e.Position] = true
 	}
 	if m.complete && m.Zone.Len() > m.counted*5/4 {
 		m.recount()
 	}
-	if !listed || before.Addrs() != a.Addrs {
-		m.sighted.Delete(a.Position)
+	if !listed || before.Addrs() != e.Addrs() {
+		m.sighted.Delete(e.Position)
 		m.Joined(e)
 	}
 }
