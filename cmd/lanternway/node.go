@@ -102,7 +102,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		}
 		return err
 	}
-	slim(ctx)
+	slim(ctx, node)
 	torrents := tracker.New(node)
 	server.Open(doors(node, torrents))
 	// A node that keeps to loopback has no use for it, and a devnet needs such TCP ports for its APIs.
@@ -169,12 +169,12 @@ func (o *nodeOptions) start(ctx context.Context, log *slog.Logger) (*lanternway.
 
 // slim fits the runtime to a node that has minted. The protocol runs one step
 // at a time, and each further thread costs memory and spins when it wakes.
-func slim(ctx context.Context) {
+func slim(ctx context.Context, node *lanternway.Node) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
 	}
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx)
+		go paceCollector(ctx, node)
 	}
 	relaxTimers()
 	debug.FreeOSMemory()
@@ -185,13 +185,15 @@ const tightPace = 15
 
 // paceCollector has garbage collected sooner while the heap is large. On a small
 // one, that costs a tenth of the processor time and saves too little.
-func paceCollector(ctx context.Context) {
+func paceCollector(ctx context.Context, node *lanternway.Node) {
 	const large, huge, ceiling, period = 3 << 20, 16 << 20, 48 << 20, 10 * time.Second
 	given := debug.SetMemoryLimit(-1)
 	for live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}; ; {
 		switch metrics.Read(live); {
 		case live[0].Value.Uint64() > huge:
 			debug.SetGCPercent(tightPace) // One stranger's records can make it so, and must fit in 64 MiB.
+		case node.Status().Overload != "":
+			debug.SetGCPercent(300) // Waiting calls make the heap large, and a tighter pace would make them wait longer still.
 		case live[0].Value.Uint64() > large:
 			debug.SetGCPercent(25) // Lists of full size make it so, and must fit in 15 MiB.
 		default:
