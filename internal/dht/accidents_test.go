@@ -126,6 +126,20 @@ func TestTheLastSignerIsEnoughThoughBlockedFromTheAsker(t *testing.T) {
 	reader.expect(content(0), saved)
 }
 
+func TestAnUpdateReachesAMemberThatIsBlockedFromItsOwnerWithoutWaitingForRepair(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 60)
+	owner, blocked := w.farthest(content(0))[0], w.closest(content(0))[3]
+	owner.save(provide(0))
+	w.cut(func(a, b *node) bool { return a == owner && b == blocked })
+	for range 5 {
+		update := owner.save(provide(0))
+		if w.run(200 * time.Millisecond); !blocked.has(update) {
+			t.Fatal("it would answer with the old version if the signers died now")
+		}
+	}
+}
+
 func TestTheLastSignerIsEnoughThoughPushedOutOfTheClosest(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)

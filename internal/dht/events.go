@@ -40,6 +40,8 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.warner.ServeOverloaded(q)
 	case *wire.Fetch:
 		p.relay.Serve(q, m)
+	case *wire.Forward:
+		p.serveForward(q, m)
 	case *wire.Sync:
 		p.roll.ServeSync(q, m)
 	case *wire.Announce:
@@ -71,6 +73,14 @@ func (p *Peer) serveGet(q *rpc.Inquiry, get *wire.Get) {
 		q.Reply(&wire.Answer{Advice: advice})
 	} else {
 		p.server.ServeGet(q, get, p.duty(get.Point))
+	}
+}
+
+// serveForward passes on only what the peer holds, and only for its owner, so that it lends its work to nobody.
+func (p *Peer) serveForward(q *rpc.Inquiry, m *wire.Forward) {
+	held, _ := p.server.Get(m.Record.Key().Point(p.env.Network, 0), m.Record.Version().Owner)
+	if held.Record == m.Record && q.Sender == m.Record.Owner() {
+		p.relay.Forward(q, m)
 	}
 }
 

@@ -112,6 +112,7 @@ var examples = []Body{
 	&Recall{point, 86_400_000, MaxTenures},
 	&Recalled{[]Tenure{{sample.Version().Owner, 3_600_000, 0x99999999}}},
 	&Overloaded{},
+	&Forward{0x0123456789abcdef, sample},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

@@ -6,49 +6,64 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// A Relay has at most maxRelayed fetches out for others, and relayedEach for one source.
+// A Relay has at most maxRelayed requests out for others, and relayedEach for one source.
 const maxRelayed, relayedEach = 64, 16
 
-// A Relay puts other peers' questions to members that they cannot reach. It goes one hop, and
+// A Relay puts other peers' requests to members that they cannot reach. It goes one hop, and
 // only to a member at its own announced address. Any further, and this would be a relay mesh.
 type Relay struct {
 	Endpoint *rpc.Endpoint
 	Members  *membership.Members
 
-	// sources has an entry for each fetch that is out.
+	// sources has an entry for each request that is out.
 	sources []netip.AddrPort
 }
 
 // Serve answers a Fetch.
 func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
+	asked := r.ask(q, wire.ForLookup, fetch.From, &fetch.Get, func(reply *wire.Packet) {
+		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
+			room := q.Room - wire.EmptyAnswerSize
+			q.Reply(&wire.Answer{Records: wire.Fit(answer.Records, &room, wire.RecordSize)})
+		}
+	})
+	if !asked {
+		q.Refuse(wire.Busy)
+	}
+}
+
+// Forward passes a record on, if there is room to.
+func (r *Relay) Forward(q *rpc.Inquiry, m *wire.Forward) {
+	r.ask(q, wire.ForPublish, m.To, &wire.Store{Record: m.Record}, func(*wire.Packet) {})
+}
+
+// ask sends a request to a member for the sender of q, and reports whether it could.
+func (r *Relay) ask(q *rpc.Inquiry, purpose wire.Purpose, to keyspace.Point, request wire.Request, done func(*wire.Packet)) bool {
 	source, out := r.Endpoint.Source(q.Addr), 0
 	for _, s := range r.sources {
 		if s == source {
 			out++
 		}
 	}
-	e, listed := r.Members.Get(fetch.From)
-	// None of our own calls begins while a fetch waits to be sent, so once they are being held up the queue must get to empty.
+	e, listed := r.Members.Get(to)
+	// None of our own calls begins while a request waits to be sent, so once they are being held up the queue must get to empty.
 	holdsUp := r.Endpoint.Delay(wire.ForPublish) > r.Endpoint.Gauge.Patience()
 	if !listed || len(r.sources) == maxRelayed || out == relayedEach || holdsUp || r.Endpoint.Strained() {
-		q.Refuse(wire.Busy)
-		return
+		return false
 	}
 	member, ok := r.Members.Contact(e)
 	if !ok {
-		q.Refuse(wire.Busy)
-		return
+		return false
 	}
 	r.sources = append(r.sources, source)
-	r.Endpoint.Call(&rpc.Job{Purpose: wire.ForLookup}, member, &fetch.Get, rpc.ReplyWait, func(reply *wire.Packet) {
+	r.Endpoint.Call(&rpc.Job{Purpose: purpose}, member, request, rpc.ReplyWait, func(reply *wire.Packet) {
 		i := slices.Index(r.sources, source)
 		r.sources = slices.Delete(r.sources, i, i+1)
-		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
-			room := q.Room - wire.EmptyAnswerSize
-			q.Reply(&wire.Answer{Records: wire.Fit(answer.Records, &room, wire.RecordSize)})
-		}
+		done(reply)
 	})
+	return true
 }
