@@ -237,3 +237,22 @@ func TestGroupsOpenNoFasterThanTheyCanBeFilled(t *testing.T) {
 		t.Errorf("only %.0f are open in the end", m.open)
 	}
 }
+
+// The lab cannot see this, since all readers of a group share one draw, and a run has too few groups.
+func TestACacheHoldsTheVeryLotteryOfItsSalt(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	s.provide(100)
+	for salt := range uint32(8) {
+		page := wire.Page{Limit: wire.MaxLimit, Salt: 1 + salt}
+		want, _ := s.store.Answer(s.Now(), &wire.Get{Point: s.point, Page: page}, wire.MaxDatagram)
+		got := s.pay(s.group(page)[0], page)
+		if got == nil || !sameVersions(got.Page, want.Page) {
+			t.Fatalf("for salt %d a cache has %+v, and the holders %+v", salt, got, want.Page)
+		}
+	}
+}
+
+func sameVersions(a, b []record.Version) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(v record.Version) bool { return !slices.Contains(b, v) })
+}
