@@ -97,7 +97,7 @@ func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *me
 	}
 	ep.Resample = func() {
 		for i := range m.families {
-			m.pollAgain(&m.families[i], ep.Gauge.Surprising(false))
+			m.pollAgain(&m.families[i], true)
 		}
 	}
 	ep.Window.Member = m.polled
