@@ -25,7 +25,9 @@ serves a good share of those whom it replies to at all. Hence the claim buys one
 The first cure for the relay refused every fetch while any request was queued. One soak scenario then lost records in four seeds of four, against one before. The
 relay now refuses only while its own calls are being held up.
 
-## What is open: `drag`
+## `drag`
+
+These Sybils answer polls 4 s late, and nothing else. Before the cure:
 
 | Sybils' share of the members | Success | p99 |
 |---|---|---|
@@ -44,8 +46,13 @@ A peer takes the network for slow if 13 of its last 32 polls were answered late.
 | Slow only if the median reply is late too | 98.1% | time-outs |
 | That, with the median of all 128 polls alone | 99.97% | 4.1 s |
 
-Only the last works, since 32 samples cannot tell a third from two thirds. It is not in the node: a real overload would take about 80 polls to be believed, and that belief is what keeps a reader from settling on the Sybils.
-A cure needs both, such as taking those polls at once when the 32 first look slow.
+Only the last works, since 32 samples cannot tell a third from two thirds by their median. But a real overload would then take about 80 polls to be believed, and that belief is what keeps a reader from settling on the Sybils.
+
+The cure keeps both samples and asks more of the small one: half of the last 128 replies must be late, or five eighths of the last 32. A third of the members manage that under 2% of the time, and two thirds over 99%.
+At a third, success went from 92.5% of 2,991 to 99.4% of 8,818, with a p99 of 2.9 s. The command is `sim scenarios/scattered.toml --set attack.0.behave=drag --set attack.1.behave=drag --set network.unreachable=0`.
+
+Publishes are left at 97.5%, and at 91% where the Sybils are two fifths. A publisher that sees any lateness passes over at most 11 silent members, and these Sybils are silent. I saw no way to
+tell them from overloaded members that an attacker could not imitate.
 
 ## What did not work
 

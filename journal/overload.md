@@ -31,6 +31,29 @@ So a lookup that has asked many takes a smaller share, if that is clearly more t
 One story has 11 of 12 peers die, and expects the very next lookup to succeed. That is the same picture as 11 slow peers and a Sybil. It passes because its
 record is seconds old, and such a record cannot be stale whoever shows it. An older one times out for half a minute.
 
+## Warnings
+
+With only some machines starved, the quick peers keep the others' sockets full. Replies are then 51 s late and nine in ten are dropped, which looks like death to everyone who asks.
+The false receipts that I looked at came about 50 s after the onset: after silence had counted as death, and before the first late reply.
+
+| Option | Verdict |
+|---|---|
+| Never pass over more than 11 listed members | Right by construction. But by arithmetic a fifth of all publishes would not be saved for half an hour after half of the members had died. |
+| Wait a minute before silence counts | It only moves the limit from 10 packets a second to 4, and makes every partition dearer. |
+| Mark every request of an overloaded peer | It takes 7 to 30 s to be heard, and Sybils decide how many requests a peer gets. |
+| **An overloaded member warns its 48 closest** | It can still send. The signers of a home have heard within seconds, and tell the publisher. |
+
+Only the last was built. These are 9,500 lookups and 1,300 publishes in each run of `brownout`, with 600 peers and `--set event.0.share=`:
+
+| Share that is starved | 0.5 | 0.7 | 0.85 |
+|---|---|---|---|
+| Before | 7 false receipts | 6 false receipts | not run |
+| Publishers heed warnings | none | 5 stale | 1 stale |
+| and 40% of the neighbours make a peer strained, on two seeds | none, none | 2 stale, none | none, none |
+
+The last row also halves what a peer sends at 0.7, from 7.5 to 3.8 kB/s. It costs availability while the overload lasts: 8% of lookups succeed there, where 26% did.
+The two stale answers that are left probably came from homes in which only Sybils answered. At 56% starved and 33% lying the two cases overlap, and a lower bar would let Sybils stop lookups on a calm network.
+
 ## The window
 
 | Option | Verdict |
@@ -63,8 +86,7 @@ I guessed that the 16 passes made a restart dear. They are a tenth of a join. Th
 
 ## What is left
 
-- **Some machines starved, and the rest not.** With `--set event.0.share=` 0.3, 0.5, 0.7 and 0.85, `brownout` had 0, 2, 4 and 0 wrong answers or receipts, in 9,500 lookups and 1,100 publishes each. The quick peers keep
-  the others' sockets full, so replies are 51 s late and most are dropped, which looks like death. Before the publisher's rule and the budget for a fresh collapse, the last had 44.
+- **Some machines starved, and the rest not** can still give a stale answer. [See above](#warnings).
 - **Publishes in `bad-night` have a p99 of 19 s**, and the aim is 5. The small side of its partition hears 41% of the members, and until the silence is 25 s old that could be slowness. Without the publisher's rule the p99 is 5.1 s,
   and starved machines cause false receipts. We chose the receipts.
 - **`doubling` misses its bound on upkeep.** Every newcomer fetches 9,000 announcements and every other peer 4,500, and a request must be a third as long as its reply. That alone is 2,000 B/s of the 3,000. A token that

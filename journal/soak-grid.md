@@ -21,6 +21,12 @@ honest member are each enough, and these networks test that literally.
 | Only the owner had an update, and did not notice (374). | An owner stands in for lost holders. | A second collapse hardly shows in the response rate. While most members are silent, a new version is offered three more times. |
 | A storm at 78% loss (30512). | Loss must not cause traffic without bound. | Pings to silent members have a budget, and a record that is saved already is offered once, without retries. |
 | A ring's one honest member was given two tries (10357). | Nobody is taken for dead before the third try. | The last phase waits for that. |
+| One announcement of 227 bytes brought a third party 430 kB. | Nobody is listed at an address that has not asked for it. | A member that announces a new address must answer there. |
+| Lookups timed out although a restarted survivor had shown the record. | One honest holder is enough. | A record that a peer shows counts as evidence, whether or not that peer has caught up. |
+| The last survivor had moved, and only Sybils were left to vote on its address. | One honest peer can hold an address, and none is needed to leave a dead one. | Any reply is a vote once no datagram has come for the old address in 30 s. |
+| Clients had reached a survivor at its new address, and did not remember it (12402). | A peer is sought where it has answered. | The announced address and the sighted one are tried in turn. |
+| A lone survivor's own lookups queued behind its window, since its gauge still showed 44% alive (166b). | The gauge follows what lookups see. | It is polled afresh whenever far fewer controls answer than it says. |
+| An owner was blocked from the one member that survived, and the signers died 3 s after its update (798). | An update reaches every member that anyone can reach. | Two signers pass it on to each silent member. |
 
 ## Showing that there was no path
 
@@ -64,3 +70,5 @@ on an earlier build: 56 of 66 passed. Eight of the other ten failed only for wan
 - A common reserve beside the neighbours' allowances would have let one attacker pull several times as much, as the tests showed.
 - Calling back every unlisted visitor of a young peer sent more than one reply to a stranger's request.
 - The first proof counted the addresses inside replayed records as paths, and so left many stranded newcomers unexplained.
+- Seed 798 failed, on and off, with the proof that a peer had no path. I took that for the limit of any protocol, and proposed to excuse it. A reviewer read the history: the readers had a path,
+  and only the owner lacked one, for an update that the signers could have passed on. The proof says who was cut off, and not that nothing could have been done.
