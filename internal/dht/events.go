@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -162,7 +163,7 @@ func (p *Peer) takePlace() {
 		}
 		// A peer that is killed soon after joining, or after the network has grown, should not have to fetch it all again.
 		if p.roll.Zone.Len() > p.roll.saved+p.roll.saved/16 || p.roll.savedYoung && !p.roll.young() {
-			p.saveMembers()
+			p.roll.save()
 		}
 	}
 }
@@ -211,28 +212,28 @@ func (p *Peer) startWatch() {
 		p.env.Reset(&w.pulse, rpc.Tick)
 		p.takePlace()
 		p.warner.Review()
-		p.reoffer()
-		p.publisher.Review(p.networkSize)
+		w.reoffer(p.env.Now(), p.ep, p.publisher)
+		p.publisher.Review(p.table.AnsweringSize)
 		p.ep.Gauge.Tick()
 	}
 	p.env.Reset(&w.pulse, rpc.Tick)
-	p.env.Every(savePeriod, p.env.Rand, p.saveMembers)
+	p.env.Every(savePeriod, p.env.Rand, p.roll.save)
 }
 
 // reoffer has an owner stand in for holders who may all be gone.
-func (p *Peer) reoffer() {
-	if !p.ep.SilenceCounts() {
+func (w *watch) reoffer(now time.Time, ep *rpc.Endpoint, publisher *publish.Publisher) {
+	if !ep.SilenceCounts() {
 		return // The silent may only be slow, and would be slower for it.
 	}
-	g, w, now := &p.ep.Gauge, &p.watch, p.env.Now()
+	g := &ep.Gauge
 	fallen := g.ResponseRate() < 1-w.silence-collapse
 	w.silence += (1 - g.ResponseRate() - w.silence) * float64(rpc.Tick) / float64(silenceSpan)
 	switch {
 	case fallen && !w.fallen:
-		p.publisher.Reoffer(now.Add(-reofferFor))
+		publisher.Reoffer(now.Add(-reofferFor))
 		w.reoffered = now
 	case g.ResponseRate() < 0.5 && now.Sub(w.reoffered) >= reofferGap:
-		p.publisher.Reoffer(now.Add(-3 * reofferGap))
+		publisher.Reoffer(now.Add(-3 * reofferGap))
 		w.reoffered = now
 	}
 	w.fallen = fallen

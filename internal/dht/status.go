@@ -94,7 +94,7 @@ func (p *Peer) Queued() int { return p.publisher.Totals().Queued }
 func (p *Peer) Status(now time.Time) Status {
 	totals := p.publisher.Totals()
 	s := Status{
-		Role: p.Role(), NetworkSize: p.networkSize(), Addresses: p.nat.Addresses(), ClockAhead: p.nat.ClockAhead(),
+		Role: p.Role(), NetworkSize: p.table.AnsweringSize(), Addresses: p.nat.Addresses(), ClockAhead: p.nat.ClockAhead(),
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Attacked: totals.Attacked, Queued: totals.Queued,
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(),
@@ -111,22 +111,6 @@ func (p *Peer) Status(now time.Time) Status {
 		}
 	}
 	return s
-}
-
-// networkSize leaves out the share of the zone that has fallen silent. Those stay listed for half an hour,
-// and the operator of a network that has lost most of its members needs to know now.
-func (p *Peer) networkSize() int {
-	answering := 0
-	for e := range p.roll.Zone.In(keyspace.All) {
-		if !p.table.Silent(e.Position) {
-			answering++
-		}
-	}
-	size := p.roll.Size()
-	if listed := p.roll.Zone.Len(); listed > 0 {
-		size = max(size*float64(answering)/float64(listed), min(size, 1))
-	}
-	return int(size + 0.5)
 }
 
 // Contacts yields the members that the peer lists and would ask.

@@ -18,7 +18,7 @@ func (l *Lookup) askForProof(lister *Peer) {
 		return
 	}
 	stretch := routing.Stretch(l.Env, l.home(), l.Size())
-	l.listing.Ask(lister.Contact, &wire.Sync{Range: stretch, Lapsed: true}, l.patienceAfter(lister), func(reply *wire.Packet, _ bool) {
+	l.listing.Ask(lister.Contact, &wire.Sync{Range: stretch, Lapsed: true}, l.patience(lister), func(reply *wire.Packet, _ bool) {
 		if synced, ok := rpc.BodyOf[*wire.Synced](reply); ok && !l.crowded && proves(l.Env, stretch, synced.Announcements) {
 			l.foundCrowd()
 		}

@@ -34,8 +34,14 @@ func (l *Lookup) heedAdvice() (hold bool) {
 		l.diverted, l.plan.Heard = true, func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome = max(p.Outcome, Routed) }
 		l.plan.Hot(advice)
 	default:
+		// Those who have declined are asked again. Otherwise an attacker could make
+		// a key hot for its honest holders alone, and the Sybils would be the only ones heard.
 		if allHeard || l.Quorate() {
-			l.insist()
+			for _, p := range l.members {
+				if p.advice.Hot() {
+					l.ask(p, l.patience(nil))
+				}
+			}
 		}
 		// The first lists may be mostly Sybils', so a quarter that say hot are reason to wait for more.
 		return listing && !l.crowded && listers.cold() < enoughAdvice && 3*listers.hot() >= listers.cold()
@@ -99,16 +105,6 @@ func (p poll) result(final bool) wire.Advice {
 	return advice
 }
 
-// insist asks again those who have declined. Otherwise an attacker could make a
-// key hot for its honest holders alone, and the Sybils would be the only ones heard.
-func (l *Lookup) insist() {
-	for _, p := range l.members {
-		if p.advice.Hot() {
-			l.ask(p, l.patience())
-		}
-	}
-}
-
 // declined returns the advice that a reply gives in place of an answer, if the question allowed that.
 func declined(question wire.Request, reply wire.Body) wire.Advice {
 	get, _ := question.(*wire.Get)
@@ -123,11 +119,11 @@ func declined(question wire.Request, reply wire.Body) wire.Advice {
 func (l *Lookup) retry() {
 	switch last := &l.last; {
 	case last.timer.Running():
-	case last.round > 0 && l.enough() && l.heardOut() && len(l.inHome(func(p *Peer) bool { return p.Outcome >= Lied })) >= l.quorum():
+	case last.round > 0 && l.plan.Enough(l) && l.heardOut() && len(l.inHome(func(p *Peer) bool { return p.Outcome >= Lied })) >= l.quorum():
 		l.finish(true) // Caches that lack the page can still refute it. If they did not count, liars would all lack it.
 	case l.plan.Retry(last.round):
 		last.round++
-		l.Env.Reset(&last.timer, l.patience()+l.Env.Jitter(l.patience()*time.Duration(last.round-1)/2))
+		l.Env.Reset(&last.timer, l.patience(nil)+l.Env.Jitter(l.patience(nil)*time.Duration(last.round-1)/2))
 		for _, list := range l.lists.all {
 			list.late, l.lists.fresh = false, true
 		}

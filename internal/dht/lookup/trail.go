@@ -1,0 +1,93 @@
+package lookup
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// sybilShare is the share of the members that the promises allow to be Sybils.
+const sybilShare = 0.2
+
+// A trail is everyone whom a lookup has asked. It is also a sample of how the network is answering just now.
+type trail struct {
+	// steps are all who were asked, in order. controls are the listers among them that the lookup drew at random.
+	steps, controls []*Peer
+	paths           int
+}
+
+// newPath returns the first step of a path, which is a peer of our own choosing or our own list.
+func (t *trail) newPath() Step {
+	t.paths++
+	return Step{Path: t.paths - 1, By: -1}
+}
+
+// root returns a peer that begins a path.
+func (t *trail) root(c wire.Contact) *Peer {
+	p := &Peer{Step: t.newPath()}
+	p.Contact = c
+	return p
+}
+
+// note books a request to p.
+func (t *trail) note(now time.Time, p *Peer) {
+	if p.Outcome == Unasked {
+		p.Outcome, p.Asked, p.index = Waiting, now, len(t.steps)
+		t.steps = append(t.steps, p)
+	}
+	if !p.Replied() {
+		p.Tries++
+	}
+}
+
+// fewerThanUsual reports whether the controls answer much worse than the members that the peer has been polling.
+func (t *trail) fewerThanUsual(ep *rpc.Endpoint) bool {
+	return answerRate(t.controls) < usualShare*ep.Gauge.AliveRate()
+}
+
+// beyondSybils reports whether so many peers have been asked that a share well under Plenty is no accident of a network
+// in which only a fifth, the Sybils, answer. That is believed only while nobody is known to answer late.
+func (t *trail) beyondSybils(ep *rpc.Endpoint) bool {
+	// Our own list is as fair a sample as the controls, and in a small network it is everyone.
+	heard := map[keyspace.Point]bool{}
+	for _, p := range t.steps {
+		if p.By < 0 {
+			heard[p.Contact.Position] = heard[p.Contact.Position] || p.gaveAnswer()
+		}
+	}
+	asked, answered := float64(len(heard)), 0.0
+	for _, did := range heard {
+		if did {
+			answered++
+		}
+	}
+	// The margin is two and a half standard deviations.
+	return answered > sybilShare*asked+math.Sqrt(asked) && !ep.Strained() && !ep.Gauge.SomeLate()
+}
+
+// collapsed reports whether most of the network has just fallen silent. No lookup can settle until the gauge
+// has seen whether that is death or slowness, and if it is slowness, asking again would make it worse.
+func (t *trail) collapsed(ep *rpc.Endpoint, firstRound bool) bool {
+	g, heard := &ep.Gauge, answerRate(t.steps)
+	if !g.SomeLate() && (firstRound || heard > sybilShare*5/4) {
+		return false // A larger sample may yet be beyond the Sybils.
+	}
+	return g.ResponseRate() < 0.5 && heard < min(rpc.Plenty, g.AliveRate()-rpc.Plenty)
+}
+
+// answerRate returns the share of peers who gave an answer.
+func answerRate(peers []*Peer) float64 {
+	return float64(countAnswers(peers)) / float64(max(len(peers), 1))
+}
+
+func countAnswers(peers []*Peer) (answered int) {
+	for _, p := range peers {
+		if p.gaveAnswer() {
+			answered++
+		}
+	}
+	return answered
+}
