@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,7 +13,7 @@ import (
 
 // claimants is how many of those who claim a version are asked for it, in each round of follow-ups.
 // All of a round's requests share one wait, so liars can add three waits to a lookup and no more.
-var claimants = [...]int{1, 4, wire.MaxLimit}
+var claimants = [...]int{1, 4, math.MaxInt}
 
 // recordsEach is how many records of the usual size fit in an answer.
 const recordsEach = 6
@@ -25,6 +26,12 @@ type followUp struct {
 	claims []record.Version
 	// owners are all that it is about.
 	owners []*owner
+	// last says that no round comes after its own.
+	last bool
+}
+
+func (f *followUp) about(tag record.Tag) bool {
+	return slices.ContainsFunc(f.get.Have, func(v record.Version) bool { return v.Owner == tag })
 }
 
 // relayed reports whether f goes to a cache that may have to ask the key's holders first.
@@ -48,15 +55,18 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 	// Witnesses who are asked anyway come first, which saves requests.
 	witnesses := slices.Clone(t.witnesses)
 	random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	voters := t.voters()
+	voters, last, each := t.voters(), round == len(claimants)-1, recordsEach
+	if last {
+		each = 1 // A claim that is left standing keeps its owner off the page, so now nobody can plead lack of room.
+	}
 	add := func(w *witness, o *owner, claim uint64) {
 		// Liars can list other owners for every reader. If caches had to ask the holders about them all, there might as well be no caches.
 		claimed, optional := claim > 0, t.cached && claim == 0 && o.fringe(voters)
 		i := slices.IndexFunc(requests, func(f *followUp) bool {
-			return f.to == w && f.get.Optional == optional && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < recordsEach)
+			return f.to == w && f.get.Optional == optional && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < each)
 		})
 		if i < 0 {
-			i, requests = len(requests), append(requests, &followUp{to: w, get: new(w.about)})
+			i, requests = len(requests), append(requests, &followUp{to: w, get: new(w.about), last: last})
 		}
 		f, have := requests[i], record.Version{Owner: o.tag, Seq: o.seq()}
 		if f.get.Optional, f.owners = optional, append(f.owners, o); !claimed {
@@ -100,7 +110,7 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests
 		}
 		dead := !o.best.IsZero() && !o.best.Live(now) && len(claiming) == 0
 		if !dead && !o.declined && (len(o.places) >= majority || !o.best.IsZero()) {
-			solid++
+			solid, o.timely = solid+1, o.timely || !last
 			for _, w := range witnesses {
 				if w.owes(o.tag) {
 					add(w, o, 0)
@@ -149,7 +159,8 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
 	}
 	news, honest := t.show(a.Records)
 	for _, v := range a.Others {
-		if slices.Contains(w.asked, v.Owner) && !w.lists(v.Owner) {
+		// There is no time to test a claim of the last round. A liar must not gain by having kept one until then.
+		if f.about(v.Owner) && !w.lists(v.Owner) && (!f.last || !t.owner(v.Owner).timely) {
 			w.claims = append(w.claims, v)
 		}
 	}
@@ -170,8 +181,17 @@ func (t *tally) unanswered(f *followUp, again bool) {
 	t.followedUp(f, nil)
 	if again {
 		f.to.out, f.to.mute = out, mute
-		f.to.asked = slices.DeleteFunc(f.to.asked, func(tag record.Tag) bool {
-			return slices.ContainsFunc(f.get.Have, func(v record.Version) bool { return v.Owner == tag })
-		})
+		f.to.asked = slices.DeleteFunc(f.to.asked, f.about)
 	}
+}
+
+// mostOf reports whether follow-ups are to most of the witnesses.
+func (t *tally) mostOf(followUps []*followUp) bool {
+	n := 0
+	for _, w := range t.witnesses {
+		if slices.ContainsFunc(followUps, func(f *followUp) bool { return f.to == w }) {
+			n++
+		}
+	}
+	return 2*n > len(t.witnesses)
 }
