@@ -64,6 +64,10 @@ func (ep *Endpoint) Congested() bool {
 	return len(ep.scheduler.requests) > 0 || ep.uplink.Wait(ep.env.Now(), NewWork) > 0 || ep.Strained()
 }
 
+// Queued reports whether any request or job is waiting its turn. Work that a stranger asks for
+// and can do without must not join that queue, since a job begins only once the requests ahead of it have left.
+func (ep *Endpoint) Queued() bool { return len(ep.scheduler.requests)+len(ep.scheduler.jobs) > 0 }
+
 // Defers reports whether periodic upkeep should skip this turn. It skips most while the peer is congested, and never all.
 func (ep *Endpoint) Defers() bool { return ep.Congested() && ep.env.Rand.IntN(upkeepShare) > 0 }
 

@@ -107,6 +107,14 @@ func (w *Window) launch(r *request, size int) {
 // land takes r out of flight, if it is not already.
 func (w *Window) land(r *request) { w.used, r.size = w.used-r.size, 0 }
 
+// heard takes any reply. Our own queue is no longer than that round trip, whatever late echoes have
+// said, since nobody can answer sooner than a request leaves. Under strain the queues are those of others.
+func (w *Window) heard(r *request) {
+	if w.land(r); !w.ep.Strained() {
+		w.delay = min(w.delay, w.ep.env.Since(r.sent))
+	}
+}
+
 // wait returns 0 if the window has room, and otherwise when to ask again if no reply comes.
 func (w *Window) wait() time.Duration {
 	// A request to a member that has left is in nobody's queue, and must not keep its room for long.
@@ -160,7 +168,7 @@ func (w *Window) echo(i int) {
 		w.panel[i] = 0
 		return
 	}
-	sent, used, full := w.ep.env.Now(), w.used, len(w.ep.scheduler.requests)+len(w.ep.scheduler.jobs) > 0
+	sent, used, full := w.ep.env.Now(), w.used, w.ep.Queued()
 	w.ep.Poll(member, echoWait, func(reply *wire.Packet) {
 		if w.panel[i] != member.Position {
 			return

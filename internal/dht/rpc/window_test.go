@@ -187,3 +187,28 @@ func TestEndlessLookupsLeaveRenewalsATurnAndShowInTheDelay(t *testing.T) {
 		t.Errorf("a lookup is expected to wait for %v, and does for %v", delay, truth)
 	}
 }
+
+// Requests to members that have left must not keep their room for as long as liars have said that the queue is.
+func TestEchoesThatAreSecondsLateDoNotStallAFreeLink(t *testing.T) {
+	s := newSender(1 << 30)
+	liars, honest := s.members[:rpc.Samples*2/5], s.members[rpc.Samples*2/5:]
+	for _, n := range liars {
+		n.Lag = rpc.ReplyWait
+	}
+	asked := slices.Concat(honest, honest, s.net.Scatter(len(honest), rpctest.Anywhere))
+	s.net.Rand.Shuffle(len(asked), func(i, j int) { asked[i], asked[j] = asked[j], asked[i] })
+	var worst time.Duration
+	for range 300 {
+		f := s.Endpoint.Fanout(new(rpc.Job), func() {})
+		for _, n := range asked {
+			f.Ask(n.Contact, &wire.Find{}, patience, func(*wire.Packet, bool) {})
+		}
+		took := s.net.Until(time.Minute, func() bool { return !f.Waiting() })
+		f.Close()
+		worst = max(worst, took)
+		s.net.Advance(time.Second - min(took, time.Second))
+	}
+	if t.Log(worst); worst > 2*time.Second {
+		t.Errorf("one round of requests took %v", worst)
+	}
+}
