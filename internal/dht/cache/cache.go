@@ -69,7 +69,7 @@ type payer struct {
 // New returns an empty Cache.
 func New(reader *query.Reader, members *membership.Members, table *routing.Table) *Cache {
 	c := &Cache{env: reader.Finder.Env, ep: reader.Finder.Endpoint, reader: reader, members: members}
-	c.owners = owners{env: c.env, ep: c.ep, members: members, table: table}
+	c.owners = owners{env: c.env, ep: c.ep, members: members, table: table, secret: c.env.Rand.Uint64()}
 	c.Clear()
 	return c
 }
@@ -131,7 +131,7 @@ func (c *Cache) demand(q *rpc.Inquiry, asked question) *page {
 	if len(p.payers) < price && !again && c.env.HasWorked(q.From()) {
 		p.payers = append(p.payers, by)
 	}
-	if len(p.payers) == price && !p.filling && !c.env.Now().Before(p.due) && c.fills < maxFills {
+	if len(p.payers) == price && !p.filling && !c.env.Now().Before(p.due) && c.fills < maxFills && !c.ep.Queued() {
 		c.unpaid.Delete(asked)
 		c.fill(asked, p)
 		paid = true

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ const (
 	optionalGap, optionalBurst = time.Second, 8
 	// maxKnown is how many owners are remembered, at least.
 	maxKnown = 512
+	// drawLasts is how long a key's checks go to the same holders. It is less than an ID takes to leave a home and make way for another.
+	drawLasts = membership.RenewalPeriod
 )
 
 type owners struct {
@@ -37,6 +40,8 @@ type owners struct {
 	members *membership.Members
 	table   *routing.Table
 
+	// secret decides which holders are asked.
+	secret   uint64
 	known    *recent.Map[name, fact]
 	checks   []*check
 	waiting  []waiter
@@ -111,7 +116,7 @@ func (o *owners) admits(w waiter, newCheck bool) bool {
 			theirs++
 		}
 	}
-	if len(o.waiting) == maxWaiting || theirs == waitingEach {
+	if len(o.waiting) == maxWaiting || theirs == waitingEach || newCheck && o.ep.Queued() {
 		return false
 	}
 	if newCheck && w.get.Optional {
@@ -128,7 +133,17 @@ func (c *check) covers(key record.Key, v record.Version) bool {
 	return c.key == key && slices.ContainsFunc(c.about, func(ours record.Version) bool { return ours.Owner == v.Owner && ours.Seq <= v.Seq })
 }
 
-// begin puts c to holders drawn at random, and ends it when all have answered or had their patience.
+// holders returns the home of point in an order that is random, and the same for every check. If each were a
+// new draw, a stranger could ask until the cache had drawn only liars, and it would tell their word to every reader.
+func (o *owners) holders(point keyspace.Point) []membership.Entry {
+	home, salt := o.table.Home(point), keyspace.Mix(o.secret+uint64(o.env.Now().Truncate(drawLasts).Unix()))^uint64(point)
+	slices.SortFunc(home, func(a, b membership.Entry) int {
+		return cmp.Compare(keyspace.Mix(salt^uint64(a.Position)), keyspace.Mix(salt^uint64(b.Position)))
+	})
+	return o.table.TakeTurns(keyspace.Ball{Centre: point, Radius: o.members.Radius(membership.HomeSize)}, home)
+}
+
+// begin puts c to the first few holders, and ends it when all have answered or had their patience.
 func (o *owners) begin(c *check) {
 	began, known, point := o.env.Now(), o.known, c.key.Point(o.env.Network, 0)
 	var asking *rpc.Fanout
@@ -139,17 +154,26 @@ func (o *owners) begin(c *check) {
 		}
 	}
 	asking, o.checks = o.ep.Fanout(&rpc.Job{Purpose: wire.ForLookup}, end), append(o.checks, c)
-	home := o.table.Spread(keyspace.Ball{Centre: point, Radius: o.members.Radius(membership.HomeSize)}, o.table.Home(point))
+	home := o.holders(point)
 	n := min(max(len(home)/checkShare, 2), maxChecked)
+	spare := n / 2
 	for _, e := range home {
-		if holder, ok := o.members.Contact(e); ok && n > 0 && !o.table.Silent(e.Position) && !o.table.Liar(e.Position) {
-			n--
-			asking.Ask(holder, &wire.Get{Point: point, Have: c.about}, o.ep.Gauge.Patience(), func(reply *wire.Packet, _ bool) {
-				if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
-					c.heard(answer, o.env.VerifyRecord)
-				}
-			})
+		holder, ok := o.members.Contact(e)
+		if !ok || n == 0 || o.table.Liar(e.Position) {
+			continue
 		}
+		// A silent holder is asked besides, and not waited for. Otherwise each lost packet would be a new draw.
+		wait := o.ep.Gauge.Patience()
+		if !o.table.Silent(e.Position) {
+			n--
+		} else if spare, wait = spare-1, 0; spare < 0 {
+			continue
+		}
+		asking.Ask(holder, &wire.Get{Point: point, Have: c.about}, wait, func(reply *wire.Packet, _ bool) {
+			if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
+				c.heard(answer, o.env.VerifyRecord)
+			}
+		})
 	}
 	end()
 }
@@ -189,6 +213,10 @@ func (o *owners) end(c *check, known *recent.Map[name, fact], began time.Time) {
 		if f := (fact{newest: c.shown[have.Owner], asOf: began}); c.answered && c.claim(have.Owner) == 0 {
 			if f.newest.IsZero() {
 				f.seq = have.Seq
+			}
+			// Liars can see to it that a check which only they have answered ends last.
+			if before, _ := known.Get(name{c.key, have.Owner}); seqOf(before.newest) > seqOf(f.newest) {
+				f.newest = before.newest
 			}
 			known.Put(name{c.key, have.Owner}, f)
 		}

@@ -92,13 +92,14 @@ func (p poll) cold() int {
 }
 
 // result returns the advice of those who say hot, if they are most. Liars may be half of the first to
-// answer, so before the poll is final the middle half must nearly agree. A high Needed makes readers wait, so it takes two thirds of the final poll.
+// answer, so before the poll is final the middle half must nearly agree. A high Needed makes readers wait, so it takes two thirds of the final poll,
+// and IDs that are added to a home do not lower that bar.
 func (p poll) result(final bool) wire.Advice {
 	n, open := p.hot(), p.open[p.cold():]
 	if n <= p.cold() || !final && (n < enoughAdvice || open[n*3/4] > 2*open[n/4]) {
 		return wire.Advice{}
 	}
-	advice := wire.Advice{Open: uint8(open[n/2]), Needed: uint8(p.needed[len(p.needed)/3])}
+	advice := wire.Advice{Open: uint8(open[n/2]), Needed: uint8(p.needed[min(len(p.needed), routing.Paths)/3])}
 	if !final && advice.Needed >= advice.Open {
 		return wire.Advice{}
 	}

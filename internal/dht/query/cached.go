@@ -28,6 +28,11 @@ const (
 	maxRetries = 5
 	// So many caches of a bare quorum may leave follow-ups unanswered.
 	fewMute = 2
+	// tooMany caches without the page, or mute, could be all the honest ones, however many others have answered.
+	// An attacker can place any number of IDs in a group, and chance hardly ever leaves it fewer honest members.
+	tooMany = membership.HomeSize / 3
+	// longestDetour is how long a reader tries groups before it goes home.
+	longestDetour = Deadline / 4
 )
 
 // A detour is the part of a reading that goes to caches.
@@ -36,8 +41,11 @@ type detour struct {
 	groups int
 	// rush says that readers come so fast that an idle group will soon have been asked enough to fill.
 	rush bool
-	// turn is the wait for the first to open.
-	turn timer.Timer
+	// surge says that the open groups cannot even bear them, so the home surely could not. It takes nearly all of a poll to say so.
+	surge bool
+	// turn is the wait for the first to open, and began is when that did.
+	turn  timer.Timer
+	began time.Time
 	// group is the lookup of the latest, and warm how many had the page when it was last retried.
 	group *lookup.Lookup
 	warm  int
@@ -86,9 +94,10 @@ func (g *Reading) divert(advice wire.Advice) {
 		d.groups = min(max(open, int(advice.Needed), MinGroups), open+int(longestTurn/GroupGap), maxGroups)
 	}
 	slot := g.env.Rand.IntN(d.groups)
+	d.surge = advice.Needed >= advice.Open
 	g.startOver(true)
 	g.open, d.turn.Fire = g.open+1, func() {
-		g.open--
+		g.open, d.began = g.open-1, g.env.Now()
 		g.visitGroup(slot)
 	}
 	g.env.Reset(&d.turn, time.Duration(max(slot+1-open, 0))*GroupGap)
@@ -108,7 +117,7 @@ func (g *Reading) visitGroup(slot int) {
 		// Sybils have their pages ready while honest caches are still filling.
 		Enough: func(*lookup.Lookup) bool {
 			warm, filling, idle := g.tally.caches()
-			return warm > filling+idle
+			return warm > filling+idle && filling+idle < tooMany
 		},
 		Advisers: advisers,
 		Retry:    g.retryGroup,
@@ -129,7 +138,12 @@ func (g *Reading) retryGroup(round int) bool {
 	warm, filling, idle := g.tally.caches()
 	progress := round == 0 || warm > g.detour.warm || filling > warm
 	g.detour.warm = warm
-	return round == 0 && g.detour.rush || progress && idle <= warm+filling && round < maxRetries
+	return round == 0 && g.detour.rush || progress && idle <= warm+filling && idle < tooMany && round < maxRetries && !g.overdue()
+}
+
+// overdue reports whether the groups have had their time. An attacker's IDs can spoil every one of them.
+func (g *Reading) overdue() bool {
+	return !g.detour.surge && g.env.Since(g.detour.began) > longestDetour
 }
 
 // heardGroup reports whether a quorum of the group has answered all that it was asked, or all but a few
@@ -141,14 +155,14 @@ func (g *Reading) heardGroup() bool {
 			mute++
 		}
 	}
-	return mute <= fewMute || len(g.tally.witnesses)-mute >= lookup.Quorum
+	return mute <= fewMute || mute < tooMany && len(g.tally.witnesses)-mute >= lookup.Quorum
 }
 
 // leaveGroup goes on to another group, since to insist on the home would only keep the caches from being filled.
-// But if this one is mostly idle, too few read the key for that to matter. And when most members have died, no group has a quorum.
+// But if a majority of a group is idle, too few read the key for that to matter. And when most members have died, no group has a quorum.
 func (g *Reading) leaveGroup() {
 	warm, filling, idle := g.tally.caches()
-	if idle > warm+filling || g.Finder.Endpoint.Gauge.ResponseRate() < 0.5 || g.tally.page.After > 0 {
+	if idle > warm+filling || idle >= lookup.Quorum || g.detour.groups == 1 || g.overdue() || g.Finder.Endpoint.Gauge.ResponseRate() < 0.5 || g.tally.page.After > 0 {
 		g.goHome()
 		return
 	}
@@ -171,7 +185,7 @@ func (g *Reading) startOver(cached bool) {
 	g.following, g.unanswered, g.round = g.Finder.Endpoint.Fanout(g.job, g.followUp), nil, 0
 	g.tally.cached, g.tally.witnesses, g.tally.chased = cached, nil, map[record.Version]int{}
 	for _, o := range g.tally.owners {
-		o.declined, o.floor = false, 0
+		o.declined, o.timely, o.floor = false, false, 0
 	}
 }
 

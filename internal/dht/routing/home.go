@@ -85,6 +85,11 @@ func (t *Table) lingering(home keyspace.Ball) (n int) {
 // are still found until they have copied their records elsewhere.
 func (t *Table) Spread(ball keyspace.Ball, entries []membership.Entry) []membership.Entry {
 	env.Draw(t.env.Rand, entries, len(entries))
+	return t.TakeTurns(ball, entries)
+}
+
+// TakeTurns is Spread for entries that are in a random order already.
+func (t *Table) TakeTurns(ball keyspace.Ball, entries []membership.Entry) []membership.Entry {
 	if len(entries) <= membership.HomeSize {
 		return entries
 	}
