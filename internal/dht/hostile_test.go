@@ -4,6 +4,7 @@ package dht
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"reflect"
 	"slices"
 	"testing"
@@ -131,4 +132,32 @@ func FuzzHostileReplies(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The reader's address is forged, so that the honest members of a home turn it away and only the replayers answer.
+func TestAFloodInAReadersNameDoesNotLeaveItWithTheReplayers(t *testing.T) {
+	t.Parallel()
+	// A holder has few refusals to give. If the flood takes those too, the reader hears nothing.
+	for name, excess := range map[string]uint64{"refusals": 1, "silence": 512} {
+		w := newWorld(t, 72)
+		closest, flooder := w.closest(content(0)), w.stranger()
+		owner, reader := closest[len(closest)-1], closest[len(closest)-2]
+		old := owner.save(provide(0))
+		latest := owner.save(provide(0))
+		w.run(time.Minute)
+		w.intercept(closest[:6], replay(old))
+		junk := flooder.seal(owner, &wire.Ping{})
+		for _, holder := range slices.DeleteFunc(w.holders(content(0)), func(n *node) bool { return slices.Contains(closest[:6], n) }) {
+			// The flood is timed to keep the reader's share used up.
+			holder.lets = func(from netip.AddrPort) bool {
+				for before := dropped(holder, "over_limit"); from == reader.contact.Addr && dropped(holder, "over_limit") < before+excess; {
+					holder.Receive(holder.clock(), from, junk)
+				}
+				return true
+			}
+		}
+		if r := reader.find(content(0)); !slices.Equal(r.Records, []record.Record{latest}) {
+			t.Errorf("with %s, the old version came: %t (%v)", name, slices.Contains(r.Records, old), r.Err)
+		}
+	}
 }
