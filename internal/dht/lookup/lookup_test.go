@@ -417,3 +417,15 @@ func TestIDsAddedToAHomeDoNotMakeUpForItsSlowMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestASurveyHearsEachMemberOfAHomeOnceThoughMostListersLie(t *testing.T) {
+	s := newScene()
+	serve(s.members[:4], rpctest.Silent)
+	serve(s.listers[2:], rpctest.Always(listOf(rpctest.Contacts(slices.Concat(s.members[4:10], s.spares[:18])))))
+	var seenAt []netip.AddrPort
+	Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: s}.Survey(point, func(addrs []netip.AddrPort) { seenAt = addrs })
+	s.Advance(time.Second)
+	if heard := slices.DeleteFunc(slices.Clone(seenAt), func(a netip.AddrPort) bool { return a != s.us.Addr }); len(seenAt) != 24 || len(heard) != 20 {
+		t.Errorf("the survey gave %v", seenAt)
+	}
+}

@@ -76,6 +76,8 @@ type Members struct {
 	size     float64
 	// counted is the length of the zone's list when size was estimated.
 	counted int
+	// sizedByColumn says that the column's estimate was the lower.
+	sizedByColumn bool
 	// known is the part of the zone whose list is complete, if complete is set. The zone
 	// may have grown since.
 	known    keyspace.Range
@@ -199,8 +201,10 @@ func (m *Members) draw(r *Roster, within keyspace.Range) (e Entry, ok bool) {
 
 // DrawAny is Draw from the zone or the column, with equal chances unless one of them is flooded. Half of the draws
 // from a flooded list, with the Sybils' usual share of the other, would be enough to outvote the honest.
+// If both are, it takes the one that gave the network's size. That has only clumps, which Draw passes over.
 func (m *Members) DrawAny() (Entry, bool) {
-	if m.Column.Len() > 1 && (m.env.Rand.IntN(2) == 0 || m.flooded(&m.Zone)) && !m.flooded(&m.Column) {
+	zone, column := m.flooded(&m.Zone), m.flooded(&m.Column)
+	if m.Column.Len() > 1 && (m.env.Rand.IntN(2) == 0 || zone) && (!column || zone && m.sizedByColumn) {
 		return m.Draw(&m.Column.Roster)
 	}
 	return m.Draw(&m.Zone.Roster)

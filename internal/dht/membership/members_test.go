@@ -219,6 +219,12 @@ func TestIDsThatFillOneListGetFewOfThePolls(t *testing.T) {
 	for name, place := range map[string]func(m *Members, p keyspace.Point) keyspace.Point{
 		"zone":   func(m *Members, p keyspace.Point) keyspace.Point { return p >> m.shape.ZoneBits },
 		"column": func(m *Members, p keyspace.Point) keyspace.Point { return p << m.shape.ColumnBits },
+		"zone, with a clump in our column": func(m *Members, p keyspace.Point) keyspace.Point {
+			if p%40 == 0 {
+				return p>>16<<m.shape.ColumnBits | 1<<63
+			}
+			return p >> m.shape.ZoneBits
+		},
 	} {
 		net := rpctest.New(1)
 		m, added := listsOf(net.Add(0)), map[keyspace.Point]bool{}

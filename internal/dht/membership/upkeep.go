@@ -62,7 +62,7 @@ func (m *Members) passes() int {
 // homes wider than they need be, which is safe.
 func (m *Members) recount() {
 	size := math.Inf(1)
-	m.counted = m.Zone.Len()
+	m.counted, m.sizedByColumn = m.Zone.Len(), false
 	if m.complete {
 		size = float64(evenCount(&m.Zone.Roster, m.known)) / m.known.Share()
 	} else if m.Zone.Len() >= maxListed {
@@ -71,7 +71,9 @@ func (m *Members) recount() {
 	if m.shape.ZoneBits > 0 && m.Column.passes == FullPasses {
 		// The column is the smaller sample. One standard deviation keeps chance from often making it the lower.
 		n := float64(evenCount(&m.Column.Roster, keyspace.All))
-		size = min(size, math.Ldexp(n+math.Sqrt(n), m.Column.columnBits))
+		if estimate := math.Ldexp(n+math.Sqrt(n), m.Column.columnBits); estimate < size {
+			size, m.sizedByColumn = estimate, true
+		}
 	}
 	if !math.IsInf(size, 1) {
 		m.resize(size)

@@ -41,6 +41,8 @@ const (
 type Monitor struct {
 	// Changed is called when Addresses or Open would return something new.
 	Changed func()
+	// Survey, if set, asks the home of a point at which address it sees the peer.
+	Survey func(point keyspace.Point, done func(seenAt []netip.AddrPort))
 
 	env     *env.Env
 	ep      *rpc.Endpoint
@@ -74,6 +76,7 @@ type family struct {
 	public netip.AddrPort
 	// doubted is when a reply first showed another address, if no datagram has come for public since.
 	doubted time.Time
+	appeal  appeal
 	dialBack
 }
 
@@ -276,9 +279,14 @@ func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
 func (m *Monitor) vote(f *family, reported netip.AddrPort) bool {
 	f.votes.Vote(reported)
 	seen := f.votes.Get()
-	if !seen.Addr().IsValid() || seen == f.public || f.votes.Unsure() {
+	if !seen.Addr().IsValid() || seen == f.public || f.votes.Unsure() || m.appealed(f) {
 		return false
 	}
+	m.adopt(f, seen)
+	return true
+}
+
+func (m *Monitor) adopt(f *family, seen netip.AddrPort) {
 	m.env.Inform("this node's public address is known", "address", seen)
 	if f.public.IsValid() {
 		// The verdict stands until probes overturn it. Liars can withhold every knock, and the address that is listed is dead in any case.
@@ -289,7 +297,6 @@ func (m *Monitor) vote(f *family, reported netip.AddrPort) bool {
 	m.save(f)
 	m.Changed()
 	m.probe(f)
-	return true
 }
 
 // voter draws a peer to poll in one IP version: a member, or failing that whomever we know.

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -213,5 +215,51 @@ func TestAPioneerTellsOfItsAddressThoughAKnockCameFirst(t *testing.T) {
 	s.Changed = func() { told = s.Addresses() }
 	if s.Advance(time.Minute); !slices.Equal(told, []netip.AddrPort{s.us.Addr}) {
 		t.Errorf("it has %v, and told of %v", s.Addresses(), told)
+	}
+}
+
+// misled makes a scene's network one of several zones. So many fifths of our polls say that we are at the given address, and so does a third of each home that is surveyed.
+func misled(fifths keyspace.Point, at func(*scene) netip.AddrPort) (s *scene, surveys *int) {
+	s, surveys = newScene(300), new(int)
+	s.Until(time.Minute, s.open)
+	for _, member := range s.Scatter(9000, rpctest.Anywhere) {
+		s.Monitor.members.Admit(membershiptest.Announce(member))
+		member.Serve = func(q *rpc.Inquiry) {
+			q.Reply(&wire.Pong{})
+			if probe, ok := q.Body.(*wire.Probe); ok {
+				member.Endpoint.Tell(wire.ForTable, q.Asker(), &wire.Knock{Nonce: probe.Nonce})
+			}
+		}
+	}
+	falsely := at(s)
+	s.us.Replied = func(from wire.Contact, reply *wire.Packet) {
+		if from.Position%5 < fifths {
+			reply.To = falsely
+		}
+		s.Replied(from, reply)
+	}
+	s.Survey = func(_ keyspace.Point, done func([]netip.AddrPort)) {
+		seenAt := make([]netip.AddrPort, membership.HomeSize)
+		for i := range seenAt {
+			seenAt[i] = [...]netip.AddrPort{s.us.Addr, s.us.Addr, falsely}[s.Rand.IntN(3)]
+		}
+		*surveys++
+		s.After(time.Second/2, func() { done(seenAt) })
+	}
+	return s, surveys
+}
+
+func TestLiarsWhoAreMostOfOurListsCannotMoveUs(t *testing.T) {
+	s, surveys := misled(3, func(*scene) netip.AddrPort { return moved })
+	if s.Until(15*time.Minute, func() bool { return s.Addresses()[0] != s.us.Addr }); s.Addresses()[0] != s.us.Addr || *surveys == 0 {
+		t.Errorf("after %d surveys its address is %v", *surveys, s.Addresses())
+	}
+}
+
+func TestLiarsCannotHoldUsAtAnAddressThatWeHaveLeft(t *testing.T) {
+	s, surveys := misled(1, func(s *scene) netip.AddrPort { return s.us.Addr })
+	s.us.Move(moved)
+	if s.Until(abandonedAfter, func() bool { return s.Addresses()[0] == moved }); s.Addresses()[0] != moved || *surveys == 0 {
+		t.Errorf("after %d surveys its address is %v", *surveys, s.Addresses())
 	}
 }
