@@ -177,3 +177,12 @@ func TestAnArchivistAloneGetsOverHalfOfAStore(t *testing.T) {
 		t.Errorf("it had room for %d records", got)
 	}
 }
+
+func TestASenderWhoseAccountIsFullCannotBlockTheUpdatesOfWhatItSent(t *testing.T) {
+	k := NewStore(1 << 20)
+	takes(k, salted(fresh(0, -1), 1, 1))
+	hoard(k, 1)
+	if update := salted(long(0, -1, time.Second), 1, 2); !takes(k, update) || !holds(restart(t, k), update) {
+		t.Error("an update of a replayed record was declined")
+	}
+}

@@ -120,7 +120,10 @@ func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 	next.Record, next.digest, next.Until, next.Tended = c.Record, c.digest, max(held.Until, c.Until), false
 	next.Source = cmp.Or(c.Source, held.Source)
 	if growth := next.cost() - held.cost(); growth > 0 && !s.affords(held.payer(), growth) {
-		return Copy{}, false, ErrFull
+		// Whoever first sent a salted copy may have filled its own account on purpose. The update's sender then takes it over.
+		if next.Sender = c.Sender; next.payer() == held.payer() || !s.affords(next.payer(), next.cost()) {
+			return Copy{}, false, ErrFull
+		}
 	}
 	s.rewritten += len(c.Record.Signed())
 	s.count(held, -1)
