@@ -70,7 +70,8 @@ func safe(rules network.Rules, a multiaddr.Multiaddr) bool {
 	}
 	// The owner of a name can point it at the reader's LAN at any moment, so looking it up here would
 	// prove nothing. Under TLS, the program stops at the handshake with whoever is there.
-	underTLS := slices.ContainsFunc(a, func(c multiaddr.Component) bool { return slices.Contains(encrypted, c.Code()) })
+	// It must be the first thing that is spoken: TLS beyond a relay does nothing for the way to the relay.
+	underTLS := len(a) > 2 && a[1].Code() == multiaddr.P_TCP && slices.Contains(encrypted, a[2].Code())
 	safeName := func(name string) bool { return rules.Private || underTLS && isPublicName(name) }
 
 	for _, c := range a[2:] {

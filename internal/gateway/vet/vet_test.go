@@ -30,6 +30,7 @@ func TestWhereAStrangerMaySendAProgram(t *testing.T) {
 			"/dns4/example.com/tcp/80/ws", "/dns4/example.com/tcp/4001", "/ip4/192.0.2.1/tcp/443/tls/sni/localhost/ws",
 			"/dns4/localhost/tcp/443/wss", "/dns4/192.168.1.1/tcp/443/wss", "/dns4/0x7f.1/tcp/443/wss", "/dns4/nas.local/tcp/443/wss",
 			"/dns4/router.home.arpa/tcp/443/wss", "/dns4/com/tcp/443/wss", "/dns4/localhost#.example.com/tcp/443/wss",
+			"/dns4/example.com/tcp/80/ws" + peer + "/p2p-circuit/tls", "/dns4/example.com/tcp/80/http/tls", "/dns4/example.com/udp/53/tls",
 		}},
 		{false, false, []string{
 			"/unix/var/run/docker.sock", "/ip4/192.0.2.1/tcp/1/unix/run/x", "/dnsaddr/example.com/tcp/443/wss",
