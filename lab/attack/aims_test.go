@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -137,5 +138,26 @@ func TestADraggerAnswersPollsLateAndReadersNever(t *testing.T) {
 	s.overhear(a, time.Minute)
 	if asked := s.now; s.ask(a, &wire.Ping{}) == nil || s.now.Sub(asked) != lateAnswer || s.ask(a, &wire.Get{}) != nil {
 		t.Error("it did not answer the poll late, or it answered the reader")
+	}
+}
+
+func TestALurerCallsEveryKeyHotAndItsPageEmpty(t *testing.T) {
+	s := sybils(t, scenario.Lure)
+	a := s.start(0)
+	advised := s.ask(a, &wire.Get{Optional: true}).Body.(*wire.Answer)
+	cached := s.ask(a, &wire.Get{Page: wire.Page{Limit: 1}, Cached: record.ProvidersOf(nil)}).Body.(*wire.Answer)
+	if !advised.Advice.Hot() || !cached.Replica || len(cached.Page) > 0 {
+		t.Errorf("it answered %+v as a holder, and %+v as a cache", advised, cached)
+	}
+}
+
+func TestALaggerAnswersAPollAtOnceAndAnEchoLate(t *testing.T) {
+	s := sybils(t, scenario.Lag)
+	a := s.start(0)
+	s.overhear(a, time.Minute)
+	for _, want := range []time.Duration{0, rpc.ReplyWait} {
+		if asked := s.now; s.ask(a, &wire.Ping{}) == nil || s.now.Sub(asked) != want {
+			t.Errorf("a ping took %v, and not %v", s.now.Sub(asked), want)
+		}
 	}
 }

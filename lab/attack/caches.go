@@ -29,12 +29,18 @@ func falseAdvice(reader keyspace.Point) wire.Advice {
 	return wire.Advice{Open: 255}
 }
 
+// lure sends readers to the newest group at once. Honest caches there have not been paid to fill, and liars say that the page is empty.
+var lure = wire.Advice{Open: 1}
+
 // serveAboutHotKeys answers a Get for the behaviours that play on hot keys, and otherwise returns nil.
 func (a *Attacker) serveAboutHotKeys(q inquiry, get *wire.Get) wire.Body {
 	switch {
 	case !get.ToCache():
 		if q.behaviour == scenario.Freeze && get.Optional {
 			return &wire.Answer{Advice: falseAdvice(q.Position)}
+		}
+		if q.behaviour == scenario.Lure && get.Optional {
+			return &wire.Answer{Advice: lure}
 		}
 	case q.behaviour == scenario.Freeze && get.Limit > 0:
 		return &wire.Answer{Filling: q.Position%2 == 0} // One reader is to wait, and another to go to the holders.

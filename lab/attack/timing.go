@@ -38,6 +38,8 @@ func (a *Attacker) delay(q inquiry) time.Duration {
 		return a.freezeDelay(q)
 	case scenario.Drag:
 		return dragDelay(q)
+	case scenario.Lag:
+		return a.lagDelay(q)
 	}
 	return 0
 }

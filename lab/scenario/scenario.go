@@ -154,6 +154,8 @@ const (
 	Freeze = "freeze" // bend what a peer measures, so that it stalls or settles too soon
 	Feign  = "feign"  // pose as a home that is overloaded, which a reader must wait for
 	Drag   = "drag"   // have a peer take the whole network for overloaded
+	Lure   = "lure"   // send a quiet key's readers to caches, of which only the liars have a page
+	Lag    = "lag"    // have a peer take its own link for full
 
 	// Starve is for spam attacks, whose IDs then store nothing. They try to slow a key's readers, and to overload its holders through its caches.
 	Starve = "starve"
