@@ -69,7 +69,7 @@ type payer struct {
 // New returns an empty Cache.
 func New(reader *query.Reader, members *membership.Members, table *routing.Table) *Cache {
 	c := &Cache{env: reader.Finder.Env, ep: reader.Finder.Endpoint, reader: reader, members: members}
-	c.owners = owners{env: c.env, ep: c.ep, members: members, table: table, secret: c.env.Rand.Uint64()}
+	c.owners = owners{env: c.env, ep: c.ep, members: members, table: table}
 	c.Clear()
 	return c
 }

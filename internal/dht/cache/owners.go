@@ -40,8 +40,9 @@ type owners struct {
 	members *membership.Members
 	table   *routing.Table
 
-	// secret decides which holders are asked.
+	// secret decides which holders are asked, and drawn is when it was.
 	secret   uint64
+	drawn    time.Time
 	known    *recent.Map[name, fact]
 	checks   []*check
 	waiting  []waiter
@@ -136,7 +137,10 @@ func (c *check) covers(key record.Key, v record.Version) bool {
 // holders returns the home of point in an order that is random, and the same for every check. If each were a
 // new draw, a stranger could ask until the cache had drawn only liars, and it would tell their word to every reader.
 func (o *owners) holders(point keyspace.Point) []membership.Entry {
-	home, salt := o.table.Home(point), keyspace.Mix(o.secret+uint64(o.env.Now().Truncate(drawLasts).Unix()))^uint64(point)
+	if o.env.Since(o.drawn) > drawLasts {
+		o.secret, o.drawn = o.env.Rand.Uint64(), o.env.Now()
+	}
+	home, salt := o.table.Home(point), keyspace.Mix(o.secret^uint64(point))
 	slices.SortFunc(home, func(a, b membership.Entry) int {
 		return cmp.Compare(keyspace.Mix(salt^uint64(a.Position)), keyspace.Mix(salt^uint64(b.Position)))
 	})
