@@ -122,6 +122,7 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	}
 	silent := p.table.Silent(from.Position)
 	if p.table.Replied(from); silent && !p.table.Silent(from.Position) {
+		p.ep.Excuse(from)
 		p.publisher.Returned(from)
 	}
 	from.Position = reply.Position
