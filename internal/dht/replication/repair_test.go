@@ -59,6 +59,8 @@ func (s *scene) start(node *rpctest.Node) holder {
 	}
 	node.Serve = func(q *rpc.Inquiry) {
 		switch request := q.Body.(type) {
+		case *wire.Ping:
+			q.Reply(&wire.Pong{})
 		case *wire.Get:
 			r.server.ServeGet(q, request, r.Duty(request.Point))
 		case *wire.Store:
@@ -139,6 +141,19 @@ func TestAPeerSpeaksForAKeyOnlyOnceItHasWhatAnyOneNeighbourHad(t *testing.T) {
 		if h.FallBehind(); h.Duty(s.point) != storage.Behind {
 			t.Errorf("after an absence it has duty %d", h.Duty(s.point))
 		}
+	}
+}
+
+func TestANewcomerCatchesUpOnTheKeysOfADesertedRegionBesideIt(t *testing.T) {
+	// The dead are still listed, and the newcomer has never tried them.
+	s := newScene(200)
+	beyond := slices.IndexFunc(s.nodes, func(n *rpctest.Node) bool { return s.point.Depth(n.Position) < 2 })
+	s.settle(s.nodes[:12])[0].give(s.record)
+	s.settle(s.nodes[beyond+1:])
+	h := s.start(s.nodes[beyond])
+	h.Review()
+	if took := s.Until(time.Minute, h.CaughtUp); !h.has(s.record) || h.Duty(s.point) != storage.Replica {
+		t.Errorf("after %v the 13th closest has duty %d, and the record: %t", took, h.Duty(s.point), h.has(s.record))
 	}
 }
 
