@@ -49,7 +49,7 @@ type Saved struct {
 //
 // If ctx ends first, the publish goes on. Unless offer.Once is set, the node
 // also keeps trying after ErrNotSaved. If it is set, the node goes on renewing
-// whatever it did before.
+// whatever it did before, unless the error is also ErrFewHolders.
 func (n *Node) Provide(ctx context.Context, key Key, offer Offer) (Saved, error) {
 	return n.publish(ctx, key, n.intent(offer))
 }

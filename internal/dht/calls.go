@@ -88,7 +88,7 @@ func (p *Peer) Lookup(now time.Time, q Query) Call {
 // Publishes under one key take effect in the order of their calls.
 //
 // If it fails, the peer keeps trying, unless the intent is for one version only. That
-// leaves whatever stood before, which is still renewed.
+// leaves whatever stood before, which is still renewed, unless it fails with ErrFewHolders and so can be found.
 func (p *Peer) Publish(now time.Time, in Intent) Call {
 	return p.call(now, wire.ForPublish, func(c *call) {
 		p.publisher.Publish(&c.job, in, func(o publish.Outcome) {

@@ -117,6 +117,28 @@ func TestAnOwnerOnAnOldDiskGoesByWhatItSaidSince(t *testing.T) {
 	}
 }
 
+func TestAnOwnerOnAnOldDiskDoesNotCutALaterVersionShort(t *testing.T) {
+	t.Parallel()
+	for _, port := range []byte{1, 2} {
+		w := newWorld(t, 12)
+		owner, reader := w.nodes[1], w.nodes[2]
+		brief, lasting := offerAt(0, elsewhere, 1), offerAt(0, elsewhere, port)
+		brief.Lifetime, lasting.Lifetime = time.Minute, time.Hour
+		owner.save(brief)
+		w.run(time.Second)
+		backup := owner.backup()
+		owner.save(lasting)
+
+		owner.kill()
+		owner.saved = backup
+		owner.start()
+		w.run(2 * time.Minute)
+		owner.kill()
+		w.run(50 * time.Minute)
+		reader.expectOffer(lasting)
+	}
+}
+
 func TestAnOwnerWhoUpdatesBetweenPagesIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)

@@ -93,6 +93,51 @@ func TestAFounderAndTwoHomesWorkAndSaveOnceThereAreEight(t *testing.T) {
 	}
 }
 
+func TestAnOfferForOnceThatIsCalledFindableStaysFound(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5)
+	owner, reader := w.nodes[1], w.nodes[2]
+	once := offerAt(0, elsewhere, 2)
+	once.Renew = false
+	owner.offerUnsaved(offerAt(0, elsewhere, 1), ErrFewHolders)
+	owner.offerUnsaved(once, ErrFewHolders)
+	owner.kill()
+	owner.start()
+	w.run(8 * time.Minute)
+	reader.expectOffer(once)
+}
+
+func TestAnOwnerWhoHearsFewOfManyMembersDoesNotCallItsRecordFindable(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	owner := w.nodes[1]
+	w.cut(func(a, b *node) bool { return a == owner && b != w.nodes[2] && b != owner })
+	for i := range 5 {
+		if r := owner.await(owner.Publish(w.now, provide(i))); !errors.Is(r.Err, ErrNotSaved) || errors.Is(r.Err, ErrFewHolders) {
+			t.Fatalf("the publish ended with %v", r.Err)
+		}
+	}
+}
+
+func TestAnOwnerOnAnOldDiskDoesNotCallSavedWhatItOnlyFinds(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{5, 12} {
+		w := newWorld(t, members)
+		owner, reader, first := w.nodes[1], w.nodes[2], offerAt(0, elsewhere, 1)
+		owner.await(owner.Publish(w.now, first))
+		w.run(time.Second)
+		backup := owner.backup()
+		owner.await(owner.Publish(w.now, Intent{Key: first.Key, Withdraw: true}))
+		owner.kill()
+		owner.saved = backup
+		owner.start()
+		if w.run(9 * time.Minute); owner.hasSaved(first.Key) != (members >= record.Quorum) {
+			t.Errorf("among %d members, its withdrawal counts as saved: %t", members, owner.hasSaved(first.Key))
+		}
+		reader.expect(first.Key)
+	}
+}
+
 func TestTheOnlyMemberComesBackAfterAnyAbsence(t *testing.T) {
 	t.Parallel()
 	for _, away := range []time.Duration{time.Second, 5 * time.Minute, 3 * time.Hour} {

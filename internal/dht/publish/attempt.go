@@ -135,8 +135,7 @@ func (a *attempt) sign() {
 		o.Intent, o.record, o.owed = o.Heed(e.Now(), o.newest), o.newest, false
 		if a.record = (record.Record{}); a.job.Purpose == wire.ForRenewal {
 			if a.intent = o.Intent; !o.Renew {
-				a.finish(Outcome{})
-				return
+				a.record = o.record // It needs no other version, but only receipts can show that this one is saved.
 			}
 		}
 	}
@@ -198,20 +197,22 @@ func (a *attempt) conclude(o *offer, err error) {
 	case a.own.forgot():
 		a.retry(errLostCount)
 	case errors.Is(err, ErrFewHolders):
-		a.fail(err) // Asking the same members again would not make them more.
+		// Asking the same members again would not make them more. The caller is told that readers get this version.
+		a.adopt(func() { a.fail(err) })
 	case err != nil:
 		a.retry(err)
 	case !a.p.Introduced():
 		a.retry(ErrUnintroduced)
 	default:
 		a.p.hints.add(a.own.Key, o.missed())
-		a.acknowledge(o.closest())
+		saved := Outcome{Record: a.record, Receipts: o.closest()}
+		a.adopt(func() { a.finish(saved) })
 	}
 }
 
-// acknowledge ends the attempt as saved. If it was on trial, its intent goes to disk first, or
-// a restart would renew the offer that it has replaced.
-func (a *attempt) acknowledge(receipts []record.Receipt) {
+// adopt makes the attempt's intent the one that stands, if it was on trial. That goes to disk before then is
+// called, or a restart would renew the offer that it has replaced.
+func (a *attempt) adopt(then func()) {
 	o, written := a.own, 0
 	if i := slices.Index(o.trials, a.job); i >= 0 {
 		later := o.trials[i+1:]
@@ -223,7 +224,7 @@ func (a *attempt) acknowledge(receipts []record.Receipt) {
 			a.fail(err)
 			return
 		}
-		a.finish(Outcome{Record: a.record, Receipts: receipts})
+		then()
 	})
 }
 

@@ -86,12 +86,14 @@ func (in Intent) Renewal(expires time.Time, offset keyspace.Distance) time.Time 
 
 // Heed returns what is left of in, given a later version that its owner has forgotten
 // signing. A record does not say whether it was to be renewed, so a changed offer is if
-// the old one was, unless it has expired.
+// the old one was, unless it has expired. The renewal takes the later version's place, so
+// it must last as long, or it would end a saved record early.
 func (in Intent) Heed(now time.Time, later record.Record) Intent {
+	in.Lifetime = max(in.Lifetime, later.Expires().Sub(later.Issued()))
 	if !later.Withdrawn() && !in.Withdraw && mayComeOf(later.Addresses(), in.Addresses) {
 		return in
 	}
 	in.Renew = in.Renew && !in.Withdraw && later.Live(now)
-	in.Withdraw, in.Addresses = later.Withdrawn(), later.Addresses()
+	in.Withdraw, in.Addresses = !later.Live(now), later.Addresses()
 	return in
 }

@@ -41,7 +41,7 @@ type own struct {
 	// asked is when the intent was given, in Unix milliseconds.
 	asked int64
 	// trials are the calls for one version only, whose intents take the place of one
-	// that stands only once they are saved.
+	// that stands only once they are saved, or findable among too few holders.
 	trials []*rpc.Job
 	point  keyspace.Point
 	// record is the last version that the peer signed, at signed, for its call number call.

@@ -96,7 +96,7 @@ func NewPublisher(n Needs) *Publisher {
 // Publish saves a new version of one of the peer's provider records, and calls done once.
 //
 // If it fails, the peer keeps trying, unless the intent is for one version only. That
-// leaves whatever stood before, which is still renewed.
+// leaves whatever stood before, which is still renewed, unless it fails with ErrFewHolders and so can be found.
 func (p *Publisher) Publish(job *rpc.Job, in Intent, done func(Outcome)) {
 	if err := p.check(in); err != nil {
 		done(Outcome{Err: err})
