@@ -25,8 +25,10 @@ func TestImportsNothingThatItAudits(t *testing.T) {
 }
 
 func TestSeedDecidesTheScript(t *testing.T) {
-	a, b, other := script.New(1), script.New(1), script.New(2)
-	if !reflect.DeepEqual(a, b) || reflect.DeepEqual(a.Events, other.Events) {
-		t.Error("the same seed must give the same script, and another seed another")
+	for _, play := range script.Plays {
+		a, b, other := script.New(play, 1), script.New(play, 1), script.New(play, 2)
+		if !reflect.DeepEqual(a, b) || reflect.DeepEqual(a.Events, other.Events) {
+			t.Errorf("%s: the same seed must give the same script, and another seed another", play)
+		}
 	}
 }

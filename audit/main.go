@@ -14,6 +14,8 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/lanternway/lanternway/audit/history"
@@ -24,10 +26,11 @@ import (
 
 var (
 	seed    = flag.Uint64("seed", 1, "decides the identities, the faults and the calls")
+	only    = flag.String("play", "", "storms, rush, caches or founding (default all four, side by side)")
 	command = flag.String("lanternway", "bin/lanternway", "the `command` to audit")
-	out     = flag.String("out", "", "the `folder` for the history, the report and the nodes' logs (default out/audit/SEED)")
-	check   = flag.Bool("check", false, "only check the history that is in that folder")
-	show    = flag.String("show", "", "print that history's faults, and its calls for keys that start with `hex`")
+	out     = flag.String("out", "", "the `folder` for each play's history, report and logs (default out/audit/SEED)")
+	check   = flag.Bool("check", false, "only check the histories that are in that folder")
+	show    = flag.String("show", "", "print their faults, and their calls for keys that start with `hex`")
 )
 
 // scratchVariable tells the audit that it is inside its namespaces, and where the nodes' disks go.
@@ -38,23 +41,37 @@ func main() {
 	if *out == "" {
 		*out = fmt.Sprint("out/audit/", *seed)
 	}
+	plays := script.Plays
+	if *only != "" {
+		plays = []history.Play{history.Play(*only)}
+	}
+	if !slices.Contains(script.Plays, plays[0]) {
+		fmt.Fprintln(os.Stderr, "audit: the plays are", script.Plays)
+		os.Exit(2)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx, filepath.Join(*out, "history.json.gz"))
+	var runs sync.WaitGroup
+	errs := make([]error, len(plays))
+	for i, play := range plays {
+		runs.Go(func() { errs[i] = run(ctx, script.New(play, *seed), filepath.Join(*out, string(play))) })
+	}
+	runs.Wait()
 	stop()
-	if err != nil {
+	if err := errors.Join(errs...); err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context, path string) error {
+func run(ctx context.Context, s *script.Script, folder string) error {
+	path := filepath.Join(folder, "history.json.gz")
 	if scratch := os.Getenv(scratchVariable); scratch != "" && os.Getpid() == 1 {
-		return record(ctx, scratch, path)
+		return record(ctx, s, scratch, path)
 	}
 	if !*check && *show == "" {
-		fmt.Printf("Auditing %s with seed %d, for %v.\n", *command, *seed, script.Length)
-		if err := isolate(ctx); err != nil {
-			return fmt.Errorf("the run failed; it needs root, ip, nft and /dev/net/tun: %w", err)
+		fmt.Printf("Auditing %s with %s and seed %d, for %v.\n", *command, s.Play, s.Seed, s.Length)
+		if err := isolate(ctx, s.Play); err != nil {
+			return fmt.Errorf("%s failed; it needs root, ip, nft and /dev/net/tun: %w", s.Play, err)
 		}
 	}
 	h, err := history.Load(path)
@@ -65,8 +82,8 @@ func run(ctx context.Context, path string) error {
 		fmt.Print(verdict.Story(h, *show))
 		return nil
 	}
-	report, findings := verdict.Judge(h), filepath.Join(*out, "report.txt")
-	fmt.Print(report.Summary())
+	report, findings := verdict.Judge(h), filepath.Join(folder, "report.txt")
+	fmt.Print("\n" + report.Summary())
 	if err := os.WriteFile(findings, []byte(report.Summary()+report.Evidence()), 0o644); err != nil {
 		return err
 	}
@@ -76,27 +93,30 @@ func run(ctx context.Context, path string) error {
 	return nil
 }
 
-// isolate runs the audit again in new network and process namespaces. However that ends, the kernel takes the nodes
+// isolate runs the audit again in new network, process and mount namespaces. However that ends, the kernel takes the nodes
 // and the firewall rules with it.
-func isolate(ctx context.Context) error {
+func isolate(ctx context.Context, play history.Play) error {
 	scratch, err := os.MkdirTemp("", "lanternway-audit-")
 	if err != nil {
 		return err
 	}
 	runtime.LockOSThread() // The signal at a parent's death follows the thread.
 	defer runtime.UnlockOSThread()
-	cmd := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1:]...)
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", slices.Concat(os.Args[1:], []string{"-play", string(play)})...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), scratchVariable+"="+scratch), os.Stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWPID, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL,
+	}
 	return errors.Join(cmd.Run(), os.RemoveAll(scratch))
 }
 
-func record(ctx context.Context, scratch, path string) error {
-	logs := filepath.Join(*out, "logs")
-	if err := errors.Join(os.RemoveAll(logs), os.MkdirAll(logs, 0o755)); err != nil {
+// record mounts a /proc of its own, in which the nodes have the numbers by which it knows them.
+func record(ctx context.Context, s *script.Script, scratch, path string) error {
+	logs := filepath.Join(filepath.Dir(path), "logs")
+	if err := errors.Join(syscall.Mount("proc", "/proc", "proc", 0, ""), os.RemoveAll(logs), os.MkdirAll(logs, 0o755)); err != nil {
 		return err
 	}
-	h, err := stage.Run(ctx, script.New(*seed), *command, scratch, logs)
+	h, err := stage.Run(ctx, s, *command, scratch, logs)
 	if err != nil {
 		return err
 	}

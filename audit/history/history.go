@@ -12,8 +12,20 @@ import (
 	"github.com/lanternway/lanternway/audit/proof"
 )
 
+// Play is a kind of run.
+type Play string
+
+// The plays, which README.md describes.
+const (
+	Storms   Play = "storms"
+	Rush     Play = "rush"
+	Caches   Play = "caches"
+	Founding Play = "founding"
+)
+
 // History is one run.
 type History struct {
+	Play    Play
 	Seed    uint64
 	Start   time.Time
 	Network proof.Network
@@ -28,6 +40,7 @@ type History struct {
 type Second struct {
 	Packets, Dropped int
 	Late             time.Duration // At worst.
+	Load             float64       // The machine's load average, for each of its cores.
 }
 
 // Node is one identity. It may be run by many processes in turn.
@@ -45,6 +58,7 @@ const (
 	Start  Kind = "start"
 	Kill   Kind = "kill"  // SIGKILL, for a node that will be back.
 	Leave  Kind = "leave" // SIGKILL, for good.
+	Sleep  Kind = "sleep" // SIGKILL, for a node that will be back much later. That is churn, and no outage.
 	Pause  Kind = "pause"
 	Resume Kind = "resume"
 	Copy   Kind = "copy" // The node is frozen for an instant, and its disk copied for a later start.
@@ -53,10 +67,20 @@ const (
 	Lose   Kind = "lose" // A burst of loss.
 	Mend   Kind = "mend" // The end of the cut, deafness or burst of the same name.
 
+	Starve   Kind = "starve"   // The nodes run for a moment every few seconds.
+	Squeeze  Kind = "squeeze"  // The nodes share one core.
+	Throttle Kind = "throttle" // Their uplinks carry 100 kbit/s, behind a long queue.
+	Fill     Kind = "fill"     // Their disks take no more writes.
+	Relieve  Kind = "relieve"  // The end of whichever of these four has the same name.
+
+	Says     Kind = "says"     // The node's status has other diagnoses than before.
 	Role     Kind = "role"     // The node's status shows another role, or its first since it started.
 	Crash    Kind = "crash"    // The node ended by itself.
 	Oversize Kind = "oversize" // The node sent too long a datagram.
 )
+
+// Stall is the longest that a starved node stands still.
+const Stall = 3 * time.Second
 
 // Disk is what a node is started on.
 type Disk string
@@ -73,7 +97,7 @@ type Event struct {
 	At      time.Duration
 	Kind    Kind
 	Nodes   []int         `json:",omitempty"`
-	Name    string        `json:",omitempty"` // The fault's name, or the role.
+	Name    string        `json:",omitempty"` // The fault's name, the role, or the diagnoses' codes.
 	Disk    Disk          `json:",omitempty"`
 	Port    int           `json:",omitempty"`
 	Clock   time.Duration `json:",omitempty"` // How far ahead the started node's clock is.
@@ -92,6 +116,8 @@ const (
 	Browse   Op = "browse" // A find that follows its cursor to the end.
 	Locate   Op = "locate" // A peer's address record.
 	Held     Op = "held"   // What the node holds for others, to the end of its cursor.
+	Own      Op = "own"    // What the node says of its own records.
+	Hoard    Op = "hoard"  // A batch of a thousand records of nearly the greatest size.
 	Misuse   Op = "misuse" // A request that must be turned away.
 )
 
@@ -108,16 +134,23 @@ type Call struct {
 	Renew   bool          `json:",omitempty"`
 	Limit   int           `json:",omitempty"`
 	Early   bool          `json:",omitempty"`
+	Online  bool          `json:",omitempty"`
+	Explain bool          `json:",omitempty"`
+	Batch   bool          `json:",omitempty"` // The provide is left to the node, as a batch of one.
 
 	Due, Start, End time.Duration
-	Status          int       // Of the last page, or 0 if there was no answer.
-	Problem         string    `json:",omitempty"` // The problem's detail, or why there was no answer.
-	Malformed       string    `json:",omitempty"` // How the answer differed from the API's description.
-	Pages           int       `json:",omitempty"`
-	Packets         int       `json:",omitempty"` // What the node says that the call cost.
-	Total           int       `json:",omitempty"` // How many are held, listed or not.
-	Records         []Record  `json:",omitempty"`
-	Receipts        []Receipt `json:",omitempty"`
+	Status          int           // Of the last page, or 0 if there was no answer.
+	Problem         string        `json:",omitempty"` // The problem's detail, or why there was no answer.
+	Malformed       string        `json:",omitempty"` // How the answer differed from the API's description.
+	Pages           int           `json:",omitempty"`
+	Packets         int           `json:",omitempty"` // What the node says that the call cost.
+	Total           int           `json:",omitempty"` // How many are held, listed or not.
+	Omitted         int           `json:",omitempty"` // How many were listed and are left out here, as part of a hoard.
+	Findable        bool          `json:",omitempty"` // It is not saved, but is said to reach readers.
+	Sources         []string      `json:",omitempty"` // The peers that an explanation says had the answer.
+	Publications    []Publication `json:",omitempty"`
+	Records         []Record      `json:",omitempty"`
+	Receipts        []Receipt     `json:",omitempty"`
 }
 
 // Record is a record as the API showed it.
@@ -127,10 +160,17 @@ type Record struct {
 	Expires   time.Time
 	Addresses []string
 	Signed    []byte
+	Online    json.RawMessage `json:",omitempty"` // True, false or null, if it was said at all.
 
 	At    time.Duration // When it arrived.
 	Page  int           `json:",omitempty"`
 	Early bool          `json:",omitempty"`
+}
+
+// Publication is what a node says of one of its own records.
+type Publication struct {
+	Addresses []string
+	Saved     bool
 }
 
 // Receipt is a receipt as the API showed it.
@@ -166,6 +206,6 @@ func Load(path string) (*History, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := new(History)
+	h := &History{Play: Storms}
 	return h, json.NewDecoder(packed).Decode(h)
 }

@@ -10,7 +10,10 @@ import (
 	"github.com/lanternway/lanternway/audit/proof"
 )
 
-const second = time.Second
+const (
+	second    = time.Second
+	stormsEnd = 430 * second // With the calm that follows them.
+)
 
 // There are two storms. Freshness is promised only a minute after each, so the calms are longer than that.
 var storms = [][2]time.Duration{{65 * second, 120 * second}, {220 * second, 280 * second}}
@@ -20,8 +23,8 @@ type fault func(from, to time.Duration)
 
 // faults deals every kind of fault out to the two storms, where they overlap as they may.
 func (s *Script) faults() {
-	s.add(history.Event{At: 50 * second, Kind: history.Copy, Nodes: first(members)})
-	s.add(history.Event{At: 150 * second, Kind: history.Copy, Nodes: first(members)})
+	s.add(history.Event{At: 50 * second, Kind: history.Copy, Nodes: first(s.members)})
+	s.add(history.Event{At: 150 * second, Kind: history.Copy, Nodes: first(s.members)})
 	kinds := []fault{
 		s.restarting(history.Same, func() []int { return s.neighbourhood(32) }),
 		s.restarting(history.Old, func() []int { return s.sparing(s.neighbourhood(28)) }),
@@ -36,7 +39,7 @@ func (s *Script) faults() {
 	}
 	s.rand.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	for i, storm := range storms {
-		s.restarting([]history.Disk{history.Empty, history.Same}[i], func() []int { return first(Bootstrap) })(storm[0], storm[1])
+		s.restarting([]history.Disk{history.Empty, history.Same}[i], func() []int { return first(bootstrap) })(storm[0], storm[1])
 	}
 	for i, strike := range kinds {
 		strike(storms[i%2][0], storms[i%2][1])
@@ -97,8 +100,8 @@ func (s *Script) firewall(e history.Event, to time.Duration) {
 // exodus takes the bootstrap peers and nearly all of a neighbourhood away for good, which leaves many records with
 // one signer. Some of the others then restart, with nobody in the network file to turn to.
 func (s *Script) exodus(at time.Duration) (gone []int) {
-	gone = slices.Compact(slices.Sorted(slices.Values(append(s.sparing(s.neighbourhood(30)), first(Bootstrap)...))))
-	s.add(history.Event{At: at, Kind: history.Leave, Nodes: s.claim(gone, at, Length)})
+	gone = slices.Compact(slices.Sorted(slices.Values(append(s.sparing(s.neighbourhood(30)), first(bootstrap)...))))
+	s.add(history.Event{At: at, Kind: history.Leave, Nodes: s.claim(gone, at, s.Length)})
 	s.restarting(history.Same, func() []int { return s.some(10) })(at+second, at+6*second)
 	return gone
 }
@@ -106,11 +109,11 @@ func (s *Script) exodus(at time.Duration) (gone []int) {
 // visitors is the churn. Each is new to the network, asks as soon as it can, and leaves a little later. Those who
 // come in the last calm stay, to make up for the exodus.
 func (s *Script) visitors(gone []int) {
-	for at := 40 * second; at < Length-20*second; at += s.between(4*second, 12*second) {
+	for at := 40 * second; at < stormsEnd-20*second; at += s.between(4*second, 12*second) {
 		node := s.mint(s.rand.IntN(3) == 0)
 		s.start(at, node, history.Empty)
-		through := slices.DeleteFunc(s.some(members), func(n int) bool { return n >= open || slices.Contains(gone, n) })
-		s.Events[len(s.Events)-1].Through = through[:Bootstrap]
+		through := slices.DeleteFunc(s.some(s.members), func(n int) bool { return n >= s.open || slices.Contains(gone, n) })
+		s.Events[len(s.Events)-1].Through = through[:bootstrap]
 		if at < storms[1][1] {
 			s.add(history.Event{At: at + s.between(20*second, 80*second), Kind: history.Leave, Nodes: []int{node}})
 		}
@@ -123,7 +126,7 @@ func (s *Script) visitors(gone []int) {
 // start sets the node's clock anew, so that it may go backwards. One restart in five is on another port.
 func (s *Script) start(at time.Duration, node int, disk history.Disk) {
 	e := history.Event{At: at, Kind: history.Start, Nodes: []int{node}, Disk: disk, Port: 7500, Clock: s.between(-maxOffset, maxOffset)}
-	if len(s.claims[node]) > 0 && node >= Bootstrap && s.rand.IntN(5) == 0 {
+	if len(s.claims[node]) > 0 && node >= s.Bootstrap && s.rand.IntN(5) == 0 {
 		e.Port += 1 + s.rand.IntN(100)
 	}
 	s.add(e)
@@ -150,9 +153,11 @@ func (s *Script) claim(nodes []int, from, to time.Duration) (free []int) {
 }
 
 // neighbourhood is the open members closest to a popular key.
-func (s *Script) neighbourhood(n int) []int {
-	point := s.Network.Point(proof.ContentKey(s.keys[s.rand.IntN(8)]))
-	return slices.SortedFunc(slices.Values(first(open)), func(a, b int) int {
+func (s *Script) neighbourhood(n int) []int { return s.around(s.rand.IntN(8), n) }
+
+func (s *Script) around(key, n int) []int {
+	point := s.Network.Point(proof.ContentKey(s.keys[key]))
+	return slices.SortedFunc(slices.Values(first(s.open)), func(a, b int) int {
 		return cmp.Compare(s.positions[a]^point, s.positions[b]^point)
 	})[:n]
 }
@@ -167,7 +172,7 @@ func (s *Script) sparing(nodes []int) (rest []int) {
 	return rest
 }
 
-func (s *Script) some(n int) []int { return s.rand.Perm(members)[:n] }
+func (s *Script) some(n int) []int { return s.rand.Perm(s.members)[:n] }
 
 func first(n int) []int {
 	nodes := make([]int, n)

@@ -32,23 +32,23 @@ func (s *Script) drawKeys() {
 func (s *Script) load() {
 	s.writes()
 	zipf := rand.NewZipf(s.rand, 1.1, 1, oldKeys-1)
-	for at := range s.arrivals(10*second, Length, 35) {
+	for at := range s.arrivals(10*second, s.Length, 35) {
 		s.find(at, s.rand.IntN(len(s.Nodes)), int(zipf.Uint64()), "skewed")
 	}
-	for at := range s.arrivals(10*second, Length, 35) {
+	for at := range s.arrivals(10*second, s.Length, 35) {
 		s.find(at, s.rand.IntN(len(s.Nodes)), s.rand.IntN(len(s.keys)), "even")
 	}
-	for at := range s.arrivals(Length-90*second, Length-20*second, 60) {
+	for at := range s.arrivals(stormsEnd-90*second, stormsEnd-20*second, 60) {
 		s.find(at, s.rand.IntN(len(s.Nodes)), 12, "flash")
 	}
-	for at := range s.arrivals(10*second, Length, 1) {
+	for at := range s.arrivals(10*second, s.Length, 1) {
 		s.call(at, s.rand.IntN(len(s.Nodes)), history.Browse, s.keys[s.rand.IntN(8)], "paged").Limit = 5 + s.rand.IntN(16)
 	}
-	for at := range s.arrivals(10*second, Length, 4) {
-		s.call(at, s.rand.IntN(len(s.Nodes)), history.Locate, s.Nodes[s.rand.IntN(members)].Peer, "peer").Limit = 20
+	for at := range s.arrivals(10*second, s.Length, 4) {
+		s.call(at, s.rand.IntN(len(s.Nodes)), history.Locate, s.Nodes[s.rand.IntN(s.members)].Peer, "peer").Limit = 20
 	}
 	for _, misuse := range []string{"host", "origin", "key", "body", "short", "long", "limit"} {
-		s.call(s.between(10*second, 60*second), s.rand.IntN(members), history.Misuse, s.keys[0], misuse)
+		s.call(s.between(10*second, 60*second), s.rand.IntN(s.members), history.Misuse, s.keys[0], misuse)
 	}
 }
 
@@ -68,9 +68,9 @@ func (s *Script) writes() {
 		}
 	}
 	for key := oldKeys; key < len(s.keys); key++ {
-		s.provide(s.between(35*second, Length-60*second), offer{key, s.rand.IntN(members)}, time.Hour, false)
+		s.provide(s.between(35*second, s.Length-60*second), offer{key, s.rand.IntN(s.members)}, time.Hour, false)
 	}
-	for at := range s.arrivals(35*second, Length, 4) {
+	for at := range s.arrivals(35*second, s.Length, 4) {
 		s.change(at, restless)
 	}
 	for _, storm := range storms {
@@ -100,9 +100,10 @@ func (s *Script) change(at time.Duration, offers []offer) {
 	}
 }
 
-func (s *Script) provide(at time.Duration, o offer, ttl time.Duration, renew bool) {
+func (s *Script) provide(at time.Duration, o offer, ttl time.Duration, renew bool) *history.Call {
 	c := s.call(at, o.owner, history.Provide, s.keys[o.key], "")
-	c.Address, c.TTL, c.Renew = fmt.Sprintf("/ip4/192.0.2.%d/tcp/%d", o.owner, len(s.Calls)), ttl, renew
+	c.Address, c.TTL, c.Renew = fmt.Sprintf("/ip4/192.0.2.%d/tcp/%d", uint8(o.owner), uint16(len(s.Calls))), ttl, renew
+	return c
 }
 
 func (s *Script) find(at time.Duration, node, key int, draw string) {

@@ -15,45 +15,66 @@ import (
 
 // The network. Nodes are numbered with the open members first, and the bootstrap peers first of those.
 const (
-	Bootstrap   = 6
 	LossPercent = 1
-	Length      = 430 * time.Second
 
-	open      = 76
-	members   = open + 8 // The rest are behind NATs.
-	maxOffset = 2 * time.Second
+	bootstrap = 6
+	// Of the two numbers of open members, only the larger is enough for caches.
+	village, town = 76, 212
+	maxOffset     = 2 * time.Second
 )
 
 // Script is what a run will do.
 type Script struct {
-	Seed    uint64
-	Network proof.Network
-	Nodes   []history.Node
-	Secrets [][]byte
-	Blocked [][2]int
-	Events  []history.Event // In order of time.
-	Calls   []*history.Call // In order of when they are due. A lookup goes to the next node if its own is down.
+	Play      history.Play
+	Seed      uint64
+	Length    time.Duration
+	Bootstrap int // How many nodes the network file names.
+	Network   proof.Network
+	Nodes     []history.Node
+	Secrets   [][]byte
+	Blocked   [][2]int
+	Events    []history.Event // In order of time.
+	Calls     []*history.Call // In order of when they are due. A lookup goes to the next node if its own is down.
 
-	rand      *rand.Rand
-	positions []uint64
-	keys      []string
-	claims    map[int][][2]time.Duration // When each node is taken by a fault.
+	open, members int // Eight of the members are behind NATs.
+	rand          *rand.Rand
+	positions     []uint64
+	keys          []string
+	claims        map[int][][2]time.Duration // When each node is taken by a fault.
 }
 
-// New writes the script for a seed.
-func New(seed uint64) *Script {
-	s := &Script{Seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), claims: map[int][][2]time.Duration{}}
+// Plays are all that there are.
+var Plays = []history.Play{history.Storms, history.Rush, history.Caches, history.Founding}
+
+// New writes one of the Plays for a seed.
+func New(play history.Play, seed uint64) *Script {
+	s := &Script{Play: play, Seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), claims: map[int][][2]time.Duration{}}
 	s.Network = proof.Network{Name: "audit", Salt: s.bytes(32), MemoryKiB: 8, Difficulty: 4, MaxLifetime: 48 * time.Hour}
-	for node := range members {
-		s.start(time.Duration(node)*30*time.Millisecond, s.mint(node >= open), history.Empty)
+	switch play {
+	case history.Storms:
+		s.storms(village, stormsEnd)
+		s.blockPairs()
+	case history.Rush:
+		s.rush(village)
+	case history.Caches:
+		s.rush(town)
+	case history.Founding:
+		s.founding()
+	}
+	slices.SortStableFunc(s.Events, func(a, b history.Event) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(s.Calls, func(a, b *history.Call) int { return cmp.Compare(a.Due, b.Due) })
+	return s
+}
+
+// storms is the first play, and the ground for a rush, which goes on for longer.
+func (s *Script) storms(open int, length time.Duration) {
+	s.Length, s.Bootstrap, s.open, s.members = length, bootstrap, open, open+8
+	for node := range s.members {
+		s.start(time.Duration(node)*30*time.Millisecond, s.mint(node >= s.open), history.Empty)
 	}
 	s.drawKeys()
 	s.faults()
 	s.load()
-	s.blockPairs()
-	slices.SortStableFunc(s.Events, func(a, b history.Event) int { return cmp.Compare(a.At, b.At) })
-	slices.SortStableFunc(s.Calls, func(a, b *history.Call) int { return cmp.Compare(a.Due, b.Due) })
-	return s
 }
 
 // mint adds a node, and returns its number.

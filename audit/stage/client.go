@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/audit/history"
-	"github.com/lanternway/lanternway/audit/script"
 )
 
 // A connection is not used twice, so the client never repeats a request by itself.
@@ -24,14 +23,17 @@ var client = &http.Client{Timeout: 70 * time.Second, Transport: &http.Transport{
 // reply is any document that the API answers with.
 type reply struct {
 	history.Record
-	Records  []history.Record
-	Receipts []history.Receipt
-	Next     string
-	Total    int
-	Settled  bool
-	Status   int
-	Cost     struct{ Packets int }
-	Detail   string
+	Records      []history.Record
+	Receipts     []history.Receipt
+	Next         string
+	Total        int
+	Settled      bool
+	Status       int
+	Cost         struct{ Packets int }
+	Detail       string
+	Findable     bool
+	Steps        []struct{ Peer, Outcome string }
+	Publications []history.Publication
 }
 
 // send makes a call and records it. Paused nodes are called like any other.
@@ -59,9 +61,9 @@ func (st *stage) send(ctx context.Context, c *history.Call) {
 func (st *stage) admit(c *history.Call) bool {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	const stride = 151 // A prime above the number of nodes.
+	const stride = 151 // A prime that does not divide the number of nodes.
 	for tries := 0; !st.nodes[c.Node].ready; tries++ {
-		if !c.Reads() || c.Draw == "newcomer" || tries == len(st.nodes) {
+		if !c.Reads() || c.Draw == "newcomer" || c.Draw == "woken" || tries == len(st.nodes) {
 			return false
 		}
 		c.Node = (c.Node + stride) % len(st.nodes)
@@ -79,7 +81,7 @@ func (st *stage) exchange(ctx context.Context, c *history.Call, cursor string) (
 	}
 	defer response.Body.Close()
 	c.Status = response.StatusCode
-	if kind := response.Header.Get("Content-Type"); c.Status != http.StatusOK && kind != "application/problem+json" {
+	if kind := response.Header.Get("Content-Type"); c.Status != http.StatusOK && c.Status != http.StatusAccepted && kind != "application/problem+json" {
 		c.Malformed = "an error came as " + kind
 	}
 	for lines := json.NewDecoder(response.Body); ; {
@@ -94,22 +96,55 @@ func (st *stage) exchange(ctx context.Context, c *history.Call, cursor string) (
 		if r.Signed != nil {
 			r.Records = []history.Record{r.Record}
 		}
-		for _, record := range r.Records {
+		for i, record := range r.Records {
+			if c.Op == history.Held && slices.Equal(record.Addresses, hoarded) && i < len(r.Records)-1 {
+				c.Omitted++ // The last on a page stays, to show where the cursor stood.
+				continue
+			}
 			record.At, record.Page, record.Early = st.now(), c.Pages, early
 			c.Records = append(c.Records, record)
 		}
 		if early {
 			continue
 		}
-		if r.Status != 0 {
-			c.Status = r.Status
-		}
-		if c.Reads() && c.Status == http.StatusOK && !r.Settled {
-			c.Malformed = "the answer is not settled"
-		}
-		c.Receipts, c.Total, c.Problem, c.Packets = r.Receipts, r.Total, r.Detail, c.Packets+r.Cost.Packets
+		r.conclude(c)
 		return r.Next, nil
 	}
+}
+
+// conclude enters the last document of a page in its call.
+func (r *reply) conclude(c *history.Call) {
+	if r.Status != 0 {
+		c.Status = r.Status
+	}
+	if c.Reads() && c.Status == http.StatusOK && !r.Settled {
+		c.Malformed = "the answer is not settled"
+	}
+	c.Receipts, c.Total, c.Problem, c.Packets = r.Receipts, r.Total, r.Detail, c.Packets+r.Cost.Packets
+	if c.Findable = r.Findable; c.Op == history.Own {
+		c.Publications = r.Publications
+	}
+	for _, step := range r.Steps {
+		if step.Outcome == "held" {
+			c.Sources = append(c.Sources, step.Peer)
+		}
+	}
+}
+
+// hoarded are the addresses in each record of a hoard.
+var hoarded = []string{longAddress("a"), longAddress("b"), longAddress("c")}
+
+func longAddress(letter string) string {
+	return "/dns/" + strings.Repeat(strings.Repeat(letter, 60)+".", 3) + "example/tcp/1"
+}
+
+func hoard(c *history.Call) string {
+	keys := make([]string, 1000)
+	for i := range keys {
+		keys[i] = fmt.Sprintf("%s%04x", c.Key[:60], i)
+	}
+	body, _ := json.Marshal(map[string]any{"keys": keys, "addresses": hoarded})
+	return string(body)
 }
 
 func request(ctx context.Context, c *history.Call, cursor string) *http.Request {
@@ -117,6 +152,13 @@ func request(ctx context.Context, c *history.Call, cursor string) *http.Request 
 	switch c.Op {
 	case history.Provide:
 		method, body = http.MethodPut, fmt.Sprintf(`{"addresses":[%q],"ttl_seconds":%v,"renew":%t}`, c.Address, c.TTL.Seconds(), c.Renew)
+		if c.Batch {
+			method, path, body = http.MethodPost, "batch", fmt.Sprintf(`{"keys":[%q],%s`, c.Key, body[1:])
+		}
+	case history.Hoard:
+		method, path, body = http.MethodPost, "batch", hoard(c)
+	case history.Own:
+		path = "published?limit=1000"
 	case history.Withdraw:
 		method = http.MethodDelete
 	case history.Locate:
@@ -127,7 +169,7 @@ func request(ctx context.Context, c *history.Call, cursor string) *http.Request 
 		return misuse(ctx, c)
 	}
 	if c.Reads() {
-		path += fmt.Sprintf("?limit=%d&early=%t&cursor=%s", c.Limit, c.Early, url.QueryEscape(cursor))
+		path += fmt.Sprintf("?limit=%d&early=%t&online=%t&explain=%t&cursor=%s", c.Limit, c.Early, c.Online, c.Explain, url.QueryEscape(cursor))
 	}
 	return newRequest(ctx, c.Node, method, path, body)
 }
@@ -156,16 +198,22 @@ func newRequest(ctx context.Context, n int, method, path, body string) *http.Req
 	return r
 }
 
-// roleOf returns the role in a node's status, or nothing if it does not answer.
-func roleOf(ctx context.Context, n int) string {
+// statusOf returns a node's role and the codes of its diagnoses, or nothing if it does not answer.
+func statusOf(ctx context.Context, n int) (role, codes string) {
 	response, err := client.Do(newRequest(ctx, n, http.MethodGet, "status", ""))
 	if err != nil {
-		return ""
+		return "", ""
 	}
 	defer response.Body.Close()
-	var status struct{ Role string }
+	var status struct {
+		Role      string
+		Diagnosis []struct{ Code string }
+	}
 	_ = json.NewDecoder(response.Body).Decode(&status)
-	return status.Role
+	for _, finding := range status.Diagnosis {
+		codes += finding.Code + " "
+	}
+	return status.Role, codes
 }
 
 // missed notes what was saved, and reports whether a lookup lacks any of it. That is only a reason to ask again.
@@ -197,7 +245,7 @@ func (st *stage) missed(c *history.Call) bool {
 // follow asks another node for the key in 10 s, and so on for as long as something is missing.
 func (st *stage) follow(ctx context.Context, c *history.Call) {
 	due := max(c.Start+10*time.Second, st.now())
-	if due > script.Length || st.setFollowing(c.Key, true) {
+	if due > st.script.Length || st.setFollowing(c.Key, true) {
 		return
 	}
 	st.sleepUntil(ctx, due)

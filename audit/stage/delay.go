@@ -56,11 +56,15 @@ func (st *stage) take(l *lane) {
 		if size < headers || buffer[0]>>4 != 4 || buffer[9] != unix.IPPROTO_UDP {
 			continue
 		}
-		packet, from, to := bytes.Clone(buffer[:size]), int(buffer[14]), int(buffer[18])
+		packet, from, to := bytes.Clone(buffer[:size]), nodeAt(buffer[12:]), nodeAt(buffer[16:])
 		if size > headers+longest {
 			st.note(history.Event{Kind: history.Oversize, Nodes: []int{from}})
 		}
-		l.hold(packet, st.now()+time.Duration(10+(from*to+from+to)%60)*time.Millisecond+rand.N(10*time.Millisecond))
+		sent, fits := st.uplinks[from].send(st.now(), size)
+		if !fits {
+			continue
+		}
+		l.hold(packet, sent+time.Duration(10+(from*to+from+to)%60)*time.Millisecond+rand.N(10*time.Millisecond))
 		if rand.N(200) == 0 {
 			l.hold(packet, st.now()+rand.N(5*time.Second))
 		}
@@ -93,7 +97,7 @@ func (st *stage) deliver(l *lane) {
 		}
 		st.mu.Lock()
 		for len(st.history.Wire) <= int(due.Seconds()) {
-			st.history.Wire = append(st.history.Wire, history.Second{})
+			st.history.Wire = append(st.history.Wire, history.Second{Load: machineLoad()})
 		}
 		s := &st.history.Wire[int(due.Seconds())]
 		s.Packets, s.Dropped, s.Late = s.Packets+len(packets), s.Dropped+dropped, max(s.Late, late)

@@ -70,10 +70,10 @@ func (st *stage) arguments(e history.Event) []string {
 	return args
 }
 
-// watch follows a process's role. It asks what the node holds when it first answers, when it first serves, and just
+// watch follows a process's role and diagnoses. It asks what the node holds when it first answers, when it first serves, and just
 // within a minute of that.
 func (st *stage) watch(ctx context.Context, n int, process *os.Process, ended chan struct{}) {
-	last, wait := "", 20*time.Millisecond
+	last, said, wait := "", "", 20*time.Millisecond
 	var later <-chan time.Time // Nil until it has served.
 	list := func(why string) { st.send(ctx, &history.Call{Node: n, Op: history.Held, Draw: why, Due: st.now()}) }
 	for {
@@ -84,7 +84,11 @@ func (st *stage) watch(ctx context.Context, n int, process *os.Process, ended ch
 			list("later")
 		case <-time.After(wait):
 		}
-		role := roleOf(ctx, n)
+		role, says := statusOf(ctx, n)
+		if role != "" && says != said {
+			st.note(history.Event{Kind: history.Says, Nodes: []int{n}, Name: says})
+			said = says
+		}
 		if role == "" || role == last || !st.markReady(n, process) {
 			continue
 		}

@@ -24,8 +24,8 @@ import (
 func Run(ctx context.Context, s *script.Script, command, scratch, logs string) (*history.History, error) {
 	st := &stage{
 		script: s, command: command, scratch: scratch, logs: logs, nodes: make([]node, len(s.Nodes)),
-		expected: map[string]map[string]history.Record{}, following: map[string]bool{},
-		history: history.History{Seed: s.Seed, Start: time.Now(), Network: s.Network, Nodes: s.Nodes, Blocked: s.Blocked},
+		expected: map[string]map[string]history.Record{}, following: map[string]bool{}, cures: map[string]func() error{},
+		history: history.History{Play: s.Play, Seed: s.Seed, Start: time.Now(), Network: s.Network, Nodes: s.Nodes, Blocked: s.Blocked},
 	}
 	if err := os.WriteFile(st.networkFile(), st.describeNetwork(), 0o644); err != nil {
 		return nil, err
@@ -46,6 +46,8 @@ type stage struct {
 	script                 *script.Script
 	command, scratch, logs string
 	calls, watchers        sync.WaitGroup
+	cures                  map[string]func() error // What ends each hardship, by its name.
+	uplinks                [512]uplink             // By node.
 
 	mu        sync.Mutex
 	history   history.History
@@ -84,7 +86,7 @@ func (st *stage) perform(ctx context.Context) error {
 }
 
 func (st *stage) apply(ctx context.Context, e history.Event) error {
-	if e.Kind == history.Resume || e.Kind == history.Mend {
+	if e.Kind == history.Resume || e.Kind == history.Mend || e.Kind == history.Relieve {
 		defer st.note(e)
 	} else {
 		st.note(e)
@@ -92,7 +94,7 @@ func (st *stage) apply(ctx context.Context, e history.Event) error {
 	switch e.Kind {
 	case history.Start:
 		return st.start(ctx, e)
-	case history.Kill, history.Leave:
+	case history.Kill, history.Leave, history.Sleep:
 		st.kill(e.Nodes)
 		return nil
 	case history.Pause, history.Resume:
@@ -100,6 +102,10 @@ func (st *stage) apply(ctx context.Context, e history.Event) error {
 		return nil
 	case history.Copy:
 		return st.copyDisks(e.Nodes)
+	case history.Starve, history.Squeeze, history.Throttle, history.Fill:
+		return st.burden(ctx, e)
+	case history.Relieve:
+		return st.cures[e.Name]()
 	default:
 		return firewall(e)
 	}
@@ -130,7 +136,7 @@ func (st *stage) describeNetwork() []byte {
 	n := st.script.Network
 	text := fmt.Appendf(nil, "name = '%s'\nsalt = '%x'\nmax_lifetime = '%v'\npuzzle = 'argon2id'\nmemory_kib = %d\n"+
 		"difficulty = %d\nsubnet_limit = 0\nprivate = true\nbootstrap = [", n.Name, n.Salt, n.MaxLifetime, n.MemoryKiB, n.Difficulty)
-	for n := range script.Bootstrap {
+	for n := range st.script.Bootstrap {
 		text = fmt.Appendf(text, "'%s@%s:7500',", st.script.Nodes[n].Peer, ip(n))
 	}
 	return append(text, "]\n"...)

@@ -17,8 +17,8 @@ import (
 // at its other end, and adds the delay, since not every kernel can.
 const routes = `link set lo up
 link set wire up mtu 1500 txqueuelen 20000
-route add local 10.20.0.0/16 dev lo
-route add 10.20.0.0/16 dev wire table 7
+route add local 10.20.0.0/15 dev lo
+route add 10.20.0.0/15 dev wire table 7
 rule add pref 100 lookup local
 rule del pref 0
 rule add pref 10 iif lo lookup 7
@@ -44,13 +44,16 @@ ip daddr set ip daddr map {%[3]s}
 }
 `
 
-func ip(n int) string  { return fmt.Sprintf("10.20.%d.1", n) }
+func ip(n int) string  { return fmt.Sprintf("10.%d.%d.1", 20+n/256, n%256) }
 func api(n int) string { return fmt.Sprint("127.0.0.1:", 10000+n) }
+
+// nodeAt is the inverse of ip.
+func nodeAt(address []byte) int { return int(address[1]&1)<<8 | int(address[2]) }
 
 // inside is the address that a node listens on.
 func (st *stage) inside(n int) string {
 	if node := st.script.Nodes[n]; node.NAT && !node.Bare {
-		return fmt.Sprintf("10.20.%d.2", n)
+		return strings.TrimSuffix(ip(n), "1") + "2"
 	}
 	return ip(n)
 }

@@ -13,7 +13,7 @@ import (
 
 func (j *judge) publish(c *history.Call) {
 	if !j.interrupted(c) {
-		j.rate("publish", c, acknowledged(c), c)
+		j.ratePublish(c)
 	}
 	if c.Status != http.StatusOK {
 		return
@@ -33,7 +33,7 @@ func (j *judge) publish(c *history.Call) {
 		}
 	}
 	nearest := j.nearest(keyOf(c), closest, func(n int) bool {
-		return signers[n] || throughout(j.serving[n], span{c.Start - minute, c.End + rolePoll}) && j.reaches(c.Node, n, during(c))
+		return signers[n] || throughout(j.serving[n], span{c.Start - minute, j.noted(n, c)}) && j.reaches(c.Node, n, during(c))
 	})
 	if counted := slices.DeleteFunc(slices.Clone(nearest), func(n int) bool { return !signers[n] }); len(counted) < quorum {
 		j.report.add(FalseSaved, fmt.Sprintf("nodes %v signed, but the closest were %v", slices.Sorted(maps.Keys(signers)), nearest), c)
@@ -66,7 +66,7 @@ func (j *judge) shortKeep(c *history.Call) {
 // unready checks that a signer has said that it serves, since it last started. Otherwise it could sign while catching
 // up, and no list of its holdings would be held against it.
 func (j *judge) unready(c *history.Call, signer int) {
-	since := span{j.processAt(signer, c.Start).At, c.End + rolePoll}
+	since := span{j.processAt(signer, c.Start).At, j.noted(signer, c)}
 	if !throughout(j.up[signer], span{c.Start, since.to}) {
 		return
 	}
@@ -74,6 +74,11 @@ func (j *judge) unready(c *history.Call, signer int) {
 	if !slices.ContainsFunc(j.serving[signer], since.overlaps) {
 		j.report.add(Unready, fmt.Sprintf("node %d signed, but had not served since it started", signer), c)
 	}
+}
+
+// noted is by when the history shows the role that a node had during a call.
+func (j *judge) noted(n int, c *history.Call) time.Duration {
+	return c.End + rolePoll + j.stall(n, span{c.Start, c.End + rolePoll})
 }
 
 func (j *judge) nearest(key string, count int, eligible func(int) bool) (nodes []int) {

@@ -101,7 +101,7 @@ func (j *judge) chance(node int, v *history.Call, s span) (total time.Duration) 
 // whole reports whether a call has all that its node holds. The total may change between pages, so it binds only a
 // list that has one.
 func (j *judge) whole(c *history.Call) bool {
-	return c.Status == http.StatusOK && !j.interrupted(c) && (c.Pages > 1 || c.Total <= len(c.Records))
+	return c.Status == http.StatusOK && !j.interrupted(c) && (c.Pages > 1 || c.Total <= len(c.Records)+c.Omitted)
 }
 
 // listing is the versions of each offer that a node says it holds. It may have a copy for each of a key's homes.

@@ -13,6 +13,7 @@ import (
 func (j *judge) lookup(c *history.Call) {
 	before := j.report.count
 	var page []history.Record
+	cached := j.cached(c)
 	for _, r := range c.Records {
 		if !j.genuine(c, r) {
 			continue
@@ -21,6 +22,7 @@ func (j *judge) lookup(c *history.Call) {
 		j.rollback(c, r)
 		if !r.Early {
 			j.stale(c, r)
+			j.oldCache(c, r, cached)
 			j.revived(c, r)
 			page = append(page, r)
 		}
@@ -32,6 +34,7 @@ func (j *judge) lookup(c *history.Call) {
 		return
 	}
 	right := answered(c) && j.report.count == before
+	right = j.presence(c, page) && right
 	if c.Op == history.Locate {
 		j.located(c, page, right)
 	} else {
@@ -79,7 +82,7 @@ func (j *judge) forgery(c *history.Call, r history.Record) string {
 // expired goes by the client's clock. A node may be frozen with its answer half sent, and is then judged by the start.
 func (j *judge) expired(c *history.Call, r history.Record) {
 	j.report.try(Expired)
-	returned := max(c.Start, r.At-lag)
+	returned := max(c.Start, r.At-lag-j.stall(c.Node, during(c)))
 	if j.interrupted(c) {
 		returned = c.Start
 	}
@@ -92,7 +95,7 @@ func (j *judge) rollback(c *history.Call, r history.Record) {
 	tried := false
 	for _, seen := range j.shown[sighting{c.Node, keyOf(c), r.Owner}] {
 		earlier := seen.At < c.Start || seen.call == c && seen.At < r.At
-		if !earlier || !j.remembers(c.Node, seen.call.Start, c.Start) || !j.remembers(c.Node, seen.At, c.Start) {
+		if !earlier || tried && seen.Seq <= r.Seq && !c.Writes() || !j.remembers(c.Node, seen.call.Start, c.Start) || !j.remembers(c.Node, seen.At, c.Start) {
 			continue
 		}
 		if !tried {
@@ -166,6 +169,11 @@ func (j *judge) found(c *history.Call, page []history.Record, right bool) {
 		has := slices.ContainsFunc(page, func(r history.Record) bool { return r.Owner == owner })
 		if has || room {
 			j.lost(o, c, s, has)
+			j.hasty(c, s, has)
+			j.unfindable(o, c, page)
+		}
+		if !room {
+			j.place(o, c, s, has)
 		}
 		if !s.live {
 			continue
@@ -240,8 +248,11 @@ func (j *judge) located(c *history.Call, page []history.Record, right bool) {
 }
 
 func (j *judge) rate(class string, c *history.Call, right bool, evidence ...*history.Call) {
-	if !j.healed(during(c)) {
+	switch {
+	case !j.healed(during(c)) || j.suffers(c.Node, during(c), history.Fill):
 		class += ", in outages"
+	case j.overloaded(during(c)):
+		class += ", overloaded"
 	}
 	wait := (c.End - c.Due) / time.Duration(max(c.Pages, 1))
 	if !right {

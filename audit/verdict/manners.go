@@ -19,7 +19,7 @@ func (j *judge) manners(c *history.Call) {
 		deadline = publishDeadline
 	}
 	j.report.try(Overdue)
-	if took := c.End - c.Start; took > deadline+overtime {
+	if took := c.End - c.Start; took > deadline+overtime+2*j.stall(c.Node, during(c))*time.Duration(max(c.Pages, 1)) {
 		j.report.add(Overdue, fmt.Sprint("it took ", took), c)
 	}
 	j.report.try(Interface)
@@ -33,6 +33,8 @@ func rudeness(c *history.Call) string {
 	switch {
 	case c.Reads():
 		allowed = append(allowed, http.StatusNotFound, http.StatusGatewayTimeout)
+	case c.Batch || c.Op == history.Hoard:
+		allowed[0] = http.StatusAccepted
 	case c.Draw == "host" || c.Draw == "origin":
 		allowed = []int{http.StatusForbidden}
 	case c.Op == history.Misuse:
@@ -57,5 +59,5 @@ func rudeness(c *history.Call) string {
 	if c.Status == http.StatusOK && len(pages) == 0 {
 		return "an answer without records is not a 404"
 	}
-	return ""
+	return presenceRudeness(c)
 }

@@ -16,6 +16,7 @@ type offer struct {
 	saved  []*history.Call // Those that were acknowledged, in that order.
 	misses []*history.Call // The unbroken run of lookups that have missed it.
 	lost   bool
+	draws  draws
 }
 
 func (j *judge) enterWrite(c *history.Call) {

@@ -31,15 +31,38 @@ const (
 	FalseServing Rule = "false_serving"
 	Crashed      Rule = "crashed"
 	Interface    Rule = "interface"
+	OldCache     Rule = "old_cache"
+	Hasty        Rule = "hasty"
+	Unfair       Rule = "unfair"
+	FalseOnline  Rule = "false_online"
+	FalseOffline Rule = "false_offline"
+	Unfindable   Rule = "unfindable"
+	LeftUnsaved  Rule = "left_unsaved"
+	Unsaid       Rule = "unsaid"
 )
 
 var rules = []Rule{
 	Forged, Expired, Rollback, Stale, FalseSaved, Lost, Revived, Forgot, Behind, Unready, ShortKeep,
 	Overdue, NotServing, FalseServing, Crashed, Interface,
+	OldCache, Hasty, Unfair, FalseOnline, FalseOffline, Unfindable, LeftUnsaved, Unsaid,
 }
 
-// Of each of these classes of call, 99% must succeed on a healed network, and lookups within 5 s.
-var promisedClasses = []string{"skewed", "even", "flash", "newcomer", "nat", "paged", "peer", "publish"}
+// Of each of these classes of call, 99% must succeed on a healed network that is not overloaded, and lookups within 5 s.
+var promisedClasses = []string{
+	"skewed", "even", "flash", "newcomer", "nat", "paged", "peer", "publish",
+	"senior", "hot", "woken", "online", "presence", "few", "beside a hoard",
+}
+
+// leftOut are the rules and classes that a play need not put to the test. They hold in it all the same.
+var leftOut = map[history.Play][]string{
+	history.Storms: {
+		"old_cache", "hasty", "false_online", "false_offline", "unfindable", "left_unsaved", "unsaid",
+		"hot", "woken", "online", "presence", "few", "beside a hoard",
+	},
+	history.Rush:     {"old_cache", "left_unsaved", "few", "beside a hoard"},
+	history.Caches:   {"left_unsaved", "few", "beside a hoard"},
+	history.Founding: {"old_cache", "hasty", "unfair", "false_online", "skewed", "flash", "newcomer", "paged", "senior", "hot", "woken"},
+}
 
 // Report is the verdict on a history.
 type Report struct {
@@ -59,13 +82,14 @@ type finding struct {
 
 // Broken lists the rules and classes that failed. One that the run never put to the test has not passed.
 func (r *Report) Broken() (names []string) {
+	needed := func(name string) bool { return !slices.Contains(leftOut[r.h.Play], name) }
 	for _, rule := range rules {
-		if len(r.breaches[rule]) > 0 || r.tried[rule] == 0 {
+		if len(r.breaches[rule]) > 0 || r.tried[rule] == 0 && needed(string(rule)) {
 			names = append(names, string(rule))
 		}
 	}
 	for _, class := range promisedClasses {
-		if calls := len(r.waits[class]); calls == 0 || 100*len(r.failures[class]) > calls {
+		if calls := len(r.waits[class]); calls == 0 && needed(class) || 100*len(r.failures[class]) > calls {
 			names = append(names, class)
 		}
 	}
@@ -74,14 +98,14 @@ func (r *Report) Broken() (names []string) {
 
 // Summary has the counts.
 func (r *Report) Summary() string {
-	text := fmt.Appendf(nil, "Seed %d: %d nodes, %d calls.\n\n%-24s%9s%9s\n", r.h.Seed, len(r.h.Nodes), len(r.h.Calls), "Rule", "tried", "broken")
+	text := fmt.Appendf(nil, "Seed %d, %s: %d nodes, %d calls.\n\n%-28s%9s%9s\n", r.h.Seed, r.h.Play, len(r.h.Nodes), len(r.h.Calls), "Rule", "tried", "broken")
 	for _, rule := range rules {
-		text = fmt.Appendf(text, "%-24s%9d%9d\n", rule, r.tried[rule], len(r.breaches[rule]))
+		text = fmt.Appendf(text, "%-28s%9d%9d\n", rule, r.tried[rule], len(r.breaches[rule]))
 	}
-	text = fmt.Appendf(text, "\n%-24s%9s%9s%9s%9s%9s\n", "Calls", "made", "failed", "success", "p50", "p99")
+	text = fmt.Appendf(text, "\n%-28s%9s%9s%9s%9s%9s\n", "Calls", "made", "failed", "success", "p50", "p99")
 	for _, class := range slices.Sorted(maps.Keys(r.waits)) {
 		waits, failed := slices.Sorted(slices.Values(r.waits[class])), len(r.failures[class])
-		text = fmt.Appendf(text, "%-24s%9d%9d%8.2f%%%9s%9s\n", class, len(waits), failed,
+		text = fmt.Appendf(text, "%-28s%9d%9d%8.2f%%%9s%9s\n", class, len(waits), failed,
 			100-100*float64(failed)/float64(len(waits)), seconds(waits[len(waits)/2]), seconds(waits[(len(waits)*99-1)/100]))
 	}
 	text = append(text, "\nOf note, but no breach:\n"...)
@@ -92,22 +116,25 @@ func (r *Report) Summary() string {
 }
 
 func (r *Report) wire() string {
-	var packets, dropped, peak, late int
+	var packets, dropped, peak, late, busy int
 	for _, s := range r.h.Wire {
 		packets, dropped, peak = packets+s.Packets, dropped+s.Dropped, max(peak, s.Packets)
 		if s.Late > lag {
 			late++
 		}
+		if s.Load > 1 {
+			busy++
+		}
 	}
-	return fmt.Sprintf("\nThe wire carried %d packets, at most %d a second. It was over %v late in %d seconds, and shed %d.\n",
-		packets, peak, lag, late, dropped)
+	return fmt.Sprintf("\nThe wire carried %d packets, at most %d a second. It was over %v late in %d seconds, and shed %d.\n"+
+		"The machine had more to run than cores in %d seconds.\n", packets, peak, lag, late, dropped, busy)
 }
 
 // Evidence has the first breaches of each rule, failures of each promised class and cases of each note, with their calls.
 func (r *Report) Evidence() string {
 	var text []byte
 	list := func(name string, findings []finding) {
-		for _, f := range findings[:min(len(findings), 50)] {
+		for _, f := range findings[:min(len(findings), 200)] {
 			text = fmt.Appendf(text, "\n%s: %s\n", name, f.what)
 			for _, c := range f.calls[:min(len(f.calls), 4)] {
 				text = fmt.Appendf(text, "  %s\n", describe(r.h, c))
@@ -163,8 +190,11 @@ func describe(h *history.History, c *history.Call) string {
 	}
 	for _, r := range c.Records {
 		if !r.Early {
-			line += fmt.Sprintf(" %d@%d", number(r.Owner), r.Seq)
+			line += fmt.Sprintf(" %d@%d%s", number(r.Owner), r.Seq, r.Online)
 		}
+	}
+	if second := int(c.End.Seconds()); second < len(h.Wire) && h.Wire[second].Late > lag {
+		line += fmt.Sprintf(" (wire %v late, load %.1f)", h.Wire[second].Late.Round(time.Millisecond), h.Wire[second].Load)
 	}
 	var signers []int
 	for _, receipt := range c.Receipts {

@@ -35,6 +35,8 @@ type cut struct {
 type timeline struct {
 	processes   map[int][]process
 	up, serving map[int][]span
+	running     map[int][]span // From the start of a process, which is before its first answer.
+	hardships   []cut
 	outages     []span
 	cuts        []cut
 	blocked     map[[2]int]bool
@@ -43,7 +45,10 @@ type timeline struct {
 }
 
 func newTimeline(h *history.History) *timeline {
-	t := &timeline{processes: map[int][]process{}, up: map[int][]span{}, serving: map[int][]span{}, blocked: map[[2]int]bool{}, nodes: h.Nodes}
+	t := &timeline{
+		processes: map[int][]process{}, up: map[int][]span{}, serving: map[int][]span{}, running: map[int][]span{},
+		blocked: map[[2]int]bool{}, nodes: h.Nodes,
+	}
 	for _, pair := range h.Blocked {
 		t.blocked[pair], t.blocked[[2]int{pair[1], pair[0]}] = true, true
 	}
@@ -51,11 +56,11 @@ func newTimeline(h *history.History) *timeline {
 	for i, e := range h.Events {
 		slowest, fastest = min(slowest, e.Clock), max(fastest, e.Clock)
 		if e.Kind == history.Cut || e.Kind == history.Deafen || e.Kind == history.Lose && e.Percent > 50 {
-			c := cut{span{e.At, never}, e}
-			if end := slices.IndexFunc(h.Events[i:], func(m history.Event) bool { return m.Kind == history.Mend && m.Name == e.Name }); end >= 0 {
-				c.to = h.Events[i+end].At
-			}
+			c := until(history.Mend, h.Events[i:])
 			t.cuts, t.outages = append(t.cuts, c), append(t.outages, c.span)
+		}
+		if e.Kind == history.Fill || slices.Contains(slowing, e.Kind) {
+			t.hardships = append(t.hardships, until(history.Relieve, h.Events[i:]))
 		}
 	}
 	t.skew = fastest - slowest
@@ -63,6 +68,15 @@ func newTimeline(h *history.History) *timeline {
 		t.follow(n, h.Events)
 	}
 	return t
+}
+
+// until pairs the first of the events with its end.
+func until(end history.Kind, events []history.Event) cut {
+	c := cut{span{events[0].At, never}, events[0]}
+	if i := slices.IndexFunc(events, func(e history.Event) bool { return e.Kind == end && e.Name == c.event.Name }); i >= 0 {
+		c.to = events[i].At
+	}
+	return c
 }
 
 // follow plays one node's events. A node is up from its first answer, and an outage lasts until then.
@@ -79,6 +93,8 @@ func (t *timeline) follow(n int, events []history.Event) {
 			t.processes[n], running, role = append(t.processes[n], process{e, copied}), true, ""
 		case history.Kill, history.Leave, history.Crash:
 			running, stopped = false, e.At
+		case history.Sleep:
+			running = false
 		case history.Pause:
 			paused, stopped = true, e.At
 		case history.Resume:
@@ -92,6 +108,7 @@ func (t *timeline) follow(n int, events []history.Event) {
 		if up && stopped != never {
 			t.outages, stopped = append(t.outages, span{stopped, e.At}), never
 		}
+		t.running[n] = toggle(t.running[n], running && !paused, e.At)
 		t.up[n], t.serving[n] = toggle(t.up[n], up, e.At), toggle(t.serving[n], up && role == "serving", e.At)
 	}
 }
@@ -111,6 +128,30 @@ func throughout(spans []span, s span) bool {
 }
 
 func (t *timeline) healed(s span) bool { return !slices.ContainsFunc(t.outages, s.overlaps) }
+
+// slowing are the hardships that make for overload. They are no outages.
+var slowing = []history.Kind{history.Starve, history.Squeeze, history.Throttle}
+
+// overloaded reports whether any node was slowed during s, or in the minute that the network has to recover.
+func (t *timeline) overloaded(s span) bool {
+	return slices.ContainsFunc(t.hardships, func(c cut) bool {
+		return slices.Contains(slowing, c.event.Kind) && c.overlaps(span{s.from - minute, s.to})
+	})
+}
+
+func (t *timeline) suffers(n int, s span, kinds ...history.Kind) bool {
+	return slices.ContainsFunc(t.hardships, func(c cut) bool {
+		return c.overlaps(s) && slices.Contains(kinds, c.event.Kind) && slices.Contains(c.event.Nodes, n)
+	})
+}
+
+// stall is for how long a node may have been kept from taking a request, or from sending an answer that it had made.
+func (t *timeline) stall(n int, s span) time.Duration {
+	if t.suffers(n, s, history.Starve, history.Squeeze) {
+		return history.Stall
+	}
+	return 0
+}
 
 // interrupted reports whether a call's own node was stopped or paused.
 func (t *timeline) interrupted(c *history.Call) bool { return !throughout(t.up[c.Node], during(c)) }

@@ -15,6 +15,9 @@ const (
 	closest        = 20
 	minute         = time.Minute
 	lookupDeadline = 10 * time.Second
+	cacheAge       = 30 * time.Second
+	linger         = 65 * time.Second // How long a node that has stopped may be called online.
+	pageSize       = 20
 	slowLookup     = 5 * time.Second
 )
 
@@ -49,9 +52,13 @@ func Judge(h *history.History) *Report {
 			j.lookup(c)
 		case c.Op == history.Held:
 			j.holdings(c)
+		case c.Op == history.Own:
+			j.own(c)
 		}
 	}
 	j.roles()
+	j.diagnoses()
+	j.lotteries()
 	return j.report
 }
 
@@ -66,6 +73,7 @@ type judge struct {
 	shown     map[sighting][]shown
 	lastSeen  map[[2]string]time.Duration // By key and owner, anywhere.
 	lists     map[int][]*history.Call     // Of what each node holds.
+	full      bool                        // The hoarder has been turned away, in a call that has been judged.
 }
 
 type opened struct {
