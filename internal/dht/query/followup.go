@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -194,4 +195,18 @@ func (t *tally) mostOf(followUps []*followUp) bool {
 		}
 	}
 	return 2*n > len(t.witnesses)
+}
+
+// unshown reports whether most voters list a version that we have asked for in vain, without having been caught lying.
+func (t *tally) unshown() bool {
+	listers := map[record.Tag]int{}
+	for _, w := range t.witnesses {
+		for _, v := range w.claims[:w.onPage] {
+			_, asked := t.chased[v]
+			if o := t.owner(v.Owner); asked && w.votes && (!w.out || w.mute) && v.Seq > o.seq() && v.Seq != o.refused {
+				listers[v.Owner]++
+			}
+		}
+	}
+	return len(listers) > 0 && 2*slices.Max(slices.Collect(maps.Values(listers))) > t.voters()
 }

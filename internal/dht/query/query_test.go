@@ -166,6 +166,48 @@ func TestAHolderThatIsCatchingUpOutweighsAnyNumberWithOlderVersions(t *testing.T
 	}
 }
 
+func TestAStrainedReaderWaitsForTheRecordsThatMostHoldersList(t *testing.T) {
+	for lag, want := range map[time.Duration]error{4 * time.Second: nil, time.Minute: ErrTimedOut} {
+		s := newScene(24)
+		all, _ := s.versions(15)
+		s.hold(s.nodes, all...)
+		for _, node := range s.nodes {
+			honest := node.Serve
+			// Each has room for the first record only, and is slow from then on.
+			node.Serve = func(q *rpc.Inquiry) {
+				if get, ok := q.Body.(*wire.Get); ok && get.Limit > 0 {
+					get.Stripe = 0
+				} else if ok {
+					node.Lag = lag
+				}
+				honest(q)
+			}
+		}
+		s.Finder.Endpoint.SetBacklog(2 * time.Second)
+		s.Advance(2 * time.Second)
+		if a, _ := s.read(Query{}); !errors.Is(a.Err, want) || want == nil && len(a.Records) != len(all) {
+			t.Errorf("with a lag of %v, %d of %d records came (%v)", lag, len(a.Records), len(all), a.Err)
+		}
+	}
+}
+
+func TestAnUpdateInPlaceOfADeadVersionDoesNotOverfillThePage(t *testing.T) {
+	s := newScene(24)
+	older, newer := s.versions(3)
+	owner := s.Add(2)
+	gone := record.Draft{Key: key, Owner: owner.Key, Seq: record.SeqAt(s.Now()) - 1, Withdrawn: true, Expires: s.Now(), Keep: s.Now().Add(time.Hour)}
+	withdrawal, _ := gone.Sign(owner.Env.Network, owner.Env.Keys)
+	was, back := owner.Sign(key, time.Minute), owner.Sign(key, 0)
+	s.hold(s.nodes, was, older[0], older[1])
+	s.hold(s.nodes[23:], withdrawal, newer[0], newer[1])
+	s.Marks.Raise([]record.Record{was}, func(error) {})
+	s.Marks.Raise([]record.Record{back}, func(error) {})
+	s.hold(s.nodes[12:23], was, older[1])
+	if a, _ := s.read(Query{Limit: 2}); len(a.Records) != 2 || a.Next.After == 0 {
+		t.Errorf("%d records came, and the cursor is %v (%v)", len(a.Records), a.Next, a.Err)
+	}
+}
+
 func TestOneHoldersWithdrawalEndsARecord(t *testing.T) {
 	s := newScene(24)
 	owner := s.Add(2)
