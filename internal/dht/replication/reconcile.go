@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -72,6 +73,11 @@ func (r *Repairer) hold(pulled *wire.Pulled, from wire.Contact) (last wire.Place
 		}
 		_, update := r.server.Get(last.Point, last.Owner)
 		fresh, err := r.server.Hold(c, last.Point, from)
+		if errors.Is(err, disk.ErrFailed) {
+			if room = false; r.catchUp.round != nil {
+				r.catchUp.round.unwritten = true
+			}
+		}
 		if room = room && !errors.Is(err, storage.ErrFull); !fresh {
 			continue
 		}

@@ -27,6 +27,7 @@ var key = record.ProvidersOf([]byte("content"))
 type holder struct {
 	*rpctest.Node
 	*Repairer
+	journal *disk.Journal
 }
 
 // A scene is a network of members, of which some are started as holders.
@@ -74,7 +75,7 @@ func (s *scene) start(node *rpctest.Node) holder {
 		}
 		journal.Synced(journal.Written() - journal.Durable())
 	}
-	return holder{node, r}
+	return holder{node, r, journal}
 }
 
 // settle makes nodes holders that have long been caught up.
@@ -154,6 +155,21 @@ func TestANewcomerCatchesUpOnTheKeysOfADesertedRegionBesideIt(t *testing.T) {
 	h.Review()
 	if took := s.Until(time.Minute, h.CaughtUp); !h.has(s.record) || h.Duty(s.point) != storage.Replica {
 		t.Errorf("after %v the 13th closest has duty %d, and the record: %t", took, h.Duty(s.point), h.has(s.record))
+	}
+}
+
+func TestAPeerWhoseDiskFailsDoesNotCatchUpOnWhatItCannotKeep(t *testing.T) {
+	s := newScene(30)
+	s.settle(s.nodes[1:])[0].give(s.record)
+	h := s.start(s.nodes[0])
+	h.Serve = rpctest.Silent // Otherwise each request would mend its disk.
+	h.journal.Failed(errors.New("no space left on device"))
+	if s.Until(time.Minute, h.CaughtUp); h.CaughtUp() {
+		t.Fatal("it has caught up without the record")
+	}
+	h.journal.Synced(h.journal.Written() - h.journal.Durable())
+	if s.Until(time.Minute, h.CaughtUp); !h.CaughtUp() || !h.has(s.record) {
+		t.Error("it does not catch up once the disk works")
 	}
 }
 
