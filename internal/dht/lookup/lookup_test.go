@@ -429,3 +429,32 @@ func TestASurveyHearsEachMemberOfAHomeOnceThoughMostListersLie(t *testing.T) {
 		t.Errorf("the survey gave %v", seenAt)
 	}
 }
+
+// A young directory has compared its list only a few times. It has the home, and nobody of the rings yet.
+type young struct{ *scene }
+
+func (y young) Route(p keyspace.Point) routing.Route {
+	route := y.scene.Route(p)
+	route.Own = 3
+	return route
+}
+
+func (y young) List(find *wire.Find, _ rpc.Families, _ int) *wire.Found {
+	return listOf(rpctest.Contacts([routing.Rings + 1][]*rpctest.Node{y.members}[find.Ring]))
+}
+
+func TestAYoungListIsNotTakenAloneForTheRings(t *testing.T) {
+	s := newScene()
+	serve(s.members[1:], rpctest.Silent)
+	over := false
+	Finder{s.us.Env, s.us.Endpoint, young{s}}.Start(new(rpc.Job), Plan{
+		Point:    point,
+		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point, Page: wire.Page{Limit: 1}} },
+		Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome, p.Replica = Routed, true },
+		Done:     func(bool) { over = true },
+	})
+	s.Until(time.Minute, func() bool { return over })
+	if slices.ContainsFunc(s.beyond, func(n *rpctest.Node) bool { return n.Asked == 0 }) {
+		t.Error("members of the first ring were passed over, though every lister would have named them")
+	}
+}
