@@ -139,6 +139,21 @@ func TestAnOwnerOnAnOldDiskDoesNotCutALaterVersionShort(t *testing.T) {
 	}
 }
 
+func TestAPeerOnAnOldDiskCorrectsAnAddressThatItHasForgottenGiving(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	peer, reader := w.nodes[1], w.nodes[2]
+	w.run(time.Minute)
+	home, backup := peer.contact.Addr, peer.backup()
+	peer.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	w.run(2 * time.Minute)
+	peer.kill()
+	peer.saved, peer.contact.Addr = backup, home
+	peer.start()
+	w.run(time.Minute)
+	reader.expect(record.AddressOf(peer.contact.Key), peer.recordOf(record.AddressOf(peer.contact.Key)))
+}
+
 func TestAnOwnerWhoUpdatesBetweenPagesIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)

@@ -178,7 +178,8 @@ func (p *Publisher) Moved() {
 	self.Lifetime, self.Renew = min(p.env.Rules.MaxLifetime, 24*time.Hour), true
 	p.visit(0, func(o *own) {
 		// One that is being published is looked at again when that ends.
-		if o.latest == nil && (o.outdated(p.Addresses()) || errors.Is(o.err, ErrAlone)) {
+		// The disk may be an old one, and holders have a later address, so the address record is never taken on trust.
+		if o.latest == nil && (o.outdated(p.Addresses()) || o == self && o.restored || errors.Is(o.err, ErrAlone)) {
 			p.env.Reset(&o.timer, 0)
 		}
 	})
