@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -112,6 +113,7 @@ func isolate(ctx context.Context, play history.Play) error {
 
 // record mounts a /proc of its own, in which the nodes have the numbers by which it knows them.
 func record(ctx context.Context, s *script.Script, scratch, path string) error {
+	debug.SetGCPercent(400) // The history only grows, and the wire is late while it is collected.
 	logs := filepath.Join(filepath.Dir(path), "logs")
 	if err := errors.Join(syscall.Mount("proc", "/proc", "proc", 0, ""), os.RemoveAll(logs), os.MkdirAll(logs, 0o755)); err != nil {
 		return err

@@ -145,6 +145,8 @@ type Call struct {
 	Pages           int           `json:",omitempty"`
 	Packets         int           `json:",omitempty"` // What the node says that the call cost.
 	Total           int           `json:",omitempty"` // How many are held, listed or not.
+	More            bool          `json:",omitempty"` // The answer has a cursor for more.
+	Steps           string        `json:",omitempty"` // What came of each peer that a publish asked, if it was explained.
 	Omitted         int           `json:",omitempty"` // How many were listed and are left out here, as part of a hoard.
 	Findable        bool          `json:",omitempty"` // It is not saved, but is said to reach readers.
 	Sources         []string      `json:",omitempty"` // The peers that an explanation says had the answer.

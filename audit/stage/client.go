@@ -102,7 +102,7 @@ func (st *stage) exchange(ctx context.Context, c *history.Call, cursor string) (
 				continue
 			}
 			record.At, record.Page, record.Early = st.now(), c.Pages, early
-			c.Records = append(c.Records, record)
+			c.Records = append(c.Records, st.intern(record))
 		}
 		if early {
 			continue
@@ -110,6 +110,15 @@ func (st *stage) exchange(ctx context.Context, c *history.Call, cursor string) (
 		r.conclude(c)
 		return r.Next, nil
 	}
+}
+
+// intern has equal records share their memory, or the collector would slow the wire down.
+func (st *stage) intern(r history.Record) history.Record {
+	stored, _ := st.records.LoadOrStore(string(r.Signed), r)
+	if first := stored.(history.Record); first.Owner == r.Owner && slices.Equal(first.Addresses, r.Addresses) {
+		r.Owner, r.Addresses, r.Signed = first.Owner, first.Addresses, first.Signed
+	}
+	return r
 }
 
 // conclude enters the last document of a page in its call.
@@ -121,11 +130,13 @@ func (r *reply) conclude(c *history.Call) {
 		c.Malformed = "the answer is not settled"
 	}
 	c.Receipts, c.Total, c.Problem, c.Packets = r.Receipts, r.Total, r.Detail, c.Packets+r.Cost.Packets
-	if c.Findable = r.Findable; c.Op == history.Own {
+	if c.More, c.Findable = r.Next != "", r.Findable; c.Op == history.Own {
 		c.Publications = r.Publications
 	}
 	for _, step := range r.Steps {
-		if step.Outcome == "held" {
+		if c.Writes() {
+			c.Steps += fmt.Sprintf("%.4s:%s ", step.Peer, step.Outcome)
+		} else if step.Outcome == "held" {
 			c.Sources = append(c.Sources, step.Peer)
 		}
 	}
@@ -167,6 +178,9 @@ func request(ctx context.Context, c *history.Call, cursor string) *http.Request 
 		path = "held?limit=1000&cursor=" + url.QueryEscape(cursor)
 	case history.Misuse:
 		return misuse(ctx, c)
+	}
+	if c.Writes() && !c.Batch {
+		path += "?explain=true"
 	}
 	if c.Reads() {
 		path += fmt.Sprintf("?limit=%d&early=%t&online=%t&explain=%t&cursor=%s", c.Limit, c.Early, c.Online, c.Explain, url.QueryEscape(cursor))

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	lanes   = 4
+	lanes   = 12
 	tick    = 4 * time.Millisecond
 	tooLate = 500 * time.Millisecond
 )
@@ -95,12 +95,12 @@ func (st *stage) deliver(l *lane) {
 				dropped++
 			}
 		}
-		st.mu.Lock()
+		st.wireMu.Lock()
 		for len(st.history.Wire) <= int(due.Seconds()) {
 			st.history.Wire = append(st.history.Wire, history.Second{Load: machineLoad()})
 		}
 		s := &st.history.Wire[int(due.Seconds())]
 		s.Packets, s.Dropped, s.Late = s.Packets+len(packets), s.Dropped+dropped, max(s.Late, late)
-		st.mu.Unlock()
+		st.wireMu.Unlock()
 	}
 }

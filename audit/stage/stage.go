@@ -37,6 +37,7 @@ func Run(ctx context.Context, s *script.Script, command, scratch, logs string) (
 	st.kill(st.running())
 	st.watchers.Wait()
 	st.calls.Wait()
+	st.wireMu.Lock()
 	st.mu.Lock() // For good: the tunnel goes on until the process ends, but the history is complete.
 	slices.SortStableFunc(st.history.Events, func(a, b history.Event) int { return cmp.Compare(a.At, b.At) })
 	return &st.history, err
@@ -48,6 +49,9 @@ type stage struct {
 	calls, watchers        sync.WaitGroup
 	cures                  map[string]func() error // What ends each hardship, by its name.
 	uplinks                [512]uplink             // By node.
+
+	records sync.Map   // The first of each that was shown, by its bytes.
+	wireMu  sync.Mutex // For the history's Wire alone, so that packets never wait for calls.
 
 	mu        sync.Mutex
 	history   history.History

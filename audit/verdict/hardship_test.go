@@ -19,6 +19,8 @@ func TestRulesOfRushAndFounding(t *testing.T) {
 
 		{"overload, and a time-out", "", func(y *story) { y.burden(h.Throttle, 9); y.find(175).Status = 504 }},
 		{"overload, and not-found", Hasty, func(y *story) { y.burden(h.Throttle, 9); y.find(175) }},
+		{"overload, and a part after 9 s", Hasty, func(y *story) { y.part(9 * s) }},
+		{"overload, and a part after 10 s", "", func(y *story) { y.part(10 * s) }},
 		{"overload, and an old version", Stale, func(y *story) { y.burden(h.Squeeze, reader); y.save(105, 0); y.find(175, y.first) }},
 		{"overload, and the 21st signs", FalseSaved, func(y *story) { y.burden(h.Squeeze, 9); y.receipt(y.save(175, time.Hour), 20) }},
 		{"a squeezed lookup of 16 s", "", func(y *story) { y.burden(h.Squeeze, reader); y.find(171, y.first).End = 187 * s }},
@@ -86,6 +88,13 @@ func TestFailuresOfRushAndFounding(t *testing.T) {
 
 // burden lasts from 170 to 190 s.
 func (y *story) burden(kind h.Kind, n int) { y.event(170, kind, n); y.event(190, h.Relieve) }
+
+// part is an answer under overload that has a cursor, and not yet the owner.
+func (y *story) part(took time.Duration) {
+	y.burden(h.Throttle, 9)
+	c := y.find(175, y.rivals(110, 1)...)
+	c.More, c.End = true, c.Start+took
+}
 
 func (y *story) seen(at int, online string) {
 	c := y.find(at, y.first)

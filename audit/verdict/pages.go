@@ -39,7 +39,11 @@ func (j *judge) oldCache(c *history.Call, r history.Record, cached bool) {
 }
 
 // hasty checks that overload costs only time. A lookup may then time out, but if it answers, it has all who are due.
+// One that runs out of time between pages may give those that it has, with a cursor for the rest.
 func (j *judge) hasty(c *history.Call, s standing, has bool) {
+	if c.More && c.End-c.Start >= lookupDeadline {
+		return
+	}
 	if !answered(c) || !s.due(c) || s.renewed || !j.overloaded(during(c)) || !j.healed(settled(c)) || len(j.keepers(s.saved, during(c))) == 0 {
 		return
 	}

@@ -26,7 +26,7 @@ func (j *judge) ratePublish(c *history.Call) {
 	switch {
 	case c.Batch:
 	case c.Draw == "hoarder":
-		if c.Status == http.StatusServiceUnavailable && j.healed(during(c)) && !j.overloaded(during(c)) {
+		if first := (span{c.Start, c.Start + lookupDeadline}); c.Status == http.StatusServiceUnavailable && j.healed(first) && !j.overloaded(first) {
 			j.full = true
 			j.report.note("publishes of the hoarder that were turned away", c)
 		}
