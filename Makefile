@@ -71,10 +71,10 @@ scenarios: build ## simulate the long SCENARIOS (default: all but world and gaun
 mutants: ## weaken the node in each of the listed ways, or in those named by MUTANTS, and see that the lab catches it
 	@go run ./lab/mutants -seed $(SEED) $(MUTANTS)
 
-audit: build ## hold real nodes to the promises with a separate client, for SEED; as root on Linux, in 8 minutes
+audit: build ## hold real nodes to the promises with a separate client, for SEED and maybe one PLAY; as root on Linux, in 11 minutes
 	@.ci/install ip:iproute2 nft:nftables
 	go build -o bin/ ./audit
-	bin/audit -seed $(SEED)
+	bin/audit -seed $(SEED) -play "$(PLAY)"
 
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway

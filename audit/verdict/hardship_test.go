@@ -23,8 +23,10 @@ func TestRulesOfRushAndFounding(t *testing.T) {
 		{"overload, and a part after 10 s", "", func(y *story) { y.part(10 * s) }},
 		{"overload, and an old version", Stale, func(y *story) { y.burden(h.Squeeze, reader); y.save(105, 0); y.find(175, y.first) }},
 		{"overload, and the 21st signs", FalseSaved, func(y *story) { y.burden(h.Squeeze, 9); y.receipt(y.save(175, time.Hour), 20) }},
-		{"a squeezed lookup of 16 s", "", func(y *story) { y.burden(h.Squeeze, reader); y.find(171, y.first).End = 187 * s }},
-		{"a squeezed lookup of 18 s", Overdue, func(y *story) { y.burden(h.Squeeze, reader); y.find(171, y.first).End = 189 * s }},
+		{"a lookup that outlasts a squeeze by 10 s", "", func(y *story) { y.burden(h.Squeeze, reader); y.find(171, y.first).End = 200 * s }},
+		{"a lookup that outlasts a squeeze by 12 s", Overdue, func(y *story) { y.burden(h.Squeeze, reader); y.find(171, y.first).End = 202 * s }},
+		{"a starved lookup of 16 s", "", func(y *story) { y.starved(16 * s) }},
+		{"a starved lookup of 18 s", Overdue, func(y *story) { y.starved(18 * s) }},
 		{"old just after a sleep", Stale, func(y *story) {
 			y.event(102, h.Sleep, reader)
 			y.save(105, 0)
@@ -94,6 +96,12 @@ func (y *story) part(took time.Duration) {
 	y.burden(h.Throttle, 9)
 	c := y.find(175, y.rivals(110, 1)...)
 	c.More, c.End = true, c.Start+took
+}
+
+func (y *story) starved(took time.Duration) {
+	y.burden(h.Starve, reader)
+	y.event(171, h.Says, reader).Name = "overloaded"
+	y.find(171, y.first).End = 171*s + took
 }
 
 func (y *story) seen(at int, online string) {

@@ -18,9 +18,17 @@ func (j *judge) manners(c *history.Call) {
 	if c.Writes() {
 		deadline = publishDeadline
 	}
+	if c.Online {
+		deadline += onlineTime
+	}
 	j.report.try(Overdue)
 	if took := c.End - c.Start; took > deadline+overtime+2*j.stall(c.Node, during(c))*time.Duration(max(c.Pages, 1)) {
-		j.report.add(Overdue, fmt.Sprint("it took ", took), c)
+		// Nothing bounds how long a squeezed process waits for its core, so its time runs from the end of the squeeze.
+		if j.suffers(c.Node, span{c.End - deadline - overtime, c.End}, history.Squeeze) {
+			j.report.note("calls that were overdue at a squeezed node", c)
+		} else {
+			j.report.add(Overdue, fmt.Sprint("it took ", took), c)
+		}
 	}
 	j.report.try(Interface)
 	if why := rudeness(c); why != "" {

@@ -18,6 +18,7 @@ const (
 	cacheAge       = 30 * time.Second
 	linger         = 65 * time.Second // How long a node that has stopped may be called online.
 	pageSize       = 20
+	onlineTime     = 2 * time.Second
 	slowLookup     = 5 * time.Second
 )
 
