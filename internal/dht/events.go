@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -131,6 +132,20 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	}
 	p.nat.Replied(from, reply)
 	p.repairer.Heard()
+}
+
+// signed marks the peer's own new versions. Once they are on disk they replace any copies that it holds, since it
+// may be outside their home and yet the last member left.
+func (p *Peer) signed(versions []record.Record, done func(error)) {
+	p.reader.Marks.Raise(versions, func(err error) {
+		for _, r := range versions {
+			point := r.Key().Point(p.env.Network, 0)
+			if _, held := p.server.Get(point, r.Version().Owner); held && err == nil {
+				_, _ = p.server.Hold(&wire.Store{Record: r}, point, wire.Contact{}) // If that fails, repair is left to do it.
+			}
+		}
+		done(err)
+	})
 }
 
 // listed runs when the lists have become more complete.

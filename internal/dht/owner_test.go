@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // offerAt is a renewed offer at a port of ip.
@@ -152,6 +153,20 @@ func TestAPeerOnAnOldDiskCorrectsAnAddressThatItHasForgottenGiving(t *testing.T)
 	peer.start()
 	w.run(time.Minute)
 	reader.expect(record.AddressOf(peer.contact.Key), peer.recordOf(record.AddressOf(peer.contact.Key)))
+}
+
+func TestAnOwnerBeyondTheHomeNeverHoldsOnToItsOwnOldVersion(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40)
+	owner := w.farthest(content(0))[0]
+	old := owner.save(provide(0))
+	owner.request(owner.contact, &wire.Store{Record: old})
+	if w.run(time.Second); !owner.has(old) {
+		t.Fatal("it does not take the copy")
+	}
+	if !owner.has(owner.save(provide(0))) {
+		t.Error("were it the last member left, it would answer with a version that it has replaced")
+	}
 }
 
 func TestAnOwnerWhoUpdatesBetweenPagesIsNotLeftOut(t *testing.T) {
