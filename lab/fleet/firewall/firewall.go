@@ -60,7 +60,7 @@ func Raise(p *plan.Plan, l *layout.Layout, machine int, watch func(from, to plan
 	if err := t.commit(); errors.Is(err, os.ErrPermission) {
 		return nil, errors.Join(fmt.Errorf("%w; network.rebind_per_hour rewrites packets, which takes root", err), f.Close())
 	} else if err != nil {
-		return nil, errors.Join(fmt.Errorf("%w; it needs nft_numgen, nft_compat and xt_NFQUEUE", err), f.Close())
+		return nil, errors.Join(fmt.Errorf("%w; it needs nft_numgen, nft_dup_ipv4, nft_compat and xt_NFQUEUE", err), f.Close())
 	}
 	return f, nil
 }
@@ -146,6 +146,9 @@ func (f *Firewall) addRouters() {
 	f.travel = t.chain("travel", nftables.ChainHookInput, 0)
 	f.arrive = t.chain("arrive", nftables.ChainHookInput, 1)
 
+	t.rule(f.depart, isCopy, accept)
+	t.rule(f.arrive, isCopy, accept)
+
 	// No lie can aim a peer at anything outside the run.
 	t.rule(f.depart, in(f.ours, source), notIn(f.everyone, destination), drop)
 	rebinds := f.plan.Scenario.Network.RebindPerHour > 0
@@ -160,6 +163,9 @@ func (f *Firewall) addRouters() {
 	if rebinds {
 		t.rule(f.arrive, rewrite(destination, f.inward))
 	}
+	// The kernel stamped the packet before its delay, so a node would take the delay for time in its own socket, and
+	// itself for overloaded. A copy that goes through the loopback device is stamped afresh.
+	t.rule(f.arrive, in(f.ours, destination), replaceByCopy)
 }
 
 // maxHoles bounds the addresses that all the NATs of a machine remember.
@@ -168,6 +174,7 @@ const maxHoles = 1 << 22
 // addTravel adds the rules for what happens between the routers.
 func (f *Firewall) addTravel() {
 	t := f.table
+	t.rule(f.travel, isCopy, accept)
 	t.rule(f.travel, notIn(f.ours, destination), accept)
 	t.rule(f.travel, classesIn(f.blocked), drop)
 	t.rule(f.travel, byChance(f.plan.Scenario.Network.Loss), drop)

@@ -265,6 +265,31 @@ func TestSlowPeersAndJitter(t *testing.T) {
 	}
 }
 
+func TestAPacketIsStampedAfterItsDelay(t *testing.T) {
+	inBothLayouts(t, func(t *testing.T, hosts []netip.Addr) {
+		b := newBench(t, hosts, "network.nodes=2")
+		must(t, b.sockets[1].Close())
+		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(b.home(1)))
+		must(t, err)
+		defer socket.Close()
+		raw, err := socket.SyscallConn()
+		must(t, err)
+		must(t, raw.Control(func(fd uintptr) { must(t, syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_TIMESTAMP, 1)) }))
+		must(t, socket.SetReadDeadline(time.Now().Add(20*time.Second)))
+
+		sent, control := time.Now(), make([]byte, 64)
+		b.send(0, b.home(1))
+		_, _, _, _, err = socket.ReadMsgUDPAddrPort(make([]byte, 8), control)
+		must(t, err)
+		var stamp syscall.Timeval
+		_, err = binary.Decode(control[syscall.CmsgLen(0):], binary.NativeEndian, &stamp)
+		must(t, err)
+		if after, delay := time.Unix(stamp.Unix()).Sub(sent), b.links.Delay(0, 1); after < delay {
+			t.Errorf("it was stamped after %v of its %v", after, delay)
+		}
+	})
+}
+
 // BenchmarkDelay measures, from socket to socket, how much later than planned packets arrive at a steady rate.
 func BenchmarkDelay(t *testing.B) {
 	for _, rate := range []int{1000, 10_000, 50_000, 100_000, 200_000} {

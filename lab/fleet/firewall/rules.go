@@ -45,6 +45,25 @@ var (
 	}
 )
 
+// copyMark marks a packet that has been through the rules already.
+var copyMark = []byte("lant")
+
+var (
+	// isCopy is `meta mark == copyMark`.
+	isCopy = clause{
+		&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: copyMark},
+	}
+	// replaceByCopy is `meta mark set copyMark dup to ip daddr drop`.
+	replaceByCopy = clause{
+		&expr.Immediate{Register: register, Data: copyMark},
+		&expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: register},
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: destination.ipAt, Len: 4},
+		&expr.Dup{RegAddr: register},
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	}
+)
+
 // in is `ip saddr . udp sport @set`, for the given ends.
 func in(set *nftables.Set, ends ...end) clause {
 	return append(load(ends), &expr.Lookup{SourceRegister: register, SetName: set.Name})
