@@ -57,10 +57,12 @@ from 621 packets a second to 768. With the limit of 2.5 s on readers in a flash 
 
 - **Filling the tests of announced addresses.** 1,000 announcements a second to each of 12 members kept a newcomer off up to all their lists for 2 s, and off none after 17.
 - **A flood in a reader's name that leaves only silence.** The last phase already fetched through others.
+- **IDs beside a peer behind a NAT.** With 8, 11 or 14 who deny it, and a third of the other witnesses lying or silent, a live peer was called gone in 2 of 900 checks. With 14 it was unknown in a sixth.
+- **Listers who name every witness at a victim's address.** The victim got three times what they had sent, which is the usual bound.
 - **Mangled replies** from a third of 200 peers, as caches and as witnesses, crashed nothing and shortened none of 40 pages.
 - **Bluffers around a cache's key** make one fill cost up to 600 requests. That works, but most go to the bluffers, and it is not mended.
 
-These were read and not run: high-water marks and their floors, heartbeats, raises, links, and the tracker. I saw no way in beyond what [the threat model](../docs/threat-model.md) lists.
+These were read and not run: high-water marks and their floors, raises, links, and the tracker. I saw no way in beyond what [the threat model](../docs/threat-model.md) lists.
 
 ## Two weak spots that stay
 
