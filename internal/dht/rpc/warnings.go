@@ -12,9 +12,9 @@ const (
 	WarningGap, warningLife = 45 * time.Second, time.Minute
 	// Neighbours is how many members it tells, and so about how many can warn any one peer.
 	Neighbours = 48
-	// A publish can be wrongly called saved only if over half of a home is overloaded, so someWarnings
-	// is a quarter of the neighbours. manyWarnings is Plenty of them.
-	someWarnings, manyWarnings = 12, 20
+	// someWarnings is more than a few stragglers explain, and few enough to have come in the first second or two
+	// of an overload, even where half of the neighbours are gone. manyWarnings is Plenty of them.
+	someWarnings, manyWarnings = 4, 20
 )
 
 // Warnings are the latest from neighbours who say that they are overloaded. A peer that drops most of what it is sent
