@@ -458,3 +458,28 @@ func TestAYoungListIsNotTakenAloneForTheRings(t *testing.T) {
 		t.Error("members of the first ring were passed over, though every lister would have named them")
 	}
 }
+
+func TestCopiesFromFarBeyondAHomeSettleNothingWhileItIsOverloaded(t *testing.T) {
+	for name, overload := range map[string]func(*scene){
+		"one member says that it is busy": func(s *scene) { s.members[0].Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy}) },
+		"our neighbours have warned us": func(s *scene) {
+			for _, n := range s.spares {
+				s.us.Endpoint.Warnings.Add(s.Now(), n.Position)
+			}
+		},
+	} {
+		s := newScene()
+		serve(s.members, rpctest.Silent)
+		for _, n := range s.beyond {
+			if point.To(n.Position) <= home.Radius.Times(maxReach) {
+				n.Serve = rpctest.Silent
+			}
+		}
+		if r := s.look(); !r.settled {
+			t.Fatal("a dead home has kept those beyond it from being believed")
+		}
+		if overload(s); s.look().settled {
+			t.Errorf("it settled although %s", name)
+		}
+	}
+}
