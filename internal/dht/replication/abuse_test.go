@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"net/netip"
 	"slices"
 	"strconv"
 	"testing"
@@ -151,5 +152,24 @@ func TestSaltedCopiesOfAKeyThatIsNotAttackedBuyFewLookups(t *testing.T) {
 	s.Advance(time.Hour)
 	if lookups := gets / 19; lookups == 0 || lookups > 60 {
 		t.Errorf("it made %d lookups in an hour", lookups)
+	}
+}
+
+func TestAHoardThatOutlastsARoundDoesNotKeepANewcomerFromOtherRecords(t *testing.T) {
+	s := newScene(3)
+	s.start(s.nodes[2]) // It is catching up too, so a session with it soon ends.
+	neighbour, hoarder, records := s.settle(s.nodes[1:2])[0], s.Add(2), s.few(20)
+	for n := range 2000 {
+		records = append(records, hoarder.Sign(keyOf(n), 0))
+	}
+	for _, r := range records {
+		neighbour.give(r)
+	}
+	neighbour.Lag = 800 * time.Millisecond
+	s.nodes[2].Admits = func(from netip.AddrPort) bool { return from != neighbour.Addr }
+	h := s.start(s.nodes[0])
+	h.Review()
+	if took := s.Until(3*time.Minute, h.CaughtUp); !h.CaughtUp() || missing([]holder{h}, records[:20]) > 0 {
+		t.Errorf("after %v it lacks %d of 20 records of owners who hold little", took, missing([]holder{h}, records[:20]))
 	}
 }
