@@ -12,6 +12,7 @@ peer to peer, as other Kademlias do. [grid.md](grid.md) says why it lost, and [b
 | [grid.md](grid.md) | Why every peer lists members, and the design that lost |
 | [soak-grid.md](soak-grid.md) | What random accidents found in it |
 | [attack-grid.md](attack-grid.md) | What an attacker who read its source found |
+| [audit-grid.md](audit-grid.md) | What a separate client found in it |
 | [attack-features.md](attack-features.md) | What a second found in caches, pages, the window and the address vote |
 | [pages.md](pages.md) | Who is on a first page |
 | [room.md](room.md) | Quotas and high-water marks that cannot be used up |
