@@ -41,7 +41,30 @@ learned only from its first run that a network of under 192 members uses none.
 
 All runs are **real**, on a shared machine of 32 cores whose load was between 20 and 500. "Late" counts the seconds in which the audit's own wire was over 250 ms behind.
 
-RESULTS
+No answer in any run was forged, expired or rolled back, no node crashed, and none that had stopped was called online for too long.
+"Cures" are those of the next section that the node had. Counts are of records, and one answer can have several.
+
+| Play, seed | Cures | Late | `even` | `hot` | Broken |
+|---|---|---|---|---|---|
+| `storms` 31, the audit as it was | none: cfbaa7e | 0 | 100% | | `lost` 1, `forgot` 13, `behind` 77, `paged` |
+| `storms` 31 | all but 4 | 0 | 100% | | only the new `unfair`, 10 |
+| `founding` 51 | none | 0 | 100% | | `unfindable` 717, `false_saved` 1; the stores were not filled |
+| `founding` 51 | 1, 2, 5 and 7 | 0 | 100% | | none, but `beside a hoard` was not tried |
+| `founding` 51 | all but 4 | 0 | 100% | | **none** |
+| `founding` 52, 53 | all but 4 | 1, 0 | 100% | | `behind` 14, and 6 |
+| `founding` 52 | all | 1 | 100% | | **none** |
+| `founding` 53 | all | 0 | 100% | | `behind` 1; `beside a hoard` was not tried |
+| `rush` 51 | none | 8 | 99.97% | 99.94% | `stale` 534, `old_cache` 537, `hasty` 5,599, `false_saved` 1, `behind` 170, `unfindable` 841, `interface`, `overdue`, four rates |
+| `rush` 51 | all but 4 | 14 | 97.57% | 96.70% | `stale` 176, `old_cache` 204, `hasty` 4,805, `false_saved` 2, `lost` 1, seven rates |
+| `rush` 52 | all but 4: 2a24554 | 27 | 93.83% | 96.07% | `hasty` 525, `behind` 336, `lost` 17, most rates |
+| `rush` 53 | the same | 56 | 90.64% | 83.56% | `hasty` 349, `behind` 253, `lost` 38, `overdue` 14, most rates |
+| `caches` 51 | 1, 2, 5 and 7 | 189 | 81.98% | 61.19% | `stale` 7, `old_cache` 7, `hasty` 225, `behind` 35, `false_offline` 4, `lost` 1, `not_serving` 19, `interface`, `overdue`, all rates |
+| `caches` 51 | all but 4 | 385 | 55.47% | 44.88% | Most rules. The wire shed 53% of all packets, which is an outage that the history does not show |
+| `caches` 52 | all but 4: 2a24554 | 330 | 76.03% | 68.59% | `hasty` 246, `behind` 203, `lost` 17, `false_offline` 2, `overdue` 1, all rates |
+
+Other work on the core landed between these runs. During seeds 52 and 53 of `rush` and `caches` the machine had up to 19 times more to run than cores. So their rates, `lost` (the cases that I read are
+runs of time-outs and refusals) and `overdue` do not tell the machine from the node. That does not excuse `hasty`, `behind` or `false_offline`.
+**`caches` has not had a fair run,** and has had only two seeds.
 
 ## What was mended
 
@@ -69,7 +92,21 @@ The cures changed the order of random draws, and three older tests then failed t
 
 ## What is open
 
-OPEN
+The first two are reproduced on virtual time. The causes of the rest are read from histories and code.
+
+| Found as | What happens |
+|---|---|
+| `stale`, `old_cache`, `hasty` | **A reader whose own uplink is full takes everyone for dead.** Its echoes are dropped and not delayed, so it sees no overload, and sends up to 1,400 packets for a lookup. It settles on its own stray copy or a far ring's, minutes out of date. All 80 stale lookups of the second `rush` 51 were by throttled readers. On virtual time it begins after 30 s, and in that run within seconds, while the key's home was starved too |
+| `false_saved` | **A publisher passes over a home that has just become slow.** With 14 of the closest 20 late and 40% of the listed members gone, it is "saved" by others within 2.3 s. Three tries make a member unreachable, and polls of the whole network do not show a local fault. A member would have to be silent for as long as the polls wait before it counts as gone |
+| `hasty` | While a key's home is starved, readers still settle on pages that lack owners. Cure 9 helps only a reader that knows itself to be strained |
+| `behind` | On a very busy machine, newcomers after the exodus again serve with too short a radius. Probably their roll call marks nobody, since silence does not count under strain, and the round ends all the same |
+| `unfair` | After the storms, 10 of 70 owners were on first pages half as often as their share. Probably their copies came by repair, and all such owners count as one source. That is the price of [the subnet rule](pages.md), and the promise does not mention it |
+| `false_offline` | A running member whose replies take over a second is called offline, since its witnesses wait no longer. Six of 15,000 checks in `caches` |
+| `behind`, 1 | A full store declines a hoarder's own saved record, and serves without it. The quota and the promise to catch up disagree here |
+| `woken`, `newcomer` | A node that has just started turns lookups away as busy at 7 to 10 a second: 11 of 187 in the second `rush` 51 |
+| rates after the exodus | Lookups time out for about 40 s in the later runs of `rush`, and did not in the first. A busier machine and changes to the core came together, so it needs a quiet run |
+
+An old disk is also still trusted for provider records that name the owner's own address, until their next renewal. A hoarder that is over its share is told only that its call timed out.
 
 ## Changes to the new checks after they had run
 
