@@ -100,7 +100,7 @@ The first two are reproduced on virtual time. The causes of the rest are read fr
 | `false_saved` | **A publisher passes over a home that has just become slow.** With 14 of the closest 20 late and 40% of the listed members gone, it is "saved" by others within 2.3 s. Three tries make a member unreachable, and polls of the whole network do not show a local fault. A member would have to be silent for as long as the polls wait before it counts as gone |
 | `hasty` | While a key's home is starved, readers still settle on pages that lack owners. Cure 9 helps only a reader that knows itself to be strained |
 | `behind` | On a very busy machine, newcomers after the exodus again serve with too short a radius. Probably their roll call marks nobody, since silence does not count under strain, and the round ends all the same |
-| `unfair` | After the storms, 10 of 70 owners were on first pages half as often as their share. Probably their copies came by repair, and all such owners count as one source. That is the price of [the subnet rule](pages.md), and the promise does not mention it |
+| `unfair` | After the storms, 10 owners of one key were on first pages half as often as their share. Probably their copies came by repair, and all such owners count as one source. That is the price of [the subnet rule](pages.md), and the promise does not mention it |
 | `false_offline` | A running member whose replies take over a second is called offline, since its witnesses wait no longer. Six of 15,000 checks in `caches` |
 | `behind`, 1 | A full store declines a hoarder's own saved record, and serves without it. The quota and the promise to catch up disagree here |
 | `woken`, `newcomer` | A node that has just started turns lookups away as busy at 7 to 10 a second: 11 of 187 in the second `rush` 51 |
