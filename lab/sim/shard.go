@@ -95,7 +95,7 @@ func (w *world) planted(by plan.PeerID, plant *history.Plant) {
 
 func (s *shard) change(n *node, c history.Change) {
 	c.Peer, c.At = n.id, s.now
-	if c.Kind == history.Stopped || c.Kind == history.Paused || c.Kind == history.Rebound {
+	if c.Kind == history.Stopped || c.Kind == history.Paused || c.Kind == history.Rebound && n.awake() {
 		n.left, n.leftAt = true, s.now
 	}
 	s.tell(note{line: history.Line{Change: &c}})
