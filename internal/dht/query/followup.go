@@ -16,6 +16,9 @@ import (
 // All of a round's requests share one wait, so liars can add three waits to a lookup and no more.
 var claimants = [...]int{1, 4, math.MaxInt}
 
+// maxRounds includes the repeats of the last round, which only a majority of the witnesses can cause.
+const maxRounds = len(claimants) + 2
+
 // recordsEach is how many records of the usual size fit in an answer.
 const recordsEach = 6
 
