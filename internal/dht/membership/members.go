@@ -143,6 +143,14 @@ func (m *Members) Contact(e Entry) (wire.Contact, bool) {
 	return wire.Contact{ID: e.ID(), Addr: addr}, addr.IsValid()
 }
 
+// ContactAt returns how to reach the member at a position, if one is listed there.
+func (m *Members) ContactAt(position keyspace.Point) (wire.Contact, bool) {
+	if e, listed := m.Get(position); listed {
+		return m.Contact(e)
+	}
+	return wire.Contact{}, false
+}
+
 // Addrs returns where to reach a member, by IP version.
 func (m *Members) Addrs(e Entry) [2]netip.AddrPort {
 	addrs := e.Addrs()

@@ -75,10 +75,8 @@ func (k *Knocker) ServeProbe(q *rpc.Inquiry, probe *wire.Probe) {
 	}
 	if probe.Via == 0 || probe.Via == k.env.Self.Position {
 		k.ep.Tell(wire.ForTable, q.Asker(), &wire.Knock{Nonce: probe.Nonce})
-	} else if e, listed := k.members.Get(probe.Via); listed {
-		if via, ok := k.members.Contact(e); ok {
-			k.ep.Tell(wire.ForTable, via, &wire.Introduce{Contact: q.Asker(), Nonce: probe.Nonce})
-		}
+	} else if via, ok := k.members.ContactAt(probe.Via); ok {
+		k.ep.Tell(wire.ForTable, via, &wire.Introduce{Contact: q.Asker(), Nonce: probe.Nonce})
 	}
 }
 

@@ -205,6 +205,7 @@ func (a *attempt) conclude(o *offer, err error) {
 		a.retry(ErrUnintroduced)
 	default:
 		a.p.hints.add(a.own.Key, o.missed())
+		a.p.watch(a.own, o)
 		saved := Outcome{Record: a.record, Receipts: o.closest()}
 		a.adopt(func() { a.finish(saved) })
 	}

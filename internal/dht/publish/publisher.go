@@ -49,6 +49,8 @@ type Needs struct {
 	Journal *disk.Journal
 	// Mark makes the numbers of records durable as the highest seen, and then calls back.
 	Mark func([]record.Record, func(error))
+	// Member returns how to reach a member that the peer lists.
+	Member func(keyspace.Point) (wire.Contact, bool)
 	// Addresses returns how others see the peer.
 	Addresses func() []netip.AddrPort
 	// Introduced reports whether the peer has reason to think that it sees the real network.
@@ -79,6 +81,7 @@ type Publisher struct {
 	backlog Queue[*own]
 	timer   timer.Timer
 	hints   hints
+	custody custody
 	// calls numbers the publishes, so that those under one key take effect in order.
 	calls uint64
 	// short says that some record waits for the network to have more members.

@@ -45,7 +45,7 @@ func newScene() *scene {
 		Finder: lookup.Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: routing.NewTable(us.Env, m, book)}, Journal: journal,
 		Mark:      func(_ []record.Record, then func(error)) { journal.WhenDurable(journal.Written(), then) },
 		Addresses: func() []netip.AddrPort { return []netip.AddrPort{us.Addr} }, Introduced: book.Introduced, TimedOut: func() error { return errSilence },
-		Alone: func() bool { return false },
+		Alone: func() bool { return false }, Member: m.ContactAt,
 	})
 	net.Every(20*time.Millisecond, net.Rand, func() {
 		if !s.stalled {
