@@ -264,5 +264,13 @@ func (m *Monitor) knockers(f *family) (helper wire.Contact, via keyspace.Point, 
 			return helper, c.Position, true, true
 		}
 	}
+	// Every member that we list may be a Sybil who withholds the knock. A bootstrap peer can knock without being a member.
+	if !f.open && f.failed > 0 && m.env.Rand.IntN(2) == 0 {
+		for _, c := range m.book.Missing() {
+			if wire.IPOf(c.Addr) == v {
+				return c, 0, false, true
+			}
+		}
+	}
 	return helper, helper.Position, false, true
 }
