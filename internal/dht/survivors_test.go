@@ -149,6 +149,70 @@ func TestAnOwnerNoticesThatEveryHolderIsGone(t *testing.T) {
 	}
 }
 
+// One home is too small a part of this network for its loss to show in the owner's polls.
+func TestAnOwnerNoticesThatTheHoldersOfAnUpdateAreGone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 200)
+	owner := w.addBehindNAT()
+	w.run(2 * time.Minute)
+	owner.save(provide(0))
+	saved := owner.save(provide(0))
+	w.run(time.Minute)
+	holds := func(n *node) bool { return n.Peer != nil && n.has(saved) }
+	for _, n := range w.nodes {
+		if holds(n) {
+			n.kill()
+		}
+	}
+	if w.run(time.Minute); !slices.ContainsFunc(w.nodes, holds) {
+		t.Error("nobody has the update")
+	}
+}
+
+func TestAnUpdateIsAskedForAgainWhenMostOfTheLastRoundIsLost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	liar, reader := w.nodes[0], w.addBehindNAT()
+	old := w.nodes[1].save(provide(0))
+	saved := w.nodes[1].save(provide(0))
+	// As on a full page, the holders only list the update. Each one's first reply to a follow-up is lost.
+	lost := map[*node]bool{}
+	w.intercept(w.nodes[:20], func(x *exchange) {
+		get, _ := x.request.(*wire.Get)
+		switch answer, ok := x.reply.Body.(*wire.Answer); {
+		case !ok:
+		case x.liar == liar:
+			replay(old)(x)
+		case get.Limit > 0:
+			answer.Records = nil
+		case !lost[x.liar]:
+			lost[x.liar], x.wait = true, time.Hour
+		}
+	})
+	reader.expect(content(0), saved)
+}
+
+func TestAPeerServesThoughOnlyItsBootstrapPeerWillKnockAndThatIsNoMember(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6)
+	sybils, tap := w.nodes[:6], w.wiretap()
+	w.tap = func(from *node, d Datagram) bool {
+		if _, packet := tap.open(from, d); packet != nil && slices.Contains(sybils, from) {
+			_, knock := packet.Body.(*wire.Knock)
+			return !knock
+		}
+		return true
+	}
+	first := w.add().start()
+	if w.run(time.Minute); first.Role() == Serving {
+		t.Fatal("a knock got through")
+	}
+	second := w.add().startWith(sybils[0].contact, first.contact)
+	if w.run(3 * time.Minute); second.Role() != Serving {
+		t.Errorf("its role is %v", second.Role())
+	}
+}
+
 func TestTheSizeOfASmallNetworkFallsWithTheContactsThatAreLost(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 40)
