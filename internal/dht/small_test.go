@@ -138,6 +138,23 @@ func TestAnOwnerOnAnOldDiskDoesNotCallSavedWhatItOnlyFinds(t *testing.T) {
 	}
 }
 
+// That is what the tracker does when a torrent is stopped and started again.
+func TestOneVersionReplacesAWithdrawalThatCannotBeSaved(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 1, nil)
+	ann, bob := w.addAtHome(byPort).start(), w.addAtHome(byPort).start()
+	w.run(time.Minute)
+	once := Intent{Key: content(0), Lifetime: time.Hour}
+	ann.offerUnsaved(once, ErrFewHolders)
+	ann.offerUnsaved(Intent{Key: content(0), Withdraw: true}, ErrFewHolders)
+	again := ann.offerUnsaved(once, ErrFewHolders)
+	if o, _ := ann.Owns(content(0)); !o.Stands(w.now) {
+		t.Error("the owner does not list what readers get")
+	}
+	w.run(20 * time.Minute)
+	bob.expect(content(0), again)
+}
+
 func TestTheOnlyMemberComesBackAfterAnyAbsence(t *testing.T) {
 	t.Parallel()
 	for _, away := range []time.Duration{time.Second, 5 * time.Minute, 3 * time.Hour} {
