@@ -29,7 +29,8 @@ type entry struct {
 
 	next    *Outcome // of the publish that has not begun yet, if one is wanted
 	busy    bool
-	expires time.Time     // of the record, or zero unless it is saved and names just these holders
+	expires time.Time     // of the record, or zero unless readers get it and it names just these holders
+	short   bool          // readers get it, but the network is too small to save it
 	public  [2]netip.Addr // the node's, when the record was signed
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 const (
@@ -87,7 +88,7 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 	}
 	now := wallClock()
 	held := e.hold(holder{client: l.Client, addresses: t.last, since: now, until: now.Add(l.Lifetime)})
-	if l.Slack > 0 && e.idle() && e.expires.After(held.until.Add(-l.Slack)) {
+	if l.Slack > 0 && e.idle() && !e.short && e.expires.After(held.until.Add(-l.Slack)) {
 		return saved, now.Sub(held.since), nil
 	}
 	return t.publish(e), now.Sub(held.since), nil
@@ -168,6 +169,7 @@ func (t *Table) work() {
 		t.mu.Lock()
 
 		e.busy, e.public, e.expires, outcome.err = false, public, expires, err
+		e.short = errors.Is(err, lanternway.ErrFewHolders)
 		close(outcome.done)
 		if e.next != nil {
 			t.queue = append(t.queue, e)
@@ -180,12 +182,12 @@ func (t *Table) work() {
 }
 
 // send publishes offer, or a withdrawal for nil. It returns when the record will
-// expire by our clock, which need not be the node's, or zero if none was saved.
+// expire by our clock, which need not be the node's, or zero if readers may not get it.
 func (t *Table) send(key lanternway.Key, offer *lanternway.Offer) (expires time.Time, err error) {
 	began := wallClock()
 	if offer == nil {
 		_, err = t.node.Withdraw(context.Background(), key)
-	} else if _, err = t.node.Provide(context.Background(), key, *offer); err == nil {
+	} else if _, err = t.node.Provide(context.Background(), key, *offer); err == nil || errors.Is(err, lanternway.ErrFewHolders) {
 		expires = began.Add(offer.Lifetime)
 	}
 	return expires, err
@@ -198,19 +200,20 @@ func (t *Table) sweepLater() {
 	}
 }
 
-// sweep forgets leases that have run out, and publishes records that are no longer true.
+// sweep forgets leases that have run out, and publishes records that are no longer true, or that can at last be saved.
 func (t *Table) sweep() {
 	public, now, standing := t.public(), wallClock(), sync.OnceValue(t.standing)
+	grown := t.node.Status().NetworkSize >= record.Quorum
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for key, e := range t.entries {
 		if !e.idle() {
 			continue
 		}
-		wasSaved := !e.expires.IsZero()
+		wasOut := !e.expires.IsZero()
 		e.drop(func(h holder) bool { return !h.until.After(now) })
-		switch outdated := e.expires.IsZero() || e.public != public && e.followsNode(); {
-		case len(e.holders) == 0, outdated && wasSaved && !standing()[key]:
+		switch outdated := e.expires.IsZero() || e.short && grown || e.public != public && e.followsNode(); {
+		case len(e.holders) == 0, outdated && wasOut && !standing()[key]:
 			delete(t.entries, key)
 		case outdated:
 			t.publish(e)

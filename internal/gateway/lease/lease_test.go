@@ -22,6 +22,7 @@ type slowNode struct {
 	mu         sync.Mutex
 	log        []string
 	open, peak int
+	members    int
 	failure    error
 	public     string
 	standing   []lanternway.Publication
@@ -45,6 +46,7 @@ func (n *slowNode) publish(what string) (_ lanternway.Saved, err error) {
 
 func (n *slowNode) Status() (s lanternway.Status) {
 	n.with(func() { s.Addresses = []netip.AddrPort{netip.MustParseAddrPort(n.public + ":7500")} })
+	n.with(func() { s.NetworkSize = n.members })
 	return s
 }
 
@@ -159,6 +161,19 @@ func TestFailureIsReportedAndTriedAgain(t *testing.T) {
 		}
 		node.with(func() { node.failure = nil })
 		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true", "[/ip4/0.0.0.0/tcp/1] 59m45s true")
+	})
+}
+
+func TestASmallNetworkIsAskedAgainOnlyWhenItHasGrown(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		node.failure, node.members = lanternway.ErrFewHolders, 7
+		table.Hold(key(0), onPort("1"))
+		node.expect(t, 0, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
+		table.Hold(key(1), onPort("2"))
+		node.expect(t, 20*time.Minute-time.Second, "[/ip4/0.0.0.0/tcp/2] 1h0m0s true")
+		// The first is withdrawn by hand, and must stay so.
+		node.with(func() { node.standing, node.failure, node.members = node.standing[1:], nil, 8 })
+		node.expect(t, time.Hour, "[/ip4/0.0.0.0/tcp/2] 40m0s true")
 	})
 }
 
