@@ -191,6 +191,10 @@ func attachBothClients(t *testing.T, internet *testbed.Internet) {
 	if got := to.trackers(open); len(got) != 1 || got[0].URL != foreignURL || strings.Contains(trackersOf("1"), "127.0.0.1") {
 		t.Errorf("the trackers are left as %+v, and %s", got, trackersOf("1"))
 	}
+	timed(t, "neither is found any more", func() bool {
+		said, _ := to.Try(to.program, "find", open.save(t, to.Host))
+		return strings.Contains(said, "not found")
+	})
 }
 
 func strangerOnTheLAN(t *testing.T, internet *testbed.Internet) {

@@ -12,12 +12,14 @@ import (
 	"os"
 	"path"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/torrent"
 	"github.com/lanternway/lanternway/internal/gateway/tracker"
@@ -58,7 +60,7 @@ With --user, it reads the password from standard input, unless that is in $` + p
 	c := newClient(cmd)
 	user := cmd.Flags().String("user", "", "log in to the client as `NAME`")
 	announceURL := cmd.Flags().String("tracker", "", "the `URL` at which the client reaches the tracker, if it is on another machine or in a container")
-	undo := cmd.Flags().Bool("undo", false, "take the tracker off instead")
+	undo := cmd.Flags().Bool("undo", false, "take the tracker off instead, and withdraw what it has published")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()
 		program, known := programs[strings.ToLower(args[0])]
@@ -83,6 +85,9 @@ With --user, it reads the password from standard input, unless that is in $` + p
 		var result torrent.Result
 		if *undo {
 			result, err = torrent.Detach(ctx, program.open(at), ours)
+			if err := c.withdrawAnnounced(ctx, result.Detached); err != nil {
+				return err
+			}
 		} else {
 			result, err = torrent.Attach(ctx, program.open(at), *announceURL, ours)
 		}
@@ -95,6 +100,27 @@ With --user, it reads the password from standard input, unless that is in $` + p
 		return c.print(result, nil, func() { printAttached(result, *announceURL, *undo) })
 	}
 	return cmd
+}
+
+// withdrawAnnounced ends what the tracker has published under keys, since clients do not tell a tracker that is taken off
+// a torrent. What was provided by hand is renewed, and stays.
+func (c *client) withdrawAnnounced(ctx context.Context, keys []lanternway.Key) error {
+	for part := range slices.Chunk(keys, api.MaxBatch) {
+		progress, err := c.Progress(ctx, part)
+		order := api.Batch{Withdraw: true}
+		for _, p := range progress.Publications {
+			if !p.Renew && !p.Withdrawn {
+				order.Keys = append(order.Keys, p.Key)
+			}
+		}
+		if len(order.Keys) > 0 {
+			_, err = c.Entrust(ctx, order)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // controlURL returns the URL of a client's remote control, with the user and password in it.

@@ -50,6 +50,8 @@ type Result struct {
 	Unread  int `json:"unread"`
 	// Names has what the torrents that now have the tracker are called.
 	Names map[lanternway.Key]string `json:"-"`
+	// Detached has the keys of the torrents that have lost the tracker.
+	Detached []lanternway.Key `json:"-"`
 }
 
 // Attach makes announceURL a tracker of each public torrent in c. The aliases are other URLs of the same
@@ -95,8 +97,14 @@ func Detach(ctx context.Context, c Client, urls []string) (r Result, err error) 
 	for _, t := range all {
 		if t.Private {
 			r.Private++
-		} else if err := r.remove(ctx, c, t, t.trackersAt(urls...), false); err != nil {
+			continue
+		}
+		ours := t.trackersAt(urls...)
+		if err := r.remove(ctx, c, t, ours, false); err != nil {
 			return r, err
+		}
+		if len(ours) > 0 {
+			r.Detached = append(r.Detached, t.Keys...)
 		}
 	}
 	return r, nil
