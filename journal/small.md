@@ -62,3 +62,17 @@ So the aim of 5 minutes is met at a cap of 1,500 kB/s, of which the list takes a
 
 Putting several records in a Store would not get there. The bare records for 24 holders are 40 MB, which is 13 minutes at half of the default cap. Only storing on 8 holders and leaving the rest to repair would come close, and a
 minute after an update most of a home would then be stale. So there is no new message.
+
+## What trying the guides found
+
+Every guide was followed again with real clients, a founder, and up to twelve homes behind masquerading routers. The worst faults came from code that took "not saved" for a passing failure. Among fewer than 8 members it lasts.
+
+| What happened | Cause | Cure |
+|---|---|---|
+| `provide` printed no key, and two lines of error for each file | Only a saved record got a line | Each gets one, and the reason is given once |
+| The tracker and the IPFS router signed every record again each 15 s, and so undid `withdraw` | A lease was retried until it was saved | It is retried when the network has 8 members |
+| A torrent that was stopped and started again was missing from `list`, and its withdrawal was signed again over it | A record that is not renewed replaced what stood only once it was saved | It also does once it is called findable |
+| The Go guide's program exited | It took `ErrFewHolders` for fatal | It goes on |
+
+Two faults are left. For a minute after the only member returns, a client's status can alternate between *Connected* and *Not connected*, as the polls that it sent during the absence run out one by one. The cure is to
+disregard the silence of a poll once its member has answered a later request. And a restart makes the node forget its leases, so their records stay unsaved until the client announces again, which takes Kubo up to 22 hours.
