@@ -109,11 +109,7 @@ func (g *Gauge) SomeLate() bool {
 func (g *Gauge) ResponseRate() float64 { return g.share(g.taken-Samples, g.taken) }
 
 // promptRate is ResponseRate without those who answered later than any ordinary lookup waits.
-func (g *Gauge) promptRate() float64 {
-	millis := g.sorted(Samples)
-	prompt, _ := slices.BinarySearch(millis, millisOf(maxPatience)+1)
-	return g.ResponseRate() - float64(len(millis)-prompt)/Samples
-}
+func (g *Gauge) promptRate() float64 { return g.ResponseRate() - g.lateShare(g.taken-Samples, g.taken) }
 
 // AliveRate returns the share of members that may be there, however slow. It rises with
 // ResponseRate, and falls only once the silent have had a long time to answer.
@@ -178,7 +174,10 @@ func (g *Gauge) lateShare(first, end int) float64 {
 
 // sorted returns the round trips of those of the last n polls that had a reply, the shortest first.
 func (g *Gauge) sorted(n int) []uint16 {
-	millis := make([]uint16, 0, History)
+	return g.appendSorted(make([]uint16, 0, History), n) // This is inlined, so the room can be on the caller's stack.
+}
+
+func (g *Gauge) appendSorted(millis []uint16, n int) []uint16 {
 	for i := max(g.taken-n, 0); i < g.taken; i++ {
 		if took := g.millis[i%History]; took != unanswered {
 			millis = append(millis, took)
