@@ -54,6 +54,11 @@ Only the last was built. These are 9,500 lookups and 1,300 publishes in each run
 The last row also halves what a peer sends at 0.7, from 7.5 to 3.8 kB/s. It costs availability while the overload lasts: 8% of lookups succeed there, where 26% did.
 The two stale answers that are left probably came from homes in which only Sybils answered. At 56% starved and 33% lying the two cases overlap, and a lower bar would let Sybils stop lookups on a calm network.
 
+Real nodes then showed two more ways ([the audit](audit-grid.md)), and both now have a story test.
+
+- **One home that is slow** shows in no poll and, if its links are at fault, in no warning. A publisher passed over 14 such members in 2 s. It now waits 22 s before it passes over more than 11 on any day.
+- **A reader whose own uplink is full, or whose key's home is starved,** settled on a copy that a distant member had kept since an outage. Such a copy now counts only when nothing suggests overload.
+
 ## The window
 
 | Option | Verdict |

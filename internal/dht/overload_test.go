@@ -120,3 +120,63 @@ func TestARestartCostsAFractionOfAJoin(t *testing.T) {
 		t.Errorf("joining took %d comparisons, and restarting %d", joining, syncs)
 	}
 }
+
+func TestAPublisherDoesNotPassOverAHomeThatHasJustBecomeSlow(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 100)
+	for _, n := range w.nodes[60:] {
+		n.kill()
+	}
+	for i := range 6 {
+		w.run(2 * time.Minute)
+		nodes := slices.DeleteFunc(w.closest(content(i)), func(n *node) bool { return n.Peer == nil })
+		for _, n := range nodes[5:19] {
+			n.delay = 10 * time.Second
+		}
+		owner := nodes[59]
+		began := w.now
+		r := owner.await(owner.Publish(w.now, provide(i)))
+		if r.Err == nil && slices.ContainsFunc(r.Receipts, func(s record.Receipt) bool {
+			return !slices.ContainsFunc(nodes[:20], func(n *node) bool { return n.contact.Key == s.Peer })
+		}) {
+			t.Errorf("with 14 of the closest 20 late by 20 s, key %d is saved by others after %v", i, w.now.Sub(began))
+		}
+		for _, n := range nodes {
+			n.delay = 0
+		}
+	}
+}
+
+func TestAReaderWhoseUplinkIsFullDoesNotSettleOnItsOwnCopy(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 100)
+	owner, reader := w.nodes[1], w.nodes[2]
+	var old, newest []record.Record
+	for i := 0; len(old) < 12; i++ {
+		if slices.Index(w.closest(content(i)), reader) > 60 {
+			old, newest = append(old, owner.save(provide(i))), append(newest, owner.save(provide(i)))
+		}
+	}
+	for _, n := range w.nodes[50:] {
+		n.kill()
+	}
+	w.run(2 * time.Minute)
+	sent := 0
+	w.tap = func(from *node, d Datagram) bool { // One datagram in forty gets out, after 2 s.
+		if from != reader {
+			return true
+		}
+		if sent++; sent%40 == 0 {
+			w.after(2*time.Second, func() { w.deliver(from.contact.Addr, d.To, d.Data) })
+		}
+		return false
+	}
+	began := w.now
+	for i, r := range old {
+		reader.request(reader.contact, &wire.Store{Record: r})
+		w.run(10 * time.Millisecond)
+		if got := reader.find(r.Key()); !slices.Equal(got.Records, newest[i:i+1]) && !errors.Is(got.Err, ErrTimedOut) {
+			t.Errorf("after %v it gave the old version: %t (%v)", w.now.Sub(began), slices.Contains(got.Records, r), got.Err)
+		}
+	}
+}

@@ -65,8 +65,15 @@ func expectedRate(ep *rpc.Endpoint, age time.Duration) float64 {
 	return usual - (usual-least)*min(float64(age)/float64(easingTime), 1)
 }
 
-// MayBeSlow reports whether there is any sign that some of the silent are only slow. A reader needs one
-// honest answer and can disregard that. A publisher must know how many it has passed over.
+// MayBeSlow reports whether some of the silent may be only slow. A reader needs one honest answer, and goes by the signs.
+// A publisher must know how many it has passed over, and no sign shows a single slow home. So it first gives them nearly all its time.
 func (l *Lookup) MayBeSlow() bool {
-	return l.Endpoint.Strained() || l.Endpoint.Warnings.Some(l.Env.Now()) || l.Endpoint.Gauge.SomeLate() || l.last.round > 0 && l.trail.fewerThanUsual(l.Endpoint)
+	ep := l.Endpoint
+	switch {
+	case l.plan.Thorough && l.Env.Since(l.began) < thoroughEnd-rpc.ReplyWait:
+		return true
+	case l.last.round > 0 && l.trail.fewerThanUsual(ep):
+		return true
+	}
+	return ep.Strained() || ep.Warnings.Some(l.Env.Now()) || ep.Gauge.SomeLate()
 }
