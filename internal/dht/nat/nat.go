@@ -207,6 +207,10 @@ func (m *Monitor) poll(f *family) {
 	}
 	// An IP version that does not work here must not make the whole network look silent.
 	gauged := m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()]
+	// Seeds are those who have just answered. They give a newcomer its first round trips, and would tell a peer that is joining again that all is well.
+	if m.drawn > 0 && !m.members.Knows(m.env.Self.Position) {
+		gauged = false
+	}
 	if seed, ok := m.substitute(f.ip); ok {
 		voter, gauged = seed, false // It says nothing about how many members answer.
 	}
