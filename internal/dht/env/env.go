@@ -32,7 +32,6 @@ type Env struct {
 	// These are behind Clock and Rand. They are used for every datagram, so they are kept close.
 	clock    timer.Clock
 	dice     rand.Rand
-	source   rand.ChaCha8
 	puzzle   Puzzle
 	verdicts recent.Map[identity.Key, verdict]
 	work     recent.Map[stamped, uint8]
@@ -83,8 +82,7 @@ var ErrBadWork = errors.New("no valid work")
 // that of the rules applies.
 func New(now time.Time, rules network.Rules, self identity.ID, keys identity.Keyring, seed [32]byte, puzzle Puzzle) *Env {
 	e := &Env{clock: *timer.NewClock(now), Rules: rules, Network: rules.ID(), Self: self, Keys: keys, Notify: func(Notice) {}, puzzle: puzzle}
-	e.source.Seed(seed)
-	e.dice = *rand.New(&e.source)
+	e.dice = *rand.New(rand.NewChaCha8(seed))
 	e.Clock, e.Rand = &e.clock, &e.dice
 	e.ForgetVerdicts()
 	return e

@@ -2,11 +2,8 @@ package membership
 
 import (
 	"encoding/binary"
-	"runtime"
 	"sort"
-	"sync"
 	"unique"
-	"unsafe"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
@@ -53,14 +50,8 @@ func leafOf(entries []Entry) shared {
 	return share(heads[:n*headsEach], unique.Make(string(bodies[:n*bodySize])))
 }
 
-var scratch = sync.Pool{New: func() any { return new([leafSize * headsEach]byte) }}
-
-// share interns a leaf. A string in a struct would be allocated for each call, which made a fifth of a large simulation's
-// garbage. So Make is lent a buffer. That is safe because it copies the strings of any value that it keeps.
 func share(heads []byte, bodies unique.Handle[string]) shared {
-	room := scratch.Get().(*[leafSize * headsEach]byte)
-	defer scratch.Put(room)
-	return shared(unique.Make(parts{unsafe.String(&room[0], copy(room[:], heads)), bodies}))
+	return shared(unique.Make(parts{string(heads), bodies}))
 }
 
 // with returns s with e in place of its ith entry.
@@ -97,12 +88,15 @@ func (l leaf) entry(i int) Entry {
 	return Entry{l.head(i), l.heads[l.len()*headSize+i*renewalSize:][:renewalSize], l.bodies[i*bodySize:][:bodySize]}
 }
 
-// prefetch reads a byte from each cache line of the heads. Go has no other way to ask for them early.
-func (l leaf) prefetch() {
-	if last := l.len()*headSize - 1; last > 0 {
-		h := l.heads
-		runtime.KeepAlive(h[0] + h[min(64, last)] + h[min(128, last)] + h[min(192, last)] + h[min(256, last)] + h[min(320, last)] + h[last])
+// prefetch reads a byte from each cache line of the heads. Go has no other way to ask for
+// them early. If it were inlined, the compiler would see that nobody needs the result.
+//
+//go:noinline
+func (l leaf) prefetch() (sum byte) {
+	for i := 0; i < l.len()*headSize; i += 64 {
+		sum += l.heads[i]
 	}
+	return sum
 }
 
 // since returns a bit for each entry that is dated oldest or later.
