@@ -80,7 +80,7 @@ func (r *Roster) heads(heads []head, within keyspace.Range, oldest unix) []head 
 			leaves[i].heads = s.parts().heads
 		}
 		for i := range batch {
-			leaves[i].prefetch()
+			wanted[i] = uint32(leaves[i].prefetch()) // Only the reading matters.
 		}
 		for i := range batch {
 			wanted[i] = leaves[i].since(oldest)
