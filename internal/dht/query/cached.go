@@ -41,8 +41,6 @@ type detour struct {
 	groups int
 	// rush says that readers come so fast that an idle group will soon have been asked enough to fill.
 	rush bool
-	// surge says that the open groups cannot even bear them, so the home surely could not. It takes nearly all of a poll to say so.
-	surge bool
 	// turn is the wait for the first to open, and began is when that did.
 	turn  timer.Timer
 	began time.Time
@@ -94,7 +92,6 @@ func (g *Reading) divert(advice wire.Advice) {
 		d.groups = min(max(open, int(advice.Needed), MinGroups), open+int(longestTurn/GroupGap), maxGroups)
 	}
 	slot := g.env.Rand.IntN(d.groups)
-	d.surge = advice.Needed >= advice.Open
 	g.startOver(true)
 	g.open, d.turn.Fire = g.open+1, func() {
 		g.open, d.began = g.open-1, g.env.Now()
@@ -142,8 +139,9 @@ func (g *Reading) retryGroup(round int) bool {
 }
 
 // overdue reports whether the groups have had their time. An attacker's IDs can spoil every one of them.
+// In a rush they never have, since readers who went home would keep the caches from being filled.
 func (g *Reading) overdue() bool {
-	return !g.detour.surge && g.env.Since(g.detour.began) > longestDetour
+	return !g.detour.rush && g.env.Since(g.detour.began) > longestDetour
 }
 
 // heardGroup reports whether a quorum of the group has answered all that it was asked, or all but a few
