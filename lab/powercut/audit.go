@@ -116,7 +116,7 @@ func readDisks(data string) (map[place]uint64, error) {
 
 // readEntry reads the bytes for itself, so that no node need be started to ask it.
 func readEntry(e dht.Entry) (about topic, seq uint64, err error) {
-	const headOfACopy = 26
+	const headOfACopy = 25
 	var entry struct{ Record []byte }
 	switch e.Shelf {
 	case disk.Marks:
