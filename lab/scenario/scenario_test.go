@@ -63,6 +63,7 @@ func TestGauntletBeginsWithThePromise(t *testing.T) {
 	if err != nil || otherErr != nil {
 		t.Fatal(err, otherErr)
 	}
+	promise.Network.Unreachable = 0.333 // The real run is harder in that one way.
 	terms := func(s *Scenario) []any {
 		return []any{s.Seed, s.Warmup, s.Network, s.Churn, s.Records, s.Load, s.Attacks[0]}
 	}
