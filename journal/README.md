@@ -19,6 +19,7 @@ peer to peer, as other Kademlias do. [grid.md](grid.md) says why it lost, and [b
 | [small.md](small.md) | Networks of two members and up, and how long 10,000 files take |
 | [online.md](online.md) | Telling which providers are online |
 | [raising.md](raising.md) | Raising the difficulty without founding another network |
+| [world-grid.md](world-grid.md) | Fitting two million peers into the simulator, and what only that size shows |
 | [invitations.md](invitations.md) | Links, peers of the wrong network or version, and the test beside the last release |
 
 ## Around the core
