@@ -53,6 +53,18 @@ Honest caches that are idle beside liars who have a page look just like liars wh
 It has a price. Cut down to 3,000 nodes, `starved` went from a p99 of 1.6 s to 1.9. In the first 30 s of a flash crowd of 900 lookups a second among 20,000 nodes, the p99 went from 3.8 s to 4.0, and the busiest peer
 from 621 packets a second to 768. With the limit of 2.5 s on readers in a flash crowd too, those were 4.4 s and 918, so they are exempt.
 
+**`hot-flux` is worse for these cures, and that is open.** These are one run each of its first minute. The failures are incomplete pages and time-outs, and no answer was wrong.
+
+| | Success | Busiest peer, packets a second |
+|---|---|---|
+| cfbaa7e | 99.7% | 617 |
+| 6e3ba52, just before the cures | 99.1% | 1,224 |
+| With them, and readers exempt from the 2.5 s only while groups are still opening | 86.8% | 1,646 |
+| Exempt in any rush, as they now are, and without the queue's check on fills, the silent holders who are asked besides, and the limit on mute caches | 96.8% | 1,537 |
+| That, with no limit on idle caches in a rush, and a laxer check of the queue | 95.9% | 1,708 |
+
+So the rest of the loss is not in those rules. It may be in the follow-ups, the window or the fetches from busy holders, or it may be chance. The code as it stands has no finished run.
+
 ## What did not work
 
 - **Filling the tests of announced addresses.** 1,000 announcements a second to each of 12 members kept a newcomer off up to all their lists for 2 s, and off none after 17.
