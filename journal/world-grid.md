@@ -40,7 +40,7 @@ The first six rows together took `world` at a fortieth, for 40 s, from 332 core-
 | to a million, with `GOMEMLIMIT=31GiB` | eb30d66 | 5 | 20.3 GiB | 21 KiB | 1,003 to settle |
 
 The figure for each peer leaves out the ballast, and in the two long runs also the meters and the sampled tables, none of which grows with the size. The third run had a sixteenth of the memory for a sixteenth of the peers, so it
-shows the collector's share too, which was 28%. It peaked at 97% of its limit. It had two changes on top of its commit: the cure for listers' votes that is described below, and a `Gauge.sorted` that does not allocate.
+shows the collector's share too, which was 28%. It peaked at 97% of its limit. It had two changes on top of its commit: the cure for listers' votes that is described below (fafdf09), and a `Gauge.sorted` that does not allocate (4c6fba9), which by itself took an eighth off a short run.
 
 Sixteen times that run is 55 GiB and 72,000 core-seconds. A full column adds 5 GiB for each peer's own part of it, and doubles the gossip, which was 22% of the time. So the whole should have **about 63 GiB live, and take about
 90,000 core-seconds**, or 50 to 55 minutes of 32 cores, with `GOMEMLIMIT=100GiB`. That is an extrapolation, and the first core's [was too hopeful](world.md#memory). Work that only one core can do was under 0.1% of the total without `--explain`.
@@ -82,4 +82,4 @@ The group is in the key's zone, so the first listers could name it at once, if t
 
 **Listers do not vote independently.** All readers in one column ask the same 33 listers, and in a full zone one Find stands for 425 readers. So if one other reader of my column has asked for the key in the last second,
 most of my listers call it a flash crowd. For a key that is read 25 times a second, 4.3% of the lookups then waited for a group, found it idle and went to the home after all, in about 2 s and 240 packets. Over all keys that is 1.3% of `world`'s lookups.
-In a trial, leaving the latest request out of the short-term rate took the 4.3% to 0.2%.
+Leaving the latest request out of the short-term rate (fafdf09) took the 4.3% to 0.2%.
