@@ -40,6 +40,12 @@ seconds late under overload: against 160 runnable nodes, that niceness is worth 
 on 200 peers and 2 cores, p99 was under 1,024 ms at -15 and under 64 ms at -20, one run each. Starting 160 nodes at once gave 32 to 256 ms;
 one at a time, 16 to 128 ms; and at -20 as well, 8 to 16 ms. Past saturation the queue is still late, and the report says by how much.
 
+## A delay that passed for a backlog
+
+A node takes a datagram's kernel stamp for the time at which it reached the socket. The kernel stamps it before our queue, so every datagram seemed to have waited for its whole delay,
+and every wait was lengthened by that. Among 100 real nodes the median lookup took 493 ms, and 358 in the simulator. Delaying packets on their way out would leave them charged to the sender's buffer. So the last rule
+replaces each packet by a copy that goes through the loopback device, which stamps it afresh. The median was then 375 ms. I had blamed the gauge, the window and the timers first.
+
 ## A wrong guess
 
 The first run of promise-1k took 15 s for each publish, with 750 nodes waiting on one disk, and I blamed the disk. With the folders in

@@ -97,3 +97,26 @@ averaged 75% of three cores while the first records were saved, so on two it wou
 
 **Wrong guess:** that the eclipse would have shown its worst within its phase. Its IDs arrived at 5m10s, and were all 8 of the target's signers two minutes later. But the target's lookups
 took 104 packets then, and about 120 by the end. Probably most tables had yet to search that cell again, so this run says less about a siege of hours than the simulated ones do.
+
+## The second core
+Everything above is about the first core. These figures are real unless marked, and each is from one run.
+
+**An eclipse under the puzzle.** A run with an eclipse used to have no puzzle, since its IDs choose their positions. We could have given the node a puzzle that costs as much and
+fixes no position, but that is an option in the product for the lab's sake. So the lab really mints them, at difficulty 0. 10,000 IDs among a key's 20 closest honest members took
+11 million tries and 39 core-minutes. To have them all closer than the closest would take about 40 times as long, so gauntlet's shape is now `region`. By arithmetic, about 500 of its IDs are still closer than any honest member.
+
+**Joins take few packets, and many checks.** I first gave them 8 minutes. But a peer checks the work and the signature of everyone whom it lists. Four machines cannot show that, with 600
+members in all, so we ran 160 nodes among 9,040 Sybils on one machine of 8 cores.
+
+| 160 nodes with lists of 9,000 | The nodes' processor time |
+|---|---|
+| joining | about 490 s, or 0.34 ms for each member listed; half is Argon2id, an eighth signatures and a sixth the collector |
+| restarting at once, from their disks | 32 s in the first 10 s, and 22 more in the next 30 |
+
+As a network grows to 50,000 its zones split twice, so a peer checks about 13,000 members. That is 720 core-seconds a machine, and half as fast again at the peak as on average. With joins in 14 minutes
+we reckon on 1.7 cores at the peak, packets included, and on nearly 3 where a host is slow. The eclipse's arrival is 400,000 more checks on each machine, or 135 core-seconds, and has not been tried.
+
+**Four machines of 3 cores** [broke no promise](../docs/runs/gauntlet-4-machines.txt), and met 15 of the 18 bounds. The first phase missed its p50 (526 ms), its p99 (961 ms) and its success (one lookup of 4,487). That run had
+[two faults](overload.md#real-processes) that were mended afterwards, which lengthen waits and leave a lookup hanging, and it has not been repeated. A machine that lost power started its 156 nodes at once, and nearly all its members served again in 30 s.
+The last step was 470 lookups a second, or 39 for each core, at 68% of the cores and a p99 of 1.1 s. Most peers there had met before, so 50,000 will carry less.
+From the eclipse's arrival on, the machines sent four times as many packets, mostly for repair. We have not traced that. Its 160 IDs crowd a far larger share of the keys than 10,000 do among 50,000.

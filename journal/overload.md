@@ -89,6 +89,48 @@ What went wrong on the way:
 
 I guessed that the 16 passes made a restart dear. They are a tenth of a join. The cost was that the list on disk was a third short, since it was written only when it had grown by half.
 
+## Real processes
+
+All figures here are real, from virtual machines whose packets go through tunnels on the same cores. [docs/runs](../docs/runs/README.md) has the reports.
+
+| At 5425d51, on three seeds | Success, % | Calm p50, ms | Calm p99, ms | Publishes' p99, s | Upkeep, B/s |
+|---|---|---|---|---|---|
+| `bad-night`, five machines of 2 cores | 99.73, 99.73, 99.71 | 465, 448, 452 | 1,085, 1,035, 1,013 | 15.5, 14.7, 13.3 | 1,747, 1,687, 1,723 |
+| `promise-1k`, ten of them | 99.99, 100, 100 | 628, 585, 591 | 1,188, 1,152, 1,130 | 1.5 each | 601, 581, 543 |
+
+Both meet their `[expect]`, with no violation. Two faults showed only here, because the simulator has no kernel stamps and its timers are never late.
+
+- **A lookup could hang until its deadline.** A wait that had just ended came to life again when the next datagram showed a backlog, and no timer was left to end it. Before the cure 20 of
+  46,000 calm lookups in `bad-night` timed out, and none has since.
+- **The lab's delays passed for a backlog**, which made every lookup about 120 ms longer. [That was the lab's fault](firewall.md#a-delay-that-passed-for-a-backlog). With it `promise-1k` missed its p50, at 669 and 672 ms.
+
+**Five machines are too few for `promise-1k`.** Its 1,000 joins in 27 s and 5,000 publishes in 45 s fill ten cores. On all three seeds the lab stopped the run as a storm. Left to go on, the cores stayed full for 110 s after the
+last of those publishes, and then had room again. Two fifths of the first publishes failed, and 96% of lookups succeeded. No answer was wrong. Ten machines are nearly full during the setup too.
+
+**Waits stay long for minutes after an overload.** The p50 of `promise-1k` is close to its bound of 650 ms, where the simulator has 340, and falls slowly through the run. The likely cause is that patience goes by the median of 128 polls,
+most of them taken while the peer joined, and a routine poll replaces one every 6 s.
+
+**Slow publishes are not only the partition's.** Of those over 5 s in `bad-night`, about 60% began in the partition, and a third in the 40 s from the power cut.
+
+### A surge
+
+`make surge` first kept 43% of its peak, although no lookup that was taken on failed. A profile at five times the capacity had a quarter of the core in HTTP, most of it for turning calls away, and a sixth in the collector.
+The collector's pace is tight above 3 MiB, which is meant for long lists, and waiting calls can take that much too. So an overloaded node now collects at a pace of 300%, under the same ceiling of 48 MiB. It then takes about twice the memory.
+
+| Right answers a second in two steps at five times the capacity | As it was | `GOGC=100` | `GOGC=200` |
+|---|---|---|---|
+| one machine | 483, 560 | 706, 666 | |
+| another | 567, 465 | | 675, 930 |
+
+Nine runs since have kept 39 to 79%, with a median of 59, so **the bound of 70% is not shown**. All had their calm p99 again in 10 s. These cores are not quiet: a fixed piece of work on the nodes' core took from 0.71 to 1.16 ms
+within a few minutes, and the right answers rose and fell with it. The bound compares the best step with the worst, so it takes in all of that, and so do the figures above. It needs a machine with cores of its own. But a call that is turned away costs about a twentieth of a lookup, so even there
+five times the capacity can leave little over 80%.
+
+### Beside libp2p on one core
+
+Of [500 lookups](../docs/runs/peers-one-core.txt), libp2p found 489, 144 and 357, with 19, 41 and 31% of its packets late. We found 500 each time, at three times its rate, with at most 4% late. Beside two busy loops we found 500 with 30% late, and 398 with 74%.
+On one seed 45% of packets were late while we published, and 303 of 500 publishes were saved. libp2p saved 182 there.
+
 ## What is left
 
 - **Some machines starved, and the rest not** can still give a stale answer. [See above](#warnings).
