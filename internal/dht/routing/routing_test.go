@@ -179,3 +179,17 @@ func TestAMemberThatWasHeardElsewhereIsTriedAtBothAddressesInTurn(t *testing.T) 
 		}
 	}
 }
+
+func TestAListerIsInEverySampleOfItsOwnHome(t *testing.T) {
+	net := rpctest.New(1)
+	members := net.Scatter(40, rpctest.Anywhere)
+	us := members[0]
+	m, book := membershiptest.NewGrid(members).Settle(us)
+	table := NewTable(us.Env, m, book)
+	for range 20 {
+		found := table.List(&wire.Find{Point: here, Radius: keyspace.Everywhere}, us.Endpoint.Families, membership.HomeSize)
+		if len(found.Contacts) != membership.HomeSize || !slices.Contains(found.Contacts, us.Contact) {
+			t.Fatalf("it is not among the %d members that it names", len(found.Contacts))
+		}
+	}
+}
