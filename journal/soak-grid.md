@@ -27,6 +27,17 @@ honest member are each enough, and these networks test that literally.
 | Clients had reached a survivor at its new address, and did not remember it (12402). | A peer is sought where it has answered. | The announced address and the sighted one are tried in turn. |
 | A lone survivor's own lookups queued behind its window, since its gauge still showed 44% alive (166b). | The gauge follows what lookups see. | It is polled afresh whenever far fewer controls answer than it says. |
 | An owner was blocked from the one member that survived, and the signers died 3 s after its update (798). | An update reaches every member that anyone can reach. | Two signers pass it on to each silent member. |
+| One home died with every copy of an update, and its owner noticed four minutes later (51344). | An owner stands in for lost holders. | A fifth of the network is too little to show in the response rate. An owner now remembers who signed its last 32 updates. When one falls silent it pings two more, and if most are silent it offers the update again. It learns this only of members that it lists. |
+| At 49% loss a popular key was stale, though most replicas had listed the update (20535 again). | Silence is no lie. | All 67 requests of the last round of follow-ups were lost. A round that most witnesses miss is now repeated, twice at most, and only while there is time. |
+| Every honest member came back with an empty disk, and none ever served again (51183). | One honest entrance is enough. | Only listed members were asked to knock, and they were all Sybils. Where no stranger can be found, an unlisted bootstrap peer is asked too. The storm was only the time-outs of readers who had nobody but known liars to ask. |
+| A newcomer had the last holder's list, and did not ask the holder itself (12659). | One honest list is enough. | The newcomer's radius was too wide, so the list was a sample, and no ring has what a sample leaves out. A lister is now in every sample of its own home. |
+| A newcomer was told of the one survivor by a lister that died before gossip began (10278). | One honest list is enough. | While a young peer's list is under half of what it was told, it calls on the members who were named when it joined. |
+
+Two faults were the lab's own:
+
+- **A spammed key's real provider was not among the seniors (50397, 51096).** It was on the later pages all along. A settled start dated each copy
+  by its owner's clock, which can be minutes ahead of the holder's, so spam that came a minute later seemed older. No real holder dates a copy in its own future.
+- **51156 was called unexplained.** Its owner is blocked from the only survivor. The proof took a dead peer's change of address for a sign that it had just been there. The seed still fails.
 
 ## Showing that there was no path
 
@@ -51,9 +62,29 @@ That is 32 of 3,016, or 1.1%. **It misses the aim that only clients that never h
 100 peers was run, and the last two cures in the table above came after these runs. The kept seeds of more than 50 peers were run once,
 on an earlier build: 56 of 66 passed. Eight of the other ten failed only for want of a path.
 
+Of 859 fresh seeds at 6e3ba52, seven failed in ways that were not put down to a missing path. They led to the last five cures. Each was judged so:
+
+| Seed | Before | After | Other dice, before | Other dice, after |
+|---|---|---|---|---|
+| 50397 | 1 lost | passes | not run | not run |
+| 51096 | 1 lost | passes | 0 of 6 fail | 0 of 6 |
+| 51344 | 7 stale | passes, also at 6e3ba52 with that cure alone | 0 of 6 | 0 of 6 |
+| 20535 | 1 stale | passes | 0 of 6 | 0 of 6 |
+| 51183 | storm | passes | 1 of 6 | 0 of 6 |
+| 12659 | 2 stale | passes | 1 of 3, with no path | not run |
+| 10278 | 7 stale | passes | 4 of 35, 2 of them unexplained | 2 of 33, 1 of them unexplained |
+
+So few dice show little, since these faults are rare even in their own scenarios. The better evidence is that each cure has a test that fails without it.
+RATES
+
 ## What is left
 
-- A newcomer is told of the one peer that will survive, by a lister that dies before gossip brings the announcement (10278, 12659).
+- **A newcomer needs 30 s to tell the dead from the slow** (50695, 26217). After a collapse its lookups time out for that long, though the last signer has shown the record.
+  When every follow-up happens to come from a different newcomer, that counts as `lost`. Settling sooner would give stale answers under overload.
+- One honest member among 14 Sybils is not always reached by an owner's repeated offer, which stops at 8 answers (12401 with seed 2). Going on to 13 gave 9 stale answers in place of 20, and was not kept.
+- Owners whose subnet the holders have forgotten share a third of the lottery, so after two thirds of the disks were wiped one had 271 first pages in place of 421 (518).
+  That cause is likely and was not traced. It is the price of [the subnet rule](pages.md).
+- A newcomer under 69% loss can still miss the survivor (10278 with seed 3). 2061 with seed 1, which has two members left and no Sybils, is not explained.
 - The last signer restarts a moment before a lookup, and says nothing until it has caught up (743).
 - A spammed key's real provider loses its seniority when nearly all holders are replaced (25094).
 - Where `freeze` Sybils are most of those who answer, they stretch a peer's patience until its lookups time out (32368, 33112). No promise breaks, but the run is called off as a storm.
