@@ -32,6 +32,7 @@ honest member are each enough, and these networks test that literally.
 | Every honest member came back with an empty disk, and none ever served again (51183). | One honest entrance is enough. | Only listed members were asked to knock, and they were all Sybils. Where no stranger can be found, an unlisted bootstrap peer is asked too. The storm was only the time-outs of readers who had nobody but known liars to ask. |
 | A newcomer had the last holder's list, and did not ask the holder itself (12659). | One honest list is enough. | The newcomer's radius was too wide, so the list was a sample, and no ring has what a sample leaves out. A lister is now in every sample of its own home. |
 | A newcomer was told of the one survivor by a lister that died before gossip began (10278). | One honest list is enough. | While a young peer's list is under half of what it was told, it calls on the members who were named when it joined. |
+| That cure rolled the dice of a story test again, and a reader settled on Sybils while all honest members were slow. | Never count the fastest. | Eight of its 20 controls were Sybils by chance, which passed for Plenty although only 16% of its polls were answered. The two samples must now reach that share together too. |
 
 Two faults were the lab's own:
 
@@ -62,7 +63,7 @@ That is 32 of 3,016, or 1.1%. **It misses the aim that only clients that never h
 100 peers was run, and the last two cures in the table above came after these runs. The kept seeds of more than 50 peers were run once,
 on an earlier build: 56 of 66 passed. Eight of the other ten failed only for want of a path.
 
-Of 859 fresh seeds at 6e3ba52, seven failed in ways that were not put down to a missing path. They led to the last five cures. Each was judged so:
+Of 859 fresh seeds at 6e3ba52, seven failed in ways that were not put down to a missing path. They and the kept seeds led to the last six cures. Each was judged so:
 
 | Seed | Before | After | Other dice, before | Other dice, after |
 |---|---|---|---|---|

@@ -47,7 +47,10 @@ func (l *Lookup) heardOut() bool {
 		fewListers := len(l.trail.controls) < routing.Paths/2
 		return !l.Endpoint.Strained() && l.Endpoint.Gauge.ResponseRate() >= rpc.Plenty && (fewListers || answerRate(l.trail.controls) >= rpc.Plenty)
 	}
-	return answerRate(l.trail.controls) >= expectedRate(l.Endpoint, l.Env.Since(l.began)) || l.trail.beyondSybils(l.Endpoint)
+	// One round's controls are so few that Sybils are Plenty of them once in 30 times. The latest polls are a second sample.
+	expected, controls := expectedRate(l.Endpoint, l.Env.Since(l.began)), l.trail.controls
+	pooled := (float64(countAnswers(controls)) + l.Endpoint.Gauge.ResponseRate()*rpc.Samples) / float64(len(controls)+rpc.Samples)
+	return answerRate(controls) >= expected && pooled >= min(expected, rpc.Plenty) || l.trail.beyondSybils(l.Endpoint)
 }
 
 // expectedRate returns the share of the controls who must have answered when a lookup is so old.
