@@ -31,8 +31,7 @@ honest member are each enough, and these networks test that literally.
 | At 49% loss a popular key was stale, though most replicas had listed the update (20535 again). | Silence is no lie. | All 67 requests of the last round of follow-ups were lost. A round that most witnesses miss is now repeated, twice at most, and only while there is time. |
 | Every honest member came back with an empty disk, and none ever served again (51183). | One honest entrance is enough. | Only listed members were asked to knock, and they were all Sybils. Where no stranger can be found, an unlisted bootstrap peer is asked too. The storm was only the time-outs of readers who had nobody but known liars to ask. |
 | A newcomer had the last holder's list, and did not ask the holder itself (12659). | One honest list is enough. | The newcomer's radius was too wide, so the list was a sample, and no ring has what a sample leaves out. A lister is now in every sample of its own home. |
-| A newcomer was told of the one survivor by a lister that died before gossip began (10278). | One honest list is enough. | While a young peer's list is under half of what it was told, it calls on the members who were named when it joined. |
-| That cure rolled the dice of a story test again, and a reader settled on Sybils while all honest members were slow. | Never count the fastest. | Eight of its 20 controls were Sybils by chance, which passed for Plenty although only 16% of its polls were answered. The two samples must now reach that share together too. |
+| On other dice of a story test, a reader settled on Sybils while all honest members were slow. | Never count the fastest. | Eight of its 20 controls were Sybils by chance, which passed for Plenty although only 16% of its polls were answered. The two samples must now reach that share together too. |
 
 Two faults were the lab's own:
 
@@ -63,7 +62,7 @@ That is 32 of 3,016, or 1.1%. **It misses the aim that only clients that never h
 100 peers was run, and the last two cures in the table above came after these runs. The kept seeds of more than 50 peers were run once,
 on an earlier build: 56 of 66 passed. Eight of the other ten failed only for want of a path.
 
-Of 859 fresh seeds at 6e3ba52, seven failed in ways that were not put down to a missing path. They and the kept seeds led to the last six cures. Each was judged so:
+Of 859 fresh seeds at 6e3ba52, seven failed in ways that were not put down to a missing path. They and the kept seeds led to the last five cures. Each was judged so:
 
 | Seed | Before | After | Other dice, before | Other dice, after |
 |---|---|---|---|---|
@@ -73,10 +72,13 @@ Of 859 fresh seeds at 6e3ba52, seven failed in ways that were not put down to a 
 | 20535 | 1 stale | passes | 0 of 6 | 0 of 6 |
 | 51183 | storm | passes | 1 of 6 | 0 of 6 |
 | 12659 | 2 stale | passes | 1 of 3, with no path | not run |
-| 10278 | 7 stale | passes | 4 of 35, 2 of them unexplained | 2 of 33, 1 of them unexplained |
 
-So few dice show little, since these faults are rare even in their own scenarios. The better evidence is that each cure has a test that fails without it.
-RATES
+So few dice show little, since these faults are rare even in their own scenarios. The better evidence is that each of the first four cures has a test that fails without it.
+The fifth has none of its own. It was found, and seen to work, on a build with the rejected cure for 10278 below.
+
+The kept seeds of more than 50 peers were run once each, on three builds along the way, and not again after the last cure. Of those in `testdata`, 20535 failed and was mended.
+The others passed, or failed only for newcomers that never had a path. The unsolved seeds of under 200 peers were run on four dice each: 70 of 88 runs passed.
+Six that had passed on all four moved to `testdata`.
 
 ## What is left
 
@@ -85,7 +87,10 @@ RATES
 - One honest member among 14 Sybils is not always reached by an owner's repeated offer, which stops at 8 answers (12401 with seed 2). Going on to 13 gave 9 stale answers in place of 20, and was not kept.
 - Owners whose subnet the holders have forgotten share a third of the lottery, so after two thirds of the disks were wiped one had 271 first pages in place of 421 (518).
   That cause is likely and was not traced. It is the price of [the subnet rule](pages.md).
-- A newcomer under 69% loss can still miss the survivor (10278 with seed 3). 2061 with seed 1, which has two members left and no Sybils, is not explained.
+- A newcomer is told of the one peer that will survive, by a lister that dies before gossip brings the announcement (10278). Having a young peer call on the members who were named when it joined,
+  while its list is under half of what it was told, cut that scenario's failures from 5 of 34 dice to 2. It is not in the core, because two kept seeds failed with it and neither was mended. In 11257 a stranded
+  newcomer gave stale answers for some seconds after it first met an honest peer. In 51183 two readers could not hear the one survivor, and the run was called off. Those faults are probably there without it too.
+- 2061 with seed 1, which has two members left and no Sybils, is not explained.
 - The last signer restarts a moment before a lookup, and says nothing until it has caught up (743).
 - A spammed key's real provider loses its seniority when nearly all holders are replaced (25094).
 - Where `freeze` Sybils are most of those who answer, they stretch a peer's patience until its lookups time out (32368, 33112). No promise breaks, but the run is called off as a storm.
