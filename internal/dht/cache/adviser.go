@@ -92,9 +92,6 @@ type meter struct {
 	// short and long are the rate over those spans, and open is how many groups are, all as of at.
 	short, long, open float64
 	at                time.Time
-	// latest is the last request's part of short, which counts only once another has come. All readers in one column ask the
-	// same listers, so most listers of a reader have seen the same request, and one alone would pass for a flash crowd.
-	latest float64
 	// seen has a bit for each source that has been counted, and is cleared when half are set.
 	// So however often a few sources ask, they count only once.
 	seen uint64
@@ -104,8 +101,7 @@ type meter struct {
 // so their number grows with the square root of the rate. They open no faster than the holders can fill them.
 func (m *meter) pass(now time.Time) {
 	d := max(now.Sub(m.at), 0).Seconds()
-	left := math.Exp(-d / shortSpan.Seconds())
-	m.short, m.latest, m.long = m.short*left, m.latest*left, m.long*math.Exp(-d/longSpan.Seconds())
+	m.short, m.long = m.short*math.Exp(-d/shortSpan.Seconds()), m.long*math.Exp(-d/longSpan.Seconds())
 	wanted := max(min(m.long/leastRate, math.Sqrt(2*m.long)), m.short/easyRate)
 	if m.open, m.at = min(max(wanted, query.MinGroups), m.open+d/query.GroupGap.Seconds()), now; !m.hot() {
 		m.open = 1
@@ -113,9 +109,7 @@ func (m *meter) pass(now time.Time) {
 }
 
 func (m *meter) add(readers float64) {
-	if readers > 0 {
-		m.short, m.latest, m.long = m.short+m.latest, readers/shortSpan.Seconds(), m.long+readers/longSpan.Seconds()
-	}
+	m.short, m.long = m.short+readers/shortSpan.Seconds(), m.long+readers/longSpan.Seconds()
 }
 
 func (m *meter) hot() bool { return max(m.short, m.long) >= hotRate }
