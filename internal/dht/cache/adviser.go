@@ -20,7 +20,7 @@ import (
 // All rates are in lookups a second. Answering 200 fills a 1 Mbit/s uplink.
 const (
 	// hotRate is that from which a key is hot.
-	hotRate = 120
+	hotRate = 60
 	// Under a lasting load there are never so many groups that each has less than leastRate. In a flash crowd
 	// they open until each has easyRate, and readers would rather wait for that than give one over mostRate.
 	leastRate, easyRate, mostRate = 12, 25, 80
