@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
@@ -24,6 +25,8 @@ const (
 	GroupGap = 250 * time.Millisecond
 	// longestTurn bounds the wait for a group to open.
 	longestTurn = Deadline / 2
+	// pagesKept is how many pages of hot keys a reader remembers.
+	pagesKept = 8
 	// A reader asks a group again at most maxRetries times.
 	maxRetries = 5
 	// So many caches of a bare quorum may leave follow-ups unanswered.
@@ -175,6 +178,25 @@ func (g *Reading) goHome() {
 		g.tally.page.Salt = g.env.Rand.Uint32()
 	}
 	g.visit(0)
+}
+
+// remember keeps what a hot key's reading has found. The next may be from a group that was filled earlier. Its
+// older versions could not be returned, and all readers who then went to the home would be more than that can bear.
+func (g *Reading) remember(versions []record.Record) {
+	if len(versions) > 0 {
+		g.lastRead = append(g.lastRead[max(len(g.lastRead)-pagesKept+1, 0):], slices.Clone(versions))
+	}
+}
+
+// recall brings the tally up to the versions that were remembered.
+func (g *Reading) recall() {
+	for _, page := range g.lastRead {
+		if g.tally.cached && page[0].Key() == g.query.Key {
+			for _, r := range page {
+				g.tally.know(r)
+			}
+		}
+	}
 }
 
 // startOver forgets the witnesses so far. The records that they have shown stay good.
