@@ -28,6 +28,8 @@ const (
 	maxWaiting, waitingEach = 256, 4
 	// Optional questions cause one check in optionalGap, after a burst.
 	optionalGap, optionalBurst = time.Second, 8
+	// After a check that no holder has answered, there is none for so long. The holders may be overloaded, and every reader would cause another.
+	checkPause = 2 * time.Second
 	// maxKnown is how many owners are remembered, at least.
 	maxKnown = 512
 	// drawLasts is how long a key's checks go to the same holders. It is less than an ID takes to leave a home and make way for another.
@@ -47,6 +49,8 @@ type owners struct {
 	checks   []*check
 	waiting  []waiter
 	optional timer.Bucket
+	// failed is when a check last went unanswered.
+	failed time.Time
 }
 
 type name struct {
@@ -117,7 +121,7 @@ func (o *owners) admits(w waiter, newCheck bool) bool {
 			theirs++
 		}
 	}
-	if len(o.waiting) == maxWaiting || theirs == waitingEach || newCheck && o.ep.Queued() {
+	if len(o.waiting) == maxWaiting || theirs == waitingEach || newCheck && (o.ep.Queued() || o.env.Since(o.failed) < checkPause) {
 		return false
 	}
 	if newCheck && w.get.Optional {
@@ -224,6 +228,9 @@ func (o *owners) end(c *check, known *recent.Map[name, fact], began time.Time) {
 			}
 			known.Put(name{c.key, have.Owner}, f)
 		}
+	}
+	if !c.answered {
+		o.failed = o.env.Now()
 	}
 	c.over, o.checks = true, slices.DeleteFunc(o.checks, func(other *check) bool { return other == c })
 	all := o.waiting
