@@ -15,6 +15,8 @@ peer to peer, as other Kademlias do. [grid.md](grid.md) says why it lost, and [b
 | [audit-grid.md](audit-grid.md) | What a separate client found in it |
 | [attack-features.md](attack-features.md) | What a second found in caches, pages, the window and the address vote |
 | [pages.md](pages.md) | Who is on a first page |
+| [caches.md](caches.md) | Caches for hot keys, and the designs that lost |
+| [overload.md](overload.md) | Telling slow from dead, and congestion control |
 | [room.md](room.md) | Quotas and high-water marks that cannot be used up |
 | [small.md](small.md) | Networks of two members and up, and how long 10,000 files take |
 | [online.md](online.md) | Telling which providers are online |
@@ -34,6 +36,8 @@ These decisions still stand. Where a page is marked †, its figures were taken 
 | [threads.md](threads.md) † | How many threads a node gets |
 | [routers.md](routers.md) † | Home routers, the upload cap and two IP versions |
 | [clients.md](clients.md) † | Publishing for BitTorrent and IPFS programs |
+| [bittorrent.md](bittorrent.md) | BitTorrent as people run it |
+| [doors.md](doors.md) | The addresses that the tracker and the IPFS router pass on |
 | [services.md](services.md) | Services for macOS and Windows, the image, and `/healthz` |
 
 ## The lab
@@ -64,7 +68,6 @@ These decisions still stand. Where a page is marked †, its figures were taken 
 | [quotas.md](quotas.md) | Rationing a holder's room |
 | [hot-keys.md](hot-keys.md) | Caches for popular keys |
 | [archivist.md](archivist.md) | Publishing 100,000 keys |
-| [overload.md](overload.md) | Silence that bred requests, telling slow from dead, and congestion control |
 | [speed.md](speed.md) | Where the processor time went |
 | [security.md](security.md) | A security review, and floods from one address |
 | [audit.md](audit.md) | What a separate client found |

@@ -53,7 +53,7 @@ Honest caches that are idle beside liars who have a page look just like liars wh
 It has a price. Cut down to 3,000 nodes, `starved` went from a p99 of 1.6 s to 1.9. In the first 30 s of a flash crowd of 900 lookups a second among 20,000 nodes, the p99 went from 3.8 s to 4.0, and the busiest peer
 from 621 packets a second to 768. With the limit of 2.5 s on readers in a flash crowd too, those were 4.4 s and 918, so they are exempt.
 
-**`hot-flux` is worse for these cures, and that is open.** These are one run each of its first minute. The failures are incomplete pages and time-outs, and no answer was wrong.
+**`hot-flux` was worse for these cures.** [caches.md](caches.md#what-each-change-did) has the cause and its cure. These are one run each of its first minute. The failures are incomplete pages and time-outs, and no answer was wrong.
 
 | | Success | Busiest peer, packets a second |
 |---|---|---|

@@ -84,6 +84,6 @@ The group is in the key's zone, so the first listers could name it at once, if t
 most of my listers call it a flash crowd. For a key that is read 25 times a second, 4.3% of the lookups then waited for a group, found it idle and went to the home after all, in about 2 s and 240 packets. Over all keys that is 1.3% of `world`'s lookups.
 Leaving the latest request out of the short-term rate (fafdf09) took the 4.3% to 0.2%.
 
-**That cure has a price that is too high as it stands.** In one short run of hot-key, where a key goes to 2,200 lookups a second and its holders have 1 Mbit/s, the crowd's success fell from 99.93% to 98.9%, the busiest peer
+**That cure's price was too high, and it was taken out.** In one short run of hot-key, where a key goes to 2,200 lookups a second and its holders have 1 Mbit/s, the crowd's success fell from 99.93% to 98.9%, the busiest peer
 went from 937 packets a second to 5,387, and three publishes were falsely called saved. The rate that is left is a quarter too low at that load, and the crowd is noticed one request later. I did not find out which of the two does the harm.
 The runs were of d064e26, with and without the cure, and `--set warmup=2s --set duration=16s --set event.0.at=4s --set event.0.lasts=12s --set records.per_node=1`.
