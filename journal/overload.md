@@ -59,6 +59,10 @@ Real nodes then showed two more ways ([the audit](audit-grid.md)), and both now 
 - **One home that is slow** shows in no poll and, if its links are at fault, in no warning. A publisher passed over 14 such members in 2 s. It now waits 22 s before it passes over more than 11 on any day.
 - **A reader whose own uplink is full, or whose key's home is starved,** settled on a copy that a distant member had kept since an outage. Such a copy now counts only when nothing suggests overload.
 
+**A peer that joins during a brownout** hears only Sybils, completes its 16 comparisons with them, and afterwards trusted a list of a fifth of the members for minutes. That gave stale answers or a false receipt
+on 3 of 6 seeds of `brownout`. A list is now compared afresh when a bootstrap peer shows it more than 6 members that it lacks, and 1 of 7 seeds fails. That one has a false receipt from a newcomer while the brownout lasts.
+The cure is incomplete, since quick liars can finish the new comparisons too before an honest partner is drawn. Joining again when a bootstrap peer first answers did nothing: they had answered, late, long before.
+
 ## The window
 
 | Option | Verdict |

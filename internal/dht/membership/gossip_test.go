@@ -274,3 +274,35 @@ func TestANewcomerWhoseSeedsNearlyAllLieTrustsNoListUntilItIsWhole(t *testing.T)
 		}
 	}
 }
+
+func TestAListThatWasFilledWhileOnlyLiarsAnsweredIsComparedAfresh(t *testing.T) {
+	net := rpctest.New(1)
+	nodes := net.Scatter(2000, rpctest.Anywhere)
+	liars, entrance := nodes[:400], nodes[400]
+	serveFrom(membershiptest.NewGrid(nodes), nodes)
+	serveFrom(membershiptest.NewGrid(liars), liars)
+	serve, pages := entrance.Serve, 0
+	entrance.Serve = rpctest.Silent
+	p := join(net.Add(1), nodes[393:401], len(liars))
+	net.Until(5*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
+
+	// The one honest peer that it was given is still so slow that it sends only a few pages.
+	entrance.Serve = func(q *rpc.Inquiry) {
+		if _, ping := q.Body.(*wire.Ping); ping {
+			q.Reply(&wire.Pong{})
+		} else if pages++; pages <= 3 {
+			serve(q)
+		}
+	}
+	if p.lacks(nodes) < len(nodes)-len(liars) {
+		t.Fatal("the liars have not kept the others from it")
+	}
+	distrusted := false
+	net.Until(time.Hour, func() bool {
+		distrusted = distrusted || p.Zone.Passes() < membership.FullPasses
+		return p.lacks(nodes) < len(nodes)/2
+	})
+	if !distrusted {
+		t.Error("it went on trusting a list that lacked most members")
+	}
+}
