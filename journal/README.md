@@ -56,6 +56,7 @@ These decisions still stand. Where a page is marked †, its figures were taken 
 
 | | |
 |---|---|
+| [results-first-core.md](results-first-core.md) | All its figures, and where it broke |
 | [table.md](table.md) | The routing table |
 | [paths.md](paths.md) | Disjoint paths |
 | [settling.md](settling.md) | When a lookup has heard enough |

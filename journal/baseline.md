@@ -111,7 +111,7 @@ machine, with the attackers of b61b1f2 and no puzzle.
 in tables, and left 54% of lookups working, so it now answers in time until the warm-up begins.
 
 ### The review's findings, reproduced
-[The results](../docs/results.md#within-the-20) describe the five findings. The review's own attackers are rough patches to 4aabb97 that are not in the repository. We ran them before writing ours. All runs are simulated.
+[The results](results-first-core.md#within-the-20) describe the five findings. The review's own attackers are rough patches to 4aabb97 that are not in the repository. We ran them before writing ours. All runs are simulated.
 
 | Finding | Case | The review had | We got |
 |---|---|---|---|

@@ -15,7 +15,7 @@ One target among 10,000 peers with 20% Sybils, about 580 lookups each; `docs/fig
 | ask the whole radius | df00ff6 | 100%; 364; 2.9 s | 100%; 7,036; 5.7 s | 100%; 1,336; 3.5 s |
 | **packs count as one, then the ladder** | 62317b0 | 100%; 100; 1.1 s | 100%; 100; 1.1 s | 100%; 154; 1.3 s |
 
-[The results](../docs/results.md#eclipses-from-10-ids-to-10000) have the plots. The closest 20 survive `region` here because its IDs come after the record was saved, and these runs are too short for an update to
+[The results](results-first-core.md#eclipses-from-10-ids-to-10000) have the plots. The closest 20 survive `region` here because its IDs come after the record was saved, and these runs are too short for an update to
 fall due. The whole radius is never wrong, and costs a request for each ID that is named to it.
 
 ## Why this one

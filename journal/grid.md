@@ -63,16 +63,9 @@ Each of these was a wrong guess of mine about an invariant.
 Follow-ups first began when the lookup had ended, so each forger's claim added a round trip. Starting them at the quorum hides them in the wait for the silent. In 20 s of promise-50k
 among 14,000 peers, p50 and p99 went from 452 and 932 ms to 412 and 822. Before that I had blamed slow lists, and shortened their names' patience. That alone gained 36 ms of p99 and nothing of p50.
 
-## Where it stands
-**The grid has not taken over yet.** It breaks fault tests that the first core passes, and those come first.
-
-- **Kept soak seeds fail, so `make test` is red on it.** Seed 6 has a `lost` and 783 a `stale`, both unexplained. The `lost` probably came with the rule that a lookup never
-  ends on the word of proven liars alone (342c8b1). Each change to the core alters the verdict of two to four of the 60 small seeds. Of 3,016 fresh ones of up to 100 peers, 32 failed: 11 for a client that
-  never had a path to an honest peer, 11 for one that had lost its last, and 10 unexplained.
-- **`make audit SEED=1` fails on waiting** (real, b74d9cc). After half of the members leave, three classes of lookup have 98.6 to 98.7% success within 5 s, against 99%. They run to the end of the last phase. No answer was wrong.
-- **`brownout` has 1,351 stale answers and 2 false receipts** (09f7ab2), where the first core has 21 stale. Neither recovers. The probable cause is that a last phase which runs out of time settles on whoever has answered.
-- **An announcement is not tied to its address.** One of 227 bytes brought a third party 430 kB.
-- **There are no caches yet,** so `hot-key` and `buried` were not run.
+## The first full runs
+At this point the grid still failed fault tests that the first core passed: two kept soak seeds, the audit, and `brownout` with 1,351 stale answers. So it did not take over until
+[those were mended](soak-grid.md) and [congestion control](overload.md) and [caches](caches.md) were built. [docs/results.md](../docs/results.md) has the present figures.
 
 These runs are simulated, in full and on each scenario's own seed unless it says otherwise. Several cures came after them.
 
@@ -109,5 +102,3 @@ The formula leaves out newcomers, whose eight bootstrap peers may nearly all be 
 A real node with lists of full size peaked at 11.8 MiB of private memory, in one run. The core has 10,600 lines, and its largest type 43 methods.
 
 ![](../docs/figures/stale-wrong.svg)
-
-README.md and docs/results.md still describe the first core.

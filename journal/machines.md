@@ -53,7 +53,7 @@ Four machines cannot show what tunnels to 249 others cost, nor how slow the slow
 
 ## Four that passed, and twenty-five
 With [the cures for overload](overload.md), four machines passed (497ecff), and twenty-five broke no promise (607a443).
-[The results](../docs/results.md#on-real-machines) have the phases. Overload now ends when the load does: in the half minute after the last step, p99 was 860 ms.
+[The results](results-first-core.md#on-real-machines) have the phases. Overload now ends when the load does: in the half minute after the last step, p99 was 860 ms.
 
 A packet costs more as the network grows, since more peers are strangers and each machine has more tunnels. The steady load took 15% of a
 machine among four, and 28% among twenty-five. Machines that came back from the power cut were nearly full for three minutes, and that
@@ -93,7 +93,7 @@ a lookup among 50,000 takes half as many packets again. Two cores would have cos
 averaged 75% of three cores while the first records were saved, so on two it would have been full. Starting 250 machines took 9 minutes where we had allowed 4, so the setup was cut to
 33 minutes, with the joins in 19½.
 
-[It passed](../docs/results.md#50000-real-nodes) (94ddd24). A packet cost about 330 µs of a machine, and the nodes had a third of that.
+[It passed](results-first-core.md#50000-real-nodes) (94ddd24). A packet cost about 330 µs of a machine, and the nodes had a third of that.
 
 **Wrong guess:** that the eclipse would have shown its worst within its phase. Its IDs arrived at 5m10s, and were all 8 of the target's signers two minutes later. But the target's lookups
 took 104 packets then, and about 120 by the end. Probably most tables had yet to search that cell again, so this run says less about a siege of hours than the simulated ones do.

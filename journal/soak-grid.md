@@ -109,3 +109,8 @@ Six that had passed on all four moved to `testdata`.
 - The first proof counted the addresses inside replayed records as paths, and so left many stranded newcomers unexplained.
 - Seed 798 failed, on and off, with the proof that a peer had no path. I took that for the limit of any protocol, and proposed to excuse it. A reviewer read the history: the readers had a path,
   and only the owner lacked one, for an update that the signers could have passed on. The proof says who was cut off, and not that nothing could have been done.
+
+## The latest batch
+
+At 6b8e79b, 22 of 3,211 fresh seeds of up to 120 peers failed (seeds from 60000). Six never had a path and four had lost their last. These twelve are unexplained, and have not been traced:
+60161, 60485, 61592 and 63375 (`lost`); 61136, 61455, 61690, 62400, 64863 and 65350 (`stale`); 60240 and 64785 (`unfair`).
