@@ -49,14 +49,10 @@ func (r *Relay) ask(q *rpc.Inquiry, purpose wire.Purpose, to keyspace.Point, req
 			out++
 		}
 	}
-	e, listed := r.Members.Get(to)
+	member, listed := r.Members.ContactAt(to)
 	// None of our own calls begins while a request waits to be sent, so once they are being held up the queue must get to empty.
 	holdsUp := r.Endpoint.Delay(wire.ForPublish) > r.Endpoint.Gauge.Patience()
 	if !listed || len(r.sources) == maxRelayed || out == relayedEach || holdsUp || r.Endpoint.Strained() {
-		return false
-	}
-	member, ok := r.Members.Contact(e)
-	if !ok {
 		return false
 	}
 	r.sources = append(r.sources, source)
