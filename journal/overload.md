@@ -43,7 +43,7 @@ The false receipts that I looked at came about 50 s after the onset: after silen
 | Mark every request of an overloaded peer | It takes 7 to 30 s to be heard, and Sybils decide how many requests a peer gets. |
 | **An overloaded member warns its 48 closest** | It can still send. The signers of a home have heard within seconds, and tell the publisher. |
 
-Only the last was built. These are 9,500 lookups and 1,300 publishes in each run of `brownout`, with 600 peers and `--set event.0.share=`:
+Only the last was built, and a publisher then needed a quarter of the neighbours' warnings where it now needs 4. These are 9,500 lookups and 1,300 publishes in each run of `brownout`, with 600 peers and `--set event.0.share=`:
 
 | Share that is starved | 0.5 | 0.7 | 0.85 |
 |---|---|---|---|
