@@ -263,6 +263,7 @@ func (p *Peer) setClock(now time.Time) {
 	if p.env.MoveTo(now); away > pausedAfter {
 		p.watch.heard = now
 		p.cache.Clear()
+		p.nat.ClockJumped()
 		p.comeBack(away)
 	} else if away > p.ep.Backlog() {
 		p.ep.SetBacklog(away) // Replies may have come in that time, and must be read before anyone is given up on.

@@ -36,6 +36,7 @@ type Env struct {
 	verdicts recent.Map[identity.Key, verdict]
 	work     recent.Map[stamped, uint8]
 	spent    time.Duration
+	standing standing
 }
 
 // A Puzzle says where a key stands, and whether it has done the work to stand anywhere.
@@ -85,6 +86,7 @@ func New(now time.Time, rules network.Rules, self identity.ID, keys identity.Key
 	e.dice = *rand.New(rand.NewChaCha8(seed))
 	e.Clock, e.Rand = &e.clock, &e.dice
 	e.ForgetVerdicts()
+	e.ClockJumped()
 	return e
 }
 

@@ -31,8 +31,6 @@ const (
 	lateWait = time.Minute
 	// abandonedAfter is long enough for any honest peer that is in touch to have shown the standing address.
 	abandonedAfter = 30 * time.Second
-	// clockVotes is how many polls the clock is compared by, and farOff the error that is worth a warning.
-	clockVotes, farOff = 15, 2 * time.Minute
 	// maxVisitors bounds the peers that a founder remembers to have someone to poll, and a helper to have someone knock.
 	maxVisitors = 8
 )
@@ -61,8 +59,8 @@ type Monitor struct {
 	// polls are out. drawn counts those that went to members drawn from the lists.
 	polls, drawn int
 	budget       *rate.Limiter
-	// ahead is how our clock compared with those of the last peers polled.
-	ahead  []time.Duration
+	clock        clockVote
+	// warned is when the operator was last told that the clock is off.
 	warned time.Time
 	raise  raiseVote
 }
@@ -127,14 +125,6 @@ func (m *Monitor) Open() (addrs [2]netip.AddrPort) {
 		}
 	}
 	return addrs
-}
-
-// ClockAhead returns how far the peer's clock is ahead of most others'.
-func (m *Monitor) ClockAhead() time.Duration {
-	if len(m.ahead) == 0 {
-		return 0
-	}
-	return slices.Sorted(slices.Values(m.ahead))[len(m.ahead)/2]
 }
 
 // Learning reports whether the gauge still needs polls. The seeds that are polled before
@@ -260,7 +250,7 @@ func (m *Monitor) poll(f *family) {
 // pollAgain asks more peers after a surprise, and while the address is in doubt.
 func (m *Monitor) pollAgain(f *family, surprised bool) {
 	for range 2 {
-		doubt := surprised || f.votes.Unsure() || m.Learning()
+		doubt := surprised || f.votes.Unsure() || m.Learning() || m.env.ClockVerdict() == env.ClockUnconfirmed
 		if doubt && m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.ep.Backlog() < m.ep.Gauge.Patience() && m.budget.AllowN(m.env.Now(), 1) {
 			m.poll(f)
 		}
@@ -340,15 +330,6 @@ func (m *Monitor) substitute(v wire.IP) (wire.Contact, bool) {
 	return seed, ok && wire.IPOf(seed.Addr) == v
 }
 
-func (m *Monitor) compareClocks(theirs time.Time) {
-	m.ahead = append(m.ahead[max(len(m.ahead)-clockVotes+1, 0):], m.env.Since(theirs))
-	enough := len(m.ahead) > clockVotes/2 || m.members.Size() == 0
-	if ahead := m.ClockAhead(); ahead.Abs() > farOff && enough && m.env.Since(m.warned) > time.Hour {
-		m.warned = m.env.Now()
-		m.env.Warn("this machine's clock is off; set it, or start the node with --clock-offset", "offset", -ahead.Round(time.Second))
-	}
-}
-
 // openKeys are where the addresses at which the peer was open are on disk, by IP version.
 var openKeys = [...]string{wire.IPv4: "open4", wire.IPv6: "open6"}
 
@@ -396,6 +377,9 @@ func (m *Monitor) Restore(saved map[string]string) {
 func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Contact) (time.Duration, bool)) {
 	f := &m.families[wire.IPOf(addr)]
 	f.votes.Assume(addr)
+	for range lead {
+		m.compareClocks(m.env.Now())
+	}
 	f.public, f.open, f.proven, m.ep.Families.Working[f.ip] = addr, open, open, true
 	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))
 	for ; m.drawn < rpc.History; m.drawn++ {

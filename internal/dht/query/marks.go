@@ -109,7 +109,7 @@ func (m *Marks) makeRoom() {
 
 func (m *Marks) sweep() {
 	if m.journal.Err() == nil {
-		m.erase(m.set.Expire(m.env.Now().Add(-m.env.Rules.MaxLifetime - network.Skew)))
+		m.erase(m.set.Expire(m.env.ConfirmedNow().Add(-m.env.Rules.MaxLifetime - network.Skew)))
 	}
 }
 

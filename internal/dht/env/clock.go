@@ -1,0 +1,49 @@
+package env
+
+import (
+	"time"
+
+	"github.com/lanternway/lanternway/internal/network"
+)
+
+// A ClockVerdict is what other peers make of this one's clock.
+type ClockVerdict uint8
+
+// The verdicts.
+const (
+	// ClockUnconfirmed is how a peer starts, and what it goes back to when it has slept or its clock has
+	// been set. It lasts for a few round trips, or for as long as nobody answers.
+	ClockUnconfirmed ClockVerdict = iota
+	// ClockConfirmed says that the clock is within network.Skew of most peers'.
+	ClockConfirmed
+	// ClockRefused says that it is not.
+	ClockRefused
+)
+
+// standing is what is known of the clock since it last jumped.
+type standing struct {
+	verdict ClockVerdict
+	// since is when the peer started, or the clock last jumped.
+	since time.Time
+}
+
+// ClockVerdict returns what the peers that we have polled make of our clock.
+func (e *Env) ClockVerdict() ClockVerdict { return e.standing.verdict }
+
+// SetClockVerdict takes the outcome of the polls.
+func (e *Env) SetClockVerdict(v ClockVerdict) { e.standing.verdict = v }
+
+// ClockJumped withdraws the verdict. A peer cannot tell whether it has slept or its clock has been set.
+func (e *Env) ClockJumped() { e.standing = standing{since: e.Now()} }
+
+// ConfirmedNow returns the time to go by before erasing anything: Now if that can be relied on, and
+// otherwise a time before every record's. Keeping something for too long costs only room.
+//
+// A clock that nobody confirms will also do once it has run steadily for longer than any record lives.
+// All that is from before has then expired, whatever the true time, and the rest was dated by this clock.
+func (e *Env) ConfirmedNow() time.Time {
+	if e.standing.verdict == ClockConfirmed || e.Since(e.standing.since) > e.Rules.MaxLifetime+3*network.Skew {
+		return e.Now()
+	}
+	return time.Unix(0, 0)
+}
