@@ -257,9 +257,14 @@ func (w *watch) reoffer(now time.Time, ep *rpc.Endpoint, publisher *publish.Publ
 
 // setClock notices if the peer was not running: stopped, suspended or starved.
 func (p *Peer) setClock(now time.Time) {
-	// The monotonic clock stands still while a laptop sleeps.
+	// The monotonic clock stands still while a laptop sleeps. The timers are made to count that time, so
+	// a suspend is a pause like any other, and whatever was due at a date within it is due now.
 	last := p.env.Now()
-	away := max(now.Sub(p.env.Next()), now.Round(0).Sub(last.Round(0))-now.Sub(last))
+	slept := now.Round(0).Sub(last.Round(0)) - now.Sub(last)
+	if slept > pausedAfter {
+		p.env.Skip(slept)
+	}
+	away := max(now.Sub(p.env.Next()), slept)
 	if p.env.MoveTo(now); away > pausedAfter {
 		p.watch.heard = now
 		p.cache.Clear()

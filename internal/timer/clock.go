@@ -18,8 +18,13 @@ func NewClock(now time.Time) *Clock { return &Clock{now: now} }
 // Now returns the time that the Clock was last moved to.
 func (c *Clock) Now() time.Time { return c.now }
 
-// Since returns the time that has passed since t.
-func (c *Clock) Since(t time.Time) time.Duration { return c.now.Sub(t) }
+// Since returns the time that has passed since t, including any for which the machine was suspended.
+//
+// The monotonic clock stands still in a suspend, and the wall clock may be set back. Whichever has moved
+// further is right in both cases. A wall clock that is set forward looks like a suspend, and only ages things early.
+func (c *Clock) Since(t time.Time) time.Duration {
+	return max(c.now.Sub(t), c.now.Round(0).Sub(t.Round(0)))
+}
 
 // MoveTo sets the time without firing any timer.
 func (c *Clock) MoveTo(now time.Time) { c.now = now }

@@ -46,6 +46,16 @@ func (h *Heap) Set(t *Timer, at time.Time) {
 // Stop stops t if it is running.
 func (h *Heap) Stop(t *Timer) { h.Set(t, time.Time{}) }
 
+// Skip brings every timer forward by d, for when the clock that they go by has missed that much time.
+func (h *Heap) Skip(d time.Duration) {
+	for i := range h.running {
+		e := &h.running[i]
+		e.at = e.at.Add(-d)
+		e.timer.at = e.at
+	}
+	h.noteNext()
+}
+
 // Len returns how many timers are running.
 func (h *Heap) Len() int { return len(h.running) }
 
