@@ -117,6 +117,11 @@ func (m *Monitor) Addresses() (public []netip.AddrPort) {
 	return public
 }
 
+// InDoubt reports whether the latest replies were sent to another address than the one that stands.
+func (m *Monitor) InDoubt() bool {
+	return slices.ContainsFunc(m.families[:], func(f family) bool { return !f.doubted.IsZero() })
+}
+
 // Open returns, by IP version, the addresses at which strangers can reach the peer.
 func (m *Monitor) Open() (addrs [2]netip.AddrPort) {
 	for v, f := range m.families {

@@ -53,6 +53,16 @@ func (m *Marks) Raise(records []record.Record, then func(error)) {
 	m.journal.WhenDurable(m.written, then)
 }
 
+// Disown erases the mark of the peer's own record under key, if that is dated in the future. No holder
+// has taken that version, and its mark would hide the ones that they have.
+func (m *Marks) Disown(key record.Key) {
+	own := markKeyOf(key, m.env.Self.Key)
+	if l, ok := m.set.levels[own]; ok && l.Seq > record.SeqAt(m.env.Now().Add(network.Skew)) {
+		m.set.remove(own)
+		m.erase([]mark{{Key: own}})
+	}
+}
+
 // Outdated reports whether a newer version than r may have been seen.
 func (m *Marks) Outdated(r record.Record) bool { return m.set.Compare(r) < 0 }
 

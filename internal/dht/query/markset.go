@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -35,9 +36,12 @@ type level struct {
 
 // markOf returns the mark that r would set.
 func markOf(r record.Record) mark {
-	owner := r.Owner()
-	sum := sha256.Sum256(append(r.Key().Append(make([]byte, 0, 96)), owner[:]...))
-	return mark{markKey(sum[:]), level{r.Seq(), record.TagOf(owner)}}
+	return mark{markKeyOf(r.Key(), r.Owner()), level{r.Seq(), record.TagOf(r.Owner())}}
+}
+
+func markKeyOf(key record.Key, owner identity.Key) markKey {
+	sum := sha256.Sum256(append(key.Append(make([]byte, 0, 96)), owner[:]...))
+	return markKey(sum[:])
 }
 
 // anyone stands for all owners.
