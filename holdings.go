@@ -23,7 +23,8 @@ type Publication struct {
 	Offer Offer
 	// Record is the last version, or zero if none has been signed yet.
 	Record Record
-	// Saved reports whether that version is saved.
+	// Saved reports whether that version is saved, and live unless it is a withdrawal. After a start it is
+	// false until the holders have confirmed the version, since the data folder may have come from a backup.
 	Saved bool
 	// Withdrawn marks a key that the node no longer provides. Only Progress has those.
 	Withdrawn bool
@@ -157,7 +158,9 @@ func least[T any](all iter.Seq[T], limit int, compare func(a, b T) int) (kept []
 }
 
 func (n *Node) publicationsFrom(owned []dht.Owned) (published []Publication) {
+	now := n.Now() // After a sleep that is later than the core knows.
 	for _, o := range owned {
+		o = o.At(now)
 		pub := Publication{
 			Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew},
 			Saved: o.Saved, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,

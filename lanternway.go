@@ -57,7 +57,7 @@ var (
 	// ErrPortTaken means that another program has the UDP port.
 	ErrPortTaken = udp.ErrPortTaken
 	// ErrOtherNetwork means that the data folder is for another network.
-	ErrOtherNetwork = errors.New("the data folder belongs to another network")
+	ErrOtherNetwork = dht.ErrOtherNetwork
 	// ErrNoNetwork means that neither the Config nor the data folder names one.
 	ErrNoNetwork = errors.New("no network to join")
 )

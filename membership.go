@@ -1,6 +1,7 @@
 package lanternway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,12 +9,14 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/host/store"
 )
 
 // membership returns the network that cfg's data folder is to join and its
 // identity there, and leaves both in the folder for the next start.
-func membership(ctx context.Context, cfg Config) (*Network, files.Identity, error) {
+func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, files.Identity, error) {
 	path := filepath.Join(cfg.Dir, files.NetworkName)
 	network := cfg.Network
 	last, err := LoadNetwork(path)
@@ -31,7 +34,7 @@ func membership(ctx context.Context, cfg Config) (*Network, files.Identity, erro
 	for _, setting := range network.Ignored() {
 		cfg.Logger.Warn("ignoring a setting of the network; it is from a later release, or misspelt", "setting", setting)
 	}
-	self, err := identityIn(ctx, cfg, network.file())
+	self, err := identityIn(ctx, cfg, network.file(), disk)
 	if err != nil || reflect.DeepEqual(network, last) {
 		return network, self, err
 	}
@@ -44,11 +47,14 @@ func membership(ctx context.Context, cfg Config) (*Network, files.Identity, erro
 }
 
 // identityIn returns the identity in cfg's data folder, once that has done all the work that the network asks.
-func identityIn(ctx context.Context, cfg Config, network files.Network) (files.Identity, error) {
+func identityIn(ctx context.Context, cfg Config, network files.Network, disk *store.Store) (files.Identity, error) {
 	path := filepath.Join(cfg.Dir, files.IdentityName)
 	self, err := files.ReadIdentity(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		if err := checkStore(disk, network); err != nil {
+			return files.Identity{}, err
+		}
 		// The link is kept first, since a mint is long enough to be interrupted.
 		if err = network.Write(filepath.Join(cfg.Dir, files.NetworkName)); err == nil {
 			self, err = mint(ctx, network, cfg.Minting)
@@ -69,6 +75,23 @@ func identityIn(ctx context.Context, cfg Config, network files.Network) (files.I
 		return files.Identity{}, err
 	}
 	return self, self.Write(path)
+}
+
+// checkStore refuses another network's store before anything in its folder has been changed.
+func checkStore(disk *store.Store, network files.Network) error {
+	var unread error
+	err := dht.CheckNetwork(network.Rules, func(yield func(dht.Entry) bool) {
+		wanted := true
+		unread = disk.Read(func(e dht.Entry) { wanted = wanted && yield(e) })
+	})
+	return cmp.Or(unread, withFolderAdvice(err))
+}
+
+func withFolderAdvice(err error) error {
+	if errors.Is(err, ErrOtherNetwork) {
+		return fmt.Errorf("%w; use another folder, or the network file that it was made with", err)
+	}
+	return err
 }
 
 // otherNetwork explains why self cannot join network, and recognises a file whose difficulty was changed by hand.

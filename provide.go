@@ -45,6 +45,7 @@ type Saved struct {
 // Provide publishes that this node has the content with the given key, in place
 // of anything that it said before. It returns once the record is saved, which
 // usually takes a second or two, and fails with [ErrNotSaved] within a minute.
+// So it does if none of the offer's addresses can be filled in, or peers refuse the node's clock.
 // In a network too small to save anything it returns at once, also with [ErrFewHolders].
 //
 // If ctx ends first, the publish goes on. Unless offer.Once is set, the node
@@ -65,8 +66,8 @@ func (n *Node) Withdraw(ctx context.Context, key Key) (Saved, error) {
 // of its upload cap, and tries each until it is saved, across restarts too.
 // [Node.Progress] tells how far it has come.
 //
-// Keys that are already provided with the same offer cost nothing, so a call
-// that was cut short can simply be made again.
+// Keys that are already renewed with the same offer cost nothing, so a call
+// that was cut short can simply be made again. With offer.Once each gets a whole new lifetime.
 func (n *Node) ProvideAll(ctx context.Context, keys []Key, offer Offer) error {
 	return n.entrust(ctx, keys, n.intent(offer))
 }

@@ -34,7 +34,9 @@ type Status struct {
 	// Published counts the node's own records, its address record included, and
 	// Unsaved those of them whose last version is not saved.
 	Published, Unsaved int
-	// Queued counts the records and withdrawals that the node has yet to save or to
+	// Lapsed counts those of the unsaved that have expired while they wait to be renewed.
+	Lapsed int
+	// Queued counts the records and withdrawals that the node has yet to save, to confirm or to
 	// renew, and is at work on.
 	Queued int
 	// Attacked counts its own records whose keys were under attack at their last
@@ -100,7 +102,7 @@ func (n *Node) Status() Status {
 	n.driver.Inspect(func(p *dht.Peer, now time.Time) { s = p.Status(now) })
 	status := Status{
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
-		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved,
+		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved, Lapsed: s.Lapsed,
 		Unheard: s.Unheard, Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},

@@ -65,15 +65,15 @@ func TestAnArchiveIsPublishedAcrossPowerCutsAndRenewedWithLittleRouting(t *testi
 	n.handOver(intents...)
 	n.kill()
 	n.start().workDownTo(keys / 2)
-	w.run(syncTime)
-	n.kill()
-	n.start()
 	var done []record.Record
 	for _, o := range n.Owned(0) {
 		if o.Saved && o.Key.Kind == record.Provider {
 			done = append(done, o.Record)
 		}
 	}
+	w.run(syncTime)
+	n.kill()
+	n.start()
 	n.handOver(intents...)
 	n.workDownTo(0)
 	if len(done) < keys/2 || slices.ContainsFunc(done, func(r record.Record) bool { return n.recordOf(r.Key()) != r }) {

@@ -103,7 +103,7 @@ func (p *Peer) Publish(now time.Time, in Intent) Call {
 
 // Entrust takes on intents, to publish them in the background. The call ends
 // once they are on disk, and the peer then tries each until it is saved, across
-// restarts too. An intent that is already seen to costs nothing.
+// restarts too. An intent that is already seen to costs nothing, unless it is an offer for once.
 func (p *Peer) Entrust(now time.Time, intents []Intent) Call {
 	return p.call(now, wire.ForPublish, func(c *call) {
 		p.publisher.Entrust(intents, func(err error) { p.calls.tell(c, Result{Err: err}) })

@@ -148,6 +148,20 @@ func (p *Peer) signed(versions []record.Record, done func(error)) {
 	})
 }
 
+// disown undoes signed, for a version that a wrong clock has dated in the future.
+func (p *Peer) disown(key record.Key) {
+	p.reader.Marks.Disown(key)
+	p.server.Disown(key.Point(p.env.Network, 0))
+}
+
+// lastHeard returns when another peer last answered this one, or asked it anything.
+func (p *Peer) lastHeard() time.Time {
+	if p.watch.visited.After(p.watch.heard) {
+		return p.watch.visited
+	}
+	return p.watch.heard
+}
+
 // listed runs when the lists have become more complete.
 func (p *Peer) listed() {
 	if p.nat.Learning() || p.roll.Zone.Passes() < membership.FullPasses/4 {
@@ -277,6 +291,7 @@ func (p *Peer) setClock(now time.Time) {
 
 // comeBack runs after an absence, in which the peer may have missed anything.
 func (p *Peer) comeBack(away time.Duration) {
+	p.env.After(0, p.publisher.Resume)
 	if p.roll.Size() == 0 || p.roll.Zone.Len() <= 1 && p.roll.Lapsed.Len() == 0 && away < staleAfter {
 		return
 	}

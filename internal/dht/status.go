@@ -31,7 +31,9 @@ type Status struct {
 	// Owned counts the records that the peer publishes, and Unsaved those of
 	// them whose last version is not saved.
 	Owned, Unsaved int
-	// Queued counts the records and withdrawals that the peer has yet to save or to
+	// Lapsed counts those of the unsaved that have expired while they wait to be renewed.
+	Lapsed int
+	// Queued counts the records and withdrawals that the peer has yet to save, to confirm or to
 	// renew, and is at work on.
 	Queued int
 	// Attacked counts those whose keys are under attack. Crowded says that the
@@ -96,7 +98,7 @@ func (p *Peer) Status(now time.Time) Status {
 	s := Status{
 		Role: p.Role(), NetworkSize: p.table.AnsweringSize(), Addresses: p.nat.Addresses(), ClockAhead: p.nat.ClockAhead(),
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
-		Owned: totals.Standing, Unsaved: totals.Unsaved, Attacked: totals.Attacked, Queued: totals.Queued,
+		Owned: totals.Standing, Unsaved: totals.Unsaved, Lapsed: totals.Lapsed, Attacked: totals.Attacked, Queued: totals.Queued,
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(),
 	}
 	if s.Unheard = now.Sub(p.watch.heard); s.Role >= CatchingUp && !p.watch.visited.IsZero() {

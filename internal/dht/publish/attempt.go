@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/replication"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -18,10 +19,14 @@ import (
 const (
 	// An offer that fails is made again up to retries times, after a pause that doubles from firstPause.
 	retries, firstPause = 3, 800 * time.Millisecond
-	// A record that names the peer's address waits up to addressWait for the vote on it.
-	addressWait, addressGap = 10 * time.Second, 100 * time.Millisecond
+	// addressWait is how long the vote on the peer's address may take, once peers answer.
+	addressWait = 10 * time.Second
 	// A peer that seems to be alone may only be waiting for a bootstrap peer's name to resolve.
 	aloneWait = 2 * time.Second
+	// visitWait is longer than a peer that lists us goes without asking us anything.
+	visitWait = 10 * time.Second
+	// waitGap is the time between two looks at any of those.
+	waitGap = 100 * time.Millisecond
 )
 
 // The reasons why a record may not be saved, beside too few receipts.
@@ -32,55 +37,140 @@ var (
 	ErrAlone        = errors.New("nobody has joined this node yet")
 	ErrUnintroduced = errors.New("most of the peers that this node started from do not answer, and the rest may be hiding the network from it")
 	ErrWithheld     = errors.New("the peers that signed for the record do not hand it out")
+	ErrNoAddress    = errors.New("this node has no public address to fill in for any of those that were asked for; name one, or ask for the other IP version")
+	ErrClock        = errors.New("other peers refuse this node's clock; set it, or start the node with --clock-offset")
+	errStale        = errors.New("the record expired, or the address in it changed, before its receipts were in")
 	errOvertaken    = errors.New("a later publish under this key has overtaken it")
 	errLostCount    = errors.New("holders have a version that this node has forgotten signing")
 )
 
 // An attempt is one version on its way to being saved: sign it, write it down, offer it to the
-// key's home, and to salted homes too if that is crowded.
+// key's home, and to salted homes too if that is crowded. A call, a retry, a renewal and the
+// check of a version from the disk all go this one way.
 type attempt struct {
-	p      *Publisher
-	job    *rpc.Job
-	own    *own
-	intent Intent
-	call   uint64
-	began  time.Time
-	done   func(Outcome)
+	word
+	p     *Publisher
+	job   *rpc.Job
+	own   *own
+	call  uint64
+	began time.Time
+	done  func(Outcome)
 
 	deadline timer.Timer
 	tries    int
 	// stop ends whatever the attempt has out.
 	stop func()
-	// record is zero until it is signed. salted is the version that the salted homes have.
+	// record is zero until there is a version to offer. salted is the version that the salted homes have.
 	record, salted record.Record
-	attacked       bool
-	// repeat says that record is saved already.
-	repeat bool
+	// reach is how far record has come, once that is settled.
+	reach reach
+	// signed says that the attempt has signed record, and inquired that it has asked the holders what came before.
+	signed, inquired bool
+	attacked         bool
+	// trial says that it began as one of own.trials, and repeat that record is saved already.
+	trial, repeat bool
 }
 
-func (p *Publisher) newAttempt(job *rpc.Job, o *own, in Intent) *attempt {
+func (p *Publisher) newAttempt(job *rpc.Job, o *own, w word) *attempt {
 	p.calls++
-	return &attempt{p: p, job: job, own: o, intent: in, call: p.calls, began: p.env.Now(), stop: func() {}}
+	return &attempt{word: w, p: p, job: job, own: o, call: p.calls, began: p.env.Now(), stop: func() {}}
 }
+
+// background reports whether no caller waits for a.
+func (a *attempt) background() bool { return background(a.job) }
+
+func background(job *rpc.Job) bool { return job.Purpose == wire.ForRenewal }
 
 func (a *attempt) start(done func(Outcome)) {
+	if a.own.attempts++; !a.repeat {
+		a.own.latest = a
+	}
+	a.p.reconsider(a.own)
 	a.done, a.deadline.Fire = done, func() { a.fail(a.p.TimedOut()) }
 	a.p.env.Reset(&a.deadline, Deadline)
 	a.try()
 }
 
+// try waits until the peer knows the time and its address, since a version that has either wrong cannot be taken back.
 func (a *attempt) try() {
-	switch e := a.p.env; {
+	p, e := a.p, a.p.env
+	if e.ClockVerdict() == env.ClockConfirmed && p.online.IsZero() {
+		p.online = e.Now()
+	}
+	switch {
 	case a.job.Over:
-	case a.p.Alone() && e.Since(a.began) >= aloneWait:
+	case a.repeat:
+		a.offer()
+	case p.Alone() && e.Since(a.began) >= aloneWait:
 		a.fail(ErrAlone)
-	case a.p.Alone(), a.intent.NeedsAddress() && len(a.p.Addresses()) == 0 && e.Since(a.began) < addressWait:
-		e.After(addressGap, a.try)
-	case a.own.restored && a.record.IsZero() && a.job.Purpose == wire.ForRenewal:
-		a.p.Finder.Endpoint.Admit(a.job, a.inquire)
+	case e.ClockVerdict() == env.ClockRefused:
+		a.fail(ErrClock)
+	case p.Alone(), e.ClockVerdict() != env.ClockConfirmed, a.awaitsAddress():
+		e.After(waitGap, a.try)
+	default:
+		a.choose()
+	}
+}
+
+func (a *attempt) awaitsAddress() bool {
+	p, public := a.p, a.p.Addresses()
+	switch {
+	case !a.NeedsAddress():
+		return false
+	case len(public) == 0 || p.AddressInDoubt():
+		return p.env.Since(a.began) < addressWait || p.env.Since(p.online) < addressWait
+	}
+	// The vote in one IP version may end a little after that in the other.
+	return len(fill(a.Addresses, public)) == 0 && p.env.Since(p.online) < addressWait
+}
+
+// choose settles which version to offer: the one that the attempt has, the last one, or a new one.
+func (a *attempt) choose() {
+	p, o, now := a.p, a.own, a.p.env.Now()
+	if p.disownFuture(o); o.superseded() {
+		o.heed(now)
+		if a.record = (record.Record{}); a.background() {
+			a.Intent = o.Intent
+		}
+		if err := p.Journal.Err(); err != nil {
+			a.fail(err)
+			return
+		}
+		o.written = p.Journal.Write(o.entry())
+		p.reconsider(o)
+	}
+	last, spoilt := a.record == o.record, a.stale() || o.forgot()
+	switch {
+	case a.background() && o.latest != a, o.call > a.call && a.stale():
+		a.fail(errOvertaken)
+	case o.call > a.call || a.signed && last && !spoilt:
+		a.offer()
+	case a.background() && p.due(o) == receipts:
+		a.record, a.signed = o.record, false
+		a.offer()
+	case a.background() && p.due(o) == nothing:
+		a.fail(errStale)
+	case !a.inquired && (a.background() && o.restored || a.mayReuseNumber()):
+		p.Finder.Endpoint.Admit(a.job, a.inquire)
 	default:
 		a.sign()
 	}
+}
+
+// stale reports whether the attempt has no version that it could call saved.
+func (a *attempt) stale() bool {
+	if a.record.IsZero() {
+		return true
+	}
+	public := a.p.Addresses()
+	return !a.Withdraw && (!a.record.Live(a.p.env.Now()) || a.signed && len(public) > 0 && a.Outdates(a.record, public))
+}
+
+// mayReuseNumber reports whether the next number would follow from the last version on the disk, and not from
+// the clock. If the disk is an old one, the version after that one has the same number.
+func (a *attempt) mayReuseNumber() bool {
+	o := a.own
+	return o.call == 0 && !o.newest.IsZero() && o.newest.Seq() >= record.SeqAt(a.p.env.Now())
 }
 
 // inquire asks the holders what the peer has said last. It cannot tell an old disk from its
@@ -100,8 +190,8 @@ func (a *attempt) inquire() {
 			}
 		},
 		Done: func(settled bool) {
-			if settled {
-				a.sign()
+			if a.inquired = settled; settled {
+				a.try()
 			} else {
 				a.retry(a.p.TimedOut())
 			}
@@ -121,54 +211,60 @@ func (a *attempt) recall(r record.Record) bool {
 	if e.VerifyRecord(r) != nil {
 		return false
 	}
-	if o.keep = max(o.keep, r.Keep().UnixMilli()); r.Supersedes(o.newest) {
+	// Another version with the number that we have just used is a forgotten one too, whichever of them holders prefer.
+	if o.keep = max(o.keep, r.Keep().UnixMilli()); r.Supersedes(o.newest) || a.signed && r.Seq() == o.newest.Seq() {
 		o.newest = r
 	}
 	return true
 }
 
-// sign signs the version if it needs signing. It is on disk before anyone else has
-// it, so that its number is never used again.
+// sign signs a new version. It is on disk before anyone else has it, so that its number is never used again.
 func (a *attempt) sign() {
-	o, e := a.own, a.p.env
-	if o.superseded() {
-		o.Intent, o.record, o.owed = o.Heed(e.Now(), o.newest), o.newest, false
-		if a.record = (record.Record{}); a.job.Purpose == wire.ForRenewal {
-			if a.intent = o.Intent; !o.Renew {
-				a.record = o.record // It needs no other version, but only receipts can show that this one is saved.
-			}
-		}
+	p, o, e := a.p, a.own, a.p.env
+	draft := a.Draft(e.Now(), e.Self.Key, p.Addresses(), o.newest)
+	if a.background() && a.once() && !o.owed {
+		// It only takes the place of a version that holders prefer, and must end when its caller was told.
+		draft.Expires, draft.Keep, draft.Addresses = o.record.Expires(), o.record.Keep(), o.record.Addresses()
 	}
-	switch {
-	case a.record.IsZero() && o.call > a.call:
-		a.fail(errOvertaken)
+	if keep := time.UnixMilli(o.keep); keep.After(draft.Keep) {
+		draft.Keep = keep
+	}
+	if !a.Withdraw && len(draft.Addresses) == 0 {
+		a.fail(ErrNoAddress)
 		return
-	case a.record.IsZero() || o.forgot() && a.record == o.record:
-		draft := a.intent.Draft(e.Now(), e.Self.Key, a.p.Addresses(), o.newest)
-		if keep := time.UnixMilli(o.keep); keep.After(draft.Keep) {
-			draft.Keep = keep
-		}
-		r, err := draft.Sign(e.Network, e.Keys)
-		if err := cmp.Or(err, a.p.Journal.Err()); err != nil {
-			a.fail(err)
-			return
-		}
-		a.record, o.record, o.newest, o.signed, o.call = r, r, r, e.Now(), a.call
-		o.written = a.p.Journal.Write(o.entry())
-		a.p.shelf.recount(e.Now(), o)
 	}
+	r, err := draft.Sign(e.Network, e.Keys)
+	if err := cmp.Or(err, p.Journal.Err()); err != nil {
+		a.fail(err)
+		return
+	}
+	if o.call == 0 {
+		p.Disown(o.Key) // They may have outlasted the version that they came of.
+	}
+	a.record, a.signed = r, true
+	o.record, o.newest, o.keep, o.signed, o.call = r, r, r.Keep().UnixMilli(), e.Now(), a.call
+	o.reach, o.unsure = nowhere, false
+	o.written = p.Journal.Write(o.entry())
+	p.reconsider(o)
+	a.offer()
+}
+
+func (a *attempt) offer() {
 	a.p.Mark([]record.Record{a.record}, func(err error) {
 		if err != nil {
 			a.fail(err)
 			return
 		}
 		kind := later
-		if a.repeat {
+		switch {
+		case a.repeat:
 			kind = repeated
-		} else if a.tries == 0 && o.lapses <= e.Now().UnixMilli() {
+		case a.signed && a.tries == 0 && a.own.lapses <= a.p.env.Now().UnixMilli():
 			kind = first
+		case !a.signed || a.background() && !a.own.owed && a.own.err == nil:
+			kind = routine
 		}
-		a.p.Finder.Endpoint.Admit(a.job, func() { a.stop = newOffer(a.p.Finder, a.job, a.record, kind, a.recall, a.offered).stop })
+		a.p.Finder.Endpoint.Admit(a.job, func() { a.stop = a.p.newOffer(a.job, a.record, kind, a.recall, a.offered).stop })
 	})
 }
 
@@ -193,38 +289,76 @@ func (a *attempt) offered(o *offer, err error) {
 }
 
 func (a *attempt) conclude(o *offer, err error) {
+	p, few := a.p, errors.Is(err, ErrFewHolders) || errors.Is(err, errFewAnswer)
 	switch {
+	case a.job.Over:
 	case a.own.forgot():
+		if a.own.reach > nowhere {
+			a.own.unsure = true
+		}
 		a.retry(errLostCount)
+	case a.stale() && (err == nil || few):
+		a.retry(errStale)
+	case few && !o.signedByOthers() && !p.Heard().After(a.began):
+		// The peer's own receipt says nothing, until someone shows that it can get through.
+		if p.env.Since(a.began) < visitWait {
+			p.env.After(waitGap, func() { a.conclude(o, err) })
+		} else {
+			a.fail(p.TimedOut())
+		}
 	case errors.Is(err, ErrFewHolders):
 		// Asking the same members again would not make them more. The caller is told that readers get this version.
-		a.adopt(func() { a.fail(err) })
+		a.settle(findable, func() { a.fail(err) })
+	case few && a.background() && !a.Withdraw:
+		a.settle(held, func() { a.fail(err) })
+	case few && a.background():
+		a.fail(err)
 	case err != nil:
 		a.retry(err)
-	case !a.p.Introduced():
+	case !p.Introduced():
 		a.retry(ErrUnintroduced)
 	default:
-		a.p.hints.add(a.own.Key, o.missed())
-		a.p.watch(a.own, o)
-		saved := Outcome{Record: a.record, Receipts: o.closest()}
-		a.adopt(func() { a.finish(saved) })
+		p.hints.add(a.own.Key, o.missed())
+		outcome := Outcome{Record: a.record, Receipts: o.closest()}
+		a.settle(saved, func() {
+			p.watch(a.own, o)
+			a.finish(outcome)
+		})
 	}
 }
 
-// adopt makes the attempt's intent the one that stands, if it was on trial. That goes to disk before then is
-// called, or a restart would renew the offer that it has replaced.
-func (a *attempt) adopt(then func()) {
-	o, written := a.own, 0
-	if i := slices.Index(o.trials, a.job); i >= 0 {
-		later := o.trials[i+1:]
-		o.intend(a.intent, a.began)
-		o.trials, written = later, a.p.Journal.Write(o.entry())
+// settle notes how far the version has come, and calls then once a restart would not undo that. An offer for once must
+// be on disk as made, or a restart would make it again, or renew the offer that it has replaced.
+func (a *attempt) settle(reach reach, then func()) {
+	p, o, written := a.p, a.own, 0
+	a.reach = reach
+	if a.once() && o.owed && o.said == a.said && !a.trial {
+		a.trial, o.trials = true, slices.Insert(o.trials, 0, a)
 	}
-	a.p.Journal.WhenDurable(written, func(err error) {
-		if err != nil {
+	if a.trial {
+		if err := p.Journal.Err(); err != nil {
 			a.fail(err)
 			return
 		}
+		written = p.Journal.Write(o.entry())
+	}
+	p.Journal.WhenDurable(written, func(err error) {
+		if err == nil && !a.Withdraw && !a.record.Live(p.env.Now()) {
+			err = errStale
+		}
+		if err != nil || a.job.Over {
+			a.fail(err)
+			return
+		}
+		if i := slices.Index(o.trials, a); i >= 0 {
+			later := o.trials[i+1:]
+			o.intend(a.word)
+			o.trials = later
+		}
+		if o.said == a.said && o.record == a.record && !a.repeat {
+			o.reach, o.unsure, o.owed, o.restored = reach, false, false, false
+		}
+		o.lapses = a.record.Expires().UnixMilli()
 		then()
 	})
 }
@@ -247,8 +381,33 @@ func (a *attempt) finish(outcome Outcome) {
 	if a.job.Over {
 		return
 	}
+	p, o := a.p, a.own
 	a.job.Over, outcome.Attacked = true, a.attacked
 	a.stop()
-	a.p.env.Stop(&a.deadline)
+	p.env.Stop(&a.deadline)
+	// The write that made a trial the intent may yet be made, though it has failed so far.
+	i := slices.Index(o.trials, a)
+	if i >= 0 {
+		o.trials = slices.Delete(o.trials, i, i+1)
+	}
+	if o.attempts--; o.latest == a {
+		p.published(o, outcome)
+	}
+	if i >= 0 && a.reach > nowhere || !a.repeat && p.Journal.Err() == nil {
+		p.Journal.Write(o.entry())
+	}
+	p.reconsider(o)
 	a.done(outcome)
+}
+
+// published takes the outcome of o's latest publish.
+func (p *Publisher) published(o *own, outcome Outcome) {
+	o.latest, o.attacked, o.err = nil, outcome.Attacked, outcome.Err
+	// Repair spreads a version that is short of holders, and Review knows when to try again.
+	p.short = p.short || errors.Is(o.err, ErrFewHolders) || errors.Is(o.err, errFewAnswer)
+	if o.err == nil || p.due(o) == nothing {
+		o.backoff, o.retry = 0, time.Time{}
+	} else {
+		p.backOff(o)
+	}
 }

@@ -18,6 +18,10 @@ const (
 	// The backlog may take one part in share of the upload cap. A publish
 	// sends offerBytes at the least.
 	share, offerBytes = 2, 8 << 10
+	// However much more urgent work there is, one turn in fairTurn goes to the less urgent.
+	fairTurn = 8
+	// Those that have nothing to lose go by how long they have waited, in steps so long that neighbours stay together.
+	waitStep = 5 * time.Minute
 )
 
 // An Item can wait in a Queue. It keeps its own Turn, so that a long list takes no
@@ -26,7 +30,7 @@ type Item interface{ Turn() *Turn }
 
 // A Turn is where an item stands in a queue. The zero value is in none.
 type Turn struct {
-	// by is roughly when it lapses, so that many are equal and go by point.
+	// by is roughly when it lapses, or else when it began to wait, so that many are equal and go by point.
 	by      int64
 	backoff time.Duration
 	point   keyspace.Point
@@ -41,12 +45,14 @@ func (t *Turn) Queued() bool { return t.place > 0 }
 type Need struct {
 	Kind  record.Kind
 	Point keyspace.Point
-	// Lapses is when the last version that was saved expires.
+	// Lapses is when the last version that reached its holders expires.
 	Lapses   time.Time
 	Lifetime time.Duration
 	// Backoff grows with each failure. Keys that have failed come after those that
 	// have not, so that they cannot hold up the rest.
 	Backoff time.Duration
+	// Idle says that its version is probably in place, and that nobody has asked to be sure.
+	Idle bool
 }
 
 // An urgency orders the backlog, the most urgent first.
@@ -56,75 +62,97 @@ const (
 	ownAddress urgency = iota
 	lapsing            // a version is out there, and will expire
 	absent             // none is, so a wait loses nothing that was saved
+	idle               // one is, and has only to be confirmed
+
+	urgencies = iota
 )
 
 // window is how many publishes may be in progress for one more to begin. The
 // more urgent never wait for the less to end.
-var window = [...]int{ownAddress: 33, lapsing: 32, absent: 24}
+var window = [...]int{ownAddress: 33, lapsing: 32, absent: 24, idle: 16}
 
 // A Queue orders and paces all publishing that no caller waits for: what was entrusted to a
 // peer, renewals, and second tries. It goes by urgency, and then by point.
 // The zero value is empty.
 type Queue[T Item] struct {
-	waiting byTurn[T]
-	running int
-	// pace is run up by each publish, and by the unpaid bytes sent since the last.
-	pace   timer.Bucket
-	unpaid int
+	waiting        [urgencies]byTurn[T]
+	running, begun int
+	// pace is run up by each publish, and by what it sends beyond offerBytes.
+	pace timer.Bucket
 }
 
 // Len returns how many items are waiting.
-func (q *Queue[T]) Len() int { return len(q.waiting) }
+func (q *Queue[T]) Len() (n int) {
+	for _, waiting := range q.waiting {
+		n += len(waiting)
+	}
+	return n
+}
 
-// Push adds item, or gives it a new turn.
+// Push adds item, or gives it a new turn. It keeps its place for as long as its urgency stays the same.
 func (q *Queue[T]) Push(now time.Time, item T, need Need) {
-	q.Remove(item)
-	t := Turn{urgency: absent, backoff: need.Backoff, point: need.Point}
+	t := Turn{urgency: absent, by: now.Truncate(waitStep).UnixMilli(), backoff: need.Backoff, point: need.Point}
 	switch {
 	case need.Kind == record.Address:
 		t.urgency = ownAddress
+	case need.Idle:
+		t.urgency = idle
 	case need.Lapses.After(now):
 		t.urgency, t.by = lapsing, need.Lapses.Truncate(cmp.Or(need.Lifetime/6, time.Hour)).UnixMilli()
 	}
+	if had := item.Turn(); had.Queued() && had.urgency == t.urgency {
+		t.by = min(t.by, had.by)
+	}
+	q.Remove(item)
 	*item.Turn() = t
-	heap.Push(&q.waiting, item)
+	heap.Push(&q.waiting[t.urgency], item)
 }
 
 // Remove takes item out if it is waiting.
 func (q *Queue[T]) Remove(item T) {
 	if t := item.Turn(); t.Queued() {
-		heap.Remove(&q.waiting, int(t.place)-1)
+		waiting := &q.waiting[t.urgency]
+		if heap.Remove(waiting, int(t.place)-1); len(*waiting) == 0 {
+			*waiting = nil // An idle peer does not keep the memory.
+		}
 	}
 }
 
 // Next takes out the item that may begin now, which is in progress until Done. If there is
 // none, it returns how long to wait for the pace, or 0 to wait for a Push or a Done.
 func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (item T, wait time.Duration, ok bool) {
-	if q.Len() == 0 {
-		q.waiting = nil // An idle peer does not keep the memory.
-		return item, 0, false
-	}
-	first, owed := q.waiting[0], q.pace.Owed(now)
-	switch urgency := first.Turn().urgency; {
-	case q.running >= window[urgency]:
+	urgency := urgency(slices.IndexFunc(q.waiting[:], func(waiting byTurn[T]) bool { return len(waiting) > 0 }))
+	switch owed := q.pace.Owed(now); {
+	case q.Len() == 0 || q.running >= window[urgency]:
 		return item, 0, false
 	case owed > burst && urgency != ownAddress:
 		return item, owed - burst, false
 	}
-	// What was sent before a pause has been paid for by the pause.
-	size := offerBytes
-	if owed > 0 {
-		size = max(size, q.unpaid)
+	// One turn in fairTurn is handed down to the next urgency that has anyone waiting, and of those again one in fairTurn.
+	q.begun++
+	for turn, lower := q.begun, urgency+1; urgency != ownAddress && turn%fairTurn == 0 && lower < urgencies; lower++ {
+		if len(q.waiting[lower]) > 0 {
+			urgency, turn = lower, turn/fairTurn
+		}
 	}
-	q.unpaid = 0
-	q.pace.Spend(now, max(gap, share*takes(size)))
+	item = q.waiting[urgency][0]
+	q.pace.Spend(now, max(gap, share*takes(offerBytes)))
 	q.running++
-	q.Remove(first)
-	return first, 0, true
+	q.Remove(item)
+	return item, 0, true
 }
 
-// Sent takes the bytes that an item has cost.
-func (q *Queue[T]) Sent(size int) { q.unpaid += size }
+// Meter returns what an item that has begun is to call with the size of each datagram that it sends. So
+// one that turns out dear holds the others back at once, and not only when it has ended.
+func (q *Queue[T]) Meter(now func() time.Time, takes func(bytes int) time.Duration) func(bytes int) {
+	paid := offerBytes
+	return func(bytes int) {
+		if paid -= bytes; paid < 0 {
+			q.pace.Spend(now(), share*takes(-paid))
+			paid = 0
+		}
+	}
+}
 
 // Done ends one of the items in progress.
 func (q *Queue[T]) Done() { q.running-- }
@@ -135,8 +163,7 @@ func (h *byTurn[T]) Len() int { return len(*h) }
 
 func (h *byTurn[T]) Less(i, j int) bool {
 	a, b := (*h)[i].Turn(), (*h)[j].Turn()
-	return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(a.by, b.by),
-		cmp.Compare(a.backoff, b.backoff), cmp.Compare(a.point, b.point)) < 0
+	return cmp.Or(cmp.Compare(a.by, b.by), cmp.Compare(a.backoff, b.backoff), cmp.Compare(a.point, b.point)) < 0
 }
 
 func (h *byTurn[T]) Swap(i, j int) {

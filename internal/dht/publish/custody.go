@@ -54,8 +54,8 @@ func (p *Publisher) FellSilent(position keyspace.Point) {
 	}
 	var fellows []keyspace.Point
 	c.watched = slices.DeleteFunc(c.watched, func(w watched) bool {
-		if !w.own.saved || !slices.Contains(w.signers, position) {
-			return !w.own.saved
+		if !w.own.isSaved(now) || !slices.Contains(w.signers, position) {
+			return !w.own.isSaved(now)
 		}
 		left := slices.DeleteFunc(slices.Clone(w.signers), p.Finder.Directory.Silent)
 		if float64(len(left)) >= rpc.Plenty*float64(len(w.signers)) {
@@ -64,7 +64,7 @@ func (p *Publisher) FellSilent(position keyspace.Point) {
 		}
 		if c.rescues.Owed(now) < maxWatched*rescueGap && w.own.timer.Running() {
 			c.rescues.Spend(now, rescueGap)
-			p.enqueue(w.own)
+			p.offerAgain(w.own)
 		}
 		return true
 	})

@@ -49,6 +49,11 @@ func (in Intent) Same(other Intent) bool {
 		slices.EqualFunc(in.Addresses, other.Addresses, bytes.Equal)
 }
 
+// renews reports whether in calls for one version after another, and once whether it calls for one offer only.
+func (in Intent) renews() bool { return in.Renew && !in.Withdraw }
+
+func (in Intent) once() bool { return !in.Renew && !in.Withdraw }
+
 // NeedsAddress reports whether a version of in would name the owner's public address.
 func (in Intent) NeedsAddress() bool {
 	blank := slices.ContainsFunc(in.Addresses, func(m []byte) bool { return blankIn(m) >= 0 })

@@ -2,17 +2,15 @@ package publish
 
 import (
 	"encoding/binary"
-	"encoding/json"
+	"errors"
 	"iter"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
 
-	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 )
@@ -22,12 +20,23 @@ type Owned struct {
 	Intent
 	// Record is zero until a version has been signed.
 	Record record.Record
-	Saved  bool
-	// Owed says that it was entrusted to the peer, and has not been saved since.
+	// Saved says that holders have signed for that version since the peer started, and that it is live or a withdrawal.
+	Saved bool
+	// Owed says that it was entrusted to the peer, and has not reached its holders since.
 	Owed bool
 	// Attacked and Err are as in the Outcome of its last publish.
 	Attacked bool
 	Err      error
+}
+
+// At returns o as it is at a later time, if nothing has been published meanwhile.
+func (o Owned) At(now time.Time) Owned {
+	if !o.Withdraw && !o.Record.IsZero() && !o.Record.Live(now) {
+		if o.Saved = false; errors.Is(o.Err, ErrFewHolders) {
+			o.Err = nil
+		}
+	}
+	return o
 }
 
 // Stands reports whether o says that the peer provides something, now or soon.
@@ -35,14 +44,32 @@ func (o Owned) Stands(now time.Time) bool {
 	return !o.Withdraw && (o.Renew || o.Owed || !o.Record.IsZero() && o.Record.Live(now))
 }
 
+// A word is an intent as it was given: when, in Unix milliseconds, and by which of the peer's calls.
+type word struct {
+	Intent
+	asked int64
+	said  uint64
+}
+
+// A reach is how far a version has come.
+type reach uint8
+
+const (
+	// nowhere is also for a last version that does not say what the intent does.
+	nowhere reach = iota
+	// held is with all the members that answer, who are too few to tell whether readers hear them.
+	held
+	// findable is with enough of a network that is too small to save it.
+	findable
+	saved
+)
+
 // own is all that the peer knows about one of its records.
 type own struct {
-	Intent
-	// asked is when the intent was given, in Unix milliseconds.
-	asked int64
+	word
 	// trials are the calls for one version only, whose intents take the place of one
 	// that stands only once they are saved, or findable among too few holders.
-	trials []*rpc.Job
+	trials []*attempt
 	point  keyspace.Point
 	// record is the last version that the peer signed, at signed, for its call number call.
 	// written is the write that put it on disk.
@@ -51,66 +78,60 @@ type own struct {
 	signed  time.Time
 	call    uint64
 	// newest is the same, unless a holder has shown one that the peer forgot. keep is the
-	// latest Keep of any that it forgot, in Unix milliseconds.
+	// latest Keep of any that it knows of, in Unix milliseconds.
 	newest record.Record
 	keep   int64
-	// lapses is when the last version that was saved expires, in Unix milliseconds.
+	// lapses is when the last version that reached its holders expires, in Unix milliseconds.
 	lapses int64
-	// latest is the last publish, while it lasts.
-	latest  *attempt
-	err     error
-	timer   timer.Timer
-	backoff time.Duration
-	turn    Turn
-	counted [4]bool
+	// attempts are in progress. latest is the last publish, while it lasts. After one that failed, the next waits until retry.
+	attempts int
+	latest   *attempt
+	err      error
+	retry    time.Time
+	backoff  time.Duration
+	timer    timer.Timer
+	turn     Turn
+	counted  [totals]bool
 
-	saved, owed, attacked bool
+	reach reach
+	// unsure says that reach is only a hint, because it came from a disk or the network has grown since.
+	unsure bool
+	// again says that the version is saved, and is to be delivered once more.
+	again          bool
+	owed, attacked bool
 	// restored says that the intent came from a disk, which may be an old one, and
-	// has not been saved since.
+	// that the holders have not been heard since.
 	restored bool
 }
 
 // Turn makes o an Item of the backlog.
 func (o *own) Turn() *Turn { return &o.turn }
 
-func (o *own) view() Owned {
-	return Owned{Intent: o.Intent, Record: o.record, Saved: o.saved, Owed: o.owed, Attacked: o.attacked, Err: o.err}
+func (o *own) view(now time.Time) Owned {
+	return Owned{Intent: o.Intent, Record: o.record, Saved: o.reach == saved && !o.unsure, Owed: o.owed, Attacked: o.attacked, Err: o.err}.At(now)
 }
 
-func (o *own) intend(in Intent, asked time.Time) {
-	o.Intent, o.asked, o.trials, o.owed, o.restored = in, asked.UnixMilli(), nil, false, false
+func (o *own) isSaved(now time.Time) bool {
+	return o.reach == saved && !o.unsure && (o.Withdraw || o.record.Live(now))
 }
 
-// standing reports whether o calls for another version, now or later.
-func (o *own) standing(now time.Time) bool {
-	if o.Withdraw {
-		return o.owed || !o.saved && !o.record.IsZero() && now.Before(o.record.Keep())
-	}
-	return o.owed || o.Renew
+// intend makes w the intent that stands.
+func (o *own) intend(w word) {
+	o.word, o.trials, o.err = w, nil, nil
+	o.reach, o.unsure, o.owed, o.restored = nowhere, false, false, false
 }
 
-// seenTo reports whether o's intent is being worked on, or is saved in a version that is good for a while yet.
-func (o *own) seenTo(now time.Time, public []netip.AddrPort) bool {
-	switch {
-	case o.owed:
-		return true
-	case !o.saved:
-		return false
-	case o.Withdraw:
-		return true
-	}
-	moved := len(public) > 0 && o.Outdates(o.record, public)
-	return !moved && o.record.Live(now.Add(o.Lifetime/3))
+// matters reports whether it makes a difference to readers who holds o's version.
+func (o *own) matters(now time.Time) bool {
+	return o.record.Live(now) || o.Withdraw && now.Before(o.record.Keep().Add(network.Skew))
 }
 
-// outdated reports whether o is renewed, and a new version would name other addresses than the last.
+// outdated reports whether a new version would name other addresses than the last.
 func (o *own) outdated(public []netip.AddrPort) bool {
-	return o.Renew && !o.Withdraw && len(public) > 0 && o.Outdates(o.record, public)
+	return len(public) > 0 && o.Outdates(o.record, public)
 }
 
-func (o *own) onTrial() bool {
-	return slices.ContainsFunc(o.trials, func(j *rpc.Job) bool { return !j.Over })
-}
+func (o *own) onTrial() bool { return len(o.trials) > 0 }
 
 // forgot reports whether holders have shown a version that the peer's last one does not account for.
 func (o *own) forgot() bool {
@@ -123,13 +144,24 @@ func (o *own) superseded() bool {
 	return o.restored && o.Key.Kind == record.Provider && o.newest != o.record && o.newest.Issued().UnixMilli() > o.asked
 }
 
+// heed puts what the holders have shown in the place of what the disk said.
+func (o *own) heed(now time.Time) {
+	o.Intent, o.record, o.lapses = o.Heed(now, o.newest), o.newest, o.newest.Expires().UnixMilli()
+	o.reach, o.unsure, o.owed = held, true, false
+}
+
 // Totals counts a peer's records. One may be in several of the counts.
 type Totals struct {
 	// Standing are those that it provides, of which Unsaved are not saved and Attacked are under attack.
 	Standing, Unsaved, Attacked int
-	// Queued are the records and withdrawals that it has yet to save or to renew, and is at work on.
+	// Lapsed are those that it renews, and that have expired while they wait for that.
+	Lapsed int
+	// Queued are the records and withdrawals that it has yet to save, to confirm or to renew, and is at work on.
 	Queued int
 }
+
+// totals is how many counts a Totals has.
+const totals = 5
 
 // A shelf has the peer's records in order of point.
 type shelf struct {
@@ -151,11 +183,20 @@ func (s *shelf) from(point keyspace.Point) iter.Seq[*own] {
 	}
 }
 
+func (s *shelf) remove(o *own) {
+	s.count(o, [totals]bool{})
+	s.byPlace.Delete(placeOf(o.point, o.Key))
+}
+
 // recount brings the totals up to date with o.
-func (s *shelf) recount(now time.Time, o *own) {
-	stands, t := o.view().Stands(now), &s.totals
-	states := [...]bool{stands, stands && !o.saved, stands && o.attacked, o.turn.Queued() || !o.saved && o.standing(now)}
-	for i, total := range [...]*int{&t.Standing, &t.Unsaved, &t.Attacked, &t.Queued} {
+func (s *shelf) recount(now time.Time, o *own, queued bool) {
+	stands, lapsed := o.view(now).Stands(now), o.renews() && o.lapses > 0 && o.lapses <= now.UnixMilli()
+	s.count(o, [...]bool{stands, stands && !o.isSaved(now), stands && o.attacked, lapsed, queued})
+}
+
+func (s *shelf) count(o *own, states [totals]bool) {
+	t := &s.totals
+	for i, total := range [...]*int{&t.Standing, &t.Unsaved, &t.Attacked, &t.Lapsed, &t.Queued} {
 		if states[i] && !o.counted[i] {
 			*total++
 		} else if !states[i] && o.counted[i] {
@@ -163,59 +204,4 @@ func (s *shelf) recount(now time.Time, o *own) {
 		}
 	}
 	o.counted = states
-}
-
-// onDisk is JSON because an operator may one day want to rescue the list.
-type onDisk struct {
-	Intent
-	Asked    int64  `json:"asked,omitempty"`
-	Record   []byte `json:"record,omitempty"`
-	Saved    bool   `json:"saved,omitempty"`
-	Owed     bool   `json:"owed,omitempty"`
-	Attacked bool   `json:"attacked,omitempty"`
-}
-
-func (o *own) entry() disk.Entry {
-	value, _ := json.Marshal(onDisk{o.Intent, o.asked, []byte(o.record.Signed()), o.saved, o.owed, o.attacked}) // Plain data cannot fail.
-	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
-}
-
-// Entries returns what p has on disk.
-func (p *Publisher) Entries() (entries []disk.Entry) {
-	for o := range p.shelf.from(0) {
-		entries = append(entries, o.entry())
-	}
-	return entries
-}
-
-// Restore takes an entry that an earlier life wrote.
-func (p *Publisher) Restore(e disk.Entry) (err error) {
-	if len(e.Key) != record.KeySize {
-		return disk.ErrShort
-	}
-	var saved onDisk
-	if err := json.Unmarshal([]byte(e.Value), &saved); err != nil {
-		return err
-	}
-	owned := Owned{Intent: saved.Intent, Saved: saved.Saved, Owed: saved.Owed, Attacked: saved.Attacked}
-	owned.Key = record.KeyFrom([record.KeySize]byte([]byte(e.Key)))
-	if len(saved.Record) > 0 {
-		if owned.Record, err = record.Parse(string(saved.Record)); err != nil {
-			return err
-		}
-	}
-	p.Assume(owned)
-	o := p.ownedUnder(owned.Key)
-	o.asked, o.restored = saved.Asked, true
-	return nil
-}
-
-// Assume takes on a record in the given state.
-func (p *Publisher) Assume(owned Owned) {
-	o := p.ownedUnder(owned.Key)
-	o.Intent, o.record, o.newest, o.saved = owned.Intent, owned.Record, owned.Record, owned.Saved
-	if o.owed, o.attacked = owned.Owed, owned.Attacked; !o.record.IsZero() {
-		o.lapses, o.signed = o.record.Expires().UnixMilli(), o.record.Issued()
-	}
-	p.schedule(o, p.env.Now())
 }

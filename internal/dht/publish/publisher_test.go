@@ -45,7 +45,7 @@ func newScene() *scene {
 		Finder: lookup.Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: routing.NewTable(us.Env, m, book)}, Journal: journal,
 		Mark:      func(_ []record.Record, then func(error)) { journal.WhenDurable(journal.Written(), then) },
 		Addresses: func() []netip.AddrPort { return []netip.AddrPort{us.Addr} }, Introduced: book.Introduced, TimedOut: func() error { return errSilence },
-		Alone: func() bool { return false }, Member: m.ContactAt,
+		Alone: no, Young: no, AddressInDoubt: no, Member: m.ContactAt, Disown: func(record.Key) {}, Heard: us.Env.Now,
 	})
 	net.Every(20*time.Millisecond, net.Rand, func() {
 		if !s.stalled {
@@ -54,6 +54,8 @@ func newScene() *scene {
 	})
 	return s
 }
+
+func no() bool { return false }
 
 // behave makes nodes honest holders that have nothing.
 func (s *scene) behave(nodes []*rpctest.Node) {
@@ -108,6 +110,7 @@ func (s *scene) restart(saved []disk.Entry) {
 	for _, e := range saved {
 		s.Restore(e)
 	}
+	s.Resume()
 }
 
 func TestASavedRecordHasReceiptsFromTheClosestEightWhoSigned(t *testing.T) {

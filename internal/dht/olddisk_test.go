@@ -1,0 +1,217 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"maps"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+func withdrawal(i int) Intent { return Intent{Key: content(i), Withdraw: true} }
+
+// restartOn starts n again, on the given disk.
+func (n *node) restartOn(saved map[Entry]string) {
+	n.kill()
+	n.saved = saved
+	n.start()
+}
+
+func TestAListThatIsGivenAgainAfterARestoreTakesEffect(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner, reader := w.nodes[1], w.nodes[2]
+	owner.save(renewed(0))
+	owner.save(renewed(1))
+	owner.save(withdrawal(1))
+	backup := owner.backup()
+	owner.save(withdrawal(0))
+	owner.save(renewed(1))
+
+	owner.restartOn(backup)
+	if owner.handOver(renewed(0), withdrawal(1)); owner.hasSaved(content(0)) || owner.hasSaved(content(1)) {
+		t.Error("the disk's word passes for the holders'")
+	}
+	if owner.workDownTo(0); !owner.hasSaved(content(0)) || !owner.hasSaved(content(1)) {
+		t.Error("the list is not saved")
+	}
+	reader.expect(content(0), owner.recordOf(content(0)))
+	reader.expect(content(1))
+}
+
+func TestAnOldDiskIsCheckedAgainstTheHoldersUnasked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner, reader := w.nodes[1], w.nodes[2]
+	owner.save(renewed(0))
+	owner.save(renewed(1))
+	fixed := offerAt(2, elsewhere, 1)
+	fixed.Lifetime = 24 * time.Hour
+	untouched := owner.save(fixed)
+	home, backup := owner.contact.Addr, owner.backup()
+	owner.save(withdrawal(1))
+	owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	w.run(2 * time.Minute)
+
+	owner.contact.Addr = home
+	owner.restartOn(backup)
+	w.run(time.Minute)
+	reader.expectOffer(Intent{Key: content(0), Addresses: [][]byte{owner.multiaddr()}})
+	if o, _ := owner.Owns(content(1)); o.Stands(w.now) {
+		t.Error("it lists an offer that it has since withdrawn")
+	}
+	if reader.expect(content(2), untouched); !owner.hasSaved(content(2)) {
+		t.Error("a version that the holders have confirmed is not saved")
+	}
+}
+
+func TestAnOwnerOnAnOldDiskUsesNoNumberTwice(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	owner.offset = 5 * time.Minute
+	owner.restartOn(owner.saved)
+	brief := offerAt(0, elsewhere, 1)
+	brief.Lifetime = time.Minute
+	owner.save(brief)
+	backup := owner.backup()
+	owner.offset = 0
+	owner.restartOn(owner.saved)
+	second := owner.save(offerAt(0, elsewhere, 2))
+
+	owner.restartOn(backup)
+	call := owner.Publish(owner.clock(), offerAt(0, elsewhere, 3))
+	for owner.drain(); len(owner.results[call]) == 0; w.step() {
+		if r := owner.recordOf(content(0)); r.Seq() == second.Seq() && r != second {
+			t.Fatal("two versions have one number")
+		}
+	}
+	if r := owner.await(call); r.Err != nil || r.Records[0].Seq() <= second.Seq() {
+		t.Errorf("the update is not above the one before it: %v", r.Err)
+	}
+}
+
+// unnamed returns a disk as the releases left it that did not write down whose it is.
+func unnamed(saved map[Entry]string) map[Entry]string {
+	delete(saved, Entry{Shelf: disk.Peers, Key: "whose"})
+	return saved
+}
+
+func TestANewIdentityMakesTheOffersOfAnOldStoreItself(t *testing.T) {
+	t.Parallel()
+	for _, age := range []func(map[Entry]string) map[Entry]string{maps.Clone[map[Entry]string], unnamed} {
+		w := newWorld(t, 12)
+		old, heir := w.nodes[1], w.add()
+		old.save(renewed(0))
+		old.kill()
+		if heir.restartOn(age(old.backup())); heir.hasSaved(content(0)) || heir.contacts() > 0 {
+			t.Error("it takes the other's record or lists for its own")
+		}
+		w.run(time.Minute)
+		heir.restartOn(heir.saved)
+		w.run(time.Minute)
+		mine := func(r record.Record) bool { return r.Owner() == heir.contact.Key }
+		if !slices.ContainsFunc(w.nodes[2].find(content(0)).Records, mine) {
+			t.Error("the new peer has not published the offer")
+		}
+		if s := heir.Status(w.now); s.Owned != 2 || s.Unsaved > 0 {
+			t.Errorf("it has %d records, of which %d are not saved", s.Owned, s.Unsaved)
+		}
+	}
+}
+
+func TestAnotherNetworksStoreIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	n, rules := w.nodes[1], w.rules
+	rules.Name = "another"
+	for _, saved := range []map[Entry]string{n.backup(), unnamed(n.backup())} {
+		var entries []Entry
+		for e, value := range saved {
+			entries = append(entries, Entry{Shelf: e.Shelf, Key: e.Key, Value: value})
+		}
+		cfg := Config{Rules: rules, Self: n.contact.ID, Keys: identity.NewKeyring(n.secret), Out: new(Output)}
+		if _, err := New(w.now, cfg, slices.Values(entries)); !errors.Is(err, ErrOtherNetwork) {
+			t.Errorf("the error is %v", err)
+		}
+	}
+}
+
+func TestAFailedWithdrawalIsTriedAgainThoughTheStoreIsLost(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 12, nil)
+	owner := w.addAtHome(byPort).start()
+	w.run(time.Minute)
+	owner.save(renewed(0))
+	owner.restartOn(map[Entry]string{})
+	w.run(time.Minute)
+	w.cut(func(a, _ *node) bool { return a == owner })
+	if r := owner.await(owner.Publish(w.now, withdrawal(0))); !errors.Is(r.Err, ErrNotSaved) {
+		t.Fatalf("the withdrawal ended with %v", r.Err)
+	}
+	w.run(15 * time.Minute)
+	owner.restartOn(owner.saved)
+	w.tap = nil
+	w.run(time.Minute)
+	w.nodes[2].expect(content(0))
+}
+
+func TestACallWithAFastClockDoesNotSpoilItsKey(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	before := owner.save(renewed(0))
+	owner.offset = 3 * time.Hour
+	owner.restartOn(owner.saved)
+	if r := owner.await(owner.Publish(owner.clock(), offerAt(0, elsewhere, 1))); r.Err == nil || owner.recordOf(content(0)) != before {
+		t.Errorf("it has signed by a clock that its peers refuse: %v", r.Err)
+	}
+	owner.offset = 0
+	owner.restartOn(owner.saved)
+	w.run(time.Minute)
+	w.nodes[2].expectOffer(offerAt(0, elsewhere, 1))
+}
+
+func TestAFolderThatAFastClockHasSpoiledRecovers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner, reader := w.nodes[1], w.nodes[2]
+	var spoilt []Owned
+	// Earlier releases signed whatever the clock said, marked that, and held it.
+	spoil := func(in Intent) {
+		r, err := in.Draft(w.now.Add(3*time.Hour), owner.contact.Key, owner.nat.Addresses(), owner.save(in)).Sign(w.rules.ID(), identity.NewKeyring(owner.secret))
+		if err != nil {
+			t.Fatal(err)
+		}
+		owner.reader.Marks.Assume(r)
+		owner.server.Put(w.now, storage.Copy{Record: r, Point: w.pointOf(r.Key())})
+		spoilt = append(spoilt, Owned{Intent: in, Record: r})
+	}
+	spoil(renewed(0))
+	spoil(renewed(1))
+	owner.env.SetClockVerdict(env.ClockUnconfirmed)
+	for _, o := range spoilt {
+		owner.publisher.Assume(o)
+	}
+	saved := map[Entry]string{}
+	for e := range owner.Snapshot() {
+		saved[Entry{Shelf: e.Shelf, Key: e.Key}] = e.Value
+	}
+	owner.restartOn(saved)
+
+	owner.save(withdrawal(1))
+	reader.expect(content(1))
+	if w.run(time.Minute); !owner.hasSaved(content(0)) || !owner.has(owner.recordOf(content(0))) {
+		t.Error("the offer is not saved, or the owner still holds the spoilt version")
+	}
+	owner.expect(content(0), owner.recordOf(content(0)))
+}

@@ -1,0 +1,103 @@
+package publish
+
+import (
+	"encoding/json"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// onDisk is JSON because an operator may one day want to rescue the list.
+type onDisk struct {
+	Intent
+	Asked  int64  `json:"asked,omitempty"`
+	Record []byte `json:"record,omitempty"`
+	Saved  bool   `json:"saved,omitempty"`
+	// Held says that the record is not saved, and is with the few members that there were.
+	Held     bool `json:"held,omitempty"`
+	Owed     bool `json:"owed,omitempty"`
+	Attacked bool `json:"attacked,omitempty"`
+}
+
+// entry returns o as a restart is to find it. A trial that has succeeded is the intent there before it is in memory.
+func (o *own) entry() disk.Entry {
+	w, reach, owed := o.word, o.reach, o.owed
+	for _, a := range o.trials {
+		if a.reach > nowhere {
+			if w, reach, owed = a.word, nowhere, false; a.record == o.record {
+				reach = a.reach
+			}
+		}
+	}
+	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
+		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
+		Saved: reach == saved, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
+	})
+	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
+}
+
+// Entries returns what p has on disk.
+func (p *Publisher) Entries() (entries []disk.Entry) {
+	for o := range p.shelf.from(0) {
+		entries = append(entries, o.entry())
+	}
+	return entries
+}
+
+// Signed returns the version in an entry that some peer wrote, or no record.
+func Signed(e disk.Entry) record.Record {
+	_, r, _ := parse(e)
+	return r
+}
+
+func parse(e disk.Entry) (was onDisk, r record.Record, err error) {
+	if len(e.Key) != record.KeySize {
+		return was, r, disk.ErrShort
+	}
+	if err := json.Unmarshal([]byte(e.Value), &was); err != nil {
+		return was, r, err
+	}
+	if was.Key = record.KeyFrom([record.KeySize]byte([]byte(e.Key))); len(was.Record) > 0 {
+		r, err = record.Parse(string(was.Record))
+	}
+	return was, r, err
+}
+
+// Restore takes an entry that an earlier life wrote, and reports whether that was under another identity.
+// Nothing in it counts as saved until the holders have signed for it again, since the disk may be an old one.
+// Nothing is done about it before Resume.
+func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
+	was, r, err := parse(e)
+	if err != nil {
+		return false, err
+	}
+	self := p.env.Self.Key
+	foreign = !r.IsZero() && r.Owner() != self || was.Key.Kind == record.Address && was.Key != record.AddressOf(self)
+	if foreign {
+		// The offers that were still to be made are now this peer's to make. It cannot renew or end the other's records.
+		if r = (record.Record{}); was.Withdraw || was.Key.Kind == record.Address {
+			was = onDisk{Intent: Intent{Key: was.Key}}
+		}
+	}
+	o := p.take(Owned{Intent: was.Intent, Record: r, Saved: was.Saved, Owed: was.Owed, Attacked: was.Attacked})
+	if was.Held && !r.IsZero() {
+		o.reach = held
+	}
+	o.asked, o.restored, o.unsure = was.Asked, true, o.reach > nowhere
+	return foreign, nil
+}
+
+// Assume takes on a record in the given state, which is known to be true. It is for simulations.
+func (p *Publisher) Assume(owned Owned) { p.reconsider(p.take(owned)) }
+
+func (p *Publisher) take(owned Owned) *own {
+	o := p.ownedUnder(owned.Key)
+	o.Intent, o.record, o.newest, o.owed, o.attacked = owned.Intent, owned.Record, owned.Record, owned.Owed, owned.Attacked
+	if o.reach = nowhere; !o.record.IsZero() {
+		o.lapses, o.keep, o.signed = o.record.Expires().UnixMilli(), o.record.Keep().UnixMilli(), o.record.Issued()
+		if owned.Saved {
+			o.reach = saved
+		}
+	}
+	return o
+}

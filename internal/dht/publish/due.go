@@ -1,0 +1,221 @@
+package publish
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// This file works out what is due under a key, and when. That follows from the intent, the last version and the
+// time, and from nothing else. So whatever changes one of those calls reconsider, and calling it needlessly is harmless.
+
+// A publish that failed is tried again at intervals that double between these.
+const minRetry, maxRetry = time.Second, 5 * time.Minute
+
+// A task is what one of the peer's records is in need of.
+type task uint8
+
+const (
+	nothing  task = iota
+	receipts      // for the version that it has
+	version       // a new one
+)
+
+// due returns what o is in need of now.
+func (p *Publisher) due(o *own) task {
+	switch now := p.env.Now(); {
+	case o.reach == nowhere && (o.owed || o.renews() || o.Withdraw && p.env.ConfirmedNow().Before(p.allOver(o))):
+		return version
+	case o.reach == nowhere:
+		return nothing
+	case o.renews() && !now.Before(p.renewal(o, o.record)):
+		return version
+	case !o.unsure || !o.matters(now):
+		return nothing
+	case o.forgot():
+		return version
+	}
+	return receipts
+}
+
+// renewal returns when r, a version of o, is to be renewed.
+func (p *Publisher) renewal(o *own, r record.Record) time.Time {
+	return o.Renewal(r.Expires(), keyspace.Distance(o.point-p.env.Self.Position))
+}
+
+// allOver returns when nothing from before o's intent can be live, even if the peer has forgotten signing it.
+func (p *Publisher) allOver(o *own) time.Time {
+	return time.UnixMilli(max(o.asked+(p.env.Rules.MaxLifetime+network.Skew).Milliseconds(), o.keep))
+}
+
+// reconsider puts o in the backlog or takes it out, counts it, and sets its timer for when any of that may change.
+func (p *Publisher) reconsider(o *own) {
+	if p.disownFuture(o); o.renews() && o.reach > nowhere && o.outdated(p.Addresses()) {
+		o.reach = nowhere
+	}
+	now, task := p.env.Now(), p.due(o)
+	next := now.Add(p.env.Rules.MaxLifetime)
+	lookAt := func(t time.Time) {
+		if t.After(now) && t.Before(next) {
+			next = t
+		}
+	}
+	if lookAt(time.UnixMilli(o.lapses)); !o.record.IsZero() {
+		lookAt(o.record.Expires())
+		if o.renews() {
+			lookAt(p.renewal(o, o.record))
+		}
+	}
+	o.again = o.again && o.isSaved(now) && o.matters(now)
+
+	waits := false
+	switch {
+	case o.latest != nil:
+		// Receipts may take longer than a short-lived version lasts, and its holders need the next one all the same.
+		if r := o.latest.record; o.renews() && !o.onTrial() && !r.IsZero() && r == o.record && o.latest.signed {
+			late := r.Expires().Add(-o.Lifetime / 3)
+			waits = !now.Before(late)
+			lookAt(late)
+		}
+	case o.onTrial():
+		lookAt(now.Add(minRetry))
+	case task != nothing:
+		waits = !now.Before(o.retry)
+		lookAt(o.retry)
+	case o.again:
+		waits = true
+	case o.renews(), o.attempts > 0:
+	case o.record.IsZero() || !p.env.ConfirmedNow().Before(o.record.Keep().Add(network.Skew)):
+		p.forget(o)
+		return
+	default:
+		lookAt(o.record.Keep().Add(network.Skew))
+	}
+
+	if waits {
+		p.backlog.Push(now, o, Need{
+			Kind: o.Key.Kind, Point: o.point, Lapses: time.UnixMilli(o.lapses), Lifetime: o.Lifetime, Backoff: o.backoff,
+			Idle: task == receipts && !o.owed,
+		})
+		p.env.Reset(&p.timer, 0)
+	} else {
+		p.backlog.Remove(o)
+	}
+	p.shelf.recount(now, o, waits || task != nothing)
+	p.env.Reset(&o.timer, next.Sub(now))
+}
+
+// backOff puts off the next try after a failure, but not for so long that a renewed record would lapse for want of one.
+func (p *Publisher) backOff(o *own) {
+	now := p.env.Now()
+	o.backoff = min(max(2*o.backoff, minRetry), maxRetry)
+	wait := o.backoff
+	if o.renews() {
+		wait = min(wait, o.Lifetime/6)
+		if left := time.UnixMilli(o.lapses).Sub(now); left > 0 {
+			wait = min(wait, max(left/3, minRetry))
+		}
+	}
+	o.retry = now.Add(p.env.Jitter(wait))
+}
+
+func (p *Publisher) forget(o *own) {
+	p.env.Stop(&o.timer)
+	p.backlog.Remove(o)
+	p.shelf.remove(o)
+	p.Journal.Write(disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil))})
+}
+
+// disownFuture drops a version that was signed by a clock that was far ahead. No holder takes it, nor any that
+// is numbered above it. Their replies show which version came before, as to an owner that has lost its disk.
+func (p *Publisher) disownFuture(o *own) {
+	now := p.env.Now()
+	if o.newest.IsZero() || !o.newest.Issued().After(now.Add(network.Skew)) || p.env.ClockVerdict() != env.ClockConfirmed {
+		return
+	}
+	if o.reach == saved || p.Journal.Err() != nil {
+		return // Holders have agreed with its date, or the change could not be remembered.
+	}
+	p.Disown(o.Key)
+	o.record, o.newest, o.keep, o.lapses, o.signed = record.Record{}, record.Record{}, 0, 0, time.Time{}
+	o.reach, o.unsure, o.asked = nowhere, false, min(o.asked, now.UnixMilli())
+	p.Journal.Write(o.entry())
+}
+
+// Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep
+// or cut off, or its clock or its address has changed.
+func (p *Publisher) Resume() {
+	p.survey = survey{}
+	p.visit(0, func(o *own) {
+		o.backoff, o.retry = 0, time.Time{}
+		p.reconsider(o)
+	})
+}
+
+// Moved publishes the peer's address record, and every renewed record that names
+// the peer's address, now that it is known or has changed.
+func (p *Publisher) Moved() {
+	self := p.ownedUnder(record.AddressOf(p.env.Self.Key))
+	self.Lifetime, self.Renew = min(p.env.Rules.MaxLifetime, 24*time.Hour), true
+	p.Resume()
+}
+
+// Reoffer has the versions that were signed since a given time offered again, for when their holders may all be gone.
+func (p *Publisher) Reoffer(since time.Time) {
+	p.visit(0, func(o *own) {
+		if o.signed.After(since) {
+			p.offerAgain(o)
+		}
+	})
+}
+
+// offerAgain has o's version delivered once more, if it is saved.
+func (p *Publisher) offerAgain(o *own) {
+	o.again = true
+	p.reconsider(o)
+}
+
+// Review looks for what no event tells of: that the clock has been confirmed, that most peers answer again, and that the
+// network now has members enough to save the records that are short of holders. It must be called once in every rpc.Tick.
+func (p *Publisher) Review(members func() int) {
+	p.growth.follow(p.Finder.Directory.Size())
+	confirmed, answered := p.env.ClockVerdict() == env.ClockConfirmed, p.Finder.Endpoint.Gauge.ResponseRate() >= 0.5
+	if confirmed && p.unconfirmed || answered && p.unanswered {
+		p.Resume()
+	}
+	p.unconfirmed, p.unanswered = !confirmed, !answered
+	if !p.short || members() < record.Quorum {
+		return
+	}
+	p.short = false
+	p.visit(0, func(o *own) {
+		if o.reach == held || o.reach == findable {
+			o.unsure = true
+		}
+		if errors.Is(o.err, errFewAnswer) {
+			o.retry = time.Time{}
+		}
+		p.reconsider(o)
+	})
+}
+
+// visit calls f with all that is owned from a point on, and pauses after each stride.
+func (p *Publisher) visit(from keyspace.Point, f func(*own)) {
+	// f may forget a record, so the stride is gathered first.
+	var stride []*own
+	for o := range p.shelf.from(from) {
+		if len(stride) == Stride {
+			p.env.After(time.Millisecond, func() { p.visit(o.point, f) })
+			break
+		}
+		stride = append(stride, o)
+	}
+	for _, o := range stride {
+		f(o)
+	}
+}
