@@ -65,7 +65,7 @@ func (p patient) members() int {
 
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
-var checks = []func(patient) *Finding{standing, objections, badDisk, badClock, tooFewPeers, outdated, overloaded, attacked, crowded, unsaved, unsent, capped, otherVersion}
+var checks = []func(patient) *Finding{standing, objections, badDisk, badClock, tooFewPeers, outdated, overloaded, attacked, crowded, lapsed, unsaved, unsent, capped, otherVersion}
 
 func diagnose(p patient) (findings []Finding) {
 	for _, check := range checks {
@@ -269,6 +269,18 @@ func crowded(p patient) *Finding {
 	return &Finding{
 		"crowded", levelNote, "A key near this node is under attack",
 		"Fake peers crowd around it, or lately did. The node copies the records that it holds there to other places, which takes some traffic.", "",
+	}
+}
+
+func lapsed(p patient) *Finding {
+	if p.Lapsed == 0 || p.Role == lanternway.Joining || p.cutOff() {
+		return nil
+	}
+	return &Finding{
+		"lapsed", levelWarning, "Renewals are behind",
+		fmt.Sprintf("%d of this node's %d records have expired while they wait to be renewed, so nobody finds those for now.", p.Lapsed, p.Published),
+		"After a sleep, an outage or a time off, wait. If it lasts, the node's link or upload cap cannot carry so many renewals: " +
+			"raise --upload-cap, provide fewer keys, or give them a longer --ttl.",
 	}
 }
 

@@ -68,6 +68,7 @@ func TestDiagnosis(t *testing.T) {
 		{"no-peers", "stopped answering", func(p *patient) { p.Unheard, p.Unsaved = time.Minute, 100 }},
 		{"no-peers", "Nobody else", func(p *patient) { p.Unheard, p.BootstrapPeers, p.Contacts, p.NetworkSize = time.Minute, 0, 0, 1 }},
 		{"serving", "", func(p *patient) { p.Unsaved = 8 }},
+		{"serving lapsed", "3 of this node's 100", func(p *patient) { p.Unsaved, p.Lapsed = 3, 3 }},
 		{"serving unsaved", "40 of this node's 100", func(p *patient) { p.Unsaved = 40 }},
 		{"serving attacked", "3 of this node's 100", func(p *patient) { p.Attacked = 3 }},
 		{"serving crowded", "under attack", func(p *patient) { p.Crowded = true }},
