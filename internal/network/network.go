@@ -53,6 +53,9 @@ func (r Rules) ID() ID {
 var inward = []netip.Prefix{
 	netip.MustParsePrefix("0.0.0.0/8"),
 	netip.MustParsePrefix("100.64.0.0/10"), // carriers' NATs
+	netip.MustParsePrefix("192.0.0.0/24"),  // the home's own end of DS-Lite and 464XLAT
+	netip.MustParsePrefix("240.0.0.0/4"),   // reserved, and used inside some clouds
+	netip.MustParsePrefix("2001::/32"),     // Teredo
 	netip.MustParsePrefix("::/8"),          // NAT64, among others
 	netip.MustParsePrefix("2002::/16"),     // 6to4
 	netip.MustParsePrefix("fec0::/10"),     // site-local
