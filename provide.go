@@ -3,6 +3,8 @@ package lanternway
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -104,6 +106,12 @@ func (n *Node) intent(offer Offer) dht.Intent {
 }
 
 func (n *Node) entrust(ctx context.Context, keys []Key, in dht.Intent) (err error) {
+	// A call that is refused as bad input must have changed nothing, and the strides take effect one by one.
+	if slices.Contains(keys, Key{}) {
+		_, err := under(Key{}, in)
+		return err
+	}
+	taken := 0
 	for stride := range slices.Chunk(keys, publish.Stride) {
 		intents := make([]dht.Intent, len(stride))
 		for i, key := range stride {
@@ -111,9 +119,12 @@ func (n *Node) entrust(ctx context.Context, keys []Key, in dht.Intent) (err erro
 				return err
 			}
 		}
-		if err := n.driver.Entrust(ctx, intents); err != nil {
+		if err := n.driver.Entrust(ctx, intents); taken > 0 && errors.Is(err, ErrInvalid) {
+			return fmt.Errorf("%w: only the first %d keys were taken: %s", ErrNotSaved, taken, err.Error())
+		} else if err != nil {
 			return err
 		}
+		taken += len(stride)
 	}
 	return nil
 }

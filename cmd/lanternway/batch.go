@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	// The node is asked how much it has left at every tick. Asking after each key
 	// is dear, and takes one part in askShare of the time.
 	tick, askShare = 250 * time.Millisecond, 20
+	// handOverPeriod is the longest that a known key waits to be handed to the node, and so the most that an interrupt can cost.
+	handOverPeriod = time.Second
 	// maxStall is longer than any one publish lasts.
 	maxStall = 90 * time.Second
 )
@@ -65,31 +68,53 @@ func (j *job) inBatches(ctx context.Context, list []item) error {
 
 // handOver passes keys to the node as they become known, since files take long to hash.
 func (b *batch) handOver(ctx context.Context, list []item) error {
-	taken := 0
-	for part := range slices.Chunk(list, api.MaxBatch) {
-		order, items := b.order, []item(nil)
-		for o := range eachOf(ctx, part, func(context.Context, *outcome) {}) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var ready []item
+	hashed, ticks := eachOf(ctx, list, func(context.Context, *outcome) {}), time.Tick(handOverPeriod)
+	for taken, more := 0, true; more; {
+		var o outcome
+		select {
+		case <-ticks:
+		case o, more = <-hashed:
 			if o.err != nil {
 				b.fail(o.err)
-			} else {
-				order.Keys, b.waiting[o.key] = append(order.Keys, o.key), append(b.waiting[o.key], o.what)
-				items = append(items, o.item)
+			} else if more {
+				ready = append(ready, o.item)
+			}
+			if more && len(ready) < api.MaxBatch {
+				continue
 			}
 		}
-		if len(order.Keys) == 0 {
-			continue
+		if len(ready) > 0 {
+			if err := b.entrust(ctx, ready, taken > 0); err != nil {
+				return b.print(nil, err, nil)
+			}
 		}
-		progress, err := b.Entrust(ctx, order)
-		if err != nil {
-			return b.print(nil, err, nil)
-		}
-		if !order.Withdraw {
-			b.name(ctx, items...)
-		}
-		b.take(order.Keys, progress)
-		taken += len(order.Keys)
+		taken, ready = taken+len(ready), nil
 		b.bar.show(float64(taken)/float64(b.total), fmt.Sprintf("%d of %d handed to the node", taken, b.total))
 	}
+	return nil
+}
+
+// entrust hands items to the node. If it is patient, it waits for a node that is busy or restarting.
+func (b *batch) entrust(ctx context.Context, items []item, patient bool) error {
+	order := b.order
+	for _, it := range items {
+		order.Keys, b.waiting[it.key] = append(order.Keys, it.key), append(b.waiting[it.key], it.what)
+	}
+	progress, err := b.Entrust(ctx, order)
+	for began := time.Now(); patient && err != nil && !errors.Is(err, lanternway.ErrInvalid) && time.Since(began) < maxStall; {
+		time.Sleep(handOverPeriod)
+		progress, err = b.Entrust(ctx, order)
+	}
+	if err != nil {
+		return err
+	}
+	if !order.Withdraw {
+		b.name(ctx, items...)
+	}
+	b.take(order.Keys, progress)
 	return nil
 }
 

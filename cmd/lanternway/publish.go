@@ -76,7 +76,8 @@ A folder stands for the files in it and below it, apart from hidden ones and
 links. A - reads a list from standard input, one a line.
 
 A list of more than 100 is handed to the node, which goes on with it even if this
-command is interrupted or the node restarts. Run it again to see how far it is.`
+command is interrupted or the node restarts. Run it again to see how far it is,
+and to hand over the files that had not been hashed yet.`
 
 // A job is the publishing of a list. It goes on past whatever fails alone.
 type job struct {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/lanternway/lanternway"
@@ -75,8 +76,16 @@ func expand(args []string) (list []item, err error) {
 func itemsOf(what string, inFolder func(string) []item) []item {
 	key, invalid := lanternway.ParseKey(what)
 	if invalid == nil {
-		magnet, _ := url.ParseQuery(strings.TrimPrefix(what, "magnet:?")) // Whatever parses is enough for a name.
-		return []item{{what: what, key: key, name: magnet.Get("dn")}}
+		magnet, _ := url.ParseQuery(strings.TrimPrefix(what, "magnet:?")) // Whatever parses is enough.
+		items := []item{{what: what, key: key, name: magnet.Get("dn")}}
+		// A hybrid's link has both of its hashes, as its file does.
+		for _, topic := range magnet["xt"] {
+			other, err := lanternway.ParseKey("magnet:?xt=" + url.QueryEscape(topic))
+			if err == nil && !slices.ContainsFunc(items, func(it item) bool { return it.key == other }) {
+				items = append(items, item{what: what, key: other, name: items[0].name})
+			}
+		}
+		return items
 	}
 	switch info, err := os.Stat(what); {
 	case errors.Is(err, fs.ErrPermission):
@@ -93,15 +102,17 @@ func itemsOf(what string, inFolder func(string) []item) []item {
 // Names begin with the folder's own.
 func itemsInFolder(folder string) (items []item) {
 	absolute, _ := filepath.Abs(folder)
-	_ = fs.WalkDir(os.DirFS(folder), ".", func(within string, entry fs.DirEntry, err error) error {
-		file := filepath.Join(folder, within)
-		switch hidden := within != "." && strings.HasPrefix(path.Base(within), "."); {
+	// With a separator at its end, the folder itself may be a link. An fs.FS would refuse names that are not UTF-8.
+	root := folder + string(filepath.Separator)
+	_ = filepath.WalkDir(root, func(file string, entry fs.DirEntry, err error) error {
+		within, _ := filepath.Rel(folder, file)
+		switch hidden := file != root && strings.HasPrefix(filepath.Base(file), "."); {
 		case err != nil:
 			items = append(items, item{what: file, err: fmt.Errorf("in %s: %w", folder, err)})
 		case hidden && entry.IsDir():
 			return fs.SkipDir
 		case !hidden && entry.Type().IsRegular():
-			items = append(items, itemsInFile(file, path.Join(filepath.Base(absolute), within))...)
+			items = append(items, itemsInFile(file, path.Join(filepath.Base(absolute), filepath.ToSlash(within)))...)
 		}
 		return nil
 	})
