@@ -41,7 +41,7 @@ func pagesCannotPublish(t *testing.T, internet *testbed.Internet) {
 	for request, want := range map[string]int{
 		"GET /announce?info_hash=01234567890123456789&port=6881":                   http.StatusForbidden,
 		"PUT /routing/v1/providers/":                                               http.StatusForbidden,
-		"GET /routing/v1/providers/QmYyQSo1c1Ym7orWxLYvCrM2EmxFTANf8wXmmE7DWjhx5N": http.StatusOK,
+		"GET /routing/v1/providers/QmYyQSo1c1Ym7orWxLYvCrM2EmxFTANf8wXmmE7DWjhx5N": http.StatusForbidden,
 	} {
 		method, path, _ := strings.Cut(request, " ")
 		r, _ := http.NewRequest(method, node.API.URL+path, nil)

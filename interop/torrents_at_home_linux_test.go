@@ -40,6 +40,10 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"a folder of torrents":          folderOfTorrents,
 		"the downloader comes first":    downloaderFirst,
 		"attach":                        attachBothClients,
+		"every door checks the way out": waysOut,
+		"two communities":               twoCommunities,
+		"the guide's flags for aria2":   aria2AsTheGuideSays,
+		"a stranger fills the tracker":  strangerFillsTheTracker,
 		"a stranger on the LAN":         strangerOnTheLAN,
 		"the README's example":          readmeExample,
 	} {

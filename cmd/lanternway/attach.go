@@ -19,7 +19,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/torrent"
 	"github.com/lanternway/lanternway/internal/gateway/tracker"
@@ -30,6 +29,8 @@ const (
 	// announcesAtOnce is how many libtorrent has in progress. That many to an address
 	// that it cannot reach keep all others waiting.
 	announcesAtOnce = 50
+	// A client's queue of announces is taken to be empty when none has come in releaseGap, or after releaseRounds of those.
+	releaseGap, releaseRounds = 2 * time.Second, 30
 )
 
 // programs are the BitTorrent clients that can be attached.
@@ -50,7 +51,8 @@ func attachCommand() *cobra.Command {
 		Short: "Add this node's tracker to a running BitTorrent client's torrents",
 		Long: `Add this node's tracker to the torrents of a running qBittorrent or Transmission.
 Every member can then see that you have them. Private torrents are left alone,
-and other trackers stay. Run it again after adding torrents.
+and other trackers stay. Run it again after adding torrents, and when a magnet
+link's metadata has come.
 
 URL is where the client's Web UI or remote access is, by default
 http://127.0.0.1:8080 for qBittorrent and http://127.0.0.1:9091 for Transmission.
@@ -60,10 +62,11 @@ With --user, it reads the password from standard input, unless that is in $` + p
 	c := newClient(cmd)
 	user := cmd.Flags().String("user", "", "log in to the client as `NAME`")
 	announceURL := cmd.Flags().String("tracker", "", "the `URL` at which the client reaches the tracker, if it is on another machine or in a container")
-	undo := cmd.Flags().Bool("undo", false, "take the tracker off instead, and withdraw what it has published")
+	undo := cmd.Flags().Bool("undo", false, "take the tracker off instead, and withdraw what it has published for this client")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()
-		program, known := programs[strings.ToLower(args[0])]
+		name := strings.ToLower(args[0])
+		program, known := programs[name]
 		if !known {
 			return usageError(cmd, fmt.Errorf("%q is not a client that can be attached", args[0]))
 		}
@@ -75,21 +78,28 @@ With --user, it reads the password from standard input, unless that is in $` + p
 		if err != nil {
 			return err
 		}
-		onLoopback, onInterfaces := c.URL+tracker.Path, boundTrackerURL(status)
-		if *announceURL == "" && program.bound && serves(ctx, onInterfaces) {
-			*announceURL = onInterfaces
+		// The machine may have nodes of other communities too, and their trackers are not ours to touch.
+		onLoopback, onInterfaces, usual := c.URL+tracker.Path, boundTrackerURL(status), "http://"+api.DefaultAddr+tracker.Path
+		ours := []string{onLoopback}
+		peer, answers := trackerAt(ctx, onInterfaces)
+		if peer == "" || peer == status.Peer.String() {
+			if ours = append(ours, onInterfaces); program.bound && answers {
+				*announceURL = cmp.Or(*announceURL, onInterfaces)
+			}
+		}
+		if peer, _ := trackerAt(ctx, usual); peer == status.Peer.String() {
+			ours = append(ours, usual)
 		}
 		*announceURL = cmp.Or(*announceURL, onLoopback)
 
-		ours := []string{*announceURL, onLoopback, onInterfaces, "http://" + api.DefaultAddr + tracker.Path}
 		var result torrent.Result
 		if *undo {
-			result, err = torrent.Detach(ctx, program.open(at), ours)
-			if err := c.withdrawAnnounced(ctx, result.Detached); err != nil {
-				return err
-			}
+			result, err = torrent.Detach(ctx, program.open(at), append(ours, *announceURL))
 		} else {
 			result, err = torrent.Attach(ctx, program.open(at), *announceURL, ours)
+		}
+		if err := c.release(ctx, name, result); err != nil {
+			return hintedError{err, "it is safe to run this again"}
 		}
 		switch c.setNames(ctx, result.Names); {
 		case errors.Is(err, torrent.ErrLogin):
@@ -102,23 +112,25 @@ With --user, it reads the password from standard input, unless that is in $` + p
 	return cmd
 }
 
-// withdrawAnnounced ends what the tracker has published under keys, since clients do not tell a tracker that is taken off
-// a torrent. What was provided by hand is renewed, and stays.
-func (c *client) withdrawAnnounced(ctx context.Context, keys []lanternway.Key) error {
-	for part := range slices.Chunk(keys, api.MaxBatch) {
-		progress, err := c.Progress(ctx, part)
-		order := api.Batch{Withdraw: true}
-		for _, p := range progress.Publications {
-			if !p.Renew && !p.Withdrawn {
-				order.Keys = append(order.Keys, p.Key)
+// release ends the client's announces of the torrents that have lost the tracker, since clients do not tell a tracker that is
+// taken off. They do go on with the announces that they have queued, so it looks again until no more have come.
+func (c *client) release(ctx context.Context, program string, r torrent.Result) error {
+	if len(r.Detached) == 0 {
+		return nil
+	}
+	for round := range releaseRounds {
+		released := 0
+		for part := range slices.Chunk(r.Detached, api.MaxBatch) {
+			answer, err := c.Release(ctx, api.Release{Keys: part, Program: program, Port: r.Port})
+			if err != nil {
+				return err
 			}
+			released += answer.Released
 		}
-		if len(order.Keys) > 0 {
-			_, err = c.Entrust(ctx, order)
+		if released == 0 && (round > 0 || r.Changed+r.Cleared == 0) {
+			break
 		}
-		if err != nil {
-			return err
-		}
+		time.Sleep(releaseGap)
 	}
 	return nil
 }
@@ -167,16 +179,21 @@ func boundTrackerURL(s api.Status) string {
 	return "http://" + net.JoinHostPort(host, port) + tracker.Path
 }
 
-// serves reports whether something answers HTTP at a URL. A node that keeps to loopback has no tracker on its own port.
-func serves(ctx context.Context, url string) bool {
+// trackerAt returns the key of the node whose tracker is at a URL, if it says, and whether anything answers there.
+// A node that keeps to loopback has no tracker on its own port.
+func trackerAt(ctx context.Context, url string) (peer string, answers bool) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return false
+		return "", false
 	}
 	response, err := new(http.Transport).RoundTrip(r)
-	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	if err != nil {
+		return "", false
+	}
+	defer response.Body.Close()
+	return response.Header.Get(tracker.PeerHeader), response.StatusCode == http.StatusOK
 }
 
 func printAttached(r torrent.Result, announceURL string, undone bool) {
@@ -190,6 +207,12 @@ func printAttached(r torrent.Result, announceURL string, undone bool) {
 	}
 	if r.Private > 0 {
 		fmt.Printf("Left alone %s.\n", count(r.Private, "private torrent"))
+	}
+	if r.Cleared > 0 {
+		fmt.Printf("Took the tracker off %s that had got it before that was known.\n", count(r.Cleared, "private torrent"))
+	}
+	if r.Waiting > 0 {
+		fmt.Printf("Run this again for %s when the metadata has come. Until then it may be private, and is not published as a seed.\n", count(r.Waiting, "magnet link"))
 	}
 	if r.Unread > 0 {
 		fmt.Printf("Left alone %s, until the metadata says whether it is private.\n", count(r.Unread, "magnet link"))

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -20,6 +21,7 @@ import (
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/ipfs"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/gateway/tracker"
 	"github.com/lanternway/lanternway/internal/host/service"
 )
@@ -103,8 +105,12 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	slim(ctx, node)
-	torrents := tracker.New(node)
-	server.Open(doors(node, torrents))
+	leases, err := lease.Open(node, filepath.Join(o.config.Dir, files.LeasesName))
+	if err != nil {
+		return errors.Join(err, node.Close())
+	}
+	torrents := tracker.New(node, leases)
+	server.Open(doors(node, leases, torrents))
 	// A node that keeps to loopback has no use for it, and a devnet needs such TCP ports for its APIs.
 	if !node.Addr().Addr().IsLoopback() {
 		if port, err := torrents.Listen(); err != nil {
@@ -117,15 +123,19 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 
 	<-ctx.Done()
 	defer log.Info("stopped")
+	if err := leases.Close(); err != nil {
+		log.Warn("some records will be published again at the next start", "error", err)
+	}
 	return node.Close()
 }
 
 // doors returns the node's own API, and those that other programs speak.
-func doors(node *lanternway.Node, torrents *tracker.Tracker) *http.ServeMux {
-	mux := api.Routes(node)
+func doors(node *lanternway.Node, leases *lease.Table, torrents *tracker.Tracker) *http.ServeMux {
+	mux := api.RoutesThrough(node, leases)
+	mux.Handle(api.ReleasePath, api.Releases(torrents.Release))
 	mux.Handle(tracker.Path, torrents)
 	mux.Handle(tracker.ScrapePath, torrents)
-	mux.Handle(ipfs.Path, ipfs.New(node))
+	mux.Handle(ipfs.Path, ipfs.New(node, leases))
 	return mux
 }
 

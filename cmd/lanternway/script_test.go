@@ -1,8 +1,11 @@
 package main
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"regexp"
@@ -33,6 +36,8 @@ func TestMain(m *testing.M) {
 //	signal NAME SIGNAL   send it INT, TERM or KILL, and wait for it to end
 //	nodes DIR            set $API1, $LISTEN1, $PEER1, $API2... from DIR/nodes.json
 //	hashes N FILE        write a list of the first N numbers, as hashes
+//	announce API N PORT [EVENT]   tell a tracker of the torrent whose hash is the number N
+//	finds API N REGEXP   wait until what find prints for that hash matches
 //	gone                 wait until their processes have ended (Linux only)
 func TestScripts(t *testing.T) {
 	t.Parallel()
@@ -47,6 +52,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "start": start, "await": await, "signal": sendSignal, "nodes": setNodes, "gone": gone, "hashes": writeHashes,
+			"announce": announce, "finds": finds,
 		},
 	})
 }
@@ -120,6 +126,25 @@ func writeHashes(ts *testscript.TestScript, _ bool, args []string) {
 		list = fmt.Appendf(list, "%040d\n", i)
 	}
 	ts.Check(os.WriteFile(ts.MkAbs(args[1]), list, 0o600))
+}
+
+func announce(ts *testscript.TestScript, _ bool, args []string) {
+	hash, err := hex.DecodeString(fmt.Sprintf("%040s", args[1]))
+	ts.Check(err)
+	query := url.Values{"info_hash": {string(hash)}, "port": {args[2]}, "event": args[3:], "numwant": {"0"}}
+	response, err := http.Get(args[0] + "/announce?" + query.Encode())
+	ts.Check(err)
+	ts.Check(response.Body.Close())
+}
+
+func finds(ts *testscript.TestScript, _ bool, args []string) {
+	var said []byte
+	if !eventually(func() bool {
+		said, _ = exec.Command("lanternway", "find", fmt.Sprintf("%040s", args[1]), "--no-check", "--api", args[0]).CombinedOutput()
+		return regexp.MustCompile(args[2]).Match(said)
+	}) {
+		ts.Fatalf("find says:\n%s", said)
+	}
 }
 
 func gone(ts *testscript.TestScript, _ bool, _ []string) {

@@ -21,6 +21,7 @@ const (
 	NetworkName  = "network.toml"
 	IdentityName = "identity.toml"
 	NamesName    = "names.jsonl"
+	LeasesName   = "leases.jsonl"
 )
 
 // An Error says what is wrong with a file, and where.

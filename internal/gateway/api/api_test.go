@@ -110,6 +110,11 @@ func TestBatch(t *testing.T) {
 	for _, bad := range []string{"", `{"keys": ["abc"]}`, `{"keys": [null]}`, keys + `, "ttl_seconds": 1e9}`, keys + `, "ttl": 1}`, tooMany} {
 		ask(t, owner, "POST /v1/batch", bad).is(t, 400)
 	}
+	lateNull := `{"keys": [` + strings.Repeat(`"`+path.Base(sample)+`", `, MaxBatch-1) + `null]}`
+	ask(t, owner, "POST /v1/batch", lateNull).is(t, 400)
+	if page, _ := owner.Library(t.Context(), ""); page.Total > 0 {
+		t.Errorf("a batch that was refused has published %+v", page)
+	}
 	ask(t, owner, "POST /v1/batch", keys+"}", "Sec-Fetch-Site: cross-site").is(t, 403)
 }
 
@@ -208,7 +213,7 @@ func TestRefusals(t *testing.T) {
 		{"GET /v1/status", "", "Host: 127.0.0.1.evil.example:7400", 403},
 		{"GET /v1/status", "", "Host: localhost:7400", 200},
 		{"GET /v1/status", "", "Host: [::1]:7400", 200},
-		{"GET /v1/status", "", "Origin: https://evil.example", 200},
+		{"GET /v1/status", "", "Origin: https://evil.example", 403},
 		{"PUT " + sample, "", "Origin: https://evil.example", 403},
 		{"PUT " + sample, "", "Origin: http://127.0.0.1:1", 403},
 		{"PUT " + sample, "", "Origin: null", 403},

@@ -5,11 +5,13 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 func TestToken(t *testing.T) {
 	const here, elsewhere = "127.0.0.1:50000", "192.0.2.7:50000"
-	s := &Server{door: door{token: "sesame"}, open: make(chan struct{})}
+	s := &Server{guard: door.Guard{Token: "sesame"}, open: make(chan struct{})}
 	s.Open(methods{"GET": describe, "PUT": describe})
 
 	for _, tt := range []struct {
@@ -27,6 +29,20 @@ func TestToken(t *testing.T) {
 		{elsewhere, "GET http://nas/v1/status", "Authorization: Basic a3VibzpzZXNhbWU=", 200},
 		{elsewhere, "GET http://nas/announce?token=sesame", "", 200},
 		{elsewhere, "PUT http://nas/v1/providers/x?token=sesame", "Origin: https://evil.example", 403},
+
+		// A lookup tells another site's page who the visitor is, even if it cannot read the answer.
+		{here, "GET http://localhost/routing/v1/providers/x", "Origin: https://evil.example", 403},
+		{here, "GET http://localhost/v1/providers/x", "Sec-Fetch-Site: cross-site", 403},
+		{here, "GET http://localhost/v1/providers/x", "Sec-Fetch-Site: same-site", 403},
+		{here, "GET http://localhost/v1/providers/x", "Referer: https://evil.example/", 403},
+		{here, "GET http://localhost/v1/providers/x", "Sec-Fetch-Site: same-origin", 200},
+		{here, "GET http://localhost/routing/v1/providers/x?token=sesame", "Origin: https://friend.example", 200},
+		{here, "GET http://localhost/", "Sec-Fetch-Site: cross-site", 200},
+
+		// A proxy on this machine does not make a stranger local.
+		{here, "GET http://localhost/v1/status", "X-Forwarded-For: 192.0.2.7", 401},
+		{here, "GET http://localhost/v1/status", "Via: 1.1 proxy", 401},
+		{here, "GET http://localhost/v1/status?token=sesame", "Forwarded: for=192.0.2.7", 200},
 
 		// The page's own files are all that can be had without it.
 		{elsewhere, "GET http://nas/", "", 200},

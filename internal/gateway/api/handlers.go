@@ -21,6 +21,7 @@ const maxBody = 512 << 10
 
 type handlers struct {
 	node               *lanternway.Node
+	publisher          Publisher
 	lookups, publishes calls
 }
 
@@ -34,12 +35,12 @@ func (h *handlers) provide(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return h.publish(w, r, func(ctx context.Context, key lanternway.Key) (lanternway.Saved, error) {
-		return h.node.Provide(ctx, key, offer)
+		return h.publisher.Provide(ctx, key, offer)
 	})
 }
 
 func (h *handlers) withdraw(w http.ResponseWriter, r *http.Request) error {
-	return h.publish(w, r, h.node.Withdraw)
+	return h.publish(w, r, h.publisher.Withdraw)
 }
 
 func (h *handlers) publish(w http.ResponseWriter, r *http.Request, publish func(context.Context, lanternway.Key) (lanternway.Saved, error)) error {
@@ -68,9 +69,9 @@ func (h *handlers) entrust(w http.ResponseWriter, r *http.Request) error {
 	switch {
 	case err != nil:
 	case batch.Withdraw:
-		err = h.node.WithdrawAll(r.Context(), batch.Keys)
+		err = h.publisher.WithdrawAll(r.Context(), batch.Keys)
 	default:
-		err = h.node.ProvideAll(r.Context(), batch.Keys, offer)
+		err = h.publisher.ProvideAll(r.Context(), batch.Keys, offer)
 	}
 	if err == nil {
 		w.Header().Set("Content-Type", "application/json")

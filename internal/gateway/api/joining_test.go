@@ -57,7 +57,7 @@ func TestHealthNeedsNoToken(t *testing.T) {
 		}
 	}
 	expect("/healthz", "forbidden")
-	s.door.token = "a secret"
+	s.guard.Token = "a secret"
 	expect("/healthz", "starting")
 	s.Open(Routes(node))
 	expect("/healthz", "unhealthy")

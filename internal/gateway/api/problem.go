@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 // A Problem is an RFC 9457 problem document. As an error, it unwraps to the one
@@ -41,11 +42,9 @@ func (p *Problem) Unwrap() error {
 var ErrNoNode = errors.New("no node to talk to")
 
 var (
-	errForbidden = errors.New("forbidden")
-	errToken     = errors.New("a token is needed")
-	errNoRoute   = errors.New("no such route")
-	errMethod    = errors.New("method not allowed")
-	errStarting  = errors.New("the node is still starting")
+	errNoRoute  = errors.New("no such route")
+	errMethod   = errors.New("method not allowed")
+	errStarting = errors.New("the node is still starting")
 )
 
 const typePrefix = "urn:lanternway:problem:"
@@ -59,8 +58,8 @@ var kinds = []struct {
 	hint   string
 }{
 	{lanternway.ErrInvalid, http.StatusBadRequest, "invalid", ""},
-	{errForbidden, http.StatusForbidden, "forbidden", ""},
-	{errToken, http.StatusUnauthorized, "token", "it is in the node's token file; send it as a bearer token, or set " + TokenVariable + " for the command"},
+	{door.ErrForbidden, http.StatusForbidden, "forbidden", ""},
+	{door.ErrToken, http.StatusUnauthorized, "token", "it is in the node's token file; send it as a bearer token, or set " + TokenVariable + " for the command"},
 	{errNoRoute, http.StatusNotFound, "no-route", "/openapi.json lists what there is"},
 	{errMethod, http.StatusMethodNotAllowed, "method", ""},
 	{lanternway.ErrNotFound, http.StatusNotFound, "not-found", ""},

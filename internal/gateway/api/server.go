@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/web"
 )
 
@@ -25,6 +26,12 @@ const (
 	closeWait = 2 * time.Second
 )
 
+// TokenVariable is where the lanternway command looks for a node's token.
+const TokenVariable = "LANTERNWAY_TOKEN"
+
+// ErrExposed means that Listen was to go beyond loopback without a token.
+var ErrExposed = errors.New("the API can publish in this node's name, so without a token it listens only on a loopback address")
+
 //go:embed openapi.json
 var openAPI []byte
 
@@ -34,7 +41,7 @@ var openAPI []byte
 type Server struct {
 	http     http.Server
 	listener net.Listener
-	door     door
+	guard    door.Guard
 	open     chan struct{}
 	handler  http.Handler
 }
@@ -47,10 +54,10 @@ func Listen(addr, token string, log *slog.Logger) (*Server, error) {
 	if err != nil {
 		return nil, invalid("%q is not an address such as %s", addr, DefaultAddr)
 	}
-	if host = cmp.Or(host, "127.0.0.1"); token == "" && !isLoopback(host) {
+	if host = cmp.Or(host, "127.0.0.1"); token == "" && !door.IsLoopback(host) {
 		return nil, invalid("%w, not %q", ErrExposed, addr)
 	}
-	s := &Server{door: door{token: token}, open: make(chan struct{})}
+	s := &Server{guard: door.Guard{Token: token}, open: make(chan struct{})}
 	if s.listener, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
 		return nil, err
 	}
@@ -85,9 +92,20 @@ func (s *Server) Close() error {
 	return nil
 }
 
-// Routes returns the API of node, on which other doors can be mounted.
-func Routes(node *lanternway.Node) *http.ServeMux {
-	h := &handlers{node: node}
+// A Publisher takes the calls that say what a node provides. It is the node itself, unless other programs have a word in that too.
+type Publisher interface {
+	Provide(context.Context, lanternway.Key, lanternway.Offer) (lanternway.Saved, error)
+	Withdraw(context.Context, lanternway.Key) (lanternway.Saved, error)
+	ProvideAll(context.Context, []lanternway.Key, lanternway.Offer) error
+	WithdrawAll(context.Context, []lanternway.Key) error
+}
+
+// Routes returns the API of a node that has no other doors.
+func Routes(node *lanternway.Node) *http.ServeMux { return RoutesThrough(node, node) }
+
+// RoutesThrough returns the API of node, which publishes through p. Other doors can be mounted on it.
+func RoutesThrough(node *lanternway.Node, p Publisher) *http.ServeMux {
+	h := &handlers{node: node, publisher: p}
 	mux := http.NewServeMux()
 	mux.Handle("/v1/providers/{key...}", methods{"GET": h.find, "PUT": h.provide, "DELETE": h.withdraw})
 	mux.Handle("/v1/peers/{key...}", methods{"GET": h.findPeer})
@@ -111,10 +129,11 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	page, isPage := web.File(r)
-	switch err := s.door.admit(r); {
-	case isPage && (err == nil || errors.Is(err, errToken)):
+	err := s.guard.Admit(r)
+	switch public := err == nil || errors.Is(err, door.ErrToken) || errors.Is(err, door.ErrOtherSite); {
+	case isPage && public:
 		page.ServeHTTP(w, r) // It holds nothing about the node, and asks for the token itself.
-	case r.URL.Path == healthPath && (err == nil || errors.Is(err, errToken)):
+	case r.URL.Path == healthPath && public:
 		s.pass(w, r, 0)
 	case err != nil:
 		fail(w, r, err)
@@ -135,6 +154,14 @@ func (s *Server) pass(w http.ResponseWriter, r *http.Request, wait time.Duration
 	default:
 		fail(w, r, errStarting)
 	}
+}
+
+// localURL returns where this machine reaches a server that listens at addr.
+func localURL(addr string) string {
+	if host, port, err := net.SplitHostPort(addr); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		addr = net.JoinHostPort("127.0.0.1", port)
+	}
+	return "http://" + addr
 }
 
 // methods are the handlers of one path. A handler that returns an error has

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/network"
 )
@@ -23,20 +24,17 @@ import (
 // Path is the tree at which a Router must be mounted.
 const Path = "/routing/v1/"
 
-// maxBlocks bounds the memory that providing takes, since Kubo announces every
-// block unless it is told otherwise.
-const maxBlocks = 1000
-
 // Node is what a Router needs of a [lanternway.Node].
 type Node interface {
-	lease.Node
+	door.Node
+	Now() time.Time
 	Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error)
 	FindPeer(context.Context, lanternway.PeerKey, lanternway.Query) (lanternway.Answer, error)
 	Network() *lanternway.Network
 }
 
 // A Router answers requests under Path. It leaves it to the server around it to
-// turn away a PUT from another site's page.
+// turn away other sites' pages.
 type Router struct {
 	node        Node
 	leases      *lease.Table
@@ -45,10 +43,10 @@ type Router struct {
 	mux         http.ServeMux
 }
 
-// New returns a router that publishes and looks up through node.
-func New(node Node) *Router {
+// New returns a router that looks up through node, and publishes through its leases.
+func New(node Node, leases *lease.Table) *Router {
 	n := node.Network()
-	rt := &Router{node: node, leases: lease.NewTable(node, maxBlocks), rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime}
+	rt := &Router{node: node, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime}
 	rt.mux.Handle("GET "+Path+"providers/{cid...}", handler(rt.findProviders))
 	rt.mux.Handle("GET "+Path+"peers/{id...}", handler(rt.findPeer))
 	rt.mux.Handle("PUT "+Path+"providers/{$}", handler(rt.provide))
@@ -67,7 +65,7 @@ func (rt *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	if r.Method == http.MethodOptions {
 		w.Header().Set("Access-Control-Allow-Methods", "GET, OPTIONS")
-		w.Header().Set("Access-Control-Allow-Headers", "*")
+		w.Header().Set("Access-Control-Allow-Headers", "*, Authorization")
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
@@ -99,7 +97,7 @@ func statusOf(err error) int {
 	switch {
 	case errors.Is(err, errNoRoute):
 		return http.StatusBadRequest
-	case errors.Is(err, errSignature):
+	case errors.Is(err, errSignature), errors.Is(err, door.ErrOtherWay):
 		return http.StatusForbidden
 	case errors.Is(err, lanternway.ErrInvalid):
 		return http.StatusUnprocessableEntity

@@ -2,6 +2,7 @@ package ipfs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -20,6 +22,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 // The CIDs of one block, as Kubo provides it and as it looks for it.
@@ -35,13 +38,29 @@ var (
 
 // A fakeNode is at 192.0.2.1 in a public network, and finds what it is given.
 type fakeNode struct {
-	Node
+	lease.Node
 	providers, peers lanternway.Answer
 	failure          error
 	offers           chan lanternway.Offer
+	// takes is how long a publish does, and maxLifetime the network's if it is not the default.
+	takes, maxLifetime time.Duration
 }
 
-func (n *fakeNode) Network() *lanternway.Network { return lanternway.NewNetwork("club") }
+func (n *fakeNode) Key() lanternway.PeerKey { return lanternway.PeerKey{} }
+func (n *fakeNode) Addr() netip.AddrPort    { return netip.MustParseAddrPort("0.0.0.0:7500") }
+func (n *fakeNode) Now() time.Time          { return time.Now() }
+
+func (n *fakeNode) Progress([]lanternway.Key) ([]lanternway.Publication, int) { return nil, 0 }
+
+func (n *fakeNode) Withdraw(context.Context, lanternway.Key) (lanternway.Saved, error) {
+	return lanternway.Saved{}, nil
+}
+
+func (n *fakeNode) Network() *lanternway.Network {
+	network := lanternway.NewNetwork("club")
+	network.MaxLifetime = cmp.Or(n.maxLifetime, network.MaxLifetime)
+	return network
+}
 
 func (n *fakeNode) Status() lanternway.Status {
 	return lanternway.Status{Addresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7500")}}
@@ -67,7 +86,29 @@ func (n *fakeNode) Provide(_ context.Context, _ lanternway.Key, o lanternway.Off
 	case n.offers <- o:
 	default:
 	}
+	time.Sleep(n.takes)
 	return lanternway.Saved{}, n.failure
+}
+
+func newRouter(t *testing.T, node *fakeNode) *Router {
+	leases, err := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		leases.Close()
+		time.Sleep(node.takes)
+	})
+	return New(node, leases)
+}
+
+// cids returns so many CIDs, each in quotes.
+func cids(count int) (all []string) {
+	for i := range count {
+		key, _ := lanternway.KeyOf(strings.NewReader(fmt.Sprint(i)))
+		all = append(all, `"`+cid.NewCidV1(cid.Raw, key.Multihash()).String()+`"`)
+	}
+	return all
 }
 
 func record(owner byte, addresses ...string) (r lanternway.Record) {
@@ -133,7 +174,7 @@ func TestStatuses(t *testing.T) {
 		{"GET", "peers/" + kubo, "", lanternway.ErrTimedOut, 504},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			w := ask(New(&fakeNode{failure: c.failure}), c.method, c.path, "", c.body)
+			w := ask(newRouter(t, &fakeNode{failure: c.failure}), c.method, c.path, "", c.body)
 			if h := w.Header(); w.Code != c.want || h.Get("Access-Control-Allow-Origin") != "*" || !strings.Contains(h.Get("Cache-Control"), "no-store") {
 				t.Errorf("%s %s: got %d %v %s, want %d", c.method, c.path, w.Code, h, w.Body, c.want)
 			}
@@ -144,7 +185,7 @@ func TestStatuses(t *testing.T) {
 func TestProvidersAndFilters(t *testing.T) {
 	const tcp, quic = "/ip4/192.0.2.2/tcp/1", "/ip4/192.0.2.2/udp/1/quic-v1"
 	node := &fakeNode{}
-	rt, path := New(node), "providers/"+dagCID
+	rt, path := newRouter(t, node), "providers/"+dagCID
 	expect(t, rt, path, "application/json", `{"Providers":[]}`)
 	expect(t, rt, path, ndjson, "")
 
@@ -168,7 +209,7 @@ func TestProvidersAndFilters(t *testing.T) {
 func TestStrangersCannotAimAProgramAtItsOwnNetwork(t *testing.T) {
 	node := &fakeNode{}
 	node.providers.Records = []lanternway.Record{record(1, "/ip4/192.168.1.1/tcp/80/ws", "/ip6/::1/tcp/22", "/ip6zone/eth0/ip6/fe80::1/tcp/1", "/ip4/192.0.2.2/tcp/1")}
-	expect(t, New(node), "providers/"+dagCID, ndjson, `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/ip4/192.0.2.2/tcp/1"]}`)
+	expect(t, newRouter(t, node), "providers/"+dagCID, ndjson, `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/ip4/192.0.2.2/tcp/1"]}`)
 }
 
 func TestOneOwnerCannotFillAnAnswer(t *testing.T) {
@@ -178,7 +219,7 @@ func TestOneOwnerCannotFillAnAnswer(t *testing.T) {
 	}
 	node := &fakeNode{}
 	node.providers.Records = []lanternway.Record{record(9, victims...), record(1, "/unix/run/docker.sock", "/ip4/192.0.2.2/tcp/1")}
-	lines := strings.Fields(ask(New(node), "GET", "providers/"+dagCID, ndjson, "").Body.String())
+	lines := strings.Fields(ask(newRouter(t, node), "GET", "providers/"+dagCID, ndjson, "").Body.String())
 	if len(lines) != maxPerOwner+1 || lines[1] != `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/ip4/192.0.2.2/tcp/1"]}` {
 		t.Errorf("got %s", lines)
 	}
@@ -188,7 +229,7 @@ func TestNobodySpeaksForANode(t *testing.T) {
 	node := &fakeNode{}
 	node.providers.Records = []lanternway.Record{record(2, "/ip4/192.0.2.2/tcp/1/p2p/"+idOf(1), "/ip4/192.0.2.2/tcp/2")}
 	node.peers.Records = []lanternway.Record{record(1, "/ip4/192.0.2.1/tcp/1")}
-	expect(t, New(node), "peers/"+idOf(1), ndjson, `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/ip4/192.0.2.1/tcp/1"]}`)
+	expect(t, newRouter(t, node), "peers/"+idOf(1), ndjson, `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/ip4/192.0.2.1/tcp/1"]}`)
 }
 
 func TestProvideNamesAddressesThatStrangersCanUse(t *testing.T) {
@@ -202,7 +243,7 @@ func TestProvideNamesAddressesThatStrangersCanUse(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			node := &fakeNode{offers: make(chan lanternway.Offer, 1)}
-			w := ask(New(node), "PUT", "providers/", "", provideBody(kubo, "", given))
+			w := ask(newRouter(t, node), "PUT", "providers/", "", provideBody(kubo, "", given))
 			if w.Code != http.StatusOK {
 				t.Fatalf("%s: %s", given, w.Body)
 			}
@@ -215,12 +256,8 @@ func TestProvideNamesAddressesThatStrangersCanUse(t *testing.T) {
 
 func TestFullRouterRefusesUntilRecordsExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var keys []string
-		for i := range maxBlocks {
-			key, _ := lanternway.KeyOf(strings.NewReader(fmt.Sprint(i)))
-			keys = append(keys, `"`+cid.NewCidV1(cid.Raw, key.Multihash()).String()+`"`)
-		}
-		rt := New(&fakeNode{})
+		keys := cids(lease.MaxKeys)
+		rt := newRouter(t, &fakeNode{})
 		put := func(keys []string) int {
 			return ask(rt, "PUT", "providers/", "", provideBody(kubo, strings.Join(keys, ","), "")).Code
 		}
@@ -234,9 +271,62 @@ func TestFullRouterRefusesUntilRecordsExpire(t *testing.T) {
 
 func TestAProgramCanProvideInANetworkTooSmallToSave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		router := New(&fakeNode{failure: errors.Join(lanternway.ErrNotSaved, lanternway.ErrFewHolders)})
+		router := newRouter(t, &fakeNode{failure: errors.Join(lanternway.ErrNotSaved, lanternway.ErrFewHolders)})
 		if w := ask(router, "PUT", "providers/", "", provideBody(kubo, `"`+rawCID+`"`, "")); w.Code != 200 {
 			t.Errorf("got %d: %s", w.Code, w.Body)
+		}
+	})
+}
+
+// leased counts those of some CIDs that have a lease.
+func leased(rt *Router, quoted []string) (count int) {
+	for _, text := range quoted {
+		key, _ := parseCID(strings.Trim(text, `"`))
+		count += len(rt.leases.On(key, lease.Router))
+	}
+	return count
+}
+
+func TestARoundThatIsCutShortLosesNoRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rt, keys := newRouter(t, &fakeNode{}), cids(lease.MaxKeys+1)
+		held, more := keys[:lease.MaxKeys-1], keys[lease.MaxKeys-1:]
+		put := func(keys ...string) int {
+			return ask(rt, "PUT", "providers/", "", provideBody(kubo, strings.Join(keys, ","), "")).Code
+		}
+		put(held...)
+		time.Sleep(55 * time.Second)
+		if status := put(held[0], more[0]); status != 429 {
+			t.Errorf("a call over the limit got %d", status)
+		}
+		if time.Sleep(55 * time.Second); leased(rt, held) != len(held) {
+			t.Errorf("%d of %d are left", leased(rt, held), len(held))
+		}
+		// The program may have dropped those that it has not named since, so they give way to what it names now.
+		if status := put(held[0], more[0], more[1]); status != 200 || leased(rt, held) != len(held)-2 {
+			t.Errorf("the next round got %d, and left %d of %d", status, leased(rt, held), len(held))
+		}
+	})
+}
+
+func TestAProvideEndsWithinAMinute(t *testing.T) {
+	for _, node := range []*fakeNode{{takes: time.Minute, failure: lanternway.ErrNotSaved}, {takes: 10 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			w := ask(newRouter(t, node), "PUT", "providers/", "", provideBody(kubo, strings.Join(cids(100), ","), ""))
+			if w.Code != 503 || time.Since(began) > time.Minute {
+				t.Errorf("got %d after %v", w.Code, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestALeaseIsNotCutToTheNetworksLifetime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rt := newRouter(t, &fakeNode{maxLifetime: 10 * time.Second})
+		ask(rt, "PUT", "providers/", "", provideBody(kubo, cids(1)[0], ""))
+		if time.Sleep(55 * time.Second); leased(rt, cids(1)) != 1 {
+			t.Error("the lease has ended early")
 		}
 	})
 }

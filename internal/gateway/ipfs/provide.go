@@ -17,11 +17,18 @@ import (
 	"github.com/multiformats/go-multibase"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
-// maxBody is room for some thousands of keys. Kubo sends a hundred at a time.
-const maxBody = 256 << 10
+const (
+	// maxBody is room for some thousands of keys. Kubo sends a hundred at a time.
+	maxBody = 256 << 10
+	// provideTime is how long a call waits for its records to be saved. Their leases go on after that.
+	provideTime = 59 * time.Second
+)
+
+var errSlow = fmt.Errorf("%w: not all were saved in %v, and the node goes on with them", lanternway.ErrNotSaved, provideTime)
 
 // A signedProvide is one entry of a provide call, as IPIP-526 records it.
 type signedProvide struct {
@@ -52,15 +59,22 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	var provides []provide
 	for _, signed := range call.Providers {
 		p, err := signed.check()
+		if err == nil {
+			err = door.CallerOf(r).CheckWayOut(rt.node, rt.standIns(p))
+		}
 		if err != nil {
 			return err
 		}
 		provides = append(provides, p)
 	}
+	ctx, cancel := context.WithTimeoutCause(r.Context(), provideTime, errSlow)
+	defer cancel()
 	var results []provideResult
 	for _, p := range provides {
-		p.lifetime = min(p.lifetime, rt.maxLifetime)
-		if err := rt.publish(r.Context(), p); err != nil {
+		// Kubo pays no heed to the answer, so a lease may be longer than the network lets one record be.
+		p.lifetime = min(p.lifetime, max(rt.maxLifetime, lanternway.DefaultLifetime))
+		if err := rt.publish(ctx, p); err != nil {
+			rt.carry(p)
 			return err
 		}
 		results = append(results, provideResult{"bitswap", bitswap, p.lifetime})
@@ -115,28 +129,83 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	if err != nil {
 		return err
 	}
-	content := lease.Lease{Client: string(p.id), Addresses: rt.reachable(p), Lifetime: p.lifetime}
+	content := lease.Lease{Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Lifetime: p.lifetime}
 	whereabouts := content
-	whereabouts.Lifetime = min(max(p.lifetime, lanternway.DefaultLifetime), rt.maxLifetime)
+	whereabouts.Lifetime = max(p.lifetime, lanternway.DefaultLifetime)
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
 
 	var outcomes []*lease.Outcome
-	l := whereabouts
-	for _, key := range append([]lanternway.Key{self}, p.keys...) {
-		outcome, _, full := rt.leases.Hold(key, l)
-		if l = content; full != nil {
-			err = full // Later keys may be old ones, which must still be renewed.
-		} else {
+	var refused []lanternway.Key
+	leaseOn := func(key lanternway.Key) lease.Lease {
+		if key == self {
+			return whereabouts
+		}
+		return content
+	}
+	hold := func(key lanternway.Key) error {
+		outcome, _, err := rt.leases.Hold(key, leaseOn(key))
+		if err == nil {
 			outcomes = append(outcomes, outcome)
 		}
+		return err
+	}
+	for _, key := range append([]lanternway.Key{self}, p.keys...) {
+		if hold(key) != nil {
+			refused = append(refused, key) // Later keys may be old ones, which must still be renewed.
+		}
+	}
+	rt.makeRoom(len(refused))
+	for _, key := range refused {
+		err = cmp.Or(hold(key), err)
+	}
+	if err := rt.leases.Sync(ctx); err != nil {
+		return err
 	}
 	for _, outcome := range outcomes {
 		// A program asks only to be found, which it is in a network too small to save anything. Its lease sees to the rest.
-		if failure := outcome.Wait(ctx); !errors.Is(failure, lanternway.ErrFewHolders) {
-			err = cmp.Or(failure, err)
+		if failure := outcome.Wait(ctx); failure != nil && !errors.Is(failure, lanternway.ErrFewHolders) {
+			return cmp.Or(context.Cause(ctx), failure)
 		}
 	}
 	return err
+}
+
+// carry extends the leases of a program whose call has failed. Kubo gives up its whole round at the first
+// failure, and comes back only after the records that it had yet to ask for have expired.
+func (rt *Router) carry(p provide) {
+	slack := p.lifetime / 2
+	if len(p.keys) > 1 {
+		slack = 0 // It is a round, and not a file that has just been added.
+	}
+	rt.leases.Carry(lease.Router, p.id.String(), slack)
+}
+
+// makeRoom ends the leases on up to so many keys, among those that stand only because they were carried.
+// Their program may have dropped them, and they would keep it over the limit for good.
+func (rt *Router) makeRoom(keys int) {
+	if keys == 0 {
+		return
+	}
+	now := rt.node.Now()
+	for _, on := range rt.leases.Crowd(lease.Router) {
+		if keys == 0 || slices.ContainsFunc(on, func(h lease.Held) bool { return !h.Overdue(now) }) {
+			continue
+		}
+		for _, h := range on {
+			rt.leases.Release(h.Key, lease.Router, h.Client)
+		}
+		keys--
+	}
+}
+
+// standIns returns those of p's IP addresses in whose place the node would give its own.
+func (rt *Router) standIns(p provide) (ips []netip.Addr) {
+	for _, a := range p.addresses {
+		if ip, _ := lease.SplitIP(a); ip.IsValid() && !rt.rules.Allows(netip.AddrPortFrom(ip, 1)) && !slices.Contains(ips, ip) {
+			ips = append(ips, ip)
+		}
+	}
+	return ips
 }
 
 // reachable returns p's addresses as strangers should see them. A program at

@@ -2,8 +2,12 @@ package lease
 
 import (
 	"cmp"
+	"context"
+	"fmt"
+	"hash/fnv"
 	"net/netip"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
@@ -11,6 +15,10 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/record"
 )
+
+// Downloading marks the record of a member that does not have the whole content yet. A record has
+// only addresses, so this is one, under a domain that is reserved never to lead anywhere (RFC 2606).
+var Downloading = multiaddr.StringCast("/dns/downloading.invalid")
 
 // SplitIP returns the IP address that a starts with, which is not valid if
 // there is none, and the rest of a.
@@ -22,83 +30,199 @@ func SplitIP(a multiaddr.Multiaddr) (ip netip.Addr, rest multiaddr.Multiaddr) {
 	return ip.Unmap(), a[1:]
 }
 
-// An entry is the leases on one key, and the state of their record.
+// Endpoint returns where a plain TCP address leads, and zero for any other kind.
+func Endpoint(a multiaddr.Multiaddr) netip.AddrPort {
+	ip, rest := SplitIP(a)
+	if len(rest) != 1 || rest[0].Code() != multiaddr.P_TCP {
+		return netip.AddrPort{}
+	}
+	port, _ := strconv.ParseUint(rest[0].Value(), 10, 16)
+	return netip.AddrPortFrom(ip, uint16(port))
+}
+
+// An entry is the claims on one key, and the state of their record. Its exported fields are kept on disk.
 type entry struct {
-	key     lanternway.Key
-	holders []holder // the one heard from last is last
+	// Leases has the one that was heard from last at its end.
+	Leases []Held `json:"leases,omitempty"`
+	// Taken says that the node's offer may have leases in it. The offer by hand, if there is one, is then in
+	// Hand, and an entry without claims is a withdrawal that the node has yet to take on. Until then, whatever
+	// the node offers is by hand.
+	Taken bool  `json:"taken,omitempty"`
+	Hand  *hand `json:"hand,omitempty"`
+	// Sent is nil while it is not known what the node offers.
+	Sent *sent `json:"sent,omitempty"`
 
-	next    *Outcome // of the publish that has not begun yet, if one is wanted
-	busy    bool
-	expires time.Time     // of the record, or zero unless readers get it and it names just these holders
-	short   bool          // readers get it, but the network is too small to save it
-	public  [2]netip.Addr // the node's, when the record was signed
+	key lanternway.Key
+	// door is the one whose workers publish it, and queued the lane in which it waits for them.
+	door   Door
+	queued *lane
+	// next is the outcome of the publish that has not begun yet, if one is wanted. waiting are all that have not ended.
+	next    *Outcome
+	waiting []*Outcome
+	// busy is closed when the publish in progress ends, which interrupt makes it do at once.
+	busy      chan struct{}
+	interrupt context.CancelFunc
+	// calls numbers the calls by hand, and handCall is the last that has taken effect.
+	calls, handCall int
+	// change is the number of its last change that must be on disk before the node acts on it.
+	change int
 }
 
-type holder struct {
-	client       string
-	addresses    []multiaddr.Multiaddr
-	since, until time.Time
+// A hand is an offer by hand.
+type hand struct {
+	Addresses []multiaddr.Multiaddr `json:"addresses,omitempty"`
+	Lifetime  time.Duration         `json:"lifetime"`
+	// Until is zero if it is to be renewed.
+	Until time.Time `json:"until,omitzero"`
 }
 
-func (e *entry) idle() bool { return e.next == nil && !e.busy }
+// A sent is an offer that the node has taken on.
+type sent struct {
+	Digest   uint64        `json:"digest"`
+	Lifetime time.Duration `json:"lifetime"`
+	// Expires is no later than the record does.
+	Expires time.Time `json:"expires"`
+	// Public is how others saw the node at the time.
+	Public []netip.AddrPort `json:"public,omitempty"`
+	// Short says that readers get the record, but that the network is too small to save it.
+	// Entrusted says that the node has it in its backlog, and tries until it is saved.
+	Short     bool `json:"short,omitempty"`
+	Entrusted bool `json:"entrusted,omitempty"`
+}
 
-// hold puts h in place of its client's earlier lease, and returns it as it is kept.
-func (e *entry) hold(h holder) holder {
-	at := slices.IndexFunc(e.holders, func(old holder) bool { return old.client == h.client })
-	if at < 0 || !sameAddresses(e.holders[at].addresses, h.addresses) {
-		e.expires = time.Time{}
+func (h Held) sameClient(other Held) bool { return h.Door == other.Door && h.Client == other.Client }
+
+func (l Lease) same(other Lease) bool {
+	return l.Partial == other.Partial && sameAddresses(l.Addresses, other.Addresses)
+}
+
+func (e *entry) idle() bool { return e.next == nil && e.busy == nil }
+
+func (e *entry) through(door Door) []Held {
+	return slices.DeleteFunc(slices.Clone(e.Leases), func(h Held) bool { return h.Door != door })
+}
+
+// tell ends the outcomes that are waiting. A publish that is wanted still is.
+func (e *entry) tell(err error) {
+	finish(e.waiting, err)
+	if e.waiting = nil; e.next != nil {
+		e.want()
 	}
-	if at >= 0 {
-		h.since = e.holders[at].since
-		e.holders = slices.Delete(e.holders, at, at+1)
-	} else if len(e.holders) == maxClients {
-		e.holders = slices.Delete(e.holders, 0, 1)
-	}
-	e.holders = append(e.holders, h)
-	return h
 }
 
-func (e *entry) drop(gone func(holder) bool) {
-	if slices.ContainsFunc(e.holders, gone) {
-		e.holders, e.expires = slices.DeleteFunc(e.holders, gone), time.Time{}
+func (e *entry) want() {
+	e.next = &Outcome{done: make(chan struct{})}
+	e.waiting = append(e.waiting, e.next)
+}
+
+func finish(outcomes []*Outcome, err error) {
+	for _, o := range outcomes {
+		o.err = err
+		close(o.done)
 	}
 }
 
-// followsNode reports whether the node fills its own address into e's record.
-func (e *entry) followsNode() bool {
-	for _, h := range e.holders {
-		for _, a := range h.addresses {
-			if ip, _ := SplitIP(a); ip.IsUnspecified() {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// offer returns what to publish, or nil if it is time to withdraw.
-func (e *entry) offer() *lanternway.Offer {
-	if len(e.holders) == 0 {
+// merge returns the offer that follows from all claims, or nil if there are none. It has the addresses given by
+// hand first and whole, and then the router's. The tracker's come last, since a stranger may be behind those.
+func (t *Table) merge(h *hand, leases []Held, now time.Time, public []netip.AddrPort) *lanternway.Offer {
+	if h == nil && len(leases) == 0 {
 		return nil
 	}
-	offer := &lanternway.Offer{Lifetime: time.Second, Once: true}
-	for _, h := range e.holders {
-		offer.Addresses = append(offer.Addresses, h.addresses...)
-		offer.Lifetime = max(offer.Lifetime, time.Until(h.until))
+	offer := &lanternway.Offer{Once: h == nil || !h.Until.IsZero()}
+	if h != nil {
+		if offer.Addresses, offer.Lifetime = slices.Clone(h.Addresses), h.Lifetime; offer.Once {
+			offer.Lifetime = h.Until.Sub(now)
+		}
+		if len(h.Addresses) == 0 && len(leases) > 0 {
+			offer.Addresses = ownAddresses(public)
+		}
 	}
-	offer.Addresses = fit(offer.Addresses)
+	whole, partial := slices.ContainsFunc(offer.Addresses, isEndpoint), false
+	var routed, tracked []multiaddr.Multiaddr
+	// In order of age, so that a program's asking again changes nothing.
+	for _, l := range slices.SortedFunc(slices.Values(leases), func(a, b Held) int { return cmp.Or(a.Since.Compare(b.Since), cmp.Compare(a.Client, b.Client)) }) {
+		if l.Door == Router {
+			routed = append(routed, l.Addresses...)
+		} else {
+			tracked = append(tracked, l.Addresses...)
+			whole, partial = whole || !l.Partial, partial || l.Partial
+		}
+		offer.Lifetime = max(offer.Lifetime, l.Until.Sub(now))
+	}
+	if partial && !whole {
+		tracked = append(tracked, Downloading)
+	}
+	offer.Addresses = fit(fit(offer.Addresses, routed), tracked)
+	offer.Lifetime = min(max(offer.Lifetime, time.Second), t.maxLifetime)
 	return offer
 }
 
-// fit returns as many addresses as a record has room for. It gives up the
-// longest, which are for browsers and relays, and keeps plain TCP and QUIC.
-func fit(addresses []multiaddr.Multiaddr) []multiaddr.Multiaddr {
-	var draft record.Draft
-	slices.SortStableFunc(addresses, func(a, b multiaddr.Multiaddr) int { return cmp.Compare(len(a.Bytes()), len(b.Bytes())) })
-	for i, a := range addresses {
-		if draft.Addresses = append(draft.Addresses, a.Bytes()); draft.Check() != nil {
-			return addresses[:i]
+func isEndpoint(a multiaddr.Multiaddr) bool { return Endpoint(a).IsValid() }
+
+// ownAddresses spells out what an offer without addresses stands for.
+func ownAddresses(public []netip.AddrPort) (addresses []multiaddr.Multiaddr) {
+	for _, a := range public {
+		anyIP := "/ip6/::"
+		if a.Addr().Is4() {
+			anyIP = "/ip4/0.0.0.0"
 		}
+		addresses = append(addresses, multiaddr.StringCast(fmt.Sprintf("%s/udp/%d", anyIP, a.Port())))
 	}
 	return addresses
+}
+
+// fit adds as many addresses to those that are kept as a record has room for, and readers take only the first few.
+// It gives up first those that reach least far, and then the longest, which are for browsers and relays.
+func fit(kept, addresses []multiaddr.Multiaddr) []multiaddr.Multiaddr {
+	var draft record.Draft
+	for _, a := range kept {
+		draft.Addresses = append(draft.Addresses, a.Bytes())
+	}
+	slices.SortStableFunc(addresses, func(a, b multiaddr.Multiaddr) int {
+		return cmp.Or(cmp.Compare(nearness(a), nearness(b)), cmp.Compare(len(a.Bytes()), len(b.Bytes())))
+	})
+	given := kept
+	for _, a := range addresses {
+		if slices.ContainsFunc(given, a.Equal) {
+			continue
+		}
+		if draft.Addresses = append(draft.Addresses, a.Bytes()); draft.Check() != nil {
+			break
+		}
+		kept = append(kept, a)
+	}
+	return kept
+}
+
+func nearness(a multiaddr.Multiaddr) int {
+	switch ip, _ := SplitIP(a); {
+	case ip.IsLoopback(), a.Equal(Downloading):
+		return 2
+	case ip.IsPrivate():
+		return 1
+	}
+	return 0
+}
+
+// followsNode reports whether the node fills its own address into offer.
+func followsNode(offer lanternway.Offer) bool {
+	return len(offer.Addresses) == 0 || slices.ContainsFunc(offer.Addresses, func(a multiaddr.Multiaddr) bool {
+		ip, _ := SplitIP(a)
+		return ip.IsUnspecified()
+	})
+}
+
+// digest stands for all of an offer but its lifetime.
+func digest(offer lanternway.Offer) uint64 {
+	h := fnv.New64a()
+	fmt.Fprint(h, offer.Once)
+	for _, a := range offer.Addresses {
+		h.Write(a.Bytes())
+		h.Write([]byte{0})
+	}
+	return h.Sum64()
+}
+
+func sameAddresses(a, b []multiaddr.Multiaddr) bool {
+	return slices.EqualFunc(a, b, multiaddr.Multiaddr.Equal)
 }

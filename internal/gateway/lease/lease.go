@@ -1,9 +1,11 @@
-// Package lease publishes on behalf of other programs, for as long as they keep
-// asking.
+// Package lease decides what a node says under each key, when other programs have
+// a word in it as well as the user.
 //
-// The node never renews such a record by itself, so a program that vanishes is
-// soon forgotten, even if the node restarts. Until then a Table keeps the record
-// true: it tries again after a failure, and when the node's address changes.
+// An offer by hand and each program's lease are separate claims, and the node's one
+// record under a key follows from all of them. A program ends only its own claim. A
+// withdrawal by hand ends all that were made before it. A lease runs out unless its
+// program keeps asking, so a program that vanishes is soon forgotten. Until then a
+// Table keeps the record true: after a failure, a new address, a sleep or a restart.
 package lease
 
 import (
@@ -18,91 +20,239 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/record"
 )
 
 const (
-	// maxWorkers is how many publishes a Table has in progress at once.
-	maxWorkers = 8
-	// maxClients is how many programs may hold a lease on one key. One more
-	// replaces the one that was heard from longest ago.
-	maxClients = 4
-	// sweepPeriod is how soon a Table acts on a failure or on a new address.
-	sweepPeriod = 15 * time.Second
+	// MaxKeys is how many keys may have leases through one door.
+	MaxKeys = 1000
+	// MaxClients is how many programs may hold a lease on one key through one door.
+	// One more replaces the one that was heard from longest ago.
+	MaxClients = 4
 )
 
-// ErrFull means that a Table has as many keys as it may.
-var ErrFull = errors.New("too many records")
+var (
+	// ErrFull means that a door has as many keys as it may.
+	ErrFull = errors.New("too many records")
+
+	errEnded = fmt.Errorf("%w: it was withdrawn meanwhile", lanternway.ErrNotSaved)
+)
 
 // Node is what a Table needs of a [lanternway.Node].
 type Node interface {
 	Provide(context.Context, lanternway.Key, lanternway.Offer) (lanternway.Saved, error)
 	Withdraw(context.Context, lanternway.Key) (lanternway.Saved, error)
+	ProvideAll(context.Context, []lanternway.Key, lanternway.Offer) error
+	WithdrawAll(context.Context, []lanternway.Key) error
+	Progress([]lanternway.Key) ([]lanternway.Publication, int)
 	Status() lanternway.Status
-	Published() []lanternway.Publication
+	Network() *lanternway.Network
+	Key() lanternway.PeerKey
+	Now() time.Time
 }
+
+// A Door is a way in for programs. Each has its own room and its own workers, so
+// that nothing done at one can harm what came through another.
+type Door string
+
+// The doors.
+const (
+	Router  Door = "router"
+	Tracker Door = "tracker"
+)
 
 // A Lease is one program's word that it has some content.
 type Lease struct {
-	// Client tells apart the programs that share a node. A node has one record
-	// under a key, so that record has the addresses of them all.
-	Client    string
-	Addresses []multiaddr.Multiaddr
-	Lifetime  time.Duration
-	// Slack spares a publish: a record that is saved already will do, if it
-	// expires less than this much too soon.
-	Slack time.Duration
+	Door Door `json:"door"`
+	// Client tells apart the programs at a door.
+	Client    string                `json:"client"`
+	Addresses []multiaddr.Multiaddr `json:"addresses"`
+	// Partial says that the program has only some of the content.
+	Partial bool `json:"partial,omitempty"`
+	// Lifetime does not count the time for which the machine sleeps. It may be longer than a record's.
+	Lifetime time.Duration `json:"lifetime"`
+	// Slack spares a publish: a lease that is saved already will do, if it
+	// ends less than this much too soon.
+	Slack time.Duration `json:"-"`
+	// Program and At are what the client calls itself and where it listens, if the door knows.
+	Program string         `json:"program,omitempty"`
+	At      netip.AddrPort `json:"at,omitzero"`
 }
 
-// A Table holds leases. No method waits for the network, and the record under a
-// key always ends up as the last call left it. It is safe for concurrent use.
+// Held is a lease in a Table.
+type Held struct {
+	Lease
+	Key   lanternway.Key `json:"-"`
+	Since time.Time      `json:"since"`
+	Until time.Time      `json:"until"`
+	// Carried is by how much [Table.Carry] has put off Until since the program last asked.
+	Carried time.Duration `json:"carried,omitempty"`
+	// Standing is the door's note of whether the program has borne the lease out. It is forgotten at a restart.
+	Standing Standing `json:"-"`
+}
+
+// A Standing says what a door has found out about a lease.
+type Standing int
+
+// The standings.
+const (
+	Unchecked Standing = iota
+	Confirmed
+	Doubted
+)
+
+// A Table holds the claims on every key that has a lease. All publishing through a
+// node must go through its Table. It is safe for concurrent use.
 type Table struct {
-	node  Node
-	limit int
+	node        Node
+	maxLifetime time.Duration
 
-	mu       sync.Mutex
-	entries  map[lanternway.Key]*entry
-	queue    []*entry // those with a next publish and none in progress
-	workers  int
-	sweeping bool
-	last     []multiaddr.Multiaddr // of the last lease
+	mu      sync.Mutex
+	entries map[lanternway.Key]*entry
+	// inHand counts the calls by hand that are in progress. A key has no other publish meanwhile.
+	inHand map[lanternway.Key]int
+	// leased counts the keys that have a lease through each door.
+	leased map[Door]int
+	lanes  map[Door]*lane
+	file   file
+	// wall and awake are the node's clock and the monotonic one, as read together.
+	wall, awake time.Time
+	sweeper     *time.Timer
+	closed      bool
+	last        []multiaddr.Multiaddr // of the last lease
 }
 
-// NewTable returns a table with room for limit keys.
-func NewTable(node Node, limit int) *Table {
-	return &Table{node: node, limit: limit, entries: map[lanternway.Key]*entry{}}
+// Open returns the table that is kept in the file at path, and goes on with whatever it had left to do.
+func Open(node Node, path string) (*Table, error) {
+	t := &Table{
+		node: node, maxLifetime: node.Network().MaxLifetime,
+		entries: map[lanternway.Key]*entry{}, inHand: map[lanternway.Key]int{}, leased: map[Door]int{},
+		lanes: map[Door]*lane{Router: {}, Tracker: {}}, file: file{path: path, changed: map[lanternway.Key]bool{}},
+		wall: node.Now().Round(0), awake: time.Now(),
+	}
+	if err := t.read(); err != nil {
+		return nil, err
+	}
+	t.sweep()
+	return t, nil
 }
 
-// Hold starts or extends a lease, and returns how long the client has held it.
-// It fails only with [ErrFull]. The caller need not wait for the Outcome.
+// Close ends t's work. Nothing that was acknowledged is lost without it.
+func (t *Table) Close() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed = true; t.sweeper != nil {
+		t.sweeper.Stop()
+	}
+	return t.flush(context.Background(), t.file.changes)
+}
+
+// Hold starts or extends a lease, and returns how long the client has held it. It fails only with
+// [ErrFull]. Call Sync before telling the client. Nobody need wait for the Outcome.
 func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	e, err := t.entry(key)
-	if err != nil {
-		return nil, 0, err
+	now, e := t.now(), t.entries[key]
+	if e == nil {
+		e = &entry{key: key}
 	}
-	// A program gives the same addresses for thousands of keys, so keep one copy.
-	if !sameAddresses(l.Addresses, t.last) {
-		t.last = l.Addresses
+	if t.heed(e); len(e.through(l.Door)) == 0 && t.leased[l.Door] >= MaxKeys {
+		return nil, 0, fmt.Errorf("%w: a node publishes at most %d for this kind of program", ErrFull, MaxKeys)
 	}
-	now := wallClock()
-	held := e.hold(holder{client: l.Client, addresses: t.last, since: now, until: now.Add(l.Lifetime)})
-	if l.Slack > 0 && e.idle() && !e.short && e.expires.After(held.until.Add(-l.Slack)) {
-		return saved, now.Sub(held.since), nil
+	t.entries[key], l.Addresses = e, t.share(l.Addresses)
+	held := Held{Lease: l, Key: key, Since: now, Until: now.Add(l.Lifetime)}
+	if at := slices.IndexFunc(e.Leases, held.sameClient); at >= 0 {
+		old := e.Leases[at]
+		held.Since, held.Standing = old.Since, old.Standing
+		if l.Slack > 0 && old.same(l) && old.Carried == 0 && old.Until.After(held.Until.Add(-l.Slack)) && t.saved(e, now) {
+			return saved, now.Sub(old.Since), nil
+		}
+		t.drop(e, held.sameClient)
+	} else if others := e.through(l.Door); len(others) >= MaxClients {
+		t.drop(e, others[0].sameClient)
 	}
-	return t.publish(e), now.Sub(held.since), nil
+	if t.add(e, held); l.Door == Router && e.queued == t.lanes[Tracker] {
+		t.dequeue(e) // Its caller waits, and must not do so behind a stranger's announces.
+	}
+	return t.publish(e), now.Sub(held.Since), nil
 }
 
-// Release ends a client's lease, and withdraws the record if no other is left.
-// It does so for an unknown key too, which may date from before a restart.
-func (t *Table) Release(key lanternway.Key, client string) {
+// Release ends a client's lease on key, and reports whether there was one. Call Sync before telling the client.
+func (t *Table) Release(key lanternway.Key, door Door, client string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// In a full table, such a record is left to expire.
-	if e, err := t.entry(key); err == nil {
-		e.drop(func(h holder) bool { return h.client == client })
-		t.publish(e)
+	e := t.entries[key]
+	if e == nil || !t.drop(e, Held{Lease: Lease{Door: door, Client: client}}.sameClient) {
+		return false
+	}
+	if t.publish(e); !e.Taken && len(e.Leases) == 0 {
+		t.forget(e)
+	}
+	return true
+}
+
+// Sync returns once all that has been said to t is on disk, or fails with [lanternway.ErrDisk].
+// The table then keeps trying.
+func (t *Table) Sync(ctx context.Context) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.flush(ctx, t.file.promised)
+}
+
+// Carry extends a client's leases as if it had asked for each again, unless that gains less than slack.
+// It is for a program that was cut short while it was asking.
+func (t *Table) Carry(door Door, client string, slack time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, whose := t.now(), Held{Lease: Lease{Door: door, Client: client}}
+	for _, e := range t.entries {
+		if at := slices.IndexFunc(e.Leases, whose.sameClient); at >= 0 {
+			h := &e.Leases[at]
+			if gain := now.Add(h.Lifetime).Sub(h.Until); gain > slack {
+				h.Until, h.Carried = h.Until.Add(gain), h.Carried+gain
+				t.promise(e)
+				t.publish(e)
+			}
+		}
+	}
+	t.startWriting()
+}
+
+// Overdue reports whether h would have run out by now, had it not been carried.
+func (h Held) Overdue(now time.Time) bool { return h.Until.Add(-h.Carried).Before(now) }
+
+// On returns the leases on key through a door, first the one that was heard from longest ago.
+func (t *Table) On(key lanternway.Key, door Door) []Held {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if e := t.entries[key]; e != nil {
+		return e.through(door)
+	}
+	return nil
+}
+
+// Crowd returns the leases on each key through a door if that is full, and otherwise nothing.
+func (t *Table) Crowd(door Door) (crowd [][]Held) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.now(); t.leased[door] < MaxKeys {
+		return nil
+	}
+	for _, e := range t.entries {
+		if leases := e.through(door); len(leases) > 0 {
+			crowd = append(crowd, leases)
+		}
+	}
+	return crowd
+}
+
+// Note sets the standing of h, if it is still held.
+func (t *Table) Note(h Held, s Standing) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if e := t.entries[h.Key]; e != nil {
+		if at := slices.IndexFunc(e.Leases, h.sameClient); at >= 0 {
+			e.Leases[at].Standing = s
+		}
 	}
 }
 
@@ -128,125 +278,69 @@ var saved = func() *Outcome {
 	return o
 }()
 
-func (t *Table) entry(key lanternway.Key) (*entry, error) {
-	if t.entries[key] == nil {
-		if len(t.entries) >= t.limit {
-			return nil, fmt.Errorf("%w: a node publishes at most %d for this kind of program", ErrFull, t.limit)
+func (t *Table) add(e *entry, h Held) {
+	if len(e.through(h.Door)) == 0 {
+		t.leased[h.Door]++
+	}
+	e.Leases, e.door = append(e.Leases, h), h.Door
+	t.promise(e)
+}
+
+// drop ends those of e's leases that are gone, and reports whether there were any.
+func (t *Table) drop(e *entry, gone func(Held) bool) (dropped bool) {
+	for at := slices.IndexFunc(e.Leases, gone); at >= 0; at = slices.IndexFunc(e.Leases, gone) {
+		e.door, dropped = e.Leases[at].Door, true
+		if e.Leases = slices.Delete(e.Leases, at, at+1); len(e.through(e.door)) == 0 {
+			t.leased[e.door]--
 		}
-		t.entries[key] = &entry{key: key}
-		t.sweepLater()
+		t.promise(e)
 	}
-	return t.entries[key], nil
+	return dropped
 }
 
-// publish has e published as it will be by then. A key has one publish at a
-// time, so versions cannot overtake each other, and changes that wait share one.
-func (t *Table) publish(e *entry) *Outcome {
-	if e.idle() {
-		t.queue = append(t.queue, e)
-		if t.workers < maxWorkers {
-			t.workers++
-			go t.work()
+// clear ends every claim on e.
+func (t *Table) clear(e *entry) {
+	t.drop(e, func(Held) bool { return true })
+	e.Hand = nil
+	t.promise(e)
+	e.tell(errEnded)
+}
+
+// forget leaves the key of e, which has no leases, to the node.
+func (t *Table) forget(e *entry) {
+	t.dequeue(e)
+	delete(t.entries, e.key)
+	t.note(e)
+	e.tell(errEnded)
+}
+
+// share keeps one copy of the addresses that a program gives for thousands of keys.
+func (t *Table) share(addresses []multiaddr.Multiaddr) []multiaddr.Multiaddr {
+	if !sameAddresses(addresses, t.last) {
+		t.last = addresses
+	}
+	return t.last
+}
+
+// minLeap is the least difference between the two clocks that counts as a sleep, or as the clock being set.
+const minLeap = 30 * time.Second
+
+// now returns the time by the node's clock. If that has leapt, the leases leap with it: while the machine
+// slept, so did the timers by which its programs ask again. Records do expire meanwhile, and the sweep renews them.
+func (t *Table) now() time.Time {
+	now, awake := t.node.Now().Round(0), time.Now()
+	leap := now.Sub(t.wall) - awake.Sub(t.awake)
+	if leap.Abs() < minLeap {
+		return now
+	}
+	t.wall, t.awake = now, awake
+	for _, e := range t.entries {
+		for i, h := range e.Leases {
+			e.Leases[i].Since, e.Leases[i].Until = h.Since.Add(leap), h.Until.Add(leap)
 		}
-	}
-	if e.next == nil {
-		e.next = &Outcome{done: make(chan struct{})}
-	}
-	return e.next
-}
-
-func (t *Table) work() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for len(t.queue) > 0 {
-		e := t.queue[0]
-		outcome, offer := e.next, e.offer()
-		t.queue, e.next, e.busy = t.queue[1:], nil, true
-
-		t.mu.Unlock()
-		public := t.public()
-		expires, err := t.send(e.key, offer)
-		t.mu.Lock()
-
-		e.busy, e.public, e.expires, outcome.err = false, public, expires, err
-		e.short = errors.Is(err, lanternway.ErrFewHolders)
-		close(outcome.done)
-		if e.next != nil {
-			t.queue = append(t.queue, e)
-		} else if offer == nil || errors.Is(err, lanternway.ErrInvalid) || errors.Is(err, lanternway.ErrClosed) {
-			// The node itself keeps trying a withdrawal, and the others cannot succeed.
-			delete(t.entries, e.key)
-		}
-	}
-	t.workers--
-}
-
-// send publishes offer, or a withdrawal for nil. It returns when the record will
-// expire by our clock, which need not be the node's, or zero if readers may not get it.
-func (t *Table) send(key lanternway.Key, offer *lanternway.Offer) (expires time.Time, err error) {
-	began := wallClock()
-	if offer == nil {
-		_, err = t.node.Withdraw(context.Background(), key)
-	} else if _, err = t.node.Provide(context.Background(), key, *offer); err == nil || errors.Is(err, lanternway.ErrFewHolders) {
-		expires = began.Add(offer.Lifetime)
-	}
-	return expires, err
-}
-
-func (t *Table) sweepLater() {
-	if !t.sweeping && len(t.entries) > 0 {
-		t.sweeping = true
-		time.AfterFunc(sweepPeriod, t.sweep)
-	}
-}
-
-// sweep forgets leases that have run out, and publishes records that are no longer true, or that can at last be saved.
-func (t *Table) sweep() {
-	public, now, standing := t.public(), wallClock(), sync.OnceValue(t.standing)
-	grown := t.node.Status().NetworkSize >= record.Quorum
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for key, e := range t.entries {
-		if !e.idle() {
-			continue
-		}
-		wasOut := !e.expires.IsZero()
-		e.drop(func(h holder) bool { return !h.until.After(now) })
-		switch outdated := e.expires.IsZero() || e.short && grown || e.public != public && e.followsNode(); {
-		case len(e.holders) == 0, outdated && wasOut && !standing()[key]:
-			delete(t.entries, key)
-		case outdated:
-			t.publish(e)
+		if t.note(e); leap < 0 && e.Sent != nil {
+			e.Sent.Expires = time.Time{} // It was reckoned by the wrong clock.
 		}
 	}
-	t.sweeping = false
-	t.sweepLater()
-}
-
-// standing returns the keys that the user has not withdrawn or taken over by hand.
-func (t *Table) standing() map[lanternway.Key]bool {
-	keys := map[lanternway.Key]bool{}
-	for _, p := range t.node.Published() {
-		keys[p.Key] = p.Offer.Once
-	}
-	return keys
-}
-
-// public returns the node's IPv4 and IPv6 addresses, as far as it has them.
-func (t *Table) public() (ips [2]netip.Addr) {
-	for _, a := range t.node.Status().Addresses {
-		if a.Addr().Is4() {
-			ips[0] = a.Addr()
-		} else {
-			ips[1] = a.Addr()
-		}
-	}
-	return ips
-}
-
-// wallClock drops the monotonic reading, which stands still while a laptop sleeps.
-func wallClock() time.Time { return time.Now().Round(0) }
-
-func sameAddresses(a, b []multiaddr.Multiaddr) bool {
-	return slices.EqualFunc(a, b, multiaddr.Multiaddr.Equal)
+	return now
 }

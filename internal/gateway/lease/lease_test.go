@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -19,29 +21,77 @@ import (
 
 // A slowNode takes a second over each publish, and notes them as they begin.
 type slowNode struct {
-	mu         sync.Mutex
-	log        []string
-	open, peak int
-	members    int
-	failure    error
-	public     string
-	standing   []lanternway.Publication
+	mu          sync.Mutex
+	log         []string
+	open, peak  int
+	members     int
+	failure     error
+	public      string
+	maxLifetime time.Duration
+	// slept is how far its clock is ahead of the monotonic one.
+	slept  time.Duration
+	offers map[lanternway.Key]lanternway.Publication
 }
 
-func (n *slowNode) Provide(_ context.Context, key lanternway.Key, o lanternway.Offer) (lanternway.Saved, error) {
-	n.with(func() { n.standing = append(n.standing, lanternway.Publication{Key: key, Offer: o}) })
-	return n.publish(fmt.Sprint(o.Addresses, " ", o.Lifetime, " ", o.Once))
+func (n *slowNode) Provide(ctx context.Context, key lanternway.Key, o lanternway.Offer) (lanternway.Saved, error) {
+	return n.publish(ctx, key, &o)
 }
 
-func (n *slowNode) Withdraw(context.Context, lanternway.Key) (lanternway.Saved, error) {
-	return n.publish("withdraw")
+func (n *slowNode) Withdraw(ctx context.Context, key lanternway.Key) (lanternway.Saved, error) {
+	return n.publish(ctx, key, nil)
 }
 
-func (n *slowNode) publish(what string) (_ lanternway.Saved, err error) {
-	n.with(func() { n.log, n.open, n.peak, err = append(n.log, what), n.open+1, max(n.peak, n.open+1), n.failure })
-	time.Sleep(time.Second)
+func (n *slowNode) ProvideAll(_ context.Context, keys []lanternway.Key, o lanternway.Offer) (err error) {
+	for _, key := range keys {
+		err = n.intend(key, &o)
+	}
+	return err
+}
+
+func (n *slowNode) WithdrawAll(_ context.Context, keys []lanternway.Key) (err error) {
+	for _, key := range keys {
+		err = n.intend(key, nil)
+	}
+	return err
+}
+
+func (n *slowNode) intend(key lanternway.Key, o *lanternway.Offer) (err error) {
+	p, what := lanternway.Publication{Key: key, Withdrawn: o == nil}, "withdraw"
+	if o != nil {
+		p.Offer, what = *o, fmt.Sprint(o.Addresses, " ", o.Lifetime, " ", o.Once)
+		p.Record = lanternway.Record{Signed: []byte(what), Expires: n.Now().Add(o.Lifetime)}
+	}
+	n.with(func() {
+		onTrial := p.Offer.Once && errors.Is(n.failure, lanternway.ErrNotSaved) && n.offers[key].Offer.Lifetime > 0 && !n.offers[key].Offer.Once
+		if n.log, err = append(n.log, what), n.failure; !errors.Is(err, lanternway.ErrBusy) && !onTrial {
+			n.offers[key] = p
+		}
+	})
+	return err
+}
+
+func (n *slowNode) publish(ctx context.Context, key lanternway.Key, o *lanternway.Offer) (lanternway.Saved, error) {
+	if ctx.Err() != nil {
+		return lanternway.Saved{}, ctx.Err()
+	}
+	err := n.intend(key, o)
+	n.with(func() { n.open, n.peak = n.open+1, max(n.peak, n.open+1) })
+	select {
+	case <-time.After(time.Second):
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
 	n.with(func() { n.open-- })
 	return lanternway.Saved{}, err
+}
+
+func (n *slowNode) Progress(keys []lanternway.Key) (known []lanternway.Publication, queued int) {
+	n.with(func() {
+		if p, ok := n.offers[keys[0]]; ok {
+			known = append(known, p)
+		}
+	})
+	return known, 0
 }
 
 func (n *slowNode) Status() (s lanternway.Status) {
@@ -50,9 +100,23 @@ func (n *slowNode) Status() (s lanternway.Status) {
 	return s
 }
 
-func (n *slowNode) Published() (p []lanternway.Publication) {
-	n.with(func() { p = n.standing })
-	return p
+func (n *slowNode) Network() *lanternway.Network {
+	return &lanternway.Network{MaxLifetime: n.maxLifetime}
+}
+func (n *slowNode) Key() lanternway.PeerKey { return lanternway.PeerKey{1} }
+
+func (n *slowNode) Now() (now time.Time) {
+	n.with(func() { now = time.Now().Add(n.slept) })
+	return now
+}
+
+// says returns what the node offers under a key, less its lifetime.
+func (n *slowNode) says(key lanternway.Key) string {
+	known, _ := n.Progress([]lanternway.Key{key})
+	if len(known) == 0 || known[0].Withdrawn || known[0].Offer.Once && !known[0].Record.Expires.After(n.Now()) {
+		return "nothing"
+	}
+	return fmt.Sprint(known[0].Offer.Addresses, " ", known[0].Offer.Once)
 }
 
 func (n *slowNode) with(f func()) {
@@ -74,17 +138,40 @@ func (n *slowNode) expect(t *testing.T, wait time.Duration, want ...string) {
 
 // story runs in virtual time, and ends by checking that nothing is kept for ever.
 func story(t *testing.T, tell func(*testing.T, *slowNode, *Table)) {
+	storyWithin(t, 48*time.Hour, tell)
+}
+
+func storyWithin(t *testing.T, maxLifetime time.Duration, tell func(*testing.T, *slowNode, *Table)) {
 	synctest.Test(t, func(t *testing.T) {
-		node := &slowNode{public: "192.0.2.1"}
-		table := NewTable(node, 100)
+		node := &slowNode{public: "192.0.2.1", maxLifetime: maxLifetime, offers: map[lanternway.Key]lanternway.Publication{}}
+		table, err := Open(node, filepath.Join(t.TempDir(), "leases"))
+		if err != nil {
+			t.Fatal(err)
+		}
 		tell(t, node, table)
 		time.Sleep(2 * time.Hour)
 		table.mu.Lock()
 		defer table.mu.Unlock()
-		if len(table.entries) > 0 || table.workers > 0 || table.sweeping {
-			t.Errorf("%d entries and %d workers are left", len(table.entries), table.workers)
+		workers := table.lanes[Router].workers + table.lanes[Tracker].workers
+		if !table.closed && (len(table.entries) > 0 || workers > 0 || table.sweeper != nil || len(table.inHand) > 0 || table.leased[Router]+table.leased[Tracker] != 0) {
+			t.Errorf("%d entries and %d workers are left", len(table.entries), workers)
 		}
 	})
+}
+
+// crash ends a table without a last write, and returns the one that the node has after a restart.
+func crash(t *testing.T, node *slowNode, table *Table) *Table {
+	synctest.Wait()
+	text, _ := os.ReadFile(table.file.path)
+	table.Close()
+	path := filepath.Join(t.TempDir(), "leases")
+	os.WriteFile(path, append(text, `{"owner":"torn`...), 0o600)
+	table, err := Open(node, path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { table.Close() })
+	return table
 }
 
 func key(i int) lanternway.Key {
@@ -93,7 +180,7 @@ func key(i int) lanternway.Key {
 }
 
 func onPort(port string) Lease {
-	return Lease{Client: port, Addresses: []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/0.0.0.0/tcp/" + port)}, Lifetime: time.Hour}
+	return Lease{Door: Tracker, Client: port, Addresses: []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/0.0.0.0/tcp/" + port)}, Lifetime: time.Hour}
 }
 
 func TestVanishedClientIsNotRenewed(t *testing.T) {
@@ -105,14 +192,16 @@ func TestVanishedClientIsNotRenewed(t *testing.T) {
 
 func TestLastCallWins(t *testing.T) {
 	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		table.Release(key(0), "1")
+		table.Hold(key(0), onPort("1"))
+		node.expect(t, time.Second, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
+		table.Release(key(0), Tracker, "1")
 		node.expect(t, 0, "withdraw")
 		for range 1000 {
-			table.Release(key(0), "1")
+			table.Release(key(0), Tracker, "1")
 			table.Hold(key(0), onPort("1"))
 		}
 		node.expect(t, time.Second, "[/ip4/0.0.0.0/tcp/1] 59m59s true")
-		table.Release(key(0), "1")
+		table.Release(key(0), Tracker, "1")
 		node.expect(t, time.Minute, "withdraw")
 		if node.peak != 1 {
 			t.Errorf("%d publishes raced under one key", node.peak)
@@ -127,9 +216,9 @@ func TestClientsShareARecord(t *testing.T) {
 		table.Hold(key(0), onPort("2"))
 		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/1 /ip4/0.0.0.0/tcp/2] 1h0m0s true")
 		node.expect(t, 30*time.Minute, "[/ip4/0.0.0.0/tcp/2] 30m1s true")
-		table.Release(key(0), "3")
-		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/2] 29m0s true")
-		table.Release(key(0), "2")
+		table.Release(key(0), Tracker, "3")
+		node.expect(t, time.Minute)
+		table.Release(key(0), Tracker, "2")
 		node.expect(t, time.Minute, "withdraw")
 	})
 }
@@ -172,14 +261,15 @@ func TestASmallNetworkIsAskedAgainOnlyWhenItHasGrown(t *testing.T) {
 		table.Hold(key(1), onPort("2"))
 		node.expect(t, 20*time.Minute-time.Second, "[/ip4/0.0.0.0/tcp/2] 1h0m0s true")
 		// The first is withdrawn by hand, and must stay so.
-		node.with(func() { node.standing, node.failure, node.members = node.standing[1:], nil, 8 })
-		node.expect(t, time.Hour, "[/ip4/0.0.0.0/tcp/2] 40m0s true")
+		table.WithdrawAll(t.Context(), []lanternway.Key{key(0)})
+		node.with(func() { node.failure, node.members = nil, 8 })
+		node.expect(t, time.Hour, "withdraw", "[/ip4/0.0.0.0/tcp/2] 40m0s true")
 	})
 }
 
 func TestRecordFollowsTheNodeButLivesNoLonger(t *testing.T) {
 	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		table.Hold(key(0), Lease{Addresses: []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/192.0.2.9/tcp/1")}, Lifetime: time.Hour})
+		table.Hold(key(0), Lease{Door: Router, Addresses: []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/192.0.2.9/tcp/1")}, Lifetime: time.Hour})
 		node.expect(t, 0, "[/ip4/192.0.2.9/tcp/1] 1h0m0s true")
 		table.Hold(key(1), onPort("1"))
 		node.expect(t, 20*time.Minute-time.Second, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
@@ -192,21 +282,23 @@ func TestNewAddressDoesNotUndoAWithdrawalByHand(t *testing.T) {
 	story(t, func(t *testing.T, node *slowNode, table *Table) {
 		table.Hold(key(0), onPort("1"))
 		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
-		node.with(func() { node.standing, node.public = nil, "192.0.2.2" })
-		node.expect(t, time.Hour)
+		// The table is not told, as if an earlier release had been running.
+		node.Withdraw(t.Context(), key(0))
+		node.with(func() { node.public = "192.0.2.2" })
+		node.expect(t, time.Hour, "withdraw")
 	})
 }
 
 func TestBounds(t *testing.T) {
 	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		for i := range 200 {
-			if _, _, err := table.Hold(key(i), onPort("1")); errors.Is(err, ErrFull) != (i >= 100) {
+		for i := range 2 * MaxKeys {
+			if _, _, err := table.Hold(key(i), onPort("1")); errors.Is(err, ErrFull) != (i >= MaxKeys) {
 				t.Fatalf("key %d: %v", i, err)
 			}
 		}
-		time.Sleep(time.Minute)
+		time.Sleep(MaxKeys / maxWorkers * time.Second)
 		node.with(func() {
-			if len(node.log) != 100 || node.peak != maxWorkers {
+			if len(node.log) != MaxKeys || node.peak != maxWorkers {
 				t.Errorf("%d publishes, %d at once", len(node.log), node.peak)
 			}
 		})
@@ -217,7 +309,7 @@ func TestBounds(t *testing.T) {
 		}
 		table.mu.Lock()
 		defer table.mu.Unlock()
-		if holders := table.entries[key(0)].holders; len(holders) != maxClients {
+		if holders := table.entries[key(0)].Leases; len(holders) != MaxClients {
 			t.Errorf("%d holders", len(holders))
 		}
 	})
@@ -225,7 +317,14 @@ func TestBounds(t *testing.T) {
 
 func TestFitGivesUpTheLongest(t *testing.T) {
 	long, short := multiaddr.StringCast("/dns4/"+strings.Repeat("x", 200)), multiaddr.StringCast("/ip4/192.0.2.1/tcp/1")
-	if got := fit([]multiaddr.Multiaddr{long, long, long, long, short}); len(got) != 3 || !got[0].Equal(short) {
+	if got := fit(nil, []multiaddr.Multiaddr{long, long, long, long, short}); len(got) != 3 || !got[0].Equal(short) {
 		t.Errorf("kept %v", got)
+	}
+}
+
+func TestFitPutsFirstWhatReachesFarthest(t *testing.T) {
+	given := addresses("/ip4/127.0.0.1/tcp/1", "/ip4/172.17.0.1/tcp/1", "/ip4/0.0.0.0/udp/1/quic-v1", "/ip4/0.0.0.0/tcp/1")
+	if got := fmt.Sprint(fit(nil, given)); got != "[/ip4/0.0.0.0/tcp/1 /ip4/0.0.0.0/udp/1/quic-v1 /ip4/172.17.0.1/tcp/1 /ip4/127.0.0.1/tcp/1]" {
+		t.Errorf("got %s", got)
 	}
 }

@@ -10,14 +10,19 @@ import (
 	"net/http/cookiejar"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/tracker"
 )
 
 // A Client is a running BitTorrent program, by way of its remote control.
 type Client interface {
 	torrents(context.Context) ([]torrent, error)
+	// port returns where it listens for peers.
+	port(context.Context) (uint16, error)
 	// add gives the tracker a tier of its own. Within a tier a client uses only one
 	// tracker (BEP 12), so ours would either go unused or take the place of another.
 	add(ctx context.Context, t torrent, url string) error
@@ -48,38 +53,62 @@ type Result struct {
 	// Private were left alone, and so were Unread, which are magnet links that may turn out to be private.
 	Private int `json:"private"`
 	Unread  int `json:"unread"`
+	// Waiting are magnet links that have the tracker, and are published only until they have received something.
+	Waiting int `json:"waiting"`
+	// Cleared are private torrents that had been given the tracker before that was known, and have lost it.
+	Cleared int `json:"cleared"`
 	// Names has what the torrents that now have the tracker are called.
 	Names map[lanternway.Key]string `json:"-"`
-	// Detached has the keys of the torrents that have lost the tracker.
+	// Detached has the keys of the torrents that are not to be published for the client, whose Port that is.
 	Detached []lanternway.Key `json:"-"`
+	Port     uint16           `json:"-"`
 }
 
 // Attach makes announceURL a tracker of each public torrent in c. The aliases are other URLs of the same
-// tracker, which it replaces. A torrent that has one was meant for this tracker, even if it is private.
+// tracker, which it replaces. A private torrent keeps the tracker only if it came with it.
+//
+// A magnet link that names no tracker may yet turn out to be private. It gets a URL that says so, which a later
+// call replaces or takes off.
 func Attach(ctx context.Context, c Client, announceURL string, aliases []string) (r Result, err error) {
-	all, err := c.torrents(ctx)
+	all, err := r.begin(ctx, c)
 	if err != nil {
 		return r, err
 	}
-	r.Names = map[lanternway.Key]string{}
+	aliases = append([]string{announceURL}, aliases...)
 	for _, t := range all {
-		has := len(t.trackersAt(announceURL)) > 0
-		others := slices.DeleteFunc(t.trackersAt(aliases...), func(url string) bool { return url == announceURL })
-		switch meant := has || len(others) > 0; {
-		case !meant && t.Private:
-			r.Private++
+		named, guessed := t.trackersAt(aliases...), t.trackersAt(unread(aliases)...)
+		want := announceURL
+		switch {
+		case t.Private && (len(named) == 0 || t.hasOwnTracker(aliases)):
+			// Whoever makes a torrent for a community writes the loopback address into it.
+			given := slices.Concat(guessed, slices.DeleteFunc(named, isLoopback))
+			if len(given) == 0 {
+				r.Private++
+				continue
+			}
+			r.Cleared, r.Detached = r.Cleared+1, append(r.Detached, t.Keys...)
+			if err := remove(ctx, c, t, given); err != nil {
+				return r, err
+			}
 			continue
-		case !meant && t.unread && len(t.trackers) > 0: // A private torrent always has a tracker.
+		case len(named) > 0 || !t.unread:
+		case len(guessed) == 0 && len(t.trackers) > 0: // That tracker may be a private one.
 			r.Unread++
 			continue
-		case !has:
-			if err := c.add(ctx, t, announceURL); err != nil {
+		default:
+			want, r.Waiting = unread(aliases)[0], r.Waiting+1
+		}
+		has := len(t.trackersAt(want)) > 0
+		others := slices.DeleteFunc(slices.Concat(named, guessed), func(url string) bool { return url == want })
+		if !has {
+			if err := c.add(ctx, t, want); err != nil {
 				return r, err
 			}
 		}
-		if err := r.remove(ctx, c, t, others, !has); err != nil {
+		if err := remove(ctx, c, t, others); err != nil {
 			return r, err
 		}
+		r.count(!has || len(others) > 0)
 		r.Replaced += min(len(others), 1)
 		for _, key := range t.Keys {
 			r.Names[key] = t.Name
@@ -88,41 +117,81 @@ func Attach(ctx context.Context, c Client, announceURL string, aliases []string)
 	return r, nil
 }
 
-// Detach takes the trackers at urls off each public torrent in c.
+// Detach takes the trackers at urls off each torrent in c, but for a private one that has no other and so came with it.
 func Detach(ctx context.Context, c Client, urls []string) (r Result, err error) {
-	all, err := c.torrents(ctx)
+	all, err := r.begin(ctx, c)
 	if err != nil {
 		return r, err
 	}
 	for _, t := range all {
-		if t.Private {
+		named, ours := t.trackersAt(urls...), t.trackersAt(unread(urls)...)
+		// Those that have lost it already count too, in case an earlier call was cut short.
+		if !t.Private || len(named) == 0 || t.hasOwnTracker(urls) {
+			ours, r.Detached = append(ours, named...), append(r.Detached, t.Keys...)
+		}
+		if t.Private && len(ours) == 0 {
 			r.Private++
 			continue
 		}
-		ours := t.trackersAt(urls...)
-		if err := r.remove(ctx, c, t, ours, false); err != nil {
+		if err := remove(ctx, c, t, ours); err != nil {
 			return r, err
 		}
-		if len(ours) > 0 {
-			r.Detached = append(r.Detached, t.Keys...)
-		}
+		r.count(len(ours) > 0)
 	}
 	return r, nil
 }
 
-// remove takes trackers off t, and counts it.
-func (r *Result) remove(ctx context.Context, c Client, t torrent, trackers []string, changed bool) error {
+func (r *Result) begin(ctx context.Context, c Client) (all []torrent, err error) {
+	if all, err = c.torrents(ctx); err == nil {
+		r.Port, err = c.port(ctx)
+	}
+	r.Names = map[lanternway.Key]string{}
+	return all, err
+}
+
+func (r *Result) count(changed bool) {
+	if changed {
+		r.Changed++
+	} else {
+		r.Unchanged++
+	}
+}
+
+func remove(ctx context.Context, c Client, t torrent, trackers []string) error {
 	for _, tr := range trackers {
 		if err := c.remove(ctx, t, tr); err != nil {
 			return err
 		}
 	}
-	if changed || len(trackers) > 0 {
-		r.Changed++
-	} else {
-		r.Unchanged++
-	}
 	return nil
+}
+
+// unread returns urls as they are given to a magnet link that may be private.
+func unread(urls []string) (marked []string) {
+	for _, u := range urls {
+		joint := "?"
+		if strings.Contains(u, "?") {
+			joint = "&"
+		}
+		marked = append(marked, u+joint+tracker.Unread+"=1")
+	}
+	return marked
+}
+
+// hasOwnTracker reports whether t names a tracker that is neither among ours nor another node's on this machine.
+func (t torrent) hasOwnTracker(ours []string) bool {
+	return slices.ContainsFunc(t.trackers, func(u string) bool {
+		return !slices.Contains(ours, u) && !slices.Contains(unread(ours), u) && !isLoopback(u) && hostOf(u) != "0.0.0.0"
+	})
+}
+
+func isLoopback(u string) bool { return door.IsLoopback(hostOf(u)) }
+
+func hostOf(u string) string {
+	if at, err := url.Parse(u); err == nil {
+		return at.Hostname()
+	}
+	return ""
 }
 
 func (t torrent) trackersAt(urls ...string) []string {

@@ -47,6 +47,14 @@ func (q *qBittorrent) torrents(ctx context.Context) ([]torrent, error) {
 	return all, nil
 }
 
+func (q *qBittorrent) port(ctx context.Context) (uint16, error) {
+	var preferences struct {
+		Port uint16 `json:"listen_port"`
+	}
+	err := q.call(ctx, "app/preferences", nil, &preferences)
+	return preferences.Port, err
+}
+
 // inspect fills in what the list of torrents does not say.
 func (q *qBittorrent) inspect(ctx context.Context, t *torrent) error {
 	var properties struct {

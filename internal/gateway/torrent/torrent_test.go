@@ -56,6 +56,8 @@ type fakeClient struct {
 
 func (c *fakeClient) torrents(context.Context) ([]torrent, error) { return []torrent{c.torrent}, nil }
 
+func (c *fakeClient) port(context.Context) (uint16, error) { return 6881, nil }
+
 func (c *fakeClient) add(_ context.Context, _ torrent, url string) error {
 	c.done = append(c.done, "+"+url)
 	return nil
@@ -81,14 +83,21 @@ func TestWhichTorrentsGetTheTracker(t *testing.T) {
 		{trackers: "", private: true},
 		{trackers: "alias", private: true, attach: "+ours -alias"},
 		{trackers: "theirs", unread: true},
-		{trackers: "", unread: true, attach: "+ours"},
+		{trackers: "http://localhost:7410 alias", private: true, attach: "+ours -alias"},
+		{trackers: "theirs ours", private: true, attach: "-ours", detach: "-ours"},
+		{trackers: "theirs http://127.0.0.1:7400", private: true, detach: "-http://127.0.0.1:7400"},
+		{trackers: "", unread: true, attach: "+ours?unread=1"},
+		{trackers: "ours?unread=1", unread: true, detach: "-ours?unread=1"},
+		{trackers: "ours?unread=1", attach: "+ours -ours?unread=1", detach: "-ours?unread=1"},
+		{trackers: "ours?unread=1", private: true, attach: "-ours?unread=1", detach: "-ours?unread=1"},
+		{trackers: "ours?unread=1 theirs", private: true, attach: "-ours?unread=1", detach: "-ours?unread=1"},
 		{trackers: "alias", unread: true, attach: "+ours -alias", detach: "-alias"},
 	} {
 		one := torrent{File: File{Private: c.private}, unread: c.unread, trackers: strings.Fields(c.trackers)}
-		attached, detached, urls := &fakeClient{torrent: one}, &fakeClient{torrent: one}, []string{"ours", "alias"}
+		attached, detached, urls := &fakeClient{torrent: one}, &fakeClient{torrent: one}, []string{"ours", "alias", "http://127.0.0.1:7400"}
 		r, _ := Attach(t.Context(), attached, "ours", urls)
 		Detach(t.Context(), detached, urls)
-		if strings.Join(attached.done, " ") != c.attach || strings.Join(detached.done, " ") != c.detach || (r.Changed == 1) != (c.attach != "") {
+		if strings.Join(attached.done, " ") != c.attach || strings.Join(detached.done, " ") != c.detach || (r.Changed+r.Cleared == 1) != (c.attach != "") {
 			t.Errorf("%+v: attaching did %s and says %+v, and detaching did %s", c, attached.done, r, detached.done)
 		}
 	}

@@ -52,6 +52,14 @@ func (c *transmission) torrents(ctx context.Context) (all []torrent, err error) 
 	return all, err
 }
 
+func (c *transmission) port(ctx context.Context) (uint16, error) {
+	var session struct {
+		Port uint16 `json:"peer-port"`
+	}
+	err := c.call(ctx, "session-get", map[string]any{}, &session)
+	return session.Port, err
+}
+
 func (c *transmission) add(ctx context.Context, t torrent, announceURL string) error {
 	return c.call(ctx, "torrent-set", map[string]any{"ids": []string{t.id}, "trackerAdd": []string{announceURL}}, nil)
 }

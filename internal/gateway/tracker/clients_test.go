@@ -18,6 +18,7 @@ import (
 	"github.com/anacrolix/torrent/mse"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 // A swarmNode counts lookups, and finds a seeder from a set time on.
@@ -27,11 +28,11 @@ type swarmNode struct {
 	lookups     atomic.Int32
 }
 
-func (n *swarmNode) Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error) {
+func (n *swarmNode) Find(_ context.Context, _ lanternway.Key, q lanternway.Query) (lanternway.Answer, error) {
 	if n.lookups.Add(1); time.Now().Before(n.seederComes) {
 		return lanternway.Answer{}, lanternway.ErrNotFound
 	}
-	return n.answer, nil
+	return lanternway.Answer{Records: n.answer.Records[:min(len(n.answer.Records), q.Limit)]}, nil
 }
 
 // swarmStory also tells when a client is first introduced to a peer.
@@ -39,7 +40,7 @@ func swarmStory(t *testing.T, seederAfter time.Duration, tell func(*testing.T, *
 	synctest.Test(t, func(t *testing.T) {
 		node := &swarmNode{fakeNode: fakeNode{published: make(chan string, 10_000)}, seederComes: time.Now().Add(seederAfter)}
 		node.knows(1, "/ip4/192.0.2.2/tcp/6881")
-		tracker, introduced := New(node), make(chan time.Time, 1)
+		tracker, introduced := newTracker(t, node), make(chan time.Time, 1)
 		tracker.starved.introduce = func(context.Context, netip.AddrPort, string, []netip.AddrPort) error {
 			select {
 			case introduced <- time.Now():
@@ -115,6 +116,51 @@ func TestOnlyTheNewestDownloadsAreWatched(t *testing.T) {
 	})
 }
 
+func TestTwentyHybridsAreWatched(t *testing.T) {
+	swarmStory(t, 0, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
+		for hash := range 2 * 20 {
+			ask(t, tracker, hash, starved+"&event=started")
+		}
+		if time.Sleep(watchPeriod + time.Second); node.lookups.Load() != 2*2*20 {
+			t.Errorf("%d lookups", node.lookups.Load())
+		}
+	})
+}
+
+func TestASeederIsFoundBehindAllWhoWaitForIt(t *testing.T) {
+	swarmStory(t, 0, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
+		seeder := node.answer.Records[0]
+		node.answer.Records = nil
+		for i := range byte(100) {
+			node.knows(2+i, fmt.Sprintf("/ip4/198.51.100.%d/tcp/1", i), lease.Downloading.String())
+		}
+		node.answer.Records = append(node.answer.Records, seeder)
+		first := make(chan string, 100)
+		tracker.starved.introduce = func(_ context.Context, _ netip.AddrPort, _ string, peers []netip.AddrPort) error {
+			first <- peers[0].String()
+			return nil
+		}
+		ask(t, tracker, 0, starved+"&event=started")
+		if got := <-first; got != "192.0.2.2:6881" {
+			t.Errorf("the client was introduced to %s", got)
+		}
+		if r := ask(t, tracker, 0, starved); !strings.HasPrefix(string(r.Peers), "\xc0\x00\x02\x02") {
+			t.Errorf("the client was given %x", r.Peers)
+		}
+	})
+}
+
+func TestOneClientsSeedsDoNotUseUpAnothersRation(t *testing.T) {
+	swarmStory(t, 0, func(t *testing.T, _ *swarmNode, tracker *Tracker, _ <-chan time.Time) {
+		for torrent := range 100 {
+			ask(t, tracker, torrent, "left=0&event=started")
+		}
+		if got := get(tracker, hash+"&port=7000&left=0&event=started").Body.String(); !strings.Contains(got, "5:peers6:") {
+			t.Errorf("aria2 with a magnet link got %q", got)
+		}
+	})
+}
+
 func TestHundredsOfSeedsDoNotHoldUpADownload(t *testing.T) {
 	swarmStory(t, 0, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
 		returns := map[int]int{}
@@ -143,7 +189,7 @@ func TestScrapeTellsSeedersFromDownloaders(t *testing.T) {
 		}
 		node.knows(1, "/ip4/192.0.2.1/tcp/1")
 		node.knows(2, "/ip4/192.0.2.2/tcp/1", "/ip6/2001:db8::2/tcp/1")
-		node.knows(3, "/ip4/192.0.2.3/tcp/1", downloading.String())
+		node.knows(3, "/ip4/192.0.2.3/tcp/1", lease.Downloading.String())
 		node.knows(4, "/ip4/192.0.2.4/udp/7500") // No client is there.
 		if got := scrape("info_hash=01234567890123456789"); got != "d5:filesd20:01234567890123456789d8:completei2e10:downloadedi0e10:incompletei1eeee" {
 			t.Errorf("got %s", got)

@@ -43,16 +43,7 @@ const (
 func introduce(ctx context.Context, client netip.AddrPort, hash string, peers []netip.AddrPort) error {
 	ctx, cancel := context.WithTimeout(ctx, introductionTime)
 	defer cancel()
-	conn, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, client)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	context.AfterFunc(ctx, func() { conn.Close() })
-
-	// A stranger who redirects a client's announce chooses both the port and the hash. In the clear, that
-	// would put 20 bytes of theirs before any server on this machine. Encrypted, they choose none.
-	stream, _, err := mse.InitiateHandshake(conn, []byte(hash), nil, mse.AllSupportedCrypto)
+	conn, stream, err := shakeHands(ctx, client, hash)
 	if err != nil {
 		return err
 	}
@@ -83,6 +74,33 @@ func introduce(ctx context.Context, client netip.AddrPort, hash string, peers []
 	}
 	_, err = io.Copy(io.Discard, heard)
 	return err
+}
+
+// hasTorrent reports whether a client shakes hands for a torrent, which it can only if it knows the hash.
+func hasTorrent(ctx context.Context, client netip.AddrPort, hash string) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn, _, err := shakeHands(ctx, client, hash)
+	if err == nil {
+		// Transmission takes no other handshake until it has seen this one end.
+		_ = conn.CloseWrite()
+		_, _ = io.Copy(io.Discard, io.LimitReader(conn, maxHeard))
+	}
+	return err == nil
+}
+
+// shakeHands connects to a client for a torrent. The connection is closed when ctx ends.
+func shakeHands(ctx context.Context, client netip.AddrPort, hash string) (*net.TCPConn, io.ReadWriter, error) {
+	conn, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, client)
+	if err != nil {
+		return nil, nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+
+	// A stranger who writes an announce chooses the hash, and where the system does not say whose a port is, that too. In
+	// the clear, that would put 20 bytes of theirs before any server on this machine. Encrypted, they choose none.
+	stream, _, err := mse.InitiateHandshake(conn, []byte(hash), nil, mse.AllSupportedCrypto)
+	return conn, stream, err
 }
 
 // readHolepunchNumber returns the number by which a client knows the holepunch extension.

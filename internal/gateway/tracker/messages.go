@@ -8,28 +8,42 @@ import (
 	"net/http"
 	"net/netip"
 	"strconv"
+	"strings"
 
 	"github.com/anacrolix/torrent/bencode"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 // An announce is the part of a client's request that matters here. "ip" is not the client's to say.
 type announce struct {
 	hash string
-	// from is where the client listens, as this machine sees it.
-	from  netip.AddrPort
+	port uint16
+	// client tells it from others, and program is what it calls itself.
+	client, program string
+	// at is where the node can reach it, and is zero if the port is not the client's own.
+	at    netip.AddrPort
 	event string
 	want  int
 	// downloading says that the client lacks something, and starved that it has also received nothing.
 	// aria2 claims to lack nothing until it has a magnet link's metadata.
 	downloading, starved bool
+	// unread says that the URL has the parameter Unread.
+	unread bool
 }
 
 func (a announce) key() lanternway.Key { return keyOf(a.hash) }
 
-// client goes by the port, since a client takes a new peer ID at each start.
-func (a announce) client() string { return strconv.Itoa(int(a.from.Port())) }
+// clientOf goes by the port, since a client takes a new peer ID at each start. On this machine it may come from any address.
+func clientOf(c door.Caller, port uint16) string {
+	if c.Here {
+		return strconv.Itoa(int(port))
+	}
+	return netip.AddrPortFrom(c.From, port).String()
+}
+
+func portOf(client string) string { return client[strings.LastIndex(client, ":")+1:] }
 
 // hashSize is that of a version 1 info hash. Clients cut one of version 2 down to it (BEP 52).
 const hashSize = 20
@@ -39,6 +53,11 @@ var errHash = errors.New("info_hash must be 20 bytes")
 func keyOf(hash string) lanternway.Key {
 	key, _ := lanternway.ParseKey(hex.EncodeToString([]byte(hash))) // Any 20 bytes are a key.
 	return key
+}
+
+func hashOf(key lanternway.Key) string {
+	hash, _ := hex.DecodeString(key.String())
+	return string(hash)
 }
 
 func parseAnnounce(r *http.Request) (a announce, err error) {
@@ -56,7 +75,8 @@ func parseAnnounce(r *http.Request) (a announce, err error) {
 	if err != nil || port == 0 {
 		return a, errors.New("port must be between 1 and 65535")
 	}
-	a.from, a.event, a.want = netip.AddrPortFrom(ipOf(r.RemoteAddr), uint16(port)), query.Get("event"), maxPeers
+	a.port, a.event, a.want, a.unread = uint16(port), query.Get("event"), maxPeers, query.Has(Unread)
+	a.program, _, _ = strings.Cut(strings.ToLower(fmt.Sprintf("%.32s", r.UserAgent())), "/")
 	if s := query.Get("numwant"); s != "" {
 		want, err := strconv.Atoi(s)
 		if err != nil {
@@ -70,11 +90,6 @@ func parseAnnounce(r *http.Request) (a announce, err error) {
 	a.downloading = !isZero("left")
 	a.starved = a.downloading && isZero("downloaded")
 	return a, nil
-}
-
-func ipOf(hostPort string) netip.Addr {
-	addr, _ := netip.ParseAddrPort(hostPort)
-	return addr.Addr().Unmap()
 }
 
 // A reply answers an announce. It has no counts if nothing was looked up.

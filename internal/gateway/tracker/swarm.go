@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
-	"strconv"
 
 	"github.com/multiformats/go-multiaddr"
 
@@ -17,13 +16,12 @@ import (
 const (
 	// maxPeers is three pages of a lookup at most.
 	maxPeers = 50
+	// maxSought is how many records are read for a download that the first peers have given nothing. A seeder
+	// who has come since then is the newest owner, and behind all who wait with it.
+	maxSought = 10 * lanternway.DefaultLimit
 	// maxPerOwner keeps one stranger from aiming a client at a list of victims.
 	maxPerOwner = 4
 )
-
-// downloading marks the record of a member that does not have the whole torrent yet. A record has
-// only addresses, so this is one, under a domain that is reserved never to lead anywhere (RFC 2606).
-var downloading = multiaddr.StringCast("/dns/downloading.invalid")
 
 // A swarm is who has a torrent, as far as one lookup has read.
 type swarm struct {
@@ -33,35 +31,49 @@ type swarm struct {
 }
 
 func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
-	answer, err := t.node.Find(ctx, a.key(), lanternway.Query{Limit: a.want + 1, Online: true}) // One may be the client itself.
+	q := lanternway.Query{Limit: a.want + 1, Online: true} // One may be the client itself.
+	if a.starved && a.event != "started" {
+		q.Limit = maxSought
+	}
+	answer, err := t.node.Find(ctx, a.key(), q)
 	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
 		return s, err
 	}
 	for _, r := range answer.Records {
-		if slices.ContainsFunc(r.Addresses, downloading.Equal) {
+		if isDownloading(r) {
 			s.Incomplete++
-		} else if slices.ContainsFunc(r.Addresses, func(m multiaddr.Multiaddr) bool { return endpoint(m).IsValid() }) {
+		} else if slices.ContainsFunc(r.Addresses, func(m multiaddr.Multiaddr) bool { return lease.Endpoint(m).IsValid() }) {
 			s.Complete++
 		}
 	}
+	if a.starved {
+		answer.Records = seedersFirst(answer.Records)
+	}
 	isAnotherClient := func(l vet.Lead) bool {
-		peer := endpoint(l.Address)
-		return peer.IsValid() && (l.Owner != t.node.Key() || peer.Port() != a.from.Port())
+		peer := lease.Endpoint(l.Address)
+		return peer.IsValid() && (l.Owner != t.node.Key() || peer.Port() != a.port)
 	}
 	for _, lead := range vet.Leads(t.rules, answer.Records, maxPerOwner, isAnotherClient) {
-		if peer := endpoint(lead.Address); len(s.peers) < a.want && !slices.Contains(s.peers, peer) {
+		if peer := lease.Endpoint(lead.Address); len(s.peers) < a.want && !slices.Contains(s.peers, peer) {
 			s.peers = append(s.peers, peer)
 		}
 	}
 	return s, nil
 }
 
-// endpoint returns where a plain TCP address leads, and zero for any other kind.
-func endpoint(a multiaddr.Multiaddr) netip.AddrPort {
-	ip, rest := lease.SplitIP(a)
-	if len(rest) != 1 || rest[0].Code() != multiaddr.P_TCP {
-		return netip.AddrPort{}
+func isDownloading(r lanternway.Record) bool {
+	return slices.ContainsFunc(r.Addresses, lease.Downloading.Equal)
+}
+
+// seedersFirst moves the seeders who may be online to the front, and keeps the order otherwise.
+func seedersFirst(records []lanternway.Record) []lanternway.Record {
+	var seeders, rest []lanternway.Record
+	for _, r := range records {
+		if isDownloading(r) || r.Presence == lanternway.Offline {
+			rest = append(rest, r)
+		} else {
+			seeders = append(seeders, r)
+		}
 	}
-	port, _ := strconv.ParseUint(rest[0].Value(), 10, 16)
-	return netip.AddrPortFrom(ip, uint16(port))
+	return append(seeders, rest...)
 }

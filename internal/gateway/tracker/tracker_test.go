@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -13,6 +15,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 const (
@@ -22,7 +25,7 @@ const (
 
 // A fakeNode gives a set answer, and takes a minute over each publish.
 type fakeNode struct {
-	Node
+	lease.Node
 	answer    lanternway.Answer
 	failure   error
 	published chan string
@@ -31,6 +34,10 @@ type fakeNode struct {
 func (n *fakeNode) Key() lanternway.PeerKey      { return lanternway.PeerKey{0} }
 func (n *fakeNode) Network() *lanternway.Network { return lanternway.NewNetwork("club") }
 func (n *fakeNode) Status() lanternway.Status    { return lanternway.Status{} }
+func (n *fakeNode) Addr() netip.AddrPort         { return netip.MustParseAddrPort("0.0.0.0:7500") }
+func (n *fakeNode) Now() time.Time               { return time.Now() }
+
+func (n *fakeNode) Progress([]lanternway.Key) ([]lanternway.Publication, int) { return nil, 0 }
 
 func (n *fakeNode) Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error) {
 	return n.answer, n.failure
@@ -59,9 +66,23 @@ func (n *fakeNode) knows(owner byte, addresses ...string) {
 func story(t *testing.T, tell func(*testing.T, *fakeNode, *Tracker)) {
 	synctest.Test(t, func(t *testing.T) {
 		node := &fakeNode{published: make(chan string, 100)}
-		tell(t, node, New(node))
+		tell(t, node, newTracker(t, node))
 		time.Sleep(2 * lifetime)
 	})
+}
+
+func newTracker(t *testing.T, node interface {
+	Node
+	lease.Node
+}) *Tracker {
+	leases, err := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { leases.Close() })
+	tracker := New(node, leases)
+	tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return true }
+	return tracker
 }
 
 func get(tracker *Tracker, query string, header ...string) *httptest.ResponseRecorder {
@@ -82,6 +103,9 @@ func expect(t *testing.T, tracker *Tracker, query, want string) {
 
 func TestPublishesInOrderWithoutWaiting(t *testing.T) {
 	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		get(tracker, started)
+		<-node.published
+		time.Sleep(2 * time.Minute)
 		began := time.Now()
 		get(tracker, hash+"&port=6881&event=stopped")
 		synctest.Wait()
@@ -140,6 +164,7 @@ func TestRefusalsPublishNothing(t *testing.T) {
 
 		for name, value := range map[string]string{
 			"Sec-Fetch-Site": "cross-site", "Origin": "null", "Referer": "https://example.com/", "User-Agent": "Mozilla/5.0 (iPhone)",
+			"Range": "bytes=0-32767",
 		} {
 			for _, query := range []string{started, hash + "&port=6881&event=stopped"} {
 				if w := get(tracker, query, name, value); w.Code != http.StatusForbidden || !strings.HasPrefix(w.Body.String(), "d14:failure reason") {

@@ -6,13 +6,14 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/lanternway/lanternway"
 )
 
 const (
-	// maxWatched bounds the lookups that starved downloads cost, to less than one a second.
-	maxWatched = 20
+	// maxWatched bounds the lookups that starved downloads cost, to about one a second. It is room for
+	// 20 hybrid torrents, each of which is announced under two hashes.
+	maxWatched = 40
+	// maxIntroduced is how many peers a client is told to dial at once.
+	maxIntroduced = 20
 	// watchPeriod leaves a client that heeds minInterval the time to come back by itself.
 	watchPeriod = minInterval + 5*time.Second
 	// watchTime lasts until libtorrent's next announce, which begins another watch if need be.
@@ -40,12 +41,12 @@ type watch struct {
 func (l *watchList) update(a announce) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := slices.IndexFunc(l.watches, func(w *watch) bool { return w.hash == a.hash && w.client == a.client() })
+	at := slices.IndexFunc(l.watches, func(w *watch) bool { return w.hash == a.hash && w.client == a.client })
 	if at >= 0 {
 		l.remove(l.watches[at])
 	}
 	switch full := len(l.watches) == maxWatched; {
-	case !a.starved || a.want == 0 || a.event == "stopped" || full && a.event != "started":
+	case !a.starved || a.want == 0 || full && a.event != "started":
 		return false
 	case full:
 		l.remove(l.watches[0])
@@ -54,7 +55,7 @@ func (l *watchList) update(a announce) bool {
 		at = len(l.watches)
 	}
 	ctx, stop := context.WithTimeout(context.Background(), watchTime)
-	w := &watch{a.hash, a.client(), stop}
+	w := &watch{a.hash, a.client, stop}
 	l.watches = slices.Insert(l.watches, at, w)
 	go func() {
 		l.keepLooking(ctx, a)
@@ -65,6 +66,15 @@ func (l *watchList) update(a announce) bool {
 	return true
 }
 
+// end ends the watch on a client's download, if there is one.
+func (l *watchList) end(hash, client string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if at := slices.IndexFunc(l.watches, func(w *watch) bool { return w.hash == hash && w.client == client }); at >= 0 {
+		l.remove(l.watches[at])
+	}
+}
+
 func (l *watchList) remove(w *watch) {
 	w.stop()
 	l.watches = slices.DeleteFunc(l.watches, func(other *watch) bool { return other == w })
@@ -73,7 +83,11 @@ func (l *watchList) remove(w *watch) {
 // keepLooking introduces the same peers again each time. A client ignores those that it is connected
 // to, and one that it has given up on may be a seeder who has come back.
 func (l *watchList) keepLooking(ctx context.Context, a announce) {
-	a.want = min(a.want, lanternway.DefaultLimit-1) // One page, with the client's own record.
+	if !a.at.IsValid() {
+		<-ctx.Done()
+		return
+	}
+	a.event, a.want = "", min(a.want, maxIntroduced)
 	for ticks := time.Tick(watchPeriod); ; {
 		select {
 		case <-ctx.Done():
@@ -81,7 +95,7 @@ func (l *watchList) keepLooking(ctx context.Context, a announce) {
 		case <-ticks:
 		}
 		if s, err := l.find(ctx, a); err == nil && len(s.peers) > 0 {
-			_ = l.introduce(ctx, a.from, a.hash, s.peers) // If this fails, the client hears of them at its next announce.
+			_ = l.introduce(ctx, a.at, a.hash, s.peers) // If this fails, the client hears of them at its next announce.
 		}
 	}
 }

@@ -1,0 +1,161 @@
+package door
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"slices"
+
+	"github.com/lanternway/lanternway"
+)
+
+// ErrOtherWay means that a program reaches the internet by another way than the node. The node would
+// publish an address where the program is not, and if the program is in a VPN, the one that it hides.
+var ErrOtherWay = errors.New("so the node will not publish its address for you; put both in the same VPN")
+
+// Node is what the checks of a Caller need of a [lanternway.Node].
+type Node interface {
+	Addr() netip.AddrPort
+	Status() lanternway.Status
+}
+
+// A Caller is the program behind a request, as far as this machine can tell.
+type Caller struct {
+	// From is the address that it came from, and Here says that that is one of this machine's.
+	From netip.Addr
+	Here bool
+
+	agent string
+	// socket is its end of the connection, or nil if the system does not say.
+	socket *socket
+}
+
+// A socket is one for TCP on this machine.
+type socket struct {
+	at          netip.AddrPort
+	user, inode uint32
+}
+
+// CallerOf returns who has made r.
+func CallerOf(r *http.Request) Caller {
+	from, to := ends(r)
+	c := Caller{From: from.Addr(), agent: r.UserAgent()}
+	if c.Here = to.IsValid() && isOwn(c.From); c.Here {
+		c.socket = socketBetween(from, to)
+	}
+	return c
+}
+
+// Listening returns where the node can reach c at a port that it has named, and the addresses at which it listens there.
+// A stranger may have put the port into its mouth, so the first is zero if the system shows that the port is not c's.
+func (c Caller) Listening(port uint16) (at netip.AddrPort, addresses []netip.Addr) {
+	listeners, known := []socket(nil), false
+	if c.socket != nil {
+		listeners, known = listenersAt(port)
+	}
+	if !known {
+		return netip.AddrPortFrom(c.From, port), nil
+	}
+	for _, l := range listeners {
+		if l.user != c.socket.user || !sameProcess(l, *c.socket, c.agent) {
+			continue
+		}
+		ip := l.at.Addr()
+		if addresses = append(addresses, ip); ip == c.From || ip.IsUnspecified() && (ip.Is6() || c.From.Is4()) {
+			at = netip.AddrPortFrom(c.From, port)
+		} else if !at.IsValid() && !ip.IsUnspecified() && !ip.IsLinkLocalUnicast() {
+			at = l.at
+		}
+	}
+	return at, addresses
+}
+
+// anywhere has an address on the internet for each IP version. Nothing is ever sent there.
+var anywhere = []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}
+
+// CheckWayOut fails with [ErrOtherWay] if c goes out by another way than node: because it is bound to another address, because it
+// listens only on other interfaces, or because its user is routed otherwise. It cannot tell of a caller on another machine.
+func (c Caller) CheckWayOut(node Node, listening []netip.Addr) error {
+	if !c.Here || node.Addr().Addr().IsLoopback() {
+		return nil
+	}
+	differ := func(client netip.Addr) error {
+		return fmt.Errorf("this client goes out from %v and the Lanternway node from %v, %w", client, wayOut(node, client), ErrOtherWay)
+	}
+	seenAt := func(ip netip.Addr) bool {
+		return slices.ContainsFunc(node.Status().Addresses, func(a netip.AddrPort) bool { return a.Addr() == ip })
+	}
+	if way := wayOut(node, c.From); !c.From.IsLoopback() && way.IsValid() && way != c.From && !seenAt(c.From) {
+		return differ(c.From)
+	}
+
+	var elsewhere netip.Addr
+	for _, ip := range listening {
+		if ip.IsLoopback() || ip.IsLinkLocalUnicast() {
+			continue
+		}
+		way := wayOut(node, ip)
+		if !way.IsValid() && !ip.IsUnspecified() {
+			continue
+		}
+		if in := interfaceOf(ip); in == 0 || in == interfaceOf(way) || seenAt(ip) {
+			elsewhere = netip.Addr{}
+			break
+		}
+		elsewhere = ip
+	}
+	if elsewhere.IsValid() {
+		return differ(elsewhere)
+	}
+	return c.checkRoutes(node.Addr().Addr())
+}
+
+// checkRoutes compares the interfaces by which the system would send c's packets and those of a node that listens at own.
+func (c Caller) checkRoutes(own netip.Addr) error {
+	if c.socket == nil {
+		return nil
+	}
+	for _, to := range anywhere {
+		if !own.IsUnspecified() && own.Is4() != to.Is4() {
+			continue
+		}
+		nodes, clients := route(to, own, uint32(os.Geteuid())), route(to, netip.Addr{}, c.socket.user)
+		switch {
+		case nodes == 0, nodes == clients:
+		case clients == 0 && to.Is6(): // To have no IPv6 is no sign of a VPN.
+		case !c.From.IsLoopback() && clients == route(to, netip.Addr{}, 0): // It has chosen the node's way over the ordinary one.
+		default:
+			return fmt.Errorf("this client's user goes out by %s and the Lanternway node by %s, %w", nameOf(clients), nameOf(nodes), ErrOtherWay)
+		}
+	}
+	return nil
+}
+
+func nameOf(index int) string {
+	if in, err := net.InterfaceByIndex(index); err == nil {
+		return in.Name
+	}
+	return "no way at present"
+}
+
+// wayOut returns the local address from which node reaches the internet, in the same
+// IP version as like. It is not valid if the machine has no such way.
+func wayOut(node Node, like netip.Addr) netip.Addr {
+	if ip := node.Addr().Addr(); !ip.IsUnspecified() {
+		return ip
+	}
+	to := anywhere[0]
+	if like.Is6() {
+		to = anywhere[1]
+	}
+	// Dialling by UDP sends nothing. It has the system choose a route, by all of a VPN's rules.
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(to, 9)))
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer conn.Close()
+	return parse(conn.LocalAddr().String()).Addr()
+}

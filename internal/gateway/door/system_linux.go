@@ -1,0 +1,155 @@
+package door
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// The sizes of struct inet_diag_req_v2 and struct inet_diag_msg, as sock_diag(7) describes them.
+const diagRequestSize, diagReplySize = 56, 72
+
+// socketBetween returns the socket at from that is connected to to, or nil.
+func socketBetween(from, to netip.AddrPort) *socket {
+	request := diagRequest(familyOf(from.Addr()), ^uint32(0))
+	binary.BigEndian.PutUint16(request[8:], from.Port())
+	binary.BigEndian.PutUint16(request[10:], to.Port())
+	copy(request[12:], from.Addr().AsSlice())
+	copy(request[28:], to.Addr().AsSlice())
+	binary.NativeEndian.PutUint64(request[48:], ^uint64(0)) // It has no cookie.
+	// A socket that is bound to an interface is found only under that one's index.
+	for _, index := range []func() int{func() int { return 0 }, func() int { return interfaceOf(from.Addr()) }} {
+		binary.NativeEndian.PutUint32(request[44:], uint32(index()))
+		if found, _ := diagnose(request, 0); len(found) == 1 && found[0].at == from && found[0].inode != 0 {
+			return &found[0]
+		}
+	}
+	return nil
+}
+
+// listenersAt returns the sockets that listen at a port, and whether the system has said.
+func listenersAt(port uint16) (listeners []socket, known bool) {
+	for _, family := range []byte{unix.AF_INET6, unix.AF_INET} {
+		found, err := diagnose(diagRequest(family, 1<<unix.BPF_TCP_LISTEN), netlink.Dump)
+		listeners, known = append(listeners, found...), err == nil
+	}
+	return slices.DeleteFunc(listeners, func(s socket) bool { return s.at.Port() != port }), known
+}
+
+func diagRequest(family byte, states uint32) []byte {
+	request := make([]byte, diagRequestSize)
+	request[0], request[1] = family, unix.IPPROTO_TCP
+	binary.NativeEndian.PutUint32(request[4:], states)
+	return request
+}
+
+func diagnose(request []byte, flags netlink.HeaderFlags) (sockets []socket, err error) {
+	replies, err := ask(unix.NETLINK_SOCK_DIAG, unix.SOCK_DIAG_BY_FAMILY, flags, request)
+	for _, reply := range replies {
+		if b := reply.Data; len(b) >= diagReplySize {
+			ip := netip.AddrFrom16([16]byte(b[8:])).Unmap()
+			if b[0] == unix.AF_INET {
+				ip = netip.AddrFrom4([4]byte(b[8:]))
+			}
+			at := netip.AddrPortFrom(ip, binary.BigEndian.Uint16(b[4:]))
+			sockets = append(sockets, socket{at, binary.NativeEndian.Uint32(b[64:]), binary.NativeEndian.Uint32(b[68:])})
+		}
+	}
+	return sockets, err
+}
+
+// route returns the index of the interface by which a user's packets go to an address, or 0 if there is none.
+func route(to, from netip.Addr, user uint32) int {
+	header, attributes := make([]byte, unix.SizeofRtMsg), netlink.NewAttributeEncoder()
+	header[0], header[1] = familyOf(to), byte(to.BitLen())
+	attributes.Bytes(unix.RTA_DST, to.AsSlice())
+	attributes.Uint32(unix.RTA_UID, user)
+	if from.IsValid() && !from.IsUnspecified() {
+		header[2] = byte(from.BitLen())
+		attributes.Bytes(unix.RTA_SRC, from.AsSlice())
+	}
+	encoded, _ := attributes.Encode() // These are far too small to fail.
+	replies, err := ask(unix.NETLINK_ROUTE, unix.RTM_GETROUTE, 0, append(header, encoded...))
+	if err != nil || len(replies) == 0 || len(replies[0].Data) < unix.SizeofRtMsg {
+		return 0
+	}
+	found, err := netlink.NewAttributeDecoder(replies[0].Data[unix.SizeofRtMsg:])
+	for err == nil && found.Next() {
+		if found.Type() == unix.RTA_OIF {
+			return int(found.Uint32())
+		}
+	}
+	return 0
+}
+
+func ask(family int, kind netlink.HeaderType, flags netlink.HeaderFlags, request []byte) ([]netlink.Message, error) {
+	conn, err := netlink.Dial(family, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	return conn.Execute(netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request | flags}, Data: request})
+}
+
+func familyOf(ip netip.Addr) byte {
+	if ip.Is4() {
+		return unix.AF_INET
+	}
+	return unix.AF_INET6
+}
+
+// verdicts keeps what sameProcess has found, since that reads the open files of every process.
+var verdicts struct {
+	sync.Mutex
+	of map[question]bool
+}
+
+type question struct {
+	listener uint32
+	agent    string
+}
+
+const maxVerdicts = 256
+
+// sameProcess reports whether the process that has the socket caller, and goes by the name of agent, also has listener.
+// A node that may not look into that process takes it that it has.
+func sameProcess(listener, caller socket, agent string) bool {
+	verdicts.Lock()
+	defer verdicts.Unlock()
+	q := question{listener.inode, agent}
+	if same, asked := verdicts.of[q]; asked {
+		return same
+	}
+	same := true
+	folders, _ := filepath.Glob("/proc/[0-9]*/fd")
+	for _, folder := range folders {
+		if open := openIn(folder); slices.Contains(open, caller.link()) {
+			if same = slices.Contains(open, listener.link()); same {
+				break
+			}
+		}
+	}
+	if verdicts.of == nil || len(verdicts.of) == maxVerdicts {
+		verdicts.of = map[question]bool{}
+	}
+	verdicts.of[q] = same
+	return same
+}
+
+func (s socket) link() string { return fmt.Sprintf("socket:[%d]", s.inode) }
+
+func openIn(folder string) (links []string) {
+	entries, _ := os.ReadDir(folder)
+	for _, entry := range entries {
+		link, _ := os.Readlink(filepath.Join(folder, entry.Name()))
+		links = append(links, link)
+	}
+	return links
+}

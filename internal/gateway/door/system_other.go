@@ -1,0 +1,15 @@
+//go:build !linux
+
+package door
+
+import "net/netip"
+
+// Only Linux is asked whose a socket is, and how a user is routed.
+
+func socketBetween(_, _ netip.AddrPort) *socket { return nil }
+
+func listenersAt(uint16) ([]socket, bool) { return nil, false }
+
+func sameProcess(_, _ socket, _ string) bool { return true }
+
+func route(_, _ netip.Addr, _ uint32) int { return 0 }

@@ -1,0 +1,175 @@
+package lease
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/files"
+)
+
+const (
+	// diskWait is how long a caller waits for a write.
+	diskWait = 10 * time.Second
+	// spareLines is how many lines the file may have beyond twice its entries.
+	spareLines = 1000
+)
+
+var errSlowDisk = fmt.Errorf("%w: the leases have not been written in %v", lanternway.ErrDisk, diskWait)
+
+// A file keeps a table on disk. Each line is one entry as JSON, and a later line for a key wins. An entry
+// with nothing in it is gone. Changes that wait share one write.
+type file struct {
+	path string
+	// changed has the keys whose lines are out of date.
+	changed map[lanternway.Key]bool
+	// Changes are numbered. promised is the last that someone is to be told of, and durable the last that is on disk.
+	changes, promised, durable int
+	// lines is zero if the file must be written anew.
+	lines   int
+	writing *write
+}
+
+// A write takes the changes up to a given one to disk.
+type write struct {
+	upTo int
+	done chan struct{}
+	err  error
+}
+
+type line struct {
+	// Owner keeps a node with a new identity from taking on the old one's claims.
+	Owner lanternway.PeerKey `json:"owner"`
+	Key   lanternway.Key     `json:"key"`
+	Entry *entry             `json:"entry,omitempty"`
+}
+
+// read passes over a line that a crash has torn, since nobody was told of what it says.
+func (t *Table) read() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	text, err := os.ReadFile(t.file.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for text := range bytes.Lines(text) {
+		var l line
+		if json.Unmarshal(text, &l) != nil || l.Owner != t.node.Key() || l.Key == (lanternway.Key{}) {
+			continue
+		}
+		if delete(t.entries, l.Key); l.Entry != nil {
+			l.Entry.key, t.entries[l.Key] = l.Key, l.Entry
+			for i, h := range l.Entry.Leases {
+				l.Entry.Leases[i].Addresses = t.share(h.Addresses)
+			}
+		}
+	}
+	now := t.now()
+	for key, e := range t.entries {
+		leases := e.Leases
+		e.Leases = nil
+		for _, h := range leases {
+			if h.Key = key; h.Until.After(now.Add(h.Lifetime)) {
+				h.Since, h.Until = now, now.Add(h.Lifetime) // The clock has been set back.
+			}
+			if t.lanes[h.Door] != nil {
+				t.add(e, h)
+			}
+		}
+		// The node may have lost its store.
+		if _, known := t.offered(key); !known {
+			e.Sent = nil
+		}
+	}
+	return nil
+}
+
+// note has e written down in due course.
+func (t *Table) note(e *entry) {
+	t.file.changes++
+	t.file.changed[e.key] = true
+	t.sweepLater()
+}
+
+// promise has e written down before the next Sync returns, and before it is published.
+func (t *Table) promise(e *entry) {
+	t.note(e)
+	e.change, t.file.promised = t.file.changes, t.file.changes
+}
+
+// flush waits until the changes up to a given one are on disk. It lets go of t.mu meanwhile.
+func (t *Table) flush(ctx context.Context, change int) (err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, diskWait, errSlowDisk)
+	defer cancel()
+	for t.file.durable < change && err == nil {
+		t.startWriting()
+		w := t.file.writing
+		t.mu.Unlock()
+		select {
+		case <-w.done:
+			if w.upTo >= change {
+				err = w.err
+			}
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+		t.mu.Lock()
+	}
+	return err
+}
+
+// startWriting begins a write, unless one is in progress or there is no need.
+func (t *Table) startWriting() {
+	f := &t.file
+	if f.writing != nil || f.durable == f.changes {
+		return
+	}
+	anew, changed := f.lines == 0 || f.lines > 2*len(t.entries)+spareLines, f.changed
+	keys := slices.Collect(maps.Keys(changed))
+	if anew {
+		keys, f.lines = slices.Collect(maps.Keys(t.entries)), 0
+	}
+	var text bytes.Buffer
+	for _, key := range keys {
+		_ = json.NewEncoder(&text).Encode(line{t.node.Key(), key, t.entries[key]}) // Plain data cannot fail.
+	}
+	w := &write{upTo: f.changes, done: make(chan struct{})}
+	f.writing, f.changed, f.lines = w, map[lanternway.Key]bool{}, f.lines+len(keys)
+	go func() {
+		err := writeLines(f.path, text.Bytes(), anew)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if f.writing = nil; err == nil {
+			f.durable = w.upTo
+		} else {
+			// Nothing is known of what a failed write has left behind.
+			f.lines, w.err = 0, fmt.Errorf("%w: %w", lanternway.ErrDisk, err)
+			maps.Copy(f.changed, changed)
+			t.sweepLater()
+		}
+		close(w.done)
+	}()
+}
+
+func writeLines(path string, text []byte, anew bool) error {
+	write := func(f *os.File) error {
+		_, err := f.Write(text)
+		return err
+	}
+	if anew {
+		return files.Replace(path, 0o600, write)
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(f), f.Sync(), f.Close())
+}

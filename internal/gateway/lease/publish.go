@@ -1,0 +1,240 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+const (
+	// maxWorkers is how many publishes a door has in progress at once.
+	maxWorkers = 8
+	// sweepPeriod is how soon a Table acts on a failure, a new address or a sleep.
+	sweepPeriod = 15 * time.Second
+	// lag is how much longer than its claims a record may live, because it was signed a moment after they were read.
+	lag = 2 * time.Second
+)
+
+// A lane is the entries that wait for one door's workers.
+type lane struct {
+	queue   []*entry
+	workers int
+}
+
+// publish has e published as it will be by then. A key has one publish at a
+// time, so versions cannot overtake each other, and changes that wait share one.
+func (t *Table) publish(e *entry) *Outcome {
+	if e.next == nil {
+		e.want()
+	}
+	t.enqueue(e)
+	t.sweepLater()
+	return e.next
+}
+
+// enqueue gives e its turn, if it wants one and nothing else is in progress under its key.
+func (t *Table) enqueue(e *entry) {
+	if e.next == nil || e.busy != nil || e.queued != nil || t.inHand[e.key] > 0 {
+		return
+	}
+	l := t.lanes[cmp.Or(e.door, Tracker)]
+	if l.queue, e.queued = append(l.queue, e), l; l.workers < maxWorkers {
+		l.workers++
+		go t.work(l)
+	}
+}
+
+func (t *Table) dequeue(e *entry) {
+	if l := e.queued; l != nil {
+		l.queue, e.queued = slices.DeleteFunc(l.queue, func(other *entry) bool { return other == e }), nil
+	}
+}
+
+func (t *Table) work(l *lane) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for len(l.queue) > 0 && !t.closed {
+		e := l.queue[0]
+		t.dequeue(e)
+		t.take(e)
+		if e.Taken {
+			t.send(e)
+		} else {
+			t.forget(e)
+		}
+	}
+	l.workers--
+}
+
+// take makes the node's offer under e's key the table's business, unless no lease calls for that.
+func (t *Table) take(e *entry) {
+	if t.heed(e); e.Taken || len(e.Leases) == 0 {
+		return
+	}
+	e.Taken = true
+	t.promise(e)
+	p, known := t.offered(e.key)
+	if !known || p.Withdrawn {
+		return
+	}
+	now, h := t.now(), &hand{Addresses: p.Offer.Addresses, Lifetime: p.Offer.Lifetime}
+	if p.Offer.Once {
+		// One that has no version yet is waiting for its turn.
+		if h.Until = now.Add(h.Lifetime); len(p.Record.Signed) > 0 && !p.Record.Withdrawn && p.Record.Expires.Before(h.Until) {
+			h.Until = p.Record.Expires
+		}
+	}
+	if !p.Offer.Once || h.Until.After(now.Add(lag)) {
+		e.Hand = h
+	}
+}
+
+// heed gives way if the node no longer offers what the table last gave it. The user has then spoken where the table
+// could not hear: to an earlier release, or after the backup that this folder was restored from.
+func (t *Table) heed(e *entry) {
+	if e.Sent == nil {
+		return
+	}
+	switch p, known := t.offered(e.key); {
+	case !known:
+	case p.Withdrawn:
+		t.clear(e)
+		e.Taken, e.Sent = false, nil
+	case digest(p.Offer) != e.Sent.Digest:
+		e.Taken, e.Hand, e.Sent = false, nil, nil
+		t.promise(e)
+	}
+}
+
+func (t *Table) offered(key lanternway.Key) (p lanternway.Publication, known bool) {
+	if all, _ := t.node.Progress([]lanternway.Key{key}); len(all) > 0 {
+		return all[0], true
+	}
+	return p, false
+}
+
+// send publishes what follows from e's claims. It lets go of t.mu meanwhile.
+func (t *Table) send(e *entry) {
+	ctx, interrupt := context.WithCancel(context.Background())
+	defer interrupt()
+	now, public := t.now(), t.node.Status().Addresses
+	offer, outcomes := t.merge(e.Hand, e.Leases, now, public), e.waiting
+	if t.note(e); e.Sent != nil && (offer == nil || digest(*offer) != e.Sent.Digest) {
+		t.promise(e)
+	}
+	e.next, e.waiting, e.busy, e.interrupt, e.Sent = nil, nil, make(chan struct{}), interrupt, nil
+
+	// The disk comes first. Otherwise, after a crash, the leases in the node's offer would pass for the user's own word.
+	err := t.flush(ctx, e.change)
+	if err == nil {
+		t.mu.Unlock()
+		if offer == nil {
+			_, err = t.node.Withdraw(ctx, e.key)
+		} else {
+			_, err = t.node.Provide(ctx, e.key, *offer)
+		}
+		t.mu.Lock()
+	}
+	close(e.busy)
+	if e.busy = nil; ctx.Err() != nil {
+		// A call by hand has cut in, and what comes of that is the outcome.
+		e.waiting = append(outcomes, e.waiting...)
+		t.publish(e)
+		return
+	}
+	t.settle(e, offer, now, public, err)
+	finish(outcomes, err)
+}
+
+// settle takes the end of the last publish under e's key, which began at the given time. A nil offer is a withdrawal.
+func (t *Table) settle(e *entry, offer *lanternway.Offer, began time.Time, public []netip.AddrPort, err error) {
+	short := errors.Is(err, lanternway.ErrFewHolders)
+	// The node keeps trying a withdrawal that it has written down. One that it turned away, it has not.
+	takenOn := err == nil || short || offer == nil && errors.Is(err, lanternway.ErrNotSaved) && !errors.Is(err, lanternway.ErrDisk)
+	if takenOn && offer != nil {
+		e.Sent = &sent{Digest: digest(*offer), Lifetime: offer.Lifetime, Expires: began.Add(offer.Lifetime), Public: public, Short: short}
+		t.note(e)
+	}
+	if takenOn && e.next == nil && len(e.Leases) == 0 {
+		t.forget(e)
+	} else {
+		t.enqueue(e)
+	}
+}
+
+// saved reports whether e's record is saved as it should be, as far as the table has heard.
+func (t *Table) saved(e *entry, now time.Time) bool {
+	return e.idle() && t.inHand[e.key] == 0 && e.Sent != nil && !e.Sent.Short && !e.Sent.Entrusted && !t.outdated(e, now, t.node.Status())
+}
+
+// outdated reports whether e, which has claims, needs another version.
+func (t *Table) outdated(e *entry, now time.Time, status lanternway.Status) bool {
+	s, public := e.Sent, status.Addresses
+	if s == nil {
+		return true
+	}
+	if len(public) == 0 {
+		public = s.Public // The node has just started, and is most likely where it was.
+	}
+	switch offer := t.merge(e.Hand, e.Leases, now, public); {
+	case digest(*offer) != s.Digest:
+		return true
+	case !offer.Once:
+		return false // The node sees to the rest.
+	case s.Short && status.NetworkSize >= record.Quorum, followsNode(*offer) && !slices.Equal(public, s.Public):
+		return true
+	default:
+		return s.Expires.Sub(now) < s.Lifetime/2 && now.Add(offer.Lifetime).Sub(s.Expires) > lag
+	}
+}
+
+func (t *Table) sweepLater() {
+	if t.sweeper == nil && !t.closed && (len(t.entries) > 0 || len(t.file.changed) > 0) {
+		t.sweeper = time.AfterFunc(min(sweepPeriod, max(t.maxLifetime/6, time.Second)), t.sweep)
+	}
+}
+
+// sweep ends the claims that have run out, and publishes the records that are no longer true,
+// that will not last as long as their claims, or that can at last be saved.
+func (t *Table) sweep() {
+	status := t.node.Status()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.sweeper != nil {
+		t.sweeper.Stop()
+	}
+	if t.sweeper = nil; t.closed {
+		return
+	}
+	now := t.now()
+	for _, e := range t.entries {
+		if !e.idle() || t.inHand[e.key] > 0 {
+			continue
+		}
+		lapsed := t.drop(e, func(h Held) bool { return !h.Until.After(now) })
+		if h := e.Hand; h != nil && !h.Until.IsZero() && !h.Until.After(now) {
+			e.Hand, lapsed = nil, true
+			t.promise(e)
+		}
+		switch {
+		case lapsed && e.Hand == nil && len(e.Leases) == 0 && t.expired(e.key, now):
+			t.forget(e)
+		case len(e.Leases) == 0, t.outdated(e, now, status):
+			t.publish(e)
+		}
+	}
+	t.startWriting()
+	t.sweepLater()
+}
+
+// expired reports whether the node's record under key has ended by itself, and needs no withdrawal.
+func (t *Table) expired(key lanternway.Key, now time.Time) bool {
+	p, known := t.offered(key)
+	return !known || p.Offer.Once && len(p.Record.Signed) > 0 && p.Record.Expires.Before(now.Add(lag))
+}

@@ -1,0 +1,177 @@
+package tracker
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
+)
+
+// proofTime is how long a client is given to show that it has a torrent.
+const proofTime = 4 * time.Second
+
+// A room decides whose leases stay when there is no place for all.
+//
+// A stranger's torrent can make a client send any announce, with any port, so nothing in one shows who wrote it.
+// But a client shakes hands only for a torrent that it has. When room is short, it is asked to.
+type room struct {
+	leases *lease.Table
+	has    func(ctx context.Context, client netip.AddrPort, hash string) bool
+
+	auditing atomic.Bool
+	// turns have one handshake at a time go to a port, since Transmission takes no more from one address.
+	turns [64]chan struct{}
+}
+
+func newRoom(leases *lease.Table) *room {
+	r := &room{leases: leases, has: hasTorrent}
+	for i := range r.turns {
+		r.turns[i] = make(chan struct{}, 1)
+	}
+	return r
+}
+
+// hold is [lease.Table.Hold], but takes the place of a lease that its client does not bear out, if there is no other.
+// When it fails, again says that it may succeed soon.
+func (r *room) hold(ctx context.Context, key lanternway.Key, l lease.Lease) (running time.Duration, again bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, proofTime)
+	defer cancel()
+	newcomer := lease.Held{Lease: l, Key: key}
+	if others := r.leases.On(key, lease.Tracker); len(others) >= lease.MaxClients && !slices.ContainsFunc(others, isClient(l.Client)) {
+		r.dropOneOf(ctx, others)
+	}
+	_, running, err = r.leases.Hold(key, l)
+	crowd := r.leases.Crowd(lease.Tracker)
+	unchecked := r.audit(crowd)
+	if !errors.Is(err, lease.ErrFull) {
+		return running, false, err
+	}
+	doubted, hoards := mostDoubted(crowd, l.Client)
+	if doubted == nil {
+		return 0, unchecked, err
+	}
+	if newcomer.Standing = r.check(ctx, newcomer); newcomer.Standing != lease.Confirmed && !hoards {
+		return 0, ctx.Err() != nil, err
+	}
+	// Others may have made room or taken it meanwhile.
+	for doubted, _ = mostDoubted(r.leases.Crowd(lease.Tracker), l.Client); ; doubted, _ = mostDoubted(r.leases.Crowd(lease.Tracker), l.Client) {
+		for _, h := range doubted {
+			r.leases.Release(h.Key, lease.Tracker, h.Client)
+		}
+		if _, running, err = r.leases.Hold(key, l); err == nil || doubted == nil {
+			r.leases.Note(newcomer, newcomer.Standing)
+			return running, err != nil, err
+		}
+	}
+}
+
+func isClient(client string) func(lease.Held) bool {
+	return func(h lease.Held) bool { return h.Client == client }
+}
+
+// dropOneOf ends the first of the leases on a key that is not borne out. Transmission leaves one behind whenever it quits.
+func (r *room) dropOneOf(ctx context.Context, leases []lease.Held) {
+	var checks sync.WaitGroup
+	for i, h := range leases {
+		checks.Go(func() { leases[i].Standing = r.check(ctx, h) })
+	}
+	checks.Wait()
+	if at := slices.IndexFunc(leases, func(h lease.Held) bool { return h.Standing != lease.Confirmed }); at >= 0 {
+		r.leases.Release(leases[at].Key, lease.Tracker, leases[at].Client)
+	}
+}
+
+// mostDoubted returns the leases on one key, all of which are doubted, from the client that has most such. hoards says
+// that it has over half of the room for them, and is not the given one: even a client that can show nothing may have some of that.
+func mostDoubted(crowd [][]lease.Held, client string) (leases []lease.Held, hoards bool) {
+	counts, most := map[string]int{}, 0
+	for _, on := range crowd {
+		if slices.ContainsFunc(on, func(h lease.Held) bool { return h.Standing != lease.Doubted }) {
+			continue
+		}
+		if counts[on[0].Client]++; counts[on[0].Client] > most {
+			leases, most = on, counts[on[0].Client]
+		}
+	}
+	return leases, most > lease.MaxKeys/2 && leases[0].Client != client
+}
+
+// audit has the leases of a full tracker checked in the background, and reports whether any have yet to be.
+func (r *room) audit(crowd [][]lease.Held) bool {
+	byClient := map[string][]lease.Held{}
+	for _, h := range slices.Concat(crowd...) {
+		if h.Standing == lease.Unchecked {
+			byClient[h.Client] = append(byClient[h.Client], h)
+		}
+	}
+	if len(byClient) == 0 || r.auditing.Swap(true) {
+		return len(byClient) > 0
+	}
+	var clients sync.WaitGroup
+	for _, leases := range byClient {
+		clients.Go(func() {
+			for _, h := range leases {
+				r.leases.Note(h, r.check(context.Background(), h))
+			}
+		})
+	}
+	go func() {
+		clients.Wait()
+		r.auditing.Store(false)
+	}()
+	return true
+}
+
+func (r *room) check(ctx context.Context, h lease.Held) lease.Standing {
+	if !h.At.IsValid() {
+		return lease.Doubted
+	}
+	turn := r.turns[int(h.At.Port())%len(r.turns)]
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return lease.Unchecked
+	}
+	ctx, cancel := context.WithTimeout(ctx, proofTime)
+	defer cancel()
+	if r.has(ctx, h.At, hashOf(h.Key)) {
+		return lease.Confirmed
+	}
+	return lease.Doubted
+}
+
+// Release ends a client's leases on keys, and returns how many there were. It is for a client that has had the tracker taken off,
+// and will not say so. That is the one with the port, and any of the same program at whose port nobody listens: it may have been
+// restarted on another, or have announced the one that its router gave it.
+func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program string, port uint16) (released int, err error) {
+	gone := map[netip.AddrPort]bool{{}: true}
+	isGone := func(at netip.AddrPort) bool {
+		if _, tried := gone[at]; !tried {
+			conn, err := (&net.Dialer{Timeout: time.Second}).DialTCP(ctx, "tcp", netip.AddrPort{}, at)
+			if gone[at] = err != nil; err == nil {
+				conn.Close()
+			}
+		}
+		return gone[at]
+	}
+	for _, key := range keys {
+		for _, h := range t.leases.On(key, lease.Tracker) {
+			samePort := portOf(h.Client) == strconv.Itoa(int(port))
+			if samePort && (h.Program == "" || h.Program == program || h.Client == portOf(h.Client)) || h.Program == program && isGone(h.At) {
+				t.starved.end(hashOf(key), h.Client)
+				t.leases.Release(key, lease.Tracker, h.Client)
+				released++
+			}
+		}
+	}
+	return released, t.leases.Sync(ctx)
+}

@@ -1,0 +1,129 @@
+package tracker
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
+)
+
+func numbered(torrent int) lanternway.Key { return keyOf(fmt.Sprintf("%020d", torrent)) }
+
+// seed announces a torrent, and reports whether it is published.
+func seed(tracker *Tracker, torrent, port int, header ...string) bool {
+	w := get(tracker, fmt.Sprintf("info_hash=%020d&port=%d&numwant=0", torrent, port), header...)
+	synctest.Wait()
+	return !strings.Contains(w.Body.String(), "cannot find you")
+}
+
+func clientsOn(tracker *Tracker, torrent int) string {
+	var clients []string
+	for _, h := range tracker.leases.On(numbered(torrent), lease.Tracker) {
+		clients = append(clients, portOf(h.Client))
+	}
+	return strings.Join(clients, " ")
+}
+
+// roomStory has a client at port 6881 that shakes hands for the torrents with numbers below 2,000.
+func roomStory(t *testing.T, tell func(*testing.T, *Tracker)) {
+	swarmStory(t, 0, func(t *testing.T, _ *swarmNode, tracker *Tracker, _ <-chan time.Time) {
+		tracker.room.has = func(_ context.Context, at netip.AddrPort, hash string) bool {
+			return at.Port() == 6881 && hash < fmt.Sprintf("%020d", 2000)
+		}
+		tell(t, tracker)
+	})
+}
+
+func TestAStrangersAnnouncesGiveWayToRealOnes(t *testing.T) {
+	for name, port := range map[string]func(int) int{
+		"one port": func(int) int { return 1 }, "many ports": func(i int) int { return i }, "the client's port": func(int) int { return 6881 },
+	} {
+		roomStory(t, func(t *testing.T, tracker *Tracker) {
+			seed(tracker, 0, 6881)
+			for forged := 2000; forged < 2020+lease.MaxKeys; forged++ {
+				seed(tracker, forged, port(forged))
+			}
+			for torrent := 1; torrent < 20; torrent++ {
+				seed(tracker, torrent, 6881)
+				seed(tracker, 5000+torrent, port(5000+torrent))
+			}
+			for torrent := range 20 {
+				if clientsOn(tracker, torrent) != "6881" {
+					t.Fatalf("with %s, the user's torrent %d is not published", name, torrent)
+				}
+			}
+			if name == "one port" && !seed(tracker, 9000, 7000) {
+				t.Error("a client that allows no encryption has no room")
+			}
+		})
+	}
+}
+
+func TestRealAnnouncesDoNotPushEachOtherOut(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		for torrent := range lease.MaxKeys + 20 {
+			if seed(tracker, torrent, 6881) != (torrent < lease.MaxKeys) {
+				t.Fatalf("torrent %d", torrent)
+			}
+		}
+	})
+}
+
+func TestDeadPortsGoBeforeALiveClient(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		for _, port := range []int{6881, 1, 2, 3, 4, 5} {
+			seed(tracker, 0, port)
+		}
+		if got := clientsOn(tracker, 0); got != "6881 3 4 5" {
+			t.Errorf("the record has %s", got)
+		}
+	})
+}
+
+func TestAMagnetLinkThatMayBePrivateIsNotPublishedAsASeed(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		if ask(t, tracker, 0, Unread+"=1&"+starved); clientsOn(tracker, 0) != "6881" {
+			t.Error("a seeder cannot find the download")
+		}
+		if r := ask(t, tracker, 0, Unread+"=1&left=0"); clientsOn(tracker, 0) != "" || len(r.Peers) == 0 || r.Warning == "" {
+			t.Errorf("it is published for %q, and was told %+v", clientsOn(tracker, 0), r)
+		}
+	})
+}
+
+func TestReleaseEndsOneClientsLeases(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		seed(tracker, 0, 6881, "User-Agent", "qBittorrent/4.5.2")
+		seed(tracker, 0, 51413, "User-Agent", "Transmission/3.00")
+		tracker.leases.Hold(numbered(0), lease.Lease{Door: lease.Tracker, Client: "40000", Program: "qbittorrent", Lifetime: time.Hour})
+		if n, err := tracker.Release(t.Context(), []lanternway.Key{numbered(0)}, "qbittorrent", 6881); n != 2 || err != nil || clientsOn(tracker, 0) != "51413" {
+			t.Errorf("released %d (%v), and left %s", n, err, clientsOn(tracker, 0))
+		}
+	})
+}
+
+func TestAPageThatHasReboundItsNameCannotAnnounce(t *testing.T) {
+	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		for host, want := range map[string]int{"evil.example:7500": 403, "192.0.2.7:7500": 403, "0.0.0.0:7500": 200, "127.0.0.1:7500": 200} {
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://"+host+Path+"?"+hash+"&port=1&event=stopped", nil)
+			r.RemoteAddr = "127.0.0.1:50000"
+			r.Header.Set("User-Agent", "x")
+			tracker.serveBound(w, r.WithContext(context.WithValue(r.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 7500})))
+			if w.Code != want {
+				t.Errorf("%s got %d %s", host, w.Code, w.Body)
+			}
+		}
+		if synctest.Wait(); len(node.published) > 0 {
+			t.Errorf("a stop without a lease published %s", <-node.published)
+		}
+	})
+}

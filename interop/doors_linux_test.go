@@ -1,0 +1,116 @@
+package interop
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/lab/testbed"
+)
+
+// waysOut has announces come by the API's port from a machine with a VPN that the node is not in.
+func waysOut(t *testing.T, internet *testbed.Internet) {
+	host := newRouter(t, internet).newHost(2)
+	host.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
+	host.Run("sh", "-ec", "ip route add default via 10.8.0.1 table 100; ip rule add uidrange 65534-65534 table 100")
+	node := internet.StartNode(host, "--api", "0.0.0.0:7400", "--token-file", "token")
+	node.Await(lanternway.Client)
+	token, _ := os.ReadFile(filepath.Join(host.Dir, "token"))
+
+	const refused, taken = "put both in the same VPN", "8:interval"
+	const query = "?info_hash=01234567890123456789&port=6881&numwant=0"
+	fetch := "aria2c --no-conf --quiet --dir=$d --out=answer "
+	for _, c := range []struct{ command, want string }{
+		{"setpriv --reuid=65534 " + fetch + "'" + announceURL + query + "'", refused},
+		{fetch + "--interface=10.8.0.2 '" + announceURL + query + "'", refused},
+		{fetch + "--interface=10.8.0.2 'http://192.168.1.2:7400/announce" + query + "&token=" + strings.TrimSpace(string(token)) + "'", refused},
+		{fetch + "--interface=192.168.1.2 '" + announceURL + query + "'", taken},
+		{"setpriv --reuid=65533 " + fetch + "'" + announceURL + query + "'", taken},
+	} {
+		if page, _ := node.API.Library(t.Context(), ""); c.want == refused && page.Total > 0 {
+			t.Errorf("the node publishes %+v", page)
+		}
+		got, _ := host.Try("sh", "-c", `d=$(mktemp -d); chmod 777 $d; cd $d; HOME=$d `+c.command+`; cat answer; rm -r $d`)
+		if !strings.Contains(got, c.want) {
+			t.Errorf("%s got %q", c.command, got)
+		}
+	}
+}
+
+// twoCommunities attaches a client to a second node, while it has torrents of the first.
+func twoCommunities(t *testing.T, internet *testbed.Internet) {
+	h := join(t, internet)
+	const second = "http://127.0.0.1:7410"
+	h.Run(internet.Program, "network", "new", "other", "--difficulty", "1")
+	h.Start(internet.Program, "node", "other.toml", "--data", "second", "--listen", ":7510", "--api", second, "--mdns=false", "--port-mapping", "off")
+	transmission(t, h.Host, makeTorrent("open", version1, announceURL).save(t, h.Host))
+	h.Run("transmission-remote", "127.0.0.1", "--add", makeTorrent("closed", version1|private, announceURL).save(t, h.Host))
+	testbed.Eventually(t, "the second node attaches", func() bool {
+		_, err := h.Try(internet.Program, "attach", "transmission", "--api", second)
+		return err == nil
+	})
+	for number, want := range map[string]bool{"1": true, "2": false} {
+		got := h.Run("transmission-remote", "127.0.0.1", "--torrent", number, "--info-trackers")
+		if !strings.Contains(got, ":7400") || strings.Contains(got, ":7410") != want {
+			t.Errorf("torrent %s has %s", number, got)
+		}
+	}
+}
+
+// aria2AsTheGuideSays seeds a torrent whose own tracker works. That is a second node's, which stands for any.
+func aria2AsTheGuideSays(t *testing.T, internet *testbed.Internet) {
+	guide, _ := os.ReadFile("../docs/guides/bittorrent.md")
+	flags := regexp.MustCompile("--bt-(?:exclude-)?tracker=[^\\s`]+").FindAllString(strings.ReplaceAll(string(guide), "'", ""), -1)
+	h, m := join(t, internet), makeTorrent("elsewhere", version1, "http://127.0.0.1:7410/announce")
+	h.Run(internet.Program, "network", "new", "other", "--difficulty", "1")
+	h.Start(internet.Program, "node", "other.toml", "--data", "second", "--listen", "127.0.0.1:7510", "--api", "127.0.0.1:7410")
+	testbed.Eventually(t, "the other tracker answers", func() bool {
+		_, err := h.Try(internet.Program, "status", "--api", "127.0.0.1:7410")
+		return err == nil
+	})
+	write(t, h.Host, m.name, m.content)
+	h.Start("aria2c", append(flags, "--no-conf", "--enable-dht=false", "--enable-dht6=false", "--enable-peer-exchange=false",
+		"--bt-enable-lpd=false", "--check-integrity", "--seed-ratio=0.0", m.save(t, h.Host))...)
+	testbed.Eventually(t, "aria2 is found", func() bool {
+		_, err := h.Try(internet.Program, "find", m.name+".torrent")
+		return err == nil
+	})
+}
+
+// strangerFillsTheTracker has each real client show that it has a torrent, by the handshake.
+func strangerFillsTheTracker(t *testing.T, internet *testbed.Internet) {
+	h := newHome(t, internet)
+	forge := func(number int) string {
+		response, err := h.HTTP().Get(fmt.Sprintf("%s?info_hash=%020d&port=%d&numwant=0", announceURL, number, 10_000+number))
+		if err != nil || response.StatusCode != http.StatusOK {
+			t.Fatal(response, err)
+		}
+		answer, _ := io.ReadAll(response.Body)
+		return string(answer)
+	}
+	for number := range lease.MaxKeys {
+		forge(number)
+	}
+	if got := forge(lease.MaxKeys); !strings.Contains(got, "too many records") {
+		t.Fatalf("a full tracker answers %q", got)
+	}
+	h.seed(makeTorrent("by-qbittorrent", version1, boundURL))
+	byTransmission, byAria2 := makeTorrent("by-transmission", version1, announceURL), makeTorrent("by-aria2", version1, announceURL)
+	transmission(t, h.Host, byTransmission.save(t, h.Host))
+	h.Start("aria2c", "--no-conf", "--enable-dht=false", "--enable-dht6=false", "--enable-peer-exchange=false",
+		"--bt-enable-lpd=false", "--listen-port=6882", byAria2.save(t, h.Host))
+	// The records themselves wait behind the stranger's, which takes minutes at the usual upload cap.
+	for _, program := range []string{"qbittorrent", "transmission", "aria2"} {
+		timed(t, program+" has a lease", func() bool {
+			leases, _ := os.ReadFile(filepath.Join(h.Dir, ".local/share/lanternway/leases.jsonl"))
+			return strings.Contains(string(leases), `"program":"`+program+`"`)
+		})
+	}
+}
