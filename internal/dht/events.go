@@ -179,11 +179,11 @@ func (p *Peer) moved() {
 }
 
 // takePlace has a peer that strangers can reach listed and caught up, once it knows its zone.
-// Any other peer sends its heartbeats.
+// Every peer sends its heartbeats.
 func (p *Peer) takePlace() {
 	listedAt := p.nat.Open()
 	if p.nat.Outdated() {
-		listedAt = [2]netip.AddrPort{} // Most members will stop listing it, and then nobody would fetch its heartbeats.
+		listedAt = [2]netip.AddrPort{} // Most members will stop listing it, and then nobody would send it heartbeats.
 	}
 	p.witness.Pulse(listedAt)
 	if p.roll.Knows(p.env.Self.Position) {
@@ -292,6 +292,7 @@ func (p *Peer) setClock(now time.Time) {
 // comeBack runs after an absence, in which the peer may have missed anything.
 func (p *Peer) comeBack(away time.Duration) {
 	p.env.After(0, p.publisher.Resume)
+	p.witness.Away()
 	if p.roll.Size() == 0 || p.roll.Zone.Len() <= 1 && p.roll.Lapsed.Len() == 0 && away < staleAfter {
 		return
 	}

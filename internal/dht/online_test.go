@@ -3,11 +3,13 @@
 package dht
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/presence"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -54,7 +56,7 @@ func TestProvidersAreOnlineUntilTheyAreKilled(t *testing.T) {
 	w.nodes[2].expectState(content(0), providers[0], presence.Gone)
 }
 
-func TestMembersSendNothingToBeSeenOnline(t *testing.T) {
+func TestNoPeerSendsMoreThanAHeartbeatToEachWitnessInAPeriod(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 20)
 	w.run(5 * time.Minute)
@@ -69,9 +71,89 @@ func TestMembersSendNothingToBeSeenOnline(t *testing.T) {
 		return true
 	}
 	client := w.addBehindNAT()
-	if w.run(5 * time.Minute); len(beats) != 1 || beats[client] == 0 || beats[client] > 13*wire.MaxWitnesses {
-		t.Errorf("%d peers sent heartbeats, and the client %d", len(beats), beats[client])
+	w.run(5 * time.Minute)
+	for _, n := range w.nodes {
+		if beats[n] == 0 && n.Peer != nil || beats[n] > 13*wire.MaxWitnesses {
+			t.Errorf("%v sent %d heartbeats, where the client is %v", n.contact.Addr, beats[n], client.contact.Addr)
+		}
 	}
+}
+
+func TestAMemberThatTurnsSlowIsNotCalledOffline(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	member := w.nodes[15]
+	member.save(provide(0))
+	w.run(6 * time.Minute)
+	member.delay = 2 * time.Second
+	for _, reader := range w.nodes[:12] {
+		if r := reader.findOnline(content(0)); r.Err != nil || r.Presence.States[member.contact.Key] == presence.Gone {
+			t.Fatalf("the states are %v and the error %v", r.Presence.States, r.Err)
+		}
+		w.run(10 * time.Second)
+	}
+	member.kill()
+	w.run(65 * time.Second)
+	w.nodes[13].expectState(content(0), member, presence.Gone)
+}
+
+func TestAClientIsOnlineThoughNoMemberAroundItHasItsIPVersion(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 60, func(i int, n *node) {
+		if i%12 == 0 {
+			n.also = publicV6(i)
+		}
+	})
+	for {
+		client := w.add()
+		around := slices.SortedFunc(slices.Values(w.nodes[:60]), func(a, b *node) int {
+			return client.contact.Position.Compare(a.contact.Position, b.contact.Position)
+		})
+		if slices.ContainsFunc(around[:wire.MaxWitnesses], func(n *node) bool { return n.also.IsValid() }) {
+			continue
+		}
+		client.contact.Addr, client.sentTo = publicV6(200), map[netip.AddrPort]bool{}
+		client.lets = func(from netip.AddrPort) bool { return client.sentTo[from] }
+		client.startWith(wire.Contact{ID: w.nodes[0].contact.ID, Addr: w.nodes[0].also})
+		w.run(2 * time.Minute)
+		if got := w.nodes[1].check(client); got != presence.Online {
+			t.Fatalf("its state is %d", got)
+		}
+		client.kill()
+		w.run(65 * time.Second)
+		if got := w.nodes[1].check(client); got != presence.Gone {
+			t.Fatalf("after it has stopped its state is %d", got)
+		}
+		return
+	}
+}
+
+func TestWitnessesThatWereAwayDenyNobody(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	client := w.addBehindNAT()
+	w.run(6 * time.Minute)
+	for _, n := range w.nodes[:12] {
+		n.paused = true
+	}
+	w.run(2 * time.Minute)
+	client.paused = true // So that its next heartbeat is still to come.
+	for _, n := range w.nodes[:12] {
+		n.resume()
+	}
+	w.run(time.Second)
+	if got := w.nodes[1].check(client); got == presence.Gone {
+		t.Fatal("it is called offline")
+	}
+}
+
+// check returns what n can learn of whether other is online.
+func (n *node) check(other *node) (state presence.State) {
+	n.Wake(n.clock())
+	n.checker.Check(&rpc.Job{Purpose: wire.ForLookup}, other.contact.Key, func(s presence.State) { state = s })
+	n.drain()
+	n.w.run(presence.Limit + time.Second)
+	return state
 }
 
 func TestAPageOfProvidersWhoHaveLeftIsReadPast(t *testing.T) {

@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	// spreadTime is how long a new announcement takes to reach a member's witnesses, at the worst.
-	spreadTime = 5 * time.Minute
+	// noticeTime is how long a member must have served before every peer that it witnesses has sent it a heartbeat.
+	noticeTime = Period + Period/2
 	// opinions is how many members a peer in a crowd asks who its witnesses are, in each Period.
 	opinions = 4
 )
 
-// A Beacon sends a peer's heartbeats to its witnesses, unless they can come and fetch them.
+// A Beacon sends a peer's heartbeats to its witnesses.
 type Beacon struct {
 	env     *env.Env
 	ep      *rpc.Endpoint
@@ -45,18 +45,17 @@ func (b *Beacon) Pulse(open [2]netip.AddrPort) {
 	if open != b.open {
 		b.open, b.opened = open, now
 	}
-	if b.served() >= spreadTime {
-		b.told = nil
-		return
-	}
 	witnesses, told := witnessesOf(b.members, b.env.Self.Position, b.ep.Families), make(map[wire.Contact]time.Time, wire.MaxWitnesses)
+	if len(witnesses.Contacts) < min(bridges, int(witnesses.Count)) {
+		addBridges(witnesses, b.members, b.env.Self.Position, b.ep.Families)
+	}
 	for _, c := range witnesses.Contacts {
-		if told[c] = b.told[c]; now.Sub(told[c]) >= Period {
+		if told[c] = b.told[c]; b.env.Since(told[c]) >= Period {
 			told[c] = now
 			b.beat(c)
 		}
 	}
-	if b.told = told; witnesses.Count > wire.MaxWitnesses && now.Sub(b.consulted) >= Period {
+	if b.told = told; witnesses.Count > wire.MaxWitnesses && b.env.Since(b.consulted) >= Period {
 		b.consulted = now
 		b.consult()
 	}
@@ -97,10 +96,13 @@ func (b *Beacon) beat(witness wire.Contact) {
 
 // Assume puts b in the state of a peer that has long served at open. It is for simulations.
 func (b *Beacon) Assume(open [2]netip.AddrPort) {
-	b.open, b.opened = open, b.env.Now().Add(-spreadTime)
+	b.open, b.opened = open, b.env.Now().Add(-Lifetime)
 }
 
-// served returns for how long the peer has been a member at its present addresses.
+// Away takes an absence that has just ended. The peer may have missed any heartbeat, and its own may all have been lost.
+func (b *Beacon) Away() { b.opened, b.told = b.env.Now(), nil }
+
+// served returns for how long the peer has been a member at its present addresses, without an absence.
 func (b *Beacon) served() time.Duration {
 	if b.open == [2]netip.AddrPort{} {
 		return 0

@@ -86,7 +86,9 @@ func (c *Checker) Check(job *rpc.Job, key identity.Key, done func(State)) (stop 
 	route := c.table.Route(k.peer.Position)
 	if route.Own > 0 {
 		k.sources++
-		k.take(witnessesOf(c.members, k.peer.Position, c.ep.Families))
+		found := witnessesOf(c.members, k.peer.Position, c.ep.Families)
+		addBridges(found, c.members, k.peer.Position, c.ep.Families)
+		k.take(found)
 	}
 	for _, lister := range route.Listers[:min(len(route.Listers), max(listers-route.Own, 0))] {
 		k.sources++
@@ -102,18 +104,27 @@ func (c *Checker) Check(job *rpc.Job, key identity.Key, done func(State)) (stop 
 	return k.stop
 }
 
-// take asks the witnesses in a list who have not been asked yet.
+// take asks the witnesses in a list who have not been asked yet. Those who are far off, or beyond its count, are bridges.
+// They can show a heartbeat and have no other say, since a liar can become one from anywhere.
 func (k *check) take(found *wire.Found) {
 	var list []wire.Contact
-	for _, c := range found.Contacts[:min(len(found.Contacts), wire.MaxWitnesses)] {
+	bridged := 0
+	for i, c := range found.Contacts[:min(len(found.Contacts), wire.MaxWitnesses)] {
 		_, asked := k.said[c]
-		if !asked && (k.peer.Position.To(c.Position) > k.members.Radius(farthest) || !k.ep.Families.Usable[wire.IPOf(c.Addr)] || !k.env.Rules.Allows(c.Addr)) {
+		bridge := i >= int(found.Count) || k.peer.Position.To(c.Position) > k.members.Radius(farthest)
+		if bridge {
+			bridged++
+		}
+		if !asked && (bridge && bridged > bridges || !k.ep.Families.Usable[wire.IPOf(c.Addr)] || !k.env.Rules.Allows(c.Addr)) {
 			continue
 		}
 		if !asked && !k.env.HasWorked(c.ID) {
 			return // No honest list has such a member.
 		}
-		if list = append(list, c); !asked {
+		if !bridge {
+			list = append(list, c)
+		}
+		if !asked {
 			k.ask(c)
 		}
 	}

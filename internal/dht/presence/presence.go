@@ -1,9 +1,8 @@
 // Package presence tells whether the owners of records are online.
 //
 // Most owners are behind NATs, where a reader cannot ask them. So each peer has witnesses: the
-// members around its own position. A peer that strangers cannot reach sends them a heartbeat, which
-// is its signature of the time. One that they can reach sends nothing, since its witnesses list it
-// and can fetch a heartbeat when a reader wants one.
+// members around its own position. It sends them a heartbeat, which is its signature of the time.
+// Members do so too, since within the time that a reader waits, a slow one cannot be told from one that has stopped.
 //
 // A witness can withhold a heartbeat and cannot forge one. So one honest witness shows that a
 // peer is online, and no number of liars can show that for long after it has gone.
@@ -12,6 +11,7 @@ package presence
 import (
 	"cmp"
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -31,6 +31,9 @@ const (
 	Witnesses = wire.MaxWitnesses / 2
 	// farthest is how many members are expected within the distance beyond which none is taken for a witness.
 	farthest = 4 * Witnesses
+	// A peer may lack the IP version of all those around it. So bridges of its witnesses have both
+	// versions, if there are so many among the bridgeReach closest members.
+	bridges, bridgeReach = 4, 256
 )
 
 // A State is what is known of a peer. The states are in the order in which records are shown.
@@ -77,4 +80,24 @@ func witnessesOf(m *membership.Members, position keyspace.Point, families rpc.Fa
 		}
 	}
 	return found
+}
+
+// addBridges adds to found, which has the witnesses around position, those beyond them that have both IP versions.
+func addBridges(found *wire.Found, m *membership.Members, position keyspace.Point, families rpc.Families) {
+	passed, both := 0, 0
+	for e := range m.Live(&m.Zone.Roster, position) {
+		if passed++; passed > bridgeReach || both == bridges || len(found.Contacts) == wire.MaxWitnesses {
+			return
+		}
+		if !hasBoth(e.Addrs()) {
+			continue
+		}
+		if both++; passed > int(found.Count) {
+			found.Contacts = append(found.Contacts, wire.Contact{ID: e.ID(), Addr: families.Pick(m.Addrs(e))})
+		}
+	}
+}
+
+func hasBoth(addrs [2]netip.AddrPort) bool {
+	return addrs[wire.IPv4].IsValid() && addrs[wire.IPv6].IsValid()
 }

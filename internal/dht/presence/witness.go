@@ -52,13 +52,15 @@ func (w *Witness) ServeBeat(q *rpc.Inquiry, m *wire.Beat) {
 // ServeWho names the witnesses of a position.
 func (w *Witness) ServeWho(q *rpc.Inquiry, m *wire.Who) {
 	found, room := witnessesOf(w.members, m.Position, q.Families()), q.Room-wire.EmptyFoundSize
+	addBridges(found, w.members, m.Position, q.Families())
 	if found.Contacts = wire.Fit(found.Contacts, &room, wire.ContactSize); !found.Whole {
 		found = new(wire.Found)
 	}
 	q.Reply(found)
 }
 
-// ServeSeek shows a peer's last heartbeat. If that peer is a member and has not been heard lately, it is asked first.
+// ServeSeek shows a peer's last heartbeat. If that peer is a member and has not been heard lately, it is asked
+// first, since it may not know of us yet.
 func (w *Witness) ServeSeek(q *rpc.Inquiry, m *wire.Seek) {
 	switch {
 	case m.Peer.Key == w.env.Self.Key:
@@ -70,15 +72,14 @@ func (w *Witness) ServeSeek(q *rpc.Inquiry, m *wire.Seek) {
 	}
 	e, listed := w.members.Get(m.Peer.Position)
 	if !listed || e.ID() != m.Peer {
-		// Having heard nothing means nothing until the peer has had time to learn of us, and we have had room for it.
-		w.answer(q, w.watched[m.Peer.Key], w.served() > Period+Period/2 && w.env.Since(w.overflowed) > Lifetime)
+		w.answer(q, w.watched[m.Peer.Key], true)
 		return
 	}
 	member, usable := w.members.Contact(e)
 	switch peer := w.watch(m.Peer.Key); {
 	case peer == nil || !usable || w.held == maxHeld:
 		w.answer(q, peer, false)
-	case peer.waiting == nil && min(w.env.Since(peer.heard), w.env.Since(peer.asked)) < Period:
+	case w.env.Since(peer.heard) < Lifetime || peer.waiting == nil && w.env.Since(peer.asked) < Period:
 		w.answer(q, peer, !peer.busy)
 	default:
 		if peer.waiting, w.held = append(peer.waiting, q), w.held+1; len(peer.waiting) == 1 {
@@ -103,12 +104,13 @@ func (w *Witness) fetch(member wire.Contact, peer *watched) {
 	})
 }
 
-// answer says that there is no heartbeat only if we are sure that one would have reached us.
+// answer says that there is no heartbeat only if we are sure that one would have reached us: the peer
+// has had time to learn of us, and we have been listening and have had room for it.
 func (w *Witness) answer(q *rpc.Inquiry, peer *watched, sure bool) {
 	switch {
 	case peer != nil && w.env.Since(peer.heard) < Lifetime:
 		q.Reply(&wire.Seen{Heartbeat: peer.heartbeat})
-	case sure:
+	case sure && w.served() > noticeTime && w.env.Since(w.overflowed) > Lifetime && !w.ep.Strained():
 		q.Reply(&wire.Seen{})
 	default:
 		q.Refuse(wire.Busy)
@@ -136,6 +138,11 @@ func (w *Witness) watch(key identity.Key) *watched {
 	return w.watched[key]
 }
 
+// near reports whether we may be a witness of the peer at position.
 func (w *Witness) near(position keyspace.Point) bool {
-	return w.env.Self.Position.To(position) <= w.members.Radius(farthest)
+	reach := farthest
+	if hasBoth(w.open) {
+		reach = 2 * bridgeReach
+	}
+	return w.env.Self.Position.To(position) <= w.members.Radius(float64(reach))
 }
