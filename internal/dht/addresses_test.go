@@ -214,3 +214,49 @@ func TestAMemberIsListedOnlyInTheIPVersionInWhichItIsOpen(t *testing.T) {
 		t.Error("it still gives its IPv6 address")
 	}
 }
+
+func TestAPeerWhoseIPv4StopsWorkingTurnsToIPv6AndBack(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 12, func(i int, n *node) { n.also = publicV6(i) })
+	n := w.nodes[5]
+	w.run(10 * time.Minute)
+	w.tap = func(from *node, d Datagram) bool { return d.To.Addr().Is6() || from != n && d.To != n.contact.Addr }
+	saved := w.nodes[1].save(provide(0))
+	w.run(time.Minute)
+	n.expect(content(0), saved)
+	n.save(provide(1))
+	w.run(3 * time.Minute)
+	if c, _ := w.nodes[1].listed(n); c.Addr != n.also || !slices.Equal(n.nat.Addresses(), []netip.AddrPort{n.also}) {
+		t.Fatalf("it is listed at %v, and takes itself to be at %v", c.Addr, n.nat.Addresses())
+	}
+	w.tap = nil
+	w.run(3 * time.Minute)
+	if n.nat.Open() != [2]netip.AddrPort{n.contact.Addr, n.also} {
+		t.Errorf("with IPv4 back it is open at %v", n.nat.Open())
+	}
+}
+
+func TestTheOnlyMemberWithIPv6FollowsItsMachinesAddress(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 10, func(i int, n *node) {
+		if i == 9 {
+			n.also = publicV6(i)
+		}
+	})
+	n := w.nodes[9]
+	expect := func(when string) {
+		t.Helper()
+		if got := n.nat.Open(); got != [2]netip.AddrPort{n.contact.Addr, n.also} {
+			t.Errorf("%s it is open at %v", when, got)
+		}
+	}
+	expect("at first")
+	n.also = publicV6(100)
+	n.becomes(Serving, n.contact.Addr, n.also)
+	expect("after a move")
+	n.kill()
+	n.also = publicV6(101)
+	n.start()
+	w.run(time.Minute)
+	expect("after a move while it was stopped")
+}

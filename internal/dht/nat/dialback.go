@@ -73,7 +73,7 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 		return
 	}
 	f, stranger := &m.families[wire.IPOf(q.Addr)], !m.acquaintances.Has(m.door(q.Addr))
-	if q.To == f.public {
+	if f.visited = m.env.Now(); q.To == f.public {
 		f.doubted = time.Time{}
 	}
 	if k, ok := q.Body.(*wire.Knock); ok {
@@ -148,29 +148,6 @@ func (m *Monitor) miss(f *family, strangers int) {
 	if f.missed, f.missedAt = f.missed+strangers, m.env.Now(); m.inDoubt(f) {
 		m.setOpen(f, false)
 	}
-}
-
-// pioneer has a member serve at its machine's own address in its other IP version, without proof, if too
-// few members have that version to give any. Otherwise a network whose bootstrap peers are listed in one
-// version would never come to use the other. Polls and probes correct it as soon as there is anyone to ask.
-func (m *Monitor) pioneer(f *family) {
-	local := m.local.public[f.ip]
-	if f.public.IsValid() || !local.IsValid() || !m.families[f.ip.Other()].open || !m.members.Knows(m.env.Self.Position) {
-		return
-	}
-	others := 0
-	for e := range m.members.Zone.In(keyspace.All) {
-		if e.Addrs()[f.ip].IsValid() {
-			if others++; others == probes {
-				return
-			}
-		}
-	}
-	// A knock may have opened it already, so setOpen would tell nobody of the address.
-	f.public, f.open = local, true
-	f.restart()
-	m.save(f)
-	m.Changed()
 }
 
 func (m *Monitor) setOpen(f *family, open bool) {

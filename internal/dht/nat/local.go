@@ -3,6 +3,7 @@ package nat
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -12,11 +13,12 @@ type Local struct {
 	// Both are by IP version. public is one address that needs no NAT, if there is any.
 	routed [2]bool
 	public [2]netip.AddrPort
+	all    []netip.AddrPort
 }
 
 // NewLocal sorts addresses by which of them are public.
 func NewLocal(addresses []netip.AddrPort, public func(netip.AddrPort) bool) Local {
-	var l Local
+	l := Local{all: slices.Clone(addresses)}
 	for _, a := range addresses {
 		switch v := wire.IPOf(a); {
 		case !a.Addr().IsGlobalUnicast():
@@ -31,3 +33,6 @@ func NewLocal(addresses []netip.AddrPort, public func(netip.AddrPort) bool) Loca
 
 // Routed reports whether the machine has an address of version v to reach others from.
 func (l *Local) Routed(v wire.IP) bool { return l.routed[v] }
+
+// Has reports whether addr is one of the machine's own.
+func (l *Local) Has(addr netip.AddrPort) bool { return slices.Contains(l.all, addr) }

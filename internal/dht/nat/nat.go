@@ -75,6 +75,10 @@ type family struct {
 	// doubted is when a reply first showed another address, if no datagram has come for public since.
 	doubted time.Time
 	appeal  appeal
+	// answered is when a reply last came in this version, and visited when a request did.
+	answered, visited time.Time
+	// unanswered counts the polls since then that had no reply, while the other version had.
+	unanswered int
 	dialBack
 }
 
@@ -143,10 +147,8 @@ func (m *Monitor) SetLocal(local []netip.AddrPort) {
 	m.setLocal(local)
 	for i := range m.families {
 		f := &m.families[i]
-		if f.restart(); !m.ep.Families.Usable[f.ip] && f.public.IsValid() {
-			m.setOpen(f, false)
-			*f, m.ep.Families.Working[f.ip] = family{ip: f.ip}, false
-			m.Changed()
+		if f.restart(); !m.ep.Families.Usable[f.ip] {
+			m.giveUp(f)
 		}
 	}
 	m.Check()
@@ -172,7 +174,8 @@ func (m *Monitor) Replied(from wire.Contact, reply *wire.Packet) {
 	if !m.env.Rules.Allows(from.Addr) {
 		return
 	}
-	if f := &m.families[v]; reply.To.IsValid() && wire.IPOf(reply.To) == v && f.abandoned(m.env.Now(), reply.To) {
+	f := &m.families[v]
+	if f.answered, f.unanswered = m.env.Now(), 0; reply.To.IsValid() && wire.IPOf(reply.To) == v && f.abandoned(m.env.Now(), reply.To) {
 		m.vote(f, reply.To)
 	}
 	if working[v] {
@@ -226,6 +229,9 @@ func (m *Monitor) poll(f *family) {
 		m.pollAgain(f, false)
 	})
 	m.env.After(m.ep.Gauge.FullPatience(), func() {
+		if silent && m.families[f.ip.Other()].answered.After(sent) && !f.answered.After(sent) {
+			m.unanswered(f)
+		}
 		if silent && gauged {
 			sample()
 			f.votes.Abstain(f.public)
