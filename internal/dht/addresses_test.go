@@ -260,3 +260,23 @@ func TestTheOnlyMemberWithIPv6FollowsItsMachinesAddress(t *testing.T) {
 	w.run(time.Minute)
 	expect("after a move while it was stopped")
 }
+
+func TestEveryReplyNamesTheAddressThatWasAskedAsItsSource(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 9)
+	holder, second := w.nodes[1], netip.MustParseAddr("10.9.9.9")
+	replies, codec := 0, wire.NewCodec(w.rules.ID(), holder.env.Keys)
+	holder.ArrivingAt(second)
+	w.tap = func(from *node, d Datagram) bool {
+		if h, _ := codec.Peek(d.Data); from == holder && h.Reply != (d.From == second) {
+			t.Errorf("a datagram leaves from %v, and it is a reply: %v", d.From, h.Reply)
+		} else if from == holder && h.Reply {
+			replies++
+		}
+		return true
+	}
+	w.nodes[2].save(provide(0))
+	if w.run(time.Minute); replies == 0 {
+		t.Error("nothing was tested")
+	}
+}

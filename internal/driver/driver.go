@@ -149,8 +149,12 @@ func (d *Driver) receive(from netip.AddrPort, datagram []byte) {
 	if s, ok := d.socket.(interface{ Arrived() time.Time }); ok {
 		arrived = s.Arrived()
 	}
+	var at netip.Addr
+	if s, ok := d.socket.(interface{ ArrivedAt() netip.Addr }); ok {
+		at = s.ArrivedAt()
+	}
 	d.step(func(now time.Time) {
-		if arrived.IsZero() {
+		if d.core.ArrivingAt(at); arrived.IsZero() {
 			d.core.Receive(now, from, datagram)
 		} else {
 			// This includes the wait for the lock. If the clock is set meanwhile, a few datagrams seem late.

@@ -31,6 +31,8 @@ type Endpoint struct {
 	// Families are the IP versions that the peer can use.
 	Families Families
 	Counters Counters
+	// ArrivedAt is the address of this machine that the next datagram was sent to, if the driver says.
+	ArrivedAt netip.Addr
 	// Mismatched, if set, takes the unproven word of a peer that we asked: it speaks the given
 	// version, or if that is ours, is of another network.
 	Mismatched func(from wire.Contact, version uint8)
@@ -144,8 +146,9 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	}
 	ep.Counters.Received.add(from, len(datagram))
 
+	at := ep.ArrivedAt
 	q := &Inquiry{Packet: request, Addr: from, Room: wire.Room(len(datagram), from) - ep.raise().Size(), Reply: func(body wire.Body) {
-		ep.send(&wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Raise: ep.raise(), Body: body}, h.Sender)
+		ep.send(&wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Raise: ep.raise(), Body: body}, h.Sender, at)
 	}}
 	before := ep.env.Spent()
 	if request.Clock.Sub(now).Abs() > network.Skew {
@@ -175,7 +178,7 @@ func (ep *Endpoint) turnAway(h wire.Header, from netip.AddrPort) {
 		ep.noteFlood(from)
 	}
 	if busy := ep.codec.Busy(ep.out.Spare(), h); ep.gate.Notifies(now) && ep.uplink.Notifies(now, OnWire(from, len(busy))) {
-		ep.emit(Datagram{To: from, Data: busy, Purpose: wire.ForTable})
+		ep.emit(Datagram{To: from, Data: busy, Purpose: wire.ForTable, From: ep.ArrivedAt})
 	}
 }
 
@@ -186,18 +189,18 @@ func (ep *Endpoint) noteFlood(from netip.AddrPort) {
 // Tell sends a request that needs no reply, at once, and returns the datagram's length.
 func (ep *Endpoint) Tell(purpose wire.Purpose, to wire.Contact, body wire.Request) int {
 	ep.env.Spend(handshakeTime)
-	return ep.send(&wire.Packet{Header: wire.Header{ID: ep.env.Rand.Uint64()}, Purpose: purpose, To: to.Addr, Body: body}, to.Key)
+	return ep.send(&wire.Packet{Header: wire.Header{ID: ep.env.Rand.Uint64()}, Purpose: purpose, To: to.Addr, Body: body}, to.Key, netip.Addr{})
 }
 
 // send completes packet, seals it for a peer and returns the datagram's length,
 // or 0 if there is no sealing it or no room for it.
-func (ep *Endpoint) send(packet *wire.Packet, to identity.Key) int {
+func (ep *Endpoint) send(packet *wire.Packet, to identity.Key, from netip.Addr) int {
 	packet.Sender, packet.Position = ep.env.Self.Key, ep.env.Self.Position
 	packet.BothIPs = ep.Families.Working == [2]bool{true, true}
 	packet.Salt, packet.Clock = ep.env.Rand.Uint64(), ep.env.Now()
 	data, err := ep.codec.Seal(ep.out.Spare(), packet, to)
 	_, knock := packet.Body.(*wire.Knock)
-	if err != nil || !ep.emit(Datagram{packet.To, data, packet.Purpose, knock}) {
+	if err != nil || !ep.emit(Datagram{packet.To, data, packet.Purpose, knock, from}) {
 		return 0
 	}
 	return len(data)

@@ -26,6 +26,8 @@ type Datagram struct {
 	Purpose wire.Purpose
 	// Aside says to send it from a port of its own, which need not take a reply.
 	Aside bool
+	// From is the address of this machine that it must leave from, if it is a reply and that matters.
+	From netip.Addr
 }
 
 // Reset empties o and keeps its memory.

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -30,8 +29,12 @@ func (s *Socket) sendAtOnce(d dht.Datagram) error {
 	to := sockaddrOf(d.To)
 	var errno syscall.Errno
 	err := s.raw.Control(func(fd uintptr) {
-		_, _, errno = syscall.RawSyscall6(syscall.SYS_SENDTO, fd,
-			uintptr(unsafe.Pointer(unsafe.SliceData(d.Data))), uintptr(len(d.Data)), 0, uintptr(unsafe.Pointer(&to)), uintptr(len(to)))
+		var c control
+		data, source := syscall.Iovec{Base: unsafe.SliceData(d.Data)}, c.from(d.From)
+		data.SetLen(len(d.Data))
+		message := syscall.Msghdr{Name: &to[0], Namelen: uint32(len(to)), Iov: &data, Iovlen: 1, Control: unsafe.SliceData(source)}
+		message.SetControllen(len(source))
+		_, _, errno = syscall.RawSyscall(syscall.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
 	})
 	switch errno {
 	case 0:
@@ -47,24 +50,18 @@ func (s *Socket) stampArrivals() {
 	_ = s.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_TIMESTAMP, 1) })
 }
 
-// A stamp is the control message that says when a datagram arrived.
-type stamp struct {
-	syscall.Cmsghdr
-	at syscall.Timeval
-}
-
 // quietReader returns a function that waits for a datagram and reads it into buf.
 func (s *Socket) quietReader(buf []byte) func() (int, netip.AddrPort, error) {
 	var from sockaddr
-	var arrival stamp
+	var c control
 	var n uintptr
 	var errno syscall.Errno
 	data := syscall.Iovec{Base: &buf[0]}
 	data.SetLen(len(buf))
-	message := syscall.Msghdr{Name: &from[0], Iov: &data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&arrival))}
+	message := syscall.Msghdr{Name: &from[0], Iov: &data, Iovlen: 1, Control: &c.bytes[0]}
 	try := func(fd uintptr) bool {
-		message.Namelen, arrival.Type = uint32(len(from)), 0
-		message.SetControllen(int(unsafe.Sizeof(arrival)))
+		message.Namelen = uint32(len(from))
+		message.SetControllen(len(c.bytes))
 		n, _, errno = syscall.RawSyscall(syscall.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
 		return errno != syscall.EAGAIN
 	}
@@ -76,9 +73,7 @@ func (s *Socket) quietReader(buf []byte) func() (int, netip.AddrPort, error) {
 		if errno != 0 {
 			return 0, netip.AddrPort{}, errno
 		}
-		if arrival.Type == syscall.SCM_TIMESTAMP {
-			s.arrived = time.Unix(arrival.at.Unix())
-		}
+		s.readControl(c.bytes[:message.Controllen])
 		return int(n), from.addrPort(zones), nil
 	}
 }

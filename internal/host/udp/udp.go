@@ -35,8 +35,10 @@ type Socket struct {
 	conn   *net.UDPConn
 	raw    syscall.RawConn
 	floods floods
-	// arrived is when the datagram that is being served did, or zero. Only Serve's goroutine uses it.
+	// arrived is when the datagram that is being served did, and at is the address that it came to. Either
+	// may be zero. Only Serve's goroutine uses them.
 	arrived time.Time
+	at      netip.Addr
 }
 
 // Listen opens a socket at host:port. With no host, it takes both IP versions.
@@ -52,6 +54,9 @@ func Listen(address string) (*Socket, error) {
 	s.raw, _ = s.conn.SyscallConn()         // It fails only for a conn that was never opened.
 	_ = s.conn.SetReadBuffer(receiveBuffer) // The default works too, with more loss in bursts.
 	s.stampArrivals()
+	if s.Addr().Addr().IsUnspecified() {
+		s.noteDestinations()
+	}
 	return s, nil
 }
 
@@ -80,7 +85,7 @@ func (s *Socket) Serve(receive func(from netip.AddrPort, datagram []byte)) {
 	quiet, ordinary := s.quietReader(buf), s.reader(buf)
 	for turn := 1; ; turn++ {
 		read := quiet
-		s.arrived = time.Time{}
+		s.arrived, s.at = time.Time{}, netip.Addr{}
 		if turn%quietReads == 0 {
 			read = ordinary
 		}
@@ -98,9 +103,9 @@ func (s *Socket) Serve(receive func(from netip.AddrPort, datagram []byte)) {
 // time if the system does not say. It must be called from Serve's receive.
 func (s *Socket) Arrived() time.Time { return s.arrived }
 
-func (s *Socket) reader(buf []byte) func() (int, netip.AddrPort, error) {
-	return func() (int, netip.AddrPort, error) { return s.conn.ReadFromUDPAddrPort(buf) }
-}
+// ArrivedAt returns which of the machine's addresses that datagram was sent to, or the zero address if the
+// socket has only one or the system does not say. It must be called from Serve's receive.
+func (s *Socket) ArrivedAt() netip.Addr { return s.at }
 
 // Send sends datagrams, and returns how many the system would not take. Those
 // are as good as lost on the way, which the protocol expects.
@@ -132,8 +137,7 @@ func (s *Socket) send(d dht.Datagram, deadline *time.Time) (err error) {
 		*deadline = time.Now().Add(sendWait)
 		_ = s.conn.SetWriteDeadline(*deadline) // It fails only if the writes will.
 	}
-	_, err = conn.WriteToUDPAddrPort(d.Data, d.To)
-	return err
+	return write(conn, d)
 }
 
 // Close ends Serve.
