@@ -89,6 +89,9 @@ func (p *Peer) Counters() Counters {
 	return Counters{p.ep.Counters, p.env.Checks.Puzzles, p.env.Checks.Signatures}
 }
 
+// Unanswered returns for how long no other peer has answered this one. Unlike Status it is cheap.
+func (p *Peer) Unanswered(now time.Time) time.Duration { return now.Sub(p.watch.heard) }
+
 // Queued returns Status.Queued. Unlike Status it is cheap.
 func (p *Peer) Queued() int { return p.publisher.Totals().Queued }
 

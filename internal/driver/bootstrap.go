@@ -15,12 +15,15 @@ import (
 )
 
 const (
-	// resolvePeriod is how often a peer with no contacts resolves names again.
-	// It may have started before its link was up, or a name may have moved.
-	resolvePeriod = 30 * time.Second
+	// resolvePeriod is how often a peer that hears from nobody resolves names again. It may have started before
+	// its link was up, or a name may have moved. Any other peer does so once in refreshPeriod, since it may be on an island.
+	resolvePeriod, refreshPeriod = 30 * time.Second, 10 * time.Minute
 	// maxPerName bounds how many addresses one name can have us ask.
 	maxPerName = 8
 )
+
+// lookUpIPs is a variable for the tests, which must not ask a real name server.
+var lookUpIPs = net.DefaultResolver.LookupNetIP
 
 // splitBootstrap parts the peers that can be asked at once from those with names.
 func splitBootstrap(contacts []files.Contact) (literal []wire.Contact, named []files.Contact) {
@@ -38,14 +41,16 @@ func splitBootstrap(contacts []files.Contact) (literal []wire.Contact, named []f
 // known, so that a slow name holds up neither the start nor the other names.
 func (d *Driver) resolve(ctx context.Context, literal []wire.Contact, named []files.Contact) {
 	resolved := make([][]wire.Contact, len(named)) // under d.mu
-	for alone := true; ; {
+	for due, last := true, time.Now(); ; {
 		var names sync.WaitGroup
-		for i := 0; alone && i < len(named); i++ {
+		for i := 0; due && i < len(named); i++ {
 			names.Go(func() {
 				if contacts := d.lookUpName(ctx, named[i]); len(contacts) > 0 {
 					d.step(func(time.Time) {
-						resolved[i] = contacts
-						d.core.SetBootstrap(append(slices.Concat(resolved...), literal...))
+						if !slices.Equal(resolved[i], contacts) {
+							resolved[i] = contacts
+							d.core.SetBootstrap(append(slices.Concat(resolved...), literal...))
+						}
 					})
 				}
 			})
@@ -56,18 +61,24 @@ func (d *Driver) resolve(ctx context.Context, literal []wire.Contact, named []fi
 			return
 		case <-time.After(resolvePeriod):
 		}
-		d.Inspect(func(p *dht.Peer, _ time.Time) { alone = p.Role() == dht.Joining })
+		d.Inspect(func(p *dht.Peer, now time.Time) {
+			due = p.Role() == dht.Joining || p.Unanswered(now) > resolvePeriod/2 || time.Since(last) > refreshPeriod
+		})
+		if due {
+			last = time.Now()
+		}
 	}
 }
 
 func (d *Driver) lookUpName(ctx context.Context, c files.Contact) (contacts []wire.Contact) {
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", c.Host)
+	ips, err := lookUpIPs(ctx, "ip", c.Host)
 	if err != nil && ctx.Err() == nil {
 		d.logger.Warn("a bootstrap peer's name does not resolve; check its spelling, and this machine's DNS", "error", err)
 	}
 	for _, ip := range ips[:min(len(ips), maxPerName)] {
 		contacts = append(contacts, contactAt(c, ip))
 	}
+	slices.SortFunc(contacts, func(a, b wire.Contact) int { return a.Addr.Compare(b.Addr) })
 	return contacts
 }
 
