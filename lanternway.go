@@ -54,6 +54,8 @@ var (
 	ErrFolderInUse = store.ErrInUse
 	// ErrCorrupt means that the store in the data folder is damaged.
 	ErrCorrupt = store.ErrCorrupt
+	// ErrNewerFolder means that the data folder was written by a later release, and that this one cannot read it.
+	ErrNewerFolder = store.ErrNewer
 	// ErrPortTaken means that another program has the UDP port.
 	ErrPortTaken = udp.ErrPortTaken
 	// ErrOtherNetwork means that the data folder is for another network.

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht"
 )
 
 // maxName is the longest path that Linux takes.
@@ -24,13 +27,31 @@ func (n *Node) SetNames(names map[Key]string) error {
 		}
 		byText[key.String()] = name
 	}
+	// A write to a disk that has stalled cannot be broken off, so it is left to one goroutine.
+	written, limit := make(chan error, 1), time.After(dht.LookupTime)
+	for turn := n.naming; ; turn = nil {
+		select {
+		case turn <- struct{}{}:
+			go func() {
+				written <- n.writeNames(byText)
+				<-n.naming
+			}()
+		case err := <-written:
+			return err
+		case <-limit:
+			return fmt.Errorf("%w: the disk does not keep up", ErrDisk)
+		}
+	}
+}
+
+func (n *Node) writeNames(names map[string]string) error {
 	err := n.names.Trim(n.Status().Published, func() (needed []string) {
 		for _, key := range n.providedKeys() {
 			needed = append(needed, key.String())
 		}
 		return needed
 	})
-	if err := errors.Join(err, n.names.Add(byText)); err != nil {
+	if err := errors.Join(err, n.names.Add(names)); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	return nil

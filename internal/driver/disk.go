@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -17,7 +18,20 @@ type Disk interface {
 	Close() error
 }
 
+// A mender is a Disk that can tell when it has lost what it was given, and start afresh.
+type mender interface {
+	// Check reads everything back. Damaged reports whether that, or any other reading, has failed.
+	Check()
+	Damaged() bool
+	// Replace makes entries all that the disk holds.
+	Replace(entries []dht.Entry) error
+}
+
 const (
+	// stallAfter is how long writes may wait in vain before the disk counts as failed. By then no lookup that needs one can succeed.
+	stallAfter = dht.LookupTime
+	// checkPeriod is how often the disk is read back, to find damage while the core still has everything in memory.
+	checkPeriod = time.Hour
 	// maxBacklog is how many writes may wait before the disk counts as failed,
 	// which is what stops the core from making more.
 	maxBacklog = 1 << 16
@@ -30,13 +44,16 @@ const (
 
 var errSlow = errors.New("the disk does not keep up")
 
-// queueWrites moves the core's writes to the backlog.
-func (d *Driver) queueWrites() {
+// queueWrites moves the core's writes to the backlog. It runs at every step, and so notices a disk that has stalled.
+func (d *Driver) queueWrites(now time.Time) {
+	paused := now.Sub(d.stepped) > stallAfter
+	if d.stepped = now; len(d.backlog) == 0 || paused {
+		d.progressed = now
+	} else if now.Sub(d.progressed) > stallAfter || len(d.backlog) > maxBacklog && len(d.out.Writes) > 0 {
+		d.core.DiskFailed(now, errSlow)
+	}
 	if len(d.out.Writes) == 0 {
 		return
-	}
-	if len(d.backlog) > maxBacklog {
-		d.core.DiskFailed(d.Now(), errSlow)
 	}
 	d.backlog = append(d.backlog, d.out.Writes...)
 	select {
@@ -50,9 +67,10 @@ func (d *Driver) queueWrites() {
 func (d *Driver) write(ctx context.Context) {
 	// While retry is set the disk is in trouble, and what failed waits for it.
 	var retry <-chan time.Time
+	checks := time.Tick(checkPeriod)
 	for {
 		written := d.written
-		if !d.commit() {
+		if !d.mend() || !d.commit() {
 			written, retry = nil, time.After(retryPeriod)
 		} else if retry == nil {
 			retry = d.tidy()
@@ -63,14 +81,63 @@ func (d *Driver) write(ctx context.Context) {
 		case <-written:
 		case <-retry:
 			retry = nil
+		case <-checks:
+			d.check()
 		}
 	}
+}
+
+func (d *Driver) check() {
+	if m, ok := d.disk.(mender); ok {
+		m.Check()
+	}
+}
+
+// mend writes all that the core has in memory in place of a damaged log, and reports whether the log is sound now.
+func (d *Driver) mend() bool {
+	covered, err := d.rewrite()
+	switch {
+	case err != nil:
+		d.failed(err)
+	case covered > 0:
+		d.synced(covered)
+	}
+	return err == nil
+}
+
+// rewrite returns how many writes of the backlog a new log has made durable.
+func (d *Driver) rewrite() (covered int, err error) {
+	m, ok := d.disk.(mender)
+	if !ok || !m.Damaged() {
+		return 0, nil
+	}
+	d.mu.Lock()
+	entries, covered := slices.Collect(d.core.Snapshot()), len(d.backlog)
+	d.mu.Unlock()
+	if err := m.Replace(entries); err != nil {
+		return 0, err
+	}
+	d.logger.Warn("the store was damaged, and has been written anew with nothing lost; check the disk")
+	return covered, nil
+}
+
+// flush is the last writing, when the core has stopped.
+func (d *Driver) flush() error {
+	d.check()
+	covered, err := d.rewrite()
+	if err != nil || covered == len(d.backlog) {
+		return err
+	}
+	return d.disk.Write(d.backlog[covered:])
 }
 
 // tidy returns when to try again, or nil if all is well.
 func (d *Driver) tidy() <-chan time.Time {
 	began := time.Now()
 	err := d.disk.Tidy()
+	if m, ok := d.disk.(mender); ok && m.Damaged() && d.mend() {
+		err = d.disk.Tidy()
+	}
 	d.step(func(time.Time) { d.core.DiskLow(err) })
 	if err == nil {
 		return nil
@@ -99,14 +166,25 @@ func (d *Driver) commit() bool {
 
 func (d *Driver) commitBatch(batch []dht.Entry) bool {
 	if err := d.disk.Write(batch); err != nil {
-		d.step(func(now time.Time) { d.core.DiskFailed(now, err) })
+		d.failed(err)
 		return false
 	}
-	d.mu.Lock()
-	d.backlog = append([]dht.Entry(nil), d.backlog[len(batch):]...) // A copy lets the memory of a burst go.
-	d.mu.Unlock()
-	d.step(func(now time.Time) { d.core.Synced(now, len(batch)) })
+	d.synced(len(batch))
 	return true
+}
+
+func (d *Driver) failed(err error) {
+	d.step(func(now time.Time) {
+		d.progressed = now
+		d.core.DiskFailed(now, err)
+	})
+}
+
+func (d *Driver) synced(n int) {
+	d.mu.Lock()
+	d.backlog, d.progressed = append([]dht.Entry(nil), d.backlog[n:]...), d.Now() // A copy lets the memory of a burst go.
+	d.mu.Unlock()
+	d.step(func(now time.Time) { d.core.Synced(now, n) })
 }
 
 // restore starts a peer from what read gives, and fails unless that was all that the disk holds.

@@ -77,6 +77,8 @@ type Driver struct {
 	machine  []netip.AddrPort // its own addresses
 	mapping  portmap.Mapping
 	stopped  bool
+	// progressed is when the disk last ended a write, well or badly, or had none to make. stepped is when the core last ran.
+	progressed, stepped time.Time
 }
 
 // Start restores a peer and sets it running.
@@ -138,10 +140,7 @@ func (d *Driver) shutDown() error {
 	d.cancel()
 	err := d.socket.Close()
 	d.workers.Wait()
-	if len(d.backlog) > 0 {
-		err = errors.Join(err, d.disk.Write(d.backlog))
-	}
-	return errors.Join(err, d.disk.Close())
+	return errors.Join(err, d.flush(), d.disk.Close())
 }
 
 func (d *Driver) receive(from netip.AddrPort, datagram []byte) {
@@ -202,8 +201,9 @@ func (d *Driver) advance(input func(now time.Time)) (notices []dht.Notice, ok bo
 	if d.stopped {
 		return nil, false
 	}
-	input(d.Now())
-	d.queueWrites()
+	now := d.Now()
+	input(now)
+	d.queueWrites(now)
 	if failed := d.socket.Send(d.out.Datagrams); failed > 0 {
 		d.unsent.Add(uint64(failed))
 	}

@@ -20,9 +20,10 @@ const spareNames = 4096
 type Names struct {
 	path string
 
-	mu    sync.Mutex
-	byKey map[string]string
-	lines int
+	// writing is held while the file is. It is enough for reading byKey, and a change takes mu too, so Of never waits for the disk.
+	writing, mu sync.Mutex
+	byKey       map[string]string
+	lines       int
 }
 
 // ReadNames reads the file at path, if there is one. It passes over a line that
@@ -51,8 +52,8 @@ func (n *Names) Of(key string) string {
 
 // Add writes down names by their keys.
 func (n *Names) Add(names map[string]string) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.writing.Lock()
+	defer n.writing.Unlock()
 	news := maps.Clone(names)
 	if maps.DeleteFunc(news, func(key, name string) bool { return n.byKey[key] == name }); len(news) == 0 {
 		return nil
@@ -65,6 +66,8 @@ func (n *Names) Add(names map[string]string) error {
 	if err := errors.Join(err, writeNames(f, news), f.Sync(), f.Close()); err != nil {
 		return err
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	maps.Copy(n.byKey, news)
 	n.lines += 1 + len(news)
 	return nil
@@ -73,8 +76,8 @@ func (n *Names) Add(names map[string]string) error {
 // Trim forgets all but the names of the needed keys, of which there are about count. It does so only
 // once the file has grown to twice their size, so that the rewriting costs little for each name.
 func (n *Names) Trim(count int, needed func() []string) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.writing.Lock()
+	defer n.writing.Unlock()
 	if n.lines <= 2*count+spareNames {
 		return nil
 	}
@@ -87,6 +90,8 @@ func (n *Names) Trim(count int, needed func() []string) error {
 	if err := Replace(n.path, 0o600, func(f *os.File) error { return writeNames(f, kept) }); err != nil {
 		return err
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.byKey, n.lines = kept, len(kept)
 	return nil
 }

@@ -191,7 +191,7 @@ func badDisk(p patient) *Finding {
 	}
 	return &Finding{
 		"disk", levelProblem, "The disk is full or failing", fmt.Sprintf("The node takes no new records: %v.", p.DiskErr),
-		"Free some space on the disk that has the node's data folder. The node then carries on by itself.",
+		"Free some space on the disk that has the node's data folder, or if it has room, see why it fails or does not answer. The node then carries on by itself.",
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -21,13 +22,18 @@ import (
 //	head:  magic, seed (4 bytes), end (8), checksum of those (4); alone in its block
 //	frame: checksum of the rest, from the seed (4), length (4), entries
 //	entry: shelf (1), length (2), key, length (3), value
+//
+// A later format must keep the head as it is but for the digit in the magic, so that it is not taken for damage.
 const (
-	magic     = "lanternway store 1\n"
+	family    = "lanternway store "
+	magic     = family + "1\n"
 	headSize  = 4096
 	frameHead = 8
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+var errFormat = errors.New("its store has a later format")
 
 // A damage is what is wrong with a log that could be read.
 type damage string
@@ -56,13 +62,16 @@ func (h head) bytes() []byte {
 }
 
 func parseHead(log []byte) (h head, err error) {
-	if len(log) < headSize || string(log[:len(magic)]) != magic {
-		return h, damage("it does not start as a store of this release does")
+	if len(log) < headSize || string(log[:len(family)]) != family {
+		return h, damage("it does not start as a store does")
 	}
-	fields := log[len(magic):]
+	fields, checked := log[len(magic):], len(h.bytes())-4
 	h = head{binary.BigEndian.Uint32(fields), int64(binary.BigEndian.Uint64(fields[4:]))}
-	if whole := h.bytes(); !slices.Equal(whole, log[:len(whole)]) {
+	switch {
+	case binary.BigEndian.Uint32(log[checked:]) != crc32.Checksum(log[:checked], castagnoli):
 		return h, damage("its head is damaged")
+	case string(log[:len(magic)]) != magic:
+		return h, errFormat
 	}
 	return h, nil
 }

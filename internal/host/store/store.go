@@ -25,9 +25,13 @@ import (
 // Name is the name of the log in a data folder.
 const Name = "store"
 
+// A damaged log that the operator has given this suffix is salvaged at the next start, and then gets the other.
+const damagedSuffix, salvagedSuffix = ".damaged", ".salvaged"
+
 // The ways in which Open can fail, beside those of the file system.
 var (
 	ErrInUse   = errors.New("the data folder is in use")
+	ErrNewer   = errors.New("the data folder is of a newer release")
 	ErrCorrupt = errors.New("the store is corrupt")
 )
 
@@ -54,6 +58,8 @@ type Store struct {
 	head head
 	size int64 // of the file, with the reserve
 	live int64 // what the log would shrink to, when that was last known
+	// damaged says that the log could not be read back.
+	damaged bool
 }
 
 // Open locks dir and returns its store, which it has checked for damage.
@@ -70,7 +76,7 @@ func Open(dir string) (*Store, error) {
 	}
 
 	if _, err = os.Stat(s.path); errors.Is(err, fs.ErrNotExist) {
-		err = s.replace(func(func(dht.Entry)) error { return nil })
+		err = s.begin()
 	}
 	if err == nil {
 		err = s.reopen()
@@ -81,8 +87,24 @@ func Open(dir string) (*Store, error) {
 	return s, nil
 }
 
+// begin makes a log where there is none, with what can be salvaged of an earlier one.
+func (s *Store) begin() error {
+	old, err := os.ReadFile(s.path + damagedSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.Replace(nil)
+	}
+	if err == nil {
+		err = s.replace(func(keep func(dht.Entry)) error { return salvage(old, keep) })
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(s.path+damagedSuffix, s.path+salvagedSuffix)
+}
+
 // Read calls keep with each entry. It gives one at a time, since all those of a full store would be most of a node's memory.
-func (s *Store) Read(keep func(dht.Entry)) error {
+func (s *Store) Read(keep func(dht.Entry)) (err error) {
+	defer func() { s.damaged = err != nil }()
 	file, err := os.Open(s.path)
 	if err != nil {
 		return err
@@ -91,15 +113,54 @@ func (s *Store) Read(keep func(dht.Entry)) error {
 	if s.size, err = file.Seek(0, io.SeekEnd); err != nil {
 		return err
 	}
+	was := s.head
 	s.live = 0
 	s.head, err = replay(io.NewSectionReader(file, 0, s.size), func(e dht.Entry) {
 		s.live += int64(entriesSize(e))
 		keep(e)
 	})
+	if err == nil && s.head.seed == was.seed && s.head.end < was.end {
+		err = damage("its last writes are gone")
+	}
+	if err != nil {
+		s.head = was
+	}
 	if d, ok := errors.AsType[damage](err); ok {
-		return Corrupt(filepath.Dir(s.path), d)
+		return fmt.Errorf("%w: %w; check the disk, then move %s to %s and start again: the node keeps all that can still be read. "+
+			"Then see in `lanternway list` whether it provides what it should", ErrCorrupt, d, s.path, s.path+damagedSuffix)
+	}
+	if errors.Is(err, errFormat) {
+		return Newer(filepath.Dir(s.path), err)
 	}
 	return err
+}
+
+// Check reads the log back. If that fails, s is Damaged.
+func (s *Store) Check() {
+	if s.file == nil {
+		return
+	}
+	if h, err := scan(io.NewSectionReader(s.file, 0, s.head.end), func(uint32, write) {}); err != nil || h != s.head {
+		s.damaged, _ = true, s.closeFile()
+	}
+}
+
+// Damaged reports whether the log could not be read back. Then it takes no writes until it is replaced.
+func (s *Store) Damaged() bool { return s.damaged }
+
+// Replace makes the log one that holds just entries.
+func (s *Store) Replace(entries []dht.Entry) error {
+	_ = s.closeFile() // Nothing in it is needed any more.
+	err := s.replace(func(keep func(dht.Entry)) error {
+		for _, e := range entries {
+			keep(e)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.reopen()
 }
 
 // Write makes entries durable, all or none. If it fails, it may be tried again.
@@ -148,10 +209,9 @@ func (s *Store) Tidy() error {
 // Close releases the folder.
 func (s *Store) Close() error { return errors.Join(s.closeFile(), s.lock.Close()) }
 
-// Corrupt returns the error for a store in dir that is damaged in the given way.
-func Corrupt(dir string, damage error) error {
-	return fmt.Errorf("%w: %w; check the disk, then move %s away and start again: "+
-		"the node keeps its identity, but must be told again what it provides", ErrCorrupt, damage, filepath.Join(dir, Name))
+// Newer returns the error for a store in dir that is whole, and that this release cannot make sense of for the given reason.
+func Newer(dir string, reason error) error {
+	return fmt.Errorf("%w: %w; nothing in %s is damaged, so leave it as it is and run the release that last used it", ErrNewer, reason, dir)
 }
 
 // reopen opens the log, unless it is open.
@@ -161,6 +221,7 @@ func (s *Store) reopen() error {
 	}
 	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
 	if err != nil {
+		s.damaged = s.damaged || errors.Is(err, fs.ErrNotExist)
 		return err
 	}
 	// A node that was killed may have left frames, or the log's very name, in

@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -212,4 +214,42 @@ func FuzzReplay(f *testing.F) {
 			t.Fatalf("the log ends at %d of %d; error: %v", got.end, len(log), err)
 		}
 	})
+}
+
+func TestAllThatCanBeReadOfADamagedLogIsSalvaged(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	entries := []dht.Entry{{Key: "a", Value: "first"}, {Key: "b", Value: "second"}, {Key: "c", Value: "third"}}
+	for _, e := range entries {
+		check(t, s.Write([]dht.Entry{e}))
+	}
+	check(t, s.Tidy())
+	for name, c := range map[string]struct {
+		harm func(log []byte)
+		kept []dht.Entry
+	}{
+		"a value":  {func(log []byte) { log[bytes.Index(log, []byte("second"))]++ }, []dht.Entry{entries[0], entries[2]}},
+		"a length": {func(log []byte) { log[headSize+frameHead+4] = 0xff }, entries[1:]},
+		"the head": {func(log []byte) { clear(log[:headSize]) }, entries},
+	} {
+		dir, log := t.TempDir(), image(t, s)
+		c.harm(log)
+		path := filepath.Join(dir, Name)
+		check(t, os.WriteFile(path, log, 0o600))
+		if _, err := Open(dir); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "move "+path+" to "+path+damagedSuffix) {
+			t.Fatalf("with %s damaged: %v", name, err)
+		}
+		check(t, os.Rename(path, path+damagedSuffix))
+		open(t, dir, model{}.with(c.kept))
+	}
+}
+
+func TestALaterFormatIsNotCalledDamage(t *testing.T) {
+	dir, log := t.TempDir(), sample(t)
+	log[len(family)]++
+	checked := len(head{}.bytes()) - 4
+	binary.BigEndian.PutUint32(log[checked:], crc32.Checksum(log[:checked], castagnoli))
+	check(t, os.WriteFile(filepath.Join(dir, Name), log, 0o600))
+	if _, err := Open(dir); !errors.Is(err, ErrNewer) || errors.Is(err, ErrCorrupt) {
+		t.Fatalf("got %v", err)
+	}
 }

@@ -1,0 +1,228 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/host/store"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// A lan joins sockets in memory, so that drivers can run in virtual time.
+type lan struct{ sockets sync.Map }
+
+type socket struct {
+	lan   *lan
+	addr  netip.AddrPort
+	inbox chan dht.Datagram // with the sender in To
+	done  chan struct{}
+	// behindNAT admits only those in sentTo.
+	behindNAT bool
+	sentTo    sync.Map
+}
+
+func (l *lan) listen(addr string, behindNAT bool) *socket {
+	s := &socket{lan: l, addr: netip.MustParseAddrPort(addr), inbox: make(chan dht.Datagram, 1000), done: make(chan struct{}), behindNAT: behindNAT}
+	l.sockets.Store(s.addr, s)
+	return s
+}
+
+func (s *socket) Addr() netip.AddrPort    { return s.addr }
+func (s *socket) Local() []netip.AddrPort { return []netip.AddrPort{s.addr} }
+
+func (s *socket) Close() error {
+	s.lan.sockets.Delete(s.addr)
+	close(s.done)
+	return nil
+}
+
+func (s *socket) Serve(receive func(netip.AddrPort, []byte)) {
+	for {
+		select {
+		case d := <-s.inbox:
+			if _, known := s.sentTo.Load(d.To); known || !s.behindNAT {
+				time.Sleep(time.Millisecond)
+				receive(d.To, d.Data)
+			}
+		case <-s.done:
+			return
+		}
+	}
+}
+
+func (s *socket) Send(datagrams []dht.Datagram) int {
+	for _, d := range datagrams {
+		from := s.addr
+		if s.sentTo.Store(d.To, true); d.Aside {
+			from = netip.AddrPortFrom(from.Addr(), 40000)
+		}
+		if to, ok := s.lan.sockets.Load(d.To); ok {
+			select {
+			case to.(*socket).inbox <- dht.Datagram{To: from, Data: slices.Clone(d.Data)}:
+			default:
+			}
+		}
+	}
+	return 0
+}
+
+// A gatedDisk keeps nothing, and stalls while its gate is set.
+type gatedDisk struct{ gate atomic.Pointer[chan struct{}] }
+
+func (d *gatedDisk) Write([]dht.Entry) error {
+	if gate := d.gate.Load(); gate != nil {
+		<-*gate
+	}
+	return nil
+}
+
+func (*gatedDisk) Tidy() error  { return nil }
+func (*gatedDisk) Close() error { return nil }
+
+func identityOf(i byte) files.Identity { return files.Identity{Secret: identity.Secret{i}} }
+
+func start(t *testing.T, cfg Config) *Driver {
+	t.Helper()
+	cfg.Rules, cfg.Logger = network.Rules{MaxLifetime: time.Hour, Private: true}, slog.New(slog.DiscardHandler)
+	cfg.Identity.Position = func() identity.ID { id, _ := cfg.Rules.Puzzle.Try(cfg.Identity.Secret.Key()); return id }().Position
+	d, err := Start(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { d.Close() })
+	return d
+}
+
+func status(d *Driver) (s dht.Status) {
+	d.Inspect(func(p *dht.Peer, now time.Time) { s = p.Status(now) })
+	return s
+}
+
+func offers(names ...string) (intents []dht.Intent) {
+	for _, name := range names {
+		intents = append(intents, dht.Intent{Key: record.ProvidersOf([]byte(name)), Lifetime: time.Hour, Renew: true})
+	}
+	return intents
+}
+
+func TestAStalledDiskEndsCallsAndIsReportedUntilItAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, gate := new(gatedDisk), make(chan struct{})
+		d := start(t, Config{Identity: identityOf(1), Socket: new(lan).listen("10.0.0.1:7500", false), Disk: disk})
+		disk.gate.Store(&gate)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if err := d.Entrust(ctx, offers("a")); !errors.Is(err, dht.ErrDisk) || status(d).DiskErr == nil {
+			t.Errorf("the call ended with %v, and the status has %v", err, status(d).DiskErr)
+		}
+		close(gate)
+		time.Sleep(time.Second)
+		if err := d.Entrust(t.Context(), offers("b")); err != nil || status(d).DiskErr != nil {
+			t.Errorf("afterwards a call ends with %v, and the status has %v", err, status(d).DiskErr)
+		}
+	})
+}
+
+func TestADamagedLogIsWrittenAnewFromMemory(t *testing.T) {
+	for name, after := range map[string]func(*Driver){
+		"when it is compacted": func(d *Driver) {
+			d.step(func(time.Time) {
+				d.out.Writes = append(d.out.Writes, dht.Entry{Shelf: 200, Key: "padding", Value: strings.Repeat("x", 1<<20)})
+			})
+		},
+		"within the hour":     func(*Driver) { time.Sleep(checkPeriod) },
+		"when the node stops": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				open := func(dir string) *Driver {
+					disk, err := store.Open(dir)
+					if err != nil {
+						t.Fatal(err)
+					}
+					return start(t, Config{Identity: identityOf(1), Socket: new(lan).listen("10.0.0.1:7500", false), Disk: disk, Saved: disk.Read})
+				}
+				d, path := open(dir), filepath.Join(dir, store.Name)
+				first := d.Entrust(t.Context(), offers("a", "b"))
+				synctest.Wait()
+				log, err := os.OpenFile(path, os.O_WRONLY, 0)
+				if err != nil {
+					t.Fatal(err)
+				}
+				log.WriteAt([]byte("rot"), 4096+10)
+				log.Close()
+				if after != nil {
+					after(d)
+					time.Sleep(time.Second)
+				}
+				if err := errors.Join(first, d.Entrust(t.Context(), offers("c"))); err != nil {
+					t.Fatal(err)
+				}
+				if after == nil {
+					d.Close()
+				}
+				// A copy of the log is what a power cut would leave.
+				synctest.Wait()
+				left, image := t.TempDir(), must(os.ReadFile(path))
+				os.WriteFile(filepath.Join(left, store.Name), image, 0o600)
+				if owned := status(open(left)).Owned; owned != status(d).Owned || owned < 3 {
+					t.Errorf("%d offers are left", owned)
+				}
+			})
+		})
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestAClientFollowsItsOnlyMembersNameToANewAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var named atomic.Value
+		defer func(real func(context.Context, string, string) ([]netip.Addr, error)) { lookUpIPs = real }(lookUpIPs)
+		lookUpIPs = func(context.Context, string, string) ([]netip.Addr, error) {
+			return []netip.Addr{named.Load().(netip.Addr)}, nil
+		}
+		net := new(lan)
+		found := func(addr string) *Driver {
+			s := net.listen(addr, false)
+			named.Store(s.addr.Addr())
+			return start(t, Config{Identity: identityOf(1), Socket: s, Disk: new(gatedDisk)})
+		}
+		founder := found("10.0.0.1:7500")
+		client := start(t, Config{
+			Identity: identityOf(2), Socket: net.listen("10.0.1.1:7500", true), Disk: new(gatedDisk),
+			Bootstrap: []files.Contact{{Key: identityOf(1).Secret.Key(), Host: "founder.test", Port: 7500}},
+		})
+		defer client.Close()
+		if time.Sleep(2 * time.Minute); status(client).Role != dht.Client {
+			t.Fatalf("it is %v", status(client).Role)
+		}
+		founder.Close()
+		found("10.0.2.1:7500")
+		time.Sleep(2 * time.Minute)
+		if s := status(client); s.Unheard > 15*time.Second {
+			t.Errorf("it has heard from nobody for %v", s.Unheard)
+		}
+	})
+}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+
+	"github.com/lanternway/lanternway/internal/dht"
+)
+
+// salvage calls keep with each entry that the whole frames of a damaged log leave standing. Where a lost frame had
+// replaced or deleted an entry, the earlier one comes back, as it would from a backup.
+func salvage(log []byte, keep func(dht.Entry)) error {
+	if len(log) < headSize {
+		return nil
+	}
+	h, err := parseHead(log)
+	if first, ok := frameAt(log[headSize:]); err != nil && ok {
+		h.seed = seedOf(first)
+	}
+	whole := make([]byte, headSize, len(log))
+	for rest := log[headSize:]; len(rest) > 0; {
+		if frame, ok := frameAt(rest); ok && binary.BigEndian.Uint32(frame) == crc32.Update(h.seed, castagnoli, frame[4:]) {
+			whole, rest = append(whole, frame...), rest[len(frame):]
+		} else {
+			rest = rest[1:]
+		}
+	}
+	h.end = int64(len(whole))
+	copy(whole, h.bytes())
+	_, err = replay(io.NewSectionReader(bytes.NewReader(whole), 0, h.end), keep)
+	return err
+}
+
+// frameAt returns the start of b, if that has the form of a frame.
+func frameAt(b []byte) ([]byte, bool) {
+	if len(b) < frameHead {
+		return nil, false
+	}
+	end := frameHead + int64(binary.BigEndian.Uint32(b[4:]))
+	if end > int64(len(b)) || !parse(b[frameHead:end], func(write) {}) {
+		return nil, false
+	}
+	return b[:end], true
+}
+
+// seedOf runs a frame's checksum backwards. The head is rewritten at every commit, so it is the likeliest block to be lost.
+func seedOf(frame []byte) uint32 {
+	state := ^binary.BigEndian.Uint32(frame)
+	for i := len(frame) - 1; i >= 4; i-- {
+		for range 8 {
+			if state>>31 == 1 {
+				state = (state^crc32.Castagnoli)<<1 | 1
+			} else {
+				state <<= 1
+			}
+		}
+		state ^= uint32(frame[i])
+	}
+	return ^state
+}
