@@ -402,3 +402,29 @@ func TestTheLastSignerStaysKnownThoughSybilsSplitTheVoteOnItsNewAddress(t *testi
 		t.Error("the reader does not know where it is")
 	}
 }
+
+func TestTheLastSurvivorIsNotPassedOverForAFewLostRequests(t *testing.T) {
+	t.Parallel()
+	w, honest, liars, newest := withReplayers(t)
+	reader, want := w.addBehindNAT(), newest[0]
+	w.run(2 * time.Minute)
+	survivor := honest[slices.IndexFunc(honest, func(n *node) bool { return n.has(want) })]
+	kill(slices.DeleteFunc(slices.Clone(honest), func(n *node) bool { return n == survivor }))
+	w.intercept(liars, func(x *exchange) { withhold(x.asker, x.reply) })
+	for range 20 {
+		reader.find(want.Key())
+		w.run(5 * time.Second)
+	}
+	lost, tap := 0, w.tap
+	w.tap = func(from *node, d Datagram) bool {
+		if d.To == survivor.contact.Addr && d.Purpose == wire.ForLookup && from != reader {
+			return false // Liars pass nothing on.
+		}
+		if d.To == survivor.contact.Addr && d.Purpose == wire.ForLookup && lost < 4 {
+			lost++
+			return false
+		}
+		return tap == nil || tap(from, d)
+	}
+	reader.expect(want.Key(), want)
+}

@@ -461,7 +461,9 @@ func TestAYoungListIsNotTakenAloneForTheRings(t *testing.T) {
 
 func TestCopiesFromFarBeyondAHomeSettleNothingWhileItIsOverloaded(t *testing.T) {
 	for name, overload := range map[string]func(*scene){
-		"one member says that it is busy": func(s *scene) { s.members[0].Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy}) },
+		"more members say that they are busy than Sybils explain": func(s *scene) {
+			serve(s.members[:Quorum], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
+		},
 		"our neighbours have warned us": func(s *scene) {
 			for _, n := range s.spares {
 				s.us.Endpoint.Warnings.Add(s.Now(), n.Position)
@@ -481,5 +483,20 @@ func TestCopiesFromFarBeyondAHomeSettleNothingWhileItIsOverloaded(t *testing.T) 
 		if overload(s); s.look().settled {
 			t.Errorf("it settled although %s", name)
 		}
+	}
+}
+
+// It may be honest and serve the next request, or a liar who would hide the key for ever.
+func TestOneBusyMemberHoldsOffCopiesFromFarBeyondItsHomeUntilTheDeadlineAndNoLonger(t *testing.T) {
+	s := newScene()
+	serve(s.members, rpctest.Silent)
+	for _, n := range s.beyond {
+		if point.To(n.Position) <= home.Radius.Times(maxReach) {
+			n.Serve = rpctest.Silent
+		}
+	}
+	s.members[0].Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
+	if r := s.look(); !r.settled || r.took < lastPhaseEnd {
+		t.Errorf("after %v settled is %v", r.took, r.settled)
 	}
 }

@@ -73,7 +73,9 @@ func (*scene) Crowded(keyspace.Point) bool          { return false }
 
 func (*scene) Caught(keyspace.Point)      {}
 func (*scene) Silent(keyspace.Point) bool { return false }
-func (*scene) Liar(keyspace.Point) bool   { return false }
+
+func (*scene) Misses(keyspace.Point) (int, bool) { return 0, false }
+func (*scene) Liar(keyspace.Point) bool          { return false }
 
 func (*scene) List(*wire.Find, rpc.Families, int) *wire.Found { return &wire.Found{} }
 
