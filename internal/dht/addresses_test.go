@@ -280,3 +280,13 @@ func TestEveryReplyNamesTheAddressThatWasAskedAsItsSource(t *testing.T) {
 		t.Error("nothing was tested")
 	}
 }
+
+func TestMembersWhoSeeAPeerAtAPrivateAddressDoNotMoveItThere(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 2, nil)
+	n := w.nodes[1]
+	w.rewrite(w.nodes[:1], func(_ *node, reply *wire.Packet) { reply.To = lanAddress })
+	if w.run(5 * time.Minute); n.Role() != Serving || !slices.Equal(n.nat.Addresses(), []netip.AddrPort{n.contact.Addr}) {
+		t.Errorf("it is %v at %v", n.Role(), n.nat.Addresses())
+	}
+}

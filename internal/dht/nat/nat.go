@@ -175,7 +175,7 @@ func (m *Monitor) Replied(from wire.Contact, reply *wire.Packet) {
 		return
 	}
 	f := &m.families[v]
-	if f.answered, f.unanswered = m.env.Now(), 0; reply.To.IsValid() && wire.IPOf(reply.To) == v && f.abandoned(m.env.Now(), reply.To) {
+	if f.answered, f.unanswered = m.env.Now(), 0; m.env.Rules.Allows(reply.To) && wire.IPOf(reply.To) == v && f.abandoned(m.env.Now(), reply.To) {
 		m.vote(f, reply.To)
 	}
 	if working[v] {
@@ -271,8 +271,8 @@ func (m *Monitor) pollAgain(f *family, surprised bool) {
 func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
 	m.compareClocks(reply.Clock)
 	m.compareDifficulty(reply.Raise.Difficulty)
-	// A peer at a private address sees us at one too.
-	if _, ok := reply.Body.(*wire.Pong); !ok || wire.IPOf(reply.To) != f.ip || !m.env.Rules.Allows(voter.Addr) {
+	// A peer at a private address sees us at one too, and so does one in our own home whom we ask through the router.
+	if _, ok := reply.Body.(*wire.Pong); !ok || wire.IPOf(reply.To) != f.ip || !m.env.Rules.Allows(voter.Addr) || !m.env.Rules.Allows(reply.To) {
 		return
 	}
 	if !m.vote(f, reply.To) {
