@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -58,8 +59,8 @@ type Store struct {
 	head head
 	size int64 // of the file, with the reserve
 	live int64 // what the log would shrink to, when that was last known
-	// damaged says that the log could not be read back.
-	damaged bool
+	// damaged says that the log could not be read back, and lost that the whole folder may have been away since it was locked.
+	damaged, lost bool
 }
 
 // Open locks dir and returns its store, which it has checked for damage.
@@ -104,7 +105,7 @@ func (s *Store) begin() error {
 
 // Read calls keep with each entry. It gives one at a time, since all those of a full store would be most of a node's memory.
 func (s *Store) Read(keep func(dht.Entry)) (err error) {
-	defer func() { s.damaged = err != nil }()
+	defer func() { s.damaged, s.lost = err != nil, s.lost || err != nil }()
 	file, err := os.Open(s.path)
 	if err != nil {
 		return err
@@ -119,11 +120,11 @@ func (s *Store) Read(keep func(dht.Entry)) (err error) {
 		s.live += int64(entriesSize(e))
 		keep(e)
 	})
-	if err == nil && s.head.seed == was.seed && s.head.end < was.end {
-		err = damage("its last writes are gone")
+	if err == nil && was.end > 0 && (s.head.seed != was.seed || s.head.end < was.end) {
+		err = damage("it lacks what was last written to it")
 	}
-	if err != nil {
-		s.head = was
+	if was.end > 0 {
+		s.head = was // Whatever lies beyond is of a write that failed, and may be in the system's cache alone.
 	}
 	if d, ok := errors.AsType[damage](err); ok {
 		return fmt.Errorf("%w: %w; check the disk, then move %s to %s and start again: the node keeps all that can still be read. "+
@@ -141,7 +142,7 @@ func (s *Store) Check() {
 		return
 	}
 	if h, err := scan(io.NewSectionReader(s.file, 0, s.head.end), func(uint32, write) {}); err != nil || h != s.head {
-		s.damaged, _ = true, s.closeFile()
+		s.damaged, s.lost, _ = true, true, s.closeFile()
 	}
 }
 
@@ -151,6 +152,9 @@ func (s *Store) Damaged() bool { return s.damaged }
 // Replace makes the log one that holds just entries.
 func (s *Store) Replace(entries []dht.Entry) error {
 	_ = s.closeFile() // Nothing in it is needed any more.
+	if err := s.regain(); err != nil {
+		return err
+	}
 	err := s.replace(func(keep func(dht.Entry)) error {
 		for _, e := range entries {
 			keep(e)
@@ -169,11 +173,12 @@ func (s *Store) Write(entries []dht.Entry) error {
 		return err
 	}
 	frame := s.head.frame(entries)
-	if _, err := s.file.WriteAt(frame, s.head.end); err != nil {
-		return err
+	_, err := s.file.WriteAt(frame, s.head.end)
+	if err == nil {
+		err = s.file.Sync()
 	}
-	if err := s.file.Sync(); err != nil {
-		return err
+	if err != nil {
+		return s.failed(err)
 	}
 	s.head.end += int64(len(frame))
 	s.size = max(s.size, s.head.end)
@@ -203,7 +208,32 @@ func (s *Store) Tidy() error {
 	if err == nil {
 		s.size = size
 	}
+	return s.failed(err)
+}
+
+// failed closes the log after any error but a full disk. A disk that has gone away and come back takes only files that are opened anew.
+func (s *Store) failed(err error) error {
+	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+		s.lost, _ = true, s.closeFile()
+	}
 	return err
+}
+
+// regain locks the folder again after a failure. Without the lock's file this is not our folder, but perhaps a bare mount point.
+func (s *Store) regain() error {
+	if !s.lost {
+		return nil
+	}
+	if _, err := os.Stat(s.lock.Path()); err != nil {
+		return err
+	}
+	_ = s.lock.Close() // It may have died with the disk.
+	s.lock = flock.New(s.lock.Path())
+	if locked, err := s.lock.TryLock(); !locked {
+		return cmp.Or(err, ErrInUse)
+	}
+	s.lost = false
+	return nil
 }
 
 // Close releases the folder.
@@ -219,9 +249,12 @@ func (s *Store) reopen() error {
 	if s.file != nil {
 		return nil
 	}
+	if err := s.regain(); err != nil {
+		return err
+	}
 	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
 	if err != nil {
-		s.damaged = s.damaged || errors.Is(err, fs.ErrNotExist)
+		s.damaged, s.lost = s.damaged || errors.Is(err, fs.ErrNotExist), true
 		return err
 	}
 	// A node that was killed may have left frames, or the log's very name, in
@@ -254,7 +287,7 @@ func (s *Store) compact() error {
 
 // replace makes the log one that holds just the entries that read gives.
 func (s *Store) replace(read func(keep func(dht.Entry)) error) error {
-	return files.Replace(s.path, 0o600, func(f *os.File) error {
+	err := files.Replace(s.path, 0o600, func(f *os.File) error {
 		var entries []dht.Entry
 		var failure error
 		h, size := newHead(), 0
@@ -271,4 +304,8 @@ func (s *Store) replace(read func(keep func(dht.Entry)) error) error {
 		_, headErr := f.WriteAt(h.bytes(), 0)
 		return cmp.Or(err, failure, headErr)
 	})
+	if err == nil {
+		s.head = head{}
+	}
+	return err
 }

@@ -253,3 +253,23 @@ func TestALaterFormatIsNotCalledDamage(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestADiskThatHasBeenAwayIsWrittenToAgainAndItsMountPointIsNot(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "mount")
+	check(t, os.Mkdir(dir, 0o700))
+	s, first, second := open(t, dir, nil), []dht.Entry{{Key: "a", Value: "1"}}, []dht.Entry{{Key: "b", Value: "2"}}
+	check(t, s.Write(first))
+	check(t, errors.Join(s.file.Close(), os.Rename(dir, dir+" away"), os.Mkdir(dir, 0o700)))
+	for range 3 {
+		if s.Write(second) == nil || s.Replace(second) == nil {
+			t.Fatal("a write succeeded without the disk")
+		}
+	}
+	check(t, errors.Join(os.Remove(dir), os.Rename(dir+" away", dir)))
+	check(t, s.Write(second))
+	if _, err := Open(dir); !errors.Is(err, ErrInUse) {
+		t.Fatalf("a second Open gave %v", err)
+	}
+	check(t, s.Close())
+	open(t, dir, model{}.with(first).with(second))
+}
