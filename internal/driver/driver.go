@@ -59,7 +59,7 @@ type Driver struct {
 	disk   Disk
 	offset time.Duration
 	home   Home
-	logger *slog.Logger
+	logger logbook
 
 	written chan struct{} // signals that the backlog has grown
 	unsent  atomic.Uint64
@@ -84,7 +84,7 @@ type Driver struct {
 // Start restores a peer and sets it running.
 func Start(cfg Config) (_ *Driver, err error) {
 	d := &Driver{
-		socket: cfg.Socket, disk: cfg.Disk, offset: cfg.ClockOffset, logger: cfg.Logger,
+		socket: cfg.Socket, disk: cfg.Disk, offset: cfg.ClockOffset,
 		home: cfg.Home, machine: cfg.Socket.Local(),
 		written: make(chan struct{}, 1), calls: map[dht.Call]chan dht.Result{},
 	}
@@ -102,7 +102,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 
 	ctx, cancel := context.WithCancel(context.Background())
 	d.cancel, d.close = cancel, sync.OnceValue(d.shutDown)
-	d.timer = time.NewTimer(time.Hour)
+	d.timer, d.logger = time.NewTimer(time.Hour), newLogbook(cfg.Logger)
 	d.wake()
 	d.workers.Go(func() { d.keepTime(ctx) })
 	d.workers.Go(func() { d.socket.Serve(d.receive) })
@@ -136,6 +136,7 @@ func (d *Driver) shutDown() error {
 		d.core.Stop(now)
 		d.stopped = true
 	})
+	defer d.logger.close()
 	d.timer.Stop()
 	d.cancel()
 	err := d.socket.Close()
@@ -183,23 +184,10 @@ func (d *Driver) wake() {
 
 // step is the only way in to the core. It reports false once that has stopped.
 func (d *Driver) step(input func(now time.Time)) bool {
-	notices, ok := d.advance(input)
-	// Outside the lock, since a handler is the caller's code and may be slow.
-	for _, n := range notices {
-		level := slog.LevelInfo
-		if n.Warning {
-			level = slog.LevelWarn
-		}
-		d.logger.Log(context.Background(), level, n.Message, n.Details...)
-	}
-	return ok
-}
-
-func (d *Driver) advance(input func(now time.Time)) (notices []dht.Notice, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.stopped {
-		return nil, false
+		return false
 	}
 	now := d.Now()
 	input(now)
@@ -215,12 +203,14 @@ func (d *Driver) advance(input func(now time.Time)) (notices []dht.Notice, ok bo
 	for _, r := range d.out.Results {
 		d.deliver(r)
 	}
-	notices = append(notices, d.out.Notices...)
+	for _, n := range d.out.Notices {
+		d.logger.add(n)
+	}
 	d.out.Reset()
 
 	if deadline := d.core.Deadline(); !deadline.Equal(d.deadline) {
 		d.deadline = deadline
 		d.timer.Reset(deadline.Sub(d.Now()))
 	}
-	return notices, true
+	return true
 }

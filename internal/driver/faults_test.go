@@ -1,8 +1,10 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -98,7 +100,7 @@ func identityOf(i byte) files.Identity { return files.Identity{Secret: identity.
 
 func start(t *testing.T, cfg Config) *Driver {
 	t.Helper()
-	cfg.Rules, cfg.Logger = network.Rules{MaxLifetime: time.Hour, Private: true}, slog.New(slog.DiscardHandler)
+	cfg.Rules, cfg.Logger = network.Rules{MaxLifetime: time.Hour, Private: true}, cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Identity.Position = func() identity.ID { id, _ := cfg.Rules.Puzzle.Try(cfg.Identity.Secret.Key()); return id }().Position
 	d, err := Start(cfg)
 	if err != nil {
@@ -223,6 +225,22 @@ func TestAClientFollowsItsOnlyMembersNameToANewAddress(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if s := status(client); s.Unheard > 15*time.Second {
 			t.Errorf("it has heard from nobody for %v", s.Unheard)
+		}
+	})
+}
+
+func TestALogThatNobodyReadsDoesNotStopTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := new(lan)
+		unread, log := io.Pipe()
+		defer unread.Close()
+		start(t, Config{Identity: identityOf(1), Socket: net.listen("10.0.0.1:7500", false), Disk: new(gatedDisk)})
+		d := start(t, Config{
+			Identity: identityOf(2), Socket: net.listen("10.0.1.1:7500", false), Disk: new(gatedDisk), Logger: slog.New(slog.NewTextHandler(log, nil)),
+			Bootstrap: []files.Contact{{Key: identityOf(1).Secret.Key(), Host: "10.0.0.1", Port: 7500}},
+		})
+		if time.Sleep(2 * time.Minute); status(d).Role != dht.Serving {
+			t.Errorf("it is %v", status(d).Role)
 		}
 	})
 }
