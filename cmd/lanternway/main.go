@@ -114,5 +114,9 @@ func takes(check cobra.PositionalArgs) cobra.PositionalArgs {
 
 // untilStopped returns a context that ends at a signal to stop.
 func untilStopped(parent context.Context) (context.Context, context.CancelFunc) {
-	return signal.NotifyContext(parent, os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		signals = append(signals, syscall.SIGHUP)
+	}
+	return signal.NotifyContext(parent, signals...)
 }

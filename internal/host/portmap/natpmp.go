@@ -13,7 +13,7 @@ import (
 // are all the same small request.
 type natPMP struct {
 	route
-	port, external uint16
+	port uint16
 }
 
 func (*natPMP) String() string { return "NAT-PMP" }
@@ -24,16 +24,16 @@ func (n *natPMP) forward(ctx context.Context) (netip.AddrPort, error) {
 	if err != nil {
 		return netip.AddrPort{}, plain(err)
 	}
-	// This is seen through even if ctx ends, so that what it maps can be removed.
-	mapped, err := client.AddPortMappingWithDuration("udp", int(n.port), int(n.external), lease)
+	// This is seen through even if ctx ends, so that what it maps can be removed. It always suggests the
+	// node's own port, which is where peers see it. A router renews whatever mapping there is, whichever is suggested.
+	mapped, err := client.AddPortMappingWithDuration("udp", int(n.port), int(n.port), lease)
 	if err != nil {
 		return netip.AddrPort{}, plain(err)
 	}
 	if mapped.InternalPort != n.port || mapped.MappedExternalPort == 0 || mapped.PortMappingLifetimeInSeconds == 0 {
 		return netip.AddrPort{}, errors.New("its answer is not for the mapping that was asked")
 	}
-	n.external = mapped.MappedExternalPort
-	return netip.AddrPortFrom(netip.AddrFrom4(address.ExternalIPAddress), n.external), nil
+	return netip.AddrPortFrom(netip.AddrFrom4(address.ExternalIPAddress), mapped.MappedExternalPort), nil
 }
 
 func (n *natPMP) remove(context.Context) error {

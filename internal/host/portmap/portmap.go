@@ -51,9 +51,11 @@ type Mapper struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 
-	// router is the one that has mapped the port, if any, and via the way to it.
+	// router is the one that mapped the port at the last check, if any, and via the way to it.
 	router router
 	via    route
+	// holder is the last that did. A check that fails does not end its mapping, which may be for ever.
+	holder router
 }
 
 // A route is the way to the gateway.
@@ -116,11 +118,16 @@ func (m *Mapper) run(ctx context.Context) {
 			retry = minRetry
 		}
 	}
-	if m.router != nil {
+	m.giveBack()
+}
+
+func (m *Mapper) giveBack() {
+	if m.holder != nil {
 		last, cancel := context.WithTimeout(context.Background(), farewell)
 		defer cancel()
-		_ = m.router.remove(last) // Failing that, the lease runs out.
+		_ = m.holder.remove(last) // Failing that, the lease runs out.
 	}
+	m.holder = nil
 }
 
 // ensure tries the protocol that worked last, and then each from the start.
@@ -129,14 +136,19 @@ func (m *Mapper) ensure(ctx context.Context) Mapping {
 	if ip := m.listen.Addr(); err == nil && !ip.IsUnspecified() && ip != via.self {
 		err = fmt.Errorf("the node does not listen at %s, where the router would forward to", via.self)
 	}
-	if err != nil || via != m.via {
-		m.router, m.via = nil, via
-	}
 	if err != nil {
+		m.router = nil
 		return Mapping{Err: err}
 	}
+	if via != m.via {
+		// The mapping to our old address would keep the port from the new one.
+		if via.gateway == m.via.gateway {
+			m.giveBack()
+		}
+		m.router, m.via = nil, via
+	}
 	port := m.listen.Port()
-	routers := []router{m.router, &natPMP{route: via, port: port, external: port}, &upnp{route: via, port: port, external: port}}
+	routers := []router{m.router, &natPMP{route: via, port: port}, &upnp{route: via, port: port, external: port}}
 	var failures [3]error
 	for i, r := range routers {
 		if r == nil {
@@ -147,7 +159,7 @@ func (m *Mapper) ensure(ctx context.Context) Mapping {
 			return Mapping{Err: err}
 		}
 		if failures[i] = err; err == nil {
-			m.router = r
+			m.router, m.holder = r, r
 			return Mapping{Protocol: r.String(), External: external}
 		}
 	}

@@ -155,3 +155,48 @@ func TestASilentRouterDoesNotHoldUpAStop(t *testing.T) {
 		t.Error("the Mapper is still waiting for the router")
 	}
 }
+
+// fakeNATPMP maps the port that is suggested, or the next while that is taken. It counts the mappings that it is told to remove.
+func fakeNATPMP(t *testing.T, taken *atomic.Bool, removed *atomic.Int32) route {
+	return fake(t, 5351, func(request []byte) []byte {
+		if request[1] == 0 {
+			return []byte{0, 0x80, 8: 198, 18, 0, 1}
+		}
+		reply := append([]byte{0, 0x81, 7: 0}, request[4:]...)
+		if string(request[8:]) == "\x00\x00\x00\x00" {
+			removed.Add(1)
+		} else if taken.Load() {
+			reply[11]++
+		}
+		return reply
+	})
+}
+
+func TestTheOwnPortIsTakenBackAndAMappingRemovedThoughTheLastCheckFailed(t *testing.T) {
+	t.Parallel()
+	var taken, down atomic.Bool
+	var removed atomic.Int32
+	taken.Store(true)
+	r, reports := fakeNATPMP(t, &taken, &removed), make(chan Mapping, 8)
+	m := start(netip.MustParseAddrPort("0.0.0.0:7500"), func(m Mapping) { reports <- m }, func() (route, error) {
+		if down.Load() {
+			return route{}, ErrNoRouter
+		}
+		return r, nil
+	})
+	if got := <-reports; got.External.Port() != 7501 {
+		t.Fatalf("got %+v", got)
+	}
+	taken.Store(false)
+	m.Check()
+	if got := <-reports; got.External.Port() != 7500 {
+		t.Errorf("with its own port free it has %+v", got)
+	}
+	down.Store(true)
+	m.Check()
+	<-reports
+	m.Close()
+	if <-m.done; removed.Load() == 0 {
+		t.Error("the mapping was left behind")
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 // The refusals of an Internet Gateway Device that can be got round.
 const (
+	noSuchEntry   = 714
 	portTaken     = 718
 	onlyPermanent = 725
 )
@@ -29,6 +30,8 @@ type upnp struct {
 	service   *service
 	permanent bool
 	renewed   time.Time
+	// ownTaken says that another mapping has the node's own port. Peers see the node at that one, so it is taken back when it is free.
+	ownTaken bool
 }
 
 func (*upnp) String() string { return "UPnP" }
@@ -58,6 +61,10 @@ func (u *upnp) keep(ctx context.Context) (netip.AddrPort, error) {
 	if err != nil || !ip.Is4() || ip.IsUnspecified() {
 		return netip.AddrPort{}, errors.New("it is not connected")
 	}
+	if u.ownTaken && errors.Is(u.lookAtOwnPort(ctx), refusal(noSuchEntry)) {
+		_ = u.remove(ctx) // Failing that, its lease runs out.
+		u.external, u.ownTaken = u.port, false
+	}
 	if time.Since(u.renewed) > lease/2 || !u.mapped(ctx) {
 		err = u.add(ctx)
 	}
@@ -75,6 +82,11 @@ func (u *upnp) mapped(ctx context.Context) bool {
 	return err == nil && to.NewInternalClient == u.self.String() && to.NewInternalPort == decimal(u.port)
 }
 
+// lookAtOwnPort succeeds if the router has a mapping at the node's own port, for anyone.
+func (u *upnp) lookAtOwnPort(ctx context.Context) error {
+	return u.call(ctx, "GetSpecificPortMappingEntry", &entry{"", decimal(u.port), "UDP"}, nil)
+}
+
 func (u *upnp) add(ctx context.Context) (err error) {
 	for range 2 + otherPorts {
 		seconds := uint16(lease.Seconds())
@@ -90,7 +102,7 @@ func (u *upnp) add(ctx context.Context) (err error) {
 			u.renewed = time.Now().Round(0) // The lease runs on while this machine sleeps.
 			return nil
 		case errors.Is(err, refusal(portTaken)):
-			u.external = 1<<15 + rand.N[uint16](1<<15)
+			u.ownTaken, u.external = u.lookAtOwnPort(ctx) == nil, 1<<15+rand.N[uint16](1<<15)
 		case errors.Is(err, refusal(onlyPermanent)):
 			u.permanent = true
 		default:
