@@ -55,6 +55,8 @@ func TestWritesAreGroupedKeptAndRetriedInOrder(t *testing.T) {
 	}
 	a, b, c, full := dht.Entry{Key: "a"}, dht.Entry{Key: "b"}, dht.Entry{Key: "c"}, errors.New("full")
 
+	<-disk.began // A new store first says whose it is.
+	disk.ends <- nil
 	write(a)
 	expect(nil, a)
 	write(b)
