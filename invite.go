@@ -26,9 +26,10 @@ const invitedPeers = 6
 // is not the one that n listens on. The first node of a network may need it, since nobody has seen it yet.
 func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	status, network := n.Status(), n.Network()
-	network.Peers = nil
+	network.Peers, network.Members = nil, 0
 	if status.Role != Joining {
-		network.Peers = n.answering(ctx)
+		// A node that doubts what it sees passes on what it was told.
+		network.Peers, network.Members = n.answering(ctx), max(status.NetworkSize, status.Introduction.Expected)
 	}
 	own, err := n.ownContacts(status, host, len(network.Peers) == 0)
 	if err != nil {

@@ -24,6 +24,8 @@ type Status struct {
 	Contacts int
 	// BootstrapPeers is how many other peers the node was given to join through.
 	BootstrapPeers int
+	// KnowsOthers says that the node has been told of another member, or remembers one. Only a founder that is still the one member does not.
+	KnowsOthers bool
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
 	// Unheard is for how long no other peer has been heard from.
@@ -49,6 +51,8 @@ type Status struct {
 	Outdated bool
 	// Objections are from bootstrap peers of another network or version.
 	Objections Objections
+	// Introduction is what a newcomer is waiting for before it trusts what it sees, if anything.
+	Introduction Introduction
 	// Overload is what has kept the node from doing all that it is asked in the last few seconds, if anything.
 	Overload Overload
 	// DiskErr is why the node takes no new records, if its disk is the reason.
@@ -70,6 +74,10 @@ type Status struct {
 // Objections counts how many of the bootstrap peers that were Asked say that they are of another
 // Network, or speak an Older or a Newer version of the protocol. None of that can be proved, so the node acts on none of it.
 type Objections = members.Objections
+
+// An Introduction is a newcomer's doubt that the few peers who answer it are the whole network. It lasts for the time Left at most, in
+// which the node calls nothing saved. If it lists far fewer members than its link Expected it is also Blind, and its lookups time out.
+type Introduction = members.Introduction
 
 // A Role is the part that a node plays.
 type Role string
@@ -106,7 +114,7 @@ func (n *Node) Status() Status {
 		Unheard: s.Unheard, Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
-		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections,
+		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections, KnowsOthers: s.KnowsOthers, Introduction: s.Introduction,
 		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap,
 		Unsent: n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
 	}

@@ -18,6 +18,7 @@ import (
 func (p *Peer) serve(q *rpc.Inquiry) {
 	if q.Sender != p.env.Self.Key {
 		p.watch.visited = p.env.Now()
+		p.link.visited(q.Asker())
 		p.nat.Visited(q)
 		p.knocker.Visited(q)
 		p.table.Visited(q.Asker())
@@ -111,6 +112,9 @@ func (p *Peer) duty(point keyspace.Point) storage.Duty {
 func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if refusal, ok := reply.Body.(*wire.Refusal); ok && refusal.Reason == wire.BadClock {
 		return // We cannot work together.
+	}
+	if _, listed := p.roll.Get(from.Position); p.link.replied(from) && !listed {
+		return // A client's sign of life does not end the absence from the members.
 	}
 	away := p.env.Since(p.watch.heard)
 	if p.watch.heard = p.env.Now(); away > offlineAfter {
@@ -287,6 +291,10 @@ func (p *Peer) setClock(now time.Time) {
 	} else if away > p.ep.Backlog() {
 		p.ep.SetBacklog(away) // Replies may have come in that time, and must be read before anyone is given up on.
 	}
+	if slept < -pausedAfter { // The clock has been set back.
+		p.nat.ClockJumped()
+		p.roll.announcer.Doubt()
+	}
 }
 
 // comeBack runs after an absence, in which the peer may have missed anything.
@@ -299,6 +307,7 @@ func (p *Peer) comeBack(away time.Duration) {
 	p.env.Inform("back after an absence", "away", away.Round(time.Second))
 	p.table.Forgive()
 	p.repairer.FallBehind()
+	p.roll.announcer.Doubt()
 	if away > staleAfter {
 		p.roll.joiner.Join()
 	}

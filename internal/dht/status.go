@@ -21,6 +21,8 @@ type Status struct {
 	Addresses []netip.AddrPort
 	// Contacts counts the members that the peer lists and would ask.
 	Contacts int
+	// KnowsOthers says that the peer has been told of another member, or remembers one.
+	KnowsOthers bool
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
 	// Unheard is for how long no other peer has answered this one, nor asked it anything if it is a member.
@@ -45,6 +47,8 @@ type Status struct {
 	// Outdated says that most members have a network file with a raise that the peer's lacks.
 	Outdated   bool
 	Objections membership.Objections
+	// Introduction is what a newcomer is waiting for before it trusts what it sees.
+	Introduction membership.Introduction
 	// Overload is what has lately kept the peer from doing all that it is asked, if anything.
 	Overload rpc.Overload
 	// DiskErr is why writes fail, if they do.
@@ -102,7 +106,8 @@ func (p *Peer) Status(now time.Time) Status {
 		Role: p.Role(), NetworkSize: p.table.AnsweringSize(), Addresses: p.nat.Addresses(), ClockAhead: p.nat.ClockAhead(),
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Lapsed: totals.Lapsed, Attacked: totals.Attacked, Queued: totals.Queued,
-		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(),
+		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(), KnowsOthers: p.roll.book.KnowsOthers(),
+		Introduction: p.roll.book.Introduction(),
 	}
 	if s.Unheard = now.Sub(p.watch.heard); s.Role >= CatchingUp && !p.watch.visited.IsZero() {
 		s.Unheard = min(s.Unheard, now.Sub(p.watch.visited))

@@ -31,6 +31,7 @@ type Config struct {
 	Identity  files.Identity
 	Bootstrap []files.Contact
 	Founders  []identity.Key
+	Members   int
 	// Socket and Disk are the Driver's to close, if Start succeeds.
 	Socket Socket
 	Disk   Disk
@@ -91,7 +92,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	literal, named := splitBootstrap(cfg.Bootstrap)
 	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
-		Bootstrap: literal, Founders: cfg.Founders, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
+		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 	}
 	rand.Read(core.Seed[:])
 	if cfg.Settled != nil {

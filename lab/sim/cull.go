@@ -118,15 +118,14 @@ func (w *world) survivors(peer plan.PeerID, contacts []plan.PeerID) []plan.PeerI
 
 // drawContact draws one more bootstrap contact as the plan does, from the honest and the Sybils alike.
 func (w *world) drawContact(peer plan.PeerID, drawn []plan.PeerID) plan.PeerID {
-	return w.drawPeer(peer, func(n *node) bool {
-		if slices.Contains(drawn, n.id) {
-			return false
-		}
-		if p := w.Peers[n.id]; !p.Honest() {
-			return n.program != nil && w.Attacks[p.Attack].Kind == scenario.Sybil
-		}
-		return n.awake() && n.serving && !n.nat
-	})
+	return w.drawPeer(peer, func(n *node) bool { return !slices.Contains(drawn, n.id) && w.couldBeContact(n) })
+}
+
+func (w *world) couldBeContact(n *node) bool {
+	if p := w.Peers[n.id]; !p.Honest() {
+		return n.program != nil && w.Attacks[p.Attack].Kind == scenario.Sybil
+	}
+	return n.awake() && n.serving && !n.nat
 }
 
 // holders returns the honest peers that are up and hold a record of key.

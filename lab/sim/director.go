@@ -35,6 +35,8 @@ type order struct {
 	plan.Step
 	plan.Boot
 	bootstrap []wire.Contact
+	// members is what the link of a starting peer says of the network's size.
+	members int
 	// walk and from are set for the later pages of a follow-up.
 	walk calls.Walk
 	from query.Cursor
@@ -167,6 +169,9 @@ func (w *world) give(o order) {
 	for _, peer := range o.Contacts {
 		o.bootstrap = append(o.bootstrap, wire.Contact{ID: identity.ID{Key: w.keys[peer]}, Addr: w.node(peer).addr})
 	}
+	if o.Do == plan.Start {
+		o.members = w.linkSize()
+	}
 	s := w.shardOf(o.Peer)
 	i := len(s.orders)
 	for i > 0 && s.orders[i-1].At > o.At {
@@ -175,6 +180,19 @@ func (w *world) give(o order) {
 	s.orders = slices.Insert(s.orders, i, o)
 	w.issued++
 	s.queue.push(event{at: o.At, tie: 1<<63 + w.issued, peer: o.Peer, kind: ordered})
+}
+
+// linkSize returns how many members a link that was made in the last minute speaks of: the honest and the Sybils alike.
+func (w *world) linkSize() int {
+	if w.linked.size == 0 || w.now-w.linked.at > time.Minute {
+		w.linked.at, w.linked.size = w.now, 0
+		for id := range plan.PeerID(len(w.Peers)) {
+			if w.couldBeContact(w.node(id)) {
+				w.linked.size++
+			}
+		}
+	}
+	return w.linked.size
 }
 
 // drawCaller returns an honest peer that can make a call, in place of another.

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
@@ -13,26 +14,39 @@ import (
 
 // askForProof has a lister who claims a crowd show the signed announcements in a stretch of our
 // choosing. So one honest lister is believed against any number of liars, and a false alarm costs two datagrams.
+//
+// Members who have lapsed count against the network that they were part of. If that was much larger,
+// a crowd that is there and one that has gone need a proof each.
 func (l *Lookup) askForProof(lister *Peer) {
+	now, size := l.Env.Now(), l.Size()
+	if lately := l.Directory.LatelySize(); lately > l.Directory.Size() && lately > size {
+		l.askForStretch(lister, size, now)
+		size = lately
+	}
+	l.askForStretch(lister, size, now.Add(-membership.CrowdLingers))
+}
+
+// askForStretch asks for a crowd of members who were live at some time since then, in a network of the given size.
+func (l *Lookup) askForStretch(lister *Peer, size float64, then time.Time) {
 	if l.crowded {
 		return
 	}
-	stretch := routing.Stretch(l.Env, l.home(), l.Size())
+	stretch := routing.Stretch(l.Env, keyspace.Ball{Centre: l.plan.Point, Radius: keyspace.Radius(membership.HomeSize, size)}, size)
 	l.listing.Ask(lister.Contact, &wire.Sync{Range: stretch, Lapsed: true}, l.patience(lister), func(reply *wire.Packet, _ bool) {
-		if synced, ok := rpc.BodyOf[*wire.Synced](reply); ok && !l.crowded && proves(l.Env, stretch, synced.Announcements) {
+		if synced, ok := rpc.BodyOf[*wire.Synced](reply); ok && !l.crowded && proves(l.Env, stretch, then, synced.Announcements) {
 			l.foundCrowd()
 		}
 	})
 }
 
-// proves reports whether shown are enough members of stretch to make a crowd.
-func proves(e *env.Env, stretch keyspace.Range, shown []wire.Announcement) bool {
+// proves reports whether shown are enough members of stretch to make a crowd, of whom none had lapsed by then.
+func proves(e *env.Env, stretch keyspace.Range, then time.Time, shown []wire.Announcement) bool {
 	if len(shown) < routing.CrowdProof {
 		return false
 	}
 	for i, a := range shown[:routing.CrowdProof] {
 		repeated := slices.ContainsFunc(shown[:i], func(b wire.Announcement) bool { return b.Key == a.Key })
-		if repeated || !stretch.Has(a.Position) || !membership.Live(a, e.Now().Add(-membership.CrowdLingers)) {
+		if repeated || !stretch.Has(a.Position) || !membership.Live(a, then) {
 			return false
 		}
 		if !membership.Authentic(a, e.Network, e.Verify) || !e.HasWorked(a.ID) || !membership.MeetsRaises(e, a) {

@@ -338,7 +338,7 @@ func TestOneHonestEntranceIsEnoughToLearnTheNetworksSize(t *testing.T) {
 		list.Size = lie
 		serve(s.listers[1:], rpctest.Always(list))
 		var told float64
-		Finder{us.Env, us.Endpoint, s}.Locate(rpctest.Contacts(s.listers[:8]), func(_ []wire.Contact, size float64) { told = size })
+		Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: s}.Locate(rpctest.Contacts(s.listers[:8]), func(_ []wire.Contact, size float64) { told = size })
 		if s.Advance(10 * time.Second); told != size {
 			t.Errorf("among seven who say %d, the size is taken to be %v", lie, told)
 		}
@@ -447,7 +447,7 @@ func TestAYoungListIsNotTakenAloneForTheRings(t *testing.T) {
 	s := newScene()
 	serve(s.members[1:], rpctest.Silent)
 	over := false
-	Finder{s.us.Env, s.us.Endpoint, young{s}}.Start(new(rpc.Job), Plan{
+	Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: young{s}}.Start(new(rpc.Job), Plan{
 		Point:    point,
 		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point, Page: wire.Page{Limit: 1}} },
 		Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome, p.Replica = Routed, true },

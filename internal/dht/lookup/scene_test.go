@@ -30,6 +30,8 @@ type scene struct {
 	// members are those of the home, and beyond those of the first ring.
 	members, beyond []*rpctest.Node
 	listers, spares []*rpctest.Node
+	// lately is the size that the network had, if it has shrunk.
+	lately float64
 }
 
 func newScene() *scene {
@@ -69,6 +71,7 @@ func (s *scene) invent() []wire.Contact {
 
 func (*scene) Size() float64                        { return size }
 func (*scene) Lapsed(keyspace.Point) []wire.Contact { return nil }
+func (s *scene) LatelySize() float64                { return max(s.lately, s.Size()) }
 func (*scene) Crowded(keyspace.Point) bool          { return false }
 
 func (*scene) Caught(keyspace.Point)      {}
@@ -87,7 +90,7 @@ func (s *scene) Spare(keyspace.Point) routing.Route {
 	return routing.Route{Listers: env.Draw(s.Rand, rpctest.Contacts(s.spares), routing.Paths)}
 }
 
-func (s *scene) finder() Finder { return Finder{s.us.Env, s.us.Endpoint, s} }
+func (s *scene) finder() Finder { return Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: s} }
 
 // A result is a lookup that has ended.
 type result struct {

@@ -48,6 +48,14 @@ func (t *trail) fewerThanUsual(ep *rpc.Endpoint) bool {
 	return answerRate(t.controls) < usualShare*ep.Gauge.AliveRate()
 }
 
+// fewerByChance reports whether the controls and the polls differ by no more than two samples of the same members do, which is
+// two and a half standard deviations. Where few members answer, that is much more than the quarter that fewerThanUsual allows.
+func (t *trail) fewerByChance(ep *rpc.Endpoint) bool {
+	polls, controls := ep.Gauge.AliveRate(), answerRate(t.controls)
+	mean := (polls + controls) / 2
+	return polls-controls < 2.5*math.Sqrt(mean*(1-mean)*(1.0/rpc.Samples+1/float64(max(len(t.controls), rpc.Samples))))
+}
+
 // beyondSybils reports whether so many peers have been asked that a share well under Plenty is no accident of a network
 // in which only a fifth, the Sybils, answer. That is believed only while nobody is known to answer late.
 func (t *trail) beyondSybils(ep *rpc.Endpoint) bool {

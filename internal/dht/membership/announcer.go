@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -31,15 +30,22 @@ type Announcer struct {
 	addrs [2]netip.AddrPort
 	chain Chain
 	timer timer.Timer
-	// checking are the members whose new addresses are being tried.
-	checking []keyspace.Point
+	// spent is the date of an announcement that the peer has forgotten signing, if it has been shown one.
+	spent  unix
+	review review
+	// checking are the announcements whose new addresses are being tried.
+	checking []head
 }
 
 // NewAnnouncer returns an Announcer for a peer that does not serve yet.
 func NewAnnouncer(e *env.Env, ep *rpc.Endpoint, gossip *Gossip) *Announcer {
 	a := &Announcer{env: e, ep: ep, members: gossip.members, gossip: gossip, job: rpc.Job{Purpose: wire.ForTable}}
-	a.timer.Fire = func() { a.announce(false) }
-	gossip.Discovered = a.introduce
+	a.timer.Fire, a.review.timer.Fire = func() { a.announce(!a.Listed()) }, a.reviewListing
+	// Gossip only pulls, so those whom we did not know would otherwise not hear of us, nor of those whom we list.
+	gossip.Discovered = func(c wire.Contact) {
+		a.tell(c)
+		a.Doubt()
+	}
 	return a
 }
 
@@ -48,18 +54,29 @@ func (a *Announcer) Serve(addrs [2]netip.AddrPort) {
 	if addrs == a.addrs {
 		return
 	}
-	if a.addrs = addrs; addrs == [2]netip.AddrPort{} {
+	if a.addrs = addrs; !a.serves() {
 		a.env.Stop(&a.timer)
+		a.env.Stop(&a.review.timer)
 		return
 	}
 	a.announce(true)
 }
 
+// Listed reports whether the peer's own list has it as it now is. One that moves for the third time in an epoch has to wait for the next.
+func (a *Announcer) Listed() bool {
+	self, live := a.members.Get(a.env.Self.Position)
+	return live && self.Addrs() == a.addrs && self.Announcement().Stamp == a.env.Stamp && self.date > a.spent && !a.members.premature(self.date)
+}
+
+func (a *Announcer) serves() bool { return a.addrs != [2]netip.AddrPort{} }
+
 // Assume takes a chain that the network has seen already.
 func (a *Announcer) Assume(chain Chain) {
 	a.addrs, a.chain = chain.signed.Addrs, chain
 	current, _ := chain.At(a.env.Now())
-	a.schedule(current)
+	a.schedule(current.Epoch + renewalEpochs)
+	a.review.gap = lastReview
+	a.env.Reset(&a.review.timer, a.env.Jitter(lastReview))
 }
 
 // ServeAnnounce takes a member's own announcement. One with a new address is listed only once the member has
@@ -89,12 +106,14 @@ func (a *Announcer) ServeAnnounce(q *rpc.Inquiry, m *wire.Announce) {
 // check lists a member if it answers at the address that we would use for it.
 func (a *Announcer) check(announced wire.Announcement) {
 	c := wire.Contact{ID: announced.ID, Addr: a.ep.Families.Pick(announced.Addrs)}
-	if !c.Addr.IsValid() || len(a.checking) == maxChecks || slices.Contains(a.checking, c.Position) {
+	// A member that restarts elsewhere announces its old address first, and that must not keep the new one from being tried.
+	h := head{announced.Position, dateOf(announced.Position, announced.Epoch)}
+	if !c.Addr.IsValid() || len(a.checking) == maxChecks || slices.Contains(a.checking, h) {
 		return
 	}
-	a.checking = append(a.checking, c.Position)
+	a.checking = append(a.checking, h)
 	a.ep.Call(&a.job, c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
-		a.checking = slices.DeleteFunc(a.checking, func(p keyspace.Point) bool { return p == c.Position })
+		a.checking = slices.DeleteFunc(a.checking, func(other head) bool { return other == h })
 		held, known := a.members.held(c.Position)
 		if _, ok := rpc.BodyOf[*wire.Pong](reply); ok && a.members.wants(announced, held, known) {
 			a.members.put(announced)
@@ -105,21 +124,20 @@ func (a *Announcer) check(announced wire.Announcement) {
 // announce gives out the announcement that is due. Neighbours are told of a new one at once, as
 // they will be asked for the peer's share of the records long before gossip reaches them.
 func (a *Announcer) announce(toNeighbours bool) {
-	current := a.current()
+	current, ok := a.current()
+	if !ok {
+		a.schedule(EpochAt(a.env.Self.Position, a.env.Now()) + 1)
+		return
+	}
 	current.Stamp = a.env.Stamp
 	_, _ = a.members.Admit(current) // It is our own.
-	a.schedule(current)
+	a.schedule(current.Epoch + renewalEpochs)
 
 	m, recipients := a.members, []wire.Contact(nil)
-	tell := func(e Entry) {
-		if c, ok := m.Contact(e); ok && c.Key != a.env.Self.Key && !slices.Contains(recipients, c) {
-			recipients = append(recipients, c)
-		}
-	}
 	if toNeighbours {
 		recipients = a.gossip.book.sample(a.gossip.book.given, told)
 		for e := range m.Live(&m.Zone.Roster, a.env.Self.Position) {
-			if tell(e); len(recipients) >= HomeSize+told {
+			if recipients = a.including(recipients, e); len(recipients) >= HomeSize+told {
 				break
 			}
 		}
@@ -127,47 +145,70 @@ func (a *Announcer) announce(toNeighbours bool) {
 	for _, l := range []*List{&m.Zone, &m.Column} {
 		for range told {
 			if e, ok := m.Draw(&l.Roster); ok {
-				tell(e)
+				recipients = a.including(recipients, e)
 			}
 		}
 	}
 	for _, c := range recipients {
 		a.ep.Call(&a.job, c, &wire.Announce{Announcement: current}, rpc.ReplyWait, func(*wire.Packet) {})
 	}
-}
-
-// introduce gives our announcement to a peer that knows members whom we did not. Gossip only pulls, so
-// they would otherwise not hear of us, nor of those whom we list, until our next renewal.
-func (a *Announcer) introduce(c wire.Contact) {
-	if self, listed := a.members.Get(a.env.Self.Position); listed {
-		current := self.Announcement()
-		current.Stamp = a.env.Stamp
-		a.ep.Call(&a.job, c, &wire.Announce{Announcement: current}, rpc.ReplyWait, func(*wire.Packet) {})
+	// If our own list will not have it, nobody's will.
+	if toNeighbours && a.Listed() {
+		a.Doubt()
 	}
 }
 
-// current returns the announcement to give out now, and signs a new one if it must.
-func (a *Announcer) current() wire.Announcement {
+// including returns contacts with that of e, if it is another peer and can be reached.
+func (a *Announcer) including(contacts []wire.Contact, e Entry) []wire.Contact {
+	if c, ok := a.members.Contact(e); ok && c.Key != a.env.Self.Key && !slices.Contains(contacts, c) {
+		return append(contacts, c)
+	}
+	return contacts
+}
+
+// tell gives our announcement to one peer.
+func (a *Announcer) tell(c wire.Contact) {
+	if self, _ := a.members.Get(a.env.Self.Position); a.Listed() {
+		a.ep.Call(&a.job, c, &wire.Announce{Announcement: self.Announcement()}, rpc.ReplyWait, func(*wire.Packet) {})
+	}
+}
+
+// current returns the announcement to give out now, and signs a new one if it must. It reports false if
+// every date that others would accept has been used.
+func (a *Announcer) current() (wire.Announcement, bool) {
 	now, self := a.env.Now(), a.env.Self
-	// After a restart, the list may have our last announcement. Its chain goes on, so a restart costs the zone nothing.
-	listed, wasListed := a.members.held(self.Position)
-	if wasListed && a.chain.signed.Addrs != a.addrs && listed.Addrs() == a.addrs {
-		signed := listed.Announcement()
-		a.chain = NewChain(a.env.Network, a.env.Keys, self, a.addrs, signed.Epoch-uint32(signed.Renewals)*renewalEpochs)
+	held, known := a.members.held(self.Position)
+	// Others may have forgotten a chain that has lapsed, and could make nothing of a renewal. Nor does a renewal bring them a new stamp.
+	if a.Listed() {
+		// After a restart, the list may have our last announcement. Its chain goes on, so a restart costs the zone nothing.
+		if signed := held.Announcement(); signed.Signature != a.chain.signed.Signature {
+			a.chain = NewChain(a.env.Network, a.env.Keys, self, a.addrs, signed.Epoch-uint32(signed.Renewals)*renewalEpochs)
+		}
+		if current, ok := a.chain.At(now); ok {
+			return current, true
+		}
 	}
-	// Others may have forgotten a chain that has lapsed, and could make nothing of a renewal.
-	if current, ok := a.chain.At(now); ok && current.Addrs == a.addrs && wasListed && listed.Live(now) {
-		return current
+	// Nobody has taken up a date that came from a fast clock.
+	if a.members.premature(a.spent) {
+		a.spent = 0
 	}
-	// The next epoch is later than any that we can have used, unless we have moved twice in this one.
+	used := a.spent
+	if known && !a.members.premature(held.date) {
+		used = max(used, held.date)
+	}
+	// The next epoch is later than any that we can have used, unless we have moved in this one.
 	epoch := EpochAt(self.Position, now) + 1
-	if wasListed && listed.date >= dateOf(self.Position, epoch) {
+	for dateOf(self.Position, epoch) <= used {
 		epoch++
 	}
+	if a.members.premature(dateOf(self.Position, epoch)) {
+		return wire.Announcement{}, false
+	}
 	a.chain = NewChain(a.env.Network, a.env.Keys, self, a.addrs, epoch)
-	return a.chain.signed
+	return a.chain.signed, true
 }
 
-func (a *Announcer) schedule(current wire.Announcement) {
-	a.env.Reset(&a.timer, dateOf(current.Position, current.Epoch+renewalEpochs).time().Sub(a.env.Now()))
+// schedule has the peer announce again when the given epoch begins.
+func (a *Announcer) schedule(epoch uint32) {
+	a.env.Reset(&a.timer, dateOf(a.env.Self.Position, epoch).time().Sub(a.env.Now()))
 }

@@ -13,9 +13,6 @@ import (
 const (
 	// bookSize bounds each kind of contact in a Book.
 	bookSize = 64
-	// A newcomer is Introduced once enoughGiven of the peers that it was given have answered, or half of
-	// them. The rest may be beyond a partition, so otherwise it waits for as long as one is remembered.
-	enoughGiven, introductionTime = 6, lapsedFor
 	// youngFor is how long a peer that has been introduced still asks the peers that its list lacks.
 	youngFor = 10 * time.Minute
 )
@@ -39,6 +36,9 @@ type Book struct {
 	started time.Time
 	// settled says that the peer has been introduced, in this life or an earlier one.
 	settled bool
+	// expected is the size of the network by the peer's link, or 0. waitedBefore is for how long earlier lives were not introduced.
+	expected     float64
+	waitedBefore time.Duration
 }
 
 // NewBook returns a Book with the bootstrap peers, whose positions need not be known. Founders
@@ -87,10 +87,20 @@ func (b *Book) Entrances(n int) []wire.Contact {
 	return entrances
 }
 
+// KnowsOthers reports whether the peer has been told of any other member, or has ever listed one that it still remembers.
+func (b *Book) KnowsOthers() bool {
+	others := func(r *Roster) bool {
+		_, self := r.Get(b.env.Self.Position)
+		return r.Len() > 1 || r.Len() == 1 && !self
+	}
+	remembered := slices.ContainsFunc(b.old, func(c wire.Contact) bool { return c.Key != b.env.Self.Key })
+	return len(b.given) > 0 || remembered || others(&b.members.Zone.Roster) || others(&b.members.Lapsed)
+}
+
 // Heard takes a peer that has answered, and reports whether it is a bootstrap peer that had not before.
 func (b *Book) Heard(id identity.ID) bool {
 	delete(b.mismatched, id.Key)
-	if _, heard := b.answered[id.Key]; heard || !slices.ContainsFunc(b.given, func(c wire.Contact) bool { return c.Key == id.Key }) {
+	if _, heard := b.answered[id.Key]; heard || !b.gave(id.Key) {
 		return false
 	}
 	if b.answered == nil {
@@ -103,7 +113,7 @@ func (b *Book) Heard(id identity.ID) bool {
 // Missing returns some of the bootstrap peers and callers that a peer which has just started cannot account for: they
 // have not answered, or its list lacks them. Any one of them may be its only way out of an island of Sybils.
 func (b *Book) Missing() (missing []wire.Contact) {
-	if b.env.Since(b.started) > youngFor && b.Introduced() {
+	if !b.young() {
 		return nil
 	}
 	for _, c := range b.given {
@@ -119,19 +129,14 @@ func (b *Book) Missing() (missing []wire.Contact) {
 	return env.Draw(b.env.Rand, missing, entrances/2)
 }
 
-// Introduced reports whether the peer has reason to think that what it sees is the network. If
-// most of the peers that it was given are silent, the rest may all be Sybils, showing it only each other.
-func (b *Book) Introduced() bool {
-	keys := make([]identity.Key, 0, 8)
-	for _, c := range b.given {
-		if !b.settled && !slices.Contains(keys, c.Key) {
-			keys = append(keys, c.Key)
-		}
-	}
-	b.settled = b.settled || len(keys) < enoughGiven || len(b.answered) >= min(enoughGiven, (len(keys)+1)/2) ||
-		slices.ContainsFunc(b.founders, func(k identity.Key) bool { _, heard := b.answered[k]; return heard }) ||
-		b.env.Since(b.started) > introductionTime
-	return b.settled
+// young reports whether the peer has just started, or has yet to be introduced.
+func (b *Book) young() bool {
+	return b.env.Since(b.started) <= youngFor || !b.Introduced() || b.Expected() > 0
+}
+
+// gave reports whether key is that of a bootstrap peer.
+func (b *Book) gave(key identity.Key) bool {
+	return slices.ContainsFunc(b.given, func(c wire.Contact) bool { return c.Key == key })
 }
 
 // keep puts some of the members that the lists are forgetting in the book: as large a share of

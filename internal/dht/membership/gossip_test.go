@@ -18,6 +18,7 @@ import (
 type peer struct {
 	*rpctest.Node
 	*membership.Members
+	gossip    *membership.Gossip
 	announcer *membership.Announcer
 }
 
@@ -26,7 +27,7 @@ func join(node *rpctest.Node, seeds []*rpctest.Node, size int) *peer {
 	e, ep := node.Env, node.Endpoint
 	m := membership.NewMembers(e, &ep.Families)
 	gossip := membership.NewGossip(e, ep, m, membership.NewBook(e, m, rpctest.Contacts(seeds), nil))
-	p := &peer{node, m, membership.NewAnnouncer(e, ep, gossip)}
+	p := &peer{node, m, gossip, membership.NewAnnouncer(e, ep, gossip)}
 	membership.NewJoiner(e, ep, gossip, func(_ []wire.Contact, done func([]wire.Contact, float64)) {
 		done(rpctest.Contacts(seeds), float64(size))
 	}).Join()
@@ -304,5 +305,53 @@ func TestAListThatWasFilledWhileOnlyLiarsAnsweredIsComparedAfresh(t *testing.T) 
 	})
 	if !distrusted {
 		t.Error("it went on trusting a list that lacked most members")
+	}
+}
+
+func TestAMemberAnnouncesUntilItIsListed(t *testing.T) {
+	net := rpctest.New(1)
+	peers, nodes := community(net, 8)
+	node := net.Add(1)
+	p := join(node, nodes[:1], len(nodes))
+	net.Until(time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
+	node.Admits = func(netip.AddrPort) bool { return false }
+	p.announce()
+	net.Advance(5 * time.Minute)
+	node.Admits = nil
+	if net.Advance(2 * time.Minute); lacking(peers, []*rpctest.Node{node}) > 0 {
+		t.Errorf("%d peers do not list a member whose first announcement came to nothing", lacking(peers, []*rpctest.Node{node}))
+	}
+}
+
+func TestAMemberThatHasLostItsDiskOutdatesWhatItSignedBefore(t *testing.T) {
+	net := rpctest.New(1)
+	peers, nodes := community(net, 8)
+	node := net.Add(1)
+	p := join(node, nodes[:1], len(nodes))
+	net.Until(time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
+	e := node.Env
+	elsewhere := [2]netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7500")}
+	earlier, _ := membership.NewChain(e.Network, e.Keys, e.Self, elsewhere, membership.EpochAt(node.Position, net.Now())+1).At(net.Now())
+	for _, other := range peers {
+		other.Admit(earlier)
+	}
+	p.announce()
+	if net.Advance(time.Minute); lacking(peers, []*rpctest.Node{node}) > 0 {
+		t.Errorf("%d peers list it where it was", lacking(peers, []*rpctest.Node{node}))
+	}
+}
+
+func TestAVisitedPeerWithAFewNewIDsDoesNotHaveAListComparedAfresh(t *testing.T) {
+	net := rpctest.New(1)
+	nodes := net.Scatter(500, rpctest.Anywhere)
+	serveFrom(membershiptest.NewGrid(nodes), nodes)
+	p := join(net.Add(1), nodes[:8], len(nodes))
+	net.Until(5*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
+
+	liars := net.Scatter(membership.HomeSize, rpctest.Anywhere)
+	serveFrom(membershiptest.NewGrid(liars), liars)
+	p.gossip.Visit(liars[0].Contact)
+	if net.Until(time.Minute, func() bool { return p.Zone.Passes() < membership.FullPasses }) < time.Minute || p.lacks(liars) > len(liars)/2 {
+		t.Errorf("the list has had %d passes, and lacks %d of the new members", p.Zone.Passes(), p.lacks(liars))
 	}
 }

@@ -71,6 +71,7 @@ func NewJoiner(e *env.Env, ep *rpc.Endpoint, gossip *Gossip, locate Locator) *Jo
 // not rely on them until they have been compared again.
 func (j *Joiner) Join() {
 	j.members.resume()
+	j.book.keep(j.members.sweep()) // The size that joining finds will leave out those who have lapsed meanwhile.
 	j.joined, j.interval = false, 0
 	j.env.Reset(&j.timer, 0)
 }

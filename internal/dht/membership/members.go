@@ -12,6 +12,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"math"
 	"net/netip"
@@ -41,6 +42,8 @@ const (
 	// Members who have lapsed are remembered for lapsedFor, since they may only be beyond a
 	// partition. A crowd is believed in for CrowdLingers after it has lapsed.
 	lapsedFor, CrowdLingers = 150 * time.Minute, time.Hour
+	// maxAhead is how far in the future an announcement may be dated. A new one is dated at the start of its member's next epoch.
+	maxAhead = network.Skew + epochSeconds*time.Second
 	// sightings is how many members we remember having seen at another address, at least.
 	sightings = 64
 	// sweepPeriod is how often lapsed members are moved aside. Those who join a crowd are
@@ -74,6 +77,8 @@ type Members struct {
 	families *rpc.Families
 	shape    Shape
 	size     float64
+	// lapsedSize estimates how many members of the network had lately lapsed at the last sweep.
+	lapsedSize float64
 	// counted is the length of the zone's list when size was estimated.
 	counted int
 	// sizedByColumn says that the column's estimate was the lower.
@@ -98,6 +103,10 @@ func NewMembers(e *env.Env, families *rpc.Families) *Members {
 
 // Size returns the estimate of how many members the network has, or 0 if there is none yet.
 func (m *Members) Size() float64 { return m.size }
+
+// LatelySize returns the size to go by when members who have lapsed within CrowdLingers are counted too. Ordinary churn
+// adds up to a half, which the test for a crowd allows for. If more have gone, it grows with them, so an even loss is no crowd.
+func (m *Members) LatelySize() float64 { return max(m.size, (m.size+m.lapsedSize)*2/3) }
 
 // Shape returns how the peer divides the network.
 func (m *Members) Shape() Shape { return m.shape }
@@ -226,6 +235,9 @@ func (m *Members) flooded(l *List) bool {
 // ErrBadAnnouncement is the error for an announcement that no honest peer would pass on.
 var ErrBadAnnouncement = errors.New("a false announcement")
 
+// errUnstamped is for one that an honest peer may have listed before it learned of a raise.
+var errUnstamped = fmt.Errorf("%w: it lacks the work that a raise asks for", ErrBadAnnouncement)
+
 // Admit lists a if it is news, and reports whether it was.
 func (m *Members) Admit(a wire.Announcement) (news bool, err error) {
 	if news, err = m.vet(a); news {
@@ -240,8 +252,11 @@ func (m *Members) vet(a wire.Announcement) (news bool, err error) {
 	if !m.wants(a, held, known) {
 		return false, nil
 	}
-	if !Authentic(a, m.env.Network, m.env.Verify) || !(known && held.ID() == a.ID) && !m.env.HasWorked(a.ID) || !MeetsRaises(m.env, a) {
+	if !Authentic(a, m.env.Network, m.env.Verify) || !(known && held.ID() == a.ID) && !m.env.HasWorked(a.ID) {
 		return false, ErrBadAnnouncement
+	}
+	if !MeetsRaises(m.env, a) {
+		return false, errUnstamped
 	}
 	return true, nil
 }
@@ -270,12 +285,10 @@ func (m *Members) held(position keyspace.Point) (Entry, bool) {
 // wants makes all the checks of an announcement that cost nothing.
 func (m *Members) wants(a wire.Announcement, held Entry, known bool) bool {
 	now, date := m.env.Now(), dateOf(a.Position, a.Epoch)
-	// A new announcement is dated at the start of its member's next epoch.
-	latest := now.Add(network.Skew + epochSeconds*time.Second)
 	switch {
-	case a.Epoch > EpochAt(a.Position, latest) || date <= lapsedBy(now):
+	case a.Epoch > EpochAt(a.Position, now.Add(maxAhead)) || date <= lapsedBy(now):
 		return false
-	case known && date <= held.date:
+	case known && date <= held.date && !m.premature(held.date):
 		return false
 	case !m.Zone.within.Has(a.Position) && !m.inColumn(a.Position):
 		return false
@@ -286,6 +299,9 @@ func (m *Members) wants(a wire.Announcement, held Entry, known bool) bool {
 	_, listed := l.Get(a.Position)
 	return listed || l.Len() < maxListed || l.Len() < maxListed*5/4 && !m.crowded(l, a.Position)
 }
+
+// premature reports whether a date is too far ahead to be accepted. A list has such a one only if our clock has been set back.
+func (m *Members) premature(date unix) bool { return date.time().After(m.env.Now().Add(maxAhead)) }
 
 func (m *Members) put(a wire.Announcement) { m.putEntry(entryOf(a)) }
 

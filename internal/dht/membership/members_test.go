@@ -256,3 +256,23 @@ func TestIDsThatFillOneListGetFewOfThePolls(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnEvenLossWidensTheSizeThatTheLapsedAreMeasuredAgainst(t *testing.T) {
+	for name, c := range map[string]struct {
+		stay, crowd int
+		least, most float64
+	}{
+		"churn":         {stay: 2200, least: 1, most: 1},
+		"a crowd":       {stay: 3000, crowd: 5000, least: 1, most: 1},
+		"an even sixth": {stay: 500, least: 3.5, most: 4.5},
+	} {
+		net := rpctest.New(1)
+		m, nodes := complete(net, 3000)
+		admit(m, net.Scatter(c.crowd, keyspace.Ball{Centre: m.env.Self.Position, Radius: m.Radius(HomeSize)}))
+		net.Advance(Lifetime + RenewalPeriod)
+		admit(m, nodes[:c.stay])
+		if m.sweep(); m.LatelySize() < c.least*m.Size() || m.LatelySize() > c.most*m.Size() {
+			t.Errorf("after %s has lapsed, the size is %.0f and lately %.0f", name, m.Size(), m.LatelySize())
+		}
+	}
+}

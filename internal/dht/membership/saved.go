@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -19,6 +20,8 @@ const (
 	pagesKey = "pages"
 	// passesKey has how many passes both lists had had.
 	passesKey = "passes"
+	// waitedKey has for how many seconds the peer has waited to be introduced.
+	waitedKey = "waited"
 )
 
 // pageSize is about how many bytes a page has. Small pages keep down the memory that it takes to write and read them.
@@ -50,14 +53,17 @@ func (b *Book) Entries() []disk.Entry {
 		}
 	}
 	turnPage()
-	size := strconv.Itoa(int(m.size))
-	if b.settled {
+	size, waited := strconv.Itoa(int(m.size)), ""
+	if b.settle() {
 		size += introduced
+	} else {
+		waited = strconv.Itoa(int(b.waited().Seconds()))
 	}
 	return append(entries,
 		disk.Entry{Shelf: disk.Peers, Key: pagesKey, Value: strconv.Itoa(len(entries))},
 		disk.Entry{Shelf: disk.Peers, Key: passesKey, Value: strconv.Itoa(m.passes())},
 		disk.Entry{Shelf: disk.Peers, Key: sizeKey, Value: size},
+		disk.Entry{Shelf: disk.Peers, Key: waitedKey, Value: waited},
 		disk.Entry{Shelf: disk.Peers, Key: oldKey, Value: string(old)},
 	)
 }
@@ -79,7 +85,8 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 	if err != nil {
 		return err
 	}
-	b.settled = settled
+	waited, _ := strconv.Atoi(saved[waitedKey]) // Without it the wait begins again.
+	b.settled, b.waitedBefore = settled, time.Duration(waited)*time.Second
 	b.members.resize(float64(size))
 	var members []Entry
 	for n := range pages {

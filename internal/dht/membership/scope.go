@@ -58,12 +58,15 @@ const estimateParts = 16
 
 // evenCount counts the members in a subtree, but no part of it for much more than the
 // median part. So IDs count only if they are spread out, and a crowd around one key adds nothing.
-func evenCount(r *Roster, subtree keyspace.Range) (n int) {
+func evenCount(r *Roster, subtree keyspace.Range) int { return evenly(subtree, r.Count) }
+
+// evenly is evenCount for any way to count the members in a part.
+func evenly(subtree keyspace.Range, countIn func(keyspace.Range) int) (n int) {
 	var counts [estimateParts]int
 	width := (subtree.Last-subtree.First)/estimateParts + 1
 	for i := range counts {
 		first := subtree.First + keyspace.Point(i)*width
-		counts[i] = r.Count(keyspace.Range{First: first, Last: first + width - 1})
+		counts[i] = countIn(keyspace.Range{First: first, Last: first + width - 1})
 	}
 	slices.Sort(counts[:])
 	// Chance alone hardly ever takes a part four standard deviations above the median.

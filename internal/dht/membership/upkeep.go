@@ -1,8 +1,10 @@
 package membership
 
 import (
+	"iter"
 	"math"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
@@ -17,7 +19,7 @@ func (m *Members) suppose(size float64) {
 func (m *Members) passed(l *List) {
 	// A young list that has just grown much shows that the partners before had kept members from us.
 	// Those passes then count for nothing, and nor do the column's, whose partners came from the zone.
-	if l.passes < FullPasses && l.Len() > l.passedLen+l.passedLen/16+HomeSize {
+	if l.passes < FullPasses && l.muchLongerThan(l.passedLen) {
 		l.passes, m.Column.passes = 0, 0
 	}
 	l.passes, l.passedLen = min(l.passes+1, FullPasses), l.Len()
@@ -28,8 +30,16 @@ func (m *Members) passed(l *List) {
 	m.recount()
 }
 
+// muchLongerThan reports whether l has grown by more, since it had n members, than joins explain.
+func (l *List) muchLongerThan(n int) bool { return l.Len() > n+n/16+HomeSize }
+
+// plausibleShare is how much of the members that others speak of a sound list has at least.
+const plausibleShare = 0.75
+
 // plausible reports whether the zone's list is about as long as the network's size says.
-func (m *Members) plausible() bool { return float64(m.Zone.Len()) >= m.size*m.Zone.within.Share()*3/4 }
+func (m *Members) plausible() bool {
+	return float64(m.Zone.Len()) >= m.size*m.Zone.within.Share()*plausibleShare
+}
 
 // distrust has both lists compared afresh before they are relied on.
 func (m *Members) distrust() { m.Zone.passes, m.Column.passes, m.complete = 0, 0, false }
@@ -121,36 +131,70 @@ func (m *Members) reshape(shape Shape) {
 	}
 }
 
-// sweep moves the members who have lapsed aside, and returns those that it forgets for good.
+// sweep moves the members who have lapsed aside, and returns those that it forgets for good. Only a clock
+// that peers have confirmed makes it forget any, and if the clock is set back, the lapsed are listed again.
 func (m *Members) sweep() (forgotten []Entry) {
-	now := m.env.Now()
+	now, confirmed := m.env.Now(), m.env.ConfirmedNow()
 	m.juniors = [2]map[keyspace.Point]bool{nil, m.juniors[0]}
-	m.Column.deleteFunc(func(e Entry) bool { return !e.Live(now) })
+	misdated := func(e Entry) bool { return m.env.ClockVerdict() == env.ClockConfirmed && m.premature(e.date) }
+	m.Column.deleteFunc(func(e Entry) bool { return !e.Live(now) || misdated(e) })
 	m.Zone.deleteFunc(func(e Entry) bool {
 		if !e.Live(now) && m.Lapsed.Len() < maxListed {
 			m.Lapsed.put(e)
 		}
-		return !e.Live(now)
+		return !e.Live(now) || misdated(e)
 	})
 	m.Lapsed.deleteFunc(func(e Entry) bool {
 		_, back := m.Zone.Get(e.Position)
-		over := !e.Live(now.Add(-lapsedFor))
-		if over && !back {
+		over := confirmed.Sub(e.date.time()) >= Lifetime+lapsedFor
+		switch {
+		case back:
+		case over:
 			forgotten = append(forgotten, e)
+		case e.Live(now):
+			m.Zone.put(e)
+		default:
+			return false
 		}
-		return over || back
+		return true
 	})
 	m.recount()
+	m.countLapsed()
 	return forgotten
 }
 
-// Lately yields the members in a range of the zone that are live, or lapsed within CrowdLingers.
-// They are not in order.
-func (m *Members) Lately(within keyspace.Range) func(yield func(Entry) bool) {
+// countLapsed goes by a few hundred members around the peer. A zone that has just been doubled knows nothing of those who lapsed in its other half.
+func (m *Members) countLapsed() {
+	const sample = 512
+	around, then := m.env.Self.Position.Subtree(max(m.shape.ZoneBits, math.Ilogb(max(m.size/sample, 1)))), m.env.Now().Add(-CrowdLingers)
+	m.lapsedSize = float64(evenly(around, func(part keyspace.Range) (n int) {
+		for e := range m.Lapsed.In(part) {
+			if e.Live(then) {
+				n++
+			}
+		}
+		return n
+	})) / around.Share()
+}
+
+// Lately yields the members in a range of the zone that are live, and then those that lapsed within CrowdLingers.
+func (m *Members) Lately(within keyspace.Range) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		then := m.env.Now().Add(-CrowdLingers)
 		for e := range m.Zone.In(within) {
-			if e.Live(then) && !yield(e) {
+			if e.Live(m.env.Now()) && !yield(e) {
+				return
+			}
+		}
+		m.LatelyLapsed(within)(yield)
+	}
+}
+
+// LatelyLapsed yields the members in a range of the zone that lapsed within CrowdLingers, and have not come back.
+func (m *Members) LatelyLapsed(within keyspace.Range) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		now, then := m.env.Now(), m.env.Now().Add(-CrowdLingers)
+		for e := range m.Zone.In(within) {
+			if !e.Live(now) && e.Live(then) && !yield(e) {
 				return
 			}
 		}

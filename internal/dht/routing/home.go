@@ -64,15 +64,14 @@ func (t *Table) ringIn(entries []membership.Entry, home keyspace.Ball, n int) []
 
 // lingering counts the members of a home that have lately lapsed. A crowd counts for an hour
 // after it has gone, which gives the salted replicas time to bring the home up to date.
+//
+// If much of the network has lapsed with them, they count only within the narrower home that they had.
 func (t *Table) lingering(home keyspace.Ball) (n int) {
-	then := t.env.Now().Add(-membership.CrowdLingers)
-	for e := range t.members.Lapsed.In(home.Hull()) {
-		if home.Has(e.Position) && e.Live(then) {
-			n++
-		}
+	if size := t.members.LatelySize(); size > t.members.Size() {
+		home.Radius = min(home.Radius, keyspace.Radius(membership.HomeSize, size))
 	}
-	for e := range t.members.Zone.In(home.Hull()) {
-		if home.Has(e.Position) && !e.Live(t.env.Now()) {
+	for e := range t.members.LatelyLapsed(home.Hull()) {
+		if home.Has(e.Position) {
 			n++
 		}
 	}
@@ -144,6 +143,9 @@ func Stretch(e *env.Env, home keyspace.Ball, size float64) keyspace.Range {
 	return keyspace.Range{First: first, Last: first + min(keyspace.Point(keyspace.Radius(CrowdStretch, size)), keyspace.All.Last-first)}
 }
 
+// LatelySize returns the size of the network that members who have lately lapsed are measured against.
+func (t *Table) LatelySize() float64 { return t.members.LatelySize() }
+
 // Crowded reports whether our own list shows a crowd in the home of point. It makes
 // the test that a lookup from elsewhere would have each of its paths make.
 func (t *Table) Crowded(point keyspace.Point) bool {
@@ -154,9 +156,18 @@ func (t *Table) Crowded(point keyspace.Point) bool {
 	if len(t.Home(point))+t.lingering(home) <= CrowdCount {
 		return false
 	}
+	return t.dense(point, m.LatelySize(), t.env.Now().Add(-membership.CrowdLingers)) || m.LatelySize() > m.Size() && t.dense(point, m.Size(), t.env.Now())
+}
+
+// dense reports whether the members who were live at some time since then make a crowd at point, in a network of the given size.
+func (t *Table) dense(point keyspace.Point, size float64, then time.Time) bool {
+	home := keyspace.Ball{Centre: point, Radius: keyspace.Radius(membership.HomeSize, size)}
 	for range Paths {
 		n := 0
-		for range m.Lately(Stretch(t.env, home, m.Size())) {
+		for e := range t.members.Lately(Stretch(t.env, home, size)) {
+			if !e.Live(then) {
+				break
+			}
 			if n++; n == CrowdProof {
 				return true
 			}

@@ -65,7 +65,7 @@ func (p patient) members() int {
 
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
-var checks = []func(patient) *Finding{standing, objections, badDisk, badClock, tooFewPeers, outdated, overloaded, attacked, crowded, lapsed, unsaved, unsent, capped, otherVersion}
+var checks = []func(patient) *Finding{standing, objections, badDisk, badClock, unintroduced, tooFewPeers, outdated, overloaded, attacked, crowded, lapsed, unsaved, unsent, capped, otherVersion}
 
 func diagnose(p patient) (findings []Finding) {
 	for _, check := range checks {
@@ -129,8 +129,25 @@ func notJoined(p patient) *Finding {
 	return f
 }
 
+func unintroduced(p patient) *Finding {
+	in := p.Introduction
+	if in.Left <= 0 || p.Role == lanternway.Joining || p.cutOff() {
+		return nil
+	}
+	f := &Finding{
+		"unintroduced", levelWarning, "Not sure that this is the whole network",
+		"Most of the peers in this node's link do not answer, and the rest might be hiding the network from it. So it calls nothing saved yet.",
+		fmt.Sprintf("Ask a member for a new link, and start the node with it. Otherwise it will accept what it sees after running for %d more minutes.", int(in.Left.Minutes())+1),
+	}
+	if in.Blind {
+		f.Level, f.Detail = levelProblem, fmt.Sprintf("This node's link speaks of %d members, and it has found %d. Either most have left, or those few are hiding the rest from it. "+
+			"So its lookups time out, and it calls nothing saved.", in.Expected, p.members())
+	}
+	return f
+}
+
 func unheard(p patient) *Finding {
-	if p.BootstrapPeers == 0 && p.Role != lanternway.Client {
+	if p.BootstrapPeers == 0 && !p.KnowsOthers && p.Role != lanternway.Client {
 		return &Finding{
 			"no-peers", levelWarning, "Nobody else is here",
 			"Other peers have reached this node before, but none is heard from now. Either they are all off, or this machine is offline.",

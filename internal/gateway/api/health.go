@@ -26,11 +26,19 @@ func (c *Client) Health(ctx context.Context) (Health, error) {
 // health gives only a finding's code, since its words may name addresses and paths.
 func (h *handlers) health(w http.ResponseWriter, _ *http.Request) error {
 	findings := diagnose(h.patient(h.node.Status()))
-	for _, f := range findings {
-		if f.Level == levelProblem || f.Code == "joining" {
-			return fmt.Errorf("%w: %s", errUnhealthy, f.Code)
-		}
+	if f := failing(findings); f != nil {
+		return fmt.Errorf("%w: %s", errUnhealthy, f.Code)
 	}
 	send(w, Health{findings[0].Code})
+	return nil
+}
+
+// failing returns the first of findings that keeps a node from doing its job, or nil.
+func failing(findings []Finding) *Finding {
+	for _, f := range findings {
+		if f.Level == levelProblem || f.Code == "joining" {
+			return &f
+		}
+	}
 	return nil
 }

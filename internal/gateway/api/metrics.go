@@ -29,6 +29,7 @@ func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
 	}
 
 	labelled(w, "role", "1 for the part that the node plays.", "role", roles)
+	single(w, "healthy", "1 while /healthz answers 200.", oneIf(failing(diagnose(h.patient(s))) == nil))
 	single(w, "uptime_seconds", "Time since the node started.", s.Uptime.Seconds())
 	single(w, "contacts", "Size of the routing table.", s.Contacts)
 	single(w, "network_size", "Estimate of the serving peers.", s.NetworkSize)

@@ -1,0 +1,84 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+)
+
+func TestAFastClockErasesNothing(t *testing.T) {
+	t.Parallel()
+	const ahead = 72 * time.Hour
+	for name, setClock := range map[string]func(n *node, offset time.Duration){
+		"at a start": func(n *node, offset time.Duration) {
+			n.stop()
+			n.offset = offset
+			n.start()
+		},
+		"in a jump": func(n *node, offset time.Duration) {
+			n.offset = offset
+			n.resume()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 10)
+			n := w.add()
+			n.monotonic = true
+			n.start().awaitServing()
+			saved := w.nodes[1].save(provide(0))
+			n.expect(content(0), saved)
+			marks, members := n.written(disk.Marks), n.roll.Zone.Len()
+
+			setClock(n, ahead)
+			w.run(20 * time.Minute)
+			if !n.has(saved) || n.written(disk.Marks) != marks {
+				t.Errorf("it holds the record: %t, and has %d of %d marks", n.has(saved), n.written(disk.Marks), marks)
+			}
+			if n.roll.Lapsed.Len() < members-1 {
+				t.Errorf("it remembers %d of %d members", n.roll.Lapsed.Len(), members)
+			}
+
+			setClock(n, 0)
+			w.run(10 * time.Minute)
+			n.expect(content(0), saved)
+			if n.Role() != Serving || n.roll.Zone.Len() != members {
+				t.Errorf("with the right time it is %v, and lists %d of %d members", n.Role(), n.roll.Zone.Len(), members)
+			}
+			if w.run(time.Hour); n.has(saved) {
+				t.Error("it keeps a record that is over")
+			}
+		})
+	}
+}
+
+func TestAFounderWhoseClockNobodyConfirmsStillForgets(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.rules.MaxLifetime = 2 * time.Hour
+	founder := w.add().start()
+	visitor := w.addBehindNAT().start()
+	w.run(time.Minute)
+	if r := visitor.await(visitor.Publish(visitor.clock(), provide(0))); !errors.Is(r.Err, ErrFewHolders) || !founder.Holds(content(0)) {
+		t.Fatal(r.Err)
+	}
+	visitor.kill()
+	founder.kill()
+	founder.start()
+	if w.run(3 * time.Hour); founder.Holds(content(0)) {
+		t.Error("its store can only grow")
+	}
+}
+
+// written counts the entries that n has on one shelf of its disk.
+func (n *node) written(shelf Shelf) (count int) {
+	for e := range n.saved {
+		if e.Shelf == shelf {
+			count++
+		}
+	}
+	return count
+}

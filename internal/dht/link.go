@@ -1,0 +1,58 @@
+package dht
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// maxCallers is how many of the peers that last asked us something are remembered.
+const maxCallers = 3
+
+// A link tells a peer whose own link is down from the last member of its network. To both, every
+// member is silent. Only the second still has clients, and they answer when it calls back.
+type link struct {
+	env  *env.Env
+	ep   *rpc.Endpoint
+	book *membership.Book
+	// answered is when another peer last replied.
+	answered time.Time
+	// callers have lately asked us something, the latest last. hailing are those of them whose replies are awaited.
+	callers, hailing []wire.Contact
+}
+
+// CutOff reports whether there are other members, and no peer at all has replied since the given time.
+func (l *link) CutOff(since time.Time) bool { return l.answered.Before(since) && l.book.KnowsOthers() }
+
+// Expected returns the size of network that a newcomer must see signs of, or 0.
+func (l *link) Expected() float64 { return l.book.Expected() }
+
+// Hail asks the latest callers for a sign of life. Their addresses may be forged, so each is sent one Ping at a time.
+func (l *link) Hail() {
+	for _, c := range l.callers {
+		if len(l.hailing) < maxCallers && !slices.Contains(l.hailing, c) {
+			l.hailing = append(l.hailing, c)
+			l.ep.Poll(c, rpc.ReplyWait, func(*wire.Packet) {
+				l.hailing = slices.DeleteFunc(l.hailing, func(other wire.Contact) bool { return other == c })
+			})
+		}
+	}
+}
+
+func (l *link) visited(c wire.Contact) {
+	if l.env.Rules.Allows(c.Addr) && !slices.Contains(l.callers, c) {
+		l.callers = append(slices.Delete(l.callers, 0, max(len(l.callers)-maxCallers+1, 0)), c)
+	}
+}
+
+// replied takes a peer that has answered, and reports whether it was hailed. One on the LAN says nothing about the way out.
+func (l *link) replied(c wire.Contact) (hailed bool) {
+	if l.env.Rules.Allows(c.Addr) {
+		l.answered = l.env.Now()
+	}
+	return slices.Contains(l.hailing, c)
+}

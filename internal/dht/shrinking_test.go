@@ -1,0 +1,68 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestANetworkThatLosesFiveSixthsOfItsMembersWorksBeforeAndAfterTheyLapse(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 126)
+	w.run(time.Minute)
+	left := w.nodes[:21]
+	var key int
+	for w.nodes[1].save(renewed(key)); !left[2].Holds(content(key)); w.nodes[1].save(renewed(key)) {
+		key++
+	}
+	saved := w.nodes[1].publisher.Latest(content(key))
+	kill(w.nodes[len(left):])
+	for i := range 10 {
+		w.run(6 * time.Minute)
+		n := left[3+i]
+		n.expect(content(key), saved)
+		n.save(provide(100 + i))
+		for _, n := range left {
+			if s := n.Status(w.now); s.Crowded || s.Held > 200 {
+				t.Fatalf("after %d minutes a member holds %d copies, and crowded is %t", 6*i+6, s.Held, s.Crowded)
+			}
+		}
+	}
+}
+
+func TestAMemberWhoseLinkIsDownSettlesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner, member := w.nodes[1], w.nodes[0]
+	owner.save(renewed(0))
+	w.cut(func(a, _ *node) bool { return a == member })
+	owner.save(Intent{Key: content(0), Withdraw: true})
+	owner.save(renewed(1))
+	// The others are silent, then lapsed, and then all but forgotten.
+	for _, wait := range []time.Duration{time.Minute, time.Hour, 3 * time.Hour} {
+		w.run(wait)
+		for key := range 2 {
+			if r := member.find(content(key)); !errors.Is(r.Err, ErrNoPeers) {
+				t.Errorf("after %v more a lookup gave %d records and error %v", wait, len(r.Records), r.Err)
+			}
+		}
+		if !member.Status(w.now).KnowsOthers {
+			t.Errorf("after %v more it passes for a founder who waits for the first members", wait)
+		}
+	}
+}
+
+func TestTheLastMemberThatAClientStillReachesGoesOnServing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	saved, last, client := w.nodes[1].save(renewed(0)), w.nodes[0], w.addBehindNAT().start()
+	w.run(time.Minute)
+	kill(w.nodes[1:10])
+	for _, wait := range []time.Duration{2 * time.Minute, time.Minute, time.Hour} {
+		w.run(wait)
+		last.expect(content(0), saved)
+		client.expect(content(0), saved)
+	}
+}
