@@ -1,0 +1,14 @@
+# R6: a member whose link was down answered from its own store
+
+**Found by** the testers of networks and of the clients, on real processes.
+
+**How it showed.** A minute after its link went down, a member returned old versions and withdrawn records, and said not-found for saved keys, all as settled.
+
+**Cause.** To such a member everyone else looks dead, and one survivor is enough to settle a lookup. It was that survivor itself.
+
+**Fix.** No lookup settles, nor any offer, unless some other peer has replied since it began, or the peer knows of no other member (`lookup.Link`). The last member of a network has only clients to hear from, so
+it pings the last three peers that asked it something. A request alone is not enough, since a link can fail in one direction.
+
+**Tests.** `TestAMemberWhoseLinkIsDownSettlesNothing`. `TestTheLastMemberThatAClientStillReachesGoesOnServing` guards the other side.
+
+**Cost.** The last member's own lookups take one patience more. If no client is up either, they time out, since it cannot tell that from a link that is down.

@@ -1,0 +1,32 @@
+# R7: a newcomer who heard only Sybils took them for the network
+
+**Found by** the simulator's checker. The testers of networks and of the operator's tools found the other side of it, on real processes.
+
+**How it showed.** A newcomer whose contacts were all gone, blocked or Sybils returned stale records, and called its own saved. The one guard, that half of its contacts must answer, did nothing for lookups, and kept an honest
+newcomer with an old link from saving for 150 minutes of each run.
+
+**Cause.** All that a newcomer knew of the network's size came from the peers that it was judging.
+
+**Fix.** A link now says how many members there were. Sybils cannot make a list denser than their work, so that is evidence which they cannot write.
+
+| The newcomer lists | Lookups | "Saved" |
+|---|---|---|
+| three quarters of that number | as usual | as usual |
+| two fifths | as usual | if half of its contacts have answered |
+| fewer, as while it joins | settle only if 20 IDs that have worked are named where 50 are expected | the same, and half must have answered |
+
+A founder's answer ends the doubt, as do answers from six contacts, or three quarters of a shorter link, who are also in the list. So do 150 minutes of running, which now add up over restarts.
+The status says `unintroduced` meanwhile, and that a new link cures it. The simulator gives each starting peer a count that is up to a minute old.
+
+The size on the peer's own disk is not used. A peer that has been introduced starts from random members of its own lists, and would otherwise stop whenever it woke to a community that is mostly asleep.
+
+Any visited peer could also have a list compared afresh, by showing 7 members or renewals that it lacked. Now only a newcomer's bootstrap peers can do that with so few. Others must bring a sixteenth of the list and 24 more, all new.
+
+**Tests.** `internal/dht/newcomer_test.go`, and `TestAVisitedPeerWithAFewNewIDsDoesNotHaveAListComparedAfresh`.
+
+**Cost.** Links have a new setting, `members`, which earlier releases warn of and pass on. If a community has shrunk to under two fifths since a link was made, and most of the link's peers are gone, a newcomer's lookups
+time out until it has a new link or has waited. While it joins, each of its lookups checks the work of 20 IDs.
+
+**What is left.** An island of Sybils and a network that has really shrunk look the same for ever, and the second must come to work. So after 150 minutes the newcomer believes the Sybils.
+`TestANewcomerToANetworkThatHasReallyShrunkComesToWork` and `TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses`, which is expected to fail, are that pair. Nor does the check help if the link has no size or one under 16,
+if nearly all of its peers are Sybils, or if the Sybils are two fifths of its size.
