@@ -6,7 +6,7 @@
 
 **Cause.** To such a member everyone else looks dead, and one survivor is enough to settle a lookup. It was that survivor itself.
 
-**Fix.** No lookup settles, nor any offer, unless some other peer has replied since it began, or the peer knows of no other member (`lookup.Link`). The last member of a network has only clients to hear from, so
+**Fix.** A peer's own answer settles no lookup, nor any offer, unless some request that it has sent since has had a prompt reply, or it knows of no other member (`lookup.Link`). The last member of a network has only clients to hear from, so
 it pings the last three peers that asked it something. A request alone is not enough, since a link can fail in one direction.
 
 **Tests.** `TestAMemberWhoseLinkIsDownSettlesNothing`. `TestTheLastMemberThatAClientStillReachesGoesOnServing` guards the other side.

@@ -113,7 +113,7 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if refusal, ok := reply.Body.(*wire.Refusal); ok && refusal.Reason == wire.BadClock {
 		return // We cannot work together.
 	}
-	if _, listed := p.roll.Get(from.Position); p.link.replied(from) && !listed {
+	if _, listed := p.roll.Get(from.Position); p.link.hails(from) && !listed {
 		return // A client's sign of life does not end the absence from the members.
 	}
 	away := p.env.Since(p.watch.heard)

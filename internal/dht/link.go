@@ -19,14 +19,14 @@ type link struct {
 	env  *env.Env
 	ep   *rpc.Endpoint
 	book *membership.Book
-	// answered is when another peer last replied.
-	answered time.Time
 	// callers have lately asked us something, the latest last. hailing are those of them whose replies are awaited.
 	callers, hailing []wire.Contact
 }
 
-// CutOff reports whether there are other members, and no peer at all has replied since the given time.
-func (l *link) CutOff(since time.Time) bool { return l.answered.Before(since) && l.book.KnowsOthers() }
+// CutOff reports whether there are other members, and no request since the given time has had a prompt reply from anyone.
+func (l *link) CutOff(since time.Time) bool {
+	return l.ep.GotThrough.Before(since) && l.book.KnowsOthers()
+}
 
 // Expected returns the size of network that a newcomer must see signs of, or 0.
 func (l *link) Expected() float64 { return l.book.Expected() }
@@ -49,10 +49,5 @@ func (l *link) visited(c wire.Contact) {
 	}
 }
 
-// replied takes a peer that has answered, and reports whether it was hailed. One on the LAN says nothing about the way out.
-func (l *link) replied(c wire.Contact) (hailed bool) {
-	if l.env.Rules.Allows(c.Addr) {
-		l.answered = l.env.Now()
-	}
-	return slices.Contains(l.hailing, c)
-}
+// hails reports whether c's sign of life is awaited.
+func (l *link) hails(c wire.Contact) bool { return slices.Contains(l.hailing, c) }
