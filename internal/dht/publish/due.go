@@ -150,7 +150,7 @@ func (p *Publisher) disownFuture(o *own) {
 // Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep
 // or cut off, or its clock or its address has changed.
 func (p *Publisher) Resume() {
-	p.survey = survey{}
+	p.surveys = nil
 	p.visit(0, func(o *own) {
 		o.backoff, o.retry = 0, time.Time{}
 		p.reconsider(o)

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
@@ -21,7 +22,7 @@ const (
 	grown, growthSpan = 1.1, 5 * time.Minute
 )
 
-// A survey is the last time that a home's members knew of nobody whom the peer does not list.
+// A survey is a time when a home's members knew of nobody whom the peer does not list.
 type survey struct {
 	point keyspace.Point
 	at    time.Time
@@ -42,12 +43,16 @@ func (p *Publisher) growing() bool {
 	return p.growth.usual > 0 && p.Finder.Directory.Size() > grown*p.growth.usual
 }
 
+// surveysKept is enough for all the homes that the backlog works on at once. They would otherwise keep pushing each other out.
+const surveysKept = 32
+
 // listsNeeded returns how many members of point's home must give their lists. A long list of keys goes to one home after
 // another, so most of its offers need none.
 func (p *Publisher) listsNeeded(job *rpc.Job, point keyspace.Point) int {
-	home := keyspace.Ball{Centre: p.survey.point, Radius: keyspace.Radius(membership.HomeSize, p.Finder.Directory.Size())}
+	radius := keyspace.Radius(membership.HomeSize, p.Finder.Directory.Size())
+	covers := func(s survey) bool { return p.env.Since(s.at) < surveyFor && s.point.To(point) <= radius }
 	switch {
-	case background(job) && !p.survey.at.IsZero() && p.env.Since(p.survey.at) < surveyFor && home.Has(point):
+	case background(job) && slices.ContainsFunc(p.surveys, covers):
 		return 0
 	case p.growing():
 		return 2 * neighbourLists
@@ -58,6 +63,6 @@ func (p *Publisher) listsNeeded(job *rpc.Job, point keyspace.Point) int {
 // surveyed takes a lookup that began at the given time, and has ended.
 func (p *Publisher) surveyed(l *lookup.Lookup, began time.Time) {
 	if l.OwnListStands() {
-		p.survey = survey{l.Point(), began}
+		p.surveys = append(slices.Delete(p.surveys, 0, max(len(p.surveys)-surveysKept+1, 0)), survey{l.Point(), began})
 	}
 }

@@ -85,7 +85,7 @@ type Publisher struct {
 	timer   timer.Timer
 	hints   hints
 	custody custody
-	survey  survey
+	surveys []survey
 	growth  growth
 	// calls numbers the intents and the publishes, so that those under one key take effect in order.
 	calls uint64
