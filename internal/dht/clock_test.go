@@ -60,7 +60,7 @@ func TestAFounderWhoseClockNobodyConfirmsStillForgets(t *testing.T) {
 	w := newWorld(t, 0)
 	w.rules.MaxLifetime = 2 * time.Hour
 	founder := w.add().start()
-	visitor := w.addBehindNAT().start()
+	visitor := w.addBehindNAT()
 	w.run(time.Minute)
 	if r := visitor.await(visitor.Publish(visitor.clock(), provide(0))); !errors.Is(r.Err, ErrFewHolders) || !founder.Holds(content(0)) {
 		t.Fatal(r.Err)

@@ -73,7 +73,7 @@ func TestAFounderIsListedOnceItsFastClockIsPutRight(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 0)
 	founder := w.add().start()
-	first := w.addBehindNAT().start()
+	first := w.addBehindNAT()
 	w.run(time.Minute)
 	first.kill()
 	for _, offset := range []time.Duration{2 * time.Hour, 0} {
@@ -82,7 +82,7 @@ func TestAFounderIsListedOnceItsFastClockIsPutRight(t *testing.T) {
 		founder.start()
 		w.run(time.Minute)
 	}
-	newcomer := w.addBehindNAT().start()
+	newcomer := w.addBehindNAT()
 	if w.run(time.Minute); founder.unlisting([]*node{newcomer}) > 0 {
 		t.Errorf("a newcomer does not list it, and is %v", newcomer.Role())
 	}
@@ -117,7 +117,7 @@ func TestMembersWhoLackARaiseDoNotHideThoseWhoHaveIt(t *testing.T) {
 		n.restartRaised(from)
 	}
 	w.run(time.Minute)
-	newcomer := w.addBehindNAT().restartRaised(from)
+	newcomer := w.add().restartRaised(from)
 	w.run(time.Minute)
 	for _, n := range raised {
 		if n.unlisting([]*node{newcomer}) > 0 {

@@ -57,7 +57,7 @@ func TestAMemberWhoseLinkIsDownSettlesNothing(t *testing.T) {
 func TestTheLastMemberThatAClientStillReachesGoesOnServing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10)
-	saved, last, client := w.nodes[1].save(renewed(0)), w.nodes[0], w.addBehindNAT().start()
+	saved, last, client := w.nodes[1].save(renewed(0)), w.nodes[0], w.addBehindNAT()
 	w.run(time.Minute)
 	kill(w.nodes[1:10])
 	for _, wait := range []time.Duration{2 * time.Minute, time.Minute, time.Hour} {
