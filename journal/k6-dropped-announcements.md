@@ -9,7 +9,7 @@ trying the member's old address. An epoch has only two dates to give, and the th
 
 **Fix.** A member asks three others how they list it: 6 s after a change, an absence or the discovery of new members, and then at gaps that double up to 5 minutes, or 30 s while nobody has it right. It tells each
 who has it wrong. If one shows an announcement that it signed before it lost its disk, it signs above that. Receivers try each announcement by itself. A member without a date left announces when its next epoch begins,
-and sends heartbeats until it is listed as it is. A date too far ahead to be accepted outranks nothing.
+and calls nobody offline until it is listed as it is. A date too far ahead to be accepted outranks nothing.
 
 **Tests.** In `internal/dht/listing_test.go`, one for each of the three cases. `TestAMemberAnnouncesUntilItIsListed` and `TestAMemberThatHasLostItsDiskOutdatesWhatItSignedBefore`.
 

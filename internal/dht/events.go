@@ -186,8 +186,8 @@ func (p *Peer) moved() {
 // Every peer sends its heartbeats.
 func (p *Peer) takePlace() {
 	listedAt := p.nat.Open()
-	if p.nat.Outdated() {
-		listedAt = [2]netip.AddrPort{} // Most members will stop listing it, and then nobody would send it heartbeats.
+	if p.nat.Outdated() || !p.roll.announcer.Listed() {
+		listedAt = [2]netip.AddrPort{} // Nobody sends heartbeats to a witness that most members do not list, or list elsewhere.
 	}
 	p.witness.Pulse(listedAt)
 	if p.roll.Knows(p.env.Self.Position) {
