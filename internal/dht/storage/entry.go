@@ -31,6 +31,14 @@ func (c *Copy) Entry() disk.Entry {
 	return disk.Entry{Shelf: disk.Held, Key: string(key), Value: string(b) + c.Record.Signed()}
 }
 
+// HeadSize returns how many bytes at the start of an entry's value the first release does not know.
+func HeadSize(value string) int {
+	if len(value) > headSize && value[0] == format {
+		return headSize
+	}
+	return 0
+}
+
 // ParseEntry is the inverse of Copy.Entry.
 func ParseEntry(net network.ID, e disk.Entry) (c Copy, err error) {
 	value := e.Value

@@ -76,20 +76,20 @@ func parseHead(log []byte) (h head, err error) {
 	return h, nil
 }
 
+// entriesSize returns the most that entries take in a frame.
 func entriesSize(entries ...dht.Entry) (size int) {
 	for _, e := range entries {
-		size += 1 + 2 + len(e.Key) + 3 + len(e.Value)
+		size += 2*(1+2+3) + annexHead + len(e.Key) + len(e.Value)
 	}
 	return size
 }
 
 func (h head) frame(entries []dht.Entry) []byte {
-	size := entriesSize(entries...)
-	b := binary.BigEndian.AppendUint32(make([]byte, 4, frameHead+size), uint32(size))
+	b := make([]byte, frameHead, frameHead+entriesSize(entries...))
 	for _, e := range entries {
-		b = append(binary.BigEndian.AppendUint16(append(b, byte(e.Shelf)), uint16(len(e.Key))), e.Key...)
-		b = append(binary.BigEndian.AppendUint16(append(b, byte(len(e.Value)>>16)), uint16(len(e.Value))), e.Value...)
+		b = appendEntry(b, e)
 	}
+	binary.BigEndian.PutUint32(b[4:], uint32(len(b)-frameHead))
 	binary.BigEndian.PutUint32(b, crc32.Update(h.seed, castagnoli, b[4:]))
 	return b
 }
@@ -160,7 +160,7 @@ func scan(log *io.SectionReader, visit func(n uint32, w write)) (h head, err err
 	}
 	durable, n := h.end, uint32(0)
 	for h.end = headSize; ; h.end += int64(len(frame)) {
-		if frame, err = h.next(log, frame); frame == nil || !parse(frame[frameHead:], func(w write) { n++; visit(n, w) }) {
+		if frame, err = h.next(log, frame); frame == nil || !parse(frame[frameHead:], rejoin(func(w write) { n++; visit(n, w) })) {
 			break
 		}
 	}

@@ -273,3 +273,26 @@ func TestADiskThatHasBeenAwayIsWrittenToAgainAndItsMountPointIsNot(t *testing.T)
 	check(t, s.Close())
 	open(t, dir, model{}.with(first).with(second))
 }
+
+func TestTheFirstReleaseSeesEachEntryInItsOwnFormAndThisOneTheWhole(t *testing.T) {
+	entries := []dht.Entry{
+		{Shelf: disk.Held, Key: "copy", Value: "\x01new headand the rest"},
+		{Shelf: disk.Marks, Key: "mark", Value: "a numberand more"},
+		{Shelf: disk.Peers, Key: "size", Value: "7"},
+		{Shelf: disk.Peers, Key: "table", Value: "contacts"},
+	}
+	var known []string
+	var whole []dht.Entry
+	body := head{}.frame(entries)[frameHead:]
+	parse(body, func(w write) {
+		if w.shelf < disk.Shelves {
+			known = append(known, string(w.value))
+		}
+	})
+	parse(body, rejoin(func(w write) {
+		whole = append(whole, dht.Entry{Shelf: disk.Shelf(w.shelf), Key: string(w.key), Value: string(w.value)})
+	}))
+	if !slices.Equal(known, []string{"and the rest", "a number", "contacts"}) || !slices.Equal(whole, entries) {
+		t.Errorf("the first release sees %q, and this one %v", known, whole)
+	}
+}
