@@ -290,3 +290,22 @@ func TestMembersWhoSeeAPeerAtAPrivateAddressDoNotMoveItThere(t *testing.T) {
 		t.Errorf("it is %v at %v", n.Role(), n.nat.Addresses())
 	}
 }
+
+func TestAMemberWhosePortIsMappedAgainServesAgain(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 6, nil)
+	n := w.addAtHome(forwarded).start()
+	w.run(5 * time.Minute)
+
+	// Its router restarts with a new address, and has no mapping while a newcomer tries to get in.
+	sent := map[netip.AddrPort]bool{}
+	n.contact.Addr, n.sending = publicV4(100), func(to netip.AddrPort) { sent[to] = true }
+	n.lets = func(from netip.AddrPort) bool { return sent[from] }
+	for moved := w.now; n.nat.Addresses()[0] != n.contact.Addr && w.now.Sub(moved) < time.Minute; {
+		w.step()
+	}
+	w.addAtHome(forwarded).start()
+	w.run(30 * time.Second)
+	n.lets = nil
+	n.becomes(Serving, lanAddress, n.contact.Addr)
+}

@@ -147,6 +147,7 @@ func (m *Monitor) SetLocal(local []netip.AddrPort) {
 	m.setLocal(local)
 	for i := range m.families {
 		f := &m.families[i]
+		f.missed = 0 // Those strangers came before the change.
 		if f.restart(); !m.ep.Families.Usable[f.ip] {
 			m.giveUp(f)
 		}
@@ -295,7 +296,7 @@ func (m *Monitor) adopt(f *family, seen netip.AddrPort) {
 	m.env.Inform("this node's public address is known", "address", seen)
 	if f.public.IsValid() {
 		// The verdict stands until probes overturn it. Liars can withhold every knock, and the address that is listed is dead in any case.
-		f.dialBack = dialBack{open: f.open, saved: f.saved}
+		f.dialBack = dialBack{open: f.open, saved: f.saved, opened: m.env.Now()}
 	}
 	f.public, f.doubted = seen, time.Time{}
 	f.restart()
