@@ -1,0 +1,20 @@
+# K9: the last surviving signer was passed over
+
+**Found by** a tester who played the liars, on real processes, and the soak.
+
+**How it showed.** One member who answered "busy" kept a record from being found for as long as it liked, though its signer showed it to every reader. In soak seed 10357 a reader returned the Sybils' old version while the one honest survivor was up.
+
+**Cause.** There were four.
+
+- Copies from far beyond a home did not count while any member of it said that it was busy.
+- A silent member was passed over after three tries, which at 3% loss misses a live one once in 4,000 lookups.
+- Where most members are silent, more are asked in their place. Sybils alone then made a quorum, after two tries.
+- A relay does not answer if the member behind it is silent, and that was held against the relay. The survivor is the only relay that tries, so it was always marked as silent.
+
+**Fix.** Busy members now get the whole of a lookup's time. At its end only a quorum of them holds far copies off, so a liar gains 8 s and no more. A reader passes over a member whom it lists only after five misses in a row, counting those of earlier lookups, and does so too when those who have answered could all be Sybils. A relay's silence counts for nothing.
+
+One busy member in a home that is otherwise silent for 8 s looks the same whether it is a liar among the dead or honest among the starved. The brief's promise to find a survivor decides it. `TestCopiesFromFarBeyondAHomeSettleNothingWhileItIsOverloaded` demanded the opposite, and now has a quorum of busy members.
+
+**Test.** `TestOneBusyMemberHoldsOffCopiesFromFarBeyondItsHomeUntilTheDeadlineAndNoLonger` in `internal/dht/lookup`, and `TestTheLastSurvivorIsNotPassedOverForAFewLostRequests` in `internal/dht`.
+
+**Cost.** The first lookups after a collapse take up to two rounds more. A starved home of which fewer than 13 members manage to say so, and which gives no other sign, can be answered for by a far copy after 8 s. Members of other zones still get three tries.
