@@ -31,6 +31,8 @@ type Result struct {
 	Records []record.Record
 	// Next is the Query.From of a lookup's next page, or zero.
 	Next query.Cursor
+	// Unsure says that the page has all that is to be had for now, though there may be more.
+	Unsure bool
 	// Receipts are for the record that was saved, from the closest signers.
 	Receipts []record.Receipt
 	// Attacked says that IDs crowd around the key.
@@ -74,7 +76,7 @@ func (p *Peer) Lookup(now time.Time, q Query) Call {
 				a.Err = p.whyTimedOut()
 			}
 			c.job.Cost = c.job.Cost.Plus(found.Cost)
-			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Next: a.Next, Attacked: a.Attacked, Steps: a.Steps, Presence: found})
+			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Next: a.Next, Unsure: a.Unsure, Attacked: a.Attacked, Steps: a.Steps, Presence: found})
 		}
 		if q.Online {
 			c.stop = p.checker.Search(&p.reader, &c.job, q, early, done).Stop

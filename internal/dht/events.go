@@ -50,9 +50,13 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 	case *wire.Announce:
 		p.roll.announcer.ServeAnnounce(q, m)
 	case *wire.Compare:
-		p.repairer.ServeCompare(q, m)
+		if p.repairer.ServeCompare(q, m); m.Parts == 1 { // That leaves room for a Ping.
+			p.roll.joiner.Compared(q.Asker())
+		}
 	case *wire.Pull:
 		p.repairer.ServePull(q, m)
+	case *wire.Offer:
+		p.repairer.ServeOffer(q, m)
 	case *wire.Recall:
 		p.repairer.ServeRecall(q, m)
 	case *wire.Probe:
@@ -100,9 +104,9 @@ func (p *Peer) recheck(c wire.Contact) {
 }
 
 // duty returns what the peer owes for a point. One that is not open may still be listed and
-// asked, and must then sign and vouch for nothing, as its role says.
+// asked, and must then sign and vouch for nothing, as its role says. Nor may a founder that has yet to hear from its first callers.
 func (p *Peer) duty(point keyspace.Point) storage.Duty {
-	if p.Role() == Client {
+	if p.Role() == Client || p.roll.joiner.AskingBack() {
 		return min(p.repairer.Duty(point), storage.Behind)
 	}
 	return p.repairer.Duty(point)

@@ -30,6 +30,10 @@ func (c *coder) take(n int) []byte {
 	return b
 }
 
+// extended reports whether to code a field that earlier releases lack, at the end of a body.
+// It is left out unless it is set, and then reads as zero, with or without padding.
+func (c *coder) extended(set bool) bool { return set || c.reading && len(c.buf) > 0 }
+
 // bytes codes a field of fixed length.
 func (c *coder) bytes(b []byte) {
 	if c.reading {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"net/netip"
+	"reflect"
 	"testing"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -83,6 +84,26 @@ func TestFieldsOutOfRangeAreNeitherWrittenNorRead(t *testing.T) {
 		r := coder{buf: w.buf, reading: true}
 		if bodies[body.kind()]().code(&r); !w.bad || !r.bad {
 			t.Errorf("%s: refused by the writer %t, and by the reader %t", name, w.bad, r.bad)
+		}
+	}
+}
+
+func TestTheLongestRequestsOfRepairFitAndSurviveTheTrip(t *testing.T) {
+	const overhead = MaxDatagram - OfferRoom - 2
+	if size := len(seal(t, &Offer{})) - sizeOf(&Offer{}); size > overhead {
+		t.Errorf("an Offer has %d bytes beside its copies", size)
+	}
+	for _, body := range []Body{
+		&Offer{Listed: make([]Listing, MaxOffered)},
+		&Compare{Parts: 1, Calling: true},
+		&Pull{CatchingUp: true},
+		&Pull{Have: make([]uint32, 64), Known: make([]Known, 64)},
+	} {
+		var w coder
+		body.code(&w)
+		got := bodies[body.kind()]()
+		if got.code(&coder{buf: w.buf, reading: true}); !reflect.DeepEqual(got, body) || len(seal(t, body)) > MaxDatagram {
+			t.Errorf("%+v came back as %+v", body, got)
 		}
 	}
 }

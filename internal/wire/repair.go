@@ -14,12 +14,18 @@ type Compare struct {
 	Scope Scope
 	// Parts is how many fingerprints the scope may be split into.
 	Parts int
+	// Calling says that the asker is catching up, and may have lost what it once acknowledged.
+	Calling bool
 }
 
 // Compared answers Compare.
 type Compared struct {
 	// CaughtUp says that the neighbour believes that it holds all it should.
 	CaughtUp bool
+	// Owing says that it has copies beyond its radius and within the asker's, which it has yet to hand to their homes.
+	Owing bool
+	// Rootless says that it came with nothing, and has found nobody to copy from.
+	Rootless bool
 	// Radius is how far from itself it holds records.
 	Radius keyspace.Distance
 	// Parts cover the scope in order, each starting where the last one ended.
@@ -37,6 +43,16 @@ type Pull struct {
 	Scope Scope
 	// Have is a short fingerprint of each copy that it holds there.
 	Have []uint32
+	// CatchingUp says that the asker does not serve until it has them.
+	CatchingUp bool
+	// Known has the numbers of some of those copies, so that older versions need not be sent.
+	Known []Known
+}
+
+// A Known is the number of the version that an asker holds at a place, of which it has a short fingerprint.
+type Known struct {
+	Place uint32
+	Seq   uint64
 }
 
 // Pulled answers Pull with as many copies as fit, in order of place.
@@ -44,6 +60,36 @@ type Pulled struct {
 	More   bool
 	Copies []Store
 }
+
+// Offer hands copies to a member of their home. A holder lists them first, and then sends those that are wanted.
+type Offer struct {
+	Listed []Listing
+	Copies []Store
+}
+
+// A Listing is one version at one place.
+type Listing struct {
+	Place
+	Seq uint64
+}
+
+// Offered answers Offer. Its fields have a bit for each of Listed and then each of Copies, from the lowest.
+// One that has neither is declined.
+type Offered struct {
+	// Held are those that the member answers for, and has on its disk in that version or a newer one.
+	Held uint64
+	// Wanted are those that it answers for, and lacks.
+	Wanted uint64
+}
+
+const (
+	// MaxOffered is the most that one Offer lists and has, together.
+	MaxOffered = 48
+	// OfferRoom is the bytes that its copies may take.
+	OfferRoom = MaxDatagram - 128
+
+	offeredSize = 16
+)
 
 // Recall asks a neighbour how long it has held the owners at a point, beginning with the oldest.
 type Recall struct {

@@ -96,9 +96,9 @@ var examples = []Body{
 	&Sync{Range: keyspace.All, Column: 8, Since: 1_799_999_700, Salt: 0x77777777, Filter: filterOf(signed, 0x77777777)},
 	&Synced{Covers: true, Through: keyspace.All.Last, Announcements: []Announcement{signed}, Renewals: []Renewal{{second.Position, second.Link}}},
 	&Announce{signed},
-	&Compare{scope, 16},
-	&Compared{true, 1 << 52, []Part{{Everything.Last, 0x4444444444444444}}},
-	&Pull{scope, []uint32{0x55555555}},
+	&Compare{Scope: scope, Parts: 16},
+	&Compared{CaughtUp: true, Radius: 1 << 52, Parts: []Part{{Everything.Last, 0x4444444444444444}}},
+	&Pull{Scope: scope, Have: []uint32{0x55555555}},
 	&Pulled{true, []Store{{Record: sample, Home: 4}}},
 	&Probe{0x0123456789abcdef, 0x8888888888888888, false},
 	&Introduce{contacts[0], 0x8888888888888888},
@@ -113,6 +113,8 @@ var examples = []Body{
 	&Recalled{[]Tenure{{sample.Version().Owner, 3_600_000, 0x99999999}}},
 	&Overloaded{},
 	&Forward{0x0123456789abcdef, sample},
+	&Offer{[]Listing{{Place{point, 7}, 9}}, []Store{{Record: sample}}},
+	&Offered{Held: 2, Wanted: 1},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -53,6 +54,9 @@ func NewBook(e *env.Env, members *Members, given []wire.Contact, founders []iden
 func (b *Book) SetGiven(given []wire.Contact) {
 	b.given = slices.DeleteFunc(slices.Clone(given), func(c wire.Contact) bool { return c.Key == b.env.Self.Key })
 }
+
+// Given returns the positions of the bootstrap peers that have answered.
+func (b *Book) Given() []keyspace.Point { return slices.Sorted(maps.Values(b.answered)) }
 
 // Seeds returns up to n of the members of our zone that joining found.
 func (b *Book) Seeds(n int) []wire.Contact { return b.sample(b.seeds, n) }

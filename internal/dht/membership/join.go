@@ -52,6 +52,10 @@ type Joiner struct {
 	visitors []wire.Contact
 	// joined says that the last try found someone. visited says that some try has included a visitor.
 	joined, trying, visited bool
+	// founder says that it has taken itself for the first of its network.
+	founder bool
+	// askingBack says that its first try with visitors is under way.
+	askingBack bool
 	// Joined is called after each try that has found someone, or has shown that there is nobody to find.
 	Joined func()
 }
@@ -87,20 +91,41 @@ func (j *Joiner) Hurry() {
 // from a network that lists us still, so the next try asks it back before we go by our own list. If we have
 // joined, and list neither it nor ourselves, what we joined may have been an island.
 func (j *Joiner) Visited(c wire.Contact) {
-	now := j.env.Now()
 	switch {
 	case !j.env.Rules.Allows(c.Addr):
 	case !j.joined:
 		if len(j.visitors) < entrances/2 && !slices.Contains(j.visitors, c) {
 			j.visitors = append(j.visitors, c)
 		}
-	case j.members.complete && j.members.lacks(j.env.Self.Position) && j.members.lacks(c.Position):
-		// Its address may be forged, so calls back are few.
-		if j.calledBack.Owed(now) < 2*reunionGap && !slices.Contains(j.book.callers, c) {
-			j.calledBack.Spend(now, reunionGap)
-			j.call(c, func() { j.book.callers = j.book.add(j.book.callers, c) })
+		if j.AskingBack() && !j.trying {
+			j.env.Reset(&j.timer, 0)
 		}
+	case j.members.lacks(j.env.Self.Position):
+		j.callBack(c)
 	}
+}
+
+// Compared takes a peer that has treated us as its neighbour. If we took ourselves for the first and do not list it, it may list us
+// from an earlier life. Our first callers may all have been newcomers, who knew no more than we did.
+func (j *Joiner) Compared(c wire.Contact) {
+	if j.founder && j.joined && j.env.Since(j.book.started) < Lifetime && j.env.Rules.Allows(c.Addr) {
+		j.callBack(c)
+	}
+}
+
+// callBack calls on a visitor that is not listed. Its address may be forged, so such calls are few.
+func (j *Joiner) callBack(c wire.Contact) {
+	now := j.env.Now()
+	if j.members.complete && j.members.lacks(c.Position) && j.calledBack.Owed(now) < 2*reunionGap && !slices.Contains(j.book.callers, c) {
+		j.calledBack.Spend(now, reunionGap)
+		j.call(c, func() { j.book.callers = j.book.add(j.book.callers, c) })
+	}
+}
+
+// AskingBack reports whether a peer that took itself for the first of its network has been called on, and has yet to hear
+// whom its callers know. It may only have lost its disk. That happens once, so strangers cannot keep a founder from serving.
+func (j *Joiner) AskingBack() bool {
+	return j.founder && !j.joined && (!j.visited && len(j.visitors) > 0 || j.askingBack)
 }
 
 // Heard takes a peer that has answered. If our list lacks it, or has it elsewhere, it knows something that we do not.
@@ -138,16 +163,17 @@ func (j *Joiner) try() {
 	if j.interval > 0 || len(through) == 0 {
 		through = append(through, j.book.sample(j.book.nearby, entrances/2)...)
 	}
+	if j.interval > 0 && len(j.visitors) > 0 {
+		through, j.visitors, j.askingBack, j.visited = append(through, j.visitors...), nil, !j.visited, true
+	}
 	if len(through) == 0 {
+		j.founder = true
 		j.failed(true)
 		return
 	}
-	if j.interval > 0 && len(j.visitors) > 0 {
-		through, j.visitors, j.visited = append(through, j.visitors...), nil, true
-	}
 	j.trying = true
 	j.locate(through, func(seeds []wire.Contact, size float64) {
-		if j.trying = false; len(seeds) == 0 {
+		if j.trying, j.askingBack = false, false; len(seeds) == 0 {
 			j.failed(false)
 			return
 		}

@@ -197,7 +197,7 @@ func (r *Repairer) ServeRecall(q *rpc.Inquiry, m *wire.Recall) {
 		return
 	}
 	key, inheriting := r.heir.keys.Get(m.Point)
-	if r.Duty(m.Point) != storage.Replica || len(r.server.At(m.Point)) == 0 || inheriting && !key.polled {
+	if r.Duty(m.Point) < storage.Unsure || len(r.server.At(m.Point)) == 0 || inheriting && !key.polled {
 		q.Refuse(wire.CatchingUp)
 		return
 	}

@@ -23,7 +23,8 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 			return
 		}
 		r.drive(with, r.newSession(with, uint8(1+r.env.Rand.IntN(wire.Tiers)), patient), func(o Outcome) {
-			o.News += all.News
+			// What is left is more than there is room for, so waiting for it would be waiting for ever.
+			o.News, o.Answered, o.Short = o.News+all.News, true, false
 			done(o)
 		})
 	})
@@ -32,8 +33,10 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 func (r *Repairer) newSession(with wire.Contact, tier uint8, patient bool) *Session {
 	view := storage.View{Store: r.server.Store, Ours: r.Ball(), Theirs: keyspace.Ball{Centre: with.Position}, Salt: r.env.Rand.Uint64(), Tier: tier}
 	s := NewSession(r.env.Now(), view, r.env.Rand)
-	if patient {
+	if s.catchingUp = patient; patient {
 		s.BePatient()
+	} else {
+		s.Allow(r.server.Changes() - r.changes[0])
 	}
 	return s
 }
@@ -46,11 +49,12 @@ func (r *Repairer) drive(with wire.Contact, s *Session, done func(Outcome)) {
 			compare, comparing := request.(*wire.Compare)
 			if compared, ok := rpc.BodyOf[*wire.Compared](reply); ok && comparing {
 				s.Compared(clock, compare, compared)
+				r.noteTakingPart(with, s.outcome)
 			} else if pulled, ok := rpc.BodyOf[*wire.Pulled](reply); ok && !comparing {
-				last, news, room := r.hold(pulled, with)
-				if s.Pulled(request.(*wire.Pull), pulled.More, last, news); !room {
-					s.Declined()
-				}
+				r.takePulled(s, request.(*wire.Pull), pulled, with)
+				r.noteTakingPart(with, s.outcome)
+			} else if refusal, ok := rpc.BodyOf[*wire.Refusal](reply); ok && refusal.Reason == wire.Busy {
+				s.Busy()
 			} else {
 				s.Failed()
 			}
@@ -62,32 +66,43 @@ func (r *Repairer) drive(with wire.Contact, s *Session, done func(Outcome)) {
 	}
 }
 
-// hold keeps the copies that were pulled, counts those that were news, and reports whether there was room for all.
-func (r *Repairer) hold(pulled *wire.Pulled, from wire.Contact) (last wire.Place, news int, room bool) {
-	room = true
+// takePulled keeps the copies that were pulled, and tells the session what came of them.
+func (r *Repairer) takePulled(s *Session, asked *wire.Pull, pulled *wire.Pulled, from wire.Contact) {
+	var last wire.Place
+	news, room := 0, true
 	for i := range pulled.Copies {
-		c := &pulled.Copies[i]
-		last = wire.Place{Point: c.Record.Key().Point(r.env.Network, c.Home), Owner: c.Record.Version().Owner}
-		if !r.Ball().Has(last.Point) {
-			continue
+		place, fresh, err := r.hold(&pulled.Copies[i], from)
+		if last = place; fresh {
+			news++
+		} else if held, _ := r.server.Get(place.Point, place.Owner); !held.Record.IsZero() && held.Record.Seq() > pulled.Copies[i].Record.Seq() {
+			s.Outdated()
 		}
-		_, update := r.server.Get(last.Point, last.Owner)
-		fresh, err := r.server.Hold(c, last.Point, from)
-		if errors.Is(err, disk.ErrFailed) {
-			if room = false; r.catchUp.round != nil {
-				r.catchUp.round.unwritten = true
+		room = room && !errors.Is(err, storage.ErrFull) && !errors.Is(err, disk.ErrFailed)
+		if this := r.catchUp.round; this != nil {
+			this.unwritten = this.unwritten || errors.Is(err, disk.ErrFailed)
+			if fresh {
+				this.fetched += len(pulled.Copies[i].Record.Signed())
 			}
 		}
-		if room = room && !errors.Is(err, storage.ErrFull); !fresh {
-			continue
-		}
-		if news++; update {
-			r.fedBy(from, len(c.Record.Signed()))
-		} else {
-			r.heir.pulled(last.Point)
-		}
 	}
-	return last, news, room
+	if s.Pulled(asked, pulled.More, last, news); !room {
+		s.Declined()
+	}
+}
+
+// hold keeps a copy that another holder has given us, if it is ours to hold, and reports whether it was news.
+func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, news bool, err error) {
+	place = wire.Place{Point: c.Record.Key().Point(r.env.Network, c.Home), Owner: c.Record.Version().Owner}
+	if !r.Ball().Has(place.Point) {
+		return place, false, nil
+	}
+	_, update := r.server.Get(place.Point, place.Owner)
+	if news, err = r.server.Hold(c, place.Point, from); news && update {
+		r.fedBy(from, len(c.Record.Signed()))
+	} else if news {
+		r.heir.pulled(place.Point)
+	}
+	return place, news, err
 }
 
 // fedBy books an update that a neighbour has given us. The quota bounds the new copies that a liar can invent, but not

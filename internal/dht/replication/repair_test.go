@@ -38,13 +38,24 @@ type scene struct {
 	nodes  []*rpctest.Node
 	point  keyspace.Point
 	record record.Record
+	quota  int
 }
 
-func newScene(members int) *scene {
+func newScene(members int) *scene { return sceneOn(rpctest.New(1), members) }
+
+// newCappedScene is newScene with the upload cap and the quota that a public network has by default.
+func newCappedScene(members int) *scene {
 	net := rpctest.New(1)
+	net.UploadCap = 100_000
+	s := sceneOn(net, members)
+	s.quota = 22 << 20
+	return s
+}
+
+func sceneOn(net *rpctest.Network, members int) *scene {
 	point := key.Point(net.Rules.ID(), 0)
 	nodes := rpctest.Closest(point, net.Scatter(members, rpctest.Anywhere))
-	return &scene{net, membershiptest.NewGrid(nodes), nodes, point, net.Add(1).Sign(key, 0)}
+	return &scene{net, membershiptest.NewGrid(nodes), nodes, point, net.Add(1).Sign(key, 0), 1 << 20}
 }
 
 // start makes a node a holder that has just started, with nothing.
@@ -52,7 +63,7 @@ func (s *scene) start(node *rpctest.Node) holder {
 	e, ep := node.Env, node.Endpoint
 	m, book := s.grid.Settle(node)
 	table, journal := routing.NewTable(e, m, book), disk.NewJournal(e, new([]disk.Entry))
-	r := NewRepairer(e, ep, m, table, storage.NewServer(e, ep, journal, 1<<20))
+	r := NewRepairer(e, ep, m, table, storage.NewServer(e, ep, journal, s.quota))
 	table.Changed, node.Missed = r.Noticed, table.Missed
 	node.Replied = func(from wire.Contact, _ *wire.Packet) {
 		table.Replied(from)
@@ -68,6 +79,8 @@ func (s *scene) start(node *rpctest.Node) holder {
 			r.server.ServeStore(q, request, r.Duty)
 		case *wire.Compare:
 			r.ServeCompare(q, request)
+		case *wire.Offer:
+			r.ServeOffer(q, request)
 		case *wire.Recall:
 			r.ServeRecall(q, request)
 		case *wire.Pull:
@@ -207,9 +220,11 @@ func TestTheNearestTakeOverADeadHomesKeysAtOnceAndTheRestWhenItLapses(t *testing
 	s := newScene(200)
 	holders := s.settle(s.nodes[30:])
 	holders[0].give(s.record)
+	// Until the dead have lapsed, those who take over cannot know that they have everything.
+	duty := storage.Unsure
 	replicas := func() (n int) {
 		for _, h := range holders {
-			if h.has(s.record) && h.Duty(s.point) == storage.Replica {
+			if h.has(s.record) && h.Duty(s.point) >= duty {
 				n++
 			}
 		}
@@ -229,6 +244,7 @@ func TestTheNearestTakeOverADeadHomesKeysAtOnceAndTheRestWhenItLapses(t *testing
 		}
 	}
 	s.Advance(15 * time.Minute)
+	duty = storage.Replica
 	// All of the new home hold it. Those whose radius has grown by less than the slack do not speak for it.
 	lacks := slices.ContainsFunc(holders[:membership.HomeSize], func(h holder) bool { return !h.has(s.record) })
 	if lacks || replicas() < lookup.Quorum {
@@ -253,6 +269,9 @@ func TestOnlyANeighbourWhoHasWorkedLearnsWhatWeHold(t *testing.T) {
 func TestANeighbourWhoClaimsToLackEverythingGetsOnlyItsAllowance(t *testing.T) {
 	s := newScene(20)
 	h, pulled := s.settle(s.nodes[:1])[0], 0
+	for _, node := range s.nodes[1:] {
+		node.Serve = rpctest.Always(&wire.Compared{CaughtUp: true}) // The shares of the silent would go to whoever asks.
+	}
 	for i := range 100 {
 		h.give(s.nodes[2].Sign(record.ProvidersOf([]byte(strconv.Itoa(i))), 0))
 	}

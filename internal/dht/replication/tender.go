@@ -17,8 +17,6 @@ import (
 const (
 	// tendGap is the time between two keys, while there are any to tend.
 	tendGap = time.Second
-	// A stray is handed to so many members of its home, who spread it among the rest.
-	handedTo = 3
 	// One holder in saltingShare copies a crowded key to its salted homes, which leaves about
 	// six honest ones to do it. They wait for saltAfter, since the publisher may be at it.
 	saltingShare, saltAfter = 3, 10 * time.Second
@@ -37,7 +35,7 @@ const (
 
 // A Tender copies records to where repair does not reach, for owners who may be long gone.
 //
-// A stray goes back to its home. A record in a crowded home goes to its salted homes. A salted
+// A record in a crowded home goes to its salted homes. A salted
 // replica goes back to home 0 every few minutes, so that home is up to date when the crowd leaves.
 type Tender struct {
 	*Repairer
@@ -90,14 +88,7 @@ func (t *Tender) next() {
 	if !t.CaughtUp() || t.busy || t.ep.Defers() {
 		return
 	}
-	now, wide := t.env.Now(), keyspace.Ball{Centre: t.env.Self.Position, Radius: t.radius.Times(1.5)}
-	if t.server.HasStrays(wide) {
-		// The newest is the likeliest to be missing from its home.
-		t.handOff(t.server.Untended(wire.MaxLimit, func(c *storage.Copy) bool { return !wide.Has(c.Point) },
-			func(a, b *storage.Copy) bool { return a.Record.Seq() > b.Record.Seq() }))
-		t.env.Reset(&t.timer, tendGap)
-		return
-	}
+	now := t.env.Now()
 	// Each holder goes in an order of its own, so that between them they are soon through.
 	order := t.env.Rand.Uint64()
 	for began := t.server.Glances(); t.crowded; {
@@ -119,18 +110,6 @@ func (t *Tender) next() {
 		if t.env.Rand.IntN(holders) == 0 && t.table.Crowded(copies[0].Point) {
 			t.rewrite(copies)
 			return
-		}
-	}
-}
-
-func (t *Tender) handOff(copies []storage.Copy) {
-	home := t.table.Home(copies[0].Point)
-	for _, e := range env.Draw(t.env.Rand, home, handedTo) {
-		to, ok := t.members.Contact(e)
-		for _, c := range copies {
-			if ok && c.Record.Keep().After(t.env.Now()) {
-				t.ep.Call(&t.job, to, &wire.Store{Record: c.Record, Home: c.Home}, rpc.ReplyWait, func(*wire.Packet) {})
-			}
 		}
 	}
 }

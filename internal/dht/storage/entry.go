@@ -69,8 +69,12 @@ func (s *Store) Load(net network.ID, e disk.Entry) error {
 	c.owner, c.digest = c.Record.Version().Owner, c.Record.Digest()
 	s.copies.insert(c)
 	s.count(&c, +1)
+	s.loaded = true
 	return nil
 }
+
+// Loaded reports whether s has taken any entry of an earlier life.
+func (s *Store) Loaded() bool { return s.loaded }
 
 // Entries returns what s has on disk.
 func (s *Store) Entries() (entries []disk.Entry) {

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"errors"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -27,8 +26,7 @@ type Copy struct {
 	// the copy may be forgotten, in Unix milliseconds.
 	Since, Until int64
 	Home         record.Home
-	// Tended says that this version needed copying to somewhere that repair does
-	// not reach, and that the peer has seen to it.
+	// Tended says that this version needed copying to salted homes, and that the peer has seen to it.
 	Tended bool
 	// Arrival says how the owner first came. It is not kept on disk.
 	Arrival Arrival
@@ -36,6 +34,8 @@ type Copy struct {
 	Source uint32
 	// Sender stands for the peer that first sent it, who pays for it if Home is a salted one.
 	Sender uint32
+	// Handover is how far this version has got to its home, if it lies beyond the peer's radius. It is not kept on disk.
+	Handover Handover
 
 	owner  record.Tag
 	digest uint64
@@ -67,6 +67,8 @@ type Store struct {
 	bytes  int
 	// rewritten is the size of the updates that were taken lately.
 	rewritten int
+	changes   int
+	loaded    bool
 	ledger    ledger
 	glances   uint64
 }
@@ -102,6 +104,7 @@ func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 		}
 		s.copies.insert(c)
 		s.count(&c, +1)
+		s.changes++
 		return c, true, nil
 	case held.Record.Key() != r.Key() || held.Record.Owner() != r.Owner():
 		// Only someone colliding with itself gets here. The place is taken.
@@ -118,7 +121,7 @@ func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 	next := *held
 	next.Record, next.digest, next.Until, next.Tended = c.Record, c.digest, max(held.Until, c.Until), false
-	next.Source = cmp.Or(c.Source, held.Source)
+	next.Source, next.Handover = cmp.Or(c.Source, held.Source), Handover{}
 	if growth := next.cost() - held.cost(); growth > 0 && !s.affords(held.payer(), growth) {
 		// Whoever first sent a salted copy may have filled its own account on purpose. The update's sender then takes it over.
 		if next.Sender = c.Sender; next.payer() == held.payer() || !s.affords(next.payer(), next.cost()) {
@@ -126,6 +129,7 @@ func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 		}
 	}
 	s.rewritten += len(c.Record.Signed())
+	s.changes++
 	s.count(held, -1)
 	s.count(&next, +1)
 	*held = next
@@ -205,29 +209,15 @@ func (s *Store) Untended(n int, needs func(*Copy) bool, better func(a, b *Copy) 
 	return copies
 }
 
-// HasStrays reports whether any copy outside b has had no tending.
-func (s *Store) HasStrays(b keyspace.Ball) bool {
-	return slices.ContainsFunc(s.copies.runs, func(run []Copy) bool { return hasStrays(run, b) })
-}
-
-// hasStrays passes over whole subtrees that lie in b, so it looks at few copies.
-func hasStrays(copies []Copy, b keyspace.Ball) bool {
-	n := len(copies)
-	if n == 0 || b.Centre.To(copies[0].Point)|keyspace.Everywhere>>copies[0].Point.Depth(copies[n-1].Point) <= b.Radius {
-		return false
-	}
-	if n == 1 {
-		return !copies[0].Tended
-	}
-	return hasStrays(copies[:n/2], b) || hasStrays(copies[n/2:], b)
-}
-
 // Bytes returns the size of all records held.
 func (s *Store) Bytes() int { return s.bytes }
 
 // Turnover returns the size of all records held, and of the updates of the last three hours or so.
 // That is what a neighbour may have had to copy in that time.
 func (s *Store) Turnover() int { return s.bytes + s.rewritten }
+
+// Changes counts the new copies and new versions that s has taken.
+func (s *Store) Changes() int { return s.changes }
 
 // Glances measures the work of all answers and views so far, in copies gone through.
 func (s *Store) Glances() uint64 { return s.glances }

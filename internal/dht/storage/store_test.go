@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 var start = time.Unix(1<<30, 0)
@@ -91,16 +92,21 @@ func TestAFullStoreDeclinesAndNeverEvicts(t *testing.T) {
 	}
 }
 
-func TestHasStraysFindsTheFurthestUntendedCopy(t *testing.T) {
+func TestStraysAreExactlyTheCopiesBeyondTheRadius(t *testing.T) {
 	k, centre := NewStore(1<<20), fresh(0, 0).Point
-	for i := range 100 {
+	for i := range 600 {
 		takes(k, fresh(i, i))
 	}
-	outward := slices.SortedFunc(k.All(), func(a, b Copy) int { return centre.Compare(a.Point, b.Point) })
-	for _, furthest := range slices.Backward(outward[1:]) { // The centre is in every ball.
-		if radius := centre.To(furthest.Point); !k.HasStrays(keyspace.Ball{Centre: centre, Radius: radius - 1}) || k.HasStrays(keyspace.Ball{Centre: centre, Radius: radius}) {
-			t.Fatalf("the furthest stray is not found at %v", furthest.Point)
+	for edge := range k.All() {
+		for _, radius := range []keyspace.Distance{centre.To(edge.Point), max(centre.To(edge.Point), 1) - 1} {
+			ball := keyspace.Ball{Centre: centre, Radius: radius}
+			var got []Copy
+			for c := range k.Strays(ball, wire.Everything) {
+				got = append(got, *c)
+			}
+			if want := slices.DeleteFunc(slices.Collect(k.All()), func(c Copy) bool { return ball.Has(c.Point) }); !slices.Equal(got, want) {
+				t.Fatalf("beyond %v there are %d strays, and not %d", radius, len(got), len(want))
+			}
 		}
-		k.Untended(1, func(c *Copy) bool { return c.Point == furthest.Point }, func(_, _ *Copy) bool { return false })
 	}
 }

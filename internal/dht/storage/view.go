@@ -21,6 +21,8 @@ type View struct {
 	Salt  uint64
 	// Tier is as in a wire.Scope.
 	Tier uint8
+	// Known is as in a wire.Pull.
+	Known []wire.Known
 }
 
 // Sum returns the fingerprint of the copies in span, and how many they are.
@@ -58,7 +60,15 @@ func (v View) Have(span wire.Span) (have []uint32) {
 	return have
 }
 
-// Lacking returns the copies in span that have does not list, within room bytes.
+// Versions returns the number of each copy in span.
+func (v View) Versions(span wire.Span) (known []wire.Known) {
+	for c := range v.copies(span) {
+		known = append(known, wire.Known{Place: v.placePrint(c), Seq: c.Record.Seq()})
+	}
+	return known
+}
+
+// Lacking returns the copies in span that have does not list, and that are not older than is Known, within room bytes.
 // It also reports whether have lists any that this end lacks.
 func (v View) Lacking(span wire.Span, have []uint32, room int) (pulled *wire.Pulled, behind bool) {
 	pulled, room = new(wire.Pulled), room-wire.EmptyPulledSize
@@ -66,6 +76,8 @@ func (v View) Lacking(span wire.Span, have []uint32, room int) (pulled *wire.Pul
 	for c := range v.copies(span) {
 		if slices.Contains(have, uint32(v.print(c))) {
 			matched++
+		} else if v.outdated(c) {
+			continue
 		} else if room -= 2 + wire.RecordSize(c.Record); room >= 0 {
 			pulled.Copies = append(pulled.Copies, wire.Store{Record: c.Record, Home: c.Home})
 		} else {
@@ -74,6 +86,15 @@ func (v View) Lacking(span wire.Span, have []uint32, room int) (pulled *wire.Pul
 		}
 	}
 	return pulled, matched < len(have)
+}
+
+func (v View) outdated(c *Copy) bool {
+	place := v.placePrint(c)
+	return slices.ContainsFunc(v.Known, func(k wire.Known) bool { return k.Place == place && k.Seq > c.Record.Seq() })
+}
+
+func (v View) placePrint(c *Copy) uint32 {
+	return uint32(keyspace.Mix(keyspace.Mix(uint64(c.Point)^v.Salt) ^ uint64(c.owner)))
 }
 
 func (v View) copies(span wire.Span) iter.Seq[*Copy] {

@@ -1,0 +1,27 @@
+package query
+
+import (
+	"fmt"
+
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+var errUnsure = fmt.Errorf("%w: the peers that now hold this key have not been able to copy from those that held it before", ErrTimedOut)
+
+// unsure reports whether the key may have records beyond these versions that its home has not been given.
+func (g *Reading) unsure(versions []record.Record) bool {
+	if g.query.Key.Kind == record.Address && len(versions) > 0 {
+		return false // Such a key has only one owner.
+	}
+	return !g.tally.cached && g.salted == nil && g.home != nil && g.home.Unsure()
+}
+
+// after returns where the page begins that follows records, or 0 if there are none.
+func (g *Reading) after(records []record.Record) (next uint64) {
+	for _, r := range records {
+		if next = max(next, g.tally.page.Rank(r.Version().Owner)); g.tally.page.After == 0 {
+			return 1
+		}
+	}
+	return next
+}

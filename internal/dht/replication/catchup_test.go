@@ -1,0 +1,216 @@
+package replication
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// shelve gives n records that h should hold to all the others who should.
+func (s *scene) shelve(n int, h holder, others []holder) (records []record.Record) {
+	owner, ball := s.Add(3), keyspace.Ball{Centre: h.Position, Radius: h.members.Radius(keyspace.K)}
+	for i := 0; len(records) < n; i++ {
+		if point := keyOf(i).Point(h.env.Network, 0); ball.Has(point) {
+			records = append(records, owner.Sign(keyOf(i), 0))
+			for _, other := range others {
+				if other.Ball().Has(point) {
+					other.give(records[len(records)-1])
+				}
+			}
+		}
+	}
+	return records
+}
+
+// lacksOnServing returns how many of the records h lacks at the moment at which it has caught up.
+func (s *scene) lacksOnServing(t *testing.T, h holder, records []record.Record) int {
+	h.Review()
+	if took := s.Until(5*time.Minute, h.CaughtUp); !h.CaughtUp() {
+		t.Fatalf("it has not caught up after %v", took)
+	}
+	return missing([]holder{h}, records)
+}
+
+func TestNeighboursWhoShareNoKeysDoNotEndARound(t *testing.T) {
+	s := newCappedScene(200)
+	others, h := s.settle(s.nodes[1:]), s.start(s.nodes[0])
+	for _, other := range others {
+		if other.Ball().Hull().Has(h.Position) {
+			other.Lag = 200 * time.Millisecond // Those who have something to send are slower.
+		}
+	}
+	if n := s.lacksOnServing(t, h, s.shelve(10_000, h, others)); n > 0 {
+		t.Errorf("it serves without %d of 10,000 records", n)
+	}
+}
+
+func TestAMemberThatLosesItsDiskAgainAndAgainIsFilledEachTime(t *testing.T) {
+	s := newCappedScene(60)
+	holders := s.settle(s.nodes)
+	h := holders[0]
+	records := s.shelve(1000, h, holders)
+	for i := range 12 {
+		h.server.Restore(nil)
+		if h.FallBehind(); s.lacksOnServing(t, h, records) > 0 {
+			t.Fatalf("at start %d it serves without %d records", i, missing([]holder{h}, records))
+		}
+	}
+}
+
+// refusePulls has holders refuse every Pull for as long as refusing says so.
+func refusePulls(holders []holder, refusing *bool) {
+	for _, h := range holders {
+		serve := h.Serve
+		h.Serve = func(q *rpc.Inquiry) {
+			if _, pull := q.Body.(*wire.Pull); pull && *refusing {
+				q.Refuse(wire.Busy)
+			} else {
+				serve(q)
+			}
+		}
+	}
+}
+
+func TestAMemberThatIsRefusedItsRecordsDoesNotServe(t *testing.T) {
+	s := newScene(60)
+	others, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
+	records := s.shelve(200, h, others)
+	refusePulls(others, &refusing)
+	if s.Until(5*time.Minute, h.CaughtUp); h.CaughtUp() {
+		t.Fatal("it has caught up on nothing")
+	}
+	if refusing = false; s.lacksOnServing(t, h, records) > 0 {
+		t.Error("it serves without its records")
+	}
+}
+
+func TestLiarsWhoAreAllItsNeighboursCannotKeepAMemberFromServing(t *testing.T) {
+	for served, limit := range map[bool]time.Duration{true: time.Minute, false: longestWait + time.Minute} {
+		s := newScene(20)
+		liars, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
+		s.shelve(10, h, liars)
+		if refusePulls(liars, &refusing); served {
+			h.Assume()
+			h.FallBehind()
+		}
+		if s.Until(limit, h.CaughtUp); h.Duty(s.point) != storage.Unsure {
+			t.Errorf("after %v it has duty %d", limit, h.Duty(s.point))
+		}
+	}
+}
+
+func TestAMemberIsUnsureUntilItHasWhatItsOneBusyNeighbourHad(t *testing.T) {
+	s := newScene(20)
+	others, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
+	others[0].give(s.record)
+	refusePulls(others[:1], &refusing)
+	if s.Advance(time.Minute); h.Duty(s.point) != storage.Unsure {
+		t.Errorf("without the record it has duty %d", h.Duty(s.point))
+	}
+	refusing = false
+	if s.Advance(2 * repairGap); h.Duty(s.point) != storage.Replica || !h.has(s.record) {
+		t.Errorf("in the end it has duty %d, and the record: %t", h.Duty(s.point), h.has(s.record))
+	}
+}
+
+func TestJunkThatIsNewerThanTheNeighboursKeepsNoRecordFromAMember(t *testing.T) {
+	for _, restarts := range []bool{true, false} {
+		s := newCappedScene(20)
+		holders, stranger := s.settle(s.nodes), s.Add(2)
+		junk := func(holders ...holder) {
+			for n := range 3000 {
+				r := stranger.Sign(keyOf(n), 0)
+				for _, h := range holders {
+					h.give(r)
+				}
+			}
+		}
+		junk(holders...)
+		h, records := holders[0], s.few(40)
+		s.Every(time.Second, s.Rand, func() { junk(h) })
+		serve := h.Serve
+		h.Serve = func(q *rpc.Inquiry) { // Its neighbours cannot keep up with the junk.
+			if _, pull := q.Body.(*wire.Pull); pull {
+				q.Refuse(wire.Busy)
+			} else {
+				serve(q)
+			}
+		}
+		s.Advance(2 * time.Second)
+		for _, r := range records {
+			for _, other := range holders[1:] {
+				other.give(r)
+			}
+		}
+		if restarts {
+			h.FallBehind()
+		} else {
+			s.Advance(time.Minute / 2)
+		}
+		if n := s.lacksOnServing(t, h, records); n > 0 {
+			t.Errorf("it serves without %d of 40 records (restarted: %t)", n, restarts)
+		}
+	}
+}
+
+func TestThoseWhoTakeOverASilentHomeAreUnsureUntilItHasLapsed(t *testing.T) {
+	for _, survivors := range []int{0, 1} {
+		s := newScene(200)
+		heirs := s.settle(s.nodes[45:])
+		alive := append(s.settle(s.nodes[:survivors]), heirs...)
+		count := func(duty storage.Duty) int {
+			return len(slices.DeleteFunc(slices.Clone(heirs), func(h holder) bool { return h.Duty(s.point) != duty }))
+		}
+		s.Advance(15 * time.Minute)
+		if sure, unsure := count(storage.Replica), count(storage.Unsure); sure+unsure == 0 || (unsure > sure) != (survivors == 0) {
+			t.Errorf("with %d survivors to copy from, %d are sure and %d are not", survivors, sure, unsure)
+		}
+		s.Advance(5 * time.Minute)
+		for _, h := range alive {
+			renewed := membershiptest.Announce(h.Node)
+			for _, other := range alive {
+				other.members.Admit(renewed)
+			}
+		}
+		if s.Advance(15 * time.Minute); count(storage.Unsure) > 0 || count(storage.Replica) == 0 {
+			t.Errorf("once the dead have lapsed, %d are sure and %d are not", count(storage.Replica), count(storage.Unsure))
+		}
+	}
+}
+
+func TestNewcomersInASilentHomeDoNotVouchForEachOther(t *testing.T) {
+	s := newScene(200)
+	s.settle(s.nodes[70:])
+	newcomers := []holder{s.start(s.nodes[0]), s.start(s.nodes[1]), s.start(s.nodes[2])}
+	s.Advance(3 * time.Minute)
+	for _, h := range newcomers {
+		if h.Duty(s.point) != storage.Unsure {
+			t.Errorf("it has duty %d", h.Duty(s.point))
+		}
+	}
+}
+
+func TestSilenceAloneGivesAMemberNoMoreKeys(t *testing.T) {
+	s := newScene(100)
+	h := s.settle(s.nodes[2*membership.HomeSize:])[0]
+	h.Admits = func(netip.AddrPort) bool { return false }
+	s.Every(time.Second, s.Rand, h.Heard) // Requests still come in.
+	for _, c := range rpctest.Contacts(s.nodes) {
+		if c != h.Contact {
+			h.table.Missed(c)
+		}
+	}
+	if s.Advance(5 * time.Minute); h.Duty(s.point) > storage.Nearby {
+		t.Errorf("it has duty %d for a key that it has compared with nobody", h.Duty(s.point))
+	}
+}

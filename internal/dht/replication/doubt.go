@@ -1,0 +1,132 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A peer cannot wait for every holder before it serves, or one liar could keep it from ever doing so. But it must not pass
+// for one that knows that a key has nothing. So it serves, and says in its answers that it is unsure. This file says when.
+
+const (
+	// doubtLasts is how long a holder is waited for. It is time enough to hand over a full store within the default cap.
+	doubtLasts = 10 * time.Minute
+	// A holder that is not through is asked again at intervals that double from pursuitGap, up to repairGap.
+	pursuitGap = 250 * time.Millisecond
+	// foundingTime is how long a peer that knows of no other waits for a call. Members who list it send several in that time.
+	foundingTime = 10 * time.Second
+)
+
+// doubts are the holders who, when the peer caught up, seemed to have more for it than it had got.
+type doubts struct {
+	all      []doubt
+	pursuing bool
+	gap      time.Duration
+	timer    timer.Timer
+}
+
+type doubt struct {
+	with  wire.Contact
+	since time.Time
+	// owing says that the holder has strays to hand over. Otherwise a session with it has yet to end.
+	owing bool
+}
+
+// unsure reports whether records at a point that the peer has caught up on may be with peers that it has not copied from.
+func (r *Repairer) unsure(point keyspace.Point) bool {
+	c := &r.catchUp
+	switch {
+	case len(r.doubts.all) > 0:
+		return true
+	case r.members.Size() >= 2*c.size:
+		return true // Two networks may have merged, and the round for that has not ended.
+	case c.alone && r.members.Zone.Len() <= 1 && r.env.Since(c.started) < foundingTime:
+		return true
+	case c.rooted && r.env.Self.Position.To(point) <= r.members.Radius(heldSize):
+		return false
+	}
+	return r.orphaned(point)
+}
+
+// orphaned reports whether most of those who should hold a point are silent, and the peer has copied from none of the rest.
+// It has then taken over keys without their records. That lasts until the silent answer, or lapse.
+func (r *Repairer) orphaned(point keyspace.Point) bool {
+	c, radius := &r.catchUp, r.members.Radius(heldSize)
+	listed, silent := 0, 0
+	for e := range r.members.Live(&r.members.Zone.Roster, point) {
+		if listed >= membership.HomeSize && point.To(e.Position) > radius || listed == 2*maxNeighbours {
+			break
+		}
+		if c.rooted && e.Position == r.env.Self.Position || slices.Contains(c.sources, e.Position) {
+			return false
+		}
+		if listed++; r.table.Silent(e.Position) {
+			silent++
+		}
+	}
+	return 2*silent > listed
+}
+
+// rooted reports whether the peer can be a source for others: it has had its records from somewhere, or has them from its disk.
+func (r *Repairer) rooted() bool {
+	c := &r.catchUp
+	c.rooted = c.rooted || r.keptRecords() || c.done && !r.orphaned(r.env.Self.Position)
+	return c.rooted
+}
+
+// doubt has the peer wait for a holder.
+func (r *Repairer) doubt(with wire.Contact, owing bool) {
+	d := &r.doubts
+	if len(d.all) < 2*maxCalled && !slices.ContainsFunc(d.all, func(other doubt) bool { return other.with == with && other.owing == owing }) {
+		d.all = append(d.all, doubt{with, r.env.Now(), owing})
+	}
+}
+
+// pursue asks the holders that are waited for, one after another.
+func (r *Repairer) pursue() {
+	d := &r.doubts
+	if d.pursuing {
+		return
+	}
+	d.all = slices.DeleteFunc(d.all, func(old doubt) bool { return r.env.Since(old.since) >= doubtLasts })
+	if len(d.all) == 0 {
+		d.gap = 0
+		return
+	}
+	next := d.all[0]
+	settle := func(through, progress bool) {
+		if d.all, d.pursuing = d.all[1:], false; !through {
+			d.all = append(d.all, next)
+		}
+		if through || progress {
+			r.env.Reset(&d.timer, 0)
+			return
+		}
+		d.gap = min(max(2*d.gap, pursuitGap), repairGap)
+		r.env.Reset(&d.timer, d.gap)
+	}
+	if d.pursuing = true; next.owing {
+		r.call(next.with, func(reply *wire.Packet) {
+			compared, ok := rpc.BodyOf[*wire.Compared](reply)
+			refusal, refused := rpc.BodyOf[*wire.Refusal](reply)
+			settle(ok && !compared.Owing || refused && refusal.Reason == wire.TooFar, false)
+		})
+		return
+	}
+	r.reconcile(next.with, true, func(o Outcome) { settle(!o.leavesDoubt() && o.Answered, o.News > 0) })
+}
+
+// leavesDoubt reports whether the neighbour may have more. One that has had all the credit of a session and shown nothing has had its chance.
+func (o Outcome) leavesDoubt() bool { return o.Answered && (o.Broken || o.Short && o.News > 0) }
+
+// call asks a member whether it has strays for us, and for one fingerprint of what it shares with us.
+func (r *Repairer) call(member wire.Contact, heard func(*wire.Packet)) {
+	compare := &wire.Compare{Scope: wire.Scope{Radius: r.radius, Salt: r.env.Rand.Uint64(), Span: wire.Everything}, Parts: 1, Calling: true}
+	r.ep.Call(&r.job, member, compare, 3*r.ep.Gauge.FullPatience(), heard)
+}

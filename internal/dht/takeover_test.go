@@ -1,0 +1,75 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAFounderThatHasLostItsStoreAsksBackThoseWhoCallOnIt(t *testing.T) {
+	t.Parallel()
+	for _, newcomerFirst := range []bool{false, true} {
+		w := newWorld(t, 12)
+		founder, saved := w.nodes[0], w.nodes[1].save(provide(0))
+		founder.kill()
+		clear(founder.saved)
+		if newcomerFirst {
+			// It knows no more of the network than the founder does.
+			newcomer := w.add()
+			w.cut(func(a, b *node) bool { return (a == founder || a == newcomer) && b != founder && b != newcomer })
+			founder.start()
+			newcomer.start()
+			w.run(5 * time.Second)
+			w.tap = nil
+			w.run(time.Minute)
+		} else {
+			founder.start()
+		}
+		for began := w.now; w.now.Sub(began) < 15*time.Second; w.run(100 * time.Millisecond) {
+			if r := founder.find(content(0)); errors.Is(r.Err, ErrNotFound) {
+				t.Fatalf("after %v it says that a saved key has nothing", w.now.Sub(began))
+			}
+		}
+		if founder.expect(content(0), saved); founder.Role() != Serving || !founder.has(saved) {
+			t.Errorf("it is %v, and has the record: %t", founder.Role(), founder.has(saved))
+		}
+	}
+}
+
+func TestAFounderWhoseOnlyCallersAreClientsComesToServe(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	founder, client := w.nodes[0], w.add()
+	client.lets = func(from netip.AddrPort) bool { return from == founder.contact.Addr }
+	client.start()
+	w.run(15 * time.Second)
+	if client.expect(content(0)); founder.Role() != Serving {
+		t.Errorf("it is %v", founder.Role())
+	}
+}
+
+func TestAKeyWhoseHoldersAreBeyondAPartitionIsNotCalledNotFound(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 90)
+	nodes := w.closest(content(0))
+	nodes[0].save(provide(0))
+	w.run(time.Minute)
+	away := slices.Concat(nodes[:40], w.holders(content(0)))
+	w.cut(func(a, b *node) bool { return slices.Contains(away, a) != slices.Contains(away, b) })
+	for _, reader := range nodes[80:] {
+		if r := reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+			t.Fatalf("the lookup came to %v", r.Err)
+		}
+		w.run(20 * time.Second)
+	}
+
+	// What is saved on this side is returned, and is not passed off as all that there is.
+	saved := nodes[89].save(provide(0))
+	if r := nodes[88].find(content(0)); len(r.Records) != 1 || r.Records[0] != saved || r.Next.After == 0 {
+		t.Errorf("the lookup gave %d records, the cursor %v and the error %v", len(r.Records), r.Next, r.Err)
+	}
+}
