@@ -73,3 +73,22 @@ func TestAKeyWhoseHoldersAreBeyondAPartitionIsNotCalledNotFound(t *testing.T) {
 		t.Errorf("the lookup gave %d records, the cursor %v and the error %v", len(r.Records), r.Next, r.Err)
 	}
 }
+
+func TestALastSurvivorDoesNotStopServingWhenItJoinsAgainThroughItsClients(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	last, client := w.nodes[1], w.add()
+	client.lets = func(from netip.AddrPort) bool { return from.Port() == last.contact.Addr.Port() }
+	client.start()
+	w.run(time.Minute)
+	for _, n := range w.nodes[:12] {
+		if n != last {
+			n.kill()
+		}
+	}
+	for began := w.now; w.now.Sub(began) < 10*time.Minute; w.run(100 * time.Millisecond) {
+		if last.Role() == Joining {
+			t.Fatalf("after %v it is joining", w.now.Sub(began))
+		}
+	}
+}

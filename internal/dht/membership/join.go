@@ -155,21 +155,22 @@ func (j *Joiner) Meet(c wire.Contact) {
 }
 
 func (j *Joiner) try() {
-	if j.trying {
-		return
-	}
 	through := j.book.Entrances(entrances)
 	// Anyone can sit on a café's LAN, so the peers that we know of get the first try to themselves.
 	if j.interval > 0 || len(through) == 0 {
 		through = append(through, j.book.sample(j.book.nearby, entrances/2)...)
 	}
-	if j.interval > 0 && len(j.visitors) > 0 {
-		through, j.visitors, j.askingBack, j.visited = append(through, j.visitors...), nil, !j.visited, true
-	}
 	if len(through) == 0 {
 		j.founder = true
-		j.failed(true)
+		if j.failed(true); len(j.visitors) == 0 {
+			return
+		}
+	}
+	if j.trying {
 		return
+	}
+	if j.interval > 0 && len(j.visitors) > 0 {
+		through, j.visitors, j.askingBack, j.visited = append(through, j.visitors...), nil, !j.visited, true
 	}
 	j.trying = true
 	j.locate(through, func(seeds []wire.Contact, size float64) {
@@ -177,10 +178,13 @@ func (j *Joiner) try() {
 			j.failed(false)
 			return
 		}
+		j.env.Stop(&j.timer)
 		j.env.Inform("joined the network", "size", int(size))
 		j.joined, j.book.seeds, j.visitors = true, j.book.sample(seeds, bookSize), nil
-		if j.members.complete {
-			j.members.distrust() // What we have listed so far may have been an island.
+		// What we have listed so far may have been an island, unless these know the same network. A last
+		// survivor joins again and again through its clients, and must not stop serving them each time.
+		if m := j.members; m.complete && (size > m.size*5/4 || size < m.size*3/4 || m.lacks(j.env.Self.Position) && !j.founder) {
+			m.distrust()
 		}
 		// If that size is a lie, a narrower zone may have none of those whom we know.
 		if m := j.members; m.shape.resized(size).ZoneBits > m.shape.ZoneBits {
