@@ -49,8 +49,12 @@ func (a *Address) Vote(seen netip.AddrPort) {
 // Abstain takes a voter that was silent, which is half a vote for the address that stands, if any does. So
 // it takes over a third of all who are drawn to move a peer, and liars cannot once the honest have died.
 func (a *Address) Abstain(standing netip.AddrPort) {
-	if a.half = !a.half; !a.half && standing.IsValid() {
-		a.Vote(standing)
+	if a.half = !a.half; a.half || !standing.IsValid() {
+		return
+	}
+	// A port of 0 only says that the vote was split, which silence itself may have caused.
+	if a.ip.cast(standing.Addr()); standing.Port() != 0 {
+		a.port.cast(standing.Port())
 	}
 }
 
