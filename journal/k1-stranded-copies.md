@@ -15,6 +15,7 @@ in the same order at every holder, sent once to three members without waiting fo
 - A member acknowledges only what lies in its own range, and is then the one who must hand it on.
 - A member that catches up calls on up to 140 others and on its bootstrap peers. One that still has copies for it says so, and the member answers readers as [unsure](r6-silent-home.md) until it is through.
   That call also undoes the caller's earlier acknowledgements, since it may have lost its disk.
+- A holder that is too far away to be called asks for one such copy every 10 seconds. If three members in a row lack it, it hands everything over again.
 - Every 10 minutes a sixteenth of all acknowledgements is forgotten, and all refusals, so no copy is given up for good.
 
 Having neighbours pull all that lies in their own range lost on paper. All 28 members of a new home would pull each record from the few capped holders at once, and a holder would never learn that it was through.
@@ -25,4 +26,4 @@ Having neighbours pull all that lies in their own range lost on paper. All 28 me
 and at most 8 times its size. Acknowledgements are not on disk, so a restart lists them again. The roll call is a `Compare` and no longer a `Ping`, which about doubles its bytes.
 
 **What is left.** At the default cap one holder moves about 200 short records a second, so the only holder of 80,000 needs 7 minutes. A new home that is beyond the holder's 112 nearest members, and did not join through it, is not told
-that copies are on their way, and says "not found" until the first sweep has reached it. If such a home later loses every disk at once, the holder notices only at its rechecks.
+that copies are on their way, and says "not found" until the first sweep has reached it. If one of many such homes later loses every disk at once, it may be minutes before the holder happens to ask there.

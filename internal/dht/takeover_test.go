@@ -92,3 +92,25 @@ func TestALastSurvivorDoesNotStopServingWhenItJoinsAgainThroughItsClients(t *tes
 		}
 	}
 }
+
+func TestASignerThatHasBecomeAClientHandsItsRecordsBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	owner, signer := w.nodes[8], w.nodes[9]
+	saved := owner.save(provide(0))
+	owner.kill()
+	signer.sentTo = map[netip.AddrPort]bool{}
+	signer.lets = func(from netip.AddrPort) bool { return signer.sentTo[from] }
+	if w.run(45 * time.Minute); signer.Role() != Client {
+		t.Fatalf("behind a NAT it is %v", signer.Role())
+	}
+	for _, n := range w.nodes[:8] {
+		n.kill()
+		clear(n.saved)
+	}
+	for _, n := range w.nodes[:8] {
+		n.start()
+	}
+	w.run(time.Minute)
+	w.nodes[1].expect(content(0), saved)
+}

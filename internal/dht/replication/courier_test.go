@@ -198,3 +198,16 @@ func TestAStrayIsHandedToItsHomeInAnotherZone(t *testing.T) {
 		t.Error("the home does not have it")
 	}
 }
+
+func TestAFarHolderNoticesThatAHomeHasLostItsDisks(t *testing.T) {
+	s := newScene(400)
+	holders := s.settle(append(s.nodes[:60:60], s.nodes[399]))
+	holders[60].give(s.record)
+	s.Advance(time.Minute)
+	for _, h := range holders[:60] {
+		h.server.Restore(nil)
+	}
+	if s.Advance(time.Minute); homeless(holders, []record.Record{s.record}, 1) > 0 {
+		t.Error("the home does not have it")
+	}
+}
