@@ -106,3 +106,30 @@ func TestAHundredIDsOnTenAddressesDoNotStopAnHonestPublish(t *testing.T) {
 	}
 	t.Logf("%d keys were tried and %d honest records saved; the newcomer holds %d bytes", next, len(saved), newcomer.server.Bytes())
 }
+
+func TestHoldersWithNoRoomForAnUpdateDoNotVouchForTheVersionBeforeIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 21)
+	nodes := w.closest(content(0))
+	signers, full := nodes[:8], nodes[8:]
+	owner, reader, longer := signers[0], full[0], provide(0)
+	old := owner.save(provide(0))
+	for _, n := range full {
+		n.kill()
+		n.adjust = func(cfg *Config) { cfg.Quota = 1 }
+		n.start().awaitServing()
+	}
+	longer.Addresses = longAddresses
+	update := owner.save(longer)
+	w.cut(func(a, b *node) bool { return a == reader && slices.Contains(signers, b) })
+	if w.run(time.Minute); !reader.has(old) {
+		t.Fatal("it has had room for the update")
+	}
+	reader.expect(content(0), update)
+
+	// If nobody has the update, it may never have been saved.
+	for _, n := range signers {
+		n.kill()
+	}
+	full[1].expect(content(0), old)
+}

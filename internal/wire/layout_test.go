@@ -97,6 +97,7 @@ func TestTheLongestRequestsOfRepairFitAndSurviveTheTrip(t *testing.T) {
 		&Offer{Listed: make([]Listing, MaxOffered)},
 		&Compare{Parts: 1, Calling: true},
 		&Pull{CatchingUp: true},
+		&Recall{Limit: MaxTenures, Owners: make([]record.Tag, MaxTenures)},
 		&Pull{Have: make([]uint32, 64), Known: make([]Known, 64)},
 	} {
 		var w coder

@@ -98,6 +98,8 @@ type Recall struct {
 	MaxAge uint64
 	// Limit is how many it should list at most.
 	Limit int
+	// Owners, if there are any, are the only ones to list.
+	Owners []record.Tag
 }
 
 // Recalled answers Recall.

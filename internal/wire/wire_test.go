@@ -109,7 +109,7 @@ var examples = []Body{
 	&Who{askerID.Position},
 	&Seek{askerID},
 	&Seen{heartbeat},
-	&Recall{point, 86_400_000, MaxTenures},
+	&Recall{Point: point, MaxAge: 86_400_000, Limit: MaxTenures},
 	&Recalled{[]Tenure{{sample.Version().Owner, 3_600_000, 0x99999999}}},
 	&Overloaded{},
 	&Forward{0x0123456789abcdef, sample},

@@ -20,35 +20,45 @@ import (
 const (
 	// newFor is how long a key is new to a holder. It is time enough to pull the largest.
 	newFor = 10 * time.Minute
-	// A key is polled pollDelay after its first owners were pulled, and pollGap after any that come later.
+	// A key is polled pollDelay after its first owners were pulled, and then at most once in pollGap.
 	pollDelay, pollGap = 2 * time.Second, time.Minute
 	// Anyone can invent keys with two owners, so polls have a budget. Its burst is enough for a join.
 	pollBurst, pollsPerSecond = 256, 0.1
-	// maxInheriting bounds the keys that wait for a poll.
+	// maxInheriting is how many keys' polls are remembered, at least.
 	maxInheriting = 1024
+	// A poll decides nothing with fewer than leastVoters, unless there are no more members. After so many
+	// such polls of one key it seems that nobody knows, and the holder goes by its own order.
+	leastVoters, maxFailures = 3, 3
 )
 
-// An heir learns who came first under the keys that its peer has taken over from others.
+// An heir learns who came first under the keys that its peer has taken over from others, and from where.
 //
 // A holder orders a key's owners by when it first held them, and repair brings them in another order. One neighbour's word
 // for the true order cannot be taken, since each lie would be passed on to the next newcomer. So the heir asks
-// the whole home, and takes what most of it says. It does that only while a key is new to it: a holder that
-// knows the order does not change its mind, even if liars become a majority around it.
+// the whole home, and takes what most of it says. It does that only for the owners that came while the key was new to it:
+// a holder that knows the order does not change its mind, even if liars become a majority around it.
+//
+// What is still to be asked follows from the copies' arrivals, which are on disk. So no key is forgotten, however many wait.
 type heir struct {
 	*Repairer
 	keys recent.Map[keyspace.Point, legacy]
-	// due are the keys to be polled, and waiting counts them together with those that will be.
-	due     []keyspace.Point
-	waiting int
+	// bequeathers have lately handed us keys that were new to us. If the whole home is new, they are who knows.
+	bequeathers []wire.Contact
+	// idle says that no key has needed a poll since the store had taken so many changes.
+	idle    bool
+	changes int
 	polling bool
 	budget  *rate.Limiter
 	timer   timer.Timer
 }
 
-// A legacy is a key that is new to the peer until the given time.
+// A legacy is what has come of a key's polls.
 type legacy struct {
-	until           time.Time
-	waiting, polled bool
+	// next is when it may be polled again. Owners who come before open ends may still be older than those that were polled.
+	next, open time.Time
+	// traced is when the sources of its owners were last asked for, in Unix milliseconds.
+	traced   int64
+	failures int
 }
 
 func newHeir(r *Repairer) *heir {
@@ -59,71 +69,110 @@ func newHeir(r *Repairer) *heir {
 
 // pulled notes that repair has brought an owner who is new at point.
 func (h *heir) pulled(point keyspace.Point) {
-	now := h.env.Now()
-	key, _ := h.keys.Get(point)
-	if key.waiting || h.waiting == maxInheriting || len(h.server.At(point)) < 2 {
-		return
+	if len(h.server.At(point)) > 1 && !h.timer.Running() {
+		h.env.Reset(&h.timer, pollDelay)
 	}
-	if now.After(key.until) {
-		if h.knows(point) {
-			return
-		}
-		key = legacy{until: now.Add(newFor)}
-	}
-	delay := pollDelay
-	if key.polled {
-		delay = pollGap
-	}
-	key.waiting = true
-	h.keys.Put(point, key)
-	h.waiting++
-	h.env.After(delay, func() {
-		h.due = append(h.due, point)
-		h.next()
-	})
 }
 
-// knows reports whether the peer saw who came first at point, or has held the key for longer than it takes to learn that.
+// offered notes who hands over a key that the peer has yet to learn the order of.
+func (h *heir) offered(by wire.Contact, offer *wire.Offer) {
+	inherits := func(l wire.Listing) bool { return h.Ball().Has(l.Point) && !h.knows(l.Point) }
+	if c, ok := h.members.ContactAt(by.Position); ok && c.Key == by.Key && !slices.Contains(h.bequeathers, c) && slices.ContainsFunc(offer.Listed, inherits) {
+		h.bequeathers = append(h.bequeathers[max(len(h.bequeathers)-heldSize+1, 0):], c)
+	}
+}
+
+// knows reports whether the peer saw who came first at point, or has held the key for longer than it takes to be given all its owners.
 // What was stored on it before it was a replica does not count, or an attacker could be first at every future holder.
 func (h *heir) knows(point keyspace.Point) bool {
-	settled := h.env.Now().Add(-newFor).UnixMilli()
-	return slices.ContainsFunc(h.server.At(point), func(c storage.Copy) bool { return c.Arrival != storage.Astray && c.Since < settled }) ||
-		h.server.Oldest(point, 0, 1)[0].Arrival == storage.Witnessed
+	if key, _ := h.keys.Get(point); h.env.Now().Before(key.open) {
+		return false
+	}
+	copies, settled := h.server.At(point), h.env.Now().Add(-newFor).UnixMilli()
+	if len(copies) == 0 {
+		return false
+	}
+	first := h.server.Oldest(point, 0, 1)[0].Arrival
+	return first == storage.Witnessed || first == storage.Placed ||
+		slices.ContainsFunc(copies, func(c storage.Copy) bool { return c.Arrival != storage.Astray && c.Since < settled })
 }
 
-// next polls the key that has waited longest.
+// unordered reports whether repair has brought some of a key's owners who may be older than others that were here before them.
+func unordered(copies []storage.Copy) bool {
+	first := 0
+	for i := range copies {
+		if copies[i].Since < copies[first].Since {
+			first = i
+		}
+	}
+	for i := range copies {
+		if i != first && copies[i].Arrival == storage.Handed {
+			return true
+		}
+	}
+	return false
+}
+
+// untraced returns owners of a key whose sources are unknown, and who came after those were last asked for. The earliest come first.
+// Sources matter only where there are more owners than a page has places.
+func untraced(copies []storage.Copy, traced int64) (owners []storage.Copy) {
+	for i := 0; i < len(copies) && len(copies) > wire.MaxLimit; i++ {
+		if copies[i].Source == 0 && copies[i].Since >= traced {
+			owners = append(owners, copies[i])
+		}
+	}
+	slices.SortStableFunc(owners, func(a, b storage.Copy) int { return cmp.Compare(a.Since, b.Since) })
+	return owners
+}
+
+// next polls the key with the most owners that needs it, since order matters only to those that do not all fit on a page.
 func (h *heir) next() {
-	if h.polling || len(h.due) == 0 {
+	if h.polling || h.timer.Running() || h.idle && h.changes == h.server.Changes() {
 		return
 	}
-	if !h.CaughtUp() || h.ep.Congested() || !h.budget.AllowN(h.env.Now(), 1) {
+	if !h.CaughtUp() || h.ep.Congested() || h.budget.TokensAt(h.env.Now()) < 1 {
 		h.env.Reset(&h.timer, pollDelay)
 		return
 	}
-	point := h.due[0]
-	h.due, h.waiting, h.polling = h.due[1:], h.waiting-1, true
-	key, _ := h.keys.Get(point)
-	key.waiting = false
-	h.keys.Put(point, key)
-	held := len(h.server.At(point))
+	var best []storage.Copy
+	h.idle, h.changes = true, h.server.Changes()
+	h.server.Charge(func() {
+		for copies := range h.server.Shared() {
+			if len(copies) <= len(best) || !h.Ball().Has(copies[0].Point) {
+				continue
+			}
+			if key, _ := h.keys.Get(copies[0].Point); unordered(copies) || len(untraced(copies, key.traced)) > 0 {
+				if h.idle = false; !h.env.Now().Before(key.next) {
+					best = copies
+				}
+			}
+		}
+	})
+	if best == nil {
+		return
+	}
+	h.polling = h.budget.AllowN(h.env.Now(), 1)
 	// The home may have a few owners that we lack. Liars must not be able to offer pages without end.
-	h.ask(&poll{point: point, limit: min(held+held/4+2, wire.MaxTenures), pages: 1 + 2*held/wire.MaxTenures, dated: map[record.Tag]bool{}})
+	p := &poll{point: best[0].Point, began: h.env.Now().UnixMilli(), pages: 1 + 2*len(best)/wire.MaxTenures}
+	if !unordered(best) {
+		key, _ := h.keys.Get(p.point)
+		p.tracing = untraced(best, key.traced)
+	}
+	p.limit, p.dated = min(len(best)+len(best)/4+2, wire.MaxTenures), map[record.Tag]bool{}
+	h.ask(p)
 }
 
 // A poll goes through a key's owners, the oldest first, a page at a time.
 type poll struct {
 	point        keyspace.Point
 	limit, pages int
-	// from is where the page begins, and last is the latest Since given out, both in Unix milliseconds.
-	from, last int64
-	dated      map[record.Tag]bool
-}
-
-// A ballot is what one member says of one owner.
-type ballot struct {
-	place  int
-	since  int64
-	source uint32
+	// began is when it did, from is where the page begins, and last is the latest Since given out, all in Unix milliseconds.
+	began, from, last int64
+	dated             map[record.Tag]bool
+	// tracing, if it is set, are the owners that are left to ask the sources of. The order is then not in question.
+	tracing []storage.Copy
+	// wider says that too few of the home know, so the bequeathers are asked too.
+	wider bool
 }
 
 func (h *heir) ask(p *poll) {
@@ -131,19 +180,39 @@ func (h *heir) ask(p *poll) {
 	if p.from > 0 {
 		recall.MaxAge = max(wire.AgeOf(h.env.Now(), p.from), 1)
 	}
+	for _, c := range p.tracing[:min(len(p.tracing), p.limit)] {
+		recall.Owners = append(recall.Owners, c.Place().Owner)
+		recall.Limit = len(recall.Owners)
+	}
+	asked := h.holders(p.point)
+	for i := 0; p.wider && i < len(h.bequeathers); i++ {
+		if !slices.Contains(asked, h.bequeathers[i]) {
+			asked = append(asked, h.bequeathers[i])
+		}
+	}
 	var t tenures
 	var asking *rpc.Fanout
+	answered := 0
 	finish := func() {
-		if !asking.Waiting() {
-			asking.Close()
+		if asking.Waiting() {
+			return
+		}
+		switch asking.Close(); {
+		case !p.wider && 2*t.voters <= answered && len(h.bequeathers) > 0:
+			p.wider = true
+			h.ask(p)
+		case t.voters < max(min(leastVoters, len(asked)), 1):
+			h.end(p, false)
+		default:
 			h.conclude(p, &t)
 		}
 	}
 	asking = h.ep.Fanout(&h.job, finish)
-	for _, c := range h.holders(p.point) {
+	for _, c := range asked {
 		asking.Ask(c, recall, 3*h.ep.Gauge.FullPatience(), func(reply *wire.Packet, _ bool) {
+			answered++
 			if recalled, ok := rpc.BodyOf[*wire.Recalled](reply); ok {
-				t.add(h.env.Now(), recalled.Tenures, p.limit)
+				t.add(h.env.Now(), recalled.Tenures, recall.Limit)
 			}
 		})
 	}
@@ -169,16 +238,34 @@ func (h *heir) holders(point keyspace.Point) (contacts []wire.Contact) {
 }
 
 func (h *heir) conclude(p *poll, t *tenures) {
-	for _, o := range t.agreed() {
-		if !p.dated[o.owner] {
-			// Liars can shift a median time by as much as honest clocks and links differ, so the places decide the order.
-			p.last, p.dated[o.owner] = max(o.since, p.last+1), true
-			h.server.Redate(wire.Place{Point: p.point, Owner: o.owner}, p.last, o.source)
-		}
+	for _, c := range h.server.At(p.point) {
+		h.server.Trace(c.Place(), t.source(c.Place().Owner))
 	}
-	if key, ok := h.keys.Get(p.point); ok {
-		key.polled = true
-		h.keys.Put(p.point, key)
+	if p.tracing != nil {
+		if p.tracing = p.tracing[min(len(p.tracing), p.limit):]; len(p.tracing) > 0 {
+			h.ask(p)
+		} else {
+			h.end(p, true)
+		}
+		return
+	}
+	key, _ := h.keys.Get(p.point)
+	for _, o := range t.agreed() {
+		if p.dated[o.owner] {
+			continue
+		}
+		// Liars can shift a median time by as much as honest clocks and links differ, so the places decide the order.
+		p.last, p.dated[o.owner] = max(o.since, p.last+1), true
+		// An owner whose place the peer knows for itself keeps it, and one that repair brought can only turn out to be older.
+		switch c, held := h.server.Get(p.point, o.owner); {
+		case !held:
+		case c.Arrival == storage.Astray:
+			h.server.Redate(c.Place(), p.last, 0)
+		case c.Arrival == storage.Handed:
+			h.server.Redate(c.Place(), min(p.last, c.Since), 0)
+		case c.Arrival == storage.Placed && h.env.Now().Before(key.open):
+			h.server.Redate(c.Place(), min(p.last, p.began), 0)
+		}
 	}
 	// Owners who came all at once have no agreed order. The poll goes on past them, and they stay the youngest.
 	if p.pages--; p.pages > 0 && 2*len(t.ends) > t.voters {
@@ -187,84 +274,67 @@ func (h *heir) conclude(p *poll, t *tenures) {
 		h.ask(p)
 		return
 	}
+	h.end(p, true)
+}
+
+// end ends a poll, and goes on to the next.
+func (h *heir) end(p *poll, decided bool) {
+	key, _ := h.keys.Get(p.point)
+	key.next = h.env.Now().Add(h.env.Jitter(pollGap))
+	if key.failures++; decided || key.failures == maxFailures {
+		key.failures, key.traced = 0, p.began
+		if p.tracing == nil && key.open.IsZero() {
+			key.open = h.env.Now().Add(newFor)
+		}
+		for _, c := range h.server.At(p.point) {
+			if c.Arrival == storage.Handed && c.Since <= p.began {
+				h.server.Redate(c.Place(), c.Since, 0)
+			}
+		}
+	}
+	h.keys.Put(p.point, key)
 	h.polling = false
 	h.next()
 }
 
 // ServeRecall says how long the peer has held a key's owners. It refuses unless it knows who came first.
+// That goes for a key that it has handed over too, since all of its present home may be new.
 func (r *Repairer) ServeRecall(q *rpc.Inquiry, m *wire.Recall) {
-	if _, ok := r.viewFor(q, wire.Scope{}); !ok {
-		return
-	}
-	key, inheriting := r.heir.keys.Get(m.Point)
-	if r.Duty(m.Point) < storage.Unsure || len(r.server.At(m.Point)) == 0 || inheriting && !key.polled {
-		q.Refuse(wire.CatchingUp)
-		return
-	}
-	now, from, reply := r.env.Now(), int64(0), new(wire.Recalled)
-	if m.MaxAge > 0 {
-		from = now.UnixMilli() - int64(m.MaxAge)
+	stray := !r.Ball().Has(m.Point) && q.Position.To(m.Point)/farthest <= r.members.Radius(heldSize) && r.env.HasWorked(q.From())
+	if !stray {
+		if _, ok := r.viewFor(q, wire.Scope{}); !ok {
+			return
+		}
 	}
 	r.server.Charge(func() {
-		for _, c := range r.server.Oldest(m.Point, from, min(m.Limit, (q.Room-wire.EmptyRecalledSize)/wire.TenureSize)) {
-			reply.Tenures = append(reply.Tenures, wire.Tenure{Owner: c.Place().Owner, Age: wire.AgeOf(now, c.Since), Source: c.Source})
+		copies, oldest := r.server.At(m.Point), r.server.Oldest(m.Point, 0, 1)
+		key, _ := r.heir.keys.Get(m.Point)
+		if len(copies) == 0 || unordered(copies) && key.open.IsZero() ||
+			stray && oldest[0].Arrival == storage.Astray || !stray && r.Duty(m.Point) < storage.Unsure {
+			q.Refuse(wire.CatchingUp)
+			return
 		}
+		reply := new(wire.Recalled)
+		for _, c := range r.recalled(m, min(m.Limit, (q.Room-wire.EmptyRecalledSize)/wire.TenureSize)) {
+			reply.Tenures = append(reply.Tenures, wire.Tenure{Owner: c.Place().Owner, Age: wire.AgeOf(r.env.Now(), c.Since), Source: c.Source})
+		}
+		q.Reply(reply)
 	})
-	q.Reply(reply)
 }
 
-// tenures are the answers to one page of a poll.
-type tenures struct {
-	voters  int
-	ballots map[record.Tag][]ballot
-	// ends has where the next page should begin, by each voter who has more. Pages overlap, since voters' pages end at different owners.
-	ends []int64
-}
-
-func (t *tenures) add(now time.Time, list []wire.Tenure, limit int) {
-	if t.voters++; t.ballots == nil {
-		t.ballots = map[record.Tag][]ballot{}
-	}
-	list = list[:min(len(list), limit)]
-	for place, tenure := range list {
-		since := now.UnixMilli() - int64(tenure.Age)
-		if !slices.ContainsFunc(list[:place], func(other wire.Tenure) bool { return other.Owner == tenure.Owner }) {
-			t.ballots[tenure.Owner] = append(t.ballots[tenure.Owner], ballot{place, since, tenure.Source})
+// recalled returns up to n of the copies that m asks about.
+func (r *Repairer) recalled(m *wire.Recall, n int) (copies []storage.Copy) {
+	if len(m.Owners) == 0 {
+		var from int64
+		if m.MaxAge > 0 {
+			from = r.env.Now().UnixMilli() - int64(m.MaxAge)
 		}
-		if len(list) == limit && place == limit*3/4 {
-			t.ends = append(t.ends, since)
+		return r.server.Oldest(m.Point, from, n)
+	}
+	for _, owner := range m.Owners {
+		if c, ok := r.server.Get(m.Point, owner); ok && len(copies) < n {
+			copies = append(copies, c)
 		}
 	}
-}
-
-type verdict struct {
-	owner record.Tag
-	ballot
-}
-
-// agreed returns the owners that most voters list, in the order of their median places. A voter
-// who does not list an owner counts as giving it the last place.
-func (t *tenures) agreed() (verdicts []verdict) {
-	for owner, ballots := range t.ballots {
-		median := t.voters / 2
-		if len(ballots) <= median {
-			continue
-		}
-		v := verdict{owner: owner}
-		slices.SortFunc(ballots, func(a, b ballot) int { return cmp.Compare(a.place, b.place) })
-		v.place = ballots[median].place
-		slices.SortFunc(ballots, func(a, b ballot) int { return cmp.Compare(a.since, b.since) })
-		v.since = ballots[median].since
-		// A source that most ballots have is in the middle of them.
-		slices.SortFunc(ballots, func(a, b ballot) int { return cmp.Compare(a.source, b.source) })
-		source, all := ballots[len(ballots)/2].source, len(ballots)
-		if same := slices.DeleteFunc(slices.Clone(ballots), func(b ballot) bool { return b.source != source }); 2*len(same) > all {
-			v.source = source
-		}
-		verdicts = append(verdicts, v)
-	}
-	slices.SortFunc(verdicts, func(a, b verdict) int {
-		return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.since, b.since), cmp.Compare(a.owner, b.owner))
-	})
-	return verdicts
+	return copies
 }

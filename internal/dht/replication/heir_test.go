@@ -8,6 +8,8 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -167,4 +169,154 @@ func TestInventedKeysCauseFewPolls(t *testing.T) {
 	if s.Advance(watched); polls < pollBurst || float64(polls) > pollBurst+pollsPerSecond*watched.Seconds() {
 		t.Errorf("there were %d polls", polls)
 	}
+}
+
+// restart starts a holder again from what it has on disk.
+func (s *scene) restart(t *testing.T, h holder) holder {
+	t.Helper()
+	h.FallBehind()
+	entries := h.server.Entries()
+	h.server.Restore(nil) // The earlier life's timers go on.
+	h = s.start(h.Node)
+	for _, e := range entries {
+		if err := h.server.Load(h.env.Network, e); err != nil {
+			t.Fatal(err)
+		}
+	}
+	h.Review()
+	return h
+}
+
+func TestWhoCameFirstIsNotForgottenInARestart(t *testing.T) {
+	s := newScene(24)
+	holders := s.settle(s.nodes)
+	want := s.provide(holders, 1, time.Second)
+	liars := holders[:3]
+	for i := 3; i < len(holders); i++ {
+		holders[i] = s.restart(t, holders[i])
+		s.Advance(time.Second)
+	}
+	late := s.provide(liars, 1, 0)
+	lie(liars, late)
+	for _, h := range holders[3:] {
+		h.enqueue(liars[0].Contact)
+	}
+	s.Advance(3 * time.Minute)
+	for i, h := range holders[3:] {
+		if !slices.Equal(s.order(h), append(want, late...)) {
+			t.Fatalf("holder %d has %d owners, or the liars' first", i, len(s.order(h)))
+		}
+	}
+}
+
+func TestNoSingleVoterDecidesWhoCameFirst(t *testing.T) {
+	s := newScene(17)
+	holders := s.settle(s.nodes)
+	first := s.Add(2).Sign(key, 0)
+	for _, h := range holders {
+		h.give(first)
+	}
+	s.Advance(time.Second)
+	late := s.provide(holders[:1], 1, 0)
+	lie(holders[:1], late)
+	for _, h := range holders[1:] {
+		h.enqueue(holders[0].Contact)
+	}
+	s.Advance(5 * time.Minute)
+	for i, h := range holders[1:] {
+		if s.order(h)[0] != first.Version().Owner {
+			t.Fatalf("at holder %d the liar is first", i)
+		}
+	}
+}
+
+func TestTheSeniorsOfAPopularKeyOutlastTheirHoldersBesideThousandsOfSharedKeys(t *testing.T) {
+	s := newScene(12)
+	s.quota = 22 << 20
+	holders := s.settle(s.nodes)
+	want := s.provide(holders, 40, 100*time.Millisecond)
+	for _, owner := range s.Scatter(2, rpctest.Anywhere) {
+		for n := range 2000 {
+			for _, h := range holders {
+				h.server.HoldLast(&wire.Store{Record: owner.Sign(keyOf(n), 0)}, keyOf(n).Point(h.env.Network, 0), h.Contact)
+			}
+		}
+	}
+	for i := range holders {
+		holders[i].server.Restore(nil)
+		holders[i] = s.restart(t, holders[i])
+		s.Advance(15 * time.Second)
+	}
+	s.Advance(time.Minute)
+	for i, h := range holders {
+		if !slices.Equal(s.order(h), want) {
+			t.Fatalf("holder %d has %d owners in another order", i, len(s.order(h)))
+		}
+	}
+}
+
+func TestAHolderThatHasYetToLearnTheOrderStillSaysSoAfterARestart(t *testing.T) {
+	s := newScene(8)
+	h := s.settle(s.nodes[:1])[0]
+	for _, node := range s.nodes[1:] {
+		node.Serve = rpctest.Always(&wire.Compared{CaughtUp: true, Radius: h.radius})
+	}
+	for _, owner := range s.Scatter(2, rpctest.Anywhere) {
+		h.give(owner.Sign(key, 0))
+	}
+	h = s.restart(t, h)
+	if s.Advance(30 * time.Second); !h.CaughtUp() {
+		t.Fatal("it has not caught up")
+	}
+	if _, refused := s.nodes[1].Ask(h.Node, &wire.Recall{Point: s.point, Limit: 2}).(*wire.Refusal); !refused {
+		t.Error("it gives the order in which repair brought them")
+	}
+}
+
+func TestWhoCameFirstIsHandedOverWithAKey(t *testing.T) {
+	s := newScene(200)
+	holders := s.settle(s.nodes)
+	old := holders[191:]
+	var want []record.Tag
+	for _, owner := range s.Scatter(30, rpctest.Anywhere) {
+		r := owner.Sign(key, 0)
+		for _, h := range old {
+			h.server.HoldLast(&wire.Store{Record: r}, s.point, owner.Contact)
+		}
+		want = append(want, r.Version().Owner)
+		s.Advance(10 * time.Millisecond)
+	}
+	s.Advance(5 * time.Minute)
+	for i, h := range holders[:keyspace.K] {
+		if !slices.Equal(s.order(h), want) {
+			t.Errorf("member %d has %d owners in another order", i, len(s.order(h)))
+		}
+	}
+}
+
+func TestTheSourcesOfOwnersWhoCameByRepairAreLearnedUnderAKnownKey(t *testing.T) {
+	s := newScene(22)
+	holders := s.settle(s.nodes)
+	want := s.provide(holders, 25, 10*time.Millisecond)
+	s.provide(holders[:9], 15, 0)
+	s.Advance(2 * time.Minute)
+	for i, h := range holders {
+		same := slices.EqualFunc(h.server.At(s.point), holders[0].server.At(s.point), func(a, b storage.Copy) bool { return a.Source == b.Source })
+		if !same || !slices.Equal(s.order(h)[:25], want) {
+			t.Fatalf("holder %d has the sources: %t, or another order", i, same)
+		}
+	}
+}
+
+func TestAHomeThatIsMostlyLiarsMisleadsANewHolder(t *testing.T) {
+	s := newScene(25)
+	holders := s.settle(s.nodes[1:])
+	want := s.provide(holders, 3, time.Second)
+	lie(holders[:13], want[2:])
+	h := s.start(s.nodes[0])
+	h.Review()
+	if s.Advance(2 * time.Minute); len(s.order(h)) != 3 {
+		t.Fatal("it has not caught up")
+	}
+	knownbug.Shows(t, "K10", s.order(h)[0] == want[2], "13 liars among 24 have put the last provider first")
 }

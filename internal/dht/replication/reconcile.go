@@ -97,7 +97,11 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, new
 		return place, false, nil
 	}
 	_, update := r.server.Get(place.Point, place.Owner)
-	if news, err = r.server.Hold(c, place.Point, from); news && update {
+	hold := r.server.Hold
+	if !update && r.heir.knows(place.Point) {
+		hold = r.server.HoldLast
+	}
+	if news, err = hold(c, place.Point, from); news && update {
 		r.fedBy(from, len(c.Record.Signed()))
 	} else if news {
 		r.heir.pulled(place.Point)

@@ -16,7 +16,12 @@ import (
 //	value: format (1), source (4), sender (4), since (8), until (8), record
 //
 // The first release wrote the value from since on. That begins with a zero, which no format is.
+//
+// Only a salted copy has any use for its sender. So at home 0 that field has notedMark, which earlier releases
+// ignore, and in its last byte the arrival and whether the copy is outgrown. Any other copy counts as Placed.
 const (
+	notedMark = 0xa771_7a00
+
 	format             = 1
 	headSize, timeSize = 9, 16
 )
@@ -26,7 +31,11 @@ func (c *Copy) Entry() disk.Entry {
 	owner := c.Record.Owner()
 	key := append(c.Record.Key().Append(binary.BigEndian.AppendUint16(nil, uint16(c.Home))), owner[:]...)
 	b := append(make([]byte, 0, headSize+timeSize), format)
-	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, c.Source), c.Sender)
+	sender := c.Sender
+	if c.Home == 0 {
+		sender = notedMark | uint32(c.notes&outgrown)<<2 | uint32(c.Arrival)
+	}
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, c.Source), sender)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(c.Since)), uint64(c.Until))
 	return disk.Entry{Shelf: disk.Held, Key: string(key), Value: string(b) + c.Record.Signed()}
 }
@@ -56,6 +65,9 @@ func ParseEntry(net network.ID, e disk.Entry) (c Copy, err error) {
 	times := []byte(value[:timeSize])
 	c.Since, c.Until = int64(binary.BigEndian.Uint64(times)), int64(binary.BigEndian.Uint64(times[8:]))
 	c.Home = record.Home(binary.BigEndian.Uint16([]byte(e.Key[:2])))
+	if c.Arrival = Placed; c.Home == 0 && c.Sender&^0xf == notedMark {
+		c.Arrival, c.notes, c.Sender = Arrival(c.Sender&3), notes(c.Sender>>2)&outgrown, 0
+	}
 	c.Point = c.Record.Key().Point(net, c.Home)
 	return c, nil
 }

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // defaultQuota is dht.DefaultQuota, which this package cannot import.
@@ -185,4 +187,29 @@ func TestASenderWhoseAccountIsFullCannotBlockTheUpdatesOfWhatItSent(t *testing.T
 	if update := salted(long(0, -1, time.Second), 1, 2); !takes(k, update) || !holds(restart(t, k), update) {
 		t.Error("an update of a replayed record was declined")
 	}
+}
+
+func TestAHolderThatHasDeclinedAnUpdateSaysSoUntilItTakesOne(t *testing.T) {
+	k := NewStore(1 << 20)
+	hoard(k, 2)
+	longer := long(1<<16, 1, time.Minute)
+	outgrown := func(k *Store) bool {
+		a, _ := k.Answer(start, &wire.Get{Point: longer.Point, Page: wire.Page{Limit: 1}}, wire.MaxDatagram)
+		return a.Outgrown
+	}
+	if outgrown(k) || takes(k, longer) || !outgrown(k) || !outgrown(restart(t, k)) {
+		t.Error("it vouches for the version before the one that it declined")
+	}
+	if !takes(k, version(1<<16, 1, time.Hour, time.Hour)) || outgrown(k) {
+		t.Error("it does not vouch for a later version that fits")
+	}
+}
+
+func TestTenThousandIDsLeaveNoRoomForALongerUpdate(t *testing.T) {
+	k := NewStore(defaultQuota)
+	if !takes(k, fresh(-1, -1)) {
+		t.Fatal("an empty store declined a record")
+	}
+	hoard(k, 10_000)
+	knownbug.Shows(t, "K12", !takes(k, long(-1, -1, time.Minute)), "an owner with one record cannot add addresses to it")
 }

@@ -26,9 +26,8 @@ type Copy struct {
 	// the copy may be forgotten, in Unix milliseconds.
 	Since, Until int64
 	Home         record.Home
-	// Tended says that this version needed copying to salted homes, and that the peer has seen to it.
-	Tended bool
-	// Arrival says how the owner first came. It is not kept on disk.
+	notes        notes
+	// Arrival says how the owner first came.
 	Arrival Arrival
 	// Source stands for the subnet from which the owner itself last sent a version, or is 0 if that is not known.
 	Source uint32
@@ -44,14 +43,26 @@ type Copy struct {
 // An Arrival is how a copy came to a holder, which decides what its Since says about who was there first.
 type Arrival uint8
 
-// The arrivals.
+// The arrivals. Their numbers are on disk.
 const (
-	// Handed is by repair or from the disk. The owner may be far older.
+	// Handed is by repair, to a peer that did not know who came first. The owner may be far older.
 	Handed Arrival = iota
 	// Witnessed is by a Store to a replica, which would have had any owner who came before.
 	Witnessed
 	// Astray is by a Store to a peer that was no replica, and may have had nothing else of the key.
 	Astray
+	// Placed is by any other way, once its place in the order is settled.
+	Placed
+)
+
+// notes are what a peer has learned about the version that it holds.
+type notes uint8
+
+const (
+	// tended says that it needed copying to salted homes, and that the peer has seen to it.
+	tended notes = 1 << iota
+	// outgrown says that the peer has verified a newer version, and had no room for it.
+	outgrown
 )
 
 // Place returns where c comes in the order of copies.
@@ -118,13 +129,15 @@ func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 
 // update puts the version in c in the place of held. If it is longer than there is room for, the
 // older version stays: every holder may decline the update, and then the older is still the saved one.
+// But others may have taken it, so answers that have the older version say that it is outgrown.
 func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 	next := *held
-	next.Record, next.digest, next.Until, next.Tended = c.Record, c.digest, max(held.Until, c.Until), false
+	next.Record, next.digest, next.Until, next.notes = c.Record, c.digest, max(held.Until, c.Until), 0
 	next.Source, next.Handover = cmp.Or(c.Source, held.Source), Handover{}
 	if growth := next.cost() - held.cost(); growth > 0 && !s.affords(held.payer(), growth) {
 		// Whoever first sent a salted copy may have filled its own account on purpose. The update's sender then takes it over.
 		if next.Sender = c.Sender; next.payer() == held.payer() || !s.affords(next.payer(), next.cost()) {
+			held.notes |= outgrown
 			return Copy{}, false, ErrFull
 		}
 	}
@@ -176,6 +189,24 @@ func (s *Store) Salted() iter.Seq[Copy] {
 // valid until s next changes.
 func (s *Store) At(point keyspace.Point) []Copy { return s.copies.at(point) }
 
+// Shared yields the copies of each key that has several, as At would.
+func (s *Store) Shared() iter.Seq[[]Copy] {
+	return func(yield func([]Copy) bool) {
+		for _, run := range s.copies.runs {
+			for s.glances += uint64(len(run)); len(run) > 1; {
+				n := 1
+				for n < len(run) && run[n].Point == run[0].Point {
+					n++
+				}
+				if n > 1 && !yield(run[:n]) {
+					return
+				}
+				run = run[n:]
+			}
+		}
+	}
+}
+
 // Get returns the copy of an owner's record at point, if there is one.
 func (s *Store) Get(point keyspace.Point, owner record.Tag) (Copy, bool) {
 	if c := s.copies.find(wire.Place{Point: point, Owner: owner}); c != nil {
@@ -189,7 +220,7 @@ func (s *Store) Get(point keyspace.Point, owner record.Tag) (Copy, bool) {
 func (s *Store) Untended(n int, needs func(*Copy) bool, better func(a, b *Copy) bool) (copies []Copy) {
 	var best *Copy
 	for c := range s.copies.in(wire.Everything) {
-		if s.glances++; !c.Tended && needs(c) && (best == nil || better(c, best)) {
+		if s.glances++; c.notes&tended == 0 && needs(c) && (best == nil || better(c, best)) {
 			best = c
 		}
 	}
@@ -199,12 +230,12 @@ func (s *Store) Untended(n int, needs func(*Copy) bool, better func(a, b *Copy) 
 	oldest := make(shortlist, 0, n)
 	key := s.At(best.Point)
 	for i := range key {
-		if c := (ranked{&key[i], uint64(key[i].Since)}); !c.Tended && needs(c.Copy) && oldest.wants(c) {
+		if c := (ranked{&key[i], uint64(key[i].Since)}); c.notes&tended == 0 && needs(c.Copy) && oldest.wants(c) {
 			oldest = oldest.add(c)
 		}
 	}
 	for _, c := range oldest {
-		copies, c.Tended = append(copies, *c.Copy), true
+		copies, c.notes = append(copies, *c.Copy), c.notes|tended
 	}
 	return copies
 }

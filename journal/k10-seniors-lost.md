@@ -1,0 +1,28 @@
+# K10: a key's first providers lost their places for good
+
+**Found by** testers of clients' histories and of lying peers, on real processes. The third way was known from the simulator.
+
+**How it showed.** In three ways.
+
+1. Beside 2,000 keys with two owners each, a popular key lost half of its seniors once its holders had been replaced, with nobody lying.
+2. After the holders of a young key had restarted, one liar among 17 made itself its first provider everywhere.
+3. Where half of a home lies, new holders believe the liars, and then vote with them.
+
+**Cause.** Which keys were still to be asked about was a queue of 1,024 in memory. A key that found no room was never asked about, and its holder gave the order in which repair had brought the owners as the true one.
+How an owner had come was not on disk either, so a restart made a holder doubt what it had seen for itself. And a poll took the majority of however few had answered.
+
+**Fix.** The first two ways are fixed, in `replication/heir.go`.
+
+- Each copy's arrival is on disk, and what is still to be asked follows from that. Such a key's order is given to nobody. Keys with the most owners are asked about first.
+- A poll needs three voters, unless there are no more members. After three that had too few, the holder goes by its own order.
+- A poll moves only the owners that came while the key was new to the holder, and those that repair brought only forward.
+- If most of the home does not know, the holders who [handed the key over](k1-stranded-copies.md) are asked too. Otherwise growth would have lost every order.
+
+**Tests.** In `replication/heir_test.go`, these failed before the fix: `TestTheSeniorsOfAPopularKeyOutlastTheirHoldersBesideThousandsOfSharedKeys`, `TestWhoCameFirstIsNotForgottenInARestart`, `TestNoSingleVoterDecidesWhoCameFirst`,
+`TestAHolderThatHasYetToLearnTheOrderStillSaysSoAfterARestart` and `TestWhoCameFirstIsHandedOverWithAKey`.
+
+**Cost.** No format changes: the arrival is kept in the sender's field, which only salted copies use. Those, and the copies of earlier releases, count as being in the right order when they are loaded. A holder goes through its store once for
+each poll, and every 10 seconds while the store changes. The order of a key that only one or two holders knew is lost when they hand it over.
+
+**Still open.** The third way. A newcomer who hears 13 members give one order and 11 another sees the same whichever side lies. Nothing in a record can settle it, since an owner can date its record as it likes, and liars can sign receipts
+of any date. [The designs that were tried](pages.md) all lose to such a majority. `TestAHomeThatIsMostlyLiarsMisleadsANewHolder` shows it, and is expected to fail. `old-providers` was not run again at full size.
