@@ -358,7 +358,9 @@ func (a *attempt) settle(reach reach, then func()) {
 		if o.said == a.said && o.record == a.record && !a.repeat {
 			o.reach, o.unsure, o.owed, o.restored = reach, false, false, false
 		}
-		o.lapses = a.record.Expires().UnixMilli()
+		if o.record == a.record || o.reach == nowhere {
+			o.lapses = a.record.Expires().UnixMilli()
+		}
 		then()
 	})
 }

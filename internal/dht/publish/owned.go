@@ -119,6 +119,9 @@ func (o *own) isSaved(now time.Time) bool {
 func (o *own) intend(w word) {
 	o.word, o.trials, o.err = w, nil, nil
 	o.reach, o.unsure, o.owed, o.restored = nowhere, false, false, false
+	if o.lapses <= w.asked {
+		o.lapses = 0 // What had ended before is nothing that this intent has let lapse.
+	}
 }
 
 // matters reports whether it makes a difference to readers who holds o's version.
