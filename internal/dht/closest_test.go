@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -182,4 +183,18 @@ func TestLiarsWhoChanceToBeTheClosestElevenCannotStopAPublishByRefusing(t *testi
 	if r := owner.await(owner.Publish(w.now, renewed(0))); r.Err != nil || !w.signedByTheClosest(r) {
 		t.Errorf("the error is %v, or the signers are not among the closest", r.Err)
 	}
+}
+
+func TestAnUpdateWhoseHoldersDieIsFoundThoughItsOwnerIsBlockedFromTheSurvivor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	survivor, members := w.nodes[3], slices.Clone(w.nodes)
+	owner, reader := w.addBehindNAT(), w.addBehindNAT()
+	old := owner.save(provide(0))
+	w.cut(func(a, b *node) bool { return a == survivor && b != reader })
+	owner.save(provide(0))
+	kill(slices.DeleteFunc(members, func(n *node) bool { return n == survivor }))
+	w.cut(func(a, b *node) bool { return a == survivor && b == owner })
+	w.run(3 * time.Minute)
+	knownbug.Shows(t, "P12", slices.Contains(reader.find(content(0)).Records, old), "the lookup returned the version before the saved one")
 }

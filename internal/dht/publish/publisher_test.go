@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -33,13 +34,21 @@ type scene struct {
 	stalled bool
 }
 
-func newScene() *scene {
+func newScene() *scene { return newSceneOf(24) }
+
+// newSceneOf is for a larger network. Each of others adds members who are not holders.
+func newSceneOf(members int, others ...func(*rpctest.Network, keyspace.Point) []*rpctest.Node) *scene {
 	net := rpctest.New(1)
 	us := net.Add(1)
 	s := &scene{Network: net, stores: map[*rpctest.Node]*storage.Server{}}
-	s.holders = rpctest.Closest(offering().Key.Point(us.Env.Network, 0), net.Scatter(24, rpctest.Anywhere))
+	point := offering().Key.Point(us.Env.Network, 0)
+	s.holders = rpctest.Closest(point, net.Scatter(members, rpctest.Anywhere))
 	s.behave(s.holders)
-	m, book := membershiptest.NewGrid(s.holders).Settle(us)
+	listed := slices.Clone(s.holders)
+	for _, add := range others {
+		listed = append(listed, add(net, point)...)
+	}
+	m, book := membershiptest.NewGrid(listed).Settle(us)
 	journal := disk.NewJournal(us.Env, new([]disk.Entry))
 	s.Publisher = NewPublisher(Needs{
 		Finder: lookup.Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: routing.NewTable(us.Env, m, book)}, Journal: journal,
@@ -300,4 +309,27 @@ func TestASybilThatHearsOfANewKeyFirstCannotGetAheadOfItsProvider(t *testing.T) 
 			t.Fatalf("a holder's page is %v, and the provider is %v", a.Page, r.Version())
 		}
 	}
+}
+
+func TestAVersionThatIsOfferedAgainGoesBeyondTheFirstEightWhoSign(t *testing.T) {
+	s := newSceneOf(96)
+	r := s.publish(offering()).Record
+	// Of the home only nine are left, who may be Sybils. Those beyond it are who readers will turn to.
+	beyond := slices.DeleteFunc(slices.Clone(s.holders), func(node *rpctest.Node) bool { return s.holding([]*rpctest.Node{node}, r) > 0 })
+	serve(s.holders[9:len(s.holders)-len(beyond)], rpctest.Silent)
+	s.Reoffer(time.Time{})
+	if s.Advance(time.Minute); s.holding(beyond, r) == 0 {
+		t.Error("nobody beyond the home has it")
+	}
+}
+
+func TestACrowdThatWillNotSignDoesNotStopAPublish(t *testing.T) {
+	const members = 480
+	s := newSceneOf(members, func(net *rpctest.Network, point keyspace.Point) []*rpctest.Node {
+		crowd := net.Scatter(600, keyspace.Ball{Centre: point, Radius: keyspace.Radius(8, members)})
+		serve(crowd, rpctest.Silent)
+		return crowd
+	})
+	o := s.publish(offering())
+	knownbug.Shows(t, "P11", errors.Is(o.Err, ErrNotSaved), "the record is not called saved, though every honest member would sign")
 }
