@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"container/heap"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -98,7 +99,9 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 	case need.Idle:
 		t.urgency = idle
 	case need.Lapses.After(now):
-		t.urgency, t.by = lapsing, need.Lapses.Truncate(cmp.Or(need.Lifetime/6, time.Hour)).UnixMilli()
+		// One that keeps failing gives way, until it stands where it would if it had been renewed.
+		failing := time.Duration(float64(need.Lifetime/2) * float64(need.Backoff) / float64(maxRetry))
+		t.urgency, t.by = lapsing, roughly(now, need.Lapses.Add(failing))
 	}
 	if had := item.Turn(); had.Queued() && had.urgency == t.urgency {
 		t.by = min(t.by, had.by)
@@ -106,6 +109,13 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 	q.Remove(item)
 	*item.Turn() = t
 	heap.Push(&q.waiting[t.urgency], item)
+}
+
+// roughly returns a deadline in Unix milliseconds, rounded up by at most a quarter of the time that is left. So
+// neighbours are due together, and nothing is dated before something that is really due much sooner.
+func roughly(now, deadline time.Time) int64 {
+	step := int64(1) << max(bits.Len64(uint64(deadline.Sub(now).Milliseconds()))-3, 0)
+	return (deadline.UnixMilli()/step + 1) * step
 }
 
 // Remove takes item out if it is waiting.

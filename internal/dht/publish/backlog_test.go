@@ -58,3 +58,30 @@ func TestOnlyThePeersOwnAddressPassesThePace(t *testing.T) {
 		t.Error("the address waits")
 	}
 }
+
+func TestWhatLapsesInSecondsGoesBeforeALibraryAtAnyTimeOfDay(t *testing.T) {
+	for now := epoch; now.Before(epoch.Add(24 * time.Hour)); now = now.Add(7 * time.Minute) {
+		var q Queue[*item]
+		q.Push(now, &item{name: "given a longer life"}, Need{Lapses: now.Add(40 * time.Minute), Lifetime: 24 * time.Hour})
+		q.Push(now, &item{name: "withdrawn"}, Need{Lapses: now.Add(40 * time.Minute)})
+		q.Push(now, &item{name: "brief"}, Need{Point: 1, Lapses: now.Add(20 * time.Second), Lifetime: 40 * time.Second})
+		if next, _, _ := q.Next(now, rpc.NewUplink(0).Takes); next.name != "brief" {
+			t.Fatalf("at %v the first is the one that is %s", now, next.name)
+		}
+	}
+}
+
+func TestNoUrgencyStarves(t *testing.T) {
+	var q Queue[*item]
+	q.Push(epoch, &item{name: "new"}, Need{})
+	q.Push(epoch, &item{name: "idle"}, Need{Idle: true})
+	for turn := range fairTurn * fairTurn {
+		now := epoch.Add(time.Duration(turn) * time.Second)
+		q.Push(now, new(item), Need{Lapses: now.Add(time.Minute), Lifetime: time.Hour})
+		q.Next(now, rpc.NewUplink(0).Takes)
+		q.Done()
+	}
+	if len(q.waiting[absent])+len(q.waiting[idle]) > 0 {
+		t.Error("renewals have taken every turn")
+	}
+}
