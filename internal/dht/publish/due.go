@@ -138,7 +138,7 @@ func (p *Publisher) disownFuture(o *own) {
 	if o.newest.IsZero() || !o.newest.Issued().After(now.Add(network.Skew)) || p.env.ClockVerdict() != env.ClockConfirmed {
 		return
 	}
-	if o.reach == saved || p.Journal.Err() != nil {
+	if o.reach > nowhere || p.Journal.Err() != nil {
 		return // Holders have agreed with its date, or the change could not be remembered.
 	}
 	p.Disown(o.Key)
