@@ -22,7 +22,8 @@ type Network struct {
 	Raises []Raise
 	// MaxLifetime is the longest that a record may live.
 	MaxLifetime time.Duration
-	// SubnetLimit is how many peers of one /24 or /48 may count towards one lookup or publish.
+	// SubnetLimit is how many peers of one /24 or /48 one list may name, and may count towards the
+	// quorum that ends a lookup or a publish. The receipts are still those of the closest signers, whatever their subnets.
 	// Zero means any number.
 	SubnetLimit int
 	// Private allows peers at private and loopback addresses.
