@@ -42,6 +42,7 @@ var (
 	// ErrDisk means that the node could not write down what it must remember.
 	ErrDisk = dht.ErrDisk
 	// ErrBusy means that too many calls are in progress, or that the node is overloaded and could not have finished this one in time.
+	// A withdrawal, or an offer that is renewed, is then published in the background.
 	ErrBusy = dht.ErrBusy
 	// ErrClosed means that the node was closed.
 	ErrClosed = dht.ErrStopped

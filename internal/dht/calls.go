@@ -1,6 +1,7 @@
 package dht
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -92,7 +93,9 @@ func (p *Peer) Lookup(now time.Time, q Query) Call {
 // If it fails, the peer keeps trying, unless the intent is for one version only. That
 // leaves whatever stood before, which is still renewed, unless it fails with ErrFewHolders and so can be found.
 func (p *Peer) Publish(now time.Time, in Intent) Call {
-	return p.call(now, wire.ForPublish, func(c *call) {
+	c := p.open(now, wire.ForPublish)
+	switch {
+	case !p.busy(wire.ForPublish):
 		p.publisher.Publish(&c.job, in, func(o publish.Outcome) {
 			r := Result{Err: o.Err, Receipts: o.Receipts, Attacked: o.Attacked}
 			if o.Err == nil {
@@ -100,16 +103,28 @@ func (p *Peer) Publish(now time.Time, in Intent) Call {
 			}
 			p.calls.tell(c, r)
 		})
-	})
+	case (in.Renew || in.Withdraw) && len(p.calls.open) <= 2*maxCalls:
+		// Nobody can wait for it now, but it is what the owner wants, and the backlog has room.
+		p.publisher.Entrust([]Intent{in}, func(err error) { p.calls.tell(c, Result{Err: cmp.Or(err, ErrBusy)}) })
+	default:
+		p.calls.tell(c, Result{Err: ErrBusy})
+	}
+	p.env.RunDue()
+	return c.id
 }
 
 // Entrust takes on intents, to publish them in the background. The call ends
 // once they are on disk, and the peer then tries each until it is saved, across
 // restarts too. An intent that is already seen to costs nothing, unless it is an offer for once.
 func (p *Peer) Entrust(now time.Time, intents []Intent) Call {
-	return p.call(now, wire.ForPublish, func(c *call) {
+	c := p.open(now, wire.ForPublish)
+	if len(p.calls.open) > 2*maxCalls { // It waits only for the disk.
+		p.calls.tell(c, Result{Err: ErrBusy})
+	} else {
 		p.publisher.Entrust(intents, func(err error) { p.calls.tell(c, Result{Err: err}) })
-	})
+	}
+	p.env.RunDue()
+	return c.id
 }
 
 // Cancel ends a lookup without a result. A publish goes on: it may already be
@@ -130,16 +145,24 @@ func (p *Peer) Returnable(now time.Time, records []record.Record) []record.Recor
 }
 
 func (p *Peer) call(now time.Time, purpose wire.Purpose, begin func(*call)) Call {
-	p.Wake(now)
-	p.roll.joiner.Hurry()
-	c := p.calls.add(purpose)
-	if len(p.calls.open) > maxCalls || p.ep.Delay(purpose) > maxDelay[purpose] {
+	c := p.open(now, purpose)
+	if p.busy(purpose) {
 		p.calls.tell(c, Result{Err: ErrBusy})
 	} else {
 		begin(c)
 	}
 	p.env.RunDue()
 	return c.id
+}
+
+func (p *Peer) open(now time.Time, purpose wire.Purpose) *call {
+	p.Wake(now)
+	p.roll.joiner.Hurry()
+	return p.calls.add(purpose)
+}
+
+func (p *Peer) busy(purpose wire.Purpose) bool {
+	return len(p.calls.open) > maxCalls || p.ep.Delay(purpose) > maxDelay[purpose]
 }
 
 func (p *Peer) whyTimedOut() error {
@@ -161,7 +184,7 @@ func (p *Peer) alone() bool {
 	return p.watch.visited.IsZero() && p.roll.Zone.Len() == 0 && len(p.roll.book.Entrances(2)) == 0
 }
 
-// maxCalls bounds the calls in progress.
+// maxCalls bounds the calls in progress. As many again may be waiting only for the disk.
 const maxCalls = 1024
 
 // maxDelay is the longest that a call is expected to queue. One that would wait longer is turned

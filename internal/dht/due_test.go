@@ -249,3 +249,20 @@ func TestNoCallIsAcknowledgedWhileTheDiskHasTheOfferThatItReplaced(t *testing.T)
 	w.run(20 * time.Minute)
 	w.nodes[2].expectOffer(offerAt(0, elsewhere, 1))
 }
+
+func TestWhatABusyNodeTurnsAwayItStillSeesTo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	n := w.capped(func(Datagram, wire.Header) {})
+	n.save(renewed(0))
+	for i := 1; n.ep.Delay(wire.ForPublish) <= maxDelay[wire.ForPublish]; i++ {
+		n.Publish(w.now, provide(i))
+		n.drain()
+		w.run(10 * time.Millisecond)
+	}
+	if r := n.await(n.Publish(w.now, withdrawal(0))); !errors.Is(r.Err, ErrBusy) {
+		t.Fatalf("the withdrawal ended with %v", r.Err)
+	}
+	w.run(4 * time.Minute)
+	w.nodes[2].expect(content(0))
+}
