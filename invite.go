@@ -31,6 +31,9 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 		// A node that doubts what it sees passes on what it was told.
 		network.Peers, network.Members = n.answering(ctx), max(status.NetworkSize, status.Introduction.Expected)
 	}
+	if err := n.ended(ctx); err != nil {
+		return nil, err
+	}
 	own, err := n.ownContacts(status, host, len(network.Peers) == 0)
 	if err != nil {
 		return nil, invalid(err)
@@ -38,7 +41,7 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	if network.Peers = append(own, network.Peers...); len(network.Peers)+len(network.Bootstrap) == 0 {
 		return nil, invalid(errors.New("the node knows no other peer, nor an address at which a newcomer could reach it; give its host"))
 	}
-	return network, ctx.Err()
+	return network, nil
 }
 
 // answering looks up a random key, and returns some of the other members that answered.

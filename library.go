@@ -20,6 +20,9 @@ const maxName = 4096
 // A key may be named before it is provided. The names of keys that n does not provide
 // are forgotten when some thousands of them have gathered.
 func (n *Node) SetNames(names map[Key]string) error {
+	if n.closed.Load() {
+		return ErrClosed
+	}
 	byText := map[string]string{}
 	for key, name := range names {
 		if len(name) > maxName {
