@@ -31,13 +31,15 @@ func waysOut(t *testing.T, internet *testbed.Internet) {
 		{"setpriv --reuid=65534 " + fetch + "'" + announceURL + query + "'", refused},
 		{fetch + "--interface=10.8.0.2 '" + announceURL + query + "'", refused},
 		{fetch + "--interface=10.8.0.2 'http://192.168.1.2:7400/announce" + query + "&token=" + strings.TrimSpace(string(token)) + "'", refused},
+		// The home link is down, and the VPN's interface stays.
+		{"ip route del default; " + fetch + "--interface=10.8.0.2 '" + announceURL + query + "'; ip route add default via 192.168.1.1", refused},
 		{fetch + "--interface=192.168.1.2 '" + announceURL + query + "'", taken},
 		{"setpriv --reuid=65533 " + fetch + "'" + announceURL + query + "'", taken},
 	} {
 		if page, _ := node.API.Library(t.Context(), ""); c.want == refused && page.Total > 0 {
 			t.Errorf("the node publishes %+v", page)
 		}
-		got, _ := host.Try("sh", "-c", `d=$(mktemp -d); chmod 777 $d; cd $d; HOME=$d `+c.command+`; cat answer; rm -r $d`)
+		got, _ := host.Try("sh", "-c", `d=$(mktemp -d); chmod 777 $d; cd $d; export HOME=$d; `+c.command+`; cat answer; rm -r $d`)
 		if !strings.Contains(got, c.want) {
 			t.Errorf("%s got %q", c.command, got)
 		}
@@ -62,6 +64,25 @@ func twoCommunities(t *testing.T, internet *testbed.Internet) {
 			t.Errorf("torrent %s has %s", number, got)
 		}
 	}
+}
+
+// apiOnTheLAN has the API only on the machine's LAN address, and gives the client another URL of the tracker.
+func apiOnTheLAN(t *testing.T, internet *testbed.Internet) {
+	host := newRouter(t, internet).newHost(2)
+	host.Env = []string{"LANTERNWAY_API=192.168.1.2:7400"}
+	host.Start(internet.Program, "node", "--network", internet.NetworkFile, "--api", "192.168.1.2:7400", "--token-file", "token")
+	says := func(want string, args ...string) {
+		t.Helper()
+		testbed.Eventually(t, fmt.Sprint(args, " says ", want), func() bool {
+			said, _ := host.Try(internet.Program, args...)
+			return strings.Contains(said, want)
+		})
+	}
+	transmission(t, host, makeTorrent("film", version1, "").save(t, host))
+	says("to 1 torrent", "attach", "transmission", "--tracker", "http://192.168.1.2:7500/announce")
+	says("1 key", "list")
+	says("off 1 torrent", "attach", "transmission", "--undo")
+	says("0 keys", "list")
 }
 
 // aria2AsTheGuideSays seeds a torrent whose own tracker works. That is a second node's, which stands for any.

@@ -41,6 +41,7 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"the downloader comes first":    downloaderFirst,
 		"attach":                        attachBothClients,
 		"every door checks the way out": waysOut,
+		"the API on the LAN":            apiOnTheLAN,
 		"two communities":               twoCommunities,
 		"the guide's flags for aria2":   aria2AsTheGuideSays,
 		"a stranger fills the tracker":  strangerFillsTheTracker,

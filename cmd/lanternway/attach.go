@@ -20,6 +20,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/torrent"
 	"github.com/lanternway/lanternway/internal/gateway/tracker"
 )
@@ -90,11 +91,19 @@ With --user, it reads the password from standard input, unless that is in $` + p
 		if peer, _ := trackerAt(ctx, usual); peer == status.Peer.String() {
 			ours = append(ours, usual)
 		}
+		if *announceURL == "" && !*undo {
+			if _, answers := trackerAt(ctx, onLoopback); !answers {
+				return hintedError{fmt.Errorf("the node's tracker would turn away a client that asks at %s", onLoopback),
+					"give the URL with the node's token, as in --tracker '" + onLoopback + "?token=TOKEN'"}
+			}
+		}
 		*announceURL = cmp.Or(*announceURL, onLoopback)
 
 		var result torrent.Result
 		if *undo {
-			result, err = torrent.Detach(ctx, program.open(at), append(ours, *announceURL))
+			result, err = torrent.Detach(ctx, program.open(at), func(url string) bool {
+				return url == *announceURL || slices.Contains(ours, url) || c.isTrackerOf(ctx, status, url)
+			})
 		} else {
 			result, err = torrent.Attach(ctx, program.open(at), *announceURL, ours)
 		}
@@ -177,6 +186,21 @@ func boundTrackerURL(s api.Status) string {
 		host = "0.0.0.0"
 	}
 	return "http://" + net.JoinHostPort(host, port) + tracker.Path
+}
+
+// isTrackerOf reports whether a URL, such as one that was given with --tracker, leads to a node's tracker.
+// It asks only at the node's ports, and only on this machine or where the node's API is.
+func (c *client) isTrackerOf(ctx context.Context, s api.Status, text string) bool {
+	at, err := url.Parse(text)
+	node, _ := url.Parse(c.URL)
+	if err != nil || node == nil || at.Path != tracker.Path || at.Port() != node.Port() && at.Port() != path.Base(s.Listen) {
+		return false
+	}
+	if host := at.Hostname(); host != node.Hostname() && !door.IsThisMachine(host) {
+		return false
+	}
+	peer, _ := trackerAt(ctx, text)
+	return peer == s.Peer.String()
 }
 
 // trackerAt returns the key of the node whose tracker is at a URL, if it says, and whether anything answers there.

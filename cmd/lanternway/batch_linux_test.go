@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
@@ -45,6 +47,28 @@ func TestKnownKeysDoNotWaitForASlowFile(t *testing.T) {
 	os.WriteFile(slow, nil, 0o600)
 	if err := <-ended; err != nil || handed.Load() != shortList+1 {
 		t.Errorf("the node has %d keys in the end: %v", handed.Load(), err)
+	}
+}
+
+func TestAShortListIsLeftToANodeThatIsCutOff(t *testing.T) {
+	var calls [2]atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Content-Type", "application/json"); r.Method == http.MethodDelete {
+			calls[0].Add(1)
+			json.NewEncoder(w).Encode(api.ProblemOf(errors.Join(lanternway.ErrNotSaved, lanternway.ErrNoPeers)))
+		} else {
+			calls[1].Add(1)
+			json.NewEncoder(w).Encode(api.Progress{})
+		}
+	}))
+	defer node.Close()
+	var args []string
+	for i := range 3 * atOnce {
+		args = append(args, fmt.Sprintf("%040d", i))
+	}
+	err := (&client{Client: api.NewClient(node.URL)}).publishAll(t.Context(), args, api.Batch{Withdraw: true})
+	if waited, left := calls[0].Load(), calls[1].Load(); exitCode(err) != exitFailed || waited > atOnce || waited+left != 3*atOnce {
+		t.Errorf("it waited for %d and left %d to the node: %v", waited, left, err)
 	}
 }
 

@@ -20,7 +20,16 @@ func findCommand() *cobra.Command {
 		Short: "Find who has some content",
 		Long:  "Find who has some content. Each line has a peer, its addresses, their expiry, and whether\nthe peer is online. Those who are come first.\n\n" + whatHelp,
 	}
-	q := lookupCommand(cmd, keyOf, (*api.Client).Find)
+	q := lookupCommand(cmd, keyOf, func(c *api.Client, ctx context.Context, key lanternway.Key, q api.Query) (api.Answer, error) {
+		answer, err := c.Find(ctx, key, q)
+		if torrent, ok := asInfoHash(cmd.Flags().Arg(0)); ok && errors.Is(err, lanternway.ErrNotFound) {
+			if other, err := c.Find(ctx, torrent, q); err == nil {
+				fmt.Fprintf(os.Stderr, "lanternway: note: taking it for a version 2 info hash, whose key is %v\n", torrent)
+				return other, nil
+			}
+		}
+		return answer, err
+	})
 	cmd.Flags().IntVar(&q.Limit, "limit", lanternway.DefaultLimit, "show at most `N` providers")
 	cmd.Flags().StringVar(&q.Cursor, "cursor", "", "go on from the `CURSOR` where an earlier find ended")
 	return cmd

@@ -1,11 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -112,6 +117,9 @@ func (c *client) publishAll(ctx context.Context, args []string, order api.Batch)
 			list[i].err = hintedError{fmt.Errorf("%s is a private torrent", printable(it.what)), "only its own tracker may hear of it; to publish it all the same, give its info hash"}
 		}
 	}
+	if order.Withdraw {
+		list = c.withTorrents(ctx, list)
+	}
 	j := &job{client: c, order: order, done: "saved", total: len(list), bar: newProgress(func(text string) { fmt.Fprintln(os.Stderr, text) })}
 	if j.bar.shown = time.Now(); order.Withdraw {
 		j.done = "withdrawn"
@@ -131,6 +139,25 @@ func (c *client) publishAll(ctx context.Context, args []string, order api.Batch)
 	return j.gravest
 }
 
+// withTorrents adds the torrents that the node provides, and that items may be the version 2 info hashes of.
+func (c *client) withTorrents(ctx context.Context, list []item) []item {
+	meant := map[lanternway.Key]item{}
+	for _, it := range list {
+		if key, ok := asInfoHash(it.what); ok {
+			meant[key] = item{what: it.what, key: key}
+		}
+	}
+	for keys := range slices.Chunk(slices.Collect(maps.Keys(meant)), api.MaxBatch) {
+		progress, _ := c.Progress(ctx, keys) // The withdrawals will tell of a failure.
+		for _, p := range progress.Publications {
+			if it, ok := meant[p.Key]; ok && !p.Withdrawn {
+				list = append(list, it)
+			}
+		}
+	}
+	return list
+}
+
 // onlyShortOfHolders reports whether err is about a record that readers get, in a network that is too small to save it.
 func onlyShortOfHolders(err error) bool {
 	problem, ok := errors.AsType[*api.Problem](err)
@@ -138,10 +165,21 @@ func onlyShortOfHolders(err error) bool {
 }
 
 func (j *job) oneByOne(ctx context.Context, list []item) {
+	// The first few show within a minute if the node is cut off. The rest are then left to the node, and not waited for.
+	var stuck atomic.Pointer[error]
+	publish := func(ctx context.Context, o *outcome) {
+		if why := stuck.Load(); why != nil {
+			o.err = j.leave(ctx, o.item, *why)
+			return
+		}
+		if j.publish(ctx, o); o.err != nil && strings.Contains(o.err.Error(), lanternway.ErrNoPeers.Error()) {
+			stuck.Store(new(o.err))
+		}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	left := len(list)
-	for o := range eachOf(ctx, list, j.publish) {
+	for o := range eachOf(ctx, list, publish) {
 		if left--; ctx.Err() != nil {
 			continue
 		}
@@ -151,6 +189,19 @@ func (j *job) oneByOne(ctx context.Context, list []item) {
 			j.showProgress(j.saved)
 		}
 	}
+}
+
+// leave hands an item to the node, unless it is for once only and so not to be tried again. It returns why it is not saved.
+func (j *job) leave(ctx context.Context, it item, why error) error {
+	order := j.order
+	if order.Renew != nil && !*order.Renew {
+		return why
+	}
+	if order.Keys = []lanternway.Key{it.key}; !order.Withdraw {
+		j.name(ctx, it)
+	}
+	_, err := j.Entrust(ctx, order)
+	return cmp.Or(err, why)
 }
 
 func (j *job) publish(ctx context.Context, o *outcome) {

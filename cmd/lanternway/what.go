@@ -18,7 +18,8 @@ import (
 
 const whatHelp = `WHAT is a file, a .torrent, 64 or 40 hex digits, a CID or a magnet link. A file
 stands for its SHA-256, and a .torrent for its info hash. If a file's name reads
-as a hash, write ./NAME.`
+as a hash, write ./NAME. To provide a torrent by its version 2 info hash, give
+the first 40 digits.`
 
 // An item is one key that the user means, or why there is none.
 type item struct {
@@ -50,6 +51,13 @@ func keyOf(what string) (lanternway.Key, error) {
 		return []item{{err: hintedError{fmt.Errorf("%s is a folder", folder), "name one file in it"}}}
 	})[0].hashed()
 	return it.key, it.err
+}
+
+// asInfoHash returns the key of the torrent whose version 2 info hash is what, if that is 64 hex digits.
+// Clients announce only the first 40, and the digits do not say whether they are a torrent's or a file's.
+func asInfoHash(what string) (lanternway.Key, bool) {
+	key, err := lanternway.ParseKey("magnet:?xt=urn:btmh:1220" + url.QueryEscape(what))
+	return key, err == nil
 }
 
 // expand returns all that args mean. A - stands for the lines of standard input.

@@ -44,6 +44,8 @@ const (
 	publishWait = startWait + 70*time.Second
 )
 
+const maxRedirects = 10
+
 // NewClient returns a client for the node at a URL, or at host:port.
 func NewClient(at string) *Client {
 	if !strings.Contains(at, "://") {
@@ -51,7 +53,15 @@ func NewClient(at string) *Client {
 	}
 	// The zero Transport takes no proxy from the environment, as suits loopback.
 	transport := &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second}
-	return &Client{URL: strings.TrimSuffix(at, "/"), HTTP: &http.Client{Transport: transport}}
+	return &Client{URL: strings.TrimSuffix(at, "/"), HTTP: &http.Client{Transport: transport, CheckRedirect: keepMethod}}
+}
+
+// keepMethod refuses a redirect that makes a GET of another call, since the answer to a lookup would pass for that call's.
+func keepMethod(r *http.Request, before []*http.Request) error {
+	if r.Method != before[0].Method || len(before) >= maxRedirects {
+		return fmt.Errorf("it redirects to %s://%s, which may be the node's address", r.URL.Scheme, r.URL.Host)
+	}
+	return nil
 }
 
 // Provide publishes that the node has key, and waits until that is saved.

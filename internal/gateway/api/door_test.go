@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
@@ -59,5 +60,28 @@ func TestToken(t *testing.T) {
 		if s.serve(w, r); w.Code != tt.status || (w.Code == http.StatusUnauthorized) != (w.Header().Get("WWW-Authenticate") == "Bearer") {
 			t.Errorf("%+v got %d, %v", tt, w.Code, w.Header())
 		}
+	}
+}
+
+func TestARedirectDoesNotMakeALookupOfAWithdrawal(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/moved" {
+			send(w, Answer{Settled: true})
+		} else {
+			http.Redirect(w, r, "/moved", http.StatusMovedPermanently)
+		}
+	}))
+	defer server.Close()
+	key, _ := lanternway.KeyOf(strings.NewReader(""))
+	if saved, err := NewClient(server.URL).Withdraw(t.Context(), key); err == nil {
+		t.Errorf("got %+v", saved)
+	}
+}
+
+func TestALongNameCostsNoOtherItsName(t *testing.T) {
+	_, clients := startNetwork(t, 8)
+	key, _ := lanternway.KeyOf(strings.NewReader(""))
+	if err := clients[0].SetNames(t.Context(), map[lanternway.Key]string{key: strings.Repeat("é\xff", 3000)}); err != nil {
+		t.Error(err)
 	}
 }

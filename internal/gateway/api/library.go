@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/lanternway/lanternway"
 )
@@ -17,14 +18,16 @@ type Names struct {
 }
 
 // namesAtOnce of the longest names fit in one request.
-const namesAtOnce = 100
+const namesAtOnce, maxName = 100, 4096
 
 // SetNames tells the node what any number of keys are called.
 func (c *Client) SetNames(ctx context.Context, names map[lanternway.Key]string) error {
 	for keys := range slices.Chunk(slices.Collect(maps.Keys(names)), namesAtOnce) {
 		some := Names{map[lanternway.Key]string{}}
 		for _, key := range keys {
-			some.Names[key] = names[key]
+			// A magnet link may have any name, and one that is too long would cost the rest theirs.
+			name := strings.ToValidUTF8(names[key], "\uFFFD")
+			some.Names[key] = strings.ToValidUTF8(name[:min(len(name), maxName)], "")
 		}
 		if _, err := call[Names](ctx, c, request{method: http.MethodPost, path: "/v1/names", body: some}); err != nil {
 			return err

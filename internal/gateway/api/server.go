@@ -61,6 +61,9 @@ func Listen(addr, token string, log *slog.Logger) (*Server, error) {
 	if s.listener, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
 		return nil, err
 	}
+	// On every address it is on loopback too. A container's runtime may then pass strangers on from the container's own address.
+	ip := s.listener.Addr().(*net.TCPAddr).IP
+	s.guard.Bound = !ip.IsUnspecified() && !ip.IsLoopback()
 	s.http = http.Server{
 		Handler: http.HandlerFunc(s.serve), ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 		ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,

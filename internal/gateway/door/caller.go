@@ -49,18 +49,19 @@ func CallerOf(r *http.Request) Caller {
 	return c
 }
 
-// Listening returns where the node can reach c at a port that it has named, and the addresses at which it listens there.
-// A stranger may have put the port into its mouth, so the first is zero if the system shows that the port is not c's.
+// Listening returns where the node can reach c, which has named a port, and the addresses at which it listens there.
+// A stranger may have put the port into its mouth, so the first is zero if the system shows no port to be c's.
 func (c Caller) Listening(port uint16) (at netip.AddrPort, addresses []netip.Addr) {
-	listeners, known := []socket(nil), false
+	all, known := []socket(nil), false
 	if c.socket != nil {
-		listeners, known = listenersAt(port)
+		all, known = listeners()
 	}
 	if !known {
 		return netip.AddrPortFrom(c.From, port), nil
 	}
-	for _, l := range listeners {
-		if l.user != c.socket.user || !sameProcess(l, *c.socket, c.agent) {
+	isCallers := func(l socket) bool { return l.user == c.socket.user && sameProcess(l, *c.socket, c.agent) }
+	for _, l := range all {
+		if l.at.Port() != port || !isCallers(l) {
 			continue
 		}
 		ip := l.at.Addr()
@@ -70,7 +71,31 @@ func (c Caller) Listening(port uint16) (at netip.AddrPort, addresses []netip.Add
 			at = l.at
 		}
 	}
+	// libtorrent names the port that its router has given it, and listens at the very address that it comes from.
+	for _, l := range all {
+		if len(addresses) == 0 && l.at.Addr() == c.From && !c.From.IsLoopback() && isCallers(l) {
+			return l.at, nil
+		}
+	}
 	return at, addresses
+}
+
+// Via returns the name of the interface that c is bound to, if that is also node's way out.
+func (c Caller) Via(node Node) string {
+	if !c.Here || c.From.IsLoopback() || wayOut(node, c.From) != c.From {
+		return ""
+	}
+	return nameOf(interfaceOf(c.From))
+}
+
+// WaysOut returns the names of the interfaces by which node reaches the internet at present.
+func WaysOut(node Node) (names []string) {
+	for _, to := range anywhere {
+		if index := interfaceOf(wayOut(node, to)); index != 0 {
+			names = append(names, nameOf(index))
+		}
+	}
+	return names
 }
 
 // anywhere has an address on the internet for each IP version. Nothing is ever sent there.
@@ -83,12 +108,17 @@ func (c Caller) CheckWayOut(node Node, listening []netip.Addr) error {
 		return nil
 	}
 	differ := func(client netip.Addr) error {
-		return fmt.Errorf("this client goes out from %v and the Lanternway node from %v, %w", client, wayOut(node, client), ErrOtherWay)
+		way := "nowhere at present"
+		if ip := wayOut(node, client); ip.IsValid() {
+			way = ip.String()
+		}
+		return fmt.Errorf("this client goes out from %v and the Lanternway node from %s, %w", client, way, ErrOtherWay)
 	}
 	seenAt := func(ip netip.Addr) bool {
 		return slices.ContainsFunc(node.Status().Addresses, func(a netip.AddrPort) bool { return a.Addr() == ip })
 	}
-	if way := wayOut(node, c.From); !c.From.IsLoopback() && way.IsValid() && way != c.From && !seenAt(c.From) {
+	// That the node has no way out is no reason to agree: it would publish as soon as it has one again.
+	if !c.From.IsLoopback() && wayOut(node, c.From) != c.From && !seenAt(c.From) {
 		return differ(c.From)
 	}
 
@@ -97,11 +127,7 @@ func (c Caller) CheckWayOut(node Node, listening []netip.Addr) error {
 		if ip.IsLoopback() || ip.IsLinkLocalUnicast() {
 			continue
 		}
-		way := wayOut(node, ip)
-		if !way.IsValid() && !ip.IsUnspecified() {
-			continue
-		}
-		if in := interfaceOf(ip); in == 0 || in == interfaceOf(way) || seenAt(ip) {
+		if in := interfaceOf(ip); in == 0 || in == interfaceOf(wayOut(node, ip)) || seenAt(ip) {
 			elsewhere = netip.Addr{}
 			break
 		}
@@ -124,7 +150,7 @@ func (c Caller) checkRoutes(own netip.Addr) error {
 		}
 		nodes, clients := route(to, own, uint32(os.Geteuid())), route(to, netip.Addr{}, c.socket.user)
 		switch {
-		case nodes == 0, nodes == clients:
+		case nodes == clients:
 		case clients == 0 && to.Is6(): // To have no IPv6 is no sign of a VPN.
 		case !c.From.IsLoopback() && clients == route(to, netip.Addr{}, 0): // It has chosen the node's way over the ordinary one.
 		default:

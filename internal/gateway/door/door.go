@@ -28,8 +28,8 @@ var (
 type Guard struct {
 	// Token is empty if only this machine may come in.
 	Token string
-	// Bound also takes this machine's word at its other addresses than loopback, for a
-	// program whose sockets are bound to an interface.
+	// Bound is for a listener that a program on this machine may not be able to reach by loopback. It also
+	// lets in one that comes from another of the machine's addresses, unless that is a browser.
 	Bound bool
 }
 
@@ -65,12 +65,13 @@ func (g Guard) foreign(r *http.Request) string {
 	host := (&url.URL{Host: r.Host}).Hostname()
 	named, _ := netip.ParseAddr(host)
 	// Another machine cannot forge an address of ours, since our half of the TCP handshake would never leave this one.
-	here := from.Addr().IsLoopback() || (g.Bound || to.Addr().IsLoopback()) && isOwn(from.Addr())
+	bound := g.Bound && !FromBrowser(r)
+	here := from.Addr().IsLoopback() || (bound || to.Addr().IsLoopback()) && isOwn(from.Addr())
 	switch {
 	case !here:
 		return "only programs on the node's own machine may come in here"
 	// A name may be that of a page that has rebound its DNS.
-	case !IsLoopback(host) && !(g.Bound && named.IsValid() && (named.IsUnspecified() || plain(named) == to.Addr())):
+	case !IsLoopback(host) && !(bound && named.IsValid() && (named.IsUnspecified() || plain(named) == to.Addr())):
 		return "the Host must be localhost or a loopback address"
 	case slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" }):
 		return "a proxy has passed this request on, so it needs a node with a token"
@@ -125,6 +126,12 @@ func (l selfOnly) Accept() (net.Conn, error) {
 func IsLoopback(host string) bool {
 	ip, err := netip.ParseAddr(host)
 	return err == nil && ip.IsLoopback() || strings.EqualFold(host, "localhost")
+}
+
+// IsThisMachine reports whether host is localhost or one of this machine's addresses.
+func IsThisMachine(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return IsLoopback(host) || err == nil && (ip.IsUnspecified() || isOwn(plain(ip)))
 }
 
 // ends returns those of r's connection.

@@ -34,13 +34,13 @@ func socketBetween(from, to netip.AddrPort) *socket {
 	return nil
 }
 
-// listenersAt returns the sockets that listen at a port, and whether the system has said.
-func listenersAt(port uint16) (listeners []socket, known bool) {
+// listeners returns the sockets that listen, and whether the system has said.
+func listeners() (all []socket, known bool) {
 	for _, family := range []byte{unix.AF_INET6, unix.AF_INET} {
 		found, err := diagnose(diagRequest(family, 1<<unix.BPF_TCP_LISTEN), netlink.Dump)
-		listeners, known = append(listeners, found...), err == nil
+		all, known = append(all, found...), err == nil
 	}
-	return slices.DeleteFunc(listeners, func(s socket) bool { return s.at.Port() != port }), known
+	return all, known
 }
 
 func diagRequest(family byte, states uint32) []byte {

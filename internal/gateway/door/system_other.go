@@ -8,7 +8,7 @@ import "net/netip"
 
 func socketBetween(_, _ netip.AddrPort) *socket { return nil }
 
-func listenersAt(uint16) ([]socket, bool) { return nil, false }
+func listeners() ([]socket, bool) { return nil, false }
 
 func sameProcess(_, _ socket, _ string) bool { return true }
 

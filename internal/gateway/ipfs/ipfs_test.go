@@ -50,6 +50,7 @@ func (n *fakeNode) Key() lanternway.PeerKey { return lanternway.PeerKey{} }
 func (n *fakeNode) Addr() netip.AddrPort    { return netip.MustParseAddrPort("0.0.0.0:7500") }
 func (n *fakeNode) Now() time.Time          { return time.Now() }
 
+func (n *fakeNode) Published() []lanternway.Publication                       { return nil }
 func (n *fakeNode) Progress([]lanternway.Key) ([]lanternway.Publication, int) { return nil, 0 }
 
 func (n *fakeNode) Withdraw(context.Context, lanternway.Key) (lanternway.Saved, error) {

@@ -60,7 +60,7 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	for _, signed := range call.Providers {
 		p, err := signed.check()
 		if err == nil {
-			err = door.CallerOf(r).CheckWayOut(rt.node, rt.standIns(p))
+			err = door.CallerOf(r).CheckWayOut(rt.node, rt.boundTo(p))
 		}
 		if err != nil {
 			return err
@@ -198,12 +198,17 @@ func (rt *Router) makeRoom(keys int) {
 	}
 }
 
-// standIns returns those of p's IP addresses in whose place the node would give its own.
-func (rt *Router) standIns(p provide) (ips []netip.Addr) {
+// boundTo returns the IP addresses at which p's program listens, if it has chosen them and the node would give
+// its own in place of any. One that listens everywhere names loopback too.
+func (rt *Router) boundTo(p provide) (ips []netip.Addr) {
+	replaced := false
 	for _, a := range p.addresses {
-		if ip, _ := lease.SplitIP(a); ip.IsValid() && !rt.rules.Allows(netip.AddrPortFrom(ip, 1)) && !slices.Contains(ips, ip) {
-			ips = append(ips, ip)
+		if ip, _ := lease.SplitIP(a); ip.IsValid() && !slices.Contains(ips, ip) {
+			ips, replaced = append(ips, ip), replaced || !rt.rules.Allows(netip.AddrPortFrom(ip, 1))
 		}
+	}
+	if !replaced || slices.ContainsFunc(ips, netip.Addr.IsLoopback) {
+		return nil
 	}
 	return ips
 }

@@ -208,6 +208,52 @@ func TestLeasesOutlastARestart(t *testing.T) {
 	})
 }
 
+func TestAnOfferFromABackupIsNotRepeatedUntilTheHoldersHaveBeenHeard(t *testing.T) {
+	for _, leasedBefore := range []bool{false, true} {
+		story(t, func(t *testing.T, node *slowNode, table *Table) {
+			if table.Provide(t.Context(), key(0), atServer()); leasedBefore {
+				table.Hold(key(0), onPort("1"))
+			}
+			time.Sleep(time.Minute)
+			node.with(func() {
+				p := node.offers[key(0)]
+				p.Saved = false
+				node.offers[key(0)], node.log = p, nil
+			})
+			table = crash(t, node, table)
+			table.Hold(key(0), onPort("2"))
+			node.expect(t, 10*time.Second)
+			node.Withdraw(t.Context(), key(0)) // The holders show a later version.
+			time.Sleep(time.Minute)
+			table.Hold(key(0), onPort("2"))
+			node.settles(t, "[/ip4/0.0.0.0/tcp/2] true")
+		})
+	}
+}
+
+func TestALeaseEndsWhenTheNodeLeavesItsClientsVPN(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		bound := onPort("1")
+		bound.Via = "tun0"
+		table.Hold(key(0), bound)
+		node.settles(t, "nothing")
+	})
+}
+
+func TestAnEarlierReleasesAnnouncesCanBeStopped(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, _ *Table) {
+		node.Provide(t.Context(), key(0), lanternway.Offer{Addresses: AtPort(1), Lifetime: AnnounceLifetime, Once: true})
+		node.Provide(t.Context(), key(1), lanternway.Offer{Addresses: AtPort(1)[:1], Lifetime: AnnounceLifetime, Once: true})
+		table, _ := Open(node, filepath.Join(t.TempDir(), "leases"))
+		defer table.Close()
+		table.Release(key(0), Tracker, "1")
+		table.Release(key(1), Tracker, "1")
+		if node.settles(t, "nothing"); node.says(key(1)) == "nothing" {
+			t.Error("a stop has ended an offer by hand")
+		}
+	})
+}
+
 func TestLeasesSleepWithTheirPrograms(t *testing.T) {
 	for _, leap := range []time.Duration{8 * time.Hour, 20 * time.Minute, -8 * time.Hour} {
 		story(t, func(t *testing.T, node *slowNode, table *Table) {

@@ -40,6 +40,12 @@ func Endpoint(a multiaddr.Multiaddr) netip.AddrPort {
 	return netip.AddrPortFrom(ip, uint16(port))
 }
 
+// AtPort returns the addresses of a TCP port at the node's public address, in both IP versions.
+func AtPort(port uint16) []multiaddr.Multiaddr {
+	tcp := fmt.Sprint("/tcp/", port)
+	return []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/0.0.0.0" + tcp), multiaddr.StringCast("/ip6/::" + tcp)}
+}
+
 // An entry is the claims on one key, and the state of their record. Its exported fields are kept on disk.
 type entry struct {
 	// Leases has the one that was heard from last at its end.
@@ -144,7 +150,8 @@ func (t *Table) merge(h *hand, leases []Held, now time.Time, public []netip.Addr
 		if l.Door == Router {
 			routed = append(routed, l.Addresses...)
 		} else {
-			tracked = append(tracked, l.Addresses...)
+			// Clients on two machines may have the same port.
+			tracked = append(tracked, slices.DeleteFunc(slices.Clone(l.Addresses), func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(tracked, a.Equal) })...)
 			whole, partial = whole || !l.Partial, partial || l.Partial
 		}
 		offer.Lifetime = max(offer.Lifetime, l.Until.Sub(now))

@@ -10,7 +10,10 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"time"
+
+	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/files"
@@ -57,7 +60,11 @@ func (t *Table) read() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	text, err := os.ReadFile(t.file.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		t.inherit()
+		t.file.changes++ // The file is made even if it is empty, so that this happens only once.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for text := range bytes.Lines(text) {
@@ -90,6 +97,35 @@ func (t *Table) read() error {
 		}
 	}
 	return nil
+}
+
+// inherit takes on the announces of a release that kept no leases on disk, so that their clients can still stop them. They are
+// the offers for once that have nothing but the same ports in both IP versions. The router's are left to expire, as they would have.
+func (t *Table) inherit() {
+	now := t.now()
+	for _, p := range t.node.Published() {
+		if !p.Offer.Once || !p.Record.Expires.After(now) || p.Offer.Lifetime > AnnounceLifetime {
+			continue
+		}
+		var leases []Held
+		rest := slices.DeleteFunc(slices.Clone(p.Offer.Addresses), Downloading.Equal)
+		for _, a := range p.Offer.Addresses {
+			port := Endpoint(a).Port()
+			if both := AtPort(port); a.Equal(both[0]) && slices.ContainsFunc(rest, both[1].Equal) {
+				rest = slices.DeleteFunc(rest, func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(both, a.Equal) })
+				partial := slices.ContainsFunc(p.Offer.Addresses, Downloading.Equal)
+				l := Lease{Door: Tracker, Client: strconv.Itoa(int(port)), Addresses: both, Partial: partial, Lifetime: AnnounceLifetime}
+				leases = append(leases, Held{Lease: l, Key: p.Key, Since: now, Until: p.Record.Expires})
+			}
+		}
+		if len(leases) > 0 && len(rest) == 0 {
+			e := &entry{key: p.Key, Taken: true, Sent: &sent{Digest: digest(p.Offer), Expires: p.Record.Expires}}
+			t.entries[p.Key] = e
+			for _, h := range leases {
+				t.add(e, h)
+			}
+		}
+	}
 }
 
 // note has e written down in due course.

@@ -20,6 +20,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 	// MaxClients is how many programs may hold a lease on one key through one door.
 	// One more replaces the one that was heard from longest ago.
 	MaxClients = 4
+	// AnnounceLifetime is the longest that a lease through the tracker lasts.
+	AnnounceLifetime = 40 * time.Minute
 )
 
 var (
@@ -44,7 +47,8 @@ type Node interface {
 	ProvideAll(context.Context, []lanternway.Key, lanternway.Offer) error
 	WithdrawAll(context.Context, []lanternway.Key) error
 	Progress([]lanternway.Key) ([]lanternway.Publication, int)
-	Status() lanternway.Status
+	Published() []lanternway.Publication
+	door.Node
 	Network() *lanternway.Network
 	Key() lanternway.PeerKey
 	Now() time.Time
@@ -76,6 +80,9 @@ type Lease struct {
 	// Program and At are what the client calls itself and where it listens, if the door knows.
 	Program string         `json:"program,omitempty"`
 	At      netip.AddrPort `json:"at,omitzero"`
+	// Via is the interface that the client is bound to, if any. The lease ends when the node goes out by
+	// another, as when a VPN that both were in has dropped.
+	Via string `json:"via,omitempty"`
 }
 
 // Held is a lease in a Table.
@@ -116,9 +123,11 @@ type Table struct {
 	file   file
 	// wall and awake are the node's clock and the monotonic one, as read together.
 	wall, awake time.Time
-	sweeper     *time.Timer
-	closed      bool
-	last        []multiaddr.Multiaddr // of the last lease
+	// started is when the node came up, or last had yet to join.
+	started time.Time
+	sweeper *time.Timer
+	closed  bool
+	last    []multiaddr.Multiaddr // of the last lease
 }
 
 // Open returns the table that is kept in the file at path, and goes on with whatever it had left to do.
@@ -127,7 +136,7 @@ func Open(node Node, path string) (*Table, error) {
 		node: node, maxLifetime: node.Network().MaxLifetime,
 		entries: map[lanternway.Key]*entry{}, inHand: map[lanternway.Key]int{}, leased: map[Door]int{},
 		lanes: map[Door]*lane{Router: {}, Tracker: {}}, file: file{path: path, changed: map[lanternway.Key]bool{}},
-		wall: node.Now().Round(0), awake: time.Now(),
+		wall: node.Now().Round(0), awake: time.Now(), started: time.Now(),
 	}
 	if err := t.read(); err != nil {
 		return nil, err
@@ -177,11 +186,11 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 }
 
 // Release ends a client's lease on key, and reports whether there was one. Call Sync before telling the client.
-func (t *Table) Release(key lanternway.Key, door Door, client string) bool {
+func (t *Table) Release(key lanternway.Key, d Door, client string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e := t.entries[key]
-	if e == nil || !t.drop(e, Held{Lease: Lease{Door: door, Client: client}}.sameClient) {
+	if e == nil || !t.drop(e, Held{Lease: Lease{Door: d, Client: client}}.sameClient) {
 		return false
 	}
 	if t.publish(e); !e.Taken && len(e.Leases) == 0 {
@@ -200,10 +209,10 @@ func (t *Table) Sync(ctx context.Context) error {
 
 // Carry extends a client's leases as if it had asked for each again, unless that gains less than slack.
 // It is for a program that was cut short while it was asking.
-func (t *Table) Carry(door Door, client string, slack time.Duration) {
+func (t *Table) Carry(d Door, client string, slack time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now, whose := t.now(), Held{Lease: Lease{Door: door, Client: client}}
+	now, whose := t.now(), Held{Lease: Lease{Door: d, Client: client}}
 	for _, e := range t.entries {
 		if at := slices.IndexFunc(e.Leases, whose.sameClient); at >= 0 {
 			h := &e.Leases[at]
@@ -221,24 +230,24 @@ func (t *Table) Carry(door Door, client string, slack time.Duration) {
 func (h Held) Overdue(now time.Time) bool { return h.Until.Add(-h.Carried).Before(now) }
 
 // On returns the leases on key through a door, first the one that was heard from longest ago.
-func (t *Table) On(key lanternway.Key, door Door) []Held {
+func (t *Table) On(key lanternway.Key, d Door) []Held {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if e := t.entries[key]; e != nil {
-		return e.through(door)
+		return e.through(d)
 	}
 	return nil
 }
 
 // Crowd returns the leases on each key through a door if that is full, and otherwise nothing.
-func (t *Table) Crowd(door Door) (crowd [][]Held) {
+func (t *Table) Crowd(d Door) (crowd [][]Held) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.now(); t.leased[door] < MaxKeys {
+	if t.now(); t.leased[d] < MaxKeys {
 		return nil
 	}
 	for _, e := range t.entries {
-		if leases := e.through(door); len(leases) > 0 {
+		if leases := e.through(d); len(leases) > 0 {
 			crowd = append(crowd, leases)
 		}
 	}

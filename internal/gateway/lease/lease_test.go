@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -59,7 +60,7 @@ func (n *slowNode) intend(key lanternway.Key, o *lanternway.Offer) (err error) {
 	p, what := lanternway.Publication{Key: key, Withdrawn: o == nil}, "withdraw"
 	if o != nil {
 		p.Offer, what = *o, fmt.Sprint(o.Addresses, " ", o.Lifetime, " ", o.Once)
-		p.Record = lanternway.Record{Signed: []byte(what), Expires: n.Now().Add(o.Lifetime)}
+		p.Saved, p.Record = true, lanternway.Record{Signed: []byte(what), Expires: n.Now().Add(o.Lifetime)}
 	}
 	n.with(func() {
 		onTrial := p.Offer.Once && errors.Is(n.failure, lanternway.ErrNotSaved) && n.offers[key].Offer.Lifetime > 0 && !n.offers[key].Offer.Once
@@ -94,6 +95,11 @@ func (n *slowNode) Progress(keys []lanternway.Key) (known []lanternway.Publicati
 	return known, 0
 }
 
+func (n *slowNode) Published() (all []lanternway.Publication) {
+	n.with(func() { all = slices.Collect(maps.Values(n.offers)) })
+	return all
+}
+
 func (n *slowNode) Status() (s lanternway.Status) {
 	n.with(func() { s.Addresses = []netip.AddrPort{netip.MustParseAddrPort(n.public + ":7500")} })
 	n.with(func() { s.NetworkSize = n.members })
@@ -104,6 +110,8 @@ func (n *slowNode) Network() *lanternway.Network {
 	return &lanternway.Network{MaxLifetime: n.maxLifetime}
 }
 func (n *slowNode) Key() lanternway.PeerKey { return lanternway.PeerKey{1} }
+
+func (n *slowNode) Addr() netip.AddrPort { return netip.MustParseAddrPort("127.0.0.1:7500") }
 
 func (n *slowNode) Now() (now time.Time) {
 	n.with(func() { now = time.Now().Add(n.slept) })

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -19,6 +21,8 @@ const (
 	sweepPeriod = 15 * time.Second
 	// lag is how much longer than its claims a record may live, because it was signed a moment after they were read.
 	lag = 2 * time.Second
+	// confirmTime is how long after joining the node is given to confirm an offer that it has read from disk.
+	confirmTime = 2 * time.Minute
 )
 
 // A lane is the entries that wait for one door's workers.
@@ -62,14 +66,34 @@ func (t *Table) work(l *lane) {
 	for len(l.queue) > 0 && !t.closed {
 		e := l.queue[0]
 		t.dequeue(e)
-		t.take(e)
-		if e.Taken {
+		if t.unconfirmed(e) {
+			time.AfterFunc(time.Second, func() {
+				t.mu.Lock()
+				defer t.mu.Unlock()
+				if t.entries[e.key] == e && !t.closed {
+					t.enqueue(e)
+				}
+			})
+			continue
+		}
+		if t.take(e); e.Taken {
 			t.send(e)
 		} else {
 			t.forget(e)
 		}
 	}
 	l.workers--
+}
+
+// unconfirmed reports whether e's record would repeat an offer by hand that the node has yet to confirm with its holders.
+// The data folder may be from a backup, and the user may have withdrawn the offer since.
+func (t *Table) unconfirmed(e *entry) bool {
+	if e.Taken && (e.Hand == nil || e.Sent == nil) || time.Since(t.started) > confirmTime {
+		return false
+	}
+	p, known := t.offered(e.key)
+	stands := known && !p.Withdrawn && len(p.Record.Signed) > 0 && (!p.Offer.Once || p.Record.Expires.After(t.now()))
+	return stands && !p.Saved && !errors.Is(p.Err, lanternway.ErrFewHolders)
 }
 
 // take makes the node's offer under e's key the table's business, unless no lease calls for that.
@@ -212,8 +236,15 @@ func (t *Table) sweep() {
 	if t.sweeper = nil; t.closed {
 		return
 	}
-	now := t.now()
+	if status.Role == lanternway.Joining {
+		t.started = time.Now()
+	}
+	now, waysOut := t.now(), sync.OnceValue(func() []string { return door.WaysOut(t.node) })
+	strayed := func(h Held) bool { return h.Via != "" && len(waysOut()) > 0 && !slices.Contains(waysOut(), h.Via) }
 	for _, e := range t.entries {
+		if t.drop(e, strayed) {
+			t.publish(e)
+		}
 		if !e.idle() || t.inHand[e.key] > 0 {
 			continue
 		}

@@ -117,11 +117,21 @@ func Attach(ctx context.Context, c Client, announceURL string, aliases []string)
 	return r, nil
 }
 
-// Detach takes the trackers at urls off each torrent in c, but for a private one that has no other and so came with it.
-func Detach(ctx context.Context, c Client, urls []string) (r Result, err error) {
+// Detach takes our tracker, under any of its URLs, off each torrent in c, but for a private one that has no other and so came with it.
+func Detach(ctx context.Context, c Client, isOurs func(url string) bool) (r Result, err error) {
 	all, err := r.begin(ctx, c)
 	if err != nil {
 		return r, err
+	}
+	var urls []string
+	seen := map[string]bool{}
+	for _, t := range all {
+		for _, u := range t.trackers {
+			if u = strings.TrimRight(strings.TrimSuffix(u, tracker.Unread+"=1"), "?&"); !seen[u] && isOurs(u) {
+				urls = append(urls, u)
+			}
+			seen[u] = true
+		}
 	}
 	for _, t := range all {
 		named, ours := t.trackersAt(urls...), t.trackersAt(unread(urls)...)

@@ -3,14 +3,13 @@
 package torrent
 
 import (
+	"bytes"
 	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
-
-	"github.com/anacrolix/torrent/bencode"
+	"strconv"
 
 	"github.com/lanternway/lanternway"
 )
@@ -29,33 +28,80 @@ type File struct {
 
 // Read reads a .torrent file of version 1 (BEP 3), of version 2 (BEP 52), or a hybrid.
 func Read(r io.Reader) (f File, err error) {
-	var file struct {
-		// Info is hashed exactly as it was written.
-		Info bencode.Bytes `bencode:"info"`
-	}
-	var info struct {
-		Name    string  `bencode:"name"`
-		Private int     `bencode:"private"`
-		Pieces  *string `bencode:"pieces"`
-		Version int     `bencode:"meta version"`
-	}
-	if err = bencode.NewDecoder(io.LimitReader(r, maxFile)).Decode(&file); err == nil {
-		err = bencode.Unmarshal(file.Info, &info)
-	}
-	if err == nil && info.Pieces == nil && info.Version != 2 {
-		err = errors.New("it describes no pieces")
-	}
+	text, err := io.ReadAll(io.LimitReader(r, maxFile))
 	if err != nil {
-		return f, fmt.Errorf("not a torrent: %w", err)
+		return f, err
 	}
-	f = File{Name: info.Name, Private: info.Private != 0}
-	if v1 := sha1.Sum(file.Info); info.Pieces != nil {
+	file, ok := dictionary(text)
+	// Info is hashed exactly as it was written.
+	info, hasInfo := dictionary(file["info"])
+	isV1, isV2 := info["pieces"] != nil, string(info["meta version"]) == "i2e"
+	switch {
+	case !ok || !hasInfo:
+		return f, errors.New("not a torrent: it is not a bencoded dictionary with an info in it")
+	case !isV1 && !isV2:
+		return f, errors.New("not a torrent: it describes no pieces")
+	}
+	// Transmission also heeds the flag outside the info.
+	isSet := func(flag []byte) bool { return flag != nil && string(flag) != "i0e" }
+	_, name, _ := bytes.Cut(info["name"], []byte(":"))
+	f = File{Name: string(name), Private: isSet(info["private"]) || isSet(file["private"])}
+	if v1 := sha1.Sum(file["info"]); isV1 {
 		f.Keys = keysOf(hex.EncodeToString(v1[:]))
 	}
-	if v2 := sha256.Sum256(file.Info); info.Version == 2 {
+	if v2 := sha256.Sum256(file["info"]); isV2 {
 		f.Keys = append(f.Keys, keysOf(hex.EncodeToString(v2[:]))...)
 	}
 	return f, nil
+}
+
+// dictionary returns the values, still encoded, of the dictionary that text starts with. A stranger may have written
+// the file, so nothing here recurses. Keys may be in any order, as they may for the clients.
+func dictionary(text []byte) (values map[string][]byte, ok bool) {
+	if text, ok = bytes.CutPrefix(text, []byte("d")); !ok {
+		return nil, false
+	}
+	for values = map[string][]byte{}; !bytes.HasPrefix(text, []byte("e")); {
+		keySize := valueSize(text)
+		size := valueSize(text[keySize:])
+		_, key, isString := bytes.Cut(text[:keySize], []byte(":"))
+		if size == 0 || !isString {
+			return nil, false
+		}
+		values[string(key)], text = text[keySize:keySize+size], text[keySize+size:]
+	}
+	return values, true
+}
+
+// valueSize returns the size of the bencoded value that text starts with, or 0 if there is none.
+func valueSize(text []byte) int {
+	for at, depth := 0, 0; at < len(text); {
+		switch text[at] {
+		case 'd', 'l':
+			at, depth = at+1, depth+1
+		case 'e':
+			at, depth = at+1, depth-1
+		case 'i':
+			end := bytes.IndexByte(text[at:], 'e')
+			if end < 0 {
+				return 0
+			}
+			at += end + 1
+		default:
+			digits, rest, found := bytes.Cut(text[at:], []byte(":"))
+			size, err := strconv.ParseUint(string(digits), 10, 31)
+			if !found || err != nil || int(size) > len(rest) {
+				return 0
+			}
+			at += len(digits) + 1 + int(size)
+		}
+		if depth < 0 {
+			return 0
+		} else if depth == 0 {
+			return at
+		}
+	}
+	return 0
 }
 
 // keysOf returns the keys for those info hashes that are valid hex digits. Clients

@@ -5,6 +5,7 @@ import (
 	"crypto/sha1"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -34,6 +35,18 @@ func TestRead(t *testing.T) {
 		if got, err := Read(strings.NewReader(text)); err == nil {
 			t.Errorf("%q is %v", text, got)
 		}
+	}
+}
+
+func TestOddFiles(t *testing.T) {
+	if _, err := Read(strings.NewReader("d4:info" + strings.Repeat("l", 30<<20))); err == nil {
+		t.Error("lists without end are a torrent")
+	}
+	if f, err := Read(strings.NewReader("d4:info" + v1 + "7:privatei1ee")); err != nil || !f.Private {
+		t.Errorf("a flag outside the info gives %+v, %v", f, err)
+	}
+	if f, err := Read(strings.NewReader(fileWith("d5:filesld4:pathl1:ae6:lengthi5eee6:pieces0:e"))); err != nil || len(f.Keys) != 1 {
+		t.Errorf("keys out of order give %+v, %v", f, err)
 	}
 }
 
@@ -96,7 +109,7 @@ func TestWhichTorrentsGetTheTracker(t *testing.T) {
 		one := torrent{File: File{Private: c.private}, unread: c.unread, trackers: strings.Fields(c.trackers)}
 		attached, detached, urls := &fakeClient{torrent: one}, &fakeClient{torrent: one}, []string{"ours", "alias", "http://127.0.0.1:7400"}
 		r, _ := Attach(t.Context(), attached, "ours", urls)
-		Detach(t.Context(), detached, urls)
+		Detach(t.Context(), detached, func(url string) bool { return slices.Contains(urls, url) })
 		if strings.Join(attached.done, " ") != c.attach || strings.Join(detached.done, " ") != c.detach || (r.Changed+r.Cleared == 1) != (c.attach != "") {
 			t.Errorf("%+v: attaching did %s and says %+v, and detaching did %s", c, attached.done, r, detached.done)
 		}

@@ -23,7 +23,9 @@ type announce struct {
 	// client tells it from others, and program is what it calls itself.
 	client, program string
 	// at is where the node can reach it, and is zero if the port is not the client's own.
-	at    netip.AddrPort
+	at netip.AddrPort
+	// via is the interface that it is bound to, if any.
+	via   string
 	event string
 	want  int
 	// downloading says that the client lacks something, and starved that it has also received nothing.

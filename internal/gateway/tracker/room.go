@@ -61,8 +61,9 @@ func (r *room) hold(ctx context.Context, key lanternway.Key, l lease.Lease) (run
 	if newcomer.Standing = r.check(ctx, newcomer); newcomer.Standing != lease.Confirmed && !hoards {
 		return 0, ctx.Err() != nil, err
 	}
-	// Others may have made room or taken it meanwhile.
-	for doubted, _ = mostDoubted(r.leases.Crowd(lease.Tracker), l.Client); ; doubted, _ = mostDoubted(r.leases.Crowd(lease.Tracker), l.Client) {
+	for {
+		// Others may have made room or taken it meanwhile.
+		doubted, _ = mostDoubted(r.leases.Crowd(lease.Tracker), l.Client)
 		for _, h := range doubted {
 			r.leases.Release(h.Key, lease.Tracker, h.Client)
 		}
@@ -156,22 +157,48 @@ func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program st
 	gone := map[netip.AddrPort]bool{{}: true}
 	isGone := func(at netip.AddrPort) bool {
 		if _, tried := gone[at]; !tried {
-			conn, err := (&net.Dialer{Timeout: time.Second}).DialTCP(ctx, "tcp", netip.AddrPort{}, at)
-			if gone[at] = err != nil; err == nil {
-				conn.Close()
-			}
+			gone[at] = t.isGone(ctx, at)
 		}
 		return gone[at]
 	}
 	for _, key := range keys {
 		for _, h := range t.leases.On(key, lease.Tracker) {
-			samePort := portOf(h.Client) == strconv.Itoa(int(port))
-			if samePort && (h.Program == "" || h.Program == program || h.Client == portOf(h.Client)) || h.Program == program && isGone(h.At) {
-				t.starved.end(hashOf(key), h.Client)
-				t.leases.Release(key, lease.Tracker, h.Client)
+			samePort, sameProgram := portOf(h.Client) == strconv.Itoa(int(port)) || h.At.Port() == port, h.Program == program
+			if samePort && (sameProgram || h.Program == "" || h.Client == portOf(h.Client)) || sameProgram && isGone(h.At) {
+				t.end(key, h.Client)
 				released++
 			}
 		}
 	}
 	return released, t.leases.Sync(ctx)
+}
+
+// endEarlier ends the leases that a's client, which is on this machine, has left behind under other ports.
+// It says nothing when its port changes, and Transmission says nothing when it quits.
+func (t *Tracker) endEarlier(ctx context.Context, a announce) {
+	for _, h := range t.leases.On(a.key(), lease.Tracker) {
+		if h.Client == a.client || h.Client != portOf(h.Client) || h.Program != a.program || !h.At.IsValid() || !a.at.IsValid() {
+			continue
+		}
+		// One that listens where it did may have several ports in use, one for each router.
+		if same := h.At.Port() == a.at.Port(); same && a.event == "stopped" || !same && t.isGone(ctx, h.At) {
+			t.end(a.key(), h.Client)
+		}
+	}
+}
+
+func (t *Tracker) end(key lanternway.Key, client string) {
+	t.starved.end(hashOf(key), client)
+	t.leases.Release(key, lease.Tracker, client)
+}
+
+// refuses reports whether nobody listens at an address.
+func refuses(ctx context.Context, at netip.AddrPort) bool {
+	ctx, cancel := context.WithTimeout(ctx, proofTime)
+	defer cancel()
+	conn, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, at)
+	if err == nil {
+		conn.Close()
+	}
+	return err != nil && ctx.Err() == nil
 }

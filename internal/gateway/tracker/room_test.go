@@ -111,6 +111,23 @@ func TestReleaseEndsOneClientsLeases(t *testing.T) {
 	})
 }
 
+func TestAClientThatChangesItsPortLeavesNoLeaseBehind(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		at := func(port uint16) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), port) }
+		for client, l := range map[string]lease.Lease{
+			"1": {Program: "transmission", At: at(1)}, "2": {Program: "aria2", At: at(2)},
+			"7000": {Program: "transmission", At: at(7000)}, "16881": {Program: "transmission", At: at(6881)},
+		} {
+			l.Door, l.Client, l.Lifetime = lease.Tracker, client, time.Hour
+			tracker.leases.Hold(numbered(0), l)
+		}
+		tracker.endEarlier(t.Context(), announce{hash: hashOf(numbered(0)), client: "6881", program: "transmission", at: at(6881), event: "stopped"})
+		if got := clientsOn(tracker, 0); got != "2 7000" && got != "7000 2" {
+			t.Errorf("the record has %s", got)
+		}
+	})
+}
+
 func TestAPageThatHasReboundItsNameCannotAnnounce(t *testing.T) {
 	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
 		for host, want := range map[string]int{"evil.example:7500": 403, "192.0.2.7:7500": 403, "0.0.0.0:7500": 200, "127.0.0.1:7500": 200} {

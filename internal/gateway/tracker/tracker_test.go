@@ -37,6 +37,7 @@ func (n *fakeNode) Status() lanternway.Status    { return lanternway.Status{} }
 func (n *fakeNode) Addr() netip.AddrPort         { return netip.MustParseAddrPort("0.0.0.0:7500") }
 func (n *fakeNode) Now() time.Time               { return time.Now() }
 
+func (n *fakeNode) Published() []lanternway.Publication                       { return nil }
 func (n *fakeNode) Progress([]lanternway.Key) ([]lanternway.Publication, int) { return nil, 0 }
 
 func (n *fakeNode) Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error) {
@@ -82,6 +83,7 @@ func newTracker(t *testing.T, node interface {
 	t.Cleanup(func() { leases.Close() })
 	tracker := New(node, leases)
 	tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return true }
+	tracker.isGone = func(_ context.Context, at netip.AddrPort) bool { return at.Port() < 1024 }
 	return tracker
 }
 
