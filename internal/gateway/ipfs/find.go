@@ -87,6 +87,14 @@ func (rt *Router) peersIn(answer lanternway.Answer, err error) (peers []peer, _ 
 	}
 	for _, lead := range vet.Leads(rt.rules, answer.Records, maxPerOwner, func(vet.Lead) bool { return true }) {
 		address, program := splitPeerID(lead.Address)
+		// libp2p finds out a false ID when it connects, and HTTP never does. Kubo would also forget the peer's true addresses.
+		if slices.ContainsFunc(address, isHTTP) {
+			program = ""
+		}
+		// A node that has signed for itself needs nobody to speak for it.
+		if key, ok := program.peerKey(); ok && key != lead.Owner && slices.ContainsFunc(answer.Records, func(r lanternway.Record) bool { return r.Owner == key }) {
+			continue
+		}
 		id := cmp.Or(program, peerIDOf(lead.Owner)).String()
 		at := slices.IndexFunc(peers, func(p peer) bool { return p.ID == id })
 		if at < 0 {
@@ -97,6 +105,10 @@ func (rt *Router) peersIn(answer lanternway.Answer, err error) (peers []peer, _ 
 		}
 	}
 	return peers, nil
+}
+
+func isHTTP(c multiaddr.Component) bool {
+	return c.Code() == multiaddr.P_HTTP || c.Code() == multiaddr.P_HTTPS
 }
 
 func (p *peer) add(a multiaddr.Multiaddr) {

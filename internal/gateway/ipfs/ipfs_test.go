@@ -226,6 +226,17 @@ func TestOneOwnerCannotFillAnAnswer(t *testing.T) {
 	}
 }
 
+func TestAStrangerCannotTakeAProvidersPlace(t *testing.T) {
+	const honest, web = "/ip4/192.0.2.2/tcp/1", "/ip4/192.0.2.3/tcp/443/tls/http"
+	node := &fakeNode{}
+	node.providers.Records = []lanternway.Record{record(1, honest+"/p2p/"+kubo), record(2), record(3, web+"/p2p/"+kubo, honest+"/p2p/"+idOf(2))}
+	expect(t, newRouter(t, node), "providers/"+dagCID, ndjson, strings.Join([]string{
+		`{"Schema":"peer","ID":"` + kubo + `","Addrs":["` + honest + `"],"Protocols":["transport-bitswap"]}`,
+		`{"Schema":"peer","ID":"` + idOf(2) + `","Addrs":[]}`,
+		`{"Schema":"peer","ID":"` + idOf(3) + `","Addrs":["` + web + `"]}`,
+	}, "\n"))
+}
+
 func TestNobodySpeaksForANode(t *testing.T) {
 	node := &fakeNode{}
 	node.providers.Records = []lanternway.Record{record(2, "/ip4/192.0.2.2/tcp/1/p2p/"+idOf(1), "/ip4/192.0.2.2/tcp/2")}
