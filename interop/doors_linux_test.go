@@ -1,16 +1,20 @@
 package interop
 
 import (
+	"encoding/hex"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/lab/testbed"
 )
@@ -44,6 +48,35 @@ func waysOut(t *testing.T, internet *testbed.Internet) {
 			t.Errorf("%s got %q", c.command, got)
 		}
 	}
+}
+
+// mappedPort stands in for a libtorrent that announces the port which its router has given it, and listens at another.
+func mappedPort(t *testing.T, internet *testbed.Internet) {
+	host := newRouter(t, internet).newHost(2)
+	node := internet.StartNode(host)
+	node.Await(lanternway.Client)
+	const hash = "mapped-to-port-16881"
+	key, _ := lanternway.ParseKey(hex.EncodeToString([]byte(hash)))
+	if _, err := internet.Members[0].API.Provide(t.Context(), key, api.Offer{Addresses: []string{"/ip4/0.0.0.0/tcp/6881"}}); err != nil {
+		t.Fatal(err)
+	}
+	var listener net.Listener
+	var err error
+	if host.Do(func() { listener, err = net.Listen("tcp", "192.168.1.2:6881") }); err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	var knocked atomic.Bool
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			knocked.Store(true)
+			conn.Close()
+		}
+	}()
+	if _, err := host.HTTP().Get("http://192.168.1.2:7500/announce?left=1&port=16881&info_hash=" + hash); err != nil {
+		t.Fatal(err)
+	}
+	timed(t, "the node comes to introduce the seeder", knocked.Load)
 }
 
 // twoCommunities attaches a client to a second node, while it has torrents of the first.

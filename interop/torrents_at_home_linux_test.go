@@ -35,18 +35,19 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"500 torrents in a VPN": func(t *testing.T, internet *testbed.Internet) {
 			hundredsOfTorrents(t, internet, newHomeInVPN(t, internet, true))
 		},
-		"a VPN that the node is not in": nodeOutsideTheVPN,
-		"magnets, find and scrape":      magnets,
-		"a folder of torrents":          folderOfTorrents,
-		"the downloader comes first":    downloaderFirst,
-		"attach":                        attachBothClients,
-		"every door checks the way out": waysOut,
-		"the API on the LAN":            apiOnTheLAN,
-		"two communities":               twoCommunities,
-		"the guide's flags for aria2":   aria2AsTheGuideSays,
-		"a stranger fills the tracker":  strangerFillsTheTracker,
-		"a stranger on the LAN":         strangerOnTheLAN,
-		"the README's example":          readmeExample,
+		"a VPN that the node is not in":     nodeOutsideTheVPN,
+		"magnets, find and scrape":          magnets,
+		"a folder of torrents":              folderOfTorrents,
+		"the downloader comes first":        downloaderFirst,
+		"attach":                            attachBothClients,
+		"every door checks the way out":     waysOut,
+		"the API on the LAN":                apiOnTheLAN,
+		"a port that the router has mapped": mappedPort,
+		"two communities":                   twoCommunities,
+		"the guide's flags for aria2":       aria2AsTheGuideSays,
+		"a stranger fills the tracker":      strangerFillsTheTracker,
+		"a stranger on the LAN":             strangerOnTheLAN,
+		"the README's example":              readmeExample,
 	} {
 		all.Go(func() { t.Run(name, func(t *testing.T) { tell(t, internet) }) })
 	}

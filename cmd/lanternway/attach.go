@@ -80,7 +80,7 @@ With --user, it reads the password from standard input, unless that is in $` + p
 			return err
 		}
 		// The machine may have nodes of other communities too, and their trackers are not ours to touch.
-		onLoopback, onInterfaces, usual := c.URL+tracker.Path, boundTrackerURL(status), "http://"+api.DefaultAddr+tracker.Path
+		onLoopback, onInterfaces, usual := withoutPassword(c.URL)+tracker.Path, boundTrackerURL(status), "http://"+api.DefaultAddr+tracker.Path
 		ours := []string{onLoopback}
 		peer, answers := trackerAt(ctx, onInterfaces)
 		if peer == "" || peer == status.Peer.String() {
@@ -186,6 +186,16 @@ func boundTrackerURL(s api.Status) string {
 		host = "0.0.0.0"
 	}
 	return "http://" + net.JoinHostPort(host, port) + tracker.Path
+}
+
+// withoutPassword keeps a token out of torrents and their magnet links, unless the user asks for it with --tracker.
+func withoutPassword(text string) string {
+	at, err := url.Parse(text)
+	if err != nil {
+		return text
+	}
+	at.User = nil
+	return at.String()
 }
 
 // isTrackerOf reports whether a URL, such as one that was given with --tracker, leads to a node's tracker.

@@ -195,6 +195,20 @@ func TestAStopOutlastsABusyNodeAndARestart(t *testing.T) {
 	}
 }
 
+func TestAStopIsHeardInAFullTableAfterARestart(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Hold(key(0), onPort("1"))
+		node.settles(t, "[/ip4/0.0.0.0/tcp/1] true")
+		table = crash(t, node, table)
+		for i := range MaxKeys {
+			table.Hold(key(1+i), onPort("1"))
+		}
+		table.Release(key(0), Tracker, "1")
+		time.Sleep(MaxKeys / maxWorkers * time.Second)
+		node.settles(t, "nothing")
+	})
+}
+
 func TestLeasesOutlastARestart(t *testing.T) {
 	story(t, func(t *testing.T, node *slowNode, table *Table) {
 		table.Hold(key(0), onPort("1"))

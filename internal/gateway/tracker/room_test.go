@@ -128,6 +128,17 @@ func TestAClientThatChangesItsPortLeavesNoLeaseBehind(t *testing.T) {
 	})
 }
 
+func TestClientsOnTwoMachinesMayHaveOnePort(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		seed(tracker, 0, 6881)
+		r := httptest.NewRequest(http.MethodGet, fmt.Sprintf("%s?info_hash=%020d&port=6881&event=stopped", Path, 0), nil)
+		r.RemoteAddr = "192.0.2.99:50000"
+		if tracker.ServeHTTP(httptest.NewRecorder(), r); clientsOn(tracker, 0) != "6881" {
+			t.Error("one's stop has ended the other's lease")
+		}
+	})
+}
+
 func TestAPageThatHasReboundItsNameCannotAnnounce(t *testing.T) {
 	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
 		for host, want := range map[string]int{"evil.example:7500": 403, "192.0.2.7:7500": 403, "0.0.0.0:7500": 200, "127.0.0.1:7500": 200} {
