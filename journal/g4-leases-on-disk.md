@@ -12,7 +12,7 @@ The file may be older than the user's last word, after a restore or a spell on a
 does not repeat an offer by hand that the holders have yet to confirm. At the first start with this release, the earlier one's announces become leases.
 
 **Tests.** In `lease`: `TestLeasesOutlastARestart`, `TestAStopOutlastsABusyNodeAndARestart`, `TestLeasesSleepWithTheirPrograms`, `TestAnOfferFromABackupIsNotRepeatedUntilTheHoldersHaveBeenHeard` and `TestAnEarlierReleasesAnnouncesCanBeStopped`.
-The CLI script `claims` kills a real node. The sleep has been tried only in virtual time.
+The CLI script `claims` kills a real node.
 
 **Cost.** A new file, which earlier releases ignore. An announce that changes something waits for one sync, which those that wait together share, and a key's first publish waits for another. A vanished client's record can come back after a sleep, for the rest of its 40 minutes.
 If the file is lost, or an earlier release runs, the addresses of programs in a renewed offer stay there until the key is provided again.
