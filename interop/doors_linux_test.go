@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/lab/testbed"
 )
 
@@ -48,6 +49,18 @@ func waysOut(t *testing.T, internet *testbed.Internet) {
 			t.Errorf("%s got %q", c.command, got)
 		}
 	}
+}
+
+// vpnByMark has the firewall pick out a client's packets for the VPN, which the node cannot see.
+func vpnByMark(t *testing.T, internet *testbed.Internet) {
+	host := newRouter(t, internet).newHost(2)
+	host.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
+	host.Run("sh", "-ec", "ip route add default via 10.8.0.1 table 100; ip rule add fwmark 1 table 100")
+	host.Run("nft", "add table ip vpn; add chain ip vpn out { type route hook output priority 0; }; add rule ip vpn out meta skuid 65534 meta mark set 1")
+	internet.StartNode(host).Await(lanternway.Client)
+	got := host.Run("setpriv", "--reuid=65534", "sh", "-ec", `d=$(mktemp -d); export HOME=$d; cd $d; aria2c --no-conf --quiet --out=answer '`+
+		announceURL+`?info_hash=01234567890123456789&port=6881&numwant=0'; cat answer; rm -r $d`)
+	knownbug.Shows(t, "G5", strings.Contains(got, "8:interval"), "the tracker took an announce from a client that a firewall mark sends into a VPN")
 }
 
 // mappedPort stands in for a libtorrent that announces the port which its router has given it, and listens at another.

@@ -43,6 +43,7 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"every door checks the way out":     waysOut,
 		"the API on the LAN":                apiOnTheLAN,
 		"a port that the router has mapped": mappedPort,
+		"a VPN by firewall mark":            vpnByMark,
 		"two communities":                   twoCommunities,
 		"the guide's flags for aria2":       aria2AsTheGuideSays,
 		"a stranger fills the tracker":      strangerFillsTheTracker,

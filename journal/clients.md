@@ -14,8 +14,8 @@ it did until a test waited for the withdrawal in vain; a stub tracker got none e
 | A lease: publish once, and again for the time that is left after a failure or a new address | It needs a table |
 
 **Choice.** The lease. Its table also orders a key's publishes, merges those that wait, keeps 8 in progress at most, and lets
-two programs share the one record that a node has under a key. It is in memory, so after a restart the old records expire
-by themselves, and do not follow a new address until their program asks again.
+two programs share the one record that a node has under a key. It was at first only in memory, which
+[lost records at a restart](g4-leases-on-disk.md).
 
 ## Kubo's peer ID
 

@@ -16,4 +16,5 @@ No test has a Kubo in a VPN.
 **Cost.** A few netlink calls for each announce. The Debian service no longer has `PrivateUsers`, which would hide the client's user. A bare magnet link needs `attach` again before it is published as a seed. A node that is not on the default port no longer replaces the default URL.
 The protocol's allowed addresses are fewer.
 
-**What is left.** Routing by firewall mark or control group cannot be seen without privileges, and nor can the way out of a client that has the token and is elsewhere.
+**Still open.** Routing by firewall mark or control group cannot be seen without privileges, and nor can the way out of a client that has the token and is elsewhere. To refuse every client on a machine that has such rules
+would also refuse those who run everything in WireGuard, which sets one. "a VPN by firewall mark" in `interop` shows it, and is expected to fail.
