@@ -135,8 +135,18 @@ func (e *Env) Verify(signer identity.Key, message []byte, signature identity.Sig
 // VerifyRecord checks r's dates and signature, and that its owner is a peer of this
 // network. So an owner costs as much to throw away as any other identity.
 func (e *Env) VerifyRecord(r record.Record) error {
+	return e.verifyAt(e.Now(), r)
+}
+
+// VerifyHeld is VerifyRecord for a record that a holder shows. The holder has taken it by its own clock, which may be
+// ahead of ours. If we went by ours, an owner could date a record so that every honest holder lists it and we cannot read it.
+func (e *Env) VerifyHeld(r record.Record) error {
+	return e.verifyAt(e.Now().Add(network.Skew), r)
+}
+
+func (e *Env) verifyAt(now time.Time, r record.Record) error {
 	e.countSignature()
-	if err := r.Verify(e.Now(), e.Network, e.Rules.MaxLifetime, e.Keys); err != nil {
+	if err := r.Verify(now, e.Network, e.Rules.MaxLifetime, e.Keys); err != nil {
 		return err
 	}
 	if !e.free() && !e.try(r.Owner()).valid {

@@ -36,6 +36,8 @@ const (
 	tooMany = membership.HomeSize / 3
 	// longestDetour is how long a reader tries groups before it goes home.
 	longestDetour = Deadline / 4
+	// The caches are asked for the renewal of a record that has only lastMoments to live. That outlasts a check of who is online.
+	lastMoments = 3 * time.Second
 )
 
 // A detour is the part of a reading that goes to caches.
@@ -159,6 +161,14 @@ func (g *Reading) heardGroup() bool {
 	return mute <= fewMute || mute < tooMany && len(g.tally.witnesses)-mute >= lookup.Quorum
 }
 
+// stuck reports whether a group has left so much open that its page is of no use. A later page may end early.
+func (g *Reading) stuck(d draft) bool {
+	if after := g.tally.page.After; after > 0 {
+		return d.next == after
+	}
+	return len(d.open) > 0
+}
+
 // leaveGroup goes on to another group, since to insist on the home would only keep the caches from being filled.
 // But if a majority of a group is idle, too few read the key for that to matter. And when most members have died, no group has a quorum.
 func (g *Reading) leaveGroup() {
@@ -205,8 +215,14 @@ func (g *Reading) startOver(cached bool) {
 	g.following, g.unanswered, g.round = g.Finder.Endpoint.Fanout(g.job, g.followUp), nil, 0
 	g.tally.cached, g.tally.witnesses, g.tally.chased = cached, nil, map[record.Version]int{}
 	for _, o := range g.tally.owners {
-		o.declined, o.timely, o.floor = false, false, 0
+		o.declined, o.timely, o.floor, o.rechecked = false, false, 0, 0
 	}
+}
+
+// mayBeRenewed reports whether the caches list a version of o's that expires by the given time, and have yet to be
+// asked for a newer one. A page is up to half a minute old, so an expiry on it does not say that the owner has gone.
+func (t *tally) mayBeRenewed(o *owner, by time.Time) bool {
+	return t.cached && !o.best.IsZero() && !o.best.Live(by) && !o.best.Withdrawn() && o.rechecked != o.seq() && len(o.places) > 0 && !o.fringe(t.voters())
 }
 
 // caches counts the witnesses that have the page, that are fetching it, and that have not been asked for it enough to do so.

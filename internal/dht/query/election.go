@@ -38,10 +38,11 @@ func (t *tally) ranked(now time.Time) []*owner {
 	for _, o := range t.owners {
 		o.places, o.listed = o.places[:0], 0
 	}
+	heeded := t.heeded()
 	for _, w := range t.witnesses {
 		for place, v := range w.claims[:w.onPage] {
-			// A witness that is out keeps its vote only for what has been shown.
-			if o := t.owner(v.Owner); !w.out || !o.best.IsZero() {
+			// A witness that is not heeded keeps its vote only for what has been shown.
+			if o := t.owner(v.Owner); !w.out || !o.best.IsZero() || heeded(w) && w.unshown(o) > 0 {
 				if o.listed = min(cmp.Or(o.listed, place+1), place+1); w.votes {
 					o.places = append(o.places, place+1)
 				}
@@ -51,7 +52,8 @@ func (t *tally) ranked(now time.Time) []*owner {
 	var owners []*owner
 	voters := t.voters()
 	for _, o := range t.owners {
-		if t.page.Rank(o.tag) > t.page.After && (o.listed > 0 || !o.best.IsZero() && o.best.Live(now)) {
+		// An owner that has been shown never leaves a later page, or that could grow when no round is left.
+		if t.page.Rank(o.tag) > t.page.After && (o.listed > 0 || o.live(now) || t.page.After > 0 && !o.best.IsZero()) {
 			if owners = append(owners, o); t.page.After == 0 {
 				o.standing, o.priority = elect(o, voters, t.page)
 				// Caches must agree on a page, or each reader would ask them all about the differences. So there the fringe gets no places of its own.

@@ -2,12 +2,12 @@ package query
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -30,8 +30,8 @@ type followUp struct {
 	claims []record.Version
 	// owners are all that it is about.
 	owners []*owner
-	// last says that no round comes after its own.
-	last bool
+	// last says that no ordinary round comes after its own, and rollCall that it is part of that.
+	last, rollCall bool
 }
 
 func (f *followUp) about(tag record.Tag) bool {
@@ -41,8 +41,8 @@ func (f *followUp) about(tag record.Tag) bool {
 // relayed reports whether f goes to a cache that may have to ask the key's holders first.
 func (f *followUp) relayed() bool {
 	page := f.to.claims[:f.to.onPage]
-	return f.get.ToCache() && slices.ContainsFunc(f.get.Have, func(have record.Version) bool {
-		return !slices.ContainsFunc(page, func(v record.Version) bool { return v.Owner == have.Owner })
+	return f.get.ToCache() && slices.ContainsFunc(f.owners, func(o *owner) bool {
+		return o.rechecked > 0 || !slices.ContainsFunc(page, func(v record.Version) bool { return v.Owner == o.tag })
 	})
 }
 
@@ -53,81 +53,101 @@ func (f *followUp) declined() {
 	}
 }
 
-// followUps returns what must still be asked before the page can be returned: for the records
-// behind the claims that matter, and about each owner on the page, of every holder that has not spoken of it.
-func (t *tally) followUps(now time.Time, round int, random *rand.Rand) (requests []*followUp) {
-	// Witnesses who are asked anyway come first, which saves requests.
-	witnesses := slices.Clone(t.witnesses)
-	random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	voters, last, each := t.voters(), round == len(claimants)-1, recordsEach
-	if last {
+// A batch gathers one round's questions into few requests.
+type batch struct {
+	*tally
+	// order has the witnesses in the order in which to ask them. Those who are asked anyway come first, which saves requests.
+	order []*witness
+	// voters is how many there are, and last says that this is the last of the ordinary rounds, or comes after it.
+	voters   int
+	last     bool
+	requests []*followUp
+}
+
+func (t *tally) newBatch(last bool, random *rand.Rand) *batch {
+	return &batch{tally: t, order: env.Draw(random, slices.Clone(t.witnesses), len(t.witnesses)), voters: t.voters(), last: last}
+}
+
+// add has w asked to show the version of o's that it claims, or with a claim of 0 whether it has a newer one than we do.
+func (b *batch) add(w *witness, o *owner, claim uint64) {
+	each := recordsEach
+	if b.last {
 		each = 1 // A claim that is left standing keeps its owner off the page, so now nobody can plead lack of room.
 	}
-	add := func(w *witness, o *owner, claim uint64) {
-		// Liars can list other owners for every reader. If caches had to ask the holders about them all, there might as well be no caches.
-		claimed, optional := claim > 0, t.cached && claim == 0 && o.fringe(voters)
-		i := slices.IndexFunc(requests, func(f *followUp) bool {
-			return f.to == w && f.get.Optional == optional && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < each)
-		})
-		if i < 0 {
-			i, requests = len(requests), append(requests, &followUp{to: w, get: new(w.about), last: last})
-		}
-		f, have := requests[i], record.Version{Owner: o.tag, Seq: o.seq()}
-		if f.get.Optional, f.owners = optional, append(f.owners, o); !claimed {
-			if t.cached && o.best.IsZero() {
-				// The record is on its way from another cache, and this one would have to get it from the holders.
-				have.Seq = t.leastClaim(o)
-				o.floor = max(o.floor, have.Seq)
-			} else if w.behind() {
-				have.Seq = max(have.Seq, 1) // It only corrects, and the version to be corrected may still be on its way.
-			}
-			f.get.Have = append(f.get.Have, have)
-			return
-		}
-		f.get.Have = slices.Insert(f.get.Have, len(f.claims), have)
-		f.claims = append(f.claims, record.Version{Owner: o.tag, Seq: claim})
-		// One that has a full request goes to the back, so that a page of large records is spread over many.
-		if len(f.claims) == recordsEach {
-			witnesses = append(slices.DeleteFunc(witnesses, func(other *witness) bool { return other == w }), w)
-		}
+	// Liars can list other owners for every reader. If caches had to ask the holders about them all, there might as well be no caches.
+	claimed, optional := claim > 0, b.cached && claim == 0 && o.fringe(b.voters)
+	i := slices.IndexFunc(b.requests, func(f *followUp) bool {
+		return f.to == w && f.get.Optional == optional && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < each)
+	})
+	if i < 0 {
+		i, b.requests = len(b.requests), append(b.requests, &followUp{to: w, get: new(w.about), last: b.last, rollCall: b.rollCall})
 	}
+	f, have := b.requests[i], record.Version{Owner: o.tag, Seq: o.seq()}
+	f.get.Optional, f.owners, w.asked = optional, append(f.owners, o), append(w.asked, o.tag)
+	if !claimed {
+		if b.cached && o.best.IsZero() {
+			// The record is on its way from another cache, and this one would have to get it from the holders.
+			have.Seq = b.leastClaim(o)
+			o.floor = max(o.floor, have.Seq)
+		} else if w.behind() {
+			have.Seq = max(have.Seq, 1) // It only corrects, and the version to be corrected may still be on its way.
+		}
+		f.get.Have = append(f.get.Have, have)
+		return
+	}
+	f.get.Have = slices.Insert(f.get.Have, len(f.claims), have)
+	f.claims = append(f.claims, record.Version{Owner: o.tag, Seq: claim})
+	b.chased[f.claims[len(f.claims)-1]]++
+	// One that has a full request goes to the back, so that a page of large records is spread over many.
+	if len(f.claims) == each {
+		b.order = append(slices.DeleteFunc(b.order, func(other *witness) bool { return other == w }), w)
+	}
+}
 
+// followUps returns what must still be asked before the page can be returned: for the records
+// behind the claims that matter, and about each owner on the page, of every holder that has not spoken of it.
+func (t *tally) followUps(now time.Time, round int, random *rand.Rand) []*followUp {
+	b := t.newBatch(round == len(claimants)-1, random)
 	// Claims matter until the page is full of owners that have been shown, or that most replicas list.
 	// Caches that were filled at different times disagree about a place or two, so there a third will do.
-	majority, solid, places := voters/2+1, 0, t.places()
+	majority, solid, places := b.voters/2+1, 0, t.places()
 	if t.cached {
-		majority = max((voters+2)/3, 1)
+		majority = max((b.voters+2)/3, 1)
 	}
 	for _, o := range t.ranked(now) {
 		if solid == places {
 			break
 		}
-		claiming := slices.DeleteFunc(slices.Clone(witnesses), func(w *witness) bool { return w.claim(o) == 0 })
+		claiming := slices.DeleteFunc(slices.Clone(b.order), func(w *witness) bool { return w.claim(o) == 0 })
 		for _, w := range claiming {
 			// A minority may all be bluffing. Each is put to the test at once, or they could take a round each.
 			claim := record.Version{Owner: o.tag, Seq: w.claim(o)}
 			if t.chased[claim] < claimants[round] || len(claiming) < majority && !w.tested {
-				t.chased[claim]++
 				w.tested = true
-				add(w, o, claim.Seq)
+				b.add(w, o, claim.Seq)
 			}
 		}
-		dead := !o.best.IsZero() && !o.best.Live(now) && len(claiming) == 0
-		if !dead && !o.declined && (len(o.places) >= majority || !o.best.IsZero()) {
-			solid, o.timely = solid+1, o.timely || !last
-			for _, w := range witnesses {
+		if len(claiming) == 0 && t.mayBeRenewed(o, now.Add(lastMoments)) {
+			o.rechecked = o.seq()
+			for _, w := range b.order {
+				if !w.out {
+					b.add(w, o, 0)
+				}
+			}
+		}
+		switch dead := !o.best.IsZero() && !o.best.Live(now) && len(claiming) == 0; {
+		case dead && t.page.After > 0:
+			solid++
+		case !dead && !o.declined && (min(len(o.places), len(claiming)) >= majority || !o.best.IsZero()):
+			solid, o.timely = solid+1, o.timely || !b.last
+			for _, w := range b.order {
 				if w.owes(o.tag) {
-					add(w, o, 0)
+					b.add(w, o, 0)
 				}
 			}
 		}
 	}
-	for _, f := range requests {
-		for _, have := range f.get.Have {
-			f.to.asked = append(f.to.asked, have.Owner)
-		}
-	}
-	return requests
+	return b.requests
 }
 
 // leastClaim returns the lowest number that any witness claims for o, or 0.
@@ -140,53 +160,86 @@ func (t *tally) leastClaim(o *owner) (least uint64) {
 	return least
 }
 
-// claim returns the number of a version of o's that w has listed and that nobody has shown, or 0.
-func (w *witness) claim(o *owner) (seq uint64) {
-	for _, v := range w.claims {
-		if v.Owner == o.tag && v.Seq > o.seq() && v.Seq != o.refused && !w.out {
-			seq = cmp.Or(seq, v.Seq)
-		}
-	}
-	return seq
-}
-
-// followedUp takes the answer to f, or nil if it was something else. A witness that
-// had room to show what it claimed, before or in this answer, and did not is out, and its claims with it.
-func (t *tally) followedUp(f *followUp, a *wire.Answer) (news []record.Record) {
+// followedUp takes the answer to f, whether or not it has come in time, and returns the records that were news.
+// A witness that had room to show what it claimed, before or in this answer, and did not is refuted, and out.
+func (t *tally) followedUp(f *followUp, a *wire.Answer) []record.Record {
 	w := f.to
-	for _, claim := range f.claims {
-		t.chased[claim]--
+	// No honest peer shows what it was not asked about, and a liar could bring up a new owner in every round.
+	records := slices.DeleteFunc(slices.Clone(a.Records), func(r record.Record) bool { return !f.about(r.Version().Owner) })
+	news, honest := t.show(records)
+	if !honest {
+		w.out, w.mute, w.forged = true, false, true
+		return news
 	}
-	if a == nil {
-		w.out, w.mute = true, true
+	if w.Replica && !a.Replica && !w.about.ToCache() && len(records) == 0 {
+		// It has fallen behind since it listed its page, and so says too little for that to be held against it.
+		t.fallsSilent(f)
 		return nil
 	}
-	news, honest := t.show(a.Records)
 	for _, v := range a.Others {
-		// There is no time to test a claim of the last round. A liar must not gain by having kept one until then.
-		if f.about(v.Owner) && !w.lists(v.Owner) && (!f.last || !t.owner(v.Owner).timely) {
+		switch {
+		case !f.about(v.Owner) || w.lists(v.Owner):
+		case !f.last || !t.owner(v.Owner).timely:
 			w.claims = append(w.claims, v)
+		case !slices.ContainsFunc(w.belated, func(had record.Version) bool { return had.Owner == v.Owner }):
+			// There is no time to test a claim of the last round. A liar must not gain by having kept one until then.
+			w.belated = append(w.belated, v)
 		}
 	}
+	t.excuse(w, records)
+	w.present = w.present || f.rollCall
 	full := a.Size() > wire.MaxDatagram/4
 	for i, have := range f.get.Have {
-		if w.claim(t.owner(have.Owner)) > 0 && (i == 0 || !full) {
-			honest = false
+		o := t.owner(have.Owner)
+		if !slices.Contains(w.asked, o.tag) {
+			w.asked = append(w.asked, o.tag)
+		}
+		o.lacked = o.lacked || a.Replica && a.Lacks&(1<<i) != 0
+		if w.unshown(o) > 0 && (i == 0 || !full) {
+			w.out, w.mute, w.refuted = true, false, append(w.refuted, o.tag)
 		}
 	}
-	w.out = w.out || !honest
 	return news
 }
 
+// excuse takes the records of w's that we cannot use. One that has replaced what w claimed makes that claim good.
+func (t *tally) excuse(w *witness, shown []record.Record) {
+	for _, r := range shown {
+		if v := r.Version(); slices.Contains(t.owner(v.Owner).refused, v.Seq) {
+			for _, claims := range [][]record.Version{w.claims, w.belated} {
+				for i := range claims {
+					if claims[i].Owner == v.Owner {
+						claims[i].Seq = max(claims[i].Seq, v.Seq)
+					}
+				}
+			}
+		}
+	}
+}
+
+// release takes f as no longer out.
+func (t *tally) release(f *followUp) {
+	for _, claim := range f.claims {
+		t.chased[claim]--
+	}
+}
+
 // unanswered takes a follow-up that had no answer in time. Its witness is out, so that it cannot
-// stall the query any further, unless it is to be asked again.
+// stall the query by itself, unless it is to be asked again.
 func (t *tally) unanswered(f *followUp, again bool) {
 	out, mute := f.to.out, f.to.mute
-	t.followedUp(f, nil)
-	if again {
+	t.release(f)
+	if t.fallsSilent(f); again {
 		f.to.out, f.to.mute = out, mute
-		f.to.asked = slices.DeleteFunc(f.to.asked, f.about)
+		for _, o := range f.owners {
+			o.rechecked = 0
+		}
 	}
+}
+
+func (t *tally) fallsSilent(f *followUp) {
+	w := f.to
+	w.out, w.mute, w.asked = true, w.mute || !w.out, slices.DeleteFunc(w.asked, f.about)
 }
 
 // mostOf reports whether follow-ups are to most of the witnesses.
@@ -198,18 +251,4 @@ func (t *tally) mostOf(followUps []*followUp) bool {
 		}
 	}
 	return 2*n > len(t.witnesses)
-}
-
-// unshown reports whether most voters list a version that we have asked for in vain, without having been caught lying.
-func (t *tally) unshown() bool {
-	listers := map[record.Tag]int{}
-	for _, w := range t.witnesses {
-		for _, v := range w.claims[:w.onPage] {
-			_, asked := t.chased[v]
-			if o := t.owner(v.Owner); asked && w.votes && (!w.out || w.mute) && v.Seq > o.seq() && v.Seq != o.refused {
-				listers[v.Owner]++
-			}
-		}
-	}
-	return len(listers) > 0 && 2*slices.Max(slices.Collect(maps.Values(listers))) > t.voters()
 }

@@ -22,6 +22,8 @@ type Marks struct {
 	set     markSet
 	// written is the write that made the latest mark.
 	written int
+	// readings counts those in progress for each key.
+	readings map[record.Key]int
 }
 
 // NewMarks returns an empty set of marks.
@@ -42,7 +44,8 @@ func (m *Marks) Raise(records []record.Record, then func(error)) {
 			then(err)
 			return
 		}
-		if m.set.Raise(r, m.write) {
+		// Another reading may have an older version of a new owner's, which it has not marked yet.
+		if m.set.Raise(r, m.readings[r.Key()] > 1, m.write) {
 			m.env.After(Deadline, m.set.ForgetUpdate)
 		}
 	}
@@ -63,8 +66,43 @@ func (m *Marks) Disown(key record.Key) {
 	}
 }
 
-// Outdated reports whether a newer version than r may have been seen.
-func (m *Marks) Outdated(r record.Record) bool { return m.set.Compare(r) < 0 }
+// Hides reports whether a newer version than r may have been seen, and there is none to give in its place.
+func (m *Marks) Hides(r record.Record) bool {
+	_, ok := m.set.Latest(r, m.journal.Durable())
+	return !ok
+}
+
+// has reports whether a mark for r would take no new room.
+func (m *Marks) has(r record.Record) bool {
+	_, ok := m.set.levels[markOf(r).Key]
+	return ok
+}
+
+// keep stores records beside their marks. It is for versions that may not have been saved. If their few
+// copies are lost, the mark rules out the version that the holders have, and this is the only one left to return.
+func (m *Marks) keep(records []record.Record) {
+	for _, r := range records {
+		if m.journal.Err() == nil {
+			m.set.Keep(r, m.write)
+		}
+	}
+}
+
+func (m *Marks) beginReading(key record.Key) {
+	if m.readings == nil {
+		m.readings = map[record.Key]int{}
+	}
+	m.readings[key]++
+}
+
+func (m *Marks) endReading(key record.Key) {
+	if m.readings[key]--; m.readings[key] == 0 {
+		delete(m.readings, key)
+	}
+	if len(m.readings) == 0 {
+		m.readings = nil // A map never shrinks.
+	}
+}
 
 // Returnable updates or drops the records that a caller must not see, and reuses the slice. It is
 // the last step before any result, since time passes and other calls end while a write syncs.
@@ -94,13 +132,16 @@ func (m *Marks) Restore(e disk.Entry) error {
 	var value [16]byte // The first release wrote only the number.
 	copy(value[:], e.Value)
 	m.set.Restore(mark{markKey([]byte(e.Key)), level{binary.BigEndian.Uint64(value[:]), record.Tag(binary.BigEndian.Uint64(value[8:]))}})
+	if r, err := record.Parse(e.Value[min(len(value), len(e.Value)):]); err == nil {
+		m.set.Keep(r, func(mark) int { return 0 })
+	}
 	return nil
 }
 
 // Entries returns what m has on disk.
 func (m *Marks) Entries() (entries []disk.Entry) {
 	for _, mark := range m.set.All() {
-		entries = append(entries, mark.entry())
+		entries = append(entries, m.entry(mark))
 	}
 	return entries
 }
@@ -124,7 +165,7 @@ func (m *Marks) sweep() {
 }
 
 func (m *Marks) write(raised mark) int {
-	m.written = m.journal.Write(raised.entry())
+	m.written = m.journal.Write(m.entry(raised))
 	return m.written
 }
 
@@ -132,6 +173,13 @@ func (m *Marks) erase(marks []mark) {
 	for _, old := range marks {
 		m.journal.Write(disk.Entry{Shelf: disk.Marks, Key: string(old.Key[:])})
 	}
+}
+
+// entry appends the mark's record, if that is kept. Earlier releases ignore it.
+func (m *Marks) entry(of mark) disk.Entry {
+	e := of.entry()
+	e.Value += m.set.kept[of.Key].record.Signed()
+	return e
 }
 
 func (m mark) entry() disk.Entry {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const MaxMarks = 100_000
 // maxUpdates bounds the updates that are remembered. It is more than the peer's own
 // backlog signs in the time of a lookup.
 const maxUpdates = 4096
+
+// maxKept bounds the records that are kept beside their marks.
+const maxKept = 512
 
 // A markKey is a hash of a record's key and owner, or else a floorKey.
 type markKey [16]byte
@@ -61,6 +65,8 @@ type markSet struct {
 	own     int
 	levels  map[markKey]level
 	updates []update // the oldest first
+	// kept has the records of some marks.
+	kept map[markKey]update
 }
 
 // An update is a record that raised a mark. A lookup that has the older version
@@ -83,18 +89,44 @@ func (s *markSet) seq(m mark) uint64 {
 	return max(s.levels[floorKey(m.Owner)].Seq, s.levels[floorKey(anyone)].Seq)
 }
 
-// Raise sets the mark of r, which must be newer, and has write store it. If it keeps r as
-// an update, the caller must ForgetUpdate once the lookups now in progress are over.
-func (s *markSet) Raise(r record.Record, write func(mark) int) (kept bool) {
+// Raise sets the mark of r, which must be newer, and has write store it. It keeps r as an update if there was a mark,
+// or if it is wanted. The caller must then ForgetUpdate once the lookups now in progress are over.
+func (s *markSet) Raise(r record.Record, wanted bool, write func(mark) int) (kept bool) {
 	m := markOf(r)
 	replaced, known := s.levels[m.Key]
 	s.Restore(m)
 	written := write(m)
-	if !known || len(s.updates) == maxUpdates {
+	if !known && !wanted || len(s.updates) == maxUpdates {
 		return false
 	}
 	s.updates = append(s.updates, update{m.Key, replaced.Seq, r, written})
 	return true
+}
+
+// Keep holds on to r for as long as its mark stands at it, and has write store that. If there is no room, the
+// owner with the most records gives up its oldest, so liars who sign many only push out their own.
+func (s *markSet) Keep(r record.Record, write func(mark) int) {
+	m := markOf(r)
+	if _, kept := s.kept[m.Key]; kept || s.levels[m.Key] != m.level || m.Owner == s.self {
+		return
+	}
+	if len(s.kept) == maxKept {
+		counts := map[record.Tag]int{}
+		for key := range s.kept {
+			counts[s.levels[key].Owner]++
+		}
+		out := slices.MinFunc(slices.Collect(maps.Keys(s.kept)), func(a, b markKey) int {
+			x, y := s.levels[a], s.levels[b]
+			return cmp.Or(cmp.Compare(counts[y.Owner], counts[x.Owner]), cmp.Compare(x.Seq, y.Seq), bytes.Compare(a[:], b[:]))
+		})
+		delete(s.kept, out)
+		write(mark{out, s.levels[out]})
+	}
+	if s.kept == nil {
+		s.kept = map[markKey]update{}
+	}
+	s.kept[m.Key] = update{record: r}
+	s.kept[m.Key] = update{record: r, written: write(m)}
 }
 
 // ForgetUpdate drops the oldest update.
@@ -122,6 +154,9 @@ func (s *markSet) Latest(r record.Record, synced int) (record.Record, bool) {
 			r = u.record
 		}
 	}
+	if u, ok := s.kept[m.Key]; ok && u.written <= synced {
+		r = u.record
+	}
 	return r, r.Seq() >= s.seq(m)
 }
 
@@ -141,6 +176,7 @@ func (s *markSet) remove(key markKey) {
 		s.own--
 	}
 	delete(s.levels, key)
+	delete(s.kept, key)
 }
 
 // Expire forgets the marks of versions issued before cutoff, and returns them.

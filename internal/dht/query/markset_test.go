@@ -25,7 +25,7 @@ func TestAnUpdateStandsInForAnOlderVersionOnceItIsDurable(t *testing.T) {
 	var s markSet
 	older, seen, update := version(t, 1), version(t, 2), version(t, 3)
 	s.Restore(markOf(seen))
-	if !s.Raise(update, func(mark) int { return 1 }) {
+	if !s.Raise(update, false, func(mark) int { return 1 }) {
 		t.Fatal("it was not kept")
 	}
 	if r, ok := s.Latest(seen, 0); !ok || r != seen {

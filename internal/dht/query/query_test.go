@@ -358,8 +358,13 @@ func TestALiarsRecordCannotTakeTheCursorPastOwnersThatWereLeftOut(t *testing.T) 
 	tally.heard(new(lookup.Peer), new(wire.Get), &wire.Answer{Replica: true, More: true, Page: listed, Records: all[1:2]})
 	tally.witnesses[0].asked = []record.Tag{all[5].Version().Owner}
 	tally.show([]record.Record{all[0], all[5]})
-	if got, next := tally.result(s.Now()); next != page.Rank(listed[0].Owner) || !slices.Equal(got, all[1:2]) {
-		t.Errorf("%d records came, and the cursor is not at the last of the holder's that was shown", len(got))
+	if d := tally.result(s.Now()); d.next != page.After || len(d.versions) > 0 {
+		t.Errorf("%d records came, and the cursor has passed an owner that is not settled", len(d.versions))
+	}
+	// Once the holder has spoken of it, the page goes on to the last of the holder's that was shown.
+	tally.witnesses[0].asked = append(tally.witnesses[0].asked, all[0].Version().Owner)
+	if d := tally.result(s.Now()); d.next != page.Rank(listed[0].Owner) || !slices.Equal(d.versions, all[:2]) {
+		t.Errorf("%d records came, and the cursor is not at the last of the holder's that was shown", len(d.versions))
 	}
 }
 
@@ -373,7 +378,7 @@ func TestThereIsMoreIfALiarsRecordHasPushedAnOwnerOffTheLastPage(t *testing.T) {
 	tally := newTally(key, page, func(record.Record) error { return nil })
 	tally.heard(new(lookup.Peer), new(wire.Get), &wire.Answer{Replica: true, Whole: true, Page: []record.Version{all[1].Version()}})
 	tally.show(all[:1])
-	if _, next := tally.result(s.Now()); next == 0 {
+	if tally.result(s.Now()).next == 0 {
 		t.Error("the cursor ends before the honest holder's owner")
 	}
 }
@@ -387,7 +392,7 @@ func TestAHolderWhoShowsAnotherKeyAtTheSamePointIsNoLiar(t *testing.T) {
 		tally.twin = func(record.Key) bool { return twins }
 		shown := []record.Record{foreign, ours[0]}
 		tally.heard(holder, new(wire.Get), &wire.Answer{Replica: true, Whole: true, Page: []record.Version{foreign.Version(), ours[0].Version()}, Records: shown})
-		if got, _ := tally.result(s.Now()); holder.Replica != twins || twins && !slices.Equal(got, ours) {
+		if got := tally.result(s.Now()).versions; holder.Replica != twins || twins && !slices.Equal(got, ours) {
 			t.Errorf("with twins %t, the holder is %v and %d records came", twins, holder.Outcome, len(got))
 		}
 	}

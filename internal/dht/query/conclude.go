@@ -1,0 +1,131 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// This file gives the caller its records. None leaves before its number is on disk.
+
+// maxNewMarks bounds the marks that one reading makes for what only a few witnesses list, unless its page has more.
+const maxNewMarks = 2 * wire.MaxLimit
+
+var errOutdated = fmt.Errorf("%w: only versions older than this node has seen were to be had", ErrTimedOut)
+
+// show gives the caller records before they are settled. Liars can sign any number, so it gives two pages at most.
+func (g *Reading) show(news []record.Record) {
+	news = slices.DeleteFunc(news, func(r record.Record) bool { return !r.Live(g.env.Now()) })
+	news = news[:min(len(news), 2*g.tally.page.Limit-g.shown)]
+	if !g.query.Early || len(news) == 0 {
+		return
+	}
+	g.shown += len(news)
+	g.Marks.Raise(news, func(err error) {
+		if news = g.Marks.Returnable(news); err == nil && len(news) > 0 && !g.job.Over {
+			g.early(news)
+		}
+	})
+}
+
+// draft returns the page as it stands, with what this peer knows by itself.
+func (g *Reading) draft() draft {
+	// Our own last version may not have reached the holders yet, and theirs can no longer be returned.
+	if own := g.Own(g.query.Key); !own.IsZero() && !g.tally.fill {
+		g.tally.know(own)
+	}
+	g.recall()
+	return g.tally.result(g.env.Now())
+}
+
+// conclude gives the answer, once the numbers in it are on disk.
+func (g *Reading) conclude(d draft) {
+	g.following.Close()
+	g.env.Stop(&g.pause)
+	unsure := d.next == 0 && g.unsure(d.versions)
+	if unsure && g.tally.fill {
+		g.finish(Answer{Err: errUnsure})
+		return
+	}
+	if g.tally.fill {
+		g.finish(Answer{Records: d.versions, Next: Cursor{After: d.next}})
+		return
+	}
+	if g.tally.cached && slices.ContainsFunc(d.versions, g.Marks.Hides) {
+		g.goHome() // We have seen an update that this group has yet to fetch.
+		return
+	}
+	g.mark(d.versions, func(err error) {
+		hidden := slices.ContainsFunc(d.versions, func(r record.Record) bool { return r.Live(g.env.Now()) && g.Marks.Hides(r) })
+		a, next := Answer{Records: g.Marks.Returnable(d.versions)}, d.next
+		// A version that was dead took no place, but an update that we have seen may have come in its stead.
+		if limit := g.tally.page.Limit; len(a.Records) > limit {
+			a.Records, next = a.Records[:limit], 1
+		}
+		if a.Unsure = unsure && next == 0; a.Unsure {
+			next = g.after(a.Records)
+		}
+		if next != 0 {
+			a.Next = Cursor{g.tally.page.Salt, next}
+		}
+		switch empty := len(a.Records) == 0 && next == 0; {
+		case err != nil:
+			a = Answer{Err: err}
+		case empty && unsure:
+			a.Err = errUnsure
+		case hidden && (empty || !g.quorate && !g.tally.cached):
+			// Those whom we did not hear may have the newer version. If a quorum lacks it, its owner has shown it
+			// to us and not to them, and must not be able to keep us from the key's other owners by that.
+			a = Answer{Err: errOutdated}
+		case empty:
+			a.Err = ErrNotFound
+		}
+		g.finish(a)
+	})
+}
+
+// timeOut ends a reading that could not settle. What it has verified has been seen all the same.
+func (g *Reading) timeOut() {
+	if !g.tally.fill {
+		g.mark(nil, func(error) {})
+	}
+	g.finish(Answer{Err: ErrTimedOut})
+}
+
+// mark raises the marks of the versions on the page and of the others that were verified, and calls then once that is durable.
+// A withdrawal is on no holder's page, and is the very version that a reader must not go back from.
+func (g *Reading) mark(page []record.Record, then func(error)) {
+	t, seen, unsaved := g.tally, slices.Clone(page), []record.Record(nil)
+	listers, older := map[record.Tag]int{}, map[record.Tag]bool{}
+	for _, w := range t.witnesses {
+		for _, v := range w.claims {
+			if seq := t.owner(v.Owner).seq(); v.Seq == seq {
+				listers[v.Owner]++
+			} else if v.Seq < seq {
+				older[v.Owner] = true
+			}
+		}
+	}
+	owners := slices.DeleteFunc(slices.Collect(maps.Values(t.owners)), func(o *owner) bool { return o.best.IsZero() })
+	slices.SortFunc(owners, func(a, b *owner) int {
+		return cmp.Or(cmp.Compare(listers[b.tag], listers[a.tag]), cmp.Compare(t.page.Rank(a.tag), t.page.Rank(b.tag)), cmp.Compare(a.tag, b.tag))
+	})
+	for _, o := range owners {
+		// Liars can sign any number of versions, so those that would take new room are bounded.
+		if !slices.Contains(page, o.best) && (len(seen) < maxNewMarks || 5*listers[o.tag] > len(t.witnesses) || g.Marks.has(o.best)) {
+			seen = append(seen, o.best)
+		}
+		if o.live(g.env.Now()) && listers[o.tag] < record.Quorum && (older[o.tag] || o.lacked || !g.quorate && !t.cached) {
+			unsaved = append(unsaved, o.best)
+		}
+	}
+	if g.detour.groups > 0 {
+		g.remember(seen)
+	}
+	g.Marks.Raise(seen, then)
+	g.Marks.keep(unsaved)
+}

@@ -1,0 +1,113 @@
+package query
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// restart gives the reader new marks, with what the old ones had on disk.
+func (s *scene) restart() {
+	saved := s.Marks.Entries()
+	s.Marks = NewMarks(s.Finder.Env, s.journal)
+	for _, e := range saved {
+		s.Marks.Restore(e)
+	}
+}
+
+func TestAReaderThatHasSeenADeadVersionNeverGoesBackToTheOneBefore(t *testing.T) {
+	for name, expires := range map[string]time.Duration{"withdrawal": -time.Minute, "expired update": -time.Second} {
+		for _, holders := range []int{1, 24} {
+			s := newScene(24)
+			owner := s.Add(3)
+			s.hold(s.nodes[:holders], s.sign(owner, -time.Minute, expires))
+			if a, _ := s.read(Query{}); !errors.Is(a.Err, ErrNotFound) {
+				t.Fatalf("%d records came (%v)", len(a.Records), a.Err)
+			}
+			s.restart()
+			s.hold(s.nodes, s.sign(owner, -time.Hour, time.Hour))
+			if a, _ := s.read(Query{}); len(a.Records) > 0 {
+				t.Errorf("after %d holders had shown the %s, the version before it came", holders, name)
+			}
+		}
+	}
+}
+
+func TestLiarsWithdrawalsTakeFewMarksAndCrowdOutNoRealOne(t *testing.T) {
+	s := newScene(24)
+	old, withdrawal := s.withdrawn()
+	s.hold(s.nodes, withdrawal)
+	serve(s.nodes[:11], func(q *rpc.Inquiry) {
+		a := &wire.Answer{Replica: true, Whole: true}
+		for _, owner := range s.Scatter(7, rpctest.Anywhere) {
+			a.Records = append(a.Records, s.sign(owner, 0, 0))
+		}
+		q.Reply(a)
+	})
+	s.read(Query{})
+	if n := len(s.Marks.Entries()); n > 2*wire.MaxLimit || len(s.Marks.Returnable([]record.Record{old})) > 0 {
+		t.Errorf("there are %d marks, and the withdrawn record may be returned: %t", n, len(s.Marks.Returnable([]record.Record{old})) > 0)
+	}
+}
+
+func TestALookupThatOverlapsAnUpdateAndASecondLookupKeepsTheOwner(t *testing.T) {
+	s := newScene(24)
+	older, newer := s.versions(2)
+	s.hold(s.nodes, older...)
+	serve(s.nodes[:1], rpctest.Silent)
+	s.After(2*rpctest.RoundTrip, func() {
+		s.hold(s.nodes[1:], newer[0], older[1])
+		s.Read(new(rpc.Job), Query{Key: key, Early: true}, func([]record.Record) {}, func(Answer) {})
+	})
+	if a, _ := s.read(Query{}); len(a.Records) != 2 {
+		t.Errorf("%d of 2 owners came (%v)", len(a.Records), a.Err)
+	}
+}
+
+func TestAVersionThatWasNeverSavedDoesNotHideItsOwner(t *testing.T) {
+	for _, others := range []string{"answer", "are cut off"} {
+		s := newScene(24)
+		saved, unsaved := s.versions(1)
+		if s.hold(s.nodes, saved...); others != "answer" {
+			serve(s.nodes, rpctest.Silent)
+		}
+		s.hold(s.nodes[:1], unsaved...)
+		s.read(Query{})
+		s.Advance(time.Minute)
+		s.restart()
+		s.hold(s.nodes, saved...)
+		if a, _ := s.read(Query{}); !slices.Equal(a.Records, unsaved) {
+			t.Errorf("when the others %s, %d records came (%v)", others, len(a.Records), a.Err)
+		}
+	}
+}
+
+func TestAFewStaleHoldersDoNotMakeAPageWithoutAnOwnerThatWasSeen(t *testing.T) {
+	s := newScene(24)
+	older, newer := s.versions(2)
+	s.hold(s.nodes, newer[0], older[1])
+	s.read(Query{})
+	s.Advance(time.Minute)
+	s.holdBehind(s.nodes)
+	s.hold(s.nodes[:6], older...)
+	if a, _ := s.read(Query{}); !errors.Is(a.Err, ErrTimedOut) {
+		t.Errorf("%d of 2 owners came (%v)", len(a.Records), a.Err)
+	}
+}
+
+// A floor stands in for marks that there is no room for, and cannot tell the records that were seen from those that were not.
+func TestAFloorHidesNoRecordThatWasNeverSeen(t *testing.T) {
+	s := newScene(24)
+	older, newer := s.versions(2)
+	s.Marks.set.Restore(mark{floorKey(older[0].Version().Owner), level{newer[0].Seq(), older[0].Version().Owner}})
+	s.hold(s.nodes, older...)
+	a, _ := s.read(Query{})
+	knownbug.Shows(t, "R10", slices.Equal(a.Records, older[1:]) && a.Next.After == 0, "the page lacks a live owner, and has no cursor")
+}

@@ -1,0 +1,100 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// rollCallAfter is how long a reader insists before it finds out whether only the holdouts are silent.
+// With the ordinary rounds they have then had rpc.ReplyWait, and the query can still end within five seconds.
+const rollCallAfter = rpc.ReplyWait * 2 / 3
+
+// followUp begins the next round of follow-ups once the lookups and the last round are over, or concludes.
+func (g *Reading) followUp() {
+	if g.open > 0 || g.following.Waiting() {
+		return
+	}
+	// Where many packets are lost, every honest witness could be put out by chance, and only the liars be left.
+	// The same goes for a round that most witnesses have missed, as they do when our own link drops out for a moment.
+	// Even the last round is then repeated while there is time, since a newer version that nobody has shown counts for nothing.
+	again := g.insisting.IsZero() && g.tally.mostOf(g.unanswered)
+	if g.round+1 < len(claimants) {
+		again = again || slices.ContainsFunc(g.lookups, (*lookup.Lookup).Lossy)
+	} else {
+		again = again && g.round+1 < maxRounds && g.deadline.At().Sub(g.env.Now()) > 4*g.Finder.Endpoint.Gauge.Patience()
+	}
+	for _, f := range g.unanswered {
+		g.tally.unanswered(f, again)
+	}
+	if g.unanswered, g.round = nil, g.round+1; g.round < len(claimants) || again {
+		g.chase()
+	}
+	if len(g.unanswered) > 0 {
+		return
+	}
+	switch d := g.draft(); {
+	case g.tally.cached && (!g.heardGroup() || g.stuck(d)):
+		g.leaveGroup()
+	case !g.tally.cached && len(d.open) > 0:
+		g.insist(d.open)
+	default:
+		g.conclude(d)
+	}
+}
+
+// chase sends the follow-ups of this round that are due, and not out already.
+func (g *Reading) chase() {
+	if g.recall(); !g.tally.complete() {
+		g.send(g.tally.followUps(g.env.Now(), min(g.round, len(claimants)-1), g.env.Rand))
+	}
+}
+
+// insist begins a further round for the owners that are open. Only the deadline ends those.
+func (g *Reading) insist(open []*owner) {
+	ep := g.Finder.Endpoint
+	if g.insisting.IsZero() {
+		g.insisting, g.round = g.env.Now(), len(claimants)
+	}
+	if g.pause.Running() {
+		return
+	}
+	if g.env.Reset(&g.pause, ep.Gauge.Patience()); ep.MayRetry(g.job, false) {
+		g.tally.rollCall = g.env.Since(g.insisting) >= rollCallAfter && ep.SilenceCounts()
+		g.send(g.tally.insistence(g.env.Now(), open, g.env.Rand))
+	}
+}
+
+func (g *Reading) send(followUps []*followUp) {
+	patience := g.Finder.Endpoint.Gauge.Patience()
+	for _, f := range followUps {
+		g.unanswered = append(g.unanswered, f)
+		// The witness has answered once, which shows how long it may need.
+		wait := max(patience, min(f.to.Took*5/4, 2*patience))
+		if f.relayed() {
+			wait += patience
+		}
+		g.following.Ask(f.to.Contact, f.get, wait, func(reply *wire.Packet, _ bool) { g.replied(f, reply.Body) })
+	}
+}
+
+// replied takes the reply to a follow-up. A late one does not bring its witness back in, but what it says is not lost.
+func (g *Reading) replied(f *followUp, reply wire.Body) {
+	i := slices.Index(g.unanswered, f)
+	switch body := reply.(type) {
+	case *wire.Answer:
+		if i >= 0 {
+			g.unanswered = slices.Delete(g.unanswered, i, i+1)
+			g.tally.release(f)
+		}
+		f.last = f.last || g.round+1 >= len(claimants) && i < 0
+		g.show(g.tally.followedUp(f, body))
+	case *wire.Refusal: // Any other refusal is as good as silence.
+		if i >= 0 && body.Reason == wire.Busy && f.get.Optional {
+			g.unanswered = slices.Delete(g.unanswered, i, i+1)
+			f.declined()
+		}
+	}
+}

@@ -1,0 +1,19 @@
+# R2: a holder that was put out took what it had listed with it
+
+**Found by** the audit under overload, then by a tester of histories with a thin uplink and a tester who wrote a lying peer.
+
+**How it showed.** A reader whose uplink dropped its follow-ups settled on pages that lacked owners, or on an old version. One lying holder got a withdrawn record returned in 89 lookups of 90.
+
+**Cause.** A witness that did not show what it had listed was put out, whatever the reason, and all its claims then counted for nothing. What was left of the tally was returned as complete.
+The liar brought that about with a version dated just within the holders' tolerance and just beyond the reader's. Each honest holder showed it in place of the one that it had listed, and was taken for a bluffer.
+
+**Fix.** `internal/dht/query/settle.go` keeps an owner open while most voters, out or not, list a version that has not been shown or have not spoken of that owner. The reader asks again, a few requests at a time, until the deadline. Late answers count.
+A witness is refuted for one owner, and not for all. A reader allows for the holders' clocks, and takes records up to 20 minutes ahead. One that is further ahead still makes good the claim of whoever shows it.
+
+**What cannot be told apart.** Sixteen members list a version and fall silent for good, and eight go on answering without it. Either the sixteen are placed IDs that bluff, and the key must be found, or they are honest and starved, and the eight replay.
+The reader sees the same packets. It waits for two seconds after the ordinary rounds, asks everyone once more, and believes those who answer if they are 8 or more, since an attacker can place a majority and cannot silence one without a flood. A reader whose own link is down or strained gets no such answers, and times out.
+`TestIDsThatOutnumberTheHonestHoldersCannotHideAKeyByBluffing` and `TestEightReplayersAreNotBelievedWhenAllHonestHoldersFallSilent` are that pair, and the second is expected to fail.
+
+**Tests.** `TestWhatMostHoldersListOutlastsTheirSilence`, `TestAnOwnerThatMostHoldersHaveNotSpokenOfIsNotSettled`, `TestALinkThatPassesFewRequestsStillGetsTheWholePage`, `TestReplayersAreNotBelievedWhenTheReadersLinkGoesDown` and `TestAVersionFromTheFutureDoesNotPutTheHonestHoldersOut` in `internal/dht/query`.
+
+**Cost.** Nothing on an ordinary lookup, and a minority of liars still costs three waits at most. Lookups that used to be wrong now take up to 10 s, or time out. Bluffers who are most of a home and fall silent cost about 3 s, and a time-out if fewer than 8 honest members answer. No format has changed.
