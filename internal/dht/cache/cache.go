@@ -98,12 +98,15 @@ func (c *Cache) servePage(q *rpc.Inquiry, get *wire.Get, p *page) {
 		return
 	}
 	a := &wire.Answer{Replica: true, More: p.more}
-	live := slices.DeleteFunc(slices.Clone(p.records), func(r record.Record) bool { return !r.Live(c.env.Now()) })
-	for _, r := range live {
-		a.Page = append(a.Page, r.Version())
+	var listed []record.Record
+	for _, r := range p.records {
+		// One that has expired since we last heard of it stays listed, so that the reader asks for its renewal.
+		if f := c.owners.latest(fact{newest: r, asOf: p.asOf}); f.newest.Live(f.asOf) {
+			listed, a.Page = append(listed, f.newest), append(a.Page, f.newest.Version())
+		}
 	}
-	first := int(get.Stripe) % max(len(live), 1)
-	reply(q, a, slices.Concat(live[first:], live[:first]))
+	first := int(get.Stripe) % max(len(listed), 1)
+	reply(q, a, slices.Concat(listed[first:], listed[:first]))
 }
 
 // reply sends a with as many of records as fit, or refuses if a itself does not.
@@ -150,9 +153,11 @@ func (c *Cache) fill(asked question, p *page) {
 		if c.fills, p.filling = c.fills-1, false; a.Err != nil {
 			return
 		}
-		p.records, p.more, p.asOf, p.due = a.Records, a.Next.After != 0, began, began.Add(refresh-spread+c.env.Jitter(spread))
 		for _, r := range a.Records {
-			known.Put(name{asked.key, r.Version().Owner}, fact{newest: r, asOf: began})
+			learn(known, name{asked.key, r.Version().Owner}, fact{newest: r, asOf: began})
 		}
+		p.records = slices.DeleteFunc(a.Records, func(r record.Record) bool { return !r.Live(began) })
+		p.records = p.records[:min(len(p.records), asked.Limit+wire.MaxSpares)]
+		p.more, p.asOf, p.due = a.Next.After != 0 || len(p.records) == asked.Limit+wire.MaxSpares, began, began.Add(refresh-spread+c.env.Jitter(spread))
 	})
 }

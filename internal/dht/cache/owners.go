@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
@@ -22,18 +20,18 @@ import (
 // the honest page. So an honest cache finds out. It asks few holders, because the reader is asking a whole group.
 
 const (
-	// A check asks one in checkShare of the home, at least 2 and at most maxChecked.
-	checkShare, maxChecked = 12, 16
 	// maxWaiting bounds the questions that wait for checks, and waitingEach those of one source.
 	maxWaiting, waitingEach = 256, 4
-	// Optional questions cause one check in optionalGap, after a burst.
+	// A question causes at most maxChecks in a row. It takes more than one only if the newer records do not fit in the holders' answers.
+	maxChecks = 3
+	// Optional questions about a key cause one check in optionalGap, after a burst.
 	optionalGap, optionalBurst = time.Second, 8
-	// After a check that no holder has answered, there is none for so long. The holders may be overloaded, and every reader would cause another.
+	// After a check that has failed, that key has none for so long. Its holders may be overloaded, and every reader would cause another.
 	checkPause = 2 * time.Second
-	// maxKnown is how many owners are remembered, at least.
-	maxKnown = 512
-	// drawLasts is how long a key's checks go to the same holders. It is less than an ID takes to leave a home and make way for another.
-	drawLasts = membership.RenewalPeriod
+	// maxKnown is how many owners are remembered, at least, and maxPaced how many keys.
+	maxKnown, maxPaced = 512, 64
+	// Every fact lasts for leastAge, so that an owner cannot have its holders asked for each reader.
+	leastAge = 400 * time.Millisecond
 )
 
 type owners struct {
@@ -43,14 +41,12 @@ type owners struct {
 	table   *routing.Table
 
 	// secret decides which holders are asked, and drawn is when it was.
-	secret   uint64
-	drawn    time.Time
-	known    *recent.Map[name, fact]
-	checks   []*check
-	waiting  []waiter
-	optional timer.Bucket
-	// failed is when a check last went unanswered.
-	failed time.Time
+	secret  uint64
+	drawn   time.Time
+	known   *recent.Map[name, fact]
+	paces   recent.Map[record.Key, pace]
+	checks  []*check
+	waiting []*waiter
 }
 
 type name struct {
@@ -58,22 +54,27 @@ type name struct {
 	owner record.Tag
 }
 
-// A fact is that the holders had nothing above newest, or if that is zero nothing above seq.
+// A pace limits the checks of one key. A stranger can ask about a key whose holders never answer, so none is shared.
+type pace struct {
+	optional timer.Bucket
+	// failed is when a check last did.
+	failed time.Time
+}
+
+// A fact is that the holders had nothing above newest, which may be zero, or above seq if that is higher.
 type fact struct {
 	newest record.Record
 	seq    uint64
 	asOf   time.Time
 }
 
-// A check is a question that has been put to some holders.
-type check struct {
-	key   record.Key
-	about []record.Version
-	// shown has the newest version of each owner that they have sent, and claims those that they had no room for.
-	shown  map[record.Tag]record.Record
-	claims []record.Version
-	// answered says that a replica has, and over that the time for more is up.
-	answered, over bool
+// lasts returns for how long f may be told to a reader whose clock is so far ahead of ours. An owner renews
+// a record half-way through its life, so what the holders had says nothing about the time of its expiry.
+func (f fact) lasts(ahead time.Duration) time.Duration {
+	if then := f.asOf.Add(ahead); !f.newest.IsZero() && f.newest.Live(then) {
+		return min(max(f.newest.Expires().Sub(then)/2, leastAge), maxAge)
+	}
+	return maxAge
 }
 
 // A waiter is a question that we have been asked.
@@ -81,19 +82,50 @@ type waiter struct {
 	*rpc.Inquiry
 	get    *wire.Get
 	source netip.AddrPort
-	// For each of get.Have, either known has its newest record, if any, or checks has the check that will tell.
+	// have names each owner once. For each, either known has its newest record, if any, or checks has the check that will tell.
+	have   []record.Version
 	known  []record.Record
 	checks []*check
+	// tries counts how often it has waited for checks.
+	tries int
 }
 
 // clear makes a new map, so that the fills and checks under way write to the old one.
-func (o *owners) clear() { o.known = new(recent.New[name, fact](maxKnown)) }
+func (o *owners) clear() {
+	o.known, o.paces = new(recent.New[name, fact](maxKnown)), recent.New[record.Key, pace](maxPaced)
+}
+
+// learn remembers f. It never forgets a newer record, since liars can see to it that a check which only they have answered ends last.
+func learn(known *recent.Map[name, fact], of name, f fact) {
+	if before, _ := known.Get(of); seqOf(before.newest) > seqOf(f.newest) {
+		f.newest = before.newest
+	}
+	if f.seq <= seqOf(f.newest) {
+		f.seq = 0
+	}
+	known.Put(of, f)
+}
+
+// latest returns a fact from a page, or what has been learned of its owner since. It puts back one that strangers' questions have pushed out.
+func (o *owners) latest(f fact) fact {
+	of := name{f.newest.Key(), f.newest.Version().Owner}
+	switch later, _ := o.known.Get(of); {
+	case seqOf(later.newest) < f.newest.Seq():
+		o.known.Put(of, f)
+	case later.seq > 0 || later.asOf.Before(f.asOf):
+		f.newest = later.newest
+	default:
+		return later
+	}
+	return f
+}
 
 func (o *owners) serve(q *rpc.Inquiry, get *wire.Get) {
-	w := waiter{q, get, o.ep.Source(q.Addr), make([]record.Record, len(get.Have)), make([]*check, len(get.Have))}
-	next := &check{key: get.Cached, shown: map[record.Tag]record.Record{}}
-	for i, have := range get.Have {
-		if f, _ := o.known.Get(name{get.Cached, have.Owner}); o.env.Since(f.asOf) <= maxAge && f.seq <= have.Seq {
+	have := lowestOfEach(get.Have)
+	w := &waiter{q, get, o.ep.Source(q.Addr), have, make([]record.Record, len(have)), make([]*check, len(have)), 1}
+	next, ahead := newCheck(get.Cached), q.Clock.Sub(o.env.Now())
+	for i, have := range w.have {
+		if f, ok := o.known.Get(name{get.Cached, have.Owner}); ok && o.env.Since(f.asOf) <= f.lasts(ahead) && f.seq <= have.Seq {
 			w.known[i] = f.newest
 		} else if j := slices.IndexFunc(o.checks, func(c *check) bool { return c.covers(get.Cached, have) }); j >= 0 {
 			w.checks[i] = o.checks[j]
@@ -113,155 +145,100 @@ func (o *owners) serve(q *rpc.Inquiry, get *wire.Get) {
 	}
 }
 
+// lowestOfEach names each owner once. A holder who is asked about one twice lists its record for the one, and withholds it for the other.
+func lowestOfEach(versions []record.Version) (each []record.Version) {
+	for _, v := range versions {
+		if i := slices.IndexFunc(each, func(had record.Version) bool { return had.Owner == v.Owner }); i >= 0 {
+			each[i].Seq = min(each[i].Seq, v.Seq)
+		} else {
+			each = append(each, v)
+		}
+	}
+	return each
+}
+
 // admits reports whether w may wait, and cause a new check if it needs one.
-func (o *owners) admits(w waiter, newCheck bool) bool {
+func (o *owners) admits(w *waiter, newCheck bool) bool {
 	theirs := 0
 	for _, other := range o.waiting {
 		if other.source == w.source {
 			theirs++
 		}
 	}
-	if len(o.waiting) == maxWaiting || theirs == waitingEach || newCheck && (o.ep.Queued() || o.env.Since(o.failed) < checkPause) {
+	p, _ := o.paces.Get(w.get.Cached)
+	if len(o.waiting) >= maxWaiting || theirs >= waitingEach || newCheck && (o.ep.Queued() || o.env.Since(p.failed) < checkPause) {
 		return false
 	}
 	if newCheck && w.get.Optional {
-		if o.optional.Owed(o.env.Now()) >= optionalBurst*optionalGap {
+		if p.optional.Owed(o.env.Now()) >= optionalBurst*optionalGap {
 			return false
 		}
-		o.optional.Spend(o.env.Now(), optionalGap)
+		p.optional.Spend(o.env.Now(), optionalGap)
+		o.paces.Put(w.get.Cached, p)
 	}
 	return true
 }
 
-// covers reports whether c will show if the holders have anything newer than v.
-func (c *check) covers(key record.Key, v record.Version) bool {
-	return c.key == key && slices.ContainsFunc(c.about, func(ours record.Version) bool { return ours.Owner == v.Owner && ours.Seq <= v.Seq })
-}
-
-// holders returns the home of point in an order that is random, and the same for every check. If each were a
-// new draw, a stranger could ask until the cache had drawn only liars, and it would tell their word to every reader.
-func (o *owners) holders(point keyspace.Point) []membership.Entry {
-	if o.env.Since(o.drawn) > drawLasts {
-		o.secret, o.drawn = o.env.Rand.Uint64(), o.env.Now()
-	}
-	home, salt := o.table.Home(point), keyspace.Mix(o.secret^uint64(point))
-	slices.SortFunc(home, func(a, b membership.Entry) int {
-		return cmp.Compare(keyspace.Mix(salt^uint64(a.Position)), keyspace.Mix(salt^uint64(b.Position)))
-	})
-	return o.table.TakeTurns(keyspace.Ball{Centre: point, Radius: o.members.Radius(membership.HomeSize)}, home)
-}
-
-// begin puts c to the first few holders, and ends it when all have answered or had their patience.
-func (o *owners) begin(c *check) {
-	began, known, point := o.env.Now(), o.known, c.key.Point(o.env.Network, 0)
-	var asking *rpc.Fanout
-	end := func() {
-		if !asking.Waiting() {
-			asking.Close()
-			o.end(c, known, began)
-		}
-	}
-	asking, o.checks = o.ep.Fanout(&rpc.Job{Purpose: wire.ForLookup}, end), append(o.checks, c)
-	home := o.holders(point)
-	n := min(max(len(home)/checkShare, 2), maxChecked)
-	spare := n / 2
-	for _, e := range home {
-		holder, ok := o.members.Contact(e)
-		if !ok || n == 0 || o.table.Liar(e.Position) {
-			continue
-		}
-		// A silent holder is asked besides, and not waited for. Otherwise each lost packet would be a new draw.
-		wait := o.ep.Gauge.Patience()
-		if !o.table.Silent(e.Position) {
-			n--
-		} else if spare, wait = spare-1, 0; spare < 0 {
-			continue
-		}
-		asking.Ask(holder, &wire.Get{Point: point, Have: c.about}, wait, func(reply *wire.Packet, _ bool) {
-			if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
-				c.heard(answer, o.env.VerifyRecord)
-			}
-		})
-	}
-	end()
-}
-
-func (c *check) heard(a *wire.Answer, verify func(record.Record) error) {
-	newer := func(v record.Version) bool {
-		return slices.ContainsFunc(c.about, func(have record.Version) bool { return have.Owner == v.Owner && have.Seq < v.Seq })
-	}
-	shown := false
-	for _, r := range a.Records {
-		if r.Key() != c.key || !newer(r.Version()) || verify(r) != nil {
-			continue
-		}
-		if shown = true; r.Supersedes(c.shown[r.Version().Owner]) {
-			c.shown[r.Version().Owner] = r
-		}
-	}
-	// The reader will hold a false claim against us. An honest holder makes claims only when it has run out of room.
-	if shown && a.Size() > wire.MaxDatagram/4 {
-		c.claims = append(c.claims, slices.DeleteFunc(a.Others, func(v record.Version) bool { return !newer(v) })...)
-	}
-	c.answered = c.answered || a.Replica
-}
-
-// claim returns the highest version of an owner's that was claimed and not shown, or 0.
-func (c *check) claim(owner record.Tag) (seq uint64) {
-	for _, v := range c.claims {
-		if v.Owner == owner && v.Seq > seqOf(c.shown[owner]) {
-			seq = max(seq, v.Seq)
-		}
-	}
-	return seq
-}
-
+// end learns what c has proved, and goes on with the questions that waited for it.
 func (o *owners) end(c *check, known *recent.Map[name, fact], began time.Time) {
 	for _, have := range c.about {
-		if f := (fact{newest: c.shown[have.Owner], asOf: began}); c.answered && c.claim(have.Owner) == 0 {
+		if f := (fact{newest: c.shown[have.Owner], asOf: began}); c.proves(have.Owner) {
 			if f.newest.IsZero() {
 				f.seq = have.Seq
 			}
-			// Liars can see to it that a check which only they have answered ends last.
-			if before, _ := known.Get(name{c.key, have.Owner}); seqOf(before.newest) > seqOf(f.newest) {
-				f.newest = before.newest
-			}
-			known.Put(name{c.key, have.Owner}, f)
+			learn(known, name{c.key, have.Owner}, f)
 		}
 	}
 	if !c.answered {
-		o.failed = o.env.Now()
+		p, _ := o.paces.Get(c.key)
+		p.failed = o.env.Now()
+		o.paces.Put(c.key, p)
 	}
 	c.over, o.checks = true, slices.DeleteFunc(o.checks, func(other *check) bool { return other == c })
-	all := o.waiting
-	o.waiting = slices.DeleteFunc(slices.Clone(all), waiter.ready)
-	for _, w := range all {
-		if w.ready() {
-			w.answer()
-		}
+	ready := slices.DeleteFunc(slices.Clone(o.waiting), func(w *waiter) bool { return !w.ready() })
+	o.waiting = slices.DeleteFunc(o.waiting, (*waiter).ready)
+	for _, w := range ready {
+		o.resume(w)
 	}
 }
 
-func (w waiter) ready() bool {
+// resume answers w, or asks again for the records that its checks had no room for. We pass on no holder's
+// unproven claim, since the reader would hold it against us if it were false.
+func (o *owners) resume(w *waiter) {
+	next := newCheck(w.get.Cached)
+	for i, c := range w.checks {
+		switch owner := w.have[i].Owner; {
+		case c == nil:
+		case c.proves(owner):
+			w.known[i], w.checks[i] = c.shown[owner], nil
+		case !c.answered:
+			w.Refuse(wire.CatchingUp) // To say nothing of an owner would be to vouch for the asker's version.
+			return
+		default:
+			w.checks[i], next.about = next, append(next.about, w.have[i])
+		}
+	}
+	switch w.tries++; {
+	case len(next.about) == 0:
+		w.answer()
+	case w.tries > maxChecks || !o.admits(w, true):
+		w.Refuse(wire.Busy)
+	default:
+		o.waiting = append(o.waiting, w)
+		o.begin(next)
+	}
+}
+
+func (w *waiter) ready() bool {
 	return !slices.ContainsFunc(w.checks, func(c *check) bool { return c != nil && !c.over })
 }
 
 // answer lists every version that is newer than the asker's, and sends as many as fit.
-func (w waiter) answer() {
+func (w *waiter) answer() {
 	a, records := &wire.Answer{Replica: true}, []record.Record{}
-	for i, have := range w.get.Have {
-		newest, claim := w.known[i], uint64(0)
-		if c := w.checks[i]; c != nil {
-			if newest, claim = c.shown[have.Owner], c.claim(have.Owner); !c.answered {
-				w.Refuse(wire.CatchingUp) // To say nothing of an owner would be to vouch for the asker's version.
-				return
-			}
-		}
-		if seq := max(seqOf(newest), claim); seq > have.Seq {
-			a.Others = append(a.Others, record.Version{Owner: have.Owner, Seq: seq})
-		}
-		if seqOf(newest) > have.Seq {
-			records = append(records, newest)
+	for i, have := range w.have {
+		if newest := w.known[i]; seqOf(newest) > have.Seq {
+			a.Others, records = append(a.Others, newest.Version()), append(records, newest)
 		}
 	}
 	reply(w.Inquiry, a, records)

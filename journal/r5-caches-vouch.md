@@ -1,0 +1,19 @@
+# R5: caches vouched for what they had not heard
+
+**Found by** the simulator's `hot-flux`, a tester who wrote a lying peer, and a tester of histories.
+
+**How it showed.** One request to each cache let 6% of liars bring a withdrawn record back. A record with a lifetime of 10 s, renewed in time, was "not found" in bursts. `hot-flux` had stale answers.
+
+**Causes and fixes,** in `internal/dht/cache` but for the last.
+
+- A question that named an owner twice had the holders list its withdrawal and not show it, and the cache took that for "nothing newer". It now names each owner once, and an answer that lists what it does not show proves nothing about that owner.
+- One answer was enough for a check, and where the honest holders' uplinks are full that one is a liar's. Now both holders must answer, or one of them and a third. If most of the home is silent, the silent are not passed over.
+- A cache passed on holders' claims, and readers put it out when those were false. It now fetches the records itself, in up to three checks, or refuses.
+- A failed check paused those of all keys, and all keys shared one budget for optional checks. Both are now for each key.
+- A cache dropped records from its page as they expired, and answered with the rest. It now lists them until it has heard from the holders since. The reader asks about any record with under 3 s left, and the cache relies on what it has heard for half of the life that the record then had.
+  To stop serving the whole page at its first expiry would have let one owner with a short lifetime keep every cache of the key cold.
+
+**Tests.** All of `internal/dht/cache/check_test.go`.
+
+**Cost.** A check sends a third request and waits longer if one holder is silent. More checks fail, and their readers go to another group or to the home. For the last 3 s of a cached record, its readers take one more round trip.
+A cache's page may now list an expired version, which earlier readers leave out as they did before.
