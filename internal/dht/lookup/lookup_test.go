@@ -99,6 +99,9 @@ func TestNothingIsSentToAnInventedMemberOrAPrivateAddress(t *testing.T) {
 	if r := s.look(); r.Steps()[0].Outcome != Lied {
 		t.Errorf("a lister who invents members is shown as %v", r.Steps()[0].Outcome)
 	}
+	if !slices.Contains(s.caught, s.listers[0].Position) || slices.Contains(s.caught, s.listers[4].Position) {
+		t.Errorf("those remembered as liars are %v", s.caught)
+	}
 }
 
 func TestListsThatComeLateCannotKeepALookupOpen(t *testing.T) {

@@ -32,6 +32,8 @@ type scene struct {
 	listers, spares []*rpctest.Node
 	// lately is the size that the network had, if it has shrunk.
 	lately float64
+	// caught are the positions of those who were reported as liars.
+	caught []keyspace.Point
 }
 
 func newScene() *scene {
@@ -74,7 +76,8 @@ func (*scene) Lapsed(keyspace.Point) []wire.Contact { return nil }
 func (s *scene) LatelySize() float64                { return max(s.lately, s.Size()) }
 func (*scene) Crowded(keyspace.Point) bool          { return false }
 
-func (*scene) Caught(keyspace.Point)      {}
+func (s *scene) Caught(position keyspace.Point) { s.caught = append(s.caught, position) }
+
 func (*scene) Silent(keyspace.Point) bool { return false }
 
 func (*scene) Misses(keyspace.Point) (int, bool) { return 0, false }

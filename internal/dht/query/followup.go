@@ -168,7 +168,7 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) []record.Record {
 	records := slices.DeleteFunc(slices.Clone(a.Records), func(r record.Record) bool { return !f.about(r.Version().Owner) })
 	news, honest := t.show(records)
 	if !honest {
-		w.out, w.mute, w.forged = true, false, true
+		w.out, w.mute, w.forged, w.caught = true, false, true, true
 		return news
 	}
 	if w.Replica && !a.Replica && !w.about.ToCache() && len(records) == 0 {
@@ -197,6 +197,8 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) []record.Record {
 		o.lacked = o.lacked || a.Replica && a.Lacks&(1<<i) != 0
 		if w.unshown(o) > 0 && (i == 0 || !full) {
 			w.out, w.mute, w.refuted = true, false, append(w.refuted, o.tag)
+			// A dead version can be swept away between two answers, and a cache can forget. A holder's live one is only ever replaced.
+			w.caught = w.caught || a.Replica && !w.about.ToCache() && o.unshownOf(w.claims[:w.onPage]) > 0
 		}
 	}
 	return news

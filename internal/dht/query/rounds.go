@@ -90,7 +90,9 @@ func (g *Reading) replied(f *followUp, reply wire.Body) {
 			g.tally.release(f)
 		}
 		f.last = f.last || g.round+1 >= len(claimants) && i < 0
-		g.show(g.tally.followedUp(f, body))
+		if g.show(g.tally.followedUp(f, body)); f.to.caught {
+			g.Finder.Directory.Caught(f.to.Contact.Position)
+		}
 	case *wire.Refusal: // Any other refusal is as good as silence.
 		if i >= 0 && body.Reason == wire.Busy && f.get.Optional {
 			g.unanswered = slices.Delete(g.unanswered, i, i+1)

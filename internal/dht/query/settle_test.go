@@ -270,3 +270,28 @@ func TestALaterPageWaitsForTheOwnersThatMostHoldersList(t *testing.T) {
 		t.Errorf("%d records came, and the cursor is %v (%v)", len(a.Records), a.Next, a.Err)
 	}
 }
+
+// Once its honest peers are gone or out of reach, a reader that knows the rest for liars times out.
+func TestAHolderThatIsCaughtInAFollowUpIsNotBelievedAloneLater(t *testing.T) {
+	for _, forges := range []bool{true, false} {
+		s := newScene(24)
+		older, newer := s.versions(1)
+		d := record.Draft{Key: key, Owner: newer[0].Owner(), Seq: newer[0].Seq() + 1, Expires: newer[0].Expires(), Keep: newer[0].Keep()}
+		forged, _ := d.Sign(s.Finder.Env.Network, s.nodes[0].Env.Keys)
+		serve(s.nodes[:1], func(q *rpc.Inquiry) {
+			a := &wire.Answer{Replica: true, Whole: true}
+			if q.Body.(*wire.Get).Limit > 0 {
+				a.Page = []record.Version{forged.Version()}
+			} else if forges {
+				a.Records = []record.Record{forged}
+			}
+			q.Reply(a)
+		})
+		s.read(Query{})
+		s.holdBehind(s.nodes)
+		s.hold(s.nodes[:1], older...)
+		if a, _ := s.read(Query{}); !errors.Is(a.Err, ErrTimedOut) {
+			t.Errorf("forging %t: %d records came (%v)", forges, len(a.Records), a.Err)
+		}
+	}
+}
