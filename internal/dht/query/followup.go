@@ -19,8 +19,8 @@ var claimants = [...]int{1, 4, math.MaxInt}
 // maxRounds includes the repeats of the last round, which only a majority of the witnesses can cause.
 const maxRounds = len(claimants) + 2
 
-// recordsEach is how many records of the usual size fit in an answer.
-const recordsEach = 6
+// An answer has about recordsRoom bytes for records, which is maxEach of the usual size.
+const recordsRoom, maxEach = 1050, 6
 
 // A followUp is a request to a witness about particular owners.
 type followUp struct {
@@ -59,25 +59,41 @@ type batch struct {
 	// order has the witnesses in the order in which to ask them. Those who are asked anyway come first, which saves requests.
 	order []*witness
 	// voters is how many there are, and last says that this is the last of the ordinary rounds, or comes after it.
-	voters   int
-	last     bool
+	voters int
+	last   bool
+	// each is how many claims one request may have.
+	each     int
 	requests []*followUp
 }
 
 func (t *tally) newBatch(last bool, random *rand.Rand) *batch {
-	return &batch{tally: t, order: env.Draw(random, slices.Clone(t.witnesses), len(t.witnesses)), voters: t.voters(), last: last}
+	b := &batch{tally: t, order: env.Draw(random, slices.Clone(t.witnesses), len(t.witnesses)), voters: t.voters(), last: last, each: 1}
+	// In the last round a claim that is left standing keeps its owner off the page, so nobody must be able to plead lack of room.
+	if !last {
+		b.each = t.recordsEach()
+	}
+	return b
+}
+
+// recordsEach returns how many of this key's records are likely to fit in an answer. To ask for more would leave the rest to
+// later rounds, which ask several witnesses for each, and a page of long records would fill the holders' uplinks.
+func (t *tally) recordsEach() int {
+	sizes := []int{0}
+	for _, o := range t.owners {
+		if !o.best.IsZero() {
+			sizes = append(sizes, wire.RecordSize(o.best))
+		}
+	}
+	slices.Sort(sizes)
+	return min(max(recordsRoom/max(sizes[len(sizes)/2], 1), 1), maxEach)
 }
 
 // add has w asked to show the version of o's that it claims, or with a claim of 0 whether it has a newer one than we do.
 func (b *batch) add(w *witness, o *owner, claim uint64) {
-	each := recordsEach
-	if b.last {
-		each = 1 // A claim that is left standing keeps its owner off the page, so now nobody can plead lack of room.
-	}
 	// Liars can list other owners for every reader. If caches had to ask the holders about them all, there might as well be no caches.
 	claimed, optional := claim > 0, b.cached && claim == 0 && o.fringe(b.voters)
 	i := slices.IndexFunc(b.requests, func(f *followUp) bool {
-		return f.to == w && f.get.Optional == optional && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < each)
+		return f.to == w && f.get.Optional == optional && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < b.each)
 	})
 	if i < 0 {
 		i, b.requests = len(b.requests), append(b.requests, &followUp{to: w, get: new(w.about), last: b.last, rollCall: b.rollCall})
@@ -99,7 +115,7 @@ func (b *batch) add(w *witness, o *owner, claim uint64) {
 	f.claims = append(f.claims, record.Version{Owner: o.tag, Seq: claim})
 	b.chased[f.claims[len(f.claims)-1]]++
 	// One that has a full request goes to the back, so that a page of large records is spread over many.
-	if len(f.claims) == each {
+	if len(f.claims) == b.each {
 		b.order = append(slices.DeleteFunc(b.order, func(other *witness) bool { return other == w }), w)
 	}
 }

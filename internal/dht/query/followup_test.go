@@ -90,3 +90,27 @@ func TestALinkThatDropsOneRoundOfFollowUpsLetsNoOldVersionThrough(t *testing.T) 
 		}
 	}
 }
+
+func TestAPageOfLongRecordsTakesOneRequestForEach(t *testing.T) {
+	s := newScene(24)
+	var long []record.Record
+	for _, owner := range s.Scatter(wire.MaxLimit, rpctest.Anywhere) {
+		d := record.Draft{Key: key, Owner: owner.Key, Seq: record.SeqAt(s.Now()), Expires: s.Now().Add(time.Hour), Keep: s.Now().Add(time.Hour)}
+		d.Addresses = slices.Repeat([][]byte{make([]byte, 190)}, 3)
+		r, _ := d.Sign(owner.Env.Network, owner.Env.Keys)
+		long = append(long, r)
+	}
+	s.hold(s.nodes, long...)
+	followUps := 0
+	tamper(s.nodes, func(get *wire.Get, a *wire.Answer) bool {
+		if get.Limit == 0 {
+			followUps++
+		} else {
+			a.Records = long[:1]
+		}
+		return true
+	})
+	if a, _ := s.read(Query{}); len(a.Records) != len(long) || followUps > len(long) {
+		t.Errorf("%d records came after %d follow-ups (%v)", len(a.Records), followUps, a.Err)
+	}
+}
