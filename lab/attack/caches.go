@@ -46,11 +46,15 @@ func (a *Attacker) serveAboutHotKeys(q inquiry, get *wire.Get) wire.Body {
 		return &wire.Answer{Filling: q.Position%2 == 0} // One reader is to wait, and another to go to the holders.
 	case q.behaviour == scenario.Bluff && get.Optional:
 		return &wire.Refusal{Reason: wire.Busy}
-	case q.behaviour == scenario.Replay && get.Limit > 0:
+	case (q.behaviour == scenario.Replay || q.behaviour == scenario.Recant) && get.Limit > 0:
 		// Readers get different pages, so that honest caches have seldom been asked about those owners before.
 		old := a.hoarded(q, get, replayedPages*get.Limit)
 		first := int(keyspace.Mix(uint64(q.Position)) % uint64(max(len(old)-get.Limit, 0)+1))
-		return answerOf(q, get, old[first:min(first+get.Limit, len(old))])
+		old = old[first:min(first+get.Limit, len(old))]
+		if q.behaviour == scenario.Recant {
+			a.poison(get, old)
+		}
+		return answerOf(q, get, old)
 	}
 	return nil
 }

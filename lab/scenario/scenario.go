@@ -151,6 +151,7 @@ const (
 	// These are defined by their aim, and use whatever the protocol allows.
 	Bluff  = "bluff"  // keep a call open by claims that are never proved
 	Decoy  = "decoy"  // get the gang's own records onto the page in place of real ones
+	Recant = "recant" // have a reader give up on what the honest holders list, by records that are dated ahead or taken back
 	Freeze = "freeze" // bend what a peer measures, so that it stalls or settles too soon
 	Feign  = "feign"  // pose as a home that is overloaded, which a reader must wait for
 	Drag   = "drag"   // have a peer take the whole network for overloaded
