@@ -30,6 +30,8 @@ type Result struct {
 	Early bool
 	// Records are a lookup's answer, or the one record that was saved.
 	Records []record.Record
+	// Dead are the withdrawals and the expired versions that a lookup has seen. The lab holds it to them.
+	Dead []record.Record
 	// Next is the Query.From of a lookup's next page, or zero.
 	Next query.Cursor
 	// Unsure says that the page has all that is to be had for now, though there may be more.
@@ -77,7 +79,7 @@ func (p *Peer) Lookup(now time.Time, q Query) Call {
 				a.Err = p.whyTimedOut()
 			}
 			c.job.Cost = c.job.Cost.Plus(found.Cost)
-			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Next: a.Next, Unsure: a.Unsure, Attacked: a.Attacked, Steps: a.Steps, Presence: found})
+			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Dead: a.Dead, Next: a.Next, Unsure: a.Unsure, Attacked: a.Attacked, Steps: a.Steps, Presence: found})
 		}
 		if q.Online {
 			c.stop = p.checker.Search(&p.reader, &c.job, q, early, done).Stop

@@ -26,6 +26,8 @@ type Answer struct {
 	// Records are the signed bytes of a lookup's answer, or of the record that was saved.
 	Records  [][]byte
 	Receipts []check.Receipt
+	// Dead are the signed bytes of the withdrawals and the expired versions that a lookup saw.
+	Dead [][]byte
 	// Walk says which page a lookup was for, and Cursor is a hash of the cursor for the next, or 0 if there is none.
 	Walk   Walk
 	Cursor uint32
@@ -55,16 +57,19 @@ type Scribe struct {
 func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 	key := s.Plan.RecordKey(step.Key, s.PublicKey)
 	call := history.Call{Peer: step.Peer, Key: step.Key, Start: step.At, End: a.End, Outcome: a.Outcome, Cost: a.Cost}
-	var records []history.Record
+	var records, dead []history.Record
 	for _, signed := range a.Records {
 		records = append(records, s.Verifier.Record(key.Append(nil), signed))
+	}
+	for _, signed := range a.Dead {
+		dead = append(dead, s.Verifier.Record(key.Append(nil), signed))
 	}
 	for i, presence := range a.Presences {
 		records[i].Presence = presence
 	}
 	if step.Do == plan.Lookup {
 		return history.Line{Lookup: &history.Lookup{
-			Call: call, FollowUp: step.FollowUp, Newcomer: step.Newcomer, First: a.First, Records: records,
+			Call: call, FollowUp: step.FollowUp, Newcomer: step.Newcomer, First: a.First, Records: records, Dead: dead,
 			Online: s.AsksOnline(step), Answered: a.Answered, CheckCost: a.CheckCost,
 			Page: a.Walk.page, Began: a.Walk.began, Cursor: a.Cursor, More: step.FollowUp && a.Cursor != 0 && !a.Walk.endless(s.Plan),
 		}}

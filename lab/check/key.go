@@ -36,6 +36,8 @@ type lookup struct {
 	// If it asked who is online: the key had an honest provider that was up, and the answer began with one.
 	providerUp, onlineFirst bool
 	excused                 bool // It returned an older version, but every honest copy of the newer was gone.
+	// denies says that it failed with a wrong answer: it lacked an owner who was due, and said that there were no more.
+	denies bool
 	// These say that it breaks a rule that is reported and not enforced. See [Lookups].
 	displaced, padded bool
 	// rest is the later pages of a follow-up.

@@ -113,4 +113,9 @@ func (k *key) judgeAnswer(n *network, all owners, l *lookup) {
 	default:
 		k.judgeFullPage(n, all, l, page)
 	}
+	// A time-out or a cursor says that there may be more. Without either, the node has said that there is not.
+	if l.failure != right && l.failure != wrong && l.Cursor == 0 && !page.full() &&
+		(l.Outcome == history.OK || l.Outcome == history.NotFound) {
+		l.denies = slices.ContainsFunc(all, func(o *owner) bool { return o.due(l.Call) != nil && !page.has(o.id) })
+	}
 }

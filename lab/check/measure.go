@@ -35,6 +35,8 @@ type class struct {
 	// displaced and padded count lookups that were right, but for a rule that is only reported.
 	displaced, padded int
 	cost              history.Cost
+	// falseNotFound and shortPages count the failures that were wrong answers.
+	falseNotFound, shortPages int
 
 	lastKey history.KeyID
 	byKey   []Tally
@@ -117,11 +119,11 @@ func (m *meter) addLookup(k *key, l *lookup) {
 	case k.targetAt(l.Start):
 		m.targets.addLookup(l)
 		m.sliceAt(l.Start).Targets.add(l.failure)
-		m.noteFailure("targets", l.failure, l)
+		m.noteLookup("targets", l)
 	default:
 		m.lookups.addLookup(l)
 		m.sliceAt(l.Start).Lookups.add(l.failure)
-		m.noteFailure("lookups", l.failure, l)
+		m.noteLookup("lookups", l)
 		if m.run.network.calm(l.Start) {
 			m.calm.addLookup(l)
 		}
@@ -160,6 +162,14 @@ func (m *meter) addPublish(k *key, p publish) {
 	}
 }
 
+// noteLookup gives wrong answers examples of their own.
+func (m *meter) noteLookup(class string, l *lookup) {
+	if l.denies && len(m.WrongAnswers) < 3*examples {
+		m.WrongAnswers = append(m.WrongAnswers, l.String())
+	}
+	m.noteFailure(class, l.failure, l)
+}
+
 func (m *meter) noteFailure(class string, f failure, call fmt.Stringer) {
 	if f == right || f == wrong { // Violations are shown as evidence.
 		return
@@ -195,6 +205,11 @@ func (c *class) addLookup(l *lookup) {
 	c.add(l.Call, l.failure)
 	if l.honestFirst {
 		c.honestFirst++
+	}
+	if l.denies && len(l.Records) == 0 {
+		c.falseNotFound++
+	} else if l.denies {
+		c.shortPages++
 	}
 	if l.failure == right && l.displaced {
 		c.displaced++
@@ -236,6 +251,7 @@ func (c *class) asLookups(p *price) Lookups {
 		Undisplaced: ratio(c.failures[right]-c.displaced, len(c.waits)), Unpadded: ratio(c.failures[right]-c.padded, len(c.waits)),
 		NotFound: c.failures[notFound], TimedOut: c.failures[timedOut], Incomplete: c.failures[incomplete],
 		Buried: c.failures[buried], Wrong: c.failures[wrong], Broken: c.failures[broken],
+		FalseNotFound: c.falseNotFound, ShortPages: c.shortPages,
 		FirstP50: percentile(c.firsts, 0.5), FirstP99: percentile(c.firsts, 0.99), FirstWaits: distribution(c.firsts),
 	}
 }

@@ -341,3 +341,17 @@ func BenchmarkJudge(b *testing.B) {
 		}
 	}
 }
+
+func TestWrongAnswersAreCountedApartFromOtherFailures(t *testing.T) {
+	s := tell(t)
+	all := s.providers(3)
+	s.finds(bob, 100)
+	s.finds(bob, 110, all[:2]...)
+	// These fail without saying anything false: a time-out, a page that leads on, and a key that is not a minute old.
+	s.finds(bob, 120).Outcome = history.TimedOut
+	s.finds(bob, 130, all[:2]...).Cursor = 1
+	s.finds(bob, 20)
+	if l := s.breaksNothing().Lookups; l.FalseNotFound != 1 || l.ShortPages != 1 || l.NotFound != 2 || l.Incomplete != 2 {
+		t.Errorf("got %+v", l)
+	}
+}

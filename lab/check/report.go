@@ -44,6 +44,8 @@ type Report struct {
 	Expectations []Expectation `json:"expectations,omitempty"`
 	Evidence     []Example     `json:"evidence,omitempty"` // The first few violations of each rule.
 	Failures     []Example     `json:"failures,omitempty"` // The first few calls that failed in each way.
+	// WrongAnswers are the first few lookups that lacked an owner, and said that there were no more.
+	WrongAnswers []string `json:"wrong_answers,omitempty"`
 
 	Faults   []Fault `json:"faults,omitempty"`
 	Timeline []Slice `json:"timeline,omitempty"`
@@ -119,6 +121,10 @@ type Lookups struct {
 	Buried     int `json:"buried"`
 	Wrong      int `json:"wrong"`
 	Broken     int `json:"broken"`
+	// Those of them that were wrong answers, since they lacked an owner who had been live for a minute, and
+	// said that there were no more: by not-found, or by a page that was not full and had no cursor.
+	FalseNotFound int `json:"false_not_found"`
+	ShortPages    int `json:"short_pages"`
 
 	// The wait for the first verified record, settled or not.
 	FirstP50   Millis       `json:"first_p50_ms"`

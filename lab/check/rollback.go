@@ -13,7 +13,9 @@ import (
 type showing struct {
 	*history.Call
 	records []history.Record
-	source  fmt.Stringer // The lookup or the publish.
+	// dead are the honest owners' versions that it saw and could not return. They bind the client as the others do.
+	dead   []history.Record
+	source fmt.Stringer // The lookup or the publish.
 	// chosen is the earliest moment at which the client can have chosen the records.
 	chosen time.Duration
 }
@@ -22,13 +24,14 @@ type showing struct {
 func (k *key) judgeRollbacks(n *network) {
 	var all []showing
 	for i := range k.lookups {
-		if l := &k.lookups[i]; len(l.Records) > 0 {
-			all = append(all, showing{&l.Call, l.Records, l, n.returned(l.Call)})
+		if l := &k.lookups[i]; len(l.Records)+len(l.Dead) > 0 {
+			dead := slices.DeleteFunc(slices.Clone(l.Dead), func(r history.Record) bool { return r.Forged || !n.peer(r.Owner).honest })
+			all = append(all, showing{&l.Call, l.Records, dead, l, n.returned(l.Call)})
 		}
 	}
 	for _, p := range k.publishes {
 		if p.Outcome == history.OK {
-			all = append(all, showing{&p.Call, []history.Record{p.Record}, p, p.Start})
+			all = append(all, showing{&p.Call, []history.Record{p.Record}, nil, p, p.Start})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b showing) int { return cmp.Or(cmp.Compare(a.Peer, b.Peer), cmp.Compare(a.End, b.End)) })
@@ -49,13 +52,17 @@ func (k *key) judgeRollbacks(n *network) {
 			}
 			highest[r.Owner] = max(highest[r.Owner], r.Seq)
 		}
+		for _, r := range s.dead {
+			highest[r.Owner] = max(highest[r.Owner], r.Seq)
+		}
 	}
 }
 
 // judgeRollback looks among a client's earlier calls for a higher number that it must have remembered when it showed r.
 func (k *key) judgeRollback(n *network, earlier []showing, s showing, r history.Record) bool {
 	for _, before := range slices.Backward(earlier) {
-		i := slices.IndexFunc(before.records, func(b history.Record) bool {
+		seen := slices.Concat(before.records, before.dead)
+		i := slices.IndexFunc(seen, func(b history.Record) bool {
 			return b.Owner == r.Owner && b.Seq > r.Seq && !b.Forged
 		})
 		if i < 0 || before.End >= s.chosen || !n.peer(s.Peer).remembers(*before.Call, s.End) {
@@ -65,7 +72,7 @@ func (k *key) judgeRollback(n *network, earlier []showing, s showing, r history.
 			l.failure = wrong
 		}
 		k.violates(rollback, s.End, fmt.Sprintf("peer %d went back from seq %d to seq %d of owner %d",
-			s.Peer, before.records[i].Seq, r.Seq, r.Owner), before.source, s.source)
+			s.Peer, seen[i].Seq, r.Seq, r.Owner), before.source, s.source)
 		return true
 	}
 	return false

@@ -108,6 +108,14 @@ func TestRollback(t *testing.T) {
 			s.saved(10, withdrawal(2))
 			s.finds(alice, 11, seq(1))
 		},
+		"below a withdrawal that it saw": func(s *story) {
+			s.finds(bob, 20).Dead = []history.Record{withdrawal(2)}
+			s.finds(bob, 30, seq(1))
+		},
+		"below an expired update that it saw": func(s *story) {
+			s.finds(bob, 20, by(carol, 1)).Dead = []history.Record{expiring(seq(2), 10)}
+			s.finds(bob, 30, seq(1))
+		},
 		"an owner counts down": func(s *story) {
 			s.saved(10, seq(2))
 			s.saved(20, seq(1))

@@ -58,6 +58,8 @@ type Lookup struct {
 	// First is when the first verified record arrived. Left out, it is End.
 	First   time.Duration `json:"first,omitempty"`
 	Records []Record      `json:"records,omitempty"`
+	// Dead are the withdrawals and the expired versions that the node verified. Only the simulator can tell.
+	Dead []Record `json:"dead,omitempty"`
 
 	// Online says that it asked who is online. Answered is when an owner on the page was first known to be, and
 	// CheckCost the part of Cost that finding out took. A real run knows neither, and gives End and nothing.

@@ -77,7 +77,7 @@ func (v *view) tabulate() {
 	for _, f := range v.Faults {
 		classes = append(classes, class[check.Lookups]{fmt.Sprintf("%s at %.0f s", f.Kind, f.From), f.Lookups})
 	}
-	var failures []string
+	var failures, wrongAnswers []string
 	for _, c := range classes {
 		l := c.calls
 		table.add(c.name, l.Calls, l.Success)
@@ -86,6 +86,9 @@ func (v *view) tabulate() {
 			tally{l.Buried, "buried"}, tally{l.Wrong, "wrong"}, tally{l.Broken, "broken"},
 		); causes != "" {
 			failures = append(failures, c.name+": "+causes)
+		}
+		if kinds := some(tally{l.FalseNotFound, "false not-found"}, tally{l.ShortPages, "short with no cursor"}); kinds != "" {
+			wrongAnswers = append(wrongAnswers, c.name+": "+kinds)
 		}
 	}
 	table.add("online first", v.Online.Calls, v.Online.First)
@@ -112,6 +115,7 @@ func (v *view) tabulate() {
 		v.state("Cursor", fmt.Sprintf("%d of %d walks left out an owner", v.Walks.Failed, v.Walks.Count))
 	}
 	v.state("Failed", failures...)
+	v.state("Wrong answers", wrongAnswers...)
 	v.state("Counted apart", some(
 		tally{v.Apart.Interrupted, "interrupted"}, tally{v.Apart.FollowUps, "follow-ups"},
 		tally{v.Apart.StaleExcused, "stale but excused"}, tally{v.Apart.EarlyUnsaved, "early publishes not saved"},

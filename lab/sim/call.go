@@ -88,6 +88,9 @@ func (s *shard) returned(n *node, r *dht.Result) {
 	for _, rec := range r.Records {
 		answer.Records = append(answer.Records, []byte(rec.Signed()))
 	}
+	for _, rec := range r.Dead {
+		answer.Dead = append(answer.Dead, []byte(rec.Signed()))
+	}
 	for i := range r.Receipts {
 		receipt := &r.Receipts[i]
 		answer.Receipts = append(answer.Receipts, check.Receipt{Peer: receipt.Peer[:], Signature: receipt.Signature[:]})

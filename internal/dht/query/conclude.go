@@ -84,6 +84,9 @@ func (g *Reading) conclude(d draft) {
 		case empty:
 			a.Err = ErrNotFound
 		}
+		if err == nil {
+			a.Dead = g.tally.dead(g.env.Now())
+		}
 		g.finish(a)
 	})
 }
