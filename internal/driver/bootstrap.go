@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// resolvePeriod is how often a peer that hears from nobody resolves names again. It may have started before
+	// resolvePeriod is how often a peer that hears from nobody resolves names again, and at first it does so sooner. It may have started before
 	// its link was up, or a name may have moved. Any other peer does so once in refreshPeriod, since it may be on an island.
 	resolvePeriod, refreshPeriod = 30 * time.Second, 10 * time.Minute
 	// maxPerName bounds how many addresses one name can have us ask.
@@ -41,7 +41,7 @@ func splitBootstrap(contacts []files.Contact) (literal []wire.Contact, named []f
 // known, so that a slow name holds up neither the start nor the other names.
 func (d *Driver) resolve(ctx context.Context, literal []wire.Contact, named []files.Contact) {
 	resolved := make([][]wire.Contact, len(named)) // under d.mu
-	for due, last := true, time.Now(); ; {
+	for due, last, wait := true, time.Now(), time.Second; ; wait = min(2*wait, resolvePeriod) {
 		var names sync.WaitGroup
 		for i := 0; due && i < len(named); i++ {
 			names.Go(func() {
@@ -59,7 +59,7 @@ func (d *Driver) resolve(ctx context.Context, literal []wire.Contact, named []fi
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(resolvePeriod):
+		case <-time.After(wait):
 		}
 		d.Inspect(func(p *dht.Peer, now time.Time) {
 			due = p.Role() == dht.Joining || p.Unanswered(now) > resolvePeriod/2 || time.Since(last) > refreshPeriod

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,6 +94,11 @@ func Start(cfg Config) (_ *Driver, err error) {
 	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
 		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
+	}
+	for _, c := range named {
+		if !slices.Contains(core.Named, c.Key) {
+			core.Named = append(core.Named, c.Key)
+		}
 	}
 	rand.Read(core.Seed[:])
 	if cfg.Settled != nil {

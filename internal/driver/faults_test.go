@@ -244,3 +244,30 @@ func TestALogThatNobodyReadsDoesNotStopTheNode(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberWithoutItsStoreIsNoFounderWhileItsBootstrapNameDoesNotResolve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var resolves atomic.Bool
+		defer func(real func(context.Context, string, string) ([]netip.Addr, error)) { lookUpIPs = real }(lookUpIPs)
+		lookUpIPs = func(context.Context, string, string) ([]netip.Addr, error) {
+			if !resolves.Load() {
+				return nil, errors.New("no name server yet")
+			}
+			return []netip.Addr{netip.MustParseAddr("10.0.0.1")}, nil
+		}
+		net := new(lan)
+		start(t, Config{Identity: identityOf(1), Socket: net.listen("10.0.0.1:7500", false), Disk: new(gatedDisk)})
+		d := start(t, Config{
+			Identity: identityOf(2), Socket: net.listen("10.0.1.1:7500", false), Disk: new(gatedDisk),
+			Bootstrap: []files.Contact{{Key: identityOf(1).Secret.Key(), Host: "founder.test", Port: 7500}},
+		})
+		defer d.Close()
+		if time.Sleep(5 * time.Second); !status(d).KnowsOthers {
+			t.Error("it takes itself for the only member")
+		}
+		resolves.Store(true)
+		if time.Sleep(10 * time.Second); status(d).Contacts == 0 {
+			t.Error("it has not joined 10 s after the name has come to resolve")
+		}
+	})
+}

@@ -35,6 +35,8 @@ type Book struct {
 	// seeds are members of our zone that joining found, by several independent paths.
 	seeds   []wire.Contact
 	started time.Time
+	// named are the given peers whose addresses must be looked up first.
+	named []identity.Key
 	// settled says that the peer has been introduced, in this life or an earlier one.
 	settled bool
 	// expected is the size of the network by the peer's link, or 0. waitedBefore is for how long earlier lives were not introduced.
@@ -57,6 +59,9 @@ func (b *Book) SetGiven(given []wire.Contact) {
 
 // Given returns the positions of the bootstrap peers that have answered.
 func (b *Book) Given() []keyspace.Point { return slices.Sorted(maps.Values(b.answered)) }
+
+// Name takes the bootstrap peers that are given by name. They count as given, and as silent, before their addresses are known.
+func (b *Book) Name(keys []identity.Key) { b.named = keys }
 
 // Seeds returns up to n of the members of our zone that joining found.
 func (b *Book) Seeds(n int) []wire.Contact { return b.sample(b.seeds, n) }
@@ -98,7 +103,7 @@ func (b *Book) KnowsOthers() bool {
 		return r.Len() > 1 || r.Len() == 1 && !self
 	}
 	remembered := slices.ContainsFunc(b.old, func(c wire.Contact) bool { return c.Key != b.env.Self.Key })
-	return len(b.given) > 0 || remembered || others(&b.members.Zone.Roster) || others(&b.members.Lapsed)
+	return b.givenPeers() > 0 || remembered || others(&b.members.Zone.Roster) || others(&b.members.Lapsed)
 }
 
 // Heard takes a peer that has answered, and reports whether it is a bootstrap peer that had not before.

@@ -85,7 +85,7 @@ func (b *Book) halfAnswered() bool {
 
 // givenPeers counts the given peers, of whom some may have several addresses.
 func (b *Book) givenPeers() int {
-	keys := make([]identity.Key, 0, 8)
+	keys := append(make([]identity.Key, 0, 8), b.named...)
 	for _, c := range b.given {
 		if !slices.Contains(keys, c.Key) {
 			keys = append(keys, c.Key)

@@ -161,8 +161,8 @@ func (j *Joiner) try() {
 		through = append(through, j.book.sample(j.book.nearby, entrances/2)...)
 	}
 	if len(through) == 0 {
-		j.founder = true
-		if j.failed(true); len(j.visitors) == 0 {
+		j.founder = len(j.book.named) == 0
+		if j.failed(j.founder); len(j.visitors) == 0 {
 			return
 		}
 	}
