@@ -9,6 +9,8 @@
 **Fix.** A peer's own answer settles no lookup, nor any offer, unless some request that it has sent since has had a prompt reply, or it knows of no other member (`lookup.Link`). The last member of a network has only clients to hear from, so
 it pings the last three peers that asked it something. A request alone is not enough, since a link can fail in one direction.
 
-**Tests.** `TestAMemberWhoseLinkIsDownSettlesNothing`. `TestTheLastMemberThatAClientStillReachesGoesOnServing` guards the other side.
+A member also went on speaking for its keys after the cut, until its first reply came. It now falls behind at the first request from a member. One from a client may still be answered, since that is all that the last member ever gets.
+
+**Tests.** `TestAMemberWhoseLinkIsDownSettlesNothing` and `TestAMemberThatWasCutOffSpeaksForNoKeyFromTheFirstRequestOn`. `TestTheLastMemberThatAClientStillReachesGoesOnServing` guards the other side.
 
 **Cost.** The last member's own lookups take one patience more. If no client is up either, they time out, since it cannot tell that from a link that is down.

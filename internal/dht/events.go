@@ -17,7 +17,7 @@ import (
 // serve gives a request to the part that answers it.
 func (p *Peer) serve(q *rpc.Inquiry) {
 	if q.Sender != p.env.Self.Key {
-		p.watch.visited = p.env.Now()
+		p.noteVisit(q.Asker())
 		p.link.visited(q.Asker())
 		p.nat.Visited(q)
 		p.knocker.Visited(q)
@@ -72,6 +72,19 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 	}
 }
 
+// noteVisit takes the sender of a request. If that is a member and the first sign of anyone for long, the silence
+// was the peer's own, and it must not answer as if it had missed nothing. A client shows no such thing.
+func (p *Peer) noteVisit(c wire.Contact) {
+	w := &p.watch
+	away := min(p.env.Since(w.heard), p.env.Since(w.visited))
+	if w.visited = p.env.Now(); away <= offlineAfter {
+		return
+	}
+	if e, listed := p.roll.Get(c.Position); listed && e.ID() == c.ID {
+		p.repairer.FallBehind()
+	}
+}
+
 // serveGet answers as a cache, or as a holder unless the key is hot and the reader can go to caches.
 func (p *Peer) serveGet(q *rpc.Inquiry, get *wire.Get) {
 	if get.ToCache() {
@@ -115,6 +128,7 @@ func (p *Peer) duty(point keyspace.Point) storage.Duty {
 // replied tells the parts that a peer has answered.
 func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if refusal, ok := reply.Body.(*wire.Refusal); ok && refusal.Reason == wire.BadClock {
+		p.nat.RefusedClock(from.Key)
 		return // We cannot work together.
 	}
 	if _, listed := p.roll.Get(from.Position); p.link.hails(from) && !listed {

@@ -18,7 +18,12 @@ const (
 	ClockConfirmed
 	// ClockRefused says that it is not.
 	ClockRefused
+	// ClockAccepted says that the members give no verdict, or are too few for one, and that as many peers share our time as refuse it.
+	ClockAccepted
 )
+
+// Usable reports whether a peer may date what it signs by the clock. That takes less than erasing by it, since it can be undone.
+func (v ClockVerdict) Usable() bool { return v == ClockConfirmed || v == ClockAccepted }
 
 // standing is what is known of the clock since it last jumped.
 type standing struct {

@@ -153,7 +153,7 @@ func (b *Book) gave(key identity.Key) bool {
 func (b *Book) keep(forgotten []Entry) {
 	share := (bookSize*len(forgotten) + b.members.Zone.Len()) / (len(forgotten) + b.members.Zone.Len() + 1)
 	for _, e := range env.Draw(b.env.Rand, forgotten, share) {
-		if c, ok := b.members.Contact(e); ok {
+		if c, ok := b.members.Contact(e); ok && c.Key != b.env.Self.Key {
 			b.old = b.add(b.old, c)
 		}
 	}

@@ -5,17 +5,26 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
 )
 
 // clockVotes is how many polls the clock is compared by, and farOff the error that is worth a warning.
 const clockVotes, farOff = 15, 2 * time.Minute
 
+// maxSharers bounds the peers whose agreement counts without a vote. Anyone can call on us, so one more refuser than that outweighs them all.
+const maxSharers = 3
+
 // A clockVote is what the peers that were polled have said of our clock since it last jumped.
 type clockVote struct {
 	// ahead is how our clock compared with those of the last few.
 	ahead   []time.Duration
 	verdict ballot[env.ClockVerdict]
+	// sharers have shown our time in a request or in answer to a poll. refusers have turned us away since the clock was last confirmed.
+	sharers, refusers []identity.Key
+	// ripe says that members have had time to refuse.
+	ripe bool
 }
 
 // ClockAhead returns how far the peer's clock is ahead of most others'.
@@ -28,19 +37,58 @@ func (m *Monitor) ClockAhead() time.Duration {
 
 // ClockJumped forgets what peers have said of the clock, and asks them again.
 func (m *Monitor) ClockJumped() {
-	m.clock = clockVote{}
 	m.env.ClockJumped()
+	m.startClockVote()
 	m.env.After(0, m.ep.Resample)
 }
 
-func (m *Monitor) compareClocks(theirs time.Time) {
-	c, ahead := &m.clock, m.env.Since(theirs)
+// RefusedClock takes a peer that has turned a request away because our clocks disagree.
+func (m *Monitor) RefusedClock(key identity.Key) {
+	if c := m.clock; len(c.refusers) <= maxSharers && !slices.Contains(c.refusers, key) {
+		c.refusers = append(c.refusers, key)
+		m.judgeClock()
+	}
+}
+
+// sharesTime takes a peer whose clock is close to ours.
+func (m *Monitor) sharesTime(key identity.Key) {
+	if c := m.clock; len(c.sharers) < maxSharers && !slices.Contains(c.sharers, key) {
+		c.sharers = append(c.sharers, key)
+		m.judgeClock()
+	}
+}
+
+func (m *Monitor) startClockVote() {
+	c := new(clockVote)
+	m.clock = c
+	m.env.After(2*rpc.ReplyWait, func() {
+		c.ripe = true
+		m.judgeClock()
+	})
+}
+
+// judgeClock goes by the polls. But they draw only members, and in a small community the others may be off, or half
+// of them have a wrong clock. So as many sharers as refusers can keep a peer publishing, though not erasing.
+func (m *Monitor) judgeClock() {
+	c := m.clock
+	verdict := c.verdict.believed
+	if verdict == env.ClockConfirmed {
+		c.refusers = nil
+	} else if c.ripe && len(c.sharers) >= max(len(c.refusers), 1) {
+		verdict = env.ClockAccepted
+	}
+	m.env.SetClockVerdict(verdict)
+}
+
+func (m *Monitor) compareClocks(voter identity.Key, theirs time.Time) {
+	c, ahead := m.clock, m.env.Since(theirs)
 	if ahead.Abs() <= network.Skew {
 		c.verdict.cast(env.ClockConfirmed)
+		m.sharesTime(voter)
 	} else {
 		c.verdict.cast(env.ClockRefused)
 	}
-	m.env.SetClockVerdict(c.verdict.believed)
+	m.judgeClock()
 
 	c.ahead = append(c.ahead[max(len(c.ahead)-clockVotes+1, 0):], ahead)
 	enough := len(c.ahead) > clockVotes/2 || m.members.Size() == 0

@@ -69,6 +69,7 @@ func (m *Monitor) door(addr netip.AddrPort) netip.AddrPort {
 // Visited takes an authentic request. One from a stranger spares an open peer its next probe. It does not
 // open a shut one, whose NAT may remember an earlier life's peers, unless there is nobody to probe through.
 func (m *Monitor) Visited(q *rpc.Inquiry) {
+	m.sharesTime(q.Sender)
 	if q.Sender == m.env.Self.Key || !m.env.Rules.Allows(q.Addr) {
 		return
 	}
@@ -192,7 +193,8 @@ func (m *Monitor) probe(f *family) {
 		f.expected = append(f.expected, k)
 		probe := &wire.Probe{Via: via, Nonce: k.nonce, Visitor: !stranger && m.unproven(f)}
 		m.ep.Call(&m.job, helper, probe, wait, func(reply *wire.Packet) {
-			if reply != nil {
+			// A helper who disagrees about the time has not tried.
+			if refusal, refused := rpc.BodyOf[*wire.Refusal](reply); reply != nil && !(refused && refusal.Reason == wire.BadClock) {
 				answered++
 			}
 			// If that client's knock comes, we have our proof, and this counts for nothing.

@@ -59,7 +59,7 @@ type Monitor struct {
 	// polls are out. drawn counts those that went to members drawn from the lists.
 	polls, drawn int
 	budget       *rate.Limiter
-	clock        clockVote
+	clock        *clockVote
 	// warned is when the operator was last told that the clock is off.
 	warned time.Time
 	raise  raiseVote
@@ -107,6 +107,7 @@ func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *me
 	}
 	ep.Window.Member = m.polled
 	m.setLocal(local)
+	m.startClockVote()
 	e.Every(pollGap, e.Rand, m.Check)
 	return m
 }
@@ -270,7 +271,7 @@ func (m *Monitor) pollAgain(f *family, surprised bool) {
 }
 
 func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
-	m.compareClocks(reply.Clock)
+	m.compareClocks(voter.Key, reply.Clock)
 	m.compareDifficulty(reply.Raise.Difficulty)
 	// A peer at a private address sees us at one too, and so does one in our own home whom we ask through the router.
 	if _, ok := reply.Body.(*wire.Pong); !ok || wire.IPOf(reply.To) != f.ip || !m.env.Rules.Allows(voter.Addr) || !m.env.Rules.Allows(reply.To) {
@@ -317,7 +318,7 @@ func (m *Monitor) voter(v wire.IP) (wire.Contact, bool) {
 	if len(others) == 0 {
 		others = slices.Concat(m.book.Entrances(maxPolls), m.visitors)
 	}
-	others = slices.DeleteFunc(others, func(c wire.Contact) bool { return wire.IPOf(c.Addr) != v })
+	others = slices.DeleteFunc(others, func(c wire.Contact) bool { return wire.IPOf(c.Addr) != v || c.Key == m.env.Self.Key })
 	for _, c := range env.Draw(m.env.Rand, others, 1) {
 		return c, true
 	}
@@ -339,7 +340,7 @@ func (m *Monitor) polled(position keyspace.Point) (wire.Contact, bool) {
 
 func (m *Monitor) substitute(v wire.IP) (wire.Contact, bool) {
 	seed, ok := m.book.Substitute(m.ep.Gauge.ResponseRate())
-	return seed, ok && wire.IPOf(seed.Addr) == v
+	return seed, ok && seed.Key != m.env.Self.Key && wire.IPOf(seed.Addr) == v
 }
 
 // openKeys are where the addresses at which the peer was open are on disk, by IP version.
@@ -390,7 +391,7 @@ func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Con
 	f := &m.families[wire.IPOf(addr)]
 	f.votes.Assume(addr)
 	for range lead {
-		m.compareClocks(m.env.Now())
+		m.compareClocks(m.env.Self.Key, m.env.Now())
 	}
 	f.public, f.open, f.proven, m.ep.Families.Working[f.ip] = addr, open, open, true
 	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))

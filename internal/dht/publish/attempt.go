@@ -94,7 +94,7 @@ func (a *attempt) start(done func(Outcome)) {
 // try waits until the peer knows the time and its address, since a version that has either wrong cannot be taken back.
 func (a *attempt) try() {
 	p, e := a.p, a.p.env
-	if e.ClockVerdict() == env.ClockConfirmed && p.online.IsZero() {
+	if e.ClockVerdict().Usable() && p.online.IsZero() {
 		p.online = e.Now()
 	}
 	switch {
@@ -105,7 +105,7 @@ func (a *attempt) try() {
 		a.fail(ErrAlone)
 	case e.ClockVerdict() == env.ClockRefused:
 		a.fail(ErrClock)
-	case p.Alone(), e.ClockVerdict() != env.ClockConfirmed, a.awaitsAddress():
+	case p.Alone(), !e.ClockVerdict().Usable(), a.awaitsAddress():
 		e.After(waitGap, a.try)
 	default:
 		a.choose()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
@@ -135,7 +134,7 @@ func (p *Publisher) forget(o *own) {
 // is numbered above it. Their replies show which version came before, as to an owner that has lost its disk.
 func (p *Publisher) disownFuture(o *own) {
 	now := p.env.Now()
-	if o.newest.IsZero() || !o.newest.Issued().After(now.Add(network.Skew)) || p.env.ClockVerdict() != env.ClockConfirmed {
+	if o.newest.IsZero() || !o.newest.Issued().After(now.Add(network.Skew)) || !p.env.ClockVerdict().Usable() {
 		return
 	}
 	if o.reach > nowhere || p.Journal.Err() != nil {
@@ -184,7 +183,7 @@ func (p *Publisher) offerAgain(o *own) {
 // network now has members enough to save the records that are short of holders. It must be called once in every rpc.Tick.
 func (p *Publisher) Review(members func() int) {
 	p.growth.follow(p.Finder.Directory.Size())
-	confirmed, answered := p.env.ClockVerdict() == env.ClockConfirmed, p.Finder.Endpoint.Gauge.ResponseRate() >= 0.5
+	confirmed, answered := p.env.ClockVerdict().Usable(), p.Finder.Endpoint.Gauge.ResponseRate() >= 0.5
 	if confirmed && p.unconfirmed || answered && p.unanswered {
 		p.Resume()
 	}
