@@ -60,6 +60,7 @@ func TestTheLastMemberThatAClientStillReachesGoesOnServing(t *testing.T) {
 	saved, last, client := w.nodes[1].save(renewed(0)), w.nodes[0], w.addBehindNAT()
 	w.run(time.Minute)
 	kill(w.nodes[1:10])
+	client.delay = 200 * time.Millisecond // It is farther away than the members were.
 	for _, wait := range []time.Duration{2 * time.Minute, time.Minute, time.Hour} {
 		w.run(wait)
 		last.expect(content(0), saved)

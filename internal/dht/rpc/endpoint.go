@@ -33,7 +33,7 @@ type Endpoint struct {
 	Counters Counters
 	// ArrivedAt is the address of this machine that the next datagram was sent to, if the driver says.
 	ArrivedAt netip.Addr
-	// GotThrough is when the latest request left that a peer beyond the LAN has answered within the full patience.
+	// GotThrough is when the latest request left that a peer beyond the LAN has answered within the longest patience.
 	GotThrough time.Time
 	// Mismatched, if set, takes the unproven word of a peer that we asked: it speaks the given
 	// version, or if that is ours, is of another network.
