@@ -25,5 +25,8 @@ Having neighbours pull all that lies in their own range lost on paper. All 28 me
 **Cost.** Two new messages, and a flag in each of two others. A member of the release before drops an `Offer`, and then gets a `Store` for each copy after a wait of 3 s. A copy that is handed over costs 8 listings of 22 bytes,
 and at most 8 times its size. Acknowledgements are not on disk, so a restart lists them again. The roll call is a `Compare` and no longer a `Ping`, which about doubles its bytes.
 
+Simulated, together with the fixes of K4 and K10, a member's repair went from 126 to 148 B/s in `long-day` (300 peers, two hours). In `mass-failure` (10 lookups a second) it went from 527 to 694 B/s, against a bound of 500 that was already missed.
+Lookups were no slower in either.
+
 **What is left.** At the default cap one holder moves about 200 short records a second, so the only holder of 80,000 needs 7 minutes. A new home that is beyond the holder's 112 nearest members, and did not join through it, is not told
 that copies are on their way, and says "not found" until the first sweep has reached it. If one of many such homes later loses every disk at once, it may be minutes before the holder happens to ask there.

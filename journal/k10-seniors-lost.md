@@ -15,7 +15,8 @@ How an owner had come was not on disk either, so a restart made a holder doubt w
 
 - Each copy's arrival is on disk, and what is still to be asked follows from that. Such a key's order is given to nobody. Keys with the most owners are asked about first.
 - A poll needs three voters, unless there are no more members. After three that had too few, the holder goes by its own order.
-- A poll moves only the owners that came while the key was new to the holder, and those that repair brought only forward.
+- Liars always vote, so a minority of those who answer is believed only by a holder that has had the key by repair alone.
+- A poll moves only the owners that came while the key was new to the holder, and none behind an owner that came after that.
 - If most of the home does not know, the holders who [handed the key over](k1-stranded-copies.md) are asked too. Otherwise growth would have lost every order.
 
 **Tests.** In `replication/heir_test.go`, these failed before the fix: `TestTheSeniorsOfAPopularKeyOutlastTheirHoldersBesideThousandsOfSharedKeys`, `TestWhoCameFirstIsNotForgottenInARestart`, `TestNoSingleVoterDecidesWhoCameFirst`,
@@ -25,4 +26,4 @@ How an owner had come was not on disk either, so a restart made a holder doubt w
 each poll, and every 10 seconds while the store changes. The order of a key that only one or two holders knew is lost when they hand it over.
 
 **Still open.** The third way. A newcomer who hears 13 members give one order and 11 another sees the same whichever side lies. Nothing in a record can settle it, since an owner can date its record as it likes, and liars can sign receipts
-of any date. [The designs that were tried](pages.md) all lose to such a majority. `TestAHomeThatIsMostlyLiarsMisleadsANewHolder` shows it, and is expected to fail. `old-providers` was not run again at full size.
+of any date. [The designs that were tried](pages.md) all lose to such a majority. `TestAHomeThatIsMostlyLiarsMisleadsANewHolder` shows it, and is expected to fail.

@@ -28,7 +28,7 @@ of its chain of renewals, which is half a day later. So weak members lapse one b
 **Replies carry the stamp too.** Our first plan checked only announcements. But a lister's contacts are not announcements, so one liar could still
 have named old, cheap IDs as holders. A stamp in each contact would have cut a Found from 24 contacts to 21.
 
-**The others are told, and nothing more.** A reply says what its sender's file asks. When most of the last 64 polls ask more than ours, the status says
+**The others are told, and nothing more.** A reply says what its sender's file asks. When polls that ask more than ours lead the others by 16, the status says
 so. We did not let that start the work by itself, or let a founder's key sign raises: either gives someone the power to keep every node minting.
 
 ## What was tried

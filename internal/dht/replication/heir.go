@@ -105,7 +105,7 @@ func unordered(copies []storage.Copy) bool {
 			first = i
 		}
 	}
-	for i := range copies {
+	for i := 0; i < len(copies) && copies[first].Arrival != storage.Witnessed; i++ {
 		if i != first && copies[i].Arrival == storage.Handed {
 			return true
 		}
@@ -158,6 +158,7 @@ func (h *heir) next() {
 		key, _ := h.keys.Get(p.point)
 		p.tracing = untraced(best, key.traced)
 	}
+	p.firsthand = p.tracing == nil && h.server.Oldest(p.point, 0, 1)[0].Arrival == storage.Astray
 	p.limit, p.dated = min(len(best)+len(best)/4+2, wire.MaxTenures), map[record.Tag]bool{}
 	h.ask(p)
 }
@@ -173,6 +174,8 @@ type poll struct {
 	tracing []storage.Copy
 	// wider says that too few of the home know, so the bequeathers are asked too.
 	wider bool
+	// firsthand says that the owner whom the peer has held longest did not come by repair.
+	firsthand bool
 }
 
 func (h *heir) ask(p *poll) {
@@ -203,6 +206,8 @@ func (h *heir) ask(p *poll) {
 			h.ask(p)
 		case t.voters < max(min(leastVoters, len(asked)), 1):
 			h.end(p, false)
+		case 2*t.voters <= answered && p.firsthand:
+			h.end(p, false) // Liars always vote. A minority may be them, and is believed only where the peer has seen nothing itself.
 		default:
 			h.conclude(p, &t)
 		}
@@ -251,21 +256,15 @@ func (h *heir) conclude(p *poll, t *tenures) {
 	}
 	key, _ := h.keys.Get(p.point)
 	for _, o := range t.agreed() {
-		if p.dated[o.owner] {
+		// An owner whose place the peer knows for itself keeps it.
+		c, held := h.server.Get(p.point, o.owner)
+		if !held || p.dated[o.owner] || c.Arrival == storage.Witnessed || c.Arrival == storage.Placed && !h.env.Now().Before(key.open) {
 			continue
 		}
 		// Liars can shift a median time by as much as honest clocks and links differ, so the places decide the order.
-		p.last, p.dated[o.owner] = max(o.since, p.last+1), true
-		// An owner whose place the peer knows for itself keeps it, and one that repair brought can only turn out to be older.
-		switch c, held := h.server.Get(p.point, o.owner); {
-		case !held:
-		case c.Arrival == storage.Astray:
-			h.server.Redate(c.Place(), p.last, 0)
-		case c.Arrival == storage.Handed:
-			h.server.Redate(c.Place(), min(p.last, c.Since), 0)
-		case c.Arrival == storage.Placed && h.env.Now().Before(key.open):
-			h.server.Redate(c.Place(), min(p.last, p.began), 0)
-		}
+		// Nobody came later than it came here, so they cannot put the others behind such an owner either.
+		p.last, p.dated[o.owner] = max(min(o.since, c.Since), p.last+1), true
+		h.server.Redate(c.Place(), p.last)
 	}
 	// Owners who came all at once have no agreed order. The poll goes on past them, and they stay the youngest.
 	if p.pages--; p.pages > 0 && 2*len(t.ends) > t.voters {
@@ -288,7 +287,7 @@ func (h *heir) end(p *poll, decided bool) {
 		}
 		for _, c := range h.server.At(p.point) {
 			if c.Arrival == storage.Handed && c.Since <= p.began {
-				h.server.Redate(c.Place(), c.Since, 0)
+				h.server.Redate(c.Place(), c.Since)
 			}
 		}
 	}

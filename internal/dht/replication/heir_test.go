@@ -137,7 +137,7 @@ func TestAFloodThatCameAllAtOnceStaysBehindThoseBeforeIt(t *testing.T) {
 		s.Rand.Shuffle(len(flood), func(i, j int) { flood[i], flood[j] = flood[j], flood[i] })
 		for _, r := range flood {
 			h.give(r)
-			h.server.Redate(wire.Place{Point: s.point, Owner: r.Version().Owner}, s.Now().UnixMilli()+s.Rand.Int64N(500), 0)
+			h.server.Redate(wire.Place{Point: s.point, Owner: r.Version().Owner}, s.Now().UnixMilli()+s.Rand.Int64N(500))
 		}
 	}
 	s.Advance(time.Minute)
@@ -319,4 +319,37 @@ func TestAHomeThatIsMostlyLiarsMisleadsANewHolder(t *testing.T) {
 		t.Fatal("it has not caught up")
 	}
 	knownbug.Shows(t, "K10", s.order(h)[0] == want[2], "13 liars among 24 have put the last provider first")
+}
+
+func TestAFewLiarsCannotMakeAWholeHomeDoubtWhomItSawFirst(t *testing.T) {
+	for name, arrive := range map[string]func(s *scene, h holder, first, late record.Record){
+		"they race the first Store, whose place is reserved": func(s *scene, h holder, first, late record.Record) {
+			h.server.ServeReserve(&wire.Reserve{Commitment: wire.CommitmentTo(first)})
+			s.Advance(time.Millisecond)
+			h.give(late)
+			h.store(first, storage.Replica)
+		},
+		"the home was unsure when the first Store came": func(s *scene, h holder, first, late record.Record) {
+			h.store(first, storage.Unsure)
+			s.Advance(time.Millisecond)
+			h.give(late)
+		},
+	} {
+		s := newScene(24)
+		holders, first, late := s.settle(s.nodes), s.nodes[23].Sign(key, 0), s.nodes[0].Sign(key, 0)
+		lie(holders[:5], []record.Tag{late.Version().Owner})
+		for _, h := range holders {
+			arrive(s, h, first, late)
+		}
+		s.Advance(10 * time.Minute)
+		if slices.ContainsFunc(holders[5:], func(h holder) bool { return s.order(h)[0] != first.Version().Owner }) {
+			t.Errorf("if %s, the liars come first", name)
+		}
+	}
+}
+
+// store has h serve a Store at once.
+func (h holder) store(r record.Record, duty storage.Duty) {
+	q := &rpc.Inquiry{Packet: &wire.Packet{Header: wire.Header{Sender: h.Key}, Position: h.Position}, Addr: h.Addr, Reply: func(wire.Body) {}}
+	h.server.ServeStore(q, &wire.Store{Record: r}, func(keyspace.Point) storage.Duty { return duty })
 }
