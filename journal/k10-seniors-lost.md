@@ -26,4 +26,4 @@ How an owner had come was not on disk either, so a restart made a holder doubt w
 each poll, and every 10 seconds while the store changes. The order of a key that only one or two holders knew is lost when they hand it over.
 
 **Still open.** The third way. A newcomer who hears 13 members give one order and 11 another sees the same whichever side lies. Nothing in a record can settle it, since an owner can date its record as it likes, and liars can sign receipts
-of any date. [The designs that were tried](pages.md) all lose to such a majority. `TestAHomeThatIsMostlyLiarsMisleadsANewHolder` shows it, and is expected to fail.
+of any date. [The designs that were tried](pages.md) all lose to such a majority. `TestAHomeThatIsMostlyLiarsMisleadsANewHolder` shows it, and is expected to fail. `old-providers` still misses its 99.9%: 97.4% with the fixes of K1, K4, K10 and K11, and 97.6% without (simulated, seed 41). At its sevenfold churn, repair went from 849 to 1,668 B/s. Which fix costs that was not traced.
