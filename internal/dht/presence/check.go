@@ -173,9 +173,11 @@ func (k *check) review() {
 
 // judge goes by the lists, so that a liar's accomplices count only within its own. It takes half of the sources to say
 // that the peer is gone, since a few liars may be the only ones whom we hear, and most of each list to vouch for it.
+// Even then one denial leaves it unknown, since that may be the one honest witness among replayers.
 func (k *check) judge() State {
-	denied, vouched := 0, 0
+	denied, vouched, disputed := 0, 0, false
 	for _, list := range k.lists {
+		disputed = disputed || k.count(list, denial) > 0
 		switch {
 		case 2*k.count(list, vouching) > len(list):
 			vouched++
@@ -184,7 +186,7 @@ func (k *check) judge() State {
 		}
 	}
 	switch {
-	case 2*vouched > k.sources:
+	case 2*vouched > k.sources && !disputed:
 		return Online
 	case 2*denied >= k.sources && denied > 2*k.crowds && !k.ep.Strained():
 		return Gone

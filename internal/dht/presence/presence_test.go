@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -152,6 +153,16 @@ func TestIDsThatArePlacedBesideAnOwnerCannotMakeItLookGone(t *testing.T) {
 	}
 }
 
+// Chance leaves about one peer in 400 with no honest member within the witnesses' radius. Here those have joined the liars.
+func TestAnOwnerWithNoHonestWitnessIsNotCalledGone(t *testing.T) {
+	s := newScene(300, 0, false)
+	deny(s.members[:wire.MaxWitnesses])
+	state := Unknown
+	s.checker.Check(new(rpc.Job), s.owner.Key, func(got State) { state = got })
+	s.Advance(Limit)
+	knownbug.Shows(t, "N7", state == Gone, "a running peer is called offline")
+}
+
 func TestACrowdThatOnlyTheOwnerIsShownDoesNotSwallowItsHeartbeats(t *testing.T) {
 	s := newScene(300, 0, false)
 	for _, sybil := range s.Scatter(100, keyspace.Ball{Centre: place, Radius: 1 << 30}) {
@@ -172,6 +183,17 @@ func TestLiarsCannotKeepAnOwnerOnline(t *testing.T) {
 	s.members[1].Serve = rpctest.Always(&wire.Seen{Heartbeat: wire.Heartbeat{At: s.Now(), Signature: last.Signature}})
 	s.members[2].Serve = rpctest.Always(&wire.Seen{Heartbeat: Sign(s.owner.Env.Network, s.members[2].Env.Keys, s.Now())})
 	s.expect(t, Gone)
+}
+
+func TestOneHonestWitnessKeepsAReplayedHeartbeatFromCounting(t *testing.T) {
+	s := newScene(300, 0, false)
+	last := Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now())
+	s.kill()
+	s.Advance(Lifetime + time.Second)
+	for _, liar := range s.members[1:] {
+		liar.Serve = rpctest.Always(&wire.Seen{Heartbeat: last})
+	}
+	s.expect(t, Unknown)
 }
 
 func TestAnOwnerWhoseClockIsWrongIsOnlineByMostWitnessesWord(t *testing.T) {
