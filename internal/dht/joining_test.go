@@ -142,7 +142,7 @@ func TestALiarCannotIntroduceANewcomerInAFoundersName(t *testing.T) {
 	w.tap = func(from *node, d Datagram) bool {
 		if h, err := liar.wire.Peek(d.Data); err == nil && d.To == liar.contact.Addr {
 			posed = true
-			w.deliver(d.To, from.contact.Addr, liar.wire.Busy(nil, h))
+			w.deliver(d.To, from.contact.Addr, liar.wire.Busy(nil, h, 0))
 		}
 		return lie(from, d)
 	}

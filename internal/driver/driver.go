@@ -202,9 +202,9 @@ func (d *Driver) step(input func(now time.Time)) bool {
 	if failed := d.socket.Send(d.out.Datagrams); failed > 0 {
 		d.unsent.Add(uint64(failed))
 	}
-	for _, host := range d.out.Floods {
-		if s, ok := d.socket.(interface{ Thin(netip.Addr) }); ok {
-			s.Thin(host)
+	for _, flood := range d.out.Floods {
+		if s, ok := d.socket.(interface{ Thin(dht.Flood) }); ok {
+			s.Thin(flood)
 		}
 	}
 	for _, r := range d.out.Results {

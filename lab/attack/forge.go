@@ -43,7 +43,7 @@ func (a *Attacker) forgeContacts(point keyspace.Point, contacts []wire.Contact) 
 // impersonate answers a request that was sealed for somebody else, and came here because an accomplice
 // gave this address for that peer. It cannot be opened, but a reply that says "busy" needs no key.
 func (a *Attacker) impersonate(request wire.Header, from netip.AddrPort) {
-	a.out.Add(dht.Datagram{To: from, Data: a.codec.Busy(a.out.Spare(), request), Purpose: wire.ForTable})
+	a.out.Add(dht.Datagram{To: from, Data: a.codec.Busy(a.out.Spare(), request, 0), Purpose: wire.ForTable})
 }
 
 // forgeMembers fills a reply to gossip with lies about the honest members in a range: that they have

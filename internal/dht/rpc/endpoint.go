@@ -42,8 +42,10 @@ type Endpoint struct {
 	env    *env.Env
 	codec  wire.Codec
 	out    *Outbox
-	gate   Gate
 	uplink *Uplink
+	passes passes
+	// Every request is charged to gate. Those with a pass are to proven too, and either may admit them.
+	gate, proven Gate
 	// pending are the requests that are out, and mostPending is how many that map has grown to hold.
 	pending     map[uint64]*request
 	mostPending int
@@ -69,7 +71,7 @@ type Hooks struct {
 func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 	ep := &Endpoint{
 		env: e, codec: wire.NewCodec(e.Network, e.Keys), out: out,
-		gate: NewGate(e.Rules.SubnetLimit > 0), uplink: NewUplink(uploadCap),
+		gate: NewGate(e.Rules.SubnetLimit > 0), proven: NewGate(e.Rules.SubnetLimit > 0), uplink: NewUplink(uploadCap), passes: newPasses(),
 		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {}, pending: map[uint64]*request{},
 	}
 	ep.scheduler.timer.Fire = ep.release
@@ -78,7 +80,9 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 }
 
 // Rekey takes up a change of the Env's keyring.
-func (ep *Endpoint) Rekey() { ep.codec = wire.NewCodec(ep.env.Network, ep.env.Keys) }
+func (ep *Endpoint) Rekey() {
+	ep.codec, ep.passes = wire.NewCodec(ep.env.Network, ep.env.Keys), newPasses()
+}
 
 // Source returns what addr counts as when shares are given out. See Gate.Source.
 func (ep *Endpoint) Source(addr netip.AddrPort) netip.AddrPort { return ep.gate.Source(addr) }
@@ -128,29 +132,22 @@ var (
 )
 
 func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byte) error {
-	now := ep.env.Now()
-	if ep.Backlog() > ReplyWait {
-		ep.turnAway(h, from)
-		return errTooLate
-	}
-	if !ep.gate.Admits(now, from) {
-		ep.turnAway(h, from)
-		return errOverLimit
-	}
-	if !ep.uplink.Admits(now, ep.Source(from), wire.Amplification*len(datagram)) {
-		ep.turnAway(h, from)
-		return errOverCap
+	now, pass := ep.env.Now(), ep.passes.issue(ep.env, ep.Source(from))
+	proven := h.Pass() == pass
+	if err := ep.admit(from, proven, len(datagram)); err != nil {
+		ep.turnAway(h, from, pass)
+		return err
 	}
 	request, err := ep.codec.Open(h, datagram)
 	if err != nil {
-		ep.gate.Charge(now, from, 0, requestTime)
+		ep.charge(from, proven, 0, requestTime)
 		return err
 	}
 	ep.Counters.Received.add(from, len(datagram))
 
 	at := ep.ArrivedAt
 	q := &Inquiry{Packet: request, Addr: from, Room: wire.Room(len(datagram), from) - ep.raise().Size(), Reply: func(body wire.Body) {
-		ep.send(&wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Raise: ep.raise(), Body: body}, h.Sender, at)
+		ep.send(&wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Raise: ep.raise(), Body: body}, h.Sender, at, pass)
 	}}
 	before := ep.env.Spent()
 	if request.Clock.Sub(now).Abs() > network.Skew {
@@ -159,10 +156,31 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	} else {
 		ep.Serve(q)
 	}
-	if ep.gate.Charge(now, from, h.Sender.Prefix(), requestTime+ep.env.Spent()-before) {
-		ep.noteFlood(from)
+	if ep.charge(from, proven, h.Sender.Prefix(), requestTime+ep.env.Spent()-before) {
+		ep.noteFlood(from, proven, pass)
 	}
 	return err
+}
+
+// admit returns why a request of the given size cannot be opened, or nil.
+func (ep *Endpoint) admit(from netip.AddrPort, proven bool, size int) error {
+	switch now := ep.env.Now(); {
+	case ep.Backlog() > ReplyWait:
+		return errTooLate
+	case !ep.gate.Admits(now, from) && !(proven && ep.proven.Admits(now, from)):
+		return errOverLimit
+	case !ep.uplink.Admits(now, ep.Source(from), proven, wire.Amplification*size):
+		return errOverCap
+	}
+	return nil
+}
+
+// charge is Gate.Charge. Only a host's own requests can make those with its pass a flood.
+func (ep *Endpoint) charge(from netip.AddrPort, proven bool, sender uint64, w time.Duration) (floods bool) {
+	if floods = ep.gate.Charge(ep.env.Now(), from, sender, w); proven {
+		return ep.proven.Charge(ep.env.Now(), from, sender, w)
+	}
+	return floods
 }
 
 // raise returns what our replies say of the network's difficulty and of our work.
@@ -174,32 +192,40 @@ func (ep *Endpoint) raise() wire.Raise {
 }
 
 // turnAway tells an asker that we are alive and busy, without any cryptography.
-func (ep *Endpoint) turnAway(h wire.Header, from netip.AddrPort) {
-	now := ep.env.Now()
-	if ep.gate.Floods(now, from) {
-		ep.noteFlood(from)
+func (ep *Endpoint) turnAway(h wire.Header, from netip.AddrPort, pass wire.Pass) {
+	now, proven, gate := ep.env.Now(), h.Pass() == pass, &ep.gate
+	if proven {
+		gate = &ep.proven
 	}
-	if busy := ep.codec.Busy(ep.out.Spare(), h); ep.gate.Notifies(now) && ep.uplink.Notifies(now, OnWire(from, len(busy))) {
+	if gate.Floods(now, from) {
+		ep.noteFlood(from, proven, pass)
+	}
+	if busy := ep.codec.Busy(ep.out.Spare(), h, pass); ep.gate.Notifies(now) && ep.uplink.Notifies(now, OnWire(from, len(busy))) {
 		ep.emit(Datagram{To: from, Data: busy, Purpose: wire.ForTable, From: ep.ArrivedAt})
 	}
 }
 
-func (ep *Endpoint) noteFlood(from netip.AddrPort) {
-	ep.out.Floods = append(ep.out.Floods, ep.Source(from).Addr())
+func (ep *Endpoint) noteFlood(from netip.AddrPort, proven bool, pass wire.Pass) {
+	ep.out.Floods = append(ep.out.Floods, Flood{ep.Source(from).Addr(), proven, pass})
 }
 
 // Tell sends a request that needs no reply, at once, and returns the datagram's length.
 func (ep *Endpoint) Tell(purpose wire.Purpose, to wire.Contact, body wire.Request) int {
 	ep.env.Spend(handshakeTime)
-	return ep.send(&wire.Packet{Header: wire.Header{ID: ep.env.Rand.Uint64()}, Purpose: purpose, To: to.Addr, Body: body}, to.Key, netip.Addr{})
+	return ep.request(ep.env.Rand.Uint64(), purpose, to, body)
+}
+
+// request is send for a request.
+func (ep *Endpoint) request(id uint64, purpose wire.Purpose, to wire.Contact, body wire.Request) int {
+	return ep.send(&wire.Packet{Header: wire.Header{ID: id}, Purpose: purpose, To: to.Addr, Body: body}, to.Key, netip.Addr{}, ep.passes.show(ep.env, to.Addr))
 }
 
 // send completes packet, seals it for a peer and returns the datagram's length,
 // or 0 if there is no sealing it or no room for it.
-func (ep *Endpoint) send(packet *wire.Packet, to identity.Key, from netip.Addr) int {
+func (ep *Endpoint) send(packet *wire.Packet, to identity.Key, from netip.Addr, pass wire.Pass) int {
 	packet.Sender, packet.Position = ep.env.Self.Key, ep.env.Self.Position
 	packet.BothIPs = ep.Families.Working == [2]bool{true, true}
-	packet.Salt, packet.Clock = ep.env.Rand.Uint64(), ep.env.Now()
+	packet.Salt, packet.Clock = pass.Salt(ep.env.Rand.Uint64()), ep.env.Now()
 	data, err := ep.codec.Seal(ep.out.Spare(), packet, to)
 	_, knock := packet.Body.(*wire.Knock)
 	if err != nil || !ep.emit(Datagram{packet.To, data, packet.Purpose, knock, from}) {

@@ -17,8 +17,11 @@ const (
 
 const (
 	// A source may take one part in perSource of the processor, its subnet one
-	// in perSubnet, and all together the whole of one core.
-	perSource, perSubnet = 20, 5
+	// in perSubnet, and all together one in perAll. The rest is for reading the socket and the peer's own work.
+	perSource, perSubnet, perAll = 20, 5, 2
+	// As all together get near their limit, each one's share shrinks, in the end by this factor.
+	// So sources that each keep within their share are turned away before a peer that asks once.
+	squeeze = 512
 	// Below one part in idle, sources are not even told apart.
 	idle = 500
 	// burst is how far ahead of its share anyone may get.
@@ -90,8 +93,10 @@ func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w time.
 		w += handshakeTime
 	}
 	g.quiet.Spend(now, min(w*idle, 2*burst-g.quiet.Owed(now)))
-	g.total.Spend(now, w)
-	s.debt.Spend(now, w*perSource)
+	full := min(float64(g.total.Owed(now))/float64(burst), 1)
+	dear := w + time.Duration(float64(w)*full*full*squeeze)
+	spend(&g.total, now, w*perAll, w*perAll)
+	spend(&s.debt, now, dear*perSource, w*perSource)
 	s.pace.Spend(now, rushGap)
 	if floods = s.pace.Owed(now) >= rush*rushGap; floods {
 		s.pace = timer.Bucket{}
@@ -101,10 +106,17 @@ func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w time.
 	if g.bySubnet {
 		key := network.SubnetOf(addr.Addr())
 		subnet, _ := g.subnets.Get(key)
-		subnet.Spend(now, w*perSubnet)
+		spend(&subnet, now, dear*perSubnet, w*perSubnet)
 		g.subnets.Put(key, subnet)
 	}
 	return floods && g.bySubnet
+}
+
+// spend books d, which is plain or more. It leaves at most a burst or plain to pay before the next
+// request is admitted, so that nobody is shut out for long after a flood.
+func spend(b *timer.Bucket, now time.Time, d, plain time.Duration) {
+	b.Spend(now, d)
+	b.Forgive(now, burst+max(plain, burst))
 }
 
 // Floods books a request that was turned away. Now and then during a flood from

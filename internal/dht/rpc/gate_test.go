@@ -49,7 +49,9 @@ func TestAFloodGetsOnlyItsShare(t *testing.T) {
 			return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 14: byte(i >> 8), byte(i)}), 1)
 		}, 1.0 / perSource, 0.999},
 		"one subnet":   {func(i int) netip.AddrPort { return address(0, i) }, 1.0 / perSubnet, 0.999},
-		"many subnets": {func(i int) netip.AddrPort { return address(i%50_000, 1) }, 1, 0},
+		"five subnets": {func(i int) netip.AddrPort { return address(i%5, i%20) }, 1.0 / perAll, 0.999},
+		"1,000 hosts":  {func(i int) netip.AddrPort { return address(i%1000, 1) }, 1.0 / perAll, 0.999},
+		"many subnets": {func(i int) netip.AddrPort { return address(i%50_000, 1) }, 1.0 / perAll, 0},
 	} {
 		if core, served := flood(c.from); core > 1.1*c.core || core < c.core/2 || served < c.served {
 			t.Errorf("%s took %.3f of a core, and %.3f of the others were served", name, core, served)

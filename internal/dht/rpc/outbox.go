@@ -12,11 +12,18 @@ import (
 type Outbox struct {
 	// Datagrams are to be sent. Their bytes are valid until Reset.
 	Datagrams []Datagram
-	// Floods are hosts whose requests had better be dropped before they get here.
-	// In IPv6 each stands for its /64.
-	Floods []netip.Addr
+	// Floods had better be dropped before they get here.
+	Floods []Flood
 
 	bytes []byte
+}
+
+// A Flood is the requests from one host, which in IPv6 stands for its /64.
+type Flood struct {
+	Host netip.Addr
+	// Proven says that they have the host's Pass. If not, they may be forged, and those that do have it are no part of the flood.
+	Proven bool
+	Pass   wire.Pass
 }
 
 // A Datagram is a UDP payload and its destination.

@@ -48,9 +48,44 @@ const (
 type Uplink struct {
 	rate                 time.Duration // in bytes a second, so as to divide by it
 	sent, notices, begun timer.Bucket
-	answers              timer.Bucket
-	sources              recent.Map[netip.AddrPort, timer.Bucket]
-	subnets              recent.Map[network.Subnet, timer.Bucket]
+	// Every answer is booked in all. Those to a request with a pass are in proven too, and get the better rank of the two.
+	all, proven ledger
+}
+
+// A ledger is what strangers have had: together, and by source and subnet.
+type ledger struct {
+	answers timer.Bucket
+	sources recent.Map[netip.AddrPort, timer.Bucket]
+	subnets recent.Map[network.Subnet, timer.Bucket]
+}
+
+func newLedger() ledger {
+	return ledger{sources: recent.New[netip.AddrPort, timer.Bucket](sources / 4), subnets: recent.New[network.Subnet, timer.Bucket](sources / 4)}
+}
+
+func (l *ledger) rank(now time.Time, addr netip.AddrPort) Rank {
+	source, _ := l.sources.Get(addr)
+	subnet, _ := l.subnets.Get(network.SubnetOf(addr.Addr()))
+	weight := float64(source.Forgive(now, heaviest)+subnet.Forgive(now, heaviest)) / float64(2*heaviest)
+	rank := light - Rank(weight*float64(light-heavy))
+	if Rank(l.answers.Forgive(now, time.Duration(NewWork))) < rank {
+		return owed
+	}
+	return rank
+}
+
+// book takes an answer that uses the whole cap for d.
+func (l *ledger) book(now time.Time, addr netip.AddrPort, d time.Duration) {
+	key := network.SubnetOf(addr.Addr())
+	source, _ := l.sources.Get(addr)
+	subnet, _ := l.subnets.Get(key)
+	source.Forgive(now, heaviest)
+	subnet.Forgive(now, heaviest)
+	l.answers.Spend(now, d*answerShare)
+	source.Spend(now, d*fairShare)
+	subnet.Spend(now, d*fairShare/4)
+	l.sources.Put(addr, source)
+	l.subnets.Put(key, subnet)
 }
 
 // NewUplink returns an Uplink for so many bytes a second, or nil for 0.
@@ -61,8 +96,8 @@ func NewUplink(limit int) *Uplink {
 	// Bytes are earned a little more slowly, so that a burst fits in that span too.
 	const burst = time.Duration(Anything) + 100*time.Millisecond
 	return &Uplink{
-		rate:    time.Duration(float64(limit) * float64(CapSpan) / float64(CapSpan+burst)),
-		sources: recent.New[netip.AddrPort, timer.Bucket](sources / 4), subnets: recent.New[network.Subnet, timer.Bucket](sources / 4),
+		rate: time.Duration(float64(limit) * float64(CapSpan) / float64(CapSpan+burst)),
+		all:  newLedger(), proven: newLedger(),
 	}
 }
 
@@ -101,26 +136,20 @@ func (u *Uplink) Begin(now time.Time) {
 // Admits reports whether there is room to answer addr, and if so takes it that the
 // answer costs so many bytes. One source can use all that the others leave, and
 // no more.
-func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, bytes int) bool {
+func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, proven bool, bytes int) bool {
 	if u == nil {
 		return true
 	}
-	key := network.SubnetOf(addr.Addr())
-	source, _ := u.sources.Get(addr)
-	subnet, _ := u.subnets.Get(key)
-	weight := float64(source.Forgive(now, heaviest)+subnet.Forgive(now, heaviest)) / float64(2*heaviest)
-	rank := light - Rank(weight*float64(light-heavy))
-	if Rank(u.answers.Forgive(now, time.Duration(NewWork))) < rank {
-		rank = owed
+	rank := u.all.rank(now, addr)
+	if proven {
+		rank = max(rank, u.proven.rank(now, addr))
 	}
 	if u.Wait(now, rank) > 0 {
 		return false
 	}
-	u.answers.Spend(now, u.time(bytes)*answerShare)
-	source.Spend(now, u.time(bytes)*fairShare)
-	subnet.Spend(now, u.time(bytes)*fairShare/4)
-	u.sources.Put(addr, source)
-	u.subnets.Put(key, subnet)
+	if u.all.book(now, addr, u.time(bytes)); proven {
+		u.proven.book(now, addr, u.time(bytes))
+	}
 	return true
 }
 

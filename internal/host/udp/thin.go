@@ -2,13 +2,13 @@ package udp
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"sync"
 	"time"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/net/ipv4"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -25,24 +25,24 @@ const (
 // floods are the hosts whose requests are thinned, each until its timer fires.
 type floods struct {
 	mu    sync.Mutex
-	hosts map[netip.Addr]*time.Timer
+	hosts map[dht.Flood]*time.Timer
 }
 
-// Thin has the system drop most requests from an IPv4 address or an IPv6 /64 for a
+// Thin has the system drop most requests of a flood for a
 // while. However fast a node turns a flood away, the flood fills the socket's one
 // queue whenever the node does anything else, and others' datagrams are then lost.
 // Only Linux can do it.
-func (s *Socket) Thin(host netip.Addr) {
+func (s *Socket) Thin(flood dht.Flood) {
 	f := &s.floods
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if timer, ok := f.hosts[host]; ok {
+	if timer, ok := f.hosts[flood]; ok {
 		timer.Reset(thinFor)
 	} else if len(f.hosts) < maxThinned {
-		f.hosts[host] = time.AfterFunc(thinFor, func() {
+		f.hosts[flood] = time.AfterFunc(thinFor, func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			delete(f.hosts, host)
+			delete(f.hosts, flood)
 			s.filter()
 		})
 		s.filter()
@@ -55,17 +55,20 @@ const payloadAt, ipAt = 8, 1<<32 - 1<<20
 func (s *Socket) filter() {
 	pass := bpf.RetConstant{Val: 1 << 16}
 	program := []bpf.Instruction{bpf.LoadAbsolute{Off: payloadAt + wire.DirectionAt, Size: 1}, bpf.JumpIf{Val: 0, SkipTrue: 1}, pass}
-	for host := range s.floods.hosts {
-		program = append(program, thin(host)...)
+	for flood := range s.floods.hosts {
+		program = append(program, thin(flood)...)
 	}
 	raw, _ := bpf.Assemble(append(program, pass)) // It has only instructions that exist.
 	_ = ipv4.NewPacketConn(s.conn).SetBPF(raw)    // Without it, the node turns the whole flood away itself.
 }
 
-// thin returns instructions that drop most of what host sends, and go on with the rest.
-func thin(host netip.Addr) []bpf.Instruction {
-	steps := []bpf.Instruction{
+// thin returns instructions that drop most of a flood, and go on with the rest.
+func thin(flood dht.Flood) []bpf.Instruction {
+	host, steps := flood.Host, []bpf.Instruction{
 		bpf.LoadExtension{Num: bpf.ExtRand}, bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: thinning - 1, SkipFalse: 1}, bpf.RetConstant{Val: 0},
+	}
+	if !flood.Proven {
+		steps = append([]bpf.Instruction{bpf.LoadAbsolute{Off: payloadAt + wire.PassAt, Size: 4}, bpf.JumpIf{Val: uint32(flood.Pass), SkipTrue: uint8(len(steps))}}, steps...)
 	}
 	onlyIf := func(load bpf.Instruction, is uint32) {
 		steps = append([]bpf.Instruction{load, bpf.JumpIf{Val: is, SkipFalse: uint8(len(steps))}}, steps...)

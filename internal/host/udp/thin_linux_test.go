@@ -4,6 +4,9 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 func TestOnlyAFloodsRequestsAreThinned(t *testing.T) {
@@ -17,8 +20,8 @@ func TestOnlyAFloodsRequestsAreThinned(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s.Thin(netip.MustParseAddr("127.1.0.1"))
-		s.Thin(netip.IPv6Unspecified())
+		s.Thin(dht.Flood{Host: netip.MustParseAddr("127.1.0.1"), Proven: true})
+		s.Thin(dht.Flood{Host: netip.IPv6Unspecified(), Proven: true})
 		ip := net.ParseIP(c.from)
 		conn, err := net.DialUDP("udp", &net.UDPAddr{IP: ip}, &net.UDPAddr{IP: ip, Port: int(s.Addr().Port())})
 		if err != nil && ip.To4() == nil {
@@ -41,6 +44,38 @@ func TestOnlyAFloodsRequestsAreThinned(t *testing.T) {
 		})
 		if c.thinned && got > sent/3 || !c.thinned && got < sent*2/3 {
 			t.Errorf("%+v: %d of %d got through", c, got, sent)
+		}
+	}
+}
+
+func TestAForgedFloodDoesNotThinItsVictim(t *testing.T) {
+	const sent, pass = 100, 7
+	for _, proven := range []bool{false, true} {
+		s, err := Listen("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Thin(dht.Flood{Host: s.Addr().Addr(), Proven: proven, Pass: pass})
+		conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(s.Addr()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		const lastByte = wire.PassAt + 3
+		for range sent {
+			_, _ = conn.Write([]byte{lastByte: 0})
+			_, _ = conn.Write([]byte{lastByte: pass})
+		}
+		_, _ = conn.Write([]byte{wire.DirectionAt: 1})
+		got := map[byte]int{}
+		s.Serve(func(_ netip.AddrPort, datagram []byte) {
+			if datagram[wire.DirectionAt] == 1 {
+				_, _ = s.Close(), conn.Close()
+			} else {
+				got[datagram[lastByte]]++
+			}
+		})
+		if got[0] > sent/3 || proven && got[pass] > sent/3 || !proven && got[pass] < sent*2/3 {
+			t.Errorf("proven %t: %d of %d got through with the pass, and %d without", proven, got[pass], sent, got[0])
 		}
 	}
 }

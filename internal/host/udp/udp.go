@@ -50,7 +50,7 @@ func Listen(address string) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; give an address of this machine as host:port, or just :port", err)
 	}
-	s := &Socket{conn: conn.(*net.UDPConn), floods: floods{hosts: map[netip.Addr]*time.Timer{}}}
+	s := &Socket{conn: conn.(*net.UDPConn), floods: floods{hosts: map[dht.Flood]*time.Timer{}}}
 	s.raw, _ = s.conn.SyscallConn()         // It fails only for a conn that was never opened.
 	_ = s.conn.SetReadBuffer(receiveBuffer) // The default works too, with more loss in bursts.
 	s.stampArrivals()

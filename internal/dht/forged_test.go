@@ -1,0 +1,140 @@
+//go:build !race
+
+package dht
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A siege is a network with the default upload cap, of which a fifth replay an old version. A flood can reach all the rest.
+type siege struct {
+	*world
+	reader      *node
+	honest      []*node
+	old, latest record.Record
+}
+
+func newSiege(t *testing.T) siege {
+	w := newPublicWorld(t, 21, func(_ int, n *node) {
+		n.w.rules.SubnetLimit, n.adjust = 4, func(cfg *Config) { cfg.UploadCap = 100_000 }
+	})
+	s := siege{world: w, honest: w.nodes[:17]}
+	s.old, s.latest = w.nodes[1].save(provide(0)), w.nodes[1].save(provide(0))
+	s.reader = w.add()
+	s.reader.contact.Addr, s.reader.sentTo = publicV4(50), map[netip.AddrPort]bool{}
+	s.reader.lets = func(from netip.AddrPort) bool { return s.reader.sentTo[from] }
+	s.reader.start()
+	w.run(2 * time.Minute)
+	w.intercept(w.nodes[17:21], replay(s.old))
+	return s
+}
+
+// flood sends each honest member 1,000 requests a second for as long as a lookup can take, after a start of 5 s.
+// Unless the addresses are forged, each shows the pass that an earlier request has brought it.
+func (s siege) flood(from func(i int) netip.AddrPort, forged bool) {
+	flooder, i := s.stranger(), 0
+	send := func(n *node, pass wire.Pass) (given wire.Pass) {
+		h := wire.Header{ID: s.rand.Uint64(), Salt: pass.Salt(0), Sender: flooder.contact.Key}
+		find := &wire.Packet{Header: h, Clock: s.now, To: n.contact.Addr, Body: &wire.Find{Point: keyspace.Point(h.ID)}}
+		datagram, _ := flooder.wire.Seal(nil, find, n.contact.Key)
+		n.Receive(n.clock(), from(i), datagram)
+		for _, d := range n.output.Datagrams {
+			if reply, _ := flooder.wire.Peek(d.Data); reply.ID == h.ID && !forged {
+				given = reply.Pass()
+			}
+		}
+		n.drain()
+		return cmp.Or(given, pass)
+	}
+	passes := map[[2]netip.AddrPort]wire.Pass{}
+	var next func()
+	next = func() {
+		for _, n := range s.honest {
+			pair := [2]netip.AddrPort{from(i), n.contact.Addr}
+			passes[pair] = send(n, passes[pair])
+		}
+		if i++; i < 15_000 {
+			s.after(time.Millisecond, next)
+		}
+	}
+	next()
+	s.run(5 * time.Second)
+}
+
+func inSubnet(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{12, byte(i >> 8), byte(i), 1}), 1)
+}
+
+func TestAForgerCannotTakeAReadersShare(t *testing.T) {
+	t.Parallel()
+	for name, from := range map[string]func(int) netip.AddrPort{
+		"the reader's address": func(int) netip.AddrPort { return publicV4(50) },
+		"ever new addresses":   inSubnet,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSiege(t)
+			s.flood(from, true)
+			for range 5 {
+				s.reader.expectWithin(500*time.Millisecond, content(0), s.latest)
+				s.run(time.Second)
+			}
+		})
+	}
+}
+
+// Each host asks a member once a second, which is less often than the reader does.
+func TestAThousandHostsCannotKeepAReaderWaiting(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t)
+	s.flood(func(i int) netip.AddrPort { return inSubnet(i % 1000) }, false)
+	var calls []Call
+	for range 10 {
+		calls = append(calls, s.reader.Lookup(s.reader.clock(), Query{Key: content(0)}))
+		s.reader.drain()
+		s.run(100*time.Millisecond + 100*time.Microsecond)
+	}
+	s.run(4 * time.Second)
+	waiting := slices.ContainsFunc(calls, func(c Call) bool { return len(s.reader.results[c]) == 0 })
+	for _, c := range calls {
+		if slices.Contains(s.reader.await(c).Records, s.old) {
+			t.Error("the old version came")
+		}
+	}
+	knownbug.Shows(t, "N7", waiting, "lookups are still waiting for the flooded holders after 4 s")
+}
+
+// Nobody but the reader ever knew what it had seen.
+func TestAReaderThatHasLostItsDiskDoesNotGoBack(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t)
+	s.reader.expect(content(0), s.latest)
+	for _, n := range s.honest {
+		n.kill()
+	}
+	s.reader.kill()
+	clear(s.reader.saved)
+	s.reader.startWith(s.nodes[17].contact)
+	s.run(2 * time.Minute)
+	knownbug.Shows(t, "N9", slices.Contains(s.reader.find(content(0)).Records, s.old), "the lookup returned a version before one that the reader had seen")
+}
+
+// To the reader this is the very same as the death of all but four members, who must then be believed.
+func TestReplayersAreNotBelievedWhileAFloodSilencesAllTheHonest(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t)
+	for _, n := range s.honest {
+		n.lets = func(netip.AddrPort) bool { return false }
+	}
+	s.run(2 * time.Minute)
+	knownbug.Shows(t, "R8", slices.Contains(s.reader.find(content(0)).Records, s.old), "the lookup returned the version before the saved one")
+}

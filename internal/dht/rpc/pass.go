@@ -1,0 +1,52 @@
+package rpc
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/recent"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// heldPasses is for how many peers we keep a pass, at least. That is all of a small network, where a flood
+// can reach every member. In a large one, a reader who is turned away asks through other members.
+const heldPasses = 256
+
+// Anyone can send from another's address, and so use up that address's share, or from ever new ones, and
+// use up everybody's. But a forger does not get the replies. So each reply has a pass for the host that it
+// goes to, requests bring it back, and those that do have shares which no forger can touch.
+type passes struct {
+	secret *[sha256.Size]byte
+	// held are those that we were given, by the hash of the giver's address.
+	held recent.Map[uint32, wire.Pass]
+}
+
+func newPasses() passes { return passes{held: recent.New[uint32, wire.Pass](heldPasses)} }
+
+// issue returns our pass for a source. It stays the same across restarts, so a flood gains nothing by one.
+func (p *passes) issue(e *env.Env, source netip.AddrPort) wire.Pass {
+	return wire.Pass(p.hash(e, 0, source))
+}
+
+func (p *passes) keep(e *env.Env, giver netip.AddrPort, pass wire.Pass) {
+	p.held.Put(p.hash(e, 1, giver), pass)
+}
+
+func (p *passes) show(e *env.Env, to netip.AddrPort) wire.Pass {
+	pass, _ := p.held.Get(p.hash(e, 1, to))
+	return pass
+}
+
+func (p *passes) hash(e *env.Env, use byte, addr netip.AddrPort) uint32 {
+	if p.secret == nil {
+		seed := e.Keys.Sign(append([]byte("lanternway 2 pass"), e.Network[:]...)) // It is never sent anywhere.
+		secret := sha256.Sum256(seed[:])
+		p.secret = &secret
+	}
+	ip, input := addr.Addr().As16(), make([]byte, 0, 64)
+	input = append(append(append(input, p.secret[:]...), use), ip[:]...)
+	sum := sha256.Sum256(binary.BigEndian.AppendUint16(input, addr.Port()))
+	return binary.BigEndian.Uint32(sum[:])
+}
