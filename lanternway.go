@@ -7,9 +7,9 @@
 // it. [StartTestnet] gives a whole private network to try this on.
 //
 // A lookup never returns a forged or expired record, nor an older version than
-// the node has seen before. It may fail with [ErrNotFound] or [ErrTimedOut]
-// instead. A record counts as saved only once 8 of the 20 peers closest to its
-// key have signed a [Receipt] for it.
+// the node has seen before, which it remembers in its data folder. It may fail
+// with [ErrNotFound] or [ErrTimedOut] instead. A record counts as saved only once
+// 8 of the 20 peers closest to its key have signed a [Receipt] for it.
 package lanternway
 
 import (

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func admit(m *Members, nodes []*rpctest.Node) (news int) {
@@ -54,6 +55,14 @@ func TestAnEstimateThatWobblesDoesNotChangeTheShapeBackAndForth(t *testing.T) {
 			t.Fatalf("around %.0f members, it goes between %+v and %+v", size, shape, again)
 		}
 	}
+}
+
+func TestListsGrowOnlyWithTheLogarithmOfTheNetworksSize(t *testing.T) {
+	listed := func(size float64) float64 {
+		shape := ShapeFor(size)
+		return math.Ldexp(size, -shape.ZoneBits) + math.Ldexp(size, -shape.ColumnBits)
+	}
+	knownbug.Shows(t, "N9", listed(8e6) > 2*listed(2e6), "four times the members make the lists over twice as long")
 }
 
 func TestTheEstimateOfAnEvenNetworkIsItsSize(t *testing.T) {

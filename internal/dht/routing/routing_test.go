@@ -1,15 +1,18 @@
 package routing
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -48,6 +51,26 @@ func inColumn(net *rpctest.Network, point keyspace.Point, n int) (nodes []*rpcte
 		nodes = append(nodes, net.Add(point&^0xffff_ffff|i<<16|here&0xffff))
 	}
 	return nodes
+}
+
+// The peer hears of every renewal at once, and has asked nobody, as is nearly so of a zone of thousands.
+func TestAtMostOneContactInTwelveIsUnusable(t *testing.T) {
+	const size, leaveEachMinute = 3000, 3000 * 3 / 10 / 60
+	net := rpctest.New(1)
+	live := net.Scatter(size, rpctest.Anywhere)
+	table := tableOf(net, live)
+	for minute := range 60 {
+		net.Advance(time.Minute)
+		for _, node := range net.Scatter(leaveEachMinute, rpctest.Anywhere) {
+			live[net.Rand.IntN(size)] = node
+			table.admit([]*rpctest.Node{node})
+		}
+		period := int(membership.RenewalPeriod / time.Minute)
+		table.admit(live[minute%period*size/period:][:size/period])
+	}
+	contacts := slices.Collect(table.Contacts())
+	unusable := len(contacts) - among(contacts, live[size/20:]) // The first twentieth are blocked from the peer.
+	knownbug.Shows(t, "N9", 12*unusable > len(contacts), fmt.Sprintf("with 30%% of members leaving each hour, %d of %d contacts are gone or blocked", unusable, len(contacts)))
 }
 
 func TestAPointInOurZoneNeedsNobodyAndOneElsewhereTwentyOfItsZone(t *testing.T) {
