@@ -309,3 +309,21 @@ func TestAMemberWhosePortIsMappedAgainServesAgain(t *testing.T) {
 	n.lets = nil
 	n.becomes(Serving, lanAddress, n.contact.Addr)
 }
+
+func TestIslandsOnOneLANMergeThoughTheirFirstMeetingIsLost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5)
+	founder := w.add().startWith()
+	for range 4 {
+		w.add().startWith(founder.contact)
+	}
+	w.run(time.Minute)
+	w.cut(func(a, _ *node) bool { return a == founder })
+	founder.Meet(founder.clock(), w.nodes[1].contact)
+	founder.drain()
+	w.run(5 * time.Second)
+	w.tap = nil
+	if w.run(10 * time.Minute); founder.contacts() != len(w.nodes)-1 {
+		t.Errorf("it knows %d others", founder.contacts())
+	}
+}

@@ -20,6 +20,8 @@ const (
 	entrances = 16
 	// reunionGap is the time between two calls on peers who are no longer listed.
 	reunionGap = 6 * time.Second
+	// nearbyGap is about the time between two calls on peers that were found on the LAN.
+	nearbyGap = time.Minute
 	// visitGap is the least time between two comparisons with peers that have answered and are not listed.
 	visitGap = 10 * time.Second
 	// A bootstrap peer is called on as if the network had only so many members, whatever its size.
@@ -221,6 +223,10 @@ func (j *Joiner) reunite() {
 	}
 	for _, c := range append(j.book.Missing(), j.stranger()...) {
 		j.call(c, func() {})
+	}
+	// A peer on the LAN says so seldom that the first meeting must not be the only one.
+	if len(j.book.nearby) > 0 && j.joined && j.env.Rand.IntN(int(nearbyGap/reunionGap)) == 0 {
+		j.call(j.book.sample(j.book.nearby, 1)[0], func() {})
 	}
 	// A peer that has lost touch with everyone may be listing a zone that is no more. One whose list
 	// has stopped growing far short of what it was told may have heard only liars.
