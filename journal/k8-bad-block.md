@@ -13,3 +13,5 @@ Damage that is found only at a start still stops the node, since going on would 
 **Test.** `TestADamagedLogIsWrittenAnewFromMemory` in `internal/driver`, and `TestAllThatCanBeReadOfADamagedLogIsSalvaged` in `internal/host/store`.
 
 **Cost.** One reading of the log an hour, and one at each stop. While a log is rewritten or salvaged, a full node takes more than its 64 MiB. Damage to the very last commit before a power cut still looks like a write that was cut short.
+
+A tester of this fix found that nothing was salvaged if the first frame was lost with the head. The checksums' seed is now the first that two frames in a row agree on.

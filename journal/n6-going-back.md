@@ -13,4 +13,4 @@ The guides say how to back up, restore, upgrade and go back. `packaging/test` ma
 
 **Test.** `TestGoingBackToTheLastReleaseLosesNothing` in `cmd/lanternway` runs both programs. In `internal/host/store`: `TestTheFirstReleaseSeesEachEntryInItsOwnFormAndThisOneTheWhole` and `TestALaterFormatIsNotCalledDamage`.
 
-**Cost.** A change of format: 11 bytes more for each held copy and each mark. Going back forgets the lists of members, the subnets that copies came from, and the floors that stand in for marks beyond 100,000. Entries that the unreleased 3bba735 wrote keep their form until the log is next compacted, and until then 4aabb97 refuses that folder.
+**Cost.** A change of format: 11 bytes more for each held copy and each mark. Going back forgets the lists of members, the subnets that copies came from, and the floors that stand in for marks beyond 100,000. A log that 3bba735 wrote is compacted into this form at the first start, which takes one more reading of the log at every start.

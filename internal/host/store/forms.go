@@ -6,6 +6,7 @@ package store
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"io"
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -71,4 +72,21 @@ func rejoin(visit func(write)) func(write) {
 
 func checksum(key, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
+}
+
+// inFirstForm reports whether the first release could read the log. Builds between it and this one wrote their entries whole,
+// and always some among the peers.
+func inFirstForm(log *io.SectionReader) bool {
+	h, err := headOf(log)
+	readable := err == nil
+	var frame []byte
+	for h.end = headSize; readable; h.end += int64(len(frame)) {
+		if frame, _ = h.next(log, frame); frame == nil {
+			break
+		}
+		parse(frame[frameHead:], func(w write) {
+			readable = readable && (w.shelf != uint8(disk.Peers) || string(w.key) == firstPeersKey)
+		})
+	}
+	return readable
 }

@@ -61,6 +61,14 @@ func (h head) bytes() []byte {
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
+func headOf(log *io.SectionReader) (head, error) {
+	block := make([]byte, min(headSize, log.Size()))
+	if _, err := log.ReadAt(block, 0); err != nil && len(block) > 0 {
+		return head{}, err
+	}
+	return parseHead(block)
+}
+
 func parseHead(log []byte) (h head, err error) {
 	if len(log) < headSize || string(log[:len(family)]) != family {
 		return h, damage("it does not start as a store does")
@@ -151,13 +159,10 @@ func replay(log *io.SectionReader, keep func(dht.Entry)) (head, error) {
 
 // scan calls visit with each write in log, numbered from 1.
 func scan(log *io.SectionReader, visit func(n uint32, w write)) (h head, err error) {
-	frame := make([]byte, min(headSize, log.Size()))
-	if _, err = log.ReadAt(frame, 0); err != nil && len(frame) > 0 {
+	if h, err = headOf(log); err != nil {
 		return h, err
 	}
-	if h, err = parseHead(frame); err != nil {
-		return h, err
-	}
+	var frame []byte
 	durable, n := h.end, uint32(0)
 	for h.end = headSize; ; h.end += int64(len(frame)) {
 		if frame, err = h.next(log, frame); frame == nil || !parse(frame[frameHead:], rejoin(func(w write) { n++; visit(n, w) })) {

@@ -16,8 +16,8 @@ func salvage(log []byte, keep func(dht.Entry)) error {
 		return nil
 	}
 	h, err := parseHead(log)
-	if first, ok := frameAt(log[headSize:]); err != nil && ok {
-		h.seed = seedOf(first)
+	if err != nil {
+		h.seed = findSeed(log[headSize:])
 	}
 	whole := make([]byte, headSize, len(log))
 	for rest := log[headSize:]; len(rest) > 0; {
@@ -43,6 +43,24 @@ func frameAt(b []byte) ([]byte, bool) {
 		return nil, false
 	}
 	return b[:end], true
+}
+
+// findSeed returns the first seed that two frames in a row agree on, or failing that the first frame's.
+func findSeed(frames []byte) (seed uint32) {
+	found := false
+	for rest := frames; len(rest) > 0; rest = rest[1:] {
+		frame, ok := frameAt(rest)
+		if !ok || len(frame) == frameHead {
+			continue // Zeros have the form of empty frames.
+		}
+		if next, ok := frameAt(rest[len(frame):]); ok && seedOf(next) == seedOf(frame) {
+			return seedOf(frame)
+		}
+		if !found {
+			seed, found = seedOf(frame), true
+		}
+	}
+	return seed
 }
 
 // seedOf runs a frame's checksum backwards. The head is rewritten at every commit, so it is the likeliest block to be lost.

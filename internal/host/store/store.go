@@ -85,6 +85,9 @@ func Open(dir string) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	if !inFirstForm(io.NewSectionReader(s.file, 0, s.head.end)) {
+		_ = s.compact() // If there is no room for that, a later compaction does it.
+	}
 	return s, nil
 }
 

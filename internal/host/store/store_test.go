@@ -227,9 +227,10 @@ func TestAllThatCanBeReadOfADamagedLogIsSalvaged(t *testing.T) {
 		harm func(log []byte)
 		kept []dht.Entry
 	}{
-		"a value":  {func(log []byte) { log[bytes.Index(log, []byte("second"))]++ }, []dht.Entry{entries[0], entries[2]}},
-		"a length": {func(log []byte) { log[headSize+frameHead+4] = 0xff }, entries[1:]},
-		"the head": {func(log []byte) { clear(log[:headSize]) }, entries},
+		"a value":                       {func(log []byte) { log[bytes.Index(log, []byte("second"))]++ }, []dht.Entry{entries[0], entries[2]}},
+		"a length":                      {func(log []byte) { log[headSize+frameHead+4] = 0xff }, entries[1:]},
+		"the head and the first frames": {func(log []byte) { clear(log[:bytes.Index(log, []byte("first"))]) }, entries[1:]},
+		"the head":                      {func(log []byte) { clear(log[:headSize]) }, entries},
 	} {
 		dir, log := t.TempDir(), image(t, s)
 		c.harm(log)
@@ -294,5 +295,17 @@ func TestTheFirstReleaseSeesEachEntryInItsOwnFormAndThisOneTheWhole(t *testing.T
 	}))
 	if !slices.Equal(known, []string{"and the rest", "a number", "contacts"}) || !slices.Equal(whole, entries) {
 		t.Errorf("the first release sees %q, and this one %v", known, whole)
+	}
+}
+
+func TestALogWithWholeEntriesIsPutInTheFirstReleasesFormAtOnce(t *testing.T) {
+	dir, h := t.TempDir(), newHead()
+	frame := appendWrite(make([]byte, frameHead), uint8(disk.Peers), "size", "7")
+	binary.BigEndian.PutUint32(frame[4:], uint32(len(frame)-frameHead))
+	binary.BigEndian.PutUint32(frame, crc32.Update(h.seed, castagnoli, frame[4:]))
+	check(t, os.WriteFile(filepath.Join(dir, Name), append(append(h.bytes(), make([]byte, headSize-len(h.bytes()))...), frame...), 0o600))
+	s := open(t, dir, model{{disk.Peers, "size"}: "7"})
+	if bytes.Contains(image(t, s), frame[frameHead:]) {
+		t.Error("the entry is still on the shelf where the first release would refuse it")
 	}
 }
