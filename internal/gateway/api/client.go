@@ -48,8 +48,8 @@ const maxRedirects = 10
 
 // NewClient returns a client for the node at a URL, or at host:port.
 func NewClient(at string) *Client {
-	if addr := strings.TrimSuffix(strings.TrimPrefix(at, "http://"), "/"); !strings.Contains(addr, "://") {
-		at = localURL(addr)
+	if !strings.Contains(at, "://") {
+		at = localURL(at)
 	}
 	// The zero Transport takes no proxy from the environment, as suits loopback.
 	transport := &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second}
