@@ -13,7 +13,17 @@
 - A cache dropped records from its page as they expired, and answered with the rest. It now lists them until it has heard from the holders since. The reader asks about any record with under 3 s left, and the cache relies on what it has heard for half of the life that the record then had.
   To stop serving the whole page at its first expiry would have let one owner with a short lifetime keep every cache of the key cold.
 
-**Tests.** All of `internal/dht/cache/check_test.go`.
+**`hot-flux` was a collapse of the holders' uplinks,** which the cures above made worse at first: 8,430 stale answers in one run of its short form. Counters in the simulator showed these causes.
+
+- In a network of two zones a lister is asked by so few peers that its meter soon took them all for repeats, and the key cooled. More and more readers then relied on the holders' advice.
+- Once the holders lost replies, the liars were most of those heard, so those readers all stayed at the home. So did every reader whose groups failed for lack of checks.
+- Each such reader and each fill then asked every holder for every record, several times over.
+- Liars beyond the home joined in the last phase and outnumbered the honest holders who had been heard, whose claims were then dropped. That gave the stale answers.
+
+[docs/caches.md](../docs/caches.md#when-the-holders-are-swamped) has the rules that end those loops. A fill also no longer fetches records that its cache has.
+
+**Tests.** All of `check_test.go` and `swamped_test.go` in `internal/dht/cache`.
 
 **Cost.** A check sends a third request and waits longer if one holder is silent. More checks fail, and their readers go to another group or to the home. For the last 3 s of a cached record, its readers take one more round trip.
+When every group of a very hot key is spoiled, most of its readers time out where they used to go home. It takes about 20 addresses to make a key hot, where it took 45.
 A cache's page may now list an expired version, which earlier readers leave out as they did before.

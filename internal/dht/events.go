@@ -92,7 +92,7 @@ func (p *Peer) serveGet(q *rpc.Inquiry, get *wire.Get) {
 	} else if advice := p.adviser.Asked(q, get); advice.Hot() {
 		q.Reply(&wire.Answer{Advice: advice})
 	} else {
-		p.server.ServeGet(q, get, p.duty(get.Point))
+		p.adviser.Answered(get.Point, p.server.ServeGet(q, get, p.duty(get.Point)))
 	}
 }
 

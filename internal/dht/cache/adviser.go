@@ -21,12 +21,15 @@ import (
 const (
 	// hotRate is that from which a key is hot.
 	hotRate = 60
+	// loadUnit is the bytes of answers that count as one lookup. At hotRate they take half of the usual upload cap.
+	// Each answer takes about so many bytes of headers too.
+	loadUnit, headers = 800, 120
 	// Under a lasting load there are never so many groups that each has less than leastRate. In a flash crowd
 	// they open until each has easyRate, and readers would rather wait for that than give one over mostRate.
 	leastRate, easyRate, mostRate = 12, 25, 80
 	// The rate is averaged over two spans: one to notice a flash crowd by, and one to plan by.
 	shortSpan, longSpan = time.Second / 2, 16 * time.Second
-	// maxMetered is how many points a peer keeps track of, in each of its two roles.
+	// maxMetered is how many points a peer keeps track of, in each of its three counts.
 	maxMetered = 32
 )
 
@@ -36,7 +39,8 @@ type Adviser struct {
 	ep      *rpc.Endpoint
 	members *membership.Members
 
-	finds, gets meters
+	// loads go by the size of a holder's answers, whoever has asked.
+	finds, gets, loads meters
 }
 
 // NewAdviser returns an Adviser for which no key is hot.
@@ -59,7 +63,18 @@ func (a *Adviser) Asked(q *rpc.Inquiry, get *wire.Get) wire.Advice {
 	if !get.Optional || q.Sender == a.env.Self.Key {
 		return wire.Advice{}
 	}
-	return a.count(&a.gets, q, get.Point, 1)
+	advice := a.count(&a.gets, q, get.Point, 1)
+	if m := a.loads.at(a.env.Now(), get.Point); m != nil && !advice.Hot() {
+		advice.Open = min(a.advice(m).Open, query.MinGroups)
+	}
+	return advice
+}
+
+// Answered counts the bytes of a holder's answer. Long pages, and the fills and checks of caches, fill its uplink at far fewer readers than hotRate.
+func (a *Adviser) Answered(point keyspace.Point, bytes int) {
+	if query.MostGroups(a.members.Size()) > 0 {
+		a.loads.track(a.env.Now(), point).add(float64(bytes+headers) / loadUnit)
+	}
 }
 
 // Own returns the advice for the peer's own lookups. It is one lister's and not a majority's, so it takes a lasting rate.
@@ -92,8 +107,8 @@ type meter struct {
 	// short and long are the rate over those spans, and open is how many groups are, all as of at.
 	short, long, open float64
 	at                time.Time
-	// seen has a bit for each source that has been counted, and is cleared when half are set.
-	// So however often a few sources ask, they count only once.
+	// seen has a bit for each source that has been counted, and is cleared when a quarter are set. So however often a few sources
+	// ask, they count only once. It cannot wait for more: in a network of two zones, a lister is asked by as few as 28 peers.
 	seen uint64
 }
 
@@ -122,7 +137,7 @@ func (m *meter) weigh(source netip.AddrPort) float64 {
 	if m.seen&bit != 0 {
 		return 0
 	}
-	if m.seen |= bit; free <= 32 {
+	if m.seen |= bit; free <= 48 {
 		m.seen = 0
 	}
 	return 64 / float64(free)

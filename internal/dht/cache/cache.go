@@ -27,6 +27,8 @@ const (
 	maxAge = 30 * time.Second
 	// A page that is in demand is filled again after refresh, give or take half of spread.
 	refresh, spread = 20 * time.Second, 12 * time.Second
+	// After a fill that has failed, the next waits for at least failedPause. The holders may be swamped.
+	failedPause = 3 * time.Second
 	// price is how many peers, each at an address of its own, must ask for a page for each fill. A fill
 	// sends one request to each holder, so strangers cause no more than wire.Amplification times what they send.
 	price = membership.HomeSize / wire.Amplification
@@ -94,7 +96,7 @@ func (c *Cache) Serve(q *rpc.Inquiry, get *wire.Get) {
 
 func (c *Cache) servePage(q *rpc.Inquiry, get *wire.Get, p *page) {
 	if c.env.Since(p.asOf) > maxAge {
-		q.Reply(&wire.Answer{Filling: p.filling})
+		q.Reply(&wire.Answer{Filling: p.filling || c.env.Now().Before(p.due)})
 		return
 	}
 	a := &wire.Answer{Replica: true, More: p.more}
@@ -149,8 +151,13 @@ func (c *Cache) demand(q *rpc.Inquiry, asked question) *page {
 func (c *Cache) fill(asked question, p *page) {
 	began, known := c.env.Now(), c.owners.known
 	c.fills, p.filling, p.payers = c.fills+1, true, nil
-	c.reader.Fill(&rpc.Job{Purpose: wire.ForLookup}, asked.key, asked.Page, func(a query.Answer) {
+	newest := func(owner record.Tag) record.Record {
+		f, _ := known.Get(name{asked.key, owner})
+		return f.newest
+	}
+	c.reader.Fill(&rpc.Job{Purpose: wire.ForLookup}, asked.key, asked.Page, newest, func(a query.Answer) {
 		if c.fills, p.filling = c.fills-1, false; a.Err != nil {
+			p.due = c.env.Now().Add(failedPause + c.env.Jitter(failedPause))
 			return
 		}
 		for _, r := range a.Records {

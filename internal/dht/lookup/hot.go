@@ -24,7 +24,12 @@ func (l *Lookup) heedAdvice() (hold bool) {
 		listers.needed = l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Needed) })
 	}
 	// If the listers are divided, the holders can still decide.
-	advice := l.members.poll().result(allHeard || l.diverted)
+	holders := l.members.poll()
+	advice := holders.result(allHeard || l.diverted)
+	// The liars of a swamped home all answer, and few of the honest. Readers who went by that majority would keep it swamped.
+	if allHeard && len(holders.open) < Quorum && holders.hot() > 1 {
+		advice = cmp.Or(advice, wire.Advice{Open: uint8(holders.open[holders.cold()])})
+	}
 	if 2*listers.hot() >= 3*listers.cold() {
 		advice = cmp.Or(listers.result(!listing || l.diverted), advice)
 	}

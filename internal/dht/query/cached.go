@@ -46,6 +46,8 @@ type detour struct {
 	groups int
 	// rush says that readers come so fast that an idle group will soon have been asked enough to fill.
 	rush bool
+	// stays says that the reader does not go home just because groups fail it. There would be too many who did.
+	stays bool
 	// turn is the wait for the first to open, and began is when that did.
 	turn  timer.Timer
 	began time.Time
@@ -96,7 +98,10 @@ func (g *Reading) divert(advice wire.Advice) {
 	if d.groups, d.rush = open, advice.Needed > 0; d.rush {
 		d.groups = min(max(open, int(advice.Needed), MinGroups), open+int(longestTurn/GroupGap), maxGroups)
 	}
+	// The number of groups grows with the root of the number of readers, so this lets as many go home as the least hot key has.
+	d.stays = d.rush || g.env.Rand.IntN(d.groups*d.groups) >= MinGroups*MinGroups
 	slot := g.env.Rand.IntN(d.groups)
+	g.tally.hot = true
 	g.startOver(true)
 	g.open, d.turn.Fire = g.open+1, func() {
 		g.open, d.began = g.open-1, g.env.Now()
@@ -144,9 +149,10 @@ func (g *Reading) retryGroup(round int) bool {
 }
 
 // overdue reports whether the groups have had their time. An attacker's IDs can spoil every one of them.
-// In a rush they never have, since readers who went home would keep the caches from being filled.
+// For most readers of a very hot key they never have. Groups also fail when the holders
+// are swamped, and readers who then went home would keep the caches from being filled.
 func (g *Reading) overdue() bool {
-	return !g.detour.rush && g.env.Since(g.detour.began) > longestDetour
+	return !g.detour.stays && g.env.Since(g.detour.began) > longestDetour
 }
 
 // heardGroup reports whether a quorum of the group has answered all that it was asked, or all but a few
@@ -201,7 +207,7 @@ func (g *Reading) remember(versions []record.Record) {
 // recall brings the tally up to the versions that were remembered.
 func (g *Reading) recall() {
 	for _, page := range g.lastRead {
-		if g.tally.cached && page[0].Key() == g.query.Key {
+		if g.tally.hot && page[0].Key() == g.query.Key {
 			for _, r := range page {
 				g.tally.know(r)
 			}
@@ -213,7 +219,7 @@ func (g *Reading) recall() {
 func (g *Reading) startOver(cached bool) {
 	g.following.Close()
 	g.following, g.unanswered, g.round = g.Finder.Endpoint.Fanout(g.job, g.followUp), nil, 0
-	g.tally.cached, g.tally.witnesses, g.tally.chased = cached, nil, map[record.Version]int{}
+	g.tally.cached, g.tally.swamped, g.tally.witnesses, g.tally.chased = cached, false, nil, map[record.Version]int{}
 	for _, o := range g.tally.owners {
 		o.declined, o.timely, o.floor, o.rechecked = false, false, 0, 0
 	}

@@ -56,6 +56,7 @@ func (f *followUp) declined() {
 // A batch gathers one round's questions into few requests.
 type batch struct {
 	*tally
+	random *rand.Rand
 	// order has the witnesses in the order in which to ask them. Those who are asked anyway come first, which saves requests.
 	order []*witness
 	// voters is how many there are, and last says that this is the last of the ordinary rounds, or comes after it.
@@ -67,9 +68,9 @@ type batch struct {
 }
 
 func (t *tally) newBatch(last bool, random *rand.Rand) *batch {
-	b := &batch{tally: t, order: env.Draw(random, slices.Clone(t.witnesses), len(t.witnesses)), voters: t.voters(), last: last, each: 1}
+	b := &batch{tally: t, random: random, order: env.Draw(random, slices.Clone(t.witnesses), len(t.witnesses)), voters: t.voters(), last: last, each: 1}
 	// In the last round a claim that is left standing keeps its owner off the page, so nobody must be able to plead lack of room.
-	if !last {
+	if !last || t.swamped {
 		b.each = t.recordsEach()
 	}
 	return b
@@ -108,7 +109,8 @@ func (b *batch) add(w *witness, o *owner, claim uint64) {
 		} else if w.behind() {
 			have.Seq = max(have.Seq, 1) // It only corrects, and the version to be corrected may still be on its way.
 		}
-		f.get.Have = append(f.get.Have, have)
+		// If the newer records do not all fit, each witness shows others.
+		f.get.Have = slices.Insert(f.get.Have, len(f.claims)+b.random.IntN(len(f.get.Have)-len(f.claims)+1), have)
 		return
 	}
 	f.get.Have = slices.Insert(f.get.Have, len(f.claims), have)
@@ -260,13 +262,12 @@ func (t *tally) fallsSilent(f *followUp) {
 	w.out, w.mute, w.asked = true, w.mute || !w.out, slices.DeleteFunc(w.asked, f.about)
 }
 
-// mostOf reports whether follow-ups are to most of the witnesses.
-func (t *tally) mostOf(followUps []*followUp) bool {
-	n := 0
+// witnessesOf returns how many witnesses the follow-ups are to.
+func (t *tally) witnessesOf(followUps []*followUp) (n int) {
 	for _, w := range t.witnesses {
 		if slices.ContainsFunc(followUps, func(f *followUp) bool { return f.to == w }) {
 			n++
 		}
 	}
-	return 2*n > len(t.witnesses)
+	return n
 }

@@ -20,7 +20,7 @@ func (g *Reading) followUp() {
 	// Where many packets are lost, every honest witness could be put out by chance, and only the liars be left.
 	// The same goes for a round that most witnesses have missed, as they do when our own link drops out for a moment.
 	// Even the last round is then repeated while there is time, since a newer version that nobody has shown counts for nothing.
-	again := g.insisting.IsZero() && g.tally.mostOf(g.unanswered)
+	again := g.insisting.IsZero() && 2*g.tally.witnessesOf(g.unanswered) > len(g.tally.witnesses)
 	if g.round+1 < len(claimants) {
 		again = again || slices.ContainsFunc(g.lookups, (*lookup.Lookup).Lossy)
 	} else {
@@ -29,7 +29,9 @@ func (g *Reading) followUp() {
 	for _, f := range g.unanswered {
 		g.tally.unanswered(f, again)
 	}
-	if g.unanswered, g.round = nil, g.round+1; g.round < len(claimants) || again {
+	g.tally.swamped = g.tally.swamped || g.tally.hot && !g.tally.cached && 3*g.tally.witnessesOf(g.unanswered) > g.tally.voters()
+	// The last round asks everyone for everything, which would help to keep a home swamped.
+	if g.unanswered, g.round = nil, g.round+1; g.round < len(claimants)-1 || !g.tally.swamped && (g.round < len(claimants) || again) {
 		g.chase()
 	}
 	if len(g.unanswered) > 0 {
@@ -61,7 +63,11 @@ func (g *Reading) insist(open []*owner) {
 	if g.pause.Running() {
 		return
 	}
-	if g.env.Reset(&g.pause, ep.Gauge.Patience()); ep.MayRetry(g.job, false) {
+	pause := ep.Gauge.Patience()
+	if g.tally.hot {
+		pause += g.env.Since(g.insisting) // Many others insist too, and together they could keep the holders from ever answering.
+	}
+	if g.env.Reset(&g.pause, pause); ep.MayRetry(g.job, false) {
 		g.tally.rollCall = g.env.Since(g.insisting) >= rollCallAfter && ep.SilenceCounts()
 		g.send(g.tally.insistence(g.env.Now(), open, g.env.Rand))
 	}

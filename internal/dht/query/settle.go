@@ -19,7 +19,7 @@ const (
 	// The word of so many voters outweighs any number who do not make theirs good. An attacker can place
 	// a majority in a home, and chance hardly ever leaves it fewer honest members.
 	enoughVoters = membership.HomeSize / 3
-	// insistEach is how many of the mute are asked for an owner's record in each further round. The link may be thin.
+	// insistEach is how many are asked for an owner's record in each further round, beside the refuted. The link may be thin.
 	insistEach = 2
 )
 
@@ -107,6 +107,10 @@ func (t *tally) disputed(o *owner, untold bool, heeded func(*witness) bool) bool
 			others++
 		}
 	}
+	// Of a swamped home we hear every liar and a few of the honest, so numbers say nothing.
+	if t.swamped {
+		return holdouts > 0
+	}
 	// Where most of a home is gone, a few liars may be most of its voters.
 	return holdouts > max(others, min(len(t.witnesses), membership.HomeSize)/5)
 }
@@ -121,7 +125,7 @@ func (t *tally) heeded() func(*witness) bool {
 		if w.votes && !w.out {
 			standing++
 		}
-		if w.votes && w.present && (!w.out || w.mute) {
+		if w.votes && w.present && (!w.out || w.mute) && (w.near || !t.swamped) {
 			present++
 		}
 	}
@@ -163,13 +167,13 @@ func (t *tally) frontier() uint64 {
 func (t *tally) insistence(now time.Time, open []*owner, random *rand.Rand) []*followUp {
 	b, heeded := t.newBatch(true, random), t.heeded()
 	for _, o := range open {
-		mute := 0
+		asked := 0
 		for _, w := range slices.Clone(b.order) {
 			switch claim := w.unshown(o); {
 			case w.out && !heeded(w):
-			case claim > 0 && (!w.mute || mute < insistEach):
-				if b.add(w, o, claim); w.mute {
-					mute++
+			case claim > 0 && (w.out && !w.mute || asked < insistEach):
+				if b.add(w, o, claim); !w.out || w.mute {
+					asked++
 				}
 			case claim == 0 && o.live(now) && w.untold(o.tag):
 				b.add(w, o, 0)

@@ -295,3 +295,12 @@ func TestAHolderThatIsCaughtInAFollowUpIsNotBelievedAloneLater(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordThatOnlyTheHoldersClocksAllowIsFound(t *testing.T) {
+	s := newScene(24)
+	r := s.sign(s.Add(3), network.Skew*3/2, time.Hour)
+	s.hold(s.nodes, r)
+	if a, _ := s.read(Query{}); !slices.Contains(a.Records, r) {
+		t.Errorf("%d records came (%v)", len(a.Records), a.Err)
+	}
+}
