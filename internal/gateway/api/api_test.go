@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 const sample = "/v1/providers/5891b5b522d5df086d0ff0b110fbd9d21bb4fc7163af34d08286a2e846f6be03"
@@ -152,6 +153,36 @@ func TestLookupThatFailsAfterEarlyRecords(t *testing.T) {
 	if seq != 7 || !errors.Is(err, lanternway.ErrTimedOut) || answer.Cost.Packets != 3 {
 		t.Errorf("got number %d early, then %v, %v", seq, answer, err)
 	}
+}
+
+// The lookup stands for a process that is held up between the node's last check and the reply.
+func TestARecordThatExpiresBeforeTheReplyIsWrittenIsLeftOut(t *testing.T) {
+	net, _ := startNetwork(t, 8)
+	h := &handlers{node: net.Nodes[0]}
+	live, expired := lanternway.Record{Seq: 1, Expires: time.Now().Add(time.Hour)}, lanternway.Record{Seq: 2, Expires: time.Now()}
+	for _, records := range [][]lanternway.Record{{expired, live}, {expired}} {
+		w := httptest.NewRecorder()
+		err := h.lookUp(w, httptest.NewRequestWithContext(t.Context(), "GET", "/", nil), func(lanternway.Query) (lanternway.Answer, error) {
+			return lanternway.Answer{Records: records}, nil
+		})
+		if len(records) == 1 && !errors.Is(err, lanternway.ErrTimedOut) {
+			t.Errorf("with nothing left, it sent %q (%v)", w.Body, err)
+		}
+		if len(records) == 2 && (err != nil || len(decode[Answer](t, w.Body.String()).Records) != 1) {
+			t.Errorf("it sent %q (%v)", w.Body, err)
+		}
+	}
+}
+
+// No check can come later than the one before the write, and a process can be held up between the two.
+func TestARecordThatExpiresWhileTheReplyIsBeingWrittenIsLeftOut(t *testing.T) {
+	clock := time.Now()
+	expires, w := clock.Add(time.Second), httptest.NewRecorder()
+	err := sendLive(w, Answer{Records: []Record{{Expires: expires}}}, func() time.Time {
+		defer func() { clock = clock.Add(4 * time.Second) }()
+		return clock
+	})
+	knownbug.Shows(t, "R15", err == nil && clock.After(expires), "the reply has a record that expired while the process stood still")
 }
 
 func TestPaging(t *testing.T) {

@@ -2,12 +2,14 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -128,15 +130,35 @@ func (h *handlers) lookUp(w http.ResponseWriter, r *http.Request, find func(lant
 	answer, err := find(q)
 	h.lookups.count(time.Since(began), answer.Attacked, err)
 
-	switch report := (Report{Traffic(answer.Cost), answer.Attacked, each(answer.Steps, stepFrom)}); {
+	report := Report{Traffic(answer.Cost), answer.Attacked, each(answer.Steps, stepFrom)}
+	if err == nil {
+		err = sendLive(w, Answer{each(answer.Records, recordFrom), answer.Next, true, report}, h.node.Now)
+	}
+	switch {
 	case err == nil:
-		send(w, Answer{each(answer.Records, recordFrom), answer.Next, true, report})
 	case streaming:
 		send(w, report.problem(err)) // The status line has gone, so the last line has to tell.
 	default:
 		return report.problem(err)
 	}
 	return nil
+}
+
+// sendLive checks the records' expiry once more when nothing is left to do but write. A process that is
+// starved can stand still for seconds while it prepares a long answer.
+func sendLive(w http.ResponseWriter, a Answer, now func() time.Time) error {
+	for {
+		body, _ := json.Marshal(a)
+		at, n := now(), len(a.Records)
+		switch a.Records = slices.DeleteFunc(a.Records, func(r Record) bool { return !r.Expires.After(at) }); {
+		case len(a.Records) == n:
+			w.Header().Set("Content-Type", cmp.Or(w.Header().Get("Content-Type"), "application/json"))
+			_, _ = w.Write(append(body, '\n')) // If the caller has gone, there is nobody to tell.
+			return nil
+		case len(a.Records) == 0 && a.Next == "":
+			return fmt.Errorf("%w: the records expired before they could be sent, and may have been renewed", lanternway.ErrTimedOut)
+		}
+	}
 }
 
 // readBody leaves v as it is if there is no body.
