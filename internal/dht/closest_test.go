@@ -3,10 +3,12 @@
 package dht
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
@@ -197,4 +199,22 @@ func TestAnUpdateWhoseHoldersDieIsFoundThoughItsOwnerIsBlockedFromTheSurvivor(t 
 	w.cut(func(a, b *node) bool { return a == survivor && b == owner })
 	w.run(3 * time.Minute)
 	knownbug.Shows(t, "P12", slices.Contains(reader.find(content(0)).Records, old), "the lookup returned the version before the saved one")
+}
+
+func TestMembersWhoHaveBecomeClientsDoNotStopAPublish(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 44, nil)
+	nodes := w.closest(content(0))
+	// Their firewalls let in only the members that they talk to.
+	for _, n := range nodes[:20] {
+		n.lets = func(from netip.AddrPort) bool { return w.at(from) != nil }
+		n.kill()
+		delete(n.saved, Entry{Shelf: disk.Peers, Key: "open4"})
+		n.startWith(nodes[43].contact)
+	}
+	w.run(2 * time.Minute)
+	if _, listed := nodes[43].listed(nodes[0]); !listed || nodes[0].Role() != Client {
+		t.Fatalf("one of them is %v, and listed is %t", nodes[0].Role(), listed)
+	}
+	nodes[43].save(renewed(0))
 }

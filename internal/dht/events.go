@@ -36,7 +36,7 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 	case *wire.Get:
 		p.serveGet(q, m)
 	case *wire.Store:
-		p.server.ServeStore(q, m, p.duty)
+		p.serveStore(q, m)
 	case *wire.Reserve:
 		p.server.ServeReserve(m)
 	case *wire.Overloaded:
@@ -94,6 +94,16 @@ func (p *Peer) serveGet(q *rpc.Inquiry, get *wire.Get) {
 	} else {
 		p.adviser.Answered(get.Point, p.server.ServeGet(q, get, p.duty(get.Point)))
 	}
+}
+
+// serveStore has a client say why it does not sign. It may be listed for half an hour yet, and publishers must not wait for it.
+func (p *Peer) serveStore(q *rpc.Inquiry, m *wire.Store) {
+	if p.Role() == Client {
+		q.Refuse(wire.NoMember)
+		unanswered := *q
+		q, unanswered.Reply = &unanswered, func(wire.Body) {}
+	}
+	p.server.ServeStore(q, m, p.duty)
 }
 
 // serveForward passes on only what the peer holds, and only for its owner, so that it lends its work to nobody.

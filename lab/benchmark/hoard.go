@@ -124,7 +124,7 @@ func (t *target) hoard(ctx context.Context, shape hoardShape) error {
 					return err
 				}
 				// A node that is catching up keeps the record all the same.
-				if reply != nil && (!refused || refusal.Reason == wire.CatchingUp) {
+				if reply != nil && (!refused || refusal.Reason == wire.CatchingUp || refusal.Reason == wire.NoMember) {
 					held++
 				}
 				if full || held == shape.each {
