@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
@@ -214,4 +215,59 @@ func TestAFolderThatAFastClockHasSpoiledRecovers(t *testing.T) {
 		t.Error("the offer is not saved, or the owner still holds the spoilt version")
 	}
 	owner.expect(content(0), owner.recordOf(content(0)))
+}
+
+func TestAWithdrawalThatWasAskedForByASlowClockOutlastsItsCorrection(t *testing.T) {
+	t.Parallel()
+	for _, wait := range []time.Duration{0, time.Minute} {
+		w := newWorld(t, 12)
+		owner := w.nodes[1]
+		owner.save(renewed(0))
+		owner.offset = -time.Hour
+		owner.restartOn(map[Entry]string{})
+		w.run(wait)
+		owner.handOver(withdrawal(0))
+		w.run(30 * time.Second)
+		owner.offset = 0
+		owner.restartOn(owner.saved)
+		w.run(time.Minute)
+		w.nodes[2].expect(content(0))
+	}
+}
+
+func TestAWithdrawalThatMetAFullDiskIsWrittenOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	owner.save(renewed(0))
+	owner.full = true
+	owner.await(owner.Publish(w.now, renewed(1)))
+	if r := owner.await(owner.Publish(w.now, withdrawal(0))); !errors.Is(r.Err, ErrDisk) {
+		t.Fatalf("the withdrawal ended with %v", r.Err)
+	}
+	w.run(15 * time.Minute)
+	owner.full = false
+	w.run(2 * time.Second)
+	owner.restartOn(owner.saved)
+	w.run(time.Minute)
+	w.nodes[2].expect(content(0))
+}
+
+func TestWhatIsNewDoesNotWaitForALibraryToBeConfirmed(t *testing.T) {
+	t.Parallel()
+	const keys = 200
+	w := newWorld(t, 12)
+	owner, library := w.nodes[1], archive(keys, renewed(0))
+	owner.handOver(library...)
+	owner.workDownTo(0)
+	owner.adjust = func(cfg *Config) { cfg.UploadCap = rpc.MinCap }
+	owner.restartOn(owner.saved)
+	owner.handOver(library...)
+	owner.handOver(withdrawal(0), renewed(keys), renewed(keys+1), renewed(keys+2), renewed(keys+3))
+	w.run(25 * time.Second)
+	for _, i := range []int{0, keys, keys + 1, keys + 2, keys + 3} {
+		if !owner.hasSaved(content(i)) {
+			t.Errorf("key %d waits among %d", i, owner.Queued())
+		}
+	}
 }

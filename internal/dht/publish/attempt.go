@@ -395,8 +395,10 @@ func (a *attempt) finish(outcome Outcome) {
 	if o.attempts--; o.latest == a {
 		p.published(o, outcome)
 	}
-	if i >= 0 && a.reach > nowhere || !a.repeat && p.Journal.Err() == nil {
+	if i >= 0 && a.reach > nowhere {
 		p.Journal.Write(o.entry())
+	} else if !a.repeat {
+		p.write(o)
 	}
 	p.reconsider(o)
 	a.done(outcome)

@@ -52,8 +52,8 @@ type Need struct {
 	// Backoff grows with each failure. Keys that have failed come after those that
 	// have not, so that they cannot hold up the rest.
 	Backoff time.Duration
-	// Idle says that its version is probably in place, and that nobody has asked to be sure.
-	Idle bool
+	// InPlace says that its version probably is, and has only to be confirmed. Asked says that a caller wants to know.
+	InPlace, Asked bool
 }
 
 // An urgency orders the backlog, the most urgent first.
@@ -63,14 +63,15 @@ const (
 	ownAddress urgency = iota
 	lapsing            // a version is out there, and will expire
 	absent             // none is, so a wait loses nothing that was saved
-	idle               // one is, and has only to be confirmed
+	awaited            // one is, and a caller waits for that to be confirmed
+	idle               // one is, and nobody does
 
 	urgencies = iota
 )
 
 // window is how many publishes may be in progress for one more to begin. The
 // more urgent never wait for the less to end.
-var window = [...]int{ownAddress: 33, lapsing: 32, absent: 24, idle: 16}
+var window = [...]int{ownAddress: 33, lapsing: 32, absent: 24, awaited: 20, idle: 16}
 
 // A Queue orders and paces all publishing that no caller waits for: what was entrusted to a
 // peer, renewals, and second tries. It goes by urgency, and then by point.
@@ -96,7 +97,9 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 	switch {
 	case need.Kind == record.Address:
 		t.urgency = ownAddress
-	case need.Idle:
+	case need.InPlace && need.Asked:
+		t.urgency = awaited
+	case need.InPlace:
 		t.urgency = idle
 	case need.Lapses.After(now):
 		// One that keeps failing gives way, until it stands where it would if it had been renewed.

@@ -74,7 +74,7 @@ func TestWhatLapsesInSecondsGoesBeforeALibraryAtAnyTimeOfDay(t *testing.T) {
 func TestNoUrgencyStarves(t *testing.T) {
 	var q Queue[*item]
 	q.Push(epoch, &item{name: "new"}, Need{})
-	q.Push(epoch, &item{name: "idle"}, Need{Idle: true})
+	q.Push(epoch, &item{name: "idle"}, Need{InPlace: true})
 	for turn := range fairTurn * fairTurn {
 		now := epoch.Add(time.Duration(turn) * time.Second)
 		q.Push(now, new(item), Need{Lapses: now.Add(time.Minute), Lifetime: time.Hour})

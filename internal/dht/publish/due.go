@@ -99,7 +99,7 @@ func (p *Publisher) reconsider(o *own) {
 	if waits {
 		p.backlog.Push(now, o, Need{
 			Kind: o.Key.Kind, Point: o.point, Lapses: time.UnixMilli(o.lapses), Lifetime: o.Lifetime, Backoff: o.backoff,
-			Idle: task == receipts && !o.owed,
+			InPlace: task == receipts, Asked: o.owed,
 		})
 		p.env.Reset(&p.timer, 0)
 	} else {
@@ -147,12 +147,35 @@ func (p *Publisher) disownFuture(o *own) {
 }
 
 // Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep
-// or cut off, or its clock or its address has changed.
+// or cut off, its clock or its address has changed, or its disk takes writes again.
 func (p *Publisher) Resume() {
 	p.surveys = nil
 	p.visit(0, func(o *own) {
-		o.backoff, o.retry = 0, time.Time{}
+		if o.backoff, o.retry = 0, (time.Time{}); o.unwritten {
+			p.write(o)
+		}
 		p.reconsider(o)
+	})
+}
+
+// date returns the time that an intent is dated with. After a restart that is compared with the dates of versions,
+// and by a slow clock the intent would seem to be the older. A date that is too late costs little, so no verdict is awaited.
+func (p *Publisher) date() int64 {
+	if p.clockIsSlow() {
+		return p.env.Now().Add(-p.ClockAhead()).UnixMilli()
+	}
+	return p.env.Now().UnixMilli()
+}
+
+func (p *Publisher) clockIsSlow() bool { return p.ClockAhead() < -network.Skew }
+
+// redate dates the intents again that were given before the clock was known to be slow.
+func (p *Publisher) redate() {
+	p.visit(0, func(o *own) {
+		if !o.restored && (o.owed || o.reach == nowhere) {
+			o.asked = p.date()
+			p.write(o)
+		}
 	})
 }
 
@@ -183,6 +206,11 @@ func (p *Publisher) offerAgain(o *own) {
 // network now has members enough to save the records that are short of holders. It must be called once in every rpc.Tick.
 func (p *Publisher) Review(members func() int) {
 	p.growth.follow(p.Finder.Directory.Size())
+	slow := p.clockIsSlow()
+	if slow && !p.slow {
+		p.redate()
+	}
+	p.slow = slow
 	confirmed, answered := p.env.ClockVerdict().Usable(), p.Finder.Endpoint.Gauge.ResponseRate() >= 0.5
 	if confirmed && p.unconfirmed || answered && p.unanswered {
 		p.Resume()

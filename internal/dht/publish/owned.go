@@ -96,6 +96,8 @@ type own struct {
 	reach reach
 	// unsure says that reach is only a hint, because it came from a disk or the network has grown since.
 	unsure bool
+	// unwritten says that the disk was failing when the entry should have been written.
+	unwritten bool
 	// again says that the version is saved, and is to be delivered once more.
 	again          bool
 	owed, attacked bool

@@ -54,6 +54,8 @@ type Needs struct {
 	Addresses func() []netip.AddrPort
 	// AddressInDoubt reports whether the latest replies were sent to another address than those.
 	AddressInDoubt func() bool
+	// ClockAhead returns how far the peer's clock is ahead of most others'.
+	ClockAhead func() time.Duration
 	// Heard returns when another peer was last heard from.
 	Heard func() time.Time
 	// Introduced reports whether the peer has reason to think that it sees the real network.
@@ -93,8 +95,8 @@ type Publisher struct {
 	online time.Time
 	// short says that some record waits for the network to have more members.
 	short bool
-	// unconfirmed and unanswered say that at the last Review the clock was not confirmed, and most peers were silent.
-	unconfirmed, unanswered bool
+	// These say that at the last Review the clock was not confirmed, or was slow, and that most peers were silent.
+	unconfirmed, slow, unanswered bool
 }
 
 // NewPublisher returns a Publisher that has nothing to publish yet.
@@ -144,7 +146,7 @@ func (p *Publisher) Entrust(intents []Intent, done func(error)) {
 			p.owe(o)
 		case o.restored || o.unsure || o.reach == nowhere:
 			// The version stands if the holders confirm it. If they have a later one, this call overrides that.
-			o.asked, o.restored = p.env.Now().UnixMilli(), false
+			o.asked, o.restored = p.date(), false
 			p.owe(o)
 		}
 	}
@@ -154,7 +156,7 @@ func (p *Publisher) Entrust(intents []Intent, done func(error)) {
 // say numbers and dates an intent.
 func (p *Publisher) say(in Intent) word {
 	p.calls++
-	return word{in, p.env.Now().UnixMilli(), p.calls}
+	return word{in, p.date(), p.calls}
 }
 
 // owe has o's intent tried until it is saved.
@@ -164,9 +166,9 @@ func (p *Publisher) owe(o *own) {
 	p.reconsider(o)
 }
 
-// write puts o on disk, unless that is failing.
+// write puts o on disk, or if that is failing leaves it to Resume.
 func (p *Publisher) write(o *own) {
-	if p.Journal.Err() == nil {
+	if o.unwritten = p.Journal.Err() != nil; !o.unwritten {
 		p.Journal.Write(o.entry())
 	}
 }

@@ -55,6 +55,7 @@ func newSceneOf(members int, others ...func(*rpctest.Network, keyspace.Point) []
 		Mark:      func(_ []record.Record, then func(error)) { journal.WhenDurable(journal.Written(), then) },
 		Addresses: func() []netip.AddrPort { return []netip.AddrPort{us.Addr} }, Introduced: book.Introduced, TimedOut: func() error { return errSilence },
 		Alone: no, Young: no, AddressInDoubt: no, Member: m.ContactAt, Disown: func(record.Key) {}, Heard: us.Env.Now,
+		ClockAhead: func() time.Duration { return 0 },
 	})
 	net.Every(20*time.Millisecond, net.Rand, func() {
 		if !s.stalled {
