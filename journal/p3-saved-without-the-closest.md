@@ -14,3 +14,6 @@ While the network grows it wants eight, and allows for the estimate of its size 
 
 **Cost.** A call asks for 6 lists in place of 4, and now and then waits one more round trip. A renewal asks for up to 6, calls on up to 15 lapsed members if its key is in the owner's zone, and waits up to 22 s if over 11 closer members are silent.
 If all four lists are liars', newcomers whom the owner does not list are still missed.
+
+**Simulated.** `doubling` was run with 1,200 peers in place of 5,000, three times the first publishes, and to the start of its power cut, on seeds 35, 101, 102, 7001, 7002 and 7003. None had a `false_saved`, and the most
+that any publish passed over was 6, of the 12 allowed. No run at full size was finished, for want of memory, and the shorter form was not run without the fix.
