@@ -82,3 +82,19 @@ func (n *node) written(shelf Shelf) (count int) {
 	}
 	return count
 }
+
+func TestAPeerHasItsMembersBackAsSoonAsItsFastClockIsPutRight(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	n := w.add()
+	n.monotonic = true
+	n.start().awaitServing()
+	for _, offset := range []time.Duration{3 * time.Hour, 0} {
+		n.offset = offset
+		n.resume()
+		w.run(30 * time.Second)
+	}
+	if s := n.Status(n.clock()); s.Role != Serving || s.Contacts != 12 || s.NetworkSize != 13 {
+		t.Errorf("it is %v, with %d contacts in a network of %d", s.Role, s.Contacts, s.NetworkSize)
+	}
+}

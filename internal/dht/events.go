@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -322,6 +323,9 @@ func (p *Peer) setClock(now time.Time) {
 	if slept < -pausedAfter { // The clock has been set back.
 		p.nat.ClockJumped()
 		p.roll.announcer.Doubt()
+	}
+	if slept < -network.Skew { // Everyone has refused the peer meanwhile, and its members may all have seemed to lapse.
+		p.comeBack(-slept)
 	}
 }
 
