@@ -20,7 +20,7 @@ spares them too, unless they are the flood. A request without a pass is served a
 
 Strangers now get half of a core in all. As that fills, each host's share shrinks, so those who keep asking are turned away before one who asks once.
 
-**Tests.** These failed before the fix: `TestAForgerCannotTakeAReadersShare` in `internal/dht`, and "five subnets" and "1,000 hosts" in `TestAFloodGetsOnlyItsShare`. `TestAForgedFloodDoesNotThinItsVictim` covers the filter. `make floods` was not run again.
+**Tests.** These failed before the fix: `TestAForgerCannotTakeAReadersShare` in `internal/dht`, and "five subnets" and "1,000 hosts" in `TestAFloodGetsOnlyItsShare`. `TestAForgedFloodDoesNotThinItsVictim` covers the filter. `make floods` still passes.
 
 **Cost.** No bytes or packets. Three hashes for each exchange, and a few kB for the passes that a peer holds. Without a cap, a node serves about 8,000 strangers a second, where it was 16,000. Whoever once had an address, or saw its traffic, can go on forging it.
 
