@@ -6,7 +6,7 @@
 
 **Cause.** The mark forbade the only version left, and the reader had kept the newer one's number and not its record.
 
-**Fix.** A live version that fewer than 8 witnesses list, while others lack it or no quorum was heard, is written beside its mark, and returned in place of older ones. Up to 512 are kept. The owner with the most gives way first, so liars push out only their own.
+**Fix.** A version that fewer than 8 witnesses list, while others lack it or no quorum was heard, is written beside its mark, and returned in place of older ones. Up to 512 are kept. The owner with the most gives way first, so liars push out only their own.
 The record follows the 16 bytes of the mark's value, and earlier releases ignore it. It is not offered to the home.
 
 **Test.** `TestAVersionThatWasNeverSavedDoesNotHideItsOwner` in `internal/dht/query`.

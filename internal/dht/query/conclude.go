@@ -60,13 +60,19 @@ func (g *Reading) conclude(d draft) {
 		return
 	}
 	g.mark(d.versions, func(err error) {
-		hidden := slices.ContainsFunc(d.versions, func(r record.Record) bool { return r.Live(g.env.Now()) && g.Marks.Hides(r) })
+		hidden := slices.IndexFunc(d.versions, func(r record.Record) bool { return r.Live(g.env.Now()) && g.Marks.Hides(r) })
+		// Those whom we did not hear may have the version that we have seen, so its owner is not settled. If a quorum
+		// lacks it, the owner has shown it to us and not to them, and must not be able to stop the cursor by that.
+		short := hidden >= 0 && !g.quorate && !g.tally.cached
+		if short && g.tally.page.After > 0 {
+			d.versions, d.next = d.versions[:hidden], 0
+		}
 		a, next := Answer{Records: g.Marks.Returnable(d.versions)}, d.next
 		// A version that was dead took no place, but an update that we have seen may have come in its stead.
 		if limit := g.tally.page.Limit; len(a.Records) > limit {
 			a.Records, next = a.Records[:limit], 1
 		}
-		if a.Unsure = unsure && next == 0; a.Unsure {
+		if a.Unsure = (unsure || short) && next == 0; a.Unsure {
 			next = g.after(a.Records)
 		}
 		if next != 0 {
@@ -77,10 +83,8 @@ func (g *Reading) conclude(d draft) {
 			a = Answer{Err: err}
 		case empty && unsure:
 			a.Err = errUnsure
-		case hidden && (empty || !g.quorate && !g.tally.cached):
-			// Those whom we did not hear may have the newer version. If a quorum lacks it, its owner has shown it
-			// to us and not to them, and must not be able to keep us from the key's other owners by that.
-			a = Answer{Err: errOutdated}
+		case empty && hidden >= 0:
+			a.Err = errOutdated
 		case empty:
 			a.Err = ErrNotFound
 		}
@@ -122,7 +126,7 @@ func (g *Reading) mark(page []record.Record, then func(error)) {
 		if !slices.Contains(page, o.best) && (len(seen) < maxNewMarks || 5*listers[o.tag] > len(t.witnesses) || g.Marks.has(o.best)) {
 			seen = append(seen, o.best)
 		}
-		if o.live(g.env.Now()) && listers[o.tag] < record.Quorum && (older[o.tag] || o.lacked || !g.quorate && !t.cached) {
+		if listers[o.tag] < record.Quorum && (older[o.tag] || o.lacked || !g.quorate && !t.cached) {
 			unsaved = append(unsaved, o.best)
 		}
 	}

@@ -97,8 +97,22 @@ func TestAFewStaleHoldersDoNotMakeAPageWithoutAnOwnerThatWasSeen(t *testing.T) {
 	s.Advance(time.Minute)
 	s.holdBehind(s.nodes)
 	s.hold(s.nodes[:6], older...)
-	if a, _ := s.read(Query{}); !errors.Is(a.Err, ErrTimedOut) {
-		t.Errorf("%d of 2 owners came (%v)", len(a.Records), a.Err)
+	if got, err := s.walk(0); !errors.Is(err, ErrTimedOut) || among(got, older[1:]) != len(got) || len(got) == 0 {
+		t.Errorf("%d records came, of 2 owners (%v)", len(got), err)
+	}
+}
+
+func TestAWithdrawalThatOnlyTheReaderHasSeenKeepsItFromNoOtherOwner(t *testing.T) {
+	s := newScene(24)
+	_, real := s.versions(3)
+	old, withdrawal := s.withdrawn()
+	s.hold(s.nodes, append(slices.Clone(real), old)...)
+	s.hold(s.nodes[23:], withdrawal)
+	s.read(Query{})
+	s.Advance(time.Minute)
+	s.holdBehind(s.nodes[9:])
+	if a, _ := s.read(Query{}); len(a.Records) != len(real) || among(a.Records, real) != len(real) || a.Next.After != 0 {
+		t.Errorf("%d records came, and the cursor is %v (%v)", len(a.Records), a.Next, a.Err)
 	}
 }
 
