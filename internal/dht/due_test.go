@@ -266,3 +266,14 @@ func TestWhatABusyNodeTurnsAwayItStillSeesTo(t *testing.T) {
 	w.run(4 * time.Minute)
 	w.nodes[2].expect(content(0))
 }
+
+func TestTheOnlyMemberKeepsALibraryAlive(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 1, nil)
+	w.addAtHome(byPort).start()
+	w.run(time.Minute)
+	w.nodes[0].handOver(archive(600, Intent{Lifetime: 2 * time.Minute, Renew: true})...)
+	if w.run(5 * time.Minute); w.nodes[0].Status(w.now).Held < 600 {
+		t.Errorf("%d of 600 records are live", w.nodes[0].Status(w.now).Held)
+	}
+}
