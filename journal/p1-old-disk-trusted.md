@@ -8,10 +8,10 @@ A restored record also kept an address that its owner had left, and two versions
 **Cause.** The `saved` flag on the disk was taken at its word, and only a renewal asked the holders. A number that follows from the last version, and not from the clock, comes out the same on the old disk as it did on the new.
 
 **Fix.** What the disk says is a hint. After every start each version is offered to its holders again, at the backlog's lowest urgency, and counts as saved only with their receipts. A holder that has a later version shows it. The owner
-then goes by that, unless a call has come since. A number that would follow from the disk is used only after asking the holders, and a holder reports any other version with the same number.
+then goes by that, unless a call has come since, and takes its own IP address in it for one that is to follow a move. A number that would follow from the disk is used only after asking the holders, and a holder reports any other version with the same number.
 This is part of one change for P1 to P10: `publish/due.go` works out what is due from the intent, the last version and the time.
 
-**Tests.** `TestAListThatIsGivenAgainAfterARestoreTakesEffect`, `TestAnOldDiskIsCheckedAgainstTheHoldersUnasked` and `TestAnOwnerOnAnOldDiskUsesNoNumberTwice` in `internal/dht`.
+**Tests.** `TestAListThatIsGivenAgainAfterARestoreTakesEffect`, `TestAnOldDiskIsCheckedAgainstTheHoldersUnasked`, `TestAnOfferThatIsLearnedFromTheHoldersFollowsAMove` and `TestAnOwnerOnAnOldDiskUsesNoNumberTwice` in `internal/dht`.
 
 **Cost.** One offer for each key after every start, within half of the upload cap: about an hour for 10,000 keys at the default. Until its turn a key is listed as not saved, though readers find it.
 A withdrawal whose holders have forgotten it, because all before it has expired, cannot be learned from anyone. A backup that is restored later than that renews the offer.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAnOfferForOnceDoesNotComeBackAfterAPause`, `TestAListForOnceExpiresAmongFewMembers` and `TestAListForOnceThatIsGivenAgainLastsAWholeLifetime` in `internal/dht`.
 
-**Cost.** Repeating an interrupted list for once publishes all of it again. Each such key waits for one more write.
+**Cost.** Repeating an interrupted list for once publishes all of it again. Each such key waits for one more write. One that reaches only the small side of a partition, and expires before that heals, is not made again.

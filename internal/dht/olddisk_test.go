@@ -271,3 +271,17 @@ func TestWhatIsNewDoesNotWaitForALibraryToBeConfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOfferThatIsLearnedFromTheHoldersFollowsAMove(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	owner.save(offerAt(0, netip.IPv4Unspecified(), 1))
+	backup := owner.backup()
+	owner.save(offerAt(0, netip.IPv4Unspecified(), 2))
+	owner.restartOn(backup)
+	w.run(time.Minute)
+	owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	w.run(3 * time.Minute)
+	w.nodes[2].expectOffer(offerAt(0, owner.contact.Addr.Addr(), 2))
+}

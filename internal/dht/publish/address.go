@@ -41,6 +41,19 @@ func fill(multiaddrs [][]byte, public []netip.AddrPort) (filled [][]byte) {
 	return filled
 }
 
+// unfill leaves the peer's own IP addresses blank again, so that an offer that is known only from a record follows a move.
+func unfill(filled [][]byte, public []netip.AddrPort) (multiaddrs [][]byte) {
+	for _, m := range filled {
+		for _, a := range public {
+			if rest, own := bytes.CutPrefix(m, multiaddrOf(a.Addr())); own {
+				m = slices.Concat(anyIP[wire.IPOf(a)], rest)
+			}
+		}
+		multiaddrs = append(multiaddrs, m)
+	}
+	return multiaddrs
+}
+
 // mayComeOf reports whether fill could make filled of multiaddrs, wherever the peer was.
 func mayComeOf(filled, multiaddrs [][]byte) bool {
 	rest := multiaddrs

@@ -128,7 +128,7 @@ func (a *attempt) awaitsAddress() bool {
 func (a *attempt) choose() {
 	p, o, now := a.p, a.own, a.p.env.Now()
 	if p.disownFuture(o); o.superseded() {
-		o.heed(now)
+		o.heed(now, p.Addresses())
 		if a.record = (record.Record{}); a.background() {
 			a.Intent = o.Intent
 		}

@@ -1,10 +1,12 @@
 package publish
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"iter"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -150,8 +152,12 @@ func (o *own) superseded() bool {
 }
 
 // heed puts what the holders have shown in the place of what the disk said.
-func (o *own) heed(now time.Time) {
-	o.Intent, o.record, o.lapses = o.Heed(now, o.newest), o.newest, o.newest.Expires().UnixMilli()
+func (o *own) heed(now time.Time, public []netip.AddrPort) {
+	in := o.Heed(now, o.newest)
+	if !slices.EqualFunc(in.Addresses, o.Addresses, bytes.Equal) {
+		in.Addresses = unfill(in.Addresses, public)
+	}
+	o.Intent, o.record, o.lapses = in, o.newest, o.newest.Expires().UnixMilli()
 	o.reach, o.unsure, o.owed = held, true, false
 }
 
