@@ -3,12 +3,14 @@
 package dht
 
 import (
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
@@ -46,6 +48,27 @@ func (n *node) recordOf(key record.Key) record.Record {
 	return o.Record
 }
 
+// savedOnDisk returns the provider records that n's disk calls saved. After a start n itself does not, until the holders confirm it.
+func (n *node) savedOnDisk() (records []record.Record) {
+	n.w.Helper()
+	for e, value := range n.saved {
+		if e.Shelf != disk.Owned {
+			continue
+		}
+		var owned struct {
+			Record []byte
+			Saved  bool
+		}
+		if err := json.Unmarshal([]byte(value), &owned); err != nil {
+			n.w.Fatal(err)
+		}
+		if r, err := record.Parse(string(owned.Record)); err == nil && owned.Saved && r.Key().Kind == record.Provider {
+			records = append(records, r)
+		}
+	}
+	return records
+}
+
 func TestAnArchiveIsPublishedAcrossPowerCutsAndRenewedWithLittleRouting(t *testing.T) {
 	t.Parallel()
 	const keys = 400
@@ -65,14 +88,9 @@ func TestAnArchiveIsPublishedAcrossPowerCutsAndRenewedWithLittleRouting(t *testi
 	n.handOver(intents...)
 	n.kill()
 	n.start().workDownTo(keys / 2)
-	var done []record.Record
-	for _, o := range n.Owned(0) {
-		if o.Saved && o.Key.Kind == record.Provider {
-			done = append(done, o.Record)
-		}
-	}
 	w.run(syncTime)
 	n.kill()
+	done := n.savedOnDisk()
 	n.start()
 	n.handOver(intents...)
 	n.workDownTo(0)

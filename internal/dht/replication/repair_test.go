@@ -267,21 +267,35 @@ func TestOnlyANeighbourWhoHasWorkedLearnsWhatWeHold(t *testing.T) {
 }
 
 func TestANeighbourWhoClaimsToLackEverythingGetsOnlyItsAllowance(t *testing.T) {
-	s := newScene(20)
-	h, pulled := s.settle(s.nodes[:1])[0], 0
-	for _, node := range s.nodes[1:] {
-		node.Serve = rpctest.Always(&wire.Compared{CaughtUp: true}) // The shares of the silent would go to whoever asks.
-	}
-	for i := range 100 {
-		h.give(s.nodes[2].Sign(record.ProvidersOf([]byte(strconv.Itoa(i))), 0))
-	}
-	for range 500 {
-		if reply, ok := s.nodes[1].Ask(h.Node, &wire.Pull{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}}).(*wire.Pulled); ok {
-			pulled += len(reply.Copies) * len(s.record.Signed())
+	const neighbours = 19
+	for name, c := range map[string]struct {
+		othersSilent, catchingUp bool
+		shares                   int
+	}{
+		"as a rule":                               {false, false, 1},
+		"and the shares of the silent":            {true, false, 1 + neighbours},
+		"and what is kept for those who catch up": {false, true, 1 + neighbours},
+		"and both":                                {true, true, 1 + 2*neighbours},
+	} {
+		s := newScene(1 + neighbours)
+		h, pulled := s.settle(s.nodes[:1])[0], 0
+		if !c.othersSilent {
+			for _, node := range s.nodes[1:] {
+				node.Serve = rpctest.Always(&wire.Compared{CaughtUp: true})
+			}
 		}
-	}
-	if pulled < minAllowance || pulled > minAllowance+2*wire.MaxDatagram {
-		t.Errorf("it pulled %d bytes", pulled)
+		for i := range 100 {
+			h.give(s.nodes[2].Sign(record.ProvidersOf([]byte(strconv.Itoa(i))), 0))
+		}
+		pull := &wire.Pull{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}, CatchingUp: c.catchingUp}
+		for range 500 * min(c.shares, 3) {
+			if reply, ok := s.nodes[1].Ask(h.Node, pull).(*wire.Pulled); ok {
+				pulled += len(reply.Copies) * len(s.record.Signed())
+			}
+		}
+		if pulled < minAllowance || pulled > c.shares*(minAllowance+2*wire.MaxDatagram) {
+			t.Errorf("%s: it pulled %d bytes", name, pulled)
+		}
 	}
 }
 

@@ -262,17 +262,23 @@ func TestFailureIsReportedAndTriedAgain(t *testing.T) {
 }
 
 func TestASmallNetworkIsAskedAgainOnlyWhenItHasGrown(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		node.failure, node.members = lanternway.ErrFewHolders, 7
-		table.Hold(key(0), onPort("1"))
-		node.expect(t, 0, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
-		table.Hold(key(1), onPort("2"))
-		node.expect(t, 20*time.Minute-time.Second, "[/ip4/0.0.0.0/tcp/2] 1h0m0s true")
-		// The first is withdrawn by hand, and must stay so.
-		table.WithdrawAll(t.Context(), []lanternway.Key{key(0)})
-		node.with(func() { node.failure, node.members = nil, 8 })
-		node.expect(t, time.Hour, "withdraw", "[/ip4/0.0.0.0/tcp/2] 40m0s true")
-	})
+	for _, tableIsTold := range []bool{true, false} {
+		story(t, func(t *testing.T, node *slowNode, table *Table) {
+			node.failure, node.members = lanternway.ErrFewHolders, 7
+			table.Hold(key(0), onPort("1"))
+			node.expect(t, 0, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
+			table.Hold(key(1), onPort("2"))
+			node.expect(t, 20*time.Minute-time.Second, "[/ip4/0.0.0.0/tcp/2] 1h0m0s true")
+			// The first is withdrawn by hand, and must stay so.
+			if tableIsTold {
+				table.WithdrawAll(t.Context(), []lanternway.Key{key(0)})
+			} else {
+				node.WithdrawAll(t.Context(), []lanternway.Key{key(0)})
+			}
+			node.with(func() { node.failure, node.members = nil, 8 })
+			node.expect(t, time.Hour, "withdraw", "[/ip4/0.0.0.0/tcp/2] 40m0s true")
+		})
+	}
 }
 
 func TestRecordFollowsTheNodeButLivesNoLonger(t *testing.T) {
