@@ -4,6 +4,7 @@ package dht
 
 import (
 	"cmp"
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -104,13 +105,14 @@ func TestAThousandHostsCannotKeepAReaderWaiting(t *testing.T) {
 		s.run(100*time.Millisecond + 100*time.Microsecond)
 	}
 	s.run(4 * time.Second)
-	waiting := slices.ContainsFunc(calls, func(c Call) bool { return len(s.reader.results[c]) == 0 })
+	waiting, timedOut := slices.ContainsFunc(calls, func(c Call) bool { return len(s.reader.results[c]) == 0 }), false
 	for _, c := range calls {
-		if slices.Contains(s.reader.await(c).Records, s.old) {
+		r := s.reader.await(c)
+		if timedOut = timedOut || errors.Is(r.Err, ErrTimedOut); slices.Contains(r.Records, s.old) {
 			t.Error("the old version came")
 		}
 	}
-	knownbug.Shows(t, "N7", waiting, "lookups are still waiting for the flooded holders after 4 s")
+	knownbug.Shows(t, "N7", waiting && timedOut, "lookups wait for the flooded holders until they time out")
 }
 
 // Nobody but the reader ever knew what it had seen.

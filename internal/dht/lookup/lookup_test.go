@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -487,6 +488,23 @@ func TestCopiesFromFarBeyondAHomeSettleNothingWhileItIsOverloaded(t *testing.T) 
 			t.Errorf("it settled although %s", name)
 		}
 	}
+}
+
+// Overload is to cost time, and never a right answer. These members are there, and may have a newer version than any far copy.
+func TestCopiesFromFarBeyondAHomeSettleNothingWhileHalfOfItIsBusy(t *testing.T) {
+	s := newScene()
+	serve(s.members, rpctest.Silent)
+	for _, n := range s.beyond {
+		if point.To(n.Position) <= home.Radius.Times(maxReach) {
+			n.Serve = rpctest.Silent
+		}
+	}
+	serve(s.members[:len(s.members)/2], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
+	r := s.look()
+	if r.settled && r.took < lastPhaseEnd {
+		t.Errorf("it settled after only %v", r.took)
+	}
+	knownbug.Shows(t, "K9", r.settled, "the lookup settles without a word from the home, though half of its members say that they are busy")
 }
 
 // It may be honest and serve the next request, or a liar who would hide the key for ever.

@@ -211,5 +211,6 @@ func TestTenThousandIDsLeaveNoRoomForALongerUpdate(t *testing.T) {
 		t.Fatal("an empty store declined a record")
 	}
 	hoard(k, 10_000)
-	knownbug.Shows(t, "K12", !takes(k, long(-1, -1, time.Minute)), "an owner with one record cannot add addresses to it")
+	_, _, err := k.Put(start, long(-1, -1, time.Minute))
+	knownbug.Shows(t, "K12", errors.Is(err, ErrFull), "an owner with one record cannot add addresses to it")
 }

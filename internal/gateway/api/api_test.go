@@ -182,7 +182,8 @@ func TestARecordThatExpiresWhileTheReplyIsBeingWrittenIsLeftOut(t *testing.T) {
 		defer func() { clock = clock.Add(4 * time.Second) }()
 		return clock
 	})
-	knownbug.Shows(t, "R15", err == nil && clock.After(expires), "the reply has a record that expired while the process stood still")
+	sent := err == nil && len(decode[Answer](t, w.Body.String()).Records) > 0
+	knownbug.Shows(t, "R15", sent && clock.After(expires), "the reply has a record that expired while the process stood still")
 }
 
 func TestPaging(t *testing.T) {
