@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -24,6 +25,8 @@ type Endpoint struct {
 	Gauge Gauge
 	// Resample asks whoever that is for more polls, since other requests suggest that the Gauge is out of date.
 	Resample func()
+	// Liar reports whether a member has been caught lying. It then has no say in the window, nor in what our address is.
+	Liar func(keyspace.Point) bool
 	// Window limits the requests in flight. The same polls feed it.
 	Window Window
 	// Warnings are fed by whoever knows the peer's neighbours.
@@ -73,6 +76,7 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 		env: e, codec: wire.NewCodec(e.Network, e.Keys), out: out,
 		gate: NewGate(e.Rules.SubnetLimit > 0), proven: NewGate(e.Rules.SubnetLimit > 0), uplink: NewUplink(uploadCap), passes: newPasses(),
 		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {}, pending: map[uint64]*request{},
+		Liar: func(keyspace.Point) bool { return false },
 	}
 	ep.scheduler.timer.Fire = ep.release
 	ep.Window.start(ep)

@@ -153,6 +153,10 @@ func (w *Window) measure() {
 	}
 	for range n {
 		for _, i := range w.ep.env.Rand.Perm(Samples) {
+			// Where half of the members are gone, Sybils are most of those who answer.
+			if w.panel[i] != 0 && w.ep.Liar(w.panel[i]) {
+				w.panel[i] = 0
+			}
 			if w.panel[i] != 0 {
 				w.echo(i)
 				break

@@ -212,3 +212,19 @@ func TestEchoesThatAreSecondsLateDoNotStallAFreeLink(t *testing.T) {
 		t.Errorf("one round of requests took %v", worst)
 	}
 }
+
+func TestKnownLiarsCannotShrinkTheWindowThoughTheyAreMostOfThoseWhoAnswer(t *testing.T) {
+	s, fair := newSender(1<<30), newSender(1<<30)
+	liars, honest := s.members[:rpc.Samples*2/3], s.members[rpc.Samples*2/3:]
+	for _, n := range liars {
+		n.Lag = 700 * time.Millisecond
+	}
+	s.Endpoint.Liar = func(position keyspace.Point) bool {
+		return slices.ContainsFunc(liars, func(n *rpctest.Node) bool { return n.Position == position })
+	}
+	const requests = 300
+	want := fair.pour(requests, fair.members[len(liars):], 30*time.Second)
+	if got := s.pour(requests, honest, 30*time.Second); got < want*9/10 {
+		t.Errorf("%d bytes a second are sent instead of %d", got, want)
+	}
+}
