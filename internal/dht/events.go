@@ -2,6 +2,7 @@ package dht
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
@@ -149,8 +150,11 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if p.watch.heard = p.env.Now(); away > offlineAfter {
 		p.comeBack(away)
 	}
+	if w := &p.watch; !slices.Contains(w.answerers[:], from.Position) {
+		w.answerers[copy(w.answerers[:], w.answerers[1:])] = from.Position
+	}
 	if reply.Busy {
-		p.roll.Alternate(from.Position) // That reply has no seal, so it must not keep a member at an address that is a liar's.
+		p.table.TurnedAway(from)
 	} else {
 		p.table.Visited(from)
 	}
@@ -257,6 +261,8 @@ const (
 type watch struct {
 	// heard is when the last reply came, and visited the last request.
 	heard, visited time.Time
+	// answerers are the last peers who have replied.
+	answerers [3]keyspace.Point
 	// rechecks is run up by pinging silent members.
 	rechecks timer.Bucket
 	// pulse is never far off, since a pause shows only in a timer that is late.
@@ -274,6 +280,7 @@ func (p *Peer) startWatch() {
 	w.heard, w.pulse.Fire = p.env.Now(), func() {
 		p.env.Reset(&w.pulse, rpc.Tick)
 		p.takePlace()
+		p.keepInTouch()
 		p.warner.Review()
 		w.reoffer(p.env.Now(), p.ep, p.publisher)
 		p.publisher.Review(p.table.AnsweringSize)
@@ -281,6 +288,21 @@ func (p *Peer) startWatch() {
 	}
 	p.env.Reset(&w.pulse, rpc.Tick)
 	p.env.Every(savePeriod, p.env.Rand, p.roll.save)
+}
+
+// keepInTouch asks those who last answered, when no reply has come for a while. Where few members are left, routine requests can all go
+// to the dead for so long that the peer would take itself to have been away, and the last holder would stop serving until it had caught up.
+func (p *Peer) keepInTouch() {
+	if away := p.env.Since(p.watch.heard); away < offlineAfter/3 || away > offlineAfter {
+		return
+	}
+	self := keyspace.Range{First: p.env.Self.Position, Last: p.env.Self.Position}
+	for _, position := range p.watch.answerers {
+		// A Ping would look like a poll, and Sybils who play at being slow hold those back.
+		if c, listed := p.roll.ContactAt(position); listed {
+			p.ep.Call(&rpc.Job{Purpose: wire.ForTable}, c, &wire.Sync{Range: self}, rpc.ReplyWait, func(*wire.Packet) {})
+		}
+	}
 }
 
 // reoffer has an owner stand in for holders who may all be gone.

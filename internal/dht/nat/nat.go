@@ -26,7 +26,9 @@ const (
 	// pollGap is the time between two polls while nothing is in doubt.
 	pollGap = 6 * time.Second
 	// While something is, up to maxPolls are out at once, within a budget for a few moves in a row.
-	maxPolls, pollBurst, pollsPerSecond = 16, 256, 0.5
+	maxPolls, pollBurst, pollsPerSecond = 16, 256 + gaugeReserve, 0.5
+	// gaugeReserve is the part of that budget that is kept for the gauge.
+	gaugeReserve = 2 * rpc.Samples
 	// lateWait is how long a poll's reply is still taken. An overloaded network shows in such late ones.
 	lateWait = time.Minute
 	// abandonedAfter is long enough for any honest peer that is in touch to have shown the standing address.
@@ -58,8 +60,10 @@ type Monitor struct {
 
 	// polls are out. drawn counts those that went to members drawn from the lists.
 	polls, drawn int
-	budget       *rate.Limiter
-	clock        *clockVote
+	// latest has the last bits of the positions that were last drawn, the latest first.
+	latest [rpc.Samples - 1]uint32
+	budget *rate.Limiter
+	clock  *clockVote
 	// warned is when the operator was last told that the clock is off.
 	warned time.Time
 	raise  raiseVote
@@ -263,7 +267,9 @@ func (m *Monitor) poll(f *family) {
 // pollAgain asks more peers after a surprise, and while the address is in doubt.
 func (m *Monitor) pollAgain(f *family, surprised bool) {
 	for range 2 {
-		doubt := surprised || f.votes.Unsure() || m.Learning() || m.env.ClockVerdict() == env.ClockUnconfirmed
+		// Liars can keep a vote open for ever, and must not use up the polls that it takes to notice a collapse.
+		voting := f.votes.Unsure() || m.env.ClockVerdict() == env.ClockUnconfirmed
+		doubt := surprised || m.Learning() || voting && m.budget.TokensAt(m.env.Now()) >= gaugeReserve+1
 		if doubt && m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.ep.Backlog() < m.ep.Gauge.Patience() && m.budget.AllowN(m.env.Now(), 1) {
 			m.poll(f)
 		}
@@ -277,7 +283,7 @@ func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
 	if _, ok := reply.Body.(*wire.Pong); !ok || wire.IPOf(reply.To) != f.ip || !m.env.Rules.Allows(voter.Addr) || !m.env.Rules.Allows(reply.To) {
 		return
 	}
-	if !m.vote(f, reply.To) {
+	if m.ep.Liar(reply.Position) || !m.vote(f, reply.To) {
 		m.pollAgain(f, false)
 	}
 }
@@ -310,8 +316,8 @@ func (m *Monitor) adopt(f *family, seen netip.AddrPort) {
 func (m *Monitor) voter(v wire.IP) (wire.Contact, bool) {
 	// Most members have IPv4, and few may have IPv6. A vote that finds no voter stops until the next routine poll.
 	for range [...]int{wire.IPv4: 4, wire.IPv6: 64}[v] {
-		if e, ok := m.members.DrawAny(); ok && e.Addrs()[v].IsValid() && m.members.Knows(m.env.Self.Position) {
-			return wire.Contact{ID: e.ID(), Addr: e.Addrs()[v]}, true
+		if e, ok := m.draw(); ok && e.Addrs()[v].IsValid() && m.members.Knows(m.env.Self.Position) {
+			return wire.Contact{ID: e.ID(), Addr: m.members.Addrs(e)[v]}, true
 		}
 	}
 	others := m.book.Seeds(maxPolls)
@@ -323,6 +329,21 @@ func (m *Monitor) voter(v wire.IP) (wire.Contact, bool) {
 		return c, true
 	}
 	return wire.Contact{}, false
+}
+
+// draw returns a member, and if it can one that is not among the latest. A draw favours those who stand alone, so in a
+// small network a few members could otherwise be most of the gauge's samples, and a fifth of them pass for Plenty.
+func (m *Monitor) draw() (e membership.Entry, ok bool) {
+	const tries = 16
+	latest := m.latest[:min(len(m.latest), m.members.Zone.Len()*3/4)]
+	for range tries {
+		if e, ok = m.members.DrawAny(); !ok || !slices.Contains(latest, uint32(e.Position)) {
+			break
+		}
+	}
+	copy(m.latest[1:], m.latest[:])
+	m.latest[0] = uint32(e.Position)
+	return e, ok
 }
 
 // polled returns how to reach a peer that has answered a poll. Until the lists are there, that is a seed.

@@ -263,3 +263,32 @@ func TestLiarsCannotHoldUsAtAnAddressThatWeHaveLeft(t *testing.T) {
 		t.Errorf("after %d surveys its address is %v", *surveys, s.Addresses())
 	}
 }
+
+func TestAFifthOfASmallNetworkIsSeldomPlentyOfThePolls(t *testing.T) {
+	s := newScene(70)
+	var polled []netip.AddrPort
+	polls := map[netip.AddrPort]int{}
+	for range 2000 {
+		voter, _ := s.voter(wire.IPv4)
+		polled = append(polled, voter.Addr)
+		polls[voter.Addr]++
+	}
+	// Sybils stand wherever the draws favour.
+	slices.SortFunc(s.members, func(a, b *rpctest.Node) int { return polls[b.Addr] - polls[a.Addr] })
+	sybils := s.members[:len(s.members)/5]
+	plenty := 0
+	for i := range len(polled) - rpc.Samples {
+		n := 0
+		for _, addr := range polled[i : i+rpc.Samples] {
+			if slices.ContainsFunc(sybils, func(sybil *rpctest.Node) bool { return sybil.Addr == addr }) {
+				n++
+			}
+		}
+		if float64(n) >= rpc.Plenty*rpc.Samples {
+			plenty++
+		}
+	}
+	if plenty > len(polled)/100 {
+		t.Errorf("they were Plenty of the latest polls %d times in %d", plenty, len(polled))
+	}
+}
