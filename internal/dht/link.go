@@ -31,6 +31,9 @@ func (l *link) CutOff(since time.Time) bool {
 // Expected returns the size of network that a newcomer must see signs of, or 0.
 func (l *link) Expected() float64 { return l.book.Expected() }
 
+// Misled reports whether the peer is a newcomer, and all the other members that it has ever listed have been caught lying.
+func (l *link) Misled() bool { return l.book.KnowsOnly(l.ep.Liar) }
+
 // Hail asks the latest callers for a sign of life. Their addresses may be forged, so each is sent one Ping at a time.
 func (l *link) Hail() {
 	for _, c := range l.callers {

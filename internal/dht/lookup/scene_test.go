@@ -34,6 +34,8 @@ type scene struct {
 	lately float64
 	// caught are the positions of those who were reported as liars.
 	caught []keyspace.Point
+	// liars are those who are known to be from the start.
+	liars []keyspace.Point
 }
 
 func newScene() *scene {
@@ -80,8 +82,8 @@ func (s *scene) Caught(position keyspace.Point) { s.caught = append(s.caught, po
 
 func (*scene) Silent(keyspace.Point) bool { return false }
 
-func (*scene) Misses(keyspace.Point) (int, bool) { return 0, false }
-func (*scene) Liar(keyspace.Point) bool          { return false }
+func (*scene) Misses(keyspace.Point) (int, bool)   { return 0, false }
+func (s *scene) Liar(position keyspace.Point) bool { return slices.Contains(s.liars, position) }
 
 func (*scene) List(*wire.Find, rpc.Families, int) *wire.Found { return &wire.Found{} }
 

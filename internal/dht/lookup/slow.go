@@ -75,7 +75,7 @@ func (l *Lookup) MayBeSlow() bool {
 	switch {
 	case l.plan.Thorough && l.Env.Since(l.began) < thoroughEnd-rpc.ReplyWait:
 		return true
-	case l.last.round > 0 && l.trail.fewerThanUsual(ep) && !(l.plan.Thorough && l.trail.fewerByChance(ep)):
+	case l.last.round > 0 && l.trail.fewerThanUsual(ep) && !l.trail.fewerByChance(ep):
 		return true
 	}
 	return ep.Strained() || ep.Warnings.Some(l.Env.Now()) || ep.Gauge.SomeLate()

@@ -106,6 +106,16 @@ func (b *Book) KnowsOthers() bool {
 	return b.givenPeers() > 0 || remembered || others(&b.members.Zone.Roster) || others(&b.members.Lapsed)
 }
 
+// KnowsOnly reports whether the peer has just joined through others, and every other member that it has listed is of some kind.
+func (b *Book) KnowsOnly(kind func(keyspace.Point) bool) bool {
+	for e := range b.members.Zone.In(keyspace.All) {
+		if e.Position != b.env.Self.Position && !kind(e.Position) {
+			return false
+		}
+	}
+	return len(b.given) > 0 && b.members.Zone.Len() > 1 && b.members.Lapsed.Len()+len(b.old) == 0 && b.young()
+}
+
 // Heard takes a peer that has answered, and reports whether it is a bootstrap peer that had not before.
 func (b *Book) Heard(id identity.ID) bool {
 	delete(b.mismatched, id.Key)

@@ -1,0 +1,152 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// These tests are about a network in which an accident has left one honest member among the Sybils.
+
+// A desert is a network of 40 that is about to have that accident. Its eight Sybils say that they hold nothing.
+type desert struct {
+	*world
+	survivor, reader *node
+	doomed, sybils   []*node
+	saved            record.Record
+}
+
+func newDesert(t *testing.T) desert {
+	w := newWorld(t, 40)
+	d := desert{world: w, sybils: w.nodes[32:40:40], saved: w.nodes[0].save(provide(0))}
+	d.doomed = slices.DeleteFunc(w.closest(content(0)), func(n *node) bool { return slices.Contains(d.sybils, n) })
+	d.survivor, d.doomed, d.reader = d.doomed[0], d.doomed[1:], w.addBehindNAT()
+	w.run(2 * time.Minute)
+	w.rewrite(d.sybils, withhold)
+	return d
+}
+
+func TestTheLastSurvivorDoesNotTakeItselfToHaveBeenAway(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed)
+	kill(d.sybils[:7])
+	d.intercept(d.sybils, func(x *exchange) {
+		switch x.request.(type) {
+		case *wire.Ping:
+			x.wait = 20 * time.Second
+		case *wire.Compare:
+			x.wait = time.Hour
+		}
+	})
+	for began := d.now; d.now.Sub(began) < 10*time.Minute; d.step() {
+		if role, away := d.survivor.Role(), d.now.Sub(d.survivor.watch.heard); role != Serving || away > offlineAfter {
+			t.Fatalf("after %v it is %v, and has had no reply for %v", d.now.Sub(began), role, away)
+		}
+	}
+}
+
+func TestARecordIsNotCalledMissingWhileItsLastHolderCatchesUp(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed)
+	for range 8 {
+		d.reader.find(content(0))
+		d.run(5 * time.Second)
+	}
+	d.reader.expect(content(0), d.saved)
+	d.repeat(50*time.Millisecond, d.survivor.repairer.FallBehind)
+	if r := d.reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+	d.reader.expect(content(1))
+}
+
+func TestAVoteThatLiarsKeepOpenLeavesPollsToNoticeACollapse(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	lies := byte(0)
+	d.rewrite(d.nodes, func(to *node, reply *wire.Packet) {
+		if to == d.reader {
+			lies++
+			reply.To = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 6, 6, lies}), 666)
+		}
+	})
+	d.run(10 * time.Minute)
+	kill(d.doomed)
+	for began := d.now; d.reader.find(content(0)).Err != nil; {
+		if d.now.Sub(began) > 45*time.Second {
+			t.Fatalf("after %v it takes %.0f%% of the members to be alive", d.now.Sub(began), 100*d.reader.ep.Gauge.AliveRate())
+		}
+	}
+}
+
+func TestKnownLiarsHaveNoVoteOnAMembersAddress(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	victim, liars := w.nodes[0], w.nodes[3:]
+	for _, liar := range liars {
+		victim.table.Caught(liar.contact.Position)
+	}
+	w.rewrite(liars, func(to *node, reply *wire.Packet) {
+		if to == victim {
+			reply.To = netip.MustParseAddrPort("10.6.6.6:666")
+		}
+	})
+	if w.run(10 * time.Minute); !slices.Equal(victim.nat.Addresses(), []netip.AddrPort{victim.contact.Addr}) {
+		t.Errorf("it takes its address to be %v", victim.nat.Addresses())
+	}
+}
+
+func TestALiarCannotKeepAMemberAtAFalseAddressBySayingBusyThere(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	members := w.nodes[:12:12]
+	victim, other, liar := members[1], members[2], w.stranger()
+	w.rewrite(members, func(to *node, reply *wire.Packet) {
+		if to == victim {
+			reply.To = liar.contact.Addr
+		}
+	})
+	lie, posed := w.tap, false
+	w.tap = func(from *node, d Datagram) bool {
+		if h, err := liar.wire.Peek(d.Data); err == nil && d.To == liar.contact.Addr && !h.Reply {
+			posed = posed || from == other
+			w.deliver(d.To, from.contact.Addr, liar.wire.Busy(nil, h, 0))
+		}
+		return lie(from, d)
+	}
+	w.run(10 * time.Minute)
+	if c, _ := other.listed(victim); !posed || c != victim.contact {
+		t.Errorf("the liar was asked: %t, and the member is sought at %v", posed, c.Addr)
+	}
+	if w.run(10 * time.Minute); other.ep.Gauge.SomeLate() {
+		t.Error("its polls still go to the liar")
+	}
+}
+
+func TestANewcomerThatHasCopiedOnlyFromLiarsDoesNotGoByItsOwnWord(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8)
+	sybils := w.nodes[:8:8]
+	wrong := sybils[0].save(provide(0))
+	newcomer := w.add().start()
+	newcomer.awaitServing()
+	w.rewrite(sybils, func(_ *node, reply *wire.Packet) {
+		if answer, ok := reply.Body.(*wire.Answer); ok {
+			answer.Records = []record.Record{wrong}
+		}
+	})
+	newcomer.find(content(1))
+	w.tap = nil
+	if r := newcomer.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+}

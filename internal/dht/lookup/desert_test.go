@@ -1,0 +1,59 @@
+package lookup
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+)
+
+// deadHome returns a scene in which only members from far beyond the home answer.
+func deadHome() *scene {
+	s := newScene()
+	serve(s.members, rpctest.Silent)
+	for _, n := range s.beyond {
+		if point.To(n.Position) <= home.Radius.Times(maxReach) {
+			n.Serve = rpctest.Silent
+		}
+	}
+	return s
+}
+
+func TestAFarSurvivorIsBelievedThoughChanceHasFewerControlsAnswerThanPolls(t *testing.T) {
+	s := deadHome()
+	serve(s.listers[2:], rpctest.Silent)
+	serve(s.spares[6:], rpctest.Silent)
+	// A tenth of the members are left, and 6 of the 32 polls have gone to them.
+	gauge := &s.us.Endpoint.Gauge
+	for i := range rpc.Samples {
+		if sample := gauge.Begin(); i%6 == 0 {
+			gauge.End(sample, rpctest.RoundTrip)
+		}
+	}
+	gauge.Assume()
+	if r := s.look(); !r.settled {
+		t.Errorf("it was not settled after %v", r.took)
+	}
+}
+
+func TestKnownLiarsCannotMakeADeadHomeLookBusy(t *testing.T) {
+	s := deadHome()
+	// It is so far behind that it says "busy" to everything unopened, whomever that was meant for.
+	accomplice := s.Add(2)
+	accomplice.Admits = func(netip.AddrPort) bool {
+		accomplice.Endpoint.SetBacklog(2 * rpc.ReplyWait)
+		return true
+	}
+	named := rpctest.Contacts(s.members)
+	for i := range named {
+		named[i].Addr = accomplice.Addr
+	}
+	for _, liar := range slices.Concat(s.listers[4:], s.spares) {
+		liar.Serve, s.liars = rpctest.Always(listOf(named)), append(s.liars, liar.Position)
+	}
+	if r := s.look(); !r.settled || r.took >= lastPhaseEnd {
+		t.Errorf("after %v settled is %v", r.took, r.settled)
+	}
+}
