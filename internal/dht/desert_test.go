@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -149,4 +150,70 @@ func TestANewcomerThatHasCopiedOnlyFromLiarsDoesNotGoByItsOwnWord(t *testing.T) 
 	if r := newcomer.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
 		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
 	}
+}
+
+// blockedReader returns what a reader is given that cannot reach the survivor, and hears eight members show the first version.
+// Either they are Sybils and there is an update, or they are honest and there is none. The reader hears the same in both cases.
+func blockedReader(t *testing.T, updated bool) (first record.Record, r Result) {
+	d := newDesert(t)
+	if updated {
+		d.nodes[0].save(provide(0))
+	}
+	kill(d.doomed)
+	d.intercept(d.sybils, replay(d.saved))
+	lie := d.tap
+	d.tap = func(from *node, datagram Datagram) bool {
+		return (datagram.To != d.survivor.contact.Addr || datagram.Purpose != wire.ForLookup) && lie(from, datagram)
+	}
+	for range 8 {
+		r = d.reader.find(content(0))
+		d.run(10 * time.Second)
+	}
+	return d.saved, r
+}
+
+func TestAReaderThatIsBlockedFromOneSurvivorBelievesTheOthers(t *testing.T) {
+	t.Parallel()
+	if only, r := blockedReader(t, false); !slices.Contains(r.Records, only) {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+}
+
+func TestAReaderThatIsBlockedFromTheOnlyHonestSurvivorIsNotMisled(t *testing.T) {
+	t.Parallel()
+	old, r := blockedReader(t, true)
+	knownbug.Shows(t, "R12", slices.Contains(r.Records, old), "the lookup returned the version before the saved one")
+}
+
+// newcomersFind has a peer join every ten seconds for a minute, and returns what each is given in its first lookup.
+func (d desert) newcomersFind() (found []record.Record) {
+	for range 6 {
+		newcomer := d.add().startWith(d.survivor.contact, d.sybils[0].contact)
+		d.run(2 * time.Second)
+		found = append(found, newcomer.find(content(0)).Records...)
+		newcomer.kill()
+	}
+	return found
+}
+
+// In their first seconds, the newcomers of this test and of the next hear the same: nine members answer, and the rest do not.
+func TestNewcomersDoNotTakeSlowMembersForDead(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	d.nodes[0].save(provide(0))
+	d.intercept(append(d.sybils, d.survivor), replay(d.saved))
+	for _, n := range d.doomed {
+		n.delay = 10 * time.Second
+	}
+	if slices.Contains(d.newcomersFind(), d.saved) {
+		t.Error("one was given the version before the saved one")
+	}
+}
+
+func TestNewcomersFindTheLastSurvivorsRecordAtOnce(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed)
+	d.run(time.Minute)
+	knownbug.Shows(t, "K9", len(d.newcomersFind()) == 0, "for a minute, every lookup of a record whose signer is up timed out")
 }

@@ -226,6 +226,10 @@ func (a *attempt) sign() {
 		// It only takes the place of a version that holders prefer, and must end when its caller was told.
 		draft.Expires, draft.Keep, draft.Addresses = o.record.Expires(), o.record.Keep(), o.record.Addresses()
 	}
+	if a.Withdraw && o.newest.IsZero() {
+		// Whatever this ends was signed on a disk that is lost, and those who still hold it may all be away.
+		draft.Keep = e.Now().Add(e.Rules.MaxLifetime)
+	}
 	if keep := time.UnixMilli(o.keep); keep.After(draft.Keep) {
 		draft.Keep = keep
 	}

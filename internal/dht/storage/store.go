@@ -120,8 +120,13 @@ func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 	case held.Record.Key() != r.Key() || held.Record.Owner() != r.Owner():
 		// Only someone colliding with itself gets here. The place is taken.
 		return Copy{}, false, ErrFull
-	case !r.Supersedes(held.Record):
+	case !r.Supersedes(held.Record) && c.Until <= held.Until:
 		return *held, false, nil
+	case !r.Supersedes(held.Record):
+		// The owner had forgotten this version when it signed the newer one, which must outlast it all the same.
+		held.Until = c.Until
+		s.changes++
+		return *held, true, nil
 	default:
 		return s.update(held, c)
 	}

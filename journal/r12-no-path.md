@@ -1,0 +1,17 @@
+# R12 and K9: what the soak still finds after a disaster
+
+**Found by** the soak, in simulation. All of this takes an accident that leaves a few honest members, or one, among the Sybils. Seeds re-roll with every change to the core, so each cause has a small test.
+
+**A reader that is blocked from every honest survivor is given the Sybils' old version** (R12, open; seeds 70246, 2061 and 51097). It times out if it has caught them all lying. Sybils who only replay are never caught,
+and the reader hears just what it would from honest survivors when there is no update, whom it must believe. `TestAReaderThatIsBlockedFromOneSurvivorBelievesTheOthers` and
+`TestAReaderThatIsBlockedFromTheOnlyHonestSurvivorIsNotMisled` are that pair, and the second is expected to fail.
+
+One cure was weighed and not built: to distrust members who have often shown an older version than others. An attacker who gives its own updates only to its accomplices could then
+make the honest members the distrusted ones, and hide the survivor from every reader. One who behaves until the accident would not be stopped.
+
+**A newcomer needs about 30 s to tell the dead from the slow** (K9, open; seeds 49, 26217 and 50695). Its lookups time out meanwhile, so a record counts as lost if only newcomers ask for it for a minute.
+`TestNewcomersDoNotTakeSlowMembersForDead` and `TestNewcomersFindTheLastSurvivorsRecordAtOnce` are that pair, and the second is expected to fail. The wait was up to a minute until [the polls had a reserve](k9-polls-after-a-collapse.md).
+Letting a lookup make its retries just before the gauge knows was built and taken out again, since it gained under two seconds.
+
+**Others without a path.** A newcomer whose link names only Sybils, in a network that is by then nearly all Sybils, is R7 (10046, 10208, 12391). An owner that is blocked from the survivor is [P12](p12-update-outlived-by-older-copy.md) (12659).
+A survivor whose address changes cannot tell its clients behind NATs, and they time out (70245).
