@@ -30,6 +30,8 @@ const (
 	strikes = 3
 	// A peer that no neighbour has been able to pull from for retiredAfter hands over all that it holds.
 	retiredAfter = 30 * time.Second
+	// Nobody calls on such a peer, so it looks for so many of its copies in each tick. Most may be back already, from owners who are still there.
+	retiredChecks = 6
 )
 
 // A courier hands strays to their homes. Those are all the copies beyond the peer's radius, which no neighbour
@@ -87,17 +89,22 @@ func (c *courier) tick() {
 		return
 	}
 	// A home that loses its disks calls on the members around it. Any other holder has to look for itself.
-	watched := c.tended()
+	watched, checks := c.tended(), retiredChecks
 	if !c.retired {
-		watched.Radius = c.watched() / 2
+		watched.Radius, checks = c.watched()/2, 1
 	}
-	if stray, ok := c.draw(watched, c.handedOver); ok {
-		c.spotCheck(stray, env.Draw(c.env.Rand, c.table.Home(stray.Point), 2*strikes), 0)
+	for range checks {
+		if stray, ok := c.draw(watched, c.handedOver); ok {
+			c.spotCheck(stray, env.Draw(c.env.Rand, c.table.Home(stray.Point), 2*strikes), 0)
+		}
 	}
 }
 
 // spotCheck asks members of a stray's home in turn whether they have it, until one does.
 func (c *courier) spotCheck(stray wire.Listing, home []membership.Entry, lacking int) {
+	if c.env.Since(c.repeated) < rest {
+		return // Another check has found the loss.
+	}
 	if lacking == strikes || len(home) == 0 && lacking > 0 {
 		for stray := range c.server.Strays(c.tended(), wire.Everything) {
 			stray.Handover = storage.Handover{}
