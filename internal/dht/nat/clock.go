@@ -11,7 +11,8 @@ import (
 )
 
 // clockVotes is how many polls the clock is compared by, and farOff the error that is worth a warning.
-const clockVotes, farOff = 15, 2 * time.Minute
+// A fifth of the members are most of so many once in 10,000 times.
+const clockVotes, farOff = 31, 2 * time.Minute
 
 // maxSharers bounds the peers whose agreement counts without a vote. Anyone can call on us, so one more refuser than that outweighs them all.
 const maxSharers = 3
