@@ -57,3 +57,19 @@ func TestKnownLiarsCannotMakeADeadHomeLookBusy(t *testing.T) {
 		t.Errorf("after %v settled is %v", r.took, r.settled)
 	}
 }
+
+func TestARunOfLuckyPollsIsNoSignOfOverload(t *testing.T) {
+	s := deadHome()
+	serve(s.listers[6:], rpctest.Silent)
+	serve(s.spares[15:], rpctest.Silent)
+	gauge := &s.us.Endpoint.Gauge
+	for i := range 2 * rpc.Samples {
+		if sample := gauge.Begin(); i%5 == 0 || i >= rpc.Samples && i%5 < 3 {
+			gauge.End(sample, rpctest.RoundTrip)
+		}
+	}
+	gauge.Assume()
+	if r := s.look(); !r.settled {
+		t.Errorf("it was not settled after %v", r.took)
+	}
+}

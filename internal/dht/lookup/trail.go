@@ -51,7 +51,8 @@ func (t *trail) fewerThanUsual(ep *rpc.Endpoint) bool {
 // fewerByChance reports whether the controls and the polls differ by no more than two samples of the same members do, which is
 // two and a half standard deviations. Where few members answer, that is much more than the quarter that fewerThanUsual allows.
 func (t *trail) fewerByChance(ep *rpc.Endpoint) bool {
-	polls, controls := ep.Gauge.AliveRate(), answerRate(t.controls)
+	// AliveRate is the higher of two small samples, so a run of luck can leave it far too high.
+	polls, controls := min(ep.Gauge.AliveRate(), ep.Gauge.SteadyRate()), answerRate(t.controls)
 	mean := (polls + controls) / 2
 	return polls-controls < 2.5*math.Sqrt(mean*(1-mean)*(1.0/rpc.Samples+1/float64(max(len(t.controls), rpc.Samples))))
 }

@@ -117,6 +117,11 @@ func (g *Gauge) AliveRate() float64 {
 	return max(g.share(g.ripe()-Samples, g.ripe()), g.ResponseRate())
 }
 
+// SteadyRate returns the share of members that have answered, among twice as many polls as AliveRate goes by, if there is room to remember so many.
+func (g *Gauge) SteadyRate() float64 {
+	return g.share(max(g.ripe()-2*Samples, g.taken-History), g.ripe())
+}
+
 // ripe returns how many polls have had that long, or more if there is no room to remember enough of those.
 func (g *Gauge) ripe() int { return max(g.takenBy[0], g.taken-History+Samples) }
 
