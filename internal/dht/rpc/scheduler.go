@@ -97,6 +97,10 @@ func (ep *Endpoint) release() {
 	s := &ep.scheduler
 	for len(s.requests)+len(s.jobs) > 0 {
 		next, due := s.nextJob()
+		// A job that goes outside the window must not wait for upkeep's turn, which waits for the window.
+		if !due && len(s.jobs) > 0 && ep.Window.exempt(s.jobs[0].Job) && !ep.Window.exempt(s.requests[0].job) {
+			next, due = 0, true
+		}
 		if due && ep.wait(s.jobs[next].Job, NewWork) == 0 {
 			if ep.begin(take(&s.jobs, next)) && len(s.requests)+len(s.jobs) > 0 {
 				ep.env.Reset(&s.timer, time.Microsecond) // The next must see what this one is about to send.

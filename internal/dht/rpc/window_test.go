@@ -228,3 +228,25 @@ func TestKnownLiarsCannotShrinkTheWindowThoughTheyAreMostOfThoseWhoAnswer(t *tes
 		t.Errorf("%d bytes a second are sent instead of %d", got, want)
 	}
 }
+
+func TestOnceMostMembersAreGoneALookupDoesNotWaitForUpkeepThatTheWindowHoldsBack(t *testing.T) {
+	s := newSender(1 << 30)
+	for range rpc.Samples {
+		s.Endpoint.Gauge.Begin()
+	}
+	s.Endpoint.Gauge.Assume()
+	for _, n := range s.members {
+		n.Serve = rpctest.Silent
+	}
+	const lookups = 8
+	renewal, begun := &rpc.Job{Purpose: wire.ForRenewal}, 0
+	for range 2000 {
+		s.Endpoint.Call(renewal, s.members[0].Contact, &wire.Find{}, rpc.ReplyWait, func(*wire.Packet) {})
+	}
+	for range lookups {
+		s.Endpoint.Admit(&rpc.Job{Purpose: wire.ForLookup}, func() { begun++ })
+	}
+	if s.net.Advance(100 * time.Millisecond); begun < lookups {
+		t.Errorf("%d of %d have begun", begun, lookups)
+	}
+}
