@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
+
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -26,6 +28,11 @@ type Publication struct {
 	// Saved reports whether that version is saved, and live unless it is a withdrawal. After a start it is
 	// false until the holders have confirmed the version, since the data folder may have come from a backup.
 	Saved bool
+	// Unconfirmed says that the offer is as the data folder had it, and that the holders have yet to show whether there is a later one.
+	Unconfirmed bool
+	// Learned says that they did show one, whose addresses the offer now has. Former are those that the folder had.
+	Learned bool
+	Former  []multiaddr.Multiaddr
 	// Withdrawn marks a key that the node no longer provides. Only Progress has those.
 	Withdrawn bool
 	// Attacked says that the key was under attack at its last publish, and Err why that failed, if it did.
@@ -164,6 +171,7 @@ func (n *Node) publicationsFrom(owned []dht.Owned) (published []Publication) {
 		pub := Publication{
 			Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew},
 			Saved: o.Saved, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,
+			Unconfirmed: o.Unconfirmed, Learned: o.Learned, Former: multiaddrsFrom(o.Former),
 		}
 		if pub.Name = n.names.Of(pub.Key.String()); !o.Record.IsZero() {
 			pub.Record = recordFrom(o.Record)

@@ -97,6 +97,9 @@ func (n *Node) Progress(keys []Key) (known []Publication, queued int) {
 	return known, queued
 }
 
+// Hurry has a key that is [Publication.Unconfirmed] confirmed before the others, of which a library has many after a start.
+func (n *Node) Hurry(key Key) { n.driver.Hurry(record.ProvidersOf(key.Multihash())) }
+
 func (n *Node) intent(offer Offer) dht.Intent {
 	in := dht.Intent{Lifetime: cmp.Or(offer.Lifetime, min(DefaultLifetime, n.network.MaxLifetime)), Renew: !offer.Once}
 	for _, a := range offer.Addresses {

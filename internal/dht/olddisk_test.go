@@ -75,6 +75,46 @@ func TestAnOldDiskIsCheckedAgainstTheHoldersUnasked(t *testing.T) {
 	}
 }
 
+func TestAHurriedKeyIsConfirmedBeforeTheRestOfAnOldDisk(t *testing.T) {
+	t.Parallel()
+	const keys = 300
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	for i := range keys {
+		owner.save(offerAt(i, elsewhere, 1))
+	}
+	w.run(time.Second)
+	last := content(0)
+	for _, o := range owner.Owned(0) {
+		if o.Key.Kind == last.Kind {
+			last = o.Key
+		}
+	}
+	backup, changed := owner.backup(), offerAt(0, elsewhere, 2)
+	changed.Key = last
+	owner.save(changed)
+
+	owner.restartOn(backup)
+	owner.await(owner.Hurry(owner.clock(), last))
+	o, _ := owner.Owns(last)
+	if !o.Unconfirmed {
+		t.Fatal("the disk's offer passes for confirmed")
+	}
+	for began := w.now; o.Unconfirmed && w.now.Sub(began) < time.Minute; o, _ = owner.Owns(last) {
+		w.step()
+	}
+	if o.Unconfirmed || owner.Queued() < keys/2 {
+		t.Errorf("only %d keys came after it", owner.Queued())
+	}
+	if !o.Learned || !o.Same(changed) || len(o.Former) != 1 {
+		t.Errorf("the intent is %+v", o.Intent)
+	}
+	owner.await(owner.Entrust(owner.clock(), []Intent{changed}))
+	if o, _ := owner.Owns(last); o.Learned {
+		t.Error("an offer that has been given again still counts as learned")
+	}
+}
+
 func TestAnOwnerOnAnOldDiskUsesNoNumberTwice(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)

@@ -54,6 +54,8 @@ type Need struct {
 	Backoff time.Duration
 	// InPlace says that its version probably is, and has only to be confirmed. Asked says that a caller wants to know.
 	InPlace, Asked bool
+	// Hurried says that another publish waits for this one.
+	Hurried bool
 }
 
 // An urgency orders the backlog, the most urgent first.
@@ -97,6 +99,8 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 	switch {
 	case need.Kind == record.Address:
 		t.urgency = ownAddress
+	case need.Hurried:
+		t.urgency, t.by = lapsing, now.UnixMilli()
 	case need.InPlace && need.Asked:
 		t.urgency = awaited
 	case need.InPlace:

@@ -99,7 +99,7 @@ func (p *Publisher) reconsider(o *own) {
 	if waits {
 		p.backlog.Push(now, o, Need{
 			Kind: o.Key.Kind, Point: o.point, Lapses: time.UnixMilli(o.lapses), Lifetime: o.Lifetime, Backoff: o.backoff,
-			InPlace: task == receipts, Asked: o.owed,
+			InPlace: task == receipts, Asked: o.owed, Hurried: o.hurried && o.restored,
 		})
 		p.env.Reset(&p.timer, 0)
 	} else {

@@ -30,6 +30,9 @@ type Intent struct {
 	Renew bool `json:"renew,omitempty"`
 	// Withdraw ends the record. The other fields do not matter then.
 	Withdraw bool `json:"withdraw,omitempty"`
+	// Learned says that the addresses are those of a version that the owner had forgotten, and Former which it had before.
+	Learned bool     `json:"learned,omitempty"`
+	Former  [][]byte `json:"former,omitempty"`
 }
 
 // Check returns why in cannot be published on a network with the given longest lifetime.
@@ -97,6 +100,9 @@ func (in Intent) Heed(now time.Time, later record.Record) Intent {
 	in.Lifetime = max(in.Lifetime, later.Expires().Sub(later.Issued()))
 	if !later.Withdrawn() && !in.Withdraw && mayComeOf(later.Addresses(), in.Addresses) {
 		return in
+	}
+	if !in.Learned {
+		in.Learned, in.Former = true, in.Addresses
 	}
 	in.Renew = in.Renew && !in.Withdraw && later.Live(now)
 	in.Withdraw, in.Addresses = !later.Live(now), later.Addresses()

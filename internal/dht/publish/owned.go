@@ -26,6 +26,8 @@ type Owned struct {
 	Saved bool
 	// Owed says that it was entrusted to the peer, and has not reached its holders since.
 	Owed bool
+	// Unconfirmed says that the intent came from a disk, which may be an old one, and that the holders are yet to be heard.
+	Unconfirmed bool
 	// Attacked and Err are as in the Outcome of its last publish.
 	Attacked bool
 	Err      error
@@ -106,13 +108,19 @@ type own struct {
 	// restored says that the intent came from a disk, which may be an old one, and
 	// that the holders have not been heard since.
 	restored bool
+	// hurried says that someone waits for them to be.
+	hurried bool
 }
 
 // Turn makes o an Item of the backlog.
 func (o *own) Turn() *Turn { return &o.turn }
 
 func (o *own) view(now time.Time) Owned {
-	return Owned{Intent: o.Intent, Record: o.record, Saved: o.reach == saved && !o.unsure, Owed: o.owed, Attacked: o.attacked, Err: o.err}.At(now)
+	// A version is found to lack an address only after the holders have been asked.
+	unconfirmed := o.restored && (o.renews() || o.owed || o.unsure && o.matters(now)) && !errors.Is(o.err, ErrNoAddress)
+	return Owned{
+		Intent: o.Intent, Record: o.record, Saved: o.reach == saved && !o.unsure, Owed: o.owed, Unconfirmed: unconfirmed, Attacked: o.attacked, Err: o.err,
+	}.At(now)
 }
 
 func (o *own) isSaved(now time.Time) bool {

@@ -140,7 +140,7 @@ func (p *Publisher) Entrust(intents []Intent, done func(error)) {
 	}
 	for _, in := range intents {
 		switch o := p.ownedUnder(in.Key); {
-		case !o.Same(in) || o.onTrial() || in.once() || in.Withdraw && o.unsure:
+		case !o.Same(in) || o.Learned || o.onTrial() || in.once() || in.Withdraw && o.unsure:
 			o.intend(p.say(in))
 			o.latest = nil // A publish in progress runs on, and no longer has the last word.
 			p.owe(o)
@@ -151,6 +151,14 @@ func (p *Publisher) Entrust(intents []Intent, done func(error)) {
 		}
 	}
 	p.Journal.WhenDurable(p.Journal.Written(), done)
+}
+
+// Hurry has key's intent confirmed before the rest of the backlog, if it came from a disk and is yet to be.
+func (p *Publisher) Hurry(key record.Key) {
+	if o, ok := p.shelf.get(key.Point(p.env.Network, 0), key); ok && o.restored && !o.hurried {
+		o.hurried = true
+		p.reconsider(o)
+	}
 }
 
 // say numbers and dates an intent.
