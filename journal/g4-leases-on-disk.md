@@ -8,7 +8,7 @@
 
 **Fix.** Claims and stops are in `leases.jsonl` before they are acknowledged, and before the node acts on them. A stop stays there until the node has taken it on. When the clock leaps, leases leap with it, and the sweep renews their records.
 
-The file may be older than the user's last word, after a restore or a spell on an earlier release. So the table gives way if the node no longer offers what it was last given, and for two minutes after joining it
+The file may be older than the user's last word, after a restore or a spell on an earlier release. So the table gives way if the node no longer offers what it was last given, and it
 does not repeat an offer by hand that the holders have yet to confirm. At the first start with this release, the earlier one's announces become leases.
 
 **Tests.** In `lease`: `TestLeasesOutlastARestart`, `TestAStopOutlastsABusyNodeAndARestart`, `TestLeasesSleepWithTheirPrograms`, `TestAnOfferFromABackupIsNotRepeatedUntilTheHoldersHaveBeenHeard` and `TestAnEarlierReleasesAnnouncesCanBeStopped`.

@@ -231,12 +231,14 @@ func TestAnOfferFromABackupIsNotRepeatedUntilTheHoldersHaveBeenHeard(t *testing.
 			time.Sleep(time.Minute)
 			node.with(func() {
 				p := node.offers[key(0)]
-				p.Saved = false
+				p.Saved, p.Unconfirmed = false, true
 				node.offers[key(0)], node.log = p, nil
 			})
 			table = crash(t, node, table)
 			table.Hold(key(0), onPort("2"))
-			node.expect(t, 10*time.Second)
+			if node.expect(t, 10*time.Minute); node.lastHurried() != key(0) {
+				t.Error("the key waits for its turn among the whole library")
+			}
 			node.Withdraw(t.Context(), key(0)) // The holders show a later version.
 			time.Sleep(time.Minute)
 			table.Hold(key(0), onPort("2"))

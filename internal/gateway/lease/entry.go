@@ -78,6 +78,8 @@ type entry struct {
 type hand struct {
 	Addresses []multiaddr.Multiaddr `json:"addresses,omitempty"`
 	Lifetime  time.Duration         `json:"lifetime"`
+	// Doubtful are those of the addresses that a program may have given, and not the user.
+	Doubtful []multiaddr.Multiaddr `json:"doubtful,omitempty"`
 	// Until is zero if it is to be renewed.
 	Until time.Time `json:"until,omitzero"`
 }

@@ -36,6 +36,8 @@ type file struct {
 	changed map[lanternway.Key]bool
 	// Changes are numbered. promised is the last that someone is to be told of, and durable the last that is on disk.
 	changes, promised, durable int
+	// ends has the number of the change by which a key was forgotten, until that is on disk. A restart would bring its entry back.
+	ends map[lanternway.Key]int
 	// lines is zero if the file must be written anew.
 	lines   int
 	writing *write
@@ -91,8 +93,13 @@ func (t *Table) read() error {
 				t.add(e, h)
 			}
 		}
-		// The node may have lost its store.
+		// The node may have lost its store. But once the record has expired, it may as well
+		// have withdrawn the key under an earlier release, and then forgotten it.
 		if _, known := t.offered(key); !known {
+			if e.Sent != nil && !e.Sent.Expires.After(now) {
+				e.Taken, e.Hand = false, nil
+				t.promise(e)
+			}
 			e.Sent = nil
 		}
 	}
@@ -100,7 +107,7 @@ func (t *Table) read() error {
 }
 
 // inherit takes on the announces of a release that kept no leases on disk, so that their clients can still stop them. They are
-// the offers for once that have nothing but the same ports in both IP versions. The router's are left to expire, as they would have.
+// the offers for once that have nothing but the same ports in both IP versions. The router's are left to expire, or to reclaim.
 func (t *Table) inherit() {
 	now := t.now()
 	for _, p := range t.node.Published() {
@@ -185,6 +192,7 @@ func (t *Table) startWriting() {
 		defer t.mu.Unlock()
 		if f.writing = nil; err == nil {
 			f.durable = w.upTo
+			maps.DeleteFunc(f.ends, func(_ lanternway.Key, change int) bool { return change <= f.durable })
 		} else {
 			// Nothing is known of what a failed write has left behind.
 			f.lines, w.err = 0, fmt.Errorf("%w: %w", lanternway.ErrDisk, err)

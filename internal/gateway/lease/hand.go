@@ -70,7 +70,7 @@ func (t *Table) byHand(ctx context.Context, keys []lanternway.Key, offer *lanter
 	defer t.mu.Unlock()
 	plain, turns, change := t.begin(keys, offer == nil)
 	defer t.end(keys)
-	if len(turns) == 0 && change == 0 {
+	if len(turns) == 0 && change <= t.file.durable {
 		t.mu.Unlock()
 		defer t.mu.Lock()
 		return say(ctx, keys, offer)
@@ -163,7 +163,8 @@ func (t *Table) claimOf(offer *lanternway.Offer, now time.Time) *hand {
 }
 
 // begin keeps the workers off keys until end, and waits for those that are at one to let go. Whatever they have said
-// to the node then comes before the call by hand. For a withdrawal it ends all claims, and returns the number of that change.
+// to the node then comes before the call by hand. For a withdrawal it ends all claims. It returns the last change that must
+// be on disk first, or a restart would find claims that are older than the call, and put them in its place.
 func (t *Table) begin(keys []lanternway.Key, withdraw bool) (plain []lanternway.Key, turns []*turn, change int) {
 	var busy []chan struct{}
 	for _, key := range keys {
@@ -187,8 +188,9 @@ func (t *Table) begin(keys []lanternway.Key, withdraw bool) (plain []lanternway.
 		if e != nil {
 			if t.heed(e); withdraw {
 				t.clear(e)
-				e.next, change = nil, e.change
+				e.next = nil
 			}
+			change = max(change, e.change)
 		}
 		if e != nil && e.Taken {
 			e.calls++
@@ -198,6 +200,7 @@ func (t *Table) begin(keys []lanternway.Key, withdraw bool) (plain []lanternway.
 		if plain = append(plain, key); e != nil && len(e.Leases) == 0 {
 			t.forget(e)
 		}
+		change = max(change, t.file.ends[key])
 	}
 	return plain, turns, change
 }

@@ -47,6 +47,7 @@ type Node interface {
 	ProvideAll(context.Context, []lanternway.Key, lanternway.Offer) error
 	WithdrawAll(context.Context, []lanternway.Key) error
 	Progress([]lanternway.Key) ([]lanternway.Publication, int)
+	Hurry(lanternway.Key)
 	Published() []lanternway.Publication
 	door.Node
 	Network() *lanternway.Network
@@ -123,11 +124,9 @@ type Table struct {
 	file   file
 	// wall and awake are the node's clock and the monotonic one, as read together.
 	wall, awake time.Time
-	// started is when the node came up, or last had yet to join.
-	started time.Time
-	sweeper *time.Timer
-	closed  bool
-	last    []multiaddr.Multiaddr // of the last lease
+	sweeper     *time.Timer
+	closed      bool
+	last        []multiaddr.Multiaddr // of the last lease
 }
 
 // Open returns the table that is kept in the file at path, and goes on with whatever it had left to do.
@@ -135,8 +134,8 @@ func Open(node Node, path string) (*Table, error) {
 	t := &Table{
 		node: node, maxLifetime: node.Network().MaxLifetime,
 		entries: map[lanternway.Key]*entry{}, inHand: map[lanternway.Key]int{}, leased: map[Door]int{},
-		lanes: map[Door]*lane{Router: {}, Tracker: {}}, file: file{path: path, changed: map[lanternway.Key]bool{}},
-		wall: node.Now().Round(0), awake: time.Now(), started: time.Now(),
+		lanes: map[Door]*lane{Router: {}, Tracker: {}}, file: file{path: path, changed: map[lanternway.Key]bool{}, ends: map[lanternway.Key]int{}},
+		wall: node.Now().Round(0), awake: time.Now(),
 	}
 	if err := t.read(); err != nil {
 		return nil, err
@@ -320,6 +319,7 @@ func (t *Table) forget(e *entry) {
 	t.dequeue(e)
 	delete(t.entries, e.key)
 	t.note(e)
+	t.file.ends[e.key] = t.file.changes
 	e.tell(errEnded)
 }
 

@@ -30,8 +30,10 @@ type slowNode struct {
 	public      string
 	maxLifetime time.Duration
 	// slept is how far its clock is ahead of the monotonic one.
-	slept  time.Duration
-	offers map[lanternway.Key]lanternway.Publication
+	slept time.Duration
+	// hurried is the last key that it was asked to confirm first.
+	hurried lanternway.Key
+	offers  map[lanternway.Key]lanternway.Publication
 }
 
 func (n *slowNode) Provide(ctx context.Context, key lanternway.Key, o lanternway.Offer) (lanternway.Saved, error) {
@@ -93,6 +95,13 @@ func (n *slowNode) Progress(keys []lanternway.Key) (known []lanternway.Publicati
 		}
 	})
 	return known, 0
+}
+
+func (n *slowNode) Hurry(key lanternway.Key) { n.with(func() { n.hurried = key }) }
+
+func (n *slowNode) lastHurried() (key lanternway.Key) {
+	n.with(func() { key = n.hurried })
+	return key
 }
 
 func (n *slowNode) Published() (all []lanternway.Publication) {

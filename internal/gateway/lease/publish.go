@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
+
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/record"
@@ -21,8 +23,8 @@ const (
 	sweepPeriod = 15 * time.Second
 	// lag is how much longer than its claims a record may live, because it was signed a moment after they were read.
 	lag = 2 * time.Second
-	// confirmTime is how long after joining the node is given to confirm an offer that it has read from disk.
-	confirmTime = 2 * time.Minute
+	// confirmGap is the time between two looks at an offer that the node has yet to confirm.
+	confirmGap = 500 * time.Millisecond
 )
 
 // A lane is the entries that wait for one door's workers.
@@ -67,7 +69,9 @@ func (t *Table) work(l *lane) {
 		e := l.queue[0]
 		t.dequeue(e)
 		if t.unconfirmed(e) {
-			time.AfterFunc(time.Second, func() {
+			t.node.Hurry(e.key)
+			t.dropLapsed(e, t.now())
+			time.AfterFunc(confirmGap, func() {
 				t.mu.Lock()
 				defer t.mu.Unlock()
 				if t.entries[e.key] == e && !t.closed {
@@ -88,34 +92,24 @@ func (t *Table) work(l *lane) {
 // unconfirmed reports whether e's record would repeat an offer by hand that the node has yet to confirm with its holders.
 // The data folder may be from a backup, and the user may have withdrawn the offer since.
 func (t *Table) unconfirmed(e *entry) bool {
-	if e.Taken && (e.Hand == nil || e.Sent == nil) || time.Since(t.started) > confirmTime {
+	if e.Taken && (e.Hand == nil || e.Sent == nil) {
 		return false
 	}
-	p, known := t.offered(e.key)
-	stands := known && !p.Withdrawn && len(p.Record.Signed) > 0 && (!p.Offer.Once || p.Record.Expires.After(t.now()))
-	return stands && !p.Saved && !errors.Is(p.Err, lanternway.ErrFewHolders)
+	p, _ := t.offered(e.key)
+	return p.Unconfirmed && !p.Withdrawn
 }
 
 // take makes the node's offer under e's key the table's business, unless no lease calls for that.
 func (t *Table) take(e *entry) {
-	if t.heed(e); e.Taken || len(e.Leases) == 0 {
-		return
-	}
-	e.Taken = true
-	t.promise(e)
-	p, known := t.offered(e.key)
-	if !known || p.Withdrawn {
-		return
-	}
-	now, h := t.now(), &hand{Addresses: p.Offer.Addresses, Lifetime: p.Offer.Lifetime}
-	if p.Offer.Once {
-		// One that has no version yet is waiting for its turn.
-		if h.Until = now.Add(h.Lifetime); len(p.Record.Signed) > 0 && !p.Record.Withdrawn && p.Record.Expires.Before(h.Until) {
-			h.Until = p.Record.Expires
+	if t.heed(e); !e.Taken && len(e.Leases) > 0 {
+		if p, known := t.offered(e.key); known && !p.Withdrawn {
+			e.Hand = handOf(p, p.Former, t.now())
 		}
+		e.Taken = true
+		t.promise(e)
 	}
-	if !p.Offer.Once || h.Until.After(now.Add(lag)) {
-		e.Hand = h
+	for _, h := range e.Leases {
+		t.reclaim(e, h.Addresses)
 	}
 }
 
@@ -130,7 +124,18 @@ func (t *Table) heed(e *entry) {
 	case p.Withdrawn:
 		t.clear(e)
 		e.Taken, e.Sent = false, nil
-	case digest(p.Offer) != e.Sent.Digest:
+	case digest(p.Offer) == e.Sent.Digest:
+	case p.Learned:
+		var users []multiaddr.Multiaddr
+		if e.Hand != nil {
+			if users = e.Hand.Addresses; len(users) == 0 {
+				users = ownAddresses(e.Sent.Public)
+			}
+		}
+		e.Hand, e.Sent = handOf(p, users, t.now()), nil
+		t.promise(e)
+		t.reclaim(e, p.Former) // All of those but the user's came of leases.
+	default:
 		e.Taken, e.Hand, e.Sent = false, nil, nil
 		t.promise(e)
 	}
@@ -236,9 +241,6 @@ func (t *Table) sweep() {
 	if t.sweeper = nil; t.closed {
 		return
 	}
-	if status.Role == lanternway.Joining {
-		t.started = time.Now()
-	}
 	now, waysOut := t.now(), sync.OnceValue(func() []string { return door.WaysOut(t.node) })
 	strayed := func(h Held) bool { return h.Via != "" && len(waysOut()) > 0 && !slices.Contains(waysOut(), h.Via) }
 	for _, e := range t.entries {
@@ -248,7 +250,7 @@ func (t *Table) sweep() {
 		if !e.idle() || t.inHand[e.key] > 0 {
 			continue
 		}
-		lapsed := t.drop(e, func(h Held) bool { return !h.Until.After(now) })
+		lapsed := t.dropLapsed(e, now)
 		if h := e.Hand; h != nil && !h.Until.IsZero() && !h.Until.After(now) {
 			e.Hand, lapsed = nil, true
 			t.promise(e)
@@ -262,6 +264,10 @@ func (t *Table) sweep() {
 	}
 	t.startWriting()
 	t.sweepLater()
+}
+
+func (t *Table) dropLapsed(e *entry, now time.Time) bool {
+	return t.drop(e, func(h Held) bool { return !h.Until.After(now) })
 }
 
 // expired reports whether the node's record under key has ended by itself, and needs no withdrawal.

@@ -1,0 +1,115 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/knownbug"
+)
+
+func TestAKillDoesNotUndoACallThatFollowsTheLastLease(t *testing.T) {
+	for _, before := range []string{"stop", "withdrawal", "offer and stop"} {
+		story(t, func(t *testing.T, node *slowNode, table *Table) {
+			if before == "offer and stop" {
+				table.Provide(t.Context(), key(0), atServer())
+			}
+			table.Hold(key(0), onPort("1"))
+			if time.Sleep(sweepPeriod + time.Second); before == "withdrawal" {
+				table.Withdraw(t.Context(), key(0))
+			} else {
+				table.Release(key(0), Tracker, "1")
+			}
+			time.Sleep(2 * time.Second)
+			want := "[" + server + "] false"
+			if before == "offer and stop" {
+				table.Withdraw(t.Context(), key(0))
+				want = "nothing"
+			} else {
+				table.Provide(t.Context(), key(0), atServer())
+			}
+			crash(t, node, table)
+			node.settles(t, want)
+		})
+	}
+}
+
+func TestAnOfferThatTheNodeHasForgottenComesBackOnlyIfItCannotHaveBeenWithdrawn(t *testing.T) {
+	for gone, want := range map[time.Duration]string{0: "[" + server + " /ip4/0.0.0.0/tcp/1] false", 3 * time.Hour: "nothing"} {
+		story(t, func(t *testing.T, node *slowNode, table *Table) {
+			table.Provide(t.Context(), key(0), atServer())
+			table.Hold(key(0), onPort("1"))
+			time.Sleep(time.Minute)
+			table.Close()
+			time.Sleep(gone)
+			node.with(func() { clear(node.offers) })
+			crash(t, node, table)
+			node.settles(t, want)
+		})
+	}
+}
+
+// learn has the node take up a later version from its holders, as after a restore.
+func (n *slowNode) learn(later ...string) {
+	n.with(func() {
+		p := n.offers[key(0)]
+		p.Learned, p.Former, p.Offer.Addresses = true, p.Offer.Addresses, addresses(later...)
+		n.offers[key(0)] = p
+	})
+}
+
+func TestAClientsPortInALearnedVersionIsNotTheUsers(t *testing.T) {
+	const first, second = "/ip4/0.0.0.0/tcp/1", "/ip4/0.0.0.0/tcp/2"
+	for _, c := range []struct {
+		name, hand, want string
+		leasedBefore     bool
+		later            []string
+	}{
+		{name: "announced since", hand: server, later: []string{server, first, Downloading.String()}, want: "[" + server + "] false"},
+		{name: "not blanked", hand: server, later: []string{server, "/ip4/192.0.2.1/tcp/1"}, want: "[" + server + "] false"},
+		{name: "withdrawn since", hand: server, later: []string{first}, want: "nothing"},
+		{name: "changed since", hand: server, leasedBefore: true, later: []string{"/dns/new", second}, want: "[/dns/new] false"},
+		{name: "the user's port too", hand: first, later: []string{first, "/dns/new"}, want: "[" + first + " /dns/new] false"},
+		{name: "another machine's port", hand: server, later: []string{"/ip4/192.0.2.9/tcp/1"}, want: "[/ip4/192.0.2.9/tcp/1] false"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			story(t, func(t *testing.T, node *slowNode, table *Table) {
+				if table.Provide(t.Context(), key(0), lanternway.Offer{Addresses: addresses(c.hand)}); c.leasedBefore {
+					table.Hold(key(0), onPort("2"))
+				}
+				time.Sleep(time.Minute)
+				node.learn(c.later...)
+				table = crash(t, node, table)
+				table.Release(key(0), Tracker, "2")
+				table.Hold(key(0), onPort("1"))
+				time.Sleep(time.Minute)
+				table.Release(key(0), Tracker, "1")
+				node.settles(t, c.want)
+			})
+		})
+	}
+}
+
+func TestAClientThatNeverReturnsAfterARestoreIsForgotten(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Provide(t.Context(), key(0), atServer())
+		node.learn(server, "/ip4/0.0.0.0/tcp/1")
+		crash(t, node, table)
+		time.Sleep(48 * time.Hour)
+		knownbug.Shows(t, "G4", node.says(key(0)) == "["+server+" /ip4/0.0.0.0/tcp/1] false", "the client's port is renewed with the user's offer")
+	})
+}
+
+func TestAnEarlierReleasesProvideGivesWayToTheSamePeers(t *testing.T) {
+	const kubo, other = "/p2p/12D3KooWD3eckifWpRn9wQpMG9R9hX3sD158z7EqHWmweQAJU5SA", "/p2p/QmYyQSo1c1Ym7orWxLYvCrM2EmxFTANf8wXmmE7DWjhx5N"
+	for once, want := range map[bool]string{
+		true:  "[/dns/b" + other + " /dns/new" + kubo + "] true",
+		false: "[/dns/old" + kubo + " /dns/b" + other + " /dns/new" + kubo + "] false",
+	} {
+		story(t, func(t *testing.T, node *slowNode, table *Table) {
+			node.Provide(t.Context(), key(0), lanternway.Offer{Addresses: addresses("/dns/old"+kubo, "/dns/b"+other), Lifetime: time.Hour, Once: once})
+			table.Hold(key(0), Lease{Door: Router, Client: "kubo", Addresses: addresses("/dns/new" + kubo), Lifetime: time.Hour})
+			node.settles(t, want)
+		})
+	}
+}
