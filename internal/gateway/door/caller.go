@@ -80,9 +80,14 @@ func (c Caller) Listening(port uint16) (at netip.AddrPort, addresses []netip.Add
 	return at, addresses
 }
 
-// Via returns the name of the interface that c is bound to, if that is also node's way out.
-func (c Caller) Via(node Node) string {
+// Via returns the name of the interface that c is bound to, if that is also node's way out. listening is as from Listening.
+func (c Caller) Via(node Node, listening []netip.Addr) string {
 	if !c.Here || c.From.IsLoopback() || wayOut(node, c.From) != c.From {
+		return ""
+	}
+	// libtorrent announces from each interface in turn if it is bound to none, and then listens on loopback too.
+	// A client that is bound in one IP version only is bound all the same.
+	if slices.ContainsFunc(listening, func(ip netip.Addr) bool { return ip.IsLoopback() && ip.Is4() == c.From.Is4() }) {
 		return ""
 	}
 	return nameOf(interfaceOf(c.From))
