@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"os"
 	"path"
@@ -100,14 +101,17 @@ With --user, it reads the password from standard input, unless that is in $` + p
 		*announceURL = cmp.Or(*announceURL, onLoopback)
 
 		var result torrent.Result
+		byToken := strings.Contains(*announceURL, "token=")
 		if *undo {
 			result, err = torrent.Detach(ctx, program.open(at), func(url string) bool {
-				return url == *announceURL || slices.Contains(ours, url) || c.isTrackerOf(ctx, status, url)
+				isOurs := url == *announceURL || slices.Contains(ours, url) || c.isTrackerOf(ctx, status, url)
+				byToken = byToken || isOurs && strings.Contains(url, "token=")
+				return isOurs
 			})
 		} else {
 			result, err = torrent.Attach(ctx, program.open(at), *announceURL, ours)
 		}
-		if err := c.release(ctx, name, result); err != nil {
+		if err := c.release(ctx, name, c.machineAt(ctx, at.Hostname(), byToken), result); err != nil {
 			return hintedError{err, "it is safe to run this again"}
 		}
 		switch c.setNames(ctx, result.Names); {
@@ -123,14 +127,14 @@ With --user, it reads the password from standard input, unless that is in $` + p
 
 // release ends the client's announces of the torrents that have lost the tracker, since clients do not tell a tracker that is
 // taken off. They do go on with the announces that they have queued, so it looks again until no more have come.
-func (c *client) release(ctx context.Context, program string, r torrent.Result) error {
+func (c *client) release(ctx context.Context, program string, from []netip.Addr, r torrent.Result) error {
 	if len(r.Detached) == 0 {
 		return nil
 	}
 	for round := range releaseRounds {
 		released := 0
 		for part := range slices.Chunk(r.Detached, api.MaxBatch) {
-			answer, err := c.Release(ctx, api.Release{Keys: part, Program: program, Port: r.Port})
+			answer, err := c.Release(ctx, api.Release{Keys: part, Program: program, Port: r.Port, From: from})
 			if err != nil {
 				return err
 			}
@@ -142,6 +146,25 @@ func (c *client) release(ctx context.Context, program string, r torrent.Result) 
 		time.Sleep(releaseGap)
 	}
 	return nil
+}
+
+// machineAt returns [api.Release.From] for a client whose remote control is at host. One that is
+// reached on this machine and yet needs the token is in a container, whose address is not known.
+func (c *client) machineAt(ctx context.Context, host string, byToken bool) []netip.Addr {
+	node, err := url.Parse(c.URL)
+	switch {
+	case err != nil:
+		return nil
+	case !door.IsThisMachine(host) && host != node.Hostname():
+		ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		if slices.ContainsFunc(ips, func(ip netip.Addr) bool { return door.IsThisMachine(ip.Unmap().String()) }) {
+			return nil
+		}
+		return ips
+	case byToken, door.IsThisMachine(host) && !door.IsThisMachine(node.Hostname()):
+		return nil
+	}
+	return []netip.Addr{netip.IPv6Loopback()}
 }
 
 // controlURL returns the URL of a client's remote control, with the user and password in it.

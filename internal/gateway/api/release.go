@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"slices"
 
 	"github.com/lanternway/lanternway"
@@ -17,6 +18,8 @@ type Release struct {
 	// Program is the start of its user agent, in lower case, and Port is where it listens for peers.
 	Program string `json:"program"`
 	Port    uint16 `json:"port"`
+	// From has the addresses of its machine, if they are known. Loopback stands for the node's own.
+	From []netip.Addr `json:"from,omitempty"`
 }
 
 // Released answers a Release.
@@ -31,7 +34,7 @@ func (c *Client) Release(ctx context.Context, r Release) (Released, error) {
 }
 
 // Releases returns a handler that passes each Release on to a tracker.
-func Releases(release func(ctx context.Context, keys []lanternway.Key, program string, port uint16) (int, error)) http.Handler {
+func Releases(release func(ctx context.Context, keys []lanternway.Key, program string, port uint16, from ...netip.Addr) (int, error)) http.Handler {
 	return methods{"POST": func(w http.ResponseWriter, r *http.Request) error {
 		var body Release
 		if err := readBody(w, r, &body, `{"keys": ["c12fe1c06bba254a9dc9f519b335aa7c1367a88a"], "program": "transmission", "port": 51413}`); err != nil {
@@ -40,7 +43,7 @@ func Releases(release func(ctx context.Context, keys []lanternway.Key, program s
 		if len(body.Keys) == 0 || len(body.Keys) > MaxBatch || slices.Contains(body.Keys, lanternway.Key{}) || body.Program == "" {
 			return invalid("there must be a program, and between 1 and %d keys", MaxBatch)
 		}
-		released, err := release(r.Context(), body.Keys, body.Program, body.Port)
+		released, err := release(r.Context(), body.Keys, body.Program, body.Port, body.From...)
 		if err == nil {
 			send(w, Released{released})
 		}

@@ -152,8 +152,8 @@ func (r *room) check(ctx context.Context, h lease.Held) lease.Standing {
 
 // Release ends a client's leases on keys, and returns how many there were. It is for a client that has had the tracker taken off,
 // and will not say so. That is the one with the port, and any of the same program at whose port nobody listens: it may have been
-// restarted on another, or have announced the one that its router gave it.
-func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program string, port uint16) (released int, err error) {
+// restarted on another, or have announced the one that its router gave it. If from has the addresses of its machine, clients on others stay.
+func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program string, port uint16, from ...netip.Addr) (released int, err error) {
 	gone := map[netip.AddrPort]bool{{}: true}
 	isGone := func(at netip.AddrPort) bool {
 		if _, tried := gone[at]; !tried {
@@ -163,6 +163,9 @@ func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program st
 	}
 	for _, key := range keys {
 		for _, h := range t.leases.On(key, lease.Tracker) {
+			if len(from) > 0 && !slices.ContainsFunc(from, isMachineOf(h.Client)) {
+				continue
+			}
 			samePort, sameProgram := portOf(h.Client) == strconv.Itoa(int(port)) || h.At.Port() == port, h.Program == program
 			if samePort && (sameProgram || h.Program == "" || h.Client == portOf(h.Client)) || sameProgram && isGone(h.At) {
 				t.end(key, h.Client)
@@ -171,6 +174,15 @@ func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program st
 		}
 	}
 	return released, t.leases.Sync(ctx)
+}
+
+// isMachineOf matches the address that a client announces from, which is any on loopback if it is on the node's machine.
+func isMachineOf(client string) func(netip.Addr) bool {
+	at, err := netip.ParseAddrPort(client)
+	if err != nil {
+		return netip.Addr.IsLoopback
+	}
+	return func(ip netip.Addr) bool { return ip.Unmap().WithZone("") == at.Addr().WithZone("") }
 }
 
 // endEarlier ends the leases that a's client, which is on this machine, has left behind under other ports.

@@ -111,6 +111,20 @@ func TestReleaseEndsOneClientsLeases(t *testing.T) {
 	})
 }
 
+func TestReleaseLeavesTheSameClientOnAnotherMachine(t *testing.T) {
+	for from, left := range map[string]string{"127.0.0.1": "192.0.2.99:51413", "192.0.2.99": "51413"} {
+		roomStory(t, func(t *testing.T, tracker *Tracker) {
+			for _, client := range []string{"51413", "192.0.2.99:51413"} {
+				tracker.leases.Hold(numbered(0), lease.Lease{Door: lease.Tracker, Client: client, Program: "transmission", Lifetime: time.Hour})
+			}
+			tracker.Release(t.Context(), []lanternway.Key{numbered(0)}, "transmission", 51413, netip.MustParseAddr(from))
+			if on := tracker.leases.On(numbered(0), lease.Tracker); len(on) != 1 || on[0].Client != left {
+				t.Errorf("a release for %s has left %v", from, on)
+			}
+		})
+	}
+}
+
 func TestAClientThatChangesItsPortLeavesNoLeaseBehind(t *testing.T) {
 	roomStory(t, func(t *testing.T, tracker *Tracker) {
 		at := func(port uint16) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), port) }
