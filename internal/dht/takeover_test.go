@@ -114,3 +114,13 @@ func TestASignerThatHasBecomeAClientHandsItsRecordsBack(t *testing.T) {
 	w.run(time.Minute)
 	w.nodes[1].expect(content(0), saved)
 }
+
+func TestAFoundersFirstClientIsToldThatAKeyHasNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	founder, client := w.add().start(), w.add()
+	client.lets = func(from netip.AddrPort) bool { return from == founder.contact.Addr }
+	client.start()
+	w.run(time.Second)
+	client.expect(content(0))
+}

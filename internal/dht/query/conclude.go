@@ -81,6 +81,9 @@ func (g *Reading) conclude(d draft) {
 		switch empty := len(a.Records) == 0 && next == 0; {
 		case err != nil:
 			a = Answer{Err: err}
+		case empty && unsure && g.mayReadAgain():
+			g.env.Reset(&g.again, againGap)
+			return
 		case empty && unsure:
 			a.Err = errUnsure
 		case empty && hidden >= 0:

@@ -2,9 +2,13 @@ package query
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/record"
 )
+
+// againGap is the time between two readings of a home that is unsure.
+const againGap = 1500 * time.Millisecond
 
 var errUnsure = fmt.Errorf("%w: the peers that now hold this key have not been able to copy from those that held it before", ErrTimedOut)
 
@@ -14,6 +18,12 @@ func (g *Reading) unsure(versions []record.Record) bool {
 		return false // Such a key has only one owner.
 	}
 	return !g.tally.cached && g.salted == nil && g.home != nil && g.home.Unsure()
+}
+
+// mayReadAgain reports whether an unsure home is worth waiting for. One that has answered quickly is
+// mostly new, and sure within seconds. One that has taken long is mostly dead, and stays unsure for minutes.
+func (g *Reading) mayReadAgain() bool {
+	return !g.stopped && g.env.Since(g.asked) < againGap && g.deadline.At().Sub(g.env.Now()) > 2*againGap
 }
 
 // after returns where the page begins that follows records, or 0 if there are none.

@@ -114,7 +114,7 @@ func TestAMemberIsUnsureUntilItHasWhatItsOneBusyNeighbourHad(t *testing.T) {
 	others, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
 	others[0].give(s.record)
 	refusePulls(others[:1], &refusing)
-	if s.Advance(time.Minute); h.Duty(s.point) != storage.Unsure {
+	if s.Advance(usualDoubt / 2); h.Duty(s.point) != storage.Unsure {
 		t.Errorf("without the record it has duty %d", h.Duty(s.point))
 	}
 	refusing = false
@@ -212,5 +212,38 @@ func TestSilenceAloneGivesAMemberNoMoreKeys(t *testing.T) {
 	}
 	if s.Advance(5 * time.Minute); h.Duty(s.point) > storage.Nearby {
 		t.Errorf("it has duty %d for a key that it has compared with nobody", h.Duty(s.point))
+	}
+}
+
+func TestOneLiarLeavesAMemberUnsureOnlyBriefly(t *testing.T) {
+	for name, c := range map[string]struct {
+		reply wire.Body
+		limit time.Duration
+	}{
+		"is busy":           {&wire.Refusal{Reason: wire.Busy}, 30 * time.Second},
+		"says that it owes": {&wire.Compared{CaughtUp: true, Owing: true}, 90 * time.Second},
+	} {
+		s := newScene(10)
+		holders := s.settle(s.nodes[1:])
+		s.nodes[0].Serve = rpctest.Always(c.reply)
+		holders[0].give(s.record)
+		h := s.restart(t, holders[0])
+		if s.Advance(c.limit); h.Duty(s.point) != storage.Replica {
+			t.Errorf("beside one who %s, it has duty %d after %v", name, h.Duty(s.point), c.limit)
+		}
+	}
+}
+
+func TestANewcomerDoesNotWaitForAHolderThatHasLeft(t *testing.T) {
+	s := newScene(10)
+	s.settle(s.nodes[2:])
+	s.nodes[1].Serve = rpctest.Always(&wire.Compared{CaughtUp: true, Owing: true})
+	h := s.start(s.nodes[0])
+	if s.Advance(3 * time.Minute); h.Duty(s.point) != storage.Unsure {
+		t.Fatalf("while the holder has more, it has duty %d", h.Duty(s.point))
+	}
+	s.nodes[1].Serve = rpctest.Silent
+	if s.Advance(30 * time.Second); h.Duty(s.point) != storage.Replica {
+		t.Errorf("once the holder has left, it has duty %d", h.Duty(s.point))
 	}
 }

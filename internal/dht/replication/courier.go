@@ -20,6 +20,10 @@ import (
 const (
 	// A stray is handed over once so many members of its home have acknowledged it. A liar acknowledges for nothing, so it takes as many as a publish.
 	handedTo = record.Quorum
+	// It counts as owed to its home until findableAt have, or some have and no more are to be had.
+	findableAt = 3
+	// A member can have its acknowledgements forgotten once in returnGap, after a burst that takes a rest to earn.
+	returnGap = time.Minute
 	// Handing over takes at most one part in courierShare of the upload cap, and has maxParcels on the way at once.
 	courierShare, maxParcels = 2, 32
 	// A sweep makes so many offers to members who are silent. They may be the way to the other side of a partition that has ended.
@@ -45,6 +49,8 @@ type courier struct {
 	// salt deals the members into the lots of a storage.Handover, so that none can choose whom it shares one with.
 	salt  uint64
 	sweep *sweep
+	// advancing says that the last sweep has got somewhere.
+	advancing bool
 	// listed is when the peer was last a member that strangers reach, or else when it started. retired says that this is long ago.
 	listed  time.Time
 	retired bool
@@ -153,30 +159,37 @@ func (c *courier) draw(beyond keyspace.Ball, wanted func(*storage.Copy) bool) (d
 	return drawn, n > 0
 }
 
-// called takes a member that is catching up on the keys within a radius, and reports whether any of those have yet to be handed over.
-func (c *courier) called(by identity.ID, radius keyspace.Distance) (owing bool) {
-	// It may have lost its disk, and what it acknowledged with it. A liar can say so only now and then.
-	account, _ := c.accounts.Get(by.Key)
-	var lost uint16
-	if c.env.Since(account.called) >= rest {
-		lost = c.lot(by.Position)
-	}
+// called takes a member that is catching up on the keys in a scope, and reports whether any of those have yet to reach their homes.
+func (c *courier) called(by identity.ID, scope wire.Scope) (owing bool) {
 	if !c.ready() {
 		return false
 	}
-	theirs := keyspace.Ball{Centre: by.Position, Radius: min(radius, c.members.Radius(farthest*heldSize))}
+	// If it has fallen behind since its last call it may have lost its disk, and what it acknowledged with it.
+	account, _ := c.accounts.Get(by.Key)
+	var lost uint16
+	if scope.Salt != account.called && account.returned.Owed(c.env.Now()) < rest {
+		lost = c.lot(by.Position)
+	}
+	theirs, due := keyspace.Ball{Centre: by.Position, Radius: min(scope.Radius, c.members.Radius(farthest*heldSize))}, false
 	hull := wire.Span{First: wire.Place{Point: theirs.Hull().First}, Last: wire.Place{Point: theirs.Hull().Last, Owner: math.MaxUint64}}
 	for stray := range c.server.Strays(c.tended(), hull) {
-		if theirs.Has(stray.Point) {
-			stray.Handover.Held &^= lost
-			if owing = owing || c.due(stray); owing && lost == 0 {
-				break
-			}
+		h := &stray.Handover
+		if !theirs.Has(stray.Point) {
+			continue
+		}
+		if h.Held, h.Declined = h.Held&^lost, h.Declined&^lost; !c.due(stray) {
+			continue
+		}
+		due, owing = true, owing || h.Held == 0 || bits.OnesCount16(h.Held) < findableAt && c.advancing
+		if owing && lost == 0 {
+			break
 		}
 	}
-	if owing && lost != 0 {
-		account.called = c.env.Now()
+	if due && lost != 0 {
+		account.called = scope.Salt
+		account.returned.Spend(c.env.Now(), returnGap)
 		c.accounts.Put(by.Key, account)
+		c.advancing = true
 		c.begin()
 	}
 	return owing
@@ -239,7 +252,7 @@ func (c *courier) advance() {
 		return
 	default:
 		// If nobody has answered, the next sweep waits for a tick.
-		if c.sweep = nil; s.progress {
+		if c.sweep, c.advancing = nil, s.progress; s.progress {
 			c.begin()
 		}
 		return

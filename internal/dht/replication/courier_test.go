@@ -211,3 +211,43 @@ func TestAFarHolderNoticesThatAHomeHasLostItsDisks(t *testing.T) {
 		t.Error("the home does not have it")
 	}
 }
+
+func TestAHolderOwesNothingOnceAllWhoAreLeftOfAHomeHaveItsStray(t *testing.T) {
+	s := newScene(64)
+	holders := s.settle(slices.Concat(s.nodes[:4], s.nodes[30:]))
+	far := holders[len(holders)-1]
+	far.give(s.record)
+	for _, h := range holders[4:] {
+		h.table.Changed = func(keyspace.Point, bool) {}
+		h.Missed = func(wire.Contact) {} // They have yet to notice the dead, and decline what is not theirs.
+	}
+	s.Advance(2 * time.Minute)
+	call := &wire.Compare{Scope: wire.Scope{Radius: holders[0].radius, Span: wire.Everything}, Parts: 1, Calling: true}
+	holders[0].Ask(far.Node, call)
+	s.Advance(time.Minute)
+	if reply, ok := holders[0].Ask(far.Node, call).(*wire.Compared); !ok || reply.Owing || !holders[0].has(s.record) {
+		t.Errorf("it says %+v", reply)
+	}
+}
+
+func TestAHomeThatLosesItsDisksSoonAfterJoiningIsHandedItsStraysAgain(t *testing.T) {
+	s := newScene(60)
+	holders := s.settle(s.nodes)
+	var home []holder
+	for _, h := range holders {
+		if h.Ball().Has(s.point) {
+			home = append(home, h)
+		}
+	}
+	holders[len(home)].give(s.record)
+	for range 3 {
+		for _, h := range home {
+			h.server.Restore(nil)
+			h.FallBehind()
+			h.Review()
+		}
+		if s.Advance(30 * time.Second); homeless(holders, []record.Record{s.record}, 1) > 0 {
+			t.Fatal("the home does not have it")
+		}
+	}
+}

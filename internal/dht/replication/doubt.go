@@ -15,12 +15,14 @@ import (
 // for one that knows that a key has nothing. So it serves, and says in its answers that it is unsure. This file says when.
 
 const (
-	// doubtLasts is how long a holder is waited for. It is time enough to hand over a full store within the default cap.
-	doubtLasts = 10 * time.Minute
+	// Any one liar can pose as a holder who has more, so how long one is waited for depends on how likely that is to be true.
+	// longDoubt is for a newcomer who is owed strays, and for a peer that most neighbours have refused. It is time enough
+	// to hand over a full store within the default cap. briefDoubt is for a neighbour who has not even shown a difference.
+	longDoubt, usualDoubt, briefDoubt = 10 * time.Minute, time.Minute, 15 * time.Second
 	// A holder that is not through is asked again at intervals that double from pursuitGap, up to repairGap.
 	pursuitGap = 250 * time.Millisecond
-	// foundingTime is how long a peer that knows of no other waits for a call. Members who list it send several in that time.
-	foundingTime = 10 * time.Second
+	// foundingTime is how long a peer that knows of no other waits for a call. Members who list it send several in that time, and a lookup can wait as long.
+	foundingTime = 6 * time.Second
 )
 
 // doubts are the holders who, when the peer caught up, seemed to have more for it than it had got.
@@ -33,7 +35,9 @@ type doubts struct {
 
 type doubt struct {
 	with  wire.Contact
-	since time.Time
+	until time.Time
+	// misses counts the requests in a row that it has not answered.
+	misses int
 	// owing says that the holder has strays to hand over. Otherwise a session with it has yet to end.
 	owing bool
 }
@@ -42,7 +46,7 @@ type doubt struct {
 func (r *Repairer) unsure(point keyspace.Point) bool {
 	c := &r.catchUp
 	switch {
-	case len(r.doubts.all) > 0:
+	case slices.ContainsFunc(r.doubts.all, r.stands):
 		return true
 	case r.members.Size() >= 2*c.size:
 		return true // Two networks may have merged, and the round for that has not ended.
@@ -80,13 +84,37 @@ func (r *Repairer) rooted() bool {
 	return c.rooted
 }
 
-// doubt has the peer wait for a holder.
-func (r *Repairer) doubt(with wire.Contact, owing bool) {
-	d := &r.doubts
-	if len(d.all) < 2*maxCalled && !slices.ContainsFunc(d.all, func(other doubt) bool { return other.with == with && other.owing == owing }) {
-		d.all = append(d.all, doubt{with, r.env.Now(), owing})
+// awaitStrays has the peer wait for a holder that says that it has copies to hand over.
+func (r *Repairer) awaitStrays(from wire.Contact) {
+	lasts := usualDoubt
+	if !r.keptRecords() {
+		lasts = max(lasts, longDoubt-r.env.Since(r.catchUp.started))
+	}
+	r.doubt(doubt{with: from, until: r.env.Now().Add(lasts), owing: true})
+}
+
+// awaitSession has the peer wait for a neighbour that was not through when a round ended.
+func (r *Repairer) awaitSession(a *attempt, outvoted bool) {
+	lasts := briefDoubt
+	if outvoted {
+		lasts = longDoubt
+	} else if a.Differed {
+		lasts = usualDoubt
+	}
+	r.doubt(doubt{with: a.with, until: r.env.Now().Add(lasts)})
+}
+
+func (r *Repairer) doubt(d doubt) {
+	all := &r.doubts.all
+	if i := slices.IndexFunc(*all, func(other doubt) bool { return other.with == d.with && other.owing == d.owing }); i >= 0 {
+		(*all)[i] = d
+	} else if len(*all) < 2*maxCalled {
+		*all = append(*all, d)
 	}
 }
+
+// stands reports whether a holder is still waited for. One that has left has taken its copies with it.
+func (r *Repairer) stands(d doubt) bool { return r.env.Now().Before(d.until) && d.misses < tries }
 
 // pursue asks the holders that are waited for, one after another.
 func (r *Repairer) pursue() {
@@ -94,17 +122,21 @@ func (r *Repairer) pursue() {
 	if d.pursuing {
 		return
 	}
-	d.all = slices.DeleteFunc(d.all, func(old doubt) bool { return r.env.Since(old.since) >= doubtLasts })
+	d.all = slices.DeleteFunc(d.all, func(old doubt) bool { return !r.stands(old) })
 	if len(d.all) == 0 {
 		d.gap = 0
 		return
 	}
 	next := d.all[0]
-	settle := func(through, progress bool) {
-		if d.all, d.pursuing = d.all[1:], false; !through {
-			d.all = append(d.all, next)
+	settle := func(answered, through, progress bool) {
+		asked := d.all[0]
+		if d.all, d.pursuing, asked.misses = d.all[1:], false, asked.misses+1; answered {
+			asked.misses = 0
 		}
-		if through || progress {
+		if !through {
+			d.all = append(d.all, asked)
+		}
+		if through || progress || !answered {
 			r.env.Reset(&d.timer, 0)
 			return
 		}
@@ -115,11 +147,11 @@ func (r *Repairer) pursue() {
 		r.call(next.with, func(reply *wire.Packet) {
 			compared, ok := rpc.BodyOf[*wire.Compared](reply)
 			refusal, refused := rpc.BodyOf[*wire.Refusal](reply)
-			settle(ok && !compared.Owing || refused && refusal.Reason == wire.TooFar, false)
+			settle(reply != nil, ok && !compared.Owing || refused && refusal.Reason != wire.Busy, false)
 		})
 		return
 	}
-	r.reconcile(next.with, true, func(o Outcome) { settle(!o.leavesDoubt() && o.Answered, o.News > 0) })
+	r.reconcile(next.with, true, func(o Outcome) { settle(o.Answered, o.Answered && !o.leavesDoubt(), o.News > 0) })
 }
 
 // leavesDoubt reports whether the neighbour may have more. One that has had all the credit of a session and shown nothing has had its chance.
@@ -127,6 +159,6 @@ func (o Outcome) leavesDoubt() bool { return o.Answered && (o.Broken || o.Short 
 
 // call asks a member whether it has strays for us, and for one fingerprint of what it shares with us.
 func (r *Repairer) call(member wire.Contact, heard func(*wire.Packet)) {
-	compare := &wire.Compare{Scope: wire.Scope{Radius: r.radius, Salt: r.env.Rand.Uint64(), Span: wire.Everything}, Parts: 1, Calling: true}
+	compare := &wire.Compare{Scope: wire.Scope{Radius: r.radius, Salt: r.catchUp.salt, Span: wire.Everything}, Parts: 1, Calling: true}
 	r.ep.Call(&r.job, member, compare, 3*r.ep.Gauge.FullPatience(), heard)
 }
