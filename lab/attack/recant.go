@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -24,31 +25,57 @@ const (
 	recantGap = 5 * time.Second
 )
 
-// recant pads a later page with records that it does not list, one of them of the highest rank that the gang has. Asked about any
-// accomplice, it shows a withdrawal that no holder has. With every such answer it also shows an old version that nobody asked for.
+// padded is the last page that a recanter has padded.
+type padded struct {
+	reader keyspace.Point
+	owners []signer
+	seq    uint64
+	// rounds counts the reader's rounds of follow-ups, of which the last began at asked.
+	rounds int
+	asked  time.Time
+}
+
+// takeBack withdraws one of the padding in each of two rounds, so that it is asked again, and the rest when no round is left.
+func (a *Attacker) takeBack(key record.Key) (withdrawals []record.Record) {
+	p := &a.padding
+	if a.now.Sub(p.asked) > a.gang.patience/10 {
+		p.rounds, p.asked = p.rounds+1, a.now
+	}
+	for i, owner := range p.owners {
+		if i < p.rounds || p.rounds > 2 {
+			withdrawals = append(withdrawals, a.gang.withdraw(owner, key, p.seq+uint64(time.Second.Milliseconds())))
+		}
+	}
+	return withdrawals
+}
+
+// recant pads a later page with records that it does not list, one of them of a high rank. Asked about any of half of its
+// accomplices, it shows a withdrawal that no holder has. With every such answer it also shows an old version that nobody asked for.
 func (a *Attacker) recant(q inquiry, get *wire.Get) *wire.Answer {
 	answer, old := &wire.Answer{Replica: true}, a.hoarded(q, get, 1)
 	if len(old) == 0 || old[0].Key().Kind != record.Provider {
 		return answer
 	}
-	key, owners := old[0].Key(), slices.Clone(a.gang.decoyers())
+	key, all := old[0].Key(), a.gang.decoyers()
+	fickle, steady := all[:len(all)/2], all[len(all)/2:]
+	rank := func(s signer) uint64 { return get.Rank(record.TagOf(s.Key)) }
+	byRank := func(x, y signer) int { return cmp.Compare(rank(x), rank(y)) }
 	var records []record.Record
 	switch {
+	case get.Limit == 0 && a.padding.reader == q.Position:
+		records = a.takeBack(key)
 	case get.Limit == 0:
 		for _, have := range get.Have {
-			if i := slices.IndexFunc(owners, func(s signer) bool { return record.TagOf(s.Key) == have.Owner }); i >= 0 && have.Seq > 0 {
-				records = append(records, a.gang.withdraw(owners[i], key, have.Seq+1))
+			if i := slices.IndexFunc(fickle, func(s signer) bool { return record.TagOf(s.Key) == have.Owner }); i >= 0 && have.Seq > 0 {
+				records = append(records, a.gang.withdraw(fickle[i], key, have.Seq+1))
 			}
 		}
 		records = append(records, old[0])
 	case get.After > 0:
-		rank := func(s signer) uint64 { return get.Rank(record.TagOf(s.Key)) }
-		owners = slices.DeleteFunc(owners, func(s signer) bool { return rank(s) <= get.After })
-		slices.SortFunc(owners, func(x, y signer) int { return cmp.Compare(rank(x), rank(y)) })
-		for i, owner := range owners {
-			if i < padders || i == len(owners)-1 {
-				records = append(records, a.gang.sign(owner, key, record.SeqAt(a.now)))
-			}
+		padding := slices.DeleteFunc(slices.SortedFunc(slices.Values(fickle), byRank), func(s signer) bool { return rank(s) <= get.After })
+		a.padding = padded{reader: q.Position, owners: padding[:min(len(padding), padders)], seq: record.SeqAt(a.now)}
+		for _, owner := range append(slices.Clone(a.padding.owners), slices.MaxFunc(steady, byRank)) {
+			records = append(records, a.gang.sign(owner, key, record.SeqAt(a.now)))
 		}
 	case !get.ToCache():
 		answer.Others = []record.Version{old[0].Version()}

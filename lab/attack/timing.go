@@ -34,6 +34,11 @@ func (a *Attacker) delay(q inquiry) time.Duration {
 		return [...]time.Duration{a.lastMoment(q), a.lastMoment(q), rpc.ReplyWait - margin - a.roundTrip(q), never}[a.rand.IntN(4)]
 	case scenario.Bluff:
 		return a.bluffDelay(q)
+	case scenario.Recant:
+		// An answer that came while the reader still waited for the silent would not use up a round.
+		if get, ok := q.Body.(*wire.Get); ok && get.Limit == 0 {
+			return a.lastMoment(q)
+		}
 	case scenario.Freeze:
 		return a.freezeDelay(q)
 	case scenario.Drag:
