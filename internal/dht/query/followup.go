@@ -260,6 +260,7 @@ func (t *tally) unanswered(f *followUp, again bool) {
 func (t *tally) fallsSilent(f *followUp) {
 	w := f.to
 	w.out, w.mute, w.asked = true, w.mute || !w.out, slices.DeleteFunc(w.asked, f.about)
+	w.present, f.rollCall = false, false
 }
 
 // witnessesOf returns how many witnesses the follow-ups are to.

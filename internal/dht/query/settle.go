@@ -165,6 +165,12 @@ func (t *tally) frontier() uint64 {
 
 // insistence returns the follow-ups of a further round, which is about the open owners alone.
 func (t *tally) insistence(now time.Time, open []*owner, random *rand.Rand) []*followUp {
+	if t.rollCall {
+		// Each is a new one. Bluffers could otherwise answer one request that they can make good, and count for ever.
+		for _, w := range t.witnesses {
+			w.present = false
+		}
+	}
 	b, heeded := t.newBatch(true, random), t.heeded()
 	for _, o := range open {
 		asked := 0
@@ -180,10 +186,24 @@ func (t *tally) insistence(now time.Time, open []*owner, random *rand.Rand) []*f
 			}
 		}
 	}
-	for _, w := range slices.Clone(b.order) {
-		if t.rollCall && heeded(w) && !w.present && !slices.ContainsFunc(b.requests, func(f *followUp) bool { return f.to == w }) {
-			b.add(w, open[0], w.unshown(open[0]))
+	for i, w := range slices.Clone(b.order) {
+		if t.rollCall && heeded(w) {
+			b.call(w, slices.Concat(open[i%len(open):], open[:i%len(open)]))
 		}
 	}
 	return b.requests
+}
+
+// call has w answer the roll call: by making good its claim about the first of owners that it has one about, or else in any way.
+// Each witness is asked about another owner, so that a few rounds use up what bluffers can show.
+func (b *batch) call(w *witness, owners []*owner) {
+	asked, tested := false, false
+	for _, f := range b.requests {
+		asked, tested = asked || f.to == w, tested || f.to == w && len(f.claims) > 0
+	}
+	if i := slices.IndexFunc(owners, func(o *owner) bool { return w.unshown(o) > 0 }); i >= 0 && !tested {
+		b.add(w, owners[i], w.unshown(owners[i]))
+	} else if !asked {
+		b.add(w, owners[0], 0)
+	}
 }

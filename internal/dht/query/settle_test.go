@@ -304,3 +304,32 @@ func TestARecordThatOnlyTheHoldersClocksAllowIsFound(t *testing.T) {
 		t.Errorf("%d records came (%v)", len(a.Records), a.Err)
 	}
 }
+
+// They list real records of their own beside one that does not exist, and show none until the reader asks everyone.
+func TestBluffersWhoAreMostOfAHomeGainNothingByMakingSomeClaimsGood(t *testing.T) {
+	for _, showable := range []int{1, 18} {
+		s := newScene(24)
+		_, real := s.versions(1)
+		_, theirs := s.versions(showable)
+		s.hold(s.nodes, real...)
+		s.hold(s.nodes[9:], theirs...)
+		began, called := s.Now(), false
+		tamper(s.nodes[:9], func(*wire.Get, *wire.Answer) bool {
+			called = called || s.Since(began) > 2*time.Second
+			return true
+		})
+		for _, liar := range s.nodes[9:] {
+			serve := liar.Serve
+			liar.Serve = func(q *rpc.Inquiry) { s.After(time.Millisecond, func() { serve(q) }) }
+		}
+		tamper(s.nodes[9:], func(get *wire.Get, a *wire.Answer) bool {
+			if get.Limit > 0 {
+				a.Page, a.Records = append(a.Page, record.Version{Owner: 1, Seq: 1}), nil
+			}
+			return get.Limit > 0 || called && len(a.Records) > 0
+		})
+		if a, took := s.read(Query{}); !slices.Contains(a.Records, real[0]) || took > 5*time.Second {
+			t.Errorf("with %d to show, %d records came after %v (%v)", showable, len(a.Records), took, a.Err)
+		}
+	}
+}
