@@ -215,8 +215,11 @@ func (h *heir) ask(p *poll) {
 	asking = h.ep.Fanout(&h.job, finish)
 	for _, c := range asked {
 		asking.Ask(c, recall, 3*h.ep.Gauge.FullPatience(), func(reply *wire.Packet, _ bool) {
-			answered++
-			if recalled, ok := rpc.BodyOf[*wire.Recalled](reply); ok {
+			recalled, ok := rpc.BodyOf[*wire.Recalled](reply)
+			if ok && len(recalled.Tenures) == 0 && p.from == 0 && p.tracing == nil {
+				return // An honest member that holds nobody refuses. As a vote, this would put every owner last.
+			}
+			if answered++; ok {
 				t.add(h.env.Now(), recalled.Tenures, recall.Limit)
 			}
 		})

@@ -308,6 +308,27 @@ func TestTheSourcesOfOwnersWhoCameByRepairAreLearnedUnderAKnownKey(t *testing.T)
 	}
 }
 
+func TestLiarsWhoNameNobodyDoNotMakeANewHolderForgetTheOrder(t *testing.T) {
+	s := newScene(25)
+	holders := s.settle(s.nodes[1:])
+	want := s.provide(holders, 30, time.Second)
+	for _, h := range holders[:13] {
+		honest := h.Serve
+		h.Serve = func(q *rpc.Inquiry) {
+			if _, ok := q.Body.(*wire.Recall); ok {
+				q.Reply(new(wire.Recalled))
+			} else {
+				honest(q)
+			}
+		}
+	}
+	h := s.start(s.nodes[0])
+	h.Review()
+	if s.Advance(5 * time.Minute); !slices.Equal(s.order(h), want) {
+		t.Error("it has the owners in another order")
+	}
+}
+
 func TestAHomeThatIsMostlyLiarsMisleadsANewHolder(t *testing.T) {
 	s := newScene(25)
 	holders := s.settle(s.nodes[1:])
