@@ -12,8 +12,8 @@ newcomer with an old link from saving for 150 minutes of each run.
 | The newcomer lists | Lookups | "Saved" |
 |---|---|---|
 | three quarters of that number | as usual | as usual |
-| two fifths | as usual | if half of its contacts have answered |
-| fewer, as while it joins | settle only if 20 IDs that have worked are named where 50 are expected | the same, and half must have answered |
+| two fifths | also ask the contacts who have answered | if half of its contacts have answered |
+| fewer, as while it joins | settle only if 20 IDs that have worked are named where 50 are expected, and not at all once its list has had 16 passes | the same, and half must have answered |
 
 A founder's answer ends the doubt, as do answers from six contacts, or three quarters of a shorter link, who are also in the list. So do 150 minutes of running, which now add up over restarts.
 The status says `unintroduced` meanwhile, and that a new link cures it. The simulator gives each starting peer a count that is up to a minute old.
@@ -22,7 +22,10 @@ The size on the peer's own disk is not used. A peer that has been introduced sta
 
 Any visited peer could also have a list compared afresh, by showing 7 members or renewals that it lacked. Now only a newcomer's bootstrap peers can do that with so few. Others must bring a sixteenth of the list and 24 more, all new.
 
-**Tests.** `internal/dht/newcomer_test.go`, and `TestAVisitedPeerWithAFewNewIDsDoesNotHaveAListComparedAfresh`.
+**Tests.** `internal/dht/newcomer_test.go`, `TestANewcomerWhoseListIsShortOfItsLinkAlsoAsksItsBootstrapPeers`, and `TestAVisitedPeerWithAFewNewIDsDoesNotHaveAListComparedAfresh`.
+
+**Simulated.** `brownout` with seed 101 had 4 stale answers at 558f06c, and had none with the size in the link. `replayers` with seed 101 had 19, and had 4 before lookups also asked the contacts. All 4 were one newcomer's, six of whose eight contacts were honest.
+That its lists were mostly Sybils' is inferred from the cost of its lookups, and the run has not been repeated since. Nor have the other seeds, or `worst-sybils`.
 
 **Cost.** Links have a new setting, `members`, which earlier releases warn of and pass on. If a community has shrunk to under two fifths since a link was made, and most of the link's peers are gone, a newcomer's lookups
 time out until it has a new link or has waited. While it joins, each of its lookups checks the work of 20 IDs.

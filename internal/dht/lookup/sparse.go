@@ -15,6 +15,9 @@ func (l *Lookup) sparse() bool {
 	if size == 0 {
 		return false
 	}
+	if l.lists.ofAge {
+		return true // Its whole list is too short, so a part that is dense enough is chance.
+	}
 	needed := min(keyspace.K, rpc.Plenty*size)
 	around := keyspace.Ball{Centre: l.plan.Point, Radius: keyspace.Radius(needed/rpc.Plenty, size)}
 	var last keyspace.Point

@@ -39,6 +39,8 @@ type Book struct {
 	named []identity.Key
 	// settled says that the peer has been introduced, in this life or an earlier one.
 	settled bool
+	// guided says that it needs its bootstrap peers as Guides no longer.
+	guided bool
 	// expected is the size of the network by the peer's link, or 0. waitedBefore is for how long earlier lives were not introduced.
 	expected     float64
 	waitedBefore time.Duration

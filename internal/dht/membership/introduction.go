@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // This file decides whether a newcomer has reason to think that what it sees is the network. If most of the peers that it was
@@ -48,6 +49,19 @@ func (b *Book) Expected() float64 {
 		return 0
 	}
 	return b.expected
+}
+
+// Guides returns the bootstrap peers who have answered, for as long as a newcomer has not listed as many members as it was told
+// of. Its lists may be mostly the Sybils' work although some of those peers are honest, and one honest referrer is enough.
+func (b *Book) Guides() []wire.Contact {
+	if b.expected == 0 || b.guided {
+		return nil
+	}
+	if b.guided = b.lists(plausibleShare) || b.waited() > introductionTime; b.guided {
+		return nil
+	}
+	silent := func(c wire.Contact) bool { _, heard := b.answered[c.Key]; return !heard }
+	return b.sample(slices.DeleteFunc(slices.Clone(b.given), silent), entrances/2)
 }
 
 // Introduction returns what the peer is waiting for.

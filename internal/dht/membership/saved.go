@@ -86,7 +86,7 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 		return err
 	}
 	waited, _ := strconv.Atoi(saved[waitedKey]) // Without it the wait begins again.
-	b.settled, b.waitedBefore = settled, time.Duration(waited)*time.Second
+	b.settled, b.guided, b.waitedBefore = settled, settled, time.Duration(waited)*time.Second
 	b.members.resize(float64(size))
 	var members []Entry
 	for n := range pages {

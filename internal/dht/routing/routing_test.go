@@ -216,3 +216,19 @@ func TestAListerIsInEverySampleOfItsOwnHome(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerWhoseListIsShortOfItsLinkAlsoAsksItsBootstrapPeers(t *testing.T) {
+	for listed, asks := range map[int]bool{500: true, 1000: false} {
+		net := rpctest.New(1)
+		nodes, us := net.Scatter(listed, rpctest.Anywhere), net.Add(here)
+		m, _ := membershiptest.NewGrid(nodes).Settle(us)
+		book := membership.NewBook(us.Env, m, rpctest.Contacts(nodes[:8]), nil)
+		book.Expect(1000)
+		for _, node := range nodes[:8] {
+			book.Heard(node.ID)
+		}
+		if route := NewTable(us.Env, m, book).Route(elsewhere); among(route.Referrers, nodes[:8]) > 0 != asks {
+			t.Errorf("with %d of 1000 listed, it asks %d of them", listed, len(route.Referrers))
+		}
+	}
+}
