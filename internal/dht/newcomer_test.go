@@ -92,6 +92,20 @@ func TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses(t *testing.T) {
 	knownbug.Shows(t, "R7", errors.Is(r.Err, ErrNotFound), "after 150 minutes it takes the Sybils for a network that has shrunk, and calls a saved key not found")
 }
 
+// The soak lets a kept seed pass if this is all that went wrong in it.
+func TestANewcomerWhoseLinkNamesOnlySybilsIsNotGivenAnOldVersion(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	island := slices.Clone(w.nodes[len(mainland):][:10])
+	old := mainland[9].publisher.Latest(content(0))
+	latest := mainland[9].save(provide(0))
+	w.intercept(island, replay(old))
+	n := w.invite(40, island[:8])()
+	w.run(2 * time.Minute)
+	mainland[10].expect(content(0), latest)
+	knownbug.Shows(t, "R7", slices.Contains(n.find(content(0)).Records, old), "the lookup returned the version before the saved one")
+}
+
 func TestANewcomerWithAnOldLinkSavesOnceItListsAsManyAsItWasToldOf(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)
