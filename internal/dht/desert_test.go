@@ -186,14 +186,16 @@ func TestAReaderThatIsBlockedFromTheOnlyHonestSurvivorIsNotMisled(t *testing.T) 
 }
 
 // newcomersFind has a peer join every ten seconds for a minute, and returns what each is given in its first lookup.
-func (d desert) newcomersFind() (found []record.Record) {
+func (d desert) newcomersFind() (found []record.Record, allTimedOut bool) {
+	allTimedOut = true
 	for range 6 {
 		newcomer := d.add().startWith(d.survivor.contact, d.sybils[0].contact)
 		d.run(2 * time.Second)
-		found = append(found, newcomer.find(content(0)).Records...)
+		r := newcomer.find(content(0))
+		found, allTimedOut = append(found, r.Records...), allTimedOut && errors.Is(r.Err, ErrTimedOut)
 		newcomer.kill()
 	}
-	return found
+	return found, allTimedOut
 }
 
 // In their first seconds, the newcomers of this test and of the next hear the same: nine members answer, and the rest do not.
@@ -205,7 +207,7 @@ func TestNewcomersDoNotTakeSlowMembersForDead(t *testing.T) {
 	for _, n := range d.doomed {
 		n.delay = 10 * time.Second
 	}
-	if slices.Contains(d.newcomersFind(), d.saved) {
+	if found, _ := d.newcomersFind(); slices.Contains(found, d.saved) {
 		t.Error("one was given the version before the saved one")
 	}
 }
@@ -215,5 +217,6 @@ func TestNewcomersFindTheLastSurvivorsRecordAtOnce(t *testing.T) {
 	d := newDesert(t)
 	kill(d.doomed)
 	d.run(time.Minute)
-	knownbug.Shows(t, "K9", len(d.newcomersFind()) == 0, "for a minute, every lookup of a record whose signer is up timed out")
+	_, allTimedOut := d.newcomersFind()
+	knownbug.Shows(t, "K9", allTimedOut, "for a minute, every lookup of a record whose signer is up timed out")
 }
