@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -114,13 +115,23 @@ func TestAMemberIsUnsureUntilItHasWhatItsOneBusyNeighbourHad(t *testing.T) {
 	others, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
 	others[0].give(s.record)
 	refusePulls(others[:1], &refusing)
-	if s.Advance(usualDoubt / 2); h.Duty(s.point) != storage.Unsure {
+	if s.Advance(time.Minute); h.Duty(s.point) != storage.Unsure {
 		t.Errorf("without the record it has duty %d", h.Duty(s.point))
 	}
 	refusing = false
 	if s.Advance(2 * repairGap); h.Duty(s.point) != storage.Replica || !h.has(s.record) {
 		t.Errorf("in the end it has duty %d, and the record: %t", h.Duty(s.point), h.has(s.record))
 	}
+}
+
+// The neighbour looks just like a liar who would keep the member unsure, and is waited for no longer.
+func TestAMemberIsStillUnsureAfterTwoMinutesOfItsOneBusyNeighbour(t *testing.T) {
+	s := newScene(20)
+	others, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
+	others[0].give(s.record)
+	refusePulls(others[:1], &refusing)
+	s.Advance(2 * time.Minute)
+	knownbug.Shows(t, "K4", h.Duty(s.point) == storage.Replica && !h.has(s.record), "it vouches for a key whose record it has not been able to copy")
 }
 
 func TestJunkThatIsNewerThanTheNeighboursKeepsNoRecordFromAMember(t *testing.T) {
