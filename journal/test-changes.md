@@ -1,0 +1,116 @@
+# A second reading of the changes to tests
+
+A fault test's limits, timing, workload and seed must not be changed to make it pass, and a wrong test may only be replaced by one as strict.
+This page is the check of that, by a reviewer who wrote none of them. The last commit read is cb348a5.
+
+I read every change since 3bba735 that removed or altered a line of a test, checker, scenario, mutant, package or promise, and what was added to the simulator and the
+tests' harnesses. Then I read the earlier changes that had followed a failing run or had no second reader. Where a reason could be tried, I ran the old test on the new code.
+
+**No seed, scenario or bound of the lab has been changed since 3bba735, and no checker eased.** Some tests and one attacker had lost something needlessly, and have it back.
+Two tests were eased for fixes that give something up, and expected failures now show what. The changes that I made myself have had no second reader.
+
+## Since 3bba735
+
+### Less strict than need be, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| The lab's Sybils answered every `Offer` with "held" | Strays used to be handed over in a `Store`, which the gang kept and replayed. Now it never got them, so the simulated world was kinder | They ask for the copies, keep them, and then say "held" |
+| `TestAnArchiveIsPublishedAcrossPowerCuts…` noted the saved records before the last sync | Those saved last, which a cut is likeliest to hurt, went unchecked: 200 records for 205 | It reads them from the disk after the cut |
+| `TestAMemberIsUnsureUntilItHasWhatItsOneBusyNeighbourHad` looked after 30 s, and not 60 | It passes at 60 s too | 60 s. By two minutes the member vouches for the key without its record, which is [what a later fix cost](x-unsure-for-too-long.md), and now an expected failure |
+| `TestASmallNetworkIsAskedAgain…` withdrew through the table of leases | A withdrawal that the table is not told of | It tries both |
+| `TestANeighbourWhoClaimsToLackEverything…` had the other members answer | The reason is true: at 3bba735 the test also fails if it begins 10 s later. But no case was left with silent members, and none had the new flag `catching_up` | Four cases, with the old bound on the first |
+
+That last test shows a cost of the faster catching up: a neighbour who falsely says that it is catching up gets 20 allowances, and not one. All who say so share those.
+
+### Less strict, and justified
+
+| Change | Why no test could be as strict |
+|---|---|
+| `TestCopiesFromFarBeyondAHome…` has 13 busy members, and not one | [One busy liar](k9-last-survivor.md) would hide the last survivor, and looks just like one honest member of a starved home. That does not show that 13 is the least possible. With 12 of 24 busy the lookup now settles on far copies after 8 s, which it did not before. `TestCopiesFromFarBeyondAHomeSettleNothingWhileHalfOfItIsBusy` is the expected failure |
+| `TestMembersSendNothingToBeSeenOnline` became a bound on every peer's heartbeats | Without them a slow member is called offline. A saving was given up for a right answer, and the clients' bound is the same |
+| `TestTheNearestTakeOverADeadHomesKeys…` counts unsure replicas until the dead lapse | The old form finds none. It demanded that members who cannot know what they lack vouch for it, which was bug R6. They must still hold and serve the record as soon |
+| A stop without a lease publishes nothing, in three tests of leases and the tracker | They demanded bug G2, by which a stop withdrew an offer made by hand. Their order of calls is checked as before |
+| `TestAFewStaleHoldersDoNotMakeAPage…` lets the first page come | The walk must still end in a time-out, so no answer claims to be whole. The old form hid all the other owners |
+| The simulator gives a starting peer the network's size | Real links now have it too. The simulator's is at most a minute old, which is kinder than life. Nine kept seeds, among them 49, 74, 783, 11257 and 11523, also passed with no size, and with the largest that there had been. The others were not tried so |
+| The Debian unit lost `PrivateUsers` | It hid a client's user from the check for VPNs. The threshold in `packaging/test` is the same |
+| promises.md: the only reachable peer is indispensable, and upkeep is not logarithmic beyond 2 million | [The first cannot be otherwise](n9-contradictions.md). The second is a weaker promise and no fix, and has its expected failure |
+| The threat model admits more: doubt that liars can cause, bluffers who are most of a home, and 20 addresses for a hot key where it took 45 | These describe what the fixes cost, and excuse nothing in a checker |
+
+### As strict, or stricter
+
+- The checker's `rollback` also binds a reader to withdrawals that it saw. Wrong answers are counted apart, and still fail as before.
+- The mutants `first-answer`, `short-cursor`, `no-crowd-proof`, `no-repair` and `no-inheritance` follow their code. I ran the last two, whose edits changed most, and both were caught.
+- The new mutant `jumping-cursor` and the new attacker `recant` were both rewritten, since the attacker fooled nobody. The mutant is caught.
+- `TestAnOfferFromABackupIsNotRepeated…` watches for 10 minutes, and not 10 s.
+- `TestALiarsRecordCannotTakeTheCursor…` forbids what it used to demand, which was bug R4, and then checks the old cursor too.
+- Requests from other sites get 403 where they got 200. The flood from many subnets gets half a core. The test of strays compares whole sets, and `TestBounds` has the real limit.
+- `maxWatched` in the tracker went from 20 to 40, and its test follows the constant. A bare magnet link's tracker is marked `unread`.
+- The hoarding benchmark counts the refusal `NoMember` as held. The node does keep the record.
+- Nodes of `rpctest` start with a confirmed clock, without which they would erase nothing. The driver's test takes one more write first.
+- The rest follow new names, arguments and fakes. No old wire vector changed.
+
+The lab's attackers do not yet lie with the new flags `unsure`, `owing` and `catching_up`, so its runs say nothing of those.
+
+## Expected failures
+
+I read each use of `internal/knownbug`. For seven I also took the trigger away, and the symptom went with it: K10, K12, P11, P12, R8, N7's witnesses and N9's lost disk.
+Four accepted more than their symptom, and now demand it:
+
+- R15 never looked at the reply.
+- N7's thousand hosts took a wait of 4 s for the bug, which breaks no promise. The lookups do time out.
+- K9's newcomers would have passed on a false not-found, which is worse than the time-out that it names.
+- K12 took any refusal for a full store.
+
+Three are models, and show the cause more than the bug. N9's lists evaluates the formula for their size, and would call growth by less than twofold fixed. N9's contacts
+has a table with no network, so a cure by probing would not show. R10 plants its floor, and does not earn it with 100,000 marks.
+
+## Before 3bba735
+
+### Checkers and scenarios
+
+| Commit | Verdict |
+|---|---|
+| f3e137d, a full page | Less strict on who keeps a place, and justified: the old rule and a fair chance for latecomers exclude each other. Stricter on spam targets, cursors and shares. **That the liars' limit ends at a quarter of the home is not justified in full.** The argument is for nearly half, and 20% Sybils are over a quarter of about one home in five. `unpadded` reports the rest, and nothing bounds it. I did not change that |
+| a6b2b5d, the allowance | Less strict, and justified: two rules counted the same places. Leaving out padded pages widens the gap above, since between a quarter and a half no rule then judges them |
+| a43a6f0, shared lotteries | Less power on hot keys, and justified: the pages are not independent, so the old rule failed a fair lottery. Two checks were added, and other keys are judged as before |
+| 7e18d35, 05d5259, d6c5390, b005d1f | As strict. They label violations, which still count |
+| 4dd0afe | Stricter for `make test`. It let `make soak` excuse unsolved seeds that had lost their path, which b29a38d took back |
+| b29a38d | **Less strict, and only partly justified.** See below |
+| cb992b5, a dead peer's new address | Right: nobody is there. It can only move a failure from unexplained to without a path |
+| 05705c5, a settled start's dates | Right: a real holder dates a copy by its own clock. Both seeds were kept |
+| 5425d51, the firewall's stamps | Right: a real kernel stamps a packet when it arrives. Delay, loss and blocks are applied as before |
+| 302b37d, throttles | Less strict on `lost` under 10 packets a second, and justified, since a lookup takes more than such a peer can send. Only `brownout` has one, and the other rules bind |
+| 47ae852, gauntlet's joins | More time, in the setup only. It follows a measurement, and is still under the first core's 24 minutes |
+| c55eb39, gauntlet's eclipse | `region` is milder than `tight`, and justified, since the IDs now do their work. `eclipse-tight` and `eclipse-1k` keep the tight shape |
+| 0a932aa, gauntlet's NATs | As strict. The test follows a scenario that was made harder |
+| b8e7af3, the copy's offset | As strict. 25 is the layout's 9 and 16, also today |
+| 8ba0fb5, found.txtar | Stricter. The file's name moved to the other stream, and is checked there |
+| 9f1e099, a declined update | Reversed, and rightly: the old test demanded the loss of a saved record. Two bounds were tightened |
+| 4d29ded, `behind` | Less strict for 3 s, and justified, since no node can know of a silent departure at once. Stricter in covering 20 |
+| b7eba34 | Undone by c788c8e |
+| `stale_excused` | Original, and no test could ask for a version of which no copy is up. It goes by the copies that a history knows of, so it may excuse too much. The report counts it |
+
+**b29a38d** lets a kept seed pass if only peers that never had a path to an honest one went wrong. No lookup of theirs can succeed, so excusing `lost` is justified.
+But it excuses `stale` too, and a time-out would have kept the promise. At 37748cf one kept seed of 50 peers or fewer passed only so: 10357, with 15 stale answers.
+Which seed it is changes with every change to the core, so the expected failure forces the cause: `TestANewcomerWhoseLinkNamesOnlySybilsIsNotGivenAnOldVersion`.
+The commit also stopped `make test` from demanding a known cause of the unsolved seeds. Of those 12, seven failed at 37748cf, each with such a cause. So that was needless.
+**Both are to be undone, and I have not done it:** the first would fail the build until R7 is mended, and the second on an unlucky roll. Until then a green soak does not mean that there were no stale answers.
+
+### The audit
+
+Its corrections are in bfc2d18, 8522e94 and d935b6e. Some were made before their first commit, so I could read only the result. I did not run it.
+
+| Change | Verdict |
+|---|---|
+| Ports above 65,535 | A mistake in the script |
+| `hasty` excuses a cursor | Justified. Only after the full 10 s, and the answer says that there is more |
+| `overdue` allows 2 s for `online` | Justified. The API says so |
+| A stall of 3 s, and time from the end of a squeeze | Less strict, and justified: a process that gets no processor keeps no deadline. It covers only the starved node, and also eases `expired` for it, which is bug R15 |
+| Three hoarders, judged by their first 10 s | Stricter. It only decides when the stores count as full |
+| Holders taken for caches | As strict. It changes what counts as tried, and not what counts as broken |
+
+### The threat model
+
+e2da647, 82d724a, a9cfc2d, 659d43a, 9f1e099, 539fadf, ecd6f1a, d8b67bb, 3bba735 and 96a8c02 wrote limits down after they had shown. But for 9f1e099 above, none removed a line from a test, a scenario,
+the checker or promises.md. They were no fixes, and the threat model now says that such a case is an open bug.
