@@ -57,6 +57,8 @@ func unfill(filled [][]byte, public []netip.AddrPort) (multiaddrs [][]byte) {
 // mayComeOf reports whether fill could make filled of multiaddrs, wherever the peer was.
 func mayComeOf(filled, multiaddrs [][]byte) bool {
 	rest := multiaddrs
+	// had says in which IP versions the peer had an address to fill in. No blank of those would have been left out.
+	var had [2]bool
 	for _, f := range filled {
 		blanked, afterIP := f, []byte(nil)
 		if v := slices.IndexFunc(anyIP, func(ip []byte) bool { return len(f) >= len(ip) && f[0] == ip[0] }); v >= 0 {
@@ -67,12 +69,15 @@ func mayComeOf(filled, multiaddrs [][]byte) bool {
 		onlyUDP := len(afterIP) == len(codeUDP)+2 && bytes.HasPrefix(afterIP, codeUDP)
 		switch {
 		case i >= 0:
+			if v := blankIn(rest[i]); v >= 0 {
+				had[v] = true
+			}
 			rest = slices.Concat(rest[:i], rest[i+1:])
 		case len(multiaddrs) > 0 || !onlyUDP:
 			return false
 		}
 	}
-	return !slices.ContainsFunc(rest, func(m []byte) bool { return blankIn(m) < 0 })
+	return !slices.ContainsFunc(rest, func(m []byte) bool { return blankIn(m) < 0 || had[blankIn(m)] })
 }
 
 // blankIn returns the IP version that multiaddr leaves for the peer to fill in, or -1.

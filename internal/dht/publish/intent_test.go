@@ -70,6 +70,17 @@ func TestAForgottenVersionChangesAnIntentOnlyIfItCameOfAnother(t *testing.T) {
 	}
 }
 
+func TestAForgottenVersionMayHaveDroppedABlank(t *testing.T) {
+	first, second, unfilled := tcp(netip.IPv4Unspecified(), 1), tcp(netip.IPv4Unspecified(), 2), tcp(netip.IPv6Unspecified(), 1)
+	later := signed(t, offering(second), home)
+	if in := offering(first, second); in.Heed(epoch, later).Same(in) {
+		t.Error("an address that the owner has taken out is back")
+	}
+	if in := offering(unfilled, second); !in.Heed(epoch, later).Same(in) {
+		t.Error("an address that could not be filled in is lost")
+	}
+}
+
 func TestRenewalIsNearTheMiddleOfALife(t *testing.T) {
 	in := offering()
 	for i := range keyspace.Distance(16) {
