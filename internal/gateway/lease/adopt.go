@@ -34,6 +34,23 @@ func handOf(p lanternway.Publication, users []multiaddr.Multiaddr, now time.Time
 	return h
 }
 
+// giveWay puts the node's offer in the place of e's by hand, for when there is no telling which is the later.
+func (t *Table) giveWay(e *entry, now time.Time) {
+	var users []multiaddr.Multiaddr
+	if e.Hand != nil {
+		users = e.Hand.Addresses
+	}
+	p, known := t.offered(e.key)
+	if !known || p.Withdrawn {
+		t.clear(e)
+	}
+	if e.Hand, e.Taken = nil, len(e.Leases) > 0; e.Taken {
+		p.Learned = true
+		e.Hand = handOf(p, users, now)
+	}
+	t.promise(e)
+}
+
 // reclaim takes those doubtful addresses out of e's offer by hand that come of a program which has given the ones here.
 func (t *Table) reclaim(e *entry, given []multiaddr.Multiaddr) {
 	if e.Hand == nil || len(e.Hand.Doubtful) == 0 {

@@ -41,6 +41,8 @@ type file struct {
 	// lines is zero if the file must be written anew.
 	lines   int
 	writing *write
+	// again says that another write is to follow the one in progress.
+	again bool
 }
 
 // A write takes the changes up to a given one to disk.
@@ -69,11 +71,20 @@ func (t *Table) read() error {
 	} else if err != nil {
 		return err
 	}
+	// A whole line that cannot be read was damaged later. It may have had the last word on any key that came before it.
+	lineOf, number, damaged := map[lanternway.Key]int{}, 0, 0
 	for text := range bytes.Lines(text) {
 		var l line
-		if json.Unmarshal(text, &l) != nil || l.Owner != t.node.Key() || l.Key == (lanternway.Key{}) {
+		if number++; json.Unmarshal(text, &l) != nil {
+			if bytes.HasSuffix(text, []byte("\n")) {
+				damaged = number
+			}
 			continue
 		}
+		if l.Owner != t.node.Key() || l.Key == (lanternway.Key{}) {
+			continue
+		}
+		lineOf[l.Key] = number
 		if delete(t.entries, l.Key); l.Entry != nil {
 			l.Entry.key, t.entries[l.Key] = l.Key, l.Entry
 			for i, h := range l.Entry.Leases {
@@ -92,6 +103,9 @@ func (t *Table) read() error {
 			if t.lanes[h.Door] != nil {
 				t.add(e, h)
 			}
+		}
+		if lineOf[key] < damaged && e.Taken && e.Sent == nil {
+			t.giveWay(e, now)
 		}
 		// The node may have lost its store. But once the record has expired, it may as well
 		// have withdrawn the key under an earlier release, and then forgotten it.
@@ -169,12 +183,20 @@ func (t *Table) flush(ctx context.Context, change int) (err error) {
 	return err
 }
 
+// writeSoon writes down what the node has just been told. Until then, a copy of the
+// file would have the table publish those keys again, whatever the user has said since.
+func (t *Table) writeSoon() {
+	t.file.again = true
+	t.startWriting()
+}
+
 // startWriting begins a write, unless one is in progress or there is no need.
 func (t *Table) startWriting() {
 	f := &t.file
 	if f.writing != nil || f.durable == f.changes {
 		return
 	}
+	f.again = false
 	anew, changed := f.lines == 0 || f.lines > 2*len(t.entries)+spareLines, f.changed
 	keys := slices.Collect(maps.Keys(changed))
 	if anew {
@@ -199,7 +221,9 @@ func (t *Table) startWriting() {
 			maps.Copy(f.changed, changed)
 			t.sweepLater()
 		}
-		close(w.done)
+		if close(w.done); f.again && err == nil && !t.closed {
+			t.startWriting()
+		}
 	}()
 }
 

@@ -127,6 +127,7 @@ func (t *Table) byHand(ctx context.Context, keys []lanternway.Key, offer *lanter
 			u.Sent.Entrusted = entrust
 		}
 	}
+	t.writeSoon()
 	return cmp.Or(t.flush(ctx, change), err)
 }
 

@@ -80,6 +80,7 @@ func (t *Table) work(l *lane) {
 			})
 			continue
 		}
+		t.drop(e, t.strayed())
 		if t.take(e); e.Taken {
 			t.send(e)
 		} else {
@@ -89,10 +90,10 @@ func (t *Table) work(l *lane) {
 	l.workers--
 }
 
-// unconfirmed reports whether e's record would repeat an offer by hand that the node has yet to confirm with its holders.
-// The data folder may be from a backup, and the user may have withdrawn the offer since.
+// unconfirmed reports whether e's record would replace an offer that the node has yet to confirm with its holders.
+// The data folder may be from a backup, and the user may have provided or withdrawn the key since.
 func (t *Table) unconfirmed(e *entry) bool {
-	if e.Taken && (e.Hand == nil || e.Sent == nil) {
+	if e.Taken && e.Sent == nil {
 		return false
 	}
 	p, _ := t.offered(e.key)
@@ -178,6 +179,7 @@ func (t *Table) send(e *entry) {
 		return
 	}
 	t.settle(e, offer, now, public, err)
+	t.writeSoon()
 	finish(outcomes, err)
 }
 
@@ -241,8 +243,7 @@ func (t *Table) sweep() {
 	if t.sweeper = nil; t.closed {
 		return
 	}
-	now, waysOut := t.now(), sync.OnceValue(func() []string { return door.WaysOut(t.node) })
-	strayed := func(h Held) bool { return h.Via != "" && len(waysOut()) > 0 && !slices.Contains(waysOut(), h.Via) }
+	now, strayed := t.now(), t.strayed()
 	for _, e := range t.entries {
 		if t.drop(e, strayed) {
 			t.publish(e)
@@ -264,6 +265,12 @@ func (t *Table) sweep() {
 	}
 	t.startWriting()
 	t.sweepLater()
+}
+
+// strayed matches the leases of clients that are bound to an interface by which the node no longer goes out.
+func (t *Table) strayed() func(Held) bool {
+	waysOut := sync.OnceValue(func() []string { return door.WaysOut(t.node) })
+	return func(h Held) bool { return h.Via != "" && len(waysOut()) > 0 && !slices.Contains(waysOut(), h.Via) }
 }
 
 func (t *Table) dropLapsed(e *entry, now time.Time) bool {

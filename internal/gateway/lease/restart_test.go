@@ -1,6 +1,9 @@
 package lease
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -112,4 +115,70 @@ func TestAnEarlierReleasesProvideGivesWayToTheSamePeers(t *testing.T) {
 			node.settles(t, want)
 		})
 	}
+}
+
+func TestAStopFromABackupSparesALaterOffer(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		confirm := func(done bool) {
+			node.with(func() {
+				p := node.offers[key(0)]
+				p.Unconfirmed = !done
+				node.offers[key(0)] = p
+			})
+		}
+		table.Hold(key(0), onPort("1"))
+		time.Sleep(time.Minute)
+		confirm(false)
+		crash(t, node, table).Release(key(0), Tracker, "1")
+		time.Sleep(time.Second)
+		node.learn(server)
+		confirm(true)
+		node.settles(t, "["+server+"] true")
+	})
+}
+
+func TestAFileThatIsCopiedJustAfterAPublishGivesWayToALaterWithdrawal(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Provide(t.Context(), key(0), atServer())
+		table.Hold(key(0), onPort("1"))
+		time.Sleep(2 * time.Second)
+		node.Withdraw(t.Context(), key(0))
+		crash(t, node, table)
+		node.settles(t, "nothing")
+	})
+}
+
+func TestADamagedLineDoesNotLetAnEarlierOneUndoACall(t *testing.T) {
+	for _, withdrawn := range []bool{false, true} {
+		story(t, func(t *testing.T, node *slowNode, table *Table) {
+			want := "[/dns/later] false"
+			table.Provide(t.Context(), key(0), atServer())
+			table.Hold(key(0), onPort("1"))
+			time.Sleep(time.Minute)
+			table.Release(key(0), Tracker, "1")
+			if time.Sleep(time.Minute); withdrawn {
+				table.Withdraw(t.Context(), key(0))
+				want = "nothing"
+			} else {
+				table.Provide(t.Context(), key(0), lanternway.Offer{Addresses: addresses("/dns/later")})
+			}
+			table.Close()
+			text, _ := os.ReadFile(table.file.path)
+			text[bytes.LastIndexByte(text, '}')] = 0
+			path := filepath.Join(t.TempDir(), "leases")
+			os.WriteFile(path, text, 0o600)
+			table, _ = Open(node, path)
+			defer table.Close()
+			node.settles(t, want)
+		})
+	}
+}
+
+func TestALeaseThatHasLostItsVPNIsNotPublishedBeforeTheSweep(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		bound := onPort("1")
+		bound.Via = "tun0"
+		table.Hold(key(0), bound)
+		node.expect(t, time.Minute)
+	})
 }
