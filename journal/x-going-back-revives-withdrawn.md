@@ -6,7 +6,7 @@
 
 **Cause.** `leases.jsonl` still had the offer. A key that the node did not know was taken to mean a lost store.
 
-**Fix.** A node remembers a withdrawal at least until the version before it expires. So the table makes up for an unknown key only until then, and afterwards drops the offer by hand.
+**Fix.** A node remembers a withdrawal at least until the version before it expires. So the table makes up for an unknown key only until then, and afterwards drops all claims on it.
 
 **Tests.** `TestAnOfferThatTheNodeHasForgottenComesBackOnlyIfItCannotHaveBeenWithdrawn` in `lease`.
 

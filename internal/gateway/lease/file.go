@@ -111,8 +111,8 @@ func (t *Table) read() error {
 		// have withdrawn the key under an earlier release, and then forgotten it.
 		if _, known := t.offered(key); !known {
 			if e.Sent != nil && !e.Sent.Expires.After(now) {
-				e.Taken, e.Hand = false, nil
-				t.promise(e)
+				t.clear(e)
+				e.Taken = false
 			}
 			e.Sent = nil
 		}

@@ -39,9 +39,11 @@ func TestAKillDoesNotUndoACallThatFollowsTheLastLease(t *testing.T) {
 
 func TestAnOfferThatTheNodeHasForgottenComesBackOnlyIfItCannotHaveBeenWithdrawn(t *testing.T) {
 	for gone, want := range map[time.Duration]string{0: "[" + server + " /ip4/0.0.0.0/tcp/1] false", 3 * time.Hour: "nothing"} {
-		story(t, func(t *testing.T, node *slowNode, table *Table) {
+		storyWithin(t, 2*time.Hour, func(t *testing.T, node *slowNode, table *Table) {
+			long := onPort("1")
+			long.Lifetime = 4 * time.Hour
 			table.Provide(t.Context(), key(0), atServer())
-			table.Hold(key(0), onPort("1"))
+			table.Hold(key(0), long)
 			time.Sleep(time.Minute)
 			table.Close()
 			time.Sleep(gone)
