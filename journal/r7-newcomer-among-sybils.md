@@ -15,7 +15,7 @@ newcomer with an old link from saving for 150 minutes of each run.
 | two fifths | also ask the contacts who have answered | if half of its contacts have answered |
 | fewer, as while it joins | settle only if 20 IDs that have worked are named where 50 are expected, and not at all once its list has had 16 passes | the same, and half must have answered |
 
-A founder's answer ends the doubt, as do answers from six contacts, or three quarters of a shorter link, who are also in the list. So do 150 minutes of running, which now add up over restarts.
+A founder's answer ends the doubt, as do answers from all of five contacts or fewer. So do 150 minutes of running, which now add up over restarts.
 The status says `unintroduced` meanwhile, and that a new link cures it. The simulator gives each starting peer a count that is up to a minute old.
 
 The size on the peer's own disk is not used. A peer that has been introduced starts from random members of its own lists, and would otherwise stop whenever it woke to a community that is mostly asleep.
@@ -27,9 +27,12 @@ Any visited peer could also have a list compared afresh, by showing 7 members or
 **Simulated.** `brownout` with seed 101 had 4 stale answers at 558f06c, and had none with the size in the link. `replayers` with seed 101 had 19, and had 4 before lookups also asked the contacts. All 4 were one newcomer's, six of whose eight contacts were honest.
 That its lists were mostly Sybils' is inferred from the cost of its lookups, and the run has not been repeated since. Nor have the other seeds, or `worst-sybils`.
 
-**Cost.** Links have a new setting, `members`, which earlier releases warn of and pass on. If a community has shrunk to under two fifths since a link was made, and most of the link's peers are gone, a newcomer's lookups
+At first, answers from six contacts also ended the doubt. `online-day` with seed 102 then had its 41 stale answers and 9 false receipts as before. The examples were all of one newcomer, six of whose eight contacts were Sybils. That rule is
+gone, and the run has not been repeated. It will still fail, since that newcomer stays for 13 hours without a path.
+
+**Cost.** Links have a new setting, `members`, which earlier releases warn of and pass on. If a community has shrunk to under two fifths since a link was made, a newcomer's lookups
 time out until it has a new link or has waited. While it joins, each of its lookups checks the work of 20 IDs.
 
 **What is left.** An island of Sybils and a network that has really shrunk look the same for ever, and the second must come to work. So after 150 minutes the newcomer believes the Sybils.
 `TestANewcomerToANetworkThatHasReallyShrunkComesToWork` and `TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses`, which is expected to fail, are that pair. Nor does the check help if the link has no size or one under 16,
-if nearly all of its peers are Sybils, or if the Sybils are two fifths of its size.
+if it names under six peers and all are Sybils, or if the Sybils are two fifths of its size.

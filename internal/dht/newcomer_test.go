@@ -24,7 +24,7 @@ func (w *world) invite(members int, peers []*node) (start func() *node) {
 	return func() *node { return n.startWith(given...) }
 }
 
-// castaway returns a newcomer to a network of 40, of whose eight contacts four are gone and four are Sybils. The ten Sybils list only
+// castaway returns a newcomer to a network of 40, of whose eight contacts two are gone and six are Sybils. The ten Sybils list only
 // each other. If the others are to be there, they have a record under content(0). Either way the newcomer hears exactly the same.
 func castaway(t *testing.T, othersAreThere bool) (w *world, mainland []*node, start func() *node) {
 	w = newWorld(t, 30)
@@ -38,7 +38,7 @@ func castaway(t *testing.T, othersAreThere bool) (w *world, mainland []*node, st
 		island = append(island, w.add().startWith(island[0].contact))
 	}
 	w.run(2 * time.Minute)
-	return w, mainland, w.invite(40, slices.Concat(mainland[:4], island[:4]))
+	return w, mainland, w.invite(40, slices.Concat(mainland[2:4], island[:6]))
 }
 
 func TestANewcomerWhoHearsOnlySybilsRefusesToBeWrong(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 // a list longer than their work allows. So a link says how many members there were, and the newcomer holds its list against that.
 
 const (
-	// enoughGiven is so many given peers that they are hardly ever all Sybils.
+	// enoughGiven is so many given peers that they are seldom all Sybils. An invitation has at least as many.
 	enoughGiven = 6
 	// A network that has really shrunk looks like an island of Sybils, however long one looks. A newcomer takes it
 	// for that after running for introductionTime, which is as long as the far side of a partition is remembered.
@@ -79,15 +79,11 @@ func (b *Book) settle() bool {
 	return b.settled
 }
 
-// vouchedFor reports whether a founder has answered, or nearly all of the given peers have and are listed, so that gossip draws on them.
+// vouchedFor reports whether a founder has answered, or all of a few peers that were picked by hand. Most of an invitation's
+// peers will not do: where Sybils are a third of the members, that is how most newcomers come to hear nobody else.
 func (b *Book) vouchedFor() bool {
-	listed := 0
-	for _, position := range b.answered {
-		if !b.members.lacks(position) {
-			listed++
-		}
-	}
-	return listed > 0 && listed >= min(enoughGiven, (3*b.givenPeers()+3)/4) ||
+	given := b.givenPeers()
+	return given > 0 && given < enoughGiven && len(b.answered) >= given ||
 		slices.ContainsFunc(b.founders, func(k identity.Key) bool { _, heard := b.answered[k]; return heard })
 }
 
