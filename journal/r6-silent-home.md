@@ -11,7 +11,7 @@ This is the holders' side of that bug.
 **Fix.** An answer can say that its replica is *unsure* (`replication/doubt.go`). It is when most of those who should hold the key are silent, it is not one of them, and it has copied from none of the rest. A newcomer who began with
 nothing in such a home is unsure too, and is no source for the next. That ends when the silent answer or lapse. A member is also unsure while [a holder has more for it](k1-stranded-copies.md), and while it catches up on a network that has doubled.
 
-An unsure replica signs, counts towards a quorum, and its records are returned. But if most replicas are unsure, the page ends with a cursor, an empty page is a time-out, and no cache is filled (`query/unsure.go`). It takes most of them, so a few liars cannot
+An unsure replica signs, counts towards a quorum, and its records are returned. But if most replicas are unsure, the page ends with a cursor, and an empty page is a time-out (`query/unsure.go`). Caches pass that on. It takes most of them, so a few liars cannot
 turn every "not found" into a time-out.
 
 **Tests.** `TestAKeyWhoseHoldersAreBeyondAPartitionIsNotCalledNotFound`, `TestThoseWhoTakeOverASilentHomeAreUnsureUntilItHasLapsed` and `TestNewcomersInASilentHomeDoNotVouchForEachOther` failed before the fix.

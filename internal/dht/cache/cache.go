@@ -55,7 +55,8 @@ type question struct {
 
 type page struct {
 	records []record.Record
-	more    bool
+	// more and unsure are as in a wire.Answer.
+	more, unsure bool
 	// asOf is when the fill began that brought the records, and due is when the next one may.
 	asOf, due time.Time
 	filling   bool
@@ -99,7 +100,7 @@ func (c *Cache) servePage(q *rpc.Inquiry, get *wire.Get, p *page) {
 		q.Reply(&wire.Answer{Filling: p.filling || c.env.Now().Before(p.due)})
 		return
 	}
-	a := &wire.Answer{Replica: true, More: p.more}
+	a := &wire.Answer{Replica: true, More: p.more, Unsure: p.unsure}
 	var listed []record.Record
 	for _, r := range p.records {
 		// One that has expired since we last heard of it stays listed, so that the reader asks for its renewal.
@@ -165,6 +166,7 @@ func (c *Cache) fill(asked question, p *page) {
 		}
 		p.records = slices.DeleteFunc(a.Records, func(r record.Record) bool { return !r.Live(began) })
 		p.records = p.records[:min(len(p.records), asked.Limit+wire.MaxSpares)]
+		p.unsure = a.Unsure
 		p.more, p.asOf, p.due = a.Next.After != 0 || len(p.records) == asked.Limit+wire.MaxSpares, began, began.Add(refresh-spread+c.env.Jitter(spread))
 	})
 }

@@ -256,3 +256,18 @@ func TestACacheHoldsTheVeryLotteryOfItsSalt(t *testing.T) {
 func sameVersions(a, b []record.Version) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(v record.Version) bool { return !slices.Contains(b, v) })
 }
+
+func TestAHotKeyInAnUnsureHomeIsCachedAndNotPassedOffAsWhole(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	_, records := s.provide(1)
+	s.unsure = true
+	if a := s.pay(s.group(firstPage)[0], firstPage); !slices.Equal(a.Records, records) || !a.Unsure {
+		t.Fatalf("a cache that was paid answered %+v", a)
+	}
+	for _, a := range s.crowd(200, 10*time.Second) {
+		if a.Err == nil && (!slices.Equal(a.Records, records) || a.Next.After == 0) {
+			t.Fatalf("a reader got %d records, and the cursor %v", len(a.Records), a.Next)
+		}
+	}
+}

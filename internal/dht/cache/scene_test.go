@@ -32,6 +32,8 @@ type scene struct {
 	peers []*peer
 	// held counts the Gets that holders have answered, and declined those that they have not.
 	held, declined int
+	// unsure has the holders say that they are.
+	unsure bool
 }
 
 type peer struct {
@@ -76,6 +78,11 @@ func (s *scene) serve(p *peer, q *rpc.Inquiry) {
 		q.Reply(&wire.Answer{Advice: advice})
 	} else {
 		s.held++
+		reply := q.Reply
+		q.Reply = func(body wire.Body) {
+			body.(*wire.Answer).Unsure = s.unsure
+			reply(body)
+		}
 		answerFrom(s.store, s.Now(), q, *get)
 	}
 }

@@ -47,12 +47,12 @@ func (g *Reading) conclude(d draft) {
 	g.following.Close()
 	g.env.Stop(&g.pause)
 	unsure := d.next == 0 && g.unsure(d.versions)
-	if unsure && g.tally.fill {
+	if unsure && g.tally.fill && len(d.versions) == 0 {
 		g.finish(Answer{Err: errUnsure})
 		return
 	}
 	if g.tally.fill {
-		g.finish(Answer{Records: d.versions, Next: Cursor{After: d.next}})
+		g.finish(Answer{Records: d.versions, Next: Cursor{After: d.next}, Unsure: unsure})
 		return
 	}
 	if g.tally.cached && slices.ContainsFunc(d.versions, g.Marks.Hides) {

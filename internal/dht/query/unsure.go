@@ -17,7 +17,10 @@ func (g *Reading) unsure(versions []record.Record) bool {
 	if g.query.Key.Kind == record.Address && len(versions) > 0 {
 		return false // Such a key has only one owner.
 	}
-	return !g.tally.cached && g.salted == nil && g.home != nil && g.home.Unsure()
+	if g.tally.cached {
+		return g.detour.group != nil && g.detour.group.Unsure()
+	}
+	return g.salted == nil && g.home != nil && g.home.Unsure()
 }
 
 // mayReadAgain reports whether an unsure home is worth waiting for. One that has answered quickly is

@@ -258,3 +258,13 @@ func TestANewcomerDoesNotWaitForAHolderThatHasLeft(t *testing.T) {
 		t.Errorf("once the holder has left, it has duty %d", h.Duty(s.point))
 	}
 }
+
+func TestALiarCannotRenewADoubtWhenARadiusGrows(t *testing.T) {
+	s := newScene(100)
+	h := s.settle(slices.Concat(s.nodes[:1], s.nodes[12:]))[0]
+	s.nodes[1].Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
+	h.catchUp.radius /= 2
+	if s.Until(time.Minute, func() bool { return h.Duty(h.Position) != storage.Replica }); h.Duty(h.Position) != storage.Replica || h.catchUp.radius < h.members.Radius(heldSize) {
+		t.Errorf("it has duty %d for a key that it has held all along, or has not caught up on the rest", h.Duty(h.Position))
+	}
+}
