@@ -375,7 +375,11 @@ func (a *attempt) retry(reason error) {
 		a.fail(reason)
 		return
 	}
-	a.p.env.After(a.p.env.Jitter(firstPause<<a.tries), a.try)
+	pause := a.p.env.Jitter(firstPause << a.tries)
+	if a.tries == 0 && errors.Is(reason, errLostCount) {
+		pause = 0 // Nothing has failed that time would mend, and another publish may be waiting for this one.
+	}
+	a.p.env.After(pause, a.try)
 	a.tries++
 }
 
