@@ -150,6 +150,36 @@ func TestANewcomerThatHasCopiedOnlyFromLiarsDoesNotGoByItsOwnWord(t *testing.T) 
 	if r := newcomer.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
 		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
 	}
+	if w.run(time.Minute); newcomer.Role() == Serving {
+		t.Error("it vouches for what it has copied")
+	}
+	w.add().start()
+	newcomer.awaitServing()
+}
+
+func TestKnownLiarsDoNotChooseWhoIsOnAFirstPage(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	var versions []record.Version
+	for _, owner := range d.doomed[:wire.MaxLimit+4] {
+		versions = append(versions, owner.save(provide(0)).Version())
+	}
+	kill(d.doomed)
+	d.intercept(d.sybils, func(x *exchange) {
+		if get, ok := x.request.(*wire.Get); ok && get.Limit > 0 {
+			x.reply.Body = &wire.Answer{Replica: true, More: true, Page: versions[:wire.MaxLimit]}
+		}
+	})
+	for _, sybil := range d.sybils {
+		d.reader.table.Caught(sybil.contact.Position)
+	}
+	last := versions[len(versions)-1]
+	for range 20 {
+		if slices.ContainsFunc(d.reader.find(content(0)).Records, func(r record.Record) bool { return r.Version() == last }) {
+			return
+		}
+	}
+	t.Error("an owner whom they leave out was on none of 20 pages")
 }
 
 // blockedReader returns what a reader is given that cannot reach the survivor, and hears eight members show the first version.
