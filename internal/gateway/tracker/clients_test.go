@@ -25,10 +25,14 @@ import (
 type swarmNode struct {
 	fakeNode
 	seederComes time.Time
+	busyUntil   time.Time
 	lookups     atomic.Int32
 }
 
 func (n *swarmNode) Find(_ context.Context, _ lanternway.Key, q lanternway.Query) (lanternway.Answer, error) {
+	if time.Now().Before(n.busyUntil) {
+		return lanternway.Answer{}, lanternway.ErrBusy
+	}
 	if n.lookups.Add(1); time.Now().Before(n.seederComes) {
 		return lanternway.Answer{}, lanternway.ErrNotFound
 	}
@@ -157,6 +161,24 @@ func TestOneClientsSeedsDoNotUseUpAnothersRation(t *testing.T) {
 		}
 		if got := get(tracker, hash+"&port=7000&left=0&event=started").Body.String(); !strings.Contains(got, "5:peers6:") {
 			t.Errorf("aria2 with a magnet link got %q", got)
+		}
+	})
+}
+
+func TestADownloadWaitsOutABusyMoment(t *testing.T) {
+	for _, rest := range []string{starved, "left=0"} {
+		swarmStory(t, 0, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
+			node.busyUntil = time.Now().Add(3 * time.Second)
+			if r := ask(t, tracker, 0, rest+"&event=started"); len(r.Peers) == 0 {
+				t.Errorf("with %s it got %+v", rest, r)
+			}
+		})
+	}
+	swarmStory(t, 0, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
+		node.busyUntil = time.Now().Add(time.Hour)
+		began := time.Now()
+		if r := ask(t, tracker, 0, starved); r.Warning == "" || time.Since(began) > busyWait+time.Second {
+			t.Errorf("after %v it got %+v", time.Since(began), r)
 		}
 	})
 }
