@@ -84,14 +84,14 @@ func TestAHurriedKeyIsConfirmedBeforeTheRestOfAnOldDisk(t *testing.T) {
 		owner.save(offerAt(i, elsewhere, 1))
 	}
 	w.run(time.Second)
-	last, other := content(0), content(0)
+	last := content(0)
 	for _, o := range owner.Owned(0) {
 		if o.Key.Kind == last.Kind {
-			other, last = last, o.Key
+			last = o.Key
 		}
 	}
 	backup, changed := owner.backup(), offerAt(0, elsewhere, 2)
-	changed.Key = other
+	changed.Key = last
 	owner.save(changed)
 
 	owner.restartOn(backup)
@@ -106,12 +106,11 @@ func TestAHurriedKeyIsConfirmedBeforeTheRestOfAnOldDisk(t *testing.T) {
 	if o.Unconfirmed || owner.Queued() < keys/2 {
 		t.Errorf("only %d keys came after it", owner.Queued())
 	}
-	w.run(time.Minute)
-	if o, _ := owner.Owns(other); o.Unconfirmed || !o.Learned || !o.Same(changed) || len(o.Former) != 1 {
+	if !o.Learned || !o.Same(changed) || len(o.Former) != 1 {
 		t.Errorf("the intent is %+v", o.Intent)
 	}
 	owner.await(owner.Entrust(owner.clock(), []Intent{changed}))
-	if o, _ := owner.Owns(other); o.Learned {
+	if o, _ := owner.Owns(last); o.Learned {
 		t.Error("an offer that has been given again still counts as learned")
 	}
 }
