@@ -9,7 +9,7 @@ Where they were half of those who answered, no owner had a majority. The holder 
 
 **Fix.** An honest member that holds nobody refuses, so an empty first page is now no vote at all (`heir.ask` in `internal/dht/replication`).
 
-**Test.** `TestLiarsWhoNameNobodyDoNotMakeANewHolderForgetTheOrder`.
+**Test.** `TestLiarsWhoNameNobodyDoNotMakeANewHolderForgetTheOrder`. In the first 8 hours of `online-day` with seed 101, 453 of 27,452 pages lacked an owner before the fix, and 2 after it (simulated). The whole day and the other seeds were not run.
 
 **Cost.** None.
 

@@ -22,6 +22,9 @@
 
 [docs/caches.md](../docs/caches.md#when-the-holders-are-swamped) has the rules that end those loops. A fill also no longer fetches records that its cache has.
 
+With them `hot-flux` meets its five bounds on its own seed: 99.9% success, a p99 of 2.3 s, and no short page without a cursor (simulated). It still has 3 stale answers, where it had 66.
+All three were given by two peers that had joined two minutes before. In a shorter run one of those listed almost only Sybils around the key, which points to [R7](r7-newcomer-among-sybils.md) and not to the caches. Seeds 101 and 102 were not run.
+
 **Tests.** All of `check_test.go` and `swamped_test.go` in `internal/dht/cache`.
 
 **Cost.** A check sends a third request and waits longer if one holder is silent. More checks fail, and their readers go to another group or to the home. For the last 3 s of a cached record, its readers take one more round trip.
