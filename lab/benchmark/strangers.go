@@ -13,6 +13,10 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
+// busyPause is the wait before a request that was turned away is sent again. A node says that it is busy
+// at most 500 times a second, and beyond that drops requests without a word.
+const busyPause = 3 * time.Millisecond
+
 // A stranger is a peer with valid work and one request, sealed beforehand.
 type stranger struct {
 	codec   wire.Codec
@@ -71,6 +75,7 @@ func (t *target) awaitAnswer(conn *net.UDPConn, crowd []stranger) error {
 			continue
 		}
 		if h.Busy {
+			time.Sleep(busyPause)
 			if _, err := conn.Write(crowd[h.ID].request); err != nil {
 				return err
 			}
