@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -92,18 +93,31 @@ func TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses(t *testing.T) {
 	knownbug.Shows(t, "R7", errors.Is(r.Err, ErrNotFound), "after 150 minutes it takes the Sybils for a network that has shrunk, and calls a saved key not found")
 }
 
-// The soak lets a kept seed pass if this is all that went wrong in it.
-func TestANewcomerWhoseLinkNamesOnlySybilsIsNotGivenAnOldVersion(t *testing.T) {
-	t.Parallel()
+// findThroughReplayers looks a saved key up from a newcomer whose link names so many Sybils, and nobody else. They replay old.
+func findThroughReplayers(t *testing.T, named int) (r Result, old record.Record) {
 	w, mainland, _ := castaway(t, true)
 	island := slices.Clone(w.nodes[len(mainland):][:10])
-	old := mainland[9].publisher.Latest(content(0))
+	old = mainland[9].publisher.Latest(content(0))
 	latest := mainland[9].save(provide(0))
 	w.intercept(island, replay(old))
-	n := w.invite(40, island[:8])()
+	n := w.invite(40, island[:named])()
 	w.run(2 * time.Minute)
 	mainland[10].expect(content(0), latest)
-	knownbug.Shows(t, "R7", slices.Contains(n.find(content(0)).Records, old), "the lookup returned the version before the saved one")
+	return n.find(content(0)), old
+}
+
+func TestANewcomerWhoseLinkNamesOnlySybilsIsNotGivenAnOldVersion(t *testing.T) {
+	t.Parallel()
+	if r, _ := findThroughReplayers(t, 8); !errors.Is(r.Err, ErrTimedOut) || len(r.Records) > 0 {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+}
+
+// So few are taken to have been picked by hand. The soak lets a kept seed pass if this is all that went wrong in it.
+func TestANewcomerWhoIsGivenFiveSybilsIsNotGivenAnOldVersion(t *testing.T) {
+	t.Parallel()
+	r, old := findThroughReplayers(t, 5)
+	knownbug.Shows(t, "R7", slices.Contains(r.Records, old), "the lookup returned the version before the saved one")
 }
 
 func TestANewcomerWithAnOldLinkSavesOnceItListsAsManyAsItWasToldOf(t *testing.T) {
