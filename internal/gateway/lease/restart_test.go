@@ -39,18 +39,20 @@ func TestAKillDoesNotUndoACallThatFollowsTheLastLease(t *testing.T) {
 
 func TestAnOfferThatTheNodeHasForgottenComesBackOnlyIfItCannotHaveBeenWithdrawn(t *testing.T) {
 	for gone, want := range map[time.Duration]string{0: "[" + server + " /ip4/0.0.0.0/tcp/1] false", 3 * time.Hour: "nothing"} {
-		storyWithin(t, 2*time.Hour, func(t *testing.T, node *slowNode, table *Table) {
-			long := onPort("1")
-			long.Lifetime = 4 * time.Hour
-			table.Provide(t.Context(), key(0), atServer())
-			table.Hold(key(0), long)
-			time.Sleep(time.Minute)
-			table.Close()
-			time.Sleep(gone)
-			node.with(func() { clear(node.offers) })
-			crash(t, node, table)
-			node.settles(t, want)
-		})
+		for _, c := range []struct{ lifetime, maxLifetime time.Duration }{{onPort("1").Lifetime, 48 * time.Hour}, {4 * time.Hour, 2 * time.Hour}} {
+			storyWithin(t, c.maxLifetime, func(t *testing.T, node *slowNode, table *Table) {
+				claim := onPort("1")
+				claim.Lifetime = c.lifetime
+				table.Provide(t.Context(), key(0), atServer())
+				table.Hold(key(0), claim)
+				time.Sleep(time.Minute)
+				table.Close()
+				time.Sleep(gone)
+				node.with(func() { clear(node.offers) })
+				crash(t, node, table)
+				node.settles(t, want)
+			})
+		}
 	}
 }
 
