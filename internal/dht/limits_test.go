@@ -1,0 +1,97 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func TestADeadAddressIsGivenUpThoughFewMembersHaveItsIPVersion(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 12, func(i int, n *node) {
+		if i < 5 {
+			n.also = publicV6(i)
+		}
+	})
+	n := w.nodes[3]
+	announced := func() bool {
+		e, listed := w.nodes[1].roll.Get(n.contact.Position)
+		return listed && e.Addrs()[wire.IPv6] == n.also && slices.Contains(n.nat.Addresses(), n.also)
+	}
+	if w.run(5 * time.Minute); !announced() {
+		t.Fatal("it has not announced its IPv6 address")
+	}
+	w.tap = func(from *node, d Datagram) bool { return d.To.Addr().Is4() || from != n && d.To != n.also }
+	w.run(time.Hour)
+	knownbug.Shows(t, "N4", announced(), "an address that has been dead for an hour is still announced and published")
+}
+
+func TestIDsAnnouncedAtAVictimsAddressBringItNoTraffic(t *testing.T) {
+	t.Parallel()
+	const span = 5 * time.Minute
+	w := newPublicWorld(t, 20, nil)
+	liar, victim := w.nodes[19], publicV4(200)
+	for range 10 {
+		s := w.stranger()
+		s.contact.Addr = victim
+		if _, err := liar.roll.Admit(s.announce().Announcement); err != nil {
+			t.Fatal(err)
+		}
+	}
+	bytes := 0
+	w.tap = func(from *node, d Datagram) bool {
+		if d.To == victim && from != liar {
+			bytes += len(d.Data)
+		}
+		return true
+	}
+	w.run(span)
+	rate := bytes / int(span.Seconds())
+	knownbug.Shows(t, "N7", rate > 200, fmt.Sprintf("honest members send %d B/s to an address that has never answered", rate))
+}
+
+func TestSybilsWhoAreAllThatAPeerHearsCannotConfirmItsWrongClock(t *testing.T) {
+	t.Parallel()
+	const ahead = 72 * time.Hour
+	w := newWorld(t, 20)
+	n, sybils := w.nodes[2], w.nodes[16:]
+	saved := w.nodes[1].save(provide(0))
+	if !n.has(saved) {
+		t.Fatal("it has nothing to lose")
+	}
+	n.stop()
+	kill(w.nodes)
+	for _, s := range sybils {
+		s.offset = ahead
+		s.startWith(sybils[0].contact, n.contact)
+	}
+	n.offset = ahead
+	n.start()
+	w.run(20 * time.Minute)
+	knownbug.Shows(t, "K3", !n.has(saved), "it has erased a copy that has 40 minutes left")
+}
+
+// The reader waits until its polls have shown that the silent are gone, and not only slow.
+func TestLookupsDoNotTimeOutAfterAnExodusThatLeavesHolders(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 24)
+	saved, reader := w.nodes[1].save(provide(0)), w.addBehindNAT()
+	w.run(5 * time.Minute)
+	if kill(w.nodes[4:24]); len(w.holders(content(0))) < 4 {
+		t.Fatal("the survivors do not hold the record")
+	}
+	began, timedOut := w.now, 0
+	for r := reader.find(content(0)); !slices.Contains(r.Records, saved); r = reader.find(content(0)) {
+		if timedOut++; !errors.Is(r.Err, ErrTimedOut) || w.now.Sub(began) > time.Minute {
+			t.Fatalf("after %v a lookup gave %v", w.now.Sub(began), r.Err)
+		}
+	}
+	knownbug.Shows(t, "R13", timedOut > 0, fmt.Sprintf("with four holders answering at once, %d lookups timed out in %v", timedOut, w.now.Sub(began)))
+}

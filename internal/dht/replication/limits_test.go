@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A slowHandOver is a newcomer in the home of a record that only the farthest member has.
+// Every Offer is refused until stalled is cleared, which stands for a sweep that has yet to reach the record.
+type slowHandOver struct {
+	*scene
+	members     []holder
+	old, joiner holder
+	stalled     bool
+}
+
+func newSlowHandOver(members int) *slowHandOver {
+	s := &slowHandOver{scene: newScene(members), stalled: true}
+	s.members = s.settle(s.nodes[1:])
+	s.old, s.joiner = s.members[len(s.members)-1], s.start(s.nodes[0])
+	s.old.give(s.record)
+	for _, node := range s.nodes {
+		serve := node.Serve
+		node.Serve = func(q *rpc.Inquiry) {
+			if _, offer := q.Body.(*wire.Offer); offer && s.stalled {
+				q.Refuse(wire.Busy)
+			} else {
+				serve(q)
+			}
+		}
+	}
+	return s
+}
+
+// expectDenial shows the bug, and then that the record was indeed on its way.
+func (s *slowHandOver) expectDenial(t *testing.T) {
+	t.Helper()
+	records := []record.Record{s.record}
+	denies := s.joiner.Duty(s.point) == storage.Replica && !s.joiner.has(s.record) && homeless(s.members, records, 1) == 1
+	knownbug.Shows(t, "K1", denies, "the newcomer vouches that a key has nothing, while its record is being handed over")
+	s.stalled = false
+	if s.Advance(time.Minute); homeless(s.members, records, 1) > 0 {
+		t.Error("the record never came")
+	}
+}
+
+func TestANewcomerIsUnsureWhileAFarHolderHasStraysForIt(t *testing.T) {
+	s := newSlowHandOver(400)
+	s.Advance(time.Minute)
+	s.expectDenial(t)
+}
+
+func TestANewcomerIsUnsureThoughAHolderHasMissedItsRollCall(t *testing.T) {
+	s := newSlowHandOver(100)
+	serve, missed := s.old.Serve, 0
+	s.old.Serve = func(q *rpc.Inquiry) {
+		if compare, ok := q.Body.(*wire.Compare); ok && compare.Calling && !s.joiner.CaughtUp() {
+			missed++
+		} else {
+			serve(q)
+		}
+	}
+	if s.Advance(time.Minute); missed == 0 {
+		t.Fatal("the holder was not called")
+	}
+	s.expectDenial(t)
+}
+
+func TestANewcomerIsUnsureThroughAHandOverOfElevenMinutes(t *testing.T) {
+	s := newSlowHandOver(100)
+	if s.Advance(9 * time.Minute); s.joiner.Duty(s.point) != storage.Unsure {
+		t.Fatalf("after 9 minutes it has duty %d", s.joiner.Duty(s.point))
+	}
+	s.Advance(2 * time.Minute)
+	s.expectDenial(t)
+}
+
+// To the newcomer the liar looks just like the holder in the test above.
+func TestOneLiarLeavesANewcomerUnsureOnlyBriefly(t *testing.T) {
+	s := newScene(10)
+	s.settle(s.nodes[2:])
+	s.nodes[1].Serve = rpctest.Always(&wire.Compared{CaughtUp: true, Owing: true})
+	h := s.start(s.nodes[0])
+	s.Advance(9 * time.Minute)
+	knownbug.Shows(t, "K1", h.Duty(s.point) == storage.Unsure, "after 9 minutes, one liar still keeps a newcomer from saying that a key has nothing")
+	if s.Advance(2 * time.Minute); h.Duty(s.point) != storage.Replica {
+		t.Errorf("after 11 minutes it has duty %d", h.Duty(s.point))
+	}
+}
+
+func TestANeighbourWhoPosesAsCatchingUpLeavesRefillsForThoseWhoAre(t *testing.T) {
+	s := newScene(20)
+	h, liar, honest := s.settle(s.nodes[:1])[0], s.nodes[1], s.nodes[2]
+	for _, node := range s.nodes[1:] {
+		node.Serve = rpctest.Always(&wire.Compared{CaughtUp: true})
+	}
+	s.library(100, h)
+	// allowances pulls for as long as anything comes, and returns how many allowances that was.
+	allowances := func(asker *rpctest.Node) int {
+		pull, pulled := &wire.Pull{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}, CatchingUp: true}, 0
+		for range 1000 {
+			if reply, ok := asker.Ask(h.Node, pull).(*wire.Pulled); ok {
+				pulled += len(reply.Copies) * len(s.record.Signed())
+			}
+		}
+		return pulled / minAllowance
+	}
+	taken, left := allowances(liar), allowances(honest)
+	knownbug.Shows(t, "K1", taken >= 15 && left == 1, fmt.Sprintf("the liar got %d allowances, and a member who is catching up then got %d", taken, left))
+}
