@@ -9,8 +9,9 @@ and the reader hears just what it would from honest survivors when there is no u
 One cure was weighed and not built: to distrust members who have often shown an older version than others. An attacker who gives its own updates only to its accomplices could then
 make the honest members the distrusted ones, and hide the survivor from every reader. One who behaves until the accident would not be stopped.
 
-**A newcomer needs about 30 s to tell the dead from the slow** (K9, open; seeds 49, 26217 and 50695). Its lookups time out meanwhile, so a record counts as lost if only newcomers ask for it for a minute.
+**A newcomer needs nearly 30 s to tell the dead from the slow** (K9, open; seeds 49, 12042, 26217 and 50695). Its lookups time out meanwhile, so a record counts as lost if only newcomers ask for it for a minute.
 `TestNewcomersDoNotTakeSlowMembersForDead` and `TestNewcomersFindTheLastSurvivorsRecordAtOnce` are that pair, and the second is expected to fail. The wait was up to a minute until [the polls had a reserve](k9-polls-after-a-collapse.md).
+It was then 30 to 35 s, since a silence ripened only at a tick. It now does so after exactly 25 s, which `TestANewcomerWaitsForTheSilentNoLongerThanItMust` shows. Members who are 25 to 30 s late are now always taken for dead.
 Letting a lookup make its retries just before the gauge knows was built and taken out again, since it gained under two seconds.
 
 **Others without a path.** A newcomer whose link names only Sybils, in a network that is by then nearly all Sybils, is R7 (10046, 10208, 12391). An owner that is blocked from the survivor is [P12](p12-update-outlived-by-older-copy.md) (12659).

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -249,4 +250,18 @@ func TestNewcomersFindTheLastSurvivorsRecordAtOnce(t *testing.T) {
 	d.run(time.Minute)
 	_, allTimedOut := d.newcomersFind()
 	knownbug.Shows(t, "K9", allTimedOut, "for a minute, every lookup of a record whose signer is up timed out")
+}
+
+func TestANewcomerWaitsForTheSilentNoLongerThanItMust(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed)
+	d.run(time.Minute)
+	newcomer := d.add().startWith(d.survivor.contact)
+	if d.run(rpc.RipeAfter); newcomer.ep.Gauge.AliveRate() < rpc.Plenty {
+		t.Error("it has not waited for slow members")
+	}
+	if d.run(4 * time.Second); newcomer.ep.Gauge.AliveRate() >= rpc.Plenty {
+		t.Error("it is still waiting")
+	}
 }

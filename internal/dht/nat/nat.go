@@ -239,7 +239,8 @@ func (m *Monitor) poll(f *family) {
 			m.unanswered(f)
 		}
 		if silent && gauged {
-			sample()
+			s := sample()
+			m.env.After(rpc.RipeAfter, func() { m.ep.Gauge.Ripen(s) })
 			f.votes.Abstain(f.public)
 			m.pollAgain(f, m.ep.Gauge.Surprising(false))
 		}

@@ -25,9 +25,11 @@ const (
 
 	// Tick is how often a Gauge must be told that time has passed.
 	Tick = 5 * time.Second
-	// A poll's silence shows that its member is gone only after so many ticks, which is 25 to 30 s. That is
-	// long enough to hear from a peer that is merely slow, and leaves time to find a last survivor within a minute.
-	ripeAfter = 6
+	// RipeAfter is how long a poll's silence takes to show that its member is gone. That is long enough
+	// to hear from a peer that is merely slow, and leaves time to find a last survivor within a minute.
+	RipeAfter = 25 * time.Second
+	// ripeAfter is so many ticks that this has passed for certain.
+	ripeAfter = int(RipeAfter/Tick) + 1
 
 	unanswered = math.MaxUint16
 )
@@ -48,6 +50,8 @@ type Gauge struct {
 	deserted bool
 	// takenBy is what taken was at each of the last ticks, the earliest first.
 	takenBy [ripeAfter]int
+	// ripened is how many samples are known to be ripe, whatever the ticks say.
+	ripened int
 }
 
 // A Sample is a poll that may yet be answered.
@@ -68,6 +72,12 @@ func (g *Gauge) End(s Sample, took time.Duration) {
 		g.median = max(leastOf(g.sorted(Samples), clearMajority), leastOf(g.sorted(History), 0.5))
 		g.update()
 	}
+}
+
+// Ripen takes a sample that began RipeAfter ago. Ticks would show that too, but up to a Tick later, and after a collapse every lookup waits for it.
+func (g *Gauge) Ripen(s Sample) {
+	g.ripened = max(g.ripened, int(s)+1)
+	g.update()
 }
 
 // Tick notes that a Tick has passed.
@@ -123,7 +133,7 @@ func (g *Gauge) SteadyRate() float64 {
 }
 
 // ripe returns how many polls have had that long, or more if there is no room to remember enough of those.
-func (g *Gauge) ripe() int { return max(g.takenBy[0], g.taken-History+Samples) }
+func (g *Gauge) ripe() int { return max(g.takenBy[0], g.ripened, g.taken-History+Samples) }
 
 // Surprising reports whether a poll's outcome suggests that the samples are out of date, so that more should be taken.
 func (g *Gauge) Surprising(prompt bool) bool {
