@@ -265,3 +265,21 @@ func TestANewcomerWaitsForTheSilentNoLongerThanItMust(t *testing.T) {
 		t.Error("it is still waiting")
 	}
 }
+
+func TestAnOwnerNoticesASecondCollapse(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed[:28])
+	for range 20 {
+		d.reader.find(content(0))
+		d.run(10 * time.Second)
+	}
+	kill(d.doomed)
+	kill(d.sybils)
+	for began := d.now; !d.reader.watch.fallen; d.run(time.Second) {
+		d.reader.Lookup(d.now, Query{Key: content(0)})
+		if d.reader.drain(); d.now.Sub(began) > 30*time.Second {
+			t.Fatalf("it takes %.0f%% of the members to answer, and has offered nothing again", 100*d.reader.ep.Gauge.ResponseRate())
+		}
+	}
+}

@@ -311,7 +311,9 @@ func (w *watch) reoffer(now time.Time, ep *rpc.Endpoint, publisher *publish.Publ
 		return // The silent may only be slow, and would be slower for it.
 	}
 	g := &ep.Gauge
-	fallen := g.ResponseRate() < 1-w.silence-collapse
+	// Chance moves a low rate less, and a second collapse has less far to fall.
+	usual := 1 - w.silence
+	fallen := g.ResponseRate() < max(usual-collapse, usual/2-1.0/rpc.Samples)
 	w.silence += (1 - g.ResponseRate() - w.silence) * float64(rpc.Tick) / float64(silenceSpan)
 	switch {
 	case fallen && !w.fallen:

@@ -52,9 +52,19 @@ func (t *trail) fewerThanUsual(ep *rpc.Endpoint) bool {
 // two and a half standard deviations. Where few members answer, that is much more than the quarter that fewerThanUsual allows.
 func (t *trail) fewerByChance(ep *rpc.Endpoint) bool {
 	// AliveRate is the higher of two small samples, so a run of luck can leave it far too high.
-	polls, controls := min(ep.Gauge.AliveRate(), ep.Gauge.SteadyRate()), answerRate(t.controls)
+	return t.byChance(min(ep.Gauge.AliveRate(), ep.Gauge.SteadyRate()))
+}
+
+func (t *trail) byChance(polls float64) bool {
+	controls := answerRate(t.controls)
 	mean := (polls + controls) / 2
 	return polls-controls < 2.5*math.Sqrt(mean*(1-mean)*(1.0/rpc.Samples+1/float64(max(len(t.controls), rpc.Samples))))
+}
+
+// pollsOutdated reports whether the controls answer much worse than the latest polls have. Where few answer either, chance must not explain it.
+func (t *trail) pollsOutdated(ep *rpc.Endpoint) bool {
+	polls := ep.Gauge.ResponseRate()
+	return answerRate(t.controls) < usualShare*polls && (polls >= rpc.Plenty || !t.byChance(polls))
 }
 
 // beyondSybils reports whether so many peers have been asked that a share well under Plenty is no accident of a network

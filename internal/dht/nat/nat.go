@@ -60,6 +60,8 @@ type Monitor struct {
 
 	// polls are out. drawn counts those that went to members drawn from the lists.
 	polls, drawn int
+	// wanted is what drawn must come to for the gauge to be up to date.
+	wanted int
 	// latest has the last bits of the positions that were last drawn, the latest first.
 	latest [rpc.Samples - 1]uint32
 	budget *rate.Limiter
@@ -105,6 +107,10 @@ func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *me
 		families: [2]family{{ip: wire.IPv4}, {ip: wire.IPv6}}, budget: rate.NewLimiter(pollsPerSecond, pollBurst),
 	}
 	ep.Resample = func() {
+		// Where few answer, no silence is surprising, so the polls would stop before they had replaced the old ones.
+		if ep.Gauge.ResponseRate() < 0.5 && m.drawn >= m.wanted {
+			m.wanted = m.drawn + rpc.Samples
+		}
 		for i := range m.families {
 			m.pollAgain(&m.families[i], true)
 		}
@@ -270,7 +276,7 @@ func (m *Monitor) pollAgain(f *family, surprised bool) {
 	for range 2 {
 		// Liars can keep a vote open for ever, and must not use up the polls that it takes to notice a collapse.
 		voting := f.votes.Unsure() || m.env.ClockVerdict() == env.ClockUnconfirmed
-		doubt := surprised || m.Learning() || voting && m.budget.TokensAt(m.env.Now()) >= gaugeReserve+1
+		doubt := surprised || m.Learning() || m.drawn < m.wanted && m.members.Knows(m.env.Self.Position) || voting && m.budget.TokensAt(m.env.Now()) >= gaugeReserve+1
 		if doubt && m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.ep.Backlog() < m.ep.Gauge.Patience() && m.budget.AllowN(m.env.Now(), 1) {
 			m.poll(f)
 		}
