@@ -216,7 +216,7 @@ func TestAReaderThatIsBlockedFromTheOnlyHonestSurvivorIsNotMisled(t *testing.T) 
 	knownbug.Shows(t, "R12", slices.Contains(r.Records, old), "the lookup returned the version before the saved one")
 }
 
-// newcomersFind has a peer join every ten seconds for a minute, and returns what each is given in its first lookup.
+// newcomersFind has six peers join in turn, and returns what each is given in its first lookup, which it makes once it has its list.
 func (d desert) newcomersFind() (found []record.Record, allTimedOut bool) {
 	allTimedOut = true
 	for range 6 {
