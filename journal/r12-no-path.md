@@ -14,5 +14,9 @@ make the honest members the distrusted ones, and hide the survivor from every re
 It was then 30 to 35 s, since a silence ripened only at a tick. It now does so after exactly 25 s, which `TestANewcomerWaitsForTheSilentNoLongerThanItMust` shows. Members who are 25 to 30 s late are now always taken for dead.
 Letting a lookup make its retries just before the gauge knows was built and taken out again, since it gained under two seconds.
 
+**Before it has a list, a newcomer does not wait at all** (R8, open). Its controls and its polls are then the peers who have answered it before, so the network looks well, and it settles on the quick
+though all others are only slow. That lasts a few seconds in a small network, or as long as Sybils hold back its gossip. `TestANewcomerWithoutAListDoesNotTakeSlowMembersForDead` shows it, and is expected to fail.
+It was found late, and no cure was built. Pooling the controls with the home's own answers would not be enough, and going by those alone would keep such a newcomer from any last survivor.
+
 **Others without a path.** A newcomer whose link names only Sybils, in a network that is by then nearly all Sybils, is R7 (10046, 10208, 12391). An owner that is blocked from the survivor is [P12](p12-update-outlived-by-older-copy.md) (12659).
 A survivor whose address changes cannot tell its clients behind NATs, and they time out (70245).

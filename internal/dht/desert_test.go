@@ -221,7 +221,10 @@ func (d desert) newcomersFind() (found []record.Record, allTimedOut bool) {
 	allTimedOut = true
 	for range 6 {
 		newcomer := d.add().startWith(d.survivor.contact, d.sybils[0].contact)
-		d.run(2 * time.Second)
+		d.run(8 * time.Second)
+		if !newcomer.roll.Knows(newcomer.contact.Position) {
+			d.Fatal("it has no list yet")
+		}
 		r := newcomer.find(content(0))
 		found, allTimedOut = append(found, r.Records...), allTimedOut && errors.Is(r.Err, ErrTimedOut)
 		newcomer.kill()
@@ -241,6 +244,26 @@ func TestNewcomersDoNotTakeSlowMembersForDead(t *testing.T) {
 	if found, _ := d.newcomersFind(); slices.Contains(found, d.saved) {
 		t.Error("one was given the version before the saved one")
 	}
+}
+
+// Until it has a list, a newcomer can hold the silent only against those who have answered it before.
+func TestANewcomerWithoutAListDoesNotTakeSlowMembersForDead(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	d.nodes[0].save(provide(0))
+	quick := append(d.sybils, d.survivor)
+	d.intercept(quick, func(x *exchange) {
+		if _, gossip := x.request.(*wire.Sync); gossip {
+			x.wait = time.Hour
+		}
+		replay(d.saved)(x)
+	})
+	for _, n := range d.doomed {
+		n.delay = 10 * time.Second
+	}
+	newcomer := d.invite(40, quick)()
+	d.run(2 * time.Second)
+	knownbug.Shows(t, "R8", slices.Contains(newcomer.find(content(0)).Records, d.saved), "the lookup returned the version before the saved one")
 }
 
 func TestNewcomersFindTheLastSurvivorsRecordAtOnce(t *testing.T) {
