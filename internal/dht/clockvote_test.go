@@ -5,6 +5,7 @@ package dht
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,5 +100,51 @@ func TestAMemberThatWasCutOffSpeaksForNoKeyFromTheFirstRequestOn(t *testing.T) {
 	}
 	if duty := n.duty(n.contact.Position); duty > storage.Behind {
 		t.Errorf("its duty is %d", duty)
+	}
+}
+
+func TestFastClocksDoNotConfirmEachOther(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		linkDown bool
+		run      time.Duration
+	}{"refused by the rest": {false, 4 * time.Hour}, "with their link down": {true, 2 * time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 12)
+			saved, fast := w.nodes[1].save(provide(0)), w.nodes[10:]
+			w.run(time.Minute)
+			for _, n := range fast {
+				n.stop()
+			}
+			w.cut(func(a, b *node) bool { return c.linkDown && slices.Contains(fast, a) && !slices.Contains(fast, b) })
+			for _, n := range fast {
+				n.offset = 72 * time.Hour
+				n.start()
+			}
+			w.run(c.run)
+			for _, n := range fast {
+				if !n.has(saved) {
+					t.Error("it has erased its copy")
+				}
+			}
+		})
+	}
+}
+
+func TestTheLastTwoMembersComeToConfirmTheirClocks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	saved, last := w.nodes[1].save(provide(0)), w.nodes[10:]
+	w.run(time.Minute)
+	for _, n := range last {
+		n.stop()
+	}
+	kill(w.nodes)
+	w.run(72 * time.Hour)
+	for _, n := range last {
+		n.start()
+	}
+	if w.run(3 * time.Hour); last[0].has(saved) {
+		t.Error("it keeps a record that is over")
 	}
 }

@@ -163,6 +163,24 @@ func (m *Members) sweep() (forgotten []Entry) {
 	return forgotten
 }
 
+// Census counts the members of the zone who are live by our clock, and those who have lapsed by it and are still remembered.
+func (m *Members) Census() (live, lapsed int) {
+	now := m.env.Now()
+	for e := range m.Zone.In(keyspace.All) {
+		if e.Live(now) {
+			live++
+		} else {
+			lapsed++
+		}
+	}
+	for e := range m.Lapsed.In(keyspace.All) {
+		if _, back := m.Zone.Get(e.Position); !back {
+			lapsed++
+		}
+	}
+	return live, lapsed
+}
+
 // countLapsed goes by a few hundred members around the peer. A zone that has just been doubled knows nothing of those who lapsed in its other half.
 func (m *Members) countLapsed() {
 	const sample = 512

@@ -25,7 +25,13 @@ type clockVote struct {
 	// sharers have shown our time in a request or in answer to a poll. refusers have turned us away since the clock was last confirmed.
 	sharers, refusers []identity.Key
 	// ripe says that members have had time to refuse.
-	ripe bool
+	ripe   bool
+	lapsed rollCall
+}
+
+// awaitsLapsed reports whether the polls confirm the clock, and have yet to be shown to speak for the network.
+func (c *clockVote) awaitsLapsed() bool {
+	return c.verdict.believed == env.ClockConfirmed && !c.lapsed.carried
 }
 
 // ClockAhead returns how far the peer's clock is ahead of most others'.
@@ -60,7 +66,7 @@ func (m *Monitor) sharesTime(key identity.Key) {
 }
 
 func (m *Monitor) startClockVote() {
-	c := new(clockVote)
+	c := &clockVote{lapsed: rollCall{began: m.env.Now()}}
 	m.clock = c
 	m.env.After(2*rpc.ReplyWait, func() {
 		c.ripe = true
@@ -75,15 +81,20 @@ func (m *Monitor) judgeClock() {
 	verdict := c.verdict.believed
 	if verdict == env.ClockConfirmed {
 		c.refusers = nil
+		if c.lapsed.carried = c.lapsed.carried || m.votersAreMost(c.lapsed); !c.lapsed.carried {
+			verdict = env.ClockAccepted
+		}
 	} else if c.ripe && len(c.sharers) >= max(len(c.refusers), 1) {
 		verdict = env.ClockAccepted
 	}
 	m.env.SetClockVerdict(verdict)
 }
 
+func (m *Monitor) sameTime(theirs time.Time) bool { return m.env.Since(theirs).Abs() <= network.Skew }
+
 func (m *Monitor) compareClocks(voter identity.Key, theirs time.Time) {
 	c, ahead := m.clock, m.env.Since(theirs)
-	if ahead.Abs() <= network.Skew {
+	if m.sameTime(theirs) {
 		c.verdict.cast(env.ClockConfirmed)
 		m.sharesTime(voter)
 	} else {

@@ -208,6 +208,7 @@ func (m *Monitor) Check() {
 			m.probe(f)
 		}
 	}
+	m.callLapsed()
 }
 
 func (m *Monitor) poll(f *family) {
