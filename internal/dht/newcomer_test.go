@@ -128,3 +128,28 @@ func TestANewcomerWithAnOldLinkSavesOnceItListsAsManyAsItWasToldOf(t *testing.T)
 	w.run(10 * time.Second)
 	n.expect(content(0), n.save(provide(0)))
 }
+
+func TestANewcomerIsNotFooledBySybilsWhoNameHonestIDsWhereNobodyIs(t *testing.T) {
+	t.Parallel()
+	w, mainland, start := castaway(t, true)
+	island := slices.Clone(w.nodes[len(mainland):][:10])
+	old := mainland[9].publisher.Latest(content(0))
+	mainland[9].save(provide(0))
+	w.intercept(island, func(x *exchange) {
+		replay(old)(x)
+		found, ok := x.reply.Body.(*wire.Found)
+		if !ok || slices.Contains(island, x.asker) {
+			return
+		}
+		for i, honest := range mainland[4:16] {
+			found.Contacts = append(found.Contacts, wire.Contact{ID: honest.contact.ID, Addr: mainland[i%2].contact.Addr})
+		}
+	})
+	n := start()
+	for range 12 {
+		if r := n.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+			t.Fatalf("the lookup gave %d records and %v", len(r.Records), r.Err)
+		}
+		w.run(5 * time.Second)
+	}
+}
