@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
 )
 
 func TestAFounderThatHasLostItsStoreAsksBackThoseWhoCallOnIt(t *testing.T) {
@@ -123,4 +125,22 @@ func TestAFoundersFirstClientIsToldThatAKeyHasNothing(t *testing.T) {
 	client.start()
 	w.run(time.Second)
 	client.expect(content(0))
+}
+
+func TestTwoFoundersWhoHaveLostTheirStoresDoNotStayAnIsland(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	founders, saved := w.nodes[:2], w.nodes[5].save(provide(0))
+	w.run(6 * time.Minute)
+	kill(founders)
+	w.cut(func(a, b *node) bool { return slices.Contains(founders, a) && !slices.Contains(founders, b) })
+	for _, n := range founders {
+		clear(n.saved)
+		n.adjust = func(cfg *Config) { cfg.Founders = []identity.Key{founders[0].contact.Key, founders[1].contact.Key} }
+		n.startWith(founders[0].contact, founders[1].contact)
+	}
+	w.run(40 * time.Second)
+	w.tap = nil
+	w.run(10 * time.Second)
+	founders[0].expect(content(0), saved)
 }

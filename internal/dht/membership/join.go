@@ -91,7 +91,7 @@ func (j *Joiner) Hurry() {
 
 // Visited takes a peer that has asked us something. That shows that our own link works, and it may be
 // from a network that lists us still, so the next try asks it back before we go by our own list. If we have
-// joined, and list neither it nor ourselves, what we joined may have been an island.
+// joined, and list neither it nor ourselves, or only founders, what we joined may have been an island.
 func (j *Joiner) Visited(c wire.Contact) {
 	switch {
 	case !j.env.Rules.Allows(c.Addr):
@@ -102,17 +102,27 @@ func (j *Joiner) Visited(c wire.Contact) {
 		if j.AskingBack() && !j.trying {
 			j.env.Reset(&j.timer, 0)
 		}
-	case j.members.lacks(j.env.Self.Position):
+	case j.members.lacks(j.env.Self.Position), j.amongFounders():
 		j.callBack(c)
 	}
 }
 
-// Compared takes a peer that has treated us as its neighbour. If we took ourselves for the first and do not list it, it may list us
-// from an earlier life. Our first callers may all have been newcomers, who knew no more than we did.
+// Compared takes a peer that has treated us as its neighbour. If we are a founder and do not list it, it may list us from an earlier
+// life. Our first callers may all have been newcomers, or the other founders may have lost their disks too, and known no more than we did.
 func (j *Joiner) Compared(c wire.Contact) {
-	if j.founder && j.joined && j.env.Since(j.book.started) < Lifetime && j.env.Rules.Allows(c.Addr) {
+	if j.newFounder() && j.joined && j.env.Rules.Allows(c.Addr) {
 		j.callBack(c)
 	}
+}
+
+// newFounder reports whether the peer is a founder that others may still list from an earlier life.
+func (j *Joiner) newFounder() bool {
+	return (j.founder || slices.Contains(j.book.founders, j.env.Self.Key)) && j.env.Since(j.book.started) < Lifetime
+}
+
+// amongFounders reports whether the peer is one of several new founders, and lists no more members than those.
+func (j *Joiner) amongFounders() bool {
+	return !j.founder && j.members.Zone.Len() <= len(j.book.founders) && j.newFounder()
 }
 
 // callBack calls on a visitor that is not listed. Its address may be forged, so such calls are few.
