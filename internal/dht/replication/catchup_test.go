@@ -268,3 +268,25 @@ func TestALiarCannotRenewADoubtWhenARadiusGrows(t *testing.T) {
 		t.Errorf("it has duty %d for a key that it has held all along, or has not caught up on the rest", h.Duty(h.Position))
 	}
 }
+
+func TestANewcomerWaitsAgainForAHolderThatWasOnlyAway(t *testing.T) {
+	owing := rpctest.Always(&wire.Compared{CaughtUp: true, Owing: true})
+	for _, restarted := range []bool{false, true} {
+		s := newScene(10)
+		s.settle(s.nodes[2:])
+		away := s.nodes[1]
+		away.Serve = owing
+		h := s.start(s.nodes[0])
+		s.Advance(time.Minute)
+		if away.Serve = rpctest.Silent; restarted {
+			away.Serve = rpctest.Always(&wire.Refusal{Reason: wire.TooFar}) // It does not know its place yet.
+		}
+		s.Advance(30 * time.Second)
+		if away.Serve = owing; restarted {
+			away.Ask(h.Node, &wire.Offer{Listed: []wire.Listing{{Place: wire.Place{Point: s.point}}}})
+		}
+		if s.Advance(5 * time.Second); h.Duty(s.point) != storage.Unsure {
+			t.Errorf("restarted: %t. The holder is back with more, and it has duty %d", restarted, h.Duty(s.point))
+		}
+	}
+}

@@ -28,6 +28,7 @@ const (
 // doubts are the holders who, when the peer caught up, seemed to have more for it than it had got.
 type doubts struct {
 	all      []doubt
+	formers  []*former
 	pursuing bool
 	gap      time.Duration
 	timer    timer.Timer
@@ -133,7 +134,9 @@ func (r *Repairer) pursue() {
 		if d.all, d.pursuing, asked.misses = d.all[1:], false, asked.misses+1; answered {
 			asked.misses = 0
 		}
-		if !through {
+		if asked.owing && (through || asked.misses >= tries) {
+			r.release(asked)
+		} else if !through {
 			d.all = append(d.all, asked)
 		}
 		if through || progress || !answered {
