@@ -325,3 +325,19 @@ func TestAnOfferThatIsLearnedFromTheHoldersFollowsAMove(t *testing.T) {
 	w.run(3 * time.Minute)
 	w.nodes[2].expectOffer(offerAt(0, owner.contact.Addr.Addr(), 2))
 }
+
+func TestAnOfferThatIsLearnedFromTheHoldersFollowsABackupToAnotherAddress(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	owner.save(offerAt(0, netip.IPv4Unspecified(), 1))
+	owner.stop()
+	backup := owner.backup()
+	owner.start().awaitServing()
+	owner.save(offerAt(0, netip.IPv4Unspecified(), 2))
+	owner.kill()
+	owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	owner.restartOn(backup)
+	w.run(4 * time.Minute)
+	w.nodes[2].expectOffer(offerAt(0, owner.contact.Addr.Addr(), 2))
+}

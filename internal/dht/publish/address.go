@@ -54,6 +54,20 @@ func unfill(filled [][]byte, public []netip.AddrPort) (multiaddrs [][]byte) {
 	return multiaddrs
 }
 
+// filledIn returns the IP addresses that fill put into filled, which it made of multiaddrs. They are where the peer was at the time.
+func filledIn(filled, multiaddrs [][]byte) (public []netip.AddrPort) {
+	for _, f := range filled {
+		given := slices.ContainsFunc(multiaddrs, func(m []byte) bool { return bytes.Equal(m, f) })
+		for _, blank := range anyIP {
+			if !given && len(f) >= len(blank) && f[0] == blank[0] {
+				ip, _ := netip.AddrFromSlice(f[1:len(blank)])
+				public = append(public, netip.AddrPortFrom(ip, 0))
+			}
+		}
+	}
+	return public
+}
+
 // mayComeOf reports whether fill could make filled of multiaddrs, wherever the peer was.
 func mayComeOf(filled, multiaddrs [][]byte) bool {
 	rest := multiaddrs

@@ -163,6 +163,9 @@ func (o *own) superseded() bool {
 func (o *own) heed(now time.Time, public []netip.AddrPort) {
 	in := o.Heed(now, o.newest)
 	if !slices.EqualFunc(in.Addresses, o.Addresses, bytes.Equal) {
+		if !o.record.IsZero() && mayComeOf(o.record.Addresses(), o.Addresses) {
+			public = slices.Concat(public, filledIn(o.record.Addresses(), o.Addresses)) // The backup may have been restored elsewhere.
+		}
 		in.Addresses = unfill(in.Addresses, public)
 	}
 	o.Intent, o.record, o.lapses = in, o.newest, o.newest.Expires().UnixMilli()
