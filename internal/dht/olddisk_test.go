@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 func withdrawal(i int) Intent { return Intent{Key: content(i), Withdraw: true} }
@@ -340,4 +341,22 @@ func TestAnOfferThatIsLearnedFromTheHoldersFollowsABackupToAnotherAddress(t *tes
 	owner.restartOn(backup)
 	w.run(4 * time.Minute)
 	w.nodes[2].expectOffer(offerAt(0, owner.contact.Addr.Addr(), 2))
+}
+
+func TestAnOfferThatCannotBeSavedIsConfirmedOnceItsHoldersAreHeard(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8)
+	owner := w.nodes[1]
+	owner.save(renewed(0))
+	w.intercept(w.nodes[7:], func(x *exchange) {
+		if _, ok := x.request.(*wire.Store); ok {
+			x.reply.Body = &wire.Refusal{Reason: wire.Full}
+		}
+	})
+	owner.stop()
+	owner.start()
+	w.run(30 * time.Second)
+	if o, _ := owner.Owns(content(0)); o.Unconfirmed || o.Saved {
+		t.Errorf("unconfirmed: %t, saved: %t, error: %v", o.Unconfirmed, o.Saved, o.Err)
+	}
 }

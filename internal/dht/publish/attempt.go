@@ -278,6 +278,8 @@ func (a *attempt) offered(o *offer, err error) {
 	a.attacked = o.lookup.Attacked()
 	if errors.Is(err, errUnsettled) {
 		err = a.p.TimedOut()
+	} else if err != nil && o.settled && !a.own.forgot() && a.p.Introduced() {
+		a.own.heard = true
 	}
 	if !o.lookup.Crowded() || a.salted == a.record || a.own.forgot() {
 		a.conclude(o, err)

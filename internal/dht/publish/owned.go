@@ -105,10 +105,10 @@ type own struct {
 	// again says that the version is saved, and is to be delivered once more.
 	again          bool
 	owed, attacked bool
-	// restored says that the intent came from a disk, which may be an old one, and
-	// that the holders have not been heard since.
-	restored bool
-	// hurried says that someone waits for them to be.
+	// restored says that the intent came from a disk, which may be an old one, and that no version of it has reached
+	// its holders since. heard says that they have shown nothing later, whether or not they took ours.
+	restored, heard bool
+	// hurried says that someone waits for them to be heard.
 	hurried bool
 }
 
@@ -117,7 +117,7 @@ func (o *own) Turn() *Turn { return &o.turn }
 
 func (o *own) view(now time.Time) Owned {
 	// A version is found to lack an address only after the holders have been asked.
-	unconfirmed := o.restored && (o.renews() || o.owed || o.unsure && o.matters(now)) && !errors.Is(o.err, ErrNoAddress)
+	unconfirmed := o.restored && !o.heard && (o.renews() || o.owed || o.unsure && o.matters(now)) && !errors.Is(o.err, ErrNoAddress)
 	return Owned{
 		Intent: o.Intent, Record: o.record, Saved: o.reach == saved && !o.unsure, Owed: o.owed, Unconfirmed: unconfirmed, Attacked: o.attacked, Err: o.err,
 	}.At(now)
