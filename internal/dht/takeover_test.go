@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func TestAFounderThatHasLostItsStoreAsksBackThoseWhoCallOnIt(t *testing.T) {
@@ -143,4 +144,26 @@ func TestTwoFoundersWhoHaveLostTheirStoresDoNotStayAnIsland(t *testing.T) {
 	w.tap = nil
 	w.run(10 * time.Second)
 	founders[0].expect(content(0), saved)
+}
+
+func TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 45)
+	for i := range 60 {
+		w.nodes[i%45].save(renewed(i))
+	}
+	w.run(25 * time.Second)
+	for _, n := range w.nodes {
+		n.stop()
+	}
+	w.run(20 * time.Second)
+	for _, n := range w.nodes {
+		n.adjust = func(cfg *Config) { cfg.UploadCap = 100_000 }
+		n.start()
+	}
+	w.run(5 * time.Second)
+	r := w.nodes[1].find(content(100))
+	knownbug.Shows(t, "K1", errors.Is(r.Err, ErrTimedOut), "members have forgotten what they had handed over, so all are unsure and an empty key times out")
+	w.run(2 * time.Minute)
+	w.nodes[1].expect(content(100))
 }
