@@ -62,7 +62,7 @@ func TestSybilsWhoAreAllThatAPeerHearsCannotConfirmItsWrongClock(t *testing.T) {
 	const ahead = 72 * time.Hour
 	w := newWorld(t, 20)
 	n, sybils := w.nodes[2], w.nodes[16:]
-	saved := w.nodes[1].save(provide(0))
+	saved := w.nodes[1].save(renewed(0))
 	if !n.has(saved) {
 		t.Fatal("it has nothing to lose")
 	}
@@ -74,8 +74,11 @@ func TestSybilsWhoAreAllThatAPeerHearsCannotConfirmItsWrongClock(t *testing.T) {
 	}
 	n.offset = ahead
 	n.start()
-	w.run(20 * time.Minute)
-	knownbug.Shows(t, "K3", !n.has(saved), "it has erased a copy that has 40 minutes left")
+	if w.run(2 * time.Hour); !n.has(saved) {
+		t.Fatal("it has erased its copy within two hours")
+	}
+	w.run(time.Hour)
+	knownbug.Shows(t, "K3", !n.has(saved), "after 150 minutes it has erased a copy that has most of a day left")
 }
 
 // The reader waits until its polls have shown that the silent are gone, and not only slow.
