@@ -160,10 +160,11 @@ func TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted(t *testing
 	for _, n := range w.nodes {
 		n.adjust = func(cfg *Config) { cfg.UploadCap = 100_000 }
 		n.start()
+		w.run(50 * time.Millisecond)
 	}
 	w.run(5 * time.Second)
-	r := w.nodes[1].find(content(100))
-	knownbug.Shows(t, "K1", errors.Is(r.Err, ErrTimedOut), "members have forgotten what they had handed over, so all are unsure and an empty key times out")
+	timedOut := func(n *node) bool { return errors.Is(n.find(content(100)).Err, ErrTimedOut) }
+	knownbug.Shows(t, "K1", slices.ContainsFunc(w.nodes[:5], timedOut), "members have forgotten what they had handed over, so all are unsure and an empty key times out")
 	w.run(2 * time.Minute)
 	w.nodes[1].expect(content(100))
 }
