@@ -15,4 +15,4 @@ A clock that nobody confirms is relied on after it has run steadily for `max_lif
 
 **Cost.** About 16 more polls after each sleep. A peer that nobody answers keeps what has expired for up to two days of running.
 
-**What is left.** Sybils who are all that a peer hears can confirm a wrong clock, by setting theirs to match. That is read from the code.
+**What is left.** Sybils who are all that a peer hears can confirm a wrong clock, by setting theirs to match. That takes 150 minutes, unless they are 24 or more, or outnumber the members that it has lost: see [two fast clocks](x-two-fast-clocks.md).

@@ -14,7 +14,7 @@ The fixes of [K1](k1-stranded-copies.md), [K4](k4-serving-before-catching-up.md)
 **Cause.** A member waited 10 minutes for any holder who might have more for it, on no evidence, and even once that holder had gone. A holder said that it owed a copy until 8 members had it, which a home that is mostly dead cannot give.
 And a reader gave up at the first unsure answer.
 
-**Fix.** A holder that misses three requests is no longer waited for. One that has shown no difference is waited for 15 seconds, and any other for a minute. Only a newcomer who is owed strays, or a member that most neighbours have refused, waits 10.
+**Fix.** A holder that misses three requests is no longer waited for, [unless it comes back](x-holder-that-was-only-away.md). One that has shown no difference is waited for 15 seconds, and any other for a minute. Only a newcomer who is owed strays, or a member that most neighbours have refused, waits 10.
 A holder owes a copy until three members have it, or one has and its sweeps get no further. A reader whose home has answered quickly and is unsure asks again every 1.5 s while it has time, and a founder is sure after 6 s.
 
 The same tester suspected that a home which lost its disks within 5 minutes of joining would not be handed its copies again. That showed only on virtual time. It was because a member could ask for that only once in such a time. Calls now show each new catching up, and five in a row are heeded.
