@@ -1,0 +1,17 @@
+# A short pause of a holder made newcomers say that saved keys had nothing
+
+The fix for [members who stayed unsure](x-unsure-for-too-long.md) caused this.
+
+**Found by** a tester of that fix, on real processes.
+
+**How it showed.** A community grew from 9 to 70 while its last first member handed over 5,000 records. That member was paused for 10 s. Once it was back, up to 40% of the saved keys gave 404, some for 98 s.
+
+**Cause.** A holder that missed three requests was taken to have left, and was never asked again. So was one that had just restarted, and did not know yet what it owed.
+
+**Fix.** The newcomer remembers such a holder for as long as it would have waited. It calls on a silent one every few seconds, and on any that offers it copies. If the holder says that it has more, the newcomer is unsure again.
+
+**Test.** `TestANewcomerWaitsAgainForAHolderThatWasOnlyAway` failed before. The tester's script passes with a pause.
+
+**Cost.** Those calls, for 10 minutes at most. A liar gains no more time than it had by answering.
+
+**What is left.** While the only holder is away, and for a few seconds after it is back, a key that it has yet to hand over is "not found". To wait through its silence would bring back the 10 minutes of time-outs after any holder has left.
