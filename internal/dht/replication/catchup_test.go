@@ -281,6 +281,9 @@ func TestANewcomerWaitsAgainForAHolderThatWasOnlyAway(t *testing.T) {
 		if away.Serve = rpctest.Silent; restarted {
 			away.Serve = rpctest.Always(&wire.Refusal{Reason: wire.TooFar}) // It does not know its place yet.
 		}
+		if s.Advance(15 * time.Second); !restarted && h.Duty(s.point) != storage.Unsure {
+			t.Errorf("after a short silence it has duty %d", h.Duty(s.point))
+		}
 		s.Advance(30 * time.Second)
 		if away.Serve = owing; restarted {
 			away.Ask(h.Node, &wire.Offer{Listed: []wire.Listing{{Place: wire.Place{Point: s.point}}}})

@@ -47,7 +47,7 @@ type doubt struct {
 func (r *Repairer) unsure(point keyspace.Point) bool {
 	c := &r.catchUp
 	switch {
-	case slices.ContainsFunc(r.doubts.all, r.stands):
+	case slices.ContainsFunc(r.doubts.all, r.stands), slices.ContainsFunc(r.doubts.formers, r.mayBeBack):
 		return true
 	case r.members.Size() >= 2*c.size:
 		return true // Two networks may have merged, and the round for that has not ended.

@@ -8,16 +8,23 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// A holder that falls silent is not waited for, since it may have left. But it may only have been paused, cut off or
+// A holder that falls silent is not waited for long, since it may have left. But it may only have been paused, cut off or
 // restarted, and a holder that has just restarted does not know yet what it owes. So the doubt is taken up again if it is back in time.
 
 // formerGap is the least time between two calls on a holder that is no longer waited for.
 const formerGap = 2 * time.Second
 
-// A former is a holder that had strays to hand over, and is no longer waited for.
+// A former is a holder that had strays to hand over, and has fallen silent or has said that it has no more.
 type former struct {
 	doubt
 	asking bool
+	// excused is until when its silence may be a pause, so that it is still waited for.
+	excused time.Time
+}
+
+// mayBeBack reports whether a holder has been silent only briefly.
+func (r *Repairer) mayBeBack(f *former) bool {
+	return r.env.Now().Before(f.excused) && r.env.Now().Before(f.until)
 }
 
 // release stops waiting for a holder that had strays, and calls on it for as long as it is silent.
@@ -25,7 +32,9 @@ func (r *Repairer) release(d doubt) {
 	all := &r.doubts.formers
 	*all = slices.DeleteFunc(*all, func(f *former) bool { return f.with == d.with || !r.env.Now().Before(f.until) })
 	if len(*all) < 2*maxCalled {
-		if *all = append(*all, &former{doubt: d}); d.misses > 0 {
+		f := &former{doubt: d}
+		if *all = append(*all, f); d.misses > 0 {
+			f.excused = r.env.Now().Add(briefDoubt)
 			r.askFormer(d.with)
 		}
 	}
