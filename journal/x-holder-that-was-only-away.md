@@ -8,9 +8,9 @@ The fix for [members who stayed unsure](x-unsure-for-too-long.md) caused this.
 
 **Cause.** A holder that missed three requests was taken to have left, and was never asked again. So was one that had just restarted, and did not know yet what it owed.
 
-**Fix.** The newcomer remembers such a holder for as long as it would have waited. It calls on a silent one every few seconds, and on any that offers it copies. If the holder says that it has more, the newcomer is unsure again.
+**Fix, in part.** The newcomer sits out 15 more seconds of silence. It remembers such a holder for as long as it would have waited. It calls on a silent one every few seconds, and on any that offers it copies. If the holder says that it has more, the newcomer is unsure again.
 
-**Test.** `TestANewcomerWaitsAgainForAHolderThatWasOnlyAway` failed before. The tester's script passes with a pause.
+**Test.** `TestANewcomerWaitsAgainForAHolderThatWasOnlyAway` failed before. The tester's script passed once with a pause. It still fails with a cut of 10 s, and on a busy machine with no fault at all.
 
 **Cost.** Those calls, for 10 minutes at most. A liar gains no more time than it had by answering.
 

@@ -246,9 +246,8 @@ func TestNewcomersDoNotTakeSlowMembersForDead(t *testing.T) {
 	}
 }
 
-// Until it has a list, a newcomer can hold the silent only against those who have answered it before.
-func TestANewcomerWithoutAListDoesNotTakeSlowMembersForDead(t *testing.T) {
-	t.Parallel()
+// listlessNewcomerRollsBack reports whether a newcomer whose link speaks of so many members is given an old version, while most are slow.
+func listlessNewcomerRollsBack(t *testing.T, members int) bool {
 	d := newDesert(t)
 	d.nodes[0].save(provide(0))
 	quick := append(d.sybils, d.survivor)
@@ -261,9 +260,22 @@ func TestANewcomerWithoutAListDoesNotTakeSlowMembersForDead(t *testing.T) {
 	for _, n := range d.doomed {
 		n.delay = 10 * time.Second
 	}
-	newcomer := d.invite(40, quick)()
+	newcomer := d.invite(members, quick)()
 	d.run(2 * time.Second)
-	knownbug.Shows(t, "R8", slices.Contains(newcomer.find(content(0)).Records, d.saved), "the lookup returned the version before the saved one")
+	return slices.Contains(newcomer.find(content(0)).Records, d.saved)
+}
+
+func TestANewcomerWithoutAListHoldsThoseWhoAnswerAgainstItsLink(t *testing.T) {
+	t.Parallel()
+	if listlessNewcomerRollsBack(t, 40) {
+		t.Error("it was given the version before the saved one")
+	}
+}
+
+// Until it has a list, a newcomer whose link gives no size can hold the silent only against those who have answered it before.
+func TestANewcomerWithoutAListDoesNotTakeSlowMembersForDead(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "R8", listlessNewcomerRollsBack(t, 0), "the lookup returned the version before the saved one")
 }
 
 func TestNewcomersFindTheLastSurvivorsRecordAtOnce(t *testing.T) {
