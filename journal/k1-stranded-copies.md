@@ -30,3 +30,7 @@ Lookups were no slower in either.
 
 **What is left.** At the default cap one holder moves about 200 short records a second, so the only holder of 80,000 needs 7 minutes. A new home that is beyond the holder's 112 nearest members, and did not join through it, is not told
 that copies are on their way, and says "not found" until the first sweep has reached it. If one of many such homes later loses every disk at once, it may be minutes before the holder happens to ask there.
+
+So does one whose holder misses its roll call, or takes over 10 minutes. [Waiting longer](x-unsure-for-too-long.md) would help a liar just as much, and one can already keep a newcomer unsure for those 10 minutes.
+A neighbour who poses as catching up takes all that is kept for those who are: 20 allowances among 20 members, which leaves an honest one only its own.
+The five tests in `replication/limits_test.go` show these, and are expected to fail. They stall the hand-over by refusing its offers, and not with a large library.

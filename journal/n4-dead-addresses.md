@@ -11,4 +11,7 @@ An address that nobody can vote on follows the machine's. On Linux, a reply name
 
 **Test.** `TestAPeerWhoseIPv4StopsWorkingTurnsToIPv6AndBack`, `TestTheOnlyMemberWithIPv6FollowsItsMachinesAddress` and `TestEveryReplyNamesTheAddressThatWasAskedAsItsSource` in `internal/dht`, and `TestAReplyCanLeaveFromTheAddressThatWasAsked` in `internal/host/udp`.
 
-**Cost.** A control message with each datagram of a socket that listens on every address. On macOS and Windows the system still chooses the source, since nothing could be tried there: a server with two addresses needs `--listen ADDRESS:7500`. Where fewer than 8 members have a version, a dead address in it stays announced.
+**Cost.** A control message with each datagram of a socket that listens on every address. On macOS and Windows the system still chooses the source, since nothing could be tried there: a server with two addresses needs `--listen ADDRESS:7500`.
+
+**Still open.** Where fewer than 8 members have an IP version, a dead address in it stays announced and published, since so few may all be off or lying. No fix was tried.
+`TestADeadAddressIsGivenUpThoughFewMembersHaveItsIPVersion` in `internal/dht` is expected to fail. With 12 such members in place of 5, the address is given up.

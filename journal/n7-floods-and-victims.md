@@ -37,7 +37,7 @@ Strangers now get half of a core in all. As that fills, each host's share shrink
 
 | Case | Tried | Why |
 |---|---|---|
-| IDs announced at a victim's address, by gossip | Ten brought it 2.1 to 2.5 kB/s from 20 members. A publish and a lookup were right meanwhile | The bound on amplification is for what a request sends to its source. This takes minted IDs and a running member, and reaches only public addresses, with no byte that the attacker chose. To members such IDs are Sybils that never answer. A limit for each address would let liars take an honest member's place there. It remains a way to harm outsiders, which grows with the network |
+| IDs announced at a victim's address, by gossip | Ten brought it 2.1 to 2.5 kB/s from 20 members. A publish and a lookup were right meanwhile | The bound on amplification is for what a request sends to its source. This takes minted IDs and a running member, and reaches only public addresses, with no byte that the attacker chose. To members such IDs are Sybils that never answer. A limit for each address would let liars take an honest member's place there. It remains a way to harm outsiders, which grows with the network. `TestIDsAnnouncedAtAVictimsAddressBringItNoTraffic` in `internal/dht` is expected to fail |
 | An untested IPv6 address in an announcement | No | It gives the attacker nothing that gossip does not |
 | One host's updates keep disks writing | 470 kB/s on real processes, while 20 of 20 publishes were saved | It is rationed by address, as promised |
 | Only Linux thins a flood, and garbage is not thinned | The table above, on Linux | Everyone was served. A flood that fills the link is beyond any protocol |

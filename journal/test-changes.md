@@ -114,3 +114,37 @@ Its corrections are in bfc2d18, 8522e94 and d935b6e. Some were made before their
 
 e2da647, 82d724a, a9cfc2d, 659d43a, 9f1e099, 539fadf, ecd6f1a, d8b67bb, 3bba735 and 96a8c02 wrote limits down after they had shown. But for 9f1e099 above, none removed a line from a test, a scenario,
 the checker or promises.md. They were no fixes, and the threat model now says that such a case is an open bug.
+
+## A third reading
+
+This is by someone who wrote none of these changes. It covers the reviewer's own commits, and every change to an existing test, checker or attacker from cb348a5 to 7eb5cad.
+No seed, scenario or checker was changed in them.
+
+### The reviewer's
+
+| Commit | Verdict |
+|---|---|
+| 8878226, the archive | As strict as at 3bba735. It takes the same records, from the disk, and still demands 200 |
+| 8878226, the lease | Stricter: both ways to withdraw |
+| 8878226, the allowance | Stricter than the form before it, whose case and bound it keeps. It passed on 20 seeds. At 3bba735 the bound of one allowance was set with silent members, where it is now 20; the reason above holds |
+| f1f1fda and 97da779, four expected failures | Stricter. Each new symptom implies the old one |
+| f1f1fda and 03ad2b9, two new expected failures | They add checks, and take none away. For the second, see 8c2247a below |
+| 9d2d232, the Sybils ask for strays | Harsher on the whole: they get copies to replay, and still take up an acknowledgement. It costs them one more round trip |
+| 374ce2d, the unsure member at 60 s | As strict as its first form. **But it passes by luck: it failed on 9 of 20 seeds.** See below |
+
+`TestAMemberIsUnsureUntilItHasWhatItsOneBusyNeighbourHad` ends the neighbour's refusals at 60 s, just as the member stops waiting for it. In the failures that I read, no routine session had brought the record 20 s later, and the member vouched without it.
+That is the open part of K4, so looking at 30 s did hide a loss. The test has a fixed seed and repeats exactly, but any change to replication may turn it red. I left it as it is, since the fault is the system's.
+
+### After cb348a5
+
+| Commit | Verdict |
+|---|---|
+| 8c2247a, the castaway has six Sybils among eight contacts, and not four | Harder. The old form passes too, on three seeds. The commit also mended what `TestANewcomerWhoseLinkNamesOnlySybils…` showed, and left that expected failure red |
+| deb61cd, the hurried key | **Less strict, and needlessly:** after a failure it timed an easier key. 4dd146e put the first form back exactly |
+| deb61cd, the forgotten offer | Harder in one way, but it dropped the ordinary lease. 97e837e has both, and both pass |
+| c595e32, the caches' scene | As strict. It adds a flag that is off in the old tests |
+| 7eb5cad, the benchmark waits 3 ms after "busy" | **A gentler workload, after a run had timed out.** Every stranger must still be answered, and the pauses count against the rate. But it no longer shows that a node answers a client who asks again at once. That is a cost of [N7's fix](n7-floods-and-victims.md), and its rates for strangers cannot be compared with earlier ones. I did not run it |
+| The rest | They only add tests |
+
+I made two changes myself, which have had no second reader: 97e837e, and 497080b. That one makes the link of eight Sybils an ordinary test, which demands a time-out.
+The expected failure for what is left of it, and for what b29a38d excuses, is now `TestANewcomerWhoIsGivenFiveSybilsIsNotGivenAnOldVersion`.

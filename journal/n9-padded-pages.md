@@ -1,0 +1,16 @@
+# N9: a large minority of liars can take half of a first page
+
+This is **open**, and no fix was built.
+
+**Found by** a reviewer of [the changes to tests](test-changes.md), by reading.
+
+**How it shows.** Liars are allowed one place on a full first page for each fifth of the home. The lab enforces that only while they are at most a quarter of it, and no scenario bounds `unpadded`, which counts the rest.
+Ten liars among 24 holders get 10 of the 20 places where 3 are allowed, for records that no honest member holds. The ten oldest honest owners keep theirs, and the others are on later pages.
+In [runs of `decoy`](r14-unfinished-runs.md) with 20% Sybils, 0.5 to 0.8% of lookups were padded beyond the allowance.
+
+**Cause.** The election in `query/election.go` gives two fifths of the voters their ten seniors, since a reader cannot tell which of two such sides lies.
+
+**What was tried.** [Earlier](pages.md#at-a-reader), a rule without that step padded fewer pages, and failed more lookups, since it hid honest minorities too.
+
+**Test.** `TestAMinorityOfLiarsPadsAPageOnlyWithinItsAllowance` in `query` is expected to fail. With 6 liars the page is within the allowance.
+`TestLiarsGetNoMoreOfAFullPageThanTheirShare` bounds liars who all list the same: 1 place for up to 9 of them, and 10 for up to 14. Between a quarter and a half of a home, nothing in the lab does.
