@@ -18,6 +18,7 @@ since until then the silent may be slow and those who answer may all be Sybils. 
 | [K4](k4-serving-before-catching-up.md) | A member whose comparisons were refused or cut short no longer serves as caught up, which is the audit's `behind` |
 | [K2](k2-shrunk-network.md) | A shrunken network no longer takes every key for attacked, and copies each record 340 times |
 | [K9](k9-last-survivor.md), and [its polls](k9-polls-after-a-collapse.md) | The last holders are found sooner after a collapse |
+| [A second collapse](r12-second-collapse.md) | A peer notices it when the network was thin already |
 | [P13](p13-acknowledged-before-on-disk.md) | The audit's `revived` |
 | [R15](r15-expired-under-starvation.md) | The audit's `expired`, in part |
 | [Busy calls](x-busy-503-never-retried.md) and [downloads](x-busy-node-starves-download.md) | What a busy node turns away is tried again |

@@ -117,7 +117,7 @@ the checker or promises.md. They were no fixes, and the threat model now says th
 
 ## A third reading
 
-This is by someone who wrote none of these changes. It covers the reviewer's own commits, and every change to an existing test, checker or attacker from cb348a5 to 7eb5cad.
+This is by someone who wrote none of these changes. It covers the reviewer's own commits, and every change to an existing test, checker or attacker from cb348a5 to a4a50b8.
 No seed, scenario or checker was changed in them.
 
 ### The reviewer's
@@ -144,7 +144,12 @@ That is the open part of K4, so looking at 30 s did hide a loss. The test has a 
 | deb61cd, the forgotten offer | Harder in one way, but it dropped the ordinary lease. 97e837e has both, and both pass |
 | c595e32, the caches' scene | As strict. It adds a flag that is off in the old tests |
 | 7eb5cad, the benchmark waits 3 ms after "busy" | **A gentler workload, after a run had timed out.** Every stranger must still be answered, and the pauses count against the rate. But it no longer shows that a node answers a client who asks again at once. That is a cost of [N7's fix](n7-floods-and-victims.md), and its rates for strangers cannot be compared with earlier ones. I did not run it |
-| The rest | They only add tests |
+| e7889d7, the desert's newcomers look after 8 s, and not 2 | **Less strict, after a failure.** At a4a50b8 the old form of `TestNewcomersDoNotTakeSlowMembersForDead` still gives a stale answer on 2 of 10 seeds. That is an open bug, and the same commit forces it in an expected failure, so it is not hidden |
+| a4a50b8, a newcomer without a list | Stricter: the case that was mended is an ordinary test, and a link without a size is the expected failure |
+| 96e58bc, Sybils who confirm a clock | Stricter: it demands that the copy lasts two hours, and expects the loss by three |
+| 695fd97, all members restart | The expected failure takes a time-out at any of five members, and not at one. So it shows more easily, and a fix must cure all five. The starts are now 50 ms apart |
+| 3573d51, a holder that was only away | Stricter: one more check, and a longer silence |
+| The rest | They only add tests, or change a comment |
 
 I made two changes myself, which have had no second reader: 97e837e, and 497080b. That one makes the link of eight Sybils an ordinary test, which demands a time-out.
 The expected failure for what is left of it, and for what b29a38d excuses, is now `TestANewcomerWhoIsGivenFiveSybilsIsNotGivenAnOldVersion`.
