@@ -117,3 +117,14 @@ func TestANeighbourWhoPosesAsCatchingUpLeavesRefillsForThoseWhoAre(t *testing.T)
 	taken, left := allowances(liar), allowances(honest)
 	knownbug.Shows(t, "K1", taken >= 15 && left == 1, fmt.Sprintf("the liar got %d allowances, and a member who is catching up then got %d", taken, left))
 }
+
+func TestANewcomerWaitsForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
+	s := newScene(10)
+	s.settle(s.nodes[2:])
+	s.nodes[1].Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
+	h := s.start(s.nodes[0])
+	s.Advance(30 * time.Second)
+	s.nodes[1].Serve = rpctest.Always(&wire.Compared{CaughtUp: true, Owing: true})
+	s.Advance(30 * time.Second)
+	knownbug.Shows(t, "K1", h.Duty(s.point) == storage.Replica, "it speaks for keys that a holder has yet to hand over")
+}
