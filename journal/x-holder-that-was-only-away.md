@@ -10,8 +10,8 @@ The fix for [members who stayed unsure](x-unsure-for-too-long.md) caused this.
 
 **Fix, in part.** The newcomer sits out 15 more seconds of silence. It remembers such a holder for as long as it would have waited. It calls on a silent one every few seconds, and on any that offers it copies. If the holder says that it has more, the newcomer is unsure again.
 
-**Test.** `TestANewcomerWaitsAgainForAHolderThatWasOnlyAway` failed before. The tester's script passed once with a pause. It still fails with a cut of 10 s, and on a busy machine with no fault at all.
+**Test.** `TestANewcomerWaitsAgainForAHolderThatWasOnlyAway` failed before. The tester's script passed once with a pause. It still fails with a cut of 10 s, and with no fault at all, for [another reason](x-busy-holder-is-not-waited-for.md).
 
 **Cost.** Those calls, for 10 minutes at most. A liar gains no more time than it had by answering.
 
-**What is left.** While the only holder is away, and for a few seconds after it is back, a key that it has yet to hand over is "not found". To wait through its silence would bring back the 10 minutes of time-outs after any holder has left.
+**What is left.** Once the only holder has been away for about 20 s, and until a few seconds after it is back, a key that it has yet to hand over is "not found". To wait through its silence would bring back the 10 minutes of time-outs after any holder has left.

@@ -8,7 +8,7 @@
 
 **Fix.** A founder that has lately started calls back any visitor while it lists no more members than there are founders, and after that any unlisted peer that treats it as a neighbour.
 
-**Test.** `TestTwoFoundersWhoHaveLostTheirStoresDoNotStayAnIsland` failed before. The tester's script and its control pass.
+**Test.** `TestTwoFoundersWhoHaveLostTheirStoresDoNotStayAnIsland` failed before. The tester's script and its control pass, with 404 for up to 6 s after the link came up.
 
 **Cost.** At most one more ping in 6 s, and a comparison of lists if it is answered.
 

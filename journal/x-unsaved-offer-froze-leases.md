@@ -10,6 +10,6 @@ The guard against old backups caused this.
 
 **Fix.** An offer is also confirmed when a settled lookup of its holders has shown no later version, whether or not they took this one.
 
-**Test.** `TestAnOfferThatCannotBeSavedIsConfirmedOnceItsHoldersAreHeard` failed before.
+**Test.** `TestAnOfferThatCannotBeSavedIsConfirmedOnceItsHoldersAreHeard` failed before. The tester's script and its control pass, though a changed port took a minute or more to show in both.
 
 **Cost.** None.

@@ -98,3 +98,42 @@ func TestLookupsDoNotTimeOutAfterAnExodusThatLeavesHolders(t *testing.T) {
 	}
 	knownbug.Shows(t, "R13", timedOut > 0, fmt.Sprintf("with four holders answering at once, %d lookups timed out in %v", timedOut, w.now.Sub(began)))
 }
+
+func TestLookupsGetThroughWhileTheSurvivorsOfHalfANetworkRepairIt(t *testing.T) {
+	t.Parallel()
+	const members, each = 45, 40
+	w := newWorld(t, members)
+	for _, n := range w.nodes {
+		n.stop()
+		n.adjust = func(cfg *Config) { cfg.UploadCap = 100_000 }
+		n.start()
+		w.run(time.Second)
+	}
+	w.run(time.Minute)
+	for i := range members * each {
+		w.nodes[i%members].save(renewed(i))
+	}
+	sent := 0
+	w.tap = func(from *node, d Datagram) bool {
+		sent++ // One in 100 is lost, and one pair in 20 is blocked.
+		return sent%100 != 0 && (slices.Index(w.nodes, from)+slices.Index(w.nodes, w.at(d.To)))%20 != 0
+	}
+	kill(w.nodes[members/2+1:])
+	left, asked := w.nodes[:members/2+1], 0
+	w.repeat(time.Second/15, func() {
+		n := left[asked%len(left)]
+		n.Lookup(n.clock(), Query{Key: content(asked * 7 % (members * each))})
+		n.drain()
+		asked++
+	})
+	w.run(15 * time.Second)
+	failed := 0
+	for i, n := range left[:10] {
+		if err := n.find(content(i)).Err; errors.Is(err, ErrTimedOut) || errors.Is(err, ErrBusy) {
+			failed++
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+	knownbug.Shows(t, "R13", failed > 0, fmt.Sprintf("%d of 10 lookups of saved keys timed out or were refused, 15 s or more after half of the members died", failed))
+}
