@@ -18,5 +18,15 @@ Letting a lookup make its retries just before the gauge knows was built and take
 though all others are only slow. That lasts a few seconds in a small network, or as long as Sybils hold back its gossip. `TestANewcomerWithoutAListDoesNotTakeSlowMembersForDead` shows it, and is expected to fail.
 It was found late, and no cure was built. Pooling the controls with the home's own answers would not be enough, and going by those alone would keep such a newcomer from any last survivor.
 
+**Sybils who are all that a survivor lists can make a client of it** (K9, open; seed 35621). They withhold their knocks. It disregards that only while most members are silent, and here the dead were no longer listed.
+`TestSybilsWhoAreAllThatIsLeftCannotMakeAClientOfTheLastSurvivor` is expected to fail. No cure was tried, for want of time.
+
+**An owner does not notice that the holders of its update are back on old disks** (P12, open; probably seed 64863). It watches only for their silence, and a quick restart shows none.
+`TestAnOwnerNoticesThatAllHoldersOfItsUpdateAreBackOnOldDisks` is expected to fail. No cure was tried, for want of time.
+
 **Others without a path.** A newcomer whose link names only Sybils, in a network that is by then nearly all Sybils, is R7 (10046, 10208, 12391). An owner that is blocked from the survivor is [P12](p12-update-outlived-by-older-copy.md) (12659).
 A survivor whose address changes cannot tell its clients behind NATs, and they time out (70245).
+
+**The last count.** Each of these ran once, shortly before the last changes to the core. Of the 16 unsolved seeds of up to 103 peers, 12 passed. 10208 and 12391 failed for newcomers that never had a path, and 2061 and 51097 for readers that had lost theirs.
+518 and 1208 are larger, and were not run. Of the 21 fresh seeds that [the earlier page](soak-grid.md) names as failing, 17 passed. 35621 and 64863 are above. 32949 is a newcomer of two seconds that heard only Sybils (R7). 65350, which
+loses a third of its packets during the accident, was not traced. A pass may only be the dice. `TestTheLastSurvivorIsFoundWithinAMinuteThoughSybilsPlayAtBeingSlow` passed on 120 of 120 other seeds.

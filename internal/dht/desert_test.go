@@ -318,3 +318,19 @@ func TestAnOwnerNoticesASecondCollapse(t *testing.T) {
 		}
 	}
 }
+
+// Once the dead have lapsed, all its polls are answered, so it takes the missing knocks for a closed port.
+func TestSybilsWhoAreAllThatIsLeftCannotMakeAClientOfTheLastSurvivor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	survivor, sybils := w.nodes[1], w.nodes[8:12:12]
+	w.nodes[0].save(Intent{Key: content(0), Lifetime: 24 * time.Hour})
+	kill(w.nodes[:1])
+	kill(w.nodes[2:8])
+	w.rewrite(sybils, withhold)
+	lie := w.tap
+	w.tap = func(from *node, d Datagram) bool { return (!d.Aside || d.To != survivor.contact.Addr) && lie(from, d) }
+	w.run(3 * time.Hour)
+	r := survivor.find(content(0))
+	knownbug.Shows(t, "K9", survivor.Role() == Client && len(r.Records) == 0, "it has stopped serving, and the record that it holds is not found")
+}

@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -52,4 +53,23 @@ func TestAShortUpdateOutlastsAForgottenOfferWhoseHoldersStayAway(t *testing.T) {
 	away[0].start()
 	w.run(2 * time.Minute)
 	knownbug.Shows(t, "R12", len(w.nodes[2].find(content(0)).Records) > 0, "the lookup returned an offer that a shorter one had replaced")
+}
+
+func TestAnOwnerNoticesThatAllHoldersOfItsUpdateAreBackOnOldDisks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	members, owner := w.nodes[:12:12], w.addBehindNAT()
+	old := owner.save(renewed(0))
+	backups := map[*node]map[Entry]string{}
+	for _, n := range members {
+		backups[n] = n.backup()
+	}
+	owner.save(renewed(0))
+	kill(members)
+	for _, n := range members {
+		n.saved = backups[n]
+		n.start()
+	}
+	w.run(3 * time.Minute)
+	knownbug.Shows(t, "P12", slices.Contains(members[1].find(content(0)).Records, old), "the lookup returned the version before the saved one")
 }
