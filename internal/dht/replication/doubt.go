@@ -94,6 +94,14 @@ func (r *Repairer) awaitStrays(from wire.Contact) {
 	r.doubt(doubt{with: from, until: r.env.Now().Add(lasts), owing: true})
 }
 
+// awaitWord has a newcomer wait until a member that is overloaded has said whether it has strays. The one who has most
+// to hand over is the likeliest to be. A liar gains nothing by it that it could not have by saying that it has some.
+func (r *Repairer) awaitWord(from wire.Contact) {
+	if !r.keptRecords() && r.env.Since(r.catchUp.started) < longDoubt {
+		r.awaitStrays(from)
+	}
+}
+
 // awaitSession has the peer wait for a neighbour that was not through when a round ended.
 func (r *Repairer) awaitSession(a *attempt, outvoted bool) {
 	lasts := briefDoubt

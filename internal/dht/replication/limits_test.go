@@ -126,5 +126,7 @@ func TestANewcomerWaitsForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
 	s.Advance(30 * time.Second)
 	s.nodes[1].Serve = rpctest.Always(&wire.Compared{CaughtUp: true, Owing: true})
 	s.Advance(30 * time.Second)
-	knownbug.Shows(t, "K1", h.Duty(s.point) == storage.Replica, "it speaks for keys that a holder has yet to hand over")
+	if h.Duty(s.point) != storage.Unsure {
+		t.Error("it speaks for keys that a holder has yet to hand over")
+	}
 }
