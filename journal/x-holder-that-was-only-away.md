@@ -10,7 +10,7 @@ The fix for [members who stayed unsure](x-unsure-for-too-long.md) caused this.
 
 **Fix, in part.** The newcomer sits out 15 more seconds of silence. It remembers such a holder for as long as it would have waited. It calls on a silent one every few seconds, and on any that offers it copies. If the holder says that it has more, the newcomer is unsure again.
 
-**Test.** `TestANewcomerWaitsAgainForAHolderThatWasOnlyAway` failed before. The tester's script passed once with a pause. It still fails with a cut of 10 s, and with no fault at all, for [another reason](x-busy-holder-is-not-waited-for.md).
+**Test.** `TestANewcomerWaitsAgainForAHolderThatWasOnlyAway` failed before. The tester's script passed once with a pause. With a cut of 10 s it passed once, after a fix for [another cause](x-busy-holder-is-not-waited-for.md).
 
 **Cost.** Those calls, for 10 minutes at most. A liar gains no more time than it had by answering.
 
