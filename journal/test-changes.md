@@ -153,3 +153,9 @@ That is the open part of K4, so looking at 30 s did hide a loss. The test has a 
 
 I made two changes myself, which have had no second reader: 97e837e, and 497080b. That one makes the link of eight Sybils an ordinary test, which demands a time-out.
 The expected failure for what is left of it, and for what b29a38d excuses, is now `TestANewcomerWhoIsGivenFiveSybilsIsNotGivenAnOldVersion`.
+
+## A last reading
+
+Another reviewer, who wrote none of them, read the changes to tests up to 807733c. None alters a test that 3bba735 had, and all are as strict or stricter but one.
+Since e7889d7, `TestNewcomersDoNotTakeSlowMembersForDead` looks 8 s after the start, not 2 s. An expected failure covers the newcomer that has no list yet.
+Nothing covers one that has its list and looks sooner than 8 s. Looking as soon as the list is there would restore that, and has not been done.
