@@ -29,3 +29,18 @@ Others add load, and may make it worse: [hand-overs](k1-stranded-copies.md), [me
 
 **Test.** `TestLookupsDoNotTimeOutAfterAnExodusThatLeavesHolders` in `internal/dht` is expected to fail. When 20 of 24 members leave, three lookups in a row time out over 30 s, although the other four have the record.
 It shows that one cause only. Virtual time has no processor to run out of, so the collapse, the overdue calls and the refusals after a start have no such test.
+
+## The audit after the fixes
+
+`make audit SEED=61` at dc07ef9, all four plays at once on 32 cores. Other tests ran beside it at first, and the machine had more to run than cores for a third to a half of the time.
+Nothing was forged, expired, rolled back, revived or falsely saved. None of what follows has been traced.
+
+| Play | At 3bba735 | Now |
+|---|---|---|
+| `storms` | nothing broken | No rule is broken. But outside outages only **52% of lookups of absent keys** and **61% of walks through pages** succeed, and 98% of publishes |
+| `founding` | nothing broken | **`behind` 1** |
+| `caches` | `revived` 3,398, `hasty` 87, one rate | `hasty` 106. Outside outages 73% of absent keys and 88% of walks succeed. 876 settled answers lacked a live record after a calm minute, where 3,202 did |
+| `rush` | `expired` 1, `stale` 4, `lost` 1, `behind` 104, `hasty` 278, `overdue` 1, and more | `stale` 5, `lost` 1, `behind` 117, `overdue` 4, and more |
+
+The time-outs are new. They are probably those of members who stay [unsure](k1-stranded-copies.md) for too long and of too many keys, which
+`TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted` shows. That should be mended first.
