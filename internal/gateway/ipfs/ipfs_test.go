@@ -44,14 +44,22 @@ type fakeNode struct {
 	offers           chan lanternway.Offer
 	// takes is how long a publish does, and maxLifetime the network's if it is not the default.
 	takes, maxLifetime time.Duration
+	// byHand are the addresses that the user has given under every key.
+	byHand []multiaddr.Multiaddr
 }
 
 func (n *fakeNode) Key() lanternway.PeerKey { return lanternway.PeerKey{} }
 func (n *fakeNode) Addr() netip.AddrPort    { return netip.MustParseAddrPort("0.0.0.0:7500") }
 func (n *fakeNode) Now() time.Time          { return time.Now() }
 
-func (n *fakeNode) Published() []lanternway.Publication                       { return nil }
-func (n *fakeNode) Progress([]lanternway.Key) ([]lanternway.Publication, int) { return nil, 0 }
+func (n *fakeNode) Published() []lanternway.Publication { return nil }
+
+func (n *fakeNode) Progress(keys []lanternway.Key) ([]lanternway.Publication, int) {
+	if n.byHand == nil {
+		return nil, 0
+	}
+	return []lanternway.Publication{{Key: keys[0], Offer: lanternway.Offer{Addresses: n.byHand, Lifetime: time.Hour}}}, 0
+}
 
 func (n *fakeNode) Withdraw(context.Context, lanternway.Key) (lanternway.Saved, error) {
 	return lanternway.Saved{}, nil
@@ -339,6 +347,19 @@ func TestALeaseIsNotCutToTheNetworksLifetime(t *testing.T) {
 		ask(rt, "PUT", "providers/", "", provideBody(kubo, cids(1)[0], ""))
 		if time.Sleep(55 * time.Second); leased(rt, cids(1)) != 1 {
 			t.Error("the lease has ended early")
+		}
+	})
+}
+
+func TestAProvideFailsIfAnOfferByHandLeavesItNoRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &fakeNode{}
+		for i := range 6 {
+			node.byHand = append(node.byHand, multiaddr.StringCast(fmt.Sprint("/dns/", i, strings.Repeat("x", 95), "/tcp/1")))
+		}
+		w := ask(newRouter(t, node), "PUT", "providers/", "", provideBody(kubo, `"`+rawCID+`"`, `"/ip4/192.0.2.1/tcp/4001"`))
+		if w.Code != http.StatusServiceUnavailable || !strings.Contains(w.Body.String(), "fill its record") {
+			t.Errorf("got %d %s", w.Code, w.Body)
 		}
 	})
 }

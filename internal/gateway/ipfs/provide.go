@@ -167,6 +167,11 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 			return cmp.Or(context.Cause(ctx), failure)
 		}
 	}
+	for _, key := range p.keys {
+		if leftOut := rt.leases.Fits(key, content); leftOut != nil {
+			return fmt.Errorf("%v: %w", key, leftOut)
+		}
+	}
 	return err
 }
 

@@ -37,6 +37,9 @@ var (
 	// ErrFull means that a door has as many keys as it may.
 	ErrFull = errors.New("too many records")
 
+	// ErrLeftOut means that a key's record has no room for any of a lease's addresses.
+	ErrLeftOut = fmt.Errorf("%w: this node's other addresses under the key fill its record; provide it with fewer", lanternway.ErrNotSaved)
+
 	errEnded = fmt.Errorf("%w: it was withdrawn meanwhile", lanternway.ErrNotSaved)
 )
 
@@ -182,6 +185,26 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 		t.dequeue(e) // Its caller waits, and must not do so behind a stranger's announces.
 	}
 	return t.publish(e), now.Sub(held.Since), nil
+}
+
+// Fits fails with [ErrLeftOut] if the claims that come before l leave it no place in key's record.
+// It is held all the same, and is published once they do.
+func (t *Table) Fits(key lanternway.Key, l Lease) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, e := t.now(), t.entries[key]
+	if e == nil || !slices.ContainsFunc(e.Leases, Held{Lease: l}.sameClient) {
+		return nil
+	}
+	h := e.Hand
+	if !e.Taken {
+		h = t.nodesOffer(key, now)
+	}
+	offer := t.merge(h, e.Leases, now, nil)
+	if slices.ContainsFunc(l.Addresses, func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(offer.Addresses, a.Equal) }) {
+		return nil
+	}
+	return ErrLeftOut
 }
 
 // Release ends a client's lease on key, and reports whether there was one. Call Sync before telling the client.

@@ -103,15 +103,20 @@ func (t *Table) unconfirmed(e *entry) bool {
 // take makes the node's offer under e's key the table's business, unless no lease calls for that.
 func (t *Table) take(e *entry) {
 	if t.heed(e); !e.Taken && len(e.Leases) > 0 {
-		if p, known := t.offered(e.key); known && !p.Withdrawn {
-			e.Hand = handOf(p, p.Former, t.now())
-		}
-		e.Taken = true
+		e.Hand, e.Taken = t.nodesOffer(e.key, t.now()), true
 		t.promise(e)
 	}
 	for _, h := range e.Leases {
 		t.reclaim(e, h.Addresses)
 	}
+}
+
+// nodesOffer returns what the node offers under a key that the table has not taken, if anything.
+func (t *Table) nodesOffer(key lanternway.Key, now time.Time) *hand {
+	if p, known := t.offered(key); known && !p.Withdrawn {
+		return handOf(p, p.Former, now)
+	}
+	return nil
 }
 
 // heed gives way if the node no longer offers what the table last gave it. The user has then spoken where the table

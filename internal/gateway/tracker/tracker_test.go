@@ -179,3 +179,26 @@ func TestRefusalsPublishNothing(t *testing.T) {
 		}
 	})
 }
+
+// byHand is a node whose user has filled a record with addresses.
+type byHand struct{ *fakeNode }
+
+func (byHand) Progress(keys []lanternway.Key) ([]lanternway.Publication, int) {
+	p := lanternway.Publication{Key: keys[0], Offer: lanternway.Offer{Lifetime: time.Hour}}
+	for i := range 62 {
+		p.Offer.Addresses = append(p.Offer.Addresses, multiaddr.StringCast(fmt.Sprint("/ip4/192.0.2.1/udp/", i+1)))
+	}
+	return []lanternway.Publication{p}, 0
+}
+
+func TestAClientIsWarnedIfAnOfferByHandLeavesItNoRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker := newTracker(t, byHand{&fakeNode{published: make(chan string, 100)}})
+		for range 2 {
+			if got := get(tracker, started).Body.String(); !strings.Contains(got, "others cannot find you") {
+				t.Errorf("got %q", got)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
