@@ -35,11 +35,12 @@ func (rt *Router) findProviders(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	peers, err := rt.peersIn(rt.node.Find(r.Context(), key, lanternway.Query{Online: true}))
-	if err == nil {
-		sendPeers(w, r, "Providers", peers)
+	answer, err := rt.node.Find(r.Context(), key, lanternway.Query{Online: true})
+	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
+		return err
 	}
-	return err
+	sendPeers(w, r, "Providers", rt.peersIn(answer, r))
+	return nil
 }
 
 func (rt *Router) findPeer(w http.ResponseWriter, r *http.Request) error {
@@ -47,19 +48,20 @@ func (rt *Router) findPeer(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	peers, err := rt.locate(r.Context(), id)
-	if err == nil {
-		sendPeers(w, r, "Peers", slices.DeleteFunc(peers, func(p peer) bool { return p.ID != id.String() }))
+	answer, err := rt.locate(r.Context(), id)
+	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
+		return err
 	}
-	return err
+	sendPeers(w, r, "Peers", slices.DeleteFunc(rt.peersIn(answer, r), func(p peer) bool { return p.ID != id.String() }))
+	return nil
 }
 
 // locate looks for a node and for a program at once, since their IDs look alike.
 // What others say of an ID counts only if no node has signed for it itself.
-func (rt *Router) locate(ctx context.Context, id peerID) ([]peer, error) {
+func (rt *Router) locate(ctx context.Context, id peerID) (lanternway.Answer, error) {
 	key, err := id.key()
 	if err != nil {
-		return nil, err
+		return lanternway.Answer{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -72,20 +74,22 @@ func (rt *Router) locate(ctx context.Context, id peerID) ([]peer, error) {
 	}()
 	if node, ok := id.peerKey(); ok {
 		if own, err := rt.node.FindPeer(ctx, node, lanternway.Query{}); !errors.Is(err, lanternway.ErrNotFound) {
-			return rt.peersIn(own, err)
+			return own, err
 		}
 	}
 	err = <-heard
-	return rt.peersIn(said, err)
+	return said, err
 }
 
-// peersIn gathers the addresses of an answer by peer. Clients heed only the
+// peersIn gathers by peer those addresses of an answer that r asks for. Clients heed only the
 // first entry for an ID, so a false one must not be able to hide the true one.
-func (rt *Router) peersIn(answer lanternway.Answer, err error) (peers []peer, _ error) {
-	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
-		return nil, err
+func (rt *Router) peersIn(answer lanternway.Answer, r *http.Request) (peers []peer) {
+	transports := filterOf(r.URL.Query().Get("filter-addrs"))
+	wanted := func(l vet.Lead) bool {
+		address, _ := splitPeerID(l.Address)
+		return transports.admits(namesIn(address))
 	}
-	for _, lead := range vet.Leads(rt.rules, answer.Records, maxPerOwner, func(vet.Lead) bool { return true }) {
+	for _, lead := range vet.Leads(rt.rules, answer.Records, maxPerOwner, wanted) {
 		address, program := splitPeerID(lead.Address)
 		// libp2p finds out a false ID when it connects, and HTTP never does. Kubo would also forget the peer's true addresses.
 		if slices.ContainsFunc(address, isHTTP) {
@@ -104,7 +108,7 @@ func (rt *Router) peersIn(answer lanternway.Answer, err error) (peers []peer, _ 
 			peers[at].Protocols = []string{bitswap}
 		}
 	}
-	return peers, nil
+	return peers
 }
 
 func isHTTP(c multiaddr.Component) bool {
@@ -120,13 +124,9 @@ func (p *peer) add(a multiaddr.Multiaddr) {
 // sendPeers streams nothing early even as NDJSON, which has no way to take back
 // a record that turns out to be stale.
 func sendPeers(w http.ResponseWriter, r *http.Request, field string, peers []peer) {
-	query := r.URL.Query()
-	protocols, transports := filterOf(query.Get("filter-protocols")), filterOf(query.Get("filter-addrs"))
-	wanted := []peer{}
+	protocols, wanted := filterOf(r.URL.Query().Get("filter-protocols")), []peer{}
 	for _, p := range peers {
-		known := len(p.Addrs) > 0
-		p.Addrs = slices.DeleteFunc(p.Addrs, func(a multiaddr.Multiaddr) bool { return !transports.admits(namesIn(a)) })
-		if protocols.admits(p.Protocols) && (len(p.Addrs) > 0 || !known && transports.admits(nil)) {
+		if protocols.admits(p.Protocols) {
 			wanted = append(wanted, p)
 		}
 	}

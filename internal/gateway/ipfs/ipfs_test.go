@@ -363,3 +363,15 @@ func TestAProvideFailsIfAnOfferByHandLeavesItNoRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestAFilterSeesAllOfAnOwnersAddresses(t *testing.T) {
+	var addresses []string
+	for i := range maxPerOwner {
+		addresses = append(addresses, fmt.Sprint("/ip4/192.0.2.2/tcp/", i+1))
+	}
+	node := &fakeNode{}
+	node.providers.Records = []lanternway.Record{record(1, append(addresses, "/ip4/192.0.2.2/udp/1/quic-v1")...)}
+	if got := ask(newRouter(t, node), "GET", "providers/"+dagCID+"?filter-addrs=quic-v1", ndjson, "").Body.String(); !strings.Contains(got, "quic-v1") {
+		t.Errorf("got %q", got)
+	}
+}

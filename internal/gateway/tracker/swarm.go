@@ -53,12 +53,28 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 		peer := lease.Endpoint(l.Address)
 		return peer.IsValid() && (l.Owner != t.node.Key() || peer.Port() != a.port)
 	}
-	for _, lead := range vet.Leads(t.rules, answer.Records, maxPerOwner, isAnotherClient) {
+	for _, lead := range t.reachableFirst(vet.Leads(t.rules, answer.Records, maxPerOwner, isAnotherClient)) {
 		if peer := lease.Endpoint(lead.Address); len(s.peers) < a.want && !slices.Contains(s.peers, peer) {
 			s.peers = append(s.peers, peer)
 		}
 	}
 	return s, nil
+}
+
+// reachableFirst moves the leads in an IP version that the node lacks to the back. Owners name
+// IPv4 first, and in a large swarm a client without it would get nothing else.
+func (t *Tracker) reachableFirst(leads []vet.Lead) []vet.Lead {
+	own := t.node.Status().Addresses
+	var reachable, rest []vet.Lead
+	for _, l := range leads {
+		is4 := lease.Endpoint(l.Address).Addr().Is4()
+		if slices.ContainsFunc(own, func(a netip.AddrPort) bool { return a.Addr().Is4() == is4 }) {
+			reachable = append(reachable, l)
+		} else {
+			rest = append(rest, l)
+		}
+	}
+	return append(reachable, rest...)
 }
 
 func isDownloading(r lanternway.Record) bool {

@@ -202,3 +202,22 @@ func TestAClientIsWarnedIfAnOfferByHandLeavesItNoRoom(t *testing.T) {
 		}
 	})
 }
+
+type withoutIPv4 struct{ *fakeNode }
+
+func (withoutIPv4) Status() lanternway.Status {
+	return lanternway.Status{Addresses: []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:7500")}}
+}
+
+func TestAClientWithoutIPv4GetsPeersInALargeSwarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &fakeNode{published: make(chan string, 100)}
+		for i := byte(1); i <= maxPeers; i++ {
+			node.knows(i, fmt.Sprintf("/ip4/192.0.2.%d/tcp/1", i), fmt.Sprintf("/ip6/2001:db8::1:%d/tcp/1", i))
+		}
+		if got := get(newTracker(t, withoutIPv4{node}), started).Body.String(); !strings.Contains(got, fmt.Sprintf("6:peers6%d:", 18*maxPeers)) {
+			t.Errorf("got %q", got)
+		}
+		time.Sleep(time.Minute)
+	})
+}
