@@ -58,7 +58,7 @@ func TestAShortListIsLeftToANodeThatIsCutOff(t *testing.T) {
 			json.NewEncoder(w).Encode(api.ProblemOf(errors.Join(lanternway.ErrNotSaved, lanternway.ErrNoPeers)))
 		} else {
 			calls[1].Add(1)
-			json.NewEncoder(w).Encode(api.Progress{})
+			json.NewEncoder(w).Encode(api.Progress{Publications: []api.Publication{}})
 		}
 	}))
 	defer node.Close()

@@ -51,7 +51,7 @@ func configuredAPI() (addr string, err error) {
 		if exists(path) {
 			err = files.ReadConfig(path, func(setting, value string) error {
 				if setting == "api" {
-					addr = value
+					addr = strings.TrimSuffix(strings.TrimPrefix(value, "http://"), "/") // It says where to listen, and may be no place to call.
 				}
 				return nil
 			})

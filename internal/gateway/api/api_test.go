@@ -318,10 +318,21 @@ func TestAnotherProgramIsNoNode(t *testing.T) {
 			w.WriteHeader(http.StatusNotFound)
 			io.WriteString(w, `{"error": "not found"}`)
 		},
+		func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			io.WriteString(w, `{"ok": true}`)
+		},
 	} {
 		server := httptest.NewServer(h)
-		if _, err := NewClient(server.URL).FindPeer(t.Context(), lanternway.PeerKey{}, Query{}); !errors.Is(err, ErrNoNode) {
-			t.Errorf("got %v", err)
+		c := NewClient(server.URL)
+		_, found := c.FindPeer(t.Context(), lanternway.PeerKey{}, Query{})
+		_, withdrawn := c.Withdraw(t.Context(), lanternway.Key{})
+		_, entrusted := c.Entrust(t.Context(), Batch{})
+		_, healthy := c.Health(t.Context())
+		for i, err := range []error{found, withdrawn, entrusted, healthy} {
+			if !errors.Is(err, ErrNoNode) {
+				t.Errorf("call %d got %v", i, err)
+			}
 		}
 		server.Close()
 	}

@@ -194,10 +194,31 @@ func read(response *http.Response, reply any, early func(Early)) error {
 		switch err := json.Unmarshal(document, reply); {
 		case problem.Type != "":
 			return &problem
-		case response.StatusCode/100 != 2:
+		case response.StatusCode/100 != 2, err == nil && !isANodes(reply):
 			return fmt.Errorf("some other program answers %q", response.Status)
 		default:
 			return err
 		}
 	}
+}
+
+// isANodes reports whether a reply has what every node puts in it. Any other JSON would pass for an empty one.
+func isANodes(reply any) bool {
+	switch r := reply.(type) {
+	case *Saved:
+		return len(r.Signed) > 0
+	case *Progress:
+		return r.Publications != nil
+	case *Published:
+		return r.Publications != nil
+	case *Answer:
+		return r.Settled
+	case *Status:
+		return r.Peer != lanternway.PeerKey{}
+	case *Health:
+		return r.Code != ""
+	case *Invitation:
+		return r.Link != ""
+	}
+	return true
 }
