@@ -148,7 +148,11 @@ func (m *Mapper) ensure(ctx context.Context) Mapping {
 		m.router, m.via = nil, via
 	}
 	port := m.listen.Port()
-	routers := []router{m.router, &natPMP{route: via, port: port}, &upnp{route: via, port: port, external: port}}
+	afresh := &upnp{route: via, port: port, external: port}
+	if last, ok := m.holder.(*upnp); ok && last.route == via {
+		afresh.external, afresh.ownTaken = last.external, last.ownTaken // That mapping may well stand, and a second would leave it behind.
+	}
+	routers := []router{m.router, &natPMP{route: via, port: port}, afresh}
 	var failures [3]error
 	for i, r := range routers {
 		if r == nil {

@@ -72,13 +72,12 @@ func first(r route) Mapping {
 	return <-reports
 }
 
-func TestAFussyRouterIsHumoured(t *testing.T) {
-	t.Parallel()
-	var mapped sync.Map
+// fussyUPnP has the node's own port taken, and maps only for ever. It notes what became of each port.
+func fussyUPnP(t *testing.T, mapped *sync.Map, down *atomic.Bool) route {
 	argument := func(body []byte, name string) string {
 		return string(regexp.MustCompile("<" + name + ">([^<]*)").FindSubmatch(body)[1])
 	}
-	r := fakeUPnP(t, func(w http.ResponseWriter, r *http.Request) {
+	return fakeUPnP(t, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		reply := func(text string) {
 			fmt.Fprintf(w, `<Envelope xmlns="http://schemas.xmlsoap.org/soap/envelope/"><Body>%s</Body></Envelope>`, text)
@@ -94,24 +93,54 @@ func TestAFussyRouterIsHumoured(t *testing.T) {
 				</serviceList></device></root>`)
 		case r.URL.Path == "/unused":
 			reply("<r><NewExternalIPAddress>0.0.0.0</NewExternalIPAddress></r>")
+		case down.Load():
+			refuse(501)
 		case action == "GetExternalIPAddress":
 			reply("<r><NewExternalIPAddress>198.18.0.1</NewExternalIPAddress></r>")
 		case argument(body, "NewExternalPort") == "7500":
 			refuse(portTaken)
 		case action == "DeletePortMapping":
 			mapped.Store(argument(body, "NewExternalPort"), "removed")
+		case action == "GetSpecificPortMappingEntry":
+			refuse(noSuchEntry)
 		case argument(body, "NewLeaseDuration") != "0":
 			refuse(onlyPermanent)
 		default:
+			mapped.Store(argument(body, "NewExternalPort"), "mapped")
 			reply("")
 		}
 	})
-	m := first(r)
+}
+
+func TestAFussyRouterIsHumoured(t *testing.T) {
+	t.Parallel()
+	var mapped sync.Map
+	m := first(fussyUPnP(t, &mapped, new(atomic.Bool)))
 	if m.Err != nil || m.Protocol != "UPnP" || m.External.Addr().String() != "198.18.0.1" {
 		t.Fatalf("got %+v", m)
 	}
-	if _, ok := mapped.Load(decimal(m.External.Port())); !ok {
+	if state, _ := mapped.Load(decimal(m.External.Port())); state != "removed" {
 		t.Error("the mapping was left behind")
+	}
+}
+
+func TestAFailedCheckLeavesNoSecondMapping(t *testing.T) {
+	t.Parallel()
+	var mapped sync.Map
+	var down atomic.Bool
+	r := fussyUPnP(t, &mapped, &down)
+	m := &Mapper{listen: netip.MustParseAddrPort("0.0.0.0:7500"), route: func() (route, error) { return r, nil }}
+	for _, fails := range []bool{false, true, false} {
+		down.Store(fails)
+		if got := m.ensure(t.Context()); (got.Err != nil) != fails {
+			t.Fatalf("got %+v", got)
+		}
+	}
+	m.giveBack()
+	for port, state := range mapped.Range {
+		if state != "removed" {
+			t.Errorf("port %s was left behind", port)
+		}
 	}
 }
 
