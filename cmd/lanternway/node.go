@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,6 +56,7 @@ over it. A node that is given --data reads one only if it is given --config too.
 			}
 			ctx, stop := untilStopped(cmd.Context())
 			defer stop()
+			signal.Ignore(syscall.SIGPIPE) // A log whose reader has gone is no reason to stop.
 			return service.Run(ctx, func(ctx context.Context, log io.Writer) error {
 				if err := configure(cmd.Flags()); err != nil {
 					return err
@@ -107,7 +110,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	slim(ctx, node)
 	leases, err := lease.Open(node, filepath.Join(o.config.Dir, files.LeasesName))
 	if err != nil {
-		return errors.Join(err, node.Close())
+		return hintedError{errors.Join(err, node.Close()), leasesHint}
 	}
 	torrents := tracker.New(node, leases)
 	server.Open(doors(node, leases, torrents))
@@ -155,6 +158,8 @@ func (o *nodeOptions) listen(log *slog.Logger) (_ *api.Server, err error) {
 	}
 	return server, err
 }
+
+const leasesHint = `see that the file belongs to the user who runs the node; if the disk is at fault, rename the file and start again, and then provide anew the keys that a client had announced as well`
 
 const networkHint = `get a link from a member, who runs "lanternway invite"; or pass a network file with --network, or found a network with "lanternway network new NAME"`
 

@@ -102,7 +102,7 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 
 func sendSignal(ts *testscript.TestScript, _ bool, args []string) {
 	cmd := started(ts)[args[0]]
-	ts.Check(cmd.Process.Signal(map[string]os.Signal{"INT": os.Interrupt, "TERM": syscall.SIGTERM, "KILL": os.Kill}[args[1]]))
+	ts.Check(cmd.Process.Signal(map[string]os.Signal{"INT": os.Interrupt, "TERM": syscall.SIGTERM, "HUP": syscall.SIGHUP, "KILL": os.Kill}[args[1]]))
 	if err := cmd.Wait(); err != nil && args[1] != "KILL" {
 		ts.Fatalf("%v:\n%s", err, ts.ReadFile(args[0]+".log"))
 	}

@@ -17,7 +17,7 @@ import (
 // snapshot of the node and a registry would only copy that.
 func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	s := h.node.Status()
+	s := h.nodeStatus()
 
 	roles := map[string]uint64{}
 	for _, role := range []lanternway.Role{lanternway.Joining, lanternway.Client, lanternway.CatchingUp, lanternway.Serving} {

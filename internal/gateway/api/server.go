@@ -103,6 +103,9 @@ type Publisher interface {
 	WithdrawAll(context.Context, []lanternway.Key) error
 }
 
+// A keeper is a Publisher with a file of its own, without which it cannot publish.
+type keeper interface{ DiskErr() error }
+
 // Routes returns the API of a node that has no other doors.
 func Routes(node *lanternway.Node) *http.ServeMux { return RoutesThrough(node, node) }
 

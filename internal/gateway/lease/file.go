@@ -41,15 +41,18 @@ type file struct {
 	// lines is zero if the file must be written anew.
 	lines   int
 	writing *write
+	// failure is why the last write failed, if it did.
+	failure error
 	// again says that another write is to follow the one in progress.
 	again bool
 }
 
 // A write takes the changes up to a given one to disk.
 type write struct {
-	upTo int
-	done chan struct{}
-	err  error
+	upTo  int
+	began time.Time
+	done  chan struct{}
+	err   error
 }
 
 type line struct {
@@ -183,6 +186,16 @@ func (t *Table) flush(ctx context.Context, change int) (err error) {
 	return err
 }
 
+// DiskErr says why t cannot be written down at present, if it cannot.
+func (t *Table) DiskErr() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if w := t.file.writing; w != nil && time.Since(w.began) >= diskWait {
+		return errSlowDisk
+	}
+	return t.file.failure
+}
+
 // writeSoon writes down what the node has just been told. Until then, a copy of the
 // file would have the table publish those keys again, whatever the user has said since.
 func (t *Table) writeSoon() {
@@ -206,7 +219,7 @@ func (t *Table) startWriting() {
 	for _, key := range keys {
 		_ = json.NewEncoder(&text).Encode(line{t.node.Key(), key, t.entries[key]}) // Plain data cannot fail.
 	}
-	w := &write{upTo: f.changes, done: make(chan struct{})}
+	w := &write{upTo: f.changes, began: time.Now(), done: make(chan struct{})}
 	f.writing, f.changed, f.lines = w, map[lanternway.Key]bool{}, f.lines+len(keys)
 	go func() {
 		err := writeLines(f.path, text.Bytes(), anew)
@@ -221,6 +234,7 @@ func (t *Table) startWriting() {
 			maps.Copy(f.changed, changed)
 			t.sweepLater()
 		}
+		f.failure = w.err
 		if close(w.done); f.again && err == nil && !t.closed {
 			t.startWriting()
 		}
