@@ -29,3 +29,11 @@ func TestInviteAndSetNamesFailLikeOtherCalls(t *testing.T) {
 	expect(t, err, ErrClosed)
 	expect(t, n.SetNames(map[Key]string{keyNamed(1): "a"}), ErrClosed)
 }
+
+func TestSetNamesEndsThoughTheDiskHasStalled(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Network: NewDevnet()})
+	n.naming <- struct{}{} // An earlier write never returns.
+	expect(t, n.SetNames(map[Key]string{keyNamed(1): "a"}), ErrDisk)
+	<-n.naming
+}

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **What is left.** If the node was at a third address when it signed the later version, nothing tells that from an address that its user gave. Providing the key again cures it.
+`TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird` has both histories, and is expected to fail for that one.

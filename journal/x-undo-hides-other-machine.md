@@ -8,7 +8,7 @@
 
 **Fix.** `/v1/release` takes `from`, which `attach` fills in from where it reaches the client's remote control.
 
-**What is left.** A client that is reached on this machine and yet uses the token is in a container, whose address is not known. It is still matched by program and port alone.
+**What is left.** A client that is reached on this machine and yet uses the token is in a container, whose address is not known. It is still matched by program and port alone, as `TestReleasingAClientInAContainerLeavesTheSameOnAnotherMachine` shows. That is expected to fail.
 
 **Tests.** `TestReleaseLeavesTheSameClientOnAnotherMachine` in `tracker`.
 

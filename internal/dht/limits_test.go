@@ -13,7 +13,9 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-func TestADeadAddressIsGivenUpThoughFewMembersHaveItsIPVersion(t *testing.T) {
+// keepsItsIPv6 reports whether one of five members with IPv6 still announces it after an hour in which either its own
+// has been dead, or all the others'. It gets the same datagrams both ways.
+func keepsItsIPv6(t *testing.T, ownIsDead bool) bool {
 	t.Parallel()
 	w := newPublicWorld(t, 12, func(i int, n *node) {
 		if i < 5 {
@@ -28,9 +30,19 @@ func TestADeadAddressIsGivenUpThoughFewMembersHaveItsIPVersion(t *testing.T) {
 	if w.run(5 * time.Minute); !announced() {
 		t.Fatal("it has not announced its IPv6 address")
 	}
-	w.tap = func(from *node, d Datagram) bool { return d.To.Addr().Is4() || from != n && d.To != n.also }
+	w.tap = func(from *node, d Datagram) bool { return d.To.Addr().Is4() || ownIsDead && from != n && d.To != n.also }
 	w.run(time.Hour)
-	knownbug.Shows(t, "N4", announced(), "an address that has been dead for an hour is still announced and published")
+	return announced()
+}
+
+func TestADeadAddressIsGivenUpThoughFewMembersHaveItsIPVersion(t *testing.T) {
+	knownbug.Shows(t, "N4", keepsItsIPv6(t, true), "an address that has been dead for an hour is still announced and published")
+}
+
+func TestTheLastWorkingAddressInAnIPVersionIsKept(t *testing.T) {
+	if !keepsItsIPv6(t, false) {
+		t.Error("peers who have only IPv6 have no member left")
+	}
 }
 
 func TestIDsAnnouncedAtAVictimsAddressBringItNoTraffic(t *testing.T) {

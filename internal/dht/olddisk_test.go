@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -325,6 +327,31 @@ func TestAnOfferThatIsLearnedFromTheHoldersFollowsAMove(t *testing.T) {
 	owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
 	w.run(3 * time.Minute)
 	w.nodes[2].expectOffer(offerAt(0, owner.contact.Addr.Addr(), 2))
+}
+
+// A version does not say which addresses were filled in. One that the backup never knew may as well be the user's server.
+func TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird(t *testing.T) {
+	t.Parallel()
+	second, third := netip.MustParseAddrPort("10.9.9.7:7500"), netip.MustParseAddrPort("10.9.9.8:7500")
+	learned := func(given netip.Addr) [][]byte {
+		w := newWorld(t, 12)
+		owner := w.nodes[1]
+		owner.save(offerAt(0, netip.IPv4Unspecified(), 1))
+		backup := owner.backup()
+		owner.contact.Addr = second
+		w.run(3 * time.Minute)
+		owner.save(offerAt(0, given, 2))
+		owner.kill()
+		owner.contact.Addr = third
+		owner.restartOn(backup)
+		w.run(15 * time.Minute)
+		return w.nodes[2].find(content(0)).Records[0].Addresses()
+	}
+	atSecond := offerAt(0, second.Addr(), 2).Addresses[0]
+	if got := learned(second.Addr()); !bytes.Equal(got[0], atSecond) {
+		t.Errorf("an address that the user gave has become %x", got)
+	}
+	knownbug.Shows(t, "P1", bytes.Equal(learned(netip.IPv4Unspecified())[0], atSecond), "the offer is renewed with an address that the node has left")
 }
 
 func TestAnOfferThatIsLearnedFromTheHoldersFollowsABackupToAnotherAddress(t *testing.T) {

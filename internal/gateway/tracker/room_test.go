@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func numbered(torrent int) lanternway.Key { return keyOf(fmt.Sprintf("%020d", torrent)) }
@@ -123,6 +124,17 @@ func TestReleaseLeavesTheSameClientOnAnotherMachine(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A client in a container is reached on this machine and announces from an address that attach cannot learn.
+func TestReleasingAClientInAContainerLeavesTheSameOnAnotherMachine(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		for _, client := range []string{"172.17.0.2:51413", "192.0.2.99:51413"} {
+			tracker.leases.Hold(numbered(0), lease.Lease{Door: lease.Tracker, Client: client, Program: "transmission", Lifetime: time.Hour})
+		}
+		tracker.Release(t.Context(), []lanternway.Key{numbered(0)}, "transmission", 51413)
+		knownbug.Shows(t, "G4", len(tracker.leases.On(numbered(0), lease.Tracker)) == 0, "the other machine's client is withdrawn until its next announce")
+	})
 }
 
 func TestAClientThatChangesItsPortLeavesNoLeaseBehind(t *testing.T) {
