@@ -59,9 +59,10 @@ screenshots: ## photograph the status page into out/screenshots/, and for the RE
 	go test ./internal/gateway/web -count 1 -nodes 120 -screenshots $(abspath out/screenshots)
 	cp out/screenshots/readme-light.png out/screenshots/readme-dark.png docs/images/
 
-soak: build ## simulate every network that ever failed, then SEEDS more that are drawn at random
+soak: build ## simulate every network that ever failed, then SEEDS more of each kind that are drawn at random
 	go test -timeout 0 ./lab/soak -large
 	bin/lanternway-lab soak --seeds $(SEEDS) --out out/soak
+	bin/lanternway-lab soak --first 1000000 --seeds $(SEEDS) --out out/soak
 
 scenarios: build ## simulate the long SCENARIOS (default: all but world and gauntlet), with reports in out/
 	@failed=; for name in $(SCENARIOS); do \

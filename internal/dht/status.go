@@ -132,6 +132,12 @@ func (p *Peer) Held() iter.Seq[storage.Copy] { return p.server.All() }
 // Holds reports whether the peer holds any record of key in its own home.
 func (p *Peer) Holds(key record.Key) bool { return len(p.server.At(key.Point(p.env.Network, 0))) > 0 }
 
+// HoldsVersion reports whether the peer holds exactly r.
+func (p *Peer) HoldsVersion(r record.Record) bool {
+	held, _ := p.server.Get(r.Key().Point(p.env.Network, 0), r.Version().Owner)
+	return held.Record == r
+}
+
 // Owned yields what the peer publishes, in order of point from a given one on.
 func (p *Peer) Owned(from keyspace.Point) iter.Seq2[keyspace.Point, Owned] {
 	return p.publisher.Owned(from)

@@ -53,7 +53,7 @@ type Scribe struct {
 	PublicKey func(plan.PeerID) identity.Key
 }
 
-// Line returns the line for a Lookup, Publish, Withdraw or NoteAddress step.
+// Line returns the line for a Lookup, Publish, Withdraw, Lease or NoteAddress step.
 func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 	key := s.Plan.RecordKey(step.Key, s.PublicKey)
 	call := history.Call{Peer: step.Peer, Key: step.Key, Start: step.At, End: a.End, Outcome: a.Outcome, Cost: a.Cost}
@@ -76,6 +76,9 @@ func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 	}
 
 	rules := s.Plan.Scenario.Records
+	if step.Do == plan.Lease {
+		rules.TTL = rules.LeaseTTL
+	}
 	p := &history.Publish{
 		Call:    call,
 		Point:   uint64(key.Point(network.ID(s.Verifier.Network), 0)),

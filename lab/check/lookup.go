@@ -34,7 +34,7 @@ func (k *key) judgeRecords(n *network, all owners, l *lookup) {
 			k.violates(r, l.End, what, append(calls, l)...)
 		}
 	}
-	clock := n.returned(l.Call) + n.peer(l.Peer).Clock
+	clock := n.returned(l.Call) + n.peer(l.Peer).clockAt(n.returned(l.Call))
 	settled := n.healed(l.Start-grace, l.End)
 	for i := range l.Records {
 		r := &l.Records[i]
@@ -54,6 +54,10 @@ func (k *key) judgeRecords(n *network, all owners, l *lookup) {
 		}
 		if !settled {
 			continue
+		}
+		if v := o.revived(n, *r, l.Call); v != nil {
+			violates(stale, fmt.Sprintf("owner %d's seq %d was returned %v after its withdrawal was acknowledged, and nobody had asked for a new offer",
+				r.Owner, r.Seq, l.Start-v.End), v.publish)
 		}
 		for _, v := range slices.Backward(o.acknowledgedBy(l.Start - grace)) {
 			if !o.newer(v.publish, *r) {

@@ -84,7 +84,7 @@ func joinOutages(faults []*history.Fault) (joined []*history.Fault) {
 func newFault(f *history.Fault) fault {
 	slices.Sort(f.Side)
 	switch f.Kind {
-	case history.Kill, history.PowerLoss, history.Pause, history.KillHolders, history.JoinWave:
+	case history.Kill, history.PowerLoss, history.Pause, history.Suspend, history.KillHolders, history.JoinWave, history.Batch:
 		// Peers that are gone for good are not waited for: the network that is left is the network.
 		if f.Until == history.Forever {
 			return fault{f, span{f.At, f.At}}
@@ -95,7 +95,7 @@ func newFault(f *history.Fault) fault {
 
 // outage reports whether the network is other than healed while f is in force.
 func (f fault) outage() bool {
-	return f.drowns() || !slices.Contains([]history.FaultKind{history.LossBurst, history.FlashCrowd, history.JoinWave, history.Surge, history.Throttle}, f.Kind)
+	return f.drowns() || !slices.Contains([]history.FaultKind{history.LossBurst, history.FlashCrowd, history.JoinWave, history.Surge, history.Throttle, history.Batch}, f.Kind)
 }
 
 // drowns reports whether f loses most packets. Any less is loss, which the promises have to bear.

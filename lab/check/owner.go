@@ -13,6 +13,7 @@ type owner struct {
 	id       history.PeerID
 	versions []version          // In the order of their acknowledgements, each newer than the one before.
 	issued   map[uint64]publish // By sequence number.
+	offers   []publish          // All that were not withdrawals, acknowledged or not.
 }
 
 // A version is an acknowledged record, with the times at which a lookup must find it.
@@ -55,6 +56,9 @@ func newOwner(n *network, id history.PeerID, publishes []publish) *owner {
 	o := &owner{id: id, issued: map[uint64]publish{}}
 	var unacknowledged []publish
 	for _, p := range publishes {
+		if !p.Record.Withdrawn {
+			o.offers = append(o.offers, p)
+		}
 		if p.Outcome != history.OK {
 			unacknowledged = append(unacknowledged, p)
 			continue
@@ -103,6 +107,26 @@ func (n *network) lifeOf(p publish) (until, doubtful time.Duration) {
 func (o *owner) newer(p publish, r history.Record) bool {
 	earlier, known := o.issued[r.Seq]
 	return p.Record.Seq > r.Seq || known && earlier.End < p.Start && p.Record.Seq != r.Seq
+}
+
+// revived returns the withdrawal that r has undone, if the owner's node signed r by itself, as one that is back on an old disk may.
+// It could have known better while the offer before the withdrawal would have lasted, and an honest signer was within its reach.
+func (o *owner) revived(n *network, r history.Record, during history.Call) *version {
+	versions := o.acknowledgedBy(during.Start - grace)
+	if len(versions) < 2 {
+		return nil
+	}
+	offer, v := versions[len(versions)-2], &versions[len(versions)-1]
+	if !v.Record.Withdrawn || r.Seq <= v.Record.Seq || during.End >= offer.Record.Expires ||
+		slices.ContainsFunc(o.offers, func(p publish) bool { return p.End >= v.Start && p.Start <= during.End }) {
+		return nil
+	}
+	if !slices.ContainsFunc(v.Signers, func(id history.PeerID) bool {
+		return n.peer(id).holds(v.Call, v.End, during.End) && n.connected(o.id, id, v.End, during.End)
+	}) {
+		return nil
+	}
+	return v
 }
 
 // acknowledgedBy returns the versions that had been acknowledged by t.

@@ -12,9 +12,10 @@ type peer struct {
 	history.Peer
 	honest bool
 
-	awake   []span // When it was up and not paused.
+	awake   []span // When it was up and not paused, with the clock that it began with.
 	serving []span // When it was awake and serving, at one address.
 	wipes   []wipe
+	jumps   []*history.Change // Of its clock.
 }
 
 // A wipe is a restart on a disk that holds only what was written up to asOf.
@@ -42,12 +43,25 @@ func (p *peer) live(changes []*history.Change) {
 			paused = c.Kind == history.Paused
 		case history.Serving, history.Client:
 			serves = c.Kind == history.Serving
+		case history.ClockSet:
+			p.jumps = append(p.jumps, c)
 		case history.Rebound:
 			p.serving = turn(p.serving, false, c.At)
 		}
-		p.awake = turn(p.awake, up && !paused, c.At)
-		p.serving = turn(p.serving, up && !paused && serves, c.At)
+		// Others refuse a peer whose clock is far off, so it is held only to what it returns, as one that is paused is.
+		awake := up && !paused && p.clockAt(c.At) == p.Clock
+		p.awake, p.serving = turn(p.awake, awake, c.At), turn(p.serving, awake && serves, c.At)
 	}
+}
+
+// clockAt returns how far p's clock was ahead at t.
+func (p *peer) clockAt(t time.Duration) time.Duration {
+	for _, c := range slices.Backward(p.jumps) {
+		if c.At <= t {
+			return c.Clock
+		}
+	}
+	return p.Clock
 }
 
 // turn opens or closes the last of the spans, unless it is that way already.

@@ -82,7 +82,7 @@ type Publish struct {
 	BadReceipts int      `json:"bad_receipts,omitempty"`
 
 	// Settled marks a record that no client asked for: the simulator put it in place before the run, or the node saved
-	// its own address. End is a time by which it was saved. It is not counted, and its receipts are not judged.
+	// its own address or a key of a batch. End is a time by which it was saved. It is not counted, and its receipts are not judged.
 	Settled bool `json:"settled,omitempty"`
 }
 

@@ -139,6 +139,9 @@ const (
 	LossBurst   FaultKind = "loss-burst"
 	Surge       FaultKind = "surge"
 	Throttle    FaultKind = "throttle"
+	Suspend     FaultKind = "suspend"
+	ClockJump   FaultKind = "clock-jump"
+	Batch       FaultKind = "batch"
 )
 
 // A Target is a key that an attack or an event singles out. Calls for it from At on are reported apart.

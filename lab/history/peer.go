@@ -16,7 +16,7 @@ type Peer struct {
 	Attacker bool          `json:"attacker,omitempty"`
 	Spammer  bool          `json:"spammer,omitempty"` // It is an attacker that only owns records, and is in no home.
 	NAT      bool          `json:"nat,omitempty"`     // It is behind a NAT that admits only replies.
-	Clock    time.Duration `json:"clock,omitempty"`   // Its clock reads the true time plus this.
+	Clock    time.Duration `json:"clock,omitempty"`   // Its clock reads the true time plus this, until it is set.
 	Settled  bool          `json:"settled,omitempty"` // It has been up since long before the run, and serving unless NAT.
 }
 
@@ -32,6 +32,8 @@ type Change struct {
 	// synced by DiskAsOf, and perhaps no more.
 	Disk     Disk          `json:"disk,omitempty"`
 	DiskAsOf time.Duration `json:"disk_as_of,omitempty"`
+	// Clock takes the place of the peer's own, once its clock has been set.
+	Clock time.Duration `json:"clock,omitempty"`
 }
 
 // ChangeKind says what happened to a peer.
@@ -39,13 +41,14 @@ type ChangeKind string
 
 // The kinds of change.
 const (
-	Started ChangeKind = "started" // It is up, as a client.
-	Serving ChangeKind = "serving" // It has begun to serve others.
-	Client  ChangeKind = "client"  // It has gone back to being only a client.
-	Rebound ChangeKind = "rebound" // Its address has changed.
-	Paused  ChangeKind = "paused"
-	Resumed ChangeKind = "resumed" // It goes on in the role that it had.
-	Stopped ChangeKind = "stopped" // It left, was killed or lost power.
+	Started  ChangeKind = "started" // It is up, as a client.
+	Serving  ChangeKind = "serving" // It has begun to serve others.
+	Client   ChangeKind = "client"  // It has gone back to being only a client.
+	Rebound  ChangeKind = "rebound" // Its address has changed.
+	Paused   ChangeKind = "paused"
+	Resumed  ChangeKind = "resumed"   // It goes on in the role that it had.
+	Stopped  ChangeKind = "stopped"   // It left, was killed or lost power.
+	ClockSet ChangeKind = "clock-set" // Its wall clock has jumped, whether or not it is up.
 )
 
 // Disk says what a restarted peer finds. Left out, it means SameDisk.

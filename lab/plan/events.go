@@ -80,6 +80,17 @@ func (w *writer) begin(e *Event, index int, dice *rand.Rand) {
 		w.strike(e, dice, CutPower)
 	case scenario.Pause:
 		w.strike(e, dice, Pause)
+	case scenario.Suspend:
+		w.strike(e, dice, Suspend)
+	case scenario.ClockJump:
+		for _, peer := range sample(dice, w.up.members, max(shareOf(e.Share, w.population), 1)) {
+			w.write(Step{Do: SpoilClock, Peer: peer, Key: NoKey, Index: int32(index)})
+			w.at(e.Until, func() { w.write(Step{Do: MendClock, Peer: peer, Key: NoKey, Index: int32(index)}) })
+		}
+	case scenario.Batch:
+		for _, peer := range sample(dice, w.up.members, max(shareOf(e.Share, w.population), 1)) {
+			w.batch(e, index, peer)
+		}
 	case scenario.JoinWave:
 		w.joinWave(e, dice)
 	case scenario.FlashCrowd:
@@ -111,6 +122,29 @@ func (w *writer) surge(e *Event, index int, dice *rand.Rand) {
 	})
 }
 
+// batch gives an owner new keys to publish, and has it withdraw them all if it is up when the event ends.
+func (w *writer) batch(e *Event, index int, owner PeerID) {
+	first := KeyID(w.Keys())
+	for i := range e.Keys {
+		if key := w.newKey(Nobody); i < Watched {
+			w.issue(key, owner, w.now)
+			w.admit(key)
+		}
+	}
+	w.write(Step{Do: Entrust, Peer: owner, Key: first, Index: int32(index)})
+	w.at(e.Until, func() {
+		if !w.ready(owner) {
+			return
+		}
+		w.write(Step{Do: Recall, Peer: owner, Key: first, Index: int32(index)})
+		for key := first; key < first+KeyID(min(e.Keys, Watched)); key++ {
+			if i := w.find(key, owner); i >= 0 {
+				w.retire(key, i, settling)
+			}
+		}
+	})
+}
+
 // strike takes out a share of the honest peers, and brings them back when the event ends.
 func (w *writer) strike(e *Event, dice *rand.Rand, how Verb) {
 	mortals := slices.DeleteFunc(slices.Clone(w.up.members), func(peer PeerID) bool { return !w.mortal(peer) })
@@ -122,7 +156,7 @@ func (w *writer) strike(e *Event, dice *rand.Rand, how Verb) {
 		w.population -= len(victims)
 	}
 	w.at(e.Until, func() {
-		if how != Pause {
+		if how != Pause && how != Suspend {
 			w.start(dice, history.Disk(e.Disk), victims...)
 			return
 		}

@@ -89,11 +89,15 @@ func (w *writer) firstProviders(dice *rand.Rand, owners []PeerID, n int, publish
 // issue notes a version that is published at the given time. Addresses have
 // a lifetime of the node's choosing, and are taken to outlast the run.
 func (w *writer) issue(key KeyID, owner PeerID, at time.Duration) {
+	w.issueFor(key, owner, at, w.Scenario.Records.TTL, !w.Scenario.Records.OwnersLeave)
+}
+
+func (w *writer) issueFor(key KeyID, owner PeerID, at, ttl time.Duration, renewed bool) {
 	i := w.find(key, owner)
 	if i < 0 {
 		i, w.records[key] = len(w.records[key]), append(w.records[key], liveRecord{owner: owner})
 	}
-	expires := at + w.Scenario.Records.TTL
+	expires := at + ttl
 	w.records[key][i].expires = expires
 	if expires >= w.Until || w.addressOf[key] != Nobody {
 		return
@@ -101,7 +105,7 @@ func (w *writer) issue(key KeyID, owner PeerID, at time.Duration) {
 	w.at(max(expires, 0), func() {
 		switch i := w.find(key, owner); {
 		case i < 0 || w.records[key][i].expires != expires:
-		case w.up.has(owner) && !w.Scenario.Records.OwnersLeave:
+		case w.up.has(owner) && renewed:
 			w.issue(key, owner, w.now)
 		default:
 			w.retire(key, i, 0)

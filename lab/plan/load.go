@@ -20,6 +20,7 @@ func (w *writer) scheduleLoad() {
 	each("updates", l.UpdatesPerSecond, w.update)
 	each("withdrawals", l.WithdrawalsPerSecond, w.withdraw)
 	each("replacements", l.ReplacementsPerSecond, w.replace)
+	each("leases", l.LeasesPerSecond, w.lease)
 }
 
 // ask has a peer that is drawn evenly make a lookup.
@@ -73,11 +74,52 @@ func (w *writer) publishNew(dice *rand.Rand, _ *zipf) {
 	}
 	key := w.newKey(Nobody)
 	w.publish(key, owner)
+	w.admit(key)
+}
+
+// admit has a new key join the load, once it has had time to be saved.
+func (w *writer) admit(key KeyID) {
 	w.at(w.now+settling, func() {
 		if len(w.records[key]) > 0 {
 			w.live.add(key)
 		} else {
 			w.over = append(w.over, key)
+		}
+	})
+}
+
+// lease starts a program that announces a key: a new one, or as often one that has providers. Those
+// may include its own node, so that a short offer for once takes the place of one that was being renewed.
+func (w *writer) lease(dice *rand.Rand, skew *zipf) {
+	owner, ok := w.up.draw(dice.IntN, w.ready)
+	if !ok {
+		return
+	}
+	key, i, ok := w.pickRecord(dice, skew.rank, func(KeyID) bool { return true })
+	switch x := dice.IntN(4); {
+	case !ok || x < 2:
+		key = w.newKey(Nobody)
+		w.admit(key)
+	case x == 2:
+		owner = w.records[key][i].owner
+	}
+	w.announce(dice, key, owner)
+}
+
+// announce renews a lease. One time in four that is the last, and the program then either says that it stops, or vanishes.
+func (w *writer) announce(dice *rand.Rand, key KeyID, owner PeerID) {
+	ttl := w.Scenario.Records.LeaseTTL
+	w.write(Step{Do: Lease, Peer: owner, Key: key})
+	w.issueFor(key, owner, w.now, ttl, false)
+	next, x := w.now+part(ttl, 1+2*dice.Float64(), 4), dice.IntN(8)
+	w.at(next, func() {
+		switch i := w.find(key, owner); {
+		case x == 0 || i < 0 || !w.ready(owner) || w.now >= w.Until:
+		case x == 1:
+			w.write(Step{Do: Withdraw, Peer: owner, Key: key})
+			w.retire(key, i, settling)
+		default:
+			w.announce(dice, key, owner)
 		}
 	})
 }

@@ -111,8 +111,8 @@ type Step struct {
 	Peer PeerID
 	// Key is NoKey in a lookup for one of the keys that kill-holders picked.
 	Key KeyID
-	// Index is an index into Plan.Events for Begin, End and a lookup that an
-	// event adds. For Rebind it counts the rebinds, from 0.
+	// Index is an index into Plan.Events for Begin, End, a lookup that an event adds,
+	// and the steps of clocks and batches. For Rebind it counts the rebinds, from 0.
 	Index int32
 	Do    Verb
 	// Want is how many honest owners' records a lookup should find. It is 0 for a key that is not live.
@@ -143,7 +143,18 @@ const (
 	// NoteAddress writes down, as a settled publish, the address record that
 	// Peer has saved by itself. It comes only in the setup.
 	NoteAddress
+	Suspend    // a Pause with the lid closed, which Resume ends too
+	SpoilClock // move Peer's wall clock by the event's By
+	MendClock  // move it back by as much
+	Lease      // publish a provider record for once, to live for the scenario's lease_ttl
+	// Entrust hands Peer the event's number of keys, from Key on, to publish in its own
+	// time. Recall hands it the same keys to withdraw. The load uses only the first Watched.
+	Entrust
+	Recall
 )
+
+// Watched is how many keys of each batch are followed.
+const Watched = 20
 
 // A Boot is what a peer has when it starts.
 type Boot struct {

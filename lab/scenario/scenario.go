@@ -66,6 +66,8 @@ type Network struct {
 	RebindPerHour float64       `key:"rebind_per_hour"`
 	ClockSkew     time.Duration `key:"clock_skew"`
 	UplinkKbit    int           `key:"uplink_kbit"`
+	// UploadCap is the honest nodes' setting of that name, in bytes a second, or 0 for none.
+	UploadCap int `key:"upload_cap"`
 	// SlowPeers is the share of the spread of round trips (the variance of their
 	// logarithm) that belongs to peers. The rest belongs to pairs.
 	SlowPeers float64 `key:"slow_peers,share"`
@@ -91,6 +93,8 @@ type Records struct {
 	OwnersLeave      bool          `key:"owners_leave"`
 	PopularProviders int           `key:"popular_providers"`
 	OwnerZipf        float64       `key:"owner_zipf"`
+	// LeaseTTL is the lifetime of the records that are published for leases.
+	LeaseTTL time.Duration `key:"lease_ttl"`
 }
 
 // Load describes the calls made while the run is measured.
@@ -104,6 +108,8 @@ type Load struct {
 	// ReplacementsPerSecond each have one provider of a key withdraw, and a new one publish.
 	ReplacementsPerSecond float64 `key:"replacements_per_second"`
 	NewcomerShare         float64 `key:"newcomer_share,share"`
+	// LeasesPerSecond each begin a series of offers for once, as a node makes for a program that keeps announcing.
+	LeasesPerSecond float64 `key:"leases_per_second"`
 	// Online has every lookup but the follow-ups ask who is online.
 	Online bool `key:"online"`
 }
@@ -201,6 +207,8 @@ type Event struct {
 	LookupsPerSecond float64       `key:"lookups_per_second"`
 	// PacketsPerSecond is the most that a throttled peer reads.
 	PacketsPerSecond float64 `key:"packets_per_second"`
+	// By is how far clocks jump ahead, or back if it is negative.
+	By time.Duration `key:"by,signed"`
 	// ByHand marks a loss of power that, on several machines, is to be a real one.
 	ByHand bool `key:"by_hand"`
 	// Patience, if set, has a surge called off once lookups take longer than it.
@@ -224,8 +232,11 @@ const (
 	FlashCrowd  = "flash-crowd"
 	JoinWave    = "join-wave"
 	LossBurst   = "loss-burst"
-	Surge       = "surge"    // more lookups, like those of the load
-	Throttle    = "throttle" // peers are too slow to read all that they are sent
+	Surge       = "surge"      // more lookups, like those of the load
+	Throttle    = "throttle"   // peers are too slow to read all that they are sent
+	Suspend     = "suspend"    // a pause in which the monotonic clock stands still, and the network is off
+	ClockJump   = "clock-jump" // wall clocks are set wrong, and right again at the end
+	Batch       = "batch"      // owners are given many keys to publish, and to withdraw at the end
 )
 
 // What a restarted peer finds on its disk.
@@ -257,7 +268,7 @@ func (s *Scenario) applyScale() {
 	whole := func(n *int) { *n = int(math.Round(float64(*n) * s.Scale)) }
 	whole(&s.Network.Nodes)
 	l := &s.Load
-	rates := []*float64{&l.LookupsPerSecond, &l.PublishesPerSecond, &l.UpdatesPerSecond, &l.WithdrawalsPerSecond, &l.ReplacementsPerSecond}
+	rates := []*float64{&l.LookupsPerSecond, &l.PublishesPerSecond, &l.UpdatesPerSecond, &l.WithdrawalsPerSecond, &l.ReplacementsPerSecond, &l.LeasesPerSecond}
 	for i := range s.Attacks {
 		whole(&s.Attacks[i].IDs)
 		whole(&s.Attacks[i].Owners)
@@ -282,7 +293,7 @@ type defaulter interface{ setDefaults() }
 func (s *Scenario) setDefaults() {
 	s.Seed, s.Start, s.Scale, s.Storm = 1, Settled, 1, 3
 	s.Network = Network{Nodes: 1000, RTTMedian: 120 * time.Millisecond, RTTP99: 600 * time.Millisecond, SyncDelay: 5 * time.Millisecond}
-	s.Records = Records{TTL: 24 * time.Hour, PopularProviders: 1}
+	s.Records = Records{TTL: 24 * time.Hour, PopularProviders: 1, LeaseTTL: 40 * time.Minute}
 }
 
 func (a *Attack) setDefaults() {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 )
 
 // MaxIDs bounds the first peers, so that a slip of the finger is an error
@@ -24,6 +26,8 @@ func (s *Scenario) validate() error {
 		s.require("network.rtt_p99", n.RTTP99 >= n.RTTMedian, "must be at least rtt_median, which is %v", n.RTTMedian),
 		s.require("churn", c.SameDisk+c.OldDisk+c.EmptyDisk <= 1+1e-9, "same_disk, old_disk and empty_disk add up to more than 1"),
 		s.require("records.ttl", s.Records.TTL >= time.Second, "must be at least 1s"),
+		s.require("records.lease_ttl", s.Records.LeaseTTL >= time.Second, "must be at least 1s"),
+		s.require("network.upload_cap", n.UploadCap == 0 || n.UploadCap >= rpc.MinCap, "must be at least %d", rpc.MinCap),
 		s.require("records.popular_providers", s.Records.PopularProviders >= 1, "must be at least 1"),
 	)
 	for i, a := range s.Attacks {
@@ -70,11 +74,13 @@ func (s *Scenario) validateAttack(table string, a Attack) error {
 
 func (s *Scenario) validateEvent(table string, e Event) error {
 	return cmp.Or(
-		s.oneOf(table+"do", e.Do, Partition, Kill, PowerLoss, Pause, KillHolders, FlashCrowd, JoinWave, LossBurst, Surge, Throttle),
+		s.oneOf(table+"do", e.Do, Partition, Kill, PowerLoss, Pause, KillHolders, FlashCrowd, JoinWave, LossBurst, Surge, Throttle, Suspend, ClockJump, Batch),
 		s.oneOf(table+"disk", e.Disk, SameDisk, OldDisk, EmptyDisk),
 		s.require(table+"at", e.At <= s.Duration, "comes after the end of the run, at %v", s.Duration),
 		s.require(table+"share", e.Share <= 1 || e.Do == JoinWave, "is a share, so it must be between 0 and 1"),
 		s.require(table+"by_hand", !e.ByHand || e.Do == PowerLoss, `is for do = "power-loss"`),
+		s.require(table+"by", (e.By != 0) == (e.Do == ClockJump), `must be given for do = "clock-jump", and for nothing else`),
+		s.require(table+"keys", e.Keys >= 1 || e.Do != Batch, "must be given"),
 		s.require(table+"patience", e.Patience == 0 || e.Do == Surge, `is for do = "surge"`),
 		s.require(table+"packets_per_second", e.PacketsPerSecond == 0 || e.Do == Throttle, `is for do = "throttle"`),
 		s.require(table+"packets_per_second", e.PacketsPerSecond >= 0.01 || e.Do != Throttle, "must be given, and be at least 0.01"),

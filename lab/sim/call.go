@@ -43,6 +43,9 @@ func (s *shard) call(n *node, o order) {
 	default:
 		intent := s.intent(key)
 		intent.Withdraw = step.Do == plan.Withdraw
+		if step.Do == plan.Lease {
+			intent.Lifetime, intent.Renew = s.Scenario.Records.LeaseTTL, false
+		}
 		c.id = n.core.Publish(s.clock(n), intent)
 	}
 	n.calls = append(n.calls, c)
@@ -69,6 +72,9 @@ func (s *shard) addressLine(n *node, key record.Key, step plan.Step) history.Lin
 // returned takes a result of one of a peer's calls.
 func (s *shard) returned(n *node, r *dht.Result) {
 	i := slices.IndexFunc(n.calls, func(c *call) bool { return c.id == r.Call })
+	if i < 0 {
+		return // It has taken on a batch, whose keys are followed one by one.
+	}
 	c := n.calls[i]
 	if r.Early {
 		if c.first == 0 {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
@@ -130,10 +131,16 @@ func (w *world) couldBeContact(n *node) bool {
 
 // holders returns the honest peers that are up and hold a record of key.
 func (w *world) holders(id plan.KeyID) []plan.PeerID {
-	key, found := w.RecordKey(id, w.keyOf), make([][]plan.PeerID, len(w.shards))
+	key := w.RecordKey(id, w.keyOf)
+	return w.peersWho(func(p *dht.Peer) bool { return p.Holds(key) })
+}
+
+// peersWho returns the honest peers that are up and pass a test.
+func (w *world) peersWho(test func(*dht.Peer) bool) []plan.PeerID {
+	found := make([][]plan.PeerID, len(w.shards))
 	w.crew.runOnAll(len(w.shards), func(i int) {
 		for j := range w.shards[i].nodes {
-			if n := &w.shards[i].nodes[j]; n.core != nil && n.core.Holds(key) {
+			if n := &w.shards[i].nodes[j]; n.core != nil && test(n.core) {
 				found[i] = append(found[i], n.id)
 			}
 		}

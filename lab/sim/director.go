@@ -28,6 +28,8 @@ type director struct {
 	// open counts the calls that have been ordered and have not ended.
 	open int
 	cull cull
+	// entrusted are the watched keys of batches that their owners have yet to call saved, each as the call that it stands for.
+	entrusted []plan.Step
 }
 
 // An order is a step, with what its peer's shard could not look up safely.
@@ -58,6 +60,7 @@ func (w *world) start() {
 	for _, phase := range w.Phases() {
 		w.cuts = append(w.cuts, phase.From, phase.Until)
 	}
+	w.twoClocks = slices.ContainsFunc(w.Events, func(e plan.Event) bool { return e.Do == scenario.Suspend || e.Do == scenario.ClockJump })
 	w.keepDisks()
 	w.cull.watch(w.Plan)
 
@@ -150,8 +153,11 @@ func (w *world) assign(step plan.Step) {
 			o.Key = keys[w.dice.IntN(len(keys))]
 		}
 		w.open++
-	case plan.Publish, plan.Withdraw, plan.NoteAddress:
+	case plan.Publish, plan.Withdraw, plan.Lease, plan.NoteAddress:
+		w.unwatch(step)
 		w.open++
+	case plan.Entrust, plan.Recall:
+		w.watchBatch(step)
 	}
 	w.give(o)
 }

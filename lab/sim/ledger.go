@@ -150,6 +150,7 @@ func (w *world) finish() {
 		}
 	}
 	w.collect()
+	w.giveUpBatches()
 	w.countTraffic()
 	if w.storm != nil {
 		w.out.Write(history.Line{Storm: w.storm})

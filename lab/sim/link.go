@@ -117,7 +117,7 @@ func (s *shard) send(n *node, d *dht.Datagram) {
 
 // arrive hands a packet to whoever is at its address now.
 func (s *shard) arrive(n *node, p *packet) {
-	if n.program == nil || p.to != n.addr || n.nat && !n.meter.Knows(p.from, s.now) {
+	if n.program == nil || n.suspended || p.to != n.addr || n.nat && !n.meter.Knows(p.from, s.now) {
 		packets.Put(p)
 		return
 	}

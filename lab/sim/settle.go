@@ -178,7 +178,7 @@ func (s *shard) launchSettled(n *node) {
 func (s *shard) settledCore(n *node, out *dht.Output) *dht.Peer {
 	cfg, around := s.config(n, s.begin), s.surroundings(n)
 	cfg.Out, around.Owned = out, s.ownedBy(n.id)
-	return dht.NewSettled(epoch.Add(s.begin+n.clock), cfg, around)
+	return dht.NewSettled(s.reading(n, s.begin+s.Peers[n.id].Clock, s.begin), cfg, around)
 }
 
 func (w *world) surroundings(n *node) dht.Surroundings {

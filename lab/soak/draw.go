@@ -22,9 +22,12 @@ const holders = 32
 // often hides another.
 func Draw(seed uint64) string {
 	d := drawing{Rand: rand.New(rand.NewPCG(seed, 1))}
-	duration := d.time(4*time.Minute, 12*time.Minute)
 	d.set("name", fmt.Sprint("soak-", seed))
-	d.set("seed", seed)
+	if d.set("seed", seed); seed >= FirstAtHome {
+		d.home(Nodes(seed))
+		return d.String()
+	}
+	duration := d.time(4*time.Minute, 12*time.Minute)
 	d.set("start", pick(&d, scenario.Settled, scenario.Settled, scenario.Grown))
 	d.set("warmup", d.time(30*time.Second, 5*time.Minute))
 	d.set("duration", duration)
@@ -33,19 +36,22 @@ func Draw(seed uint64) string {
 	d.network(nodes)
 	d.churn()
 	d.records(nodes)
-	d.load()
+	d.load(1)
 	left := float64(nodes)
 	for range d.IntN(6) {
 		left = d.event(duration, left)
 	}
-	d.attacks()
+	d.attacks(maxSybils)
 	return d.String()
 }
 
-// Nodes returns the size of a seed's network. Half have fewer than 80 peers, and
+// Nodes returns the size of a seed's network. Below FirstAtHome, half have fewer than 80 peers, and
 // one in ten more than 700.
 func Nodes(seed uint64) int {
 	u := rand.New(rand.NewPCG(seed, 0)).Float64()
+	if seed >= FirstAtHome {
+		return homeNodes(u)
+	}
 	return int(30 * math.Pow(50, u*u))
 }
 
@@ -94,22 +100,23 @@ func (d *drawing) records(nodes int) {
 	d.maybe(0.2, "owner_zipf", d.between(0.5, 1))
 }
 
-func (d *drawing) load() {
+// load draws the rates of calls, at some share of the usual pace.
+func (d *drawing) load(pace float64) {
 	d.table("[load]")
-	d.set("lookups_per_second", d.spread(3, 12))
+	d.set("lookups_per_second", pace*d.spread(3, 12))
 	d.set("zipf", pick(d, 0, 1, 1.0))
 	d.set("absent", 0.05)
-	d.set("publishes_per_second", d.spread(0.1, 1))
-	d.set("updates_per_second", d.spread(0.3, 3))
-	d.maybe(0.6, "withdrawals_per_second", d.spread(0.02, 0.3))
+	d.set("publishes_per_second", pace*d.spread(0.1, 1))
+	d.set("updates_per_second", pace*d.spread(0.3, 3))
+	d.maybe(0.6, "withdrawals_per_second", pace*d.spread(0.02, 0.3))
 	d.maybe(0.3, "newcomer_share", d.spread(0.002, 0.02))
 }
 
-func (d *drawing) attacks() {
+func (d *drawing) attacks(mostSybils float64) {
 	if d.chance(0.85) {
 		d.table("[[attack]]")
 		d.set("kind", scenario.Sybil)
-		d.set("share", d.upTo(maxSybils))
+		d.set("share", d.upTo(mostSybils))
 		behave := []string{scenario.Misroute, scenario.Withhold, scenario.Replay, scenario.Forge, scenario.Stall, scenario.Bluff, scenario.Freeze}
 		d.Shuffle(len(behave), func(i, j int) { behave[i], behave[j] = behave[j], behave[i] })
 		d.set("behave", behave[:1+d.IntN(len(behave))])

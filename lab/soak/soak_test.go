@@ -4,6 +4,8 @@ package soak
 
 import (
 	"flag"
+	"fmt"
+	"hash/crc32"
 	"path/filepath"
 	"testing"
 
@@ -58,7 +60,8 @@ func TestSeedsThatCanStillFail(t *testing.T) {
 }
 
 func TestEverySeedDrawsAScenarioWithinTheBrief(t *testing.T) {
-	for seed := range uint64(2000) {
+	for i := range uint64(4000) {
+		seed := i/2 + i%2*FirstAtHome
 		s, err := scenario.Parse(scenario.Source{Text: Draw(seed)})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
@@ -66,5 +69,16 @@ func TestEverySeedDrawsAScenarioWithinTheBrief(t *testing.T) {
 		if s.Network.BlockedPairs > maxBlocked || len(s.Attacks) > 0 && s.Attacks[0].Share > maxSybils || s.Network.Nodes != Nodes(seed) {
 			t.Errorf("seed %d drew\n%s", seed, Draw(seed))
 		}
+	}
+}
+
+// The journal names seeds that have no file.
+func TestTheLowerSeedsStandForWhatTheyAlwaysDid(t *testing.T) {
+	all := crc32.NewIEEE()
+	for seed := range uint64(2000) {
+		_, _ = fmt.Fprint(all, Draw(seed)) // A hash cannot fail.
+	}
+	if all.Sum32() != 0x46f1ba01 {
+		t.Errorf("their scenarios have changed, and now sum to %#x", all.Sum32())
 	}
 }

@@ -78,6 +78,11 @@ type packets map[string]int64
 func NewWatch(p *plan.Plan) *Watch {
 	records := p.Scenario.Records
 	renewals := records.PerNode / (records.TTL / 2).Seconds()
+	for _, e := range p.Events {
+		if e.Do == scenario.Batch { // Each key is published, and then renewed or withdrawn.
+			renewals += max(e.Share, 1/float64(p.Scenario.Honest())) * float64(e.Keys) * (2/p.Until.Seconds() + 2/records.TTL.Seconds())
+		}
+	}
 	return &Watch{limit: p.Scenario.Storm, events: p.Events, until: p.Until, upkeep: perPeerSecond + perPublish*renewals, open: newStretch()}
 }
 
@@ -153,7 +158,7 @@ func (w *Watch) collapsed(s stretch, now time.Duration) bool {
 // not waited for.
 func (w *Watch) disturbed(start, end time.Duration) bool {
 	return slices.ContainsFunc(w.events, func(e plan.Event) bool {
-		if e.Until == scenario.Forever && slices.Contains([]string{scenario.Kill, scenario.PowerLoss, scenario.Pause, scenario.KillHolders}, e.Do) {
+		if e.Until == scenario.Forever && slices.Contains([]string{scenario.Kill, scenario.PowerLoss, scenario.Pause, scenario.Suspend, scenario.KillHolders, scenario.Batch}, e.Do) {
 			e.Until = e.From
 		}
 		return e.From <= end && start <= e.Until
