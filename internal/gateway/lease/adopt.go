@@ -17,8 +17,7 @@ import (
 func handOf(p lanternway.Publication, users []multiaddr.Multiaddr, now time.Time) *hand {
 	h := &hand{Addresses: p.Offer.Addresses, Lifetime: p.Offer.Lifetime}
 	if p.Offer.Once {
-		// One that has no version yet is waiting for its turn.
-		if h.Until = now.Add(h.Lifetime); len(p.Record.Signed) > 0 && !p.Record.Withdrawn && p.Record.Expires.Before(h.Until) {
+		if h.Until, h.Owed = now.Add(h.Lifetime), p.Owed; !p.Owed && len(p.Record.Signed) > 0 && !p.Record.Withdrawn && p.Record.Expires.Before(h.Until) {
 			h.Until = p.Record.Expires
 		}
 		if !h.Until.After(now.Add(lag)) {

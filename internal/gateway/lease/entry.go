@@ -82,6 +82,16 @@ type hand struct {
 	Doubtful []multiaddr.Multiaddr `json:"doubtful,omitempty"`
 	// Until is zero if it is to be renewed.
 	Until time.Time `json:"until,omitzero"`
+	// Owed marks an offer for once from a list, whose lifetime begins only when it has reached the holders.
+	Owed bool `json:"owed,omitempty"`
+}
+
+// left returns how long an offer for once has yet to run.
+func (h *hand) left(now time.Time) time.Duration {
+	if h.Owed {
+		return h.Lifetime
+	}
+	return h.Until.Sub(now)
 }
 
 // A sent is an offer that the node has taken on.
@@ -139,7 +149,7 @@ func (t *Table) merge(h *hand, leases []Held, now time.Time, public []netip.Addr
 	offer := &lanternway.Offer{Once: h == nil || !h.Until.IsZero()}
 	if h != nil {
 		if offer.Addresses, offer.Lifetime = slices.Clone(h.Addresses), h.Lifetime; offer.Once {
-			offer.Lifetime = h.Until.Sub(now)
+			offer.Lifetime = h.left(now)
 		}
 		if len(h.Addresses) == 0 && len(leases) > 0 {
 			offer.Addresses = ownAddresses(public)

@@ -79,7 +79,7 @@ func (t *Table) byHand(ctx context.Context, keys []lanternway.Key, offer *lanter
 	// As with any publish, it goes on if the caller leaves. Every step has a deadline of its own.
 	ctx = context.WithoutCancel(ctx)
 	now, public := t.now(), t.node.Status().Addresses
-	claim := t.claimOf(offer, now)
+	claim := t.claimOf(offer, now, entrust)
 	// An offer for once only takes the place of the earlier one when it is saved, and not before.
 	onTrial := offer != nil && offer.Once && !entrust
 	for _, u := range turns {
@@ -152,13 +152,13 @@ func (t *Table) check(keys []lanternway.Key, offer *lanternway.Offer) error {
 	return nil
 }
 
-func (t *Table) claimOf(offer *lanternway.Offer, now time.Time) *hand {
+func (t *Table) claimOf(offer *lanternway.Offer, now time.Time, entrust bool) *hand {
 	if offer == nil {
 		return nil
 	}
 	h := &hand{Addresses: offer.Addresses, Lifetime: cmp.Or(offer.Lifetime, min(lanternway.DefaultLifetime, t.maxLifetime))}
 	if offer.Once {
-		h.Until = now.Add(h.Lifetime)
+		h.Until, h.Owed = now.Add(h.Lifetime), entrust
 	}
 	return h
 }

@@ -131,6 +131,12 @@ func (t *Table) heed(e *entry) {
 		t.clear(e)
 		e.Taken, e.Sent = false, nil
 	case digest(p.Offer) == e.Sent.Digest:
+		if e.Hand != nil && e.Hand.Owed && !p.Owed {
+			h := *e.Hand
+			h.Until, h.Owed = p.Record.Expires.Add(h.Lifetime-e.Sent.Lifetime), false
+			e.Hand = &h
+			t.promise(e)
+		}
 	case p.Learned:
 		var users []multiaddr.Multiaddr
 		if e.Hand != nil {
@@ -256,8 +262,11 @@ func (t *Table) sweep() {
 		if !e.idle() || t.inHand[e.key] > 0 {
 			continue
 		}
+		if e.Hand != nil && e.Hand.Owed {
+			t.heed(e)
+		}
 		lapsed := t.dropLapsed(e, now)
-		if h := e.Hand; h != nil && !h.Until.IsZero() && !h.Until.After(now) {
+		if h := e.Hand; h != nil && !h.Until.IsZero() && h.left(now) <= 0 {
 			e.Hand, lapsed = nil, true
 			t.promise(e)
 		}
