@@ -392,3 +392,28 @@ func TestAListsOfferForOnceHasItsWholeLifetimeFromWhenItIsSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestAClaimThatCannotBeFilledInDoesNotHideBehindAnother(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		inIPv6 := addresses("/ip6/::/tcp/80")
+		table.Hold(key(0), onPort("1"))
+		time.Sleep(time.Minute)
+		if _, err := table.Provide(t.Context(), key(0), lanternway.Offer{Addresses: inIPv6}); !errors.Is(err, lanternway.ErrNotSaved) {
+			t.Errorf("an offer got %v", err)
+		}
+		kubo := Lease{Door: Router, Addresses: inIPv6, Lifetime: time.Minute}
+		if table.Hold(key(0), kubo); !errors.Is(table.Fits(key(0), kubo), lanternway.ErrNotSaved) {
+			t.Error("a lease passes for published")
+		}
+	})
+}
+
+func TestAStopTakesEffectThoughTheOfferByHandCannotBeFilledIn(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Provide(t.Context(), key(0), lanternway.Offer{Addresses: addresses("/ip6/::/tcp/80"), Lifetime: time.Hour})
+		table.Hold(key(0), onPort("1"))
+		node.expect(t, time.Minute, "[/ip6/::/tcp/80] 1h0m0s false", "[/ip6/::/tcp/80 /ip4/0.0.0.0/tcp/1] 1h0m0s false")
+		table.Release(key(0), Tracker, "1")
+		node.expect(t, time.Minute, "withdraw", "[/ip6/::/tcp/80] 1h0m0s false")
+	})
+}

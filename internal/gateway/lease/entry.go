@@ -231,6 +231,14 @@ func followsNode(offer lanternway.Offer) bool {
 	})
 }
 
+// unfillable reports whether all of some addresses are to be filled in with an IP version that the node is known to lack.
+func unfillable(addresses []multiaddr.Multiaddr, public []netip.AddrPort) bool {
+	return len(addresses) > 0 && len(public) > 0 && !slices.ContainsFunc(addresses, func(a multiaddr.Multiaddr) bool {
+		ip, _ := SplitIP(a)
+		return !ip.IsUnspecified() || slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr().Is4() == ip.Is4() })
+	})
+}
+
 // digest stands for all of an offer but its lifetime.
 func digest(offer lanternway.Offer) uint64 {
 	h := fnv.New64a()

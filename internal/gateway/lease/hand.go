@@ -68,6 +68,11 @@ func (t *Table) byHand(ctx context.Context, keys []lanternway.Key, offer *lanter
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	// The node would not notice, since the record has the leases' addresses too.
+	leased := slices.ContainsFunc(keys, func(key lanternway.Key) bool { return t.entries[key] != nil })
+	if leased && offer != nil && unfillable(offer.Addresses, t.node.Status().Addresses) {
+		return errNoAddress
+	}
 	plain, turns, change := t.begin(keys, offer == nil)
 	defer t.end(keys)
 	if len(turns) == 0 && change <= t.file.durable {

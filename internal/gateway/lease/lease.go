@@ -20,6 +20,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
@@ -40,7 +41,8 @@ var (
 	// ErrLeftOut means that a key's record has no room for any of a lease's addresses.
 	ErrLeftOut = fmt.Errorf("%w: this node's other addresses under the key fill its record; provide it with fewer", lanternway.ErrNotSaved)
 
-	errEnded = fmt.Errorf("%w: it was withdrawn meanwhile", lanternway.ErrNotSaved)
+	errNoAddress = fmt.Errorf("%w: %w", lanternway.ErrNotSaved, publish.ErrNoAddress)
+	errEnded     = fmt.Errorf("%w: it was withdrawn meanwhile", lanternway.ErrNotSaved)
 )
 
 // Node is what a Table needs of a [lanternway.Node].
@@ -187,8 +189,8 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 	return t.publish(e), now.Sub(held.Since), nil
 }
 
-// Fits fails with [ErrLeftOut] if the claims that come before l leave it no place in key's record.
-// It is held all the same, and is published once they do.
+// Fits fails if key's record can have none of l's addresses: with [ErrLeftOut] if other claims leave no
+// room, or because the node lacks their IP version. It is held all the same, and is published once that changes.
 func (t *Table) Fits(key lanternway.Key, l Lease) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -200,11 +202,15 @@ func (t *Table) Fits(key lanternway.Key, l Lease) error {
 	if !e.Taken {
 		h = t.nodesOffer(key, now)
 	}
-	offer := t.merge(h, e.Leases, now, nil)
-	if slices.ContainsFunc(l.Addresses, func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(offer.Addresses, a.Equal) }) {
-		return nil
+	public := t.node.Status().Addresses
+	offer := t.merge(h, e.Leases, now, public)
+	switch kept := without(l.Addresses, func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(offer.Addresses, a.Equal) }); {
+	case len(kept) == 0:
+		return ErrLeftOut
+	case unfillable(kept, public):
+		return errNoAddress
 	}
-	return ErrLeftOut
+	return nil
 }
 
 // Release ends a client's lease on key, and reports whether there was one. Call Sync before telling the client.

@@ -175,11 +175,7 @@ func (t *Table) send(e *entry) {
 	err := t.flush(ctx, e.change)
 	if err == nil {
 		t.mu.Unlock()
-		if offer == nil {
-			_, err = t.node.Withdraw(ctx, e.key)
-		} else {
-			_, err = t.node.Provide(ctx, e.key, *offer)
-		}
+		err = t.say(ctx, e.key, offer, public)
 		t.mu.Lock()
 	}
 	close(e.busy)
@@ -192,6 +188,23 @@ func (t *Table) send(e *entry) {
 	t.settle(e, offer, now, public, err)
 	t.writeSoon()
 	finish(outcomes, err)
+}
+
+// say gives the node an offer, or a withdrawal if that is nil. An offer of which no version can be made would leave
+// the last one standing, with claims that have ended. So that is withdrawn first.
+func (t *Table) say(ctx context.Context, key lanternway.Key, offer *lanternway.Offer, public []netip.AddrPort) (err error) {
+	if offer == nil || unfillable(offer.Addresses, public) && t.mayBeFound(key) {
+		if _, err = t.node.Withdraw(ctx, key); offer == nil || err != nil && !errors.Is(err, lanternway.ErrFewHolders) {
+			return err
+		}
+	}
+	_, err = t.node.Provide(ctx, key, *offer)
+	return err
+}
+
+func (t *Table) mayBeFound(key lanternway.Key) bool {
+	p, _ := t.offered(key)
+	return p.Withdrawn && !p.Saved || !p.Record.Withdrawn && p.Record.Expires.After(t.node.Now())
 }
 
 // settle takes the end of the last publish under e's key, which began at the given time. A nil offer is a withdrawal.
