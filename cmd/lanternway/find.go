@@ -22,10 +22,10 @@ func findCommand() *cobra.Command {
 	}
 	q := lookupCommand(cmd, keyOf, func(c *api.Client, ctx context.Context, key lanternway.Key, q api.Query) (api.Answer, error) {
 		answer, err := c.Find(ctx, key, q)
-		if torrent, ok := asInfoHash(cmd.Flags().Arg(0)); ok && errors.Is(err, lanternway.ErrNotFound) {
-			if other, err := c.Find(ctx, torrent, q); err == nil {
+		if torrent, ok := asInfoHash(cmd.Flags().Arg(0)); ok && isNothing(answer, err) {
+			if other, err := c.Find(ctx, torrent, q); !isNothing(other, err) {
 				fmt.Fprintf(os.Stderr, "lanternway: note: taking it for a version 2 info hash, whose key is %v\n", torrent)
-				return other, nil
+				return other, err
 			}
 		}
 		return answer, err
@@ -33,6 +33,11 @@ func findCommand() *cobra.Command {
 	cmd.Flags().IntVar(&q.Limit, "limit", lanternway.DefaultLimit, "show at most `N` providers")
 	cmd.Flags().StringVar(&q.Cursor, "cursor", "", "go on from the `CURSOR` where an earlier find ended")
 	return cmd
+}
+
+// isNothing reports whether a lookup has settled that there are no records, or none after its cursor.
+func isNothing(answer api.Answer, err error) bool {
+	return errors.Is(err, lanternway.ErrNotFound) || err == nil && len(answer.Records) == 0 && answer.Next == ""
 }
 
 func peerCommand() *cobra.Command {

@@ -21,6 +21,7 @@ func TestToken(t *testing.T) {
 	}{
 		{here, "GET http://localhost/v1/status", "", 200},
 		{here, "GET http://rebound.example/v1/status", "", 401},
+		{here, "GET http://[::ffff:7f00:1]:7400/v1/status", "", 401},
 		{here, "GET http://proxy.example/v1/status", "Authorization: Bearer sesame", 200},
 		{elsewhere, "GET http://localhost/v1/status", "", 401},
 		{elsewhere, "GET http://nas/v1/status", "Authorization: Bearer sesam", 401},

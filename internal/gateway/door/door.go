@@ -70,8 +70,8 @@ func (g Guard) foreign(r *http.Request) string {
 	switch {
 	case !here:
 		return "only programs on the node's own machine may come in here"
-	// A name may be that of a page that has rebound its DNS.
-	case !IsLoopback(host) && !(bound && named.IsValid() && (named.IsUnspecified() || plain(named) == to.Addr())):
+	// A name may be that of a page that has rebound its DNS. And browsers do not say which page asks at a mapped address.
+	case named.Is4In6(), !IsLoopback(host) && !(bound && named.IsValid() && (named.IsUnspecified() || plain(named) == to.Addr())):
 		return "the Host must be localhost or a loopback address"
 	case slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" }):
 		return "a proxy has passed this request on, so it needs a node with a token"

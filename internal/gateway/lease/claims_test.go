@@ -367,28 +367,30 @@ func TestTheRecordFollowsFromTheClaims(t *testing.T) {
 
 func TestAListsOfferForOnceHasItsWholeLifetimeFromWhenItIsSaved(t *testing.T) {
 	for _, leasedFirst := range []bool{false, true} {
-		story(t, func(t *testing.T, node *slowNode, table *Table) {
-			offer := lanternway.Offer{Addresses: addresses(server), Lifetime: 5 * time.Minute, Once: true}
-			if table.Provide(t.Context(), key(0), offer); leasedFirst {
+		t.Run(fmt.Sprint("leased first: ", leasedFirst), func(t *testing.T) {
+			story(t, func(t *testing.T, node *slowNode, table *Table) {
+				offer := lanternway.Offer{Addresses: addresses(server), Lifetime: 5 * time.Minute, Once: true}
+				if table.Provide(t.Context(), key(0), offer); leasedFirst {
+					table.Hold(key(0), onPort("1"))
+				}
+				time.Sleep(4 * time.Minute)
+				known, _ := node.Progress([]lanternway.Key{key(0)})
+				table.ProvideAll(t.Context(), []lanternway.Key{key(0)}, offer)
+				node.with(func() {
+					p := node.offers[key(0)]
+					p.Owed, p.Saved, p.Record = true, false, known[0].Record
+					node.offers[key(0)], node.failure = p, lanternway.ErrBusy
+				})
 				table.Hold(key(0), onPort("1"))
-			}
-			time.Sleep(4 * time.Minute)
-			known, _ := node.Progress([]lanternway.Key{key(0)})
-			table.ProvideAll(t.Context(), []lanternway.Key{key(0)}, offer)
-			node.with(func() {
-				p := node.offers[key(0)]
-				p.Owed, p.Saved, p.Record = true, false, known[0].Record
-				node.offers[key(0)], node.failure = p, lanternway.ErrBusy
+				time.Sleep(10 * time.Minute)
+				node.with(func() { node.failure = nil })
+				time.Sleep(4 * time.Minute)
+				if got := node.says(key(0)); !strings.Contains(got, server) {
+					t.Errorf("within its lifetime the node says %s", got)
+				}
+				time.Sleep(2 * time.Minute)
+				node.settles(t, "[/ip4/0.0.0.0/tcp/1] true")
 			})
-			table.Hold(key(0), onPort("1"))
-			time.Sleep(10 * time.Minute)
-			node.with(func() { node.failure = nil })
-			time.Sleep(4 * time.Minute)
-			if got := node.says(key(0)); !strings.Contains(got, server) {
-				t.Errorf("within its lifetime the node says %s", got)
-			}
-			time.Sleep(2 * time.Minute)
-			node.settles(t, "[/ip4/0.0.0.0/tcp/1] true")
 		})
 	}
 }

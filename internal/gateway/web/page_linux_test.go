@@ -64,6 +64,11 @@ func TestEveryday(t *testing.T) {
 	b.shows("#answer .presence.online", "online")
 	b.enter(searchBox, "magnet:?xt=urn:btih:c12fe1c06bba254a9dc9f519b335aa7c1367a88a&tr=http://127.0.0.1/announce")
 	b.shows("#answer", "Nobody has a live record")
+	const version2 = "0000000000000000000000000000000000000003000000000000000000000000"
+	torrent, _ := lanternway.ParseKey(version2[:40])
+	provide(t, node, torrent, "/ip4/0.0.0.0/tcp/6881", time.Hour)
+	b.enter(searchBox, version2)
+	b.shows("#answer", "1 peer has it")
 	b.enter(searchBox, "nonsense")
 	b.shows("#answer", "That is not a key")
 

@@ -21,7 +21,9 @@ async function search(kind, key, title) {
   card.ariaBusy = true;
   show("answer", el("h3", "Looking…"));
   const began = performance.now();
-  const reply = await ask(`v1/${kind}/${encodeURIComponent(key)}?explain=true&online=true`).catch(() => ({ type: "", detail: "the node does not answer" }));
+  let reply = await lookUp(kind, key);
+  // 64 digits may be a file's hash or a version 2 torrent's, of which clients announce the first 40.
+  if (kind === "providers" && /^[0-9a-f]{64}$/i.test(key) && !reply.records && problemOf(reply) === "not-found") reply = await lookUp(kind, key.slice(0, 40));
   const took = performance.now() - began;
   if (mine !== searches) return;
 
@@ -31,6 +33,9 @@ async function search(kind, key, title) {
     reply.steps && effort(reply, took), reply.records && recordList(reply.records));
   showPaths(reply.steps ?? []);
 }
+
+const lookUp = (kind, key) =>
+  ask(`v1/${kind}/${encodeURIComponent(key)}?explain=true&online=true`).catch(() => ({ type: "", detail: "the node does not answer" }));
 
 function found(kind, { records, next }, title) {
   const providers = `${count(records.length, "peer")} ${records.length === 1 ? "has" : "have"} it`;
