@@ -30,7 +30,9 @@ func keepsItsIPv6(t *testing.T, ownIsDead bool) bool {
 	if w.run(5 * time.Minute); !announced() {
 		t.Fatal("it has not announced its IPv6 address")
 	}
-	w.tap = func(from *node, d Datagram) bool { return d.To.Addr().Is4() || ownIsDead && from != n && d.To != n.also }
+	w.tap = func(from *node, d Datagram) bool {
+		return d.To.Addr().Is4() || ownIsDead && from != n && d.To != n.also
+	}
 	w.run(time.Hour)
 	return announced()
 }
