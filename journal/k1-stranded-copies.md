@@ -13,7 +13,7 @@ in the same order at every holder, sent once to three members without waiting fo
 - It goes in sweeps, and each gives a copy to one more member. So the first sweep makes everything findable. Each holder begins at a random place.
 - An `Offer` lists 48 versions, and only those that are lacking follow. It takes at most half of the upload cap.
 - A member acknowledges only what lies in its own range, and is then the one who must hand it on.
-- A member that catches up calls on up to 140 others and on its bootstrap peers. One that still has copies for it says so, and the member answers readers as [unsure](r6-silent-home.md) until it is through.
+- A member that catches up calls on up to 140 others and on its bootstrap peers. One that still has copies for it [names them](x-one-doubt-for-all-keys.md), and the member answers readers as [unsure](r6-silent-home.md) until they have come.
   That call also undoes the caller's earlier acknowledgements, since it may have lost its disk.
 - A holder that is too far away to be called asks for one such copy every 10 seconds. If three members in a row lack it, it hands everything over again.
 - Every 10 minutes a sixteenth of all acknowledgements is forgotten, and all refusals, so no copy is given up for good.
@@ -31,6 +31,6 @@ Lookups were no slower in either.
 **What is left.** At the default cap one holder moves about 200 short records a second, so the only holder of 80,000 needs 7 minutes. A new home that is beyond the holder's 112 nearest members, and did not join through it, is not told
 that copies are on their way, and says "not found" until the first sweep has reached it. If one of many such homes later loses every disk at once, it may be minutes before the holder happens to ask there.
 
-So does one whose holder misses its roll call, or takes over 10 minutes. [Waiting longer](x-unsure-for-too-long.md) would help a liar just as much, and one can already keep a newcomer unsure for those 10 minutes.
+So does one whose holder takes over 10 minutes. Waiting longer would help a liar just as much, and one can already keep [a home of newcomers](x-one-doubt-for-all-keys.md) unsure for those 10 minutes. A home that restarts in the middle of a long hand-over waits only a minute more.
 A neighbour who poses as catching up takes all that is kept for those who are: 20 allowances among 20 members, which leaves an honest one only its own.
-The five tests in `replication/limits_test.go` show these, and are expected to fail. They stall the hand-over by refusing its offers, and not with a large library.
+The tests in `replication/limits_test.go` show these, and are expected to fail. They stall the hand-over by refusing its offers, and not with a large library.

@@ -13,7 +13,7 @@ A session whose credit ran out counted as whole, and older versions of junk used
 - A round counts at 32 points of the range, and at each only the neighbours who should hold it. It ends well only if more of them are through than have been refused, cut short or are still sending.
   One that has had all its credit and shown nothing counts on neither side.
 - Otherwise it is repeated. Liars could bring that about for ever, so a member gives up after 10 minutes. One that may be a last holder gives up after 20 s, unless records are coming.
-- A neighbour that was outvoted is still pursued, and until it is through, for [a minute at most](x-unsure-for-too-long.md), the member answers as [unsure](r6-silent-home.md).
+- A neighbour that was outvoted is still pursued, and asked to [name what it will not send](x-one-doubt-for-all-keys.md). The member answers for those keys as [unsure](r6-silent-home.md), for up to 10 minutes.
 - Once a neighbour has sent an older version, each `Pull` says which numbers the asker has, so no more are sent. A routine session has credit for as many parts as the store has lately changed.
 - Members who are catching up share a second allowance, as large as all the ordinary ones together.
 - A round for a wider range in which nobody answered widens nothing.

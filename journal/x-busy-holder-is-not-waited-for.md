@@ -1,4 +1,4 @@
-# Newcomers do not wait for a holder that is too busy to say what it owes (partly fixed)
+# Newcomers did not wait for a holder that was too busy to say what it owed
 
 The fix for [members who stayed unsure](x-unsure-for-too-long.md) caused this.
 
@@ -9,10 +9,10 @@ The fix for [members who stayed unsure](x-unsure-for-too-long.md) caused this.
 **Cause.** A newcomer calls the roll once. The holder with most to hand over is the likeliest to drop that call or say "busy", and is then not asked again whether it owes anything. In a run with logging, 70 calls on it ended so, and only 8 showed that it owed.
 Most newcomers waited for it only as for any busy neighbour, which is now 15 s.
 
-**Fix.** A newcomer waits for a member that has said "busy" to its call, or whose session has not ended, until that member says whether it owes anything.
+**Fix.** A newcomer waits a minute for a member that has said "busy" to its call, or whose session has not ended, and longer once that has [named what it has](x-one-doubt-for-all-keys.md).
+That alone left 2 lookups in 1,070. Three more gaps were found by reading, and closed. A holder that dropped the call was not called again. One that had missed any earlier request was not called at all.
+And one whose radius shrank between the call and the session showed the copies in between in neither.
 
-**Test.** `TestANewcomerWaitsForAHolderThatWasTooBusyToSayWhatItOwes` failed before. In one run of the tester's script 2 of 1,070 lookups gave 404, where the tester had 50 and 141 in longer runs. So the script still fails.
+**Tests.** `TestNewcomersWaitForAHolderThatWasTooBusyToSayWhatItOwes`, `TestNewcomersWaitForAHolderThatDropsHalfOfItsRequests` and `TestANewcomerIsUnsureThoughAHolderHasMissedItsRollCall`. The tester's script passes.
 
-**Cost.** A liar who only says "busy" can keep a newcomer unsure for 10 minutes, as one who says that it owes already could.
-
-**What is left.** A holder that only drops the call, and shares no keys with the newcomer, is still not waited for. `TestANewcomerIsUnsureThoughAHolderHasMissedItsRollCall` is expected to fail on that.
+**Cost.** Where most of a home is new, a liar who only says "busy" keeps it unsure for a minute, and a member who is gone for 6 seconds.

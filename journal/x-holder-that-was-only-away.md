@@ -8,10 +8,9 @@ The fix for [members who stayed unsure](x-unsure-for-too-long.md) caused this.
 
 **Cause.** A holder that missed three requests was taken to have left, and was never asked again. So was one that had just restarted, and did not know yet what it owed.
 
-**Fix, in part.** The newcomer sits out 15 more seconds of silence. It remembers such a holder for as long as it would have waited. It calls on a silent one every few seconds, and on any that offers it copies. If the holder says that it has more, the newcomer is unsure again.
+**Fix.** At first a newcomer sat out 15 more seconds of silence, which left longer absences open. Now a holder [names what it has](x-one-doubt-for-all-keys.md), and is waited for until those versions have come, from it or from anyone.
+One that has just restarted says that it may owe.
 
-**Test.** `TestANewcomerWaitsAgainForAHolderThatWasOnlyAway` failed before. The tester's script passed once with a pause. With a cut of 10 s it passed once, after a fix for [another cause](x-busy-holder-is-not-waited-for.md).
+**Tests.** `TestNewcomersWaitForAHolderThatIsAwayOrBusy` and `TestNewcomersWaitForAHolderThatRestarts`. The tester's script passes.
 
-**Cost.** Those calls, for 10 minutes at most. A liar gains no more time than it had by answering.
-
-**What is left.** Once the only holder has been away for about 20 s, and until a few seconds after it is back, a key that it has yet to hand over is "not found". To wait through its silence would bring back the 10 minutes of time-outs after any holder has left.
+**Cost.** If the only holder has left for good, its newcomers time out on absent keys for the rest of their first 10 minutes.

@@ -1,4 +1,4 @@
-# After all members restart, empty keys time out for half a minute (open)
+# After all members restart, empty keys timed out for half a minute
 
 The fix of [K1](k1-stranded-copies.md) caused this.
 
@@ -8,7 +8,6 @@ The fix of [K1](k1-stranded-copies.md) caused this.
 
 **Cause.** What a holder has handed over is not on its disk. So after a restart it says that it owes every copy beyond its radius, and whoever is catching up is unsure until those have been offered again.
 
-**Tried.** Asking the holders every second, where the pause now grows to 10 s, took the last member's doubt from 41 s to 26 s in one run on virtual time. Most were still unsure for 15 s, so it was not kept.
-A cure has to keep hand-overs on disk, and still notice a home that has lost its own meanwhile. That has not been tried.
+**Fix.** Holders now [name what they owe](x-one-doubt-for-all-keys.md), so a member sees that it has all of it. Only asking them more often had left most members unsure for 15 s.
 
-**Test.** `TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted` is expected to fail.
+**Test.** `TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted` failed before. The tester's script passes.

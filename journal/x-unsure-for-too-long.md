@@ -22,9 +22,9 @@ The same tester suspected that a home which lost its disks within 5 minutes of j
 Two more of its leads are mended. An unsure home filled no cache, so a hot key there had none: caches now take the page and say that it is unsure (`TestAHotKeyInAnUnsureHomeIsCachedAndNotPassedOffAsWhole`).
 And liars could renew a doubt by causing a round for a wider radius, which now casts none (`TestALiarCannotRenewADoubtWhenARadiusGrows`).
 
-**Tests.** These failed before the fix: `TestOneLiarLeavesAMemberUnsureOnlyBriefly`, `TestANewcomerDoesNotWaitForAHolderThatHasLeft`, `TestAHolderOwesNothingOnceAllWhoAreLeftOfAHomeHaveItsStray`,
+**Tests.** These failed before the fix: `TestOneLiarLeavesAMemberUnsureOnlyBriefly`, a test of a holder that has left, `TestAHolderOwesNothingOnceAllWhoAreLeftOfAHomeHaveItsStray`,
 `TestAHomeThatLosesItsDisksSoonAfterJoiningIsHandedItsStraysAgain` and `TestAFoundersFirstClientIsToldThatAKeyHasNothing`.
 
 **Cost.** A lookup of an empty key in an unsure home is made up to five times. A member that has restarted on its own disk takes a hand-over for finished after a minute, even if it is not.
 
-**What is left.** A liar who says that it owes copies keeps each newcomer unsure for 10 minutes. To a newcomer it looks exactly like the only holder of a large library. The other way round, a hand-over that takes over 10 minutes, or whose holder misses the roll call, leaves the new home sure too soon.
+**Since then** these waits have been replaced, because members were [still unsure for too long, and of all keys](x-one-doubt-for-all-keys.md).

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func TestAFounderThatHasLostItsStoreAsksBackThoseWhoCallOnIt(t *testing.T) {
@@ -163,8 +162,7 @@ func TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted(t *testing
 		w.run(50 * time.Millisecond)
 	}
 	w.run(5 * time.Second)
-	timedOut := func(n *node) bool { return errors.Is(n.find(content(100)).Err, ErrTimedOut) }
-	knownbug.Shows(t, "K1", slices.ContainsFunc(w.nodes[:5], timedOut), "members have forgotten what they had handed over, so all are unsure and an empty key times out")
-	w.run(2 * time.Minute)
-	w.nodes[1].expect(content(100))
+	for _, n := range w.nodes[:5] {
+		n.expect(content(100))
+	}
 }

@@ -31,6 +31,7 @@ func TestTheSizesAreThoseOfTheEncodings(t *testing.T) {
 		"a version":          {EmptyAnswerSize + VersionSize, sizeOf(&Answer{Page: make([]record.Version, 1)})},
 		"a record":           {EmptyAnswerSize + RecordSize(sample), sizeOf(&Answer{Records: []record.Record{sample}})},
 		"a part":             {EmptyComparedSize + PartSize, sizeOf(&Compared{Parts: make([]Part, 1)})},
+		"a listing":          {EmptyComparedSize + 1 + ListingSize, sizeOf(&Compared{Listed: make([]Listing, 1)})},
 		"a renewal":          {EmptySyncedSize + RenewalSize, sizeOf(&Synced{Renewals: make([]Renewal, 1)})},
 		"an IPv4 contact":    {ContactSize(contacts[0]), len(contacts[0].Append(nil))},
 		"an IPv6 contact":    {ContactSize(contacts[1]), len(contacts[1].Append(nil))},
@@ -96,6 +97,7 @@ func TestTheLongestRequestsOfRepairFitAndSurviveTheTrip(t *testing.T) {
 	for _, body := range []Body{
 		&Offer{Listed: make([]Listing, MaxOffered)},
 		&Compare{Parts: 1, Calling: true},
+		&Compare{Parts: 1, Naming: true},
 		&Pull{CatchingUp: true},
 		&Recall{Limit: MaxTenures, Owners: make([]record.Tag, MaxTenures)},
 		&Pull{Have: make([]uint32, 64), Known: make([]Known, 64)},

@@ -16,6 +16,8 @@ type Compare struct {
 	Parts int
 	// Calling says that the asker is catching up, and may have lost what it once acknowledged.
 	Calling bool
+	// Naming asks for versions too: with Calling those that the neighbour owes, and otherwise those in the scope.
+	Naming bool
 }
 
 // Compared answers Compare.
@@ -26,10 +28,15 @@ type Compared struct {
 	Owing bool
 	// Rootless says that it came with nothing, and has found nobody to copy from.
 	Rootless bool
+	// Unsettled says that it may yet turn out to lack any number of records.
+	Unsettled bool
 	// Radius is how far from itself it holds records.
 	Radius keyspace.Distance
 	// Parts cover the scope in order, each starting where the last one ended.
 	Parts []Part
+	// Listed are the first of the versions that Naming asks for, and More says that there are others.
+	Listed []Listing
+	More   bool
 }
 
 // A Part is the fingerprint of the copies in a stretch that ends at Last.
@@ -87,6 +94,9 @@ const (
 	MaxOffered = 48
 	// OfferRoom is the bytes that its copies may take.
 	OfferRoom = MaxDatagram - 128
+
+	// ListingSize is the bytes that one Listing takes.
+	ListingSize = 22
 
 	offeredSize = 16
 )
@@ -165,6 +175,9 @@ func (a Place) Compare(b Place) int {
 	}
 	return cmp.Compare(a.Owner, b.Owner)
 }
+
+// Has reports whether p is in s.
+func (s Span) Has(p Place) bool { return p.Compare(s.First) >= 0 && p.Compare(s.Last) <= 0 }
 
 // After returns the part of s that follows p, if p is in s and is not its end.
 func (s Span) After(p Place) (Span, bool) {

@@ -159,10 +159,10 @@ func (c *courier) draw(beyond keyspace.Ball, wanted func(*storage.Copy) bool) (d
 	return drawn, n > 0
 }
 
-// called takes a member that is catching up on the keys in a scope, and reports whether any of those have yet to reach their homes.
-func (c *courier) called(by identity.ID, scope wire.Scope) (owing bool) {
+// called takes a member that is catching up on the keys in a scope. It reports whether any copies of those may have yet to reach their homes, and returns the first n.
+func (c *courier) called(by identity.ID, scope wire.Scope, n int) (owed []wire.Listing, owing bool) {
 	if !c.ready() {
-		return false
+		return nil, c.keptRecords() // It has just started, and cannot tell yet.
 	}
 	// If it has fallen behind since its last call it may have lost its disk, and what it acknowledged with it.
 	account, _ := c.accounts.Get(by.Key)
@@ -180,8 +180,10 @@ func (c *courier) called(by identity.ID, scope wire.Scope) (owing bool) {
 		if h.Held, h.Declined = h.Held&^lost, h.Declined&^lost; !c.due(stray) {
 			continue
 		}
-		due, owing = true, owing || h.Held == 0 || bits.OnesCount16(h.Held) < findableAt && c.advancing
-		if owing && lost == 0 {
+		if due = true; len(owed) < n && scope.Has(stray.Place()) && (h.Held == 0 || bits.OnesCount16(h.Held) < findableAt && c.advancing) {
+			owed = append(owed, stray.Listing())
+		}
+		if len(owed) == n && lost == 0 {
 			break
 		}
 	}
@@ -192,7 +194,7 @@ func (c *courier) called(by identity.ID, scope wire.Scope) (owing bool) {
 		c.advancing = true
 		c.begin()
 	}
-	return owing
+	return owed, len(owed) > 0
 }
 
 // ready reports whether the peer knows which of its copies are strays, and where they belong.

@@ -69,10 +69,9 @@ func TestANewcomerIsUnsureThoughAHolderHasMissedItsRollCall(t *testing.T) {
 			serve(q)
 		}
 	}
-	if s.Advance(time.Minute); missed == 0 {
-		t.Fatal("the holder was not called")
+	if s.Advance(time.Minute); missed == 0 || s.joiner.Duty(s.point) != storage.Unsure {
+		t.Errorf("the holder has missed %d calls, and the newcomer has duty %d", missed, s.joiner.Duty(s.point))
 	}
-	s.expectDenial(t)
 }
 
 func TestANewcomerIsUnsureThroughAHandOverOfElevenMinutes(t *testing.T) {
@@ -84,16 +83,15 @@ func TestANewcomerIsUnsureThroughAHandOverOfElevenMinutes(t *testing.T) {
 	s.expectDenial(t)
 }
 
-// To the newcomer the liar looks just like the holder in the test above.
-func TestOneLiarLeavesANewcomerUnsureOnlyBriefly(t *testing.T) {
+// To the newcomers the liar looks just like the only holder of a large library.
+func TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly(t *testing.T) {
 	s := newScene(10)
-	s.settle(s.nodes[2:])
-	s.nodes[1].Serve = rpctest.Always(&wire.Compared{CaughtUp: true, Owing: true})
-	h := s.start(s.nodes[0])
+	s.nodes[0].Serve = rpctest.Always(boast(0))
+	home := s.startAll(s.nodes[1:])
 	s.Advance(9 * time.Minute)
-	knownbug.Shows(t, "K1", h.Duty(s.point) == storage.Unsure, "after 9 minutes, one liar still keeps a newcomer from saying that a key has nothing")
-	if s.Advance(2 * time.Minute); h.Duty(s.point) != storage.Replica {
-		t.Errorf("after 11 minutes it has duty %d", h.Duty(s.point))
+	knownbug.Shows(t, "K1", unsureOf(home, s.point) == len(home), "after 9 minutes, one liar still keeps a home of newcomers from saying that a key has nothing")
+	if s.Advance(2 * time.Minute); unsureOf(home, s.point) > 0 {
+		t.Errorf("after 11 minutes %d are unsure", unsureOf(home, s.point))
 	}
 }
 
@@ -116,17 +114,4 @@ func TestANeighbourWhoPosesAsCatchingUpLeavesRefillsForThoseWhoAre(t *testing.T)
 	}
 	taken, left := allowances(liar), allowances(honest)
 	knownbug.Shows(t, "K1", taken >= 15 && left == 1, fmt.Sprintf("the liar got %d allowances, and a member who is catching up then got %d", taken, left))
-}
-
-func TestANewcomerWaitsForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
-	s := newScene(10)
-	s.settle(s.nodes[2:])
-	s.nodes[1].Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
-	h := s.start(s.nodes[0])
-	s.Advance(30 * time.Second)
-	s.nodes[1].Serve = rpctest.Always(&wire.Compared{CaughtUp: true, Owing: true})
-	s.Advance(30 * time.Second)
-	if h.Duty(s.point) != storage.Unsure {
-		t.Error("it speaks for keys that a holder has yet to hand over")
-	}
 }

@@ -127,7 +127,7 @@ func (c *courier) send(p *parcel) {
 
 // next returns a request for the first n copies of p, and about how many bytes it takes.
 func (p *parcel) next() (_ wire.Request, n, size int) {
-	const headers, listing = 160, 22
+	const headers = 160
 	if p.plain {
 		return &wire.Store{Record: p.copies[0].Record, Home: p.copies[0].Home}, 1, 2*headers + wire.RecordSize(p.copies[0].Record)
 	}
@@ -135,7 +135,7 @@ func (p *parcel) next() (_ wire.Request, n, size int) {
 	for _, c := range p.copies {
 		switch more := 2 + wire.RecordSize(c.Record); {
 		case !p.wanted:
-			offer.Listed, size = append(offer.Listed, c.Listing()), size+listing
+			offer.Listed, size = append(offer.Listed, c.Listing()), size+wire.ListingSize
 		case size+more > wire.OfferRoom:
 			return offer, n, headers + size
 		default:

@@ -53,8 +53,8 @@ func (r *Repairer) drive(with wire.Contact, s *Session, done func(Outcome)) {
 			} else if pulled, ok := rpc.BodyOf[*wire.Pulled](reply); ok && !comparing {
 				r.takePulled(s, request.(*wire.Pull), pulled, with)
 				r.noteTakingPart(with, s.outcome)
-			} else if refusal, ok := rpc.BodyOf[*wire.Refusal](reply); ok && refusal.Reason == wire.Busy {
-				s.Busy()
+			} else if busy(reply) {
+				s.Busy(request)
 			} else {
 				s.Failed()
 			}

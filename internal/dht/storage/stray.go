@@ -46,5 +46,11 @@ func (s *Store) Handover(l wire.Listing) *Handover {
 	return nil
 }
 
+// Lacks reports whether s has neither a version nor a newer one.
+func (s *Store) Lacks(l wire.Listing) bool {
+	c := s.copies.find(l.Place)
+	return c == nil || c.Record.Seq() < l.Seq
+}
+
 // Listing returns c's place and version.
 func (c *Copy) Listing() wire.Listing { return wire.Listing{Place: c.Place(), Seq: c.Record.Seq()} }

@@ -68,6 +68,17 @@ func (v View) Versions(span wire.Span) (known []wire.Known) {
 	return known
 }
 
+// List returns the first n versions in span.
+func (v View) List(span wire.Span, n int) (listed []wire.Listing) {
+	for c := range v.copies(span) {
+		if len(listed) == n {
+			break
+		}
+		listed = append(listed, c.Listing())
+	}
+	return listed
+}
+
 // Lacking returns the copies in span that have does not list, and that are not older than is Known, within room bytes.
 // It also reports whether have lists any that this end lacks.
 func (v View) Lacking(span wire.Span, have []uint32, room int) (pulled *wire.Pulled, behind bool) {

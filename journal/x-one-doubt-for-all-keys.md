@@ -1,0 +1,32 @@
+# After faults, members were unsure of all their keys for minutes
+
+The fixes of [K1](k1-stranded-copies.md) and [K4](k4-serving-before-catching-up.md) caused this.
+
+**Found by** the audit, and by the tester who checked a record of requests against the promises, on real processes.
+
+**How it showed.** In `storms` (seed 61), between outages, half of the lookups of absent keys timed out, and a third of the walks through pages. Members were unsure for about 100 s after 18 of 50 had been paused. No answer was wrong.
+
+**Cause.** A build that logged every member's doubts had up to 90% of them unsure after each storm, and over half for 30 to 60 s. Nearly all were waiting for a holder that had said that it owed copies.
+
+- A holder said so for any copy that three members had not acknowledged. After a fault every holder has some, and nearly all are at their homes already.
+- The member could not see that, since it was told only yes or no. One yes made it unsure of every key.
+- It asked its dozens of holders one after another, with pauses of up to 10 s.
+
+A second cause was in [K9's fix](k9-polls-after-a-collapse.md). A member that was catching up said that it had something under a key even if that was a withdrawal, or what the reader had already. In a home that had mostly left, each newcomer made lookups time out.
+
+**Fix.** `replication/creditor.go` replaces the rules about holders who are busy, silent or back again with one: **a holder has to name what it has.**
+
+- A call can ask for the versions that are owed, 48 at a time. A neighbour that refuses a `Pull` is asked for those in that span. The member is unsure of the keys of those that it lacks, for up to 10 minutes, and silence does not end that.
+- It goes on through the list for as long as it has most of it, and asks all holders side by side. Once it lacks 48 it stops, and is unsure of the keys that the list has not reached.
+- That wider doubt is all that a liar can use. So a member has none if most of its neighbours are settled, and says in its comparisons whether it is itself. Otherwise it lasts a minute at most, or 10 for a newcomer.
+- A member that missed the roll call is called again, and so is one whose radius has shrunk since, or that offers what the member lacks. A holder that has just restarted says that it may owe.
+- A member that is catching up speaks only of live records that the reader has not named.
+
+Keeping acknowledgements on disk lost on paper. It mends only a restart, and a home may have lost its own disks meanwhile. Asking the member what it has is right in both cases.
+
+**Tests.** `replication/creditor_test.go`, `TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted` and `TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole`.
+
+**Cost.** A flag in `Compare`, and two flags and a list in `Compared`, which the release before ignores. Each member that catches up reads 22 bytes for each copy that it is owed. Members who miss a roll call get three more calls, and from a newcomer in a new home about eight.
+If the only holder leaves for good in the middle of a hand-over, its newcomers time out on absent keys for the rest of their first 10 minutes.
+
+**What is left.** Where most of a home is new, one liar who names versions that never come keeps it unsure for 10 minutes. It looks exactly like the only holder of a large library. `TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly` is expected to fail on that.
