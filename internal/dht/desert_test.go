@@ -71,6 +71,24 @@ func TestARecordIsNotCalledMissingWhileItsLastHolderCatchesUp(t *testing.T) {
 	d.reader.expect(content(1))
 }
 
+func TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	newcomer := d.doomed[0]
+	d.nodes[0].save(provide(1))
+	d.nodes[0].save(Intent{Key: content(1), Withdraw: true})
+	kill(d.doomed[1:])
+	for range 8 {
+		d.reader.find(content(0))
+		d.run(5 * time.Second)
+	}
+	d.repeat(50*time.Millisecond, newcomer.repairer.FallBehind)
+	if r := d.reader.find(content(0)); len(r.Records) != 1 || r.Next.After != 0 {
+		t.Errorf("the lookup gave %d records, the cursor %v and error %v", len(r.Records), r.Next, r.Err)
+	}
+	d.reader.expect(content(1))
+}
+
 func TestAVoteThatLiarsKeepOpenLeavesPollsToNoticeACollapse(t *testing.T) {
 	t.Parallel()
 	d := newDesert(t)
