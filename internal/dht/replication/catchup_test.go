@@ -253,3 +253,34 @@ func TestALiarCannotRenewADoubtWhenARadiusGrows(t *testing.T) {
 		t.Errorf("it has duty %d for a key that it has held all along, or has not caught up on the rest", h.Duty(h.Position))
 	}
 }
+
+func TestANeighbourWhoPosesAsCatchingUpLeavesRefillsForThoseWhoAre(t *testing.T) {
+	s := newScene(20)
+	h, liar, honest := s.settle(s.nodes[:1])[0], s.nodes[1], s.nodes[2]
+	for _, node := range s.nodes[1:] {
+		node.Serve = rpctest.Always(&wire.Compared{CaughtUp: true})
+	}
+	s.library(100, h)
+	// allowances pulls for as long as anything comes, and returns how many allowances that was.
+	allowances := func(asker *rpctest.Node) int {
+		pull, pulled := &wire.Pull{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}, CatchingUp: true}, 0
+		for range 1000 {
+			if reply, ok := asker.Ask(h.Node, pull).(*wire.Pulled); ok {
+				pulled += len(reply.Copies) * len(s.record.Signed())
+			}
+		}
+		return pulled / minAllowance
+	}
+	if taken, left := allowances(liar), allowances(honest); left < 5 {
+		t.Errorf("the liar got %d allowances, and a member who is catching up then got %d", taken, left)
+	}
+}
+
+func TestAHomeThatHasLostItsDisksGetsTheWholeStoreOfItsLastHolder(t *testing.T) {
+	s := newCappedScene(24)
+	last, home := s.settle(s.nodes[:1])[0], s.startAll(s.nodes[1:])
+	records := s.library(3000, last)
+	if s.Advance(3 * time.Minute); missing(home, records) > 0 || unsureOf(home, s.point) > 0 || !home[0].CaughtUp() {
+		t.Errorf("%d copies are missing, and %d members are unsure", missing(home, records), unsureOf(home, s.point))
+	}
+}

@@ -1,14 +1,12 @@
 package replication
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
-	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -93,25 +91,4 @@ func TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly(t *testing.T) {
 	if s.Advance(2 * time.Minute); unsureOf(home, s.point) > 0 {
 		t.Errorf("after 11 minutes %d are unsure", unsureOf(home, s.point))
 	}
-}
-
-func TestANeighbourWhoPosesAsCatchingUpLeavesRefillsForThoseWhoAre(t *testing.T) {
-	s := newScene(20)
-	h, liar, honest := s.settle(s.nodes[:1])[0], s.nodes[1], s.nodes[2]
-	for _, node := range s.nodes[1:] {
-		node.Serve = rpctest.Always(&wire.Compared{CaughtUp: true})
-	}
-	s.library(100, h)
-	// allowances pulls for as long as anything comes, and returns how many allowances that was.
-	allowances := func(asker *rpctest.Node) int {
-		pull, pulled := &wire.Pull{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}, CatchingUp: true}, 0
-		for range 1000 {
-			if reply, ok := asker.Ask(h.Node, pull).(*wire.Pulled); ok {
-				pulled += len(reply.Copies) * len(s.record.Signed())
-			}
-		}
-		return pulled / minAllowance
-	}
-	taken, left := allowances(liar), allowances(honest)
-	knownbug.Shows(t, "K1", taken >= 15 && left == 1, fmt.Sprintf("the liar got %d allowances, and a member who is catching up then got %d", taken, left))
 }
