@@ -28,9 +28,11 @@ and at most 8 times its size. Acknowledgements are not on disk, so a restart lis
 Simulated, together with the fixes of K4 and K10, a member's repair went from 126 to 148 B/s in `long-day` (300 peers, two hours). In `mass-failure` (10 lookups a second) it went from 527 to 694 B/s, against a bound of 500 that was already missed.
 Lookups were no slower in either.
 
+A neighbour who posed as catching up took all that is kept for those who are. Each now takes no more than it leaves (`TestANeighbourWhoPosesAsCatchingUpLeavesRefillsForThoseWhoAre`). Several liars still leave little,
+and a member that is then refused is unsure of what it has not got.
+
 **What is left.** At the default cap one holder moves about 200 short records a second, so the only holder of 80,000 needs 7 minutes. A new home that is beyond the holder's 112 nearest members, and did not join through it, is not told
 that copies are on their way, and says "not found" until the first sweep has reached it. If one of many such homes later loses every disk at once, it may be minutes before the holder happens to ask there.
 
-So does one whose holder takes over 10 minutes. Waiting longer would help a liar just as much, and one can already keep [a home of newcomers](x-one-doubt-for-all-keys.md) unsure for those 10 minutes. A home that restarts in the middle of a long hand-over waits only a minute more.
-A neighbour who poses as catching up takes all that is kept for those who are: 20 allowances among 20 members, which leaves an honest one only its own.
+So does one whose holder takes over 10 minutes. Waiting longer would help a liar just as much, and one can already keep [a home of newcomers](x-one-doubt-for-all-keys.md) unsure for those 10 minutes. Members who were not new wait only a minute for what has not been named.
 The tests in `replication/limits_test.go` show these, and are expected to fail. They stall the hand-over by refusing its offers, and not with a large library.

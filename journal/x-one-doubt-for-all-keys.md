@@ -20,13 +20,14 @@ A second cause was in [K9's fix](k9-polls-after-a-collapse.md). A member that wa
 - It goes on through the list for as long as it has most of it, and asks all holders side by side. Once it lacks 48 it stops, and is unsure of the keys that the list has not reached.
 - That wider doubt is all that a liar can use. So a member has none if most of its neighbours are settled, and says in its comparisons whether it is itself. Otherwise it lasts a minute at most, or 10 for a newcomer.
 - A member that missed the roll call is called again, and so is one whose radius has shrunk since, or that offers what the member lacks. A holder that has just restarted says that it may owe.
+- A newcomer that lacks much notes on its disk until when it is one, so a restart does not cut its wait short.
 - A member that is catching up speaks only of live records that the reader has not named.
 
 Keeping acknowledgements on disk lost on paper. It mends only a restart, and a home may have lost its own disks meanwhile. Asking the member what it has is right in both cases.
 
 **Tests.** `replication/creditor_test.go`, `TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted` and `TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole`.
 
-**Cost.** A flag in `Compare`, and two flags and a list in `Compared`, which the release before ignores. Each member that catches up reads 22 bytes for each copy that it is owed. Members who miss a roll call get three more calls, and from a newcomer in a new home about eight.
+**Cost.** A flag in `Compare`, and two flags and a list in `Compared`, and one entry on disk, all of which the release before ignores. Each member that catches up reads 22 bytes for each copy that it is owed. Members who miss a roll call get three more calls, and from a newcomer in a new home about eight.
 If the only holder leaves for good in the middle of a hand-over, its newcomers time out on absent keys for the rest of their first 10 minutes.
 
 **What is left.** Where most of a home is new, one liar who names versions that never come keeps it unsure for 10 minutes. It looks exactly like the only holder of a large library. `TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly` is expected to fail on that.

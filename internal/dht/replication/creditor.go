@@ -2,8 +2,10 @@ package replication
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
@@ -28,6 +30,26 @@ type creditor struct {
 	debts []*debt
 	// until is when versions that have not been named stop counting.
 	until time.Time
+	// newUntil is on disk. It is set once a holder has shown the peer, as a newcomer, that it lacks many records.
+	newUntil time.Time
+}
+
+// newKey is where newUntil is, in Unix milliseconds. Earlier releases ignore it.
+const newKey = "new-until"
+
+// Entries returns what r has on disk.
+func (r *Repairer) Entries() []disk.Entry {
+	if r.creditor.newUntil.IsZero() {
+		return nil
+	}
+	return []disk.Entry{{Shelf: disk.Peers, Key: newKey, Value: strconv.FormatInt(r.creditor.newUntil.UnixMilli(), 10)}}
+}
+
+// Restore takes the entries of an earlier life, by key. A newcomer that restarts in the middle of a hand-over is a newcomer still.
+func (r *Repairer) Restore(saved map[string]string) {
+	if millis, err := strconv.ParseInt(saved[newKey], 10, 64); err == nil {
+		r.creditor.newUntil = r.env.Now().Add(min(time.UnixMilli(millis).Sub(r.env.Now()), longDoubt))
+	}
 }
 
 // A debt is what one holder may have for the peer.
@@ -83,7 +105,7 @@ func (c *creditor) open(this *round, outvoted bool) {
 	case c.everywhere(this, func(n count) bool { return 2*n.settled > n.through+n.pending }):
 		lasts = 0
 	case c.newcomer():
-		lasts = max(lasts, longDoubt-c.env.Since(c.catchUp.started))
+		lasts = max(lasts, c.newFor())
 	}
 	c.until = c.env.Now().Add(lasts)
 	for _, a := range this.neighbours {
@@ -157,10 +179,15 @@ func (c *creditor) debtOf(holder wire.Contact) *debt {
 	return nil
 }
 
-// newcomer reports whether the peer has lately started with nothing.
-func (c *creditor) newcomer() bool {
-	return !c.keptRecords() && c.env.Since(c.catchUp.started) < longDoubt
+// newFor returns for how much longer the peer counts as having lately started with nothing.
+func (c *creditor) newFor() time.Duration {
+	if c.keptRecords() {
+		return c.newUntil.Sub(c.env.Now())
+	}
+	return longDoubt - c.env.Since(c.catchUp.started)
 }
+
+func (c *creditor) newcomer() bool { return c.newFor() > 0 }
 
 // grace is how long a holder has to name something. One that hands over to a whole home of newcomers is overloaded by them.
 func (c *creditor) grace() time.Duration {
@@ -196,6 +223,10 @@ func (c *creditor) pursue(d *debt) {
 	d.fruitless++
 	c.compare(d, func() {
 		c.askForStrays(d, func() {
+			if len(d.shared.named)+len(d.strays.named) >= wire.MaxOffered && c.newcomer() && !c.env.Now().Before(c.newUntil) {
+				c.newUntil = c.env.Now().Add(c.newFor())
+				c.Save(c.Entries()[0])
+			}
 			c.env.Reset(&d.turn, min(max(c.env.Since(d.began)/4, pursuitGap), repairGap))
 		})
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
@@ -43,6 +44,11 @@ func newWave() *wave {
 	w := &wave{scene: newScene(70), stalled: true}
 	w.old, w.newcomers = w.settle(w.nodes[69:])[0], w.startAll(w.nodes[:69])
 	w.records = w.library(600, w.old)
+	w.stall()
+	return w
+}
+
+func (w *wave) stall() {
 	for _, h := range w.newcomers {
 		serve := h.Serve
 		h.Serve = func(q *rpc.Inquiry) {
@@ -53,7 +59,6 @@ func newWave() *wave {
 			}
 		}
 	}
-	return w
 }
 
 // denied counts the records that no newcomer has, and of whose keys most replicas are sure.
@@ -115,6 +120,22 @@ func TestNewcomersWaitForAHolderThatRestarts(t *testing.T) {
 	}
 	w.expectNoDenial(t, time.Minute)
 	w.expectEnd(t)
+}
+
+func TestNewcomersWhoRestartInTheMiddleOfAHandOverGoOnWaiting(t *testing.T) {
+	w := newWave()
+	saved := make([]map[string]string, len(w.newcomers))
+	for i, h := range w.newcomers {
+		h.Save = func(e disk.Entry) { saved[i] = map[string]string{e.Key: e.Value} }
+		h.give(w.record)
+	}
+	w.expectNoDenial(t, 30*time.Second)
+	for i, h := range w.newcomers {
+		w.newcomers[i] = w.restart(t, h)
+		w.newcomers[i].Restore(saved[i])
+	}
+	w.stall()
+	w.expectNoDenial(t, 3*time.Minute)
 }
 
 func TestNewcomersWaitForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
