@@ -97,7 +97,7 @@ func standing(p patient) *Finding {
 }
 
 func notJoined(p patient) *Finding {
-	if p.BootstrapPeers == 0 {
+	if p.BootstrapPeers == 0 && !p.KnowsOthers {
 		return &Finding{
 			"alone", levelNote, "Waiting for the first members",
 			"This node was given no bootstrap peers, so it waits for others to come to it.",

@@ -48,6 +48,7 @@ func TestDiagnosis(t *testing.T) {
 		{"no-peers", "lets UDP out", func(p *patient) { p.Role, p.Contacts, p.NetworkSize, p.Unsaved = lanternway.Joining, 0, 0, 100 }},
 		{"no-peers", "--listen :1", func(p *patient) { p.Role, p.listen = lanternway.Joining, netip.MustParseAddrPort("127.0.0.1:1") }},
 		{"alone", "lanternway invite", func(p *patient) { p.Role, p.BootstrapPeers = lanternway.Joining, 0 }},
+		{"no-peers", "No peer answers", func(p *patient) { p.Role, p.BootstrapPeers, p.KnowsOthers = lanternway.Joining, 0, true }},
 		{"no-peers other-network", "2 of its 3", objected(lanternway.Joining, lanternway.Objections{Asked: 3, Network: 2})},
 		{"no-peers other-version", "too old", objected(lanternway.Joining, lanternway.Objections{Asked: 3, Newer: 2, Older: 1})},
 		{"serving other-version", "too new", objected(lanternway.Serving, lanternway.Objections{Asked: 2, Older: 2})},
