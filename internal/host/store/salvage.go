@@ -5,12 +5,45 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
+	"os"
 
 	"github.com/lanternway/lanternway/internal/dht"
 )
 
+// sector is the least that a disk loses at a time, as the system shows it.
+const sector = 4096
+
+func readDamaged(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	return readAround(file, size)
+}
+
+// readAround returns a file with zeros for the sectors that cannot be read. If none can, it is the disk that is away.
+func readAround(file io.ReaderAt, size int64) (log []byte, failure error) {
+	log, some := make([]byte, size), false
+	for at := int64(0); at < size; at += sector {
+		if _, err := file.ReadAt(log[at:min(at+sector, size)], at); err != nil {
+			failure = err
+		} else {
+			some = true
+		}
+	}
+	if some {
+		return log, nil
+	}
+	return nil, failure
+}
+
 // salvage calls keep with each entry that the whole frames of a damaged log leave standing. Where a lost frame had
-// replaced or deleted an entry, the earlier one comes back, as it would from a backup.
+// replaced or deleted an entry, the earlier one comes back, as it would from a backup. It writes over log.
 func salvage(log []byte, keep func(dht.Entry)) error {
 	if len(log) < headSize {
 		return nil
@@ -19,7 +52,7 @@ func salvage(log []byte, keep func(dht.Entry)) error {
 	if err != nil {
 		h.seed = findSeed(log[headSize:])
 	}
-	whole := make([]byte, headSize, len(log))
+	whole := log[:headSize]
 	for rest := log[headSize:]; len(rest) > 0; {
 		if frame, ok := frameAt(rest); ok && binary.BigEndian.Uint32(frame) == crc32.Update(h.seed, castagnoli, frame[4:]) {
 			whole, rest = append(whole, frame...), rest[len(frame):]

@@ -93,7 +93,7 @@ func Open(dir string) (*Store, error) {
 
 // begin makes a log where there is none, with what can be salvaged of an earlier one.
 func (s *Store) begin() error {
-	old, err := os.ReadFile(s.path + damagedSuffix)
+	old, err := readDamaged(s.path + damagedSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.Replace(nil)
 	}
@@ -128,6 +128,9 @@ func (s *Store) Read(keep func(dht.Entry)) (err error) {
 	}
 	if was.end > 0 {
 		s.head = was // Whatever lies beyond is of a write that failed, and may be in the system's cache alone.
+	}
+	if failure, ok := errors.AsType[*fs.PathError](err); ok && failure.Op == "read" {
+		err = damage("a part of it cannot be read: " + failure.Err.Error())
 	}
 	if d, ok := errors.AsType[damage](err); ok {
 		return fmt.Errorf("%w: %w; check the disk, then move %s to %s and start again: the node keeps all that can still be read. "+

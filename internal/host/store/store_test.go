@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -307,5 +308,41 @@ func TestALogWithWholeEntriesIsPutInTheFirstReleasesFormAtOnce(t *testing.T) {
 	s := open(t, dir, model{{disk.Peers, "size"}: "7"})
 	if bytes.Contains(image(t, s), frame[frameHead:]) {
 		t.Error("the entry is still on the shelf where the first release would refuse it")
+	}
+}
+
+// A scratched file cannot be read at one place.
+type scratched struct {
+	*bytes.Reader
+	at int64
+}
+
+func (f scratched) ReadAt(b []byte, at int64) (int, error) {
+	if at <= f.at && f.at < at+int64(len(b)) {
+		return 0, syscall.EIO
+	}
+	return f.Reader.ReadAt(b, at)
+}
+
+func TestASectorThatCannotBeReadCostsOnlyItsFrames(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	entries := []dht.Entry{{Key: "a", Value: "first"}, {Key: "b", Value: strings.Repeat("x", 3*sector)}, {Key: "c", Value: "third"}}
+	for _, e := range entries {
+		check(t, s.Write([]dht.Entry{e}))
+	}
+	whole := image(t, s)
+	log, err := readAround(scratched{bytes.NewReader(whole), headSize + sector}, int64(len(whole)))
+	check(t, err)
+	var kept []dht.Entry
+	check(t, salvage(log, func(e dht.Entry) { kept = append(kept, e) }))
+	if !(model{}).with([]dht.Entry{entries[0], entries[2]}).is(kept) {
+		t.Errorf("%d entries are left", len(kept))
+	}
+}
+
+func TestAStoreThatCannotBeReadGetsTheAdviceToSalvageIt(t *testing.T) {
+	s := &Store{path: t.TempDir()} // A folder opens as a file does, and fails at every read.
+	if err := s.Read(func(dht.Entry) {}); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), damagedSuffix) {
+		t.Errorf("got %v", err)
 	}
 }
