@@ -186,6 +186,17 @@ func TestARestartKeepsTheListsAndDoesNotRelyOnThemYet(t *testing.T) {
 	}
 }
 
+func TestAnEarlierReleaseIsLeftSomeMembersToJoinThrough(t *testing.T) {
+	m, _ := complete(rpctest.New(1), 300)
+	entries, again := saved(NewBook(m.env, m, nil, nil)), NewBook(m.env, NewMembers(m.env, m.families), nil, nil)
+	if contacts, _ := wire.ParseContacts([]byte(entries[oldKey])); len(contacts) < bookSize/4-1 {
+		t.Errorf("it would remember %d peers", len(contacts))
+	}
+	if err := again.Restore(entries); err != nil || len(again.old) > 0 {
+		t.Errorf("this release takes %d of them for lost: %v", len(again.old), err)
+	}
+}
+
 func TestAPeerThatHasLearnedNothingWritesNothingAndDamageIsAnError(t *testing.T) {
 	_, m, chain := pair()
 	book := NewBook(m.env, m, nil, nil)

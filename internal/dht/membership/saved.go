@@ -41,7 +41,7 @@ func (b *Book) Entries() []disk.Entry {
 	turnPage := func() {
 		entries, page = append(entries, disk.Entry{Shelf: disk.Peers, Key: pageKey(len(entries)), Value: string(page)}), page[:0]
 	}
-	for _, c := range slices.Concat(b.old, b.sample(b.seeds, max(bookSize/4-m.Zone.Len(), 0))) {
+	for _, c := range slices.Concat(b.old, b.sample(b.seeds, max(bookSize/4-m.Zone.Len(), 0)), m.spread(bookSize/4)) {
 		old = c.Append(old)
 	}
 	for _, r := range []*Roster{&m.Lapsed, &m.Column.Roster, &m.Zone.Roster} {
@@ -66,6 +66,17 @@ func (b *Book) Entries() []disk.Entry {
 		disk.Entry{Shelf: disk.Peers, Key: waitedKey, Value: waited},
 		disk.Entry{Shelf: disk.Peers, Key: oldKey, Value: string(old)},
 	)
+}
+
+// spread returns up to n members from all over the zone. They are for a release that reads only the old contacts.
+func (m *Members) spread(n int) (contacts []wire.Contact) {
+	n = min(n, m.Zone.Len())
+	for i := range n {
+		if c, usable := m.Contact(m.Zone.Nth(i * m.Zone.Len() / n)); usable && c.Key != m.env.Self.Key {
+			contacts = append(contacts, c)
+		}
+	}
+	return contacts
 }
 
 const introduced = " introduced"
@@ -99,6 +110,10 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 		}
 	}
 	b.members.fill(members)
+	b.old = slices.DeleteFunc(b.old, func(c wire.Contact) bool {
+		e, listed := b.members.Zone.Get(c.Position)
+		return listed && e.ID() == c.ID
+	})
 	b.keep(b.members.sweep())
 	passes, _ := strconv.Atoi(saved[passesKey]) // Without it the lists are compared afresh.
 	b.members.Zone.passes, b.members.Column.passes = passes, passes
