@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
@@ -16,7 +17,7 @@ import (
 )
 
 // invitedPeers is how many other members an invitation names. If a fifth of the members are
-// fake, all of them are in one invitation of 15,000. Each adds about 80 characters to the link.
+// fake, all of them are in one invitation of 15,000. Each address adds about 80 characters to the link.
 const invitedPeers = 6
 
 // Invite returns n's network for a newcomer, with Peers that have just answered: n itself, if strangers
@@ -45,13 +46,35 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 }
 
 // answering looks up a random key, and returns some of the other members that answered.
-func (n *Node) answering(ctx context.Context) (peers []Contact) {
+func (n *Node) answering(ctx context.Context) []Contact {
 	lookup := n.driver.Lookup(ctx, dht.Query{Key: record.ProvidersOf([]byte(rand.Text())), Explain: true}, nil)
+	var members []invitee
 	for _, i := range mathrand.Perm(len(lookup.Steps)) {
-		step := lookup.Steps[i]
-		c := contactAt(step.Contact.Key, step.Contact.Addr)
-		if step.Outcome.Answered() && c.Key != n.key && !slices.Contains(peers, c) && len(peers) < invitedPeers {
-			peers = append(peers, c)
+		if step := lookup.Steps[i]; step.Outcome.Answered() && step.Contact.Key != n.key {
+			m := invitee{key: step.Contact.Key, addr: step.Contact.Addr}
+			n.driver.Inspect(func(p *dht.Peer, _ time.Time) { m.also = p.AlsoAt(step.Contact) })
+			members = append(members, m)
+		}
+	}
+	return choosePeers(members)
+}
+
+// An invitee is a member that has answered at addr, and may have announced an address in the other IP version.
+type invitee struct {
+	key        PeerKey
+	addr, also netip.AddrPort
+}
+
+// choosePeers returns the first few members, at all of their addresses, since a newcomer may have only one IP
+// version. If none of those has both, it adds the first who has.
+func choosePeers(members []invitee) (peers []Contact) {
+	chosen, both := 0, false
+	for _, m := range members {
+		if slices.ContainsFunc(peers, func(c Contact) bool { return c.Key == m.key }) || chosen >= invitedPeers && (both || !m.also.IsValid()) {
+			continue
+		}
+		if peers, chosen = append(peers, contactAt(m.key, m.addr)), chosen+1; m.also.IsValid() {
+			peers, both = append(peers, contactAt(m.key, m.also)), true
 		}
 	}
 	return peers

@@ -251,6 +251,9 @@ func TestTheOnlyMemberWithIPv6FollowsItsMachinesAddress(t *testing.T) {
 		}
 	}
 	expect("at first")
+	if also := w.nodes[1].AlsoAt(n.contact); also != n.also {
+		t.Errorf("an invitation would name it at %v too", also)
+	}
 	n.also = publicV6(100)
 	n.becomes(Serving, n.contact.Addr, n.also)
 	expect("after a move")

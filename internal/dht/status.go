@@ -126,6 +126,14 @@ func (p *Peer) Status(now time.Time) Status {
 // Contacts yields the members that the peer lists and would ask.
 func (p *Peer) Contacts() iter.Seq[wire.Contact] { return p.table.Contacts() }
 
+// AlsoAt returns the address that c has announced in its other IP version, if the peer lists one.
+func (p *Peer) AlsoAt(c wire.Contact) (addr netip.AddrPort) {
+	if e, listed := p.roll.Get(c.Position); listed && e.ID() == c.ID {
+		addr = e.Addrs()[wire.IPOf(c.Addr).Other()]
+	}
+	return addr
+}
+
 // Held yields the copies that the peer holds for others.
 func (p *Peer) Held() iter.Seq[storage.Copy] { return p.server.All() }
 
