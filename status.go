@@ -47,6 +47,8 @@ type Status struct {
 	Crowded  bool
 	// ClockAhead is how far the node's clock is ahead of most other peers'.
 	ClockAhead time.Duration
+	// ClockDoubted says that peers have refused that clock, or have yet to confirm it after a start or a sleep. The node publishes nothing meanwhile.
+	ClockDoubted bool
 	// Outdated says that most members have a network file with a [Raise] that this node's lacks.
 	Outdated bool
 	// Objections are from bootstrap peers of another network or version.
@@ -115,7 +117,7 @@ func (n *Node) Status() Status {
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections, KnowsOthers: s.KnowsOthers, Introduction: s.Introduction,
-		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap,
+		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap, ClockDoubted: s.ClockDoubted,
 		Unsent: n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
 	}
 	for purpose, sent := range s.Sent {

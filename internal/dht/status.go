@@ -42,6 +42,8 @@ type Status struct {
 	// peer's own neighbourhood is, or lately was.
 	Attacked int
 	Crowded  bool
+	// ClockDoubted says that the peer may not date what it signs by its clock.
+	ClockDoubted bool
 	// ClockAhead is how far the peer's clock is ahead of most others'.
 	ClockAhead time.Duration
 	// Outdated says that most members have a network file with a raise that the peer's lacks.
@@ -107,7 +109,7 @@ func (p *Peer) Status(now time.Time) Status {
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Lapsed: totals.Lapsed, Attacked: totals.Attacked, Queued: totals.Queued,
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(), KnowsOthers: p.roll.book.KnowsOthers(),
-		Introduction: p.roll.book.Introduction(),
+		Introduction: p.roll.book.Introduction(), ClockDoubted: !p.env.ClockVerdict().Usable(),
 	}
 	if s.Unheard = now.Sub(p.watch.heard); s.Role >= CatchingUp && !p.watch.visited.IsZero() {
 		s.Unheard = min(s.Unheard, now.Sub(p.watch.visited))

@@ -94,6 +94,8 @@ func (h *hand) left(now time.Time) time.Duration {
 	return h.Until.Sub(now)
 }
 
+func (h *hand) ended(now time.Time) bool { return h != nil && !h.Until.IsZero() && h.left(now) <= 0 }
+
 // A sent is an offer that the node has taken on.
 type sent struct {
 	Digest   uint64        `json:"digest"`

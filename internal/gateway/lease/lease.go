@@ -129,9 +129,11 @@ type Table struct {
 	file   file
 	// wall and awake are the node's clock and the monotonic one, as read together.
 	wall, awake time.Time
-	sweeper     *time.Timer
-	closed      bool
-	last        []multiaddr.Multiaddr // of the last lease
+	// leapt is when they last parted, by the monotonic one.
+	leapt   time.Time
+	sweeper *time.Timer
+	closed  bool
+	last    []multiaddr.Multiaddr // of the last lease
 }
 
 // Open returns the table that is kept in the file at path, and goes on with whatever it had left to do.
@@ -371,7 +373,7 @@ func (t *Table) now() time.Time {
 	if leap.Abs() < minLeap {
 		return now
 	}
-	t.wall, t.awake = now, awake
+	t.wall, t.awake, t.leapt = now, awake, awake
 	for _, e := range t.entries {
 		for i, h := range e.Leases {
 			e.Leases[i].Since, e.Leases[i].Until = h.Since.Add(leap), h.Until.Add(leap)

@@ -30,7 +30,8 @@ type slowNode struct {
 	public      string
 	maxLifetime time.Duration
 	// slept is how far its clock is ahead of the monotonic one.
-	slept time.Duration
+	slept   time.Duration
+	doubted bool
 	// hurried is the last key that it was asked to confirm first.
 	hurried lanternway.Key
 	offers  map[lanternway.Key]lanternway.Publication
@@ -111,7 +112,7 @@ func (n *slowNode) Published() (all []lanternway.Publication) {
 
 func (n *slowNode) Status() (s lanternway.Status) {
 	n.with(func() { s.Addresses = []netip.AddrPort{netip.MustParseAddrPort(n.public + ":7500")} })
-	n.with(func() { s.NetworkSize = n.members })
+	n.with(func() { s.NetworkSize, s.ClockDoubted = n.members, n.doubted })
 	return s
 }
 

@@ -23,6 +23,8 @@ const (
 	sweepPeriod = 15 * time.Second
 	// lag is how much longer than its claims a record may live, because it was signed a moment after they were read.
 	lag = 2 * time.Second
+	// noticeTime is long enough for the node to notice that its clock has leapt.
+	noticeTime = 10 * time.Second
 	// confirmGap is the time between two looks at an offer that the node has yet to confirm.
 	confirmGap = 500 * time.Millisecond
 )
@@ -68,9 +70,10 @@ func (t *Table) work(l *lane) {
 	for len(l.queue) > 0 && !t.closed {
 		e := l.queue[0]
 		t.dequeue(e)
-		if t.unconfirmed(e) {
-			t.node.Hurry(e.key)
-			t.dropLapsed(e, t.now())
+		if doubt := t.inDoubt(e, t.node.Status()); doubt || t.unconfirmed(e) {
+			if t.node.Hurry(e.key); !doubt {
+				t.dropLapsed(e, t.now())
+			}
 			time.AfterFunc(confirmGap, func() {
 				t.mu.Lock()
 				defer t.mu.Unlock()
@@ -80,7 +83,11 @@ func (t *Table) work(l *lane) {
 			})
 			continue
 		}
-		t.drop(e, t.strayed())
+		if t.drop(e, t.strayed()); e.Hand.ended(t.now()) {
+			e.Hand = nil
+			t.promise(e)
+		}
+		t.dropLapsed(e, t.now())
 		if t.take(e); e.Taken {
 			t.send(e)
 		} else {
@@ -98,6 +105,18 @@ func (t *Table) unconfirmed(e *entry) bool {
 	}
 	p, _ := t.offered(e.key)
 	return p.Unconfirmed && !p.Withdrawn
+}
+
+// inDoubt reports whether one of e's claims has run out by a clock that may be wrong. It can neither be ended nor published.
+func (t *Table) inDoubt(e *entry, status lanternway.Status) bool {
+	now := t.now()
+	if !status.ClockDoubted && time.Since(t.leapt) > noticeTime {
+		return false
+	}
+	if p, known := t.offered(e.key); !e.Taken && known && !p.Withdrawn && handOf(p, nil, now) == nil {
+		return true
+	}
+	return e.Hand.ended(now) || slices.ContainsFunc(e.Leases, func(h Held) bool { return !h.Until.After(now) })
 }
 
 // take makes the node's offer under e's key the table's business, unless no lease calls for that.
@@ -272,14 +291,14 @@ func (t *Table) sweep() {
 		if t.drop(e, strayed) {
 			t.publish(e)
 		}
-		if !e.idle() || t.inHand[e.key] > 0 {
+		if !e.idle() || t.inHand[e.key] > 0 || t.inDoubt(e, status) {
 			continue
 		}
 		if e.Hand != nil && e.Hand.Owed {
 			t.heed(e)
 		}
 		lapsed := t.dropLapsed(e, now)
-		if h := e.Hand; h != nil && !h.Until.IsZero() && h.left(now) <= 0 {
+		if e.Hand.ended(now) {
 			e.Hand, lapsed = nil, true
 			t.promise(e)
 		}

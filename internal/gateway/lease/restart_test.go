@@ -186,3 +186,34 @@ func TestALeaseThatHasLostItsVPNIsNotPublishedBeforeTheSweep(t *testing.T) {
 		node.expect(t, time.Minute)
 	})
 }
+
+func TestAClockThatIsFastAtAStartEndsNoClaim(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		once := lanternway.Offer{Addresses: addresses(server), Lifetime: 90 * time.Minute, Once: true}
+		table.Provide(t.Context(), key(0), once)
+		table.Provide(t.Context(), key(2), once)
+		table.Hold(key(0), onPort("1"))
+		table.Hold(key(1), onPort("1"))
+		time.Sleep(time.Minute)
+		table.Close()
+		node.with(func() { node.slept, node.doubted = 2*time.Hour, true })
+		table = crash(t, node, table)
+		table.Hold(key(0), onPort("1"))
+		table.Hold(key(2), onPort("1"))
+		time.Sleep(time.Minute)
+		table.Close()
+		node.with(func() { node.slept, node.doubted = 0, false })
+		table = crash(t, node, table)
+		table.Hold(key(1), onPort("1"))
+		time.Sleep(time.Minute)
+		for i := range 3 {
+			table.Release(key(i), Tracker, "1")
+		}
+		time.Sleep(time.Minute)
+		for i, want := range []string{"[" + server + "] true", "nothing", "[" + server + "] true"} {
+			if got := node.says(key(i)); got != want {
+				t.Errorf("under key %d the node says %s", i, got)
+			}
+		}
+	})
+}
