@@ -28,7 +28,7 @@ type Status struct {
 	KnowsOthers bool
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
-	// Unheard is for how long no other peer has been heard from.
+	// Unheard is for how long no other peer has answered.
 	Unheard time.Duration
 	// Held counts the live records held for others. HeldBytes also has those
 	// that are over, and are kept to contradict older versions.

@@ -281,6 +281,7 @@ func (p *Peer) startWatch() {
 		p.env.Reset(&w.pulse, rpc.Tick)
 		p.takePlace()
 		p.keepInTouch()
+		p.callBack()
 		p.warner.Review()
 		w.reoffer(p.env.Now(), p.ep, p.publisher)
 		p.publisher.Review(p.table.AnsweringSize)
@@ -302,6 +303,13 @@ func (p *Peer) keepInTouch() {
 		if c, listed := p.roll.ContactAt(position); listed {
 			p.ep.Call(&rpc.Job{Purpose: wire.ForTable}, c, &wire.Sync{Range: self}, rpc.ReplyWait, func(*wire.Packet) {})
 		}
+	}
+}
+
+// callBack tells a last member, whose clients answer, from one that hears requests and whose own datagrams do not get out.
+func (p *Peer) callBack() {
+	if p.Role() >= CatchingUp && p.env.Since(p.watch.visited) < rpc.Tick && p.link.CutOff(p.env.Now().Add(-offlineAfter/3)) {
+		p.link.Hail()
 	}
 }
 

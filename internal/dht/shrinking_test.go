@@ -54,6 +54,23 @@ func TestAMemberWhoseLinkIsDownSettlesNothing(t *testing.T) {
 	}
 }
 
+func TestAMemberThatIsCalledIsHeardOnlyIfItsDatagramsGetOut(t *testing.T) {
+	t.Parallel()
+	for _, mute := range []bool{false, true} {
+		w := newWorld(t, 10)
+		last := w.nodes[0]
+		w.addBehindNAT()
+		kill(w.nodes[1:10])
+		w.tap = func(from *node, _ Datagram) bool { return !mute || from != last }
+		w.run(2 * time.Minute)
+		for range 20 {
+			if w.run(7 * time.Second); last.Status(w.now).Unheard > offlineAfter != mute {
+				t.Fatalf("mute is %t, and it has heard nobody for %v", mute, last.Status(w.now).Unheard)
+			}
+		}
+	}
+}
+
 func TestTheLastMemberThatAClientStillReachesGoesOnServing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10)

@@ -25,7 +25,7 @@ type Status struct {
 	KnowsOthers bool
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
-	// Unheard is for how long no other peer has answered this one, nor asked it anything if it is a member.
+	// Unheard is for how long no other peer has answered this one.
 	Unheard time.Duration
 	// Held counts the live records held for others. HeldBytes also has those that
 	// are over and are kept to contradict older versions.
@@ -111,9 +111,7 @@ func (p *Peer) Status(now time.Time) Status {
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(), KnowsOthers: p.roll.book.KnowsOthers(),
 		Introduction: p.roll.book.Introduction(), ClockDoubted: !p.env.ClockVerdict().Usable(),
 	}
-	if s.Unheard = now.Sub(p.watch.heard); s.Role >= CatchingUp && !p.watch.visited.IsZero() {
-		s.Unheard = min(s.Unheard, now.Sub(p.watch.visited))
-	}
+	s.Unheard = min(now.Sub(p.watch.heard), now.Sub(p.ep.GotThrough))
 	for range p.Contacts() {
 		s.Contacts++
 	}
