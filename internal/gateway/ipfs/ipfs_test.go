@@ -131,7 +131,11 @@ func record(owner byte, addresses ...string) (r lanternway.Record) {
 func idOf(owner byte) string { return peerIDOf(lanternway.PeerKey{owner}).String() }
 
 func provideBody(id, keys, addresses string) string {
-	payload := fmt.Sprintf(`{"Keys":[%s],"AdvisoryTTL":60000000000,"ID":%q,"Addrs":[%s]}`, keys, id, addresses)
+	return provideBodyFor(id, keys, addresses, time.Minute)
+}
+
+func provideBodyFor(id, keys, addresses string, lifetime time.Duration) string {
+	payload := fmt.Sprintf(`{"Keys":[%s],"AdvisoryTTL":%d,"ID":%q,"Addrs":[%s]}`, keys, lifetime, id, addresses)
 	digest := sha256.Sum256([]byte(payload))
 	return fmt.Sprintf(`{"Providers":[{"Schema":"bitswap","Signature":"m%s","Payload":%s}]}`,
 		base64.RawStdEncoding.EncodeToString(ed25519.Sign(kuboKey, digest[:])), payload)
@@ -374,4 +378,38 @@ func TestAFilterSeesAllOfAnOwnersAddresses(t *testing.T) {
 	if got := ask(newRouter(t, node), "GET", "providers/"+dagCID+"?filter-addrs=quic-v1", ndjson, "").Body.String(); !strings.Contains(got, "quic-v1") {
 		t.Errorf("got %q", got)
 	}
+}
+
+func TestKuboIsSentBackToWaitWhileItsRoundMakesProgress(t *testing.T) {
+	for node, want := range map[*fakeNode]string{{takes: 10 * time.Second}: "[307 307 200]", {takes: time.Minute, failure: lanternway.ErrNotSaved}: "[503]"} {
+		synctest.Test(t, func(t *testing.T) {
+			rt, body := newRouter(t, node), provideBodyFor(kubo, strings.Join(cids(100), ","), "", 24*time.Hour)
+			var got []int
+			for query := ""; len(got) == 0 || query != ""; {
+				w, r, began := httptest.NewRecorder(), httptest.NewRequest("PUT", Path+"providers/"+query, strings.NewReader(body)), time.Now()
+				r.Header.Set("User-Agent", "kubo/0.38.0/")
+				if rt.ServeHTTP(w, r); time.Since(began) > time.Minute {
+					t.Errorf("a call took %v", time.Since(began))
+				}
+				got, query = append(got, w.Code), w.Header().Get("Location")
+			}
+			if fmt.Sprint(got) != want {
+				t.Errorf("got %v, want %s", got, want)
+			}
+		})
+	}
+}
+
+func TestARoundThatCameWhileTheNodeWasOffIsMadeUpForOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, keys := &fakeNode{}, cids(3)
+		rt := newRouter(t, node)
+		ask(rt, "PUT", "providers/", "", provideBodyFor(kubo, strings.Join(keys, ","), "", 24*time.Hour))
+		for i, want := range []int{3, 3, 0} {
+			time.Sleep(22*time.Hour + time.Minute)
+			if rt = New(node, rt.leases); leased(rt, keys) != want {
+				t.Errorf("after %d missed rounds %d leases are left", i+1, leased(rt, keys))
+			}
+		}
+	})
 }

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
@@ -26,6 +28,10 @@ const (
 	maxBody = 256 << 10
 	// provideTime is how long a call waits for its records to be saved. Their leases go on after that.
 	provideTime = 59 * time.Second
+	// A call that is sent back to wait on has waitsParameter, which counts that. Kubo follows nine redirects.
+	waitsParameter, maxWaits = "waits", 8
+	// kubosPeriod is how often Kubo asks for its leases, which last a day.
+	kubosPeriod = 22 * time.Hour
 )
 
 var errSlow = fmt.Errorf("%w: not all were saved in %v, and the node goes on with them", lanternway.ErrNotSaved, provideTime)
@@ -48,6 +54,8 @@ type provide struct {
 	keys      []lanternway.Key
 	addresses []multiaddr.Multiaddr
 	lifetime  time.Duration
+	// slack is as in a lease.
+	slack time.Duration
 }
 
 // provide answers once every record is saved, which also paces the caller.
@@ -69,11 +77,21 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(r.Context(), provideTime, errSlow)
 	defer cancel()
+	query, published := r.URL.Query(), rt.leases.Published(lease.Router)
+	waits, _ := strconv.ParseUint(query.Get(waitsParameter), 10, 8)
 	var results []provideResult
 	for _, p := range provides {
 		// Kubo pays no heed to the answer, so a lease may be longer than the network lets one record be.
 		p.lifetime = min(p.lifetime, max(rt.maxLifetime, lanternway.DefaultLifetime))
-		if err := rt.publish(ctx, p); err != nil {
+		p.slack = min(time.Duration(min(waits, maxWaits))*2*provideTime, p.lifetime/2)
+		switch err := rt.publish(ctx, p); {
+		// Kubo gives up its round at an error, and one of hundreds of keys takes minutes under the upload cap.
+		case errors.Is(err, errSlow) && isKubo(r) && waits < maxWaits && rt.leases.Published(lease.Router) > published:
+			query.Set(waitsParameter, fmt.Sprint(waits+1))
+			w.Header().Set("Location", "?"+query.Encode())
+			w.WriteHeader(http.StatusTemporaryRedirect)
+			return nil
+		case err != nil:
 			rt.carry(p)
 			return err
 		}
@@ -82,6 +100,8 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	send(w, http.StatusOK, "application/json", map[string]any{"ProvideResults": results})
 	return nil
 }
+
+func isKubo(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "kubo/") }
 
 func (s signedProvide) check() (p provide, err error) {
 	if s.Schema != "bitswap" {
@@ -129,7 +149,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	if err != nil {
 		return err
 	}
-	content := lease.Lease{Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Lifetime: p.lifetime}
+	content := lease.Lease{Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Lifetime: p.lifetime, Slack: p.slack}
 	whereabouts := content
 	whereabouts.Lifetime = max(p.lifetime, lanternway.DefaultLifetime)
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
@@ -183,6 +203,18 @@ func (rt *Router) carry(p provide) {
 		slack = 0 // It is a round, and not a file that has just been added.
 	}
 	rt.leases.Carry(lease.Router, p.id.String(), slack)
+}
+
+// carryMissed is carry for each program whose round may have come while the node was off. It does so
+// once, so a program that has gone is forgotten a day late.
+func (rt *Router) carryMissed() {
+	now, missed := rt.node.Now(), map[string]bool{}
+	for _, h := range rt.leases.Through(lease.Router) {
+		if h.Carried == 0 && now.Sub(h.Until.Add(-h.Lifetime)) >= kubosPeriod && !missed[h.Client] {
+			missed[h.Client] = true
+			rt.leases.Carry(lease.Router, h.Client, 0)
+		}
+	}
 }
 
 // makeRoom ends the leases on up to so many keys, among those that stand only because they were carried.

@@ -246,7 +246,7 @@ func (t *Table) Carry(d Door, client string, slack time.Duration) {
 	for _, e := range t.entries {
 		if at := slices.IndexFunc(e.Leases, whose.sameClient); at >= 0 {
 			h := &e.Leases[at]
-			if gain := now.Add(h.Lifetime).Sub(h.Until); gain > slack {
+			if gain := now.Add(h.Lifetime).Sub(h.Until); gain > slack && h.Until.After(now) {
 				h.Until, h.Carried = h.Until.Add(gain), h.Carried+gain
 				t.promise(e)
 				t.publish(e)
@@ -267,6 +267,25 @@ func (t *Table) On(key lanternway.Key, d Door) []Held {
 		return e.through(d)
 	}
 	return nil
+}
+
+// Through returns the leases through a door that have not run out, first the one that was heard from longest ago.
+func (t *Table) Through(d Door) (leases []Held) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.now()
+	for _, e := range t.entries {
+		leases = append(leases, slices.DeleteFunc(e.through(d), func(h Held) bool { return !h.Until.After(now) })...)
+	}
+	slices.SortFunc(leases, func(a, b Held) int { return a.Until.Add(-a.Lifetime).Compare(b.Until.Add(-b.Lifetime)) })
+	return leases
+}
+
+// Published counts the publishes that have succeeded for a door.
+func (t *Table) Published(d Door) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.lanes[d].published
 }
 
 // Crowd returns the leases on each key through a door if that is full, and otherwise nothing.

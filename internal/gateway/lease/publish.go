@@ -33,6 +33,8 @@ const (
 type lane struct {
 	queue   []*entry
 	workers int
+	// published counts their successes.
+	published int
 }
 
 // publish has e published as it will be by then. A key has one publish at a
@@ -203,6 +205,9 @@ func (t *Table) send(e *entry) {
 		e.waiting = append(outcomes, e.waiting...)
 		t.publish(e)
 		return
+	}
+	if err == nil || errors.Is(err, lanternway.ErrFewHolders) {
+		t.lanes[cmp.Or(e.door, Tracker)].published++
 	}
 	t.settle(e, offer, now, public, err)
 	t.writeSoon()
