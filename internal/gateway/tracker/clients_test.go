@@ -89,6 +89,22 @@ func TestDownloaderThatCameFirstHearsOfItsSeederWithinAMinute(t *testing.T) {
 	}
 }
 
+func TestAWatchOutlastsARestart(t *testing.T) {
+	swarmStory(t, time.Minute, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
+		ask(t, tracker, 0, starved+"&event=started")
+		tracker.starved.end(fmt.Sprintf("%020d", 0), tracker.leases.On(numbered(0), lease.Tracker)[0].Client)
+		again := New(node, tracker.leases)
+		again.starved.mu.Lock()
+		defer again.starved.mu.Unlock()
+		if len(again.starved.watches) != 1 {
+			t.Error("the download is no longer watched")
+		}
+		for _, w := range again.starved.watches {
+			w.stop() // It would dial for real.
+		}
+	})
+}
+
 func TestWatchEnds(t *testing.T) {
 	for next, want := range map[string]int32{
 		"left=0&event=completed": 2, "left=50&downloaded=50": 2, starved + "&event=stopped": 1,
