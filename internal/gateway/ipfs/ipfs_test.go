@@ -386,7 +386,7 @@ func TestKuboIsSentBackToWaitWhileItsRoundMakesProgress(t *testing.T) {
 			rt, body := newRouter(t, node), provideBodyFor(kubo, strings.Join(cids(100), ","), "", 24*time.Hour)
 			var got []int
 			for query := ""; len(got) == 0 || query != ""; {
-				w, r, began := httptest.NewRecorder(), httptest.NewRequest("PUT", Path+"providers/"+query, strings.NewReader(body)), time.Now()
+				w, r, began := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, Path+"providers/"+query, strings.NewReader(body)), time.Now()
 				r.Header.Set("User-Agent", "kubo/0.38.0/")
 				if rt.ServeHTTP(w, r); time.Since(began) > time.Minute {
 					t.Errorf("a call took %v", time.Since(began))
