@@ -7,7 +7,7 @@
 **Cause.** Polls draw the members who are live by the peer's own clock. By a fast one, all who have the right time have lapsed. So the clock on trial picked its own voters.
 
 **Fix.** The polls' verdict is enough to erase by only if the live members outnumber the lapsed. Otherwise the peer pings one lapsed member every 6 s. After 16 such pings, the live must outnumber the lapsed who, by that sample, refuse its time.
-If fewer than 24 are live, it also waits for 150 minutes, since they may be one household whose link is down. Meanwhile it signs as before.
+If fewer than 24 are live, it also waits for 150 minutes, since they may be one household whose link is down. Meanwhile it signs as before, [unless the lapsed refuse it](x-fast-clocks-form-an-island.md).
 
 **Tests.** `TestFastClocksDoNotConfirmEachOther` failed before, both with the link up and with it down. `TestTheLastTwoMembersComeToConfirmTheirClocks` guards against never erasing. The tester's script and its control pass.
 

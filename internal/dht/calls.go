@@ -171,6 +171,8 @@ func (p *Peer) whyTimedOut() error {
 	switch {
 	case p.alone():
 		return fmt.Errorf("%w: %w: %w", ErrTimedOut, ErrNoPeers, ErrAlone)
+	case p.ep.Shunned():
+		return fmt.Errorf("%w: %w", ErrTimedOut, publish.ErrClock)
 	case p.roll.Size() == 0 || p.env.Since(p.watch.heard) > LookupTime/2:
 		return fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
 	case p.roll.book.Expected() > 0 && p.Role() != Joining:

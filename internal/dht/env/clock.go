@@ -19,7 +19,7 @@ const (
 	// ClockRefused says that it is not.
 	ClockRefused
 	// ClockAccepted says that the members give no verdict, or are too few for one, and that as many peers share our time as refuse it.
-	// It also stands for a confirmation by members who are outnumbered by those who have lapsed by this clock.
+	// It also stands for a confirmation by members who are outnumbered by those who have lapsed by this clock, unless those refuse it.
 	ClockAccepted
 )
 

@@ -79,12 +79,17 @@ func (m *Monitor) startClockVote() {
 func (m *Monitor) judgeClock() {
 	c := m.clock
 	verdict := c.verdict.believed
-	if verdict == env.ClockConfirmed {
+	if c.awaitsLapsed() {
+		c.lapsed.carried = m.votersAreMost(c.lapsed)
+	}
+	switch {
+	case c.awaitsLapsed() && m.votersAreRefused(c.lapsed, len(c.refusers)):
+		verdict = env.ClockRefused
+	case c.awaitsLapsed():
+		verdict = env.ClockAccepted
+	case verdict == env.ClockConfirmed:
 		c.refusers = nil
-		if c.lapsed.carried = c.lapsed.carried || m.votersAreMost(c.lapsed); !c.lapsed.carried {
-			verdict = env.ClockAccepted
-		}
-	} else if c.ripe && len(c.sharers) >= max(len(c.refusers), 1) {
+	case c.ripe && len(c.sharers) >= max(len(c.refusers), 1):
 		verdict = env.ClockAccepted
 	}
 	m.env.SetClockVerdict(verdict)

@@ -52,3 +52,13 @@ func (m *Monitor) votersAreMost(r rollCall) bool {
 	silenceCounts := live >= membership.HomeSize || m.env.Since(r.began) > aloneFor
 	return silenceCounts && r.called >= lead && live*r.called > lapsed*r.refused
 }
+
+// votersAreRefused reports whether more peers refuse our time than are live by it. Until enough of the lapsed
+// have been called to tell, that goes by the refusers who have turned up, of whom only a few are counted.
+func (m *Monitor) votersAreRefused(r rollCall, refusers int) bool {
+	live, lapsed := m.members.Census()
+	if r.called < lead {
+		return refusers > min(live, maxSharers)
+	}
+	return lapsed*r.refused > live*r.called
+}

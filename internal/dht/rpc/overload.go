@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -75,6 +76,12 @@ func (ep *Endpoint) peersSlow() bool {
 // Prompt reports whether more members are being heard in time than Sybils could account for. That asks less
 // than not being Strained, which Sybils can bring about now and then by answering late.
 func (ep *Endpoint) Prompt() bool { return !ep.behind() && ep.Gauge.promptRate() >= Plenty }
+
+// Shunned reports whether the network is there, and refuses the peer for its clock. Whoever serves it all the same
+// shares the error, or is a liar. Sybils who outlive a disaster are too few to bring this about.
+func (ep *Endpoint) Shunned() bool {
+	return ep.env.ClockVerdict() == env.ClockRefused && ep.Gauge.ResponseRate() >= Plenty
+}
 
 // SilenceCounts reports whether a request without a reply says anything about its peer. It does
 // not under strain, nor when we have just been sending more than the link carries.
