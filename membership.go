@@ -34,13 +34,17 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 	for _, setting := range network.Ignored() {
 		cfg.Logger.Warn("ignoring a setting of the network; it is from a later release, or misspelt", "setting", setting)
 	}
+	if last != nil && last.ID() == network.ID() && last.Difficulty() > network.Difficulty() {
+		// The link in a config file or in a container's command is given again at every start, and must not undo a newer one.
+		cfg.Logger.Warn("this link or network file lacks a raise of the difficulty that the last one had, so the raise is kept; is it an old one?",
+			"difficulty", network.Difficulty(), "before", last.Difficulty())
+		raised := *network
+		raised.Raises = last.Raises
+		network = &raised
+	}
 	self, err := identityIn(ctx, cfg, network.file(), disk)
 	if err != nil || reflect.DeepEqual(network, last) {
 		return network, self, err
-	}
-	if last != nil && last.ID() == network.ID() && last.Difficulty() > network.Difficulty() {
-		cfg.Logger.Warn("this link or network file lacks a raise of the difficulty that the last one had; is it an old one?",
-			"difficulty", network.Difficulty(), "before", last.Difficulty())
 	}
 	// Only now, so that whoever gives up on the work that a new file asks for still has the old one.
 	return network, self, network.Write(path)
