@@ -27,7 +27,7 @@ const invitedPeers = 6
 // is not the one that n listens on. The first node of a network may need it, since nobody has seen it yet.
 func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	status, network := n.Status(), n.Network()
-	network.Peers, network.Members = nil, 0
+	network.Peers, network.Members, network.Inviter = nil, 0, PeerKey{}
 	if status.Role != Joining {
 		// A node that doubts what it sees passes on what it was told.
 		network.Peers, network.Members = n.answering(ctx), max(status.NetworkSize, status.Introduction.Expected)
@@ -38,6 +38,9 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	own, err := n.ownContacts(status, host, len(network.Peers) == 0)
 	if err != nil {
 		return nil, invalid(err)
+	}
+	if len(own) > 0 && network.Members > 0 && status.Introduction == (Introduction{}) {
+		network.Inviter = n.key
 	}
 	if network.Peers = append(own, network.Peers...); len(network.Peers)+len(network.Bootstrap) == 0 {
 		return nil, invalid(errors.New("the node knows no other peer, nor an address at which a newcomer could reach it; give its host"))

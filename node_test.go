@@ -105,3 +105,17 @@ func TestReceiptsAndRecordsAreBoundToWhatWasSigned(t *testing.T) {
 		t.Error("a record passes for one of another network or key")
 	}
 }
+
+func TestALinkSaysWhoMadeItAndHowManyMembersThereWere(t *testing.T) {
+	t.Parallel()
+	n := testnet(t, 8).Nodes[3]
+	invitation, err := n.Invite(t.Context(), "")
+	check(t, err)
+	link, err := invitation.Link()
+	check(t, err)
+	read, err := LoadNetwork(link)
+	check(t, err)
+	if read.Inviter != n.Key() || read.Members == 0 {
+		t.Errorf("the link is from %v, among %d members", read.Inviter, read.Members)
+	}
+}

@@ -19,4 +19,5 @@ After its full wait it now disregards a difference within two and a half standar
 
 **Cost.** A false alarm costs four datagrams in place of two for an hour after a large loss. Until the silent lapse, a publish takes 24 s, as it did.
 
-**What is left.** A peer that joins in the hour after the loss knows nothing of the lapsed. For as long as it asks listers, one who lies can show it their announcements as a crowd, and make its lookups fail. That is read from the code.
+**A peer that joins in the hour after the loss** knows nothing of the lapsed, so one liar could show it their announcements as a crowd. That was read from the code. In its first hour a peer now takes the lapsed for a crowd only if half of a lookup's
+listers claim one. `TestWhereMostMembersHaveLapsedOnlyATrueCrowdIsProved` has those cases. If it asks fewer listers than that, it goes by the home of a key whose crowd has just gone.

@@ -15,4 +15,6 @@ A clock that nobody confirms is relied on after it has run steadily for `max_lif
 
 **Cost.** About 16 more polls after each sleep. A peer that nobody answers keeps what has expired for up to two days of running.
 
-**What is left.** Sybils who are all that a peer hears can confirm a wrong clock, by setting theirs to match. That takes 150 minutes, unless they are 24 or more, or outnumber the members that it has lost: see [two fast clocks](x-two-fast-clocks.md).
+**Sybils who played along** could still confirm a wrong clock if they were all that a peer heard: at once if they were 24, and otherwise after [150 minutes](x-two-fast-clocks.md). A peer now remembers the network's usual size, under the new keys `usual` and `ebb`.
+Under two fifths of that confirm nothing until it has run for `max_lifetime`, in all its lives. All that it held is then over by any clock. `TestSybilsWhoAreAllThatAPeerHearsCannotConfirmItsWrongClock` shows it, and
+`TestAPeerOfANetworkThatHasShrunkForGoodComesToRelyOnItsClock` the bound. The cost is that a peer which restarts in a network that has shrunk so keeps what has expired for up to two days of running.

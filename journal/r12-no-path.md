@@ -14,12 +14,11 @@ make the honest members the distrusted ones, and hide the survivor from every re
 It was then 30 to 35 s, since a silence ripened only at a tick. It now does so after exactly 25 s, which `TestANewcomerWaitsForTheSilentNoLongerThanItMust` shows. Members who are 25 to 30 s late are now always taken for dead.
 Letting a lookup make its retries just before the gauge knows was built and taken out again, since it gained under two seconds.
 
-**Before it has a list, a newcomer does not wait at all** (R8, open). Its controls and its polls are then the peers who have answered it before, so the network looks well, and it settles on the quick
-though all others are only slow. That lasts a few seconds in a small network, or as long as Sybils hold back its gossip. `TestANewcomerWithoutAListDoesNotTakeSlowMembersForDead` shows it, and is expected to fail.
-It was found late, and no cure was built. Pooling the controls with the home's own answers would not be enough, and going by those alone would keep such a newcomer from any last survivor.
+**Before it had a list, a newcomer did not wait at all.** That is [fixed](r8-only-sybils-are-heard.md).
 
-**Sybils who are all that a survivor lists can make a client of it** (K9, open; seed 35621). They withhold their knocks. It disregards that only while most members are silent, and here the dead were no longer listed.
-`TestSybilsWhoAreAllThatIsLeftCannotMakeAClientOfTheLastSurvivor` is expected to fail. No cure was tried, for want of time.
+**Sybils who were all that a survivor listed could make a client of it** (K9, fixed; seed 35621). They withheld their knocks. It disregarded that only while most members were silent, and here the dead were no longer listed.
+It now also does while those who answer are under two fifths of the network's [usual size](k3-fast-clock.md). `TestSybilsWhoAreAllThatIsLeftCannotMakeAClientOfTheLastSurvivor` shows it. The cost is that in such a network, a member whose port
+really closes stays listed for up to two days of running.
 
 **An owner does not notice that the holders of its update are back on old disks** (P12, open; probably seed 64863). It watches only for their silence, and a quick restart shows none.
 `TestAnOwnerNoticesThatAllHoldersOfItsUpdateAreBackOnOldDisks` is expected to fail. No cure was tried, for want of time.

@@ -13,6 +13,8 @@ A witness is refuted for one owner, and not for all. A reader allows for the hol
 **What cannot be told apart.** Sixteen members list a version and fall silent for good, and eight go on answering without it. Either the sixteen are placed IDs that bluff, and the key must be found, or they are honest and starved, and the eight replay.
 The reader sees the same packets. It waits for two seconds after the ordinary rounds, asks everyone once more, and believes those who answer if they are 8 or more, since an attacker can place a majority and cannot silence one without a flood. A reader whose own link is down or strained gets no such answers, and times out.
 `TestIDsThatOutnumberTheHonestHoldersCannotHideAKeyByBluffing` and `TestEightReplayersAreNotBelievedWhenAllHonestHoldersFallSilent` are that pair, and the second is expected to fail.
+Choosing the time-out was weighed again, by calculation. If a quorum of 13 had to go on answering, some 20 placed IDs could hide about a quarter of all keys for good, where they can now hide 3 in 100. An attacker who can time such a flood could place those 13 as well.
+So it would give up the promise about eclipses on a calm network, and gain little on a flooded one. It was not built.
 
 **Tests.** `TestWhatMostHoldersListOutlastsTheirSilence`, `TestAnOwnerThatMostHoldersHaveNotSpokenOfIsNotSettled`, `TestALinkThatPassesFewRequestsStillGetsTheWholePage`, `TestReplayersAreNotBelievedWhenTheReadersLinkGoesDown` and `TestAVersionFromTheFutureDoesNotPutTheHonestHoldersOut` in `internal/dht/query`.
 

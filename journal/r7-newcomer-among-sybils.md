@@ -7,32 +7,41 @@ newcomer with an old link from saving for 150 minutes of each run.
 
 **Cause.** All that a newcomer knew of the network's size came from the peers that it was judging.
 
-**Fix.** A link now says how many members there were. Sybils cannot make a list denser than their work, so that is evidence which they cannot write.
+**Fix.** A link says how many members there were. Sybils cannot make a list denser than their work, so that is evidence which they cannot write.
 
-| The newcomer lists | Lookups | "Saved" |
+| The newcomer lists | Lookups, before its list has had 16 passes | and after | "Saved" |
+|---|---|---|---|
+| three quarters of that number | 20 of those asked must stand where 33 are expected | as usual | as usual |
+| two fifths | the same | also ask the contacts who have answered | if half of its contacts have answered, or after 150 minutes |
+| fewer | the same, and [enough must answer](x-borrowed-names.md) | time out | only if the lookup settled, and as above |
+
+An answer from a founder ends the doubt. So does one from the member who made the link, once the list has had its passes. The status says `unintroduced` meanwhile, and that a new link cures it.
+
+## What the first fix left
+
+It still gave stale answers in `online-day`, `replayers` and `hot-flux`. They are rare there, so they were traced in cut-down runs in which three quarters of each newcomer's contacts were Sybils, by printing every lookup that settled without an honest holder.
+
+| Cause | Fix | Test |
 |---|---|---|
-| three quarters of that number | as usual | as usual |
-| two fifths | also ask the contacts who have answered | if half of its contacts have answered |
-| fewer, as while it joins | settle only if 20 IDs that have worked are named where 50 are expected, and not at all once its list has had 16 passes | the same, and half must have answered |
+| After 150 minutes a newcomer believed its island. That is the one of 13 hours in `online-day` 102 | No time ends the doubt | `TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses` |
+| Five contacts or fewer who all answered ended it too | That rule is gone | `TestANewcomerWhoIsGivenFiveSybilsIsNotGivenAnOldVersion` |
+| Sybils finish 16 passes in a second. An honest peer then filled one slice, the list counted as long enough and of age, and the other slices had only Sybils for minutes | In a peer's first 10 minutes, a list that grows much starts its passes again. The next pass goes to whoever brought the most | `TestAListThatLiarsHaveFilledIsNotOfAgeWhileOnlyAPartOfItIsMended` |
+| The test of each lookup ended as soon as the list was long enough, and Sybils who are a third passed it at a quarter of all keys. Names from a late list counted, though nobody asked them | It lasts until the list is of age, asks for three fifths, and counts only those who were asked | `TestANewcomerSettlesOnlyWhereItHasAskedAsManyAsItsLinkSpeaksOf` |
+| A lookup that had waited settled on its old answers when the doubt ended | It takes its route afresh | `TestALookupThatOutlivesTheDoubtTakesItsRouteAfresh` |
+| A peer that had once been introduced ignored a new link's count | It holds its list against each new count | `TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat` |
+| Once it had announced itself on the island, it ignored honest callers (found by the soak) | It calls them back for as long as it is new | `TestANewcomerAmongSybilsCallsBackAMemberWhoCallsOnIt` |
 
-A founder's answer ends the doubt, as do answers from all of five contacts or fewer. So do 150 minutes of running, which now add up over restarts.
-The status says `unintroduced` meanwhile, and that a new link cures it. The simulator gives each starting peer a count that is up to a minute old.
+**Simulated.** In one such run of 1,500 peers and 950 newcomers, 24 lookups settled without an honest holder once the first two causes were gone, and 2 once the third and most of the fourth were.
 
-The size on the peer's own disk is not used. A peer that has been introduced starts from random members of its own lists, and would otherwise stop whenever it woke to a community that is mostly asleep.
+**Cost.** Links have two new settings, `members` and `inviter`, which earlier releases warn of and pass on. The store has a new key, `links`. While it joins, each of a newcomer's lookups checks the work of 20 IDs, and about one in 100 takes another round.
+If the network has shrunk to under three fifths since the link was made, they wait until the list has had its passes. That is a second or two in a small network, and about a minute in a full zone.
 
-Any visited peer could also have a list compared afresh, by showing 7 members or renewals that it lacked. Now only a newcomer's bootstrap peers can do that with so few. Others must bring a sixteenth of the list and 24 more, all new.
+## What cannot be told apart
 
-**Tests.** `internal/dht/newcomer_test.go`, `TestANewcomerWhoseListIsShortOfItsLinkAlsoAsksItsBootstrapPeers`, and `TestAVisitedPeerWithAFewNewIDsDoesNotHaveAListComparedAfresh`.
+An island of Sybils and a network that has really shrunk give a newcomer the same packets for ever. It now times out in both. `TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses` and
+`TestAnOldLinkWorksInANetworkThatHasShrunkAndLostItsInviter`, which is expected to fail, are that pair. `TestANewcomerToANetworkThatHasReallyShrunkComesToWork` shows the two ways out.
 
-**Simulated.** `brownout` with seed 101 had 4 stale answers at 558f06c, and had none with the size in the link. `replayers` with seed 101 had 19, and had 4 before lookups also asked the contacts. All 4 were one newcomer's, six of whose eight contacts were honest.
-That its lists were mostly Sybils' is inferred from the cost of its lookups, and the run has not been repeated since. Nor have the other seeds, or `worst-sybils`.
+A peer that comes back without a new link faces the same two histories, and there the other choice is made. A community of which five sixths have switched off [must work](k2-shrunk-network.md) after a restart, so the size on
+its disk cannot stop it. `TestAPeerThatReturnsToOnlySybilsIsNotMisled` is expected to fail.
 
-At first, answers from six contacts also ended the doubt. `online-day` with seed 102 then had its 41 stale answers and 9 false receipts as before. The examples were all of one newcomer, six of whose eight contacts were Sybils. That rule is
-gone, and the run has not been repeated. It will still fail, since that newcomer stays for 13 hours without a path.
-
-**Cost.** Links have a new setting, `members`, which earlier releases warn of and pass on. If a community has shrunk to under two fifths since a link was made, a newcomer's lookups
-time out until it has a new link or has waited. While it joins, each of its lookups checks the work of 20 IDs.
-
-**What is left.** An island of Sybils and a network that has really shrunk look the same for ever, and the second must come to work. So after 150 minutes the newcomer believes the Sybils.
-`TestANewcomerToANetworkThatHasReallyShrunkComesToWork` and `TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses`, which is expected to fail, are that pair. Nor does the check help if the link has no size or one under 16,
-if it names under six peers and all are Sybils, or if the Sybils are two fifths of its size.
+Nor does the check help if the link has no count or one under 16, or if the Sybils are two fifths of it.

@@ -13,4 +13,4 @@ If fewer than 24 are live, it also waits for 150 minutes, since they may be one 
 
 **Cost.** A peer that starts to find half of its members lapsed erases about 100 s later, and sends those pings. In a community that has shrunk so to under 24, a node that never runs for 150 minutes keeps what has expired. That takes only room.
 
-**What is left.** Peers who share a wrong clock and hear nobody else for 150 minutes still erase by it, since they look just like the last members of a community. `TestSybilsWhoAreAllThatAPeerHearsCannotConfirmItsWrongClock` is expected to fail on that.
+**Since then,** peers who share a wrong clock and hear nobody else [wait for two days](k3-fast-clock.md), if they are under two fifths of the usual members.

@@ -175,7 +175,7 @@ func (p *Peer) whyTimedOut() error {
 		return fmt.Errorf("%w: %w", ErrTimedOut, publish.ErrClock)
 	case p.roll.Size() == 0 || p.env.Since(p.watch.heard) > LookupTime/2:
 		return fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
-	case p.roll.book.Expected() > 0 && p.Role() != Joining:
+	case p.roll.book.Doubt().Short && p.Role() != Joining:
 		return fmt.Errorf("%w: %w", ErrTimedOut, publish.ErrUnintroduced)
 	case p.ep.Strained():
 		return fmt.Errorf("%w: %w", ErrTimedOut, errSlow)

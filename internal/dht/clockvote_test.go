@@ -131,6 +131,7 @@ func TestFastClocksDoNotConfirmEachOther(t *testing.T) {
 	}
 }
 
+// They look like a peer whose clock is three days fast and a Sybil who plays along. So they wait until all that they held is over by any clock.
 func TestTheLastTwoMembersComeToConfirmTheirClocks(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)
@@ -144,7 +145,29 @@ func TestTheLastTwoMembersComeToConfirmTheirClocks(t *testing.T) {
 	for _, n := range last {
 		n.start()
 	}
-	if w.run(3 * time.Hour); last[0].has(saved) {
+	if w.run(w.rules.MaxLifetime + time.Hour); last[0].has(saved) {
 		t.Error("it keeps a record that is over")
+	}
+}
+
+func TestVisitorsWhoRefuseASoleFoundersClockDoNotStopItsPublishing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	founder := w.nodes[0]
+	var liars []*node
+	for range 6 {
+		liars = append(liars, w.addBehindNAT())
+	}
+	w.rewrite(liars, func(_ *node, reply *wire.Packet) {
+		reply.Body, reply.Clock = &wire.Refusal{Reason: wire.BadClock}, w.now.Add(-3*time.Hour)
+	})
+	founder.stop()
+	founder.start()
+	w.run(10 * time.Minute)
+	if r := founder.await(founder.Publish(founder.clock(), renewed(0))); !errors.Is(r.Err, ErrNotSaved) || errors.Is(r.Err, publish.ErrClock) {
+		t.Fatalf("got %v", r.Err)
+	}
+	if founder.publisher.Latest(content(0)).IsZero() {
+		t.Error("it has signed nothing")
 	}
 }

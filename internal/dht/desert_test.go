@@ -290,10 +290,12 @@ func TestANewcomerWithoutAListHoldsThoseWhoAnswerAgainstItsLink(t *testing.T) {
 	}
 }
 
-// Until it has a list, a newcomer whose link gives no size can hold the silent only against those who have answered it before.
+// Until it has a list, a newcomer whose link gives no size has nothing to go by but the home itself.
 func TestANewcomerWithoutAListDoesNotTakeSlowMembersForDead(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "R8", listlessNewcomerRollsBack(t, 0), "the lookup returned the version before the saved one")
+	if listlessNewcomerRollsBack(t, 0) {
+		t.Error("it was given the version before the saved one")
+	}
 }
 
 func TestNewcomersFindTheLastSurvivorsRecordAtOnce(t *testing.T) {
@@ -337,18 +339,23 @@ func TestAnOwnerNoticesASecondCollapse(t *testing.T) {
 	}
 }
 
-// Once the dead have lapsed, all its polls are answered, so it takes the missing knocks for a closed port.
+// Once the dead have lapsed, all its polls are answered, and only the network's former size shows who is left.
 func TestSybilsWhoAreAllThatIsLeftCannotMakeAClientOfTheLastSurvivor(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)
 	survivor, sybils := w.nodes[1], w.nodes[8:12:12]
-	w.nodes[0].save(Intent{Key: content(0), Lifetime: 24 * time.Hour})
+	saved := w.nodes[0].save(Intent{Key: content(0), Lifetime: 24 * time.Hour})
 	kill(w.nodes[:1])
 	kill(w.nodes[2:8])
 	w.rewrite(sybils, withhold)
 	lie := w.tap
 	w.tap = func(from *node, d Datagram) bool { return (!d.Aside || d.To != survivor.contact.Addr) && lie(from, d) }
-	w.run(3 * time.Hour)
-	r := survivor.find(content(0))
-	knownbug.Shows(t, "K9", survivor.Role() == Client && len(r.Records) == 0, "it has stopped serving, and the record that it holds is not found")
+	for range 2 {
+		if w.run(3 * time.Hour); survivor.Role() != Serving {
+			t.Fatalf("it is %v", survivor.Role())
+		}
+		survivor.expect(content(0), saved)
+		survivor.stop()
+		survivor.start()
+	}
 }

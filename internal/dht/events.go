@@ -140,7 +140,7 @@ func (p *Peer) duty(point keyspace.Point) storage.Duty {
 // replied tells the parts that a peer has answered.
 func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if refusal, ok := reply.Body.(*wire.Refusal); ok && refusal.Reason == wire.BadClock {
-		p.nat.RefusedClock(from.Key)
+		p.nat.RefusedClock(from.ID)
 		return // We cannot work together.
 	}
 	if _, listed := p.roll.Get(from.Position); p.link.hails(from) && !listed {
@@ -289,6 +289,11 @@ func (p *Peer) startWatch() {
 	}
 	p.env.Reset(&w.pulse, rpc.Tick)
 	p.env.Every(savePeriod, p.env.Rand, p.roll.save)
+}
+
+// deaf reports whether the peer has heard nobody for half of the time after which others would take it for dead.
+func (p *Peer) deaf() bool {
+	return min(p.env.Since(p.watch.heard), p.env.Since(p.watch.visited)) > rpc.RipeAfter/2
 }
 
 // keepInTouch asks those who last answered, when no reply has come for a while. Where few members are left, routine requests can all go

@@ -130,13 +130,47 @@ func TestAReaderThatHasLostItsDiskDoesNotGoBack(t *testing.T) {
 	knownbug.Shows(t, "N9", slices.Contains(s.reader.find(content(0)).Records, s.old), "the lookup returned a version before one that the reader had seen")
 }
 
-// To the reader this is the very same as the death of all but four members, who must then be believed.
-func TestReplayersAreNotBelievedWhileAFloodSilencesAllTheHonest(t *testing.T) {
-	t.Parallel()
-	s := newSiege(t)
+// deafen has the honest members hear nothing, as under a flood that fills their links. They can still send.
+func (s siege) deafen() {
 	for _, n := range s.honest {
 		n.lets = func(netip.AddrPort) bool { return false }
 	}
+}
+
+func TestAMemberDoesNotTakeThoseWhoCanStillSendForDead(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t)
+	member, latest := s.honest[16], s.latest
+	s.honest = s.honest[:16]
+	member.kill()
+	clear(member.saved)
+	s.deafen()
+	member.startWith(s.nodes[17].contact, s.nodes[18].contact)
+	for began := s.now; s.now.Sub(began) < 5*time.Minute; s.run(time.Second) {
+		if r := member.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+			t.Fatalf("after %v a lookup gave %d records and %v", s.now.Sub(began), len(r.Records), r.Err)
+		}
+	}
+	for _, n := range s.honest {
+		n.lets = nil
+	}
+	s.run(time.Minute)
+	member.expect(content(0), latest)
+}
+
+// Nobody sends to a client unasked. So to it, this test and the next are the very same, and the promises ask for different answers.
+func TestTheLastFourMembersAreBelieved(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t) // Here the four are honest, and the update has reached nobody.
+	kill(s.honest)
+	s.run(2 * time.Minute)
+	s.reader.expect(content(0), s.old)
+}
+
+func TestReplayersAreNotBelievedWhileAFloodSilencesAllTheHonest(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t)
+	s.deafen()
 	s.run(2 * time.Minute)
 	knownbug.Shows(t, "R8", slices.Contains(s.reader.find(content(0)).Records, s.old), "the lookup returned the version before the saved one")
 }

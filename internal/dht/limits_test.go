@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -88,11 +89,36 @@ func TestSybilsWhoAreAllThatAPeerHearsCannotConfirmItsWrongClock(t *testing.T) {
 	}
 	n.offset = ahead
 	n.start()
-	if w.run(2 * time.Hour); !n.has(saved) {
-		t.Fatal("it has erased its copy within two hours")
+	for range 2 {
+		if w.run(4 * time.Hour); !n.has(saved) {
+			t.Fatal("it has erased a copy that has most of a day left")
+		}
+		n.stop()
+		n.start()
 	}
+}
+
+// The wait adds up over its lives, or a peer that is switched off every night would never erase anything again.
+func TestAPeerOfANetworkThatHasShrunkForGoodComesToRelyOnItsClock(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.rules.MaxLifetime = 6 * time.Hour
+	for range 20 {
+		w.add().start()
+		w.run(50 * time.Millisecond)
+	}
+	w.run(time.Minute)
+	n := w.nodes[2]
+	n.stop()
+	kill(w.nodes[4:])
 	w.run(time.Hour)
-	knownbug.Shows(t, "K3", !n.has(saved), "after 150 minutes it has erased a copy that has most of a day left")
+	for life, want := range []env.ClockVerdict{env.ClockAccepted, env.ClockConfirmed} {
+		n.start()
+		if w.run(4 * time.Hour); n.env.ClockVerdict() != want {
+			t.Fatalf("in life %d the verdict is %v", life, n.env.ClockVerdict())
+		}
+		n.stop()
+	}
 }
 
 // The reader waits until its polls have shown that the silent are gone, and not only slow.

@@ -16,9 +16,10 @@ const maxCallers = 3
 // A link tells a peer whose own link is down from the last member of its network. To both, every
 // member is silent. Only the second still has clients, and they answer when it calls back.
 type link struct {
-	env  *env.Env
-	ep   *rpc.Endpoint
-	book *membership.Book
+	env     *env.Env
+	ep      *rpc.Endpoint
+	book    *membership.Book
+	members *membership.Members
 	// callers have lately asked us something, the latest last. hailing are those of them whose replies are awaited.
 	callers, hailing []wire.Contact
 }
@@ -28,8 +29,11 @@ func (l *link) CutOff(since time.Time) bool {
 	return l.ep.GotThrough.Before(since) && l.book.KnowsOthers()
 }
 
-// Expected returns the size of network that a newcomer must see signs of, or 0.
-func (l *link) Expected() float64 { return l.book.Expected() }
+// Doubt returns what a newcomer's lookups must see signs of.
+func (l *link) Doubt() membership.Doubt { return l.book.Doubt() }
+
+// Listless reports whether the peer has no list of its own zone that it can rely on.
+func (l *link) Listless() bool { return !l.members.Knows(l.env.Self.Position) }
 
 // Misled reports whether the peer is a newcomer, and all the other members that it has ever listed have been caught lying.
 func (l *link) Misled() bool { return l.book.KnowsOnly(l.ep.Liar) }

@@ -4,13 +4,13 @@ package dht
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/knownbug"
-	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -77,47 +77,71 @@ func outwait(w *world, start func() *node) *node {
 	return n
 }
 
-// This and the next are the same to the newcomer, so it cannot be right in both.
-func TestANewcomerToANetworkThatHasReallyShrunkComesToWork(t *testing.T) {
-	t.Parallel()
-	w, _, start := castaway(t, false)
-	n := outwait(w, start)
-	n.expect(content(0))
-	n.expect(content(1), n.save(provide(1)))
-}
-
+// This and the next are the same to the newcomer, so it cannot be right in both. It times out, and asks for a new link.
 func TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses(t *testing.T) {
 	t.Parallel()
 	w, _, start := castaway(t, true)
+	n := outwait(w, start)
+	if r := n.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("a lookup of a saved key gave %v", r.Err)
+	}
+	if r := n.await(n.Publish(n.clock(), provide(1))); !errors.Is(r.Err, publish.ErrUnintroduced) {
+		t.Errorf("a publish gave %v", r.Err)
+	}
+}
+
+func TestAnOldLinkWorksInANetworkThatHasShrunkAndLostItsInviter(t *testing.T) {
+	t.Parallel()
+	w, _, start := castaway(t, false)
 	r := outwait(w, start).find(content(0))
-	knownbug.Shows(t, "R7", errors.Is(r.Err, ErrNotFound), "after 150 minutes it takes the Sybils for a network that has shrunk, and calls a saved key not found")
+	knownbug.Shows(t, "R7", errors.Is(r.Err, publish.ErrUnintroduced), "the newcomer's lookups time out until it is given a new link")
+}
+
+func TestANewcomerToANetworkThatHasReallyShrunkComesToWork(t *testing.T) {
+	t.Parallel()
+	for name, relink := range map[string]func(cfg *Config){
+		"with a new link":     func(cfg *Config) { cfg.Members = 10 },
+		"through its inviter": func(cfg *Config) { cfg.Members, cfg.Inviter = 40, cfg.Bootstrap[2].Key },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, start := castaway(t, false)
+			n := start()
+			w.run(time.Minute)
+			n.stop()
+			n.adjust = relink
+			start()
+			w.run(15 * time.Second)
+			n.expect(content(0))
+			n.expect(content(1), n.save(provide(1)))
+		})
+	}
 }
 
 // findThroughReplayers looks a saved key up from a newcomer whose link names so many Sybils, and nobody else. They replay old.
-func findThroughReplayers(t *testing.T, named int) (r Result, old record.Record) {
+func findThroughReplayers(t *testing.T, named int) Result {
 	w, mainland, _ := castaway(t, true)
 	island := slices.Clone(w.nodes[len(mainland):][:10])
-	old = mainland[9].publisher.Latest(content(0))
+	old := mainland[9].publisher.Latest(content(0))
 	latest := mainland[9].save(provide(0))
 	w.intercept(island, replay(old))
 	n := w.invite(40, island[:named])()
 	w.run(2 * time.Minute)
 	mainland[10].expect(content(0), latest)
-	return n.find(content(0)), old
+	return n.find(content(0))
 }
 
 func TestANewcomerWhoseLinkNamesOnlySybilsIsNotGivenAnOldVersion(t *testing.T) {
 	t.Parallel()
-	if r, _ := findThroughReplayers(t, 8); !errors.Is(r.Err, ErrTimedOut) || len(r.Records) > 0 {
+	if r := findThroughReplayers(t, 8); !errors.Is(r.Err, ErrTimedOut) || len(r.Records) > 0 {
 		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
 	}
 }
 
-// So few are taken to have been picked by hand. The soak lets a kept seed pass if this is all that went wrong in it.
 func TestANewcomerWhoIsGivenFiveSybilsIsNotGivenAnOldVersion(t *testing.T) {
 	t.Parallel()
-	r, old := findThroughReplayers(t, 5)
-	knownbug.Shows(t, "R7", slices.Contains(r.Records, old), "the lookup returned the version before the saved one")
+	if r := findThroughReplayers(t, 5); !errors.Is(r.Err, ErrTimedOut) || len(r.Records) > 0 {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
 }
 
 func TestANewcomerWithAnOldLinkSavesOnceItListsAsManyAsItWasToldOf(t *testing.T) {
@@ -152,4 +176,65 @@ func TestANewcomerIsNotFooledBySybilsWhoNameHonestIDsWhereNobodyIs(t *testing.T)
 		}
 		w.run(5 * time.Second)
 	}
+}
+
+func TestALinkFromTheEarlyDaysOfANetworkLetsANewcomerSave(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	kill(w.nodes[1:5])
+	n := w.invite(10, w.nodes[1:8])()
+	w.run(10 * time.Second)
+	n.expect(content(0), n.save(provide(0)))
+}
+
+func TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	island := slices.Clone(w.nodes[len(mainland):][:10])
+	start := w.invite(10, island[:8])
+	n := start()
+	w.run(time.Minute)
+	n.stop()
+	n.adjust = func(cfg *Config) { cfg.Members = 40 }
+	start()
+	w.run(time.Minute)
+	if r := n.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("a lookup of a saved key gave %v", r.Err)
+	}
+}
+
+// Without a new link, this is to the peer a community of which most have switched off for the night, and that must work.
+func TestAPeerThatReturnsToOnlySybilsIsNotMisled(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	d.reader.stop()
+	d.run(time.Hour)
+	d.nodes[0].save(provide(1))
+	d.reader.lets = func(from netip.AddrPort) bool { return slices.Contains(d.sybils, d.at(from)) }
+	d.rewrite(d.sybils, func(to *node, reply *wire.Packet) {
+		withhold(to, reply)
+		if synced, ok := reply.Body.(*wire.Synced); ok && to == d.reader {
+			synced.Renewals = nil
+			synced.Announcements = slices.DeleteFunc(synced.Announcements, func(a wire.Announcement) bool { return !d.reader.lets(a.Addrs[wire.IPv4]) })
+		}
+	})
+	d.reader.start()
+	d.run(5 * time.Minute)
+	knownbug.Shows(t, "R7", errors.Is(d.reader.find(content(1)).Err, ErrNotFound), "it calls a saved key not found")
+}
+
+func TestANewcomerAmongSybilsCallsBackAMemberWhoCallsOnIt(t *testing.T) {
+	t.Parallel()
+	w, mainland, start := castaway(t, true)
+	island := slices.Clone(w.nodes[len(mainland):][:10])
+	w.cut(func(a, b *node) bool { return slices.Contains(island, a) && slices.Contains(mainland, b) })
+	n := start()
+	w.run(time.Minute)
+	mainland[9].request(n.contact, &wire.Ping{})
+	apart := w.tap
+	w.tap = func(from *node, d Datagram) bool { // It asks nothing more, like a member that has nothing to learn there.
+		return apart(from, d) && (from != mainland[9] || d.To != n.contact.Addr || d.Data[wire.DirectionAt] != 0)
+	}
+	w.run(30 * time.Second)
+	n.expect(content(0), mainland[9].publisher.Latest(content(0)))
 }

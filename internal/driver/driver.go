@@ -33,6 +33,7 @@ type Config struct {
 	Bootstrap []files.Contact
 	Founders  []identity.Key
 	Members   int
+	Inviter   identity.Key
 	// Socket and Disk are the Driver's to close, if Start succeeds.
 	Socket Socket
 	Disk   Disk
@@ -93,7 +94,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	literal, named := splitBootstrap(cfg.Bootstrap)
 	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
-		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
+		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 	}
 	for _, c := range named {
 		if !slices.Contains(core.Named, c.Key) {

@@ -16,10 +16,17 @@ import (
 // choosing. So one honest lister is believed against any number of liars, and a false alarm costs two datagrams.
 //
 // Members who have lapsed count against the network that they were part of. If that was much larger,
-// a crowd that is there and one that has gone need a proof each.
+// a crowd that is there and one that has gone need a proof each. A peer that was not there to count them cannot tell
+// how large it was. So it takes the lapsed for a crowd only if half of a lookup's listers do.
 func (l *Lookup) askForProof(lister *Peer) {
 	now, size := l.Env.Now(), l.Size()
-	if lately := l.Directory.LatelySize(); lately > l.Directory.Size() && lately > size {
+	lately, counted := l.Directory.LatelySize()
+	counts := l.lists.votes(func(f *wire.Found) int { return int(f.Count) })
+	if denials, _ := slices.BinarySearch(counts, routing.CrowdCount+1); !counted && len(counts)-denials < routing.Paths/2 {
+		l.askForStretch(lister, size, now)
+		return
+	}
+	if lately > l.Directory.Size() && lately > size {
 		l.askForStretch(lister, size, now)
 		size = lately
 	}

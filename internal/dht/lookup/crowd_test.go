@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -18,13 +19,20 @@ func TestWhereMostMembersHaveLapsedOnlyATrueCrowdIsProved(t *testing.T) {
 	for name, c := range map[string]struct {
 		density         float64
 		lapsed, crowded bool
+		// claims is how many listers tell a newcomer of a crowd, or 0 for a peer that has long been there.
+		claims int
 	}{
-		"the members who have gone": {density: shrunk, lapsed: true},
-		"a crowd that has gone":     {density: 20 * shrunk, lapsed: true, crowded: true},
-		"a crowd that is there":     {density: 20, crowded: true},
+		"the members who have gone":            {density: shrunk, lapsed: true},
+		"a crowd that has gone":                {density: 20 * shrunk, lapsed: true, crowded: true},
+		"a crowd that is there":                {density: 20, crowded: true},
+		"a newcomer the members who have gone": {density: 2 * shrunk, lapsed: true, claims: 6},
+		"a newcomer a crowd that has gone":     {density: 20, lapsed: true, crowded: true, claims: 12},
+		"a newcomer a crowd that is there":     {density: 20, crowded: true, claims: 3},
 	} {
 		s := newScene()
-		s.lately = shrunk * size
+		if s.newcomer = c.claims > 0; !s.newcomer {
+			s.lately = shrunk * size
+		}
 		var announced []wire.Announcement
 		for _, node := range rpctest.Closest(0, s.Scatter(int(c.density*membership.HomeSize), keyspace.Ball{Centre: point, Radius: home.Radius})) {
 			announced = append(announced, membershiptest.Announce(node))
@@ -32,7 +40,7 @@ func TestWhereMostMembersHaveLapsedOnlyATrueCrowdIsProved(t *testing.T) {
 		if c.lapsed {
 			s.Advance(membership.Lifetime + time.Minute)
 		}
-		serve(s.listers[:3], func(q *rpc.Inquiry) {
+		serve(s.listers[:cmp.Or(c.claims, 3)], func(q *rpc.Inquiry) {
 			sync, ok := q.Body.(*wire.Sync)
 			if !ok {
 				q.Reply(&wire.Found{Whole: true, Count: 1000})

@@ -470,7 +470,7 @@ func TestCopiesFromFarBeyondAHomeSettleNothingWhileItIsOverloaded(t *testing.T) 
 		},
 		"our neighbours have warned us": func(s *scene) {
 			for _, n := range s.spares {
-				s.us.Endpoint.Warnings.Add(s.Now(), n.Position)
+				s.us.Endpoint.Warnings.Add(s.Now(), n.Position, 1000)
 			}
 		},
 	} {

@@ -32,6 +32,9 @@ type scene struct {
 	listers, spares []*rpctest.Node
 	// lately is the size that the network had, if it has shrunk.
 	lately float64
+	// newcomer says that the asker was not there to see that.
+	newcomer bool
+	link     Link
 	// caught are the positions of those who were reported as liars.
 	caught []keyspace.Point
 	// liars are those who are known to be from the start.
@@ -75,7 +78,7 @@ func (s *scene) invent() []wire.Contact {
 
 func (*scene) Size() float64                        { return size }
 func (*scene) Lapsed(keyspace.Point) []wire.Contact { return nil }
-func (s *scene) LatelySize() float64                { return max(s.lately, s.Size()) }
+func (s *scene) LatelySize() (float64, bool)        { return max(s.lately, s.Size()), !s.newcomer }
 func (*scene) Crowded(keyspace.Point) bool          { return false }
 
 func (s *scene) Caught(position keyspace.Point) { s.caught = append(s.caught, position) }
@@ -95,7 +98,9 @@ func (s *scene) Spare(keyspace.Point) routing.Route {
 	return routing.Route{Listers: env.Draw(s.Rand, rpctest.Contacts(s.spares), routing.Paths)}
 }
 
-func (s *scene) finder() Finder { return Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: s} }
+func (s *scene) finder() Finder {
+	return Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: s, Link: s.link}
+}
 
 // A result is a lookup that has ended.
 type result struct {

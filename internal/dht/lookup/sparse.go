@@ -8,51 +8,47 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
-// sparse reports whether a newcomer has been named so few members around the point, for the size of network that it
-// expects, that Sybils could be all of them. Liars can add only IDs that have worked. But they can name honest IDs at
-// addresses where nobody is, so enough members must also have answered.
+// askedShare is a density that 20 IDs fall short of once in 100 times if they are of all the members, and reach as seldom if they are of a third.
+const askedShare = 0.6
+
+// sparse reports whether a newcomer has asked so few members around the point, for the size of network that it expects, that
+// Sybils could be all of them. Liars can name only IDs that have worked. But they can name honest IDs at addresses where nobody
+// is, so unless its own list has them, enough must also have answered. That is the coarser test, since some always are silent.
 func (l *Lookup) sparse() bool {
-	if l.Link == nil || l.dense {
+	if l.Link == nil {
 		return false
 	}
-	size := l.Link.Expected()
-	if size == 0 {
+	doubt := l.Link.Doubt()
+	switch l.expected = max(l.expected, doubt.Size); {
+	case l.expected == 0:
 		return false
-	}
-	if l.lists.ofAge {
+	case doubt.Stuck:
 		return true // Its whole list is too short, so a part that is dense enough is chance.
+	case !l.dense:
+		asked := slices.SortedFunc(slices.Values(l.members), func(a, b *Peer) int { return l.plan.Point.Compare(a.Contact.Position, b.Contact.Position) })
+		listed := slices.DeleteFunc(slices.Clone(asked), func(p *Peer) bool { return p.By >= 0 })
+		answered := slices.DeleteFunc(slices.Clone(asked), func(p *Peer) bool { return !p.Outcome.Answered() })
+		l.dense = l.asDenseAs(askedShare, listed, keyspace.K) ||
+			l.asDenseAs(askedShare, asked, keyspace.K) && l.asDenseAs(rpc.Plenty, answered, cmp.Or(l.plan.Quorum, Quorum))
 	}
-	l.dense = l.plentyAreThere(size) && l.plentyAreNamed(size)
 	return !l.dense
 }
 
-// plentyAreThere reports whether a quorum, or any larger number, of those who have answered stand as close together as Plenty of the members do.
-func (l *Lookup) plentyAreThere(size float64) bool {
-	var distances []keyspace.Distance
-	for _, p := range l.members {
-		if p.Outcome.Answered() && l.Env.HasWorked(p.Contact.ID) {
-			distances = append(distances, l.plan.Point.To(p.Contact.Position))
+// outlivedDoubt reports whether the peer has come to trust its list while the lookup was sparse. That does
+// nothing for those whom the lookup has asked so far, so it must take its route afresh.
+func (l *Lookup) outlivedDoubt() bool { return l.sparse() && l.Link.Doubt().Size == 0 }
+
+// asDenseAs reports whether at least so many of peers, who are in order of distance, stand as close together as a share of the expected members do.
+func (l *Lookup) asDenseAs(share float64, peers []*Peer, least int) bool {
+	n, last := 0.0, keyspace.Point(0)
+	for _, p := range peers {
+		if p.Contact.Position == last || !l.Env.HasWorked(p.Contact.ID) {
+			continue
 		}
-	}
-	slices.Sort(distances)
-	least := min(float64(cmp.Or(l.plan.Quorum, Quorum)), rpc.Plenty*size)
-	for i, distance := range slices.Compact(distances) {
-		if n := float64(i + 1); n >= least && distance <= keyspace.Radius(n/rpc.Plenty, size) {
+		n, last = n+1, p.Contact.Position
+		if n >= min(float64(least), share*l.expected) && l.plan.Point.To(last) <= keyspace.Radius(n/share, l.expected) {
 			return true
 		}
 	}
 	return false
-}
-
-// plentyAreNamed is a finer test than that, since lists reach further than questions do.
-func (l *Lookup) plentyAreNamed(size float64) bool {
-	needed := min(keyspace.K, rpc.Plenty*size)
-	around := keyspace.Ball{Centre: l.plan.Point, Radius: keyspace.Radius(needed/rpc.Plenty, size)}
-	var last keyspace.Point
-	for _, p := range l.lists.named {
-		if c := p.Contact; needed > 0 && c.Position != last && around.Has(c.Position) && l.Env.HasWorked(c.ID) {
-			needed, last = needed-1, c.Position
-		}
-	}
-	return needed <= 0
 }

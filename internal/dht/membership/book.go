@@ -26,6 +26,7 @@ type Book struct {
 	given    []wire.Contact
 	answered map[identity.Key]keyspace.Point
 	founders []identity.Key
+	inviter  identity.Key
 	// mismatched has the version of each that says that we do not belong with it.
 	mismatched map[identity.Key]uint8
 	// nearby were found on the LAN, and old were members too long ago for any list.
@@ -44,6 +45,8 @@ type Book struct {
 	// expected is the size of the network by the peer's link, or 0. waitedBefore is for how long earlier lives were not introduced.
 	expected     float64
 	waitedBefore time.Duration
+	// links are the sizes in the last few links that the peer has been started with.
+	links []string
 }
 
 // NewBook returns a Book with the bootstrap peers, whose positions need not be known. Founders
@@ -108,6 +111,12 @@ func (b *Book) KnowsOthers() bool {
 	return b.givenPeers() > 0 || remembered || others(&b.members.Zone.Roster) || others(&b.members.Lapsed)
 }
 
+// Remembers reports whether a peer was given, or is or has been a member.
+func (b *Book) Remembers(id identity.ID) bool {
+	e, held := b.members.held(id.Position)
+	return held && e.ID() == id || b.gave(id.Key) || slices.ContainsFunc(b.old, func(c wire.Contact) bool { return c.Key == id.Key })
+}
+
 // KnowsOnly reports whether the peer has just joined through others, and every other member that it has listed is of some kind.
 func (b *Book) KnowsOnly(kind func(keyspace.Point) bool) bool {
 	for e := range b.members.Zone.In(keyspace.All) {
@@ -152,7 +161,7 @@ func (b *Book) Missing() (missing []wire.Contact) {
 
 // young reports whether the peer has just started, or has yet to be introduced.
 func (b *Book) young() bool {
-	return b.env.Since(b.started) <= youngFor || !b.Introduced() || b.Expected() > 0
+	return b.env.Since(b.started) <= youngFor || !b.Introduced() || b.Doubt().Size > 0
 }
 
 // gave reports whether key is that of a bootstrap peer.

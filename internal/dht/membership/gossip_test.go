@@ -355,3 +355,31 @@ func TestAVisitedPeerWithAFewNewIDsDoesNotHaveAListComparedAfresh(t *testing.T) 
 		t.Errorf("the list has had %d passes, and lacks %d of the new members", p.Zone.Passes(), p.lacks(liars))
 	}
 }
+
+// The honest member shows one part of the zone, and the next request to it is lost. Liars would finish all the other passes at once.
+func TestAListThatLiarsHaveFilledIsNotOfAgeWhileOnlyAPartOfItIsMended(t *testing.T) {
+	for seed := range 20 {
+		net := rpctest.New(uint64(seed))
+		nodes := net.Scatter(900, rpctest.Anywhere)
+		liars, honest := nodes[:300], nodes[300:]
+		serveFrom(membershiptest.NewGrid(liars), liars)
+		serveFrom(membershiptest.NewGrid(nodes), honest)
+		p := join(net.Add(1), liars[:8], len(nodes))
+		net.Until(5*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
+
+		answer, lost := honest[0].Serve, false
+		honest[0].Serve = func(q *rpc.Inquiry) {
+			if lost || p.Zone.Len() < 360 {
+				answer(q)
+			} else {
+				lost = true
+			}
+		}
+		p.gossip.Visit(honest[0].Contact)
+		net.Until(time.Minute, func() bool { return lost })
+		net.Until(5*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
+		if !lost || p.lacks(nodes) > 0 {
+			t.Errorf("on seed %d the list has had all its passes, and lacks %d", seed, p.lacks(nodes))
+		}
+	}
+}

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -16,8 +17,8 @@ import (
 const (
 	// enoughGiven is so many given peers that they are seldom all Sybils. An invitation has at least as many.
 	enoughGiven = 6
-	// A network that has really shrunk looks like an island of Sybils, however long one looks. A newcomer takes it
-	// for that after running for introductionTime, which is as long as the far side of a partition is remembered.
+	// A newcomer stops waiting for its given peers after running for introductionTime, which is as long as the far side of a partition is remembered.
+	// No time makes up for a list that is too short, since Sybils can wait as well as it can.
 	introductionTime = lapsedFor
 	// In a network of fewer than leastExpected members, Plenty of them are too few to tell Sybils by.
 	leastExpected = HomeSize * 2 / 3
@@ -25,7 +26,7 @@ const (
 
 // An Introduction is what a newcomer is waiting for. The zero value is nothing.
 type Introduction struct {
-	// Left is how long it will wait at most.
+	// Left is how long it will wait at most, unless it is Blind.
 	Left time.Duration
 	// Expected is how many members its link speaks of, or 0 if it does not say.
 	Expected int
@@ -33,31 +34,45 @@ type Introduction struct {
 	Blind bool
 }
 
-// Expect takes the size that the network had when the peer's link was made.
-func (b *Book) Expect(size int) {
-	if size >= leastExpected {
-		b.expected = float64(size)
-	}
+// Expect takes the size that the network had when the peer's link was made, and the member who made it, if that is known.
+func (b *Book) Expect(size int, inviter identity.Key) {
+	b.expected, b.inviter, b.links = float64(size), inviter, []string{strconv.Itoa(size)}
 }
 
 // Introduced reports whether the peer may call a record saved, if the lookup that offered it was settled.
-func (b *Book) Introduced() bool { return b.settle() || b.halfAnswered() }
-
-// Expected returns the size of the network that each lookup must see signs of, or 0 if the peer has other reasons to trust what it sees.
-func (b *Book) Expected() float64 {
-	if b.expected == 0 || b.settle() || b.lists(rpc.Plenty) {
-		return 0
-	}
-	return b.expected
+func (b *Book) Introduced() bool {
+	return b.settle() || b.halfAnswered() || b.expected > 0 && b.lists(plausibleShare)
 }
+
+// A Doubt is what each lookup of a newcomer must see signs of. The zero value is nothing.
+type Doubt struct {
+	// Size is that of the network, by the link.
+	Size float64
+	// Short says that Sybils could be all whom the newcomer lists, and Stuck that this is so after all its passes.
+	Short, Stuck bool
+}
+
+// Doubt returns that. It lasts until the list is long enough and of age, since a young one may have only Sybils in some parts.
+func (b *Book) Doubt() Doubt {
+	if b.expected < leastExpected || b.settle() {
+		return Doubt{}
+	}
+	short, ofAge := !b.lists(rpc.Plenty), b.ofAge()
+	if ofAge && !short {
+		return Doubt{}
+	}
+	return Doubt{b.expected, short, short && ofAge}
+}
+
+func (b *Book) ofAge() bool { return b.members.Zone.passes == FullPasses }
 
 // Guides returns the bootstrap peers who have answered, for as long as a newcomer has not listed as many members as it was told
 // of. Its lists may be mostly the Sybils' work although some of those peers are honest, and one honest referrer is enough.
 func (b *Book) Guides() []wire.Contact {
-	if b.expected == 0 || b.guided {
+	if b.expected < leastExpected || b.guided {
 		return nil
 	}
-	if b.guided = b.lists(plausibleShare) || b.waited() > introductionTime; b.guided {
+	if b.guided = b.ofAge() && b.lists(plausibleShare) || b.waited() > introductionTime; b.guided {
 		return nil
 	}
 	silent := func(c wire.Contact) bool { _, heard := b.answered[c.Key]; return !heard }
@@ -66,25 +81,29 @@ func (b *Book) Guides() []wire.Contact {
 
 // Introduction returns what the peer is waiting for.
 func (b *Book) Introduction() Introduction {
-	if blind := b.Expected() > 0; blind || !b.Introduced() {
-		return Introduction{introductionTime - b.waited(), int(b.expected), blind}
+	switch {
+	case b.Doubt().Short:
+		return Introduction{Expected: int(b.expected), Blind: true}
+	case !b.Introduced():
+		return Introduction{Left: introductionTime - b.waited(), Expected: int(b.expected)}
 	}
 	return Introduction{}
 }
 
 // settle reports whether the peer has been introduced for good.
 func (b *Book) settle() bool {
-	b.settled = b.settled || b.vouchedFor() || b.waited() > introductionTime ||
-		len(b.answered) > 0 && b.halfAnswered() && b.lists(rpc.Plenty) || b.expected > 0 && b.lists(plausibleShare)
+	if !b.settled {
+		patient := len(b.answered) > 0 && b.halfAnswered() || b.waited() > introductionTime
+		b.settled = b.vouchedFor() || b.expected < leastExpected && patient || b.expected > 0 && b.ofAge() && (b.lists(plausibleShare) || patient && b.lists(rpc.Plenty))
+	}
 	return b.settled
 }
 
-// vouchedFor reports whether a founder has answered, or all of a few peers that were picked by hand. Most of an invitation's
-// peers will not do: where Sybils are a third of the members, that is how most newcomers come to hear nobody else.
+// vouchedFor reports whether a founder has answered, or the link's maker has and the list is of age. The link was taken on that member's word,
+// so it is how a network that has really shrunk is told from an island. No number of the other peers will do, since all may be Sybils.
 func (b *Book) vouchedFor() bool {
-	given := b.givenPeers()
-	return given > 0 && given < enoughGiven && len(b.answered) >= given ||
-		slices.ContainsFunc(b.founders, func(k identity.Key) bool { _, heard := b.answered[k]; return heard })
+	heard := func(k identity.Key) bool { _, ok := b.answered[k]; return ok }
+	return slices.ContainsFunc(b.founders, heard) || heard(b.inviter) && b.ofAge()
 }
 
 // halfAnswered reports whether half of the given peers have answered, or they are too few to ask that of.
@@ -107,7 +126,7 @@ func (b *Book) givenPeers() int {
 // lists reports whether the zone's list has a share of the members that are expected there. IDs that are packed together count for little.
 func (b *Book) lists(share float64) bool {
 	zone := &b.members.Zone
-	return float64(evenCount(&zone.Roster, zone.within)) >= share*b.expected*zone.within.Share()
+	return float64(evenCount(&zone.Roster, zone.within)) >= share*b.members.expectedInZone(b.expected)
 }
 
 // waited returns for how long the peer has run, in all its lives, without being introduced.

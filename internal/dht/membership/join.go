@@ -91,7 +91,7 @@ func (j *Joiner) Hurry() {
 
 // Visited takes a peer that has asked us something. That shows that our own link works, and it may be
 // from a network that lists us still, so the next try asks it back before we go by our own list. If we have
-// joined, and list neither it nor ourselves, or only founders, what we joined may have been an island.
+// joined, and list neither it nor ourselves, or only founders, or are new, what we joined may have been an island.
 func (j *Joiner) Visited(c wire.Contact) {
 	switch {
 	case !j.env.Rules.Allows(c.Addr):
@@ -102,7 +102,7 @@ func (j *Joiner) Visited(c wire.Contact) {
 		if j.AskingBack() && !j.trying {
 			j.env.Reset(&j.timer, 0)
 		}
-	case j.members.lacks(j.env.Self.Position), j.amongFounders():
+	case j.members.lacks(j.env.Self.Position), j.amongFounders(), j.book.young() && !j.book.guided && j.book.expected > 0:
 		j.callBack(c)
 	}
 }

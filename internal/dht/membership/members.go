@@ -79,6 +79,9 @@ type Members struct {
 	size     float64
 	// lapsedSize estimates how many members of the network had lately lapsed at the last sweep.
 	lapsedSize float64
+	ebb        ebb
+	// since is when the peer started.
+	since time.Time
 	// counted is the length of the zone's list when size was estimated.
 	counted int
 	// sizedByColumn says that the column's estimate was the lower.
@@ -97,7 +100,7 @@ type Members struct {
 func NewMembers(e *env.Env, families *rpc.Families) *Members {
 	return &Members{
 		Zone: List{within: keyspace.All}, Column: List{within: keyspace.All}, Joined: func(Entry) {},
-		env: e, families: families, sighted: recent.New[keyspace.Point, sighting](sightings),
+		env: e, families: families, since: e.Now(), sighted: recent.New[keyspace.Point, sighting](sightings),
 	}
 }
 
@@ -107,6 +110,9 @@ func (m *Members) Size() float64 { return m.size }
 // LatelySize returns the size to go by when members who have lapsed within CrowdLingers are counted too. Ordinary churn
 // adds up to a half, which the test for a crowd allows for. If more have gone, it grows with them, so an even loss is no crowd.
 func (m *Members) LatelySize() float64 { return max(m.size, (m.size+m.lapsedSize)*2/3) }
+
+// SawThemLapse reports whether the peer has been there for all the time that LatelySize covers.
+func (m *Members) SawThemLapse() bool { return m.env.Since(m.since) > CrowdLingers }
 
 // Shape returns how the peer divides the network.
 func (m *Members) Shape() Shape { return m.shape }

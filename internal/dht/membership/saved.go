@@ -22,6 +22,10 @@ const (
 	passesKey = "passes"
 	// waitedKey has for how many seconds the peer has waited to be introduced.
 	waitedKey = "waited"
+	// linksKey has the sizes in the last maxLinks links that the peer has been started with.
+	linksKey, maxLinks = "links", 8
+	// usualKey has the network's usual size, and ebbKey for how many seconds it has been far below that.
+	usualKey, ebbKey = "usual", "ebb"
 )
 
 // pageSize is about how many bytes a page has. Small pages keep down the memory that it takes to write and read them.
@@ -64,6 +68,9 @@ func (b *Book) Entries() []disk.Entry {
 		disk.Entry{Shelf: disk.Peers, Key: passesKey, Value: strconv.Itoa(m.passes())},
 		disk.Entry{Shelf: disk.Peers, Key: sizeKey, Value: size},
 		disk.Entry{Shelf: disk.Peers, Key: waitedKey, Value: waited},
+		disk.Entry{Shelf: disk.Peers, Key: linksKey, Value: strings.Join(b.links, " ")},
+		disk.Entry{Shelf: disk.Peers, Key: usualKey, Value: strconv.FormatFloat(m.ebb.usual, 'f', 2, 64)},
+		disk.Entry{Shelf: disk.Peers, Key: ebbKey, Value: strconv.Itoa(int(m.ebb.lasted.Seconds()))},
 		disk.Entry{Shelf: disk.Peers, Key: oldKey, Value: string(old)},
 	)
 }
@@ -97,7 +104,17 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 		return err
 	}
 	waited, _ := strconv.Atoi(saved[waitedKey]) // Without it the wait begins again.
+	// A new link is new evidence. After a long absence, Sybils may be all that is left of those whom the peer knew.
+	if known := strings.Fields(saved[linksKey]); len(known) > 0 {
+		if b.expected > 0 && !slices.Contains(known, b.links[0]) {
+			known, settled = append(known[max(len(known)-maxLinks+1, 0):], b.links[0]), false
+		}
+		b.links = known
+	}
 	b.settled, b.guided, b.waitedBefore = settled, settled, time.Duration(waited)*time.Second
+	usual, _ := strconv.ParseFloat(cmp.Or(saved[usualKey], text), 64)
+	lasted, _ := strconv.Atoi(saved[ebbKey])
+	b.members.ebb = ebb{usual, time.Duration(lasted) * time.Second}
 	b.members.resize(float64(size))
 	var members []Entry
 	for n := range pages {
@@ -136,7 +153,7 @@ func (m *Members) fill(members []Entry) {
 func (j *Joiner) Assume(size float64, zone, column Roster) {
 	m := j.members
 	m.resize(size)
-	m.Zone.Roster, m.Column.Roster = zone, column
+	m.Zone.Roster, m.Column.Roster, m.since = zone, column, time.Time{}
 	m.Zone.passes, m.Column.passes = FullPasses, FullPasses
 	m.passed(&m.Zone)
 	j.joined, j.book.settled = true, true

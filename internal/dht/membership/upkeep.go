@@ -87,6 +87,7 @@ func (m *Members) recount() {
 	}
 	if !math.IsInf(size, 1) {
 		m.resize(size)
+		m.ebb.usual = max(m.ebb.usual, size)
 	}
 }
 

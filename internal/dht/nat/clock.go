@@ -14,7 +14,7 @@ import (
 // A fifth of the members are most of so many once in 10,000 times.
 const clockVotes, farOff = 31, 2 * time.Minute
 
-// maxSharers bounds the peers whose agreement counts without a vote. Anyone can call on us, so one more refuser than that outweighs them all.
+// maxSharers bounds the peers whose agreement counts without a vote. Anyone can call on us, so one more member who refuses than that outweighs them all.
 const maxSharers = 3
 
 // A clockVote is what the peers that were polled have said of our clock since it last jumped.
@@ -49,10 +49,11 @@ func (m *Monitor) ClockJumped() {
 	m.env.After(0, m.ep.Resample)
 }
 
-// RefusedClock takes a peer that has turned a request away because our clocks disagree.
-func (m *Monitor) RefusedClock(key identity.Key) {
-	if c := m.clock; len(c.refusers) <= maxSharers && !slices.Contains(c.refusers, key) {
-		c.refusers = append(c.refusers, key)
+// RefusedClock takes a peer that has turned a request away because our clocks disagree. A stranger does not
+// count. We ask one only when it has called on us, and we would not have listened to it with another time than ours.
+func (m *Monitor) RefusedClock(id identity.ID) {
+	if c := m.clock; len(c.refusers) <= maxSharers && !slices.Contains(c.refusers, id.Key) && m.book.Remembers(id) {
+		c.refusers = append(c.refusers, id.Key)
 		m.judgeClock()
 	}
 }

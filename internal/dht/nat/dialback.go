@@ -207,9 +207,9 @@ func (m *Monitor) probe(f *family) {
 		if missed > 0 {
 			m.miss(f, missed)
 		}
-		// A probe that was not answered says nothing about strangers. While most members are silent, all
+		// A probe that was not answered says nothing about strangers. While most members are silent or have lapsed, all
 		// who do answer may be Sybils, who would like nothing better than to shut the last honest holder.
-		if f.due.Equal(due) && m.ep.Gauge.ResponseRate() >= 0.5 {
+		if g := &m.ep.Gauge; f.due.Equal(due) && g.ResponseRate() >= 0.5 && !(f.open && m.members.Depleted(min(g.ResponseRate(), g.SteadyRate()))) {
 			if f.failed += answered; f.failed >= shutAfter {
 				m.setOpen(f, false)
 			}

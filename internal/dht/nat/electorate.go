@@ -49,7 +49,7 @@ func (m *Monitor) votersAreMost(r rollCall) bool {
 	if lapsed == 0 || live > lapsed {
 		return true
 	}
-	silenceCounts := live >= membership.HomeSize || m.env.Since(r.began) > aloneFor
+	silenceCounts := (live >= membership.HomeSize || m.env.Since(r.began) > aloneFor) && !m.members.Depleted(1)
 	return silenceCounts && r.called >= lead && live*r.called > lapsed*r.refused
 }
 

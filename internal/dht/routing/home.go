@@ -143,8 +143,10 @@ func Stretch(e *env.Env, home keyspace.Ball, size float64) keyspace.Range {
 	return keyspace.Range{First: first, Last: first + min(keyspace.Point(keyspace.Radius(CrowdStretch, size)), keyspace.All.Last-first)}
 }
 
-// LatelySize returns the size of the network that members who have lately lapsed are measured against.
-func (t *Table) LatelySize() float64 { return t.members.LatelySize() }
+// LatelySize returns the size of the network that members who have lately lapsed are measured against, and whether the peer has run for long enough to have counted them all.
+func (t *Table) LatelySize() (size float64, counted bool) {
+	return t.members.LatelySize(), t.members.SawThemLapse()
+}
 
 // Crowded reports whether our own list shows a crowd in the home of point. It makes
 // the test that a lookup from elsewhere would have each of its paths make.

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -223,7 +224,7 @@ func TestANewcomerWhoseListIsShortOfItsLinkAlsoAsksItsBootstrapPeers(t *testing.
 		nodes, us := net.Scatter(listed, rpctest.Anywhere), net.Add(here)
 		m, _ := membershiptest.NewGrid(nodes).Settle(us)
 		book := membership.NewBook(us.Env, m, rpctest.Contacts(nodes[:8]), nil)
-		book.Expect(1000)
+		book.Expect(1000, identity.Key{})
 		for _, node := range nodes[:8] {
 			book.Heard(node.ID)
 		}

@@ -15,13 +15,15 @@ type Warner struct {
 	Env      *env.Env
 	Endpoint *rpc.Endpoint
 	Members  *membership.Members
+	// Deaf reports whether nothing has reached the peer for a while. A flood may be filling its link, and it can still send.
+	Deaf func() bool
 
 	warned time.Time
 }
 
-// Review warns the closest members, if the peer is behind with its reading and has not said so lately.
+// Review warns the closest members, if the peer is behind with its reading or deaf, and has not said so lately.
 func (w *Warner) Review() {
-	if w.Endpoint.Overload() != rpc.Processor || w.Env.Since(w.warned) < rpc.WarningGap {
+	if w.Endpoint.Overload() != rpc.Processor && !w.Deaf() || w.Env.Since(w.warned) < rpc.WarningGap {
 		return
 	}
 	if _, listed := w.Members.Get(w.Env.Self.Position); !listed {
@@ -43,6 +45,6 @@ func (w *Warner) Review() {
 func (w *Warner) ServeOverloaded(q *rpc.Inquiry) {
 	e, listed := w.Members.Get(q.Position)
 	if listed && e.ID() == q.From() && w.Env.Self.Position.To(q.Position) <= w.Members.Radius(rpc.Neighbours*5/4) {
-		w.Endpoint.Warnings.Add(w.Env.Now(), q.Position)
+		w.Endpoint.Warnings.Add(w.Env.Now(), q.Position, w.Members.Size())
 	}
 }

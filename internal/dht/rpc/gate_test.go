@@ -94,3 +94,16 @@ func TestNoticesAreBounded(t *testing.T) {
 		t.Errorf("%d notices in 10 s", sent)
 	}
 }
+
+func TestAThousandNewcomersASecondHaveNobodyTurnedAway(t *testing.T) {
+	g := NewGate(true)
+	for i := range 20_000 {
+		now := start.Add(time.Duration(i) * time.Millisecond)
+		for addr, work := range map[netip.AddrPort]time.Duration{address(i, 1): requestTime + puzzleTime, address(60_000+i%50, 1): requestTime} {
+			if !g.Admits(now, addr) {
+				t.Fatalf("%v was turned away after %v", addr, now.Sub(start))
+			}
+			g.Charge(now, addr, uint64(addr.Addr().As4()[2])+1, work)
+		}
+	}
+}

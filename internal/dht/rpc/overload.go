@@ -70,7 +70,7 @@ func (ep *Endpoint) Strained() bool { return ep.behind() || ep.peersSlow() }
 // peersSlow reports whether much of the network answers late, or says that it is overloaded and does not answer.
 // IDs that are placed around the peer can send it many warnings, but cannot silence the members whom it polls.
 func (ep *Endpoint) peersSlow() bool {
-	return ep.Gauge.Slow() || ep.Warnings.atLeast(manyWarnings, ep.env.Now()) && ep.Gauge.promptRate() < 0.5
+	return ep.Gauge.Slow() || ep.Warnings.many(ep.env.Now()) && ep.Gauge.promptRate() < 0.5
 }
 
 // Prompt reports whether more members are being heard in time than Sybils could account for. That asks less

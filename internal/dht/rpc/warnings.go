@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 type Warnings struct {
 	// latest has one for each neighbour, the newest first.
 	latest []warning
+	// fewer is by how much a network that is too small to have all the Neighbours lowers manyWarnings.
+	fewer int
 }
 
 type warning struct {
@@ -29,14 +32,18 @@ type warning struct {
 	at   time.Time
 }
 
-// Add takes a neighbour's warning.
-func (w *Warnings) Add(now time.Time, from keyspace.Point) {
+// Add takes a neighbour's warning, in a network of the given size.
+func (w *Warnings) Add(now time.Time, from keyspace.Point, size float64) {
+	w.fewer = max(manyWarnings-max(int(math.Ceil(Plenty*size)), someWarnings), 0)
 	others := slices.DeleteFunc(w.latest, func(old warning) bool { return old.from == from })
 	w.latest = slices.Insert(others[:min(len(others), manyWarnings-1)], 0, warning{from, now})
 }
 
 // Some reports whether enough neighbours are overloaded to matter to a publisher. Sybils can make that true, and cannot make it false.
 func (w *Warnings) Some(now time.Time) bool { return w.atLeast(someWarnings, now) }
+
+// many reports whether more neighbours are than Sybils explain.
+func (w *Warnings) many(now time.Time) bool { return w.atLeast(manyWarnings-w.fewer, now) }
 
 func (w *Warnings) atLeast(n int, now time.Time) bool {
 	return len(w.latest) >= n && now.Sub(w.latest[n-1].at) < warningLife

@@ -11,13 +11,13 @@ func TestANeighbourWarnsOnceHoweverOftenItSaysSo(t *testing.T) {
 	var w Warnings
 	now := time.Unix(1e9, 0)
 	for i := range 1000 {
-		w.Add(now, keyspace.Point(i%(someWarnings-1)))
+		w.Add(now, keyspace.Point(i%(someWarnings-1)), 1000)
 	}
 	if w.Some(now) {
 		t.Error("too few neighbours have made enough warnings")
 	}
 	for i := range 1000 {
-		w.Add(now, keyspace.Point(i))
+		w.Add(now, keyspace.Point(i), 1000)
 	}
 	if !w.atLeast(manyWarnings, now) || len(w.latest) > manyWarnings {
 		t.Errorf("%d warnings are kept", len(w.latest))

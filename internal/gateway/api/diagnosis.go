@@ -131,7 +131,7 @@ func notJoined(p patient) *Finding {
 
 func unintroduced(p patient) *Finding {
 	in := p.Introduction
-	if in.Left <= 0 || p.Role == lanternway.Joining || p.cutOff() {
+	if in.Left <= 0 && !in.Blind || p.Role == lanternway.Joining || p.cutOff() {
 		return nil
 	}
 	f := &Finding{
@@ -142,6 +142,7 @@ func unintroduced(p patient) *Finding {
 	if in.Blind {
 		f.Level, f.Detail = levelProblem, fmt.Sprintf("This node's link speaks of %d members, and it has found %d. Either most have left, or those few are hiding the rest from it. "+
 			"So its lookups time out, and it calls nothing saved.", in.Expected, p.members())
+		f.Fix = "Ask a member for a new link, and start the node with it."
 	}
 	return f
 }

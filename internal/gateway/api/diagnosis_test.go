@@ -71,7 +71,7 @@ func TestDiagnosis(t *testing.T) {
 		{"no-peers", "stopped answering", func(p *patient) { p.Unheard, p.BootstrapPeers, p.KnowsOthers = time.Minute, 0, true }},
 		{"serving unintroduced", "calls nothing saved yet", func(p *patient) { p.Introduction.Left = time.Hour }},
 		{"serving unintroduced", "speaks of 90000", func(p *patient) {
-			p.Introduction = lanternway.Introduction{Left: time.Hour, Expected: 90000, Blind: true}
+			p.Introduction = lanternway.Introduction{Expected: 90000, Blind: true}
 		}},
 		{"serving", "", func(p *patient) { p.Unsaved = 8 }},
 		{"serving lapsed", "3 of this node's 100", func(p *patient) { p.Unsaved, p.Lapsed = 3, 3 }},

@@ -1,0 +1,55 @@
+package lookup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A newcomer is the Link of a peer that has a doubt.
+type newcomer struct{ doubt membership.Doubt }
+
+func (*newcomer) CutOff(time.Time) bool     { return false }
+func (*newcomer) Hail()                     {}
+func (*newcomer) Listless() bool            { return false }
+func (*newcomer) Misled() bool              { return false }
+func (n *newcomer) Doubt() membership.Doubt { return n.doubt }
+
+// amongSybils has all listers name only Sybils, who by chance stand half as close together as all the members do.
+func (s *scene) amongSybils() (sybils []*rpctest.Node) {
+	for i := range membership.HomeSize {
+		sybils = append(sybils, s.Add(point^keyspace.Point(keyspace.Radius(float64(2*i+1), size))))
+	}
+	serve(sybils, rpctest.Always(&wire.Answer{Replica: true}))
+	serve(slices.Concat(s.listers, s.spares), rpctest.Always(listOf(rpctest.Contacts(sybils))))
+	return sybils
+}
+
+func TestANewcomerSettlesOnlyWhereItHasAskedAsManyAsItsLinkSpeaksOf(t *testing.T) {
+	s := newScene()
+	s.link = &newcomer{membership.Doubt{Size: size}}
+	if r := s.look(); !r.settled || r.took > patience {
+		t.Errorf("among honest members, settled is %t after %v", r.settled, r.took)
+	}
+	if s.amongSybils(); s.look().settled {
+		t.Error("it has settled among Sybils")
+	}
+}
+
+func TestALookupThatOutlivesTheDoubtTakesItsRouteAfresh(t *testing.T) {
+	s, link := newScene(), &newcomer{membership.Doubt{Size: size, Short: true}}
+	honest := s.Scatter(len(s.listers), rpctest.Anywhere)
+	serve(honest, func(q *rpc.Inquiry) { q.Reply(listOf(rpctest.Contacts(s.members))) })
+	s.link = link
+	s.amongSybils()
+	s.us.Env.After(3*time.Second, func() { link.doubt, s.listers = membership.Doubt{}, honest })
+	if r := s.look(); !r.settled || r.heard(s.members) == 0 {
+		t.Errorf("settled is %t, and %d honest members were heard", r.settled, r.heard(s.members))
+	}
+}
