@@ -75,6 +75,8 @@ const (
 	denial
 	// vouching is a real heartbeat that is not fresh by our clock. A clock is wrong, or the witness is replaying it.
 	vouching
+	// dated is one that is further off. Its owner's clock and ours may each be as far from the witness's as is allowed, so it is no denial.
+	dated
 )
 
 // Check calls done within Limit, and never before it has returned, unless stop is called first.
@@ -151,8 +153,10 @@ func (k *check) ask(witness wire.Contact) {
 		switch off := k.env.Since(beat.At).Abs(); {
 		case witness.Key == k.peer.Key:
 			k.finish(Online)
-		case off > network.Skew+Lifetime || !k.env.Verify(k.peer.Key, signable(k.env.Network, beat.At), beat.Signature):
+		case off > 2*network.Skew+Lifetime || !k.env.Verify(k.peer.Key, signable(k.env.Network, beat.At), beat.Signature):
 			k.said[witness] = denial
+		case off > network.Skew+Lifetime:
+			k.said[witness] = dated
 		case off > Lifetime:
 			k.said[witness] = vouching
 		default:
@@ -181,7 +185,7 @@ func (k *check) judge() State {
 		switch {
 		case 2*k.count(list, vouching) > len(list):
 			vouched++
-		case 3*k.count(list, denial) >= len(list) && k.count(list, denial) > k.count(list, vouching):
+		case 3*k.count(list, denial) >= len(list) && k.count(list, denial) > k.count(list, vouching)+k.count(list, dated):
 			denied++
 		}
 	}

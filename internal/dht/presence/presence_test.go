@@ -210,6 +210,20 @@ func TestAnOwnerWhoseClockIsWrongIsOnlineByMostWitnessesWord(t *testing.T) {
 	}
 }
 
+// Each is within ten minutes of the witnesses' clocks, so neither is told that its own is wrong.
+func TestAnOwnerIsNotCalledGoneByAReaderWhoseClockIsFarFromItsOwn(t *testing.T) {
+	for _, off := range []time.Duration{-18 * time.Minute, 18 * time.Minute} {
+		s := newScene(300, 0, false)
+		s.kill()
+		s.Advance(Lifetime + time.Second)
+		for _, witness := range s.members[:wire.MaxWitnesses] {
+			s.owner.Endpoint.Tell(wire.ForTable, witness.Contact, &wire.Beat{Heartbeat: Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now().Add(off))})
+		}
+		s.Advance(time.Second)
+		s.expect(t, Unknown)
+	}
+}
+
 func TestSilenceIsNoVerdict(t *testing.T) {
 	s := newScene(300, 0, false)
 	deny(s.members[:2])
