@@ -168,8 +168,8 @@ func TestPaddingMakesRoomForTheReply(t *testing.T) {
 	for _, body := range examples {
 		if request, ok := body.(Request); ok {
 			to := contacts[1].Addr
-			need := min(request.replySize(), Room(MaxDatagram, to))
-			if room := Room(len(seal(t, body)), to); room < need {
+			need := min(request.replySize(), Room(MaxDatagram, to)-raiseSize)
+			if room := Room(len(seal(t, body)), to) - raiseSize; room < need {
 				t.Errorf("%T leaves room for %d bytes of %d", body, room, need)
 			}
 		}
