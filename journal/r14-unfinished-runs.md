@@ -21,7 +21,7 @@ All are simulated, at 24716e5, on the scenario's own seed and one core of a busy
 | `eclipse-region`, its target | 1,000 | 5,941 | 100 | 844 | 1,027 | 5 of 5 | 1,209 | none | 143 | 0.5 |
 | | 4,000 | 5,952 | 100 | 945 | 1,094 | 5 of 5 | 1,155 | none | 532 | 2.3 |
 
-- **Under `freeze`, publishes miss the scenario's p99 of 3 s.** That is not traced, and has no test.
+- Under `freeze`, publishes missed the scenario's p99 of 3 s. That is [fixed](x-saved-up-votes.md).
 - Every run of `worst-sybils` also misses `lookups.count`, which was not scaled, and so is reported as failed. No other bound was missed.
 - Under `decoy`, 0.5 and 0.8% of lookups were [padded beyond the liars' allowance](n9-padded-pages.md), which success does not count.
 - The other keys of `eclipse-region` had 100% too, with a p99 of 640 and 685 ms. Of their publishes, 99.28 and 99.92% were saved.

@@ -193,6 +193,25 @@ func TestAnOfferWaitsForTheVoteOnAnAddressFromTheDisk(t *testing.T) {
 	w.nodes[2].expectOffer(offerAt(0, owner.contact.Addr.Addr(), 1))
 }
 
+func TestOneLiarWhoNamesAnotherAddressDoesNotHoldUpAPublish(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	liar, owner := w.nodes[3], w.addBehindNAT()
+	w.run(5 * time.Minute)
+	w.intercept([]*node{liar}, func(x *exchange) { x.reply.To = netip.MustParseAddrPort("10.9.9.9:7500") })
+	var waited time.Duration
+	for i := range 10 {
+		w.run(7 * time.Second)
+		owner.request(liar.contact, &wire.Ping{})
+		w.run(3 * oneWay)
+		began := w.now
+		waited += owner.save(provide(i)).Issued().Sub(began)
+	}
+	if waited > 2*time.Second {
+		t.Errorf("ten publishes waited %v before they signed", waited)
+	}
+}
+
 func TestAMemberThatIsCutOffDoesNotCallItsRecordFindable(t *testing.T) {
 	t.Parallel()
 	for _, members := range []int{1, 4} {

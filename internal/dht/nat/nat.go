@@ -80,6 +80,8 @@ type family struct {
 	public netip.AddrPort
 	// doubted is when a reply first showed another address, if no datagram has come for public since.
 	doubted time.Time
+	// queried is when a peer was last asked on that account.
+	queried time.Time
 	appeal  appeal
 	// answered is when a reply last came in this version, and visited when a request did.
 	answered, visited time.Time
@@ -132,9 +134,23 @@ func (m *Monitor) Addresses() (public []netip.AddrPort) {
 	return public
 }
 
-// InDoubt reports whether the latest replies were sent to another address than the one that stands.
-func (m *Monitor) InDoubt() bool {
-	return slices.ContainsFunc(m.families[:], func(f family) bool { return !f.doubted.IsZero() })
+// InDoubt reports whether the latest replies were sent to another address than the one that stands. One liar can bring that about,
+// and one honest reply ends it. So for a caller who waits it asks for such a reply, and does not leave that to the next poll.
+func (m *Monitor) InDoubt() (doubt bool) {
+	for i := range m.families {
+		f := &m.families[i]
+		if f.doubted.IsZero() {
+			continue
+		}
+		if doubt = true; m.env.Since(f.queried) < m.ep.Gauge.Patience() {
+			continue
+		}
+		if voter, ok := m.voter(f.ip); ok {
+			f.queried = m.env.Now()
+			m.ep.Call(&m.job, voter, &wire.Ping{}, rpc.ReplyWait, func(*wire.Packet) {})
+		}
+	}
+	return doubt
 }
 
 // Open returns, by IP version, the addresses at which strangers can reach the peer.
@@ -236,7 +252,7 @@ func (m *Monitor) poll(f *family) {
 	if m.polls++; gauged && m.members.Knows(m.env.Self.Position) {
 		m.drawn++
 	}
-	silent, idle := true, m.ep.Window.Idle()
+	silent, abstained, idle := true, false, m.ep.Window.Idle()
 	m.env.After(m.ep.Gauge.Patience(), func() {
 		m.polls--
 		m.pollAgain(f, false)
@@ -249,6 +265,7 @@ func (m *Monitor) poll(f *family) {
 			s := sample()
 			m.env.After(rpc.RipeAfter, func() { m.ep.Gauge.Ripen(s) })
 			f.votes.Abstain(f.public)
+			abstained = f.public.IsValid()
 			m.pollAgain(f, m.ep.Gauge.Surprising(false))
 		}
 	})
@@ -260,7 +277,7 @@ func (m *Monitor) poll(f *family) {
 		if reply.Busy {
 			took = max(took, rpc.ReplyWait) // It is there and gives no answers, like a peer that is too slow.
 		} else {
-			m.count(f, voter, reply)
+			m.count(f, voter, reply, abstained)
 		}
 		if gauged {
 			m.ep.Gauge.End(sample(), took)
@@ -284,14 +301,16 @@ func (m *Monitor) pollAgain(f *family, surprised bool) {
 	}
 }
 
-func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet) {
+// count takes the reply to a poll. One that has been counted as silent has no second vote against the address that
+// stands. Liars could save theirs up, and cast them all at once when the honest have had their say.
+func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet, abstained bool) {
 	m.compareClocks(voter.Key, reply.Clock)
 	m.compareDifficulty(reply.Raise.Difficulty)
 	// A peer at a private address sees us at one too, and so does one in our own home whom we ask through the router.
 	if _, ok := reply.Body.(*wire.Pong); !ok || wire.IPOf(reply.To) != f.ip || !m.env.Rules.Allows(voter.Addr) || !m.env.Rules.Allows(reply.To) {
 		return
 	}
-	if m.ep.Liar(reply.Position) || !m.vote(f, reply.To) {
+	if m.ep.Liar(reply.Position) || abstained && reply.To != f.public || !m.vote(f, reply.To) {
 		m.pollAgain(f, false)
 	}
 }

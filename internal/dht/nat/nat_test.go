@@ -256,6 +256,35 @@ func TestLiarsWhoAreMostOfOurListsCannotMoveUs(t *testing.T) {
 	}
 }
 
+func TestLiarsCannotMoveUsBySavingUpTheirVotes(t *testing.T) {
+	s := newScene(300)
+	s.Advance(10 * time.Minute)
+	liars := map[keyspace.Point]bool{}
+	for _, liar := range s.members[:75] {
+		liars[liar.Position], liar.Serve = true, func(q *rpc.Inquiry) {
+			late := *q
+			s.After(20*time.Second, func() { late.Reply(&wire.Pong{}) })
+		}
+	}
+	s.us.Replied = func(from wire.Contact, reply *wire.Packet) {
+		if liars[from.Position] {
+			reply.To = moved
+		}
+		s.Replied(from, reply)
+	}
+	s.Changed = func() {
+		if s.Addresses()[0] != s.us.Addr {
+			t.Fatalf("its address is %v", s.Addresses())
+		}
+	}
+	// Any doubt brings such a burst of polls.
+	for range pollBurst {
+		s.poll(&s.families[wire.IPv4])
+		s.Advance(20 * time.Millisecond)
+	}
+	s.Advance(time.Minute)
+}
+
 func TestLiarsCannotHoldUsAtAnAddressThatWeHaveLeft(t *testing.T) {
 	s, surveys := misled(1, func(s *scene) netip.AddrPort { return s.us.Addr })
 	s.us.Move(moved)
