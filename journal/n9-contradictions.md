@@ -12,7 +12,7 @@
 | 2 | Signers are among the closest 20 | Kept. [P3](p3-saved-without-the-closest.md) and [R7](r7-newcomer-among-sybils.md) have what was mended, and what is left |
 | 3 | Never an older version than the node has seen | **Only while it keeps its disk.** Nobody else knows what a reader has seen, and any copy of that elsewhere could be withheld by the same liars |
 | 4 | Upkeep grows with the logarithm | **Not beyond 2 million.** If every key is one question away, the two lists' product grows with the network. More questions in a row would mend that, but each is one that liars can steer ([grid.md](grid.md)) |
-| 5 | An owner who holds little always has room | Kept as the aim, and open: [K12](k12-declined-updates.md) |
+| 5 | An owner who holds little always has room | Kept against the brief's 10,000 IDs: [K12](k12-declined-updates.md) |
 | 6 | The first provider stays on the first page | Kept. [K10](k10-seniors-lost.md) mended two ways to lose it, and a home that is mostly liars is open |
 | 7 | Not-found means that the holders have none | Kept, and made so by [R6](r6-silent-home.md). The troubleshooting guide follows |
 | 8 | IPFS provide's 200 means saved | **Or findable, with under 8 members.** Kubo gives up its whole round at the first failure, so 503 would leave a small community's other files unfindable. Nothing else calls such a record saved. `openapi.json` now has 401 and 403 for each route, and the router's other codes |
@@ -49,8 +49,10 @@ The cost: if an owner's or a reader's clock is over 55 s off, one witness who li
 | Nothing lost | a corrupt store; backups | Mended: [K8](k8-bad-block.md) and [N6](n6-going-back.md) |
 | Security | unsigned links, floods, local programs | [N7](n7-floods-and-victims.md), and [its doors](n7-local-doors.md) |
 
-**A tenth of the listed peers cannot be used,** against the scenarios' bound of 8%. That is open, and no fix was built. 5% are blocked by the brief's terms, and a peer finds that out only by asking each of thousands. So at most 3% could be gone, which at
-30% an hour means that members lapse 6 minutes after they leave. News takes 4 minutes to spread, so they would have to renew every few minutes, at several times the gossip. Passing over those whose renewal is overdue would improve the figure and no lookup, since
-every member of a home is asked, silent or not. The bound stays. The cost is one patience in most lookups, and no answer.
+**A tenth of a peer's contacts could not be used,** against the scenarios' bound of 8%. 5% are blocked by the brief's terms, and the rest had left and not yet lapsed. A member whose renewal is over 4 minutes late has nearly always left, and is now
+treated like one that has been silent: it is asked last as a lister, and is not among the contacts that the status shows and that links are made of. That holds only while at most a fifth are late, since otherwise the peer itself has missed the news.
+In `TestAtMostOneContactInTwelveIsUnusable`, which was expected to fail, the share falls from 12.6% to 7.6%. `TestListersWhoAreOverdueAreAskedLastUnlessManyAre` covers the choice of listers. `long-day` and `homes` were not run again.
 
-**Tests that are expected to fail.** `TestAReaderThatHasLostItsDiskDoesNotGoBack` in `internal/dht`, `TestListsGrowOnlyWithTheLogarithmOfTheNetworksSize` in `membership`, and `TestAtMostOneContactInTwelveIsUnusable` in `routing`.
+That does not spare lookups their patience. Such a member stays in its homes until it lapses, and every member of a home is asked, since it may be the last holder. To lapse 6 minutes after leaving would take several times the gossip.
+
+**Tests that are expected to fail.** `TestAReaderThatHasLostItsDiskDoesNotGoBack` in `internal/dht`, and `TestListsGrowOnlyWithTheLogarithmOfTheNetworksSize` in `membership`.

@@ -25,6 +25,8 @@ const (
 	// Lifetime is how long an announcement is good for after its last renewal. It leaves
 	// the next one 12 minutes to spread, which takes about 4.
 	Lifetime = RenewalPeriod + 12*time.Minute
+	// spreadTime is those 4 minutes.
+	spreadTime = 4 * time.Minute
 	// ChainLength is how many renewals one signature allows: half a day's.
 	ChainLength = 36
 )

@@ -58,6 +58,9 @@ func (e Entry) Announcement() wire.Announcement {
 // Live reports whether the member's announcement is still good.
 func (e Entry) Live(now time.Time) bool { return e.date > lapsedBy(now) }
 
+// Overdue reports whether the member's next renewal should have come by now. Nearly always it has then left.
+func (e Entry) Overdue(now time.Time) bool { return now.Sub(e.date.time()) > RenewalPeriod+spreadTime }
+
 // lapsedBy returns the latest date of an announcement that has lapsed by now.
 func lapsedBy(now time.Time) unix { return unixOf(now) - unix(Lifetime/time.Second) }
 

@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -71,7 +69,36 @@ func TestAtMostOneContactInTwelveIsUnusable(t *testing.T) {
 	}
 	contacts := slices.Collect(table.Contacts())
 	unusable := len(contacts) - among(contacts, live[size/20:]) // The first twentieth are blocked from the peer.
-	knownbug.Shows(t, "N9", 12*unusable > len(contacts), fmt.Sprintf("with 30%% of members leaving each hour, %d of %d contacts are gone or blocked", unusable, len(contacts)))
+	if 12*unusable > len(contacts) || len(contacts)-unusable < size*9/10 {
+		t.Errorf("with 30%% of members leaving each hour, %d of %d contacts are gone or blocked", unusable, len(contacts))
+	}
+}
+
+func TestListersWhoAreOverdueAreAskedLastUnlessManyAre(t *testing.T) {
+	for _, few := range []bool{true, false} {
+		net := rpctest.New(1)
+		nodes := net.Scatter(twoZones, rpctest.Anywhere)
+		table := tableOf(net, nodes)
+		column := table.inZone(elsewhere)
+		nodes = slices.DeleteFunc(nodes, func(node *rpctest.Node) bool { return !slices.Contains(column, node.Contact) })
+		late, asked := nodes[:len(nodes)/2], 0
+		if few {
+			late = nodes[:len(nodes)/6]
+		}
+		// Announcements are dated by epochs, so each falls overdue at another time.
+		for range membership.Lifetime / time.Minute {
+			net.Advance(time.Minute)
+			table.admit(nodes[len(late):])
+			overdue := slices.DeleteFunc(slices.Clone(late), func(node *rpctest.Node) bool {
+				e, _ := table.members.Get(node.Position)
+				return !e.Live(net.Now()) || !e.Overdue(net.Now())
+			})
+			asked += among(table.Route(elsewhere).Listers, overdue)
+		}
+		if (asked == 0) != few {
+			t.Errorf("%d of %d listers stopped renewing, and were asked %d times when overdue", len(late), len(nodes), asked)
+		}
+	}
 }
 
 func TestAPointInOurZoneNeedsNobodyAndOneElsewhereTwentyOfItsZone(t *testing.T) {
