@@ -25,5 +25,8 @@ How an owner had come was not on disk either, so a restart made a holder doubt w
 **Cost.** No format changes: the arrival is kept in the sender's field, which only salted copies use. Those, and the copies of earlier releases, count as being in the right order when they are loaded. A holder goes through its store once for
 each poll, and every 10 seconds while the store changes. The order of a key that only one or two holders knew is lost when they hand it over.
 
+**A fourth way** was found by reading. Holders who were unsure when a key was born could not know that its first owner was the first, and never settled that. They then gave no order to a home that was all new.
+Once a holder is sure of such a key, and it has more owners than are seniors, it now polls the home, which costs one poll. `TestWhoCameFirstIsHandedOverWithAKeyThatWasBornAmongTheUnsure` failed before.
+
 **Still open.** The third way. A newcomer who hears 13 members give one order and 11 another sees the same whichever side lies. Nothing in a record can settle it, since an owner can date its record as it likes, and liars can sign receipts
-of any date. [The designs that were tried](pages.md) all lose to such a majority. `TestAHomeThatIsMostlyLiarsMisleadsANewHolder` shows it, and is expected to fail. `old-providers` still misses its 99.9%: 97.4% with the fixes of K1, K4, K10 and K11, and 97.6% without (simulated, seed 41). At its sevenfold churn, repair went from 849 to 1,668 B/s. Which fix costs that was not traced.
+of any date. [The designs that were tried](pages.md) all lose to such a majority. `TestAHomeThatIsMostlyHonestGivesANewHolderTheTrueOrder` and `TestAHomeThatIsMostlyLiarsMisleadsANewHolder` are that one history, and the second is expected to fail. So no fix is possible. `old-providers` still misses its 99.9%: 97.4% with the fixes of K1, K4, K10 and K11, and 97.6% without (simulated, seed 41). At its sevenfold churn, repair went from 849 to 1,668 B/s. Which fix costs that was not traced.

@@ -113,6 +113,12 @@ func unordered(copies []storage.Copy) bool {
 	return false
 }
 
+// unwitnessed reports whether a key has more owners than are seniors, and the first was stored here while the peer could
+// not tell that it was the first. Until a poll has settled that, the peer could not give the order to a home that is all new.
+func (h *heir) unwitnessed(copies []storage.Copy) bool {
+	return len(copies) > wire.MaxLimit/2 && h.server.Oldest(copies[0].Point, 0, 1)[0].Arrival == storage.Astray
+}
+
 // untraced returns owners of a key whose sources are unknown, and who came after those were last asked for. The earliest come first.
 // Sources matter only where there are more owners than a page has places.
 func untraced(copies []storage.Copy, traced int64) (owners []storage.Copy) {
@@ -141,8 +147,9 @@ func (h *heir) next() {
 			if len(copies) <= len(best) || !h.Ball().Has(copies[0].Point) {
 				continue
 			}
-			if key, _ := h.keys.Get(copies[0].Point); unordered(copies) || len(untraced(copies, key.traced)) > 0 {
-				if h.idle = false; !h.env.Now().Before(key.next) {
+			key, _ := h.keys.Get(copies[0].Point)
+			if due := unordered(copies) || len(untraced(copies, key.traced)) > 0; due || h.unwitnessed(copies) {
+				if h.idle = false; !h.env.Now().Before(key.next) && (due || h.Duty(copies[0].Point) == storage.Replica) {
 					best = copies
 				}
 			}
@@ -154,7 +161,7 @@ func (h *heir) next() {
 	h.polling = h.budget.AllowN(h.env.Now(), 1)
 	// The home may have a few owners that we lack. Liars must not be able to offer pages without end.
 	p := &poll{point: best[0].Point, began: h.env.Now().UnixMilli(), pages: 1 + 2*len(best)/wire.MaxTenures}
-	if !unordered(best) {
+	if !unordered(best) { // With nobody to trace, the poll is about the order.
 		key, _ := h.keys.Get(p.point)
 		p.tracing = untraced(best, key.traced)
 	}
@@ -288,8 +295,9 @@ func (h *heir) end(p *poll, decided bool) {
 		if p.tracing == nil && key.open.IsZero() {
 			key.open = h.env.Now().Add(newFor)
 		}
+		sure := p.tracing == nil && h.Duty(p.point) == storage.Replica
 		for _, c := range h.server.At(p.point) {
-			if c.Arrival == storage.Handed && c.Since <= p.began {
+			if (c.Arrival == storage.Handed || c.Arrival == storage.Astray && sure) && c.Since <= p.began {
 				h.server.Redate(c.Place(), c.Since)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
@@ -329,17 +330,35 @@ func TestLiarsWhoNameNobodyDoNotMakeANewHolderForgetTheOrder(t *testing.T) {
 	}
 }
 
-func TestAHomeThatIsMostlyLiarsMisleadsANewHolder(t *testing.T) {
+// firstByADividedHome has 13 holders say that one of two owners came first, and 11 that the other did. It reports whether a
+// newcomer then goes by the 13. It gets the same records and the same votes whichever side has seen what it says.
+func firstByADividedHome(t *testing.T) bool {
 	s := newScene(25)
 	holders := s.settle(s.nodes[1:])
-	want := s.provide(holders, 3, time.Second)
-	lie(holders[:13], want[2:])
+	owners := s.Scatter(2, rpctest.Anywhere)
+	records := []record.Record{owners[0].Sign(key, 0), owners[1].Sign(key, 0)}
+	for turn := range records {
+		for i, h := range holders {
+			h.server.HoldLast(&wire.Store{Record: records[(turn+i/13)%2]}, s.point, h.Contact)
+		}
+		s.Advance(time.Second)
+	}
 	h := s.start(s.nodes[0])
 	h.Review()
-	if s.Advance(2 * time.Minute); len(s.order(h)) != 3 {
+	if s.Advance(2 * time.Minute); len(s.order(h)) != 2 {
 		t.Fatal("it has not caught up")
 	}
-	knownbug.Shows(t, "K10", s.order(h)[0] == want[2], "13 liars among 24 have put the last provider first")
+	return s.order(h)[0] == records[0].Version().Owner
+}
+
+func TestAHomeThatIsMostlyHonestGivesANewHolderTheTrueOrder(t *testing.T) {
+	if !firstByADividedHome(t) {
+		t.Error("11 liars among 24 have put the last provider first")
+	}
+}
+
+func TestAHomeThatIsMostlyLiarsMisleadsANewHolder(t *testing.T) {
+	knownbug.Shows(t, "K10", firstByADividedHome(t), "13 liars among 24 have put the last provider first")
 }
 
 func TestAFewLiarsCannotMakeAWholeHomeDoubtWhomItSawFirst(t *testing.T) {
@@ -373,4 +392,38 @@ func TestAFewLiarsCannotMakeAWholeHomeDoubtWhomItSawFirst(t *testing.T) {
 func (h holder) store(r record.Record, duty storage.Duty) {
 	q := &rpc.Inquiry{Packet: &wire.Packet{Header: wire.Header{Sender: h.Key}, Position: h.Position}, Addr: h.Addr, Reply: func(wire.Body) {}}
 	h.server.ServeStore(q, &wire.Store{Record: r}, func(keyspace.Point) storage.Duty { return duty })
+}
+
+// A holder that is unsure cannot tell that a key is new, and so does not take its first owner for the first.
+func TestWhoCameFirstIsHandedOverWithAKeyThatWasBornAmongTheUnsure(t *testing.T) {
+	s := newScene(200)
+	all := s.grid
+	s.grid = membershiptest.NewGrid(s.nodes[180:])
+	holders := s.settle(s.nodes[180:])
+	for _, h := range holders {
+		honest := h.Serve
+		h.Serve = func(q *rpc.Inquiry) {
+			if store, ok := q.Body.(*wire.Store); ok {
+				h.server.ServeStore(q, store, func(keyspace.Point) storage.Duty { return storage.Unsure })
+			} else {
+				honest(q)
+			}
+		}
+	}
+	want := s.provide(holders, 30, 10*time.Millisecond)
+	s.Advance(2 * time.Minute)
+	s.grid = all
+	for _, old := range holders {
+		h := s.settle([]*rpctest.Node{old.Node})[0]
+		for _, e := range old.server.Entries() {
+			h.server.Load(h.env.Network, e)
+		}
+	}
+	home := s.settle(s.nodes[:180])[:keyspace.K]
+	s.Advance(5 * time.Minute)
+	for i, h := range home {
+		if !slices.Equal(s.order(h), want) {
+			t.Errorf("member %d has %d owners in another order", i, len(s.order(h)))
+		}
+	}
 }
