@@ -16,5 +16,13 @@ the honest holders' votes away from any key.
 
 **Cost.** One flag in `Answer`. A lookup of a page with an outgrown record takes three more patiences if any member is silent, and a hoarder can bring that about. Caches do not pass the flag on, but their own lookups heed it.
 
-**Still open.** Those IDs still fill the store, and a longer update is then not saved. Room for every small owner to grow to the greatest size would be room for each of the 10,000 too, which is 5.8 MB more. That would have to come out of the 64 MiB, or
-out of the half of the store that one archivist may use. `TestTenThousandIDsLeaveNoRoomForALongerUpdate` shows it, and is expected to fail.
+## Room for the update
+
+**Cause.** In the last part of a store an owner's share was one short record, so those IDs kept every longer update from being saved.
+
+**Fix.** An identity that holds little may always grow its record to the greatest size. That is room for each of the 10,000 too, so the reserve now has 864 bytes for each, where it had 576. An identity's two accounts share them.
+The quota grows from 22 to 25 MiB, all of it reserve, so an archivist and the victims of a few hoarders have what they had.
+
+**Test.** `TestTenThousandIDsLeaveRoomForALongerUpdate` was expected to fail. Its IDs now also grow their own records, in six orders, and take at most 96%. 300 owners must then each store a record and grow it.
+
+**Cost.** Up to 3 MiB of memory, in a store that over 10,000 owners have filled. An owner with several records at a holder is still held to its share, and about 11,000 IDs still fill a store, as enough of them must.

@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -132,4 +133,34 @@ func TestHoldersWithNoRoomForAnUpdateDoNotVouchForTheVersionBeforeIt(t *testing.
 		n.kill()
 	}
 	full[1].expect(content(0), old)
+}
+
+func TestHoldersWhoCouldNotTakeARecordDoNotVouchThatThereIsNone(t *testing.T) {
+	t.Parallel()
+	for name, fill := range map[string]func(*node){
+		"a disk that has failed": func(n *node) { n.full = true },
+		"a disk that is low":     func(n *node) { n.DiskLow(errors.New("no space left on device")) },
+		"a quota that is used up": func(n *node) {
+			n.kill()
+			n.adjust = func(cfg *Config) { cfg.Quota = 1 }
+			n.start().awaitServing()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 20)
+			signers, full, reader := w.nodes[:8:8], w.nodes[8:20:20], w.addBehindNAT()
+			signers[0].save(provide(0))
+			for _, n := range full {
+				fill(n)
+			}
+			signers[0].save(withdrawal(0))
+			saved := signers[0].save(provide(1))
+			kill(signers[:7])
+			w.cut(func(a, b *node) bool { return a == reader && b == signers[7] })
+			w.run(time.Minute)
+			reader.expect(content(0))
+			reader.expect(content(1), saved)
+		})
+	}
 }

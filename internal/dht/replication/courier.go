@@ -209,12 +209,12 @@ func (c *courier) lot(member keyspace.Point) uint16 {
 // due reports whether a stray has yet to be handed over, and anyone is left to offer it to.
 func (c *courier) due(stray *storage.Copy) bool {
 	h := stray.Handover
-	return bits.OnesCount16(h.Held) < handedTo && h.Held|h.Declined != math.MaxUint16 && stray.Record.Keep().After(c.env.Now())
+	return bits.OnesCount16(h.Held) < handedTo && h.Held|h.Declined != math.MaxUint16 && stray.Keep().After(c.env.Now())
 }
 
 // handedOver reports whether a stray is with its home, which the peer can ask without a lookup.
 func (c *courier) handedOver(stray *storage.Copy) bool {
-	return stray.Handover.Held != 0 && c.members.Knows(stray.Point) && stray.Record.Keep().After(c.env.Now())
+	return stray.Handover.Held != 0 && c.members.Knows(stray.Point) && stray.Keep().After(c.env.Now())
 }
 
 func (c *courier) begin() {

@@ -10,8 +10,8 @@ import (
 // copy came and however often the peer restarts. Only a salted copy is charged to its sender, since anyone
 // can replay an honest record to 340 salted homes. An identity may take more only while its total stays
 // within the share, which is the same for all, and halves with each step by which the store fills. In the
-// last part of the store the share is one short record. So those who hold much run out first, and it takes
-// about 22,000 accounts to fill a store of the default size. journal/room.md has the arithmetic.
+// last part of the store the share is one short record, and that may still grow to the greatest size. So those who hold
+// much run out first, and it takes over 10,000 identities to fill a store of the default size. journal/room.md has the arithmetic.
 const (
 	// A record is charged in whole grains. That is how Go allocates it, and it lets most records gain an address for nothing.
 	grain = 64
@@ -19,9 +19,10 @@ const (
 	overhead = 96
 	// leastShare is the cost of a record with an address in each IP version.
 	leastShare = 3*grain + overhead
-	// The share is leastShare while less than one part in reserve of the quota is free,
-	// and doubles with each further part in steps.
-	reserve, steps = 4, 80
+	// greatest is the cost of the longest record.
+	greatest = record.MaxSize + overhead
+	// The quota has so many steps. The share is leastShare while no more than reserve of them are free, and doubles with each further one.
+	reserve, steps = 32, 93
 )
 
 // accounting is how many glances it costs to look up an account.
@@ -65,7 +66,7 @@ func (l *ledger) share(more int) int64 {
 	if free < 0 {
 		return 0
 	}
-	return leastShare << min(max(free*steps/int64(l.quota)-steps/reserve, 0), 32)
+	return leastShare << min(max(free*steps/int64(l.quota)-reserve, 0), 32)
 }
 
 // Tight reports whether the store is so full that the share may matter. Neighbours then
@@ -75,13 +76,24 @@ func (s *Store) Tight() bool { return int64(s.ledger.used) > s.ledger.share(0) }
 // admits reports whether there is room for a new copy. A popular key has many owners who each
 // hold little, so it also must leave as much room as it takes, or it could shut out the keys around it.
 func (s *Store) admits(c *Copy) bool {
-	return len(s.At(c.Point))*c.cost() <= s.ledger.quota-s.ledger.used && s.affords(c.payer(), c.cost())
+	return len(s.At(c.Point))*c.cost() <= s.ledger.quota-s.ledger.used && s.affords(c, c.cost())
 }
 
-// affords reports whether p may take so much more.
-func (s *Store) affords(p payer, more int) bool {
+// affords reports whether c's payer may take so much more for it: all of its cost, or what it has grown by.
+//
+// In the reserve, an identity has room for the longest record in both of its accounts together, and can use it for updates
+// beyond the share. An account that has more than that got it before the reserve, as only few can, and does not count.
+func (s *Store) affords(c *Copy, more int) bool {
 	share := s.ledger.share(more)
-	return int64(s.ledger.used+more) <= share || int64(s.account(p)+more) <= share
+	if int64(s.ledger.used+more) <= share {
+		return true
+	}
+	total, other := s.account(c.payer())+more, s.account(^c.payer())
+	little := total+other <= greatest || other > greatest && total <= greatest
+	if int64(total) <= share {
+		return share > leastShare || little
+	}
+	return share > 0 && more < c.cost() && little
 }
 
 // inTier reports whether c's payer holds little enough for a tier of a wire.Scope.

@@ -6,14 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // defaultQuota is dht.DefaultQuota, which this package cannot import.
-const defaultQuota = 22 << 20
+const defaultQuota = 25 << 20
 
 // long returns a version of nearly the greatest size.
 func long(key, owner int, issued time.Duration) Copy {
@@ -205,12 +204,33 @@ func TestAHolderThatHasDeclinedAnUpdateSaysSoUntilItTakesOne(t *testing.T) {
 	}
 }
 
-func TestTenThousandIDsLeaveNoRoomForALongerUpdate(t *testing.T) {
-	k := NewStore(defaultQuota)
-	if !takes(k, fresh(-1, -1)) {
-		t.Fatal("an empty store declined a record")
+func TestTenThousandIDsLeaveRoomForALongerUpdate(t *testing.T) {
+	const ids, honest = 10_000, 300
+	own := func(k *Store, id int) { fill(k, func(i int) Copy { return fresh(id<<16|i, id) }) }
+	grow := func(k *Store, id int) { fill(k, func(i int) Copy { return long(id<<16|i, id, time.Second) }) }
+	salt := func(k *Store, id int) {
+		sender := int(shortTag(fresh(0, id).Record.Version().Owner))
+		fill(k, func(i int) Copy { return salted(fresh(id<<16|i, -2-i), 1, sender) })
+		fill(k, func(i int) Copy { return salted(long(id<<16|i, -2-i, time.Second), 1, sender) })
 	}
-	hoard(k, 10_000)
-	_, _, err := k.Put(start, long(-1, -1, time.Minute))
-	knownbug.Shows(t, "K12", errors.Is(err, ErrFull), "an owner with one record cannot add addresses to it")
+	for name, moves := range map[string][]func(*Store, int){
+		"grow and then salt": {own, grow, salt}, "salt and then grow": {own, salt, grow}, "salt first": {salt, own, grow},
+	} {
+		for _, inTurn := range []bool{true, false} {
+			k := NewStore(defaultQuota)
+			for i := range ids * len(moves) {
+				if inTurn {
+					moves[i%len(moves)](k, 1+i/len(moves))
+				} else {
+					moves[i/ids](k, 1+i%ids)
+				}
+			}
+			t.Logf("IDs that %s take %d%%", name, 100*int64(k.ledger.used)/defaultQuota)
+			for i := -honest; i < 0; i++ {
+				if !takes(k, fresh(i, i-ids)) || !takes(k, long(i, i-ids, time.Minute)) {
+					t.Fatalf("after IDs that %s, only %d owners could store a record and add addresses to it", name, i+honest)
+				}
+			}
+		}
+	}
 }

@@ -65,6 +65,9 @@ const (
 	outgrown
 )
 
+// Keep returns when c's version and all before it have expired. That is later than its record says if the owner had forgotten one of those.
+func (c *Copy) Keep() time.Time { return time.UnixMilli(c.Until).Add(-network.Skew) }
+
 // Place returns where c comes in the order of copies.
 func (c *Copy) Place() wire.Place { return wire.Place{Point: c.Point, Owner: c.owner} }
 
@@ -101,12 +104,12 @@ func (s *Store) Restore(copies []Copy) {
 	s.copies = indexOf(copies)
 }
 
-// Put holds c, of which the record, point, home, source and sender must be set, and Since may be.
+// Put holds c, of which the record, point, home, source and sender must be set, and Since and Until may be.
 // It returns the copy now held and whether that changed. The copy may be of a newer version than c.
 func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 	r := c.Record
 	// A reader's clock may be behind ours, and it must still be contradicted.
-	c.Since, c.Until = cmp.Or(c.Since, now.UnixMilli()), r.Keep().Add(network.Skew).UnixMilli()
+	c.Since, c.Until = cmp.Or(c.Since, now.UnixMilli()), max(c.Until, r.Keep().Add(network.Skew).UnixMilli())
 	c.owner, c.digest = r.Version().Owner, r.Digest()
 	switch held := s.copies.find(c.Place()); {
 	case held == nil:
@@ -139,9 +142,9 @@ func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 	next := *held
 	next.Record, next.digest, next.Until, next.notes = c.Record, c.digest, max(held.Until, c.Until), 0
 	next.Source, next.Handover = cmp.Or(c.Source, held.Source), Handover{}
-	if growth := next.cost() - held.cost(); growth > 0 && !s.affords(held.payer(), growth) {
+	if growth := next.cost() - held.cost(); growth > 0 && !s.affords(&next, growth) {
 		// Whoever first sent a salted copy may have filled its own account on purpose. The update's sender then takes it over.
-		if next.Sender = c.Sender; next.payer() == held.payer() || !s.affords(next.payer(), next.cost()) {
+		if next.Sender = c.Sender; next.payer() == held.payer() || !s.affords(&next, next.cost()) {
 			held.notes |= outgrown
 			return Copy{}, false, ErrFull
 		}
