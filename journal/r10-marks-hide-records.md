@@ -13,6 +13,24 @@ The record follows the 16 bytes of the mark's value, and earlier releases ignore
 
 **Cost.** Up to 400 kB of memory and disk, and a second write for such a version.
 
-**Still open: floors.** Past 100,000 marks a floor stands in for an owner's older marks, and hides its records from before that, seen or not. A reader with bounded memory cannot tell the two apart, and to return them could be a rollback.
-To time out instead would let liars, who are the first to get floors, stop the lookups of any key that they store a record under. A cure needs marks that are looked up on disk, which the core has no way to do, and was not tried.
-`TestAFloorHidesNoRecordThatWasNeverSeen` is expected to fail.
+## Floors
+
+**How it showed.** Past 100,000 marks, a floor stood in for an owner's older marks, or everyone's, and hid all records from before it, seen or not. The page then lacked a live owner and had no cursor.
+
+**Cause.** The marks under a floor were thrown away, so the reader could not tell a record that it had never seen from a rollback.
+
+**Fix.** They go to an *archive*, a hash table in the file `marks` beside the log. A record that lies under a floor has its own mark fetched from there before it is judged. The core still does no I/O: folds and questions are entries
+in its stream of writes, and the answers come before those are reported durable. A fold spares the 4,096 marks that were last used, so that a record is not hidden on its way to a caller.
+
+The floors stay in the log, so the archive can only ever show more. Folds are numbered and pages have checksums: an archive that is missing, damaged or older than the log gives no answer, and the floor then holds.
+So does a floor that an earlier release has made. Such a release ignores the file, and still has the floors.
+
+Two other ways lost on paper. Packing marks into 8 bytes of memory would only have moved the limit fivefold. Pages in the log need a filter in memory, of over a byte for each mark.
+
+**Tests.** `TestAFloorHidesNoRecordThatWasNeverSeen` was expected to fail, and now passes. The others in `query/archive_test.go` and `store/archive_test.go` cover rollbacks, restarts and damage.
+`TestANodeThatHasSeenMoreThanItHasMemoryForStillFindsOlderRecords` has real sockets and files. No power cut was tried on the new file.
+
+**Cost.** Memory now has 50,000 marks, which pays for [more room in the store](k12-declined-updates.md). Beyond those, 20 to 40 bytes of disk for each, up to 256 MiB, and one read for each record under a floor. Every 3,125 new marks rewrite up to as many pages, and other writes wait for that, which on a slow card may take seconds.
+
+**What is left.** Where marks are really lost, with the file or beyond about 13 million in two days, the floor hides records as before until they are renewed. The reader's disk is then the same whether it had seen a newer version or none,
+and the first forbids the record. `TestAFloorStandsInForMarksThatAreLost` runs both histories.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
 )
 
 // A Disk is where a peer's writes go. It is used by one goroutine at a time.
@@ -25,6 +26,11 @@ type mender interface {
 	Damaged() bool
 	// Replace makes entries all that the disk holds.
 	Replace(entries []dht.Entry) error
+}
+
+// An archive is a Disk that can answer the questions among entries that it has written.
+type archive interface {
+	Answer(entries []dht.Entry) []disk.Answer
 }
 
 const (
@@ -168,6 +174,11 @@ func (d *Driver) commitBatch(batch []dht.Entry) bool {
 	if err := d.disk.Write(batch); err != nil {
 		d.failed(err)
 		return false
+	}
+	if a, ok := d.disk.(archive); ok {
+		if answers := a.Answer(batch); len(answers) > 0 {
+			d.step(func(time.Time) { d.core.Recalled(answers) })
+		}
 	}
 	d.synced(len(batch))
 	return true

@@ -30,7 +30,7 @@ const (
 	Shelves = iota // how many there are
 )
 
-func (s Shelf) String() string { return [Shelves]string{"held", "owned", "marks", "peers"}[s] }
+func (s Shelf) String() string { return [...]string{"held", "owned", "marks", "peers", "archive"}[s] }
 
 var (
 	// ErrFailed wraps the reason why writes cannot be made.

@@ -136,6 +136,5 @@ func (g *Reading) mark(page []record.Record, then func(error)) {
 	if g.detour.groups > 0 {
 		g.remember(seen)
 	}
-	g.Marks.Raise(seen, then)
-	g.Marks.keep(unsaved)
+	g.Marks.raiseAndKeep(seen, unsaved, then)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -114,14 +113,4 @@ func TestAWithdrawalThatOnlyTheReaderHasSeenKeepsItFromNoOtherOwner(t *testing.T
 	if a, _ := s.read(Query{}); len(a.Records) != len(real) || among(a.Records, real) != len(real) || a.Next.After != 0 {
 		t.Errorf("%d records came, and the cursor is %v (%v)", len(a.Records), a.Next, a.Err)
 	}
-}
-
-// A floor stands in for marks that there is no room for, and cannot tell the records that were seen from those that were not.
-func TestAFloorHidesNoRecordThatWasNeverSeen(t *testing.T) {
-	s := newScene(24)
-	older, newer := s.versions(2)
-	s.Marks.set.Restore(mark{floorKey(older[0].Version().Owner), level{newer[0].Seq(), older[0].Version().Owner}})
-	s.hold(s.nodes, older...)
-	a, _ := s.read(Query{})
-	knownbug.Shows(t, "R10", slices.Equal(a.Records, older[1:]) && a.Next.After == 0, "the page lacks a live owner, and has no cursor")
 }

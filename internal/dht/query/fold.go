@@ -12,20 +12,52 @@ const (
 	foldPart = 16
 	// With more than maxOwners owners, most have too few marks for a floor of their own to save room.
 	maxOwners = MaxMarks / 4
+	// maxInUse is how many marks a fold spares, since their records may still be on their way to a caller.
+	maxInUse = 4096
 )
 
-// Fold makes room if there are more than MaxMarks marks, by putting floors in the place of some. It returns
+// Floored reports whether r has no mark of its own, and is no newer than a floor.
+func (s *markSet) Floored(r record.Record) bool {
+	m := markOf(r)
+	_, has := s.levels[m.Key]
+	return !has && m.Seq <= s.seq(m)
+}
+
+// Use keeps the marks of records in memory for a while.
+func (s *markSet) Use(records []record.Record) {
+	if len(s.levels)-s.own < MaxMarks-maxInUse {
+		s.inUse = nil // No fold is near.
+		return
+	}
+	for _, r := range records {
+		s.inUse = append(s.inUse[max(len(s.inUse)-maxInUse+1, 0):], markOf(r).Key)
+	}
+}
+
+func (s *markSet) overfull() bool { return len(s.levels)-s.own > MaxMarks }
+
+func (s *markSet) highestFloor() (seq uint64) {
+	for key, l := range s.levels {
+		if key.isFloor() {
+			seq = max(seq, l.Seq)
+		}
+	}
+	return seq
+}
+
+// Fold makes room in a set that is overfull, by putting floors in the place of some. It returns
 // the floors, which must go to disk first, and the marks that they replace.
 //
-// A floor has a price: its owner's older records are not returned until they are renewed. The owners with the
-// most marks pay it, so liars who sign for whatever is asked only shut out themselves. If there are very many
-// owners, the peer has simply looked up more than it can remember, and the oldest marks go under a floor for all.
+// A floor has a price: its owner's older records wait for the archive, and without that until they are renewed. The
+// owners with the most marks pay it, so liars who sign for whatever is asked only hinder themselves. If there are
+// very many owners, the peer has simply looked up more than it can remember, and the oldest marks go under a floor for all.
 func (s *markSet) Fold() (floors, folded []mark) {
-	if len(s.levels)-s.own <= MaxMarks {
-		return nil, nil
+	spared := map[markKey]bool{}
+	for _, key := range s.inUse {
+		spared[key] = true
 	}
 	raised := map[record.Tag]uint64{}
-	for _, l := range s.chooseFloors(len(s.levels) - s.own - MaxMarks + MaxMarks/foldPart) {
+	for _, l := range s.chooseFloors(len(s.levels)-s.own-MaxMarks+MaxMarks/foldPart, spared) {
 		l.Seq = max(l.Seq, s.levels[floorKey(l.Owner)].Seq)
 		floors, raised[l.Owner] = append(floors, mark{floorKey(l.Owner), l}), l.Seq
 	}
@@ -34,15 +66,15 @@ func (s *markSet) Fold() (floors, folded []mark) {
 	}
 	return floors, s.forget(func(m mark) bool {
 		isNew := m.Key == floorKey(m.Owner) && raised[m.Owner] > 0
-		return m.Owner != s.self && !isNew && m.Seq <= max(raised[m.Owner], raised[anyone])
+		return m.Owner != s.self && !isNew && !spared[m.Key] && m.Seq <= max(raised[m.Owner], raised[anyone])
 	})
 }
 
 // chooseFloors returns floors that make at least so many marks needless.
-func (s *markSet) chooseFloors(needed int) (floors []level) {
+func (s *markSet) chooseFloors(needed int, spared map[markKey]bool) (floors []level) {
 	all := make([]level, 0, len(s.levels)-s.own)
-	for _, l := range s.levels {
-		if l.Owner != s.self {
+	for key, l := range s.levels {
+		if l.Owner != s.self && !spared[key] {
 			all = append(all, l)
 		}
 	}

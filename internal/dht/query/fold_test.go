@@ -40,7 +40,9 @@ func (d *diary) see(r record.Record) (shown bool) {
 func (d *diary) after(writes int) *Marks {
 	saved := map[string]string{}
 	for _, e := range d.writes[:writes] {
-		saved[e.Key] = e.Value
+		if e.Shelf == disk.Marks {
+			saved[e.Key] = e.Value
+		}
 	}
 	m := NewMarks(d.us.Env, d.journal)
 	for key, value := range saved {

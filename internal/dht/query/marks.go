@@ -15,11 +15,12 @@ const sweepPeriod = 5 * time.Minute
 
 // Marks are a peer's high-water marks: the highest sequence number that it has seen or published
 // for each key and owner. A mark is on disk before any caller sees its record, and stays until
-// every older version must have expired or a floor has taken its place. So no caller is ever shown a rollback.
+// every older version must have expired, in memory or in the archive. So no caller is ever shown a rollback.
 type Marks struct {
 	env     *env.Env
 	journal *disk.Journal
 	set     markSet
+	archive archive
 	// written is the write that made the latest mark.
 	written int
 	// readings counts those in progress for each key.
@@ -34,8 +35,26 @@ func NewMarks(e *env.Env, journal *disk.Journal) *Marks {
 }
 
 // Raise remembers the numbers of records, and calls then once that is durable.
-func (m *Marks) Raise(records []record.Record, then func(error)) {
-	m.makeRoom()
+func (m *Marks) Raise(records []record.Record, then func(error)) { m.raiseAndKeep(records, nil, then) }
+
+// raiseAndKeep also stores some records beside their marks. That is for versions that may not have been saved. If their
+// few copies are lost, the mark rules out the version that the holders have, and this is the only one left to return.
+func (m *Marks) raiseAndKeep(records, unsaved []record.Record, then func(error)) {
+	m.recall(records, func(err error) {
+		if err != nil {
+			then(err)
+			return
+		}
+		m.raise(records, then)
+		for _, r := range unsaved {
+			if m.journal.Err() == nil {
+				m.set.Keep(r, m.write)
+			}
+		}
+	})
+}
+
+func (m *Marks) raise(records []record.Record, then func(error)) {
 	for _, r := range records {
 		if m.set.Compare(r) <= 0 {
 			continue
@@ -55,6 +74,9 @@ func (m *Marks) Raise(records []record.Record, then func(error)) {
 	}
 	m.journal.WhenDurable(m.written, then)
 }
+
+// Own returns the mark of the peer's own record under key, or 0.
+func (m *Marks) Own(key record.Key) uint64 { return m.set.levels[markKeyOf(key, m.env.Self.Key)].Seq }
 
 // Disown erases the mark of the peer's own record under key, if that is dated in the future. No holder
 // has taken that version, and its mark would hide the ones that they have.
@@ -76,16 +98,6 @@ func (m *Marks) Hides(r record.Record) bool {
 func (m *Marks) has(r record.Record) bool {
 	_, ok := m.set.levels[markOf(r).Key]
 	return ok
-}
-
-// keep stores records beside their marks. It is for versions that may not have been saved. If their few
-// copies are lost, the mark rules out the version that the holders have, and this is the only one left to return.
-func (m *Marks) keep(records []record.Record) {
-	for _, r := range records {
-		if m.journal.Err() == nil {
-			m.set.Keep(r, m.write)
-		}
-	}
 }
 
 func (m *Marks) beginReading(key record.Key) {
@@ -131,8 +143,11 @@ func (m *Marks) Restore(e disk.Entry) error {
 	}
 	var value [16]byte // The first release wrote only the number.
 	copy(value[:], e.Value)
-	m.set.Restore(mark{markKey([]byte(e.Key)), level{binary.BigEndian.Uint64(value[:]), record.Tag(binary.BigEndian.Uint64(value[8:]))}})
-	if r, err := record.Parse(e.Value[min(len(value), len(e.Value)):]); err == nil {
+	was := mark{markKey([]byte(e.Key)), level{binary.BigEndian.Uint64(value[:]), record.Tag(binary.BigEndian.Uint64(value[8:]))}}
+	m.set.Restore(was)
+	if rest := e.Value[min(len(value), len(e.Value)):]; was.Key.isFloor() {
+		m.archive.restore(was.Seq, rest)
+	} else if r, err := record.Parse(rest); err == nil {
 		m.set.Keep(r, func(mark) int { return 0 })
 	}
 	return nil
@@ -146,22 +161,15 @@ func (m *Marks) Entries() (entries []disk.Entry) {
 	return entries
 }
 
-// makeRoom writes the floors before it erases the marks. Writes become durable in order, so a crash leaves one or both.
-func (m *Marks) makeRoom() {
-	if m.journal.Err() != nil {
-		return
-	}
-	floors, folded := m.set.Fold()
-	for _, floor := range floors {
-		m.write(floor)
-	}
-	m.erase(folded)
-}
-
 func (m *Marks) sweep() {
 	if m.journal.Err() == nil {
-		m.erase(m.set.Expire(m.env.ConfirmedNow().Add(-m.env.Rules.MaxLifetime - network.Skew)))
+		m.erase(m.set.Expire(m.cutoff()))
 	}
+}
+
+// cutoff returns a time such that all that was issued before it has expired.
+func (m *Marks) cutoff() time.Time {
+	return m.env.ConfirmedNow().Add(-m.env.Rules.MaxLifetime - network.Skew)
 }
 
 func (m *Marks) write(raised mark) int {
@@ -175,10 +183,12 @@ func (m *Marks) erase(marks []mark) {
 	}
 }
 
-// entry appends the mark's record, if that is kept. Earlier releases ignore it.
+// entry appends the mark's record if that is kept, or to a floor the state of the archive. Earlier releases ignore either.
 func (m *Marks) entry(of mark) disk.Entry {
 	e := of.entry()
-	e.Value += m.set.kept[of.Key].record.Signed()
+	if e.Value += m.set.kept[of.Key].record.Signed(); of.Key.isFloor() {
+		e.Value += m.archive.note()
+	}
 	return e
 }
 

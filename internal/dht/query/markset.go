@@ -13,8 +13,8 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// MaxMarks is how many marks a peer keeps for other owners' records. They take under 5 MiB.
-const MaxMarks = 100_000
+// MaxMarks is how many marks a peer keeps in memory for other owners' records. They take under 2.5 MiB.
+const MaxMarks = 50_000
 
 // maxUpdates bounds the updates that are remembered. It is more than the peer's own
 // backlog signs in the time of a lookup.
@@ -58,6 +58,8 @@ func floorKey(owner record.Tag) (key markKey) {
 	return key
 }
 
+func (k markKey) isFloor() bool { return binary.BigEndian.Uint64(k[8:]) == 0 }
+
 // A markSet is one peer's marks. The zero value is empty.
 type markSet struct {
 	// self is the peer. The own marks are for what it has published, which is bounded otherwise, and are never folded.
@@ -67,6 +69,8 @@ type markSet struct {
 	updates []update // the oldest first
 	// kept has the records of some marks.
 	kept map[markKey]update
+	// inUse are the marks that were last looked at, the latest last.
+	inUse []markKey
 }
 
 // An update is a record that raised a mark. A lookup that has the older version

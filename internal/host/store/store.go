@@ -2,6 +2,7 @@
 //
 // The core holds everything in memory, so all that it needs of a disk is to
 // have writes made durable in order, and to get them back at the next start.
+// The exception is a busy reader's older marks, which go to an archive beside the log.
 // journal/store.md says why a log does that better than a database.
 package store
 
@@ -14,12 +15,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/files"
 )
 
@@ -161,6 +164,10 @@ func (s *Store) Replace(entries []dht.Entry) error {
 	if err := s.regain(); err != nil {
 		return err
 	}
+	// The writes that entries stand for may have included a fold.
+	if err := s.dropArchive(); err != nil {
+		return err
+	}
 	err := s.replace(func(keep func(dht.Entry)) error {
 		for _, e := range entries {
 			keep(e)
@@ -177,6 +184,18 @@ func (s *Store) Replace(entries []dht.Entry) error {
 func (s *Store) Write(entries []dht.Entry) error {
 	if err := s.reopen(); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(entries, inArchive) {
+		for _, e := range entries {
+			if f, ok := disk.FoldIn(e); ok {
+				if err := s.fold(f); err != nil {
+					return s.failed(err)
+				}
+			}
+		}
+		if entries = slices.DeleteFunc(slices.Clone(entries), inArchive); len(entries) == 0 {
+			return nil
+		}
 	}
 	frame := s.head.frame(entries)
 	_, err := s.file.WriteAt(frame, s.head.end)

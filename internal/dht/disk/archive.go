@@ -1,0 +1,78 @@
+package disk
+
+import "encoding/binary"
+
+// Archive is the shelf for the marks that a peer has no memory for. Its entries are not given back at a start. They are
+// messages: each Fold adds marks, and each Question asks for one. The driver hands over its answers before it reports
+// the questions as durable. It may leave any unanswered, and must if it has missed a Fold that may have had the mark.
+const Archive Shelf = Shelves
+
+// A Mark is the highest number seen under a key. Two keys that begin alike share one, which can hide a version but not roll one back.
+type Mark struct{ Key, Seq uint64 }
+
+// A Fold is a batch of marks that leave memory.
+type Fold struct {
+	// Number is one more than that of the Fold before.
+	Number uint64
+	// Top is at least the highest mark of all earlier folds that is still needed. Those under Cutoff no longer are.
+	Top, Cutoff uint64
+	Marks       []Mark
+}
+
+// foldKey is that of a Fold's entry.
+const foldKey = "fold"
+
+// Entry returns f as a write.
+func (f Fold) Entry() Entry {
+	b := appendNumbers(make([]byte, 0, 24+16*len(f.Marks)), f.Number, f.Top, f.Cutoff)
+	for _, m := range f.Marks {
+		b = appendNumbers(b, m.Key, m.Seq)
+	}
+	return Entry{Shelf: Archive, Key: foldKey, Value: string(b)}
+}
+
+// FoldIn returns the Fold that e is, if it is one.
+func FoldIn(e Entry) (f Fold, ok bool) {
+	if e.Shelf != Archive || e.Key != foldKey {
+		return f, false
+	}
+	f = Fold{Number: number(e.Value, 0), Top: number(e.Value, 1), Cutoff: number(e.Value, 2)}
+	for i := 3; 8*i < len(e.Value); i += 2 {
+		f.Marks = append(f.Marks, Mark{number(e.Value, i), number(e.Value, i+1)})
+	}
+	return f, true
+}
+
+// A Question asks for the mark under a key, as of the Fold with the number Folds or any later one.
+type Question struct {
+	// Rest and Owner are the asker's own notes.
+	Key, Rest, Owner, Folds uint64
+}
+
+// An Answer has the mark that was asked for, which is 0 if there is none.
+type Answer struct {
+	Question
+	Seq uint64
+}
+
+// Entry returns q as a write. It has no value, so a disk that has no archive stores nothing.
+func (q Question) Entry() Entry {
+	return Entry{Shelf: Archive, Key: string(appendNumbers(nil, q.Key, q.Rest, q.Owner, q.Folds))}
+}
+
+// QuestionIn returns the Question that e is, if it is one.
+func QuestionIn(e Entry) (q Question, ok bool) {
+	if e.Shelf != Archive || e.Key == foldKey {
+		return q, false
+	}
+	return Question{number(e.Key, 0), number(e.Key, 1), number(e.Key, 2), number(e.Key, 3)}, true
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	return b
+}
+
+func number(s string, i int) uint64 { return binary.BigEndian.Uint64([]byte(s[8*i : 8*i+8])) }

@@ -1,0 +1,101 @@
+package query
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// A floor says only that a record's mark may have left memory. The marks themselves go to the disk's archive, and
+// come back when a record is found that lies under a floor. If the archive cannot say, the floor stands in for the mark.
+
+// archive is what the peer knows of that. It is written after each floor, where earlier releases ignore it.
+type archive struct {
+	// folds is the number of the last.
+	folds uint64
+	// bare is the highest floor that an earlier release has made, which dropped the marks under it.
+	bare uint64
+}
+
+func (a archive) note() string {
+	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a.folds), a.bare))
+}
+
+// restore takes a floor from the disk, with the note after it.
+func (a *archive) restore(floor uint64, note string) {
+	if len(note) < len(a.note()) {
+		a.bare = max(a.bare, floor)
+		return
+	}
+	a.folds, a.bare = max(a.folds, binary.BigEndian.Uint64([]byte(note))), max(a.bare, binary.BigEndian.Uint64([]byte(note[8:])))
+}
+
+// makeRoom archives marks and writes their floors before it erases them. Writes become durable in order, so a crash leaves one or both.
+func (m *Marks) makeRoom() {
+	if m.journal.Err() != nil || !m.set.overfull() {
+		return
+	}
+	m.archive.folds++
+	fold := disk.Fold{Number: m.archive.folds, Top: m.set.highestFloor(), Cutoff: record.SeqAt(m.cutoff())}
+	floors, folded := m.set.Fold()
+	for _, old := range folded {
+		if !old.Key.isFloor() {
+			fold.Marks = append(fold.Marks, disk.Mark{Key: binary.BigEndian.Uint64(old.Key[:]), Seq: old.Seq})
+		}
+	}
+	m.journal.Write(fold.Entry())
+	for _, floor := range floors {
+		m.write(floor)
+	}
+	m.erase(folded)
+}
+
+// recall calls then once each record that lies under a floor has a mark of its own, which is at once if none does.
+func (m *Marks) recall(records []record.Record, then func(error)) {
+	m.makeRoom()
+	m.set.Use(records)
+	if !slices.ContainsFunc(records, m.set.Floored) {
+		then(nil)
+		return
+	}
+	if err := m.journal.Err(); err != nil {
+		then(err)
+		return
+	}
+	folds := m.archive.folds
+	for _, r := range records {
+		if of := markOf(r); m.set.Floored(r) {
+			m.journal.Write(disk.Question{
+				Key: binary.BigEndian.Uint64(of.Key[:]), Rest: binary.BigEndian.Uint64(of.Key[8:]), Owner: uint64(of.Owner), Folds: folds,
+			}.Entry())
+		}
+	}
+	m.journal.WhenDurable(m.journal.Written(), func(err error) {
+		if err == nil && folds != m.archive.folds {
+			m.recall(records, then) // The answers may be out of date.
+			return
+		}
+		// The floor must go on covering what has been seen under it, even if the archive can answer the next time.
+		for _, r := range records {
+			if of := markOf(r); err == nil && m.set.Floored(r) {
+				of.Seq = m.set.seq(of)
+				m.set.Restore(of)
+				m.write(of)
+			}
+		}
+		then(err)
+	})
+}
+
+// Recalled takes the archive's answer to a question.
+func (m *Marks) Recalled(a disk.Answer) {
+	of := mark{level: level{Owner: record.Tag(a.Owner)}}
+	binary.BigEndian.PutUint64(of.Key[:], a.Key)
+	binary.BigEndian.PutUint64(of.Key[8:], a.Rest)
+	if _, has := m.set.levels[of.Key]; !has && a.Folds == m.archive.folds {
+		of.Seq = min(max(a.Seq, m.archive.bare), m.set.seq(of))
+		m.set.Restore(of)
+	}
+}

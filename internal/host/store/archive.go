@@ -1,0 +1,253 @@
+package store
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/keyspace"
+)
+
+// The archive is a hash table of the marks that the core has no memory for, in a file beside the log. The log has floors
+// that stand in for them, so nothing can roll back if the archive is lost, damaged or out of date. It then only gives no answer.
+//
+//	head: magic, salt (8 bytes), bits (8), folds (8), checksum of those (4); alone in its block
+//	page: checksum of the rest, from the salt and its number (4), floor (8), marks of key (8) and number (8), zeros
+const (
+	archiveName  = "marks"
+	archiveMagic = "lanternway marks 1\n"
+
+	pageSize, pageHead = 4096, 12
+	pageMarks          = (pageSize - pageHead) / 16
+	// It has 1<<bits pages, and doubles when one overflows. The most are 256 MiB, for about 13 million marks.
+	leastBits, mostBits = 6, 16
+)
+
+var errOverflow = errors.New("a page of the archive is full")
+
+type archive struct {
+	*os.File
+	// salt is secret, so that no stranger can aim marks at one page. folds is the number of the last one that it has.
+	salt, bits, folds uint64
+}
+
+// A page has marks, and a floor for those of its keys whose marks it has lost or has had no room for.
+type page struct {
+	floor uint64
+	marks []disk.Mark
+}
+
+// Answer answers the questions among entries, which have been written, as far as it can.
+func (s *Store) Answer(entries []dht.Entry) (answers []disk.Answer) {
+	if !slices.ContainsFunc(entries, inArchive) {
+		return nil
+	}
+	a, err := openArchive(s.archivePath())
+	if err != nil {
+		return nil
+	}
+	defer a.Close()
+	for _, e := range entries {
+		if q, ok := disk.QuestionIn(e); ok && q.Folds <= a.folds {
+			if p, ok := a.read(a.pageOf(q.Key)); ok {
+				answers = append(answers, disk.Answer{Question: q, Seq: p.seq(q.Key)})
+			}
+		}
+	}
+	return answers
+}
+
+func inArchive(e dht.Entry) bool { return e.Shelf == disk.Archive }
+
+func (s *Store) archivePath() string { return filepath.Join(filepath.Dir(s.path), archiveName) }
+
+// fold adds to the archive. If that fails, its number stays behind, and it gives no answers until a later fold begins it anew.
+// The error is for when not even that can be made sure of.
+func (s *Store) fold(f disk.Fold) error {
+	path := s.archivePath()
+	a, err := openArchive(path)
+	if err == nil && (f.Top == 0 || a.folds+1 < f.Number) {
+		err = errors.Join(a.Close(), os.ErrNotExist)
+	}
+	if err != nil {
+		var salt [8]byte
+		rand.Read(salt[:])
+		a = archive{salt: binary.BigEndian.Uint64(salt[:]), bits: leastBits, folds: f.Number - 1}
+		if a.create(path, func(uint64) page { return page{floor: f.Top} }) != nil {
+			return s.dropArchive()
+		}
+	}
+	defer func() { _ = a.Close() }() // All that counts has been synced.
+	// A log from a backup is behind the archive, and uses its numbers again.
+	if a.folds >= f.Number && a.setFolds(f.Number-1) != nil {
+		_ = a.Close()
+		return s.dropArchive()
+	}
+	for err = a.add(f); errors.Is(err, errOverflow); {
+		if err = a.double(path, f.Top); err == nil {
+			err = a.add(f)
+		}
+	}
+	if err == nil {
+		_ = a.setFolds(f.Number)
+	}
+	return nil
+}
+
+func (s *Store) dropArchive() error {
+	if err := os.Remove(s.archivePath()); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func openArchive(path string) (a archive, err error) {
+	if a.File, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
+		return a, err
+	}
+	head := make([]byte, len(a.head()))
+	_, err = a.ReadAt(head, 0)
+	fields := head[len(archiveMagic):]
+	a.salt, a.bits, a.folds = binary.BigEndian.Uint64(fields), binary.BigEndian.Uint64(fields[8:]), binary.BigEndian.Uint64(fields[16:])
+	if err != nil || !slices.Equal(head, a.head()) {
+		return a, errors.Join(err, a.Close(), ErrCorrupt)
+	}
+	return a, nil
+}
+
+func (a *archive) head() []byte {
+	b := []byte(archiveMagic)
+	for _, field := range []uint64{a.salt, a.bits, a.folds} {
+		b = binary.BigEndian.AppendUint64(b, field)
+	}
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+}
+
+func (a *archive) setFolds(folds uint64) error {
+	a.folds = folds
+	_, err := a.WriteAt(a.head(), 0)
+	return errors.Join(err, a.Sync())
+}
+
+// create makes the file at path one with a's head and the given pages, and opens it.
+func (a *archive) create(path string, pages func(n uint64) page) error {
+	err := files.Replace(path, 0o600, func(f *os.File) error {
+		w := bufio.NewWriterSize(f, 16*pageSize) // It keeps its first error for Flush.
+		_, _ = w.Write(append(a.head(), make([]byte, pageSize)...)[:pageSize])
+		for n := range uint64(1) << a.bits {
+			_, _ = w.Write(a.encode(n, pages(n)))
+		}
+		_ = a.Close() // Windows cannot replace an open file.
+		return w.Flush()
+	})
+	if err == nil {
+		*a, err = openArchive(path)
+	}
+	return err
+}
+
+// double splits each page in two. top stands in for the marks of one that is damaged.
+func (a *archive) double(path string, top uint64) error {
+	half := *a
+	a.bits++
+	return a.create(path, func(n uint64) page {
+		p := half.readOr(n/2, top)
+		p.marks = slices.DeleteFunc(p.marks, func(m disk.Mark) bool { return a.pageOf(m.Key) != n })
+		return p
+	})
+}
+
+// add makes a fold's marks durable.
+func (a *archive) add(f disk.Fold) error {
+	slices.SortFunc(f.Marks, func(x, y disk.Mark) int { return cmp.Compare(a.pageOf(x.Key), a.pageOf(y.Key)) })
+	for rest := f.Marks; len(rest) > 0; {
+		n := a.pageOf(rest[0].Key)
+		p := a.readOr(n, f.Top)
+		for ; len(rest) > 0 && a.pageOf(rest[0].Key) == n; rest = rest[1:] {
+			p.raise(rest[0])
+		}
+		if p.marks = slices.DeleteFunc(p.marks, func(m disk.Mark) bool { return m.Seq < f.Cutoff }); len(p.marks) > pageMarks {
+			if a.bits < mostBits {
+				return errOverflow
+			}
+			p.shed()
+		}
+		if _, err := a.WriteAt(a.encode(n, p), int64(n+1)*pageSize); err != nil {
+			return err
+		}
+	}
+	return a.Sync()
+}
+
+func (a *archive) pageOf(key uint64) uint64 { return keyspace.Mix(key^a.salt) >> (64 - a.bits) }
+
+func (a *archive) checksum(n uint64, block []byte) uint32 {
+	return crc32.Update(uint32(keyspace.Mix(a.salt^(n|1<<a.bits))), castagnoli, block[4:])
+}
+
+func (a *archive) encode(n uint64, p page) []byte {
+	b := binary.BigEndian.AppendUint64(make([]byte, 4, pageSize), p.floor)
+	for _, m := range p.marks {
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, m.Key), m.Seq)
+	}
+	b = b[:pageSize]
+	binary.BigEndian.PutUint32(b, a.checksum(n, b))
+	return b
+}
+
+// read returns a page, if it is whole.
+func (a *archive) read(n uint64) (p page, ok bool) {
+	b := make([]byte, pageSize)
+	if _, err := a.ReadAt(b, int64(n+1)*pageSize); err != nil || binary.BigEndian.Uint32(b) != a.checksum(n, b) {
+		return p, false
+	}
+	p.floor = binary.BigEndian.Uint64(b[4:])
+	for rest := b[pageHead:]; len(rest) >= 16; rest = rest[16:] {
+		if m := (disk.Mark{Key: binary.BigEndian.Uint64(rest), Seq: binary.BigEndian.Uint64(rest[8:])}); m.Seq > 0 {
+			p.marks = append(p.marks, m)
+		}
+	}
+	return p, true
+}
+
+func (a *archive) readOr(n, floor uint64) page {
+	if p, ok := a.read(n); ok {
+		return p
+	}
+	return page{floor: floor}
+}
+
+func (p *page) find(key uint64) int {
+	return slices.IndexFunc(p.marks, func(m disk.Mark) bool { return m.Key == key })
+}
+
+// seq returns the highest number that may have been seen under key.
+func (p *page) seq(key uint64) uint64 {
+	if i := p.find(key); i >= 0 {
+		return max(p.marks[i].Seq, p.floor)
+	}
+	return p.floor
+}
+
+func (p *page) raise(m disk.Mark) {
+	if i := p.find(m.Key); i >= 0 {
+		p.marks[i].Seq = max(p.marks[i].Seq, m.Seq)
+	} else {
+		p.marks = append(p.marks, m)
+	}
+}
+
+// shed puts the oldest marks under the floor, so that the rest fit.
+func (p *page) shed() {
+	slices.SortFunc(p.marks, func(x, y disk.Mark) int { return cmp.Compare(y.Seq, x.Seq) })
+	p.marks, p.floor = p.marks[:pageMarks], max(p.floor, p.marks[pageMarks].Seq)
+}

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"os"
+	"testing"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
+)
+
+const foldSize = 5000
+
+// foldOf returns a fold in which each key's mark is one more than the key.
+func foldOf(number uint64) []dht.Entry {
+	f := disk.Fold{Number: number, Top: (number - 1) * foldSize}
+	for key := f.Top; key < f.Top+foldSize; key++ {
+		f.Marks = append(f.Marks, disk.Mark{Key: key, Seq: key + 1})
+	}
+	return []dht.Entry{f.Entry()}
+}
+
+// inquire asks for the marks of so many folds, and counts the answers that are exact. None may be too low.
+func inquire(t *testing.T, s *Store, folds uint64) (exact uint64) {
+	t.Helper()
+	var questions []dht.Entry
+	for key := range folds * foldSize {
+		questions = append(questions, disk.Question{Key: key, Folds: folds}.Entry())
+	}
+	check(t, s.Write(questions))
+	for _, a := range s.Answer(questions) {
+		if a.Seq <= a.Key {
+			t.Fatalf("the mark %d has become %d", a.Key+1, a.Seq)
+		} else if a.Seq == a.Key+1 {
+			exact++
+		}
+	}
+	return exact
+}
+
+func TestTheArchiveGrowsAndGivesBackEveryMark(t *testing.T) {
+	const folds = 8
+	dir := t.TempDir()
+	s := open(t, dir, nil)
+	for n := range uint64(folds) {
+		check(t, s.Write(foldOf(n+1)))
+	}
+	check(t, s.Write(foldOf(folds))) // A write may be tried again.
+	check(t, s.Close())
+	s = open(t, dir, nil)
+	unseen := s.Answer([]dht.Entry{disk.Question{Key: 1 << 40, Folds: folds}.Entry()})
+	if exact := inquire(t, s, folds); exact != folds*foldSize || len(unseen) != 1 || unseen[0].Seq != 0 {
+		t.Errorf("%d marks came back, and %v for a key that has none", exact, unseen)
+	}
+}
+
+func TestAnArchiveThatIsLostDamagedOrOutOfDateGivesNoMarkTooLow(t *testing.T) {
+	for name, spoil := range map[string]func(now, before []byte) []byte{
+		"empty":         func(_, _ []byte) []byte { return nil },
+		"from a backup": func(_, before []byte) []byte { return before },
+		"cut short":     func(now, _ []byte) []byte { return now[:len(now)/2] },
+		"zeroed":        func(now, _ []byte) []byte { clear(now[pageSize : 9*pageSize]); return now },
+		"shifted":       func(now, _ []byte) []byte { copy(now[pageSize:], now[2*pageSize:]); return now },
+		"torn":          func(now, before []byte) []byte { copy(now[pageSize:][:1536], before[pageSize:]); return now },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := open(t, t.TempDir(), nil)
+			var images [2][]byte
+			for i := range images {
+				var err error
+				check(t, s.Write(foldOf(uint64(i+1))))
+				images[i], err = os.ReadFile(s.archivePath())
+				check(t, err)
+			}
+			check(t, os.WriteFile(s.archivePath(), spoil(images[1], images[0]), 0o600))
+			inquire(t, s, 2)
+			for n := uint64(3); n <= 5; n++ {
+				check(t, s.Write(foldOf(n)))
+			}
+			if exact := inquire(t, s, 5); exact < 3*foldSize {
+				t.Errorf("only %d marks came back, so it has not recovered", exact)
+			}
+		})
+	}
+}
+
+func TestAPageThatCannotGrowPutsItsOldestMarksUnderItsFloor(t *testing.T) {
+	var p page
+	for key := range uint64(2 * pageMarks) {
+		p.raise(disk.Mark{Key: key, Seq: key + 1})
+	}
+	if p.shed(); len(p.marks) != pageMarks || p.seq(0) != pageMarks || p.seq(pageMarks) != pageMarks+1 {
+		t.Errorf("%d marks are left, above the floor %d", len(p.marks), p.floor)
+	}
+}

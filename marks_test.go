@@ -1,0 +1,46 @@
+package lanternway
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/host/store"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+func TestANodeThatHasSeenMoreThanItHasMemoryForStillFindsOlderRecords(t *testing.T) {
+	t.Parallel()
+	net := testnet(t, 8)
+	seen, unseen := keyNamed("seen"), keyNamed("unseen")
+	provide(t, net.Nodes[0], seen)
+	provide(t, net.Nodes[0], unseen)
+	cfg := Config{Network: net.Network, Dir: t.TempDir()}
+	reader := start(t, cfg)
+	find(t, reader, seen, Query{})
+	check(t, reader.Close())
+
+	s, err := store.Open(cfg.Dir)
+	check(t, err)
+	now, marks := record.SeqAt(time.Now()), make([]dht.Entry, query.MaxMarks+1)
+	for i := range marks {
+		value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, now+uint64(i/100)), uint64(i+1))
+		marks[i] = dht.Entry{Shelf: disk.Marks, Key: rand.Text()[:16], Value: string(value)}
+	}
+	check(t, s.Write(marks))
+	check(t, s.Close())
+
+	// The first life folds the marks, and the second has the archive from the disk.
+	for _, key := range []Key{unseen, seen} {
+		reader = start(t, cfg)
+		eventually(t, "it has joined", func() bool { return ready(reader.Status(), 9) })
+		if answer := find(t, reader, key, Query{}); len(answer.Records) != 1 {
+			t.Errorf("it found %d records", len(answer.Records))
+		}
+		check(t, reader.Close())
+	}
+}
