@@ -13,6 +13,21 @@ growing or the home is crowded, up to 11 closer members may fail to sign for any
 
 **Cost.** Up to 96 requests for announcements, in a publish that has gone into its last phase. The margin for members who are not listed yet falls from 4 to 1 while the network is not growing.
 
-**Still open.** Hundreds of IDs that are placed around a key and will not sign keep it from being called saved. `TestACrowdThatWillNotSignDoesNotStopAPublish` in `publish` shows it, and is expected to fail. The publisher cannot tell them
-from honest members whom it must not pass over. Going by distance alone was tried on paper: the eighth honest signer stands beyond 12 expected members for one key in seven, so it would either block those or break the promise.
 Sybils who play at being slow and are a third of the members were not measured again.
+
+## Crowds
+
+**Cause.** Hundreds of IDs that were placed around a key and did not sign kept it from being called saved. The publisher asked only a sample of them, and had to allow for honest members among the rest.
+Going by distance alone was tried on paper: the eighth honest signer stands beyond 12 expected members for one key in seven, so it would either block those or break the promise.
+
+**Fix, for a crowd that is silent.** If most of the sample are silent and the publisher's own list has the home, it asks all of them, three times each. It then knows who is reachable, and counts as in any other home.
+
+**Tests.** `TestACrowdThatIsSilentDoesNotStopAPublish` in `publish` is the case that was expected to fail. `TestACrowdThatIsSilentDoesNotHideTheMembersWhoWerePassedOver` guards the other side. It was not run on real processes.
+
+**Cost.** Among 600 silent IDs a publish takes 24 s and sends 720 kB.
+
+**Still open.** A silent crowd of over 1,024, or outside the publisher's zone, is not asked in full: that takes more than a publish's minute at the default cap, or lists that no request gives.
+`TestASilentCrowdThatIsTooLargeToAskDoesNotStopAPublish` is expected to fail.
+
+**No fix is possible for a crowd that answers and refuses.** Its members are reachable, and honest ones with full disks say the same. With 13 of those closer than the signers, "saved" would be false.
+`TestARecordIsNotCalledSavedIfACrowdWithHonestMembersInItRefuses` and `TestACrowdThatWillNotSignDoesNotStopAPublish` are that one history, and the second is expected to fail. The record goes to the salted homes all the same.

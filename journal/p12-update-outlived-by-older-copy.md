@@ -13,5 +13,23 @@ in five of the six seeds that were looked into the simulator proves that the own
 
 **Cost.** A repeated offer usually goes into its last phase, and asks the silent three times. It is made only when most signers, or most of the network, have fallen silent.
 
-**Still open.** If the owner cannot reach any honest member, and readers cannot reach the owner, no message can bring them the update. `TestAnUpdateWhoseHoldersDieIsFoundThoughItsOwnerIsBlockedFromTheSurvivor` in `internal/dht` shows it, and is
-expected to fail. The three stale answers of that sixth seed were not traced, and 1208 was not run.
+The three stale answers of that sixth seed were not traced, and 1208 was not run.
+
+## Holders who come back on old disks
+
+**Cause.** An owner watched its signers only for silence, and only those whom it lists. A quick restart from a backup shows none, and in a network of several zones most signers are not listed.
+
+**Fix.** Every 10 seconds the owner asks one signer of one of its last 32 updates to show it. For each that does not, or is silent, it asks two more. Once under two fifths are left it offers the update again.
+If they have answered without it, their disks have gone back, so it also offers all else that it has around that home, at most once an hour.
+
+**Test.** `TestAnOwnerNoticesThatAllHoldersOfItsUpdateAreBackOnOldDisks` was expected to fail. It now demands the update after one minute, for 1 key and for 50.
+
+**Cost.** About 60 B/s for a peer that has updated or renewed anything. Liars who are three fifths of a key's signers can have it offered once a minute.
+
+**Still open.** Among many homes one is asked about only now and then: the latest update's every 20 s, and each of 31 others about every 10 minutes. An update from before those 32 waits for its renewal, unless it is near one of them.
+To ask every home twice a minute would cost an owner of a library 20 B/s for each, for good, and a holder cannot tell that its disk is an old one. `TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt` in `publish` is expected to fail.
+
+## An owner who is blocked from the survivor
+
+If the owner cannot reach any honest member, and readers cannot reach the owner, no message can bring them the update. The survivor and the reader then see just what they would if there were no update, when they must return the record.
+`TestARecordIsFoundThoughItsOwnerIsBlockedFromItsLastSigner` and `TestAnUpdateWhoseHoldersDieIsFoundThoughItsOwnerIsBlockedFromTheSurvivor` in `internal/dht` are that pair, and the second is expected to fail. No fix is possible.

@@ -13,5 +13,15 @@ was to be kept for no time at all. Repair does not carry such a copy, and holder
 
 **Cost.** Withdrawing a key that the node has no record of takes room in its share of the holders' stores for two days.
 
-**Still open.** An owner that has lost its disk cannot tell a short offer from its first under that key. If every holder of its earlier, longer offer stays away until ten minutes after the short one has expired, the earlier one is served again.
-`TestAShortUpdateOutlastsAForgottenOfferWhoseHoldersStayAway` shows it, and is expected to fail. The only cure is to keep every first offer for two days, which short leases could not afford.
+## Short offers
+
+**Cause.** The same held for a short offer that replaced a longer, forgotten one whose holders stayed away until it was over. An owner cannot tell a backup from its latest disk, so any start may have lost an offer.
+And a copy that its holders kept for longer than it asked could not be repaired: neighbours refused it as expired, and it was not handed over.
+
+**Fix.** All that was signed before a start has expired by the longest lifetime after it, so every version asks to be kept until then. Only an identity that has just been minted is exempt. Repair takes a version that is past
+its own `keep`, for as long as an older one could be live. Honest neighbours send such a version only if they have had cause to keep it.
+
+**Tests.** `TestAShortUpdateOutlastsAForgottenOfferWhoseHoldersStayAway` was expected to fail. `TestAShortUpdateOutlastsAnOfferThatItsOwnersBackupLacks` and `TestAnUpdateThatAnEarlierReleaseKeptTooBrieflyIsStillRepaired` failed before too.
+
+**Cost.** What a node has let expire or withdrawn stays in its share of the holders' stores, and in its own list, until two days after its last start. Renewals replace each other, so that is one copy for each key.
+Anyone can have an expired version held for the rest of those two days. No format changes.

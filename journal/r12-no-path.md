@@ -20,8 +20,7 @@ Letting a lookup make its retries just before the gauge knows was built and take
 It now also does while those who answer are under two fifths of the network's [usual size](k3-fast-clock.md). `TestSybilsWhoAreAllThatIsLeftCannotMakeAClientOfTheLastSurvivor` shows it. The cost is that in such a network, a member whose port
 really closes stays listed for up to two days of running.
 
-**An owner does not notice that the holders of its update are back on old disks** (P12, open; probably seed 64863). It watches only for their silence, and a quick restart shows none.
-`TestAnOwnerNoticesThatAllHoldersOfItsUpdateAreBackOnOldDisks` is expected to fail. No cure was tried, for want of time.
+**An owner did not notice that the holders of its update were back on old disks** (probably seed 64863). That is [fixed](p12-update-outlived-by-older-copy.md#holders-who-come-back-on-old-disks).
 
 **Others without a path.** A newcomer whose link names only Sybils, in a network that is by then nearly all Sybils, is R7 (10046, 10208, 12391). An owner that is blocked from the survivor is [P12](p12-update-outlived-by-older-copy.md) (12659).
 A survivor whose address changes cannot tell its clients behind NATs, and they time out (70245).

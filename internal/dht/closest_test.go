@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -187,18 +188,32 @@ func TestLiarsWhoChanceToBeTheClosestElevenCannotStopAPublishByRefusing(t *testi
 	}
 }
 
-func TestAnUpdateWhoseHoldersDieIsFoundThoughItsOwnerIsBlockedFromTheSurvivor(t *testing.T) {
-	t.Parallel()
+// loneSurvivor reports whether a reader is given a record's first version by its last signer, who was cut off while the
+// owner may have updated it. Neither of them can hear from the owner, so to both the two histories are the same.
+func loneSurvivor(t *testing.T, updated bool) bool {
 	w := newWorld(t, 12)
 	survivor, members := w.nodes[3], slices.Clone(w.nodes)
 	owner, reader := w.addBehindNAT(), w.addBehindNAT()
 	old := owner.save(provide(0))
-	w.cut(func(a, b *node) bool { return a == survivor && b != reader })
-	owner.save(provide(0))
+	if w.cut(func(a, b *node) bool { return a == survivor && b != reader }); updated {
+		owner.save(provide(0))
+	}
 	kill(slices.DeleteFunc(members, func(n *node) bool { return n == survivor }))
 	w.cut(func(a, b *node) bool { return a == survivor && b == owner })
 	w.run(3 * time.Minute)
-	knownbug.Shows(t, "P12", slices.Contains(reader.find(content(0)).Records, old), "the lookup returned the version before the saved one")
+	return slices.Contains(reader.find(content(0)).Records, old)
+}
+
+func TestARecordIsFoundThoughItsOwnerIsBlockedFromItsLastSigner(t *testing.T) {
+	t.Parallel()
+	if !loneSurvivor(t, false) {
+		t.Error("the lookup did not return the saved version")
+	}
+}
+
+func TestAnUpdateWhoseHoldersDieIsFoundThoughItsOwnerIsBlockedFromTheSurvivor(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "P12", loneSurvivor(t, true), "the lookup returned the version before the saved one")
 }
 
 func TestMembersWhoHaveBecomeClientsDoNotStopAPublish(t *testing.T) {
@@ -217,4 +232,20 @@ func TestMembersWhoHaveBecomeClientsDoNotStopAPublish(t *testing.T) {
 		t.Fatalf("one of them is %v, and listed is %t", nodes[0].Role(), listed)
 	}
 	nodes[43].save(renewed(0))
+}
+
+func TestAPublishAmongFullDisksIsSavedIfEightOfTwentySignAndElseSaysWhyAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, full := range []int{12, 13} {
+		w := newWorld(t, 20)
+		members, owner := w.closest(content(0)), w.addBehindNAT()
+		for _, n := range members[:full] {
+			n.DiskLow(errors.New("no space left on device"))
+		}
+		began := w.now
+		r := owner.await(owner.Publish(w.now, provide(0)))
+		if took := w.now.Sub(began); (r.Err == nil) != (full == 12) || errors.Is(r.Err, ErrTimedOut) || took > 10*time.Second {
+			t.Errorf("with %d full disks it took %v: %v", full, took, r.Err)
+		}
+	}
 }

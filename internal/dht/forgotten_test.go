@@ -3,11 +3,11 @@
 package dht
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // forgottenOffer returns a network in which a day's offer is known only to two members who are down. All others have lost their disks, its owner too.
@@ -52,24 +52,128 @@ func TestAShortUpdateOutlastsAForgottenOfferWhoseHoldersStayAway(t *testing.T) {
 	w.run(20 * time.Minute)
 	away[0].start()
 	w.run(2 * time.Minute)
-	knownbug.Shows(t, "R12", len(w.nodes[2].find(content(0)).Records) > 0, "the lookup returned an offer that a shorter one had replaced")
+	w.nodes[2].expect(content(0))
+}
+
+// The backup knows of a short offer, and not of the long one after it.
+func TestAShortUpdateOutlastsAnOfferThatItsOwnersBackupLacks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner, away := w.nodes[1], w.nodes[10:]
+	owner.save(once(0, time.Minute))
+	backups := backUp(w.nodes[:10])
+	owner.save(once(0, w.rules.MaxLifetime))
+	kill(away)
+	restore(backups)
+	w.run(time.Minute)
+	owner.save(once(0, time.Minute))
+	w.run(20 * time.Minute)
+	away[0].start()
+	w.run(2 * time.Minute)
+	w.nodes[2].expect(content(0))
+}
+
+// Its holders keep it beyond its own keep once they have seen the longer offer. Others must take it from them all the same.
+func TestAnUpdateThatAnEarlierReleaseKeptTooBrieflyIsStillRepaired(t *testing.T) {
+	t.Parallel()
+	w, owner, away := forgottenOffer(t)
+	brief, err := once(0, time.Minute).Draft(w.now, owner.contact.Key, owner.nat.Addresses(), record.Record{}).Sign(w.rules.ID(), owner.env.Keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	owner.request(w.nodes[2].contact, &wire.Store{Record: brief})
+	w.run(2 * time.Minute)
+	away[0].start()
+	w.run(30 * time.Minute)
+	newcomer := w.add().start()
+	away[1].start()
+	if w.run(2 * time.Minute); !away[1].has(brief) || !newcomer.has(brief) {
+		t.Errorf("the member that returned has it: %t, the newcomer: %t", away[1].has(brief), newcomer.has(brief))
+	}
+}
+
+type backup struct {
+	*node
+	entries map[Entry]string
+}
+
+func backUp(nodes []*node) (backups []backup) {
+	for _, n := range nodes {
+		backups = append(backups, backup{n, n.backup()})
+	}
+	return backups
+}
+
+// restore restarts nodes on their backups, too quickly for anyone to miss them.
+func restore(backups []backup) {
+	for _, b := range backups {
+		b.restartOn(b.entries)
+	}
 }
 
 func TestAnOwnerNoticesThatAllHoldersOfItsUpdateAreBackOnOldDisks(t *testing.T) {
 	t.Parallel()
+	// The larger number is more than an owner watches.
+	for _, keys := range []int{1, 50} {
+		w := newWorld(t, 12)
+		members, owner := w.nodes[:12:12], w.addBehindNAT()
+		for i := range keys {
+			owner.save(renewed(i))
+		}
+		backups := backUp(members)
+		var updates []record.Record
+		for i := range keys {
+			updates = append(updates, owner.save(renewed(i)))
+		}
+		restore(backups)
+		w.run(time.Minute)
+		for i, update := range updates {
+			members[1].expect(content(i), update)
+		}
+	}
+}
+
+func TestAnOwnerOnAnEmptyDiskSignsAboveWhatItHasLookedUp(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 12)
-	members, owner := w.nodes[:12:12], w.addBehindNAT()
-	old := owner.save(renewed(0))
-	backups := map[*node]map[Entry]string{}
-	for _, n := range members {
-		backups[n] = n.backup()
+	owner := w.addBehindNAT()
+	backups := backUp(w.nodes[:12])
+	seen := owner.save(provide(1))
+	owner.offset = -5 * time.Minute
+	owner.restartOn(map[Entry]string{})
+	w.run(30 * time.Second)
+	owner.expect(seen.Key(), seen)
+	restore(backups)
+	w.run(time.Minute)
+	if next := owner.save(provide(1)); next.Seq() <= seen.Seq() {
+		t.Errorf("it signed number %d after it had returned %d", next.Seq(), seen.Seq())
 	}
-	owner.save(renewed(0))
-	kill(members)
-	for _, n := range members {
-		n.saved = backups[n]
-		n.start()
+}
+
+func TestAnOfferThatWasDatedByAFastClockGivesWayToALaterWithdrawal(t *testing.T) {
+	t.Parallel()
+	for _, ownersClock := range []bool{true, false} {
+		w := newWorld(t, 2)
+		owner, fast := w.nodes[1], w.nodes[0]
+		if ownersClock {
+			fast = owner
+		}
+		fast.offset = 72 * time.Hour
+		fast.restartOn(fast.saved)
+		w.run(time.Minute)
+		owner.handOver(renewed(0))
+		fast.offset = 0
+		fast.restartOn(fast.saved)
+		w.run(10 * time.Minute)
+		if r := w.nodes[0].find(content(0)); len(r.Records) != 1 {
+			t.Fatalf("the offer was not made: %v", r.Err)
+		}
+		before := owner.backup()
+		owner.handOver(withdrawal(0))
+		w.run(time.Minute)
+		owner.restartOn(before)
+		if w.run(5 * time.Minute); len(w.nodes[0].find(content(0)).Records) > 0 {
+			t.Errorf("the offer is back (the fast clock was the owner's: %t)", ownersClock)
+		}
 	}
-	w.run(3 * time.Minute)
-	knownbug.Shows(t, "P12", slices.Contains(members[1].find(content(0)).Records, old), "the lookup returned the version before the saved one")
 }

@@ -30,6 +30,7 @@ import (
 type Config struct {
 	Rules     network.Rules
 	Identity  files.Identity
+	Newborn   bool
 	Bootstrap []files.Contact
 	Founders  []identity.Key
 	Members   int
@@ -95,6 +96,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
 		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
+		Newborn: cfg.Newborn,
 	}
 	for _, c := range named {
 		if !slices.Contains(core.Named, c.Key) {

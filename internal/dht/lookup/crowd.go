@@ -68,3 +68,22 @@ func (l *Lookup) foundCrowd() {
 		l.plan.Crowded()
 	}
 }
+
+// maxCanvass is the largest crowd that a publisher asks in full.
+const maxCanvass = 1024
+
+// Canvassed reports whether all of a crowded home have been asked, and not only a sample.
+func (l *Lookup) Canvassed() bool { return l.canvassed }
+
+// canvass has a publisher ask all of a crowd, if most of its sample are silent and its own list has the rest. Nothing less shows
+// which of them are reachable. Asking would not help against a crowd that answers, since that is among the closest reachable members.
+func (l *Lookup) canvass() {
+	silent := len(slices.DeleteFunc(slices.Clone(l.members), (*Peer).Replied))
+	if !l.crowded || l.canvassed || !l.lists.ofAge || 2*silent <= len(l.members) || l.plan.Enough(l) {
+		return
+	}
+	found := l.Directory.List(l.plan.find(0, l.Directory.Size()), l.Endpoint.Families, maxCanvass)
+	if l.canvassed = found.Whole && found.Count <= maxCanvass; l.canvassed {
+		l.lists.take(l.plan.Point, &list{Found: found}, l.trail.newPath())
+	}
+}

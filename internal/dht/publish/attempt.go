@@ -221,7 +221,11 @@ func (a *attempt) recall(r record.Record) bool {
 // sign signs a new version. It is on disk before anyone else has it, so that its number is never used again.
 func (a *attempt) sign() {
 	p, o, e := a.p, a.own, a.p.env
+	if o.call == 0 && p.Journal.Err() == nil {
+		p.Disown(o.Key) // They may have outlasted the version that they came of.
+	}
 	draft := a.Draft(e.Now(), e.Self.Key, p.Addresses(), o.newest)
+	draft.Seq = max(draft.Seq, p.Seen(o.Key)+1)
 	if a.background() && a.once() && !o.owed {
 		// It only takes the place of a version that holders prefer, and must end when its caller was told.
 		draft.Expires, draft.Keep, draft.Addresses = o.record.Expires(), o.record.Keep(), o.record.Addresses()
@@ -230,9 +234,9 @@ func (a *attempt) sign() {
 		// Whatever this ends was signed on a disk that is lost, and those who still hold it may all be away.
 		draft.Keep = e.Now().Add(e.Rules.MaxLifetime)
 	}
-	if keep := time.UnixMilli(o.keep); keep.After(draft.Keep) {
-		draft.Keep = keep
-	}
+	// The disk may lack what was signed before this start, and its holders need not be there to say so.
+	forgotten := e.Now().Add(e.Rules.MaxLifetime - min(max(e.Since(p.started), 0), e.Rules.MaxLifetime))
+	draft.Keep = slices.MaxFunc([]time.Time{draft.Keep, time.UnixMilli(o.keep), forgotten}, time.Time.Compare)
 	if !a.Withdraw && len(draft.Addresses) == 0 {
 		a.fail(ErrNoAddress)
 		return
@@ -241,9 +245,6 @@ func (a *attempt) sign() {
 	if err := cmp.Or(err, p.Journal.Err()); err != nil {
 		a.fail(err)
 		return
-	}
-	if o.call == 0 {
-		p.Disown(o.Key) // They may have outlasted the version that they came of.
 	}
 	a.record, a.signed = r, true
 	o.record, o.newest, o.keep, o.signed, o.call = r, r, r.Keep().UnixMilli(), e.Now(), a.call
@@ -363,6 +364,8 @@ func (a *attempt) settle(reach reach, then func()) {
 		}
 		if o.said == a.said && o.record == a.record && !a.repeat {
 			o.reach, o.unsure, o.owed, o.restored = reach, false, false, false
+			// A wrong clock may have dated the intent, and on a backup it would then outrank whatever is said later.
+			o.asked = min(o.asked, p.env.Now().UnixMilli())
 		}
 		if o.record == a.record || o.reach == nowhere {
 			o.lapses = a.record.Expires().UnixMilli()

@@ -23,6 +23,8 @@ const (
 	fairTurn = 8
 	// Those that have nothing to lose go by how long they have waited, in steps so long that neighbours stay together.
 	waitStep = 5 * time.Minute
+	// lastCall is how long before the old version expires a change takes its place among the renewals.
+	lastCall = 10 * time.Minute
 )
 
 // An Item can wait in a Queue. It keeps its own Turn, so that a long list takes no
@@ -64,6 +66,7 @@ type urgency uint8
 const (
 	ownAddress urgency = iota
 	lapsing            // a version is out there, and will expire
+	changed            // one is out there, and a caller has asked for another long before it expires
 	absent             // none is, so a wait loses nothing that was saved
 	awaited            // one is, and a caller waits for that to be confirmed
 	idle               // one is, and nobody does
@@ -73,7 +76,7 @@ const (
 
 // window is how many publishes may be in progress for one more to begin. The
 // more urgent never wait for the less to end.
-var window = [...]int{ownAddress: 33, lapsing: 32, absent: 24, awaited: 20, idle: 16}
+var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, absent: 24, awaited: 20, idle: 16}
 
 // A Queue orders and paces all publishing that no caller waits for: what was entrusted to a
 // peer, renewals, and second tries. It goes by urgency, and then by point.
@@ -105,6 +108,8 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 		t.urgency = awaited
 	case need.InPlace:
 		t.urgency = idle
+	case need.Asked && need.Lapses.Sub(now) > lastCall:
+		t.urgency = changed // By its deadline it would wait behind every renewal, for as long as there are any.
 	case need.Lapses.After(now):
 		// One that keeps failing gives way, until it stands where it would if it had been renewed.
 		failing := time.Duration(float64(need.Lifetime/2) * float64(need.Backoff) / float64(maxRetry))

@@ -85,3 +85,18 @@ func TestNoUrgencyStarves(t *testing.T) {
 		t.Error("renewals have taken every turn")
 	}
 }
+
+func TestRenewalsDoNotKeepAChangeWaitingUntilItsKeyExpires(t *testing.T) {
+	var q Queue[*item]
+	withdrawal := new(item)
+	q.Push(epoch, withdrawal, Need{Lapses: epoch.Add(24 * time.Hour), Asked: true})
+	for turn := range fairTurn {
+		now := epoch.Add(time.Duration(turn) * time.Second)
+		q.Push(now, new(item), Need{Lapses: now.Add(20 * time.Minute), Lifetime: 40 * time.Minute})
+		q.Next(now, rpc.NewUplink(0).Takes)
+		q.Done()
+	}
+	if withdrawal.turn.Queued() {
+		t.Error("renewals have taken every turn")
+	}
+}

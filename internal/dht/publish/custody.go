@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -14,63 +16,164 @@ import (
 const (
 	// maxWatched is how many of its latest updates an owner remembers the signers of.
 	maxWatched = 32
+	// patrolGap is the time between two checks that nothing has prompted. Signers who restart on old disks are never silent.
+	patrolGap = 10 * time.Second
 	// Signers who come and go on purpose can cause one offer in rescueGap, after one for each of those updates.
-	rescueGap = time.Minute
+	// Those who deny having a version can have all that is near it offered again, once in sweepGap.
+	rescueGap, sweepGap = time.Minute, time.Hour
 )
 
-// custody is who has signed for the latest updates. If an accident takes a whole home, the owner has the only
-// copy, and Sybils can pass off the version before it. One home is too little to show in the response rate.
+// custody is who has signed for the latest updates. If an accident takes a whole home, or its disks, the owner has the
+// only copy, and readers get the version before it. One home is too little to show in the response rate.
+//
+// So the owner asks a signer now and then to show the update. For each that does not it asks two more, and
+// the questions die out unless most signers have lost it. Then the update is offered again.
 type custody struct {
-	watched []watched
+	watched []*watched
+	patrol  timer.Timer
 	rescues timer.Bucket
+	swept   time.Time
 }
 
 type watched struct {
-	own *own
-	// signers are those that the peer lists, since it does not learn of others' silence.
-	signers []keyspace.Point
+	own     *own
+	signers []signer
+	rescued time.Time
+}
+
+type signer struct {
+	wire.Contact
+	// failed says that it has not shown the update, and denied that it has answered without it.
+	failed, denied bool
 }
 
 // watch takes an offer that has succeeded.
 func (p *Publisher) watch(o *own, done *offer) {
-	c, w := &p.custody, watched{own: o}
-	c.watched = slices.DeleteFunc(c.watched, func(other watched) bool { return other.own == o })
-	for _, signer := range done.lookup.Replicas() {
-		if _, listed := p.Member(signer.Contact.Position); listed && signer.Contact.Key != p.env.Self.Key {
-			w.signers = append(w.signers, signer.Contact.Position)
+	c, w := &p.custody, &watched{own: o}
+	c.watched = slices.DeleteFunc(c.watched, func(other *watched) bool { return other.own == o })
+	for _, replica := range done.lookup.Replicas() {
+		if replica.Contact.Key != p.env.Self.Key {
+			w.signers = append(w.signers, signer{Contact: replica.Contact})
 		}
 	}
-	if done.kind != first && 2*len(w.signers) > len(done.receipts) {
-		c.watched = append(c.watched[max(len(c.watched)-maxWatched+1, 0):], w)
+	if done.kind == first || len(w.signers) == 0 {
+		return
+	}
+	if c.watched = append(c.watched[max(len(c.watched)-maxWatched+1, 0):], w); !c.patrol.Running() {
+		c.patrol.Fire = p.patrol
+		p.env.Reset(&c.patrol, p.env.Jitter(patrolGap))
 	}
 }
 
-// FellSilent takes a member that has missed a request. If it is a signer, two of its fellows are pinged. Each
-// of those who is silent comes back here, so the pings die out unless most signers are gone. Then the update is offered again.
+// FellSilent takes a member that has missed a request.
 func (p *Publisher) FellSilent(position keyspace.Point) {
-	c, ep, now := &p.custody, p.Finder.Endpoint, p.env.Now()
-	if ep.Gauge.ResponseRate() < 0.5 {
-		return // The peer offers its new versions again anyway, and under heavy loss the pings would not die out.
-	}
-	var fellows []keyspace.Point
-	c.watched = slices.DeleteFunc(c.watched, func(w watched) bool {
-		if !w.own.isSaved(now) || !slices.Contains(w.signers, position) {
-			return !w.own.isSaved(now)
-		}
-		left := slices.DeleteFunc(slices.Clone(w.signers), p.Finder.Directory.Silent)
-		if float64(len(left)) >= rpc.Plenty*float64(len(w.signers)) {
-			fellows = append(fellows, left...)
-			return false
-		}
-		if c.rescues.Owed(now) < maxWatched*rescueGap && w.own.timer.Running() {
-			c.rescues.Spend(now, rescueGap)
-			p.offerAgain(w.own)
-		}
-		return true
+	p.doubt(func(w *watched) bool {
+		return slices.ContainsFunc(w.signers, func(s signer) bool { return s.Position == position })
 	})
-	for _, fellow := range env.Draw(p.env.Rand, fellows, 2) {
-		if to, listed := p.Member(fellow); listed && !ep.Defers() {
-			ep.Call(&rpc.Job{Purpose: wire.ForRepair}, to, &wire.Ping{}, 3*ep.Gauge.FullPatience(), func(*wire.Packet) {})
+}
+
+// patrol checks on one update. Half of the time that is the latest, which is the likeliest to be missing from a backup.
+func (p *Publisher) patrol() {
+	c := &p.custody
+	if p.prune(); len(c.watched) == 0 {
+		return
+	}
+	p.env.Reset(&c.patrol, p.env.Jitter(patrolGap))
+	chosen := c.watched[min(p.env.Rand.IntN(2*len(c.watched)), len(c.watched)-1)]
+	for _, q := range env.Draw(p.env.Rand, p.review(chosen), 1) {
+		p.question(q)
+	}
+}
+
+// prune stops watching what no reader can be misled about.
+func (p *Publisher) prune() {
+	now := p.env.Now()
+	p.custody.watched = slices.DeleteFunc(p.custody.watched, func(w *watched) bool {
+		return !w.own.isSaved(now) || !w.own.matters(now) || !w.own.timer.Running()
+	})
+}
+
+// doubt asks two signers of the updates that have just lost one.
+func (p *Publisher) doubt(affected func(*watched) bool) {
+	p.prune()
+	var fellows []witness
+	for _, w := range p.custody.watched {
+		if affected(w) {
+			fellows = append(fellows, p.review(w)...)
 		}
 	}
+	for _, q := range env.Draw(p.env.Rand, fellows, 2) {
+		p.question(q)
+	}
+}
+
+// A witness is one signer of one update.
+type witness struct {
+	*watched
+	*signer
+}
+
+// review returns the signers who may still have an update. If they are so few that all may be Sybils, it has that offered again instead.
+func (p *Publisher) review(w *watched) (left []witness) {
+	c, now, denials := &p.custody, p.env.Now(), 0
+	if p.Finder.Endpoint.Gauge.ResponseRate() < 0.5 || now.Sub(w.rescued) < rescueGap {
+		return nil // The peer offers its new versions again anyway, and under heavy loss the questions would not die out.
+	}
+	for i, s := range w.signers {
+		if s.denied {
+			denials++
+		} else if !s.failed && !p.Finder.Directory.Silent(s.Position) {
+			left = append(left, witness{w, &w.signers[i]})
+		}
+	}
+	if float64(len(left)) >= rpc.Plenty*float64(len(w.signers)) {
+		return left
+	}
+	if c.rescues.Owed(now) >= maxWatched*rescueGap {
+		return nil
+	}
+	c.rescues.Spend(now, rescueGap)
+	for i := range w.signers {
+		w.signers[i].failed, w.signers[i].denied = false, false
+	}
+	w.rescued = now
+	p.offerAgain(w.own)
+	if float64(denials) >= rpc.Plenty*float64(len(w.signers)) && now.Sub(c.swept) >= sweepGap {
+		c.swept = now
+		p.offerAround(w.own.point)
+	}
+	return nil
+}
+
+// offerAround has all that the members of a home may have signed for offered again.
+func (p *Publisher) offerAround(point keyspace.Point) {
+	around := keyspace.Ball{Centre: point, Radius: keyspace.Radius(2*membership.HomeSize, p.Finder.Directory.Size())}
+	p.visit(0, func(o *own) {
+		if around.Has(o.point) {
+			p.offerAgain(o)
+		}
+	})
+}
+
+// question asks a signer to show the update. Naming the number before it gets the record from one that is catching up too.
+func (p *Publisher) question(q witness) {
+	ep, version := p.Finder.Endpoint, q.own.record
+	if ep.Defers() {
+		return
+	}
+	if moved, listed := p.Member(q.Position); listed {
+		q.Contact = moved
+	}
+	get := &wire.Get{Point: q.own.point, Have: []record.Version{{Owner: version.Version().Owner, Seq: version.Seq() - 1}}}
+	ep.Call(&rpc.Job{Purpose: wire.ForRepair}, q.Contact, get, 3*ep.Gauge.FullPatience(), func(reply *wire.Packet) {
+		answer, answered := rpc.BodyOf[*wire.Answer](reply)
+		switch _, listed := p.Member(q.Position); {
+		case q.failed, answered && len(answer.Records) > 0 && !version.Supersedes(answer.Records[0]):
+			return
+		case !answered && (reply != nil || listed || !ep.SilenceCounts()):
+			return // It may be only busy. If it is listed, the directory keeps track of its silence.
+		}
+		q.failed, q.denied = true, answered
+		p.doubt(func(w *watched) bool { return w == q.watched })
+	})
 }

@@ -46,6 +46,8 @@ type Needs struct {
 	Journal *disk.Journal
 	// Mark makes the numbers of records durable as the highest seen, and then calls back.
 	Mark func([]record.Record, func(error))
+	// Seen returns the highest number of the peer's own that it has signed or looked up under a key.
+	Seen func(record.Key) uint64
 	// Disown drops the peer's own mark and copy under a key, if they are dated in the future.
 	Disown func(record.Key)
 	// Member returns how to reach a member that the peer lists.
@@ -64,6 +66,8 @@ type Needs struct {
 	Young func() bool
 	// Alone reports whether the peer is the first of its network, and nobody has joined it yet.
 	Alone func() bool
+	// Newborn says that the peer has never run before.
+	Newborn bool
 	// TimedOut returns the likeliest reason why peers have not answered.
 	TimedOut func() error
 }
@@ -91,8 +95,8 @@ type Publisher struct {
 	growth  growth
 	// calls numbers the intents and the publishes, so that those under one key take effect in order.
 	calls uint64
-	// online is when the peer could first sign anything.
-	online time.Time
+	// started is when the peer did, unless it is Newborn, and online when it could first sign anything.
+	started, online time.Time
 	// short says that some record waits for the network to have more members.
 	short bool
 	// These say that at the last Review the clock was not confirmed, or was slow, and that most peers were silent.
@@ -102,6 +106,9 @@ type Publisher struct {
 // NewPublisher returns a Publisher that has nothing to publish yet.
 func NewPublisher(n Needs) *Publisher {
 	p := &Publisher{Needs: n, env: n.Finder.Env}
+	if !n.Newborn {
+		p.started = p.env.Now()
+	}
 	p.timer.Fire = p.work
 	p.hints = hints{env: p.env, ep: n.Finder.Endpoint, latest: p.durable}
 	return p

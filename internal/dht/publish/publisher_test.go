@@ -38,7 +38,10 @@ func newScene() *scene { return newSceneOf(24) }
 
 // newSceneOf is for a larger network. Each of others adds members who are not holders.
 func newSceneOf(members int, others ...func(*rpctest.Network, keyspace.Point) []*rpctest.Node) *scene {
-	net := rpctest.New(1)
+	return sceneOn(rpctest.New(1), members, others...)
+}
+
+func sceneOn(net *rpctest.Network, members int, others ...func(*rpctest.Network, keyspace.Point) []*rpctest.Node) *scene {
 	us := net.Add(1)
 	s := &scene{Network: net, stores: map[*rpctest.Node]*storage.Server{}}
 	point := offering().Key.Point(us.Env.Network, 0)
@@ -55,7 +58,7 @@ func newSceneOf(members int, others ...func(*rpctest.Network, keyspace.Point) []
 		Mark:      func(_ []record.Record, then func(error)) { journal.WhenDurable(journal.Written(), then) },
 		Addresses: func() []netip.AddrPort { return []netip.AddrPort{us.Addr} }, Introduced: book.Introduced, TimedOut: func() error { return errSilence },
 		Alone: no, Young: no, AddressInDoubt: no, Member: m.ContactAt, Disown: func(record.Key) {}, Heard: us.Env.Now,
-		ClockAhead: func() time.Duration { return 0 },
+		ClockAhead: func() time.Duration { return 0 }, Seen: func(record.Key) uint64 { return 0 },
 	})
 	net.Every(20*time.Millisecond, net.Rand, func() {
 		if !s.stalled {
@@ -324,13 +327,17 @@ func TestAVersionThatIsOfferedAgainGoesBeyondTheFirstEightWhoSign(t *testing.T) 
 	}
 }
 
-func TestACrowdThatWillNotSignDoesNotStopAPublish(t *testing.T) {
-	const members = 480
-	s := newSceneOf(members, func(net *rpctest.Network, point keyspace.Point) []*rpctest.Node {
-		crowd := net.Scatter(600, keyspace.Ball{Centre: point, Radius: keyspace.Radius(8, members)})
-		serve(crowd, rpctest.Silent)
-		return crowd
-	})
-	o := s.publish(offering())
-	knownbug.Shows(t, "P11", errors.Is(o.Err, ErrNotSaved), "the record is not called saved, though every honest member would sign")
+func TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt(t *testing.T) {
+	s := newSceneOf(480)
+	s.publish(offering())
+	update := s.publish(offering()).Record
+	for i := range maxWatched {
+		other := offering()
+		other.Key = record.ProvidersOf([]byte(strconv.Itoa(i)))
+		s.publish(other)
+		s.publish(other)
+	}
+	s.behave(slices.DeleteFunc(slices.Clone(s.holders), func(node *rpctest.Node) bool { return s.holding([]*rpctest.Node{node}, update) == 0 }))
+	s.Advance(time.Minute)
+	knownbug.Shows(t, "P12", s.holding(s.holders, update) == 0, "no member has the update, so readers get what the backups have")
 }
