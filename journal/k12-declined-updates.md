@@ -25,4 +25,4 @@ The quota grows from 22 to 25 MiB, all of it reserve, so an archivist and the vi
 
 **Test.** `TestTenThousandIDsLeaveRoomForALongerUpdate` was expected to fail. Its IDs now also grow their own records, in six orders, and take at most 96%. 300 owners must then each store a record and grow it.
 
-**Cost.** Up to 3 MiB of memory, in a store that over 10,000 owners have filled. An owner with several records at a holder is still held to its share, and about 11,000 IDs still fill a store, as enough of them must.
+**Cost.** Up to 3 MiB of memory, in a store that over 10,000 owners have filled. With [half as many marks in memory](r10-marks-hide-records.md), `make full-store` peaks at 59.2 MiB, where it was 56.5 (real, one run on a busy machine). An owner with several records at a holder is still held to its share, and about 11,000 IDs still fill a store, as enough of them must.
