@@ -11,7 +11,7 @@ newcomer with an old link from saving for 150 minutes of each run.
 
 | The newcomer lists | Lookups, before its list has had 16 passes | and after | "Saved" |
 |---|---|---|---|
-| three quarters of that number | 20 of those asked must stand where 33 are expected | as usual | as usual |
+| three quarters of that number | 20 of those asked must stand where 29 are expected | as usual | as usual |
 | two fifths | the same | also ask the contacts who have answered | if half of its contacts have answered, or after 150 minutes |
 | fewer | the same, and [enough must answer](x-borrowed-names.md) | time out | only if the lookup settled, and as above |
 
@@ -26,15 +26,16 @@ It still gave stale answers in `online-day`, `replayers` and `hot-flux`. They ar
 | After 150 minutes a newcomer believed its island. That is the one of 13 hours in `online-day` 102 | No time ends the doubt | `TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses` |
 | Five contacts or fewer who all answered ended it too | That rule is gone | `TestANewcomerWhoIsGivenFiveSybilsIsNotGivenAnOldVersion` |
 | Sybils finish 16 passes in a second. An honest peer then filled one slice, the list counted as long enough and of age, and the other slices had only Sybils for minutes | In a peer's first 10 minutes, a list that grows much starts its passes again. The next pass goes to whoever brought the most | `TestAListThatLiarsHaveFilledIsNotOfAgeWhileOnlyAPartOfItIsMended` |
-| The test of each lookup ended as soon as the list was long enough, and Sybils who are a third passed it at a quarter of all keys. Names from a late list counted, though nobody asked them | It lasts until the list is of age, asks for three fifths, and counts only those who were asked | `TestANewcomerSettlesOnlyWhereItHasAskedAsManyAsItsLinkSpeaksOf` |
+| The test of each lookup ended as soon as the list was long enough, and Sybils who are a third passed it at a quarter of all keys. Names from a late list counted, though nobody asked them | It lasts until the list is of age, asks for seven tenths, and counts only those who were asked | `TestANewcomerSettlesOnlyWhereItHasAskedAsManyAsItsLinkSpeaksOf` |
 | A lookup that had waited settled on its old answers when the doubt ended | It takes its route afresh | `TestALookupThatOutlivesTheDoubtTakesItsRouteAfresh` |
+| Having counted only Sybils, it took the network for small enough to be one zone. Honest members then could not fill the half that was not theirs, and it stayed all Sybils for minutes | Until it is introduced, it divides the network as its link's count would | `TestANewcomerThatHasCountedOnlyLiarsKeepsAZoneThatHonestMembersCanFill` |
 | A peer that had once been introduced ignored a new link's count | It holds its list against each new count | `TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat` |
 | Once it had announced itself on the island, it ignored honest callers (found by the soak) | It calls them back for as long as it is new | `TestANewcomerAmongSybilsCallsBackAMemberWhoCallsOnIt` |
 
 **Simulated.** In one such run of 1,500 peers and 950 newcomers, 24 lookups settled without an honest holder once the first two causes were gone, and 2 once the third and most of the fourth were.
 
-**Cost.** Links have two new settings, `members` and `inviter`, which earlier releases warn of and pass on. The store has a new key, `links`. While it joins, each of a newcomer's lookups checks the work of 20 IDs, and about one in 100 takes another round.
-If the network has shrunk to under three fifths since the link was made, they wait until the list has had its passes. That is a second or two in a small network, and about a minute in a full zone.
+**Cost.** Links have two new settings, `members` and `inviter`, which earlier releases warn of and pass on. The store has a new key, `links`. While it joins, each of a newcomer's lookups checks the work of 20 IDs, and about one in 50 takes another round.
+If the network has shrunk to under seven tenths since the link was made, they wait until the list has had its passes. That is a second or two in a small network, and about a minute in a full zone.
 
 ## What cannot be told apart
 

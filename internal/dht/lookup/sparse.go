@@ -8,8 +8,8 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
-// askedShare is a density that 20 IDs fall short of once in 100 times if they are of all the members, and reach as seldom if they are of a third.
-const askedShare = 0.6
+// askedShare is a density that 20 IDs fall short of once in 50 times if they are of all the members, and reach once in 300 if they are of a third.
+const askedShare = 0.7
 
 // sparse reports whether a newcomer has asked so few members around the point, for the size of network that it expects, that
 // Sybils could be all of them. Liars can name only IDs that have worked. But they can name honest IDs at addresses where nobody

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -18,6 +19,7 @@ import (
 type peer struct {
 	*rpctest.Node
 	*membership.Members
+	book      *membership.Book
 	gossip    *membership.Gossip
 	announcer *membership.Announcer
 }
@@ -26,8 +28,9 @@ type peer struct {
 func join(node *rpctest.Node, seeds []*rpctest.Node, size int) *peer {
 	e, ep := node.Env, node.Endpoint
 	m := membership.NewMembers(e, &ep.Families)
-	gossip := membership.NewGossip(e, ep, m, membership.NewBook(e, m, rpctest.Contacts(seeds), nil))
-	p := &peer{node, m, gossip, membership.NewAnnouncer(e, ep, gossip)}
+	book := membership.NewBook(e, m, rpctest.Contacts(seeds), nil)
+	gossip := membership.NewGossip(e, ep, m, book)
+	p := &peer{node, m, book, gossip, membership.NewAnnouncer(e, ep, gossip)}
 	membership.NewJoiner(e, ep, gossip, func(_ []wire.Contact, done func([]wire.Contact, float64)) {
 		done(rpctest.Contacts(seeds), float64(size))
 	}).Join()
@@ -381,5 +384,25 @@ func TestAListThatLiarsHaveFilledIsNotOfAgeWhileOnlyAPartOfItIsMended(t *testing
 		if !lost || p.lacks(nodes) > 0 {
 			t.Errorf("on seed %d the list has had all its passes, and lacks %d", seed, p.lacks(nodes))
 		}
+	}
+}
+
+// The liars alone would fit in one zone, and the honest members have two.
+func TestANewcomerThatHasCountedOnlyLiarsKeepsAZoneThatHonestMembersCanFill(t *testing.T) {
+	net := rpctest.New(1)
+	nodes := net.Scatter(10_500, rpctest.Anywhere)
+	liars, honest := nodes[:3500], nodes[3500:]
+	serveFrom(membershiptest.NewGrid(liars), liars)
+	serveFrom(membershiptest.NewGrid(nodes), honest)
+	p := join(net.Add(1), liars[:8], len(liars))
+	p.book.Expect(len(nodes), identity.Key{})
+	net.Advance(time.Minute)
+
+	zone := slices.DeleteFunc(slices.Clone(honest), func(n *rpctest.Node) bool { return !p.Position.Subtree(1).Has(n.Position) })
+	p.gossip.Visit(zone[0].Contact)
+	net.Until(time.Minute, func() bool { return p.Zone.Passes() < membership.FullPasses })
+	net.Until(5*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
+	if p.Shape().ZoneBits != 1 || p.lacks(zone) > 0 {
+		t.Errorf("it has the shape %+v, and lacks %d of its zone", p.Shape(), p.lacks(zone))
 	}
 }

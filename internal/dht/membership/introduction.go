@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"net/netip"
 	"slices"
 	"strconv"
 	"time"
@@ -37,12 +38,21 @@ type Introduction struct {
 // Expect takes the size that the network had when the peer's link was made, and the member who made it, if that is known.
 func (b *Book) Expect(size int, inviter identity.Key) {
 	b.expected, b.inviter, b.links = float64(size), inviter, []string{strconv.Itoa(size)}
+	b.members.expected = func() float64 {
+		if b.settle() {
+			return 0
+		}
+		return b.expected
+	}
 }
 
 // Introduced reports whether the peer may call a record saved, if the lookup that offered it was settled.
 func (b *Book) Introduced() bool {
-	return b.settle() || b.halfAnswered() || b.expected > 0 && b.lists(plausibleShare)
+	return b.settle() || b.halfAnswered() || b.listsMost()
 }
+
+// listsMost reports whether the list has about as many members as the link speaks of.
+func (b *Book) listsMost() bool { return b.expected > 0 && b.lists(plausibleShare) }
 
 // A Doubt is what each lookup of a newcomer must see signs of. The zero value is nothing.
 type Doubt struct {
@@ -75,8 +85,18 @@ func (b *Book) Guides() []wire.Contact {
 	if b.guided = b.ofAge() && b.lists(plausibleShare) || b.waited() > introductionTime; b.guided {
 		return nil
 	}
-	silent := func(c wire.Contact) bool { _, heard := b.answered[c.Key]; return !heard }
-	return b.sample(slices.DeleteFunc(slices.Clone(b.given), silent), entrances/2)
+	// A peer may be given at an address of each IP version, and must take only one place.
+	addrs := map[identity.Key][2]netip.AddrPort{}
+	for _, c := range b.given {
+		both := addrs[c.Key]
+		both[wire.IPOf(c.Addr)] = c.Addr
+		addrs[c.Key] = both
+	}
+	useless := func(c wire.Contact) bool {
+		_, heard := b.answered[c.Key]
+		return !heard || c.Addr != b.members.families.Pick(addrs[c.Key])
+	}
+	return b.sample(slices.DeleteFunc(slices.Clone(b.given), useless), entrances/2)
 }
 
 // Introduction returns what the peer is waiting for.

@@ -82,6 +82,8 @@ type Members struct {
 	ebb        ebb
 	// since is when the peer started.
 	since time.Time
+	// expected returns the size in a newcomer's link, or 0 once it has been introduced.
+	expected func() float64
 	// counted is the length of the zone's list when size was estimated.
 	counted int
 	// sizedByColumn says that the column's estimate was the lower.
@@ -100,7 +102,7 @@ type Members struct {
 func NewMembers(e *env.Env, families *rpc.Families) *Members {
 	return &Members{
 		Zone: List{within: keyspace.All}, Column: List{within: keyspace.All}, Joined: func(Entry) {},
-		env: e, families: families, since: e.Now(), sighted: recent.New[keyspace.Point, sighting](sightings),
+		env: e, families: families, since: e.Now(), expected: func() float64 { return 0 }, sighted: recent.New[keyspace.Point, sighting](sightings),
 	}
 }
 

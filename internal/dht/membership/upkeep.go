@@ -93,7 +93,8 @@ func (m *Members) recount() {
 
 func (m *Members) resize(size float64) {
 	m.size = max(size, 1)
-	if shape := m.shape.resized(m.size); shape != m.shape {
+	// A newcomer that has counted only Sybils would widen its zone beyond those of the honest members. They could then not fill it.
+	if shape := m.shape.resized(max(m.size, m.expected())); shape != m.shape {
 		m.reshape(shape)
 	}
 }
