@@ -10,6 +10,10 @@ The liar brought that about with a version dated just within the holders' tolera
 **Fix.** `internal/dht/query/settle.go` keeps an owner open while most voters, out or not, list a version that has not been shown or have not spoken of that owner. The reader asks again, a few requests at a time, until the deadline. Late answers count.
 A witness is refuted for one owner, and not for all. A reader allows for the holders' clocks, and takes records up to 20 minutes ahead. One that is further ahead still makes good the claim of whoever shows it.
 
+**A few holders** were still dropped, as a tester showed on real nodes with a busy home: 404, or 1 to 7 of 19 owners without a cursor. It took a fifth of all who had answered to keep an owner open, so that bluffers cannot hide a last survivor, and
+the ring beyond the home counted among those. Now any number is enough if no voter contradicts them. If they are only most of the voters, the first page has a cursor, and no later one passes that owner. `TestWhatTheFewHoldersWhoAreHeardListIsNotDropped` shows it.
+Where most of a home is gone, bluffers can therefore turn a "not found" or a later page into a time-out.
+
 **What cannot be told apart.** Sixteen members list a version and fall silent for good, and eight go on answering without it. Either the sixteen are placed IDs that bluff, and the key must be found, or they are honest and starved, and the eight replay.
 The reader sees the same packets. It waits for two seconds after the ordinary rounds, asks everyone once more, and believes those who answer if they are 8 or more, since an attacker can place a majority and cannot silence one without a flood. A reader whose own link is down or strained gets no such answers, and times out.
 `TestIDsThatOutnumberTheHonestHoldersCannotHideAKeyByBluffing` and `TestEightReplayersAreNotBelievedWhenAllHonestHoldersFallSilent` are that pair, and the second is expected to fail.

@@ -57,6 +57,8 @@ func (t *tally) result(now time.Time) (d draft) {
 		case !first && len(d.open) > 0:
 			places++
 		case o.best.IsZero() && len(o.refused) == 0:
+			holdouts, others := t.sides(o, false, heeded)
+			more = more || holdouts > others
 		default:
 			if !o.best.IsZero() {
 				winners = append(winners, o)
@@ -98,7 +100,21 @@ func (t *tally) unsure(o *owner, now time.Time) bool {
 // disputed reports whether more voters than liars can account for list a version of o's that has not been shown.
 // If untold is set, those count too who have not spoken of o.
 func (t *tally) disputed(o *owner, untold bool, heeded func(*witness) bool) bool {
-	holdouts, others := 0, 0
+	holdouts, others := t.sides(o, untold, heeded)
+	// Of a swamped home we hear every liar and a few of the honest, so numbers say nothing.
+	if t.swamped {
+		return holdouts > 0
+	}
+	// Where most of a home is gone, a few liars may be most of its voters, and must not hold up what a survivor shows.
+	// But they may also be honest and busy. So they count if nobody contradicts them, and no cursor passes an owner of theirs.
+	if others == 0 || t.page.After > 0 && o.best.IsZero() {
+		return holdouts > others
+	}
+	return holdouts > max(others, min(len(t.witnesses), membership.HomeSize)/5)
+}
+
+// sides counts the voters who hold out about o, and those who have nothing more to say of it.
+func (t *tally) sides(o *owner, untold bool, heeded func(*witness) bool) (holdouts, others int) {
 	for _, w := range t.witnesses {
 		switch holdsOut := w.unshown(o) > 0 || untold && w.untold(o.tag); {
 		case holdsOut && heeded(w):
@@ -107,12 +123,7 @@ func (t *tally) disputed(o *owner, untold bool, heeded func(*witness) bool) bool
 			others++
 		}
 	}
-	// Of a swamped home we hear every liar and a few of the honest, so numbers say nothing.
-	if t.swamped {
-		return holdouts > 0
-	}
-	// Where most of a home is gone, a few liars may be most of its voters.
-	return holdouts > max(others, min(len(t.witnesses), membership.HomeSize)/5)
+	return holdouts, others
 }
 
 // heeded returns a test for the voters whose word counts towards a majority.

@@ -333,3 +333,18 @@ func TestBluffersWhoAreMostOfAHomeGainNothingByMakingSomeClaimsGood(t *testing.T
 		}
 	}
 }
+
+// The others who answer are no replicas, like the ring beyond a home that is busy.
+func TestWhatTheFewHoldersWhoAreHeardListIsNotDropped(t *testing.T) {
+	for withholders := range 2 {
+		s := newScene(24)
+		_, saved := s.versions(1)
+		s.hold(s.nodes[:3], saved...)
+		tamper(s.nodes[:3], listOnly(always))
+		serve(s.nodes[3:], rpctest.Always(&wire.Answer{}))
+		serve(s.nodes[3:3+withholders], rpctest.Always(&wire.Answer{Replica: true, Whole: true}))
+		if all, err := s.walk(0); !errors.Is(err, ErrTimedOut) {
+			t.Errorf("with %d who withhold it, %d records came (%v)", withholders, len(all), err)
+		}
+	}
+}
