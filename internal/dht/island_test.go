@@ -6,6 +6,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/publish"
 )
 
 // By a clock that is an hour fast, all the members with the right time have lapsed, and those who share the error are the whole network.
@@ -31,6 +33,45 @@ func TestMembersWhoShareAFastClockDoNotTakeThemselvesForTheNetwork(t *testing.T)
 		}
 		if r := n.await(n.Publish(n.clock(), provide(1))); r.Err == nil {
 			t.Error("a record was called saved that most members refuse")
+		}
+	}
+}
+
+// Without lists, each polls the other over and over.
+func TestTwoNewcomersWithOneWrongClockDoNotOutvoteThePeersOfTheirLink(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8)
+	pair := []*node{w.add(), w.add()}
+	for i, n := range pair {
+		n.offset = -5 * time.Hour
+		n.startWith(w.nodes[0].contact, w.nodes[1].contact, w.nodes[2].contact, w.nodes[3].contact, pair[1-i].contact)
+	}
+	w.run(5 * time.Minute)
+	for _, n := range pair {
+		if r := n.await(n.Publish(n.clock(), provide(0))); !errors.Is(r.Err, publish.ErrClock) {
+			t.Errorf("its clock's verdict is %d, and a publish gave %v", n.env.ClockVerdict(), r.Err)
+		}
+	}
+}
+
+// By a slow clock its last version is dated in the future, as one is that a fast clock has spoiled. The
+// only other peer that it hears shares the error, and confirms it.
+func TestAnOwnerWithASlowClockDoesNotDisownWhatItHasSaved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner, day := w.nodes[0], Intent{Key: content(0), Lifetime: 24 * time.Hour, Renew: true}
+	saved := owner.save(day)
+	kill(w.nodes[2:])
+	for range 2 { // After the second start, the version on its disk is one that was not saved.
+		for _, n := range w.nodes[:2] {
+			n.stop()
+			n.offset = -5 * time.Hour
+			n.start()
+		}
+		w.run(5 * time.Minute)
+		owner.await(owner.Publish(owner.clock(), day))
+		if last, _ := owner.Owns(day.Key); last.Record.Seq() < saved.Seq() {
+			t.Fatalf("it has gone back from %d to %d", saved.Seq(), last.Record.Seq())
 		}
 	}
 }

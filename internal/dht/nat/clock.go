@@ -81,10 +81,10 @@ func (m *Monitor) judgeClock() {
 	c := m.clock
 	verdict := c.verdict.believed
 	if c.awaitsLapsed() {
-		c.lapsed.carried = m.votersAreMost(c.lapsed)
+		c.lapsed.carried = m.votersAreMost()
 	}
 	switch {
-	case c.awaitsLapsed() && m.votersAreRefused(c.lapsed, len(c.refusers)):
+	case c.awaitsLapsed() && m.votersAreRefused():
 		verdict = env.ClockRefused
 	case c.awaitsLapsed():
 		verdict = env.ClockAccepted

@@ -44,8 +44,13 @@ func (m *Monitor) callLapsed() {
 }
 
 // votersAreMost reports whether the live members outnumber those of the lapsed who may have another time.
-func (m *Monitor) votersAreMost(r rollCall) bool {
+func (m *Monitor) votersAreMost() bool {
+	c := m.clock
+	r := c.lapsed
 	live, lapsed := m.members.Census()
+	if len(c.refusers) > max(live, len(c.sharers)) {
+		return false // Where the list is empty, one or two peers have cast all the votes.
+	}
 	if lapsed == 0 || live > lapsed {
 		return true
 	}
@@ -55,10 +60,11 @@ func (m *Monitor) votersAreMost(r rollCall) bool {
 
 // votersAreRefused reports whether more peers refuse our time than are live by it. Until enough of the lapsed
 // have been called to tell, that goes by the refusers who have turned up, of whom only a few are counted.
-func (m *Monitor) votersAreRefused(r rollCall, refusers int) bool {
+func (m *Monitor) votersAreRefused() bool {
+	r := m.clock.lapsed
 	live, lapsed := m.members.Census()
 	if r.called < lead {
-		return refusers > min(live, maxSharers)
+		return len(m.clock.refusers) > min(live, maxSharers)
 	}
 	return lapsed*r.refused > live*r.called
 }

@@ -221,7 +221,7 @@ func (a *attempt) recall(r record.Record) bool {
 // sign signs a new version. It is on disk before anyone else has it, so that its number is never used again.
 func (a *attempt) sign() {
 	p, o, e := a.p, a.own, a.p.env
-	if o.call == 0 && p.Journal.Err() == nil {
+	if o.call == 0 && p.mayDisown(o) && p.Journal.Err() == nil {
 		p.Disown(o.Key) // They may have outlasted the version that they came of.
 	}
 	draft := a.Draft(e.Now(), e.Self.Key, p.Addresses(), o.newest)
@@ -338,7 +338,9 @@ func (a *attempt) conclude(o *offer, err error) {
 // be on disk as made, or a restart would make it again, or renew the offer that it has replaced.
 func (a *attempt) settle(reach reach, then func()) {
 	p, o, written := a.p, a.own, 0
-	a.reach = reach
+	if a.reach = reach; reach == saved {
+		o.savedSeq = max(o.savedSeq, a.record.Seq())
+	}
 	if a.once() && o.owed && o.said == a.said && !a.trial {
 		a.trial, o.trials = true, slices.Insert(o.trials, 0, a)
 	}

@@ -13,6 +13,8 @@ type onDisk struct {
 	Asked  int64  `json:"asked,omitempty"`
 	Record []byte `json:"record,omitempty"`
 	Saved  bool   `json:"saved,omitempty"`
+	// SavedSeq is the number of an earlier version that was saved, if Record is not.
+	SavedSeq uint64 `json:"saved_seq,omitempty"`
 	// Held says that the record is not saved, and is with the few members that there were.
 	Held     bool `json:"held,omitempty"`
 	Owed     bool `json:"owed,omitempty"`
@@ -29,9 +31,13 @@ func (o *own) entry() disk.Entry {
 			}
 		}
 	}
+	var earlier uint64
+	if reach != saved {
+		earlier = o.savedSeq
+	}
 	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
 		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
-		Saved: reach == saved, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
+		Saved: reach == saved, SavedSeq: earlier, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
 	})
 	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
 }
@@ -80,6 +86,9 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 		}
 	}
 	o := p.take(Owned{Intent: was.Intent, Record: r, Saved: was.Saved, Owed: was.Owed, Attacked: was.Attacked})
+	if !foreign {
+		o.savedSeq = max(o.savedSeq, was.SavedSeq)
+	}
 	if was.Held && !r.IsZero() {
 		o.reach = held
 	}
@@ -96,7 +105,7 @@ func (p *Publisher) take(owned Owned) *own {
 	if o.reach = nowhere; !o.record.IsZero() {
 		o.lapses, o.keep, o.signed = o.record.Expires().UnixMilli(), o.record.Keep().UnixMilli(), o.record.Issued()
 		if owned.Saved {
-			o.reach = saved
+			o.reach, o.savedSeq = saved, o.record.Seq()
 		}
 	}
 	return o

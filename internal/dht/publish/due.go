@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
@@ -135,7 +136,7 @@ func (p *Publisher) forget(o *own) {
 // is numbered above it. Their replies show which version came before, as to an owner that has lost its disk.
 func (p *Publisher) disownFuture(o *own) {
 	now := p.env.Now()
-	if o.newest.IsZero() || !o.newest.Issued().After(now.Add(network.Skew)) || !p.env.ClockVerdict().Usable() {
+	if o.newest.IsZero() || !o.newest.Issued().After(now.Add(network.Skew)) || !p.mayDisown(o) {
 		return
 	}
 	if o.reach > nowhere || p.Journal.Err() != nil {
@@ -145,6 +146,12 @@ func (p *Publisher) disownFuture(o *own) {
 	o.record, o.newest, o.keep, o.lapses, o.signed = record.Record{}, record.Record{}, 0, 0, time.Time{}
 	o.reach, o.unsure, o.asked = nowhere, false, min(o.asked, now.UnixMilli())
 	p.Journal.Write(o.entry())
+}
+
+// mayDisown reports whether what is dated in the future under o's key is at fault, and not a clock that is now slow. A few
+// peers who share such a clock can confirm it, so a version that was saved outweighs their word.
+func (p *Publisher) mayDisown(o *own) bool {
+	return p.env.ClockVerdict() == env.ClockConfirmed && o.savedSeq <= record.SeqAt(p.env.Now().Add(network.Skew))
 }
 
 // Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep

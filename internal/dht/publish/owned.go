@@ -87,6 +87,8 @@ type own struct {
 	keep   int64
 	// lapses is when the last version that reached its holders expires, in Unix milliseconds.
 	lapses int64
+	// savedSeq is the highest number that it has called saved.
+	savedSeq uint64
 	// attempts are in progress. latest is the last publish, while it lasts. After one that failed, the next waits until retry.
 	attempts int
 	latest   *attempt
