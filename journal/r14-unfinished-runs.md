@@ -56,4 +56,4 @@ Nothing suggests a storm. In no run did the average peer send over 3.7 kB/s, and
 ## What they do not show
 
 Up to 10,000 members, every peer lists all the others. Only the short run of 16,000 had more than one zone, so `decoy`, `freeze` and the eclipse were not tried alone against lookups that need listers.
-The eclipse had 200 and 800 IDs, and not 10,000. The lab's attackers also do not lie with `unsure`, `owing` or `catching_up`.
+The eclipse had 200 and 800 IDs, and not 10,000.

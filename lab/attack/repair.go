@@ -9,6 +9,9 @@ import (
 // serveCompare vouches for itself, so as to count towards a catching up. Those who have something
 // to offer differ everywhere, so that they are pulled from. The rest have nothing to compare.
 func (a *Attacker) serveCompare(q inquiry, m *wire.Compare) wire.Body {
+	if q.behaviour == scenario.Owe {
+		return a.owe(q, m)
+	}
 	reply := &wire.Compared{CaughtUp: true, Radius: keyspace.Everywhere}
 	if q.behaviour == scenario.Replay || q.behaviour == scenario.Forge || q.behaviour == scenario.Bluff {
 		last := m.Scope.First

@@ -24,7 +24,7 @@ func Draw(seed uint64) string {
 	d := drawing{Rand: rand.New(rand.NewPCG(seed, 1))}
 	d.set("name", fmt.Sprint("soak-", seed))
 	if d.set("seed", seed); seed >= FirstAtHome {
-		d.home(Nodes(seed))
+		d.home(seed)
 		return d.String()
 	}
 	duration := d.time(4*time.Minute, 12*time.Minute)
@@ -112,14 +112,14 @@ func (d *drawing) load(pace float64) {
 	d.maybe(0.3, "newcomer_share", d.spread(0.002, 0.02))
 }
 
-func (d *drawing) attacks(mostSybils float64) {
+func (d *drawing) attacks(mostSybils float64, also ...string) {
 	if d.chance(0.85) {
 		d.table("[[attack]]")
 		d.set("kind", scenario.Sybil)
 		d.set("share", d.upTo(mostSybils))
 		behave := []string{scenario.Misroute, scenario.Withhold, scenario.Replay, scenario.Forge, scenario.Stall, scenario.Bluff, scenario.Freeze}
 		d.Shuffle(len(behave), func(i, j int) { behave[i], behave[j] = behave[j], behave[i] })
-		d.set("behave", behave[:1+d.IntN(len(behave))])
+		d.set("behave", append(behave[:1+d.IntN(len(behave))], also...))
 		d.maybe(0.2, "addresses", int(d.spread(1, 50)))
 		d.maybe(0.2, "rtt", time.Duration(d.spread(10, 100))*time.Millisecond)
 		d.maybe(0.2, "honest_until", d.time(time.Second, 3*time.Minute))

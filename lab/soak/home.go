@@ -11,6 +11,9 @@ import (
 // the accidents of the lower seeds there are libraries, leases, backups, laptops, wrong clocks, and communities that grow or fade.
 const FirstAtHome = 1_000_000
 
+// From firstOwing on, the Sybils of every other seed also lie about what they owe and how sure they are.
+const firstOwing = FirstAtHome + 500
+
 // defaultCap and leastCap are the node's upload caps of those names.
 const defaultCap, leastCap = 100_000, 20_000
 
@@ -18,13 +21,14 @@ const defaultCap, leastCap = 100_000, 20_000
 func homeNodes(u float64) int { return int(30 * math.Pow(11, u*u)) }
 
 // home draws all but the head of such a scenario. It has one of four stories, which cost too much to combine.
-func (d *drawing) home(nodes int) {
+func (d *drawing) home(seed uint64) {
 	const (
 		plain = iota
 		laden
 		growing
 		fading
 	)
+	nodes := Nodes(seed)
 	story := pick(d, plain, plain, laden, laden, growing, fading)
 	start, duration, pace, left := pick(d, scenario.Settled, scenario.Settled, scenario.Grown), d.time(6*time.Minute, 14*time.Minute), 1.0, 1.0
 	switch {
@@ -71,7 +75,11 @@ func (d *drawing) home(nodes int) {
 	for range d.IntN(3) {
 		d.event(duration, float64(nodes))
 	}
-	d.attacks(maxSybils * left) // The brief's share holds among those who are left.
+	var also []string
+	if seed >= firstOwing && seed%2 == 0 {
+		also = []string{scenario.Owe}
+	}
+	d.attacks(maxSybils*left, also...) // The brief's share holds among those who are left.
 }
 
 // begin starts the table of an event that happens by a given time.
