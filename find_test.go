@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -119,6 +121,37 @@ func TestPageThatDiesOnItsWayIsMadeUpForIfThereIsTime(t *testing.T) {
 	t.Parallel()
 	if _, _, a, next := findPageThatDies(t.Context(), t, keyNamed("short-lived")); len(a.Records) != 1 || a.Records[0].Owner != next {
 		t.Fatalf("got %+v, want the record of the next owner", a)
+	}
+}
+
+func TestAMomentOfBeingBusyDoesNotCutAnAnswerShort(t *testing.T) {
+	t.Parallel()
+	net, key := testnet(t, DefaultLimit+2), keyNamed("two pages")
+	for _, n := range net.Nodes {
+		provide(t, n, key)
+	}
+	reader := net.Nodes[0]
+	// The node is given more calls than it takes between the two pages, and is rid of them soon after.
+	swamp := sync.OnceFunc(func() {
+		time.Sleep(2 * time.Second)
+		var calls []dht.Call
+		reader.driver.Inspect(func(p *dht.Peer, now time.Time) {
+			for range 1100 {
+				calls = append(calls, p.Lookup(now, dht.Query{Key: record.AddressOf(reader.Key())}))
+			}
+		})
+		time.AfterFunc(time.Second/2, func() {
+			reader.driver.Inspect(func(p *dht.Peer, _ time.Time) {
+				for _, c := range calls {
+					p.Cancel(c)
+				}
+			})
+		})
+	})
+	began := time.Now()
+	a := find(t, reader, key, Query{Limit: 100, Early: func(Record) { swamp() }})
+	if took := time.Since(began); len(a.Records) < len(net.Nodes) && took < dht.LookupTime {
+		t.Fatalf("it gave up after %v, with %d of %d records", took, len(a.Records), len(net.Nodes))
 	}
 }
 
