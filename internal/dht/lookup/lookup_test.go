@@ -521,3 +521,19 @@ func TestOneBusyMemberHoldsOffCopiesFromFarBeyondItsHomeUntilTheDeadlineAndNoLon
 		t.Errorf("after %v settled is %v", r.took, r.settled)
 	}
 }
+
+func TestNoMoreListersAreAskedWhileTheHomeIsCatchingUp(t *testing.T) {
+	s := newScene()
+	serve(s.members, rpctest.Always(&wire.Answer{}))
+	over := false
+	s.finder().Start(new(rpc.Job), Plan{
+		Point:    point,
+		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point} },
+		Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome = Routed },
+		Done:     func(bool) { over = true },
+	})
+	s.Until(time.Minute, func() bool { return over })
+	if slices.ContainsFunc(s.spares, func(n *rpctest.Node) bool { return n.Asked > 0 }) {
+		t.Errorf("every member has answered, and %d requests were sent", s.us.Endpoint.Counters.Sent[wire.ForLookup].Packets)
+	}
+}
