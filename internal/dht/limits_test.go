@@ -175,5 +175,7 @@ func TestLookupsGetThroughWhileTheSurvivorsOfHalfANetworkRepairIt(t *testing.T) 
 			t.Fatal(err)
 		}
 	}
-	knownbug.Shows(t, "R13", failed > 0, fmt.Sprintf("%d of 10 lookups of saved keys timed out or were refused, 15 s or more after half of the members died", failed))
+	if failed > 0 {
+		t.Errorf("%d of 10 lookups of saved keys timed out or were refused, 15 s or more after half of the members died", failed)
+	}
 }

@@ -15,6 +15,9 @@ const (
 	Purposes = iota // how many there are
 )
 
+// Background reports whether such work can wait. Users' calls cannot, nor can keeping track of the members, which they go by.
+func (p Purpose) Background() bool { return p >= ForRenewal }
+
 func (p Purpose) String() string {
 	return [Purposes]string{"lookup", "publish", "table", "renewal", "repair"}[p]
 }

@@ -251,12 +251,12 @@ func (p *Publisher) ownedUnder(key record.Key) *own {
 }
 
 // holdsBack reports whether the backlog had better wait. With young lists a publish asks dozens
-// of peers the way, and under strain it is likely to fail.
+// of peers the way, and under strain it is likely to fail. While lookups need the cap, its time would run out in the queue.
 func (p *Publisher) holdsBack() bool {
 	if ep := p.Finder.Endpoint; ep.Strained() {
 		return p.backlog.running > 0 || ep.Defers()
 	}
-	return p.backlog.running >= youngWindow && p.Young()
+	return p.backlog.running >= youngWindow && (p.Young() || p.Finder.Endpoint.Backlogged())
 }
 
 // work begins as much of the backlog as its pace allows, and comes back for the rest.

@@ -138,7 +138,7 @@ var (
 func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byte) error {
 	now, pass := ep.env.Now(), ep.passes.issue(ep.env, ep.Source(from))
 	proven := h.Pass() == pass
-	if err := ep.admit(from, proven, len(datagram)); err != nil {
+	if err := ep.admit(from, proven); err != nil {
 		ep.turnAway(h, from, pass)
 		return err
 	}
@@ -151,13 +151,21 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 
 	at := ep.ArrivedAt
 	q := &Inquiry{Packet: request, Addr: from, Room: wire.Room(len(datagram), from) - ep.raise().Size(), Reply: func(body wire.Body) {
-		ep.send(&wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Raise: ep.raise(), Body: body}, h.Sender, at, pass)
+		reply := &wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Raise: ep.raise(), Body: body}
+		if size := ep.send(reply, h.Sender, at, pass); size > 0 {
+			ep.uplink.Answered(ep.env.Now(), ep.Source(from), proven, request.Purpose.Background(), OnWire(from, size))
+		}
 	}}
 	before := ep.env.Spent()
-	if request.Clock.Sub(now).Abs() > network.Skew {
+	switch {
+	case request.Clock.Sub(now).Abs() > network.Skew:
 		q.Refuse(wire.BadClock)
 		err = errBadClock
-	} else {
+	case request.Purpose.Background() && !ep.uplink.Admits(now, ep.Source(from), proven, true):
+		// The purpose is only the sender's word. One who calls its work a lookup gets what a lookup would.
+		ep.turnAway(h, from, pass)
+		err = errOverCap
+	default:
 		ep.Serve(q)
 	}
 	if ep.charge(from, proven, h.Sender.Prefix(), requestTime+ep.env.Spent()-before) {
@@ -166,14 +174,14 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	return err
 }
 
-// admit returns why a request of the given size cannot be opened, or nil.
-func (ep *Endpoint) admit(from netip.AddrPort, proven bool, size int) error {
+// admit returns why a request cannot be opened, or nil.
+func (ep *Endpoint) admit(from netip.AddrPort, proven bool) error {
 	switch now := ep.env.Now(); {
 	case ep.Backlog() > ReplyWait:
 		return errTooLate
 	case !ep.gate.Admits(now, from) && !(proven && ep.proven.Admits(now, from)):
 		return errOverLimit
-	case !ep.uplink.Admits(now, ep.Source(from), proven, wire.Amplification*size):
+	case !ep.uplink.Admits(now, ep.Source(from), proven, false):
 		return errOverCap
 	}
 	return nil
@@ -221,7 +229,11 @@ func (ep *Endpoint) Tell(purpose wire.Purpose, to wire.Contact, body wire.Reques
 
 // request is send for a request.
 func (ep *Endpoint) request(id uint64, purpose wire.Purpose, to wire.Contact, body wire.Request) int {
-	return ep.send(&wire.Packet{Header: wire.Header{ID: id}, Purpose: purpose, To: to.Addr, Body: body}, to.Key, netip.Addr{}, ep.passes.show(ep.env, to.Addr))
+	size := ep.send(&wire.Packet{Header: wire.Header{ID: id}, Purpose: purpose, To: to.Addr, Body: body}, to.Key, netip.Addr{}, ep.passes.show(ep.env, to.Addr))
+	if size > 0 && purpose.Background() {
+		ep.uplink.SentInBackground(ep.env.Now(), OnWire(to.Addr, size))
+	}
+	return size
 }
 
 // send completes packet, seals it for a peer and returns the datagram's length,

@@ -129,10 +129,10 @@ func TestALateReplyIsHeardAsLateUntilTheFanoutIsClosed(t *testing.T) {
 	}
 }
 
-// congested returns a node with the least upload cap and a long queue of repair, and a node without a cap.
-func congested(net *rpctest.Network) (us, them *rpctest.Node, backlog *rpc.Job) {
+// congested returns a node with the least upload cap and a long queue of requests, and a node without a cap.
+func congested(net *rpctest.Network, purpose wire.Purpose) (us, them *rpctest.Node, backlog *rpc.Job) {
 	them, net.UploadCap = answering(net, 0), rpc.MinCap
-	us, backlog = answering(net, 0), &rpc.Job{Purpose: wire.ForRepair}
+	us, backlog = answering(net, 0), &rpc.Job{Purpose: purpose}
 	for range 3000 {
 		us.Endpoint.Call(backlog, them.Contact, &wire.Find{}, patience, func(*wire.Packet) {})
 	}
@@ -141,7 +141,7 @@ func congested(net *rpctest.Network) (us, them *rpctest.Node, backlog *rpc.Job) 
 
 func TestOurOwnQueueKeepsToTheCapAndNeverCountsAgainstAPeer(t *testing.T) {
 	net := rpctest.New(1)
-	us, them, _ := congested(net)
+	us, them, _ := congested(net, wire.ForRepair)
 	us.Missed = func(wire.Contact) { t.Fatal("a peer that answers at once was taken for silent") }
 	net.Advance(rpc.CapSpan)
 	if sent := us.Endpoint.Counters.Sent[wire.ForRepair].Bytes; sent > 30*rpc.MinCap || sent < 27*rpc.MinCap || !us.Endpoint.Congested() {
@@ -154,7 +154,10 @@ func TestOurOwnQueueKeepsToTheCapAndNeverCountsAgainstAPeer(t *testing.T) {
 
 func TestRequestsLeaveInOrderOfPurposeAndThenOfArrival(t *testing.T) {
 	net := rpctest.New(1)
-	us, _, _ := congested(net)
+	us, other, _ := congested(net, wire.ForRepair)
+	for !us.Endpoint.Queued() { // Repair leaves room, which must be used up for the others to queue at all.
+		us.Endpoint.Call(new(rpc.Job), other.Contact, &wire.Find{}, patience, func(*wire.Packet) {})
+	}
 	var order []int
 	them := answering(net, 0)
 	them.Serve = func(q *rpc.Inquiry) { order = append(order, q.Body.(*wire.Find).Ring) }
@@ -168,7 +171,7 @@ func TestRequestsLeaveInOrderOfPurposeAndThenOfArrival(t *testing.T) {
 
 func TestAJobThatIsOverSendsNothingMoreAndIsNeverBegun(t *testing.T) {
 	net := rpctest.New(1)
-	us, them, backlog := congested(net)
+	us, them, backlog := congested(net, wire.ForTable)
 	dropped, begun := new(rpc.Job), false
 	us.Endpoint.Admit(dropped, func() { t.Error("a job that is over was begun") })
 	us.Endpoint.Admit(new(rpc.Job), func() { begun = true })
@@ -184,10 +187,12 @@ func TestAJobThatIsOverSendsNothingMoreAndIsNeverBegun(t *testing.T) {
 }
 
 func TestStrangersAreAnsweredHoweverMuchThePeerHasToSend(t *testing.T) {
-	net := rpctest.New(1)
-	us, them, _ := congested(net)
-	net.Advance(5 * time.Second)
-	if reply, ok := them.Ask(us, &wire.Ping{}).(*wire.Pong); !ok {
-		t.Errorf("the reply is %v", reply)
+	for _, purpose := range []wire.Purpose{wire.ForLookup, wire.ForRepair} {
+		net := rpctest.New(1)
+		us, them, _ := congested(net, purpose)
+		net.Advance(5 * time.Second)
+		if reply, ok := them.Ask(us, &wire.Ping{}).(*wire.Pong); !ok {
+			t.Errorf("behind a queue for %v the reply is %v", purpose, reply)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/timer"
@@ -59,23 +60,46 @@ func (ep *Endpoint) Delay(purpose wire.Purpose) time.Duration {
 	return each*time.Duration(ahead) + ep.Backlog()
 }
 
-// Congested reports whether the peer has more to send than there is room for, or is strained.
+// Congested reports whether the peer has more to send than there is room for, or is strained. A little background work that yields is no sign of that.
 func (ep *Endpoint) Congested() bool {
-	return len(ep.scheduler.requests) > 0 || ep.uplink.Wait(ep.env.Now(), NewWork) > 0 || ep.Strained()
+	requests, _ := ep.inLine()
+	yielding := ep.Takes(len(ep.scheduler.requests) * wire.MaxDatagram / wire.Amplification) // Most requests are padded to that.
+	return len(requests) > 0 || Rank(yielding) > NewWork || ep.uplink.Wait(ep.env.Now(), NewWork) > 0 || ep.Strained()
 }
 
 // Queued reports whether any request or job is waiting its turn. Work that a stranger asks for
 // and can do without must not join that queue, since a job begins only once the requests ahead of it have left.
-func (ep *Endpoint) Queued() bool { return len(ep.scheduler.requests)+len(ep.scheduler.jobs) > 0 }
+func (ep *Endpoint) Queued() bool {
+	requests, jobs := ep.inLine()
+	return len(requests)+len(jobs) > 0
+}
+
+// Backlogged reports whether background work has long been waiting to begin, so that more of it would only use up its time in the queue.
+func (ep *Endpoint) Backlogged() bool {
+	return slices.ContainsFunc(ep.scheduler.jobs, func(w waitingJob) bool {
+		return !w.Over && w.Purpose.Background() && ep.env.Since(w.since) > maxPatience
+	})
+}
+
+// inLine returns what waits to be sent or to begin. Background work that yields to lookups has stepped out of the line, and holds nothing up.
+func (ep *Endpoint) inLine() (requests []*request, jobs []waitingJob) {
+	requests, jobs = ep.scheduler.requests, ep.scheduler.jobs
+	if len(requests)+len(jobs) > 0 && ep.uplink.Yields(ep.env.Now()) > 0 {
+		requests = requests[:sort.Search(len(requests), func(i int) bool { return requests[i].job.Purpose.Background() })]
+		jobs = jobs[:sort.Search(len(jobs), func(i int) bool { return jobs[i].Purpose.Background() })]
+	}
+	return requests, jobs
+}
 
 // Defers reports whether periodic upkeep should skip this turn. It skips most while the peer is congested, and never all.
 func (ep *Endpoint) Defers() bool { return ep.Congested() && ep.env.Rand.IntN(upkeepShare) > 0 }
 
 func (ep *Endpoint) enqueue(r *request) {
-	switch s := &ep.scheduler; {
+	s := &ep.scheduler
+	switch ahead, _ := ep.inLine(); {
 	case r.to.Key == ep.env.Self.Key:
 		ep.askSelf(r)
-	case len(s.requests) == 0 && ep.wait(r.job, Requests) == 0:
+	case len(ahead) == 0 && ep.wait(r.job, Requests) == 0:
 		ep.transmit(r)
 	default:
 		s.requests = insert(s.requests, r, func(r *request) wire.Purpose { return r.job.Purpose })
@@ -86,6 +110,9 @@ func (ep *Endpoint) enqueue(r *request) {
 // wait returns 0 if something of the given rank may be sent, and otherwise when to ask again.
 func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
 	wait := ep.uplink.Wait(ep.env.Now(), rank)
+	if job.Purpose.Background() {
+		wait = max(wait, ep.uplink.Yields(ep.env.Now()))
+	}
 	if ep.Window.exempt(job) {
 		return wait
 	}
@@ -96,9 +123,14 @@ func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
 func (ep *Endpoint) release() {
 	s := &ep.scheduler
 	for len(s.requests)+len(s.jobs) > 0 {
-		next, due := s.nextJob()
+		requests, jobs := ep.inLine()
+		if len(requests)+len(jobs) == 0 {
+			ep.env.Reset(&s.timer, ep.uplink.Yields(ep.env.Now()))
+			return
+		}
+		next, due := s.nextJob(requests, jobs)
 		// A job that goes outside the window must not wait for upkeep's turn, which waits for the window.
-		if !due && len(s.jobs) > 0 && ep.Window.exempt(s.jobs[0].Job) && !ep.Window.exempt(s.requests[0].job) {
+		if !due && len(jobs) > 0 && ep.Window.exempt(s.jobs[0].Job) && !ep.Window.exempt(s.requests[0].job) {
 			next, due = 0, true
 		}
 		if due && ep.wait(s.jobs[next].Job, NewWork) == 0 {
@@ -110,7 +142,7 @@ func (ep *Endpoint) release() {
 		}
 		var job *Job
 		rank := NewWork
-		if len(s.requests) > 0 {
+		if len(requests) > 0 {
 			job, rank = s.requests[0].job, Requests
 		} else {
 			job = s.jobs[next].Job
@@ -142,19 +174,19 @@ func (ep *Endpoint) begin(job waitingJob) bool {
 
 // nextJob returns the index of the job whose turn it is, and whether it comes before the requests that wait. That is the most
 // urgent job, and it goes ahead of less urgent requests. But on upkeep's turn it is the oldest, and all requests go first.
-func (s *scheduler) nextJob() (next int, due bool) {
-	if len(s.jobs) == 0 {
+func (s *scheduler) nextJob(requests []*request, jobs []waitingJob) (next int, due bool) {
+	if len(jobs) == 0 {
 		return 0, false
 	}
 	if s.begun%upkeepShare > 0 {
-		return 0, len(s.requests) == 0 || s.jobs[0].Purpose < s.requests[0].job.Purpose
+		return 0, len(requests) == 0 || jobs[0].Purpose < requests[0].job.Purpose
 	}
-	for i, w := range s.jobs {
-		if w.since.Before(s.jobs[next].since) {
+	for i, w := range jobs {
+		if w.since.Before(jobs[next].since) {
 			next = i
 		}
 	}
-	return next, len(s.requests) == 0
+	return next, len(requests) == 0
 }
 
 // insert puts item behind all others of its own priority or a better one.

@@ -21,8 +21,10 @@ const (
 // So the lower ranks stop first, and leave what there is to the higher.
 type Rank time.Duration
 
-// The ranks. Strangers rank between heavy and light, by how much they have had.
+// The ranks. Strangers rank between heavy and light, by how much they have had, and half as high with their background work.
 const (
+	// spare is for the peer's own background work, beyond its share. It gets what nobody else wants.
+	spare    = heavy / 2
 	heavy    = Rank(250 * time.Millisecond)
 	light    = Rank(750 * time.Millisecond)
 	NewWork  = Rank(time.Second)
@@ -36,8 +38,11 @@ const (
 	// A source grows heavier while it takes more than one part in fairShare of the
 	// cap, and its subnet at four times that. They can get no heavier than heaviest.
 	fairShare, heaviest = 64, 30 * time.Second
-	// Strangers may have one part in answerShare, however much the peer has to send.
-	answerShare = 4
+	// Strangers may have one part in answerShare, however much the peer has to send. Answers are about half of
+	// all that lookups cost, so with less, peers whose caps are full would all ask and ask again, and few would answer.
+	// Background work may have one part in backgroundShare, however many lookups there
+	// are: the peer's own has that part of the cap, and that of strangers has that part of their share.
+	answerShare, backgroundShare = 2, 4
 	// Saying no may take one part in noticeShare.
 	noticeShare = 10
 	// lookupBytes is about what one lookup sends.
@@ -48,40 +53,47 @@ const (
 type Uplink struct {
 	rate                 time.Duration // in bytes a second, so as to divide by it
 	sent, notices, begun timer.Bucket
+	// background is run up by the requests of the peer's own background work.
+	background timer.Bucket
 	// Every answer is booked in all. Those to a request with a pass are in proven too, and get the better rank of the two.
 	all, proven ledger
 }
 
 // A ledger is what strangers have had: together, and by source and subnet.
 type ledger struct {
-	answers timer.Bucket
-	sources recent.Map[netip.AddrPort, timer.Bucket]
-	subnets recent.Map[network.Subnet, timer.Bucket]
+	answers, background timer.Bucket
+	sources             recent.Map[netip.AddrPort, timer.Bucket]
+	subnets             recent.Map[network.Subnet, timer.Bucket]
 }
 
 func newLedger() ledger {
 	return ledger{sources: recent.New[netip.AddrPort, timer.Bucket](sources / 4), subnets: recent.New[network.Subnet, timer.Bucket](sources / 4)}
 }
 
-func (l *ledger) rank(now time.Time, addr netip.AddrPort) Rank {
+func (l *ledger) rank(now time.Time, addr netip.AddrPort, background bool) Rank {
 	source, _ := l.sources.Get(addr)
 	subnet, _ := l.subnets.Get(network.SubnetOf(addr.Addr()))
 	weight := float64(source.Forgive(now, heaviest)+subnet.Forgive(now, heaviest)) / float64(2*heaviest)
 	rank := light - Rank(weight*float64(light-heavy))
-	if Rank(l.answers.Forgive(now, time.Duration(NewWork))) < rank {
+	if background {
+		rank /= 2
+	}
+	if Rank(l.answers.Forgive(now, time.Duration(NewWork))) < rank || background && Rank(l.background.Forgive(now, time.Duration(NewWork))) < rank {
 		return owed
 	}
 	return rank
 }
 
 // book takes an answer that uses the whole cap for d.
-func (l *ledger) book(now time.Time, addr netip.AddrPort, d time.Duration) {
+func (l *ledger) book(now time.Time, addr netip.AddrPort, background bool, d time.Duration) {
 	key := network.SubnetOf(addr.Addr())
 	source, _ := l.sources.Get(addr)
 	subnet, _ := l.subnets.Get(key)
 	source.Forgive(now, heaviest)
 	subnet.Forgive(now, heaviest)
-	l.answers.Spend(now, d*answerShare)
+	if l.answers.Spend(now, d*answerShare); background {
+		l.background.Spend(now, d*answerShare*backgroundShare)
+	}
 	source.Spend(now, d*fairShare)
 	subnet.Spend(now, d*fairShare/4)
 	l.sources.Put(addr, source)
@@ -113,6 +125,21 @@ func (u *Uplink) Wait(now time.Time, r Rank) time.Duration {
 	return max(wait, 0)
 }
 
+// Yields returns for how long background work must leave the cap to lookups: the peer's own, and those that it answers.
+func (u *Uplink) Yields(now time.Time) time.Duration {
+	if u == nil {
+		return 0
+	}
+	return min(u.Wait(now, spare), max(u.background.Forgive(now, time.Duration(NewWork))-time.Duration(spare), 0))
+}
+
+// SentInBackground books a request that Send has let through against the share of background work.
+func (u *Uplink) SentInBackground(now time.Time, bytes int) {
+	if u != nil {
+		u.background.Spend(now, u.time(bytes)*backgroundShare)
+	}
+}
+
 // Send books a datagram, unless it would break the cap.
 func (u *Uplink) Send(now time.Time, bytes int) bool {
 	if u == nil {
@@ -133,24 +160,26 @@ func (u *Uplink) Begin(now time.Time) {
 	}
 }
 
-// Admits reports whether there is room to answer addr, and if so takes it that the
-// answer costs so many bytes. One source can use all that the others leave, and
-// no more.
-func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, proven bool, bytes int) bool {
+// Admits reports whether there is room to answer addr. One source can use all that the others leave, and no more.
+func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, proven, background bool) bool {
 	if u == nil {
 		return true
 	}
-	rank := u.all.rank(now, addr)
+	rank := u.all.rank(now, addr, background)
 	if proven {
-		rank = max(rank, u.proven.rank(now, addr))
+		rank = max(rank, u.proven.rank(now, addr, background))
 	}
-	if u.Wait(now, rank) > 0 {
-		return false
+	return u.Wait(now, rank) == 0
+}
+
+// Answered books a reply that Send has let through against those who asked.
+func (u *Uplink) Answered(now time.Time, addr netip.AddrPort, proven, background bool, bytes int) {
+	if u == nil {
+		return
 	}
-	if u.all.book(now, addr, u.time(bytes)); proven {
-		u.proven.book(now, addr, u.time(bytes))
+	if u.all.book(now, addr, background, u.time(bytes)); proven {
+		u.proven.book(now, addr, background, u.time(bytes))
 	}
-	return true
 }
 
 // Notifies reports whether so many bytes may go on telling a stranger no.

@@ -1,0 +1,103 @@
+package rpc_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// every calls f at the given intervals, for as long as the network runs.
+func every(net *rpctest.Network, interval time.Duration, f func()) {
+	f()
+	net.After(interval, func() { every(net, interval, f) })
+}
+
+// A customer asks for a list at regular intervals, and counts the lists that it gets.
+type customer struct{ asked, served int }
+
+func (c *customer) ask(net *rpctest.Network, from, to *rpctest.Node, purpose wire.Purpose, interval time.Duration) {
+	every(net, interval, func() {
+		c.asked++
+		from.Endpoint.Call(&rpc.Job{Purpose: purpose}, to.Contact, &wire.Find{}, patience, func(reply *wire.Packet) {
+			if _, ok := rpc.BodyOf[*wire.Found](reply); ok {
+				c.served++
+			}
+		})
+	})
+}
+
+// listing has a node answer with about 1 kB, which at the least cap it can do 18 times a second.
+func listing(net *rpctest.Network, node *rpctest.Node) {
+	node.Serve = rpctest.Always(&wire.Found{Contacts: rpctest.Contacts(net.Scatter(18, rpctest.Anywhere))})
+}
+
+func shareOfCap(node *rpctest.Node, purpose wire.Purpose, span time.Duration) float64 {
+	return float64(node.Endpoint.Counters.Sent[purpose].Bytes) / rpc.MinCap / span.Seconds()
+}
+
+func TestALookupDoesNotWaitForBackgroundWork(t *testing.T) {
+	net := rpctest.New(1)
+	us, _, _ := congested(net, wire.ForRenewal)
+	net.Advance(5 * time.Second)
+	for i := range 8 {
+		begun := false
+		us.Endpoint.Admit(new(rpc.Job), func() { begun = true })
+		if took := net.Until(time.Minute, func() bool { return begun }); took > 100*time.Millisecond {
+			t.Fatalf("lookup %d waited for %v", i, took)
+		}
+		net.Advance(time.Second)
+	}
+}
+
+func TestOurBackgroundWorkLeavesRoomForTheLookupsOfOthers(t *testing.T) {
+	net := rpctest.New(1)
+	us, them, _ := congested(net, wire.ForRepair)
+	listing(net, us)
+	var reader customer
+	reader.ask(net, them, us, wire.ForLookup, time.Second/12)
+	if net.Advance(time.Minute); reader.served < reader.asked-1 {
+		t.Errorf("%d of %d were answered, which would take two thirds of the cap", reader.served, reader.asked)
+	}
+}
+
+func TestTheBackgroundWorkOfOthersLeavesRoomForTheirLookups(t *testing.T) {
+	net := rpctest.New(1)
+	them := answering(net, 0)
+	net.UploadCap = rpc.MinCap
+	us := answering(net, 0)
+	listing(net, us)
+	var reader, repairer customer
+	repairer.ask(net, them, us, wire.ForRepair, time.Second/40)
+	reader.ask(net, them, us, wire.ForLookup, time.Second/7)
+	if net.Advance(time.Minute); reader.served < reader.asked-1 {
+		t.Errorf("%d of %d were answered", reader.served, reader.asked)
+	}
+}
+
+func TestLookupsDoNotStarveBackgroundWorkAtEitherEnd(t *testing.T) {
+	net := rpctest.New(1)
+	others := net.Scatter(30, rpctest.Anywhere)
+	us, _, _ := congested(net, wire.ForRenewal)
+	listing(net, us)
+	for _, other := range others {
+		new(customer).ask(net, other, us, wire.ForLookup, other.Env.Jitter(time.Second))
+		new(customer).ask(net, other, us, wire.ForRepair, other.Env.Jitter(2*time.Second))
+	}
+	net.Advance(time.Minute)
+	if own, theirs := shareOfCap(us, wire.ForRenewal, time.Minute), shareOfCap(us, wire.ForRepair, time.Minute); own < 0.2 || theirs < 0.1 {
+		t.Errorf("renewals had %.2f of the cap, and the repair of others %.2f", own, theirs)
+	}
+}
+
+func TestAnswersHaveHalfOfACapThatThePeersOwnLookupsFill(t *testing.T) {
+	net := rpctest.New(1)
+	us, them, _ := congested(net, wire.ForLookup)
+	listing(net, us)
+	new(customer).ask(net, them, us, wire.ForPublish, time.Second/20)
+	if net.Advance(time.Minute); shareOfCap(us, wire.ForPublish, time.Minute) < 0.45 || shareOfCap(us, wire.ForLookup, time.Minute) < 0.35 {
+		t.Errorf("answers had %.2f of the cap, and requests %.2f", shareOfCap(us, wire.ForPublish, time.Minute), shareOfCap(us, wire.ForLookup, time.Minute))
+	}
+}
