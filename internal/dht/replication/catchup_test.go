@@ -54,6 +54,16 @@ func TestNeighboursWhoShareNoKeysDoNotEndARound(t *testing.T) {
 	}
 }
 
+func TestAStrainedMemberDoesNotServeWithoutTheKeysOfTheDead(t *testing.T) {
+	s := newScene(200)
+	others, h := s.settle(s.nodes[41:]), s.start(s.nodes[40]) // The 40 closest to the point are gone.
+	h.ep.SetBacklog(2 * time.Second)
+	s.Every(5*time.Second, s.Rand, func() { h.ep.SetBacklog(2 * time.Second) })
+	if s.lacksOnServing(t, h, nil); !h.ep.Strained() || h.Duty(s.point) < storage.Unsure {
+		t.Errorf("it is the closest of %d living members to a point, and has duty %d there", len(others)+1, h.Duty(s.point))
+	}
+}
+
 func TestAMemberThatLosesItsDiskAgainAndAgainIsFilledEachTime(t *testing.T) {
 	s := newCappedScene(60)
 	holders := s.settle(s.nodes)
