@@ -21,6 +21,8 @@ import (
 const (
 	// hotRate is that from which a key is hot.
 	hotRate = 60
+	// fillRate is the least that pays for the fills of the fewest groups. Below it caches are of no use, whatever load a few sources cause.
+	fillRate = query.MinGroups * price / float64(refresh/time.Second)
 	// loadUnit is the bytes of answers that count as one lookup. At hotRate they take half of the usual upload cap.
 	// Each answer takes about so many bytes of headers too.
 	loadUnit, headers = 800, 120
@@ -63,8 +65,8 @@ func (a *Adviser) Asked(q *rpc.Inquiry, get *wire.Get) wire.Advice {
 	if !get.Optional || q.Sender == a.env.Self.Key {
 		return wire.Advice{}
 	}
-	advice := a.count(&a.gets, q, get.Point, 1)
-	if m := a.loads.at(a.env.Now(), get.Point); m != nil && !advice.Hot() {
+	advice, readers := a.count(&a.gets, q, get.Point, 1), a.gets.at(a.env.Now(), get.Point).long
+	if m := a.loads.at(a.env.Now(), get.Point); m != nil && !advice.Hot() && readers >= fillRate {
 		advice.Open = min(a.advice(m).Open, query.MinGroups)
 	}
 	return advice

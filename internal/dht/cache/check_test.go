@@ -73,6 +73,22 @@ func TestAKeyWhoseHoldersAreSilentStopsNoChecksForOthers(t *testing.T) {
 	}
 }
 
+func TestAForgerCannotUseUpAReadersPlacesAtACache(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	older, newer := s.provide(1)
+	cache, reader, forger := s.group(firstPage)[0], s.peers[size-1], s.peers[size-2]
+	reader.Ask(cache.Node, &wire.Get{Page: firstPage, Cached: key})
+	forger.Addr = reader.Addr
+	get := &wire.Get{Have: []record.Version{older[0].Version()}, Cached: key}
+	for range waitingEach {
+		forger.Endpoint.Tell(wire.ForLookup, cache.Contact, get)
+	}
+	if a, ok := reader.Ask(cache.Node, get).(*wire.Answer); !ok || !slices.Equal(a.Records, newer) {
+		t.Errorf("it answered %+v", a)
+	}
+}
+
 // A reader would take the cache for a liar, and hear no more of what it has to say.
 func TestACachePassesOnNoClaimThatAHolderCannotProve(t *testing.T) {
 	t.Parallel()

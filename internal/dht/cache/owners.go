@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -80,8 +79,7 @@ func (f fact) lasts(ahead time.Duration) time.Duration {
 // A waiter is a question that we have been asked.
 type waiter struct {
 	*rpc.Inquiry
-	get    *wire.Get
-	source netip.AddrPort
+	get *wire.Get
 	// have names each owner once. For each, either known has its newest record, if any, or checks has the check that will tell.
 	have   []record.Version
 	known  []record.Record
@@ -122,7 +120,7 @@ func (o *owners) latest(f fact) fact {
 
 func (o *owners) serve(q *rpc.Inquiry, get *wire.Get) {
 	have := lowestOfEach(get.Have)
-	w := &waiter{q, get, o.ep.Source(q.Addr), have, make([]record.Record, len(have)), make([]*check, len(have)), 1}
+	w := &waiter{q, get, have, make([]record.Record, len(have)), make([]*check, len(have)), 1}
 	next, ahead := newCheck(get.Cached), q.Clock.Sub(o.env.Now())
 	for i, have := range w.have {
 		if f, ok := o.known.Get(name{get.Cached, have.Owner}); ok && o.env.Since(f.asOf) <= f.lasts(ahead) && f.seq <= have.Seq {
@@ -159,14 +157,12 @@ func lowestOfEach(versions []record.Version) (each []record.Version) {
 
 // admits reports whether w may wait, and cause a new check if it needs one.
 func (o *owners) admits(w *waiter, newCheck bool) bool {
-	theirs := 0
-	for _, other := range o.waiting {
-		if other.source == w.source {
-			theirs++
-		}
+	taken := make([]rpc.Claimant, len(o.waiting))
+	for i, other := range o.waiting {
+		taken[i] = other.Claimant
 	}
 	p, _ := o.paces.Get(w.get.Cached)
-	if len(o.waiting) >= maxWaiting || theirs >= waitingEach || newCheck && (o.ep.Queued() || o.env.Since(p.failed) < checkPause) {
+	if !w.Claimant.Fits(taken, waitingEach, maxWaiting) || newCheck && (o.ep.Queued() || o.env.Since(p.failed) < checkPause) {
 		return false
 	}
 	if newCheck && w.get.Optional {

@@ -126,13 +126,28 @@ func TestAKeyStaysHotForAListerThatFewPeersAsk(t *testing.T) {
 
 func TestAKeyIsHotOnceItsAnswersTakeMuchOfAHoldersUplink(t *testing.T) {
 	t.Parallel()
+	if !hotAfterLongAnswers(size - 1) {
+		t.Error("it still takes readers")
+	}
+}
+
+func TestOneReaderOfLongPagesDoesNotMakeAKeyHot(t *testing.T) {
+	t.Parallel()
+	if hotAfterLongAnswers(1) {
+		t.Error("others are sent to caches, which one reader will never have filled")
+	}
+}
+
+// hotAfterLongAnswers has a holder answer 20 lookups a second with 5 kB each, from so many readers in turn, and reports whether it declines the next.
+func hotAfterLongAnswers(readers int) bool {
 	s := newScene()
 	holder, get := s.peers[0], &wire.Get{Point: s.point, Page: firstPage, Optional: true}
-	for range 200 {
+	for i := range 200 {
+		if i%5 == 0 {
+			s.peers[1+i/5%readers].Endpoint.Tell(wire.ForLookup, holder.Contact, get)
+		}
 		holder.adviser.Answered(s.point, 1000)
 		s.Advance(10 * time.Millisecond)
 	}
-	if a := s.peers[1].Ask(holder.Node, get).(*wire.Answer); !a.Advice.Hot() {
-		t.Error("it still takes readers")
-	}
+	return s.peers[size-1].Ask(holder.Node, get).(*wire.Answer).Advice.Hot()
 }

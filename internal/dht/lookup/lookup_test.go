@@ -279,6 +279,23 @@ func TestARelayGoesOnlyToMembersAndOneSourceCannotUseItUp(t *testing.T) {
 	}
 }
 
+func TestAForgerCannotUseUpAReadersPlacesAtARelay(t *testing.T) {
+	s := newScene()
+	relay, forger, gone, there := s.listers[0], s.spares[0], s.members[0], s.members[1]
+	relayThrough([]*rpctest.Node{relay}, s.members)
+	gone.Serve = rpctest.Silent
+	s.us.Ask(relay, &wire.Find{})
+	for _, victim := range append(s.beyond[:maxRelayed/relayedEach], s.us) {
+		forger.Addr = victim.Addr
+		for range relayedEach {
+			forger.Endpoint.Tell(wire.ForLookup, relay.Contact, &wire.Fetch{From: gone.Position})
+		}
+	}
+	if _, served := s.us.Ask(relay, &wire.Fetch{From: there.Position}).(*wire.Answer); !served {
+		t.Error("the reader is turned away")
+	}
+}
+
 func TestANewcomerFindsItsZoneThoughAllButOneEntranceLeadNowhere(t *testing.T) {
 	s := newScene()
 	entrances := s.Scatter(routing.Paths, rpctest.Anywhere)

@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"net/netip"
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
@@ -19,8 +18,8 @@ type Relay struct {
 	Endpoint *rpc.Endpoint
 	Members  *membership.Members
 
-	// sources has an entry for each request that is out.
-	sources []netip.AddrPort
+	// claimants has an entry for each request that is out.
+	claimants []rpc.Claimant
 }
 
 // Serve answers a Fetch.
@@ -43,22 +42,16 @@ func (r *Relay) Forward(q *rpc.Inquiry, m *wire.Forward) {
 
 // ask sends a request to a member for the sender of q, and reports whether it could.
 func (r *Relay) ask(q *rpc.Inquiry, purpose wire.Purpose, to keyspace.Point, request wire.Request, done func(*wire.Packet)) bool {
-	source, out := r.Endpoint.Source(q.Addr), 0
-	for _, s := range r.sources {
-		if s == source {
-			out++
-		}
-	}
 	member, listed := r.Members.ContactAt(to)
 	// None of our own calls begins while a request waits to be sent, so once they are being held up the queue must get to empty.
 	holdsUp := r.Endpoint.Delay(wire.ForPublish) > r.Endpoint.Gauge.Patience()
-	if !listed || len(r.sources) == maxRelayed || out == relayedEach || holdsUp || r.Endpoint.Strained() {
+	if !listed || !q.Claimant.Fits(r.claimants, relayedEach, maxRelayed) || holdsUp || r.Endpoint.Strained() {
 		return false
 	}
-	r.sources = append(r.sources, source)
+	r.claimants = append(r.claimants, q.Claimant)
 	r.Endpoint.Call(&rpc.Job{Purpose: purpose}, member, request, rpc.ReplyWait, func(reply *wire.Packet) {
-		i := slices.Index(r.sources, source)
-		r.sources = slices.Delete(r.sources, i, i+1)
+		i := slices.Index(r.claimants, q.Claimant)
+		r.claimants = slices.Delete(r.claimants, i, i+1)
 		done(reply)
 	})
 	return true

@@ -115,7 +115,8 @@ type Inquiry struct {
 	*wire.Packet
 	// Addr is where it came from. That may be forged, so all that is sent there
 	// because of the request must fit in Room.
-	Addr netip.AddrPort
+	Addr     netip.AddrPort
+	Claimant Claimant
 	// Room is the bytes that the reply's body may take.
 	Room  int
 	Reply func(wire.Body)
@@ -156,6 +157,7 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 			ep.uplink.Answered(ep.env.Now(), ep.Source(from), proven, request.Purpose.Background(), OnWire(from, size))
 		}
 	}}
+	q.Claimant = Claimant{ep.Source(from), proven}
 	before := ep.env.Spent()
 	switch {
 	case request.Clock.Sub(now).Abs() > network.Skew:

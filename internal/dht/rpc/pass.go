@@ -23,6 +23,27 @@ type passes struct {
 	held recent.Map[uint32, wire.Pass]
 }
 
+// A Claimant is whom a request counts against, where requests wait in a limited number of places.
+type Claimant struct {
+	source netip.AddrPort
+	proven bool
+}
+
+// Fits reports whether c may have one more of so many places, of which each claimant may have some. Requests without
+// a pass may all be one forger's. So they take none of the places of the host that they name, and at most half of all.
+func (c Claimant) Fits(taken []Claimant, each, places int) bool {
+	theirs, unproven := 0, 0
+	for _, other := range taken {
+		if other == c {
+			theirs++
+		}
+		if !other.proven {
+			unproven++
+		}
+	}
+	return len(taken) < places && theirs < each && (c.proven || unproven < places/2)
+}
+
 func newPasses() passes { return passes{held: recent.New[uint32, wire.Pass](heldPasses)} }
 
 // issue returns our pass for a source. It stays the same across restarts, so a flood gains nothing by one.
