@@ -180,3 +180,35 @@ func TestAReaderWhoseUplinkIsFullDoesNotSettleOnItsOwnCopy(t *testing.T) {
 		}
 	}
 }
+
+// The audit showed this: all that such a reader heard was its own stray copy, and a member that had just woken on an old disk.
+func TestAReaderWhoseUplinkIsFullIsNotSettledByThoseWhoHaveOldCopies(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 100)
+	nodes := w.closest(content(0))
+	sleeper, stray, owner, reader := nodes[0], nodes[50], nodes[98], nodes[99]
+	oldest, old := owner.save(provide(0)), owner.save(provide(0))
+	reader.server.Hold(&wire.Store{Record: oldest}, w.pointOf(content(0)), owner.contact)
+	stray.server.Hold(&wire.Store{Record: old}, w.pointOf(content(0)), owner.contact)
+	sleeper.stop()
+	newest := owner.save(provide(0))
+	w.run(2 * time.Minute)
+	hearOnly := func(heard *node, lasts time.Duration) {
+		// Only what the reader sends to one member gets out, after 2 s. The sleeper gets through to nobody else, and so cannot catch up.
+		w.tap = func(from *node, d Datagram) bool {
+			to := w.at(d.To)
+			if from == reader && to == heard {
+				w.after(2*time.Second, func() { w.deliver(from.contact.Addr, d.To, d.Data) })
+			}
+			return from != reader && (from != sleeper || to == reader)
+		}
+		for began := w.now; w.now.Sub(began) < lasts; {
+			if got := reader.find(content(0)); !slices.Contains(got.Records, newest) && !errors.Is(got.Err, ErrTimedOut) {
+				t.Errorf("after %v of hearing a member that is %v, it gave %d old records (%v)", w.now.Sub(began), heard.Role(), len(got.Records), got.Err)
+				return
+			}
+		}
+	}
+	hearOnly(stray, 2*time.Minute)
+	hearOnly(sleeper.start(), 10*time.Second)
+}

@@ -262,6 +262,26 @@ func TestAHolderThatIsBlockedFromUsAloneIsAskedThroughOthers(t *testing.T) {
 	}
 }
 
+func TestWhatIsFetchedFromAMemberThatIsCatchingUpSettlesNothing(t *testing.T) {
+	for _, catchingUp := range []bool{false, true} {
+		s := newScene()
+		serve(slices.Concat(s.members, s.beyond), rpctest.Silent)
+		s.members[0].Serve = rpctest.Always(&wire.Answer{Filling: catchingUp, Records: []record.Record{s.us.Sign(record.AddressOf(s.us.Key), 0)}})
+		s.members[0].Admits = func(from netip.AddrPort) bool { return from != s.us.Addr }
+		relayThrough(slices.Concat(s.listers, s.spares), s.members)
+		over, settled := false, false
+		s.finder().Start(new(rpc.Job), Plan{
+			Point:    point,
+			Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point} },
+			Fetched:  func(*wire.Answer) bool { return true },
+			Done:     func(ok bool) { over, settled = true, ok },
+		})
+		if s.Until(time.Minute, func() bool { return over }); settled == catchingUp {
+			t.Errorf("catching up is %t, and settled is %t", catchingUp, settled)
+		}
+	}
+}
+
 func TestARelayGoesOnlyToMembersAndOneSourceCannotUseItUp(t *testing.T) {
 	s := newScene()
 	relay, gone, there := s.listers[0], s.members[0], s.members[1]

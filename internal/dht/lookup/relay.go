@@ -27,7 +27,7 @@ func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
 	asked := r.ask(q, wire.ForLookup, fetch.From, &fetch.Get, func(reply *wire.Packet) {
 		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
 			room := q.Room - wire.EmptyAnswerSize
-			q.Reply(&wire.Answer{Records: wire.Fit(answer.Records, &room, wire.RecordSize)})
+			q.Reply(&wire.Answer{Records: wire.Fit(answer.Records, &room, wire.RecordSize), Filling: answer.Filling})
 		}
 	})
 	if !asked {
