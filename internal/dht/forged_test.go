@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
@@ -69,6 +70,29 @@ func (s siege) flood(from func(i int) netip.AddrPort, forged bool) {
 	}
 	next()
 	s.run(5 * time.Second)
+}
+
+func TestAWitnessThatHasTurnedAPeerAwayDoesNotDenyIt(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t)
+	owner := s.reader
+	owner.kill()
+	s.run(30 * time.Second)
+	// The flood takes the share of the owner's address, for which the owner has lost its passes.
+	s.flood(func(int) netip.AddrPort { return owner.contact.Addr }, true)
+	for _, n := range s.honest {
+		h := wire.Header{ID: s.rand.Uint64(), Sender: owner.contact.Key}
+		beat, _ := wire.NewCodec(owner.env.Network, owner.env.Keys).Seal(nil, &wire.Packet{Header: h, Clock: s.now, To: n.contact.Addr, Body: &wire.Beat{Heartbeat: presence.Sign(owner.env.Network, owner.env.Keys, s.now)}}, n.contact.Key)
+		n.Receive(n.clock(), owner.contact.Addr, beat)
+		n.drain()
+	}
+	s.run(30 * time.Second)
+	if s.honest[0].check(owner) == presence.Gone {
+		t.Error("it is called offline")
+	}
+	if s.run(time.Minute); s.honest[0].check(owner) != presence.Gone {
+		t.Error("a minute after the flood and its last heartbeat, it is not")
+	}
 }
 
 func inSubnet(i int) netip.AddrPort {

@@ -72,15 +72,15 @@ func (w *Witness) ServeSeek(q *rpc.Inquiry, m *wire.Seek) {
 	}
 	e, listed := w.members.Get(m.Peer.Position)
 	if !listed || e.ID() != m.Peer {
-		w.answer(q, w.watched[m.Peer.Key], true)
+		w.answer(q, m.Peer.Key, true)
 		return
 	}
 	member, usable := w.members.Contact(e)
 	switch peer := w.watch(m.Peer.Key); {
 	case peer == nil || !usable || w.held == maxHeld:
-		w.answer(q, peer, false)
+		w.answer(q, m.Peer.Key, false)
 	case w.env.Since(peer.heard) < Lifetime || peer.waiting == nil && w.env.Since(peer.asked) < Period:
-		w.answer(q, peer, !peer.busy)
+		w.answer(q, m.Peer.Key, !peer.busy)
 	default:
 		if peer.waiting, w.held = append(peer.waiting, q), w.held+1; len(peer.waiting) == 1 {
 			w.fetch(member, peer)
@@ -98,7 +98,7 @@ func (w *Witness) fetch(member wire.Contact, peer *watched) {
 			peer.heartbeat, peer.heard = seen.Heartbeat, w.env.Now()
 		}
 		for _, q := range peer.waiting {
-			w.answer(q, peer, !peer.busy)
+			w.answer(q, member.Key, !peer.busy)
 		}
 		peer.waiting, w.held = nil, w.held-len(peer.waiting)
 	})
@@ -106,11 +106,11 @@ func (w *Witness) fetch(member wire.Contact, peer *watched) {
 
 // answer says that there is no heartbeat only if we are sure that one would have reached us: the peer
 // has had time to learn of us, and we have been listening and have had room for it.
-func (w *Witness) answer(q *rpc.Inquiry, peer *watched, sure bool) {
-	switch {
+func (w *Witness) answer(q *rpc.Inquiry, key identity.Key, sure bool) {
+	switch peer := w.watched[key]; {
 	case peer != nil && w.env.Since(peer.heard) < Lifetime:
 		q.Reply(&wire.Seen{Heartbeat: peer.heartbeat})
-	case sure && w.served() > noticeTime && w.env.Since(w.overflowed) > Lifetime && !w.ep.Strained():
+	case sure && w.served() > noticeTime && w.env.Since(w.overflowed) > Lifetime && !w.ep.Strained() && !w.ep.MayHaveMissed(key, Lifetime):
 		q.Reply(&wire.Seen{})
 	default:
 		q.Refuse(wire.Busy)

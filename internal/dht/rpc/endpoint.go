@@ -47,6 +47,7 @@ type Endpoint struct {
 	out    *Outbox
 	uplink *Uplink
 	passes passes
+	unread unread
 	// Every request is charged to gate. Those with a pass are to proven too, and either may admit them.
 	gate, proven Gate
 	// pending are the requests that are out, and mostPending is how many that map has grown to hold.
@@ -140,6 +141,7 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	now, pass := ep.env.Now(), ep.passes.issue(ep.env, ep.Source(from))
 	proven := h.Pass() == pass
 	if err := ep.admit(from, proven); err != nil {
+		ep.unread.note(now, h.Sender)
 		ep.turnAway(h, from, pass)
 		return err
 	}
@@ -220,6 +222,7 @@ func (ep *Endpoint) turnAway(h wire.Header, from netip.AddrPort, pass wire.Pass)
 }
 
 func (ep *Endpoint) noteFlood(from netip.AddrPort, proven bool, pass wire.Pass) {
+	ep.unread.thinned = ep.env.Now()
 	ep.out.Floods = append(ep.out.Floods, Flood{ep.Source(from).Addr(), proven, pass})
 }
 
