@@ -6,8 +6,8 @@
 
 **Cause.** The earlier release kept no leases, so Kubo's record passed for an offer by hand, which comes first and whole.
 
-**Fix.** In an offer for once whose addresses all end in a peer ID, a lease of that peer takes the place of its addresses.
+**Fix.** At the first start, an offer for once whose addresses all end in a peer ID becomes those peers' leases.
 
 **Tests.** `TestAnEarlierReleasesProvideGivesWayToTheSamePeers` in `lease`.
 
-**Cost.** An offer for once that the user has made in just that form gives way to that peer's own provide too.
+**Cost.** An offer for once that the user made in just that form before the upgrade gives way to that peer's own provide too.

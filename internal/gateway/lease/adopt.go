@@ -24,11 +24,8 @@ func handOf(p lanternway.Publication, users []multiaddr.Multiaddr, now time.Time
 			return nil
 		}
 	}
-	switch {
-	case p.Learned:
+	if p.Learned {
 		h.Doubtful = without(h.Addresses, func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(users, becomes(a)) })
-	case p.Offer.Once && !slices.ContainsFunc(h.Addresses, func(a multiaddr.Multiaddr) bool { return peerOf(a) == "" }):
-		h.Doubtful = h.Addresses // That is how the router of an earlier release published.
 	}
 	return h
 }

@@ -123,33 +123,52 @@ func (t *Table) read() error {
 	return nil
 }
 
-// inherit takes on the announces of a release that kept no leases on disk, so that their clients can still stop them. They are
-// the offers for once that have nothing but the same ports in both IP versions. The router's are left to expire, or to reclaim.
+// inherit takes on the leases of a release that kept none on disk, so that their programs can still end or replace them.
 func (t *Table) inherit() {
 	now := t.now()
 	for _, p := range t.node.Published() {
-		if !p.Offer.Once || !p.Record.Expires.After(now) || p.Offer.Lifetime > AnnounceLifetime {
+		leases := append(announcesIn(p.Offer), providesIn(p.Offer)...)
+		if !p.Offer.Once || !p.Record.Expires.After(now) || len(leases) == 0 {
 			continue
 		}
-		var leases []Held
-		rest := slices.DeleteFunc(slices.Clone(p.Offer.Addresses), Downloading.Equal)
-		for _, a := range p.Offer.Addresses {
-			port := Endpoint(a).Port()
-			if both := AtPort(port); a.Equal(both[0]) && slices.ContainsFunc(rest, both[1].Equal) {
-				rest = slices.DeleteFunc(rest, func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(both, a.Equal) })
-				partial := slices.ContainsFunc(p.Offer.Addresses, Downloading.Equal)
-				l := Lease{Door: Tracker, Client: strconv.Itoa(int(port)), Addresses: both, Partial: partial, Lifetime: AnnounceLifetime}
-				leases = append(leases, Held{Lease: l, Key: p.Key, Since: now, Until: p.Record.Expires})
-			}
-		}
-		if len(leases) > 0 && len(rest) == 0 {
-			e := &entry{key: p.Key, Taken: true, Sent: &sent{Digest: digest(p.Offer), Expires: p.Record.Expires}}
-			t.entries[p.Key] = e
-			for _, h := range leases {
-				t.add(e, h)
-			}
+		e := &entry{key: p.Key, Taken: true, Sent: &sent{Digest: digest(p.Offer), Expires: p.Record.Expires}}
+		t.entries[p.Key] = e
+		for _, l := range leases {
+			l.Addresses = t.share(l.Addresses)
+			t.add(e, Held{Lease: l, Key: p.Key, Since: now, Until: p.Record.Expires})
 		}
 	}
+}
+
+// announcesIn returns the leases that a short offer stands for, if it has nothing but the same ports in both IP versions.
+func announcesIn(offer lanternway.Offer) (leases []Lease) {
+	rest, partial := without(offer.Addresses, Downloading.Equal), slices.ContainsFunc(offer.Addresses, Downloading.Equal)
+	for _, a := range offer.Addresses {
+		port := Endpoint(a).Port()
+		if both := AtPort(port); a.Equal(both[0]) && slices.ContainsFunc(rest, both[1].Equal) {
+			rest = slices.DeleteFunc(rest, func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(both, a.Equal) })
+			leases = append(leases, Lease{Door: Tracker, Client: strconv.Itoa(int(port)), Addresses: both, Partial: partial, Lifetime: AnnounceLifetime})
+		}
+	}
+	if len(rest) > 0 || offer.Lifetime > AnnounceLifetime {
+		return nil
+	}
+	return leases
+}
+
+// providesIn returns the leases that an offer stands for, if all of its addresses end in a peer ID.
+func providesIn(offer lanternway.Offer) (leases []Lease) {
+	for _, a := range offer.Addresses {
+		if peerOf(a) == "" {
+			return nil
+		}
+		at := slices.IndexFunc(leases, func(l Lease) bool { return l.Client == peerOf(a) })
+		if at < 0 {
+			at, leases = len(leases), append(leases, Lease{Door: Router, Client: peerOf(a), Lifetime: offer.Lifetime})
+		}
+		leases[at].Addresses = append(leases[at].Addresses, a)
+	}
+	return leases
 }
 
 // note has e written down in due course.

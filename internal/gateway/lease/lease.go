@@ -397,8 +397,12 @@ func (t *Table) now() time.Time {
 		for i, h := range e.Leases {
 			e.Leases[i].Since, e.Leases[i].Until = h.Since.Add(leap), h.Until.Add(leap)
 		}
-		if t.note(e); leap < 0 && e.Sent != nil {
+		switch t.note(e); {
+		case e.Sent == nil:
+		case leap < 0:
 			e.Sent.Expires = time.Time{} // It was reckoned by the wrong clock.
+		case !e.Sent.Expires.After(now) && (e.Hand == nil || !e.Hand.Until.IsZero()):
+			e.Sent = nil // The node will forget it, which the next start would take for a withdrawal.
 		}
 	}
 	return now

@@ -3,6 +3,7 @@ package lease
 import (
 	"bytes"
 	"os"
+	"path"
 	"path/filepath"
 	"testing"
 	"time"
@@ -115,10 +116,22 @@ func TestAnEarlierReleasesProvideGivesWayToTheSamePeers(t *testing.T) {
 	} {
 		story(t, func(t *testing.T, node *slowNode, table *Table) {
 			node.Provide(t.Context(), key(0), lanternway.Offer{Addresses: addresses("/dns/old"+kubo, "/dns/b"+other), Lifetime: time.Hour, Once: once})
-			table.Hold(key(0), Lease{Door: Router, Client: "kubo", Addresses: addresses("/dns/new" + kubo), Lifetime: time.Hour})
+			table.Close()
+			table, _ = Open(node, filepath.Join(t.TempDir(), "leases"))
+			defer table.Close()
+			table.Hold(key(0), Lease{Door: Router, Client: path.Base(kubo), Addresses: addresses("/dns/new" + kubo), Lifetime: time.Hour})
 			node.settles(t, want)
 		})
 	}
+}
+
+func TestAProgramsProvideSparesAnAddressOfItsOwnThatTheUserGave(t *testing.T) {
+	const kubo = "/p2p/12D3KooWD3eckifWpRn9wQpMG9R9hX3sD158z7EqHWmweQAJU5SA"
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Provide(t.Context(), key(0), lanternway.Offer{Addresses: addresses("/dns/users" + kubo), Lifetime: time.Hour, Once: true})
+		table.Hold(key(0), Lease{Door: Router, Client: path.Base(kubo), Addresses: addresses("/dns/new" + kubo), Lifetime: time.Hour})
+		node.settles(t, "[/dns/users"+kubo+" /dns/new"+kubo+"] true")
+	})
 }
 
 func TestAStopFromABackupSparesALaterOffer(t *testing.T) {
@@ -214,6 +227,22 @@ func TestAClockThatIsFastAtAStartEndsNoClaim(t *testing.T) {
 			if got := node.says(key(i)); got != want {
 				t.Errorf("under key %d the node says %s", i, got)
 			}
+		}
+	})
+}
+
+func TestARestartJustAfterALongSleepKeepsTheLeases(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		for i := range 200 {
+			table.Hold(key(i), onPort("1"))
+		}
+		time.Sleep(time.Minute)
+		node.with(func() { node.slept = 30 * time.Hour; clear(node.offers) })
+		time.Sleep(sweepPeriod + time.Second)
+		table.Close()
+		crash(t, node, table)
+		if time.Sleep(time.Minute); len(node.Published()) != 200 {
+			t.Errorf("%d of 200 are published", len(node.Published()))
 		}
 	})
 }
