@@ -75,14 +75,15 @@ func (s siege) flood(from func(i int) netip.AddrPort, forged bool) {
 func TestAWitnessThatHasTurnedAPeerAwayDoesNotDenyIt(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t)
-	owner := s.reader
+	owner, own := s.reader, s.reader.env
 	owner.kill()
 	s.run(30 * time.Second)
 	// The flood takes the share of the owner's address, for which the owner has lost its passes.
 	s.flood(func(int) netip.AddrPort { return owner.contact.Addr }, true)
+	codec := wire.NewCodec(own.Network, own.Keys)
 	for _, n := range s.honest {
 		h := wire.Header{ID: s.rand.Uint64(), Sender: owner.contact.Key}
-		beat, _ := wire.NewCodec(owner.env.Network, owner.env.Keys).Seal(nil, &wire.Packet{Header: h, Clock: s.now, To: n.contact.Addr, Body: &wire.Beat{Heartbeat: presence.Sign(owner.env.Network, owner.env.Keys, s.now)}}, n.contact.Key)
+		beat, _ := codec.Seal(nil, &wire.Packet{Header: h, Clock: s.now, To: n.contact.Addr, Body: &wire.Beat{Heartbeat: presence.Sign(own.Network, own.Keys, s.now)}}, n.contact.Key)
 		n.Receive(n.clock(), owner.contact.Addr, beat)
 		n.drain()
 	}
