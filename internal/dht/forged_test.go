@@ -76,6 +76,7 @@ func TestAWitnessThatHasTurnedAPeerAwayDoesNotDenyIt(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t)
 	owner, own := s.reader, s.reader.env
+	s.honest = s.nodes[:21]
 	owner.kill()
 	s.run(30 * time.Second)
 	// The flood takes the share of the owner's address, for which the owner has lost its passes.
