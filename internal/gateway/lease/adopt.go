@@ -17,11 +17,10 @@ import (
 func handOf(p lanternway.Publication, users []multiaddr.Multiaddr, now time.Time) *hand {
 	h := &hand{Addresses: p.Offer.Addresses, Lifetime: p.Offer.Lifetime}
 	if p.Offer.Once {
-		if h.Until, h.Owed = now.Add(h.Lifetime), p.Owed; !p.Owed && len(p.Record.Signed) > 0 && !p.Record.Withdrawn && p.Record.Expires.Before(h.Until) {
-			h.Until = p.Record.Expires
-		}
-		if !h.Until.After(now.Add(lag)) {
-			return nil
+		if h.Until, h.Owed = p.Record.Expires, p.Owed; p.Owed {
+			h.Until = now.Add(h.Lifetime)
+		} else if p.Record.Withdrawn || !h.Until.After(now.Add(lag)) {
+			return nil // It has run out, or failed before it had a version.
 		}
 	}
 	if p.Learned {

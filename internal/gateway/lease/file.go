@@ -100,10 +100,7 @@ func (t *Table) read() error {
 		leases := e.Leases
 		e.Leases = nil
 		for _, h := range leases {
-			if h.Key = key; h.Until.After(now.Add(h.Lifetime)) {
-				h.Since, h.Until = now, now.Add(h.Lifetime) // The clock has been set back.
-			}
-			if t.lanes[h.Door] != nil {
+			if h.Key = key; t.lanes[h.Door] != nil {
 				t.add(e, h)
 			}
 		}

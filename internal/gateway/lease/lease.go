@@ -130,10 +130,12 @@ type Table struct {
 	// wall and awake are the node's clock and the monotonic one, as read together.
 	wall, awake time.Time
 	// leapt is when they last parted, by the monotonic one.
-	leapt   time.Time
-	sweeper *time.Timer
-	closed  bool
-	last    []multiaddr.Multiaddr // of the last lease
+	leapt time.Time
+	// confirmed says that peers have agreed with the clock since the start. Until then a leap may be its correction.
+	confirmed bool
+	sweeper   *time.Timer
+	closed    bool
+	last      []multiaddr.Multiaddr // of the last lease
 }
 
 // Open returns the table that is kept in the file at path, and goes on with whatever it had left to do.
@@ -180,6 +182,9 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 		held.Since, held.Standing = old.Since, old.Standing
 		if l.Slack > 0 && old.same(l) && old.Carried == 0 && old.Until.After(held.Until.Add(-l.Slack)) && t.saved(e, now) {
 			return saved, now.Sub(old.Since), nil
+		}
+		if old.Lifetime == l.Lifetime && old.Until.After(held.Until) {
+			held.Until = old.Until // The clock may be slow. If it is right, the sweep sees to that.
 		}
 		t.drop(e, held.sameClient)
 	} else if others := e.through(l.Door); len(others) >= MaxClients {
@@ -392,7 +397,9 @@ func (t *Table) now() time.Time {
 	if leap.Abs() < minLeap {
 		return now
 	}
-	t.wall, t.awake, t.leapt = now, awake, awake
+	if t.wall, t.awake, t.leapt = now, awake, awake; !t.confirmed {
+		return now
+	}
 	for _, e := range t.entries {
 		for i, h := range e.Leases {
 			e.Leases[i].Since, e.Leases[i].Until = h.Since.Add(leap), h.Until.Add(leap)

@@ -112,7 +112,7 @@ func (t *Table) unconfirmed(e *entry) bool {
 // inDoubt reports whether one of e's claims has run out by a clock that may be wrong. It can neither be ended nor published.
 func (t *Table) inDoubt(e *entry, status lanternway.Status) bool {
 	now := t.now()
-	if !status.ClockDoubted && time.Since(t.leapt) > noticeTime {
+	if t.confirmed = t.confirmed || !status.ClockDoubted; !status.ClockDoubted && time.Since(t.leapt) > noticeTime {
 		return false
 	}
 	if p, known := t.offered(e.key); !e.Taken && known && !p.Withdrawn && handOf(p, nil, now) == nil {
@@ -299,6 +299,9 @@ func (t *Table) sweep() {
 		if !e.idle() || t.inHand[e.key] > 0 || t.inDoubt(e, status) {
 			continue
 		}
+		if !status.ClockDoubted && time.Since(t.leapt) > noticeTime {
+			t.redate(e, now)
+		}
 		if e.Hand != nil && e.Hand.Owed {
 			t.heed(e)
 		}
@@ -316,6 +319,16 @@ func (t *Table) sweep() {
 	}
 	t.startWriting()
 	t.sweepLater()
+}
+
+// redate shortens the leases that were dated by a clock which has been set back since.
+func (t *Table) redate(e *entry, now time.Time) {
+	for i, h := range e.Leases {
+		if h.Until.After(now.Add(h.Lifetime)) {
+			e.Leases[i].Since, e.Leases[i].Until = now, now.Add(h.Lifetime)
+			t.note(e)
+		}
+	}
 }
 
 // strayed matches the leases of clients that are bound to an interface by which the node no longer goes out.

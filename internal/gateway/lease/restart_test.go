@@ -2,6 +2,7 @@ package lease
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path"
 	"path/filepath"
@@ -244,5 +245,47 @@ func TestARestartJustAfterALongSleepKeepsTheLeases(t *testing.T) {
 		if time.Sleep(time.Minute); len(node.Published()) != 200 {
 			t.Errorf("%d of 200 are published", len(node.Published()))
 		}
+	})
+}
+
+func TestAClockThatIsWrongAtAStartShortensNoLease(t *testing.T) {
+	for _, c := range []struct {
+		off     time.Duration
+		restart bool
+	}{{-30 * time.Hour, true}, {-30 * time.Hour, false}, {30 * time.Hour, false}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			story(t, func(t *testing.T, node *slowNode, table *Table) {
+				table.Hold(key(0), onPort("1"))
+				table.Hold(key(1), onPort("1"))
+				time.Sleep(time.Minute)
+				table.Close()
+				node.with(func() { node.slept, node.doubted, node.failure = c.off, true, lanternway.ErrBusy })
+				table = crash(t, node, table)
+				table.Hold(key(1), onPort("1"))
+				if time.Sleep(time.Minute); c.restart {
+					table.Close()
+				}
+				if node.with(func() { node.slept, node.failure = 0, nil }); c.restart {
+					table = crash(t, node, table)
+				}
+				time.Sleep(sweepPeriod)
+				node.with(func() { node.doubted = false })
+				for _, want := range []string{"[/ip4/0.0.0.0/tcp/1] true", "nothing"} {
+					if time.Sleep(onPort("1").Lifetime * 2 / 3); node.says(key(0)) != want || node.says(key(1)) != want {
+						t.Errorf("the node says %s and %s, want %s", node.says(key(0)), node.says(key(1)), want)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAnAnnounceDoesNotPublishAnOfferForOnceThatHasFailed(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		node.with(func() {
+			node.offers[key(0)] = lanternway.Publication{Offer: lanternway.Offer{Addresses: addresses(server), Lifetime: time.Hour, Once: true}}
+		})
+		table.Hold(key(0), onPort("1"))
+		node.settles(t, "[/ip4/0.0.0.0/tcp/1] true")
 	})
 }
