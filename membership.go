@@ -47,7 +47,11 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 		return network, self, err
 	}
 	// Only now, so that whoever gives up on the work that a new file asks for still has the old one.
-	return network, self, network.Write(path)
+	if err = network.Write(path); err != nil && last != nil && last.ID() == network.ID() {
+		cfg.Logger.Warn("the new link cannot be written to the data folder, so give it again at the next start", "error", err)
+		return network, self, nil
+	}
+	return network, self, err
 }
 
 // identityIn returns the identity in cfg's data folder, once that has done all the work that the network asks.

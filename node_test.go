@@ -119,3 +119,13 @@ func TestALinkSaysWhoMadeItAndHowManyMembersThereWere(t *testing.T) {
 		t.Errorf("the link is from %v, among %d members", read.Inviter, read.Members)
 	}
 }
+
+func TestANewLinkThatCannotBeWrittenDownDoesNotStopTheStart(t *testing.T) {
+	t.Parallel()
+	network, dir := NewDevnet(), t.TempDir()
+	check(t, start(t, Config{Network: network, Dir: dir}).Close())
+	check(t, os.MkdirAll(filepath.Join(dir, "network.toml.new", "in the way"), 0o700))
+	newer := *network
+	newer.Members = 100
+	start(t, Config{Network: &newer, Dir: dir})
+}

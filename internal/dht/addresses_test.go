@@ -330,3 +330,30 @@ func TestIslandsOnOneLANMergeThoughTheirFirstMeetingIsLost(t *testing.T) {
 		t.Errorf("it knows %d others", founder.contacts())
 	}
 }
+
+func TestANodeInTheSameHomeDoesNotHideAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 12, nil)
+	member, laptop, down := w.nodes[1], w.add(), false
+	laptop.contact.Addr, laptop.lets = publicV4(99), func(netip.AddrPort) bool { return false }
+	onLAN := map[*node]netip.AddrPort{laptop: lanAddress, member: netip.MustParseAddrPort("192.168.1.3:7500")}
+	w.tap = func(from *node, d Datagram) bool {
+		if to := map[*node]*node{laptop: member, member: laptop}[from]; d.To.Addr().IsPrivate() && to != nil {
+			to.later(0, func() { to.Receive(to.clock(), onLAN[from], d.Data) })
+			return false
+		}
+		return !down || from != member && d.To != member.contact.Addr
+	}
+	laptop.startWith().Meet(laptop.clock(), wire.Contact{ID: member.contact.ID, Addr: onLAN[member]})
+	member.Meet(member.clock(), wire.Contact{ID: laptop.contact.ID, Addr: onLAN[laptop]})
+	w.run(time.Minute)
+	down = true
+	w.run(time.Minute)
+	for range 30 {
+		if w.run(10 * time.Second); member.Status(member.clock()).Unheard < time.Minute {
+			t.Fatalf("it has been unheard for only %v", member.Status(member.clock()).Unheard)
+		}
+	}
+	down = false
+	member.becomes(CatchingUp, member.contact.Addr)
+}

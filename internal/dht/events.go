@@ -77,6 +77,9 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 // noteVisit takes the sender of a request. If that is a member and the first sign of anyone for long, the silence
 // was the peer's own, and it must not answer as if it had missed nothing. A client shows no such thing.
 func (p *Peer) noteVisit(c wire.Contact) {
+	if !p.env.Rules.Allows(c.Addr) {
+		return // A node in the same home is heard while the home's line is down.
+	}
 	w := &p.watch
 	away := min(p.env.Since(w.heard), p.env.Since(w.visited))
 	if w.visited = p.env.Now(); away <= offlineAfter {
@@ -146,9 +149,10 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if _, listed := p.roll.Get(from.Position); p.link.hails(from) && !listed {
 		return // A client's sign of life does not end the absence from the members.
 	}
-	away := p.env.Since(p.watch.heard)
-	if p.watch.heard = p.env.Now(); away > offlineAfter {
-		p.comeBack(away)
+	if away := p.env.Since(p.watch.heard); p.env.Rules.Allows(from.Addr) {
+		if p.watch.heard = p.env.Now(); away > offlineAfter {
+			p.comeBack(away)
+		}
 	}
 	if w := &p.watch; !slices.Contains(w.answerers[:], from.Position) {
 		w.answerers[copy(w.answerers[:], w.answerers[1:])] = from.Position
