@@ -355,5 +355,9 @@ func TestANodeInTheSameHomeDoesNotHideAnOutage(t *testing.T) {
 		}
 	}
 	down = false
-	member.becomes(CatchingUp, member.contact.Addr)
+	for began := w.now; member.Role() != CatchingUp; w.run(time.Millisecond) {
+		if w.now.Sub(began) > time.Minute {
+			t.Fatal("it goes on serving without catching up")
+		}
+	}
 }

@@ -247,7 +247,7 @@ func TestAFolderThatAFastClockHasSpoiledRecovers(t *testing.T) {
 		owner.publisher.Assume(o)
 	}
 	saved := map[Entry]string{}
-	for e := range owner.Snapshot() {
+	for e := range owner.Snapshot(AtOnce) {
 		saved[Entry{Shelf: e.Shelf, Key: e.Key}] = e.Value
 	}
 	owner.restartOn(saved)
@@ -385,5 +385,23 @@ func TestAnOfferThatCannotBeSavedIsConfirmedOnceItsHoldersAreHeard(t *testing.T)
 	w.run(30 * time.Second)
 	if o, _ := owner.Owns(content(0)); o.Unconfirmed || o.Saved {
 		t.Errorf("unconfirmed: %t, saved: %t, error: %v", o.Unconfirmed, o.Saved, o.Err)
+	}
+}
+
+func TestASnapshotTakesAFullStoreInPieces(t *testing.T) {
+	t.Parallel()
+	const records = 1000
+	w := newWorld(t, 8)
+	for i := range records {
+		w.nodes[1].save(provide(i))
+	}
+	held, sincePiece, largest := 0, 0, 0
+	for e := range w.nodes[0].Snapshot(func(take func()) { sincePiece = 0; take() }) {
+		if e.Shelf == disk.Held {
+			held, sincePiece, largest = held+1, sincePiece+1, max(largest, sincePiece+1)
+		}
+	}
+	if held < records || held > records+len(w.nodes) || largest > records/3 {
+		t.Errorf("it has %d copies, and took %d at once", held, largest)
 	}
 }

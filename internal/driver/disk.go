@@ -3,7 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
-	"slices"
+	"iter"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -25,7 +25,7 @@ type mender interface {
 	Check()
 	Damaged() bool
 	// Replace makes entries all that the disk holds.
-	Replace(entries []dht.Entry) error
+	Replace(entries iter.Seq[dht.Entry]) error
 }
 
 // An archive is a Disk that can answer the questions among entries that it has written.
@@ -118,7 +118,8 @@ func (d *Driver) rewrite() (covered int, err error) {
 		return 0, nil
 	}
 	d.mu.Lock()
-	entries, covered := slices.Collect(d.core.Snapshot()), len(d.backlog)
+	covered = len(d.backlog)
+	entries := d.core.Snapshot(func(take func()) { d.Inspect(func(*dht.Peer, time.Time) { take() }) })
 	d.mu.Unlock()
 	if err := m.Replace(entries); err != nil {
 		return 0, err

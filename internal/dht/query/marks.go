@@ -155,7 +155,9 @@ func (m *Marks) Restore(e disk.Entry) error {
 
 // Entries returns what m has on disk.
 func (m *Marks) Entries() (entries []disk.Entry) {
-	for _, mark := range m.set.All() {
+	all := m.set.All()
+	entries = make([]disk.Entry, 0, len(all))
+	for _, mark := range all {
 		entries = append(entries, m.entry(mark))
 	}
 	return entries

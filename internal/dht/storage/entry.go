@@ -90,8 +90,29 @@ func (s *Store) Loaded() bool { return s.loaded }
 
 // Entries returns what s has on disk.
 func (s *Store) Entries() (entries []disk.Entry) {
-	for c := range s.copies.in(wire.Everything) {
-		entries = append(entries, c.Entry())
+	for next, more := s.InPieces(), true; more; {
+		piece := next()
+		entries, more = append(entries, piece...), len(piece) > 0
 	}
 	return entries
+}
+
+// InPieces returns a function that gives what s has on disk, a few entries at each call and then none. s may change between calls.
+func (s *Store) InPieces() func() []disk.Entry {
+	const stride = 256
+	rest, ended := wire.Everything, false
+	return func() (entries []disk.Entry) {
+		if ended {
+			return nil
+		}
+		for c := range s.copies.in(rest) {
+			if len(entries) == stride {
+				rest.First = c.Place()
+				return entries
+			}
+			entries = append(entries, c.Entry())
+		}
+		ended = true
+		return entries
+	}
 }

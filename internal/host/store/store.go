@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -98,7 +99,7 @@ func Open(dir string) (*Store, error) {
 func (s *Store) begin() error {
 	old, err := readDamaged(s.path + damagedSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return s.Replace(nil)
+		return s.Replace(func(func(dht.Entry) bool) {})
 	}
 	if err == nil {
 		err = s.replace(func(keep func(dht.Entry)) error { return salvage(old, keep) })
@@ -159,7 +160,7 @@ func (s *Store) Check() {
 func (s *Store) Damaged() bool { return s.damaged }
 
 // Replace makes the log one that holds just entries.
-func (s *Store) Replace(entries []dht.Entry) error {
+func (s *Store) Replace(entries iter.Seq[dht.Entry]) error {
 	_ = s.closeFile() // Nothing in it is needed any more.
 	if err := s.regain(); err != nil {
 		return err
@@ -169,7 +170,7 @@ func (s *Store) Replace(entries []dht.Entry) error {
 		return err
 	}
 	err := s.replace(func(keep func(dht.Entry)) error {
-		for _, e := range entries {
+		for e := range entries {
 			keep(e)
 		}
 		return nil

@@ -263,7 +263,7 @@ func TestADiskThatHasBeenAwayIsWrittenToAgainAndItsMountPointIsNot(t *testing.T)
 	check(t, s.Write(first))
 	check(t, errors.Join(s.file.Close(), os.Rename(dir, dir+" away"), os.Mkdir(dir, 0o700)))
 	for range 3 {
-		if s.Write(second) == nil || s.Replace(second) == nil {
+		if s.Write(second) == nil || s.Replace(slices.Values(second)) == nil {
 			t.Fatal("a write succeeded without the disk")
 		}
 	}
