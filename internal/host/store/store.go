@@ -151,9 +151,16 @@ func (s *Store) Check() {
 	if s.file == nil {
 		return
 	}
-	if h, err := scan(io.NewSectionReader(s.file, 0, s.head.end), func(uint32, write) {}); err != nil || h != s.head {
+	if h, err := scan(io.NewSectionReader(s.file, 0, s.head.end), func(uint32, write) {}); err != nil || h != s.head || !s.inPlace() {
 		s.damaged, s.lost, _ = true, true, s.closeFile()
 	}
+}
+
+// inPlace reports whether the next start would find the file that is being written to.
+func (s *Store) inPlace() bool {
+	named, err := os.Stat(s.path)
+	open, _ := s.file.Stat()
+	return err == nil && os.SameFile(named, open)
 }
 
 // Damaged reports whether the log could not be read back. Then it takes no writes until it is replaced.

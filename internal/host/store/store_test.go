@@ -346,3 +346,16 @@ func TestAStoreThatCannotBeReadGetsTheAdviceToSalvageIt(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestALogThatHasBeenDeletedCountsAsDamaged(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	if s.Check(); s.Damaged() {
+		t.Fatal("a sound log counts as damaged")
+	}
+	if os.Remove(s.path) != nil {
+		t.Skip("this system does not delete an open file")
+	}
+	if s.Check(); !s.Damaged() {
+		t.Error("the node would go on writing to a file that no start can find")
+	}
+}
