@@ -266,7 +266,7 @@ func TestAClockThatIsWrongAtAStartShortensNoLease(t *testing.T) {
 					table.Close()
 				}
 				if node.with(func() { node.slept, node.failure = 0, nil }); c.restart {
-					table = crash(t, node, table)
+					crash(t, node, table)
 				}
 				time.Sleep(sweepPeriod)
 				node.with(func() { node.doubted = false })
