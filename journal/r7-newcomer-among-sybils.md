@@ -29,8 +29,12 @@ It still gave stale answers in `online-day`, `replayers` and `hot-flux`. They ar
 | The test of each lookup ended as soon as the list was long enough, and Sybils who are a third passed it at a quarter of all keys. Names from a late list counted, though nobody asked them | It lasts until the list is of age, asks for seven tenths, and counts only those who were asked | `TestANewcomerSettlesOnlyWhereItHasAskedAsManyAsItsLinkSpeaksOf` |
 | A lookup that had waited settled on its old answers when the doubt ended | It takes its route afresh | `TestALookupThatOutlivesTheDoubtTakesItsRouteAfresh` |
 | Having counted only Sybils, it took the network for small enough to be one zone. Honest members then could not fill the half that was not theirs, and it stayed all Sybils for minutes | Until it is introduced, it divides the network as its link's count would | `TestANewcomerThatHasCountedOnlyLiarsKeepsAZoneThatHonestMembersCanFill` |
-| A peer that had once been introduced ignored a new link's count | It holds its list against each new count | `TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat` |
+| A peer that had once been introduced ignored a new link's count | After three hours away, it holds its list against a new count | `TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat` |
+| Sybils could hold back its gossip, so that it never came of age, and pass the test of each lookup by chance for ever (read from the code) | Ten minutes count as all its passes | `TestSybilsWhoHoldBackGossipDoNotKeepANewcomerGuessing` |
 | Once it had announced itself on the island, it ignored honest callers (found by the soak) | It calls them back for as long as it is new | `TestANewcomerAmongSybilsCallsBackAMemberWhoCallsOnIt` |
+
+At first any new count opened the doubt again. A tester showed that members who restarted with the link of a raise, while most others were off, then refused all calls, and that no link from any of them cured it. Now only a peer that
+remembers nobody from the last three hours does so. Its earlier link, or a network file without a count, still ends that, and a link's maker takes its own word. `TestANewLinkDoesNotStopMembersWhoHaveSeenTheNetworkShrink` shows it.
 
 **Simulated.** In one such run of 1,500 peers and 950 newcomers, 24 lookups settled without an honest holder once the first two causes were gone, and 2 once the third and most of the fourth were.
 

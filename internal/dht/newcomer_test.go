@@ -195,11 +195,54 @@ func TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat(t *testing.T) {
 	n := start()
 	w.run(time.Minute)
 	n.stop()
+	w.run(4 * time.Hour)
+	earlier := n.adjust
 	n.adjust = func(cfg *Config) { cfg.Members = 40 }
-	start()
-	w.run(time.Minute)
-	if r := n.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
-		t.Errorf("a lookup of a saved key gave %v", r.Err)
+	for range 2 {
+		start()
+		w.run(time.Minute)
+		if r := n.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+			t.Errorf("a lookup of a saved key gave %v", r.Err)
+		}
+		n.stop()
+	}
+	n.adjust = earlier
+	if start(); n.Status(w.now).Introduction.Blind {
+		t.Error("its earlier link does not end the doubt")
+	}
+}
+
+func TestANewLinkDoesNotStopMembersWhoHaveSeenTheNetworkShrink(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	left := w.nodes[20:]
+	w.nodes[29].save(renewed(0))
+	kill(w.nodes[:20])
+	w.run(time.Hour)
+	for i, n := range left {
+		n.stop()
+		n.adjust = func(cfg *Config) { cfg.Members = 30 }
+		if i == 0 { // It made the link, and has been away since.
+			w.run(4 * time.Hour)
+			n.adjust = func(cfg *Config) { cfg.Members, cfg.Inviter = 30, n.contact.Key }
+		}
+		n.startWith(w.nodes[0].contact, left[(i+1)%len(left)].contact)
+		w.run(30 * time.Second)
+		n.expect(content(0), w.nodes[29].publisher.Latest(content(0)))
+	}
+}
+
+func TestSybilsWhoHoldBackGossipDoNotKeepANewcomerGuessing(t *testing.T) {
+	t.Parallel()
+	w, mainland, start := castaway(t, true)
+	w.intercept(slices.Clone(w.nodes[len(mainland):][:10]), func(x *exchange) {
+		if _, gossip := x.request.(*wire.Sync); gossip {
+			x.wait = time.Hour
+		}
+	})
+	n := start()
+	if w.run(11 * time.Minute); !n.link.Doubt().Stuck {
+		t.Error("a home that is dense by chance would still settle a lookup")
 	}
 }
 

@@ -45,7 +45,7 @@ type Book struct {
 	// expected is the size of the network by the peer's link, or 0. waitedBefore is for how long earlier lives were not introduced.
 	expected     float64
 	waitedBefore time.Duration
-	// links are the sizes in the last few links that the peer has been started with.
+	// links are the sizes in the last few links with which the peer has been introduced.
 	links []string
 }
 

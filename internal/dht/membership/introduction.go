@@ -3,7 +3,6 @@ package membership
 import (
 	"net/netip"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -37,7 +36,7 @@ type Introduction struct {
 
 // Expect takes the size that the network had when the peer's link was made, and the member who made it, if that is known.
 func (b *Book) Expect(size int, inviter identity.Key) {
-	b.expected, b.inviter, b.links = float64(size), inviter, []string{strconv.Itoa(size)}
+	b.expected, b.inviter = float64(size), inviter
 	b.members.expected = func() float64 {
 		if b.settle() {
 			return 0
@@ -58,7 +57,7 @@ func (b *Book) listsMost() bool { return b.expected > 0 && b.lists(plausibleShar
 type Doubt struct {
 	// Size is that of the network, by the link.
 	Size float64
-	// Short says that Sybils could be all whom the newcomer lists, and Stuck that this is so after all its passes.
+	// Short says that Sybils could be all whom the newcomer lists, and Stuck that this is so after all its passes, or all the time that they should take.
 	Short, Stuck bool
 }
 
@@ -71,7 +70,7 @@ func (b *Book) Doubt() Doubt {
 	if ofAge && !short {
 		return Doubt{}
 	}
-	return Doubt{b.expected, short, short && ofAge}
+	return Doubt{b.expected, short, short && (ofAge || b.waited() > youngFor)}
 }
 
 func (b *Book) ofAge() bool { return b.members.Zone.passes == FullPasses }
@@ -123,7 +122,7 @@ func (b *Book) settle() bool {
 // so it is how a network that has really shrunk is told from an island. No number of the other peers will do, since all may be Sybils.
 func (b *Book) vouchedFor() bool {
 	heard := func(k identity.Key) bool { _, ok := b.answered[k]; return ok }
-	return slices.ContainsFunc(b.founders, heard) || heard(b.inviter) && b.ofAge()
+	return slices.ContainsFunc(b.founders, heard) || (heard(b.inviter) || b.inviter == b.env.Self.Key) && b.ofAge()
 }
 
 // halfAnswered reports whether half of the given peers have answered, or they are too few to ask that of.

@@ -22,7 +22,7 @@ const (
 	passesKey = "passes"
 	// waitedKey has for how many seconds the peer has waited to be introduced.
 	waitedKey = "waited"
-	// linksKey has the sizes in the last maxLinks links that the peer has been started with.
+	// linksKey has the sizes in the last maxLinks links with which the peer has been introduced.
 	linksKey, maxLinks = "links", 8
 	// usualKey has the network's usual size, and ebbKey for how many seconds it has been far below that.
 	usualKey, ebbKey = "usual", "ebb"
@@ -58,10 +58,13 @@ func (b *Book) Entries() []disk.Entry {
 	}
 	turnPage()
 	size, waited := strconv.Itoa(int(m.size)), ""
-	if b.settle() {
-		size += introduced
-	} else {
+	if !b.settle() {
 		waited = strconv.Itoa(int(b.waited().Seconds()))
+	} else if !slices.Contains(b.links, b.link()) {
+		b.links = append(b.links[max(len(b.links)-maxLinks+1, 0):], b.link())
+	}
+	if len(b.links) > 0 {
+		size += introduced
 	}
 	return append(entries,
 		disk.Entry{Shelf: disk.Peers, Key: pagesKey, Value: strconv.Itoa(len(entries))},
@@ -88,6 +91,9 @@ func (m *Members) spread(n int) (contacts []wire.Contact) {
 
 const introduced = " introduced"
 
+// link tells the peer's link from others, by its size.
+func (b *Book) link() string { return strconv.Itoa(int(b.expected)) }
+
 // Restore takes what Entries returned in an earlier life, by key. The announcements were
 // verified before they were written.
 func (b *Book) Restore(saved map[string]string) (err error) {
@@ -103,19 +109,6 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 	if err != nil {
 		return err
 	}
-	waited, _ := strconv.Atoi(saved[waitedKey]) // Without it the wait begins again.
-	// A new link is new evidence. After a long absence, Sybils may be all that is left of those whom the peer knew.
-	if known := strings.Fields(saved[linksKey]); len(known) > 0 {
-		if b.expected > 0 && !slices.Contains(known, b.links[0]) {
-			known, settled = append(known[max(len(known)-maxLinks+1, 0):], b.links[0]), false
-		}
-		b.links = known
-	}
-	b.settled, b.guided, b.waitedBefore = settled, settled, time.Duration(waited)*time.Second
-	usual, _ := strconv.ParseFloat(cmp.Or(saved[usualKey], text), 64)
-	lasted, _ := strconv.Atoi(saved[ebbKey])
-	b.members.ebb = ebb{usual, time.Duration(lasted) * time.Second}
-	b.members.resize(float64(size))
 	var members []Entry
 	for n := range pages {
 		announcements, err := wire.ParseAnnouncements([]byte(saved[pageKey(n)]))
@@ -126,6 +119,18 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 			members = append(members, entryOf(a))
 		}
 	}
+	waited, _ := strconv.Atoi(saved[waitedKey]) // Without it the wait begins again.
+	b.links, b.waitedBefore = strings.Fields(saved[linksKey]), time.Duration(waited)*time.Second
+	// After a long absence, Sybils may be all that is left of those whom the peer knew. If it has a new link, it goes by that like a newcomer.
+	away := !slices.ContainsFunc(members, func(e Entry) bool { return e.Live(b.env.Now().Add(-lapsedFor)) })
+	if (away || saved[waitedKey] != "") && len(b.links) > 0 && b.expected >= leastExpected && !slices.Contains(b.links, b.link()) {
+		settled = false
+	}
+	b.settled, b.guided = settled, settled
+	usual, _ := strconv.ParseFloat(cmp.Or(saved[usualKey], text), 64)
+	lasted, _ := strconv.Atoi(saved[ebbKey])
+	b.members.ebb = ebb{usual, time.Duration(lasted) * time.Second}
+	b.members.resize(float64(size))
 	b.members.fill(members)
 	b.old = slices.DeleteFunc(b.old, func(c wire.Contact) bool {
 		e, listed := b.members.Zone.Get(c.Position)
