@@ -182,3 +182,32 @@ func TestWhatIsEntrustedIsTriedUntilSavedAndTheLastWordStands(t *testing.T) {
 		t.Error("expired records are not forgotten")
 	}
 }
+
+func TestARecordThatHasLapsedOnceDoesNotWaitBehindALibrary(t *testing.T) {
+	t.Parallel()
+	// The library is new, or has lapsed too.
+	for _, pause := range []time.Duration{35 * time.Second, 11 * time.Minute} {
+		w := newWorld(t, 12)
+		owner, brief := w.nodes[1], Intent{Key: content(-1), Lifetime: 30 * time.Second, Renew: true}
+		owner.handOver(archive(600, Intent{Lifetime: 10 * time.Minute, Renew: true})...)
+		if pause > 10*time.Minute {
+			owner.workDownTo(0)
+		}
+		owner.adjust = func(cfg *Config) { cfg.UploadCap = rpc.MinCap }
+		owner.restartOn(owner.saved)
+		owner.awaitServing()
+		for i := range 5 {
+			brief.Key = content(-1 - i)
+			owner.save(brief)
+		}
+		owner.paused = true
+		w.run(pause)
+		owner.resume()
+		w.run(45 * time.Second)
+		for i := range 5 {
+			if r := w.nodes[2].find(content(-1 - i)); len(r.Records) != 1 {
+				t.Errorf("after a pause of %v, record %d gives %v", pause, i, r.Err)
+			}
+		}
+	}
+}

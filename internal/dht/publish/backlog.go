@@ -56,6 +56,8 @@ type Need struct {
 	Backoff time.Duration
 	// InPlace says that its version probably is, and has only to be confirmed. Asked says that a caller wants to know.
 	InPlace, Asked bool
+	// Renewed says that a version has reached its holders, and that there is always to be one.
+	Renewed bool
 	// Hurried says that another publish waits for this one.
 	Hurried bool
 }
@@ -66,6 +68,7 @@ type urgency uint8
 const (
 	ownAddress urgency = iota
 	lapsing            // a version is out there, and will expire
+	lapsed             // one was out there, and has expired for want of its renewal
 	changed            // one is out there, and a caller has asked for another long before it expires
 	absent             // none is, so a wait loses nothing that was saved
 	awaited            // one is, and a caller waits for that to be confirmed
@@ -76,7 +79,7 @@ const (
 
 // window is how many publishes may be in progress for one more to begin. The
 // more urgent never wait for the less to end.
-var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, absent: 24, awaited: 20, idle: 16}
+var window = [...]int{ownAddress: 33, lapsing: 32, lapsed: 30, changed: 28, absent: 24, awaited: 20, idle: 16}
 
 // A Queue orders and paces all publishing that no caller waits for: what was entrusted to a
 // peer, renewals, and second tries. It goes by urgency, and then by point.
@@ -114,6 +117,9 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 		// One that keeps failing gives way, until it stands where it would if it had been renewed.
 		failing := time.Duration(float64(need.Lifetime/2) * float64(need.Backoff) / float64(maxRetry))
 		t.urgency, t.by = lapsing, roughly(now, need.Lapses.Add(failing))
+	case need.Renewed:
+		// After a sleep that is a whole library. Those that were given the shortest lives are the soonest missed.
+		t.urgency, t.by = lapsed, roughly(now, now.Add(need.Lifetime))
 	}
 	if had := item.Turn(); had.Queued() && had.urgency == t.urgency {
 		t.by = min(t.by, had.by)
