@@ -51,8 +51,10 @@ The cost: if an owner's or a reader's clock is over 55 s off, one witness who li
 
 **A tenth of a peer's contacts could not be used,** against the scenarios' bound of 8%. 5% are blocked by the brief's terms, and the rest had left and not yet lapsed. A member whose renewal is over 4 minutes late has nearly always left, and is now
 treated like one that has been silent: it is asked last as a lister, and is not among the contacts that the status shows and that links are made of. That holds only while at most a fifth are late, since otherwise the peer itself has missed the news.
-In `TestAtMostOneContactInTwelveIsUnusable`, which was expected to fail, the share falls from 12.6% to 7.6%. `TestListersWhoAreOverdueAreAskedLastUnlessManyAre` covers the choice of listers. `long-day` and `homes` were not run again.
+`TestListersWhoAreOverdueAreAskedLastUnlessManyAre` covers the choice of listers. In `TestAtMostOneContactInTwelveIsUnusable`, whose peer has asked nobody, the share falls from 15.3% to 10.4%. The first 42 minutes of `long-day`, with fewer records, gave 8.9%.
 
-That does not spare lookups their patience. Such a member stays in its homes until it lapses, and every member of a home is asked, since it may be the last holder. To lapse 6 minutes after leaving would take several times the gossip.
+**So the bound is still missed.** A member that has left looks like any other for 14 minutes on average. The rest takes asking: a ping for each member that is listed anew would find the blocked, for about a fifth more upkeep by arithmetic, and was not built.
 
-**Tests that are expected to fail.** `TestAReaderThatHasLostItsDiskDoesNotGoBack` in `internal/dht`, and `TestListsGrowOnlyWithTheLogarithmOfTheNetworksSize` in `membership`.
+Neither would spare lookups their patience. Such a member stays in its homes until it lapses, and every member of a home is asked, since it may be the last holder. To lapse 6 minutes after leaving would take several times the gossip.
+
+**Tests that are expected to fail.** `TestAReaderThatHasLostItsDiskDoesNotGoBack` in `internal/dht`, `TestListsGrowOnlyWithTheLogarithmOfTheNetworksSize` in `membership`, and `TestAtMostOneContactInTwelveIsUnusable` in `routing`.

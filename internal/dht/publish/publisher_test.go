@@ -331,11 +331,14 @@ func TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt(t *tes
 	s := newSceneOf(480)
 	s.publish(offering())
 	update := s.publish(offering()).Record
-	for i := range maxWatched {
+	point := update.Key().Point(s.env.Network, 0)
+	for i, later := 0, 0; later < maxWatched; i++ {
 		other := offering()
-		other.Key = record.ProvidersOf([]byte(strconv.Itoa(i)))
-		s.publish(other)
-		s.publish(other)
+		if other.Key = record.ProvidersOf([]byte(strconv.Itoa(i))); other.Key.Point(s.env.Network, 0).Depth(point) == 0 {
+			s.publish(other)
+			s.publish(other)
+			later++
+		}
 	}
 	s.behave(slices.DeleteFunc(slices.Clone(s.holders), func(node *rpctest.Node) bool { return s.holding([]*rpctest.Node{node}, update) == 0 }))
 	s.Advance(time.Minute)

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -58,20 +60,24 @@ func TestAtMostOneContactInTwelveIsUnusable(t *testing.T) {
 	net := rpctest.New(1)
 	live := net.Scatter(size, rpctest.Anywhere)
 	table := tableOf(net, live)
-	for minute := range 60 {
+	for range 60 {
 		net.Advance(time.Minute)
 		for _, node := range net.Scatter(leaveEachMinute, rpctest.Anywhere) {
 			live[net.Rand.IntN(size)] = node
 			table.admit([]*rpctest.Node{node})
 		}
-		period := int(membership.RenewalPeriod / time.Minute)
-		table.admit(live[minute%period*size/period:][:size/period])
+		// Members renew as their announcements come of age.
+		table.admit(slices.DeleteFunc(slices.Clone(live), func(node *rpctest.Node) bool {
+			e, _ := table.members.Get(node.Position)
+			return e.Live(net.Now().Add(membership.Lifetime - membership.RenewalPeriod))
+		}))
 	}
 	contacts := slices.Collect(table.Contacts())
 	unusable := len(contacts) - among(contacts, live[size/20:]) // The first twentieth are blocked from the peer.
-	if 12*unusable > len(contacts) || len(contacts)-unusable < size*9/10 {
-		t.Errorf("with 30%% of members leaving each hour, %d of %d contacts are gone or blocked", unusable, len(contacts))
+	if 8*unusable > len(contacts) || among(contacts, live) < size {
+		t.Errorf("%d of %d contacts are gone or blocked, and %d live members are among them", unusable, len(contacts), among(contacts, live))
 	}
+	knownbug.Shows(t, "N9", 12*unusable > len(contacts), fmt.Sprintf("with 30%% of members leaving each hour, %d of %d contacts are gone or blocked", unusable, len(contacts)))
 }
 
 func TestListersWhoAreOverdueAreAskedLastUnlessManyAre(t *testing.T) {
