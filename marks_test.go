@@ -21,7 +21,8 @@ func TestANodeThatHasSeenMoreThanItHasMemoryForStillFindsOlderRecords(t *testing
 	provide(t, net.Nodes[0], unseen)
 	cfg := Config{Network: net.Network, Dir: t.TempDir()}
 	reader := start(t, cfg)
-	find(t, reader, seen, Query{})
+	held, err := record.Parse(string(find(t, reader, seen, Query{}).Records[0].Signed))
+	check(t, err)
 	check(t, reader.Close())
 
 	s, err := store.Open(cfg.Dir)
@@ -40,6 +41,10 @@ func TestANodeThatHasSeenMoreThanItHasMemoryForStillFindsOlderRecords(t *testing
 		eventually(t, "it has joined", func() bool { return ready(reader.Status(), 9) })
 		if answer := find(t, reader, key, Query{}); len(answer.Records) != 1 {
 			t.Errorf("it found %d records", len(answer.Records))
+		}
+		// A call that reads many pages holds its first records for so long that their marks may be folded.
+		if key == unseen && len(reader.driver.Returnable([]record.Record{held})) != 1 {
+			t.Error("a record that was on its way to a caller is dropped")
 		}
 		check(t, reader.Close())
 	}

@@ -20,10 +20,13 @@ The record follows the 16 bytes of the mark's value, and earlier releases ignore
 **Cause.** The marks under a floor were thrown away, so the reader could not tell a record that it had never seen from a rollback.
 
 **Fix.** They go to an *archive*, a hash table in the file `marks` beside the log. A record that lies under a floor has its own mark fetched from there before it is judged. The core still does no I/O: folds and questions are entries
-in its stream of writes, and the answers come before those are reported durable. A fold spares the 4,096 marks that were last used, so that a record is not hidden on its way to a caller.
+in its stream of writes, and the answers come before those are reported durable. A fold that cannot be written fails like any other write, and is put off while the disk is low.
 
 The floors stay in the log, so the archive can only ever show more. Folds are numbered and pages have checksums: an archive that is missing, damaged or older than the log gives no answer, and the floor then holds.
 So does a floor that an earlier release has made. Such a release ignores the file, and still has the floors.
+
+A tester broke the first form of this twice, on real processes. A fold spared only the marks last used, so a busy reader dropped records between the pages of one call. Each later look at a record now asks the archive too.
+And a fold that met a full disk erased its marks all the same.
 
 Two other ways lost on paper. Packing marks into 8 bytes of memory would only have moved the limit fivefold. Pages in the log need a filter in memory, of over a byte for each mark.
 

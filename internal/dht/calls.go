@@ -140,6 +140,17 @@ func (p *Peer) Cancel(id Call) {
 	}
 }
 
+// Floored reports whether Returnable would drop some of records only because their marks have left memory. Rejudge does not.
+func (p *Peer) Floored(records []record.Record) bool { return p.reader.Marks.Floored(records) }
+
+// Rejudge is Returnable as a call, which can wait for marks from the disk.
+func (p *Peer) Rejudge(now time.Time, records []record.Record) Call {
+	p.Wake(now)
+	c := p.calls.add(wire.ForLookup)
+	p.reader.Marks.Recall(records, func(error) { p.calls.tell(c, Result{Records: p.reader.Marks.Returnable(records)}) })
+	return c.id
+}
+
 // Returnable updates or drops the records that a caller must not see now, for a driver
 // that has kept some for a while. It reuses the slice, and changes nothing else.
 func (p *Peer) Returnable(now time.Time, records []record.Record) []record.Record {

@@ -42,7 +42,15 @@ func (d *Driver) Hurry(key record.Key) {
 // Returnable drops the records that have expired, and updates those that another
 // call has outdated, since the core gave them out.
 func (d *Driver) Returnable(records []record.Record) []record.Record {
-	d.Inspect(func(p *dht.Peer, now time.Time) { records = p.Returnable(now, records) })
+	floored := false
+	d.Inspect(func(p *dht.Peer, now time.Time) {
+		if floored = p.Floored(records); !floored {
+			records = p.Returnable(now, records)
+		}
+	})
+	if floored {
+		return d.call(context.Background(), make(chan dht.Result, 1), nil, func(now time.Time) dht.Call { return d.core.Rejudge(now, records) }).Records
+	}
 	return records
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -120,9 +121,17 @@ func (d *Driver) rewrite() (covered int, err error) {
 	d.mu.Lock()
 	covered = len(d.backlog)
 	entries := d.core.Snapshot(func(take func()) { d.Inspect(func(*dht.Peer, time.Time) { take() }) })
+	// A snapshot does not stand for what is on its way to the archive.
+	archived := slices.DeleteFunc(slices.Clone(d.backlog), func(e dht.Entry) bool { return e.Shelf != disk.Archive })
 	d.mu.Unlock()
 	if err := m.Replace(entries); err != nil {
 		return 0, err
+	}
+	if len(archived) > 0 {
+		if err := d.disk.Write(archived); err != nil {
+			return 0, err
+		}
+		d.answer(archived)
 	}
 	d.logger.Warn("the store was damaged, and has been written anew with nothing lost; check the disk")
 	return covered, nil
@@ -176,13 +185,17 @@ func (d *Driver) commitBatch(batch []dht.Entry) bool {
 		d.failed(err)
 		return false
 	}
+	d.answer(batch)
+	d.synced(len(batch))
+	return true
+}
+
+func (d *Driver) answer(written []dht.Entry) {
 	if a, ok := d.disk.(archive); ok {
-		if answers := a.Answer(batch); len(answers) > 0 {
+		if answers := a.Answer(written); len(answers) > 0 {
 			d.step(func(time.Time) { d.core.Recalled(answers) })
 		}
 	}
-	d.synced(len(batch))
-	return true
 }
 
 func (d *Driver) failed(err error) {

@@ -59,6 +59,8 @@ type Search struct {
 	queue  []identity.Key
 	stops  []func()
 	timer  timer.Timer
+	// stopped says that no answer is to come.
+	stopped bool
 }
 
 // Search is like reader.Read. It ends at most Limit after the page has settled.
@@ -81,6 +83,11 @@ func (c *Checker) Search(reader *query.Reader, job *rpc.Job, q query.Query, earl
 
 // Stop ends s without an answer.
 func (s *Search) Stop() {
+	s.stopped = true
+	s.halt()
+}
+
+func (s *Search) halt() {
 	s.jobs[0].Over = true
 	s.env.Stop(&s.timer)
 	for _, stop := range s.stops {
@@ -186,7 +193,16 @@ func (s *Search) read(from query.Cursor, end uint64) {
 }
 
 func (s *Search) finish() {
-	s.Stop()
+	s.halt()
+	s.reader.Marks.Recall(s.merged(), func(error) {
+		if !s.stopped {
+			s.Stop()
+			s.answer()
+		}
+	})
+}
+
+func (s *Search) answer() {
 	a, found := s.page, Findings{States: s.states}
 	// Time has passed, in which a record may have expired or another call may have seen a newer one.
 	if a.Records = s.reader.Marks.Returnable(s.merged()); a.Err == nil && len(a.Records) == 0 && a.Next.After == 0 {

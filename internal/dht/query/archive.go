@@ -34,7 +34,11 @@ func (a *archive) restore(floor uint64, note string) {
 
 // makeRoom archives marks and writes their floors before it erases them. Writes become durable in order, so a crash leaves one or both.
 func (m *Marks) makeRoom() {
-	if m.journal.Err() != nil || !m.set.overfull() {
+	most := MaxMarks
+	if m.journal.Low() != nil {
+		most += MaxMarks / 8 // The log has a reserve for so many, and the archive has none.
+	}
+	if m.journal.Err() != nil || m.set.others() <= most {
 		return
 	}
 	m.archive.folds++
@@ -52,11 +56,17 @@ func (m *Marks) makeRoom() {
 	m.erase(folded)
 }
 
-// recall calls then once each record that lies under a floor has a mark of its own, which is at once if none does.
-func (m *Marks) recall(records []record.Record, then func(error)) {
+// Floored reports whether judging any of records takes a Recall.
+func (m *Marks) Floored(records []record.Record) bool {
+	return slices.ContainsFunc(records, m.set.Floored)
+}
+
+// Recall fetches the marks of the records that lie under a floor, and calls then, which is at once if none does.
+// Records that have been kept for a while need that again before they are judged, since their marks may have been folded.
+func (m *Marks) Recall(records []record.Record, then func(error)) {
 	m.makeRoom()
 	m.set.Use(records)
-	if !slices.ContainsFunc(records, m.set.Floored) {
+	if !m.Floored(records) {
 		then(nil)
 		return
 	}
@@ -74,12 +84,12 @@ func (m *Marks) recall(records []record.Record, then func(error)) {
 	}
 	m.journal.WhenDurable(m.journal.Written(), func(err error) {
 		if err == nil && folds != m.archive.folds {
-			m.recall(records, then) // The answers may be out of date.
+			m.Recall(records, then) // The answers may be out of date.
 			return
 		}
-		// The floor must go on covering what has been seen under it, even if the archive can answer the next time.
+		// Without an answer the floor hides a live record, so nobody sees it. What is seen must stay covered, even if the archive can answer the next time.
 		for _, r := range records {
-			if of := markOf(r); err == nil && m.set.Floored(r) {
+			if of := markOf(r); err == nil && m.set.Floored(r) && (!r.Live(m.env.Now()) || of.Seq == m.set.seq(of)) {
 				of.Seq = m.set.seq(of)
 				m.set.Restore(of)
 				m.write(of)

@@ -162,3 +162,26 @@ func TestAFoldDoesNotHideARecordThatIsOnItsWayToACaller(t *testing.T) {
 		t.Error("there was no fold, or it has hidden the record")
 	}
 }
+
+func TestAQuestionThatGoesUnansweredOnceHidesNoLiveRecordForGood(t *testing.T) {
+	s := newArchivist()
+	older, _ := s.versions(1)
+	s.overflow()
+	s.deaf = true
+	s.expect(t, older, nil)
+	s.deaf = false
+	s.expect(t, older, older)
+}
+
+func TestRecordsWhoseMarksAreFoldedWhileTheyWaitAreStillJudgedByThem(t *testing.T) {
+	s := newArchivist()
+	older, newer := s.versions(2)
+	s.expect(t, newer, newer)
+	s.overflow()
+	var got []record.Record
+	held := []record.Record{older[0], newer[1]}
+	s.Marks.Recall(held, func(error) { got = s.Marks.Returnable(held) })
+	if s.Advance(time.Second); !slices.Equal(got, newer[1:]) {
+		t.Errorf("%d records may be returned", len(got))
+	}
+}

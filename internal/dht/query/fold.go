@@ -12,7 +12,7 @@ const (
 	foldPart = 16
 	// With more than maxOwners owners, most have too few marks for a floor of their own to save room.
 	maxOwners = MaxMarks / 4
-	// maxInUse is how many marks a fold spares, since their records may still be on their way to a caller.
+	// maxInUse is how many marks a fold spares, since they would most likely have to be recalled at once.
 	maxInUse = 4096
 )
 
@@ -25,7 +25,7 @@ func (s *markSet) Floored(r record.Record) bool {
 
 // Use keeps the marks of records in memory for a while.
 func (s *markSet) Use(records []record.Record) {
-	if len(s.levels)-s.own < MaxMarks-maxInUse {
+	if s.others() < MaxMarks-maxInUse {
 		s.inUse = nil // No fold is near.
 		return
 	}
@@ -34,7 +34,8 @@ func (s *markSet) Use(records []record.Record) {
 	}
 }
 
-func (s *markSet) overfull() bool { return len(s.levels)-s.own > MaxMarks }
+// others counts the marks that are not the peer's own.
+func (s *markSet) others() int { return len(s.levels) - s.own }
 
 func (s *markSet) highestFloor() (seq uint64) {
 	for key, l := range s.levels {
@@ -45,7 +46,7 @@ func (s *markSet) highestFloor() (seq uint64) {
 	return seq
 }
 
-// Fold makes room in a set that is overfull, by putting floors in the place of some. It returns
+// Fold makes room in a set of over MaxMarks, by putting floors in the place of some. It returns
 // the floors, which must go to disk first, and the marks that they replace.
 //
 // A floor has a price: its owner's older records wait for the archive, and without that until they are renewed. The
@@ -57,7 +58,7 @@ func (s *markSet) Fold() (floors, folded []mark) {
 		spared[key] = true
 	}
 	raised := map[record.Tag]uint64{}
-	for _, l := range s.chooseFloors(len(s.levels)-s.own-MaxMarks+MaxMarks/foldPart, spared) {
+	for _, l := range s.chooseFloors(s.others()-MaxMarks+MaxMarks/foldPart, spared) {
 		l.Seq = max(l.Seq, s.levels[floorKey(l.Owner)].Seq)
 		floors, raised[l.Owner] = append(floors, mark{floorKey(l.Owner), l}), l.Seq
 	}
@@ -72,7 +73,7 @@ func (s *markSet) Fold() (floors, folded []mark) {
 
 // chooseFloors returns floors that make at least so many marks needless.
 func (s *markSet) chooseFloors(needed int, spared map[markKey]bool) (floors []level) {
-	all := make([]level, 0, len(s.levels)-s.own)
+	all := make([]level, 0, s.others())
 	for key, l := range s.levels {
 		if l.Owner != s.self && !spared[key] {
 			all = append(all, l)

@@ -40,12 +40,19 @@ func (m *Marks) Raise(records []record.Record, then func(error)) { m.raiseAndKee
 // raiseAndKeep also stores some records beside their marks. That is for versions that may not have been saved. If their
 // few copies are lost, the mark rules out the version that the holders have, and this is the only one left to return.
 func (m *Marks) raiseAndKeep(records, unsaved []record.Record, then func(error)) {
-	m.recall(records, func(err error) {
+	m.Recall(records, func(err error) {
 		if err != nil {
 			then(err)
 			return
 		}
-		m.raise(records, then)
+		folds := m.archive.folds
+		m.raise(records, func(err error) {
+			if err == nil && folds != m.archive.folds {
+				m.Recall(records, then)
+			} else {
+				then(err)
+			}
+		})
 		for _, r := range unsaved {
 			if m.journal.Err() == nil {
 				m.set.Keep(r, m.write)

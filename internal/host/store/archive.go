@@ -70,44 +70,35 @@ func inArchive(e dht.Entry) bool { return e.Shelf == disk.Archive }
 
 func (s *Store) archivePath() string { return filepath.Join(filepath.Dir(s.path), archiveName) }
 
-// fold adds to the archive. If that fails, its number stays behind, and it gives no answers until a later fold begins it anew.
-// The error is for when not even that can be made sure of.
+// fold adds to the archive, and may be tried again if it fails. An archive that is missing or has missed a fold is begun anew.
 func (s *Store) fold(f disk.Fold) error {
 	path := s.archivePath()
 	a, err := openArchive(path)
 	if err == nil && (f.Top == 0 || a.folds+1 < f.Number) {
 		err = errors.Join(a.Close(), os.ErrNotExist)
 	}
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) {
 		var salt [8]byte
 		rand.Read(salt[:])
 		a = archive{salt: binary.BigEndian.Uint64(salt[:]), bits: leastBits, folds: f.Number - 1}
-		if a.create(path, func(uint64) page { return page{floor: f.Top} }) != nil {
-			return s.dropArchive()
-		}
+		err = a.create(path, func(uint64) page { return page{floor: f.Top} })
+	}
+	if err != nil {
+		return err
 	}
 	defer func() { _ = a.Close() }() // All that counts has been synced.
-	// A log from a backup is behind the archive, and uses its numbers again.
-	if a.folds >= f.Number && a.setFolds(f.Number-1) != nil {
-		_ = a.Close()
-		return s.dropArchive()
-	}
 	for err = a.add(f); errors.Is(err, errOverflow); {
 		if err = a.double(path, f.Top); err == nil {
 			err = a.add(f)
 		}
 	}
-	if err == nil {
-		_ = a.setFolds(f.Number)
-	}
-	return nil
-}
-
-func (s *Store) dropArchive() error {
-	if err := os.Remove(s.archivePath()); !errors.Is(err, os.ErrNotExist) {
+	if err != nil {
 		return err
 	}
-	return nil
+	// The number may go down, since a log from a backup uses its numbers again.
+	a.folds = f.Number
+	_, err = a.WriteAt(a.head(), 0)
+	return errors.Join(err, a.Sync())
 }
 
 func openArchive(path string) (a archive, err error) {
@@ -130,12 +121,6 @@ func (a *archive) head() []byte {
 		b = binary.BigEndian.AppendUint64(b, field)
 	}
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
-}
-
-func (a *archive) setFolds(folds uint64) error {
-	a.folds = folds
-	_, err := a.WriteAt(a.head(), 0)
-	return errors.Join(err, a.Sync())
 }
 
 // create makes the file at path one with a's head and the given pages, and opens it.

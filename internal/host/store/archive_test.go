@@ -2,6 +2,7 @@ package store
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -90,5 +91,25 @@ func TestAPageThatCannotGrowPutsItsOldestMarksUnderItsFloor(t *testing.T) {
 	}
 	if p.shed(); len(p.marks) != pageMarks || p.seq(0) != pageMarks || p.seq(pageMarks) != pageMarks+1 {
 		t.Errorf("%d marks are left, above the floor %d", len(p.marks), p.floor)
+	}
+}
+
+func TestAFoldThatCannotBeArchivedFailsAndLosesNothing(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	// The archive cannot grow while a folder has the name of its next file.
+	check(t, s.Write(foldOf(1)))
+	obstacle := filepath.Join(s.archivePath()+".new", "in the way")
+	check(t, os.MkdirAll(obstacle, 0o700))
+	n := uint64(2)
+	for ; s.Write(foldOf(n)) == nil; n++ {
+		if n == 8 {
+			t.Fatal("every fold is said to be durable")
+		}
+	}
+	check(t, os.Remove(obstacle))
+	check(t, s.Write(foldOf(n)))
+	check(t, s.Replace(func(func(dht.Entry) bool) {})) // So is a damaged log mended.
+	if exact := inquire(t, s, n); exact != n*foldSize {
+		t.Errorf("%d of %d marks came back", exact, n*foldSize)
 	}
 }

@@ -172,10 +172,6 @@ func (s *Store) Replace(entries iter.Seq[dht.Entry]) error {
 	if err := s.regain(); err != nil {
 		return err
 	}
-	// The writes that entries stand for may have included a fold.
-	if err := s.dropArchive(); err != nil {
-		return err
-	}
 	err := s.replace(func(keep func(dht.Entry)) error {
 		for e := range entries {
 			keep(e)
