@@ -6,7 +6,7 @@
 
 **Cause.** The full holders made a quorum, so the reader never asked the silent through others. [K12's note](k12-declined-updates.md) was made only when a longer version was declined, and not for a new owner or a disk that had failed.
 
-**Fix.** A holder also says `outgrown` for an hour at a point where it has declined a new record, which repair renews, and for every key while its disk is low or failing.
+**Fix.** A holder also says `outgrown` for an hour at a point where it has declined a new record, or any while its disk failed, which repair renews, and for every key while its disk is low or failing.
 
 **Test.** `TestHoldersWhoCouldNotTakeARecordDoNotVouchThatThereIsNone` in `internal/dht`.
 

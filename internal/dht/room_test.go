@@ -139,7 +139,11 @@ func TestHoldersWhoCouldNotTakeARecordDoNotVouchThatThereIsNone(t *testing.T) {
 	t.Parallel()
 	for name, fill := range map[string]func(*node){
 		"a disk that has failed": func(n *node) { n.full = true },
-		"a disk that is low":     func(n *node) { n.DiskLow(errors.New("no space left on device")) },
+		"a disk that had failed": func(n *node) {
+			n.full = true
+			n.w.after(50*time.Second, func() { n.full = false })
+		},
+		"a disk that is low": func(n *node) { n.DiskLow(errors.New("no space left on device")) },
 		"a quota that is used up": func(n *node) {
 			n.kill()
 			n.adjust = func(cfg *Config) { cfg.Quota = 1 }
