@@ -23,6 +23,7 @@ The three stale answers of that sixth seed were not traced, and 1208 was not run
 If they have answered without it, their disks have gone back, so it also offers all else that it has around that home, at most once an hour.
 
 **Test.** `TestAnOwnerNoticesThatAllHoldersOfItsUpdateAreBackOnOldDisks` was expected to fail. It now demands the update after one minute, for 1 key and for 50.
+A tester then showed that an offer after a withdrawal was not watched, nor a short one once it had expired. Any version that ends another now is, which `TestAnOwnerChecksOnEveryVersionThatEndsAnother` shows.
 
 **Cost.** About 60 B/s for a peer that has updated or renewed anything. Liars who are three fifths of a key's signers can have it offered once a minute.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A renewal was urgent only until its record expired. It then stood among the keys that had never been published.
 
-**Fix.** Such records have an urgency of their own, just after the renewals that are still in time. Among them the shortest-lived go first, since after a long sleep a whole library has lapsed too.
+**Fix.** Keys that have no live version go by when they began to wait, plus their lifetime, or half of it if they have lapsed. An urgency of their own was tried first, and starved new keys where the cap cannot carry the renewals.
 
 **Test.** `TestARecordThatHasLapsedOnceDoesNotWaitBehindALibrary` in `internal/dht`.
 
-**Cost.** While a lapsed library is published again, changes and new keys share one turn in eight.
+**Cost.** While short-lived keys fill the queue, a new long-lived one may wait for as long as it is to live.

@@ -177,3 +177,36 @@ func TestAnOfferThatWasDatedByAFastClockGivesWayToALaterWithdrawal(t *testing.T)
 		}
 	}
 }
+
+func TestAnOwnerChecksOnEveryVersionThatEndsAnother(t *testing.T) {
+	t.Parallel()
+	for name, update := range map[string]func(owner *node) (want []record.Record){
+		"an offer after a withdrawal": func(owner *node) []record.Record {
+			owner.save(withdrawal(0))
+			return []record.Record{owner.save(provide(0))}
+		},
+		"a withdrawal from an empty disk": func(owner *node) []record.Record {
+			owner.restartOn(map[Entry]string{})
+			owner.w.run(30 * time.Second)
+			owner.save(withdrawal(0))
+			return nil
+		},
+		"a short offer that has expired": func(owner *node) []record.Record {
+			owner.save(once(0, time.Minute))
+			owner.w.run(2 * time.Minute)
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 12)
+			members, owner := w.nodes[:12:12], w.addBehindNAT()
+			owner.save(provide(0))
+			backups := backUp(members)
+			want := update(owner)
+			restore(backups)
+			w.run(time.Minute)
+			members[1].expect(content(0), want...)
+		})
+	}
+}

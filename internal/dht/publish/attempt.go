@@ -246,7 +246,7 @@ func (a *attempt) sign() {
 		a.fail(err)
 		return
 	}
-	a.record, a.signed = r, true
+	a.record, a.signed, o.replaces = r, true, a.Withdraw || o.keep > e.Now().UnixMilli()
 	o.record, o.newest, o.keep, o.signed, o.call = r, r, r.Keep().UnixMilli(), e.Now(), a.call
 	o.reach, o.unsure = nowhere, false
 	o.written = p.Journal.Write(o.entry())

@@ -33,7 +33,7 @@ type Item interface{ Turn() *Turn }
 
 // A Turn is where an item stands in a queue. The zero value is in none.
 type Turn struct {
-	// by is roughly when it lapses, or else when it began to wait, so that many are equal and go by point.
+	// by is roughly when it lapses, or else follows from when it began to wait, so that many are equal and go by point.
 	by      int64
 	backoff time.Duration
 	point   keyspace.Point
@@ -68,7 +68,6 @@ type urgency uint8
 const (
 	ownAddress urgency = iota
 	lapsing            // a version is out there, and will expire
-	lapsed             // one was out there, and has expired for want of its renewal
 	changed            // one is out there, and a caller has asked for another long before it expires
 	absent             // none is, so a wait loses nothing that was saved
 	awaited            // one is, and a caller waits for that to be confirmed
@@ -79,7 +78,7 @@ const (
 
 // window is how many publishes may be in progress for one more to begin. The
 // more urgent never wait for the less to end.
-var window = [...]int{ownAddress: 33, lapsing: 32, lapsed: 30, changed: 28, absent: 24, awaited: 20, idle: 16}
+var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, absent: 24, awaited: 20, idle: 16}
 
 // A Queue orders and paces all publishing that no caller waits for: what was entrusted to a
 // peer, renewals, and second tries. It goes by urgency, and then by point.
@@ -111,15 +110,17 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 		t.urgency = awaited
 	case need.InPlace:
 		t.urgency = idle
-	case need.Asked && need.Lapses.Sub(now) > lastCall:
-		t.urgency = changed // By its deadline it would wait behind every renewal, for as long as there are any.
 	case need.Lapses.After(now):
 		// One that keeps failing gives way, until it stands where it would if it had been renewed.
 		failing := time.Duration(float64(need.Lifetime/2) * float64(need.Backoff) / float64(maxRetry))
 		t.urgency, t.by = lapsing, roughly(now, need.Lapses.Add(failing))
+		if need.Asked && need.Lapses.Sub(now) > lastCall {
+			t.urgency = changed // It would otherwise wait behind every renewal, for as long as there are any.
+		}
 	case need.Renewed:
-		// After a sleep that is a whole library. Those that were given the shortest lives are the soonest missed.
-		t.urgency, t.by = lapsed, roughly(now, now.Add(need.Lifetime))
+		t.by += (need.Lifetime / 2).Milliseconds() // It was there, and is missed sooner than one that never was.
+	default:
+		t.by += need.Lifetime.Milliseconds() // What is to last for minutes must not wait behind what is to last for days.
 	}
 	if had := item.Turn(); had.Queued() && had.urgency == t.urgency {
 		t.by = min(t.by, had.by)

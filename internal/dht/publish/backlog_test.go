@@ -100,3 +100,13 @@ func TestRenewalsDoNotKeepAChangeWaitingUntilItsKeyExpires(t *testing.T) {
 		t.Error("renewals have taken every turn")
 	}
 }
+
+func TestAChangeOfWhatExpiresSoonGoesBeforeAChangeOfALibrary(t *testing.T) {
+	var q Queue[*item]
+	q.Push(epoch, &item{name: "library"}, Need{Lapses: epoch.Add(24 * time.Hour), Asked: true})
+	now := epoch.Add(waitStep)
+	q.Push(now, &item{name: "lease"}, Need{Point: 1, Lapses: now.Add(40 * time.Minute), Asked: true})
+	if next, _, _ := q.Next(now, rpc.NewUplink(0).Takes); next.name != "lease" {
+		t.Error("the library is first")
+	}
+}

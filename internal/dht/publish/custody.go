@@ -56,7 +56,7 @@ func (p *Publisher) watch(o *own, done *offer) {
 			w.signers = append(w.signers, signer{Contact: replica.Contact})
 		}
 	}
-	if done.kind == first || len(w.signers) == 0 {
+	if done.kind == first && !o.replaces || len(w.signers) == 0 {
 		return
 	}
 	if c.watched = append(c.watched[max(len(c.watched)-maxWatched+1, 0):], w); !c.patrol.Running() {
@@ -89,7 +89,7 @@ func (p *Publisher) patrol() {
 func (p *Publisher) prune() {
 	now := p.env.Now()
 	p.custody.watched = slices.DeleteFunc(p.custody.watched, func(w *watched) bool {
-		return !w.own.isSaved(now) || !w.own.matters(now) || !w.own.timer.Running()
+		return !w.own.guards(now) || !w.own.timer.Running()
 	})
 }
 

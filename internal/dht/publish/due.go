@@ -71,7 +71,7 @@ func (p *Publisher) reconsider(o *own) {
 			lookAt(p.renewal(o, o.record))
 		}
 	}
-	o.again = o.again && o.isSaved(now) && o.matters(now)
+	o.again = o.again && o.guards(now)
 
 	waits := false
 	switch {

@@ -104,6 +104,8 @@ type own struct {
 	unsure bool
 	// unwritten says that the disk was failing when the entry should have been written.
 	unwritten bool
+	// replaces says that an earlier version may have been live when the last was signed.
+	replaces bool
 	// again says that the version is saved, and is to be delivered once more.
 	again          bool
 	owed, attacked bool
@@ -141,6 +143,11 @@ func (o *own) intend(w word) {
 // matters reports whether it makes a difference to readers who holds o's version.
 func (o *own) matters(now time.Time) bool {
 	return o.record.Live(now) || o.Withdraw && now.Before(o.record.Keep().Add(network.Skew))
+}
+
+// guards reports whether o's version is saved, and readers could be misled if its holders lost it. That goes for one that has expired too, if it has ended a longer one.
+func (o *own) guards(now time.Time) bool {
+	return o.reach == saved && !o.unsure && (o.matters(now) || o.replaces && now.Before(o.record.Keep()))
 }
 
 // outdated reports whether a new version would name other addresses than the last.

@@ -275,7 +275,7 @@ func (p *Publisher) work() {
 		}
 		// It may have waited through a sleep, so what it needs is worked out afresh.
 		due, now := p.due(o), p.env.Now()
-		if o.again = o.again && o.isSaved(now) && o.matters(now); due == nothing && !o.again {
+		if o.again = o.again && o.guards(now); due == nothing && !o.again {
 			p.backlog.Done()
 			p.reconsider(o)
 			continue
