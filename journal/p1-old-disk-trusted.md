@@ -15,3 +15,7 @@ This is part of one change for P1 to P10: `publish/due.go` works out what is due
 
 **Cost.** One offer for each key after every start, within half of the upload cap: about an hour for 10,000 keys at the default. Until its turn a key is listed as not saved, though readers find it.
 A withdrawal whose holders have forgotten it, because all before it has expired, cannot be learned from anyone. A backup that is restored later than that renews the offer.
+
+**A copy that is made in the middle of a call** for once, after it has signed, still has the earlier offer, and renews that when it is restored. A run under load on real processes showed it. No fix is possible: the disk and the holders are
+the same as if the disk had failed at that moment. The caller would then have been told that the call failed, and the earlier offer must stand. `TestAnOfferStaysRenewedIfTheDiskFailsUnderTheCallThatWasToReplaceIt` and
+`TestABackupThatIsMadeDuringACallDoesNotUndoIt` are that pair, and the second is expected to fail. A node that is stopped for its backup, as the guide says, has no call in progress.

@@ -3,9 +3,11 @@
 package dht
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -209,4 +211,38 @@ func TestAnOwnerChecksOnEveryVersionThatEndsAnother(t *testing.T) {
 			members[1].expect(content(0), want...)
 		})
 	}
+}
+
+// midCall has an owner replace a renewed offer by one for once, and start again from its disk as that was when it had signed. Either the
+// disk failed at that moment and so did the call, or it was copied then and the call succeeded. It reports whether the earlier offer is renewed.
+func midCall(t *testing.T, diskFails bool) bool {
+	w := newWorld(t, 12)
+	owner, earlier, later := w.nodes[1], offerAt(0, elsewhere, 1), offerAt(0, elsewhere, 2)
+	first := owner.save(earlier)
+	later.Renew = false
+	call := owner.Publish(w.now, later)
+	for owner.drain(); len(owner.unsynced) > 0; {
+		w.step()
+	}
+	image := owner.backup()
+	if owner.full = diskFails; (owner.await(call).Err != nil) != diskFails {
+		t.Fatal("the call has not ended as it should")
+	}
+	owner.full = false
+	owner.restartOn(image)
+	w.run(time.Minute)
+	r := w.nodes[2].find(content(0))
+	return len(r.Records) == 1 && bytes.Equal(r.Records[0].Addresses()[0], first.Addresses()[0])
+}
+
+func TestAnOfferStaysRenewedIfTheDiskFailsUnderTheCallThatWasToReplaceIt(t *testing.T) {
+	t.Parallel()
+	if !midCall(t, true) {
+		t.Error("the earlier offer is gone")
+	}
+}
+
+func TestABackupThatIsMadeDuringACallDoesNotUndoIt(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "P1", midCall(t, false), "the offer that the call had replaced is renewed")
 }
