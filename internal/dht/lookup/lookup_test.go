@@ -282,6 +282,21 @@ func TestWhatIsFetchedFromAMemberThatIsCatchingUpSettlesNothing(t *testing.T) {
 	}
 }
 
+func TestAQuorumFromAroundASilentHomeDoesNotSayThatItHasNothing(t *testing.T) {
+	s := newScene()
+	serve(s.members[6:], rpctest.Silent)
+	s.members[0].Admits = func(from netip.AddrPort) bool { return from != s.us.Addr }
+	s.beyond = nil
+	for i := range keyspace.Distance(membership.HomeSize) {
+		s.beyond = append(s.beyond, s.Add(point^keyspace.Point(home.Radius+home.Radius/64*(i+1))))
+	}
+	serve(s.beyond, rpctest.Always(&wire.Answer{Replica: true}))
+	relayThrough(slices.Concat(s.listers, s.spares), s.members)
+	if r := s.look(); !r.settled || r.fetched == 0 || r.took > 5*time.Second {
+		t.Errorf("after %v settled is %t, and %d answers were fetched", r.took, r.settled, r.fetched)
+	}
+}
+
 func TestARelayGoesOnlyToMembersAndOneSourceCannotUseItUp(t *testing.T) {
 	s := newScene()
 	relay, gone, there := s.listers[0], s.members[0], s.members[1]

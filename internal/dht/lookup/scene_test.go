@@ -119,6 +119,7 @@ func (s *scene) look() (r result) {
 		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point} },
 		Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome, p.Replica = Held, true },
 		Fetched:  func(*wire.Answer) bool { r.fetched++; return false },
+		Empty:    func() bool { return r.fetched == 0 },
 		Done:     func(settled bool) { r.settled, over = settled, true },
 	})
 	r.took = s.Until(time.Minute, func() bool { return over })
