@@ -17,4 +17,7 @@ One busy member in a home that is otherwise silent for 8 s looks the same whethe
 
 **Test.** `TestOneBusyMemberHoldsOffCopiesFromFarBeyondItsHomeUntilTheDeadlineAndNoLonger` in `internal/dht/lookup`, and `TestTheLastSurvivorIsNotPassedOverForAFewLostRequests` in `internal/dht`.
 
-**Cost.** The first lookups after a collapse take up to two rounds more. A starved home of which fewer than 13 members manage to say so, and which gives no other sign, can be answered for by a far copy after 8 s. Members of other zones still get three tries.
+**Cost.** The first lookups after a collapse take up to two rounds more. Members of other zones still get three tries.
+
+**What is left.** Ten busy members in the home itself now hold far copies off too, which the brief's Sybils manage in one home of 40. With fewer, and no other sign of overload, a far copy is returned after 8 s, and may be an older version.
+The page then counts as unsure, so it is neither "not found" nor passed off as whole. `TestCopiesFromFarBeyondAHomeSettleNothingWhileAQuarterOfItIsBusy` is expected to fail.

@@ -542,8 +542,8 @@ func TestCopiesFromFarBeyondAHomeSettleNothingWhileItIsOverloaded(t *testing.T) 
 	}
 }
 
-// Overload is to cost time, and never a right answer. These members are there, and may have a newer version than any far copy.
-func TestCopiesFromFarBeyondAHomeSettleNothingWhileHalfOfItIsBusy(t *testing.T) {
+// lookPastBusy makes a lookup in a home of which so many are busy. All others near it are silent.
+func lookPastBusy(busy int) result {
 	s := newScene()
 	serve(s.members, rpctest.Silent)
 	for _, n := range s.beyond {
@@ -551,12 +551,24 @@ func TestCopiesFromFarBeyondAHomeSettleNothingWhileHalfOfItIsBusy(t *testing.T) 
 			n.Serve = rpctest.Silent
 		}
 	}
-	serve(s.members[:len(s.members)/2], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
-	r := s.look()
-	if r.settled && r.took < lastPhaseEnd {
-		t.Errorf("it settled after only %v", r.took)
+	serve(s.members[:busy], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
+	return s.look()
+}
+
+// Overload is to cost time, and never a right answer. These members are there, and may have a newer version than any far copy.
+func TestCopiesFromFarBeyondAHomeSettleNothingWhileHalfOfItIsBusy(t *testing.T) {
+	if r := lookPastBusy(membership.HomeSize / 2); r.settled {
+		t.Errorf("it settled after %v", r.took)
 	}
-	knownbug.Shows(t, "K9", r.settled, "the lookup settles without a word from the home, though half of its members say that they are busy")
+}
+
+// So many may just as well be the Sybils of a home that has died, and must then not hide the key.
+func TestCopiesFromFarBeyondAHomeSettleNothingWhileAQuarterOfItIsBusy(t *testing.T) {
+	r := lookPastBusy(membership.HomeSize / 4)
+	if r.settled && (r.took < lastPhaseEnd || !r.Unsure()) {
+		t.Errorf("it settled after %v, and unsure is %t", r.took, r.Unsure())
+	}
+	knownbug.Shows(t, "K9", r.settled, "the lookup goes by far copies, though a quarter of the home say that they are busy")
 }
 
 // It may be honest and serve the next request, or a liar who would hide the key for ever.
