@@ -249,28 +249,41 @@ func (c *creditor) review(d *debt) (over bool) {
 	return d.fruitless >= tries && (!c.env.Now().Before(c.until) || !d.answered && !c.newcomer() || c.env.Since(d.believed) >= usualDoubt)
 }
 
+// compare has a session with the holder. Any liar can draw one out, so where that can be helped it is only about what has been named.
 func (c *creditor) compare(d *debt, then func()) {
-	if !d.shared.vague && len(d.shared.named) == 0 {
+	shared := &d.shared
+	shared.vague = shared.vague && (len(shared.named) == 0 || c.env.Now().Before(c.until))
+	switch {
+	case shared.vague:
+		c.reconcile(d.with, true, func(o Outcome) {
+			if o.Answered {
+				c.heard(d, o.News > 0 || len(o.Withheld) > 0)
+			}
+			if through := o.Answered && !o.cutShort(); through {
+				d.compared = o.Radius
+				d.endShared(o.Withheld)
+			} else if len(o.Withheld) > 0 {
+				shared.named = o.Withheld
+			}
+			then()
+		})
+	case len(shared.named) > 0:
+		s := c.newSession(d.with, 0, false)
+		s.Only(shared.named)
+		c.drive(d.with, s, func(o Outcome) {
+			if o.Whole() && !shared.vague {
+				d.endShared(nil)
+			}
+			then()
+		})
+	default:
 		then()
-		return
 	}
-	c.reconcile(d.with, true, func(o Outcome) {
-		if o.Answered {
-			c.takeShared(d, o)
-		}
-		then()
-	})
 }
 
-func (c *creditor) takeShared(d *debt, o Outcome) {
-	c.heard(d, o.News > 0 || len(o.Withheld) > 0)
-	if !o.cutShort() || len(o.Withheld) > 0 {
-		d.shared.named = o.Withheld
-	}
-	if d.shared.vague && !o.cutShort() {
-		// Its radius may have shrunk since it was last called.
-		d.shared.vague, d.strays.vague, d.rest, d.compared = false, true, wire.Everything, o.Radius
-	}
+// endShared leaves only the given versions of what is shared. The holder's radius may have shrunk since it was last called.
+func (d *debt) endShared(named []wire.Listing) {
+	d.shared, d.strays.vague, d.rest = claim{named: named}, true, wire.Everything
 }
 
 // askForStrays goes through the holder's strays for as long as the peer has most of them. Once enough have been named that

@@ -235,6 +235,36 @@ func TestOneLiarDoesNotLeaveANewcomerUnsureAmongSettledNeighbours(t *testing.T) 
 	}
 }
 
+func TestALiarWhoNamesWhatItWillNotSendCostsLittle(t *testing.T) {
+	s := newScene(10)
+	others, liar, h := s.settle(s.nodes[2:]), s.nodes[1], s.start(s.nodes[0])
+	s.library(2000, append(others, h)...)
+	liar.Serve = func(q *rpc.Inquiry) {
+		compare, ok := q.Body.(*wire.Compare)
+		if !ok {
+			q.Refuse(wire.Busy)
+			return
+		}
+		view := storage.View{Store: h.server.Store, Ours: rpctest.Anywhere, Theirs: rpctest.Anywhere, Salt: 1}
+		reply := &wire.Compared{CaughtUp: true, Radius: keyspace.Everywhere, Parts: view.Split(compare.Scope.Span, compare.Parts)}
+		if compare.Naming {
+			reply.Listed = []wire.Listing{{Place: compare.Scope.First, Seq: 1}}
+		}
+		q.Reply(reply)
+	}
+	s.Advance(time.Minute)
+	asked, serve := 0, liar.Serve
+	liar.Serve = func(q *rpc.Inquiry) {
+		if q.Sender == h.Key {
+			asked++
+		}
+		serve(q)
+	}
+	if s.Advance(5 * time.Minute); asked == 0 || asked > 600 {
+		t.Errorf("in five minutes it was sent %d requests", asked)
+	}
+}
+
 func TestOneLiarLeavesAHomeThatHasRestartedUnsureOnlyBriefly(t *testing.T) {
 	for name, limit := range map[string]time.Duration{"is busy": 20 * time.Second, "says that it owes": 20 * time.Second, "names a version": 65 * time.Second} {
 		s := newScene(10)
