@@ -234,15 +234,12 @@ func TestAReaderThatIsBlockedFromTheOnlyHonestSurvivorIsNotMisled(t *testing.T) 
 	knownbug.Shows(t, "R12", slices.Contains(r.Records, old), "the lookup returned the version before the saved one")
 }
 
-// newcomersFind has six peers join in turn, and returns what each is given in its first lookup, which it makes once it has its list.
-func (d desert) newcomersFind() (found []record.Record, allTimedOut bool) {
+// newcomersFind has six peers join in turn, and returns what each is given in its first lookup, which it makes so long after it has started.
+func (d desert) newcomersFind(after time.Duration) (found []record.Record, allTimedOut bool) {
 	allTimedOut = true
 	for range 6 {
 		newcomer := d.add().startWith(d.survivor.contact, d.sybils[0].contact)
-		d.run(8 * time.Second)
-		if !newcomer.roll.Knows(newcomer.contact.Position) {
-			d.Fatal("it has no list yet")
-		}
+		d.run(after)
 		r := newcomer.find(content(0))
 		found, allTimedOut = append(found, r.Records...), allTimedOut && errors.Is(r.Err, ErrTimedOut)
 		newcomer.kill()
@@ -259,8 +256,11 @@ func TestNewcomersDoNotTakeSlowMembersForDead(t *testing.T) {
 	for _, n := range d.doomed {
 		n.delay = 10 * time.Second
 	}
-	if found, _ := d.newcomersFind(); slices.Contains(found, d.saved) {
-		t.Error("one was given the version before the saved one")
+	// They may have no list at first, and have one later.
+	for _, after := range []time.Duration{2 * time.Second, 8 * time.Second} {
+		if found, _ := d.newcomersFind(after); slices.Contains(found, d.saved) {
+			t.Errorf("after %v one was given the version before the saved one", after)
+		}
 	}
 }
 
@@ -303,7 +303,7 @@ func TestNewcomersFindTheLastSurvivorsRecordAtOnce(t *testing.T) {
 	d := newDesert(t)
 	kill(d.doomed)
 	d.run(time.Minute)
-	_, allTimedOut := d.newcomersFind()
+	_, allTimedOut := d.newcomersFind(8 * time.Second)
 	knownbug.Shows(t, "K9", allTimedOut, "for a minute, every lookup of a record whose signer is up timed out")
 }
 
