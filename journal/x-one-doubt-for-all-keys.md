@@ -14,6 +14,8 @@ The fixes of [K1](k1-stranded-copies.md) and [K4](k4-serving-before-catching-up.
 
 A second cause was in [K9's fix](k9-polls-after-a-collapse.md). A member that was catching up said that it had something under a key even if that was a withdrawal, or what the reader had already. In a home that had mostly left, each newcomer made lookups time out.
 
+A third was older. Members that were resumed after a pause took its backlog for an overload, and warned their neighbours, who believed that for a minute. If many members left in that time, those neighbours took them for slow, and timed out.
+
 **Fix.** `replication/creditor.go` replaces the rules about holders who are busy, silent or back again with one: **a holder has to name what it has.**
 
 - A call can ask for the versions that are owed, 48 at a time. A neighbour that refuses a `Pull` is asked for those in that span. The member is unsure of the keys of those that it lacks, for up to 10 minutes, and silence does not end that.
@@ -22,10 +24,11 @@ A second cause was in [K9's fix](k9-polls-after-a-collapse.md). A member that wa
 - A member that missed the roll call is called again, and so is one whose radius has shrunk since, or that offers what the member lacks. A holder that has just restarted says that it may owe.
 - A newcomer that lacks much notes on its disk until when it is one, so a restart does not cut its wait short.
 - A member that is catching up speaks only of live records that the reader has not named.
+- A member warns of no overload in the 15 s after a pause, unless it has just had another.
 
 Keeping acknowledgements on disk lost on paper. It mends only a restart, and a home may have lost its own disks meanwhile. Asking the member what it has is right in both cases.
 
-**Tests.** `replication/creditor_test.go`, `TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted` and `TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole`.
+**Tests.** `replication/creditor_test.go`, `TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted`, `TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole` and `TestMembersThatAreBackFromOnePauseWarnOfNoOverload`.
 
 **Cost.** A flag in `Compare`, and two flags and a list in `Compared`, and one entry on disk, all of which the release before ignores. Each member that catches up reads 22 bytes for each copy that it is owed. Members who miss a roll call get three more calls, and from a newcomer in a new home about eight.
 If the only holder leaves for good in the middle of a hand-over, its newcomers time out on absent keys for the rest of their first 10 minutes.

@@ -356,6 +356,7 @@ func (p *Peer) setClock(now time.Time) {
 	if p.env.MoveTo(now); away > pausedAfter {
 		p.watch.heard = now
 		p.cache.Clear()
+		p.warner.Woke()
 		p.nat.ClockJumped()
 		p.comeBack(away)
 	} else if away > p.ep.Backlog() {

@@ -166,3 +166,26 @@ func TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted(t *testing
 		n.expect(content(100))
 	}
 }
+
+func TestMembersThatAreBackFromOnePauseWarnOfNoOverload(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	other, paused := w.nodes[0], w.nodes[8:]
+	pause := func() {
+		for _, n := range paused {
+			n.paused = true
+		}
+		w.run(9 * time.Second)
+		for _, n := range paused {
+			n.ReceiveLate(n.clock(), 9*time.Second, other.contact.Addr, nil)
+			n.resume()
+		}
+		w.run(20 * time.Second)
+	}
+	if pause(); other.ep.Warnings.Some(other.clock()) {
+		t.Error("they are taken for overloaded after one pause")
+	}
+	if pause(); !other.ep.Warnings.Some(other.clock()) {
+		t.Error("they have not warned after a second")
+	}
+}

@@ -18,12 +18,24 @@ type Warner struct {
 	// Deaf reports whether nothing has reached the peer for a while. A flood may be filling its link, and it can still send.
 	Deaf func() bool
 
-	warned time.Time
+	// woke is when the peer was last back from a pause. It warns nobody until quiet.
+	warned, woke, quiet time.Time
+}
+
+// recovery is how long the backlog that a pause has left passes for an overload.
+const recovery = 15 * time.Second
+
+// Woke takes the end of a pause. A single one is over by the time that the peer could warn of it, and neighbours believe a warning for a minute.
+func (w *Warner) Woke() {
+	if w.quiet = w.Env.Now(); w.Env.Since(w.woke) > rpc.WarningGap {
+		w.quiet = w.quiet.Add(recovery)
+	}
+	w.woke = w.Env.Now()
 }
 
 // Review warns the closest members, if the peer is behind with its reading or deaf, and has not said so lately.
 func (w *Warner) Review() {
-	if w.Endpoint.Overload() != rpc.Processor && !w.Deaf() || w.Env.Since(w.warned) < rpc.WarningGap {
+	if w.Endpoint.Overload() != rpc.Processor && !w.Deaf() || w.Env.Since(w.warned) < rpc.WarningGap || w.Env.Now().Before(w.quiet) {
 		return
 	}
 	if _, listed := w.Members.Get(w.Env.Self.Position); !listed {
