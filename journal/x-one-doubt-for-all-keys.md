@@ -16,6 +16,8 @@ A second cause was in [K9's fix](k9-polls-after-a-collapse.md). A member that wa
 
 A third was older. Members that were resumed after a pause took its backlog for an overload, and warned their neighbours, who believed that for a minute. If many members left in that time, those neighbours took them for slow, and timed out.
 
+And after all members had restarted, each began to offer its own records again, to homes that signed nothing yet. Those offers filled every upload cap with retries, and catching up waited behind them.
+
 **Fix.** `replication/creditor.go` replaces the rules about holders who are busy, silent or back again with one: **a holder has to name what it has.**
 
 - A call can ask for the versions that are owed, 48 at a time. A neighbour that refuses a `Pull` is asked for those in that span. The member is unsure of the keys of those that it lacks, for up to 10 minutes, and silence does not end that.
@@ -25,10 +27,11 @@ A third was older. Members that were resumed after a pause took its backlog for 
 - A newcomer that lacks much notes on its disk until when it is one, so a restart does not cut its wait short.
 - A member that is catching up speaks only of live records that the reader has not named.
 - A member warns of no overload in the 15 s after a pause, unless it has just had another.
+- While a member catches up, for 20 s at most, its backlog of publishes goes one at a time.
 
 Keeping acknowledgements on disk lost on paper. It mends only a restart, and a home may have lost its own disks meanwhile. Asking the member what it has is right in both cases.
 
-**Tests.** `replication/creditor_test.go`, `TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted`, `TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole` and `TestMembersThatAreBackFromOnePauseWarnOfNoOverload`.
+**Tests.** `replication/creditor_test.go`, `TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted`, `TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole`, `TestMembersThatAreBackFromOnePauseWarnOfNoOverload` and `TestAnOwnerThatIsCatchingUpOffersOneRecordAtATime`.
 
 **Cost.** A flag in `Compare`, and two flags and a list in `Compared`, and one entry on disk, all of which the release before ignores. Each member that catches up reads 22 bytes for each copy that it is owed. Members who miss a roll call get three more calls, and from a newcomer in a new home about eight.
 If the only holder leaves for good in the middle of a hand-over, its newcomers time out on absent keys for the rest of their first 10 minutes.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 func TestAFounderThatHasLostItsStoreAsksBackThoseWhoCallOnIt(t *testing.T) {
@@ -187,5 +189,37 @@ func TestMembersThatAreBackFromOnePauseWarnOfNoOverload(t *testing.T) {
 	}
 	if pause(); !other.ep.Warnings.Some(other.clock()) {
 		t.Error("they have not warned after a second")
+	}
+}
+
+func TestAnOwnerThatIsCatchingUpOffersOneRecordAtATime(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	for i := range 40 {
+		owner.save(renewed(i))
+	}
+	// After an outage its holders are catching up too, and its offers stay in progress.
+	w.repeat(10*time.Millisecond, func() {
+		for _, n := range w.nodes {
+			n.repairer.FallBehind()
+		}
+	})
+	tap, offered := w.wiretap(), map[record.Key]bool{}
+	w.tap = func(from *node, d Datagram) bool {
+		if _, p := tap.open(from, d); p != nil && from == owner {
+			if store, ok := p.Body.(*wire.Store); ok {
+				offered[store.Record.Key()] = true
+			}
+		}
+		return true
+	}
+	owner.stop()
+	owner.start()
+	if w.run(10 * time.Second); len(offered) != 1 {
+		t.Errorf("it has offered %d records", len(offered))
+	}
+	if w.run(15 * time.Second); len(offered) < 2 {
+		t.Error("it is still holding its records back")
 	}
 }

@@ -64,6 +64,8 @@ type Needs struct {
 	Introduced func() bool
 	// Young reports whether the peer's lists are too new to be relied on alone.
 	Young func() bool
+	// CatchingUp reports whether the peer has just started or come back, is no client, and has not caught up yet.
+	CatchingUp func() bool
 	// Alone reports whether the peer is the first of its network, and nobody has joined it yet.
 	Alone func() bool
 	// Newborn says that the peer has never run before.
@@ -253,6 +255,10 @@ func (p *Publisher) ownedUnder(key record.Key) *own {
 // holdsBack reports whether the backlog had better wait. With young lists a publish asks dozens
 // of peers the way, and under strain it is likely to fail. While lookups need the cap, its time would run out in the queue.
 func (p *Publisher) holdsBack() bool {
+	// The holders may have been away with us. They then sign nothing, and need their uplinks to catch up.
+	if p.backlog.running > 0 && p.CatchingUp() {
+		return true
+	}
 	if ep := p.Finder.Endpoint; ep.Strained() {
 		return p.backlog.running > 0 || ep.Defers()
 	}

@@ -57,7 +57,7 @@ func sceneOn(net *rpctest.Network, members int, others ...func(*rpctest.Network,
 		Finder: lookup.Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: routing.NewTable(us.Env, m, book)}, Journal: journal,
 		Mark:      func(_ []record.Record, then func(error)) { journal.WhenDurable(journal.Written(), then) },
 		Addresses: func() []netip.AddrPort { return []netip.AddrPort{us.Addr} }, Introduced: book.Introduced, TimedOut: func() error { return errSilence },
-		Alone: no, Young: no, AddressInDoubt: no, Member: m.ContactAt, Disown: func(record.Key) {}, Heard: us.Env.Now,
+		Alone: no, Young: no, CatchingUp: no, AddressInDoubt: no, Member: m.ContactAt, Disown: func(record.Key) {}, Heard: us.Env.Now,
 		ClockAhead: func() time.Duration { return 0 }, Seen: func(record.Key) uint64 { return 0 },
 	})
 	net.Every(20*time.Millisecond, net.Rand, func() {
