@@ -12,6 +12,7 @@ Most newcomers waited for it only as for any busy neighbour, which is now 15 s.
 **Fix.** A newcomer waits a minute for a member that has said "busy" to its call, or whose session has not ended, and longer once that has [named what it has](x-one-doubt-for-all-keys.md).
 That alone left 2 lookups in 1,070. Three more gaps were found by reading, and closed. A holder that dropped the call was not called again. One that had missed any earlier request was not called at all.
 And one whose radius shrank between the call and the session showed the copies in between in neither.
+At the least upload cap a holder can go minutes without serving a call. So a newcomer waits for as long as one says "busy" that it joined through, or that has said that it owes.
 
 **Tests.** `TestNewcomersWaitForAHolderThatWasTooBusyToSayWhatItOwes`, `TestNewcomersWaitForAHolderThatDropsHalfOfItsRequests` and `TestANewcomerIsUnsureThoughAHolderHasMissedItsRollCall`. The tester's script passes.
 

@@ -127,7 +127,7 @@ func (c *creditor) open(this *round, outvoted bool) {
 		if call.clear && compared >= call.sharing {
 			continue
 		}
-		if d := c.owe(call.with, call.answered); d != nil {
+		if d := c.owe(call.with, call.answered || c.leansOn(call.with)); d != nil {
 			d.compared, d.owing = compared, call.owing
 		}
 	}
@@ -188,6 +188,12 @@ func (c *creditor) newFor() time.Duration {
 }
 
 func (c *creditor) newcomer() bool { return c.newFor() > 0 }
+
+// leansOn reports whether the peer has just joined through a member. If it and many others have, that one is the
+// likeliest to hold their keys, and may be too overloaded by them to say so for minutes.
+func (c *creditor) leansOn(member wire.Contact) bool {
+	return c.newcomer() && slices.Contains(c.Elders(), member.Position)
+}
 
 // grace is how long a holder has to name something. One that hands over to a whole home of newcomers is overloaded by them.
 func (c *creditor) grace() time.Duration {
@@ -302,7 +308,7 @@ func (c *creditor) askForStrays(d *debt, then func()) {
 		switch {
 		case reply == nil || began != d.began: // A later round asks about all strays again.
 		case busy(reply):
-			c.heard(d, false)
+			c.heard(d, c.leansOn(d.with) || d.owing && c.newcomer())
 		case !ok:
 			d.strays = claim{}
 		case c.takeStrays(d, span, compared):

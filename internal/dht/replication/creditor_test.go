@@ -148,6 +148,22 @@ func TestNewcomersWaitForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
 	w.expectEnd(t)
 }
 
+func TestNewcomersWaitForTheHolderThatTheyHaveOverloadedByJoiningThroughIt(t *testing.T) {
+	w := newWave()
+	for _, h := range w.newcomers {
+		h.Elders = func() []keyspace.Point { return []keyspace.Point{w.old.Position} }
+	}
+	serve := w.old.Serve
+	w.old.Serve = func(q *rpc.Inquiry) {
+		if w.Rand.IntN(3) == 0 {
+			q.Refuse(wire.Busy)
+		}
+	}
+	w.expectNoDenial(t, 3*time.Minute)
+	w.old.Serve = serve
+	w.expectEnd(t)
+}
+
 func TestNewcomersWaitForAHolderThatDropsHalfOfItsRequests(t *testing.T) {
 	w := newWave()
 	serve := w.old.Serve
