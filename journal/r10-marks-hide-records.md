@@ -23,7 +23,8 @@ The record follows the 16 bytes of the mark's value, and earlier releases ignore
 in its stream of writes, and the answers come before those are reported durable. A fold that cannot be written fails like any other write, and is put off while the disk is low.
 
 The floors stay in the log, so the archive can only ever show more. Folds are numbered and pages have checksums: an archive that is missing, damaged or older than the log gives no answer, and the floor then holds.
-So does a floor that an earlier release has made. Such a release ignores the file, and still has the floors.
+So does a floor that an earlier release has made. Such a release ignores the file and goes by the floors, which it now has from 50,000 marks on. It makes no mark for a record exactly at a floor, so a tester got a rollback by going back and upgrading again.
+Each frame of the log therefore ends with an empty entry once there is an archive, and the archive is dropped if the last frame lacks it. An earlier release that has written nothing at all would go unnoticed.
 
 A tester broke the first form of this twice, on real processes. A fold spared only the marks last used, so a busy reader dropped records between the pages of one call. Each later look at a record now asks the archive too.
 And a fold that met a full disk erased its marks all the same.

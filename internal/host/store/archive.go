@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,6 +70,26 @@ func (s *Store) Answer(entries []dht.Entry) (answers []disk.Answer) {
 func inArchive(e dht.Entry) bool { return e.Shelf == disk.Archive }
 
 func (s *Store) archivePath() string { return filepath.Join(filepath.Dir(s.path), archiveName) }
+
+// sealed ends a frame's entries with one that stores nothing. It shows that the frame is by a release that keeps the archive.
+func (s *Store) sealed(entries []dht.Entry) []dht.Entry {
+	if !s.archived {
+		return entries
+	}
+	return append(slices.Clip(entries), dht.Entry{Shelf: disk.Archive})
+}
+
+// checkSeal removes the archive if an earlier release has written to the log last. That takes a floor for the mark
+// of a record with the same number, so it may have returned versions that neither the log nor the archive names.
+func (s *Store) checkSeal() error {
+	sealed := false
+	_, err := scan(io.NewSectionReader(s.file, 0, s.head.end), func(_ uint32, w write) { sealed = w.shelf == uint8(disk.Archive) })
+	if err != nil || sealed {
+		return err
+	}
+	s.archived = false
+	return os.Remove(s.archivePath())
+}
 
 // fold adds to the archive, and may be tried again if it fails. An archive that is missing or has missed a fold is begun anew.
 func (s *Store) fold(f disk.Fold) error {
