@@ -35,6 +35,7 @@ Two other ways lost on paper. Packing marks into 8 bytes of memory would only ha
 `TestANodeThatHasSeenMoreThanItHasMemoryForStillFindsOlderRecords` has real sockets and files. No power cut was tried on the new file.
 
 **Cost.** Memory now has 50,000 marks, which pays for [more room in the store](k12-declined-updates.md). Beyond those, 20 to 40 bytes of disk for each, up to 256 MiB, and one read for each record under a floor. Every 3,125 new marks rewrite up to as many pages, and other writes wait for that, which on a slow card may take seconds.
+If the disk fills up just then, lookups that need a new mark fail until there is room, where the log's reserve would have served them a little longer.
 
 **What is left.** Where marks are really lost, with the file or beyond about 13 million in two days, the floor hides records as before until they are renewed. The reader's disk is then the same whether it had seen a newer version or none,
 and the first forbids the record. `TestAFloorStandsInForMarksThatAreLost` runs both histories.
