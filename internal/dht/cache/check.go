@@ -27,10 +27,13 @@ type check struct {
 	claims []record.Version
 	// answered says that enough of them have, and over that the time for more is up.
 	answered, over bool
+	// optional says that the question was which caused it, and bytes is the size of the answers.
+	optional bool
+	bytes    int
 }
 
-func newCheck(key record.Key) *check {
-	return &check{key: key, shown: map[record.Tag]record.Record{}}
+func newCheck(cause *wire.Get) *check {
+	return &check{key: cause.Cached, optional: cause.Optional, shown: map[record.Tag]record.Record{}}
 }
 
 // covers reports whether c will show if the holders have anything newer than v.
@@ -135,6 +138,7 @@ func (c *check) heard(a *wire.Answer, verify func(record.Record) error) bool {
 	newer := func(v record.Version) bool {
 		return slices.ContainsFunc(c.about, func(have record.Version) bool { return have.Owner == v.Owner && have.Seq < v.Seq })
 	}
+	c.bytes += a.Size()
 	var shown []record.Tag
 	for _, r := range a.Records {
 		if r.Key() != c.key || !newer(r.Version()) || verify(r) != nil {

@@ -1,11 +1,13 @@
 package cache
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/record"
@@ -126,5 +128,113 @@ func TestARecordThatIsRenewedInTimeIsNeverMissingFromTheCaches(t *testing.T) {
 		if missing > 0 || s.declined == 0 {
 			t.Errorf("beside %d others it is missing from %d of %d answers, and the holders declined %d Gets", others, missing, len(answers), s.declined)
 		}
+	}
+}
+
+// flicker has n new owners keep replacing records that are about to expire. It returns what signs the next of an owner's.
+func (s *scene) flicker(n, addresses int) (next map[record.Tag]func() record.Record) {
+	next = map[record.Tag]func() record.Record{}
+	for _, owner := range s.Scatter(n, rpctest.Anywhere) {
+		sign := func() record.Record {
+			d := record.Draft{Key: key, Owner: owner.Key, Seq: record.SeqAt(s.Now()), Expires: s.Now().Add(2 * time.Second), Keep: s.Now().Add(time.Hour)}
+			for i := range addresses {
+				d.Addresses = append(d.Addresses, bytes.Repeat([]byte{byte(i)}, 75))
+			}
+			r, err := d.Sign(owner.Env.Network, owner.Env.Keys)
+			if err != nil {
+				panic(err)
+			}
+			return r
+		}
+		next[record.TagOf(owner.Key)] = sign
+		s.Every(time.Second, s.Rand, func() { s.fill(s.store, sign()) })
+	}
+	s.Advance(2 * time.Second)
+	return next
+}
+
+// expectAll fails unless nearly all answers have all of the records.
+func expectAll(t *testing.T, answers []query.Answer, records []record.Record) {
+	t.Helper()
+	failed := 0
+	for _, a := range answers {
+		if slices.ContainsFunc(records, func(r record.Record) bool { return !slices.Contains(a.Records, r) }) {
+			failed++
+		}
+	}
+	if failed > len(answers)/100 {
+		t.Errorf("%d of %d answers lack a lasting record", failed, len(answers))
+	}
+}
+
+// As holders the liars show one newer record and claim more, and as caches they answer no follow-ups.
+func TestLiarsWhoSpoilTheChecksOfTheirOwnRecordsHideNoOthers(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	_, lasting := s.provide(5)
+	brief := s.flicker(10, 3)
+	for i := 0; i < size; i += 5 {
+		honest := s.peers[i].Serve
+		s.peers[i].Serve = func(q *rpc.Inquiry) {
+			get, ok := q.Body.(*wire.Get)
+			if !ok || get.Limit > 0 {
+				honest(q)
+				return
+			}
+			a := &wire.Answer{Replica: true}
+			for _, have := range get.Have {
+				if sign := brief[have.Owner]; sign != nil && a.Records == nil {
+					a.Records = []record.Record{sign()}
+				} else if sign != nil {
+					a.Others = append(a.Others, record.Version{Owner: have.Owner, Seq: record.SeqAt(s.Now().Add(time.Minute))})
+				}
+			}
+			if !get.ToCache() {
+				q.Reply(a)
+			}
+		}
+	}
+	s.crowd(100, 5*time.Second)
+	began := s.Now()
+	expectAll(t, s.crowd(100, 5*time.Second), lasting)
+	if late := s.Since(began) - 5*time.Second; late > 5*time.Second {
+		t.Errorf("the last answer took %v", late)
+	}
+}
+
+func TestLongRecordsThatAreAlwaysAboutToExpireDoNotSwampTheHolders(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	_, lasting := s.provide(5)
+	s.flicker(14, 8)
+	sent := func() (bytes uint64) {
+		for _, holder := range s.peers[:membership.HomeSize] {
+			bytes += holder.Endpoint.Counters.Sent[wire.ForLookup].Bytes
+		}
+		return bytes / membership.HomeSize
+	}
+	s.crowd(80, 10*time.Second)
+	began, before := s.Now(), sent()
+	expectAll(t, s.crowd(80, 10*time.Second), lasting)
+	if rate := float64(sent()-before) / s.Since(began).Seconds(); rate > 70_000 {
+		t.Errorf("each holder sends %.0f bytes a second, of the 100,000 that it usually may", rate)
+	}
+}
+
+// The owner has renewed its record, and no cache can find that out.
+func TestAnOwnerWhoseRenewalCannotBeCheckedIsNotPassedOffAsGone(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	_, lasting := s.provide(3)
+	owner := s.Add(0)
+	s.fill(s.store, owner.Sign(key, time.Hour-12*time.Second))
+	s.crowd(100, 5*time.Second)
+	s.fill(s.store, owner.Sign(key, 0))
+	for _, holder := range s.peers[:2*membership.HomeSize] {
+		holder.Serve = rpctest.Silent
+	}
+	s.Advance(8 * time.Second)
+	if a := s.readFromCaches(s.peers[size-1]); len(a.Records) < len(lasting) || len(a.Records) == len(lasting) && a.Next.After == 0 {
+		t.Errorf("%d records came, and the cursor is %v (%v)", len(a.Records), a.Next, a.Err)
 	}
 }

@@ -23,8 +23,8 @@ const (
 	maxWaiting, waitingEach = 256, 4
 	// A question causes at most maxChecks in a row. It takes more than one only if the newer records do not fit in the holders' answers.
 	maxChecks = 3
-	// Optional questions about a key cause one check in optionalGap, after a burst.
-	optionalGap, optionalBurst = time.Second, 8
+	// Optional questions about a key cause one check in optionalGap, after a burst. One whose answers take more than optionalBytes counts as several.
+	optionalGap, optionalBurst, optionalBytes = time.Second, 8, 500
 	// After a check that has failed, that key has none for so long. Its holders may be overloaded, and every reader would cause another.
 	checkPause = 2 * time.Second
 	// maxKnown is how many owners are remembered, at least, and maxPaced how many keys.
@@ -121,9 +121,11 @@ func (o *owners) latest(f fact) fact {
 func (o *owners) serve(q *rpc.Inquiry, get *wire.Get) {
 	have := lowestOfEach(get.Have)
 	w := &waiter{q, get, have, make([]record.Record, len(have)), make([]*check, len(have)), 1}
-	next, ahead := newCheck(get.Cached), q.Clock.Sub(o.env.Now())
+	next, ahead := newCheck(get), q.Clock.Sub(o.env.Now())
 	for i, have := range w.have {
-		if f, ok := o.known.Get(name{get.Cached, have.Owner}); ok && o.env.Since(f.asOf) <= f.lasts(ahead) && f.seq <= have.Seq {
+		// Only optional questions have holders asked more often than a page is filled, since those are paced.
+		f, ok := o.known.Get(name{get.Cached, have.Owner})
+		if age := o.env.Since(f.asOf); ok && age <= maxAge && (!get.Optional || age <= f.lasts(ahead)) && f.seq <= have.Seq {
 			w.known[i] = f.newest
 		} else if j := slices.IndexFunc(o.checks, func(c *check) bool { return c.covers(get.Cached, have) }); j >= 0 {
 			w.checks[i] = o.checks[j]
@@ -185,11 +187,14 @@ func (o *owners) end(c *check, known *recent.Map[name, fact], began time.Time) {
 			learn(known, name{c.key, have.Owner}, f)
 		}
 	}
+	p, _ := o.paces.Get(c.key)
 	if !c.answered {
-		p, _ := o.paces.Get(c.key)
 		p.failed = o.env.Now()
-		o.paces.Put(c.key, p)
 	}
+	if c.optional {
+		p.optional.Spend(o.env.Now(), optionalGap*time.Duration(max(c.bytes-optionalBytes, 0))/optionalBytes)
+	}
+	o.paces.Put(c.key, p)
 	c.over, o.checks = true, slices.DeleteFunc(o.checks, func(other *check) bool { return other == c })
 	ready := slices.DeleteFunc(slices.Clone(o.waiting), func(w *waiter) bool { return !w.ready() })
 	o.waiting = slices.DeleteFunc(o.waiting, (*waiter).ready)
@@ -201,7 +206,7 @@ func (o *owners) end(c *check, known *recent.Map[name, fact], began time.Time) {
 // resume answers w, or asks again for the records that its checks had no room for. We pass on no holder's
 // unproven claim, since the reader would hold it against us if it were false.
 func (o *owners) resume(w *waiter) {
-	next := newCheck(w.get.Cached)
+	next := newCheck(w.get)
 	for i, c := range w.checks {
 		switch owner := w.have[i].Owner; {
 		case c == nil:

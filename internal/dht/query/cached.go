@@ -164,7 +164,13 @@ func (g *Reading) heardGroup() bool {
 			mute++
 		}
 	}
-	return mute <= fewMute || mute < tooMany && len(g.tally.witnesses)-mute >= lookup.Quorum
+	return g.tally.speakForGroup(len(g.tally.witnesses) - mute)
+}
+
+// speakForGroup reports whether so many caches are enough for an honest one to be among them.
+func (t *tally) speakForGroup(heard int) bool {
+	mute := len(t.witnesses) - heard
+	return mute <= fewMute || mute < tooMany && heard >= lookup.Quorum
 }
 
 // stuck reports whether a group has left so much open that its page is of no use. A later page may end early.
@@ -225,10 +231,15 @@ func (g *Reading) startOver(cached bool) {
 	}
 }
 
-// mayBeRenewed reports whether the caches list a version of o's that expires by the given time, and have yet to be
-// asked for a newer one. A page is up to half a minute old, so an expiry on it does not say that the owner has gone.
-func (t *tally) mayBeRenewed(o *owner, by time.Time) bool {
-	return t.cached && !o.best.IsZero() && !o.best.Live(by) && !o.best.Withdrawn() && o.rechecked != o.seq() && len(o.places) > 0 && !o.fringe(t.voters())
+// lapses reports whether the caches list a version of o's that expires by the given time.
+// A page is up to half a minute old, so an expiry on it does not say that the owner has gone.
+func (t *tally) lapses(o *owner, by time.Time) bool {
+	return t.cached && !o.best.IsZero() && !o.best.Live(by) && !o.best.Withdrawn() && len(o.places) > 0 && !o.fringe(t.voters())
+}
+
+// mayBeRenewed reports whether such a version has expired, and too few caches have said that it was the last.
+func (t *tally) mayBeRenewed(o *owner, now time.Time) bool {
+	return t.lapses(o, now) && (o.rechecked != o.seq() || !t.speakForGroup(o.unrenewed))
 }
 
 // caches counts the witnesses that have the page, that are fetching it, and that have not been asked for it enough to do so.

@@ -46,7 +46,7 @@ func (g *Reading) draft() draft {
 func (g *Reading) conclude(d draft) {
 	g.following.Close()
 	g.env.Stop(&g.pause)
-	unsure := d.next == 0 && g.unsure(d.versions)
+	unsure := d.next == 0 && (d.unchecked || g.unsure(d.versions))
 	if unsure && g.tally.fill && len(d.versions) == 0 {
 		g.finish(Answer{Err: errUnsure})
 		return

@@ -32,6 +32,9 @@ type followUp struct {
 	owners []*owner
 	// last says that no ordinary round comes after its own, and rollCall that it is part of that.
 	last, rollCall bool
+	// recheck says that it asks a cache whether records have been renewed. Any owner can have that asked
+	// all the time, so the cache may decline, and silence is not held against it.
+	recheck bool
 }
 
 func (f *followUp) about(tag record.Tag) bool {
@@ -41,8 +44,8 @@ func (f *followUp) about(tag record.Tag) bool {
 // relayed reports whether f goes to a cache that may have to ask the key's holders first.
 func (f *followUp) relayed() bool {
 	page := f.to.claims[:f.to.onPage]
-	return f.get.ToCache() && slices.ContainsFunc(f.owners, func(o *owner) bool {
-		return o.rechecked > 0 || !slices.ContainsFunc(page, func(v record.Version) bool { return v.Owner == o.tag })
+	return f.recheck || f.get.ToCache() && slices.ContainsFunc(f.owners, func(o *owner) bool {
+		return !slices.ContainsFunc(page, func(v record.Version) bool { return v.Owner == o.tag })
 	})
 }
 
@@ -94,7 +97,7 @@ func (b *batch) add(w *witness, o *owner, claim uint64) {
 	// Liars can list other owners for every reader. If caches had to ask the holders about them all, there might as well be no caches.
 	claimed, optional := claim > 0, b.cached && claim == 0 && o.fringe(b.voters)
 	i := slices.IndexFunc(b.requests, func(f *followUp) bool {
-		return f.to == w && f.get.Optional == optional && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < b.each)
+		return f.to == w && !f.recheck && f.get.Optional == optional && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < b.each)
 	})
 	if i < 0 {
 		i, b.requests = len(b.requests), append(b.requests, &followUp{to: w, get: new(w.about), last: b.last, rollCall: b.rollCall})
@@ -122,6 +125,23 @@ func (b *batch) add(w *witness, o *owner, claim uint64) {
 	}
 }
 
+// recheck has every cache asked whether o has renewed its record.
+func (b *batch) recheck(o *owner) {
+	o.rechecked, o.unrenewed = o.seq(), 0
+	for _, w := range b.order {
+		if w.out {
+			continue
+		}
+		i := slices.IndexFunc(b.requests, func(f *followUp) bool { return f.to == w && f.recheck && len(f.get.Have) < wire.MaxLimit })
+		if i < 0 {
+			i, b.requests = len(b.requests), append(b.requests, &followUp{to: w, get: new(w.about), last: b.last, recheck: true})
+		}
+		f := b.requests[i]
+		f.get.Optional, f.owners = true, append(f.owners, o)
+		f.get.Have = slices.Insert(f.get.Have, b.random.IntN(len(f.get.Have)+1), o.best.Version())
+	}
+}
+
 // followUps returns what must still be asked before the page can be returned: for the records
 // behind the claims that matter, and about each owner on the page, of every holder that has not spoken of it.
 func (t *tally) followUps(now time.Time, round int, random *rand.Rand) []*followUp {
@@ -145,13 +165,9 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) []*follow
 				b.add(w, o, claim.Seq)
 			}
 		}
-		if len(claiming) == 0 && t.mayBeRenewed(o, now.Add(lastMoments)) {
-			o.rechecked = o.seq()
-			for _, w := range b.order {
-				if !w.out {
-					b.add(w, o, 0)
-				}
-			}
+		// A renewal that has just been fetched is asked about again only once it has expired.
+		if len(claiming) == 0 && o.rechecked != o.seq() && (t.lapses(o, now) || o.rechecked == 0 && t.lapses(o, now.Add(lastMoments))) {
+			b.recheck(o)
 		}
 		switch dead := !o.best.IsZero() && !o.best.Live(now) && len(claiming) == 0; {
 		case dead && t.page.After > 0:
@@ -212,6 +228,9 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) []record.Record {
 		if !slices.Contains(w.asked, o.tag) {
 			w.asked = append(w.asked, o.tag)
 		}
+		if f.recheck && have.Seq == o.rechecked && !slices.ContainsFunc(a.Others, func(v record.Version) bool { return v.Owner == o.tag }) {
+			o.unrenewed++
+		}
 		o.lacked = o.lacked || a.Replica && a.Lacks&(1<<i) != 0
 		if w.unshown(o) > 0 && (i == 0 || !full) {
 			w.out, w.mute, w.refuted = true, false, append(w.refuted, o.tag)
@@ -251,9 +270,6 @@ func (t *tally) unanswered(f *followUp, again bool) {
 	t.release(f)
 	if t.fallsSilent(f); again {
 		f.to.out, f.to.mute = out, mute
-		for _, o := range f.owners {
-			o.rechecked = 0
-		}
 	}
 }
 

@@ -17,6 +17,7 @@ func (g *Reading) followUp() {
 	if g.open > 0 || g.following.Waiting() {
 		return
 	}
+	g.unanswered = slices.DeleteFunc(g.unanswered, func(f *followUp) bool { return f.recheck })
 	// Where many packets are lost, every honest witness could be put out by chance, and only the liars be left.
 	// The same goes for a round that most witnesses have missed, as they do when our own link drops out for a moment.
 	// Even the last round is then repeated while there is time, since a newer version that nobody has shown counts for nothing.
@@ -100,7 +101,7 @@ func (g *Reading) replied(f *followUp, reply wire.Body) {
 			g.Finder.Directory.Caught(f.to.Contact.Position)
 		}
 	case *wire.Refusal: // Any other refusal is as good as silence.
-		if i >= 0 && body.Reason == wire.Busy && f.get.Optional {
+		if i >= 0 && body.Reason == wire.Busy && f.get.Optional && !f.recheck {
 			g.unanswered = slices.Delete(g.unanswered, i, i+1)
 			f.declined()
 		}

@@ -31,6 +31,8 @@ type draft struct {
 	next uint64
 	// open are the owners that the page must wait for.
 	open []*owner
+	// unchecked says that an owner who is left out may have renewed its record, and that the caches could not find out.
+	unchecked bool
 }
 
 // result returns the page as it stands.
@@ -52,6 +54,8 @@ func (t *tally) result(now time.Time) (d draft) {
 		switch unsure := t.unsure(o, now) || t.disputed(o, live, heeded); {
 		case unsure && (!first || t.disputed(o, live && o.timely, heeded)):
 			places, more, d.open = places+1, true, append(d.open, o)
+		case unsure && t.mayBeRenewed(o, now):
+			d.unchecked = true
 		case unsure:
 			more = true // Liars can bring up such owners until the last round, so a first page leaves them to the cursor.
 		case !first && len(d.open) > 0:
