@@ -1,46 +1,53 @@
-# R13: real nodes under overload lose records for a minute, miss deadlines and can collapse
+# R13: real nodes under overload gave wrong answers, and still time out for a minute
 
-This is **open. It has had no fix of its own.**
+**The wrong answers are fixed. The time-outs are partly open.**
 
-**Found by** `make audit`, and by runs of the scenarios on machines that were too small for them.
+**Found by** `make audit`, by runs of the scenarios on machines that were too small for them, and by the soak with upload caps.
 
-**How it showed.** The audit's plays `rush` and `caches` had records that went unfound for a minute, overdue calls and missed rates. Lookups timed out for 40 s after most members had left, and a node that had just started
-refused 11 of 187 as busy. [`promise-1k` on ten cores](overload.md#real-processes) was stopped as a storm, and `make surge` kept 39 to 79% of its peak where the aim is 70.
+**How it showed.** With seed 61, the play `rush` had `stale` 5, `old_cache` 6, `hasty` 188, `behind` 117, `lost` 1, `overdue` 4 and `interface` 1, and `caches` had `hasty` 106. Both had hundreds of settled answers that lacked a live record.
 
-**Cause.** Not traced as a whole. The audit's machine was itself overloaded, and its share was never told apart from the nodes'. One cause is known: silence counts as death only after 25 s,
-since until then the silent may be slow and those who answer may all be Sybils. So lookups time out after an exodus, although holders answer.
+## Causes and fixes
 
-**Fixes of other bugs that bear on it.** None was measured against R13.
+| Found as | Cause | Fix | Test |
+|---|---|---|---|
+| `stale`, `old_cache` | A reader whose uplink is full loses its polls, takes everybody for dead, and sees no sign of overload. All that it heard was its own stray copy, and a member that had just woken on an old disk and corrected that. A far copy would do as well, and one that a relay had fetched was not even asked how far it came from | What a member shows while it is catching up settles nothing. Nor does a far copy while no reply at all is prompt. Fetched copies are judged like any other | `TestAReaderWhoseUplinkIsFullIsNotSettledByThoseWhoHaveOldCopies`, `TestWhatIsFetchedFromAMemberThatIsCatchingUpSettlesNothing` |
+| `hasty` | A call that had its first page gave up when the next was refused or timed out, and returned a short answer with a cursor, seconds before its deadline | It goes on trying until the deadline | `TestAMomentOfBeingBusyDoesNotCutAnAnswerShort` |
+| `behind` | Silence does not count under strain. So a member that caught up then took the dead for alive, and served without the keys that it had inherited from them | It goes by its roll call all the same | `TestAStrainedMemberDoesNotServeWithoutTheKeysOfTheDead` |
+| A collapse at the upload cap | Background work ranked above the answers to others' lookups | [It gets what lookups leave](x-survivors-uplinks.md) | There |
+| A collapse after many restarts | While a home caught up, every lookup asked 20 more listers in each round. At the least cap that took two fifths of all uplinks, and the members needed minutes to catch up | No more listers are asked if the home is answering | `TestNoMoreListersAreAskedWhileTheHomeIsCatchingUp` |
 
-| Fix | How it bears |
-|---|---|
-| [R2](r2-holders-put-out.md) | A thin or starved reader goes on asking where it gave old versions and short pages. That can make more time-outs |
-| [K4](k4-serving-before-catching-up.md) | A member whose comparisons were refused or cut short no longer serves as caught up, which is the audit's `behind` |
-| [K2](k2-shrunk-network.md) | A shrunken network no longer takes every key for attacked, and copies each record 340 times |
-| [K9](k9-last-survivor.md), and [its polls](k9-polls-after-a-collapse.md) | The last holders are found sooner after a collapse |
-| [A second collapse](r12-second-collapse.md) | A peer notices it when the network was thin already |
-| [P13](p13-acknowledged-before-on-disk.md) | The audit's `revived` |
-| [R15](r15-expired-under-starvation.md) | The audit's `expired`, in part |
-| [Busy calls](x-busy-503-never-retried.md) and [downloads](x-busy-node-starves-download.md) | What a busy node turns away is tried again |
-| [N2](n2-stalled-disk.md) and [a blocked log](x-blocked-log.md) | Neither holds calls past their deadlines |
-| [N7](n7-floods-and-victims.md) | Strangers get half a core in all |
+`stale` did not show in the runs that were made to trace it. Its cause was read from three short pages of such readers, in the same seconds of the same play, and the test then gave old versions. `interface` did not show again, and is not traced.
 
-Others add load, and may make it worse: [hand-overs](k1-stranded-copies.md), [members' heartbeats](n1-running-peer-offline.md) and [more careful renewals](p3-saved-without-the-closest.md).
+Soak seed 1000044 restarts most of 43 members twice, at the least cap. With the first of the last two fixes it had 165 `lost`, and with both 1.
 
-**Test.** `TestLookupsDoNotTimeOutAfterAnExodusThatLeavesHolders` in `internal/dht` is expected to fail. When 20 of 24 members leave, three lookups in a row time out over 30 s, although the other four have the record.
-It shows that one cause only. Virtual time has no processor to run out of, so the collapse, the overdue calls and the refusals after a start have no such test.
+**Cost.** A call of several pages may take its whole 10 s where it gave a part sooner. A reader whose replies all take over a second no longer finds a copy far from a dead home. A member that catches up among slow neighbours fetches more than it needs.
+An Answer from a member that is catching up now sets `filling`, which earlier releases ignore there.
 
-## The audit after the fixes
+## The audit since
 
-`make audit SEED=61` at dc07ef9, all four plays at once on 32 cores. Other tests ran beside it at first, and the machine had more to run than cores for a third to a half of the time.
-Nothing was forged, expired, rolled back, revived or falsely saved. None of what follows has been traced.
+Seed 61, one run each, on a machine with 5 to 15 times more to run than it had cores. That says nothing about the rates of success, which all fail.
 
-| Play | At 3bba735 | Now |
-|---|---|---|
-| `storms` | nothing broken | No rule is broken. But outside outages only **52% of lookups of absent keys** and **61% of walks through pages** succeed, and 98% of publishes |
-| `founding` | nothing broken | **`behind` 1** |
-| `caches` | `revived` 3,398, `hasty` 87, one rate | `hasty` 106. Outside outages 73% of absent keys and 88% of walks succeed. 876 settled answers lacked a live record after a calm minute, where 3,202 did |
-| `rush` | `expired` 1, `stale` 4, `lost` 1, `behind` 104, `hasty` 278, `overdue` 1, and more | `stale` 5, `lost` 1, `behind` 117, `overdue` 4, and more |
+| Play | `stale` | `hasty` | `behind` | `lost` | `overdue` |
+|---|---|---|---|---|---|
+| `rush`, 6dda551 | 0 | 220 | 654 | 48 | 3 |
+| `rush`, with these fixes | 0 | 0 | 0 | 5 | 4 |
+| `caches`, 6dda551 | 0 | 281 | 5 | 2 | 61 |
 
-The time-outs are new. They are probably those of members who stay [unsure](k1-stranded-copies.md) for too long and of too many keys, which
-`TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted` shows. That should be mended first.
+In that `rush`, 331 settled answers lacked a record. Each either had a cursor, or lacked only records with lifetimes under a minute whose newest known version had expired.
+
+## What is open
+
+- **`lost`.** Lookups of some keys are refused or time out for a minute on end. The play starves a home and then holds all nodes to one core, for 65 s together. None of those lookups gave a wrong answer.
+- **`overdue`.** Time-outs came up to 2.5 s late while the whole machine was starved. No cause was found in the node.
+- **Late renewals.** A strained owner renews one record at a time, and each can take 25 s. So records that live for under a minute expire now and then.
+- **After an exodus** silence counts as death only after 25 s. `TestLookupsDoNotTimeOutAfterAnExodusThatLeavesHolders` is expected to fail: 20 of 24 members leave, and lookups time out for 30 s although the other four have the record.
+  A reader sees the same when those four are Sybils and the rest are slow, as in `TestWhileHonestPeersAreSlowALookupIsRightOrTimesOut`, so no fix is known.
+- **Until the dead lapse,** a publish to a home that is mostly dead asks again for 22 s, and costs some 80 kB. With half of 56 members gone, a restarted owner confirmed 4 keys a second at first, and under one for those homes (simulated).
+- [`promise-1k` on ten cores](overload.md#real-processes) and `make surge` were not run again.
+
+## Traffic that the earlier fixes added
+
+Both rises are the cost of fixes (simulated, with shortened runs).
+
+- **`mass-failure`** has twice the upkeep, because an owner now offers a record again until 24 members have signed, and not 8. That takes a last phase, and three times the bytes in the two minutes after the failure. Leaving out its listers saved a third of that, and was not worth a rule of its own.
+- **`old-providers`** has twice the repair while 300 false providers arrive. Half of the rise is new holders asking [where those came from](k11-sources-after-repair.md), and the rest is mostly [hand-overs](k1-stranded-copies.md) and the calls for them. Before they arrive it is a fifth more.

@@ -13,7 +13,7 @@ So repeated offers and repair had the survivors say "busy" to each other's looku
 - Others' background requests are turned away before their lookups are, but for an eighth of the cap.
 - Answers are sure of half of the cap, which is about their part of what a lookup costs, and are booked at their real size.
 
-Simulated, with 45 members of whom 22 die:
+The tester's script now has none of 900 lookups fail, in one run. Simulated, with 45 members of whom 22 die:
 
 | | Lookups that failed, before | After |
 |---|---|---|
