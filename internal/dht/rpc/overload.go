@@ -93,10 +93,11 @@ func (ep *Endpoint) behind() bool { return ep.env.Since(ep.backlog.grave) < ling
 
 // MayRetry reports whether a job may ask the silent again, and if so books that. There is a budget while the peer
 // is strained, since the first requests are probably still queued somewhere, while users' calls as urgent have yet to begin,
-// and if the caller expects it to be futile.
+// and if the caller expects it to be futile. Once most members are gone no call ends without retries, so it is the others who must wait.
 func (ep *Endpoint) MayRetry(job *Job, futile bool) bool {
 	s := &ep.scheduler
-	if !futile && !ep.Strained() && !slices.ContainsFunc(s.jobs, func(w waitingJob) bool { return !w.Over && w.Purpose <= min(job.Purpose, wire.ForPublish) }) {
+	waits := func(w waitingJob) bool { return !w.Over && w.Purpose <= min(job.Purpose, wire.ForPublish) }
+	if !futile && !ep.Strained() && (ep.Window.exempt(job) || !slices.ContainsFunc(s.jobs, waits)) {
 		return true
 	}
 	if s.retried+retryShare > retryShare*retryBurst || s.retried > 0 && job.Purpose > wire.ForPublish {
