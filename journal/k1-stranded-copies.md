@@ -34,5 +34,5 @@ and a member that is then refused is unsure of what it has not got.
 **What is left.** At the default cap one holder moves about 200 short records a second, so the only holder of 80,000 needs 7 minutes. A new home that is beyond the holder's 112 nearest members, and did not join through it, is not told
 that copies are on their way, and says "not found" until the first sweep has reached it. If one of many such homes later loses every disk at once, it may be minutes before the holder happens to ask there.
 
-So does one whose holder takes over 10 minutes. Waiting longer would help a liar just as much, and one can already keep [a home of newcomers](x-one-doubt-for-all-keys.md) unsure for those 10 minutes. Members who were not new wait only a minute for what has not been named.
+So does one whose holder takes over 10 minutes. Waiting longer would help a liar just as much, and one can already keep [a home of newcomers](x-one-doubt-for-all-keys.md) unsure for those 10 minutes.
 The tests in `replication/limits_test.go` show these, and are expected to fail. They stall the hand-over by refusing its offers, and not with a large library.

@@ -23,6 +23,7 @@ And after all members had restarted, each began to offer its own records again, 
 - A call can ask for the versions that are owed, 48 at a time. A neighbour that refuses a `Pull` is asked for those in that span. The member is unsure of the keys of those that it lacks, for up to 10 minutes, and silence does not end that.
 - It goes on through the list for as long as it has most of it, and asks all holders side by side. Once it lacks 48 it stops, and is unsure of the keys that the list has not reached.
 - That wider doubt is all that a liar can use. So a member has none if most of its neighbours are settled, and says in its comparisons whether it is itself. Otherwise it lasts a minute at most, or 10 for a newcomer.
+- It also lasts 10 for a holder that has sent a record which the member lacked, and the member asks for one. At first it did not, and a tester had 404s when 45 members came back to one holder of 10,000 new records (`TestMembersWhoComeBackWaitThroughALongHandOver`).
 - A member that missed the roll call is called again, and so is one whose radius has shrunk since, or that offers what the member lacks. A holder that has just restarted says that it may owe.
 - A newcomer that lacks much notes on its disk until when it is one, so a restart does not cut its wait short.
 - A member that is catching up speaks only of live records that the reader has not named.
@@ -36,4 +37,4 @@ Keeping acknowledgements on disk lost on paper. It mends only a restart, and a h
 **Cost.** A flag in `Compare`, and two flags and a list in `Compared`, and one entry on disk, all of which the release before ignores. Each member that catches up reads 22 bytes for each copy that it is owed. Members who miss a roll call get three more calls, and from a newcomer in a new home about eight.
 If the only holder leaves for good in the middle of a hand-over, its newcomers time out on absent keys for the rest of their first 10 minutes.
 
-**What is left.** Where most of a home is new, one liar who names versions that never come keeps it unsure for 10 minutes. It looks exactly like the only holder of a large library. `TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly` is expected to fail on that.
+**What is left.** Where most of a home is new, one liar who names versions that never come keeps it unsure for 10 minutes. So does one who signs a record for the purpose, where most of a home has just come back. Either looks exactly like the only holder of a large library. `TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly` is expected to fail on that.

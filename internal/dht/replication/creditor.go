@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -28,8 +29,8 @@ const (
 type creditor struct {
 	*Repairer
 	debts []*debt
-	// until is when versions that have not been named stop counting.
-	until time.Time
+	// until is when versions that have not been named stop counting, and limit is when they do for a holder that has shown some.
+	until, limit time.Time
 	// newUntil is on disk. It is set once a holder has shown the peer, as a newcomer, that it lacks many records.
 	newUntil time.Time
 }
@@ -65,6 +66,8 @@ type debt struct {
 	began, believed time.Time
 	// answered says that it has, and owing that it has said that it has strays.
 	answered, owing bool
+	// shown says that it has sent a record that the peer lacked, while it had more than it had named.
+	shown bool
 	// fruitless counts the turns in a row in which it has neither given nor named anything.
 	fruitless int
 	// turn runs between two turns.
@@ -77,26 +80,35 @@ type claim struct {
 	vague bool
 }
 
+func (d *debt) vague() bool { return d.shared.vague || d.strays.vague }
+
 // awaits reports whether some holder may have a record at point that the peer lacks.
 func (c *creditor) awaits(point keyspace.Point) bool {
-	now := c.env.Now()
 	lacked := func(l wire.Listing) bool { return l.Point == point && c.lacks(l) }
 	return slices.ContainsFunc(c.debts, func(d *debt) bool {
-		vague := d.shared.vague || d.strays.vague && point >= d.rest.First.Point
-		return vague && now.Before(c.until) && now.Before(d.believed) ||
-			slices.ContainsFunc(d.shared.named, lacked) || slices.ContainsFunc(d.strays.named, lacked)
+		return c.covers(d, point) || slices.ContainsFunc(d.shared.named, lacked) || slices.ContainsFunc(d.strays.named, lacked)
 	})
+}
+
+// covers reports whether a holder may have a record at point that it has not named.
+func (c *creditor) covers(d *debt, point keyspace.Point) bool {
+	return (d.shared.vague || d.strays.vague && point >= d.rest.First.Point) && c.counts(d) && c.env.Now().Before(d.believed)
+}
+
+// counts reports whether it is not too late for what a holder has not named.
+func (c *creditor) counts(d *debt) bool {
+	return c.env.Now().Before(c.until) || d.shown && c.env.Now().Before(c.limit)
 }
 
 // unsettled reports whether the peer may yet turn out to lack any number of records.
 func (c *creditor) unsettled() bool {
-	return c.env.Now().Before(c.until) && slices.ContainsFunc(c.debts, func(d *debt) bool { return d.shared.vague || d.strays.vague })
+	return slices.ContainsFunc(c.debts, func(d *debt) bool { return d.vague() && c.counts(d) })
 }
 
 // open takes up what a round has left unfinished.
 //
 // If most neighbours are settled, the peer has all that its home has, and a doubt of its own would tell readers nothing.
-// Otherwise it may lack what was saved while it was away, or everything if it is new or has been refused.
+// Otherwise it may lack what was saved while it was away, which is seldom much, or everything if it is new or has been refused.
 func (c *creditor) open(this *round, outvoted bool) {
 	lasts := usualDoubt
 	switch {
@@ -107,7 +119,9 @@ func (c *creditor) open(this *round, outvoted bool) {
 	case c.newcomer():
 		lasts = max(lasts, c.newFor())
 	}
-	c.until = c.env.Now().Add(lasts)
+	if c.until, c.limit = c.env.Now().Add(lasts), c.env.Now(); lasts > 0 {
+		c.limit = c.limit.Add(longDoubt)
+	}
 	for _, a := range this.neighbours {
 		if !a.pending() {
 			continue
@@ -135,11 +149,19 @@ func (c *creditor) open(this *round, outvoted bool) {
 
 // offered takes an offer. Its sender may be a holder that the roll call has missed.
 func (c *creditor) offered(by wire.Contact, offer *wire.Offer) {
-	if !c.env.Now().Before(c.until) || c.debtOf(by) != nil || !slices.ContainsFunc(offer.Listed, c.lacks) {
+	if !c.env.Now().Before(c.limit) || c.debtOf(by) != nil || !slices.ContainsFunc(offer.Listed, c.lacks) {
 		return
 	}
 	if member, ok := c.members.ContactAt(by.Position); ok && member.Key == by.Key {
 		c.owe(member, true)
+	}
+}
+
+// gave takes a peer that has sent a record that was news.
+func (c *creditor) gave(from wire.Contact) {
+	if d := c.debtOf(from); d != nil && d.vague() {
+		d.shown = true
+		c.heard(d, true)
 	}
 }
 
@@ -233,8 +255,24 @@ func (c *creditor) pursue(d *debt) {
 				c.newUntil = c.env.Now().Add(c.newFor())
 				c.Save(c.Entries()[0])
 			}
+			c.sample(d)
 			c.env.Reset(&d.turn, min(max(c.env.Since(d.began)/4, pursuitGap), repairGap))
 		})
+	})
+}
+
+// sample asks for one of the versions that a holder has named. It hands over in its own order, and may not come to ours for minutes.
+func (c *creditor) sample(d *debt) {
+	named := slices.Concat(d.shared.named, d.strays.named)
+	if d.shown || !d.vague() || len(named) == 0 || !c.env.Now().Before(c.limit) {
+		return
+	}
+	l := named[c.env.Rand.IntN(len(named))]
+	get := &wire.Get{Point: l.Point, Have: []record.Version{{Owner: l.Owner, Seq: max(l.Seq, 1) - 1}}}
+	c.ep.Call(&c.job, d.with, get, rpc.ReplyWait, func(reply *wire.Packet) {
+		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok && len(answer.Records) > 0 {
+			_, _, _ = c.hold(&wire.Store{Record: answer.Records[0]}, d.with) // If that fails, another is asked for.
+		}
 	})
 }
 
@@ -249,21 +287,20 @@ func (c *creditor) review(d *debt) (over bool) {
 		// Silence does not end this, since the holder may only be away. If others have the same records, the named ones come too.
 		c.believe(d, briefDoubt+repairGap)
 		return false
-	case !d.shared.vague && !d.strays.vague:
+	case !d.vague():
 		return true
 	}
-	return d.fruitless >= tries && (!c.env.Now().Before(c.until) || !d.answered && !c.newcomer() || c.env.Since(d.believed) >= usualDoubt)
+	return d.fruitless >= tries && (!c.counts(d) || !d.answered && !c.newcomer() || c.env.Since(d.believed) >= usualDoubt)
 }
 
 // compare has a session with the holder. Any liar can draw one out, so where that can be helped it is only about what has been named.
 func (c *creditor) compare(d *debt, then func()) {
 	shared := &d.shared
-	shared.vague = shared.vague && (len(shared.named) == 0 || c.env.Now().Before(c.until))
 	switch {
-	case shared.vague:
+	case shared.vague && (len(shared.named) == 0 || c.counts(d)):
 		c.reconcile(d.with, true, func(o Outcome) {
 			if o.Answered {
-				c.heard(d, o.News > 0 || len(o.Withheld) > 0)
+				c.heard(d, len(o.Withheld) > 0)
 			}
 			if through := o.Answered && !o.cutShort(); through {
 				d.compared = o.Radius
@@ -277,7 +314,7 @@ func (c *creditor) compare(d *debt, then func()) {
 		s := c.newSession(d.with, 0, false)
 		s.Only(shared.named)
 		c.drive(d.with, s, func(o Outcome) {
-			if o.Whole() && !shared.vague {
+			if o.Whole() && (!shared.vague || !c.counts(d)) {
 				d.endShared(nil)
 			}
 			then()
@@ -308,7 +345,7 @@ func (c *creditor) askForStrays(d *debt, then func()) {
 		switch {
 		case reply == nil || began != d.began: // A later round asks about all strays again.
 		case busy(reply):
-			c.heard(d, c.leansOn(d.with) || d.owing && c.newcomer())
+			c.heard(d, d.shown || c.leansOn(d.with) || d.owing && c.newcomer())
 		case !ok:
 			d.strays = claim{}
 		case c.takeStrays(d, span, compared):

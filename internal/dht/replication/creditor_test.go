@@ -138,6 +138,22 @@ func TestNewcomersWhoRestartInTheMiddleOfAHandOverGoOnWaiting(t *testing.T) {
 	w.expectNoDenial(t, 3*time.Minute)
 }
 
+// comeBack makes the newcomers members who have been away, and have kept their disks.
+func (w *wave) comeBack(t *testing.T) {
+	for i, h := range w.newcomers {
+		h.give(w.record)
+		w.newcomers[i] = w.restart(t, h)
+	}
+	w.stall()
+}
+
+func TestMembersWhoComeBackWaitThroughALongHandOver(t *testing.T) {
+	w := newWave()
+	w.comeBack(t)
+	w.expectNoDenial(t, 5*time.Minute)
+	w.expectEnd(t)
+}
+
 func TestNewcomersWaitForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
 	w := newWave()
 	serve := w.old.Serve

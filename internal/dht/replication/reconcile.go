@@ -106,6 +106,9 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, new
 	} else if news {
 		r.heir.pulled(place.Point)
 	}
+	if news {
+		r.creditor.gave(from)
+	}
 	return place, news, err
 }
 
