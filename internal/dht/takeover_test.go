@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -222,4 +223,58 @@ func TestAnOwnerThatIsCatchingUpOffersOneRecordAtATime(t *testing.T) {
 	if w.run(15 * time.Second); len(offered) < 2 {
 		t.Error("it is still holding its records back")
 	}
+}
+
+// returnersRollBack has most members come back to one holder of many updates, which is slow to hand them over. It reports
+// whether a reader is given a version from before their absence over a minute later. The holder may be too busy for readers.
+func returnersRollBack(t *testing.T, busy bool) (old bool) {
+	const keys = 300
+	w := newWorld(t, 56)
+	holder, owner, away := w.nodes[0], w.nodes[1], w.nodes[9:56:56]
+	var first []record.Record
+	for i := range keys {
+		first = append(first, owner.save(Intent{Key: content(i), Lifetime: 24 * time.Hour}))
+	}
+	kill(away)
+	w.run(40 * time.Minute)
+	for i := range keys {
+		owner.save(Intent{Key: content(i), Lifetime: 25 * time.Hour})
+	}
+	w.run(time.Minute)
+	kill(w.nodes[1:9])
+	w.intercept([]*node{holder}, func(x *exchange) {
+		_, pull := x.request.(*wire.Pull)
+		if get, ok := x.request.(*wire.Get); pull || busy && ok && get.Limit > 0 {
+			x.reply.Body = &wire.Refusal{Reason: wire.Busy}
+		}
+	})
+	refuse, codec := w.tap, w.wiretap().codec(holder)
+	w.tap = func(from *node, d Datagram) bool {
+		// Its own repairs stand for a sweep that has yet to come to these keys.
+		if h, _ := codec.Peek(d.Data); from == holder && d.Purpose == wire.ForRepair && !h.Reply {
+			return false
+		}
+		return refuse(from, d)
+	}
+	for _, n := range away {
+		n.start()
+	}
+	w.run(90 * time.Second)
+	for i := range 20 {
+		old = old || slices.Contains(away[i].find(content(i)).Records, first[i])
+	}
+	return old
+}
+
+func TestAReaderGoesPastAHomeThatIsStillBeingHandedItsUpdates(t *testing.T) {
+	t.Parallel()
+	if returnersRollBack(t, false) {
+		t.Error("it was given an old version")
+	}
+}
+
+// The holder looks just like a liar who would keep every key of that home from being read.
+func TestAHomeThatIsStillBeingHandedItsUpdatesByABusyHolderGivesNoOldVersion(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "K1", returnersRollBack(t, true), "over a minute after all are back, a lookup returned the version before the saved one")
 }

@@ -84,10 +84,20 @@ func (d *debt) vague() bool { return d.shared.vague || d.strays.vague }
 
 // awaits reports whether some holder may have a record at point that the peer lacks.
 func (c *creditor) awaits(point keyspace.Point) bool {
-	lacked := func(l wire.Listing) bool { return l.Point == point && c.lacks(l) }
+	return slices.ContainsFunc(c.debts, func(d *debt) bool { return c.covers(d, point) || c.names(d, point) })
+}
+
+// lags reports whether the peer has been back for a while with the copies that it had at point, and a holder may have newer ones.
+func (c *creditor) lags(point keyspace.Point) bool {
 	return slices.ContainsFunc(c.debts, func(d *debt) bool {
-		return c.covers(d, point) || slices.ContainsFunc(d.shared.named, lacked) || slices.ContainsFunc(d.strays.named, lacked)
-	})
+		return c.env.Since(d.began) >= briefDoubt && (d.shown && c.covers(d, point) || c.names(d, point))
+	}) && !c.newcomer() && len(c.server.At(point)) > 0
+}
+
+// names reports whether a holder has named a version at point that the peer lacks.
+func (c *creditor) names(d *debt, point keyspace.Point) bool {
+	lacked := func(l wire.Listing) bool { return l.Point == point && c.lacks(l) }
+	return slices.ContainsFunc(d.shared.named, lacked) || slices.ContainsFunc(d.strays.named, lacked)
 }
 
 // covers reports whether a holder may have a record at point that it has not named.

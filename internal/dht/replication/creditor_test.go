@@ -68,7 +68,7 @@ func (w *wave) denied() (n int) {
 		for _, h := range w.newcomers {
 			if duty := h.Duty(point); duty == storage.Replica {
 				lead++
-			} else if duty == storage.Unsure {
+			} else if duty >= storage.Unsure {
 				lead--
 			}
 		}

@@ -1,0 +1,20 @@
+# Members who came back gave old versions while a holder handed over (partly fixed)
+
+**Found by** a tester of [the hand-over](x-one-doubt-for-all-keys.md), on real processes.
+
+**How it showed.** 45 of 54 members were off for a night, in which the others saved 10,000 records and 300 updates. The 45 came back to the one holder that was still on, at the default cap.
+For over two minutes lookups returned the versions from the evening, and after the first minute saved keys also gave 404.
+
+**Cause.** There were two. Members who had kept their disks waited only a minute for what a holder had not named, which was new. And a reader returned whatever an unsure home showed, with a cursor, though that says only that there may be more owners.
+
+**Fix.** A holder that has sent a record which the member lacked is waited for 10 minutes. From 15 s on, a member that is waiting for such a holder says `outgrown` beside `unsure` for the keys that it has copies of.
+If most replicas do, the reader asks all four rings beyond the home before it settles, and so the holder itself.
+
+Timing out instead lost on paper. One liar could then keep every key of a home from being read, for 10 minutes after most of it had restarted.
+
+**Tests.** `TestMembersWhoComeBackWaitThroughALongHandOver` and `TestAReaderGoesPastAHomeThatIsStillBeingHandedItsUpdates` failed before.
+
+**Cost.** Such a lookup takes two more rounds and up to 96 more questions. A liar can cause that, and the time-outs of absent keys, for 10 minutes where most of a home has just come back.
+
+**What is left.** If the holder is too busy to answer the reader, or is not among the key's 120 closest members, the old version is returned until the new one has been handed over.
+`TestAHomeThatIsStillBeingHandedItsUpdatesByABusyHolderGivesNoOldVersion` is expected to fail.
