@@ -6,8 +6,8 @@
 
 **Cause.** At a start the table shortened leases that ended too far ahead, by a clock that nobody had confirmed, and wrote that down. A correction while it ran would have moved the leases of earlier runs too.
 
-**Fix.** Leases are shortened only by a confirmed clock, and leap with it only once it has been confirmed. Asking again never shortens one.
+**Fix.** Leases are shortened only by a confirmed clock, and those of an earlier run leap with it only once it has been confirmed. Asking again never shortens one.
 
 **Test.** `TestAClockThatIsWrongAtAStartShortensNoLease` in `lease` failed before.
 
-**Cost.** If a node sleeps before it has heard any peer, that time counts against its leases.
+**Cost.** If a node sleeps before it has heard any peer, that time counts against those.

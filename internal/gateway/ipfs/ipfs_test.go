@@ -413,3 +413,24 @@ func TestARoundThatCameWhileTheNodeWasOffIsMadeUpForOnce(t *testing.T) {
 		}
 	})
 }
+
+type upgraded struct {
+	*fakeNode
+	offered lanternway.Publication
+}
+
+func (n upgraded) Published() []lanternway.Publication { return []lanternway.Publication{n.offered} }
+
+func TestAnEarlierReleasesOfferForOnceIsNotCarriedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key, _ := parseCID(rawCID)
+		offer := lanternway.Offer{Addresses: record(0, "/dns/users/p2p/"+kubo).Addresses, Lifetime: 24 * time.Hour, Once: true}
+		node := upgraded{&fakeNode{}, lanternway.Publication{Key: key, Offer: offer, Record: lanternway.Record{Expires: time.Now().Add(time.Hour)}}}
+		leases, _ := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
+		defer leases.Close()
+		New(node, leases)
+		if on := leases.On(key, lease.Router); len(on) != 1 || !on[0].Until.Equal(node.offered.Record.Expires) {
+			t.Errorf("the leases are %v", on)
+		}
+	})
+}

@@ -210,7 +210,7 @@ func (rt *Router) carry(p provide) {
 func (rt *Router) carryMissed() {
 	now, missed := rt.node.Now(), map[string]bool{}
 	for _, h := range rt.leases.Through(lease.Router) {
-		if h.Carried == 0 && now.Sub(h.Until.Add(-h.Lifetime)) >= kubosPeriod && !missed[h.Client] {
+		if h.Carried == 0 && !h.Inherited && now.Sub(h.Until.Add(-h.Lifetime)) >= kubosPeriod && !missed[h.Client] {
 			missed[h.Client] = true
 			rt.leases.Carry(lease.Router, h.Client, 0)
 		}

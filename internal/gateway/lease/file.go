@@ -132,7 +132,7 @@ func (t *Table) inherit() {
 		t.entries[p.Key] = e
 		for _, l := range leases {
 			l.Addresses = t.share(l.Addresses)
-			t.add(e, Held{Lease: l, Key: p.Key, Since: now, Until: p.Record.Expires})
+			t.add(e, Held{Lease: l, Key: p.Key, Since: now, Until: p.Record.Expires, Inherited: true})
 		}
 	}
 }

@@ -101,6 +101,12 @@ type Held struct {
 	Carried time.Duration `json:"carried,omitempty"`
 	// Standing is the door's note of whether the program has borne the lease out. It is forgotten at a restart.
 	Standing Standing `json:"-"`
+	// Inherited says that the lease was made of an earlier release's offer, which may as well have been the user's.
+	Inherited bool `json:"inherited,omitempty"`
+	// fresh says that it was dated since the start.
+	fresh bool
+	// setBack is how far the clock has leapt back, and Until has yet to.
+	setBack time.Duration
 }
 
 // A Standing says what a door has found out about a lease.
@@ -131,7 +137,8 @@ type Table struct {
 	wall, awake time.Time
 	// leapt is when they last parted, by the monotonic one.
 	leapt time.Time
-	// confirmed says that peers have agreed with the clock since the start. Until then a leap may be its correction.
+	// confirmed says that peers have agreed with the clock since the start. Until then a leap may be its correction,
+	// which is nothing to the leases of an earlier run.
 	confirmed bool
 	sweeper   *time.Timer
 	closed    bool
@@ -160,6 +167,7 @@ func (t *Table) Close() error {
 	if t.closed = true; t.sweeper != nil {
 		t.sweeper.Stop()
 	}
+	t.now() // The machine may have just woken.
 	return t.flush(context.Background(), t.file.changes)
 }
 
@@ -176,7 +184,7 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 		return nil, 0, fmt.Errorf("%w: a node publishes at most %d for this kind of program", ErrFull, MaxKeys)
 	}
 	t.entries[key], l.Addresses = e, t.share(l.Addresses)
-	held := Held{Lease: l, Key: key, Since: now, Until: now.Add(l.Lifetime)}
+	held := Held{Lease: l, Key: key, Since: now, Until: now.Add(l.Lifetime), fresh: true}
 	if at := slices.IndexFunc(e.Leases, held.sameClient); at >= 0 {
 		old := e.Leases[at]
 		held.Since, held.Standing = old.Since, old.Standing
@@ -389,23 +397,25 @@ func (t *Table) share(addresses []multiaddr.Multiaddr) []multiaddr.Multiaddr {
 // minLeap is the least difference between the two clocks that counts as a sleep, or as the clock being set.
 const minLeap = 30 * time.Second
 
-// now returns the time by the node's clock. If that has leapt, the leases leap with it: while the machine
-// slept, so did the timers by which its programs ask again. Records do expire meanwhile, and the sweep renews them.
+// now returns the time by the node's clock. If that has leapt ahead, the leases leap with it: while the machine slept, so did
+// the timers by which its programs ask again. Records do expire meanwhile, and the sweep renews them. No leap
+// shortens a lease. The sweep does that, once peers have confirmed the clock.
 func (t *Table) now() time.Time {
 	now, awake := t.node.Now().Round(0), time.Now()
 	leap := now.Sub(t.wall) - awake.Sub(t.awake)
 	if leap.Abs() < minLeap {
 		return now
 	}
-	if t.wall, t.awake, t.leapt = now, awake, awake; !t.confirmed {
-		return now
-	}
+	t.wall, t.awake, t.leapt = now, awake, awake
 	for _, e := range t.entries {
 		for i, h := range e.Leases {
-			e.Leases[i].Since, e.Leases[i].Until = h.Since.Add(leap), h.Until.Add(leap)
+			if t.confirmed || h.fresh {
+				e.Leases[i].Since, e.Leases[i].Until = h.Since.Add(leap), h.Until.Add(max(leap, 0))
+				e.Leases[i].setBack += min(leap, 0)
+			}
 		}
 		switch t.note(e); {
-		case e.Sent == nil:
+		case e.Sent == nil || !t.confirmed:
 		case leap < 0:
 			e.Sent.Expires = time.Time{} // It was reckoned by the wrong clock.
 		case !e.Sent.Expires.After(now) && (e.Hand == nil || !e.Hand.Until.IsZero()):

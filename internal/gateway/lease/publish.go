@@ -324,7 +324,10 @@ func (t *Table) sweep() {
 // redate shortens the leases that were dated by a clock which has been set back since.
 func (t *Table) redate(e *entry, now time.Time) {
 	for i, h := range e.Leases {
-		if h.Until.After(now.Add(h.Lifetime)) {
+		if h.setBack != 0 {
+			e.Leases[i].Until, e.Leases[i].setBack = h.Until.Add(h.setBack), 0
+			t.note(e)
+		} else if h.Until.After(now.Add(h.Lifetime)) {
 			e.Leases[i].Since, e.Leases[i].Until = now, now.Add(h.Lifetime)
 			t.note(e)
 		}

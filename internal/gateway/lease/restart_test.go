@@ -280,6 +280,34 @@ func TestAClockThatIsWrongAtAStartShortensNoLease(t *testing.T) {
 	}
 }
 
+func TestALeaseOutlastsAStepOfTheClockAndARestart(t *testing.T) {
+	for name, c := range map[string]struct {
+		atStart, stepped, atRestart time.Duration
+		noticed                     bool
+	}{
+		"set back, and corrected by the restart": {stepped: -30 * time.Hour, noticed: true},
+		"stopped on waking":                      {stepped: 30 * time.Hour, atRestart: 30 * time.Hour},
+		"made before a slow clock is set":        {atStart: -30 * time.Hour, noticed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(t *testing.T, node *slowNode, table *Table) {
+				table.Close()
+				node.with(func() { node.slept, node.doubted = c.atStart, c.atStart != 0 })
+				table = crash(t, node, table)
+				table.Hold(key(0), onPort("1"))
+				time.Sleep(time.Minute + time.Second)
+				if node.with(func() { node.slept, node.doubted = c.stepped, true }); c.noticed {
+					time.Sleep(time.Minute)
+				}
+				table.Close()
+				node.with(func() { node.slept, node.doubted = c.atRestart, false })
+				crash(t, node, table)
+				node.settles(t, "[/ip4/0.0.0.0/tcp/1] true")
+			})
+		})
+	}
+}
+
 func TestAnAnnounceDoesNotPublishAnOfferForOnceThatHasFailed(t *testing.T) {
 	story(t, func(t *testing.T, node *slowNode, table *Table) {
 		node.with(func() {
