@@ -85,8 +85,7 @@ func (ep *Endpoint) Backlogged() bool {
 func (ep *Endpoint) inLine() (requests []*request, jobs []waitingJob) {
 	requests, jobs = ep.scheduler.requests, ep.scheduler.jobs
 	if len(requests)+len(jobs) > 0 && ep.uplink.Yields(ep.env.Now()) > 0 {
-		requests = requests[:sort.Search(len(requests), func(i int) bool { return requests[i].job.Purpose.Background() })]
-		jobs = jobs[:sort.Search(len(jobs), func(i int) bool { return jobs[i].Purpose.Background() })]
+		return requests[:ep.scheduler.urgentRequests()], jobs[:ep.scheduler.urgentJobs()]
 	}
 	return requests, jobs
 }
@@ -123,9 +122,14 @@ func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
 func (ep *Endpoint) release() {
 	s := &ep.scheduler
 	for len(s.requests)+len(s.jobs) > 0 {
+		if ep.releaseOwed() {
+			ep.env.Reset(&s.timer, time.Microsecond)
+			return
+		}
 		requests, jobs := ep.inLine()
+		yields := ep.uplink.Yields(ep.env.Now())
 		if len(requests)+len(jobs) == 0 {
-			ep.env.Reset(&s.timer, ep.uplink.Yields(ep.env.Now()))
+			ep.env.Reset(&s.timer, yields)
 			return
 		}
 		next, due := s.nextJob(requests, jobs)
@@ -151,12 +155,51 @@ func (ep *Endpoint) release() {
 			if ep.uplink.Wait(ep.env.Now(), rank) > 0 {
 				s.capped = ep.env.Now()
 			}
+			if len(requests)+len(jobs) < len(s.requests)+len(s.jobs) {
+				wait = min(wait, yields)
+			}
 			ep.env.Reset(&s.timer, wait)
 			return
 		}
-		if r := take(&s.requests, 0); r.heard != nil && !r.job.Over {
-			ep.transmit(r)
+		ep.sendQueued(0)
+	}
+}
+
+// releaseOwed lets go of one request or job of background work, ahead of all else, if others are
+// after the cap and it has not had its share. It reports whether it did.
+func (ep *Endpoint) releaseOwed() bool {
+	s := &ep.scheduler
+	if ep.uplink.Wait(ep.env.Now(), spare) == 0 {
+		return false
+	}
+	if i := s.urgentRequests(); i < len(s.requests) {
+		if ep.wait(s.requests[i].job, Requests) > 0 {
+			return false
 		}
+		ep.sendQueued(i)
+		return true
+	}
+	i := s.urgentJobs()
+	if i == len(s.jobs) || ep.wait(s.jobs[i].Job, Requests) > 0 {
+		return false
+	}
+	ep.begin(take(&s.jobs, i))
+	return true
+}
+
+// urgentRequests and urgentJobs return how many come before the background work.
+func (s *scheduler) urgentRequests() int {
+	return sort.Search(len(s.requests), func(i int) bool { return s.requests[i].job.Purpose.Background() })
+}
+
+func (s *scheduler) urgentJobs() int {
+	return sort.Search(len(s.jobs), func(i int) bool { return s.jobs[i].Purpose.Background() })
+}
+
+// sendQueued takes the ith request out of the queue, and sends it if anyone still waits for it.
+func (ep *Endpoint) sendQueued(i int) {
+	if r := take(&ep.scheduler.requests, i); r.heard != nil && !r.job.Over {
+		ep.transmit(r)
 	}
 }
 

@@ -101,3 +101,34 @@ func TestAnswersHaveHalfOfACapThatThePeersOwnLookupsFill(t *testing.T) {
 		t.Errorf("answers had %.2f of the cap, and requests %.2f", shareOfCap(us, wire.ForPublish, time.Minute), shareOfCap(us, wire.ForLookup, time.Minute))
 	}
 }
+
+func TestOurOwnCallsLeaveBackgroundWorkItsShare(t *testing.T) {
+	net := rpctest.New(1)
+	them := answering(net, 0)
+	net.UploadCap = 100_000
+	us := answering(net, 0)
+	// Each job is followed by another once its last request is answered.
+	var work func(purpose wire.Purpose, requests int)
+	work = func(purpose wire.Purpose, requests int) {
+		job, out := &rpc.Job{Purpose: purpose}, requests
+		us.Endpoint.Admit(job, func() {
+			for range requests {
+				us.Endpoint.Call(job, them.Contact, &wire.Find{}, patience, func(*wire.Packet) {
+					if out--; out == 0 {
+						work(purpose, requests)
+					}
+				})
+			}
+		})
+	}
+	for range 8 {
+		work(wire.ForPublish, 60)
+	}
+	work(wire.ForRenewal, 30)
+	work(wire.ForRenewal, 30)
+	net.Advance(time.Minute)
+	sent := us.Endpoint.Counters.Sent
+	if renewals, calls := sent[wire.ForRenewal].Bytes/60, sent[wire.ForPublish].Bytes/60; renewals < 20_000 || calls < 60_000 {
+		t.Errorf("renewals had %d bytes a second, and calls %d", renewals, calls)
+	}
+}
