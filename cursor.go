@@ -74,6 +74,32 @@ func (c *cursor) advance(page dht.Result, want int) []record.Record {
 	return records
 }
 
+// reopen takes the records that a call has gathered since the cursor was at start, and those that are left of them. The
+// others have expired while it waited, and their owners may have renewed them. So the cursor goes back to before those, though
+// not below floor. It returns the records that the cursor has then passed or can skip. The rest will come again.
+func (c *cursor) reopen(start cursor, floor uint64, had, left []record.Record) []record.Record {
+	if len(left) == len(had) {
+		return left
+	}
+	for _, r := range had {
+		if !slices.ContainsFunc(left, func(other record.Record) bool { return other.Owner() == r.Owner() }) {
+			c.from.After = max(min(c.from.After, rankOf(c.from, tagOf(r))-1), floor, 1)
+		}
+	}
+	passed := func(tag record.Tag) bool { return rankOf(c.from, tag) <= c.from.After }
+	c.skip = slices.DeleteFunc(slices.Clone(start.skip), passed)
+	var kept []record.Record
+	for _, r := range left {
+		switch {
+		case passed(tagOf(r)):
+			kept = append(kept, r)
+		case len(c.skip) < wire.MaxLimit:
+			kept, c.skip = append(kept, r), append(c.skip, tagOf(r))
+		}
+	}
+	return kept
+}
+
 func rankOf(at query.Cursor, owner record.Tag) uint64 { return wire.Page{Salt: at.Salt}.Rank(owner) }
 
 func tagOf(r record.Record) record.Tag { return record.TagOf(r.Owner()) }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -152,6 +154,39 @@ func TestAMomentOfBeingBusyDoesNotCutAnAnswerShort(t *testing.T) {
 	a := find(t, reader, key, Query{Limit: 100, Early: func(Record) { swamp() }})
 	if took := time.Since(began); len(a.Records) < len(net.Nodes) && took < dht.LookupTime {
 		t.Fatalf("it gave up after %v, with %d of %d records", took, len(a.Records), len(net.Nodes))
+	}
+}
+
+func TestTheCursorGoesBackForOwnersWhoseRecordsExpiredWhileACallWaited(t *testing.T) {
+	var all []record.Record
+	for i := range 70 {
+		secret, now := identity.Secret{byte(i)}, time.Now()
+		d := record.Draft{Key: record.ProvidersOf(nil), Owner: secret.Key(), Seq: record.SeqAt(now), Expires: now.Add(time.Hour), Keep: now.Add(time.Hour)}
+		r, err := d.Sign(network.ID{}, identity.NewKeyring(secret))
+		check(t, err)
+		all = append(all, r)
+	}
+	first, rank := slices.Clone(all[:DefaultLimit]), func(r record.Record) uint64 { return rankOf(query.Cursor{}, tagOf(r)) }
+	slices.SortFunc(all, func(a, b record.Record) int { return cmp.Compare(rank(a), rank(b)) })
+	read := func(at *cursor) []record.Record {
+		page := dht.Result{Records: slices.DeleteFunc(slices.Clone(all), func(r record.Record) bool { return rank(r) <= at.from.After })}
+		if len(page.Records) > DefaultLimit {
+			page.Records, page.Next.After = page.Records[:DefaultLimit], rank(page.Records[DefaultLimit-1])
+		}
+		return at.advance(page, MaxLimit)
+	}
+	for _, expired := range all {
+		var at cursor
+		had := at.advance(dht.Result{Records: slices.Clone(first), Next: query.Cursor{After: 1}}, MaxLimit)
+		had = slices.Concat(had, read(&at), read(&at))
+		got := at.reopen(cursor{}, 0, had, slices.DeleteFunc(slices.Clone(had), func(r record.Record) bool { return r == expired }))
+		at, err := parseCursor(at.String())
+		for check(t, err); !at.done; {
+			got = append(got, read(&at)...)
+		}
+		if slices.SortFunc(got, func(a, b record.Record) int { return cmp.Compare(rank(a), rank(b)) }); !slices.Equal(got, all) {
+			t.Fatalf("the walk gave %d records, and there are %d owners", len(got), len(all))
+		}
 	}
 }
 
