@@ -32,6 +32,7 @@ Seed 61, one run each, on a machine with 5 to 15 times more to run than it had c
 | `rush`, 6dda551 | 0 | 220 | 654 | 48 | 3 |
 | `rush`, with these fixes | 0 | 0 | 0 | 5 | 4 |
 | `caches`, 6dda551 | 0 | 281 | 5 | 2 | 61 |
+| `caches`, with these fixes | 0 | 0 | 0 | 0 | 0 |
 
 In that `rush`, 331 settled answers lacked a record. Each either had a cursor, or lacked only records with lifetimes under a minute whose newest known version had expired.
 
