@@ -25,7 +25,8 @@ An Answer from a member that is catching up now sets `filling`, which earlier re
 
 ## The audit since
 
-Seed 61, one run each, on a machine with 5 to 15 times more to run than it had cores. That says nothing about the rates of success, which all fail.
+Seed 61, one run each, on a machine with 5 to 15 times more to run than it had cores, so the runs are not alike. The later ones had other fixes too, and asked for more explanations, so that `old_cache` had no breach but did not count as tested.
+The later `caches` met every rate of success but `woken`. The other three missed nearly all.
 
 | Play | `stale` | `hasty` | `behind` | `lost` | `overdue` |
 |---|---|---|---|---|---|
@@ -34,12 +35,13 @@ Seed 61, one run each, on a machine with 5 to 15 times more to run than it had c
 | `caches`, 6dda551 | 0 | 281 | 5 | 2 | 61 |
 | `caches`, with these fixes | 0 | 0 | 0 | 0 | 0 |
 
-In that `rush`, 331 settled answers lacked a record. Each either had a cursor, or lacked only records with lifetimes under a minute whose newest known version had expired.
+In the later `rush` 331 settled answers lacked a record, and in `caches` 90. Each either had a cursor, or lacked only records with lifetimes under a minute whose newest known version had expired.
 
 ## What is open
 
 - **`lost`.** Lookups of some keys are refused or time out for a minute on end. The play starves a home and then holds all nodes to one core, for 65 s together. None of those lookups gave a wrong answer.
 - **`overdue`.** Time-outs came up to 2.5 s late while the whole machine was starved. No cause was found in the node.
+- **`woken`.** A node that has just started, and is asked for 10 lookups a second, refuses about one in twelve as busy. Its window is still small, and its lookups are dear.
 - **Late renewals.** A strained owner renews one record at a time, and each can take 25 s. So records that live for under a minute expire now and then.
 - **After an exodus** silence counts as death only after 25 s. `TestLookupsDoNotTimeOutAfterAnExodusThatLeavesHolders` is expected to fail: 20 of 24 members leave, and lookups time out for 30 s although the other four have the record.
   A reader sees the same when those four are Sybils and the rest are slow, as in `TestWhileHonestPeersAreSlowALookupIsRightOrTimesOut`, so no fix is known.
