@@ -179,3 +179,27 @@ func TestLookupsGetThroughWhileTheSurvivorsOfHalfANetworkRepairIt(t *testing.T) 
 		t.Errorf("%d of 10 lookups of saved keys timed out or were refused, 15 s or more after half of the members died", failed)
 	}
 }
+
+func TestAStrainedOwnerRenewsBriefRecordsInTimeAfterAnExodus(t *testing.T) {
+	t.Parallel()
+	const keys = 6
+	w := newWorld(t, 50)
+	owner := w.nodes[1]
+	for i := range keys {
+		owner.save(Intent{Key: content(i), Lifetime: 40 * time.Second, Renew: true})
+	}
+	kill(w.nodes[25:])
+	w.repeat(5*time.Second, func() { owner.ep.SetBacklog(2 * time.Second) })
+	lapsed := 0
+	for range 120 {
+		w.run(time.Second)
+		expired := 0
+		for i := range keys {
+			if own, _ := owner.Owns(content(i)); !own.Record.Live(w.now) {
+				expired++
+			}
+		}
+		lapsed = max(lapsed, expired)
+	}
+	knownbug.Shows(t, "R13", lapsed > 0, fmt.Sprintf("%d of %d records of 40 s expired while their owner renewed one at a time", lapsed, keys))
+}
