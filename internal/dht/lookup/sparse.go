@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
@@ -41,8 +42,10 @@ func (l *Lookup) outlivedDoubt() bool { return l.sparse() && l.Link.Doubt().Size
 // asDenseAs reports whether at least so many of peers, who are in order of distance, stand as close together as a share of the expected members do.
 func (l *Lookup) asDenseAs(share float64, peers []*Peer, least int) bool {
 	n, last := 0.0, keyspace.Point(0)
+	// A list may be sound further out and have only Sybils here. Within two homes, it cannot be dense enough without being sound in the first.
+	near := keyspace.Ball{Centre: l.plan.Point, Radius: keyspace.Radius(2*membership.HomeSize, l.expected)}
 	for _, p := range peers {
-		if p.Contact.Position == last || !l.Env.HasWorked(p.Contact.ID) {
+		if !near.Has(p.Contact.Position) || p.Contact.Position == last || !l.Env.HasWorked(p.Contact.ID) {
 			continue
 		}
 		n, last = n+1, p.Contact.Position

@@ -53,3 +53,22 @@ func TestALookupThatOutlivesTheDoubtTakesItsRouteAfresh(t *testing.T) {
 		t.Errorf("settled is %t, and %d honest members were heard", r.settled, r.heard(s.members))
 	}
 }
+
+func TestMembersFarBeyondAHomeDoNotMakeUpForItsBeingSparse(t *testing.T) {
+	s := newScene()
+	s.link = &newcomer{membership.Doubt{Size: size}}
+	sybils := s.amongSybils()
+	var far []*rpctest.Node
+	for i := range membership.HomeSize {
+		far = append(far, s.Add(point^keyspace.Point(keyspace.Radius(55+float64(i)/4, size))))
+	}
+	serve(far, rpctest.Always(&wire.Answer{}))
+	serve(slices.Concat(s.listers, s.spares), func(q *rpc.Inquiry) {
+		if find, ok := q.Body.(*wire.Find); ok {
+			q.Reply(listOf(rpctest.Contacts([][]*rpctest.Node{sybils, far}[min(find.Ring, 1)])))
+		}
+	})
+	if s.look().settled {
+		t.Error("it has settled, though only Sybils have spoken for the home")
+	}
+}
