@@ -25,10 +25,11 @@ It still gave stale answers in `online-day`, `replayers` and `hot-flux`. They ar
 |---|---|---|
 | After 150 minutes a newcomer believed its island. That is the one of 13 hours in `online-day` 102 | No time ends the doubt | `TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses` |
 | Five contacts or fewer who all answered ended it too | That rule is gone | `TestANewcomerWhoIsGivenFiveSybilsIsNotGivenAnOldVersion` |
-| Sybils finish 16 passes in a second. An honest peer then filled one slice, the list counted as long enough and of age, and the other slices had only Sybils for minutes | In a peer's first 10 minutes, a list that grows much starts its passes again. The next pass goes to whoever brought the most | `TestAListThatLiarsHaveFilledIsNotOfAgeWhileOnlyAPartOfItIsMended` |
+| Sybils finish 16 passes in a second. An honest peer then filled one slice, the list counted as long enough and of age, and the other slices had only Sybils for minutes | In a peer's first 10 minutes, a list that was short of the link and grows much starts its passes again. The next pass goes to whoever brought the most | `TestAListThatLiarsHaveFilledIsNotOfAgeWhileOnlyAPartOfItIsMended` |
 | The test of each lookup ended as soon as the list was long enough, and Sybils who are a third passed it at a quarter of all keys. Names from a late list counted, though nobody asked them | It lasts until the list is of age, asks for seven tenths, and counts only those who were asked | `TestANewcomerSettlesOnlyWhereItHasAskedAsManyAsItsLinkSpeaksOf` |
 | Honest members far beyond a home, who hold nothing of it, made up for its having only Sybils | Only those within two homes count | `TestMembersFarBeyondAHomeDoNotMakeUpForItsBeingSparse` |
 | A lookup that had waited settled on its old answers when the doubt ended | It takes its route afresh | `TestALookupThatOutlivesTheDoubtTakesItsRouteAfresh` |
+| A publish that was under way when its owner found the way off the island was called saved with 13 closer members unheard of | A lookup that began on the island waits until the new list is of age | `TestALookupFromAnIslandWaitsUntilTheNewListIsOfAge` |
 | Having counted only Sybils, it took the network for small enough to be one zone. Honest members then could not fill the half that was not theirs, and it stayed all Sybils for minutes | Until it is introduced, it divides the network as its link's count would | `TestANewcomerThatHasCountedOnlyLiarsKeepsAZoneThatHonestMembersCanFill` |
 | A peer that had once been introduced ignored a new link's count | After three hours away, it holds its list against a new count | `TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat` |
 | Sybils could hold back its gossip, so that it never came of age, and pass the test of each lookup by chance for ever (read from the code) | Ten minutes count as all its passes | `TestSybilsWhoHoldBackGossipDoNotKeepANewcomerGuessing` |

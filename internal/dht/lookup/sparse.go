@@ -20,11 +20,11 @@ func (l *Lookup) sparse() bool {
 		return false
 	}
 	doubt := l.Link.Doubt()
-	switch l.expected = max(l.expected, doubt.Size); {
+	switch l.expected, l.stuck = max(l.expected, doubt.Size), l.stuck || doubt.Stuck; {
 	case l.expected == 0:
 		return false
-	case doubt.Stuck:
-		return true // Its whole list is too short, so a part that is dense enough is chance.
+	case l.stuck:
+		return true // Its whole list is too short, so a part that is dense enough is chance, or a few honest names among the Sybils'.
 	case !l.dense:
 		asked := slices.SortedFunc(slices.Values(l.members), func(a, b *Peer) int { return l.plan.Point.Compare(a.Contact.Position, b.Contact.Position) })
 		listed := slices.DeleteFunc(slices.Clone(asked), func(p *Peer) bool { return p.By >= 0 })

@@ -72,3 +72,14 @@ func TestMembersFarBeyondAHomeDoNotMakeUpForItsBeingSparse(t *testing.T) {
 		t.Error("it has settled, though only Sybils have spoken for the home")
 	}
 }
+
+// A publisher would pass over the members whom it has yet to hear of.
+func TestALookupFromAnIslandWaitsUntilTheNewListIsOfAge(t *testing.T) {
+	s, link := newScene(), &newcomer{membership.Doubt{Size: size, Short: true, Stuck: true}}
+	s.link = link
+	s.us.Env.After(time.Second, func() { link.doubt = membership.Doubt{Size: size} })
+	s.us.Env.After(4*time.Second, func() { link.doubt = membership.Doubt{} })
+	if r := s.look(); !r.settled || r.took < 4*time.Second {
+		t.Errorf("settled is %t after %v", r.settled, r.took)
+	}
+}

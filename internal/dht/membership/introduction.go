@@ -53,6 +53,11 @@ func (b *Book) Introduced() bool {
 // listsMost reports whether the list has about as many members as the link speaks of.
 func (b *Book) listsMost() bool { return b.expected > 0 && b.lists(plausibleShare) }
 
+// passedWithMost reports whether it had when its last pass ended.
+func (b *Book) passedWithMost() bool {
+	return b.expected >= leastExpected && float64(b.members.Zone.passedLen) >= plausibleShare*b.members.expectedInZone(b.expected)
+}
+
 // A Doubt is what each lookup of a newcomer must see signs of. The zero value is nothing.
 type Doubt struct {
 	// Size is that of the network, by the link.
