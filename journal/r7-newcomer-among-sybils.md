@@ -26,6 +26,7 @@ It still gave stale answers in `online-day`, `replayers` and `hot-flux`. They ar
 | After 150 minutes a newcomer believed its island. That is the one of 13 hours in `online-day` 102 | No time ends the doubt | `TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses` |
 | Five contacts or fewer who all answered ended it too | That rule is gone | `TestANewcomerWhoIsGivenFiveSybilsIsNotGivenAnOldVersion` |
 | Sybils finish 16 passes in a second. An honest peer then filled one slice, the list counted as long enough and of age, and the other slices had only Sybils for minutes | In a peer's first 10 minutes, a list that was short of the link and grows much starts its passes again. The next pass goes to whoever brought the most | `TestAListThatLiarsHaveFilledIsNotOfAgeWhileOnlyAPartOfItIsMended` |
+| Such a list could still come of age, and pass for that of a network which has shrunk | For 10 minutes that takes a list which is evenly thin | `TestAListThatIsWholeInOnlyOnePartIsNotTakenForThatOfAShrunkNetwork` |
 | The test of each lookup ended as soon as the list was long enough, and Sybils who are a third passed it at a quarter of all keys. Names from a late list counted, though nobody asked them | It lasts until the list is of age, asks for seven tenths, and counts only those who were asked | `TestANewcomerSettlesOnlyWhereItHasAskedAsManyAsItsLinkSpeaksOf` |
 | Honest members far beyond a home, who hold nothing of it, made up for its having only Sybils | Only those within two homes count | `TestMembersFarBeyondAHomeDoNotMakeUpForItsBeingSparse` |
 | A lookup that had waited settled on its old answers when the doubt ended | It takes its route afresh | `TestALookupThatOutlivesTheDoubtTakesItsRouteAfresh` |

@@ -406,3 +406,21 @@ func TestANewcomerThatHasCountedOnlyLiarsKeepsAZoneThatHonestMembersCanFill(t *t
 		t.Errorf("it has the shape %+v, and lacks %d of its zone", p.Shape(), p.lacks(zone))
 	}
 }
+
+func TestAListThatIsWholeInOnlyOnePartIsNotTakenForThatOfAShrunkNetwork(t *testing.T) {
+	net := rpctest.New(1)
+	nodes := net.Scatter(900, rpctest.Anywhere)
+	liars := nodes[:300]
+	for name, shown := range map[string][]*rpctest.Node{
+		"evenly thin":       nodes[:450],
+		"whole in one part": append(slices.DeleteFunc(slices.Clone(nodes[300:]), func(n *rpctest.Node) bool { return n.Position > keyspace.All.Last/4 }), liars...),
+	} {
+		serveFrom(membershiptest.NewGrid(shown), shown)
+		p := join(net.Add(keyspace.Point(len(name))), liars[:8], len(shown))
+		p.book.Expect(len(nodes), identity.Key{})
+		net.Until(5*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
+		if doubt := p.book.Doubt(); (doubt.Size == 0) != (name == "evenly thin") || doubt.Short {
+			t.Errorf("with a list that is %s, its doubt is %+v", name, doubt)
+		}
+	}
+}

@@ -72,10 +72,17 @@ func (b *Book) Doubt() Doubt {
 		return Doubt{}
 	}
 	short, ofAge := !b.lists(rpc.Plenty), b.ofAge()
-	if ofAge && !short {
+	if ofAge && b.shrunk() {
 		return Doubt{}
 	}
 	return Doubt{b.expected, short, short && (ofAge || b.waited() > youngFor)}
+}
+
+// shrunk reports whether a list that is short of the link may be that of a network which has lost members. Such a one is thin
+// everywhere. One that is much denser in places may have only Sybils in the others, or else a crowd, so gossip is given time to show which.
+func (b *Book) shrunk() bool {
+	zone := &b.members.Zone
+	return b.lists(rpc.Plenty) && (evenCount(&zone.Roster, zone.within) == zone.Len() || b.waited() > youngFor)
 }
 
 func (b *Book) ofAge() bool { return b.members.Zone.passes == FullPasses }
@@ -86,7 +93,7 @@ func (b *Book) Guides() []wire.Contact {
 	if b.expected < leastExpected || b.guided {
 		return nil
 	}
-	if b.guided = b.ofAge() && b.lists(plausibleShare) || b.waited() > introductionTime; b.guided {
+	if b.guided = b.lists(plausibleShare) || b.waited() > introductionTime; b.guided {
 		return nil
 	}
 	// A peer may be given at an address of each IP version, and must take only one place.
@@ -118,7 +125,7 @@ func (b *Book) Introduction() Introduction {
 func (b *Book) settle() bool {
 	if !b.settled {
 		patient := len(b.answered) > 0 && b.halfAnswered() || b.waited() > introductionTime
-		b.settled = b.vouchedFor() || b.expected < leastExpected && patient || b.expected > 0 && b.ofAge() && (b.lists(plausibleShare) || patient && b.lists(rpc.Plenty))
+		b.settled = b.vouchedFor() || b.expected < leastExpected && patient || b.expected > 0 && b.ofAge() && (b.lists(plausibleShare) || patient && b.shrunk())
 	}
 	return b.settled
 }
