@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -423,4 +424,21 @@ func TestAListThatIsWholeInOnlyOnePartIsNotTakenForThatOfAShrunkNetwork(t *testi
 			t.Errorf("with a list that is %s, its doubt is %+v", name, doubt)
 		}
 	}
+}
+
+// In a small network it takes only a few honest members to make the list long enough, which is too little growth to start its passes again.
+func TestANewcomerThatLeavesItsIslandIsInDoubtUntilItsListIsFilled(t *testing.T) {
+	net := rpctest.New(1)
+	nodes := net.Scatter(150, rpctest.Anywhere)
+	liars, honest := nodes[:50], nodes[50:]
+	serveFrom(membershiptest.NewGrid(liars), liars)
+	serveFrom(membershiptest.NewGrid(nodes), honest)
+	p := join(net.Add(1), liars[:5], len(liars))
+	p.book.Expect(len(nodes), identity.Key{})
+	p.book.Heard(liars[0].ID)
+	net.Advance(11 * time.Minute)
+
+	p.gossip.Visit(honest[0].Contact)
+	net.Until(time.Minute, func() bool { return p.book.Doubt().Size == 0 })
+	knownbug.Shows(t, "R7", p.lacks(nodes) > 0, "it trusts its list in the middle of the first comparison with an honest member")
 }
