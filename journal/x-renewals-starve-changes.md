@@ -6,8 +6,9 @@
 
 **Cause.** It stood among the renewals, by when the old versions would expire, and every renewal of a shorter-lived record came before it.
 
-**Fix.** Such changes have an urgency of their own, between renewals and new keys, and so get the turns that are handed down. Among them the soonest to expire go first. Ten minutes before the old version expires they join the renewals.
+**Fix.** Such changes have an urgency of their own, between renewals and new keys, and so get the turns that are handed down. They still go by their deadlines, among themselves and against the renewals.
+The first form of this fix did not, and a tester showed short-lived keys lapsing behind a library's change.
 
-**Test.** `TestRenewalsDoNotKeepAChangeWaitingUntilItsKeyExpires` and `TestAChangeOfWhatExpiresSoonGoesBeforeAChangeOfALibrary` in `publish`.
+**Test.** `TestRenewalsDoNotKeepAChangeWaitingUntilItsKeyExpires` and `TestAChangeOfWhatExpiresSoonGoesBeforeALibrarysChangesAndRenewals` in `publish`.
 
 **Cost.** While both renewals and changes are waiting, new keys get one turn in 64.

@@ -23,8 +23,6 @@ const (
 	fairTurn = 8
 	// Those that have nothing to lose go by how long they have waited, in steps so long that neighbours stay together.
 	waitStep = 5 * time.Minute
-	// lastCall is how long before the old version expires a change takes its place among the renewals.
-	lastCall = 10 * time.Minute
 )
 
 // An Item can wait in a Queue. It keeps its own Turn, so that a long list takes no
@@ -68,7 +66,7 @@ type urgency uint8
 const (
 	ownAddress urgency = iota
 	lapsing            // a version is out there, and will expire
-	changed            // one is out there, and a caller has asked for another long before it expires
+	changed            // one is out there, and a caller has asked for another
 	absent             // none is, so a wait loses nothing that was saved
 	awaited            // one is, and a caller waits for that to be confirmed
 	idle               // one is, and nobody does
@@ -114,7 +112,7 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 		// One that keeps failing gives way, until it stands where it would if it had been renewed.
 		failing := time.Duration(float64(need.Lifetime/2) * float64(need.Backoff) / float64(maxRetry))
 		t.urgency, t.by = lapsing, roughly(now, need.Lapses.Add(failing))
-		if need.Asked && need.Lapses.Sub(now) > lastCall {
+		if need.Asked {
 			t.urgency = changed // It would otherwise wait behind every renewal, for as long as there are any.
 		}
 	case need.Renewed:
@@ -151,6 +149,10 @@ func (q *Queue[T]) Remove(item T) {
 // none, it returns how long to wait for the pace, or 0 to wait for a Push or a Done.
 func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (item T, wait time.Duration, ok bool) {
 	urgency := urgency(slices.IndexFunc(q.waiting[:], func(waiting byTurn[T]) bool { return len(waiting) > 0 }))
+	// Changes and renewals go by their deadlines together. The changes also get the turns that are handed down.
+	if urgency == lapsing && len(q.waiting[changed]) > 0 && q.waiting[changed][0].Turn().by < q.waiting[lapsing][0].Turn().by {
+		urgency = changed
+	}
 	switch owed := q.pace.Owed(now); {
 	case q.Len() == 0 || q.running >= window[urgency]:
 		return item, 0, false

@@ -101,9 +101,10 @@ func TestRenewalsDoNotKeepAChangeWaitingUntilItsKeyExpires(t *testing.T) {
 	}
 }
 
-func TestAChangeOfWhatExpiresSoonGoesBeforeAChangeOfALibrary(t *testing.T) {
+func TestAChangeOfWhatExpiresSoonGoesBeforeALibrarysChangesAndRenewals(t *testing.T) {
 	var q Queue[*item]
 	q.Push(epoch, &item{name: "library"}, Need{Lapses: epoch.Add(24 * time.Hour), Asked: true})
+	q.Push(epoch, &item{name: "library"}, Need{Lapses: epoch.Add(12 * time.Hour), Lifetime: 24 * time.Hour})
 	now := epoch.Add(waitStep)
 	q.Push(now, &item{name: "lease"}, Need{Point: 1, Lapses: now.Add(40 * time.Minute), Asked: true})
 	if next, _, _ := q.Next(now, rpc.NewUplink(0).Takes); next.name != "lease" {

@@ -98,7 +98,6 @@ func (p *Publisher) reconsider(o *own) {
 	}
 
 	if waits {
-		lookAt(time.UnixMilli(o.lapses).Add(-lastCall))
 		p.backlog.Push(now, o, Need{
 			Kind: o.Key.Kind, Point: o.point, Lapses: time.UnixMilli(o.lapses), Lifetime: o.Lifetime, Backoff: o.backoff,
 			InPlace: task == receipts, Asked: o.owed, Renewed: o.renews() && o.lapses > 0, Hurried: o.hurried && o.restored,
