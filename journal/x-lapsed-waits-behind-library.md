@@ -6,8 +6,8 @@
 
 **Cause.** A renewal was urgent only until its record expired. It then stood among the keys that had never been published.
 
-**Fix.** Keys that have no live version go by when they began to wait, plus their lifetime, or half of it if they have lapsed. An urgency of their own was tried first, and starved new keys where the cap cannot carry the renewals.
+**Fix.** Records that have lapsed have a queue of their own, the shortest-lived first, which takes turns with the new keys, unless those have waited longer for their lifetimes. Putting them first, and ordering both by lifetime, each starved new keys where the cap cannot carry the renewals.
 
-**Test.** `TestARecordThatHasLapsedOnceDoesNotWaitBehindALibrary` in `internal/dht`.
+**Test.** `TestARecordThatHasLapsedOnceDoesNotWaitBehindALibrary` in `internal/dht`, and `TestRecordsThatKeepLapsingDoNotStarveANewKey` in `publish`.
 
-**Cost.** While short-lived keys fill the queue, a new long-lived one may wait for as long as it is to live.
+**Cost.** While both wait, new keys may have only half of the turns.

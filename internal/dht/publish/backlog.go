@@ -32,11 +32,11 @@ type Item interface{ Turn() *Turn }
 // A Turn is where an item stands in a queue. The zero value is in none.
 type Turn struct {
 	// by is roughly when it lapses, or else follows from when it began to wait, so that many are equal and go by point.
-	by      int64
-	backoff time.Duration
-	point   keyspace.Point
-	place   int32 // plus one
-	urgency urgency
+	by                int64
+	backoff, lifetime time.Duration
+	point             keyspace.Point
+	place             int32 // plus one
+	urgency           urgency
 }
 
 // Queued reports whether the item is waiting.
@@ -67,6 +67,7 @@ const (
 	ownAddress urgency = iota
 	lapsing            // a version is out there, and will expire
 	changed            // one is out there, and a caller has asked for another
+	lapsed             // one was, and has expired for want of its renewal
 	absent             // none is, so a wait loses nothing that was saved
 	awaited            // one is, and a caller waits for that to be confirmed
 	idle               // one is, and nobody does
@@ -76,7 +77,7 @@ const (
 
 // window is how many publishes may be in progress for one more to begin. The
 // more urgent never wait for the less to end.
-var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, absent: 24, awaited: 20, idle: 16}
+var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, lapsed: 24, absent: 24, awaited: 20, idle: 16}
 
 // A Queue orders and paces all publishing that no caller waits for: what was entrusted to a
 // peer, renewals, and second tries. It goes by urgency, and then by point.
@@ -84,6 +85,7 @@ var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, absent: 24, awai
 type Queue[T Item] struct {
 	waiting        [urgencies]byTurn[T]
 	running, begun int
+	newKeysTurn    bool
 	// pace is run up by each publish, and by what it sends beyond offerBytes.
 	pace timer.Bucket
 }
@@ -98,7 +100,7 @@ func (q *Queue[T]) Len() (n int) {
 
 // Push adds item, or gives it a new turn. It keeps its place for as long as its urgency stays the same.
 func (q *Queue[T]) Push(now time.Time, item T, need Need) {
-	t := Turn{urgency: absent, by: now.Truncate(waitStep).UnixMilli(), backoff: need.Backoff, point: need.Point}
+	t := Turn{urgency: absent, by: now.Truncate(waitStep).UnixMilli(), backoff: need.Backoff, lifetime: need.Lifetime, point: need.Point}
 	switch {
 	case need.Kind == record.Address:
 		t.urgency = ownAddress
@@ -116,9 +118,8 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 			t.urgency = changed // It would otherwise wait behind every renewal, for as long as there are any.
 		}
 	case need.Renewed:
-		t.by += (need.Lifetime / 2).Milliseconds() // It was there, and is missed sooner than one that never was.
-	default:
-		t.by += need.Lifetime.Milliseconds() // What is to last for minutes must not wait behind what is to last for days.
+		// After a sleep that is a whole library. Those that were given the shortest lives are the soonest missed.
+		t.urgency, t.by = lapsed, roughly(now, now.Add(need.Lifetime/2))
 	}
 	if had := item.Turn(); had.Queued() && had.urgency == t.urgency {
 		t.by = min(t.by, had.by)
@@ -164,6 +165,13 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 	for turn, lower := q.begun, urgency+1; urgency != ownAddress && turn%fairTurn == 0 && lower < urgencies; lower++ {
 		if len(q.waiting[lower]) > 0 {
 			urgency, turn = lower, turn/fairTurn
+		}
+	}
+	// Where the cap cannot carry the renewals, some have always lapsed. New keys get every other turn, and all if they have waited long for their lifetimes.
+	if urgency == lapsed && len(q.waiting[absent]) > 0 {
+		first := q.waiting[absent][0].Turn()
+		if q.newKeysTurn = !q.newKeysTurn; q.newKeysTurn || first.by+first.lifetime.Milliseconds() < q.waiting[lapsed][0].Turn().by {
+			urgency = absent
 		}
 	}
 	item = q.waiting[urgency][0]

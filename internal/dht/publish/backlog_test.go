@@ -111,3 +111,17 @@ func TestAChangeOfWhatExpiresSoonGoesBeforeALibrarysChangesAndRenewals(t *testin
 		t.Error("the library is first")
 	}
 }
+
+func TestRecordsThatKeepLapsingDoNotStarveANewKey(t *testing.T) {
+	var q Queue[*item]
+	day := new(item)
+	q.Push(epoch, day, Need{Lifetime: 24 * time.Hour})
+	for range 2 {
+		q.Push(epoch, new(item), Need{Lapses: epoch, Lifetime: time.Minute, Renewed: true})
+		q.Next(epoch, rpc.NewUplink(0).Takes)
+		q.Done()
+	}
+	if day.turn.Queued() {
+		t.Error("they have taken every turn")
+	}
+}
