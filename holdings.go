@@ -28,6 +28,8 @@ type Publication struct {
 	// Saved reports whether that version is saved, and live unless it is a withdrawal. After a start it is
 	// false until the holders have confirmed the version, since the data folder may have come from a backup.
 	Saved bool
+	// Lapses is when the last version that reached its holders expires, or zero. Record may be of a call that has failed since.
+	Lapses time.Time
 	// Owed says that the offer came by [Node.ProvideAll], and has yet to reach its holders. Record may be of an earlier one.
 	Owed bool
 	// Unconfirmed says that the offer is as the data folder had it, and that the holders have yet to show whether there is a later one.
@@ -172,7 +174,7 @@ func (n *Node) publicationsFrom(owned []dht.Owned) (published []Publication) {
 		o = o.At(now)
 		pub := Publication{
 			Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew},
-			Saved: o.Saved, Owed: o.Owed, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,
+			Saved: o.Saved, Lapses: o.Lapses, Owed: o.Owed, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,
 			Unconfirmed: o.Unconfirmed, Learned: o.Learned, Former: multiaddrsFrom(o.Former),
 		}
 		if pub.Name = n.names.Of(pub.Key.String()); !o.Record.IsZero() {

@@ -11,3 +11,6 @@
 **Test.** `TestANodeInTheSameHomeDoesNotHideAnOutage` in `internal/dht` failed before.
 
 **Cost.** None. In a private network the LAN is part of the network, and its peers still count.
+
+**Still open.** In IPv6 a home's machines have public addresses, so the other node still counts. A tester of this fix showed that. Leaving out the node's own /64 would mend it, but would cut off a community that lives in one, and was not tried.
+`TestANodeInTheSameHomeDoesNotHideAnOutageInIPv6` is expected to fail.

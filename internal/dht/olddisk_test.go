@@ -405,3 +405,19 @@ func TestASnapshotTakesAFullStoreInPieces(t *testing.T) {
 		t.Errorf("it has %d copies, and took %d at once", held, largest)
 	}
 }
+
+func TestAnOwnerRemembersWhenItsOfferForOnceEndsThoughALaterCallFailed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	saved := owner.save(Intent{Key: content(0), Lifetime: time.Hour})
+	w.cut(func(a, _ *node) bool { return a == owner })
+	owner.await(owner.Publish(owner.clock(), Intent{Key: content(0), Lifetime: 20 * time.Second}))
+	for _, when := range []string{"before", "after"} {
+		if o, _ := owner.Owns(content(0)); !o.Lapses.Equal(saved.Expires()) {
+			t.Errorf("%s a restart it ends at %v, and its last version at %v", when, o.Lapses, o.Record.Expires())
+		}
+		owner.stop()
+		owner.start()
+	}
+}

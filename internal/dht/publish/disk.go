@@ -19,6 +19,8 @@ type onDisk struct {
 	Held     bool `json:"held,omitempty"`
 	Owed     bool `json:"owed,omitempty"`
 	Attacked bool `json:"attacked,omitempty"`
+	// Lapses is when an offer for once ends, in Unix milliseconds, if Record is of a later call that has not reached its holders.
+	Lapses int64 `json:"lapses,omitempty"`
 }
 
 // entry returns o as a restart is to find it. A trial that has succeeded is the intent there before it is in memory.
@@ -35,9 +37,13 @@ func (o *own) entry() disk.Entry {
 	if reach != saved {
 		earlier = o.savedSeq
 	}
+	var lapses int64
+	if reach == nowhere && w.said == o.said && o.once() && !o.owed {
+		lapses = o.lapses
+	}
 	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
 		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
-		Saved: reach == saved, SavedSeq: earlier, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
+		Saved: reach == saved, SavedSeq: earlier, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked, Lapses: lapses,
 	})
 	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
 }
@@ -88,6 +94,9 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 	o := p.take(Owned{Intent: was.Intent, Record: r, Saved: was.Saved, Owed: was.Owed, Attacked: was.Attacked})
 	if !foreign {
 		o.savedSeq = max(o.savedSeq, was.SavedSeq)
+	}
+	if was.Lapses > 0 && !r.IsZero() {
+		o.lapses = was.Lapses
 	}
 	if was.Held && !r.IsZero() {
 		o.reach = held

@@ -24,6 +24,8 @@ type Owned struct {
 	Record record.Record
 	// Saved says that holders have signed for that version since the peer started, and that it is live or a withdrawal.
 	Saved bool
+	// Lapses is when the last version that reached its holders expires, or zero. Record may be of a call that has failed since.
+	Lapses time.Time
 	// Owed says that it was entrusted to the peer, and has not reached its holders since.
 	Owed bool
 	// Unconfirmed says that the intent came from a disk, which may be an old one, and that the holders are yet to be heard.
@@ -122,8 +124,12 @@ func (o *own) Turn() *Turn { return &o.turn }
 func (o *own) view(now time.Time) Owned {
 	// A version is found to lack an address only after the holders have been asked.
 	unconfirmed := o.restored && !o.heard && (o.renews() || o.owed || o.unsure && o.matters(now)) && !errors.Is(o.err, ErrNoAddress)
+	var lapses time.Time
+	if o.lapses > 0 {
+		lapses = time.UnixMilli(o.lapses)
+	}
 	return Owned{
-		Intent: o.Intent, Record: o.record, Saved: o.reach == saved && !o.unsure, Owed: o.owed, Unconfirmed: unconfirmed, Attacked: o.attacked, Err: o.err,
+		Lapses: lapses, Intent: o.Intent, Record: o.record, Saved: o.reach == saved && !o.unsure, Owed: o.owed, Unconfirmed: unconfirmed, Attacked: o.attacked, Err: o.err,
 	}.At(now)
 }
 

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ import (
 func handOf(p lanternway.Publication, users []multiaddr.Multiaddr, now time.Time) *hand {
 	h := &hand{Addresses: p.Offer.Addresses, Lifetime: p.Offer.Lifetime}
 	if p.Offer.Once {
-		if h.Until, h.Owed = p.Record.Expires, p.Owed; p.Owed {
+		if h.Until, h.Owed = cmp.Or(p.Lapses, p.Record.Expires), p.Owed; p.Owed {
 			h.Until = now.Add(h.Lifetime)
 		} else if p.Record.Withdrawn || !h.Until.After(now.Add(lag)) {
 			return nil // It has run out, or failed before it had a version.

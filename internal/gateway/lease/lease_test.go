@@ -352,3 +352,15 @@ func TestFitPutsFirstWhatReachesFarthest(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestSlackSparesARecordInANetworkTooSmallToSaveIt(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		node.failure, node.members = lanternway.ErrFewHolders, 7
+		again := onPort("1")
+		again.Slack = 10 * time.Minute
+		table.Hold(key(0), again)
+		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
+		table.Hold(key(0), again)
+		node.expect(t, time.Minute)
+	})
+}

@@ -247,9 +247,9 @@ func (t *Table) settle(e *entry, offer *lanternway.Offer, began time.Time, publi
 	}
 }
 
-// saved reports whether e's record is saved as it should be, as far as the table has heard.
+// saved reports whether e's record is saved as it should be, or findable in a network too small for that, as far as the table has heard.
 func (t *Table) saved(e *entry, now time.Time) bool {
-	return e.idle() && t.inHand[e.key] == 0 && e.Sent != nil && !e.Sent.Short && !e.Sent.Entrusted && !t.outdated(e, now, t.node.Status())
+	return e.idle() && t.inHand[e.key] == 0 && e.Sent != nil && !e.Sent.Entrusted && !t.outdated(e, now, t.node.Status())
 }
 
 // outdated reports whether e, which has claims, needs another version.

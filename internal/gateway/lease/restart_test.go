@@ -317,3 +317,15 @@ func TestAnAnnounceDoesNotPublishAnOfferForOnceThatHasFailed(t *testing.T) {
 		node.settles(t, "[/ip4/0.0.0.0/tcp/1] true")
 	})
 }
+
+func TestAFailedCallDoesNotChangeWhenAnOfferForOnceEnds(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		offer := lanternway.Offer{Addresses: addresses(server), Lifetime: time.Hour, Once: true}
+		failed := lanternway.Record{Signed: []byte("failed"), Expires: node.Now()}
+		node.with(func() {
+			node.offers[key(0)] = lanternway.Publication{Offer: offer, Record: failed, Lapses: failed.Expires.Add(time.Hour)}
+		})
+		table.Hold(key(0), onPort("1"))
+		node.settles(t, "["+server+" /ip4/0.0.0.0/tcp/1] true")
+	})
+}
