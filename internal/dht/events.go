@@ -20,11 +20,14 @@ import (
 func (p *Peer) serve(q *rpc.Inquiry) {
 	if q.Sender != p.env.Self.Key {
 		p.noteVisit(q.Asker())
-		p.link.visited(q.Asker())
 		p.nat.Visited(q)
 		p.knocker.Visited(q)
-		p.table.Visited(q.Asker())
-		p.roll.joiner.Visited(q.Asker())
+		// Nobody listens at the port that a knock comes from, so it is no place to call back.
+		if _, knock := q.Body.(*wire.Knock); !knock {
+			p.link.visited(q.Asker())
+			p.table.Visited(q.Asker())
+			p.roll.joiner.Visited(q.Asker())
+		}
 		p.repairer.Heard()
 		p.recheck(q.Asker())
 	}

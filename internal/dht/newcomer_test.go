@@ -281,3 +281,30 @@ func TestANewcomerAmongSybilsCallsBackAMemberWhoCallsOnIt(t *testing.T) {
 	w.run(30 * time.Second)
 	n.expect(content(0), mainland[9].publisher.Latest(content(0)))
 }
+
+// A knock comes from a port at which nobody listens.
+func TestKnocksDoNotUseUpANewcomersCallsOnItsVisitors(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	island := slices.Clone(w.nodes[len(mainland):][:10])
+	w.cut(func(a, b *node) bool { return slices.Contains(island, a) && slices.Contains(mainland, b) })
+	n, apart := w.invite(11, island[:8])(), w.tap
+	w.run(time.Minute)
+	for port := range uint16(4) {
+		w.tap = func(from *node, d Datagram) bool {
+			w.deliver(netip.AddrPortFrom(from.contact.Addr.Addr(), 60_000+port), d.To, slices.Clone(d.Data))
+			return false
+		}
+		mainland[8].request(n.contact, &wire.Knock{})
+		w.tap = apart
+		w.run(100 * time.Millisecond)
+	}
+	mainland[9].request(n.contact, &wire.Ping{})
+	w.tap = func(from *node, d Datagram) bool { // It asks nothing more.
+		return apart(from, d) && (from != mainland[9] || d.To != n.contact.Addr || d.Data[wire.DirectionAt] != 0)
+	}
+	w.run(5 * time.Second)
+	if _, listed := n.listed(mainland[9]); !listed {
+		t.Error("it has not found the way out that a visitor showed it")
+	}
+}
