@@ -75,3 +75,23 @@ func TestAnOwnerWithASlowClockDoesNotDisownWhatItHasSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnerWithASlowClockDoesNotDisownWhatTheFewMembersHold(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	owner, day := w.nodes[0], Intent{Key: content(0), Lifetime: 24 * time.Hour, Renew: true}
+	owner.await(owner.Publish(owner.clock(), day))
+	held := owner.publisher.Latest(day.Key)
+	for range 2 {
+		for _, n := range w.nodes {
+			n.stop()
+			n.offset = -5 * time.Hour
+			n.start()
+		}
+		w.run(5 * time.Minute)
+		owner.await(owner.Publish(owner.clock(), day))
+		if last := owner.publisher.Latest(day.Key); last.Seq() < held.Seq() || held.IsZero() {
+			t.Fatalf("it has gone back from %d to %d", held.Seq(), last.Seq())
+		}
+	}
+}

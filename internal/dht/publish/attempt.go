@@ -297,6 +297,9 @@ func (a *attempt) offered(o *offer, err error) {
 
 func (a *attempt) conclude(o *offer, err error) {
 	p, few := a.p, errors.Is(err, ErrFewHolders) || errors.Is(err, errFewAnswer)
+	if (err == nil || few) && o.signedByOthers() {
+		a.own.heldSeq = max(a.own.heldSeq, o.record.Seq())
+	}
 	switch {
 	case a.job.Over:
 	case a.own.forgot():
@@ -338,9 +341,7 @@ func (a *attempt) conclude(o *offer, err error) {
 // be on disk as made, or a restart would make it again, or renew the offer that it has replaced.
 func (a *attempt) settle(reach reach, then func()) {
 	p, o, written := a.p, a.own, 0
-	if a.reach = reach; reach == saved {
-		o.savedSeq = max(o.savedSeq, a.record.Seq())
-	}
+	a.reach = reach
 	if a.once() && o.owed && o.said == a.said && !a.trial {
 		a.trial, o.trials = true, slices.Insert(o.trials, 0, a)
 	}

@@ -148,9 +148,9 @@ func (p *Publisher) disownFuture(o *own) {
 }
 
 // mayDisown reports whether what is dated in the future under o's key is at fault, and not a clock that is now slow. A few
-// peers who share such a clock can confirm it, so a version that was saved outweighs their word.
+// peers who share such a clock can confirm it, so a version that holders have signed for outweighs their word.
 func (p *Publisher) mayDisown(o *own) bool {
-	return p.env.ClockVerdict() == env.ClockConfirmed && o.savedSeq <= record.SeqAt(p.env.Now().Add(network.Skew))
+	return p.env.ClockVerdict() == env.ClockConfirmed && o.heldSeq <= record.SeqAt(p.env.Now().Add(network.Skew))
 }
 
 // Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep
