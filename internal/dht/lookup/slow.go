@@ -32,7 +32,6 @@ func (l *Lookup) heardOut() bool {
 			busy++
 		}
 	}
-	unheard := len(l.trail.steps) - countAnswers(l.trail.steps)
 	switch {
 	case busy >= l.quorum() && replicas < l.quorum() && l.last.round <= minRounds:
 		// The home has said that it is there, which earns it one more round. An overloaded member serves a good share of those
@@ -41,7 +40,7 @@ func (l *Lookup) heardOut() bool {
 	case replicas < l.majority() && l.Link != nil && l.Link.Listless():
 		// Its controls and its polls are peers who have answered before, so they cannot show that the silent are only slow.
 		return false
-	case (replicas >= l.majority()*3/2 || answerRate(l.trail.steps) >= lossyRate) && (unheard < Quorum || l.Endpoint.Prompt()):
+	case (replicas >= l.majority()*3/2 || answerRate(l.trail.steps) >= lossyRate) && (l.Endpoint.Prompt() || l.trail.unheard() < Quorum):
 		// Chance does not bring so many Sybils together. An attacker does, so if the unheard could be the
 		// honest part of the home, peers drawn at random must be answering in time too.
 		return true

@@ -43,6 +43,20 @@ func (t *trail) note(now time.Time, p *Peer) {
 	}
 }
 
+// unheard counts the steps that have had no answer, but for those of replicas. A slow one has been heard, though a later request for its list is still out.
+func (t *trail) unheard() (n int) {
+	heard := map[keyspace.Point]bool{}
+	for _, p := range t.steps {
+		heard[p.Contact.Position] = heard[p.Contact.Position] || p.Replica
+	}
+	for _, p := range t.steps {
+		if !p.gaveAnswer() && !heard[p.Contact.Position] {
+			n++
+		}
+	}
+	return n
+}
+
 // fewerThanUsual reports whether the controls answer much worse than the members that the peer has been polling.
 func (t *trail) fewerThanUsual(ep *rpc.Endpoint) bool {
 	return answerRate(t.controls) < usualShare*ep.Gauge.AliveRate()
