@@ -359,3 +359,32 @@ func TestSybilsWhoAreAllThatIsLeftCannotMakeAClientOfTheLastSurvivor(t *testing.
 		survivor.start()
 	}
 }
+
+func TestPollsBeforeANewcomerHasItsListLeaveEnoughForAfterwards(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed)
+	d.run(time.Minute)
+	newcomer, began, pings := d.add(), d.now, 0
+	d.intercept(append(d.sybils, d.survivor), func(x *exchange) {
+		if x.asker != newcomer || d.now.Sub(began) > 40*time.Second {
+			return
+		}
+		switch x.request.(type) {
+		case *wire.Sync:
+			x.wait = time.Hour
+		case *wire.Ping:
+			if pings++; pings%7 < 3 {
+				x.wait = 1500 * time.Millisecond // Each poll that is overdue causes two more.
+			}
+			x.reply.To = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 6, 6, byte(pings)}), 666)
+		}
+	})
+	newcomer.startWith(d.survivor.contact)
+	for !newcomer.roll.Knows(newcomer.contact.Position) && d.now.Sub(began) < 5*time.Minute {
+		d.run(time.Second)
+	}
+	if d.run(rpc.RipeAfter + 5*time.Second); newcomer.ep.Gauge.AliveRate() >= rpc.Plenty {
+		t.Errorf("it still takes %.0f%% of the members to be alive", 100*newcomer.ep.Gauge.AliveRate())
+	}
+}

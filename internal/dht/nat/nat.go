@@ -294,7 +294,9 @@ func (m *Monitor) pollAgain(f *family, surprised bool) {
 	for range 2 {
 		// Liars can keep a vote open for ever, and must not use up the polls that it takes to notice a collapse.
 		voting := f.votes.Unsure() || m.env.ClockVerdict() == env.ClockUnconfirmed
-		doubt := surprised || m.Learning() || m.drawn < m.wanted && m.members.Knows(m.env.Self.Position) || voting && m.budget.TokensAt(m.env.Now()) >= gaugeReserve+1
+		// Nor must the polls of a peer that has no list yet, since the gauge has to start over once it has one.
+		spare, listed := m.budget.TokensAt(m.env.Now()) >= gaugeReserve+1, m.members.Knows(m.env.Self.Position)
+		doubt := (surprised || m.Learning() || m.drawn < m.wanted) && listed || (surprised || voting) && spare
 		if doubt && m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.ep.Backlog() < m.ep.Gauge.Patience() && m.budget.AllowN(m.env.Now(), 1) {
 			m.poll(f)
 		}
