@@ -22,4 +22,4 @@ A session whose credit ran out counted as whole, and older versions of junk used
 
 **Cost.** A member serves later, by the time that its records take to come. Liars can have a holder send twice as much as before: its store 12 times in three hours. `Pull` has two more fields, which the release before ignores.
 
-**What is left.** A store that is nearly full cannot take all that its neighbours have, and serves once it has the records of those who hold little. `make audit` was not run, so its `behind` under overload is not shown to be gone.
+**What is left.** A store that is nearly full cannot take all that its neighbours have, and serves once it has the records of those who hold little. A neighbour that withholds a record for over 10 minutes is no longer waited for. The audit's `behind` under overload had [another cause](r13-overload-on-real-nodes.md).
