@@ -18,7 +18,7 @@ A third was older. Members that were resumed after a pause took its backlog for 
 
 And after all members had restarted, each began to offer its own records again, to homes that signed nothing yet. Those offers filled every upload cap with retries, and catching up waited behind them.
 
-**Fix.** `replication/creditor.go` replaces the rules about holders who are busy, silent or back again with one: **a holder has to name what it has.**
+**Fix.** `replication/creditor.go`, with `pursuit.go`, replaces the rules about holders who are busy, silent or back again with one: **a holder has to name what it has.**
 
 - A call can ask for the versions that are owed, 48 at a time. A neighbour that refuses a `Pull` is asked for those in that span. The member is unsure of the keys of those that it lacks, for up to 10 minutes, and silence does not end that.
 - It goes on through the list for as long as it has most of it, and asks all holders side by side. Once it lacks 48 it stops, and is unsure of the keys that the list has not reached.
@@ -34,7 +34,18 @@ Keeping acknowledgements on disk lost on paper. It mends only a restart, and a h
 
 **Tests.** `replication/creditor_test.go`, `TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted`, `TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole`, `TestMembersThatAreBackFromOnePauseWarnOfNoOverload` and `TestAnOwnerThatIsCatchingUpOffersOneRecordAtATime`.
 
+| On real processes, each once, on a machine with several times more to run than cores | Before | After |
+|---|---|---|
+| `storms`, seed 61, between outages: absent keys | 55.6% | 98.7% |
+| the same, walks through pages | 68.1% | 99.1% |
+| The tester's plan in which all are killed: lookups that failed | 16.0% | 0.6% |
+| 70 newcomers to one holder of 5,000 records at the least cap | no hand-over in 330 s | all found after 4 minutes, no 404 |
+
+The last two also owe to [leaving the upload cap to lookups](x-survivors-uplinks.md). Two runs of `storms` on the way, in which nodes were starved of processor time, were far worse in the minute after the second storm.
+
 **Cost.** A flag in `Compare`, and two flags and a list in `Compared`, and one entry on disk, all of which the release before ignores. Each member that catches up reads 22 bytes for each copy that it is owed. Members who miss a roll call get three more calls, and from a newcomer in a new home about eight.
 If the only holder leaves for good in the middle of a hand-over, its newcomers time out on absent keys for the rest of their first 10 minutes.
 
-**What is left.** Where most of a home is new, one liar who names versions that never come keeps it unsure for 10 minutes. So does one who signs a record for the purpose, where most of a home has just come back. Either looks exactly like the only holder of a large library. `TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly` is expected to fail on that.
+**What is left.** Absent keys miss the 99% in `storms`, in the half minute after an outage has ended or a neighbourhood has left.
+
+Where most of a home is new, one liar who names versions that never come keeps it unsure for 10 minutes. So does one who signs a record for the purpose, where most of a home has just come back. Either looks exactly like the only holder of a large library. `TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly` is expected to fail on that.
