@@ -31,6 +31,7 @@ It still gave stale answers in `online-day`, `replayers` and `hot-flux`. They ar
 | Honest members far beyond a home, who hold nothing of it, made up for its having only Sybils | Only those within two homes count | `TestMembersFarBeyondAHomeDoNotMakeUpForItsBeingSparse` |
 | A lookup that had waited settled on its old answers when the doubt ended | It takes its route afresh | `TestALookupThatOutlivesTheDoubtTakesItsRouteAfresh` |
 | A lookup that was under way when honest members were first heard could settle on a few of them | A lookup that began on the island waits until the new list is of age | `TestALookupFromAnIslandWaitsUntilTheNewListIsOfAge` |
+| In a small network, a few honest members made an island's list long enough without starting its passes again. A publish in that second was called saved by Sybils alone | Reaching two fifths starts them again | `TestANewcomerThatLeavesItsIslandIsInDoubtUntilItsListIsFilled` |
 | Having counted only Sybils, it took the network for small enough to be one zone. Honest members then could not fill the half that was not theirs, and it stayed all Sybils for minutes | Until it is introduced, it divides the network as its link's count would | `TestANewcomerThatHasCountedOnlyLiarsKeepsAZoneThatHonestMembersCanFill` |
 | A peer that had once been introduced ignored a new link's count | After three hours away, it holds its list against a new count | `TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat` |
 | Sybils could hold back its gossip, so that it never came of age, and pass the test of each lookup by chance for ever (read from the code) | Ten minutes count as all its passes | `TestSybilsWhoHoldBackGossipDoNotKeepANewcomerGuessing` |
@@ -41,14 +42,11 @@ remembers nobody from the last three hours does so. Its earlier link, or a netwo
 
 **Simulated.** In one such run of 1,500 peers and 950 newcomers, 24 lookups settled without an honest holder when only the first two causes were gone. With all gone, none did on three seeds. One run of 19,000 peers had none either, a few changes before the last.
 At full size, `brownout` passed on its own seed, 101 and 102, likewise before the last changes. `hot-flux` 62 had no violation at 6dda551. **`hot-flux`, `replayers` and `online-day` have not been run at full size on these fixes,** for want of processor time.
-A cut-down `online-day` with such contacts had a stale answer where stranded newcomers and Sybils together were two fifths of the link's count, and the false receipt below.
+A cut-down `online-day` with such contacts had a stale answer where stranded newcomers and Sybils together were two fifths of the link's count, and the false receipt that is in the table.
 
 **Cost.** Links have two new settings, `members` and `inviter`, which earlier releases warn of and pass on. The store has a new key, `links`. While it joins, each of a newcomer's lookups checks the work of 20 IDs, and about one in 50 takes another round.
 If the network has shrunk to under seven tenths since the link was made, they wait until the list has had its passes. That is a second or two in a small network, and about a minute in a full zone.
 In a cut-down `hot-flux` whose 1,200 peers nearly double in three minutes, a lookup took 184 packets where it took 173 at 6dda551, its p99 was 3.8 s where it was 2.9, and upkeep was 12% higher. That includes other changes of the same days.
-
-**Still open.** In a small network, a few honest members make an island's list long enough, and are too few to start its passes again. So for the seconds in which a newcomer leaves its island it trusts a part of a list, and it has
-called a record saved that only Sybils had signed. `TestANewcomerThatLeavesItsIslandIsInDoubtUntilItsListIsFilled` is expected to fail.
 
 ## What cannot be told apart
 

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -440,5 +439,7 @@ func TestANewcomerThatLeavesItsIslandIsInDoubtUntilItsListIsFilled(t *testing.T)
 
 	p.gossip.Visit(honest[0].Contact)
 	net.Until(time.Minute, func() bool { return p.book.Doubt().Size == 0 })
-	knownbug.Shows(t, "R7", p.lacks(nodes) > 0, "it trusts its list in the middle of the first comparison with an honest member")
+	if p.lacks(nodes) > 0 {
+		t.Errorf("it trusts a list that lacks %d members", p.lacks(nodes))
+	}
 }

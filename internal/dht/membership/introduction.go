@@ -53,9 +53,14 @@ func (b *Book) Introduced() bool {
 // listsMost reports whether the list has about as many members as the link speaks of.
 func (b *Book) listsMost() bool { return b.expected > 0 && b.lists(plausibleShare) }
 
-// passedWithMost reports whether it had when its last pass ended.
-func (b *Book) passedWithMost() bool {
-	return b.expected >= leastExpected && float64(b.members.Zone.passedLen) >= plausibleShare*b.members.expectedInZone(b.expected)
+// passedWith reports whether it had a share of them when its last pass ended.
+func (b *Book) passedWith(share float64) bool {
+	return b.expected >= leastExpected && float64(b.members.Zone.passedLen) >= share*b.members.expectedInZone(b.expected)
+}
+
+// leavesIsland reports whether a list that Sybils could have been all of has become longer than that since its last pass.
+func (b *Book) leavesIsland() bool {
+	return !b.settled && b.expected >= leastExpected && b.members.Zone.passes > 0 && !b.passedWith(rpc.Plenty) && b.lists(rpc.Plenty)
 }
 
 // A Doubt is what each lookup of a newcomer must see signs of. The zero value is nothing.
@@ -82,7 +87,7 @@ func (b *Book) Doubt() Doubt {
 // everywhere. One that is much denser in places may have only Sybils in the others, or else a crowd, so gossip is given time to show which.
 func (b *Book) shrunk() bool {
 	zone := &b.members.Zone
-	return b.lists(rpc.Plenty) && (evenCount(&zone.Roster, zone.within) == zone.Len() || b.waited() > youngFor)
+	return b.lists(rpc.Plenty) && b.passedWith(rpc.Plenty) && (evenCount(&zone.Roster, zone.within) == zone.Len() || b.waited() > youngFor)
 }
 
 func (b *Book) ofAge() bool { return b.members.Zone.passes == FullPasses }
