@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -145,7 +146,9 @@ func TestTheLastTwoMembersComeToConfirmTheirClocks(t *testing.T) {
 	for _, n := range last {
 		n.start()
 	}
-	if w.run(w.rules.MaxLifetime + time.Hour); last[0].has(saved) {
+	w.run(3 * time.Hour)
+	knownbug.Shows(t, "K3", last[0].has(saved), "after three hours it still keeps a record that is over")
+	if w.run(w.rules.MaxLifetime - 2*time.Hour); last[0].has(saved) {
 		t.Error("it keeps a record that is over")
 	}
 }

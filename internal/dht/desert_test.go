@@ -234,12 +234,17 @@ func TestAReaderThatIsBlockedFromTheOnlyHonestSurvivorIsNotMisled(t *testing.T) 
 	knownbug.Shows(t, "R12", slices.Contains(r.Records, old), "the lookup returned the version before the saved one")
 }
 
+const listedAfter = 8 * time.Second
+
 // newcomersFind has six peers join in turn, and returns what each is given in its first lookup, which it makes so long after it has started.
+// By listedAfter each must have its list.
 func (d desert) newcomersFind(after time.Duration) (found []record.Record, allTimedOut bool) {
 	allTimedOut = true
 	for range 6 {
 		newcomer := d.add().startWith(d.survivor.contact, d.sybils[0].contact)
-		d.run(after)
+		if d.run(after); after >= listedAfter && !newcomer.roll.Knows(newcomer.contact.Position) {
+			d.Fatal("it has no list yet")
+		}
 		r := newcomer.find(content(0))
 		found, allTimedOut = append(found, r.Records...), allTimedOut && errors.Is(r.Err, ErrTimedOut)
 		newcomer.kill()
@@ -250,14 +255,14 @@ func (d desert) newcomersFind(after time.Duration) (found []record.Record, allTi
 // In their first seconds, the newcomers of this test and of the next hear the same: nine members answer, and the rest do not.
 func TestNewcomersDoNotTakeSlowMembersForDead(t *testing.T) {
 	t.Parallel()
-	d := newDesert(t)
-	d.nodes[0].save(provide(0))
-	d.intercept(append(d.sybils, d.survivor), replay(d.saved))
-	for _, n := range d.doomed {
-		n.delay = 10 * time.Second
-	}
 	// They may have no list at first, and have one later.
-	for _, after := range []time.Duration{2 * time.Second, 8 * time.Second} {
+	for _, after := range []time.Duration{2 * time.Second, listedAfter} {
+		d := newDesert(t)
+		d.nodes[0].save(provide(0))
+		d.intercept(append(d.sybils, d.survivor), replay(d.saved))
+		for _, n := range d.doomed {
+			n.delay = 10 * time.Second
+		}
 		if found, _ := d.newcomersFind(after); slices.Contains(found, d.saved) {
 			t.Errorf("after %v one was given the version before the saved one", after)
 		}
@@ -303,7 +308,7 @@ func TestNewcomersFindTheLastSurvivorsRecordAtOnce(t *testing.T) {
 	d := newDesert(t)
 	kill(d.doomed)
 	d.run(time.Minute)
-	_, allTimedOut := d.newcomersFind(8 * time.Second)
+	_, allTimedOut := d.newcomersFind(listedAfter)
 	knownbug.Shows(t, "K9", allTimedOut, "for a minute, every lookup of a record whose signer is up timed out")
 }
 

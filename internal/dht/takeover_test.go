@@ -168,6 +168,8 @@ func TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted(t *testing
 	for _, n := range w.nodes[:5] {
 		n.expect(content(100))
 	}
+	w.run(2 * time.Minute)
+	w.nodes[1].expect(content(100))
 }
 
 func TestMembersThatAreBackFromOnePauseWarnOfNoOverload(t *testing.T) {

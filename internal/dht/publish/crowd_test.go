@@ -38,6 +38,18 @@ func TestACrowdThatIsSilentDoesNotStopAPublish(t *testing.T) {
 	}
 }
 
+func TestACrowdThatIsSilentDoesNotStopAPublishWithoutACap(t *testing.T) {
+	const members = 480
+	s := newSceneOf(members, func(net *rpctest.Network, point keyspace.Point) []*rpctest.Node {
+		crowd := net.Scatter(600, keyspace.Ball{Centre: point, Radius: keyspace.Radius(8, members)})
+		serve(crowd, rpctest.Silent)
+		return crowd
+	})
+	if o := s.publish(offering()); o.Err != nil {
+		t.Error(o.Err)
+	}
+}
+
 var noRoom = rpctest.Always(&wire.Refusal{Reason: wire.Full})
 
 func TestACrowdThatIsSilentDoesNotHideTheMembersWhoWerePassedOver(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -86,6 +87,16 @@ func TestAFloorHidesNoRecordThatWasNeverSeen(t *testing.T) {
 	older, _ := s.versions(wire.MaxLimit)
 	s.overflow()
 	s.expect(t, older, older)
+}
+
+// Such a floor is left by an earlier release, or by the loss of the archive.
+func TestAFloorWithoutItsMarksHidesNoRecordThatWasNeverSeen(t *testing.T) {
+	s := newScene(24)
+	older, newer := s.versions(2)
+	s.Marks.set.Restore(mark{floorKey(older[0].Version().Owner), level{newer[0].Seq(), older[0].Version().Owner}})
+	s.hold(s.nodes, older...)
+	a, _ := s.read(Query{})
+	knownbug.Shows(t, "R10", slices.Equal(a.Records, older[1:]) && a.Next.After == 0, "the page lacks a live owner, and has no cursor")
 }
 
 func TestAMarkThatHasLeftMemoryStillAdmitsItsVersionAndNoOlderOne(t *testing.T) {

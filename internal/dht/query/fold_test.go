@@ -61,7 +61,7 @@ func TestLiarsCannotUseUpTheMarks(t *testing.T) {
 		for i, owner := range honest {
 			d.see(owner.Sign(keyOf(i), 20*time.Minute))
 		}
-		for i := range 3 * MaxMarks / 2 {
+		for i := range 3 * MaxMarks {
 			d.see(liars[i%ids].Sign(keyOf(i), time.Duration(i%1000)*time.Millisecond))
 		}
 		if n := len(d.Entries()); n > MaxMarks+1 {

@@ -72,6 +72,63 @@ func TestANewcomerIsUnsureThoughAHolderHasMissedItsRollCall(t *testing.T) {
 	}
 }
 
+// Among settled neighbours, the holder looks just like a liar who would keep the newcomer unsure.
+func TestANewcomerWaitsForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
+	s := newSlowHandOver(100)
+	serve := s.old.Serve
+	s.old.Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
+	s.Advance(30 * time.Second)
+	s.old.Serve = serve
+	s.Advance(30 * time.Second)
+	s.expectDenial(t)
+}
+
+// The holder looks just like one that is paused, and will be back with the record.
+func TestANewcomerDoesNotWaitForAHolderThatHasLeft(t *testing.T) {
+	s := newSlowHandOver(100)
+	if s.Advance(3 * time.Minute); s.joiner.Duty(s.point) != storage.Unsure {
+		t.Fatalf("while the holder has more, it has duty %d", s.joiner.Duty(s.point))
+	}
+	s.old.Serve = rpctest.Silent
+	s.Advance(30 * time.Second)
+	knownbug.Shows(t, "K1", s.joiner.Duty(s.point) == storage.Unsure, "the newcomer is still unsure 30 s after the holder has left")
+	if s.Advance(7 * time.Minute); s.joiner.Duty(s.point) != storage.Replica {
+		t.Errorf("after its first 10 minutes it has duty %d", s.joiner.Duty(s.point))
+	}
+}
+
+func TestANewcomerWaitsAgainForAHolderThatWasOnlyAway(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		s := newSlowHandOver(100)
+		s.Advance(time.Minute)
+		serve := s.old.Serve
+		s.old.Serve = rpctest.Silent
+		if s.Advance(45 * time.Second); s.joiner.Duty(s.point) != storage.Unsure {
+			t.Errorf("while the holder is away, it has duty %d", s.joiner.Duty(s.point))
+		}
+		if s.old.Serve = serve; restarts {
+			s.restart(t, s.old)
+		}
+		if s.Advance(5 * time.Second); s.joiner.Duty(s.point) != storage.Unsure {
+			t.Errorf("restarted: %t. The holder is back with more, and it has duty %d", restarts, s.joiner.Duty(s.point))
+		}
+	}
+}
+
+// Among settled neighbours, an offer does not bring back a doubt that has ended.
+func TestANewcomerWaitsAgainForAHolderThatHadLostItsPlace(t *testing.T) {
+	s := newSlowHandOver(100)
+	s.Advance(time.Minute)
+	serve := s.old.Serve
+	s.old.Serve = rpctest.Always(&wire.Refusal{Reason: wire.TooFar})
+	s.Advance(45 * time.Second)
+	s.old.Serve, s.stalled = serve, false
+	s.old.Ask(s.joiner.Node, &wire.Offer{Listed: []wire.Listing{{Place: wire.Place{Point: s.point}}}})
+	s.stalled = true
+	s.Advance(5 * time.Second)
+	s.expectDenial(t)
+}
+
 func TestANewcomerIsUnsureThroughAHandOverOfElevenMinutes(t *testing.T) {
 	s := newSlowHandOver(100)
 	if s.Advance(9 * time.Minute); s.joiner.Duty(s.point) != storage.Unsure {

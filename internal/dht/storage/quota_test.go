@@ -204,6 +204,16 @@ func TestAHolderThatHasDeclinedAnUpdateSaysSoUntilItTakesOne(t *testing.T) {
 	}
 }
 
+func TestAnOwnerWhoCameBeforeTenThousandIDsHasRoomForALongerUpdate(t *testing.T) {
+	k := NewStore(defaultQuota)
+	if !takes(k, fresh(-1, -1)) {
+		t.Fatal("an empty store declined a record")
+	}
+	if hoard(k, 10_000); !takes(k, long(-1, -1, time.Minute)) {
+		t.Error("an owner with one record cannot add addresses to it")
+	}
+}
+
 func TestTenThousandIDsLeaveRoomForALongerUpdate(t *testing.T) {
 	const ids, honest = 10_000, 300
 	own := func(k *Store, id int) { fill(k, func(i int) Copy { return fresh(id<<16|i, id) }) }
