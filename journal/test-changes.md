@@ -95,7 +95,7 @@ has a table with no network, so a cure by probing would not show. R10 plants its
 But it excuses `stale` too, and a time-out would have kept the promise. At 37748cf one kept seed of 50 peers or fewer passed only so: 10357, with 15 stale answers.
 Which seed it is changes with every change to the core, so the expected failure forces the cause: `TestANewcomerWhoseLinkNamesOnlySybilsIsNotGivenAnOldVersion`.
 The commit also stopped `make test` from demanding a known cause of the unsolved seeds. Of those 12, seven failed at 37748cf, each with such a cause. So that was needless.
-**Both are to be undone, and I have not done it:** the first would fail the build until R7 is mended, and the second on an unlucky roll. Until then a green soak does not mean that there were no stale answers.
+**Both have since been undone.** The kept seeds pass without the excuse, but on other dice seed 74 does not, for [what is left of R7](r7-newcomer-among-sybils.md). So a change to the core can turn the build red.
 
 ### The audit
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/lanternway/lanternway/lab/check"
@@ -17,7 +18,7 @@ import (
 var large = flag.Bool("large", false, "also run the seeds with more than 50 peers, as make soak does")
 
 // each simulates the scenarios in dir side by side.
-func each(t *testing.T, dir string, good func(*check.Report) bool) {
+func each(t *testing.T, dir string, good func(*scenario.Scenario, *check.Report) bool) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*.toml"))
 	if len(paths) == 0 {
 		t.Fatal("no scenarios found")
@@ -35,27 +36,25 @@ func each(t *testing.T, dir string, good func(*check.Report) bool) {
 			switch r, err := Try(t.Context(), path, t.TempDir()); {
 			case err != nil:
 				t.Error(err)
-			case !good(r):
+			case !good(s, r):
 				t.Error(report.Summary(r))
 			}
 		})
 	}
 }
 
-// excused reports whether a run passed, or failed only for clients that never had a path to an honest peer.
-func excused(r *check.Report) bool { return r.Passed || CauseOf(r) == Stranded }
-
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	each(t, "testdata", excused)
+	each(t, "testdata", func(_ *scenario.Scenario, r *check.Report) bool { return r.Passed })
 }
 
-// Each of these files says which promise it breaks. They are open faults, and make
-// soak fails until they are mended. Meanwhile they must not come to break more.
+// Each of these files says which promise it breaks. They are open faults, and make soak fails until they are mended. Meanwhile they
+// may fail only for want of any path to an honest peer, which the simulator must show, unless their first line says "Open".
 func TestSeedsThatCanStillFail(t *testing.T) {
 	t.Parallel()
-	each(t, "testdata/unsolved", func(r *check.Report) bool {
-		return excused(r) || !*large && r.Violations.Forged+r.Violations.Expired+r.Violations.Rollback == 0
+	each(t, "testdata/unsolved", func(s *scenario.Scenario, r *check.Report) bool {
+		open := strings.HasPrefix(s.Source.Text, "# Open") && r.Violations.Forged+r.Violations.Expired+r.Violations.Rollback == 0
+		return r.Passed || !*large && (open || CauseOf(r) != Unexplained)
 	})
 }
 
