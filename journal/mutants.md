@@ -66,3 +66,11 @@ Up to 10,000 members every peer lists everyone, and a lookup has no paths to cut
 `no-salted-replicas` survived the `region` eclipse, which leaves the edge of a home to honest members, so its crowd now covers the whole home.
 `last-holder` was first written with a fifth of all pairs blocked. The real node then reached only 94%, because readers who got the record
 through a relay still timed out. That was a weakness of the node. It has been mended, and the scenario has its 20% again.
+
+## After the fixes
+At eed3192, seed 1 caught 17 of 21. Two no longer compiled, which `make test` does not notice, and `no-repair` ran out of time on a very busy machine. It was caught when run again. Each of the following was caught in a run of its own, and the whole list was not run again.
+
+- `no-salted-replicas` overflowed a constant, and now sets a smaller one.
+- `slow-is-dead` survived once it compiled. With 15% of the honest peers fast nearly every home had one, so its scenario now slows 94%. The budget for retries is a second defence, which it now removes too. That gives 14 stale answers.
+- `no-announcement-check` survived, since 99.7% of lookups now succeed in spite of it. They take up to 8 s, so its scenario now bounds their p99, and that is its symptom.
+- `clocks-vouch-alone` is new, for [the island of fast clocks](x-fast-clocks-form-an-island.md). It gives 8 falsely saved records.

@@ -27,4 +27,12 @@ A survivor whose address changes cannot tell its clients behind NATs, and they t
 
 **The last count.** Each of these ran once, shortly before the last changes to the core. Of the 16 unsolved seeds of up to 103 peers, 12 passed. 10208 and 12391 failed for newcomers that never had a path, and 2061 and 51097 for readers that had lost theirs.
 518 and 1208 are larger, and were not run. Of the 21 fresh seeds that [the earlier page](soak-grid.md) names as failing, 17 passed. 35621 and 64863 are above. 32949 is a newcomer of two seconds that heard only Sybils (R7). 65350, which
-loses a third of its packets during the accident, was not traced. A pass may only be the dice. `TestTheLastSurvivorIsFoundWithinAMinuteThoughSybilsPlayAtBeingSlow` passed on 120 of 120 other seeds.
+loses a third of its packets during the accident, is below. A pass may only be the dice. `TestTheLastSurvivorIsFoundWithinAMinuteThoughSybilsPlayAtBeingSlow` passed on 120 of 120 other seeds.
+
+
+**The kept seeds on other dice.** At 49e3a07, the 36 small kept seeds that kill a key's holders were run 138 times with only the nodes' own randomness changed, as any change to the core does. Four runs failed.
+In 74, 783 and 11523 a newcomer's link named only Sybils, or an honest peer that was blocked, and the Sybils were most of the members that it counted. That is R7. In 400 one member was left and nobody else, so it [took its link to be down](r6-cut-off-member.md).
+Each is one of a pair of histories that look the same to the reader, but for 11523, where honest peers had called on the newcomer. It now calls them back.
+
+**65350** failed on one roll in four at 525acf1. The reader was blocked from the only signer left, 40% of all packets were lost, and the two relays that it tried brought nothing. It then went by an older copy from far outside the home.
+That is the blocked reader above, though more relays might have reached the signer. That was not tried.

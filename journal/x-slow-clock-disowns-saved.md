@@ -17,4 +17,4 @@ The number of that one is on disk, in a field that earlier releases ignore.
 In seed 1000629 the fast were half of the members who were awake, saved a record 56 hours ahead, and nobody could read it once their clocks were right.
 
 **What is left.** Where a disaster leaves only peers with the same fast clock, one can sign a version that is never saved, return it in its own lookups, and disown it once its clock is right (seed 1000173, on some dice).
-Keeping it would leave the key unusable until its date. An owner that has lost its store or forgotten the key, and whose slow clock most members share, can still drop its mark. These are the open part of [K3](k3-fast-clock.md).
+Keeping it would leave the key unusable until its date. An owner that has lost its store or forgotten the key, and whose slow clock most members share, can still drop its mark. These are the open part of [K3](k3-fast-clock.md), and `TestARecordThatFastClocksHaveSavedCanBeFoundOnceTheyAreRight` is expected to fail.

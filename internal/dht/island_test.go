@@ -4,10 +4,12 @@ package dht
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // By a clock that is an hour fast, all the members with the right time have lapsed, and those who share the error are the whole network.
@@ -94,4 +96,33 @@ func TestAnOwnerWithASlowClockDoesNotDisownWhatTheFewMembersHold(t *testing.T) {
 			t.Fatalf("it has gone back from %d to %d", held.Seq(), last.Seq())
 		}
 	}
+}
+
+// Nobody with the right time can be heard, so no peer can tell that it is wrong.
+func TestARecordThatFastClocksHaveSavedCanBeFoundOnceTheyAreRight(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	restart := func(offset time.Duration) {
+		for _, n := range w.nodes {
+			n.stop()
+			n.offset = offset
+			n.start()
+		}
+		w.run(5 * time.Minute)
+	}
+	restart(5 * time.Hour)
+	w.nodes[1].save(Intent{Key: content(0), Lifetime: 24 * time.Hour, Renew: true})
+	restart(0)
+	r := w.nodes[2].find(content(0))
+	knownbug.Shows(t, "K3", len(r.Records) == 0, fmt.Sprintf("a saved record is not found (%v)", r.Err))
+}
+
+// It hears just what the member of TestAMemberWhoseLinkIsDownSettlesNothing does.
+func TestTheLastMemberFindsWhatItHoldsThoughNobodyElseIsLeft(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	w.nodes[1].save(provide(0))
+	kill(w.nodes[1:])
+	w.run(5 * time.Minute)
+	knownbug.Shows(t, "R6", errors.Is(w.nodes[0].find(content(0)).Err, ErrTimedOut), "its lookup of a record that it has signed for times out")
 }
