@@ -23,12 +23,16 @@ The three stale answers of that sixth seed were not traced, and 1208 was not run
 If they have answered without it, their disks have gone back, so it also offers all else that it has around that home, at most once an hour.
 
 **Test.** `TestAnOwnerNoticesThatAllHoldersOfItsUpdateAreBackOnOldDisks` was expected to fail. It now demands the update after one minute, for 1 key and for 50.
-A tester then showed that an offer after a withdrawal was not watched, nor a short one once it had expired. Any version that ends another now is, which `TestAnOwnerChecksOnEveryVersionThatEndsAnother` shows.
+A tester then showed that an offer after a withdrawal was not watched, nor a short one once it had expired. Any version that is known to end another now is, which `TestAnOwnerChecksOnEveryVersionThatEndsAnother` shows.
 
 **Cost.** About 60 B/s for a peer that has updated or renewed anything. Liars who are three fifths of a key's signers can have it offered once a minute.
 
 **Still open.** Among many homes one is asked about only now and then: the latest update's every 20 s, and each of 31 others about every 10 minutes. An update from before those 32 waits for its renewal, unless it is near one of them.
 To ask every home twice a minute would cost an owner of a library 20 B/s for each, for good, and a holder cannot tell that its disk is an old one. `TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt` in `publish` is expected to fail.
+Nor is an update watched that had expired before its owner restarted. Offering all such versions again at each start would cost two days of finished leases, and was not tried.
+`TestAnOwnerThatHasRestartedStillChecksOnAnUpdateThatHasExpired` in `internal/dht` is expected to fail.
+So is `TestAnOwnerOnAnEmptyDiskChecksOnAnOfferThatEndsAForgottenOne`. Watching every offer that is signed within the longest lifetime of a start cures that one. It is not in yet, because kept soak seed 12042
+then has one `lost`, from time-outs, as it has had on other dice. That run was not traced.
 
 ## An owner who is blocked from the survivor
 

@@ -4,6 +4,7 @@ package dht
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -245,4 +246,33 @@ func TestAnOfferStaysRenewedIfTheDiskFailsUnderTheCallThatWasToReplaceIt(t *test
 func TestABackupThatIsMadeDuringACallDoesNotUndoIt(t *testing.T) {
 	t.Parallel()
 	knownbug.Shows(t, "P1", midCall(t, false), "the offer that the call had replaced is renewed")
+}
+
+func TestAnOwnerThatHasRestartedStillChecksOnAnUpdateThatHasExpired(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	members, owner := w.nodes[:12:12], w.addBehindNAT()
+	owner.save(provide(0))
+	backups := backUp(members)
+	owner.save(once(0, time.Minute))
+	w.run(2 * time.Minute)
+	owner.restartOn(owner.saved)
+	w.run(time.Minute)
+	restore(backups)
+	w.run(time.Minute)
+	knownbug.Shows(t, "P12", len(members[1].find(content(0)).Records) > 0, "the lookup returned an offer that a shorter one had replaced")
+}
+
+func TestAnOwnerOnAnEmptyDiskChecksOnAnOfferThatEndsAForgottenOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	members, owner := w.nodes[:12:12], w.addBehindNAT()
+	old := owner.save(provide(0))
+	backups := backUp(members)
+	owner.restartOn(map[Entry]string{})
+	w.run(30 * time.Second)
+	owner.save(provide(0))
+	restore(backups)
+	w.run(time.Minute)
+	knownbug.Shows(t, "P12", slices.Contains(members[1].find(content(0)).Records, old), "the lookup returned the version before the saved one")
 }
