@@ -6,7 +6,7 @@
 
 **Cause.** A renewal was urgent only until its record expired. It then stood among the keys that had never been published.
 
-**Fix.** Records that have lapsed have a queue of their own, the shortest-lived first, which takes turns with the new keys, unless those have waited longer for their lifetimes. Putting them first, and ordering both by lifetime, each starved new keys where the cap cannot carry the renewals.
+**Fix.** Records that have lapsed have a queue of their own, the shortest-lived first, which takes turns with the new keys, unless those have waited for a whole lifetime and live no longer. Putting them first, and ordering both by lifetime, each starved new keys where the cap cannot carry the renewals.
 
 **Test.** `TestARecordThatHasLapsedOnceDoesNotWaitBehindALibrary` in `internal/dht`, and `TestRecordsThatKeepLapsingDoNotStarveANewKey` in `publish`.
 

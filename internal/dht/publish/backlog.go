@@ -167,10 +167,12 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 			urgency, turn = lower, turn/fairTurn
 		}
 	}
-	// Where the cap cannot carry the renewals, some have always lapsed. New keys get every other turn, and all if they have waited long for their lifetimes.
+	// Where the cap cannot carry the renewals, some have always lapsed. New keys get every other turn.
+	// They get all once they have waited for a whole lifetime, unless what has lapsed is shorter-lived still.
 	if urgency == lapsed && len(q.waiting[absent]) > 0 {
 		first := q.waiting[absent][0].Turn()
-		if q.newKeysTurn = !q.newKeysTurn; q.newKeysTurn || first.by+first.lifetime.Milliseconds() < q.waiting[lapsed][0].Turn().by {
+		overdue := now.Sub(time.UnixMilli(first.by)) > first.lifetime && first.lifetime <= q.waiting[lapsed][0].Turn().lifetime
+		if q.newKeysTurn = !q.newKeysTurn; q.newKeysTurn || overdue {
 			urgency = absent
 		}
 	}

@@ -125,3 +125,21 @@ func TestRecordsThatKeepLapsingDoNotStarveANewKey(t *testing.T) {
 		t.Error("they have taken every turn")
 	}
 }
+
+func TestARecordThatHasLapsedSharesTheTurnsWithALibraryOfAnyLifetime(t *testing.T) {
+	for _, c := range []struct{ record, library, waited time.Duration }{
+		{24 * time.Hour, time.Hour, waitStep}, {time.Minute, time.Hour, 2 * time.Hour},
+	} {
+		var q Queue[*item]
+		missed, now := new(item), epoch.Add(c.waited)
+		q.Push(now, missed, Need{Lapses: now, Lifetime: c.record, Renewed: true})
+		for range 2 {
+			q.Push(epoch, new(item), Need{Lifetime: c.library})
+			q.Next(now, rpc.NewUplink(0).Takes)
+			q.Done()
+		}
+		if missed.turn.Queued() {
+			t.Errorf("a record of %v waits behind a library of %v", c.record, c.library)
+		}
+	}
+}
