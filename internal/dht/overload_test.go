@@ -212,3 +212,27 @@ func TestAReaderWhoseUplinkIsFullIsNotSettledByThoseWhoHaveOldCopies(t *testing.
 	hearOnly(stray, 2*time.Minute)
 	hearOnly(sleeper.start(), 10*time.Second)
 }
+
+// The audit showed this too. The first prompt reply came when the lookup had used up its tries on a full uplink.
+func TestAReaderWhoseUplinkClearsAsksTheHomeBeforeItGoesByItsOwnCopy(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 100)
+	nodes := w.closest(content(0))
+	owner, reader := nodes[98], nodes[99]
+	old, newest := owner.save(provide(0)), owner.save(provide(0))
+	reader.server.Hold(&wire.Store{Record: old}, w.pointOf(content(0)), owner.contact)
+	full := true
+	w.tap = func(from *node, _ Datagram) bool { return from != reader || !full }
+	w.repeat(time.Second, func() { owner.request(reader.contact, &wire.Ping{}) })
+	for range 6 {
+		reader.find(content(0))
+	}
+	call := reader.Lookup(reader.clock(), Query{Key: content(0)})
+	reader.drain()
+	w.run(7900 * time.Millisecond)
+	full = false
+	reader.request(owner.contact, &wire.Ping{})
+	if got := reader.await(call); !slices.Contains(got.Records, newest) && !errors.Is(got.Err, ErrTimedOut) {
+		t.Errorf("it gave the old version: %t (%v)", slices.Contains(got.Records, old), got.Err)
+	}
+}
