@@ -1,6 +1,6 @@
 # R13: real nodes under overload gave wrong answers, and still time out for a minute
 
-**The wrong answers are fixed. The time-outs are partly open.**
+**The known causes of wrong answers are fixed. The time-outs are partly open.**
 
 **Found by** `make audit`, by runs of the scenarios on machines that were too small for them, and by the soak with upload caps.
 
@@ -11,6 +11,7 @@
 | Found as | Cause | Fix | Test |
 |---|---|---|---|
 | `stale`, `old_cache` | A reader whose uplink is full loses its polls, takes everybody for dead, and sees no sign of overload. All that it heard was its own stray copy, and a member that had just woken on an old disk and corrected that. A far copy would do as well, and one that a relay had fetched was not even asked how far it came from | What a member shows while it is catching up settles nothing. Nor does a far copy while no reply at all is prompt. Fetched copies are judged like any other | `TestAReaderWhoseUplinkIsFullIsNotSettledByThoseWhoHaveOldCopies`, `TestWhatIsFetchedFromAMemberThatIsCatchingUpSettlesNothing` |
+| `stale`, once more | Such a reader had used up its tries when its uplink cleared, and went by its own copy as soon as one reply was prompt | The silent must be asked in a round that begins after such a reply | `TestAReaderWhoseUplinkClearsAsksTheHomeBeforeItGoesByItsOwnCopy` |
 | `hasty` | A call that had its first page gave up when the next was refused or timed out, and returned a short answer with a cursor, seconds before its deadline | It goes on trying until the deadline | `TestAMomentOfBeingBusyDoesNotCutAnAnswerShort` |
 | `behind` | Silence does not count under strain. So a member that caught up then took the dead for alive, and served without the keys that it had inherited from them | It goes by its roll call all the same | `TestAStrainedMemberDoesNotServeWithoutTheKeysOfTheDead` |
 | A collapse at the upload cap | Background work ranked above the answers to others' lookups | [It gets what lookups leave](x-survivors-uplinks.md) | There |
@@ -25,21 +26,23 @@ An Answer from a member that is catching up now sets `filling`, which earlier re
 
 ## The audit since
 
-Seed 61, one run each, on a machine with 5 to 15 times more to run than it had cores, so the runs are not alike. The later ones had other fixes too, and asked for more explanations, so that `old_cache` had no breach but did not count as tested.
-The later `caches` met every rate of success but `woken`. The other three missed nearly all.
+Seed 61, one run each, on a machine with 5 to 15 times more to run than it had cores, so the runs are not alike. The later ones had other fixes too. Two of them asked for more explanations, so that `old_cache` had no breach but did not count as tested.
+The later `caches` met every rate of success but `woken`, and the last `rush` all but `woken`, `newcomer`, `publish` and `online`. The other three missed nearly all.
+The wrong answers of the last `rush` were all one call's, which ended 0.3 s after its reader's throttle. The second fix was inferred from that, and **the audit has not been run since.**
 
 | Play | `stale` | `hasty` | `behind` | `lost` | `overdue` |
 |---|---|---|---|---|---|
 | `rush`, 6dda551 | 0 | 220 | 654 | 48 | 3 |
-| `rush`, with these fixes | 0 | 0 | 0 | 5 | 4 |
+| `rush`, with these fixes but the second | 0 | 0 | 0 | 5 | 4 |
+| The same again, at d59b464 | 1 | 2 | 0 | 0 | 9 |
 | `caches`, 6dda551 | 0 | 281 | 5 | 2 | 61 |
-| `caches`, with these fixes | 0 | 0 | 0 | 0 | 0 |
+| `caches`, with these fixes but the second | 0 | 0 | 0 | 0 | 0 |
 
-In the later `rush` 331 settled answers lacked a record, and in `caches` 90. Each either had a cursor, or lacked only records with lifetimes under a minute whose newest known version had expired.
+In the later runs 331, 76 and 90 settled answers lacked a record. Each either had a cursor, or lacked only records with lifetimes under a minute whose newest known version had expired.
 
 ## What is open
 
-- **`lost`.** Lookups of some keys are refused or time out for a minute on end. The play starves a home and then holds all nodes to one core, for 65 s together. None of those lookups gave a wrong answer.
+- **`lost`,** in some runs. Lookups of some keys are refused or time out for a minute on end. The play starves a home and then holds all nodes to one core, for 65 s together. None of those lookups gave a wrong answer.
 - **`overdue`.** Time-outs came up to 2.5 s late while the whole machine was starved. No cause was found in the node.
 - **`woken`.** A node that has just started, and is asked for 10 lookups a second, refuses about one in twelve as busy. Probably its window is still small, and its lookups are dear. Two tries did not bring that about on virtual time.
 - **Late renewals.** A strained owner renews one record at a time, and each can take 25 s. So records that live for under a minute expire now and then. `TestAStrainedOwnerRenewsBriefRecordsInTimeAfterAnExodus` is expected to fail. No fix was tried.
