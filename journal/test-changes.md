@@ -162,7 +162,7 @@ Nothing covers one that has its list and looks sooner than 8 s. Looking as soon 
 
 ## Since 6dda551
 
-A reviewer who wrote none of them read every change to an existing test, checker, scenario, attacker or mutant from 6dda551 to 16618d2, and ran most of the altered tests' old forms on the new code.
+A reviewer who wrote none of them read every change to an existing test, checker, scenario, attacker or mutant from 6dda551 to 0c4b96a, and ran most of the altered tests' old forms on the new code.
 No kept seed, no file in `scenarios/` and nothing in `audit/` was changed, and the lower seeds draw what they did. The tests that I added have had no second reader, and each was run on its one seed.
 
 ### Less strict, and the old form fails
@@ -203,6 +203,7 @@ All of these pass.
 
 - The other expected failures that became ordinary tests keep their case, or have a harder one.
 - N9's contacts renew as members do. The old workload no longer shows the bug and the new one does, so it stays an expected failure. K10's has two owners and real votes, and its old form still shows too.
+- The soak no longer excuses a kept seed, and an unsolved one must fail for a known cause unless its file calls it open.
 - The checker has one more rule. It excuses a peer whose clock has jumped as it does a paused one, takes a jump for an outage, and allows for a batch's traffic. No old scenario has such events.
 - `no-salted-replicas` has a smaller constant, and is caught. Four datagrams among the wire vectors changed, and no message did.
 - The rest follow new names, arguments and fakes.
