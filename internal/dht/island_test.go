@@ -126,3 +126,23 @@ func TestTheLastMemberFindsWhatItHoldsThoughNobodyElseIsLeft(t *testing.T) {
 	w.run(5 * time.Minute)
 	knownbug.Shows(t, "R6", errors.Is(w.nodes[0].find(content(0)).Err, ErrTimedOut), "its lookup of a record that it has signed for times out")
 }
+
+func TestAKeyThatTwoFastClocksHaveSpoiledRecoversOnceTheCommunityCanSave(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	owner, day := w.nodes[0], Intent{Key: content(0), Lifetime: 24 * time.Hour, Renew: true}
+	for _, offset := range []time.Duration{24 * time.Hour, 0} {
+		for _, n := range w.nodes {
+			n.stop()
+			n.offset = offset
+			n.start()
+		}
+		w.run(5 * time.Minute)
+		owner.await(owner.Publish(owner.clock(), day))
+	}
+	for range 10 {
+		w.add().start()
+	}
+	w.run(2 * time.Minute)
+	w.nodes[5].expect(day.Key, owner.save(day))
+}

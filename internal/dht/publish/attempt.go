@@ -298,7 +298,9 @@ func (a *attempt) offered(o *offer, err error) {
 func (a *attempt) conclude(o *offer, err error) {
 	p, few := a.p, errors.Is(err, ErrFewHolders) || errors.Is(err, errFewAnswer)
 	if (err == nil || few) && o.signedByOthers() {
-		a.own.heldSeq = max(a.own.heldSeq, o.record.Seq())
+		if a.own.heldSeq = max(a.own.heldSeq, o.record.Seq()); err == nil {
+			a.own.savedSeq = max(a.own.savedSeq, o.record.Seq())
+		}
 	}
 	switch {
 	case a.job.Over:

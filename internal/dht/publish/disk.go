@@ -13,8 +13,9 @@ type onDisk struct {
 	Asked  int64  `json:"asked,omitempty"`
 	Record []byte `json:"record,omitempty"`
 	Saved  bool   `json:"saved,omitempty"`
-	// HeldSeq is the highest number that other holders have signed for, unless Record is saved.
-	HeldSeq uint64 `json:"held_seq,omitempty"`
+	// SavedSeq and HeldSeq are as in own, unless Record is saved.
+	SavedSeq uint64 `json:"saved_seq,omitempty"`
+	HeldSeq  uint64 `json:"held_seq,omitempty"`
 	// Held says that the record is not saved, and is with the few members that there were.
 	Held     bool `json:"held,omitempty"`
 	Owed     bool `json:"owed,omitempty"`
@@ -33,9 +34,9 @@ func (o *own) entry() disk.Entry {
 			}
 		}
 	}
-	var heldSeq uint64
+	var savedSeq, heldSeq uint64
 	if reach != saved {
-		heldSeq = o.heldSeq
+		savedSeq, heldSeq = o.savedSeq, o.heldSeq
 	}
 	var lapses int64
 	if reach == nowhere && w.said == o.said && o.once() && !o.owed {
@@ -43,7 +44,7 @@ func (o *own) entry() disk.Entry {
 	}
 	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
 		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
-		Saved: reach == saved, HeldSeq: heldSeq, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked, Lapses: lapses,
+		Saved: reach == saved, SavedSeq: savedSeq, HeldSeq: heldSeq, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked, Lapses: lapses,
 	})
 	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
 }
@@ -93,7 +94,7 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 	}
 	o := p.take(Owned{Intent: was.Intent, Record: r, Saved: was.Saved, Owed: was.Owed, Attacked: was.Attacked})
 	if !foreign {
-		o.heldSeq = max(o.heldSeq, was.HeldSeq)
+		o.savedSeq, o.heldSeq = max(o.savedSeq, was.SavedSeq), max(o.heldSeq, was.HeldSeq)
 	}
 	if was.Lapses > 0 && !r.IsZero() {
 		o.lapses = was.Lapses
@@ -114,7 +115,7 @@ func (p *Publisher) take(owned Owned) *own {
 	if o.reach = nowhere; !o.record.IsZero() {
 		o.lapses, o.keep, o.signed = o.record.Expires().UnixMilli(), o.record.Keep().UnixMilli(), o.record.Issued()
 		if owned.Saved {
-			o.reach, o.heldSeq = saved, o.record.Seq()
+			o.reach, o.savedSeq, o.heldSeq = saved, o.record.Seq(), o.record.Seq()
 		}
 	}
 	return o

@@ -148,9 +148,11 @@ func (p *Publisher) disownFuture(o *own) {
 }
 
 // mayDisown reports whether what is dated in the future under o's key is at fault, and not a clock that is now slow. A few
-// peers who share such a clock can confirm it, so a version that holders have signed for outweighs their word.
+// peers who share such a clock can confirm it, so a saved version outweighs their word. One that only a few have signed for
+// does so until enough members answer to save another.
 func (p *Publisher) mayDisown(o *own) bool {
-	return p.env.ClockVerdict() == env.ClockConfirmed && o.heldSeq <= record.SeqAt(p.env.Now().Add(network.Skew))
+	latest := record.SeqAt(p.env.Now().Add(network.Skew))
+	return p.env.ClockVerdict() == env.ClockConfirmed && o.savedSeq <= latest && (o.heldSeq <= latest || p.members != nil && p.members() >= record.Quorum)
 }
 
 // Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep
@@ -212,6 +214,7 @@ func (p *Publisher) offerAgain(o *own) {
 // Review looks for what no event tells of: that the clock has been confirmed, that most peers answer again, and that the
 // network now has members enough to save the records that are short of holders. It must be called once in every rpc.Tick.
 func (p *Publisher) Review(members func() int) {
+	p.members = members
 	p.growth.follow(p.Finder.Directory.Size())
 	slow := p.clockIsSlow()
 	if slow && !p.slow {

@@ -89,8 +89,8 @@ type own struct {
 	keep   int64
 	// lapses is when the last version that reached its holders expires, in Unix milliseconds.
 	lapses int64
-	// heldSeq is the highest number that other holders have signed for: a quorum, or all who answer.
-	heldSeq uint64
+	// savedSeq is the highest number that a quorum has signed for, and heldSeq the highest that all who answer have.
+	savedSeq, heldSeq uint64
 	// attempts are in progress. latest is the last publish, while it lasts. After one that failed, the next waits until retry.
 	attempts int
 	latest   *attempt

@@ -103,6 +103,8 @@ type Publisher struct {
 	short bool
 	// These say that at the last Review the clock was not confirmed, or was slow, and that most peers were silent.
 	unconfirmed, slow, unanswered bool
+	// members counts those who answer. It is nil until the first Review.
+	members func() int
 }
 
 // NewPublisher returns a Publisher that has nothing to publish yet.
