@@ -212,6 +212,24 @@ func TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat(t *testing.T) {
 	}
 }
 
+// It is the history of TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat, with honest members for the Sybils.
+func TestMembersWhoStartWithANewLinkAfterANightWorkThoughMostAreOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	early := w.nodes[20:]
+	early[0].save(Intent{Key: content(0), Lifetime: 24 * time.Hour})
+	for _, n := range w.nodes {
+		n.stop()
+	}
+	w.run(10 * time.Hour)
+	for i, n := range early {
+		n.adjust = func(cfg *Config) { cfg.Members = 30 }
+		n.startWith(w.nodes[0].contact, early[(i+1)%len(early)].contact)
+	}
+	w.run(3 * time.Minute)
+	knownbug.Shows(t, "R7", errors.Is(early[1].find(content(0)).Err, ErrTimedOut), "a third of the members are on, and time out on a record that they hold")
+}
+
 func TestANewLinkDoesNotStopMembersWhoHaveSeenTheNetworkShrink(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)
