@@ -33,6 +33,7 @@ Nor is an update watched that had expired before its owner restarted. Offering a
 `TestAnOwnerThatHasRestartedStillChecksOnAnUpdateThatHasExpired` in `internal/dht` is expected to fail.
 So is `TestAnOwnerOnAnEmptyDiskChecksOnAnOfferThatEndsAForgottenOne`. Watching every offer that is signed within the longest lifetime of a start cures that one. It is not in yet, because kept soak seed 12042
 then has one `lost`, from time-outs, as it has had on other dice. That run was not traced.
+The change is in `attempt.sign`, where `replaces` would go by `max(o.keep, forgotten.UnixMilli())`. With it the tester's script passes.
 
 ## An owner who is blocked from the survivor
 

@@ -28,6 +28,8 @@ const (
 type creditor struct {
 	*Repairer
 	debts []*debt
+	// missed are the holders who were given up on before they had said what they have.
+	missed []wire.Contact
 	// until is when versions that have not been named stop counting, and limit is when they do for a holder that has shown some.
 	until, limit time.Time
 	// newUntil is on disk. It is set once a holder has shown the peer, as a newcomer, that it lacks many records.
@@ -63,6 +65,8 @@ type debt struct {
 	rest wire.Span
 	// believed is until when the holder's word counts for what it has not named.
 	began, believed time.Time
+	// until takes the place of the creditor's, for a holder that has come back after it was given up on.
+	until time.Time
 	// answered says that it has, and owing that it has said that it has strays.
 	answered, owing bool
 	// shown says that it has sent a record that the peer lacked, while it had more than it had named.
@@ -106,7 +110,8 @@ func (c *creditor) covers(d *debt, point keyspace.Point) bool {
 
 // counts reports whether it is not too late for what a holder has not named.
 func (c *creditor) counts(d *debt) bool {
-	return c.env.Now().Before(c.until) || d.shown && c.env.Now().Before(c.limit)
+	now := c.env.Now()
+	return now.Before(c.until) || (d.shown || now.Before(d.until)) && now.Before(c.limit)
 }
 
 // unsettled reports whether the peer may yet turn out to lack any number of records.
@@ -180,6 +185,26 @@ func (c *creditor) returned(position keyspace.Point) {
 		if d.with.Position == position && d.turn.Running() {
 			c.env.Reset(&d.turn, 0)
 		}
+	}
+	at := slices.IndexFunc(c.missed, func(holder wire.Contact) bool { return holder.Position == position })
+	if at < 0 {
+		return
+	}
+	c.missed = slices.Delete(c.missed, at, at+1)
+	if member, ok := c.members.ContactAt(position); ok && c.env.Now().Before(c.limit) {
+		if d := c.owe(member, false); d != nil {
+			d.until = c.env.Now().Add(usualDoubt)
+		}
+	}
+}
+
+// giveUp ends a debt. A holder that has not said all that it has may only be down, and is asked again if it returns in time.
+func (c *creditor) giveUp(d *debt) {
+	c.debts = slices.DeleteFunc(c.debts, func(other *debt) bool { return other == d })
+	if !c.env.Now().Before(c.limit) {
+		c.missed = nil
+	} else if d.vague() && len(c.missed) < 2*maxCalled && !slices.Contains(c.missed, d.with) {
+		c.missed = append(c.missed, d.with)
 	}
 }
 

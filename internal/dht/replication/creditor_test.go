@@ -311,3 +311,18 @@ func TestOneLiarLeavesAHomeThatHasRestartedUnsureOnlyBriefly(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersWhoComeBackWaitAgainForAHolderThatWasDown(t *testing.T) {
+	w := newWave()
+	serve := w.old.Serve
+	w.old.Serve = rpctest.Silent
+	w.comeBack(t)
+	w.Advance(90 * time.Second)
+	w.old.Serve = serve
+	for _, h := range w.newcomers {
+		h.Noticed(w.old.Position, false)
+	}
+	w.Advance(30 * time.Second)
+	w.expectNoDenial(t, 3*time.Minute)
+	w.expectEnd(t)
+}

@@ -13,7 +13,7 @@ import (
 // pursue asks a holder in turn after turn, until it has nothing more or has had its time.
 func (c *creditor) pursue(d *debt) {
 	if c.review(d) {
-		c.debts = slices.DeleteFunc(c.debts, func(other *debt) bool { return other == d })
+		c.giveUp(d)
 		return
 	}
 	d.fruitless++
