@@ -217,3 +217,36 @@ func TestANodeInTheSameHomeDoesNotHideAnOutageInIPv6(t *testing.T) {
 	w.run(2 * time.Minute)
 	knownbug.Shows(t, "N5", w.nodes[1].Status(w.now).Unheard < time.Minute, "a member whose line has been down for two minutes takes itself to be in touch")
 }
+
+func TestAnOfferThatTwoFastClocksHaveSpoiledComesBackUnasked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	owner, day := w.nodes[0], Intent{Key: content(0), Lifetime: 24 * time.Hour, Renew: true}
+	for _, offset := range []time.Duration{24 * time.Hour, 0} {
+		for _, n := range w.nodes {
+			n.stop()
+			n.offset = offset
+			n.start()
+		}
+		if w.run(5 * time.Minute); offset > 0 {
+			owner.await(owner.Publish(owner.clock(), day))
+		}
+	}
+	for range 10 {
+		w.add().start()
+	}
+	w.run(4 * time.Minute)
+	knownbug.Shows(t, "P6", len(w.nodes[5].find(day.Key).Records) == 0, "the offer is not found until it is provided again")
+}
+
+func TestASavedOfferForOnceStandsThoughAShorterOneHasFailed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	owner.save(Intent{Key: content(0), Lifetime: time.Hour})
+	w.cut(func(a, _ *node) bool { return a == owner })
+	owner.await(owner.Publish(owner.clock(), Intent{Key: content(0), Lifetime: 20 * time.Second}))
+	w.run(time.Minute)
+	o, _ := owner.Owns(content(0))
+	knownbug.Shows(t, "P10", !o.Stands(w.now), "its owner no longer lists it, and a second failed call would take its place")
+}

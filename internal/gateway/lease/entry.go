@@ -168,7 +168,7 @@ func (t *Table) merge(h *hand, leases []Held, now time.Time, public []netip.Addr
 			tracked = append(tracked, slices.DeleteFunc(slices.Clone(l.Addresses), func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(tracked, a.Equal) })...)
 			whole, partial = whole || !l.Partial, partial || l.Partial
 		}
-		offer.Lifetime = max(offer.Lifetime, l.Until.Sub(now))
+		offer.Lifetime = max(offer.Lifetime, min(l.Until.Sub(now), l.Lifetime))
 	}
 	if partial && !whole {
 		tracked = append(tracked, Downloading)

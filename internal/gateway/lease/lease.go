@@ -259,8 +259,8 @@ func (t *Table) Carry(d Door, client string, slack time.Duration) {
 	for _, e := range t.entries {
 		if at := slices.IndexFunc(e.Leases, whose.sameClient); at >= 0 {
 			h := &e.Leases[at]
-			if gain := now.Add(h.Lifetime).Sub(h.Until); gain > slack && h.Until.After(now) {
-				h.Until, h.Carried = h.Until.Add(gain), h.Carried+gain
+			if gain := now.Add(h.Lifetime).Sub(h.Until.Add(h.setBack)); gain > slack && h.Until.After(now) && !h.Inherited {
+				h.Until, h.Carried, h.setBack = now.Add(h.Lifetime), h.Carried+gain, 0
 				t.promise(e)
 				t.publish(e)
 			}

@@ -329,3 +329,34 @@ func TestAFailedCallDoesNotChangeWhenAnOfferForOnceEnds(t *testing.T) {
 		node.settles(t, "["+server+" /ip4/0.0.0.0/tcp/1] true")
 	})
 }
+
+func TestAClockThatIsSetBackNeitherProlongsARecordNorShortensACarry(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Hold(key(0), onPort("1"))
+		time.Sleep(10 * time.Minute)
+		node.with(func() { node.slept, node.doubted = -8*time.Hour, true })
+		time.Sleep(time.Minute)
+		if p, _ := table.offered(key(0)); p.Offer.Lifetime > time.Hour {
+			t.Errorf("the record is to live for %v", p.Offer.Lifetime)
+		}
+		table.Carry(Tracker, "1", 0)
+		node.with(func() { node.doubted = false })
+		time.Sleep(55 * time.Minute)
+		if len(table.On(key(0), Tracker)) == 0 {
+			t.Error("the lease has ended within a lifetime of being carried")
+		}
+	})
+}
+
+func TestAnInheritedLeaseIsNeverCarried(t *testing.T) {
+	story(t, func(t *testing.T, _ *slowNode, table *Table) {
+		table.Hold(key(0), onPort("1"))
+		time.Sleep(10 * time.Minute)
+		table.mu.Lock()
+		table.entries[key(0)].Leases[0].Inherited = true
+		table.mu.Unlock()
+		if table.Carry(Tracker, "1", 0); table.On(key(0), Tracker)[0].Carried > 0 {
+			t.Error("what may be the user's offer for once is prolonged")
+		}
+	})
+}

@@ -48,8 +48,8 @@ const (
 	growth = 64 << 10
 	// slack keeps a small log from being compacted all the time.
 	slack = 512 << 10
-	// compactFrame is about how much of a compacted log goes in one frame.
-	compactFrame = 64 << 10
+	// compactFrame is about how much of a compacted log goes in one frame. A bad sector costs the whole of each frame that it touches.
+	compactFrame = sector / 2
 	// lockWait gives a node that was just killed the time to die.
 	lockWait = time.Second
 )

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 type place struct {
@@ -358,4 +359,26 @@ func TestALogThatHasBeenDeletedCountsAsDamaged(t *testing.T) {
 	if s.Check(); !s.Damaged() {
 		t.Error("the node would go on writing to a file that no start can find")
 	}
+}
+
+func TestABadSectorCostsLittleOfACompactedLog(t *testing.T) {
+	s, kept := open(t, t.TempDir(), nil), 0
+	for i := range byte(60) {
+		check(t, s.Write([]dht.Entry{{Key: string([]byte{i}), Value: strings.Repeat("x", 600)}}))
+	}
+	check(t, s.compact())
+	log := image(t, s)
+	clear(log[headSize+sector:][:sector])
+	if check(t, salvage(log, func(dht.Entry) { kept++ })); kept < 45 {
+		t.Errorf("%d of 60 entries are left", kept)
+	}
+}
+
+func TestALogThatIsDeletedWithItsLockIsWrittenAnew(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	if os.Remove(s.path) != nil || os.Remove(s.lock.Path()) != nil {
+		t.Skip("this system does not delete an open file")
+	}
+	s.Check()
+	knownbug.Shows(t, "K8", s.Replace(slices.Values([]dht.Entry{})) != nil, "the emptied folder is taken for a bare mount point, and nothing is written to it")
 }
