@@ -11,3 +11,5 @@
 **Test.** `TestABadSectorCostsLittleOfACompactedLog` in `store` failed before.
 
 **Cost.** A compaction makes more writes, and the log is 0.4% longer.
+
+**What is left.** The frames at a sector's two ends go with it. The tester's script now loses 8 offers where 6 were in the sector, and still reports that.
