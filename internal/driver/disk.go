@@ -100,6 +100,11 @@ func (d *Driver) check() {
 	}
 }
 
+func (d *Driver) damaged() bool {
+	m, ok := d.disk.(mender)
+	return ok && m.Damaged()
+}
+
 // mend writes all that the core has in memory in place of a damaged log, and reports whether the log is sound now.
 func (d *Driver) mend() bool {
 	covered, err := d.rewrite()
@@ -151,7 +156,7 @@ func (d *Driver) flush() error {
 func (d *Driver) tidy() <-chan time.Time {
 	began := time.Now()
 	err := d.disk.Tidy()
-	if m, ok := d.disk.(mender); ok && m.Damaged() && d.mend() {
+	if d.damaged() && d.mend() {
 		err = d.disk.Tidy()
 	}
 	d.step(func(time.Time) { d.core.DiskLow(err) })
@@ -172,7 +177,10 @@ func (d *Driver) commit() bool {
 		for size := 0; n < len(todo) && size < maxBatch; n++ {
 			size += len(todo[n].Key) + len(todo[n].Value)
 		}
-		if !d.commitBatch(todo[:n]) {
+		if err := d.commitBatch(todo[:n]); err != nil && d.damaged() {
+			return d.mend()
+		} else if err != nil {
+			d.failed(err)
 			return false
 		}
 		todo = todo[n:]
@@ -180,14 +188,13 @@ func (d *Driver) commit() bool {
 	return true
 }
 
-func (d *Driver) commitBatch(batch []dht.Entry) bool {
+func (d *Driver) commitBatch(batch []dht.Entry) error {
 	if err := d.disk.Write(batch); err != nil {
-		d.failed(err)
-		return false
+		return err
 	}
 	d.answer(batch)
 	d.synced(len(batch))
-	return true
+	return nil
 }
 
 func (d *Driver) answer(written []dht.Entry) {

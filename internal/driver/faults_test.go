@@ -271,3 +271,28 @@ func TestAMemberWithoutItsStoreIsNoFounderWhileItsBootstrapNameDoesNotResolve(t 
 		}
 	})
 }
+
+func TestAnOfferThatIsMadeAfterTheFolderWasEmptiedOutlastsAKill(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		open := func(dir string) *Driver {
+			disk := must(store.Open(dir))
+			return start(t, Config{Identity: identityOf(1), Socket: new(lan).listen("10.0.0.1:7500", false), Disk: disk, Saved: disk.Read})
+		}
+		d, path := open(dir), filepath.Join(dir, store.Name)
+		first := d.Entrust(t.Context(), offers("a", "b"))
+		if synctest.Wait(); os.Remove(path) != nil || os.Remove(filepath.Join(dir, "lock")) != nil {
+			t.Skip("this system does not delete an open file")
+		}
+		if err := errors.Join(first, d.Entrust(t.Context(), offers("c"))); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		left := t.TempDir()
+		image, _ := os.ReadFile(path)
+		os.WriteFile(filepath.Join(left, store.Name), image, 0o600)
+		if owned := status(open(left)).Owned; owned < 3 {
+			t.Errorf("%d offers are left", owned)
+		}
+	})
+}

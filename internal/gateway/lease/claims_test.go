@@ -222,6 +222,26 @@ func TestLeasesOutlastARestart(t *testing.T) {
 	})
 }
 
+func TestLeasesOutlastTheDeletionOfTheirFile(t *testing.T) {
+	for _, next := range []string{"an announce", "a stop"} {
+		story(t, func(t *testing.T, node *slowNode, table *Table) {
+			table.Hold(key(0), onPort("1"))
+			time.Sleep(10 * time.Minute)
+			os.Remove(table.file.path)
+			var err error
+			if next == "a stop" {
+				err = table.Close()
+			} else {
+				table.Hold(key(1), onPort("1"))
+				err = table.Sync(t.Context())
+			}
+			if text, _ := os.ReadFile(table.file.path); err != nil || !strings.Contains(string(text), key(0).String()) {
+				t.Errorf("%s gave %v, and left %q", next, err, text)
+			}
+		})
+	}
+}
+
 func TestAnOfferFromABackupIsNotRepeatedUntilTheHoldersHaveBeenHeard(t *testing.T) {
 	for _, leasedBefore := range []bool{false, true} {
 		story(t, func(t *testing.T, node *slowNode, table *Table) {

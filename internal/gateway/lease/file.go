@@ -241,7 +241,9 @@ func (t *Table) startWriting() {
 		err := writeLines(f.path, text.Bytes(), anew)
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if f.writing = nil; err == nil {
+		if f.writing = nil; !anew && errors.Is(err, fs.ErrNotExist) {
+			f.lines, f.again, err = 0, true, nil // It has been deleted.
+		} else if err == nil {
 			f.durable = w.upTo
 			maps.DeleteFunc(f.ends, func(_ lanternway.Key, change int) bool { return change <= f.durable })
 		} else {

@@ -167,7 +167,8 @@ func (t *Table) Close() error {
 	if t.closed = true; t.sweeper != nil {
 		t.sweeper.Stop()
 	}
-	t.now() // The machine may have just woken.
+	t.now()          // The machine may have just woken.
+	t.file.changes++ // A write finds out whether the file is still there.
 	return t.flush(context.Background(), t.file.changes)
 }
 

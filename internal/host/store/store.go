@@ -40,6 +40,8 @@ var (
 	ErrCorrupt = errors.New("the store is corrupt")
 )
 
+var errGone = errors.New("the store or its lock has been deleted or replaced")
+
 const (
 	// reserve is how much disk the log holds beyond its end. When the disk fills
 	// up, that is room to remember about 7,000 more sequence numbers.
@@ -58,6 +60,8 @@ const (
 type Store struct {
 	path string
 	lock *flock.Flock
+	// folder and locked are the folder and the lock's file, as they were when it was locked.
+	folder, locked fs.FileInfo
 
 	file *os.File // nil if it could not be opened again after compaction
 	head head
@@ -82,6 +86,7 @@ func Open(dir string) (*Store, error) {
 		return nil, fmt.Errorf("cannot lock the data folder: %w", err)
 	}
 
+	s.noteLock()
 	_, err = os.Stat(s.archivePath())
 	s.archived = !errors.Is(err, fs.ErrNotExist)
 	if _, err = os.Stat(s.path); errors.Is(err, fs.ErrNotExist) {
@@ -163,11 +168,20 @@ func (s *Store) Check() {
 	}
 }
 
-// inPlace reports whether the next start would find the file that is being written to.
+// inPlace reports whether the next start would find the file that is being written to, and the lock that guards it.
 func (s *Store) inPlace() bool {
-	named, err := os.Stat(s.path)
 	open, _ := s.file.Stat()
-	return err == nil && os.SameFile(named, open)
+	return names(s.path, open) && names(s.lock.Path(), s.locked)
+}
+
+func names(path string, file fs.FileInfo) bool {
+	named, err := os.Stat(path)
+	return err == nil && os.SameFile(named, file)
+}
+
+func (s *Store) noteLock() {
+	s.folder, _ = os.Stat(filepath.Dir(s.path))
+	s.locked, _ = os.Stat(s.lock.Path())
 }
 
 // Damaged reports whether the log could not be read back. Then it takes no writes until it is replaced.
@@ -218,6 +232,10 @@ func (s *Store) Write(entries []dht.Entry) error {
 	if err != nil {
 		return s.failed(err)
 	}
+	if !s.inPlace() {
+		s.damaged = true
+		return s.failed(errGone)
+	}
 	s.head.end += int64(len(frame))
 	s.size = max(s.size, s.head.end)
 	// The head follows the sync, so it never claims more than is durable. It may
@@ -257,12 +275,12 @@ func (s *Store) failed(err error) error {
 	return err
 }
 
-// regain locks the folder again after a failure. Without the lock's file this is not our folder, but perhaps a bare mount point.
+// regain locks the folder again after a failure. Another folder in its place, without the lock's file, may be a bare mount point.
 func (s *Store) regain() error {
 	if !s.lost {
 		return nil
 	}
-	if _, err := os.Stat(s.lock.Path()); err != nil {
+	if _, err := os.Stat(s.lock.Path()); err != nil && !names(filepath.Dir(s.path), s.folder) {
 		return err
 	}
 	_ = s.lock.Close() // It may have died with the disk.
@@ -270,6 +288,7 @@ func (s *Store) regain() error {
 	if locked, err := s.lock.TryLock(); !locked {
 		return cmp.Or(err, ErrInUse)
 	}
+	s.noteLock()
 	s.lost = false
 	return nil
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 type place struct {
@@ -380,5 +379,37 @@ func TestALogThatIsDeletedWithItsLockIsWrittenAnew(t *testing.T) {
 		t.Skip("this system does not delete an open file")
 	}
 	s.Check()
-	knownbug.Shows(t, "K8", s.Replace(slices.Values([]dht.Entry{})) != nil, "the emptied folder is taken for a bare mount point, and nothing is written to it")
+	check(t, s.Replace(slices.Values([]dht.Entry{})))
+	if second, err := Open(filepath.Dir(s.path)); !errors.Is(err, ErrInUse) {
+		t.Errorf("a second node got %v, %v", second, err)
+	}
+}
+
+func TestAWriteToADeletedFileIsNotCalledDurable(t *testing.T) {
+	for _, name := range []string{Name, "lock"} {
+		dir := t.TempDir()
+		s := open(t, dir, nil)
+		if os.Remove(filepath.Join(dir, name)) != nil {
+			t.Skip("this system does not delete an open file")
+		}
+		if err := s.Write([]dht.Entry{{Key: "k", Value: "v"}}); err == nil || !s.Damaged() {
+			t.Errorf("without %s, a write gave %v", name, err)
+		}
+		check(t, s.Replace(slices.Values([]dht.Entry{})))
+		check(t, s.Write([]dht.Entry{{Key: "k", Value: "v"}}))
+	}
+}
+
+func TestNothingIsWrittenToABareMountPoint(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	check(t, os.Mkdir(dir, 0o700))
+	s := open(t, dir, nil)
+	if os.Rename(dir, dir+".away") != nil {
+		t.Skip("this system does not move a folder that is in use")
+	}
+	check(t, os.Mkdir(dir, 0o700))
+	s.Check()
+	if err := s.Replace(slices.Values([]dht.Entry{})); err == nil {
+		t.Error("a folder that is not the node's was written to")
+	}
 }
