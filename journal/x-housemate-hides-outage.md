@@ -12,5 +12,5 @@
 
 **Cost.** None. In a private network the LAN is part of the network, and its peers still count.
 
-**Still open.** In IPv6 a home's machines have public addresses, so the other node still counts. A tester of this fix showed that. Leaving out the node's own /64 would mend it, but would cut off a community that lives in one, and was not tried.
-`TestANodeInTheSameHomeDoesNotHideAnOutageInIPv6` is expected to fail.
+A tester of this fix showed that in IPv6 the other node still counted, since a home's machines have public addresses there. Now nobody counts who is in one of the node's own /64s or at its own public IPv4 address,
+unless most of the members are: such a community needs no line. `TestANodeInTheSameHomeDoesNotHideAnOutageInIPv6` failed before. A housemate in another /64 of the same home still counts, since nothing tells it from a neighbour.

@@ -361,3 +361,32 @@ func TestANodeInTheSameHomeDoesNotHideAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeInTheSameHomeDoesNotHideAnOutageInIPv6(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 12, func(i int, n *node) {
+		if n.contact.Addr = publicV6(i); i == 2 {
+			n.contact.Addr = netip.AddrPortFrom(publicV6(1).Addr().Next(), 7500)
+		}
+	})
+	atHome := func(n *node) bool { return n == w.nodes[1] || n == w.nodes[2] }
+	w.cut(func(a, b *node) bool { return atHome(a) && !atHome(b) })
+	w.run(2 * time.Minute)
+	if w.nodes[1].Status(w.now).Unheard < time.Minute {
+		t.Error("a member whose line has been down for two minutes takes itself to be in touch")
+	}
+}
+
+func TestACommunityThatMostlyLivesInOneHomeNeedsNobodyOutside(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 3, func(i int, n *node) {
+		if n.contact.Addr = publicV6(i / 2); i == 1 {
+			n.contact.Addr = netip.AddrPortFrom(publicV6(0).Addr().Next(), 7500)
+		}
+	})
+	w.nodes[2].stop()
+	w.run(5 * time.Minute)
+	if unheard := w.nodes[1].Status(w.now).Unheard; unheard > time.Minute {
+		t.Errorf("it has been unheard for %v", unheard)
+	}
+}

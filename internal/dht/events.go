@@ -80,8 +80,8 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 // noteVisit takes the sender of a request. If that is a member and the first sign of anyone for long, the silence
 // was the peer's own, and it must not answer as if it had missed nothing. A client shows no such thing.
 func (p *Peer) noteVisit(c wire.Contact) {
-	if !p.env.Rules.Allows(c.Addr) {
-		return // A node in the same home is heard while the home's line is down.
+	if !p.env.Outside(c.Addr) {
+		return
 	}
 	w := &p.watch
 	away := min(p.env.Since(w.heard), p.env.Since(w.visited))
@@ -152,7 +152,7 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if _, listed := p.roll.Get(from.Position); p.link.hails(from) && !listed {
 		return // A client's sign of life does not end the absence from the members.
 	}
-	if away := p.env.Since(p.watch.heard); p.env.Rules.Allows(from.Addr) {
+	if away := p.env.Since(p.watch.heard); p.env.Outside(from.Addr) {
 		if p.watch.heard = p.env.Now(); away > offlineAfter {
 			p.comeBack(away)
 		}

@@ -5,7 +5,6 @@ package dht
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -203,19 +202,6 @@ func TestAStrainedOwnerRenewsBriefRecordsInTimeAfterAnExodus(t *testing.T) {
 		lapsed = max(lapsed, expired)
 	}
 	knownbug.Shows(t, "R13", lapsed > 0, fmt.Sprintf("%d of %d records of 40 s expired while their owner renewed one at a time", lapsed, keys))
-}
-
-func TestANodeInTheSameHomeDoesNotHideAnOutageInIPv6(t *testing.T) {
-	t.Parallel()
-	w := newPublicWorld(t, 12, func(i int, n *node) {
-		if n.contact.Addr = publicV6(i); i == 2 {
-			n.contact.Addr = netip.AddrPortFrom(publicV6(1).Addr().Next(), 7500)
-		}
-	})
-	atHome := func(n *node) bool { return n == w.nodes[1] || n == w.nodes[2] }
-	w.cut(func(a, b *node) bool { return atHome(a) && !atHome(b) })
-	w.run(2 * time.Minute)
-	knownbug.Shows(t, "N5", w.nodes[1].Status(w.now).Unheard < time.Minute, "a member whose line has been down for two minutes takes itself to be in touch")
 }
 
 func TestAnOfferThatTwoFastClocksHaveSpoiledComesBackUnasked(t *testing.T) {

@@ -51,7 +51,7 @@ func (l *link) Hail() {
 }
 
 func (l *link) visited(c wire.Contact) {
-	if l.env.Rules.Allows(c.Addr) && !slices.Contains(l.callers, c) {
+	if l.env.Outside(c.Addr) && !slices.Contains(l.callers, c) {
 		l.callers = append(slices.Delete(l.callers, 0, max(len(l.callers)-maxCallers+1, 0)), c)
 	}
 }

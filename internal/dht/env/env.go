@@ -5,6 +5,7 @@ package env
 import (
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
@@ -28,6 +29,8 @@ type Env struct {
 	// Notify receives what the operator should know.
 	Notify func(Notice)
 	Checks Checks
+	// AtHome reports whether a public address is in the peer's own home. It may be nil.
+	AtHome func(netip.AddrPort) bool
 
 	// These are behind Clock and Rand. They are used for every datagram, so they are kept close.
 	clock    timer.Clock
@@ -37,6 +40,11 @@ type Env struct {
 	work     recent.Map[stamped, uint8]
 	spent    time.Duration
 	standing standing
+}
+
+// Outside reports whether hearing from addr shows that the peer is online. A node in the same home is heard while the home's line is down.
+func (e *Env) Outside(addr netip.AddrPort) bool {
+	return e.Rules.Allows(addr) && (e.Rules.Private || e.AtHome == nil || !e.AtHome(addr))
 }
 
 // A Puzzle says where a key stands, and whether it has done the work to stand anywhere.

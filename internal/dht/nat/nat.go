@@ -163,6 +163,31 @@ func (m *Monitor) Open() (addrs [2]netip.AddrPort) {
 	return addrs
 }
 
+// AtHome reports whether addr is behind the peer's own line: its public IPv4 address, or in one of its /64s.
+// A community that mostly lives there needs no line, so for that nothing is.
+func (m *Monitor) AtHome(addr netip.AddrPort) bool {
+	if !m.sharesLine(addr) {
+		return false
+	}
+	here, elsewhere := 0, 0
+	for _, roster := range []*membership.Roster{&m.members.Zone.Roster, &m.members.Lapsed} {
+		for e := range roster.In(keyspace.All) {
+			if addrs := e.Addrs(); slices.ContainsFunc(addrs[:], m.sharesLine) {
+				here++
+			} else if elsewhere++; elsewhere > here+membership.HomeSize {
+				return true
+			}
+		}
+	}
+	return elsewhere >= here && elsewhere > 0
+}
+
+func (m *Monitor) sharesLine(addr netip.AddrPort) bool {
+	line, err := addr.Addr().Prefix(min(addr.Addr().BitLen(), 64))
+	ours := func(own netip.AddrPort) bool { return line.Contains(own.Addr()) }
+	return err == nil && (ours(m.families[wire.IPOf(addr)].public) || slices.ContainsFunc(m.local.all, ours))
+}
+
 // Learning reports whether the gauge still needs polls. The seeds that are polled before
 // the lists are there do not count, since they are the peers that were quickest to answer.
 func (m *Monitor) Learning() bool {
