@@ -2,6 +2,7 @@ package interop
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"os"
@@ -41,6 +42,7 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"the downloader comes first":        downloaderFirst,
 		"attach":                            attachBothClients,
 		"every door checks the way out":     waysOut,
+		"a client on another machine":       clientBesideTheNode,
 		"the API on the LAN":                apiOnTheLAN,
 		"a port that the router has mapped": mappedPort,
 		"a VPN by firewall mark":            vpnByMark,
@@ -264,5 +266,29 @@ func readmeExample(t *testing.T, internet *testbed.Internet) {
 	to.Run("sh", "-ec", string(example[2]))
 	if got, _ := os.ReadFile(filepath.Join(to.Dir, "holiday.mkv")); !bytes.Equal(got, content) {
 		t.Error("the file has not arrived intact")
+	}
+}
+
+// clientBesideTheNode has no NAT between the two machines and their peers, as in a private network or in IPv6.
+func clientBesideTheNode(t *testing.T, internet *testbed.Internet) {
+	const token, hash = "a-token-of-twenty-letters", "beside-6789012345678"
+	host, nodeIP := internet.NewHost(t)
+	other, clientIP := internet.NewHost(t)
+	if err := os.WriteFile(filepath.Join(host.Dir, "token"), []byte(token), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	internet.StartNode(host, "--api", "0.0.0.0:7400", "--token-file", "token").Await(lanternway.Serving)
+	response, err := other.HTTP().Get("http://" + nodeIP + ":7400/announce?port=6881&left=0&info_hash=" + hash + "&token=" + token)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	var found string
+	testbed.Eventually(t, "the announce is found", func() bool {
+		found, _ = internet.Members[0].Try(internet.Program, "find", hex.EncodeToString([]byte(hash)))
+		return strings.Contains(found, "/tcp/6881")
+	})
+	if !strings.Contains(found, "/"+clientIP+"/tcp/6881") || strings.Count(found, "/tcp/6881") != 1 {
+		t.Errorf("the client at %s is published as\n%s", clientIP, found)
 	}
 }

@@ -8,8 +8,8 @@
 
 **Fix.** `/v1/release` takes `from`, which `attach` fills in from where it reaches the client's remote control.
 
-**What is left.** A client that is reached on this machine and yet uses the token is in a container, whose address is not known. It is still matched by program and port alone, as `TestReleasingAClientInAContainerLeavesTheSameOnAnotherMachine` shows. That is expected to fail.
+A client that is reached on this machine and yet uses the token is in a container, whose address is not known. It is matched by program and port, and a torrent that two running machines match is left to run out, within 40 minutes. Behind a NAT the record is the same either way.
 
-**Tests.** `TestReleaseLeavesTheSameClientOnAnotherMachine` in `tracker`.
+**Tests.** `TestReleaseLeavesTheSameClientOnAnotherMachine` and `TestReleasingAClientInAContainerLeavesTheSameOnAnotherMachine` in `tracker`.
 
 **Cost.** A client on another machine that announces from another address than its remote control's stays published until its announces run out, within 40 minutes.

@@ -93,6 +93,22 @@ func (c Caller) Via(node Node, listening []netip.Addr) string {
 	return nameOf(interfaceOf(c.From))
 }
 
+// Beside reports whether c is another machine on a link where peers see node at an address of its own machine's.
+// That address then does not lead to c, as it may to a container or through a NAT.
+func (c Caller) Beside(node Node) bool {
+	return !c.Here && slices.ContainsFunc(node.Status().Addresses, func(seen netip.AddrPort) bool {
+		in, err := net.InterfaceByIndex(interfaceOf(seen.Addr()))
+		if err != nil {
+			return false
+		}
+		addresses, _ := in.Addrs()
+		return slices.ContainsFunc(addresses, func(a net.Addr) bool {
+			link, err := netip.ParsePrefix(a.String())
+			return err == nil && link.Contains(c.From)
+		})
+	})
+}
+
 // WaysOut returns the names of the interfaces by which node reaches the internet at present.
 func WaysOut(node Node) (names []string) {
 	for _, to := range anywhere {

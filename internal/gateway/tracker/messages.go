@@ -24,6 +24,8 @@ type announce struct {
 	client, program string
 	// at is where the node can reach it, and is zero if the port is not the client's own.
 	at netip.AddrPort
+	// beside is its machine's address, if the node's own may not lead there.
+	beside netip.Addr
 	// via is the interface that it is bound to, if any.
 	via   string
 	event string

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,6 +154,7 @@ func (r *room) check(ctx context.Context, h lease.Held) lease.Standing {
 // Release ends a client's leases on keys, and returns how many there were. It is for a client that has had the tracker taken off,
 // and will not say so. That is the one with the port, and any of the same program at whose port nobody listens: it may have been
 // restarted on another, or have announced the one that its router gave it. If from has the addresses of its machine, clients on others stay.
+// Without them, a key that is still announced from several machines stays, since there is no telling which is meant.
 func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program string, port uint16, from ...netip.Addr) (released int, err error) {
 	gone := map[netip.AddrPort]bool{{}: true}
 	isGone := func(at netip.AddrPort) bool {
@@ -162,18 +164,30 @@ func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program st
 		return gone[at]
 	}
 	for _, key := range keys {
+		var matches []lease.Held
 		for _, h := range t.leases.On(key, lease.Tracker) {
 			if len(from) > 0 && !slices.ContainsFunc(from, isMachineOf(h.Client)) {
 				continue
 			}
 			samePort, sameProgram := portOf(h.Client) == strconv.Itoa(int(port)) || h.At.Port() == port, h.Program == program
 			if samePort && (sameProgram || h.Program == "" || h.Client == portOf(h.Client)) || sameProgram && isGone(h.At) {
+				matches = append(matches, h)
+			}
+		}
+		unsure := len(from) == 0 && onSeveralMachines(slices.DeleteFunc(slices.Clone(matches), func(h lease.Held) bool { return isGone(h.At) }))
+		for _, h := range matches {
+			if !unsure || isGone(h.At) {
 				t.end(key, h.Client)
 				released++
 			}
 		}
 	}
 	return released, t.leases.Sync(ctx)
+}
+
+func onSeveralMachines(leases []lease.Held) bool {
+	machine := func(h lease.Held) string { return strings.TrimSuffix(h.Client, portOf(h.Client)) }
+	return slices.ContainsFunc(leases, func(h lease.Held) bool { return machine(h) != machine(leases[0]) })
 }
 
 // isMachineOf matches the address that a client announces from, which is any on loopback if it is on the node's machine.

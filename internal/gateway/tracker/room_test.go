@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,7 +15,6 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func numbered(torrent int) lanternway.Key { return keyOf(fmt.Sprintf("%020d", torrent)) }
@@ -129,11 +129,17 @@ func TestReleaseLeavesTheSameClientOnAnotherMachine(t *testing.T) {
 // A client in a container is reached on this machine and announces from an address that attach cannot learn.
 func TestReleasingAClientInAContainerLeavesTheSameOnAnotherMachine(t *testing.T) {
 	roomStory(t, func(t *testing.T, tracker *Tracker) {
-		for _, client := range []string{"172.17.0.2:51413", "192.0.2.99:51413"} {
-			tracker.leases.Hold(numbered(0), lease.Lease{Door: lease.Tracker, Client: client, Program: "transmission", Lifetime: time.Hour})
+		tracker.isGone = func(context.Context, netip.AddrPort) bool { return false }
+		hold := func(key int, client string) {
+			tracker.leases.Hold(numbered(key), lease.Lease{Door: lease.Tracker, Client: client, At: netip.MustParseAddrPort(client), Program: "transmission", Lifetime: time.Hour})
 		}
-		tracker.Release(t.Context(), []lanternway.Key{numbered(0)}, "transmission", 51413)
-		knownbug.Shows(t, "G4", len(tracker.leases.On(numbered(0), lease.Tracker)) == 0, "the other machine's client is withdrawn until its next announce")
+		hold(0, "172.17.0.2:51413")
+		hold(0, "192.0.2.99:51413")
+		hold(1, "172.17.0.2:51413")
+		tracker.Release(t.Context(), []lanternway.Key{numbered(0), numbered(1)}, "transmission", 51413)
+		if !slices.ContainsFunc(tracker.leases.On(numbered(0), lease.Tracker), isClient("192.0.2.99:51413")) || clientsOn(tracker, 1) != "" {
+			t.Errorf("the shared torrent is left with %q, and the container's own with %q", clientsOn(tracker, 0), clientsOn(tracker, 1))
+		}
 	})
 }
 
