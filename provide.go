@@ -51,8 +51,8 @@ type Saved struct {
 // In a network too small to save anything it returns at once, also with [ErrFewHolders].
 //
 // If ctx ends first, the publish goes on. Unless offer.Once is set, the node
-// also keeps trying after ErrNotSaved. If it is set, the node goes on renewing
-// whatever it did before, unless the error is also ErrFewHolders.
+// also keeps trying after ErrNotSaved. If it is set, the node keeps
+// to whatever it offered before, unless the error is also ErrFewHolders.
 func (n *Node) Provide(ctx context.Context, key Key, offer Offer) (Saved, error) {
 	return n.publish(ctx, key, n.intent(offer))
 }

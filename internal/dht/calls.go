@@ -93,7 +93,7 @@ func (p *Peer) Lookup(now time.Time, q Query) Call {
 // Publishes under one key take effect in the order of their calls.
 //
 // If it fails, the peer keeps trying, unless the intent is for one version only. That
-// leaves whatever stood before, which is still renewed, unless it fails with ErrFewHolders and so can be found.
+// leaves whatever stood before, which is signed again above it, unless it fails with ErrFewHolders and so can be found.
 func (p *Peer) Publish(now time.Time, in Intent) Call {
 	c := p.open(now, wire.ForPublish)
 	switch {

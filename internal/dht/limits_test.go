@@ -225,14 +225,3 @@ func TestAnOfferThatTwoFastClocksHaveSpoiledComesBackUnasked(t *testing.T) {
 	knownbug.Shows(t, "P6", len(w.nodes[5].find(day.Key).Records) == 0, "the offer is not found until it is provided again")
 }
 
-func TestASavedOfferForOnceStandsThoughAShorterOneHasFailed(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 12)
-	owner := w.nodes[1]
-	owner.save(Intent{Key: content(0), Lifetime: time.Hour})
-	w.cut(func(a, _ *node) bool { return a == owner })
-	owner.await(owner.Publish(owner.clock(), Intent{Key: content(0), Lifetime: 20 * time.Second}))
-	w.run(time.Minute)
-	o, _ := owner.Owns(content(0))
-	knownbug.Shows(t, "P10", !o.Stands(w.now), "its owner no longer lists it, and a second failed call would take its place")
-}

@@ -163,8 +163,11 @@ func (a *attempt) stale() bool {
 		return true
 	}
 	public := a.p.Addresses()
-	return !a.Withdraw && (!a.record.Live(a.p.env.Now()) || a.signed && len(public) > 0 && a.Outdates(a.record, public))
+	return !a.Withdraw && (!a.record.Live(a.p.env.Now()) || a.signed && !a.restates() && len(public) > 0 && a.Outdates(a.record, public))
 }
+
+// restates reports whether a new version would only put an offer for once back, above one that holders may prefer.
+func (a *attempt) restates() bool { return a.background() && a.once() && !a.own.made.IsZero() }
 
 // mayReuseNumber reports whether the next number would follow from the last version on the disk, and not from
 // the clock. If the disk is an old one, the version after that one has the same number.
@@ -226,9 +229,9 @@ func (a *attempt) sign() {
 	}
 	draft := a.Draft(e.Now(), e.Self.Key, p.Addresses(), o.newest)
 	draft.Seq = max(draft.Seq, p.Seen(o.Key)+1)
-	if a.background() && a.once() && !o.owed {
-		// It only takes the place of a version that holders prefer, and must end when its caller was told.
-		draft.Expires, draft.Keep, draft.Addresses = o.record.Expires(), o.record.Keep(), o.record.Addresses()
+	if a.restates() {
+		// It must end when its caller was told, and name no address that the caller has not seen.
+		draft.Expires, draft.Keep, draft.Addresses = o.made.Expires(), o.made.Keep(), o.made.Addresses()
 	}
 	if a.Withdraw && o.newest.IsZero() {
 		// Whatever this ends was signed on a disk that is lost, and those who still hold it may all be away.
@@ -340,11 +343,11 @@ func (a *attempt) conclude(o *offer, err error) {
 }
 
 // settle notes how far the version has come, and calls then once a restart would not undo that. An offer for once must
-// be on disk as made, or a restart would make it again, or renew the offer that it has replaced.
+// be on disk as made, or a restart would make it again, take it for a failed one, or renew the offer that it has replaced.
 func (a *attempt) settle(reach reach, then func()) {
 	p, o, written := a.p, a.own, 0
 	a.reach = reach
-	if a.once() && o.owed && o.said == a.said && !a.trial {
+	if a.once() && (o.owed || !a.background()) && o.said == a.said && !a.trial {
 		a.trial, o.trials = true, slices.Insert(o.trials, 0, a)
 	}
 	if a.trial {
@@ -371,6 +374,9 @@ func (a *attempt) settle(reach reach, then func()) {
 			o.reach, o.unsure, o.owed, o.restored = reach, false, false, false
 			// A wrong clock may have dated the intent, and on a backup it would then outrank whatever is said later.
 			o.asked = min(o.asked, p.env.Now().UnixMilli())
+		}
+		if o.said == a.said && !a.repeat {
+			o.reached(a.record)
 		}
 		if o.record == a.record || o.reach == nowhere {
 			o.lapses = a.record.Expires().UnixMilli()

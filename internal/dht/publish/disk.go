@@ -21,15 +21,17 @@ type onDisk struct {
 	Owed     bool `json:"owed,omitempty"`
 	Attacked bool `json:"attacked,omitempty"`
 	// Lapses is when an offer for once ends, in Unix milliseconds, if Record is of a later call that has not reached its holders.
-	Lapses int64 `json:"lapses,omitempty"`
+	// Made is its version then.
+	Lapses int64  `json:"lapses,omitempty"`
+	Made   []byte `json:"made,omitempty"`
 }
 
 // entry returns o as a restart is to find it. A trial that has succeeded is the intent there before it is in memory.
 func (o *own) entry() disk.Entry {
-	w, reach, owed := o.word, o.reach, o.owed
+	w, reach, owed, made := o.word, o.reach, o.owed, o.made
 	for _, a := range o.trials {
 		if a.reach > nowhere {
-			if w, reach, owed = a.word, nowhere, false; a.record == o.record {
+			if w, reach, owed, made = a.word, nowhere, false, a.record; a.record == o.record {
 				reach = a.reach
 			}
 		}
@@ -39,12 +41,18 @@ func (o *own) entry() disk.Entry {
 		savedSeq, heldSeq = o.savedSeq, o.heldSeq
 	}
 	var lapses int64
-	if reach == nowhere && w.said == o.said && o.once() && !o.owed {
+	switch {
+	case reach > nowhere:
+		made = record.Record{}
+	case !made.IsZero():
+		lapses = made.Expires().UnixMilli()
+	case o.once() && !o.owed:
 		lapses = o.lapses
 	}
 	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
 		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
-		Saved: reach == saved, SavedSeq: savedSeq, HeldSeq: heldSeq, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked, Lapses: lapses,
+		Saved: reach == saved, SavedSeq: savedSeq, HeldSeq: heldSeq, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
+		Lapses: lapses, Made: []byte(made.Signed()),
 	})
 	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
 }
@@ -101,6 +109,10 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 	}
 	if was.Held && !r.IsZero() {
 		o.reach = held
+		o.reached(r)
+	}
+	if made, err := record.Parse(string(was.Made)); err == nil && !r.IsZero() {
+		o.reached(made)
 	}
 	o.asked, o.restored, o.unsure = was.Asked, true, o.reach > nowhere
 	return foreign, nil
@@ -116,6 +128,7 @@ func (p *Publisher) take(owned Owned) *own {
 		o.lapses, o.keep, o.signed = o.record.Expires().UnixMilli(), o.record.Keep().UnixMilli(), o.record.Issued()
 		if owned.Saved {
 			o.reach, o.savedSeq, o.heldSeq = saved, o.record.Seq(), o.record.Seq()
+			o.reached(o.record)
 		}
 	}
 	return o

@@ -29,7 +29,7 @@ const (
 // due returns what o is in need of now.
 func (p *Publisher) due(o *own) task {
 	switch now := p.env.Now(); {
-	case o.reach == nowhere && (o.owed || o.renews() || o.Withdraw && p.env.ConfirmedNow().Before(p.allOver(o))):
+	case o.reach == nowhere && (o.owed || o.renews() || o.displaced(now) || o.Withdraw && p.env.ConfirmedNow().Before(p.allOver(o))):
 		return version
 	case o.reach == nowhere:
 		return nothing
@@ -142,7 +142,7 @@ func (p *Publisher) disownFuture(o *own) {
 		return // Holders have agreed with its date, or the change could not be remembered.
 	}
 	p.Disown(o.Key)
-	o.record, o.newest, o.keep, o.lapses, o.signed = record.Record{}, record.Record{}, 0, 0, time.Time{}
+	o.record, o.newest, o.made, o.keep, o.lapses, o.signed = record.Record{}, record.Record{}, record.Record{}, 0, 0, time.Time{}
 	o.reach, o.unsure, o.asked = nowhere, false, min(o.asked, now.UnixMilli())
 	p.Journal.Write(o.entry())
 }

@@ -47,7 +47,10 @@ func (o Owned) At(now time.Time) Owned {
 
 // Stands reports whether o says that the peer provides something, now or soon.
 func (o Owned) Stands(now time.Time) bool {
-	return !o.Withdraw && (o.Renew || o.Owed || !o.Record.IsZero() && o.Record.Live(now))
+	if !o.Renew && !o.Owed && o.Lapses.IsZero() {
+		return !o.Withdraw && !o.Record.IsZero() && o.Record.Live(now) // Its call has not succeeded, but readers may get it.
+	}
+	return !o.Withdraw && (o.Renew || o.Owed || now.Before(o.Lapses))
 }
 
 // A word is an intent as it was given: when, in Unix milliseconds, and by which of the peer's calls.
@@ -89,6 +92,8 @@ type own struct {
 	keep   int64
 	// lapses is when the last version that reached its holders expires, in Unix milliseconds.
 	lapses int64
+	// made is the version of an offer for once that has reached its holders. It stands until it expires, whatever fails after it.
+	made record.Record
 	// savedSeq is the highest number that a quorum has signed for, and heldSeq the highest that all who answer have.
 	savedSeq, heldSeq uint64
 	// attempts are in progress. latest is the last publish, while it lasts. After one that failed, the next waits until retry.
@@ -123,7 +128,7 @@ func (o *own) Turn() *Turn { return &o.turn }
 
 func (o *own) view(now time.Time) Owned {
 	// A version is found to lack an address only after the holders have been asked.
-	unconfirmed := o.restored && !o.heard && (o.renews() || o.owed || o.unsure && o.matters(now)) && !errors.Is(o.err, ErrNoAddress)
+	unconfirmed := o.restored && !o.heard && (o.renews() || o.owed || o.displaced(now) || o.unsure && o.matters(now)) && !errors.Is(o.err, ErrNoAddress)
 	var lapses time.Time
 	if o.lapses > 0 {
 		lapses = time.UnixMilli(o.lapses)
@@ -139,11 +144,22 @@ func (o *own) isSaved(now time.Time) bool {
 
 // intend makes w the intent that stands.
 func (o *own) intend(w word) {
-	o.word, o.trials, o.err = w, nil, nil
+	o.word, o.trials, o.err, o.made = w, nil, nil, record.Record{}
 	o.reach, o.unsure, o.owed, o.restored = nowhere, false, false, false
 	if o.lapses <= w.asked {
 		o.lapses = 0 // What had ended before is nothing that this intent has let lapse.
 	}
+}
+
+// promised reports whether a caller has been told that o provides something, now or soon.
+func (o *own) promised(now time.Time) bool {
+	return !o.Withdraw && (o.Renew || o.owed || now.UnixMilli() < o.lapses)
+}
+
+// displaced reports whether an offer for once is still to last, and the last version is one that has not reached
+// its holders. Any one copy of that would spread, and end the offer.
+func (o *own) displaced(now time.Time) bool {
+	return o.reach == nowhere && !o.made.IsZero() && o.made.Live(now)
 }
 
 // matters reports whether it makes a difference to readers who holds o's version.
@@ -185,6 +201,14 @@ func (o *own) heed(now time.Time, public []netip.AddrPort) {
 	}
 	o.Intent, o.record, o.lapses = in, o.newest, o.newest.Expires().UnixMilli()
 	o.reach, o.unsure, o.owed = held, true, false
+	o.reached(o.record)
+}
+
+// reached takes a version of o's intent that has reached its holders.
+func (o *own) reached(r record.Record) {
+	if o.made = (record.Record{}); o.once() {
+		o.made = r
+	}
 }
 
 // Totals counts a peer's records. One may be in several of the counts.

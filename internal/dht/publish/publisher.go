@@ -121,7 +121,7 @@ func NewPublisher(n Needs) *Publisher {
 // Publish saves a new version of one of the peer's provider records, and calls done once.
 //
 // If it fails, the peer keeps trying, unless the intent is for one version only. That
-// leaves whatever stood before, which is still renewed, unless it fails with ErrFewHolders and so can be found.
+// leaves whatever stood before, which is signed again above it, unless it fails with ErrFewHolders and so can be found.
 func (p *Publisher) Publish(job *rpc.Job, in Intent, done func(Outcome)) {
 	if err := p.check(in); err != nil {
 		done(Outcome{Err: err})
@@ -129,7 +129,7 @@ func (p *Publisher) Publish(job *rpc.Job, in Intent, done func(Outcome)) {
 	}
 	o := p.ownedUnder(in.Key)
 	a := p.newAttempt(job, o, p.say(in))
-	if a.trial = in.once() && (o.view(p.env.Now()).Stands(p.env.Now()) || p.due(o) == version || o.onTrial()); a.trial {
+	if a.trial = in.once() && (o.promised(p.env.Now()) || p.due(o) == version || o.attempts > 0); a.trial {
 		o.trials = append(o.trials, a)
 	} else {
 		o.intend(a.word)

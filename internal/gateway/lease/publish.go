@@ -154,7 +154,7 @@ func (t *Table) heed(e *entry) {
 	case digest(p.Offer) == e.Sent.Digest:
 		if e.Hand != nil && e.Hand.Owed && !p.Owed {
 			h := *e.Hand
-			h.Until, h.Owed = p.Record.Expires.Add(h.Lifetime-e.Sent.Lifetime), false
+			h.Until, h.Owed = cmp.Or(p.Lapses, p.Record.Expires).Add(h.Lifetime-e.Sent.Lifetime), false
 			e.Hand = &h
 			t.promise(e)
 		}
@@ -228,7 +228,15 @@ func (t *Table) say(ctx context.Context, key lanternway.Key, offer *lanternway.O
 
 func (t *Table) mayBeFound(key lanternway.Key) bool {
 	p, _ := t.offered(key)
-	return p.Withdrawn && !p.Saved || !p.Record.Withdrawn && p.Record.Expires.After(t.node.Now())
+	return p.Withdrawn && !p.Saved || !p.Record.Withdrawn && lastsUntil(p).After(t.node.Now())
+}
+
+// lastsUntil returns when readers get neither the last version nor, if that was of a failed call, the one that stands.
+func lastsUntil(p lanternway.Publication) time.Time {
+	if p.Lapses.After(p.Record.Expires) {
+		return p.Lapses
+	}
+	return p.Record.Expires
 }
 
 // settle takes the end of the last publish under e's key, which began at the given time. A nil offer is a withdrawal.
@@ -347,5 +355,5 @@ func (t *Table) dropLapsed(e *entry, now time.Time) bool {
 // expired reports whether the node's record under key has ended by itself, and needs no withdrawal.
 func (t *Table) expired(key lanternway.Key, now time.Time) bool {
 	p, known := t.offered(key)
-	return !known || p.Offer.Once && len(p.Record.Signed) > 0 && p.Record.Expires.Before(now.Add(lag))
+	return !known || p.Offer.Once && len(p.Record.Signed) > 0 && lastsUntil(p).Before(now.Add(lag))
 }

@@ -1,0 +1,69 @@
+package dht
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+func TestASavedOfferForOnceStandsThoughAShorterOneHasFailed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	owner.save(Intent{Key: content(0), Lifetime: time.Hour})
+	w.cut(func(a, _ *node) bool { return a == owner })
+	for range 2 {
+		owner.await(owner.Publish(owner.clock(), Intent{Key: content(0), Lifetime: 20 * time.Second}))
+		w.run(time.Minute)
+		if o, _ := owner.Owns(content(0)); !o.Stands(w.now) || o.Lifetime != time.Hour {
+			t.Fatalf("its owner has an offer for %v, and lists it: %t", o.Lifetime, o.Stands(w.now))
+		}
+	}
+}
+
+// The failed call's version is the later one, and a member's own copy of it spreads by repair.
+func TestAFailedCallDoesNotEndTheOfferForOnceThatWasSavedBeforeIt(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts ", restarts), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 12)
+			owner, earlier, later := w.nodes[1], offerAt(0, netip.IPv4Unspecified(), 1), offerAt(0, elsewhere, 2)
+			earlier.Renew, earlier.Lifetime, later.Renew, later.Lifetime = false, time.Hour, false, 20*time.Second
+			saved := owner.save(earlier)
+			w.cut(func(a, _ *node) bool { return a == owner })
+			if owner.await(owner.Publish(owner.clock(), later)).Err == nil {
+				t.Fatal("the call has not failed")
+			}
+			if owner.contact.Addr = netip.MustParseAddrPort("10.9.9.7:7500"); restarts {
+				owner.stop()
+				owner.start()
+			}
+			w.cut(func(_, _ *node) bool { return false })
+			w.run(5 * time.Minute)
+			r := w.nodes[2].find(content(0))
+			if len(r.Records) != 1 || !r.Records[0].Expires().Equal(saved.Expires()) || fmt.Sprint(r.Records[0].Addresses()) != fmt.Sprint(saved.Addresses()) {
+				t.Fatalf("the lookup gave %d records and %v, and not the offer as it was saved", len(r.Records), r.Err)
+			}
+			if o, _ := owner.Owns(content(0)); !o.Saved {
+				t.Errorf("its owner does not call it saved: %v", o.Err)
+			}
+			w.run(time.Hour)
+			w.nodes[2].expect(content(0))
+		})
+	}
+}
+
+func TestAFailedOfferForOnceIsNotMadeAfterARestart(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.addBehindNAT()
+	w.cut(func(a, _ *node) bool { return a == owner })
+	owner.await(owner.Publish(owner.clock(), once(0, time.Hour)))
+	owner.stop()
+	w.cut(func(_, _ *node) bool { return false })
+	owner.start()
+	w.run(5 * time.Minute)
+	w.nodes[2].expect(content(0))
+}
