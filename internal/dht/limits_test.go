@@ -222,6 +222,11 @@ func TestAnOfferThatTwoFastClocksHaveSpoiledComesBackUnasked(t *testing.T) {
 		w.add().start()
 	}
 	w.run(4 * time.Minute)
-	knownbug.Shows(t, "P6", len(w.nodes[5].find(day.Key).Records) == 0, "the offer is not found until it is provided again")
+	if r := w.nodes[5].find(day.Key); len(r.Records) == 0 {
+		t.Errorf("the offer is not found: %v", r.Err)
+	}
+	if o, _ := owner.Owns(day.Key); !o.Saved {
+		t.Errorf("the offer is not saved: %v", o.Err)
+	}
 }
 

@@ -135,15 +135,16 @@ func (p *Publisher) forget(o *own) {
 // is numbered above it. Their replies show which version came before, as to an owner that has lost its disk.
 func (p *Publisher) disownFuture(o *own) {
 	now := p.env.Now()
-	if o.newest.IsZero() || !o.newest.Issued().After(now.Add(network.Skew)) || !p.mayDisown(o) {
+	if o.newest.IsZero() || !o.newest.Issued().After(now.Add(network.Skew)) || o.reach == saved || p.Journal.Err() != nil {
 		return
 	}
-	if o.reach > nowhere || p.Journal.Err() != nil {
-		return // Holders have agreed with its date, or the change could not be remembered.
+	if !p.mayDisown(o) {
+		p.short = p.short || !p.mayBeSaved() // Review then comes back to it.
+		return
 	}
 	p.Disown(o.Key)
 	o.record, o.newest, o.made, o.keep, o.lapses, o.signed = record.Record{}, record.Record{}, record.Record{}, 0, 0, time.Time{}
-	o.reach, o.unsure, o.asked = nowhere, false, min(o.asked, now.UnixMilli())
+	o.reach, o.unsure, o.asked, o.retry = nowhere, false, min(o.asked, now.UnixMilli()), time.Time{}
 	p.Journal.Write(o.entry())
 }
 
@@ -152,8 +153,11 @@ func (p *Publisher) disownFuture(o *own) {
 // does so until enough members answer to save another.
 func (p *Publisher) mayDisown(o *own) bool {
 	latest := record.SeqAt(p.env.Now().Add(network.Skew))
-	return p.env.ClockVerdict() == env.ClockConfirmed && o.savedSeq <= latest && (o.heldSeq <= latest || p.members != nil && p.members() >= record.Quorum)
+	return p.env.ClockVerdict() == env.ClockConfirmed && o.savedSeq <= latest && (o.heldSeq <= latest || p.mayBeSaved())
 }
+
+// mayBeSaved reports whether members enough answer to save a version.
+func (p *Publisher) mayBeSaved() bool { return p.members != nil && p.members() >= record.Quorum }
 
 // Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep
 // or cut off, its clock or its address has changed, or its disk takes writes again.
@@ -226,7 +230,7 @@ func (p *Publisher) Review(members func() int) {
 		p.Resume()
 	}
 	p.unconfirmed, p.unanswered = !confirmed, !answered
-	if !p.short || members() < record.Quorum {
+	if !p.short || !p.mayBeSaved() {
 		return
 	}
 	p.short = false
