@@ -163,8 +163,12 @@ func (a *attempt) stale() bool {
 		return true
 	}
 	public := a.p.Addresses()
-	return !a.Withdraw && (!a.record.Live(a.p.env.Now()) || a.signed && !a.restates() && len(public) > 0 && a.Outdates(a.record, public))
+	return a.expired() || a.signed && !a.Withdraw && !a.restates() && len(public) > 0 && a.Outdates(a.record, public)
 }
+
+// expired reports whether the offer that the attempt has signed has run out. An earlier one is of use
+// to its holders even then, since it ends those before it.
+func (a *attempt) expired() bool { return a.signed && !a.Withdraw && !a.record.Live(a.p.env.Now()) }
 
 // restates reports whether a new version would only put an offer for once back, above one that holders may prefer.
 func (a *attempt) restates() bool { return a.background() && a.once() && !a.own.made.IsZero() }
@@ -214,6 +218,7 @@ func (a *attempt) recall(r record.Record) bool {
 	if e.VerifyRecord(r) != nil {
 		return false
 	}
+	o.ends = max(o.ends, r.Expires().UnixMilli())
 	// Another version with the number that we have just used is a forgotten one too, whichever of them holders prefer.
 	if o.keep = max(o.keep, r.Keep().UnixMilli()); r.Supersedes(o.newest) || a.signed && r.Seq() == o.newest.Seq() {
 		o.newest = r
@@ -251,7 +256,7 @@ func (a *attempt) sign() {
 	}
 	a.record, a.signed, o.replaces = r, true, a.Withdraw || o.keep > e.Now().UnixMilli()
 	o.record, o.newest, o.keep, o.signed, o.call = r, r, r.Keep().UnixMilli(), e.Now(), a.call
-	o.reach, o.unsure = nowhere, false
+	o.reach, o.unsure, o.ends = nowhere, false, max(o.ends, r.Expires().UnixMilli())
 	o.written = p.Journal.Write(o.entry())
 	p.reconsider(o)
 	a.offer()
@@ -358,7 +363,7 @@ func (a *attempt) settle(reach reach, then func()) {
 		written = p.Journal.Write(o.entry())
 	}
 	p.Journal.WhenDurable(written, func(err error) {
-		if err == nil && !a.Withdraw && !a.record.Live(p.env.Now()) {
+		if err == nil && a.expired() {
 			err = errStale
 		}
 		if err != nil || a.job.Over {

@@ -24,6 +24,8 @@ type onDisk struct {
 	// Made is its version then.
 	Lapses int64  `json:"lapses,omitempty"`
 	Made   []byte `json:"made,omitempty"`
+	// Ends is as in own, if Record expires before that.
+	Ends int64 `json:"ends,omitempty"`
 }
 
 // entry returns o as a restart is to find it. A trial that has succeeded is the intent there before it is in memory.
@@ -49,10 +51,14 @@ func (o *own) entry() disk.Entry {
 	case o.once() && !o.owed:
 		lapses = o.lapses
 	}
+	var ends int64
+	if !o.record.IsZero() && o.ends > o.record.Expires().UnixMilli() {
+		ends = o.ends
+	}
 	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
 		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
 		Saved: reach == saved, SavedSeq: savedSeq, HeldSeq: heldSeq, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
-		Lapses: lapses, Made: []byte(made.Signed()),
+		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends,
 	})
 	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
 }
@@ -103,6 +109,7 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 	o := p.take(Owned{Intent: was.Intent, Record: r, Saved: was.Saved, Owed: was.Owed, Attacked: was.Attacked})
 	if !foreign {
 		o.savedSeq, o.heldSeq = max(o.savedSeq, was.SavedSeq), max(o.heldSeq, was.HeldSeq)
+		o.ends = max(o.ends, was.Ends)
 	}
 	if was.Lapses > 0 && !r.IsZero() {
 		o.lapses = was.Lapses
@@ -126,7 +133,7 @@ func (p *Publisher) take(owned Owned) *own {
 	o.Intent, o.record, o.newest, o.owed, o.attacked = owned.Intent, owned.Record, owned.Record, owned.Owed, owned.Attacked
 	if o.reach = nowhere; !o.record.IsZero() {
 		o.lapses, o.keep, o.signed = o.record.Expires().UnixMilli(), o.record.Keep().UnixMilli(), o.record.Issued()
-		if owned.Saved {
+		if o.ends = o.lapses; owned.Saved {
 			o.reach, o.savedSeq, o.heldSeq = saved, o.record.Seq(), o.record.Seq()
 			o.reached(o.record)
 		}

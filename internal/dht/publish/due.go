@@ -37,10 +37,12 @@ func (p *Publisher) due(o *own) task {
 		return version
 	case !o.unsure || !o.matters(now):
 		return nothing
-	case o.forgot():
-		return version
+	case !o.forgot():
+		return receipts
+	case o.once() && !o.record.Live(now):
+		return nothing
 	}
-	return receipts
+	return version
 }
 
 // renewal returns when r, a version of o, is to be renewed.
@@ -67,6 +69,7 @@ func (p *Publisher) reconsider(o *own) {
 	}
 	if lookAt(time.UnixMilli(o.lapses)); !o.record.IsZero() {
 		lookAt(o.record.Expires())
+		lookAt(time.UnixMilli(o.ends))
 		if o.renews() {
 			lookAt(p.renewal(o, o.record))
 		}
@@ -143,7 +146,8 @@ func (p *Publisher) disownFuture(o *own) {
 		return
 	}
 	p.Disown(o.Key)
-	o.record, o.newest, o.made, o.keep, o.lapses, o.signed = record.Record{}, record.Record{}, record.Record{}, 0, 0, time.Time{}
+	o.record, o.newest, o.made = record.Record{}, record.Record{}, record.Record{}
+	o.keep, o.ends, o.lapses, o.signed = 0, 0, 0, time.Time{}
 	o.reach, o.unsure, o.asked, o.retry = nowhere, false, min(o.asked, now.UnixMilli()), time.Time{}
 	p.Journal.Write(o.entry())
 }

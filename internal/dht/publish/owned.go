@@ -86,10 +86,10 @@ type own struct {
 	written int
 	signed  time.Time
 	call    uint64
-	// newest is the same, unless a holder has shown one that the peer forgot. keep is the
-	// latest Keep of any that it knows of, in Unix milliseconds.
-	newest record.Record
-	keep   int64
+	// newest is the same, unless a holder has shown one that the peer forgot. keep and ends are the
+	// latest Keep and the latest expiry of any that it knows of, in Unix milliseconds.
+	newest     record.Record
+	keep, ends int64
 	// lapses is when the last version that reached its holders expires, in Unix milliseconds.
 	lapses int64
 	// made is the version of an offer for once that has reached its holders. It stands until it expires, whatever fails after it.
@@ -162,12 +162,12 @@ func (o *own) displaced(now time.Time) bool {
 	return o.reach == nowhere && !o.made.IsZero() && o.made.Live(now)
 }
 
-// matters reports whether it makes a difference to readers who holds o's version.
+// matters reports whether it makes a difference to readers who holds o's version. It does while any version could be live.
 func (o *own) matters(now time.Time) bool {
-	return o.record.Live(now) || o.Withdraw && now.Before(o.record.Keep().Add(network.Skew))
+	return now.UnixMilli() < o.ends || o.Withdraw && now.Before(o.record.Keep().Add(network.Skew))
 }
 
-// guards reports whether o's version is saved, and readers could be misled if its holders lost it. That goes for one that has expired too, if it has ended a longer one.
+// guards reports whether o's version is saved, and readers could be misled if its holders lost it. That goes for one that has expired too, if it may have ended a longer one.
 func (o *own) guards(now time.Time) bool {
 	return o.reach == saved && !o.unsure && (o.matters(now) || o.replaces && now.Before(o.record.Keep()))
 }
