@@ -16,7 +16,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -329,7 +328,7 @@ func TestAnOfferThatIsLearnedFromTheHoldersFollowsAMove(t *testing.T) {
 	w.nodes[2].expectOffer(offerAt(0, owner.contact.Addr.Addr(), 2))
 }
 
-// A version does not say which addresses were filled in. One that the backup never knew may as well be the user's server.
+// A version does not say which addresses were filled in. The peer's last address record tells its own from the user's server.
 func TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird(t *testing.T) {
 	t.Parallel()
 	second, third := netip.MustParseAddrPort("10.9.9.7:7500"), netip.MustParseAddrPort("10.9.9.8:7500")
@@ -347,11 +346,12 @@ func TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird(t *testing.
 		w.run(15 * time.Minute)
 		return w.nodes[2].find(content(0)).Records[0].Addresses()
 	}
-	atSecond := offerAt(0, second.Addr(), 2).Addresses[0]
-	if got := learned(second.Addr()); !bytes.Equal(got[0], atSecond) {
+	if got := learned(elsewhere); !bytes.Equal(got[0], offerAt(0, elsewhere, 2).Addresses[0]) {
 		t.Errorf("an address that the user gave has become %x", got)
 	}
-	knownbug.Shows(t, "P1", bytes.Equal(learned(netip.IPv4Unspecified())[0], atSecond), "the offer is renewed with an address that the node has left")
+	if got := learned(netip.IPv4Unspecified()); !bytes.Equal(got[0], offerAt(0, third.Addr(), 2).Addresses[0]) {
+		t.Errorf("the offer is renewed with %x, and not with the node's address", got)
+	}
 }
 
 func TestAnOfferThatIsLearnedFromTheHoldersFollowsABackupToAnotherAddress(t *testing.T) {

@@ -115,6 +115,8 @@ func (a *attempt) try() {
 func (a *attempt) awaitsAddress() bool {
 	p, public := a.p, a.p.Addresses()
 	switch {
+	case a.own.superseded() && p.self().restored && p.env.Since(a.began) < addressWait:
+		return true // The holders of its address record have yet to say where it was.
 	case !a.NeedsAddress():
 		return false
 	case len(public) == 0 || p.AddressInDoubt():
@@ -128,7 +130,7 @@ func (a *attempt) awaitsAddress() bool {
 func (a *attempt) choose() {
 	p, o, now := a.p, a.own, a.p.env.Now()
 	if p.disownFuture(o); o.superseded() {
-		o.heed(now, p.Addresses())
+		o.heed(now, slices.Concat(p.Addresses(), filledIn(p.self().Former, nil)))
 		if a.record = (record.Record{}); a.background() {
 			a.Intent = o.Intent
 		}
@@ -221,7 +223,9 @@ func (a *attempt) recall(r record.Record) bool {
 	o.ends = max(o.ends, r.Expires().UnixMilli())
 	// Another version with the number that we have just used is a forgotten one too, whichever of them holders prefer.
 	if o.keep = max(o.keep, r.Keep().UnixMilli()); r.Supersedes(o.newest) || a.signed && r.Seq() == o.newest.Seq() {
-		o.newest = r
+		if o.newest = r; o.Key.Kind == record.Address {
+			o.Former = r.Addresses() // The offers that it has forgotten with this one were filled in there.
+		}
 	}
 	return true
 }

@@ -199,7 +199,7 @@ func (p *Publisher) redate() {
 // Moved publishes the peer's address record, and every renewed record that names
 // the peer's address, now that it is known or has changed.
 func (p *Publisher) Moved() {
-	self := p.ownedUnder(record.AddressOf(p.env.Self.Key))
+	self := p.self()
 	self.Lifetime, self.Renew = min(p.env.Rules.MaxLifetime, 24*time.Hour), true
 	p.Resume()
 }

@@ -31,6 +31,7 @@ type Intent struct {
 	// Withdraw ends the record. The other fields do not matter then.
 	Withdraw bool `json:"withdraw,omitempty"`
 	// Learned says that the addresses are those of a version that the owner had forgotten, and Former which it had before.
+	// For its address record, Former are those of the last version that it had forgotten.
 	Learned bool     `json:"learned,omitempty"`
 	Former  [][]byte `json:"former,omitempty"`
 }

@@ -190,7 +190,7 @@ func (o *own) superseded() bool {
 	return o.restored && o.Key.Kind == record.Provider && o.newest != o.record && o.newest.Issued().UnixMilli() > o.asked
 }
 
-// heed puts what the holders have shown in the place of what the disk said.
+// heed puts what the holders have shown in the place of what the disk said. public are the addresses that the peer is known to have had.
 func (o *own) heed(now time.Time, public []netip.AddrPort) {
 	in := o.Heed(now, o.newest)
 	if !slices.EqualFunc(in.Addresses, o.Addresses, bytes.Equal) {

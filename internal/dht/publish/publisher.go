@@ -243,6 +243,9 @@ func (p *Publisher) check(intents ...Intent) error {
 	return nil
 }
 
+// self returns the peer's address record.
+func (p *Publisher) self() *own { return p.ownedUnder(record.AddressOf(p.env.Self.Key)) }
+
 func (p *Publisher) ownedUnder(key record.Key) *own {
 	point := key.Point(p.env.Network, 0)
 	o, ok := p.shelf.get(point, key)
