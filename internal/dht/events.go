@@ -340,7 +340,7 @@ func (w *watch) reoffer(now time.Time, ep *rpc.Endpoint, publisher *publish.Publ
 		publisher.Reoffer(now.Add(-reofferFor))
 		w.reoffered = now
 	case g.ResponseRate() < 0.5 && now.Sub(w.reoffered) >= reofferGap:
-		publisher.Reoffer(now.Add(-3 * reofferGap))
+		publisher.Reinforce(now.Add(-3 * reofferGap))
 		w.reoffered = now
 	}
 	w.fallen = fallen

@@ -201,7 +201,9 @@ func TestAStrainedOwnerRenewsBriefRecordsInTimeAfterAnExodus(t *testing.T) {
 		}
 		lapsed = max(lapsed, expired)
 	}
-	knownbug.Shows(t, "R13", lapsed > 0, fmt.Sprintf("%d of %d records of 40 s expired while their owner renewed one at a time", lapsed, keys))
+	if lapsed > 0 {
+		t.Errorf("%d of %d records of 40 s expired", lapsed, keys)
+	}
 }
 
 func TestAnOfferThatTwoFastClocksHaveSpoiledComesBackUnasked(t *testing.T) {

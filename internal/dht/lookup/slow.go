@@ -73,11 +73,13 @@ func expectedRate(ep *rpc.Endpoint, age time.Duration) float64 {
 // MayBeSlow reports whether some of the silent may be only slow. A reader needs one honest answer, and goes by the signs.
 // A publisher must know how many it has passed over, and no sign shows a single slow home. So it first gives them nearly all its time.
 func (l *Lookup) MayBeSlow() bool {
+	return l.plan.Thorough && l.Env.Since(l.began) < thoroughEnd-rpc.ReplyWait || l.SeemsSlow()
+}
+
+// SeemsSlow reports whether there is a sign that some members are.
+func (l *Lookup) SeemsSlow() bool {
 	ep := l.Endpoint
-	switch {
-	case l.plan.Thorough && l.Env.Since(l.began) < thoroughEnd-rpc.ReplyWait:
-		return true
-	case l.last.round > 0 && l.trail.fewerThanUsual(ep) && !l.trail.fewerByChance(ep):
+	if l.last.round > 0 && l.trail.fewerThanUsual(ep) && !l.trail.fewerByChance(ep) {
 		return true
 	}
 	return ep.Strained() || ep.Warnings.Some(l.Env.Now()) || ep.Gauge.SomeLate()

@@ -58,6 +58,8 @@ type Need struct {
 	Renewed bool
 	// Hurried says that another publish waits for this one.
 	Hurried bool
+	// Spare says that its version is saved, and that nothing shows it to be lost.
+	Spare bool
 }
 
 // An urgency orders the backlog, the most urgent first.
@@ -71,13 +73,14 @@ const (
 	absent             // none is, so a wait loses nothing that was saved
 	awaited            // one is, and a caller waits for that to be confirmed
 	idle               // one is, and nobody does
+	spare              // one is, and has been confirmed
 
 	urgencies = iota
 )
 
 // window is how many publishes may be in progress for one more to begin. The
 // more urgent never wait for the less to end.
-var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, lapsed: 24, absent: 24, awaited: 20, idle: 16}
+var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, lapsed: 24, absent: 24, awaited: 20, idle: 16, spare: 16}
 
 // A Queue orders and paces all publishing that no caller waits for: what was entrusted to a
 // peer, renewals, and second tries. It goes by urgency, and then by point.
@@ -98,6 +101,12 @@ func (q *Queue[T]) Len() (n int) {
 	return n
 }
 
+// LapsesBy reports whether a renewal is waiting whose record expires by about the given time, or has expired and is as brief.
+func (q *Queue[T]) LapsesBy(t time.Time) bool {
+	due := func(u urgency) bool { return len(q.waiting[u]) > 0 && q.waiting[u][0].Turn().by <= t.UnixMilli() }
+	return due(lapsing) || due(lapsed)
+}
+
 // Push adds item, or gives it a new turn. It keeps its place for as long as its urgency stays the same.
 func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 	t := Turn{urgency: absent, by: now.Truncate(waitStep).UnixMilli(), backoff: need.Backoff, lifetime: need.Lifetime, point: need.Point}
@@ -106,6 +115,8 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 		t.urgency = ownAddress
 	case need.Hurried:
 		t.urgency, t.by = lapsing, now.UnixMilli()
+	case need.Spare:
+		t.urgency = spare
 	case need.InPlace && need.Asked:
 		t.urgency = awaited
 	case need.InPlace:

@@ -137,7 +137,7 @@ func (p *Publisher) review(w *watched) (left []witness) {
 		w.signers[i].failed, w.signers[i].denied = false, false
 	}
 	w.rescued = now
-	p.offerAgain(w.own)
+	p.offerAgain(w.own, true)
 	if float64(denials) >= rpc.Plenty*float64(len(w.signers)) && now.Sub(c.swept) >= sweepGap {
 		c.swept = now
 		p.offerAround(w.own.point)
@@ -150,7 +150,7 @@ func (p *Publisher) offerAround(point keyspace.Point) {
 	around := keyspace.Ball{Centre: point, Radius: keyspace.Radius(2*membership.HomeSize, p.Finder.Directory.Size())}
 	p.visit(0, func(o *own) {
 		if around.Has(o.point) {
-			p.offerAgain(o)
+			p.offerAgain(o, true)
 		}
 	})
 }

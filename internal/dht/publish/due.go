@@ -104,6 +104,7 @@ func (p *Publisher) reconsider(o *own) {
 		p.backlog.Push(now, o, Need{
 			Kind: o.Key.Kind, Point: o.point, Lapses: time.UnixMilli(o.lapses), Lifetime: o.Lifetime, Backoff: o.backoff,
 			InPlace: task == receipts, Asked: o.owed, Renewed: o.renews() && o.lapses > 0, Hurried: o.hurried && o.restored,
+			Spare: task == nothing && o.latest == nil && !o.endangered,
 		})
 		p.env.Reset(&p.timer, 0)
 	} else {
@@ -167,6 +168,7 @@ func (p *Publisher) mayBeSaved() bool { return p.members != nil && p.members() >
 // or cut off, its clock or its address has changed, or its disk takes writes again.
 func (p *Publisher) Resume() {
 	p.surveys = nil
+	p.departed.forget()
 	p.visit(0, func(o *own) {
 		if o.backoff, o.retry = 0, (time.Time{}); o.unwritten {
 			p.write(o)
@@ -205,17 +207,22 @@ func (p *Publisher) Moved() {
 }
 
 // Reoffer has the versions that were signed since a given time offered again, for when their holders may all be gone.
-func (p *Publisher) Reoffer(since time.Time) {
+func (p *Publisher) Reoffer(since time.Time) { p.offerSince(since, true) }
+
+// Reinforce is Reoffer as a precaution, which comes after all other work.
+func (p *Publisher) Reinforce(since time.Time) { p.offerSince(since, false) }
+
+func (p *Publisher) offerSince(since time.Time, endangered bool) {
 	p.visit(0, func(o *own) {
 		if o.signed.After(since) {
-			p.offerAgain(o)
+			p.offerAgain(o, endangered)
 		}
 	})
 }
 
 // offerAgain has o's version delivered once more, if it is saved.
-func (p *Publisher) offerAgain(o *own) {
-	o.again = true
+func (p *Publisher) offerAgain(o *own, endangered bool) {
+	o.again, o.endangered = true, endangered || o.again && o.endangered
 	p.reconsider(o)
 }
 

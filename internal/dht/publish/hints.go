@@ -59,6 +59,7 @@ func (h *hints) add(key record.Key, missed []wire.Contact) {
 
 // Returned takes a peer that has answered after a silence, and gives it what it has missed.
 func (p *Publisher) Returned(c wire.Contact) {
+	p.departed.heard(p.env.Now(), c)
 	if i := slices.IndexFunc(p.hints.queue, func(owed *hint) bool { return owed.to == c }); i >= 0 {
 		p.hints.deliver(p.hints.queue[i])
 	}

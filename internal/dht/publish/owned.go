@@ -113,9 +113,9 @@ type own struct {
 	unwritten bool
 	// replaces says that an earlier version may have been live when the last was signed.
 	replaces bool
-	// again says that the version is saved, and is to be delivered once more.
-	again          bool
-	owed, attacked bool
+	// again says that the version is saved, and is to be delivered once more. That is only a precaution unless it is endangered.
+	again, endangered bool
+	owed, attacked    bool
 	// restored says that the intent came from a disk, which may be an old one, and that no version of it has reached
 	// its holders since. heard says that they have shown nothing later, whether or not they took ours.
 	restored, heard bool

@@ -87,14 +87,15 @@ type Outcome struct {
 // A Publisher has all that one peer publishes.
 type Publisher struct {
 	Needs
-	env     *env.Env
-	shelf   shelf
-	backlog Queue[*own]
-	timer   timer.Timer
-	hints   hints
-	custody custody
-	surveys []survey
-	growth  growth
+	env      *env.Env
+	shelf    shelf
+	backlog  Queue[*own]
+	timer    timer.Timer
+	hints    hints
+	custody  custody
+	surveys  []survey
+	growth   growth
+	departed departed
 	// calls numbers the intents and the publishes, so that those under one key take effect in order.
 	calls uint64
 	// started is when the peer did, unless it is Newborn, and online when it could first sign anything.
@@ -114,6 +115,7 @@ func NewPublisher(n Needs) *Publisher {
 		p.started = p.env.Now()
 	}
 	p.timer.Fire = p.work
+	p.departed.forget()
 	p.hints = hints{env: p.env, ep: n.Finder.Endpoint, latest: p.durable}
 	return p
 }
@@ -264,7 +266,8 @@ func (p *Publisher) holdsBack() bool {
 	if p.backlog.running > 0 && p.CatchingUp() {
 		return true
 	}
-	if ep := p.Finder.Endpoint; ep.Strained() {
+	// Each then takes nearly all its time, and a record that expires sooner than that cannot wait its turn.
+	if ep := p.Finder.Endpoint; ep.Strained() && !p.backlog.LapsesBy(p.env.Now().Add(Deadline)) {
 		return p.backlog.running > 0 || ep.Defers()
 	}
 	return p.backlog.running >= youngWindow && (p.Young() || p.Finder.Endpoint.Backlogged())
