@@ -29,11 +29,19 @@ A tester then showed that an offer after a withdrawal was not watched, nor a sho
 
 **Still open.** Among many homes one is asked about only now and then: the latest update's every 20 s, and each of 31 others about every 10 minutes. An update from before those 32 waits for its renewal, unless it is near one of them.
 To ask every home twice a minute would cost an owner of a library 20 B/s for each, for good, and a holder cannot tell that its disk is an old one. `TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt` in `publish` is expected to fail.
-Nor is an update watched that had expired before its owner restarted. Offering all such versions again at each start would cost two days of finished leases, and was not tried.
-`TestAnOwnerThatHasRestartedStillChecksOnAnUpdateThatHasExpired` in `internal/dht` is expected to fail.
 So is `TestAnOwnerOnAnEmptyDiskChecksOnAnOfferThatEndsAForgottenOne`. Watching every offer that is signed within the longest lifetime of a start cures that one. It is not in yet, because kept soak seed 12042
 then has one `lost`, from time-outs, as it has had on other dice. That run was not traced.
 The change is in `attempt.sign`, where `replaces` would go by `max(o.keep, forgotten.UnixMilli())`. With it the tester's script passes.
+
+## An update that expired before its owner restarted
+
+**Cause.** The disk did not say that it had ended a longer version, and after a start only live versions were confirmed and then watched.
+
+**Fix.** The owner keeps on disk until when a version that it has replaced could be live. Until then the update is confirmed after a start and watched, whether or not it has expired. A lease that has simply run out costs nothing.
+
+**Test.** `TestAnOwnerThatHasRestartedStillChecksOnAnUpdateThatHasExpired` in `internal/dht` failed before.
+
+**Cost.** One offer for each such key after a start, and a new field on disk that earlier releases ignore.
 
 ## An owner who is blocked from the survivor
 

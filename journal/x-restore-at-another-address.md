@@ -12,5 +12,12 @@
 
 **Cost.** None.
 
-**What is left.** If the node was at a third address when it signed the later version, nothing tells that from an address that its user gave. Providing the key again cures it.
-`TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird` has both histories, and is expected to fail for that one.
+## A third address
+
+If the node had moved after the backup and before it signed the later version, the backup did not know that address either.
+
+**Fix.** The holders of the node's own address record show where it last was. It counts that address as its own too, keeps it on disk, and waits up to 10 seconds for those holders before it takes on a forgotten offer.
+
+**Test.** `TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird` failed before. It was not run on real processes.
+
+**Cost.** A version does not say which addresses were filled in. So one that the user typed follows the move too if it was the node's own, as it already did for the other two. An offer that had not yet followed the node's last move keeps the address before.
