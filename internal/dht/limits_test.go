@@ -231,4 +231,3 @@ func TestAnOfferThatTwoFastClocksHaveSpoiledComesBackUnasked(t *testing.T) {
 		t.Errorf("the offer is not saved: %v", o.Err)
 	}
 }
-
