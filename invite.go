@@ -27,10 +27,14 @@ const invitedPeers = 6
 // is not the one that n listens on. The first node of a network may need it, since nobody has seen it yet.
 func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	status, network := n.Status(), n.Network()
-	network.Peers, network.Members, network.Inviter = nil, 0, PeerKey{}
-	if status.Role != Joining {
-		// A node that doubts what it sees passes on what it was told.
-		network.Peers, network.Members = n.answering(ctx), max(status.NetworkSize, status.Introduction.Expected)
+	network.Peers, network.Inviter = nil, PeerKey{}
+	switch {
+	case status.Role == Joining:
+		network.Members, network.Counted = 0, time.Time{}
+	case status.Introduction.Expected > status.NetworkSize:
+		network.Peers = n.answering(ctx) // A node that doubts what it sees passes on the count that it was given.
+	default:
+		network.Peers, network.Members, network.Counted = n.answering(ctx), status.NetworkSize, n.driver.Now().UTC().Truncate(time.Minute)
 	}
 	if err := n.ended(ctx); err != nil {
 		return nil, err

@@ -34,6 +34,8 @@ type Network struct {
 	Peers []Contact
 	// Members is about how many there were when Peers were chosen, or 0. A newcomer who is shown far fewer knows that it may be among fakes.
 	Members int
+	// Counted is when that was, or zero. A node that has seen the network since goes by what it saw.
+	Counted time.Time
 	// Inviter is the one of Peers who chose the others, if any. A newcomer who reaches it accepts that the network has shrunk.
 	Inviter PeerKey
 
@@ -87,7 +89,7 @@ func LoadNetwork(linkOrPath string) (*Network, error) {
 			return nil, err
 		}
 	}
-	return &Network{f.Name, f.Puzzle, f.Raises, f.MaxLifetime, f.SubnetLimit, f.Private, f.Bootstrap, f.Peers, f.Members, f.Inviter, f.Unknown}, nil
+	return &Network{f.Name, f.Puzzle, f.Raises, f.MaxLifetime, f.SubnetLimit, f.Private, f.Bootstrap, f.Peers, f.Members, f.Counted, f.Inviter, f.Unknown}, nil
 }
 
 // Link returns all of n on one line, for [LoadNetwork] or the command "lanternway node".
@@ -124,7 +126,7 @@ func (n *Network) Write(path string) error { return n.file().Write(path) }
 func (n *Network) ID() string { return n.file().ID().String() }
 
 func (n *Network) file() files.Network {
-	return files.Network{Bootstrap: n.Bootstrap, Peers: n.Peers, Members: n.Members, Inviter: n.Inviter, Unknown: n.unknown, Rules: network.Rules{
+	return files.Network{Bootstrap: n.Bootstrap, Peers: n.Peers, Members: n.Members, Counted: n.Counted, Inviter: n.Inviter, Unknown: n.unknown, Rules: network.Rules{
 		Name: n.Name, Puzzle: n.Puzzle, Raises: n.Raises, MaxLifetime: n.MaxLifetime, SubnetLimit: n.SubnetLimit, Private: n.Private,
 	}}
 }

@@ -115,8 +115,8 @@ func TestALinkSaysWhoMadeItAndHowManyMembersThereWere(t *testing.T) {
 	check(t, err)
 	read, err := LoadNetwork(link)
 	check(t, err)
-	if read.Inviter != n.Key() || read.Members == 0 {
-		t.Errorf("the link is from %v, among %d members", read.Inviter, read.Members)
+	if read.Inviter != n.Key() || read.Members == 0 || time.Since(read.Counted).Abs() > time.Hour {
+		t.Errorf("the link is from %v, among %d members at %v", read.Inviter, read.Members, read.Counted)
 	}
 }
 

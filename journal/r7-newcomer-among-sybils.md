@@ -38,7 +38,7 @@ It still gave stale answers in `online-day`, `replayers` and `hot-flux`. They ar
 | Once it had announced itself on the island, it ignored honest callers (found by the soak) | It calls them back for as long as it is new | `TestANewcomerAmongSybilsCallsBackAMemberWhoCallsOnIt` |
 
 At first any new count opened the doubt again. A tester showed that members who restarted with the link of a raise, while most others were off, then refused all calls, and that no link from any of them cured it. Now only a peer that
-remembers nobody from the last three hours does so. Its earlier link, or a network file without a count, still ends that, and a link's maker takes its own word. `TestANewLinkDoesNotStopMembersWhoHaveSeenTheNetworkShrink` shows it.
+remembers nobody from the three hours [before the link was made](x-new-link-in-the-morning.md) does so. Its earlier link, or a network file without a count, still ends that, and a link's maker takes its own word. `TestANewLinkDoesNotStopMembersWhoHaveSeenTheNetworkShrink` shows it.
 
 **Simulated.** In one such run of 1,500 peers and 950 newcomers, 24 lookups settled without an honest holder when only the first two causes were gone. With all gone, none did on three seeds. One run of 19,000 peers had none either, a few changes before the last.
 At full size, `brownout` passed on its own seed, 101 and 102, likewise before the last changes. `hot-flux` 62 had no violation at 6dda551. **`hot-flux`, `replayers` and `online-day` have not been run at full size on these fixes,** for want of processor time.

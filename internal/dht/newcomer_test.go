@@ -212,22 +212,37 @@ func TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat(t *testing.T) {
 	}
 }
 
-// It is the history of TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat, with honest members for the Sybils.
-func TestMembersWhoStartWithANewLinkAfterANightWorkThoughMostAreOff(t *testing.T) {
-	t.Parallel()
+// morning has a third of 30 members start ten hours after all were last on, with a link that was made at some time since. It returns their lookup of a saved key.
+func morning(t *testing.T, linkMade time.Duration) Result {
 	w := newWorld(t, 30)
 	early := w.nodes[20:]
 	early[0].save(Intent{Key: content(0), Lifetime: 24 * time.Hour})
 	for _, n := range w.nodes {
 		n.stop()
 	}
+	counted := w.now.Add(linkMade)
 	w.run(10 * time.Hour)
 	for i, n := range early {
-		n.adjust = func(cfg *Config) { cfg.Members = 30 }
+		n.adjust = func(cfg *Config) { cfg.Members, cfg.Counted = 30, counted }
 		n.startWith(w.nodes[0].contact, early[(i+1)%len(early)].contact)
 	}
 	w.run(3 * time.Minute)
-	knownbug.Shows(t, "R7", errors.Is(early[1].find(content(0)).Err, ErrTimedOut), "a third of the members are on, and time out on a record that they hold")
+	return early[1].find(content(0))
+}
+
+func TestMembersWhoStartWithANewLinkAfterANightWorkThoughMostAreOff(t *testing.T) {
+	t.Parallel()
+	for _, linkMade := range []time.Duration{-time.Hour, 2 * time.Hour} {
+		if r := morning(t, linkMade); r.Err != nil {
+			t.Errorf("with a link made %v after they left, a lookup gave %v", linkMade, r.Err)
+		}
+	}
+}
+
+// It is the history of TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat, with honest members for the Sybils.
+func TestMembersWhoStartWithALinkFromLongAfterTheyLeftWorkThoughMostAreOff(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "R7", errors.Is(morning(t, 4*time.Hour).Err, ErrTimedOut), "a third of the members are on, and time out on a record that they hold")
 }
 
 func TestANewLinkDoesNotStopMembersWhoHaveSeenTheNetworkShrink(t *testing.T) {

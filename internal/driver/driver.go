@@ -34,6 +34,7 @@ type Config struct {
 	Bootstrap []files.Contact
 	Founders  []identity.Key
 	Members   int
+	Counted   time.Time
 	Inviter   identity.Key
 	// Socket and Disk are the Driver's to close, if Start succeeds.
 	Socket Socket
@@ -95,7 +96,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	literal, named := splitBootstrap(cfg.Bootstrap)
 	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
-		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
+		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Counted: cfg.Counted, Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 		Newborn: cfg.Newborn,
 	}
 	for _, c := range named {

@@ -26,8 +26,9 @@ type Network struct {
 	network.Rules
 	// Bootstrap are the peers that the community vouches for, and Peers are others that were up when a link was made.
 	Bootstrap, Peers []Contact
-	// Members is about how many there were then, or 0.
+	// Members is about how many there were then, or 0, and Counted is when they were counted, or zero.
 	Members int
+	Counted time.Time
 	// Inviter is the one of Peers who made the link, or zero.
 	Inviter identity.Key
 	// Unknown has the settings that this release does not know. They are ignored, and are
@@ -99,7 +100,7 @@ func (n Network) text() ([]byte, error) {
 	f := networkFile{
 		Name: n.Name, Salt: n.Puzzle.Salt, MaxLifetime: duration(n.MaxLifetime),
 		Puzzle: argon2id, MemoryKiB: n.Puzzle.MemoryKiB, Difficulty: n.Puzzle.Difficulty,
-		SubnetLimit: n.SubnetLimit, Private: n.Private, Raises: n.Raises, Members: n.Members, Inviter: n.Inviter, Peers: n.Peers, Bootstrap: n.Bootstrap,
+		SubnetLimit: n.SubnetLimit, Private: n.Private, Raises: n.Raises, Members: n.Members, Counted: n.Counted, Inviter: n.Inviter, Peers: n.Peers, Bootstrap: n.Bootstrap,
 	}
 	if n.Puzzle.Free() {
 		f.Puzzle = noPuzzle
@@ -135,6 +136,7 @@ type networkFile struct {
 	Private     bool            `toml:"private" comment:"Whether peers may have private and loopback addresses."`
 	Raises      []network.Raise `toml:"raises,multiline,omitempty" comment:"The difficulty that members must meet from each time on."`
 	Members     int             `toml:"members,omitempty" comment:"About how many members there were when this node was invited."`
+	Counted     time.Time       `toml:"counted,omitzero" comment:"When they were counted."`
 	Inviter     identity.Key    `toml:"inviter,omitzero" comment:"Which of the peers invited this node."`
 	Peers       []Contact       `toml:"peers,multiline,omitempty" comment:"Members that were up when this node was invited."`
 	Bootstrap   []Contact       `toml:"bootstrap,multiline" comment:"Whom a new member asks first, each as \"KEY@host:port\"."`
@@ -146,7 +148,7 @@ func parseNetwork(path string, text []byte) (Network, error) {
 	if err != nil {
 		return Network{}, err
 	}
-	n := Network{Bootstrap: f.Bootstrap, Peers: f.Peers, Members: f.Members, Inviter: f.Inviter, Rules: network.Rules{
+	n := Network{Bootstrap: f.Bootstrap, Peers: f.Peers, Members: f.Members, Counted: f.Counted, Inviter: f.Inviter, Rules: network.Rules{
 		Name: f.Name, Puzzle: identity.Puzzle{MemoryKiB: f.MemoryKiB, Difficulty: f.Difficulty, Salt: f.Salt}, Raises: f.Raises,
 		MaxLifetime: time.Duration(f.MaxLifetime), SubnetLimit: f.SubnetLimit, Private: f.Private,
 	}}

@@ -45,6 +45,8 @@ type Book struct {
 	// expected is the size of the network by the peer's link, or 0. waitedBefore is for how long earlier lives were not introduced.
 	expected     float64
 	waitedBefore time.Duration
+	// counted is when the network had that size, or zero.
+	counted time.Time
 	// links are the sizes in the last few links with which the peer has been introduced.
 	links []string
 }

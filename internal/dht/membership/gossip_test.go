@@ -395,7 +395,7 @@ func TestANewcomerThatHasCountedOnlyLiarsKeepsAZoneThatHonestMembersCanFill(t *t
 	serveFrom(membershiptest.NewGrid(liars), liars)
 	serveFrom(membershiptest.NewGrid(nodes), honest)
 	p := join(net.Add(1), liars[:8], len(liars))
-	p.book.Expect(len(nodes), identity.Key{})
+	p.book.Expect(len(nodes), time.Time{}, identity.Key{})
 	net.Advance(time.Minute)
 
 	zone := slices.DeleteFunc(slices.Clone(honest), func(n *rpctest.Node) bool { return !p.Position.Subtree(1).Has(n.Position) })
@@ -417,7 +417,7 @@ func TestAListThatIsWholeInOnlyOnePartIsNotTakenForThatOfAShrunkNetwork(t *testi
 	} {
 		serveFrom(membershiptest.NewGrid(shown), shown)
 		p := join(net.Add(keyspace.Point(len(name))), liars[:8], len(shown))
-		p.book.Expect(len(nodes), identity.Key{})
+		p.book.Expect(len(nodes), time.Time{}, identity.Key{})
 		net.Until(5*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
 		if doubt := p.book.Doubt(); (doubt.Size == 0) != (name == "evenly thin") || doubt.Short {
 			t.Errorf("with a list that is %s, its doubt is %+v", name, doubt)
@@ -433,7 +433,7 @@ func TestANewcomerThatLeavesItsIslandIsInDoubtUntilItsListIsFilled(t *testing.T)
 	serveFrom(membershiptest.NewGrid(liars), liars)
 	serveFrom(membershiptest.NewGrid(nodes), honest)
 	p := join(net.Add(1), liars[:5], len(liars))
-	p.book.Expect(len(nodes), identity.Key{})
+	p.book.Expect(len(nodes), time.Time{}, identity.Key{})
 	p.book.Heard(liars[0].ID)
 	net.Advance(11 * time.Minute)
 

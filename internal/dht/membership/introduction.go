@@ -34,9 +34,9 @@ type Introduction struct {
 	Blind bool
 }
 
-// Expect takes the size that the network had when the peer's link was made, and the member who made it, if that is known.
-func (b *Book) Expect(size int, inviter identity.Key) {
-	b.expected, b.inviter = float64(size), inviter
+// Expect takes the size that the network had when the peer's link was made, and when and by whom that was, if those are known.
+func (b *Book) Expect(size int, counted time.Time, inviter identity.Key) {
+	b.expected, b.counted, b.inviter = float64(size), counted, inviter
 	b.members.expected = func() float64 {
 		if b.settle() {
 			return 0

@@ -121,8 +121,13 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 	}
 	waited, _ := strconv.Atoi(saved[waitedKey]) // Without it the wait begins again.
 	b.links, b.waitedBefore = strings.Fields(saved[linksKey]), time.Duration(waited)*time.Second
-	// After a long absence, Sybils may be all that is left of those whom the peer knew. If it has a new link, it goes by that like a newcomer.
-	away := !slices.ContainsFunc(members, func(e Entry) bool { return e.Live(b.env.Now().Add(-lapsedFor)) })
+	// After a long absence, Sybils may be all that is left of those whom the peer knew. If a link was made by then, the peer goes by
+	// that like a newcomer. One from before tells it no more than its own lists do, and the network may have shrunk since either.
+	counted := b.counted
+	if counted.IsZero() || counted.After(b.env.Now()) {
+		counted = b.env.Now()
+	}
+	away := !slices.ContainsFunc(members, func(e Entry) bool { return e.Live(counted.Add(-lapsedFor)) })
 	if (away || saved[waitedKey] != "") && len(b.links) > 0 && b.expected >= leastExpected && !slices.Contains(b.links, b.link()) {
 		settled = false
 	}

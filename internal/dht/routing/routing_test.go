@@ -257,7 +257,7 @@ func TestANewcomerWhoseListIsShortOfItsLinkAlsoAsksItsBootstrapPeers(t *testing.
 		nodes, us := net.Scatter(listed, rpctest.Anywhere), net.Add(here)
 		m, _ := membershiptest.NewGrid(nodes).Settle(us)
 		book := membership.NewBook(us.Env, m, rpctest.Contacts(nodes[:8]), nil)
-		book.Expect(1000, identity.Key{})
+		book.Expect(1000, time.Time{}, identity.Key{})
 		for _, node := range nodes[:8] {
 			book.Heard(node.ID)
 		}
