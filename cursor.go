@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -69,21 +70,24 @@ func (c *cursor) advance(page dht.Result, want int) []record.Record {
 	} else if len(records) > want {
 		records, next = records[:want], query.Cursor{Salt: c.from.Salt, After: rankOf(c.from, tagOf(records[want-1]))}
 	}
-	c.from, c.done = next, next.After == 0
+	if c.done = next.After == 0; c.done {
+		next = query.Cursor{Salt: c.from.Salt, After: math.MaxUint64}
+	}
+	c.from = next
 	c.skip = slices.DeleteFunc(c.skip, func(tag record.Tag) bool { return rankOf(next, tag) <= next.After })
 	return records
 }
 
 // reopen takes the records that a call has gathered since the cursor was at start, and those that are left of them. The
 // others have expired while it waited, and their owners may have renewed them. So the cursor goes back to before those, though
-// not below floor. It returns the records that the cursor has then passed or can skip. The rest will come again.
-func (c *cursor) reopen(start cursor, floor uint64, had, left []record.Record) []record.Record {
+// not beyond start. It returns the records that the cursor has then passed or can skip. The rest will come again.
+func (c *cursor) reopen(start cursor, had, left []record.Record) []record.Record {
 	if len(left) == len(had) {
 		return left
 	}
 	for _, r := range had {
-		if !slices.ContainsFunc(left, func(other record.Record) bool { return other.Owner() == r.Owner() }) {
-			c.from.After = max(min(c.from.After, rankOf(c.from, tagOf(r))-1), floor, 1)
+		if !hasOwner(left, r) {
+			c.from.After, c.done = max(min(c.from.After, rankOf(c.from, tagOf(r))-1), start.from.After, 1), false
 		}
 	}
 	passed := func(tag record.Tag) bool { return rankOf(c.from, tag) <= c.from.After }

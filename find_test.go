@@ -179,7 +179,7 @@ func TestTheCursorGoesBackForOwnersWhoseRecordsExpiredWhileACallWaited(t *testin
 		var at cursor
 		had := at.advance(dht.Result{Records: slices.Clone(first), Next: query.Cursor{After: 1}}, MaxLimit)
 		had = slices.Concat(had, read(&at), read(&at))
-		got := at.reopen(cursor{}, 0, had, slices.DeleteFunc(slices.Clone(had), func(r record.Record) bool { return r == expired }))
+		got := at.reopen(cursor{}, had, slices.DeleteFunc(slices.Clone(had), func(r record.Record) bool { return r == expired }))
 		at, err := parseCursor(at.String())
 		for check(t, err); !at.done; {
 			got = append(got, read(&at)...)

@@ -6,10 +6,16 @@
 
 **Cause.** A call drops the records that expire while it waits for later pages. The cursor still counted their owners as returned, although those had renewed.
 
-**Fix.** The cursor no longer skips such an owner. If a page has failed, it also goes back to before those that it had passed, and skips the others again. A cursor has room for 20, so records beyond those are left to the next call.
+The first fix took the cursor back for them, but only if a page had failed. A slow call still lost them: with one holder cut off, a walk had 16 of 30. So did a single page, which then had no cursor or was "not found".
 
-**Test.** `TestTheCursorGoesBackForOwnersWhoseRecordsExpiredWhileACallWaited` tests the cursor alone. The tester's script now gives all 30.
+**Fix.** In `walk.go`, a record that expires during a call says nothing about its owner, whether it expires in the core or while later pages are sought.
 
-**Cost.** An answer that has run out of time may be shorter.
+- If that happens to a first page, the page has a cursor. It is not read again, since a hot key's readers would all go to the holders for that. Only an empty one is.
+- Otherwise the call asks for the page that begins at that owner, before it reads on. It does so once for each owner, so that records which are always about to expire cannot keep a walk from moving.
+- If the call runs out of time first, the cursor goes back to before those owners, and skips the others again. A cursor has room for 20, so records beyond those are left to the next call.
 
-**What is left.** If no page has failed the cursor does not go back, since an owner whose record is always about to expire could then keep a walk from moving. So a record that had under 10 s left can still be missed by a slow call of several pages.
+**Tests.** `TestARecordThatIsRenewedWhileItsPageIsOnItsWayIsFound` fails without the fix, on real nodes. The rest of `walk_test.go` and `TestTheCursorGoesBackForOwnersWhoseRecordsExpiredWhileACallWaited` test the walk alone. The tester's script gives all 30.
+
+**Cost.** A call of several pages takes one more lookup for each time that records expire under it. An answer that has run out of time may be shorter.
+
+**What is left.** An owner is still passed if two of its versions expire in one call, which takes a lifetime under 10 s and a call that is longer than that. No answer can hold a record that does not outlive the wait for it.

@@ -1,0 +1,127 @@
+package lanternway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A walk gathers the pages of one call.
+//
+// A record that expires during the call cannot be returned, and does not say that its owner has gone, since that may have renewed it.
+// So the owner is asked for again, or else left to the cursor. That is done once, or one whose records are always about to expire could hold the walk up.
+type walk struct {
+	at    *cursor
+	start cursor
+	limit int
+	began time.Time
+	now   func() time.Time
+	// returnable updates or drops the records that have gone out of date.
+	returnable func([]record.Record) []record.Record
+
+	records []record.Record
+	// lapsed are those whose owners are to be asked for again, in order of rank. retried are the owners who have been.
+	lapsed  []record.Record
+	retried map[record.Tag]bool
+	// unsure says that reading on at once would bring no more.
+	unsure bool
+}
+
+func newWalk(at *cursor, limit int, now func() time.Time, returnable func([]record.Record) []record.Record) *walk {
+	start := cursor{from: at.from, skip: slices.Clone(at.skip)}
+	return &walk{at: at, start: start, limit: limit, began: now(), now: now, returnable: returnable, retried: map[record.Tag]bool{}}
+}
+
+func (w *walk) over() bool {
+	return len(w.lapsed) == 0 && (w.at.done || w.unsure || len(w.records) >= w.limit)
+}
+
+// query asks for the page that take expects next.
+func (w *walk) query(key record.Key, q Query) dht.Query {
+	if len(w.lapsed) == 0 {
+		return w.at.query(key, w.limit-len(w.records), q)
+	}
+	from := query.Cursor{Salt: w.at.from.Salt, After: max(w.rank(w.lapsed[0])-1, 1)}
+	return dht.Query{Key: key, Limit: wire.MaxLimit, From: from, Explain: q.Explain, Online: q.Online}
+}
+
+// take takes a page that has settled.
+func (w *walk) take(page dht.Result) {
+	switch {
+	case len(w.lapsed) > 0:
+		w.takeRenewals(page)
+	case w.at.from.After == 0:
+		w.takeFirst(page)
+		return
+	default:
+		w.takeLater(page)
+	}
+	had := w.records
+	w.records = w.returnable(slices.Clone(had))
+	for _, r := range had {
+		if w.lapses(r) && !w.retried[tagOf(r)] && !hasOwner(w.records, r) {
+			w.lapsed = append(w.lapsed, r)
+		}
+	}
+	slices.SortFunc(w.lapsed, w.byRank)
+	w.unsure = w.unsure && len(w.records) > 0
+}
+
+// takeFirst leaves lapsed owners to the cursor. If the key is hot its caches have only first pages, and any owner could send all readers to the holders.
+func (w *walk) takeFirst(page dht.Result) {
+	seen := slices.Concat(page.Records, page.Dead)
+	page.Records = w.returnable(page.Records)
+	if page.Next.After == 0 && slices.ContainsFunc(seen, func(r record.Record) bool { return w.lapses(r) && !hasOwner(page.Records, r) }) {
+		page.Next.After, page.Unsure = 1, true
+	}
+	w.records = w.at.advance(page, w.limit)
+	w.unsure = page.Unsure && len(w.records) > 0
+}
+
+// takeLater also takes the versions that had lapsed before the core could return them, since the cursor passes those too.
+func (w *walk) takeLater(page dht.Result) {
+	for _, r := range page.Dead {
+		if w.lapses(r) && w.rank(r) > w.at.from.After && w.reaches(page, r) && !hasOwner(page.Records, r) {
+			page.Records = append(page.Records, r)
+		}
+	}
+	slices.SortFunc(page.Records, w.byRank)
+	w.records, w.unsure = append(w.records, w.at.advance(page, w.limit-len(w.records))...), page.Unsure
+}
+
+func (w *walk) takeRenewals(page dht.Result) {
+	for _, r := range page.Records {
+		if hasOwner(w.lapsed, r) && w.reaches(page, r) {
+			w.records = append(w.records, r)
+		}
+	}
+	for ; len(w.lapsed) > 0 && w.reaches(page, w.lapsed[0]); w.lapsed = w.lapsed[1:] {
+		w.retried[tagOf(w.lapsed[0])] = true
+	}
+}
+
+// breakOff returns the records of a walk whose last page has failed. The cursor goes back for those that it could not ask for again.
+func (w *walk) breakOff() []record.Record {
+	return w.at.reopen(w.start, slices.Concat(w.records, w.lapsed), w.returnable(w.records))
+}
+
+// lapses reports whether r has expired since the call began.
+func (w *walk) lapses(r record.Record) bool { return r.Live(w.began) && !r.Live(w.now()) }
+
+// reaches reports whether a later page goes as far as r's owner.
+func (w *walk) reaches(page dht.Result, r record.Record) bool {
+	return page.Next.After == 0 || w.rank(r) <= page.Next.After
+}
+
+func (w *walk) rank(r record.Record) uint64 { return rankOf(w.at.from, tagOf(r)) }
+
+func (w *walk) byRank(a, b record.Record) int { return cmp.Compare(w.rank(a), w.rank(b)) }
+
+func hasOwner(records []record.Record, of record.Record) bool {
+	return slices.ContainsFunc(records, func(r record.Record) bool { return r.Owner() == of.Owner() })
+}
