@@ -19,4 +19,6 @@ Both of the tester's scripts now have 100% of lookups right, in one run each. Wi
 
 **Cost.** A few such owners can use up a key's checks. Other records of that key that live for under a minute may then be left to the cursor. Longer ones are renewed before any page that has them runs out.
 
-**What is left.** A holder's false claims still spoil a check that a cache must make, about four or more owners who are not on its page. Nobody has shown that to fail a lookup.
+**What is left.** A holder's false claims can still spoil a check that a cache must make, about several owners who are not on its page. That costs time, and was not seen to fail a lookup.
+In `TestLiarsWhoSpoilTheChecksOfOwnersOffThePageFailNoLookup` a fifth of the members do it, with long records whose owners come and go, and as caches they answer no follow-up. At three rates of coming and going,
+all of 5,250 lookups had the honest owners, with a p99 of 2.0 to 2.8 s. The same owners without the liars gave 0.5 s (virtual time). So nothing was changed.

@@ -238,3 +238,30 @@ func TestAnOwnerWhoseRenewalCannotBeCheckedIsNotPassedOffAsGone(t *testing.T) {
 		t.Errorf("%d records came, and the cursor is %v (%v)", len(a.Records), a.Next, a.Err)
 	}
 }
+
+// The reader has its version from another cache, so this one does not know when that expires.
+func TestACacheThatHasMissedARenewalDoesNotVouchThatItWasTheLast(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	owner, cache := s.Add(0), s.group(firstPage)[0]
+	renew := func() record.Record {
+		r := owner.Sign(key, time.Hour-10*time.Second)
+		s.fill(s.store, r)
+		return r
+	}
+	askForRenewal := func(of record.Record) *wire.Answer {
+		a, _ := s.peers[size/2].Ask(cache.Node, &wire.Get{Have: []record.Version{of.Version()}, Cached: key, Optional: true}).(*wire.Answer)
+		return a
+	}
+	renew()
+	s.pay(cache, firstPage)
+	s.Advance(4 * time.Second)
+	second := renew()
+	s.Advance(7 * time.Second)
+	askForRenewal(second)
+	third := renew()
+	s.Advance(4 * time.Second)
+	if a := askForRenewal(second); a == nil || !slices.Contains(a.Records, third) {
+		t.Errorf("it answered %+v", a)
+	}
+}

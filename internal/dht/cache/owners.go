@@ -127,7 +127,13 @@ func (o *owners) serve(q *rpc.Inquiry, get *wire.Get) {
 		f, ok := o.known.Get(name{get.Cached, have.Owner})
 		if age := o.env.Since(f.asOf); ok && age <= maxAge && (!get.Optional || age <= f.lasts(ahead)) && f.seq <= have.Seq {
 			w.known[i] = f.newest
-		} else if j := slices.IndexFunc(o.checks, func(c *check) bool { return c.covers(get.Cached, have) }); j >= 0 {
+			continue
+		}
+		// If the asker is ahead of us we fetch its version too, since only that says for how long the answer holds.
+		if !f.newest.IsZero() {
+			have.Seq = min(have.Seq, f.newest.Seq())
+		}
+		if j := slices.IndexFunc(o.checks, func(c *check) bool { return c.covers(get.Cached, have) }); j >= 0 {
 			w.checks[i] = o.checks[j]
 		} else {
 			w.checks[i], next.about = next, append(next.about, have)
