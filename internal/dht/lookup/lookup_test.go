@@ -241,7 +241,7 @@ func relayThrough(nodes, members []*rpctest.Node) {
 	grid := membershiptest.NewGrid(members)
 	for _, node := range nodes {
 		m, _ := grid.Settle(node)
-		relay, otherwise := &Relay{Endpoint: node.Endpoint, Members: m}, node.Serve
+		relay, otherwise := &Relay{Endpoint: node.Endpoint, Members: m, MayAsk: func(wire.Contact) bool { return true }}, node.Serve
 		node.Serve = func(q *rpc.Inquiry) {
 			if fetch, ok := q.Body.(*wire.Fetch); ok {
 				relay.Serve(q, fetch)

@@ -17,6 +17,8 @@ const maxRelayed, relayedEach = 64, 16
 type Relay struct {
 	Endpoint *rpc.Endpoint
 	Members  *membership.Members
+	// MayAsk reports whether a member is worth a reader's request.
+	MayAsk func(wire.Contact) bool
 
 	// claimants has an entry for each request that is out.
 	claimants []rpc.Claimant
@@ -24,6 +26,9 @@ type Relay struct {
 
 // Serve answers a Fetch.
 func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
+	if member, listed := r.Members.ContactAt(fetch.From); listed && !r.MayAsk(member) {
+		return // The reader hears what it would if the member had been asked.
+	}
 	asked := r.ask(q, wire.ForLookup, fetch.From, &fetch.Get, func(reply *wire.Packet) {
 		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
 			room := q.Room - wire.EmptyAnswerSize

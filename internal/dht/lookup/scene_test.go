@@ -86,6 +86,9 @@ func (s *scene) Caught(position keyspace.Point) { s.caught = append(s.caught, po
 func (*scene) Silent(keyspace.Point) bool { return false }
 
 func (*scene) Misses(keyspace.Point) (int, bool)   { return 0, false }
+func (*scene) MayAsk(wire.Contact) bool            { return true }
+func (*scene) MayFetch(keyspace.Point) bool        { return true }
+func (*scene) Fetched(keyspace.Point)              {}
 func (s *scene) Liar(position keyspace.Point) bool { return slices.Contains(s.liars, position) }
 
 func (*scene) List(*wire.Find, rpc.Families, int) *wire.Found { return &wire.Found{} }
