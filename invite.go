@@ -28,13 +28,15 @@ const invitedPeers = 6
 func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	status, network := n.Status(), n.Network()
 	network.Peers, network.Inviter = nil, PeerKey{}
+	var size int
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { size = p.LinkSize() })
 	switch {
 	case status.Role == Joining:
 		network.Members, network.Counted = 0, time.Time{}
-	case status.Introduction.Expected > status.NetworkSize:
+	case status.Introduction.Expected >= size:
 		network.Peers = n.answering(ctx) // A node that doubts what it sees passes on the count that it was given.
 	default:
-		network.Peers, network.Members, network.Counted = n.answering(ctx), status.NetworkSize, n.driver.Now().UTC().Truncate(time.Minute)
+		network.Peers, network.Members, network.Counted = n.answering(ctx), size, n.driver.Now().UTC().Truncate(time.Minute)
 	}
 	if err := n.ended(ctx); err != nil {
 		return nil, err

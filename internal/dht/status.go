@@ -123,6 +123,12 @@ func (p *Peer) Status(now time.Time) Status {
 	return s
 }
 
+// LinkSize returns the number of members that a link should speak of. It counts the silent, as the newcomer's list will: without
+// them, the Sybils who have outlived a disaster could pass for the whole network. A peer that doubts what it sees passes on what it was told.
+func (p *Peer) LinkSize() int {
+	return max(int(p.roll.Size()+0.5), p.roll.book.Introduction().Expected)
+}
+
 // Contacts yields the members that the peer lists and would ask.
 func (p *Peer) Contacts() iter.Seq[wire.Contact] { return p.table.Contacts() }
 

@@ -188,15 +188,20 @@ func (w *world) give(o order) {
 	s.queue.push(event{at: o.At, tie: 1<<63 + w.issued, peer: o.Peer, kind: ordered})
 }
 
-// linkSize returns how many members a link that was made in the last minute speaks of: the honest and the Sybils alike.
+// linkSize returns how many members a link that was made in the last minute speaks of. That is what the first honest member would
+// put in it, and at least all who serve: the honest and the Sybils alike.
 func (w *world) linkSize() int {
 	if w.linked.size == 0 || w.now-w.linked.at > time.Minute {
 		w.linked.at, w.linked.size = w.now, 0
+		listed := 0
 		for id := range plan.PeerID(len(w.Peers)) {
-			if w.couldBeContact(w.node(id)) {
-				w.linked.size++
+			if n := w.node(id); w.couldBeContact(n) {
+				if w.linked.size++; listed == 0 && n.core != nil {
+					listed = n.core.LinkSize()
+				}
 			}
 		}
+		w.linked.size = max(w.linked.size, listed)
 	}
 	return w.linked.size
 }

@@ -1,0 +1,111 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// These tests are about the half hour after a disaster, in which the dead are still listed.
+
+func TestANewcomerSoonHasItsListThoughMostMembersAreDead(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed)
+	kill(d.sybils[3:])
+	var took time.Duration
+	const newcomers = 8
+	for range newcomers {
+		newcomer := d.invite(40, []*node{d.survivor, d.sybils[0]})()
+		for ; !newcomer.roll.Knows(newcomer.contact.Position) && took < time.Hour; took += time.Second {
+			d.run(time.Second)
+		}
+		newcomer.kill()
+	}
+	if took > newcomers*10*time.Second {
+		t.Errorf("it took %v on average", took/newcomers)
+	}
+}
+
+// findOften has n look content(0) up four times a second for so long, and returns the results.
+func (n *node) findOften(d time.Duration) (results []Result) {
+	var calls []Call
+	for range d / (time.Second / 4) {
+		calls = append(calls, n.Lookup(n.clock(), Query{Key: content(0)}))
+		n.drain()
+		n.w.run(time.Second / 4)
+	}
+	for _, c := range calls {
+		results = append(results, n.await(c))
+	}
+	return results
+}
+
+func TestLookupsAmongTheDeadSendLittleMoreThanOrdinaryOnes(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed)
+	kill(d.sybils[2:])
+	d.reader.findOften(time.Minute)
+	sent := func() int {
+		return int(d.reader.Counters().Sent[wire.ForLookup].Packets + d.survivor.Counters().Sent[wire.ForLookup].Packets)
+	}
+	before, results := sent(), d.reader.findOften(30*time.Second)
+	if slices.ContainsFunc(results, func(r Result) bool { return !slices.Contains(r.Records, d.saved) }) {
+		t.Error("a lookup missed the record")
+	}
+	if each := (sent() - before) / len(results); each > 50 {
+		t.Errorf("the reader and the survivor sent %d packets for each lookup", each)
+	}
+}
+
+func TestAMemberThatWasLongGoneIsSoonAskedAgain(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed)
+	d.survivor.lets = func(from netip.AddrPort) bool { return from != d.reader.contact.Addr }
+	d.reader.findOften(time.Minute)
+	d.survivor.lets = nil
+	d.reader.findOften(6 * time.Second)
+	d.reader.expect(content(0), d.saved)
+}
+
+func TestABusyReaderStillFetchesFromASurvivorThatItIsBlockedFrom(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed)
+	kill(d.sybils[2:])
+	d.survivor.lets = func(from netip.AddrPort) bool { return from != d.reader.contact.Addr }
+	// The relays pass on what the survivor says, and show nothing of their own.
+	d.intercept(d.sybils, func(x *exchange) {
+		if _, relayed := x.request.(*wire.Fetch); !relayed {
+			withhold(x.asker, x.reply)
+		}
+	})
+	d.reader.findOften(time.Minute)
+	if slices.ContainsFunc(d.reader.findOften(30*time.Second), func(r Result) bool { return !slices.Contains(r.Records, d.saved) }) {
+		t.Error("a lookup missed the record")
+	}
+}
+
+func TestALinkThatIsMadeAfterADisasterStillShowsUpAnIslandOfSybils(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	island, maker := slices.Clone(w.nodes[len(mainland):][:10]), mainland[9]
+	old := maker.publisher.Latest(content(0))
+	maker.save(provide(0))
+	w.intercept(island, replay(old))
+	kill(mainland[10:])
+	maker.findOften(time.Minute)
+	n := w.invite(maker.LinkSize(), island[:8])()
+	w.run(2 * time.Minute)
+	if r := n.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+}
