@@ -274,5 +274,7 @@ func TestAnOwnerOnAnEmptyDiskChecksOnAnOfferThatEndsAForgottenOne(t *testing.T) 
 	owner.save(provide(0))
 	restore(backups)
 	w.run(time.Minute)
-	knownbug.Shows(t, "P12", slices.Contains(members[1].find(content(0)).Records, old), "the lookup returned the version before the saved one")
+	if slices.Contains(members[1].find(content(0)).Records, old) {
+		t.Error("the lookup returned the version before the saved one")
+	}
 }

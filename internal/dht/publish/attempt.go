@@ -258,7 +258,7 @@ func (a *attempt) sign() {
 		a.fail(err)
 		return
 	}
-	a.record, a.signed, o.replaces = r, true, a.Withdraw || o.keep > e.Now().UnixMilli()
+	a.record, a.signed, o.replaces = r, true, a.Withdraw || max(o.keep, forgotten.UnixMilli()) > e.Now().UnixMilli()
 	o.record, o.newest, o.keep, o.signed, o.call = r, r, r.Keep().UnixMilli(), e.Now(), a.call
 	o.reach, o.unsure, o.ends = nowhere, false, max(o.ends, r.Expires().UnixMilli())
 	o.written = p.Journal.Write(o.entry())
