@@ -29,9 +29,9 @@ A tester then showed that an offer after a withdrawal was not watched, nor a sho
 
 **Still open.** Among many homes one is asked about only now and then: the latest update's every 20 s, and each of 31 others about every 10 minutes. An update from before those 32 waits for its renewal, unless it is near one of them.
 To ask every home twice a minute would cost an owner of a library 20 B/s for each, for good, and a holder cannot tell that its disk is an old one. `TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt` in `publish` is expected to fail.
-So is `TestAnOwnerOnAnEmptyDiskChecksOnAnOfferThatEndsAForgottenOne`. Watching every offer that is signed within the longest lifetime of a start cures that one. It is not in yet, because kept soak seed 12042
-then has one `lost`, from time-outs, as it has had on other dice. That run was not traced.
-The change is in `attempt.sign`, where `replaces` would go by `max(o.keep, forgotten.UnixMilli())`. With it the tester's script passes.
+
+An owner on an empty disk did not know that its first offer replaced anything, and so did not watch it. It now watches every offer that it signs within the longest lifetime of a start, unless it has just been minted.
+`TestAnOwnerOnAnEmptyDiskChecksOnAnOfferThatEndsAForgottenOne` failed before.
 
 ## An update that expired before its owner restarted
 
