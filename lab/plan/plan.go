@@ -7,6 +7,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -32,6 +33,9 @@ type Plan struct {
 	Links   *Links
 	Attacks []Attack
 	Events  []Event
+	// Spare is a client that the script never starts, and the last of Peers. It is there to ask again
+	// if kill-holders leaves a single peer running, and is Nobody in a plan without that event.
+	Spare PeerID
 
 	// Setup is what happens before time 0, in order. In a network that starts
 	// settled it holds only the records that are taken to have been saved.
@@ -197,6 +201,9 @@ func New(s *scenario.Scenario) *Plan {
 	w.noteUsedKeys()
 	if s.Start == scenario.Grown {
 		w.joinFirstPeers()
+	}
+	if p.Spare = Nobody; slices.ContainsFunc(p.Events, func(e Event) bool { return e.Do == scenario.KillHolders }) {
+		p.Spare = w.newHonestPeer(true)
 	}
 	return p
 }

@@ -28,6 +28,8 @@ type director struct {
 	// open counts the calls that have been ordered and have not ended.
 	open int
 	cull cull
+	// cast is how many of the plan's peers take part. That leaves out the spare until it is needed.
+	cast int
 	// entrusted are the watched keys of batches that their owners have yet to call saved, each as the call that it stands for.
 	entrusted []plan.Step
 }
@@ -61,6 +63,9 @@ func (w *world) start() {
 		w.cuts = append(w.cuts, phase.From, phase.Until)
 	}
 	w.twoClocks = slices.ContainsFunc(w.Events, func(e plan.Event) bool { return e.Do == scenario.Suspend || e.Do == scenario.ClockJump })
+	if w.cast = len(w.Peers); w.Spare != plan.Nobody {
+		w.cast--
+	}
 	w.keepDisks()
 	w.cull.watch(w.Plan)
 
@@ -123,7 +128,7 @@ func (w *world) direct() {
 		}
 	}
 	for step, ok := w.followUps.Next(w.horizon); ok; step, ok = w.followUps.Next(w.horizon) {
-		step.At, step.Peer = max(step.At, w.now), w.drawCaller(step.Peer)
+		step.At, step.Peer = max(step.At, w.now), w.drawFollower(step.Peer)
 		w.assign(step)
 	}
 }
@@ -206,6 +211,22 @@ func (w *world) linkSize() int {
 	return w.linked.size
 }
 
+// drawFollower returns the peer that asks again after another has missed a record. If that other is all that
+// is running, it cannot tell that from a link that is down. So the spare is started, with a link from it.
+func (w *world) drawFollower(last plan.PeerID) plan.PeerID {
+	if drawn := w.drawCaller(last); drawn != last || w.cast == len(w.Peers) || !w.couldBeContact(w.node(last)) {
+		return drawn
+	}
+	for id := range plan.PeerID(w.cast) {
+		if n := w.node(id); id != last && (n.awake() || w.couldBeContact(n)) {
+			return last
+		}
+	}
+	w.cast++
+	w.give(order{Step: plan.Step{At: w.now, Do: plan.Start, Peer: w.Spare}, Boot: plan.Boot{Contacts: []plan.PeerID{last}}})
+	return w.Spare
+}
+
 // drawCaller returns an honest peer that can make a call, in place of another.
 func (w *world) drawCaller(instead plan.PeerID) plan.PeerID {
 	return w.drawPeer(instead, func(n *node) bool { return n.awake() && (n.started == w.begin || w.now-n.started >= time.Second) })
@@ -214,8 +235,8 @@ func (w *world) drawCaller(instead plan.PeerID) plan.PeerID {
 // drawPeer returns a peer that will do, other than the given one, or the given
 // one if it can find none.
 func (w *world) drawPeer(instead plan.PeerID, willDo func(*node) bool) plan.PeerID {
-	for range 4 * len(w.Peers) {
-		if n := w.node(plan.PeerID(w.dice.IntN(len(w.Peers)))); n.id != instead && willDo(n) {
+	for range 4 * w.cast {
+		if n := w.node(plan.PeerID(w.dice.IntN(w.cast))); n.id != instead && willDo(n) {
 			return n.id
 		}
 	}
