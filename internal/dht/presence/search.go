@@ -205,6 +205,12 @@ func (s *Search) finish() {
 func (s *Search) answer() {
 	a, found := s.page, Findings{States: s.states}
 	// Time has passed, in which a record may have expired or another call may have seen a newer one.
+	// The caller must know of the first kind, whose owners may have renewed them.
+	for _, r := range a.Records {
+		if !r.Live(s.env.Now()) {
+			a.Dead = append(a.Dead, r)
+		}
+	}
 	if a.Records = s.reader.Marks.Returnable(s.merged()); a.Err == nil && len(a.Records) == 0 && a.Next.After == 0 {
 		a.Err = query.ErrNotFound
 	}
