@@ -59,6 +59,10 @@ type legacy struct {
 	// traced is when the sources of its owners were last asked for, in Unix milliseconds.
 	traced   int64
 	failures int
+	// blind says that owners have come by repair while the peer was not sure of the key. What was stored on it before them then proves nothing.
+	blind bool
+	// short says that the last poll has named owners whom the peer should have, and lacks.
+	short bool
 }
 
 func newHeir(r *Repairer) *heir {
@@ -69,9 +73,21 @@ func newHeir(r *Repairer) *heir {
 
 // pulled notes that repair has brought an owner who is new at point.
 func (h *heir) pulled(point keyspace.Point) {
-	if len(h.server.At(point)) > 1 && !h.timer.Running() {
+	if len(h.server.At(point)) < 2 {
+		return
+	}
+	if key, _ := h.keys.Get(point); !key.blind && h.firstArrival(point) == storage.Astray && h.Duty(point) != storage.Replica {
+		key.blind = true
+		h.keys.Put(point, key)
+	}
+	if !h.timer.Running() {
 		h.env.Reset(&h.timer, pollDelay)
 	}
+}
+
+// firstArrival returns how the owner came whom the peer has held longest at point. There must be one.
+func (h *heir) firstArrival(point keyspace.Point) storage.Arrival {
+	return h.server.Oldest(point, 0, 1)[0].Arrival
 }
 
 // offered notes who hands over a key that the peer has yet to learn the order of.
@@ -92,7 +108,7 @@ func (h *heir) knows(point keyspace.Point) bool {
 	if len(copies) == 0 {
 		return false
 	}
-	first := h.server.Oldest(point, 0, 1)[0].Arrival
+	first := h.firstArrival(point)
 	return first == storage.Witnessed || first == storage.Placed ||
 		slices.ContainsFunc(copies, func(c storage.Copy) bool { return c.Arrival != storage.Astray && c.Since < settled })
 }
@@ -116,7 +132,7 @@ func unordered(copies []storage.Copy) bool {
 // unwitnessed reports whether a key has more owners than are seniors, and the first was stored here while the peer could
 // not tell that it was the first. Until a poll has settled that, the peer could not give the order to a home that is all new.
 func (h *heir) unwitnessed(copies []storage.Copy) bool {
-	return len(copies) > wire.MaxLimit/2 && h.server.Oldest(copies[0].Point, 0, 1)[0].Arrival == storage.Astray
+	return len(copies) > wire.MaxLimit/2 && h.firstArrival(copies[0].Point) == storage.Astray
 }
 
 // untraced returns owners of a key whose sources are unknown, and who came after those were last asked for. The earliest come first.
@@ -136,7 +152,7 @@ func (h *heir) next() {
 	if h.polling || h.timer.Running() || h.idle && h.changes == h.server.Changes() {
 		return
 	}
-	if !h.CaughtUp() || h.ep.Congested() || h.budget.TokensAt(h.env.Now()) < 1 {
+	if !h.CaughtUp() || h.ep.Defers() || h.budget.TokensAt(h.env.Now()) < 1 {
 		h.env.Reset(&h.timer, pollDelay)
 		return
 	}
@@ -158,14 +174,19 @@ func (h *heir) next() {
 	if best == nil {
 		return
 	}
+	// A hand-over can fill the upload cap for minutes. Meanwhile only the keys are polled whose pages depend on it.
+	if len(best) <= wire.MaxLimit && h.ep.Congested() {
+		h.env.Reset(&h.timer, pollDelay)
+		return
+	}
 	h.polling = h.budget.AllowN(h.env.Now(), 1)
 	// The home may have a few owners that we lack. Liars must not be able to offer pages without end.
 	p := &poll{point: best[0].Point, began: h.env.Now().UnixMilli(), pages: 1 + 2*len(best)/wire.MaxTenures}
+	key, _ := h.keys.Get(p.point)
 	if !unordered(best) { // With nobody to trace, the poll is about the order.
-		key, _ := h.keys.Get(p.point)
 		p.tracing = untraced(best, key.traced)
 	}
-	p.firsthand = p.tracing == nil && h.server.Oldest(p.point, 0, 1)[0].Arrival == storage.Astray
+	p.firsthand = p.tracing == nil && h.firstArrival(p.point) == storage.Astray && !key.blind
 	p.limit, p.dated = min(len(best)+len(best)/4+2, wire.MaxTenures), map[record.Tag]bool{}
 	h.ask(p)
 }
@@ -181,8 +202,10 @@ type poll struct {
 	tracing []storage.Copy
 	// wider says that too few of the home know, so the bequeathers are asked too.
 	wider bool
-	// firsthand says that the owner whom the peer has held longest did not come by repair.
+	// firsthand says that the owner whom the peer has held longest did not come by repair, and that it had missed none before that one.
 	firsthand bool
+	// short is as in a legacy.
+	short bool
 }
 
 func (h *heir) ask(p *poll) {
@@ -268,6 +291,7 @@ func (h *heir) conclude(p *poll, t *tenures) {
 	for _, o := range t.agreed() {
 		// An owner whose place the peer knows for itself keeps it.
 		c, held := h.server.Get(p.point, o.owner)
+		p.short = p.short || !held && o.since < p.began-repairGap.Milliseconds()
 		if !held || p.dated[o.owner] || c.Arrival == storage.Witnessed || c.Arrival == storage.Placed && !h.env.Now().Before(key.open) {
 			continue
 		}
@@ -290,6 +314,11 @@ func (h *heir) conclude(p *poll, t *tenures) {
 func (h *heir) end(p *poll, decided bool) {
 	key, _ := h.keys.Get(p.point)
 	key.next = h.env.Now().Add(h.env.Jitter(pollGap))
+	if decided && p.tracing == nil {
+		if key.short = p.short; p.short {
+			key.next = h.env.Now().Add(repairGap)
+		}
+	}
 	if key.failures++; decided || key.failures == maxFailures {
 		key.failures, key.traced = 0, p.began
 		if p.tracing == nil && key.open.IsZero() {
@@ -307,6 +336,15 @@ func (h *heir) end(p *poll, decided bool) {
 	h.next()
 }
 
+// mayLackSeniors reports whether the peer has reason to think that it has yet to be given some of the first owners at point. As a voter it would put them last.
+func (h *heir) mayLackSeniors(point keyspace.Point) bool {
+	key, _ := h.keys.Get(point)
+	if key.open.IsZero() {
+		return !h.knows(point) && h.creditor.awaits(point)
+	}
+	return key.short && h.env.Now().Before(key.open)
+}
+
 // ServeRecall says how long the peer has held a key's owners. It refuses unless it knows who came first.
 // That goes for a key that it has handed over too, since all of its present home may be new.
 func (r *Repairer) ServeRecall(q *rpc.Inquiry, m *wire.Recall) {
@@ -317,10 +355,10 @@ func (r *Repairer) ServeRecall(q *rpc.Inquiry, m *wire.Recall) {
 		}
 	}
 	r.server.Charge(func() {
-		copies, oldest := r.server.At(m.Point), r.server.Oldest(m.Point, 0, 1)
+		copies := r.server.At(m.Point)
 		key, _ := r.heir.keys.Get(m.Point)
-		if len(copies) == 0 || unordered(copies) && key.open.IsZero() ||
-			stray && oldest[0].Arrival == storage.Astray || !stray && r.Duty(m.Point) < storage.Unsure {
+		if len(copies) == 0 || unordered(copies) && key.open.IsZero() || r.heir.mayLackSeniors(m.Point) ||
+			stray && r.heir.firstArrival(m.Point) == storage.Astray || !stray && r.Duty(m.Point) < storage.Unsure {
 			q.Refuse(wire.CatchingUp)
 			return
 		}

@@ -1,0 +1,99 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// empty has the first n holders come back on empty disks. The key's last owner publishes again before they have copied anything.
+func (s *scene) empty(t *testing.T, holders []holder, n int) {
+	t.Helper()
+	order := s.order(holders[0])
+	last, _ := holders[0].server.Get(s.point, order[len(order)-1])
+	for i, h := range holders[:n] {
+		h.server.Restore(nil)
+		holders[i] = s.restart(t, h)
+		holders[i].store(last.Record, storage.Behind)
+	}
+}
+
+func (s *scene) expectOrder(t *testing.T, holders []holder, want []record.Tag) {
+	t.Helper()
+	for i, h := range holders {
+		if !slices.Equal(s.order(h), want) {
+			t.Fatalf("holder %d has %d owners in another order", i, len(s.order(h)))
+		}
+	}
+}
+
+func TestTheOrderOutlastsMostOfAHomeComingBackOnEmptyDisks(t *testing.T) {
+	for _, emptied := range []int{16, 21} {
+		s := newScene(24)
+		holders := s.settle(s.nodes)
+		want := s.provide(holders, 30, 300*time.Millisecond)
+		s.empty(t, holders, emptied)
+		s.Advance(30 * time.Second)
+		s.expectOrder(t, holders, want)
+		s.Advance(5 * time.Minute)
+		s.expectOrder(t, holders, want)
+	}
+}
+
+// The emptied serve before they have all owners, since readers need them, and are most of those who are asked.
+func TestHoldersWhoStillLackOwnersDoNotVoteOnTheOrder(t *testing.T) {
+	for _, pulls := range []int{0, 1, 3} {
+		s := newScene(24)
+		holders := s.settle(s.nodes)
+		want := s.provide(holders, 30, time.Second)
+		s.empty(t, holders, 16)
+		served, busy := map[*rpctest.Node]int{}, true
+		for _, h := range holders {
+			serve := h.Serve
+			h.Serve = func(q *rpc.Inquiry) {
+				i := slices.IndexFunc(s.nodes, func(n *rpctest.Node) bool { return n.Key == q.Sender })
+				if _, pull := q.Body.(*wire.Pull); pull && busy && i > 0 {
+					if served[s.nodes[i]]++; served[s.nodes[i]] > pulls {
+						q.Refuse(wire.Busy)
+						return
+					}
+				}
+				serve(q)
+			}
+		}
+		s.Advance(90 * time.Second)
+		busy = false
+		s.Advance(50 * time.Second)
+		s.expectOrder(t, holders, want)
+		s.Advance(5 * time.Minute)
+		s.expectOrder(t, holders, want)
+	}
+}
+
+// firstByAMinority has five holders say that an owner came before the one that the other 19 were given while they caught up.
+// It reports whether those go by the five. They get the same records and the same votes whether the five kept their disks or lie.
+func firstByAMinority(t *testing.T) bool {
+	s := newScene(24)
+	holders := s.settle(s.nodes)
+	want := s.provide(holders, 2, time.Second)
+	s.empty(t, holders, 19)
+	s.Advance(5 * time.Minute)
+	return slices.Equal(s.order(holders[0]), want)
+}
+
+func TestAFewHoldersWhoKeptTheirDisksGiveTheRestTheTrueOrder(t *testing.T) {
+	if !firstByAMinority(t) {
+		t.Error("the owner who published last has become the first")
+	}
+}
+
+func TestAFewLiarsMisleadAHomeThatCaughtUpWhileAKeyWasBorn(t *testing.T) {
+	knownbug.Shows(t, "K10", firstByAMinority(t), "5 liars among 24 have put their owner ahead of the key's first")
+}
