@@ -31,8 +31,9 @@ Lookups were no slower in either.
 A neighbour who posed as catching up took all that is kept for those who are. Each now takes no more than it leaves (`TestANeighbourWhoPosesAsCatchingUpLeavesRefillsForThoseWhoAre`). Several liars still leave little,
 and a member that is then refused is unsure of what it has not got.
 
-**What is left.** At the default cap one holder moves about 200 short records a second, so the only holder of 80,000 needs 7 minutes. A new home that is beyond the holder's 112 nearest members, and did not join through it, is not told
-that copies are on their way, and says "not found" until the first sweep has reached it. If one of many such homes later loses every disk at once, it may be minutes before the holder happens to ask there.
+**What is left.** At the default cap one holder moves about 200 short records a second, so the only holder of 80,000 needs 7 minutes. Homes [wait for it](x-late-holder.md) once it has sent each member one record, wherever in its zone they are,
+and for as long as records keep coming. A home in another zone is not told, and says "not found" until the first sweep has reached it. A fix is left to try there: the same first pass, with a lookup for each home.
+If one of many far homes later loses every disk at once, it may be minutes before the holder happens to ask there.
 
-So does one whose holder takes over 10 minutes. Waiting longer would help a liar just as much, and one can already keep [a home of newcomers](x-one-doubt-for-all-keys.md) unsure for those 10 minutes.
-The tests in `replication/limits_test.go` show these, and are expected to fail. They stall the hand-over by refusing its offers, and not with a large library.
+A holder that gets no record through, for a minute or for 10, is not waited for. No fix is possible that does not give one liar the same power for ever, since until a record comes the two say the same.
+The tests in `replication/limits_test.go` show that, and are expected to fail. They refuse every offer. `TestOneLiarDoesNotLeaveANewcomerUnsureAmongSettledNeighbours` and `TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly` are the same histories with a liar.

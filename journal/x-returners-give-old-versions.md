@@ -18,3 +18,5 @@ Timing out instead lost on paper. One liar could then keep every key of a home f
 
 **What is left.** If the holder is too busy to answer the reader, or is not among the key's 120 closest members, the old version is returned until the new one has been handed over.
 `TestAHomeThatIsStillBeingHandedItsUpdatesByABusyHolderGivesNoOldVersion` is expected to fail.
+No fix is possible that keeps the promise of success. Members cannot tell that holder from a liar who sends them a backdated record and says "busy" to readers, and a reader that timed out would let one such liar hide any saved key.
+At the least cap and 15 lookups a second, the holder turned a reader away for good in about 1 lookup of 2,000 (simulated).

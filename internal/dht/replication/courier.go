@@ -30,6 +30,8 @@ const (
 	knocks = 2
 	// Once in recheckGap the strays are offered again to those who declined them, and to one lot of those who did not.
 	recheckGap = 10 * time.Minute
+	// heraldGap is the least time between two passes in which every member gets a stray.
+	heraldGap = 2 * time.Minute
 	// If so many members in a row lack a stray that was handed over, everything is handed over again. Liars seldom manage that.
 	strikes = 3
 	// A peer that no neighbour has been able to pull from for retiredAfter hands over all that it holds.
@@ -57,6 +59,8 @@ type courier struct {
 	// rechecked is when the last recheck was, of so many. repeated is when everything was last handed over again.
 	rechecked, repeated time.Time
 	rechecks            int
+	// heralded is when every home was last shown that it lacks strays.
+	heralded time.Time
 	// pace is run up by what is sent.
 	pace  timer.Bucket
 	timer timer.Timer
@@ -68,6 +72,8 @@ type sweep struct {
 	strays []storage.Copy
 	// wanted are the parcels whose members have asked for their copies.
 	wanted []*parcel
+	// unaware are the members who are to get one stray each before the sweep goes on.
+	unaware []keyspace.Point
 	// out counts the parcels on the way, and a lookup as all of them.
 	out, knocked int
 	// progress says that some member has answered for some stray.
@@ -100,8 +106,8 @@ func (c *courier) tick() {
 		watched.Radius, checks = c.watched()/2, 1
 	}
 	for range checks {
-		if stray, ok := c.draw(watched, c.handedOver); ok {
-			c.spotCheck(stray, env.Draw(c.env.Rand, c.table.Home(stray.Point), 2*strikes), 0)
+		if stray, ok := c.draw(watched, wire.Everything, c.handedOver); ok {
+			c.spotCheck(stray.Listing(), env.Draw(c.env.Rand, c.table.Home(stray.Point), 2*strikes), 0)
 		}
 	}
 }
@@ -146,13 +152,13 @@ func (c *courier) tended() keyspace.Ball {
 	return c.Ball()
 }
 
-// draw picks one of the copies beyond a ball that are wanted.
-func (c *courier) draw(beyond keyspace.Ball, wanted func(*storage.Copy) bool) (drawn wire.Listing, ok bool) {
+// draw picks one of the copies in a span and beyond a ball that are wanted.
+func (c *courier) draw(beyond keyspace.Ball, span wire.Span, wanted func(*storage.Copy) bool) (drawn storage.Copy, ok bool) {
 	n := 0
-	for stray := range c.server.Strays(beyond, wire.Everything) {
+	for stray := range c.server.Strays(beyond, span) {
 		if wanted(stray) {
 			if n++; c.env.Rand.IntN(n) == 0 {
-				drawn = stray.Listing()
+				drawn = *stray
 			}
 		}
 	}
@@ -171,8 +177,7 @@ func (c *courier) called(by identity.ID, scope wire.Scope, n int) (owed []wire.L
 		lost = c.lot(by.Position)
 	}
 	theirs, due := keyspace.Ball{Centre: by.Position, Radius: min(scope.Radius, c.members.Radius(farthest*heldSize))}, false
-	hull := wire.Span{First: wire.Place{Point: theirs.Hull().First}, Last: wire.Place{Point: theirs.Hull().Last, Owner: math.MaxUint64}}
-	for stray := range c.server.Strays(c.tended(), hull) {
+	for stray := range c.server.Strays(c.tended(), hullOf(theirs)) {
 		h := &stray.Handover
 		if !theirs.Has(stray.Point) {
 			continue
@@ -195,6 +200,10 @@ func (c *courier) called(by identity.ID, scope wire.Scope, n int) (owed []wire.L
 		c.begin()
 	}
 	return owed, len(owed) > 0
+}
+
+func hullOf(b keyspace.Ball) wire.Span {
+	return wire.Span{First: wire.Place{Point: b.Hull().First}, Last: wire.Place{Point: b.Hull().Last, Owner: math.MaxUint64}}
 }
 
 // ready reports whether the peer knows which of its copies are strays, and where they belong.
@@ -221,12 +230,12 @@ func (c *courier) begin() {
 	if c.sweep != nil || !c.ready() {
 		return
 	}
-	last, ok := c.draw(c.tended(), c.due)
+	last, ok := c.draw(c.tended(), wire.Everything, c.due)
 	if !ok {
 		return
 	}
-	c.sweep = &sweep{ahead: []wire.Span{{Last: last.Place}}}
-	if rest, ok := wire.Everything.After(last.Place); ok {
+	c.sweep = &sweep{ahead: []wire.Span{{Last: last.Place()}}}
+	if rest, ok := wire.Everything.After(last.Place()); ok {
 		c.sweep.ahead = slices.Insert(c.sweep.ahead, 0, rest)
 	}
 	c.env.Reset(&c.timer, 0)
@@ -246,6 +255,8 @@ func (c *courier) advance() {
 	case len(s.wanted) > 0:
 		c.send(s.wanted[0])
 		s.wanted = slices.Delete(s.wanted, 0, 1)
+	case len(s.unaware) > 0:
+		c.offerSample()
 	case len(s.strays) > 0 && c.members.Knows(s.strays[0].Point):
 		c.offerNearby()
 	case len(s.strays) > 0:
@@ -266,7 +277,7 @@ func (c *courier) advance() {
 func (c *courier) gather() {
 	s := c.sweep
 	if !c.ready() {
-		s.ahead, s.strays = nil, nil
+		s.ahead, s.strays, s.unaware = nil, nil, nil
 	}
 	for len(s.ahead) > 0 && len(s.strays) < 2*wire.MaxOffered {
 		span, more := s.ahead[0], false

@@ -7,17 +7,21 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
 const (
-	// Nothing is waited for longer than longDoubt, which is time enough to hand over a full store within the default cap.
+	// A holder is waited for no longer than longDoubt unless records keep coming. That is time enough to hand over a full store within the default cap.
 	// The others are explained at creditor.open and creditor.grace.
 	longDoubt, usualDoubt, briefDoubt = 10 * time.Minute, time.Minute, 15 * time.Second
 	// A holder is asked again after a quarter of the time that it has been waited for, from pursuitGap up to repairGap.
 	pursuitGap = 250 * time.Millisecond
+	// Each missed record that comes pays for so much more doubt. A hand-over at the least cap brings them faster than that.
+	recordPays = 200 * time.Millisecond
 )
 
 // A creditor goes after the holders who may have had more for the peer when it caught up.
@@ -30,8 +34,11 @@ type creditor struct {
 	debts []*debt
 	// missed are the holders who were given up on before they had said what they have.
 	missed []wire.Contact
-	// until is when versions that have not been named stop counting, and limit is when they do for a holder that has shown some.
-	until, limit time.Time
+	// opened is when the peer caught up. until is when versions that have not been named stop counting, and
+	// limit is when it stops going after further holders on their mere word.
+	opened, until, limit time.Time
+	// left is how much doubt holders may still cause by showing records. It lasts until it is used, since a holder may come on hours after the peer.
+	left time.Duration
 	// newUntil is on disk. It is set once a holder has shown the peer, as a newcomer, that it lacks many records.
 	newUntil time.Time
 }
@@ -90,11 +97,13 @@ func (c *creditor) awaits(point keyspace.Point) bool {
 	return slices.ContainsFunc(c.debts, func(d *debt) bool { return c.covers(d, point) || c.names(d, point) })
 }
 
-// lags reports whether the peer has been back for a while with the copies that it had at point, and a holder may have newer ones.
+// lags reports whether the peer has been back for a while, and has been given nothing at point since, or still has copies from before, and a holder may have more.
 func (c *creditor) lags(point keyspace.Point) bool {
-	return slices.ContainsFunc(c.debts, func(d *debt) bool {
-		return c.env.Since(d.began) >= briefDoubt && (d.shown && c.covers(d, point) || c.names(d, point))
-	}) && !c.newcomer() && len(c.server.At(point)) > 0
+	fell, copies := c.catchUp.fell, c.server.At(point)
+	if c.env.Since(fell) < briefDoubt || len(copies) > 0 && !slices.ContainsFunc(copies, func(held storage.Copy) bool { return held.Since < fell.UnixMilli() }) {
+		return false
+	}
+	return slices.ContainsFunc(c.debts, func(d *debt) bool { return d.shown && c.covers(d, point) || c.names(d, point) })
 }
 
 // names reports whether a holder has named a version at point that the peer lacks.
@@ -111,7 +120,15 @@ func (c *creditor) covers(d *debt, point keyspace.Point) bool {
 // counts reports whether it is not too late for what a holder has not named.
 func (c *creditor) counts(d *debt) bool {
 	now := c.env.Now()
-	return now.Before(c.until) || (d.shown || now.Before(d.until)) && now.Before(c.limit)
+	return now.Before(c.until) || now.Before(d.until) && now.Before(c.limit) || c.proven(d)
+}
+
+func (c *creditor) proven(d *debt) bool { return d.shown && c.left > 0 }
+
+func (c *creditor) tick() {
+	if c.unsettled() || slices.ContainsFunc(c.debts, func(d *debt) bool { return d.shown }) {
+		c.left = max(c.left-repairGap, 0)
+	}
 }
 
 // unsettled reports whether the peer may yet turn out to lack any number of records.
@@ -133,6 +150,7 @@ func (c *creditor) open(this *round, outvoted bool) {
 	case c.newcomer():
 		lasts = max(lasts, c.newFor())
 	}
+	c.opened, c.left = c.env.Now(), longDoubt
 	if c.until, c.limit = c.env.Now().Add(lasts), c.env.Now(); lasts > 0 {
 		c.limit = c.limit.Add(longDoubt)
 	}
@@ -141,7 +159,7 @@ func (c *creditor) open(this *round, outvoted bool) {
 			continue
 		}
 		if d := c.owe(a.with, true); d != nil {
-			if d.shared.vague = true; outvoted {
+			if d.shared.vague, d.shown = true, d.shown || a.News > 0 && lasts > 0; outvoted {
 				d.believed = c.until
 			}
 		}
@@ -171,9 +189,19 @@ func (c *creditor) offered(by wire.Contact, offer *wire.Offer) {
 	}
 }
 
-// gave takes a peer that has sent a record that was news.
-func (c *creditor) gave(from wire.Contact) {
-	if d := c.debtOf(from); d != nil && d.vague() {
+// gave takes a record that was news. One that was signed before the peer caught up proves that it has missed a holder, who may have many more.
+func (c *creditor) gave(from wire.Contact, point keyspace.Point, r record.Record) {
+	missed := c.CaughtUp() && c.left > 0 && r.Issued().Before(c.opened) && c.env.Self.Position.To(point) <= c.catchUp.radius
+	if missed {
+		c.left = min(c.left+recordPays, longDoubt)
+	}
+	d := c.debtOf(from)
+	if missed && d == nil && !slices.Contains(c.catchUp.sources, from.Position) {
+		if member, ok := c.members.ContactAt(from.Position); ok && member.Key == from.Key {
+			d = c.owe(member, true)
+		}
+	}
+	if d != nil && d.vague() && (missed || c.env.Now().Before(c.limit)) {
 		d.shown = true
 		c.heard(d, true)
 	}

@@ -63,6 +63,37 @@ func (c *courier) offerNearby() {
 	}
 }
 
+// herald is for a holder that has found a home to lack most of a parcel. It may be the only one, and its sweep may take minutes to reach
+// the other homes. So each member first gets one stray, which makes it ask what else the holder has, and doubt what it lacks.
+func (c *courier) herald() {
+	if c.env.Since(c.heralded) < heraldGap {
+		return
+	}
+	c.heralded = c.env.Now()
+	for e := range c.members.Live(&c.members.Zone.Roster, c.env.Self.Position) {
+		c.sweep.unaware = append(c.sweep.unaware, e.Position)
+	}
+}
+
+// offerSample offers the next member who is unaware a stray that nobody has acknowledged, or if there is none, a copy that it has yet to pull.
+func (c *courier) offerSample() {
+	for s := c.sweep; len(s.unaware) > 0; {
+		theirs := keyspace.Ball{Centre: s.unaware[0], Radius: c.members.Radius(keyspace.K)}
+		s.unaware = s.unaware[1:]
+		to, usable := c.members.ContactAt(theirs.Centre)
+		if !usable || to.Key == c.env.Self.Key || c.table.Silent(to.Position) {
+			continue
+		}
+		unheld := func(stray *storage.Copy) bool { return stray.Handover.Held == 0 && theirs.Has(stray.Point) && c.due(stray) }
+		for _, beyond := range []keyspace.Ball{c.tended(), {Centre: c.env.Self.Position}} {
+			if sample, ok := c.draw(beyond, hullOf(theirs), unheld); ok {
+				c.offer(to, []storage.Copy{sample})
+				return
+			}
+		}
+	}
+}
+
 // offerAbroad is for a stray in another zone. Its home takes a lookup to find, so all who are needed get it at once.
 func (c *courier) offerAbroad() {
 	s, point := c.sweep, c.sweep.strays[0].Point
@@ -175,6 +206,9 @@ func (c *courier) answered(p *parcel, n int, reply *wire.Packet) {
 		default:
 			c.note(&stray, storage.Handover{Declined: lot})
 		}
+	}
+	if 2*len(wanted) > wire.MaxOffered {
+		c.herald()
 	}
 	p.copies, p.wanted = append(wanted, p.copies[n:]...), true
 }

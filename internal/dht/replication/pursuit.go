@@ -49,7 +49,7 @@ func (c *creditor) review(d *debt) (over bool) {
 	came := func(l wire.Listing) bool { return !c.lacks(l) }
 	d.shared.named, d.strays.named = slices.DeleteFunc(d.shared.named, came), slices.DeleteFunc(d.strays.named, came)
 	switch {
-	case c.env.Since(d.began) >= longDoubt:
+	case c.env.Since(d.began) >= longDoubt && !(d.vague() && c.proven(d)):
 		return true
 	case len(d.shared.named)+len(d.strays.named) > 0:
 		// Silence does not end this, since the holder may only be away. If others have the same records, the named ones come too.

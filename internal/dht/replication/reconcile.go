@@ -107,7 +107,7 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, new
 		r.heir.pulled(place.Point)
 	}
 	if news {
-		r.creditor.gave(from)
+		r.creditor.gave(from, place.Point, c.Record)
 	}
 	return place, news, err
 }

@@ -1,0 +1,129 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// A homecoming is a community whose members were off for the night, but for nine. Those have saved a library, which begins
+// with updates of keys that the rest have. One of the nine is left as its only holder. All are off, and have an upload cap.
+type homecoming struct {
+	*world
+	holder    *node
+	returners []*node
+	library   []record.Record
+}
+
+const updates = 300
+
+func newHomecoming(t *testing.T, members, keys, uploadCap int) *homecoming {
+	w := newWorld(t, members)
+	m, owner := &homecoming{world: w, holder: w.nodes[0], returners: w.nodes[9:]}, w.nodes[1]
+	sign := func(i int) record.Record {
+		r, err := Intent{Key: content(i), Lifetime: 24 * time.Hour}.Draft(w.now, owner.contact.Key, owner.nat.Addresses(), record.Record{}).Sign(w.rules.ID(), identity.NewKeyring(owner.secret))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	for i := range updates {
+		r := sign(i)
+		for _, n := range w.closest(r.Key())[:28] {
+			n.keep(r)
+		}
+	}
+	kill(m.returners)
+	w.run(40 * time.Minute)
+	for i := range keys {
+		m.library = append(m.library, sign(i))
+		m.holder.keep(m.library[i])
+	}
+	kill(w.nodes[:9])
+	w.run(time.Hour)
+	for _, n := range w.nodes {
+		n.adjust = func(cfg *Config) { cfg.UploadCap = uploadCap }
+	}
+	return m
+}
+
+// keep puts a copy on n's disk, for its next start.
+func (n *node) keep(r record.Record) {
+	e := (&storage.Copy{Record: r, Since: n.w.now.UnixMilli(), Until: r.Keep().Add(time.Hour).UnixMilli(), Arrival: storage.Witnessed}).Entry()
+	n.saved[Entry{Shelf: e.Shelf, Key: e.Key}] = e.Value
+}
+
+func (m *homecoming) comeBack() {
+	for _, n := range m.returners {
+		n.startWith(m.holder.contact, m.returners[0].contact, m.returners[1].contact)
+		m.run(50 * time.Millisecond)
+	}
+}
+
+// A score counts how lookups of saved keys have ended.
+type score struct{ right, old, denied, failed int }
+
+// read has the returners look up 15 keys a second for a time, and counts each lookup once it ends.
+func (m *homecoming) read(lasts time.Duration) *score {
+	s, dice := new(score), rand.New(m.rand)
+	for began := m.now; m.now.Sub(began) < lasts; m.run(time.Second / 15) {
+		n, want := m.returners[dice.IntN(len(m.returners))], m.library[dice.IntN(len(m.library))]
+		if dice.IntN(5) < 2 {
+			want = m.library[dice.IntN(updates)]
+		}
+		call := n.Lookup(n.clock(), Query{Key: want.Key()})
+		n.drain()
+		m.after(LookupTime+time.Second, func() {
+			switch r := n.results[call][0]; {
+			case slices.Contains(r.Records, want):
+				s.right++
+			case r.Err == nil:
+				s.old++
+			case errors.Is(r.Err, ErrNotFound):
+				s.denied++
+			default:
+				s.failed++
+			}
+		})
+	}
+	return s
+}
+
+// watch is read for 40 seconds that begin a minute from now. Lookups go on meanwhile.
+func (m *homecoming) watch() score {
+	m.read(time.Minute)
+	s := m.read(40 * time.Second)
+	m.run(LookupTime + time.Second)
+	return *s
+}
+
+func TestAHolderThatComesOnLongAfterTheOthersIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	m := newHomecoming(t, 54, 5000, rpc.MinCap)
+	m.comeBack()
+	m.run(15 * time.Minute)
+	m.holder.startWith(m.returners[0].contact)
+	if s := m.watch(); s.old+s.denied > 0 || 4*s.failed > s.right {
+		t.Errorf("a minute after it came on, lookups ended so: %+v", s)
+	}
+}
+
+func TestMembersWhoAllHaveMuchToCatchUpOnDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	m := newHomecoming(t, 54, 5000, rpc.MinCap)
+	m.holder.start()
+	m.run(30 * time.Second)
+	m.comeBack()
+	if s := m.watch(); s.denied > 0 || 2*s.failed > s.right {
+		t.Errorf("a minute after they came back, lookups ended so: %+v", s)
+	}
+}

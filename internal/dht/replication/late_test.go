@@ -1,0 +1,77 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// newLateWave is a wave whose newcomers have long caught up with each other, and whose holder has only now come on. All have the least upload cap.
+func newLateWave(members, records int) *wave {
+	net := rpctest.New(1)
+	net.UploadCap = rpc.MinCap
+	w := &wave{scene: sceneOn(net, members)}
+	w.quota = 22 << 20
+	owner, last := w.Add(3), len(w.nodes)-1
+	for i := range records {
+		w.records = append(w.records, owner.Sign(keyOf(i), 0))
+	}
+	w.nodes[last].Serve, w.newcomers = rpctest.Silent, w.startAll(w.nodes[:last])
+	w.Advance(11 * time.Minute)
+	w.old = w.settle(w.nodes[last:])[0]
+	for _, r := range w.records {
+		w.old.give(r)
+	}
+	return w
+}
+
+// Most homes are too far from the holder for a roll call.
+func TestEveryHomeLearnsAtOnceThatAHolderHasMuchForIt(t *testing.T) {
+	w := newLateWave(160, 4000)
+	w.Advance(40 * time.Second)
+	if homeless(w.newcomers, w.records, 1) < len(w.records)/4 {
+		t.Fatal("the hand-over is nearly over")
+	}
+	w.expectNoDenial(t, time.Minute)
+}
+
+// drip has a neighbour of a member that has caught up send it n records a second, which were signed before, and always say that it has more.
+// It returns whether the member is unsure after each of the given times.
+func drip(n int, times ...time.Duration) (unsure []bool) {
+	s := newScene(10)
+	s.quota = 22 << 20
+	s.settle(s.nodes[2:])
+	holder, h := s.nodes[1], s.start(s.nodes[0])
+	records := s.library(max(n*int(times[len(times)-1].Seconds()), 1))
+	holder.Serve = rpctest.Silent
+	s.Advance(time.Minute)
+	holder.Serve = rpctest.Always(boast(0))
+	began := s.Now()
+	for _, until := range times {
+		for ; s.Since(began) < until; s.Advance(time.Second) {
+			offer := new(wire.Offer)
+			for len(records) > 0 && len(offer.Copies) < max(n, 1) {
+				offer.Copies, records = append(offer.Copies, wire.Store{Record: records[0]}), records[1:]
+			}
+			holder.Endpoint.Call(new(rpc.Job), h.Contact, offer, time.Second, func(*wire.Packet) {})
+		}
+		unsure = append(unsure, h.Duty(s.point) != storage.Replica)
+	}
+	return unsure
+}
+
+func TestAHandOverIsWaitedForAsLongAsItsRecordsKeepComing(t *testing.T) {
+	if unsure := drip(6, time.Minute, 15*time.Minute); !unsure[0] || !unsure[1] {
+		t.Errorf("after a minute and after 15, it is unsure: %v", unsure)
+	}
+}
+
+func TestALiarThatSendsFewRecordsUsesUpAMembersDoubt(t *testing.T) {
+	if unsure := drip(1, 13*time.Minute, 20*time.Minute); unsure[0] || unsure[1] {
+		t.Errorf("after 13 minutes and after 20, it is unsure: %v", unsure)
+	}
+}

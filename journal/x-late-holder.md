@@ -1,0 +1,25 @@
+# A holder that came on after the others was not waited for
+
+**Found by** a tester of [the hand-over](x-one-doubt-for-all-keys.md), on real processes.
+
+**How it showed.** 45 members came back after a night, and then the only holder of 5,000 keys, all at the least upload cap. For four minutes 1% of lookups gave 404, and about as many an old version.
+
+**Cause.** A member went after holders only at the end of its catching up, and for 10 minutes from then if its neighbours were unsettled. Members who come back together settle within seconds, so most never asked the late holder what it had.
+Its strays came at the pace of its sweep. What lay within its own radius came only when a neighbour happened to compare with it and was not turned away, and readers do not ask it for the outer seventh of that. That was the part that did not shrink.
+
+**Fix.** A record that was signed before a member caught up, and that it gets only later, proves that it has missed a holder. It then goes after the sender as it would have at the time, unless it had compared with that one.
+
+- The 10 minutes for which a holder that has shown records is believed are now a budget, which is spent only while one is. So it is still there hours later. Each such record adds 0.2 s, so a hand-over that moves is waited for to its end.
+- A holder that finds a home lacking most of an offer first gives one copy to every member of its zone that it has any for. So homes that its sweep will reach last, and those too far for a roll call, know within seconds.
+- Readers now look for the holder beyond the home also for keys that the home has nothing of. They used to read the home five times, and time out.
+
+| The same on virtual time, with the holder 15 minutes late. 900 lookups from a minute after it started | Before | After |
+|---|---|---|
+| Not found, or old | 149 | 0 |
+| Timed out or refused | 0 | 48 |
+
+**Tests.** `TestAHolderThatComesOnLongAfterTheOthersIsWaitedFor` in `internal/dht`, and `TestEveryHomeLearnsAtOnceThatAHolderHasMuchForIt` and `TestAHandOverIsWaitedForAsLongAsItsRecordsKeepComing` in `replication`, failed before.
+`TestALiarThatSendsFewRecordsUsesUpAMembersDoubt` guards the budget.
+
+**Cost.** No format changes. A first pass is about 600 bytes for each member, at most once in two minutes. A liar who signs backdated records can make a settled home unsure, which it could not before: for 10 minutes until most
+of the home has been replaced or has restarted, or for as long as it gets five new records a second stored on each. Keys without records then time out, and lookups ask more members. Saved keys are still found.
