@@ -55,6 +55,13 @@ func (l *Lookup) heardOut() bool {
 	return answerRate(controls) >= expected && pooled >= min(expected, rpc.Plenty) || l.trail.beyondSybils(l.Endpoint)
 }
 
+// dropUnfairControls forgets the controls that the peer drew before it had a list, once it has one. They would now pass for a fair sample.
+func (l *Lookup) dropUnfairControls() {
+	if l.trail.unfair && !l.Link.Listless() {
+		l.trail.controls, l.trail.unfair = nil, false
+	}
+}
+
 // expectedRate returns the share of the controls who must have answered when a lookup is so old.
 //
 // At first that is most of those who may be alive. With time it falls, to where Plenty have been heard, so that some are

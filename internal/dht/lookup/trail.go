@@ -17,6 +17,8 @@ type trail struct {
 	// steps are all who were asked, in order. controls are the listers among them that the lookup drew at random.
 	steps, controls []*Peer
 	paths           int
+	// unfair says that some controls were drawn while the peer had no list, and so from those who had answered it before.
+	unfair bool
 }
 
 // newPath returns the first step of a path, which is a peer of our own choosing or our own list.
