@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
@@ -172,11 +173,18 @@ func TestInventedKeysCauseFewPolls(t *testing.T) {
 	}
 }
 
+func (h holder) onDisk() (entries []disk.Entry) {
+	for c := range h.server.All() {
+		entries = append(entries, c.Entry())
+	}
+	return entries
+}
+
 // restart starts a holder again from what it has on disk.
 func (s *scene) restart(t *testing.T, h holder) holder {
 	t.Helper()
 	h.FallBehind()
-	entries := h.server.Entries()
+	entries := h.onDisk()
 	h.server.Restore(nil) // The earlier life's timers go on.
 	h = s.start(h.Node)
 	for _, e := range entries {
@@ -415,7 +423,7 @@ func TestWhoCameFirstIsHandedOverWithAKeyThatWasBornAmongTheUnsure(t *testing.T)
 	s.grid = all
 	for _, old := range holders {
 		h := s.settle([]*rpctest.Node{old.Node})[0]
-		for _, e := range old.server.Entries() {
+		for _, e := range old.onDisk() {
 			h.server.Load(h.env.Network, e)
 		}
 	}

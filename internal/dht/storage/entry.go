@@ -88,15 +88,6 @@ func (s *Store) Load(net network.ID, e disk.Entry) error {
 // Loaded reports whether s has taken any entry of an earlier life.
 func (s *Store) Loaded() bool { return s.loaded }
 
-// Entries returns what s has on disk.
-func (s *Store) Entries() (entries []disk.Entry) {
-	for next, more := s.InPieces(), true; more; {
-		piece := next()
-		entries, more = append(entries, piece...), len(piece) > 0
-	}
-	return entries
-}
-
 // InPieces returns a function that gives what s has on disk, a few entries at each call and then none. s may change between calls.
 func (s *Store) InPieces() func() []disk.Entry {
 	const stride = 256

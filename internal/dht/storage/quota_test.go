@@ -37,8 +37,8 @@ func fill(k *Store, offer func(i int) Copy) (taken int) {
 func restart(t *testing.T, k *Store) *Store {
 	t.Helper()
 	after := NewStore(k.ledger.quota)
-	for _, e := range k.Entries() {
-		if err := after.Load(network.ID{}, e); err != nil {
+	for c := range k.All() {
+		if err := after.Load(network.ID{}, c.Entry()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -168,7 +168,7 @@ func TestAnUpdateThatIsDeclinedLeavesTheSavedVersion(t *testing.T) {
 		}
 	}
 	takes(k, long(1<<16|1, 1, time.Minute))
-	if k.Expire(start.Add(2 * time.Hour)); k.ledger.used != 0 || len(k.ledger.accounts) > 0 || len(k.Entries()) > 0 {
+	if k.Expire(start.Add(2 * time.Hour)); k.ledger.used != 0 || len(k.ledger.accounts) > 0 || len(k.InPieces()()) > 0 {
 		t.Errorf("%d bytes are still charged for", k.ledger.used)
 	}
 }
