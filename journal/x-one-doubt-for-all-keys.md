@@ -25,7 +25,7 @@ And after all members had restarted, each began to offer its own records again, 
 - That wider doubt is all that a liar can use. So a member has none if most of its neighbours are settled, and says in its comparisons whether it is itself. Otherwise it lasts a minute at most, or 10 for a newcomer.
 - It also lasts 10 for a holder that has sent a record which the member lacked, and the member asks for one. At first it did not, and a tester had 404s when 45 members came back to one holder of 10,000 new records (`TestMembersWhoComeBackWaitThroughALongHandOver`).
 - A member that missed the roll call is called again, and so is one whose radius has shrunk since, or that offers what the member lacks. A holder that has just restarted says that it may owe.
-- A newcomer that lacks much notes on its disk until when it is one, so a restart does not cut its wait short.
+- A newcomer that lacks much notes on its disk until when it is one, so a restart does not cut its wait short. At first it did not for a holder that was too busy to name anything (`TestNewcomersWhoRestartBeforeABusyHolderHasNamedAnythingGoOnWaiting`).
 - A member that is catching up speaks only of live records that the reader has not named.
 - A member warns of no overload in the 15 s after a pause, unless it has just had another.
 - While a member catches up, for 20 s at most, its backlog of publishes goes one at a time.

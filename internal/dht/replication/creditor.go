@@ -39,7 +39,7 @@ type creditor struct {
 	opened, until, limit time.Time
 	// left is how much doubt holders may still cause by showing records. It lasts until it is used, since a holder may come on hours after the peer.
 	left time.Duration
-	// newUntil is on disk. It is set once a holder has shown the peer, as a newcomer, that it lacks many records.
+	// newUntil is on disk. It is set once a holder may have much for the peer as a newcomer.
 	newUntil time.Time
 }
 

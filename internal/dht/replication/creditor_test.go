@@ -326,3 +326,20 @@ func TestMembersWhoComeBackWaitAgainForAHolderThatWasDown(t *testing.T) {
 	w.expectNoDenial(t, 3*time.Minute)
 	w.expectEnd(t)
 }
+
+func TestNewcomersWhoRestartBeforeABusyHolderHasNamedAnythingGoOnWaiting(t *testing.T) {
+	w := newWave()
+	w.old.Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
+	saved := make([]map[string]string, len(w.newcomers))
+	for i, h := range w.newcomers {
+		h.Save = func(e disk.Entry) { saved[i] = map[string]string{e.Key: e.Value} }
+		h.give(w.record)
+	}
+	w.expectNoDenial(t, 20*time.Second)
+	for i, h := range w.newcomers {
+		w.newcomers[i] = w.restart(t, h)
+		w.newcomers[i].Restore(saved[i])
+	}
+	w.stall()
+	w.expectNoDenial(t, 45*time.Second)
+}

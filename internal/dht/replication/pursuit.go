@@ -19,7 +19,8 @@ func (c *creditor) pursue(d *debt) {
 	d.fruitless++
 	c.compare(d, func() {
 		c.askForStrays(d, func() {
-			if len(d.shared.named)+len(d.strays.named) >= wire.MaxOffered && c.newcomer() && !c.env.Now().Before(c.newUntil) {
+			much := len(d.shared.named)+len(d.strays.named) >= wire.MaxOffered || d.answered && d.vague()
+			if much && c.newcomer() && !c.env.Now().Before(c.newUntil) {
 				c.newUntil = c.env.Now().Add(c.newFor())
 				c.Save(c.Entries()[0])
 			}
