@@ -181,3 +181,22 @@ func TestStrangersHaveNoSayInWhetherThisIsTheRightNetwork(t *testing.T) {
 		t.Errorf("after %d lies it has %+v", lies, got)
 	}
 }
+
+func TestAMemberThatTakesUpARaiseOnAnEmptyDiskIsListedWithItsStamp(t *testing.T) {
+	w := newWorld(t, 12)
+	n := w.nodes[5]
+	clear(n.saved)
+	// Gossip does not show it how it was listed, so it signs the same announcement again.
+	w.rewrite(w.nodes, func(to *node, reply *wire.Packet) {
+		if synced, ok := reply.Body.(*wire.Synced); ok && to == n && n.Role() < CatchingUp {
+			synced.Announcements = slices.DeleteFunc(synced.Announcements, func(a wire.Announcement) bool { return a.ID == n.contact.ID })
+		}
+	})
+	n.restartRaised(w.now.Add(14 * 24 * time.Hour))
+	w.run(15 * time.Minute)
+	for _, other := range w.nodes {
+		if e, _ := other.roll.Get(n.contact.Position); e.Announcement().Stamp == 0 {
+			t.Fatalf("%v lists it without its stamp", other.contact.Addr)
+		}
+	}
+}

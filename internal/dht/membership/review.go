@@ -21,6 +21,8 @@ const firstReview, unconfirmedReview, lastReview = 2 * rpc.ReplyWait, 30 * time.
 type review struct {
 	timer timer.Timer
 	gap   time.Duration
+	// restamped says that the peer has announced anew because it was listed without its stamp. Any liar can leave that out, so it does so once.
+	restamped bool
 }
 
 // Doubt has a peer that serves find out soon whether others list it.
@@ -76,15 +78,16 @@ func (a *Announcer) compare(referee wire.Contact, shown []wire.Announcement) {
 		a.tell(referee)
 		return
 	}
+	r := &a.review
 	ours, _ := a.members.Get(a.env.Self.Position)
 	switch theirs, date := shown[i], dateOf(shown[i].Position, shown[i].Epoch); {
 	case date < ours.date:
 		a.tell(referee)
-	case theirs.Addrs == a.addrs:
-		a.env.Reset(&a.review.timer, a.env.Jitter(a.review.gap))
+	case theirs.Addrs == a.addrs && (theirs.Stamp == a.env.Stamp || r.restamped):
+		a.env.Reset(&r.timer, a.env.Jitter(r.gap))
 	case !a.members.premature(date) && Authentic(theirs, a.env.Network, a.env.Verify):
 		// An earlier life signed that, and its disk is lost. Only a later date can take its place.
-		a.spent = date
+		a.spent, r.restamped = date, r.restamped || theirs.Addrs == a.addrs
 		a.announce(true)
 	}
 }
