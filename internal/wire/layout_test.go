@@ -98,7 +98,9 @@ func TestTheLongestRequestsOfRepairFitAndSurviveTheTrip(t *testing.T) {
 		&Offer{Listed: make([]Listing, MaxOffered)},
 		&Compare{Parts: 1, Calling: true},
 		&Compare{Parts: 1, Naming: true},
+		&Compare{Parts: 1, Nested: true},
 		&Pull{CatchingUp: true},
+		&Pull{Nested: true},
 		&Recall{Limit: MaxTenures, Owners: make([]record.Tag, MaxTenures)},
 		&Pull{Have: make([]uint32, 64), Known: make([]Known, 64)},
 	} {

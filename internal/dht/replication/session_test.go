@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -177,5 +178,49 @@ func TestAPatientSessionFindsTheOneRecordOfANeighbourWhoIsBehind(t *testing.T) {
 		if outcome, _ := finish(s, ours, honest(theirs)); outcome.News != 1 {
 			t.Errorf("key %d came to %+v", key, outcome)
 		}
+	}
+}
+
+// forged signs with whatever it is given. An owner can choose the start of its signatures by trying about 2^33 times.
+type forged struct {
+	identity.Keyring
+	start uint64
+}
+
+func (f forged) Sign([]byte) (s identity.Signature) {
+	binary.BigEndian.PutUint64(s[:], f.start)
+	return s
+}
+
+func TestAnOwnerCannotMakeItsRecordPassForAnothers(t *testing.T) {
+	s := newScene(2)
+	holders := s.settle(s.nodes)
+	holders[0].give(s.record)
+	d := record.Draft{Key: keyOf(1), Seq: s.record.Seq(), Expires: s.record.Expires(), Keep: s.record.Keep()}
+	point := d.Key.Point(s.Rules.ID(), 0)
+	twin, _ := d.Sign(s.Rules.ID(), forged{start: s.record.Digest() ^ uint64(s.point^point)})
+	_, _, _ = holders[1].server.Put(s.Now(), storage.Copy{Record: twin, Point: point})
+	if s.Advance(time.Minute); !holders[1].has(s.record) {
+		t.Error("repair does not bring the honest record")
+	}
+}
+
+func TestRepairGoesOnWithAReleaseThatKnowsNoNestedFingerprints(t *testing.T) {
+	s := newScene(2)
+	holders, pulled := s.settle(s.nodes), 0
+	s.library(100, holders...)
+	holders[0].give(s.record)
+	serve := holders[0].Serve
+	holders[0].Serve = func(q *rpc.Inquiry) {
+		switch m := q.Body.(type) {
+		case *wire.Compare:
+			m.Nested = false
+		case *wire.Pull:
+			m.Nested, pulled = false, pulled+1
+		}
+		serve(q)
+	}
+	if s.Advance(time.Minute); !holders[1].has(s.record) || pulled != 1 {
+		t.Errorf("after %d pulls it has the record: %t", pulled, holders[1].has(s.record))
 	}
 }

@@ -23,6 +23,8 @@ type View struct {
 	Tier uint8
 	// Known is as in a wire.Pull.
 	Known []wire.Known
+	// Nested is as in a wire.Compare.
+	Nested bool
 }
 
 // Sum returns the fingerprint of the copies in span, and how many they are.
@@ -122,6 +124,11 @@ func (v View) copies(span wire.Span) iter.Seq[*Copy] {
 
 // print scrambles a copy's digest with the salt. Sums of plain digests could be
 // made to cancel by an owner who signs enough records.
+//
+// An owner chooses both digest and point. So the salt must come between them, or it could match another's record for every salt.
 func (v View) print(c *Copy) uint64 {
+	if v.Nested {
+		return keyspace.Mix(keyspace.Mix(uint64(c.Point)^v.Salt) ^ c.digest)
+	}
 	return keyspace.Mix(c.digest ^ uint64(c.Point) ^ v.Salt)
 }
