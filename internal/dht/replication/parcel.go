@@ -84,7 +84,9 @@ func (c *courier) offerSample() {
 		if !usable || to.Key == c.env.Self.Key || c.table.Silent(to.Position) {
 			continue
 		}
-		unheld := func(stray *storage.Copy) bool { return stray.Handover.Held == 0 && theirs.Has(stray.Point) && c.due(stray) }
+		unheld := func(stray *storage.Copy) bool {
+			return stray.Handover.Held == 0 && theirs.Has(stray.Point) && c.due(stray)
+		}
 		for _, beyond := range []keyspace.Ball{c.tended(), {Centre: c.env.Self.Position}} {
 			if sample, ok := c.draw(beyond, hullOf(theirs), unheld); ok {
 				c.offer(to, []storage.Copy{sample})
