@@ -27,3 +27,6 @@ Without the second rule, the second row had 189 failures in 1,500. With only the
 **Tests.** `TestLookupsGetThroughWhileTheSurvivorsOfHalfANetworkRepairIt` in `internal/dht`, and those of `uplink_test.go` in `internal/dht/rpc`.
 
 **Cost.** Repair is slower while caps are full: in the second row it had done nine tenths of its work after 50 s, and now two thirds after 90 s. A flood can hold a peer's renewals to a quarter of its cap, where they had half, and its own calls to under half.
+
+**Since then.** Others' background requests could still take all of the answers' half that lookups left, ahead of the peer's own lookups. They now have only their eighth at that rank (`TestTheBackgroundWorkOfOthersLeavesRoomForOurOwnLookups`, which failed before).
+In each of eight soak seeds at the least cap, with restarts and thousands of records, 1 to 12 more lookups in 100 then succeeded. A hand-over under load takes about a quarter longer.

@@ -74,11 +74,11 @@ func (l *ledger) rank(now time.Time, addr netip.AddrPort, background bool) Rank 
 	source, _ := l.sources.Get(addr)
 	subnet, _ := l.subnets.Get(network.SubnetOf(addr.Addr()))
 	weight := float64(source.Forgive(now, heaviest)+subnet.Forgive(now, heaviest)) / float64(2*heaviest)
-	rank := light - Rank(weight*float64(light-heavy))
+	rank, share := light-Rank(weight*float64(light-heavy)), &l.answers
 	if background {
-		rank /= 2
+		rank, share = rank/2, &l.background
 	}
-	if Rank(l.answers.Forgive(now, time.Duration(NewWork))) < rank || background && Rank(l.background.Forgive(now, time.Duration(NewWork))) < rank {
+	if Rank(share.Forgive(now, time.Duration(NewWork))) < rank {
 		return owed
 	}
 	return rank

@@ -132,3 +132,16 @@ func TestOurOwnCallsLeaveBackgroundWorkItsShare(t *testing.T) {
 		t.Errorf("renewals had %d bytes a second, and calls %d", renewals, calls)
 	}
 }
+
+func TestTheBackgroundWorkOfOthersLeavesRoomForOurOwnLookups(t *testing.T) {
+	net := rpctest.New(1)
+	others := net.Scatter(30, rpctest.Anywhere)
+	us, _, _ := congested(net, wire.ForLookup)
+	listing(net, us)
+	for _, other := range others {
+		new(customer).ask(net, other, us, wire.ForRepair, other.Env.Jitter(time.Second))
+	}
+	if net.Advance(time.Minute); shareOfCap(us, wire.ForRepair, time.Minute) > 0.15 {
+		t.Errorf("their repair had %.2f of the cap, and our lookups %.2f", shareOfCap(us, wire.ForRepair, time.Minute), shareOfCap(us, wire.ForLookup, time.Minute))
+	}
+}
