@@ -28,7 +28,10 @@ each poll, and every 10 seconds while the store changes. The order of a key that
 **A fourth way** was found by reading. Holders who were unsure when a key was born could not know that its first owner was the first, and never settled that. They then gave no order to a home that was all new.
 Once a holder is sure of such a key, and it has more owners than are seniors, it now polls the home, which costs one poll. `TestWhoCameFirstIsHandedOverWithAKeyThatWasBornAmongTheUnsure` failed before.
 
-**A fifth way,** [when most holders come back on empty disks](x-empty-disks-lose-seniors.md), has its own page.
+**A fifth way,** [when most holders come back on empty disks](x-empty-disks-lose-seniors.md), has its own page. So has a sixth, [when they have been away](x-absent-holders-lose-seniors.md).
 
 **Still open.** The third way. A newcomer who hears 13 members give one order and 11 another sees the same whichever side lies. Nothing in a record can settle it, since an owner can date its record as it likes, and liars can sign receipts
 of any date. [The designs that were tried](pages.md) all lose to such a majority. `TestAHomeThatIsMostlyHonestGivesANewHolderTheTrueOrder` and `TestAHomeThatIsMostlyLiarsMisleadsANewHolder` are that one history, and the second is expected to fail. So no fix is possible. `old-providers` still misses its 99.9%: 97.4% with the fixes of K1, K4, K10 and K11, and 97.6% without (simulated, seed 41). At its sevenfold churn, repair went from 849 to 1,668 B/s. Which fix costs that was not traced.
+
+With a warm-up of 40 minutes that scenario also shows 2 or 3 `lost` and an `unfair`, which 3bba735 did not. It is the same key and the same third way: 10 of its 28 closest members are Sybils, and both builds leave 3 or 4 of its ten seniors off most pages (148 and 156 lookups).
+A signer of the first minute is still up so early, so the checker follows those lookups up, and whether a minute of follow-ups draws the owner in the lottery is chance.

@@ -56,6 +56,9 @@ type heir struct {
 type legacy struct {
 	// next is when it may be polled again. Owners who come before open ends may still be older than those that were polled.
 	next, open time.Time
+	// reopened is open for the owners that were missed under an anchored key. Those who were placed by settled stay as they are.
+	reopened time.Time
+	settled  int64
 	// traced is when the sources of its owners were last asked for, in Unix milliseconds.
 	traced   int64
 	failures int
@@ -164,7 +167,7 @@ func (h *heir) next() {
 				continue
 			}
 			key, _ := h.keys.Get(copies[0].Point)
-			if due := unordered(copies) || len(untraced(copies, key.traced)) > 0; due || h.unwitnessed(copies) {
+			if due := h.needsOrder(copies) || len(untraced(copies, key.traced)) > 0; due || h.unwitnessed(copies) {
 				if h.idle = false; !h.env.Now().Before(key.next) && (due || h.Duty(copies[0].Point) == storage.Replica) {
 					best = copies
 				}
@@ -183,8 +186,10 @@ func (h *heir) next() {
 	// The home may have a few owners that we lack. Liars must not be able to offer pages without end.
 	p := &poll{point: best[0].Point, began: h.env.Now().UnixMilli(), pages: 1 + 2*len(best)/wire.MaxTenures}
 	key, _ := h.keys.Get(p.point)
-	if !unordered(best) { // With nobody to trace, the poll is about the order.
+	if !h.needsOrder(best) { // With nobody to trace, the poll is about the order.
 		p.tracing = untraced(best, key.traced)
+	} else if h.anchored(p.point) {
+		h.reopen(p, best)
 	}
 	p.firsthand = p.tracing == nil && h.firstArrival(p.point) == storage.Astray && !key.blind
 	p.limit, p.dated = min(len(best)+len(best)/4+2, wire.MaxTenures), map[record.Tag]bool{}
@@ -204,6 +209,9 @@ type poll struct {
 	wider bool
 	// firsthand says that the owner whom the peer has held longest did not come by repair, and that it had missed none before that one.
 	firsthand bool
+	// anchored says that the poll is only about owners that were missed. missed has those while it is at its first page.
+	anchored bool
+	missed   []record.Tag
 	// short is as in a legacy.
 	short bool
 }
@@ -246,7 +254,7 @@ func (h *heir) ask(p *poll) {
 	for _, c := range asked {
 		asking.Ask(c, recall, 3*h.ep.Gauge.FullPatience(), func(reply *wire.Packet, _ bool) {
 			recalled, ok := rpc.BodyOf[*wire.Recalled](reply)
-			if ok && len(recalled.Tenures) == 0 && p.from == 0 && p.tracing == nil {
+			if ok && (len(recalled.Tenures) == 0 && p.from == 0 && p.tracing == nil || p.missedToo(recalled.Tenures)) {
 				return // An honest member that holds nobody refuses. As a vote, this would put every owner last.
 			}
 			if answered++; ok {
@@ -292,8 +300,11 @@ func (h *heir) conclude(p *poll, t *tenures) {
 		// An owner whose place the peer knows for itself keeps it.
 		c, held := h.server.Get(p.point, o.owner)
 		p.short = p.short || !held && o.since < p.began-repairGap.Milliseconds()
-		if !held || p.dated[o.owner] || c.Arrival == storage.Witnessed || c.Arrival == storage.Placed && !h.env.Now().Before(key.open) {
+		if !held || p.dated[o.owner] || h.fixed(key, c) {
 			continue
+		}
+		if p.anchored {
+			p.last = max(p.last, h.floor(key, p.point, c.Since))
 		}
 		// Liars can shift a median time by as much as honest clocks and links differ, so the places decide the order.
 		// Nobody came later than it came here, so they cannot put the others behind such an owner either.
@@ -303,7 +314,7 @@ func (h *heir) conclude(p *poll, t *tenures) {
 	// Owners who came all at once have no agreed order. The poll goes on past them, and they stay the youngest.
 	if p.pages--; p.pages > 0 && 2*len(t.ends) > t.voters {
 		slices.Sort(t.ends)
-		p.from = max(t.ends[t.voters/2], p.from+time.Second.Milliseconds())
+		p.from, p.missed = max(t.ends[t.voters/2], p.from+time.Second.Milliseconds()), nil
 		h.ask(p)
 		return
 	}
@@ -321,7 +332,7 @@ func (h *heir) end(p *poll, decided bool) {
 	}
 	if key.failures++; decided || key.failures == maxFailures {
 		key.failures, key.traced = 0, p.began
-		if p.tracing == nil && key.open.IsZero() {
+		if p.tracing == nil && !p.anchored && key.open.IsZero() {
 			key.open = h.env.Now().Add(newFor)
 		}
 		sure := p.tracing == nil && h.Duty(p.point) == storage.Replica
@@ -336,13 +347,16 @@ func (h *heir) end(p *poll, decided bool) {
 	h.next()
 }
 
-// mayLackSeniors reports whether the peer has reason to think that it has yet to be given some of the first owners at point. As a voter it would put them last.
-func (h *heir) mayLackSeniors(point keyspace.Point) bool {
-	key, _ := h.keys.Get(point)
-	if key.open.IsZero() {
-		return !h.knows(point) && h.creditor.awaits(point)
+// abstains reports whether the peer has yet to learn the order that m asks about, or to be given some of those owners. As a voter it would put them last.
+func (h *heir) abstains(m *wire.Recall, copies []storage.Copy) bool {
+	switch key, _ := h.keys.Get(m.Point); {
+	case h.anchored(m.Point):
+		return m.MaxAge > 0 && h.missedSome(copies)
+	case key.open.IsZero():
+		return unordered(copies) || !h.knows(m.Point) && h.creditor.awaits(m.Point)
+	default:
+		return key.short && h.env.Now().Before(key.open)
 	}
-	return key.short && h.env.Now().Before(key.open)
 }
 
 // ServeRecall says how long the peer has held a key's owners. It refuses unless it knows who came first.
@@ -356,8 +370,7 @@ func (r *Repairer) ServeRecall(q *rpc.Inquiry, m *wire.Recall) {
 	}
 	r.server.Charge(func() {
 		copies := r.server.At(m.Point)
-		key, _ := r.heir.keys.Get(m.Point)
-		if len(copies) == 0 || unordered(copies) && key.open.IsZero() || r.heir.mayLackSeniors(m.Point) ||
+		if len(copies) == 0 || r.heir.abstains(m, copies) ||
 			stray && r.heir.firstArrival(m.Point) == storage.Astray || !stray && r.Duty(m.Point) < storage.Unsure {
 			q.Refuse(wire.CatchingUp)
 			return

@@ -98,7 +98,7 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, new
 	}
 	_, update := r.server.Get(place.Point, place.Owner)
 	hold := r.server.Hold
-	if !update && r.heir.knows(place.Point) {
+	if !update && r.heir.goesLast(place.Point) {
 		hold = r.server.HoldLast
 	}
 	if news, err = hold(c, place.Point, from); news && update {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -96,4 +97,44 @@ func TestAFewHoldersWhoKeptTheirDisksGiveTheRestTheTrueOrder(t *testing.T) {
 
 func TestAFewLiarsMisleadAHomeThatCaughtUpWhileAKeyWasBorn(t *testing.T) {
 	knownbug.Shows(t, "K10", firstByAMinority(t), "5 liars among 24 have put their owner ahead of the key's first")
+}
+
+func TestHoldersWhoWereAwayLearnTheOrderOfTheOwnersThatTheyMissed(t *testing.T) {
+	for _, noticed := range []bool{true, false} {
+		s := newScene(26)
+		holders := s.settle(s.nodes)
+		want := s.provide(holders, 1, time.Second)
+		away := s.nodes[:18]
+		for _, node := range s.nodes {
+			node.Admits = func(from netip.AddrPort) bool {
+				i := slices.IndexFunc(s.nodes, func(n *rpctest.Node) bool { return n.Addr == from })
+				return (i >= 0 && i < len(away)) == slices.Contains(away, node)
+			}
+		}
+		want = append(want, s.provide(holders, 29, time.Second)...)
+		for i, h := range holders {
+			if h.Admits = nil; noticed && i < len(away) {
+				h.FallBehind()
+			}
+		}
+		s.Advance(2 * time.Minute)
+		s.expectOrder(t, holders, want)
+	}
+}
+
+func TestLiarsWhoseOwnersComeByRepairPassNobodyWhoWasThereBefore(t *testing.T) {
+	s := newScene(24)
+	holders := s.settle(s.nodes)
+	liars := holders[:13]
+	want := s.provide(holders, 1, time.Second)
+	want = append(want, s.provide(liars, 1, time.Minute)...)
+	want = append(want, s.provide(holders, 10, time.Second)...)
+	late := s.provide(liars, 10, 0)
+	lie(liars, late)
+	s.Advance(5 * time.Minute)
+	for i, h := range holders[13:] {
+		if order := s.order(h); len(order) != len(want)+len(late) || !slices.Equal(order[:len(want)], want) {
+			t.Fatalf("holder %d has %d owners, or the liars' first", i, len(order))
+		}
+	}
 }

@@ -1,0 +1,14 @@
+# Holders that had only been switched off took a key's first providers' places away
+
+**Found by** a tester of the core, on real processes.
+
+**How it showed.** A key had one provider. 18 of 26 members were stopped or cut off for a minute, in which 29 more were saved. Once they were back with their disks, most first pages lacked 1 to 5 of the ten oldest, for good.
+
+**Cause.** A holder that knew who came first put every owner that repair brought last, and never asked about it. That is right for one missed Store. After an absence it fixed the order in which repair happened to bring them, and the returners outvoted the rest.
+
+**Fix.** `replication/missed.go`. Once two such owners have come under a key with more than ten, the holder polls the home about them, and goes by those who have any of them. None is moved ahead of an owner whose place it knew and who was there before.
+Until then it still tells a new holder who came first, and says nothing about the later ones.
+
+**Tests.** `TestHoldersWhoWereAwayLearnTheOrderOfTheOwnersThatTheyMissed` failed before, also where the absent had not noticed. `TestLiarsWhoseOwnersComeByRepairPassNobodyWhoWasThereBefore` guards against what liars could make of it.
+
+**Cost.** Such polls, within the same budget. Three liars can put their own owners first among those that most of a home has missed. Where both sides of a partition gained owners, each still has its own first.
