@@ -6,7 +6,7 @@
 
 **Cause.** A publisher passes over at most 11 members, to allow for one that it does not list. And it asked those who had no room again and again, until its time was up.
 
-**Fix.** Where the network and all the names that were given come to at most 20, any eight receipts will do, once the silent have had their tries. A member that has no room is not asked again in that offer, and the error counts those.
+**Fix.** Where the network and all the names that were given come to at most 20, any eight receipts will do, once the silent have had their tries. A member that has no room is not asked again in that offer, and the error counts those. If they are 13, the call ends without trying again, which took about 10 s.
 
 **Test.** `TestAPublishAmongFullDisksIsSavedIfEightOfTwentySignAndElseSaysWhyAtOnce` in `internal/dht`.
 

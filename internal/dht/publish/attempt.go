@@ -335,7 +335,7 @@ func (a *attempt) conclude(o *offer, err error) {
 		a.settle(findable, func() { a.fail(err) })
 	case few && a.background() && !a.Withdraw:
 		a.settle(held, func() { a.fail(err) })
-	case few && a.background():
+	case few && a.background(), errors.Is(err, errNoRoom):
 		a.fail(err)
 	case err != nil:
 		a.retry(err)
