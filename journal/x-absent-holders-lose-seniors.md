@@ -9,6 +9,6 @@
 **Fix.** `replication/missed.go`. Once two such owners have come under a key with more than ten, the holder polls the home about them, and goes by those who have any of them. None is moved ahead of an owner whose place it knew and who was there before.
 Until then it still tells a new holder who came first, and says nothing about the later ones.
 
-**Tests.** `TestHoldersWhoWereAwayLearnTheOrderOfTheOwnersThatTheyMissed` failed before, also where the absent had not noticed. `TestLiarsWhoseOwnersComeByRepairPassNobodyWhoWasThereBefore` guards against what liars could make of it.
+**Tests.** `TestHoldersWhoWereAwayLearnTheOrderOfTheOwnersThatTheyMissed` failed before, also where the absent had not noticed. `TestLiarsWhoseOwnersComeByRepairPassNobodyWhoWasThereBefore` guards against what liars could make of it. The tester's script passes, also with `--fault=cut`, and so does its control.
 
 **Cost.** Such polls, within the same budget. Three liars can put their own owners first among those that most of a home has missed. Where both sides of a partition gained owners, each still has its own first.

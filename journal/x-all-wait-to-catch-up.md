@@ -10,7 +10,7 @@ Each lookup went into its last phase, which took the uplinks that catching up ne
 **Fix.** A member that has been at it for 20 seconds serves if most of its neighbours say that they are behind or unsettled too. It is [unsure](x-one-doubt-for-all-keys.md) of what it has not got, and goes on fetching.
 Among neighbours who have caught up it waits as before, since readers do not need it there.
 
-In the three minutes after the first, 1,980 lookups of 2,700 failed before, and 223 now (simulated).
+In the three minutes after the first, 1,980 lookups of 2,700 failed before, and 223 with this fix (simulated). Leaving [more of the cap to lookups](x-survivors-uplinks.md) then brought that to 29.
 
 **Test.** `TestMembersWhoAllHaveMuchToCatchUpOnDoNotWaitForEachOther` failed before.
 

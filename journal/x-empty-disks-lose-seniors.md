@@ -16,7 +16,7 @@ Two more ways were found by reading. A holder that served before it had all of a
 - It does not vote while it waits for a holder and has not learned the order, nor while its last poll has named older owners that it lacks. It then polls again after 10 seconds.
 - Keys with more owners than fit a page are polled under a full cap too, in one turn of four.
 
-**Tests.** `TestTheOrderOutlastsMostOfAHomeComingBackOnEmptyDisks` and `TestHoldersWhoStillLackOwnersDoNotVoteOnTheOrder` failed before.
+**Tests.** `TestTheOrderOutlastsMostOfAHomeComingBackOnEmptyDisks` and `TestHoldersWhoStillLackOwnersDoNotVoteOnTheOrder` failed before. The tester's script passed 4 runs of 4.
 
 **Cost.** Three liars can put their own owners first under a key that is born while its whole home is catching up or unsure. No fix is possible for both: the home gets the same records and votes from three that have kept their disks.
 `TestAFewHoldersWhoKeptTheirDisksGiveTheRestTheTrueOrder` and `TestAFewLiarsMisleadAHomeThatCaughtUpWhileAKeyWasBorn` are that one history, and the second is expected to fail. An order that fewer than three holders still know is lost, as before.

@@ -16,10 +16,10 @@ Its strays came at the pace of its sweep. What lay within its own radius came on
 | The same on virtual time, with the holder 15 minutes late. 900 lookups from a minute after it started | Before | After |
 |---|---|---|
 | Not found, or old | 149 | 0 |
-| Timed out or refused | 0 | 48 |
+| Timed out or refused | 0 | about 60 |
 
 **Tests.** `TestAHolderThatComesOnLongAfterTheOthersIsWaitedFor` in `internal/dht`, and `TestEveryHomeLearnsAtOnceThatAHolderHasMuchForIt` and `TestAHandOverIsWaitedForAsLongAsItsRecordsKeepComing` in `replication`, failed before.
-`TestALiarThatSendsFewRecordsUsesUpAMembersDoubt` guards the budget.
+`TestALiarThatSendsFewRecordsUsesUpAMembersDoubt` guards the budget. The tester's script had 22 wrong answers before, and none after, in one run each.
 
 **Cost.** No format changes. A first pass is about 600 bytes for each member, at most once in two minutes. A liar who signs backdated records can make a settled home unsure, which it could not before: for 10 minutes until most
 of the home has been replaced or has restarted, or for as long as it gets five new records a second stored on each. Keys without records then time out, and lookups ask more members. Saved keys are still found.

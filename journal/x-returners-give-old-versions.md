@@ -7,7 +7,7 @@ For over two minutes lookups returned the versions from the evening, and after t
 
 **Cause.** There were two. Members who had kept their disks waited only a minute for what a holder had not named, which was new. And a reader returned whatever an unsure home showed, with a cursor, though that says only that there may be more owners.
 
-**Fix.** A holder that has sent a record which the member lacked is waited for 10 minutes. From 15 s on, a member that is waiting for such a holder says `outgrown` beside `unsure` for the keys that it has copies of.
+**Fix.** A holder that has sent a record which the member lacked is waited for 10 minutes. From 15 s on ([now at once](x-first-to-serve-settle-alone.md)), a member that is waiting for such a holder says `outgrown` beside `unsure` for the keys that it has copies of.
 If most replicas do, the reader asks all four rings beyond the home before it settles, and so the holder itself.
 
 Timing out instead lost on paper. One liar could then keep every key of a home from being read, for 10 minutes after most of it had restarted.
@@ -19,4 +19,4 @@ Timing out instead lost on paper. One liar could then keep every key of a home f
 **What is left.** If the holder is too busy to answer the reader, or is not among the key's 120 closest members, the old version is returned until the new one has been handed over.
 `TestAHomeThatIsStillBeingHandedItsUpdatesByABusyHolderGivesNoOldVersion` is expected to fail.
 No fix is possible that keeps the promise of success. Members cannot tell that holder from a liar who sends them a backdated record and says "busy" to readers, and a reader that timed out would let one such liar hide any saved key.
-At the least cap and 15 lookups a second, the holder turned a reader away for good in about 1 lookup of 2,000 (simulated).
+At the least cap and 25 lookups a second, the holder turned a reader away for good in 1 lookup of 6,000 (simulated).

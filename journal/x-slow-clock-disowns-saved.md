@@ -18,3 +18,5 @@ In seed 1000629 the fast were half of the members who were awake, saved a record
 
 **What is left.** Where a disaster leaves only peers with the same fast clock, one can sign a version that is never saved, return it in its own lookups, and disown it once its clock is right (seed 1000173, on some dice).
 Keeping it would leave the key unusable until its date. An owner that has lost its store or forgotten the key, and whose slow clock most members share, can still drop its mark. These are the open part of [K3](k3-fast-clock.md), and `TestARecordThatFastClocksHaveSavedCanBeFoundOnceTheyAreRight` is expected to fail.
+No fix is possible within the promises. A version's number is its date. To find that record early, peers would have to accept one that is dated hours ahead, which they promise not to: any owner could then outlast `max_lifetime`.
+To replace it, its owner would have to sign a lower number than one that was saved, which every reader that has seen the saved one must refuse.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/identity"
@@ -70,7 +71,8 @@ func (m *homecoming) comeBack() {
 }
 
 // A score counts how lookups of saved keys have ended.
-type score struct{ right, old, denied, failed int }
+// unheard are old versions too, from lookups that asked the holder and got no answer.
+type score struct{ right, old, unheard, denied, failed int }
 
 // read has the returners look up 15 keys a second for a time, and counts each lookup once it ends.
 func (m *homecoming) read(lasts time.Duration) *score {
@@ -80,12 +82,14 @@ func (m *homecoming) read(lasts time.Duration) *score {
 		if dice.IntN(5) < 2 {
 			want = m.library[dice.IntN(updates)]
 		}
-		call := n.Lookup(n.clock(), Query{Key: want.Key()})
+		call := n.Lookup(n.clock(), Query{Key: want.Key(), Explain: true})
 		n.drain()
 		m.after(LookupTime+time.Second, func() {
 			switch r := n.results[call][0]; {
 			case slices.Contains(r.Records, want):
 				s.right++
+			case r.Err == nil && slices.Contains([]lookup.Outcome{lookup.Silent, lookup.Refused}, outcomeOf(m.holder, r)):
+				s.unheard++
 			case r.Err == nil:
 				s.old++
 			case errors.Is(r.Err, ErrNotFound):
@@ -112,7 +116,7 @@ func TestAHolderThatComesOnLongAfterTheOthersIsWaitedFor(t *testing.T) {
 	m.comeBack()
 	m.run(15 * time.Minute)
 	m.holder.startWith(m.returners[0].contact)
-	if s := m.watch(); s.old+s.denied > 0 || 4*s.failed > s.right {
+	if s := m.watch(); s.old+s.unheard+s.denied > 0 || 4*s.failed > s.right {
 		t.Errorf("a minute after it came on, lookups ended so: %+v", s)
 	}
 }
@@ -126,4 +130,33 @@ func TestMembersWhoAllHaveMuchToCatchUpOnDoNotWaitForEachOther(t *testing.T) {
 	if s := m.watch(); s.denied > 0 || 2*s.failed > s.right {
 		t.Errorf("a minute after they came back, lookups ended so: %+v", s)
 	}
+}
+
+func TestTheFirstMembersWhoServeAgainSettleNothingWithoutTheHolder(t *testing.T) {
+	t.Parallel()
+	m := newHomecoming(t, 54, 10_000, 100_000)
+	m.holder.start()
+	m.run(30 * time.Second)
+	m.comeBack()
+	m.run(6 * time.Second) // By then all list the holder.
+	s := m.read(30 * time.Second)
+	if m.run(LookupTime + time.Second); s.old+s.denied > 0 || s.right == 0 {
+		t.Errorf("in the first half minute, lookups ended so: %+v", *s)
+	}
+}
+
+func TestAMemberWhoseListHasLapsedDoesNotServeAloneAtOnce(t *testing.T) {
+	t.Parallel()
+	m := newHomecoming(t, 30, updates, rpc.MinCap)
+	m.holder.start()
+	m.run(30 * time.Second)
+	m.repeat(10*time.Millisecond, func() {
+		for _, n := range m.returners {
+			if n.Peer != nil && n.Role() == Serving && n.roll.Zone.Len() == 1 {
+				t.Fatalf("%v serves its old copies, and lists nobody else", n.contact.Addr)
+			}
+		}
+	})
+	m.comeBack()
+	m.run(3 * time.Second)
 }

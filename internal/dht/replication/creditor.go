@@ -97,13 +97,10 @@ func (c *creditor) awaits(point keyspace.Point) bool {
 	return slices.ContainsFunc(c.debts, func(d *debt) bool { return c.covers(d, point) || c.names(d, point) })
 }
 
-// lags reports whether the peer has been back for a while, and has been given nothing at point since, or still has copies from before, and a holder may have more.
+// lags reports whether a holder may have more at point, and the peer has been given nothing there since it came back, or still has copies from before.
 func (c *creditor) lags(point keyspace.Point) bool {
-	fell, copies := c.catchUp.fell, c.server.At(point)
-	if c.env.Since(fell) < briefDoubt || len(copies) > 0 && !slices.ContainsFunc(copies, func(held storage.Copy) bool { return held.Since < fell.UnixMilli() }) {
-		return false
-	}
-	return slices.ContainsFunc(c.debts, func(d *debt) bool { return d.shown && c.covers(d, point) || c.names(d, point) })
+	copies, fell := c.server.At(point), c.catchUp.fell.UnixMilli()
+	return (len(copies) == 0 || slices.ContainsFunc(copies, func(held storage.Copy) bool { return held.Since < fell })) && c.awaits(point)
 }
 
 // names reports whether a holder has named a version at point that the peer lacks.

@@ -1,0 +1,31 @@
+package lookup
+
+import "github.com/lanternway/lanternway/internal/dht/routing"
+
+// This file is for a home whose members have been away or are new. Whoever has what they missed stands further out, and is asked too.
+
+// lagging reports whether most replicas are still being handed records. The first few who serve may not
+// have heard from the holder yet, so while most of the home is catching up it is enough that none of them is sure.
+func (l *Lookup) lagging() bool {
+	if l.plan.Fetched == nil {
+		return false
+	}
+	home, replicas := l.home(), len(l.Replicas())
+	early := len(l.inHome(func(p *Peer) bool { return !p.Replica && p.Outcome.Answered() && home.Has(p.Contact.Position) })) > replicas
+	if replicas == 0 {
+		return early && len(l.shown) > 0
+	}
+	return 2*len(l.inHome(func(p *Peer) bool { return p.Replica && p.Unsure && (p.outgrown || early) })) > replicas
+}
+
+// holderUnasked reports whether the home is lagging, and those beyond it have yet to be given their time. Earlier rounds may have gone by while it was catching up.
+func (l *Lookup) holderUnasked() bool {
+	return l.lagging() && (l.last.rings < routing.Rings || l.Env.Since(l.last.widened) < l.Endpoint.Gauge.Patience())
+}
+
+// lookForHolder asks for all the rings. These are first requests, which need no budget.
+func (l *Lookup) lookForHolder() {
+	for l.last.rings < routing.Rings && l.lagging() {
+		l.widen()
+	}
+}
