@@ -51,6 +51,15 @@ In the later runs 331, 76 and 90 settled answers lacked a record. Each either ha
 - Virtual time has no processor to run out of, so `lost`, `overdue` and `woken` have no test but the audit.
 - [`promise-1k` on ten cores](overload.md#real-processes) and `make surge` were not run again.
 
+## At the least cap
+
+Soak seeds 1000633, 1000638, 1000642 and 1000669 stormed after members had died or restarted. They pass since lookups [spare members who are long gone](r12-lookups-among-the-dead.md), and members [no longer all wait to catch up](x-all-wait-to-catch-up.md).
+Which fix mended which seed was not traced, and 1000633 passed before either, so a pass may be the dice.
+
+Of 40 fresh seeds with that cap and a kill, none stormed, and none had a forged, stale or rolled-back answer. Ten had `lost`: lookups of some key failed for over a minute. Most have 3,000 to 9,000 records among 30 to 70 members, a fifth of them Sybils, and several accidents in a row.
+In two whose traffic was counted by message, the members who were left were at or near their caps. In 2000156, five minutes after two thirds had restarted on old disks, a fifth of all bytes were their owners confirming their records, a quarter repair, and nearly half lookups that had to ask again.
+[Giving repair less](x-survivors-uplinks.md) raised success in each of the eight that were run again, and seven of those still had `lost`. This stays open. A cheaper way to confirm records after a restart is left to try.
+
 ## Traffic that the earlier fixes added
 
 Both rises are the cost of fixes (simulated, with shortened runs).
