@@ -57,7 +57,7 @@ func (l *Lookup) heedAdvice() (hold bool) {
 	return true
 }
 
-// Advisers returns the listers and members who have said that the point is hot.
+// Advisers returns the listers who have said that the point is hot. Members who have only make up for too few, since they are busy.
 func (l *Lookup) Advisers() (contacts []wire.Contact) {
 	for _, list := range l.lists.all {
 		if list.from != nil && list.Advice.Hot() {
@@ -65,7 +65,7 @@ func (l *Lookup) Advisers() (contacts []wire.Contact) {
 		}
 	}
 	for _, p := range l.members {
-		if p.advice.Hot() && !slices.Contains(contacts, p.Contact) {
+		if p.advice.Hot() && len(contacts) < enoughAdvice && !slices.Contains(contacts, p.Contact) {
 			contacts = append(contacts, p.Contact)
 		}
 	}
