@@ -74,3 +74,9 @@ At eed3192, seed 1 caught 17 of 21. Two no longer compiled, which `make test` do
 - `slow-is-dead` survived once it compiled. With 15% of the honest peers fast nearly every home had one, so its scenario now slows 94%. The budget for retries is a second defence, which it now removes too. That gives 14 stale answers.
 - `no-announcement-check` survived, since 99.7% of lookups now succeed in spite of it. They take up to 8 s, so its scenario now bounds their p99, and that is its symptom.
 - `clocks-vouch-alone` is new, for [the island of fast clocks](x-fast-clocks-form-an-island.md). It gives 8 falsely saved records.
+
+## The two that were made easier
+Both have their old edit and their old symptom again. Neither is equivalent to the real node, and unit tests in `lookup` and `membership` fail on each. It was the scenarios that had become too mild.
+
+- `slow-is-dead` has one edit, and 85% of the honest peers are throttled, as at first. They now read one packet in 2 s, where they read four, and there are twice the lookups. Seeds 1 to 4 give 4 to 8 stale answers, and the real node none.
+- `no-announcement-check` must again take success below 99%. Its scenario `movers` has 1,000 peers, loss, blocked pairs, and half of the honest behind NATs. Seeds 1 to 3 give 98.7, 96.8 and 93.0%.

@@ -180,6 +180,8 @@ No kept seed, no file in `scenarios/` and nothing in `audit/` was changed, and t
 - `slow-is-dead` also takes away the budget for retries, and its scenario throttles 94% of the peers, not 85%. With 94% and only the first edit it is caught on two seeds of three, by 2 stale answers each.
 - `no-announcement-check` is caught by a new bound on the slowest lookups, since 99% of them now succeed in spite of it. The real node is held to both bounds.
 
+Both have since been [put back](mutants.md#the-two-that-were-made-easier), with harder scenarios.
+
 The old forms of these fail too, and I added nothing, because they demand what a fix has changed on purpose:
 
 | Change | Reason |
