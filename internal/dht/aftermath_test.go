@@ -109,3 +109,35 @@ func TestALinkThatIsMadeAfterADisasterStillShowsUpAnIslandOfSybils(t *testing.T)
 		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
 	}
 }
+
+func TestWhatOnlyASlowMemberHoldsIsCopiedFromIt(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{0, 1200 * time.Millisecond, 2500 * time.Millisecond} {
+		w := newWorld(t, 30)
+		owner, closest := w.addBehindNAT(), slices.DeleteFunc(w.closest(content(0)), func(n *node) bool { return n == w.nodes[0] || n == w.nodes[30] })
+		saved, slow := owner.save(provide(0)), closest[0]
+		owner.kill()
+		slow.delay = roundTrip / 2
+		w.run(time.Minute)
+		others := append(closest[1:], w.nodes[0])
+		kill(others)
+		for _, n := range others {
+			n.restartOn(map[Entry]string{})
+		}
+		w.run(time.Minute)
+		if r := others[5].find(content(0)); !slices.Contains(r.Records, saved) {
+			t.Errorf("with a round trip of %v, the lookup gave %d records and error %v", roundTrip, len(r.Records), r.Err)
+		}
+	}
+}
+
+func TestASlowSurvivorAmongLiarsIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(d.doomed)
+	d.reader.findOften(time.Minute)
+	d.survivor.delay = 1400 * time.Millisecond
+	for range 5 {
+		d.reader.expect(content(0), d.saved)
+	}
+}

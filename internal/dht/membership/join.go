@@ -107,10 +107,10 @@ func (j *Joiner) Visited(c wire.Contact) {
 	}
 }
 
-// Compared takes a peer that has treated us as its neighbour. If we are a founder and do not list it, it may list us from an earlier
-// life. Our first callers may all have been newcomers, or the other founders may have lost their disks too, and known no more than we did.
+// Compared takes a peer that has treated us as its neighbour. If we are new and do not list it, it may list us from an earlier
+// life, and be the last holder of much. Those whom we joined through may have lost their disks too, and known no more than we did.
 func (j *Joiner) Compared(c wire.Contact) {
-	if j.newFounder() && j.joined && j.env.Rules.Allows(c.Addr) {
+	if (j.newFounder() || j.book.young()) && j.joined && j.env.Rules.Allows(c.Addr) {
 		j.callBack(c)
 	}
 }
