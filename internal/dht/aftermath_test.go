@@ -141,3 +141,15 @@ func TestASlowSurvivorAmongLiarsIsWaitedFor(t *testing.T) {
 		d.reader.expect(content(0), d.saved)
 	}
 }
+
+func TestOneLiarCannotHaveARecordCalledMissingWhileItsHomeCatchesUp(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	d.rewrite([]*node{d.survivor}, withhold)
+	for _, n := range slices.Concat(d.doomed, d.sybils) {
+		d.repeat(50*time.Millisecond, n.repairer.FallBehind)
+	}
+	if r := d.reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+}
