@@ -10,11 +10,12 @@
 - A reader that had only liars' answers passed a member over after five tries, which took under 2 s.
 - Members who had all lost their disks did not list the survivor, and only a founder called back an unlisted neighbour. The survivor finds out that it is not listed only every five minutes.
 
-**Fix.** Repair, and a comparison of lists with a peer that has called, wait at least 3 s, after which any request counts as missed. So does a reader without a quorum, for a member that has missed nothing yet.
+**Fix.** A request stays open for 3 s even if its caller has given up, and a peer that answers late is remembered. Repair waits 3 s for such a one, as does a comparison of lists with a peer that has called. To give every neighbour that long was tried first, and made the keys of the dead be taken over too slowly.
+A reader without a quorum also waits 3 s for a member that has missed nothing yet.
 In its first 10 minutes any member calls back an unlisted peer that compares with it.
 
-**Tests.** `TestWhatOnlyASlowMemberHoldsIsCopiedFromIt` and `TestASlowSurvivorAmongLiarsIsWaitedFor` in `internal/dht`.
+**Tests.** `TestWhatOnlyASlowMemberHoldsIsCopiedFromIt`, `TestMembersWhoHaveLostTheirListsCallBackTheSurvivor` and `TestASlowSurvivorAmongLiarsIsWaitedFor` in `internal/dht`.
 
-**Cost.** Where no quorum of its neighbours has caught up and some are dead, a member takes up to 9 s over a round of catching up, and not 3. After a disaster a liar can make a lookup take 3 s by answering other requests and not that.
+**Cost.** A neighbour that has once been late can hold a session for 3 s at each step, and not 0.9. After a disaster a liar can make a lookup take 3 s by answering other requests and not that.
 
-**What is left.** A member whose round trip is over 3 s counts as gone, unless most are that slow.
+**What is left.** A member whose round trip is over 3 s counts as gone, unless most are that slow. A slow member skips most turns of its upkeep, so if all the others have lost their lists too, it can be over a minute before one of them hears of it. That was seen on virtual time.

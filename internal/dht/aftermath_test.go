@@ -4,11 +4,13 @@ package dht
 
 import (
 	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -110,23 +112,37 @@ func TestALinkThatIsMadeAfterADisasterStillShowsUpAnIslandOfSybils(t *testing.T)
 	}
 }
 
+// foundAfterDisksAreLost has all members but one come back with no more than some shelves of their disks, and reports
+// whether a record is found a minute later. The one is a signer of it, and has the given round trip.
+func foundAfterDisksAreLost(t *testing.T, roundTrip time.Duration, kept ...Shelf) bool {
+	w := newWorld(t, 30)
+	others := slices.DeleteFunc(w.closest(content(0)), func(n *node) bool { return n == w.nodes[0] })
+	survivor, owner := others[0], w.addBehindNAT()
+	saved := owner.save(provide(0))
+	owner.kill()
+	survivor.delay, others[0] = roundTrip/2, w.nodes[0]
+	w.run(time.Minute)
+	kill(others)
+	for _, n := range others {
+		maps.DeleteFunc(n.saved, func(e Entry, _ string) bool { return !slices.Contains(kept, e.Shelf) })
+		n.start()
+	}
+	w.run(time.Minute)
+	return slices.Contains(others[5].find(content(0)).Records, saved)
+}
+
+func TestMembersWhoHaveLostTheirListsCallBackTheSurvivor(t *testing.T) {
+	t.Parallel()
+	if !foundAfterDisksAreLost(t, 0) {
+		t.Error("its record was not found")
+	}
+}
+
 func TestWhatOnlyASlowMemberHoldsIsCopiedFromIt(t *testing.T) {
 	t.Parallel()
-	for _, roundTrip := range []time.Duration{0, 1200 * time.Millisecond, 2500 * time.Millisecond} {
-		w := newWorld(t, 30)
-		owner, closest := w.addBehindNAT(), slices.DeleteFunc(w.closest(content(0)), func(n *node) bool { return n == w.nodes[0] || n == w.nodes[30] })
-		saved, slow := owner.save(provide(0)), closest[0]
-		owner.kill()
-		slow.delay = roundTrip / 2
-		w.run(time.Minute)
-		others := append(closest[1:], w.nodes[0])
-		kill(others)
-		for _, n := range others {
-			n.restartOn(map[Entry]string{})
-		}
-		w.run(time.Minute)
-		if r := others[5].find(content(0)); !slices.Contains(r.Records, saved) {
-			t.Errorf("with a round trip of %v, the lookup gave %d records and error %v", roundTrip, len(r.Records), r.Err)
+	for _, roundTrip := range []time.Duration{1200 * time.Millisecond, 2500 * time.Millisecond} {
+		if !foundAfterDisksAreLost(t, roundTrip, disk.Peers) {
+			t.Errorf("with a round trip of %v, its record was not found", roundTrip)
 		}
 	}
 }

@@ -162,7 +162,7 @@ func (c *creditor) takeStrays(d *debt, span wire.Span, reply *wire.Compared) (ag
 // call asks a member whether it has strays for us in a span, or with naming which, and for one fingerprint of what it shares with us there.
 func (r *Repairer) call(member wire.Contact, span wire.Span, naming bool, heard func(*wire.Packet)) {
 	compare := &wire.Compare{Scope: wire.Scope{Radius: r.radius, Salt: r.catchUp.salt, Span: span}, Parts: 1, Calling: true, Naming: naming}
-	r.ep.Call(&r.job, member, compare, r.wait(), heard)
+	r.ep.Call(&r.job, member, compare, r.wait(member), heard)
 }
 
 // shares reports whether the reply to a call shows any copy that lies within both radii.

@@ -45,7 +45,7 @@ func (r *Repairer) newSession(with wire.Contact, tier uint8, patient bool) *Sess
 func (r *Repairer) drive(with wire.Contact, s *Session, done func(Outcome)) {
 	for request := s.Next(r.env.Now()); request != nil; request = s.Next(r.env.Now()) {
 		clock := r.env.Now()
-		r.ep.Call(&r.job, with, request, r.wait(), func(reply *wire.Packet) {
+		r.ep.Call(&r.job, with, request, r.wait(with), func(reply *wire.Packet) {
 			compare, comparing := request.(*wire.Compare)
 			if compared, ok := rpc.BodyOf[*wire.Compared](reply); ok && comparing {
 				s.Compared(clock, compare, compared)

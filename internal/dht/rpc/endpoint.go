@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -48,6 +49,7 @@ type Endpoint struct {
 	uplink *Uplink
 	passes passes
 	unread unread
+	late   recent.Map[keyspace.Point, struct{}]
 	// Every request is charged to gate. Those with a pass are to proven too, and either may admit them.
 	gate, proven Gate
 	// pending are the requests that are out, and mostPending is how many that map has grown to hold.
@@ -77,7 +79,7 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 		env: e, codec: wire.NewCodec(e.Network, e.Keys), out: out,
 		gate: NewGate(e.Rules.SubnetLimit > 0), proven: NewGate(e.Rules.SubnetLimit > 0), uplink: NewUplink(uploadCap), passes: newPasses(),
 		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {}, pending: map[uint64]*request{},
-		Liar: func(keyspace.Point) bool { return false },
+		Liar: func(keyspace.Point) bool { return false }, late: recent.New[keyspace.Point, struct{}](latePeers),
 	}
 	ep.scheduler.timer.Fire = ep.release
 	ep.Window.start(ep)
