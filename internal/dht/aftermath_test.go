@@ -114,8 +114,8 @@ func TestALinkThatIsMadeAfterADisasterStillShowsUpAnIslandOfSybils(t *testing.T)
 
 // foundAfterDisksAreLost has all members but one come back with no more than some shelves of their disks, and reports
 // whether a record is found a minute later. The one is a signer of it, and has the given round trip.
-func foundAfterDisksAreLost(t *testing.T, roundTrip time.Duration, kept ...Shelf) bool {
-	w := newWorld(t, 30)
+func foundAfterDisksAreLost(t *testing.T, members int, roundTrip time.Duration, kept ...Shelf) bool {
+	w := newWorld(t, members)
 	others := slices.DeleteFunc(w.closest(content(0)), func(n *node) bool { return n == w.nodes[0] })
 	survivor, owner := others[0], w.addBehindNAT()
 	saved := owner.save(provide(0))
@@ -133,15 +133,18 @@ func foundAfterDisksAreLost(t *testing.T, roundTrip time.Duration, kept ...Shelf
 
 func TestMembersWhoHaveLostTheirListsCallBackTheSurvivor(t *testing.T) {
 	t.Parallel()
-	if !foundAfterDisksAreLost(t, 0) {
-		t.Error("its record was not found")
+	// In one network the survivor may happen to check that it is listed.
+	for members := 30; members < 34; members++ {
+		if !foundAfterDisksAreLost(t, members, 0) {
+			t.Errorf("among %d, its record was not found", members)
+		}
 	}
 }
 
 func TestWhatOnlyASlowMemberHoldsIsCopiedFromIt(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{1200 * time.Millisecond, 2500 * time.Millisecond} {
-		if !foundAfterDisksAreLost(t, roundTrip, disk.Peers) {
+		if !foundAfterDisksAreLost(t, 30, roundTrip, disk.Peers) {
 			t.Errorf("with a round trip of %v, its record was not found", roundTrip)
 		}
 	}
