@@ -36,3 +36,19 @@ Each is one of a pair of histories that look the same to the reader, but for 115
 
 **65350** failed on one roll in four at 525acf1. The reader was blocked from the only signer left, 40% of all packets were lost, and the two relays that it tried brought nothing. It then went by an older copy from far outside the home.
 That is the blocked reader above, though more relays might have reached the signer. That was not tried.
+
+## What still fails by chance
+
+Since then newcomers [get their lists sooner](k9-newcomers-after-a-disaster.md), [links count the silent](r7-link-after-a-disaster.md), and [the dead cost little](r12-lookups-among-the-dead.md). Seeds 74, 166, 783, 11257 and 12042 then passed 20 of 20 runs on other dice of the nodes.
+In 400 the lab now starts a client to ask again when a single peer is left, and it passed 6 of 6. The last member's own lookups still [time out](r6-cut-off-member.md).
+
+Later changes rolled the dice again, and these failures were traced. The lab draws the survivor, a newcomer's contacts and who asks again from one stream, so any change to the core can bring up such a history.
+
+| Seed | What happened | Why no fix is possible |
+|---|---|---|
+| 12042 | Nearly all who were left to ask were newcomers under 25 s old | The pair above: they cannot yet tell the dead from the slow |
+| 783, 11257 | A newcomer reached only Sybils, and most follow-ups fell to it. It timed out, where in 783 it used to give old versions | No packet from an honest peer reaches it |
+| 166 | The only survivor's address changed. Clients behind NATs were told "not found" by the Sybils | Nothing can tell them the new address, and they hear what [a blocked reader](#r12-and-k9-what-the-soak-still-finds-after-a-disaster) does |
+
+**Fresh seeds,** simulated, on code just before it landed. Of 429 from 82000 with up to 70 peers, none failed, and 99.6% of lookups in calm times succeeded. Of 97 from 1001000 with up to 60 peers and the faults of homes, 7 had `lost`.
+One was [a false "not found"](r6-home-catches-up-beside-a-liar.md). In 1001012 one honest member was left among six Sybils, who kept its cap full by answering its relayed requests. The other five have the least upload cap, and their lookups timed out or were refused as busy. Those five were not traced further.
