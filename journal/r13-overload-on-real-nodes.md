@@ -44,11 +44,11 @@ In the later runs 331, 76 and 90 settled answers lacked a record. Each either ha
 
 - **`lost`,** in some runs. Lookups of some keys are refused or time out for a minute on end. The play starves a home and then holds all nodes to one core, for 65 s together. None of those lookups gave a wrong answer.
 - **`overdue`.** Time-outs came up to 2.5 s late while the whole machine was starved. No cause was found in the node.
-- **`woken`.** A node that has just started, and is asked for 10 lookups a second, refuses about one in twelve as busy. Probably its window is still small, and its lookups are dear. Two tries did not bring that about on virtual time.
+- **`woken`.** A node that had just started [turned calls away](x-woken-node-is-busy.md), which is fixed. One that wakes after an exodus still has some slow lookups.
 - **After an exodus** silence counts as death only after 25 s. `TestLookupsDoNotTimeOutAfterAnExodusThatLeavesHolders` is expected to fail: 20 of 24 members leave, and lookups time out for 30 s although the other four have the record.
   A reader sees the same when those four are Sybils and the rest are slow, as in `TestWhileHonestPeersAreSlowALookupIsRightOrTimesOut`, so no fix is known.
 - **Until the dead lapse,** a publish to a home that is mostly dead asks again for 22 s, and costs some 80 kB. [Those of the next minute](r13-publishing-after-an-exodus.md) no longer do.
-- Virtual time has no processor to run out of, so `lost`, `overdue` and `woken` have no test but the audit.
+- Virtual time has no processor to run out of, so `lost` and `overdue` have no test but the audit.
 - [`promise-1k` on ten cores](overload.md#real-processes) and `make surge` were not run again.
 
 ## At the least cap

@@ -43,3 +43,40 @@ func TestASurvivorThatIsAskedForTooMuchStillAnswersWhatItsCapAllows(t *testing.T
 		t.Errorf("it answered %d lookups in two minutes, and %d when it was asked for eight times as many", most, overloaded)
 	}
 }
+
+// Its window begins with room for one lookup, and takes a few round trips to find out that the link has room for many.
+func TestANodeThatHasJustStartedTurnsAwayNoLookupThatItHasTimeFor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 60)
+	for i := range 10 {
+		w.nodes[i].save(provide(i))
+	}
+	sleepers := w.nodes[50:]
+	for _, n := range sleepers {
+		n.stop()
+	}
+	for i, n := range w.nodes {
+		n.delay = time.Duration(10+i%8*10) * time.Millisecond
+	}
+	w.run(2 * time.Minute)
+	failed := 0
+	for _, n := range sleepers {
+		n.start()
+		var calls []Call
+		// The calls come at 13 a second, and the first second's all at once.
+		for i := range 50 {
+			if calls = append(calls, n.Lookup(n.clock(), Query{Key: content(i % 10)})); i >= 13 {
+				n.drain()
+				w.run(time.Second / 13)
+			}
+		}
+		for _, c := range calls {
+			if n.await(c).Err != nil {
+				failed++
+			}
+		}
+	}
+	if failed > 0 {
+		t.Errorf("%d of %d lookups failed", failed, 50*len(sleepers))
+	}
+}

@@ -52,6 +52,10 @@ func (ep *Endpoint) Delay(purpose wire.Purpose) time.Duration {
 		if w.Over {
 			continue
 		}
+		// Behind a window that is still doubling, the queue will move far more quickly than it has.
+		if ep.Window.doubling() && ep.env.Since(s.capped) >= lingers {
+			return ep.env.Since(w.since) + ep.Backlog()
+		}
 		// A burst that has only just come says nothing yet.
 		if ahead++; each == 0 && ep.env.Since(w.since) > minPatience {
 			each = ep.env.Since(w.since) / time.Duration(s.begun-w.after+1)

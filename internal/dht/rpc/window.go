@@ -53,11 +53,14 @@ type Window struct {
 	// cut is when the limit was last found too high, and cause why. lowered is when it was not at its least already.
 	cut, lowered time.Time
 	cause        Overload
+	// grew is when it was last raised, or set up.
+	grew time.Time
 }
 
 // start sets up a window that knows nothing of the link yet. It begins with a suspicion, so that its first burst is measured.
 func (w *Window) start(ep *Endpoint) {
 	w.ep, w.limit, w.lead, w.timer.Fire = ep, firstWindow, 1, w.measure
+	w.grew = ep.env.Now()
 }
 
 // Limit returns how many bytes may be in flight.
@@ -146,6 +149,10 @@ func (w *Window) measure() {
 	if w.wait(); !w.busy() {
 		return
 	}
+	// A peer that has just started has nobody to echo, and must not wait for its first poll to fall due.
+	if w.ep.Gauge.ResponseRate() >= Plenty && w.panel == [Samples]keyspace.Point{} {
+		w.ep.Resample()
+	}
 	w.echoed, w.unmeasured = w.ep.env.Now(), 0
 	n := 1
 	if w.lead > 0 && w.limit > minWindow {
@@ -206,8 +213,11 @@ func (w *Window) grow(delay time.Duration) {
 	if !w.cut.IsZero() {
 		gain /= 4
 	}
-	w.limit = min(w.limit+int(float64(w.limit)*gain), maxWindow)
+	w.limit, w.grew = min(w.limit+int(float64(w.limit)*gain), maxWindow), w.ep.env.Now()
 }
+
+// doubling reports whether the window is on its way up, and has yet to find the link's limit.
+func (w *Window) doubling() bool { return w.cut.IsZero() && w.ep.env.Since(w.grew) < maxPatience }
 
 // shrink halves the limit, or lowers it to what was in flight if that is less.
 func (w *Window) shrink(used int) {
