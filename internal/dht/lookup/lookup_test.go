@@ -297,6 +297,24 @@ func TestAQuorumFromAroundASilentHomeDoesNotSayThatItHasNothing(t *testing.T) {
 	}
 }
 
+// Relays are drawn at random, so both may be liars, or blocked from the survivor too.
+func TestTheSurvivorOfASilentHomeIsAskedThroughOtherRelaysIfTheFirstFail(t *testing.T) {
+	s := newScene()
+	serve(s.members[6:], rpctest.Silent)
+	survivor := s.members[0]
+	survivor.Admits = func(from netip.AddrPort) bool { return from != s.us.Addr }
+	honest, dropped := survivor.Serve, 0
+	survivor.Serve = func(q *rpc.Inquiry) {
+		if dropped++; dropped > Relays {
+			honest(q)
+		}
+	}
+	relayThrough(slices.Concat(s.listers, s.spares), s.members)
+	if r := s.look(); !r.settled || r.fetched == 0 || r.took > 5*time.Second {
+		t.Errorf("after %v settled is %t, and %d answers were fetched", r.took, r.settled, r.fetched)
+	}
+}
+
 func TestARelayGoesOnlyToMembersAndOneSourceCannotUseItUp(t *testing.T) {
 	s := newScene()
 	relay, gone, there := s.listers[0], s.members[0], s.members[1]
