@@ -18,4 +18,5 @@ A withdrawal whose holders have forgotten it, because all before it has expired,
 
 **A copy that is made in the middle of a call** for once, after it has signed, still has the earlier offer, and renews that when it is restored. A run under load on real processes showed it. No fix is possible: the disk and the holders are
 the same as if the disk had failed at that moment. The caller would then have been told that the call failed, and the earlier offer must stand. `TestAnOfferStaysRenewedIfTheDiskFailsUnderTheCallThatWasToReplaceIt` and
-`TestABackupThatIsMadeDuringACallDoesNotUndoIt` are that pair, and the second is expected to fail. A node that is stopped for its backup, as the guide says, has no call in progress.
+`TestABackupThatIsMadeDuringACallDoesNotUndoIt` are that pair, and the second is expected to fail. Writing the call down with its version, and letting the holders decide after a restart, would only move the pair: the call that has failed with a few copies out
+would then end the earlier offer. A node that is stopped for its backup, as the guide says, has no call in progress.
