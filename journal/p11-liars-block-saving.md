@@ -28,6 +28,8 @@ Going by distance alone was tried on paper: the eighth honest signer stands beyo
 
 **Still open.** A silent crowd of over 1,024, or outside the publisher's zone, is not asked in full: that takes more than a publish's minute at the default cap, or lists that no request gives.
 `TestASilentCrowdThatIsTooLargeToAskDoesNotStopAPublish` is expected to fail.
+Lifting the limit was tried. It saves a record among 2,400 silent IDs and not among 4,000, in a minute at the full cap, so an attacker with 10,000 would only gain by it, and the limit stays.
+Nothing short of asking each will do: any 13 that were not asked may be reachable. Three Pings to each of 10,000 are more than the least cap carries in a minute.
 
 **No fix is possible for a crowd that answers and refuses.** Its members are reachable, and honest ones with full disks say the same. With 13 of those closer than the signers, "saved" would be false.
 `TestARecordIsNotCalledSavedIfACrowdWithHonestMembersInItRefuses` and `TestACrowdThatWillNotSignDoesNotStopAPublish` are that one history, and the second is expected to fail. The record goes to the salted homes all the same.

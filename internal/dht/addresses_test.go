@@ -390,3 +390,21 @@ func TestACommunityThatMostlyLivesInOneHomeNeedsNobodyOutside(t *testing.T) {
 		t.Errorf("it has been unheard for %v", unheard)
 	}
 }
+
+func TestMembersWhoseRoutersFilterIPv6AreNotTakenForGone(t *testing.T) {
+	t.Parallel()
+	const members = 8
+	w := newPublicWorld(t, members, func(i int, n *node) {
+		n.also, n.lets = publicV6(i), func(from netip.AddrPort) bool { return from.Addr().Is4() }
+	})
+	user := w.add()
+	user.contact.Addr, user.also, user.sentTo = publicV4(20), publicV6(20), map[netip.AddrPort]bool{}
+	user.lets = func(from netip.AddrPort) bool { return user.sentTo[from] }
+	user.start()
+	w.run(time.Minute)
+	for range 100 {
+		if w.run(time.Second); user.table.AnsweringSize() < members {
+			t.Fatalf("it counts %d of the members, who all answer in IPv4", user.table.AnsweringSize())
+		}
+	}
+}
