@@ -52,3 +52,23 @@ func TestMembersWhoWereWaitedOutAreWaitedForAgainOnceOneIsBack(t *testing.T) {
 		t.Errorf("the call ended with %v, or passed over the slow", r.Err)
 	}
 }
+
+// Such an owner counts as strained for good.
+func TestAnOwnerOnASlowLineKeepsItsLibraryLive(t *testing.T) {
+	t.Parallel()
+	const keys = 500
+	w := newWorld(t, 26)
+	owner := w.addBehindNAT()
+	var intents []Intent
+	for i := range keys {
+		intents = append(intents, Intent{Key: content(i), Lifetime: 10 * time.Minute, Renew: true})
+	}
+	owner.handOver(intents...)
+	w.run(time.Minute)
+	owner.delay = 600 * time.Millisecond
+	for range 120 {
+		if w.run(10 * time.Second); owner.publisher.Totals().Lapsed > 0 {
+			t.Fatalf("%d of %d records have expired", owner.publisher.Totals().Lapsed, keys)
+		}
+	}
+}
