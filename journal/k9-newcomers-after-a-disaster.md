@@ -14,3 +14,6 @@ It is not raised while the peer is strained, or while nobody answers its polls.
 **Cost.** A newcomer among the dead sends up to 8 times as many requests at once, within the same limit of 25 a second. On an ordinary day, a slice whose partner was silent is fetched from two.
 
 **What is left** is the 25 s, which [cannot be shortened](r12-no-path.md).
+
+**Also open:** a client none of whose last 32 polls was answered joins again, and each time distrusts its list, since it is not in it. Its lookups time out until the list is whole again. With 2 of 40 members in reach, that was seen in about one run of ten.
+`TestAClientWhosePollsAllMissKeepsItsList` is expected to fail. A fix is left to try: to join again only if nothing else has been answered either, or to keep the list if the peer that was joined through is in it.

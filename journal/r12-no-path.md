@@ -52,3 +52,6 @@ Later changes rolled the dice again, and these failures were traced. The lab dra
 
 **Fresh seeds,** simulated, on code just before it landed. Of 429 from 82000 with up to 70 peers, none failed, and 99.6% of lookups in calm times succeeded. Of 97 from 1001000 with up to 60 peers and the faults of homes, 7 had `lost`.
 One was [a false "not found"](r6-home-catches-up-beside-a-liar.md). In 1001012 one honest member was left among six Sybils, who kept its cap full by answering its relayed requests. The other five have the least upload cap, and their lookups timed out or were refused as busy. Those five were not traced further.
+
+At a49ee8a, none of 168 seeds from 85000 with up to 100 peers failed. Of 76 from 1002000 with up to 60, 5 did. 1002010 is a reader without a path, who was given old versions. 1002110 has [a fast clock that many share](x-fast-clocks-form-an-island.md), and fails alike at 8f6b9cd.
+In 1002046, 1002127 and 1002132, lookups timed out or were refused as busy, and those were not traced.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -171,4 +172,19 @@ func TestOneLiarCannotHaveARecordCalledMissingWhileItsHomeCatchesUp(t *testing.T
 	if r := d.reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
 		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
 	}
+}
+
+// With so few members left, chance can have 32 polls in a row miss them all. Here the survivor lets them go unanswered.
+func TestAClientWhosePollsAllMissKeepsItsList(t *testing.T) {
+	t.Parallel()
+	d := newDesert(t)
+	kill(slices.Concat(d.doomed, d.sybils))
+	d.intercept([]*node{d.survivor}, func(x *exchange) {
+		if _, poll := x.request.(*wire.Ping); poll {
+			x.wait = time.Hour
+		}
+	})
+	d.reader.findOften(time.Minute)
+	timedOut := slices.ContainsFunc(d.reader.findOften(2*time.Minute), func(r Result) bool { return errors.Is(r.Err, ErrTimedOut) })
+	knownbug.Shows(t, "K9", timedOut, "it joined again and distrusted its list, and lookups timed out meanwhile")
 }
