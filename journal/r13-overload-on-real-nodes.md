@@ -17,7 +17,7 @@
 | A collapse at the upload cap | Background work ranked above the answers to others' lookups | [It gets what lookups leave](x-survivors-uplinks.md) | There |
 | A collapse after many restarts | While a home caught up, every lookup asked 20 more listers in each round. At the least cap that took two fifths of all uplinks, and the members needed minutes to catch up | No more listers are asked if the home is answering | `TestNoMoreListersAreAskedWhileTheHomeIsCatchingUp` |
 
-`stale` did not show in the runs that were made to trace it. Its cause was read from three short pages of such readers, in the same seconds of the same play, and the test then gave old versions. `interface` did not show again, and is not traced.
+`stale` did not show in the runs that were made to trace it. Its cause was read from three short pages of such readers, in the same seconds of the same play, and the test then gave old versions. `interface` has [a page of its own](r13-publishes-past-their-deadline.md).
 
 Soak seed 1000044 restarts most of 43 members twice, at the least cap. With the first of the last two fixes it had 165 `lost`, and with both 1.
 

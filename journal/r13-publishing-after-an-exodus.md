@@ -10,7 +10,7 @@
 | A strained owner renewed one record at a time, and each took 25 s | That does not hold [where it could let a record expire](x-slow-line-lets-library-expire.md) | `TestAStrainedOwnerRenewsBriefRecordsInTimeAfterAnExodus` |
 | While most members are silent, each recent version is offered three more times as a precaution. That ranked with renewals, ahead of new keys and of versions that were not confirmed at all | It comes after all else. A repeat for holders who seem to be lost keeps its rank | `TestARestartedOwnerConfirmsALibraryThoughHalfOfTheMembersHaveLeft` |
 
-All three failed before. In the last, the keys of homes that had mostly left went from 0.2 to 1.2 a second, at the default cap. `TestMembersWhoWereWaitedOutAreWaitedForAgainOnceOneIsBack` guards the other side.
+All three failed before, and `storms` has since saved 99.96% with that seed. In the last, the keys of homes that had mostly left went from 0.2 to 1.2 a second, at the default cap. `TestMembersWhoWereWaitedOutAreWaitedForAgainOnceOneIsBack` guards the other side.
 
 **Why a minute.** A member that starts again counts among the closest only after it has served for that long.
 
