@@ -87,7 +87,7 @@ func (a *attempt) start(done func(Outcome)) {
 	}
 	a.p.reconsider(a.own)
 	a.done, a.deadline.Fire = done, func() { a.fail(a.p.TimedOut()) }
-	a.p.env.Reset(&a.deadline, max(Deadline-a.job.Waited, 0))
+	a.p.env.Reset(&a.deadline, Deadline)
 	a.try()
 }
 
@@ -257,9 +257,6 @@ func (a *attempt) sign() {
 	if err := cmp.Or(err, p.Journal.Err()); err != nil {
 		a.fail(err)
 		return
-	}
-	if !a.background() || !a.renews() || o.owed || o.call < a.said {
-		o.replaced = o.ends
 	}
 	a.record, a.signed, o.replaces = r, true, a.Withdraw || max(o.keep, forgotten.UnixMilli()) > e.Now().UnixMilli()
 	o.record, o.newest, o.keep, o.signed, o.call = r, r, r.Keep().UnixMilli(), e.Now(), a.call
