@@ -27,9 +27,12 @@ A tester then showed that an offer after a withdrawal was not watched, nor a sho
 
 **Cost.** About 60 B/s for a peer that has updated or renewed anything. Liars who are three fifths of a key's signers can have it offered once a minute.
 
-**Still open.** Among many homes one is asked about only now and then: the latest update's every 20 s, and each of 31 others about every 10 minutes. An update from before those 32 waits for its renewal, unless it is near one of them.
-To ask every home twice a minute would cost an owner of a library 20 B/s for each, for good, and a holder cannot tell that its disk is an old one. `TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt` in `publish` is expected to fail.
-A fix for up to 32 homes is left to land: asking about every update of a caller's every 40 s. That test passes with it.
+**Among many homes** one was asked about only now and then: each of 31 earlier updates about every 10 minutes, and renewals pushed them out. Now every update that a caller has made is asked about every 40 s, for as long as the
+version that it replaced could be live. Of over 32, the owner drops renewals first, and then those with a later neighbour. Each home can have all else offered again once an hour, and not only one of them.
+`TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt` in `publish` failed before. It costs about 8 B/s for each such update and 250 B/s at most, by arithmetic, and a field on disk that earlier releases ignore.
+
+**Still open.** An owner with updates in more than about 32 homes watches only the latest. No complete fix is possible. A home on old disks is in the state of one that was only switched off, so nobody but the owner knows that anything is
+missing, and it must ask each home every minute. Among 2 million members, a library of 100,000 updates would take several times the default upload cap. `TestAnOwnerOfUpdatesInVeryManyHomesNoticesThatOneHasLostItsUpdate` in `publish` is expected to fail.
 
 An owner on an empty disk did not know that its first offer replaced anything, and so did not watch it. It now watches every offer that it signs within the longest lifetime of a start, unless it has just been minted.
 `TestAnOwnerOnAnEmptyDiskChecksOnAnOfferThatEndsAForgottenOne` failed before.

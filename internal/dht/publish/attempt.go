@@ -258,6 +258,9 @@ func (a *attempt) sign() {
 		a.fail(err)
 		return
 	}
+	if !a.background() || !a.renews() || o.owed || o.call < a.said {
+		o.replaced = o.ends
+	}
 	a.record, a.signed, o.replaces = r, true, a.Withdraw || max(o.keep, forgotten.UnixMilli()) > e.Now().UnixMilli()
 	o.record, o.newest, o.keep, o.signed, o.call = r, r, r.Keep().UnixMilli(), e.Now(), a.call
 	o.reach, o.unsure, o.ends = nowhere, false, max(o.ends, r.Expires().UnixMilli())

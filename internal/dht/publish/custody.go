@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// maxWatched is how many of its latest updates an owner remembers the signers of.
+	// maxWatched is how many updates an owner remembers the signers of.
 	maxWatched = 32
 	// patrolGap is the time between two checks that nothing has prompted. Signers who restart on old disks are never silent.
 	patrolGap = 10 * time.Second
+	// An update that a caller has made is checked on within changeGap and a patrolGap, which leaves time to offer it within a minute.
+	changeGap = 30 * time.Second
 	// Signers who come and go on purpose can cause one offer in rescueGap, after one for each of those updates.
 	// Those who deny having a version can have all that is near it offered again, once in sweepGap.
 	rescueGap, sweepGap = time.Minute, time.Hour
@@ -32,14 +34,18 @@ type custody struct {
 	watched []*watched
 	patrol  timer.Timer
 	rescues timer.Bucket
-	swept   time.Time
+	// swept are the homes that have been offered everything in the last sweepGap.
+	swept []survey
 }
 
 type watched struct {
-	own     *own
-	signers []signer
-	rescued time.Time
+	own              *own
+	signers          []signer
+	checked, rescued time.Time
 }
+
+// pressing reports whether readers could get a version that a caller has replaced.
+func (w *watched) pressing(now time.Time) bool { return now.UnixMilli() < w.own.replaced }
 
 type signer struct {
 	wire.Contact
@@ -49,7 +55,7 @@ type signer struct {
 
 // watch takes an offer that has succeeded.
 func (p *Publisher) watch(o *own, done *offer) {
-	c, w := &p.custody, &watched{own: o}
+	c, w := &p.custody, &watched{own: o, checked: p.env.Now()}
 	c.watched = slices.DeleteFunc(c.watched, func(other *watched) bool { return other.own == o })
 	for _, replica := range done.lookup.Replicas() {
 		if replica.Contact.Key != p.env.Self.Key {
@@ -59,10 +65,33 @@ func (p *Publisher) watch(o *own, done *offer) {
 	if done.kind == first && !o.replaces || len(w.signers) == 0 {
 		return
 	}
-	if c.watched = append(c.watched[max(len(c.watched)-maxWatched+1, 0):], w); !c.patrol.Running() {
+	if c.watched = append(c.watched, w); len(c.watched) > maxWatched {
+		i := p.leastMissed()
+		c.watched = slices.Delete(c.watched, i, i+1)
+	}
+	if !c.patrol.Running() {
 		c.patrol.Fire = p.patrol
 		p.env.Reset(&c.patrol, p.env.Jitter(patrolGap))
 	}
+}
+
+// leastMissed returns which update to stop watching: the oldest that is not pressing, or else
+// one that has a later neighbour. A backup that lacks it lacks that too, and all around it is then offered again.
+func (p *Publisher) leastMissed() int {
+	all, now := p.custody.watched, p.env.Now()
+	if i := slices.IndexFunc(all[:len(all)-1], func(w *watched) bool { return !w.pressing(now) }); i >= 0 {
+		return i
+	}
+	for i, w := range all {
+		if slices.ContainsFunc(all[i+1:], func(later *watched) bool { return later.pressing(now) && p.sharesHome(later.own.point, w.own.point) }) {
+			return i
+		}
+	}
+	return 0
+}
+
+func (p *Publisher) sharesHome(a, b keyspace.Point) bool {
+	return a.To(b) <= keyspace.Radius(membership.HomeSize/2, p.Finder.Directory.Size())
 }
 
 // FellSilent takes a member that has missed a request.
@@ -72,7 +101,8 @@ func (p *Publisher) FellSilent(position keyspace.Point) {
 	})
 }
 
-// patrol checks on one update. Half of the time that is the latest, which is the likeliest to be missing from a backup.
+// patrol checks on the pressing updates whose turn it is, and on one at random. Half of the
+// time that is the latest, which is the likeliest to be missing from a backup.
 func (p *Publisher) patrol() {
 	c := &p.custody
 	if p.prune(); len(c.watched) == 0 {
@@ -80,8 +110,14 @@ func (p *Publisher) patrol() {
 	}
 	p.env.Reset(&c.patrol, p.env.Jitter(patrolGap))
 	chosen := c.watched[min(p.env.Rand.IntN(2*len(c.watched)), len(c.watched)-1)]
-	for _, q := range env.Draw(p.env.Rand, p.review(chosen), 1) {
-		p.question(q)
+	for _, w := range slices.Clone(c.watched) {
+		if w != chosen && (!w.pressing(p.env.Now()) || p.env.Since(w.checked) < changeGap) {
+			continue
+		}
+		w.checked = p.env.Now()
+		for _, q := range env.Draw(p.env.Rand, p.review(w), 1) {
+			p.question(q)
+		}
 	}
 }
 
@@ -138,8 +174,10 @@ func (p *Publisher) review(w *watched) (left []witness) {
 	}
 	w.rescued = now
 	p.offerAgain(w.own, true)
-	if float64(denials) >= rpc.Plenty*float64(len(w.signers)) && now.Sub(c.swept) >= sweepGap {
-		c.swept = now
+	c.swept = slices.DeleteFunc(c.swept, func(s survey) bool { return now.Sub(s.at) >= sweepGap })
+	swept := len(c.swept) == maxWatched || slices.ContainsFunc(c.swept, func(s survey) bool { return p.sharesHome(s.point, w.own.point) })
+	if float64(denials) >= rpc.Plenty*float64(len(w.signers)) && !swept {
+		c.swept = append(c.swept, survey{w.own.point, now})
 		p.offerAround(w.own.point)
 	}
 	return nil

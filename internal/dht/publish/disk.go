@@ -26,6 +26,8 @@ type onDisk struct {
 	Made   []byte `json:"made,omitempty"`
 	// Ends is as in own, if Record expires before that.
 	Ends int64 `json:"ends,omitempty"`
+	// Replaced is as in own.
+	Replaced int64 `json:"replaced,omitempty"`
 }
 
 // entry returns o as a restart is to find it. A trial that has succeeded is the intent there before it is in memory.
@@ -58,7 +60,7 @@ func (o *own) entry() disk.Entry {
 	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
 		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
 		Saved: reach == saved, SavedSeq: savedSeq, HeldSeq: heldSeq, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
-		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends,
+		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends, Replaced: o.replaced,
 	})
 	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
 }
@@ -109,7 +111,7 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 	o := p.take(Owned{Intent: was.Intent, Record: r, Saved: was.Saved, Owed: was.Owed, Attacked: was.Attacked})
 	if !foreign {
 		o.savedSeq, o.heldSeq = max(o.savedSeq, was.SavedSeq), max(o.heldSeq, was.HeldSeq)
-		o.ends = max(o.ends, was.Ends)
+		o.ends, o.replaced = max(o.ends, was.Ends), was.Replaced
 	}
 	if was.Lapses > 0 && !r.IsZero() {
 		o.lapses = was.Lapses

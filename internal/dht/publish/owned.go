@@ -86,10 +86,12 @@ type own struct {
 	written int
 	signed  time.Time
 	call    uint64
-	// newest is the same, unless a holder has shown one that the peer forgot. keep and ends are the
-	// latest Keep and the latest expiry of any that it knows of, in Unix milliseconds.
-	newest     record.Record
-	keep, ends int64
+	// newest is the same, unless a holder has shown one that the peer forgot. keep is the
+	// latest Keep of any that it knows of, in Unix milliseconds.
+	newest record.Record
+	keep   int64
+	// ends is the latest expiry of any that it knows of, and replaced that of those before the last that was no mere renewal.
+	ends, replaced int64
 	// lapses is when the last version that reached its holders expires, in Unix milliseconds.
 	lapses int64
 	// made is the version of an offer for once that has reached its holders. It stands until it expires, whatever fails after it.

@@ -328,11 +328,25 @@ func TestAVersionThatIsOfferedAgainGoesBeyondTheFirstEightWhoSign(t *testing.T) 
 }
 
 func TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt(t *testing.T) {
-	s := newSceneOf(480)
+	for seed := range uint64(5) {
+		for _, later := range []int{maxWatched, 4 * maxWatched} {
+			if !rescues(sceneOn(rpctest.New(1+seed), 480), later) {
+				t.Errorf("with seed %d no member has the update that %d others have followed", 1+seed, later)
+			}
+		}
+	}
+}
+
+func TestAnOwnerOfUpdatesInVeryManyHomesNoticesThatOneHasLostItsUpdate(t *testing.T) {
+	knownbug.Shows(t, "P12", !rescues(newSceneOf(2400), 4*maxWatched), "no member has the update, so readers get what the backups have")
+}
+
+// rescues reports whether an update is back a minute after its holders have lost it, when so many have been made elsewhere since.
+func rescues(s *scene, others int) bool {
 	s.publish(offering())
 	update := s.publish(offering()).Record
 	point := update.Key().Point(s.env.Network, 0)
-	for i, later := 0, 0; later < maxWatched; i++ {
+	for i, later := 0, 0; later < others; i++ {
 		other := offering()
 		if other.Key = record.ProvidersOf([]byte(strconv.Itoa(i))); other.Key.Point(s.env.Network, 0).Depth(point) == 0 {
 			s.publish(other)
@@ -342,5 +356,5 @@ func TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt(t *tes
 	}
 	s.behave(slices.DeleteFunc(slices.Clone(s.holders), func(node *rpctest.Node) bool { return s.holding([]*rpctest.Node{node}, update) == 0 }))
 	s.Advance(time.Minute)
-	knownbug.Shows(t, "P12", s.holding(s.holders, update) == 0, "no member has the update, so readers get what the backups have")
+	return s.holding(s.holders, update) > 0
 }
