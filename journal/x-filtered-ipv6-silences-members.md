@@ -1,4 +1,4 @@
-# Members whose routers filter IPv6 were taken for gone (open)
+# Members whose routers filter IPv6 were taken for gone
 
 **Found by** a tester of the operator's tools, on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A peer polls in both IP versions, and a miss at either of a member's addresses counted as its silence. Most routers let in only replies in IPv6.
 
-**Fix.** One is left to land: counting a miss only at the address that the peer uses for that member. With it the test and the tester's script pass.
+**Fix.** A miss counts only at the address that the peer uses for that member.
 
-**Test.** `TestMembersWhoseRoutersFilterIPv6AreNotTakenForGone` in `internal/dht` is expected to fail.
+**Test.** `TestMembersWhoseRoutersFilterIPv6AreNotTakenForGone` in `internal/dht` failed before. The tester's script passes.
+
+**Cost.** None is known.

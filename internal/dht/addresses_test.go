@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -403,10 +402,9 @@ func TestMembersWhoseRoutersFilterIPv6AreNotTakenForGone(t *testing.T) {
 	user.lets = func(from netip.AddrPort) bool { return user.sentTo[from] }
 	user.start()
 	w.run(time.Minute)
-	least := members
 	for range 100 {
-		w.run(time.Second)
-		least = min(least, user.table.AnsweringSize())
+		if w.run(time.Second); user.table.AnsweringSize() < members {
+			t.Fatalf("it counts %d of the members, who all answer in IPv4", user.table.AnsweringSize())
+		}
 	}
-	knownbug.Shows(t, "N4", least < members, "it takes members for gone who all answer in IPv4")
 }
