@@ -7,7 +7,7 @@
 | Cause | Fix | Test, in `internal/dht` |
 |---|---|---|
 | Each offer gave the silent 22 s, in case they were slow. A brief record expired meanwhile, and its next version waited for the same members again | An owner remembers for a minute whom an offer has waited out. Later offers give those their three tries, and no more time. It forgets them all if one answers, and makes no use of them while there is any sign of slowness | `TestABriefRecordIsSavedInAHomeThatHasMostlyLeft` |
-| A strained owner renewed one record at a time, and each took 25 s | That does not hold while a record is waiting that expires within a minute, or is as brief and has expired. [A large library](x-slow-line-lets-library-expire.md) needs more | `TestAStrainedOwnerRenewsBriefRecordsInTimeAfterAnExodus` |
+| A strained owner renewed one record at a time, and each took 25 s | That does not hold [where it could let a record expire](x-slow-line-lets-library-expire.md) | `TestAStrainedOwnerRenewsBriefRecordsInTimeAfterAnExodus` |
 | While most members are silent, each recent version is offered three more times as a precaution. That ranked with renewals, ahead of new keys and of versions that were not confirmed at all | It comes after all else. A repeat for holders who seem to be lost keeps its rank | `TestARestartedOwnerConfirmsALibraryThoughHalfOfTheMembersHaveLeft` |
 
 All three failed before, and `storms` has since saved 99.96% with that seed. In the last, the keys of homes that had mostly left went from 0.2 to 1.2 a second, at the default cap. `TestMembersWhoWereWaitedOutAreWaitedForAgainOnceOneIsBack` guards the other side.

@@ -1,4 +1,4 @@
-# An owner on a slow line let most of its library expire (open)
+# An owner on a slow line let most of its library expire
 
 **Found by** a tester of the core, on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Such a peer counts as strained for good, and a strained owner renewed one record at a time, which took 7 s each.
 
-**Fix.** Renewals now go side by side in a record's last minute, which is too late for a large library. The rest is left to land: going one at a time only while all that wait could each take a whole minute. With that the test and the tester's script pass.
+**Fix.** It goes one at a time only while no record has expired, and all the renewals that are waiting could each take their whole minute before the first does.
 
-**Test.** `TestAnOwnerOnASlowLineKeepsItsLibraryLive` in `internal/dht` is expected to fail.
+**Test.** `TestAnOwnerOnASlowLineKeepsItsLibraryLive` in `internal/dht` failed before. The tester's script passes.
+
+**Cost.** In an overload, owners of large libraries go on renewing within their share of the cap. New keys of a list still go one at a time on such a line.

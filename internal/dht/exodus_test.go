@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func TestABriefRecordIsSavedInAHomeThatHasMostlyLeft(t *testing.T) {
@@ -68,8 +66,9 @@ func TestAnOwnerOnASlowLineKeepsItsLibraryLive(t *testing.T) {
 	owner.handOver(intents...)
 	w.run(time.Minute)
 	owner.delay = 600 * time.Millisecond
-	for i := 0; i < 120 && owner.publisher.Totals().Lapsed == 0; i++ {
-		w.run(10 * time.Second)
+	for range 120 {
+		if w.run(10 * time.Second); owner.publisher.Totals().Lapsed > 0 {
+			t.Fatalf("%d of %d records have expired", owner.publisher.Totals().Lapsed, keys)
+		}
 	}
-	knownbug.Shows(t, "R13", owner.publisher.Totals().Lapsed > 0, "records have expired while their owner renewed one at a time")
 }

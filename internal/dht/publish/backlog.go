@@ -101,10 +101,10 @@ func (q *Queue[T]) Len() (n int) {
 	return n
 }
 
-// LapsesBy reports whether a renewal is waiting whose record expires by about the given time, or has expired and is as brief.
-func (q *Queue[T]) LapsesBy(t time.Time) bool {
-	due := func(u urgency) bool { return len(q.waiting[u]) > 0 && q.waiting[u][0].Turn().by <= t.UnixMilli() }
-	return due(lapsing) || due(lapsed)
+// Pressed reports whether a record has expired for want of its renewal, or one may if the renewals go one at a time and each takes as long as given.
+func (q *Queue[T]) Pressed(now time.Time, each time.Duration) bool {
+	renewals := q.waiting[lapsing]
+	return len(q.waiting[lapsed]) > 0 || len(renewals) > 0 && renewals[0].Turn().by <= now.Add(time.Duration(len(renewals))*each).UnixMilli()
 }
 
 // Push adds item, or gives it a new turn. It keeps its place for as long as its urgency stays the same.

@@ -266,8 +266,8 @@ func (p *Publisher) holdsBack() bool {
 	if p.backlog.running > 0 && p.CatchingUp() {
 		return true
 	}
-	// Each then takes nearly all its time, and a record that expires sooner than that cannot wait its turn.
-	if ep := p.Finder.Endpoint; ep.Strained() && !p.backlog.LapsesBy(p.env.Now().Add(Deadline)) {
+	// Strain may last for good, as on a slow line, and must not let records expire.
+	if ep := p.Finder.Endpoint; ep.Strained() && !p.backlog.Pressed(p.env.Now(), Deadline) {
 		return p.backlog.running > 0 || ep.Defers()
 	}
 	return p.backlog.running >= youngWindow && (p.Young() || p.Finder.Endpoint.Backlogged())
