@@ -1,4 +1,4 @@
-# R13: on a starved machine, publishes ended 10 seconds after their deadline (open)
+# R13: on a starved machine, publishes ended 10 seconds after their deadline
 
 **Found by** `make audit`. With seed 61 its play `rush` had 3 writes without an answer in 70 s.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A publish's minute began only when the call reached the core. Before that it can wait for locks, for the leases' disk, or for the node to start.
 
-**Fix.** One is left to land: counting the minute from when the API reads the request. With it no write that began in the squeeze took over 61.3 s, in one run.
+**Fix.** The minute runs from when the API reads the request, or a Go call reaches the driver.
 
-**Test.** It has none but the audit, since virtual time cannot starve a lock. The fix has one.
+**Test.** `TestAPublishThatIsLateToReachTheCoreEndsByItsDeadline` in `internal/driver` failed before. In one more run of the same play, no write that began in the squeeze took over 61.3 s.
+
+**Cost.** Such a call has less time to be saved. A node that is not running at the deadline still answers late.

@@ -94,9 +94,12 @@ func (p *Peer) Lookup(now time.Time, q Query) Call {
 //
 // If it fails, the peer keeps trying, unless the intent is for one version only. That
 // leaves whatever stood before, which is signed again above it, unless it fails with ErrFewHolders and so can be found.
-func (p *Peer) Publish(now time.Time, in Intent) Call {
+func (p *Peer) Publish(now time.Time, in Intent) Call { return p.PublishLate(now, 0, in) }
+
+// PublishLate is Publish for a caller who has waited already. That counts towards the deadline.
+func (p *Peer) PublishLate(now time.Time, waited time.Duration, in Intent) Call {
 	c := p.open(now, wire.ForPublish)
-	switch {
+	switch c.job.Waited = waited; {
 	case !p.busy(wire.ForPublish):
 		p.publisher.Publish(&c.job, in, func(o publish.Outcome) {
 			r := Result{Err: o.Err, Receipts: o.Receipts, Attacked: o.Attacked}

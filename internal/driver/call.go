@@ -24,9 +24,21 @@ func (d *Driver) Lookup(ctx context.Context, q dht.Query, early func(record.Reco
 	return d.call(ctx, results, early, func(now time.Time) dht.Call { return d.core.Lookup(now, q) })
 }
 
+type askedAt struct{}
+
+// Asked returns a context whose publish has its deadline run from now, unless ctx has an earlier date. On a starved
+// machine a call can wait for locks, or for the disk, for many seconds before it reaches the core.
+func Asked(ctx context.Context) context.Context {
+	if ctx.Value(askedAt{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, askedAt{}, time.Now())
+}
+
 // Publish waits until a record is saved, or will not be.
 func (d *Driver) Publish(ctx context.Context, in dht.Intent) dht.Result {
-	return d.call(ctx, make(chan dht.Result, 1), nil, func(now time.Time) dht.Call { return d.core.Publish(now, in) })
+	asked, _ := Asked(ctx).Value(askedAt{}).(time.Time)
+	return d.call(ctx, make(chan dht.Result, 1), nil, func(now time.Time) dht.Call { return d.core.PublishLate(now, time.Since(asked), in) })
 }
 
 // Entrust waits until intents are on disk, to be published in the background.

@@ -296,3 +296,15 @@ func TestAnOfferThatIsMadeAfterTheFolderWasEmptiedOutlastsAKill(t *testing.T) {
 		}
 	})
 }
+
+func TestAPublishThatIsLateToReachTheCoreEndsByItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		off := files.Contact{Key: identityOf(2).Secret.Key(), Host: "10.0.0.2", Port: 7500}
+		d := start(t, Config{Identity: identityOf(1), Socket: new(lan).listen("10.0.0.1:7500", false), Disk: new(gatedDisk), Bootstrap: []files.Contact{off}})
+		ctx, began := Asked(t.Context()), time.Now()
+		time.Sleep(10 * time.Second)
+		if r := d.Publish(ctx, offers("a")[0]); !errors.Is(r.Err, dht.ErrTimedOut) || time.Since(began) != dht.PublishTime {
+			t.Errorf("it ended after %v with %v", time.Since(began), r.Err)
+		}
+	})
+}

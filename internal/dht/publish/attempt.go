@@ -87,7 +87,7 @@ func (a *attempt) start(done func(Outcome)) {
 	}
 	a.p.reconsider(a.own)
 	a.done, a.deadline.Fire = done, func() { a.fail(a.p.TimedOut()) }
-	a.p.env.Reset(&a.deadline, Deadline)
+	a.p.env.Reset(&a.deadline, max(Deadline-a.job.Waited, 0))
 	a.try()
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/driver"
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/web"
 )
@@ -132,6 +133,7 @@ func RoutesThrough(node *lanternway.Node, p Publisher) *http.ServeMux {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
+	r = r.WithContext(driver.Asked(r.Context()))
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	page, isPage := web.File(r)
