@@ -2,8 +2,12 @@ package lanternway
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/lanternway/lanternway/internal/files"
 )
 
 func TestLibraryKeepsItsNamesAcrossARestart(t *testing.T) {
@@ -34,5 +38,17 @@ func TestLibraryKeepsItsNamesAcrossARestart(t *testing.T) {
 	}
 	if want := []string{"", "file 0", "file 0", "file 0", "file 1", "file 1", "file 1", "file 2", "file 2", "file 2"}; !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestANodeStartsThoughItsNamesCannotBeRead(t *testing.T) {
+	t.Parallel()
+	cfg := Config{Dir: t.TempDir(), Network: NewDevnet()}
+	check(t, os.Mkdir(filepath.Join(cfg.Dir, files.NamesName), 0o700)) // Not even root can read that as a file.
+	n := start(t, cfg)
+	check(t, n.ProvideAll(t.Context(), []Key{keyNamed(1)}, Offer{}))
+	expect(t, n.SetNames(map[Key]string{keyNamed(1): "a"}), ErrDisk)
+	if page, err := n.Library(1, ""); err != nil || page.Total != 1 {
+		t.Errorf("its library is %+v, with %v", page, err)
 	}
 }

@@ -26,13 +26,13 @@ type Names struct {
 	lines       int
 }
 
-// ReadNames reads the file at path, if there is one. It passes over a line that
-// a crash has torn, since a name is not worth failing to start for.
+// ReadNames reads the file at path, if there is one. A name is not worth failing to start for. So it
+// passes over a line that a crash has torn, and beside an error it returns the names that it could read.
 func ReadNames(path string) (*Names, error) {
 	n := &Names{path: path, byKey: map[string]string{}}
 	text, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
 	for line := range bytes.Lines(text) {
 		var names map[string]string
@@ -40,7 +40,7 @@ func ReadNames(path string) (*Names, error) {
 		maps.Copy(n.byKey, names)
 		n.lines++
 	}
-	return n, nil
+	return n, err
 }
 
 // Of returns the name of key, or "".
