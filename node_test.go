@@ -3,12 +3,14 @@ package lanternway
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/host/store"
 )
 
@@ -128,4 +130,25 @@ func TestANewLinkThatCannotBeWrittenDownDoesNotStopTheStart(t *testing.T) {
 	newer := *network
 	newer.Members = 100
 	start(t, Config{Network: &newer, Dir: dir})
+}
+
+func TestAContactNamesAnAddressThatStrangersReach(t *testing.T) {
+	at := netip.MustParseAddrPort
+	v4, v6, lan, every := at("192.0.2.7:7500"), at("[2001:db8::7]:7500"), at("192.168.1.5:7500"), at("[::]:7500")
+	for name, c := range map[string]struct {
+		listen netip.AddrPort
+		status dht.Status
+		want   netip.AddrPort
+	}{
+		"open in both":      {every, dht.Status{Addresses: []netip.AddrPort{v4, v6}, Open: [2]netip.AddrPort{v4, v6}}, v4},
+		"shut in IPv4":      {every, dht.Status{Addresses: []netip.AddrPort{v4, v6}, Open: [2]netip.AddrPort{1: v6}}, v6},
+		"behind a router":   {lan, dht.Status{Addresses: []netip.AddrPort{v4}, Open: [2]netip.AddrPort{v4}}, v4},
+		"a client":          {every, dht.Status{Addresses: []netip.AddrPort{v4}}, v4},
+		"a client on a LAN": {lan, dht.Status{Addresses: []netip.AddrPort{v4}}, lan},
+		"alone":             {every, dht.Status{}, at("127.0.0.1:7500")},
+	} {
+		if got := wayIn(c.listen, c.status); got != c.want {
+			t.Errorf("%s: it names %v, want %v", name, got, c.want)
+		}
+	}
 }

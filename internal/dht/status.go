@@ -19,6 +19,8 @@ type Status struct {
 	Role Role
 	// Addresses are how other peers see this one, at most one for each IP version.
 	Addresses []netip.AddrPort
+	// Open are those of them at which strangers reach it, by IP version.
+	Open [2]netip.AddrPort
 	// Contacts counts the members that the peer lists and would ask.
 	Contacts int
 	// KnowsOthers says that the peer has been told of another member, or remembers one.
@@ -105,7 +107,7 @@ func (p *Peer) Queued() int { return p.publisher.Totals().Queued }
 func (p *Peer) Status(now time.Time) Status {
 	totals := p.publisher.Totals()
 	s := Status{
-		Role: p.Role(), NetworkSize: p.table.AnsweringSize(), Addresses: p.nat.Addresses(), ClockAhead: p.nat.ClockAhead(),
+		Role: p.Role(), NetworkSize: p.table.AnsweringSize(), Addresses: p.nat.Addresses(), Open: p.nat.Open(), ClockAhead: p.nat.ClockAhead(),
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Lapsed: totals.Lapsed, Attacked: totals.Attacked, Queued: totals.Queued,
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(), KnowsOthers: p.roll.book.KnowsOthers(),
