@@ -143,7 +143,8 @@ func unintroduced(p patient) *Finding {
 		f.Level, f.Detail = levelProblem, fmt.Sprintf("This node's link speaks of %d members, and it has found %d. Either most have left, or those few are hiding the rest from it. "+
 			"So its lookups time out, and it calls nothing saved.", in.Expected, p.members())
 		f.Fix = "Ask a member whose node works for a new link, and start the node with it. If it has worked with an earlier link, that will do too. " +
-			"If you know that so few are left, remove the line \"members\" from network.toml in the data folder, and start it without a link."
+			"If you know that so few are left, remove the line \"members\" from network.toml in the data folder, and start it without a link. " +
+			"The Debian service takes its link from /etc/lanternway/network.toml, so put the new link or the edited file there."
 	}
 	return f
 }
