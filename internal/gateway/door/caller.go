@@ -28,7 +28,6 @@ type Caller struct {
 	From netip.Addr
 	Here bool
 
-	agent string
 	// socket is its end of the connection, or nil if the system does not say.
 	socket *socket
 }
@@ -42,7 +41,7 @@ type socket struct {
 // CallerOf returns who has made r.
 func CallerOf(r *http.Request) Caller {
 	from, to := ends(r)
-	c := Caller{From: from.Addr(), agent: r.UserAgent()}
+	c := Caller{From: from.Addr()}
 	if c.Here = to.IsValid() && isOwn(c.From); c.Here {
 		c.socket = socketBetween(from, to)
 	}
@@ -59,7 +58,7 @@ func (c Caller) Listening(port uint16) (at netip.AddrPort, addresses []netip.Add
 	if !known {
 		return netip.AddrPortFrom(c.From, port), nil
 	}
-	isCallers := func(l socket) bool { return l.user == c.socket.user && sameProcess(l, *c.socket, c.agent) }
+	isCallers := func(l socket) bool { return l.user == c.socket.user && sameProcess(l, *c.socket) }
 	for _, l := range all {
 		if l.at.Port() != port || !isCallers(l) {
 			continue

@@ -46,3 +46,29 @@ func TestTheNodeKnocksOnlyAtTheCallersOwnPort(t *testing.T) {
 		t.Errorf("its own port and another program's are its: %s", got)
 	}
 }
+
+func TestTwoCopiesOfOneProgramAreToldApart(t *testing.T) {
+	if url := os.Getenv("SECOND_COPY_ASKS"); url != "" {
+		http.Get(url)
+		return
+	}
+	first, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	listens := make(chan bool, 2)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		at, _ := CallerOf(r).Listening(uint16(first.Addr().(*net.TCPAddr).Port))
+		listens <- at.IsValid()
+	}))
+	defer server.Close()
+	http.Get(server.URL)
+	second := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
+	if second.Env = append(os.Environ(), "SECOND_COPY_ASKS="+server.URL); second.Run() != nil || len(listens) != 2 {
+		t.Fatal("one of them has not asked")
+	}
+	if got := fmt.Sprint(<-listens, <-listens); got != "true false" {
+		t.Errorf("the first one's port is the first's and the second's: %s", got)
+	}
+}

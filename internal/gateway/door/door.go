@@ -82,7 +82,8 @@ func (g Guard) foreign(r *http.Request) string {
 // fromOtherSite reports whether a browser says that a page which is not the node's own has made r.
 func fromOtherSite(r *http.Request) bool {
 	if site := r.Header.Get("Sec-Fetch-Site"); site != "" {
-		return site != "same-origin" && site != "none"
+		// A page can have a link loaded ahead of a click, and that is sent as if the user had typed it.
+		return site != "same-origin" && (site != "none" || r.Header.Get("Sec-Purpose") != "")
 	}
 	page := cmp.Or(r.Header.Get("Origin"), r.Referer())
 	at, err := url.Parse(page)

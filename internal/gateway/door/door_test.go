@@ -43,3 +43,13 @@ func TestAStrangerBehindAPlainForwarderNeedsTheToken(t *testing.T) {
 	}
 	knownbug.Shows(t, "N7", response.StatusCode == http.StatusOK, "a request that a local program has passed on was let in without the token")
 }
+
+func TestALinkThatAPageHasLoadedAheadIsNotTheUsersOwn(t *testing.T) {
+	for purpose, admitted := range map[string]bool{"": true, "prefetch": false, "prefetch;prerender": false} {
+		r := httptest.NewRequest(http.MethodGet, "http://localhost/v1/providers/x", nil)
+		r.RemoteAddr, r.Header = "127.0.0.1:50000", http.Header{"Sec-Fetch-Site": {"none"}, "Sec-Purpose": {purpose}}
+		if err := (Guard{}).Admit(r); (err == nil) != admitted {
+			t.Errorf("with the purpose %q: %v", purpose, err)
+		}
+	}
+}

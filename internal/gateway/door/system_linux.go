@@ -105,51 +105,48 @@ func familyOf(ip netip.Addr) byte {
 	return unix.AF_INET6
 }
 
-// verdicts keeps what sameProcess has found, since that reads the open files of every process.
-var verdicts struct {
+// owners keeps what ownersOf has found, since that reads the open files of every process.
+var owners struct {
 	sync.Mutex
-	of map[question]bool
+	of map[uint32][]string
 }
 
-type question struct {
-	listener uint32
-	agent    string
-}
+const maxOwners = 256
 
-const maxVerdicts = 256
-
-// sameProcess reports whether the process that has the socket caller, and goes by the name of agent, also has listener.
-// A node that may not look into that process takes it that it has.
-func sameProcess(listener, caller socket, agent string) bool {
-	verdicts.Lock()
-	defer verdicts.Unlock()
-	q := question{listener.inode, agent}
-	if same, asked := verdicts.of[q]; asked {
-		return same
+// sameProcess reports whether the process that has the socket caller also has listener.
+// A node that may not look into either takes it that it has.
+func sameProcess(listener, caller socket) bool {
+	if folders := ownersOf(listener); len(folders) > 0 {
+		return slices.ContainsFunc(folders, caller.isIn)
 	}
-	same := true
+	return len(caller.search()) == 0
+}
+
+// ownersOf returns the folders of open files of the processes that have s.
+func ownersOf(s socket) []string {
+	owners.Lock()
+	defer owners.Unlock()
+	// A daemon may have handed it on since.
+	if folders, asked := owners.of[s.inode]; asked && (len(folders) == 0 || s.isIn(folders[0])) {
+		return folders
+	}
+	if owners.of == nil || len(owners.of) >= maxOwners {
+		owners.of = map[uint32][]string{}
+	}
+	owners.of[s.inode] = s.search()
+	return owners.of[s.inode]
+}
+
+func (s socket) search() []string {
 	folders, _ := filepath.Glob("/proc/[0-9]*/fd")
-	for _, folder := range folders {
-		if open := openIn(folder); slices.Contains(open, caller.link()) {
-			if same = slices.Contains(open, listener.link()); same {
-				break
-			}
-		}
-	}
-	if verdicts.of == nil || len(verdicts.of) == maxVerdicts {
-		verdicts.of = map[question]bool{}
-	}
-	verdicts.of[q] = same
-	return same
+	return slices.Clone(slices.DeleteFunc(folders, func(folder string) bool { return !s.isIn(folder) }))
 }
 
-func (s socket) link() string { return fmt.Sprintf("socket:[%d]", s.inode) }
-
-func openIn(folder string) (links []string) {
+func (s socket) isIn(folder string) bool {
 	entries, _ := os.ReadDir(folder)
-	for _, entry := range entries {
+	want := fmt.Sprintf("socket:[%d]", s.inode)
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
 		link, _ := os.Readlink(filepath.Join(folder, entry.Name()))
-		links = append(links, link)
-	}
-	return links
+		return link == want
+	})
 }

@@ -10,6 +10,6 @@ func socketBetween(_, _ netip.AddrPort) *socket { return nil }
 
 func listeners() ([]socket, bool) { return nil, false }
 
-func sameProcess(_, _ socket, _ string) bool { return true }
+func sameProcess(_, _ socket) bool { return true }
 
 func route(_, _ netip.Addr, _ uint32) int { return 0 }

@@ -206,8 +206,16 @@ func (t *Tracker) endEarlier(ctx context.Context, a announce) {
 		if h.Client == a.client || h.Client != portOf(h.Client) || h.Program != a.program || !h.At.IsValid() || !a.at.IsValid() {
 			continue
 		}
-		// One that listens where it did may have several ports in use, one for each router.
-		if same := h.At.Port() == a.at.Port(); same && a.event == "stopped" || !same && t.isGone(ctx, h.At) {
+		var over bool
+		switch {
+		case h.At.Port() != a.at.Port():
+			over = t.isGone(ctx, h.At)
+		case a.event == "stopped":
+			// One that listens where it did may have several ports in use, one for each router. But where it
+			// does not listen at the port that it names, the socket may as well be another copy's.
+			over = a.client == strconv.Itoa(int(a.at.Port())) || t.room.check(ctx, h) == lease.Doubted
+		}
+		if over {
 			t.end(a.key(), h.Client)
 		}
 	}

@@ -187,3 +187,16 @@ func TestAPageThatHasReboundItsNameCannotAnnounce(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyThatQuitsDoesNotEndAnothersLease(t *testing.T) {
+	for torrent, want := range map[int]string{0: "6881", 2000: ""} {
+		roomStory(t, func(t *testing.T, tracker *Tracker) {
+			at := netip.MustParseAddrPort("192.168.1.2:6881")
+			tracker.leases.Hold(numbered(torrent), lease.Lease{Door: lease.Tracker, Client: "6881", Program: "qbittorrent", At: at, Lifetime: time.Hour})
+			tracker.endEarlier(t.Context(), announce{hash: hashOf(numbered(torrent)), client: "6882", program: "qbittorrent", at: at, event: "stopped"})
+			if got := clientsOn(tracker, torrent); got != want {
+				t.Errorf("the record has %q, want %q", got, want)
+			}
+		})
+	}
+}
