@@ -28,6 +28,7 @@ func TestClients(t *testing.T) {
 		"Transmission to aria2 by torrent": byTorrent(transmission, aria2),
 		"Transmission to aria2 by magnet":  byMagnet(transmission, aria2),
 		"Kubo to Kubo":                     kuboToKubo,
+		"Kubo with IPv6":                   kuboWithIPv6,
 		"boxo":                             boxo,
 		"pages cannot publish":             pagesCannotPublish,
 	} {

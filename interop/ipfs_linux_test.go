@@ -33,11 +33,7 @@ func kuboToKubo(t *testing.T, internet *testbed.Internet) {
 		h.Run(ipfs, "config", "--json", "Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001", "/ip4/0.0.0.0/udp/4001/quic-v1"]`)
 		h.Run(ipfs, "config", "--json", "Routing", routing)
 		h.Start(ipfs, "daemon")
-		// Any command before this would race the daemon for the folder's lock.
-		testbed.Eventually(t, "Kubo is up", func() bool {
-			_, err := os.Stat(filepath.Join(h.Dir, ".ipfs", "api"))
-			return err == nil
-		})
+		awaitKubo(t, h)
 	}
 
 	content := randomFile(t, from.Host, "file")
@@ -60,6 +56,32 @@ func kuboToKubo(t *testing.T, internet *testbed.Internet) {
 	if got, _ := os.ReadFile(filepath.Join(to.Dir, "file")); !bytes.Equal(got, content) {
 		t.Error("the file did not arrive intact")
 	}
+}
+
+// awaitKubo must come before any other command, which would race the daemon for the folder's lock.
+func awaitKubo(t *testing.T, h *testbed.Host) {
+	testbed.Eventually(t, "Kubo is up", func() bool {
+		_, err := os.Stat(filepath.Join(h.Dir, ".ipfs", "api"))
+		return err == nil
+	})
+}
+
+// kuboWithIPv6 has a public address in IPv6, so Kubo names no other.
+func kuboWithIPv6(t *testing.T, internet *testbed.Internet) {
+	ipfs, h := tool(t, "ipfs"), join(t, internet)
+	h.Env = []string{"IPFS_TELEMETRY=off"}
+	h.Run("ip", "address", "add", "2a00::2/128", "dev", "lo")
+	h.Run(ipfs, "init", "--profile=test")
+	h.Run(ipfs, "config", "--json", "Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001", "/ip6/::/tcp/4001"]`)
+	h.Run(ipfs, "config", "--json", "Routing", routing)
+	h.Start(ipfs, "daemon")
+	awaitKubo(t, h.Host)
+	randomFile(t, h.Host, "file")
+	cid := h.Run(ipfs, "add", "--quieter", "file")
+	testbed.Eventually(t, "the file is found in both IP versions", func() bool {
+		found, _ := internet.Members[0].Try(internet.Program, "find", cid)
+		return strings.Contains(found, "/ip4/198.18.") && strings.Contains(found, "/ip6/2a00::2/")
+	})
 }
 
 // boxo runs the tests in kubo/, which need a node to talk to.

@@ -10,4 +10,4 @@
 
 **Test.** `TestARoundThatCameWhileTheNodeWasOffIsMadeUpForOnce` in `ipfs` failed before.
 
-**Cost.** A Kubo that has gone can stay published for a day more. Leases that lapse while the node is off stay ended, as their records do, until Kubo's next round.
+**Cost.** A Kubo that has gone can stay published for a day more. This missed several cases, and [has been replaced](x-missed-round-not-made-up.md).

@@ -10,4 +10,4 @@
 
 **Test.** `TestAClockThatIsWrongAtAStartShortensNoLease` in `lease` failed before.
 
-**Cost.** If a node sleeps before it has heard any peer, that time counts against those.
+**Cost.** If a node slept before it had heard any peer, that time counted against those, which is [fixed too](x-carry-and-sleep-under-doubted-clock.md).

@@ -55,7 +55,7 @@ func New(node Node, leases *lease.Table) *Router {
 		rt.mux.Handle(Path+known, always(fmt.Errorf("%w: this router only finds providers and peers, and takes provides", errUnsupported)))
 	}
 	rt.mux.Handle(Path, always(errNoRoute))
-	rt.carryMissed()
+	leases.ExcuseOneRound(lease.Router, kubosPeriod)
 	return rt
 }
 

@@ -434,3 +434,78 @@ func TestAnEarlierReleasesOfferForOnceIsNotCarriedOver(t *testing.T) {
 		}
 	})
 }
+
+// A mindful node knows that it has offered every key at no address, as a real one does until its clock is confirmed.
+type mindful struct{ *fakeNode }
+
+func (mindful) Progress(keys []lanternway.Key) ([]lanternway.Publication, int) {
+	return []lanternway.Publication{{Key: keys[0], Offer: lanternway.Offer{Addresses: record(0, "/p2p/"+kubo).Addresses, Once: true}}}, 0
+}
+
+func TestARoundIsMadeUpForWheneverTheNodeWasOff(t *testing.T) {
+	// A file may have been added an hour before the round, and a lease may run out while the node is off.
+	for _, off := range []time.Duration{2 * time.Hour, 25 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			node, path := &fakeNode{}, filepath.Join(t.TempDir(), "leases")
+			leases, _ := lease.Open(node, path)
+			ask(New(node, leases), "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
+			leases.Close()
+			time.Sleep(off)
+			leases, _ = lease.Open(mindful{node}, path)
+			defer leases.Close()
+			synctest.Wait()
+			rt := New(node, leases)
+			if time.Sleep(2*kubosPeriod - off); leased(rt, cids(1)) != 1 {
+				t.Errorf("after %v off, the lease has ended before Kubo's next round", off)
+			}
+			if time.Sleep(5 * time.Hour); leased(rt, cids(1)) != 0 {
+				t.Errorf("after %v off, the lease outlasts two days", off)
+			}
+		})
+	}
+}
+
+type upgradedWithKubo struct {
+	*fakeNode
+	offered []lanternway.Publication
+}
+
+func (n upgradedWithKubo) Published() []lanternway.Publication { return n.offered }
+
+func TestKubosOwnOffersOfAnEarlierReleaseAreCarriedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id, _ := parsePeerID(kubo)
+		self, _ := id.key()
+		file, _ := parseCID(rawCID)
+		users, _ := parseCID(strings.Trim(cids(1)[0], `"`))
+		node := upgradedWithKubo{fakeNode: &fakeNode{}}
+		for key, at := range map[lanternway.Key]string{self: "/ip4/0.0.0.0/tcp/4001", file: "/ip4/0.0.0.0/tcp/4001", users: "/dns/users"} {
+			offer := lanternway.Offer{Addresses: record(0, at+"/p2p/"+kubo).Addresses, Lifetime: 9 * time.Hour, Once: true}
+			node.offered = append(node.offered, lanternway.Publication{Key: key, Offer: offer, Record: lanternway.Record{Expires: time.Now().Add(time.Hour)}})
+		}
+		leases, _ := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
+		defer leases.Close()
+		rt := New(node, leases)
+		if time.Sleep(kubosPeriod); leased(rt, []string{rawCID}) != 1 || leased(rt, cids(1)) != 0 {
+			t.Errorf("Kubo's file has %d leases, and the user's %d", leased(rt, []string{rawCID}), leased(rt, cids(1)))
+		}
+	})
+}
+
+func TestAProvideWithoutAddressesKeepsTheLastForADay(t *testing.T) {
+	for _, none := range []string{"", `"/ip4/127.0.0.1/tcp/4001"`} {
+		synctest.Test(t, func(t *testing.T) {
+			rt, keys := newRouter(t, &fakeNode{}), cids(2)
+			ask(rt, "PUT", "providers/", "", provideBody(kubo, keys[0], `"/ip4/192.168.1.2/tcp/4001"`))
+			for _, want := range []string{"/ip4/0.0.0.0/tcp/4001/p2p/", "/ip4/0.0.0.0/tcp/4001/p2p/", "/p2p/"} {
+				ask(rt, "PUT", "providers/", "", provideBody(kubo, keys[1], none))
+				for _, h := range rt.leases.Through(lease.Router) {
+					if fmt.Sprint(h.Addresses) != "["+want+kubo+"]" {
+						t.Errorf("a lease has %v, want %s", h.Addresses, want)
+					}
+				}
+				time.Sleep(13 * time.Hour)
+			}
+		})
+	}
+}

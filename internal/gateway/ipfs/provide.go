@@ -67,12 +67,17 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	var provides []provide
 	for _, signed := range call.Providers {
 		p, err := signed.check()
-		if err == nil {
-			err = door.CallerOf(r).CheckWayOut(rt.node, rt.boundTo(p))
-		}
 		if err != nil {
 			return err
 		}
+		caller := door.CallerOf(r)
+		if err := caller.CheckWayOut(rt.node, rt.boundTo(p)); err != nil {
+			if len(door.WaysOut(rt.node)) == 0 {
+				rt.carry(p) // It is the link that is down.
+			}
+			return err
+		}
+		p.addresses = append(p.addresses, behindNAT(p.addresses, caller)...)
 		provides = append(provides, p)
 	}
 	ctx, cancel := context.WithTimeoutCause(r.Context(), provideTime, errSlow)
@@ -154,6 +159,15 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	whereabouts.Lifetime = max(p.lifetime, lanternway.DefaultLifetime)
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
 
+	keys := append([]lanternway.Key{self}, p.keys...)
+	// Kubo names no address when it adds a file while its daemon is off, or has no link. That is no news of where it will be.
+	isIts := func(h lease.Held) bool { return h.Client == content.Client }
+	if known := rt.leases.On(self, lease.Router); isBare(content.Addresses) && slices.ContainsFunc(known, isIts) {
+		if last := known[slices.IndexFunc(known, isIts)].Addresses; !isBare(last) {
+			content.Addresses, keys = last, slices.DeleteFunc(keys, func(key lanternway.Key) bool { return key == self })
+		}
+	}
+
 	var outcomes []*lease.Outcome
 	var refused []lanternway.Key
 	leaseOn := func(key lanternway.Key) lease.Lease {
@@ -169,7 +183,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 		}
 		return err
 	}
-	for _, key := range append([]lanternway.Key{self}, p.keys...) {
+	for _, key := range keys {
 		if hold(key) != nil {
 			refused = append(refused, key) // Later keys may be old ones, which must still be renewed.
 		}
@@ -205,18 +219,6 @@ func (rt *Router) carry(p provide) {
 	rt.leases.Carry(lease.Router, p.id.String(), slack)
 }
 
-// carryMissed is carry for each program whose round may have come while the node was off. It does so
-// once, so a program that has gone is forgotten a day late.
-func (rt *Router) carryMissed() {
-	now, missed := rt.node.Now(), map[string]bool{}
-	for _, h := range rt.leases.Through(lease.Router) {
-		if h.Carried == 0 && !h.Inherited && now.Sub(h.Until.Add(-h.Lifetime)) >= kubosPeriod && !missed[h.Client] {
-			missed[h.Client] = true
-			rt.leases.Carry(lease.Router, h.Client, 0)
-		}
-	}
-}
-
 // makeRoom ends the leases on up to so many keys, among those that stand only because they were carried.
 // Their program may have dropped them, and they would keep it over the limit for good.
 func (rt *Router) makeRoom(keys int) {
@@ -249,6 +251,33 @@ func (rt *Router) boundTo(p provide) (ips []netip.Addr) {
 	}
 	return ips
 }
+
+// behindNAT returns the IPv4 addresses that a program has left unsaid. Kubo names only its public addresses if it
+// has any, and in most homes those are in IPv6. It uses the same ports in both versions.
+func behindNAT(named []multiaddr.Multiaddr, caller door.Caller) (unsaid []multiaddr.Multiaddr) {
+	listens := false
+	for _, a := range named {
+		ip, rest := lease.SplitIP(a)
+		if ip.Is4() || !caller.Here {
+			return nil
+		}
+		if !ip.IsGlobalUnicast() || ip.IsPrivate() || !door.IsThisMachine(ip.String()) {
+			continue
+		}
+		unsaid = append(unsaid, slices.Concat(multiaddr.StringCast("/ip4/0.0.0.0"), rest))
+		if port := lease.Endpoint(a).Port(); port != 0 && !listens {
+			at, ips := caller.Listening(port)
+			listens = at.IsValid() && ips == nil || slices.Contains(ips, netip.IPv4Unspecified())
+		}
+	}
+	if !listens {
+		return nil
+	}
+	return unsaid
+}
+
+// isBare reports whether addresses from reachable are only a peer ID.
+func isBare(addresses []multiaddr.Multiaddr) bool { return len(addresses) == 1 && len(addresses[0]) == 1 }
 
 // reachable returns p's addresses as strangers should see them. A program at
 // home seldom knows its public IP address, and never for long, so the node fills

@@ -122,17 +122,29 @@ func (t *Table) read() error {
 
 // inherit takes on the leases of a release that kept none on disk, so that their programs can still end or replace them.
 func (t *Table) inherit() {
-	now := t.now()
-	for _, p := range t.node.Published() {
+	now, published := t.now(), t.node.Published()
+	// The router also says under a program's own ID where that is, which no user does.
+	whereabouts := map[string][]multiaddr.Multiaddr{}
+	for _, p := range published {
+		for _, l := range providesIn(p.Offer) {
+			if self, _ := lanternway.KeyFromMultihash(l.Addresses[0][len(l.Addresses[0])-1].RawValue()); self == p.Key && p.Offer.Once {
+				whereabouts[l.Client] = l.Addresses
+			}
+		}
+	}
+	programs := func(l Lease) bool { return sameAddresses(l.Addresses, whereabouts[l.Client]) }
+	for _, p := range published {
 		leases := append(announcesIn(p.Offer), providesIn(p.Offer)...)
-		if !p.Offer.Once || !p.Record.Expires.After(now) || len(leases) == 0 {
+		if !p.Offer.Once || len(leases) == 0 || !p.Record.Expires.After(now) && !slices.ContainsFunc(leases, programs) {
 			continue
 		}
 		e := &entry{key: p.Key, Taken: true, Sent: &sent{Digest: digest(p.Offer), Expires: p.Record.Expires}}
 		t.entries[p.Key] = e
 		for _, l := range leases {
-			l.Addresses = t.share(l.Addresses)
-			t.add(e, Held{Lease: l, Key: p.Key, Since: now, Until: p.Record.Expires, Inherited: true})
+			if l.Addresses = t.share(l.Addresses); programs(l) {
+				l.Lifetime = max(l.Lifetime, lanternway.DefaultLifetime) // The offer has only what was left of it.
+			}
+			t.add(e, Held{Lease: l, Key: p.Key, Since: now, Until: p.Record.Expires, Inherited: !programs(l)})
 		}
 	}
 }

@@ -97,7 +97,7 @@ type Held struct {
 	Key   lanternway.Key `json:"-"`
 	Since time.Time      `json:"since"`
 	Until time.Time      `json:"until"`
-	// Carried is by how much [Table.Carry] has put off Until since the program last asked.
+	// Carried is by how much Until has been put off since the program last asked.
 	Carried time.Duration `json:"carried,omitempty"`
 	// Standing is the door's note of whether the program has borne the lease out. It is forgotten at a restart.
 	Standing Standing `json:"-"`
@@ -135,9 +135,9 @@ type Table struct {
 	file   file
 	// wall and awake are the node's clock and the monotonic one, as read together.
 	wall, awake time.Time
-	// leapt is when they last parted, by the monotonic one.
+	// leapt is when they last parted or the node started, by the monotonic one.
 	leapt time.Time
-	// confirmed says that peers have agreed with the clock since the start. Until then a leap may be its correction,
+	// confirmed says that peers have agreed with the clock since the start. Until then a leap back may be its correction,
 	// which is nothing to the leases of an earlier run.
 	confirmed bool
 	sweeper   *time.Timer
@@ -151,7 +151,7 @@ func Open(node Node, path string) (*Table, error) {
 		node: node, maxLifetime: node.Network().MaxLifetime,
 		entries: map[lanternway.Key]*entry{}, inHand: map[lanternway.Key]int{}, leased: map[Door]int{},
 		lanes: map[Door]*lane{Router: {}, Tracker: {}}, file: file{path: path, changed: map[lanternway.Key]bool{}, ends: map[lanternway.Key]int{}},
-		wall: node.Now().Round(0), awake: time.Now(),
+		wall: node.Now().Round(0), awake: time.Now(), leapt: time.Now(),
 	}
 	if err := t.read(); err != nil {
 		return nil, err
@@ -261,13 +261,28 @@ func (t *Table) Carry(d Door, client string, slack time.Duration) {
 		if at := slices.IndexFunc(e.Leases, whose.sameClient); at >= 0 {
 			h := &e.Leases[at]
 			if gain := now.Add(h.Lifetime).Sub(h.Until.Add(h.setBack)); gain > slack && h.Until.After(now) && !h.Inherited {
-				h.Until, h.Carried, h.setBack = now.Add(h.Lifetime), h.Carried+gain, 0
+				h.Until, h.Carried = h.Until.Add(gain), h.Carried+gain // This holds whichever clock is right.
 				t.promise(e)
 				t.publish(e)
 			}
 		}
 	}
 	t.startWriting()
+}
+
+// ExcuseOneRound lets a door's programs miss one turn to ask for their leases of at least the given lifetime. It is for
+// a start: a program that called while the node was off may not try again before its next turn.
+func (t *Table) ExcuseOneRound(d Door, lifetime time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, e := range t.entries {
+		for i, h := range e.Leases {
+			if h.Door == d && h.Lifetime >= lifetime && h.Carried < h.Lifetime && !h.Inherited {
+				e.Leases[i].Until, e.Leases[i].Carried = h.Until.Add(h.Lifetime-h.Carried), h.Lifetime
+				t.note(e)
+			}
+		}
+	}
 }
 
 // Overdue reports whether h would have run out by now, had it not been carried.
@@ -410,7 +425,7 @@ func (t *Table) now() time.Time {
 	t.wall, t.awake, t.leapt = now, awake, awake
 	for _, e := range t.entries {
 		for i, h := range e.Leases {
-			if t.confirmed || h.fresh {
+			if t.confirmed || h.fresh || leap > 0 {
 				e.Leases[i].Since, e.Leases[i].Until = h.Since.Add(leap), h.Until.Add(max(leap, 0))
 				e.Leases[i].setBack += min(leap, 0)
 			}

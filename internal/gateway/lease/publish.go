@@ -335,8 +335,8 @@ func (t *Table) redate(e *entry, now time.Time) {
 		if h.setBack != 0 {
 			e.Leases[i].Until, e.Leases[i].setBack = h.Until.Add(h.setBack), 0
 			t.note(e)
-		} else if h.Until.After(now.Add(h.Lifetime)) {
-			e.Leases[i].Since, e.Leases[i].Until = now, now.Add(h.Lifetime)
+		} else if carried := min(h.Carried, h.Lifetime); h.Until.After(now.Add(h.Lifetime + carried)) {
+			e.Leases[i].Since, e.Leases[i].Until, e.Leases[i].Carried = now, now.Add(h.Lifetime+carried), carried
 			t.note(e)
 		}
 	}

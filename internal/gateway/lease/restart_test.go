@@ -360,3 +360,35 @@ func TestAnInheritedLeaseIsNeverCarried(t *testing.T) {
 		}
 	})
 }
+
+func TestACarryUnderAClockThatIsSetBackOutlastsItsCorrection(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Hold(key(0), onPort("1"))
+		time.Sleep(50 * time.Minute)
+		node.with(func() { node.slept, node.doubted = -30*time.Hour, true })
+		table.Carry(Tracker, "1", 0)
+		time.Sleep(time.Minute)
+		table.Close()
+		node.with(func() { node.slept, node.doubted = 0, false })
+		crash(t, node, table)
+		time.Sleep(50 * time.Minute)
+		node.settles(t, "[/ip4/0.0.0.0/tcp/1] true")
+	})
+}
+
+func TestASleepBeforeAnyPeerWasHeardDoesNotCountAgainstALease(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Hold(key(0), onPort("1"))
+		time.Sleep(time.Minute)
+		node.with(func() { node.doubted = true })
+		crash(t, node, table)
+		time.Sleep(time.Minute)
+		node.with(func() { node.slept = 30 * time.Hour })
+		time.Sleep(time.Minute)
+		node.with(func() { node.doubted = false })
+		time.Sleep(time.Minute)
+		node.settles(t, "[/ip4/0.0.0.0/tcp/1] true")
+		time.Sleep(time.Hour)
+		node.settles(t, "nothing")
+	})
+}
