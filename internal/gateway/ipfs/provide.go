@@ -277,7 +277,9 @@ func behindNAT(named []multiaddr.Multiaddr, caller door.Caller) (unsaid []multia
 }
 
 // isBare reports whether addresses from reachable are only a peer ID.
-func isBare(addresses []multiaddr.Multiaddr) bool { return len(addresses) == 1 && len(addresses[0]) == 1 }
+func isBare(addresses []multiaddr.Multiaddr) bool {
+	return len(addresses) == 1 && len(addresses[0]) == 1
+}
 
 // reachable returns p's addresses as strangers should see them. A program at
 // home seldom knows its public IP address, and never for long, so the node fills
