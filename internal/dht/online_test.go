@@ -186,3 +186,58 @@ func TestAPageOfProvidersWhoHaveLeftIsReadPast(t *testing.T) {
 		t.Error("every first page had that provider, so nothing was tested")
 	}
 }
+
+// shut has n hear only from those that it has sent to.
+func (n *node) shut() {
+	n.sentTo = map[netip.AddrPort]bool{}
+	n.lets = func(from netip.AddrPort) bool { return n.sentTo[from] }
+}
+
+func TestAClientIsOnlineToAReaderWhoHasOnlyTheOtherIPVersion(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 60, func(i int, n *node) {
+		if i%12 == 0 {
+			n.also = publicV6(i)
+		} else if i%2 == 1 {
+			n.contact.Addr = publicV6(i)
+		}
+	})
+	for i := range 20 {
+		client := w.add()
+		if client.contact.Addr = publicV4(100 + i); i%2 == 1 {
+			client.contact.Addr = publicV6(100 + i)
+		}
+		client.shut()
+		client.startWith(wire.Contact{ID: w.nodes[0].contact.ID, Addr: w.nodes[0].addressFor(client.contact.Addr)})
+	}
+	w.run(5 * time.Minute)
+	for i, client := range w.nodes[60:] {
+		if got := w.nodes[1+i%2].check(client); got != presence.Online {
+			t.Errorf("the state of the client at %v is %d", client.contact.Addr, got)
+		}
+	}
+}
+
+func TestAClientStaysOnlineWhenItsIPv4StopsWorking(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 60, func(i int, n *node) {
+		if i%6 == 0 {
+			n.also = publicV6(i)
+		}
+	})
+	broken := false
+	for i := range 10 {
+		client := w.add()
+		client.contact.Addr, client.also = publicV4(100+i), publicV6(100+i)
+		client.shut()
+		client.start()
+	}
+	w.tap = func(from *node, d Datagram) bool { return !broken || from.sentTo == nil || d.To.Addr().Is6() }
+	w.run(3 * time.Minute)
+	broken = true
+	for i := range 100 {
+		if got := w.nodes[1].check(w.nodes[60+i%10]); got != presence.Online {
+			t.Fatalf("at check %d the state is %d", i, got)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package presence
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
@@ -46,10 +47,10 @@ func (b *Beacon) Pulse(open [2]netip.AddrPort) {
 		b.open, b.opened = open, now
 	}
 	witnesses, told := witnessesOf(b.members, b.env.Self.Position, b.ep.Families), make(map[wire.Contact]time.Time, wire.MaxWitnesses)
-	if len(witnesses.Contacts) < min(bridges, int(witnesses.Count)) {
-		addBridges(witnesses, b.members, b.env.Self.Position, b.ep.Families)
-	}
-	for _, c := range witnesses.Contacts {
+	for _, c := range append(witnesses.Contacts, b.bridges(witnesses)...) {
+		if _, again := told[c]; again {
+			continue
+		}
 		if told[c] = b.told[c]; b.env.Since(told[c]) >= Period {
 			told[c] = now
 			b.beat(c)
@@ -59,6 +60,21 @@ func (b *Beacon) Pulse(open [2]netip.AddrPort) {
 		b.consulted = now
 		b.consult()
 	}
+}
+
+// bridges returns the peer's bridges, in each of its IP versions in which it does not send to all of its witnesses. A reader
+// may be able to ask only those whom the peer cannot reach, and it takes longer than a Lifetime to notice that a version has stopped working.
+func (b *Beacon) bridges(witnesses *wire.Found) (contacts []wire.Contact) {
+	for v, usable := range b.ep.Families.Usable {
+		other := func(c wire.Contact) bool { return wire.IPOf(c.Addr) != wire.IP(v) }
+		if !usable || len(witnesses.Contacts) == min(int(witnesses.Count), wire.MaxWitnesses) && !slices.ContainsFunc(witnesses.Contacts, other) {
+			continue
+		}
+		for _, e := range bridgesOf(b.members, b.env.Self.Position) {
+			contacts = append(contacts, wire.Contact{ID: e.ID(), Addr: b.members.Addrs(e)[v]})
+		}
+	}
+	return contacts
 }
 
 // consult sends heartbeats to those whom readers will be sent to. A crowd in our own list may have been

@@ -11,6 +11,7 @@ package presence
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"net/netip"
 	"slices"
 	"time"
@@ -84,16 +85,26 @@ func witnessesOf(m *membership.Members, position keyspace.Point, families rpc.Fa
 
 // addBridges adds to found, which has the witnesses around position, those beyond them that have both IP versions.
 func addBridges(found *wire.Found, m *membership.Members, position keyspace.Point, families rpc.Families) {
-	passed, both := 0, 0
-	for e := range m.Live(&m.Zone.Roster, position) {
-		if passed++; passed > bridgeReach || both == bridges || len(found.Contacts) == wire.MaxWitnesses {
-			return
-		}
-		if !hasBoth(e.Addrs()) {
-			continue
-		}
-		if both++; passed > int(found.Count) {
+	for closer, e := range bridgesOf(m, position) {
+		if closer >= int(found.Count) && len(found.Contacts) < wire.MaxWitnesses {
 			found.Contacts = append(found.Contacts, wire.Contact{ID: e.ID(), Addr: families.Pick(m.Addrs(e))})
+		}
+	}
+}
+
+// bridgesOf yields the members closest to position that have both IP versions, each with how many members are closer.
+func bridgesOf(m *membership.Members, position keyspace.Point) iter.Seq2[int, membership.Entry] {
+	return func(yield func(int, membership.Entry) bool) {
+		closer, both := 0, 0
+		for e := range m.Live(&m.Zone.Roster, position) {
+			if hasBoth(e.Addrs()) {
+				if both++; !yield(closer, e) || both == bridges {
+					return
+				}
+			}
+			if closer++; closer == bridgeReach {
+				return
+			}
 		}
 	}
 }
