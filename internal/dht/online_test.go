@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -238,6 +239,51 @@ func TestAClientStaysOnlineWhenItsIPv4StopsWorking(t *testing.T) {
 	for i := range 100 {
 		if got := w.nodes[1].check(w.nodes[60+i%10]); got != presence.Online {
 			t.Fatalf("at check %d the state is %d", i, got)
+		}
+	}
+}
+
+// calledOffline parts so many members from the rest of a network, and returns how often they call one of those offline, then or soon after.
+func calledOffline(t *testing.T, members, side int) (times int) {
+	w := newWorld(t, members)
+	w.run(5 * time.Minute)
+	near, far := w.nodes[:side], w.nodes[side:]
+	w.cut(func(a, b *node) bool { return slices.Contains(near, a) != slices.Contains(near, b) })
+	for i := range 100 {
+		if i == 70 {
+			w.tap = nil
+		}
+		if near[i%len(near)].check(far[i%len(far)]) == presence.Gone {
+			times++
+		}
+	}
+	return times
+}
+
+func TestHalfOfANetworkDoesNotCallTheOtherHalfOffline(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ members, side int }{{12, 6}, {30, 15}, {31, 12}} {
+		if times := calledOffline(t, c.members, c.side); times > 0 {
+			t.Errorf("%d of %d members did so %d times", c.side, c.members, times)
+		}
+	}
+}
+
+// To those who are left, this and the next test are one history.
+func TestAFewWhoAreCutOffFromTheRestAreNotCalledOffline(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "N1", calledOffline(t, 20, 15) > 0, "running peers are called offline")
+}
+
+func TestAFewWhoStopTogetherAreOffline(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	w.run(5 * time.Minute)
+	kill(w.nodes[15:])
+	w.run(65 * time.Second)
+	for i, n := range w.nodes[15:] {
+		if got := w.nodes[i].check(n); got != presence.Gone {
+			t.Errorf("the state is %d", got)
 		}
 	}
 }
