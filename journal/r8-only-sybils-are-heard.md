@@ -21,3 +21,7 @@
 **What cannot be told apart.** Nobody sends to a client unasked. So 17 members who hear nothing and 17 who are dead give it the same packets: those of the other four. If the 17 are dead, the four must be believed, since one surviving signer has
 to be enough and [a community that has shrunk](k2-shrunk-network.md) must work. So a time-out is no choice here. `TestTheLastFourMembersAreBelieved` and `TestReplayersAreNotBelievedWhileAFloodSilencesAllTheHonest` are that pair, and the second is expected to fail.
 The same holds for a member that is far from a home which is flooded by itself.
+
+**A lookup that begins before a newcomer has its list** asks peers who have answered before. If the list comes meanwhile, those pass for a fair sample, and the lookup can settle on the Sybils while the honest members are only slow.
+`TestNewcomersDoNotTakeSlowMembersForDead` showed that on one roll of the dice. The lookup now forgets those controls, which is not enough: `TestControlsFromBeforeThereWasAListDoNotPassForAFairSample` is expected to fail.
+A fix is left to try. If such a lookup needs a quorum to its end (`trail.unfair` in place of `Listless` in `heardOut`), that test passes. But kept soak seed 320 then lost a record for a minute, and whether by that rule or by the dice was not traced.

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -82,4 +83,26 @@ func TestALookupFromAnIslandWaitsUntilTheNewListIsOfAge(t *testing.T) {
 	if r := s.look(); !r.settled || r.took < 4*time.Second {
 		t.Errorf("settled is %t after %v", r.settled, r.took)
 	}
+}
+
+// A joiner is the Link of a peer whose list may be yet to come.
+type joiner struct {
+	newcomer
+	listless bool
+}
+
+func (j *joiner) Listless() bool { return j.listless }
+
+func TestControlsFromBeforeThereWasAListDoNotPassForAFairSample(t *testing.T) {
+	s, link := newScene(), &joiner{listless: true}
+	all := s.spares
+	for _, nodes := range [][]*rpctest.Node{s.members[6:], s.beyond[6:], s.listers[4:], all[12:]} {
+		for _, honest := range nodes {
+			honest.Lag = 10 * time.Second
+		}
+	}
+	// Until it has its list, the peer knows only of those who have answered it.
+	s.link, s.spares = link, all[:12]
+	s.us.Env.After(2500*time.Millisecond, func() { link.listless, s.spares = false, all })
+	knownbug.Shows(t, "R8", s.look().settled, "it has settled on the quarter who were quick")
 }
