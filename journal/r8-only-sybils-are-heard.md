@@ -22,6 +22,7 @@
 to be enough and [a community that has shrunk](k2-shrunk-network.md) must work. So a time-out is no choice here. `TestTheLastFourMembersAreBelieved` and `TestReplayersAreNotBelievedWhileAFloodSilencesAllTheHonest` are that pair, and the second is expected to fail.
 The same holds for a member that is far from a home which is flooded by itself.
 
-**A lookup that begins before a newcomer has its list** asks peers who have answered before. If the list comes meanwhile, those pass for a fair sample, and the lookup can settle on the Sybils while the honest members are only slow.
-`TestNewcomersDoNotTakeSlowMembersForDead` showed that on one roll of the dice. The lookup now forgets those controls, which is not enough: `TestControlsFromBeforeThereWasAListDoNotPassForAFairSample` is expected to fail.
-A fix is left to try. If such a lookup needs a quorum to its end (`trail.unfair` in place of `Listless` in `heardOut`), that test passes. But kept soak seed 320 then lost a record for a minute, and whether by that rule or by the dice was not traced.
+**A lookup that began before a newcomer had its list** (fixed) asked peers who had answered before. If the list came meanwhile, those passed for a fair sample, and the lookup could settle on the Sybils while the honest members were only slow.
+`TestNewcomersDoNotTakeSlowMembersForDead` showed that on one roll of the dice. To forget those controls was not enough, since `beyondSybils` and the rate of answers count everyone who was asked.
+Such a lookup now needs a majority of the home to its end. `TestControlsFromBeforeThereWasAListDoNotPassForAFairSample` failed before.
+The cost is that where most of a home is dead, a lookup that a node begins in the seconds before it has its list times out, and has to be made again.

@@ -37,8 +37,9 @@ func (l *Lookup) heardOut() bool {
 		// The home has said that it is there, which earns it one more round. An overloaded member serves a good share of those
 		// whom it replies to, so by then some honest one has. Any longer, and a few Sybils could hide a key by saying so for ever.
 		return false
-	case replicas < l.majority() && l.Link != nil && l.Link.Listless():
+	case replicas < l.majority() && (l.trail.listless || l.Link != nil && l.Link.Listless()):
 		// Its controls and its polls are peers who have answered before, so they cannot show that the silent are only slow.
+		// A list that comes meanwhile does not mend that, since they stay among those whom it has asked.
 		return false
 	case (replicas >= l.majority()*3/2 || answerRate(l.trail.steps) >= lossyRate) && (l.Endpoint.Prompt() || l.trail.unheard() < Quorum):
 		// Chance does not bring so many Sybils together. An attacker does, so if the unheard could be the

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -104,5 +103,7 @@ func TestControlsFromBeforeThereWasAListDoNotPassForAFairSample(t *testing.T) {
 	// Until it has its list, the peer knows only of those who have answered it.
 	s.link, s.spares = link, all[:12]
 	s.us.Env.After(2500*time.Millisecond, func() { link.listless, s.spares = false, all })
-	knownbug.Shows(t, "R8", s.look().settled, "it has settled on the quarter who were quick")
+	if s.look().settled {
+		t.Error("it has settled on the quarter who were quick")
+	}
 }

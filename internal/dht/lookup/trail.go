@@ -18,7 +18,8 @@ type trail struct {
 	steps, controls []*Peer
 	paths           int
 	// unfair says that some controls were drawn while the peer had no list, and so from those who had answered it before.
-	unfair bool
+	// listless says that this was ever so.
+	unfair, listless bool
 }
 
 // newPath returns the first step of a path, which is a peer of our own choosing or our own list.
