@@ -15,5 +15,6 @@ It is not raised while the peer is strained, or while nobody answers its polls.
 
 **What is left** is the 25 s, which [cannot be shortened](r12-no-path.md).
 
-**Also open:** a client none of whose last 32 polls was answered joins again, and each time distrusts its list, since it is not in it. Its lookups time out until the list is whole again. With 2 of 40 members in reach, that was seen in about one run of ten.
-`TestAClientWhosePollsAllMissKeepsItsList` is expected to fail. A fix is left to try: to join again only if nothing else has been answered either, or to keep the list if the peer that was joined through is in it.
+**A client whose polls all missed dropped its list** (fixed). When none of its last 32 polls was answered it joined again, and each time distrusted its list, since it is not in it. Its lookups timed out until the list was whole again.
+With 2 of 40 members in reach, that was seen in about one run of ten. A peer now joins again only if no listed member has answered anything else for 25 s either. A liar gains nothing by that, since it could as well answer the polls.
+`TestAClientWhosePollsAllMissKeepsItsList` failed before. It costs nothing.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -185,6 +184,7 @@ func TestAClientWhosePollsAllMissKeepsItsList(t *testing.T) {
 		}
 	})
 	d.reader.findOften(time.Minute)
-	timedOut := slices.ContainsFunc(d.reader.findOften(2*time.Minute), func(r Result) bool { return errors.Is(r.Err, ErrTimedOut) })
-	knownbug.Shows(t, "K9", timedOut, "it joined again and distrusted its list, and lookups timed out meanwhile")
+	if slices.ContainsFunc(d.reader.findOften(2*time.Minute), func(r Result) bool { return errors.Is(r.Err, ErrTimedOut) }) {
+		t.Error("a lookup timed out")
+	}
 }

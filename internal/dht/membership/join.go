@@ -46,6 +46,8 @@ type Joiner struct {
 	interval time.Duration
 	// listed is how long the zone's list was at the last reunion.
 	listed int
+	// answered is when another member of the lists last did.
+	answered time.Time
 	// compared is run up by comparisons with peers that have answered and are not listed.
 	compared timer.Bucket
 	// calledBack is run up by calls on visitors.
@@ -144,6 +146,9 @@ func (j *Joiner) AskingBack() bool {
 // So it is compared with: at once if it is a bootstrap peer that was too slow to be a seed, and otherwise within a budget.
 func (j *Joiner) Heard(c wire.Contact) {
 	m, now, given := j.members, j.env.Now(), j.book.Heard(c.ID)
+	if _, listed := m.Get(c.Position); listed && c.Key != j.env.Self.Key {
+		j.answered = now
+	}
 	if !j.joined || !m.Zone.within.Has(c.Position) || !given && (!m.complete || j.compared.Owed(now) > 0) {
 		return
 	}
@@ -238,11 +243,11 @@ func (j *Joiner) reunite() {
 	if len(j.book.nearby) > 0 && j.joined && j.env.Rand.IntN(int(nearbyGap/reunionGap)) == 0 {
 		j.call(j.book.sample(j.book.nearby, 1)[0], func() {})
 	}
-	// A peer that has lost touch with everyone may be listing a zone that is no more. One whose list
-	// has stopped growing far short of what it was told may have heard only liars.
-	m := j.members
+	// A peer that has lost touch with everyone may be listing a zone that is no more. Polls alone do not show that, since they can
+	// all miss the few who are left. One whose list has stopped growing far short of what it was told may have heard only liars.
+	m, lost := j.members, j.ep.Gauge.AliveRate() == 0 && j.env.Since(j.answered) >= rpc.RipeAfter
 	stalled := !m.complete && !m.plausible() && m.Zone.Len() == j.listed
-	if j.listed = m.Zone.Len(); j.joined && !j.trying && (stalled || j.ep.Gauge.AliveRate() == 0) {
+	if j.listed = m.Zone.Len(); j.joined && !j.trying && (stalled || lost) {
 		j.joined = false
 		j.env.Reset(&j.timer, 0)
 	}
