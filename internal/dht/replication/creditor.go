@@ -174,6 +174,18 @@ func (c *creditor) open(this *round, outvoted bool) {
 			d.compared, d.owing = compared, call.owing
 		}
 	}
+	for _, position := range this.unlisted {
+		c.callLate(position)
+	}
+}
+
+// callLate goes after a member that was listed too late for the roll call. It has as long to answer as it would have had there.
+func (c *creditor) callLate(position keyspace.Point) {
+	if member, ok := c.members.ContactAt(position); ok && c.debtOf(member) == nil {
+		if d := c.owe(member, c.leansOn(member)); d != nil {
+			c.believe(d, c.wait(member))
+		}
+	}
 }
 
 // offered takes an offer. Its sender may be a holder that the roll call has missed.

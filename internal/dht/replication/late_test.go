@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
@@ -37,6 +39,27 @@ func TestEveryHomeLearnsAtOnceThatAHolderHasMuchForIt(t *testing.T) {
 		t.Fatal("the hand-over is nearly over")
 	}
 	w.expectNoDenial(t, time.Minute)
+}
+
+func TestAHolderThatIsListedTooLateForTheRollCallIsWaitedFor(t *testing.T) {
+	for _, after := range []time.Duration{0, 20 * time.Second} {
+		w := &wave{scene: newScene(70), stalled: true}
+		w.old, w.grid = w.settle(w.nodes[69:])[0], membershiptest.NewGrid(w.nodes[:69])
+		w.newcomers, w.records = w.startAll(w.nodes[:69]), w.library(600, w.old)
+		w.stall()
+		w.Advance(after)
+		for _, h := range w.newcomers {
+			if h.CaughtUp() != (after > 0) {
+				t.Fatalf("after %v, caught up is %t", after, h.CaughtUp())
+			}
+			h.members.Joined = func(e membership.Entry) { h.Listed(e.Position) }
+			if _, err := h.members.Admit(membershiptest.Announce(w.old.Node)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.expectNoDenial(t, 30*time.Second)
+		w.expectEnd(t)
+	}
 }
 
 // drip has a neighbour of a member that has caught up send it n records a second, which were signed before, and always say that it has more.
