@@ -16,7 +16,12 @@
 So where the rest of the network answers, the silent are now asked through a second pair. `TestTheSurvivorOfASilentHomeIsAskedThroughOtherRelaysIfTheFirstFail` failed before.
 Among 2,000 peers, a trial of that without the condition took 5 such answers in 7,872 to 1, and absent keys from 119 packets to 127.
 
-To time out until the members around have taken over was weighed too. They take minutes to notice all the deaths, so keys without records would time out for as long.
+**Four relays can fail too,** and a relay that lies looks like a member that is dead. The other three answers were for keys whose honest holders had all died. Each was given on the word of the home's Sybils alone.
+So a lookup that has found nothing in such a home is now unsure, and times out, until 13 of the 24 closest members who answer are replicas (`Lookup.takenOver`). The honest ones say so only once they have compared with all who are left.
+Until then the silent are also asked through one pair of relays if a version has been shown, since that may be the Sybils' old one.
+`TestTheSybilsOfAStruckHomeCannotSayThatItHasNothing` and `TestTheSurvivorOfASilentHomeIsAskedThroughOthersThoughTheSybilsShowAVersion` failed before.
 
-**What is left.** Four relays can fail too, and a relay that lies looks like a member that is dead. A key whose honest holders have all died is "not found" on [the Sybils' word](r6-silent-home.md), as the other three were.
-If the Sybils show an older version instead of nothing, such a reader still settles on it, until the members around have copied the newer one.
+That costs time-outs of keys without records, in a home that has mostly died while the rest of the network has not. In `last-signer` with 1,500 peers and 8 such homes, 7 of 1,494 lookups of absent keys timed out in the five minutes, where none had.
+The targets' p99 stayed at 3.9 s. With a fifth of all pairs blocked, false answers went from 2 in 5,437 to 1, and 18 of 515 absent keys timed out. These are one simulated run each, and too few answers to give a rate. It was not run at full size.
+
+**What is left.** Chance makes Sybils 13 of those 24 around about one dead home in 20. And where most of the whole network is silent, a reader still goes by [those who are left](r6-silent-home.md).

@@ -315,6 +315,47 @@ func TestTheSurvivorOfASilentHomeIsAskedThroughOtherRelaysIfTheFirstFail(t *test
 	}
 }
 
+// struckHome returns a scene in which the home is dead but for five Sybils, and one survivor whom we cannot reach.
+// The members around it all answer, and one in so many says that it is a replica.
+func struckHome(replicaIn int) *scene {
+	s := newScene()
+	serve(s.members[6:], rpctest.Silent)
+	s.members[0].Admits = func(from netip.AddrPort) bool { return from != s.us.Addr }
+	s.beyond = nil
+	for i := range membership.HomeSize {
+		n := s.Add(point ^ keyspace.Point(home.Radius+home.Radius/64*keyspace.Distance(i+1)))
+		n.Serve, s.beyond = rpctest.Always(&wire.Answer{Replica: i%replicaIn == replicaIn-1}), append(s.beyond, n)
+	}
+	return s
+}
+
+// read is look for a reader that heeds who is a replica, and has been shown some version or none.
+func (s *scene) read(shown bool) result {
+	return s.lookAdjusted(func(plan *Plan) {
+		plan.Empty = func() bool { return !shown }
+		plan.Heard = func(p *Peer, _ wire.Request, reply wire.Body) {
+			p.Outcome, p.Replica = Held, reply.(*wire.Answer).Replica
+		}
+	})
+}
+
+func TestTheSybilsOfAStruckHomeCannotSayThatItHasNothing(t *testing.T) {
+	if r := struckHome(5).read(false); r.settled && !r.Unsure() {
+		t.Error("it has taken their word")
+	}
+	if r := struckHome(1).read(false); !r.settled || r.Unsure() {
+		t.Errorf("once the members around have taken over, settled is %t and unsure %t", r.settled, r.Unsure())
+	}
+}
+
+func TestTheSurvivorOfASilentHomeIsAskedThroughOthersThoughTheSybilsShowAVersion(t *testing.T) {
+	s := struckHome(3)
+	relayThrough(slices.Concat(s.listers, s.spares), s.members)
+	if r := s.read(true); !r.settled || r.fetched == 0 || r.took > 5*time.Second {
+		t.Errorf("after %v settled is %t, and %d answers were fetched", r.took, r.settled, r.fetched)
+	}
+}
+
 func TestARelayGoesOnlyToMembersAndOneSourceCannotUseItUp(t *testing.T) {
 	s := newScene()
 	relay, gone, there := s.listers[0], s.members[0], s.members[1]

@@ -115,16 +115,20 @@ type result struct {
 }
 
 // look makes a lookup in which every Answer counts as a replica's.
-func (s *scene) look() (r result) {
+func (s *scene) look() result { return s.lookAdjusted(func(*Plan) {}) }
+
+func (s *scene) lookAdjusted(adjust func(*Plan)) (r result) {
 	over := false
-	r.Lookup = s.finder().Start(new(rpc.Job), Plan{
+	plan := Plan{
 		Point:    point,
 		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point} },
 		Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome, p.Replica = Held, true },
 		Fetched:  func(*wire.Answer) bool { r.fetched++; return false },
 		Empty:    func() bool { return r.fetched == 0 },
 		Done:     func(settled bool) { r.settled, over = settled, true },
-	})
+	}
+	adjust(&plan)
+	r.Lookup = s.finder().Start(new(rpc.Job), plan)
 	r.took = s.Until(time.Minute, func() bool { return over })
 	return r
 }
