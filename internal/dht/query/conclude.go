@@ -12,7 +12,7 @@ import (
 
 // This file gives the caller its records. None leaves before its number is on disk.
 
-// maxNewMarks bounds the marks that one reading makes for what only a few witnesses list, unless its page has more.
+// maxNewMarks bounds the marks that one reading makes for what only a few witnesses list, unless its page has more. It holds for the live and the dead apart.
 const maxNewMarks = 2 * wire.MaxLimit
 
 var errOutdated = fmt.Errorf("%w: only versions older than this node has seen were to be had", ErrTimedOut)
@@ -124,10 +124,17 @@ func (g *Reading) mark(page []record.Record, then func(error)) {
 	slices.SortFunc(owners, func(a, b *owner) int {
 		return cmp.Or(cmp.Compare(listers[b.tag], listers[a.tag]), cmp.Compare(t.page.Rank(a.tag), t.page.Rank(b.tag)), cmp.Compare(a.tag, b.tag))
 	})
+	// Liars can sign any number of versions, so those that would take new room are bounded. The dead have room
+	// of their own. Few witnesses list those, and a popular key has enough live owners to take it all.
+	live, dead := len(page), 0
 	for _, o := range owners {
-		// Liars can sign any number of versions, so those that would take new room are bounded.
-		if !slices.Contains(page, o.best) && (len(seen) < maxNewMarks || 5*listers[o.tag] > len(t.witnesses) || g.Marks.has(o.best)) {
+		taken := &live
+		if !o.live(g.env.Now()) {
+			taken = &dead
+		}
+		if !slices.Contains(page, o.best) && (*taken < maxNewMarks || 5*listers[o.tag] > len(t.witnesses) || g.Marks.has(o.best)) {
 			seen = append(seen, o.best)
+			*taken++
 		}
 		if listers[o.tag] < record.Quorum && (older[o.tag] || o.lacked || !g.quorate && !t.cached) {
 			unsaved = append(unsaved, o.best)

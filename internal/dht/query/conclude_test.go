@@ -56,6 +56,27 @@ func TestLiarsWithdrawalsTakeFewMarksAndCrowdOutNoRealOne(t *testing.T) {
 	}
 }
 
+// A reader of a popular key verifies far more owners than it returns, the more so if it goes from one group of caches to another.
+func TestLiveOwnersCrowdOutNoWithdrawalThatFewHaveShown(t *testing.T) {
+	s := newScene(24)
+	old, withdrawal := s.withdrawn()
+	for i := 2; i < len(s.nodes); i += 2 {
+		a := &wire.Answer{Replica: true, Whole: true}
+		for _, owner := range s.Scatter(5, rpctest.Anywhere) {
+			r := s.sign(owner, 0, time.Hour)
+			a.Records, a.Page = append(a.Records, r), append(a.Page, r.Version())
+		}
+		serve(s.nodes[i:i+2], rpctest.Always(a))
+	}
+	s.hold(s.nodes[:1], withdrawal)
+	if a, _ := s.read(Query{}); !slices.Contains(a.Dead, withdrawal) {
+		t.Fatalf("it has not seen the withdrawal (%v)", a.Err)
+	}
+	if len(s.Marks.Returnable([]record.Record{old})) > 0 {
+		t.Error("the withdrawn record may be returned")
+	}
+}
+
 func TestALookupThatOverlapsAnUpdateAndASecondLookupKeepsTheOwner(t *testing.T) {
 	s := newScene(24)
 	older, newer := s.versions(2)
