@@ -23,3 +23,23 @@ Its strays came at the pace of its sweep. What lay within its own radius came on
 
 **Cost.** No format changes. A first pass is about 600 bytes for each member, at most once in two minutes. A liar who signs backdated records can make a settled home unsure, which it could not before: for 10 minutes until most
 of the home has been replaced or has restarted, or for as long as it gets five new records a second stored on each. Keys without records then time out, and lookups ask more members. Saved keys are still found.
+
+## The holder's first seconds
+
+**How it showed.** For 10 to 25 s after such a holder had started, lookups still gave 404 or old versions. The same tester saw it on real processes.
+
+**Cause.** The first sweep waited for a tick, up to 10 s. The copies for the unaware then took two round trips each, in the same queue as the holder's own catching up, and behind the parcels that were under way.
+And a member that got its copy before the holder's announcement did nothing about it.
+
+**Fix.** The first sweep begins as soon as the peer knows its radius. Those copies are sent unasked, and ahead of all repair. A member remembers up to 32 unlisted senders, and goes after each once it is listed.
+
+| On virtual time, one run each. When the last 404 was asked for, after the holder's start | Before | After |
+|---|---|---|
+| 45 members at the least cap | 17 s | 2 s |
+| 141 members at the default cap | 22 s | 3 s |
+
+**Test.** `TestHomesStopDenyingWithinSecondsOfALateHoldersStart` in `replication` failed before.
+
+**Cost.** Those copies count as table traffic, and can hold up the holder's gossip for as long as they take at half of its cap. The lookups that were wrong now mostly time out: at the least cap, over half of all for 12 s.
+
+**What is left.** Until the holder's first datagram reaches a home, that home sees just what it would if there were no holder.

@@ -74,8 +74,8 @@ type sweep struct {
 	wanted []*parcel
 	// unaware are the members who are to get one stray each before the sweep goes on.
 	unaware []keyspace.Point
-	// out counts the parcels on the way, and a lookup as all of them.
-	out, knocked int
+	// out counts the parcels on the way, and a lookup as all of them. samples are those of them that are for the unaware.
+	out, samples, knocked int
 	// progress says that some member has answered for some stray.
 	progress bool
 }
@@ -244,7 +244,11 @@ func (c *courier) begin() {
 // advance sends the next parcel if there is room, and ends the sweep once there is none.
 func (c *courier) advance() {
 	s := c.sweep
-	if s == nil || s.out >= maxParcels && len(s.wanted) == 0 {
+	if s == nil {
+		return
+	}
+	heralding := len(s.unaware) > 0 && s.samples < maxParcels
+	if s.out >= maxParcels && len(s.wanted) == 0 && !heralding {
 		return
 	}
 	if wait := c.pace.Owed(c.env.Now()); wait > 0 {
@@ -252,11 +256,11 @@ func (c *courier) advance() {
 		return
 	}
 	switch c.gather(); {
+	case heralding:
+		c.offerSample()
 	case len(s.wanted) > 0:
 		c.send(s.wanted[0])
 		s.wanted = slices.Delete(s.wanted, 0, 1)
-	case len(s.unaware) > 0:
-		c.offerSample()
 	case len(s.strays) > 0 && c.members.Knows(s.strays[0].Point):
 		c.offerNearby()
 	case len(s.strays) > 0:

@@ -22,6 +22,8 @@ const (
 	pursuitGap = 250 * time.Millisecond
 	// Each missed record that comes pays for so much more doubt. A hand-over at the least cap brings them faster than that.
 	recordPays = 200 * time.Millisecond
+	// maxStrangers is how many holders are remembered until they are listed.
+	maxStrangers = 32
 )
 
 // A creditor goes after the holders who may have had more for the peer when it caught up.
@@ -34,6 +36,8 @@ type creditor struct {
 	debts []*debt
 	// missed are the holders who were given up on before they had said what they have.
 	missed []wire.Contact
+	// strangers have sent records that the peer had missed, and were not listed. A holder that has just come on is ahead of its announcement.
+	strangers []keyspace.Point
 	// opened is when the peer caught up. until is when versions that have not been named stop counting, and
 	// limit is when it stops going after further holders on their mere word.
 	opened, until, limit time.Time
@@ -208,11 +212,23 @@ func (c *creditor) gave(from wire.Contact, point keyspace.Point, r record.Record
 	if missed && d == nil && !slices.Contains(c.catchUp.sources, from.Position) {
 		if member, ok := c.members.ContactAt(from.Position); ok && member.Key == from.Key {
 			d = c.owe(member, true)
+		} else if !slices.Contains(c.strangers, from.Position) {
+			c.strangers = append(c.strangers[max(len(c.strangers)-maxStrangers+1, 0):], from.Position)
 		}
 	}
 	if d != nil && d.vague() && (missed || c.env.Now().Before(c.limit)) {
 		d.shown = true
 		c.heard(d, true)
+	}
+}
+
+// introduced goes after a stranger that is listed at last, and so has an address that can be trusted.
+func (c *creditor) introduced(position keyspace.Point) {
+	c.strangers = slices.DeleteFunc(c.strangers, func(other keyspace.Point) bool { return other == position })
+	if member, ok := c.members.ContactAt(position); ok {
+		if d := c.owe(member, true); d != nil {
+			d.shown = true
+		}
 	}
 }
 

@@ -41,6 +41,40 @@ func TestEveryHomeLearnsAtOnceThatAHolderHasMuchForIt(t *testing.T) {
 	w.expectNoDenial(t, time.Minute)
 }
 
+// The holder's uplink is full from its first seconds on, and the members do not list it yet when its first records come.
+func TestHomesStopDenyingWithinSecondsOfALateHoldersStart(t *testing.T) {
+	net := rpctest.New(1)
+	net.UploadCap = 100_000
+	w := &wave{scene: sceneOn(net, 140)}
+	holder, all := w.nodes[139], w.grid
+	w.quota, w.grid, holder.Serve = 22<<20, membershiptest.NewGrid(w.nodes[:139]), rpctest.Silent
+	records := w.library(4000)
+	w.records, w.newcomers = records[:400], w.startAll(w.nodes[:139])
+	w.Advance(11 * time.Minute)
+	w.grid = all
+	w.old = w.start(holder)
+	for _, r := range records {
+		w.old.give(r)
+	}
+	w.old.Review()
+	w.Advance(2 * time.Second)
+	for _, h := range w.newcomers {
+		h.list(t, holder)
+	}
+	if w.Advance(time.Second); w.denied() > 0 {
+		t.Fatalf("a second after it was listed, readers would be told that %d keys have nothing", w.denied())
+	}
+	w.expectNoDenial(t, 15*time.Second)
+}
+
+// list has h hear of a member.
+func (h holder) list(t *testing.T, member *rpctest.Node) {
+	h.members.Joined = func(e membership.Entry) { h.Listed(e.Position) }
+	if _, err := h.members.Admit(membershiptest.Announce(member)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestAHolderThatIsListedTooLateForTheRollCallIsWaitedFor(t *testing.T) {
 	for _, after := range []time.Duration{0, 20 * time.Second} {
 		w := &wave{scene: newScene(70), stalled: true}
@@ -52,10 +86,7 @@ func TestAHolderThatIsListedTooLateForTheRollCallIsWaitedFor(t *testing.T) {
 			if h.CaughtUp() != (after > 0) {
 				t.Fatalf("after %v, caught up is %t", after, h.CaughtUp())
 			}
-			h.members.Joined = func(e membership.Entry) { h.Listed(e.Position) }
-			if _, err := h.members.Admit(membershiptest.Announce(w.old.Node)); err != nil {
-				t.Fatal(err)
-			}
+			h.list(t, w.old.Node)
 		}
 		w.expectNoDenial(t, 30*time.Second)
 		w.expectEnd(t)

@@ -19,6 +19,8 @@ type parcel struct {
 	copies []storage.Copy
 	// wanted says that the member lacks them. plain says that it may be of a release that knows no Offer, and gets a Store for each.
 	wanted, plain bool
+	// sample says that it is one copy, which is sent unasked to a member that is unaware.
+	sample bool
 }
 
 // offerNearby offers the next stray, and those around it, to a member of its home that has not answered for it.
@@ -89,7 +91,8 @@ func (c *courier) offerSample() {
 		}
 		for _, beyond := range []keyspace.Ball{c.tended(), {Centre: c.env.Self.Position}} {
 			if sample, ok := c.draw(beyond, hullOf(theirs), unheld); ok {
-				c.offer(to, []storage.Copy{sample})
+				s.out, s.samples = s.out+1, s.samples+1
+				c.send(&parcel{to: to, copies: []storage.Copy{sample}, wanted: true, sample: true})
 				return
 			}
 		}
@@ -147,8 +150,15 @@ func (c *courier) offer(to wire.Contact, copies []storage.Copy) {
 func (c *courier) send(p *parcel) {
 	request, n, size := p.next()
 	c.pace.Spend(c.env.Now(), courierShare*c.ep.Takes(size))
-	c.ep.Call(&c.job, p.to, request, rpc.ReplyWait, func(reply *wire.Packet) {
+	job := &c.job
+	if p.sample {
+		job = &rpc.Job{Purpose: wire.ForTable} // Readers are misled until it arrives, so it must not queue behind the repairs that earlier ones have caused.
+	}
+	c.ep.Call(job, p.to, request, rpc.ReplyWait, func(reply *wire.Packet) {
 		s := c.sweep
+		if p.sample {
+			s.samples--
+		}
 		if c.answered(p, n, reply); len(p.copies) > 0 {
 			s.wanted = append(s.wanted, p)
 		} else {
