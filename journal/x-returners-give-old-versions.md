@@ -16,7 +16,12 @@ Timing out instead lost on paper. One liar could then keep every key of a home f
 
 **Cost.** Such a lookup takes two more rounds and up to 96 more questions. A liar can cause that, and the time-outs of absent keys, for 10 minutes where most of a home has just come back.
 
-**What is left.** If the holder is too busy to answer the reader, or is not among the key's 120 closest members, the old version is returned until the new one has been handed over.
+**A holder beyond the rings** (fixed since). The reader asks only the key's 120 closest members. Among 141, one lookup in 20 therefore gave the old version for as long as the hand-over lasted (simulated).
+In a network of over 96, the reader now also sends four of the waiting replicas a `Fetch` that names themselves. Each passes it to a holder that it waits for, if that stands beyond the 96 closest.
+`TestAReaderGetsAnUpdateFromAHolderThatIsFarBeyondTheRings` failed before. It costs four requests in such a lookup, and the far holder as many answers. The release before answers such a `Fetch` from its own store.
+Liars who pose as far holders get their share of the four.
+
+**What is left.** If the holder is too busy to answer the reader, the old version is returned until the new one has been handed over.
 `TestAHomeThatIsStillBeingHandedItsUpdatesByABusyHolderGivesNoOldVersion` is expected to fail.
 No fix is possible that keeps the promise of success. Members cannot tell that holder from a liar who sends them a backdated record and says "busy" to readers, and a reader that timed out would let one such liar hide any saved key.
 At the least cap and 25 lookups a second, the holder turned a reader away for good in 1 lookup of 6,000 (simulated).

@@ -121,6 +121,28 @@ func TestAHolderThatComesOnLongAfterTheOthersIsWaitedFor(t *testing.T) {
 	}
 }
 
+// Readers ask the 120 closest members at most.
+func TestAReaderGetsAnUpdateFromAHolderThatIsFarBeyondTheRings(t *testing.T) {
+	t.Parallel()
+	m := newHomecoming(t, 150, 6000, 100_000)
+	m.comeBack()
+	m.run(time.Minute)
+	m.holder.startWith(m.returners[0].contact)
+	m.run(25 * time.Second)
+	reader, asked := m.returners[0], 0
+	for _, want := range m.library[:updates] {
+		if asked == 5 || !slices.Contains(m.farthest(want.Key())[:10], m.holder) || slices.ContainsFunc(m.returners, func(n *node) bool { return n.has(want) }) {
+			continue
+		}
+		if asked++; !slices.Contains(reader.find(want.Key()).Records, want) {
+			t.Error("a lookup missed the update")
+		}
+	}
+	if asked == 0 {
+		t.Fatal("all have been handed over")
+	}
+}
+
 func TestMembersWhoAllHaveMuchToCatchUpOnDoNotWaitForEachOther(t *testing.T) {
 	t.Parallel()
 	m := newHomecoming(t, 54, 5000, rpc.MinCap)

@@ -1,8 +1,17 @@
 package lookup
 
-import "github.com/lanternway/lanternway/internal/dht/routing"
+import (
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/wire"
+)
 
 // This file is for a home whose members have been away or are new. Whoever has what they missed stands further out, and is asked too.
+
+// surelyAsked is how many of the closest members such a lookup asks by itself, less a ring for the errors in estimates of the network's size.
+const surelyAsked = routing.Rings * membership.HomeSize
 
 // lagging reports whether most replicas are still being handed records. The first few who serve may not
 // have heard from the holder yet, so while most of the home is catching up it is enough that none of them is sure.
@@ -27,5 +36,23 @@ func (l *Lookup) holderUnasked() bool {
 func (l *Lookup) lookForHolder() {
 	for l.last.rings < routing.Rings && l.lagging() {
 		l.widen()
+	}
+	if !l.last.askedHome && l.lagging() && l.Size() > surelyAsked {
+		l.last.askedHome = true
+		l.fetchThroughHome()
+	}
+}
+
+// fetchThroughHome has some replicas put the question to the holder that they wait for, since it may stand beyond the rings.
+func (l *Lookup) fetchThroughHome() {
+	waiting := l.inHome(func(p *Peer) bool { return p.Replica && p.Unsure && !l.Directory.Liar(p.Contact.Position) })
+	for _, via := range env.Draw(l.Env.Rand, waiting, 2*Relays) {
+		get, _ := l.plan.Question(via, true).(*wire.Get)
+		get.Optional = false
+		l.asking.Ask(via.Contact, &wire.Fetch{From: via.Contact.Position, Get: *get}, 2*l.patience(nil), func(reply *wire.Packet, _ bool) {
+			if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
+				l.plan.Fetched(answer)
+			}
+		})
 	}
 }

@@ -19,17 +19,27 @@ type Relay struct {
 	Members  *membership.Members
 	// MayAsk reports whether a member is worth a reader's request.
 	MayAsk func(wire.Contact) bool
+	// Awaited, if set, returns a holder that the peer waits for at a point, of those beyond a distance from it.
+	Awaited func(point keyspace.Point, beyond keyspace.Distance) (holder keyspace.Point, ok bool)
+	// Self is the peer's own position.
+	Self keyspace.Point
 
 	// claimants has an entry for each request that is out.
 	claimants []rpc.Claimant
 }
 
-// Serve answers a Fetch.
+// Serve answers a Fetch. One that names the peer itself is for the holder that it waits for, unless the reader asks that one anyway.
 func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
-	if member, listed := r.Members.ContactAt(fetch.From); listed && !r.MayAsk(member) {
+	from := fetch.From
+	if from == r.Self && r.Awaited != nil {
+		if holder, ok := r.Awaited(fetch.Get.Point, r.Members.Radius(surelyAsked)); ok {
+			from = holder
+		}
+	}
+	if member, listed := r.Members.ContactAt(from); listed && !r.MayAsk(member) {
 		return // The reader hears what it would if the member had been asked.
 	}
-	asked := r.ask(q, wire.ForLookup, fetch.From, &fetch.Get, func(reply *wire.Packet) {
+	asked := r.ask(q, wire.ForLookup, from, &fetch.Get, func(reply *wire.Packet) {
 		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
 			room := q.Room - wire.EmptyAnswerSize
 			q.Reply(&wire.Answer{Records: wire.Fit(answer.Records, &room, wire.RecordSize), Filling: answer.Filling})

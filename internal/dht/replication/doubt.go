@@ -28,6 +28,21 @@ func (r *Repairer) unsure(point keyspace.Point) bool {
 	return r.orphaned(point)
 }
 
+// Awaited draws a holder that may have more for the peer at point, of those beyond a distance from it. Those who have sent records come first.
+func (r *Repairer) Awaited(point keyspace.Point, beyond keyspace.Distance) (holder keyspace.Point, ok bool) {
+	c := r.creditor
+	debts := slices.DeleteFunc(slices.Clone(c.debts), func(d *debt) bool {
+		return point.To(d.with.Position) <= beyond || !c.covers(d, point) && !c.names(d, point)
+	})
+	if slices.ContainsFunc(debts, func(d *debt) bool { return d.shown }) {
+		debts = slices.DeleteFunc(debts, func(d *debt) bool { return !d.shown })
+	}
+	if len(debts) == 0 {
+		return 0, false
+	}
+	return debts[r.env.Rand.IntN(len(debts))].with.Position, true
+}
+
 // merging reports whether the network has doubled since the last round. It may be two that have merged, and then most neighbours have news.
 func (r *Repairer) merging() bool { return r.members.Size() >= 2*r.catchUp.size }
 
