@@ -14,6 +14,7 @@ import (
 // A walk gathers the pages of one call.
 //
 // A record that expires during the call cannot be returned, and does not say that its owner has gone, since that may have renewed it.
+// The same goes for one that another call has seen a newer version of.
 // So the owner is asked for again, or else left to the cursor. That is done once, or one whose records are always about to expire could hold the walk up.
 type walk struct {
 	at    *cursor
@@ -64,7 +65,7 @@ func (w *walk) take(page dht.Result) {
 	had := w.records
 	w.records = w.returnable(slices.Clone(had))
 	for _, r := range had {
-		if w.lapses(r) && !w.retried[tagOf(r)] && !hasOwner(w.records, r) {
+		if !w.retried[tagOf(r)] && !hasOwner(w.records, r) {
 			w.lapsed = append(w.lapsed, r)
 		}
 	}
@@ -74,9 +75,10 @@ func (w *walk) take(page dht.Result) {
 
 // takeFirst leaves lapsed owners to the cursor. If the key is hot its caches have only first pages, and any owner could send all readers to the holders.
 func (w *walk) takeFirst(page dht.Result) {
-	seen := slices.Concat(page.Records, page.Dead)
+	had := len(page.Records)
 	page.Records = w.returnable(page.Records)
-	if page.Next.After == 0 && slices.ContainsFunc(seen, func(r record.Record) bool { return w.lapses(r) && !hasOwner(page.Records, r) }) {
+	lapsed := func(r record.Record) bool { return w.lapses(r) && !hasOwner(page.Records, r) }
+	if page.Next.After == 0 && (len(page.Records) < had || slices.ContainsFunc(page.Dead, lapsed)) {
 		page.Next.After, page.Unsure = 1, true
 	}
 	w.records = w.at.advance(page, w.limit)

@@ -152,3 +152,25 @@ func TestARecordThatIsRenewedWhileItsPageIsOnItsWayIsFound(t *testing.T) {
 		}
 	}
 }
+
+// A page can wait for a caller's slow Early until another call has seen a newer version, and the node no longer has that.
+func TestAnOwnerWhoseRecordIsOutdatedDuringACallIsAskedForAgain(t *testing.T) {
+	t.Parallel()
+	for _, owners := range []int{1, 2, 30} {
+		h := slowHome{t: t, now: time.Unix(1_800_000_000, 0), lifetimes: slices.Repeat([]time.Duration{time.Minute}, owners)}
+		outdated := h.record(owners - 1)
+		w := newWalk(new(cursor), 100, func() time.Time { return time.Unix(1_800_000_000, 0) }, func(records []record.Record) []record.Record {
+			return slices.DeleteFunc(records, func(r record.Record) bool { return r == outdated })
+		})
+		for !w.over() {
+			page := h.page(w.query(record.ProvidersOf(nil), Query{}))
+			if slices.Contains(page.Records, outdated) {
+				h.now = h.now.Add(30 * time.Second) // It has renewed.
+			}
+			w.take(page)
+		}
+		if len(w.records) != owners && w.at.done {
+			t.Errorf("%d of %d owners came, and no cursor", len(w.records), owners)
+		}
+	}
+}
