@@ -107,6 +107,36 @@ func TestAPageStaysFullWhenItsOwnersExpire(t *testing.T) {
 	}
 }
 
+func TestAPageStaysFullWhenTheKeysFirstOwnerLeaves(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	s.fill(s.store, s.Add(0).Sign(key, time.Hour-6*time.Second))
+	s.Advance(time.Second)
+	_, lasting := s.provide(100)
+	s.crowd(200, 3*time.Second)
+	s.Advance(3 * time.Second)
+	if a := s.readFromCaches(s.peers[size-1]); among(a.Records, lasting) != wire.MaxLimit {
+		t.Errorf("%d records came (%v)", len(a.Records), a.Err)
+	}
+}
+
+func TestAFillKeepsSparesThoughMostOfThoseWhoAnswerHoldNothing(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	s.provide(100)
+	for i, holder := range s.peers[:2*membership.HomeSize] {
+		if i%3 > 0 {
+			holder.Serve = rpctest.Always(&wire.Answer{Whole: true})
+		}
+	}
+	cache := s.group(firstPage)[0]
+	s.pay(cache, firstPage)
+	s.Advance(10 * time.Second)
+	if a := s.pay(cache, firstPage); a == nil || len(a.Page) != wire.MaxLimit+wire.MaxSpares {
+		t.Errorf("the cache has %+v", a)
+	}
+}
+
 func TestACacheThatCannotReachTheHoldersVouchesForNothing(t *testing.T) {
 	t.Parallel()
 	s := newScene()
@@ -246,8 +276,9 @@ func TestACacheHoldsTheVeryLotteryOfItsSalt(t *testing.T) {
 	for salt := range uint32(8) {
 		page := wire.Page{Limit: wire.MaxLimit, Salt: 1 + salt}
 		want, _ := s.store.Answer(s.Now(), &wire.Get{Point: s.point, Page: page}, wire.MaxDatagram)
+		spared, _ := s.store.Answer(s.Now(), &wire.Get{Point: s.point, Page: page, Spares: true}, wire.MaxDatagram)
 		got := s.pay(s.group(page)[0], page)
-		if got == nil || !sameVersions(got.Page, want.Page) {
+		if got == nil || !sameVersions(got.Page, spared.Page) || !sameVersions(got.Page[:page.Limit], want.Page) {
 			t.Fatalf("for salt %d a cache has %+v, and the holders %+v", salt, got, want.Page)
 		}
 	}

@@ -57,11 +57,8 @@ func (s *Store) pageOf(page []*Copy, now time.Time, p wire.Page, copies []Copy) 
 	return page, len(lowest) > p.Limit
 }
 
-// withSpares adds the next owners by rank to a first page. They make every cached answer longer, so a key gets none until it has lost an owner.
+// withSpares adds the next owners by rank to a first page. Any owner may be the first to leave while the page is cached.
 func (s *Store) withSpares(page []*Copy, now time.Time, p wire.Page, copies []Copy) []*Copy {
-	if !slices.ContainsFunc(copies, func(c Copy) bool { return !c.Record.Live(now) }) {
-		return page
-	}
 	lowest, _ := s.pageOf(nil, now, wire.Page{Limit: wire.MaxLimit, Salt: p.Salt, After: 1}, copies)
 	for _, c := range lowest {
 		if len(page) < p.Limit+wire.MaxSpares {
