@@ -43,3 +43,9 @@ And a member that got its copy before the holder's announcement did nothing abou
 **Cost.** Those copies count as table traffic, and can hold up the holder's gossip for as long as they take at half of its cap. The lookups that were wrong now mostly time out: at the least cap, over half of all for 12 s.
 
 **What is left.** Until the holder's first datagram reaches a home, that home sees just what it would if there were no holder.
+
+## Newcomers took each other for late holders
+
+`TestNewcomersWaitForAHolderThatIsAwayOrBusy` failed on other dice, with one member unsure long after the hand-over. "Unless it had compared with that one" left out the neighbours who had had no records from anywhere at the time.
+So in a home of newcomers each ordinary repair of an older record made a member doubt all its keys for a second, and could use up its budget of doubt. They now count as compared with.
+`TestNewcomersWhoHaveComparedDoNotTakeEachOtherForMissedHolders` failed before. It costs nothing.

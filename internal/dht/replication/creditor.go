@@ -209,7 +209,7 @@ func (c *creditor) gave(from wire.Contact, point keyspace.Point, r record.Record
 		c.left = min(c.left+recordPays, longDoubt)
 	}
 	d := c.debtOf(from)
-	if missed && d == nil && !slices.Contains(c.catchUp.sources, from.Position) {
+	if missed && d == nil && !slices.Contains(c.catchUp.compared, from.Position) {
 		if member, ok := c.members.ContactAt(from.Position); ok && member.Key == from.Key {
 			d = c.owe(member, true)
 		} else if !slices.Contains(c.strangers, from.Position) {

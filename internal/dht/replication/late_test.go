@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,24 @@ func TestHomesStopDenyingWithinSecondsOfALateHoldersStart(t *testing.T) {
 		t.Fatalf("a second after it was listed, readers would be told that %d keys have nothing", w.denied())
 	}
 	w.expectNoDenial(t, 15*time.Second)
+}
+
+func TestNewcomersWhoHaveComparedDoNotTakeEachOtherForMissedHolders(t *testing.T) {
+	s := newScene(12)
+	home := s.startAll(s.nodes)
+	for _, h := range home {
+		h.Review()
+	}
+	s.Advance(11 * time.Minute)
+	home[0].give(s.record)
+	for range 600 {
+		if s.Advance(100 * time.Millisecond); slices.ContainsFunc(home, func(h holder) bool { return h.creditor.debtOf(home[0].Contact) != nil }) {
+			t.Fatal("an ordinary repair has made one doubt all its keys")
+		}
+	}
+	if !home[1].has(s.record) {
+		t.Error("the record has not spread")
+	}
 }
 
 // list has h hear of a member.
