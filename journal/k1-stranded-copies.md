@@ -32,7 +32,9 @@ A neighbour who posed as catching up took all that is kept for those who are. Ea
 and a member that is then refused is unsure of what it has not got.
 
 **What is left.** At the default cap one holder moves about 200 short records a second, so the only holder of 80,000 needs 7 minutes. Homes [wait for it](x-late-holder.md) once it has sent each member one record, wherever in its zone they are,
-and for as long as records keep coming. A home in another zone is not told, and says "not found" until the first sweep has reached it. That takes a network that has grown over a hundredfold within a record's life. A fix is left to try there: the same first pass, with a lookup for each home.
+and for as long as records keep coming. A home in another zone is not told, and says "not found" until the first sweep has reached it. That takes a network that has grown over a hundredfold within a record's life. `TestHomesInAnotherZoneHearOfAHolderWithinAMinute` is expected to fail: after a minute at the default cap, the homes of 783 of 967 records have been sent nothing.
+A first pass with one lookup for each home was tried, also with eight at once. That left 604 and 632, and the copies then go to members who need not hold them. The lookups themselves fill the cap, and in a large network each record has a home to itself,
+so to tell the homes costs as much as to hand over. Their members also do not list the holder, and would have to doubt on a stranger's word.
 If one of many far homes later loses every disk at once, it may be minutes before the holder happens to ask there.
 
 A holder that gets no record through, for a minute or for 10, is not waited for. No fix is possible that does not give one liar the same power for ever, since until a record comes the two say the same.

@@ -12,3 +12,7 @@ Until then it still tells a new holder who came first, and says nothing about th
 **Tests.** `TestHoldersWhoWereAwayLearnTheOrderOfTheOwnersThatTheyMissed` failed before, also where the absent had not noticed. `TestLiarsWhoseOwnersComeByRepairPassNobodyWhoWasThereBefore` guards against what liars could make of it. The tester's script passes, also with `--fault=cut`, and so does its control.
 
 **Cost.** Such polls, within the same budget. Three liars can put their own owners first among those that most of a home has missed. Where both sides of a partition gained owners, each still has its own first.
+
+**Open: a partition's small side.** A tester of the core showed that last case on real processes. Ten owners were saved among 11 of 44 members, and 20 later ones among the rest. After the partition every first page lacked some of the ten, for good.
+No fix is possible. The larger side has seen its own owners come, and afterwards a quarter of the home says that ten others came before. A quarter who lie send the same, since [nothing in a record can date it](k10-seniors-lost.md), and chance gives Sybils a quarter of a third of all homes.
+`TestLiarsWhoWereOutOfReachDoNotPassAKeysFirstOwner` and `TestTheFirstOwnersOfAPartitionsSmallSideKeepTheirPlaces` are that one history, and the second is expected to fail.

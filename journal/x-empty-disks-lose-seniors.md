@@ -19,4 +19,4 @@ Two more ways were found by reading. A holder that served before it had all of a
 **Tests.** `TestTheOrderOutlastsMostOfAHomeComingBackOnEmptyDisks` and `TestHoldersWhoStillLackOwnersDoNotVoteOnTheOrder` failed before. The tester's script passed 4 runs of 4.
 
 **Cost.** Three liars can put their own owners first under a key that is born while its whole home is catching up or unsure. No fix is possible for both: the home gets the same records and votes from three that have kept their disks.
-`TestAFewHoldersWhoKeptTheirDisksGiveTheRestTheTrueOrder` and `TestAFewLiarsMisleadAHomeThatCaughtUpWhileAKeyWasBorn` are that one history, and the second is expected to fail. An order that fewer than three holders still know is lost, as before.
+`TestAFewHoldersWhoKeptTheirDisksGiveTheRestTheTrueOrder` and `TestAFewLiarsMisleadAHomeThatCaughtUpWhileAKeyWasBorn` are that one history, and the second is expected to fail. To have such holders disbelieve a minority again was tried: it mends the second, and breaks the first and both tests above. An order that fewer than three holders still know is lost, as before.

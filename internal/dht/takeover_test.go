@@ -229,7 +229,10 @@ func TestAnOwnerThatIsCatchingUpOffersOneRecordAtATime(t *testing.T) {
 
 // returnersRollBack has most members come back to one holder of many updates, which is slow to hand them over. It reports
 // whether a reader is given a version from before their absence over a minute later. The holder may be too busy for readers.
-func returnersRollBack(t *testing.T, busy bool) (old bool) {
+func returnersRollBack(t *testing.T, busy bool) (old bool) { return returnersRead(t, busy, 0) > 0 }
+
+// returnersRead is that history with no update of the first few keys. It returns how many of 20 lookups, from the first key on, gave the version from before.
+func returnersRead(t *testing.T, busy bool, unchanged int) (old int) {
 	const keys = 300
 	w := newWorld(t, 56)
 	holder, owner, away := w.nodes[0], w.nodes[1], w.nodes[9:56:56]
@@ -239,7 +242,7 @@ func returnersRollBack(t *testing.T, busy bool) (old bool) {
 	}
 	kill(away)
 	w.run(40 * time.Minute)
-	for i := range keys {
+	for i := unchanged; i < keys; i++ {
 		owner.save(Intent{Key: content(i), Lifetime: 25 * time.Hour})
 	}
 	w.run(time.Minute)
@@ -263,7 +266,9 @@ func returnersRollBack(t *testing.T, busy bool) (old bool) {
 	}
 	w.run(90 * time.Second)
 	for i := range 20 {
-		old = old || slices.Contains(away[i].find(content(i)).Records, first[i])
+		if slices.Contains(away[i].find(content(i)).Records, first[i]) {
+			old++
+		}
 	}
 	return old
 }
@@ -272,6 +277,13 @@ func TestAReaderGoesPastAHomeThatIsStillBeingHandedItsUpdates(t *testing.T) {
 	t.Parallel()
 	if returnersRollBack(t, false) {
 		t.Error("it was given an old version")
+	}
+}
+
+func TestOneBusyMemberWhoPosesAsAHolderHidesNoRecord(t *testing.T) {
+	t.Parallel()
+	if found := returnersRead(t, true, 20); found < 20 {
+		t.Errorf("%d of 20 saved keys were found", found)
 	}
 }
 

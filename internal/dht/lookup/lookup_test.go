@@ -621,6 +621,12 @@ func TestCopiesFromFarBeyondAHomeSettleNothingWhileHalfOfItIsBusy(t *testing.T) 
 	}
 }
 
+func TestTheBusySybilsOfADeadHomeDoNotHideAFarSurvivor(t *testing.T) {
+	if r := lookPastBusy(membership.HomeSize / 4); !r.settled {
+		t.Errorf("it was not settled after %v", r.took)
+	}
+}
+
 // So many may just as well be the Sybils of a home that has died, and must then not hide the key.
 func TestCopiesFromFarBeyondAHomeSettleNothingWhileAQuarterOfItIsBusy(t *testing.T) {
 	r := lookPastBusy(membership.HomeSize / 4)

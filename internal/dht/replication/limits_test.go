@@ -1,12 +1,16 @@
 package replication
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -148,4 +152,44 @@ func TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly(t *testing.T) {
 	if s.Advance(2 * time.Minute); unsureOf(home, s.point) > 0 {
 		t.Errorf("after 11 minutes %d are unsure", unsureOf(home, s.point))
 	}
+}
+
+// A home that has not been sent anything says that it has nothing.
+func TestHomesInAnotherZoneHearOfAHolderWithinAMinute(t *testing.T) {
+	s := newCappedScene(12_000)
+	lister, far := s.settle(s.nodes[:1])[0], s.settle(s.nodes[len(s.nodes)-1:])[0]
+	offered := map[keyspace.Point]bool{}
+	for _, node := range s.nodes[1 : len(s.nodes)-1] {
+		node.Serve = func(q *rpc.Inquiry) {
+			switch request := q.Body.(type) {
+			case *wire.Ping:
+				q.Reply(&wire.Pong{})
+			case *wire.Find:
+				q.Reply(lister.table.Serve(q, request))
+			case *wire.Get:
+				q.Reply(&wire.Answer{Replica: true})
+			case *wire.Offer:
+				offered[node.Position] = true
+				q.Reply(&wire.Offered{Held: 1<<wire.MaxOffered - 1})
+			}
+		}
+	}
+	var abroad []record.Record
+	for _, r := range s.library(2000) {
+		if lister.members.Knows(r.Key().Point(far.env.Network, 0)) {
+			far.give(r)
+			abroad = append(abroad, r)
+		}
+	}
+	s.Advance(time.Minute)
+	unaware := 0
+	for _, r := range abroad {
+		if !slices.ContainsFunc(lister.table.Home(r.Key().Point(far.env.Network, 0)), func(e membership.Entry) bool { return offered[e.Position] }) {
+			unaware++
+		}
+	}
+	if unaware == len(abroad) {
+		t.Fatal("nothing is being handed over")
+	}
+	knownbug.Shows(t, "K1", unaware > 0, fmt.Sprintf("the homes of %d of %d records have heard nothing", unaware, len(abroad)))
 }

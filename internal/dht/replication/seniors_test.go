@@ -99,6 +99,40 @@ func TestAFewLiarsMisleadAHomeThatCaughtUpWhileAKeyWasBorn(t *testing.T) {
 	knownbug.Shows(t, "K10", firstByAMinority(t), "5 liars among 24 have put their owner ahead of the key's first")
 }
 
+// apartWithOwners has 6 of 24 holders out of the others' reach, while each side gains owners. The six say that their ten came first.
+// It reports whether the rest go by that afterwards. They get the same records and the same votes whether or not it is true.
+func apartWithOwners(t *testing.T) bool {
+	s := newScene(24)
+	holders := s.settle(s.nodes)
+	for _, node := range s.nodes {
+		node.Admits = func(from netip.AddrPort) bool {
+			i := slices.IndexFunc(s.nodes, func(n *rpctest.Node) bool { return n.Addr == from })
+			return i < 0 || i < 6 == slices.Contains(s.nodes[:6], node)
+		}
+	}
+	few := s.provide(holders[:6], 10, time.Second)
+	s.provide(holders[6:], 20, time.Second)
+	for _, node := range s.nodes {
+		node.Admits = nil
+	}
+	s.Advance(5 * time.Minute)
+	order := s.order(holders[23])
+	if len(order) != 30 {
+		t.Fatalf("it has %d owners", len(order))
+	}
+	return slices.Contains(few, order[0])
+}
+
+func TestLiarsWhoWereOutOfReachDoNotPassAKeysFirstOwner(t *testing.T) {
+	if apartWithOwners(t) {
+		t.Error("their owner has become the first")
+	}
+}
+
+func TestTheFirstOwnersOfAPartitionsSmallSideKeepTheirPlaces(t *testing.T) {
+	knownbug.Shows(t, "K10", !apartWithOwners(t), "the owners who came later, on the larger side, are ahead of them")
+}
+
 func TestHoldersWhoWereAwayLearnTheOrderOfTheOwnersThatTheyMissed(t *testing.T) {
 	for _, noticed := range []bool{true, false} {
 		s := newScene(26)
