@@ -16,4 +16,24 @@ That condition keeps the Sybils who outlive a disaster from hiding the survivor 
 **Cost.** Of two members who disagree about the time and have no client, both now time out, where each answered from its own store. In a community where most have lapsed, four liars can stop a peer's
 calls for the 100 s after its start that it takes to call on the lapsed.
 
-**What is left.** Peers who share a wrong clock, and whom nobody with the right time can reach, look like the last members of a community, and go on as such. That is [K3](k3-fast-clock.md).
+## A large minority
+
+**Found by** the soak, in simulation (seed 1002110).
+
+**How it showed.** 21 of 57 members had one fast clock, and a minute of heavy loss followed. They refused their own clocks at first, and accepted them again after 100 s. There were 56 `false_saved`, 16 `stale` and 16 `lost`.
+
+**Cause.** The estimate of how many refuse the clock was too low, and one peer's error was enough.
+
+| Cause | Fix |
+|---|---|
+| A ping to a lapsed member that was lost counted as consent, while every live member counted, answering or not | Once four peers have refused the clock, each ping goes with one to a live member, and counts only if that is answered |
+| The pings went to a list that is sorted only every five minutes, and still had the fast members who had announced themselves since | They are drawn evenly from those who are lapsed at that moment, and a refusal is weighed by how many those were |
+| 16 pings decided it, and were judged again after each further one | Such a refusal is lifted only if the live are more by three standard deviations. Eight pings go at a time, so that this comes soon |
+| Members who knew that their clocks were refused signed for one who did not | They refuse, as a client does |
+
+**Tests.** `TestALargeMinorityWithAFastClockIsRefusedThoughManyDatagramsAreLost` and `TestMembersWhoseClocksAreRefusedSignForNothing` in `internal/dht` failed before. `TestAFewLapsedLiarsDoNotKeepAPeerFromSigningForLong` guards the other side.
+The seed is kept. It was not run on real processes.
+
+**Cost.** A peer whose clock is so refused sends up to 16 pings in 6 s. In a community where most have lapsed, liars who are a third of those that run can stop a peer's calls and its receipts for a minute or two after its start.
+
+**What is left.** The count is a sample, so a share of just under half can still pass under heavy loss. Peers who share a wrong clock, and whom nobody with the right time can reach, look like the last members of a community, and go on as such. That is [K3](k3-fast-clock.md).

@@ -105,8 +105,9 @@ func (p *Peer) serveGet(q *rpc.Inquiry, get *wire.Get) {
 }
 
 // serveStore has a client say why it does not sign. It may be listed for half an hour yet, and publishers must not wait for it.
+// A peer whose clock most members refuse is no member to them either. Whoever asks it shares the error, and may not have noticed.
 func (p *Peer) serveStore(q *rpc.Inquiry, m *wire.Store) {
-	if p.Role() == Client {
+	if p.Role() == Client || p.ep.Shunned() {
 		q.Refuse(wire.NoMember)
 		unanswered := *q
 		q, unanswered.Reply = &unanswered, func(wire.Body) {}

@@ -5,6 +5,7 @@ package dht
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,69 @@ func TestMembersWhoShareAFastClockDoNotTakeThemselvesForTheNetwork(t *testing.T)
 			t.Error("a record was called saved that most members refuse")
 		}
 	}
+}
+
+// The loss hides the refusals of the rest just when the fast are counting them.
+func TestALargeMinorityWithAFastClockIsRefusedThoughManyDatagramsAreLost(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{21, 26} { // The larger one has enough members to erase by their vote.
+		w := newWorld(t, 56)
+		fast := w.nodes[len(w.nodes)-size:]
+		for _, n := range fast {
+			n.stop()
+		}
+		for _, n := range fast {
+			n.offset = 6 * time.Hour
+			n.startWith(w.nodes[0].contact, fast[0].contact, fast[1].contact)
+		}
+		w.run(10 * time.Second)
+		w.tap = func(*node, Datagram) bool { return w.rand.Uint64()%2 == 0 }
+		w.run(time.Minute)
+		w.tap = nil
+		for range 300 {
+			w.run(time.Second)
+			if slices.ContainsFunc(fast, func(n *node) bool { return n.env.ClockVerdict().Usable() }) {
+				t.Fatalf("one of %d signs by a clock that %d members refuse", size, len(w.nodes)-size)
+			}
+		}
+	}
+}
+
+func TestMembersWhoseClocksAreRefusedSignForNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	fast := w.nodes[19:]
+	for _, n := range fast {
+		n.stop()
+	}
+	for _, n := range fast {
+		n.offset = 6 * time.Hour
+		n.startWith(w.nodes[0].contact, fast[0].contact, fast[1].contact)
+	}
+	w.run(time.Minute)
+	owner := w.add()
+	owner.offset = 6 * time.Hour
+	owner.startWith(fast[0].contact, fast[1].contact) // It knows of nobody who would refuse it.
+	if w.run(time.Minute); owner.await(owner.Publish(owner.clock(), provide(0))).Err == nil {
+		t.Error("a record was called saved that most members refuse")
+	}
+}
+
+func TestAFewLapsedLiarsDoNotKeepAPeerFromSigningForLong(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40)
+	n, liars := w.nodes[0], w.nodes[12:18]
+	kill(w.nodes[18:])
+	for _, liar := range liars {
+		liar.stop()
+		liar.offset = -5 * time.Hour
+		liar.start()
+	}
+	w.run(40 * time.Minute)
+	n.stop()
+	n.start()
+	w.run(3 * time.Minute)
+	n.save(provide(0))
 }
 
 // Without lists, each polls the other over and over.

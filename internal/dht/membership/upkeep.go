@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // suppose takes others' word for the network's size, for as long as we cannot count.
@@ -167,20 +168,43 @@ func (m *Members) sweep() (forgotten []Entry) {
 
 // Census counts the members of the zone who are live by our clock, and those who have lapsed by it and are still remembered.
 func (m *Members) Census() (live, lapsed int) {
-	now := m.env.Now()
-	for e := range m.Zone.In(keyspace.All) {
-		if e.Live(now) {
+	for _, isLive := range m.census {
+		if isLive {
 			live++
 		} else {
 			lapsed++
 		}
 	}
-	for e := range m.Lapsed.In(keyspace.All) {
-		if _, back := m.Zone.Get(e.Position); !back {
-			lapsed++
+	return live, lapsed
+}
+
+// DrawCounted returns one of the others whom Census counts as live, or as lapsed, each with the same chance.
+// Between two sweeps the zone has some who have lapsed, and m.Lapsed some who are back.
+func (m *Members) DrawCounted(live bool) (drawn wire.Contact, ok bool) {
+	seen := 0
+	for e, isLive := range m.census {
+		if c, usable := m.Contact(e); usable && isLive == live && e.Position != m.env.Self.Position {
+			if seen++; m.env.Rand.IntN(seen) == 0 {
+				drawn = c
+			}
 		}
 	}
-	return live, lapsed
+	return drawn, seen > 0
+}
+
+// census yields each member of the zone that is remembered, and whether it is live.
+func (m *Members) census(yield func(Entry, bool) bool) {
+	now := m.env.Now()
+	for e := range m.Zone.In(keyspace.All) {
+		if !yield(e, e.Live(now)) {
+			return
+		}
+	}
+	for e := range m.Lapsed.In(keyspace.All) {
+		if _, back := m.Zone.Get(e.Position); !back && !yield(e, false) {
+			return
+		}
+	}
 }
 
 // countLapsed goes by a few hundred members around the peer. A zone that has just been doubled knows nothing of those who lapsed in its other half.

@@ -1,8 +1,10 @@
 package nat
 
 import (
+	"math"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -14,32 +16,68 @@ import (
 // aloneFor is how long a few peers who agree on the time, and have lost most others, must go unrefused. They may be one household whose link is down.
 const aloneFor = 150 * time.Minute
 
+// While several peers refuse the clock, so many of the lapsed are called at once, since the peer signs nothing until that is settled.
+const contestedCalls = 8
+
 // A rollCall is what lapsed members have made of our clock since it last jumped.
 type rollCall struct {
 	began time.Time
 	// called counts the pings that are over, and refused those that were turned away for their date.
 	called, refused int
+	// weight is the sum, over the refusals, of how many had lapsed then. That falls as those who share the time announce themselves.
+	weight int
 	// carried says that the voters have been found to speak for the network.
 	carried bool
 }
 
-// callLapsed pings a member who has lapsed, if the polls' verdict waits for that.
+// contested reports whether more peers have refused the clock than a household or two would explain.
+func (c *clockVote) contested() bool { return len(c.refusers) > maxSharers }
+
+// callLapsed pings members who have lapsed, if the polls' verdict waits for that.
 func (m *Monitor) callLapsed() {
-	c := m.clock
+	c, calls := m.clock, 1
 	if !c.awaitsLapsed() {
 		return
 	}
-	e, ok := m.members.Draw(&m.members.Lapsed)
-	if !ok {
-		m.judgeClock()
-		return
+	if c.contested() && m.env.ClockVerdict() == env.ClockRefused {
+		calls = contestedCalls
 	}
-	to, _ := m.members.Contact(e)
-	m.ep.Poll(to, rpc.ReplyWait, func(reply *wire.Packet) {
-		if c.lapsed.called++; reply != nil && !reply.Busy && !m.sameTime(reply.Clock) {
-			c.lapsed.refused++
+	_, among := m.members.Census()
+	for range calls {
+		lapsed, ok := m.members.DrawCounted(false)
+		if !ok {
+			m.judgeClock()
+			return
+		}
+		m.call(c, lapsed, among)
+	}
+}
+
+// call pings one among so many lapsed members. Lost pings must not pass for consent. So if the
+// clock is contested, a live member is pinged at the same time, and the call counts only if that one answers.
+func (m *Monitor) call(c *clockVote, lapsed wire.Contact, among int) {
+	out, counts := 1, true
+	over := func() {
+		if out--; out == 0 && counts {
+			c.lapsed.called++
 		}
 		m.judgeClock()
+	}
+	if c.contested() {
+		if live, ok := m.members.DrawCounted(true); ok {
+			out++
+			m.ep.Poll(live, rpc.ReplyWait, func(reply *wire.Packet) {
+				counts = reply != nil && !reply.Busy
+				over()
+			})
+		}
+	}
+	m.ep.Poll(lapsed, rpc.ReplyWait, func(reply *wire.Packet) {
+		if reply != nil && !reply.Busy && !m.sameTime(reply.Clock) {
+			c.lapsed.refused++
+			c.lapsed.weight += among
+		}
+		over()
 	})
 }
 
@@ -54,17 +92,30 @@ func (m *Monitor) votersAreMost() bool {
 	if lapsed == 0 || live > lapsed {
 		return true
 	}
+	if c.contested() && m.ep.Gauge.ResponseRate() < 0.5 {
+		return false // This verdict is for good, and under heavy loss both counts are mostly chance.
+	}
 	silenceCounts := (live >= membership.HomeSize || m.env.Since(r.began) > aloneFor) && !m.members.Depleted(1)
-	return silenceCounts && r.called >= lead && live*r.called > lapsed*r.refused
+	return silenceCounts && r.called >= lead && float64(live) > c.refusing(lapsed)
 }
 
 // votersAreRefused reports whether more peers refuse our time than are live by it. Until enough of the lapsed
 // have been called to tell, that goes by the refusers who have turned up, of whom only a few are counted.
 func (m *Monitor) votersAreRefused() bool {
-	r := m.clock.lapsed
+	c := m.clock
 	live, lapsed := m.members.Census()
-	if r.called < lead {
-		return len(m.clock.refusers) > min(live, maxSharers)
+	if c.lapsed.called < lead {
+		return len(c.refusers) > min(live, maxSharers)
 	}
-	return lapsed*r.refused > live*r.called
+	return c.refusing(lapsed) > float64(live)
+}
+
+// refusing estimates how many of the lapsed refuse the clock. If that is contested, it allows three
+// standard deviations for chance, since a wrong verdict that lasts for one call can spoil a key for hours.
+func (c *clockVote) refusing(lapsed int) float64 {
+	r, chance := c.lapsed, 0.0
+	if c.contested() {
+		chance = 3 * math.Sqrt(float64(r.refused+1)) * float64(lapsed)
+	}
+	return min((float64(r.weight)+chance)/float64(r.called), float64(lapsed))
 }
