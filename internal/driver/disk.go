@@ -107,14 +107,16 @@ func (d *Driver) damaged() bool {
 
 // mend writes all that the core has in memory in place of a damaged log, and reports whether the log is sound now.
 func (d *Driver) mend() bool {
-	covered, err := d.rewrite()
-	switch {
-	case err != nil:
-		d.failed(err)
-	case covered > 0:
-		d.synced(covered)
+	if !d.damaged() {
+		return true
 	}
-	return err == nil
+	covered, err := d.rewrite()
+	if err != nil {
+		d.failed(err)
+		return false
+	}
+	d.synced(covered) // Even if that is none, since a core that has heard of a failure writes nothing more.
+	return true
 }
 
 // rewrite returns how many writes of the backlog a new log has made durable.

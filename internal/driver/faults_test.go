@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -305,6 +306,42 @@ func TestAPublishThatIsLateToReachTheCoreEndsByItsDeadline(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if r := d.Publish(ctx, offers("a")[0]); !errors.Is(r.Err, dht.ErrTimedOut) || time.Since(began) != dht.PublishTime {
 			t.Errorf("it ended after %v with %v", time.Since(began), r.Err)
+		}
+	})
+}
+
+// A brokenDisk is damaged until it is replaced, which fails while it is away.
+type brokenDisk struct {
+	gatedDisk
+	damaged, away atomic.Bool
+}
+
+func (*brokenDisk) Check()          {}
+func (d *brokenDisk) Damaged() bool { return d.damaged.Load() }
+
+func (d *brokenDisk) Replace(iter.Seq[dht.Entry]) error {
+	if d.away.Load() {
+		return errors.New("too many open files")
+	}
+	d.damaged.Store(false)
+	return nil
+}
+
+func TestAStoreThatIsMendedWhileNoWriteWaitsIsUsedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := new(brokenDisk)
+		d := start(t, Config{Identity: identityOf(1), Socket: new(lan).listen("10.0.0.1:7500", false), Disk: disk})
+		time.Sleep(time.Minute)
+		disk.away.Store(true)
+		disk.damaged.Store(true)
+		d.written <- struct{}{}
+		if time.Sleep(3 * time.Second); status(d).DiskErr == nil {
+			t.Fatal("the failure is not reported")
+		}
+		disk.away.Store(false)
+		time.Sleep(3 * time.Second)
+		if err := d.Entrust(t.Context(), offers("a")); err != nil {
+			t.Error(err)
 		}
 	})
 }
