@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 func TestASavedOfferForOnceStandsThoughAShorterOneHasFailed(t *testing.T) {
@@ -68,4 +70,26 @@ func TestAFailedOfferForOnceIsNotMadeAfterARestart(t *testing.T) {
 	owner.start()
 	w.run(5 * time.Minute)
 	w.nodes[2].expect(content(0))
+}
+
+func TestAFailedCallAfterARestoreDoesNotBringBackAWithdrawnOffer(t *testing.T) {
+	t.Parallel()
+	for _, first := range []Intent{provide(0), renewed(0)} {
+		w := newWorld(t, 12)
+		owner := w.addBehindNAT()
+		owner.save(first)
+		backup := owner.backup()
+		owner.save(withdrawal(0))
+		// The key's turn has not come when the line drops.
+		w.tap = func(from *node, d Datagram) bool { return from != owner || d.Purpose != wire.ForRenewal }
+		owner.restartOn(backup)
+		w.run(20 * time.Second)
+		w.cut(func(a, _ *node) bool { return a == owner })
+		if owner.await(owner.Publish(owner.clock(), once(0, 20*time.Second))).Err == nil {
+			t.Fatal("the call has not failed")
+		}
+		w.tap = nil
+		w.run(5 * time.Minute)
+		w.nodes[2].expect(content(0))
+	}
 }

@@ -152,7 +152,7 @@ func (a *attempt) choose() {
 		a.offer()
 	case a.background() && p.due(o) == nothing:
 		a.fail(errStale)
-	case !a.inquired && (a.background() && o.restored || a.mayReuseNumber()):
+	case !a.inquired && (o.restored && (a.background() || a.trial) || a.mayReuseNumber()):
 		p.Finder.Endpoint.Admit(a.job, a.inquire)
 	default:
 		a.sign()
@@ -183,7 +183,8 @@ func (a *attempt) mayReuseNumber() bool {
 }
 
 // inquire asks the holders what the peer has said last. It cannot tell an old disk from its
-// latest one, and must not renew an offer that it has since changed or withdrawn.
+// latest one, and must not renew an offer that it has since changed or withdrawn. A trial must ask
+// too. If that fails the disk's intent stands, and the trial's version would hide whatever had been said after it.
 func (a *attempt) inquire() {
 	mine := record.Version{Owner: record.TagOf(a.p.env.Self.Key)}
 	if !a.own.newest.IsZero() {
