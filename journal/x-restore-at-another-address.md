@@ -16,8 +16,11 @@
 
 If the node had moved after the backup and before it signed the later version, the backup did not know that address either.
 
-**Fix.** The holders of the node's own address record show where it last was. It counts that address as its own too, keeps it on disk, and waits up to 10 seconds for those holders before it takes on a forgotten offer.
+**Fix.** The holders of the node's own address record show where it last was. It counts that address as its own too, keeps it on disk, and waits for those holders before it takes on a forgotten offer.
 
-**Test.** `TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird` failed before. It was not run on real processes.
+**Test.** `TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird` failed before.
+
+At first it waited for 10 seconds at most, and a tester of this fix used those up with an outage at the start, on real processes. It now takes on no such offer until it has heard them, and a call for once under that key fails meanwhile.
+`TestABackupAtAThirdAddressWaitsToLearnOfTheSecondHoweverLongThatTakes` failed before.
 
 **Cost.** A version does not say which addresses were filled in. So one that the user typed follows the move too if it was the node's own, as it already did for the other two. An offer that had not yet followed the node's last move keeps the address before.

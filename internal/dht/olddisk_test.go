@@ -421,3 +421,25 @@ func TestAnOwnerRemembersWhenItsOfferForOnceEndsThoughALaterCallFailed(t *testin
 		owner.start()
 	}
 }
+
+func TestABackupAtAThirdAddressWaitsToLearnOfTheSecondHoweverLongThatTakes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.addBehindNAT()
+	owner.save(offerAt(0, netip.IPv4Unspecified(), 1))
+	backup := owner.backup()
+	owner.contact.Addr = netip.MustParseAddrPort("10.9.9.7:7500")
+	w.run(3 * time.Minute)
+	owner.save(offerAt(0, netip.IPv4Unspecified(), 2))
+	owner.kill()
+	owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	slowUntil := w.now.Add(30 * time.Second)
+	w.intercept(w.nodes[:12], func(x *exchange) {
+		if get, ok := x.request.(*wire.Get); ok && get.Point == w.pointOf(record.AddressOf(owner.contact.Key)) && w.now.Before(slowUntil) {
+			x.reply.Body = &wire.Refusal{Reason: wire.Busy}
+		}
+	})
+	owner.restartOn(backup)
+	w.run(5 * time.Minute)
+	w.nodes[2].expectOffer(offerAt(0, owner.contact.Addr.Addr(), 2))
+}

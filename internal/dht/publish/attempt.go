@@ -115,8 +115,8 @@ func (a *attempt) try() {
 func (a *attempt) awaitsAddress() bool {
 	p, public := a.p, a.p.Addresses()
 	switch {
-	case a.own.superseded() && p.self().restored && p.env.Since(a.began) < addressWait:
-		return true // The holders of its address record have yet to say where it was.
+	case a.own.superseded() && p.self().restored && !p.self().heard && !p.self().inquired:
+		return true // The holders of its address record have yet to say where it was, and a wrong guess would be renewed for good.
 	case !a.NeedsAddress():
 		return false
 	case len(public) == 0 || p.AddressInDoubt():
@@ -201,6 +201,7 @@ func (a *attempt) inquire() {
 		},
 		Done: func(settled bool) {
 			if a.inquired = settled; settled {
+				a.own.inquired = true
 				a.try()
 			} else {
 				a.retry(a.p.TimedOut())

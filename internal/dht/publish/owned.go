@@ -121,6 +121,8 @@ type own struct {
 	// restored says that the intent came from a disk, which may be an old one, and that no version of it has reached
 	// its holders since. heard says that they have shown nothing later, whether or not they took ours.
 	restored, heard bool
+	// inquired says that they have been asked for a later version since the peer started.
+	inquired bool
 	// hurried says that someone waits for them to be heard.
 	hurried bool
 }
