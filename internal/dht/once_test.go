@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -92,4 +93,38 @@ func TestAFailedCallAfterARestoreDoesNotBringBackAWithdrawnOffer(t *testing.T) {
 		w.run(5 * time.Minute)
 		w.nodes[2].expect(content(0))
 	}
+}
+
+// standsAfterRestore replaces a renewed offer with a briefer one, restores a backup from before that after a time,
+// and reports whether readers get an offer when the briefer one is long over.
+func standsAfterRestore(t *testing.T, renew bool, after time.Duration) bool {
+	w := newWorld(t, 12)
+	owner := w.addBehindNAT()
+	owner.save(Intent{Key: content(0), Lifetime: 10 * time.Minute, Renew: true})
+	backup := owner.backup()
+	owner.save(Intent{Key: content(0), Lifetime: time.Minute, Renew: renew})
+	w.run(after)
+	owner.restartOn(backup)
+	w.run(15 * time.Minute)
+	return len(w.nodes[2].find(content(0)).Records) > 0
+}
+
+func TestARestoreDoesNotBringBackAnOfferForOnceThatHasExpired(t *testing.T) {
+	t.Parallel()
+	if standsAfterRestore(t, false, 2*time.Minute) {
+		t.Error("it is renewed")
+	}
+}
+
+// The backup and the holders have the same bytes in this test and the next.
+func TestARestoreKeepsRenewingAnOfferThatWasMadeBriefer(t *testing.T) {
+	t.Parallel()
+	if !standsAfterRestore(t, true, 0) {
+		t.Error("it has expired")
+	}
+}
+
+func TestARestoreDoesNotRenewAnOfferForOnceThatIsStillLive(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "P1", standsAfterRestore(t, false, 0), "an offer for once is renewed")
 }

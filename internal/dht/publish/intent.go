@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -95,11 +96,14 @@ func (in Intent) Renewal(expires time.Time, offset keyspace.Distance) time.Time 
 
 // Heed returns what is left of in, given a later version that its owner has forgotten
 // signing. A record does not say whether it was to be renewed, so a changed offer is if
-// the old one was, unless it has expired. The renewal takes the later version's place, so
+// the old one was, unless it has expired. Another lifetime is a change too. The renewal takes the later version's place, so
 // it must last as long, or it would end a saved record early.
 func (in Intent) Heed(now time.Time, later record.Record) Intent {
-	in.Lifetime = max(in.Lifetime, later.Expires().Sub(later.Issued()))
-	if !later.Withdrawn() && !in.Withdraw && mayComeOf(later.Addresses(), in.Addresses) {
+	lifetime := later.Expires().Sub(later.Issued())
+	// A renewal's number, which stands for its date, may be somewhat ahead of the clock that it was signed by.
+	ended := in.renews() && !later.Live(now) && (lifetime-in.Lifetime).Abs() > min(in.Lifetime/2, 2*network.Skew)
+	in.Lifetime = max(in.Lifetime, lifetime)
+	if !later.Withdrawn() && !in.Withdraw && !ended && mayComeOf(later.Addresses(), in.Addresses) {
 		return in
 	}
 	if !in.Learned {
