@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
@@ -99,6 +100,11 @@ func (p *Peer) Counters() Counters {
 
 // Unanswered returns for how long no other peer has answered this one. Unlike Status it is cheap.
 func (p *Peer) Unanswered(now time.Time) time.Duration { return now.Sub(p.watch.heard) }
+
+// MissesBootstrap reports whether a bootstrap peer that has answered this one is listed still, and has fallen silent.
+func (p *Peer) MissesBootstrap() bool {
+	return slices.ContainsFunc(p.roll.book.Given(), p.table.Silent)
+}
 
 // Queued returns Status.Queued. Unlike Status it is cheap.
 func (p *Peer) Queued() int { return p.publisher.Totals().Queued }

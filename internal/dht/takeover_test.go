@@ -45,6 +45,19 @@ func TestAFounderThatHasLostItsStoreAsksBackThoseWhoCallOnIt(t *testing.T) {
 	}
 }
 
+// The two see what the first two members of a new community do.
+func TestAFounderThatHasMovedWithoutItsStoreDoesNotMisleadANewcomer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	founder := w.nodes[0]
+	w.nodes[1].save(provide(0))
+	founder.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	founder.restartOn(map[Entry]string{})
+	newcomer := w.add().start()
+	w.run(2 * time.Minute)
+	knownbug.Shows(t, "K5", errors.Is(newcomer.find(content(0)).Err, ErrNotFound), "a saved key is not found")
+}
+
 func TestAFounderWhoseOnlyCallersAreClientsComesToServe(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// resolvePeriod is how often a peer that hears from nobody resolves names again, and at first it does so sooner. It may have started before
+	// resolvePeriod is how often a peer that hears from nobody, or has lost a bootstrap peer, resolves names again, and at first it does so sooner. It may have started before
 	// its link was up, or a name may have moved. Any other peer does so once in refreshPeriod, since it may be on an island.
 	resolvePeriod, refreshPeriod = 30 * time.Second, 10 * time.Minute
 	// maxPerName bounds how many addresses one name can have us ask.
@@ -62,7 +62,7 @@ func (d *Driver) resolve(ctx context.Context, literal []wire.Contact, named []fi
 		case <-time.After(wait):
 		}
 		d.Inspect(func(p *dht.Peer, now time.Time) {
-			due = p.Role() == dht.Joining || p.Unanswered(now) > resolvePeriod/2 || time.Since(last) > refreshPeriod
+			due = p.Role() == dht.Joining || p.Unanswered(now) > resolvePeriod/2 || p.MissesBootstrap() || time.Since(last) > refreshPeriod
 		})
 		if due {
 			last = time.Now()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"log/slog"
@@ -342,6 +343,46 @@ func TestAStoreThatIsMendedWhileNoWriteWaitsIsUsedAgain(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		if err := d.Entrust(t.Context(), offers("a")); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestAFounderThatIsMovedWithOnlyItsIdentityDoesNotDenySavedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var named atomic.Value
+		defer func(real func(context.Context, string, string) ([]netip.Addr, error)) { lookUpIPs = real }(lookUpIPs)
+		lookUpIPs = func(context.Context, string, string) ([]netip.Addr, error) {
+			return []netip.Addr{named.Load().(netip.Addr)}, nil
+		}
+		net := new(lan)
+		found := func(addr string) *Driver {
+			s := net.listen(addr, false)
+			named.Store(s.addr.Addr())
+			return start(t, Config{Identity: identityOf(1), Socket: s, Disk: new(gatedDisk)})
+		}
+		founder, offer := found("10.0.0.1:7500"), offers("a")[0]
+		var member *Driver
+		for i := range byte(9) {
+			member = start(t, Config{
+				Identity: identityOf(2 + i), Socket: net.listen(fmt.Sprintf("10.0.1.%d:7500", 1+i), false), Disk: new(gatedDisk),
+				Bootstrap: []files.Contact{{Key: identityOf(1).Secret.Key(), Host: "founder.test", Port: 7500}},
+			})
+			defer member.Close()
+		}
+		time.Sleep(3 * time.Minute)
+		if err := member.Publish(t.Context(), offer).Err; err != nil {
+			t.Fatal(err)
+		}
+		founder.Close()
+		founder = found("10.0.2.1:7500")
+		var r dht.Result
+		for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(time.Second) {
+			if r = founder.Lookup(t.Context(), dht.Query{Key: offer.Key}, nil); errors.Is(r.Err, dht.ErrNotFound) {
+				t.Fatalf("after %v it says that a saved key has nothing", time.Since(began))
+			}
+		}
+		if len(r.Records) != 1 {
+			t.Errorf("after two minutes a lookup gives %v", r.Err)
 		}
 	})
 }

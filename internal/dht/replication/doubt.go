@@ -14,13 +14,16 @@ import (
 // foundingTime is how long a peer that knows of no other waits for a call. Members who list it send several in that time, and a lookup can wait as long.
 const foundingTime = 6 * time.Second
 
+// movingTime is the same for a peer that has only its identity from an earlier life. It may have moved, and members must first resolve its name again.
+const movingTime = 90 * time.Second
+
 // unsure reports whether records at a point that the peer has caught up on may be with peers that it has not copied from.
 func (r *Repairer) unsure(point keyspace.Point) bool {
 	c := &r.catchUp
 	switch {
 	case r.creditor.awaits(point), r.merging():
 		return true
-	case c.alone && r.members.Zone.Len() <= 1 && r.env.Since(c.started) < foundingTime:
+	case c.alone && r.members.Zone.Len() <= 1 && (r.env.Since(c.started) < foundingTime || r.Bare && r.env.Since(c.started) < movingTime):
 		return true
 	case c.rooted && r.env.Self.Position.To(point) <= r.members.Radius(heldSize):
 		return false
