@@ -30,6 +30,7 @@ A tester then showed that an offer after a withdrawal was not watched, nor a sho
 **Among many homes** one was asked about only now and then: each of 31 earlier updates about every 10 minutes, and renewals pushed them out. Now every update that a caller has made is asked about every 40 s, for as long as the
 version that it replaced could be live. Of over 32, the owner drops renewals first, and then those with a later neighbour. Each home can have all else offered again once an hour, and not only one of them.
 `TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt` in `publish` failed before. It costs about 8 B/s for each such update and 250 B/s at most, by arithmetic, and a field on disk that earlier releases ignore.
+A tester had shown on real processes that 32 new keys of a restarted owner pushed an update out in the same way. That script passes too.
 
 **Still open.** An owner with updates in more than about 32 homes watches only the latest. No complete fix is possible. A home on old disks is in the state of one that was only switched off, so nobody but the owner knows that anything is
 missing, and it must ask each home every minute. Among 2 million members, a library of 100,000 updates would take several times the default upload cap. `TestAnOwnerOfUpdatesInVeryManyHomesNoticesThatOneHasLostItsUpdate` in `publish` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A call that leaves the disk's intent standing if it fails first asks the holders, as the backlog does.
 
-**Test.** `TestAFailedCallAfterARestoreDoesNotBringBackAWithdrawnOffer` in `internal/dht` failed before.
+**Test.** `TestAFailedCallAfterARestoreDoesNotBringBackAWithdrawnOffer` in `internal/dht` failed before. The tester's script passes.
 
 **Cost.** One more lookup for such a call, between a start and the key's turn in the backlog.

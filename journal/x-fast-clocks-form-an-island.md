@@ -36,4 +36,4 @@ The seed is kept. It was not run on real processes.
 
 **Cost.** A peer whose clock is so refused sends up to 16 pings in 6 s. In a community where most have lapsed, liars who are a third of those that run can stop a peer's calls and its receipts for a minute or two after its start.
 
-**What is left.** The count is a sample, so a share of just under half can still pass under heavy loss. Peers who share a wrong clock, and whom nobody with the right time can reach, look like the last members of a community, and go on as such. That is [K3](k3-fast-clock.md).
+**What is left.** The count is a sample, so a share of just under half can still pass under heavy loss. On four seeds each, that scenario had no violation with 25% or 39% of the clocks fast, and one `stale` in all with 45%. Peers who share a wrong clock, and whom nobody with the right time can reach, look like the last members of a community, and go on as such. That is [K3](k3-fast-clock.md).

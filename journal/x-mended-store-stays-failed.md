@@ -8,6 +8,6 @@
 
 **Fix.** The driver reports every store that it has written anew.
 
-**Test.** `TestAStoreThatIsMendedWhileNoWriteWaitsIsUsedAgain` in `internal/driver` failed before.
+**Test.** `TestAStoreThatIsMendedWhileNoWriteWaitsIsUsedAgain` in `internal/driver` failed before. The tester's script passes.
 
 **Cost.** None.

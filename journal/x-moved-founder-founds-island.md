@@ -8,7 +8,7 @@
 
 **Fix.** A peer resolves the names every 30 s while a bootstrap peer that it has heard is silent. And a node that has an identity from before, no store and nobody to ask is unsure of all keys for 90 s, or until it lists another member.
 
-**Test.** `TestAFounderThatIsMovedWithOnlyItsIdentityDoesNotDenySavedKeys` in `internal/driver` failed before.
+**Test.** `TestAFounderThatIsMovedWithOnlyItsIdentityDoesNotDenySavedKeys` in `internal/driver` failed before. The tester's script passes.
 
 **Cost.** One DNS query for each name in 30 s, for up to an hour after a bootstrap peer has stopped, and for good where one has become blocked. At a sole member that has lost its store, keys without records time out for 90 s.
 
