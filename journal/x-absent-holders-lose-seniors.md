@@ -16,3 +16,4 @@ Until then it still tells a new holder who came first, and says nothing about th
 **Open: a partition's small side.** A tester of the core showed that last case on real processes. Ten owners were saved among 11 of 44 members, and 20 later ones among the rest. After the partition every first page lacked some of the ten, for good.
 No fix is possible. The larger side has seen its own owners come, and afterwards a quarter of the home says that ten others came before. A quarter who lie send the same, since [nothing in a record can date it](k10-seniors-lost.md), and chance gives Sybils a quarter of a third of all homes.
 `TestLiarsWhoWereOutOfReachDoNotPassAKeysFirstOwner` and `TestTheFirstOwnersOfAPartitionsSmallSideKeepTheirPlaces` are that one history, and the second is expected to fail.
+The same goes for owners who publish on the larger side in the seconds after the partition, before repair has brought the missed ones. A tester of the hand-over saw that for 4 of 16 keys. Those holders too have seen the later owners come first, and have only a minority's word against it.

@@ -80,6 +80,9 @@ type Offer struct {
 	Copies []Store
 }
 
+// IsSample reports whether m both lists and carries one copy. By that its sender says that it may have many more.
+func (m *Offer) IsSample() bool { return len(m.Listed) == 1 && len(m.Copies) == 1 }
+
 // A Listing is one version at one place.
 type Listing struct {
 	Place

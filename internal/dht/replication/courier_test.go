@@ -17,9 +17,9 @@ import (
 
 // library gives each holder the same n records, whose keys lie anywhere. So would a network that was once small.
 func (s *scene) library(n int, holders ...holder) (records []record.Record) {
-	owner := s.Add(3)
+	s.owner = s.Add(3)
 	for i := range n {
-		records = append(records, owner.Sign(keyOf(i), 0))
+		records = append(records, s.owner.Sign(keyOf(i), 0))
 		for _, h := range holders {
 			h.give(records[i])
 		}

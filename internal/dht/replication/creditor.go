@@ -80,8 +80,8 @@ type debt struct {
 	until time.Time
 	// answered says that it has, and owing that it has said that it has strays.
 	answered, owing bool
-	// shown says that it has sent a record that the peer lacked, while it had more than it had named.
-	shown bool
+	// shown says that it has sent a record that the peer lacked, while it had more than it had named. sampled says that this was a sample.
+	shown, sampled bool
 	// fruitless counts the turns in a row in which it has neither given nor named anything.
 	fruitless int
 	// turn runs between two turns.
@@ -101,10 +101,17 @@ func (c *creditor) awaits(point keyspace.Point) bool {
 	return slices.ContainsFunc(c.debts, func(d *debt) bool { return c.covers(d, point) || c.names(d, point) })
 }
 
-// lags reports whether a holder may have more at point, and the peer has been given nothing there since it came back, or still has copies from before.
+// lags reports whether a holder may have more at point, and the peer has nothing there, or a version from before it can have missed any.
+// That is before it came back, even if it has had the copy only since, from a neighbour who has missed as much. Of a holder
+// that has sent a sample it is not known since when it has been apart, so there it is before the peer went after it.
 func (c *creditor) lags(point keyspace.Point) bool {
-	copies, fell := c.server.At(point), c.catchUp.fell.UnixMilli()
-	return (len(copies) == 0 || slices.ContainsFunc(copies, func(held storage.Copy) bool { return held.Since < fell })) && c.awaits(point)
+	copies, fell := c.server.At(point), c.catchUp.fell
+	return slices.ContainsFunc(c.debts, func(d *debt) bool {
+		earlier := func(held storage.Copy) bool {
+			return held.Since < fell.UnixMilli() || held.Record.Issued().Before(fell) || d.sampled && held.Record.Issued().Before(d.began)
+		}
+		return (c.covers(d, point) || c.names(d, point)) && (len(copies) == 0 || slices.ContainsFunc(copies, earlier))
+	})
 }
 
 // names reports whether a holder has named a version at point that the peer lacks.
@@ -203,13 +210,15 @@ func (c *creditor) offered(by wire.Contact, offer *wire.Offer) {
 }
 
 // gave takes a record that was news. One that was signed before the peer caught up proves that it has missed a holder, who may have many more.
-func (c *creditor) gave(from wire.Contact, point keyspace.Point, r record.Record) {
-	missed := c.CaughtUp() && c.left > 0 && r.Issued().Before(c.opened) && c.env.Self.Position.To(point) <= c.catchUp.radius
+// So does one that a holder sends as a sample, whenever it was signed: the holder may have been beyond a partition since the peer compared with it.
+func (c *creditor) gave(from wire.Contact, point keyspace.Point, r record.Record, sample bool) {
+	d := c.debtOf(from)
+	late := r.Issued().Before(c.opened) || sample || d != nil && d.sampled
+	missed := c.CaughtUp() && c.left > 0 && late && c.env.Self.Position.To(point) <= c.catchUp.radius
 	if missed {
 		c.left = min(c.left+recordPays, longDoubt)
 	}
-	d := c.debtOf(from)
-	if missed && d == nil && !slices.Contains(c.catchUp.compared, from.Position) {
+	if missed && d == nil && (sample || !slices.Contains(c.catchUp.compared, from.Position)) {
 		if member, ok := c.members.ContactAt(from.Position); ok && member.Key == from.Key {
 			d = c.owe(member, true)
 		} else if !slices.Contains(c.strangers, from.Position) {
@@ -217,7 +226,7 @@ func (c *creditor) gave(from wire.Contact, point keyspace.Point, r record.Record
 		}
 	}
 	if d != nil && d.vague() && (missed || c.env.Now().Before(c.limit)) {
-		d.shown = true
+		d.shown, d.sampled = true, d.sampled || sample
 		c.heard(d, true)
 	}
 }
@@ -227,7 +236,7 @@ func (c *creditor) introduced(position keyspace.Point) {
 	c.strangers = slices.DeleteFunc(c.strangers, func(other keyspace.Point) bool { return other == position })
 	if member, ok := c.members.ContactAt(position); ok {
 		if d := c.owe(member, true); d != nil {
-			d.shown = true
+			d.shown, d.sampled = true, true
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -66,6 +67,76 @@ func TestHomesStopDenyingWithinSecondsOfALateHoldersStart(t *testing.T) {
 		t.Fatalf("a second after it was listed, readers would be told that %d keys have nothing", w.denied())
 	}
 	w.expectNoDenial(t, 15*time.Second)
+}
+
+// expectLagging fails unless most replicas of each record that none of them has would send readers on to the holder.
+func (w *wave) expectLagging(t *testing.T) {
+	t.Helper()
+	awaited := 0
+	for _, r := range w.records {
+		if slices.ContainsFunc(w.newcomers, func(h holder) bool { return h.has(r) }) {
+			continue
+		}
+		point, lead := r.Key().Point(w.old.env.Network, 0), 0
+		for _, h := range w.newcomers {
+			if duty := h.Duty(point); duty == storage.Unsure && h.creditor.lags(point) {
+				lead++
+			} else if duty >= storage.Unsure {
+				lead--
+			}
+		}
+		if awaited++; lead <= 0 {
+			t.Fatal("a home would have readers settle without the holder")
+		}
+	}
+	if awaited == 0 {
+		t.Fatal("the hand-over is over")
+	}
+}
+
+// giveEarlier gives the newcomers an earlier version of each record, as if they had just copied it from each other.
+func (w *wave) giveEarlier() {
+	for i := range w.records {
+		earlier := w.owner.Sign(keyOf(i), 20*time.Minute)
+		for _, h := range w.newcomers {
+			if h.Ball().Has(earlier.Key().Point(h.env.Network, 0)) {
+				h.give(earlier)
+			}
+		}
+	}
+}
+
+func TestNewcomersWhoHaveCopiedOldVersionsSendReadersOnToTheHolder(t *testing.T) {
+	w := newWave()
+	w.Advance(20 * time.Second)
+	w.giveEarlier()
+	w.expectLagging(t)
+}
+
+// The large side has never fallen behind, and has compared with the holder. All that the holder has was signed since.
+func TestAHolderFromAPartitionsSmallSideIsWaitedFor(t *testing.T) {
+	w := &wave{scene: newCappedScene(54)}
+	all := w.startAll(w.nodes)
+	w.old, w.newcomers = all[53], all[:53]
+	w.Advance(11 * time.Minute)
+	w.old.Admits = func(netip.AddrPort) bool { return false }
+	for _, h := range w.newcomers {
+		h.Admits = func(from netip.AddrPort) bool { return from != w.old.Addr }
+	}
+	w.Advance(3 * time.Minute)
+	records := w.library(12_000, w.old)
+	w.records = records[:200]
+	w.giveEarlier()
+	for _, h := range all {
+		h.Admits = nil
+	}
+	for range 200 {
+		if w.Advance(time.Second); !w.old.courier.heralded.IsZero() {
+			break
+		}
+	}
+	w.Advance(5 * time.Second)
+	w.expectLagging(t)
 }
 
 func TestNewcomersWhoHaveComparedDoNotTakeEachOtherForMissedHolders(t *testing.T) {

@@ -72,9 +72,16 @@ func (c *courier) herald() {
 		return
 	}
 	c.heralded = c.env.Now()
+	// The silent come last. After a partition they are nearly everyone.
+	var present, silent []keyspace.Point
 	for e := range c.members.Live(&c.members.Zone.Roster, c.env.Self.Position) {
-		c.sweep.unaware = append(c.sweep.unaware, e.Position)
+		if c.table.Silent(e.Position) {
+			silent = append(silent, e.Position)
+		} else {
+			present = append(present, e.Position)
+		}
 	}
+	c.sweep.unaware = append(present, silent...)
 }
 
 // offerSample offers the next member who is unaware a stray that nobody has acknowledged, or if there is none, a copy that it has yet to pull.
@@ -83,7 +90,7 @@ func (c *courier) offerSample() {
 		theirs := keyspace.Ball{Centre: s.unaware[0], Radius: c.members.Radius(keyspace.K)}
 		s.unaware = s.unaware[1:]
 		to, usable := c.members.ContactAt(theirs.Centre)
-		if !usable || to.Key == c.env.Self.Key || c.table.Silent(to.Position) {
+		if !usable || to.Key == c.env.Self.Key {
 			continue
 		}
 		unheld := func(stray *storage.Copy) bool {
@@ -175,6 +182,9 @@ func (p *parcel) next() (_ wire.Request, n, size int) {
 		return &wire.Store{Record: p.copies[0].Record, Home: p.copies[0].Home}, 1, 2*headers + wire.RecordSize(p.copies[0].Record)
 	}
 	offer := new(wire.Offer)
+	if p.sample {
+		offer.Listed, size = []wire.Listing{p.copies[0].Listing()}, wire.ListingSize
+	}
 	for _, c := range p.copies {
 		switch more := 2 + wire.RecordSize(c.Record); {
 		case !p.wanted:

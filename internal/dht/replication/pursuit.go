@@ -40,7 +40,7 @@ func (c *creditor) sample(d *debt) {
 	get := &wire.Get{Point: l.Point, Have: []record.Version{{Owner: l.Owner, Seq: max(l.Seq, 1) - 1}}}
 	c.ep.Call(&c.job, d.with, get, rpc.ReplyWait, func(reply *wire.Packet) {
 		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok && len(answer.Records) > 0 {
-			_, _, _ = c.hold(&wire.Store{Record: answer.Records[0]}, d.with) // If that fails, another is asked for.
+			_, _, _ = c.hold(&wire.Store{Record: answer.Records[0]}, d.with, false) // If that fails, another is asked for.
 		}
 	})
 }

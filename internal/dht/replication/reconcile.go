@@ -71,7 +71,7 @@ func (r *Repairer) takePulled(s *Session, asked *wire.Pull, pulled *wire.Pulled,
 	var last wire.Place
 	news, room := 0, true
 	for i := range pulled.Copies {
-		place, fresh, err := r.hold(&pulled.Copies[i], from)
+		place, fresh, err := r.hold(&pulled.Copies[i], from, false)
 		if last = place; fresh {
 			news++
 		} else if held, _ := r.server.Get(place.Point, place.Owner); !held.Record.IsZero() && held.Record.Seq() > pulled.Copies[i].Record.Seq() {
@@ -91,7 +91,7 @@ func (r *Repairer) takePulled(s *Session, asked *wire.Pull, pulled *wire.Pulled,
 }
 
 // hold keeps a copy that another holder has given us, if it is ours to hold, and reports whether it was news.
-func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, news bool, err error) {
+func (r *Repairer) hold(c *wire.Store, from wire.Contact, sample bool) (place wire.Place, news bool, err error) {
 	place = wire.Place{Point: c.Record.Key().Point(r.env.Network, c.Home), Owner: c.Record.Version().Owner}
 	if !r.Ball().Has(place.Point) {
 		return place, false, nil
@@ -107,7 +107,7 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, new
 		r.heir.pulled(place.Point)
 	}
 	if news {
-		r.creditor.gave(from, place.Point, c.Record)
+		r.creditor.gave(from, place.Point, c.Record, sample)
 	}
 	return place, news, err
 }

@@ -39,6 +39,8 @@ type scene struct {
 	point  keyspace.Point
 	record record.Record
 	quota  int
+	// owner has signed the latest library.
+	owner *rpctest.Node
 }
 
 func newScene(members int) *scene { return sceneOn(rpctest.New(1), members) }
@@ -55,7 +57,7 @@ func newCappedScene(members int) *scene {
 func sceneOn(net *rpctest.Network, members int) *scene {
 	point := key.Point(net.Rules.ID(), 0)
 	nodes := rpctest.Closest(point, net.Scatter(members, rpctest.Anywhere))
-	return &scene{net, membershiptest.NewGrid(nodes), nodes, point, net.Add(1).Sign(key, 0), 1 << 20}
+	return &scene{net, membershiptest.NewGrid(nodes), nodes, point, net.Add(1).Sign(key, 0), 1 << 20, nil}
 }
 
 // start makes a node a holder that has just started, with nothing.
