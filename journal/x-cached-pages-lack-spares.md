@@ -11,7 +11,7 @@
 
 **Fix.** Holders always offer spares, and a fill keeps them if any witness does.
 
-| The first 22 s of that run at full size, simulated once each. 6,633 lookups | Incomplete | Timed out | Busiest peer, packets a second |
+| That scenario at full size, with 15 s of warm-up and 22 s of load, simulated once each. 6,633 lookups | Incomplete | Timed out | Busiest peer, packets a second |
 |---|---|---|---|
 | Before | 262 | 0 | 893 |
 | Holders always offer spares | 585 | 0 | 1,004 |
@@ -21,4 +21,6 @@
 
 **Cost.** For a hot key that has lost no owner, each answer of a cache lists 8 more versions, and each first fill fetches 8 more records. `hot-key` was not run again.
 
-**What is left.** The run's p99 in those seconds is 5.8 s, and a few pages are still short while the holders are swamped. They have cursors.
+**What is left.** The whole run gained much less than that short one: 150 incomplete pages shortly before the fix and 113 after, of 53,855, with 31 time-outs in both. It still misses its bounds for success (99.73%), p99 (4.9 s) and the busiest peer (1,256).
+A sample of the short pages shows most of them in the first 20 s, while the flash crowd swamps the holders. The reader has then not been shown the spares, or not heard enough witnesses speak of an owner, when its rounds are over.
+It returns what is settled with a cursor, where it could only time out otherwise.

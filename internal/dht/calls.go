@@ -52,6 +52,7 @@ type Result struct {
 var (
 	ErrNotFound   = query.ErrNotFound
 	ErrTimedOut   = query.ErrTimedOut
+	ErrUnsure     = query.ErrUnsure
 	ErrBusy       = errors.New("the node is too busy")
 	ErrNotSaved   = publish.ErrNotSaved
 	ErrInvalid    = publish.ErrInvalid

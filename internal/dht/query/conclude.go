@@ -48,7 +48,7 @@ func (g *Reading) conclude(d draft) {
 	g.env.Stop(&g.pause)
 	unsure := d.next == 0 && (d.unchecked || g.unsure(d.versions))
 	if unsure && g.tally.fill && len(d.versions) == 0 {
-		g.finish(Answer{Err: errUnsure})
+		g.finish(Answer{Err: ErrUnsure})
 		return
 	}
 	if g.tally.fill {
@@ -85,7 +85,7 @@ func (g *Reading) conclude(d draft) {
 			g.env.Reset(&g.again, againGap)
 			return
 		case empty && unsure:
-			a.Err = errUnsure
+			a.Err = ErrUnsure
 		case empty && hidden >= 0:
 			a.Err = errOutdated
 		case empty:

@@ -135,3 +135,19 @@ func TestAWithdrawalThatOnlyTheReaderHasSeenKeepsItFromNoOtherOwner(t *testing.T
 		t.Errorf("%d records came, and the cursor is %v (%v)", len(a.Records), a.Next, a.Err)
 	}
 }
+
+func TestACongestedReaderAsksAnUnsureHomeOnlyOnce(t *testing.T) {
+	s := newScene(24)
+	serve(s.nodes, rpctest.Always(&wire.Answer{Replica: true, Whole: true, Unsure: true}))
+	if a, took := s.read(Query{}); !errors.Is(a.Err, ErrUnsure) || took < 2*againGap {
+		t.Fatalf("an idle reader has given up after %v (%v)", took, a.Err)
+	}
+	gone := s.Add(5)
+	gone.Serve = rpctest.Silent
+	for range 10_000 {
+		s.Finder.Endpoint.Call(&rpc.Job{Purpose: wire.ForRepair}, gone.Contact, &wire.Ping{}, time.Second, func(*wire.Packet) {})
+	}
+	if a, took := s.read(Query{}); !errors.Is(a.Err, ErrUnsure) || took >= againGap {
+		t.Errorf("it has given up after %v (%v)", took, a.Err)
+	}
+}

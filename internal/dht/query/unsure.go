@@ -10,7 +10,8 @@ import (
 // againGap is the time between two readings of a home that is unsure.
 const againGap = 1500 * time.Millisecond
 
-var errUnsure = fmt.Errorf("%w: the peers that now hold this key have not been able to copy from those that held it before", ErrTimedOut)
+// ErrUnsure is the time-out of a query whose home has nothing, and cannot say that there is nothing.
+var ErrUnsure = fmt.Errorf("%w: the peers that now hold this key have not been able to copy from those that held it before", ErrTimedOut)
 
 // unsure reports whether the key may have records beyond these versions that its home has not been given.
 func (g *Reading) unsure(versions []record.Record) bool {
@@ -25,8 +26,9 @@ func (g *Reading) unsure(versions []record.Record) bool {
 
 // mayReadAgain reports whether an unsure home is worth waiting for. One that has answered quickly is
 // mostly new, and sure within seconds. One that has taken long is mostly dead, and stays unsure for minutes.
+// A congested peer does not wait, since to read again would take the room that homes need to become sure.
 func (g *Reading) mayReadAgain() bool {
-	return !g.stopped && g.env.Since(g.asked) < againGap && g.deadline.At().Sub(g.env.Now()) > 2*againGap
+	return !g.stopped && !g.Finder.Endpoint.Congested() && g.env.Since(g.asked) < againGap && g.deadline.At().Sub(g.env.Now()) > 2*againGap
 }
 
 // after returns where the page begins that follows records, or 0 if there are none.
