@@ -18,4 +18,8 @@ In its first 10 minutes any member calls back an unlisted peer that compares wit
 
 **Cost.** A neighbour that has once been late can hold a session for 3 s at each step, and not 0.9. After a disaster a liar can make a lookup take 3 s by answering other requests and not that.
 
-**What is left.** A member whose round trip is over 3 s counts as gone, unless most are that slow. A slow member skips most turns of its upkeep, so if all the others have lost their lists too, it can be over a minute before one of them hears of it. That was seen on virtual time.
+**What is left.** A member whose round trip is over 3 s counts as gone, unless most are that slow.
+
+**A fourth cause** was seen on virtual time, and by a tester of the hand-over on real processes. A slow member takes itself to be strained, and skips three turns of repair in four. So one time in five it compared with nobody for a minute, and members who had lost their lists did not hear of it.
+In such a turn it now sends one neighbour a single `Compare`, which is a small datagram every 10 s. Of 32 simulated networks, 10 had "not found" after a minute before, and none after. `TestWhatOnlyASlowMemberHoldsIsCopiedByMembersOnEmptyDisks` failed before.
+It still takes 10 to 45 s until the first of them lists it.

@@ -188,3 +188,15 @@ func TestAClientWhosePollsAllMissKeepsItsList(t *testing.T) {
 		t.Error("a lookup timed out")
 	}
 }
+
+func TestWhatOnlyASlowMemberHoldsIsCopiedByMembersOnEmptyDisks(t *testing.T) {
+	t.Parallel()
+	// In one network the survivor may happen to be heard of in time.
+	for members := 30; members < 38; members++ {
+		for _, roundTrip := range []time.Duration{1200 * time.Millisecond, 2500 * time.Millisecond} {
+			if !foundAfterDisksAreLost(t, members, roundTrip) {
+				t.Errorf("among %d and with a round trip of %v, its record was not found", members, roundTrip)
+			}
+		}
+	}
+}
