@@ -28,7 +28,7 @@ An Answer from a member that is catching up now sets `filling`, which earlier re
 
 Seed 61, one run each, on a machine with 5 to 15 times more to run than it had cores, so the runs are not alike. The later ones had other fixes too. Two of them asked for more explanations, so that `old_cache` had no breach but did not count as tested.
 The later `caches` met every rate of success but `woken`, and the last `rush` all but `woken`, `newcomer`, `publish` and `online`. The other three missed nearly all.
-The wrong answers of the last `rush` were all one call's, which ended 0.3 s after its reader's throttle. The second fix was inferred from that, and **the audit has not been run since.**
+The wrong answers of the last `rush` were all one call's, which ended 0.3 s after its reader's throttle. The second fix was inferred from that.
 
 | Play | `stale` | `hasty` | `behind` | `lost` | `overdue` |
 |---|---|---|---|---|---|
@@ -39,6 +39,20 @@ The wrong answers of the last `rush` were all one call's, which ended 0.3 s afte
 | `caches`, with these fixes but the second | 0 | 0 | 0 | 0 | 0 |
 
 In the later runs 331, 76 and 90 settled answers lacked a record. Each either had a cursor, or lacked only records with lifetimes under a minute whose newest known version had expired.
+
+### After [the fix for late publishes](r13-publishes-past-their-deadline.md)
+
+Seed 61 again. No run had a wrong answer, an `overdue` call or a write without an answer from a running node. **None passes,** since each misses some rates of success. Four calls of `caches` were late at squeezed nodes, which the audit excuses.
+
+| Play | Seconds with more to run than cores | `lost` | `behind` | Success in calm times: `even`, `absent`, `newcomer`, `woken` |
+|---|---|---|---|---|
+| `rush`, 9456d22 | 45 | 1 | 0 | 99.7%, 96.4%, 80.7%, 80.8% |
+| `caches`, ef7931d | 352 | 0 | 0 | 99.97%, 92.1%, 94.9%, 94.8% |
+| `rush`, 3cedc10 | 513, at up to six times the cores | 1 | 8 | 85.4%, 52.5%, 69.1%, 42.9% |
+| `rush`, 3cedc10, with six nodes ended from outside | 545 | 53 | 1 | 64.6%, 45.7%, 73.6%, 34.7% |
+
+The `lost` of both whole runs of `rush` is a minute of time-outs and refusals in the play's overload, as below. The 8 `behind` are one member that began to serve 25 s after a pause, and 10 s after most of its home had left.
+That fits the rule by which it gives up after 20 s, but was not traced further, nor were the missed rates. In the last run the six nodes that the play was holding stopped all exited in the same instant, most likely at a hang-up from the shell that had started it.
 
 ## What is open
 
