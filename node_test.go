@@ -152,3 +152,11 @@ func TestAContactNamesAnAddressThatStrangersReach(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeKeepsItsFolderWhenTheProgramLeavesIt(t *testing.T) {
+	t.Chdir(t.TempDir())
+	n := start(t, Config{Dir: "data", Network: NewDevnet()})
+	t.Chdir(t.TempDir())
+	check(t, n.ProvideAll(t.Context(), []Key{keyNamed("kept")}, Offer{}))
+	check(t, n.Close())
+}

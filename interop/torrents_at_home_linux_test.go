@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -41,6 +42,7 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"a folder of torrents":              folderOfTorrents,
 		"the downloader comes first":        downloaderFirst,
 		"attach":                            attachBothClients,
+		"undo at another port":              undoAtAnotherPort,
 		"every door checks the way out":     waysOut,
 		"a client on another machine":       clientBesideTheNode,
 		"the API on the LAN":                apiOnTheLAN,
@@ -291,4 +293,26 @@ func clientBesideTheNode(t *testing.T, internet *testbed.Internet) {
 	if !strings.Contains(found, "/"+clientIP+"/tcp/6881") || strings.Count(found, "/tcp/6881") != 1 {
 		t.Errorf("the client at %s is published as\n%s", clientIP, found)
 	}
+}
+
+// undoAtAnotherPort has another program at the port in qBittorrent's settings, so that it takes the next.
+func undoAtAnotherPort(t *testing.T, internet *testbed.Internet) {
+	r := newRouter(t, internet)
+	host := r.newHost(2)
+	var taken net.Listener
+	var err error
+	if host.Do(func() { taken, err = net.Listen("tcp", ":6881") }); err != nil {
+		t.Fatal(err)
+	}
+	defer taken.Close()
+	h := moveIn(t, r, host, "")
+	h.seed(makeTorrent("film", version1, ""))
+	timed(t, "qBittorrent has it", func() bool { return len(h.torrents()) == 1 })
+	h.attach("to 1 torrent")
+	lists := func(want string) func() bool {
+		return func() bool { return strings.Contains(h.Run(h.program, "list"), want) }
+	}
+	timed(t, "it is published", lists("1 key"))
+	h.attach("off 1 torrent", "--undo")
+	timed(t, "it is withdrawn", lists("0 keys"))
 }

@@ -11,3 +11,6 @@
 **Test.** "a client on another machine" in `interop` failed before.
 
 **Cost.** Such a client's new address is published only at its next announce, and it has only the IP version that it announced in, beside a NAT's.
+
+A tester of this fix showed that two such clients with the same port were never given each other, since the tracker left out every address of its own record with the asker's port.
+It now leaves out only the asker's machine. `TestClientsWithOnePortOnTwoMachinesAreGivenEachOther` in `tracker` failed before.

@@ -1,8 +1,8 @@
-# Adding a file while Kubo's daemon was off took Kubo's addresses away
+# Adding a file while the machine had no link took Kubo's addresses away
 
 **Found by** a tester of the gateways, with a real Kubo.
 
-**How it showed.** `ipfs add` without a daemon provides with no addresses. The new file was published at none, and so was Kubo itself, until its next round.
+**How it showed.** Kubo then names only loopback. The new file was published at none, and so was Kubo itself, until its next round.
 
 **Cause.** The router took a call without addresses for the news that there are none.
 

@@ -14,6 +14,7 @@ import (
 	"path"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -110,6 +111,12 @@ With --user, it reads the password from standard input, unless that is in $` + p
 			})
 		} else {
 			result, err = torrent.Attach(ctx, program.open(at), *announceURL, ours)
+		}
+		// A client takes another port than the one in its settings if that is in use, or is left to chance.
+		if control, _ := strconv.ParseUint(at.Port(), 10, 16); door.IsThisMachine(at.Hostname()) {
+			if ports := door.PortsOf(name, uint16(control)); len(ports) > 0 && !slices.Contains(ports, result.Port) {
+				result.Port = slices.Min(ports)
+			}
 		}
 		if err := c.release(ctx, name, c.machineAt(ctx, at.Hostname(), byToken), result); err != nil {
 			return hintedError{err, "it is safe to run this again"}

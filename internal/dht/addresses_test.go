@@ -408,3 +408,20 @@ func TestMembersWhoseRoutersFilterIPv6AreNotTakenForGone(t *testing.T) {
 		}
 	}
 }
+
+func TestEnoughMembersToSaveARecordNeedNobodyOutsideTheirHome(t *testing.T) {
+	t.Parallel()
+	const here = 9
+	w := newPublicWorld(t, 2*here+3, func(i int, n *node) {
+		if n.contact.Addr = publicV6(i); i < here {
+			n.contact.Addr = netip.AddrPortFrom(publicV6(0).Addr(), uint16(7500+i))
+		}
+	})
+	for _, n := range w.nodes[here:] {
+		n.stop()
+	}
+	w.run(5 * time.Minute)
+	if unheard := w.nodes[1].Status(w.now).Unheard; unheard > time.Minute {
+		t.Errorf("it has been unheard for %v", unheard)
+	}
+}

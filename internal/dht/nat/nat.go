@@ -19,6 +19,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -163,8 +164,11 @@ func (m *Monitor) Open() (addrs [2]netip.AddrPort) {
 	return addrs
 }
 
+// maxCounted bounds the work of AtHome, which is done for each packet from the home.
+const maxCounted = 10 * membership.HomeSize
+
 // AtHome reports whether addr is behind the peer's own line: its public IPv4 address, or in one of its /64s.
-// A community that mostly lives there needs no line, so for that nothing is.
+// A community that mostly lives there needs no line, nor do enough members to save a record, so for those nothing is.
 func (m *Monitor) AtHome(addr netip.AddrPort) bool {
 	if !m.sharesLine(addr) {
 		return false
@@ -174,12 +178,12 @@ func (m *Monitor) AtHome(addr netip.AddrPort) bool {
 		for e := range roster.In(keyspace.All) {
 			if addrs := e.Addrs(); slices.ContainsFunc(addrs[:], m.sharesLine) {
 				here++
-			} else if elsewhere++; elsewhere > here+membership.HomeSize {
-				return true
+			} else if elsewhere++; elsewhere > maxCounted {
+				return here < record.Quorum
 			}
 		}
 	}
-	return elsewhere >= here && elsewhere > 0
+	return here < record.Quorum && elsewhere >= here && elsewhere > 0
 }
 
 func (m *Monitor) sharesLine(addr netip.AddrPort) bool {

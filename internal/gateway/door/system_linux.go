@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/mdlayher/netlink"
@@ -149,4 +150,26 @@ func (s socket) isIn(folder string) bool {
 		link, _ := os.Readlink(filepath.Join(folder, entry.Name()))
 		return link == want
 	})
+}
+
+// PortsOf returns the other TCP ports at which the process listens that does so at the given one. It returns
+// none unless that is a program of the given name, and this process may look into it.
+func PortsOf(program string, port uint16) (others []uint16) {
+	all, _ := listeners()
+	for _, known := range all {
+		if known.at.Port() != port {
+			continue
+		}
+		for _, folder := range ownersOf(known) {
+			if name, _ := os.ReadFile(filepath.Join(filepath.Dir(folder), "comm")); !strings.HasPrefix(string(name), program) {
+				continue
+			}
+			for _, l := range all {
+				if l.at.Port() != port && !slices.Contains(others, l.at.Port()) && l.isIn(folder) {
+					others = append(others, l.at.Port())
+				}
+			}
+		}
+	}
+	return others
 }

@@ -13,3 +13,6 @@ func listeners() ([]socket, bool) { return nil, false }
 func sameProcess(_, _ socket) bool { return true }
 
 func route(_, _ netip.Addr, _ uint32) int { return 0 }
+
+// PortsOf returns nothing, since only Linux says which ports a process has.
+func PortsOf(string, uint16) []uint16 { return nil }

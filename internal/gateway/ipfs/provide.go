@@ -160,7 +160,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
 
 	keys := append([]lanternway.Key{self}, p.keys...)
-	// Kubo names no address when it adds a file while its daemon is off, or has no link. That is no news of where it will be.
+	// Kubo names only loopback while its machine has no link. That is no news of where it will be.
 	isIts := func(h lease.Held) bool { return h.Client == content.Client }
 	if known := rt.leases.On(self, lease.Router); isBare(content.Addresses) && slices.ContainsFunc(known, isIts) {
 		if last := known[slices.IndexFunc(known, isIts)].Addresses; !isBare(last) {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/netip"
 	"strconv"
@@ -33,8 +34,8 @@ type announce struct {
 	// downloading says that the client lacks something, and starved that it has also received nothing.
 	// aria2 claims to lack nothing until it has a magnet link's metadata.
 	downloading, starved bool
-	// unread says that the URL has the parameter Unread.
-	unread bool
+	// mayBePrivate says that the URL has the parameter Unread, and that the client has since got the metadata.
+	mayBePrivate bool
 }
 
 func (a announce) key() lanternway.Key { return keyOf(a.hash) }
@@ -51,6 +52,9 @@ func portOf(client string) string { return client[strings.LastIndex(client, ":")
 
 // hashSize is that of a version 1 info hash. Clients cut one of version 2 down to it (BEP 52).
 const hashSize = 20
+
+// What clients say that they lack while they have no metadata: libtorrent one block, and Transmission at least this.
+const libtorrentUnknown, transmissionUnknown = 16 << 10, math.MaxInt64
 
 var errHash = errors.New("info_hash must be 20 bytes")
 
@@ -79,7 +83,7 @@ func parseAnnounce(r *http.Request) (a announce, err error) {
 	if err != nil || port == 0 {
 		return a, errors.New("port must be between 1 and 65535")
 	}
-	a.port, a.event, a.want, a.unread = uint16(port), query.Get("event"), maxPeers, query.Has(Unread)
+	a.port, a.event, a.want = uint16(port), query.Get("event"), maxPeers
 	a.program, _, _ = strings.Cut(strings.ToLower(fmt.Sprintf("%.32s", r.UserAgent())), "/")
 	if s := query.Get("numwant"); s != "" {
 		want, err := strconv.Atoi(s)
@@ -93,6 +97,9 @@ func parseAnnounce(r *http.Request) (a announce, err error) {
 	isZero := func(name string) bool { return query.Get(name) == "" || query.Get(name) == "0" }
 	a.downloading = !isZero("left")
 	a.starved = a.downloading && isZero("downloaded")
+	// A client counts what it has received anew at each start, so only what it lacks shows whether it knows the torrent's size.
+	left, _ := strconv.ParseUint(query.Get("left"), 10, 64)
+	a.mayBePrivate = query.Has(Unread) && (!a.starved || left > libtorrentUnknown && left < transmissionUnknown)
 	return a, nil
 }
 

@@ -200,3 +200,27 @@ func TestACopyThatQuitsDoesNotEndAnothersLease(t *testing.T) {
 		})
 	}
 }
+
+func TestClientsWithOnePortOnTwoMachinesAreGivenEachOther(t *testing.T) {
+	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		here := announce{hash: hashOf(numbered(0)), port: 6881, client: "6881", want: maxPeers}
+		beside := announce{hash: here.hash, port: 6881, client: "192.0.2.2:6881", want: maxPeers, beside: netip.MustParseAddr("192.0.2.2")}
+		tracker.leases.Hold(here.key(), tracker.leaseFor(beside))
+		node.knows(0, "/ip4/192.0.2.1/tcp/6881", "/ip4/192.0.2.2/tcp/6881")
+		for a, want := range map[announce]string{here: "[192.0.2.2:6881]", beside: "[192.0.2.1:6881]"} {
+			if s, _ := tracker.find(t.Context(), a); fmt.Sprint(s.peers) != want {
+				t.Errorf("%s is given %v", a.client, s.peers)
+			}
+		}
+	})
+}
+
+func TestATorrentThatMayBePrivateIsNotPublishedAgainWhenItIsResumed(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		for left, want := range map[string]string{"16384": "6881", "9223372036854775807": "6881", "18446744073709551615": "6881", "6000000": ""} {
+			if ask(t, tracker, 0, Unread+"=1&event=started&downloaded=0&left="+left); clientsOn(tracker, 0) != want {
+				t.Errorf("with %s bytes left, the record has %q", left, clientsOn(tracker, 0))
+			}
+		}
+	})
+}

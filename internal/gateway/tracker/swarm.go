@@ -51,7 +51,7 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 	}
 	isAnotherClient := func(l vet.Lead) bool {
 		peer := lease.Endpoint(l.Address)
-		return peer.IsValid() && (l.Owner != t.node.Key() || peer.Port() != a.port)
+		return peer.IsValid() && (l.Owner != t.node.Key() || peer.Port() != a.port || t.isOnAnotherMachine(peer, a))
 	}
 	for _, lead := range t.reachableFirst(vet.Leads(t.rules, answer.Records, maxPerOwner, isAnotherClient)) {
 		if peer := lease.Endpoint(lead.Address); len(s.peers) < a.want && !slices.Contains(s.peers, peer) {
@@ -59,6 +59,16 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 		}
 	}
 	return s, nil
+}
+
+// isOnAnotherMachine reports whether an address in the node's own record is not that of a's machine.
+func (t *Tracker) isOnAnotherMachine(peer netip.AddrPort, a announce) bool {
+	if a.beside.IsValid() && t.rules.Allows(netip.AddrPortFrom(a.beside, a.port)) {
+		return peer.Addr() != a.beside
+	}
+	return slices.ContainsFunc(t.leases.On(a.key(), lease.Tracker), func(h lease.Held) bool {
+		return slices.ContainsFunc(h.Addresses, func(m multiaddr.Multiaddr) bool { return lease.Endpoint(m) == peer })
+	})
 }
 
 // reachableFirst moves the leads in an IP version that the node lacks to the back. Owners name
