@@ -29,6 +29,7 @@ func TestClients(t *testing.T) {
 		"Transmission to aria2 by magnet":  byMagnet(transmission, aria2),
 		"Kubo to Kubo":                     kuboToKubo,
 		"Kubo with IPv6":                   kuboWithIPv6,
+		"Kubo in a VPN":                    kuboInAVPN,
 		"boxo":                             boxo,
 		"pages cannot publish":             pagesCannotPublish,
 	} {

@@ -84,6 +84,23 @@ func kuboWithIPv6(t *testing.T, internet *testbed.Internet) {
 	})
 }
 
+// kuboInAVPN has Kubo's IPv4 address in a VPN that the node is not in, and the usual one in IPv6.
+func kuboInAVPN(t *testing.T, internet *testbed.Internet) {
+	ipfs, h := tool(t, "ipfs"), join(t, internet)
+	h.Env = []string{"IPFS_TELEMETRY=off"}
+	h.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
+	h.Run(ipfs, "init", "--profile=test")
+	h.Run(ipfs, "config", "--json", "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001", "/ip6/::/tcp/4001"]`)
+	h.Run(ipfs, "config", "--json", "Routing", routing)
+	h.Start(ipfs, "daemon")
+	awaitKubo(t, h.Host)
+	randomFile(t, h.Host, "file")
+	said, _ := h.Try(ipfs, "add", "--fast-provide-wait", "file")
+	if page, err := h.API.Library(t.Context(), ""); err != nil || page.Total > 0 || !strings.Contains(said, "403") {
+		t.Errorf("the node publishes %+v (%v), and Kubo said %s", page, err, said)
+	}
+}
+
 // boxo runs the tests in kubo/, which need a node to talk to.
 func boxo(t *testing.T, internet *testbed.Internet) {
 	node := join(t, internet)

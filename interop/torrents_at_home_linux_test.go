@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -295,17 +294,13 @@ func clientBesideTheNode(t *testing.T, internet *testbed.Internet) {
 	}
 }
 
-// undoAtAnotherPort has another program at the port in qBittorrent's settings, so that it takes the next.
+// undoAtAnotherPort leaves qBittorrent's port to chance, so that its settings do not have it.
 func undoAtAnotherPort(t *testing.T, internet *testbed.Internet) {
-	r := newRouter(t, internet)
-	host := r.newHost(2)
-	var taken net.Listener
-	var err error
-	if host.Do(func() { taken, err = net.Listen("tcp", ":6881") }); err != nil {
-		t.Fatal(err)
-	}
-	defer taken.Close()
-	h := moveIn(t, r, host, "")
+	h := newHome(t, internet)
+	h.qBittorrent.Kill()
+	h.qBittorrent.Wait()
+	h.Run("sed", "-i", "s/Port=6881/Port=0/", ".config/qBittorrent/qBittorrent.conf")
+	h.startQBittorrent()
 	h.seed(makeTorrent("film", version1, ""))
 	timed(t, "qBittorrent has it", func() bool { return len(h.torrents()) == 1 })
 	h.attach("to 1 torrent")

@@ -71,7 +71,7 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		caller := door.CallerOf(r)
-		if err := caller.CheckWayOut(rt.node, rt.boundTo(p)); err != nil {
+		if err := rt.checkWayOut(caller, p); err != nil {
 			if len(door.WaysOut(rt.node)) == 0 {
 				rt.carry(p) // It is the link that is down.
 			}
@@ -237,19 +237,24 @@ func (rt *Router) makeRoom(keys int) {
 	}
 }
 
-// boundTo returns the IP addresses at which p's program listens, if it has chosen them and the node would give
-// its own in place of any. One that listens everywhere names loopback too.
-func (rt *Router) boundTo(p provide) (ips []netip.Addr) {
+// checkWayOut fails if the node would put its own address in the place of those of a program that listens only on other interfaces.
+func (rt *Router) checkWayOut(caller door.Caller, p provide) error {
+	var ips []netip.Addr
 	replaced := false
 	for _, a := range p.addresses {
-		if ip, _ := lease.SplitIP(a); ip.IsValid() && !slices.Contains(ips, ip) {
+		if ip, _ := lease.SplitIP(a); ip.IsValid() && !ip.IsLoopback() && !slices.Contains(ips, ip) {
 			ips, replaced = append(ips, ip), replaced || !rt.rules.Allows(netip.AddrPortFrom(ip, 1))
 		}
 	}
-	if !replaced || slices.ContainsFunc(ips, netip.Addr.IsLoopback) {
-		return nil
+	if !replaced {
+		return caller.CheckWayOut(rt.node, nil)
 	}
-	return ips
+	err := caller.CheckWayOut(rt.node, ips)
+	// One that is bound to a VPN in IPv4 may still listen everywhere in IPv6.
+	if err == nil && slices.ContainsFunc(rt.node.Status().Addresses, func(at netip.AddrPort) bool { return at.Addr().Is4() }) {
+		err = caller.CheckWayOut(rt.node, slices.DeleteFunc(ips, netip.Addr.Is6))
+	}
+	return err
 }
 
 // behindNAT returns the IPv4 addresses that a program has left unsaid. Kubo names only its public addresses if it
