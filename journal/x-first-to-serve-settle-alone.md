@@ -2,7 +2,7 @@
 
 **Found by** the simulation that was written for [a late holder](x-late-holder.md). Its [other fix](x-all-wait-to-catch-up.md) had made this likelier.
 
-**How it showed.** 45 members came back to the only holder of 10,000 keys, at the default upload cap. In their first half minute 26 of 450 lookups returned the version from the evening, though the holder would have answered.
+**How it showed.** 45 members came back to the only holder of 10,000 keys, at the default upload cap. In their first half minute 20 to 29 of 450 lookups returned the version from the evening, though the holder would have answered.
 
 **Cause.** Readers look for [such a holder](x-returners-give-old-versions.md) beyond the home, but did not in four cases.
 

@@ -14,10 +14,11 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // A homecoming is a community whose members were off for the night, but for nine. Those have saved a library, which begins
-// with updates of keys that the rest have. One of the nine is left as its only holder. All are off, and have an upload cap.
+// with updates of keys that the rest have. One of the nine is left as its only holder. All have an upload cap, and the rest are off.
 type homecoming struct {
 	*world
 	holder    *node
@@ -27,7 +28,19 @@ type homecoming struct {
 
 const updates = 300
 
+// newHomecoming leaves the holder off too, for so long that it is no member until others have come.
 func newHomecoming(t *testing.T, members, keys, uploadCap int) *homecoming {
+	m := newEvening(t, members, keys, uploadCap)
+	for _, r := range m.library {
+		m.holder.keep(r)
+	}
+	m.holder.kill()
+	m.run(time.Hour)
+	return m
+}
+
+// newEvening returns a homecoming whose holder is still on, and has yet to be given the library. The other eight have just been switched off.
+func newEvening(t *testing.T, members, keys, uploadCap int) *homecoming {
 	w := newWorld(t, members)
 	m, owner := &homecoming{world: w, holder: w.nodes[0], returners: w.nodes[9:]}, w.nodes[1]
 	sign := func(i int) record.Record {
@@ -43,17 +56,17 @@ func newHomecoming(t *testing.T, members, keys, uploadCap int) *homecoming {
 			n.keep(r)
 		}
 	}
+	for _, n := range w.nodes {
+		n.adjust = func(cfg *Config) { cfg.UploadCap = uploadCap }
+	}
+	m.holder.stop()
+	m.holder.startWith(owner.contact).awaitServing()
 	kill(m.returners)
 	w.run(40 * time.Minute)
 	for i := range keys {
 		m.library = append(m.library, sign(i))
-		m.holder.keep(m.library[i])
 	}
-	kill(w.nodes[:9])
-	w.run(time.Hour)
-	for _, n := range w.nodes {
-		n.adjust = func(cfg *Config) { cfg.UploadCap = uploadCap }
-	}
+	kill(w.nodes[1:9])
 	return m
 }
 
@@ -156,11 +169,17 @@ func TestMembersWhoAllHaveMuchToCatchUpOnDoNotWaitForEachOther(t *testing.T) {
 
 func TestTheFirstMembersWhoServeAgainSettleNothingWithoutTheHolder(t *testing.T) {
 	t.Parallel()
-	m := newHomecoming(t, 54, 10_000, 100_000)
-	m.holder.start()
-	m.run(30 * time.Second)
+	m := newEvening(t, 54, 10_000, 100_000)
+	for _, r := range m.library {
+		if _, err := m.holder.server.Hold(&wire.Store{Record: r}, m.pointOf(r.Key()), wire.Contact{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if m.run(time.Hour); m.holder.Role() != Serving {
+		t.Fatalf("the holder is %v", m.holder.Role())
+	}
 	m.comeBack()
-	m.run(6 * time.Second) // By then all list the holder.
+	m.run(6 * time.Second) // By then all have their lists.
 	s := m.read(30 * time.Second)
 	if m.run(LookupTime + time.Second); s.old+s.denied > 0 || s.right == 0 {
 		t.Errorf("in the first half minute, lookups ended so: %+v", *s)
