@@ -13,3 +13,4 @@
 **Cost.** A link that is made within half an hour of a shrinking is as outdated as one from before it. Once the dead have lapsed, it works only while its maker or a founder answers.
 
 **What is left.** After that half hour a new link has the small count, and Sybils who are two fifths of it can still mislead a newcomer who reaches nobody else.
+`TestALinkThatIsMadeAnHourAfterADisasterStillShowsUpAnIslandOfSybils` is expected to fail.

@@ -209,3 +209,34 @@ All of these pass.
 - The checker has one more rule. It excuses a peer whose clock has jumped as it does a paused one, takes a jump for an outage, and allows for a batch's traffic. No old scenario has such events.
 - `no-salted-replicas` has a smaller constant, and is caught. Four datagrams among the wire vectors changed, and no message did.
 - The rest follow new names, arguments and fakes.
+
+## Since 0c4b96a
+
+A reviewer who wrote none of them read every change to an existing test, scenario, simulator, mutant or promise from 0c4b96a to 4a70488, and the later change to the set-up of the hand-over tests.
+No kept seed, checker or attacker, no file in `scenarios/` and nothing in `audit/` was changed. The figures are those of 4a70488, and kept seeds of over 50 peers were not run. The tests that I added have had no second reader.
+
+### Less strict, and the old form fails
+
+| Change | What was given up | Expected to fail |
+|---|---|---|
+| In P1's test of a third address, the user types a server's address, and not the node's own second one | [The fix](x-restore-at-another-address.md) replaces that one too, which it did not before | The old case is back in `TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird` |
+| The neighbours of a slow holder keep their lists (5f1f0b2) | With empty disks they can miss its record for over a minute. That was so in 1 of 16 networks at 4a70488, and in 10 of 32 at ef7931d | None, since that has been fixed: `TestWhatOnlyASlowMemberHoldsIsCopiedByMembersOnEmptyDisks` passes |
+| The simulator's links count the silent | With the old count, kept seed 783 has stale answers, and the others pass. I kept the change, since real links [count so too](r7-link-after-a-disaster.md). But half an hour later they have the small count again, and no test said so | `TestALinkThatIsMadeAnHourAfterADisasterStillShowsUpAnIslandOfSybils` |
+| The simulator starts a client when a single peer is left | The last member's own lookups, which time out and count as `lost` and as a storm. I kept the change, since they [cannot be told from a link that is down](r6-cut-off-member.md), and the client must find every record instead | `TestTheLastMemberFindsWhatItHoldsThoughNobodyElseIsLeft`, as before |
+
+Kept seed 400 does not need that client on the present dice. On seeds 400 to 415 its scenario started it 12 times. Without it 11 of those fail, and with it 4 (402, 406, 407 and 415, not traced). The other four runs gave the same figures either way.
+
+### Less strict than need be, and restored
+
+The old form passes, and now stands beside the new one. It may fail on other dice, for a real bug.
+
+- The holder in the test of the first members who serve had come to stay on all night. Both forms fail without their fix. The old one, with the holder off too, had one false "not found" in four networks.
+  It also leaves out the first six seconds, in which there are many wrong answers: `TestMembersWhoHaveJustComeBackSettleNothingBeforeTheHolderIsListed` is expected to fail.
+
+### As strict, or stricter
+
+- The expected failures of K8, N5, P6, P10, P12 and R13 that became ordinary tests keep their case. R7's of the morning is split by the link's date, and a link without one still times out.
+- G4's test of a container now has clients that listen, as real ones do, and also demands that the container's own torrent ends.
+- Both mutants have their first edit and symptom again, and are caught on seed 1. The real node passes the new scenarios and the old `slow-peers`, and `forgers` keeps its bound.
+- The test of a publish that is late to reach the core went when its fix was taken back. Both have since returned.
+- The rest follow new names, arguments and fakes.

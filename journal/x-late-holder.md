@@ -22,6 +22,7 @@ Its strays came at the pace of its sweep. What lay within its own radius came on
 `TestALiarThatSendsFewRecordsUsesUpAMembersDoubt` guards the budget. The tester's script had 22 wrong answers before, and none after, in one run each.
 
 **What is left.** Members learn of the holder only once it is listed and has sent them a record. That took 10 s among 46 members at the default cap, and 20 s among 160 at the least (simulated). Until then they answer as they did while it was off.
+So do members who come back to a holder that has been on alone. `TestMembersWhoHaveJustComeBackSettleNothingBeforeTheHolderIsListed` is expected to fail.
 
 **Cost.** No format changes. A first pass is about 600 bytes for each member, at most once in two minutes. A liar who signs backdated records can make a settled home unsure, which it could not before: for 10 minutes until most
 of the home has been replaced or has restarted, or for as long as it gets five new records a second stored on each. Keys without records then time out, and lookups ask more members. Saved keys are still found.

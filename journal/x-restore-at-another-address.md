@@ -23,4 +23,4 @@ If the node had moved after the backup and before it signed the later version, t
 At first it waited for 10 seconds at most, and a tester of this fix used those up with an outage at the start, on real processes. It now takes on no such offer until it has heard them, and a call for once under that key fails meanwhile.
 `TestABackupAtAThirdAddressWaitsToLearnOfTheSecondHoweverLongThatTakes` failed before, and the tester's script passes.
 
-**Cost.** A version does not say which addresses were filled in. So one that the user typed follows the move too if it was the node's own, as it already did for the other two. An offer that had not yet followed the node's last move keeps the address before.
+**Cost.** A version does not say which addresses were filled in. So one that the user typed follows the move too if it was the node's own, as it already did for the other two. That is a wrong answer, and the test's last check is expected to fail for it. An offer that had not yet followed the node's last move keeps the address before.

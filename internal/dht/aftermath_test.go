@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -110,6 +111,21 @@ func TestALinkThatIsMadeAfterADisasterStillShowsUpAnIslandOfSybils(t *testing.T)
 	if r := n.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
 		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
 	}
+}
+
+// Once the dead have lapsed, a link counts only the survivors again.
+func TestALinkThatIsMadeAnHourAfterADisasterStillShowsUpAnIslandOfSybils(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	island, maker := slices.Clone(w.nodes[len(mainland):][:10]), mainland[9]
+	old := maker.publisher.Latest(content(0))
+	maker.save(renewed(0))
+	w.intercept(island, replay(old))
+	kill(mainland[10:])
+	w.run(time.Hour)
+	n := w.invite(maker.LinkSize(), island[:8])()
+	w.run(2 * time.Minute)
+	knownbug.Shows(t, "R7", slices.Contains(n.find(content(0)).Records, old), "the lookup returned the version before the saved one")
 }
 
 // foundAfterDisksAreLost has all members but one come back with no more than some shelves of their disks, and reports

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -184,6 +185,31 @@ func TestTheFirstMembersWhoServeAgainSettleNothingWithoutTheHolder(t *testing.T)
 	if m.run(LookupTime + time.Second); s.old+s.denied > 0 || s.right == 0 {
 		t.Errorf("in the first half minute, lookups ended so: %+v", *s)
 	}
+}
+
+func TestTheFirstMembersWhoServeAgainSettleNothingWithoutAHolderThatWasOffToo(t *testing.T) {
+	t.Parallel()
+	m := newHomecoming(t, 54, 10_000, 100_000)
+	m.holder.start()
+	m.run(30 * time.Second)
+	m.comeBack()
+	m.run(6 * time.Second) // By then all list the holder.
+	s := m.read(30 * time.Second)
+	if m.run(LookupTime + time.Second); s.old+s.denied > 0 || s.right == 0 {
+		t.Errorf("in the first half minute, lookups ended so: %+v", *s)
+	}
+}
+
+// These are the six seconds that the test above leaves out.
+func TestMembersWhoHaveJustComeBackSettleNothingBeforeTheHolderIsListed(t *testing.T) {
+	t.Parallel()
+	m := newHomecoming(t, 32, 2000, 100_000)
+	m.holder.start()
+	m.run(30 * time.Second)
+	m.comeBack()
+	s := m.read(6 * time.Second)
+	m.run(LookupTime + time.Second)
+	knownbug.Shows(t, "K1", s.old+s.denied > 0, "lookups give old versions or none, though the holder has been on for half a minute")
 }
 
 func TestAMemberWhoseListHasLapsedDoesNotServeAloneAtOnce(t *testing.T) {

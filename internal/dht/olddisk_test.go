@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -352,6 +353,8 @@ func TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird(t *testing.
 	if got := learned(netip.IPv4Unspecified()); !bytes.Equal(got[0], offerAt(0, third.Addr(), 2).Addresses[0]) {
 		t.Errorf("the offer is renewed with %x, and not with the node's address", got)
 	}
+	typed := learned(second.Addr())[0]
+	knownbug.Shows(t, "P1", bytes.Equal(typed, offerAt(0, third.Addr(), 2).Addresses[0]), "an address that the user gave is replaced, since it was the node's own too")
 }
 
 func TestAnOfferThatIsLearnedFromTheHoldersFollowsABackupToAnotherAddress(t *testing.T) {
