@@ -28,8 +28,6 @@ type Beacon struct {
 	// open is where strangers reach the peer, and has been since opened.
 	open   [2]netip.AddrPort
 	opened time.Time
-	// apart is when the peer may last have been cut off from much of the network.
-	apart time.Time
 	// told has when each of the present witnesses was last sent a heartbeat.
 	told map[wire.Contact]time.Time
 	last wire.Heartbeat
@@ -47,9 +45,6 @@ func (b *Beacon) Pulse(open [2]netip.AddrPort) {
 	now := b.env.Now()
 	if open != b.open {
 		b.open, b.opened = open, now
-	}
-	if inTouchWith(b.ep, b.members) < clearlyMost {
-		b.apart = now
 	}
 	witnesses, told := witnessesOf(b.members, b.env.Self.Position, b.ep.Families), make(map[wire.Contact]time.Time, wire.MaxWitnesses)
 	for _, c := range append(witnesses.Contacts, b.bridges(witnesses)...) {
@@ -123,12 +118,12 @@ func (b *Beacon) Assume(open [2]netip.AddrPort) {
 // Away takes an absence that has just ended. The peer may have missed any heartbeat, and its own may all have been lost.
 func (b *Beacon) Away() { b.opened, b.told = b.env.Now(), nil }
 
-// served returns for how long the peer has been a member at its present addresses, without an absence or a partition.
+// served returns for how long the peer has been a member at its present addresses, without an absence.
 func (b *Beacon) served() time.Duration {
 	if b.open == [2]netip.AddrPort{} {
 		return 0
 	}
-	return min(b.env.Since(b.opened), b.env.Since(b.apart))
+	return b.env.Since(b.opened)
 }
 
 // heartbeat signs at most once a second, however many ask.

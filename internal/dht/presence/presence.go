@@ -35,8 +35,6 @@ const (
 	// A peer may lack the IP version of all those around it. So bridges of its witnesses have both
 	// versions, if there are so many among the bridgeReach closest members.
 	bridges, bridgeReach = 4, 256
-	// clearlyMost is a share of the members that the polls on one side of an even partition seldom show.
-	clearlyMost = 5.0 / 8
 )
 
 // A State is what is known of a peer. The states are in the order in which records are shown.
@@ -113,10 +111,4 @@ func bridgesOf(m *membership.Members, position keyspace.Point) iter.Seq2[int, me
 
 func hasBoth(addrs [2]netip.AddrPort) bool {
 	return addrs[wire.IPv4].IsValid() && addrs[wire.IPv6].IsValid()
-}
-
-// inTouchWith returns the share of the members that a peer hears, counting itself as one.
-func inTouchWith(ep *rpc.Endpoint, m *membership.Members) float64 {
-	others := max(m.Size()-1, 0)
-	return (ep.Gauge.ResponseRate()*others + 1) / (others + 1)
 }
