@@ -68,6 +68,7 @@ func identityIn(ctx context.Context, cfg Config, network files.Network, disk *st
 			self, err = mint(ctx, network, cfg.Minting)
 		}
 	case err != nil:
+		err = withFolderAdvice(err)
 	case self.Network != network.ID():
 		err = otherNetwork(cfg.Dir, self, network)
 	case !network.Puzzle.Check(self.ID()):
@@ -98,6 +99,10 @@ func checkStore(disk *store.Store, network files.Network) error {
 func withFolderAdvice(err error) error {
 	if errors.Is(err, ErrOtherNetwork) {
 		return fmt.Errorf("%w; use another folder, or the network file that it was made with", err)
+	}
+	// systemd hands a service its files only if the folder itself has another owner.
+	if denied := new(fs.PathError); errors.As(err, &denied) && errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf(`%w; if it was copied there, run "sudo chown --reference %s/ %s"`, err, filepath.Dir(denied.Path), denied.Path)
 	}
 	return err
 }

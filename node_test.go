@@ -160,3 +160,11 @@ func TestANodeKeepsItsFolderWhenTheProgramLeavesIt(t *testing.T) {
 	check(t, n.ProvideAll(t.Context(), []Key{keyNamed("kept")}, Offer{}))
 	check(t, n.Close())
 }
+
+func TestAnIdentityThatBelongsToAnotherUserComesWithAdvice(t *testing.T) {
+	t.Parallel()
+	err := withFolderAdvice(&os.PathError{Op: "open", Path: "data/identity.toml", Err: os.ErrPermission})
+	if !strings.Contains(err.Error(), "chown --reference data/ data/identity.toml") {
+		t.Error(err)
+	}
+}

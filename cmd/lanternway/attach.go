@@ -112,13 +112,14 @@ With --user, it reads the password from standard input, unless that is in $` + p
 		} else {
 			result, err = torrent.Attach(ctx, program.open(at), *announceURL, ours)
 		}
-		// A client takes another port than the one in its settings if that is in use, or is left to chance.
+		// A client whose port is left to chance takes one for each interface, and its settings have none of them.
+		ports := []uint16{result.Port}
 		if control, _ := strconv.ParseUint(at.Port(), 10, 16); door.IsThisMachine(at.Hostname()) {
-			if ports := door.PortsOf(name, uint16(control)); len(ports) > 0 && !slices.Contains(ports, result.Port) {
-				result.Port = slices.Min(ports)
+			if taken := door.PortsOf(name, uint16(control)); len(taken) > 0 {
+				ports = taken
 			}
 		}
-		if err := c.release(ctx, name, c.machineAt(ctx, at.Hostname(), byToken), result); err != nil {
+		if err := c.release(ctx, name, c.machineAt(ctx, at.Hostname(), byToken), ports, result); err != nil {
 			return hintedError{err, "it is safe to run this again"}
 		}
 		switch c.setNames(ctx, result.Names); {
@@ -134,18 +135,20 @@ With --user, it reads the password from standard input, unless that is in $` + p
 
 // release ends the client's announces of the torrents that have lost the tracker, since clients do not tell a tracker that is
 // taken off. They do go on with the announces that they have queued, so it looks again until no more have come.
-func (c *client) release(ctx context.Context, program string, from []netip.Addr, r torrent.Result) error {
+func (c *client) release(ctx context.Context, program string, from []netip.Addr, ports []uint16, r torrent.Result) error {
 	if len(r.Detached) == 0 {
 		return nil
 	}
 	for round := range releaseRounds {
 		released := 0
 		for part := range slices.Chunk(r.Detached, api.MaxBatch) {
-			answer, err := c.Release(ctx, api.Release{Keys: part, Program: program, Port: r.Port, From: from})
-			if err != nil {
-				return err
+			for _, port := range ports {
+				answer, err := c.Release(ctx, api.Release{Keys: part, Program: program, Port: port, From: from})
+				if err != nil {
+					return err
+				}
+				released += answer.Released
 			}
-			released += answer.Released
 		}
 		if released == 0 && (round > 0 || r.Changed+r.Cleared == 0) {
 			break
