@@ -50,10 +50,6 @@ Later changes rolled the dice again, and these failures were traced. The lab dra
 | 783, 11257 | A newcomer reached only Sybils, and most follow-ups fell to it. It timed out, where in 783 it used to give old versions | No packet from an honest peer reaches it |
 | 166 | The only survivor's address changed. Clients behind NATs were told "not found" by the Sybils | Nothing can tell them the new address, and they hear what [a blocked reader](#r12-and-k9-what-the-soak-still-finds-after-a-disaster) does |
 
-`TestSeedsThatOnceFailed` thus demanded what those pairs show to be impossible. It now lets a `lost` pass if every lookup that missed the record timed out, and did so at a peer that had no path to an honest one,
-or within 30 s of that peer's start or of the collapse while under a third of the members were up (`lab/check/helpless.go`). One miss by any other peer, or one answer without the record, fails the seed as before. The report and `make soak` still count it as a violation.
-So 166 can still fail, since its clients give a wrong answer. It did on 1 of 18 other dice of the nodes, and 783, 11257 and 12042 on none of 18 each.
-
 **Fresh seeds,** simulated, on code just before it landed. Of 429 from 82000 with up to 70 peers, none failed, and 99.6% of lookups in calm times succeeded. Of 97 from 1001000 with up to 60 peers and the faults of homes, 7 had `lost`.
 One was [a false "not found"](r6-home-catches-up-beside-a-liar.md). In 1001012 one honest member was left among six Sybils, who kept its cap full by answering its relayed requests. The other five have the least upload cap, and their lookups timed out or were refused as busy. Those five were not traced further.
 

@@ -54,8 +54,6 @@ type finding struct {
 	calls []fmt.Stringer
 	// lastCopyCutOff says that of those known to have had the newer version only the owner was up, with no path to an honest peer.
 	lastCopyCutOff bool
-	// helpless says that it is a loss in which every lookup was right to time out.
-	helpless bool
 }
 
 // comesFrom reports whether f is explained by callers that had no path, as pathless says: either the publisher, or

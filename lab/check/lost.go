@@ -103,7 +103,7 @@ func (k *key) judgeLosses(n *network, all owners) {
 		if !slices.ContainsFunc(followUps, func(l answer) bool { return k.misses(n, all, l, o) }) {
 			continue
 		}
-		s := k.longStreak(n, all, o, telling, func(streak) bool { return true })
+		s := k.longStreak(n, all, o, telling)
 		if s == nil {
 			continue
 		}
@@ -119,14 +119,12 @@ func (k *key) judgeLosses(n *network, all owners) {
 		if k.overflows(all, last) {
 			return
 		}
-		// A record counts once, so a later streak must not hide behind this one.
-		k.findings[len(k.findings)-1].helpless = k.longStreak(n, all, o, telling, func(s streak) bool { return s.anyAble(n) }) == nil
 	}
 }
 
-// longStreak returns the first wanted streak that went on for a minute with no excuse, or nil. Any miss is part of a streak,
+// longStreak returns the first streak that went on for a minute with no excuse, or nil. Any miss is part of a streak,
 // but only the driver's follow-ups can complete it or break it.
-func (k *key) longStreak(n *network, all owners, o *owner, lookups []answer, wanted func(streak) bool) streak {
+func (k *key) longStreak(n *network, all owners, o *owner, lookups []answer) streak {
 	var s streak
 	for _, l := range lookups {
 		missed := k.misses(n, all, l, o)
@@ -142,7 +140,7 @@ func (k *key) longStreak(n *network, all owners, o *owner, lookups []answer, wan
 		for len(s) > 0 && !s.owed(n, o) {
 			s = s[1:]
 		}
-		if len(s) > 0 && l.FollowUp && l.Start-s[0].Start >= grace && len(s.followUps()) >= leastFollowUps && wanted(s) {
+		if len(s) > 0 && l.FollowUp && l.Start-s[0].Start >= grace && len(s.followUps()) >= leastFollowUps {
 			return s
 		}
 	}

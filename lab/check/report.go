@@ -40,8 +40,6 @@ type Report struct {
 	// Stranded is the part of that in which the peer had had none since it started.
 	CutOff   Violations `json:"cut_off,omitzero"`
 	Stranded Violations `json:"stranded,omitzero"`
-	// Helpless counts the losses in which every lookup timed out, at a peer that had no path or could not yet tell the dead from the slow.
-	Helpless int `json:"helpless,omitempty"`
 
 	Expectations []Expectation `json:"expectations,omitempty"`
 	Evidence     []Example     `json:"evidence,omitempty"` // The first few violations of each rule.
@@ -299,10 +297,6 @@ func (r *Report) listViolations(keys []*key) {
 		if f.comesFrom(func(c history.Call) bool { return c.Stranded }) {
 			*r.Stranded.of(f.rule)++
 			f.what += ", and never had"
-		}
-		if f.helpless {
-			r.Helpless++
-			f.what += "; every asker was right to time out"
 		}
 		if nth > examples {
 			continue

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -44,14 +43,9 @@ func each(t *testing.T, dir string, good func(*scenario.Scenario, *check.Report)
 	}
 }
 
-// Chance decides who asks again after a miss. If it has drawn only peers that no protocol could help, and they all timed out,
-// the run has shown nothing about that record. One other miss, or one answer without the record, fails it.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	each(t, "testdata", func(_ *scenario.Scenario, r *check.Report) bool {
-		missed := slices.ContainsFunc(r.Expectations, func(e check.Expectation) bool { return !e.Held })
-		return r.Violations == check.Violations{Lost: r.Helpless} && r.Storm == nil && !missed
-	})
+	each(t, "testdata", func(_ *scenario.Scenario, r *check.Report) bool { return r.Passed })
 }
 
 // Each of these files says which promise it breaks. They are open faults, and make soak fails until they are mended. Meanwhile they
