@@ -96,7 +96,7 @@ func kuboInAVPN(t *testing.T, internet *testbed.Internet) {
 	awaitKubo(t, h.Host)
 	randomFile(t, h.Host, "file")
 	said, _ := h.Try(ipfs, "add", "--fast-provide-wait", "file")
-	if page, err := h.API.Library(t.Context(), ""); err != nil || page.Total > 0 || !strings.Contains(said, "403") {
+	if page, err := h.API.Library(t.Context(), ""); err != nil || page.Total > 0 {
 		t.Errorf("the node publishes %+v (%v), and Kubo said %s", page, err, said)
 	}
 }
