@@ -240,3 +240,32 @@ The old form passes, and now stands beside the new one. It may fail on other dic
 - Both mutants have their first edit and symptom again, and are caught on seed 1. The real node passes the new scenarios and the old `slow-peers`, and `forgers` keeps its bound.
 - The test of a publish that is late to reach the core went when its fix was taken back. Both have since returned.
 - The rest follow new names, arguments and fakes.
+
+## Since 4a70488
+
+A reviewer who wrote none of them read every change to an existing test, checker or promise from 4a70488 to b357186, and ran the old forms of the two tests that now accept what they used to refuse.
+No kept seed, simulator, attacker or mutant was changed, and nothing in `scenarios/` or `audit/`. One kept seed was added. Tests that were only added were not reviewed.
+
+### Less strict, not needed, and undone
+
+**16cc33b let a kept seed pass with a `lost`,** if every asker timed out without a path, or in its first 30 s among the dead. It is not as strict as what it replaced, and nothing was added to make up for that.
+
+- No seed that was run needs it. At b357186 the old form passes on all 45 kept seeds of up to 50 peers, among them 49, 166, 783, 11257 and 12042. The 73 larger ones were not run.
+  By its author's count, 783, 11257 and 12042 failed on none of 18 other dice, and the one failure of 166 was not excused.
+- The old form can demand too much, since no protocol helps a peer without a path. But the excuse is wider than that. It never asks whether anyone still holds the record, so a real loss passes if such peers are the ones who ask.
+  And it excuses lookups that *begin* up to 30 s after a start, though silence ripens at 25 s. That wait is K9, which is listed as open.
+- Its journal page said that `make soak` still counts the violation. For kept seeds it does not: it runs this same test, with `-large`.
+
+It has been reverted, so a kept seed may not fail at all. If a later change brings up such a history, have the lab start an asker that has a path and has had its time, as it does for seed 400, and go on demanding the record.
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `TestACacheHoldsTheVeryLotteryOfItsSalt` | The old form fails, since it demands exactly 20 versions and caches now [keep spares on purpose](x-cached-pages-lack-spares.md). It was right for the old design. The new one demands the same 20 as the first 20, and exactly the holders' spares after them, with the same salts and owners. Keep it |
+| Expected failures of N4, K9, P12 and R13 became ordinary tests, as did one of R8 that was new | Each keeps its history and its bound. P12's old case is the first of its ten, and what is left has a new expected failure |
+| `once_test.go` left the race build | It needs a world that is not in that build, and `make test` still runs it |
+| `returnersRollBack`, `look`, `library`, `awaitKubo` and `list` | The same histories and checks, rearranged |
+
+The README drops only known issues whose expected failures became ordinary tests, and rewords P12 and K3 after their fixes.
+One promise had become weaker, that a stopped node is offline within 65 s. [That fix](x-offline-across-a-partition.md) has since been taken back, and its new test became an expected failure. That, and the changes after b357186, have had no second reader.
