@@ -30,6 +30,7 @@ func TestClients(t *testing.T) {
 		"Kubo to Kubo":                     kuboToKubo,
 		"Kubo with IPv6":                   kuboWithIPv6,
 		"Kubo in a VPN":                    kuboInAVPN,
+		"Kubo before the link":             kuboBeforeTheLink,
 		"boxo":                             boxo,
 		"pages cannot publish":             pagesCannotPublish,
 	} {

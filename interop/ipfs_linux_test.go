@@ -101,6 +101,24 @@ func kuboInAVPN(t *testing.T, internet *testbed.Internet) {
 	}
 }
 
+// kuboBeforeTheLink has Kubo listen everywhere, and name only another interface than the node's way out, as for a minute after the link has come.
+func kuboBeforeTheLink(t *testing.T, internet *testbed.Internet) {
+	ipfs, h := tool(t, "ipfs"), join(t, internet)
+	h.Env = []string{"IPFS_TELEMETRY=off"}
+	h.Plug(testbed.NewSwitch(t), "docker0", "172.17.0.1/16")
+	h.Run(ipfs, "init", "--profile=test")
+	h.Run(ipfs, "config", "--json", "Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
+	h.Run(ipfs, "config", "--json", "Addresses.Announce", `["/ip4/127.0.0.1/tcp/4001", "/ip4/172.17.0.1/tcp/4001"]`)
+	h.Run(ipfs, "config", "--json", "Routing", routing)
+	h.Start(ipfs, "daemon")
+	awaitKubo(t, h.Host)
+	randomFile(t, h.Host, "file")
+	h.Try(ipfs, "add", "--fast-provide-wait", "file")
+	if page, err := h.API.Library(t.Context(), ""); page.Total == 0 {
+		t.Errorf("the node publishes nothing: %v", err)
+	}
+}
+
 // boxo runs the tests in kubo/, which need a node to talk to.
 func boxo(t *testing.T, internet *testbed.Internet) {
 	node := join(t, internet)

@@ -11,3 +11,6 @@
 **Test.** `TestARoundIsMadeUpForWheneverTheNodeWasOff` and `TestKubosOwnOffersOfAnEarlierReleaseAreCarriedOver` in `ipfs` failed before.
 
 **Cost.** After any restart, a file that Kubo has dropped can stay published for two days and not one, at the price of up to two more publishes. `lanternway withdraw` ends it at once.
+
+**What is left.** A tester of this fix restored a backup of 30 hours ago, and the node signed an offer above a withdrawal that had been saved since: it does not ask the holders about a record that has expired.
+So a lease whose own time and record have both run out at a start now stays ended, until Kubo's next round. That case of the first test is expected to fail. Asking the holders first would mend both, and has not been tried.

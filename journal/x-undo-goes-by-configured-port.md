@@ -11,3 +11,5 @@
 **Test.** "undo at another port" in `TestBitTorrentAtHome` failed before.
 
 **Cost.** None. For a client on another system or machine, or of another user unless the command is run as root, it is as before: the lease runs out within 40 minutes.
+
+A tester of this fix showed that it also withdrew a second qBittorrent whose Web UI had the same port at another address. Where several have that port, the command now goes by the settings, as `TestThePortsOfTwoCopiesWithOneControlPortAreNotMixed` shows.

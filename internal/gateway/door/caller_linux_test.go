@@ -72,3 +72,30 @@ func TestTwoCopiesOfOneProgramAreToldApart(t *testing.T) {
 		t.Errorf("the first one's port is the first's and the second's: %s", got)
 	}
 }
+
+func TestThePortsOfTwoCopiesWithOneControlPortAreNotMixed(t *testing.T) {
+	var port uint16
+	for i, want := range []int{1, 0} {
+		other := exec.CommandContext(t.Context(), "sleep", "600")
+		for _, at := range []uint16{port, 0} {
+			l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(2+i)), Port: int(at)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if port == 0 {
+				port = uint16(l.Addr().(*net.TCPAddr).Port)
+			}
+			file, _ := l.File()
+			defer file.Close()
+			l.Close()
+			other.ExtraFiles = append(other.ExtraFiles, file)
+		}
+		if err := other.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { other.Wait() })
+		if got := PortsOf("sleep", port); len(got) > want {
+			t.Errorf("with %d copies the ports are %v", i+1, got)
+		}
+	}
+}

@@ -153,9 +153,10 @@ func (s socket) isIn(folder string) bool {
 }
 
 // PortsOf returns the other TCP ports at which the process listens that does so at the given one. It returns
-// none unless that is a program of the given name, and this process may look into it.
+// none unless just one program of the given name does, and this process may look into it.
 func PortsOf(program string, port uint16) (others []uint16) {
 	all, _ := listeners()
+	var found string
 	for _, known := range all {
 		if known.at.Port() != port {
 			continue
@@ -164,6 +165,10 @@ func PortsOf(program string, port uint16) (others []uint16) {
 			if name, _ := os.ReadFile(filepath.Join(filepath.Dir(folder), "comm")); !strings.HasPrefix(string(name), program) {
 				continue
 			}
+			if found != "" && found != folder {
+				return nil
+			}
+			found = folder
 			for _, l := range all {
 				if l.at.Port() != port && !slices.Contains(others, l.at.Port()) && l.isIn(folder) {
 					others = append(others, l.at.Port())

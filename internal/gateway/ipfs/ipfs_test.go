@@ -23,6 +23,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // The CIDs of one block, as Kubo provides it and as it looks for it.
@@ -455,7 +456,10 @@ func TestARoundIsMadeUpForWheneverTheNodeWasOff(t *testing.T) {
 			defer leases.Close()
 			synctest.Wait()
 			rt := New(node, leases)
-			if time.Sleep(2*kubosPeriod - off); leased(rt, cids(1)) != 1 {
+			if time.Sleep(2*kubosPeriod - off); off > 24*time.Hour {
+				// The same folder may as well be an old backup, whose expired offers must stay ended.
+				knownbug.Shows(t, "G6", leased(rt, cids(1)) == 0, "a lease that ran out while the node was off is not there until Kubo's next round")
+			} else if leased(rt, cids(1)) != 1 {
 				t.Errorf("after %v off, the lease has ended before Kubo's next round", off)
 			}
 			if time.Sleep(5 * time.Hour); leased(rt, cids(1)) != 0 {

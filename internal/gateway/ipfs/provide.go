@@ -246,7 +246,7 @@ func (rt *Router) checkWayOut(caller door.Caller, p provide) error {
 			ips, replaced = append(ips, ip), replaced || !rt.rules.Allows(netip.AddrPortFrom(ip, 1))
 		}
 	}
-	if !replaced {
+	if !replaced || listensEverywhere(caller, p.addresses) {
 		return caller.CheckWayOut(rt.node, nil)
 	}
 	err := caller.CheckWayOut(rt.node, ips)
@@ -255,6 +255,19 @@ func (rt *Router) checkWayOut(caller door.Caller, p provide) error {
 		err = caller.CheckWayOut(rt.node, slices.DeleteFunc(ips, netip.Addr.Is6))
 	}
 	return err
+}
+
+// listensEverywhere reports whether a program listens on all IPv4 addresses, whichever it names. Kubo names its
+// old ones for a minute after they have changed. Where the system does not say, naming loopback is the sign.
+func listensEverywhere(caller door.Caller, named []multiaddr.Multiaddr) bool {
+	return slices.ContainsFunc(named, func(a multiaddr.Multiaddr) bool {
+		tcp := lease.Endpoint(a)
+		if !tcp.Addr().Is4() {
+			return false
+		}
+		at, ips := caller.Listening(tcp.Port())
+		return slices.Contains(ips, netip.IPv4Unspecified()) || at.IsValid() && ips == nil && tcp.Addr().IsLoopback()
+	})
 }
 
 // behindNAT returns the IPv4 addresses that a program has left unsaid. Kubo names only its public addresses if it

@@ -135,7 +135,7 @@ func (t *Table) inherit() {
 	programs := func(l Lease) bool { return sameAddresses(l.Addresses, whereabouts[l.Client]) }
 	for _, p := range published {
 		leases := append(announcesIn(p.Offer), providesIn(p.Offer)...)
-		if !p.Offer.Once || len(leases) == 0 || !p.Record.Expires.After(now) && !slices.ContainsFunc(leases, programs) {
+		if !p.Offer.Once || len(leases) == 0 || !p.Record.Expires.After(now) {
 			continue
 		}
 		e := &entry{key: p.Key, Taken: true, Sent: &sent{Digest: digest(p.Offer), Expires: p.Record.Expires}}

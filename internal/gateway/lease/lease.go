@@ -275,12 +275,20 @@ func (t *Table) Carry(d Door, client string, slack time.Duration) {
 func (t *Table) ExcuseOneRound(d Door, lifetime time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	now := t.now()
 	for _, e := range t.entries {
 		for i, h := range e.Leases {
-			if h.Door == d && h.Lifetime >= lifetime && h.Carried < h.Lifetime && !h.Inherited {
-				e.Leases[i].Until, e.Leases[i].Carried = h.Until.Add(h.Lifetime-h.Carried), h.Lifetime
-				t.note(e)
+			if h.Door != d || h.Lifetime < lifetime || h.Inherited {
+				continue
 			}
+			carried := max(h.Carried, h.Lifetime)
+			// The node does not ask the holders about a record that has expired. The folder
+			// may be from a backup, and the user may have withdrawn the key since.
+			if h.Overdue(now) && (e.Sent == nil && h.Carried == 0 || e.Sent != nil && !e.Sent.Expires.After(now)) {
+				carried = 0
+			}
+			e.Leases[i].Until, e.Leases[i].Carried = h.Until.Add(carried-h.Carried), carried
+			t.note(e)
 		}
 	}
 }
