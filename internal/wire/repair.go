@@ -28,7 +28,7 @@ type Compared struct {
 	CaughtUp bool
 	// Owing says that it has copies beyond its radius and within the asker's, which it has yet to hand to their homes.
 	Owing bool
-	// Rootless says that it came with nothing, and has found nobody to copy from.
+	// Rootless says that it came with nothing, and has found nobody to copy some of its keys from.
 	Rootless bool
 	// Unsettled says that it may yet turn out to lack any number of records.
 	Unsettled bool

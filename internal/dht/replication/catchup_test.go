@@ -220,6 +220,21 @@ func TestNewcomersInASilentHomeDoNotVouchForEachOther(t *testing.T) {
 	}
 }
 
+func TestANewcomerVouchesOnlyForTheKeysThatTheLastSurvivorHeld(t *testing.T) {
+	s := newScene(36)
+	survivor, newcomer := s.settle(s.nodes[35:])[0], s.start(s.nodes[20])
+	if survivor.Ball().Has(s.point) || !survivor.Ball().Has(newcomer.Position) {
+		t.Fatal("the survivor must have some of the newcomer's keys, and not the one in question")
+	}
+	s.Advance(3 * time.Minute)
+	if newcomer.Duty(newcomer.Position) != storage.Replica {
+		t.Errorf("the newcomer has duty %d for a key that it has copied", newcomer.Duty(newcomer.Position))
+	}
+	if newcomer.Duty(s.point) != storage.Unsure || survivor.Duty(s.point) == storage.Replica {
+		t.Errorf("for a key that neither has ever held, the newcomer has duty %d and the survivor %d", newcomer.Duty(s.point), survivor.Duty(s.point))
+	}
+}
+
 func TestSilenceAloneGivesAMemberNoMoreKeys(t *testing.T) {
 	s := newScene(100)
 	h := s.settle(s.nodes[2*membership.HomeSize:])[0]

@@ -68,9 +68,22 @@ func (r *Repairer) orphaned(point keyspace.Point) bool {
 	return 2*silent > listed
 }
 
-// rooted reports whether the peer can be a source for others: it has had its records from somewhere, or has them from its disk.
+// rooted reports whether the peer can be a source for others: it has had all its records from somewhere, or has them from its disk.
 func (r *Repairer) rooted() bool {
 	c := &r.catchUp
-	c.rooted = c.rooted || r.keptRecords() || c.done && !r.orphaned(r.env.Self.Position)
+	c.rooted = c.rooted || r.keptRecords() || c.done && !r.anyOrphaned()
 	return c.rooted
+}
+
+// anyOrphaned reports whether a part of the peer's own share is orphaned. A source at the edge of a silent
+// home has only some of a newcomer's keys, and the newcomer must not vouch for the others, to readers or to that source.
+func (r *Repairer) anyOrphaned() bool {
+	const parts = 2 * samples
+	step := r.members.Radius(heldSize) / parts
+	for i := range keyspace.Distance(parts + 1) {
+		if r.orphaned(r.env.Self.Position ^ keyspace.Point(step*i)) {
+			return true
+		}
+	}
+	return false
 }
