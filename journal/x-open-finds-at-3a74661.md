@@ -1,4 +1,4 @@
-# Six finds in the core that have no fix and no test yet (open)
+# Finds in the core that have no fix and no test yet (open)
 
 **Found by** testers of the latest fixes, on real processes, at b357186 or 3a74661. Each passed with its trigger left out. The causes are from reading the code.
 
@@ -9,4 +9,3 @@
 | **Wrong answers after a second partition** (one run) | A holder is killed in the middle of a hand-over. After another partition 14 minutes later, 20 of 240 lookups were wrong | The dead holder's debt drains `creditor.left`, which only a catch-up refills |
 | **A restore ends unchanged offers** (2 of 2; caused by 7d1b845) | A clock that was 3 minutes fast is corrected, the same offers of 20 s are given again, and the owner is restored from a backup after they have expired. All ten were withdrawn | `Intent.Heed` works the lifetime out from a sequence number that is still ahead, and takes the offer for a changed one |
 | **Right clocks are refused for minutes** (made worse by e37f8ef) | Of 40 members who were off for 40 minutes, 10 return with the right time and 7 with stale clocks. The 10 refused their own for 4 to over 7 minutes. A third of lookups succeeded, against 88% at 4a70488 | The margin in `clockVote.refusing` grows with all lapsed members, so it takes hundreds of pings to clear |
-| **Time-outs after members move** (4 of 4; new between 4a70488 and ef7931d) | 9 of 36 members restart at new addresses. For about 20 s, absent keys and later pages time out as unsure, or take over 5 s | Not traced |

@@ -70,8 +70,8 @@ type Members struct {
 	Zone, Column List
 	// Lapsed are the members of the zone whose announcements have lapsed.
 	Lapsed Roster
-	// Joined is told of each member that was not in the zone's list before, or has moved.
-	Joined func(Entry)
+	// Joined is told of each member that is new in the zone's list, and Moved of each that could be asked before at another address.
+	Joined, Moved func(Entry)
 
 	env      *env.Env
 	families *rpc.Families
@@ -101,7 +101,7 @@ type Members struct {
 // NewMembers returns empty lists. It keeps the pointer to families.
 func NewMembers(e *env.Env, families *rpc.Families) *Members {
 	return &Members{
-		Zone: List{within: keyspace.All}, Column: List{within: keyspace.All}, Joined: func(Entry) {},
+		Zone: List{within: keyspace.All}, Column: List{within: keyspace.All}, Joined: func(Entry) {}, Moved: func(Entry) {},
 		env: e, families: families, since: e.Now(), expected: func() float64 { return 0 }, sighted: recent.New[keyspace.Point, sighting](sightings),
 	}
 }
@@ -331,8 +331,13 @@ func (m *Members) putEntry(e Entry) {
 	if m.complete && m.Zone.Len() > m.counted*5/4 {
 		m.recount()
 	}
-	if !listed || before.Addrs() != e.Addrs() {
-		m.sighted.Delete(e.Position)
+	if listed && before.Addrs() == e.Addrs() {
+		return
+	}
+	m.sighted.Delete(e.Position)
+	if listed && before.Live(m.env.Now()) && m.families.Pick(before.Addrs()).IsValid() {
+		m.Moved(e)
+	} else {
 		m.Joined(e)
 	}
 }

@@ -241,10 +241,20 @@ func (c *creditor) introduced(position keyspace.Point) {
 	}
 }
 
-// returned has a holder that answers again asked at once.
+// follow has a holder asked where it is now. Its silence at an address that it has left says nothing.
+func (c *creditor) follow(d *debt) {
+	if member, ok := c.members.ContactAt(d.with.Position); ok && member.Key == d.with.Key && member != d.with {
+		d.with, d.fruitless = member, 0
+	}
+}
+
+// returned has a holder that answers again, or has moved, asked at once.
 func (c *creditor) returned(position keyspace.Point) {
 	for _, d := range c.debts {
-		if d.with.Position == position && d.turn.Running() {
+		if d.with.Position != position {
+			continue
+		}
+		if c.follow(d); d.turn.Running() {
 			c.env.Reset(&d.turn, 0)
 		}
 	}
@@ -282,7 +292,7 @@ func (c *creditor) owe(with wire.Contact, answered bool) *debt {
 		c.env.Reset(&d.turn, 0)
 	}
 	d.with, d.began, d.fruitless, d.answered, d.strays.vague, d.rest = with, now, 0, answered, true, wire.Everything
-	if answered {
+	if c.follow(d); answered {
 		c.believe(d, c.grace())
 	} else if c.newcomer() {
 		c.believe(d, (tries-1)*rpc.ReplyWait) // The holder with most to hand over is the likeliest to drop a call.

@@ -183,6 +183,25 @@ func TestAHolderThatIsListedTooLateForTheRollCallIsWaitedFor(t *testing.T) {
 	}
 }
 
+// The roll call has gone to the address that the holder has left.
+func TestAHolderThatHasMovedIsAskedAtItsNewAddress(t *testing.T) {
+	for _, after := range []time.Duration{0, 3 * time.Second} {
+		w := newWave()
+		w.old.Move(netip.MustParseAddrPort("99.9.9.9:7500"))
+		w.Advance(after)
+		e, addrs := w.old.env, [2]netip.AddrPort{w.old.Addr}
+		moved, _ := membership.NewChain(e.Network, e.Keys, e.Self, addrs, membership.EpochAt(w.old.Position, e.Now())+1).At(e.Now())
+		for _, h := range w.newcomers {
+			h.members.Moved = func(e membership.Entry) { h.Noticed(e.Position, false) }
+			if news, err := h.members.Admit(moved); !news {
+				t.Fatal(err)
+			}
+		}
+		w.expectNoDenial(t, 30*time.Second)
+		w.expectEnd(t)
+	}
+}
+
 // drip has a neighbour of a member that has caught up send it n records a second, which were signed before, and always say that it has more.
 // It returns whether the member is unsure after each of the given times.
 func drip(n int, times ...time.Duration) (unsure []bool) {
