@@ -13,7 +13,7 @@ earlier life's announcement can last. When it comes to list a neighbour, it catc
 
 **Cost.** In a true founder's first 6 seconds, a lookup of a key without records waits for those to pass. It refuses to sign for one round trip when its first caller comes, or for a few seconds if that caller does not answer.
 
-**What is left.** A founder that only newcomers reach in its first 6 seconds cannot tell that it is not the first, until an older member does.
+**What is left.** A founder that only newcomers reach in its first 6 seconds cannot tell that it is not the first, until an older member does, unless [the network file names it](x-moved-founder-founds-island.md).
 
 **Found on the way.** A last survivor hears no member, so it joins again every few seconds through its clients. Each time it distrusted its list and stopped serving, and a quarter of all lookups timed out (soak seed 11028).
 It now does so only if those it joins through know a network of another size. `TestALastSurvivorDoesNotStopServingWhenItJoinsAgainThroughItsClients` shows it.

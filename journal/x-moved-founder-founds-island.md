@@ -12,5 +12,13 @@
 
 **Cost.** One DNS query for each name in 30 s, for up to an hour after a bootstrap peer has stopped, and for good where one has become blocked. At a sole member that has lost its store, keys without records time out for 90 s.
 
-**What is left.** The node cannot tell that it is not the first until a member calls. So it still says "not found" until then if a reachable newcomer comes first, or if name servers keep the old address for longer. Moving the whole folder avoids that, and the guide now says so.
-`TestAFounderThatHasMovedWithoutItsStoreDoesNotMisleadANewcomer` in `internal/dht` is expected to fail.
+**Second fix.** That still gave "not found" if a reachable newcomer came first, or if name servers kept the old address for over 90 s. The two see what the first members of a new community do, but for one thing:
+the founder has no store, and yet the network file names it. So it has had a community before. It is now unsure of all keys for 10 minutes, across restarts, until it is given a record from before or lists 8 members (`replication/founder.go`).
+Newcomers would outvote it, so among fewer than 8 members a reader goes by one founder that is unsure. Founders are trusted anyway, and nobody else gains a say.
+
+`TestAFounderThatHasMovedWithoutItsStoreDoesNotMisleadANewcomer` in `internal/dht` failed before. It now has the network file name the founder, as the tester's did. The tester's script also passes if the members' name server is two minutes late.
+
+That costs up to 10 minutes in which keys without records time out, if such a founder's community is really gone or has no records, or if a new one begins with a founder whose store was deleted. The store has one more entry, which earlier releases ignore.
+
+**What is left.** It still says "not found" if no member has followed its name in 10 minutes, or if only links name it. In that case it is just like the founder of a new community whose identity was minted beforehand.
+Moving the whole folder avoids both, as the guide says. `TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved` is expected to fail.

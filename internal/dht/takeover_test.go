@@ -45,15 +45,58 @@ func TestAFounderThatHasLostItsStoreAsksBackThoseWhoCallOnIt(t *testing.T) {
 	}
 }
 
-// The two see what the first two members of a new community do.
-func TestAFounderThatHasMovedWithoutItsStoreDoesNotMisleadANewcomer(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 12)
-	founder := w.nodes[0]
-	w.nodes[1].save(provide(0))
+// movedFounder returns a world in which a key is saved, and the founder has moved with its identity alone to where no member finds it.
+// With named, the network file names the founder. Otherwise only links do.
+func movedFounder(t *testing.T, members int, named bool) (w *world, founder, newcomer *node) {
+	w = newWorld(t, members)
+	founder, newcomer = w.nodes[0], w.add()
+	if named {
+		founder.adjust = func(cfg *Config) { cfg.Founders = []identity.Key{founder.contact.Key} }
+		newcomer.adjust = founder.adjust
+	}
+	w.nodes[1].await(w.nodes[1].Publish(w.now, provide(0)))
 	founder.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
 	founder.restartOn(map[Entry]string{})
-	newcomer := w.add().start()
+	return w, founder, newcomer.start()
+}
+
+func TestAFounderThatHasMovedWithoutItsStoreDoesNotMisleadANewcomer(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{4, 12} {
+		w, founder, newcomer := movedFounder(t, members, true)
+		expectNoDenial := func(lasts time.Duration) {
+			t.Helper()
+			for began := w.now; w.now.Sub(began) < lasts; w.run(time.Second) {
+				if errors.Is(founder.find(content(0)).Err, ErrNotFound) || errors.Is(newcomer.find(content(0)).Err, ErrNotFound) {
+					t.Fatalf("after %v a saved key is not found", w.now.Sub(began))
+				}
+			}
+		}
+		expectNoDenial(3 * time.Minute)
+		founder.restartOn(founder.saved)
+		expectNoDenial(3 * time.Minute)
+		w.nodes[2].SetBootstrap([]wire.Contact{founder.contact})
+		expectNoDenial(time.Minute)
+		for _, n := range []*node{founder, newcomer} {
+			if n.expect(content(1)); len(n.find(content(0)).Records) != 1 {
+				t.Error("the key is not found once a member has followed the founder's name")
+			}
+		}
+	}
+}
+
+func TestAFounderWhoseCommunityIsGoneComesToSayThatAKeyHasNothing(t *testing.T) {
+	t.Parallel()
+	w, _, newcomer := movedFounder(t, 2, true)
+	w.nodes[1].kill()
+	w.run(10 * time.Minute)
+	newcomer.expect(content(1))
+}
+
+// The two see what the first two members of a new community do, whose founder has minted its identity beforehand.
+func TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved(t *testing.T) {
+	t.Parallel()
+	w, _, newcomer := movedFounder(t, 12, false)
 	w.run(2 * time.Minute)
 	knownbug.Shows(t, "K5", errors.Is(newcomer.find(content(0)).Err, ErrNotFound), "a saved key is not found")
 }

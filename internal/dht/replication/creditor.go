@@ -2,7 +2,6 @@ package replication
 
 import (
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
@@ -52,17 +51,13 @@ const newKey = "new-until"
 
 // Entries returns what r has on disk.
 func (r *Repairer) Entries() []disk.Entry {
-	if r.creditor.newUntil.IsZero() {
-		return nil
-	}
-	return []disk.Entry{{Shelf: disk.Peers, Key: newKey, Value: strconv.FormatInt(r.creditor.newUntil.UnixMilli(), 10)}}
+	entries := []disk.Entry{timeEntry(newKey, r.creditor.newUntil), timeEntry(lostKey, r.lostUntil)}
+	return slices.DeleteFunc(entries, func(e disk.Entry) bool { return e.Value == "" })
 }
 
 // Restore takes the entries of an earlier life, by key. A newcomer that restarts in the middle of a hand-over is a newcomer still.
 func (r *Repairer) Restore(saved map[string]string) {
-	if millis, err := strconv.ParseInt(saved[newKey], 10, 64); err == nil {
-		r.creditor.newUntil = r.env.Now().Add(min(time.UnixMilli(millis).Sub(r.env.Now()), longDoubt))
-	}
+	r.creditor.newUntil, r.lostUntil = r.savedTime(saved[newKey]), r.savedTime(saved[lostKey])
 }
 
 // A debt is what one holder may have for the peer.

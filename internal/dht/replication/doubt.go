@@ -21,7 +21,7 @@ const movingTime = 90 * time.Second
 func (r *Repairer) unsure(point keyspace.Point) bool {
 	c := &r.catchUp
 	switch {
-	case r.creditor.awaits(point), r.merging():
+	case r.creditor.awaits(point), r.merging(), r.lost():
 		return true
 	case c.alone && r.members.Zone.Len() <= 1 && (r.env.Since(c.started) < foundingTime || r.Bare && r.env.Since(c.started) < movingTime):
 		return true

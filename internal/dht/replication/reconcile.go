@@ -107,6 +107,7 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact, sample bool) (place wi
 		r.heir.pulled(place.Point)
 	}
 	if news {
+		r.inherit(c.Record)
 		r.creditor.gave(from, place.Point, c.Record, sample)
 	}
 	return place, news, err
