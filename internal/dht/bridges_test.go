@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -54,5 +53,7 @@ func TestWhatIsSavedInOneIPVersionIsFoundInTheOther(t *testing.T) {
 
 func TestWhatIsSavedInOneIPVersionIsFoundThoughTheOnlyBridgeIsFarAway(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "R6", missedAcrossVersions(t, 181) > 0, "a reader with the other IP version did not find a saved key")
+	if missed := missedAcrossVersions(t, 181); missed > 0 {
+		t.Errorf("%d keys were not found", missed)
+	}
 }

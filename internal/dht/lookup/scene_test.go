@@ -39,6 +39,9 @@ type scene struct {
 	caught []keyspace.Point
 	// liars are those who are known to be from the start.
 	liars []keyspace.Point
+	// across are members of the other IP version, and bridges can ask them.
+	across  []keyspace.Point
+	bridges []*rpctest.Node
 }
 
 func newScene() *scene {
@@ -90,6 +93,10 @@ func (*scene) MayAsk(wire.Contact) bool            { return true }
 func (*scene) MayFetch(keyspace.Point) bool        { return true }
 func (*scene) Fetched(keyspace.Point)              {}
 func (s *scene) Liar(position keyspace.Point) bool { return slices.Contains(s.liars, position) }
+
+func (s *scene) Across(keyspace.Point, int) ([]keyspace.Point, []wire.Contact) {
+	return s.across, rpctest.Contacts(s.bridges)
+}
 
 func (*scene) List(*wire.Find, rpc.Families, int) *wire.Found { return &wire.Found{} }
 

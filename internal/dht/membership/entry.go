@@ -104,3 +104,9 @@ func addrOf(field string) netip.AddrPort {
 	ip, _ := netip.AddrFromSlice([]byte(field[:size]))
 	return netip.AddrPortFrom(ip, port)
 }
+
+// IsBridge reports whether the member has an address in each IP version.
+func (e Entry) IsBridge() bool {
+	addrs := e.Addrs()
+	return addrs[wire.IPv4].IsValid() && addrs[wire.IPv6].IsValid()
+}

@@ -21,16 +21,12 @@ const (
 	bridgeTicks = 3
 )
 
-func isBridge(e membership.Entry) bool {
-	return e.Addrs()[wire.IPv4].IsValid() && e.Addrs()[wire.IPv6].IsValid()
-}
-
 // divided reports whether some members in a range have only one IP version, and some only the other.
 func (r *Repairer) divided(within keyspace.Range) bool {
 	var only [2]bool
 	for e := range r.members.Zone.In(within) {
 		for v, addr := range e.Addrs() {
-			only[v] = only[v] || addr.IsValid() && !isBridge(e) && e.Live(r.env.Now())
+			only[v] = only[v] || addr.IsValid() && !e.IsBridge() && e.Live(r.env.Now())
 		}
 	}
 	return only == [2]bool{true, true}
@@ -38,10 +34,10 @@ func (r *Repairer) divided(within keyspace.Range) bool {
 
 // span returns how far from the peer it holds records as a bridge, or 0.
 func (r *Repairer) span() keyspace.Distance {
-	if self, listed := r.members.Get(r.env.Self.Position); !listed || !isBridge(self) || !r.divided(r.around().Hull()) {
+	if self, listed := r.members.Get(r.env.Self.Position); !listed || !self.IsBridge() || !r.divided(r.around().Hull()) {
 		return 0
 	}
-	return r.reach(bridges, isBridge)
+	return r.reach(bridges, membership.Entry.IsBridge)
 }
 
 // across returns whom to compare with in this tick beside the usual, for the sake of homes that are divided.
@@ -50,7 +46,7 @@ func (r *Repairer) across(present []wire.Contact) (contacts []wire.Contact) {
 	if r.span() > usual {
 		return env.Draw(r.env.Rand, slices.Clone(present), bridgeSessions)
 	}
-	if self, _ := r.members.Get(r.env.Self.Position); isBridge(self) || !r.divided(r.Ball().Hull()) || r.env.Rand.IntN(bridgeTicks) > 0 {
+	if self, _ := r.members.Get(r.env.Self.Position); self.IsBridge() || !r.divided(r.Ball().Hull()) || r.env.Rand.IntN(bridgeTicks) > 0 {
 		return nil
 	}
 	around, far := r.around(), false
@@ -58,7 +54,7 @@ func (r *Repairer) across(present []wire.Contact) (contacts []wire.Contact) {
 		if len(contacts) == bridges || !around.Has(e.Position) {
 			break
 		}
-		if c, ok := r.members.Contact(e); ok && isBridge(e) && !r.table.Silent(e.Position) {
+		if c, ok := r.members.Contact(e); ok && e.IsBridge() && !r.table.Silent(e.Position) {
 			contacts, far = append(contacts, c), around.Centre.To(e.Position) > usual
 		}
 	}
