@@ -76,7 +76,13 @@ func identityIn(ctx context.Context, cfg Config, network files.Network, disk *st
 	case network.Puzzle.Work(self.ID().Key, self.Stamp) < network.FinalDifficulty():
 		cfg.Logger.Info("the network's difficulty has been raised, so this identity needs more work; it keeps its key and its records",
 			"difficulty", network.FinalDifficulty())
-		self, err = stamp(ctx, network, cfg.Minting, self)
+		if self, err = stamp(ctx, network, cfg.Minting, self); err != nil {
+			break
+		}
+		if err := self.Write(path); err != nil {
+			cfg.Logger.Warn("that work cannot be written to the data folder, so the next start will do it again", "error", err)
+		}
+		return self, nil
 	default:
 		return self, nil
 	}

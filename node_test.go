@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -130,6 +131,29 @@ func TestANewLinkThatCannotBeWrittenDownDoesNotStopTheStart(t *testing.T) {
 	newer := *network
 	newer.Members = 100
 	start(t, Config{Network: &newer, Dir: dir})
+}
+
+func TestWorkForARaiseThatCannotBeWrittenDownDoesNotStopTheStart(t *testing.T) {
+	t.Parallel()
+	network, dir := NewDevnet(), t.TempDir()
+	check(t, start(t, Config{Network: network, Dir: dir}).Close())
+	check(t, os.MkdirAll(filepath.Join(dir, "identity.toml.new", "in the way"), 0o700))
+	raised := *network
+	check(t, raised.Raise(network.Difficulty()+10, time.Now().Add(24*time.Hour)))
+	start(t, Config{Network: &raised, Dir: dir})
+}
+
+func TestALinkKeepsTheNameByWhichItsMakerJoined(t *testing.T) {
+	t.Parallel()
+	founder := start(t, Config{Network: NewDevnet()})
+	first, err := founder.Invite(t.Context(), "localhost")
+	check(t, err)
+	member := start(t, Config{Network: first})
+	eventually(t, "both serve", func() bool { return member.Status().Role == Serving && member.Status().Contacts == 1 })
+	second, err := member.Invite(t.Context(), "")
+	if check(t, err); !slices.Contains(second.Peers, first.Peers[0]) {
+		t.Errorf("the link has %v, and lacks %v", second.Peers, first.Peers[0])
+	}
 }
 
 func TestAContactNamesAnAddressThatStrangersReach(t *testing.T) {

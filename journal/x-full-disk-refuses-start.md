@@ -10,4 +10,7 @@
 
 **Test.** `TestANewLinkThatCannotBeWrittenDownDoesNotStopTheStart` failed before.
 
-**Cost.** None.
+**The same with a raise.** The tester later read that a link with a raise still stopped the start, once the work for it was done and the identity could not be written. That is a warning too now.
+`TestWorkForARaiseThatCannotBeWrittenDownDoesNotStopTheStart` failed before.
+
+**Cost.** Until the disk has room, each start does that work again.
