@@ -22,21 +22,25 @@ const invitedPeers = 6
 
 // Invite returns n's network for a newcomer, with Peers that have just answered: n itself, if strangers
 // can reach it, and a few members drawn at random. [Network.Link] puts that on one line.
+// A node that has yet to join passes on the peers that it was given.
 //
 // host, unless it is empty, is the name or address at which others reach n, with a port if that
 // is not the one that n listens on. The first node of a network may need it, since nobody has seen it yet.
 func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	status, network := n.Status(), n.Network()
-	network.Peers, network.Inviter = nil, PeerKey{}
 	var size int
 	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { size = p.LinkSize() })
 	switch {
 	case status.Role == Joining:
-		network.Members, network.Counted = 0, time.Time{}
+		// Without a count, a newcomer would take this node and itself for the whole network.
+		if size > 0 && size != network.Members {
+			network.Members, network.Counted, network.Inviter = size, time.Time{}, PeerKey{}
+		}
 	case status.Introduction.Expected >= size:
-		network.Peers = n.answering(ctx) // A node that doubts what it sees passes on the count that it was given.
+		network.Peers, network.Inviter = n.answering(ctx), PeerKey{} // A node that doubts what it sees passes on the count that it was given.
 	default:
-		network.Peers, network.Members, network.Counted = n.answering(ctx), size, n.driver.Now().UTC().Truncate(time.Minute)
+		network.Peers, network.Inviter = n.answering(ctx), PeerKey{}
+		network.Members, network.Counted = size, n.driver.Now().UTC().Truncate(time.Minute)
 	}
 	if err := n.ended(ctx); err != nil {
 		return nil, err
@@ -45,7 +49,7 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	if err != nil {
 		return nil, invalid(err)
 	}
-	if len(own) > 0 && network.Members > 0 && status.Introduction == (Introduction{}) {
+	if len(own) > 0 && network.Members > 0 && status.Role != Joining && status.Introduction == (Introduction{}) {
 		network.Inviter = n.key
 	}
 	if network.Peers = append(own, network.Peers...); len(network.Peers)+len(network.Bootstrap) == 0 {

@@ -156,6 +156,20 @@ func TestALinkKeepsTheNameByWhichItsMakerJoined(t *testing.T) {
 	}
 }
 
+func TestANodeThatCannotJoinPassesOnTheLinkThatItWasGiven(t *testing.T) {
+	t.Parallel()
+	given := NewDevnet()
+	given.Peers, given.Members, given.Inviter = []Contact{{Key: PeerKey{1}, Host: "127.0.0.1", Port: 9}}, 26, PeerKey{1}
+	n := start(t, Config{Network: given})
+	for host, peers := range map[string]int{"": 1, "example.org": 2} {
+		link, err := n.Invite(t.Context(), host)
+		check(t, err)
+		if link.Members != 26 || link.Inviter != given.Inviter || len(link.Peers) != peers || !slices.Contains(link.Peers, given.Peers[0]) {
+			t.Errorf("the link is from %v, among %d members, through %v", link.Inviter, link.Members, link.Peers)
+		}
+	}
+}
+
 func TestAContactNamesAnAddressThatStrangersReach(t *testing.T) {
 	at := netip.MustParseAddrPort
 	v4, v6, lan, every := at("192.0.2.7:7500"), at("[2001:db8::7]:7500"), at("192.168.1.5:7500"), at("[::]:7500")

@@ -31,6 +31,8 @@ and works for as long as one of those members or a bootstrap peer is up.`,
 			fmt.Println(invitation.Link)
 			if len(invitation.Peers) == 0 {
 				fmt.Fprintln(os.Stderr, "lanternway: warning: no member has answered, so the link names only the network's bootstrap peers")
+			} else if status, err := c.Status(cmd.Context()); err == nil && status.Role == lanternway.Joining {
+				fmt.Fprintln(os.Stderr, "lanternway: warning: this node has not joined yet, so the link may not work; ask a member for one")
 			}
 			fmt.Fprintln(os.Stderr, `To join, run "lanternway node LINK" with the line above.`)
 			for _, peer := range invitation.Peers {
