@@ -173,7 +173,7 @@ func (n *Node) publicationsFrom(owned []dht.Owned) (published []Publication) {
 	for _, o := range owned {
 		o = o.At(now)
 		pub := Publication{
-			Key: Key{string(o.Label)}, Offer: Offer{multiaddrsFrom(o.Addresses), o.Lifetime, !o.Renew},
+			Key: Key{string(o.Label)}, Offer: Offer{Addresses: multiaddrsFrom(o.Addresses), Lifetime: o.Lifetime, Once: !o.Renew},
 			Saved: o.Saved, Lapses: o.Lapses, Owed: o.Owed, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,
 			Unconfirmed: o.Unconfirmed, Learned: o.Learned, Former: multiaddrsFrom(o.Former),
 		}

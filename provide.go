@@ -30,6 +30,9 @@ type Offer struct {
 	// Once lets the record expire. Otherwise the node renews it, across
 	// restarts too, until it is withdrawn.
 	Once bool
+	// Asked is for an offer that was made at that time, before the node started, and has been kept in its data folder.
+	// The folder may be a backup, so [Node.Provide] then gives way to whatever the node has said since, and fails.
+	Asked time.Time
 }
 
 // Saved is a record, with the receipts that show it to be saved.
@@ -54,7 +57,11 @@ type Saved struct {
 // also keeps trying after ErrNotSaved. If it is set, the node keeps
 // to whatever it offered before, unless the error is also ErrFewHolders.
 func (n *Node) Provide(ctx context.Context, key Key, offer Offer) (Saved, error) {
-	return n.publish(ctx, key, n.intent(offer))
+	in := n.intent(offer)
+	if !offer.Asked.IsZero() {
+		in.Asked = offer.Asked.UnixMilli()
+	}
+	return n.publish(ctx, key, in)
 }
 
 // Withdraw ends this node's record for key. A withdrawal is a version like any

@@ -101,6 +101,60 @@ func kuboInAVPN(t *testing.T, internet *testbed.Internet) {
 	}
 }
 
+// kuboBoundToAVPN starts a Kubo that receives only at the given address, which is on tun0.
+func kuboBoundToAVPN(t *testing.T, internet *testbed.Internet, at string) (ipfs string, h *testbed.Node) {
+	ipfs, h = tool(t, "ipfs"), join(t, internet)
+	h.Env = []string{"IPFS_TELEMETRY=off"}
+	h.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
+	h.Run(ipfs, "init", "--profile=test")
+	h.Run(ipfs, "config", "--json", "Addresses.Swarm", `["`+at+`"]`)
+	h.Run(ipfs, "config", "--json", "Routing", routing)
+	h.Start(ipfs, "daemon")
+	awaitKubo(t, h.Host)
+	randomFile(t, h.Host, "file")
+	return ipfs, h
+}
+
+func kubosVPNDrops(t *testing.T, internet *testbed.Internet) {
+	for _, at := range []string{"/ip4/10.8.0.2/tcp/4001", "/ip4/10.8.0.2/udp/4001/quic-v1"} {
+		ipfs, h := kuboBoundToAVPN(t, internet, at)
+		h.Run("ip", "link", "delete", "tun0")
+		said, _ := h.Try(ipfs, "add", "--fast-provide-wait", "file")
+		if page, err := h.API.Library(t.Context(), ""); err != nil || page.Total > 0 {
+			t.Errorf("at %s, the node publishes %+v (%v), and Kubo said %s", at, page, err, said)
+		}
+	}
+}
+
+func kuboAndTheNodeLoseTheirVPN(t *testing.T, internet *testbed.Internet) {
+	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/10.8.0.2/tcp/4001")
+	h.Run("ip", "route", "add", "default", "dev", "tun0")
+	cid := h.Run(ipfs, "add", "--quieter", "file")
+	for _, way := range []string{"tun0", "eth0", "tun0"} {
+		h.Run("ip", "route", "replace", "default", "dev", way)
+		testbed.Eventually(t, "the record follows the node's going out by "+way, func() bool {
+			found, _ := internet.Members[0].Try(internet.Program, "find", cid)
+			return strings.Contains(found, "/p2p/") && strings.Contains(found, "/ip4/") == (way == "tun0")
+		})
+	}
+}
+
+func kubosRoundWithoutALink(t *testing.T, internet *testbed.Internet) {
+	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/10.8.0.2/tcp/4001")
+	h.Run("ip", "route", "add", "default", "dev", "tun0")
+	cid := h.Run(ipfs, "add", "--quieter", "file")
+	testbed.Eventually(t, "the file is found", func() bool {
+		found, _ := internet.Members[0].Try(internet.Program, "find", cid)
+		return strings.Contains(found, "/ip4/")
+	})
+	h.Run("ip", "link", "delete", "tun0")
+	testbed.Eventually(t, "the leases are carried past the round that was refused", func() bool {
+		h.Try(ipfs, "routing", "reprovide")
+		found, _ := h.Try("grep", "-r", "--include=leases.jsonl", `"carried"`, ".")
+		return strings.Contains(found, `"carried"`)
+	})
+}
+
 // kuboBeforeTheLink has Kubo listen everywhere, and name only another interface than the node's way out, as for a minute after the link has come.
 func kuboBeforeTheLink(t *testing.T, internet *testbed.Internet) {
 	ipfs, h := tool(t, "ipfs"), join(t, internet)
@@ -116,6 +170,33 @@ func kuboBeforeTheLink(t *testing.T, internet *testbed.Internet) {
 	h.Try(ipfs, "add", "--fast-provide-wait", "file")
 	if page, err := h.API.Library(t.Context(), ""); page.Total == 0 {
 		t.Errorf("the node publishes nothing: %v", err)
+	}
+}
+
+// kuboNamesOnlyABridge has a Kubo with IPv6 name only Docker's bridge, as it does while the link is down.
+func kuboNamesOnlyABridge(t *testing.T, internet *testbed.Internet) {
+	ipfs, h := tool(t, "ipfs"), join(t, internet)
+	h.Env = []string{"IPFS_TELEMETRY=off"}
+	h.Plug(testbed.NewSwitch(t), "docker0", "172.17.0.1/16")
+	h.Run("ip", "address", "add", "2a00::2/128", "dev", "lo")
+	h.Run(ipfs, "init", "--profile=test")
+	h.Run(ipfs, "config", "--json", "Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001", "/ip6/::/tcp/4001"]`)
+	h.Run(ipfs, "config", "--json", "Routing", routing)
+	for _, named := range []string{`[]`, `["/ip4/172.17.0.1/tcp/4001"]`} {
+		h.Run(ipfs, "config", "--json", "Addresses.Announce", named)
+		_, stop := h.Start(ipfs, "daemon")
+		awaitKubo(t, h.Host)
+		randomFile(t, h.Host, "file")
+		cid, found := h.Run(ipfs, "add", "--quieter", "file"), ""
+		testbed.Eventually(t, "the file is found", func() bool {
+			found, _ = internet.Members[0].Try(internet.Program, "find", cid)
+			return strings.Contains(found, "/p2p/")
+		})
+		if !strings.Contains(found, "/ip6/2a00::2/") {
+			t.Errorf("where Kubo announces %s, a reader finds %s", named, found)
+		}
+		stop()
+		os.Remove(filepath.Join(h.Dir, ".ipfs", "api"))
 	}
 }
 

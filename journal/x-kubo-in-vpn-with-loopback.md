@@ -15,4 +15,4 @@
 A tester of this fix showed that it refused an ordinary Kubo for a minute after the link had come, since Kubo names its old addresses for that long, and a round in that minute was lost.
 One that listens on all IPv4 addresses is now let in, whichever it names. "Kubo before the link" in `TestClients` shows that. Outside Linux the sign of it is that Kubo names 127.0.0.1.
 
-**Still open,** and also at 4a70488: once the VPN that Kubo is bound to has dropped, its address is on no interface, which passes the check, and the home address is published. To refuse a caller whose socket is bound to such an address has not been tried. It has no test yet.
+The same tester found that [a VPN that drops](x-kubos-vpn-drops.md) got past the check.

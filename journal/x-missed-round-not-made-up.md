@@ -13,4 +13,5 @@
 **Cost.** After any restart, a file that Kubo has dropped can stay published for two days and not one, at the price of up to two more publishes. `lanternway withdraw` ends it at once.
 
 **What is left.** A tester of this fix restored a backup of 30 hours ago, and the node signed an offer above a withdrawal that had been saved since: it does not ask the holders about a record that has expired.
-So a lease whose own time and record have both run out at a start now stays ended, until Kubo's next round. That case of the first test is expected to fail. Asking the holders first would mend both, and has not been tried.
+So a lease whose own time and record have both run out at a start now stays ended, until Kubo's next round. That case of the first test is expected to fail. Asking the holders first cannot mend both. They keep a withdrawal only until the record that it ended would have expired, so by then they have the same to say in either history: nothing.
+The records do last for the 24 hours that Kubo was told.

@@ -128,3 +128,23 @@ func TestARestoreDoesNotRenewAnOfferForOnceThatIsStillLive(t *testing.T) {
 	t.Parallel()
 	knownbug.Shows(t, "P1", standsAfterRestore(t, false, 0), "an offer for once is renewed")
 }
+
+func TestAnOfferFromAnEarlierLifeGivesWayToWhatWasSaidSince(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner, in := w.addBehindNAT(), once(0, time.Hour)
+	in.Asked = w.now.UnixMilli()
+	backup := owner.backup()
+	w.run(time.Minute)
+	owner.save(in) // Nothing has been said since.
+	owner.save(withdrawal(0))
+	owner.restartOn(backup)
+	if owner.await(owner.Publish(owner.clock(), in)).Err == nil {
+		t.Error("it has been saved above the withdrawal")
+	}
+	w.run(5 * time.Minute)
+	w.nodes[2].expect(content(0))
+	if o, _ := owner.Owns(content(0)); !o.Withdraw || !o.Learned {
+		t.Errorf("its owner has %+v", o.Intent)
+	}
+}

@@ -69,6 +69,8 @@ type attempt struct {
 	attacked         bool
 	// trial says that it began as one of own.trials, and repeat that record is saved already.
 	trial, repeat bool
+	// resumed says that its caller had the intent from a disk.
+	resumed bool
 }
 
 func (p *Publisher) newAttempt(job *rpc.Job, o *own, w word) *attempt {
@@ -139,7 +141,10 @@ func (a *attempt) choose() {
 			return
 		}
 		o.written = p.Journal.Write(o.entry())
-		p.reconsider(o)
+		if p.reconsider(o); a.resumed {
+			a.fail(errOvertaken)
+			return
+		}
 	}
 	last, spoilt := a.record == o.record, a.stale() || o.forgot()
 	switch {
@@ -152,7 +157,7 @@ func (a *attempt) choose() {
 		a.offer()
 	case a.background() && p.due(o) == nothing:
 		a.fail(errStale)
-	case !a.inquired && (o.restored && (a.background() || a.trial) || a.mayReuseNumber()):
+	case !a.inquired && (o.restored && (a.background() || a.trial || a.resumed) || a.mayReuseNumber()):
 		p.Finder.Endpoint.Admit(a.job, a.inquire)
 	default:
 		a.sign()

@@ -35,6 +35,8 @@ type Intent struct {
 	// For its address record, Former are those of the last version that it had forgotten.
 	Learned bool     `json:"learned,omitempty"`
 	Former  [][]byte `json:"former,omitempty"`
+	// Asked is when it was given, in Unix milliseconds, if that was in an earlier life. It then counts as read from a disk.
+	Asked int64 `json:"-"`
 }
 
 // Check returns why in cannot be published on a network with the given longest lifetime.

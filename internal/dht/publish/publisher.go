@@ -131,10 +131,14 @@ func (p *Publisher) Publish(job *rpc.Job, in Intent, done func(Outcome)) {
 	}
 	o := p.ownedUnder(in.Key)
 	a := p.newAttempt(job, o, p.say(in))
+	if a.resumed = in.Asked > 0; a.resumed {
+		a.asked, a.Asked = min(a.asked, in.Asked), 0
+	}
 	if a.trial = in.once() && (o.promised(p.env.Now()) || p.due(o) == version || o.attempts > 0); a.trial {
 		o.trials = append(o.trials, a)
 	} else {
 		o.intend(a.word)
+		o.restored = a.resumed
 	}
 	before := o.written
 	if a.start(done); !a.trial && !job.Over && o.written == before {

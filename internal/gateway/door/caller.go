@@ -16,6 +16,9 @@ import (
 // publish an address where the program is not, and if the program is in a VPN, the one that it hides.
 var ErrOtherWay = errors.New("so the node will not publish its address for you; put both in the same VPN")
 
+// ErrGone means that a program hung up before the node could tell how it reaches the internet.
+var ErrGone = errors.New("the caller has hung up")
+
 // Node is what the checks of a Caller need of a [lanternway.Node].
 type Node interface {
 	Addr() netip.AddrPort
@@ -30,12 +33,15 @@ type Caller struct {
 
 	// socket is its end of the connection, or nil if the system does not say.
 	socket *socket
+	// gone says that it has hung up, so that the system can no longer say.
+	gone bool
 }
 
-// A socket is one for TCP on this machine.
+// A socket is one on this machine.
 type socket struct {
 	at          netip.AddrPort
 	user, inode uint32
+	established bool
 }
 
 // CallerOf returns who has made r.
@@ -44,6 +50,7 @@ func CallerOf(r *http.Request) Caller {
 	c := Caller{From: from.Addr()}
 	if c.Here = to.IsValid() && isOwn(c.From); c.Here {
 		c.socket = socketBetween(from, to)
+		c.gone = c.socket == nil && hasHungUp(from, to)
 	}
 	return c
 }
@@ -92,6 +99,22 @@ func (c Caller) Via(node Node, listening []netip.Addr) string {
 	return nameOf(interfaceOf(c.From))
 }
 
+// BoundVia is Via for a program that calls from anywhere, and names the addresses at which it receives.
+func (c Caller) BoundVia(node Node, named []netip.AddrPort) string {
+	if !c.Here || len(named) == 0 {
+		return ""
+	}
+	all := receivers()
+	for _, at := range named {
+		if slices.ContainsFunc(all, func(s socket) bool { return s.at == at }) {
+			if in := interfaceOf(at.Addr()); in != 0 && in == interfaceOf(wayOut(node, at.Addr())) {
+				return nameOf(in)
+			}
+		}
+	}
+	return ""
+}
+
 // Beside reports whether c is another machine on a link where peers see node at an address of its own machine's.
 // That address then does not lead to c, as it may to a container or through a NAT.
 func (c Caller) Beside(node Node) bool {
@@ -122,10 +145,14 @@ func WaysOut(node Node) (names []string) {
 var anywhere = []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}
 
 // CheckWayOut fails with [ErrOtherWay] if c goes out by another way than node: because it is bound to another address, because it
-// listens only on other interfaces, or because its user is routed otherwise. It cannot tell of a caller on another machine.
+// listens only on other interfaces, or because its user is routed otherwise. It cannot tell of a caller on another machine,
+// and fails with [ErrGone] for one on this machine that has hung up.
 func (c Caller) CheckWayOut(node Node, listening []netip.Addr) error {
 	if !c.Here || node.Addr().Addr().IsLoopback() {
 		return nil
+	}
+	if c.gone {
+		return ErrGone
 	}
 	differ := func(client netip.Addr) error {
 		way := "nowhere at present"
@@ -147,7 +174,11 @@ func (c Caller) CheckWayOut(node Node, listening []netip.Addr) error {
 		if ip.IsLoopback() || ip.IsLinkLocalUnicast() {
 			continue
 		}
-		if in := interfaceOf(ip); in == 0 || in == interfaceOf(wayOut(node, ip)) || seenAt(ip) {
+		// An address that is on no interface is a container's or an old one, unless a socket
+		// is still bound to it. Then the program's interface has gone, as a VPN's does when it drops.
+		isThere := func(s socket) bool { return s.at.Addr() == ip }
+		if in := interfaceOf(ip); ip.IsUnspecified() || seenAt(ip) ||
+			in == 0 && !slices.ContainsFunc(receivers(), isThere) || in != 0 && in == interfaceOf(wayOut(node, ip)) {
 			elsewhere = netip.Addr{}
 			break
 		}

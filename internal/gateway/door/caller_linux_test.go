@@ -6,9 +6,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"os/exec"
 	"testing"
+
+	"github.com/lanternway/lanternway"
 )
 
 func TestTheNodeKnocksOnlyAtTheCallersOwnPort(t *testing.T) {
@@ -97,5 +100,38 @@ func TestThePortsOfTwoCopiesWithOneControlPortAreNotMixed(t *testing.T) {
 		if got := PortsOf("sleep", port); len(got) > want {
 			t.Errorf("with %d copies the ports are %v", i+1, got)
 		}
+	}
+}
+
+type anyNode struct{}
+
+func (anyNode) Addr() netip.AddrPort      { return netip.MustParseAddrPort("0.0.0.0:7500") }
+func (anyNode) Status() lanternway.Status { return lanternway.Status{} }
+
+func TestACallerThatHasHungUpDoesNotPassTheCheck(t *testing.T) {
+	for _, end := range []string{"stays", "closes", "resets"} {
+		ended, checked := make(chan bool), make(chan error)
+		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if ended <- true; end != "stays" {
+				<-r.Context().Done()
+			}
+			checked <- CallerOf(r).CheckWayOut(anyNode{}, nil)
+		}))
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		if <-ended; end == "resets" {
+			conn.(*net.TCPConn).SetLinger(0)
+		}
+		if end != "stays" {
+			conn.Close()
+		}
+		if err := <-checked; (err == nil) != (end == "stays") {
+			t.Errorf("a caller that %s: %v", end, err)
+		}
+		conn.Close()
+		server.Close()
 	}
 }

@@ -17,6 +17,15 @@ import (
 // The sizes of struct inet_diag_req_v2 and struct inet_diag_msg, as sock_diag(7) describes them.
 const diagRequestSize, diagReplySize = 56, 72
 
+// hasHungUp reports whether the system shows that the connection which came from from to to has ended.
+func hasHungUp(from, to netip.AddrPort) bool {
+	if ours := socketBetween(to, from); ours != nil {
+		return !ours.established
+	}
+	all, _ := listeners() // A system that says nothing of sockets does not show ours either.
+	return slices.ContainsFunc(all, func(l socket) bool { return l.at.Port() == to.Port() })
+}
+
 // socketBetween returns the socket at from that is connected to to, or nil.
 func socketBetween(from, to netip.AddrPort) *socket {
 	request := diagRequest(familyOf(from.Addr()), ^uint32(0))
@@ -44,6 +53,18 @@ func listeners() (all []socket, known bool) {
 	return all, known
 }
 
+// receivers returns the sockets that listen in TCP, and those in UDP that are connected to nobody.
+func receivers() []socket {
+	all, _ := listeners()
+	for _, family := range []byte{unix.AF_INET6, unix.AF_INET} {
+		request := diagRequest(family, 1<<unix.BPF_TCP_CLOSE)
+		request[1] = unix.IPPROTO_UDP
+		found, _ := diagnose(request, netlink.Dump)
+		all = append(all, found...)
+	}
+	return all
+}
+
 func diagRequest(family byte, states uint32) []byte {
 	request := make([]byte, diagRequestSize)
 	request[0], request[1] = family, unix.IPPROTO_TCP
@@ -60,7 +81,7 @@ func diagnose(request []byte, flags netlink.HeaderFlags) (sockets []socket, err 
 				ip = netip.AddrFrom4([4]byte(b[8:]))
 			}
 			at := netip.AddrPortFrom(ip, binary.BigEndian.Uint16(b[4:]))
-			sockets = append(sockets, socket{at, binary.NativeEndian.Uint32(b[64:]), binary.NativeEndian.Uint32(b[68:])})
+			sockets = append(sockets, socket{at, binary.NativeEndian.Uint32(b[64:]), binary.NativeEndian.Uint32(b[68:]), b[1] == unix.BPF_TCP_ESTABLISHED})
 		}
 	}
 	return sockets, err

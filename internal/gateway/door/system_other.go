@@ -10,6 +10,10 @@ func socketBetween(_, _ netip.AddrPort) *socket { return nil }
 
 func listeners() ([]socket, bool) { return nil, false }
 
+func hasHungUp(_, _ netip.AddrPort) bool { return false }
+
+func receivers() []socket { return nil }
+
 func sameProcess(_, _ socket) bool { return true }
 
 func route(_, _ netip.Addr, _ uint32) int { return 0 }

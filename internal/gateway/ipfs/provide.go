@@ -54,8 +54,11 @@ type provide struct {
 	keys      []lanternway.Key
 	addresses []multiaddr.Multiaddr
 	lifetime  time.Duration
-	// slack is as in a lease.
+	// slack and via are as in a lease.
 	slack time.Duration
+	via   string
+	// linkless says that it listens everywhere, and names no address on the node's way out.
+	linkless bool
 }
 
 // provide answers once every record is saved, which also paces the caller.
@@ -71,9 +74,10 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		caller := door.CallerOf(r)
-		if err := rt.checkWayOut(caller, p); err != nil {
-			if len(door.WaysOut(rt.node)) == 0 {
-				rt.carry(p) // It is the link that is down.
+		if err := rt.checkWayOut(caller, &p); err != nil {
+			// These refusals pass, and say nothing against the leases that it has.
+			if errors.Is(err, door.ErrGone) || len(door.WaysOut(rt.node)) == 0 || rt.lastOf(p.id).Via != "" {
+				rt.carry(p)
 			}
 			return err
 		}
@@ -154,18 +158,19 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	if err != nil {
 		return err
 	}
-	content := lease.Lease{Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Lifetime: p.lifetime, Slack: p.slack}
+	content := lease.Lease{Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Lifetime: p.lifetime, Slack: p.slack, Via: p.via}
 	whereabouts := content
 	whereabouts.Lifetime = max(p.lifetime, lanternway.DefaultLifetime)
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
 
 	keys := append([]lanternway.Key{self}, p.keys...)
-	// Kubo names only loopback while its machine has no link. That is no news of where it will be.
-	isIts := func(h lease.Held) bool { return h.Client == content.Client }
-	if known := rt.leases.On(self, lease.Router); isBare(content.Addresses) && slices.ContainsFunc(known, isIts) {
-		if last := known[slices.IndexFunc(known, isIts)].Addresses; !isBare(last) {
-			content.Addresses, keys = last, slices.DeleteFunc(keys, func(key lanternway.Key) bool { return key == self })
-		}
+	// While its machine has no link, Kubo names only loopback and bridges such as Docker's. That is no news of where it will be.
+	last := rt.lastOf(p.id)
+	isNew := func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(last.Addresses, a.Equal) }
+	fewer := len(content.Addresses) < len(last.Addresses) && !slices.ContainsFunc(content.Addresses, isNew)
+	if len(last.Addresses) > 0 && !isBare(last.Addresses) && (isBare(content.Addresses) || p.linkless && fewer) {
+		content.Addresses, content.Via = last.Addresses, last.Via
+		keys = slices.DeleteFunc(keys, func(key lanternway.Key) bool { return key == self })
 	}
 
 	var outcomes []*lease.Outcome
@@ -209,6 +214,17 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	return err
 }
 
+// lastOf returns the lease that says where a program is, or a zero one.
+func (rt *Router) lastOf(id peerID) lease.Held {
+	self, _ := id.key()
+	for _, h := range rt.leases.On(self, lease.Router) {
+		if h.Client == id.String() {
+			return h
+		}
+	}
+	return lease.Held{}
+}
+
 // carry extends the leases of a program whose call has failed. Kubo gives up its whole round at the first
 // failure, and comes back only after the records that it had yet to ask for have expired.
 func (rt *Router) carry(p provide) {
@@ -238,23 +254,44 @@ func (rt *Router) makeRoom(keys int) {
 }
 
 // checkWayOut fails if the node would put its own address in the place of those of a program that listens only on other interfaces.
-func (rt *Router) checkWayOut(caller door.Caller, p provide) error {
+// Otherwise it notes in p what it has found out.
+func (rt *Router) checkWayOut(caller door.Caller, p *provide) error {
 	var ips []netip.Addr
-	replaced := false
+	var replaced []netip.AddrPort
+	public := rt.node.Status().Addresses
 	for _, a := range p.addresses {
-		if ip, _ := lease.SplitIP(a); ip.IsValid() && !ip.IsLoopback() && !slices.Contains(ips, ip) {
-			ips, replaced = append(ips, ip), replaced || !rt.rules.Allows(netip.AddrPortFrom(ip, 1))
+		ip, rest := lease.SplitIP(a)
+		if !ip.IsValid() || ip.IsLoopback() {
+			continue
+		}
+		if !slices.Contains(ips, ip) {
+			ips = append(ips, ip)
+		}
+		if !rt.rules.Allows(netip.AddrPortFrom(ip, 1)) || slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == ip }) {
+			replaced = append(replaced, netip.AddrPortFrom(ip, portIn(rest)))
 		}
 	}
-	if !replaced || listensEverywhere(caller, p.addresses) {
+	if len(replaced) == 0 || listensEverywhere(caller, p.addresses) {
+		p.linkless = len(replaced) > 0 && caller.CheckWayOut(rt.node, ips) != nil
 		return caller.CheckWayOut(rt.node, nil)
 	}
 	err := caller.CheckWayOut(rt.node, ips)
 	// One that is bound to a VPN in IPv4 may still listen everywhere in IPv6.
-	if err == nil && slices.ContainsFunc(rt.node.Status().Addresses, func(at netip.AddrPort) bool { return at.Addr().Is4() }) {
+	if err == nil && slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr().Is4() }) {
 		err = caller.CheckWayOut(rt.node, slices.DeleteFunc(ips, netip.Addr.Is6))
 	}
+	slices.SortFunc(replaced, netip.AddrPort.Compare) // IPv4 comes first.
+	p.via = caller.BoundVia(rt.node, replaced)
 	return err
+}
+
+// portIn returns the port that begins what follows an IP address, or zero.
+func portIn(rest multiaddr.Multiaddr) uint16 {
+	if len(rest) == 0 {
+		return 0
+	}
+	port, _ := strconv.ParseUint(rest[0].Value(), 10, 16)
+	return uint16(port)
 }
 
 // listensEverywhere reports whether a program listens on all IPv4 addresses, whichever it names. Kubo names its

@@ -40,6 +40,7 @@ func (t *Table) giveWay(e *entry, now time.Time) {
 	if !known || p.Withdrawn {
 		t.clear(e)
 	}
+	e.Maybe = nil
 	if e.Hand, e.Taken = nil, len(e.Leases) > 0; e.Taken {
 		p.Learned = true
 		e.Hand = handOf(p, users, now)

@@ -57,6 +57,11 @@ type entry struct {
 	Hand  *hand `json:"hand,omitempty"`
 	// Sent is nil while it is not known what the node offers.
 	Sent *sent `json:"sent,omitempty"`
+	// Maybe then has the marks of all that it may offer, if only the table has spoken to it.
+	Maybe []uint64 `json:"maybe,omitempty"`
+	// Asked is when a claim was last made. resumed says that that was before the start, and that it has not been published since.
+	Asked   time.Time `json:"asked,omitzero"`
+	resumed bool
 
 	key lanternway.Key
 	// door is the one whose workers publish it, and queued the lane in which it waits for them.
@@ -112,8 +117,23 @@ type sent struct {
 
 func (h Held) sameClient(other Held) bool { return h.Door == other.Door && h.Client == other.Client }
 
+// published returns h's addresses. While it is astray, only the peer ID is left of those that the node would fill in.
+func (h Held) published() []multiaddr.Multiaddr {
+	if !h.astray || len(h.Addresses) == 0 {
+		return h.Addresses
+	}
+	kept := without(h.Addresses, func(a multiaddr.Multiaddr) bool {
+		ip, _ := SplitIP(a)
+		return ip.IsUnspecified()
+	})
+	if first := h.Addresses[0]; len(kept) == 0 {
+		return []multiaddr.Multiaddr{first[len(first)-1:]}
+	}
+	return kept
+}
+
 func (l Lease) same(other Lease) bool {
-	return l.Partial == other.Partial && sameAddresses(l.Addresses, other.Addresses)
+	return l.Partial == other.Partial && l.Via == other.Via && sameAddresses(l.Addresses, other.Addresses)
 }
 
 func (e *entry) idle() bool { return e.next == nil && e.busy == nil }
@@ -162,7 +182,7 @@ func (t *Table) merge(h *hand, leases []Held, now time.Time, public []netip.Addr
 	// In order of age, so that a program's asking again changes nothing.
 	for _, l := range slices.SortedFunc(slices.Values(leases), func(a, b Held) int { return cmp.Or(a.Since.Compare(b.Since), cmp.Compare(a.Client, b.Client)) }) {
 		if l.Door == Router {
-			routed = append(routed, l.Addresses...)
+			routed = append(routed, l.published()...)
 		} else {
 			// Clients on two machines may have the same port.
 			tracked = append(tracked, slices.DeleteFunc(slices.Clone(l.Addresses), func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(tracked, a.Equal) })...)
@@ -250,6 +270,19 @@ func digest(offer lanternway.Offer) uint64 {
 		h.Write([]byte{0})
 	}
 	return h.Sum64()
+}
+
+// The marks of a withdrawal that the node was given, and of one that its holders have shown it. An offer's is its digest.
+const withdrawal, learnedWithdrawal = 0, 1
+
+func markOf(p lanternway.Publication) uint64 {
+	switch {
+	case !p.Withdrawn:
+		return digest(p.Offer)
+	case p.Learned:
+		return learnedWithdrawal
+	}
+	return withdrawal
 }
 
 func sameAddresses(a, b []multiaddr.Multiaddr) bool {

@@ -98,7 +98,7 @@ func (t *Table) read() error {
 	now := t.now()
 	for key, e := range t.entries {
 		leases := e.Leases
-		e.Leases = nil
+		e.Leases, e.resumed = nil, e.Sent == nil && !e.Asked.IsZero()
 		for _, h := range leases {
 			if h.Key = key; t.lanes[h.Door] != nil {
 				t.add(e, h)

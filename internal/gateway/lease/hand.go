@@ -91,7 +91,8 @@ func (t *Table) byHand(ctx context.Context, keys []lanternway.Key, offer *lanter
 		if !onTrial {
 			u.Hand, u.handCall = claim, u.call
 		}
-		u.offer, u.Sent = t.merge(claim, u.Leases, now, public), nil
+		u.offer, u.Asked, u.resumed = t.merge(claim, u.Leases, now, public), now, false
+		t.unsend(u.entry, u.offer, public)
 		t.promise(u.entry)
 		change = u.change
 	}

@@ -86,8 +86,8 @@ type Lease struct {
 	// Program and At are what the client calls itself and where it listens, if the door knows.
 	Program string         `json:"program,omitempty"`
 	At      netip.AddrPort `json:"at,omitzero"`
-	// Via is the interface that the client is bound to, if any. The lease ends when the node goes out by
-	// another, as when a VPN that both were in has dropped.
+	// Via is the interface that the client is bound to, if any. The node's address is not published for it while the node
+	// goes out by another, as when a VPN that both were in has dropped.
 	Via string `json:"via,omitempty"`
 }
 
@@ -105,6 +105,8 @@ type Held struct {
 	Inherited bool `json:"inherited,omitempty"`
 	// fresh says that it was dated since the start.
 	fresh bool
+	// astray says that the node does not go out by Via.
+	astray bool
 	// setBack is how far the clock has leapt back, and Until has yet to.
 	setBack time.Duration
 }
@@ -185,6 +187,7 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 		return nil, 0, fmt.Errorf("%w: a node publishes at most %d for this kind of program", ErrFull, MaxKeys)
 	}
 	t.entries[key], l.Addresses = e, t.share(l.Addresses)
+	e.resumed = e.resumed && e.Hand != nil
 	held := Held{Lease: l, Key: key, Since: now, Until: now.Add(l.Lifetime), fresh: true}
 	if at := slices.IndexFunc(e.Leases, held.sameClient); at >= 0 {
 		old := e.Leases[at]
@@ -198,6 +201,9 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 		t.drop(e, held.sameClient)
 	} else if others := e.through(l.Door); len(others) >= MaxClients {
 		t.drop(e, others[0].sameClient)
+	}
+	if !e.resumed {
+		e.Asked = now
 	}
 	if t.add(e, held); l.Door == Router && e.queued == t.lanes[Tracker] {
 		t.dequeue(e) // Its caller waits, and must not do so behind a stranger's announces.
@@ -284,13 +290,19 @@ func (t *Table) ExcuseOneRound(d Door, lifetime time.Duration) {
 			carried := max(h.Carried, h.Lifetime)
 			// The node does not ask the holders about a record that has expired. The folder
 			// may be from a backup, and the user may have withdrawn the key since.
-			if h.Overdue(now) && (e.Sent == nil && h.Carried == 0 || e.Sent != nil && !e.Sent.Expires.After(now)) {
+			if h.Overdue(now) && !t.renewed(e) && (e.Sent == nil && h.Carried == 0 || e.Sent != nil && !e.Sent.Expires.After(now)) {
 				carried = 0
 			}
 			e.Leases[i].Until, e.Leases[i].Carried = h.Until.Add(carried-h.Carried), carried
 			t.note(e)
 		}
 	}
+}
+
+// renewed reports whether the node renews e's record by itself. It then asks the holders after a start, and Sent.Expires says nothing.
+func (t *Table) renewed(e *entry) bool {
+	p, known := t.offered(e.key)
+	return known && !p.Withdrawn && !p.Offer.Once && e.Taken
 }
 
 // Overdue reports whether h would have run out by now, had it not been carried.

@@ -25,6 +25,8 @@ const (
 	lag = 2 * time.Second
 	// noticeTime is long enough for the node to notice that its clock has leapt.
 	noticeTime = 10 * time.Second
+	// maxMarks is how many offers that have failed in a row an entry remembers.
+	maxMarks = 8
 	// confirmGap is the time between two looks at an offer that the node has yet to confirm.
 	confirmGap = 500 * time.Millisecond
 )
@@ -85,7 +87,7 @@ func (t *Table) work(l *lane) {
 			})
 			continue
 		}
-		if t.drop(e, t.strayed()); e.Hand.ended(t.now()) {
+		if t.follow(e, t.strayed()); e.Hand.ended(t.now()) {
 			e.Hand = nil
 			t.promise(e)
 		}
@@ -102,7 +104,7 @@ func (t *Table) work(l *lane) {
 // unconfirmed reports whether e's record would replace an offer that the node has yet to confirm with its holders.
 // The data folder may be from a backup, and the user may have provided or withdrawn the key since.
 func (t *Table) unconfirmed(e *entry) bool {
-	if e.Taken && e.Sent == nil {
+	if e.Taken && e.Sent == nil && !e.resumed {
 		return false
 	}
 	p, _ := t.offered(e.key)
@@ -143,15 +145,17 @@ func (t *Table) nodesOffer(key lanternway.Key, now time.Time) *hand {
 // heed gives way if the node no longer offers what the table last gave it. The user has then spoken where the table
 // could not hear: to an earlier release, or after the backup that this folder was restored from.
 func (t *Table) heed(e *entry) {
-	if e.Sent == nil {
+	if e.Sent == nil && (!e.resumed || e.busy != nil) {
 		return
 	}
 	switch p, known := t.offered(e.key); {
-	case !known:
+	case !known, e.Sent == nil && slices.Contains(e.Maybe, markOf(p)):
+	case e.Sent == nil && e.Maybe == nil && (!p.Withdrawn || p.Record.Seq <= record.SeqAt(e.Asked)):
+		// The table has given it nothing yet, so only a withdrawal since the last claim is news.
 	case p.Withdrawn:
 		t.clear(e)
-		e.Taken, e.Sent = false, nil
-	case digest(p.Offer) == e.Sent.Digest:
+		e.Taken, e.Sent, e.Maybe = false, nil, nil
+	case e.Sent != nil && digest(p.Offer) == e.Sent.Digest:
 		if e.Hand != nil && e.Hand.Owed && !p.Owed {
 			h := *e.Hand
 			h.Until, h.Owed = cmp.Or(p.Lapses, p.Record.Expires).Add(h.Lifetime-e.Sent.Lifetime), false
@@ -162,14 +166,41 @@ func (t *Table) heed(e *entry) {
 		var users []multiaddr.Multiaddr
 		if e.Hand != nil {
 			if users = e.Hand.Addresses; len(users) == 0 {
-				users = ownAddresses(e.Sent.Public)
+				users = ownAddresses(cmp.Or(e.Sent, &sent{Public: t.node.Status().Addresses}).Public)
 			}
 		}
-		e.Hand, e.Sent = handOf(p, users, t.now()), nil
+		e.Hand, e.Sent, e.Maybe = handOf(p, users, t.now()), nil, nil
 		t.promise(e)
 		t.reclaim(e, p.Former) // All of those but the user's came of leases.
 	default:
-		e.Taken, e.Hand, e.Sent = false, nil, nil
+		e.Taken, e.Hand, e.Sent, e.Maybe = false, nil, nil, nil
+		t.promise(e)
+	}
+}
+
+// unsend notes that the node is about to be given an offer, or a withdrawal if that is nil, and may or may not take it on.
+func (t *Table) unsend(e *entry, offer *lanternway.Offer, public []netip.AddrPort) {
+	var marks []uint64
+	if offer == nil || unfillable(offer.Addresses, public) {
+		marks = append(marks, withdrawal)
+	}
+	if offer != nil {
+		marks = append(marks, digest(*offer))
+	}
+	if p, known := t.offered(e.key); known {
+		marks = append(marks, markOf(p))
+	}
+	// A copy of the file that lacks a mark would have the table take its own offer for the user's.
+	news := slices.ContainsFunc(marks, func(mark uint64) bool {
+		return !slices.Contains(e.Maybe, mark) && (e.Sent == nil || e.Sent.Digest != mark)
+	})
+	for _, mark := range e.Maybe {
+		if len(marks) < maxMarks && !slices.Contains(marks, mark) {
+			marks = append(marks, mark)
+		}
+	}
+	e.Sent, e.Maybe = nil, marks
+	if t.note(e); news {
 		t.promise(e)
 	}
 }
@@ -187,14 +218,18 @@ func (t *Table) send(e *entry) {
 	defer interrupt()
 	now, public := t.now(), t.node.Status().Addresses
 	offer, outcomes := t.merge(e.Hand, e.Leases, now, public), e.waiting
-	if t.note(e); e.Sent != nil && (offer == nil || digest(*offer) != e.Sent.Digest) {
-		t.promise(e)
+	if offer != nil && e.resumed {
+		offer.Asked = e.Asked
 	}
-	e.next, e.waiting, e.busy, e.interrupt, e.Sent = nil, nil, make(chan struct{}), interrupt, nil
+	// To give the node a withdrawal that it has from its disk would date that anew, above whatever came after a backup.
+	p, _ := t.offered(e.key)
+	needless := offer == nil && e.resumed && p.Withdrawn
+	t.unsend(e, offer, public)
+	e.next, e.waiting, e.busy, e.interrupt = nil, nil, make(chan struct{}), interrupt
 
 	// The disk comes first. Otherwise, after a crash, the leases in the node's offer would pass for the user's own word.
 	err := t.flush(ctx, e.change)
-	if err == nil {
+	if err == nil && !needless {
 		t.mu.Unlock()
 		err = t.say(ctx, e.key, offer, public)
 		t.mu.Lock()
@@ -246,6 +281,7 @@ func (t *Table) settle(e *entry, offer *lanternway.Offer, began time.Time, publi
 	takenOn := err == nil || short || offer == nil && errors.Is(err, lanternway.ErrNotSaved) && !errors.Is(err, lanternway.ErrDisk)
 	if takenOn && offer != nil {
 		e.Sent = &sent{Digest: digest(*offer), Lifetime: offer.Lifetime, Expires: began.Add(offer.Lifetime), Public: public, Short: short}
+		e.Maybe, e.resumed = nil, false
 		t.note(e)
 	}
 	if takenOn && e.next == nil && len(e.Leases) == 0 {
@@ -301,7 +337,7 @@ func (t *Table) sweep() {
 	}
 	now, strayed := t.now(), t.strayed()
 	for _, e := range t.entries {
-		if t.drop(e, strayed) {
+		if t.follow(e, strayed) {
 			t.publish(e)
 		}
 		if !e.idle() || t.inHand[e.key] > 0 || t.inDoubt(e, status) {
@@ -345,7 +381,21 @@ func (t *Table) redate(e *entry, now time.Time) {
 // strayed matches the leases of clients that are bound to an interface by which the node no longer goes out.
 func (t *Table) strayed() func(Held) bool {
 	waysOut := sync.OnceValue(func() []string { return door.WaysOut(t.node) })
-	return func(h Held) bool { return h.Via != "" && len(waysOut()) > 0 && !slices.Contains(waysOut(), h.Via) }
+	return func(h Held) bool {
+		return h.Via != "" && (h.astray || len(waysOut()) > 0) && !slices.Contains(waysOut(), h.Via)
+	}
+}
+
+// follow acts on those of e's leases that have strayed or come back, and reports whether there were any. One through the tracker ends,
+// since its client soon announces again. One through the router is kept, since its program asks only once a day.
+func (t *Table) follow(e *entry, strayed func(Held) bool) bool {
+	changed := t.drop(e, func(h Held) bool { return h.Door == Tracker && strayed(h) })
+	for i, h := range e.Leases {
+		if e.Leases[i].astray = strayed(h); e.Leases[i].astray != h.astray {
+			changed = true
+		}
+	}
+	return changed
 }
 
 func (t *Table) dropLapsed(e *entry, now time.Time) bool {

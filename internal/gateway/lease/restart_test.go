@@ -392,3 +392,71 @@ func TestASleepBeforeAnyPeerWasHeardDoesNotCountAgainstALease(t *testing.T) {
 		node.settles(t, "nothing")
 	})
 }
+
+func TestALeaseThatWasUnpublishedAtAStopGivesWayToWhatWasSaidSince(t *testing.T) {
+	const lease = "/ip4/0.0.0.0/tcp/1"
+	for since, want := range map[string]string{
+		"nothing":            "[" + server + " " + lease + "] false",
+		"withdrawal":         "nothing",
+		"offer":              "[/dns/new " + lease + "] false",
+		"learned offer":      "[/dns/new " + lease + "] false",
+		"learned withdrawal": "nothing",
+	} {
+		t.Run(since, func(t *testing.T) {
+			story(t, func(t *testing.T, node *slowNode, table *Table) {
+				table.Provide(t.Context(), key(0), atServer())
+				node.with(func() { node.failure = lanternway.ErrNotSaved })
+				table.Hold(key(0), onPort("1"))
+				time.Sleep(time.Minute)
+				table.Close()
+				switch node.with(func() { node.failure = nil }); since {
+				case "withdrawal":
+					node.Withdraw(t.Context(), key(0))
+				case "offer":
+					node.Provide(t.Context(), key(0), lanternway.Offer{Addresses: addresses("/dns/new")})
+				case "learned offer":
+					node.learn("/dns/new")
+				case "learned withdrawal":
+					node.Withdraw(t.Context(), key(0))
+					node.learn()
+				}
+				crash(t, node, table)
+				node.settles(t, want)
+			})
+		})
+	}
+}
+
+func TestALeaseThatWasUnpublishedAtAStopKeepsItsDate(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		node.with(func() { node.failure = lanternway.ErrBusy })
+		asked := node.Now()
+		table.Hold(key(0), onPort("1"))
+		time.Sleep(time.Minute)
+		table.Close()
+		node.with(func() { node.failure = nil })
+		table = crash(t, node, table)
+		for _, want := range []time.Time{asked, {}} {
+			time.Sleep(time.Minute)
+			if p, _ := table.offered(key(0)); !p.Offer.Asked.Equal(want) {
+				t.Errorf("the node is told that it was asked for at %v, want %v", p.Offer.Asked, want)
+			}
+			table.Hold(key(0), onPort("2"))
+		}
+	})
+}
+
+func TestARestartKeepsACarriedLeaseBesideARenewedOffer(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		offer, kubo := atServer(), onPort("1")
+		offer.Lifetime, kubo.Door = time.Hour, Router
+		table.Provide(t.Context(), key(0), offer)
+		table.Hold(key(0), kubo)
+		for range 2 {
+			time.Sleep(40 * time.Minute)
+			table = crash(t, node, table)
+			table.ExcuseOneRound(Router, time.Hour)
+		}
+		node.settles(t, "["+server+" /ip4/0.0.0.0/tcp/1] false")
+	})
+}

@@ -45,7 +45,7 @@ func (n *fakeNode) Find(context.Context, lanternway.Key, lanternway.Query) (lant
 }
 
 func (n *fakeNode) Provide(_ context.Context, key lanternway.Key, o lanternway.Offer) (lanternway.Saved, error) {
-	n.published <- fmt.Sprint(key, o)
+	n.published <- fmt.Sprintf("%v {%v %v %v}", key, o.Addresses, o.Lifetime, o.Once)
 	time.Sleep(time.Minute)
 	return lanternway.Saved{}, nil
 }
