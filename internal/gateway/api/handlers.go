@@ -16,6 +16,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 // maxBody is more than the largest offer, with a whole batch of the longest keys.
@@ -50,6 +51,9 @@ func (h *handlers) publish(w http.ResponseWriter, r *http.Request, publish func(
 	if err != nil {
 		return err
 	}
+	if door.HasHungUp(r) {
+		return door.ErrGone // It could overtake a call that its caller has made since.
+	}
 	began := time.Now()
 	saved, err := publish(r.Context(), key)
 	h.publishes.count(time.Since(began), saved.Attacked, err)
@@ -70,6 +74,8 @@ func (h *handlers) entrust(w http.ResponseWriter, r *http.Request) error {
 	offer, err := batch.parse()
 	switch {
 	case err != nil:
+	case door.HasHungUp(r):
+		err = door.ErrGone
 	case batch.Withdraw:
 		err = h.publisher.WithdrawAll(r.Context(), batch.Keys)
 	default:

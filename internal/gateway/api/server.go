@@ -66,7 +66,7 @@ func Listen(addr, token string, log *slog.Logger) (*Server, error) {
 	ip := s.listener.Addr().(*net.TCPAddr).IP
 	s.guard.Bound = !ip.IsUnspecified() && !ip.IsLoopback()
 	s.http = http.Server{
-		Handler: http.HandlerFunc(s.serve), ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		Handler: http.HandlerFunc(s.serve), ConnContext: door.Accepted, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 		ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 	}
 	go func() {
@@ -133,7 +133,7 @@ func RoutesThrough(node *lanternway.Node, p Publisher) *http.ServeMux {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	r = r.WithContext(driver.Asked(r.Context()))
+	r = door.Arrive(r.WithContext(driver.Asked(r.Context())))
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	page, isPage := web.File(r)

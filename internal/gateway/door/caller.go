@@ -16,7 +16,7 @@ import (
 // publish an address where the program is not, and if the program is in a VPN, the one that it hides.
 var ErrOtherWay = errors.New("so the node will not publish its address for you; put both in the same VPN")
 
-// ErrGone means that a program hung up before the node could tell how it reaches the internet.
+// ErrGone means that a program hung up before the node had taken up its call.
 var ErrGone = errors.New("the caller has hung up")
 
 // Node is what the checks of a Caller need of a [lanternway.Node].
@@ -41,7 +41,6 @@ type Caller struct {
 type socket struct {
 	at          netip.AddrPort
 	user, inode uint32
-	established bool
 }
 
 // CallerOf returns who has made r.
@@ -50,8 +49,8 @@ func CallerOf(r *http.Request) Caller {
 	c := Caller{From: from.Addr()}
 	if c.Here = to.IsValid() && isOwn(c.From); c.Here {
 		c.socket = socketBetween(from, to)
-		c.gone = c.socket == nil && hasHungUp(from, to)
 	}
+	c.gone = c.socket == nil && HasHungUp(r)
 	return c
 }
 
@@ -146,13 +145,13 @@ var anywhere = []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAdd
 
 // CheckWayOut fails with [ErrOtherWay] if c goes out by another way than node: because it is bound to another address, because it
 // listens only on other interfaces, or because its user is routed otherwise. It cannot tell of a caller on another machine,
-// and fails with [ErrGone] for one on this machine that has hung up.
+// and fails with [ErrGone] for one that has hung up.
 func (c Caller) CheckWayOut(node Node, listening []netip.Addr) error {
-	if !c.Here || node.Addr().Addr().IsLoopback() {
-		return nil
-	}
 	if c.gone {
 		return ErrGone
+	}
+	if !c.Here || node.Addr().Addr().IsLoopback() {
+		return nil
 	}
 	differ := func(client netip.Addr) error {
 		way := "nowhere at present"

@@ -3,6 +3,7 @@ package door
 import (
 	"encoding/binary"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -17,13 +18,19 @@ import (
 // The sizes of struct inet_diag_req_v2 and struct inet_diag_msg, as sock_diag(7) describes them.
 const diagRequestSize, diagReplySize = 56, 72
 
-// hasHungUp reports whether the system shows that the connection which came from from to to has ended.
-func hasHungUp(from, to netip.AddrPort) bool {
-	if ours := socketBetween(to, from); ours != nil {
-		return !ours.established
+// isClosed reports whether the other end has closed conn, even if some of what it sent has yet to be read.
+func isClosed(conn net.Conn) (closed bool) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return false
 	}
-	all, _ := listeners() // A system that says nothing of sockets does not show ours either.
-	return slices.ContainsFunc(all, func(l socket) bool { return l.at.Port() == to.Port() })
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // If this fails, nothing is known.
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			closed = ready > 0
+		})
+	}
+	return closed
 }
 
 // socketBetween returns the socket at from that is connected to to, or nil.
@@ -81,7 +88,7 @@ func diagnose(request []byte, flags netlink.HeaderFlags) (sockets []socket, err 
 				ip = netip.AddrFrom4([4]byte(b[8:]))
 			}
 			at := netip.AddrPortFrom(ip, binary.BigEndian.Uint16(b[4:]))
-			sockets = append(sockets, socket{at, binary.NativeEndian.Uint32(b[64:]), binary.NativeEndian.Uint32(b[68:]), b[1] == unix.BPF_TCP_ESTABLISHED})
+			sockets = append(sockets, socket{at, binary.NativeEndian.Uint32(b[64:]), binary.NativeEndian.Uint32(b[68:])})
 		}
 	}
 	return sockets, err

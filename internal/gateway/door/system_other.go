@@ -2,7 +2,10 @@
 
 package door
 
-import "net/netip"
+import (
+	"net"
+	"net/netip"
+)
 
 // Only Linux is asked whose a socket is, and how a user is routed.
 
@@ -10,7 +13,7 @@ func socketBetween(_, _ netip.AddrPort) *socket { return nil }
 
 func listeners() ([]socket, bool) { return nil, false }
 
-func hasHungUp(_, _ netip.AddrPort) bool { return false }
+func isClosed(net.Conn) bool { return false }
 
 func receivers() []socket { return nil }
 

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -83,6 +84,8 @@ type Lease struct {
 	// Slack spares a publish: a lease that is saved already will do, if it
 	// ends less than this much too soon.
 	Slack time.Duration `json:"-"`
+	// Place is that of the request which asked for it, as from [door.PlaceOf].
+	Place uint64 `json:"-"`
 	// Program and At are what the client calls itself and where it listens, if the door knows.
 	Program string         `json:"program,omitempty"`
 	At      netip.AddrPort `json:"at,omitzero"`
@@ -193,6 +196,7 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 		old := e.Leases[at]
 		held.Since, held.Standing = old.Since, old.Standing
 		if l.Slack > 0 && old.same(l) && old.Carried == 0 && old.Until.After(held.Until.Add(-l.Slack)) && t.saved(e, now) {
+			e.Leases[at].Place = l.Place
 			return saved, now.Sub(old.Since), nil
 		}
 		if old.Lifetime == l.Lifetime && old.Until.After(held.Until) {
@@ -237,10 +241,15 @@ func (t *Table) Fits(key lanternway.Key, l Lease) error {
 
 // Release ends a client's lease on key, and reports whether there was one. Call Sync before telling the client.
 func (t *Table) Release(key lanternway.Key, d Door, client string) bool {
+	return t.ReleaseBefore(key, d, client, math.MaxUint64)
+}
+
+// ReleaseBefore is Release for a lease whose Place is no later than the given one.
+func (t *Table) ReleaseBefore(key lanternway.Key, d Door, client string, place uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e := t.entries[key]
-	if e == nil || !t.drop(e, Held{Lease: Lease{Door: d, Client: client}}.sameClient) {
+	if e == nil || !t.drop(e, func(h Held) bool { return h.Door == d && h.Client == client && h.Place <= place }) {
 		return false
 	}
 	if t.publish(e); !e.Taken && len(e.Leases) == 0 {

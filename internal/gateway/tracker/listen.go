@@ -22,12 +22,13 @@ func (t *Tracker) Listen() (io.Closer, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc(Path, t.serveBound)
 	mux.HandleFunc(ScrapePath, t.serveBound)
-	server := &http.Server{Handler: mux, ReadTimeout: 30 * time.Second, MaxHeaderBytes: 16 << 10}
+	server := &http.Server{Handler: mux, ConnContext: door.Accepted, ReadTimeout: 30 * time.Second, MaxHeaderBytes: 16 << 10}
 	go func() { _ = server.Serve(door.SelfOnly(listener)) }() // It retries whatever can pass, and ends when it is closed.
 	return server, nil
 }
 
 func (t *Tracker) serveBound(w http.ResponseWriter, r *http.Request) {
+	r = door.Arrive(r)
 	if err := (door.Guard{Bound: true}).Admit(r); err != nil {
 		refuse(w, http.StatusForbidden, err.Error())
 		return

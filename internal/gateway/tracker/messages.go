@@ -19,8 +19,10 @@ import (
 
 // An announce is the part of a client's request that matters here. "ip" is not the client's to say.
 type announce struct {
-	hash string
-	port uint16
+	// place is as from door.PlaceOf.
+	place uint64
+	hash  string
+	port  uint16
 	// client tells it from others, and program is what it calls itself.
 	client, program string
 	// at is where the node can reach it, and is zero if the port is not the client's own.

@@ -1,0 +1,13 @@
+# rtorrent does not hear of a later seeder for over five minutes
+
+**Found by** a tester of the clients, with rtorrent 0.9.8.
+
+**How it showed.** Behind a router, it announced once. 330 s after a seeder had come it had not asked again.
+
+**Cause.** It does not heed an interval of 30 s, and took up no introduction. Those are the only two ways that a tracker has.
+
+**Fix.** None. The guide now says which clients the minute holds for. Publishing and stopping work with rtorrent, and everything with Deluge 2.0.3.
+
+**Test.** None, since the tests do not install rtorrent.
+
+**Cost.** None.
