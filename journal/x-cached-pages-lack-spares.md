@@ -22,5 +22,4 @@
 **Cost.** For a hot key that has lost no owner, each answer of a cache lists 8 more versions, and each first fill fetches 8 more records. `hot-key` was not run again.
 
 **What is left.** The whole run gained much less than that short one: 150 incomplete pages shortly before the fix and 113 after, of 53,855, with 31 time-outs in both. It still misses its bounds for success (99.73%), p99 (4.9 s) and the busiest peer (1,256).
-A sample of the short pages shows most of them in the first 20 s, while the flash crowd swamps the holders. The reader has then not been shown the spares, or not heard enough witnesses speak of an owner, when its rounds are over.
-It returns what is settled with a cursor, where it could only time out otherwise.
+Those pages were [traced later](x-liars-win-a-swamped-election.md). Most were not short, but lacked a senior.

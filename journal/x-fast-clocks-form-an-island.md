@@ -33,6 +33,7 @@ calls for the 100 s after its start that it takes to call on the lapsed.
 
 **Tests.** `TestALargeMinorityWithAFastClockIsRefusedThoughManyDatagramsAreLost` and `TestMembersWhoseClocksAreRefusedSignForNothing` in `internal/dht` failed before. `TestAFewLapsedLiarsDoNotKeepAPeerFromSigningForLong` guards the other side.
 The seed is kept. It was not run on real processes.
+Seed 1003094 was the same bug: an owner with the fast clock had a record signed by seven members who shared it and a Sybil, and that was "not found" once the clocks were right. It fails just before this fix and passes with it, as do six other seeds of its scenario.
 
 **Cost.** A peer whose clock is so refused sends up to 16 pings in 6 s. In a community where most have lapsed, liars who are a third of those that run can stop a peer's calls and its receipts for a minute or two after its start.
 

@@ -4,8 +4,11 @@ package dht
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func TestANetworkThatLosesFiveSixthsOfItsMembersWorksBeforeAndAfterTheyLapse(t *testing.T) {
@@ -83,4 +86,22 @@ func TestTheLastMemberThatAClientStillReachesGoesOnServing(t *testing.T) {
 		last.expect(content(0), saved)
 		client.expect(content(0), saved)
 	}
+}
+
+// The newcomer could as well be a member that it does not list, and the first sign that its own link is back.
+func TestTheLastMemberGoesOnServingWhenANewClientComes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	last := w.nodes[0]
+	w.run(time.Minute)
+	kill(w.nodes[1:30])
+	w.run(20 * time.Second)
+	client, behind := w.addBehindNAT(), 0
+	for range 180 {
+		client.Lookup(client.clock(), Query{Key: content(0)})
+		if w.run(time.Second); last.Role() != Serving {
+			behind++
+		}
+	}
+	knownbug.Shows(t, "K9", behind > 0, fmt.Sprintf("it did not serve for %d seconds", behind))
 }

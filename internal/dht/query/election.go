@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -140,11 +141,37 @@ func (t *tally) close(silent int) bool {
 	return first <= second+silent && 2*first <= 3*second
 }
 
+// outvoted reports whether a fifth of the voters have a senior for whom there may be no place, although those against it are no majority of a home,
+// and so many silent members could give it one. A home that loses many requests loses only the honest members' answers, so they may be that fifth.
+func (t *tally) outvoted(now time.Time, silent int) bool {
+	owners, voters := t.ranked(now), t.voters()
+	full := 0
+	for _, w := range t.witnesses {
+		if w.votes && w.onPage >= t.page.Limit {
+			full++
+		}
+	}
+	return t.page.After == 0 && 2*full > voters && slices.ContainsFunc(owners, func(o *owner) bool {
+		votes, _ := slices.BinarySearch(o.places, t.page.Seniors()+1)
+		return o.standing == rare && (o.best.IsZero() || o.live(now)) &&
+			5*votes >= voters && voters-votes < lookup.Quorum && 5*(votes+silent) >= 2*(voters+silent)
+	})
+}
+
 // present puts the winners of a first page in the order in which a caller should try them:
 // the head of the page, then those that most voters have, then the rest.
-func (t *tally) present(winners []*owner) {
+// A fill's spares stay behind all of those, since its readers go by the places on the page itself.
+func (t *tally) present(winners []*owner, now time.Time) {
 	if t.page.After > 0 || len(winners) == 0 {
 		return
+	}
+	for i, live := 0, 0; i < len(winners); i++ {
+		if winners[i].live(now) {
+			live++
+		}
+		if live == t.page.Limit {
+			winners = winners[:i+1]
+		}
 	}
 	majority := t.voters()/2 + 1
 	lacks := func(o *owner) int { return max(majority-len(o.places), 0) }

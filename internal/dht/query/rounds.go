@@ -12,6 +12,9 @@ import (
 // With the ordinary rounds they have then had rpc.ReplyWait, and the query can still end within five seconds.
 const rollCallAfter = rpc.ReplyWait * 2 / 3
 
+// maxTopUps bounds the rounds that liars can add by bringing up owners. One is for the record, one to ask the others about it, and one may be lost.
+const maxTopUps = 3
+
 // followUp begins the next round of follow-ups once the lookups and the last round are over, or concludes.
 func (g *Reading) followUp() {
 	if g.open > 0 || g.following.Waiting() {
@@ -28,7 +31,7 @@ func (g *Reading) followUp() {
 		again = again && g.round+1 < maxRounds && g.deadline.At().Sub(g.env.Now()) > 4*g.Finder.Endpoint.Gauge.Patience()
 	}
 	for _, f := range g.unanswered {
-		g.tally.unanswered(f, again)
+		g.tally.unanswered(f, again || f.spared)
 	}
 	g.tally.swamped = g.tally.swamped || g.tally.hot && !g.tally.cached && 3*g.tally.witnessesOf(g.unanswered) > g.tally.voters()
 	// The last round asks everyone for everything, which would help to keep a home swamped.
@@ -43,9 +46,25 @@ func (g *Reading) followUp() {
 		g.leaveGroup()
 	case !g.tally.cached && len(d.open) > 0:
 		g.insist(d.open)
-	default:
+	case !g.topUp(d.skipped):
 		g.conclude(d)
 	}
+}
+
+// topUp begins a further round for owners that the page would have to do without, and reports whether it has. They came up too late,
+// because others turned out to have left, or their round was lost at a swamped home. A caller who is given a short page reads another, which costs the holders far more.
+func (g *Reading) topUp(skipped []*owner) bool {
+	ep := g.Finder.Endpoint
+	if len(skipped) == 0 || g.tally.cached || g.topUps == maxTopUps || g.deadline.At().Sub(g.env.Now()) < 4*ep.Gauge.Patience() || !ep.MayRetry(g.job, false) {
+		return false
+	}
+	g.topUps, g.round, g.tally.rollCall = g.topUps+1, max(g.round, len(claimants)), false
+	followUps := g.tally.insistence(g.env.Now(), skipped, g.env.Rand)
+	for _, f := range followUps {
+		f.spared = f.to.votes // Or one lost round could leave only the liars to speak of these owners.
+	}
+	g.send(followUps)
+	return len(followUps) > 0
 }
 
 // chase sends the follow-ups of this round that are due, and not out already.

@@ -31,6 +31,8 @@ type draft struct {
 	next uint64
 	// open are the owners that the page must wait for.
 	open []*owner
+	// skipped are the owners that a first page of a key with many has left to the cursor, and that would have had a place.
+	skipped []*owner
 	// unchecked says that an owner who is left out may have renewed its record, and that the caches could not find out.
 	unchecked bool
 }
@@ -58,6 +60,9 @@ func (t *tally) result(now time.Time) (d draft) {
 			d.unchecked = true
 		case unsure:
 			more = true // Liars can bring up such owners until the last round, so a first page leaves them to the cursor.
+			if frontier < math.MaxUint64 {
+				d.skipped = append(d.skipped, o)
+			}
 		case !first && len(d.open) > 0:
 			places++
 		case o.best.IsZero() && len(o.refused) == 0:
@@ -74,7 +79,10 @@ func (t *tally) result(now time.Time) (d draft) {
 			}
 		}
 	}
-	t.present(winners)
+	// Others who have taken their places will do as well, except for a senior's.
+	seniors := len(slices.DeleteFunc(slices.Clone(d.skipped), func(o *owner) bool { return o.standing > rivalSenior }))
+	d.skipped = d.skipped[:min(len(d.skipped), max(seniors, 2*(limit-places)), limit)]
+	t.present(winners, now)
 	for _, o := range winners {
 		d.versions = append(d.versions, o.best)
 	}
