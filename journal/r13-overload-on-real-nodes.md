@@ -54,6 +54,18 @@ Seed 61 again. No run had a wrong answer, an `overdue` call or a write without a
 The `lost` of both whole runs of `rush` is a minute of time-outs and refusals in the play's overload, as below. The 8 `behind` are one member that began to serve 25 s after a pause, and 10 s after most of its home had left.
 That fits the rule by which it gives up after 20 s, but was not traced further, nor were the missed rates. In the last run the six nodes that the play was holding stopped all exited in the same instant, most likely at a hang-up from the shell that had started it.
 
+### What its `lost` is
+
+`rush` was run twice more with seed 61, at ed96d02 and just before c50b09c, on a machine that had up to ten and six times more to run than cores. **Neither passes,** and their rates say nothing of a quiet machine. `caches` was not run again.
+
+They had 143 and 96 `lost`, and no forged, expired, rolled-back, stale or falsely saved record. The report quotes the first and last lookup of each `lost`. In the second run all of those were refused as busy (120) or timed out (72).
+Both histories were also searched for any answer without a cursor, or any 404, that lacked an owner whose offer had been saved for a minute and not withdrawn or run out. There was none.
+So `lost` here is time-outs. The nodes are asked for more than the processor can do, they turn away whichever calls come when their queues are full, and some key has that happen for a minute on end.
+The second run recovered 30 s after the play's overload ended, and in its last 45 s 4 of 11,000 lookups failed.
+
+Its 19 `behind` are one member again. It had missed updates while it was overloaded, was restarted, and began to serve after 36 s, 8 s after most of their signers had left.
+In the next minute no lookup of eight of those keys that were checked gave an old version or a "not found". They failed, or ended with a cursor.
+
 ## What is open
 
 - **`lost`,** in some runs. Lookups of some keys are refused or time out for a minute on end. The play starves a home and then holds all nodes to one core, for 65 s together. None of those lookups gave a wrong answer.
@@ -62,7 +74,7 @@ That fits the rule by which it gives up after 20 s, but was not traced further, 
 - **After an exodus** silence counts as death only after 25 s. `TestLookupsDoNotTimeOutAfterAnExodusThatLeavesHolders` is expected to fail: 20 of 24 members leave, and lookups time out for 30 s although the other four have the record.
   A reader sees the same when those four are Sybils and the rest are slow, as in `TestWhileHonestPeersAreSlowALookupIsRightOrTimesOut`, so no fix is known.
 - **Until the dead lapse,** a publish to a home that is mostly dead asks again for 22 s, and costs some 80 kB. [Those of the next minute](r13-publishing-after-an-exodus.md) no longer do.
-- Virtual time has no processor to run out of, so `lost` and `overdue` have no test but the audit.
+- Virtual time has no processor to run out of, so `overdue` has no test but the audit. `TestNoKeyGoesUnfoundForAMinuteAtANodeThatIsAskedForFarTooMuch` shows `lost` with the upload cap in its place, and is expected to fail.
 - [`promise-1k` on ten cores](overload.md#real-processes) and `make surge` were not run again.
 
 ## At the least cap

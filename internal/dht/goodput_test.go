@@ -3,10 +3,13 @@
 package dht
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // Where most members are dead a lookup takes several rounds, and sends many times what an ordinary one does.
@@ -42,6 +45,49 @@ func TestASurvivorThatIsAskedForTooMuchStillAnswersWhatItsCapAllows(t *testing.T
 	if most, overloaded := answered(4*time.Second), answered(time.Second/2); most < 25 || overloaded < most/2 {
 		t.Errorf("it answered %d lookups in two minutes, and %d when it was asked for eight times as many", most, overloaded)
 	}
+}
+
+// This is the audit's `lost` under overload, with the upload cap in place of the processor, which virtual time does not have.
+func TestNoKeyGoesUnfoundForAMinuteAtANodeThatIsAskedForFarTooMuch(t *testing.T) {
+	t.Parallel()
+	const keys, rounds, gap = 40, 7, 10 * time.Second
+	w := newWorld(t, 30)
+	n := w.nodes[0]
+	for i := range keys {
+		w.nodes[1+i%29].save(provide(i))
+	}
+	n.stop()
+	n.adjust = func(cfg *Config) { cfg.UploadCap = rpc.MinCap }
+	n.startWith(w.nodes[1].contact)
+	w.run(time.Minute)
+
+	var calls [keys][]Call
+	for i := range keys * rounds {
+		// Nine other calls come with each.
+		for j := range 10 {
+			if j == i%10 {
+				calls[i%keys] = append(calls[i%keys], n.Lookup(n.clock(), Query{Key: content(i % keys)}))
+			} else {
+				n.Lookup(n.clock(), Query{Key: content(keys + j)})
+			}
+			n.drain()
+			w.run(gap / keys / 10)
+		}
+	}
+	unfound := 0
+	for key := range calls {
+		found := false
+		for _, c := range calls[key] {
+			r := n.await(c)
+			if found = found || r.Err == nil; errors.Is(r.Err, ErrNotFound) || r.Err == nil && len(r.Records) != 1 {
+				t.Errorf("a lookup of a saved key gave %d records and error %v", len(r.Records), r.Err)
+			}
+		}
+		if !found {
+			unfound++
+		}
+	}
+	knownbug.Shows(t, "R13", unfound > 0, fmt.Sprintf("all lookups of %d of %d keys were refused or timed out for a minute", unfound, keys))
 }
 
 // Its window begins with room for one lookup, and takes a few round trips to find out that the link has room for many.
