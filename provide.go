@@ -28,7 +28,8 @@ type Offer struct {
 	// Lifetime runs from a second to the network's maximum. Zero means the default.
 	Lifetime time.Duration
 	// Once lets the record expire. Otherwise the node renews it, across
-	// restarts too, until it is withdrawn.
+	// restarts too, until it is withdrawn. The lifetime of an offer for once
+	// is rounded up to whole seconds.
 	Once bool
 	// Asked is for an offer that was made at that time, before the node started, and has been kept in its data folder.
 	// The folder may be a backup, so [Node.Provide] then gives way to whatever the node has said since, and fails.

@@ -1,17 +1,25 @@
-# After a restore, a later offer for once was renewed (partly fixed)
+# After a restore, a later offer for once was renewed
 
 **Found by** a tester of the core, on real processes.
 
 **How it showed.** After a backup, a renewed offer was replaced by one for once. The restored node renewed that for ever, even if it had expired already.
 
-**Cause.** A record does not say whether it is to be renewed. Any later version with the same addresses was taken for a renewal, though its lifetime showed that it was none.
+**Cause.** A record did not say whether it is to be renewed, so any later version with the same addresses was taken for a renewal.
 
-**Fix.** A version with a clearly different lifetime counts as a changed offer, and one of those that has expired ends the offer.
+**Fix.** The record says so, by its number: a version for once is numbered 7 ms after a whole number of seconds before its expiry, and no other is. A restored owner lets such a version run out.
 
-**Test.** `TestARestoreDoesNotBringBackAnOfferForOnceThatHasExpired` in `internal/dht` failed before.
+| Other ways | Why not |
+|---|---|
+| Guess from the lifetime | That was the first fix. It missed offers that were still live, and [ended renewed ones](x-restore-ends-unchanged-offers.md) |
+| A new field, or a bit beside `withdrawn` | Earlier releases call the whole message malformed, and their own folder too after going back |
+| A special address | Earlier releases would hand it to readers |
+| The low bits of `keep` | Earlier releases leave those to chance, and at the longest lifetime `keep` cannot move |
 
-**Cost.** If an offer was given another lifetime after the backup, was to be renewed, and has expired by the restore, it must be provided again. The guide says so of all that was provided since.
+**Tests.** `TestARestoreDoesNotRenewAnOfferForOnceThatIsStillLive` in `internal/dht` was expected to fail. `TestAnOfferForOnceLastsAsLongAsItWasSavedForAfterARestore` has the same lifetime in both offers, and restores twice.
+`TestARestoreKeepsRenewingAnOfferThatWasMadeBriefer` guards the other side.
 
-**What is left.** An offer for once that is still live at the restore, or has the lifetime of the renewed one, is renewed. The backup and the holders have the same bytes as if it had been made to be renewed, and that must not be left to expire.
-`TestARestoreKeepsRenewingAnOfferThatWasMadeBriefer` and `TestARestoreDoesNotRenewAnOfferForOnceThatIsStillLive` are that pair, and the second is expected to fail.
-Only a new bit in the signed record would tell them apart. That changes the record's format, and was not tried.
+**Cost.** A version for once is dated 7 ms late, or up to a second if its number was ahead of the clock already. Its lifetime is rounded up to whole seconds, since otherwise each quick call could take the
+number a second further ahead (`TestQuickOffersForOnceDoNotRunAheadOfTheClock`). The format is unchanged.
+
+**What is left.** What an earlier release has signed says nothing, so its offers for once are renewed as before. One in 1,000 of its renewals looks like an offer for once if its number was ahead of the clock, or its lifetime had a fraction of a second.
+If the last version is that of a call for once which failed, and the folder is lost before the earlier offer is signed again above it, the restored node takes that call to have succeeded.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -116,7 +115,6 @@ func TestARestoreDoesNotBringBackAnOfferForOnceThatHasExpired(t *testing.T) {
 	}
 }
 
-// The backup and the holders have the same bytes in this test and the next.
 func TestARestoreKeepsRenewingAnOfferThatWasMadeBriefer(t *testing.T) {
 	t.Parallel()
 	if !standsAfterRestore(t, true, 0) {
@@ -126,7 +124,73 @@ func TestARestoreKeepsRenewingAnOfferThatWasMadeBriefer(t *testing.T) {
 
 func TestARestoreDoesNotRenewAnOfferForOnceThatIsStillLive(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "P1", standsAfterRestore(t, false, 0), "an offer for once is renewed")
+	if standsAfterRestore(t, false, 0) {
+		t.Error("it is renewed")
+	}
+}
+
+func TestARestoreRenewsAnOfferThatWasMadeBrieferAndHasExpired(t *testing.T) {
+	t.Parallel()
+	if !standsAfterRestore(t, true, 2*time.Minute) {
+		t.Error("it has ended")
+	}
+}
+
+func TestAnOfferForOnceLastsAsLongAsItWasSavedForAfterARestore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.addBehindNAT()
+	owner.save(Intent{Key: content(0), Lifetime: 10 * time.Minute, Renew: true})
+	backup := owner.backup()
+	saved := owner.save(once(0, 10*time.Minute))
+	for range 2 {
+		owner.restartOn(backup)
+		w.run(4 * time.Minute)
+		w.nodes[2].expect(content(0), saved)
+	}
+	w.run(3 * time.Minute)
+	w.nodes[2].expect(content(0))
+}
+
+// The numbers are still ahead of the clock, so they say nothing of how long a version was to live.
+func TestARestoreAfterAFastClockWasCorrectedTellsRenewedOffersFromThoseForOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.addBehindNAT()
+	brief := func(i int, renew bool) Intent {
+		return Intent{Key: content(i), Lifetime: 20 * time.Second, Renew: renew}
+	}
+	owner.stop()
+	owner.offset = 3 * time.Minute
+	owner.start()
+	owner.save(brief(0, true))
+	owner.save(brief(1, true))
+	backup := owner.backup()
+	owner.stop()
+	owner.offset = 0
+	owner.start()
+	owner.save(brief(0, true))
+	owner.save(brief(1, false))
+	owner.stop()
+	w.run(25 * time.Second)
+	owner.restartOn(backup)
+	w.run(5 * time.Minute)
+	for i, want := range []int{1, 0} {
+		if r := w.nodes[2].find(content(i)); len(r.Records) != want {
+			t.Errorf("key %d has %d records, and the lookup gave %v", i, len(r.Records), r.Err)
+		}
+	}
+}
+
+func TestQuickOffersForOnceDoNotRunAheadOfTheClock(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner, until := w.nodes[1], w.now.Add(time.Hour)
+	for range 50 {
+		if r := owner.save(once(0, until.Sub(w.now))); !r.Once() || r.Issued().After(owner.clock()) || r.Expires().Before(until) {
+			t.Fatalf("at %v it has signed one from %v to %v, for once: %t", owner.clock(), r.Issued(), r.Expires(), r.Once())
+		}
+	}
 }
 
 func TestAnOfferFromAnEarlierLifeGivesWayToWhatWasSaidSince(t *testing.T) {

@@ -35,6 +35,21 @@ func TestARecordSaysWhatWasSigned(t *testing.T) {
 	}
 }
 
+func TestARecordSaysWhetherItIsForOnceWhateverNumberItHasToFollow(t *testing.T) {
+	for ahead := range uint64(onceCycle) {
+		for _, once := range []bool{false, true} {
+			d := draft
+			d.Seq += ahead
+			if r, err := d.Marked(once).Sign(net, keys); err != nil || r.Once() != once || r.Seq()-d.Seq >= onceCycle {
+				t.Fatalf("number %d became %d, and for once is %t: %v", d.Seq, r.Seq(), r.Once(), err)
+			}
+		}
+	}
+	if r, _ := draft.Sign(net, keys); r.Once() {
+		t.Error("what earlier releases sign is taken to be for once")
+	}
+}
+
 func TestEveryByteIsSigned(t *testing.T) {
 	r, _ := draft.Sign(net, keys)
 	if r.Verify(now, net, 2*time.Hour, keys) != nil || r.Verify(now, network.ID{2}, 2*time.Hour, keys) == nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -96,22 +95,21 @@ func (in Intent) Renewal(expires time.Time, offset keyspace.Distance) time.Time 
 	return expires.Add(-in.Lifetime/2 + lap/2 - phase).Truncate(lap).Add(phase)
 }
 
-// Heed returns what is left of in, given a later version that its owner has forgotten
-// signing. A record does not say whether it was to be renewed, so a changed offer is if
-// the old one was, unless it has expired. Another lifetime is a change too. The renewal takes the later version's place, so
-// it must last as long, or it would end a saved record early.
+// Heed returns what is left of in, given a later version that its owner has forgotten signing. One that says that
+// it is for once is not renewed. Any other changed offer is if the old one was, unless it has expired. The renewal
+// takes the later version's place, so it must last as long, or it would end a saved record early.
 func (in Intent) Heed(now time.Time, later record.Record) Intent {
-	lifetime := later.Expires().Sub(later.Issued())
-	// A renewal's number, which stands for its date, may be somewhat ahead of the clock that it was signed by.
-	ended := in.renews() && !later.Live(now) && (lifetime-in.Lifetime).Abs() > min(in.Lifetime/2, 2*network.Skew)
-	in.Lifetime = max(in.Lifetime, lifetime)
-	if !later.Withdrawn() && !in.Withdraw && !ended && mayComeOf(later.Addresses(), in.Addresses) {
+	in.Lifetime = max(in.Lifetime, later.Expires().Sub(later.Issued()))
+	same := !later.Withdrawn() && !in.Withdraw && mayComeOf(later.Addresses(), in.Addresses)
+	if same && (!in.Renew || !later.Once()) {
 		return in
 	}
 	if !in.Learned {
 		in.Learned, in.Former = true, in.Addresses
 	}
-	in.Renew = in.Renew && !in.Withdraw && later.Live(now)
-	in.Withdraw, in.Addresses = !later.Live(now), later.Addresses()
+	in.Renew = in.renews() && later.Live(now) && !later.Once()
+	if in.Withdraw = !later.Live(now); !same {
+		in.Addresses = later.Addresses()
+	}
 	return in
 }
