@@ -7,4 +7,3 @@
 | **Wrong answers in a small network after a partition** (3 of 3; also at 4a70488) | Among 24 members at the default cap, one is the sole holder of thousands of updates when the partition heals. After a burst of reads, 35 to 58% of lookups gave 404 or an old version, still at 242 s | The holder has no strays, so it sends no samples and nobody doubts. When it refuses a read, the rest make a quorum |
 | **Wrong answers when a partition heals in two steps** (2 of 2) | Among 90, such a holder reaches 30 members first and all 25 s later. At 62 to 82 s, 35 to 49% of lookups were wrong, and at 102 s none | Samples to members who are still cut off are sent once, and `heraldGap` holds off another pass for 2 minutes |
 | **Wrong answers after a second partition** (one run) | A holder is killed in the middle of a hand-over. After another partition 14 minutes later, 20 of 240 lookups were wrong | The dead holder's debt drains `creditor.left`, which only a catch-up refills |
-| **Right clocks are refused for minutes** (made worse by e37f8ef) | Of 40 members who were off for 40 minutes, 10 return with the right time and 7 with stale clocks. The 10 refused their own for 4 to over 7 minutes. A third of lookups succeeded, against 88% at 4a70488 | The margin in `clockVote.refusing` grows with all lapsed members, so it takes hundreds of pings to clear |

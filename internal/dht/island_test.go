@@ -103,6 +103,31 @@ func TestAFewLapsedLiarsDoNotKeepAPeerFromSigningForLong(t *testing.T) {
 	n.save(provide(0))
 }
 
+// All were off for longer than an announcement lives. Some machines have no clock of their own, and go on where they stopped.
+func TestMembersWithTheRightTimeSoonOutvoteFewerWithStaleClocksThoughMostAreOff(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ right, wrong, all int }{{10, 7, 40}, {9, 5, 36}} {
+		w := newWorld(t, c.all)
+		kill(w.nodes)
+		w.run(40 * time.Minute)
+		right := w.nodes[:c.right]
+		for i, n := range w.nodes[:c.right+c.wrong] {
+			if i >= c.right {
+				n.offset = -40 * time.Minute
+			}
+			n.start()
+		}
+		w.run(150 * time.Second)
+		right[0].save(provide(0))
+		for range 6 {
+			for _, n := range right {
+				n.expect(content(0), right[0].publisher.Latest(content(0)))
+			}
+			w.run(30 * time.Second)
+		}
+	}
+}
+
 // Without lists, each polls the other over and over.
 func TestTwoNewcomersWithOneWrongClockDoNotOutvoteThePeersOfTheirLink(t *testing.T) {
 	t.Parallel()

@@ -67,7 +67,7 @@ func (m *Monitor) sharesTime(key identity.Key) {
 }
 
 func (m *Monitor) startClockVote() {
-	c := &clockVote{lapsed: rollCall{began: m.env.Now()}}
+	c := &clockVote{lapsed: rollCall{began: m.env.Now(), agrees: map[identity.Key]bool{}}}
 	m.clock = c
 	m.env.After(2*rpc.ReplyWait, func() {
 		c.ripe = true

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -19,6 +20,13 @@ const aloneFor = 150 * time.Minute
 // While several peers refuse the clock, so many of the lapsed are called at once, since the peer signs nothing until that is settled.
 const contestedCalls = 8
 
+const (
+	// maxHeard bounds the members whose word is remembered. Among more, a sample is as quick.
+	maxHeard = 512
+	// After fullEffort calls for each of the lapsed, under one in 100 has been missed.
+	fullEffort = 5
+)
+
 // A rollCall is what lapsed members have made of our clock since it last jumped.
 type rollCall struct {
 	began time.Time
@@ -26,6 +34,10 @@ type rollCall struct {
 	called, refused int
 	// weight is the sum, over the refusals, of how many had lapsed then. That falls as those who share the time announce themselves.
 	weight int
+	// agrees has the last word of each member who has answered a call, or the ping that went with one.
+	agrees map[identity.Key]bool
+	// effort is how often the contested calls have reached each of the lapsed who would answer, on average.
+	effort float64
 	// carried says that the voters have been found to speak for the network.
 	carried bool
 }
@@ -39,7 +51,7 @@ func (m *Monitor) callLapsed() {
 	if !c.awaitsLapsed() {
 		return
 	}
-	if c.contested() && m.env.ClockVerdict() == env.ClockRefused {
+	if c.contested() && (m.env.ClockVerdict() == env.ClockRefused || c.lapsed.counting()) {
 		calls = contestedCalls
 	}
 	_, among := m.members.Census()
@@ -67,18 +79,31 @@ func (m *Monitor) call(c *clockVote, lapsed wire.Contact, among int) {
 		if live, ok := m.members.DrawCounted(true); ok {
 			out++
 			m.ep.Poll(live, rpc.ReplyWait, func(reply *wire.Packet) {
-				counts = reply != nil && !reply.Busy
+				if counts = m.hear(c, live, reply); counts {
+					c.lapsed.effort += 1 / float64(among)
+				}
 				over()
 			})
 		}
 	}
 	m.ep.Poll(lapsed, rpc.ReplyWait, func(reply *wire.Packet) {
-		if reply != nil && !reply.Busy && !m.sameTime(reply.Clock) {
+		if m.hear(c, lapsed, reply) && !m.sameTime(reply.Clock) {
 			c.lapsed.refused++
 			c.lapsed.weight += among
 		}
 		over()
 	})
+}
+
+// hear notes what a member makes of the clock, and reports whether it has answered.
+func (m *Monitor) hear(c *clockVote, from wire.Contact, reply *wire.Packet) bool {
+	if reply == nil || reply.Busy {
+		return false
+	}
+	if len(c.lapsed.agrees) < maxHeard {
+		c.lapsed.agrees[from.Key] = m.sameTime(reply.Clock)
+	}
+	return true
 }
 
 // votersAreMost reports whether the live members outnumber those of the lapsed who may have another time.
@@ -107,7 +132,27 @@ func (m *Monitor) votersAreRefused() bool {
 	if c.lapsed.called < lead {
 		return len(c.refusers) > min(live, maxSharers)
 	}
-	return c.refusing(lapsed) > float64(live)
+	return c.refusing(lapsed) > float64(live) && !c.lapsed.outvotes(live)
+}
+
+// counting reports whether heads are still being counted, so that an early verdict may yet turn.
+func (r *rollCall) counting() bool { return r.effort < fullEffort && len(r.agrees) < maxHeard }
+
+// outvotes counts heads, and reports whether more members have agreed with the clock than can be refusing it. Among
+// few that is settled long before a sample is, since calling the same member twice tells a sample nothing new about the rest.
+// It allows three standard deviations for the refusers whom the calls have missed.
+func (r *rollCall) outvotes(live int) bool {
+	if r.effort == 0 || len(r.agrees) == maxHeard {
+		return false
+	}
+	agreed := 1 // The peer itself.
+	for _, agrees := range r.agrees {
+		if agrees {
+			agreed++
+		}
+	}
+	refused, missed := float64(len(r.agrees)+1-agreed), math.Exp(-r.effort)
+	return (refused+3*math.Sqrt((refused+1)*missed))/(1-missed) < float64(min(agreed, live))
 }
 
 // refusing estimates how many of the lapsed refuse the clock. If that is contested, it allows three
