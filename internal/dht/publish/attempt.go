@@ -157,7 +157,7 @@ func (a *attempt) choose() {
 		a.offer()
 	case a.background() && p.due(o) == nothing:
 		a.fail(errStale)
-	case !a.inquired && (o.restored && (a.background() || a.trial || a.resumed) || a.mayReuseNumber()):
+	case !a.inquired && ((o.restored || o.inherited) && (a.background() || a.trial || a.resumed) || a.mayReuseNumber()):
 		p.Finder.Endpoint.Admit(a.job, a.inquire)
 	default:
 		a.sign()
@@ -205,7 +205,9 @@ func (a *attempt) inquire() {
 			}
 		},
 		Done: func(settled bool) {
-			if a.inquired = settled; settled {
+			// A version that has been confirmed must not expire for want of a second opinion.
+			lapsing := a.own.inherited && !a.own.restored && a.own.lapses < a.p.env.Now().Add(Deadline).UnixMilli()
+			if a.inquired = settled || lapsing; a.inquired {
 				a.own.inquired = true
 				a.try()
 			} else {
@@ -275,7 +277,7 @@ func (a *attempt) sign() {
 	}
 	a.record, a.signed, o.replaces = r, true, a.Withdraw || max(o.keep, forgotten.UnixMilli()) > e.Now().UnixMilli()
 	o.record, o.newest, o.keep, o.signed, o.call = r, r, r.Keep().UnixMilli(), e.Now(), a.call
-	o.reach, o.unsure, o.ends = nowhere, false, max(o.ends, r.Expires().UnixMilli())
+	o.reach, o.unsure, o.inherited, o.ends = nowhere, false, false, max(o.ends, r.Expires().UnixMilli())
 	o.written = p.Journal.Write(o.entry())
 	p.reconsider(o)
 	a.offer()

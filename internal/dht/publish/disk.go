@@ -124,6 +124,7 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 		o.reached(made)
 	}
 	o.asked, o.restored, o.unsure = was.Asked, true, o.reach > nowhere
+	o.inherited = o.Key.Kind == record.Provider
 	return foreign, nil
 }
 

@@ -121,6 +121,9 @@ type own struct {
 	// restored says that the intent came from a disk, which may be an old one, and that no version of it has reached
 	// its holders since. heard says that they have shown nothing later, whether or not they took ours.
 	restored, heard bool
+	// inherited says that the intent came from a disk, and that the peer has signed nothing for it since. Whoever
+	// has confirmed its version may only have stood in for holders who were away, and who have a later one.
+	inherited bool
 	// inquired says that they have been asked for a later version since the peer started.
 	inquired bool
 	// hurried says that someone waits for them to be heard.
@@ -149,7 +152,7 @@ func (o *own) isSaved(now time.Time) bool {
 // intend makes w the intent that stands.
 func (o *own) intend(w word) {
 	o.word, o.trials, o.err, o.made = w, nil, nil, record.Record{}
-	o.reach, o.unsure, o.owed, o.restored = nowhere, false, false, false
+	o.reach, o.unsure, o.owed, o.restored, o.inherited = nowhere, false, false, false, false
 	if o.lapses <= w.asked {
 		o.lapses = 0 // What had ended before is nothing that this intent has let lapse.
 	}
@@ -191,7 +194,7 @@ func (o *own) forgot() bool {
 // superseded reports whether holders have shown a later word of the peer's than the
 // intent that it read from disk. Its address is always the one that it has now.
 func (o *own) superseded() bool {
-	return o.restored && o.Key.Kind == record.Provider && o.newest != o.record && o.newest.Issued().UnixMilli() > o.asked
+	return (o.restored || o.inherited) && o.Key.Kind == record.Provider && o.newest != o.record && o.newest.Issued().UnixMilli() > o.asked
 }
 
 // heed puts what the holders have shown in the place of what the disk said. public are the addresses that the peer is known to have had.

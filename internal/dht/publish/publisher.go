@@ -161,9 +161,10 @@ func (p *Publisher) Entrust(intents []Intent, done func(error)) {
 			o.intend(p.say(in))
 			o.latest = nil // A publish in progress runs on, and no longer has the last word.
 			p.owe(o)
-		case o.restored || o.unsure || o.reach == nowhere:
+		case o.restored || o.inherited || o.unsure || o.reach == nowhere:
 			// The version stands if the holders confirm it. If they have a later one, this call overrides that.
-			o.asked, o.restored = p.date(), false
+			o.unsure = o.unsure || o.inherited && o.reach > nowhere
+			o.asked, o.restored, o.inherited = p.date(), false, false
 			p.owe(o)
 		}
 	}

@@ -1,0 +1,72 @@
+//go:build !race
+
+package dht
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/knownbug"
+)
+
+// restoredInAnOutage saves an offer for an hour, and after a backup perhaps withdraws it. So much later it restores the backup,
+// while the owner is cut off from all who hold the key. It returns the owner and a reader, with the network still apart.
+func restoredInAnOutage(t *testing.T, withdraws bool, after time.Duration) (owner, reader *node) {
+	w := newWorld(t, 60)
+	side := w.farthest(content(0))[:12]
+	owner = side[0]
+	owner.save(Intent{Key: content(0), Lifetime: time.Hour, Renew: true})
+	backup := owner.backup()
+	if withdraws {
+		owner.save(withdrawal(0))
+	}
+	owner.stop()
+	w.run(after)
+	w.cut(func(a, b *node) bool { return slices.Contains(side, a) != slices.Contains(side, b) })
+	owner.saved = backup
+	owner.startWith(side[1].contact, side[2].contact)
+	w.run(2 * time.Minute)
+	if o, _ := owner.Owns(content(0)); !o.Saved {
+		t.Fatalf("its own side has not signed for the offer: %v", o.Err)
+	}
+	return owner, side[1]
+}
+
+func (w *world) healFor(d time.Duration) {
+	w.cut(func(_, _ *node) bool { return false })
+	w.run(d)
+}
+
+func TestARestoreWhileTheHoldersAreAwayDoesNotUndoAWithdrawal(t *testing.T) {
+	t.Parallel()
+	owner, reader := restoredInAnOutage(t, true, 0)
+	owner.w.healFor(35 * time.Minute)
+	reader.expect(content(0))
+	if o, _ := owner.Owns(content(0)); !o.Withdraw {
+		t.Error("its owner has not learned of the withdrawal")
+	}
+}
+
+func TestAListThatIsGivenAgainAfterARestoreInAnOutageTakesEffect(t *testing.T) {
+	t.Parallel()
+	owner, reader := restoredInAnOutage(t, true, 0)
+	owner.w.healFor(2 * time.Minute)
+	owner.handOver(Intent{Key: content(0), Lifetime: time.Hour, Renew: true})
+	owner.w.run(time.Minute)
+	reader.expect(content(0), owner.publisher.Latest(content(0)))
+}
+
+// The owner's disk, and all that it hears, are the same in this test and the next.
+func TestAnOwnerThatStartsWhileTheHoldersAreAwayRenewsItsOffer(t *testing.T) {
+	t.Parallel()
+	owner, reader := restoredInAnOutage(t, false, 61*time.Minute)
+	reader.expect(content(0), owner.publisher.Latest(content(0)))
+}
+
+func TestARenewalThatIsDueWhileTheHoldersAreAwayDoesNotUndoAWithdrawal(t *testing.T) {
+	t.Parallel()
+	owner, reader := restoredInAnOutage(t, true, 61*time.Minute)
+	owner.w.healFor(2 * time.Minute)
+	knownbug.Shows(t, "P1", len(reader.find(content(0)).Records) > 0, "a withdrawn offer is back")
+}
