@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -132,6 +133,33 @@ func TestAnOwnerNoticesThatAllHoldersOfItsUpdateAreBackOnOldDisks(t *testing.T) 
 		w.run(time.Minute)
 		for i, update := range updates {
 			members[1].expect(content(i), update)
+		}
+	}
+}
+
+func TestAnOwnerOffersAgainWhatTheFewMembersOfASmallCommunityHaveLost(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3} {
+		for _, onlyNew := range []bool{false, true} {
+			w := newWorld(t, size)
+			members, owner, reader := w.nodes[:size:size], w.addBehindNAT(), w.addBehindNAT()
+			say := func(in Intent) record.Record { return owner.offerUnsaved(in, publish.ErrFewHolders) }
+			changed := say(renewed(0))
+			withdrawn := []record.Record{say(renewed(1))}
+			backups := backUp(members)
+			if !onlyNew {
+				changed, withdrawn = say(renewed(0)), nil
+				say(withdrawal(1))
+			}
+			added := say(renewed(2))
+			restore(backups)
+			w.run(2 * time.Minute)
+			reader.expect(content(0), changed)
+			reader.expect(content(1), withdrawn...)
+			reader.expect(content(2), added)
+			if o, _ := owner.Owns(content(2)); o.Saved {
+				t.Error("it is called saved")
+			}
 		}
 	}
 }

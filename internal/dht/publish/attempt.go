@@ -67,7 +67,7 @@ type attempt struct {
 	// signed says that the attempt has signed record, and inquired that it has asked the holders what came before.
 	signed, inquired bool
 	attacked         bool
-	// trial says that it began as one of own.trials, and repeat that record is saved already.
+	// trial says that it began as one of own.trials, and repeat that record is saved or findable already.
 	trial, repeat bool
 	// resumed says that its caller had the intent from a disk.
 	resumed bool
@@ -327,7 +327,7 @@ func (a *attempt) offered(o *offer, err error) {
 func (a *attempt) conclude(o *offer, err error) {
 	p, few := a.p, errors.Is(err, ErrFewHolders) || errors.Is(err, errFewAnswer)
 	if (err == nil || few) && o.signedByOthers() {
-		if a.own.heldSeq = max(a.own.heldSeq, o.record.Seq()); err == nil {
+		if a.own.heldSeq = max(a.own.heldSeq, o.record.Seq()); err == nil && !a.repeat {
 			a.own.savedSeq = max(a.own.savedSeq, o.record.Seq())
 		}
 	}
@@ -349,7 +349,10 @@ func (a *attempt) conclude(o *offer, err error) {
 		}
 	case errors.Is(err, ErrFewHolders):
 		// Asking the same members again would not make them more. The caller is told that readers get this version.
-		a.settle(findable, func() { a.fail(err) })
+		a.settle(findable, func() {
+			p.watch(a.own, o)
+			a.fail(err)
+		})
 	case few && a.background() && !a.Withdraw:
 		a.settle(held, func() { a.fail(err) })
 	case few && a.background(), errors.Is(err, errNoRoom):

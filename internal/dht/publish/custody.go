@@ -53,7 +53,7 @@ type signer struct {
 	failed, denied bool
 }
 
-// watch takes an offer that has succeeded.
+// watch takes an offer that has succeeded, or has reached all of a network that is too small for that. There one disk may be all the copies, so even a new key is watched.
 func (p *Publisher) watch(o *own, done *offer) {
 	c, w := &p.custody, &watched{own: o, checked: p.env.Now()}
 	c.watched = slices.DeleteFunc(c.watched, func(other *watched) bool { return other.own == o })
@@ -62,7 +62,7 @@ func (p *Publisher) watch(o *own, done *offer) {
 			w.signers = append(w.signers, signer{Contact: replica.Contact})
 		}
 	}
-	if done.kind == first && !o.replaces || len(w.signers) == 0 {
+	if done.kind == first && !o.replaces && o.reach != findable || len(w.signers) == 0 {
 		return
 	}
 	if c.watched = append(c.watched, w); len(c.watched) > maxWatched {

@@ -174,9 +174,9 @@ func (o *own) matters(now time.Time) bool {
 	return now.UnixMilli() < o.ends || o.Withdraw && now.Before(o.record.Keep().Add(network.Skew))
 }
 
-// guards reports whether o's version is saved, and readers could be misled if its holders lost it. That goes for one that has expired too, if it may have ended a longer one.
+// guards reports whether o's version is saved or findable, and readers could be misled if its holders lost it. That goes for one that has expired too, if it may have ended a longer one.
 func (o *own) guards(now time.Time) bool {
-	return o.reach == saved && !o.unsure && (o.matters(now) || o.replaces && now.Before(o.record.Keep()))
+	return o.reach >= findable && !o.unsure && (o.matters(now) || o.replaces && now.Before(o.record.Keep()))
 }
 
 // outdated reports whether a new version would name other addresses than the last.
