@@ -6,7 +6,7 @@
 
 **Cause.** An owner [checks on its holders](p12-update-outlived-by-older-copy.md#holders-who-come-back-on-old-disks) only for versions that are saved, and under 8 members none is.
 
-**Fix.** It does so for those that it has called findable too. There it also watches new keys, since one disk may be all the copies. Such a repeated offer does not count as saved.
+**Fix.** It does so for those that it has called findable too. There it also watches new keys, since one disk may be all the copies. If one is lost, it offers all that it has again.
 
 **Test.** `TestAnOwnerOffersAgainWhatTheFewMembersOfASmallCommunityHaveLost` in `internal/dht` failed before.
 

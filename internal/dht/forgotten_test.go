@@ -164,6 +164,34 @@ func TestAnOwnerOffersAgainWhatTheFewMembersOfASmallCommunityHaveLost(t *testing
 	}
 }
 
+func TestAnOwnerBringsItsUpdatesToAMemberWhoIsOnOnlyOnceTheOthersAreOff(t *testing.T) {
+	t.Parallel()
+	const keys = 50 // More than an owner watches.
+	for _, size := range []int{2, 4} {
+		for _, wait := range []time.Duration{10 * time.Second, time.Hour} {
+			w := newWorld(t, size)
+			late, others, owner, reader := w.nodes[0], w.nodes[1:size:size], w.addBehindNAT(), w.addBehindNAT()
+			for i := range keys {
+				owner.offerUnsaved(renewed(i), publish.ErrFewHolders)
+			}
+			late.stop()
+			w.run(wait)
+			for i := range keys {
+				owner.await(owner.Publish(owner.clock(), withdrawal(i)))
+			}
+			owner.await(owner.Publish(owner.clock(), renewed(keys)))
+			kill(others)
+			w.run(wait)
+			late.start()
+			w.run(time.Minute)
+			for i := range keys {
+				reader.expect(content(i))
+			}
+			reader.expect(content(keys), owner.publisher.Latest(content(keys)))
+		}
+	}
+}
+
 func TestAnOwnerOnAnEmptyDiskSignsAboveWhatItHasLookedUp(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)

@@ -151,8 +151,8 @@ type witness struct {
 
 // review returns the signers who may still have an update. If they are so few that all may be Sybils, it has that offered again instead.
 func (p *Publisher) review(w *watched) (left []witness) {
-	c, now, denials := &p.custody, p.env.Now(), 0
-	if p.Finder.Endpoint.Gauge.ResponseRate() < 0.5 || now.Sub(w.rescued) < rescueGap {
+	c, now, denials, few := &p.custody, p.env.Now(), 0, w.own.reach == findable
+	if !few && p.Finder.Endpoint.Gauge.ResponseRate() < 0.5 || now.Sub(w.rescued) < rescueGap {
 		return nil // The peer offers its new versions again anyway, and under heavy loss the questions would not die out.
 	}
 	for i, s := range w.signers {
@@ -165,10 +165,13 @@ func (p *Publisher) review(w *watched) (left []witness) {
 	if float64(len(left)) >= rpc.Plenty*float64(len(w.signers)) {
 		return left
 	}
-	if c.rescues.Owed(now) >= maxWatched*rescueGap {
+	if c.rescues.Owed(now) >= maxWatched*rescueGap || few && denials == 0 && !p.listsOthers(w.signers) {
 		return nil
 	}
-	c.rescues.Spend(now, rescueGap)
+	if c.rescues.Spend(now, rescueGap); few {
+		p.doubtFindable()
+		return nil
+	}
 	for i := range w.signers {
 		w.signers[i].failed, w.signers[i].denied = false, false
 	}
@@ -181,6 +184,31 @@ func (p *Publisher) review(w *watched) (left []witness) {
 		p.offerAround(w.own.point)
 	}
 	return nil
+}
+
+// listsOthers reports whether a small network has any member beside the peer and these.
+func (p *Publisher) listsOthers(signers []signer) bool {
+	others := p.Finder.Directory.Size()
+	if _, listed := p.Member(p.env.Self.Position); listed {
+		others--
+	}
+	for _, s := range signers {
+		if _, listed := p.Member(s.Position); listed {
+			others--
+		}
+	}
+	return others > 0.5
+}
+
+// doubtFindable has all that is only findable offered until it is so again. The few members may take turns to be on, and then nobody else can pass it on.
+func (p *Publisher) doubtFindable() {
+	p.custody.watched = slices.DeleteFunc(slices.Clone(p.custody.watched), func(w *watched) bool { return w.own.reach == findable })
+	p.visit(0, func(o *own) {
+		if o.reach == findable {
+			o.unsure = true
+			p.reconsider(o)
+		}
+	})
 }
 
 // offerAround has all that the members of a home may have signed for offered again.
