@@ -25,11 +25,11 @@ type Offer struct {
 	// Addresses are where to fetch the content. In one such as
 	// /ip4/0.0.0.0/tcp/6881, the node fills in its public IP address.
 	Addresses []multiaddr.Multiaddr
-	// Lifetime runs from a second to the network's maximum. Zero means the default.
+	// Lifetime runs from a second to the network's maximum, and is rounded up
+	// to whole seconds. Zero means the default.
 	Lifetime time.Duration
 	// Once lets the record expire. Otherwise the node renews it, across
-	// restarts too, until it is withdrawn. The lifetime of an offer for once
-	// is rounded up to whole seconds.
+	// restarts too, until it is withdrawn.
 	Once bool
 	// Asked is for an offer that was made at that time, before the node started, and has been kept in its data folder.
 	// The folder may be a backup, so [Node.Provide] then gives way to whatever the node has said since, and fails.

@@ -6,7 +6,7 @@
 
 **Cause.** A record did not say whether it is to be renewed, so any later version with the same addresses was taken for a renewal.
 
-**Fix.** The record says so, by its number: a version for once is numbered 7 ms after a whole number of seconds before its expiry, and no other is. A restored owner lets such a version run out.
+**Fix.** The record says so, by its number: a version for once is numbered 7 ms after a whole number of seconds before its expiry, and [a renewed one](x-restore-ends-changed-offers.md) 6 ms. A restored owner lets such a version run out.
 
 | Other ways | Why not |
 |---|---|
@@ -18,7 +18,7 @@
 **Tests.** `TestARestoreDoesNotRenewAnOfferForOnceThatIsStillLive` in `internal/dht` was expected to fail. `TestAnOfferForOnceLastsAsLongAsItWasSavedForAfterARestore` has the same lifetime in both offers, and restores twice.
 `TestARestoreKeepsRenewingAnOfferThatWasMadeBriefer` guards the other side.
 
-**Cost.** A version for once is dated 7 ms late, or up to a second if its number was ahead of the clock already. Its lifetime is rounded up to whole seconds, since otherwise each quick call could take the
+**Cost.** An offer is dated 6 or 7 ms late, or up to a second if its number was ahead of the clock already. Its lifetime is rounded up to whole seconds, since otherwise each quick call could take the
 number a second further ahead (`TestQuickOffersForOnceDoNotRunAheadOfTheClock`). The format is unchanged.
 
 **What is left.** What an earlier release has signed says nothing, so its offers for once are renewed as before. One in 1,000 of its renewals looks like an offer for once if its number was ahead of the clock, or its lifetime had a fraction of a second.

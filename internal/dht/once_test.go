@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -136,6 +137,30 @@ func TestARestoreRenewsAnOfferThatWasMadeBrieferAndHasExpired(t *testing.T) {
 	}
 }
 
+func TestARestoreRenewsAChangedOfferThatHasExpiredUnlessItWasForOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.addBehindNAT()
+	offer := func(i int, port byte, renew bool) Intent {
+		in := offerAt(i, elsewhere, port)
+		in.Lifetime, in.Renew = time.Minute, renew
+		return in
+	}
+	owner.save(offer(0, 1, true))
+	owner.save(offer(1, 1, true))
+	backup := owner.backup()
+	changed := owner.save(offer(0, 2, true))
+	owner.save(offer(1, 2, false))
+	owner.stop()
+	w.run(2 * time.Minute)
+	owner.restartOn(backup)
+	w.run(5 * time.Minute)
+	if r := w.nodes[2].find(content(0)); len(r.Records) != 1 || fmt.Sprint(r.Records[0].Addresses()) != fmt.Sprint(changed.Addresses()) {
+		t.Errorf("the lookup gave %d records and %v, and not the offer as it was changed", len(r.Records), r.Err)
+	}
+	w.nodes[2].expect(content(1))
+}
+
 func TestAnOfferForOnceLastsAsLongAsItWasSavedForAfterARestore(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)
@@ -187,8 +212,8 @@ func TestQuickOffersForOnceDoNotRunAheadOfTheClock(t *testing.T) {
 	w := newWorld(t, 12)
 	owner, until := w.nodes[1], w.now.Add(time.Hour)
 	for range 50 {
-		if r := owner.save(once(0, until.Sub(w.now))); !r.Once() || r.Issued().After(owner.clock()) || r.Expires().Before(until) {
-			t.Fatalf("at %v it has signed one from %v to %v, for once: %t", owner.clock(), r.Issued(), r.Expires(), r.Once())
+		if r := owner.save(once(0, until.Sub(w.now))); !r.Says(record.Once) || r.Issued().After(owner.clock()) || r.Expires().Before(until) {
+			t.Fatalf("at %v it has signed one from %v to %v, for once: %t", owner.clock(), r.Issued(), r.Expires(), r.Says(record.Once))
 		}
 	}
 }

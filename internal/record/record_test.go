@@ -36,17 +36,17 @@ func TestARecordSaysWhatWasSigned(t *testing.T) {
 }
 
 func TestARecordSaysWhetherItIsForOnceWhateverNumberItHasToFollow(t *testing.T) {
-	for ahead := range uint64(onceCycle) {
-		for _, once := range []bool{false, true} {
+	for ahead := range uint64(terms) {
+		for _, term := range []Term{Renewed, Once} {
 			d := draft
 			d.Seq += ahead
-			if r, err := d.Marked(once).Sign(net, keys); err != nil || r.Once() != once || r.Seq()-d.Seq >= onceCycle {
-				t.Fatalf("number %d became %d, and for once is %t: %v", d.Seq, r.Seq(), r.Once(), err)
+			if r, err := d.Marked(term).Sign(net, keys); err != nil || !r.Says(term) || r.Says(Renewed) == r.Says(Once) || r.Seq()-d.Seq >= terms {
+				t.Fatalf("number %d became %d, for term %d: %v", d.Seq, r.Seq(), term, err)
 			}
 		}
 	}
-	if r, _ := draft.Sign(net, keys); r.Once() {
-		t.Error("what earlier releases sign is taken to be for once")
+	if r, _ := draft.Sign(net, keys); r.Says(Renewed) || r.Says(Once) {
+		t.Error("what earlier releases sign is taken to say so")
 	}
 }
 

@@ -245,11 +245,9 @@ func (a *attempt) sign() {
 	if o.call == 0 && p.mayDisown(o) && p.Journal.Err() == nil {
 		p.Disown(o.Key) // They may have outlasted the version that they came of.
 	}
+	// With fractions of a second, the mark would take the number further ahead of the clock at each quick call.
 	in := a.Intent
-	if in.once() {
-		// With fractions of a second, the mark would take the number further ahead of the clock at each quick call.
-		in.Lifetime = min((in.Lifetime + time.Second - 1).Truncate(time.Second), e.Rules.MaxLifetime)
-	}
+	in.Lifetime = min((in.Lifetime + time.Second - 1).Truncate(time.Second), e.Rules.MaxLifetime)
 	draft := in.Draft(e.Now(), e.Self.Key, p.Addresses(), o.newest)
 	draft.Seq = max(draft.Seq, p.Seen(o.Key)+1)
 	if a.restates() {
@@ -267,7 +265,7 @@ func (a *attempt) sign() {
 		a.fail(ErrNoAddress)
 		return
 	}
-	r, err := draft.Marked(in.once()).Sign(e.Network, e.Keys)
+	r, err := in.mark(draft).Sign(e.Network, e.Keys)
 	if err := cmp.Or(err, p.Journal.Err()); err != nil {
 		a.fail(err)
 		return

@@ -60,6 +60,17 @@ func (in Intent) renews() bool { return in.Renew && !in.Withdraw }
 
 func (in Intent) once() bool { return !in.Renew && !in.Withdraw }
 
+// mark has d, a version of in, say whether it is to be renewed.
+func (in Intent) mark(d record.Draft) record.Draft {
+	switch {
+	case in.Withdraw || in.Key.Kind != record.Provider:
+		return d
+	case in.Renew:
+		return d.Marked(record.Renewed)
+	}
+	return d.Marked(record.Once)
+}
+
 // NeedsAddress reports whether a version of in would name the owner's public address.
 func (in Intent) NeedsAddress() bool {
 	blank := slices.ContainsFunc(in.Addresses, func(m []byte) bool { return blankIn(m) >= 0 })
@@ -96,19 +107,20 @@ func (in Intent) Renewal(expires time.Time, offset keyspace.Distance) time.Time 
 }
 
 // Heed returns what is left of in, given a later version that its owner has forgotten signing. One that says that
-// it is for once is not renewed. Any other changed offer is if the old one was, unless it has expired. The renewal
-// takes the later version's place, so it must last as long, or it would end a saved record early.
+// it is for once is not renewed. Any other changed offer is if the old one was, unless it has expired and does not say
+// that it was to be renewed. The renewal takes the later version's place, so it must last as long, or it would end a saved record early.
 func (in Intent) Heed(now time.Time, later record.Record) Intent {
 	in.Lifetime = max(in.Lifetime, later.Expires().Sub(later.Issued()))
 	same := !later.Withdrawn() && !in.Withdraw && mayComeOf(later.Addresses(), in.Addresses)
-	if same && (!in.Renew || !later.Once()) {
+	if same && (!in.Renew || !later.Says(record.Once)) {
 		return in
 	}
 	if !in.Learned {
 		in.Learned, in.Former = true, in.Addresses
 	}
-	in.Renew = in.renews() && later.Live(now) && !later.Once()
-	if in.Withdraw = !later.Live(now); !same {
+	stands := later.Live(now) || in.renews() && later.Says(record.Renewed)
+	in.Renew = in.renews() && stands && !later.Says(record.Once)
+	if in.Withdraw = !stands; !same {
 		in.Addresses = later.Addresses()
 	}
 	return in
