@@ -179,10 +179,10 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 		}
 	}
 	// Where the cap cannot carry the renewals, some have always lapsed. New keys get every other turn.
-	// They get all once they have waited for a whole lifetime, unless what has lapsed is shorter-lived still.
+	// They get all once they have waited for a whole lifetime, unless what has lapsed is shorter-lived still. A withdrawal has no lifetime.
 	if urgency == lapsed && len(q.waiting[absent]) > 0 {
 		first := q.waiting[absent][0].Turn()
-		overdue := now.Sub(time.UnixMilli(first.by)) > first.lifetime && first.lifetime <= q.waiting[lapsed][0].Turn().lifetime
+		overdue := first.lifetime > 0 && now.Sub(time.UnixMilli(first.by)) > first.lifetime && first.lifetime <= q.waiting[lapsed][0].Turn().lifetime
 		if q.newKeysTurn = !q.newKeysTurn; q.newKeysTurn || overdue {
 			urgency = absent
 		}

@@ -129,6 +129,7 @@ func TestRecordsThatKeepLapsingDoNotStarveANewKey(t *testing.T) {
 func TestARecordThatHasLapsedSharesTheTurnsWithALibraryOfAnyLifetime(t *testing.T) {
 	for _, c := range []struct{ record, library, waited time.Duration }{
 		{24 * time.Hour, time.Hour, waitStep}, {time.Minute, time.Hour, 2 * time.Hour},
+		{time.Minute, 0, time.Second}, // The library is being withdrawn.
 	} {
 		var q Queue[*item]
 		missed, now := new(item), epoch.Add(c.waited)
