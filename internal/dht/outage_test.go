@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -55,6 +56,52 @@ func TestAListThatIsGivenAgainAfterARestoreInAnOutageTakesEffect(t *testing.T) {
 	owner.handOver(Intent{Key: content(0), Lifetime: time.Hour, Renew: true})
 	owner.w.run(time.Minute)
 	reader.expect(content(0), owner.publisher.Latest(content(0)))
+}
+
+// outlivesALowWithdrawal reports whether readers get an offer that a fast clock has numbered, once its owner has
+// lost its disk and has withdrawn it while all its holders were off.
+func outlivesALowWithdrawal(t *testing.T, ownerLeaves bool) bool {
+	w := newWorld(t, 50)
+	reader := w.farthest(content(0))[0]
+	owner := w.addBehindNAT()
+	owner.stop()
+	owner.offset = 5 * time.Minute
+	owner.start()
+	offer := owner.save(renewed(0))
+	w.run(5 * time.Second)
+	away := w.holders(content(0))
+	owner.stop()
+	kill(away)
+	owner.offset, owner.saved = 0, map[Entry]string{}
+	owner.startWith(reader.contact)
+	w.run(40 * time.Second)
+	if owner.save(withdrawal(0)).Seq() > offer.Seq() {
+		t.Fatal("a holder was left")
+	}
+	if ownerLeaves {
+		owner.stop()
+	}
+	for _, n := range away {
+		n.startWith(reader.contact)
+	}
+	w.run(time.Minute)
+	r := reader.find(content(0))
+	if r.Err != nil && !errors.Is(r.Err, ErrNotFound) {
+		t.Fatal(r.Err)
+	}
+	return len(r.Records) > 0
+}
+
+func TestAWithdrawalThatWasNumberedTooLowWhileTheHoldersWereAwayIsSignedAgain(t *testing.T) {
+	t.Parallel()
+	if outlivesALowWithdrawal(t, false) {
+		t.Error("the offer is back")
+	}
+}
+
+func TestAWithdrawalThatWasNumberedTooLowStandsThoughItsOwnerHasGone(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "P1", outlivesALowWithdrawal(t, true), "the offer is back")
 }
 
 // The owner's disk, and all that it hears, are the same in this test and the next.

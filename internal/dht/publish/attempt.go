@@ -219,11 +219,16 @@ func (a *attempt) inquire() {
 
 // recall notes a version that a holder says we signed, and reports whether we did.
 func (a *attempt) recall(r record.Record) bool {
-	o, e := a.own, a.p.env
+	return r == a.record || a.p.recall(a.own, r, a.signed)
+}
+
+// recall is the same for any reply about o. signed says that its last version has only just been.
+func (p *Publisher) recall(o *own, r record.Record, signed bool) bool {
+	e := p.env
 	if r.Key() != o.Key || r.Owner() != e.Self.Key {
 		return false
 	}
-	if r == o.newest || r == a.record {
+	if r == o.newest {
 		return true
 	}
 	if e.VerifyRecord(r) != nil {
@@ -231,7 +236,7 @@ func (a *attempt) recall(r record.Record) bool {
 	}
 	o.ends = max(o.ends, r.Expires().UnixMilli())
 	// Another version with the number that we have just used is a forgotten one too, whichever of them holders prefer.
-	if o.keep = max(o.keep, r.Keep().UnixMilli()); r.Supersedes(o.newest) || a.signed && r.Seq() == o.newest.Seq() {
+	if o.keep = max(o.keep, r.Keep().UnixMilli()); r.Supersedes(o.newest) || signed && r.Seq() == o.newest.Seq() {
 		if o.newest = r; o.Key.Kind == record.Address {
 			o.Former = r.Addresses() // The offers that it has forgotten with this one were filled in there.
 		}

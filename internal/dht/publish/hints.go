@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -25,6 +26,8 @@ type hints struct {
 	ep  *rpc.Endpoint
 	// latest returns the last version under a key.
 	latest func(record.Key) record.Record
+	// delivered takes a member that has been given that.
+	delivered func(wire.Contact, record.Key)
 
 	// queue has the member who has waited longest for a try first.
 	queue []*hint
@@ -65,6 +68,27 @@ func (p *Publisher) Returned(c wire.Contact) {
 	}
 }
 
+// askForLater asks a holder that was away whether it has a version that the peer has forgotten. Those who
+// stood in for it could not know, and a clock that was fast before this start may have numbered that one higher.
+func (p *Publisher) askForLater(holder wire.Contact, key record.Key) {
+	point := key.Point(p.env.Network, 0)
+	o, ok := p.shelf.get(point, key)
+	if !ok || !o.guards(p.env.Now()) || o.record.Issued().After(p.started.Add(network.Skew)) {
+		return
+	}
+	get := &wire.Get{Point: point, Have: []record.Version{o.record.Version()}}
+	p.Finder.Endpoint.Call(&rpc.Job{Purpose: wire.ForRepair}, holder, get, rpc.ReplyWait, func(reply *wire.Packet) {
+		answer, answered := rpc.BodyOf[*wire.Answer](reply)
+		if still, _ := p.shelf.get(point, key); still != o || !answered || len(answer.Records) == 0 || !o.guards(p.env.Now()) {
+			return
+		}
+		if later := answer.Records[0]; later.Supersedes(o.newest) && p.recall(o, later, false) {
+			o.unsure = true
+			p.reconsider(o)
+		}
+	})
+}
+
 func (h *hints) next() {
 	h.queue = slices.DeleteFunc(h.queue, func(owed *hint) bool { return len(owed.keys) == 0 || h.env.Since(owed.added) > hintFor })
 	if len(h.queue) == 0 {
@@ -90,6 +114,7 @@ func (h *hints) deliver(owed *hint) {
 	// Any answer will do. A member that is catching up keeps the record all the same.
 	h.ask(owed, &wire.Store{Record: h.latest(key)}, func() {
 		owed.keys = slices.DeleteFunc(owed.keys, func(other record.Key) bool { return other == key })
+		h.delivered(owed.to, key)
 	})
 }
 

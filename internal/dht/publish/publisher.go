@@ -116,7 +116,7 @@ func NewPublisher(n Needs) *Publisher {
 	}
 	p.timer.Fire = p.work
 	p.departed.forget()
-	p.hints = hints{env: p.env, ep: n.Finder.Endpoint, latest: p.durable}
+	p.hints = hints{env: p.env, ep: n.Finder.Endpoint, latest: p.durable, delivered: p.askForLater}
 	return p
 }
 
