@@ -282,6 +282,16 @@ func TestHalfOfANetworkThatStopsIsOffline(t *testing.T) {
 	}
 }
 
+func TestOwnersWhoStopWithMostOfTheirWitnessesAreOffline(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	w.run(5 * time.Minute)
+	kill(w.nodes[6:])
+	w.run(65 * time.Second)
+	unknown := slices.ContainsFunc(w.nodes[6:], func(n *node) bool { return w.nodes[0].check(n) == presence.Unknown })
+	knownbug.Shows(t, "N1", unknown, "a peer that has stopped is unknown")
+}
+
 // To those who are left, this and the next test are one history.
 func TestAFewWhoAreCutOffFromTheRestAreNotCalledOffline(t *testing.T) {
 	t.Parallel()
