@@ -27,6 +27,8 @@ So do members who come back to a holder that has been on alone. `TestMembersWhoH
 **Cost.** No format changes. A first pass is about 600 bytes for each member, at most once in two minutes. A liar who signs backdated records can make a settled home unsure, which it could not before: for 10 minutes until most
 of the home has been replaced or has restarted, or for as long as it gets five new records a second stored on each. Keys without records then time out, and lookups ask more members. Saved keys are still found.
 
+Since then [each holder has its own 10 minutes](x-doubt-used-up.md).
+
 ## The holder's first seconds
 
 **How it showed.** For 10 to 25 s after such a holder had started, lookups still gave 404 or old versions. The same tester saw it on real processes.

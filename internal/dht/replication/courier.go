@@ -30,8 +30,6 @@ const (
 	knocks = 2
 	// Once in recheckGap the strays are offered again to those who declined them, and to one lot of those who did not.
 	recheckGap = 10 * time.Minute
-	// heraldGap is the least time between two passes in which every member gets a stray.
-	heraldGap = 2 * time.Minute
 	// If so many members in a row lack a stray that was handed over, everything is handed over again. Liars seldom manage that.
 	strikes = 3
 	// A peer that no neighbour has been able to pull from for retiredAfter hands over all that it holds.
@@ -59,8 +57,7 @@ type courier struct {
 	// rechecked is when the last recheck was, of so many. repeated is when everything was last handed over again.
 	rechecked, repeated time.Time
 	rechecks            int
-	// heralded is when every home was last shown that it lacks strays.
-	heralded time.Time
+	heralding
 	// pace is run up by what is sent.
 	pace  timer.Bucket
 	timer timer.Timer
@@ -72,10 +69,8 @@ type sweep struct {
 	strays []storage.Copy
 	// wanted are the parcels whose members have asked for their copies.
 	wanted []*parcel
-	// unaware are the members who are to get one stray each before the sweep goes on.
-	unaware []keyspace.Point
-	// out counts the parcels on the way, and a lookup as all of them. samples are those of them that are for the unaware.
-	out, samples, knocked int
+	// out counts the parcels on the way, and a lookup as all of them.
+	out, knocked int
 	// progress says that some member has answered for some stray.
 	progress bool
 }
@@ -90,7 +85,8 @@ func (c *courier) tick() {
 	if c.radius > 0 && c.Reachable() {
 		c.listed = c.env.Now()
 	}
-	c.retired = c.env.Since(c.listed) >= retiredAfter
+	c.retired, c.pulled = c.env.Since(c.listed) >= retiredAfter, c.pulled/2
+	c.tryUnreached()
 	if c.env.Since(c.rechecked) >= recheckGap {
 		c.rechecked, c.rechecks = c.env.Now(), c.rechecks+1
 		for stray := range c.server.Strays(c.tended(), wire.Everything) {
@@ -241,23 +237,23 @@ func (c *courier) begin() {
 	c.env.Reset(&c.timer, 0)
 }
 
-// advance sends the next parcel if there is room, and ends the sweep once there is none.
+// advance sends the next sample or parcel if there is room, and ends the sweep once there is none.
 func (c *courier) advance() {
 	s := c.sweep
-	if s == nil {
-		return
-	}
-	heralding := len(s.unaware) > 0 && s.samples < maxParcels
-	if s.out >= maxParcels && len(s.wanted) == 0 && !heralding {
+	warning := len(c.unaware) > 0 && c.samples < maxParcels && c.ready()
+	if !warning && (s == nil || s.out+c.samples >= maxParcels && len(s.wanted) == 0) {
 		return
 	}
 	if wait := c.pace.Owed(c.env.Now()); wait > 0 {
 		c.env.Reset(&c.timer, wait)
 		return
 	}
-	switch c.gather(); {
-	case heralding:
+	if warning {
 		c.offerSample()
+		c.env.Reset(&c.timer, time.Millisecond)
+		return
+	}
+	switch c.gather(); {
 	case len(s.wanted) > 0:
 		c.send(s.wanted[0])
 		s.wanted = slices.Delete(s.wanted, 0, 1)
@@ -281,7 +277,7 @@ func (c *courier) advance() {
 func (c *courier) gather() {
 	s := c.sweep
 	if !c.ready() {
-		s.ahead, s.strays, s.unaware = nil, nil, nil
+		s.ahead, s.strays = nil, nil
 	}
 	for len(s.ahead) > 0 && len(s.strays) < 2*wire.MaxOffered {
 		span, more := s.ahead[0], false

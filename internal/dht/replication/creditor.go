@@ -21,6 +21,8 @@ const (
 	pursuitGap = 250 * time.Millisecond
 	// Each missed record that comes pays for so much more doubt. A hand-over at the least cap brings them faster than that.
 	recordPays = 200 * time.Millisecond
+	// A peer waits for no further holder once it has spent maxDoubt on those who have shown records. It earns that back in restPerDoubt times as long.
+	maxDoubt, restPerDoubt = 24 * time.Minute, 16
 	// maxStrangers is how many holders are remembered until they are listed.
 	maxStrangers = 32
 )
@@ -40,8 +42,8 @@ type creditor struct {
 	// opened is when the peer caught up. until is when versions that have not been named stop counting, and
 	// limit is when it stops going after further holders on their mere word.
 	opened, until, limit time.Time
-	// left is how much doubt holders may still cause by showing records. It lasts until it is used, since a holder may come on hours after the peer.
-	left time.Duration
+	// spent is how long it has lately waited for holders who have shown records, less what those have paid for.
+	spent time.Duration
 	// newUntil is on disk. It is set once a holder may have much for the peer as a newcomer.
 	newUntil time.Time
 }
@@ -77,6 +79,8 @@ type debt struct {
 	answered, owing bool
 	// shown says that it has sent a record that the peer lacked, while it had more than it had named. sampled says that this was a sample.
 	shown, sampled bool
+	// paid is until when that counts. Each holder has its own time, so that one who leaves does not take the next one's with it.
+	paid time.Time
 	// fruitless counts the turns in a row in which it has neither given nor named anything.
 	fruitless int
 	// turn runs between two turns.
@@ -126,11 +130,32 @@ func (c *creditor) counts(d *debt) bool {
 	return now.Before(c.until) || now.Before(d.until) && now.Before(c.limit) || c.proven(d)
 }
 
-func (c *creditor) proven(d *debt) bool { return d.shown && c.left > 0 }
+func (c *creditor) proven(d *debt) bool { return d.shown && c.env.Now().Before(d.paid) }
+
+// credit gives a holder that has shown a record its time.
+func (c *creditor) credit(d *debt) { d.shown, d.paid = true, c.env.Now().Add(longDoubt) }
+
+// affords reports whether the peer can give a holder that time. Any liar can show records, so the peer has only so much for all
+// of them. Each takes no more than it leaves, so one liar cannot make it deaf to the next holder.
+func (c *creditor) affords(holder account) bool {
+	return c.spent+holder.awaited.Owed(c.env.Now())/restPerDoubt < maxDoubt
+}
 
 func (c *creditor) tick() {
-	if c.unsettled() || slices.ContainsFunc(c.debts, func(d *debt) bool { return d.shown }) {
-		c.left = max(c.left-repairGap, 0)
+	waiting := false
+	for _, d := range c.debts {
+		if d.shown {
+			account, _ := c.accounts.Get(d.with.Key)
+			account.awaited.Spend(c.env.Now(), (restPerDoubt+1)*repairGap)
+			account.awaited.Forgive(c.env.Now(), restPerDoubt*maxDoubt)
+			c.accounts.Put(d.with.Key, account)
+			waiting = true
+		}
+	}
+	if waiting {
+		c.spent = min(c.spent+repairGap, maxDoubt+longDoubt)
+	} else {
+		c.spent = max(c.spent-repairGap/restPerDoubt, 0)
 	}
 }
 
@@ -153,7 +178,10 @@ func (c *creditor) open(this *round, outvoted bool) {
 	case c.newcomer():
 		lasts = max(lasts, c.newFor())
 	}
-	c.opened, c.left = c.env.Now(), longDoubt
+	c.opened, c.spent = c.env.Now(), 0
+	for _, d := range c.debts {
+		d.paid = c.opened.Add(longDoubt)
+	}
 	if c.until, c.limit = c.env.Now().Add(lasts), c.env.Now(); lasts > 0 {
 		c.limit = c.limit.Add(longDoubt)
 	}
@@ -162,7 +190,10 @@ func (c *creditor) open(this *round, outvoted bool) {
 			continue
 		}
 		if d := c.owe(a.with, true); d != nil {
-			if d.shared.vague, d.shown = true, d.shown || a.News > 0 && lasts > 0; outvoted {
+			if a.News > 0 && lasts > 0 {
+				c.credit(d)
+			}
+			if d.shared.vague = true; outvoted {
 				d.believed = c.until
 			}
 		}
@@ -209,20 +240,46 @@ func (c *creditor) offered(by wire.Contact, offer *wire.Offer) {
 func (c *creditor) gave(from wire.Contact, point keyspace.Point, r record.Record, sample bool) {
 	d := c.debtOf(from)
 	late := r.Issued().Before(c.opened) || sample || d != nil && d.sampled
-	missed := c.CaughtUp() && c.left > 0 && late && c.env.Self.Position.To(point) <= c.catchUp.radius
-	if missed {
-		c.left = min(c.left+recordPays, longDoubt)
+	missed := c.CaughtUp() && late && c.env.Self.Position.To(point) <= c.catchUp.radius
+	if c.pay(r, missed); !missed && (d == nil || !c.env.Now().Before(c.limit)) {
+		return
 	}
-	if missed && d == nil && (sample || !slices.Contains(c.catchUp.compared, from.Position)) {
+	// One that has been away starts afresh. One that has had its time, and only goes on sending too few, does not.
+	account, known := c.accounts.Get(from.Key)
+	back := c.env.Since(account.showed) >= usualDoubt
+	credible := c.affords(account) && (back || account.awaited.Owed(c.env.Now())/restPerDoubt < longDoubt/2)
+	if account.showed = c.env.Now(); known || d != nil || sample {
+		c.accounts.Put(from.Key, account)
+	}
+	if credible && d == nil && (sample || !slices.Contains(c.catchUp.compared, from.Position)) {
 		if member, ok := c.members.ContactAt(from.Position); ok && member.Key == from.Key {
 			d = c.owe(member, true)
 		} else if !slices.Contains(c.strangers, from.Position) {
 			c.strangers = append(c.strangers[max(len(c.strangers)-maxStrangers+1, 0):], from.Position)
 		}
 	}
-	if d != nil && d.vague() && (missed || c.env.Now().Before(c.limit)) {
-		d.shown, d.sampled = true, d.sampled || sample
-		c.heard(d, true)
+	if d == nil || !d.vague() {
+		return
+	}
+	if credible && (back || !d.shown) {
+		c.credit(d)
+	}
+	d.sampled = d.sampled || sample
+	c.heard(d, true)
+}
+
+// pay books a record that was news. Most of what a holder hands over comes by way of the neighbours, so it counts for each who may have been its source.
+func (c *creditor) pay(r record.Record, missed bool) {
+	pays := missed
+	for _, d := range c.debts {
+		if c.proven(d) && (missed || d.sampled && r.Issued().Before(d.began)) {
+			if pays = true; d.paid.Sub(c.env.Now()) < longDoubt {
+				d.paid = d.paid.Add(recordPays)
+			}
+		}
+	}
+	if pays {
+		c.spent = max(c.spent-recordPays, 0)
 	}
 }
 
@@ -231,7 +288,8 @@ func (c *creditor) introduced(position keyspace.Point) {
 	c.strangers = slices.DeleteFunc(c.strangers, func(other keyspace.Point) bool { return other == position })
 	if member, ok := c.members.ContactAt(position); ok {
 		if d := c.owe(member, true); d != nil {
-			d.shown, d.sampled = true, true
+			c.credit(d)
+			d.sampled = true
 		}
 	}
 }

@@ -239,7 +239,7 @@ func (h *heir) ask(p *poll) {
 			return
 		}
 		switch asking.Close(); {
-		case !p.wider && 2*t.voters <= answered && len(h.bequeathers) > 0:
+		case !p.wider && 2*t.voters <= answered && slices.ContainsFunc(h.bequeathers, func(c wire.Contact) bool { return !slices.Contains(asked, c) }):
 			p.wider = true
 			h.ask(p)
 		case t.voters < max(min(leastVoters, len(asked)), 1):

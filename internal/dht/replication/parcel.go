@@ -65,47 +65,6 @@ func (c *courier) offerNearby() {
 	}
 }
 
-// herald is for a holder that has found a home to lack most of a parcel. It may be the only one, and its sweep may take minutes to reach
-// the other homes. So each member first gets one stray, which makes it ask what else the holder has, and doubt what it lacks.
-func (c *courier) herald() {
-	if c.env.Since(c.heralded) < heraldGap {
-		return
-	}
-	c.heralded = c.env.Now()
-	// The silent come last. After a partition they are nearly everyone.
-	var present, silent []keyspace.Point
-	for e := range c.members.Live(&c.members.Zone.Roster, c.env.Self.Position) {
-		if c.table.Silent(e.Position) {
-			silent = append(silent, e.Position)
-		} else {
-			present = append(present, e.Position)
-		}
-	}
-	c.sweep.unaware = append(present, silent...)
-}
-
-// offerSample offers the next member who is unaware a stray that nobody has acknowledged, or if there is none, a copy that it has yet to pull.
-func (c *courier) offerSample() {
-	for s := c.sweep; len(s.unaware) > 0; {
-		theirs := keyspace.Ball{Centre: s.unaware[0], Radius: c.members.Radius(keyspace.K)}
-		s.unaware = s.unaware[1:]
-		to, usable := c.members.ContactAt(theirs.Centre)
-		if !usable || to.Key == c.env.Self.Key {
-			continue
-		}
-		unheld := func(stray *storage.Copy) bool {
-			return stray.Handover.Held == 0 && theirs.Has(stray.Point) && c.due(stray)
-		}
-		for _, beyond := range []keyspace.Ball{c.tended(), {Centre: c.env.Self.Position}} {
-			if sample, ok := c.draw(beyond, hullOf(theirs), unheld); ok {
-				s.out, s.samples = s.out+1, s.samples+1
-				c.send(&parcel{to: to, copies: []storage.Copy{sample}, wanted: true, sample: true})
-				return
-			}
-		}
-	}
-}
-
 // offerAbroad is for a stray in another zone. Its home takes a lookup to find, so all who are needed get it at once.
 func (c *courier) offerAbroad() {
 	s, point := c.sweep, c.sweep.strays[0].Point
@@ -157,15 +116,8 @@ func (c *courier) offer(to wire.Contact, copies []storage.Copy) {
 func (c *courier) send(p *parcel) {
 	request, n, size := p.next()
 	c.pace.Spend(c.env.Now(), courierShare*c.ep.Takes(size))
-	job := &c.job
-	if p.sample {
-		job = &rpc.Job{Purpose: wire.ForTable} // Readers are misled until it arrives, so it must not queue behind the repairs that earlier ones have caused.
-	}
-	c.ep.Call(job, p.to, request, rpc.ReplyWait, func(reply *wire.Packet) {
+	c.ep.Call(&c.job, p.to, request, rpc.ReplyWait, func(reply *wire.Packet) {
 		s := c.sweep
-		if p.sample {
-			s.samples--
-		}
 		if c.answered(p, n, reply); len(p.copies) > 0 {
 			s.wanted = append(s.wanted, p)
 		} else {
@@ -229,7 +181,7 @@ func (c *courier) answered(p *parcel, n int, reply *wire.Packet) {
 			c.note(&stray, storage.Handover{Declined: lot})
 		}
 	}
-	if 2*len(wanted) > wire.MaxOffered {
+	if len(wanted) > much {
 		c.herald()
 	}
 	p.copies, p.wanted = append(wanted, p.copies[n:]...), true
@@ -240,6 +192,8 @@ func (c *courier) note(stray *storage.Copy, news storage.Handover) {
 	if h := c.server.Handover(stray.Listing()); h != nil {
 		was := *h
 		h.Held, h.Declined = h.Held|news.Held, h.Declined|news.Declined
-		c.sweep.progress = c.sweep.progress || *h != was
+		if c.sweep != nil && *h != was {
+			c.sweep.progress = true
+		}
 	}
 }

@@ -1,0 +1,189 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A holder may be the only one of very many copies, which take minutes to leave it, be it by its offers or by its neighbours' pulls.
+// Their homes cannot know that, and would say meanwhile that they have nothing. So a holder that finds a home to lack much
+// first gives each member one copy, a sample. That makes the member ask what else the holder has, and doubt what it lacks.
+
+const (
+	// much is how many copies must be wanted in one offer, or pulled in about a tick, for a holder to suspect that it is the only one.
+	much = wire.MaxOffered / 2
+	// heraldGap is the least time between two passes in which every member gets a sample.
+	heraldGap = 2 * time.Minute
+	// Meanwhile so many of those who have not acknowledged theirs get another in each tick, and as many for each who then does.
+	// So the dead cost little, and those who were beyond a partition all have theirs soon after one has.
+	secondTries = 4
+)
+
+// heralding is how far a holder has got in warning the members.
+type heralding struct {
+	// heralded is when the last pass began.
+	heralded time.Time
+	// unaware are the members who are to get a sample before the sweep goes on, and unreached those who have not acknowledged one.
+	unaware, unreached []keyspace.Point
+	// samples counts those on the way.
+	samples int
+	// pulled counts the copies that were pulled lately by members to whom their owners should have sent them.
+	pulled int
+	// surveying says that a home is being asked about one of those, and no other is until surveyAfter.
+	surveying   bool
+	surveyAfter time.Time
+}
+
+// herald begins a pass.
+func (c *courier) herald() {
+	if c.env.Since(c.heralded) < heraldGap {
+		return
+	}
+	c.heralded = c.env.Now()
+	// The silent come last. After a partition they are nearly everyone.
+	var present, silent []keyspace.Point
+	for e := range c.members.Live(&c.members.Zone.Roster, c.env.Self.Position) {
+		if c.table.Silent(e.Position) {
+			silent = append(silent, e.Position)
+		} else {
+			present = append(present, e.Position)
+		}
+	}
+	c.unaware, c.unreached = append(present, silent...), nil
+	c.env.Reset(&c.timer, 0)
+}
+
+// offerSample offers the next member who is unaware a stray that nobody has acknowledged, or if there is none, a copy that it has yet to pull.
+func (c *courier) offerSample() {
+	for len(c.unaware) > 0 {
+		theirs := keyspace.Ball{Centre: c.unaware[0], Radius: c.members.Radius(keyspace.K)}
+		c.unaware = c.unaware[1:]
+		to, usable := c.members.ContactAt(theirs.Centre)
+		if !usable || to.Key == c.env.Self.Key {
+			continue
+		}
+		unheld := func(stray *storage.Copy) bool {
+			return stray.Handover.Held == 0 && theirs.Has(stray.Point) && c.due(stray)
+		}
+		for _, beyond := range []keyspace.Ball{c.tended(), {Centre: c.env.Self.Position}} {
+			if sample, ok := c.draw(beyond, hullOf(theirs), unheld); ok {
+				c.sendSample(to, sample)
+				return
+			}
+		}
+	}
+}
+
+func (c *courier) sendSample(to wire.Contact, sample storage.Copy) {
+	p := &parcel{to: to, copies: []storage.Copy{sample}, wanted: true, sample: true}
+	request, n, size := p.next()
+	c.pace.Spend(c.env.Now(), courierShare*c.ep.Takes(size))
+	c.samples++
+	// Readers are misled until it arrives, so it must not queue behind the repairs that earlier ones have caused.
+	c.ep.Call(&rpc.Job{Purpose: wire.ForTable}, to, request, rpc.ReplyWait, func(reply *wire.Packet) {
+		c.samples--
+		c.answered(p, n, reply)
+		switch at, reached := slices.Index(c.unreached, to.Position), reply != nil && !busy(reply); {
+		case at < 0 && !reached:
+			c.unreached = append(c.unreached, to.Position)
+		case at >= 0 && reached:
+			c.unreached = slices.Delete(c.unreached, at, at+1)
+			c.tryUnreached()
+		}
+		c.env.Reset(&c.timer, 0)
+	})
+}
+
+// tryUnreached has some of those who have not acknowledged a sample sent another.
+func (c *courier) tryUnreached() {
+	if c.env.Since(c.heralded) >= heraldGap {
+		c.unreached = nil // If a home still lacks much, that begins another pass.
+	}
+	// They take turns, so that those who have just been tried come last.
+	n := min(secondTries, len(c.unreached))
+	next := slices.Clone(c.unreached[:n])
+	c.unreached = append(c.unreached[n:], next...)
+	for _, member := range next {
+		c.tryAgainAt(member)
+	}
+}
+
+// tryAgainAt has a member sent another sample, if it has not acknowledged one.
+func (c *courier) tryAgainAt(member keyspace.Point) {
+	if slices.Contains(c.unreached, member) && !slices.Contains(c.unaware, member) {
+		c.unaware = append(c.unaware, member)
+		c.env.Reset(&c.timer, 0)
+	}
+}
+
+// served takes copies that a neighbour has pulled in a routine session. Nobody is offered what lies within the
+// holder's radius, which in a small network is everything, so this is how it learns that homes may lack much of that.
+func (c *courier) served(by keyspace.Point, copies []wire.Store) {
+	theirs := keyspace.Ball{Centre: by, Radius: c.members.Radius(keyspace.K)}
+	for _, pulled := range copies {
+		point := pulled.Record.Key().Point(c.env.Network, pulled.Home)
+		if !theirs.Has(point) {
+			continue
+		}
+		if c.pulled++; c.pulled < much || c.surveying || c.env.Now().Before(c.surveyAfter) {
+			continue
+		}
+		s := &survey{}
+		s.about, _ = c.server.Get(point, pulled.Record.Version().Owner)
+		for _, e := range c.table.Home(point) {
+			if member, ok := c.members.Contact(e); ok && e.Position != by && member.Key != c.env.Self.Key && !c.table.Silent(e.Position) {
+				s.unasked = append(s.unasked, member)
+			}
+		}
+		s.unasked = env.Draw(c.env.Rand, s.unasked, maxNeighbours)
+		c.pulled, c.surveying = 0, true
+		c.survey(s)
+	}
+}
+
+// A survey finds out whether a copy's home lacks it, or only the member who has pulled it. That one may be a liar.
+type survey struct {
+	about            storage.Copy
+	unasked, lacking []wire.Contact
+	asked, having    int
+}
+
+// survey asks twice as many members in each turn, until a third have the copy. Readers would hear some of so many, and
+// liars are too few to pose as them. So where all is well it costs one request, and the halves of a network do not alarm each other.
+func (c *courier) survey(s *survey) {
+	lacked := len(s.lacking) > 2*s.having
+	if len(s.unasked) == 0 || s.having > 0 && !lacked {
+		if c.surveying = false; lacked {
+			c.surveyAfter = c.env.Now().Add(repairGap)
+			c.herald()
+			// A copy that is drawn for a member may be one that it has, which proves nothing.
+			for _, member := range s.lacking {
+				c.unaware = slices.DeleteFunc(c.unaware, func(other keyspace.Point) bool { return other == member.Position })
+				c.sendSample(member, s.about)
+			}
+		}
+		return
+	}
+	out := min(max(s.asked, 1), len(s.unasked))
+	turn, get := s.unasked[:out], &wire.Get{Point: s.about.Point, Have: []record.Version{s.about.Record.Version()}}
+	s.unasked, s.asked = s.unasked[out:], s.asked+out
+	for _, member := range turn {
+		c.ep.Call(&rpc.Job{Purpose: wire.ForTable}, member, get, c.wait(member), func(reply *wire.Packet) {
+			if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok && answer.Replica && answer.Lacks&1 == 1 {
+				s.lacking = append(s.lacking, member)
+			} else if ok && answer.Replica {
+				s.having++
+			}
+			if out--; out == 0 {
+				c.survey(s)
+			}
+		})
+	}
+}
