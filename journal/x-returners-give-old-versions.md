@@ -25,4 +25,4 @@ Liars who pose as far holders get their share of the four.
 `TestAHomeThatIsStillBeingHandedItsUpdatesByABusyHolderGivesNoOldVersion` is expected to fail.
 No fix is possible that keeps the promise of success. Members cannot tell that holder from a liar who sends them a backdated record and says "busy" to readers, and a reader that timed out would let one such liar hide any saved key.
 That was tried: a reader that does not settle on a waiting home while any member is busy passes that test, and finds 0 of 20 saved keys in `TestOneBusyMemberWhoPosesAsAHolderHidesNoRecord`.
-At the least cap and 25 lookups a second, the holder turned a reader away for good in 1 lookup of 6,000 (simulated).
+At the least cap and 25 lookups a second, the holder turned a reader away for good in 1 lookup of 6,000 (simulated). Under more load it was [far more, which has been mended](x-full-holder-lets-old-versions-stand.md).

@@ -227,3 +227,55 @@ func TestAMemberWhoseListHasLapsedDoesNotServeAloneAtOnce(t *testing.T) {
 	m.comeBack()
 	m.run(3 * time.Second)
 }
+
+// All readers ask the holder, and it has the uplink for under half of them. Most are after keys that the home has nothing of, and can time out.
+func TestAHolderWhoseCapIsFullStillCorrectsOldVersions(t *testing.T) {
+	t.Parallel()
+	m := newHomecoming(t, 32, 8000, rpc.MinCap)
+	m.holder.start()
+	m.run(30 * time.Second)
+	for _, n := range m.returners {
+		n.adjust = nil
+	}
+	m.comeBack()
+	m.run(time.Minute)
+	dice := rand.New(m.rand)
+	m.repeat(time.Second/60, func() {
+		n := m.returners[dice.IntN(len(m.returners))]
+		n.Lookup(n.clock(), Query{Key: m.library[updates+dice.IntN(len(m.library)-updates)].Key()})
+		n.drain()
+	})
+	m.run(5 * time.Second)
+	s := m.read(15 * time.Second)
+	if m.run(LookupTime + time.Second); s.old+s.unheard+s.denied > 0 || s.failed == 0 {
+		t.Errorf("lookups ended so: %+v", *s)
+	}
+}
+
+func TestAReaderGoesOnAskingAHolderThatIsBusyForTwoSeconds(t *testing.T) {
+	t.Parallel()
+	m := newHomecoming(t, 32, 8000, rpc.MinCap)
+	m.holder.start()
+	m.run(30 * time.Second)
+	m.comeBack()
+	m.run(time.Minute)
+	var busyUntil time.Time
+	m.intercept([]*node{m.holder}, func(x *exchange) {
+		if _, read := x.request.(*wire.Get); read && m.now.Before(busyUntil) {
+			x.reply.Body = &wire.Refusal{Reason: wire.Busy}
+		}
+	})
+	asked := 0
+	for _, want := range m.library[:updates] {
+		if asked == 5 || slices.ContainsFunc(m.returners, func(n *node) bool { return n.has(want) }) {
+			continue
+		}
+		asked, busyUntil = asked+1, m.now.Add(2*time.Second)
+		if !slices.Contains(m.returners[asked].find(want.Key()).Records, want) {
+			t.Error("a lookup missed the update")
+		}
+	}
+	if asked == 0 {
+		t.Fatal("all have been handed over")
+	}
+}

@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"slices"
+
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
@@ -30,6 +32,13 @@ func (l *Lookup) lagging() bool {
 // holderUnasked reports whether the home is lagging, and those beyond it have yet to be given their time. Earlier rounds may have gone by while it was catching up.
 func (l *Lookup) holderUnasked() bool {
 	return l.lagging() && (l.last.rings < routing.Rings || l.Env.Since(l.last.widened) < l.Endpoint.Gauge.Patience())
+}
+
+// holderBusy reports whether a lagging home has shown a version that may be old, and a member who may have the new one has only said that it is busy.
+// That may be a liar, who must not be able to hide the key. So it is asked again for as long as a slow member is waited for, and no longer.
+func (l *Lookup) holderBusy() bool {
+	unheard := func(p *Peer) bool { return p.busy && !p.Outcome.Answered() }
+	return l.Env.Since(l.began) < rpc.ReplyWait && !l.empty() && slices.ContainsFunc(l.members, unheard) && l.lagging()
 }
 
 // lookForHolder asks for all the rings. These are first requests, which need no budget.

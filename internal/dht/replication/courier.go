@@ -77,7 +77,7 @@ type sweep struct {
 
 func newCourier(r *Repairer) *courier {
 	c := &courier{Repairer: r, salt: r.env.Rand.Uint64(), listed: r.env.Now(), rechecked: r.env.Now()}
-	c.timer.Fire = c.advance
+	c.timer.Fire, c.calm.Fire = c.advance, func() { c.ep.Urgent = nil }
 	return c
 }
 
@@ -85,7 +85,7 @@ func (c *courier) tick() {
 	if c.radius > 0 && c.Reachable() {
 		c.listed = c.env.Now()
 	}
-	c.retired, c.pulled = c.env.Since(c.listed) >= retiredAfter, c.pulled/2
+	c.retired, c.pulled, c.given = c.env.Since(c.listed) >= retiredAfter, c.pulled/2, c.given/2
 	c.tryUnreached()
 	if c.env.Since(c.rechecked) >= recheckGap {
 		c.rechecked, c.rechecks = c.env.Now(), c.rechecks+1

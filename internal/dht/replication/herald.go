@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -39,6 +40,26 @@ type heralding struct {
 	// surveying says that a home is being asked about one of those, and no other is until surveyAfter.
 	surveying   bool
 	surveyAfter time.Time
+	// given counts all the copies that have lately been pulled or wanted.
+	given int
+	// calm runs for as long as they may still be waited for.
+	calm timer.Timer
+}
+
+// gives takes copies that a member has pulled, or has asked to be sent.
+//
+// A reader who has only been shown an old version by their homes will return that, if the holder turns it away too.
+// Any other can time out. So while copies leave a holder in numbers, it serves first those whom it can correct.
+func (c *courier) gives(copies int) {
+	if c.given += copies; c.given >= much {
+		c.ep.Urgent = c.corrects
+		c.env.Reset(&c.calm, longDoubt)
+	}
+}
+
+func (c *courier) corrects(request wire.Body) bool {
+	get, ok := request.(*wire.Get)
+	return ok && c.server.Corrects(get)
 }
 
 // herald begins a pass.

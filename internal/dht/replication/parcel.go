@@ -181,7 +181,7 @@ func (c *courier) answered(p *parcel, n int, reply *wire.Packet) {
 			c.note(&stray, storage.Handover{Declined: lot})
 		}
 	}
-	if len(wanted) > much {
+	if c.gives(len(wanted)); len(wanted) > much {
 		c.herald()
 	}
 	p.copies, p.wanted = append(wanted, p.copies[n:]...), true

@@ -28,6 +28,8 @@ type Endpoint struct {
 	Resample func()
 	// Liar reports whether a member has been caught lying. It then has no say in the window, nor in what our address is.
 	Liar func(keyspace.Point) bool
+	// Urgent, while it is set, picks requests that are served before others when the cap is full. It takes opening them all to find those.
+	Urgent func(wire.Body) bool
 	// Window limits the requests in flight. The same polls feed it.
 	Window Window
 	// Warnings are fed by whoever knows the peer's neighbours.
@@ -142,7 +144,9 @@ var (
 func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byte) error {
 	now, pass := ep.env.Now(), ep.passes.issue(ep.env, ep.Source(from))
 	proven := h.Pass() == pass
-	if err := ep.admit(from, proven); err != nil {
+	err := ep.admit(from, proven)
+	sifting := errors.Is(err, errOverCap) && ep.Urgent != nil && ep.uplink.Admits(now, ep.Source(from), proven, Urgent)
+	if err != nil && !sifting {
 		ep.unread.note(now, h.Sender)
 		ep.turnAway(h, from, pass)
 		return err
@@ -151,6 +155,13 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	if err != nil {
 		ep.charge(from, proven, 0, requestTime)
 		return err
+	}
+	// Background work has its own share, which urgent requests must not take from it.
+	if sifting && !ep.Urgent(request.Body) && !request.Purpose.Background() {
+		ep.charge(from, proven, h.Sender.Prefix(), requestTime)
+		ep.unread.note(now, h.Sender)
+		ep.turnAway(h, from, pass)
+		return errOverCap
 	}
 	ep.Counters.Received.add(from, len(datagram))
 
@@ -167,7 +178,7 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	case request.Clock.Sub(now).Abs() > network.Skew:
 		q.Refuse(wire.BadClock)
 		err = errBadClock
-	case request.Purpose.Background() && !ep.uplink.Admits(now, ep.Source(from), proven, true):
+	case request.Purpose.Background() && !ep.uplink.Admits(now, ep.Source(from), proven, Background):
 		// The purpose is only the sender's word. One who calls its work a lookup gets what a lookup would.
 		ep.turnAway(h, from, pass)
 		err = errOverCap
@@ -187,7 +198,7 @@ func (ep *Endpoint) admit(from netip.AddrPort, proven bool) error {
 		return errTooLate
 	case !ep.gate.Admits(now, from) && !(proven && ep.proven.Admits(now, from)):
 		return errOverLimit
-	case !ep.uplink.Admits(now, ep.Source(from), proven, false):
+	case !ep.uplink.Admits(now, ep.Source(from), proven, Usual):
 		return errOverCap
 	}
 	return nil

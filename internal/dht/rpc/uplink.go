@@ -24,9 +24,11 @@ type Rank time.Duration
 // The ranks. Strangers rank between heavy and light, by how much they have had, and half as high with their background work.
 const (
 	// spare is for the peer's own background work, beyond its share. It gets what nobody else wants.
-	spare    = heavy / 2
-	heavy    = Rank(250 * time.Millisecond)
-	light    = Rank(750 * time.Millisecond)
+	spare = heavy / 2
+	heavy = Rank(250 * time.Millisecond)
+	light = Rank(750 * time.Millisecond)
+	// urgency is how much higher a stranger's urgent request ranks than its others. That keeps it below the peer's own work.
+	urgency  = Rank(200 * time.Millisecond)
 	NewWork  = Rank(time.Second)
 	Requests = Rank(1750 * time.Millisecond)
 	// owed is for their own share. A queue of requests keeps the peer a datagram past Requests.
@@ -47,6 +49,16 @@ const (
 	noticeShare = 10
 	// lookupBytes is about what one lookup sends.
 	lookupBytes = 12 << 10
+)
+
+// A Need is how soon a stranger's request is served when the cap is full.
+type Need uint8
+
+// The needs, from the least.
+const (
+	Background Need = iota
+	Usual
+	Urgent
 )
 
 // An Uplink keeps all that a peer sends under a cap. A nil Uplink has no cap.
@@ -70,13 +82,16 @@ func newLedger() ledger {
 	return ledger{sources: recent.New[netip.AddrPort, timer.Bucket](sources / 4), subnets: recent.New[network.Subnet, timer.Bucket](sources / 4)}
 }
 
-func (l *ledger) rank(now time.Time, addr netip.AddrPort, background bool) Rank {
+func (l *ledger) rank(now time.Time, addr netip.AddrPort, need Need) Rank {
 	source, _ := l.sources.Get(addr)
 	subnet, _ := l.subnets.Get(network.SubnetOf(addr.Addr()))
 	weight := float64(source.Forgive(now, heaviest)+subnet.Forgive(now, heaviest)) / float64(2*heaviest)
 	rank, share := light-Rank(weight*float64(light-heavy)), &l.answers
-	if background {
+	switch need {
+	case Background:
 		rank, share = rank/2, &l.background
+	case Urgent:
+		rank += urgency
 	}
 	if Rank(share.Forgive(now, time.Duration(NewWork))) < rank {
 		return owed
@@ -161,13 +176,13 @@ func (u *Uplink) Begin(now time.Time) {
 }
 
 // Admits reports whether there is room to answer addr. One source can use all that the others leave, and no more.
-func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, proven, background bool) bool {
+func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, proven bool, need Need) bool {
 	if u == nil {
 		return true
 	}
-	rank := u.all.rank(now, addr, background)
+	rank := u.all.rank(now, addr, need)
 	if proven {
-		rank = max(rank, u.proven.rank(now, addr, background))
+		rank = max(rank, u.proven.rank(now, addr, need))
 	}
 	return u.Wait(now, rank) == 0
 }
