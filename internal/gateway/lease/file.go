@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 const (
@@ -68,7 +69,7 @@ func (t *Table) read() error {
 	defer t.mu.Unlock()
 	text, err := os.ReadFile(t.file.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		t.inherit()
+		t.inherit(func(lanternway.Publication) bool { return true })
 		t.file.changes++ // The file is made even if it is empty, so that this happens only once.
 		return nil
 	} else if err != nil {
@@ -117,11 +118,22 @@ func (t *Table) read() error {
 			e.Sent = nil
 		}
 	}
+	t.inherit(t.missed)
 	return nil
 }
 
+// missed reports whether p was made by an earlier release that has had the folder since the file was written.
+// What such a release signs does not say that it is for once.
+func (t *Table) missed(p lanternway.Publication) bool {
+	if r, err := record.Parse(string(p.Record.Signed)); err != nil || r.Says(record.Once) || p.Owed || p.Learned {
+		return false
+	}
+	e := t.entries[p.Key]
+	return e == nil || e.Hand == nil && !slices.Contains(e.Maybe, markOf(p)) && (e.Sent == nil || e.Sent.Digest != markOf(p))
+}
+
 // inherit takes on the leases of a release that kept none on disk, so that their programs can still end or replace them.
-func (t *Table) inherit() {
+func (t *Table) inherit(made func(lanternway.Publication) bool) {
 	now, published := t.now(), t.node.Published()
 	// The router also says under a program's own ID where that is, which no user does.
 	whereabouts := map[string][]multiaddr.Multiaddr{}
@@ -135,8 +147,11 @@ func (t *Table) inherit() {
 	programs := func(l Lease) bool { return sameAddresses(l.Addresses, whereabouts[l.Client]) }
 	for _, p := range published {
 		leases := append(announcesIn(p.Offer), providesIn(p.Offer)...)
-		if !p.Offer.Once || len(leases) == 0 || !p.Record.Expires.After(now) {
+		if !p.Offer.Once || len(leases) == 0 || !p.Record.Expires.After(now) || !made(p) {
 			continue
+		}
+		if before := t.entries[p.Key]; before != nil {
+			t.clear(before) // That release knew nothing of them, so its offer has all that have been heard of since.
 		}
 		e := &entry{key: p.Key, Taken: true, Sent: &sent{Digest: digest(p.Offer), Expires: p.Record.Expires}}
 		t.entries[p.Key] = e

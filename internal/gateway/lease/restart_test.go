@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 func TestAKillDoesNotUndoACallThatFollowsTheLastLease(t *testing.T) {
@@ -458,5 +461,42 @@ func TestARestartKeepsACarriedLeaseBesideARenewedOffer(t *testing.T) {
 			table.ExcuseOneRound(Router, time.Hour)
 		}
 		node.settles(t, "["+server+" /ip4/0.0.0.0/tcp/1] false")
+	})
+}
+
+// signed has the node offer a port for once, in a version that says so or, like an earlier release's, does not.
+func (n *slowNode) signed(t *testing.T, key lanternway.Key, port uint16, term record.Term) {
+	n.Provide(t.Context(), key, lanternway.Offer{Addresses: AtPort(port), Lifetime: AnnounceLifetime, Once: true})
+	expires := time.Now().Add(AnnounceLifetime)
+	draft := record.Draft{Key: record.Key{Kind: record.Provider}, Seq: record.SeqAt(time.Now()), Expires: expires, Keep: expires}
+	r, err := draft.Marked(term).Sign(network.ID{}, identity.NewKeyring(identity.Secret{}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.with(func() {
+		p := n.offers[key]
+		p.Record.Signed = []byte(r.Signed())
+		n.offers[key] = p
+	})
+}
+
+func TestWhatAnEarlierReleaseAnnouncedBetweenTwoUpgradesCanBeStopped(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Hold(key(1), onPort("2"))
+		time.Sleep(time.Minute)
+		table.Close()
+		node.signed(t, key(0), 1, 0)
+		node.signed(t, key(1), 1, 0)
+		node.signed(t, key(2), 1, record.Once)
+		table = crash(t, node, table)
+		for i := range 3 {
+			table.Release(key(i), Tracker, "1")
+		}
+		if node.settles(t, "nothing"); node.says(key(1)) != "nothing" {
+			t.Errorf("a key that had a lease before has %s", node.says(key(1)))
+		}
+		if node.says(key(2)) == "nothing" {
+			t.Error("a stop has ended this release's offer by hand")
+		}
 	})
 }
