@@ -26,7 +26,7 @@ type Offer struct {
 	// /ip4/0.0.0.0/tcp/6881, the node fills in its public IP address.
 	Addresses []multiaddr.Multiaddr
 	// Lifetime runs from a second to the network's maximum, and is rounded up
-	// to whole seconds. Zero means the default.
+	// to whole seconds. A record may last up to a second longer. Zero means the default.
 	Lifetime time.Duration
 	// Once lets the record expire. Otherwise the node renews it, across
 	// restarts too, until it is withdrawn.

@@ -18,8 +18,8 @@
 **Tests.** `TestARestoreDoesNotRenewAnOfferForOnceThatIsStillLive` in `internal/dht` was expected to fail. `TestAnOfferForOnceLastsAsLongAsItWasSavedForAfterARestore` has the same lifetime in both offers, and restores twice.
 `TestARestoreKeepsRenewingAnOfferThatWasMadeBriefer` guards the other side.
 
-**Cost.** An offer is dated 6 or 7 ms late, or up to a second if its number was ahead of the clock already. Its lifetime is rounded up to whole seconds, since otherwise each quick call could take the
-number a second further ahead (`TestQuickOffersForOnceDoNotRunAheadOfTheClock`). The format is unchanged.
+**Cost.** An offer is dated 6 or 7 ms late. If its number was ahead of the clock already, it [expires up to a second later](x-quick-puts-run-ahead.md). Its lifetime is rounded up to whole seconds, since otherwise the
+number could be a second ahead (`TestQuickOffersForOnceDoNotRunAheadOfTheClock`). The format is unchanged.
 
 **What is left.** What an earlier release has signed says nothing, so its offers for once are renewed as before. One in 1,000 of its renewals looks like an offer for once if its number was ahead of the clock, or its lifetime had a fraction of a second.
 If the last version is that of a call for once which failed, and the folder is lost before the earlier offer is signed again above it, the restored node takes that call to have succeeded.

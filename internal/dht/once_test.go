@@ -218,6 +218,42 @@ func TestQuickOffersForOnceDoNotRunAheadOfTheClock(t *testing.T) {
 	}
 }
 
+func TestOverlappingOffersDoNotRunAheadOfTheClock(t *testing.T) {
+	t.Parallel()
+	for _, longest := range []bool{false, true} {
+		w := newWorld(t, 12)
+		owner, lifetime := w.nodes[1], time.Hour
+		if longest {
+			lifetime = w.rules.MaxLifetime
+		}
+		var last record.Record
+		for range 20 {
+			began := owner.clock()
+			var calls []Call
+			for i := range 4 {
+				calls = append(calls, owner.Publish(began, Intent{Key: content(0), Lifetime: lifetime, Renew: i >= 2}))
+			}
+			for i, call := range calls {
+				result := owner.await(call)
+				if result.Err != nil {
+					t.Fatal(result.Err)
+				}
+				r := result.Records[0]
+				if r.Issued().After(began.Add(20*time.Millisecond)) || !r.Supersedes(last) {
+					t.Fatalf("at %v it has signed one that is dated %v", began, r.Issued())
+				}
+				if late := r.Expires().UnixMilli() - began.Add(lifetime).UnixMilli(); late < 0 || late > 20 {
+					t.Fatalf("it expires %d ms later than was asked", late)
+				}
+				if last = r; r.Says(record.Renewed) != (i >= 2) || r.Says(record.Once) != (i < 2) {
+					t.Fatalf("call %d does not say whether it is for once", i)
+				}
+			}
+		}
+		w.nodes[2].expect(content(0), last)
+	}
+}
+
 func TestAnOfferFromAnEarlierLifeGivesWayToWhatWasSaidSince(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)

@@ -50,6 +50,23 @@ func TestARecordSaysWhetherItIsForOnceWhateverNumberItHasToFollow(t *testing.T) 
 	}
 }
 
+func TestARecordTakesTheVeryNextNumberAndStillSaysItsTerm(t *testing.T) {
+	for _, lifetime := range []time.Duration{time.Second, 1500 * time.Millisecond} {
+		d := draft
+		d.Expires, d.Keep = now.Add(lifetime), now.Add(lifetime)
+		d = d.Marked(Once)
+		for last := draft.Seq; last < draft.Seq+3*terms; last++ {
+			r, err := d.Above(last).Sign(net, keys)
+			if err != nil || !r.Says(Once) || r.Seq() != max(d.Seq, last+1) {
+				t.Fatalf("number %d follows %d: %v", r.Seq(), last, err)
+			}
+			if late, err := r.Expires().Sub(d.Expires), r.Verify(now, net, lifetime, keys); err != nil || late < 0 || late >= time.Second {
+				t.Fatalf("after number %d it expires %v late: %v", last, late, err)
+			}
+		}
+	}
+}
+
 func TestEveryByteIsSigned(t *testing.T) {
 	r, _ := draft.Sign(net, keys)
 	if r.Verify(now, net, 2*time.Hour, keys) != nil || r.Verify(now, network.ID{2}, 2*time.Hour, keys) == nil {

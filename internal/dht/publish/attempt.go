@@ -250,7 +250,7 @@ func (a *attempt) sign() {
 	if o.call == 0 && p.mayDisown(o) && p.Journal.Err() == nil {
 		p.Disown(o.Key) // They may have outlasted the version that they came of.
 	}
-	// With fractions of a second, the mark would take the number further ahead of the clock at each quick call.
+	// With fractions of a second, the mark would date the version up to a second ahead of the clock.
 	in := a.Intent
 	in.Lifetime = min((in.Lifetime + time.Second - 1).Truncate(time.Second), e.Rules.MaxLifetime)
 	draft := in.Draft(e.Now(), e.Self.Key, p.Addresses(), o.newest)
@@ -258,6 +258,9 @@ func (a *attempt) sign() {
 	if a.restates() {
 		// It must end when its caller was told, and name no address that the caller has not seen.
 		draft.Expires, draft.Keep, draft.Addresses = o.made.Expires(), o.made.Keep(), o.made.Addresses()
+		draft = draft.Marked(record.Once)
+	} else {
+		draft = in.mark(e.Now(), draft)
 	}
 	if a.Withdraw && o.newest.IsZero() {
 		// Whatever this ends was signed on a disk that is lost, and those who still hold it may all be away.
@@ -270,7 +273,7 @@ func (a *attempt) sign() {
 		a.fail(ErrNoAddress)
 		return
 	}
-	r, err := in.mark(draft).Sign(e.Network, e.Keys)
+	r, err := draft.Sign(e.Network, e.Keys)
 	if err := cmp.Or(err, p.Journal.Err()); err != nil {
 		a.fail(err)
 		return

@@ -60,15 +60,17 @@ func (in Intent) renews() bool { return in.Renew && !in.Withdraw }
 
 func (in Intent) once() bool { return !in.Renew && !in.Withdraw }
 
-// mark has d, a version of in, say whether it is to be renewed.
-func (in Intent) mark(d record.Draft) record.Draft {
-	switch {
-	case in.Withdraw || in.Key.Kind != record.Provider:
+// mark has d, a version of in that is signed now, say whether it is to be renewed. Its number does not fall.
+func (in Intent) mark(now time.Time, d record.Draft) record.Draft {
+	if in.Withdraw || in.Key.Kind != record.Provider {
 		return d
-	case in.Renew:
-		return d.Marked(record.Renewed)
 	}
-	return d.Marked(record.Once)
+	term, last := record.Once, d.Seq-1
+	if in.Renew {
+		term = record.Renewed
+	}
+	d.Seq = record.SeqAt(now)
+	return d.Marked(term).Above(last)
 }
 
 // NeedsAddress reports whether a version of in would name the owner's public address.
