@@ -7,7 +7,7 @@ DEBIAN += gcc:build-essential
 DEBIAN += ip:iproute2 nft:nftables
 # The BitTorrent clients that interop/ tests with.
 DEBIAN += aria2c:aria2 mktorrent:mktorrent transmission-daemon:transmission-daemon transmission-remote:transmission-cli
-DEBIAN += qbittorrent-nox:qbittorrent-nox
+DEBIAN += qbittorrent-nox:qbittorrent-nox rtorrent:rtorrent
 # The status page is tried in a browser, and the Debian package and its unit in a throw-away root.
 DEBIAN += chromium:chromium dpkg-deb:dpkg systemd-analyze:systemd zip:zip
 # The home router that interop/ tests with, and what makes it forget.

@@ -75,12 +75,16 @@ func (n *Node) answering(ctx context.Context) []Contact {
 // withNames adds the names by which an earlier link gave any of the peers. A home's address changes, and its name follows.
 func withNames(peers, earlier []Contact) []Contact {
 	for _, named := range earlier {
-		_, notIP := netip.ParseAddr(named.Host)
-		if i := slices.IndexFunc(peers, func(c Contact) bool { return c.Key == named.Key }); notIP != nil && i >= 0 && !slices.Contains(peers, named) {
+		if i := slices.IndexFunc(peers, func(c Contact) bool { return c.Key == named.Key }); isNamed(named) && i >= 0 && !slices.Contains(peers, named) {
 			peers = slices.Insert(peers, i, named)
 		}
 	}
 	return peers
+}
+
+func isNamed(c Contact) bool {
+	_, notIP := netip.ParseAddr(c.Host)
+	return notIP != nil
 }
 
 // An invitee is a member that has answered at addr, and may have announced an address in the other IP version.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
@@ -42,6 +43,9 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 		raised.Raises = last.Raises
 		network = &raised
 	}
+	if last != nil && last.ID() == network.ID() {
+		network = keepingNames(network, last)
+	}
 	self, err := identityIn(ctx, cfg, network.file(), disk)
 	if err != nil || reflect.DeepEqual(network, last) {
 		return network, self, err
@@ -52,6 +56,19 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 		return network, self, nil
 	}
 	return network, self, err
+}
+
+// keepingNames adds to network the peers that the last one gave by a DNS name, unless it has another for them.
+// Once every address that a node knows has changed, a name is its only way back.
+func keepingNames(network, last *Network) *Network {
+	kept := *network
+	for _, c := range last.Peers {
+		renamed := func(other Contact) bool { return other.Key == c.Key && isNamed(other) }
+		if isNamed(c) && !slices.ContainsFunc(slices.Concat(network.Peers, network.Bootstrap), renamed) && len(kept.Peers) < len(network.Peers)+invitedPeers {
+			kept.Peers = append(slices.Clip(kept.Peers), c)
+		}
+	}
+	return &kept
 }
 
 // identityIn returns the identity in cfg's data folder, once that has done all the work that the network asks.

@@ -170,6 +170,22 @@ func TestANodeThatCannotJoinPassesOnTheLinkThatItWasGiven(t *testing.T) {
 	}
 }
 
+func TestANewLinkDoesNotTakeAwayTheNameByWhichAMemberJoined(t *testing.T) {
+	t.Parallel()
+	founder, dir := start(t, Config{Network: NewDevnet()}), t.TempDir()
+	first, err := founder.Invite(t.Context(), "localhost")
+	check(t, err)
+	second, err := founder.Invite(t.Context(), "")
+	check(t, err)
+	for i, network := range []*Network{first, second, founder.Network(), nil} {
+		member := start(t, Config{Network: network, Dir: dir})
+		if peers := member.Network().Peers; !slices.Contains(peers, first.Peers[0]) || len(peers) > 2 {
+			t.Errorf("at start %d its peers are %v", i+1, peers)
+		}
+		check(t, member.Close())
+	}
+}
+
 func TestAContactNamesAnAddressThatStrangersReach(t *testing.T) {
 	at := netip.MustParseAddrPort
 	v4, v6, lan, every := at("192.0.2.7:7500"), at("[2001:db8::7]:7500"), at("192.168.1.5:7500"), at("[::]:7500")

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -86,43 +87,78 @@ func kuboWithIPv6(t *testing.T, internet *testbed.Internet) {
 
 // kuboInAVPN has Kubo's IPv4 address in a VPN that the node is not in, and the usual one in IPv6.
 func kuboInAVPN(t *testing.T, internet *testbed.Internet) {
+	h := homeWithAVPN(t, internet)
+	startKubo(t, h, "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001", "/ip6/::/tcp/4001"]`)
+	expectRefusal(t, h)
+}
+
+// expectRefusal has Kubo add its file. That returns before Kubo has called the node.
+func expectRefusal(t *testing.T, h *testbed.Node) {
+	h.Run(tool(t, "ipfs"), "add", "file")
+	testbed.Eventually(t, "Kubo is refused", func() bool {
+		wasRefused := refused(h)
+		if page, err := h.API.Library(t.Context(), ""); err != nil || page.Total > 0 {
+			t.Fatalf("the node publishes %+v (%v)", page, err)
+		}
+		return wasRefused
+	})
+}
+
+func refused(h *testbed.Node) bool {
+	_, err := h.Try("grep", "-rq", "--include=ipfs-*.log", "put both in the same VPN", ".")
+	return err == nil
+}
+
+func kuboInAVPNNamesItsExit(t *testing.T, internet *testbed.Internet) {
+	for _, setting := range []string{"Addresses.AppendAnnounce", "Addresses.Announce"} {
+		_, h := kuboBoundToAVPN(t, internet, "/ip4/10.8.0.2/tcp/4001", setting, `["/ip4/198.18.250.1/tcp/40123"]`)
+		expectRefusal(t, h)
+	}
+}
+
+// kuboBoundToAVPN starts a Kubo that receives only at the given address, which is on tun0. settings are pairs of a name and a value.
+func kuboBoundToAVPN(t *testing.T, internet *testbed.Internet, at string, settings ...string) (ipfs string, h *testbed.Node) {
+	h = homeWithAVPN(t, internet)
+	startKubo(t, h, append(settings, "Addresses.Swarm", `["`+at+`"]`)...)
+	return tool(t, "ipfs"), h
+}
+
+func homeWithAVPN(t *testing.T, internet *testbed.Internet) *testbed.Node {
 	ipfs, h := tool(t, "ipfs"), join(t, internet)
 	h.Env = []string{"IPFS_TELEMETRY=off"}
 	h.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
 	h.Run(ipfs, "init", "--profile=test")
-	h.Run(ipfs, "config", "--json", "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001", "/ip6/::/tcp/4001"]`)
 	h.Run(ipfs, "config", "--json", "Routing", routing)
-	h.Start(ipfs, "daemon")
-	awaitKubo(t, h.Host)
 	randomFile(t, h.Host, "file")
-	said, _ := h.Try(ipfs, "add", "--fast-provide-wait", "file")
-	if page, err := h.API.Library(t.Context(), ""); err != nil || page.Total > 0 {
-		t.Errorf("the node publishes %+v (%v), and Kubo said %s", page, err, said)
-	}
+	return h
 }
 
-// kuboBoundToAVPN starts a Kubo that receives only at the given address, which is on tun0.
-func kuboBoundToAVPN(t *testing.T, internet *testbed.Internet, at string) (ipfs string, h *testbed.Node) {
-	ipfs, h = tool(t, "ipfs"), join(t, internet)
-	h.Env = []string{"IPFS_TELEMETRY=off"}
-	h.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
-	h.Run(ipfs, "init", "--profile=test")
-	h.Run(ipfs, "config", "--json", "Addresses.Swarm", `["`+at+`"]`)
-	h.Run(ipfs, "config", "--json", "Routing", routing)
-	h.Start(ipfs, "daemon")
+// startKubo takes pairs of a setting and its value, in which <node> stands for the address at which the node is seen.
+func startKubo(t *testing.T, h *testbed.Node, settings ...string) (stop func()) {
+	ipfs := tool(t, "ipfs")
+	status, err := h.API.Status(t.Context())
+	if err != nil || len(status.Addresses) == 0 {
+		t.Fatal("the node has no address: ", err)
+	}
+	for pair := range slices.Chunk(settings, 2) {
+		h.Run(ipfs, "config", "--json", pair[0], strings.ReplaceAll(pair[1], "<node>", strings.Split(status.Addresses[0], "/")[2]))
+	}
+	quiet := h.Env
+	h.Env = append(slices.Clip(quiet), "GOLOG_LOG_LEVEL=debug") // Kubo mentions a refusal nowhere else.
+	_, kill := h.Start(ipfs, "daemon")
+	h.Env = quiet
 	awaitKubo(t, h.Host)
-	randomFile(t, h.Host, "file")
-	return ipfs, h
+	return func() {
+		kill()
+		os.Remove(filepath.Join(h.Dir, ".ipfs", "api"))
+	}
 }
 
 func kubosVPNDrops(t *testing.T, internet *testbed.Internet) {
 	for _, at := range []string{"/ip4/10.8.0.2/tcp/4001", "/ip4/10.8.0.2/udp/4001/quic-v1"} {
-		ipfs, h := kuboBoundToAVPN(t, internet, at)
+		_, h := kuboBoundToAVPN(t, internet, at)
 		h.Run("ip", "link", "delete", "tun0")
-		said, _ := h.Try(ipfs, "add", "--fast-provide-wait", "file")
-		if page, err := h.API.Library(t.Context(), ""); err != nil || page.Total > 0 {
-			t.Errorf("at %s, the node publishes %+v (%v), and Kubo said %s", at, page, err, said)
-		}
+		expectRefusal(t, h)
 	}
 }
 
@@ -136,6 +172,55 @@ func kuboAndTheNodeLoseTheirVPN(t *testing.T, internet *testbed.Internet) {
 			found, _ := internet.Members[0].Try(internet.Program, "find", cid)
 			return strings.Contains(found, "/p2p/") && strings.Contains(found, "/ip4/") == (way == "tun0")
 		})
+	}
+}
+
+// follows waits until a reader finds Kubo under cid, with an address or without.
+func follows(t *testing.T, internet *testbed.Internet, cid, what string, addressed bool) {
+	testbed.Eventually(t, what, func() bool {
+		found, _ := internet.Members[0].Try(internet.Program, "find", cid)
+		return strings.Contains(found, "/p2p/") && strings.Contains(found, "/ip4/") == addressed
+	})
+}
+
+func kubosVPNReturnsUnderAnotherName(t *testing.T, internet *testbed.Internet) {
+	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/10.8.0.2/tcp/4001")
+	h.Run("ip", "route", "add", "default", "dev", "tun0")
+	cid := h.Run(ipfs, "add", "--quieter", "file")
+	follows(t, internet, cid, "the file is found", true)
+	h.Run("ip", "link", "delete", "tun0")
+	h.Run("ip", "route", "replace", "default", "dev", "eth0")
+	follows(t, internet, cid, "the record loses its address", false)
+	h.Plug(testbed.NewSwitch(t), "tun1", "10.8.0.2/24")
+	h.Run("ip", "route", "replace", "default", "dev", "tun1")
+	follows(t, internet, cid, "the record has its address back", true)
+}
+
+func kuboAnnouncesItsVPNsExit(t *testing.T, internet *testbed.Internet) {
+	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/10.8.0.2/tcp/4001", "Addresses.Announce", `["/ip4/<node>/tcp/51234"]`)
+	h.Run("ip", "route", "add", "default", "dev", "tun0")
+	cid := h.Run(ipfs, "add", "--quieter", "file")
+	follows(t, internet, cid, "the file is found", true)
+	h.Run("ip", "route", "replace", "default", "dev", "eth0")
+	follows(t, internet, cid, "the record loses its address", false)
+}
+
+func kuboMovesIntoAVPN(t *testing.T, internet *testbed.Internet) {
+	ipfs, h := tool(t, "ipfs"), homeWithAVPN(t, internet)
+	h.Run("ip", "route", "replace", "default", "dev", "eth0")
+	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/<node>/tcp/4001"]`)
+	cid := h.Run(ipfs, "add", "--quieter", "file")
+	follows(t, internet, cid, "the file is found", true)
+	stop()
+	startKubo(t, h, "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`)
+	testbed.Eventually(t, "its round is refused", func() bool {
+		said, _ := h.Try(ipfs, "routing", "reprovide")
+		return strings.Contains(said, "same VPN") || refused(h)
+	})
+	// The node answers before it has written down what it has carried, but not before it has written down a later call.
+	h.Run(internet.Program, "withdraw", cid)
+	if found, _ := h.Try("grep", "-r", "--include=leases.jsonl", `"carried"`, "."); strings.Contains(found, `"carried"`) {
+		t.Errorf("a round that was refused has put off the end of the home address: %s", found)
 	}
 }
 
@@ -167,10 +252,11 @@ func kuboBeforeTheLink(t *testing.T, internet *testbed.Internet) {
 	h.Start(ipfs, "daemon")
 	awaitKubo(t, h.Host)
 	randomFile(t, h.Host, "file")
-	h.Try(ipfs, "add", "--fast-provide-wait", "file")
-	if page, err := h.API.Library(t.Context(), ""); page.Total == 0 {
-		t.Errorf("the node publishes nothing: %v", err)
-	}
+	h.Run(ipfs, "add", "file")
+	testbed.Eventually(t, "the node publishes the file", func() bool {
+		page, _ := h.API.Library(t.Context(), "")
+		return page.Total > 0
+	})
 }
 
 // kuboNamesOnlyABridge has a Kubo with IPv6 name only Docker's bridge, as it does while the link is down.

@@ -11,8 +11,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/lab/testbed"
 )
 
@@ -40,6 +42,7 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"magnets, find and scrape":          magnets,
 		"a folder of torrents":              folderOfTorrents,
 		"the downloader comes first":        downloaderFirst,
+		"rtorrent comes first":              rtorrentFirst,
 		"attach":                            attachBothClients,
 		"undo at another port":              undoAtAnotherPort,
 		"every door checks the way out":     waysOut,
@@ -158,6 +161,30 @@ func downloaderFirst(t *testing.T, internet *testbed.Internet) {
 	})
 	from.seed(m)
 	to.gets(m)
+}
+
+func rtorrentFirst(t *testing.T, internet *testbed.Internet) {
+	to, m := internet.StartNode(newRouter(t, internet).newHost(2)), makeTorrent("later", version1, announceURL)
+	to.Await(lanternway.Client)
+	rtorrent := func() (stop func()) {
+		_, stop = to.Start("rtorrent", "-n", "-o", "system.daemon.set=true,dht.mode.set=disable,protocol.pex.set=no", m.save(t, to.Host))
+		return stop
+	}
+	arrived := func() bool {
+		got, _ := os.ReadFile(filepath.Join(to.Dir, m.name))
+		return bytes.Equal(got, m.content)
+	}
+	stop := rtorrent()
+	testbed.Eventually(t, "the downloader is published", func() bool {
+		page, _ := to.API.Library(t.Context(), "")
+		return page.Total > 0 && (page.Publications[0].Saved || page.Publications[0].Findable)
+	})
+	newHome(t, internet).reachable().seed(m)
+	time.Sleep(time.Minute)
+	knownbug.Shows(t, "G8", !arrived(), "rtorrent has not heard of a seeder that came a minute ago")
+	stop()
+	rtorrent()
+	testbed.Eventually(t, "its next announce brings the file", arrived)
 }
 
 func attachBothClients(t *testing.T, internet *testbed.Internet) {

@@ -8,6 +8,6 @@
 
 **Fix.** None. The guide now says which clients the minute holds for. Publishing and stopping work with rtorrent, and everything with Deluge 2.0.3.
 
-**Test.** None, since the tests do not install rtorrent.
+**Test.** "rtorrent comes first" in `TestBitTorrentAtHome` is expected to fail.
 
 **Cost.** None.

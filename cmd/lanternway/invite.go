@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,7 @@ and works for as long as one of those members or a bootstrap peer is up.`,
 			fmt.Println(invitation.Link)
 			if len(invitation.Peers) == 0 {
 				fmt.Fprintln(os.Stderr, "lanternway: warning: no member has answered, so the link names only the network's bootstrap peers")
-			} else if status, err := c.Status(cmd.Context()); err == nil && status.Role == lanternway.Joining {
+			} else if status, err := c.Status(cmd.Context()); err == nil && status.Role == lanternway.Joining && !founds(status.Peer, invitation.Link) {
 				fmt.Fprintln(os.Stderr, "lanternway: warning: this node has not joined yet, so the link may not work; ask a member for one")
 			}
 			fmt.Fprintln(os.Stderr, `To join, run "lanternway node LINK" with the line above.`)
@@ -41,4 +42,11 @@ and works for as long as one of those members or a bootstrap peer is up.`,
 		})
 	}
 	return cmd
+}
+
+// founds reports whether the peer that has made a link knows of nobody else, and so has nobody to join.
+func founds(peer lanternway.PeerKey, link string) bool {
+	network, err := lanternway.LoadNetwork(link)
+	another := func(c lanternway.Contact) bool { return c.Key != peer }
+	return err == nil && network.Members <= 1 && !slices.ContainsFunc(slices.Concat(network.Peers, network.Bootstrap), another)
 }

@@ -98,20 +98,50 @@ func (c Caller) Via(node Node, listening []netip.Addr) string {
 	return nameOf(interfaceOf(c.From))
 }
 
-// BoundVia is Via for a program that calls from anywhere, and names the addresses at which it receives.
-func (c Caller) BoundVia(node Node, named []netip.AddrPort) string {
+// Bound returns where a program that calls from anywhere receives what is sent to the addresses that it names.
+// It is empty where the system does not say.
+func (c Caller) Bound(named []netip.AddrPort) (bound []netip.AddrPort) {
 	if !c.Here || len(named) == 0 {
-		return ""
+		return nil
 	}
-	all := receivers()
-	for _, at := range named {
-		if slices.ContainsFunc(all, func(s socket) bool { return s.at == at }) {
-			if in := interfaceOf(at.Addr()); in != 0 && in == interfaceOf(wayOut(node, at.Addr())) {
-				return nameOf(in)
-			}
+	for _, s := range receivers() {
+		if slices.Contains(named, s.at) {
+			bound = append(bound, s.at)
 		}
 	}
-	return ""
+	slices.SortFunc(bound, netip.AddrPort.Compare) // IPv4 comes first.
+	return bound
+}
+
+// Behind is Bound for a public address from which a router or a VPN forwards, maybe to another port.
+func (c Caller) Behind(public netip.AddrPort) (bound []netip.AddrPort) {
+	if c.socket == nil {
+		return nil
+	}
+	all, _ := listeners()
+	for _, samePort := range []bool{true, false} {
+		for _, l := range all {
+			ip := l.at.Addr()
+			fits := !ip.IsLoopback() && ip.Is4() == public.Addr().Is4() && (l.at.Port() == public.Port()) == samePort
+			if fits && l.user == c.socket.user && sameProcess(l, *c.socket) {
+				bound = append(bound, l.at)
+			}
+		}
+		if len(bound) > 0 {
+			break
+		}
+	}
+	return bound
+}
+
+// BoundVia returns the first of some addresses that is on node's way out, and the name of that interface.
+func BoundVia(node Node, bound []netip.AddrPort) (netip.AddrPort, string) {
+	for _, at := range bound {
+		if in := interfaceOf(at.Addr()); in != 0 && in == interfaceOf(wayOut(node, at.Addr())) {
+			return at, nameOf(in)
+		}
+	}
+	return netip.AddrPort{}, ""
 }
 
 // Beside reports whether c is another machine on a link where peers see node at an address of its own machine's.

@@ -54,8 +54,9 @@ type provide struct {
 	keys      []lanternway.Key
 	addresses []multiaddr.Multiaddr
 	lifetime  time.Duration
-	// slack and via are as in a lease.
+	// slack, at and via are as in a lease.
 	slack time.Duration
+	at    netip.AddrPort
 	via   string
 	// linkless says that it listens everywhere, and names no address on the node's way out.
 	linkless bool
@@ -76,7 +77,7 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 		caller := door.CallerOf(r)
 		if err := rt.checkWayOut(caller, &p); err != nil {
 			// These refusals pass, and say nothing against the leases that it has.
-			if errors.Is(err, door.ErrGone) || len(door.WaysOut(rt.node)) == 0 || rt.lastOf(p.id).Via != "" {
+			if errors.Is(err, door.ErrGone) || len(door.WaysOut(rt.node)) == 0 || rt.awaitsItsWay(caller, p.id) {
 				rt.carry(p)
 			}
 			return err
@@ -158,7 +159,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	if err != nil {
 		return err
 	}
-	content := lease.Lease{Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Lifetime: p.lifetime, Slack: p.slack, Via: p.via}
+	content := lease.Lease{Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Lifetime: p.lifetime, Slack: p.slack, At: p.at, Via: p.via}
 	whereabouts := content
 	whereabouts.Lifetime = max(p.lifetime, lanternway.DefaultLifetime)
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
@@ -169,7 +170,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	isNew := func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(last.Addresses, a.Equal) }
 	fewer := len(content.Addresses) < len(last.Addresses) && !slices.ContainsFunc(content.Addresses, isNew)
 	if len(last.Addresses) > 0 && !isBare(last.Addresses) && (isBare(content.Addresses) || p.linkless && fewer) {
-		content.Addresses, content.Via = last.Addresses, last.Via
+		content.Addresses, content.At, content.Via = last.Addresses, last.At, last.Via
 		keys = slices.DeleteFunc(keys, func(key lanternway.Key) bool { return key == self })
 	}
 
@@ -225,6 +226,13 @@ func (rt *Router) lastOf(id peerID) lease.Held {
 	return lease.Held{}
 }
 
+// awaitsItsWay reports whether a program is still bound where it was accepted less than a lease ago.
+// It has then been refused only because that way is down, or the node has left it.
+func (rt *Router) awaitsItsWay(caller door.Caller, id peerID) bool {
+	last := rt.lastOf(id)
+	return last.Via != "" && !last.Overdue(rt.node.Now()) && len(caller.Bound([]netip.AddrPort{last.At})) > 0
+}
+
 // carry extends the leases of a program whose call has failed. Kubo gives up its whole round at the first
 // failure, and comes back only after the records that it had yet to ask for have expired.
 func (rt *Router) carry(p provide) {
@@ -253,11 +261,11 @@ func (rt *Router) makeRoom(keys int) {
 	}
 }
 
-// checkWayOut fails if the node would put its own address in the place of those of a program that listens only on other interfaces.
-// Otherwise it notes in p what it has found out.
+// checkWayOut fails if a program listens only on other interfaces than the node's way out, and the node would publish
+// its own address for it, or beside a VPN's. Otherwise it notes in p what it has found out.
 func (rt *Router) checkWayOut(caller door.Caller, p *provide) error {
 	var ips []netip.Addr
-	var replaced []netip.AddrPort
+	var named, replaced []netip.AddrPort
 	public := rt.node.Status().Addresses
 	for _, a := range p.addresses {
 		ip, rest := lease.SplitIP(a)
@@ -267,22 +275,54 @@ func (rt *Router) checkWayOut(caller door.Caller, p *provide) error {
 		if !slices.Contains(ips, ip) {
 			ips = append(ips, ip)
 		}
+		at := netip.AddrPortFrom(ip, portIn(rest))
+		named = append(named, at)
 		if !rt.rules.Allows(netip.AddrPortFrom(ip, 1)) || slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == ip }) {
-			replaced = append(replaced, netip.AddrPortFrom(ip, portIn(rest)))
+			replaced = append(replaced, at)
 		}
 	}
-	if len(replaced) == 0 || listensEverywhere(caller, p.addresses) {
+	if len(named) == 0 || listensEverywhere(caller, p.addresses) {
 		p.linkless = len(replaced) > 0 && caller.CheckWayOut(rt.node, ips) != nil
 		return caller.CheckWayOut(rt.node, nil)
+	}
+	bound := caller.Bound(named)
+	if len(bound) > 0 {
+		// The others lead to those through a router, a VPN or a relay, and say nothing of its way out.
+		ips = slices.DeleteFunc(ips, func(ip netip.Addr) bool {
+			return !door.IsThisMachine(ip.String()) && !slices.ContainsFunc(bound, func(at netip.AddrPort) bool { return at.Addr() == ip })
+		})
+	}
+	if len(replaced) == 0 {
+		ips = nil
 	}
 	err := caller.CheckWayOut(rt.node, ips)
 	// One that is bound to a VPN in IPv4 may still listen everywhere in IPv6.
 	if err == nil && slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr().Is4() }) {
 		err = caller.CheckWayOut(rt.node, slices.DeleteFunc(ips, netip.Addr.Is6))
 	}
-	slices.SortFunc(replaced, netip.AddrPort.Compare) // IPv4 comes first.
-	p.via = caller.BoundVia(rt.node, replaced)
+	if len(bound) == 0 && err == nil {
+		bound, err = rt.checkBehind(caller, named)
+	}
+	p.at, p.via = door.BoundVia(rt.node, bound)
 	return err
+}
+
+// checkBehind is for a program that names a public address, which says nothing of where it listens.
+// It returns where that is, unless it is everywhere.
+func (rt *Router) checkBehind(caller door.Caller, named []netip.AddrPort) (bound []netip.AddrPort, err error) {
+	slices.SortFunc(named, netip.AddrPort.Compare) // IPv4 comes first.
+	first := slices.IndexFunc(named, rt.rules.Allows)
+	if first < 0 {
+		return nil, nil
+	}
+	var ips []netip.Addr
+	for _, at := range caller.Behind(named[first]) {
+		if at.Addr().IsUnspecified() {
+			return nil, nil
+		}
+		bound, ips = append(bound, at), append(ips, at.Addr())
+	}
+	return bound, caller.CheckWayOut(rt.node, ips)
 }
 
 // portIn returns the port that begins what follows an IP address, or zero.

@@ -133,7 +133,7 @@ func (h Held) published() []multiaddr.Multiaddr {
 }
 
 func (l Lease) same(other Lease) bool {
-	return l.Partial == other.Partial && l.Via == other.Via && sameAddresses(l.Addresses, other.Addresses)
+	return l.Partial == other.Partial && l.Via == other.Via && (l.Door != Router || l.At == other.At) && sameAddresses(l.Addresses, other.Addresses)
 }
 
 func (e *entry) idle() bool { return e.next == nil && e.busy == nil }

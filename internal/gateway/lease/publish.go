@@ -381,8 +381,17 @@ func (t *Table) redate(e *entry, now time.Time) {
 // strayed matches the leases of clients that are bound to an interface by which the node no longer goes out.
 func (t *Table) strayed() func(Held) bool {
 	waysOut := sync.OnceValue(func() []string { return door.WaysOut(t.node) })
+	onTheWay := map[netip.AddrPort]bool{}
 	return func(h Held) bool {
-		return h.Via != "" && (h.astray || len(waysOut()) > 0) && !slices.Contains(waysOut(), h.Via)
+		if h.Via == "" || !h.astray && len(waysOut()) == 0 || slices.Contains(waysOut(), h.Via) {
+			return false
+		}
+		// An address may come back on an interface of another name.
+		if _, known := onTheWay[h.At]; !known {
+			_, via := door.BoundVia(t.node, []netip.AddrPort{h.At})
+			onTheWay[h.At] = h.Door == Router && via != ""
+		}
+		return !onTheWay[h.At]
 	}
 }
 

@@ -1,0 +1,13 @@
+# The home address was published for a Kubo that named its VPN's public address
+
+**Found by** two testers, of the clients and of the fixes to the gateways, with a real Kubo.
+
+**How it showed.** Kubo listened only in a VPN, and announced the port that the VPN forwards. A node outside the VPN did not refuse it, and published the home address beside the VPN's. A node inside followed to the home address when the VPN dropped.
+
+**Cause.** The check went by the addresses that Kubo names. One that is on no interface let the whole call pass, and had no socket that would say which interface to watch.
+
+**Fix.** The check goes by Kubo's sockets. If some are at addresses that it names, the other names are passed over. If none is, the node looks at where the calling process listens.
+
+**Test.** "Kubo in a VPN names its exit" and "Kubo announces its VPN's exit" in `TestClients` failed before.
+
+**Cost.** Only on Linux. A Kubo that listens only on another interface than the node's way out is now refused even if it names nothing but a forwarder's public address. Where the key is also provided by hand and the node is restarted outside the VPN, one version with the home address can still reach the holders, and is replaced within a second.
