@@ -191,6 +191,9 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 	}
 	t.entries[key], l.Addresses = e, t.share(l.Addresses)
 	e.resumed = e.resumed && e.Hand != nil
+	if p, _ := t.offered(key); e.Sent == nil && e.Maybe == nil && p.Withdrawn && !p.Saved && !p.Learned {
+		e.Maybe = []uint64{withdrawal} // The node may sign it only after this, and it is the earlier word all the same.
+	}
 	held := Held{Lease: l, Key: key, Since: now, Until: now.Add(l.Lifetime), fresh: true}
 	if at := slices.IndexFunc(e.Leases, held.sameClient); at >= 0 {
 		old := e.Leases[at]

@@ -500,3 +500,23 @@ func TestWhatAnEarlierReleaseAnnouncedBetweenTwoUpgradesCanBeStopped(t *testing.
 		}
 	})
 }
+
+func TestAWithdrawalThatIsSignedLateDoesNotEndALaterLeaseAtARestart(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		last := key(maxWorkers)
+		table.WithdrawAll(t.Context(), []lanternway.Key{last})
+		for i := range maxWorkers + 1 {
+			table.Hold(key(i), onPort("1")) // The last waits for a worker.
+		}
+		table.Sync(t.Context())
+		node.with(func() {
+			p := node.offers[last]
+			p.Saved, p.Record.Seq = true, record.SeqAt(time.Now())+1
+			node.offers[last] = p
+		})
+		crash(t, node, table)
+		if time.Sleep(time.Minute); node.says(last) != "[/ip4/0.0.0.0/tcp/1] true" {
+			t.Errorf("the node says %s", node.says(last))
+		}
+	})
+}

@@ -47,3 +47,22 @@ func TestATorrentThatIsResumedDuringItsStopIsPublishedAgain(t *testing.T) {
 		knownbug.Shows(t, "G8", len(tracker.leases.Through(lease.Tracker)) == 0, "a client that seeds is not published until it announces again")
 	})
 }
+
+func TestTheLaterOfAStopAndAnAnnounceStandsWhicheverIsHandledFirst(t *testing.T) {
+	for last, want := range map[string]int{"stopped": 0, "started": 1} {
+		story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+			request := func(event string) *http.Request {
+				return door.Arrive(httptest.NewRequest(http.MethodGet, Path+"?"+hash+"&port=6881&event="+event, nil))
+			}
+			earlier := request(map[string]string{"stopped": "started", "started": "stopped"}[last])
+			tracker.ServeHTTP(httptest.NewRecorder(), request(last))
+			reply := httptest.NewRecorder()
+			if tracker.ServeHTTP(reply, earlier); reply.Header().Get("Connection") != "close" {
+				t.Error("the connection is kept")
+			}
+			if got := len(tracker.leases.Through(lease.Tracker)); got != want {
+				t.Errorf("the client has %s, and there are %d leases", last, got)
+			}
+		})
+	}
+}

@@ -1,0 +1,38 @@
+package tracker
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/recent"
+)
+
+// Requests that have waited together are handled in any order, so a stop and an announce go by their places, as from [door.PlaceOf].
+
+// stops has the places of the latest stops.
+type stops struct {
+	mu     sync.Mutex
+	places recent.Map[[2]string, uint64]
+}
+
+// note takes a request, and returns the place of the last stop for its torrent and client.
+func (s *stops) note(a announce) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	whose := [2]string{a.hash, a.client}
+	last, _ := s.places.Get(whose)
+	if a.event == "stopped" && a.place > last {
+		last = a.place
+		s.places.Put(whose, last)
+	}
+	return last
+}
+
+// stop ends what a's client has announced before the given place.
+func (t *Tracker) stop(a announce, place uint64) {
+	t.leases.ReleaseBefore(a.key(), lease.Tracker, a.client, place)
+	if !slices.ContainsFunc(t.leases.On(a.key(), lease.Tracker), isClient(a.client)) {
+		t.starved.end(a.hash, a.client)
+	}
+}
