@@ -269,3 +269,56 @@ It has been reverted, so a kept seed may not fail at all. If a later change brin
 
 The README drops only known issues whose expected failures became ordinary tests, and rewords P12 and K3 after their fixes.
 One promise had become weaker, that a stopped node is offline within 65 s. [That fix](x-offline-across-a-partition.md) has since been taken back, and its new test became an expected failure. That, and the changes after b357186, have had no second reader.
+
+## Since b357186
+
+A reviewer who wrote none of them read every change to an existing test, helper, checker or promise from b357186 to 5cd99f6.
+No kept seed, attacker or mutant was changed, and nothing in `scenarios/` or `audit/`.
+
+### Changes to existing tests
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 6d7e36f | "Kubo in a VPN" | No longer demands a 403 in what Kubo prints | **Less strict.** That was its only proof that Kubo had called at all: see below. It did fail in one run with 7456a6e undone |
+| 28ae365 | `TestHalfOfANetworkDoesNotCallTheOtherHalfOffline` | Passed, and is now an expected failure (N1), since its fix was taken back | **Less strict, and disclosed** in the journal, README and bugs.md. Same cases, though any one of the three now satisfies it. The 65 s came back, with a test |
+| ed96d02 | `TestARoundIsMadeUpForWheneverTheNodeWasOff` | The case of 25 hours passed, and is now an expected failure (G6) | **Less strict, and disclosed** in the journal, README and bugs.md. The case of 2 hours is as before. That commit added no test of the restore for which this was given up |
+| aa77c93, 331c77b | `newHomecoming`, `TestTheFirstMembersWhoServeAgain…` | The holder is restarted with its cap before the night, and stays on in that test. The old case is back under another name | As strict. All hand-over tests also pass at 789c1c0 with the old helper |
+| f602bb7 | `TestAFounderThatHasMovedWithoutItsStore…` | Became ordinary, with a network file that names the founder. The old case is still an expected failure, as `TestAFounderThatOnlyLinksName…` | As strict, and disclosed. But the set-up no longer checks that its publish was saved. With 12 members it can, and both tests pass so |
+| 7456a6e | "undo at another port" | `Port=0` in place of a port that is taken | Another trigger, the same checks. Neither form was run |
+| c6e6f32 | `TestSeedsThatOnceFailed`, `lab/check` | The excuse `helpless` is gone | Stricter |
+| f5bbf0d, 04bcd1c | `…TheOnlyBridgeIsFarAway`, `TestARestoreDoesNotRenewAnOfferForOnceThatIsStillLive` | Expected failures became ordinary | Stricter, with the same history |
+| 274c44d | `TestARecordSaysWhetherItIsForOnce…`, `TestQuickOffersForOnce…` | Two marks, and a new name | As strict |
+| 74d87b6 | The tracker's `fakeNode` | Prints the offer's three old fields | As strict |
+| 331c77b, 9c3ad8f | P1's third address, the backlog's turns | One more case each | Stricter |
+
+### Tests that depend on the machine's speed
+
+`ipfs add --fast-provide-wait` returns before the node lists anything. Three stories in `interop/ipfs_linux_test.go` read the library once, at once.
+
+- **"Kubo before the link" (ed96d02) failed 7 times of 7 at 789c1c0,** run alone or with the five other VPN and link stories. The library has 0 keys, and 12 half a second later. With a wait it passes. It needs `testbed.Eventually`.
+- **"Kubo's VPN drops" and "Kubo in a VPN" can pass without testing anything.** With 74d87b6 undone, the TCP case of the first passed, and failed once it waited 4 s. With that wait all three pass at 789c1c0, so the fixes hold. They should wait for proof that the call was refused.
+
+The other new tests run on virtual time or wait for an event. Those with real sockets passed on one core, 30 times (api, door) and 3 times (node).
+
+### With the fix undone
+
+The other files of each of the 20 fixes in ed96d02..5cd99f6 were put back to its parent's. Where tests then did not compile, only the new declarations were kept. **Each fix has a test that fails so.** The two halves of 789c1c0 are told apart by its two tests.
+
+- `TestARestoreRenewsAnOfferThatWasMadeBrieferAndHasExpired` **passes without 04bcd1c,** and its check passes at ed96d02 and 7d1b845 too. x-restore-ends-unchanged-offers.md says that it failed before. The other test on that page does fail.
+- R6's new expected failure in `lookup` shows with or without the code that asks bridges, as it should.
+
+### Documents
+
+promises.md is unchanged.
+
+- **rtorrent:** the guide's "found within a minute" now excepts it, with no fix and no expected failure. ed96d02 also changed bugs.md's rule to allow an open bug without a test ("unless its page says that it has none yet"), against step 6. The README lists it.
+- **ipfs.md:** after a restart only records "that are still live" last 48 hours. That is G6, above. "While the daemon is off" became "while the machine has no link", and that journal page's symptom was rewritten without a reason. Nothing now says what an add without a daemon gets.
+- **The threat model** allows liars 22 or 34 minutes of doubt and then a seventeenth of the time, where it was 10 in all. That is the recorded cost of 87f4098, and a test bounds it. The README says 20 minutes.
+- **online.md** promises `offline` within 65 s without exception, though 0e5ec48 shows one. The README puts that at over two thirds of the nearby members, and the tester saw it with 18 of 30 stopped.
+- The README's other new entries describe what is left of partial fixes, or new finds. Three have no expected failure: K1's doubt used up by three holders, K3's minute or two of doubt, and P1's offers for once by an earlier release (I saw none among the added ones).
+
+### What was done about it
+
+- The three Kubo stories now wait: for the refusal in Kubo's log while the library stays empty, or for the file to be listed.
+- rtorrent has an expected failure with the real program, and bugs.md's rule is as it was.
+- The page on restored offers no longer says that the test which passes either way failed before.

@@ -8,6 +8,6 @@
 
 **Fix.** That guess is undone. Only a version that says that it is for once ends a renewed offer with the same addresses.
 
-**Tests.** `TestARestoreAfterAFastClockWasCorrectedTellsRenewedOffersFromThoseForOnce` and `TestARestoreRenewsAnOfferThatWasMadeBrieferAndHasExpired` in `internal/dht` failed before. The tester's script passes.
+**Tests.** `TestARestoreAfterAFastClockWasCorrectedTellsRenewedOffersFromThoseForOnce` in `internal/dht` failed before. `TestARestoreRenewsAnOfferThatWasMadeBrieferAndHasExpired` passes either way, and guards the other side. The tester's script passes.
 
 **Cost.** None beyond that of the mark.
