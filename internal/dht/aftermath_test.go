@@ -216,3 +216,20 @@ func TestWhatOnlyASlowMemberHoldsIsCopiedByMembersOnEmptyDisks(t *testing.T) {
 		}
 	}
 }
+
+// A comparison of lists gives up on a member after under a second, and any request may be lost.
+func TestASlowSurvivorThatHasMissedAFewRequestsIsStillWaitedFor(t *testing.T) {
+	t.Parallel()
+	for _, missed := range []int{1, 4} {
+		d := newDesert(t)
+		kill(d.doomed)
+		d.reader.findOften(time.Minute)
+		d.survivor.delay = 1400 * time.Millisecond
+		for range missed {
+			d.reader.table.Missed(d.survivor.contact)
+		}
+		if r := d.reader.find(content(0)); !slices.Contains(r.Records, d.saved) {
+			t.Errorf("after %d misses the lookup gave %d records and error %v", missed, len(r.Records), r.Err)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A slow survivor that had missed one request was not waited for
+
+**Found by** `TestASlowSurvivorAmongLiarsIsWaitedFor`, when other changes rolled its dice again.
+
+**How it showed.** The last honest member has a round trip of 2.8 s, and liars say that they hold nothing. A lookup gave "not found" after 2.1 s.
+It did in 2 of 60 simulated networks, and in 1 of 60 before those changes.
+
+**Cause.** A reader without a quorum [waited 3 s](x-slow-holder-never-heard.md) only for a member that had missed nothing. A comparison of lists gives up on its partner after under a second, and that counts as a miss.
+So does a lost datagram. After one miss the lookup made up the five that it needs with tries of its own, none of which could have been answered yet.
+
+**Fix.** `lookup.allTried` waits the 3 s unless the member's earlier misses are enough by themselves.
+
+**Test.** `TestASlowSurvivorThatHasMissedAFewRequestsIsStillWaitedFor` in `internal/dht` failed before. The first test's history now passes in 200 of 200 networks. In 21 of those the survivor had such a miss.
+
+**Cost.** A lookup without a quorum takes 3 s, and not about 2, while a silent member has one to four misses. One such lookup gives it five.
