@@ -58,7 +58,8 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	return network, nil
 }
 
-// answering looks up a random key, and returns some of the other members that answered.
+// answering looks up a random key, and returns some of the other members that answered. If none has, they
+// may be off for a moment, and it returns those that n was given.
 func (n *Node) answering(ctx context.Context) []Contact {
 	lookup := n.driver.Lookup(ctx, dht.Query{Key: record.ProvidersOf([]byte(rand.Text())), Explain: true}, nil)
 	var members []invitee
@@ -68,6 +69,9 @@ func (n *Node) answering(ctx context.Context) []Contact {
 			n.driver.Inspect(func(p *dht.Peer, _ time.Time) { m.also = p.AlsoAt(step.Contact) })
 			members = append(members, m)
 		}
+	}
+	if len(members) == 0 {
+		return slices.DeleteFunc(slices.Clone(n.network.Peers), func(c Contact) bool { return c.Key == n.key })
 	}
 	return withNames(choosePeers(members), n.network.Peers)
 }

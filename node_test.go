@@ -186,6 +186,20 @@ func TestANewLinkDoesNotTakeAwayTheNameByWhichAMemberJoined(t *testing.T) {
 	}
 }
 
+func TestALinkThatIsMadeWhileNobodyAnswersHasThePeersThatItsMakerWasGiven(t *testing.T) {
+	t.Parallel()
+	founder := start(t, Config{Network: NewDevnet()})
+	first, err := founder.Invite(t.Context(), "")
+	check(t, err)
+	member := start(t, Config{Network: first})
+	eventually(t, "both serve", func() bool { return member.Status().Role == Serving && member.Status().Contacts == 1 })
+	check(t, founder.Close())
+	second, err := member.Invite(t.Context(), "")
+	if check(t, err); !slices.Contains(second.Peers, first.Peers[0]) {
+		t.Errorf("the link has %v, and lacks %v", second.Peers, first.Peers[0])
+	}
+}
+
 func TestAContactNamesAnAddressThatStrangersReach(t *testing.T) {
 	at := netip.MustParseAddrPort
 	v4, v6, lan, every := at("192.0.2.7:7500"), at("[2001:db8::7]:7500"), at("192.168.1.5:7500"), at("[::]:7500")

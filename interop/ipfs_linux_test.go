@@ -184,10 +184,12 @@ func follows(t *testing.T, internet *testbed.Internet, cid, what string, address
 }
 
 func kubosVPNReturnsUnderAnotherName(t *testing.T, internet *testbed.Internet) {
-	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/10.8.0.2/tcp/4001")
+	h := homeWithAVPN(t, internet)
+	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`)
 	h.Run("ip", "route", "add", "default", "dev", "tun0")
-	cid := h.Run(ipfs, "add", "--quieter", "file")
+	cid := h.Run(tool(t, "ipfs"), "add", "--quieter", "file")
 	follows(t, internet, cid, "the file is found", true)
+	stop() // Its first round is a minute away, and would bring the address back by itself.
 	h.Run("ip", "link", "delete", "tun0")
 	h.Run("ip", "route", "replace", "default", "dev", "eth0")
 	follows(t, internet, cid, "the record loses its address", false)

@@ -10,4 +10,4 @@
 
 **Test.** `TestTheLaterOfAStopAndAnAnnounceStandsWhicheverIsHandledFirst` in `tracker` failed before.
 
-**Cost.** One connection for each announce and scrape.
+**Cost.** One connection for each announce and scrape. An announce on a connection that was first used for the API still has no sure place. No BitTorrent client does that.

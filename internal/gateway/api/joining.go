@@ -13,7 +13,7 @@ import (
 type Invitation struct {
 	// Link has the whole network file, and the Peers.
 	Link string `json:"link"`
-	// Peers are those that have just answered, as KEY@host:port.
+	// Peers are those that have just answered or, if none has, those that the node was given, as KEY@host:port.
 	Peers []string `json:"peers"`
 }
 
