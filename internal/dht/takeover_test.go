@@ -45,8 +45,8 @@ func TestAFounderThatHasLostItsStoreAsksBackThoseWhoCallOnIt(t *testing.T) {
 	}
 }
 
-// movedFounder returns a world in which a key is saved, and the founder has moved with its identity alone to where no member finds it.
-// With named, the network file names the founder. Otherwise only links do.
+// movedFounder returns a world in which a key is saved, or with all of too few members for that. The founder has then moved with its
+// identity alone to where no member finds it. With named, the network file names the founder. Otherwise only links do.
 func movedFounder(t *testing.T, members int, named bool) (w *world, founder, newcomer *node) {
 	w = newWorld(t, members)
 	founder, newcomer = w.nodes[0], w.add()
@@ -54,7 +54,11 @@ func movedFounder(t *testing.T, members int, named bool) (w *world, founder, new
 		founder.adjust = func(cfg *Config) { cfg.Founders = []identity.Key{founder.contact.Key} }
 		newcomer.adjust = founder.adjust
 	}
-	w.nodes[1].await(w.nodes[1].Publish(w.now, provide(0)))
+	if members >= record.Quorum {
+		w.nodes[1].save(provide(0))
+	} else if r := w.nodes[1].await(w.nodes[1].Publish(w.now, provide(0))); len(w.holders(content(0))) < members {
+		t.Fatalf("not all members hold the record: %v", r.Err)
+	}
 	founder.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
 	founder.restartOn(map[Entry]string{})
 	return w, founder, newcomer.start()
