@@ -21,3 +21,4 @@ Not counting the time in which a holder is silent lost on paper. Liars would fal
 
 **What is left.** After three holders in a row have left in the middle of a hand-over, or several liars have posed as such, the next is not waited for until the member has rested: for up to 160 minutes, or until it catches up again.
 Without such a bound liars could keep it unsure for ever, as [K1](k1-stranded-copies.md) explains.
+`TestAHolderIsWaitedForThoughThreeHaveLeftInTheMiddleOfAHandOver` and `TestAHolderIsWaitedForThoughSeveralLiarsHavePosedAsHolders` in `replication` show it, and are expected to fail. With two holders, or one liar, it does not show.
