@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -518,5 +519,22 @@ func TestAWithdrawalThatIsSignedLateDoesNotEndALaterLeaseAtARestart(t *testing.T
 		if time.Sleep(time.Minute); node.says(last) != "[/ip4/0.0.0.0/tcp/1] true" {
 			t.Errorf("the node says %s", node.says(last))
 		}
+	})
+}
+
+// The holders' version is the same whether the offer was for ten seconds or for an hour, since it must last as long as the lease.
+func TestAnOfferForOnceBesideALeaseEndsInTimeAfterARestore(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Hold(key(0), onPort("1"))
+		time.Sleep(time.Minute)
+		backup, _ := os.ReadFile(table.file.path)
+		table.Provide(t.Context(), key(0), lanternway.Offer{Addresses: addresses(server), Lifetime: 10 * time.Second, Once: true})
+		table.Close()
+		node.learn(server, "/ip4/0.0.0.0/tcp/1")
+		os.WriteFile(table.file.path, backup, 0o600)
+		table, _ = Open(node, table.file.path)
+		defer table.Close()
+		time.Sleep(2 * time.Minute)
+		knownbug.Shows(t, "G4", strings.Contains(node.says(key(0)), server), "an offer of ten seconds is still published after two minutes")
 	})
 }

@@ -66,3 +66,14 @@ func TestTheLaterOfAStopAndAnAnnounceStandsWhicheverIsHandledFirst(t *testing.T)
 		})
 	}
 }
+
+// overdue is a context whose timer has yet to fire.
+type overdue struct{ context.Context }
+
+func (overdue) Deadline() (time.Time, bool) { return time.Unix(1, 0), true }
+
+func TestADialThatTimesOutIsNoRefusal(t *testing.T) {
+	if refuses(overdue{t.Context()}, netip.MustParseAddrPort("127.0.0.1:1")) {
+		t.Error("the client is taken for gone")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -234,5 +235,5 @@ func refuses(ctx context.Context, at netip.AddrPort) bool {
 	if err == nil {
 		conn.Close()
 	}
-	return err != nil && ctx.Err() == nil
+	return err != nil && ctx.Err() == nil && !os.IsTimeout(err) // The dial may see the deadline before ctx does.
 }
