@@ -538,3 +538,26 @@ func TestAnOfferForOnceBesideALeaseEndsInTimeAfterARestore(t *testing.T) {
 		knownbug.Shows(t, "G4", strings.Contains(node.says(key(0)), server), "an offer of ten seconds is still published after two minutes")
 	})
 }
+
+// The node fills its address into a renewed offer by itself, as soon as the holders have confirmed that.
+func TestANodeThatRestartsOutsideItsVPNRenewsNoBoundLease(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		bound := onPort("1")
+		bound.Door, bound.Via = Router, "lo"
+		table.Provide(t.Context(), key(0), atServer())
+		table.Hold(key(0), bound)
+		time.Sleep(time.Minute)
+		table.Close()
+		text, _ := os.ReadFile(table.file.path)
+		os.WriteFile(table.file.path, bytes.ReplaceAll(text, []byte(`"lo"`), []byte(`"tun0"`)), 0o600)
+		node.with(func() {
+			p := node.offers[key(0)]
+			p.Unconfirmed = true
+			node.offers[key(0)] = p
+		})
+		table, _ = Open(node, table.file.path)
+		defer table.Close()
+		time.Sleep(time.Second)
+		knownbug.Shows(t, "G5", node.says(key(0)) == "["+server+" /ip4/0.0.0.0/tcp/1] false", "the offer that the node is about to renew has the bound client's port")
+	})
+}
