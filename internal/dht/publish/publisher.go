@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -222,6 +223,19 @@ func (p *Publisher) Owns(key record.Key) (Owned, bool) {
 func (p *Publisher) Latest(key record.Key) record.Record {
 	o, _ := p.Owns(key)
 	return o.Record
+}
+
+// Promised takes a version that the peer has signed. It returns the highest number up to that which
+// other members may have signed for, or 0 if there is none that readers could still miss.
+func (p *Publisher) Promised(r record.Record) uint64 {
+	o, ok := p.shelf.get(r.Key().Point(p.env.Network, 0), r.Key())
+	if !ok || o.record.IsZero() || o.record.Seq() < r.Seq() || o.record == r && o.reach > nowhere {
+		return r.Seq() // What the peer has forgotten signing may have been saved too.
+	}
+	if seq := min(max(o.savedSeq, o.heldSeq), r.Seq()); seq >= record.SeqAt(p.env.Now().Add(-p.env.Rules.MaxLifetime-network.Skew)) {
+		return seq
+	}
+	return 0
 }
 
 // durable is Latest for a version that may be given out, because it is on disk.

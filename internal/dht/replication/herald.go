@@ -35,7 +35,7 @@ type heralding struct {
 	unaware, unreached []keyspace.Point
 	// samples counts those on the way.
 	samples int
-	// pulled counts the copies that were pulled lately by members to whom their owners should have sent them.
+	// pulled counts the stranded copies that were pulled lately by members to whom their owners should have sent them.
 	pulled int
 	// surveying says that a home is being asked about one of those, and no other is until surveyAfter.
 	surveying   bool
@@ -150,14 +150,15 @@ func (c *courier) served(by keyspace.Point, copies []wire.Store) {
 	theirs := keyspace.Ball{Centre: by, Radius: c.members.Radius(keyspace.K)}
 	for _, pulled := range copies {
 		point := pulled.Record.Key().Point(c.env.Network, pulled.Home)
-		if !theirs.Has(point) {
+		held, _ := c.server.Get(point, pulled.Record.Version().Owner)
+		if !theirs.Has(point) || !c.stranded(&held) {
 			continue
 		}
 		if c.pulled++; c.pulled < much || c.surveying || c.env.Now().Before(c.surveyAfter) {
 			continue
 		}
-		s := &survey{}
-		s.about, _ = c.server.Get(point, pulled.Record.Version().Owner)
+		s := &survey{about: held}
+		s.version, _ = c.promised(&held)
 		for _, e := range c.table.Home(point) {
 			if member, ok := c.members.Contact(e); ok && e.Position != by && member.Key != c.env.Self.Key && !c.table.Silent(e.Position) {
 				s.unasked = append(s.unasked, member)
@@ -172,6 +173,7 @@ func (c *courier) served(by keyspace.Point, copies []wire.Store) {
 // A survey finds out whether a copy's home lacks it, or only the member who has pulled it. That one may be a liar.
 type survey struct {
 	about            storage.Copy
+	version          record.Version
 	unasked, lacking []wire.Contact
 	asked, having    int
 }
@@ -193,7 +195,7 @@ func (c *courier) survey(s *survey) {
 		return
 	}
 	out := min(max(s.asked, 1), len(s.unasked))
-	turn, get := s.unasked[:out], &wire.Get{Point: s.about.Point, Have: []record.Version{s.about.Record.Version()}}
+	turn, get := s.unasked[:out], &wire.Get{Point: s.about.Point, Have: []record.Version{s.version}}
 	s.unasked, s.asked = s.unasked[out:], s.asked+out
 	for _, member := range turn {
 		c.ep.Call(&rpc.Job{Purpose: wire.ForTable}, member, get, c.wait(member), func(reply *wire.Packet) {

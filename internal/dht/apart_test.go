@@ -1,0 +1,99 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func TestAMemberThatProvidedWhileItsLineWasDownLeavesNobodyInDoubt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 24)
+	owner, others := w.nodes[23], w.nodes[:23]
+	owner.stop()
+	owner.adjust = func(cfg *Config) { cfg.UploadCap = 100_000 }
+	owner.start().awaitServing()
+	w.run(2 * time.Minute)
+	w.cut(func(a, _ *node) bool { return a == owner })
+	w.run(15 * time.Second)
+	for i := range 400 {
+		owner.Publish(owner.clock(), provide(i))
+		owner.drain()
+		w.run(100 * time.Millisecond)
+	}
+	w.run(30 * time.Second)
+	had := others[0].server.Changes()
+	w.tap = nil
+	for began := w.now; others[0].server.Changes() == had; w.run(100 * time.Millisecond) {
+		if w.now.Sub(began) > time.Minute {
+			t.Fatal("no record has come")
+		}
+	}
+	w.run(8 * time.Second)
+	owner.kill()
+	for i, n := range others {
+		if r := n.find(content(1000 + i)); !errors.Is(r.Err, ErrNotFound) {
+			t.Fatalf("a key without records gave %v", r.Err)
+		}
+	}
+}
+
+// newSplit returns a community of 26 in which nine have been cut off for a time, and have then saved a library. Eight of them have died since. The holder has the least cap.
+func newSplit(t *testing.T, apart time.Duration, keys, padding int) *homecoming {
+	w := newWorld(t, 26)
+	side := w.nodes[17:]
+	m, owner := &homecoming{world: w, holder: side[0], returners: w.nodes[:17]}, side[1]
+	m.holder.stop()
+	m.holder.adjust = func(cfg *Config) { cfg.UploadCap = rpc.MinCap }
+	m.holder.start().awaitServing()
+	w.run(2 * time.Minute)
+	give := func(i int, holders ...*node) record.Record {
+		in := Intent{Key: content(i), Lifetime: 24 * time.Hour, Addresses: [][]byte{owner.multiaddr()}}
+		for j := range padding {
+			in.Addresses = append(in.Addresses, append([]byte{0x35, 60}, slices.Repeat([]byte{'a' + byte(j)}, 60)...))
+		}
+		r, err := in.Draft(w.now, owner.contact.Key, owner.nat.Addresses(), record.Record{}).Sign(w.rules.ID(), identity.NewKeyring(owner.secret))
+		for _, n := range holders {
+			if err == nil {
+				_, err = n.server.Hold(&wire.Store{Record: r}, w.pointOf(r.Key()), wire.Contact{})
+			}
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	for i := range updates {
+		give(i, w.nodes...)
+	}
+	w.cut(func(a, b *node) bool { return slices.Contains(side, a) && !slices.Contains(side, b) })
+	w.run(apart)
+	for i := range keys {
+		m.library = append(m.library, give(i, m.holder))
+	}
+	kill(side[1:])
+	return m
+}
+
+// Nobody is silent then, since each side has struck the other off its lists.
+func TestAHolderIsWaitedForAfterAPartitionThatOutlastedTheLists(t *testing.T) {
+	t.Parallel()
+	m := newSplit(t, time.Hour, 3000, 4)
+	m.tap = nil
+	for began := m.now; !slices.ContainsFunc(m.library[updates:], m.returners[0].has); m.run(time.Second) {
+		if m.now.Sub(began) > 20*time.Minute {
+			t.Fatal("the sides have not met")
+		}
+	}
+	if s := m.watch(); s.old+s.unheard+s.denied > 0 || s.right == 0 {
+		t.Errorf("a minute after they met, lookups ended so: %+v", s)
+	}
+}

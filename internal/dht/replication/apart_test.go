@@ -1,0 +1,68 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// feed has an outsider store so many new records on the holder alone, in each of some ticks. It reports whether the holder has warned the members.
+func (w *wave) feed(ticks, records int) (warned bool) {
+	outsider, began := w.Add(3), w.Now()
+	for i := range ticks * records {
+		outsider.Endpoint.Call(new(rpc.Job), w.old.Contact, &wire.Store{Record: outsider.Sign(keyOf(i), 0)}, time.Second, func(*wire.Packet) {})
+		w.Advance(repairGap / time.Duration(records))
+	}
+	return w.old.courier.heralded.After(began)
+}
+
+func TestAnOutsiderCannotMakeAHolderWarnTheMembers(t *testing.T) {
+	w := newCommunity(24)
+	if w.feed(12, 100) {
+		t.Error("the holder has warned them")
+	}
+	if held := w.newcomers[0].server.Changes(); held < 200 {
+		t.Errorf("only %d records have been pulled", held)
+	}
+}
+
+func TestAnAbsenceIsNoReasonToWarnOfWhatHasComeSince(t *testing.T) {
+	w := newCommunity(24)
+	w.saveApart(200)
+	w.part()
+	w.Advance(5 * time.Minute)
+	if w.feed(12, 100) {
+		t.Error("the holder has warned the members")
+	}
+}
+
+func TestAHolderWarnsOfItsOwnRecordsOnlyIfTheHomeLacksASavedVersion(t *testing.T) {
+	const never, before, apart = "never", "before the partition", "in the partition"
+	for _, saved := range []string{never, before, apart} {
+		w := newCommunity(24)
+		promised := map[record.Key]uint64{}
+		w.old.Promised = func(r record.Record) uint64 { return promised[r.Key()] }
+		w.part(w.old)
+		w.Advance(2 * time.Minute)
+		for i := range 600 {
+			earlier := w.old.Sign(keyOf(i), time.Minute)
+			if saved != never {
+				promised[earlier.Key()] = earlier.Seq()
+			}
+			for _, h := range w.newcomers {
+				if saved == before {
+					h.give(earlier)
+				}
+			}
+			w.old.give(w.old.Sign(keyOf(i), 0))
+		}
+		began := w.Now()
+		w.part()
+		if w.Advance(time.Minute); w.old.courier.heralded.After(began) != (saved == apart) {
+			t.Errorf("with the version before saved %s, warned is %v", saved, saved != apart)
+		}
+	}
+}
