@@ -4,9 +4,12 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // deadHome returns a scene in which only members from far beyond the home answer.
@@ -72,4 +75,36 @@ func TestARunOfLuckyPollsIsNoSignOfOverload(t *testing.T) {
 	if r := s.look(); !r.settled {
 		t.Errorf("it was not settled after %v", r.took)
 	}
+}
+
+// slowSurvivor returns a scene in which a quarter of the members are left. The first of the home takes 2.5 s to answer, and
+// the other five who are left of it may be liars. The reader lists none of them, so it knows of no earlier misses.
+func slowSurvivor() *scene {
+	s := newScene()
+	serve(slices.Concat(s.members[6:], s.beyond[6:], s.listers[5:], s.spares[15:]), rpctest.Silent)
+	gauge := &s.us.Endpoint.Gauge
+	for i := range 2 * rpc.Samples {
+		if sample := gauge.Begin(); i%4 == 0 {
+			gauge.End(sample, rpctest.RoundTrip)
+		}
+	}
+	gauge.Assume()
+	s.members[0].Serve = func(q *rpc.Inquiry) {
+		reply := q.Reply
+		s.members[0].Env.After(2500*time.Millisecond, func() { reply(&wire.Answer{Replica: true}) })
+	}
+	return s
+}
+
+func TestASlowSurvivorInAnotherZoneIsHeardBeforeAKeyIsSaidToHaveNothing(t *testing.T) {
+	s := slowSurvivor()
+	if r := s.look(); !r.settled || r.heard(s.members[:1]) == 0 || r.took > rpc.ReplyWait+time.Second {
+		t.Errorf("after %v settled is %v, and the survivor was heard %d times", r.took, r.settled, r.heard(s.members[:1]))
+	}
+}
+
+func TestASlowSurvivorInAnotherZoneIsHeardThoughOthersHaveShownAVersion(t *testing.T) {
+	s := slowSurvivor()
+	r := s.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return false } })
+	knownbug.Shows(t, "K9", r.settled && r.heard(s.members[:1]) == 0, "the lookup settles on the others' version, which may be older")
 }
