@@ -19,6 +19,8 @@ Newcomers would outvote it, so among fewer than 8 members a reader goes by one f
 `TestAFounderThatHasMovedWithoutItsStoreDoesNotMisleadANewcomer` in `internal/dht` failed before. It now has the network file name the founder, as the tester's did. The tester's script also passes if the members' name server is two minutes late.
 
 That costs up to 10 minutes in which keys without records time out, if such a founder's community is really gone or has no records, or if a new one begins with a founder whose store was deleted. The store has one more entry, which earlier releases ignore.
+A tester of the operator's tools saw the same where the founder is the only node that strangers reach, though the others had offered their old records again. That is meant. An owner brings only its own records,
+so its Store does not show that no holder is still to come with the rest. And any stranger could end the doubt with a backdated one.
 
 **What is left.** It still says "not found" if no member has followed its name in 10 minutes, or if only links name it. In that case it is just like the founder of a new community whose identity was minted beforehand.
 Moving the whole folder avoids both, as the guide says. `TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved` is expected to fail.
