@@ -7,7 +7,7 @@
 **Cause.** The members who stood in for the holders signed for the backup's version, and the owner took that for proof that there was no later one. A renewal does not ask first.
 
 **Fix.** Receipts no longer settle that. Before it signs its first version of an intent that came from a disk, the owner asks the holders, and goes by any later one. If they cannot be heard it tries again, until the record is within a minute of expiring.
-A list that is given again meanwhile is confirmed once more, and overrides what the holders have.
+A list that is given again meanwhile is [signed again](x-restored-list-false-saved.md), and overrides what the holders have.
 
 **Tests.** `TestARestoreWhileTheHoldersAreAwayDoesNotUndoAWithdrawal` and `TestAListThatIsGivenAgainAfterARestoreInAnOutageTakesEffect` in `internal/dht` failed before.
 

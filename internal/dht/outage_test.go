@@ -117,3 +117,18 @@ func TestARenewalThatIsDueWhileTheHoldersAreAwayDoesNotUndoAWithdrawal(t *testin
 	owner.w.healFor(2 * time.Minute)
 	knownbug.Shows(t, "P1", len(reader.find(content(0)).Records) > 0, "a withdrawn offer is back")
 }
+
+// The owner does not stay, so it cannot mend anything when the holders are back.
+func TestAListThatIsGivenAgainWhileTheHoldersAreAwayOutranksAForgottenWithdrawal(t *testing.T) {
+	t.Parallel()
+	owner, reader := restoredInAnOutage(t, true, 0)
+	owner.handOver(Intent{Key: content(0), Lifetime: time.Hour, Renew: true})
+	owner.w.run(time.Minute)
+	o, _ := owner.Owns(content(0))
+	if !o.Saved {
+		t.Fatalf("it is not saved: %v", o.Err)
+	}
+	owner.stop()
+	owner.w.healFor(2 * time.Minute)
+	reader.expect(content(0), o.Record)
+}

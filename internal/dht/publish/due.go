@@ -24,6 +24,7 @@ const (
 	nothing  task = iota
 	receipts      // for the version that it has
 	version       // a new one
+	reissue       // a new one that says the same as the one in place
 )
 
 // due returns what o is in need of now.
@@ -37,6 +38,9 @@ func (p *Publisher) due(o *own) task {
 		return version
 	case !o.unsure || !o.matters(now):
 		return nothing
+	case !o.forgot() && o.owed && o.call == 0:
+		// A caller wants a version from a disk to stand. Receipts cannot show that no absent holder has a later one.
+		return reissue
 	case !o.forgot():
 		return receipts
 	case o.once() && !o.record.Live(now):
@@ -103,7 +107,7 @@ func (p *Publisher) reconsider(o *own) {
 	if waits {
 		p.backlog.Push(now, o, Need{
 			Kind: o.Key.Kind, Point: o.point, Lapses: time.UnixMilli(o.lapses), Lifetime: o.Lifetime, Backoff: o.backoff,
-			InPlace: task == receipts, Asked: o.owed, Renewed: o.renews() && o.lapses > 0, Hurried: o.hurried && o.restored,
+			InPlace: task == receipts || task == reissue, Asked: o.owed, Renewed: o.renews() && o.lapses > 0, Hurried: o.hurried && o.restored,
 			Spare: task == nothing && o.latest == nil && !o.endangered,
 		})
 		p.env.Reset(&p.timer, 0)

@@ -135,7 +135,7 @@ func (p *Publisher) Publish(job *rpc.Job, in Intent, done func(Outcome)) {
 	if a.resumed = in.Asked > 0; a.resumed {
 		a.asked, a.Asked = min(a.asked, in.Asked), 0
 	}
-	if a.trial = in.once() && (o.promised(p.env.Now()) || p.due(o) == version || o.attempts > 0); a.trial {
+	if a.trial = in.once() && (o.promised(p.env.Now()) || p.due(o) >= version || o.attempts > 0); a.trial {
 		o.trials = append(o.trials, a)
 	} else {
 		o.intend(a.word)
@@ -163,7 +163,10 @@ func (p *Publisher) Entrust(intents []Intent, done func(error)) {
 			o.latest = nil // A publish in progress runs on, and no longer has the last word.
 			p.owe(o)
 		case o.restored || o.inherited || o.unsure || o.reach == nowhere:
-			// The version stands if the holders confirm it. If they have a later one, this call overrides that.
+			// This call overrides any later version that the holders have, so a mere check of the disk's must not answer it.
+			if o.reach > nowhere && o.call == 0 {
+				o.said, o.latest = p.say(in).said, nil
+			}
 			o.unsure = o.unsure || o.inherited && o.reach > nowhere
 			o.asked, o.restored, o.inherited = p.date(), false, false
 			p.owe(o)
