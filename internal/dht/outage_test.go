@@ -132,3 +132,33 @@ func TestAListThatIsGivenAgainWhileTheHoldersAreAwayOutranksAForgottenWithdrawal
 	owner.w.healFor(2 * time.Minute)
 	reader.expect(content(0), o.Record)
 }
+
+// reinstalledOnTheOtherSide has an owner whose clock is fast save an offer in one half of a network. It comes back in
+// the other half with the right time and without its disk, and saves then. It returns the owner, with the network still apart.
+// ran is how long the owner had been up with that clock.
+func reinstalledOnTheOtherSide(t *testing.T, ran time.Duration, then Intent) *node {
+	w := newWorld(t, 32)
+	owner, first := w.addBehindNAT(), slices.Clone(w.nodes[16:])
+	owner.stop()
+	owner.offset = 5 * time.Minute
+	owner.start()
+	w.run(ran)
+	w.cut(func(a, b *node) bool { return slices.Contains(first, a) != slices.Contains(first, b) })
+	earlier := owner.save(offerAt(0, elsewhere, 1))
+	owner.kill()
+	first = slices.DeleteFunc(first, func(n *node) bool { return n == owner })
+	owner.offset, owner.saved = 0, map[Entry]string{}
+	owner.start()
+	w.run(20 * time.Second)
+	if owner.save(then).Seq() > earlier.Seq() {
+		t.Fatal("it has heard of the earlier offer")
+	}
+	return owner
+}
+
+func TestAWithdrawalThatWasNumberedTooLowInHalfOfANetworkIsSignedAgain(t *testing.T) {
+	t.Parallel()
+	w := reinstalledOnTheOtherSide(t, time.Minute, withdrawal(0)).w
+	w.healFor(time.Minute)
+	w.nodes[2].expect(content(0))
+}

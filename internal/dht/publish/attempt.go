@@ -368,7 +368,7 @@ func (a *attempt) conclude(o *offer, err error) {
 	case !p.Introduced():
 		a.retry(ErrUnintroduced)
 	default:
-		p.hints.add(a.own.Key, o.missed())
+		p.hints.add(a.own.Key, o.missed(p.mayBeOutranked(a.record)))
 		outcome := Outcome{Record: a.record, Receipts: o.closest()}
 		a.settle(saved, func() {
 			p.watch(a.own, o)

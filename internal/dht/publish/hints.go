@@ -73,7 +73,7 @@ func (p *Publisher) Returned(c wire.Contact) {
 func (p *Publisher) askForLater(holder wire.Contact, key record.Key) {
 	point := key.Point(p.env.Network, 0)
 	o, ok := p.shelf.get(point, key)
-	if !ok || !o.guards(p.env.Now()) || o.record.Issued().After(p.started.Add(network.Skew)) {
+	if !ok || !o.guards(p.env.Now()) || !p.mayBeOutranked(o.record) {
 		return
 	}
 	get := &wire.Get{Point: point, Have: []record.Version{o.record.Version()}}
@@ -87,6 +87,11 @@ func (p *Publisher) askForLater(holder wire.Contact, key record.Key) {
 			p.reconsider(o)
 		}
 	})
+}
+
+// mayBeOutranked reports whether a version that the peer signed before this start, and has forgotten, could be numbered above r.
+func (p *Publisher) mayBeOutranked(r record.Record) bool {
+	return !r.Issued().After(p.started.Add(network.Skew))
 }
 
 func (h *hints) next() {
