@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -161,4 +162,31 @@ func TestAWithdrawalThatWasNumberedTooLowInHalfOfANetworkIsSignedAgain(t *testin
 	w := reinstalledOnTheOtherSide(t, time.Minute, withdrawal(0)).w
 	w.healFor(time.Minute)
 	w.nodes[2].expect(content(0))
+}
+
+// keepsItsLastWord reports whether readers get a reinstalled owner's offer, and not its earlier one, if it restarts before it hears of that.
+func keepsItsLastWord(t *testing.T, ran time.Duration) bool {
+	last := offerAt(0, elsewhere, 2)
+	owner := reinstalledOnTheOtherSide(t, ran, last)
+	owner.stop()
+	owner.start()
+	owner.w.run(30 * time.Second)
+	owner.w.healFor(time.Minute)
+	r := owner.w.nodes[2].find(content(0))
+	if len(r.Records) != 1 {
+		t.Fatalf("the lookup gave %d records and %v", len(r.Records), r.Err)
+	}
+	return slices.EqualFunc(r.Records[0].Addresses(), last.Addresses, bytes.Equal)
+}
+
+func TestARestartDoesNotMakeAnOwnerGoByWhatAFastClockSignedEarlier(t *testing.T) {
+	t.Parallel()
+	if !keepsItsLastWord(t, 10*time.Minute) {
+		t.Error("the earlier offer is back")
+	}
+}
+
+func TestARestartDoesNotMakeAnOwnerGoByWhatAFastClockSignedJustAfterAStart(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "P1", !keepsItsLastWord(t, time.Minute), "the earlier offer is back")
 }

@@ -194,7 +194,13 @@ func (o *own) forgot() bool {
 // superseded reports whether holders have shown a later word of the peer's than the
 // intent that it read from disk. Its address is always the one that it has now.
 func (o *own) superseded() bool {
-	return (o.restored || o.inherited) && o.Key.Kind == record.Provider && o.newest != o.record && o.newest.Issued().UnixMilli() > o.asked
+	return (o.restored || o.inherited) && o.Key.Kind == record.Provider && o.newest != o.record && o.newest.Issued().UnixMilli() > o.asked && !o.onlySeemsLater()
+}
+
+// onlySeemsLater reports whether the version that holders have shown was signed before the disk's, by a fast clock. Whatever is
+// signed afterwards is kept at least as long: it follows from the disk's, or allows for all from before a later start.
+func (o *own) onlySeemsLater() bool {
+	return !o.record.IsZero() && o.newest.Keep().Before(o.record.Keep()) && o.newest.Issued().UnixMilli() <= o.asked+2*network.Skew.Milliseconds()
 }
 
 // heed puts what the holders have shown in the place of what the disk said. public are the addresses that the peer is known to have had.
