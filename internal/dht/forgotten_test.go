@@ -4,6 +4,7 @@ package dht
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -188,6 +189,31 @@ func TestAnOwnerBringsItsUpdatesToAMemberWhoIsOnOnlyOnceTheOthersAreOff(t *testi
 				reader.expect(content(i))
 			}
 			reader.expect(content(keys), owner.publisher.Latest(content(keys)))
+		}
+	}
+}
+
+func TestAMembersOffersAreFindableAgainOnceTheOtherMembersAreBack(t *testing.T) {
+	t.Parallel()
+	const keys = 20
+	w := newWorld(t, 3)
+	first, second, owner, reader := w.nodes[0], w.nodes[1], w.nodes[2], w.addBehindNAT()
+	second.stop()
+	w.run(10 * time.Second)
+	for i := range keys {
+		owner.await(owner.Publish(owner.clock(), renewed(i)))
+	}
+	first.stop()
+	for range 20 {
+		reader.find(content(0))
+		w.run(3 * time.Second)
+	}
+	first.startWith(owner.contact)
+	second.startWith(owner.contact)
+	w.run(2 * time.Minute)
+	for i := range keys {
+		if o, _ := owner.Owns(content(i)); !errors.Is(o.Err, publish.ErrFewHolders) {
+			t.Fatalf("of key %d it says: %v", i, o.Err)
 		}
 	}
 }

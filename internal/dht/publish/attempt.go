@@ -360,7 +360,13 @@ func (a *attempt) conclude(o *offer, err error) {
 			a.fail(err)
 		})
 	case few && a.background() && !a.Withdraw:
-		a.settle(held, func() { a.fail(err) })
+		a.settle(held, func() {
+			// If nobody else has signed, no event tells when that is worth another try.
+			if a.own.record == a.record && a.own.reach == held && !o.signedByOthers() {
+				a.own.unsure = true
+			}
+			a.fail(err)
+		})
 	case few && a.background(), errors.Is(err, errNoRoom):
 		a.fail(err)
 	case err != nil:
