@@ -30,6 +30,48 @@ func (n *node) restartOn(saved map[Entry]string) {
 	n.start()
 }
 
+func TestAnOfferThatGotTheNodesAddressAfterABackupFollowsItToAnother(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		w := newWorld(t, 12)
+		owner := w.addBehindNAT()
+		owner.save(offerAt(0, elsewhere, 1))
+		backup := owner.backup()
+		owner.save(offerAt(0, netip.IPv4Unspecified(), 2))
+		owner.kill()
+		owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+		if restarts {
+			// Its address record is replaced on the disk, and the key's turn has not come.
+			owner.saved = maps.Clone(backup)
+			maps.DeleteFunc(owner.saved, func(e Entry, _ string) bool { return e.Shelf == disk.Owned && e.Key == string(content(0).Append(nil)) })
+			owner.start()
+			w.run(time.Minute)
+			owner.stop()
+			maps.Copy(backup, owner.saved)
+		}
+		owner.restartOn(backup)
+		w.run(4 * time.Minute)
+		w.nodes[2].expectOffer(offerAt(0, owner.contact.Addr.Addr(), 2))
+	}
+}
+
+func TestARestoreKeepsATypedAddressThatTheNodeHadLeftBefore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.addBehindNAT()
+	owner.save(offerAt(0, elsewhere, 1))
+	typed := offerAt(0, owner.contact.Addr.Addr(), 2)
+	owner.stop()
+	owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	owner.start()
+	w.run(15 * time.Minute)
+	backup := owner.backup()
+	owner.save(typed)
+	owner.restartOn(backup)
+	w.run(10 * time.Minute)
+	w.nodes[2].expectOffer(typed)
+}
+
 func TestAListThatIsGivenAgainAfterARestoreTakesEffect(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)

@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"time"
 
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -52,6 +55,34 @@ func unfill(filled [][]byte, public []netip.AddrPort) (multiaddrs [][]byte) {
 		multiaddrs = append(multiaddrs, m)
 	}
 	return multiaddrs
+}
+
+// maxStays is how many of the places that it was at before a start a peer remembers.
+const maxStays = 4
+
+// A stay is where a disk said that the peer was, and when the peer started on that disk, in Unix milliseconds.
+// If the disk was a backup, the peer may have signed anything there until then.
+type stay struct {
+	Addresses [][]byte `json:"addresses"`
+	Until     int64    `json:"until"`
+}
+
+// withStay returns stays with s as the latest.
+func withStay(stays []stay, s stay) []stay {
+	stays = slices.DeleteFunc(stays, func(other stay) bool { return slices.EqualFunc(other.Addresses, s.Addresses, bytes.Equal) })
+	return append(stays[max(len(stays)-maxStays+1, 0):], s)
+}
+
+// mayHaveFilledIn returns the addresses that the peer may have had when it signed r, a version that it has forgotten.
+func (p *Publisher) mayHaveFilledIn(r record.Record) []netip.AddrPort {
+	self := p.self()
+	public := slices.Concat(p.Addresses(), filledIn(self.Former, nil))
+	for _, s := range self.stays {
+		if r.Issued().Before(time.UnixMilli(s.Until).Add(network.Skew)) {
+			public = append(public, filledIn(s.Addresses, nil)...)
+		}
+	}
+	return public
 }
 
 // filledIn returns the IP addresses that fill put into filled, which it made of multiaddrs. They are where the peer was at the time.

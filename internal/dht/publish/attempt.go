@@ -132,7 +132,7 @@ func (a *attempt) awaitsAddress() bool {
 func (a *attempt) choose() {
 	p, o, now := a.p, a.own, a.p.env.Now()
 	if p.disownFuture(o); o.superseded() {
-		o.heed(now, slices.Concat(p.Addresses(), filledIn(p.self().Former, nil)))
+		o.heed(now, p.mayHaveFilledIn(o.newest))
 		if a.record = (record.Record{}); a.background() {
 			a.Intent = o.Intent
 		}

@@ -28,6 +28,8 @@ type onDisk struct {
 	Ends int64 `json:"ends,omitempty"`
 	// Replaced is as in own.
 	Replaced int64 `json:"replaced,omitempty"`
+	// Stays are as in own.
+	Stays []stay `json:"stays,omitempty"`
 }
 
 // entry returns o as a restart is to find it. A trial that has succeeded is the intent there before it is in memory.
@@ -60,7 +62,7 @@ func (o *own) entry() disk.Entry {
 	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
 		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
 		Saved: reach == saved, SavedSeq: savedSeq, HeldSeq: heldSeq, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
-		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends, Replaced: o.replaced,
+		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends, Replaced: o.replaced, Stays: o.stays,
 	})
 	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
 }
@@ -112,6 +114,9 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 	if !foreign {
 		o.savedSeq, o.heldSeq = max(o.savedSeq, was.SavedSeq), max(o.heldSeq, was.HeldSeq)
 		o.ends, o.replaced = max(o.ends, was.Ends), was.Replaced
+	}
+	if o.Key.Kind == record.Address && !r.IsZero() {
+		o.stays = withStay(was.Stays, stay{r.Addresses(), p.env.Now().UnixMilli()})
 	}
 	if was.Lapses > 0 && !r.IsZero() {
 		o.lapses = was.Lapses
