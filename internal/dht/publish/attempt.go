@@ -374,7 +374,11 @@ func (a *attempt) conclude(o *offer, err error) {
 	case !p.Introduced():
 		a.retry(ErrUnintroduced)
 	default:
-		p.hints.add(a.own.Key, o.missed(p.mayBeOutranked(a.record)))
+		missed := o.missed()
+		if len(missed) == 0 && p.signedBlind(a.record) {
+			missed = o.absent()
+		}
+		p.hints.add(a.own.Key, missed)
 		outcome := Outcome{Record: a.record, Receipts: o.closest()}
 		a.settle(saved, func() {
 			p.watch(a.own, o)

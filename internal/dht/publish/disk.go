@@ -28,8 +28,9 @@ type onDisk struct {
 	Ends int64 `json:"ends,omitempty"`
 	// Replaced is as in own.
 	Replaced int64 `json:"replaced,omitempty"`
-	// Stays are as in own.
-	Stays []stay `json:"stays,omitempty"`
+	// Stays and Emptied are as in own.
+	Stays   []stay `json:"stays,omitempty"`
+	Emptied int64  `json:"emptied,omitempty"`
 }
 
 // entry returns o as a restart is to find it. A trial that has succeeded is the intent there before it is in memory.
@@ -62,7 +63,7 @@ func (o *own) entry() disk.Entry {
 	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
 		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
 		Saved: reach == saved, SavedSeq: savedSeq, HeldSeq: heldSeq, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
-		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends, Replaced: o.replaced, Stays: o.stays,
+		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends, Replaced: o.replaced, Stays: o.stays, Emptied: o.emptied,
 	})
 	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
 }
@@ -113,7 +114,7 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 	o := p.take(Owned{Intent: was.Intent, Record: r, Saved: was.Saved, Owed: was.Owed, Attacked: was.Attacked})
 	if !foreign {
 		o.savedSeq, o.heldSeq = max(o.savedSeq, was.SavedSeq), max(o.heldSeq, was.HeldSeq)
-		o.ends, o.replaced = max(o.ends, was.Ends), was.Replaced
+		o.ends, o.replaced, o.emptied = max(o.ends, was.Ends), was.Replaced, was.Emptied
 	}
 	if o.Key.Kind == record.Address && !r.IsZero() {
 		o.stays = withStay(was.Stays, stay{r.Addresses(), p.env.Now().UnixMilli()})
@@ -139,7 +140,7 @@ func (p *Publisher) Assume(owned Owned) { p.reconsider(p.take(owned)) }
 func (p *Publisher) take(owned Owned) *own {
 	o := p.ownedUnder(owned.Key)
 	o.Intent, o.record, o.newest, o.owed, o.attacked = owned.Intent, owned.Record, owned.Record, owned.Owed, owned.Attacked
-	if o.reach = nowhere; !o.record.IsZero() {
+	if o.reach, o.emptied = nowhere, 0; !o.record.IsZero() {
 		o.lapses, o.keep, o.signed = o.record.Expires().UnixMilli(), o.record.Keep().UnixMilli(), o.record.Issued()
 		if o.ends = o.lapses; owned.Saved {
 			o.reach, o.savedSeq, o.heldSeq = saved, o.record.Seq(), o.record.Seq()

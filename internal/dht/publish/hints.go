@@ -68,12 +68,22 @@ func (p *Publisher) Returned(c wire.Contact) {
 	}
 }
 
+// signedBlind reports whether r was signed so soon after the peer lost its disk that a fast clock may have numbered an earlier version
+// higher. Any member that has not answered may hold that one.
+func (p *Publisher) signedBlind(r record.Record) bool {
+	key, emptied := record.AddressOf(p.env.Self.Key), p.started.UnixMilli()
+	if self, ok := p.shelf.get(key.Point(p.env.Network, 0), key); ok {
+		emptied = self.emptied
+	}
+	return !r.Issued().After(time.UnixMilli(emptied).Add(network.Skew))
+}
+
 // askForLater asks a holder that was away whether it has a version that the peer has forgotten. Those who
 // stood in for it could not know, and a clock that was fast before this start may have numbered that one higher.
 func (p *Publisher) askForLater(holder wire.Contact, key record.Key) {
 	point := key.Point(p.env.Network, 0)
 	o, ok := p.shelf.get(point, key)
-	if !ok || !o.guards(p.env.Now()) || !p.mayBeOutranked(o.record) {
+	if !ok || !o.guards(p.env.Now()) || o.record.Issued().After(p.started.Add(network.Skew)) {
 		return
 	}
 	get := &wire.Get{Point: point, Have: []record.Version{o.record.Version()}}
@@ -87,11 +97,6 @@ func (p *Publisher) askForLater(holder wire.Contact, key record.Key) {
 			p.reconsider(o)
 		}
 	})
-}
-
-// mayBeOutranked reports whether a version that the peer signed before this start, and has forgotten, could be numbered above r.
-func (p *Publisher) mayBeOutranked(r record.Record) bool {
-	return !r.Issued().After(p.started.Add(network.Skew))
 }
 
 func (h *hints) next() {

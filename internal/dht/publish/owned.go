@@ -96,8 +96,9 @@ type own struct {
 	lapses int64
 	// made is the version of an offer for once that has reached its holders. It stands until it expires, whatever fails after it.
 	made record.Record
-	// stays are only for the address record.
-	stays []stay
+	// These are only for the address record. emptied is when the peer last started without one, having run before, in Unix milliseconds.
+	stays   []stay
+	emptied int64
 	// savedSeq is the highest number that a quorum has signed for, and heldSeq the highest that all who answer have.
 	savedSeq, heldSeq uint64
 	// attempts are in progress. latest is the last publish, while it lasts. After one that failed, the next waits until retry.

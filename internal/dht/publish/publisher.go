@@ -276,6 +276,9 @@ func (p *Publisher) ownedUnder(key record.Key) *own {
 	if !ok {
 		o = &own{word: word{Intent: Intent{Key: key}}, point: point}
 		o.timer.Fire = func() { p.reconsider(o) }
+		if key.Kind == record.Address {
+			o.emptied = max(p.started.UnixMilli(), 0) // Unless the disk turns out to have it.
+		}
 		p.shelf.byPlace.Set(placeOf(point, key), o)
 	}
 	return o
