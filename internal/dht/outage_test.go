@@ -190,3 +190,26 @@ func TestARestartDoesNotMakeAnOwnerGoByWhatAFastClockSignedJustAfterAStart(t *te
 	t.Parallel()
 	knownbug.Shows(t, "P1", !keepsItsLastWord(t, time.Minute), "the earlier offer is back")
 }
+
+func TestAListThatIsGivenAgainOutranksAWithdrawalWhoseHoldersAreNoLongerListed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	day, night, owner := w.nodes[10:20:20], w.nodes[:10:10], w.addBehindNAT()
+	owner.save(renewed(0))
+	backup := owner.backup()
+	w.cut(func(a, b *node) bool { return slices.Contains(night, a) != slices.Contains(night, b) })
+	owner.save(withdrawal(0))
+	owner.kill()
+	w.run(time.Hour)
+	w.cut(func(a, b *node) bool { return slices.Contains(day, a) != slices.Contains(day, b) })
+	owner.restartOn(backup)
+	owner.handOver(renewed(0))
+	w.run(2 * time.Minute)
+	o, _ := owner.Owns(content(0))
+	if !o.Saved {
+		t.Fatalf("it is not saved: %v", o.Err)
+	}
+	owner.stop()
+	w.healFor(10 * time.Minute)
+	day[0].expect(content(0), o.Record)
+}

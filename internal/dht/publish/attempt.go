@@ -69,6 +69,8 @@ type attempt struct {
 	attacked         bool
 	// trial says that it began as one of own.trials, and repeat that record is saved or findable already.
 	trial, repeat bool
+	// doubted says that receipts for the version from the disk have not been enough.
+	doubted bool
 	// resumed says that its caller had the intent from a disk.
 	resumed bool
 }
@@ -152,7 +154,7 @@ func (a *attempt) choose() {
 		a.fail(errOvertaken)
 	case o.call > a.call || a.signed && last && !spoilt:
 		a.offer()
-	case a.background() && p.due(o) == receipts:
+	case a.background() && p.due(o) == receipts && !a.doubted:
 		a.record, a.signed = o.record, false
 		a.offer()
 	case a.background() && p.due(o) == nothing:
@@ -353,6 +355,10 @@ func (a *attempt) conclude(o *offer, err error) {
 		} else {
 			a.fail(p.TimedOut())
 		}
+	case (err == nil || few) && !a.repeat && a.own.reaffirmed() && (p.due(a.own) == reissue || len(o.absent()) > 0):
+		// Those who have signed may have missed a later version. One that is numbered by the clock outranks that.
+		a.doubted = true
+		a.try()
 	case errors.Is(err, ErrFewHolders):
 		// Asking the same members again would not make them more. The caller is told that readers get this version.
 		a.settle(findable, func() {

@@ -17,6 +17,9 @@ import (
 // A publish that failed is tried again at intervals that double between these.
 const minRetry, maxRetry = time.Second, 5 * time.Minute
 
+// listedFor is how long a member that has gone is still asked, at the least.
+const listedFor = 10 * time.Minute
+
 // A task is what one of the peer's records is in need of.
 type task uint8
 
@@ -38,8 +41,8 @@ func (p *Publisher) due(o *own) task {
 		return version
 	case !o.unsure || !o.matters(now):
 		return nothing
-	case !o.forgot() && o.owed && o.call == 0:
-		// A caller wants a version from a disk to stand. Receipts cannot show that no absent holder has a later one.
+	case !o.forgot() && o.reaffirmed() && now.Sub(o.record.Issued()) > listedFor:
+		// Whoever holds a later version may have been away for so long that nobody misses it.
 		return reissue
 	case !o.forgot():
 		return receipts

@@ -187,6 +187,9 @@ func (o *own) outdated(public []netip.AddrPort) bool {
 	return len(public) > 0 && o.Outdates(o.record, public)
 }
 
+// reaffirmed reports whether a caller wants a version to stand that came from a disk. If that is an old one, a later version may outrank it.
+func (o *own) reaffirmed() bool { return o.owed && o.reach > nowhere && o.call == 0 }
+
 func (o *own) onTrial() bool { return len(o.trials) > 0 }
 
 // forgot reports whether holders have shown a version that the peer's last one does not account for.

@@ -163,10 +163,7 @@ func (p *Publisher) Entrust(intents []Intent, done func(error)) {
 			o.latest = nil // A publish in progress runs on, and no longer has the last word.
 			p.owe(o)
 		case o.restored || o.inherited || o.unsure || o.reach == nowhere:
-			// This call overrides any later version that the holders have, so a mere check of the disk's must not answer it.
-			if o.reach > nowhere && o.call == 0 {
-				o.said, o.latest = p.say(in).said, nil
-			}
+			// This call overrides any later version that the holders have, even those who are away.
 			o.unsure = o.unsure || o.inherited && o.reach > nowhere
 			o.asked, o.restored, o.inherited = p.date(), false, false
 			p.owe(o)
