@@ -4,6 +4,7 @@ package dht
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -163,6 +164,27 @@ func TestAnOwnerOffersAgainWhatTheFewMembersOfASmallCommunityHaveLost(t *testing
 			}
 		}
 	}
+}
+
+func TestAnOwnerThatHasRestartedStillWatchesItsLatestKey(t *testing.T) {
+	t.Parallel()
+	const keys = 100 // More than an owner watches.
+	w := newWorld(t, 1)
+	members, owner, reader := w.nodes[:1:1], w.addBehindNAT(), w.addBehindNAT()
+	// The last to be signed is the first to be offered again after a start.
+	intents := archive(keys, renewed(0))
+	slices.SortFunc(intents, func(a, b Intent) int { return cmp.Compare(w.pointOf(a.Key), w.pointOf(b.Key)) })
+	for _, in := range intents[1:] {
+		owner.offerUnsaved(in, publish.ErrFewHolders)
+	}
+	backups := backUp(members)
+	added := owner.offerUnsaved(intents[0], publish.ErrFewHolders)
+	owner.stop()
+	owner.start()
+	w.run(2 * time.Minute)
+	restore(backups)
+	w.run(2 * time.Minute)
+	reader.expect(added.Key(), added)
 }
 
 func TestAnOwnerBringsItsUpdatesToAMemberWhoIsOnOnlyOnceTheOthersAreOff(t *testing.T) {

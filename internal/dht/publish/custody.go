@@ -65,7 +65,12 @@ func (p *Publisher) watch(o *own, done *offer) {
 	if done.kind == first && !o.replaces && o.reach != findable || len(w.signers) == 0 {
 		return
 	}
-	if c.watched = append(c.watched, w); len(c.watched) > maxWatched {
+	// They are in order of signing, since a backup lacks the last that were signed. Old ones are offered again in any order.
+	at := len(c.watched)
+	for at > 0 && c.watched[at-1].own.record.Seq() > o.record.Seq() {
+		at--
+	}
+	if c.watched = slices.Insert(c.watched, at, w); len(c.watched) > maxWatched {
 		i := p.leastMissed()
 		c.watched = slices.Delete(c.watched, i, i+1)
 	}
