@@ -115,6 +115,7 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 	if !foreign {
 		o.savedSeq, o.heldSeq = max(o.savedSeq, was.SavedSeq), max(o.heldSeq, was.HeldSeq)
 		o.ends, o.replaced, o.emptied = max(o.ends, was.Ends), was.Replaced, was.Emptied
+		p.emptied = max(p.emptied, was.Emptied)
 	}
 	if o.Key.Kind == record.Address && !r.IsZero() {
 		o.stays = withStay(was.Stays, stay{r.Addresses(), p.env.Now().UnixMilli()})
@@ -140,7 +141,7 @@ func (p *Publisher) Assume(owned Owned) { p.reconsider(p.take(owned)) }
 func (p *Publisher) take(owned Owned) *own {
 	o := p.ownedUnder(owned.Key)
 	o.Intent, o.record, o.newest, o.owed, o.attacked = owned.Intent, owned.Record, owned.Record, owned.Owed, owned.Attacked
-	if o.reach, o.emptied = nowhere, 0; !o.record.IsZero() {
+	if o.reach = nowhere; !o.record.IsZero() {
 		o.lapses, o.keep, o.signed = o.record.Expires().UnixMilli(), o.record.Keep().UnixMilli(), o.record.Issued()
 		if o.ends = o.lapses; owned.Saved {
 			o.reach, o.savedSeq, o.heldSeq = saved, o.record.Seq(), o.record.Seq()

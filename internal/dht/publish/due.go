@@ -209,7 +209,7 @@ func (p *Publisher) redate() {
 // the peer's address, now that it is known or has changed.
 func (p *Publisher) Moved() {
 	self := p.self()
-	self.Lifetime, self.Renew = min(p.env.Rules.MaxLifetime, 24*time.Hour), true
+	self.Lifetime, self.Renew, self.emptied = min(p.env.Rules.MaxLifetime, 24*time.Hour), true, p.emptied
 	p.Resume()
 }
 

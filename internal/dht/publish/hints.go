@@ -68,14 +68,13 @@ func (p *Publisher) Returned(c wire.Contact) {
 	}
 }
 
+// Emptied says that the peer has run before, and has just started on an empty disk.
+func (p *Publisher) Emptied() { p.emptied = p.started.UnixMilli() }
+
 // signedBlind reports whether r was signed so soon after the peer lost its disk that a fast clock may have numbered an earlier version
 // higher. Any member that has not answered may hold that one.
 func (p *Publisher) signedBlind(r record.Record) bool {
-	key, emptied := record.AddressOf(p.env.Self.Key), p.started.UnixMilli()
-	if self, ok := p.shelf.get(key.Point(p.env.Network, 0), key); ok {
-		emptied = self.emptied
-	}
-	return !r.Issued().After(time.UnixMilli(emptied).Add(network.Skew))
+	return p.emptied > 0 && !r.Issued().After(time.UnixMilli(p.emptied).Add(network.Skew))
 }
 
 // askForLater asks a holder that was away whether it has a version that the peer has forgotten. Those who

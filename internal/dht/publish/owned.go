@@ -96,7 +96,7 @@ type own struct {
 	lapses int64
 	// made is the version of an offer for once that has reached its holders. It stands until it expires, whatever fails after it.
 	made record.Record
-	// These are only for the address record. emptied is when the peer last started without one, having run before, in Unix milliseconds.
+	// These are only for the address record. emptied is the Publisher's.
 	stays   []stay
 	emptied int64
 	// savedSeq is the highest number that a quorum has signed for, and heldSeq the highest that all who answer have.

@@ -101,6 +101,8 @@ type Publisher struct {
 	calls uint64
 	// started is when the peer did, unless it is Newborn, and online when it could first sign anything.
 	started, online time.Time
+	// emptied is when it last started on an empty disk, having run before, in Unix milliseconds. It is kept with its address record.
+	emptied int64
 	// short says that some record waits for the network to have more members.
 	short bool
 	// These say that at the last Review the clock was not confirmed, or was slow, and that most peers were silent.
@@ -273,9 +275,6 @@ func (p *Publisher) ownedUnder(key record.Key) *own {
 	if !ok {
 		o = &own{word: word{Intent: Intent{Key: key}}, point: point}
 		o.timer.Fire = func() { p.reconsider(o) }
-		if key.Kind == record.Address {
-			o.emptied = max(p.started.UnixMilli(), 0) // Unless the disk turns out to have it.
-		}
 		p.shelf.byPlace.Set(placeOf(point, key), o)
 	}
 	return o
