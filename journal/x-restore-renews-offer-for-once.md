@@ -21,5 +21,5 @@
 **Cost.** An offer is dated 6 or 7 ms late. If its number was ahead of the clock already, it [expires up to a second later](x-quick-puts-run-ahead.md). Its lifetime is rounded up to whole seconds, since otherwise the
 number could be a second ahead (`TestQuickOffersForOnceDoNotRunAheadOfTheClock`). The format is unchanged.
 
-**What is left.** What an earlier release has signed says nothing, so its offers for once are renewed as before. One in 1,000 of its renewals looks like an offer for once if its number was ahead of the clock, or its lifetime had a fraction of a second.
+**What is left.** What an earlier release has signed says nothing, so its offers for once are renewed as before (`TestARestoreDoesNotRenewAnOfferForOnceThatAnEarlierReleaseMade` is expected to fail). One in 1,000 of its renewals looks like an offer for once if its number was ahead of the clock, or its lifetime had a fraction of a second.
 If the last version is that of a call for once which failed, and the folder is lost before the earlier offer is signed again above it, the restored node takes that call to have succeeded.

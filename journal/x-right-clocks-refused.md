@@ -21,3 +21,4 @@ With 45% of 20 to 61 members on one fast clock and half of all datagrams lost, n
 **Cost.** Once four peers have refused a clock, up to 16 pings in 5 s go on after it is accepted, for about 3 s for each lapsed member. Up to 512 keys are remembered.
 
 **What is left.** The right clocks still wait while the count is made. That takes longer with more lapsed members and a closer vote: about two minutes for 9 against 8 of 40, and three for 20 against 14 of 100.
+`TestMembersWithTheRightTimeAreNotRefusedWhileTheyCountThoseWithStaleClocks` is expected to fail.

@@ -128,6 +128,28 @@ func TestMembersWithTheRightTimeSoonOutvoteFewerWithStaleClocksThoughMostAreOff(
 	}
 }
 
+func TestMembersWithTheRightTimeAreNotRefusedWhileTheyCountThoseWithStaleClocks(t *testing.T) {
+	t.Parallel()
+	const right, wrong = 9, 8
+	w := newWorld(t, 40)
+	kill(w.nodes)
+	w.run(40 * time.Minute)
+	for i, n := range w.nodes[:right+wrong] {
+		if i >= right {
+			n.offset = -40 * time.Minute
+		}
+		n.start()
+	}
+	w.run(30 * time.Second)
+	refused := 0
+	for i, n := range w.nodes[:right] {
+		if errors.Is(n.await(n.Publish(n.clock(), provide(i))).Err, publish.ErrClock) {
+			refused++
+		}
+	}
+	knownbug.Shows(t, "K3", refused > 0, fmt.Sprint(refused, " with the right time are told that their clocks are wrong"))
+}
+
 // Without lists, each polls the other over and over.
 func TestTwoNewcomersWithOneWrongClockDoNotOutvoteThePeersOfTheirLink(t *testing.T) {
 	t.Parallel()

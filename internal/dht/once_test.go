@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -128,6 +129,27 @@ func TestARestoreDoesNotRenewAnOfferForOnceThatIsStillLive(t *testing.T) {
 	if standsAfterRestore(t, false, 0) {
 		t.Error("it is renewed")
 	}
+}
+
+// An earlier release signs the same bytes whether or not an offer is to be renewed.
+func TestARestoreDoesNotRenewAnOfferForOnceThatAnEarlierReleaseMade(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.addBehindNAT()
+	first := owner.save(Intent{Key: content(0), Lifetime: 10 * time.Minute, Renew: true})
+	backup := owner.backup()
+	unmarked, err := once(0, time.Minute).Draft(w.now, owner.contact.Key, owner.nat.Addresses(), first).Sign(w.rules.ID(), owner.env.Keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, holder := range w.nodes[:12] {
+		owner.request(holder.contact, &wire.Store{Record: unmarked})
+	}
+	w.run(5 * time.Second)
+	w.nodes[2].expect(content(0), unmarked)
+	owner.restartOn(backup)
+	w.run(15 * time.Minute)
+	knownbug.Shows(t, "P1", len(w.nodes[2].find(content(0)).Records) > 0, "an offer for once is renewed")
 }
 
 func TestARestoreRenewsAnOfferThatWasMadeBrieferAndHasExpired(t *testing.T) {
