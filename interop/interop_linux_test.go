@@ -36,6 +36,7 @@ func TestClients(t *testing.T) {
 		"Kubo announces its VPN's exit":    kuboAnnouncesItsVPNsExit,
 		"Kubo moves into a VPN":            kuboMovesIntoAVPN,
 		"Kubo in a VPN names its exit":     kuboInAVPNNamesItsExit,
+		"Kubo behind a proxy":              kuboBehindAProxy,
 		"Kubo's round without a link":      kubosRoundWithoutALink,
 		"Kubo names only a bridge":         kuboNamesOnlyABridge,
 		"Kubo before the link":             kuboBeforeTheLink,

@@ -199,12 +199,20 @@ func kubosVPNReturnsUnderAnotherName(t *testing.T, internet *testbed.Internet) {
 }
 
 func kuboAnnouncesItsVPNsExit(t *testing.T, internet *testbed.Internet) {
-	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/10.8.0.2/tcp/4001", "Addresses.Announce", `["/ip4/<node>/tcp/51234"]`)
-	h.Run("ip", "route", "add", "default", "dev", "tun0")
-	cid := h.Run(ipfs, "add", "--quieter", "file")
-	follows(t, internet, cid, "the file is found", true)
-	h.Run("ip", "route", "replace", "default", "dev", "eth0")
-	follows(t, internet, cid, "the record loses its address", false)
+	for at, gateway := range map[string]string{"/ip4/10.8.0.2/tcp/4001": "127.0.0.1", "/ip4/10.8.0.2/udp/4001/quic-v1": "0.0.0.0"} {
+		ipfs, h := kuboBoundToAVPN(t, internet, at, "Addresses.Announce", `["/ip4/<node>/tcp/51234"]`, "Addresses.Gateway", `"/ip4/`+gateway+`/tcp/8080"`)
+		h.Run("ip", "route", "add", "default", "dev", "tun0")
+		cid := h.Run(ipfs, "add", "--quieter", "file")
+		follows(t, internet, cid, "the file is found", true)
+		h.Run("ip", "route", "replace", "default", "dev", "eth0")
+		follows(t, internet, cid, "the record loses its address", false)
+	}
+}
+
+// kuboBehindAProxy is in no VPN, and only has its gateway on another interface.
+func kuboBehindAProxy(t *testing.T, internet *testbed.Internet) {
+	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/127.0.0.1/tcp/4001", "Addresses.Announce", `["/ip4/<node>/tcp/443"]`, "Addresses.Gateway", `"/ip4/10.8.0.2/tcp/8080"`)
+	follows(t, internet, h.Run(ipfs, "add", "--quieter", "file"), "the file is found", true)
 }
 
 func kuboMovesIntoAVPN(t *testing.T, internet *testbed.Internet) {

@@ -10,6 +10,6 @@
 
 **Test.** "Kubo in a VPN names its exit" and "Kubo announces its VPN's exit" in `TestClients` failed before.
 
-**Cost.** Only on Linux. A Kubo that listens only on another interface than the node's way out is now refused even if it names nothing but a forwarder's public address.
+**Cost.** Only on Linux. This refused too much at first, [which was mended](x-kubo-refused-for-another-socket.md).
 
 **What is left.** Where the key is also provided by hand and the node is restarted outside the VPN, one version with the home address can still reach the holders, and is replaced within a second. The node renews such an offer by itself, and the table waits for the holders' word before it changes one, since the folder may be a backup. By the code, a running node can do the same in the 15 s before the table next looks. No fix was tried. `TestANodeThatRestartsOutsideItsVPNRenewsNoBoundLease` in `lease` is expected to fail.

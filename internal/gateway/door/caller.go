@@ -113,25 +113,34 @@ func (c Caller) Bound(named []netip.AddrPort) (bound []netip.AddrPort) {
 	return bound
 }
 
-// Behind is Bound for a public address from which a router or a VPN forwards, maybe to another port.
-func (c Caller) Behind(public netip.AddrPort) (bound []netip.AddrPort) {
+// Behind returns where a program may receive what a router, a proxy or a VPN forwards from the given public addresses, in the
+// IP version of the first. If it has sockets at their ports, it is those. Otherwise it may be any of its own, whatever they
+// are for. likely leaves out those of them that are for datagrams, of which many programs have one on every interface.
+func (c Caller) Behind(public []netip.AddrPort) (all, likely []netip.AddrPort) {
 	if c.socket == nil {
-		return nil
+		return nil, nil
 	}
-	all, _ := listeners()
+	sockets := receivers()
+	listening, _ := listeners()
 	for _, samePort := range []bool{true, false} {
-		for _, l := range all {
-			ip := l.at.Addr()
-			fits := !ip.IsLoopback() && ip.Is4() == public.Addr().Is4() && (l.at.Port() == public.Port()) == samePort
-			if fits && l.user == c.socket.user && sameProcess(l, *c.socket) {
-				bound = append(bound, l.at)
+		for _, s := range sockets {
+			atPort := slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Port() == s.at.Port() })
+			fits := s.at.Addr().Is4() == public[0].Addr().Is4() && atPort == samePort && (samePort || !s.at.Addr().IsLoopback())
+			if !fits || s.user != c.socket.user || !sameProcess(s, *c.socket) {
+				continue
+			}
+			if samePort && s.at.Addr().IsUnspecified() {
+				return nil, nil // It is bound to nothing.
+			}
+			if all = append(all, s.at); samePort || slices.Contains(listening, s) {
+				likely = append(likely, s.at)
 			}
 		}
-		if len(bound) > 0 {
+		if len(all) > 0 {
 			break
 		}
 	}
-	return bound
+	return all, likely
 }
 
 // BoundVia returns the first of some addresses that is on node's way out, and the name of that interface.

@@ -301,28 +301,31 @@ func (rt *Router) checkWayOut(caller door.Caller, p *provide) error {
 		err = caller.CheckWayOut(rt.node, slices.DeleteFunc(ips, netip.Addr.Is6))
 	}
 	if len(bound) == 0 && err == nil {
-		bound, err = rt.checkBehind(caller, named)
+		bound, err = rt.checkBehind(caller, named, public)
 	}
 	p.at, p.via = door.BoundVia(rt.node, bound)
 	return err
 }
 
-// checkBehind is for a program that names a public address, which says nothing of where it listens.
-// It returns where that is, unless it is everywhere.
-func (rt *Router) checkBehind(caller door.Caller, named []netip.AddrPort) (bound []netip.AddrPort, err error) {
-	slices.SortFunc(named, netip.AddrPort.Compare) // IPv4 comes first.
-	first := slices.IndexFunc(named, rt.rules.Allows)
-	if first < 0 {
+// checkBehind is for a program that names public addresses, which say nothing of where it listens. It returns where that may be.
+func (rt *Router) checkBehind(caller door.Caller, named, public []netip.AddrPort) ([]netip.AddrPort, error) {
+	if named = slices.DeleteFunc(named, func(at netip.AddrPort) bool { return !rt.rules.Allows(at) }); len(named) == 0 {
 		return nil, nil
 	}
+	slices.SortFunc(named, netip.AddrPort.Compare) // IPv4 comes first.
+	all, likely := caller.Behind(named)
 	var ips []netip.Addr
-	for _, at := range caller.Behind(named[first]) {
-		if at.Addr().IsUnspecified() {
-			return nil, nil
-		}
-		bound, ips = append(bound, at), append(ips, at.Addr())
+	for _, at := range likely {
+		ips = append(ips, at.Addr())
 	}
-	return bound, caller.CheckWayOut(rt.node, ips)
+	if slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == named[0].Addr() }) {
+		// It gives away nothing but what it names itself, unless that is the exit of a VPN which has just dropped.
+		ips = slices.DeleteFunc(ips, func(ip netip.Addr) bool { return door.IsThisMachine(ip.String()) })
+		if _, via := door.BoundVia(rt.node, all); via != "" {
+			ips = nil
+		}
+	}
+	return all, caller.CheckWayOut(rt.node, ips)
 }
 
 // portIn returns the port that begins what follows an IP address, or zero.

@@ -23,6 +23,8 @@ import (
 const (
 	// diskWait is how long a caller waits for a write.
 	diskWait = 10 * time.Second
+	// signingTime is the longest that a publish takes, and so how much longer than its leases a record can last.
+	signingTime = time.Minute
 	// spareLines is how many lines the file may have beyond twice its entries.
 	spareLines = 1000
 )
@@ -129,7 +131,12 @@ func (t *Table) missed(p lanternway.Publication) bool {
 		return false
 	}
 	e := t.entries[p.Key]
-	return e == nil || e.Hand == nil && !slices.Contains(e.Maybe, markOf(p)) && (e.Sent == nil || e.Sent.Digest != markOf(p))
+	if e == nil || e.Hand != nil {
+		return e == nil
+	}
+	// A program that has gone on asking has had the same offer signed again, to last longer than the file knows.
+	outlasts := !slices.ContainsFunc(e.Leases, func(h Held) bool { return h.Until.Add(signingTime).After(p.Record.Expires) })
+	return len(e.Leases) > 0 && outlasts || !slices.Contains(e.Maybe, markOf(p)) && (e.Sent == nil || e.Sent.Digest != markOf(p))
 }
 
 // inherit takes on the leases of a release that kept none on disk, so that their programs can still end or replace them.

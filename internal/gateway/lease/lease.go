@@ -197,9 +197,9 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (*Outcome, time.Duration, erro
 	held := Held{Lease: l, Key: key, Since: now, Until: now.Add(l.Lifetime), fresh: true}
 	if at := slices.IndexFunc(e.Leases, held.sameClient); at >= 0 {
 		old := e.Leases[at]
-		held.Since, held.Standing = old.Since, old.Standing
+		held.Since, held.Standing, held.Place = old.Since, old.Standing, max(old.Place, l.Place)
 		if l.Slack > 0 && old.same(l) && old.Carried == 0 && old.Until.After(held.Until.Add(-l.Slack)) && t.saved(e, now) {
-			e.Leases[at].Place = l.Place
+			e.Leases[at].Place = held.Place
 			return saved, now.Sub(old.Since), nil
 		}
 		if old.Lifetime == l.Lifetime && old.Until.After(held.Until) {

@@ -561,3 +561,19 @@ func TestANodeThatRestartsOutsideItsVPNRenewsNoBoundLease(t *testing.T) {
 		knownbug.Shows(t, "G5", node.says(key(0)) == "["+server+" /ip4/0.0.0.0/tcp/1] false", "the offer that the node is about to renew has the bound client's port")
 	})
 }
+
+func TestWhatAnEarlierReleaseHasRenewedOutlastsTheSecondUpgrade(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Hold(key(0), Lease{Door: Tracker, Client: "1", Addresses: AtPort(1), Lifetime: AnnounceLifetime})
+		time.Sleep(time.Minute)
+		table.Close()
+		time.Sleep(2 * AnnounceLifetime)
+		node.signed(t, key(0), 1, 0)
+		table = crash(t, node, table)
+		if time.Sleep(10 * time.Minute); node.says(key(0)) == "nothing" {
+			t.Error("the record has been withdrawn")
+		}
+		table.Release(key(0), Tracker, "1")
+		node.settles(t, "nothing")
+	})
+}

@@ -77,3 +77,18 @@ func TestADialThatTimesOutIsNoRefusal(t *testing.T) {
 		t.Error("the client is taken for gone")
 	}
 }
+
+func TestAStopBetweenTwoAnnouncesEndsNothingWhicheverIsHandledFirst(t *testing.T) {
+	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		var requests []*http.Request
+		for _, event := range []string{"started", "stopped", "started"} {
+			requests = append(requests, door.Arrive(httptest.NewRequest(http.MethodGet, Path+"?"+hash+"&port=6881&event="+event, nil)))
+		}
+		for _, i := range []int{2, 0, 1} {
+			tracker.ServeHTTP(httptest.NewRecorder(), requests[i])
+		}
+		if len(tracker.leases.Through(lease.Tracker)) != 1 {
+			t.Error("the lease has ended")
+		}
+	})
+}
