@@ -4,6 +4,7 @@ package dht
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -95,5 +96,47 @@ func TestAHolderIsWaitedForAfterAPartitionThatOutlastedTheLists(t *testing.T) {
 	}
 	if s := m.watch(); s.old+s.unheard+s.denied > 0 || s.right == 0 {
 		t.Errorf("a minute after they met, lookups ended so: %+v", s)
+	}
+}
+
+// ask has the returners look up so many keys in each second, from now on. Half are the library's new ones, and half have no records.
+func (m *homecoming) ask(rate int) {
+	dice := rand.New(m.rand)
+	m.repeat(time.Second/time.Duration(rate), func() {
+		n := m.returners[dice.IntN(len(m.returners))]
+		n.Lookup(n.clock(), Query{Key: content(updates + dice.IntN(2*len(m.library)))})
+		n.drain()
+	})
+}
+
+// Readers fill its cap from the moment that they reach it, so no pull gets through.
+func TestAHolderWhoseCapIsFullWhenAPartitionEndsIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	m := newSplit(t, time.Minute, 3000, 4)
+	m.tap = nil
+	m.ask(60)
+	if s := m.watch(); s.old+s.unheard+s.denied > 0 || s.right == 0 {
+		t.Errorf("a minute after the partition, lookups ended so: %+v", s)
+	}
+}
+
+// Members wait for a holder beyond 10 minutes only while it sends five records a second. Pulls brought them one.
+func TestAHolderWhoseCapIsFullHandsOverFastEnoughToBeWaitedFor(t *testing.T) {
+	t.Parallel()
+	m := newSplit(t, time.Minute, 3000, 7)
+	m.tap = nil
+	m.ask(20)
+	left := func(records []record.Record) int {
+		return len(slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool {
+			return slices.ContainsFunc(m.returners, func(n *node) bool { return n.has(r) })
+		}))
+	}
+	m.run(time.Minute)
+	before := left(m.library)
+	if m.run(time.Minute); left(m.library[:updates]) > updates/10 {
+		t.Errorf("after two minutes %d updates have not come", left(m.library[:updates]))
+	}
+	if m.run(2 * time.Minute); before-left(m.library) < 5*180 {
+		t.Errorf("in three minutes it has handed over %d records of %d", before-left(m.library), before)
 	}
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/record"
@@ -16,6 +18,8 @@ type company struct {
 	parted bool
 	// fewest is the network's least size since it last was.
 	fewest float64
+	// uneasy is when it last was, or found that a home lacked a stranded copy.
+	uneasy time.Time
 }
 
 // apart reports whether many of the members around the peer are out of its reach, or whether it cannot tell.
@@ -44,7 +48,7 @@ func (c *courier) reviewCompany() {
 	apart, size := c.apart(), c.members.Size()
 	if c.fewest = min(c.fewest, size); apart || c.parted || 2*size >= 3*c.fewest {
 		c.server.Part()
-		c.fewest = size
+		c.fewest, c.uneasy = size, c.env.Now()
 	}
 	c.parted = apart
 }
@@ -65,4 +69,11 @@ func (c *courier) stranded(held *storage.Copy) bool {
 	}
 	_, ok := c.promised(held)
 	return ok
+}
+
+// mayBeMissed is the same for a stray. One that came to the peer as a replica may have been left behind by its home without any absence.
+// One that was stored on it out of place, with the home in reach, can only be a stranger's doing.
+func (c *courier) mayBeMissed(stray *storage.Copy) bool {
+	_, ok := c.promised(stray)
+	return ok && (stray.KeptApart() || stray.Arrival != storage.Astray)
 }

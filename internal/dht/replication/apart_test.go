@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -26,6 +27,13 @@ func TestAnOutsiderCannotMakeAHolderWarnTheMembers(t *testing.T) {
 	}
 	if held := w.newcomers[0].server.Changes(); held < 200 {
 		t.Errorf("only %d records have been pulled", held)
+	}
+}
+
+// Most of these lie beyond the holder's radius, and it offers them to their homes.
+func TestAnOutsidersStraysDoNotMakeAHolderWarnTheMembers(t *testing.T) {
+	if w := newCommunity(90); w.feed(6, 400) {
+		t.Error("the holder has warned them")
 	}
 }
 
@@ -65,4 +73,12 @@ func TestAHolderWarnsOfItsOwnRecordsOnlyIfTheHomeLacksASavedVersion(t *testing.T
 			t.Errorf("with the version before saved %s, warned is %v", saved, saved != apart)
 		}
 	}
+}
+
+// The holder cannot tell these records from ones that the silent have signed for.
+func TestAnOutsiderCannotMakeAHolderWarnWhileAThirdOfItsNeighboursAreSilent(t *testing.T) {
+	w := newCommunity(24)
+	w.part(w.newcomers[:9]...)
+	w.Advance(2 * time.Minute)
+	knownbug.Shows(t, "K1", w.feed(12, 100), "an outsider's records make an honest holder warn the members")
 }

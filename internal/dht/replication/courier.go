@@ -74,6 +74,8 @@ type sweep struct {
 	out, knocked int
 	// progress says that some member has answered for some stray.
 	progress bool
+	// updates says that it leaves out each owner's first version of a key.
+	updates bool
 }
 
 func newCourier(r *Repairer) *courier {
@@ -88,6 +90,8 @@ func (c *courier) tick() {
 	}
 	c.retired, c.pulled, c.given = c.env.Since(c.listed) >= retiredAfter, c.pulled/2, c.given/2
 	c.reviewCompany()
+	c.endPush()
+	c.sound()
 	c.tryUnreached()
 	if c.env.Since(c.rechecked) >= recheckGap {
 		c.rechecked, c.rechecks = c.env.Now(), c.rechecks+1
@@ -142,9 +146,9 @@ func (c *courier) spotCheck(stray wire.Listing, home []membership.Entry, lacking
 	})
 }
 
-// tended returns the points that neighbours pull from the peer.
+// tended returns the points that the peer leaves it to its neighbours to pull.
 func (c *courier) tended() keyspace.Ball {
-	if c.retired {
+	if c.retired || c.pushing() {
 		return keyspace.Ball{Centre: c.env.Self.Position}
 	}
 	return c.Ball()
@@ -232,11 +236,16 @@ func (c *courier) begin() {
 	if !ok {
 		return
 	}
-	c.sweep = &sweep{ahead: []wire.Span{{Last: last.Place()}}}
-	if rest, ok := wire.Everything.After(last.Place()); ok {
-		c.sweep.ahead = slices.Insert(c.sweep.ahead, 0, rest)
-	}
+	c.sweep = &sweep{ahead: roundFrom(last.Place())}
 	c.env.Reset(&c.timer, 0)
+}
+
+// roundFrom returns all places, in an order that ends with last.
+func roundFrom(last wire.Place) []wire.Span {
+	if rest, ok := wire.Everything.After(last); ok {
+		return []wire.Span{rest, {Last: last}}
+	}
+	return []wire.Span{{Last: last}}
 }
 
 // advance sends the next sample or parcel if there is room, and ends the sweep once there is none.
@@ -267,12 +276,17 @@ func (c *courier) advance() {
 		return
 	default:
 		// If nobody has answered, the next sweep waits for a tick.
-		if c.sweep, c.advancing = nil, s.progress; s.progress {
+		if c.sweep, c.advancing = nil, s.progress; s.progress || s.updates {
 			c.begin()
 		}
 		return
 	}
 	c.env.Reset(&c.timer, time.Millisecond)
+}
+
+// isUpdate reports whether a copy's owner was held before that version was signed, by more than most clocks differ.
+func isUpdate(held *storage.Copy) bool {
+	return held.Record.Issued().Sub(time.UnixMilli(held.Since)) > 5*time.Second
 }
 
 // gather finds enough strays to fill a parcel from.
@@ -284,7 +298,7 @@ func (c *courier) gather() {
 	for len(s.ahead) > 0 && len(s.strays) < 2*wire.MaxOffered {
 		span, more := s.ahead[0], false
 		for stray := range c.server.Strays(c.tended(), span) {
-			if !c.due(stray) {
+			if !c.due(stray) || s.updates && !isUpdate(stray) {
 				continue
 			}
 			if s.strays = append(s.strays, *stray); len(s.strays) == 2*wire.MaxOffered {

@@ -248,10 +248,11 @@ func (c *creditor) gave(from wire.Contact, point keyspace.Point, r record.Record
 	account, known := c.accounts.Get(from.Key)
 	back := c.env.Since(account.showed) >= usualDoubt
 	credible := c.affords(account) && (back || account.awaited.Owed(c.env.Now())/restPerDoubt < longDoubt/2)
+	resumes := c.env.Now().Before(account.paid)
 	if account.showed = c.env.Now(); known || d != nil || sample {
 		c.accounts.Put(from.Key, account)
 	}
-	if credible && d == nil && (sample || !slices.Contains(c.catchUp.compared, from.Position)) {
+	if (credible || resumes) && d == nil && (sample || !slices.Contains(c.catchUp.compared, from.Position)) {
 		if member, ok := c.members.ContactAt(from.Position); ok && member.Key == from.Key {
 			d = c.owe(member, true)
 		} else if !slices.Contains(c.strangers, from.Position) {
@@ -263,6 +264,8 @@ func (c *creditor) gave(from wire.Contact, point keyspace.Point, r record.Record
 	}
 	if credible && (back || !d.shown) {
 		c.credit(d)
+	} else if resumes && !d.shown {
+		d.shown, d.paid = true, account.paid
 	}
 	d.sampled = d.sampled || sample
 	c.heard(d, true)
@@ -326,6 +329,10 @@ func (c *creditor) returned(position keyspace.Point) {
 // giveUp ends a debt. A holder that has not said all that it has may only be down, and is asked again if it returns in time.
 func (c *creditor) giveUp(d *debt) {
 	c.debts = slices.DeleteFunc(c.debts, func(other *debt) bool { return other == d })
+	if account, known := c.accounts.Get(d.with.Key); known && c.proven(d) {
+		account.paid = d.paid
+		c.accounts.Put(d.with.Key, account)
+	}
 	if !c.env.Now().Before(c.limit) {
 		c.missed = nil
 	} else if d.vague() && len(c.missed) < 2*maxCalled && !slices.Contains(c.missed, d.with) {

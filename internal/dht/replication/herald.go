@@ -40,6 +40,8 @@ type heralding struct {
 	// surveying says that a home is being asked about one of those, and no other is until surveyAfter.
 	surveying   bool
 	surveyAfter time.Time
+	// pushUntil is until when the holder hands over all that it has, as if it were strays.
+	pushUntil time.Time
 	// given counts all the copies that have lately been pulled or wanted.
 	given int
 	// calm runs for as long as they may still be waited for.
@@ -52,14 +54,44 @@ type heralding struct {
 // Any other can time out. So while copies leave a holder in numbers, it serves first those whom it can correct.
 func (c *courier) gives(copies int) {
 	if c.given += copies; c.given >= much {
-		c.ep.Urgent = c.corrects
-		c.env.Reset(&c.calm, longDoubt)
+		c.sift()
 	}
+}
+
+// sift has the peer open the requests that it has no room for, and so find the corrections and the pulls among them.
+func (c *courier) sift() {
+	c.ep.Urgent = c.corrects
+	c.env.Reset(&c.calm, longDoubt)
 }
 
 func (c *courier) corrects(request wire.Body) bool {
 	get, ok := request.(*wire.Get)
 	return ok && c.server.Corrects(get)
+}
+
+// push has the holder hand over what it would leave to its neighbours. They wait only while records keep coming, and
+// pulls bring too few through a full cap. Updates go first, since a reader who is turned away returns the version before.
+func (c *courier) push() {
+	first := !c.pushing()
+	c.pushUntil = c.env.Now().Add(heraldGap)
+	if c.begin(); first && c.sweep != nil {
+		c.sweep.ahead, c.sweep.updates = roundFrom(wire.Place{Point: keyspace.Point(c.env.Rand.Uint64())}), true
+	}
+}
+
+func (c *courier) pushing() bool { return c.env.Now().Before(c.pushUntil) }
+
+// endPush forgets who has acknowledged the copies that are left to the neighbours again. If those become strays, it is for other homes.
+func (c *courier) endPush() {
+	if c.pushUntil.IsZero() || c.pushing() {
+		return
+	}
+	c.pushUntil = time.Time{}
+	for held := range c.server.Strays(keyspace.Ball{Centre: c.env.Self.Position}, wire.Everything) {
+		if c.tended().Has(held.Point) {
+			held.Handover = storage.Handover{}
+		}
+	}
 }
 
 // herald begins a pass.
@@ -154,20 +186,68 @@ func (c *courier) served(by keyspace.Point, copies []wire.Store) {
 		if !theirs.Has(point) || !c.stranded(&held) {
 			continue
 		}
-		if c.pulled++; c.pulled < much || c.surveying || c.env.Now().Before(c.surveyAfter) {
+		if c.pulled++; c.pulled >= much {
+			c.beginSurvey(held, by)
+		}
+	}
+}
+
+// sound has a holder whose cap is full find out for itself whether its neighbours lack stranded copies. Readers
+// may leave no room for a single pull. It lists some for one neighbour, and a survey follows if that wants any.
+func (c *courier) sound() {
+	if !c.ep.Crowded() || c.env.Since(c.uneasy) >= longDoubt || !c.ready() {
+		return
+	}
+	present := slices.DeleteFunc(c.neighbours(), func(n wire.Contact) bool { return c.table.Silent(n.Position) })
+	for _, to := range env.Draw(c.env.Rand, present, 1) {
+		listed := c.drawStranded(keyspace.Ball{Centre: to.Position, Radius: c.members.Radius(keyspace.K)})
+		if len(listed) == 0 {
+			return
+		}
+		c.ep.Call(&rpc.Job{Purpose: wire.ForTable}, to, &wire.Offer{Listed: listed}, rpc.ReplyWait, func(reply *wire.Packet) {
+			offered, ok := rpc.BodyOf[*wire.Offered](reply)
+			for i, l := range listed {
+				if held, _ := c.server.Get(l.Point, l.Owner); ok && offered.Wanted>>i&1 == 1 && !held.Record.IsZero() && c.stranded(&held) {
+					c.sift()
+					c.beginSurvey(held, to.Position)
+				}
+			}
+		})
+	}
+}
+
+// drawStranded lists as many stranded copies in a ball as fit in an offer, each in the version that its home must have.
+func (c *courier) drawStranded(in keyspace.Ball) (listed []wire.Listing) {
+	n := 0
+	for held := range c.server.Strays(keyspace.Ball{Centre: c.env.Self.Position}, hullOf(in)) {
+		if !in.Has(held.Point) || !c.stranded(held) || !held.Keep().After(c.env.Now()) {
 			continue
 		}
-		s := &survey{about: held}
-		s.version, _ = c.promised(&held)
-		for _, e := range c.table.Home(point) {
-			if member, ok := c.members.Contact(e); ok && e.Position != by && member.Key != c.env.Self.Key && !c.table.Silent(e.Position) {
-				s.unasked = append(s.unasked, member)
-			}
+		v, _ := c.promised(held)
+		if n++; n <= wire.MaxOffered {
+			listed = append(listed, wire.Listing{Place: held.Place(), Seq: v.Seq})
+		} else if i := c.env.Rand.IntN(n); i < wire.MaxOffered {
+			listed[i] = wire.Listing{Place: held.Place(), Seq: v.Seq}
 		}
-		s.unasked = env.Draw(c.env.Rand, s.unasked, maxNeighbours)
-		c.pulled, c.surveying = 0, true
-		c.survey(s)
 	}
+	return env.Draw(c.env.Rand, listed, len(listed))
+}
+
+// beginSurvey asks the home of a stranded copy that one member lacks, unless another survey is too recent.
+func (c *courier) beginSurvey(about storage.Copy, lacking keyspace.Point) {
+	if c.surveying || c.env.Now().Before(c.surveyAfter) {
+		return
+	}
+	s := &survey{about: about}
+	s.version, _ = c.promised(&about)
+	for _, e := range c.table.Home(about.Point) {
+		if member, ok := c.members.Contact(e); ok && e.Position != lacking && member.Key != c.env.Self.Key && !c.table.Silent(e.Position) {
+			s.unasked = append(s.unasked, member)
+		}
+	}
+	s.unasked = env.Draw(c.env.Rand, s.unasked, maxNeighbours)
+	c.pulled, c.surveying = 0, true
+	c.survey(s)
 }
 
 // A survey finds out whether a copy's home lacks it, or only the member who has pulled it. That one may be a liar.
@@ -184,8 +264,10 @@ func (c *courier) survey(s *survey) {
 	lacked := len(s.lacking) > 2*s.having
 	if len(s.unasked) == 0 || s.having > 0 && !lacked {
 		if c.surveying = false; lacked {
-			c.surveyAfter = c.env.Now().Add(repairGap)
-			c.herald()
+			c.surveyAfter, c.uneasy = c.env.Now().Add(repairGap), c.env.Now()
+			if c.herald(); c.ep.Crowded() {
+				c.push()
+			}
 			// A copy that is drawn for a member may be one that it has, which proves nothing.
 			for _, member := range s.lacking {
 				c.unaware = slices.DeleteFunc(c.unaware, func(other keyspace.Point) bool { return other == member.Position })

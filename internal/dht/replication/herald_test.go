@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -133,8 +134,10 @@ func TestTheHalvesOfASmallNetworkDoNotAlarmEachOther(t *testing.T) {
 }
 
 // poseAsHolder has a member send h a sample, and always say that it has more.
-func (s *scene) poseAsHolder(liar *rpctest.Node, h holder) {
-	r := s.library(1)[0]
+func (s *scene) poseAsHolder(liar *rpctest.Node, h holder) { poseWith(s.library(1)[0], liar, h) }
+
+// poseWith is poseAsHolder with a given sample.
+func poseWith(r record.Record, liar *rpctest.Node, h holder) {
 	listing := wire.Listing{Place: wire.Place{Point: r.Key().Point(h.env.Network, 0), Owner: r.Version().Owner}, Seq: r.Seq()}
 	liar.Serve = rpctest.Always(boast(0))
 	liar.Endpoint.Call(new(rpc.Job), h.Contact, &wire.Offer{Listed: []wire.Listing{listing}, Copies: []wire.Store{{Record: r}}}, time.Second, func(*wire.Packet) {})
@@ -162,5 +165,32 @@ func TestLiarsWhoPoseAsHoldersInTurnGetABoundedShareOfAMembersTime(t *testing.T)
 		if unsure < 10 || unsure > most {
 			t.Errorf("%d liars have kept it unsure for %d minutes of 240", liars, unsure)
 		}
+	}
+}
+
+// A session with a busy holder may show nothing, and so end its debt. Its next sample opens that again.
+func TestAHolderWhoseDebtHasEndedEarlyGetsTheRestOfItsTime(t *testing.T) {
+	s := newScene(20)
+	s.settle(s.nodes[10:])
+	h, holder := s.start(s.nodes[0]), s.nodes[1]
+	s.Advance(time.Minute)
+	warn := func(lasts time.Duration) (awaited bool) {
+		for range lasts / repairGap {
+			s.renew(h)
+			s.poseAsHolder(holder, h)
+			s.Advance(repairGap)
+		}
+		return h.creditor.awaits(s.point)
+	}
+	warn(6 * time.Minute)
+	holder.Serve = rpctest.Always(&wire.Compared{CaughtUp: true})
+	if s.Advance(4 * repairGap); h.creditor.debtOf(holder.Contact) != nil {
+		t.Fatal("the debt has not ended")
+	}
+	if !warn(2 * time.Minute) {
+		t.Error("it is not waited for in the ninth minute")
+	}
+	if warn(4 * time.Minute) {
+		t.Error("it is waited for beyond its time, though it sends too few")
 	}
 }

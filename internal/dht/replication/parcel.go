@@ -171,21 +171,21 @@ func (c *courier) answered(p *parcel, n int, reply *wire.Packet) {
 		return
 	}
 	var wanted []storage.Copy
-	promised := 0
+	missed := 0
 	for i, stray := range p.copies[:n] {
 		switch lot := c.lot(p.to.Position); {
 		case offered.Held>>i&1 == 1:
 			c.note(&stray, storage.Handover{Held: lot})
 		case offered.Wanted>>i&1 == 1 && !p.wanted && !p.plain:
 			wanted = append(wanted, stray)
-			if _, ok := c.promised(&stray); ok {
-				promised++
+			if c.mayBeMissed(&stray) {
+				missed++
 			}
 		default:
 			c.note(&stray, storage.Handover{Declined: lot})
 		}
 	}
-	if c.gives(len(wanted)); promised > much {
+	if c.gives(len(wanted)); missed > much {
 		c.herald()
 	}
 	p.copies, p.wanted = append(wanted, p.copies[n:]...), true

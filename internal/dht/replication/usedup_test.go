@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 // These tests are about members that have spent all their doubt, and so do not wait for the next holder.
@@ -64,7 +65,9 @@ func TestAHolderIsWaitedForThoughSeveralLiarsHavePosedAsHolders(t *testing.T) {
 	for _, liar := range liars {
 		w.renew(append(slices.Clone(w.newcomers), w.old)...)
 		for _, h := range w.newcomers {
-			w.poseAsHolder(liar.Node, h)
+			// A sample counts only if it is the member's to hold.
+			samples := w.library(16)
+			poseWith(samples[slices.IndexFunc(samples, func(r record.Record) bool { return h.Ball().Has(r.Key().Point(h.env.Network, 0)) })], liar.Node, h)
 		}
 		w.Advance(11 * time.Minute)
 	}

@@ -61,6 +61,8 @@ type Endpoint struct {
 	backlog     backlog
 	// mismatches is run up by those that we send.
 	mismatches timer.Bucket
+	// crowded is when a request was last turned away for want of room under the cap.
+	crowded time.Time
 }
 
 // Hooks are how an Endpoint tells the rest of the peer what happens. All must be set.
@@ -113,7 +115,13 @@ func (ep *Endpoint) Receive(from netip.AddrPort, datagram []byte) {
 	if err != nil {
 		ep.Counters.Dropped[dropFor(err)]++
 	}
+	if errors.Is(err, errOverCap) {
+		ep.crowded = ep.env.Now()
+	}
 }
+
+// Crowded reports whether a request has lately been turned away for want of room under the upload cap.
+func (ep *Endpoint) Crowded() bool { return ep.env.Since(ep.crowded) < lingers }
 
 // An Inquiry is a request that is being served.
 type Inquiry struct {
