@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -95,7 +96,7 @@ func (n *Node) HeldSoonest(limit int, cursor string) (h Holdings, err error) {
 			}
 		}
 	}
-	first, _ := least(rest, limit+1, func(a, b record.Record) int { return expiryOf(a).compare(expiryOf(b)) })
+	first, _ := least(rest, min(limit, math.MaxInt-1)+1, func(a, b record.Record) int { return expiryOf(a).compare(expiryOf(b)) })
 	if len(first) > limit {
 		last := expiryOf(first[limit-1])
 		first, h.Next = first[:limit], fmt.Sprintf(expiryFormat, last.millis, last.digest)

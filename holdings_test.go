@@ -2,6 +2,7 @@ package lanternway
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -23,6 +24,9 @@ func TestSoonest(t *testing.T) {
 	page, err := n.HeldSoonest(1, "")
 	if check(t, err); page.Total != len(n.Held()) || len(page.Records) != 1 || !page.Records[0].Provides(keyNamed(10)) {
 		t.Errorf("held %v of %d", page.Records, page.Total)
+	}
+	if all, _ := n.HeldSoonest(math.MaxInt, ""); len(all.Records) != all.Total {
+		t.Errorf("without a limit there are %d of %d", len(all.Records), all.Total)
 	}
 	held := page.Records
 	for page.Next != "" {

@@ -17,8 +17,9 @@ func inviteCommand() *cobra.Command {
 		Long: `Print a link with which anyone can join, by running "lanternway node LINK".
 
 It holds the network file, and the addresses of some members that have just
-answered, this node among them if strangers can reach it. It holds no secret,
-and works for as long as one of those members or a bootstrap peer is up.`,
+answered, this node among them if strangers can reach it. If none answers, it
+has those through which this node joined. It holds no secret, and works for as
+long as one of those members or a bootstrap peer is up.`,
 		Args: takes(cobra.NoArgs), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	c := newClient(cmd)

@@ -25,7 +25,7 @@ func statusCommand() *cobra.Command {
 			return c.print(health, err, func() { fmt.Println(health.Code) })
 		}
 		s, err := c.Status(cmd.Context())
-		return c.print(s, err, func() { printStatus(s, c.URL) })
+		return c.print(s, err, func() { printStatus(s, withoutPassword(c.URL)) })
 	}
 	return cmd
 }

@@ -166,7 +166,8 @@ func call[Reply any](ctx context.Context, c *Client, r request) (reply Reply, er
 	if ctx.Err() != nil {
 		return reply, ctx.Err()
 	}
-	return reply, fmt.Errorf("%w at %s: %w", ErrNoNode, c.URL, err)
+	at, _ := url.Parse(c.URL) // The request has been made of it.
+	return reply, fmt.Errorf("%w at %s: %w", ErrNoNode, at.Redacted(), err)
 }
 
 // read passes on the early records of a response, and decodes its last document.

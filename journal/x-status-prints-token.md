@@ -1,0 +1,13 @@
+# `status` printed a token that was given in the node's URL
+
+**Found by** a tester of the clients.
+
+**How it showed.** `status --api http://x:TOKEN@host` showed the whole URL, and so did every command that found no node there.
+
+**Cause.** They printed the URL as it was given.
+
+**Fix.** They leave the password out.
+
+**Test.** `settings.txtar` in `cmd/lanternway` failed before.
+
+**Cost.** None.
