@@ -10,4 +10,4 @@
 
 **Tests.** `TestAHurriedKeyIsConfirmedBeforeTheRestOfAnOldDisk` in `dht`, and `TestAnOfferFromABackupIsNotRepeatedUntilTheHoldersHaveBeenHeard` in `lease`.
 
-**Cost.** The first such announce after a start waits for about a second. Each key is hurried once, ahead of renewals.
+**Cost.** The first such announce after a start waits for about a second. Each key is hurried once, and [takes turns with renewals](x-leases-hold-back-library.md).

@@ -74,13 +74,14 @@ const (
 	awaited            // one is, and a caller waits for that to be confirmed
 	idle               // one is, and nobody does
 	spare              // one is, and has been confirmed
+	hurried            // another publish waits for it; these stand outside the order, and get every other turn
 
 	urgencies = iota
 )
 
 // window is how many publishes may be in progress for one more to begin. The
 // more urgent never wait for the less to end.
-var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, lapsed: 24, absent: 24, awaited: 20, idle: 16, spare: 16}
+var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, lapsed: 24, absent: 24, awaited: 20, idle: 16, spare: 16, hurried: 32}
 
 // A Queue orders and paces all publishing that no caller waits for: what was entrusted to a
 // peer, renewals, and second tries. It goes by urgency, and then by point.
@@ -89,6 +90,8 @@ type Queue[T Item] struct {
 	waiting        [urgencies]byTurn[T]
 	running, begun int
 	newKeysTurn    bool
+	// lastHurried says that the last turn went to a hurried item.
+	lastHurried bool
 	// pace is run up by each publish, and by what it sends beyond offerBytes.
 	pace timer.Bucket
 }
@@ -101,10 +104,11 @@ func (q *Queue[T]) Len() (n int) {
 	return n
 }
 
-// Pressed reports whether a record has expired for want of its renewal, or one may if the renewals go one at a time and each takes as long as given.
+// Pressed reports whether a publish waits for an item, a record has expired for want of its renewal,
+// or one may if the renewals go one at a time and each takes as long as given.
 func (q *Queue[T]) Pressed(now time.Time, each time.Duration) bool {
 	renewals := q.waiting[lapsing]
-	return len(q.waiting[lapsed]) > 0 || len(renewals) > 0 && renewals[0].Turn().by <= now.Add(time.Duration(len(renewals))*each).UnixMilli()
+	return len(q.waiting[hurried])+len(q.waiting[lapsed]) > 0 || len(renewals) > 0 && renewals[0].Turn().by <= now.Add(time.Duration(len(renewals))*each).UnixMilli()
 }
 
 // Push adds item, or gives it a new turn. It keeps its place for as long as its urgency stays the same.
@@ -114,7 +118,7 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 	case need.Kind == record.Address:
 		t.urgency = ownAddress
 	case need.Hurried:
-		t.urgency, t.by = lapsing, now.UnixMilli()
+		t.urgency, t.by = hurried, now.UnixMilli()
 	case need.Spare:
 		t.urgency = spare
 	case need.InPlace && need.Asked:
@@ -165,6 +169,9 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 	if urgency == lapsing && len(q.waiting[changed]) > 0 && q.waiting[changed][0].Turn().by < q.waiting[lapsing][0].Turn().by {
 		urgency = changed
 	}
+	if len(q.waiting[hurried]) > 0 && urgency != ownAddress && (!q.lastHurried || q.running >= window[urgency]) {
+		urgency = hurried
+	}
 	switch owed := q.pace.Owed(now); {
 	case q.Len() == 0 || q.running >= window[urgency]:
 		return item, 0, false
@@ -172,8 +179,10 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 		return item, owed - burst, false
 	}
 	// One turn in fairTurn is handed down to the next urgency that has anyone waiting, and of those again one in fairTurn.
-	q.begun++
-	for turn, lower := q.begun, urgency+1; urgency != ownAddress && turn%fairTurn == 0 && lower < urgencies; lower++ {
+	if q.lastHurried = urgency == hurried; !q.lastHurried {
+		q.begun++
+	}
+	for turn, lower := q.begun, urgency+1; urgency != ownAddress && turn%fairTurn == 0 && lower < hurried; lower++ {
 		if len(q.waiting[lower]) > 0 {
 			urgency, turn = lower, turn/fairTurn
 		}

@@ -144,3 +144,21 @@ func TestARecordThatHasLapsedSharesTheTurnsWithALibraryOfAnyLifetime(t *testing.
 		}
 	}
 }
+
+func TestHurriedKeysGetEveryOtherTurnAndStarveNothing(t *testing.T) {
+	var q Queue[*item]
+	q.Push(epoch, &item{name: "new"}, Need{})
+	for range 2 * fairTurn {
+		q.Push(epoch, &item{name: "hurried"}, Need{Hurried: true})
+		q.Push(epoch, &item{name: "renewal"}, Need{Lapses: epoch.Add(time.Minute), Lifetime: time.Hour})
+	}
+	for turn := range 2 * fairTurn {
+		next, _, _ := q.Next(epoch, rpc.NewUplink(0).Takes)
+		if q.Done(); (next.name == "hurried") != (turn%2 == 0) {
+			t.Fatalf("turn %d goes to a %s key", turn, next.name)
+		}
+	}
+	if len(q.waiting[absent]) > 0 {
+		t.Error("the new key has had no turn")
+	}
+}

@@ -439,3 +439,45 @@ func TestAStopTakesEffectThoughTheOfferByHandCannotBeFilledIn(t *testing.T) {
 		node.expect(t, time.Minute, "withdraw", "[/ip6/::/tcp/80] 1h0m0s false")
 	})
 }
+
+// A hurriedNode notes every key that it is asked to confirm first.
+type hurriedNode struct {
+	*slowNode
+	keys map[lanternway.Key]bool
+}
+
+func (n hurriedNode) Hurry(key lanternway.Key) { n.with(func() { n.keys[key] = true }) }
+
+func TestADoorHurriesOnlyAFewKeysAtATime(t *testing.T) {
+	const keys = 4 * maxWorkers
+	story(t, func(t *testing.T, slow *slowNode, _ *Table) {
+		node := hurriedNode{slow, map[lanternway.Key]bool{}}
+		table, _ := Open(node, filepath.Join(t.TempDir(), "leases"))
+		defer table.Close()
+		for i := range keys + 1 {
+			node.with(func() {
+				node.offers[key(i)] = lanternway.Publication{Key: key(i), Offer: atServer(), Unconfirmed: true}
+			})
+			l := onPort("1")
+			if i == keys {
+				l.Door = Router
+			}
+			table.Hold(key(i), l)
+		}
+		// A key makes room for the next when it is confirmed, and also when that fails.
+		for round, err := range []error{nil, lanternway.ErrNotSaved, nil} {
+			time.Sleep(time.Minute)
+			node.with(func() {
+				if want := (round+1)*maxWorkers + 1; len(node.keys) != want || !node.keys[key(keys)] {
+					t.Errorf("%d keys have been hurried, want %d with the router's", len(node.keys), want)
+				}
+				for k := range node.keys {
+					if p := node.offers[k]; p.Unconfirmed && p.Err == nil {
+						p.Unconfirmed, p.Err = err != nil, err
+						node.offers[k] = p
+					}
+				}
+			})
+		}
+	})
+}

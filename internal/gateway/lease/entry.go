@@ -67,6 +67,8 @@ type entry struct {
 	// door is the one whose workers publish it, and queued the lane in which it waits for them.
 	door   Door
 	queued *lane
+	// hurried says that the node has been asked to confirm its key first.
+	hurried bool
 	// next is the outcome of the publish that has not begun yet, if one is wanted. waiting are all that have not ended.
 	next    *Outcome
 	waiting []*Outcome

@@ -35,6 +35,8 @@ const (
 type lane struct {
 	queue   []*entry
 	workers int
+	// hurried counts the keys that the node is confirming first for this door.
+	hurried int
 	// published counts their successes.
 	published int
 }
@@ -75,7 +77,7 @@ func (t *Table) work(l *lane) {
 		e := l.queue[0]
 		t.dequeue(e)
 		if doubt := t.inDoubt(e, t.node.Status()); doubt || t.unconfirmed(e) {
-			if t.node.Hurry(e.key); !doubt {
+			if t.hurry(l, e); !doubt {
 				t.dropLapsed(e, t.now())
 			}
 			time.AfterFunc(confirmGap, func() {
@@ -99,6 +101,36 @@ func (t *Table) work(l *lane) {
 		}
 	}
 	l.workers--
+}
+
+// hurry has the node confirm e's key before its library, if l has room for that. The node takes such
+// keys in order, so a door that hurried all of its own at once would hold back the other's.
+func (t *Table) hurry(l *lane, e *entry) {
+	if e.hurried || l.hurried >= maxWorkers {
+		return
+	}
+	if p, _ := t.offered(e.key); p.Unconfirmed {
+		e.hurried = true
+		l.hurried++
+		t.node.Hurry(e.key)
+		t.awaitHurried(l, e.key)
+	}
+}
+
+// awaitHurried makes room in l once key has been confirmed, or that has failed. The node then keeps trying by itself.
+func (t *Table) awaitHurried(l *lane, key lanternway.Key) {
+	time.AfterFunc(confirmGap, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.closed {
+			return
+		}
+		if p, _ := t.offered(key); p.Unconfirmed && p.Err == nil {
+			t.awaitHurried(l, key)
+		} else {
+			l.hurried--
+		}
+	})
 }
 
 // unconfirmed reports whether e's record would replace an offer that the node has yet to confirm with its holders.
