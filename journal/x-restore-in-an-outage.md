@@ -11,7 +11,7 @@ A list that is given again meanwhile is [signed again](x-restored-list-false-sav
 
 **Tests.** `TestARestoreWhileTheHoldersAreAwayDoesNotUndoAWithdrawal` and `TestAListThatIsGivenAgainAfterARestoreInAnOutageTakesEffect` in `internal/dht` failed before.
 
-**Cost.** One lookup for each key after every start, at its first renewal or move. A list that is given again after a start costs one offer for each key, the first time.
+**Cost.** One lookup for each key after every start, at its first renewal or move. That [can exceed the backlog's half of the cap](x-restart-lets-library-lapse.md). A list that is given again after a start costs one offer for each key, the first time.
 
 **What is left.** Until that renewal the owner lists the backup's offer as saved, while readers rightly get the later version.
 

@@ -27,6 +27,8 @@ const (
 	visitWait = 10 * time.Second
 	// waitGap is the time between two looks at any of those.
 	waitGap = 100 * time.Millisecond
+	// dearBytes is well over what an inquiry and an offer send together.
+	dearBytes = 8 * offerBytes
 )
 
 // The reasons why a record may not be saved, beside too few receipts.
@@ -160,7 +162,11 @@ func (a *attempt) choose() {
 	case a.background() && p.due(o) == nothing:
 		a.fail(errStale)
 	case !a.inquired && ((o.restored || o.inherited) && (a.background() || a.trial || a.resumed) || a.mayReuseNumber()):
-		p.Finder.Endpoint.Admit(a.job, a.inquire)
+		if a.borrows() {
+			a.inquire() // The offer that follows is admitted for both.
+		} else {
+			p.Finder.Endpoint.Admit(a.job, a.inquire)
+		}
 	default:
 		a.sign()
 	}
@@ -189,6 +195,13 @@ func (a *attempt) mayReuseNumber() bool {
 	return o.call == 0 && !o.newest.IsZero() && o.newest.Seq() >= record.SeqAt(a.p.env.Now())
 }
 
+// borrows reports whether the inquiry before a live record's first renewal since the start may use what others leave of the cap.
+// It can cost as much as an offer, and renewals that are short of time may need all of the backlog's share.
+func (a *attempt) borrows() bool {
+	ep, now := a.p.Finder.Endpoint, a.p.env.Now()
+	return a.background() && a.own.inherited && now.UnixMilli() < a.own.lapses && a.p.backlog.Pressed(now, share*ep.Takes(dearBytes)) && !ep.Congested()
+}
+
 // inquire asks the holders what the peer has said last. It cannot tell an old disk from its
 // latest one, and must not renew an offer that it has since changed or withdrawn. A trial must ask
 // too. If that fails the disk's intent stands, and the trial's version would hide whatever had been said after it.
@@ -198,6 +211,10 @@ func (a *attempt) inquire() {
 		mine = a.own.newest.Version()
 	}
 	get := &wire.Get{Point: a.own.point, Have: []record.Version{mine}}
+	meter := a.job.Sending
+	if a.borrows() {
+		a.job.Sending = nil
+	}
 	a.stop = a.p.Finder.Start(a.job, lookup.Plan{
 		Point:    a.own.point,
 		Question: func(*lookup.Peer, bool) wire.Request { return get },
@@ -207,6 +224,7 @@ func (a *attempt) inquire() {
 			}
 		},
 		Done: func(settled bool) {
+			a.job.Sending = meter
 			// A version that has been confirmed must not expire for want of a second opinion.
 			lapsing := a.own.inherited && !a.own.restored && a.own.lapses < a.p.env.Now().Add(Deadline).UnixMilli()
 			if a.inquired = settled || lapsing; a.inquired {
