@@ -74,8 +74,7 @@ func (n *Node) Withdraw(ctx context.Context, key Key) (Saved, error) {
 // ProvideAll hands the node many keys, and returns once they are on its disk.
 // The node publishes them in the background, neighbours together and within half
 // of its upload cap, and tries each until it is saved, across restarts too.
-// [Node.Progress] tells how far it has come. The first renewals after a start
-// may take more of the cap, if records would otherwise expire.
+// [Node.Progress] tells how far it has come.
 //
 // Keys that are already renewed with the same offer cost nothing, so a call
 // that was cut short can simply be made again. With offer.Once each gets a whole new lifetime.

@@ -16,3 +16,6 @@ On real processes nothing lapses with those 260 keys, or with 300 that were save
 
 **Cost.** For one round of renewals after a start, background work can fill the upload cap. Lookups and answers to others still go first. At the default cap that begins when the queued renewals have under 1.4 s each before the first expires, or another record has expired or is hurried.
 While lookups fill the cap there is nothing to borrow, and a first renewal costs up to twice what a later one does.
+
+**What is left.** That breaks the promise that background publishing keeps to half of the cap. The other choices were expired records or a withdrawal undone, which are both worse.
+`TestALibraryThatIsShortOfTimeKeepsToHalfOfTheCapAfterARestart` is expected to fail.

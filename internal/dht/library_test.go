@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -78,4 +79,17 @@ func TestALibraryThatHasTimeKeepsToHalfOfTheCapAfterARestart(t *testing.T) {
 	if rate := float64(owner.Counters().Sent[wire.ForRenewal].Bytes-before) / rpc.CapSpan.Seconds(); rate > homeCap*0.55 || owner.Queued() == 0 {
 		t.Errorf("renewals send %.0f bytes a second, and %d are left", rate, owner.Queued())
 	}
+}
+
+func TestALibraryThatIsShortOfTimeKeepsToHalfOfTheCapAfterARestart(t *testing.T) {
+	t.Parallel()
+	owner := restartedLibrary(t, 30, archive(165, Intent{Lifetime: 2 * time.Minute, Renew: true}))
+	owner.w.run(50 * time.Second)
+	before := owner.Counters().Sent[wire.ForRenewal].Bytes
+	owner.w.run(rpc.CapSpan)
+	rate := float64(owner.Counters().Sent[wire.ForRenewal].Bytes-before) / rpc.CapSpan.Seconds()
+	if t.Logf("renewals send %.0f bytes a second", rate); rate > homeCap {
+		t.Error("that is over the whole cap")
+	}
+	knownbug.Shows(t, "P5", rate > homeCap*0.55, "the first renewals take more than half of the cap")
 }
