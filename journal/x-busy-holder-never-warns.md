@@ -1,4 +1,4 @@
-# A holder whose cap was full warned nobody, or handed over too slowly to be waited for
+# A holder whose cap was full warned nobody, or handed over too slowly to be waited for (partly fixed)
 
 **Found by** a tester of [the fix for small networks](x-small-network-no-doubt.md), on real processes.
 
@@ -28,4 +28,5 @@ The tester's first script now has no wrong answer in 7,200. In the second the ha
 Lookups that were wrong now time out: at 80 a second, 35% of those for the holder's new keys in the second and third minutes, and all for keys without records until the hand-over ends.
 
 **What is left.** Until its updates are handed over, [a reader that it turns away](x-full-holder-lets-old-versions-stand.md) for 3 seconds returns the version before. At the least cap that takes a minute for every 400 updates.
+With 543 long updates and 60 lookups a second, 3 of 10,800 lookups ended so, all in the first 90 s after the healing. Two thirds of those for its new keys timed out in the second and third minutes.
 A library that is under a hundredth of the holder's store may take it a minute or more to come upon.
