@@ -6,7 +6,7 @@
 
 **Cause.** An owner watches the 32 versions that it has offered last. After a start it offers all again in order of point, so those were old ones, which the backup had.
 
-**Fix.** They are kept in order of signing. So the last to be signed is always watched, and a backup that lacks any lacks that one.
+**Fix.** They are kept in order of signing. So the last to be signed is always watched, and a backup that lacks any lacks that one, until the owner signs again. The order first came from the versions' numbers, [which was wrong](x-fast-clock-crowds-watch.md).
 
 **Test.** `TestAnOwnerThatHasRestartedStillWatchesItsLatestKey` in `internal/dht` failed before.
 

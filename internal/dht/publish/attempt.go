@@ -137,6 +137,7 @@ func (a *attempt) choose() {
 	p, o, now := a.p, a.own, a.p.env.Now()
 	if p.disownFuture(o); o.superseded() {
 		o.heed(now, p.mayHaveFilledIn(o.newest))
+		p.rank(o, max(o.order, o.record.Seq()))
 		if a.record = (record.Record{}); a.background() {
 			a.Intent = o.Intent
 		}
@@ -298,9 +299,11 @@ func (a *attempt) sign() {
 		a.fail(err)
 		return
 	}
-	if !a.background() || !a.renews() || o.owed || o.call < a.said {
+	// A list that is given again changes nothing, unless holders have shown a version that the disk lacks.
+	if !a.background() || !a.renews() || o.owed && (!o.reaffirmed() || o.forgot()) || o.call < a.said {
 		o.replaced = o.ends
 	}
+	p.rank(o, max(p.order+1, r.Seq()))
 	a.record, a.signed, o.replaces = r, true, a.Withdraw || max(o.keep, forgotten.UnixMilli()) > e.Now().UnixMilli()
 	o.record, o.newest, o.keep, o.signed, o.call = r, r, r.Keep().UnixMilli(), e.Now(), a.call
 	o.reach, o.unsure, o.inherited, o.ends = nowhere, false, false, max(o.ends, r.Expires().UnixMilli())

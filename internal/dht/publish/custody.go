@@ -67,23 +67,43 @@ func (p *Publisher) watch(o *own, done *offer) {
 	}
 	// They are in order of signing, since a backup lacks the last that were signed. Old ones are offered again in any order.
 	at := len(c.watched)
-	for at > 0 && c.watched[at-1].own.record.Seq() > o.record.Seq() {
+	for at > 0 && c.watched[at-1].own.order > o.order {
 		at--
 	}
-	if c.watched = slices.Insert(c.watched, at, w); len(c.watched) > maxWatched {
-		i := p.leastMissed()
-		c.watched = slices.Delete(c.watched, i, i+1)
-	}
+	c.watched = slices.Insert(c.watched, at, w)
+	p.makeRoom()
 	if !c.patrol.Running() {
 		c.patrol.Fire = p.patrol
 		p.env.Reset(&c.patrol, p.env.Jitter(patrolGap))
 	}
 }
 
+// makeRoom keeps to maxWatched. A small network's new keys have as many places of their own, since nothing else shows that its holders have lost them.
+func (p *Publisher) makeRoom() {
+	c, now := &p.custody, p.env.Now()
+	if len(c.watched) <= maxWatched {
+		return
+	}
+	var keys, updates []*watched
+	for _, w := range c.watched {
+		if w.own.reach == findable && !w.pressing(now) {
+			keys = append(keys, w)
+		} else {
+			updates = append(updates, w)
+		}
+	}
+	for _, all := range [][]*watched{keys, updates} {
+		if len(all) > maxWatched {
+			i := slices.Index(c.watched, all[p.leastMissed(all)])
+			c.watched = slices.Delete(c.watched, i, i+1)
+		}
+	}
+}
+
 // leastMissed returns which update to stop watching: the oldest that is not pressing, or else
 // one that has a later neighbour. A backup that lacks it lacks that too, and all around it is then offered again.
-func (p *Publisher) leastMissed() int {
-	all, now := p.custody.watched, p.env.Now()
+func (p *Publisher) leastMissed(all []*watched) int {
+	now := p.env.Now()
 	if i := slices.IndexFunc(all[:len(all)-1], func(w *watched) bool { return !w.pressing(now) }); i >= 0 {
 		return i
 	}
@@ -229,8 +249,8 @@ func (p *Publisher) offerAround(point keyspace.Point) {
 // question asks a signer to show the update. Naming the number before it gets the record from one that is catching up too.
 func (p *Publisher) question(q witness) {
 	ep, version := p.Finder.Endpoint, q.own.record
-	if ep.Defers() {
-		return
+	if ep.Defers() || version.IsZero() {
+		return // The review of another update may have had this one disowned.
 	}
 	if moved, listed := p.Member(q.Position); listed {
 		q.Contact = moved

@@ -28,6 +28,8 @@ type onDisk struct {
 	Ends int64 `json:"ends,omitempty"`
 	// Replaced is as in own.
 	Replaced int64 `json:"replaced,omitempty"`
+	// Order is own.order. Earlier releases leave it out.
+	Order uint64 `json:"order,omitempty"`
 	// Stays and Emptied are as in own.
 	Stays   []stay `json:"stays,omitempty"`
 	Emptied int64  `json:"emptied,omitempty"`
@@ -63,7 +65,7 @@ func (o *own) entry() disk.Entry {
 	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
 		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
 		Saved: reach == saved, SavedSeq: savedSeq, HeldSeq: heldSeq, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
-		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends, Replaced: o.replaced, Stays: o.stays, Emptied: o.emptied,
+		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends, Replaced: o.replaced, Order: o.order, Stays: o.stays, Emptied: o.emptied,
 	})
 	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
 }
@@ -116,6 +118,7 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 		o.savedSeq, o.heldSeq = max(o.savedSeq, was.SavedSeq), max(o.heldSeq, was.HeldSeq)
 		o.ends, o.replaced, o.emptied = max(o.ends, was.Ends), was.Replaced, was.Emptied
 		p.emptied = max(p.emptied, was.Emptied)
+		p.rank(o, max(o.order, was.Order))
 	}
 	if o.Key.Kind == record.Address && !r.IsZero() {
 		o.stays = withStay(was.Stays, stay{r.Addresses(), p.env.Now().UnixMilli()})
@@ -143,6 +146,7 @@ func (p *Publisher) take(owned Owned) *own {
 	o.Intent, o.record, o.newest, o.owed, o.attacked = owned.Intent, owned.Record, owned.Record, owned.Owed, owned.Attacked
 	if o.reach = nowhere; !o.record.IsZero() {
 		o.lapses, o.keep, o.signed = o.record.Expires().UnixMilli(), o.record.Keep().UnixMilli(), o.record.Issued()
+		p.rank(o, o.record.Seq())
 		if o.ends = o.lapses; owned.Saved {
 			o.reach, o.savedSeq, o.heldSeq = saved, o.record.Seq(), o.record.Seq()
 			o.reached(o.record)

@@ -86,7 +86,9 @@ type own struct {
 	written int
 	signed  time.Time
 	call    uint64
-	// newest is the same, unless a holder has shown one that the peer forgot. keep is the
+	// order is that version's place among all that the peer has signed. It is its number, or more if a clock has gone back.
+	order uint64
+	// newest is the same as record, unless a holder has shown one that the peer forgot. keep is the
 	// latest Keep of any that it knows of, in Unix milliseconds.
 	newest record.Record
 	keep   int64

@@ -99,6 +99,8 @@ type Publisher struct {
 	departed departed
 	// calls numbers the intents and the publishes, so that those under one key take effect in order.
 	calls uint64
+	// order is the highest of any of its records.
+	order uint64
 	// started is when the peer did, unless it is Newborn, and online when it could first sign anything.
 	started, online time.Time
 	// emptied is when it last started on an empty disk, having run before, in Unix milliseconds. It is kept with its address record.
@@ -187,6 +189,9 @@ func (p *Publisher) say(in Intent) word {
 	p.calls++
 	return word{in, p.date(), p.calls}
 }
+
+// rank gives o's version its place in the order of signing.
+func (p *Publisher) rank(o *own, order uint64) { o.order, p.order = order, max(p.order, order) }
 
 // owe has o's intent tried until it is saved.
 func (p *Publisher) owe(o *own) {
