@@ -105,3 +105,31 @@ func TestUpdatesDoNotKeepASmallCommunitysNewKeysFromBeingWatched(t *testing.T) {
 		})
 	}
 }
+
+// The later ones take all the places before the next check, and the holders have those.
+func TestAnOwnerNoticesARestoreThoughItSignsManyVersionsRightAfterIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	members, owner := w.nodes[:12:12], w.addBehindNAT()
+	for i := range overWatched + 1 {
+		owner.save(renewed(i))
+	}
+	backups := backUp(members)
+	owner.save(withdrawal(overWatched))
+	restore(backups)
+	owner.handOver(archive(overWatched, Intent{Withdraw: true})...)
+	w.run(2 * time.Minute)
+	members[1].expect(content(overWatched))
+}
+
+func TestAnOwnerNoticesASmallCommunitysRestoreThoughItAddsManyKeysRightAfterIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	members, owner, reader := w.nodes[:1:1], w.addBehindNAT(), w.addBehindNAT()
+	backups := backUp(members)
+	lost := owner.makeFindable(renewed(overWatched))
+	restore(backups)
+	owner.handOver(archive(overWatched, renewed(0))...)
+	w.run(5 * time.Minute)
+	reader.expect(content(overWatched), lost...)
+}

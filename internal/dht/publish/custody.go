@@ -94,8 +94,12 @@ func (p *Publisher) makeRoom() {
 	}
 	for _, all := range [][]*watched{keys, updates} {
 		if len(all) > maxWatched {
-			i := slices.Index(c.watched, all[p.leastMissed(all)])
-			c.watched = slices.Delete(c.watched, i, i+1)
+			gone := all[p.leastMissed(all)]
+			c.watched = slices.DeleteFunc(c.watched, func(w *watched) bool { return w == gone })
+			// The later ones stand for it only if its holders had not lost it before they took those.
+			if gone.pressing(now) || gone.own.reach == findable {
+				p.askAbout(gone, 1)
+			}
 		}
 	}
 }
@@ -164,6 +168,16 @@ func (p *Publisher) doubt(affected func(*watched) bool) {
 		}
 	}
 	for _, q := range env.Draw(p.env.Rand, fellows, 2) {
+		p.question(q)
+	}
+}
+
+// askAbout asks so many signers of an update.
+func (p *Publisher) askAbout(w *watched, signers int) {
+	if !w.own.guards(p.env.Now()) || !w.own.timer.Running() {
+		return
+	}
+	for _, q := range env.Draw(p.env.Rand, p.review(w), signers) {
 		p.question(q)
 	}
 }
@@ -265,6 +279,8 @@ func (p *Publisher) question(q witness) {
 			return // It may be only busy. If it is listed, the directory keeps track of its silence.
 		}
 		q.failed, q.denied = true, answered
-		p.doubt(func(w *watched) bool { return w == q.watched })
+		if p.prune(); q.own.record == version {
+			p.askAbout(q.watched, 2)
+		}
 	})
 }
