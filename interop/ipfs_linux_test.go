@@ -2,12 +2,14 @@ package interop
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
@@ -124,22 +126,28 @@ func kuboBoundToAVPN(t *testing.T, internet *testbed.Internet, at string, settin
 }
 
 func homeWithAVPN(t *testing.T, internet *testbed.Internet) *testbed.Node {
-	ipfs, h := tool(t, "ipfs"), join(t, internet)
+	h := join(t, internet)
+	prepareKuboAndVPN(t, h)
+	return h
+}
+
+func prepareKuboAndVPN(t *testing.T, h *testbed.Node) {
+	ipfs := tool(t, "ipfs")
 	h.Env = []string{"IPFS_TELEMETRY=off"}
 	h.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
 	h.Run(ipfs, "init", "--profile=test")
 	h.Run(ipfs, "config", "--json", "Routing", routing)
 	randomFile(t, h.Host, "file")
-	return h
 }
 
 // startKubo takes pairs of a setting and its value, in which <node> stands for the address at which the node is seen.
 func startKubo(t *testing.T, h *testbed.Node, settings ...string) (stop func()) {
 	ipfs := tool(t, "ipfs")
-	status, err := h.API.Status(t.Context())
-	if err != nil || len(status.Addresses) == 0 {
-		t.Fatal("the node has no address: ", err)
-	}
+	var status api.Status
+	testbed.Eventually(t, "the node knows its address", func() bool {
+		status, _ = h.API.Status(t.Context())
+		return len(status.Addresses) > 0
+	})
 	for pair := range slices.Chunk(settings, 2) {
 		h.Run(ipfs, "config", "--json", pair[0], strings.ReplaceAll(pair[1], "<node>", strings.Split(status.Addresses[0], "/")[2]))
 	}
@@ -198,14 +206,28 @@ func kubosVPNReturnsUnderAnotherName(t *testing.T, internet *testbed.Internet) {
 	follows(t, internet, cid, "the record has its address back", true)
 }
 
-func kuboAnnouncesItsVPNsExit(t *testing.T, internet *testbed.Internet) {
-	for at, gateway := range map[string]string{"/ip4/10.8.0.2/tcp/4001": "127.0.0.1", "/ip4/10.8.0.2/udp/4001/quic-v1": "0.0.0.0"} {
-		ipfs, h := kuboBoundToAVPN(t, internet, at, "Addresses.Announce", `["/ip4/<node>/tcp/51234"]`, "Addresses.Gateway", `"/ip4/`+gateway+`/tcp/8080"`)
-		h.Run("ip", "route", "add", "default", "dev", "tun0")
-		cid := h.Run(ipfs, "add", "--quieter", "file")
-		follows(t, internet, cid, "the file is found", true)
-		h.Run("ip", "route", "replace", "default", "dev", "eth0")
-		follows(t, internet, cid, "the record loses its address", false)
+// kuboAnnouncesItsVPNsExit has a router stand for the VPN's exit, and then for the home's.
+func kuboAnnouncesItsVPNsExit(at, gateway string) story {
+	return func(t *testing.T, internet *testbed.Internet) {
+		ipfs, r := tool(t, "ipfs"), newRouter(t, internet)
+		h, exit := internet.StartNode(r.newHost(2)), r.ip
+		h.Await(lanternway.Client)
+		prepareKuboAndVPN(t, h)
+		h.Run("ip", "route", "add", "198.18.0.0/15", "via", "192.168.1.1")
+		h.Run("ip", "route", "replace", "default", "dev", "tun0")
+		startKubo(t, h, "Addresses.Swarm", `["`+at+`"]`, "Addresses.Announce", `["/ip4/<node>/tcp/51234"]`, "Addresses.Gateway", `"/ip4/`+gateway+`/tcp/8080"`)
+		follows(t, internet, h.Run(ipfs, "add", "--quieter", "file"), "the file is found", true)
+
+		h.Run("ip", "route", "replace", "default", "via", "192.168.1.1")
+		randomFile(t, h.Host, "file")
+		follows(t, internet, h.Run(ipfs, "add", "--quieter", "file"), "a file that is added just after the VPN has dropped is found", true)
+		r.move(exit + "0")
+		r.expectFound(h)
+		time.Sleep(20 * time.Second) // Leases are looked at every 15 s.
+		testbed.Eventually(t, "no record has the home's address", func() bool {
+			page, _ := h.API.Library(t.Context(), "")
+			return page.Total >= 3 && !strings.Contains(fmt.Sprint(page.Publications), "/"+r.ip+"/")
+		})
 	}
 }
 

@@ -8,6 +8,6 @@
 
 **Fix.** A Kubo that names the node's own address gives nothing away, and is refused only if it listens at an address that has gone. Any of its sockets that is bound to the node's way out, in TCP or UDP, has that interface watched.
 
-**Test.** "Kubo behind a proxy", and the second case of "Kubo announces its VPN's exit", in `TestClients` failed before.
+**Test.** "Kubo behind a proxy", and "Kubo announces its exit, by QUIC", in `TestClients` failed before.
 
 **Cost.** The node cannot tell what a socket is for. So a Kubo that announces only some other public address is refused if all its listeners beyond loopback are on other interfaces, and is accepted if any is on `0.0.0.0`. Its records then have only that address. One that names an address on a second link to the same router is refused even if it names the home's public address too, since a VPN that has just lost its routes looks the same.

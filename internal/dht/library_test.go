@@ -93,3 +93,17 @@ func TestALibraryThatIsShortOfTimeKeepsToHalfOfTheCapAfterARestart(t *testing.T)
 	}
 	knownbug.Shows(t, "P5", rate > homeCap*0.55, "the first renewals take more than half of the cap")
 }
+
+func TestALibraryDoesNotLapseAfterARestartWhileItsOwnerLooksUp(t *testing.T) {
+	t.Parallel()
+	owner := restartedLibrary(t, 22, archive(180, Intent{Lifetime: 2 * time.Minute, Renew: true}))
+	other, lapsed := owner.w.nodes[2].save(provide(-1)), 0
+	for end := owner.w.now.Add(3 * time.Minute); owner.w.now.Before(end); {
+		next := owner.w.now.Add(time.Second / 6)
+		owner.expect(content(-1), other)
+		owner.w.run(max(next.Sub(owner.w.now), 0))
+		lapsed = max(lapsed, owner.publisher.Totals().Lapsed)
+	}
+	t.Logf("%d have expired at once", lapsed)
+	knownbug.Shows(t, "P5", lapsed > 0, "saved records have expired before their first renewal")
+}

@@ -153,6 +153,9 @@ func BoundVia(node Node, bound []netip.AddrPort) (netip.AddrPort, string) {
 	return netip.AddrPort{}, ""
 }
 
+// InterfaceWith names the interface that has ip. If none has, the name is no interface's.
+func InterfaceWith(ip netip.Addr) string { return nameOf(interfaceOf(ip)) }
+
 // Beside reports whether c is another machine on a link where peers see node at an address of its own machine's.
 // That address then does not lead to c, as it may to a container or through a NAT.
 func (c Caller) Beside(node Node) bool {

@@ -54,10 +54,11 @@ type provide struct {
 	keys      []lanternway.Key
 	addresses []multiaddr.Multiaddr
 	lifetime  time.Duration
-	// slack, at and via are as in a lease.
+	// slack, at, via and named are as in a lease.
 	slack time.Duration
 	at    netip.AddrPort
 	via   string
+	named netip.Addr
 	// linkless says that it listens everywhere, and names no address on the node's way out.
 	linkless bool
 }
@@ -159,7 +160,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	if err != nil {
 		return err
 	}
-	content := lease.Lease{Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Lifetime: p.lifetime, Slack: p.slack, At: p.at, Via: p.via}
+	content := lease.Lease{Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Lifetime: p.lifetime, Slack: p.slack, At: p.at, Via: p.via, Named: p.named}
 	whereabouts := content
 	whereabouts.Lifetime = max(p.lifetime, lanternway.DefaultLifetime)
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
@@ -170,7 +171,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	isNew := func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(last.Addresses, a.Equal) }
 	fewer := len(content.Addresses) < len(last.Addresses) && !slices.ContainsFunc(content.Addresses, isNew)
 	if len(last.Addresses) > 0 && !isBare(last.Addresses) && (isBare(content.Addresses) || p.linkless && fewer) {
-		content.Addresses, content.At, content.Via = last.Addresses, last.At, last.Via
+		content.Addresses, content.At, content.Via, content.Named = last.Addresses, last.At, last.Via, last.Named
 		keys = slices.DeleteFunc(keys, func(key lanternway.Key) bool { return key == self })
 	}
 
@@ -301,31 +302,38 @@ func (rt *Router) checkWayOut(caller door.Caller, p *provide) error {
 		err = caller.CheckWayOut(rt.node, slices.DeleteFunc(ips, netip.Addr.Is6))
 	}
 	if len(bound) == 0 && err == nil {
-		bound, err = rt.checkBehind(caller, named, public)
+		return rt.checkBehind(caller, p, named, public)
 	}
 	p.at, p.via = door.BoundVia(rt.node, bound)
 	return err
 }
 
-// checkBehind is for a program that names public addresses, which say nothing of where it listens. It returns where that may be.
-func (rt *Router) checkBehind(caller door.Caller, named, public []netip.AddrPort) ([]netip.AddrPort, error) {
+// checkBehind is for a program that names public addresses, which say nothing of where it listens.
+func (rt *Router) checkBehind(caller door.Caller, p *provide, named, public []netip.AddrPort) error {
 	if named = slices.DeleteFunc(named, func(at netip.AddrPort) bool { return !rt.rules.Allows(at) }); len(named) == 0 {
-		return nil, nil
+		return nil
 	}
 	slices.SortFunc(named, netip.AddrPort.Compare) // IPv4 comes first.
 	all, likely := caller.Behind(named)
+	p.at, p.via = door.BoundVia(rt.node, all)
 	var ips []netip.Addr
 	for _, at := range likely {
 		ips = append(ips, at.Addr())
 	}
-	if slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == named[0].Addr() }) {
-		// It gives away nothing but what it names itself, unless that is the exit of a VPN which has just dropped.
-		ips = slices.DeleteFunc(ips, func(ip netip.Addr) bool { return door.IsThisMachine(ip.String()) })
-		if _, via := door.BoundVia(rt.node, all); via != "" {
-			ips = nil
-		}
+	if !slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == named[0].Addr() }) {
+		return caller.CheckWayOut(rt.node, ips)
 	}
-	return all, caller.CheckWayOut(rt.node, ips)
+	// The node is seen there too. But that may be the exit of a VPN, and one that has just dropped. There is no telling what
+	// a socket is for, so nothing is refused: the address only stops following the node's while the node goes out by another way.
+	p.named = named[0].Addr()
+	switch last := rt.lastOf(p.id); {
+	case p.via != "":
+	case last.Via != "" && slices.Contains(all, last.At):
+		p.at, p.via = last.At, last.Via
+	case len(ips) > 0 && !slices.ContainsFunc(ips, netip.Addr.IsUnspecified) && !ips[0].IsLoopback():
+		p.at, p.via = likely[0], door.InterfaceWith(ips[0])
+	}
+	return nil
 }
 
 // portIn returns the port that begins what follows an IP address, or zero.

@@ -119,15 +119,23 @@ type sent struct {
 
 func (h Held) sameClient(other Held) bool { return h.Door == other.Door && h.Client == other.Client }
 
-// published returns h's addresses. While it is astray, only the peer ID is left of those that the node would fill in.
+// published returns h's addresses. While it is astray, those that the node would fill in
+// have what the program named. Failing that, only the peer ID is left of them.
 func (h Held) published() []multiaddr.Multiaddr {
 	if !h.astray || len(h.Addresses) == 0 {
 		return h.Addresses
 	}
-	kept := without(h.Addresses, func(a multiaddr.Multiaddr) bool {
-		ip, _ := SplitIP(a)
-		return ip.IsUnspecified()
-	})
+	var kept []multiaddr.Multiaddr
+	for _, a := range h.Addresses {
+		switch ip, rest := SplitIP(a); {
+		case !ip.IsUnspecified():
+			kept = append(kept, a)
+		case h.Named.IsValid() && h.Named.Is4() == ip.Is4():
+			if named, err := multiaddr.NewComponent(a[0].Protocol().Name, h.Named.String()); err == nil {
+				kept = append(kept, slices.Concat(named.Multiaddr(), rest))
+			}
+		}
+	}
 	if first := h.Addresses[0]; len(kept) == 0 {
 		return []multiaddr.Multiaddr{first[len(first)-1:]}
 	}
@@ -135,7 +143,7 @@ func (h Held) published() []multiaddr.Multiaddr {
 }
 
 func (l Lease) same(other Lease) bool {
-	return l.Partial == other.Partial && l.Via == other.Via && (l.Door != Router || l.At == other.At) && sameAddresses(l.Addresses, other.Addresses)
+	return l.Partial == other.Partial && l.Via == other.Via && (l.Door != Router || l.At == other.At && l.Named == other.Named) && sameAddresses(l.Addresses, other.Addresses)
 }
 
 func (e *entry) idle() bool { return e.next == nil && e.busy == nil }

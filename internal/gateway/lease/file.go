@@ -158,6 +158,11 @@ func (t *Table) inherit(made func(lanternway.Publication) bool) {
 			continue
 		}
 		if before := t.entries[p.Key]; before != nil {
+			for i, l := range leases {
+				if at := slices.IndexFunc(before.Leases, Held{Lease: l}.sameClient); at >= 0 {
+					leases[i].At, leases[i].Via, leases[i].Named = before.Leases[at].At, before.Leases[at].Via, before.Leases[at].Named
+				}
+			}
 			t.clear(before) // That release knew nothing of them, so its offer has all that have been heard of since.
 		}
 		e := &entry{key: p.Key, Taken: true, Sent: &sent{Digest: digest(p.Offer), Expires: p.Record.Expires}}

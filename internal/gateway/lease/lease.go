@@ -92,6 +92,8 @@ type Lease struct {
 	// Via is the interface that the client is bound to, if any. The node's address is not published for it while the node
 	// goes out by another, as when a VPN that both were in has dropped.
 	Via string `json:"via,omitempty"`
+	// Named is the node's public address, if the client has named that itself. It is published as it is meanwhile.
+	Named netip.Addr `json:"named,omitzero"`
 }
 
 // Held is a lease in a Table.

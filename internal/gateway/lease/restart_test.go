@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/network"
@@ -575,5 +576,17 @@ func TestWhatAnEarlierReleaseHasRenewedOutlastsTheSecondUpgrade(t *testing.T) {
 		}
 		table.Release(key(0), Tracker, "1")
 		node.settles(t, "nothing")
+	})
+}
+
+func TestASecondUpgradeRemembersWhereAClientIsBound(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		table.Hold(key(0), Lease{Door: Tracker, Client: "1", Addresses: AtPort(1), Lifetime: AnnounceLifetime, Via: door.WaysOut(node)[0]})
+		time.Sleep(10 * time.Minute)
+		table.Close()
+		node.signed(t, key(0), 1, 0)
+		if on := crash(t, node, table).On(key(0), Tracker); len(on) != 1 || !on[0].Inherited || on[0].Via == "" {
+			t.Errorf("the leases are %+v", on)
+		}
 	})
 }
