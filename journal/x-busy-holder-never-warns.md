@@ -15,7 +15,7 @@
 
 **Fix.** In `replication/herald.go` and `creditor.go`.
 
-- A holder that turns requests away, and has [been apart](x-warnings-without-absence.md) in the last 10 minutes, finds out by itself. Every 10 s it lists 48 such copies for one neighbour. If one is wanted, it surveys that copy's home as before, and begins to open the requests that it has no room for.
+- A holder that turns requests away finds out by itself. (At first it did so only [after it had been apart](x-bridged-holder-never-warns.md).) Every 10 s it lists 48 such copies for one neighbour. If one is wanted, it surveys that copy's home as before, and begins to open the requests that it has no room for.
 - If the home lacks the copy, such a holder hands over all that it has, as it does with strays. That has a share of the cap to itself, and brings over six records a second. Updates go first, since only those can mislead a reader who is turned away. It ends two minutes after the last survey that found a lack.
 - A debt that is opened again has what was left of its time. A liar gets no more by that than by never letting it end.
 
@@ -24,7 +24,7 @@ Paying more doubt for each record lost on paper. A liar would get the same price
 **Tests.** `TestAHolderWhoseCapIsFullWhenAPartitionEndsIsWaitedFor` and `TestAHolderWhoseCapIsFullHandsOverFastEnoughToBeWaitedFor` in `internal/dht`, and `TestAHolderWhoseDebtHasEndedEarlyGetsTheRestOfItsTime` in `replication`, failed before.
 The tester's first script now has no wrong answer in 7,200. In the second the hand-over was through in about 5 minutes, with none from a minute after the healing. One run each.
 
-**Cost.** No format changes. One datagram every 10 s from a member that is both crowded and lately apart. While it hands over, that takes a quarter of its cap or more from readers.
+**Cost.** No format changes. One datagram every 10 s from a member that is crowded. While it hands over, that takes a quarter of its cap or more from readers.
 Lookups that were wrong now time out: at 80 a second, 35% of those for the holder's new keys in the second and third minutes, and all for keys without records until the hand-over ends.
 
 **What is left.** Until its updates are handed over, [a reader that it turns away](x-full-holder-lets-old-versions-stand.md) for 3 seconds returns the version before. At the least cap that takes a minute for every 400 updates.

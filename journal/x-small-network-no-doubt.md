@@ -20,6 +20,6 @@ A holder that sends a sample is asked about the order of its keys' owners, in a 
 **Tests.** `TestAHolderFromBeyondAPartitionIsWaitedForInASmallNetwork` failed before. `TestTheHalvesOfASmallNetworkDoNotAlarmEachOther` guards the other side. The tester's script had 580 wrong answers in 1,440 before, and none after.
 
 **Cost.** No format changes. One request for every 24 such copies that are pulled, and up to 24 with as many samples every 10 s while a home lacks much. In that script a burst of 360 lookups now takes 6 to 14 s, since readers insist on the holder. Keys without records time out until the hand-over ends.
-Liars who say that they have the copy can end one survey, and the next begins 24 copies later. To cause samples they must be two thirds of a home, or store records on a holder [that is apart](x-warnings-without-absence.md).
+Liars who say that they have the copy can end one survey, and the next begins 24 copies later. To cause samples they must be two thirds of a home, or store records [on one holder alone](x-warnings-without-absence.md).
 
 **What is left.** Where over a third of a home has the records, nobody doubts, and a reader must hear one of those. A holder of fewer than 24 copies is not waited for, and is pulled dry within seconds.

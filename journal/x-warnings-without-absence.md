@@ -9,18 +9,17 @@
 
 **Cause.** A holder took any copy that its home lacked for a sign of a library from beyond a partition. But only saved records are promised, and saving takes eight signers.
 
-**Fix.** `replication/apart.go`. A copy is a reason to warn only if it may have been saved without its home.
+**Fix, for a holder's own records.** `replication/apart.go`. It knows which version others have signed for. It asks the home about that one, and about none if there is none. So a saved version still counts when an unsaved one has replaced it.
 
-- The holder must have been apart since that version came. It has been if it was off or fell behind, if a third of the members around it were silent, if it was too strained to tell, or if the network has grown by half. The last is how a partition ends that has outlasted the lists.
-- Of its own records it knows which version others have signed for. It asks the home about that one, and about none if there is none. So a saved version still counts when an unsaved one has replaced it.
-- Strays had the same mistake, and for longer: among 90 members an outsider could store them on one, whose offers were then wanted. A stray no longer counts if it was stored out of place and the holder has not been apart since.
+**Tried and undone, for the outsider.** A copy counted only if the holder had been apart since it came: off, behind, strained, with a third of its neighbours silent, or in a network that had grown by half.
+That ended the time-outs, and [gave wrong answers](x-bridged-holder-never-warns.md).
 
 Going by a copy's age lost on paper. An outsider can store faster than neighbours may pull, and so have copies grow old. An honest holder would warn late.
 
-**Tests.** `TestAMemberThatProvidedWhileItsLineWasDownLeavesNobodyInDoubt` in `internal/dht`, and `TestAnOutsiderCannotMakeAHolderWarnTheMembers`, `TestAnOutsidersStraysDoNotMakeAHolderWarnTheMembers` and `TestAnAbsenceIsNoReasonToWarnOfWhatHasComeSince` in `replication`, failed before.
-`TestAHolderIsWaitedForAfterAPartitionThatOutlastedTheLists` and `TestAHolderWarnsOfItsOwnRecordsOnlyIfTheHomeLacksASavedVersion` guard the other side. The tester's scripts now have no time-out in 120 and in 450.
+**Tests.** `TestAMemberThatProvidedWhileItsLineWasDownLeavesNobodyInDoubt` in `internal/dht` failed before.
+`TestAHolderIsWaitedForAfterAPartitionThatOutlastedTheLists` and `TestAHolderWarnsOfItsOwnRecordsOnlyIfTheHomeLacksASavedVersion` guard the other side. The tester's first script had no time-out in 120 after the fix.
 
-**Cost.** No format changes. A member looks at up to 48 neighbours every 10 s, and whenever one falls silent. While it is apart it goes through its store every 10 s, if that has changed.
+**Cost.** No format changes.
 
-**What is left.** While a third of a member's neighbours are silent, or in its first seconds, it cannot tell an outsider's records from saved ones, and warns of both.
-`TestAnOutsiderCannotMakeAHolderWarnWhileAThirdOfItsNeighboursAreSilent` is expected to fail.
+**What is left.** A holder cannot tell an outsider's records from saved ones, and warns of both. Nor can it tell [a housemate's](x-housemate-warns-of-unsaved.md). These tests in `replication` are expected to fail:
+`TestAnOutsiderCannotMakeAHolderWarnTheMembers`, `TestAnOutsidersStraysDoNotMakeAHolderWarnTheMembers`, `TestAnAbsenceIsNoReasonToWarnOfWhatHasComeSince` and `TestAnOutsiderCannotMakeAHolderWarnWhileAThirdOfItsNeighboursAreSilent`.

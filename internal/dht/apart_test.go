@@ -56,29 +56,13 @@ func newSplit(t *testing.T, apart time.Duration, keys, padding int) *homecoming 
 	m.holder.adjust = func(cfg *Config) { cfg.UploadCap = rpc.MinCap }
 	m.holder.start().awaitServing()
 	w.run(2 * time.Minute)
-	give := func(i int, holders ...*node) record.Record {
-		in := Intent{Key: content(i), Lifetime: 24 * time.Hour, Addresses: [][]byte{owner.multiaddr()}}
-		for j := range padding {
-			in.Addresses = append(in.Addresses, append([]byte{0x35, 60}, slices.Repeat([]byte{'a' + byte(j)}, 60)...))
-		}
-		r, err := in.Draft(w.now, owner.contact.Key, owner.nat.Addresses(), record.Record{}).Sign(w.rules.ID(), identity.NewKeyring(owner.secret))
-		for _, n := range holders {
-			if err == nil {
-				_, err = n.server.Hold(&wire.Store{Record: r}, w.pointOf(r.Key()), wire.Contact{})
-			}
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		return r
-	}
 	for i := range updates {
-		give(i, w.nodes...)
+		w.plant(owner, i, padding, w.nodes...)
 	}
 	w.cut(func(a, b *node) bool { return slices.Contains(side, a) && !slices.Contains(side, b) })
 	w.run(apart)
 	for i := range keys {
-		m.library = append(m.library, give(i, m.holder))
+		m.library = append(m.library, w.plant(owner, i, padding, m.holder))
 	}
 	kill(side[1:])
 	return m
@@ -139,4 +123,47 @@ func TestAHolderWhoseCapIsFullHandsOverFastEnoughToBeWaitedFor(t *testing.T) {
 	if m.run(2 * time.Minute); before-left(m.library) < 5*180 {
 		t.Errorf("in three minutes it has handed over %d records of %d", before-left(m.library), before)
 	}
+}
+
+// The holder has been in touch with the home all along, and readers leave no room for a pull.
+func TestAHolderWhoseCapIsFullIsWaitedForThoughItReachedBothSides(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 27)
+	m, signers := &homecoming{world: w, holder: w.nodes[19], returners: w.nodes[:19]}, w.nodes[20:]
+	m.holder.stop()
+	m.holder.adjust = func(cfg *Config) { cfg.UploadCap = rpc.MinCap }
+	m.holder.start().awaitServing()
+	w.run(12 * time.Minute)
+	for i := range updates {
+		w.plant(signers[0], i, 4, w.nodes...)
+	}
+	w.cut(func(a, b *node) bool { return slices.Contains(signers, a) && slices.Contains(m.returners, b) })
+	w.run(time.Minute)
+	for i := range 3000 {
+		m.library = append(m.library, w.plant(signers[0], i, 4, m.holder))
+	}
+	kill(signers)
+	m.tap = nil
+	m.ask(60)
+	if s := m.watch(); s.old+s.unheard+s.denied > 0 || s.right == 0 {
+		t.Errorf("a minute after the partition, lookups ended so: %+v", s)
+	}
+}
+
+// plant gives holders a new version of an owner's record, with so many long addresses.
+func (w *world) plant(owner *node, key, padding int, holders ...*node) record.Record {
+	in := Intent{Key: content(key), Lifetime: 24 * time.Hour, Addresses: [][]byte{owner.multiaddr()}}
+	for j := range padding {
+		in.Addresses = append(in.Addresses, append([]byte{0x35, 60}, slices.Repeat([]byte{'a' + byte(j)}, 60)...))
+	}
+	r, err := in.Draft(w.now, owner.contact.Key, owner.nat.Addresses(), record.Record{}).Sign(w.rules.ID(), identity.NewKeyring(owner.secret))
+	for _, n := range holders {
+		if err == nil {
+			_, err = n.server.Hold(&wire.Store{Record: r}, w.pointOf(r.Key()), wire.Contact{})
+		}
+	}
+	if err != nil {
+		w.Fatal(err)
+	}
+	return r
 }

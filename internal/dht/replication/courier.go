@@ -57,7 +57,6 @@ type courier struct {
 	// rechecked is when the last recheck was, of so many. repeated is when everything was last handed over again.
 	rechecked, repeated time.Time
 	rechecks            int
-	company
 	heralding
 	// pace is run up by what is sent.
 	pace  timer.Bucket
@@ -89,7 +88,6 @@ func (c *courier) tick() {
 		c.listed = c.env.Now()
 	}
 	c.retired, c.pulled, c.given = c.env.Since(c.listed) >= retiredAfter, c.pulled/2, c.given/2
-	c.reviewCompany()
 	c.endPush()
 	c.sound()
 	c.tryUnreached()

@@ -195,7 +195,7 @@ func (c *courier) served(by keyspace.Point, copies []wire.Store) {
 // sound has a holder whose cap is full find out for itself whether its neighbours lack stranded copies. Readers
 // may leave no room for a single pull. It lists some for one neighbour, and a survey follows if that wants any.
 func (c *courier) sound() {
-	if !c.ep.Crowded() || c.env.Since(c.uneasy) >= longDoubt || !c.ready() {
+	if !c.ep.Crowded() || !c.ready() {
 		return
 	}
 	present := slices.DeleteFunc(c.neighbours(), func(n wire.Contact) bool { return c.table.Silent(n.Position) })
@@ -207,7 +207,7 @@ func (c *courier) sound() {
 		c.ep.Call(&rpc.Job{Purpose: wire.ForTable}, to, &wire.Offer{Listed: listed}, rpc.ReplyWait, func(reply *wire.Packet) {
 			offered, ok := rpc.BodyOf[*wire.Offered](reply)
 			for i, l := range listed {
-				if held, _ := c.server.Get(l.Point, l.Owner); ok && offered.Wanted>>i&1 == 1 && !held.Record.IsZero() && c.stranded(&held) {
+				if held, _ := c.server.Get(l.Point, l.Owner); ok && offered.Wanted>>i&1 == 1 && c.stranded(&held) {
 					c.sift()
 					c.beginSurvey(held, to.Position)
 				}
@@ -264,7 +264,7 @@ func (c *courier) survey(s *survey) {
 	lacked := len(s.lacking) > 2*s.having
 	if len(s.unasked) == 0 || s.having > 0 && !lacked {
 		if c.surveying = false; lacked {
-			c.surveyAfter, c.uneasy = c.env.Now().Add(repairGap), c.env.Now()
+			c.surveyAfter = c.env.Now().Add(repairGap)
 			if c.herald(); c.ep.Crowded() {
 				c.push()
 			}

@@ -178,7 +178,7 @@ func (c *courier) answered(p *parcel, n int, reply *wire.Packet) {
 			c.note(&stray, storage.Handover{Held: lot})
 		case offered.Wanted>>i&1 == 1 && !p.wanted && !p.plain:
 			wanted = append(wanted, stray)
-			if c.mayBeMissed(&stray) {
+			if c.stranded(&stray) {
 				missed++
 			}
 		default:

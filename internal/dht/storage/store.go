@@ -63,15 +63,10 @@ const (
 	tended notes = 1 << iota
 	// outgrown says that the peer has verified a newer version, and had no room for it.
 	outgrown
-	// sincePart says that it has come since the store's last Part. It is not kept on disk, since a restart is an absence too.
-	sincePart
 )
 
 // Keep returns when c's version and all before it have expired. That is later than its record says if the owner had forgotten one of those.
 func (c *Copy) Keep() time.Time { return time.UnixMilli(c.Until).Add(-network.Skew) }
-
-// KeptApart reports whether the peer has been away from its neighbours since c's version came.
-func (c *Copy) KeptApart() bool { return c.notes&sincePart == 0 }
 
 // Place returns where c comes in the order of copies.
 func (c *Copy) Place() wire.Place { return wire.Place{Point: c.Point, Owner: c.owner} }
@@ -87,7 +82,6 @@ type Store struct {
 	// rewritten is the size of the updates that were taken lately.
 	rewritten int
 	changes   int
-	parted    int // what changes was at the last Part
 	loaded    bool
 	ledger    ledger
 	glances   uint64
@@ -122,7 +116,6 @@ func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 		if s.Full || !s.admits(&c) {
 			return Copy{}, false, ErrFull
 		}
-		c.notes |= sincePart
 		s.copies.insert(c)
 		s.count(&c, +1)
 		s.changes++
@@ -147,7 +140,7 @@ func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 // But others may have taken it, so answers that have the older version say that it is outgrown.
 func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 	next := *held
-	next.Record, next.digest, next.Until, next.notes = c.Record, c.digest, max(held.Until, c.Until), sincePart
+	next.Record, next.digest, next.Until, next.notes = c.Record, c.digest, max(held.Until, c.Until), 0
 	next.Source, next.Handover = cmp.Or(c.Source, held.Source), Handover{}
 	if growth := next.cost() - held.cost(); growth > 0 && !s.affords(&next, growth) {
 		// Whoever first sent a salted copy may have filled its own account on purpose. The update's sender then takes it over.
@@ -162,17 +155,6 @@ func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 	s.count(&next, +1)
 	*held = next
 	return next, true, nil
-}
-
-// Part notes that the peer is away from its neighbours, or has been. All that s holds is then KeptApart.
-func (s *Store) Part() {
-	if s.parted == s.changes {
-		return
-	}
-	s.parted = s.changes
-	for c := range s.copies.in(wire.Everything) {
-		c.notes &^= sincePart
-	}
 }
 
 // Expire forgets the copies whose time is over, and returns them.

@@ -1,0 +1,52 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/knownbug"
+)
+
+// Two members cannot save a record. But the second cannot tell the first one's records from saved ones.
+func TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 24)
+	house, others := w.nodes[22:], w.nodes[:22]
+	for _, n := range house {
+		n.stop()
+		n.adjust = func(cfg *Config) { cfg.UploadCap = 100_000 }
+		n.start().awaitServing()
+	}
+	w.run(2 * time.Minute)
+	w.cut(func(a, b *node) bool { return slices.Contains(house, a) && !slices.Contains(house, b) })
+	w.run(15 * time.Second)
+	for i := range 400 {
+		house[0].Publish(house[0].clock(), provide(i))
+		house[0].drain()
+		w.run(100 * time.Millisecond)
+	}
+	w.run(30 * time.Second)
+	had := others[0].server.Changes()
+	w.tap = nil
+	for began := w.now; others[0].server.Changes() == had; w.run(100 * time.Millisecond) {
+		if w.now.Sub(began) > time.Minute {
+			t.Fatal("no record has come")
+		}
+	}
+	w.run(2 * time.Second)
+	kill(house)
+	timedOut := 0
+	for i, n := range others {
+		switch r := n.find(content(1000 + i)); {
+		case errors.Is(r.Err, ErrTimedOut):
+			timedOut++
+		case !errors.Is(r.Err, ErrNotFound):
+			t.Fatalf("a key without records gave %v", r.Err)
+		}
+	}
+	knownbug.Shows(t, "K1", 2*timedOut > len(others), "most lookups of keys without records time out")
+}

@@ -1,0 +1,20 @@
+# A holder that reached both sides of a partition warned nobody
+
+**Found by** a tester of [the fix for needless warnings](x-warnings-without-absence.md), on real processes. That fix caused it.
+
+**How it showed.** Among 27 members, 8 could not reach 18 others. One more, at the least cap, reached all. The 8 saved 2,400 keys and 200 updates, and were killed.
+From a minute after the healing, 57 of 1,800 lookups of saved keys gave 404, and 28 an old version. The release before that fix gave none.
+
+**Cause.** A holder warned only of copies that it had kept while it was apart, as when a third of its neighbours were silent. This one never was.
+Those who lacked the copies had been out of the owners' reach, not of its own. And the other signers need be only seven, however large the home.
+
+**Fix.** That condition is gone. Any other owner's copy that its home lacks is a reason to warn. A holder's own records still count only if others have signed for them.
+A holder whose cap is full looked for such copies only after it had been apart, which was the same mistake. Now it always does.
+
+Counting seven silent neighbours as being apart lost on paper. A signer can also lie, lose its disk, or leave without the holder trying it in time.
+
+**Tests.** `TestAHolderThatReachedBothSidesOfAPartitionIsWaitedFor` in `replication` and `TestAHolderWhoseCapIsFullIsWaitedForThoughItReachedBothSides` in `internal/dht` failed before.
+The second had 260 wrong answers in 601 simulated lookups, and has none now. The tester's script had none in 2,700, in a run in which the holder had 952 records.
+
+**Cost.** No format changes. [An outsider](x-warnings-without-absence.md) can again have honest members warn everyone, so that keys without records time out while it goes on. Three tests of that are now expected to fail.
+A holder whose cap is full sends one more datagram every 10 s, and goes through its store for it. If it finds that a home lacks a copy, also an outsider's, it hands over all that it has, with a quarter of its cap or more.
