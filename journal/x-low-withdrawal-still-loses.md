@@ -16,3 +16,4 @@ That traffic also changed the course of kept seed 783 into [a history that no fi
 **Cost.** After a lost disk, one Ping in 2 s for up to three hours, and two requests for each key and returning holder. One more field in the address record's entry on disk, which earlier releases ignore.
 
 **What is left.** All that the first page says. An owner that is back on a backup cannot tell that from an ordinary start, so it still asks only if three fifths were silent.
+`TestAWithdrawalThatWasNumberedTooLowOnABackupIsSignedAgain` is expected to fail.

@@ -5,6 +5,7 @@ package dht
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -138,9 +139,17 @@ func TestAListThatIsGivenAgainWhileTheHoldersAreAwayOutranksAForgottenWithdrawal
 // the other half with the right time and without its disk, and saves then. It returns the owner, with the network still apart.
 // ran is how long the owner had been up with that clock.
 func reinstalledOnTheOtherSide(t *testing.T, ran time.Duration, then Intent) *node {
+	return backOnTheOtherSide(t, ran, then, false)
+}
+
+func backOnTheOtherSide(t *testing.T, ran time.Duration, then Intent, fromBackup bool) *node {
 	w := newWorld(t, 32)
 	owner, first := w.addBehindNAT(), slices.Clone(w.nodes[16:])
 	owner.stop()
+	disk := map[Entry]string{}
+	if fromBackup {
+		disk = maps.Clone(owner.saved)
+	}
 	owner.offset = 5 * time.Minute
 	owner.start()
 	w.run(ran)
@@ -148,7 +157,7 @@ func reinstalledOnTheOtherSide(t *testing.T, ran time.Duration, then Intent) *no
 	earlier := owner.save(offerAt(0, elsewhere, 1))
 	owner.kill()
 	first = slices.DeleteFunc(first, func(n *node) bool { return n == owner })
-	owner.offset, owner.saved = 0, map[Entry]string{}
+	owner.offset, owner.saved = 0, disk
 	owner.start()
 	w.run(20 * time.Second)
 	if owner.save(then).Seq() > earlier.Seq() {
@@ -162,6 +171,13 @@ func TestAWithdrawalThatWasNumberedTooLowInHalfOfANetworkIsSignedAgain(t *testin
 	w := reinstalledOnTheOtherSide(t, time.Minute, withdrawal(0)).w
 	w.healFor(time.Minute)
 	w.nodes[2].expect(content(0))
+}
+
+func TestAWithdrawalThatWasNumberedTooLowOnABackupIsSignedAgain(t *testing.T) {
+	t.Parallel()
+	w := backOnTheOtherSide(t, time.Minute, withdrawal(0), true).w
+	w.healFor(time.Minute)
+	knownbug.Shows(t, "P1", len(w.nodes[2].find(content(0)).Records) > 0, "the offer is back")
 }
 
 // keepsItsLastWord reports whether readers get a reinstalled owner's offer, and not its earlier one, if it restarts before it hears of that.
