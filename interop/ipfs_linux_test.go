@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/lab/testbed"
 )
 
@@ -229,6 +230,38 @@ func kuboAnnouncesItsVPNsExit(at, gateway string) story {
 			return page.Total >= 3 && !strings.Contains(fmt.Sprint(page.Publications), "/"+r.ip+"/")
 		})
 	}
+}
+
+// kuboKeepsItsLAN has the community on Kubo's link, and a VPN come up for the rest of the internet.
+func kuboKeepsItsLAN(t *testing.T, internet *testbed.Internet) {
+	h := homeWithAVPN(t, internet)
+	h.Run("ip", "route", "replace", "default", "dev", "eth0")
+	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/<node>/tcp/4001"]`)
+	cid := h.Run(tool(t, "ipfs"), "add", "--quieter", "file")
+	follows(t, internet, cid, "the file is found", true)
+	stop()
+	h.Run("ip", "route", "replace", "default", "dev", "tun0")
+	time.Sleep(20 * time.Second) // Leases are looked at every 15 s.
+	follows(t, internet, cid, "it still has its address", true)
+}
+
+func kuboOnTwoLinks(t *testing.T, internet *testbed.Internet) {
+	r := newRouter(t, internet)
+	h := internet.StartNode(r.newHost(2))
+	h.Await(lanternway.Client)
+	prepareKuboAndVPN(t, h)
+	h.Plug(r.lan, "wlan0", "192.168.1.3/24")
+	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/192.168.1.2/tcp/4001", "/ip4/192.168.1.3/tcp/4001"]`)
+	cid := h.Run(tool(t, "ipfs"), "add", "--quieter", "file")
+	follows(t, internet, cid, "the file is found", true)
+	stop()
+	h.Run("ip", "route", "replace", "default", "via", "192.168.1.1", "dev", "wlan0")
+	bare := false
+	for end := time.Now().Add(2 * time.Minute); !bare && time.Now().Before(end); time.Sleep(time.Second) {
+		found, _ := internet.Members[0].Try(internet.Program, "find", cid)
+		bare = strings.Contains(found, "/p2p/") && !strings.Contains(found, "/ip4/")
+	}
+	knownbug.Shows(t, "G5", bare, "the address is gone, though Kubo was bound to the other link too")
 }
 
 // kuboBehindAProxy is in no VPN, and only has its gateway on another interface.

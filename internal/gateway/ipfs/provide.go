@@ -304,7 +304,11 @@ func (rt *Router) checkWayOut(caller door.Caller, p *provide) error {
 	if len(bound) == 0 && err == nil {
 		return rt.checkBehind(caller, p, named, public)
 	}
+	// On a LAN of its own, or on a server, it is bound to the very address at which the node is seen.
 	p.at, p.via = door.BoundVia(rt.node, bound)
+	if slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == p.at.Addr() }) {
+		p.named = p.at.Addr()
+	}
 	return err
 }
 
@@ -327,9 +331,9 @@ func (rt *Router) checkBehind(caller door.Caller, p *provide, named, public []ne
 	// a socket is for, so nothing is refused: the address only stops following the node's while the node goes out by another way.
 	p.named = named[0].Addr()
 	switch last := rt.lastOf(p.id); {
-	case p.via != "":
 	case last.Via != "" && slices.Contains(all, last.At):
 		p.at, p.via = last.At, last.Via
+	case p.via != "":
 	case len(ips) > 0 && !slices.ContainsFunc(ips, netip.Addr.IsUnspecified) && !ips[0].IsLoopback():
 		p.at, p.via = likely[0], door.InterfaceWith(ips[0])
 	}
