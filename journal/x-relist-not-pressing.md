@@ -7,6 +7,8 @@ and the owner updated 31 other keys. Readers got the replaced versions for minut
 
 **Cause.** A repeated list is signed anew without asking the holders, so the owner cannot know whether it replaces anything. It took it for renewals. Those leave the watch first and with no question, and are checked on only at random.
 
-**Still open** (P12).
+**Fix.** For as long as a version before it could be live, a repeated list is checked on as often as an update, and asked about when it leaves the watch. It still gives up its place before any update does.
 
-**Test.** `TestAnOwnerChecksOnAListThatItWasGivenAgainOnABackup` in `internal/dht` is expected to fail.
+**Test.** `TestAnOwnerChecksOnAListThatItWasGivenAgainOnABackup` in `internal/dht` failed before.
+
+**Cost.** One question for each key of a repeated list that leaves the watch, and about 8 B/s for each that stays, as for updates. A new field on disk, which earlier releases ignore.

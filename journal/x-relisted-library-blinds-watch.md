@@ -10,4 +10,4 @@
 
 **Tests.** `TestAListThatIsGivenAgainDoesNotPassForUpdates` in `publish` and `TestUpdatesDoNotKeepASmallCommunitysNewKeysFromBeingWatched` in `internal/dht` failed before.
 
-**Cost.** In a small community an owner watches up to 64 versions, so a random check finds any one of them half as often. It asks no more questions. A repeated list is checked on like renewals, even where it outranks a withdrawal that the owner knows nothing of.
+**Cost.** In a small community an owner watches up to 64 versions, so a random check finds any one of them half as often. It asks no more questions. A repeated list was checked on like renewals, even where it outranked a withdrawal that the owner knew nothing of. That gave old versions, and [has been fixed](x-relist-not-pressing.md).

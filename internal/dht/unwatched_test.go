@@ -45,7 +45,7 @@ func TestAnOwnerChecksOnAListThatItWasGivenAgainOnABackup(t *testing.T) {
 	restore(backups)
 	owner.handOver(archive(others, offerAt(0, elsewhere, 3))...)
 	w.run(time.Minute)
-	knownbug.Shows(t, "P12", members[2].findsAny(forgotten), "the lookup returned a version that the list had replaced")
+	members[2].expect(content(others), owner.recordOf(content(others)))
 }
 
 func TestAnOwnerNoticesARestoreThoughItUpdatesItsLatestListAgain(t *testing.T) {

@@ -302,6 +302,8 @@ func (a *attempt) sign() {
 	// A list that is given again changes nothing, unless holders have shown a version that the disk lacks.
 	if !a.background() || !a.renews() || o.owed && (!o.reaffirmed() || o.forgot()) || o.call < a.said {
 		o.replaced = o.ends
+	} else if o.owed {
+		o.relisted = o.ends // The holders need not have been heard.
 	}
 	p.rank(o, max(p.order+1, r.Seq()))
 	a.record, a.signed, o.replaces = r, true, a.Withdraw || max(o.keep, forgotten.UnixMilli()) > e.Now().UnixMilli()

@@ -47,6 +47,11 @@ type watched struct {
 // pressing reports whether readers could get a version that a caller has replaced.
 func (w *watched) pressing(now time.Time) bool { return now.UnixMilli() < w.own.replaced }
 
+// mayPress is also true of a repeated list, which may have replaced anything. That is checked on like an update, but takes no update's place.
+func (w *watched) mayPress(now time.Time) bool {
+	return w.pressing(now) || now.UnixMilli() < w.own.relisted
+}
+
 type signer struct {
 	wire.Contact
 	// failed says that it has not shown the update, and denied that it has answered without it.
@@ -97,7 +102,7 @@ func (p *Publisher) makeRoom() {
 			gone := all[p.leastMissed(all)]
 			c.watched = slices.DeleteFunc(c.watched, func(w *watched) bool { return w == gone })
 			// The later ones stand for it only if its holders had not lost it before they took those.
-			if gone.pressing(now) || gone.own.reach == findable {
+			if gone.mayPress(now) || gone.own.reach == findable {
 				p.askAbout(gone, 1)
 			}
 		}
@@ -130,7 +135,7 @@ func (p *Publisher) FellSilent(position keyspace.Point) {
 	})
 }
 
-// patrol checks on the pressing updates whose turn it is, and on one at random. Half of the
+// patrol checks on the updates that may be pressing and whose turn it is, and on one at random. Half of the
 // time that is the latest, which is the likeliest to be missing from a backup.
 func (p *Publisher) patrol() {
 	c := &p.custody
@@ -140,7 +145,7 @@ func (p *Publisher) patrol() {
 	p.env.Reset(&c.patrol, p.env.Jitter(patrolGap))
 	chosen := c.watched[min(p.env.Rand.IntN(2*len(c.watched)), len(c.watched)-1)]
 	for _, w := range slices.Clone(c.watched) {
-		if w != chosen && (!w.pressing(p.env.Now()) || p.env.Since(w.checked) < changeGap) {
+		if w != chosen && (!w.mayPress(p.env.Now()) || p.env.Since(w.checked) < changeGap) {
 			continue
 		}
 		w.checked = p.env.Now()

@@ -28,6 +28,8 @@ type onDisk struct {
 	Ends int64 `json:"ends,omitempty"`
 	// Replaced is as in own.
 	Replaced int64 `json:"replaced,omitempty"`
+	// Relisted is as in own. Earlier releases leave it out.
+	Relisted int64 `json:"relisted,omitempty"`
 	// Order is own.order. Earlier releases leave it out.
 	Order uint64 `json:"order,omitempty"`
 	// Stays and Emptied are as in own.
@@ -65,7 +67,7 @@ func (o *own) entry() disk.Entry {
 	value, _ := json.Marshal(onDisk{ // Plain data cannot fail.
 		Intent: w.Intent, Asked: w.asked, Record: []byte(o.record.Signed()),
 		Saved: reach == saved, SavedSeq: savedSeq, HeldSeq: heldSeq, Held: reach == held || reach == findable, Owed: owed, Attacked: o.attacked,
-		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends, Replaced: o.replaced, Order: o.order, Stays: o.stays, Emptied: o.emptied,
+		Lapses: lapses, Made: []byte(made.Signed()), Ends: ends, Replaced: o.replaced, Relisted: o.relisted, Order: o.order, Stays: o.stays, Emptied: o.emptied,
 	})
 	return disk.Entry{Shelf: disk.Owned, Key: string(o.Key.Append(nil)), Value: string(value)}
 }
@@ -116,7 +118,7 @@ func (p *Publisher) Restore(e disk.Entry) (foreign bool, err error) {
 	o := p.take(Owned{Intent: was.Intent, Record: r, Saved: was.Saved, Owed: was.Owed, Attacked: was.Attacked})
 	if !foreign {
 		o.savedSeq, o.heldSeq = max(o.savedSeq, was.SavedSeq), max(o.heldSeq, was.HeldSeq)
-		o.ends, o.replaced, o.emptied = max(o.ends, was.Ends), was.Replaced, was.Emptied
+		o.ends, o.replaced, o.relisted, o.emptied = max(o.ends, was.Ends), was.Replaced, was.Relisted, was.Emptied
 		p.emptied = max(p.emptied, was.Emptied)
 		p.rank(o, max(o.order, was.Order))
 	}

@@ -155,7 +155,7 @@ func (p *Publisher) disownFuture(o *own) {
 	}
 	p.Disown(o.Key)
 	o.record, o.newest, o.made = record.Record{}, record.Record{}, record.Record{}
-	o.keep, o.ends, o.replaced, o.lapses, o.signed = 0, 0, 0, 0, time.Time{}
+	o.keep, o.ends, o.replaced, o.relisted, o.lapses, o.signed = 0, 0, 0, 0, 0, time.Time{}
 	o.reach, o.unsure, o.asked, o.retry = nowhere, false, min(o.asked, now.UnixMilli()), time.Time{}
 	p.Journal.Write(o.entry())
 }

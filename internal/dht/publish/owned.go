@@ -94,6 +94,8 @@ type own struct {
 	keep   int64
 	// ends is the latest expiry of any that it knows of, and replaced that of those before the last that was no mere renewal.
 	ends, replaced int64
+	// relisted is as replaced, for the last that a caller has had repeated from a disk. If that was an old one, it may have replaced a forgotten version.
+	relisted int64
 	// lapses is when the last version that reached its holders expires, in Unix milliseconds.
 	lapses int64
 	// made is the version of an offer for once that has reached its holders. It stands until it expires, whatever fails after it.
