@@ -20,4 +20,5 @@ The second had 260 wrong answers in 601 simulated lookups, and has none now. The
 A holder whose cap is full sends one more datagram every 10 s, and goes through its store for it. If it finds that a home lacks a copy, also an outsider's, it hands over all that it has, with a quarter of its cap or more.
 
 Doubt after an overload may last longer. 26 members at the least cap were given libraries and 130 lookups a second, and 6 slept for 40 s. In the 100 calm seconds after, 295 of 300 lookups of keys without records timed out, in one run on a busy machine.
-It was 124 and 195 just before this fix, and 0 and 21 before the one that it undoes. All 300 lookups of saved keys were right. The cause has not been traced, and no test shows it.
+It was 124 and 195 just before this fix, and 0 and 21 before the one that it undoes. All 300 lookups of saved keys were right. The cause has not been traced.
+`TestAnOverloadInWhichSomeMembersSleptLeavesNobodyInDoubt` in `internal/dht` is expected to fail. Half a minute after that load, 13 of its 26 lookups time out, and none if nobody has slept. In simulation the doubt ends within a minute, so the test shows only its start.
