@@ -216,20 +216,41 @@ func kuboAnnouncesItsVPNsExit(at, gateway string) story {
 		prepareKuboAndVPN(t, h)
 		h.Run("ip", "route", "add", "198.18.0.0/15", "via", "192.168.1.1")
 		h.Run("ip", "route", "replace", "default", "dev", "tun0")
-		startKubo(t, h, "Addresses.Swarm", `["`+at+`"]`, "Addresses.Announce", `["/ip4/<node>/tcp/51234"]`, "Addresses.Gateway", `"/ip4/`+gateway+`/tcp/8080"`)
+		stop := startKubo(t, h, "Addresses.Swarm", `["`+at+`"]`, "Addresses.Announce", `["/ip4/<node>/tcp/51234"]`, "Addresses.Gateway", `"/ip4/`+gateway+`/tcp/8080"`)
 		follows(t, internet, h.Run(ipfs, "add", "--quieter", "file"), "the file is found", true)
 
 		h.Run("ip", "route", "replace", "default", "via", "192.168.1.1")
 		randomFile(t, h.Host, "file")
 		follows(t, internet, h.Run(ipfs, "add", "--quieter", "file"), "a file that is added just after the VPN has dropped is found", true)
+		stop() // Its first round is a minute away, and would mend the records by itself.
 		r.move(exit + "0")
 		r.expectFound(h)
 		time.Sleep(20 * time.Second) // Leases are looked at every 15 s.
-		testbed.Eventually(t, "no record has the home's address", func() bool {
-			page, _ := h.API.Library(t.Context(), "")
-			return page.Total >= 3 && !strings.Contains(fmt.Sprint(page.Publications), "/"+r.ip+"/")
-		})
+		page, err := h.API.Library(t.Context(), "")
+		if offers := fmt.Sprint(page.Publications); err != nil || page.Total < 3 || strings.Contains(offers, "/"+r.ip+"/") {
+			t.Errorf("the home is at %s, and the node offers %s (%v)", r.ip, offers, err)
+		}
 	}
+}
+
+// kuboFirstCallsAfterTheDrop has a node that still takes the exit for its address, and has never seen Kubo in the VPN.
+func kuboFirstCallsAfterTheDrop(t *testing.T, internet *testbed.Internet) {
+	r := newRouter(t, internet)
+	h := internet.StartNode(r.newHost(2))
+	h.Await(lanternway.Client)
+	prepareKuboAndVPN(t, h)
+	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/10.8.0.2/udp/4001/quic-v1"]`, "Addresses.Announce", `["/ip4/<node>/udp/51234/quic-v1"]`)
+	cid := h.Run(tool(t, "ipfs"), "add", "--quieter", "file")
+	follows(t, internet, cid, "the file is found", true)
+	stop()
+	r.move(r.ip + "0")
+	r.expectFound(h)
+	home := false
+	for end := time.Now().Add(2 * time.Minute); !home && time.Now().Before(end); time.Sleep(time.Second) {
+		found, _ := internet.Members[0].Try(internet.Program, "find", cid)
+		home = strings.Contains(found, "/"+r.ip+"/")
+	}
+	knownbug.Shows(t, "G5", home, "Kubo's file is published at the home address")
 }
 
 // kuboKeepsItsLAN has the community on Kubo's link, and a VPN come up for the rest of the internet.
@@ -241,7 +262,8 @@ func kuboKeepsItsLAN(t *testing.T, internet *testbed.Internet) {
 	follows(t, internet, cid, "the file is found", true)
 	stop()
 	h.Run("ip", "route", "replace", "default", "dev", "tun0")
-	time.Sleep(20 * time.Second) // Leases are looked at every 15 s.
+	h.Run("ip", "-6", "route", "add", "unreachable", "2001:db8::1/128") // Otherwise eth0 is still the way out in IPv6.
+	time.Sleep(20 * time.Second)                                        // Leases are looked at every 15 s.
 	follows(t, internet, cid, "it still has its address", true)
 }
 

@@ -322,3 +322,57 @@ promises.md is unchanged.
 - The three Kubo stories now wait: for the refusal in Kubo's log while the library stays empty, or for the file to be listed.
 - rtorrent has an expected failure with the real program, and bugs.md's rule is as it was.
 - The page on restored offers no longer says that the test which passes either way failed before.
+
+## Since 5cd99f6
+
+A reviewer who wrote none of them read every change to an existing test, helper, checker or promise from 5cd99f6 to cc5743e.
+No kept seed, attacker, mutant or checker was changed, and nothing in `lab/`, `scenarios/` or `audit/`.
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 3299d53 | "Kubo announces its VPN's exit", and "…by QUIC" | No longer demands that the record loses its address, as the design has changed. Adds a second file and a move, and waits until no record has the home's address | **Less strict.** It waits a leak out, since Kubo's first round ends that after a minute. The QUIC case passes with 805a5dd and 3299d53 undone. A single look after the 20 s fails then, and passes at 9f6b37b. The TCP case does fail with 3299d53 undone |
+| cf97da5 | `TestAnOutsiderCannotMakeAHolderWarnTheMembers`, `TestAnOutsidersStrays…`, `TestAnAbsenceIsNoReason…` | Passed since e2fdc01, and are now expected failures (K1), since that fix gave wrong answers | **Less strict, and disclosed** in the journal, README, bugs.md and threat model. Same histories |
+| 5fc81f3 | `TestAHolderIsWaitedForThoughSeveralLiars…` (expected to fail) | Each liar picks a sample that is the member's to hold | A stronger attack, with the same check. With the old one the bug no longer shows. The journal does not say so |
+| fe2b186 | "Kubo in a VPN", "Kubo's VPN drops" | Wait for the refusal in Kubo's log, while the library stays empty | Stricter |
+| fe2b186 | "Kubo before the link" | Waits until the file is listed | As strict, and no longer a race |
+| ef5179b | "Kubo's VPN has another name" | Kubo is stopped, so that its round cannot bring the address back | Stricter |
+| 805a5dd | "Kubo announces its VPN's exit" | One more case | Stricter |
+| d7f64e3 | `movedFounder` | Checks again that its key was saved, or is with all members | Stricter |
+| 7ee9f62 | `TestAnOwnerChecksOnAListThatItWasGivenAgainOnABackup` | An expected failure became ordinary | Stricter, with the same history |
+| fe2b186, ef5179b, b9d065c | `invite.txtar`, `packaging/test`, `settings.txtar`, `TestSoonest` | More checks | Stricter |
+| 5fc81f3, 3299d53, cf97da5, 08f1845 | `poseAsHolder`, `startKubo`, `newSplit`, `reinstalledOnTheOtherSide` | Rearranged. `startKubo` waits for the node's address | As strict |
+
+### Speed and chance
+
+No new test failed in repeats: those on virtual time 2 or 3 times and in a 32-bit build, those of `lease` and `tracker` 200 times, and those with real clients 1 to 3 times.
+
+**`replication` can pass its 15 minutes under the race detector.** Its tests run one at a time. In two full runs it took 585 s and 729 s. On a very busy machine, 113 of its 127 tests added up to 1,030 s. The new `apart_test.go` is about 160 s of that. The package compiles with that file as `!race`, and `make test` would still run it.
+
+### Documents
+
+promises.md is unchanged.
+
+- **Half of the upload cap:** 9e30935 breaks it to keep records from expiring, and excepted that in the API's comment. a84f107 put the promise back, with an expected failure and a known issue (P5). design.md describes the borrowing.
+- **The threat model** now lets a bound Kubo's records keep a public address that it named (3299d53), and lets an outsider cause doubt (cf97da5). Both are in the README.
+- **A record may last up to a second longer than was asked** (9a3571d). That is a recorded cost.
+- **A sole founder without its store** times out on empty keys for 10 minutes. 3c4a919 put that in the guide as meant, with no test.
+- **Open without an expected failure,** against step 6: a Kubo whose first call comes just after its VPN has dropped, and the one check that is lost (x-list-hides-restore.md). The README has both.
+- **No fix was tried,** their pages say, for the two gaps in x-same-list-hides-restore.md and x-second-restore-unswept.md, which give old versions, or for the leak in x-kubo-names-its-vpns-exit.md. Each has an expected failure and a known issue.
+
+### Admitted, and not in the README
+
+| Page | What is left |
+|---|---|
+| x-earlier-withdrawal-ends-lease.md | A second withdrawal under an earlier release is taken for the first, so a waiting lease stands |
+| x-refused-kubo-carried.md | Kubo's files are unpublished if its VPN is down for two rounds |
+| x-kubo-refused-for-another-socket.md | A Kubo in no VPN is still refused in two set-ups |
+| x-busy-holder-never-warns.md | A library under a hundredth of a busy holder's store may go unnoticed for a minute or more. The README has only a holder that sends nothing |
+| x-restore-renews-offer-for-once.md | One in 1,000 of some of an earlier release's renewals passes for an offer for once, and ends after a restore (older text) |
+| results.md, and the leads in bugs.md | **An `unfair` in `old-providers`,** and a false not-found in `last-signer`. A peer's old port under overload. **A token that is printed** from `http://TOKEN@host`, though x-status-prints-token.md reads as fixed. An address from between two restores. A stop that is ignored after a restore |
+
+### What was done about it
+
+- The stories of Kubo's exit take a single look again, as the reviewer advised, and stop Kubo first.
+- `apart_test.go` has left the race build. `make test` still runs it.
+- Kubo's first call after a drop has an expected failure. The lost check of x-list-hides-restore.md still has none.
+- The README now has what the last table lists.

@@ -10,4 +10,4 @@
 
 **Test.** "Kubo announces its VPN's exit" in `TestClients` failed before.
 
-**Cost.** A new field in `leases.jsonl`. If the home's address changes meanwhile, such records have the old one until Kubo's next round. A Kubo with no TCP listener, or with one on `0.0.0.0`, can still be followed home if its very first call comes in the seconds after its VPN has dropped.
+**Cost.** A new field in `leases.jsonl`. If the home's address changes meanwhile, such records have the old one until Kubo's next round. A Kubo with no TCP listener, or with one on `0.0.0.0`, can still be followed home if its very first call comes in the seconds after its VPN has dropped. "Kubo first calls after the drop" is expected to fail.

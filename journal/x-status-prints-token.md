@@ -6,7 +6,7 @@
 
 **Cause.** They printed the URL as it was given.
 
-**Fix.** They leave the password out.
+**Fix.** They leave the password out. A token in place of the user's name, or in a URL that cannot be parsed, is still shown in errors.
 
 **Test.** `settings.txtar` in `cmd/lanternway` failed before.
 
