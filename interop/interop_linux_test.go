@@ -42,6 +42,7 @@ func TestClients(t *testing.T) {
 		"Kubo on two links":                kuboOnTwoLinks,
 		"Kubo has its gateway at home":     kuboAnnouncesItsVPNsExit("/ip4/10.8.0.2/tcp/4001", "192.168.1.2"),
 		"Kubo first calls after the drop":  kuboFirstCallsAfterTheDrop,
+		"Kubo's VPN drops twice":           kubosVPNDropsTwice,
 		"Kubo's round without a link":      kubosRoundWithoutALink,
 		"Kubo names only a bridge":         kuboNamesOnlyABridge,
 		"Kubo before the link":             kuboBeforeTheLink,

@@ -233,6 +233,33 @@ func kuboAnnouncesItsVPNsExit(at, gateway string) story {
 	}
 }
 
+// kubosVPNDropsTwice has a Kubo with its gateway on the LAN add a file before, during and after the first drop.
+func kubosVPNDropsTwice(t *testing.T, internet *testbed.Internet) {
+	r := newRouter(t, internet)
+	h, exit, home := internet.StartNode(r.newHost(2)), r.ip, r.ip+"0"
+	h.Await(lanternway.Client)
+	prepareKuboAndVPN(t, h)
+	h.Run("ip", "route", "add", "198.18.0.0/15", "via", "192.168.1.1")
+	leaveBy := func(ip string) {
+		h.Run("ip", map[string][]string{exit: {"route", "replace", "default", "dev", "tun0"}, home: {"route", "replace", "default", "via", "192.168.1.1"}}[ip]...)
+		r.move(ip)
+		r.expectFound(h)
+	}
+	leaveBy(exit)
+	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`, "Addresses.Announce", `["/ip4/<node>/tcp/51234"]`, "Addresses.Gateway", `"/ip4/192.168.1.2/tcp/8080"`)
+	for _, ip := range []string{exit, home, exit} {
+		leaveBy(ip)
+		randomFile(t, h.Host, "file")
+		follows(t, internet, h.Run(tool(t, "ipfs"), "add", "--quieter", "file"), "the file is found", true)
+	}
+	stop()
+	leaveBy(home)
+	time.Sleep(20 * time.Second) // Leases are looked at every 15 s.
+	if page, err := h.API.Library(t.Context(), ""); err != nil || strings.Contains(fmt.Sprint(page.Publications), "/"+home+"/") {
+		t.Errorf("the home is at %s, and the node offers %v (%v)", home, page.Publications, err)
+	}
+}
+
 // kuboFirstCallsAfterTheDrop has a node that still takes the exit for its address, and has never seen Kubo in the VPN.
 func kuboFirstCallsAfterTheDrop(t *testing.T, internet *testbed.Internet) {
 	r := newRouter(t, internet)

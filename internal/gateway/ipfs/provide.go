@@ -320,6 +320,9 @@ func (rt *Router) checkBehind(caller door.Caller, p *provide, named, public []ne
 	slices.SortFunc(named, netip.AddrPort.Compare) // IPv4 comes first.
 	all, likely := caller.Behind(named)
 	p.at, p.via = door.BoundVia(rt.node, all)
+	if last := rt.lastOf(p.id); last.Via != "" && slices.Contains(all, last.At) {
+		p.at, p.via = last.At, last.Via
+	}
 	var ips []netip.Addr
 	for _, at := range likely {
 		ips = append(ips, at.Addr())
@@ -330,11 +333,7 @@ func (rt *Router) checkBehind(caller door.Caller, p *provide, named, public []ne
 	// The node is seen there too. But that may be the exit of a VPN, and one that has just dropped. There is no telling what
 	// a socket is for, so nothing is refused: the address only stops following the node's while the node goes out by another way.
 	p.named = named[0].Addr()
-	switch last := rt.lastOf(p.id); {
-	case last.Via != "" && slices.Contains(all, last.At):
-		p.at, p.via = last.At, last.Via
-	case p.via != "":
-	case len(ips) > 0 && !slices.ContainsFunc(ips, netip.Addr.IsUnspecified) && !ips[0].IsLoopback():
+	if p.via == "" && len(ips) > 0 && !slices.ContainsFunc(ips, netip.Addr.IsUnspecified) && !ips[0].IsLoopback() {
 		p.at, p.via = likely[0], door.InterfaceWith(ips[0])
 	}
 	return nil

@@ -590,3 +590,16 @@ func TestASecondUpgradeRemembersWhereAClientIsBound(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaseWhoseVPNIsBackWaitsUntilTheNodeIsSeenThere(t *testing.T) {
+	story(t, func(t *testing.T, node *slowNode, table *Table) {
+		bound := Lease{Door: Router, Client: "kubo", Addresses: addresses("/ip4/0.0.0.0/tcp/1/ws"), Lifetime: time.Hour, Via: "tun0"}
+		table.Hold(key(0), bound)
+		node.settles(t, "[/ws] true")
+		table.mu.Lock()
+		table.entries[key(0)].Leases[0].Via = door.WaysOut(node)[0]
+		table.mu.Unlock()
+		time.Sleep(time.Minute)
+		knownbug.Shows(t, "G5", strings.Contains(node.says(key(0)), "0.0.0.0"), "the node fills in the address at which it was seen outside the VPN")
+	})
+}
