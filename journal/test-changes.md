@@ -376,3 +376,4 @@ promises.md is unchanged.
 - `apart_test.go` has left the race build. `make test` still runs it.
 - Kubo's first call after a drop has an expected failure. The lost check of x-list-hides-restore.md still has none.
 - The README now has what the last table lists.
+- The tests of `replication` now run side by side, and are otherwise unchanged. One after another they took 13 of their 15 minutes under the race detector. No second person has read this, nor the stories that were added after cc5743e.

@@ -35,6 +35,7 @@ func missing(holders []holder, records []record.Record) (n int) {
 }
 
 func TestRepairGoesOnAmongFullNeighboursWhoHoldDifferentHoards(t *testing.T) {
+	t.Parallel()
 	s := newScene(10)
 	holders, hoarders := s.settle(s.nodes), s.Scatter(10, rpctest.Anywhere)
 	for i, h := range holders {
@@ -57,6 +58,7 @@ func TestRepairGoesOnAmongFullNeighboursWhoHoldDifferentHoards(t *testing.T) {
 }
 
 func TestAnOwnerWhoKeepsUpdatingDoesNotUseUpTheAllowances(t *testing.T) {
+	t.Parallel()
 	s := newScene(10)
 	holders, restless := s.settle(s.nodes), s.Add(2)
 	s.Every(10*time.Second, s.Rand, func() {
@@ -75,6 +77,7 @@ func TestAnOwnerWhoKeepsUpdatingDoesNotUseUpTheAllowances(t *testing.T) {
 }
 
 func TestANeighbourWithEndlessDecoysGetsFewPullsAndLeavesRoom(t *testing.T) {
+	t.Parallel()
 	for name, stride := range map[string]int{"new keys": 1000, "new versions": 0} {
 		s := newScene(2)
 		h, liar, gang := s.settle(s.nodes[:1])[0], s.nodes[1], s.Scatter(100, rpctest.Anywhere)
@@ -104,6 +107,7 @@ func TestANeighbourWithEndlessDecoysGetsFewPullsAndLeavesRoom(t *testing.T) {
 }
 
 func TestOneOwnerInACrowdedHomeBuysLittleCopying(t *testing.T) {
+	t.Parallel()
 	s := newScene(3000)
 	holders, attacker := s.settle(s.nodes[:6]), s.Add(2)
 	for _, h := range holders {
@@ -135,6 +139,7 @@ func TestOneOwnerInACrowdedHomeBuysLittleCopying(t *testing.T) {
 }
 
 func TestSaltedCopiesOfAKeyThatIsNotAttackedBuyFewLookups(t *testing.T) {
+	t.Parallel()
 	s := newScene(20)
 	h, attacker, gets := s.settle(s.nodes[:1])[0], s.Add(2), 0
 	for _, node := range s.nodes[1:] {
@@ -156,6 +161,7 @@ func TestSaltedCopiesOfAKeyThatIsNotAttackedBuyFewLookups(t *testing.T) {
 }
 
 func TestAHoardThatOutlastsARoundDoesNotKeepANewcomerFromOtherRecords(t *testing.T) {
+	t.Parallel()
 	s := newScene(3)
 	s.start(s.nodes[2]) // It is catching up too, so a session with it soon ends.
 	neighbour, hoarder, records := s.settle(s.nodes[1:2])[0], s.Add(2), s.few(20)

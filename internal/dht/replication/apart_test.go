@@ -15,6 +15,7 @@ import (
 
 // The owners were cut off from most of the home, and the holder was not. The other signers are under a third of its neighbours.
 func TestAHolderThatReachedBothSidesOfAPartitionIsWaitedFor(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(27)
 	w.renew(append(slices.Clone(w.newcomers), w.old)...)
 	signers := w.newcomers[:7]
@@ -37,6 +38,7 @@ func (w *wave) feed(ticks, records int) (warned bool) {
 }
 
 func TestAnOutsiderCannotMakeAHolderWarnTheMembers(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(24)
 	knownbug.Shows(t, "K1", w.feed(12, 100), "an outsider's records make an honest holder warn the members")
 	if held := w.newcomers[0].server.Changes(); held < 200 {
@@ -46,10 +48,12 @@ func TestAnOutsiderCannotMakeAHolderWarnTheMembers(t *testing.T) {
 
 // Most of these lie beyond the holder's radius, and it offers them to their homes.
 func TestAnOutsidersStraysDoNotMakeAHolderWarnTheMembers(t *testing.T) {
+	t.Parallel()
 	knownbug.Shows(t, "K1", newCommunity(90).feed(6, 400), "an outsider's strays make an honest holder warn the members")
 }
 
 func TestAnAbsenceIsNoReasonToWarnOfWhatHasComeSince(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(24)
 	w.saveApart(200)
 	w.part()
@@ -58,6 +62,7 @@ func TestAnAbsenceIsNoReasonToWarnOfWhatHasComeSince(t *testing.T) {
 }
 
 func TestAHolderWarnsOfItsOwnRecordsOnlyIfTheHomeLacksASavedVersion(t *testing.T) {
+	t.Parallel()
 	const never, before, apart = "never", "before the partition", "in the partition"
 	for _, saved := range []string{never, before, apart} {
 		w := newCommunity(24)
@@ -87,6 +92,7 @@ func TestAHolderWarnsOfItsOwnRecordsOnlyIfTheHomeLacksASavedVersion(t *testing.T
 
 // The holder cannot tell these records from ones that the silent have signed for.
 func TestAnOutsiderCannotMakeAHolderWarnWhileAThirdOfItsNeighboursAreSilent(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(24)
 	w.part(w.newcomers[:9]...)
 	w.Advance(2 * time.Minute)

@@ -42,6 +42,7 @@ func (s *scene) lacksOnServing(t *testing.T, h holder, records []record.Record) 
 }
 
 func TestNeighboursWhoShareNoKeysDoNotEndARound(t *testing.T) {
+	t.Parallel()
 	s := newCappedScene(200)
 	others, h := s.settle(s.nodes[1:]), s.start(s.nodes[0])
 	for _, other := range others {
@@ -55,6 +56,7 @@ func TestNeighboursWhoShareNoKeysDoNotEndARound(t *testing.T) {
 }
 
 func TestAStrainedMemberDoesNotServeWithoutTheKeysOfTheDead(t *testing.T) {
+	t.Parallel()
 	s := newScene(200)
 	others, h := s.settle(s.nodes[41:]), s.start(s.nodes[40]) // The 40 closest to the point are gone.
 	h.ep.SetBacklog(2 * time.Second)
@@ -65,6 +67,7 @@ func TestAStrainedMemberDoesNotServeWithoutTheKeysOfTheDead(t *testing.T) {
 }
 
 func TestAMemberThatLosesItsDiskAgainAndAgainIsFilledEachTime(t *testing.T) {
+	t.Parallel()
 	s := newCappedScene(60)
 	holders := s.settle(s.nodes)
 	h := holders[0]
@@ -92,6 +95,7 @@ func refusePulls(holders []holder, refusing *bool) {
 }
 
 func TestAMemberThatIsRefusedItsRecordsDoesNotServe(t *testing.T) {
+	t.Parallel()
 	s := newScene(60)
 	others, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
 	records := s.shelve(200, h, others)
@@ -105,6 +109,7 @@ func TestAMemberThatIsRefusedItsRecordsDoesNotServe(t *testing.T) {
 }
 
 func TestLiarsWhoAreAllItsNeighboursCannotKeepAMemberFromServing(t *testing.T) {
+	t.Parallel()
 	for served, limit := range map[bool]time.Duration{true: time.Minute, false: longestWait + time.Minute} {
 		s := newScene(20)
 		liars, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
@@ -120,6 +125,7 @@ func TestLiarsWhoAreAllItsNeighboursCannotKeepAMemberFromServing(t *testing.T) {
 }
 
 func TestAMemberIsUnsureUntilItHasWhatItsOneBusyNeighbourHad(t *testing.T) {
+	t.Parallel()
 	s := newScene(20)
 	others, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
 	others[0].give(s.record)
@@ -134,6 +140,7 @@ func TestAMemberIsUnsureUntilItHasWhatItsOneBusyNeighbourHad(t *testing.T) {
 }
 
 func TestAMemberIsStillUnsureAfterMinutesOfItsOneBusyNeighbour(t *testing.T) {
+	t.Parallel()
 	s := newScene(20)
 	others, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
 	others[0].give(s.record)
@@ -144,6 +151,7 @@ func TestAMemberIsStillUnsureAfterMinutesOfItsOneBusyNeighbour(t *testing.T) {
 }
 
 func TestJunkThatIsNewerThanTheNeighboursKeepsNoRecordFromAMember(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{true, false} {
 		s := newCappedScene(20)
 		holders, stranger := s.settle(s.nodes), s.Add(2)
@@ -184,6 +192,7 @@ func TestJunkThatIsNewerThanTheNeighboursKeepsNoRecordFromAMember(t *testing.T) 
 }
 
 func TestThoseWhoTakeOverASilentHomeAreUnsureUntilItHasLapsed(t *testing.T) {
+	t.Parallel()
 	for _, survivors := range []int{0, 1} {
 		s := newScene(200)
 		heirs := s.settle(s.nodes[45:])
@@ -209,6 +218,7 @@ func TestThoseWhoTakeOverASilentHomeAreUnsureUntilItHasLapsed(t *testing.T) {
 }
 
 func TestNewcomersInASilentHomeDoNotVouchForEachOther(t *testing.T) {
+	t.Parallel()
 	s := newScene(200)
 	s.settle(s.nodes[70:])
 	newcomers := []holder{s.start(s.nodes[0]), s.start(s.nodes[1]), s.start(s.nodes[2])}
@@ -221,6 +231,7 @@ func TestNewcomersInASilentHomeDoNotVouchForEachOther(t *testing.T) {
 }
 
 func TestANewcomerVouchesOnlyForTheKeysThatTheLastSurvivorHeld(t *testing.T) {
+	t.Parallel()
 	s := newScene(36)
 	survivor, newcomer := s.settle(s.nodes[35:])[0], s.start(s.nodes[20])
 	if survivor.Ball().Has(s.point) || !survivor.Ball().Has(newcomer.Position) {
@@ -236,6 +247,7 @@ func TestANewcomerVouchesOnlyForTheKeysThatTheLastSurvivorHeld(t *testing.T) {
 }
 
 func TestSilenceAloneGivesAMemberNoMoreKeys(t *testing.T) {
+	t.Parallel()
 	s := newScene(100)
 	h := s.settle(s.nodes[2*membership.HomeSize:])[0]
 	h.Admits = func(netip.AddrPort) bool { return false }
@@ -251,6 +263,7 @@ func TestSilenceAloneGivesAMemberNoMoreKeys(t *testing.T) {
 }
 
 func TestOneLiarLeavesAMemberUnsureOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		reply wire.Body
 		limit time.Duration
@@ -270,6 +283,7 @@ func TestOneLiarLeavesAMemberUnsureOnlyBriefly(t *testing.T) {
 }
 
 func TestALiarCannotRenewADoubtWhenARadiusGrows(t *testing.T) {
+	t.Parallel()
 	s := newScene(100)
 	h := s.settle(slices.Concat(s.nodes[:1], s.nodes[12:]))[0]
 	s.nodes[1].Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
@@ -280,6 +294,7 @@ func TestALiarCannotRenewADoubtWhenARadiusGrows(t *testing.T) {
 }
 
 func TestANeighbourWhoPosesAsCatchingUpLeavesRefillsForThoseWhoAre(t *testing.T) {
+	t.Parallel()
 	s := newScene(20)
 	h, liar, honest := s.settle(s.nodes[:1])[0], s.nodes[1], s.nodes[2]
 	for _, node := range s.nodes[1:] {
@@ -302,6 +317,7 @@ func TestANeighbourWhoPosesAsCatchingUpLeavesRefillsForThoseWhoAre(t *testing.T)
 }
 
 func TestAHomeThatHasLostItsDisksGetsTheWholeStoreOfItsLastHolder(t *testing.T) {
+	t.Parallel()
 	s := newCappedScene(24)
 	last, home := s.settle(s.nodes[:1])[0], s.startAll(s.nodes[1:])
 	records := s.library(3000, last)

@@ -43,6 +43,7 @@ func homeless(holders []holder, records []record.Record, least int) (n int) {
 }
 
 func TestOneHolderHandsOverThousandsOfStraysWithinAMinuteAndHalfItsCap(t *testing.T) {
+	t.Parallel()
 	s := newCappedScene(120)
 	holders := s.settle(s.nodes)
 	last := holders[0]
@@ -58,6 +59,7 @@ func TestOneHolderHandsOverThousandsOfStraysWithinAMinuteAndHalfItsCap(t *testin
 }
 
 func TestAStrayJustBeyondTheRadiusIsHandedOverToo(t *testing.T) {
+	t.Parallel()
 	s := newScene(100)
 	holders := s.settle(s.nodes)
 	i := slices.IndexFunc(holders, func(h holder) bool { return !h.Ball().Has(s.point) })
@@ -68,6 +70,7 @@ func TestAStrayJustBeyondTheRadiusIsHandedOverToo(t *testing.T) {
 }
 
 func TestAStrayIsOfferedUntilItsHomeHasAcknowledgedIt(t *testing.T) {
+	t.Parallel()
 	s := newScene(200)
 	holders := s.settle(s.nodes)
 	far := holders[199]
@@ -85,6 +88,7 @@ func TestAStrayIsOfferedUntilItsHomeHasAcknowledgedIt(t *testing.T) {
 }
 
 func TestLiarsWhoAcknowledgeEverythingDoNotEndAHandOver(t *testing.T) {
+	t.Parallel()
 	s := newScene(150)
 	var honest []holder
 	for i, node := range s.nodes {
@@ -101,6 +105,7 @@ func TestLiarsWhoAcknowledgeEverythingDoNotEndAHandOver(t *testing.T) {
 }
 
 func TestOnlyWhatAHomeLacksIsSentToIt(t *testing.T) {
+	t.Parallel()
 	s := newScene(60)
 	holders, listed, sent := s.settle(s.nodes), 0, 0
 	for _, r := range s.library(500, holders[0]) {
@@ -125,6 +130,7 @@ func TestOnlyWhatAHomeLacksIsSentToIt(t *testing.T) {
 }
 
 func TestAHomeThatHasLostItsDisksIsHandedItsStraysAgain(t *testing.T) {
+	t.Parallel()
 	s := newScene(100)
 	holders := s.settle(s.nodes)
 	holders[45].give(s.record)
@@ -141,6 +147,7 @@ func TestAHomeThatHasLostItsDisksIsHandedItsStraysAgain(t *testing.T) {
 }
 
 func TestANewcomerIsUnsureWhileAHolderHasStraysForIt(t *testing.T) {
+	t.Parallel()
 	s := newScene(100)
 	holders := s.settle(s.nodes[1:])
 	holder := holders[60]
@@ -167,6 +174,7 @@ func TestANewcomerIsUnsureWhileAHolderHasStraysForIt(t *testing.T) {
 }
 
 func TestStraysAreHandedToMembersOfAReleaseThatKnowsNoOffer(t *testing.T) {
+	t.Parallel()
 	s := newScene(100)
 	holders := s.settle(s.nodes)
 	for _, h := range holders {
@@ -184,6 +192,7 @@ func TestStraysAreHandedToMembersOfAReleaseThatKnowsNoOffer(t *testing.T) {
 }
 
 func TestAStrayIsHandedToItsHomeInAnotherZone(t *testing.T) {
+	t.Parallel()
 	s := newScene(12_000)
 	home, far := s.settle(s.nodes[:membership.HomeSize]), s.settle(s.nodes[len(s.nodes)-1:])[0]
 	for _, node := range s.nodes[membership.HomeSize : len(s.nodes)/3] {
@@ -200,6 +209,7 @@ func TestAStrayIsHandedToItsHomeInAnotherZone(t *testing.T) {
 }
 
 func TestAFarHolderNoticesThatAHomeHasLostItsDisks(t *testing.T) {
+	t.Parallel()
 	s := newScene(400)
 	holders := s.settle(append(s.nodes[:60:60], s.nodes[399]))
 	holders[60].give(s.record)
@@ -213,6 +223,7 @@ func TestAFarHolderNoticesThatAHomeHasLostItsDisks(t *testing.T) {
 }
 
 func TestAHolderOwesNothingOnceAllWhoAreLeftOfAHomeHaveItsStray(t *testing.T) {
+	t.Parallel()
 	s := newScene(64)
 	holders := s.settle(slices.Concat(s.nodes[:4], s.nodes[30:]))
 	far := holders[len(holders)-1]
@@ -231,6 +242,7 @@ func TestAHolderOwesNothingOnceAllWhoAreLeftOfAHomeHaveItsStray(t *testing.T) {
 }
 
 func TestAHomeThatLosesItsDisksSoonAfterJoiningIsHandedItsStraysAgain(t *testing.T) {
+	t.Parallel()
 	s := newScene(60)
 	holders := s.settle(s.nodes)
 	var home []holder

@@ -97,6 +97,7 @@ func (w *wave) expectEnd(t *testing.T) {
 }
 
 func TestNewcomersWaitForAHolderThatIsAwayOrBusy(t *testing.T) {
+	t.Parallel()
 	for name, away := range map[string]func(*rpc.Inquiry){"silent": rpctest.Silent, "busy": rpctest.Always(&wire.Refusal{Reason: wire.Busy})} {
 		t.Run(name, func(t *testing.T) {
 			w := newWave()
@@ -111,6 +112,7 @@ func TestNewcomersWaitForAHolderThatIsAwayOrBusy(t *testing.T) {
 }
 
 func TestNewcomersWaitForAHolderThatRestarts(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	w.expectNoDenial(t, 30*time.Second)
 	w.old = w.restart(t, w.old)
@@ -123,6 +125,7 @@ func TestNewcomersWaitForAHolderThatRestarts(t *testing.T) {
 }
 
 func TestNewcomersWhoRestartInTheMiddleOfAHandOverGoOnWaiting(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	saved := make([]map[string]string, len(w.newcomers))
 	for i, h := range w.newcomers {
@@ -148,6 +151,7 @@ func (w *wave) comeBack(t *testing.T) {
 }
 
 func TestMembersWhoComeBackWaitThroughALongHandOver(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	w.comeBack(t)
 	w.expectNoDenial(t, 5*time.Minute)
@@ -155,6 +159,7 @@ func TestMembersWhoComeBackWaitThroughALongHandOver(t *testing.T) {
 }
 
 func TestNewcomersWaitForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	serve := w.old.Serve
 	w.old.Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
@@ -165,6 +170,7 @@ func TestNewcomersWaitForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
 }
 
 func TestNewcomersWaitForTheHolderThatTheyHaveOverloadedByJoiningThroughIt(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	for _, h := range w.newcomers {
 		h.Elders = func() []keyspace.Point { return []keyspace.Point{w.old.Position} }
@@ -181,6 +187,7 @@ func TestNewcomersWaitForTheHolderThatTheyHaveOverloadedByJoiningThroughIt(t *te
 }
 
 func TestNewcomersWaitForAHolderThatDropsHalfOfItsRequests(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	serve := w.old.Serve
 	w.old.Serve = func(q *rpc.Inquiry) {
@@ -194,6 +201,7 @@ func TestNewcomersWaitForAHolderThatDropsHalfOfItsRequests(t *testing.T) {
 }
 
 func TestNewcomersDoNotWaitForAHolderThatHasLeftOnceAnotherHasBroughtItsRecords(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	if w.Advance(3 * time.Minute); unsureOf(w.newcomers, w.point) == 0 {
 		t.Fatal("while the holder has more, nobody is unsure")
@@ -213,6 +221,7 @@ func TestNewcomersDoNotWaitForAHolderThatHasLeftOnceAnotherHasBroughtItsRecords(
 }
 
 func TestAHolderThatOwesAFewCopiesCastsNoDoubtOnOtherKeys(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	w.old.server.Restore(nil)
 	w.old.give(w.record)
@@ -223,6 +232,7 @@ func TestAHolderThatOwesAFewCopiesCastsNoDoubtOnOtherKeys(t *testing.T) {
 }
 
 func TestMembersAreSureOnceTheyHaveSeenThatTheyHaveAllThatIsOwed(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	for _, h := range w.newcomers {
 		for _, r := range w.records {
@@ -237,6 +247,7 @@ func TestMembersAreSureOnceTheyHaveSeenThatTheyHaveAllThatIsOwed(t *testing.T) {
 }
 
 func TestAHolderThatAnswersAgainIsAskedAtOnce(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	w.Advance(time.Minute)
 	serve := w.old.Serve
@@ -256,6 +267,7 @@ func TestAHolderThatAnswersAgainIsAskedAtOnce(t *testing.T) {
 var lies = map[string]wire.Body{"is busy": &wire.Refusal{Reason: wire.Busy}, "says that it owes": &wire.Compared{CaughtUp: true, Owing: true}, "names a version": boast(0)}
 
 func TestOneLiarDoesNotLeaveANewcomerUnsureAmongSettledNeighbours(t *testing.T) {
+	t.Parallel()
 	for name, lie := range lies {
 		s := newScene(10)
 		s.settle(s.nodes[2:])
@@ -268,6 +280,7 @@ func TestOneLiarDoesNotLeaveANewcomerUnsureAmongSettledNeighbours(t *testing.T) 
 }
 
 func TestALiarWhoNamesWhatItWillNotSendCostsLittle(t *testing.T) {
+	t.Parallel()
 	s := newScene(10)
 	others, liar, h := s.settle(s.nodes[2:]), s.nodes[1], s.start(s.nodes[0])
 	s.library(2000, append(others, h)...)
@@ -298,6 +311,7 @@ func TestALiarWhoNamesWhatItWillNotSendCostsLittle(t *testing.T) {
 }
 
 func TestOneLiarLeavesAHomeThatHasRestartedUnsureOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	for name, limit := range map[string]time.Duration{"is busy": 20 * time.Second, "says that it owes": 20 * time.Second, "names a version": 65 * time.Second} {
 		s := newScene(10)
 		home := s.settle(s.nodes[1:])
@@ -313,6 +327,7 @@ func TestOneLiarLeavesAHomeThatHasRestartedUnsureOnlyBriefly(t *testing.T) {
 }
 
 func TestMembersWhoComeBackWaitAgainForAHolderThatWasDown(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	serve := w.old.Serve
 	w.old.Serve = rpctest.Silent
@@ -328,6 +343,7 @@ func TestMembersWhoComeBackWaitAgainForAHolderThatWasDown(t *testing.T) {
 }
 
 func TestNewcomersWhoRestartBeforeABusyHolderHasNamedAnythingGoOnWaiting(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	w.old.Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
 	saved := make([]map[string]string, len(w.newcomers))

@@ -60,6 +60,7 @@ func lie(holders []holder, owners []record.Tag) {
 }
 
 func TestANewHolderLearnsTheOrderAndSourcesThatMostOfTheHomeGives(t *testing.T) {
+	t.Parallel()
 	// With 3 owners, they come closer together than honest holders' replies do. With 150, the poll has several pages.
 	for owners, gap := range map[int]time.Duration{3: 2 * time.Millisecond, 150: time.Second} {
 		s := newScene(25)
@@ -81,6 +82,7 @@ func TestANewHolderLearnsTheOrderAndSourcesThatMostOfTheHomeGives(t *testing.T) 
 }
 
 func TestTheOrderOutlastsHoldersWhoAreReplacedHalfAtATime(t *testing.T) {
+	t.Parallel()
 	s := newScene(24)
 	holders := s.settle(s.nodes)
 	want := s.provide(holders, 12, 10*time.Millisecond)
@@ -101,6 +103,7 @@ func TestTheOrderOutlastsHoldersWhoAreReplacedHalfAtATime(t *testing.T) {
 }
 
 func TestAHolderThatSawWhoCameFirstIsNotOutvoted(t *testing.T) {
+	t.Parallel()
 	s := newScene(24)
 	holders := s.settle(s.nodes)
 	want := s.provide(holders, 1, 0)
@@ -112,6 +115,7 @@ func TestAHolderThatSawWhoCameFirstIsNotOutvoted(t *testing.T) {
 }
 
 func TestRecordsStoredOnAPeerBeforeItIsAReplicaAreNotFirstThere(t *testing.T) {
+	t.Parallel()
 	s := newScene(25)
 	holders := s.settle(s.nodes[1:])
 	want := s.provide(holders, 1, time.Second)
@@ -128,6 +132,7 @@ func TestRecordsStoredOnAPeerBeforeItIsAReplicaAreNotFirstThere(t *testing.T) {
 }
 
 func TestAFloodThatCameAllAtOnceStaysBehindThoseBeforeIt(t *testing.T) {
+	t.Parallel()
 	s := newScene(25)
 	holders := s.settle(s.nodes[1:])
 	first := s.provide(holders, 2, time.Second)
@@ -153,6 +158,7 @@ func TestAFloodThatCameAllAtOnceStaysBehindThoseBeforeIt(t *testing.T) {
 }
 
 func TestInventedKeysCauseFewPolls(t *testing.T) {
+	t.Parallel()
 	s := newScene(3)
 	holders, polls := s.settle(s.nodes), 0
 	honest := holders[1].Serve
@@ -197,6 +203,7 @@ func (s *scene) restart(t *testing.T, h holder) holder {
 }
 
 func TestWhoCameFirstIsNotForgottenInARestart(t *testing.T) {
+	t.Parallel()
 	s := newScene(24)
 	holders := s.settle(s.nodes)
 	want := s.provide(holders, 1, time.Second)
@@ -219,6 +226,7 @@ func TestWhoCameFirstIsNotForgottenInARestart(t *testing.T) {
 }
 
 func TestNoSingleVoterDecidesWhoCameFirst(t *testing.T) {
+	t.Parallel()
 	s := newScene(17)
 	holders := s.settle(s.nodes)
 	first := s.Add(2).Sign(key, 0)
@@ -240,6 +248,7 @@ func TestNoSingleVoterDecidesWhoCameFirst(t *testing.T) {
 }
 
 func TestTheSeniorsOfAPopularKeyOutlastTheirHoldersBesideThousandsOfSharedKeys(t *testing.T) {
+	t.Parallel()
 	s := newScene(12)
 	s.quota = 22 << 20
 	holders := s.settle(s.nodes)
@@ -265,6 +274,7 @@ func TestTheSeniorsOfAPopularKeyOutlastTheirHoldersBesideThousandsOfSharedKeys(t
 }
 
 func TestAHolderThatHasYetToLearnTheOrderStillSaysSoAfterARestart(t *testing.T) {
+	t.Parallel()
 	s := newScene(8)
 	h := s.settle(s.nodes[:1])[0]
 	for _, node := range s.nodes[1:] {
@@ -283,6 +293,7 @@ func TestAHolderThatHasYetToLearnTheOrderStillSaysSoAfterARestart(t *testing.T) 
 }
 
 func TestWhoCameFirstIsHandedOverWithAKey(t *testing.T) {
+	t.Parallel()
 	s := newScene(200)
 	holders := s.settle(s.nodes)
 	old := holders[191:]
@@ -304,6 +315,7 @@ func TestWhoCameFirstIsHandedOverWithAKey(t *testing.T) {
 }
 
 func TestTheSourcesOfOwnersWhoCameByRepairAreLearnedUnderAKnownKey(t *testing.T) {
+	t.Parallel()
 	s := newScene(22)
 	holders := s.settle(s.nodes)
 	want := s.provide(holders, 25, 10*time.Millisecond)
@@ -318,6 +330,7 @@ func TestTheSourcesOfOwnersWhoCameByRepairAreLearnedUnderAKnownKey(t *testing.T)
 }
 
 func TestLiarsWhoNameNobodyDoNotMakeANewHolderForgetTheOrder(t *testing.T) {
+	t.Parallel()
 	s := newScene(25)
 	holders := s.settle(s.nodes[1:])
 	want := s.provide(holders, 30, time.Second)
@@ -360,16 +373,19 @@ func firstByADividedHome(t *testing.T) bool {
 }
 
 func TestAHomeThatIsMostlyHonestGivesANewHolderTheTrueOrder(t *testing.T) {
+	t.Parallel()
 	if !firstByADividedHome(t) {
 		t.Error("11 liars among 24 have put the last provider first")
 	}
 }
 
 func TestAHomeThatIsMostlyLiarsMisleadsANewHolder(t *testing.T) {
+	t.Parallel()
 	knownbug.Shows(t, "K10", firstByADividedHome(t), "13 liars among 24 have put the last provider first")
 }
 
 func TestAFewLiarsCannotMakeAWholeHomeDoubtWhomItSawFirst(t *testing.T) {
+	t.Parallel()
 	for name, arrive := range map[string]func(s *scene, h holder, first, late record.Record){
 		"they race the first Store, whose place is reserved": func(s *scene, h holder, first, late record.Record) {
 			h.server.ServeReserve(&wire.Reserve{Commitment: wire.CommitmentTo(first)})
@@ -404,6 +420,7 @@ func (h holder) store(r record.Record, duty storage.Duty) {
 
 // A holder that is unsure cannot tell that a key is new, and so does not take its first owner for the first.
 func TestWhoCameFirstIsHandedOverWithAKeyThatWasBornAmongTheUnsure(t *testing.T) {
+	t.Parallel()
 	s := newScene(200)
 	all := s.grid
 	s.grid = membershiptest.NewGrid(s.nodes[180:])

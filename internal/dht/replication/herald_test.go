@@ -61,6 +61,7 @@ func (w *wave) awaitPass() {
 
 // The holder has no strays. Its copies leave it only as fast as its neighbours pull them.
 func TestAHolderFromBeyondAPartitionIsWaitedForInASmallNetwork(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(24)
 	w.saveApart(3000)
 	w.giveEarlier()
@@ -73,6 +74,7 @@ func TestAHolderFromBeyondAPartitionIsWaitedForInASmallNetwork(t *testing.T) {
 }
 
 func TestMembersWhomASampleDidNotReachGetAnother(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(90)
 	w.saveApart(5000)
 	first := []holder{w.old}
@@ -92,6 +94,7 @@ func TestMembersWhomASampleDidNotReachGetAnother(t *testing.T) {
 }
 
 func TestAHolderIsWaitedForThoughAnotherHasLeftInTheMiddleOfAHandOver(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(54)
 	for range 2 {
 		w.saveApart(2500)
@@ -106,6 +109,7 @@ func TestAHolderIsWaitedForThoughAnotherHasLeftInTheMiddleOfAHandOver(t *testing
 }
 
 func TestAHolderThatLeftInTheMiddleOfAHandOverIsWaitedForAgainWhenItIsBack(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(54)
 	w.saveApart(4000)
 	w.part()
@@ -120,6 +124,7 @@ func TestAHolderThatLeftInTheMiddleOfAHandOverIsWaitedForAgainWhenItIsBack(t *te
 
 // Readers hear both halves, so doubt would only cost them time.
 func TestTheHalvesOfASmallNetworkDoNotAlarmEachOther(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(24)
 	half := w.newcomers[:12]
 	w.part(half...)
@@ -144,6 +149,7 @@ func poseWith(r record.Record, liar *rpctest.Node, h holder) {
 }
 
 func TestLiarsWhoPoseAsHoldersInTurnGetABoundedShareOfAMembersTime(t *testing.T) {
+	t.Parallel()
 	for liars, most := range map[int]int{1: 35, 8: 45} {
 		s := newScene(20)
 		s.settle(s.nodes[10:])
@@ -170,6 +176,7 @@ func TestLiarsWhoPoseAsHoldersInTurnGetABoundedShareOfAMembersTime(t *testing.T)
 
 // A session with a busy holder may show nothing, and so end its debt. Its next sample opens that again.
 func TestAHolderWhoseDebtHasEndedEarlyGetsTheRestOfItsTime(t *testing.T) {
+	t.Parallel()
 	s := newScene(20)
 	s.settle(s.nodes[10:])
 	h, holder := s.start(s.nodes[0]), s.nodes[1]

@@ -35,6 +35,7 @@ func newLateWave(members, records int) *wave {
 
 // Most homes are too far from the holder for a roll call.
 func TestEveryHomeLearnsAtOnceThatAHolderHasMuchForIt(t *testing.T) {
+	t.Parallel()
 	w := newLateWave(160, 4000)
 	w.Advance(40 * time.Second)
 	if homeless(w.newcomers, w.records, 1) < len(w.records)/4 {
@@ -45,6 +46,7 @@ func TestEveryHomeLearnsAtOnceThatAHolderHasMuchForIt(t *testing.T) {
 
 // The holder's uplink is full from its first seconds on, and the members do not list it yet when its first records come.
 func TestHomesStopDenyingWithinSecondsOfALateHoldersStart(t *testing.T) {
+	t.Parallel()
 	net := rpctest.New(1)
 	net.UploadCap = 100_000
 	w := &wave{scene: sceneOn(net, 140)}
@@ -107,6 +109,7 @@ func (w *wave) giveEarlier() {
 }
 
 func TestNewcomersWhoHaveCopiedOldVersionsSendReadersOnToTheHolder(t *testing.T) {
+	t.Parallel()
 	w := newWave()
 	w.Advance(20 * time.Second)
 	w.giveEarlier()
@@ -115,6 +118,7 @@ func TestNewcomersWhoHaveCopiedOldVersionsSendReadersOnToTheHolder(t *testing.T)
 
 // The large side has never fallen behind, and has compared with the holder. All that the holder has was signed since.
 func TestAHolderFromAPartitionsSmallSideIsWaitedFor(t *testing.T) {
+	t.Parallel()
 	w := &wave{scene: newCappedScene(54)}
 	all := w.startAll(w.nodes)
 	w.old, w.newcomers = all[53], all[:53]
@@ -140,6 +144,7 @@ func TestAHolderFromAPartitionsSmallSideIsWaitedFor(t *testing.T) {
 }
 
 func TestNewcomersWhoHaveComparedDoNotTakeEachOtherForMissedHolders(t *testing.T) {
+	t.Parallel()
 	s := newScene(12)
 	home := s.startAll(s.nodes)
 	for _, h := range home {
@@ -166,6 +171,7 @@ func (h holder) list(t *testing.T, member *rpctest.Node) {
 }
 
 func TestAHolderThatIsListedTooLateForTheRollCallIsWaitedFor(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{0, 20 * time.Second} {
 		w := &wave{scene: newScene(70), stalled: true}
 		w.old, w.grid = w.settle(w.nodes[69:])[0], membershiptest.NewGrid(w.nodes[:69])
@@ -185,6 +191,7 @@ func TestAHolderThatIsListedTooLateForTheRollCallIsWaitedFor(t *testing.T) {
 
 // The roll call has gone to the address that the holder has left.
 func TestAHolderThatHasMovedIsAskedAtItsNewAddress(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{0, 3 * time.Second} {
 		w := newWave()
 		w.old.Move(netip.MustParseAddrPort("99.9.9.9:7500"))
@@ -228,12 +235,14 @@ func drip(n int, times ...time.Duration) (unsure []bool) {
 }
 
 func TestAHandOverIsWaitedForAsLongAsItsRecordsKeepComing(t *testing.T) {
+	t.Parallel()
 	if unsure := drip(6, time.Minute, 15*time.Minute); !unsure[0] || !unsure[1] {
 		t.Errorf("after a minute and after 15, it is unsure: %v", unsure)
 	}
 }
 
 func TestALiarThatSendsFewRecordsUsesUpAMembersDoubt(t *testing.T) {
+	t.Parallel()
 	if unsure := drip(1, 13*time.Minute, 20*time.Minute); unsure[0] || unsure[1] {
 		t.Errorf("after 13 minutes and after 20, it is unsure: %v", unsure)
 	}

@@ -56,12 +56,14 @@ func (s *slowHandOver) expectDenial(t *testing.T) {
 }
 
 func TestANewcomerIsUnsureWhileAFarHolderHasStraysForIt(t *testing.T) {
+	t.Parallel()
 	s := newSlowHandOver(400)
 	s.Advance(time.Minute)
 	s.expectDenial(t)
 }
 
 func TestANewcomerIsUnsureThoughAHolderHasMissedItsRollCall(t *testing.T) {
+	t.Parallel()
 	s := newSlowHandOver(100)
 	serve, missed := s.old.Serve, 0
 	s.old.Serve = func(q *rpc.Inquiry) {
@@ -78,6 +80,7 @@ func TestANewcomerIsUnsureThoughAHolderHasMissedItsRollCall(t *testing.T) {
 
 // Among settled neighbours, the holder looks just like a liar who would keep the newcomer unsure.
 func TestANewcomerWaitsForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
+	t.Parallel()
 	s := newSlowHandOver(100)
 	serve := s.old.Serve
 	s.old.Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
@@ -89,6 +92,7 @@ func TestANewcomerWaitsForAHolderThatWasTooBusyToSayWhatItOwes(t *testing.T) {
 
 // The holder looks just like one that is paused, and will be back with the record.
 func TestANewcomerDoesNotWaitForAHolderThatHasLeft(t *testing.T) {
+	t.Parallel()
 	s := newSlowHandOver(100)
 	if s.Advance(3 * time.Minute); s.joiner.Duty(s.point) != storage.Unsure {
 		t.Fatalf("while the holder has more, it has duty %d", s.joiner.Duty(s.point))
@@ -102,6 +106,7 @@ func TestANewcomerDoesNotWaitForAHolderThatHasLeft(t *testing.T) {
 }
 
 func TestANewcomerWaitsAgainForAHolderThatWasOnlyAway(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		s := newSlowHandOver(100)
 		s.Advance(time.Minute)
@@ -121,6 +126,7 @@ func TestANewcomerWaitsAgainForAHolderThatWasOnlyAway(t *testing.T) {
 
 // Among settled neighbours, an offer does not bring back a doubt that has ended.
 func TestANewcomerWaitsAgainForAHolderThatHadLostItsPlace(t *testing.T) {
+	t.Parallel()
 	s := newSlowHandOver(100)
 	s.Advance(time.Minute)
 	serve := s.old.Serve
@@ -134,6 +140,7 @@ func TestANewcomerWaitsAgainForAHolderThatHadLostItsPlace(t *testing.T) {
 }
 
 func TestANewcomerIsUnsureThroughAHandOverOfElevenMinutes(t *testing.T) {
+	t.Parallel()
 	s := newSlowHandOver(100)
 	if s.Advance(9 * time.Minute); s.joiner.Duty(s.point) != storage.Unsure {
 		t.Fatalf("after 9 minutes it has duty %d", s.joiner.Duty(s.point))
@@ -144,6 +151,7 @@ func TestANewcomerIsUnsureThroughAHandOverOfElevenMinutes(t *testing.T) {
 
 // To the newcomers the liar looks just like the only holder of a large library.
 func TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	s := newScene(10)
 	s.nodes[0].Serve = rpctest.Always(boast(0))
 	home := s.startAll(s.nodes[1:])
@@ -156,6 +164,7 @@ func TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly(t *testing.T) {
 
 // A home that has not been sent anything says that it has nothing.
 func TestHomesInAnotherZoneHearOfAHolderWithinAMinute(t *testing.T) {
+	t.Parallel()
 	s := newCappedScene(12_000)
 	lister, far := s.settle(s.nodes[:1])[0], s.settle(s.nodes[len(s.nodes)-1:])[0]
 	offered := map[keyspace.Point]bool{}

@@ -117,6 +117,7 @@ func (h holder) finder() lookup.Finder {
 }
 
 func TestOneCopySpreadsToAllWhoShouldHoldItAndToNobodyElse(t *testing.T) {
+	t.Parallel()
 	s := newScene(100)
 	holders := s.settle(s.nodes)
 	holders[10].give(s.record)
@@ -129,6 +130,7 @@ func TestOneCopySpreadsToAllWhoShouldHoldItAndToNobodyElse(t *testing.T) {
 }
 
 func TestEveryMemberOfAHomeIsAReplicaForItsKey(t *testing.T) {
+	t.Parallel()
 	s := newScene(300)
 	holders := s.settle(s.nodes)
 	for range 200 {
@@ -143,6 +145,7 @@ func TestEveryMemberOfAHomeIsAReplicaForItsKey(t *testing.T) {
 }
 
 func TestAPeerSpeaksForAKeyOnlyOnceItHasWhatAnyOneNeighbourHad(t *testing.T) {
+	t.Parallel()
 	for _, only := range []int{1, 10, 20} {
 		s := newScene(100)
 		s.settle(s.nodes[1:])[only].give(s.record)
@@ -161,6 +164,7 @@ func TestAPeerSpeaksForAKeyOnlyOnceItHasWhatAnyOneNeighbourHad(t *testing.T) {
 }
 
 func TestANewcomerCatchesUpOnTheKeysOfADesertedRegionBesideIt(t *testing.T) {
+	t.Parallel()
 	// The dead are still listed, and the newcomer has never tried them.
 	s := newScene(200)
 	beyond := slices.IndexFunc(s.nodes, func(n *rpctest.Node) bool { return s.point.Depth(n.Position) < 2 })
@@ -174,6 +178,7 @@ func TestANewcomerCatchesUpOnTheKeysOfADesertedRegionBesideIt(t *testing.T) {
 }
 
 func TestAPeerWhoseDiskFailsDoesNotCatchUpOnWhatItCannotKeep(t *testing.T) {
+	t.Parallel()
 	s := newScene(30)
 	s.settle(s.nodes[1:])[0].give(s.record)
 	h := s.start(s.nodes[0])
@@ -189,6 +194,7 @@ func TestAPeerWhoseDiskFailsDoesNotCatchUpOnWhatItCannotKeep(t *testing.T) {
 }
 
 func TestAPeerWhoseLinkIsDownDoesNotTakeSilenceForAgreement(t *testing.T) {
+	t.Parallel()
 	s := newScene(30)
 	s.settle(s.nodes[1:])
 	h := s.start(s.nodes[0])
@@ -206,6 +212,7 @@ func TestAPeerWhoseLinkIsDownDoesNotTakeSilenceForAgreement(t *testing.T) {
 }
 
 func TestNeighboursWhoAllRestartDoNotWaitOnEachOther(t *testing.T) {
+	t.Parallel()
 	s := newScene(20)
 	var holders []holder
 	for _, node := range s.nodes {
@@ -219,6 +226,7 @@ func TestNeighboursWhoAllRestartDoNotWaitOnEachOther(t *testing.T) {
 }
 
 func TestTheNearestTakeOverADeadHomesKeysAtOnceAndTheRestWhenItLapses(t *testing.T) {
+	t.Parallel()
 	s := newScene(200)
 	holders := s.settle(s.nodes[30:])
 	holders[0].give(s.record)
@@ -255,6 +263,7 @@ func TestTheNearestTakeOverADeadHomesKeysAtOnceAndTheRestWhenItLapses(t *testing
 }
 
 func TestOnlyANeighbourWhoHasWorkedLearnsWhatWeHold(t *testing.T) {
+	t.Parallel()
 	s := newScene(1000)
 	h := s.settle(s.nodes[:1])[0]
 	impostor := s.Add(^s.point)
@@ -269,6 +278,7 @@ func TestOnlyANeighbourWhoHasWorkedLearnsWhatWeHold(t *testing.T) {
 }
 
 func TestANeighbourWhoClaimsToLackEverythingGetsOnlyItsAllowance(t *testing.T) {
+	t.Parallel()
 	const neighbours = 19
 	for name, c := range map[string]struct {
 		othersSilent, catchingUp bool
@@ -302,6 +312,7 @@ func TestANeighbourWhoClaimsToLackEverythingGetsOnlyItsAllowance(t *testing.T) {
 }
 
 func TestAStrayIsHandedToItsHome(t *testing.T) {
+	t.Parallel()
 	s := newScene(200)
 	home, far := s.settle(s.nodes[:membership.HomeSize]), s.settle(s.nodes[199:])[0]
 	far.give(s.record)
@@ -337,6 +348,7 @@ func (s *scene) crowd(h holder, last record.Home) map[record.Home]bool {
 }
 
 func TestAWriterFillsLevelsUntilOneIsMostlyClean(t *testing.T) {
+	t.Parallel()
 	for crowded, want := range map[record.Home]int{0: 4, 1: 4, 2: 4 + 16} {
 		s := newScene(5000)
 		h := s.start(s.Add(2))
@@ -349,6 +361,7 @@ func TestAWriterFillsLevelsUntilOneIsMostlyClean(t *testing.T) {
 }
 
 func TestLossDoesNotDriveAWriterUpTheLevels(t *testing.T) {
+	t.Parallel()
 	s := newScene(100)
 	h := s.start(s.Add(2))
 	job, err := new(rpc.Job), error(nil)
@@ -359,6 +372,7 @@ func TestLossDoesNotDriveAWriterUpTheLevels(t *testing.T) {
 }
 
 func TestHoldersCopyACrowdedKeyToItsSaltedHomesWithoutItsOwner(t *testing.T) {
+	t.Parallel()
 	s := newScene(3000)
 	holders := s.settle(s.nodes[:12])
 	var written map[record.Home]bool

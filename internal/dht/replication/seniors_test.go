@@ -36,6 +36,7 @@ func (s *scene) expectOrder(t *testing.T, holders []holder, want []record.Tag) {
 }
 
 func TestTheOrderOutlastsMostOfAHomeComingBackOnEmptyDisks(t *testing.T) {
+	t.Parallel()
 	for _, emptied := range []int{16, 21} {
 		s := newScene(24)
 		holders := s.settle(s.nodes)
@@ -50,6 +51,7 @@ func TestTheOrderOutlastsMostOfAHomeComingBackOnEmptyDisks(t *testing.T) {
 
 // The emptied serve before they have all owners, since readers need them, and are most of those who are asked.
 func TestHoldersWhoStillLackOwnersDoNotVoteOnTheOrder(t *testing.T) {
+	t.Parallel()
 	for _, pulls := range []int{0, 1, 3} {
 		s := newScene(24)
 		holders := s.settle(s.nodes)
@@ -90,12 +92,14 @@ func firstByAMinority(t *testing.T) bool {
 }
 
 func TestAFewHoldersWhoKeptTheirDisksGiveTheRestTheTrueOrder(t *testing.T) {
+	t.Parallel()
 	if !firstByAMinority(t) {
 		t.Error("the owner who published last has become the first")
 	}
 }
 
 func TestAFewLiarsMisleadAHomeThatCaughtUpWhileAKeyWasBorn(t *testing.T) {
+	t.Parallel()
 	knownbug.Shows(t, "K10", firstByAMinority(t), "5 liars among 24 have put their owner ahead of the key's first")
 }
 
@@ -124,16 +128,19 @@ func apartWithOwners(t *testing.T) bool {
 }
 
 func TestLiarsWhoWereOutOfReachDoNotPassAKeysFirstOwner(t *testing.T) {
+	t.Parallel()
 	if apartWithOwners(t) {
 		t.Error("their owner has become the first")
 	}
 }
 
 func TestTheFirstOwnersOfAPartitionsSmallSideKeepTheirPlaces(t *testing.T) {
+	t.Parallel()
 	knownbug.Shows(t, "K10", !apartWithOwners(t), "the owners who came later, on the larger side, are ahead of them")
 }
 
 func TestHoldersWhoWereAwayLearnTheOrderOfTheOwnersThatTheyMissed(t *testing.T) {
+	t.Parallel()
 	for _, noticed := range []bool{true, false} {
 		s := newScene(26)
 		holders := s.settle(s.nodes)
@@ -157,6 +164,7 @@ func TestHoldersWhoWereAwayLearnTheOrderOfTheOwnersThatTheyMissed(t *testing.T) 
 }
 
 func TestLiarsWhoseOwnersComeByRepairPassNobodyWhoWasThereBefore(t *testing.T) {
+	t.Parallel()
 	s := newScene(24)
 	holders := s.settle(s.nodes)
 	liars := holders[:13]

@@ -95,6 +95,7 @@ func finish(s *Session, ours storage.View, with neighbour) (outcome Outcome, req
 }
 
 func TestCostIsInProportionToTheDifference(t *testing.T) {
+	t.Parallel()
 	for _, held := range []int{0, 600, 10_000} {
 		ours, theirs := holding(held), holding(held)
 		for round, differ := range []int{0, 1, 10, 100, 1000} {
@@ -112,6 +113,7 @@ func TestCostIsInProportionToTheDifference(t *testing.T) {
 }
 
 func TestOneKeysOwnersAreSplitUpToo(t *testing.T) {
+	t.Parallel()
 	ours, theirs := holding(0), holding(0)
 	for owner := range 5000 {
 		put(ours, version(0, owner, 0))
@@ -125,6 +127,7 @@ func TestOneKeysOwnersAreSplitUpToo(t *testing.T) {
 // After a partition each is ahead in places, and a session may spend its credit
 // on those. The other's session then clears them out of the way.
 func TestNeighboursThatAreEachAheadAgreeAfterThreeSessions(t *testing.T) {
+	t.Parallel()
 	ours, theirs := holding(600), holding(600)
 	for key := range 100 {
 		put(ours, version(key, key, 1))
@@ -139,6 +142,7 @@ func TestNeighboursThatAreEachAheadAgreeAfterThreeSessions(t *testing.T) {
 }
 
 func TestALiarCannotKeepASessionGoing(t *testing.T) {
+	t.Parallel()
 	dice, invented := rand.New(rand.NewPCG(3, 4)), 1000
 	differs := func(pulled func() []wire.Store) neighbour {
 		return func(request wire.Request) wire.Body {
@@ -170,6 +174,7 @@ func TestALiarCannotKeepASessionGoing(t *testing.T) {
 }
 
 func TestAPatientSessionFindsTheOneRecordOfANeighbourWhoIsBehind(t *testing.T) {
+	t.Parallel()
 	for key := 2000; key < 2020; key++ {
 		ours, theirs := holding(1000), holding(800)
 		put(theirs, version(key, key, 0))
@@ -193,6 +198,7 @@ func (f forged) Sign([]byte) (s identity.Signature) {
 }
 
 func TestAnOwnerCannotMakeItsRecordPassForAnothers(t *testing.T) {
+	t.Parallel()
 	s := newScene(2)
 	holders := s.settle(s.nodes)
 	holders[0].give(s.record)
@@ -206,6 +212,7 @@ func TestAnOwnerCannotMakeItsRecordPassForAnothers(t *testing.T) {
 }
 
 func TestRepairGoesOnWithAReleaseThatKnowsNoNestedFingerprints(t *testing.T) {
+	t.Parallel()
 	s := newScene(2)
 	holders, pulled := s.settle(s.nodes), 0
 	s.library(100, holders...)

@@ -45,6 +45,7 @@ func (w *wave) handOver(t *testing.T) (owed, denied int) {
 }
 
 func TestAHolderIsWaitedForThoughThreeHaveLeftInTheMiddleOfAHandOver(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(54)
 	for i := range 3 {
 		if owed, denied := w.handOver(t); denied > 0 {
@@ -59,6 +60,7 @@ func TestAHolderIsWaitedForThoughThreeHaveLeftInTheMiddleOfAHandOver(t *testing.
 }
 
 func TestAHolderIsWaitedForThoughSeveralLiarsHavePosedAsHolders(t *testing.T) {
+	t.Parallel()
 	w := newCommunity(54)
 	liars := w.newcomers[:4]
 	w.newcomers = w.newcomers[4:]
