@@ -31,16 +31,49 @@ type standing struct {
 	verdict ClockVerdict
 	// since is when the peer started, or the clock last jumped.
 	since time.Time
+	// ahead is how far the clock is ahead of most peers'.
+	ahead time.Duration
 }
+
+// AgreedNow returns the time to date an edit by: the local time, corrected by its median offset from other peers'.
+// It reports false until peers have shown their time since the start or the last jump, and while the offset is beyond
+// network.Skew. Nothing may be signed then.
+func (e *Env) AgreedNow() (time.Time, bool) {
+	if !e.standing.verdict.Usable() || e.standing.ahead.Abs() > network.Skew {
+		return e.Now(), e.standing.verdict.Usable()
+	}
+	return e.Now().Add(-e.standing.ahead), true
+}
+
+// OnClockChange has changed called after the clock has jumped, and whenever AgreedNow begins or ceases to report true.
+// The call comes from a timer, so it never interrupts another part.
+func (e *Env) OnClockChange(changed func()) { e.clockWatchers = append(e.clockWatchers, changed) }
+
+func (e *Env) tellClockWatchers() {
+	for _, changed := range e.clockWatchers {
+		e.After(0, changed)
+	}
+}
+
+// SetClockAhead takes the median offset of the polls.
+func (e *Env) SetClockAhead(ahead time.Duration) { e.standing.ahead = ahead }
 
 // ClockVerdict returns what the peers that we have polled make of our clock.
 func (e *Env) ClockVerdict() ClockVerdict { return e.standing.verdict }
 
 // SetClockVerdict takes the outcome of the polls.
-func (e *Env) SetClockVerdict(v ClockVerdict) { e.standing.verdict = v }
+func (e *Env) SetClockVerdict(v ClockVerdict) {
+	if v.Usable() != e.standing.verdict.Usable() {
+		e.tellClockWatchers()
+	}
+	e.standing.verdict = v
+}
 
 // ClockJumped withdraws the verdict. A peer cannot tell whether it has slept or its clock has been set.
-func (e *Env) ClockJumped() { e.standing = standing{since: e.Now()} }
+func (e *Env) ClockJumped() {
+	e.standing = standing{since: e.Now()}
+	e.tellClockWatchers()
+}
 
 // ConfirmedNow returns the time to go by before erasing anything: Now if that can be relied on, and
 // otherwise a time before every record's. Keeping something for too long costs only room.

@@ -40,6 +40,8 @@ type Env struct {
 	work     recent.Map[stamped, uint8]
 	spent    time.Duration
 	standing standing
+
+	clockWatchers []func()
 }
 
 // Outside reports whether hearing from addr shows that the peer is online. A node in the same home is heard while the home's line is down.

@@ -98,8 +98,18 @@ func (m *Monitor) judgeClock() {
 
 func (m *Monitor) sameTime(theirs time.Time) bool { return m.env.Since(theirs).Abs() <= network.Skew }
 
-func (m *Monitor) compareClocks(voter identity.Key, theirs time.Time) {
-	c, ahead := m.clock, m.env.Since(theirs)
+// offset returns how far our clock is ahead of one that read theirs at some point of a round trip that has just ended.
+// It is 0 if the two may be the same.
+func (m *Monitor) offset(theirs time.Time, roundTrip time.Duration) time.Duration {
+	ahead := m.env.Now().Round(0).Sub(theirs) - roundTrip/2
+	if ahead.Abs() <= roundTrip/2+time.Millisecond {
+		return 0
+	}
+	return ahead
+}
+
+func (m *Monitor) compareClocks(voter identity.Key, theirs time.Time, roundTrip time.Duration) {
+	c, ahead := m.clock, m.offset(theirs, roundTrip)
 	if m.sameTime(theirs) {
 		c.verdict.cast(env.ClockConfirmed)
 		m.sharesTime(voter)
@@ -109,6 +119,7 @@ func (m *Monitor) compareClocks(voter identity.Key, theirs time.Time) {
 	m.judgeClock()
 
 	c.ahead = append(c.ahead[max(len(c.ahead)-clockVotes+1, 0):], ahead)
+	m.env.SetClockAhead(m.ClockAhead())
 	enough := len(c.ahead) > clockVotes/2 || m.members.Size() == 0
 	if ahead := m.ClockAhead(); ahead.Abs() > farOff && enough && m.env.Since(m.warned) > time.Hour {
 		m.warned = m.env.Now()

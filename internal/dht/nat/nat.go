@@ -306,6 +306,7 @@ func (m *Monitor) poll(f *family) {
 		if reply.Busy {
 			took = max(took, rpc.ReplyWait) // It is there and gives no answers, like a peer that is too slow.
 		} else {
+			m.compareClocks(voter.Key, reply.Clock, took)
 			m.count(f, voter, reply, abstained)
 		}
 		if gauged {
@@ -335,7 +336,6 @@ func (m *Monitor) pollAgain(f *family, surprised bool) {
 // count takes the reply to a poll. One that has been counted as silent has no second vote against the address that
 // stands. Liars could save theirs up, and cast them all at once when the honest have had their say.
 func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet, abstained bool) {
-	m.compareClocks(voter.Key, reply.Clock)
 	m.compareDifficulty(reply.Raise.Difficulty)
 	// A peer at a private address sees us at one too, and so does one in our own home whom we ask through the router.
 	if _, ok := reply.Body.(*wire.Pong); !ok || wire.IPOf(reply.To) != f.ip || !m.env.Rules.Allows(voter.Addr) || !m.env.Rules.Allows(reply.To) {
@@ -470,7 +470,7 @@ func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Con
 	f := &m.families[wire.IPOf(addr)]
 	f.votes.Assume(addr)
 	for range lead {
-		m.compareClocks(m.env.Self.Key, m.env.Now())
+		m.compareClocks(m.env.Self.Key, m.env.Now(), 0)
 	}
 	f.public, f.open, f.proven, m.ep.Families.Working[f.ip] = addr, open, open, true
 	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))
