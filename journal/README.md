@@ -6,7 +6,7 @@ Each page is one decision: the problem, the options with their numbers, and what
 The protocol core has been replaced once. The **first core** was `internal/peer` and the packages around it, up to commit 4aabb97. It walked from
 peer to peer, as other Kademlias do. [grid.md](grid.md) says why it lost, and [baseline.md](baseline.md) has the figures that later work is measured against.
 
-Each bug has a page too, named for its row or beginning with `x-`. [docs/bugs.md](../docs/bugs.md) is their index, and [test-changes.md](test-changes.md) a second reading of the changes to tests.
+Each bug has a page too, in [bugs/](bugs/README.md), by area. [test-changes/](test-changes/) lists every test that was removed or changed, and what replaces it.
 
 ## The present core
 | | |

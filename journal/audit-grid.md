@@ -92,7 +92,7 @@ The cures changed the order of random draws, and three older tests then failed t
 
 ## What is open
 
-This is how things stood then. [R13](r13-overload-on-real-nodes.md) says what has become of it. The first two are reproduced on virtual time. The causes of the rest are read from histories and code.
+This is how things stood then. [R13](bugs/overload/r13-overload-on-real-nodes.md) says what has become of it. The first two are reproduced on virtual time. The causes of the rest are read from histories and code.
 
 | Found as | What happens |
 |---|---|

@@ -15,7 +15,7 @@ it did until a test waited for the withdrawal in vain; a stub tracker got none e
 
 **Choice.** The lease. Its table also orders a key's publishes, merges those that wait, keeps 8 in progress at most, and lets
 two programs share the one record that a node has under a key. It was at first only in memory, which
-[lost records at a restart](g4-leases-on-disk.md).
+[lost records at a restart](bugs/leases/g4-leases-on-disk.md).
 
 ## Kubo's peer ID
 

@@ -73,7 +73,7 @@ At eed3192, seed 1 caught 17 of 21. Two no longer compiled, which `make test` do
 - `no-salted-replicas` overflowed a constant, and now sets a smaller one.
 - `slow-is-dead` survived once it compiled. With 15% of the honest peers fast nearly every home had one, so its scenario now slows 94%. The budget for retries is a second defence, which it now removes too. That gives 14 stale answers.
 - `no-announcement-check` survived, since 99.7% of lookups now succeed in spite of it. They take up to 8 s, so its scenario now bounds their p99, and that is its symptom.
-- `clocks-vouch-alone` is new, for [the island of fast clocks](x-fast-clocks-form-an-island.md). It gives 8 falsely saved records.
+- `clocks-vouch-alone` is new, for [the island of fast clocks](bugs/clocks/x-fast-clocks-form-an-island.md). It gives 8 falsely saved records.
 
 ## The two that were made easier
 Both have their old edit and their old symptom again. Neither is equivalent to the real node, and unit tests in `lookup` and `membership` fail on each. It was the scenarios that had become too mild.

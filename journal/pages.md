@@ -78,7 +78,7 @@ These lost on paper:
 
 **One subnet.** The addresses in a record are only its owner's claim, and the sender of a pulled record is a neighbour. All that a holder knows is where the owner itself sent from, and the poll passes that on. One such source wins
 at most three of the ten drawn places while others want them. Owners of unknown source count as one source, or an attacker would send its records by way of others. So one subnet gets at most six, and the seniors' places if it was early. A forged source address
-evades this. The price is that honest owners whom most holders got by repair, as after a partition, shared three places until they renewed. [Holders now ask](k11-sources-after-repair.md).
+evades this. The price is that honest owners whom most holders got by repair, as after a partition, shared three places until they renewed. [Holders now ask](bugs/pages/k11-sources-after-repair.md).
 
 **Cost.** A rank that owners cannot choose has no index. A ring with a random start would have one, but an attacker could stand just ahead of its victim. So a page still takes a pass over all owners, which now looks at few
 records: 29 µs for 3,000 owners, against 54 (real, on a busy machine).

@@ -10,7 +10,7 @@ No run has returned a forged or expired record, or gone back to a lower number. 
 ### Within the 20%
 
 A review of 4aabb97 wrote attackers from the source, and found these five. [The baseline](baseline.md#the-second-baseline-4aabb97) has the commands and all
-the figures, and [attackers.md](../docs/attackers.md#behaviours-that-are-defined-by-their-aim) describes the attacks.
+the figures, and [attackers.md](../docs/attackers.md) describes the attacks.
 
 1. **Late replies stop a node.** A node takes many late replies as a sign that its own link is congested, and stops its lookups until that ends. But
    attackers decide how many of the replies are theirs. With the behaviour `freeze`, 3% of lookups succeed among 1,000 simulated peers, and 1,500 saved records cannot be
