@@ -1,4 +1,4 @@
-# Linters that find bugs or dead weight. Taste is left to review.
+# Linters that find bugs or dead weight. internal/style checks a few habits of new code, and taste is left to review.
 version: "2"
 
 run:

@@ -95,10 +95,11 @@ memory: build ## have a real node list its share of 2.2 million peers, and see t
 peers: ## compare with libp2p and Mainline on Linux, in about an hour; bench/README.md has the method
 	@bench/run
 
-lint: $(LINT) ## check formatting and go.mod, then vet and golangci-lint
+lint: $(LINT) ## check formatting and go.mod, then vet, the habits of new code and golangci-lint
 	$(LINT) fmt --diff
 	go mod tidy -diff
 	go vet ./...
+	go run ./internal/style
 	$(LINT) run
 	cd bench && GOOS=linux ../$(LINT) run
 
