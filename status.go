@@ -1,6 +1,7 @@
 package lanternway
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
@@ -33,6 +34,9 @@ type Status struct {
 	// Held counts the live records held for others. HeldBytes also has those
 	// that are over, and are kept to contradict older versions.
 	Held, HeldBytes int
+	// Declined counts the records that there was no room to hold. Declining says that there was one in the last hour.
+	Declined  uint64
+	Declining bool
 	// Published counts the node's own records, its address record included, and
 	// Unsaved those of them whose last version is not saved.
 	Published, Unsaved int
@@ -114,6 +118,7 @@ func (n *Node) Status() Status {
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved, Lapsed: s.Lapsed,
 		Unheard: s.Unheard, Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
+		Declined: s.Declined, Declining: s.Declining,
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections, KnowsOthers: s.KnowsOthers, Introduction: s.Introduction,
@@ -127,6 +132,25 @@ func (n *Node) Status() Status {
 		status.Dropped[rpc.Drop(reason).String()] = dropped
 	}
 	return status
+}
+
+// Failures are the keys that a node provides, and whose last publish has failed.
+type Failures struct {
+	Count int
+	// Key is one of them, and Err why it failed.
+	Key Key
+	Err error
+}
+
+// Failures takes a pass over all that n provides. It leaves out the records that readers get,
+// in a network that is too small to save them.
+func (n *Node) Failures() (f Failures) {
+	for o := range n.standing {
+		if !o.Saved && o.Err != nil && !errors.Is(o.Err, ErrFewHolders) {
+			f = Failures{f.Count + 1, Key{string(o.Label)}, o.Err}
+		}
+	}
+	return f
 }
 
 // Contacts returns n's routing table.

@@ -113,7 +113,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return hintedError{errors.Join(err, node.Close()), leasesHint}
 	}
 	torrents := tracker.New(node, leases)
-	server.Open(doors(node, leases, torrents))
+	server.Open(doors(node, leases, torrents, server))
 	// A node that keeps to loopback has no use for it, and a devnet needs such TCP ports for its APIs.
 	if !node.Addr().Addr().IsLoopback() {
 		if port, err := torrents.Listen(); err != nil {
@@ -133,12 +133,13 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 }
 
 // doors returns the node's own API, and those that other programs speak.
-func doors(node *lanternway.Node, leases *lease.Table, torrents *tracker.Tracker) *http.ServeMux {
-	mux := api.RoutesThrough(node, leases)
+func doors(node *lanternway.Node, leases *lease.Table, torrents *tracker.Tracker, server *api.Server) *http.ServeMux {
+	router := ipfs.New(node, leases)
+	mux := api.RoutesThrough(node, leases, torrents.Refusals, router.Refusals, server.Refusals)
 	mux.Handle(api.ReleasePath, api.Releases(torrents.Release))
 	mux.Handle(tracker.Path, torrents)
 	mux.Handle(tracker.ScrapePath, torrents)
-	mux.Handle(ipfs.Path, ipfs.New(node, leases))
+	mux.Handle(ipfs.Path, router)
 	return mux
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -38,6 +39,7 @@ func TestMain(m *testing.M) {
 //	hashes N FILE        write a list of the first N numbers, as hashes
 //	announce API N PORT [EVENT]   tell a tracker of the torrent whose hash is the number N
 //	finds API N REGEXP   wait until what find prints for that hash matches
+//	get URL [METHOD]     print the body of the answer
 //	gone                 wait until their processes have ended (Linux only)
 func TestScripts(t *testing.T) {
 	t.Parallel()
@@ -52,7 +54,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "start": start, "await": await, "signal": sendSignal, "nodes": setNodes, "gone": gone, "hashes": writeHashes,
-			"announce": announce, "finds": finds,
+			"announce": announce, "finds": finds, "get": get,
 		},
 	})
 }
@@ -135,6 +137,16 @@ func announce(ts *testscript.TestScript, _ bool, args []string) {
 	response, err := http.Get(args[0] + "/announce?" + query.Encode())
 	ts.Check(err)
 	ts.Check(response.Body.Close())
+}
+
+func get(ts *testscript.TestScript, _ bool, args []string) {
+	request, err := http.NewRequest(append(args, http.MethodGet)[1], args[0], nil)
+	ts.Check(err)
+	response, err := http.DefaultClient.Do(request)
+	ts.Check(err)
+	defer response.Body.Close()
+	_, err = io.Copy(ts.Stdout(), response.Body)
+	ts.Check(err)
 }
 
 func finds(ts *testscript.TestScript, _ bool, args []string) {

@@ -57,10 +57,16 @@ func printStatus(s api.Status, page string) {
 		line("bootstrap", "%s", s.Bootstrap)
 	}
 	line("publishes", "%s, %d not saved", count(s.Published, "record"), s.Unsaved)
+	for _, r := range s.Refusals {
+		line("refused", "%s now, %d in all (%s, %s)", count(r.Keys, "key"), r.Total, printable(r.Gateway), printable(r.Reason))
+	}
 	if s.Queued > 0 {
 		line("queued", "%d to save or renew", s.Queued)
 	}
 	line("holds", "%s for others, %s", count(s.Held, "record"), size(uint64(s.HeldBytes)))
+	if s.Declined > 0 {
+		line("declined", "%s, for lack of room", count(s.Declined, "record"))
+	}
 	line("sent", "%s", traffic(sent))
 	if s.UploadCapBytes > 0 {
 		line("cap", "%d kB/s", s.UploadCapBytes/1000)

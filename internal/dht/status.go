@@ -33,6 +33,9 @@ type Status struct {
 	// Held counts the live records held for others. HeldBytes also has those that
 	// are over and are kept to contradict older versions.
 	Held, HeldBytes int
+	// Declined counts the records that there was no room to hold. Declining says that there was one in the last hour.
+	Declined  uint64
+	Declining bool
 	// Owned counts the records that the peer publishes, and Unsaved those of
 	// them whose last version is not saved.
 	Owned, Unsaved int
@@ -119,6 +122,7 @@ func (p *Peer) Status(now time.Time) Status {
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(), KnowsOthers: p.roll.book.KnowsOthers(),
 		Introduction: p.roll.book.Introduction(), ClockDoubted: !p.env.ClockVerdict().Usable(),
 	}
+	s.Declined, s.Declining = p.server.Declined(now)
 	s.Unheard = min(now.Sub(p.watch.heard), now.Sub(p.ep.GotThrough))
 	for range p.Contacts() {
 		s.Contacts++

@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"errors"
+	"time"
+
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -49,6 +52,21 @@ type ledger struct {
 	quota, used int
 	// accounts is nil until it is first needed, which in most stores is never.
 	accounts map[payer]int32
+	// declined counts the copies that there was no room for, and lastDeclined is when the last one came.
+	declined     uint64
+	lastDeclined time.Time
+}
+
+// noteOutcome takes what came of trying to hold a copy.
+func (l *ledger) noteOutcome(now time.Time, err error) {
+	if errors.Is(err, ErrFull) {
+		l.declined, l.lastDeclined = l.declined+1, now
+	}
+}
+
+// Declined returns how many copies there was no room for since the peer started, and whether there was one lately.
+func (s *Store) Declined(now time.Time) (total uint64, lately bool) {
+	return s.ledger.declined, s.ledger.declined > 0 && now.Sub(s.ledger.lastDeclined) < declinedFor
 }
 
 func (l *ledger) book(p payer, cost int) {

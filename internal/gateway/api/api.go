@@ -157,6 +157,9 @@ type Status struct {
 	HeldBytes      int             `json:"held_bytes"`
 	Published      int             `json:"published"`
 	Unsaved        int             `json:"unsaved"`
+	Failed         int             `json:"failed"`
+	Refusals       []Refusal       `json:"refusals"`
+	Declined       uint64          `json:"declined"`
 	Queued         int             `json:"queued"`
 	Attacked       int             `json:"attacked"`
 	Crowded        bool            `json:"crowded"`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/refusal"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -46,8 +47,10 @@ const (
 // A patient is all that a diagnosis goes by.
 type patient struct {
 	lanternway.Status
-	listen  netip.AddrPort
-	private bool
+	listen   netip.AddrPort
+	private  bool
+	refusals []refusal.Tally
+	failures lanternway.Failures
 }
 
 // cutOff reports whether a node that has joined has nobody left to talk to. Its role is then only what it last was.
@@ -65,7 +68,10 @@ func (p patient) members() int {
 
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
-var checks = []func(patient) *Finding{standing, objections, badDisk, badClock, unintroduced, tooFewPeers, outdated, overloaded, attacked, crowded, lapsed, unsaved, unsent, capped, otherVersion}
+var checks = []func(patient) *Finding{
+	standing, objections, badDisk, badClock, unintroduced, tooFewPeers, outdated, failed, storeFull,
+	overloaded, attacked, crowded, lapsed, unsaved, unsent, capped, otherVersion,
+}
 
 func diagnose(p patient) (findings []Finding) {
 	for _, check := range checks {
@@ -73,7 +79,7 @@ func diagnose(p patient) (findings []Finding) {
 			findings = append(findings, *f)
 		}
 	}
-	return findings
+	return append(findings, refused(p)...)
 }
 
 func standing(p patient) *Finding {

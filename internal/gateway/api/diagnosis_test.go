@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/refusal"
 )
 
 func TestDiagnosis(t *testing.T) {
@@ -76,6 +77,14 @@ func TestDiagnosis(t *testing.T) {
 		{"serving", "", func(p *patient) { p.Unsaved = 8 }},
 		{"serving lapsed", "3 of this node's 100", func(p *patient) { p.Unsaved, p.Lapsed = 3, 3 }},
 		{"serving unsaved", "40 of this node's 100", func(p *patient) { p.Unsaved = 40 }},
+		{"serving failed", "12 have no room", func(p *patient) {
+			p.Unsaved, p.failures = 1, lanternway.Failures{Count: 1, Err: errors.New("12 have no room")}
+		}},
+		{"serving store-full", "happened 7 times", func(p *patient) { p.Declined, p.Declining = 7, true }},
+		{"serving", "", func(p *patient) { p.Declined, p.refusals = 7, []refusal.Tally{{Gateway: "router", Total: 9}} }},
+		{"serving refused", "2000 keys for a BitTorrent client", func(p *patient) {
+			p.refusals = []refusal.Tally{{Gateway: "tracker", Reason: refusal.Reason{Fix: "Have fewer."}, Keys: 2000}}
+		}},
 		{"serving attacked", "3 of this node's 100", func(p *patient) { p.Attacked = 3 }},
 		{"serving crowded", "under attack", func(p *patient) { p.Crowded = true }},
 		{"serving unsent", "900 of the node's 1000", func(p *patient) { p.Unsent = 900 }},

@@ -8,11 +8,12 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/refusal"
 )
 
 func TestToken(t *testing.T) {
 	const here, elsewhere = "127.0.0.1:50000", "192.0.2.7:50000"
-	s := &Server{guard: door.Guard{Token: "sesame"}, open: make(chan struct{})}
+	s := &Server{guard: door.Guard{Token: "sesame"}, open: make(chan struct{}), Refusals: refusal.NewLog("door", toldFor)}
 	s.Open(methods{"GET": describe, "PUT": describe})
 
 	for _, tt := range []struct {
@@ -61,6 +62,9 @@ func TestToken(t *testing.T) {
 		if s.serve(w, r); w.Code != tt.status || (w.Code == http.StatusUnauthorized) != (w.Header().Get("WWW-Authenticate") == "Bearer") {
 			t.Errorf("%+v got %d, %v", tt, w.Code, w.Header())
 		}
+	}
+	if got := s.Refusals.Tallies(); len(got) == 0 || got[0].Code != "token" {
+		t.Errorf("the status would show the refusals %+v", got)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/refusal"
 )
 
 // maxBody is more than the largest offer, with a whole batch of the longest keys.
@@ -26,6 +27,10 @@ type handlers struct {
 	node               *lanternway.Node
 	publisher          Publisher
 	lookups, publishes calls
+	// refusals are this API's own, and logs has those of every gateway.
+	refusals *refusal.Log
+	logs     []*refusal.Log
+	failures failureCount
 }
 
 func (h *handlers) provide(w http.ResponseWriter, r *http.Request) error {
@@ -38,7 +43,9 @@ func (h *handlers) provide(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return h.publish(w, r, func(ctx context.Context, key lanternway.Key) (lanternway.Saved, error) {
-		return h.publisher.Provide(ctx, key, offer)
+		saved, err := h.publisher.Provide(ctx, key, offer)
+		h.noteOffer(r, offer, err, key)
+		return saved, err
 	})
 }
 
@@ -80,6 +87,7 @@ func (h *handlers) entrust(w http.ResponseWriter, r *http.Request) error {
 		err = h.publisher.WithdrawAll(r.Context(), batch.Keys)
 	default:
 		err = h.publisher.ProvideAll(r.Context(), batch.Keys, offer)
+		h.refusals.Note(err, batch.Keys...)
 	}
 	if err == nil {
 		w.Header().Set("Content-Type", "application/json")

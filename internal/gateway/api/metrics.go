@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/refusal"
 )
 
 // metrics writes Prometheus text by hand, since nearly all of it is one
@@ -18,6 +19,7 @@ import (
 func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 	s := h.nodeStatus()
+	p := h.patient(s)
 
 	roles := map[string]uint64{}
 	for _, role := range []lanternway.Role{lanternway.Joining, lanternway.Client, lanternway.CatchingUp, lanternway.Serving} {
@@ -29,7 +31,7 @@ func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
 	}
 
 	labelled(w, "role", "1 for the part that the node plays.", "role", roles)
-	single(w, "healthy", "1 while /healthz answers 200.", oneIf(failing(diagnose(h.patient(s))) == nil))
+	single(w, "healthy", "1 while /healthz answers 200.", oneIf(failing(diagnose(p)) == nil))
 	single(w, "uptime_seconds", "Time since the node started.", s.Uptime.Seconds())
 	single(w, "contacts", "Size of the routing table.", s.Contacts)
 	single(w, "network_size", "Estimate of the serving peers.", s.NetworkSize)
@@ -37,6 +39,9 @@ func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
 	single(w, "held_bytes", "Room taken by records held for others.", s.HeldBytes)
 	single(w, "published_records", "The node's own records.", s.Published)
 	single(w, "unsaved_records", "The node's own records that are not saved.", s.Unsaved)
+	single(w, "failed_records", "The node's own records whose last publish failed.", p.failures.Count)
+	writeRefusals(w, p.refusals)
+	single(w, "declined_records_total", "Others' records that there was no room to hold.", s.Declined)
 	single(w, "queued_records", "Records and withdrawals that the node is at work on saving.", s.Queued)
 	single(w, "attacked_records", "The node's own records whose keys are under attack.", s.Attacked)
 	single(w, "crowded", "1 while a key near the node is under attack, or lately was.", oneIf(s.Crowded))
@@ -52,6 +57,18 @@ func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
 	h.lookups.snapshot().write(w, "lookups_total", "lookup_seconds")
 	h.publishes.snapshot().write(w, "publishes_total", "publish_seconds")
 	return nil
+}
+
+func writeRefusals(w io.Writer, tallies []refusal.Tally) {
+	const series = "%s{gateway=%q,reason=%q} %d\n"
+	name := family(w, "refused_keys", "gauge", "Keys that the node was asked to publish, and does not.")
+	for _, t := range tallies {
+		fmt.Fprintf(w, series, name, t.Gateway, t.Code, t.Keys)
+	}
+	name = family(w, "refusals_total", "counter", "Refusals to publish a key.")
+	for _, t := range tallies {
+		fmt.Fprintf(w, series, name, t.Gateway, t.Code, t.Total)
+	}
 }
 
 // bounds are the buckets of a call's wait, in seconds.

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/driver"
 	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/refusal"
 	"github.com/lanternway/lanternway/internal/gateway/web"
 )
 
@@ -26,6 +27,8 @@ const (
 	// closeWait is how long Close waits for the last answers to be read.
 	closeWait = 2 * time.Second
 )
+
+const batchPath = "/v1/batch"
 
 // TokenVariable is where the lanternway command looks for a node's token.
 const TokenVariable = "LANTERNWAY_TOKEN"
@@ -40,6 +43,9 @@ var openAPI []byte
 // for its token, and holds requests while the node starts. The status page is
 // there from the first moment, so that it can say so.
 type Server struct {
+	// Refusals has the requests to publish that were turned away before they came to a gateway.
+	Refusals *refusal.Log
+
 	http     http.Server
 	listener net.Listener
 	guard    door.Guard
@@ -58,7 +64,7 @@ func Listen(addr, token string, log *slog.Logger) (*Server, error) {
 	if host = cmp.Or(host, "127.0.0.1"); token == "" && !door.IsLoopback(host) {
 		return nil, invalid("%w, not %q", ErrExposed, addr)
 	}
-	s := &Server{guard: door.Guard{Token: token}, open: make(chan struct{})}
+	s := &Server{guard: door.Guard{Token: token}, open: make(chan struct{}), Refusals: refusal.NewLog("door", toldFor)}
 	if s.listener, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
 		return nil, err
 	}
@@ -110,13 +116,15 @@ type keeper interface{ DiskErr() error }
 // Routes returns the API of a node that has no other doors.
 func Routes(node *lanternway.Node) *http.ServeMux { return RoutesThrough(node, node) }
 
-// RoutesThrough returns the API of node, which publishes through p. Other doors can be mounted on it.
-func RoutesThrough(node *lanternway.Node, p Publisher) *http.ServeMux {
-	h := &handlers{node: node, publisher: p}
+// RoutesThrough returns the API of node, which publishes through p. Other doors can be mounted on it,
+// and the status shows the refusals in their logs.
+func RoutesThrough(node *lanternway.Node, p Publisher, logs ...*refusal.Log) *http.ServeMux {
+	h := &handlers{node: node, publisher: p, refusals: refusal.NewLog("api", toldFor)}
+	h.logs = append(slices.Clone(logs), h.refusals)
 	mux := http.NewServeMux()
 	mux.Handle("/v1/providers/{key...}", methods{"GET": h.find, "PUT": h.provide, "DELETE": h.withdraw})
 	mux.Handle("/v1/peers/{key...}", methods{"GET": h.findPeer})
-	mux.Handle("/v1/batch", methods{"POST": h.entrust})
+	mux.Handle(batchPath, methods{"POST": h.entrust})
 	mux.Handle("/v1/batch/progress", methods{"POST": h.progress})
 	mux.Handle("/v1/status", methods{"GET": h.status})
 	mux.Handle("/v1/published", methods{"GET": h.published})
@@ -144,6 +152,9 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == healthPath && public:
 		s.pass(w, r, 0)
 	case err != nil:
+		if publishes(r) && !door.FromBrowser(r) {
+			s.Refusals.Note(err)
+		}
 		fail(w, r, err)
 	default:
 		s.pass(w, r, startWait)

@@ -32,7 +32,9 @@ func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
 	if s.DiskErr != nil {
 		status.DiskError = s.DiskErr.Error()
 	}
-	status.Diagnosis = diagnose(h.patient(s))
+	p := h.patient(s)
+	status.Failed, status.Refusals, status.Declined = p.failures.Count, each(p.refusals, refusalFrom), s.Declined
+	status.Diagnosis = diagnose(p)
 	send(w, status)
 	return nil
 }
@@ -47,7 +49,10 @@ func (h *handlers) nodeStatus() lanternway.Status {
 }
 
 func (h *handlers) patient(s lanternway.Status) patient {
-	return patient{Status: s, listen: h.node.Addr(), private: h.node.Network().Private}
+	return patient{
+		Status: s, listen: h.node.Addr(), private: h.node.Network().Private,
+		refusals: h.tallies(), failures: h.failures.of(h.node, s),
+	}
 }
 
 func mappingFrom(m lanternway.Mapping) *Mapping {

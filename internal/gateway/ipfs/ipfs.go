@@ -18,6 +18,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/gateway/refusal"
 	"github.com/lanternway/lanternway/internal/network"
 )
 
@@ -36,6 +37,9 @@ type Node interface {
 // A Router answers requests under Path. It leaves it to the server around it to
 // turn away other sites' pages.
 type Router struct {
+	// Refusals has the provides that are not published.
+	Refusals *refusal.Log
+
 	node        Node
 	leases      *lease.Table
 	rules       network.Rules
@@ -47,6 +51,7 @@ type Router struct {
 func New(node Node, leases *lease.Table) *Router {
 	n := node.Network()
 	rt := &Router{node: node, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime}
+	rt.Refusals = refusal.NewLog("router", lanternway.DefaultLifetime)
 	rt.mux.Handle("GET "+Path+"providers/{cid...}", handler(rt.findProviders))
 	rt.mux.Handle("GET "+Path+"peers/{id...}", handler(rt.findPeer))
 	rt.mux.Handle("PUT "+Path+"providers/{$}", handler(rt.provide))

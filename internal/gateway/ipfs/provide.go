@@ -67,16 +67,20 @@ type provide struct {
 func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	var call struct{ Providers []signedProvide }
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody)).Decode(&call); err != nil || len(call.Providers) == 0 {
-		return invalid(`the body must be JSON of at most %d bytes, with a list of "Providers"`, maxBody)
+		err = invalid(`the body must be JSON of at most %d bytes, with a list of "Providers"`, maxBody)
+		rt.Refusals.Note(err)
+		return err
 	}
 	var provides []provide
 	for _, signed := range call.Providers {
 		p, err := signed.check()
 		if err != nil {
+			rt.Refusals.Note(err, p.keys...)
 			return err
 		}
 		caller := door.CallerOf(r)
 		if err := rt.checkWayOut(caller, &p); err != nil {
+			rt.Refusals.Note(err, p.keys...)
 			// These refusals pass, and say nothing against the leases that it has.
 			if errors.Is(err, door.ErrGone) || len(door.WaysOut(rt.node)) == 0 || rt.awaitsItsWay(caller, p.id) {
 				rt.carry(p)
@@ -196,8 +200,11 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 		}
 	}
 	rt.makeRoom(len(refused))
+	rt.Refusals.Note(nil, keys...)
 	for _, key := range refused {
-		err = cmp.Or(hold(key), err)
+		full := hold(key)
+		rt.Refusals.Note(full, key)
+		err = cmp.Or(full, err)
 	}
 	if err := rt.leases.Sync(ctx); err != nil {
 		return err
@@ -210,6 +217,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	}
 	for _, key := range p.keys {
 		if leftOut := rt.leases.Fits(key, content); leftOut != nil {
+			rt.Refusals.Note(leftOut, key)
 			return fmt.Errorf("%v: %w", key, leftOut)
 		}
 	}
