@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -77,11 +76,8 @@ func TestARunOfLuckyPollsIsNoSignOfOverload(t *testing.T) {
 	}
 }
 
-// slowSurvivor returns a scene in which a quarter of the members are left. The first of the home takes 2.5 s to answer, and
-// the other five who are left of it may be liars. The reader lists none of them, so it knows of no earlier misses.
-func slowSurvivor() *scene {
-	s := newScene()
-	serve(slices.Concat(s.members[6:], s.beyond[6:], s.listers[5:], s.spares[15:]), rpctest.Silent)
+// leaveAQuarterAlive has the polls show that for long only a quarter of the members have answered.
+func (s *scene) leaveAQuarterAlive() {
 	gauge := &s.us.Endpoint.Gauge
 	for i := range 2 * rpc.Samples {
 		if sample := gauge.Begin(); i%4 == 0 {
@@ -89,6 +85,14 @@ func slowSurvivor() *scene {
 		}
 	}
 	gauge.Assume()
+}
+
+// slowSurvivor returns a scene in which a quarter of the members are left. The first of the home takes 2.5 s to answer, and
+// the other five who are left of it may be liars. The reader lists none of them, so it knows of no earlier misses.
+func slowSurvivor() *scene {
+	s := newScene()
+	serve(slices.Concat(s.members[6:], s.beyond[6:], s.listers[5:], s.spares[15:]), rpctest.Silent)
+	s.leaveAQuarterAlive()
 	s.members[0].Serve = func(q *rpc.Inquiry) {
 		reply := q.Reply
 		s.members[0].Env.After(2500*time.Millisecond, func() { reply(&wire.Answer{Replica: true}) })
@@ -106,5 +110,21 @@ func TestASlowSurvivorInAnotherZoneIsHeardBeforeAKeyIsSaidToHaveNothing(t *testi
 func TestASlowSurvivorInAnotherZoneIsHeardThoughOthersHaveShownAVersion(t *testing.T) {
 	s := slowSurvivor()
 	r := s.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return false } })
-	knownbug.Shows(t, "K9", r.settled && r.heard(s.members[:1]) == 0, "the lookup settles on the others' version, which may be older")
+	if !r.settled || r.heard(s.members[:1]) == 0 || r.took > rpc.ReplyWait+time.Second {
+		t.Errorf("after %v settled is %v, and the survivor was heard %d times", r.took, r.settled, r.heard(s.members[:1]))
+	}
+}
+
+// The members around the home say that they have taken it over, which Sybils say from the start.
+func TestASlowSurvivorIsHeardThoughThoseAroundItsHomeMakeAQuorum(t *testing.T) {
+	s := newScene()
+	serve(s.members, rpctest.Silent)
+	s.members[0].Serve = func(q *rpc.Inquiry) {
+		reply := q.Reply
+		s.members[0].Env.After(2500*time.Millisecond, func() { reply(&wire.Answer{Replica: true}) })
+	}
+	r := s.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return false } })
+	if !r.settled || r.heard(s.members[:1]) == 0 {
+		t.Errorf("after %v settled is %v, and the survivor was heard %d times", r.took, r.settled, r.heard(s.members[:1]))
+	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -621,19 +620,34 @@ func TestCopiesFromFarBeyondAHomeSettleNothingWhileHalfOfItIsBusy(t *testing.T) 
 	}
 }
 
-func TestTheBusySybilsOfADeadHomeDoNotHideAFarSurvivor(t *testing.T) {
-	if r := lookPastBusy(membership.HomeSize / 4); !r.settled {
-		t.Errorf("it was not settled after %v", r.took)
+// Two histories look alike here. Either the six are honest, their home is overloaded, and they have an update that the far
+// copies lack. Or the home has died, the six are Sybils, and a far copy is the last one. The first forbids an answer and
+// the second calls for one. A time-out is the safer, and it ends when the dead lapse.
+func TestCopiesFromFarBeyondAHomeSettleNothingWhileAQuarterOfItIsBusy(t *testing.T) {
+	for _, busy := range []int{membership.HomeSize / 4, membership.HomeSize/5 + 1} {
+		if r := lookPastBusy(busy); r.settled {
+			t.Errorf("with %d busy it settled after %v", busy, r.took)
+		}
 	}
 }
 
-// So many may just as well be the Sybils of a home that has died, and must then not hide the key.
-func TestCopiesFromFarBeyondAHomeSettleNothingWhileAQuarterOfItIsBusy(t *testing.T) {
-	r := lookPastBusy(membership.HomeSize / 4)
-	if r.settled && (r.took < lastPhaseEnd || !r.Unsure()) {
-		t.Errorf("it settled after %v, and unsure is %t", r.took, r.Unsure())
+// The same two histories apply to fewer. There the choice goes the other way, or the Sybils that are in nearly every home could hide
+// any far survivor. The busy get all of the lookup's time, and the page does not pass for whole.
+func TestTheSybilsUsualShareOfADeadHomeDoesNotHideAFarSurvivorBySayingBusy(t *testing.T) {
+	if r := lookPastBusy(membership.HomeSize / 5); !r.settled || r.took < lastPhaseEnd || !r.Unsure() {
+		t.Errorf("after %v settled is %t, and unsure is %t", r.took, r.settled, r.Unsure())
 	}
-	knownbug.Shows(t, "K9", r.settled, "the lookup goes by far copies, though a quarter of the home say that they are busy")
+}
+
+// Polls have shown that most members everywhere are dead, which explains the silence of the rest of the home.
+func TestAfterADisasterTheBusySybilsOfADeadHomeDoNotHideAFarSurvivor(t *testing.T) {
+	s := deadHome()
+	serve(slices.Concat(s.listers[5:], s.spares[15:]), rpctest.Silent)
+	s.leaveAQuarterAlive()
+	serve(s.members[:membership.HomeSize/4], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
+	if r := s.look(); !r.settled {
+		t.Errorf("it was not settled after %v", r.took)
+	}
 }
 
 // It may be honest and serve the next request, or a liar who would hide the key for ever.

@@ -1,0 +1,158 @@
+package lookup
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// This file decides whose answers count, and whether there are enough of them.
+
+// Quorate reports whether the lookup has heard all that it needs in the ordinary way.
+func (l *Lookup) Quorate() bool {
+	if l.plan.Question == nil {
+		return len(l.lists.all) > 0
+	}
+	// A member that has been caught lying counts too. It could have counted by lying better, so that costs no safety.
+	return l.anyEvidence() && len(l.inHome(func(p *Peer) bool { return p.Replica || p.Outcome == Lied })) >= l.quorum() && l.plan.Enough(l)
+}
+
+// quorum is how many replicas must be heard. That is a majority, except where much of the network is gone.
+// A home that answers no worse than the controls then has nothing more to give.
+func (l *Lookup) quorum() int {
+	if rate := answerRate(l.trail.controls); l.last.round > 0 && rate >= rpc.Plenty {
+		return min(l.majority(), int(max(usualShare*rate, rpc.Plenty)*membership.HomeSize)+1)
+	}
+	return l.majority()
+}
+
+// majority is that of the home, which in a small network is everyone. It goes by the largest size that
+// anyone gives, since our own list may be an island of Sybils. A liar gains only a last phase by that.
+func (l *Lookup) majority() int {
+	size := l.Size()
+	for _, list := range l.lists.all {
+		size = max(size, float64(list.Size))
+	}
+	return min(cmp.Or(l.plan.Quorum, Quorum), int(size/2+1))
+}
+
+// Near reports whether p stands within the reach that a lookup has before its last phase.
+func (l *Lookup) Near(p *Peer) bool { return l.near().Has(p.Contact.Position) }
+
+func (l *Lookup) near() keyspace.Ball {
+	return keyspace.Ball{Centre: l.plan.Point, Radius: l.home().Radius.Times(maxReach)}
+}
+
+// Replicas returns the members whose answers count.
+func (l *Lookup) Replicas() []*Peer { return l.inHome(func(p *Peer) bool { return p.Replica }) }
+
+// inHome returns the members of one kind that stand in the home, within the subnet limit.
+// Liars' lists can have others asked before the honest lists are in.
+func (l *Lookup) inHome(wanted func(*Peer) bool) (members []*Peer) {
+	var subnets network.SubnetCount
+	reach := l.reach()
+	for _, p := range l.members {
+		if wanted(p) && l.plan.Point.To(p.Contact.Position) <= reach && subnets.Admit(p.Contact.Addr, l.Env.Rules.SubnetLimit) {
+			members = append(members, p)
+		}
+	}
+	return members
+}
+
+// Unsure reports whether most replicas say that the key may have records which never reached them. What they
+// show is good, but they cannot say that there is no more. It takes most, so that a few liars cannot say so for them.
+//
+// Where all the replicas may be Sybils, one member is enough who has copies and may not show them until it has caught up.
+// So is one that is busy, where no replica near the point has been heard. And the few who are left of a struck home
+// cannot say that there is nothing, until the members around have taken it over.
+func (l *Lookup) Unsure() bool {
+	if l.struck() && !l.takenOver() || l.founderUnsure() {
+		return true
+	}
+	if l.busyIn(l.near()) > 0 && !slices.ContainsFunc(l.Replicas(), l.Near) {
+		return true
+	}
+	holdsBack := func(p *Peer) bool {
+		return p.Unsure && !p.Replica && p.Outcome.Answered() && !l.discredited(p.Contact.Position)
+	}
+	replicas := len(l.Replicas())
+	few := l.last.round > 0 && float64(replicas) < rpc.Plenty*float64(len(l.members))
+	return 2*len(l.inHome(func(p *Peer) bool { return p.Replica && p.Unsure })) > replicas || few && len(l.inHome(holdsBack)) > 0
+}
+
+// founderUnsure reports whether a founder is unsure among so few members that they may be an island of newcomers. Those
+// would outvote it, though only it knows that there was a community before them.
+func (l *Lookup) founderUnsure() bool {
+	return l.Size() < record.Quorum && slices.ContainsFunc(l.members, func(p *Peer) bool { return p.Unsure && slices.Contains(l.Founders, p.Contact.Key) })
+}
+
+// anyEvidence reports whether anyone who holds the key has been heard: a replica, or a peer that has shown a record and is not catching up.
+// Known liars are still asked, but a lookup would rather time out than end on their word alone.
+//
+// A peer far outside the home may have kept a copy from long ago. That is the best to be had if the home is dead,
+// and so it counts only while there is no sign that the home, or the way to it, is merely overloaded.
+func (l *Lookup) anyEvidence() bool {
+	if l.sparse() {
+		return false
+	}
+	near := l.near()
+	credible := func(position keyspace.Point) bool {
+		if position == l.Env.Self.Position && l.cutOff() {
+			return false
+		}
+		return !l.discredited(position) && (near.Has(position) || !l.homeMayBeOverloaded())
+	}
+	return slices.ContainsFunc(l.shown, credible) || slices.ContainsFunc(l.Replicas(), func(p *Peer) bool { return credible(p.Contact.Position) })
+}
+
+// noteShown takes the answer of a member that is no replica. One that is catching up may be on a disk of any age, so it can only correct others.
+func (l *Lookup) noteShown(p *Peer, answer *wire.Answer) {
+	if len(answer.Records) > 0 && !answer.Filling {
+		l.shown = append(l.shown, p.Contact.Position)
+	}
+}
+
+// cutOff reports whether the peer's own word is worthless, since the rest of the network may have moved on without it.
+// A link that has just come back does not make up for that until the silent have been asked over it.
+func (l *Lookup) cutOff() bool { return l.last.cutOff || l.Link != nil && l.Link.CutOff(l.began) }
+
+// discredited reports whether a member's word is worth nothing. Our own is worth no more than that of those whom we have copied from.
+func (l *Lookup) discredited(position keyspace.Point) bool {
+	return l.Directory.Liar(position) || position == l.Env.Self.Position && l.Link != nil && l.Link.Misled()
+}
+
+// homeMayBeOverloaded reports whether the home's holders may be there, and unheard only for the load on them or on us.
+// A full uplink drops the polls that would show it. All that shows is that no reply is prompt.
+func (l *Lookup) homeMayBeOverloaded() bool {
+	return l.MayBeSlow() || l.cutOff() || l.Endpoint.Overload() != rpc.None || l.homeIsBusy()
+}
+
+// homeIsBusy gives a member who says that it is busy all of the lookup's time, in which an honest one is likely to
+// have served it. After that it takes more of them than the Sybils' share, or one liar could hide a key for ever.
+//
+// After a disaster the Sybils are most of every home, and the last holders stand far out. It then takes Plenty.
+func (l *Lookup) homeIsBusy() bool {
+	if l.Env.Since(l.began) < lastPhaseEnd {
+		return l.busyIn(l.near()) > 0
+	}
+	share := sybilShare
+	if l.Endpoint.Gauge.AliveRate() < rpc.Plenty {
+		share = rpc.Plenty
+	}
+	return l.busyIn(l.near()) >= l.quorum() || float64(l.busyIn(l.home())) >= share*membership.HomeSize
+}
+
+func (l *Lookup) busyIn(ball keyspace.Ball) (n int) {
+	for _, p := range l.members {
+		if p.busy && ball.Has(p.Contact.Position) {
+			n++
+		}
+	}
+	return n
+}
