@@ -20,8 +20,11 @@ func TestHomes(t *testing.T) {
 	internet := testbed.NewInternet(t)
 	var all sync.WaitGroup
 	for name, tell := range map[string]story{
-		"UPnP":               mappedBy("UPnP", "enable_upnp=yes\nenable_natpmp=no"),
-		"NAT-PMP":            mappedBy("NAT-PMP", "enable_upnp=no\nenable_natpmp=yes"),
+		"UPnP":              mappedBy("UPnP", "enable_upnp=yes\nenable_natpmp=no", ""),
+		"UPnP by multicast": mappedBy("UPnP", "enable_upnp=yes\nenable_natpmp=no", "ip daddr 192.168.1.1 udp dport 1900 drop;"),
+		"NAT-PMP":           mappedBy("NAT-PMP", "enable_upnp=no\nenable_natpmp=yes", ""),
+		// The daemon speaks both or neither. NAT-PMP's requests begin with a zero byte.
+		"PCP":                mappedBy("PCP", "enable_upnp=no\nenable_natpmp=yes", "udp dport 5351 @th,64,8 0 drop;"),
 		"no mapping":         withoutMapping,
 		"forwarded by hand":  forwardedByHand,
 		"stopped":            goesOffline(os.Interrupt),
@@ -36,9 +39,12 @@ func TestHomes(t *testing.T) {
 	all.Wait()
 }
 
-func mappedBy(protocol, settings string) story {
+// mappedBy has a router's daemon run with the settings, and hear only what the firewall rule lets through.
+func mappedBy(protocol, settings, rule string) story {
 	return func(t *testing.T, internet *testbed.Internet) {
 		r := newRouter(t, internet)
+		r.inputRule = rule
+		r.boot()
 		stop := r.startDaemon(settings)
 		node := internet.StartNode(r.newHost(2))
 		node.Await(lanternway.Serving)
@@ -184,6 +190,8 @@ type router struct {
 	internet *testbed.Internet
 	lan      *testbed.Switch
 	ip       string
+	// inputRule is a further rule for what is sent to the router itself.
+	inputRule string
 }
 
 func newRouter(t *testing.T, internet *testbed.Internet) *router {
@@ -211,7 +219,7 @@ func (r *router) boot() {
 			chain miniupnpd {}
 			chain prerouting_miniupnpd {}
 			chain postrouting_miniupnpd {}
-			chain input { type filter hook input priority 0; iifname eth0 meta l4proto udp drop; }
+			chain input { type filter hook input priority 0; iifname eth0 meta l4proto udp drop; `+r.inputRule+` }
 			chain forward { type filter hook forward priority 0; policy drop; iifname lan0 accept; ct state established accept; jump miniupnpd; }
 			chain prerouting { type nat hook prerouting priority -100; jump prerouting_miniupnpd; }
 			chain postrouting { type nat hook postrouting priority 100; jump postrouting_miniupnpd; oifname eth0 masquerade; }

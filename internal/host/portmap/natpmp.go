@@ -2,7 +2,6 @@ package portmap
 
 import (
 	"context"
-	"errors"
 	"net/netip"
 	"time"
 
@@ -18,22 +17,26 @@ type natPMP struct {
 
 func (*natPMP) String() string { return "NAT-PMP" }
 
-func (n *natPMP) forward(ctx context.Context) (netip.AddrPort, error) {
+func (n *natPMP) forward(ctx context.Context) (grant, error) {
 	client := n.client(patience)
 	address, err := await(ctx, client.GetExternalAddress)
 	if err != nil {
-		return netip.AddrPort{}, plain(err)
+		return grant{}, plain(err)
+	}
+	if address.ExternalIPAddress == [4]byte{} {
+		return grant{}, errNotConnected
 	}
 	// This is seen through even if ctx ends, so that what it maps can be removed. It always suggests the
 	// node's own port, which is where peers see it. A router renews whatever mapping there is, whichever is suggested.
 	mapped, err := client.AddPortMappingWithDuration("udp", int(n.port), int(n.port), lease)
 	if err != nil {
-		return netip.AddrPort{}, plain(err)
+		return grant{}, plain(err)
 	}
 	if mapped.InternalPort != n.port || mapped.MappedExternalPort == 0 || mapped.PortMappingLifetimeInSeconds == 0 {
-		return netip.AddrPort{}, errors.New("its answer is not for the mapping that was asked")
+		return grant{}, errOtherMapping
 	}
-	return netip.AddrPortFrom(netip.AddrFrom4(address.ExternalIPAddress), mapped.MappedExternalPort), nil
+	external := netip.AddrPortFrom(netip.AddrFrom4(address.ExternalIPAddress), mapped.MappedExternalPort)
+	return grant{external, time.Duration(mapped.PortMappingLifetimeInSeconds) * time.Second}, nil
 }
 
 func (n *natPMP) remove(context.Context) error {

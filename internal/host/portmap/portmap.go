@@ -1,9 +1,10 @@
-// Package portmap talks a home router into forwarding a UDP port, by NAT-PMP or
-// UPnP, and keeps it so.
+// Package portmap talks a home router into forwarding a UDP port, by NAT-PMP, PCP
+// or UPnP, and keeps it so.
 //
-// It sends to the default gateway and to nothing else, whatever that says, and
-// only if the gateway has a private address. What a router claims is a hint:
-// whether strangers get through is for the protocol core to find out.
+// It deals with the default gateway and with nothing else, whatever that says, and
+// only if the gateway has a private address. Only UPnP's search also goes to the
+// LAN. What a router claims is a hint: whether strangers get through is for the
+// protocol core to find out.
 package portmap
 
 import (
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/libp2p/go-netroute"
@@ -22,6 +24,8 @@ const (
 	lease = time.Hour
 	// checkPeriod is how soon a router that has restarted or moved is noticed.
 	checkPeriod = 30 * time.Second
+	// minRenewal is the least time between renewals, however short a lease the router grants (RFC 6887, 11.2.1).
+	minRenewal = 4 * time.Second
 	// A router that will not map is asked again at intervals that double between these.
 	minRetry, maxRetry = 2 * time.Second, 5 * time.Minute
 	// patience is how long a router has for one exchange, and farewell how long it
@@ -34,7 +38,7 @@ var ErrNoRouter = errors.New("this machine has no gateway at a private IPv4 addr
 
 // A Mapping is what the router has agreed to, or why it has not.
 type Mapping struct {
-	// Protocol is "NAT-PMP" or "UPnP".
+	// Protocol is "NAT-PMP", "PCP" or "UPnP".
 	Protocol string
 	// External is the address that the router says it forwards.
 	External netip.AddrPort
@@ -51,20 +55,30 @@ type Mapper struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 
-	// router is the one that mapped the port at the last check, if any, and via the way to it.
-	router router
-	via    route
-	// holder is the last that did. A check that fails does not end its mapping, which may be for ever.
+	// via is the way to the gateway at the last check, and routers are that gateway in each protocol.
+	via     route
+	routers []router
+	// holder is the last that mapped the port. A check that fails does not end its mapping, which may be for ever.
 	holder router
 }
 
 // A route is the way to the gateway.
-type route struct{ self, gateway netip.Addr }
+type route struct {
+	self, gateway netip.Addr
+	// link is the index of the interface, or 0 if that cannot do multicast.
+	link int
+}
+
+// A grant is the outer end of a mapping, and how long the router has promised to keep it.
+type grant struct {
+	external netip.AddrPort
+	lifetime time.Duration
+}
 
 // A router is a gateway, spoken to in one protocol.
 type router interface {
-	// forward makes sure of the mapping, and returns its outer end.
-	forward(ctx context.Context) (netip.AddrPort, error)
+	// forward makes sure of the mapping.
+	forward(ctx context.Context) (grant, error)
 	remove(ctx context.Context) error
 	fmt.Stringer
 }
@@ -102,11 +116,13 @@ func (m *Mapper) Close() {
 func (m *Mapper) run(ctx context.Context) {
 	defer close(m.done)
 	for retry := minRetry; ctx.Err() == nil; {
-		mapping, wait := m.ensure(ctx), checkPeriod
+		mapping, lifetime := m.ensure(ctx)
 		if ctx.Err() != nil {
 			break
 		}
-		if m.report(mapping); mapping.Err == nil {
+		m.report(mapping)
+		wait := renewAfter(lifetime)
+		if mapping.Err == nil {
 			retry = minRetry
 		} else {
 			wait, retry = retry, min(2*retry, maxRetry)
@@ -121,6 +137,10 @@ func (m *Mapper) run(ctx context.Context) {
 	m.giveBack()
 }
 
+func renewAfter(lifetime time.Duration) time.Duration {
+	return min(max(lifetime/2, minRenewal), checkPeriod)
+}
+
 func (m *Mapper) giveBack() {
 	if m.holder != nil {
 		last, cancel := context.WithTimeout(context.Background(), farewell)
@@ -130,48 +150,64 @@ func (m *Mapper) giveBack() {
 	m.holder = nil
 }
 
-// ensure tries the protocol that worked last, and then each from the start.
-func (m *Mapper) ensure(ctx context.Context) Mapping {
-	via, err := m.route()
-	if ip := m.listen.Addr(); err == nil && !ip.IsUnspecified() && ip != via.self {
-		err = fmt.Errorf("the node does not listen at %s, where the router would forward to", via.self)
+// ensure tries the protocol that worked last, and then the others. It also returns how long the mapping will last.
+func (m *Mapper) ensure(ctx context.Context) (Mapping, time.Duration) {
+	if err := m.followRoute(); err != nil {
+		return Mapping{Err: err}, 0
 	}
-	if err != nil {
-		m.router = nil
-		return Mapping{Err: err}
-	}
-	if via != m.via {
-		// The mapping to our old address would keep the port from the new one.
-		if via.gateway == m.via.gateway {
-			m.giveBack()
+	var failures []string
+	for i, r := range m.routers {
+		g, err := r.forward(ctx)
+		if err == nil {
+			m.holder = r
+			m.routers[0], m.routers[i] = r, m.routers[0]
+			return Mapping{Protocol: r.String(), External: g.external}, g.lifetime
 		}
-		m.router, m.via = nil, via
-	}
-	port := m.listen.Port()
-	afresh := &upnp{route: via, port: port, external: port}
-	if last, ok := m.holder.(*upnp); ok && last.route == via {
-		afresh.external, afresh.ownTaken = last.external, last.ownTaken // That mapping may well stand, and a second would leave it behind.
-	}
-	routers := []router{m.router, &natPMP{route: via, port: port}, afresh}
-	var failures [3]error
-	for i, r := range routers {
-		if r == nil {
-			continue
+		if ctx.Err() != nil {
+			return Mapping{Err: err}, 0
 		}
-		external, err := r.forward(ctx)
-		if ctx.Err() != nil && err != nil {
-			return Mapping{Err: err}
-		}
-		if failures[i] = err; err == nil {
-			m.router, m.holder = r, r
-			return Mapping{Protocol: r.String(), External: external}
-		}
+		failures = append(failures, fmt.Sprintf("%s: %.100v", r, err))
 	}
-	m.router = nil
-	return Mapping{Err: fmt.Errorf("the router at %s maps no port (NAT-PMP: %.100w; UPnP: %.100w)", via.gateway, failures[1], failures[2])}
+	return Mapping{Err: fmt.Errorf("the router at %s maps no port (%s)", m.via.gateway, strings.Join(failures, "; "))}, 0
 }
 
-var errNoAnswer = errors.New("no answer")
+// followRoute starts afresh with each protocol if the way to the gateway has changed.
+func (m *Mapper) followRoute() error {
+	via, err := m.route()
+	if err != nil {
+		return err
+	}
+	if ip := m.listen.Addr(); !ip.IsUnspecified() && ip != via.self {
+		return fmt.Errorf("the node does not listen at %s, where the router would forward to", via.self)
+	}
+	if via == m.via {
+		return nil
+	}
+	// The mapping to our old address would keep the port from the new one.
+	if via.gateway == m.via.gateway {
+		m.giveBack()
+	}
+	// NAT-PMP goes before PCP because it has no nonce, so a node that was killed can renew its old mapping.
+	port := m.listen.Port()
+	m.via = via
+	m.routers = []router{
+		&natPMP{route: via, port: port},
+		newPCP(via, port),
+		&upnp{route: via, port: port, external: port},
+	}
+	return nil
+}
+
+var (
+	errNoAnswer     = errors.New("no answer")
+	errNotConnected = errors.New("it is not connected")
+	errOtherMapping = errors.New("its answer is not for the mapping that was asked")
+)
+
+// A refusal is a router's error code. Its words are not passed on.
+type refusal int
+
+func (r refusal) Error() string { return fmt.Sprintf("refused with error %d", int(r)) }
 
 // plain turns every way of not being there into errNoAnswer.
 func plain(err error) error {
@@ -187,11 +223,14 @@ func defaultRoute() (r route, err error) {
 	if err != nil {
 		return r, fmt.Errorf("cannot read this machine's routes: %w", err)
 	}
-	_, gateway, self, err := table.Route(net.IPv4(192, 0, 2, 1))
+	link, gateway, self, err := table.Route(net.IPv4(192, 0, 2, 1))
 	r.self, _ = netip.AddrFromSlice(self.To4())
 	r.gateway, _ = netip.AddrFromSlice(gateway.To4())
 	if err != nil || !r.self.IsPrivate() || !r.gateway.IsPrivate() {
 		return route{}, ErrNoRouter
+	}
+	if link != nil && link.Flags&net.FlagMulticast != 0 {
+		r.link = link.Index
 	}
 	return r, nil
 }

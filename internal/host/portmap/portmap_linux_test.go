@@ -14,11 +14,16 @@ import (
 	"time"
 )
 
-// These routers misbehave in ways that miniupnpd does not. The ports of both
+// These routers misbehave in ways that miniupnpd does not. The ports of the
 // protocols are fixed, so each has a loopback address of its own.
 
 // fake answers UDP at a port of a new gateway, and returns the route to that.
 func fake(t *testing.T, port uint16, answer func(request []byte) []byte) route {
+	return fakeMany(t, port, func(request []byte) [][]byte { return [][]byte{answer(request)} })
+}
+
+// fakeMany is fake for a gateway that may give several answers. Its route has no link, so nothing is multicast.
+func fakeMany(t *testing.T, port uint16, answer func(request []byte) [][]byte) route {
 	r := route{self: netip.MustParseAddr("127.0.0.1")}
 	for i := byte(1); i != 0; i++ {
 		r.gateway = netip.AddrFrom4([4]byte{127, 75, byte(port), i})
@@ -33,8 +38,10 @@ func fake(t *testing.T, port uint16, answer func(request []byte) []byte) route {
 				if err != nil {
 					return
 				}
-				if reply := answer(buf[:n]); reply != nil {
-					conn.WriteToUDPAddrPort(reply, from)
+				for _, reply := range answer(buf[:n]) {
+					if reply != nil {
+						conn.WriteToUDPAddrPort(reply, from)
+					}
 				}
 			}
 		}()
@@ -46,9 +53,20 @@ func fake(t *testing.T, port uint16, answer func(request []byte) []byte) route {
 
 // fakeUPnP serves on its gateway, and claims to be at another address.
 func fakeUPnP(t *testing.T, serve http.HandlerFunc) route {
+	return fakeDevices(t, "", []string{"/root"}, serve)
+}
+
+// fakeDevices answers the searches that contain target, once for each path.
+func fakeDevices(t *testing.T, target string, paths []string, serve http.Handler) route {
 	var port atomic.Int32
-	r := fake(t, ssdpPort, func([]byte) []byte {
-		return fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nLOCATION: http://127.9.9.9:%d/root\r\n\r\n", port.Load())
+	r := fakeMany(t, ssdpPort, func(search []byte) (answers [][]byte) {
+		if !strings.Contains(string(search), target) {
+			return nil
+		}
+		for _, path := range paths {
+			answers = append(answers, fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nLOCATION: http://127.9.9.9:%d%s\r\n\r\n", port.Load(), path))
+		}
+		return answers
 	})
 	l, err := net.Listen("tcp4", r.gateway.String()+":0")
 	if err != nil {
@@ -82,7 +100,7 @@ func fussyUPnP(t *testing.T, mapped *sync.Map, down *atomic.Bool) route {
 		reply := func(text string) {
 			fmt.Fprintf(w, `<Envelope xmlns="http://schemas.xmlsoap.org/soap/envelope/"><Body>%s</Body></Envelope>`, text)
 		}
-		refuse := func(code int) {
+		refuse := func(code refusal) {
 			reply(fmt.Sprintf("<Fault><detail><UPnPError><errorCode>%d</errorCode></UPnPError></detail></Fault>", code))
 		}
 		switch _, action, _ := strings.Cut(strings.Trim(r.Header.Get("SOAPAction"), `"`), "#"); {
@@ -104,7 +122,7 @@ func fussyUPnP(t *testing.T, mapped *sync.Map, down *atomic.Bool) route {
 		case action == "GetSpecificPortMappingEntry":
 			refuse(noSuchEntry)
 		case argument(body, "NewLeaseDuration") != "0":
-			refuse(onlyPermanent)
+			refuse(725)
 		default:
 			mapped.Store(argument(body, "NewExternalPort"), "mapped")
 			reply("")
@@ -129,10 +147,10 @@ func TestAFailedCheckLeavesNoSecondMapping(t *testing.T) {
 	var mapped sync.Map
 	var down atomic.Bool
 	r := fussyUPnP(t, &mapped, &down)
-	m := &Mapper{listen: netip.MustParseAddrPort("0.0.0.0:7500"), route: func() (route, error) { return r, nil }}
+	m := mapperFor(r)
 	for _, fails := range []bool{false, true, false} {
 		down.Store(fails)
-		if got := m.ensure(t.Context()); (got.Err != nil) != fails {
+		if got, _ := m.ensure(t.Context()); (got.Err != nil) != fails {
 			t.Fatalf("got %+v", got)
 		}
 	}

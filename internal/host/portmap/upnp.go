@@ -3,20 +3,19 @@ package portmap
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"strconv"
 	"time"
-
-	"github.com/huin/goupnp/soap"
 )
 
-// The refusals of an Internet Gateway Device that can be got round.
+// The refusals of an Internet Gateway Device that mean something to us.
 const (
-	noSuchEntry   = 714
-	portTaken     = 718
-	onlyPermanent = 725
+	notAuthorized refusal = 606
+	noSuchEntry   refusal = 714
+	portTaken     refusal = 718
+	// portReserved is for a port that has been forwarded by hand or by another protocol.
+	portReserved refusal = 729
 )
 
 // otherPorts is how many other ports are tried if the node's own is taken.
@@ -27,7 +26,8 @@ type upnp struct {
 	route
 	port, external uint16
 
-	service   *service
+	service *service
+	// permanent says that the router has taken a mapping only without a lease.
 	permanent bool
 	renewed   time.Time
 	// ownTaken says that another mapping has the node's own port. Peers see the node at that one, so it is taken back when it is free.
@@ -36,39 +36,40 @@ type upnp struct {
 
 func (*upnp) String() string { return "UPnP" }
 
-func (u *upnp) forward(ctx context.Context) (netip.AddrPort, error) {
-	if u.service != nil {
-		return u.keep(ctx)
-	}
-	services, err := discover(ctx, u.route)
-	// A router lists connections that it does not use, too.
-	for _, u.service = range services {
-		var external netip.AddrPort
-		if external, err = u.keep(ctx); err == nil {
-			return external, nil
+// forward goes on with the connection that has the mapping, and failing that looks at all that the router has.
+func (u *upnp) forward(ctx context.Context) (grant, error) {
+	last := u.service
+	if last != nil {
+		if g, err := u.keep(ctx); err == nil {
+			return g, nil
 		}
 	}
-	return netip.AddrPort{}, err
+	services, err := discover(ctx, u.route)
+	for _, u.service = range services {
+		var g grant
+		g, err = u.keep(ctx)
+		if err == nil {
+			return g, nil
+		}
+	}
+	u.service = last // Its mapping may still stand, and is to be removed at a stop.
+	return grant{}, err
 }
 
 // keep looks before it maps, since some routers write every mapping to flash.
-func (u *upnp) keep(ctx context.Context) (netip.AddrPort, error) {
-	var outside struct{ NewExternalIPAddress string }
-	if err := u.call(ctx, "GetExternalIPAddress", nil, &outside); err != nil {
-		return netip.AddrPort{}, err
+func (u *upnp) keep(ctx context.Context) (grant, error) {
+	ip, err := u.service.externalIP(ctx)
+	if err != nil {
+		return grant{}, err
 	}
-	ip, err := netip.ParseAddr(outside.NewExternalIPAddress)
-	if err != nil || !ip.Is4() || ip.IsUnspecified() {
-		return netip.AddrPort{}, errors.New("it is not connected")
-	}
-	if u.ownTaken && errors.Is(u.lookAtOwnPort(ctx), refusal(noSuchEntry)) {
+	if u.ownTaken && errors.Is(u.lookAtOwnPort(ctx), noSuchEntry) {
 		_ = u.remove(ctx) // Failing that, its lease runs out.
 		u.external, u.ownTaken = u.port, false
 	}
 	if time.Since(u.renewed) > lease/2 || !u.mapped(ctx) {
 		err = u.add(ctx)
 	}
-	return netip.AddrPortFrom(ip, u.external), err
+	return grant{netip.AddrPortFrom(ip, u.external), lease}, err
 }
 
 // An entry names a mapping. Routers want arguments in the order of the standard.
@@ -78,62 +79,68 @@ func (u *upnp) entry() *entry { return &entry{"", decimal(u.external), "UDP"} }
 
 func (u *upnp) mapped(ctx context.Context) bool {
 	var to struct{ NewInternalClient, NewInternalPort string }
-	err := u.call(ctx, "GetSpecificPortMappingEntry", u.entry(), &to)
+	err := u.service.call(ctx, "GetSpecificPortMappingEntry", u.entry(), &to)
 	return err == nil && to.NewInternalClient == u.self.String() && to.NewInternalPort == decimal(u.port)
 }
 
 // lookAtOwnPort succeeds if the router has a mapping at the node's own port, for anyone.
 func (u *upnp) lookAtOwnPort(ctx context.Context) error {
-	return u.call(ctx, "GetSpecificPortMappingEntry", &entry{"", decimal(u.port), "UDP"}, nil)
+	return u.service.call(ctx, "GetSpecificPortMappingEntry", &entry{"", decimal(u.port), "UDP"}, nil)
 }
 
+// add maps the port that was mapped last, or another if that is not to be had.
 func (u *upnp) add(ctx context.Context) (err error) {
-	for range 2 + otherPorts {
-		seconds := uint16(lease.Seconds())
-		if u.permanent {
-			seconds = 0
-		}
-		// This is seen through even if ctx ends, so that what it maps can be removed.
-		err = u.call(context.WithoutCancel(ctx), "AddPortMapping", &struct {
-			NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
-		}{"", decimal(u.external), "UDP", decimal(u.port), u.self.String(), "1", "Lanternway", decimal(seconds)}, nil)
-		switch {
-		case err == nil:
+	last := u.external
+	for range 1 + otherPorts {
+		err = u.addWithAnyLease(ctx)
+		// Some routers take the renewal of a mapping for a conflict with it.
+		if err == nil || (unavailable(err) && u.mapped(ctx)) {
 			u.renewed = time.Now().Round(0) // The lease runs on while this machine sleeps.
 			return nil
-		case errors.Is(err, refusal(portTaken)):
-			u.ownTaken, u.external = u.lookAtOwnPort(ctx) == nil, 1<<15+rand.N[uint16](1<<15)
-		case errors.Is(err, refusal(onlyPermanent)):
-			u.permanent = true
-		default:
-			return err
 		}
+		if !unavailable(err) {
+			break
+		}
+		u.ownTaken = u.lookAtOwnPort(ctx) == nil
+		u.external = 1<<15 + rand.N[uint16](1<<15)
 	}
+	u.external = last
+	u.ownTaken = u.ownTaken && last != u.port
 	return err
 }
 
-func (u *upnp) remove(ctx context.Context) error {
-	return u.call(ctx, "DeletePortMapping", u.entry(), nil)
+// unavailable says whether a refusal may concern only the outer port that was asked for.
+func unavailable(err error) bool {
+	return errors.Is(err, portTaken) || errors.Is(err, portReserved) || errors.Is(err, notAuthorized)
 }
 
-// A refusal is a router's error code. Its words are not passed on.
-type refusal int
+// addWithAnyLease asks for a mapping without a lease if one with a lease fails. The standard has error 725 for a
+// router that knows no leases, but such routers also say 402, or fail with no code at all.
+func (u *upnp) addWithAnyLease(ctx context.Context) error {
+	if !u.permanent {
+		err := u.addFor(ctx, lease)
+		if err == nil || unavailable(err) || ctx.Err() != nil {
+			return err
+		}
+	}
+	err := u.addFor(ctx, 0)
+	u.permanent = err == nil
+	return err
+}
 
-func (r refusal) Error() string { return fmt.Sprintf("refused with error %d", int(r)) }
+// addFor is seen through even if ctx ends, so that what it maps can be removed.
+func (u *upnp) addFor(ctx context.Context, lifetime time.Duration) error {
+	return u.service.call(context.WithoutCancel(ctx), "AddPortMapping", &struct {
+		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient string
+		NewEnabled, NewPortMappingDescription, NewLeaseDuration                         string
+	}{
+		"", decimal(u.external), "UDP", decimal(u.port), u.self.String(),
+		"1", "Lanternway", decimal(uint16(lifetime.Seconds())),
+	}, nil)
+}
 
-func (u *upnp) call(ctx context.Context, action string, in, out any) error {
-	if in == nil {
-		in = &struct{}{}
-	}
-	client := soap.SOAPClient{EndpointURL: u.service.control, HTTPClient: *u.http()}
-	err := client.PerformActionCtx(ctx, u.service.kind, action, in, out)
-	if fault, ok := errors.AsType[*soap.SOAPFaultError](err); ok {
-		return refusal(fault.Detail.UPnPError.Errorcode)
-	}
-	if err != nil {
-		return fmt.Errorf("no proper answer to %s", action)
-	}
-	return nil
+func (u *upnp) remove(ctx context.Context) error {
+	return u.service.call(ctx, "DeletePortMapping", u.entry(), nil)
 }
 
 func decimal(n uint16) string { return strconv.Itoa(int(n)) }
