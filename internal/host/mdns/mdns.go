@@ -8,6 +8,7 @@ package mdns
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -23,8 +24,8 @@ import (
 const (
 	// Questions are asked at intervals that double between these.
 	minAsk, maxAsk = time.Second, time.Hour
-	// quiet is the least time between two answers, however many ask.
-	quiet = time.Second
+	// maxDatagram is the longest that the protocol allows.
+	maxDatagram = 9000
 )
 
 var group = netip.MustParseAddrPort("224.0.0.251:5353")
@@ -40,14 +41,14 @@ type Config struct {
 }
 
 // Start announces the peer, and listens for others, on every LAN that the machine
-// is on now. An interface that cannot do multicast is left out.
+// is on now. An interface that cannot do multicast is left out. stop takes leave of those LANs.
 func Start(cfg Config) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
 	interfaces, _ := net.Interfaces()
 	for _, in := range interfaces {
 		if l := open(cfg, in); l != nil {
-			workers.Go(l.listen)
+			workers.Go(func() { l.listen(ctx) })
 			workers.Go(func() { l.speak(ctx) })
 		}
 	}
@@ -62,7 +63,12 @@ type lan struct {
 	Config
 	prefixes []netip.Prefix
 	conn     *net.UDPConn
-	asked    chan struct{}
+	queries  chan query
+}
+
+type query struct {
+	message
+	from netip.AddrPort
 }
 
 func open(cfg Config, in net.Interface) *lan {
@@ -70,7 +76,7 @@ func open(cfg Config, in net.Interface) *lan {
 	if in.Flags&needed != needed || in.Flags&(net.FlagLoopback|net.FlagPointToPoint) != 0 {
 		return nil
 	}
-	l := &lan{Config: cfg, asked: make(chan struct{}, 1)}
+	l := &lan{Config: cfg, queries: make(chan query)}
 	addrs, _ := in.Addrs()
 	for _, a := range addrs {
 		// A link with public addresses is a provider's, and no home.
@@ -82,18 +88,21 @@ func open(cfg Config, in net.Interface) *lan {
 	if len(l.prefixes) == 0 {
 		return nil
 	}
-	var err error
-	if l.conn, err = net.ListenMulticastUDP("udp4", &in, net.UDPAddrFromAddrPort(group)); err != nil {
+	conn, err := net.ListenMulticastUDP("udp4", &in, net.UDPAddrFromAddrPort(group))
+	if err != nil {
 		return nil
 	}
+	l.conn = conn
 	// These are for other nodes on this machine, and for strict listeners. Not every system has them.
 	options := ipv4.NewPacketConn(l.conn)
-	_, _ = options.SetMulticastLoopback(true), options.SetMulticastTTL(255)
+	_ = errors.Join(options.SetMulticastLoopback(true), options.SetMulticastTTL(255), options.SetTTL(255))
 	return l
 }
 
-func (l *lan) listen() {
-	for buf := make([]byte, 1500); ; {
+// listen reports the peers that it hears of, and passes queries on to speak.
+func (l *lan) listen(ctx context.Context) {
+	buf := make([]byte, maxDatagram)
+	for {
 		n, from, err := l.conn.ReadFromUDPAddrPort(buf)
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -102,14 +111,23 @@ func (l *lan) listen() {
 		if err != nil || !slices.ContainsFunc(l.prefixes, func(p netip.Prefix) bool { return p.Contains(from.Addr()) }) {
 			continue
 		}
-		switch m := parse(buf[:n]); {
-		case m.asks:
+		m, ok := parse(buf[:n])
+		switch {
+		case ok && !m.Response:
 			select {
-			case l.asked <- struct{}{}:
-			default:
+			case l.queries <- query{m, from}:
+			case <-ctx.Done():
 			}
-		case m.network == l.Network.String() && m.key != l.Key && m.port != 0:
-			l.Found(m.key, netip.AddrPortFrom(from.Addr(), m.port))
+		case ok && from.Port() == group.Port():
+			l.report(m.peers(), from.Addr())
+		}
+	}
+}
+
+func (l *lan) report(peers []peer, ip netip.Addr) {
+	for _, p := range peers {
+		if p.network == l.Network.String() && p.key != l.Key {
+			l.Found(p.key, netip.AddrPortFrom(ip, p.port))
 		}
 	}
 }
@@ -117,22 +135,35 @@ func (l *lan) listen() {
 // speak asks and answers until ctx ends. What is lost is made up for by the next question.
 func (l *lan) speak(ctx context.Context) {
 	defer l.conn.Close()
-	send := func(message []byte) { _, _ = l.conn.WriteToUDPAddrPort(message, group) }
-	answer := announcement(l.Config, l.prefixes[0].Addr())
-	send(answer)
-	ask, interval := time.After(0), minAsk
-	for asked, rested := l.asked, (<-chan time.Time)(nil); ; {
+	var ips []netip.Addr
+	for _, prefix := range l.prefixes {
+		ips = append(ips, prefix.Addr())
+	}
+	r := newResponder(newZone(l.Config, ips), time.Now())
+	// Machines that a power cut has started together do not all ask at once.
+	ask, interval := time.After(sharedWait+rand.N(spread)), minAsk
+	for {
+		l.send(r.speak(time.Now()), group)
+		var due <-chan time.Time
+		if at, pending := r.next(); pending {
+			due = time.After(time.Until(at))
+		}
 		select {
 		case <-ctx.Done():
+			l.send(r.goodbye(), group)
 			return
 		case <-ask:
-			send(question())
+			l.send(r.question(), group)
 			ask, interval = time.After(interval), min(2*interval, maxAsk)
-		case <-asked:
-			send(answer)
-			asked, rested = nil, time.After(quiet)
-		case <-rested:
-			asked = l.asked
+		case q := <-l.queries:
+			l.send(r.hear(time.Now(), q.message, q.from), q.from)
+		case <-due:
 		}
+	}
+}
+
+func (l *lan) send(datagram []byte, to netip.AddrPort) {
+	if datagram != nil {
+		_, _ = l.conn.WriteToUDPAddrPort(datagram, to)
 	}
 }
