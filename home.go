@@ -28,7 +28,7 @@ type PortMapping string
 const (
 	// MapOff leaves the router alone. So does the zero PortMapping.
 	MapOff PortMapping = "off"
-	// MapAuto asks the router by NAT-PMP or UPnP, unless the network is private.
+	// MapAuto asks the router by NAT-PMP, PCP or UPnP, unless the network is private.
 	MapAuto PortMapping = "auto"
 	// MapManual says that the router has been set to forward the node's port, so
 	// there is no need to ask it. The node behaves as with MapOff.
