@@ -24,6 +24,7 @@ Each bug has a page too, in [bugs/](bugs/README.md), by area. [test-changes/](te
 | [online.md](online.md) | Telling which providers are online |
 | [raising.md](raising.md) | Raising the difficulty without founding another network |
 | [world-grid.md](world-grid.md) | Fitting two million peers into the simulator, and what only that size shows |
+| [results-protocol-2.md](results-protocol-2.md) | Every figure that was taken with protocol 2 |
 | [invitations.md](invitations.md) | Links, peers of the wrong network or version, and the test beside the last release |
 
 ## Around the core
@@ -37,6 +38,7 @@ These decisions still stand. Where a page is marked †, its figures were taken 
 | [store.md](store.md) † | The log on disk |
 | [threads.md](threads.md) † | How many threads a node gets |
 | [routers.md](routers.md) † | Home routers, the upload cap and two IP versions |
+| [more-routers.md](more-routers.md) | PCP, odd UPnP routers, and why mDNS has no library |
 | [clients.md](clients.md) † | Publishing for BitTorrent and IPFS programs |
 | [bittorrent.md](bittorrent.md) | BitTorrent as people run it |
 | [doors.md](doors.md) | The addresses that the tracker and the IPFS router pass on |

@@ -6,7 +6,7 @@
 //	r := reader.find(key)
 //	knownbug.Shows(t, "R8", r.Records[0] == old, "the lookup returned the version before the saved one")
 //
-// The README's known issues describe each of these bugs, and docs/bugs.md lists them by their names.
+// docs/bugs.md describes each of these bugs under its name.
 package knownbug
 
 import "testing"
@@ -18,7 +18,7 @@ import "testing"
 func Shows(t testing.TB, name string, shown bool, symptom string) {
 	t.Helper()
 	if !shown {
-		t.Errorf("known bug %s no longer shows (%s). If it is fixed, make this an ordinary test, and update README.md and docs/bugs.md.", name, symptom)
+		t.Errorf("known bug %s no longer shows (%s). If it is fixed, make this an ordinary test, and update docs/bugs.md.", name, symptom)
 		return
 	}
 	t.Logf("expected failure, known bug %s: %s", name, symptom)

@@ -315,3 +315,58 @@ By testers of 3bba735, and by testers of the fixes above. Several were caused by
 - [A link from a community's early days kept newcomers from saving](membership/x-early-link-never-saves.md)
 - [A version 2 info hash in hex was another key than its magnet link](commands/x-v2-hash-is-another-key.md)
 - [While the home link was down, the tracker accepted a client in a VPN](vpns-and-doors/x-vpn-check-fails-open.md)
+
+## What the README told users
+
+**You can be shown an outdated record, or none**
+- **A new node that finds far fewer members than its link said** (R7) refuses to answer, since they may all be Sybils. If the community has really shrunk and neither the link's maker nor a bootstrap node answers, it needs a new link. It can still be misled if the link has no count or one under 16, if Sybils are two fifths of that count, or at about one key in 300 in its first seconds. So can a node that returns without a link from since it left, when only Sybils are left of those that it knew. Use a fresh link, or one with bootstrap nodes.
+- **A flood, an overload or a disaster that silences every honest member within reach** (R8, R12, P12) leaves a reader with the Sybils' word, unless it is a member and the flooded can still send to it. Three seconds are enough if it strikes in the middle of a lookup and eight of the key's holders lie (R2).
+- **If fewer than ten of a key's holders say that they are busy and the rest are silent** (K9), a lookup returns copies from further away after 8 seconds, which may be older.
+- **After most members of a network of over 10,000 have died** (K9), a lookup can return the older version that liars show, if every honest holder who is left takes about 2 seconds or more to answer.
+- **While one holder hands a large library to the rest** (K1), after fast growth or when most members come back, a saved key can be "not found" if that holder is too busy to send anything for a minute, or stands in another part of a network of over 10,000 members. If updated keys are asked for faster than about a third of its upload cap can send them, a lookup that it turns away for 3 seconds can give the version that the others had before, until it has handed over its updates. If the holder was off too, both can happen in the first few seconds in which it and they are on. So they can for up to 160 minutes after three such holders have left in the middle of a hand-over, or several liars have posed as such.
+- **If all holders of an update die or are restarted from older backups,** its owner offers it again within a minute. In a community of over 400 members that holds only for its latest 32 updates (P12). Others wait for their renewal. So may an update that 32 more follow at once, if the one check on it is lost or goes to a liar.
+- **After all holders are restored from backups, old versions and withdrawn offers can stay until their renewal,** in a community of any size (P12). That happens to all but 32 of an owner's updates if it is the second restore within an hour. It happens to earlier updates, and to a small community's new keys, if the owner updates its latest 32 keys again before it has noticed the restore. Provide or withdraw those keys again, one by one.
+- **Where some members have only IPv4, some only IPv6, and under a twentieth both,** a node with one version can miss some keys that were saved through the other, if those who have both are overloaded or lie, or the network has over 10,000 members (R6).
+- **A community's only bootstrap node that is moved without its store** (K5) can tell newcomers "not found" if no member has followed its DNS name within 10 minutes, or at once if the network file does not name it. Move the whole folder.
+- **A node that loses its data folder** forgets which versions it has seen (N9). If its clock was minutes fast before, what it publishes in its first minutes while a key's holders are all away can lose to the earlier version, unless it runs until they are back, within three hours, and it is at most 64 keys (P1). A restart meanwhile can have it go back to the earlier offer. On a backup instead of an empty folder it can lose even if the node runs on. One that has seen over 50,000 records in two days and loses only the file `marks` leaves some out until they are renewed (R10).
+- **If most members that a node can reach have the same wrong clock** (K3), it cannot tell. What it saves while that clock is hours fast is not found again until that time has come, and it can go back on a version that only it had seen. Just under half may be enough for that during heavy loss.
+- **A record can expire on its way to you** if the node is held up just as it replies (R15). Check `expires` if that matters.
+- **Where most of a key's holders lie,** its first providers can lose their places on the first page for good (K10). They are still on later pages. Three liars are enough if the key is first published while all its holders are catching up, and the order is also lost if fewer than three holders keep their disks, or if the first providers came on the smaller side of a partition and others on the larger, during it or just after. Two fifths can fill half of that page with providers of their own (N9).
+- **A running node on the other side of a partition** is shown as offline (N1). A stopped one can be shown as unknown for half an hour if most of the members around it have stopped too.
+- **Sybils placed beside a node** can have it shown as offline, for about one node in 400 (N7). A stopped node can seem online for 11 minutes to a reader who hears only them.
+
+**Calls can fail or be slow**
+- **If most members are off and many of the rest have wrong clocks** (K3), those with right ones doubt them and fail for a minute or two after their start, or longer where it is close.
+- **Hundreds of Sybils around one key** that refuse to sign keep it from being called saved, though it can be found (P11). So do silent ones, if they are over a thousand or the network has over 10,000 members.
+- **A member that starts with a link which was made after it had been away for three hours,** or by a release that does not date its links, times out while under two fifths of the link's members are on and its maker is off (R7). Its earlier link still works.
+- **Floods** from hundreds of machines, or from one that forges addresses, can make lookups of a key time out (N7). Sybils can also announce an outsider's address, which then gets about 250 B/s for each.
+- **After most members have died,** a node that has just started times out for about half a minute (K9). If only a handful are left, their upload caps allow each a few lookups a second, and calls beyond that fail (R13). A last member that no other node talks to times out, as it does when its link is down, and so do up to seven in one home (R6). It also stops serving for up to 20 s, now and then, when a new node comes (K9).
+- **For up to half a minute after a large outage,** lookups of keys without records can time out (K1). In the audit's stormiest play 1 to 2% of those between outages did, or took over 5 seconds. Where one key's holders have mostly died, it lasts until the members around have taken over.
+- **Where most of a key's holders have only just joined or come back,** one liar can make lookups time out for 10 minutes if the key has no records, and keep walks through its pages from ending (K1). So can a holder that leaves in the middle of a hand-over, and for two minutes the end of a partition. A liar who signs records for the purpose can do so anywhere for up to 22 minutes, or several for 34, and then for a seventeenth of the time, or for as long as it sends five new ones a second.
+- **An outsider who stores a few records a second on single members** can make lookups of keys without records time out everywhere, for as long as it goes on (K1). Saved keys are still found.
+- **After an overload of members at the least upload cap, in which some slept,** lookups of keys without records can time out for 100 seconds or more (K1). [The cause has not been traced](holders/x-bridged-holder-never-warns.md).
+- **If two members share a line that drops,** one provides many keys meanwhile, and both are stopped just after it returns, lookups of keys without records time out everywhere for a minute (K1).
+- **Real nodes under heavy overload** can time out on a key for a minute and end calls late (R13). `make audit` does not pass.
+- **Over an uplink of 100 kbit/s,** half of a node's first lookups take over 5 s (R13). And in the first 15 s of a flash crowd on a key whose holders are two fifths Sybils, a quarter of lookups take over 5 s, some time out, and a few first pages lack the oldest providers.
+- **About one in eleven of a node's contacts is gone or blocked,** and more of a key's holders, so most lookups wait 0.3 to 1 s. Beyond 2 million members, upkeep grows in proportion to the network (N9).
+
+**At home**
+- **After a start, the first renewals of a large library can take the whole upload cap,** and not only half, if records would otherwise expire (P5). The cap itself holds, and lookups go first. So if the node also makes five or more lookups a second, a hundred or more records with lifetimes of minutes can expire for a minute.
+- **A port forwarder on the node's machine,** or a proxy that adds no `X-Forwarded-For`, makes strangers look local, and they then need no token (N7). That now also holds for an API on one LAN address. Outside Linux, a stranger's torrent can have the node connect to any local port.
+- **A VPN that picks out programs by firewall mark or control group** is not noticed, nor one on another machine, and your home address is then published for that program (G5). Outside Linux, so it is for a Kubo whose VPN has dropped. On Linux it can be for some seconds when the VPN comes back, or if you provide one of its files by hand as well. It can be for a day if Kubo announces the VPN's address, has only QUIC or some listener on `0.0.0.0`, and first calls in the seconds after the drop. Put the node in the same VPN.
+- **A Kubo that is bound to addresses on two links** has no address in its records while the node goes out by the second, until its next round (G5). One that announces the home's public address can keep that until then, though the home has a new one or the machine has gone into a VPN. Let it listen on `0.0.0.0`, and announce nothing.
+- **rtorrent hears of a later seeder only at its own next announce,** which can take over five minutes (G8). And a torrent that qBittorrent pauses and resumes within a second or so can be unpublished for five minutes.
+- **If the node is off from before Kubo's round until its records have expired,** which can be as little as two hours, Kubo's files stay unpublished until its next round (G6). `ipfs routing provide CID` publishes one at once.
+- **After restoring a backup,** a client's address can be renewed with your offer until it announces that key again (G4). An offer for once that you made since, for a key that a client has too, can last up to 40 minutes too long, or a day beside Kubo. A backup that was made while the node ran can bring back an offer that `provide --once` was replacing at that moment (P1). An offer that falls due while its holders are all away is renewed, though you had withdrawn or changed it since the backup. An offer for once that an earlier release made after the backup, in place of a renewed one, is renewed: withdraw it, or provide it again. An address that you typed after the backup is replaced with the node's new one, if it was the node's own and the backup is restored elsewhere.
+- **A node that restarts in a community that has shrunk to under two fifths** keeps expired records on its disk for up to two days of running (K3).
+- **A server with two addresses** on macOS or Windows needs `--listen ADDRESS:7500`. Where fewer than 8 members have an IP version, a dead address in it stays announced (N4).
+- **With under 8 reachable members,** Kubo is told that a record is provided when it can be found but is not saved. With only one, nothing is found while that is off (N9).
+
+**Rare, or seen but not traced.** These have no tests, and [leads.md](leads.md) has more such leads.
+- A busy holder may take over a minute to notice that a small part of its records is with nobody else (K1). Simulations had one false "not found" after a disaster, and one key whose first pages favoured attackers by a fifth. Under overload, a peer's old port was once returned 86 s after it had moved.
+- After a restore, a client's stop can be ignored for 40 minutes, a backup that is restored twice can renew an address from in between, and one in 1,000 of some renewals by an earlier release is not renewed again. A second withdrawal under an earlier release can be missed by a lease that was waiting.
+- Kubo's files are unpublished if its VPN is down for two rounds. A Kubo in no VPN is refused if it listens only on another link than the node's, even if it announces a public address.
+- Where many members have the least upload cap, an overload while libraries are being published made a fifth to a third of lookups time out in two runs of four, and those of keys without records for 40 s more (K1).
+- Error messages show a token that is given in a malformed `--api` URL, or as `http://TOKEN@host`. Use `LANTERNWAY_TOKEN`.
+
+**Not shown:** the 99% against each attack alone at the full 50,000 peers since the latest fixes, though it holds against all of them mixed (R14). The design has not been run on 50,000 real nodes, or simulated at the full 2 million.

@@ -1,6 +1,6 @@
 # R14: the mix of attacks, `decoy`, `freeze` and `eclipse-region` had never run to their end
 
-This is **partly open**. The mix has since [run at the full 50,000 peers](../../../docs/results.md#what-the-third-pass-has-shown), in 1.3 core-hours and 14 GiB, with no violation and 99.96% success. **`decoy` and `freeze` have ended with at most 16,000, and `eclipse-region` with 4,000.** The rest of this page is of earlier runs.
+This is **partly open**. The mix has since [run at the full 50,000 peers](../../../journal/results-protocol-2.md#what-the-third-pass-has-shown), in 1.3 core-hours and 14 GiB, with no violation and 99.96% success. **`decoy` and `freeze` have ended with at most 16,000, and `eclipse-region` with 4,000.** The rest of this page is of earlier runs.
 
 **Found by** the lab's own runs, which were broken off after two core-hours each. So the promise of 99% within 5 s was not shown against these attacks.
 
