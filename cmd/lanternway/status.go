@@ -58,7 +58,7 @@ func printStatus(s api.Status, page string) {
 	}
 	line("publishes", "%s, %d not saved", count(s.Published, "record"), s.Unsaved)
 	for _, r := range s.Refusals {
-		line("refused", "%s now, %d in all (%s, %s)", count(r.Keys, "key"), r.Total, printable(r.Gateway), printable(r.Reason))
+		line("refused", "%s now, %d in all (%s)", count(r.Keys, "key"), r.Total, printable(r.Gateway+", "+r.Reason))
 	}
 	if s.Queued > 0 {
 		line("queued", "%d to save or renew", s.Queued)
