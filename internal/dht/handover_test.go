@@ -142,7 +142,7 @@ func TestAReaderGetsAnUpdateFromAHolderThatIsFarBeyondTheRings(t *testing.T) {
 	m.comeBack()
 	m.run(time.Minute)
 	m.holder.startWith(m.returners[0].contact)
-	m.run(25 * time.Second)
+	m.run(10 * time.Second)
 	reader, asked := m.returners[0], 0
 	for _, want := range m.library[:updates] {
 		if asked == 5 || !slices.Contains(m.farthest(want.Key())[:10], m.holder) || slices.ContainsFunc(m.returners, func(n *node) bool { return n.has(want) }) {

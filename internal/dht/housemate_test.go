@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // Two members cannot save a record. But the second cannot tell the first one's records from saved ones.
@@ -48,5 +46,7 @@ func TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt(t *testing.T) {
 			t.Fatalf("a key without records gave %v", r.Err)
 		}
 	}
-	knownbug.Shows(t, "K1", 2*timedOut > len(others), "most lookups of keys without records time out")
+	if 2*timedOut > len(others) {
+		t.Errorf("%d lookups of keys without records time out", timedOut)
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func TestAnOverloadInWhichSomeMembersSleptLeavesNobodyInDoubt(t *testing.T) {
@@ -65,5 +64,7 @@ func TestAnOverloadInWhichSomeMembersSleptLeavesNobodyInDoubt(t *testing.T) {
 		}
 	}
 	t.Logf("%d of %d lookups have timed out", timedOut, len(w.nodes))
-	knownbug.Shows(t, "K1", timedOut > 0, "lookups of keys without records time out half a minute after the overload")
+	if timedOut > 0 {
+		t.Error("lookups of keys without records time out half a minute after the overload")
+	}
 }

@@ -31,7 +31,7 @@ func TestTheSizesAreThoseOfTheEncodings(t *testing.T) {
 		"a version":          {EmptyAnswerSize + VersionSize, sizeOf(&Answer{Page: make([]record.Version, 1)})},
 		"a record":           {EmptyAnswerSize + RecordSize(sample), sizeOf(&Answer{Records: []record.Record{sample}})},
 		"a part":             {EmptyComparedSize + PartSize, sizeOf(&Compared{Parts: make([]Part, 1)})},
-		"a listing":          {EmptyComparedSize + 1 + ListingSize, sizeOf(&Compared{Listed: make([]Listing, 1)})},
+		"a listing":          {EmptyComparedSize + ListingSize, sizeOf(&Compared{Listed: make([]Listing, 1)})},
 		"a renewal":          {EmptySyncedSize + RenewalSize, sizeOf(&Synced{Renewals: make([]Renewal, 1)})},
 		"an IPv4 contact":    {ContactSize(contacts[0]), len(contacts[0].Append(nil))},
 		"an IPv6 contact":    {ContactSize(contacts[1]), len(contacts[1].Append(nil))},
@@ -98,9 +98,7 @@ func TestTheLongestRequestsOfRepairFitAndSurviveTheTrip(t *testing.T) {
 		&Offer{Listed: make([]Listing, MaxOffered)},
 		&Compare{Parts: 1, Calling: true},
 		&Compare{Parts: 1, Naming: true},
-		&Compare{Parts: 1, Nested: true},
 		&Pull{CatchingUp: true},
-		&Pull{Nested: true},
 		&Recall{Limit: MaxTenures, Owners: make([]record.Tag, MaxTenures)},
 		&Pull{Have: make([]uint32, 64), Known: make([]Known, 64)},
 	} {

@@ -18,8 +18,6 @@ type Compare struct {
 	Calling bool
 	// Naming asks for versions too: with Calling those that the neighbour owes, and otherwise those in the scope.
 	Naming bool
-	// Nested asks for the fingerprints that no owner can make collide. Earlier releases know only the others.
-	Nested bool
 }
 
 // Compared answers Compare.
@@ -32,8 +30,6 @@ type Compared struct {
 	Rootless bool
 	// Unsettled says that it may yet turn out to lack any number of records.
 	Unsettled bool
-	// Nested says that it has heeded that in the request.
-	Nested bool
 	// Radius is how far from itself it holds records.
 	Radius keyspace.Distance
 	// Parts cover the scope in order, each starting where the last one ended.
@@ -47,6 +43,8 @@ type Compared struct {
 type Part struct {
 	Last Place
 	Sum  uint64
+	// Count is how many they are.
+	Count uint32
 }
 
 // Pull asks for the copies in a scope that the asker lacks.
@@ -56,8 +54,6 @@ type Pull struct {
 	Have []uint32
 	// CatchingUp says that the asker does not serve until it has them.
 	CatchingUp bool
-	// Nested is as in a Compare, and says of which kind Have is.
-	Nested bool
 	// Known has the numbers of some of those copies, so that older versions need not be sent.
 	Known []Known
 }
@@ -100,12 +96,12 @@ type Offered struct {
 
 const (
 	// MaxOffered is the most that one Offer lists and has, together.
-	MaxOffered = 48
+	MaxOffered = 44
 	// OfferRoom is the bytes that its copies may take.
 	OfferRoom = MaxDatagram - 128
 
 	// ListingSize is the bytes that one Listing takes.
-	ListingSize = 22
+	ListingSize = 24
 
 	offeredSize = 16
 )

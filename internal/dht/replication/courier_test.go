@@ -173,24 +173,6 @@ func TestANewcomerIsUnsureWhileAHolderHasStraysForIt(t *testing.T) {
 	}
 }
 
-func TestStraysAreHandedToMembersOfAReleaseThatKnowsNoOffer(t *testing.T) {
-	t.Parallel()
-	s := newScene(100)
-	holders := s.settle(s.nodes)
-	for _, h := range holders {
-		serve := h.Serve
-		h.Serve = func(q *rpc.Inquiry) {
-			if _, offer := q.Body.(*wire.Offer); !offer {
-				serve(q)
-			}
-		}
-	}
-	records := s.library(200, holders[0])
-	if s.Advance(time.Minute); homeless(holders, records, 1) > 0 {
-		t.Errorf("%d records have not reached their homes", homeless(holders, records, 1))
-	}
-}
-
 func TestAStrayIsHandedToItsHomeInAnotherZone(t *testing.T) {
 	t.Parallel()
 	s := newScene(12_000)

@@ -17,8 +17,8 @@ import (
 type parcel struct {
 	to     wire.Contact
 	copies []storage.Copy
-	// wanted says that the member lacks them. plain says that it may be of a release that knows no Offer, and gets a Store for each.
-	wanted, plain bool
+	// wanted says that the member lacks them.
+	wanted bool
 	// sample says that it is one copy, which is sent unasked to a member that is unaware.
 	sample bool
 }
@@ -130,25 +130,24 @@ func (c *courier) send(p *parcel) {
 // next returns a request for the first n copies of p, and about how many bytes it takes.
 func (p *parcel) next() (_ wire.Request, n, size int) {
 	const headers = 160
-	if p.plain {
-		return &wire.Store{Record: p.copies[0].Record, Home: p.copies[0].Home}, 1, 2*headers + wire.RecordSize(p.copies[0].Record)
-	}
 	offer := new(wire.Offer)
-	if p.sample {
-		offer.Listed, size = []wire.Listing{p.copies[0].Listing()}, wire.ListingSize
-	}
-	for _, c := range p.copies {
-		switch more := 2 + wire.RecordSize(c.Record); {
-		case !p.wanted:
-			offer.Listed, size = append(offer.Listed, c.Listing()), size+wire.ListingSize
-		case size+more > wire.OfferRoom:
-			return offer, n, headers + size
-		default:
-			offer.Copies, size = append(offer.Copies, wire.Store{Record: c.Record, Home: c.Home}), size+more
+	switch {
+	case p.sample:
+		offer.Listed = []wire.Listing{p.copies[0].Listing()}
+	case !p.wanted:
+		for _, c := range p.copies {
+			offer.Listed = append(offer.Listed, c.Listing())
 		}
-		n++
+		return offer, len(p.copies), headers + len(p.copies)*wire.ListingSize
 	}
-	return offer, n, headers + size
+	batch := wire.Packer{Room: wire.OfferRoom - len(offer.Listed)*wire.ListingSize}
+	for _, c := range p.copies {
+		if !batch.Add(wire.Store{Record: c.Record, Home: c.Home}) {
+			break
+		}
+	}
+	offer.Copies = batch.Copies
+	return offer, len(batch.Copies), headers + wire.OfferRoom - batch.Room
 }
 
 // answered takes the reply for the first n copies of p, and leaves in p those that are still to be sent.
@@ -157,17 +156,13 @@ func (c *courier) answered(p *parcel, n int, reply *wire.Packet) {
 	switch body, _ := rpc.BodyOf[wire.Body](reply); body := body.(type) {
 	case *wire.Offered:
 		offered = *body
-	case *wire.Stored:
-		offered.Held = 1
 	case *wire.Refusal:
 		if body.Reason != wire.Full && body.Reason != wire.TooFar && body.Reason != wire.BadRecord {
 			p.copies = nil // The next sweep tries again.
 			return
 		}
 	default:
-		if p.plain = !p.plain && !p.wanted; !p.plain {
-			p.copies = nil
-		}
+		p.copies = nil
 		return
 	}
 	var wanted []storage.Copy
@@ -176,7 +171,7 @@ func (c *courier) answered(p *parcel, n int, reply *wire.Packet) {
 		switch lot := c.lot(p.to.Position); {
 		case offered.Held>>i&1 == 1:
 			c.note(&stray, storage.Handover{Held: lot})
-		case offered.Wanted>>i&1 == 1 && !p.wanted && !p.plain:
+		case offered.Wanted>>i&1 == 1 && !p.wanted:
 			wanted = append(wanted, stray)
 			if c.stranded(&stray) {
 				missed++

@@ -32,7 +32,7 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 
 func (r *Repairer) newSession(with wire.Contact, tier uint8, patient bool) *Session {
 	view := storage.View{Store: r.server.Store, Ours: r.Ball(), Theirs: keyspace.Ball{Centre: with.Position}, Salt: r.env.Rand.Uint64(), Tier: tier}
-	s := NewSession(r.env.Now(), view, r.env.Rand)
+	s := NewSession(r.env.Now(), view, r.env.Rand, &r.pulls)
 	if s.catchingUp = patient; patient {
 		s.BePatient()
 	} else {
@@ -54,14 +54,16 @@ func (r *Repairer) drive(with wire.Contact, s *Session, done func(Outcome)) {
 				r.takePulled(s, request.(*wire.Pull), pulled, with)
 				r.noteTakingPart(with, s.outcome)
 			} else if busy(reply) {
-				s.Busy(request)
+				s.Busy(r.env.Now(), request)
 			} else {
-				s.Failed()
+				s.Failed(r.env.Now(), request)
 			}
 			r.drive(with, s, done)
 		})
 	}
-	if outcome, over := s.Done(); over {
+	if pause := s.Pause(r.env.Now()); pause > 0 {
+		r.env.After(pause, func() { r.drive(with, s, done) })
+	} else if outcome, over := s.Done(); over {
 		done(outcome)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -65,7 +64,7 @@ func honest(v storage.View) neighbour {
 
 // reconcile runs a session in which each request takes 10 ms, and counts them.
 func reconcile(ours storage.View, with neighbour) (outcome Outcome, requests int) {
-	return finish(NewSession(start, ours, rand.New(rand.NewPCG(1, 2))), ours, with)
+	return finish(NewSession(start, ours, rand.New(rand.NewPCG(1, 2)), new(Pulls)), ours, with)
 }
 
 func finish(s *Session, ours storage.View, with neighbour) (outcome Outcome, requests int) {
@@ -89,7 +88,7 @@ func finish(s *Session, ours storage.View, with neighbour) (outcome Outcome, req
 			}
 			s.Pulled(request.(*wire.Pull), reply.More, last, news)
 		default:
-			s.Failed()
+			s.Failed(start, request)
 		}
 	}
 }
@@ -178,7 +177,7 @@ func TestAPatientSessionFindsTheOneRecordOfANeighbourWhoIsBehind(t *testing.T) {
 	for key := 2000; key < 2020; key++ {
 		ours, theirs := holding(1000), holding(800)
 		put(theirs, version(key, key, 0))
-		s := NewSession(start, ours, rand.New(rand.NewPCG(1, 2)))
+		s := NewSession(start, ours, rand.New(rand.NewPCG(1, 2)), new(Pulls))
 		s.BePatient()
 		if outcome, _ := finish(s, ours, honest(theirs)); outcome.News != 1 {
 			t.Errorf("key %d came to %+v", key, outcome)
@@ -208,26 +207,5 @@ func TestAnOwnerCannotMakeItsRecordPassForAnothers(t *testing.T) {
 	_, _, _ = holders[1].server.Put(s.Now(), storage.Copy{Record: twin, Point: point})
 	if s.Advance(time.Minute); !holders[1].has(s.record) {
 		t.Error("repair does not bring the honest record")
-	}
-}
-
-func TestRepairGoesOnWithAReleaseThatKnowsNoNestedFingerprints(t *testing.T) {
-	t.Parallel()
-	s := newScene(2)
-	holders, pulled := s.settle(s.nodes), 0
-	s.library(100, holders...)
-	holders[0].give(s.record)
-	serve := holders[0].Serve
-	holders[0].Serve = func(q *rpc.Inquiry) {
-		switch m := q.Body.(type) {
-		case *wire.Compare:
-			m.Nested = false
-		case *wire.Pull:
-			m.Nested, pulled = false, pulled+1
-		}
-		serve(q)
-	}
-	if s.Advance(time.Minute); !holders[1].has(s.record) || pulled != 1 {
-		t.Errorf("after %d pulls it has the record: %t", pulled, holders[1].has(s.record))
 	}
 }

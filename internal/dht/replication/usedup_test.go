@@ -55,8 +55,9 @@ func TestAHolderIsWaitedForThoughThreeHaveLeftInTheMiddleOfAHandOver(t *testing.
 		w.old, w.newcomers = w.newcomers[0], w.newcomers[1:]
 		w.Advance(12 * time.Minute)
 	}
-	owed, denied := w.handOver(t)
-	knownbug.Shows(t, "K1", 2*denied > owed, "most homes say that they have nothing while the fourth holder hands it over")
+	if owed, denied := w.handOver(t); 2*denied > owed {
+		t.Error("most homes say that they have nothing while the fourth holder hands it over")
+	}
 }
 
 func TestAHolderIsWaitedForThoughSeveralLiarsHavePosedAsHolders(t *testing.T) {

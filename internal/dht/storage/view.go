@@ -23,8 +23,6 @@ type View struct {
 	Tier uint8
 	// Known is as in a wire.Pull.
 	Known []wire.Known
-	// Nested is as in a wire.Compare.
-	Nested bool
 }
 
 // Sum returns the fingerprint of the copies in span, and how many they are.
@@ -42,13 +40,15 @@ func (v View) Split(span wire.Span, n int) []wire.Part {
 		_, count := v.Sum(span)
 		each = (count + n - 1) / n
 	}
-	parts, count := make([]wire.Part, 1, max(n, 1)), 0
+	parts := make([]wire.Part, 1, max(n, 1))
 	for c := range v.copies(span) {
-		if each > 0 && count == each {
-			parts, count = append(parts, wire.Part{}), 0
+		if each > 0 && int(parts[len(parts)-1].Count) == each {
+			parts = append(parts, wire.Part{})
 		}
 		last := &parts[len(parts)-1]
-		last.Last, last.Sum, count = c.Place(), last.Sum+v.print(c), count+1
+		last.Last = c.Place()
+		last.Sum += v.print(c)
+		last.Count++
 	}
 	parts[len(parts)-1].Last = span.Last
 	return parts
@@ -84,21 +84,17 @@ func (v View) List(span wire.Span, n int) (listed []wire.Listing) {
 // Lacking returns the copies in span that have does not list, and that are not older than is Known, within room bytes.
 // It also reports whether have lists any that this end lacks.
 func (v View) Lacking(span wire.Span, have []uint32, room int) (pulled *wire.Pulled, behind bool) {
-	pulled, room = new(wire.Pulled), room-wire.EmptyPulledSize
-	matched := 0
+	batch, matched := wire.Packer{Room: room - wire.EmptyPulledSize}, 0
 	for c := range v.copies(span) {
-		if slices.Contains(have, uint32(v.print(c))) {
+		switch {
+		case slices.Contains(have, uint32(v.print(c))):
 			matched++
-		} else if v.outdated(c) {
-			continue
-		} else if room -= 2 + wire.RecordSize(c.Record); room >= 0 {
-			pulled.Copies = append(pulled.Copies, wire.Store{Record: c.Record, Home: c.Home})
-		} else {
-			pulled.More = true
-			return pulled, false
+		case v.outdated(c):
+		case !batch.Add(wire.Store{Record: c.Record, Home: c.Home}):
+			return &wire.Pulled{More: true, Copies: batch.Copies}, false
 		}
 	}
-	return pulled, matched < len(have)
+	return &wire.Pulled{Copies: batch.Copies}, matched < len(have)
 }
 
 func (v View) outdated(c *Copy) bool {
@@ -127,8 +123,5 @@ func (v View) copies(span wire.Span) iter.Seq[*Copy] {
 //
 // An owner chooses both digest and point. So the salt must come between them, or it could match another's record for every salt.
 func (v View) print(c *Copy) uint64 {
-	if v.Nested {
-		return keyspace.Mix(keyspace.Mix(uint64(c.Point)^v.Salt) ^ c.digest)
-	}
-	return keyspace.Mix(c.digest ^ uint64(c.Point) ^ v.Salt)
+	return keyspace.Mix(keyspace.Mix(uint64(c.Point)^v.Salt) ^ c.digest)
 }
