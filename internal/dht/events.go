@@ -334,7 +334,7 @@ func (w *watch) reoffer(now time.Time, ep *rpc.Endpoint, publisher *publish.Publ
 	g := &ep.Gauge
 	// Chance moves a low rate less, and a second collapse has less far to fall.
 	usual := 1 - w.silence
-	fallen := g.ResponseRate() < max(usual-collapse, usual/2-1.0/rpc.Samples)
+	fallen := g.ResponseRate() < max(usual-collapse, usual/2-0.5/rpc.Samples)
 	w.silence += (1 - g.ResponseRate() - w.silence) * float64(rpc.Tick) / float64(silenceSpan)
 	switch {
 	case fallen && !w.fallen:
