@@ -2,19 +2,17 @@ package lanternway
 
 import (
 	"crypto/sha256"
-	"encoding/base32"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
-	"strings"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/usertext"
 )
 
 // A Key names some content by its hash. Every way of writing one hash gives the
@@ -24,31 +22,28 @@ type Key struct{ multihash string }
 // maxMultihash leaves room for the largest content that IPFS inlines in a CID.
 const maxMultihash = 160
 
-// ParseKey reads 64 hex digits (SHA-256), 40 hex digits (SHA-1, as BitTorrent
-// uses), a CID or a magnet link.
+// ParseKey reads 64 hex digits (SHA-256), 40 hex digits (SHA-1, as BitTorrent uses), a CID or a magnet link,
+// in any form that [ParseContent] takes. Of a hybrid torrent's two keys it returns that of version 1.
 func ParseKey(s string) (Key, error) {
-	if query, ok := strings.CutPrefix(s, "magnet:?"); ok {
-		return magnetKey(query)
-	}
-	if digest, err := hex.DecodeString(s); err == nil {
-		if key, ok := digestKey(digest); ok {
-			return key, nil
-		}
-	}
-	c, err := cid.Decode(s)
+	c, err := ParseContent(s)
 	if err != nil {
-		return Key{}, invalid(fmt.Errorf("%.80q is not 64 or 40 hex digits, a CID or a magnet link", s))
+		return Key{}, err
 	}
-	return KeyFromMultihash(c.Hash())
+	return c.Keys[0], nil
 }
 
 // KeyFromMultihash returns the key for a multihash in binary form.
 func KeyFromMultihash(b []byte) (Key, error) {
+	key, err := keyOfMultihash(b)
+	return key, invalid(err)
+}
+
+func keyOfMultihash(b []byte) (Key, error) {
 	if len(b) > maxMultihash {
-		return Key{}, invalid(fmt.Errorf("a multihash may have %d bytes at most", maxMultihash))
+		return Key{}, fmt.Errorf("a multihash may have %d bytes at most", maxMultihash)
 	}
 	if _, err := multihash.Decode(b); err != nil {
-		return Key{}, invalid(err)
+		return Key{}, err
 	}
 	return Key{string(b)}, nil
 }
@@ -91,9 +86,9 @@ func (k *Key) UnmarshalText(text []byte) (err error) {
 // written as 64 hex digits.
 type PeerKey = identity.Key
 
-// ParsePeerKey reads 64 hex digits.
+// ParsePeerKey reads 64 hex digits. Quotes or brackets around them are ignored.
 func ParsePeerKey(s string) (PeerKey, error) {
-	k, err := identity.ParseKey(s)
+	k, err := identity.ParseKey(usertext.Word(s))
 	return k, invalid(err)
 }
 
@@ -113,34 +108,6 @@ func digestKey(digest []byte) (Key, bool) {
 		return Key{string([]byte{multihash.SHA1, 20}) + string(digest)}, true
 	}
 	return Key{}, false
-}
-
-// magnetKey prefers a version 1 info hash, which is what every client of a
-// hybrid torrent announces. Of a version 2 hash they announce the first 20 bytes
-// (BEP 52), and a tracker cannot tell those from a version 1 hash.
-func magnetKey(query string) (Key, error) {
-	values, _ := url.ParseQuery(query) // Names are often badly escaped, and do not matter here.
-	var key Key
-	for _, topic := range values["xt"] {
-		if text, ok := strings.CutPrefix(topic, "urn:btih:"); ok {
-			digest, err := hex.DecodeString(text)
-			if len(text) == 32 {
-				digest, err = base32.StdEncoding.DecodeString(strings.ToUpper(text))
-			}
-			if v1, _ := digestKey(digest); err == nil && len(digest) == 20 {
-				return v1, nil
-			}
-		}
-		if text, ok := strings.CutPrefix(topic, "urn:btmh:"); ok {
-			if b, err := hex.DecodeString(text); err == nil && len(b) == 34 && b[0] == multihash.SHA2_256 && b[1] == 32 {
-				key, _ = digestKey(b[2:22])
-			}
-		}
-	}
-	if key == (Key{}) {
-		return key, invalid(errors.New("the magnet link has no valid xt=urn:btih: or xt=urn:btmh: hash"))
-	}
-	return key, nil
 }
 
 // invalid marks err, if there is one, as the caller's fault.

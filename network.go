@@ -84,10 +84,7 @@ func LoadNetwork(linkOrPath string) (*Network, error) {
 	}
 	f, err := read(linkOrPath)
 	if err != nil {
-		var notALink error // A double click selects a link without its prefix.
-		if f, notALink = files.ParseLink(files.LinkPrefix + linkOrPath); notALink != nil {
-			return nil, err
-		}
+		return nil, err
 	}
 	return &Network{f.Name, f.Puzzle, f.Raises, f.MaxLifetime, f.SubnetLimit, f.Private, f.Bootstrap, f.Peers, f.Members, f.Counted, f.Inviter, f.Unknown}, nil
 }

@@ -31,7 +31,7 @@ func newClient(cmd *cobra.Command) *client {
 			*at, err = configuredAPI()
 		}
 		c.Client = api.NewClient(*at)
-		c.Token = os.Getenv(api.TokenVariable)
+		c.Token = cmp.Or(givenToken(), c.Token)
 		return err
 	}
 	return c

@@ -23,8 +23,11 @@ const systemConfig = "/etc/lanternway/config.toml"
 func configure(flags *pflag.FlagSet) error {
 	path, named := flags.Lookup("config").Value.String(), flags.Changed("config")
 	// The usual file is about the usual node, and would be wrong for a devnet's.
-	if !named && (flags.Changed("data") || !exists(path)) {
+	if !named && flags.Changed("data") {
 		return nil
+	}
+	if !named && !exists(path) {
+		return checkNotMisnamed(path)
 	}
 	return files.ReadConfig(path, func(setting, value string) error {
 		flag := flags.Lookup(strings.ReplaceAll(setting, "_", "-"))
@@ -42,6 +45,14 @@ func configure(flags *pflag.FlagSet) error {
 		}
 		return nil
 	})
+}
+
+// checkNotMisnamed fails if the config file has the ending that Notepad adds, and that Windows then hides.
+func checkNotMisnamed(path string) error {
+	if path == "" || !exists(path+".txt") {
+		return nil
+	}
+	return hintedError{fmt.Errorf("the config file is called %s.txt", path), "rename it to " + filepath.Base(path)}
 }
 
 // configuredAPI returns where the user's own node listens, or else the system's.
@@ -69,7 +80,7 @@ func namesPath(flag *pflag.Flag) bool {
 
 // resolve returns what path means in a file in the given folder.
 func resolve(path, folder string) string {
-	if rest, ok := strings.CutPrefix(path, "~/"); ok {
+	if rest, ok := strings.CutPrefix(filepath.ToSlash(path), "~/"); ok {
 		if home, err := os.UserHomeDir(); err == nil {
 			return filepath.Join(home, rest)
 		}

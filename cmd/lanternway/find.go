@@ -20,19 +20,32 @@ func findCommand() *cobra.Command {
 		Short: "Find who has some content",
 		Long:  "Find who has some content. Each line has a peer, its addresses, their expiry, and whether\nthe peer is online. Those who are come first.\n\n" + whatHelp,
 	}
-	q := lookupCommand(cmd, keyOf, func(c *api.Client, ctx context.Context, key lanternway.Key, q api.Query) (api.Answer, error) {
-		answer, err := c.Find(ctx, key, q)
-		if torrent, ok := asInfoHash(cmd.Flags().Arg(0)); ok && isNothing(answer, err) {
-			if other, err := c.Find(ctx, torrent, q); !isNothing(other, err) {
-				fmt.Fprintf(os.Stderr, "lanternway: note: taking it for a version 2 info hash, whose key is %v\n", torrent)
-				return other, err
-			}
-		}
-		return answer, err
-	})
+	q := lookupCommand(cmd, oneItem, findItem)
 	cmd.Flags().IntVar(&q.Limit, "limit", lanternway.DefaultLimit, "show at most `N` providers")
 	cmd.Flags().StringVar(&q.Cursor, "cursor", "", "go on from the `CURSOR` where an earlier find ended")
 	return cmd
+}
+
+// oneItem returns the one thing that the user means by what.
+func oneItem(what string) (item, error) {
+	if info, err := os.Stat(what); isPath(what) && err == nil && info.IsDir() {
+		return item{}, hintedError{fmt.Errorf("%s is a folder", what), "name one file in it"}
+	}
+	it := itemsOf(what)[0].hashed()
+	return it, it.err
+}
+
+func (it item) String() string { return it.key.String() }
+
+func findItem(ctx context.Context, c *api.Client, it item, q api.Query) (api.Answer, error) {
+	answer, err := c.FindContent(ctx, it.keys(), q)
+	if torrent, ok := it.asInfoHash(); ok && isNothing(answer, err) {
+		if other, err := c.Find(ctx, torrent, q); !isNothing(other, err) {
+			fmt.Fprintf(os.Stderr, "lanternway: note: taking it for a version 2 info hash, whose key is %v\n", torrent)
+			return other, err
+		}
+	}
+	return answer, err
 }
 
 // isNothing reports whether a lookup has settled that there are no records, or none after its cursor.
@@ -42,13 +55,17 @@ func isNothing(answer api.Answer, err error) bool {
 
 func peerCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "peer PEERKEY", Short: "Find where a peer is, and whether it is online", ValidArgsFunction: cobra.NoFileCompletions}
-	lookupCommand(cmd, lanternway.ParsePeerKey, (*api.Client).FindPeer)
+	lookupCommand(cmd, lanternway.ParsePeerKey, findPeer)
 	return cmd
+}
+
+func findPeer(ctx context.Context, c *api.Client, key lanternway.PeerKey, q api.Query) (api.Answer, error) {
+	return c.FindPeer(ctx, key, q)
 }
 
 // lookupCommand makes cmd look up its argument, and returns the query that it will use.
 func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
-	find func(*api.Client, context.Context, Key, api.Query) (api.Answer, error),
+	find func(context.Context, *api.Client, Key, api.Query) (api.Answer, error),
 ) *api.Query {
 	c, q := newClient(cmd), new(api.Query)
 	early := cmd.Flags().Bool("early", false, "show records as they arrive, before the answer is settled")
@@ -65,7 +82,7 @@ func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
 				_ = c.print(r, nil, func() { fmt.Println(recordLine(r.Record), " (early)") })
 			}
 		}
-		answer, err := find(c.Client, cmd.Context(), key, *q)
+		answer, err := find(cmd.Context(), c.Client, key, *q)
 		if len(answer.Steps) > 0 && !c.json {
 			explain(os.Stdout, answer.Report)
 		}

@@ -81,9 +81,9 @@ type toldError struct{ error }
 func (e toldError) Unwrap() error { return e.error }
 
 func complain(err error) {
-	fmt.Fprintln(os.Stderr, "lanternway: error:", strings.TrimSpace(err.Error()))
+	fmt.Fprintln(os.Stderr, "lanternway: error:", withoutSecrets(strings.TrimSpace(err.Error())))
 	if hint := hintFor(err); hint != "" {
-		fmt.Fprintln(os.Stderr, "lanternway: hint:", hint)
+		fmt.Fprintln(os.Stderr, "lanternway: hint:", withoutSecrets(hint))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -49,7 +50,7 @@ The data folder remembers both, so from then on "lanternway node" is enough.
 
 The config file takes the flags' names, as in: clock_offset = "90s". Flags win
 over it. A node that is given --data reads one only if it is given --config too.`,
-		Args: takes(cobra.MaximumNArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
+		Args: takes(linkInWords), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 && cmd.Flags().Changed("network") {
 				return usageError(cmd, errors.New("give a link or --network, and not both"))
@@ -62,7 +63,7 @@ over it. A node that is given --data reads one only if it is given --config too.
 					return err
 				}
 				if len(args) > 0 {
-					o.network = args[0]
+					o.network = strings.Join(args, " ")
 				}
 				return o.run(ctx, slog.New(slog.NewTextHandler(log, nil)))
 			})
@@ -83,6 +84,14 @@ over it. A node that is given --data reads one only if it is given --config too.
 	cobra.CheckErr(errors.Join(cmd.MarkFlagDirname("data"),
 		cmd.MarkFlagFilename("config", "toml"), cmd.MarkFlagFilename("network", "toml"), cmd.MarkFlagFilename("token-file")))
 	return cmd
+}
+
+// linkInWords takes a link in several arguments too, since a mail or a phone may have put spaces into it.
+func linkInWords(cmd *cobra.Command, args []string) error {
+	if files.IsLink(strings.Join(args, " ")) {
+		return nil
+	}
+	return cobra.MaximumNArgs(1)(cmd, args)
 }
 
 func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {

@@ -78,7 +78,8 @@ fills in your public address. The names of files stay on this machine, for
 
 const listHelp = `
 A folder stands for the files in it and below it, apart from hidden ones and
-links. A - reads a list from standard input, one a line.
+links. A - reads a list from standard input, one a line. That may also be what
+"lanternway list", sha256sum or "ipfs pin ls" prints, a spreadsheet's CSV, or JSON.
 
 A list of more than 100 is handed to the node, which goes on with it even if this
 command is interrupted or the node restarts. Run it again to see how far it is,
@@ -108,10 +109,7 @@ type outcome struct {
 
 // publishAll returns the gravest failure.
 func (c *client) publishAll(ctx context.Context, args []string, order api.Batch) error {
-	list, err := expand(args)
-	if err != nil {
-		return err
-	}
+	list := oneForEachKey(expand(args))
 	for i, it := range list {
 		if it.private && !order.Withdraw {
 			list[i].err = hintedError{fmt.Errorf("%s is a private torrent", printable(it.what)), "only its own tracker may hear of it; to publish it all the same, give its info hash"}
@@ -143,7 +141,7 @@ func (c *client) publishAll(ctx context.Context, args []string, order api.Batch)
 func (c *client) withTorrents(ctx context.Context, list []item) []item {
 	meant := map[lanternway.Key]item{}
 	for _, it := range list {
-		if key, ok := asInfoHash(it.what); ok {
+		if key, ok := it.asInfoHash(); ok {
 			meant[key] = item{what: it.what, key: key}
 		}
 	}
@@ -259,7 +257,7 @@ func (j *job) report(o outcome, reply any, how string, attacked bool) error {
 
 func (o outcome) printLine(did, how string) {
 	if o.what != o.key.String() {
-		how += ": " + printable(o.what)
+		how += ": " + withoutSecrets(printable(o.what))
 	}
 	fmt.Printf("%s %v%s\n", did, o.key, how)
 }

@@ -4,33 +4,44 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"net/url"
+	"iter"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/torrent"
+	"github.com/lanternway/lanternway/internal/keylist"
+	"github.com/lanternway/lanternway/internal/usertext"
 )
 
-const whatHelp = `WHAT is a file, a .torrent, 64 or 40 hex digits, a CID or a magnet link. A file
-stands for its SHA-256, and a .torrent for its info hash. If a file's name reads
-as a hash, write ./NAME. To provide a torrent by its version 2 info hash, give
-the first 40 digits.`
+const whatHelp = `WHAT is a file, a torrent, 64 or 40 hex digits, a CID, an IPFS URL or a magnet
+link. A file stands for its SHA-256, and a torrent for its info hashes, whatever
+it is called. If a file's name reads as a hash, write ./NAME. To provide a
+torrent by its version 2 info hash, give the first 40 digits.`
 
-// An item is one key that the user means, or why there is none.
+// An item is one thing that the user means, or why there is none.
 type item struct {
 	// what is how the user would write it, and name what the node is to call it.
 	what, name string
 	// key is zero until a file has been hashed, which takes long and is done for several at once.
 	key lanternway.Key
+	// others are its further keys, such as a hybrid torrent's second.
+	others []lanternway.Key
 	// private marks a private torrent.
 	private bool
 	err     error
 }
+
+func itemOf(what string, c lanternway.Content) item {
+	return item{what: what, name: c.Name, key: c.Keys[0], others: c.Keys[1:]}
+}
+
+func (it item) keys() []lanternway.Key { return append([]lanternway.Key{it.key}, it.others...) }
 
 // hashed returns it with its key, or with an error.
 func (it item) hashed() item {
@@ -38,72 +49,134 @@ func (it item) hashed() item {
 		return it
 	}
 	f, err := os.Open(it.what)
-	if it.err = err; err == nil {
-		defer f.Close()
-		it.key, it.err = lanternway.KeyOf(f)
+	if err != nil {
+		it.err = err
+		return it
 	}
+	defer f.Close()
+	content := bufio.NewReader(f)
+	if info, err := f.Stat(); err == nil && !info.Mode().IsRegular() {
+		// A pipe can be read only once, and its other end may be slow, so itemsAt has left it alone.
+		var read strings.Builder
+		if _, err := readTorrent(content, &read); err == nil {
+			it.err = hintedError{fmt.Errorf("%s is a torrent that comes through a pipe", it.what), "save it as a file first"}
+			return it
+		}
+		content = bufio.NewReader(io.MultiReader(strings.NewReader(read.String()), content))
+	}
+	it.key, it.err = lanternway.KeyOf(content)
 	return it
 }
 
-// keyOf returns the one key that the user means by what. For a hybrid torrent that is version 1.
-func keyOf(what string) (lanternway.Key, error) {
-	it := itemsOf(what, func(folder string) []item {
-		return []item{{err: hintedError{fmt.Errorf("%s is a folder", folder), "name one file in it"}}}
-	})[0].hashed()
-	return it.key, it.err
-}
-
-// asInfoHash returns the key of the torrent whose version 2 info hash is what, if that is 64 hex digits.
+// asInfoHash returns the key of the torrent whose version 2 info hash is it, if the user has typed 64 hex digits.
 // Clients announce only the first 40, and the digits do not say whether they are a torrent's or a file's.
-func asInfoHash(what string) (lanternway.Key, bool) {
-	key, err := lanternway.ParseKey("magnet:?xt=urn:btmh:1220" + url.QueryEscape(what))
-	return key, err == nil
+func (it item) asInfoHash() (lanternway.Key, bool) {
+	digits := it.key.String()
+	key, err := lanternway.ParseKey("urn:btmh:1220" + digits)
+	return key, err == nil && strings.Contains(strings.ToLower(it.what), digits)
 }
 
-// expand returns all that args mean. A - stands for the lines of standard input.
-func expand(args []string) (list []item, err error) {
-	lines := bufio.NewScanner(os.Stdin)
-	for _, arg := range args {
-		if arg != "-" {
-			list = append(list, itemsOf(arg, itemsInFolder)...)
-			continue
+// expand yields all that args mean, as it is read. A - stands for the list on standard input.
+func expand(args []string) iter.Seq[item] {
+	return func(yield func(item) bool) {
+		all := func(items []item) bool {
+			for _, it := range items {
+				if !yield(it) {
+					return false
+				}
+			}
+			return true
 		}
-		for lines.Scan() {
-			if line := strings.TrimSpace(lines.Text()); line != "" {
-				list = append(list, itemsOf(line, itemsInFolder)...)
+		for _, arg := range args {
+			if arg != "-" {
+				if !all(itemsOf(arg)) {
+					return
+				}
+				continue
+			}
+			for entry := range keylist.Read(os.Stdin, isPath) {
+				if !all(itemsInEntry(entry)) {
+					return
+				}
 			}
 		}
 	}
-	if err := lines.Err(); err != nil {
-		return nil, fmt.Errorf("reading the list: %w", err)
-	}
-	return list, nil
 }
+
+// oneForEachKey gives each key of a hybrid torrent an item of its own.
+func oneForEachKey(items iter.Seq[item]) (list []item) {
+	for it := range items {
+		for _, key := range it.keys() {
+			it.key, it.others = key, nil
+			list = append(list, it)
+		}
+	}
+	return list
+}
+
+const noSuchFile = "there is no file of that name either"
 
 // itemsOf returns at least one item.
-func itemsOf(what string, inFolder func(string) []item) []item {
-	key, invalid := lanternway.ParseKey(what)
-	if invalid == nil {
-		magnet, _ := url.ParseQuery(strings.TrimPrefix(what, "magnet:?")) // Whatever parses is enough.
-		items := []item{{what: what, key: key, name: magnet.Get("dn")}}
-		// A hybrid's link has both of its hashes, as its file does.
-		for _, topic := range magnet["xt"] {
-			other, err := lanternway.ParseKey("magnet:?xt=" + url.QueryEscape(topic))
-			if err == nil && !slices.ContainsFunc(items, func(it item) bool { return it.key == other }) {
-				items = append(items, item{what: what, key: other, name: items[0].name})
-			}
+func itemsOf(what string) []item {
+	for _, path := range []string{what, usertext.Unwrap(what)} {
+		if isPath(path) {
+			return itemsAt(path)
 		}
-		return items
 	}
-	switch info, err := os.Stat(what); {
-	case errors.Is(err, fs.ErrPermission):
-		return []item{{what: what, err: err}}
+	c, err := lanternway.ParseContent(what)
+	if err != nil {
+		return []item{{what: what, err: hintedError{err, noSuchFile}}}
+	}
+	return []item{itemOf(what, c)}
+}
+
+func itemsInEntry(e keylist.Entry) []item {
+	switch {
+	case e.Err != nil:
+		where := "the list"
+		if e.Line > 0 {
+			where = fmt.Sprintf("line %d of the list", e.Line)
+		}
+		err := fmt.Errorf("%s: %w", where, e.Err)
+		if errors.Is(err, lanternway.ErrInvalid) && e.Line > 0 {
+			err = hintedError{err, noSuchFile + "; a line that begins with # is passed over"}
+		}
+		return []item{{what: where, err: err}}
+	case e.Path != "":
+		return itemsAt(e.Path)
+	}
+	return []item{itemOf(e.Keys[0].String(), e.Content)}
+}
+
+// plainKey matches hex digits and CIDs, but not the 32 letters of base32, which many a file's name could pass for.
+var plainKey = regexp.MustCompile(`^([[:alnum:]]{1,31}|[[:alnum:]]{33,}|magnet:\?.*)$`)
+
+// isPath reports whether what stands for a file or a folder. One wins over every spelling of a key but the plain ones.
+func isPath(what string) bool {
+	if plainKey.MatchString(what) {
+		if _, err := lanternway.ParseKey(what); err == nil {
+			return false
+		}
+	}
+	_, err := os.Stat(what)
+	if errors.Is(err, fs.ErrPermission) {
+		// That may also be said of a file that does not exist, in a folder that may not be searched.
+		_, notAKey := lanternway.ParseKey(what)
+		return notAKey != nil && strings.ContainsRune(what, filepath.Separator)
+	}
+	return err == nil
+}
+
+func itemsAt(path string) []item {
+	switch info, err := os.Stat(path); {
 	case err != nil:
-		return []item{{what: what, err: hintedError{invalid, "there is no file of that name either"}}}
+		return []item{{what: path, err: err}}
 	case info.IsDir():
-		return inFolder(what)
+		return itemsInFolder(path)
+	case !info.Mode().IsRegular():
+		return []item{{what: path, name: filepath.Base(path)}}
 	}
-	return itemsInFile(what, filepath.Base(what))
+	return []item{itemInFile(path, filepath.Base(path))}
 }
 
 // itemsInFolder leaves out what is hidden, such as .git and .ssh, and links, which could lead anywhere.
@@ -114,13 +187,13 @@ func itemsInFolder(folder string) (items []item) {
 	root := folder + string(filepath.Separator)
 	_ = filepath.WalkDir(root, func(file string, entry fs.DirEntry, err error) error {
 		within, _ := filepath.Rel(folder, file)
-		switch hidden := file != root && strings.HasPrefix(filepath.Base(file), "."); {
+		switch isHidden := file != root && strings.HasPrefix(filepath.Base(file), "."); {
 		case err != nil:
 			items = append(items, item{what: file, err: fmt.Errorf("in %s: %w", folder, err)})
-		case hidden && entry.IsDir():
+		case isHidden && entry.IsDir():
 			return fs.SkipDir
-		case !hidden && entry.Type().IsRegular():
-			items = append(items, itemsInFile(file, path.Join(filepath.Base(absolute), filepath.ToSlash(within)))...)
+		case !isHidden && entry.Type().IsRegular():
+			items = append(items, itemInFile(file, path.Join(filepath.Base(absolute), filepath.ToSlash(within))))
 		}
 		return nil
 	})
@@ -130,21 +203,51 @@ func itemsInFolder(folder string) (items []item) {
 	return items
 }
 
-func itemsInFile(file, name string) (items []item) {
-	if !strings.EqualFold(filepath.Ext(file), ".torrent") {
-		return []item{{what: file, name: name}}
-	}
+// torrentName matches a torrent's name, also after a client has marked it as taken from its watch folder.
+var torrentName = regexp.MustCompile(`(?i)\.torrent(\.(added|loaded|imported|invalid))?$`)
+
+// itemInFile goes by what a regular file has in it. If only its name says that it is a torrent, it is a damaged one.
+func itemInFile(file, name string) item {
 	f, err := os.Open(file)
 	if err != nil {
-		return []item{{what: file, err: err}}
+		return item{what: file, err: err}
 	}
 	defer f.Close()
-	t, err := torrent.Read(f)
+	if strings.EqualFold(filepath.Ext(file), ".magnet") {
+		return itemInMagnetFile(file, f)
+	}
+	t, err := readTorrent(bufio.NewReaderSize(f, torrent.HeadSize), io.Discard)
+	switch {
+	case err == nil:
+		it := itemOf(file, lanternway.Content{Keys: t.Keys, Name: t.Name})
+		it.private = t.Private
+		return it
+	case torrentName.MatchString(file):
+		return item{what: file, err: fmt.Errorf("%s is %w", printable(file), err)}
+	}
+	return item{what: file, name: name}
+}
+
+// readTorrent reads r only if it begins like a torrent, and copies what it has read to w.
+func readTorrent(r *bufio.Reader, w io.Writer) (torrent.File, error) {
+	if head, _ := r.Peek(torrent.HeadSize); !torrent.MayBe(head) {
+		return torrent.File{}, errors.New("not a torrent: it does not begin like one, and may be a web page or an archive")
+	}
+	return torrent.Read(io.TeeReader(r, w))
+}
+
+// maxMagnetFile is room for a link with hundreds of trackers.
+const maxMagnetFile = 1 << 20
+
+// itemInMagnetFile reads a file in which a client keeps one magnet link.
+func itemInMagnetFile(file string, r io.Reader) item {
+	var c lanternway.Content
+	link, err := usertext.ReadAll(io.LimitReader(r, maxMagnetFile))
+	if err == nil {
+		c, err = lanternway.ParseContent(link)
+	}
 	if err != nil {
-		return []item{{what: file, err: fmt.Errorf("%s is %w", printable(file), err)}}
+		return item{what: file, err: fmt.Errorf("%s: %w", printable(file), err)}
 	}
-	for _, key := range t.Keys {
-		items = append(items, item{what: file, name: t.Name, key: key, private: t.Private})
-	}
-	return items
+	return itemOf(file, c)
 }

@@ -124,6 +124,8 @@ func decodeKnown(path string, text []byte, v any) (unknown []toml.DecodeError, _
 		// The library would go on to name our Go types.
 		if m := wrongType.FindStringSubmatch(what); m != nil {
 			what = fmt.Sprintf("%s cannot be this %s", strings.Join(bad.Key(), "."), m[1])
+		} else if cause := likelyCause(text, line); cause != "" {
+			what += ": " + cause
 		}
 		return nil, &Error{path, line, errors.New(what)}
 	}

@@ -37,7 +37,7 @@ func ReadIdentity(path string) (Identity, error) {
 	if runtime.GOOS != "windows" && info.Mode()&0o077 != 0 {
 		return Identity{}, &Error{Path: path, Err: fmt.Errorf("other users can get at this secret key; run: chmod 600 %s", path)}
 	}
-	text, err := os.ReadFile(path)
+	text, err := readText(path)
 	if err != nil {
 		return Identity{}, err
 	}

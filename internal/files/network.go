@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/usertext"
 )
 
 // DefaultMaxLifetime applies to a network file that names none.
@@ -46,7 +46,7 @@ type Contact struct {
 
 // ParseContact reads a contact in the form that String gives.
 func ParseContact(s string) (Contact, error) {
-	key, address, _ := strings.Cut(s, "@")
+	key, address, _ := strings.Cut(usertext.Word(s), "@")
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)
 	if err != nil || host == "" || port == 0 {
@@ -72,13 +72,16 @@ func (c *Contact) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// hasSettings tells a network file, which may have a link in a comment, from a mail that has a link in it.
+var hasSettings = regexp.MustCompile(`(?m)^\s*(name|salt)\s*=`)
+
 // ReadNetwork reads a network file, or a file that holds a link. What is wrong inside one is an *Error.
 func ReadNetwork(path string) (Network, error) {
-	text, err := os.ReadFile(path)
+	text, err := readText(path)
 	if err != nil {
 		return Network{}, err
 	}
-	if IsLink(string(text)) {
+	if !hasSettings.Match(text) && holdsLink(string(text)) {
 		return parseLink(path, string(text))
 	}
 	return parseNetwork(path, text)

@@ -4,6 +4,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -30,9 +31,32 @@ const MaxBatch = 1000
 // A Batch is the body of a request to provide or withdraw many keys in the
 // background, or to hear how far that has come.
 type Batch struct {
-	Keys []lanternway.Key `json:"keys"`
+	Keys Keys `json:"keys"`
 	Offer
 	Withdraw bool `json:"withdraw,omitempty"`
+}
+
+// Keys are those of a request. A hybrid torrent's link there stands for both of its own.
+type Keys []lanternway.Key
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (k *Keys) UnmarshalJSON(document []byte) error {
+	var texts []string
+	if err := json.Unmarshal(document, &texts); err != nil {
+		return err
+	}
+	if len(texts) > MaxBatch {
+		return invalid("a batch must have between 1 and %d keys", MaxBatch)
+	}
+	*k = nil
+	for _, text := range texts {
+		content, err := lanternway.ParseContent(text)
+		if err != nil {
+			return err
+		}
+		*k = append(*k, content.Keys...)
+	}
+	return nil
 }
 
 // Progress answers a request with a Batch.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/usertext"
 )
 
 // A Client calls one node. It is safe for concurrent use.
@@ -46,14 +47,20 @@ const (
 
 const maxRedirects = 10
 
-// NewClient returns a client for the node at a URL, or at host:port.
+// NewClient returns a client for the node at a URL, or at host:port. The URL may have ?token= at its end.
 func NewClient(at string) *Client {
+	at = usertext.Clean(at)
 	if !strings.Contains(at, "://") {
 		at = localURL(at)
 	}
+	at, query, _ := strings.Cut(at, "?")
+	values, _ := url.ParseQuery(query) // Only the token matters.
 	// The zero Transport takes no proxy from the environment, as suits loopback.
 	transport := &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second}
-	return &Client{URL: strings.TrimSuffix(at, "/"), HTTP: &http.Client{Transport: transport, CheckRedirect: keepMethod}}
+	return &Client{
+		URL: strings.TrimSuffix(at, "/"), Token: values.Get("token"),
+		HTTP: &http.Client{Transport: transport, CheckRedirect: keepMethod},
+	}
 }
 
 // keepMethod refuses a redirect that makes a GET of another call, since the answer to a lookup would pass for that call's.
@@ -87,6 +94,19 @@ func (c *Client) Progress(ctx context.Context, keys []lanternway.Key) (Progress,
 // Find returns the records of those who provide key.
 func (c *Client) Find(ctx context.Context, key lanternway.Key, q Query) (Answer, error) {
 	return call[Answer](ctx, c, q.request(providersOf(key)))
+}
+
+// FindContent is Find for all the keys of one thing, such as a hybrid torrent.
+func (c *Client) FindContent(ctx context.Context, keys []lanternway.Key, q Query) (Answer, error) {
+	return call[Answer](ctx, c, q.request("/v1/providers/"+url.PathEscape(Spell(keys))))
+}
+
+// Spell returns text that stands for keys in a request. If there are several, they must be info hashes.
+func Spell(keys []lanternway.Key) string {
+	if len(keys) == 1 {
+		return keys[0].String()
+	}
+	return "magnet:?xt=urn:btih:" + strings.Join(each(keys, lanternway.Key.String), "&xt=urn:btih:")
 }
 
 // FindPeer returns a peer's address record.
@@ -147,7 +167,8 @@ func call[Reply any](ctx context.Context, c *Client, r request) (reply Reply, er
 	}
 	req, err := http.NewRequestWithContext(limited, r.method, c.URL+r.path, bytes.NewReader(body))
 	if err != nil {
-		return reply, invalid("%q is not the URL of a node", c.URL)
+		// It is not shown, as it may have a token.
+		return reply, invalid("the node's URL is not one like http://%s", DefaultAddr)
 	}
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)
@@ -166,8 +187,7 @@ func call[Reply any](ctx context.Context, c *Client, r request) (reply Reply, er
 	if ctx.Err() != nil {
 		return reply, ctx.Err()
 	}
-	at, _ := url.Parse(c.URL) // The request has been made of it.
-	return reply, fmt.Errorf("%w at %s: %w", ErrNoNode, at.Redacted(), err)
+	return reply, fmt.Errorf("%w at %s://%s: %w", ErrNoNode, req.URL.Scheme, req.URL.Host, err)
 }
 
 // read passes on the early records of a response, and decodes its last document.

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
@@ -18,6 +20,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/refusal"
+	"github.com/lanternway/lanternway/internal/usertext"
 )
 
 // maxBody is more than the largest offer, with a whole batch of the longest keys.
@@ -54,7 +57,7 @@ func (h *handlers) withdraw(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (h *handlers) publish(w http.ResponseWriter, r *http.Request, publish func(context.Context, lanternway.Key) (lanternway.Saved, error)) error {
-	key, err := lanternway.ParseKey(r.PathValue("key"))
+	content, err := contentIn(r)
 	if err != nil {
 		return err
 	}
@@ -62,7 +65,14 @@ func (h *handlers) publish(w http.ResponseWriter, r *http.Request, publish func(
 		return door.ErrGone // It could overtake a call that its caller has made since.
 	}
 	began := time.Now()
+	key, failures := content.Keys[0], make([]error, len(content.Keys))
+	var others sync.WaitGroup
+	for i := 1; i < len(content.Keys); i++ {
+		others.Go(func() { _, failures[i] = publish(r.Context(), content.Keys[i]) })
+	}
 	saved, err := publish(r.Context(), key)
+	others.Wait()
+	err = cmp.Or(err, cmp.Or(failures...))
 	h.publishes.count(time.Since(began), saved.Attacked, err)
 
 	report := Report{Cost: Traffic(saved.Cost), Attacked: saved.Attacked}
@@ -111,11 +121,22 @@ func (h *handlers) progressOf(batch Batch) Progress {
 }
 
 func (h *handlers) find(w http.ResponseWriter, r *http.Request) error {
-	key, err := lanternway.ParseKey(r.PathValue("key"))
+	content, err := contentIn(r)
 	if err != nil {
 		return err
 	}
-	return h.lookUp(w, r, func(q lanternway.Query) (lanternway.Answer, error) { return h.node.Find(r.Context(), key, q) })
+	return h.lookUp(w, r, func(q lanternway.Query) (lanternway.Answer, error) {
+		return h.node.FindContent(r.Context(), content, q)
+	})
+}
+
+// contentIn reads the key in a request's path. A magnet link that was not escaped has its hashes in the query.
+func contentIn(r *http.Request) (lanternway.Content, error) {
+	text := r.PathValue("key")
+	if strings.EqualFold(text, "magnet:") {
+		text += "?" + r.URL.RawQuery
+	}
+	return lanternway.ParseContent(text)
 }
 
 func (h *handlers) findPeer(w http.ResponseWriter, r *http.Request) error {
@@ -177,7 +198,7 @@ func sendLive(w http.ResponseWriter, a Answer, now func() time.Time) error {
 
 // readBody leaves v as it is if there is no body.
 func readBody(w http.ResponseWriter, r *http.Request, v any, example string) error {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
+	body, err := io.ReadAll(usertext.NewReader(http.MaxBytesReader(w, r.Body, maxBody)))
 	if err != nil {
 		return invalid("%w", err)
 	}
@@ -196,7 +217,7 @@ func readBody(w http.ResponseWriter, r *http.Request, v any, example string) err
 
 func readBatch(w http.ResponseWriter, r *http.Request) (batch Batch, err error) {
 	err = readBody(w, r, &batch, `{"keys": ["c12fe1c06bba254a9dc9f519b335aa7c1367a88a"], "ttl_seconds": 3600}`)
-	if err == nil && (len(batch.Keys) == 0 || len(batch.Keys) > MaxBatch) {
+	if err == nil && len(batch.Keys) == 0 {
 		err = invalid("a batch must have between 1 and %d keys", MaxBatch)
 	}
 	return batch, err
@@ -211,7 +232,7 @@ func (o Offer) parse() (offer lanternway.Offer, err error) {
 		offer.Lifetime = time.Duration(min(*ttl, 1<<32) * float64(time.Second))
 	}
 	for _, s := range o.Addresses {
-		address, err := multiaddr.NewMultiaddr(s)
+		address, err := multiaddr.NewMultiaddr(usertext.Clean(s))
 		if err != nil {
 			return offer, invalid("%.80q is not a multiaddr like /ip4/192.0.2.7/tcp/6881", s)
 		}

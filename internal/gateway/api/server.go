@@ -58,8 +58,8 @@ type Server struct {
 // to hear of a taken port.
 func Listen(addr, token string, log *slog.Logger) (*Server, error) {
 	host, port, err := net.SplitHostPort(strings.TrimSuffix(strings.TrimPrefix(addr, "http://"), "/"))
-	if err != nil {
-		return nil, invalid("%q is not an address such as %s", addr, DefaultAddr)
+	if err != nil || strings.ContainsAny(host+port, "@/?") {
+		return nil, invalid("it needs an address such as %s", DefaultAddr) // addr is not shown, as it may have a token.
 	}
 	if host = cmp.Or(host, "127.0.0.1"); token == "" && !door.IsLoopback(host) {
 		return nil, invalid("%w, not %q", ErrExposed, addr)

@@ -4,11 +4,13 @@ package torrent
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"io"
+	"regexp"
 	"strconv"
 
 	"github.com/lanternway/lanternway"
@@ -26,7 +28,17 @@ type File struct {
 	Private bool
 }
 
-// Read reads a .torrent file of version 1 (BEP 3), of version 2 (BEP 52), or a hybrid.
+// HeadSize is how much of a file [MayBe] needs.
+const HeadSize = 8
+
+var dictionaryStart = regexp.MustCompile(`^d\d{1,3}:`)
+
+// MayBe reports whether a file that starts with head is worth a [Read]. Clients rename the torrents that they have
+// taken, and browsers save them under any name, so the name does not tell.
+func MayBe(head []byte) bool { return dictionaryStart.Match(head) }
+
+// Read reads a .torrent file of version 1 (BEP 3), of version 2 (BEP 52), or a hybrid. It also reads the files in
+// which Transmission 3 and rTorrent keep a magnet link until its metadata has come.
 func Read(r io.Reader) (f File, err error) {
 	text, err := io.ReadAll(io.LimitReader(r, maxFile))
 	if err != nil {
@@ -36,7 +48,11 @@ func Read(r io.Reader) (f File, err error) {
 	// Info is hashed exactly as it was written.
 	info, hasInfo := dictionary(file["info"])
 	isV1, isV2 := info["pieces"] != nil, string(info["meta version"]) == "i2e"
-	switch {
+	switch stub, isStub := dictionary(file["magnet-info"]); {
+	case isStub && !isV1 && !isV2:
+		return fromLink("magnet:?xt=urn:btih:"+hex.EncodeToString(stringIn(stub["info_hash"])), stub["display-name"])
+	case file["magnet-uri"] != nil && !isV1 && !isV2:
+		return fromLink(string(stringIn(file["magnet-uri"])), nil)
 	case !ok || !hasInfo:
 		return f, errors.New("not a torrent: it is not a bencoded dictionary with an info in it")
 	case !isV1 && !isV2:
@@ -44,8 +60,9 @@ func Read(r io.Reader) (f File, err error) {
 	}
 	// Transmission also heeds the flag outside the info.
 	isSet := func(flag []byte) bool { return flag != nil && string(flag) != "i0e" }
-	_, name, _ := bytes.Cut(info["name"], []byte(":"))
-	f = File{Name: string(name), Private: isSet(info["private"]) || isSet(file["private"])}
+	// Older clients wrote the name in the machine's code page, and again in UTF-8.
+	name := cmp.Or(string(stringIn(info["name.utf-8"])), string(stringIn(info["name"])))
+	f = File{Name: name, Private: isSet(info["private"]) || isSet(file["private"])}
 	if v1 := sha1.Sum(file["info"]); isV1 {
 		f.Keys = keysOf(hex.EncodeToString(v1[:]))
 	}
@@ -53,6 +70,20 @@ func Read(r io.Reader) (f File, err error) {
 		f.Keys = append(f.Keys, keysOf(hex.EncodeToString(v2[:]))...)
 	}
 	return f, nil
+}
+
+func fromLink(link string, name []byte) (File, error) {
+	c, err := lanternway.ParseContent(link)
+	if err != nil {
+		return File{}, errors.New("not a torrent: it holds only a magnet link, which is damaged")
+	}
+	return File{Name: cmp.Or(string(stringIn(name)), c.Name), Keys: c.Keys}, nil
+}
+
+// stringIn returns the bytes of a bencoded string.
+func stringIn(value []byte) []byte {
+	_, s, _ := bytes.Cut(value, []byte(":"))
+	return s
 }
 
 // dictionary returns the values, still encoded, of the dictionary that text starts with. A stranger may have written

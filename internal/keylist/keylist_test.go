@@ -1,0 +1,132 @@
+package keylist
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+// The lists below have these words in place of keys.
+var keys = []string{
+	"ONE", "7692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed",
+	"TWO", "3fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f3",
+	"EMPTY", "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855",
+	"HASH", "c12fe1c06bba254a9dc9f519b335aa7c1367a88a",
+}
+
+var spell = strings.NewReplacer(append(keys, "QM", "QmdfTbBqBPQ7VNxZEYEj14VmRuZBkqFbiwReogJgS1zR1n")...).Replace
+
+func read(list string) string {
+	var got []string
+	isPath := func(path string) bool { return strings.HasSuffix(path, "here.mkv") && !strings.Contains(path, `"`) }
+	for e := range Read(strings.NewReader(list), isPath) {
+		switch {
+		case e.Err != nil:
+			got = append(got, fmt.Sprintf("line %d: %v", e.Line, e.Err))
+		case e.Path != "":
+			got = append(got, "file "+e.Path)
+		default:
+			got = append(got, strings.TrimSpace(strings.Trim(fmt.Sprint(e.Keys), "[]")+" "+e.Name))
+		}
+	}
+	return strings.Join(got, " | ")
+}
+
+var lists = map[string]string{
+	"ONE\nTWO":                 "ONE | TWO",
+	"\n ONE \n\n\tTWO\t\n\x1a": "ONE | TWO",
+	"# films\nONE # the first\n; more\nTWO\n": "ONE | TWO",
+	"ONE TWO\n":                                "ONE | TWO",
+	"ONE,TWO\n":                                "ONE | TWO",
+	"\"ONE\",\n'TWO'\n":                        "ONE | TWO",
+	"- ONE\n2. TWO - part two\n":               "ONE | TWO part two",
+	"ONE\n\ufeffTWO\n":                         "ONE | TWO",
+	"ONE  one.mkv\nTWO *part, two.mkv\n":       "ONE one.mkv | TWO part, two.mkv",
+	"ONE  TWO\n":                               "ONE TWO",
+	`\ONE  a\\b` + "\n":                        `ONE a\b`,
+	"SHA256 (a (1).mkv) = ONE\n":               "ONE a (1).mkv",
+	"SHA2-256(a)= ONE\nSHA1(b)= HASH\n":        "ONE a | HASH b",
+	"QM recursive\nQM direct my pin\n":         "EMPTY | EMPTY my pin",
+	"added QM films/a b\n":                     "EMPTY films/a b",
+	"ONE  saved    a\\tb\nHASH   unsaved\n":    "ONE a\tb | HASH",
+	"saved ONE with 8 receipts: TWO\n2 keys":   "ONE",
+	"hash,name\nONE,\"a, b\"\n,\nTWO,\n":       "ONE a, b | TWO",
+	"sep=;\nName;Size;Info Hash\nTWO;1,5;HASH": "HASH TWO",
+	"a film\tONE\n":                            "ONE a film",
+	"a film,12,ONE\n":                          "ONE",
+	"ONE;a, b\n":                               "ONE a, b",
+	"| Name | CID |\n|---|---|\n| a | QM |\n":  "EMPTY a",
+	"Info Hash: HASH\n":                        "HASH",
+	"name,hash v1,hash v2\na,HASH,TWO\n":       "HASH a | TWO a",
+
+	"SHA256 hash of a.mkv:\nONE\nCertUtil: -hashfile command completed successfully.\n":       "ONE",
+	"\nAlgorithm  Hash  Path\n---------  ----  ----\nSHA256     ONE   C:\\a b.mkv\n":          `ONE C:\a b.mkv`,
+	"#TYPE FileHash\n\"Algorithm\",\"Hash\",\"Path\"\n\"SHA256\",\"ONE\",\"C:\\a.mkv\"\n":     `ONE C:\a.mkv`,
+	"magnet:?xt=urn:btih:HASH&dn=Rain; Shine, too\n":                                          "HASH Rain; Shine, too",
+	"magnet:?xt=urn:btih:HASH&dn=a,12\n":                                                      "HASH a,12",
+	"magnet,size\nmagnet:?xt=urn:btih:HASH&dn=a,12\n":                                         "HASH a",
+	"Magnet URI: magnet:?xt=urn:btih:HASH&dn=a\n":                                             "HASH a",
+	"[\n \"ONE\",\n \"TWO\"\n]\n":                                                             "ONE | TWO",
+	`{"key":"ONE","owner":"TWO"}` + "\n" + `{"publications":[{"key":"TWO","name":"b"}]}` + "": "ONE | TWO b",
+
+	"# not here.mkv\n[1928] ONE here.mkv\n\"C:\\here.mkv\"\n": "file # not here.mkv | file [1928] ONE here.mkv | file C:\\here.mkv",
+}
+
+func TestAListIsReadAsProgramsPrintItAndEditorsSaveIt(t *testing.T) {
+	utf16 := func(order unicode.Endianness) func(string) string {
+		return func(s string) string {
+			s, _ = unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(s, "\n", "\r\n"))
+			return s
+		}
+	}
+	for how, save := range map[string]func(string) string{
+		"plain":      func(s string) string { return s },
+		"Notepad":    func(s string) string { return "\ufeff" + strings.ReplaceAll(s, "\n", "\r\n") },
+		"old Mac":    func(s string) string { return strings.ReplaceAll(s, "\n", "\r") },
+		"PowerShell": utf16(unicode.LittleEndian),
+		"big-endian": utf16(unicode.BigEndian),
+	} {
+		for list, want := range lists {
+			if got := read(save(spell(list))); got != spell(want) {
+				t.Errorf("%s: %q gives\n%q, want\n%q", how, list, got, spell(want))
+			}
+		}
+	}
+}
+
+func TestALineThatCouldMeanTwoThingsIsAnErrorThatNamesTheCause(t *testing.T) {
+	for list, cause := range map[string]string{
+		"ONE\r\nnonsense\r\n":                    "line 2: ",
+		"my key.txt\n":                           "not 64 or 40",
+		"the hash is below\n":                    "not 64 or 40",
+		"a,ONE,TWO\n":                            "several hashes",
+		"d41d8cd98f00b204e9800998ecf8427e  ONE":  "32 digits",
+		"d41d8cd98f00b204e9800998ecf8427e,ONE":   "32 digits",
+		"BLAKE2b-256 (a) = ONE":                  "BLAKE2b-256",
+		"SHA256   HASH...   C:\\a":               "shortened",
+		"hash,name\n7.69E+63,ONE":                "not 64 or 40",
+		"a\x00b\x00":                             "UTF-16",
+		`{"owner": "ONE"}`:                       "neither a key",
+		`["ONE", `:                               "JSON",
+		strings.Repeat("a", maxLine+1) + "\nONE": "at most",
+	} {
+		if got := read(spell(list)); !strings.Contains(got, "line ") || !strings.Contains(got, cause) {
+			t.Errorf("%.80q gives %.200q, want a word of %q", list, got, cause)
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	for list := range lists {
+		f.Add(spell(list))
+	}
+	f.Fuzz(func(t *testing.T, list string) {
+		for e := range Read(strings.NewReader(list), func(string) bool { return false }) {
+			if e.Err == nil && len(e.Keys) == 0 {
+				t.Fatalf("line %d has neither a key nor an error", e.Line)
+			}
+		}
+	})
+}

@@ -1,0 +1,159 @@
+package keylist
+
+import (
+	"cmp"
+	"encoding/csv"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/usertext"
+)
+
+// A table is what the lines so far have said about the rest.
+type table struct {
+	// begun says that there has been an entry.
+	begun bool
+	// headings are those of the columns, if a line has named them, and delimiter is what stood between them.
+	headings  []string
+	delimiter rune
+}
+
+var (
+	keyHeading = regexp.MustCompile(
+		`(?i)^((info|file)?[ _-]?hash(es|string)?([ _-]?v[12])?|sha-?(1|256)(sum)?|checksum|cids?|keys?|magnets?([ _-]?(link|ur[il]))?)$`)
+	nameHeading = regexp.MustCompile(`(?i)^(name|title|path|file([ _-]?name)?)$`)
+	// looksLikeAHash matches the start of one, however it is damaged.
+	looksLikeAHash = regexp.MustCompile(`^[[:xdigit:]]{16}`)
+	// trailingComment begins after blank space, since a URL may have a # in it.
+	trailingComment = regexp.MustCompile(`\s+(#|//)(\s.*|\w.*)?$`)
+)
+
+// delimiters separate the cells of a row. The last stands for any blank space.
+const delimiters = "\t;,| "
+
+// contentsIn returns nothing for a line that needs no key, such as a comment or a heading.
+func (t *table) contentsIn(line string) ([]lanternway.Content, error) {
+	if ignored.MatchString(line) {
+		return nil, nil
+	}
+	if c, known, err := inKnownFormat(line); known {
+		return []lanternway.Content{c}, err
+	}
+	alone, notAKey := lanternway.ParseContent(line)
+	// A magnet link's name may have delimiters in it, so it runs to the end of the line unless that is known to be a row.
+	if notAKey == nil && t.delimiter == 0 && !hasSeveralCells(line) {
+		return []lanternway.Content{alone}, nil
+	}
+	for _, delimiter := range t.delimitersFor(line) {
+		cells := split(line, delimiter)
+		if contents, err := t.contentsOf(cells, delimiter); len(contents) > 0 || err != nil {
+			return contents, err
+		}
+		if areHeadings(cells, delimiter) {
+			t.headings, t.delimiter = cells, delimiter
+			return nil, nil
+		}
+	}
+	return []lanternway.Content{alone}, notAKey
+}
+
+// hasSeveralCells reports whether a line that begins with a link surely goes on with something else.
+func hasSeveralCells(line string) bool {
+	return strings.Contains(line, "\t") || strings.Count(strings.ToLower(line), "magnet:") > 1
+}
+
+// areHeadings tells "Algorithm  Hash  Path" from a sentence about a hash by how many of the words are headings.
+func areHeadings(cells []string, delimiter rune) bool {
+	isHeading := func(cell string) bool { return keyHeading.MatchString(cell) || nameHeading.MatchString(cell) }
+	others := len(slices.DeleteFunc(slices.Clone(cells), isHeading))
+	return slices.ContainsFunc(cells, keyHeading.MatchString) && (delimiter != ' ' || 2*others < len(cells))
+}
+
+func (t *table) delimitersFor(line string) (candidates []rune) {
+	for _, d := range string(t.delimiter) + delimiters {
+		if d == ' ' || strings.ContainsRune(line, d) {
+			candidates = append(candidates, d)
+		}
+	}
+	return candidates
+}
+
+func split(line string, delimiter rune) (cells []string) {
+	if delimiter == ' ' {
+		return strings.Fields(trailingComment.ReplaceAllString(line, ""))
+	}
+	row := csv.NewReader(strings.NewReader(line))
+	row.Comma, row.LazyQuotes, row.TrimLeadingSpace = delimiter, true, delimiter != '\t'
+	cells, _ = row.Read() // With lazy quotes, any line is a row.
+	for i, cell := range cells {
+		cells[i] = strings.TrimSpace(cell)
+	}
+	return cells
+}
+
+// contentsOf returns what a row names, which is nothing if no cell is a key.
+func (t *table) contentsOf(cells []string, delimiter rune) (contents []lanternway.Content, _ error) {
+	headed := delimiter == t.delimiter && delimiter != ' ' && len(cells) <= len(t.headings)
+	var words []string
+	var name string
+	var damage error
+	for i, cell := range cells {
+		if cell == "" {
+			continue
+		}
+		if headed && !keyHeading.MatchString(t.headings[i]) {
+			if nameHeading.MatchString(t.headings[i]) {
+				name = cmp.Or(name, cell)
+			}
+			continue
+		}
+		c, err := lanternway.ParseContent(cell)
+		switch {
+		case err == nil:
+			contents = append(contents, c)
+		case headed, looksLikeAHash.MatchString(cell) && len(contents) == 0 && !strings.ContainsAny(cell, delimiters):
+			damage = cmp.Or(damage, err)
+		default:
+			words = append(words, cell)
+		}
+	}
+	// A name may look like a hash too. But if the cell where the key belongs is damaged, no other may stand in for it.
+	noStandIn := headed || len(contents) == 0 || looksLikeAHash.MatchString(cells[0])
+	switch {
+	case damage != nil && noStandIn:
+		return nil, damage
+	case len(words) > 0 && differ(contents):
+		return nil, fmt.Errorf(`%w: the line has several hashes among other text; keep only the one that is meant, `+
+			`or give its column the heading "hash"`, lanternway.ErrInvalid)
+	case delimiter == ' ' || len(words) == 1:
+		name = cmp.Or(name, nameIn(words))
+	}
+	for i := range contents {
+		contents[i].Name = cmp.Or(name, contents[i].Name)
+	}
+	return contents, nil
+}
+
+// differ reports whether some of contents are not the same as the first.
+func differ(contents []lanternway.Content) bool {
+	return slices.ContainsFunc(contents, func(c lanternway.Content) bool { return c.Keys[0] != contents[0].Keys[0] })
+}
+
+// listMark is a bullet or a number before an item, or a dash before its name.
+var listMark = regexp.MustCompile(`^([-*•>–]|\d+[.)])$`)
+
+// nameIn returns the words beside a key as its name, unless they are a label such as "Info Hash:".
+func nameIn(words []string) string {
+	for len(words) > 0 && listMark.MatchString(words[0]) {
+		words = words[1:]
+	}
+	name := usertext.Unwrap(strings.Join(words, " "))
+	name = strings.TrimRight(name, " :")
+	if keyHeading.MatchString(name) {
+		return ""
+	}
+	return name
+}
