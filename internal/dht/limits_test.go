@@ -68,8 +68,31 @@ func TestIDsAnnouncedAtAVictimsAddressBringItNoTraffic(t *testing.T) {
 		return true
 	}
 	w.run(span)
-	rate := bytes / int(span.Seconds())
-	knownbug.Shows(t, "N7", rate > 200, fmt.Sprintf("honest members send %d B/s to an address that has never answered", rate))
+	if rate := bytes / int(span.Seconds()); rate > 200 {
+		t.Errorf("honest members send %d B/s to an address that has never answered", rate)
+	}
+}
+
+func TestIDsAnnouncedAtANewcomersAddressDoNotCutItOff(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 20, nil)
+	liar, newcomer := w.nodes[19], w.add()
+	newcomer.contact.Addr = publicV4(200)
+	for range 10 {
+		s := w.stranger()
+		s.contact.Addr = newcomer.contact.Addr
+		if _, err := liar.roll.Admit(s.announce().Announcement); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.run(2 * time.Minute)
+	newcomer.start().awaitServing()
+	w.run(time.Minute)
+	for i, n := range w.nodes[:19] {
+		if _, listed := n.listed(newcomer); !listed || n.table.Silent(newcomer.contact.Position) {
+			t.Errorf("member %d lists it: %t, or takes it for silent", i, listed)
+		}
+	}
 }
 
 func TestSybilsWhoAreAllThatAPeerHearsCannotConfirmItsWrongClock(t *testing.T) {

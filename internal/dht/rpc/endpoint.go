@@ -52,6 +52,7 @@ type Endpoint struct {
 	passes passes
 	unread unread
 	late   recent.Map[keyspace.Point, struct{}]
+	mute   recent.Map[netip.AddrPort, muteHost]
 	// Every request is charged to gate. Those with a pass are to proven too, and either may admit them.
 	gate, proven Gate
 	// pending are the requests that are out, and mostPending is how many that map has grown to hold.
@@ -85,6 +86,7 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {}, pending: map[uint64]*request{},
 		Liar: func(keyspace.Point) bool { return false }, late: recent.New[keyspace.Point, struct{}](latePeers),
 	}
+	ep.mute = recent.New[netip.AddrPort, muteHost](muteHosts)
 	ep.scheduler.timer.Fire = ep.release
 	ep.Window.start(ep)
 	return ep
@@ -172,6 +174,9 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 		return errOverCap
 	}
 	ep.Counters.Received.add(from, len(datagram))
+	if proven {
+		ep.heardFrom(from)
+	}
 
 	at := ep.ArrivedAt
 	q := &Inquiry{Packet: request, Addr: from, Room: wire.Room(len(datagram), from) - ep.raise().Size(), Reply: func(body wire.Body) {
@@ -249,6 +254,9 @@ func (ep *Endpoint) noteFlood(from netip.AddrPort, proven bool, pass wire.Pass) 
 
 // Tell sends a request that needs no reply, at once, and returns the datagram's length.
 func (ep *Endpoint) Tell(purpose wire.Purpose, to wire.Contact, body wire.Request) int {
+	if ep.withholds(purpose, to) {
+		return 0
+	}
 	ep.env.Spend(handshakeTime)
 	return ep.request(ep.env.Rand.Uint64(), purpose, to, body)
 }
@@ -256,6 +264,7 @@ func (ep *Endpoint) Tell(purpose wire.Purpose, to wire.Contact, body wire.Reques
 // request is send for a request.
 func (ep *Endpoint) request(id uint64, purpose wire.Purpose, to wire.Contact, body wire.Request) int {
 	size := ep.send(&wire.Packet{Header: wire.Header{ID: id}, Purpose: purpose, To: to.Addr, Body: body}, to.Key, netip.Addr{}, ep.passes.show(ep.env, to.Addr))
+	ep.bookUnanswered(purpose, to, size)
 	if size > 0 && purpose.Background() {
 		ep.uplink.SentInBackground(ep.env.Now(), OnWire(to.Addr, size))
 	}

@@ -1,0 +1,66 @@
+package rpc
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A liar can announce any number of IDs at a victim's address, and each would draw a member's upkeep there. A single
+// one looks like a member beyond a partition, who must be called on. So the limit is for hosts that are said to have
+// several members, none of whom has ever answered. Users' calls go out regardless, and one reply lifts the limit.
+
+const (
+	// muteIDs is how many members that takes. A member that has replaced its identity is listed twice for a while.
+	muteIDs = 3
+	// Such a host is sent muteBurst bytes, and then one byte in each muteByteTime, which is a Ping a minute.
+	muteBurst, muteByteTime = 1200, time.Second / 2
+	// muteHosts is how many hosts are watched, at least. One that is being sent much is never the one to be forgotten.
+	muteHosts = 32
+)
+
+// A muteHost has been sent upkeep, and has not answered.
+type muteHost struct {
+	// ids are the prefixes of the first keys that were sought there, and since is when the first was.
+	ids   [muteIDs]uint64
+	since time.Time
+	sent  timer.Bucket
+}
+
+// watches reports whether a request is upkeep for an address that has not answered before. Every reply brings a pass.
+func (ep *Endpoint) watches(purpose wire.Purpose, to wire.Contact) bool {
+	return purpose > wire.ForPublish && ep.passes.show(ep.env, to.Addr) == 0
+}
+
+// withholds reports whether a request must not be sent, since its host has had its allowance.
+func (ep *Endpoint) withholds(purpose wire.Purpose, to wire.Contact) bool {
+	h, _ := ep.mute.Get(ep.Source(to.Addr))
+	if h.ids[muteIDs-1] == 0 || ep.env.Since(h.since) < ep.Gauge.FullPatience() || !ep.watches(purpose, to) {
+		return false
+	}
+	ep.mute.Put(ep.Source(to.Addr), h)
+	return h.sent.Owed(ep.env.Now()) > muteBurst*muteByteTime
+}
+
+// bookUnanswered counts a request against its host, until that answers.
+func (ep *Endpoint) bookUnanswered(purpose wire.Purpose, to wire.Contact, size int) {
+	if !ep.watches(purpose, to) {
+		return
+	}
+	h, known := ep.mute.Get(ep.Source(to.Addr))
+	if !known {
+		h.since = ep.env.Now()
+	}
+	if free := slices.Index(h.ids[:], 0); free >= 0 && !slices.Contains(h.ids[:], to.Key.Prefix()) {
+		h.ids[free] = to.Key.Prefix()
+	}
+	h.sent.Spend(ep.env.Now(), time.Duration(size)*muteByteTime)
+	h.sent.Forgive(ep.env.Now(), (muteBurst+wire.MaxDatagram)*muteByteTime)
+	ep.mute.Put(ep.Source(to.Addr), h)
+}
+
+// heardFrom takes a host that has shown that it gets our datagrams: by a reply, or by a request with its pass.
+func (ep *Endpoint) heardFrom(addr netip.AddrPort) { ep.mute.Delete(ep.Source(addr)) }
