@@ -25,6 +25,7 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		// Nobody listens at the port that a knock comes from, so it is no place to call back.
 		if _, knock := q.Body.(*wire.Knock); !knock {
 			p.link.visited(q.Asker())
+			p.warner.Visited(q)
 			p.table.Visited(q.Asker())
 			p.roll.joiner.Visited(q.Asker())
 		}
@@ -150,10 +151,15 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 		p.nat.RefusedClock(from.ID)
 		return // We cannot work together.
 	}
+	p.link.replied(from)
 	if _, listed := p.roll.Get(from.Position); p.link.hails(from) && !listed {
 		return // A client's sign of life does not end the absence from the members.
 	}
-	if away := p.env.Since(p.watch.heard); p.env.Outside(from.Addr) {
+	away := p.env.Since(p.watch.heard)
+	// Nor does any other reply of a stranger's, if the link has worked all along. The peer is then the last member,
+	// and has nobody to catch up with. A stranger that is a member after all is listed before its next reply.
+	lastMember := away > offlineAfter && !p.link.upSince.After(p.watch.heard) && !p.roll.book.Remembers(from.ID)
+	if p.env.Outside(from.Addr) && !lastMember {
 		if p.watch.heard = p.env.Now(); away > offlineAfter {
 			p.comeBack(away)
 		}

@@ -119,7 +119,7 @@ func TestAForgerCannotTakeAReadersShare(t *testing.T) {
 	}
 }
 
-// Each host asks a member once a second, which is less often than the reader does.
+// Each host asks a member once a second, which is less often than the reader does. But the reader was there first.
 func TestAThousandHostsCannotKeepAReaderWaiting(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t)
@@ -131,14 +131,14 @@ func TestAThousandHostsCannotKeepAReaderWaiting(t *testing.T) {
 		s.run(100*time.Millisecond + 100*time.Microsecond)
 	}
 	s.run(4 * time.Second)
-	waiting, timedOut := slices.ContainsFunc(calls, func(c Call) bool { return len(s.reader.results[c]) == 0 }), false
+	if slices.ContainsFunc(calls, func(c Call) bool { return len(s.reader.results[c]) == 0 }) {
+		t.Error("a lookup is still waiting")
+	}
 	for _, c := range calls {
-		r := s.reader.await(c)
-		if timedOut = timedOut || errors.Is(r.Err, ErrTimedOut); slices.Contains(r.Records, s.old) {
-			t.Error("the old version came")
+		if r := s.reader.await(c); !slices.Equal(r.Records, []record.Record{s.latest}) {
+			t.Errorf("a lookup gave %d records and error %v", len(r.Records), r.Err)
 		}
 	}
-	knownbug.Shows(t, "N7", waiting && timedOut, "lookups wait for the flooded holders until they time out")
 }
 
 // Nobody but the reader ever knew what it had seen.
@@ -184,7 +184,6 @@ func TestAMemberDoesNotTakeThoseWhoCanStillSendForDead(t *testing.T) {
 	member.expect(content(0), latest)
 }
 
-// Nobody sends to a client unasked. So to it, this test and the next are the very same, and the promises ask for different answers.
 func TestTheLastFourMembersAreBelieved(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t) // Here the four are honest, and the update has reached nobody.
@@ -193,10 +192,19 @@ func TestTheLastFourMembersAreBelieved(t *testing.T) {
 	s.reader.expect(content(0), s.old)
 }
 
+// Members who hear nothing can still tell the clients that they know of.
 func TestReplayersAreNotBelievedWhileAFloodSilencesAllTheHonest(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t)
 	s.deafen()
-	s.run(2 * time.Minute)
-	knownbug.Shows(t, "R8", slices.Contains(s.reader.find(content(0)).Records, s.old), "the lookup returned the version before the saved one")
+	for began := s.now; s.now.Sub(began) < 10*time.Minute; s.run(5 * time.Second) {
+		if r := s.reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+			t.Fatalf("after %v a lookup gave %d records and %v", s.now.Sub(began), len(r.Records), r.Err)
+		}
+	}
+	for _, n := range s.honest {
+		n.lets = nil
+	}
+	s.run(time.Minute)
+	s.reader.expect(content(0), s.latest)
 }

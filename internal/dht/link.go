@@ -22,6 +22,8 @@ type link struct {
 	members *membership.Members
 	// callers have lately asked us something, the latest last. hailing are those of them whose replies are awaited.
 	callers, hailing []wire.Contact
+	// lastReply is when anyone beyond the LAN last answered, and upSince when the replies last resumed after an outage.
+	lastReply, upSince time.Time
 }
 
 // CutOff reports whether there are other members, and no request since the given time has had a prompt reply from anyone.
@@ -54,6 +56,17 @@ func (l *link) visited(c wire.Contact) {
 	if l.env.Outside(c.Addr) && !slices.Contains(l.callers, c) {
 		l.callers = append(slices.Delete(l.callers, 0, max(len(l.callers)-maxCallers+1, 0)), c)
 	}
+}
+
+// replied takes any reply.
+func (l *link) replied(from wire.Contact) {
+	if !l.env.Outside(from.Addr) {
+		return
+	}
+	if l.env.Since(l.lastReply) > offlineAfter {
+		l.upSince = l.env.Now()
+	}
+	l.lastReply = l.env.Now()
 }
 
 // hails reports whether c's sign of life is awaited.

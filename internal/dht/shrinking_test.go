@@ -4,11 +4,10 @@ package dht
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 func TestANetworkThatLosesFiveSixthsOfItsMembersWorksBeforeAndAfterTheyLapse(t *testing.T) {
@@ -88,7 +87,6 @@ func TestTheLastMemberThatAClientStillReachesGoesOnServing(t *testing.T) {
 	}
 }
 
-// The newcomer could as well be a member that it does not list, and the first sign that its own link is back.
 func TestTheLastMemberGoesOnServingWhenANewClientComes(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)
@@ -103,5 +101,28 @@ func TestTheLastMemberGoesOnServingWhenANewClientComes(t *testing.T) {
 			behind++
 		}
 	}
-	knownbug.Shows(t, "K9", behind > 0, fmt.Sprintf("it did not serve for %d seconds", behind))
+	if behind > 0 {
+		t.Errorf("it did not serve for %d seconds", behind)
+	}
+}
+
+// Its client shows that its link works. The members were beyond a partition all the same, and one who is new there is the first to be heard.
+func TestAMemberThatOnlyAClientHasReachedCatchesUpOnceANewMemberAnswers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner, member, client := w.nodes[1], w.nodes[0], w.addBehindNAT()
+	old := owner.save(provide(0))
+	w.cut(func(a, b *node) bool { return (a == member || a == client) && b != member && b != client })
+	w.repeat(time.Second, func() { client.request(member.contact, &wire.Ping{}) })
+	owner.save(provide(0))
+	w.run(2 * time.Minute)
+	newcomer := w.add().startWith(owner.contact)
+	newcomer.awaitServing()
+	w.cut(func(a, b *node) bool { return a == member && b != client && b != newcomer })
+	member.Meet(member.clock(), newcomer.contact)
+	for began := w.now; member.Role() == Serving && member.has(old); w.step() {
+		if w.now.Sub(began) > 15*time.Second {
+			t.Fatal("it goes on serving what it had")
+		}
+	}
 }

@@ -29,6 +29,9 @@ type Claimant struct {
 	proven bool
 }
 
+// Proven reports whether the request had a pass, so that its address is not forged.
+func (c Claimant) Proven() bool { return c.proven }
+
 // Fits reports whether c may have one more of so many places, of which each claimant may have some. Requests without
 // a pass may all be one forger's. So they take none of the places of the host that they name, and at most half of all.
 func (c Claimant) Fits(taken []Claimant, each, places int) bool {

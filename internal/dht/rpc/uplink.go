@@ -69,27 +69,41 @@ type Uplink struct {
 	background timer.Bucket
 	// Every answer is booked in all. Those to a request with a pass are in proven too, and get the better rank of the two.
 	all, proven ledger
+	// regulars are the hosts that have been answered with their pass while the cap had room to spare. They have
+	// shares of their own, so hosts that come in a flood, however many, cannot shut out those who were there before.
+	regulars      recent.Map[netip.AddrPort, struct{}]
+	regularShares shares
+}
+
+// shares are what some strangers have had together, of the parts of the cap that are kept for them.
+type shares struct{ answers, background timer.Bucket }
+
+func (s *shares) spend(now time.Time, background bool, d time.Duration) {
+	s.answers.Spend(now, d*answerShare)
+	if background {
+		s.background.Spend(now, d*answerShare*backgroundShare)
+	}
 }
 
 // A ledger is what strangers have had: together, and by source and subnet.
 type ledger struct {
-	answers, background timer.Bucket
-	sources             recent.Map[netip.AddrPort, timer.Bucket]
-	subnets             recent.Map[network.Subnet, timer.Bucket]
+	shares
+	sources recent.Map[netip.AddrPort, timer.Bucket]
+	subnets recent.Map[network.Subnet, timer.Bucket]
 }
 
 func newLedger() ledger {
 	return ledger{sources: recent.New[netip.AddrPort, timer.Bucket](sources / 4), subnets: recent.New[network.Subnet, timer.Bucket](sources / 4)}
 }
 
-func (l *ledger) rank(now time.Time, addr netip.AddrPort, need Need) Rank {
+func (l *ledger) rank(now time.Time, addr netip.AddrPort, need Need, from *shares) Rank {
 	source, _ := l.sources.Get(addr)
 	subnet, _ := l.subnets.Get(network.SubnetOf(addr.Addr()))
 	weight := float64(source.Forgive(now, heaviest)+subnet.Forgive(now, heaviest)) / float64(2*heaviest)
-	rank, share := light-Rank(weight*float64(light-heavy)), &l.answers
+	rank, share := light-Rank(weight*float64(light-heavy)), &from.answers
 	switch need {
 	case Background:
-		rank, share = rank/2, &l.background
+		rank, share = rank/2, &from.background
 	case Urgent:
 		rank += urgency
 	}
@@ -106,9 +120,7 @@ func (l *ledger) book(now time.Time, addr netip.AddrPort, background bool, d tim
 	subnet, _ := l.subnets.Get(key)
 	source.Forgive(now, heaviest)
 	subnet.Forgive(now, heaviest)
-	if l.answers.Spend(now, d*answerShare); background {
-		l.background.Spend(now, d*answerShare*backgroundShare)
-	}
+	l.spend(now, background, d)
 	source.Spend(now, d*fairShare)
 	subnet.Spend(now, d*fairShare/4)
 	l.sources.Put(addr, source)
@@ -125,6 +137,7 @@ func NewUplink(limit int) *Uplink {
 	return &Uplink{
 		rate: time.Duration(float64(limit) * float64(CapSpan) / float64(CapSpan+burst)),
 		all:  newLedger(), proven: newLedger(),
+		regulars: recent.New[netip.AddrPort, struct{}](sources / 4),
 	}
 }
 
@@ -180,9 +193,12 @@ func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, proven bool, need Ne
 	if u == nil {
 		return true
 	}
-	rank := u.all.rank(now, addr, need)
+	rank := u.all.rank(now, addr, need, &u.all.shares)
 	if proven {
-		rank = max(rank, u.proven.rank(now, addr, need))
+		rank = max(rank, u.proven.rank(now, addr, need, &u.proven.shares))
+	}
+	if _, regular := u.regulars.Get(addr); regular && proven {
+		rank = max(rank, u.proven.rank(now, addr, need, &u.regularShares))
 	}
 	return u.Wait(now, rank) == 0
 }
@@ -192,8 +208,14 @@ func (u *Uplink) Answered(now time.Time, addr netip.AddrPort, proven, background
 	if u == nil {
 		return
 	}
-	if u.all.book(now, addr, background, u.time(bytes)); proven {
-		u.proven.book(now, addr, background, u.time(bytes))
+	u.all.book(now, addr, background, u.time(bytes))
+	if !proven {
+		return
+	}
+	u.proven.book(now, addr, background, u.time(bytes))
+	if _, regular := u.regulars.Get(addr); regular || u.Wait(now, spare) == 0 {
+		u.regulars.Put(addr, struct{}{})
+		u.regularShares.spend(now, background, u.time(bytes))
 	}
 }
 
