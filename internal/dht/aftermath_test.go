@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -113,7 +112,7 @@ func TestALinkThatIsMadeAfterADisasterStillShowsUpAnIslandOfSybils(t *testing.T)
 	}
 }
 
-// Once the dead have lapsed, a link counts only the survivors again.
+// The dead have lapsed by then, and the link's maker still remembers how many there were.
 func TestALinkThatIsMadeAnHourAfterADisasterStillShowsUpAnIslandOfSybils(t *testing.T) {
 	t.Parallel()
 	w, mainland, _ := castaway(t, true)
@@ -125,7 +124,16 @@ func TestALinkThatIsMadeAnHourAfterADisasterStillShowsUpAnIslandOfSybils(t *test
 	w.run(time.Hour)
 	n := w.invite(maker.LinkSize(), island[:8])()
 	w.run(2 * time.Minute)
-	knownbug.Shows(t, "R7", slices.Contains(n.find(content(0)).Records, old), "the lookup returned the version before the saved one")
+	if r := n.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+
+	// The same link works for a newcomer who reaches its maker.
+	other := w.add()
+	other.adjust = func(cfg *Config) { cfg.Members, cfg.Inviter = maker.LinkSize(), maker.contact.Key }
+	other.startWith(maker.contact, mainland[8].contact)
+	w.run(15 * time.Second)
+	other.expect(content(0), maker.publisher.Latest(content(0)))
 }
 
 // foundAfterDisksAreLost has all members but one come back with no more than some shelves of their disks, and reports

@@ -137,8 +137,15 @@ func (p *Peer) Status(now time.Time) Status {
 
 // LinkSize returns the number of members that a link should speak of. It counts the silent, as the newcomer's list will: without
 // them, the Sybils who have outlived a disaster could pass for the whole network. A peer that doubts what it sees passes on what it was told.
+//
+// A member counts those who have lapsed too, by giving the network's usual size. If the network has really shrunk,
+// its own answer tells the newcomer so. A client cannot answer, so its link would then never work.
 func (p *Peer) LinkSize() int {
-	return max(int(p.roll.Size()+0.5), p.roll.book.Introduction().Expected)
+	size := p.roll.Size()
+	if p.Role() >= CatchingUp {
+		size = max(size, p.roll.UsualSize())
+	}
+	return max(int(size+0.5), p.roll.book.Introduction().Expected)
 }
 
 // Contacts yields the members that the peer lists and would ask.

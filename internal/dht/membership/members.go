@@ -109,6 +109,9 @@ func NewMembers(e *env.Env, families *rpc.Families) *Members {
 // Size returns the estimate of how many members the network has, or 0 if there is none yet.
 func (m *Members) Size() float64 { return m.size }
 
+// UsualSize returns the size that the network had at its last peak. It falls to Size over days.
+func (m *Members) UsualSize() float64 { return m.ebb.usual }
+
 // LatelySize returns the size to go by when members who have lapsed within CrowdLingers are counted too. Ordinary churn
 // adds up to a half, which the test for a crowd allows for. If more have gone, it grows with them, so an even loss is no crowd.
 func (m *Members) LatelySize() float64 { return max(m.size, (m.size+m.lapsedSize)*2/3) }
