@@ -73,7 +73,7 @@ const (
 
 // Lookup starts a search for live records.
 func (p *Peer) Lookup(now time.Time, q Query) Call {
-	return p.call(now, wire.ForLookup, func(c *call) {
+	return p.lookUp(now, q.Key, func(c *call) {
 		early := func(records []record.Record) { p.calls.tell(c, Result{Early: true, Records: records}) }
 		done := func(a query.Answer, found presence.Findings) {
 			if a.Err == ErrTimedOut { //nolint:errorlint // One that is wrapped has its reason already.
@@ -161,9 +161,9 @@ func (p *Peer) Returnable(now time.Time, records []record.Record) []record.Recor
 	return p.reader.Marks.ReturnableAt(now, records)
 }
 
-func (p *Peer) call(now time.Time, purpose wire.Purpose, begin func(*call)) Call {
-	c := p.open(now, purpose)
-	if p.busy(purpose) {
+func (p *Peer) lookUp(now time.Time, key record.Key, begin func(*call)) Call {
+	c := p.open(now, wire.ForLookup)
+	if !p.admitsLookup(key) {
 		p.calls.tell(c, Result{Err: ErrBusy})
 	} else {
 		begin(c)

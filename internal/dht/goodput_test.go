@@ -4,12 +4,10 @@ package dht
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // Where most members are dead a lookup takes several rounds, and sends many times what an ordinary one does.
@@ -87,7 +85,9 @@ func TestNoKeyGoesUnfoundForAMinuteAtANodeThatIsAskedForFarTooMuch(t *testing.T)
 			unfound++
 		}
 	}
-	knownbug.Shows(t, "R13", unfound > 0, fmt.Sprintf("all lookups of %d of %d keys were refused or timed out for a minute", unfound, keys))
+	if unfound > 0 {
+		t.Errorf("all lookups of %d of %d keys were refused or timed out for a minute", unfound, keys)
+	}
 }
 
 // Its window begins with room for one lookup, and takes a few round trips to find out that the link has room for many.
