@@ -98,3 +98,75 @@ func TestAPeerHasItsMembersBackAsSoonAsItsFastClockIsPutRight(t *testing.T) {
 		t.Errorf("it is %v, with %d contacts in a network of %d", s.Role, s.Contacts, s.NetworkSize)
 	}
 }
+
+// All of them share the error, so none can be told of it.
+func TestACommunityWhoseClocksAllJumpAheadLosesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	reader, saved := w.nodes[2], w.nodes[1].save(Intent{Key: content(0), Lifetime: 6 * time.Hour})
+	reader.expect(content(0), saved)
+	marks := reader.written(disk.Marks)
+	w.nodes[1].kill()
+	for _, offset := range []time.Duration{30 * 24 * time.Hour, 0} {
+		for _, n := range w.nodes[2:] {
+			n.kill()
+			n.offset = offset
+			n.startWith(reader.contact)
+		}
+		w.nodes[0].kill()
+		if w.run(30 * time.Minute); reader.written(disk.Marks) < marks {
+			t.Fatal("a mark is erased")
+		}
+	}
+	reader.expect(content(0), saved)
+}
+
+func TestAFullStoreThatWasOffForDaysMakesRoomForLiveRecords(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	n := w.add()
+	n.adjust = func(cfg *Config) { cfg.Quota = 8 << 10 }
+	n.start().awaitServing()
+	fill := func(from int) (held int) {
+		for i := from; i < from+2*len(w.nodes[:12]); i++ {
+			w.nodes[i%12].save(Intent{Key: content(i), Lifetime: 24 * time.Hour})
+		}
+		w.run(15 * time.Minute)
+		for i := from; i < from+2*len(w.nodes[:12]); i++ {
+			if n.Holds(content(i)) {
+				held++
+			}
+		}
+		return held
+	}
+	before := fill(0)
+	for _, each := range w.nodes {
+		each.stop()
+	}
+	w.run(72 * time.Hour)
+	for _, each := range w.nodes {
+		each.start()
+	}
+	w.run(2 * time.Minute)
+	if after := fill(100); before == 0 || before == 24 || 2*after < before {
+		t.Errorf("of 24 records it had room for %d at first, and for %d when those had expired", before, after)
+	}
+}
+
+func TestAClockThatIsMinutesOffIsCorrectedToWellUnderASecond(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	for _, offset := range []time.Duration{0, 7 * time.Minute, -7 * time.Minute} {
+		n := w.add()
+		n.offset, n.delay = offset, 100*time.Millisecond
+		if _, agreed := n.start().env.AgreedNow(); agreed {
+			t.Error("its clock is agreed before anyone has answered")
+		}
+		w.run(10 * time.Second)
+		n.Wake(n.clock())
+		now, agreed := n.env.AgreedNow()
+		if off := now.Sub(w.now).Abs(); !agreed || off > min(offset.Abs(), 50*time.Millisecond) {
+			t.Errorf("a clock that is off by %v is agreed: %t, and corrected to within %v", offset, agreed, off)
+		}
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/dht/storage"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -84,7 +83,7 @@ func TestAPeerIsNoWitnessForItself(t *testing.T) {
 	n.stop()
 	n.start()
 	w.run(5 * time.Minute)
-	if n.env.ConfirmedNow().Equal(n.env.Now()) || !n.ep.GotThrough.IsZero() {
+	if !n.Status(n.clock()).ClockDoubted || !n.ep.GotThrough.IsZero() {
 		t.Error("its own replies have confirmed its clock, or its link")
 	}
 }
@@ -112,7 +111,7 @@ func TestFastClocksDoNotConfirmEachOther(t *testing.T) {
 	}{"refused by the rest": {false, 4 * time.Hour}, "with their link down": {true, 2 * time.Hour}} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 12)
-			saved, fast := w.nodes[1].save(provide(0)), w.nodes[10:]
+			saved, fast := w.nodes[1].save(Intent{Key: content(0), Lifetime: c.run + 5*time.Minute}), w.nodes[10:]
 			w.run(time.Minute)
 			for _, n := range fast {
 				n.stop()
@@ -132,8 +131,9 @@ func TestFastClocksDoNotConfirmEachOther(t *testing.T) {
 	}
 }
 
-// They look like a peer whose clock is three days fast and a Sybil who plays along. So they wait until all that they held is over by any clock.
-func TestTheLastTwoMembersComeToConfirmTheirClocks(t *testing.T) {
+// They look like a peer whose clock is three days fast and a Sybil who plays along.
+// So they keep a record until they have run for as long as it had left.
+func TestTheLastTwoMembersForgetWhatTheyHaveOutlived(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)
 	saved, last := w.nodes[1].save(provide(0)), w.nodes[10:]
@@ -146,10 +146,11 @@ func TestTheLastTwoMembersComeToConfirmTheirClocks(t *testing.T) {
 	for _, n := range last {
 		n.start()
 	}
-	w.run(3 * time.Hour)
-	knownbug.Shows(t, "K3", last[0].has(saved), "after three hours it still keeps a record that is over")
-	if w.run(w.rules.MaxLifetime - 2*time.Hour); last[0].has(saved) {
-		t.Error("it keeps a record that is over")
+	if w.run(time.Hour); !last[0].has(saved) {
+		t.Error("it has erased a record that a wrong clock may only be hiding")
+	}
+	if w.run(2 * time.Hour); last[0].has(saved) {
+		t.Error("after three hours it still keeps a record that is over")
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 // serve gives a request to the part that answers it.
 func (p *Peer) serve(q *rpc.Inquiry) {
 	if q.Sender != p.env.Self.Key {
+		p.noteClock()
 		p.noteVisit(q.Asker())
 		p.nat.Visited(q)
 		p.knocker.Visited(q)
@@ -152,6 +153,7 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 		return // We cannot work together.
 	}
 	p.link.replied(from)
+	p.noteClock()
 	if _, listed := p.roll.Get(from.Position); p.link.hails(from) && !listed {
 		return // A client's sign of life does not end the absence from the members.
 	}

@@ -59,7 +59,7 @@ func TestALargeMinorityWithAFastClockIsRefusedThoughManyDatagramsAreLost(t *test
 		w.tap = nil
 		for range 300 {
 			w.run(time.Second)
-			if slices.ContainsFunc(fast, func(n *node) bool { return n.env.ClockVerdict().Usable() }) {
+			if slices.ContainsFunc(fast, func(n *node) bool { return !n.Status(n.clock()).ClockDoubted }) {
 				t.Fatalf("one of %d signs by a clock that %d members refuse", size, len(w.nodes)-size)
 			}
 		}
@@ -147,7 +147,9 @@ func TestMembersWithTheRightTimeAreNotRefusedWhileTheyCountThoseWithStaleClocks(
 			refused++
 		}
 	}
-	knownbug.Shows(t, "K3", refused > 0, fmt.Sprint(refused, " with the right time are told that their clocks are wrong"))
+	if refused > 0 {
+		t.Errorf("%d with the right time are told that their clocks are wrong", refused)
+	}
 }
 
 // Without lists, each polls the other over and over.
@@ -162,7 +164,7 @@ func TestTwoNewcomersWithOneWrongClockDoNotOutvoteThePeersOfTheirLink(t *testing
 	w.run(5 * time.Minute)
 	for _, n := range pair {
 		if r := n.await(n.Publish(n.clock(), provide(0))); !errors.Is(r.Err, publish.ErrClock) {
-			t.Errorf("its clock's verdict is %d, and a publish gave %v", n.env.ClockVerdict(), r.Err)
+			t.Errorf("a publish gave %v", r.Err)
 		}
 	}
 }

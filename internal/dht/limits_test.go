@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -122,7 +121,7 @@ func TestSybilsWhoAreAllThatAPeerHearsCannotConfirmItsWrongClock(t *testing.T) {
 }
 
 // The wait adds up over its lives, or a peer that is switched off every night would never erase anything again.
-func TestAPeerOfANetworkThatHasShrunkForGoodComesToRelyOnItsClock(t *testing.T) {
+func TestAPeerOfANetworkThatHasShrunkForGoodForgetsWhatIsOver(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 0)
 	w.rules.MaxLifetime = 6 * time.Hour
@@ -132,13 +131,15 @@ func TestAPeerOfANetworkThatHasShrunkForGoodComesToRelyOnItsClock(t *testing.T) 
 	}
 	w.run(time.Minute)
 	n := w.nodes[2]
+	saved := w.nodes[1].save(Intent{Key: content(0), Lifetime: w.rules.MaxLifetime})
 	n.stop()
 	kill(w.nodes[4:])
 	w.run(time.Hour)
-	for life, want := range []env.ClockVerdict{env.ClockAccepted, env.ClockConfirmed} {
+	for life, want := range []bool{true, false} {
 		n.start()
-		if w.run(4 * time.Hour); n.env.ClockVerdict() != want {
-			t.Fatalf("in life %d the verdict is %v", life, n.env.ClockVerdict())
+		w.run(4 * time.Hour)
+		if n.has(saved) != want || n.clockIsShared() == want {
+			t.Fatalf("in life %d it has the record: %t, and would erase for room: %t", life, n.has(saved), n.clockIsShared())
 		}
 		n.stop()
 	}

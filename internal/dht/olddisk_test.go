@@ -284,7 +284,7 @@ func TestAFolderThatAFastClockHasSpoiledRecovers(t *testing.T) {
 	}
 	spoil(renewed(0))
 	spoil(renewed(1))
-	owner.env.SetClockVerdict(env.ClockUnconfirmed)
+	owner.env.SetClockState(env.ClockUnchecked)
 	for _, o := range spoilt {
 		owner.publisher.Assume(o)
 	}

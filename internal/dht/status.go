@@ -120,7 +120,7 @@ func (p *Peer) Status(now time.Time) Status {
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Lapsed: totals.Lapsed, Attacked: totals.Attacked, Queued: totals.Queued,
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(), KnowsOthers: p.roll.book.KnowsOthers(),
-		Introduction: p.roll.book.Introduction(), ClockDoubted: !p.env.ClockVerdict().Usable(),
+		Introduction: p.roll.book.Introduction(), ClockDoubted: !p.env.ClockIsAgreed(),
 	}
 	s.Declined, s.Declining = p.server.Declined(now)
 	s.Unheard = min(now.Sub(p.watch.heard), now.Sub(p.ep.GotThrough))

@@ -39,9 +39,9 @@ type Env struct {
 	verdicts recent.Map[identity.Key, verdict]
 	work     recent.Map[stamped, uint8]
 	spent    time.Duration
-	standing standing
 
-	clockWatchers []func()
+	agreement agreement
+	uptime    uptime
 }
 
 // Outside reports whether hearing from addr shows that the peer is online. A node in the same home is heard while the home's line is down.
@@ -96,7 +96,7 @@ func New(now time.Time, rules network.Rules, self identity.ID, keys identity.Key
 	e.dice = *rand.New(rand.NewChaCha8(seed))
 	e.Clock, e.Rand = &e.clock, &e.dice
 	e.ForgetVerdicts()
-	e.ClockJumped()
+	e.uptime.started = now
 	return e
 }
 

@@ -4,9 +4,7 @@ import (
 	"iter"
 	"math"
 
-	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // suppose takes others' word for the network's size, for as long as we cannot count.
@@ -134,22 +132,25 @@ func (m *Members) reshape(shape Shape) {
 	}
 }
 
-// sweep moves the members who have lapsed aside, and returns those that it forgets for good. Only a clock
-// that peers have confirmed makes it forget any, and if the clock is set back, the lapsed are listed again.
+// sweep moves the members who have lapsed aside, and returns those that it forgets for good. It forgets none
+// unless the clock is agreed, and if the clock is set back, the lapsed are listed again.
 func (m *Members) sweep() (forgotten []Entry) {
-	now, confirmed := m.env.Now(), m.env.ConfirmedNow()
+	now, agreed := m.env.Now(), m.env.ClockIsAgreed()
 	m.juniors = [2]map[keyspace.Point]bool{nil, m.juniors[0]}
-	misdated := func(e Entry) bool { return m.env.ClockVerdict() == env.ClockConfirmed && m.premature(e.date) }
+	misdated := func(e Entry) bool { return agreed && m.premature(e.date) }
 	m.Column.deleteFunc(func(e Entry) bool { return !e.Live(now) || misdated(e) })
 	m.Zone.deleteFunc(func(e Entry) bool {
 		if !e.Live(now) && m.Lapsed.Len() < maxListed {
 			m.Lapsed.put(e)
 		}
+		if misdated(e) {
+			forgotten = append(forgotten, e)
+		}
 		return !e.Live(now) || misdated(e)
 	})
 	m.Lapsed.deleteFunc(func(e Entry) bool {
 		_, back := m.Zone.Get(e.Position)
-		over := confirmed.Sub(e.date.time()) >= Lifetime+lapsedFor
+		over := agreed && m.env.Outlived(e.date.time(), e.date.time().Add(Lifetime+lapsedFor))
 		switch {
 		case back:
 		case over:
@@ -164,47 +165,6 @@ func (m *Members) sweep() (forgotten []Entry) {
 	m.recount()
 	m.countLapsed()
 	return forgotten
-}
-
-// Census counts the members of the zone who are live by our clock, and those who have lapsed by it and are still remembered.
-func (m *Members) Census() (live, lapsed int) {
-	for _, isLive := range m.census {
-		if isLive {
-			live++
-		} else {
-			lapsed++
-		}
-	}
-	return live, lapsed
-}
-
-// DrawCounted returns one of the others whom Census counts as live, or as lapsed, each with the same chance.
-// Between two sweeps the zone has some who have lapsed, and m.Lapsed some who are back.
-func (m *Members) DrawCounted(live bool) (drawn wire.Contact, ok bool) {
-	seen := 0
-	for e, isLive := range m.census {
-		if c, usable := m.Contact(e); usable && isLive == live && e.Position != m.env.Self.Position {
-			if seen++; m.env.Rand.IntN(seen) == 0 {
-				drawn = c
-			}
-		}
-	}
-	return drawn, seen > 0
-}
-
-// census yields each member of the zone that is remembered, and whether it is live.
-func (m *Members) census(yield func(Entry, bool) bool) {
-	now := m.env.Now()
-	for e := range m.Zone.In(keyspace.All) {
-		if !yield(e, e.Live(now)) {
-			return
-		}
-	}
-	for e := range m.Lapsed.In(keyspace.All) {
-		if _, back := m.Zone.Get(e.Position); !back && !yield(e, false) {
-			return
-		}
-	}
 }
 
 // countLapsed goes by a few hundred members around the peer. A zone that has just been doubled knows nothing of those who lapsed in its other half.

@@ -69,7 +69,7 @@ func (m *Monitor) door(addr netip.AddrPort) netip.AddrPort {
 // Visited takes an authentic request. One from a stranger spares an open peer its next probe. It does not
 // open a shut one, whose NAT may remember an earlier life's peers, unless there is nobody to probe through.
 func (m *Monitor) Visited(q *rpc.Inquiry) {
-	m.sharesTime(q.Sender)
+	m.visitorSharesTime(q.Sender)
 	if q.Sender == m.env.Self.Key || !m.env.Rules.Allows(q.Addr) {
 		return
 	}

@@ -66,7 +66,7 @@ type Monitor struct {
 	// latest has the last bits of the positions that were last drawn, the latest first.
 	latest [rpc.Samples - 1]uint32
 	budget *rate.Limiter
-	clock  *clockVote
+	clock  *clockCheck
 	// warned is when the operator was last told that the clock is off.
 	warned time.Time
 	raise  raiseVote
@@ -120,7 +120,7 @@ func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *me
 	}
 	ep.Window.Member = m.polled
 	m.setLocal(local)
-	m.startClockVote()
+	m.startClockCheck()
 	e.Every(pollGap, e.Rand, m.Check)
 	return m
 }
@@ -253,7 +253,7 @@ func (m *Monitor) Check() {
 			m.probe(f)
 		}
 	}
-	m.callLapsed()
+	m.recountIfOff()
 }
 
 func (m *Monitor) poll(f *family) {
@@ -306,7 +306,7 @@ func (m *Monitor) poll(f *family) {
 		if reply.Busy {
 			took = max(took, rpc.ReplyWait) // It is there and gives no answers, like a peer that is too slow.
 		} else {
-			m.compareClocks(voter.Key, reply.Clock, took)
+			m.compareClocks(reply.Clock, took)
 			m.count(f, voter, reply, abstained)
 		}
 		if gauged {
@@ -323,7 +323,7 @@ func (m *Monitor) poll(f *family) {
 func (m *Monitor) pollAgain(f *family, surprised bool) {
 	for range 2 {
 		// Liars can keep a vote open for ever, and must not use up the polls that it takes to notice a collapse.
-		voting := f.votes.Unsure() || m.env.ClockVerdict() == env.ClockUnconfirmed
+		voting := f.votes.Unsure() || m.clockNeedsPolls()
 		// Nor must the polls of a peer that has no list yet, since the gauge has to start over once it has one.
 		spare, listed := m.budget.TokensAt(m.env.Now()) >= gaugeReserve+1, m.members.Knows(m.env.Self.Position)
 		doubt := (surprised || m.Learning() || m.drawn < m.wanted) && listed || (surprised || voting) && spare
@@ -470,7 +470,7 @@ func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Con
 	f := &m.families[wire.IPOf(addr)]
 	f.votes.Assume(addr)
 	for range lead {
-		m.compareClocks(m.env.Self.Key, m.env.Now(), 0)
+		m.compareClocks(m.env.Now(), 0)
 	}
 	f.public, f.open, f.proven, m.ep.Families.Working[f.ip] = addr, open, open, true
 	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))

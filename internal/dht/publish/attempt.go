@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/replication"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -100,7 +99,7 @@ func (a *attempt) start(done func(Outcome)) {
 // try waits until the peer knows the time and its address, since a version that has either wrong cannot be taken back.
 func (a *attempt) try() {
 	p, e := a.p, a.p.env
-	if e.ClockVerdict().Usable() && p.online.IsZero() {
+	if e.ClockIsAgreed() && p.online.IsZero() {
 		p.online = e.Now()
 	}
 	switch {
@@ -109,9 +108,9 @@ func (a *attempt) try() {
 		a.offer()
 	case p.Alone() && e.Since(a.began) >= aloneWait:
 		a.fail(ErrAlone)
-	case e.ClockVerdict() == env.ClockRefused:
+	case e.ClockIsOff():
 		a.fail(ErrClock)
-	case p.Alone(), !e.ClockVerdict().Usable(), a.awaitsAddress():
+	case p.Alone(), !e.ClockIsAgreed(), a.awaitsAddress():
 		e.After(waitGap, a.try)
 	default:
 		a.choose()

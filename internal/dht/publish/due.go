@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
@@ -33,7 +32,7 @@ const (
 // due returns what o is in need of now.
 func (p *Publisher) due(o *own) task {
 	switch now := p.env.Now(); {
-	case o.reach == nowhere && (o.owed || o.renews() || o.displaced(now) || o.Withdraw && p.env.ConfirmedNow().Before(p.allOver(o))):
+	case o.reach == nowhere && p.wanted(o, now):
 		return version
 	case o.reach == nowhere:
 		return nothing
@@ -100,7 +99,7 @@ func (p *Publisher) reconsider(o *own) {
 	case o.again:
 		waits = true
 	case o.renews(), o.attempts > 0:
-	case o.record.IsZero() || !p.env.ConfirmedNow().Before(o.record.Keep().Add(network.Skew)):
+	case o.record.IsZero() || !p.env.ProvenNow(p.env.Rules.MaxLifetime).Before(o.record.Keep().Add(network.Skew)):
 		p.forget(o)
 		return
 	default:
@@ -165,7 +164,7 @@ func (p *Publisher) disownFuture(o *own) {
 // does so until enough members answer to save another.
 func (p *Publisher) mayDisown(o *own) bool {
 	latest := record.SeqAt(p.env.Now().Add(network.Skew))
-	return p.env.ClockVerdict() == env.ClockConfirmed && o.savedSeq <= latest && (o.heldSeq <= latest || p.mayBeSaved())
+	return p.env.ClockIsAgreed() && o.savedSeq <= latest && (o.heldSeq <= latest || p.mayBeSaved())
 }
 
 // mayBeSaved reports whether members enough answer to save a version.
@@ -243,7 +242,7 @@ func (p *Publisher) Review(members func() int) {
 		p.redate()
 	}
 	p.slow = slow
-	confirmed, answered := p.env.ClockVerdict().Usable(), p.Finder.Endpoint.Gauge.ResponseRate() >= 0.5
+	confirmed, answered := p.env.ClockIsAgreed(), p.Finder.Endpoint.Gauge.ResponseRate() >= 0.5
 	if confirmed && p.unconfirmed || answered && p.unanswered {
 		p.Resume()
 	}
@@ -277,4 +276,10 @@ func (p *Publisher) visit(from keyspace.Point, f func(*own)) {
 	for _, o := range stride {
 		f(o)
 	}
+}
+
+// wanted reports whether a key that has no version anywhere should get one.
+func (p *Publisher) wanted(o *own, now time.Time) bool {
+	withdrawing := o.Withdraw && p.env.ProvenNow(p.env.Rules.MaxLifetime).Before(p.allOver(o))
+	return o.owed || o.renews() || o.displaced(now) || withdrawing
 }

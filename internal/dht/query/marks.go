@@ -178,7 +178,8 @@ func (m *Marks) sweep() {
 
 // cutoff returns a time such that all that was issued before it has expired.
 func (m *Marks) cutoff() time.Time {
-	return m.env.ConfirmedNow().Add(-m.env.Rules.MaxLifetime - network.Skew)
+	lifetime := m.env.Rules.MaxLifetime + network.Skew
+	return m.env.ProvenNow(lifetime).Add(-lifetime)
 }
 
 func (m *Marks) write(raised mark) int {

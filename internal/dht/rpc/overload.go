@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -80,7 +79,7 @@ func (ep *Endpoint) Prompt() bool { return !ep.behind() && ep.Gauge.promptRate()
 // Shunned reports whether the network is there, and refuses the peer for its clock. Whoever serves it all the same
 // shares the error, or is a liar. Sybils who outlive a disaster are too few to bring this about.
 func (ep *Endpoint) Shunned() bool {
-	return ep.env.ClockVerdict() == env.ClockRefused && ep.Gauge.ResponseRate() >= Plenty
+	return ep.env.ClockIsOff() && ep.Gauge.ResponseRate() >= Plenty
 }
 
 // SilenceCounts reports whether a request without a reply says anything about its peer. It does

@@ -168,7 +168,7 @@ func TestAnUpdateThatIsDeclinedLeavesTheSavedVersion(t *testing.T) {
 		}
 	}
 	takes(k, long(1<<16|1, 1, time.Minute))
-	if k.Expire(start.Add(2 * time.Hour)); k.ledger.used != 0 || len(k.ledger.accounts) > 0 || len(k.InPieces()()) > 0 {
+	if k.expire(start.Add(2 * time.Hour)); k.ledger.used != 0 || len(k.ledger.accounts) > 0 || len(k.InPieces()()) > 0 {
 		t.Errorf("%d bytes are still charged for", k.ledger.used)
 	}
 }

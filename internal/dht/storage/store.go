@@ -157,20 +157,6 @@ func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 	return next, true, nil
 }
 
-// Expire forgets the copies whose time is over, and returns them.
-func (s *Store) Expire(now time.Time) (gone []Copy) {
-	over := func(c Copy) bool {
-		if c.Until > now.UnixMilli() {
-			return false
-		}
-		gone = append(gone, c)
-		s.count(&c, -1)
-		return true
-	}
-	s.copies.removeFunc(over)
-	return gone
-}
-
 // All yields every copy, in order of point.
 func (s *Store) All() iter.Seq[Copy] {
 	return func(yield func(Copy) bool) {

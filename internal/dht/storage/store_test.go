@@ -54,13 +54,13 @@ func TestTheNewestVersionIsKeptUntilAllOlderOnesAreOver(t *testing.T) {
 	if !takes(k, older) || !takes(k, newer) {
 		t.Fatal("an update was not taken")
 	}
-	if gone := k.Expire(start.Add(10 * time.Hour)); len(gone) > 0 {
+	if gone := k.expire(start.Add(10 * time.Hour)); len(gone) > 0 {
 		t.Fatal("the newer version was forgotten while the older could be replayed")
 	}
 	if held, changed, _ := k.Put(start, older); changed || held.Record != newer.Record {
 		t.Error("the older version came back")
 	}
-	if gone := k.Expire(start.Add(10*time.Hour + network.Skew)); len(gone) != 1 || k.Bytes() != 0 {
+	if gone := k.expire(start.Add(10*time.Hour + network.Skew)); len(gone) != 1 || k.Bytes() != 0 {
 		t.Errorf("%d copies were removed, and %d bytes are left", len(gone), k.Bytes())
 	}
 }
@@ -86,7 +86,7 @@ func TestAFullStoreDeclinesAndNeverEvicts(t *testing.T) {
 	if k.Full = true; !takes(k, version(0, 0, time.Second, time.Hour)) {
 		t.Error("an update was declined")
 	}
-	k.Expire(start.Add(2 * time.Hour))
+	k.expire(start.Add(2 * time.Hour))
 	if k.Full = false; !takes(k, fresh(-1, -1)) {
 		t.Error("expiry made no room")
 	}
