@@ -13,8 +13,10 @@ import (
 // that it has, can be reached.
 type Record struct {
 	Owner PeerKey
-	// Seq is higher in each later version, and stays below 2^53.
-	Seq     uint64
+	// Seq rises when the owner changes its offer, never falls, and stays below 2^53.
+	Seq uint64
+	// Renewal orders the versions that have the same Seq, such as those that only extend the offer.
+	Renewal uint64
 	Expires time.Time
 	// Withdrawn marks a version that only ends the earlier ones. Lookups do not
 	// return those.
@@ -72,7 +74,7 @@ func (rc Receipt) Verify(network *Network, signed []byte) bool {
 
 func recordFrom(r record.Record) Record {
 	return Record{
-		Owner: r.Owner(), Seq: r.Seq(), Expires: r.Expires(), Withdrawn: r.Withdrawn(),
+		Owner: r.Owner(), Seq: r.Edit(), Renewal: r.Renewal(), Expires: r.Expires(), Withdrawn: r.Withdrawn(),
 		Addresses: multiaddrsFrom(r.Addresses()), Signed: []byte(r.Signed()),
 	}
 }

@@ -3,6 +3,7 @@
 package history
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -159,6 +160,7 @@ type Call struct {
 type Record struct {
 	Owner     string
 	Seq       int64
+	Renewal   int64
 	Expires   time.Time
 	Addresses []string
 	Signed    []byte
@@ -167,6 +169,11 @@ type Record struct {
 	At    time.Duration // When it arrived.
 	Page  int           `json:",omitempty"`
 	Early bool          `json:",omitempty"`
+}
+
+// Compare orders two versions by their numbers.
+func (r Record) Compare(other Record) int {
+	return cmp.Or(cmp.Compare(r.Seq, other.Seq), cmp.Compare(r.Renewal, other.Renewal))
 }
 
 // Publication is what a node says of one of its own records.

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/multiformats/go-multiaddr"
 	"golang.org/x/crypto/argon2"
 )
 
@@ -28,10 +27,10 @@ type Network struct {
 
 // Record is one version of what an owner says. Keys are in hex, and times in Unix milliseconds.
 type Record struct {
-	Key, Owner         string
-	Seq, Expires, Keep int64
-	Withdrawn          bool
-	Addresses          []string
+	Key, Owner                  string
+	Seq, Renewal, Expires, Keep int64
+	Withdrawn                   bool
+	Addresses                   []string
 }
 
 // ID is what signatures and points are bound to.
@@ -70,7 +69,8 @@ func AddressKey(peer string) string { return "02" + peer }
 
 // Open checks a signed record, and returns what it says.
 func (n Network) Open(signed []byte) (Record, error) {
-	const head, longest = 84, 768
+	const head, longest = 93, 1024
+	const withdrawn, hasClaims, maxLag = 1, 2, 14 * 24 * time.Hour
 	if len(signed) < head+ed25519.SignatureSize || len(signed) > longest {
 		return Record{}, errors.New("the record has an impossible length")
 	}
@@ -80,26 +80,22 @@ func (n Network) Open(signed []byte) (Record, error) {
 	}
 	r := Record{
 		Key: hex.EncodeToString(body[:33]), Owner: hex.EncodeToString(body[33:65]),
-		Seq: u48(body[65:]), Expires: u48(body[71:]), Keep: u48(body[77:]), Withdrawn: body[83] != 0,
+		Seq: u48(body[65:]), Expires: u48(body[71:]), Keep: u48(body[77:]), Withdrawn: body[83]&withdrawn != 0,
+		Renewal: u48(body[84:]) >> 24,
 	}
-	if r.Expires > r.Keep || r.Keep > r.Seq+n.MaxLifetime.Milliseconds() {
+	if body[83]&hasClaims == 0 {
+		return Record{}, errors.New("the record has the form of protocol 2, which no node of this network has signed")
+	}
+	issued := u48(body[87:])
+	if r.Expires > r.Keep || r.Keep > issued+n.MaxLifetime.Milliseconds() || issued > r.Seq+maxLag.Milliseconds() {
 		return Record{}, errors.New("the record's times are out of order")
 	}
 	if body[0] == 2 && !bytes.Equal(body[1:33], body[33:65]) {
 		return Record{}, errors.New("the address record is signed by another peer")
 	}
-	for rest := body[head:]; len(rest) > 0; {
-		end := 1 + int(rest[0])
-		if end > len(rest) {
-			return Record{}, errors.New("an address is cut short")
-		}
-		address, err := multiaddr.NewMultiaddrBytes(rest[1:end])
-		if err != nil {
-			return Record{}, err
-		}
-		r.Addresses, rest = append(r.Addresses, address.String()), rest[end:]
-	}
-	return r, nil
+	var err error
+	r.Addresses, err = addressesIn(body[83], body[head:])
+	return r, err
 }
 
 // Receipted reports whether signature is the peer's receipt for exactly this record.

@@ -37,6 +37,9 @@ func TestPublishedVectors(t *testing.T) {
 			t.Errorf("%s is %s, want %s", name, got, v[name])
 		}
 	}
+	if got := fmt.Sprint(record.Addresses); got != "[/ip4/192.0.2.1/tcp/6881 /ip4/192.0.2.9/tcp/6881]" {
+		t.Errorf("the addresses are %s", got)
+	}
 	if !n.Receipted(v["holder.key"], signed, unhex(v["receipt"])) {
 		t.Error("the receipt was refused")
 	}

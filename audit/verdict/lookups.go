@@ -62,6 +62,8 @@ func (j *judge) forgery(c *history.Call, r history.Record) string {
 		return "is for another key, or by a stranger"
 	case signed.Owner != r.Owner || signed.Seq != r.Seq || signed.Expires != r.Expires.UnixMilli() || !slices.Equal(signed.Addresses, r.Addresses):
 		return "is not shown as it was signed"
+	case signed.Renewal != r.Renewal:
+		return "is not shown as it was signed"
 	case signed.Withdrawn != (c.Op == history.Withdraw):
 		return "is a withdrawal where it should not be, or the other way round"
 	case c.Op == history.Locate || c.Op == history.Withdraw:
@@ -72,7 +74,7 @@ func (j *judge) forgery(c *history.Call, r history.Record) string {
 		return "says what its owner was never asked to"
 	}
 	for _, v := range o.saved {
-		if version(v).Seq == r.Seq && !bytes.Equal(version(v).Signed, r.Signed) {
+		if version(v).Compare(r) == 0 && !bytes.Equal(version(v).Signed, r.Signed) {
 			return fmt.Sprint("differs from the one with its number in call ", v.ID)
 		}
 	}
@@ -95,14 +97,19 @@ func (j *judge) rollback(c *history.Call, r history.Record) {
 	tried := false
 	for _, seen := range j.shown[sighting{c.Node, keyOf(c), r.Owner}] {
 		earlier := seen.At < c.Start || seen.call == c && seen.At < r.At
-		if !earlier || tried && seen.Seq <= r.Seq && !c.Writes() || !j.remembers(c.Node, seen.call.Start, c.Start) || !j.remembers(c.Node, seen.At, c.Start) {
+		harmless := tried && seen.Compare(r) <= 0 && !c.Writes()
+		if !earlier || harmless {
+			continue
+		}
+		if !j.remembers(c.Node, seen.call.Start, c.Start) || !j.remembers(c.Node, seen.At, c.Start) {
 			continue
 		}
 		if !tried {
 			j.report.try(Rollback)
 		}
 		tried = true
-		if seen.Seq > r.Seq || c.Writes() && seen.call != c && seen.Seq == r.Seq {
+		reused := c.Writes() && seen.call != c && seen.Seq == r.Seq
+		if seen.Compare(r) > 0 || reused {
 			j.report.add(Rollback, fmt.Sprintf("the record of %.8s went from %d to %d", r.Owner, seen.Seq, r.Seq), seen.call, c)
 			return
 		}

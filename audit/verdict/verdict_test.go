@@ -352,11 +352,15 @@ func (y *story) sign(at int, ttl time.Duration, address string) h.Record {
 	for _, date := range []int64{r.Seq, r.Expires.UnixMilli(), y.keep.UnixMilli()} {
 		body = append(body, binary.BigEndian.AppendUint64(nil, uint64(date))[2:]...)
 	}
+	date := func(ms int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(ms))[2:] }
+	const withdrawn, hasClaims, usersOfferForOnce = 1, 2, 0x12
 	if address == "" {
-		body = append(body, 1)
+		body = slices.Concat(body, []byte{hasClaims | withdrawn, 0, 0, 0}, date(r.Seq), []byte{0}, date(r.Seq))
 	} else {
 		packed := multiaddr.StringCast(address).Bytes()
-		body, r.Addresses = append(append(body, 0, byte(len(packed))), packed...), []string{address}
+		body = slices.Concat(body, []byte{hasClaims, 0, 0, 0}, date(r.Seq), []byte{usersOfferForOnce}, date(r.Seq),
+			date(r.Expires.UnixMilli()), []byte{1, byte(len(packed)), 0}, packed)
+		r.Addresses = []string{address}
 	}
 	r.Signed = append(body, ed25519.Sign(y.secrets[owner], y.Network.Message("record", body))...)
 	return r

@@ -29,38 +29,6 @@ func TestUpgradingFromTheLastRelease(t *testing.T) {
 	upgrade(t, program, version == wire.Version)
 }
 
-func TestGoingBackToTheLastReleaseLosesNothing(t *testing.T) {
-	t.Parallel()
-	old, _ := build(t, lastRelease)
-	c := &community{T: t, dir: t.TempDir()}
-	c.run(old, "network", "new", "club", "--private", "--difficulty", "2")
-	members := []*member{c.join("lanternway")}
-	for len(members) < 10 {
-		members = append(members, c.join("lanternway", members[0]))
-	}
-	leaver := c.join("lanternway", members[0])
-	c.awaitServing(members)
-	left, kept := leaver.provide("left"), members[1].provide("kept")
-	members[2].expect(left)
-	leaver.stop()
-	before := members[1].status().Published
-
-	for _, program := range []string{old, "lanternway"} {
-		for _, m := range members {
-			m.stop()
-		}
-		for _, m := range members {
-			m.restart(program)
-		}
-		c.awaitServing(members)
-		members[3].expect(left)
-		members[3].expect(kept)
-		if published := members[1].status().Published; published != before {
-			t.Errorf("under %s its owner publishes %d records", program, published)
-		}
-	}
-}
-
 // While the last release speaks another version, this is what exercises the checks of a mixed network.
 func TestUpgradingFromThisRelease(t *testing.T) {
 	t.Parallel()

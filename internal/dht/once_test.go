@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -131,27 +131,6 @@ func TestARestoreDoesNotRenewAnOfferForOnceThatIsStillLive(t *testing.T) {
 	}
 }
 
-// An earlier release signs the same bytes whether or not an offer is to be renewed.
-func TestARestoreDoesNotRenewAnOfferForOnceThatAnEarlierReleaseMade(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 12)
-	owner := w.addBehindNAT()
-	first := owner.save(Intent{Key: content(0), Lifetime: 10 * time.Minute, Renew: true})
-	backup := owner.backup()
-	unmarked, err := once(0, time.Minute).Draft(w.now, owner.contact.Key, owner.nat.Addresses(), first).Sign(w.rules.ID(), owner.env.Keys)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, holder := range w.nodes[:12] {
-		owner.request(holder.contact, &wire.Store{Record: unmarked})
-	}
-	w.run(5 * time.Second)
-	w.nodes[2].expect(content(0), unmarked)
-	owner.restartOn(backup)
-	w.run(15 * time.Minute)
-	knownbug.Shows(t, "P1", len(w.nodes[2].find(content(0)).Records) > 0, "an offer for once is renewed")
-}
-
 func TestARestoreRenewsAnOfferThatWasMadeBrieferAndHasExpired(t *testing.T) {
 	t.Parallel()
 	if !standsAfterRestore(t, true, 2*time.Minute) {
@@ -234,8 +213,8 @@ func TestQuickOffersForOnceDoNotRunAheadOfTheClock(t *testing.T) {
 	w := newWorld(t, 12)
 	owner, until := w.nodes[1], w.now.Add(time.Hour)
 	for range 50 {
-		if r := owner.save(once(0, until.Sub(w.now))); !r.Says(record.Once) || r.Issued().After(owner.clock()) || r.Expires().Before(until) {
-			t.Fatalf("at %v it has signed one from %v to %v, for once: %t", owner.clock(), r.Issued(), r.Expires(), r.Says(record.Once))
+		if r := owner.save(once(0, until.Sub(w.now))); !publish.Once(r) || r.Issued().After(owner.clock()) || r.Expires().Before(until) {
+			t.Fatalf("at %v it has signed one from %v to %v, for once: %t", owner.clock(), r.Issued(), r.Expires(), publish.Once(r))
 		}
 	}
 }
@@ -267,7 +246,7 @@ func TestOverlappingOffersDoNotRunAheadOfTheClock(t *testing.T) {
 				if late := r.Expires().UnixMilli() - began.Add(lifetime).UnixMilli(); late < 0 || late > 20 {
 					t.Fatalf("it expires %d ms later than was asked", late)
 				}
-				if last = r; r.Says(record.Renewed) != (i >= 2) || r.Says(record.Once) != (i < 2) {
+				if last = r; publish.Renewed(r) != (i >= 2) || publish.Once(r) != (i < 2) {
 					t.Fatalf("call %d does not say whether it is for once", i)
 				}
 			}

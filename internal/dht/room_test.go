@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -19,7 +20,7 @@ type hoarder struct {
 	keys   []record.Key
 }
 
-var longAddresses = slices.Repeat([][]byte{make([]byte, 200)}, 3)
+var longAddresses = [][]byte{bytes.Repeat([]byte{1}, 190), bytes.Repeat([]byte{2}, 190), bytes.Repeat([]byte{3}, 190)}
 
 // offer sends h's holder a new version under key, at a pace that its gate allows.
 func (h *hoarder) offer(key record.Key, home record.Home, addresses [][]byte) record.Record {

@@ -1,10 +1,16 @@
 package record
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
@@ -15,14 +21,29 @@ var (
 	owner = identity.Secret{1}
 	keys  = identity.NewKeyring(owner)
 	net   = network.ID{1}
+	home  = IPs{netip.MustParseAddrPort("192.0.2.1:7500"), netip.MustParseAddrPort("[2001:db8::1]:7501")}
 	draft = Draft{
-		Key: ProvidersOf([]byte("content")), Owner: owner.Key(), Seq: SeqAt(now),
-		Expires: now.Add(time.Hour), Keep: now.Add(2 * time.Hour), Addresses: [][]byte{{1, 2}, {3}},
+		Key: ProvidersOf([]byte("content")), Owner: owner.Key(), Seq: SeqAt(now) + 7, Issued: now.Add(7 * time.Second),
+		Expires: now.Add(time.Hour), Keep: now.Add(2 * time.Hour), IPs: home,
+		Claims: []Claim{
+			{Writer: Everyone, Edit: Millis(now) - 9},
+			{Writer: User, Edit: Millis(now), Lifetime: time.Hour},
+			{Writer: Tracker, Edit: Millis(now) - 5, Until: now.Add(time.Minute), Addresses: addresses(
+				"/ip4/0.0.0.0/tcp/6881", "/ip6/::/tcp/6881", "/ip4/198.51.100.1/tcp/6881",
+			)},
+		},
 	}
 )
 
+func addresses(texts ...string) (binary [][]byte) {
+	for _, text := range texts {
+		binary = append(binary, multiaddr.StringCast(text).Bytes())
+	}
+	return binary
+}
+
 func fieldsOf(r Record) Draft {
-	return Draft{r.Key(), r.Owner(), r.Seq(), r.Expires(), r.Keep(), r.Withdrawn(), r.Addresses()}
+	return Draft{r.Key(), r.Owner(), r.Seq(), r.Issued(), r.Expires(), r.Keep(), r.Withdrawn(), r.Claims(), r.IPs(), nil}
 }
 
 func TestARecordSaysWhatWasSigned(t *testing.T) {
@@ -33,36 +54,77 @@ func TestARecordSaysWhatWasSigned(t *testing.T) {
 	if !r.Live(draft.Expires.Add(-time.Nanosecond)) || r.Live(draft.Expires) {
 		t.Error("it does not end at its expiry")
 	}
+	if r.Edit() != Millis(now) || r.Renewal() != 7 {
+		t.Errorf("its numbers are %d and %d", r.Edit(), r.Renewal())
+	}
 }
 
-func TestARecordSaysWhetherItIsForOnceWhateverNumberItHasToFollow(t *testing.T) {
-	for ahead := range uint64(terms) {
-		for _, term := range []Term{Renewed, Once} {
-			d := draft
-			d.Seq += ahead
-			if r, err := d.Marked(term).Sign(net, keys); err != nil || !r.Says(term) || r.Says(Renewed) == r.Says(Once) || r.Seq()-d.Seq >= terms {
-				t.Fatalf("number %d became %d, for term %d: %v", d.Seq, r.Seq(), term, err)
-			}
+func TestAReaderCanPutNewerIPsIntoARecord(t *testing.T) {
+	r, _ := draft.Sign(net, keys)
+	atHome := addresses("/ip4/192.0.2.1/udp/7500", "/ip6/2001:db8::1/udp/7501",
+		"/ip4/192.0.2.1/tcp/6881", "/ip6/2001:db8::1/tcp/6881", "/ip4/198.51.100.1/tcp/6881")
+	if !reflect.DeepEqual(r.Addresses(), atHome) {
+		t.Errorf("as signed it has %x", r.Addresses())
+	}
+	moved := addresses("/ip4/192.0.2.2/udp/9", "/ip4/192.0.2.2/tcp/6881", "/ip4/198.51.100.1/tcp/6881")
+	if got := r.AddressesAt(IPs{netip.MustParseAddrPort("192.0.2.2:9")}); !reflect.DeepEqual(got, moved) {
+		t.Errorf("after the move it has %x", got)
+	}
+}
+
+func TestARecordHasOnlyTheIPsThatItsAddressesNeed(t *testing.T) {
+	for text, want := range map[string]IPs{"/dns/example.org/tcp/1": {}, "/ip6/::/tcp/1": {1: home[1]}} {
+		d := draft
+		d.Claims = []Claim{{Writer: Everyone, Edit: 1}, {Writer: User, Edit: 2, Lifetime: time.Hour, Addresses: addresses(text)}}
+		if r, _ := d.Sign(net, keys); r.IPs() != want {
+			t.Errorf("with %s it gives away %v", text, r.IPs())
 		}
 	}
-	if r, _ := draft.Sign(net, keys); r.Says(Renewed) || r.Says(Once) {
-		t.Error("what earlier releases sign is taken to say so")
+}
+
+func TestADozenAddressesOfALibp2pHostFit(t *testing.T) {
+	const (
+		id   = "/p2p/12D3KooWDpJ7As7BWAwRMfu1VU2WCqNjvq387JEYKDBj4kx6nXTN"
+		cert = "/certhash/uEiDDq4_xNyDorZBH3TlGazyJdOWSwvo4PUo5YHFMrvDE8g"
+	)
+	var texts []string
+	for _, transport := range []string{"/tcp/4001", "/udp/4001/quic-v1", "/udp/4001/webrtc-direct" + cert, "/udp/4001/quic-v1/webtransport" + cert + cert} {
+		for _, ip := range []string{"/ip4/0.0.0.0", "/ip6/::", "/ip6/2001:db8::7"} {
+			texts = append(texts, ip+transport+id)
+		}
+	}
+	d := draft
+	d.Claims = []Claim{{Writer: Router, Edit: 1, Until: d.Expires, Addresses: addresses(texts...)}}
+	if r, err := d.Sign(net, keys); err != nil || len(r.Addresses()) != 12 {
+		t.Errorf("it has %d addresses: %v", len(r.Addresses()), err)
 	}
 }
 
-func TestARecordTakesTheVeryNextNumberAndStillSaysItsTerm(t *testing.T) {
-	for _, lifetime := range []time.Duration{time.Second, 1500 * time.Millisecond} {
+func TestARecordOfProtocol2IsStillGood(t *testing.T) {
+	body := append(draft.Key.Append(nil), draft.Owner[:]...)
+	for _, at := range []time.Time{now, draft.Expires, draft.Keep} {
+		body = appendNumber(body, Millis(at), timeSize)
+	}
+	body = append(body, 0, 2, 1, 2, 1, 3)
+	signature := keys.Sign(signable("record", net, string(body)))
+	r, err := Parse(string(append(body, signature[:]...)))
+	if err != nil || r.Verify(now, net, 2*time.Hour, keys) != nil {
+		t.Fatalf("it is refused: %v", err)
+	}
+	if got := r.AddressesAt(home); r.Seq() != SeqAt(now) || !r.Issued().Equal(now) || !reflect.DeepEqual(got, [][]byte{{1, 2}, {3}}) {
+		t.Errorf("it reads as %+v", fieldsOf(r))
+	}
+	if later, _ := draft.Sign(net, keys); !later.Supersedes(r) || !later.Edits().Cover(r.Edits()) {
+		t.Error("a renewal does not replace it")
+	}
+}
+
+func TestAVersionCannotBeIssuedAfterReadersMayHaveForgottenItsEdit(t *testing.T) {
+	for lag, want := range map[time.Duration]error{-1000 * time.Hour: nil, MaxLag: nil, MaxLag + time.Millisecond: ErrLifetime} {
 		d := draft
-		d.Expires, d.Keep = now.Add(lifetime), now.Add(lifetime)
-		d = d.Marked(Once)
-		for last := draft.Seq; last < draft.Seq+3*terms; last++ {
-			r, err := d.Above(last).Sign(net, keys)
-			if err != nil || !r.Says(Once) || r.Seq() != max(d.Seq, last+1) {
-				t.Fatalf("number %d follows %d: %v", r.Seq(), last, err)
-			}
-			if late, err := r.Expires().Sub(d.Expires), r.Verify(now, net, lifetime, keys); err != nil || late < 0 || late >= time.Second {
-				t.Fatalf("after number %d it expires %v late: %v", last, late, err)
-			}
+		d.Seq = SeqAt(d.Issued.Add(-lag))
+		if r, _ := d.Sign(net, keys); !errors.Is(r.Verify(now, net, 2*time.Hour, keys), want) {
+			t.Errorf("one that is issued %v after its edit is not judged as %v", lag, want)
 		}
 	}
 }
@@ -90,10 +152,16 @@ func TestOnlyAPeerOwnsItsAddress(t *testing.T) {
 }
 
 func TestOversizedRecordsAreRefused(t *testing.T) {
-	d := draft
-	d.Addresses = [][]byte{make([]byte, 250), make([]byte, 250), make([]byte, 250)}
-	if _, err := d.Sign(net, keys); !errors.Is(err, ErrTooLarge) {
-		t.Errorf("got %v", err)
+	var distinct [][]byte
+	for i := range 4 {
+		distinct = append(distinct, bytes.Repeat([]byte{byte(i)}, 250))
+	}
+	for _, many := range [][][]byte{distinct, slices.Repeat(distinct[:1], 20), slices.Repeat([][]byte{{1}}, 256)} {
+		d := draft
+		d.Claims, d.Addresses = nil, many
+		if _, err := d.Sign(net, keys); !errors.Is(err, ErrTooLarge) {
+			t.Errorf("%d addresses gave %v", len(many), err)
+		}
 	}
 }
 
@@ -119,8 +187,16 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := fieldsOf(r).Sign(net, keys); err != nil || again.body() != r.body() {
-			t.Errorf("a second encoding of one record: %v", err)
+		if size := len(slices.Concat(r.Addresses()...)); size > 2*maxExpanded {
+			t.Errorf("its addresses come to %d bytes", size)
+		}
+		d := fieldsOf(r)
+		again, err := d.Sign(net, keys)
+		if errors.Is(err, ErrTooLarge) || len(d.Claims) == 0 {
+			return
+		}
+		if err != nil || again.Seq() != r.Seq() || fmt.Sprint(again.Claims()) != fmt.Sprint(d.Claims) {
+			t.Errorf("it reads differently once it is signed again: %v", err)
 		}
 	})
 }

@@ -90,7 +90,7 @@ func list[T any](c *coder, items *[]T, item func(*coder, *T)) {
 }
 
 func (c *coder) time(t *time.Time) {
-	ms := record.SeqAt(*t)
+	ms := record.Millis(*t)
 	number(c, &ms, 6)
 	if c.reading {
 		*t = time.UnixMilli(int64(ms))
@@ -145,7 +145,7 @@ func (c *coder) advice(v *Advice) {
 
 func (c *coder) version(v *record.Version) {
 	number(c, &v.Owner, 8)
-	number(c, &v.Seq, 6)
+	number(c, &v.Seq, 8)
 }
 
 func (c *coder) record(r *record.Record) {

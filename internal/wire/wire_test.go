@@ -37,7 +37,8 @@ var (
 	multihash = append([]byte{0x12, 32}, bytes.Repeat([]byte{0xcc}, 32)...)
 	sample, _ = record.Draft{
 		Key: record.ProvidersOf(multihash), Owner: asker.Key(), Seq: record.SeqAt(now),
-		Expires: now.Add(time.Hour), Keep: now.Add(2 * time.Hour), Addresses: [][]byte{{0x04, 192, 0, 2, 1, 0x06, 0x1a, 0xe1}},
+		Expires: now.Add(time.Hour), Keep: now.Add(2 * time.Hour), IPs: record.IPs{contacts[0].Addr},
+		Addresses: [][]byte{{0x04, 0, 0, 0, 0, 0x06, 0x1a, 0xe1}, {0x04, 192, 0, 2, 9, 0x06, 0x1a, 0xe1}},
 	}.Sign(net, identity.NewKeyring(asker))
 	receipt = sample.Acknowledge(net, identity.NewKeyring(holder))
 )
@@ -46,7 +47,7 @@ var (
 	point          = sample.Key().Point(net, 0)
 	firstPage      = Page{Limit: 20, Salt: 0x66666666}
 	signed, second = announce(0), announce(2)
-	heartbeat      = Heartbeat{now, identity.NewKeyring(asker).Sign(binary.BigEndian.AppendUint64(append([]byte("lanternway 2 heartbeat"), net[:]...), record.SeqAt(now)))}
+	heartbeat      = Heartbeat{now, identity.NewKeyring(asker).Sign(binary.BigEndian.AppendUint64(append([]byte("lanternway 2 heartbeat"), net[:]...), record.Millis(now)))}
 )
 
 // announce makes the asker's announcement by the words of docs/protocol.md. Package

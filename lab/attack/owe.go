@@ -34,7 +34,8 @@ func (a *Attacker) promises(member keyspace.Point, scope wire.Scope) (listed []w
 	for range wire.MaxOffered / 2 {
 		l := wire.Listing{Place: wire.Place{Point: member ^ keyspace.Point(a.rand.Uint64N(uint64(scope.Radius)|1))}, Seq: 1}
 		if r, ok := a.gang.hoard.near(l.Point); ok {
-			l = wire.Listing{Place: wire.Place{Point: r.Key().Point(a.gang.network, 0), Owner: r.Version().Owner}, Seq: r.Seq() + 1<<32}
+			place := wire.Place{Point: r.Key().Point(a.gang.network, 0), Owner: r.Version().Owner}
+			l = wire.Listing{Place: place, Seq: r.Seq() + 1<<53}
 		}
 		if scope.Span.Has(l.Place) {
 			listed = append(listed, l)

@@ -116,7 +116,7 @@ func (a *Attacker) poison(get *wire.Get, old []record.Record) {
 	question := &wire.Get{Cached: get.Cached}
 	for _, r := range old[:min(len(old), wire.MaxLimit/2)] {
 		owner := r.Version().Owner
-		question.Have = append(question.Have, record.Version{Owner: owner, Seq: 1<<48 - 1}, record.Version{Owner: owner})
+		question.Have = append(question.Have, record.Version{Owner: owner, Seq: 1<<64 - 1}, record.Version{Owner: owner})
 	}
 	for _, to := range g.contacts(g.honest.nearest(get.Point, 0, membership.HomeSize, a.elapsed())) {
 		a.ask(to, wire.ForLookup, question)
@@ -125,7 +125,7 @@ func (a *Attacker) poison(get *wire.Get, old []record.Record) {
 
 // withdraw returns a withdrawal in owner's name.
 func (g *Gang) withdraw(owner signer, key record.Key, seq uint64) record.Record {
-	at := time.UnixMilli(int64(seq))
+	at := record.TimeOf(seq)
 	r, _ := record.Draft{Key: key, Owner: owner.Key, Seq: seq, Expires: at, Keep: at.Add(24 * time.Hour), Withdrawn: true}.Sign(g.network, owner.keys)
 	return r
 }

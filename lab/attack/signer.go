@@ -39,7 +39,7 @@ func (a *Attacker) posingAs(owner identity.Key) signer {
 
 // sign returns a well-formed record in owner's name that points at owner's address.
 func (g *Gang) sign(owner signer, key record.Key, seq uint64) record.Record {
-	expires := time.UnixMilli(int64(seq)).Add(24 * time.Hour)
+	expires := record.TimeOf(seq).Add(24 * time.Hour)
 	draft := record.Draft{Key: key, Owner: owner.Key, Seq: seq, Expires: expires, Keep: expires, Addresses: [][]byte{multiaddr(owner.Addr)}}
 	r, _ := draft.Sign(g.network, owner.keys)
 	return r

@@ -25,12 +25,16 @@ type Receipt struct{ Peer, Signature []byte }
 
 // Where the fields of a record lie. The first 33 bytes are its key: a kind, and a hash or a peer key.
 const (
-	ownerAt     = 33
-	seqAt       = ownerAt + ed25519.PublicKeySize
-	expiresAt   = seqAt + 6
-	keepAt      = expiresAt + 6
-	withdrawnAt = keepAt + 6
-	addressesAt = withdrawnAt + 1
+	ownerAt   = 33
+	seqAt     = ownerAt + ed25519.PublicKeySize
+	expiresAt = seqAt + 6
+	keepAt    = expiresAt + 6
+	flagsAt   = keepAt + 6
+	renewalAt = flagsAt + 1
+	issuedAt  = renewalAt + 3
+
+	withdrawn, hasClaims = 1, 2
+	renewalBits          = 21
 
 	addressKind = 2
 )
@@ -38,15 +42,18 @@ const (
 // Record reads a signed record that was returned for key, which is the 33 bytes of the key that was asked.
 func (v Verifier) Record(key, signed []byte) history.Record {
 	r := history.Record{Owner: history.Stranger, Digest: history.Digest(signed), Forged: true}
-	if len(signed) < addressesAt+ed25519.SignatureSize {
+	if len(signed) < issuedAt+ed25519.SignatureSize {
 		return r
 	}
 	body, signature := signed[:len(signed)-ed25519.SignatureSize], signed[len(signed)-ed25519.SignatureSize:]
 	owner := body[ownerAt:seqAt]
 	r.Owner = v.PeerOf([32]byte(owner))
-	r.Seq = number(body[seqAt:expiresAt])
+	r.Seq = number(body[seqAt:expiresAt]) << renewalBits
+	if body[flagsAt]&hasClaims != 0 {
+		r.Seq += number(body[renewalAt:issuedAt])
+	}
 	r.Expires = time.UnixMilli(int64(number(body[expiresAt:keepAt]))).Sub(v.Epoch)
-	r.Withdrawn = body[withdrawnAt] != 0
+	r.Withdrawn = body[flagsAt]&withdrawn != 0
 	r.Forged = !bytes.Equal(body[:ownerAt], key) ||
 		body[0] == addressKind && !bytes.Equal(body[1:ownerAt], owner) ||
 		!v.signed("record", owner, body, signature)

@@ -61,7 +61,7 @@ func Sign(net network.ID, keys identity.Keyring, at time.Time) wire.Heartbeat {
 }
 
 func signable(net network.ID, at time.Time) []byte {
-	return binary.BigEndian.AppendUint64(append([]byte("lanternway 2 heartbeat"), net[:]...), record.SeqAt(at))
+	return binary.BigEndian.AppendUint64(append([]byte("lanternway 2 heartbeat"), net[:]...), record.Millis(at))
 }
 
 // witnessesOf returns the witnesses of the peer at position, for someone with the given IP versions. They are all members within

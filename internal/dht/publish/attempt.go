@@ -274,13 +274,12 @@ func (a *attempt) sign() {
 	in := a.Intent
 	in.Lifetime = min((in.Lifetime + time.Second - 1).Truncate(time.Second), e.Rules.MaxLifetime)
 	draft := in.Draft(e.Now(), e.Self.Key, p.Addresses(), o.newest)
-	draft.Seq = max(draft.Seq, p.Seen(o.Key)+1)
+	draft.Seq = max(draft.Seq, record.SeqOf(record.EditOf(p.Seen(o.Key))+1, 0))
 	if a.restates() {
 		// It must end when its caller was told, and name no address that the caller has not seen.
 		draft.Expires, draft.Keep, draft.Addresses = o.made.Expires(), o.made.Keep(), o.made.Addresses()
-		draft = draft.Marked(record.Once)
 	} else {
-		draft = in.mark(e.Now(), draft)
+		draft = in.mark(draft)
 	}
 	if a.Withdraw && o.newest.IsZero() {
 		// Whatever this ends was signed on a disk that is lost, and those who still hold it may all be away.

@@ -60,18 +60,20 @@ func (in Intent) renews() bool { return in.Renew && !in.Withdraw }
 
 func (in Intent) once() bool { return !in.Renew && !in.Withdraw }
 
-// mark has d, a version of in that is signed now, say whether it is to be renewed. Its number does not fall.
-func (in Intent) mark(now time.Time, d record.Draft) record.Draft {
-	if in.Withdraw || in.Key.Kind != record.Provider {
-		return d
+// mark has d, a version of in, say whether it is to be renewed.
+func (in Intent) mark(d record.Draft) record.Draft {
+	if in.renews() {
+		d.Claims = []record.Claim{{Writer: record.User, Edit: record.EditOf(d.Seq), Lifetime: in.Lifetime}}
+		d.Claims[0].Addresses = d.Addresses
 	}
-	term, last := record.Once, d.Seq-1
-	if in.Renew {
-		term = record.Renewed
-	}
-	d.Seq = record.SeqAt(now)
-	return d.Marked(term).Above(last)
+	return d
 }
+
+// Renewed reports whether r says that it is to be renewed.
+func Renewed(r record.Record) bool { return r.Claims()[0].Lifetime > 0 }
+
+// Once reports whether r says that it is an offer for once.
+func Once(r record.Record) bool { return !r.IsPlain() && !r.Withdrawn() && !Renewed(r) }
 
 // NeedsAddress reports whether a version of in would name the owner's public address.
 func (in Intent) NeedsAddress() bool {
@@ -87,7 +89,7 @@ func (in Intent) Draft(now time.Time, owner identity.Key, public []netip.AddrPor
 	}
 	d.Keep = d.Expires
 	if !earlier.IsZero() {
-		d.Seq = max(d.Seq, earlier.Seq()+1)
+		d.Seq = max(d.Seq, record.SeqOf(earlier.Edit()+1, 0))
 		d.Keep = slices.MaxFunc([]time.Time{d.Keep, earlier.Keep()}, time.Time.Compare)
 	}
 	return d
@@ -114,14 +116,14 @@ func (in Intent) Renewal(expires time.Time, offset keyspace.Distance) time.Time 
 func (in Intent) Heed(now time.Time, later record.Record) Intent {
 	in.Lifetime = max(in.Lifetime, later.Expires().Sub(later.Issued()))
 	same := !later.Withdrawn() && !in.Withdraw && mayComeOf(later.Addresses(), in.Addresses)
-	if same && (!in.Renew || !later.Says(record.Once)) {
+	if same && (!in.Renew || !Once(later)) {
 		return in
 	}
 	if !in.Learned {
 		in.Learned, in.Former = true, in.Addresses
 	}
-	stands := later.Live(now) || in.renews() && later.Says(record.Renewed)
-	in.Renew = in.renews() && stands && !later.Says(record.Once)
+	stands := later.Live(now) || (in.renews() && Renewed(later))
+	in.Renew = in.renews() && stands && !Once(later)
 	if in.Withdraw = !stands; !same {
 		in.Addresses = later.Addresses()
 	}

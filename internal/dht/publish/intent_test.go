@@ -54,33 +54,6 @@ func TestAVersionFollowsAndOutlastsTheLastThoughTheClockWentBack(t *testing.T) {
 	}
 }
 
-func TestAForgottenVersionChangesAnIntentOnlyIfItCameOfAnother(t *testing.T) {
-	blank := offering(tcp(netip.IPv4Unspecified(), 1))
-	for _, in := range []Intent{offering(), blank} {
-		if !in.Heed(epoch, signed(t, in, away)).Same(in) {
-			t.Errorf("a move changed %+v", in)
-		}
-	}
-	other := offering(tcp(home.Addr(), 2))
-	if !blank.Heed(epoch, signed(t, other, home)).Same(other) {
-		t.Error("a later offer was not taken up")
-	}
-	if blank.Heed(epoch.Add(2*time.Hour), signed(t, other, home)).Renew {
-		t.Error("an offer that has expired is renewed")
-	}
-}
-
-func TestAForgottenVersionMayHaveDroppedABlank(t *testing.T) {
-	first, second, unfilled := tcp(netip.IPv4Unspecified(), 1), tcp(netip.IPv4Unspecified(), 2), tcp(netip.IPv6Unspecified(), 1)
-	later := signed(t, offering(second), home)
-	if in := offering(first, second); in.Heed(epoch, later).Same(in) {
-		t.Error("an address that the owner has taken out is back")
-	}
-	if in := offering(unfilled, second); !in.Heed(epoch, later).Same(in) {
-		t.Error("an address that could not be filled in is lost")
-	}
-}
-
 func TestRenewalIsNearTheMiddleOfALife(t *testing.T) {
 	in := offering()
 	for i := range keyspace.Distance(16) {

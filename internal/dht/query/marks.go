@@ -151,6 +151,9 @@ func (m *Marks) Restore(e disk.Entry) error {
 	var value [16]byte // The first release wrote only the number.
 	copy(value[:], e.Value)
 	was := mark{markKey([]byte(e.Key)), level{binary.BigEndian.Uint64(value[:]), record.Tag(binary.BigEndian.Uint64(value[8:]))}}
+	if was.Seq < 1<<48 {
+		was.Seq = record.SeqOf(was.Seq, 0) // It is a number of protocol 2.
+	}
 	m.set.Restore(was)
 	if rest := e.Value[min(len(value), len(e.Value)):]; was.Key.isFloor() {
 		m.archive.restore(was.Seq, rest)
@@ -176,9 +179,9 @@ func (m *Marks) sweep() {
 	}
 }
 
-// cutoff returns a time such that all that was issued before it has expired.
+// cutoff returns a time such that all versions of the edits before it have expired.
 func (m *Marks) cutoff() time.Time {
-	lifetime := m.env.Rules.MaxLifetime + network.Skew
+	lifetime := record.MaxLag + m.env.Rules.MaxLifetime + network.Skew
 	return m.env.ProvenNow(lifetime).Add(-lifetime)
 }
 

@@ -21,9 +21,9 @@ const (
 	// overhead is the memory that a copy takes beside its record: the Copy, its run's spare room, and an account.
 	overhead = 96
 	// leastShare is the cost of a record with an address in each IP version.
-	leastShare = 3*grain + overhead
-	// greatest is the cost of the longest record.
-	greatest = record.MaxSize + overhead
+	leastShare = 4*grain + overhead
+	// greatest is the cost of the longest record that there is room for in the reserve.
+	greatest = record.LongSize + overhead
 	// The quota has so many steps. The share is leastShare while no more than reserve of them are free, and doubles with each further one.
 	reserve, steps = 32, 93
 )

@@ -1,8 +1,8 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +16,7 @@ const defaultQuota = 25 << 20
 
 // long returns a version of nearly the greatest size.
 func long(key, owner int, issued time.Duration) Copy {
-	return version(key, owner, issued, time.Hour, slices.Repeat([][]byte{make([]byte, 200)}, 3)...)
+	return version(key, owner, issued, time.Hour, bytes.Repeat([]byte{1}, 190), bytes.Repeat([]byte{2}, 190), bytes.Repeat([]byte{3}, 190))
 }
 
 // salted returns c as a sender would offer it for a salted home.

@@ -70,6 +70,7 @@ type Progress struct {
 type Record struct {
 	Owner     lanternway.PeerKey `json:"owner"`
 	Seq       uint64             `json:"seq"`
+	Renewal   uint64             `json:"renewal"`
 	Expires   time.Time          `json:"expires"`
 	Addresses []string           `json:"addresses"`
 	Signed    []byte             `json:"signed"`
@@ -256,7 +257,8 @@ type Contact struct {
 
 func recordFrom(r lanternway.Record) Record {
 	return Record{
-		Owner: r.Owner, Seq: r.Seq, Expires: r.Expires.UTC(), Signed: r.Signed, Online: Presence(r.Presence),
+		Owner: r.Owner, Seq: r.Seq, Renewal: r.Renewal, Expires: r.Expires.UTC(),
+		Signed: r.Signed, Online: Presence(r.Presence),
 		Addresses: each(r.Addresses, multiaddr.Multiaddr.String),
 	}
 }

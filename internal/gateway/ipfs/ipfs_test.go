@@ -359,8 +359,8 @@ func TestALeaseIsNotCutToTheNetworksLifetime(t *testing.T) {
 func TestAProvideFailsIfAnOfferByHandLeavesItNoRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := &fakeNode{}
-		for i := range 6 {
-			node.byHand = append(node.byHand, multiaddr.StringCast(fmt.Sprint("/dns/", i, strings.Repeat("x", 95), "/tcp/1")))
+		for i := range 8 {
+			node.byHand = append(node.byHand, multiaddr.StringCast(fmt.Sprint("/dns/", strings.Repeat("x", 92), "/tcp/", i)))
 		}
 		w := ask(newRouter(t, node), "PUT", "providers/", "", provideBody(kubo, `"`+rawCID+`"`, `"/ip4/192.0.2.1/tcp/4001"`))
 		if w.Code != http.StatusServiceUnavailable || !strings.Contains(w.Body.String(), "fill its record") {

@@ -16,6 +16,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -127,7 +128,8 @@ func (t *Table) read() error {
 // missed reports whether p was made by an earlier release that has had the folder since the file was written.
 // What such a release signs does not say that it is for once.
 func (t *Table) missed(p lanternway.Publication) bool {
-	if r, err := record.Parse(string(p.Record.Signed)); err != nil || r.Says(record.Once) || p.Owed || p.Learned {
+	pending := p.Owed || p.Learned
+	if r, err := record.Parse(string(p.Record.Signed)); err != nil || publish.Once(r) || pending {
 		return false
 	}
 	e := t.entries[p.Key]

@@ -341,7 +341,7 @@ func TestBounds(t *testing.T) {
 
 func TestFitGivesUpTheLongest(t *testing.T) {
 	long, short := multiaddr.StringCast("/dns4/"+strings.Repeat("x", 200)), multiaddr.StringCast("/ip4/192.0.2.1/tcp/1")
-	if got := fit(nil, []multiaddr.Multiaddr{long, long, long, long, short}); len(got) != 3 || !got[0].Equal(short) {
+	if got := fit(nil, append(slices.Repeat([]multiaddr.Multiaddr{long}, 30), short)); len(got) != 21 || !got[0].Equal(short) {
 		t.Errorf("kept %v", got)
 	}
 }

@@ -182,7 +182,7 @@ func (t *Table) heed(e *entry) {
 	}
 	switch p, known := t.offered(e.key); {
 	case !known, e.Sent == nil && slices.Contains(e.Maybe, markOf(p)):
-	case e.Sent == nil && e.Maybe == nil && (!p.Withdrawn || p.Record.Seq <= record.SeqAt(e.Asked)):
+	case e.Sent == nil && e.Maybe == nil && !withdrawnSince(p, e.Asked):
 		// The table has given it nothing yet, so only a withdrawal since the last claim is news.
 	case p.Withdrawn:
 		t.clear(e)
@@ -208,6 +208,10 @@ func (t *Table) heed(e *entry) {
 		e.Taken, e.Hand, e.Sent, e.Maybe = false, nil, nil, nil
 		t.promise(e)
 	}
+}
+
+func withdrawnSince(p lanternway.Publication, t time.Time) bool {
+	return p.Withdrawn && p.Record.Seq > record.Millis(t)
 }
 
 // unsend notes that the node is about to be given an offer, or a withdrawal if that is nil, and may or may not take it on.

@@ -12,9 +12,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
-	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/knownbug"
-	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -466,43 +464,6 @@ func TestARestartKeepsACarriedLeaseBesideARenewedOffer(t *testing.T) {
 	})
 }
 
-// signed has the node offer a port for once, in a version that says so or, like an earlier release's, does not.
-func (n *slowNode) signed(t *testing.T, key lanternway.Key, port uint16, term record.Term) {
-	n.Provide(t.Context(), key, lanternway.Offer{Addresses: AtPort(port), Lifetime: AnnounceLifetime, Once: true})
-	expires := time.Now().Add(AnnounceLifetime)
-	draft := record.Draft{Key: record.Key{Kind: record.Provider}, Seq: record.SeqAt(time.Now()), Expires: expires, Keep: expires}
-	r, err := draft.Marked(term).Sign(network.ID{}, identity.NewKeyring(identity.Secret{}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	n.with(func() {
-		p := n.offers[key]
-		p.Record.Signed = []byte(r.Signed())
-		n.offers[key] = p
-	})
-}
-
-func TestWhatAnEarlierReleaseAnnouncedBetweenTwoUpgradesCanBeStopped(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		table.Hold(key(1), onPort("2"))
-		time.Sleep(time.Minute)
-		table.Close()
-		node.signed(t, key(0), 1, 0)
-		node.signed(t, key(1), 1, 0)
-		node.signed(t, key(2), 1, record.Once)
-		table = crash(t, node, table)
-		for i := range 3 {
-			table.Release(key(i), Tracker, "1")
-		}
-		if node.settles(t, "nothing"); node.says(key(1)) != "nothing" {
-			t.Errorf("a key that had a lease before has %s", node.says(key(1)))
-		}
-		if node.says(key(2)) == "nothing" {
-			t.Error("a stop has ended this release's offer by hand")
-		}
-	})
-}
-
 func TestAWithdrawalThatIsSignedLateDoesNotEndALaterLeaseAtARestart(t *testing.T) {
 	story(t, func(t *testing.T, node *slowNode, table *Table) {
 		last := key(maxWorkers)
@@ -560,34 +521,6 @@ func TestANodeThatRestartsOutsideItsVPNRenewsNoBoundLease(t *testing.T) {
 		defer table.Close()
 		time.Sleep(time.Second)
 		knownbug.Shows(t, "G5", node.says(key(0)) == "["+server+" /ip4/0.0.0.0/tcp/1] false", "the offer that the node is about to renew has the bound client's port")
-	})
-}
-
-func TestWhatAnEarlierReleaseHasRenewedOutlastsTheSecondUpgrade(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		table.Hold(key(0), Lease{Door: Tracker, Client: "1", Addresses: AtPort(1), Lifetime: AnnounceLifetime})
-		time.Sleep(time.Minute)
-		table.Close()
-		time.Sleep(2 * AnnounceLifetime)
-		node.signed(t, key(0), 1, 0)
-		table = crash(t, node, table)
-		if time.Sleep(10 * time.Minute); node.says(key(0)) == "nothing" {
-			t.Error("the record has been withdrawn")
-		}
-		table.Release(key(0), Tracker, "1")
-		node.settles(t, "nothing")
-	})
-}
-
-func TestASecondUpgradeRemembersWhereAClientIsBound(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		table.Hold(key(0), Lease{Door: Tracker, Client: "1", Addresses: AtPort(1), Lifetime: AnnounceLifetime, Via: door.WaysOut(node)[0]})
-		time.Sleep(10 * time.Minute)
-		table.Close()
-		node.signed(t, key(0), 1, 0)
-		if on := crash(t, node, table).On(key(0), Tracker); len(on) != 1 || !on[0].Inherited || on[0].Via == "" {
-			t.Errorf("the leases are %+v", on)
-		}
 	})
 }
 

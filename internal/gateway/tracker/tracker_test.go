@@ -185,7 +185,7 @@ type byHand struct{ *fakeNode }
 
 func (byHand) Progress(keys []lanternway.Key) ([]lanternway.Publication, int) {
 	p := lanternway.Publication{Key: keys[0], Offer: lanternway.Offer{Lifetime: time.Hour}}
-	for i := range 62 {
+	for i := range 73 {
 		p.Offer.Addresses = append(p.Offer.Addresses, multiaddr.StringCast(fmt.Sprint("/ip4/192.0.2.1/udp/", i+1)))
 	}
 	return []lanternway.Publication{p}, 0

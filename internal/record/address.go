@@ -1,0 +1,136 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+)
+
+// maxAddress is the length of the longest multiaddr in a record.
+const maxAddress = 255
+
+// IPs are how others see a node: in IPv4, and in IPv6. Either may be zero.
+//
+// A record has them apart from its addresses, so a reader that has newer ones from the owner can use those instead.
+type IPs [2]netip.AddrPort
+
+// IPsOf sorts addresses, of which there is at most one in each IP version.
+func IPsOf(public []netip.AddrPort) (ips IPs) {
+	for _, a := range public {
+		if a.Addr().Is4() {
+			ips[0] = a
+		} else {
+			ips[1] = a
+		}
+	}
+	return ips
+}
+
+// These go by IP version, as IPs does.
+var (
+	ipFlags = [2]byte{hasIPv4, hasIPv6}
+	ipSizes = [2]int{4, 16}
+	blanks  = [2][]byte{multiaddrOf(netip.IPv4Unspecified()), multiaddrOf(netip.IPv6Unspecified())}
+)
+
+const portSize = 2
+
+// Fill turns templates into binary multiaddrs. An unspecified IP address at the start of one stands for the node's
+// own, and no templates at all stand for the node's own UDP addresses. One that needs a missing IP is left out.
+func (ips IPs) Fill(templates [][]byte) (filled [][]byte) {
+	for _, a := range ips {
+		if len(templates) == 0 && a.IsValid() {
+			udp := append(multiaddrOf(a.Addr()), 0x91, 0x02)
+			filled = append(filled, binary.BigEndian.AppendUint16(udp, a.Port()))
+		}
+	}
+	for _, t := range templates {
+		switch v := blankIn(t); {
+		case v < 0:
+			filled = append(filled, t)
+		case ips[v].IsValid():
+			filled = append(filled, append(multiaddrOf(ips[v].Addr()), t[len(blanks[v]):]...))
+		}
+	}
+	return filled
+}
+
+// FillAll returns the addresses of all claims, each once.
+func (ips IPs) FillAll(claims []Claim) (filled [][]byte) {
+	for _, c := range claims {
+		if c.Ended() {
+			continue
+		}
+		for _, a := range ips.Fill(c.Addresses) {
+			if !slices.ContainsFunc(filled, func(other []byte) bool { return bytes.Equal(a, other) }) {
+				filled = append(filled, a)
+			}
+		}
+	}
+	return filled
+}
+
+// NeedIPs reports whether templates leave anything for Fill to put in.
+func NeedIPs(templates [][]byte) bool { return needsIP(templates, 0) || needsIP(templates, 1) }
+
+func needsIP(templates [][]byte, version int) bool {
+	return len(templates) == 0 || slices.ContainsFunc(templates, func(t []byte) bool { return blankIn(t) == version })
+}
+
+// usedBy leaves out the IPs that no claim needs, since a record must not give away more than it was asked to.
+func (ips IPs) usedBy(claims []Claim) (used IPs) {
+	for v := range ips {
+		if slices.ContainsFunc(claims, func(c Claim) bool { return !c.Ended() && needsIP(c.Addresses, v) }) {
+			used[v] = ips[v]
+		}
+	}
+	return used
+}
+
+// IPs returns where r's owner was when it signed r, as far as r's addresses need that.
+func (r Record) IPs() (ips IPs) {
+	at := ipsAt
+	for v, size := range ipSizes {
+		if r.has(ipFlags[v]) {
+			ip, _ := netip.AddrFromSlice([]byte(r.signed[at:][:size]))
+			ips[v] = netip.AddrPortFrom(ip, uint16(number(r.signed[at+size:][:portSize])))
+			at += size + portSize
+		}
+	}
+	return ips
+}
+
+// Addresses returns r's multiaddrs in binary form. They are the owner's word and need not be well formed.
+func (r Record) Addresses() [][]byte { return r.AddressesAt(r.IPs()) }
+
+// AddressesAt returns what r's multiaddrs are now that its owner is at ips.
+func (r Record) AddressesAt(ips IPs) [][]byte {
+	if r.IsPlain() {
+		return r.plainClaim().Addresses
+	}
+	return ips.FillAll(r.Claims())
+}
+
+func (r Record) claimsAt() int {
+	at := ipsAt
+	for v, size := range ipSizes {
+		if r.has(ipFlags[v]) {
+			at += size + portSize
+		}
+	}
+	return at
+}
+
+// blankIn returns the IP version that a template leaves to be filled in, or -1.
+func blankIn(template []byte) int {
+	return slices.IndexFunc(blanks[:], func(blank []byte) bool { return bytes.HasPrefix(template, blank) })
+}
+
+func multiaddrOf(ip netip.Addr) []byte {
+	const codeIP4, codeIP6 = 0x04, 0x29
+	if ip.Is4() {
+		return append([]byte{codeIP4}, ip.AsSlice()...)
+	}
+	return append([]byte{codeIP6}, ip.AsSlice()...)
+}
