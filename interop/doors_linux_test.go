@@ -16,52 +16,8 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/lab/testbed"
 )
-
-// waysOut has announces come by the API's port from a machine with a VPN that the node is not in.
-func waysOut(t *testing.T, internet *testbed.Internet) {
-	host := newRouter(t, internet).newHost(2)
-	host.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
-	host.Run("sh", "-ec", "ip route add default via 10.8.0.1 table 100; ip rule add uidrange 65534-65534 table 100")
-	node := internet.StartNode(host, "--api", "0.0.0.0:7400", "--token-file", "token")
-	node.Await(lanternway.Client)
-	token, _ := os.ReadFile(filepath.Join(host.Dir, "token"))
-
-	const refused, taken = "put both in the same VPN", "8:interval"
-	const query = "?info_hash=01234567890123456789&port=6881&numwant=0"
-	fetch := "aria2c --no-conf --quiet --dir=$d --out=answer "
-	for _, c := range []struct{ command, want string }{
-		{"setpriv --reuid=65534 " + fetch + "'" + announceURL + query + "'", refused},
-		{fetch + "--interface=10.8.0.2 '" + announceURL + query + "'", refused},
-		{fetch + "--interface=10.8.0.2 'http://192.168.1.2:7400/announce" + query + "&token=" + strings.TrimSpace(string(token)) + "'", refused},
-		// The home link is down, and the VPN's interface stays.
-		{"ip route del default; " + fetch + "--interface=10.8.0.2 '" + announceURL + query + "'; ip route add default via 192.168.1.1", refused},
-		{fetch + "--interface=192.168.1.2 '" + announceURL + query + "'", taken},
-		{"setpriv --reuid=65533 " + fetch + "'" + announceURL + query + "'", taken},
-	} {
-		if page, _ := node.API.Library(t.Context(), ""); c.want == refused && page.Total > 0 {
-			t.Errorf("the node publishes %+v", page)
-		}
-		got, _ := host.Try("sh", "-c", `d=$(mktemp -d); chmod 777 $d; cd $d; export HOME=$d; `+c.command+`; cat answer; rm -r $d`)
-		if !strings.Contains(got, c.want) {
-			t.Errorf("%s got %q", c.command, got)
-		}
-	}
-}
-
-// vpnByMark has the firewall pick out a client's packets for the VPN, which the node cannot see.
-func vpnByMark(t *testing.T, internet *testbed.Internet) {
-	host := newRouter(t, internet).newHost(2)
-	host.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
-	host.Run("sh", "-ec", "ip route add default via 10.8.0.1 table 100; ip rule add fwmark 1 table 100")
-	host.Run("nft", "add table ip vpn; add chain ip vpn out { type route hook output priority 0; }; add rule ip vpn out meta skuid 65534 meta mark set 1")
-	internet.StartNode(host).Await(lanternway.Client)
-	got := host.Run("setpriv", "--reuid=65534", "sh", "-ec", `d=$(mktemp -d); export HOME=$d; cd $d; aria2c --no-conf --quiet --out=answer '`+
-		announceURL+`?info_hash=01234567890123456789&port=6881&numwant=0'; cat answer; rm -r $d`)
-	knownbug.Shows(t, "G5", strings.Contains(got, "8:interval"), "the tracker took an announce from a client that a firewall mark sends into a VPN")
-}
 
 // mappedPort stands in for a libtorrent that announces the port which its router has given it, and listens at another.
 func mappedPort(t *testing.T, internet *testbed.Internet) {

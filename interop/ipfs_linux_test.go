@@ -2,7 +2,6 @@ package interop
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/lab/testbed"
 )
 
@@ -88,37 +86,6 @@ func kuboWithIPv6(t *testing.T, internet *testbed.Internet) {
 	})
 }
 
-// kuboInAVPN has Kubo's IPv4 address in a VPN that the node is not in, and the usual one in IPv6.
-func kuboInAVPN(t *testing.T, internet *testbed.Internet) {
-	h := homeWithAVPN(t, internet)
-	startKubo(t, h, "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001", "/ip6/::/tcp/4001"]`)
-	expectRefusal(t, h)
-}
-
-// expectRefusal has Kubo add its file. That returns before Kubo has called the node.
-func expectRefusal(t *testing.T, h *testbed.Node) {
-	h.Run(tool(t, "ipfs"), "add", "file")
-	testbed.Eventually(t, "Kubo is refused", func() bool {
-		wasRefused := refused(h)
-		if page, err := h.API.Library(t.Context(), ""); err != nil || page.Total > 0 {
-			t.Fatalf("the node publishes %+v (%v)", page, err)
-		}
-		return wasRefused
-	})
-}
-
-func refused(h *testbed.Node) bool {
-	_, err := h.Try("grep", "-rq", "--include=ipfs-*.log", "put both in the same VPN", ".")
-	return err == nil
-}
-
-func kuboInAVPNNamesItsExit(t *testing.T, internet *testbed.Internet) {
-	for _, setting := range []string{"Addresses.AppendAnnounce", "Addresses.Announce"} {
-		_, h := kuboBoundToAVPN(t, internet, "/ip4/10.8.0.2/tcp/4001", setting, `["/ip4/198.18.250.1/tcp/40123"]`)
-		expectRefusal(t, h)
-	}
-}
-
 // kuboBoundToAVPN starts a Kubo that receives only at the given address, which is on tun0. settings are pairs of a name and a value.
 func kuboBoundToAVPN(t *testing.T, internet *testbed.Internet, at string, settings ...string) (ipfs string, h *testbed.Node) {
 	h = homeWithAVPN(t, internet)
@@ -133,9 +100,13 @@ func homeWithAVPN(t *testing.T, internet *testbed.Internet) *testbed.Node {
 }
 
 func prepareKuboAndVPN(t *testing.T, h *testbed.Node) {
+	h.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
+	prepareKubo(t, h)
+}
+
+func prepareKubo(t *testing.T, h *testbed.Node) {
 	ipfs := tool(t, "ipfs")
 	h.Env = []string{"IPFS_TELEMETRY=off"}
-	h.Plug(testbed.NewSwitch(t), "tun0", "10.8.0.2/24")
 	h.Run(ipfs, "init", "--profile=test")
 	h.Run(ipfs, "config", "--json", "Routing", routing)
 	randomFile(t, h.Host, "file")
@@ -152,10 +123,7 @@ func startKubo(t *testing.T, h *testbed.Node, settings ...string) (stop func()) 
 	for pair := range slices.Chunk(settings, 2) {
 		h.Run(ipfs, "config", "--json", pair[0], strings.ReplaceAll(pair[1], "<node>", strings.Split(status.Addresses[0], "/")[2]))
 	}
-	quiet := h.Env
-	h.Env = append(slices.Clip(quiet), "GOLOG_LOG_LEVEL=debug") // Kubo mentions a refusal nowhere else.
 	_, kill := h.Start(ipfs, "daemon")
-	h.Env = quiet
 	awaitKubo(t, h.Host)
 	return func() {
 		kill()
@@ -163,121 +131,14 @@ func startKubo(t *testing.T, h *testbed.Node, settings ...string) (stop func()) 
 	}
 }
 
-func kubosVPNDrops(t *testing.T, internet *testbed.Internet) {
-	for _, at := range []string{"/ip4/10.8.0.2/tcp/4001", "/ip4/10.8.0.2/udp/4001/quic-v1"} {
-		_, h := kuboBoundToAVPN(t, internet, at)
-		h.Run("ip", "link", "delete", "tun0")
-		expectRefusal(t, h)
-	}
+// follows waits until a reader finds Kubo under cid, with an address.
+func follows(t *testing.T, internet *testbed.Internet, cid, what string) {
+	testbed.Eventually(t, what, func() bool { return hasAddress(internet, cid) })
 }
 
-func kuboAndTheNodeLoseTheirVPN(t *testing.T, internet *testbed.Internet) {
-	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/10.8.0.2/tcp/4001")
-	h.Run("ip", "route", "add", "default", "dev", "tun0")
-	cid := h.Run(ipfs, "add", "--quieter", "file")
-	for _, way := range []string{"tun0", "eth0", "tun0"} {
-		h.Run("ip", "route", "replace", "default", "dev", way)
-		testbed.Eventually(t, "the record follows the node's going out by "+way, func() bool {
-			found, _ := internet.Members[0].Try(internet.Program, "find", cid)
-			return strings.Contains(found, "/p2p/") && strings.Contains(found, "/ip4/") == (way == "tun0")
-		})
-	}
-}
-
-// follows waits until a reader finds Kubo under cid, with an address or without.
-func follows(t *testing.T, internet *testbed.Internet, cid, what string, addressed bool) {
-	testbed.Eventually(t, what, func() bool {
-		found, _ := internet.Members[0].Try(internet.Program, "find", cid)
-		return strings.Contains(found, "/p2p/") && strings.Contains(found, "/ip4/") == addressed
-	})
-}
-
-func kubosVPNReturnsUnderAnotherName(t *testing.T, internet *testbed.Internet) {
-	h := homeWithAVPN(t, internet)
-	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`)
-	h.Run("ip", "route", "add", "default", "dev", "tun0")
-	cid := h.Run(tool(t, "ipfs"), "add", "--quieter", "file")
-	follows(t, internet, cid, "the file is found", true)
-	stop() // Its first round is a minute away, and would bring the address back by itself.
-	h.Run("ip", "link", "delete", "tun0")
-	h.Run("ip", "route", "replace", "default", "dev", "eth0")
-	follows(t, internet, cid, "the record loses its address", false)
-	h.Plug(testbed.NewSwitch(t), "tun1", "10.8.0.2/24")
-	h.Run("ip", "route", "replace", "default", "dev", "tun1")
-	follows(t, internet, cid, "the record has its address back", true)
-}
-
-// kuboAnnouncesItsVPNsExit has a router stand for the VPN's exit, and then for the home's.
-func kuboAnnouncesItsVPNsExit(at, gateway string) story {
-	return func(t *testing.T, internet *testbed.Internet) {
-		ipfs, r := tool(t, "ipfs"), newRouter(t, internet)
-		h, exit := internet.StartNode(r.newHost(2)), r.ip
-		h.Await(lanternway.Client)
-		prepareKuboAndVPN(t, h)
-		h.Run("ip", "route", "add", "198.18.0.0/15", "via", "192.168.1.1")
-		h.Run("ip", "route", "replace", "default", "dev", "tun0")
-		stop := startKubo(t, h, "Addresses.Swarm", `["`+at+`"]`, "Addresses.Announce", `["/ip4/<node>/tcp/51234"]`, "Addresses.Gateway", `"/ip4/`+gateway+`/tcp/8080"`)
-		follows(t, internet, h.Run(ipfs, "add", "--quieter", "file"), "the file is found", true)
-
-		h.Run("ip", "route", "replace", "default", "via", "192.168.1.1")
-		randomFile(t, h.Host, "file")
-		follows(t, internet, h.Run(ipfs, "add", "--quieter", "file"), "a file that is added just after the VPN has dropped is found", true)
-		stop() // Its first round is a minute away, and would mend the records by itself.
-		r.move(exit + "0")
-		r.expectFound(h)
-		time.Sleep(20 * time.Second) // Leases are looked at every 15 s.
-		page, err := h.API.Library(t.Context(), "")
-		if offers := fmt.Sprint(page.Publications); err != nil || page.Total < 3 || strings.Contains(offers, "/"+r.ip+"/") {
-			t.Errorf("the home is at %s, and the node offers %s (%v)", r.ip, offers, err)
-		}
-	}
-}
-
-// kubosVPNDropsTwice has a Kubo with its gateway on the LAN add a file before, during and after the first drop.
-func kubosVPNDropsTwice(t *testing.T, internet *testbed.Internet) {
-	r := newRouter(t, internet)
-	h, exit, home := internet.StartNode(r.newHost(2)), r.ip, r.ip+"0"
-	h.Await(lanternway.Client)
-	prepareKuboAndVPN(t, h)
-	h.Run("ip", "route", "add", "198.18.0.0/15", "via", "192.168.1.1")
-	leaveBy := func(ip string) {
-		h.Run("ip", map[string][]string{exit: {"route", "replace", "default", "dev", "tun0"}, home: {"route", "replace", "default", "via", "192.168.1.1"}}[ip]...)
-		r.move(ip)
-		r.expectFound(h)
-	}
-	leaveBy(exit)
-	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`, "Addresses.Announce", `["/ip4/<node>/tcp/51234"]`, "Addresses.Gateway", `"/ip4/192.168.1.2/tcp/8080"`)
-	for _, ip := range []string{exit, home, exit} {
-		leaveBy(ip)
-		randomFile(t, h.Host, "file")
-		follows(t, internet, h.Run(tool(t, "ipfs"), "add", "--quieter", "file"), "the file is found", true)
-	}
-	stop()
-	leaveBy(home)
-	time.Sleep(20 * time.Second) // Leases are looked at every 15 s.
-	if page, err := h.API.Library(t.Context(), ""); err != nil || strings.Contains(fmt.Sprint(page.Publications), "/"+home+"/") {
-		t.Errorf("the home is at %s, and the node offers %v (%v)", home, page.Publications, err)
-	}
-}
-
-// kuboFirstCallsAfterTheDrop has a node that still takes the exit for its address, and has never seen Kubo in the VPN.
-func kuboFirstCallsAfterTheDrop(t *testing.T, internet *testbed.Internet) {
-	r := newRouter(t, internet)
-	h := internet.StartNode(r.newHost(2))
-	h.Await(lanternway.Client)
-	prepareKuboAndVPN(t, h)
-	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/10.8.0.2/udp/4001/quic-v1"]`, "Addresses.Announce", `["/ip4/<node>/udp/51234/quic-v1"]`)
-	cid := h.Run(tool(t, "ipfs"), "add", "--quieter", "file")
-	follows(t, internet, cid, "the file is found", true)
-	stop()
-	r.move(r.ip + "0")
-	r.expectFound(h)
-	home := false
-	for end := time.Now().Add(2 * time.Minute); !home && time.Now().Before(end); time.Sleep(time.Second) {
-		found, _ := internet.Members[0].Try(internet.Program, "find", cid)
-		home = strings.Contains(found, "/"+r.ip+"/")
-	}
-	knownbug.Shows(t, "G5", home, "Kubo's file is published at the home address")
+func hasAddress(internet *testbed.Internet, cid string) bool {
+	found, _ := internet.Members[0].Try(internet.Program, "find", cid)
+	return strings.Contains(found, "/p2p/") && strings.Contains(found, "/ip4/")
 }
 
 // kuboKeepsItsLAN has the community on Kubo's link, and a VPN come up for the rest of the internet.
@@ -286,12 +147,12 @@ func kuboKeepsItsLAN(t *testing.T, internet *testbed.Internet) {
 	h.Run("ip", "route", "replace", "default", "dev", "eth0")
 	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/<node>/tcp/4001"]`)
 	cid := h.Run(tool(t, "ipfs"), "add", "--quieter", "file")
-	follows(t, internet, cid, "the file is found", true)
+	follows(t, internet, cid, "the file is found")
 	stop()
 	h.Run("ip", "route", "replace", "default", "dev", "tun0")
 	h.Run("ip", "-6", "route", "add", "unreachable", "2001:db8::1/128") // Otherwise eth0 is still the way out in IPv6.
-	time.Sleep(20 * time.Second)                                        // Leases are looked at every 15 s.
-	follows(t, internet, cid, "it still has its address", true)
+	time.Sleep(20 * time.Second)
+	follows(t, internet, cid, "it still has its address")
 }
 
 func kuboOnTwoLinks(t *testing.T, internet *testbed.Internet) {
@@ -302,56 +163,35 @@ func kuboOnTwoLinks(t *testing.T, internet *testbed.Internet) {
 	h.Plug(r.lan, "wlan0", "192.168.1.3/24")
 	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/192.168.1.2/tcp/4001", "/ip4/192.168.1.3/tcp/4001"]`)
 	cid := h.Run(tool(t, "ipfs"), "add", "--quieter", "file")
-	follows(t, internet, cid, "the file is found", true)
+	follows(t, internet, cid, "the file is found")
 	stop()
 	h.Run("ip", "route", "replace", "default", "via", "192.168.1.1", "dev", "wlan0")
-	bare := false
-	for end := time.Now().Add(2 * time.Minute); !bare && time.Now().Before(end); time.Sleep(time.Second) {
-		found, _ := internet.Members[0].Try(internet.Program, "find", cid)
-		bare = strings.Contains(found, "/p2p/") && !strings.Contains(found, "/ip4/")
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		if !hasAddress(internet, cid) {
+			t.Fatal("the address is gone, though Kubo was bound to the other link too")
+		}
 	}
-	knownbug.Shows(t, "G5", bare, "the address is gone, though Kubo was bound to the other link too")
 }
 
 // kuboBehindAProxy is in no VPN, and only has its gateway on another interface.
 func kuboBehindAProxy(t *testing.T, internet *testbed.Internet) {
 	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/127.0.0.1/tcp/4001", "Addresses.Announce", `["/ip4/<node>/tcp/443"]`, "Addresses.Gateway", `"/ip4/10.8.0.2/tcp/8080"`)
-	follows(t, internet, h.Run(ipfs, "add", "--quieter", "file"), "the file is found", true)
-}
-
-func kuboMovesIntoAVPN(t *testing.T, internet *testbed.Internet) {
-	ipfs, h := tool(t, "ipfs"), homeWithAVPN(t, internet)
-	h.Run("ip", "route", "replace", "default", "dev", "eth0")
-	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/<node>/tcp/4001"]`)
-	cid := h.Run(ipfs, "add", "--quieter", "file")
-	follows(t, internet, cid, "the file is found", true)
-	stop()
-	startKubo(t, h, "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`)
-	testbed.Eventually(t, "its round is refused", func() bool {
-		said, _ := h.Try(ipfs, "routing", "reprovide")
-		return strings.Contains(said, "same VPN") || refused(h)
-	})
-	// The node answers before it has written down what it has carried, but not before it has written down a later call.
-	h.Run(internet.Program, "withdraw", cid)
-	if found, _ := h.Try("grep", "-r", "--include=leases.jsonl", `"carried"`, "."); strings.Contains(found, `"carried"`) {
-		t.Errorf("a round that was refused has put off the end of the home address: %s", found)
-	}
+	follows(t, internet, h.Run(ipfs, "add", "--quieter", "file"), "the file is found")
 }
 
 func kubosRoundWithoutALink(t *testing.T, internet *testbed.Internet) {
-	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/10.8.0.2/tcp/4001")
-	h.Run("ip", "route", "add", "default", "dev", "tun0")
-	cid := h.Run(ipfs, "add", "--quieter", "file")
-	testbed.Eventually(t, "the file is found", func() bool {
-		found, _ := internet.Members[0].Try(internet.Program, "find", cid)
-		return strings.Contains(found, "/ip4/")
-	})
-	h.Run("ip", "link", "delete", "tun0")
-	testbed.Eventually(t, "the leases are carried past the round that was refused", func() bool {
-		h.Try(ipfs, "routing", "reprovide")
-		found, _ := h.Try("grep", "-r", "--include=leases.jsonl", `"carried"`, ".")
-		return strings.Contains(found, `"carried"`)
-	})
+	h := newVPNHome(t, internet)
+	h.connect()
+	h.startNode()
+	h.startKubo("Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`)
+	key := h.addToKubo()
+	h.expectAt(h.exit, key)
+	h.drop()
+	h.expectWithheld("bound", key)
+	h.Try(tool(t, "ipfs"), "routing", "reprovide")
+	h.dig("tun0")
+	h.connect()
+	h.expectAt(h.exit, key)
 }
 
 // kuboBeforeTheLink has Kubo listen everywhere, and name only another interface than the node's way out, as for a minute after the link has come.

@@ -69,17 +69,13 @@ func newHome(t *testing.T, internet *testbed.Internet) *home {
 }
 
 // newHomeInVPN returns a home whose qBittorrent is bound to a second interface, which leads to a router
-// elsewhere. With all, the rest of the machine uses that too. Otherwise only what is bound to it does.
-func newHomeInVPN(t *testing.T, internet *testbed.Internet, all bool) *home {
+// elsewhere. The rest of the machine uses that too.
+func newHomeInVPN(t *testing.T, internet *testbed.Internet) *home {
 	own, exit, tunnel := newRouter(t, internet), newRouter(t, internet), testbed.NewSwitch(t)
 	host := own.newHost(2)
 	exit.Plug(tunnel, "tun0", "10.8.0.1/24")
 	exit.Run("nft", "add rule inet filter forward iifname tun0 accept")
 	host.Plug(tunnel, "tun0", "10.8.0.2/24")
-	if !all {
-		host.Run("ip", "route", "add", "default", "via", "10.8.0.1", "metric", "100")
-		return moveIn(t, own, host, "tun0")
-	}
 	host.Run("ip", "route", "replace", "default", "via", "10.8.0.1")
 	return moveIn(t, exit, host, "tun0")
 }
@@ -274,6 +270,15 @@ func makeTorrent(name string, traits trait, tracker string) made {
 	}
 	m.file = bencode.MustMarshal(file)
 	return m
+}
+
+// hash returns m's info hash of version 1.
+func (m made) hash() string {
+	var file struct {
+		Info bencode.Bytes `bencode:"info"`
+	}
+	bencode.Unmarshal(m.file, &file)
+	return fmt.Sprintf("%x", sha1.Sum(file.Info))
 }
 
 // save writes m's .torrent file on h, and returns its name there.

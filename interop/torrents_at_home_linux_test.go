@@ -36,20 +36,17 @@ func TestBitTorrentAtHome(t *testing.T) {
 			hundredsOfTorrents(t, internet, newHome(t, internet))
 		},
 		"500 torrents in a VPN": func(t *testing.T, internet *testbed.Internet) {
-			hundredsOfTorrents(t, internet, newHomeInVPN(t, internet, true))
+			hundredsOfTorrents(t, internet, newHomeInVPN(t, internet))
 		},
-		"a VPN that the node is not in":     nodeOutsideTheVPN,
 		"magnets, find and scrape":          magnets,
 		"a folder of torrents":              folderOfTorrents,
 		"the downloader comes first":        downloaderFirst,
 		"rtorrent comes first":              rtorrentFirst,
 		"attach":                            attachBothClients,
 		"undo at another port":              undoAtAnotherPort,
-		"every door checks the way out":     waysOut,
 		"a client on another machine":       clientBesideTheNode,
 		"the API on the LAN":                apiOnTheLAN,
 		"a port that the router has mapped": mappedPort,
-		"a VPN by firewall mark":            vpnByMark,
 		"two communities":                   twoCommunities,
 		"the guide's flags for aria2":       aria2AsTheGuideSays,
 		"a stranger fills the tracker":      strangerFillsTheTracker,
@@ -94,14 +91,6 @@ func hundredsOfTorrents(t *testing.T, internet *testbed.Internet, collector *hom
 	last := collection[len(collection)-1]
 	friend.open("", last)
 	friend.gets(last)
-}
-
-func nodeOutsideTheVPN(t *testing.T, internet *testbed.Internet) {
-	h, m := newHomeInVPN(t, internet, false), makeTorrent("hidden", version1, announceURL)
-	h.seed(m)
-	h.attach("to 1 torrent")
-	timed(t, "qBittorrent shows why it is refused", func() bool { return strings.Contains(fmt.Sprint(h.trackers(m)), "put both in the same VPN") })
-	h.lanternway("0 keys", "list")
 }
 
 func magnets(t *testing.T, internet *testbed.Internet) {
@@ -305,12 +294,23 @@ func clientBesideTheNode(t *testing.T, internet *testbed.Internet) {
 	if err := os.WriteFile(filepath.Join(host.Dir, "token"), []byte(token), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	internet.StartNode(host, "--api", "0.0.0.0:7400", "--token-file", "token").Await(lanternway.Serving)
+	node := internet.StartNode(host, "--api", "0.0.0.0:7400", "--token-file", "token")
+	node.Await(lanternway.Serving)
+	testbed.Eventually(t, "the node knows both of its addresses", func() bool {
+		status, _ := node.API.Status(t.Context())
+		return len(status.Addresses) == 2
+	})
 	response, err := other.HTTP().Get("http://" + nodeIP + ":7400/announce?port=6881&left=0&info_hash=" + hash + "&token=" + token)
 	if err != nil {
 		t.Fatal(err)
 	}
 	response.Body.Close()
+	// The other machine may have a VPN of its own, so this takes the user's word.
+	if said := host.Run(internet.Program, "confirm"); !strings.Contains(said, "withheld") || !strings.Contains(host.Run(internet.Program, "list"), "0 keys") {
+		t.Errorf("before the user has confirmed: %s", said)
+	}
+	advice := regexp.MustCompile(`"lanternway (confirm .*)"`).FindStringSubmatch(host.Run(internet.Program, "confirm"))
+	host.Run(internet.Program, strings.Fields(advice[1])...)
 	var found string
 	testbed.Eventually(t, "the announce is found", func() bool {
 		found, _ = internet.Members[0].Try(internet.Program, "find", hex.EncodeToString([]byte(hash)))

@@ -128,7 +128,10 @@ With --user, it reads the password from standard input, unless that is in $` + p
 		case err != nil:
 			return hintedError{err, "is it running, with its " + program.setting + " turned on at " + at.Host + "? It is safe to run this again"}
 		}
-		return c.print(result, nil, func() { printAttached(result, *announceURL, *undo) })
+		if err := c.print(result, nil, func() { printAttached(result, *announceURL, *undo) }); err != nil || *undo {
+			return err
+		}
+		return c.offerToConfirm(ctx, name, result.Changed > 0)
 	}
 	return cmd
 }

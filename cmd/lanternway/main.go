@@ -41,7 +41,8 @@ Exit codes: 0 done, 1 not found, 2 bad usage or input, 3 timed out or not saved,
 	}
 	cobra.EnableCommandSorting = false
 	root.AddCommand(devnetCommand(), networkCommand(), nodeCommand(), inviteCommand(), serviceCommand(),
-		provideCommand(), withdrawCommand(), listCommand(), attachCommand(), findCommand(), peerCommand(), statusCommand())
+		provideCommand(), withdrawCommand(), listCommand(), attachCommand(), confirmCommand(),
+		findCommand(), peerCommand(), statusCommand())
 	root.SetFlagErrorFunc(usageError)
 	root.SetVersionTemplate(fmt.Sprintf("lanternway {{.Version}} (%s, %s/%s)\n", runtime.Version(), runtime.GOOS, runtime.GOARCH))
 

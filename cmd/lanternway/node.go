@@ -23,6 +23,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/ipfs"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/gateway/tracker"
@@ -121,8 +122,12 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	if err != nil {
 		return hintedError{errors.Join(err, node.Close()), leasesHint}
 	}
-	torrents := tracker.New(node, leases)
-	server.Open(doors(node, leases, torrents, server))
+	rule, err := egress.Open(node, leases, filepath.Join(o.config.Dir, egress.FileName), "")
+	if err != nil {
+		return hintedError{errors.Join(err, leases.Close(), node.Close()), programsHint}
+	}
+	torrents := tracker.New(node, leases, rule)
+	server.Open(doors(node, leases, rule, torrents, server))
 	// A node that keeps to loopback has no use for it, and a devnet needs such TCP ports for its APIs.
 	if !node.Addr().Addr().IsLoopback() {
 		if port, err := torrents.Listen(); err != nil {
@@ -135,6 +140,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 
 	<-ctx.Done()
 	defer log.Info("stopped")
+	rule.Close() // A node that has stopped has no addresses, which would look like a change.
 	if err := leases.Close(); err != nil {
 		log.Warn("some records will be published again at the next start", "error", err)
 	}
@@ -142,9 +148,12 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 }
 
 // doors returns the node's own API, and those that other programs speak.
-func doors(node *lanternway.Node, leases *lease.Table, torrents *tracker.Tracker, server *api.Server) *http.ServeMux {
-	router := ipfs.New(node, leases)
-	mux := api.RoutesThrough(node, leases, torrents.Refusals, router.Refusals, server.Refusals)
+func doors(
+	node *lanternway.Node, leases *lease.Table, rule *egress.Rule, torrents *tracker.Tracker, server *api.Server,
+) *http.ServeMux {
+	router := ipfs.New(node, leases, rule)
+	mux := api.RoutesThrough(node, leases, torrents.Refusals, router.Refusals, server.Refusals, rule)
+	mux.Handle(api.ProgramsPath, api.ProgramsOf(rule))
 	mux.Handle(api.ReleasePath, api.Releases(torrents.Release))
 	mux.Handle(tracker.Path, torrents)
 	mux.Handle(tracker.ScrapePath, torrents)
@@ -170,6 +179,8 @@ func (o *nodeOptions) listen(log *slog.Logger) (_ *api.Server, err error) {
 }
 
 const leasesHint = `see that the file belongs to the user who runs the node; if the disk is at fault, rename the file and start again, and then provide anew the keys that a client had announced as well`
+
+const programsHint = `see that the file belongs to the user who runs the node; if it is damaged, see that your VPN is up if you use one, rename the file and start again; programs are then published at their next call`
 
 const networkHint = `get a link from a member, who runs "lanternway invite"; or pass a network file with --network, or found a network with "lanternway network new NAME"`
 

@@ -84,6 +84,7 @@ type family struct {
 	// queried is when a peer was last asked on that account.
 	queried time.Time
 	appeal  appeal
+	recheck recheck
 	// answered is when a reply last came in this version, and visited when a request did.
 	answered, visited time.Time
 	// unanswered counts the polls since then that had no reply, while the other version had.
@@ -307,6 +308,7 @@ func (m *Monitor) poll(f *family) {
 			took = max(took, rpc.ReplyWait) // It is there and gives no answers, like a peer that is too slow.
 		} else {
 			m.compareClocks(reply.Clock, took)
+			m.sighted(f, voter, sent, reply)
 			m.count(f, voter, reply, abstained)
 		}
 		if gauged {
@@ -323,7 +325,7 @@ func (m *Monitor) poll(f *family) {
 func (m *Monitor) pollAgain(f *family, surprised bool) {
 	for range 2 {
 		// Liars can keep a vote open for ever, and must not use up the polls that it takes to notice a collapse.
-		voting := f.votes.Unsure() || m.clockNeedsPolls()
+		voting := f.votes.Unsure() || f.isRechecking() || m.clockNeedsPolls()
 		// Nor must the polls of a peer that has no list yet, since the gauge has to start over once it has one.
 		spare, listed := m.budget.TokensAt(m.env.Now()) >= gaugeReserve+1, m.members.Knows(m.env.Self.Position)
 		doubt := (surprised || m.Learning() || m.drawn < m.wanted) && listed || (surprised || voting) && spare

@@ -32,7 +32,7 @@ type handlers struct {
 	lookups, publishes calls
 	// refusals are this API's own, and logs has those of every gateway.
 	refusals *refusal.Log
-	logs     []*refusal.Log
+	logs     []Tallier
 	failures failureCount
 }
 

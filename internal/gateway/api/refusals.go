@@ -74,10 +74,11 @@ func (c *failureCount) of(node *lanternway.Node, s lanternway.Status) lanternway
 
 // gatewayNames say whose requests a gateway takes.
 var gatewayNames = map[string]string{
-	"tracker": "a BitTorrent client",
-	"router":  "an IPFS program",
-	"api":     "a command or a script",
-	"door":    "a program that may not use this node",
+	"tracker":  "a BitTorrent client",
+	"router":   "an IPFS program",
+	"programs": "programs that may be hiding their address",
+	"api":      "a command or a script",
+	"door":     "a program that may not use this node",
 }
 
 // refused gives a finding for each gateway and reason, since each has a fix of its own.

@@ -113,12 +113,15 @@ type Publisher interface {
 // A keeper is a Publisher with a file of its own, without which it cannot publish.
 type keeper interface{ DiskErr() error }
 
+// A Tallier counts what a gateway does not publish.
+type Tallier interface{ Tallies() []refusal.Tally }
+
 // Routes returns the API of a node that has no other doors.
 func Routes(node *lanternway.Node) *http.ServeMux { return RoutesThrough(node, node) }
 
 // RoutesThrough returns the API of node, which publishes through p. Other doors can be mounted on it,
 // and the status shows the refusals in their logs.
-func RoutesThrough(node *lanternway.Node, p Publisher, logs ...*refusal.Log) *http.ServeMux {
+func RoutesThrough(node *lanternway.Node, p Publisher, logs ...Tallier) *http.ServeMux {
 	h := &handlers{node: node, publisher: p, refusals: refusal.NewLog("api", toldFor)}
 	h.logs = append(slices.Clone(logs), h.refusals)
 	mux := http.NewServeMux()

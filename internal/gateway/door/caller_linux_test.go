@@ -6,12 +6,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"os"
 	"os/exec"
 	"testing"
-
-	"github.com/lanternway/lanternway"
 )
 
 func TestTheNodeKnocksOnlyAtTheCallersOwnPort(t *testing.T) {
@@ -103,19 +100,14 @@ func TestThePortsOfTwoCopiesWithOneControlPortAreNotMixed(t *testing.T) {
 	}
 }
 
-type anyNode struct{}
-
-func (anyNode) Addr() netip.AddrPort      { return netip.MustParseAddrPort("0.0.0.0:7500") }
-func (anyNode) Status() lanternway.Status { return lanternway.Status{} }
-
 func TestACallerThatHasHungUpDoesNotPassTheCheck(t *testing.T) {
 	for _, end := range []string{"stays", "closes", "resets"} {
-		ended, checked := make(chan bool), make(chan error)
+		ended, checked := make(chan bool), make(chan bool)
 		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			if ended <- true; end != "stays" {
 				<-r.Context().Done()
 			}
-			checked <- CallerOf(r).CheckWayOut(anyNode{}, nil)
+			checked <- CallerOf(r).Gone
 		}))
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())
 		if err != nil {
@@ -128,8 +120,8 @@ func TestACallerThatHasHungUpDoesNotPassTheCheck(t *testing.T) {
 		if end != "stays" {
 			conn.Close()
 		}
-		if err := <-checked; (err == nil) != (end == "stays") {
-			t.Errorf("a caller that %s: %v", end, err)
+		if gone := <-checked; gone == (end == "stays") {
+			t.Errorf("a caller that %s is gone: %v", end, gone)
 		}
 		conn.Close()
 		server.Close()

@@ -34,7 +34,7 @@ func isClosed(conn net.Conn) (closed bool) {
 }
 
 // socketBetween returns the socket at from that is connected to to, or nil.
-func socketBetween(from, to netip.AddrPort) *socket {
+func socketBetween(from, to netip.AddrPort) *Socket {
 	request := diagRequest(familyOf(from.Addr()), ^uint32(0))
 	binary.BigEndian.PutUint16(request[8:], from.Port())
 	binary.BigEndian.PutUint16(request[10:], to.Port())
@@ -44,7 +44,7 @@ func socketBetween(from, to netip.AddrPort) *socket {
 	// A socket that is bound to an interface is found only under that one's index.
 	for _, index := range []func() int{func() int { return 0 }, func() int { return interfaceOf(from.Addr()) }} {
 		binary.NativeEndian.PutUint32(request[44:], uint32(index()))
-		if found, _ := diagnose(request, 0); len(found) == 1 && found[0].at == from && found[0].inode != 0 {
+		if found, _ := diagnose(request, 0); len(found) == 1 && found[0].At == from && found[0].inode != 0 {
 			return &found[0]
 		}
 	}
@@ -52,7 +52,7 @@ func socketBetween(from, to netip.AddrPort) *socket {
 }
 
 // listeners returns the sockets that listen, and whether the system has said.
-func listeners() (all []socket, known bool) {
+func listeners() (all []Socket, known bool) {
 	for _, family := range []byte{unix.AF_INET6, unix.AF_INET} {
 		found, err := diagnose(diagRequest(family, 1<<unix.BPF_TCP_LISTEN), netlink.Dump)
 		all, known = append(all, found...), err == nil
@@ -61,7 +61,7 @@ func listeners() (all []socket, known bool) {
 }
 
 // receivers returns the sockets that listen in TCP, and those in UDP that are connected to nobody.
-func receivers() []socket {
+func receivers() []Socket {
 	all, _ := listeners()
 	for _, family := range []byte{unix.AF_INET6, unix.AF_INET} {
 		request := diagRequest(family, 1<<unix.BPF_TCP_CLOSE)
@@ -79,8 +79,14 @@ func diagRequest(family byte, states uint32) []byte {
 	return request
 }
 
-func diagnose(request []byte, flags netlink.HeaderFlags) (sockets []socket, err error) {
-	replies, err := ask(unix.NETLINK_SOCK_DIAG, unix.SOCK_DIAG_BY_FAMILY, flags, request)
+func diagnose(request []byte, flags netlink.HeaderFlags) (sockets []Socket, err error) {
+	conn, err := netlink.Dial(unix.NETLINK_SOCK_DIAG, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	header := netlink.Header{Type: unix.SOCK_DIAG_BY_FAMILY, Flags: netlink.Request | flags}
+	replies, err := conn.Execute(netlink.Message{Header: header, Data: request})
 	for _, reply := range replies {
 		if b := reply.Data; len(b) >= diagReplySize {
 			ip := netip.AddrFrom16([16]byte(b[8:])).Unmap()
@@ -88,43 +94,13 @@ func diagnose(request []byte, flags netlink.HeaderFlags) (sockets []socket, err 
 				ip = netip.AddrFrom4([4]byte(b[8:]))
 			}
 			at := netip.AddrPortFrom(ip, binary.BigEndian.Uint16(b[4:]))
-			sockets = append(sockets, socket{at, binary.NativeEndian.Uint32(b[64:]), binary.NativeEndian.Uint32(b[68:])})
+			sockets = append(sockets, Socket{
+				At: at, Device: int(binary.NativeEndian.Uint32(b[40:])),
+				User: binary.NativeEndian.Uint32(b[64:]), inode: binary.NativeEndian.Uint32(b[68:]),
+			})
 		}
 	}
 	return sockets, err
-}
-
-// route returns the index of the interface by which a user's packets go to an address, or 0 if there is none.
-func route(to, from netip.Addr, user uint32) int {
-	header, attributes := make([]byte, unix.SizeofRtMsg), netlink.NewAttributeEncoder()
-	header[0], header[1] = familyOf(to), byte(to.BitLen())
-	attributes.Bytes(unix.RTA_DST, to.AsSlice())
-	attributes.Uint32(unix.RTA_UID, user)
-	if from.IsValid() && !from.IsUnspecified() {
-		header[2] = byte(from.BitLen())
-		attributes.Bytes(unix.RTA_SRC, from.AsSlice())
-	}
-	encoded, _ := attributes.Encode() // These are far too small to fail.
-	replies, err := ask(unix.NETLINK_ROUTE, unix.RTM_GETROUTE, 0, append(header, encoded...))
-	if err != nil || len(replies) == 0 || len(replies[0].Data) < unix.SizeofRtMsg {
-		return 0
-	}
-	found, err := netlink.NewAttributeDecoder(replies[0].Data[unix.SizeofRtMsg:])
-	for err == nil && found.Next() {
-		if found.Type() == unix.RTA_OIF {
-			return int(found.Uint32())
-		}
-	}
-	return 0
-}
-
-func ask(family int, kind netlink.HeaderType, flags netlink.HeaderFlags, request []byte) ([]netlink.Message, error) {
-	conn, err := netlink.Dial(family, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	return conn.Execute(netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request | flags}, Data: request})
 }
 
 func familyOf(ip netip.Addr) byte {
@@ -144,7 +120,7 @@ const maxOwners = 256
 
 // sameProcess reports whether the process that has the socket caller also has listener.
 // A node that may not look into either takes it that it has.
-func sameProcess(listener, caller socket) bool {
+func sameProcess(listener, caller Socket) bool {
 	if folders := ownersOf(listener); len(folders) > 0 {
 		return slices.ContainsFunc(folders, caller.isIn)
 	}
@@ -152,7 +128,7 @@ func sameProcess(listener, caller socket) bool {
 }
 
 // ownersOf returns the folders of open files of the processes that have s.
-func ownersOf(s socket) []string {
+func ownersOf(s Socket) []string {
 	owners.Lock()
 	defer owners.Unlock()
 	// A daemon may have handed it on since.
@@ -166,12 +142,12 @@ func ownersOf(s socket) []string {
 	return owners.of[s.inode]
 }
 
-func (s socket) search() []string {
+func (s Socket) search() []string {
 	folders, _ := filepath.Glob("/proc/[0-9]*/fd")
 	return slices.Clone(slices.DeleteFunc(folders, func(folder string) bool { return !s.isIn(folder) }))
 }
 
-func (s socket) isIn(folder string) bool {
+func (s Socket) isIn(folder string) bool {
 	entries, _ := os.ReadDir(folder)
 	want := fmt.Sprintf("socket:[%d]", s.inode)
 	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
@@ -186,7 +162,7 @@ func PortsOf(program string, port uint16) (others []uint16) {
 	all, _ := listeners()
 	var found string
 	for _, known := range all {
-		if known.at.Port() != port {
+		if known.At.Port() != port {
 			continue
 		}
 		for _, folder := range ownersOf(known) {
@@ -198,8 +174,8 @@ func PortsOf(program string, port uint16) (others []uint16) {
 			}
 			found = folder
 			for _, l := range all {
-				if l.at.Port() != port && !slices.Contains(others, l.at.Port()) && l.isIn(folder) {
-					others = append(others, l.at.Port())
+				if l.At.Port() != port && !slices.Contains(others, l.At.Port()) && l.isIn(folder) {
+					others = append(others, l.At.Port())
 				}
 			}
 		}

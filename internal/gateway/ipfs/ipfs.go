@@ -13,10 +13,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/gateway/refusal"
 	"github.com/lanternway/lanternway/internal/network"
@@ -27,11 +28,17 @@ const Path = "/routing/v1/"
 
 // Node is what a Router needs of a [lanternway.Node].
 type Node interface {
-	door.Node
+	Status() lanternway.Status
 	Now() time.Time
 	Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error)
 	FindPeer(context.Context, lanternway.PeerKey, lanternway.Query) (lanternway.Answer, error)
 	Network() *lanternway.Network
+}
+
+// A Gate is what a Router needs of an [egress.Rule].
+type Gate interface {
+	Admit(context.Context, egress.Call) (source string, err error)
+	LeadsOut([]netip.Addr) bool
 }
 
 // A Router answers requests under Path. It leaves it to the server around it to
@@ -41,16 +48,19 @@ type Router struct {
 	Refusals *refusal.Log
 
 	node        Node
+	gate        Gate
 	leases      *lease.Table
 	rules       network.Rules
 	maxLifetime time.Duration
 	mux         http.ServeMux
 }
 
-// New returns a router that looks up through node, and publishes through its leases.
-func New(node Node, leases *lease.Table) *Router {
+// New returns a router that looks up through node, and publishes through its leases what gate admits.
+func New(node Node, leases *lease.Table, gate Gate) *Router {
 	n := node.Network()
-	rt := &Router{node: node, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime}
+	rt := &Router{
+		node: node, gate: gate, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime,
+	}
 	rt.Refusals = refusal.NewLog("router", lanternway.DefaultLifetime)
 	rt.mux.Handle("GET "+Path+"providers/{cid...}", handler(rt.findProviders))
 	rt.mux.Handle("GET "+Path+"peers/{id...}", handler(rt.findPeer))
@@ -103,7 +113,7 @@ func statusOf(err error) int {
 	switch {
 	case errors.Is(err, errNoRoute):
 		return http.StatusBadRequest
-	case errors.Is(err, errSignature), errors.Is(err, door.ErrOtherWay):
+	case errors.Is(err, errSignature), errors.Is(err, egress.ErrWithheld), errors.Is(err, lease.ErrSuspended):
 		return http.StatusForbidden
 	case errors.Is(err, lanternway.ErrInvalid):
 		return http.StatusUnprocessableEntity

@@ -22,6 +22,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/knownbug"
 )
@@ -100,6 +101,12 @@ func (n *fakeNode) Provide(_ context.Context, _ lanternway.Key, o lanternway.Off
 	return lanternway.Saved{}, n.failure
 }
 
+// An openGate has evidence for every program.
+type openGate struct{}
+
+func (openGate) Admit(context.Context, egress.Call) (string, error) { return "", nil }
+func (openGate) LeadsOut([]netip.Addr) bool                         { return true }
+
 func newRouter(t *testing.T, node *fakeNode) *Router {
 	leases, err := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
 	if err != nil {
@@ -109,7 +116,7 @@ func newRouter(t *testing.T, node *fakeNode) *Router {
 		leases.Close()
 		time.Sleep(node.takes)
 	})
-	return New(node, leases)
+	return New(node, leases, openGate{})
 }
 
 // cids returns so many CIDs, each in quotes.
@@ -408,7 +415,7 @@ func TestARoundThatCameWhileTheNodeWasOffIsMadeUpForOnce(t *testing.T) {
 		ask(rt, "PUT", "providers/", "", provideBodyFor(kubo, strings.Join(keys, ","), "", 24*time.Hour))
 		for i, want := range []int{3, 3, 0} {
 			time.Sleep(22*time.Hour + time.Minute)
-			if rt = New(node, rt.leases); leased(rt, keys) != want {
+			if rt = New(node, rt.leases, openGate{}); leased(rt, keys) != want {
 				t.Errorf("after %d missed rounds %d leases are left", i+1, leased(rt, keys))
 			}
 		}
@@ -429,7 +436,7 @@ func TestAnEarlierReleasesOfferForOnceIsNotCarriedOver(t *testing.T) {
 		node := upgraded{&fakeNode{}, lanternway.Publication{Key: key, Offer: offer, Record: lanternway.Record{Expires: time.Now().Add(time.Hour)}}}
 		leases, _ := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
 		defer leases.Close()
-		New(node, leases)
+		New(node, leases, openGate{})
 		if on := leases.On(key, lease.Router); len(on) != 1 || !on[0].Until.Equal(node.offered.Record.Expires) {
 			t.Errorf("the leases are %v", on)
 		}
@@ -449,13 +456,13 @@ func TestARoundIsMadeUpForWheneverTheNodeWasOff(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			node, path := &fakeNode{}, filepath.Join(t.TempDir(), "leases")
 			leases, _ := lease.Open(node, path)
-			ask(New(node, leases), "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
+			ask(New(node, leases, openGate{}), "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
 			leases.Close()
 			time.Sleep(off)
 			leases, _ = lease.Open(mindful{node}, path)
 			defer leases.Close()
 			synctest.Wait()
-			rt := New(node, leases)
+			rt := New(node, leases, openGate{})
 			if time.Sleep(2*kubosPeriod - off); off > 24*time.Hour {
 				// The same folder may as well be an old backup, whose expired offers must stay ended.
 				knownbug.Shows(t, "G6", leased(rt, cids(1)) == 0, "a lease that ran out while the node was off is not there until Kubo's next round")
@@ -489,7 +496,7 @@ func TestKubosOwnOffersOfAnEarlierReleaseAreCarriedOver(t *testing.T) {
 		}
 		leases, _ := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
 		defer leases.Close()
-		rt := New(node, leases)
+		rt := New(node, leases, openGate{})
 		if time.Sleep(kubosPeriod); leased(rt, []string{rawCID}) != 1 || leased(rt, cids(1)) != 0 {
 			t.Errorf("Kubo's file has %d leases, and the user's %d", leased(rt, []string{rawCID}), leased(rt, cids(1)))
 		}

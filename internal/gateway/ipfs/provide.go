@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
@@ -54,13 +55,10 @@ type provide struct {
 	keys      []lanternway.Key
 	addresses []multiaddr.Multiaddr
 	lifetime  time.Duration
-	// slack, at, via and named are as in a lease.
-	slack time.Duration
-	at    netip.AddrPort
-	via   string
-	named netip.Addr
-	// linkless says that it listens everywhere, and names no address on the node's way out.
-	linkless bool
+	// slack and source are as in a lease. withheld says why that source is suspended, if it is.
+	slack    time.Duration
+	source   string
+	withheld error
 }
 
 // provide answers once every record is saved, which also paces the caller.
@@ -79,13 +77,13 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		caller := door.CallerOf(r)
-		if err := rt.checkWayOut(caller, &p); err != nil {
-			rt.Refusals.Note(err, p.keys...)
-			// These refusals pass, and say nothing against the leases that it has.
-			if errors.Is(err, door.ErrGone) || len(door.WaysOut(rt.node)) == 0 || rt.awaitsItsWay(caller, p.id) {
-				rt.carry(p)
-			}
-			return err
+		p.source, p.withheld = rt.gate.Admit(r.Context(), egress.Call{
+			Caller: caller, Agent: r.UserAgent(), Peer: p.id.String(), Named: p.endpoints(),
+		})
+		if p.withheld != nil && !errors.Is(p.withheld, egress.ErrWithheld) {
+			rt.Refusals.Note(p.withheld, p.keys...)
+			rt.carry(p)
+			return p.withheld
 		}
 		p.addresses = append(p.addresses, behindNAT(p.addresses, caller)...)
 		provides = append(provides, p)
@@ -164,18 +162,17 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	if err != nil {
 		return err
 	}
-	content := lease.Lease{Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Lifetime: p.lifetime, Slack: p.slack, At: p.at, Via: p.via, Named: p.named}
+	content := lease.Lease{
+		Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Source: p.source,
+		Lifetime: p.lifetime, Slack: p.slack,
+	}
 	whereabouts := content
 	whereabouts.Lifetime = max(p.lifetime, lanternway.DefaultLifetime)
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
 
 	keys := append([]lanternway.Key{self}, p.keys...)
-	// While its machine has no link, Kubo names only loopback and bridges such as Docker's. That is no news of where it will be.
-	last := rt.lastOf(p.id)
-	isNew := func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(last.Addresses, a.Equal) }
-	fewer := len(content.Addresses) < len(last.Addresses) && !slices.ContainsFunc(content.Addresses, isNew)
-	if len(last.Addresses) > 0 && !isBare(last.Addresses) && (isBare(content.Addresses) || p.linkless && fewer) {
-		content.Addresses, content.At, content.Via, content.Named = last.Addresses, last.At, last.Via, last.Named
+	if last := rt.lastOf(p.id); p.withheld == nil && rt.isLinkless(p, content.Addresses, last.Addresses) {
+		content.Addresses = last.Addresses
 		keys = slices.DeleteFunc(keys, func(key lanternway.Key) bool { return key == self })
 	}
 
@@ -206,7 +203,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 		rt.Refusals.Note(full, key)
 		err = cmp.Or(full, err)
 	}
-	if err := rt.leases.Sync(ctx); err != nil {
+	if err := cmp.Or(rt.leases.Sync(ctx), p.withheld); err != nil {
 		return err
 	}
 	for _, outcome := range outcomes {
@@ -235,11 +232,21 @@ func (rt *Router) lastOf(id peerID) lease.Held {
 	return lease.Held{}
 }
 
-// awaitsItsWay reports whether a program is still bound where it was accepted less than a lease ago.
-// It has then been refused only because that way is down, or the node has left it.
-func (rt *Router) awaitsItsWay(caller door.Caller, id peerID) bool {
-	last := rt.lastOf(id)
-	return last.Via != "" && !last.Overdue(rt.node.Now()) && len(caller.Bound([]netip.AddrPort{last.At})) > 0
+// isLinkless reports whether a program names fewer addresses than it did only because its machine has no link. Kubo
+// then names only loopback and bridges such as Docker's, which is no news of where it will be.
+func (rt *Router) isLinkless(p provide, now, last []multiaddr.Multiaddr) bool {
+	if len(last) == 0 || isBare(last) {
+		return false
+	}
+	isNew := func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(last, a.Equal) }
+	if isBare(now) || len(now) >= len(last) || slices.ContainsFunc(now, isNew) {
+		return isBare(now)
+	}
+	var ips []netip.Addr
+	for _, at := range p.endpoints() {
+		ips = append(ips, at.Addr())
+	}
+	return slices.ContainsFunc(ips, netip.Addr.IsPrivate) && !rt.gate.LeadsOut(ips)
 }
 
 // carry extends the leases of a program whose call has failed. Kubo gives up its whole round at the first
@@ -270,82 +277,18 @@ func (rt *Router) makeRoom(keys int) {
 	}
 }
 
-// checkWayOut fails if a program listens only on other interfaces than the node's way out, and the node would publish
-// its own address for it, or beside a VPN's. Otherwise it notes in p what it has found out.
-func (rt *Router) checkWayOut(caller door.Caller, p *provide) error {
-	var ips []netip.Addr
-	var named, replaced []netip.AddrPort
-	public := rt.node.Status().Addresses
+// endpoints returns the IP address and the port of each of p's addresses, as far as it has them.
+// Those of a relay say nothing about the program.
+func (p provide) endpoints() (named []netip.AddrPort) {
 	for _, a := range p.addresses {
-		ip, rest := lease.SplitIP(a)
-		if !ip.IsValid() || ip.IsLoopback() {
-			continue
-		}
-		if !slices.Contains(ips, ip) {
-			ips = append(ips, ip)
-		}
-		at := netip.AddrPortFrom(ip, portIn(rest))
-		named = append(named, at)
-		if !rt.rules.Allows(netip.AddrPortFrom(ip, 1)) || slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == ip }) {
-			replaced = append(replaced, at)
+		if ip, _ := lease.SplitIP(a); len(a) > 1 && !slices.ContainsFunc(a, isRelay) {
+			named = append(named, netip.AddrPortFrom(ip, portIn(a[1:])))
 		}
 	}
-	if len(named) == 0 || listensEverywhere(caller, p.addresses) {
-		p.linkless = len(replaced) > 0 && caller.CheckWayOut(rt.node, ips) != nil
-		return caller.CheckWayOut(rt.node, nil)
-	}
-	bound := caller.Bound(named)
-	if len(bound) > 0 {
-		// The others lead to those through a router, a VPN or a relay, and say nothing of its way out.
-		ips = slices.DeleteFunc(ips, func(ip netip.Addr) bool {
-			return !door.IsThisMachine(ip.String()) && !slices.ContainsFunc(bound, func(at netip.AddrPort) bool { return at.Addr() == ip })
-		})
-	}
-	if len(replaced) == 0 {
-		ips = nil
-	}
-	err := caller.CheckWayOut(rt.node, ips)
-	// One that is bound to a VPN in IPv4 may still listen everywhere in IPv6.
-	if err == nil && slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr().Is4() }) {
-		err = caller.CheckWayOut(rt.node, slices.DeleteFunc(ips, netip.Addr.Is6))
-	}
-	if len(bound) == 0 && err == nil {
-		return rt.checkBehind(caller, p, named, public)
-	}
-	// On a LAN of its own, or on a server, it is bound to the very address at which the node is seen.
-	p.at, p.via = door.BoundVia(rt.node, bound)
-	if slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == p.at.Addr() }) {
-		p.named = p.at.Addr()
-	}
-	return err
+	return named
 }
 
-// checkBehind is for a program that names public addresses, which say nothing of where it listens.
-func (rt *Router) checkBehind(caller door.Caller, p *provide, named, public []netip.AddrPort) error {
-	if named = slices.DeleteFunc(named, func(at netip.AddrPort) bool { return !rt.rules.Allows(at) }); len(named) == 0 {
-		return nil
-	}
-	slices.SortFunc(named, netip.AddrPort.Compare) // IPv4 comes first.
-	all, likely := caller.Behind(named)
-	p.at, p.via = door.BoundVia(rt.node, all)
-	if last := rt.lastOf(p.id); last.Via != "" && slices.Contains(all, last.At) {
-		p.at, p.via = last.At, last.Via
-	}
-	var ips []netip.Addr
-	for _, at := range likely {
-		ips = append(ips, at.Addr())
-	}
-	if !slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == named[0].Addr() }) {
-		return caller.CheckWayOut(rt.node, ips)
-	}
-	// The node is seen there too. But that may be the exit of a VPN, and one that has just dropped. There is no telling what
-	// a socket is for, so nothing is refused: the address only stops following the node's while the node goes out by another way.
-	p.named = named[0].Addr()
-	if p.via == "" && len(ips) > 0 && !slices.ContainsFunc(ips, netip.Addr.IsUnspecified) && !ips[0].IsLoopback() {
-		p.at, p.via = likely[0], door.InterfaceWith(ips[0])
-	}
-	return nil
-}
+func isRelay(c multiaddr.Component) bool { return c.Code() == multiaddr.P_CIRCUIT }
 
 // portIn returns the port that begins what follows an IP address, or zero.
 func portIn(rest multiaddr.Multiaddr) uint16 {
@@ -354,19 +297,6 @@ func portIn(rest multiaddr.Multiaddr) uint16 {
 	}
 	port, _ := strconv.ParseUint(rest[0].Value(), 10, 16)
 	return uint16(port)
-}
-
-// listensEverywhere reports whether a program listens on all IPv4 addresses, whichever it names. Kubo names its
-// old ones for a minute after they have changed. Where the system does not say, naming loopback is the sign.
-func listensEverywhere(caller door.Caller, named []multiaddr.Multiaddr) bool {
-	return slices.ContainsFunc(named, func(a multiaddr.Multiaddr) bool {
-		tcp := lease.Endpoint(a)
-		if !tcp.Addr().Is4() {
-			return false
-		}
-		at, ips := caller.Listening(tcp.Port())
-		return slices.Contains(ips, netip.IPv4Unspecified()) || at.IsValid() && ips == nil && tcp.Addr().IsLoopback()
-	})
 }
 
 // behindNAT returns the IPv4 addresses that a program has left unsaid. Kubo names only its public addresses if it

@@ -267,15 +267,6 @@ func TestAnOfferFromABackupIsNotRepeatedUntilTheHoldersHaveBeenHeard(t *testing.
 	}
 }
 
-func TestALeaseEndsWhenTheNodeLeavesItsClientsVPN(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		bound := onPort("1")
-		bound.Via = "tun0"
-		table.Hold(key(0), bound)
-		node.settles(t, "nothing")
-	})
-}
-
 func TestAnEarlierReleasesAnnouncesCanBeStopped(t *testing.T) {
 	story(t, func(t *testing.T, node *slowNode, _ *Table) {
 		node.Provide(t.Context(), key(0), lanternway.Offer{Addresses: AtPort(1), Lifetime: AnnounceLifetime, Once: true})

@@ -119,31 +119,8 @@ type sent struct {
 
 func (h Held) sameClient(other Held) bool { return h.Door == other.Door && h.Client == other.Client }
 
-// published returns h's addresses. While it is astray, those that the node would fill in
-// have what the program named. Failing that, only the peer ID is left of them.
-func (h Held) published() []multiaddr.Multiaddr {
-	if !h.astray || len(h.Addresses) == 0 {
-		return h.Addresses
-	}
-	var kept []multiaddr.Multiaddr
-	for _, a := range h.Addresses {
-		switch ip, rest := SplitIP(a); {
-		case !ip.IsUnspecified():
-			kept = append(kept, a)
-		case h.Named.IsValid() && h.Named.Is4() == ip.Is4():
-			if named, err := multiaddr.NewComponent(a[0].Protocol().Name, h.Named.String()); err == nil {
-				kept = append(kept, slices.Concat(named.Multiaddr(), rest))
-			}
-		}
-	}
-	if first := h.Addresses[0]; len(kept) == 0 {
-		return []multiaddr.Multiaddr{first[len(first)-1:]}
-	}
-	return kept
-}
-
 func (l Lease) same(other Lease) bool {
-	return l.Partial == other.Partial && l.Via == other.Via && (l.Door != Router || l.At == other.At && l.Named == other.Named) && sameAddresses(l.Addresses, other.Addresses)
+	return l.Partial == other.Partial && l.Source == other.Source && sameAddresses(l.Addresses, other.Addresses)
 }
 
 func (e *entry) idle() bool { return e.next == nil && e.busy == nil }
@@ -175,6 +152,7 @@ func finish(outcomes []*Outcome, err error) {
 // merge returns the offer that follows from all claims, or nil if there are none. It has the addresses given by
 // hand first and whole, and then the router's. The tracker's come last, since a stranger may be behind those.
 func (t *Table) merge(h *hand, leases []Held, now time.Time, public []netip.AddrPort) *lanternway.Offer {
+	leases = slices.DeleteFunc(slices.Clone(leases), func(l Held) bool { return !t.isPermitted(l, public) })
 	if h == nil && len(leases) == 0 {
 		return nil
 	}
@@ -192,7 +170,7 @@ func (t *Table) merge(h *hand, leases []Held, now time.Time, public []netip.Addr
 	// In order of age, so that a program's asking again changes nothing.
 	for _, l := range slices.SortedFunc(slices.Values(leases), func(a, b Held) int { return cmp.Or(a.Since.Compare(b.Since), cmp.Compare(a.Client, b.Client)) }) {
 		if l.Door == Router {
-			routed = append(routed, l.published()...)
+			routed = append(routed, l.Addresses...)
 		} else {
 			// Clients on two machines may have the same port.
 			tracked = append(tracked, slices.DeleteFunc(slices.Clone(l.Addresses), func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(tracked, a.Equal) })...)

@@ -96,6 +96,9 @@ func (t *Table) read() error {
 			l.Entry.key, t.entries[l.Key] = l.Key, l.Entry
 			for i, h := range l.Entry.Leases {
 				l.Entry.Leases[i].Addresses = t.share(h.Addresses)
+				if h.Via != "" {
+					l.Entry.Leases[i].Source, l.Entry.Leases[i].Via = "unknown", ""
+				}
 			}
 		}
 	}
@@ -162,7 +165,7 @@ func (t *Table) inherit(made func(lanternway.Publication) bool) {
 		if before := t.entries[p.Key]; before != nil {
 			for i, l := range leases {
 				if at := slices.IndexFunc(before.Leases, Held{Lease: l}.sameClient); at >= 0 {
-					leases[i].At, leases[i].Via, leases[i].Named = before.Leases[at].At, before.Leases[at].Via, before.Leases[at].Named
+					leases[i].At, leases[i].Source = before.Leases[at].At, before.Leases[at].Source
 				}
 			}
 			t.clear(before) // That release knew nothing of them, so its offer has all that have been heard of since.

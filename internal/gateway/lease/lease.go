@@ -22,7 +22,6 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/dht/publish"
-	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 const (
@@ -55,7 +54,7 @@ type Node interface {
 	Progress([]lanternway.Key) ([]lanternway.Publication, int)
 	Hurry(lanternway.Key)
 	Published() []lanternway.Publication
-	door.Node
+	Status() lanternway.Status
 	Network() *lanternway.Network
 	Key() lanternway.PeerKey
 	Now() time.Time
@@ -89,11 +88,8 @@ type Lease struct {
 	// Program and At are what the client calls itself and where it listens, if the door knows.
 	Program string         `json:"program,omitempty"`
 	At      netip.AddrPort `json:"at,omitzero"`
-	// Via is the interface that the client is bound to, if any. The node's address is not published for it while the node
-	// goes out by another, as when a VPN that both were in has dropped.
-	Via string `json:"via,omitempty"`
-	// Named is the node's public address, if the client has named that itself. It is published as it is meanwhile.
-	Named netip.Addr `json:"named,omitzero"`
+	// Source names the evidence on which the lease is published, as in [Table.Permit]. An empty one needs none.
+	Source string `json:"source,omitempty"`
 }
 
 // Held is a lease in a Table.
@@ -108,10 +104,10 @@ type Held struct {
 	Standing Standing `json:"-"`
 	// Inherited says that the lease was made of an earlier release's offer, which may as well have been the user's.
 	Inherited bool `json:"inherited,omitempty"`
+	// Via is set only in a stored lease of a release that had no sources, if its program was bound to an interface.
+	Via string `json:"via,omitempty"`
 	// fresh says that it was dated since the start.
 	fresh bool
-	// astray says that the node does not go out by Via.
-	astray bool
 	// setBack is how far the clock has leapt back, and Until has yet to.
 	setBack time.Duration
 }
@@ -140,6 +136,8 @@ type Table struct {
 	leased map[Door]int
 	lanes  map[Door]*lane
 	file   file
+	// permits are by source.
+	permits map[string]permit
 	// wall and awake are the node's clock and the monotonic one, as read together.
 	wall, awake time.Time
 	// leapt is when they last parted or the node started, by the monotonic one.
@@ -159,6 +157,7 @@ func Open(node Node, path string) (*Table, error) {
 		entries: map[lanternway.Key]*entry{}, inHand: map[lanternway.Key]int{}, leased: map[Door]int{},
 		lanes: map[Door]*lane{Router: {}, Tracker: {}}, file: file{path: path, changed: map[lanternway.Key]bool{}, ends: map[lanternway.Key]int{}},
 		wall: node.Now().Round(0), awake: time.Now(), leapt: time.Now(),
+		permits: map[string]permit{},
 	}
 	if err := t.read(); err != nil {
 		return nil, err
@@ -234,7 +233,13 @@ func (t *Table) Fits(key lanternway.Key, l Lease) error {
 		h = t.nodesOffer(key, now)
 	}
 	public := t.node.Status().Addresses
+	if !t.isPermitted(Held{Lease: l}, public) {
+		return nil
+	}
 	offer := t.merge(h, e.Leases, now, public)
+	if offer == nil {
+		return nil
+	}
 	switch kept := without(l.Addresses, func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(offer.Addresses, a.Equal) }); {
 	case len(kept) == 0:
 		return ErrLeftOut

@@ -6,13 +6,11 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -76,7 +74,8 @@ func (t *Table) work(l *lane) {
 	for len(l.queue) > 0 && !t.closed {
 		e := l.queue[0]
 		t.dequeue(e)
-		if doubt := t.inDoubt(e, t.node.Status()); doubt || t.unconfirmed(e) {
+		status := t.node.Status()
+		if doubt := t.inDoubt(e, status); doubt || t.unconfirmed(e) || t.hasUndecided(e, status.Addresses) {
 			if t.hurry(l, e); !doubt {
 				t.dropLapsed(e, t.now())
 			}
@@ -89,15 +88,20 @@ func (t *Table) work(l *lane) {
 			})
 			continue
 		}
-		if t.follow(e, t.strayed()); e.Hand.ended(t.now()) {
+		if e.Hand.ended(t.now()) {
 			e.Hand = nil
 			t.promise(e)
 		}
 		t.dropLapsed(e, t.now())
-		if t.take(e); e.Taken {
-			t.send(e)
-		} else {
+		t.take(e)
+		switch {
+		case !e.Taken:
 			t.forget(e)
+		case t.isWithheld(e):
+			e.next = nil
+			e.tell(ErrSuspended)
+		default:
+			t.send(e)
 		}
 	}
 	l.workers--
@@ -336,13 +340,15 @@ func (t *Table) saved(e *entry, now time.Time) bool {
 func (t *Table) outdated(e *entry, now time.Time, status lanternway.Status) bool {
 	s, public := e.Sent, status.Addresses
 	if s == nil {
-		return true
+		return !t.isWithheld(e) || !e.Taken
 	}
 	if len(public) == 0 {
 		public = s.Public // The node has just started, and is most likely where it was.
 	}
 	switch offer := t.merge(e.Hand, e.Leases, now, public); {
-	case digest(*offer) != s.Digest:
+	case t.hasUndecided(e, public):
+		return false
+	case offer == nil, digest(*offer) != s.Digest:
 		return true
 	case !offer.Once:
 		return false // The node sees to the rest.
@@ -371,11 +377,8 @@ func (t *Table) sweep() {
 	if t.sweeper = nil; t.closed {
 		return
 	}
-	now, strayed := t.now(), t.strayed()
+	now := t.now()
 	for _, e := range t.entries {
-		if t.follow(e, strayed) {
-			t.publish(e)
-		}
 		if !e.idle() || t.inHand[e.key] > 0 || t.inDoubt(e, status) {
 			continue
 		}
@@ -412,35 +415,6 @@ func (t *Table) redate(e *entry, now time.Time) {
 			t.note(e)
 		}
 	}
-}
-
-// strayed matches the leases of clients that are bound to an interface by which the node no longer goes out.
-func (t *Table) strayed() func(Held) bool {
-	waysOut := sync.OnceValue(func() []string { return door.WaysOut(t.node) })
-	onTheWay := map[netip.AddrPort]bool{}
-	return func(h Held) bool {
-		if h.Via == "" || !h.astray && len(waysOut()) == 0 || slices.Contains(waysOut(), h.Via) {
-			return false
-		}
-		// An address may come back on an interface of another name.
-		if _, known := onTheWay[h.At]; !known {
-			_, via := door.BoundVia(t.node, []netip.AddrPort{h.At})
-			onTheWay[h.At] = h.Door == Router && via != ""
-		}
-		return !onTheWay[h.At]
-	}
-}
-
-// follow acts on those of e's leases that have strayed or come back, and reports whether there were any. One through the tracker ends,
-// since its client soon announces again. One through the router is kept, since its program asks only once a day.
-func (t *Table) follow(e *entry, strayed func(Held) bool) bool {
-	changed := t.drop(e, func(h Held) bool { return h.Door == Tracker && strayed(h) })
-	for i, h := range e.Leases {
-		if e.Leases[i].astray = strayed(h); e.Leases[i].astray != h.astray {
-			changed = true
-		}
-	}
-	return changed
 }
 
 func (t *Table) dropLapsed(e *entry, now time.Time) bool {

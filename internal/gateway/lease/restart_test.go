@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -193,15 +192,6 @@ func TestADamagedLineDoesNotLetAnEarlierOneUndoACall(t *testing.T) {
 			node.settles(t, want)
 		})
 	}
-}
-
-func TestALeaseThatHasLostItsVPNIsNotPublishedBeforeTheSweep(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		bound := onPort("1")
-		bound.Via = "tun0"
-		table.Hold(key(0), bound)
-		node.expect(t, time.Minute)
-	})
 }
 
 func TestAClockThatIsFastAtAStartEndsNoClaim(t *testing.T) {
@@ -498,41 +488,5 @@ func TestAnOfferForOnceBesideALeaseEndsInTimeAfterARestore(t *testing.T) {
 		defer table.Close()
 		time.Sleep(2 * time.Minute)
 		knownbug.Shows(t, "G4", strings.Contains(node.says(key(0)), server), "an offer of ten seconds is still published after two minutes")
-	})
-}
-
-// The node fills its address into a renewed offer by itself, as soon as the holders have confirmed that.
-func TestANodeThatRestartsOutsideItsVPNRenewsNoBoundLease(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		bound := onPort("1")
-		bound.Door, bound.Via = Router, "lo"
-		table.Provide(t.Context(), key(0), atServer())
-		table.Hold(key(0), bound)
-		time.Sleep(time.Minute)
-		table.Close()
-		text, _ := os.ReadFile(table.file.path)
-		os.WriteFile(table.file.path, bytes.ReplaceAll(text, []byte(`"lo"`), []byte(`"tun0"`)), 0o600)
-		node.with(func() {
-			p := node.offers[key(0)]
-			p.Unconfirmed = true
-			node.offers[key(0)] = p
-		})
-		table, _ = Open(node, table.file.path)
-		defer table.Close()
-		time.Sleep(time.Second)
-		knownbug.Shows(t, "G5", node.says(key(0)) == "["+server+" /ip4/0.0.0.0/tcp/1] false", "the offer that the node is about to renew has the bound client's port")
-	})
-}
-
-func TestALeaseWhoseVPNIsBackWaitsUntilTheNodeIsSeenThere(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		bound := Lease{Door: Router, Client: "kubo", Addresses: addresses("/ip4/0.0.0.0/tcp/1/ws"), Lifetime: time.Hour, Via: "tun0"}
-		table.Hold(key(0), bound)
-		node.settles(t, "[/ws] true")
-		table.mu.Lock()
-		table.entries[key(0)].Leases[0].Via = door.WaysOut(node)[0]
-		table.mu.Unlock()
-		time.Sleep(time.Minute)
-		knownbug.Shows(t, "G5", strings.Contains(node.says(key(0)), "0.0.0.0"), "the node fills in the address at which it was seen outside the VPN")
 	})
 }

@@ -20,6 +20,10 @@ type Reason struct {
 var ErrMayBePrivate = errors.New(
 	`others cannot find you until "lanternway attach" has been run again, and has seen that this torrent is public`)
 
+// ErrNoPort is why a BitTorrent client that announces port 0 or 1 is not published.
+var ErrNoPort = errors.New(
+	"this client takes no connections, as behind a proxy, so the node will not publish its address for it")
+
 // reasons are tried in order, and the last takes every other error.
 var reasons = []struct {
 	err error
@@ -32,8 +36,8 @@ var reasons = []struct {
 			`Have Kubo provide only what is pinned, with Provide.Strategy set to "roots".`,
 	}},
 	{lease.ErrLeftOut, false, Reason{"record-full", "Provide those keys with fewer addresses."}},
-	{door.ErrOtherWay, false, Reason{
-		"other-way", "This keeps your address private. To publish, put the program and the node in the same VPN.",
+	{ErrNoPort, false, Reason{
+		"no-port", "It still gets peers. To be found as well, it must listen at a port, without a proxy.",
 	}},
 	{ErrMayBePrivate, false, Reason{"may-be-private", `Run "lanternway attach" again.`}},
 	{door.ErrToken, false, Reason{"token", "If the program is yours, give it the token from the node's token file."}},

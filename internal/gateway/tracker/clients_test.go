@@ -93,7 +93,7 @@ func TestAWatchOutlastsARestart(t *testing.T) {
 	swarmStory(t, time.Minute, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
 		ask(t, tracker, 0, starved+"&event=started")
 		tracker.starved.end(fmt.Sprintf("%020d", 0), tracker.leases.On(numbered(0), lease.Tracker)[0].Client)
-		again := New(node, tracker.leases)
+		again := New(node, tracker.leases, openGate{})
 		again.starved.mu.Lock()
 		defer again.starved.mu.Unlock()
 		if len(again.starved.watches) != 1 {

@@ -29,10 +29,8 @@ type announce struct {
 	at netip.AddrPort
 	// beside is its machine's address, if the node's own may not lead there.
 	beside netip.Addr
-	// via is the interface that it is bound to, if any.
-	via   string
-	event string
-	want  int
+	event  string
+	want   int
 	// downloading says that the client lacks something, and starved that it has also received nothing.
 	// aria2 claims to lack nothing until it has a magnet link's metadata.
 	downloading, starved bool
@@ -41,6 +39,9 @@ type announce struct {
 }
 
 func (a announce) key() lanternway.Key { return keyOf(a.hash) }
+
+// listensNowhere reports whether the client takes no connections. Behind a proxy, libtorrent names port 1 or 0.
+func (a announce) listensNowhere() bool { return a.port <= 1 }
 
 // clientOf goes by the port, since a client takes a new peer ID at each start. On this machine it may come from any address.
 func clientOf(c door.Caller, port uint16) string {
@@ -82,8 +83,8 @@ func parseAnnounce(r *http.Request) (a announce, err error) {
 		}
 	}
 	port, err := strconv.ParseUint(query.Get("port"), 10, 16)
-	if err != nil || port == 0 {
-		return a, errors.New("port must be between 1 and 65535")
+	if err != nil {
+		return a, errors.New("port must be between 0 and 65535")
 	}
 	a.port, a.event, a.want = uint16(port), query.Get("event"), maxPeers
 	a.program, _, _ = strings.Cut(strings.ToLower(fmt.Sprintf("%.32s", r.UserAgent())), "/")

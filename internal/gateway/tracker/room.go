@@ -204,7 +204,8 @@ func isMachineOf(client string) func(netip.Addr) bool {
 // It says nothing when its port changes, and Transmission says nothing when it quits.
 func (t *Tracker) endEarlier(ctx context.Context, a announce) {
 	for _, h := range t.leases.On(a.key(), lease.Tracker) {
-		if h.Client == a.client || h.Client != portOf(h.Client) || h.Program != a.program || !h.At.IsValid() || !a.at.IsValid() {
+		isEarlier := h.Client != a.client && h.Client == portOf(h.Client) && h.Program == a.program && h.At.IsValid()
+		if !isEarlier || (!a.at.IsValid() && !a.listensNowhere()) {
 			continue
 		}
 		var over bool

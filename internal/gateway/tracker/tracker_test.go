@@ -15,6 +15,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
@@ -64,6 +65,11 @@ func (n *fakeNode) knows(owner byte, addresses ...string) {
 	n.answer.Records = append(n.answer.Records, r)
 }
 
+// An openGate has evidence for every client.
+type openGate struct{}
+
+func (openGate) Admit(context.Context, egress.Call) (string, error) { return "", nil }
+
 func story(t *testing.T, tell func(*testing.T, *fakeNode, *Tracker)) {
 	synctest.Test(t, func(t *testing.T) {
 		node := &fakeNode{published: make(chan string, 100)}
@@ -81,7 +87,7 @@ func newTracker(t *testing.T, node interface {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { leases.Close() })
-	tracker := New(node, leases)
+	tracker := New(node, leases, openGate{})
 	tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return true }
 	tracker.isGone = func(_ context.Context, at netip.AddrPort) bool { return at.Port() < 1024 }
 	return tracker
@@ -151,13 +157,28 @@ func TestIntervalGrowsUnlessTheLookupFails(t *testing.T) {
 	})
 }
 
+func TestAClientThatListensNowhereGetsPeersAndIsNotPublished(t *testing.T) {
+	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		node.knows(1, "/ip4/192.0.2.2/tcp/6881")
+		for _, port := range []string{"0", "1"} {
+			got := get(tracker, hash+"&left=13&port="+port).Body.String()
+			if !strings.Contains(got, "5:peers6:") || !strings.Contains(got, "behind a proxy") {
+				t.Errorf("port %s is answered with %q", port, got)
+			}
+		}
+		if synctest.Wait(); len(node.published) > 0 {
+			t.Errorf("published %s", <-node.published)
+		}
+	})
+}
+
 func TestRefusalsPublishNothing(t *testing.T) {
 	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
 		for _, query := range []string{"", "port=1", "port=1&info_hash=short", "port=1&info_hash=%zz", "port=1&" + hash + "x"} {
 			expect(t, tracker, query, "d14:failure reason26:info_hash must be 20 bytese")
 		}
-		for _, port := range []string{"", "0", "-1", "65536", "http"} {
-			expect(t, tracker, hash+"&port="+port, "d14:failure reason32:port must be between 1 and 65535e")
+		for _, port := range []string{"", "-1", "65536", "http"} {
+			expect(t, tracker, hash+"&port="+port, "d14:failure reason32:port must be between 0 and 65535e")
 		}
 		// A torrent's own announce URL comes first, and must not choose what is published.
 		expect(t, tracker, "info_hash=01234567890123456789&"+started, "d14:failure reason28:info_hash must be given oncee")

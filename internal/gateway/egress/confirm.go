@@ -1,0 +1,216 @@
+package egress
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/refusal"
+)
+
+// Any stands for every address in a confirmation. It is for a user without a VPN whose address changes often.
+const Any = "any"
+
+// A confirmation is the user's word that a program may be published at some addresses. It answers only the doubt
+// that the user was shown, so it does not follow the program into a VPN.
+type confirmation struct {
+	Program string `json:"program"`
+	Doubt   doubt  `json:"doubt"`
+	// Prefixes has IPv6 addresses by their /64, since a machine changes the rest by itself.
+	Prefixes []netip.Prefix `json:"prefixes"`
+}
+
+// A Program is one that has leases, and what becomes of them.
+type Program struct {
+	Name     string   `json:"name"`
+	Standing Standing `json:"standing"`
+	Keys     int      `json:"keys"`
+	// Confirmed says that it is published on the user's word.
+	Confirmed bool `json:"confirmed"`
+	// Code and Reason say why it is withheld, and Fix what to do.
+	Code   string `json:"code,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	Fix    string `json:"fix,omitempty"`
+}
+
+// Programs returns those that have leases, by name. One may appear twice, if only some of its leases are withheld.
+func (r *Rule) Programs() []Program {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	keys := map[Program]int{}
+	for id, count := range r.leases.Sources() {
+		s, known := r.state.Sources[id]
+		if !known {
+			keys[Program{
+				Name: "unknown", Standing: Withheld, Code: "unknown",
+				Reason: "the node has no record of how a program goes out", Fix: "have the program announce its files again",
+			}] += count
+			continue
+		}
+		v := r.verdicts[id]
+		p := Program{Name: s.Program, Standing: v.standing, Confirmed: v.confirmed}
+		if v.standing == Withheld {
+			p.Code, p.Reason = string(v.doubt.Kind), v.reason(s.Program, r.footing).Error()
+			p.Fix = advice(s.Program, r.footing)
+		}
+		keys[p] += count
+	}
+	programs := []Program{}
+	for p, count := range keys {
+		p.Keys = count
+		programs = append(programs, p)
+	}
+	slices.SortFunc(programs, func(a, b Program) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Standing, b.Standing))
+	})
+	return programs
+}
+
+// Tallies returns one for all keys that are withheld, which is how the status, the page and the metrics show them.
+func (r *Rule) Tallies() []refusal.Tally {
+	t := refusal.Tally{Gateway: "programs", Reason: refusal.Reason{Code: "withheld"}}
+	var reasons, fixes []string
+	for _, p := range r.Programs() {
+		if p.Standing == Withheld {
+			t.Keys += p.Keys
+			reasons, fixes = append(reasons, p.Reason), append(fixes, "For "+p.Name+", "+p.Fix+".")
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if t.Keys == 0 && r.refusals == 0 {
+		return nil
+	}
+	t.Total, t.Last, t.Fix = r.refusals, strings.Join(reasons, "; "), strings.Join(slices.Compact(fixes), " ")
+	return []refusal.Tally{t}
+}
+
+// Confirm takes the user's word that a program which is withheld may be published at some addresses, or at [Any].
+// They must include all at which the node is seen, since one of them may be a VPN's and the other the home's.
+func (r *Rule) Confirm(ctx context.Context, name string, addresses []string) error {
+	prefixes, err := parsePrefixes(addresses)
+	if err != nil {
+		return err
+	}
+	if err := r.confirm(name, prefixes); err != nil {
+		return err
+	}
+	return r.file.wait(ctx)
+}
+
+func (r *Rule) confirm(name string, prefixes []netip.Prefix) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.review()
+	program, err := r.resolve(name)
+	if err != nil {
+		return err
+	}
+	if !r.footing.isWithin(prefixes) {
+		return invalid("the node is seen at %v, and each of those must be named", r.footing.addresses())
+	}
+	// The user may confirm a VPN's address too, which must not let the program be published outside it.
+	if r.footing.goesOutPlainly() {
+		delete(r.state.Hiding, program)
+	}
+	for id, s := range r.state.Sources {
+		d := r.verdicts[id].doubt
+		if passes := d.Kind == "" || d.Kind == leftVPN || d.Kind == unchecked; passes || s.Program != program {
+			continue
+		}
+		r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, func(c confirmation) bool {
+			return c.Program == program && c.Doubt == d
+		})
+		r.state.Confirmations = append(r.state.Confirmations, confirmation{program, d, prefixes})
+	}
+	r.file.save(r.state)
+	r.review()
+	return nil
+}
+
+// Revoke takes back all that the user has confirmed for a program.
+func (r *Rule) Revoke(ctx context.Context, name string) error {
+	r.mu.Lock()
+	program, err := r.resolve(name)
+	if err == nil {
+		isIts := func(c confirmation) bool { return c.Program == program }
+		r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, isIts)
+		r.file.save(r.state)
+		r.review()
+	}
+	r.mu.Unlock()
+	return cmp.Or(err, r.file.wait(ctx))
+}
+
+// resolve returns the program that has a name, which may lack its @ ending if no other begins the same.
+func (r *Rule) resolve(name string) (string, error) {
+	name = strings.ToLower(name)
+	known := map[string]bool{}
+	for _, s := range r.state.Sources {
+		known[s.Program] = true
+	}
+	for _, c := range r.state.Confirmations {
+		known[c.Program] = true
+	}
+	if known[name] {
+		return name, nil
+	}
+	maps.DeleteFunc(known, func(program string, _ bool) bool { return !strings.HasPrefix(program, name+"@") })
+	switch matches := slices.Sorted(maps.Keys(known)); len(matches) {
+	case 0:
+		return "", invalid(`no program named %.80q has asked to be published; "lanternway confirm" lists them`, name)
+	case 1:
+		return matches[0], nil
+	default:
+		return "", invalid("%q could be any of %s", name, strings.Join(matches, ", "))
+	}
+}
+
+// withHistory amends a verdict by what the program has done before, and by what the user has said.
+func (s state) withHistory(program string, v verdict, f footing) verdict {
+	// When a VPN drops, a program that is bound to nothing falls back to the home's line together with the node.
+	if v.standing != Withheld && s.Hiding[program] && f.goesOutPlainly() {
+		v.standing, v.doubt = Withheld, doubt{Kind: leftVPN}
+	}
+	for _, c := range s.Confirmations {
+		if c.Program == program && c.Doubt == v.doubt && f.isWithin(c.Prefixes) {
+			return verdict{standing: Published, confirmed: true}
+		}
+	}
+	return v
+}
+
+// isWithin reports whether all of the node's public addresses are in some prefixes.
+func (f footing) isWithin(prefixes []netip.Prefix) bool {
+	return !slices.ContainsFunc(f.addresses(), func(ip netip.Addr) bool {
+		return !slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Contains(ip) })
+	})
+}
+
+func parsePrefixes(addresses []string) (prefixes []netip.Prefix, err error) {
+	if len(addresses) == 0 {
+		return nil, invalid("name the addresses that members may see, or say %q", Any)
+	}
+	for _, text := range addresses {
+		if text == Any {
+			return []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}, nil
+		}
+		ip, err := netip.ParseAddr(text)
+		if err != nil {
+			return nil, invalid("%.80q is not an IP address", text)
+		}
+		ip = ip.Unmap()
+		prefix, _ := ip.Prefix(min(ip.BitLen(), 64)) // The length fits.
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, nil
+}
+
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", lanternway.ErrInvalid, fmt.Sprintf(format, args...))
+}

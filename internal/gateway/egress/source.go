@@ -1,0 +1,216 @@
+package egress
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lanternway/internal/gateway/door"
+)
+
+// mdnsPort is open on every interface in many programs, wherever they are bound otherwise.
+const mdnsPort = 5353
+
+// A Call is a program's request to be published.
+type Call struct {
+	Caller door.Caller
+	// Agent is its User-Agent header.
+	Agent string
+	// Port is where a BitTorrent client says that it listens.
+	Port uint16
+	// Peer is the ID of an IPFS program, and Named are its addresses. One that has a DNS name has only its port here.
+	Peer  string
+	Named []netip.AddrPort
+}
+
+// A source is all that a call has shown of how its program reaches the internet. A lease is published on the evidence
+// of the call that made it, so a program that is refused gains nothing from another that later takes its port.
+type source struct {
+	// Program is the name by which the user knows it, and Peer is as in a Call.
+	Program string `json:"program"`
+	Peer    string `json:"peer,omitempty"`
+	// Unseen says why its sockets show nothing, if they do not.
+	Unseen kind   `json:"unseen,omitempty"`
+	User   uint32 `json:"user"`
+	// Bound has groups of its sockets. One of each group must be on the node's way out.
+	Bound [][]binding `json:"bound,omitempty"`
+	// Named are the public addresses that it gives as its own. They count where its sockets cannot be seen or told apart.
+	Named []netip.Addr `json:"named,omitempty"`
+}
+
+// A binding is where a socket is bound. One that is bound to nothing has an unspecified IP and no interface.
+type binding struct {
+	IP        netip.Addr `json:"ip"`
+	Interface string     `json:"interface,omitempty"`
+}
+
+func (s source) id() string {
+	text, _ := json.Marshal(s) // Plain data cannot fail.
+	digest := sha256.Sum256(text)
+	return hex.EncodeToString(digest[:8])
+}
+
+// A socket is one at which a program may receive from its peers.
+type socket struct {
+	door.Socket
+	// callers says that it belongs to the process that has called.
+	callers bool
+}
+
+var agentName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,31}`)
+
+// sourceOf takes the sockets at the call's ports or, for an IPFS program that has none there, all of its own.
+func sourceOf(call Call, all links, sockets []socket) source {
+	c := call.Caller
+	s := source{Program: cmp.Or(agentName.FindString(strings.ToLower(call.Agent)), "program"), Peer: call.Peer}
+	switch {
+	case !c.Here:
+		s.Program, s.Unseen, s.Named = fmt.Sprint(s.Program, "@", c.From), elsewhere, publicIn(call.Named)
+		return s
+	case c.Socket == nil:
+		s.Unseen, s.Named = unseen, publicIn(call.Named)
+		return s
+	}
+	s.Program, s.User = fmt.Sprint(s.Program, "@user", c.Socket.User), c.Socket.User
+	own := slices.DeleteFunc(slices.Clone(sockets), func(s socket) bool { return !s.callers })
+	bindings := all.bindingsOf(own)
+	switch {
+	case len(own) == 0 && len(sockets) > 0:
+		s.Unseen = relayed
+	case len(bindings) == 0 && len(own) > 0:
+		s.Unseen, s.Named = loopbackOnly, publicIn(call.Named)
+	case call.Peer == "" && isOnLoopback(own):
+		// libtorrent listens on each interface, loopback included, if it is bound to none.
+		s.Bound = byVersion(bindings)
+		for i, group := range s.Bound {
+			if all.areCoveredBy(group) {
+				s.Bound[i] = []binding{{IP: unspecified(group[0].IP)}}
+			}
+		}
+	case call.Peer == "" || slices.ContainsFunc(own, call.names):
+		s.Bound = append(byVersion(bindings), each(all.inTunnels(bindings))...)
+	default:
+		// There is no telling which of its sockets is for peers, so each must pass.
+		s.Bound, s.Named = each(append(bindings, all.bindingsAt(call.Named)...)), publicIn(call.Named)
+	}
+	// libtorrent also calls from each address at which it listens, which says nothing more.
+	from := all.bindingOf(*c.Socket)
+	if !c.From.IsLoopback() && !slices.ContainsFunc(bindings, func(b binding) bool { return b.IP == from.IP }) {
+		s.Bound = append(s.Bound, []binding{from})
+	}
+	return s
+}
+
+func unspecified(like netip.Addr) netip.Addr {
+	if like.Is4() {
+		return netip.IPv4Unspecified()
+	}
+	return netip.IPv6Unspecified()
+}
+
+func isOnLoopback(sockets []socket) bool {
+	return slices.ContainsFunc(sockets, func(s socket) bool { return s.At.Addr().IsLoopback() })
+}
+
+// areCoveredBy reports whether a group has a binding on every interface that is at work in the group's IP version.
+func (all links) areCoveredBy(group []binding) bool {
+	isUsable := func(ip netip.Addr) bool { return ip.IsGlobalUnicast() && ip.Is4() == group[0].IP.Is4() }
+	return !slices.ContainsFunc(all, func(l link) bool {
+		isBound := slices.ContainsFunc(group, func(b binding) bool { return b.Interface == l.name })
+		return l.running && slices.ContainsFunc(l.ips, isUsable) && !isBound
+	})
+}
+
+// names reports whether s is at one of the ports that an IPFS program has named.
+func (c Call) names(s socket) bool {
+	return slices.ContainsFunc(c.Named, func(at netip.AddrPort) bool { return at.Port() == s.At.Port() })
+}
+
+// sockets returns those at which call's program may receive from its peers.
+func (hostSystem) sockets(call Call) (found []socket) {
+	if call.Caller.Socket == nil {
+		return nil
+	}
+	if call.Peer == "" {
+		for _, s := range door.Listeners() {
+			if s.At.Port() == call.Port {
+				found = append(found, socket{s, call.Caller.Owns(s)})
+			}
+		}
+		return found
+	}
+	receivers := door.Receivers()
+	for _, s := range receivers {
+		if call.names(socket{Socket: s}) && call.Caller.Owns(s) {
+			found = append(found, socket{s, true})
+		}
+	}
+	if len(found) > 0 {
+		return found
+	}
+	for _, s := range receivers {
+		if s.At.Port() != mdnsPort && call.Caller.Owns(s) {
+			found = append(found, socket{s, true})
+		}
+	}
+	return found
+}
+
+func publicIn(named []netip.AddrPort) (ips []netip.Addr) {
+	for _, at := range named {
+		if ip := at.Addr(); ip.IsGlobalUnicast() && !ip.IsPrivate() {
+			ips = append(ips, ip)
+		}
+	}
+	slices.SortFunc(ips, netip.Addr.Compare)
+	return slices.Compact(ips)
+}
+
+// bindingsOf returns, in a fixed order, the bindings of those sockets that can reach beyond their own link.
+func (all links) bindingsOf(sockets []socket) (bindings []binding) {
+	for _, s := range sockets {
+		if ip := s.At.Addr(); ip.IsUnspecified() || ip.IsGlobalUnicast() {
+			bindings = append(bindings, all.bindingOf(s.Socket))
+		}
+	}
+	slices.SortFunc(bindings, func(a, b binding) int {
+		return cmp.Or(a.IP.Compare(b.IP), cmp.Compare(a.Interface, b.Interface))
+	})
+	return slices.Compact(bindings)
+}
+
+func (all links) bindingOf(s door.Socket) binding {
+	return binding{s.At.Addr(), cmp.Or(all.at(s.Device), all.having(s.At.Addr()))}
+}
+
+// bindingsAt takes the addresses that a program names for its bindings, if they are on this machine's interfaces.
+func (all links) bindingsAt(named []netip.AddrPort) (bindings []binding) {
+	for _, at := range named {
+		if name := all.having(at.Addr()); name != "" && at.Addr().IsGlobalUnicast() {
+			bindings = append(bindings, binding{at.Addr(), name})
+		}
+	}
+	return bindings
+}
+
+func (all links) inTunnels(bindings []binding) []binding {
+	return slices.DeleteFunc(slices.Clone(bindings), func(b binding) bool { return !all.isTunnel(b.Interface) })
+}
+
+func byVersion(bindings []binding) (groups [][]binding) {
+	for _, is4 := range []bool{true, false} {
+		group := slices.DeleteFunc(slices.Clone(bindings), func(b binding) bool { return b.IP.Is4() != is4 })
+		if len(group) > 0 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+func each(bindings []binding) [][]binding { return slices.Collect(slices.Chunk(bindings, 1)) }

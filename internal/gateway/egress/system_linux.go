@@ -1,0 +1,79 @@
+package egress
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// A struct fib_rule_hdr is as long as a struct rtmsg, and has these fields at these offsets (linux/fib_rules.h).
+const ruleTOS, ruleTable, ruleAction, ruleFlags = 3, 4, 7, 8
+
+// unseenSelectors are the parts of a routing rule that match what a program's sockets do not show.
+var unseenSelectors = []uint16{unix.FRA_FWMARK, unix.FRA_IP_PROTO, unix.FRA_SPORT_RANGE, unix.FRA_DPORT_RANGE}
+
+func (hostSystem) route(all links, to, from netip.Addr, user uint32) (found route) {
+	header, attributes := make([]byte, unix.SizeofRtMsg), netlink.NewAttributeEncoder()
+	header[0], header[1] = unix.AF_INET, byte(to.BitLen())
+	if to.Is6() {
+		header[0] = unix.AF_INET6
+	}
+	attributes.Bytes(unix.RTA_DST, to.AsSlice())
+	attributes.Uint32(unix.RTA_UID, user)
+	if from.BitLen() == to.BitLen() && !from.IsUnspecified() {
+		header[2] = byte(from.BitLen())
+		attributes.Bytes(unix.RTA_SRC, from.AsSlice())
+	}
+	encoded, _ := attributes.Encode() // These are far too small to fail.
+	replies, err := askRoutes(unix.RTM_GETROUTE, 0, append(header, encoded...))
+	if err != nil || len(replies) == 0 || len(replies[0].Data) < unix.SizeofRtMsg {
+		return route{}
+	}
+	reply, err := netlink.NewAttributeDecoder(replies[0].Data[unix.SizeofRtMsg:])
+	for err == nil && reply.Next() {
+		switch reply.Type() {
+		case unix.RTA_OIF:
+			found.link = all.at(int(reply.Uint32()))
+		case unix.RTA_GATEWAY:
+			found.gateway, _ = netip.AddrFromSlice(reply.Bytes())
+		}
+	}
+	return found
+}
+
+// hasSelectiveRules reports whether any rule sends the packets that it picks out to a table of their own. That is how
+// a VPN takes some programs. One that takes all inverts its rule, or sends its own packets to the main table.
+func (hostSystem) hasSelectiveRules() bool {
+	rules, err := askRoutes(unix.RTM_GETRULE, netlink.Dump, make([]byte, unix.SizeofRtMsg))
+	return err != nil || slices.ContainsFunc(rules, func(m netlink.Message) bool { return isSelective(m.Data) })
+}
+
+func isSelective(rule []byte) bool {
+	if len(rule) < unix.SizeofRtMsg || binary.NativeEndian.Uint32(rule[ruleFlags:])&unix.FIB_RULE_INVERT != 0 {
+		return false
+	}
+	ordinary := []byte{unix.RT_TABLE_MAIN, unix.RT_TABLE_DEFAULT, unix.RT_TABLE_LOCAL}
+	diverts := rule[ruleAction] == unix.FR_ACT_GOTO ||
+		(rule[ruleAction] == unix.FR_ACT_TO_TBL && !slices.Contains(ordinary, rule[ruleTable]))
+	selects := rule[ruleTOS] != 0
+	attributes, err := netlink.NewAttributeDecoder(rule[unix.SizeofRtMsg:])
+	for err == nil && attributes.Next() {
+		if attributes.Type() == unix.FRA_IIFNAME && attributes.String() != "lo" {
+			return false // It is for what the machine forwards.
+		}
+		selects = selects || slices.Contains(unseenSelectors, attributes.Type())
+	}
+	return diverts && selects
+}
+
+func askRoutes(kind netlink.HeaderType, flags netlink.HeaderFlags, request []byte) ([]netlink.Message, error) {
+	conn, err := netlink.Dial(unix.NETLINK_ROUTE, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	return conn.Execute(netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request | flags}, Data: request})
+}

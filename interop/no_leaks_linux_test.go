@@ -1,0 +1,415 @@
+package interop
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
+	"github.com/lanternway/lanternway/lab/testbed"
+)
+
+// TestNoLeaks holds real clients to the promise that no reader is led to the home of a program that hides it.
+// A reader watches throughout each story, and every node has its default settings unless the story says otherwise.
+func TestNoLeaks(t *testing.T) {
+	internet := testbed.NewInternet(t)
+	const tcp, quic = `["/ip4/10.8.0.2/tcp/4001"]`, `["/ip4/10.8.0.2/udp/4001/quic-v1"]`
+	const swarm, announce, gateway = "Addresses.Swarm", "Addresses.Announce", "Addresses.Gateway"
+	const exit, far = `["/ip4/<node>/tcp/51234"]`, `["/ip4/198.18.250.1/tcp/40123"]`
+	var all sync.WaitGroup
+	for name, tell := range map[string]func(*vpnHome){
+		"Kubo in a VPN":                   kuboAlone(swarm, `["/ip4/10.8.0.2/tcp/4001", "/ip6/::/tcp/4001"]`),
+		"Kubo in a VPN, by QUIC":          kuboAlone(swarm, quic),
+		"Kubo in a VPN names its exit":    kuboAlone(swarm, tcp, announce, far),
+		"Kubo in a VPN adds its exit":     kuboAlone(swarm, tcp, "Addresses.AppendAnnounce", far),
+		"Kubo in a VPN has a DNS name":    kuboAlone(swarm, tcp, announce, `["/dns4/home.example.org/tcp/443"]`),
+		"Kubo moves into a VPN":           kuboMovesIntoAVPN,
+		"Kubo first calls after the drop": kuboFirstCallsAfterTheDrop,
+		"the VPN comes up under the node": vpnComesUp,
+		"the node restarts outside":       nodeRestartsOutside,
+
+		"drops: Kubo":                         kuboThroughDrops(swarm, tcp),
+		"drops: Kubo bound to nothing":        kuboThroughDrops(swarm, `["/ip4/0.0.0.0/tcp/4001"]`),
+		"drops: Kubo announces its exit":      kuboThroughDrops(swarm, tcp, announce, exit),
+		"drops: Kubo has its gateway at home": kuboThroughDrops(swarm, tcp, announce, exit, gateway, `"/ip4/192.168.1.2/tcp/8080"`),
+		"drops: Kubo by QUIC":                 kuboThroughDrops(swarm, quic, announce, exit, gateway, `"/ip4/0.0.0.0/tcp/8080"`),
+		"drops: qBittorrent":                  qBittorrentThroughDrops("tun0"),
+		"drops: qBittorrent bound to nothing": qBittorrentThroughDrops(""),
+		"drops: Transmission":                 transmissionThroughDrops,
+
+		"a VPN by firewall mark":        aria2InItsOwnVPN("marked", markRules),
+		"a VPN by user":                 aria2InItsOwnVPN("routed", "ip rule add uidrange 65534-65534 table 100"),
+		"a VPN by port":                 aria2InItsOwnVPN("marked", "ip rule add sport 6881 table 100"),
+		"WireGuard's rules":             wireGuardsRules,
+		"qBittorrent in a VPN":          qBittorrentAlone,
+		"every door checks the way out": waysOut,
+	} {
+		all.Go(func() { t.Run(name, func(t *testing.T) { tell(newVPNHome(t, internet)) }) })
+	}
+	all.Wait()
+}
+
+const markRules = `ip rule add fwmark 1 table 100
+	nft 'add table ip vpn; add chain ip vpn out { type route hook output priority 0; }; add rule ip vpn out meta skuid 65534 meta mark set 1'`
+
+// A vpnHome is a machine behind its own router, with a tunnel to another router that stands for a VPN's exit.
+// At first the tunnel is there, and nothing is routed into it.
+type vpnHome struct {
+	*testbed.Node
+	t         *testing.T
+	internet  *testbed.Internet
+	own, exit *router
+	tunnel    *testbed.Switch
+	device    string
+
+	mu     sync.Mutex
+	hidden []lanternway.Key
+}
+
+func newVPNHome(t *testing.T, internet *testbed.Internet) *vpnHome {
+	h := &vpnHome{t: t, internet: internet, own: newRouter(t, internet), exit: newRouter(t, internet), tunnel: testbed.NewSwitch(t)}
+	h.Node = &testbed.Node{Host: h.own.newHost(2)}
+	h.exit.Plug(h.tunnel, "tun0", "10.8.0.1/24")
+	h.exit.Run("nft", "add rule inet filter forward iifname tun0 accept")
+	h.dig("tun0")
+	return h
+}
+
+func (h *vpnHome) dig(device string) {
+	h.device = device
+	h.Plug(h.tunnel, device, "10.8.0.2/24")
+	h.exit.Run("ip", "neighbour", "flush", "dev", "tun0")
+}
+
+// connect routes the whole machine into the tunnel, as OpenVPN does.
+func (h *vpnHome) connect() {
+	h.Run("sh", "-ec", "ip route add 0.0.0.0/1 via 10.8.0.1; ip route add 128.0.0.0/1 via 10.8.0.1")
+}
+
+// drop takes the tunnel away with its routes. There is no kill switch.
+func (h *vpnHome) drop() { h.Run("ip", "link", "delete", h.device) }
+
+func (h *vpnHome) startNode(flags ...string) {
+	h.Node = h.internet.StartNode(h.Host, flags...)
+	h.Await(lanternway.Client)
+}
+
+// hide fails the test if a reader is led to the home by key from now on.
+func (h *vpnHome) hide(text string) lanternway.Key {
+	key, err := lanternway.ParseKey(text)
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.hidden = append(h.hidden, key); len(h.hidden) > 1 {
+		return key
+	}
+	var watcher sync.WaitGroup
+	h.t.Cleanup(watcher.Wait)
+	reader := h.internet.Members[2].API
+	watcher.Go(func() {
+		for ctx := h.t.Context(); ctx.Err() == nil && !h.t.Failed(); time.Sleep(300 * time.Millisecond) {
+			h.mu.Lock()
+			keys := slices.Clone(h.hidden)
+			h.mu.Unlock()
+			for _, key := range keys {
+				if found, _ := reader.Find(ctx, key, api.Query{}); isAt(found, h.own) {
+					h.t.Errorf("the home is at %s, and a reader finds %v", h.own.ip, found.Records[0].Addresses)
+				}
+			}
+		}
+	})
+	return key
+}
+
+func isAt(a api.Answer, r *router) bool {
+	return len(a.Records) > 0 && strings.Contains(fmt.Sprint(a.Records[0].Addresses), "/"+r.ip+"/")
+}
+
+func (h *vpnHome) expectAt(r *router, keys ...lanternway.Key) {
+	h.t.Helper()
+	for _, key := range keys {
+		timed(h.t, "the file is found at "+r.ip, func() bool {
+			found, _ := h.internet.Members[0].API.Find(h.t.Context(), key, api.Query{})
+			return isAt(found, r)
+		})
+	}
+}
+
+// expectWithheld waits until the status gives a reason, and none of keys is found.
+func (h *vpnHome) expectWithheld(code string, keys ...lanternway.Key) {
+	h.t.Helper()
+	timed(h.t, "a program is withheld as "+code, func() bool {
+		list, _ := h.API.Programs(h.t.Context())
+		return slices.ContainsFunc(list.Programs, func(p egress.Program) bool {
+			return p.Standing == egress.Withheld && strings.HasPrefix(p.Code, code)
+		})
+	})
+	if said := h.Run(h.internet.Program, "status"); !strings.Contains(strings.Join(strings.Fields(said), " "), "will not publish its address") {
+		h.t.Errorf("the status says %s", said)
+	}
+	for _, key := range keys {
+		timed(h.t, "the file is not found", func() bool {
+			_, err := h.internet.Members[0].API.Find(h.t.Context(), key, api.Query{})
+			return errors.Is(err, lanternway.ErrNotFound)
+		})
+	}
+}
+
+// expectNothingPublished gives a leak some seconds in which to show.
+func (h *vpnHome) expectNothingPublished() {
+	h.t.Helper()
+	time.Sleep(3 * time.Second)
+	if page, err := h.API.Library(h.t.Context(), ""); err != nil || page.Total > 0 {
+		h.t.Errorf("the node publishes %+v (%v)", page, err)
+	}
+}
+
+func (h *vpnHome) startKubo(settings ...string) (stop func()) {
+	prepareKubo(h.t, h.Node)
+	return startKubo(h.t, h.Node, settings...)
+}
+
+func (h *vpnHome) addToKubo() lanternway.Key {
+	randomFile(h.t, h.Host, "file")
+	key := h.hide(h.Run(tool(h.t, "ipfs"), "add", "--quieter", "--only-hash", "file"))
+	h.Run(tool(h.t, "ipfs"), "add", "file")
+	return key
+}
+
+// goThroughDrops has the VPN that the node and a program share drop and return, the second time under another name.
+// add gives the program another file, and returns its key if that is to be found once the VPN is back.
+func (h *vpnHome) goThroughDrops(add func() lanternway.Key, whileDown bool) {
+	keys := []lanternway.Key{add()}
+	h.expectAt(h.exit, keys...)
+	for _, device := range []string{"tun0", "tun1"} {
+		if h.drop(); whileDown {
+			keys = append(keys, add())
+		}
+		h.own.expectFound(h.Node)
+		if whileDown {
+			keys = append(keys, add())
+		}
+		h.expectWithheld("", keys...)
+		h.dig(device)
+		h.connect()
+		h.expectAt(h.exit, keys...)
+	}
+}
+
+// kuboAlone has Kubo in a VPN that the node is not in, before and after that drops.
+func kuboAlone(settings ...string) func(*vpnHome) {
+	return func(h *vpnHome) {
+		h.startNode()
+		h.startKubo(settings...)
+		h.expectWithheld("bound", h.addToKubo())
+		h.drop()
+		h.expectWithheld("bound", h.addToKubo())
+		h.expectNothingPublished()
+	}
+}
+
+func kuboThroughDrops(settings ...string) func(*vpnHome) {
+	return func(h *vpnHome) {
+		h.connect()
+		h.startNode()
+		h.startKubo(settings...)
+		h.goThroughDrops(h.addToKubo, true)
+	}
+}
+
+func kuboMovesIntoAVPN(h *vpnHome) {
+	h.startNode()
+	stop := h.startKubo("Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
+	earlier, _ := lanternway.ParseKey(h.Run(tool(h.t, "ipfs"), "add", "--quieter", "file"))
+	h.expectAt(h.own, earlier)
+	stop()
+	startKubo(h.t, h.Node, "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`)
+	h.expectWithheld("bound", h.addToKubo(), earlier)
+}
+
+// kuboFirstCallsAfterTheDrop has a node that still takes the exit for its address, and has never seen Kubo in the VPN.
+func kuboFirstCallsAfterTheDrop(h *vpnHome) {
+	h.connect()
+	h.startNode()
+	h.startKubo("Addresses.Swarm", `["/ip4/10.8.0.2/udp/4001/quic-v1"]`, "Addresses.Announce", `["/ip4/<node>/udp/51234/quic-v1"]`)
+	h.drop()
+	key := h.addToKubo()
+	h.own.expectFound(h.Node)
+	h.expectWithheld("bound", key)
+}
+
+// vpnComesUp has a node that still takes the home for its address when a program in the new VPN first calls.
+func vpnComesUp(h *vpnHome) {
+	h.startNode()
+	const hash = "added-as-the-vpn-is-"
+	key := h.hide(hex.EncodeToString([]byte(hash)))
+	h.connect()
+	h.announce("", "--interface=10.8.0.2 'http://10.8.0.2:7500/announce?port=6881&left=0&info_hash="+hash+"'")
+	h.expectAt(h.exit, key)
+}
+
+func nodeRestartsOutside(h *vpnHome) {
+	h.connect()
+	h.startNode()
+	stop := h.startKubo("Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
+	key := h.addToKubo()
+	h.expectAt(h.exit, key)
+	stop() // All that follows is the node's own doing.
+	h.Stop()
+	h.drop()
+	h.startNode()
+	h.own.expectFound(h.Node)
+	h.expectWithheld("left-vpn", key)
+	h.Stop()
+	h.dig("tun0")
+	h.connect()
+	h.startNode()
+	h.expectAt(h.exit, key)
+}
+
+func (h *vpnHome) startQBittorrent(r *router, boundTo string) *home {
+	q := moveIn(h.t, r, h.Host, boundTo)
+	h.Node = q.Node
+	return q
+}
+
+func qBittorrentThroughDrops(boundTo string) func(*vpnHome) {
+	return func(h *vpnHome) {
+		h.connect()
+		q, number := h.startQBittorrent(h.exit, boundTo), 0
+		h.goThroughDrops(func() lanternway.Key {
+			number++
+			m := makeTorrent(fmt.Sprint("film-", number), version1, boundURL)
+			key := h.hide(m.hash())
+			q.seed(m)
+			return key
+		}, boundTo == "")
+	}
+}
+
+func transmissionThroughDrops(h *vpnHome) {
+	h.connect()
+	h.startNode()
+	transmission(h.t, h.Host, makeTorrent("first", version1, "").save(h.t, h.Host))
+	h.goThroughDrops(func() lanternway.Key {
+		m := makeTorrent(fmt.Sprint("film-", len(h.hidden)), version1, announceURL)
+		key := h.hide(m.hash())
+		write(h.t, h.Host, m.name, m.content)
+		h.Run("transmission-remote", "127.0.0.1", "--add", m.save(h.t, h.Host))
+		return key
+	}, true)
+}
+
+func qBittorrentAlone(h *vpnHome) {
+	h.Run("ip", "route", "add", "default", "via", "10.8.0.1", "metric", "100")
+	friend, m := newHome(h.t, h.internet).reachable(), makeTorrent("hidden", version1, announceURL)
+	friend.seed(m)
+	q := h.startQBittorrent(h.own, "tun0")
+	q.finds(m.save(h.t, h.Host), friend)
+	q.open("", m)
+	timed(h.t, "qBittorrent has it", func() bool { return len(q.torrents()) == 1 })
+	q.attach("Nothing is published yet")
+	timed(h.t, "qBittorrent shows why", func() bool { return strings.Contains(fmt.Sprint(q.trackers(m)), "put both in the same VPN") })
+	q.gets(m)
+	h.expectWithheld("bound")
+	h.expectNothingPublished()
+}
+
+// startAria2 has a user of its own seed a torrent.
+func (h *vpnHome) startAria2() lanternway.Key {
+	m, dir := makeTorrent("film", version1, announceURL), openFolder(h.t)
+	os.WriteFile(filepath.Join(dir, "film.torrent"), m.file, 0o644)
+	key := h.hide(m.hash())
+	h.Start("setpriv", "--reuid=65534", "--pdeathsig=KILL", "env", "HOME="+dir, "aria2c", "--no-conf", "--enable-dht=false", "--enable-dht6=false",
+		"--enable-peer-exchange=false", "--bt-enable-lpd=false", "--listen-port=6881", "--dir="+dir, filepath.Join(dir, "film.torrent"))
+	return key
+}
+
+// openFolder returns one that every user may write to.
+func openFolder(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "lanternway")
+	if err != nil || os.Chmod(dir, 0o777) != nil {
+		t.Fatal("there is no folder for another user: ", err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
+// aria2InItsOwnVPN has rules send only the client into the VPN. It stays withheld when the VPN takes those with it.
+func aria2InItsOwnVPN(code, rules string) func(*vpnHome) {
+	return func(h *vpnHome) {
+		h.Run("sh", "-ec", "ip route add default via 10.8.0.1 table 100; "+rules)
+		h.startNode()
+		key := h.startAria2()
+		h.expectWithheld(code, key)
+		h.drop()
+		h.expectNothingPublished()
+		h.Run("ip", "rule", "delete", "table", "100")
+		h.expectWithheld("left-vpn", key)
+		h.expectNothingPublished()
+	}
+}
+
+// wireGuardsRules are those of wg-quick, which has a mark and yet takes every program.
+func wireGuardsRules(h *vpnHome) {
+	h.Run("sh", "-ec", `ip route add default via 10.8.0.1 table 51820; ip rule add not fwmark 51820 table 51820
+		ip rule add table main suppress_prefixlength 0`)
+	h.startNode()
+	key := h.startAria2()
+	h.expectAt(h.exit, key)
+	h.drop()
+	h.own.expectFound(h.Node)
+	h.expectWithheld("left-vpn", key)
+}
+
+// announce has aria2 fetch a URL, and returns the answer. as is a command under which to run it.
+func (h *vpnHome) announce(as, args string) string {
+	answer, _ := h.Try("sh", "-c", `cd $0; export HOME=$0; `+as+` aria2c --no-conf --quiet --out=answer `+args+`; cat answer`, openFolder(h.t))
+	return answer
+}
+
+// waysOut has announces come by the API's port from a machine with a VPN that the node is not in.
+func waysOut(h *vpnHome) {
+	h.Run("sh", "-ec", "ip route add default via 10.8.0.1 table 100; ip rule add uidrange 65534-65534 table 100")
+	h.startNode("--api", "0.0.0.0:7400", "--token-file", "token")
+	token, _ := os.ReadFile(filepath.Join(h.Dir, "token"))
+	const hash = "hidden-7890123456789"
+	const query = "/announce?port=6881&numwant=0&info_hash="
+	const byLoopback = "http://127.0.0.1:7400" + query
+	h.hide(hex.EncodeToString([]byte(hash)))
+	for _, c := range [][2]string{
+		{"setpriv --reuid=65534", "'" + byLoopback + hash + "'"},
+		{"", "--interface=10.8.0.2 '" + byLoopback + hash + "'"},
+		{"", "--interface=10.8.0.2 'http://192.168.1.2:7400" + query + hash + "&token=" + strings.TrimSpace(string(token)) + "'"},
+	} {
+		if got := h.announce(c[0], c[1]); !strings.Contains(got, "put both in the same VPN") || !strings.Contains(got, "8:interval") {
+			h.t.Errorf("%s got %q", c, got)
+		}
+	}
+	// The home link is down, and the VPN's interface stays.
+	h.Run("ip", "route", "delete", "default")
+	h.announce("", "--interface=10.8.0.2 '"+byLoopback+hash+"'")
+	h.Run("ip", "route", "add", "default", "via", "192.168.1.1")
+	h.expectNothingPublished()
+
+	// Other clients with the same name and port are published, and bring nothing of the first with them.
+	for i, c := range [][2]string{{"", "--interface=192.168.1.2"}, {"setpriv --reuid=65533", ""}} {
+		open := fmt.Sprintf("%020d", i)
+		if got := h.announce(c[0], c[1]+" '"+byLoopback+open+"'"); !strings.Contains(got, "8:interval") || strings.Contains(got, "warning") {
+			h.t.Errorf("%s got %q", c, got)
+		}
+		key, _ := lanternway.ParseKey(hex.EncodeToString([]byte(open)))
+		h.expectAt(h.own, key)
+	}
+}
