@@ -46,7 +46,7 @@ const (
 	maxAhead = network.Skew + epochSeconds*time.Second
 	// sightings is how many members we remember having seen at another address, at least.
 	sightings = 64
-	// sweepPeriod is how often lapsed members are moved aside. Those who join a crowd are
+	// sweepPeriod is how often lapsed members are moved aside. Those who join are
 	// junior for between one and two of these.
 	sweepPeriod = 5 * time.Minute
 )
@@ -92,7 +92,7 @@ type Members struct {
 	// may have grown since.
 	known    keyspace.Range
 	complete bool
-	// juniors are the positions of those who have joined a crowd, in this sweep and the last.
+	// juniors are the positions of those who were first listed in this sweep or the last.
 	juniors [2]map[keyspace.Point]bool
 	// sighted has where some members have been heard from, who are silent where they are listed.
 	sighted recent.Map[keyspace.Point, sighting]
@@ -128,7 +128,7 @@ func (m *Members) Radius(n float64) keyspace.Distance { return keyspace.Radius(n
 // Knows reports whether the zone's list has everyone around point.
 func (m *Members) Knows(point keyspace.Point) bool { return m.complete && m.known.Has(point) }
 
-// Junior reports whether a member has joined a crowd in the last few minutes.
+// Junior reports whether a member has been listed only in the last few minutes.
 func (m *Members) Junior(position keyspace.Point) bool {
 	return m.juniors[0][position] || m.juniors[1][position]
 }
@@ -325,7 +325,7 @@ func (m *Members) putEntry(e Entry) {
 	}
 	before, listed := m.Zone.Get(e.Position)
 	m.Zone.put(e)
-	if !listed && m.complete && m.crowded(&m.Zone, e.Position) {
+	if !listed && m.complete {
 		if m.juniors[0] == nil {
 			m.juniors[0] = map[keyspace.Point]bool{}
 		}

@@ -92,13 +92,13 @@ func TestACrowdAddsLittleToTheEstimateAndIsSeldomDrawn(t *testing.T) {
 	}
 }
 
-func TestOnlyThoseWhoJoinACrowdAreJuniorAndNotForLong(t *testing.T) {
+func TestOnlyThoseWhoHaveJustJoinedAreJunior(t *testing.T) {
 	net := rpctest.New(1)
 	m, old := complete(net, 1000)
 	apart, crowd := net.Add(0x11<<56), net.Scatter(200, keyspace.Ball{Centre: 0xa5 << 56, Radius: m.Radius(HomeSize)})
 	admit(m, append(crowd, apart))
 	junior := func(node *rpctest.Node) bool { return m.Junior(node.Position) }
-	if m.sweep(); slices.ContainsFunc(old, junior) || junior(apart) || !junior(crowd[199]) {
+	if m.sweep(); slices.ContainsFunc(old, junior) || !junior(apart) || !junior(crowd[0]) || !junior(crowd[199]) {
 		t.Error("the wrong members are junior")
 	}
 	if m.sweep(); slices.ContainsFunc(crowd, junior) {

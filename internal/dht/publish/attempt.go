@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
-	"github.com/lanternway/lanternway/internal/dht/replication"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
@@ -61,8 +60,8 @@ type attempt struct {
 	tries    int
 	// stop ends whatever the attempt has out.
 	stop func()
-	// record is zero until there is a version to offer. salted is the version that the salted homes have.
-	record, salted record.Record
+	// record is zero until there is a version to offer.
+	record record.Record
 	// reach is how far record has come, once that is settled.
 	reach reach
 	// signed says that the attempt has signed record, and inquired that it has asked the holders what came before.
@@ -331,8 +330,7 @@ func (a *attempt) offer() {
 	})
 }
 
-// offered takes the end of an offer to home 0. A crowded one has the salted homes written even without
-// the receipts, since readers will look there.
+// offered takes the end of an offer.
 func (a *attempt) offered(o *offer, err error) {
 	a.attacked = o.lookup.Attacked()
 	if errors.Is(err, errUnsettled) {
@@ -340,17 +338,7 @@ func (a *attempt) offered(o *offer, err error) {
 	} else if err != nil && o.settled && !a.own.forgot() && a.p.Introduced() {
 		a.own.heard = true
 	}
-	if !o.lookup.Crowded() || a.salted == a.record || a.own.forgot() {
-		a.conclude(o, err)
-		return
-	}
-	copier := &replication.Copier{Finder: a.p.Finder, Job: a.job, Records: []record.Record{a.record}, Seen: func(r record.Record) { a.recall(r) }}
-	copier.Salt(func(saltErr error) {
-		if saltErr == nil {
-			a.salted = a.record
-		}
-		a.conclude(o, cmp.Or(saltErr, err))
-	})
+	a.conclude(o, err)
 }
 
 func (a *attempt) conclude(o *offer, err error) {
@@ -384,7 +372,7 @@ func (a *attempt) conclude(o *offer, err error) {
 		// Asking the same members again would not make them more. The caller is told that readers get this version.
 		a.settle(findable, func() {
 			p.watch(a.own, o)
-			a.fail(err)
+			a.finish(Outcome{Err: fmt.Errorf("%w: %w", ErrNotSaved, err), Receipts: o.salted})
 		})
 	case few && a.background() && !a.Withdraw:
 		a.settle(held, func() {

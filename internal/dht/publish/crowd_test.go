@@ -2,12 +2,14 @@ package publish
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -62,21 +64,50 @@ func TestACrowdThatIsSilentDoesNotHideTheMembersWhoWerePassedOver(t *testing.T) 
 	}
 }
 
-// The next two tests are one history to the owner: 600 members refuse. If 13 of them are honest, or if being reachable is all that
-// counts, the signers are not among the closest 20. If all are an attacker's, the record should be saved.
-func amongRefusers() Outcome { return newCrowdedScene(1, 600, noRoom).publish(offering()) }
-
-func TestARecordIsNotCalledSavedIfACrowdWithHonestMembersInItRefuses(t *testing.T) {
-	if o := amongRefusers(); !errors.Is(o.Err, ErrNotSaved) {
-		t.Errorf("the error is %v", o.Err)
+// expectFindable checks that a caller has heard within 10 s that its record is not saved and can be found, and that
+// this is so: a quorum of members have signed for it at salted homes, and hold it there.
+func (s *scene) expectFindable(t *testing.T) {
+	t.Helper()
+	began := s.Now()
+	o := s.publish(offering())
+	if !errors.Is(o.Err, ErrNotSaved) || !errors.Is(o.Err, ErrObstructed) || !errors.Is(o.Err, ErrFewHolders) {
+		t.Fatalf("the error is %v", o.Err)
+	}
+	if took := s.Now().Sub(began); took > 10*time.Second {
+		t.Errorf("it took %v", took)
+	}
+	holders := 0
+	for node, store := range s.stores {
+		for c := range store.Salted() {
+			signed := func(r record.Receipt) bool {
+				return r.Peer == node.Key && r.Covers(c.Record, s.env.Network, s.env.Verify)
+			}
+			if slices.ContainsFunc(o.Receipts, signed) {
+				holders++
+				break
+			}
+		}
+	}
+	if holders < record.Quorum {
+		t.Errorf("%d of %d receipts are from members who hold the record at a salted home", holders, len(o.Receipts))
 	}
 }
 
-func TestACrowdThatWillNotSignDoesNotStopAPublish(t *testing.T) {
-	knownbug.Shows(t, "P11", errors.Is(amongRefusers().Err, ErrNotSaved), "the record is not called saved, though every honest member would sign")
+// Two histories look alike to the owner. In one, all who refuse are an attacker's, and every honest member would sign.
+// In the other, 13 of them are honest members with full disks, and "saved" would be false. So the record is
+// not called saved in either.
+func TestAPublishIntoACrowdThatWillNotSignSoonEndsAsFindable(t *testing.T) {
+	catchingUp := rpctest.Always(&wire.Refusal{Reason: wire.CatchingUp})
+	for _, ids := range []int{30, 60, 600} {
+		newCrowdedScene(1, ids, noRoom).expectFindable(t)
+		newCrowdedScene(1, ids, catchingUp).expectFindable(t)
+	}
 }
 
-func TestASilentCrowdThatIsTooLargeToAskDoesNotStopAPublish(t *testing.T) {
-	o := newCrowdedScene(1, 1200, rpctest.Silent).publish(offering())
-	knownbug.Shows(t, "P11", errors.Is(o.Err, ErrNotSaved), "the record is not called saved, though every honest member would sign")
+// Two histories look alike to an owner whose upload cap lets it ask only some of a crowd in its time. In one, all are
+// silent. In the other, 13 of those whom it has not asked are reachable, and "saved" would be false.
+func TestAPublishIntoASilentCrowdThatIsTooLargeToAskSoonEndsAsFindable(t *testing.T) {
+	for _, ids := range []int{1200, 10_000} {
+		newCrowdedScene(1, ids, rpctest.Silent).expectFindable(t)
+	}
 }

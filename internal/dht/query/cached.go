@@ -129,7 +129,8 @@ func (g *Reading) visitGroup(slot int) {
 		Advisers: advisers,
 		Retry:    g.retryGroup,
 		Done: func(settled bool) {
-			if g.open--; !settled || d.group.Crowded() {
+			g.open--
+			if !settled || !g.tally.suffices(d.group) {
 				g.leaveGroup()
 				return
 			}

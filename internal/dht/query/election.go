@@ -24,6 +24,8 @@ const (
 	firstChoice standing = iota
 	// senior is in the first half of most voters' pages.
 	senior
+	// backed has as many members of a dense home behind it as may be all the honest ones. See shield.
+	backed
 	// rivalSenior is in the first half of two fifths of the pages. Only two sides can be that large, and a page has
 	// room for the seniors of both, so liars must outnumber honest voters by half again before a senior is left out.
 	rivalSenior
@@ -37,7 +39,7 @@ const (
 // ranked returns the owners that may belong on the page, the best first. Pages after the first go by rank alone.
 func (t *tally) ranked(now time.Time) []*owner {
 	for _, o := range t.owners {
-		o.places, o.listed = o.places[:0], 0
+		o.places, o.listed, o.backers = o.places[:0], 0, 0
 	}
 	heeded := t.heeded()
 	for _, w := range t.witnesses {
@@ -46,6 +48,9 @@ func (t *tally) ranked(now time.Time) []*owner {
 			if o := t.owner(v.Owner); !w.out || !o.best.IsZero() || heeded(w) && w.unshown(o) > 0 {
 				if o.listed = min(cmp.Or(o.listed, place+1), place+1); w.votes {
 					o.places = append(o.places, place+1)
+				}
+				if place < w.backs {
+					o.backers++
 				}
 			}
 		}
@@ -58,7 +63,7 @@ func (t *tally) ranked(now time.Time) []*owner {
 			if owners = append(owners, o); t.page.After == 0 {
 				o.standing, o.priority = elect(o, voters, t.page)
 				// Caches must agree on a page, or each reader would ask them all about the differences. So there the fringe gets no places of its own.
-				if (t.cached || t.fill) && (o.standing == rare || o.fringe(voters)) {
+				if (t.cached || t.fill) && o.onFringe(voters) {
 					o.standing, o.priority = rare, -float64(len(o.places))
 				}
 			}
@@ -89,6 +94,8 @@ func elect(o *owner, voters int, page wire.Page) (standing, float64) {
 		return firstChoice, -float64(firsts)
 	case median <= page.Seniors():
 		return senior, float64(median)
+	case o.backers >= fewestHonest:
+		return backed, -float64(o.backers)
 	case rival <= page.Seniors():
 		return rivalSenior, float64(rival)
 	case median <= page.Limit:
@@ -113,6 +120,11 @@ func fifth(voters int, page wire.Page) float64 {
 // ones so few. An attacker's placed IDs can, so among more voters than chance explains nobody is fringe.
 func (o *owner) fringe(voters int) bool {
 	return 3*len(o.places) < min(voters, membership.HomeSize) && voters <= membership.HomeSize*3/2
+}
+
+// onFringe reports whether o has no standing that every cache would give it.
+func (o *owner) onFringe(voters int) bool {
+	return o.standing == rare || (o.standing != backed && o.fringe(voters))
 }
 
 func (t *tally) voters() (voters int) {

@@ -5,7 +5,9 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 const (
@@ -17,6 +19,62 @@ const (
 	// maxSampled bounds the homes that one reading visits: enough for each level, and the last one twice.
 	maxSampled = (lookup.Levels + 1) * proof
 )
+
+// A search is the part of a reading that goes beyond a home 0 which does not suffice.
+type search struct {
+	sampler
+	// elders are those of home 0, if it was no denser than others until lately.
+	elders []wire.Contact
+	// sufficient are the salted homes that can be trusted with the page.
+	sufficient []*lookup.Lookup
+	// sound says that some salted home has been heard out, in which no record can be hidden.
+	sound bool
+}
+
+// crowded goes on to other homes. The key's own is heard out all the same, since it may have the only copies.
+func (g *Reading) crowded(home record.Home, l *lookup.Lookup) {
+	switch {
+	case g.tally.cached:
+		g.goHome() // A cache has little chance to find an honest holder in a crowd.
+	case home > 0:
+		l.Stop()
+		g.visited(home, l, false)
+	case g.tally.fill:
+		g.finish(Answer{Err: ErrTimedOut}) // A crowded key has no caches, and its salted homes would cost far more than a fill was paid.
+	default:
+		g.searchFurther()
+	}
+}
+
+// searchFurther begins the search, unless that has been done.
+func (g *Reading) searchFurther() {
+	if g.search != nil {
+		return
+	}
+	g.search = &search{sampler: sampler{rand: g.env.Rand}}
+	roll := g.Finder.Elders(g.job, g.home.Point(), func(elders []wire.Contact) {
+		g.search.elders, g.open = elders, g.open-1
+		g.heardHomes()
+	})
+	g.lookups, g.open = append(g.lookups, roll), g.open+1
+	g.visitSalted()
+}
+
+func (g *Reading) visitSalted() {
+	for home, ok := g.search.next(); ok; home, ok = g.search.next() {
+		g.visit(home)
+	}
+}
+
+func (g *Reading) visitedSalted(l *lookup.Lookup, settled bool) {
+	s, suffices := g.search, settled && g.tally.suffices(l)
+	if suffices {
+		s.sufficient = append(s.sufficient, l)
+	}
+	s.sound = s.sound || (settled && l.Capacity(routing.Readers) > 0)
+	s.found(suffices)
+	g.visitSalted()
+}
 
 // A sampler picks the salted homes that a reader visits. A writer fills every home of every level up to its
 // last, so any clean home there has the newest version. Above that level there may be an older one, or none.
@@ -47,7 +105,7 @@ func (s *sampler) next() (record.Home, bool) {
 	return home, true
 }
 
-// found takes whether a home that next gave was heard out, and not crowded.
+// found takes whether a home that next gave was heard out, and suffices.
 func (s *sampler) found(clean bool) {
 	if s.out--; clean {
 		s.clean++

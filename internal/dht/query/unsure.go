@@ -21,7 +21,7 @@ func (g *Reading) unsure(versions []record.Record) bool {
 	if g.tally.cached {
 		return g.detour.group != nil && g.detour.group.Unsure()
 	}
-	return g.salted == nil && g.home != nil && g.home.Unsure()
+	return g.home != nil && !g.home.Crowded() && g.home.Unsure()
 }
 
 // mayReadAgain reports whether an unsure home is worth waiting for. One that has answered quickly is

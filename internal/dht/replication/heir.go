@@ -361,13 +361,13 @@ func (h *heir) abstains(m *wire.Recall, copies []storage.Copy) bool {
 
 // ServeRecall says how long the peer has held a key's owners. It refuses unless it knows who came first.
 // That goes for a key that it has handed over too, since all of its present home may be new.
+// The asker may stand anywhere, as the key's salted homes do.
 func (r *Repairer) ServeRecall(q *rpc.Inquiry, m *wire.Recall) {
-	stray := !r.Ball().Has(m.Point) && q.Position.To(m.Point)/farthest <= r.members.Radius(heldSize) && r.env.HasWorked(q.From())
-	if !stray {
-		if _, ok := r.viewFor(q, wire.Scope{}); !ok {
-			return
-		}
+	if !r.env.HasWorked(q.From()) {
+		q.Refuse(wire.BadWork)
+		return
 	}
+	stray := !r.Ball().Has(m.Point)
 	r.server.Charge(func() {
 		copies := r.server.At(m.Point)
 		if len(copies) == 0 || r.heir.abstains(m, copies) ||

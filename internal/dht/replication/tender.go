@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
@@ -15,11 +17,14 @@ import (
 )
 
 const (
-	// tendGap is the time between two keys, while there are any to tend.
-	tendGap = time.Second
-	// One holder in saltingShare copies a crowded key to its salted homes, which leaves about
+	// tendGap is the time between two keys, while there are any to tend, and keysAtOnce how many are tended side by side.
+	tendGap, keysAtOnce = 500 * time.Millisecond, 3
+	// One holder in saltingShare copies a key to its salted homes, which leaves about
 	// six honest ones to do it. They wait for saltAfter, since the publisher may be at it.
 	saltingShare, saltAfter = 3, 10 * time.Second
+	// A holder takes on up to maxTended of a key's owners at a time.
+	// The first inOrder are written in the order in which they came.
+	maxTended, inOrder = 1024, 2 * wire.MaxLimit
 	// The holders of a salted home go through the key's homes again about once in revisit, each.
 	// Between them all that is every few minutes.
 	revisit = 90 * time.Minute
@@ -29,28 +34,30 @@ const (
 	ownerRate, ownerBurst = 20, 6 * time.Hour
 	// debtors is how many owners' debts are kept.
 	debtors = 4096
-	// maxGlances bounds the search for a key to tend, which goes through the whole store for each that it passes over.
-	maxGlances = 1 << 20
 )
 
 // A Tender copies records to where repair does not reach, for owners who may be long gone.
 //
-// A record in a crowded home goes to its salted homes. A salted
+// A key with more owners than its home can be trusted with goes to its salted homes. A salted
 // replica goes back to home 0 every few minutes, so that home is up to date when the crowd leaves.
 type Tender struct {
 	*Repairer
 	finder lookup.Finder
 	timer  timer.Timer
-	busy   bool
-	debts  recent.Map[record.Tag, timer.Bucket]
+	// busy are the points whose copies are being written.
+	busy  []keyspace.Point
+	debts recent.Map[record.Tag, timer.Bucket]
+	// salt picks the keys that fall to this holder.
+	salt uint64
 	// crowded says that the peer stood in a crowd when it last looked.
 	crowded bool
+	origins *origins
 }
 
 // NewTender starts a Tender.
 func NewTender(r *Repairer, finder lookup.Finder) *Tender {
 	t := &Tender{Repairer: r, finder: finder, debts: recent.New[record.Tag, timer.Bucket](debtors)}
-	t.timer.Fire = t.next
+	t.timer.Fire, t.salt, t.origins = t.next, keyspace.Mix(uint64(r.env.Self.Position)), newOrigins(r, finder)
 	r.env.Every(repairGap, r.env.Rand, t.tick)
 	return t
 }
@@ -65,7 +72,11 @@ func (t *Tender) tick() {
 	if t.crowded && !was {
 		t.env.Warn("far too many peers stand near this node: a key here is under attack, and its records are being copied elsewhere")
 	}
-	if !t.CaughtUp() || t.busy {
+	if !t.CaughtUp() {
+		return
+	}
+	t.origins.tick()
+	if len(t.busy) > 0 {
 		return
 	}
 	var due []storage.Copy
@@ -75,62 +86,113 @@ func (t *Tender) tick() {
 		}
 	}
 	if len(due) > 0 {
-		t.rewrite(env.Draw(t.env.Rand, due, 1))
-		return
+		t.tend(env.Draw(t.env.Rand, due, 1))
 	}
 	if !t.timer.Running() {
 		t.next()
 	}
 }
 
-// next tends one key, and comes back for another.
+// next begins on the key with the most owners that needs it, since its page is the first that liars can take.
+// Among equals each holder goes in an order of its own, so that between them they are soon through.
 func (t *Tender) next() {
-	if !t.CaughtUp() || t.busy || t.ep.Defers() {
+	if !t.CaughtUp() || len(t.busy) >= keysAtOnce || t.ep.Defers() {
 		return
 	}
-	now := t.env.Now()
-	// Each holder goes in an order of its own, so that between them they are soon through.
-	order := t.env.Rand.Uint64()
-	for began := t.server.Glances(); t.crowded; {
-		if t.server.Glances()-began > maxGlances {
+	t.server.Charge(func() {
+		if copies := t.due(); len(copies) > 0 {
+			t.tend(copies)
+			t.env.Reset(&t.timer, tendGap)
+		}
+	})
+}
+
+// due returns the copies of the key to tend next, if any, and marks them as tended.
+func (t *Tender) due() []storage.Copy {
+	if !t.anyMayExceed() {
+		return nil
+	}
+	// A key's copies come one after another, so its home is measured once.
+	var measured *storage.Copy
+	exceeds, now := false, t.env.Now()
+	owners := func(c *storage.Copy) int { return len(t.server.At(c.Point)) }
+	needs := func(c *storage.Copy) bool {
+		if !t.fallsToUs(c) {
+			return false
+		}
+		if measured == nil || measured.Point != c.Point {
+			measured, exceeds = c, t.table.Exceeds(c.Point, owners(c))
+		}
+		return exceeds && now.Sub(c.Record.Issued()).Abs() > saltAfter && c.Record.Keep().After(now) && t.solvent(c)
+	}
+	return t.server.Untended(maxTended, needs, func(a, b *storage.Copy) bool {
+		return cmp.Or(cmp.Compare(owners(b), owners(a)), cmp.Compare(t.lot(a.Point), t.lot(b.Point))) < 0
+	})
+}
+
+// anyMayExceed spares most holders a search of their stores.
+func (t *Tender) anyMayExceed() bool {
+	if t.table.MayExceed(t.Ball(), 1) {
+		return true
+	}
+	for copies := range t.server.Shared() {
+		if t.fallsToUs(&copies[0]) && t.table.Exceeds(copies[0].Point, len(copies)) {
+			return true
+		}
+	}
+	return false
+}
+
+// fallsToUs reports whether the peer is one of those who tend c's key, and is not at it already.
+func (t *Tender) fallsToUs(c *storage.Copy) bool {
+	holders := uint64(saltingShare) << (2 * lookup.LevelOf(c.Home))
+	return t.lot(c.Point)%holders == 0 && t.Ball().Has(c.Point) && !slices.Contains(t.busy, c.Point)
+}
+
+func (t *Tender) lot(point keyspace.Point) uint64 { return keyspace.Mix(uint64(point) ^ t.salt) }
+
+// tend writes copies of one key, which are the oldest first. After the first few each
+// holder goes in an order of its own, so that they share the work on a key with many owners.
+func (t *Tender) tend(copies []storage.Copy) {
+	point, batches := copies[0].Point, slices.Collect(slices.Chunk(copies, wire.MaxLimit))
+	rest := batches[min(len(batches), inOrder/wire.MaxLimit):]
+	env.Draw(t.env.Rand, rest, len(rest))
+	t.busy = append(t.busy, point)
+	var next func()
+	next = func() {
+		if len(batches) == 0 {
+			t.busy = slices.DeleteFunc(t.busy, func(busy keyspace.Point) bool { return busy == point })
 			t.env.Reset(&t.timer, tendGap)
 			return
 		}
-		copies := t.server.Untended(wire.MaxLimit,
-			func(c *storage.Copy) bool {
-				return now.Sub(c.Record.Issued()).Abs() > saltAfter && c.Record.Keep().After(now) && t.solvent(c)
-			},
-			func(a, b *storage.Copy) bool {
-				return keyspace.Mix(uint64(a.Point)^order) < keyspace.Mix(uint64(b.Point)^order)
-			})
-		if len(copies) == 0 {
-			return
-		}
-		holders := saltingShare << (2 * lookup.LevelOf(copies[0].Home))
-		if t.env.Rand.IntN(holders) == 0 && t.table.Crowded(copies[0].Point) {
-			t.rewrite(copies)
-			return
-		}
+		batch := batches[0]
+		batches = batches[1:]
+		t.rewrite(batch, next)
 	}
+	next()
 }
 
-// rewrite does for copies what their owners would: it writes home 0, and salted homes if that is crowded.
-func (t *Tender) rewrite(copies []storage.Copy) {
-	copier := &Copier{Finder: t.finder, Job: &rpc.Job{Purpose: wire.ForRepair}, Records: make([]record.Record, len(copies))}
-	for i, c := range copies {
-		copier.Records[i] = c.Record
+// rewrite does for copies what their owners would: it writes home 0, and salted homes if that is not ample.
+// A holder at home 0 leaves that to repair.
+func (t *Tender) rewrite(copies []storage.Copy, done func()) {
+	copier := &Copier{Finder: t.finder, Job: &rpc.Job{Purpose: wire.ForRepair}}
+	for _, c := range copies {
+		copier.Records = append(copier.Records, c.Record)
 	}
-	done := func(error) {
-		t.busy = false
+	copier.Owners = max(len(t.server.At(copies[0].Point))-len(copies), 0)
+	finish := func(error) {
 		t.charge(copies, copier.Job.Sent)
-		t.env.Reset(&t.timer, tendGap)
+		done()
 	}
-	t.busy = true
+	if copies[0].Home == 0 {
+		copier.SaltOnce(finish)
+		return
+	}
 	copier.To(0, func(result Copied) {
-		if result.Crowded {
-			copier.Salt(done)
+		if result.Ample {
+			finish(nil)
 		} else {
-			done(nil)
+			copier.SaltOnce(finish)
 		}
 	})
 }

@@ -55,12 +55,14 @@ func (t *Table) ringIn(entries []membership.Entry, home keyspace.Ball, n int) []
 		}
 		entries, walked = append(entries, e), walked+1
 	}
-	t.env.Spend(time.Duration(walked) * walkTime)
+	t.spendOnWalk(walked)
 	if ring < n {
 		return nil
 	}
 	return entries
 }
+
+func (t *Table) spendOnWalk(members int) { t.env.Spend(time.Duration(members) * walkTime) }
 
 // lingering counts the members of a home that have lately lapsed. A crowd counts for an hour
 // after it has gone, which gives the salted replicas time to bring the home up to date.
@@ -97,9 +99,10 @@ func (t *Table) TakeTurns(ball keyspace.Ball, entries []membership.Entry) []memb
 	var taken [2][parts]int
 	// It is a counting sort by round. places has each entry's round at first, and then where it goes.
 	places, starts := make([]int, 0, usual), append(make([]int, 0, 2*usual), make([]int, 2*len(entries)+1)...)
+	doubled := float64(len(entries)) > 2*ball.Radius.Share()*t.members.Size()
 	for _, e := range entries {
 		part, junior := min(ball.Centre.To(e.Position)/(ball.Radius/parts+1), parts-1), 0
-		if t.members.Junior(e.Position) {
+		if doubled && t.members.Junior(e.Position) {
 			junior = 1
 		}
 		round := max(taken[junior][part]-fair+1, 0) + junior*len(entries)
@@ -148,8 +151,8 @@ func (t *Table) LatelySize() (size float64, counted bool) {
 	return t.members.LatelySize(), t.members.SawThemLapse()
 }
 
-// Crowded reports whether our own list shows a crowd in the home of point. It makes
-// the test that a lookup from elsewhere would have each of its paths make.
+// Crowded reports whether our own list shows a crowd in the home of point. That is so if the home can be trusted
+// with no owner at all, or by the test that a lookup from elsewhere would have each of its paths make.
 func (t *Table) Crowded(point keyspace.Point) bool {
 	m, home := t.members, t.homeOf(point)
 	if !m.Knows(point) || m.Zone.Count(home.Hull())+m.Lapsed.Count(home.Hull()) <= CrowdCount {
@@ -157,6 +160,9 @@ func (t *Table) Crowded(point keyspace.Point) bool {
 	}
 	if len(t.Home(point))+t.lingering(home) <= CrowdCount {
 		return false
+	}
+	if Readers.Capacity(t.population(point)) == 0 {
+		return true
 	}
 	return t.dense(point, m.LatelySize(), t.env.Now().Add(-membership.CrowdLingers)) || m.LatelySize() > m.Size() && t.dense(point, m.Size(), t.env.Now())
 }

@@ -62,8 +62,8 @@ func TestACrowdThatHasJustArrivedIsNamedAfterTheHolders(t *testing.T) {
 	honest := net.Scatter(1000, rpctest.Anywhere)
 	table := tableOf(net, honest)
 	table.admit(net.Scatter(1000, table.homeOf(here)))
-	// The first of a crowd, who only double the members there, are not junior.
-	if n := among(table.list(&wire.Find{Point: here}).Contacts, honest); n < 4 {
+	holders := min(len(inHome(table.homeOf(here), honest)), membership.HomeSize)
+	if n := among(table.list(&wire.Find{Point: here}).Contacts, honest); n < holders {
 		t.Errorf("a list names %d of the holders", n)
 	}
 }

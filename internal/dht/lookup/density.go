@@ -1,0 +1,85 @@
+package lookup
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// This file measures how dense a home is, which decides whether its word on a key is enough.
+
+// Capacity returns how many owners of one key the home can be trusted with, by the given scale.
+func (l *Lookup) Capacity(scale routing.Scale) int {
+	switch {
+	case l.crowded:
+		return 0
+	case scale.Capacity(len(l.members)) == routing.AnyNumber:
+		return routing.AnyNumber
+	}
+	return scale.Capacity(l.population())
+}
+
+// Dense reports whether a reader cannot trust the home with every key.
+func (l *Lookup) Dense() bool { return l.Capacity(routing.Readers) != routing.AnyNumber }
+
+// population counts the members that were asked. Liars can name any ID that was ever minted, so the
+// silent count only if our own list has them, or as far as the median lister's count bears them out.
+func (l *Lookup) population() int {
+	named, shown := routing.NewCensus(l.home()), routing.NewCensus(l.home())
+	counted := map[keyspace.Point]bool{}
+	for _, p := range l.Members() {
+		if counted[p.Contact.Position] {
+			continue
+		}
+		counted[p.Contact.Position] = true
+		named.Admit(p.Contact.Position)
+		if p.Replied() || p.By < 0 {
+			shown.Admit(p.Contact.Position)
+		}
+	}
+	return max(shown.Population, min(named.Population, l.lists.count()))
+}
+
+// Voters returns the replicas that may have a say in the order of a page. Known liars get none: where they are most of
+// those who are left, they would show every reader the same owners. The salt draws those of a cell that has too many.
+func (l *Lookup) Voters(salt uint32) []*Peer {
+	replicas := slices.DeleteFunc(l.Replicas(), func(p *Peer) bool { return l.Directory.Liar(p.Contact.Position) })
+	lot := func(p *Peer) uint64 { return keyspace.Mix(uint64(p.Contact.Position) ^ uint64(salt)) }
+	slices.SortFunc(replicas, func(a, b *Peer) int { return cmp.Compare(lot(a), lot(b)) })
+	census := routing.NewCensus(l.home())
+	return slices.DeleteFunc(replicas, func(p *Peer) bool { return !census.Admit(p.Contact.Position) })
+}
+
+// Elders finds the members of a point's home who are not junior. If a crowd has only just arrived, they are the home
+// as it was before, and can speak for it while its keys are being copied elsewhere. If they are too many
+// to be trusted with any key themselves, done gets none.
+func (f Finder) Elders(job *rpc.Job, point keyspace.Point, done func([]wire.Contact)) (l *Lookup) {
+	l = f.Start(job, Plan{Point: point, elders: true, Done: func(settled bool) {
+		// Liars would pass their crowd off as the elders, so it takes three quarters of the lists.
+		counts := l.lists.votes(func(f *wire.Found) int { return int(f.Count) })
+		if !settled || len(counts) == 0 || routing.Readers.Capacity(counts[len(counts)*3/4]) != routing.AnyNumber {
+			done(nil)
+			return
+		}
+		done(l.agreedNames())
+	}})
+	return l
+}
+
+// agreedNames returns the members in our own list if that is of age, and otherwise those whom most lists have.
+func (l *Lookup) agreedNames() (contacts []wire.Contact) {
+	agreed := l.mostName
+	if l.lists.ofAge {
+		agreed = l.inOwnList
+	}
+	for _, p := range l.lists.named {
+		if agreed(p) {
+			contacts = append(contacts, p.Contact)
+		}
+	}
+	return contacts
+}

@@ -1,0 +1,108 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// This file decides who votes on a first page. In a dense home the liars may be any share of the voters, so a reader
+// who hears two sides there takes the question to other homes. Every home that it has heard can still show it records.
+
+// fewestHonest is how few of a home's honest members chance leaves to be heard, but for once in 700 times.
+const fewestHonest = membership.HomeSize / 4
+
+// enfranchise gives the replicas of one home a say in the order of the page, unless that home is crowded.
+func (t *tally) enfranchise(home *lookup.Lookup) {
+	voters := home.Voters(t.page.Salt)
+	for _, w := range t.witnesses {
+		if w.about.Point == home.Point() {
+			w.votes, w.near = !home.Crowded() && slices.Contains(voters, w.Peer), home.Near(w.Peer)
+		}
+	}
+}
+
+// pagesOf returns the witnesses who would vote for a home.
+func (t *tally) pagesOf(home *lookup.Lookup) []*witness {
+	voters := home.Voters(t.page.Salt)
+	return slices.DeleteFunc(slices.Clone(t.witnesses), func(w *witness) bool { return !slices.Contains(voters, w.Peer) })
+}
+
+// fits reports whether w has said that the key has no more owners than a home of the given capacity is trusted with.
+func (w *witness) fits(capacity int) bool { return w.onPage <= capacity && !w.more }
+
+// suffices reports whether a home that has been heard out can be trusted with the page. That is so unless it has
+// room for no owner at all, or is split between two sides that may each be the honest one and have more than fit.
+func (t *tally) suffices(home *lookup.Lookup) bool {
+	capacity := home.Capacity(routing.Readers)
+	if capacity == 0 || capacity == routing.AnyNumber || t.page.After > 0 {
+		return capacity > 0
+	}
+	long := slices.DeleteFunc(t.pagesOf(home), func(w *witness) bool { return w.fits(capacity) })
+	listers, callSenior := map[record.Tag]int{}, map[record.Tag]int{}
+	for _, w := range long {
+		for place, v := range w.claims[:w.onPage] {
+			listers[v.Owner]++
+			if place < t.page.Seniors() {
+				callSenior[v.Owner]++
+			}
+		}
+	}
+	for owner, votes := range callSenior {
+		if votes >= fewestHonest && len(long)-listers[owner] >= fewestHonest {
+			return false
+		}
+	}
+	return true
+}
+
+// shield has the members of a dense home 0 back the owners that it can be trusted with, whoever votes in the end:
+// all of a page that fits, and the head of any other. Those need not be kept anywhere else.
+func (t *tally) shield(home *lookup.Lookup) {
+	capacity := home.Capacity(routing.Readers)
+	if capacity == routing.AnyNumber {
+		return
+	}
+	for _, w := range t.pagesOf(home) {
+		w.backs = min(w.onPage, 1)
+		if w.fits(capacity) {
+			w.backs = w.onPage
+		}
+	}
+}
+
+// chooseElectorate gives the vote to the best of those whom a search has heard: home 0 as it was before a crowd came,
+// or else the salted homes that suffice, if they have been written. Failing both, it stays with the homes that have it.
+func (t *tally) chooseElectorate(home *lookup.Lookup, s *search) {
+	replicas := home.Replicas()
+	electorate := slices.DeleteFunc(slices.Clone(t.witnesses), func(w *witness) bool {
+		isElder := slices.ContainsFunc(s.elders, func(c wire.Contact) bool { return c.Key == w.Contact.Key })
+		return !isElder || !slices.Contains(replicas, w.Peer) || home.Directory.Liar(w.Contact.Position)
+	})
+	if len(electorate) < enoughVoters {
+		electorate = nil
+		for _, salted := range s.sufficient {
+			electorate = append(electorate, t.pagesOf(salted)...)
+		}
+		if !mostHavePages(electorate) && !home.Crowded() {
+			electorate = t.pagesOf(home)
+		}
+	}
+	for _, w := range t.witnesses {
+		w.votes = slices.Contains(electorate, w) || (w.votes && len(electorate) == 0)
+	}
+}
+
+func mostHavePages(witnesses []*witness) bool {
+	empty := 0
+	for _, w := range witnesses {
+		if w.onPage == 0 {
+			empty++
+		}
+	}
+	return 2*empty < len(witnesses)
+}
