@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -11,9 +12,9 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// missedAcrossVersions has a client with only IPv4 and one with only IPv6 each save some keys, and returns how many
-// of those the other misses a minute later. The first member has both versions, and the rest have one each.
-func missedAcrossVersions(t *testing.T, members int) (missed int) {
+// newDividedWorld returns a network with a client that has only IPv4, and one that has only IPv6. The first member has both
+// versions, and the rest have one each.
+func newDividedWorld(t *testing.T, members int) (*world, []*node) {
 	w := newPublicWorld(t, members, func(i int, n *node) {
 		if i == 0 {
 			n.also = publicV6(i)
@@ -29,6 +30,12 @@ func missedAcrossVersions(t *testing.T, members int) (missed int) {
 	}
 	clients := []*node{client(publicV4(200)), client(publicV6(201))}
 	w.run(2 * time.Minute)
+	return w, clients
+}
+
+// missedAcrossVersions has each client save some keys, and returns how many of those the other misses a minute later.
+func missedAcrossVersions(t *testing.T, members int) (missed int) {
+	w, clients := newDividedWorld(t, members)
 	const keys = 12
 	for i, owner := range clients {
 		for key := i * keys; key < (i+1)*keys; key++ {
@@ -55,5 +62,25 @@ func TestWhatIsSavedInOneIPVersionIsFoundThoughTheOnlyBridgeIsFarAway(t *testing
 	t.Parallel()
 	if missed := missedAcrossVersions(t, 181); missed > 0 {
 		t.Errorf("%d keys were not found", missed)
+	}
+}
+
+func TestWhatIsSavedInOneIPVersionIsNotDeniedInTheOtherWhileTheOnlyBridgeIsBusy(t *testing.T) {
+	t.Parallel()
+	w, clients := newDividedWorld(t, 181)
+	const keys = 12
+	for key := range keys {
+		clients[0].save(provide(key))
+	}
+	w.run(time.Minute)
+	w.intercept(w.nodes[:1], func(x *exchange) {
+		if _, relayed := x.request.(*wire.Fetch); relayed {
+			x.reply.Body = &wire.Refusal{Reason: wire.Busy}
+		}
+	})
+	for key := range keys {
+		if r := clients[1].find(content(key)); errors.Is(r.Err, ErrNotFound) {
+			t.Errorf("key %d is called not found", key)
+		}
 	}
 }

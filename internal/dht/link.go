@@ -40,6 +40,9 @@ func (l *link) Listless() bool { return !l.members.Knows(l.env.Self.Position) }
 // Misled reports whether the peer is a newcomer, and all the other members that it has ever listed have been caught lying.
 func (l *link) Misled() bool { return l.book.KnowsOnly(l.ep.Liar) }
 
+// OutOfReach returns the share of the members who have only an IP version that the peer lacks.
+func (l *link) OutOfReach() float64 { return l.members.OutOfReach() }
+
 // Hail asks the latest callers for a sign of life. Their addresses may be forged, so each is sent one Ping at a time.
 func (l *link) Hail() {
 	for _, c := range l.callers {

@@ -2,30 +2,53 @@ package lookup
 
 import (
 	"testing"
+	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// lookThroughBusyBridge makes a lookup in a divided home, whose only bridge turns every request away.
-func lookThroughBusyBridge() result {
+// divided is the Link of a peer that lacks the IP version of some share of the members.
+type divided struct {
+	newcomer
+	share float64
+}
+
+func (d *divided) OutOfReach() float64 { return d.share }
+
+// lookThroughBusyBridge makes a lookup in a divided home, whose only bridge turns every request away for a while.
+func lookThroughBusyBridge(shareBeyond float64, busyFor time.Duration) result {
 	s := newScene()
+	s.link = &divided{share: shareBeyond}
 	s.across, s.bridges = []keyspace.Point{point ^ 1, point ^ 2}, s.Scatter(1, rpctest.Anywhere)
-	serve(s.bridges, rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
+	free := s.Now().Add(busyFor)
+	serve(s.bridges, func(q *rpc.Inquiry) {
+		if s.Now().Before(free) {
+			q.Refuse(wire.Busy)
+		} else {
+			q.Reply(&wire.Answer{})
+		}
+	})
 	return s.look()
 }
 
-// Any Sybils can announce addresses of the other IP version.
+// Two histories look alike here. Either that third of the members are Sybils who announce addresses of the other IP
+// version, and the bridge is theirs. Or they are honest, hold a record that our side lacks, and their only bridge is
+// overloaded. To wait would let Sybils make every lookup of an absent key time out in any network of one IP version.
 func TestSybilsWhoPoseAsAnotherIPVersionDoNotMakeLookupsFail(t *testing.T) {
-	if r := lookThroughBusyBridge(); !r.settled || r.Unsure() {
+	if r := lookThroughBusyBridge(1.0/3, time.Hour); !r.settled || r.Unsure() || r.took > patience {
 		t.Error("the lookup does not go by the honest home")
 	}
 }
 
-// The reader sees just what it does in the test above.
+// Half of the members are more than Sybils can be.
 func TestWhatIsSavedInTheOtherIPVersionIsNotDeniedWhileItsBridgeIsBusy(t *testing.T) {
-	r := lookThroughBusyBridge()
-	knownbug.Shows(t, "R6", r.settled && !r.Unsure() && r.fetched == 0, "the lookup goes by the members of its own IP version alone")
+	if r := lookThroughBusyBridge(0.5, time.Second); !r.settled || r.Unsure() || r.fetched == 0 {
+		t.Errorf("past a short overload, settled is %t and unsure %t, with %d answers", r.settled, r.Unsure(), r.fetched)
+	}
+	if r := lookThroughBusyBridge(0.5, time.Hour); !r.settled || !r.Unsure() || r.took > 5*time.Second {
+		t.Errorf("past a long overload, settled is %t and unsure %t after %v", r.settled, r.Unsure(), r.took)
+	}
 }

@@ -72,6 +72,9 @@ func (l *Lookup) inHome(wanted func(*Peer) bool) (members []*Peer) {
 // So is one that is busy, where no replica near the point has been heard. And the few who are left of a struck home
 // cannot say that there is nothing, until the members around have taken it over.
 func (l *Lookup) Unsure() bool {
+	if l.otherSideUnheard() {
+		return true
+	}
 	if l.struck() && !l.takenOver() || l.founderUnsure() {
 		return true
 	}

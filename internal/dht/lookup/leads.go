@@ -17,6 +17,8 @@ const (
 	noLead lead = iota
 	// holderBeyond says that the home is still being handed records, by a member who stands further out.
 	holderBeyond
+	// bridgeBusy says that the members of the other IP version have not been heard, for want of a bridge.
+	bridgeBusy
 	// homeOutgrown says that most replicas lacked room, so the silent may be the few who took an update.
 	homeOutgrown
 	// homeHollow says that most of the home is silent, and the quorum is from around it.
@@ -33,6 +35,8 @@ func (l *Lookup) lead() lead {
 	switch {
 	case l.holderUnasked(), l.holderBusy(), !relayed && l.lagging():
 		return holderBeyond
+	case l.otherSideUnheard() && l.Env.Since(l.began) < rpc.ReplyWait:
+		return bridgeBusy
 	case l.plan.Fetched == nil, l.members.answered() == len(l.members):
 		return noLead
 	case l.last.round == minRounds && l.struck():

@@ -19,6 +19,7 @@ func (*newcomer) CutOff(time.Time) bool     { return false }
 func (*newcomer) Hail()                     {}
 func (*newcomer) Listless() bool            { return false }
 func (*newcomer) Misled() bool              { return false }
+func (*newcomer) OutOfReach() float64       { return 0 }
 func (n *newcomer) Doubt() membership.Doubt { return n.doubt }
 
 // amongSybils has all listers name only Sybils, who by chance stand half as close together as all the members do.

@@ -77,3 +77,16 @@ func evenly(subtree keyspace.Range, countIn func(keyspace.Range) int) (n int) {
 	}
 	return n
 }
+
+// OutOfReach returns the share of the zone's members who have only an IP version that the peer lacks.
+func (m *Members) OutOfReach() float64 {
+	unusable := evenly(m.Zone.within, func(part keyspace.Range) (n int) {
+		for e := range m.Zone.In(part) {
+			if _, usable := m.Contact(e); !usable {
+				n++
+			}
+		}
+		return n
+	})
+	return float64(unusable) / float64(max(evenCount(&m.Zone.Roster, m.Zone.within), 1))
+}

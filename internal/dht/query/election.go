@@ -61,7 +61,7 @@ func (t *tally) ranked(now time.Time) []*owner {
 		// An owner that has been shown never leaves a later page, or that could grow when no round is left.
 		if t.page.Rank(o.tag) > t.page.After && (o.listed > 0 || o.live(now) || t.page.After > 0 && !o.best.IsZero()) {
 			if owners = append(owners, o); t.page.After == 0 {
-				o.standing, o.priority = elect(o, voters, t.page)
+				o.standing, o.priority = elect(o, voters, t.rivalVotes(voters), t.page)
 				// Caches must agree on a page, or each reader would ask them all about the differences. So there the fringe gets no places of its own.
 				if (t.cached || t.fill) && o.onFringe(voters) {
 					o.standing, o.priority = rare, -float64(len(o.places))
@@ -77,7 +77,7 @@ func (t *tally) ranked(now time.Time) []*owner {
 }
 
 // elect returns an owner's standing, and its priority there. The lowest comes first.
-func elect(o *owner, voters int, page wire.Page) (standing, float64) {
+func elect(o *owner, voters, rivalVotes int, page wire.Page) (standing, float64) {
 	places := o.places
 	slices.Sort(places)
 	// by returns the place that so many voters give it, or a better one.
@@ -88,7 +88,7 @@ func elect(o *owner, voters int, page wire.Page) (standing, float64) {
 		return places[votes-1]
 	}
 	firsts, _ := slices.BinarySearch(places, 2)
-	median, rival := by(voters/2+1), by((2*voters+4)/5)
+	median, rival := by(voters/2+1), by(rivalVotes)
 	switch {
 	case firsts > 0 && float64(firsts) >= fifth(voters, page):
 		return firstChoice, -float64(firsts)
@@ -107,6 +107,15 @@ func elect(o *owner, voters int, page wire.Page) (standing, float64) {
 		priority = min(priority, float64(place)/float64(k+1))
 	}
 	return rare, priority
+}
+
+// rivalVotes returns how many voters it takes to make a rivalSenior. That is two fifths, or one fifth if the silent
+// could have made up the rest. Liars may then take the lottery's places, which costs less than to lose the seniors.
+func (t *tally) rivalVotes(voters int) int {
+	if t.divided {
+		return (voters + 4) / 5
+	}
+	return (2*voters + 4) / 5
 }
 
 // fifth returns how many voters it takes to have a first choice on the page. On a short page that is more than a

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -70,12 +69,14 @@ func TestAMinorityOfLiarsHoldsUpAnElectionOnlyBriefly(t *testing.T) {
 	}
 }
 
+// To the reader this is also a home of which ten are dead and four lie. So the page has the seniors of both sides.
 func TestLiarsDoNotWinAnElectionHoweverManyAnswersAreLost(t *testing.T) {
 	s, seniors := divided(10)
 	loseFirst(s.nodes[12:14], 1, true)
 	loseFirst(s.nodes[14:], 100, true)
-	a, _ := s.read(Query{})
-	knownbug.Shows(t, "R13", a.Err == nil && among(seniors, a.Records) < len(seniors), "a full page lacks most of the key's first providers")
+	if a, _ := s.read(Query{}); among(seniors, a.Records) < len(seniors) {
+		t.Errorf("%d of the seniors are on the page (%v)", among(seniors, a.Records), a.Err)
+	}
 }
 
 // The liar has no vote, but it might be the last holder of an update, and so it is asked about every owner.
