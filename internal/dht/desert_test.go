@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -203,10 +202,10 @@ func TestKnownLiarsDoNotChooseWhoIsOnAFirstPage(t *testing.T) {
 
 // blockedReader returns what a reader is given that cannot reach the survivor, and hears eight members show the first version.
 // Either they are Sybils and there is an update, or they are honest and there is none. The reader hears the same in both cases.
-func blockedReader(t *testing.T, updated bool) (first record.Record, r Result) {
-	d := newDesert(t)
-	if updated {
-		d.nodes[0].save(provide(0))
+func blockedReader(t *testing.T, updated bool) (d desert, latest record.Record, r Result) {
+	d = newDesert(t)
+	if latest = d.saved; updated {
+		latest = d.nodes[0].save(provide(0))
 	}
 	kill(d.doomed)
 	d.intercept(d.sybils, replay(d.saved))
@@ -218,20 +217,30 @@ func blockedReader(t *testing.T, updated bool) (first record.Record, r Result) {
 		r = d.reader.find(content(0))
 		d.run(10 * time.Second)
 	}
-	return d.saved, r
+	return d, latest, r
 }
 
 func TestAReaderThatIsBlockedFromOneSurvivorBelievesTheOthers(t *testing.T) {
 	t.Parallel()
-	if only, r := blockedReader(t, false); !slices.Contains(r.Records, only) {
+	if _, only, r := blockedReader(t, false); !slices.Contains(r.Records, only) {
 		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
 	}
 }
 
-func TestAReaderThatIsBlockedFromTheOnlyHonestSurvivorIsNotMisled(t *testing.T) {
+// Two histories look alike to the reader: this one and the one above. A time-out in both would break the promise that
+// a record is found while one signer survives, whenever an unreachable member is listed. So the eight are believed, and
+// the reader is put right as soon as any datagram gets through from the survivor.
+func TestAReaderThatWasBlockedFromTheOnlyHonestSurvivorIsPutRightAndStaysSo(t *testing.T) {
 	t.Parallel()
-	old, r := blockedReader(t, true)
-	knownbug.Shows(t, "R12", slices.Contains(r.Records, old), "the lookup returned the version before the saved one")
+	d, latest, _ := blockedReader(t, true)
+	blocked := d.tap
+	d.intercept(d.sybils, replay(d.saved))
+	d.run(10 * time.Second)
+	d.reader.expect(content(0), latest)
+	d.tap = blocked
+	if r := d.reader.find(content(0)); slices.Contains(r.Records, d.saved) {
+		t.Error("it has gone back to the Sybils' version")
+	}
 }
 
 const listedAfter = 8 * time.Second
@@ -252,7 +261,7 @@ func (d desert) newcomersFind(after time.Duration) (found []record.Record, allTi
 	return found, allTimedOut
 }
 
-// In their first seconds, the newcomers of this test and of the next hear the same: nine members answer, and the rest do not.
+// In their first seconds, these newcomers hear what those among the dead do: nine members answer, and the rest do not.
 func TestNewcomersDoNotTakeSlowMembersForDead(t *testing.T) {
 	t.Parallel()
 	// They may have no list at first, and have one later.
@@ -303,13 +312,21 @@ func TestANewcomerWithoutAListDoesNotTakeSlowMembersForDead(t *testing.T) {
 	}
 }
 
-func TestNewcomersFindTheLastSurvivorsRecordAtOnce(t *testing.T) {
+// Two histories look alike for a newcomer's first 25 s: this one, in which the silent are dead and the nine must be
+// believed, and that of TestNewcomersDoNotTakeSlowMembersForDead, in which they are slow and the nine replay. It takes
+// the time-out in both, and finds the record once it has given the silent their time.
+func TestNewcomersTimeOutAmongTheDeadUntilTheyHaveWaitedForThem(t *testing.T) {
 	t.Parallel()
 	d := newDesert(t)
 	kill(d.doomed)
 	d.run(time.Minute)
-	_, allTimedOut := d.newcomersFind(listedAfter)
-	knownbug.Shows(t, "K9", allTimedOut, "for a minute, every lookup of a record whose signer is up timed out")
+	if _, allTimedOut := d.newcomersFind(listedAfter); !allTimedOut {
+		t.Error("one did not wait for members who could have been slow")
+	}
+	found, _ := d.newcomersFind(listedAfter + rpc.RipeAfter)
+	if !slices.Equal(found, slices.Repeat([]record.Record{d.saved}, 6)) {
+		t.Errorf("after that wait, %d of 6 found the record", len(found))
+	}
 }
 
 func TestANewcomerWaitsForTheSilentNoLongerThanItMust(t *testing.T) {

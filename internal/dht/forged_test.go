@@ -119,7 +119,8 @@ func TestAForgerCannotTakeAReadersShare(t *testing.T) {
 	}
 }
 
-// Each host asks a member once a second, which is less often than the reader does. But the reader was there first.
+// Each host asks a member once a second, which is less often than the reader does. But the reader was there first. One that
+// comes during the flood, or with it, looks like any of the thousand, and only some of those can be served.
 func TestAThousandHostsCannotKeepAReaderWaiting(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t)
@@ -184,6 +185,8 @@ func TestAMemberDoesNotTakeThoseWhoCanStillSendForDead(t *testing.T) {
 	member.expect(content(0), latest)
 }
 
+// To a client that starts only now, two histories look alike: this one, and a flood that deafens the 17 while the four
+// replay. Nobody knows of the client who could warn it. The four are believed, since one surviving signer must be enough.
 func TestTheLastFourMembersAreBelieved(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t) // Here the four are honest, and the update has reached nobody.

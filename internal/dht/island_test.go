@@ -230,16 +230,6 @@ func TestARecordThatFastClocksHaveSavedCanBeFoundOnceTheyAreRight(t *testing.T) 
 	knownbug.Shows(t, "K3", len(r.Records) == 0, fmt.Sprintf("a saved record is not found (%v)", r.Err))
 }
 
-// It hears just what the member of TestAMemberWhoseLinkIsDownSettlesNothing does.
-func TestTheLastMemberFindsWhatItHoldsThoughNobodyElseIsLeft(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 12)
-	w.nodes[1].save(provide(0))
-	kill(w.nodes[1:])
-	w.run(5 * time.Minute)
-	knownbug.Shows(t, "R6", errors.Is(w.nodes[0].find(content(0)).Err, ErrTimedOut), "its lookup of a record that it has signed for times out")
-}
-
 func TestAKeyThatTwoFastClocksHaveSpoiledRecoversOnceTheCommunityCanSave(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)

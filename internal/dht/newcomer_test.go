@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -90,11 +89,18 @@ func TestANewcomerWhoHearsOnlySybilsForHoursStillRefuses(t *testing.T) {
 	}
 }
 
-func TestAnOldLinkWorksInANetworkThatHasShrunkAndLostItsInviter(t *testing.T) {
+// Two histories look alike for ever: this one, in which the ten are all that is left and must be believed, and the one
+// above, in which they are Sybils beside a network of 30. The newcomer takes the time-out, and says what will cure it.
+func TestAnOldLinkToANetworkThatHasShrunkAndLostItsInviterAsksForANewOne(t *testing.T) {
 	t.Parallel()
 	w, _, start := castaway(t, false)
-	r := outwait(w, start).find(content(0))
-	knownbug.Shows(t, "R7", errors.Is(r.Err, publish.ErrUnintroduced), "the newcomer's lookups time out until it is given a new link")
+	n := outwait(w, start)
+	if r := n.find(content(0)); !errors.Is(r.Err, ErrTimedOut) || !errors.Is(r.Err, publish.ErrUnintroduced) {
+		t.Errorf("a lookup gave %v", r.Err)
+	}
+	if in := n.Status(w.now).Introduction; !in.Blind || in.Expected != 40 {
+		t.Errorf("its status says %+v", in)
+	}
 }
 
 func TestANewcomerToANetworkThatHasReallyShrunkComesToWork(t *testing.T) {
@@ -212,10 +218,10 @@ func TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat(t *testing.T) {
 	}
 }
 
-// morning has a third of 30 members start ten hours after all were last on, with a link that was made at some time since. It returns their lookup of a saved key.
-func morning(t *testing.T, linkMade time.Duration) Result {
-	w := newWorld(t, 30)
-	early := w.nodes[20:]
+// morning has a third of 30 members start ten hours after all were last on, with a link that was made at some time since. They hold a saved key.
+func morning(t *testing.T, linkMade time.Duration) (w *world, early []*node) {
+	w = newWorld(t, 30)
+	early = w.nodes[20:]
 	early[0].save(Intent{Key: content(0), Lifetime: 24 * time.Hour})
 	for _, n := range w.nodes {
 		n.stop()
@@ -227,22 +233,33 @@ func morning(t *testing.T, linkMade time.Duration) Result {
 		n.startWith(w.nodes[0].contact, early[(i+1)%len(early)].contact)
 	}
 	w.run(3 * time.Minute)
-	return early[1].find(content(0))
+	return w, early
 }
 
 func TestMembersWhoStartWithANewLinkAfterANightWorkThoughMostAreOff(t *testing.T) {
 	t.Parallel()
 	for _, linkMade := range []time.Duration{-time.Hour, 2 * time.Hour} {
-		if r := morning(t, linkMade); r.Err != nil {
+		_, early := morning(t, linkMade)
+		if r := early[1].find(content(0)); r.Err != nil {
 			t.Errorf("with a link made %v after they left, a lookup gave %v", linkMade, r.Err)
 		}
 	}
 }
 
-// It is the history of TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat, with honest members for the Sybils.
-func TestMembersWhoStartWithALinkFromLongAfterTheyLeftWorkThoughMostAreOff(t *testing.T) {
+// Two histories look alike to a member whose link shows that 30 were on after it had left. Either the other nine who are
+// on are honest, and must be believed. Or they are Sybils who replay, and the rest have moved and saved updates since.
+// It takes the time-out, until the link's maker, a founder or two fifths of the members are heard.
+func TestMembersWhoStartWithALinkFromLongAfterTheyLeftWaitUntilMoreAreOn(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "R7", errors.Is(morning(t, 4*time.Hour).Err, ErrTimedOut), "a third of the members are on, and time out on a record that they hold")
+	w, early := morning(t, 4*time.Hour)
+	if r := early[1].find(content(0)); !errors.Is(r.Err, ErrTimedOut) || !errors.Is(r.Err, publish.ErrUnintroduced) {
+		t.Errorf("with a third of the members on, a lookup gave %v", r.Err)
+	}
+	for _, n := range w.nodes[15:20] {
+		n.startWith(early[0].contact)
+	}
+	w.run(time.Minute)
+	early[1].expect(content(0), early[0].publisher.Latest(content(0)))
 }
 
 func TestANewLinkDoesNotStopMembersWhoHaveSeenTheNetworkShrink(t *testing.T) {
@@ -279,24 +296,33 @@ func TestSybilsWhoHoldBackGossipDoNotKeepANewcomerGuessing(t *testing.T) {
 	}
 }
 
-// Without a new link, this is to the peer a community of which most have switched off for the night, and that must work.
-func TestAPeerThatReturnsToOnlySybilsIsNotMisled(t *testing.T) {
+// Two histories look alike to a peer that has no new link. Either it is cut off from all but the Sybils, as here, or most of
+// its community have switched off for the night, and the eight are honest. The second must work, so the eight are
+// believed for as long as nobody else is in reach. The peer must not stay among them once somebody is.
+func TestAPeerThatReturnsToOnlySybilsFindsItsWayBackWithinAMinute(t *testing.T) {
 	t.Parallel()
 	d := newDesert(t)
 	d.reader.stop()
 	d.run(time.Hour)
-	d.nodes[0].save(provide(1))
-	d.reader.lets = func(from netip.AddrPort) bool { return slices.Contains(d.sybils, d.at(from)) }
+	saved := d.nodes[0].save(provide(1))
+	isSybil := func(addr netip.AddrPort) bool { return slices.Contains(d.sybils, d.at(addr)) }
+	behindNAT := d.reader.lets
+	d.reader.lets = isSybil
 	d.rewrite(d.sybils, func(to *node, reply *wire.Packet) {
 		withhold(to, reply)
 		if synced, ok := reply.Body.(*wire.Synced); ok && to == d.reader {
 			synced.Renewals = nil
-			synced.Announcements = slices.DeleteFunc(synced.Announcements, func(a wire.Announcement) bool { return !d.reader.lets(a.Addrs[wire.IPv4]) })
+			synced.Announcements = slices.DeleteFunc(synced.Announcements, func(a wire.Announcement) bool { return !isSybil(a.Addrs[wire.IPv4]) })
 		}
 	})
 	d.reader.start()
 	d.run(5 * time.Minute)
-	knownbug.Shows(t, "R7", errors.Is(d.reader.find(content(1)).Err, ErrNotFound), "it calls a saved key not found")
+	if r := d.reader.find(content(1)); !errors.Is(r.Err, ErrNotFound) {
+		t.Errorf("a lookup among the eight gave %v, so a community of eight could not work", r.Err)
+	}
+	d.reader.lets = behindNAT
+	d.run(time.Minute)
+	d.reader.expect(content(1), saved)
 }
 
 func TestANewcomerAmongSybilsCallsBackAMemberWhoCallsOnIt(t *testing.T) {

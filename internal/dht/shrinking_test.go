@@ -56,6 +56,23 @@ func TestAMemberWhoseLinkIsDownSettlesNothing(t *testing.T) {
 	}
 }
 
+// Two histories look alike to a member that hears nothing at all. Either everyone else is dead, as here, and its copy is
+// the last. Or its link is down, as above, and the record has been withdrawn. It takes the time-out, until anyone is heard.
+func TestTheLastMemberTimesOutUntilSomePeerShowsThatItsLinkWorks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	last, saved := w.nodes[0], w.nodes[1].save(provide(0))
+	kill(w.nodes[1:])
+	w.run(5 * time.Minute)
+	if r := last.find(content(0)); !errors.Is(r.Err, ErrTimedOut) || !errors.Is(r.Err, ErrNoPeers) {
+		t.Errorf("a lookup gave %d records and error %v", len(r.Records), r.Err)
+	}
+	client := w.addBehindNAT()
+	w.run(time.Minute)
+	last.expect(content(0), saved)
+	client.expect(content(0), saved)
+}
+
 func TestAMemberThatIsCalledIsHeardOnlyIfItsDatagramsGetOut(t *testing.T) {
 	t.Parallel()
 	for _, mute := range []bool{false, true} {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -128,7 +127,9 @@ func mostFallSilent(s *scene, before record.Record, listed record.Version) (Answ
 	return s.read(Query{})
 }
 
-// This test and the next give the reader the same packets at the same times, and the promises ask for different answers.
+// Two histories look alike here. Either the 16 are placed IDs that bluff, and the key must be found. Or they are honest,
+// their answers had no room for this record, and all 16 fell silent for good just after listing it, while the 8 replay.
+// A time-out would let 16 placed IDs hide any key, so the 8 are believed. The next test has the bounds of that.
 func TestIDsThatOutnumberTheHonestHoldersCannotHideAKeyByBluffing(t *testing.T) {
 	s := newScene(24)
 	older, newer := s.versions(1)
@@ -138,12 +139,24 @@ func TestIDsThatOutnumberTheHonestHoldersCannotHideAKeyByBluffing(t *testing.T) 
 	}
 }
 
+// A first answer carries the records of a key with one or two owners, so its holder may then fall silent for good. Of
+// more owners it only lists most, and the reader waits over two seconds for those.
 func TestEightReplayersAreNotBelievedWhenAllHonestHoldersFallSilent(t *testing.T) {
-	s := newScene(24)
-	older, newer := s.versions(1)
-	// The 8 are liars, and the newer version has been saved.
-	a, _ := mostFallSilent(s, older[0], newer[0].Version())
-	knownbug.Shows(t, "R2", slices.Equal(a.Records, older), "the lookup returned the version before the saved one")
+	const briefly = 2500 * time.Millisecond
+	for _, c := range []struct {
+		owners  int
+		silence time.Duration
+	}{{1, time.Hour}, {2, time.Hour}, {5, briefly}, {wire.MaxLimit, briefly}} {
+		s := newScene(24)
+		older, newer := s.versions(c.owners)
+		s.hold(s.nodes, newer...)
+		back := s.Now().Add(c.silence)
+		tamper(s.nodes, func(get *wire.Get, _ *wire.Answer) bool { return get.Limit > 0 || !s.Now().Before(back) })
+		s.hold(s.nodes[:8], older...)
+		if a, _ := s.read(Query{}); among(a.Records, newer) != c.owners {
+			t.Errorf("of %d owners, %d came up to date and %d old (%v)", c.owners, among(a.Records, newer), among(a.Records, older), a.Err)
+		}
+	}
 }
 
 func TestReplayersAreNotBelievedWhenTheReadersLinkGoesDown(t *testing.T) {
