@@ -33,7 +33,7 @@ CORES ?= 0,1
 SCENARIOS ?= $(filter-out world gauntlet,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release platforms screenshots soak scenarios mutants audit bench surge floods full-store memory peers lint fmt fuzz packages help
+.PHONY: build test release platforms screenshots soak scenarios crowds mutants audit bench surge floods full-store memory peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -68,6 +68,9 @@ scenarios: build ## simulate the long SCENARIOS (default: all but world and gaun
 	@failed=; for name in $(SCENARIOS); do \
 		bin/lanternway-lab sim scenarios/$$name.toml --out out/$$name $(FLAGS) || failed="$$failed $$name"; echo; \
 	done; test -z "$$failed" || { echo "Failed:$$failed"; exit 1; }
+
+crowds: build ## simulate from 20 to 10,000 IDs around a key, in each of several ways, for SEED; with reports in out/crowds/
+	@lab/attack/sweep bin/lanternway-lab out/crowds --seed $(SEED) $(FLAGS)
 
 mutants: ## weaken the node in each of the listed ways, or in those named by MUTANTS, and see that the lab catches it
 	@go run ./lab/mutants -seed $(SEED) $(MUTANTS)

@@ -3,9 +3,11 @@ package attack
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/lab/plan"
@@ -134,6 +136,36 @@ func (s site) comb(ids int, density float64) []keyspace.Point {
 func (s site) climb(ids int, density float64) (positions []keyspace.Point) {
 	for home := record.Home(0); len(positions) < ids; home++ {
 		positions = append(positions, s.cover(home, ids-len(positions), density)...)
+	}
+	return positions
+}
+
+// shade covers home 0 thickly enough to win its vote, which sends readers on. It then fills one salted home
+// after another up to the population that they still trust, so as to have the largest share that goes unseen.
+func (s site) shade(ids int, density float64) []keyspace.Point {
+	var members []keyspace.Point
+	for _, p := range s.plan.Peers {
+		ordinary := p.Honest() || s.plan.Attacks[p.Attack].Kind == scenario.Sybil
+		if p.First && !p.NAT && ordinary {
+			members = append(members, p.Position)
+		}
+	}
+	radius := keyspace.Radius(membership.HomeSize, float64(len(members)))
+	positions := evenly(s.home(0), radius, min(ids, int(density*membership.HomeSize)))
+	for home := record.Home(1); len(positions) < ids; home++ {
+		ball, population, added := keyspace.Ball{Centre: s.home(home), Radius: radius}, 0, 0
+		for _, position := range slices.Concat(members, positions) {
+			if ball.Has(position) {
+				population++
+			}
+		}
+		for routing.Readers.Capacity(population+added+1) == routing.AnyNumber {
+			added++
+		}
+		if home > record.MaxHome {
+			added = ids // What is left goes where nobody looks.
+		}
+		positions = append(positions, evenly(ball.Centre, radius, min(added, ids-len(positions)))...)
 	}
 	return positions
 }

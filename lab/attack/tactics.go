@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
@@ -23,6 +24,8 @@ type tactic struct {
 	// These are what every accomplice does when it is asked about a target: it votes for
 	// decoys, refuses to sign for one, or boasts of a crowd in the home.
 	outvotes, refuses, boasts bool
+	// squats has them store their own records at the target's salted homes before it is copied there.
+	squats bool
 	// These are what the eclipse's own IDs do: answer nothing, or plant the oldest version.
 	silent, plants bool
 	// unlisted, if set, says at which times they do not announce themselves.
@@ -50,6 +53,8 @@ var tactics = map[string]*tactic{
 	scenario.Ladder:   {layout: site.climb, density: thick, plants: true},
 	scenario.Mirage:   {layout: site.climb, density: thick, plants: true, boasts: true, unlisted: func(time.Duration) bool { return true }},
 	scenario.Tide:     {layout: site.climb, density: 4 * thick, plants: true, unlisted: ebbing},
+	scenario.Shade:    {layout: site.shade, density: 2, outvotes: true, squats: true},
+	scenario.Sprawl:   {layout: site.climb, density: 1.5, outvotes: true, squats: true},
 }
 
 // ebbing has a crowd announce itself for ten minutes in every two hours. So it lapses
@@ -122,6 +127,21 @@ func (a *Attacker) worstFor(q inquiry) string {
 		return scenario.Replay
 	}
 	return q.behaviour
+}
+
+// squat has a few of the ordinary Sybils store accomplices' records at the first salted homes of each
+// target. Those who come first there would be its seniors, once a crowd has sent its readers there.
+func (a *Attacker) squat() {
+	const squatters = 16
+	if a.attack.Kind != scenario.Sybil || !a.hostile() || a.id-a.attack.Peers[0] >= squatters {
+		return
+	}
+	p, homes := a.gang.cfg.Plan, lookup.Level(1)
+	for i := range p.Attacks {
+		if t, targets := tacticOf(&p.Attacks[i]), p.Attacks[i].Targets; t != nil && t.squats {
+			a.bury(keyOf(p, targets[a.rand.IntN(len(targets))]), homes[int(a.id)%len(homes)])
+		}
+	}
 }
 
 // plant has a replayer store its target's oldest version on an honest member of one of the key's homes. It stays

@@ -16,21 +16,6 @@ const (
 	candidates = 50
 )
 
-// castTargets gives each eclipse and spam attack its keys.
-func (w *writer) castTargets(dice *rand.Rand, publish func(KeyID, PeerID)) {
-	for i := range w.Attacks {
-		a := &w.Attacks[i]
-		for a.Kind != scenario.Sybil && len(a.Targets) < a.Keys {
-			key, owner := w.newKey(Nobody), w.up.members[dice.IntN(w.population)]
-			a.Targets = append(a.Targets, key)
-			publish(key, owner)
-			if a.Kind == scenario.Eclipse && !w.Scenario.Records.OwnersLeave {
-				w.keepUpdating(key, owner)
-			}
-		}
-	}
-}
-
 func (w *writer) keepUpdating(key KeyID, owner PeerID) {
 	w.lives[owner].stays = true
 	for t := (w.From + targetUpdates/2) % targetUpdates; t < w.Until; t += targetUpdates {

@@ -48,10 +48,10 @@ func (w *writer) saveFirstRecords() {
 		ranks = append(ranks, w.newKey(owner))
 		steps = append(steps, Step{Do: NoteAddress, Peer: owner, Key: ranks[len(ranks)-1]})
 	}
-	for _, key := range append(ranks[:popular], sample(dice, ranks[popular:], len(ranks))...) {
+	ranks = append(ranks[:popular], sample(dice, ranks[popular:], len(ranks))...)
+	for _, key := range append(w.castTargets(dice, publish), ranks...) {
 		w.live.add(key)
 	}
-	w.castTargets(dice, publish)
 
 	// Addresses are noted last, when even the last peer to join has had time to save its own.
 	w.Setup = sample(dice, steps, len(steps))

@@ -137,6 +137,12 @@ type Attack struct {
 	When             string  `key:"when"`
 	Owners           int     `key:"owners"`
 	LookupsPerSecond float64 `key:"lookups_per_second"`
+
+	// Providers is how many honest owners each target has, and Neighbours how many keys with as many stand beside it.
+	Providers  int `key:"providers"`
+	Neighbours int `key:"neighbours"`
+	// SameKeys has it take the targets of the attack before it.
+	SameKeys bool `key:"same_keys"`
 }
 
 // Kinds of attack.
@@ -192,10 +198,14 @@ const (
 	Ladder   = "ladder"
 	Mirage   = "mirage"
 	Tide     = "tide"
+	Shade    = "shade"
+	Sprawl   = "sprawl"
 )
 
 // Tactics lists them all.
-var Tactics = []string{Blend, Scatter, Screen, Swell, Comb, Outvote, Ghosts, Unsigned, Ladder, Mirage, Tide}
+var Tactics = []string{
+	Blend, Scatter, Screen, Swell, Comb, Outvote, Ghosts, Unsigned, Ladder, Mirage, Tide, Shade, Sprawl,
+}
 
 // An Event is an accident. Its time counts from the start of the measured time.
 type Event struct {
@@ -299,6 +309,7 @@ func (s *Scenario) setDefaults() {
 
 func (a *Attack) setDefaults() {
 	a.HonestUntil, a.Arrives, a.Keys, a.Shape, a.When = -Forever, -Forever, 1, Tight, BeforePublish
+	a.Providers = 1
 }
 
 func (e *Event) setDefaults() {
