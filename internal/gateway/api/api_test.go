@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 const sample = "/v1/providers/5891b5b522d5df086d0ff0b110fbd9d21bb4fc7163af34d08286a2e846f6be03"
@@ -142,7 +141,7 @@ func TestEarly(t *testing.T) {
 func TestLookupThatFailsAfterEarlyRecords(t *testing.T) {
 	server := httptest.NewServer(methods{"GET": func(w http.ResponseWriter, r *http.Request) error {
 		return new(handlers).lookUp(w, r, func(q lanternway.Query) (lanternway.Answer, error) {
-			q.Early(lanternway.Record{Seq: 7})
+			q.Early(lanternway.Record{Seq: 7, Expires: time.Now().Add(time.Hour)})
 			return lanternway.Answer{Cost: lanternway.Traffic{Packets: 3}}, lanternway.ErrTimedOut
 		})
 	}})
@@ -174,16 +173,25 @@ func TestARecordThatExpiresBeforeTheReplyIsWrittenIsLeftOut(t *testing.T) {
 	}
 }
 
-// No check can come later than the one before the write, and a process can be held up between the two.
+// Two histories look alike to the node up to its write: it goes on at once, and the record must be sent, or it is stopped
+// for seconds, and the record must not be. No check can come later than that. So the client checks again, as any other
+// caller must. Here the node's last check was four seconds before the reply arrives.
 func TestARecordThatExpiresWhileTheReplyIsBeingWrittenIsLeftOut(t *testing.T) {
-	clock := time.Now()
-	expires, w := clock.Add(time.Second), httptest.NewRecorder()
-	err := sendLive(w, Answer{Records: []Record{{Expires: expires}}}, func() time.Time {
-		defer func() { clock = clock.Add(4 * time.Second) }()
-		return clock
-	})
-	sent := err == nil && len(decode[Answer](t, w.Body.String()).Records) > 0
-	knownbug.Shows(t, "R15", sent && clock.After(expires), "the reply has a record that expired while the process stood still")
+	checked := time.Now().Add(-4 * time.Second)
+	live, expired := Record{Expires: checked.Add(time.Hour)}, Record{Expires: checked.Add(time.Second)}
+	for _, records := range [][]Record{{expired, live}, {expired}} {
+		server := httptest.NewServer(methods{"GET": func(w http.ResponseWriter, _ *http.Request) error {
+			w.Header().Set("Content-Type", "application/x-ndjson")
+			send(w, Early{Record: expired})
+			return sendLive(w, Answer{Records: records, Settled: true}, func() time.Time { return checked })
+		}})
+		early := func(Early) { t.Error("the expired record came early") }
+		answer, err := NewClient(server.URL).FindPeer(t.Context(), lanternway.PeerKey{}, Query{Early: early})
+		server.Close()
+		if len(answer.Records) != len(records)-1 || errors.Is(err, lanternway.ErrTimedOut) != (len(records) == 1) {
+			t.Errorf("of %d records, one of them expired, it gave %d (%v)", len(records), len(answer.Records), err)
+		}
+	}
 }
 
 func TestPaging(t *testing.T) {

@@ -93,12 +93,12 @@ func (c *Client) Progress(ctx context.Context, keys []lanternway.Key) (Progress,
 
 // Find returns the records of those who provide key.
 func (c *Client) Find(ctx context.Context, key lanternway.Key, q Query) (Answer, error) {
-	return call[Answer](ctx, c, q.request(providersOf(key)))
+	return c.lookUp(ctx, q.request(providersOf(key)))
 }
 
 // FindContent is Find for all the keys of one thing, such as a hybrid torrent.
 func (c *Client) FindContent(ctx context.Context, keys []lanternway.Key, q Query) (Answer, error) {
-	return call[Answer](ctx, c, q.request("/v1/providers/"+url.PathEscape(Spell(keys))))
+	return c.lookUp(ctx, q.request("/v1/providers/"+url.PathEscape(Spell(keys))))
 }
 
 // Spell returns text that stands for keys in a request. If there are several, they must be info hashes.
@@ -111,7 +111,24 @@ func Spell(keys []lanternway.Key) string {
 
 // FindPeer returns a peer's address record.
 func (c *Client) FindPeer(ctx context.Context, key lanternway.PeerKey, q Query) (Answer, error) {
-	return call[Answer](ctx, c, q.request("/v1/peers/"+key.String()))
+	return c.lookUp(ctx, q.request("/v1/peers/"+key.String()))
+}
+
+// lookUp checks expiry once more. The node does so last of all, but it can be held up between that and its write, and
+// its reply can wait in a socket.
+func (c *Client) lookUp(ctx context.Context, r request) (Answer, error) {
+	if early := r.early; early != nil {
+		r.early = func(record Early) {
+			if record.Expires.After(time.Now()) {
+				early(record)
+			}
+		}
+	}
+	answer, err := call[Answer](ctx, c, r)
+	if err == nil {
+		_, err = answer.dropExpired(time.Now())
+	}
+	return answer, err
 }
 
 // Status returns how the node is doing.

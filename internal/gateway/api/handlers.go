@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -184,14 +183,13 @@ func (h *handlers) lookUp(w http.ResponseWriter, r *http.Request, find func(lant
 func sendLive(w http.ResponseWriter, a Answer, now func() time.Time) error {
 	for {
 		body, _ := json.Marshal(a)
-		at, n := now(), len(a.Records)
-		switch a.Records = slices.DeleteFunc(a.Records, func(r Record) bool { return !r.Expires.After(at) }); {
-		case len(a.Records) == n:
+		switch dropped, err := a.dropExpired(now()); {
+		case err != nil:
+			return err
+		case !dropped:
 			w.Header().Set("Content-Type", cmp.Or(w.Header().Get("Content-Type"), "application/json"))
 			_, _ = w.Write(append(body, '\n')) // If the caller has gone, there is nobody to tell.
 			return nil
-		case len(a.Records) == 0 && a.Next == "":
-			return fmt.Errorf("%w: the records expired before they could be sent, and may have been renewed", lanternway.ErrTimedOut)
 		}
 	}
 }
