@@ -21,7 +21,7 @@ const (
 	bridgeBusy
 	// homeOutgrown says that most replicas lacked room, so the silent may be the few who took an update.
 	homeOutgrown
-	// homeHollow says that most of the home is silent, and the quorum is from around it.
+	// homeHollow says that most of the home is silent. Those around it who say that they hold its keys may be Sybils.
 	homeHollow
 	// homeStruck says that only this home is hollow and it has shown nothing, so its silent get more relays.
 	homeStruck
@@ -45,7 +45,7 @@ func (l *Lookup) lead() lead {
 		return homeOutgrown
 	case !l.hollow():
 		return noLead
-	case !relayed && (l.empty() || !l.takenOver()):
+	case !relayed:
 		return homeHollow
 	case l.survivorMayBeSlow():
 		return survivorSlow
