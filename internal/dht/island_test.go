@@ -249,3 +249,24 @@ func TestAKeyThatTwoFastClocksHaveSpoiledRecoversOnceTheCommunityCanSave(t *test
 	w.run(2 * time.Minute)
 	w.nodes[5].expect(day.Key, owner.save(day))
 }
+
+// Three in four of their pings go unanswered, from the moment of their start.
+func TestLossDoesNotDecideACloseCountOfClocks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 42)
+	fast := w.nodes[24:]
+	w.tap = func(*node, Datagram) bool { return w.rand.Uint64()%2 == 0 }
+	for _, n := range fast {
+		n.stop()
+	}
+	for _, n := range fast {
+		n.offset = 6 * time.Hour
+		n.startWith(w.nodes[0].contact, fast[0].contact, fast[1].contact)
+	}
+	for range 180 {
+		w.run(time.Second)
+		if slices.ContainsFunc(fast, func(n *node) bool { return !n.Status(n.clock()).ClockDoubted }) {
+			t.Fatal("one signs by a clock that most members refuse")
+		}
+	}
+}

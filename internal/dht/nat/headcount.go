@@ -2,6 +2,7 @@ package nat
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -15,10 +16,10 @@ import (
 // like the whole network. So a disputed clock is put to all whom the peer remembers, live or lapsed, one vote each.
 
 const (
-	// A count pings so many at a time, and at most maxCountPings in all.
-	countBatch, maxCountPings = 32, 256
-	// countTries is how often one member is pinged in a count, so that loss does not decide a close one.
-	countTries = 3
+	// A count draws up to maxVoters, pings countBatch of them at a time, and ends after maxCountPings.
+	maxVoters, countBatch, maxCountPings = 256, 32, 512
+	// The unheard are pinged again until so many passes in a row bring no vote, so that loss decides nothing.
+	maxQuietPasses = 3
 	// voteLifetime is how long the word of a member stands that no longer answers.
 	voteLifetime = 10 * time.Minute
 	// After a count that was clearly won, objections are ignored for settledFor.
@@ -44,10 +45,11 @@ type clockVote struct {
 
 // A countRound is one count in progress.
 type countRound struct {
-	// queue has each peer that has not answered as often as it may yet be pinged.
-	queue   []wire.Contact
-	unheard map[identity.Key]bool
-	pings   int
+	// unheard have not answered in this count, and queue are those of them who are yet to be pinged in this pass.
+	unheard, queue []wire.Contact
+	// quietPasses have begun since the last answer.
+	quietPasses int
+	pings       int
 }
 
 func (h *headCount) running() bool { return h.round != nil }
@@ -79,15 +81,12 @@ func (m *Monitor) recountIfOff() {
 }
 
 func (m *Monitor) countHeads() {
-	h, voters := &m.clock.count, m.book.Remembered(maxCountPings)
+	h, voters := &m.clock.count, m.book.Remembered(maxVoters)
 	if h.votes == nil {
 		h.votes = map[identity.Key]clockVote{}
 	}
 	maps.DeleteFunc(h.votes, func(_ identity.Key, v clockVote) bool { return m.env.Since(v.at) > voteLifetime })
-	h.round = &countRound{queue: slices.Repeat(voters, countTries), unheard: map[identity.Key]bool{}}
-	for _, voter := range voters {
-		h.round.unheard[voter.Key] = true
-	}
+	h.round = &countRound{unheard: voters}
 	m.judgeClock()
 	m.pingVoters(m.clock)
 }
@@ -95,13 +94,17 @@ func (m *Monitor) countHeads() {
 // pingVoters asks the next batch. Votes are weighed only when all of it have had their time, since liars answer first.
 func (m *Monitor) pingVoters(c *clockCheck) {
 	r, sent := c.count.round, m.env.Now()
-	batch := map[identity.Key]bool{}
-	for len(r.queue) > 0 && len(batch) < countBatch && !batch[r.queue[0].Key] {
-		voter := r.queue[0]
-		r.queue, batch[voter.Key] = r.queue[1:], true
+	if len(r.queue) == 0 {
+		r.queue = slices.Clone(r.unheard)
+		r.quietPasses++
+	}
+	batch := r.queue[:min(len(r.queue), countBatch)]
+	r.queue = r.queue[len(batch):]
+	for _, voter := range batch {
 		m.ep.Poll(voter, rpc.ReplyWait, func(reply *wire.Packet) {
 			if m.clock == c && reply != nil && !reply.Busy {
-				delete(r.unheard, voter.Key)
+				r.unheard = slices.DeleteFunc(r.unheard, func(other wire.Contact) bool { return other == voter })
+				r.quietPasses = 0
 				c.count.votes[voter.Key] = clockVote{m.compareClocks(reply.Clock, m.env.Since(sent)), m.env.Now()}
 			}
 		})
@@ -117,11 +120,11 @@ func (m *Monitor) pingVoters(c *clockCheck) {
 // weighVotes ends the count if one side leads by more than chance or the unheard could undo, or nobody is left to ask.
 func (m *Monitor) weighVotes(c *clockCheck) {
 	h, r := &c.count, c.count.round
-	r.queue = slices.DeleteFunc(r.queue, func(voter wire.Contact) bool { return !r.unheard[voter.Key] })
 	agree, refuse := c.tally()
 	margin := max(agree-refuse, refuse-agree)
-	decided := margin >= lead || margin > len(r.unheard)
-	if !decided && len(r.queue) > 0 && r.pings < maxCountPings {
+	decided := margin > len(r.unheard) || float64(margin) > 3*math.Sqrt(float64(agree+refuse))
+	exhausted := r.pings >= maxCountPings || (len(r.queue) == 0 && r.quietPasses >= maxQuietPasses)
+	if !decided && !exhausted {
 		m.pingVoters(c)
 		return
 	}
