@@ -238,7 +238,7 @@ func (p *Peer) takePlace() {
 	if p.nat.Outdated() || !p.roll.announcer.Listed() {
 		listedAt = [2]netip.AddrPort{} // Nobody sends heartbeats to a witness that most members do not list, or list elsewhere.
 	}
-	p.witness.Pulse(listedAt)
+	p.witness.Pulse(record.IPsOf(p.nat.Addresses()), listedAt)
 	if p.roll.Knows(p.env.Self.Position) {
 		p.roll.announcer.Serve(p.nat.Open())
 		if !p.repairer.CaughtUp() {

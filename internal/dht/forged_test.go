@@ -12,7 +12,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -84,7 +83,7 @@ func TestAWitnessThatHasTurnedAPeerAwayDoesNotDenyIt(t *testing.T) {
 	codec := wire.NewCodec(own.Network, own.Keys)
 	for _, n := range s.honest {
 		h := wire.Header{ID: s.rand.Uint64(), Sender: owner.contact.Key}
-		beat, _ := codec.Seal(nil, &wire.Packet{Header: h, Clock: s.now, To: n.contact.Addr, Body: &wire.Beat{Heartbeat: presence.Sign(own.Network, own.Keys, s.now)}}, n.contact.Key)
+		beat, _ := codec.Seal(nil, &wire.Packet{Header: h, Clock: s.now, To: n.contact.Addr, Body: &wire.Beat{Heartbeat: presence.Sign(own.Network, own.Keys, s.now, record.IPs{})}}, n.contact.Key)
 		n.Receive(n.clock(), owner.contact.Addr, beat)
 		n.drain()
 	}
@@ -142,8 +141,11 @@ func TestAThousandHostsCannotKeepAReaderWaiting(t *testing.T) {
 	}
 }
 
-// Nobody but the reader ever knew what it had seen.
-func TestAReaderThatHasLostItsDiskDoesNotGoBack(t *testing.T) {
+// In one history the reader has seen the newer version and then lost its disk. In the other it is new, nothing newer
+// was ever signed, and the older version is the saved one that it must return. Its disk and all that it hears
+// are the same. So the promise against going back is a disk's: a reader keeps it over a power cut, and
+// without its disk it gives what a newcomer would, which is a genuine and live version or none.
+func TestAReaderGoesBackOnlyIfItHasLostItsDisk(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t)
 	s.reader.expect(content(0), s.latest)
@@ -151,10 +153,22 @@ func TestAReaderThatHasLostItsDiskDoesNotGoBack(t *testing.T) {
 		n.kill()
 	}
 	s.reader.kill()
-	clear(s.reader.saved)
 	s.reader.startWith(s.nodes[17].contact)
 	s.run(2 * time.Minute)
-	knownbug.Shows(t, "N9", slices.Contains(s.reader.find(content(0)).Records, s.old), "the lookup returned a version before one that the reader had seen")
+	if slices.Contains(s.reader.find(content(0)).Records, s.old) {
+		t.Error("with its disk, it returned a version before one that it had seen")
+	}
+	s.reader.kill()
+	clear(s.reader.saved)
+	newcomer := s.add()
+	for _, n := range []*node{s.reader, newcomer} {
+		n.startWith(s.nodes[17].contact)
+	}
+	s.run(2 * time.Minute)
+	got, want := s.reader.find(content(0)), newcomer.find(content(0))
+	if !slices.Equal(got.Records, want.Records) || len(got.Records) > 0 && got.Records[0] != s.old {
+		t.Errorf("without its disk it gives %d records (%v), and a newcomer %d (%v)", len(got.Records), got.Err, len(want.Records), want.Err)
+	}
 }
 
 // deafen has the honest members hear nothing, as under a flood that fills their links. They can still send.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -63,7 +63,7 @@ func TestNoPeerSendsMoreThanAHeartbeatToEachWitnessInAPeriod(t *testing.T) {
 	w.run(5 * time.Minute)
 	// A heartbeat is the only datagram of upkeep that has its length.
 	s := w.stranger()
-	size := len(s.seal(w.nodes[0], &wire.Beat{Heartbeat: wire.Heartbeat{At: w.now}}))
+	size := len(s.seal(w.nodes[0], &wire.Beat{Heartbeat: wire.Heartbeat{At: w.now, IPs: record.IPs{s.contact.Addr}}}))
 	beats := map[*node]int{}
 	w.tap = func(from *node, d Datagram) bool {
 		if len(d.Data) == size && d.Purpose == wire.ForTable {
@@ -243,30 +243,42 @@ func TestAClientStaysOnlineWhenItsIPv4StopsWorking(t *testing.T) {
 	}
 }
 
-// calledOffline parts so many members from the rest of a network, and returns how often they call one of those offline, then or soon after.
-func calledOffline(t *testing.T, members, side int) (times int) {
+// partAndHeal parts so many members from the rest of a network for five minutes.
+//
+// In one history the rest have stopped, and in the other they run beyond the cut. Those who are left get the same
+// datagrams in both, and the first needs the answer "offline": see the tests in which they stop. So that answer must
+// be harmless. The far side's records are still returned, none of its owners is called online while it
+// cannot be heard, and all are online again within a heartbeat's lifetime of the healing.
+func partAndHeal(t *testing.T, members, side int) {
 	w := newWorld(t, members)
 	w.run(5 * time.Minute)
 	near, far := w.nodes[:side], w.nodes[side:]
-	w.cut(func(a, b *node) bool { return slices.Contains(near, a) != slices.Contains(near, b) })
-	for i := range 100 {
-		if i == 70 {
-			w.tap = nil
-		}
-		if near[i%len(near)].check(far[i%len(far)]) == presence.Gone {
-			times++
-		}
+	var saved []record.Record
+	for i, n := range far {
+		saved = append(saved, n.save(provide(i)))
 	}
-	return times
+	w.cut(func(a, b *node) bool { return slices.Contains(near, a) != slices.Contains(near, b) })
+	w.run(65 * time.Second)
+	for i := range 70 {
+		owner := i % len(far)
+		r := near[i%len(near)].findOnline(content(owner))
+		if !slices.Equal(r.Records, saved[owner:][:1]) || r.Presence.States[far[owner].contact.Key] == presence.Online {
+			t.Fatalf("there are %d records, the error %v and the states %v", len(r.Records), r.Err, r.Presence.States)
+		}
+		w.run(2 * time.Second)
+	}
+	w.tap = nil
+	w.run(presence.Lifetime)
+	for i := range 30 {
+		near[i%len(near)].expectState(content(i%len(far)), far[i%len(far)], presence.Online)
+	}
 }
 
-func TestHalfOfANetworkDoesNotCallTheOtherHalfOffline(t *testing.T) {
+func TestHalfOfANetworkLosesNothingByBeingCalledOffline(t *testing.T) {
 	t.Parallel()
-	times := 0
 	for _, c := range []struct{ members, side int }{{12, 6}, {30, 15}, {31, 12}} {
-		times += calledOffline(t, c.members, c.side)
+		partAndHeal(t, c.members, c.side)
 	}
-	knownbug.Shows(t, "N1", times > 0, "running peers are called offline")
 }
 
 func TestHalfOfANetworkThatStopsIsOffline(t *testing.T) {
@@ -282,20 +294,34 @@ func TestHalfOfANetworkThatStopsIsOffline(t *testing.T) {
 	}
 }
 
-func TestOwnersWhoStopWithMostOfTheirWitnessesAreOffline(t *testing.T) {
+// In one history four fifths of the members have stopped. In the other they run, the reader's datagrams to
+// them are lost, and the few who answer are Sybils who deny an owner. The reader hears the same, and the second
+// history forbids "offline". So an owner is unknown while most of its witnesses are silent, and offline once they lapse.
+func TestOwnersWhoStopWithMostOfTheirWitnessesAreUnknownUntilThoseLapse(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)
 	w.run(5 * time.Minute)
-	kill(w.nodes[6:])
+	stopped := w.nodes[6:]
+	kill(stopped)
 	w.run(65 * time.Second)
-	unknown := slices.ContainsFunc(w.nodes[6:], func(n *node) bool { return w.nodes[0].check(n) == presence.Unknown })
-	knownbug.Shows(t, "N1", unknown, "a peer that has stopped is unknown")
+	states := map[presence.State]int{}
+	for _, n := range stopped {
+		states[w.nodes[0].check(n)]++
+	}
+	if states[presence.Online] > 0 || states[presence.Unknown] == 0 {
+		t.Errorf("the states are %v", states)
+	}
+	w.run(membership.Lifetime)
+	for _, n := range stopped {
+		if got := w.nodes[0].check(n); got != presence.Gone {
+			t.Errorf("once its witnesses have lapsed the state is %d", got)
+		}
+	}
 }
 
-// To those who are left, this and the next test are one history.
-func TestAFewWhoAreCutOffFromTheRestAreNotCalledOffline(t *testing.T) {
+func TestAFewWhoAreCutOffFromTheRestLoseNothingByBeingCalledOffline(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "N1", calledOffline(t, 20, 15) > 0, "running peers are called offline")
+	partAndHeal(t, 20, 15)
 }
 
 func TestAFewWhoStopTogetherAreOffline(t *testing.T) {
@@ -307,6 +333,56 @@ func TestAFewWhoStopTogetherAreOffline(t *testing.T) {
 	for i, n := range w.nodes[15:] {
 		if got := w.nodes[i].check(n); got != presence.Gone {
 			t.Errorf("the state is %d", got)
+		}
+	}
+}
+
+// Its witnesses all deny it, as liars would.
+func TestAnOwnerWhoIsCalledOfflineIsStillReturned(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.addBehindNAT()
+	saved := owner.save(provide(0))
+	w.run(5 * time.Minute)
+	w.rewrite(w.nodes[:12], func(_ *node, reply *wire.Packet) {
+		if _, ok := reply.Body.(*wire.Seen); ok {
+			reply.Body = &wire.Seen{}
+		}
+	})
+	r := w.addBehindNAT().findOnline(content(0))
+	if !slices.Equal(r.Records, []record.Record{saved}) || r.Presence.States[owner.contact.Key] != presence.Gone {
+		t.Errorf("there are %d records, the error %v and the states %v", len(r.Records), r.Err, r.Presence.States)
+	}
+}
+
+// None of the owner's publishes gets through after the move, so readers have only its heartbeat to go by.
+func TestReadersWhoAskWhoIsOnlineLearnOfAMoveFromTheHeartbeat(t *testing.T) {
+	t.Parallel()
+	for _, g := range []gateway{forwarded, byPort} {
+		w := newPublicWorld(t, 30, nil)
+		owner := w.addAtHome(g).start()
+		w.run(time.Minute)
+		saved := owner.save(renewed(0))
+		w.tap = func(from *node, d Datagram) bool { return from != owner || d.Purpose == wire.ForTable }
+		owner.contact.Addr = publicV4(99)
+		for began := w.now; !slices.Contains(owner.nat.Addresses(), owner.contact.Addr); w.run(time.Second) {
+			if w.nodes[2].findOnline(content(0)); w.now.Sub(began) > 5*time.Minute { // Keeps a verdict cached.
+				t.Fatal("the move is not noticed")
+			}
+		}
+		w.run(10 * time.Second)
+		want := saved.AddressesAt(record.IPs{owner.contact.Addr})
+		for _, reader := range append(w.nodes[2:12:12], owner) {
+			if reader == owner {
+				w.tap = nil
+			}
+			r := reader.findOnline(content(0))
+			if len(r.Records) != 1 || reader != owner && r.Records[0] != saved {
+				t.Fatalf("there are %d records, or the record is new (%v)", len(r.Records), r.Err)
+			}
+			if got := r.Presence.Heartbeats.AddressesOf(saved, w.now); !slices.EqualFunc(got, want, slices.Equal) {
+				t.Errorf("the addresses are %x, want %x", got, want)
+			}
 		}
 	}
 }

@@ -5,15 +5,26 @@ import (
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 // MaxWitnesses is the most members that keep one peer's heartbeats.
 const MaxWitnesses = 16
 
-// A Heartbeat is a peer's signature of the time, which shows that it was running then. The zero value is none.
+// A Heartbeat is a peer's signed word that it was running at a time, and where. The zero value is none.
 type Heartbeat struct {
-	At        time.Time
+	At time.Time
+	// IPs are those of the peer's address record.
+	IPs       record.IPs
 	Signature identity.Signature
+}
+
+// Signable returns what h's signature is of.
+func (h Heartbeat) Signable(net network.ID) []byte {
+	c := coder{buf: append([]byte("lanternway 3 heartbeat"), net[:]...)}
+	c.heartbeatBody(&h)
+	return c.buf
 }
 
 // Beat gives a witness the sender's heartbeat. It is not answered.
@@ -33,8 +44,8 @@ func (*Who) kind() kind  { return kindWho }
 func (*Seek) kind() kind { return kindSeek }
 func (*Seen) kind() kind { return kindSeen }
 
-// ipv4ContactSize is what a contact usually takes, and seenSize what a Seen with a heartbeat does.
-const ipv4ContactSize, seenSize = 47, 71
+// ipv4ContactSize is what a contact usually takes, and seenSize what a Seen takes at most.
+const ipv4ContactSize, seenSize = 47, 98
 
 func (*Beat) replySize() int { return 0 }
 func (*Who) replySize() int  { return EmptyFoundSize + MaxWitnesses*ipv4ContactSize }
@@ -54,6 +65,18 @@ func (m *Seen) code(c *coder) {
 }
 
 func (c *coder) heartbeat(h *Heartbeat) {
-	c.time(&h.At)
+	c.heartbeatBody(h)
 	c.bytes(h.Signature[:])
+}
+
+func (c *coder) heartbeatBody(h *Heartbeat) {
+	c.time(&h.At)
+	has := [...]bool{h.IPs[IPv4].IsValid(), h.IPs[IPv6].IsValid()}
+	c.flags(&has[IPv4], &has[IPv6])
+	for v := range h.IPs {
+		if has[v] {
+			c.addr(&h.IPs[v])
+			c.bad = c.bad || IPOf(h.IPs[v]) != IP(v)
+		}
+	}
 }

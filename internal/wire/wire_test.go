@@ -47,7 +47,8 @@ var (
 	point          = sample.Key().Point(net, 0)
 	firstPage      = Page{Limit: 20, Salt: 0x66666666}
 	signed, second = announce(0), announce(2)
-	heartbeat      = Heartbeat{now, identity.NewKeyring(asker).Sign(binary.BigEndian.AppendUint64(append([]byte("lanternway 2 heartbeat"), net[:]...), record.Millis(now)))}
+	heartbeatIPs   = record.IPs{netip.MustParseAddrPort("192.0.2.1:7500"), netip.MustParseAddrPort("[2001:db8::1]:7500")}
+	heartbeat      = Heartbeat{now, heartbeatIPs, identity.NewKeyring(asker).Sign(Heartbeat{At: now, IPs: heartbeatIPs}.Signable(net))}
 )
 
 // announce makes the asker's announcement by the words of docs/protocol.md. Package

@@ -4,6 +4,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/recent"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/scenario"
 )
@@ -32,7 +33,7 @@ func (a *Attacker) serveSeek(q inquiry, seek *wire.Seek) *wire.Seen {
 	last, _ := a.heartbeats.Get(seek.Peer.Key)
 	switch {
 	case seek.Peer.Key == a.self.Key, q.behaviour == scenario.Forge && last.At.IsZero():
-		return &wire.Seen{Heartbeat: presence.Sign(a.gang.network, a.keys, a.now)}
+		return &wire.Seen{Heartbeat: presence.Sign(a.gang.network, a.keys, a.now, record.IPs{})}
 	case q.behaviour == scenario.Forge:
 		return &wire.Seen{Heartbeat: wire.Heartbeat{At: a.now, Signature: last.Signature}}
 	case q.behaviour == scenario.Replay && a.now.Sub(last.At) > presence.Period+presence.Period/2:

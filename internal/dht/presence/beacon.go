@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -28,6 +29,8 @@ type Beacon struct {
 	// open is where strangers reach the peer, and has been since opened.
 	open   [2]netip.AddrPort
 	opened time.Time
+	// ips are how others see the peer.
+	ips record.IPs
 	// told has when each of the present witnesses was last sent a heartbeat.
 	told map[wire.Contact]time.Time
 	last wire.Heartbeat
@@ -40,9 +43,13 @@ func NewBeacon(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Beaco
 	return &Beacon{env: e, ep: ep, members: members}
 }
 
-// Pulse sends the heartbeats that are due. It must be called every few seconds, with the addresses at which the peer serves.
-func (b *Beacon) Pulse(open [2]netip.AddrPort) {
+// Pulse sends the heartbeats that are due, which after a move is all of them. It must be called every
+// few seconds, with how others see the peer and with the addresses at which it serves.
+func (b *Beacon) Pulse(ips record.IPs, open [2]netip.AddrPort) {
 	now := b.env.Now()
+	if ips != b.ips {
+		b.ips, b.told, b.consulted = ips, nil, time.Time{}
+	}
 	if open != b.open {
 		b.open, b.opened = open, now
 	}
@@ -106,7 +113,7 @@ func (b *Beacon) consult() {
 
 func (b *Beacon) beat(witness wire.Contact) {
 	if witness.Key != b.env.Self.Key {
-		b.ep.Tell(wire.ForTable, witness, &wire.Beat{Heartbeat: b.heartbeat()})
+		b.ep.Tell(wire.ForTable, witness, &wire.Beat{Heartbeat: b.Heartbeat()})
 	}
 }
 
@@ -126,11 +133,10 @@ func (b *Beacon) served() time.Duration {
 	return b.env.Since(b.opened)
 }
 
-// heartbeat signs at most once a second, however many ask.
-func (b *Beacon) heartbeat() wire.Heartbeat {
-	// Round drops the monotonic reading, since a heartbeat must follow a clock that has been set.
-	if now := b.env.Now().Round(0); now.Sub(b.last.At).Abs() >= time.Second {
-		b.last = Sign(b.env.Network, b.env.Keys, now)
+// Heartbeat returns the peer's own. It signs at most once a second while the peer stays put, however many ask.
+func (b *Beacon) Heartbeat() wire.Heartbeat {
+	if now := agreedNow(b.env); now.Sub(b.last.At).Abs() >= time.Second || b.last.IPs != b.ips {
+		b.last = Sign(b.env.Network, b.env.Keys, now, b.ips)
 	}
 	return b.last
 }

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -30,17 +31,29 @@ type Checker struct {
 	ep       *rpc.Endpoint
 	members  *membership.Members
 	table    *routing.Table
+	own      *Beacon
 	verdicts recent.Map[identity.Key, verdict]
 }
 
 type verdict struct {
 	state State
-	at    time.Time
+	// heartbeat is the newest that any check has been shown, so that a later replay cannot take a move back.
+	heartbeat wire.Heartbeat
+	at        time.Time
 }
 
-// NewChecker returns a Checker.
-func NewChecker(e *env.Env, ep *rpc.Endpoint, members *membership.Members, table *routing.Table) *Checker {
-	return &Checker{e, ep, members, table, recent.New[identity.Key, verdict](verdicts)}
+// NewChecker returns the Checker of the peer that has the given Beacon.
+func NewChecker(own *Beacon, table *routing.Table) *Checker {
+	return &Checker{own.env, own.ep, own.members, table, own, recent.New[identity.Key, verdict](verdicts)}
+}
+
+// lastHeartbeat returns the newest heartbeat of a peer's that is remembered, if any.
+func (c *Checker) lastHeartbeat(key identity.Key) wire.Heartbeat {
+	if key == c.env.Self.Key {
+		return c.own.Heartbeat()
+	}
+	v, _ := c.verdicts.Get(key)
+	return v.heartbeat
 }
 
 // Known returns a peer's state as far as that can be told without asking.
@@ -55,7 +68,8 @@ func (c *Checker) Known(key identity.Key) State {
 }
 
 // A check asks about one peer. Like a lookup it takes the union of several lists, and gives everyone a fixed time.
-// One fresh heartbeat ends it. The peer is gone only if none has come in that time, and enough witnesses have said so.
+// A heartbeat that may be the peer's latest ends it at once. An older one may be from before a move, so the other
+// witnesses are heard out. The peer is gone only if no fresh one has come, and enough witnesses have said so.
 type check struct {
 	*Checker
 	peer   identity.ID
@@ -66,6 +80,8 @@ type check struct {
 	lists           [][]wire.Contact
 	sources, crowds int
 	said            map[wire.Contact]testimony
+	// newest is the best of the heartbeats that have been shown.
+	newest wire.Heartbeat
 }
 
 type testimony uint8
@@ -77,6 +93,8 @@ const (
 	vouching
 	// dated is one that is further off. Its owner's clock and ours may each be as far from the witness's as is allowed, so it is no denial.
 	dated
+	// proof is a fresh heartbeat.
+	proof
 )
 
 // Check calls done within Limit, and never before it has returned, unless stop is called first.
@@ -145,24 +163,32 @@ func (k *check) ask(witness wire.Contact) {
 	}
 	k.said[witness] = silence
 	k.asking.Ask(witness, &wire.Seek{Peer: k.peer}, wait, func(reply *wire.Packet, _ bool) {
-		seen, ok := rpc.BodyOf[*wire.Seen](reply)
-		if !ok {
-			return
-		}
-		beat := seen.Heartbeat
-		switch off := k.env.Since(beat.At).Abs(); {
-		case witness.Key == k.peer.Key:
-			k.finish(Online)
-		case off > 2*network.Skew+Lifetime || !k.env.Verify(k.peer.Key, signable(k.env.Network, beat.At), beat.Signature):
-			k.said[witness] = denial
-		case off > network.Skew+Lifetime:
-			k.said[witness] = dated
-		case off > Lifetime:
-			k.said[witness] = vouching
-		default:
-			k.finish(Online)
+		if seen, ok := rpc.BodyOf[*wire.Seen](reply); ok {
+			k.hear(witness, seen.Heartbeat)
 		}
 	})
+}
+
+// hear takes what a witness has shown, which may be nothing.
+func (k *check) hear(witness wire.Contact, beat wire.Heartbeat) {
+	now := agreedNow(k.env)
+	off := now.Sub(beat.At).Abs()
+	genuine := off <= 2*network.Skew+Lifetime && (beat == k.newest || Verify(k.env, k.peer.Key, beat))
+	if genuine {
+		k.newest = newer(k.newest, beat, now)
+	}
+	switch {
+	case witness.Key == k.peer.Key, genuine && mayBeLatest(beat, now):
+		k.finish(Online)
+	case !genuine:
+		k.said[witness] = denial
+	case off > network.Skew+Lifetime:
+		k.said[witness] = dated
+	case off > Lifetime:
+		k.said[witness] = vouching
+	default:
+		k.said[witness] = proof
+	}
 }
 
 // review ends the check once everyone has had their time, unless a late reply could still decide it.
@@ -179,6 +205,9 @@ func (k *check) review() {
 // that the peer is gone, since a few liars may be the only ones whom we hear, and most of each list to vouch for it.
 // Even then one denial leaves it unknown, since that may be the one honest witness among replayers.
 func (k *check) judge() State {
+	if slices.Contains(slices.Collect(maps.Values(k.said)), proof) {
+		return Online
+	}
 	denied, vouched, disputed := 0, 0, false
 	for _, list := range k.lists {
 		disputed = disputed || k.count(list, denial) > 0
@@ -204,7 +233,8 @@ func (k *check) count(list []wire.Contact, t testimony) int {
 
 func (k *check) finish(state State) {
 	k.stop()
-	k.verdicts.Put(k.peer.Key, verdict{state, k.env.Now()})
+	newest := newer(k.lastHeartbeat(k.peer.Key), k.newest, agreedNow(k.env))
+	k.verdicts.Put(k.peer.Key, verdict{state, newest, k.env.Now()})
 	k.done(state)
 }
 

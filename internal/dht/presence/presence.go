@@ -1,16 +1,16 @@
 // Package presence tells whether the owners of records are online.
 //
 // Most owners are behind NATs, where a reader cannot ask them. So each peer has witnesses: the
-// members around its own position. It sends them a heartbeat, which is its signature of the time.
+// members around its own position. It sends them a heartbeat, which is its signature of the time and its IPs.
 // Members do so too, since within the time that a reader waits, a slow one cannot be told from one that has stopped.
 //
 // A witness can withhold a heartbeat and cannot forge one. So one honest witness shows that a
 // peer is online, and no number of liars can show that for long after it has gone.
+// Readers fill the IPs into all of the peer's records, so one heartbeat tells them of a move.
 package presence
 
 import (
 	"cmp"
-	"encoding/binary"
 	"iter"
 	"net/netip"
 	"slices"
@@ -20,7 +20,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -53,15 +52,6 @@ type States map[identity.Key]State
 // Sort puts the records of those who are online first and of those who are gone last, and otherwise keeps their order.
 func (s States) Sort(records []record.Record) {
 	slices.SortStableFunc(records, func(a, b record.Record) int { return cmp.Compare(s[a.Owner()], s[b.Owner()]) })
-}
-
-// Sign returns a heartbeat of the owner of keys.
-func Sign(net network.ID, keys identity.Keyring, at time.Time) wire.Heartbeat {
-	return wire.Heartbeat{At: at, Signature: keys.Sign(signable(net, at))}
-}
-
-func signable(net network.ID, at time.Time) []byte {
-	return binary.BigEndian.AppendUint64(append([]byte("lanternway 2 heartbeat"), net[:]...), record.Millis(at))
 }
 
 // witnessesOf returns the witnesses of the peer at position, for someone with the given IP versions. They are all members within

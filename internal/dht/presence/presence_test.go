@@ -12,7 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -29,6 +29,8 @@ type scene struct {
 	// known is the list of an owner behind a NAT.
 	known *membership.Members
 	gone  bool
+	// ips are where the owner says that it is.
+	ips record.IPs
 }
 
 // newScene makes the owner a member, or else puts it behind a NAT. extra more members stand right beside it.
@@ -60,12 +62,12 @@ func newScene(size, extra int, member bool) *scene {
 		s.owner.Admits = func(from netip.AddrPort) bool { return slices.Contains(sentTo, from) }
 		net.Every(3*time.Second, net.Rand, func() {
 			if !s.gone {
-				beacon.Pulse([2]netip.AddrPort{})
+				beacon.Pulse(s.ips, [2]netip.AddrPort{})
 			}
 		})
 	}
 	m, book := grid.Settle(s.reader)
-	s.checker = NewChecker(s.reader.Env, s.reader.Endpoint, m, routing.NewTable(s.reader.Env, m, book))
+	s.checker = NewChecker(NewBeacon(s.reader.Env, s.reader.Endpoint, m), routing.NewTable(s.reader.Env, m, book))
 	net.Advance(10 * time.Second)
 	return s
 }
@@ -153,14 +155,25 @@ func TestIDsThatArePlacedBesideAnOwnerCannotMakeItLookGone(t *testing.T) {
 	}
 }
 
-// Chance leaves about one peer in 400 with no honest member within the witnesses' radius. Here those have joined the liars.
-func TestAnOwnerWithNoHonestWitnessIsNotCalledGone(t *testing.T) {
-	s := newScene(300, 0, false)
-	deny(s.members[:wire.MaxWitnesses])
-	state := Unknown
-	s.checker.Check(new(rpc.Job), s.owner.Key, func(got State) { state = got })
-	s.Advance(Limit)
-	knownbug.Shows(t, "N7", state == Gone, "a running peer is called offline")
+// In one history the owner has stopped, and all its witnesses say so. In the other it runs behind its NAT, and they
+// are all liars who say the same. The reader gets the same datagrams, and the first history needs the answer "offline".
+// So that answer must cost an owner nothing but its place, and must end as soon as one witness is honest.
+// TestAnOwnerWhoIsCalledOfflineIsStillReturned in package dht shows the first half.
+func TestAnOwnerWithNoHonestWitnessIsGoneOnlyUntilItHasOne(t *testing.T) {
+	for _, stopped := range []bool{true, false} {
+		s := newScene(300, 0, false)
+		honest := s.members[0].Serve
+		if stopped {
+			s.kill()
+			s.Advance(Lifetime)
+		} else {
+			deny(s.members[:wire.MaxWitnesses])
+		}
+		s.expect(t, Gone)
+		s.gone, s.members[0].Serve = false, honest
+		s.Advance(latestFor)
+		s.expect(t, Online)
+	}
 }
 
 func TestACrowdThatOnlyTheOwnerIsShownDoesNotSwallowItsHeartbeats(t *testing.T) {
@@ -176,18 +189,18 @@ func TestACrowdThatOnlyTheOwnerIsShownDoesNotSwallowItsHeartbeats(t *testing.T) 
 
 func TestLiarsCannotKeepAnOwnerOnline(t *testing.T) {
 	s := newScene(300, 0, false)
-	last := Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now())
+	last := Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now(), s.ips)
 	s.kill()
 	s.Advance(Lifetime + time.Second)
 	s.members[0].Serve = rpctest.Always(&wire.Seen{Heartbeat: last})
 	s.members[1].Serve = rpctest.Always(&wire.Seen{Heartbeat: wire.Heartbeat{At: s.Now(), Signature: last.Signature}})
-	s.members[2].Serve = rpctest.Always(&wire.Seen{Heartbeat: Sign(s.owner.Env.Network, s.members[2].Env.Keys, s.Now())})
+	s.members[2].Serve = rpctest.Always(&wire.Seen{Heartbeat: Sign(s.owner.Env.Network, s.members[2].Env.Keys, s.Now(), s.ips)})
 	s.expect(t, Gone)
 }
 
 func TestOneHonestWitnessKeepsAReplayedHeartbeatFromCounting(t *testing.T) {
 	s := newScene(300, 0, false)
-	last := Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now())
+	last := Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now(), s.ips)
 	s.kill()
 	s.Advance(Lifetime + time.Second)
 	for _, liar := range s.members[1:] {
@@ -203,7 +216,7 @@ func TestAnOwnerWhoseClockIsWrongIsOnlineByMostWitnessesWord(t *testing.T) {
 		s.Advance(Lifetime)
 		s.owner.Env.Clock = timer.NewClock(s.Now().Add(off))
 		for _, witness := range s.members[:wire.MaxWitnesses] {
-			s.owner.Endpoint.Tell(wire.ForTable, witness.Contact, &wire.Beat{Heartbeat: Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now().Add(off))})
+			s.owner.Endpoint.Tell(wire.ForTable, witness.Contact, &wire.Beat{Heartbeat: Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now().Add(off), s.ips)})
 		}
 		s.Advance(time.Second)
 		s.expect(t, Online)
@@ -217,7 +230,7 @@ func TestAnOwnerIsNotCalledGoneByAReaderWhoseClockIsFarFromItsOwn(t *testing.T) 
 		s.kill()
 		s.Advance(Lifetime + time.Second)
 		for _, witness := range s.members[:wire.MaxWitnesses] {
-			s.owner.Endpoint.Tell(wire.ForTable, witness.Contact, &wire.Beat{Heartbeat: Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now().Add(off))})
+			s.owner.Endpoint.Tell(wire.ForTable, witness.Contact, &wire.Beat{Heartbeat: Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now().Add(off), s.ips)})
 		}
 		s.Advance(time.Second)
 		s.expect(t, Unknown)

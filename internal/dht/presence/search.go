@@ -28,6 +28,8 @@ const (
 type Findings struct {
 	// States does not change the order of the records. See States.Sort.
 	States States
+	// Heartbeats have the IPs to fill into the records.
+	Heartbeats Heartbeats
 	// FirstOnline is when the first of the owners was found to be, or zero.
 	FirstOnline time.Time
 	// Cost is what the checks and the further pages have added to the query's.
@@ -57,6 +59,7 @@ type Search struct {
 	states States
 	seen   map[identity.Key]time.Time
 	queue  []identity.Key
+	beats  Heartbeats
 	stops  []func()
 	timer  timer.Timer
 	// stopped says that no answer is to come.
@@ -68,6 +71,7 @@ func (c *Checker) Search(reader *query.Reader, job *rpc.Job, q query.Query, earl
 	s := &Search{
 		Checker: c, reader: reader, query: q, done: done, began: c.env.Now(),
 		jobs: []*rpc.Job{{Purpose: job.Purpose}}, states: States{}, seen: map[identity.Key]time.Time{},
+		beats: Heartbeats{},
 	}
 	s.timer.Fire, q.Early = s.advance, true
 	s.stops = append(s.stops, reader.Read(job, q, func(records []record.Record) {
@@ -101,7 +105,7 @@ func (s *Search) want(records []record.Record) {
 		if _, seen := s.seen[r.Owner()]; seen {
 			continue
 		}
-		s.seen[r.Owner()] = time.Time{}
+		s.seen[r.Owner()], s.beats[r.Owner()] = time.Time{}, s.lastHeartbeat(r.Owner())
 		if state := s.Known(r.Owner()); state != Unknown {
 			s.learn(r.Owner(), state)
 		} else {
@@ -113,6 +117,7 @@ func (s *Search) want(records []record.Record) {
 
 func (s *Search) learn(owner identity.Key, state State) {
 	s.states[owner], s.seen[owner] = state, s.env.Now()
+	s.beats[owner] = s.lastHeartbeat(owner)
 	s.env.Reset(&s.timer, 0)
 }
 
@@ -203,7 +208,7 @@ func (s *Search) finish() {
 }
 
 func (s *Search) answer() {
-	a, found := s.page, Findings{States: s.states}
+	a, found := s.page, Findings{States: s.states, Heartbeats: s.beats}
 	// Time has passed, in which a record may have expired or another call may have seen a newer one.
 	// The caller must know of the first kind, whose owners may have renewed them.
 	for _, r := range a.Records {

@@ -64,7 +64,7 @@ func (w *Witness) ServeWho(q *rpc.Inquiry, m *wire.Who) {
 func (w *Witness) ServeSeek(q *rpc.Inquiry, m *wire.Seek) {
 	switch {
 	case m.Peer.Key == w.env.Self.Key:
-		q.Reply(&wire.Seen{Heartbeat: w.heartbeat()})
+		q.Reply(&wire.Seen{Heartbeat: w.Heartbeat()})
 		return
 	case !w.near(m.Peer.Position):
 		q.Refuse(wire.TooFar)

@@ -73,7 +73,8 @@ func (rt *Router) locate(ctx context.Context, id peerID) (lanternway.Answer, err
 		heard <- err
 	}()
 	if node, ok := id.peerKey(); ok {
-		if own, err := rt.node.FindPeer(ctx, node, lanternway.Query{}); !errors.Is(err, lanternway.ErrNotFound) {
+		own, err := rt.node.FindPeer(ctx, node, lanternway.Query{Online: true})
+		if !errors.Is(err, lanternway.ErrNotFound) {
 			return own, err
 		}
 	}
