@@ -11,27 +11,6 @@ import (
 // A floor says only that a record's mark may have left memory. The marks themselves go to the disk's archive, and
 // come back when a record is found that lies under a floor. If the archive cannot say, the floor stands in for the mark.
 
-// archive is what the peer knows of that. It is written after each floor, where earlier releases ignore it.
-type archive struct {
-	// folds is the number of the last.
-	folds uint64
-	// bare is the highest floor that an earlier release has made, which dropped the marks under it.
-	bare uint64
-}
-
-func (a archive) note() string {
-	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a.folds), a.bare))
-}
-
-// restore takes a floor from the disk, with the note after it.
-func (a *archive) restore(floor uint64, note string) {
-	if len(note) < len(a.note()) {
-		a.bare = max(a.bare, floor)
-		return
-	}
-	a.folds, a.bare = max(a.folds, binary.BigEndian.Uint64([]byte(note))), max(a.bare, binary.BigEndian.Uint64([]byte(note[8:])))
-}
-
 // makeRoom archives marks and writes their floors before it erases them. Writes become durable in order, so a crash leaves one or both.
 func (m *Marks) makeRoom() {
 	most := MaxMarks
@@ -41,8 +20,8 @@ func (m *Marks) makeRoom() {
 	if m.journal.Err() != nil || m.set.others() <= most {
 		return
 	}
-	m.archive.folds++
-	fold := disk.Fold{Number: m.archive.folds, Top: m.set.highestFloor(), Cutoff: record.SeqAt(m.cutoff())}
+	m.folds++
+	fold := disk.Fold{Number: m.folds, Top: m.set.highestFloor(), Cutoff: record.SeqAt(m.cutoff())}
 	floors, folded := m.set.Fold()
 	for _, old := range folded {
 		if !old.Key.isFloor() {
@@ -74,7 +53,7 @@ func (m *Marks) Recall(records []record.Record, then func(error)) {
 		then(err)
 		return
 	}
-	folds := m.archive.folds
+	folds := m.folds
 	for _, r := range records {
 		if of := markOf(r); m.set.Floored(r) {
 			m.journal.Write(disk.Question{
@@ -83,7 +62,7 @@ func (m *Marks) Recall(records []record.Record, then func(error)) {
 		}
 	}
 	m.journal.WhenDurable(m.journal.Written(), func(err error) {
-		if err == nil && folds != m.archive.folds {
+		if err == nil && folds != m.folds {
 			m.Recall(records, then) // The answers may be out of date.
 			return
 		}
@@ -104,8 +83,8 @@ func (m *Marks) Recalled(a disk.Answer) {
 	of := mark{level: level{Owner: record.Tag(a.Owner)}}
 	binary.BigEndian.PutUint64(of.Key[:], a.Key)
 	binary.BigEndian.PutUint64(of.Key[8:], a.Rest)
-	if _, has := m.set.levels[of.Key]; !has && a.Folds == m.archive.folds {
-		of.Seq = min(max(a.Seq, m.archive.bare), m.set.seq(of))
+	if _, has := m.set.levels[of.Key]; !has && a.Folds == m.folds {
+		of.Seq = min(a.Seq, m.set.seq(of))
 		m.set.Restore(of)
 	}
 }

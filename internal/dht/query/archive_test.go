@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -18,6 +17,8 @@ type archivist struct {
 	writes   []disk.Entry
 	saved    map[string]string
 	archived map[uint64]uint64
+	// floor is what an archive that has just been begun knows of earlier marks.
+	floor uint64
 	// deaf has it leave questions unanswered.
 	deaf    bool
 	crowded uint64
@@ -30,13 +31,16 @@ func newArchivist() *archivist {
 	s.Every(5*time.Millisecond, s.Rand, func() {
 		for _, e := range s.writes {
 			if f, ok := disk.FoldIn(e); ok {
+				if len(s.archived) == 0 {
+					s.floor = f.Top
+				}
 				for _, m := range f.Marks {
 					s.archived[m.Key] = max(s.archived[m.Key], m.Seq)
 				}
 			} else if q, ok := disk.QuestionIn(e); !ok {
 				s.saved[e.Key] = e.Value
-			} else if !s.deaf {
-				s.Marks.Recalled(disk.Answer{Question: q, Seq: s.archived[q.Key]})
+			} else if !s.deaf && len(s.archived) > 0 {
+				s.Marks.Recalled(disk.Answer{Question: q, Seq: max(s.archived[q.Key], s.floor)})
 			}
 		}
 		n := len(s.writes)
@@ -89,14 +93,60 @@ func TestAFloorHidesNoRecordThatWasNeverSeen(t *testing.T) {
 	s.expect(t, older, older)
 }
 
-// Such a floor is left by an earlier release, or by the loss of the archive.
-func TestAFloorWithoutItsMarksHidesNoRecordThatWasNeverSeen(t *testing.T) {
+// The archive is lost, and a floor is all that is left of an owner's marks. In one history the reader had seen the
+// newer version, and in the other it had seen that number only under another key of the owner's. Its disk is the same
+// and the holders show the same, and the first forbids the older version. So that stays hidden, and nothing else does:
+// not other owners, and not this one once it has made an edit above the floor.
+func TestAFloorWithoutItsMarksHidesOnlyWhatMayBeARollback(t *testing.T) {
 	s := newScene(24)
 	older, newer := s.versions(2)
 	s.Marks.set.Restore(mark{floorKey(older[0].Version().Owner), level{newer[0].Seq(), older[0].Version().Owner}})
 	s.hold(s.nodes, older...)
-	a, _ := s.read(Query{})
-	knownbug.Shows(t, "R10", slices.Equal(a.Records, older[1:]) && a.Next.After == 0, "the page lacks a live owner, and has no cursor")
+	if a, _ := s.read(Query{}); !slices.Equal(a.Records, older[1:]) {
+		t.Errorf("%d records came, want only the other owner's (%v)", len(a.Records), a.Err)
+	}
+	s.hold(s.nodes, newer...)
+	if a, _ := s.read(Query{}); among(a.Records, newer) != len(newer) {
+		t.Errorf("%d of the newer versions came (%v)", among(a.Records, newer), a.Err)
+	}
+}
+
+// inProtocol2 returns up to size bytes of a mark's value as a release of protocol 2 would have written it.
+func inProtocol2(value string, size int) string {
+	if value == "" {
+		return ""
+	}
+	edit := record.EditOf(binary.BigEndian.Uint64([]byte(value[1:])))
+	value = string(binary.BigEndian.AppendUint64(nil, edit)) + value[1+numberSize:]
+	return value[:min(len(value), size)]
+}
+
+func TestMarksOfEveryEarlierReleaseStillForbidARollbackAndNothingElse(t *testing.T) {
+	for _, size := range []int{numberSize, 2 * numberSize, record.MaxSize} {
+		s := newArchivist()
+		older, newer := s.versions(2)
+		s.expect(t, newer, newer)
+		if size == record.MaxSize { // Only the last of them had an archive.
+			s.overflow()
+		}
+		for key, value := range s.saved {
+			s.saved[key] = inProtocol2(value, size)
+		}
+		folds := s.Marks.folds
+		if s.restart(); s.Marks.folds != folds {
+			t.Errorf("it knows of %d folds, want %d", s.Marks.folds, folds)
+		}
+		s.expect(t, []record.Record{older[0], newer[1]}, newer[1:])
+	}
+}
+
+// Its number is as low as those of protocol 2 were.
+func TestAMarkOfAnEditIn1970IsNotRaisedByARestart(t *testing.T) {
+	s := newArchivist()
+	low := mark{floorKey(anyone), level{Seq: record.SeqOf(1, 2)}}
+	if err := s.Marks.Restore(s.Marks.entry(low)); err != nil || s.Marks.set.levels[low.Key] != low.level {
+		t.Errorf("it has become %v (%v)", s.Marks.set.levels[low.Key], err)
+	}
 }
 
 func TestAMarkThatHasLeftMemoryStillAdmitsItsVersionAndNoOlderOne(t *testing.T) {
@@ -139,7 +189,7 @@ func TestAFloorStandsInForMarksThatAreLost(t *testing.T) {
 		"by an earlier release": func(s *archivist) {
 			clear(s.archived)
 			for key, value := range s.saved {
-				s.saved[key] = value[:min(len(value), 16)]
+				s.saved[key] = inProtocol2(value, 2*numberSize)
 			}
 			s.restart()
 			s.overflow() // This writes the floor anew.
@@ -168,8 +218,8 @@ func TestAFoldDoesNotHideARecordThatIsOnItsWayToACaller(t *testing.T) {
 	s.overflow()
 	s.crowd(MaxMarks)
 	s.expect(t, older, older)
-	folds := s.Marks.archive.folds
-	if s.Marks.Raise(nil, func(error) {}); s.Marks.archive.folds == folds || len(s.Marks.Returnable(older)) != 1 {
+	folds := s.Marks.folds
+	if s.Marks.Raise(nil, func(error) {}); s.Marks.folds == folds || len(s.Marks.Returnable(older)) != 1 {
 		t.Error("there was no fold, or it has hidden the record")
 	}
 }

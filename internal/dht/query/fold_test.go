@@ -110,8 +110,8 @@ func TestMarksOfTheFirstReleaseAreKeptOrFoldedLikeAnyOthers(t *testing.T) {
 	var older []record.Record
 	for i := range MaxMarks + 1000 {
 		age := time.Duration(i) * time.Millisecond
-		e := markOf(owner.Sign(keyOf(i), age)).entry()
-		if e.Value = e.Value[:8]; d.Restore(e) != nil {
+		e := d.entry(markOf(owner.Sign(keyOf(i), age)))
+		if e.Value = inProtocol2(e.Value, numberSize); d.Restore(e) != nil {
 			t.Fatal("it was not restored")
 		}
 		if i%100 == 0 {

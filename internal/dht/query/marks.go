@@ -1,7 +1,6 @@
 package query
 
 import (
-	"encoding/binary"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
@@ -20,7 +19,8 @@ type Marks struct {
 	env     *env.Env
 	journal *disk.Journal
 	set     markSet
-	archive archive
+	// folds is the number of the last fold into the archive.
+	folds uint64
 	// written is the write that made the latest mark.
 	written int
 	// readings counts those in progress for each key.
@@ -45,9 +45,9 @@ func (m *Marks) raiseAndKeep(records, unsaved []record.Record, then func(error))
 			then(err)
 			return
 		}
-		folds := m.archive.folds
+		folds := m.folds
 		m.raise(records, func(err error) {
-			if err == nil && folds != m.archive.folds {
+			if err == nil && folds != m.folds {
 				m.Recall(records, then)
 			} else {
 				then(err)
@@ -143,36 +143,6 @@ func (m *Marks) ReturnableAt(now time.Time, records []record.Record) []record.Re
 // Assume takes it that r's mark is on disk. It is for simulations.
 func (m *Marks) Assume(r record.Record) { m.set.Restore(markOf(r)) }
 
-// Restore takes an entry that an earlier life wrote.
-func (m *Marks) Restore(e disk.Entry) error {
-	if len(e.Key) != len(markKey{}) || len(e.Value) < 8 {
-		return disk.ErrShort
-	}
-	var value [16]byte // The first release wrote only the number.
-	copy(value[:], e.Value)
-	was := mark{markKey([]byte(e.Key)), level{binary.BigEndian.Uint64(value[:]), record.Tag(binary.BigEndian.Uint64(value[8:]))}}
-	if was.Seq < 1<<48 {
-		was.Seq = record.SeqOf(was.Seq, 0) // It is a number of protocol 2.
-	}
-	m.set.Restore(was)
-	if rest := e.Value[min(len(value), len(e.Value)):]; was.Key.isFloor() {
-		m.archive.restore(was.Seq, rest)
-	} else if r, err := record.Parse(rest); err == nil {
-		m.set.Keep(r, func(mark) int { return 0 })
-	}
-	return nil
-}
-
-// Entries returns what m has on disk.
-func (m *Marks) Entries() (entries []disk.Entry) {
-	all := m.set.All()
-	entries = make([]disk.Entry, 0, len(all))
-	for _, mark := range all {
-		entries = append(entries, m.entry(mark))
-	}
-	return entries
-}
-
 func (m *Marks) sweep() {
 	if m.journal.Err() == nil {
 		m.erase(m.set.Expire(m.cutoff()))
@@ -194,18 +164,4 @@ func (m *Marks) erase(marks []mark) {
 	for _, old := range marks {
 		m.journal.Write(disk.Entry{Shelf: disk.Marks, Key: string(old.Key[:])})
 	}
-}
-
-// entry appends the mark's record if that is kept, or to a floor the state of the archive. Earlier releases ignore either.
-func (m *Marks) entry(of mark) disk.Entry {
-	e := of.entry()
-	if e.Value += m.set.kept[of.Key].record.Signed(); of.Key.isFloor() {
-		e.Value += m.archive.note()
-	}
-	return e
-}
-
-func (m mark) entry() disk.Entry {
-	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.Seq), uint64(m.Owner))
-	return disk.Entry{Shelf: disk.Marks, Key: string(m.Key[:]), Value: string(value)}
 }

@@ -17,8 +17,8 @@ import (
 //
 // The first release wrote the value from since on. That begins with a zero, which no format is.
 //
-// Only a salted copy has any use for its sender. So at home 0 that field has notedMark, which earlier releases
-// ignore, and in its last byte the arrival and whether the copy is outgrown. Any other copy counts as Placed.
+// Only a salted copy has any use for its sender. So at home 0 that field has notedMark, and in its last byte the
+// arrival and whether the copy is outgrown. Earlier releases stored a sender there, and such a copy counts as Placed.
 const (
 	notedMark = 0xa771_7a00
 
@@ -38,14 +38,6 @@ func (c *Copy) Entry() disk.Entry {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, c.Source), sender)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(c.Since)), uint64(c.Until))
 	return disk.Entry{Shelf: disk.Held, Key: string(key), Value: string(b) + c.Record.Signed()}
-}
-
-// HeadSize returns how many bytes at the start of an entry's value the first release does not know.
-func HeadSize(value string) int {
-	if len(value) > headSize && value[0] == format {
-		return headSize
-	}
-	return 0
 }
 
 // ParseEntry is the inverse of Copy.Entry.

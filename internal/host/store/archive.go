@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,13 +15,17 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 // The archive is a hash table of the marks that the core has no memory for, in a file beside the log. The log has floors
 // that stand in for them, so nothing can roll back if the archive is lost, damaged or out of date. It then only gives no answer.
 //
 //	head: magic, salt (8 bytes), bits (8), folds (8), checksum of those (4); alone in its block
-//	page: checksum of the rest, from the salt and its number (4), floor (8), marks of key (8) and number (8), zeros
+//	page: complement of the checksum of the rest, from the salt and its number (4), floor (8),
+//	      marks of key (8) and number (8), zeros
+//
+// A page of protocol 2 has the checksum itself, and its numbers are edits alone. It is converted when it is read.
 const (
 	archiveName  = "marks"
 	archiveMagic = "lanternway marks 1\n"
@@ -70,26 +73,6 @@ func (s *Store) Answer(entries []dht.Entry) (answers []disk.Answer) {
 func inArchive(e dht.Entry) bool { return e.Shelf == disk.Archive }
 
 func (s *Store) archivePath() string { return filepath.Join(filepath.Dir(s.path), archiveName) }
-
-// sealed ends a frame's entries with one that stores nothing. It shows that the frame is by a release that keeps the archive.
-func (s *Store) sealed(entries []dht.Entry) []dht.Entry {
-	if !s.archived {
-		return entries
-	}
-	return append(slices.Clip(entries), dht.Entry{Shelf: disk.Archive})
-}
-
-// checkSeal removes the archive if an earlier release has written to the log last. That takes a floor for the mark
-// of a record with the same number, so it may have returned versions that neither the log nor the archive names.
-func (s *Store) checkSeal() error {
-	sealed := false
-	_, err := scan(io.NewSectionReader(s.file, 0, s.head.end), func(_ uint32, w write) { sealed = w.shelf == uint8(disk.Archive) })
-	if err != nil || sealed {
-		return err
-	}
-	s.archived = false
-	return os.Remove(s.archivePath())
-}
 
 // fold adds to the archive, and may be tried again if it fails. An archive that is missing or has missed a fold is begun anew.
 func (s *Store) fold(f disk.Fold) error {
@@ -206,19 +189,27 @@ func (a *archive) encode(n uint64, p page) []byte {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, m.Key), m.Seq)
 	}
 	b = b[:pageSize]
-	binary.BigEndian.PutUint32(b, a.checksum(n, b))
+	binary.BigEndian.PutUint32(b, ^a.checksum(n, b))
 	return b
 }
 
 // read returns a page, if it is whole.
 func (a *archive) read(n uint64) (p page, ok bool) {
 	b := make([]byte, pageSize)
-	if _, err := a.ReadAt(b, int64(n+1)*pageSize); err != nil || binary.BigEndian.Uint32(b) != a.checksum(n, b) {
+	if _, err := a.ReadAt(b, int64(n+1)*pageSize); err != nil {
 		return p, false
 	}
-	p.floor = binary.BigEndian.Uint64(b[4:])
+	seqAt := binary.BigEndian.Uint64
+	switch sum := a.checksum(n, b); binary.BigEndian.Uint32(b) {
+	case ^sum:
+	case sum:
+		seqAt = func(b []byte) uint64 { return record.SeqOf(binary.BigEndian.Uint64(b), 0) }
+	default:
+		return p, false
+	}
+	p.floor = seqAt(b[4:])
 	for rest := b[pageHead:]; len(rest) >= 16; rest = rest[16:] {
-		if m := (disk.Mark{Key: binary.BigEndian.Uint64(rest), Seq: binary.BigEndian.Uint64(rest[8:])}); m.Seq > 0 {
+		if m := (disk.Mark{Key: binary.BigEndian.Uint64(rest), Seq: seqAt(rest[8:])}); m.Seq > 0 {
 			p.marks = append(p.marks, m)
 		}
 	}

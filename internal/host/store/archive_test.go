@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -112,21 +111,5 @@ func TestAFoldThatCannotBeArchivedFailsAndLosesNothing(t *testing.T) {
 	check(t, s.Replace(func(func(dht.Entry) bool) {})) // So is a damaged log mended.
 	if exact := inquire(t, s, n); exact != n*foldSize {
 		t.Errorf("%d of %d marks came back", exact, n*foldSize)
-	}
-}
-
-// It may have returned a record that lies exactly at a floor, for which it makes no mark.
-func TestTheArchiveIsNotReliedOnOnceAnEarlierReleaseHasRun(t *testing.T) {
-	for _, earlier := range []bool{false, true} {
-		dir, entries := t.TempDir(), []dht.Entry{{Shelf: disk.Marks, Key: "floor", Value: "a number"}}
-		s := open(t, dir, nil)
-		check(t, errors.Join(s.Write(foldOf(1)), s.compact()))
-		s.archived = !earlier
-		check(t, errors.Join(s.Write(entries), s.Close()))
-		s = open(t, dir, model{}.with(entries))
-		check(t, errors.Join(s.compact(), s.Close()))
-		if exact := inquire(t, open(t, dir, model{}.with(entries)), 1); (exact == 0) != earlier {
-			t.Errorf("%d marks came back (an earlier release has run: %t)", exact, earlier)
-		}
 	}
 }

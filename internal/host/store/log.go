@@ -26,7 +26,7 @@ import (
 // A later format must keep the head as it is but for the digit in the magic, so that it is not taken for damage.
 const (
 	family    = "lanternway store "
-	magic     = family + "1\n"
+	magic     = family + "2\n"
 	headSize  = 4096
 	frameHead = 8
 )
@@ -78,16 +78,16 @@ func parseHead(log []byte) (h head, err error) {
 	switch {
 	case binary.BigEndian.Uint32(log[checked:]) != crc32.Checksum(log[:checked], castagnoli):
 		return h, damage("its head is damaged")
-	case string(log[:len(magic)]) != magic:
+	case string(log[:len(magic)]) != magic && string(log[:len(magic1)]) != magic1:
 		return h, errFormat
 	}
 	return h, nil
 }
 
-// entriesSize returns the most that entries take in a frame.
+// entriesSize returns what entries take in a frame.
 func entriesSize(entries ...dht.Entry) (size int) {
 	for _, e := range entries {
-		size += 2*(1+2+3) + annexHead + len(e.Key) + len(e.Value)
+		size += 1 + 2 + 3 + len(e.Key) + len(e.Value)
 	}
 	return size
 }
@@ -95,7 +95,8 @@ func entriesSize(entries ...dht.Entry) (size int) {
 func (h head) frame(entries []dht.Entry) []byte {
 	b := make([]byte, frameHead, frameHead+entriesSize(entries...))
 	for _, e := range entries {
-		b = appendEntry(b, e)
+		b = append(binary.BigEndian.AppendUint16(append(b, uint8(e.Shelf)), uint16(len(e.Key))), e.Key...)
+		b = append(binary.BigEndian.AppendUint16(append(b, byte(len(e.Value)>>16)), uint16(len(e.Value))), e.Value...)
 	}
 	binary.BigEndian.PutUint32(b[4:], uint32(len(b)-frameHead))
 	binary.BigEndian.PutUint32(b, crc32.Update(h.seed, castagnoli, b[4:]))

@@ -69,8 +69,6 @@ type Store struct {
 	live int64 // what the log would shrink to, when that was last known
 	// damaged says that the log could not be read back, and lost that the whole folder may have been away since it was locked.
 	damaged, lost bool
-	// archived says that there is an archive, so that each frame must end with the seal.
-	archived bool
 }
 
 // Open locks dir and returns its store, which it has checked for damage.
@@ -87,22 +85,17 @@ func Open(dir string) (*Store, error) {
 	}
 
 	s.noteLock()
-	_, err = os.Stat(s.archivePath())
-	s.archived = !errors.Is(err, fs.ErrNotExist)
 	if _, err = os.Stat(s.path); errors.Is(err, fs.ErrNotExist) {
 		err = s.begin()
 	}
 	if err == nil {
 		err = s.reopen()
 	}
-	if err == nil && s.archived {
-		err = s.checkSeal()
+	if err == nil {
+		err = s.upgrade()
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
-	}
-	if !inFirstForm(io.NewSectionReader(s.file, 0, s.head.end)) {
-		_ = s.compact() // If there is no room for that, a later compaction does it.
 	}
 	return s, nil
 }
@@ -211,20 +204,19 @@ func (s *Store) Write(entries []dht.Entry) error {
 		return err
 	}
 	if slices.ContainsFunc(entries, inArchive) {
-		folded := false
 		for _, e := range entries {
 			if f, ok := disk.FoldIn(e); ok {
-				s.archived, folded = true, true
 				if err := s.fold(f); err != nil {
 					return s.failed(err)
 				}
 			}
 		}
-		if entries = slices.DeleteFunc(slices.Clone(entries), inArchive); len(entries) == 0 && !folded {
+		entries = slices.DeleteFunc(slices.Clone(entries), inArchive)
+		if len(entries) == 0 {
 			return nil
 		}
 	}
-	frame := s.head.frame(s.sealed(entries))
+	frame := s.head.frame(entries)
 	_, err := s.file.WriteAt(frame, s.head.end)
 	if err == nil {
 		err = s.file.Sync()
@@ -349,7 +341,7 @@ func (s *Store) replace(read func(keep func(dht.Entry)) error) error {
 		var failure error
 		h, size := newHead(), 0
 		flush := func() {
-			n, err := f.WriteAt(h.frame(s.sealed(entries)), h.end)
+			n, err := f.WriteAt(h.frame(entries), h.end)
 			h.end, entries, size, failure = h.end+int64(n), entries[:0], 0, cmp.Or(failure, err)
 		}
 		err := read(func(e dht.Entry) {

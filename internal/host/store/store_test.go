@@ -276,41 +276,6 @@ func TestADiskThatHasBeenAwayIsWrittenToAgainAndItsMountPointIsNot(t *testing.T)
 	open(t, dir, model{}.with(first).with(second))
 }
 
-func TestTheFirstReleaseSeesEachEntryInItsOwnFormAndThisOneTheWhole(t *testing.T) {
-	entries := []dht.Entry{
-		{Shelf: disk.Held, Key: "copy", Value: "\x01new headand the rest"},
-		{Shelf: disk.Marks, Key: "mark", Value: "a numberand more"},
-		{Shelf: disk.Peers, Key: "size", Value: "7"},
-		{Shelf: disk.Peers, Key: "table", Value: "contacts"},
-	}
-	var known []string
-	var whole []dht.Entry
-	body := head{}.frame(entries)[frameHead:]
-	parse(body, func(w write) {
-		if w.shelf < disk.Shelves {
-			known = append(known, string(w.value))
-		}
-	})
-	parse(body, rejoin(func(w write) {
-		whole = append(whole, dht.Entry{Shelf: disk.Shelf(w.shelf), Key: string(w.key), Value: string(w.value)})
-	}))
-	if !slices.Equal(known, []string{"and the rest", "a number", "contacts"}) || !slices.Equal(whole, entries) {
-		t.Errorf("the first release sees %q, and this one %v", known, whole)
-	}
-}
-
-func TestALogWithWholeEntriesIsPutInTheFirstReleasesFormAtOnce(t *testing.T) {
-	dir, h := t.TempDir(), newHead()
-	frame := appendWrite(make([]byte, frameHead), uint8(disk.Peers), "size", "7")
-	binary.BigEndian.PutUint32(frame[4:], uint32(len(frame)-frameHead))
-	binary.BigEndian.PutUint32(frame, crc32.Update(h.seed, castagnoli, frame[4:]))
-	check(t, os.WriteFile(filepath.Join(dir, Name), append(append(h.bytes(), make([]byte, headSize-len(h.bytes()))...), frame...), 0o600))
-	s := open(t, dir, model{{disk.Peers, "size"}: "7"})
-	if bytes.Contains(image(t, s), frame[frameHead:]) {
-		t.Error("the entry is still on the shelf where the first release would refuse it")
-	}
-}
-
 // A scratched file cannot be read at one place.
 type scratched struct {
 	*bytes.Reader
