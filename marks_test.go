@@ -27,7 +27,8 @@ func TestANodeThatHasSeenMoreThanItHasMemoryForStillFindsOlderRecords(t *testing
 
 	s, err := store.Open(cfg.Dir)
 	check(t, err)
-	now, marks := record.SeqAt(time.Now()), make([]dht.Entry, query.MaxMarks+1)
+	// They are in the form of protocol 2, so this is also a test of an upgrade.
+	now, marks := record.Millis(time.Now()), make([]dht.Entry, query.MaxMarks+1)
 	for i := range marks {
 		value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, now+uint64(i/100)), uint64(i+1))
 		marks[i] = dht.Entry{Shelf: disk.Marks, Key: rand.Text()[:16], Value: string(value)}

@@ -102,7 +102,8 @@ func fillMarks(dir string) error {
 	for owner := uint64(1); owner <= query.MaxMarks/1000+1 && err == nil; owner++ {
 		entries := make([]dht.Entry, 1000)
 		for i := range entries {
-			value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, record.SeqAt(time.Now())-uint64(i)), owner)
+			edit := record.Millis(time.Now()) - uint64(i)
+			value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, edit), owner)
 			entries[i] = dht.Entry{Shelf: disk.Marks, Key: rand.Text()[:16], Value: string(value)}
 		}
 		err = s.Write(entries)

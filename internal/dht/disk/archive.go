@@ -8,13 +8,14 @@ import "encoding/binary"
 const Archive Shelf = Shelves
 
 // A Mark is the highest number seen under a key. Two keys that begin alike share one, which can hide a version but not roll one back.
-type Mark struct{ Key, Seq uint64 }
+// Issued is when its version was, in Unix milliseconds, as are all times here.
+type Mark struct{ Key, Seq, Issued uint64 }
 
 // A Fold is a batch of marks that leave memory.
 type Fold struct {
 	// Number is one more than that of the Fold before.
 	Number uint64
-	// Top is at least the highest mark of all earlier folds that is still needed. Those under Cutoff no longer are.
+	// Top is at least the latest Issued of all earlier folds that is still needed. Those before Cutoff no longer are.
 	Top, Cutoff uint64
 	Marks       []Mark
 }
@@ -24,9 +25,9 @@ const foldKey = "fold"
 
 // Entry returns f as a write.
 func (f Fold) Entry() Entry {
-	b := appendNumbers(make([]byte, 0, 24+16*len(f.Marks)), f.Number, f.Top, f.Cutoff)
+	b := appendNumbers(make([]byte, 0, 24+24*len(f.Marks)), f.Number, f.Top, f.Cutoff)
 	for _, m := range f.Marks {
-		b = appendNumbers(b, m.Key, m.Seq)
+		b = appendNumbers(b, m.Key, m.Seq, m.Issued)
 	}
 	return Entry{Shelf: Archive, Key: foldKey, Value: string(b)}
 }
@@ -37,27 +38,31 @@ func FoldIn(e Entry) (f Fold, ok bool) {
 		return f, false
 	}
 	f = Fold{Number: number(e.Value, 0), Top: number(e.Value, 1), Cutoff: number(e.Value, 2)}
-	for i := 3; 8*i < len(e.Value); i += 2 {
-		f.Marks = append(f.Marks, Mark{number(e.Value, i), number(e.Value, i+1)})
+	for i := 3; 8*i < len(e.Value); i += 3 {
+		f.Marks = append(f.Marks, Mark{number(e.Value, i), number(e.Value, i+1), number(e.Value, i+2)})
 	}
 	return f, true
 }
 
 // A Question asks for the mark under a key, as of the Fold with the number Folds or any later one.
 type Question struct {
-	// Rest and Owner are the asker's own notes.
-	Key, Rest, Owner, Folds uint64
+	Key, Folds uint64
+	// These are the asker's own notes.
+	Rest, Owner, RecordSeq, RecordIssued uint64
 }
 
 // An Answer has the mark that was asked for, which is 0 if there is none.
 type Answer struct {
 	Question
 	Seq uint64
+	// LostUntil, if not 0, says that a higher mark may have been lost, of a version that was issued by then.
+	LostUntil uint64
 }
 
 // Entry returns q as a write. It has no value, so a disk that has no archive stores nothing.
 func (q Question) Entry() Entry {
-	return Entry{Shelf: Archive, Key: string(appendNumbers(nil, q.Key, q.Rest, q.Owner, q.Folds))}
+	key := appendNumbers(nil, q.Key, q.Folds, q.Rest, q.Owner, q.RecordSeq, q.RecordIssued)
+	return Entry{Shelf: Archive, Key: string(key)}
 }
 
 // QuestionIn returns the Question that e is, if it is one.
@@ -65,7 +70,8 @@ func QuestionIn(e Entry) (q Question, ok bool) {
 	if e.Shelf != Archive || e.Key == foldKey {
 		return q, false
 	}
-	return Question{number(e.Key, 0), number(e.Key, 1), number(e.Key, 2), number(e.Key, 3)}, true
+	n := func(i int) uint64 { return number(e.Key, i) }
+	return Question{n(0), n(1), n(2), n(3), n(4), n(5)}, true
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {

@@ -8,8 +8,9 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// A floor says only that a record's mark may have left memory. The marks themselves go to the disk's archive, and
-// come back when a record is found that lies under a floor. If the archive cannot say, the floor stands in for the mark.
+// A floor says only that a record's mark may have left memory. The marks themselves go to the disk's archive, and come
+// back when a record is found that lies under a floor. If the archive cannot say, the floor hides what was issued
+// before it. It lets later renewals through, or one lost file would hide most records until their next edit.
 
 // makeRoom archives marks and writes their floors before it erases them. Writes become durable in order, so a crash leaves one or both.
 func (m *Marks) makeRoom() {
@@ -21,11 +22,12 @@ func (m *Marks) makeRoom() {
 		return
 	}
 	m.folds++
-	fold := disk.Fold{Number: m.folds, Top: m.set.highestFloor(), Cutoff: record.SeqAt(m.cutoff())}
+	fold := disk.Fold{Number: m.folds, Top: m.set.latestFloor(), Cutoff: record.Millis(m.cutoff())}
 	floors, folded := m.set.Fold()
 	for _, old := range folded {
 		if !old.Key.isFloor() {
-			fold.Marks = append(fold.Marks, disk.Mark{Key: binary.BigEndian.Uint64(old.Key[:]), Seq: old.Seq})
+			key := binary.BigEndian.Uint64(old.Key[:])
+			fold.Marks = append(fold.Marks, disk.Mark{Key: key, Seq: old.Seq, Issued: old.Issued})
 		}
 	}
 	m.journal.Write(fold.Entry())
@@ -58,6 +60,7 @@ func (m *Marks) Recall(records []record.Record, then func(error)) {
 		if of := markOf(r); m.set.Floored(r) {
 			m.journal.Write(disk.Question{
 				Key: binary.BigEndian.Uint64(of.Key[:]), Rest: binary.BigEndian.Uint64(of.Key[8:]), Owner: uint64(of.Owner), Folds: folds,
+				RecordSeq: of.Seq, RecordIssued: of.Issued,
 			}.Entry())
 		}
 	}
@@ -66,25 +69,51 @@ func (m *Marks) Recall(records []record.Record, then func(error)) {
 			m.Recall(records, then) // The answers may be out of date.
 			return
 		}
-		// Without an answer the floor hides a live record, so nobody sees it. What is seen must stay covered, even if the archive can answer the next time.
 		for _, r := range records {
-			if of := markOf(r); err == nil && m.set.Floored(r) && (!r.Live(m.env.Now()) || of.Seq == m.set.seq(of)) {
-				of.Seq = m.set.seq(of)
-				m.set.Restore(of)
-				m.write(of)
+			if err == nil && m.set.Floored(r) {
+				m.goByFloor(r)
 			}
 		}
 		then(err)
 	})
 }
 
+// goByFloor settles a record for which the archive has no answer.
+func (m *Marks) goByFloor(r record.Record) {
+	of := markOf(r)
+	floor := m.set.floor(of.Owner)
+	switch {
+	case of.Issued > floor.Issued:
+		m.set.Restore(of.justBelow())
+	// A live record stays hidden, so nobody sees it. What is seen must stay covered, even if the archive answers later.
+	case !r.Live(m.env.Now()), of.Seq == floor.Seq:
+		of.level = floor
+		m.set.Restore(of)
+		m.write(of)
+	}
+}
+
+// justBelow returns the mark that admits m's record and no older one. Seeing the record then raises it, and writes it.
+func (m mark) justBelow() mark {
+	m.Seq = max(m.Seq, 1) - 1
+	return m
+}
+
 // Recalled takes the archive's answer to a question.
 func (m *Marks) Recalled(a disk.Answer) {
-	of := mark{level: level{Owner: record.Tag(a.Owner)}}
-	binary.BigEndian.PutUint64(of.Key[:], a.Key)
-	binary.BigEndian.PutUint64(of.Key[8:], a.Rest)
-	if _, has := m.set.levels[of.Key]; !has && a.Folds == m.folds {
-		of.Seq = min(a.Seq, m.set.seq(of))
-		m.set.Restore(of)
+	asked := mark{level: level{a.RecordSeq, record.Tag(a.Owner), a.RecordIssued}}
+	binary.BigEndian.PutUint64(asked.Key[:], a.Key)
+	binary.BigEndian.PutUint64(asked.Key[8:], a.Rest)
+	floor := m.set.floor(asked.Owner)
+	if _, has := m.set.levels[asked.Key]; has || a.Folds != m.folds {
+		return
+	}
+	found := mark{asked.Key, level{min(a.Seq, floor.Seq), asked.Owner, floor.Issued}}
+	switch {
+	case a.LostUntil == 0:
+		m.set.Restore(found)
+	case asked.Issued > min(a.LostUntil, floor.Issued):
+		found.level = found.cover(asked.justBelow().level)
+		m.set.Restore(found)
 	}
 }

@@ -2,11 +2,13 @@ package query
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -40,7 +42,7 @@ func newArchivist() *archivist {
 			} else if q, ok := disk.QuestionIn(e); !ok {
 				s.saved[e.Key] = e.Value
 			} else if !s.deaf && len(s.archived) > 0 {
-				s.Marks.Recalled(disk.Answer{Question: q, Seq: max(s.archived[q.Key], s.floor)})
+				s.Marks.Recalled(disk.Answer{Question: q, Seq: s.archived[q.Key], LostUntil: s.floor})
 			}
 		}
 		n := len(s.writes)
@@ -72,7 +74,8 @@ func (s *archivist) overflow() {
 func (s *archivist) crowd(marks int) {
 	for len(s.Marks.set.levels) < marks {
 		s.crowded++
-		m := mark{level: level{record.SeqAt(s.Now().Add(-time.Minute)) + s.crowded/4, record.Tag(s.crowded)}}
+		issued := record.Millis(s.Now().Add(-time.Minute)) + s.crowded/4
+		m := mark{level: level{record.SeqOf(issued, 0), record.Tag(s.crowded), issued}}
 		binary.BigEndian.PutUint64(m.Key[8:], s.crowded)
 		s.Marks.set.Restore(m)
 	}
@@ -96,11 +99,11 @@ func TestAFloorHidesNoRecordThatWasNeverSeen(t *testing.T) {
 // The archive is lost, and a floor is all that is left of an owner's marks. In one history the reader had seen the
 // newer version, and in the other it had seen that number only under another key of the owner's. Its disk is the same
 // and the holders show the same, and the first forbids the older version. So that stays hidden, and nothing else does:
-// not other owners, and not this one once it has made an edit above the floor.
+// not other owners, and not this one once it has signed a version after the floor.
 func TestAFloorWithoutItsMarksHidesOnlyWhatMayBeARollback(t *testing.T) {
 	s := newScene(24)
 	older, newer := s.versions(2)
-	s.Marks.set.Restore(mark{floorKey(older[0].Version().Owner), level{newer[0].Seq(), older[0].Version().Owner}})
+	s.Marks.set.Restore(mark{floorKey(older[0].Version().Owner), markOf(newer[0]).level})
 	s.hold(s.nodes, older...)
 	if a, _ := s.read(Query{}); !slices.Equal(a.Records, older[1:]) {
 		t.Errorf("%d records came, want only the other owner's (%v)", len(a.Records), a.Err)
@@ -117,7 +120,7 @@ func inProtocol2(value string, size int) string {
 		return ""
 	}
 	edit := record.EditOf(binary.BigEndian.Uint64([]byte(value[1:])))
-	value = string(binary.BigEndian.AppendUint64(nil, edit)) + value[1+numberSize:]
+	value = string(binary.BigEndian.AppendUint64(nil, edit)) + value[1+numberSize:][:numberSize] + value[1+3*numberSize:]
 	return value[:min(len(value), size)]
 }
 
@@ -137,6 +140,54 @@ func TestMarksOfEveryEarlierReleaseStillForbidARollbackAndNothingElse(t *testing
 			t.Errorf("it knows of %d folds, want %d", s.Marks.folds, folds)
 		}
 		s.expect(t, []record.Record{older[0], newer[1]}, newer[1:])
+	}
+}
+
+// renewal returns a version of an edit, issued now.
+func renewal(t *testing.T, owner *rpctest.Node, edit time.Time, n uint64) record.Record {
+	now := owner.Env.Now()
+	r, err := record.Draft{
+		Key: key, Owner: owner.Key, Seq: record.SeqOf(record.Millis(edit), n), Issued: now, Expires: now.Add(time.Hour), Keep: now.Add(time.Hour),
+	}.Sign(owner.Env.Network, owner.Env.Keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestARenewalOfAnOldEditGoesByItsMarkAndOnlyWithoutOneByItsDate(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		s := newArchivist()
+		steady, restored, lastWeek := s.Add(2), s.Add(3), s.Now().Add(-7*24*time.Hour)
+		seen := []record.Record{renewal(t, steady, lastWeek, 1), renewal(t, restored, s.Now(), 0)}
+		s.expect(t, seen, seen)
+		s.overflow()
+		s.deaf = lost
+		later := []record.Record{renewal(t, steady, lastWeek, 2), renewal(t, restored, lastWeek, 2)}
+		if lost {
+			s.expect(t, later[:1], later[:1])
+		} else {
+			s.expect(t, later, later[:1])
+		}
+		s.restart()
+		s.expect(t, seen[:1], nil)
+	}
+}
+
+func TestLiarsWhoSignTheHighestNumberPinNoFloorAndNoMark(t *testing.T) {
+	s := newArchivist()
+	for i := range uint64(MaxMarks + 1) {
+		m := mark{level: level{math.MaxUint64, record.Tag(i + 1), record.Millis(s.Now()) - i}}
+		binary.BigEndian.PutUint64(m.Key[8:], i+1)
+		s.Marks.set.Restore(m)
+	}
+	s.Marks.Raise(nil, func(error) {})
+	s.Advance(time.Minute)
+	s.deaf = true
+	honest := []record.Record{s.Add(2).Sign(key, 0)}
+	s.expect(t, honest, honest)
+	if s.Marks.set.Expire(s.Now().Add(time.Second)); s.Marks.folds == 0 || len(s.Marks.set.levels) > 0 {
+		t.Errorf("after %d folds, %d marks outlast their time", s.Marks.folds, len(s.Marks.set.levels))
 	}
 }
 

@@ -37,13 +37,14 @@ func (s *markSet) Use(records []record.Record) {
 // others counts the marks that are not the peer's own.
 func (s *markSet) others() int { return len(s.levels) - s.own }
 
-func (s *markSet) highestFloor() (seq uint64) {
+// latestFloor returns when the last version was issued that any floor covers.
+func (s *markSet) latestFloor() (issued uint64) {
 	for key, l := range s.levels {
 		if key.isFloor() {
-			seq = max(seq, l.Seq)
+			issued = max(issued, l.Issued)
 		}
 	}
-	return seq
+	return issued
 }
 
 // Fold makes room in a set of over MaxMarks, by putting floors in the place of some. It returns
@@ -57,18 +58,35 @@ func (s *markSet) Fold() (floors, folded []mark) {
 	for _, key := range s.inUse {
 		spared[key] = true
 	}
-	raised := map[record.Tag]uint64{}
-	for _, l := range s.chooseFloors(s.others()-MaxMarks+MaxMarks/foldPart, spared) {
-		l.Seq = max(l.Seq, s.levels[floorKey(l.Owner)].Seq)
-		floors, raised[l.Owner] = append(floors, mark{floorKey(l.Owner), l}), l.Seq
+	chosen, raised := s.chooseFloors(s.others()-MaxMarks+MaxMarks/foldPart, spared), map[record.Tag]level{}
+	for _, l := range chosen {
+		raised[l.Owner] = l.cover(s.levels[floorKey(l.Owner)])
 	}
-	for _, floor := range floors {
-		s.Restore(floor)
+	// floorOver returns the new floor that a mark goes under, if any.
+	floorOver := func(m mark) (floor level, under bool) {
+		floor, under = raised[m.Owner]
+		if under && m.Key == floorKey(m.Owner) {
+			return floor, false
+		}
+		if !under {
+			floor, under = raised[anyone]
+		}
+		return floor, under && m.Issued <= floor.Issued && m.Owner != s.self && !spared[m.Key]
 	}
-	return floors, s.forget(func(m mark) bool {
-		isNew := m.Key == floorKey(m.Owner) && raised[m.Owner] > 0
-		return m.Owner != s.self && !isNew && !spared[m.Key] && m.Seq <= max(raised[m.Owner], raised[anyone])
+	folded = s.forget(func(m mark) bool {
+		_, under := floorOver(m)
+		return under
 	})
+	for _, m := range folded {
+		floor, _ := floorOver(m)
+		raised[floor.Owner] = floor.cover(m.level)
+	}
+	for _, l := range chosen {
+		floor := mark{floorKey(l.Owner), raised[l.Owner]}
+		s.Restore(floor)
+		floors = append(floors, floor)
+	}
+	return floors, folded
 }
 
 // chooseFloors returns floors that make at least so many marks needless.
@@ -79,7 +97,8 @@ func (s *markSet) chooseFloors(needed int, spared map[markKey]bool) (floors []le
 			all = append(all, l)
 		}
 	}
-	slices.SortFunc(all, func(a, b level) int { return cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Seq, b.Seq)) })
+	byAge := func(a, b level) int { return cmp.Or(cmp.Compare(a.Issued, b.Issued), cmp.Compare(a.Seq, b.Seq)) }
+	slices.SortFunc(all, func(a, b level) int { return cmp.Or(cmp.Compare(a.Owner, b.Owner), byAge(a, b)) })
 	var owners [][]level
 	for rest := all; len(rest) > 0 && len(owners) <= maxOwners; {
 		n := 1
@@ -89,8 +108,8 @@ func (s *markSet) chooseFloors(needed int, spared map[markKey]bool) (floors []le
 		owners, rest = append(owners, rest[:n]), rest[n:]
 	}
 	if len(owners) > maxOwners {
-		slices.SortFunc(all, func(a, b level) int { return cmp.Compare(a.Seq, b.Seq) })
-		return []level{{all[needed].Seq, anyone}}
+		slices.SortFunc(all, byAge)
+		return []level{{Owner: anyone, Issued: all[needed].Issued}}
 	}
 	// Each owner, from the one with the most, gives up the older half of its marks for one floor.
 	slices.SortStableFunc(owners, func(a, b []level) int { return cmp.Compare(len(b), len(a)) })

@@ -10,11 +10,11 @@ import (
 // A mark's entry on disk is laid out like this, with numbers big-endian:
 //
 //	key:   the markKey
-//	value: format (1), number (8), owner (8), and then for a floor the number of the last fold (8),
-//	       or for any other mark its record, if that is kept
+//	value: format (1), number (8), owner (8), time of issue (8), and then for a floor the
+//	       number of the last fold (8), or for any other mark its record, if that is kept
 //
-// Releases of protocol 2 wrote no format, and a number that is an edit alone. That begins with a zero, which no
-// format is. The first of them wrote nothing after the number, and the second nothing after the owner.
+// Releases of protocol 2 wrote no format and no time, and a number that is both the edit and the time. That begins
+// with a zero, which no format is. The first wrote nothing after the number, and the second nothing after the owner.
 const (
 	markFormat = 1
 	numberSize = 8
@@ -23,6 +23,7 @@ const (
 func (m *Marks) entry(of mark) disk.Entry {
 	value := binary.BigEndian.AppendUint64([]byte{markFormat}, of.Seq)
 	value = binary.BigEndian.AppendUint64(value, uint64(of.Owner))
+	value = binary.BigEndian.AppendUint64(value, of.Issued)
 	if of.Key.isFloor() {
 		value = binary.BigEndian.AppendUint64(value, m.folds)
 	}
@@ -54,11 +55,11 @@ func (m *Marks) Restore(e disk.Entry) error {
 	was := mark{Key: markKey([]byte(e.Key))}
 	if rest[0] == markFormat {
 		rest = rest[1:]
-		was.Seq = next()
+		was.level = level{Seq: next(), Owner: record.Tag(next()), Issued: next()}
 	} else {
-		was.Seq = record.SeqOf(next(), 0)
+		edit := next()
+		was.level = level{Seq: record.SeqOf(edit, 0), Owner: record.Tag(next()), Issued: edit}
 	}
-	was.Owner = record.Tag(next())
 	m.set.Restore(was)
 	if was.Key.isFloor() {
 		m.folds = max(m.folds, next())

@@ -149,7 +149,7 @@ func (m *Marks) sweep() {
 	}
 }
 
-// cutoff returns a time such that all versions of the edits before it have expired.
+// cutoff returns a time such that all versions below one that was issued before it have expired.
 func (m *Marks) cutoff() time.Time {
 	lifetime := record.MaxLag + m.env.Rules.MaxLifetime + network.Skew
 	return m.env.ProvenNow(lifetime).Add(-lifetime)

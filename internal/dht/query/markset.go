@@ -13,7 +13,7 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// MaxMarks is how many marks a peer keeps in memory for other owners' records. They take under 2.5 MiB.
+// MaxMarks is how many marks a peer keeps in memory for other owners' records. They take about 3 MiB.
 const MaxMarks = 50_000
 
 // maxUpdates bounds the updates that are remembered. It is more than the peer's own
@@ -36,11 +36,19 @@ type level struct {
 	Seq uint64
 	// Owner is anyone for a mark of the first release, which did not note it.
 	Owner record.Tag
+	// Issued is when the last version that it covers was, in Unix milliseconds. Marks are aged by that and not by
+	// their numbers, which renewals leave days behind the clock and a liar can put any distance ahead of it.
+	Issued uint64
+}
+
+// cover raises l to stand for other too.
+func (l level) cover(other level) level {
+	return level{max(l.Seq, other.Seq), l.Owner, max(l.Issued, other.Issued)}
 }
 
 // markOf returns the mark that r would set.
 func markOf(r record.Record) mark {
-	return mark{markKeyOf(r.Key(), r.Owner()), level{r.Seq(), record.TagOf(r.Owner())}}
+	return mark{markKeyOf(r.Key(), r.Owner()), level{r.Seq(), record.TagOf(r.Owner()), record.Millis(r.Issued())}}
 }
 
 func markKeyOf(key record.Key, owner identity.Key) markKey {
@@ -90,7 +98,12 @@ func (s *markSet) seq(m mark) uint64 {
 	if l, ok := s.levels[m.Key]; ok {
 		return l.Seq
 	}
-	return max(s.levels[floorKey(m.Owner)].Seq, s.levels[floorKey(anyone)].Seq)
+	return s.floor(m.Owner).Seq
+}
+
+// floor covers all of an owner's marks that have left memory.
+func (s *markSet) floor(owner record.Tag) level {
+	return level{Owner: owner}.cover(s.levels[floorKey(owner)]).cover(s.levels[floorKey(anyone)])
 }
 
 // Raise sets the mark of r, which must be newer, and has write store it. It keeps r as an update if there was a mark,
@@ -98,6 +111,7 @@ func (s *markSet) seq(m mark) uint64 {
 func (s *markSet) Raise(r record.Record, wanted bool, write func(mark) int) (kept bool) {
 	m := markOf(r)
 	replaced, known := s.levels[m.Key]
+	m.level = m.cover(replaced)
 	s.Restore(m)
 	written := write(m)
 	if !known && !wanted || len(s.updates) == maxUpdates {
@@ -111,7 +125,11 @@ func (s *markSet) Raise(r record.Record, wanted bool, write func(mark) int) (kep
 // owner with the most records gives up its oldest, so liars who sign many only push out their own.
 func (s *markSet) Keep(r record.Record, write func(mark) int) {
 	m := markOf(r)
-	if _, kept := s.kept[m.Key]; kept || s.levels[m.Key] != m.level || m.Owner == s.self {
+	l, marked := s.levels[m.Key]
+	if _, kept := s.kept[m.Key]; kept || m.Owner == s.self {
+		return
+	}
+	if !marked || l.Seq != m.Seq || l.Owner != m.Owner {
 		return
 	}
 	if len(s.kept) == maxKept {
@@ -121,7 +139,8 @@ func (s *markSet) Keep(r record.Record, write func(mark) int) {
 		}
 		out := slices.MinFunc(slices.Collect(maps.Keys(s.kept)), func(a, b markKey) int {
 			x, y := s.levels[a], s.levels[b]
-			return cmp.Or(cmp.Compare(counts[y.Owner], counts[x.Owner]), cmp.Compare(x.Seq, y.Seq), bytes.Compare(a[:], b[:]))
+			return cmp.Or(cmp.Compare(counts[y.Owner], counts[x.Owner]), cmp.Compare(x.Issued, y.Issued),
+				bytes.Compare(a[:], b[:]))
 		})
 		delete(s.kept, out)
 		write(mark{out, s.levels[out]})
@@ -130,7 +149,7 @@ func (s *markSet) Keep(r record.Record, write func(mark) int) {
 		s.kept = map[markKey]update{}
 	}
 	s.kept[m.Key] = update{record: r}
-	s.kept[m.Key] = update{record: r, written: write(m)}
+	s.kept[m.Key] = update{record: r, written: write(mark{m.Key, l})}
 }
 
 // ForgetUpdate drops the oldest update.
@@ -185,7 +204,7 @@ func (s *markSet) remove(key markKey) {
 
 // Expire forgets the marks of versions issued before cutoff, and returns them.
 func (s *markSet) Expire(cutoff time.Time) []mark {
-	return s.forget(func(m mark) bool { return m.Seq < record.SeqAt(cutoff) })
+	return s.forget(func(m mark) bool { return m.Issued < record.Millis(cutoff) })
 }
 
 func (s *markSet) forget(match func(mark) bool) []mark {

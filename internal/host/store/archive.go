@@ -22,17 +22,20 @@ import (
 // that stand in for them, so nothing can roll back if the archive is lost, damaged or out of date. It then only gives no answer.
 //
 //	head: magic, salt (8 bytes), bits (8), folds (8), checksum of those (4); alone in its block
-//	page: complement of the checksum of the rest, from the salt and its number (4), floor (8),
-//	      marks of key (8) and number (8), zeros
+//	page: complement of the checksum of the rest, from the salt and its number (4), floor (8), marks, zeros
+//	mark: key (8), number (8), time of issue in minutes, rounded up (4)
 //
-// A page of protocol 2 has the checksum itself, and its numbers are edits alone. It is converted when it is read.
+// A page of protocol 2 has the checksum itself, and marks of a key and a number that is both the
+// edit and the time. It is converted when it is read.
 const (
 	archiveName  = "marks"
 	archiveMagic = "lanternway marks 1\n"
 
-	pageSize, pageHead = 4096, 12
-	pageMarks          = (pageSize - pageHead) / 16
-	// It has 1<<bits pages, and doubles when one overflows. The most are 256 MiB, for about 13 million marks.
+	pageSize, pageHead    = 4096, 12
+	markSize, oldMarkSize = 20, 16
+	pageMarks             = (pageSize - pageHead) / markSize
+	minute                = 60_000
+	// It has 1<<bits pages, and doubles when one overflows. The most are 256 MiB, for about 10 million marks.
 	leastBits, mostBits = 6, 16
 )
 
@@ -44,7 +47,7 @@ type archive struct {
 	salt, bits, folds uint64
 }
 
-// A page has marks, and a floor for those of its keys whose marks it has lost or has had no room for.
+// A page has marks, and a floor: the latest time of issue of those that it has lost or has had no room for.
 type page struct {
 	floor uint64
 	marks []disk.Mark
@@ -63,7 +66,7 @@ func (s *Store) Answer(entries []dht.Entry) (answers []disk.Answer) {
 	for _, e := range entries {
 		if q, ok := disk.QuestionIn(e); ok && q.Folds <= a.folds {
 			if p, ok := a.read(a.pageOf(q.Key)); ok {
-				answers = append(answers, disk.Answer{Question: q, Seq: p.seq(q.Key)})
+				answers = append(answers, disk.Answer{Question: q, Seq: p.seq(q.Key), LostUntil: p.floor})
 			}
 		}
 	}
@@ -151,6 +154,9 @@ func (a *archive) double(path string, top uint64) error {
 	return a.create(path, func(n uint64) page {
 		p := half.readOr(n/2, top)
 		p.marks = slices.DeleteFunc(p.marks, func(m disk.Mark) bool { return a.pageOf(m.Key) != n })
+		if len(p.marks) > pageMarks { // A page of protocol 2 had room for more.
+			p.shed()
+		}
 		return p
 	})
 }
@@ -164,7 +170,8 @@ func (a *archive) add(f disk.Fold) error {
 		for ; len(rest) > 0 && a.pageOf(rest[0].Key) == n; rest = rest[1:] {
 			p.raise(rest[0])
 		}
-		if p.marks = slices.DeleteFunc(p.marks, func(m disk.Mark) bool { return m.Seq < f.Cutoff }); len(p.marks) > pageMarks {
+		p.marks = slices.DeleteFunc(p.marks, func(m disk.Mark) bool { return m.Issued < f.Cutoff })
+		if len(p.marks) > pageMarks {
 			if a.bits < mostBits {
 				return errOverflow
 			}
@@ -187,6 +194,7 @@ func (a *archive) encode(n uint64, p page) []byte {
 	b := binary.BigEndian.AppendUint64(make([]byte, 4, pageSize), p.floor)
 	for _, m := range p.marks {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, m.Key), m.Seq)
+		b = binary.BigEndian.AppendUint32(b, uint32((m.Issued+minute-1)/minute))
 	}
 	b = b[:pageSize]
 	binary.BigEndian.PutUint32(b, ^a.checksum(n, b))
@@ -199,21 +207,31 @@ func (a *archive) read(n uint64) (p page, ok bool) {
 	if _, err := a.ReadAt(b, int64(n+1)*pageSize); err != nil {
 		return p, false
 	}
-	seqAt := binary.BigEndian.Uint64
+	size, parse := markSize, parseMark
 	switch sum := a.checksum(n, b); binary.BigEndian.Uint32(b) {
 	case ^sum:
 	case sum:
-		seqAt = func(b []byte) uint64 { return record.SeqOf(binary.BigEndian.Uint64(b), 0) }
+		size, parse = oldMarkSize, parseOldMark
 	default:
 		return p, false
 	}
-	p.floor = seqAt(b[4:])
-	for rest := b[pageHead:]; len(rest) >= 16; rest = rest[16:] {
-		if m := (disk.Mark{Key: binary.BigEndian.Uint64(rest), Seq: seqAt(rest[8:])}); m.Seq > 0 {
+	p.floor = binary.BigEndian.Uint64(b[4:])
+	for rest := b[pageHead:]; len(rest) >= size; rest = rest[size:] {
+		if m := parse(rest); m.Seq > 0 {
 			p.marks = append(p.marks, m)
 		}
 	}
 	return p, true
+}
+
+func parseMark(b []byte) disk.Mark {
+	issued := uint64(binary.BigEndian.Uint32(b[16:])) * minute
+	return disk.Mark{Key: binary.BigEndian.Uint64(b), Seq: binary.BigEndian.Uint64(b[8:]), Issued: issued}
+}
+
+func parseOldMark(b []byte) disk.Mark {
+	edit := binary.BigEndian.Uint64(b[8:])
+	return disk.Mark{Key: binary.BigEndian.Uint64(b), Seq: record.SeqOf(edit, 0), Issued: edit}
 }
 
 func (a *archive) readOr(n, floor uint64) page {
@@ -227,17 +245,18 @@ func (p *page) find(key uint64) int {
 	return slices.IndexFunc(p.marks, func(m disk.Mark) bool { return m.Key == key })
 }
 
-// seq returns the highest number that may have been seen under key.
+// seq returns the mark that p has under key, or 0.
 func (p *page) seq(key uint64) uint64 {
 	if i := p.find(key); i >= 0 {
-		return max(p.marks[i].Seq, p.floor)
+		return p.marks[i].Seq
 	}
-	return p.floor
+	return 0
 }
 
 func (p *page) raise(m disk.Mark) {
 	if i := p.find(m.Key); i >= 0 {
-		p.marks[i].Seq = max(p.marks[i].Seq, m.Seq)
+		was := &p.marks[i]
+		was.Seq, was.Issued = max(was.Seq, m.Seq), max(was.Issued, m.Issued)
 	} else {
 		p.marks = append(p.marks, m)
 	}
@@ -245,6 +264,6 @@ func (p *page) raise(m disk.Mark) {
 
 // shed puts the oldest marks under the floor, so that the rest fit.
 func (p *page) shed() {
-	slices.SortFunc(p.marks, func(x, y disk.Mark) int { return cmp.Compare(y.Seq, x.Seq) })
-	p.marks, p.floor = p.marks[:pageMarks], max(p.floor, p.marks[pageMarks].Seq)
+	slices.SortFunc(p.marks, func(x, y disk.Mark) int { return cmp.Compare(y.Issued, x.Issued) })
+	p.marks, p.floor = p.marks[:pageMarks], max(p.floor, p.marks[pageMarks].Issued)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,16 +12,16 @@ import (
 
 const foldSize = 5000
 
-// foldOf returns a fold in which each key's mark is one more than the key.
+// foldOf returns a fold in which each key's mark, and its time of issue, is one more than the key.
 func foldOf(number uint64) []dht.Entry {
 	f := disk.Fold{Number: number, Top: (number - 1) * foldSize}
 	for key := f.Top; key < f.Top+foldSize; key++ {
-		f.Marks = append(f.Marks, disk.Mark{Key: key, Seq: key + 1})
+		f.Marks = append(f.Marks, disk.Mark{Key: key, Seq: key + 1, Issued: key + 1})
 	}
 	return []dht.Entry{f.Entry()}
 }
 
-// inquire asks for the marks of so many folds, and counts the answers that are exact. None may be too low.
+// inquire asks for the marks of so many folds, and counts the answers that are exact. None may be too low unless it says so.
 func inquire(t *testing.T, s *Store, folds uint64) (exact uint64) {
 	t.Helper()
 	var questions []dht.Entry
@@ -29,9 +30,9 @@ func inquire(t *testing.T, s *Store, folds uint64) (exact uint64) {
 	}
 	check(t, s.Write(questions))
 	for _, a := range s.Answer(questions) {
-		if a.Seq <= a.Key {
+		if max(a.Seq, a.LostUntil) <= a.Key {
 			t.Fatalf("the mark %d has become %d", a.Key+1, a.Seq)
-		} else if a.Seq == a.Key+1 {
+		} else if a.Seq == a.Key+1 && a.LostUntil <= a.Key+1 {
 			exact++
 		}
 	}
@@ -87,10 +88,22 @@ func TestAnArchiveThatIsLostDamagedOrOutOfDateGivesNoMarkTooLow(t *testing.T) {
 func TestAPageThatCannotGrowPutsItsOldestMarksUnderItsFloor(t *testing.T) {
 	var p page
 	for key := range uint64(2 * pageMarks) {
-		p.raise(disk.Mark{Key: key, Seq: key + 1})
+		p.raise(disk.Mark{Key: key, Seq: key + 1, Issued: key + 1})
 	}
-	if p.shed(); len(p.marks) != pageMarks || p.seq(0) != pageMarks || p.seq(pageMarks) != pageMarks+1 {
+	if p.shed(); len(p.marks) != pageMarks || p.floor != pageMarks || p.seq(pageMarks) != pageMarks+1 {
 		t.Errorf("%d marks are left, above the floor %d", len(p.marks), p.floor)
+	}
+}
+
+func TestAMarkOfTheHighestNumberLeavesTheArchiveLikeAnyOther(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	pinned, later := disk.Fold{Number: 1, Marks: []disk.Mark{{Key: 1 << 40, Seq: math.MaxUint64, Issued: 1}}}, disk.Fold{Number: 2, Top: 1, Cutoff: 2 * minute}
+	for key := range uint64(foldSize) {
+		later.Marks = append(later.Marks, disk.Mark{Key: key, Seq: 1, Issued: later.Cutoff})
+	}
+	check(t, s.Write([]dht.Entry{pinned.Entry(), later.Entry()}))
+	if got := s.Answer([]dht.Entry{disk.Question{Key: 1 << 40, Folds: 2}.Entry()}); len(got) != 1 || got[0].Seq != 0 || got[0].LostUntil != 0 {
+		t.Errorf("the archive answers %v", got)
 	}
 }
 

@@ -38,9 +38,9 @@ func expectOldMarks(t *testing.T, s *Store, folds uint64) {
 	for key := range uint64(oldMarks + 1) {
 		want := record.SeqOf(oldMark+key, 0)
 		if key == oldMarks {
-			want = record.SeqOf(oldFloor, 0)
+			want = 0
 		}
-		if got := s.Answer([]dht.Entry{disk.Question{Key: key, Folds: folds}.Entry()}); len(got) != 1 || got[0].Seq != want {
+		if got := s.Answer([]dht.Entry{disk.Question{Key: key, Folds: folds}.Entry()}); len(got) != 1 || got[0].Seq != want || got[0].LostUntil != oldFloor {
 			t.Fatalf("the archive answers %v, want %d", got, want)
 		}
 	}
@@ -55,9 +55,9 @@ func TestAFolderOfFormat1OpensWholeAndItsMarksBecomeRanks(t *testing.T) {
 	// The first fold rewrites some pages, and the later ones all of them, since the archive doubles.
 	added := []dht.Entry{{Shelf: disk.Marks, Key: "other", Value: "a longer value than a number"}}
 	for i, size := range []uint64{10, 4 * foldSize} {
-		fold := disk.Fold{Number: uint64(i + 2), Top: record.SeqOf(oldMark+oldMarks, 0)}
+		fold := disk.Fold{Number: uint64(i + 2), Top: oldMark + oldMarks}
 		for key := range size {
-			fold.Marks = append(fold.Marks, disk.Mark{Key: 1000 + key, Seq: record.SeqOf(oldMark, key)})
+			fold.Marks = append(fold.Marks, disk.Mark{Key: 1000 + key, Seq: record.SeqOf(oldMark, key), Issued: oldMark})
 		}
 		check(t, errors.Join(s.Write(append(added, fold.Entry())), s.Close()))
 		s = open(t, dir, oldEntries.with(added))
