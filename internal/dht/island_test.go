@@ -4,13 +4,11 @@ package dht
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // By a clock that is an hour fast, all the members with the right time have lapsed, and those who share the error are the whole network.
@@ -225,9 +223,12 @@ func TestARecordThatFastClocksHaveSavedCanBeFoundOnceTheyAreRight(t *testing.T) 
 	}
 	restart(5 * time.Hour)
 	w.nodes[1].save(Intent{Key: content(0), Lifetime: 24 * time.Hour, Renew: true})
+	w.nodes[1].kill() // So that it cannot mend the record.
+	w.nodes = slices.Delete(w.nodes, 1, 2)
 	restart(0)
-	r := w.nodes[2].find(content(0))
-	knownbug.Shows(t, "K3", len(r.Records) == 0, fmt.Sprintf("a saved record is not found (%v)", r.Err))
+	if r := w.nodes[2].find(content(0)); len(r.Records) == 0 {
+		t.Errorf("a saved record is not found (%v)", r.Err)
+	}
 }
 
 func TestAKeyThatTwoFastClocksHaveSpoiledRecoversOnceTheCommunityCanSave(t *testing.T) {

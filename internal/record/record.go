@@ -84,13 +84,14 @@ func (r Record) wellFormed() bool {
 // Verify checks r's dates and signature. An expired record passes, since it
 // still proves that older versions are over.
 func (r Record) Verify(now time.Time, net network.ID, maxLifetime time.Duration, keys identity.Keyring) error {
-	body := r.body()
+	body, latest := r.body(), now.Add(maxLifetime+network.Skew)
 	switch {
 	case r.Keep().After(r.Issued().Add(maxLifetime)), r.Issued().After(TimeOf(r.Seq()).Add(MaxLag)):
 		return ErrLifetime
 	case !keys.Verify(r.Owner(), signable("record", net, body), identity.Signature([]byte(r.signed[len(body):]))):
 		return ErrForged
-	case r.Issued().After(now.Add(network.Skew)):
+	// A version that a fast clock has dated ahead is good, unless it would be live for longer than a new one could.
+	case r.Expires().After(latest), r.Issued().After(latest):
 		return ErrFuture // This comes last, since it is taken for an honest mistake.
 	}
 	return nil

@@ -119,6 +119,18 @@ func TestARecordOfProtocol2IsStillGood(t *testing.T) {
 	}
 }
 
+func TestAVersionMayBeDatedAheadButNotLiveLongerThanANewOne(t *testing.T) {
+	const longest = 48 * time.Hour
+	latest := draft.Expires.Add(-longest - network.Skew)
+	r, _ := draft.Sign(net, keys)
+	if err := r.Verify(latest, net, longest, keys); err != nil {
+		t.Errorf("at the limit: %v", err)
+	}
+	if err := r.Verify(latest.Add(-time.Millisecond), net, longest, keys); !errors.Is(err, ErrFuture) {
+		t.Errorf("beyond the limit: %v", err)
+	}
+}
+
 func TestAVersionCannotBeIssuedAfterReadersMayHaveForgottenItsEdit(t *testing.T) {
 	for lag, want := range map[time.Duration]error{-1000 * time.Hour: nil, MaxLag: nil, MaxLag + time.Millisecond: ErrLifetime} {
 		d := draft

@@ -94,7 +94,8 @@ func (a *Attacker) plantAhead(key record.Key, get *wire.Get) {
 		return
 	}
 	b.next = a.now.Add(recantGap)
-	seq := record.SeqAt(a.now.Add(network.Skew - g.cfg.Plan.Scenario.Network.ClockSkew/2))
+	room := g.cfg.Plan.Rules().MaxLifetime - decoyLifetime + network.Skew
+	seq := record.SeqAt(a.now.Add(room - g.cfg.Plan.Scenario.Network.ClockSkew/2))
 	var owners []plan.PeerID
 	for i, owner := range g.decoyers()[:min(plantedAhead, len(g.decoyers()))] {
 		owners = append(owners, g.accomplices[i].peer)

@@ -37,9 +37,12 @@ func (a *Attacker) posingAs(owner identity.Key) signer {
 	return s
 }
 
+// decoyLifetime is how long the gang's own records live.
+const decoyLifetime = 24 * time.Hour
+
 // sign returns a well-formed record in owner's name that points at owner's address.
 func (g *Gang) sign(owner signer, key record.Key, seq uint64) record.Record {
-	expires := record.TimeOf(seq).Add(24 * time.Hour)
+	expires := record.TimeOf(seq).Add(decoyLifetime)
 	draft := record.Draft{Key: key, Owner: owner.Key, Seq: seq, Expires: expires, Keep: expires, Addresses: [][]byte{multiaddr(owner.Addr)}}
 	r, _ := draft.Sign(g.network, owner.keys)
 	return r

@@ -145,7 +145,8 @@ func (p *Publisher) forget(o *own) {
 // is numbered above it. Their replies show which version came before, as to an owner that has lost its disk.
 func (p *Publisher) disownFuture(o *own) {
 	now := p.env.Now()
-	if o.newest.IsZero() || !o.newest.Issued().After(now.Add(network.Skew)) || o.reach == saved || p.Journal.Err() != nil {
+	refused := !o.newest.IsZero() && o.newest.Expires().After(now.Add(p.env.Rules.MaxLifetime+network.Skew))
+	if !refused || o.reach == saved || p.Journal.Err() != nil {
 		return
 	}
 	if !p.mayDisown(o) {

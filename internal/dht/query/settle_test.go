@@ -224,7 +224,7 @@ func TestTheCursorDoesNotJumpOverOwnersWhoseRecordsAreDatedAhead(t *testing.T) {
 		_, bait := s.versions(30)
 		held := slices.Clone(real)
 		for _, owner := range s.Scatter(20, rpctest.Anywhere) {
-			held = append(held, s.sign(owner, ahead, time.Hour))
+			held = append(held, s.sign(owner, owner.Env.Rules.MaxLifetime+ahead, time.Hour))
 		}
 		s.hold(s.nodes, held...)
 		tamper(s.nodes[:1], func(get *wire.Get, a *wire.Answer) bool {

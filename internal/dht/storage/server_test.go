@@ -91,7 +91,7 @@ func TestWhatFailsVerificationIsNeitherHeldNorSignedFor(t *testing.T) {
 		want  wire.Reason
 	}{
 		"a forgery":              {wire.Store{Record: forged}, wire.BadRecord},
-		"one from the future":    {wire.Store{Record: s.owner.Sign(keyOf(0), -time.Hour)}, wire.BadRecord},
+		"one from the future":    {wire.Store{Record: s.owner.Sign(keyOf(0), -s.owner.Env.Rules.MaxLifetime)}, wire.BadRecord},
 		"one that is long over":  {wire.Store{Record: s.owner.Sign(keyOf(0), 2*time.Hour)}, wire.BadRecord},
 		"a home beyond the last": {wire.Store{Record: good, Home: record.MaxHome + 1}, wire.BadRecord},
 		"an owner without work":  {wire.Store{Record: rpctest.New(2).Add(3).Sign(keyOf(0), 0)}, wire.BadWork},
