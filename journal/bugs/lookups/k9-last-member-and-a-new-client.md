@@ -20,3 +20,5 @@ These runs also had false "not found", for keys that the survivor had never held
 that they must catch up, and would then answer from what they have. That would trade time-outs for wrong answers, and was not built.
 
 **Test.** `TestTheLastMemberGoesOnServingWhenANewClientComes` in `internal/dht` is expected to fail.
+
+**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open.

@@ -23,3 +23,5 @@ One busy member in a home that is otherwise silent for 8 s looks the same whethe
 The page then counts as unsure, so it is neither "not found" nor passed off as whole. `TestCopiesFromFarBeyondAHomeSettleNothingWhileAQuarterOfItIsBusy` is expected to fail.
 No fix is possible. Six Sybils who say "busy" in a dead home send the same packets as six honest members of a starved one, and chance puts six in a third of all homes. To wait for them would let them hide the survivor there for good.
 That was tried: with a quarter in place of ten, that test passes and `TestTheBusySybilsOfADeadHomeDoNotHideAFarSurvivor`, which is the same history, fails.
+
+**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open.

@@ -55,3 +55,5 @@ One was [a false "not found"](r6-home-catches-up-beside-a-liar.md). In 1001012 o
 
 At a49ee8a, none of 168 seeds from 85000 with up to 100 peers failed. Of 76 from 1002000 with up to 60, 5 did. 1002010 is a reader without a path, who was given old versions. 1002110 has [a fast clock that many share](../clocks/x-fast-clocks-form-an-island.md), and fails alike at 8f6b9cd.
 In 1002046, 1002127 and 1002132, lookups timed out or were refused as busy, and those were not traced.
+
+**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open.

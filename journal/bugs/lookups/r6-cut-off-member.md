@@ -14,3 +14,5 @@ A member also went on speaking for its keys after the cut, until its first reply
 **Tests.** `TestAMemberWhoseLinkIsDownSettlesNothing` and `TestAMemberThatWasCutOffSpeaksForNoKeyFromTheFirstRequestOn`. `TestTheLastMemberThatAClientStillReachesGoesOnServing` guards the other side.
 
 **Cost.** The last member's own lookups take one patience more. If no client is up either, they time out, since it cannot tell that from a link that is down. That is open, since its records are then not found: `TestTheLastMemberFindsWhatItHoldsThoughNobodyElseIsLeft` is the twin of the first test above, and is expected to fail.
+
+**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open.

@@ -26,3 +26,5 @@ The same holds for a member that is far from a home which is flooded by itself.
 `TestNewcomersDoNotTakeSlowMembersForDead` showed that on one roll of the dice. To forget those controls was not enough, since `beyondSybils` and the rate of answers count everyone who was asked.
 Such a lookup now needs a majority of the home to its end. `TestControlsFromBeforeThereWasAListDoNotPassForAFairSample` failed before.
 The cost is that where most of a home is dead, a lookup that a node begins in the seconds before it has its list times out, and has to be made again.
+
+**Later.** [Floods, and the peers who were there before](../../floods-and-earlier-peers.md) takes up what this page leaves open.

@@ -20,3 +20,5 @@ In such a home a lookup of a key without records takes about 3 s, and not 2.
 
 **What is left.** If the others there have shown a version, the reader does not wait, and that version may be older. To wait would make every lookup in a large network take over 3 s for half an hour after a disaster, since none learns from another who is dead.
 `TestASlowSurvivorInAnotherZoneIsHeardThoughOthersHaveShownAVersion` is expected to fail.
+
+**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open.

@@ -14,3 +14,5 @@
 
 **What is left.** After that half hour a new link has the small count, and Sybils who are two fifths of it can still mislead a newcomer who reaches nobody else.
 `TestALinkThatIsMadeAnHourAfterADisasterStillShowsUpAnIslandOfSybils` is expected to fail.
+
+**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open.

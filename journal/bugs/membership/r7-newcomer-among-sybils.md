@@ -57,3 +57,5 @@ A peer that comes back without a new link faces the same two histories, and ther
 its disk cannot stop it. `TestAPeerThatReturnsToOnlySybilsIsNotMisled` is expected to fail.
 
 Nor does the check help if the link has no count or one under 16, or if the Sybils are two fifths of it.
+
+**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open.

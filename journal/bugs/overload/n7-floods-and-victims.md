@@ -46,3 +46,5 @@ Strangers now get half of a core in all. As that fills, each host's share shrink
 | A stolen secret; no forward secrecy | No | The thief is no stranger, and secrecy is not promised |
 | Links are not signed | No | A link is the user's choice of whom to start from. A stranger cannot change a node's, and a signature would need a key that came by the same way. A newcomer among Sybils is [R7](../membership/r7-newcomer-among-sybils.md) |
 | A relay poses as the way to a peer that doubts its address | No | It can neither read nor change what it passes on. When it stops, that is one blocked pair, and the peer's announced address is tried in turn |
+
+**Later.** [Floods, and the peers who were there before](../../floods-and-earlier-peers.md) takes up what this page leaves open.

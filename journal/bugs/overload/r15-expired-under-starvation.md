@@ -13,3 +13,5 @@
 **Tests.** `TestARecordThatExpiresBeforeTheReplyIsWrittenIsLeftOut` in `internal/gateway/api`. `TestARecordThatExpiresWhileTheReplyIsBeingWrittenIsLeftOut` is expected to fail. Since then the audit has checked over four million records in four runs of `rush` and `caches`, on a starved machine, and none had expired.
 
 **Cost.** None to speak of.
+
+**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open.

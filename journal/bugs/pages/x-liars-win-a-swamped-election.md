@@ -28,3 +28,5 @@ Those tests are in `internal/dht/query`, and failed before. `TestAMinorityOfLiar
 **What is left.** That seed still misses its bounds, and the brief's 5 s. 97% of its slow lookups begin in the first 15 s, in which 250 readers a second come at once to holders that can answer 200, and no cache is filled yet.
 About 30 pages are still short, with a cursor that `Find` follows, and 14 lack a senior. If no more honest holders are heard in three tries, the liars still choose the page: `TestLiarsDoNotWinAnElectionHoweverManyAnswersAreLost` is expected to fail.
 To the reader that looks like a home of which ten have died and four lie, where it must answer.
+
+**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open.
