@@ -65,7 +65,7 @@ func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) 
 	return n.publicationsFrom(first), total
 }
 
-// Held returns the live records that n holds for others. A holder is not told
+// Held returns the live records that n holds for others, but for blocked owners. A holder is not told
 // what content they are about, but can test a guess with [Record.Provides].
 func (n *Node) Held() []Record { return recordsFrom(slices.Collect(n.live)) }
 
@@ -142,7 +142,7 @@ func (n *Node) standing(yield func(dht.Owned) bool) {
 func (n *Node) live(yield func(record.Record) bool) {
 	n.driver.Inspect(func(p *dht.Peer, now time.Time) {
 		for c := range p.Held() {
-			if c.Record.Live(now) && !yield(c.Record) {
+			if c.Record.Live(now) && !n.blocked.Has(c.Record.Owner()) && !yield(c.Record) {
 				return
 			}
 		}

@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/lanternway/lanternway/internal/record"
 )
 
 // FindContent is [Node.Find] for content that may have several keys, as a hybrid torrent does. It returns the providers
@@ -38,37 +36,17 @@ func (n *Node) FindContent(ctx context.Context, c Content, q Query) (Answer, err
 		}
 		failure = cmp.Or(failure, err)
 	}
-	a, found := u.answer, len(u.answer.Records)
-	a.Records = n.stillReturnable(a.Records)
+	a := u.answer
 	switch {
 	case len(a.Records) > 0:
 	case failure != nil:
 		return a, failure
-	case found > 0:
-		return a, fmt.Errorf("%w: the records expired before they could be returned, and may have been renewed", ErrTimedOut)
 	case q.Cursor == "" && u.unfinished() == 0:
 		return a, ErrNotFound
 	}
-	order := map[Presence]int{Online: -1, Offline: 1}
-	slices.SortStableFunc(a.Records, func(x, y Record) int { return order[x.Presence] - order[y.Presence] })
 	a.Next = u.cursor()
-	return a, nil
-}
-
-// stillReturnable drops the records that have expired while later lookups ran, and updates those that are outdated.
-func (n *Node) stillReturnable(records []Record) []Record {
-	var signed []record.Record
-	presence := map[PeerKey]Presence{}
-	for _, r := range records {
-		if parsed, err := record.Parse(string(r.Signed)); err == nil {
-			signed, presence[r.Owner] = append(signed, parsed), r.Presence
-		}
-	}
-	records = recordsFrom(n.driver.Returnable(signed))
-	for i, r := range records {
-		records[i].Presence = presence[r.Owner]
-	}
-	return records
+	err = n.revise(&a)
+	return a, err
 }
 
 // A union gathers one answer from the pages of several keys.
@@ -172,13 +150,5 @@ func (u *union) take(page Answer) {
 			a.Records, u.seen = append(a.Records, r), append(u.seen, p)
 		}
 	}
-	first := len(a.Steps)
-	for _, s := range page.Steps {
-		if s.By >= 0 {
-			s.By += first
-		}
-		a.Steps = append(a.Steps, s)
-	}
-	a.Cost = Traffic{a.Cost.Packets + page.Cost.Packets, a.Cost.Bytes + page.Cost.Bytes}
-	a.Attacked = a.Attacked || page.Attacked
+	a.addEffort(page)
 }

@@ -71,7 +71,8 @@ func (b *batch) handOver(ctx context.Context, list []item) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var ready []item
-	hashed, ticks := eachOf(ctx, list, func(context.Context, *outcome) {}), time.Tick(handOverPeriod)
+	hashed := eachOf(ctx, slices.Values(list), func(context.Context, *outcome) {})
+	ticks := time.Tick(handOverPeriod)
 	for taken, more := 0, true; more; {
 		var o outcome
 		select {

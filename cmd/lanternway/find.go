@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,14 +17,38 @@ import (
 
 func findCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "find WHAT",
+		Use:   "find WHAT...",
 		Short: "Find who has some content",
-		Long:  "Find who has some content. Each line has a peer, its addresses, their expiry, and whether\nthe peer is online. Those who are come first.\n\n" + whatHelp,
+		Long:  "Find who has some content. Each line has a peer, its addresses, their expiry, and whether\nthe peer is online. Those who are come first.\n\n" + whatHelp + findAllHelp,
 	}
-	q := lookupCommand(cmd, oneItem, findItem)
+	c, q := lookupCommand(cmd, oneItem, findItem)
+	findOne := cmd.RunE
+	cmd.Args = takes(cobra.MinimumNArgs(1))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 1 && args[0] != "-" {
+			return findOne(cmd, args)
+		}
+		if slices.ContainsFunc([]string{"early", "explain", "cursor"}, cmd.Flags().Changed) {
+			return usageError(cmd, errors.New("--early, --explain and --cursor are for one WHAT at a time"))
+		}
+		q.Online = checksWhoIsOnline(cmd)
+		return c.findAll(cmd.Context(), args, *q)
+	}
 	cmd.Flags().IntVar(&q.Limit, "limit", lanternway.DefaultLimit, "show at most `N` providers")
 	cmd.Flags().StringVar(&q.Cursor, "cursor", "", "go on from the `CURSOR` where an earlier find ended")
 	return cmd
+}
+
+const findAllHelp = `
+
+With several, or with - for a list on standard input as for "lanternway provide",
+each line begins with a key, and the keys come in the order in which they settle.
+A key without providers has a line that says "not found" or "timed out". The exit
+code is that of the gravest. In a list, 64 digits are only ever a file's hash.`
+
+func checksWhoIsOnline(cmd *cobra.Command) bool {
+	noCheck, _ := cmd.Flags().GetBool("no-check") // lookupCommand has defined it.
+	return !noCheck
 }
 
 // oneItem returns the one thing that the user means by what.
@@ -63,13 +88,13 @@ func findPeer(ctx context.Context, c *api.Client, key lanternway.PeerKey, q api.
 	return c.FindPeer(ctx, key, q)
 }
 
-// lookupCommand makes cmd look up its argument, and returns the query that it will use.
+// lookupCommand makes cmd look up its argument, and returns the client and the query that it will use.
 func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
 	find func(context.Context, *api.Client, Key, api.Query) (api.Answer, error),
-) *api.Query {
+) (*client, *api.Query) {
 	c, q := newClient(cmd), new(api.Query)
 	early := cmd.Flags().Bool("early", false, "show records as they arrive, before the answer is settled")
-	noCheck := cmd.Flags().Bool("no-check", false, "do not find out who is online, which takes up to two seconds")
+	cmd.Flags().Bool("no-check", false, "do not find out who is online, which takes up to two seconds")
 	cmd.Flags().BoolVar(&q.Explain, "explain", false, "show each path, and what went wrong on it")
 	cmd.Args = takes(cobra.ExactArgs(1))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -77,7 +102,8 @@ func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
 		if err != nil {
 			return err
 		}
-		if q.Online = !*noCheck; *early {
+		q.Online = checksWhoIsOnline(cmd)
+		if *early {
 			q.Early = func(r api.Early) {
 				_ = c.print(r, nil, func() { fmt.Println(recordLine(r.Record), " (early)") })
 			}
@@ -94,7 +120,7 @@ func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
 		}
 		return c.print(answer, err, func() { printAnswer(answer) })
 	}
-	return q
+	return c, q
 }
 
 func printAnswer(answer api.Answer) {
@@ -107,5 +133,13 @@ func printAnswer(answer api.Answer) {
 }
 
 func recordLine(r api.Record) string {
-	return strings.TrimSpace(fmt.Sprintf("%v  %s  until %s  %s", r.Owner, cmp.Or(printable(strings.Join(r.Addresses, ",")), "-"), localTime(r.Expires), r.Online))
+	addresses := slices.Clone(r.Addresses)
+	for i, text := range addresses {
+		// A path is escaped twice in a multiaddr, and nobody could read or fetch that.
+		if a, err := lanternway.ParseAddress(text); err == nil && strings.Contains(text, "/http-path/") {
+			addresses[i] = cmp.Or(lanternway.URLOf(a), text)
+		}
+	}
+	where := cmp.Or(printable(strings.Join(addresses, ",")), "-")
+	return strings.TrimSpace(fmt.Sprintf("%v  %s  until %s  %s", r.Owner, where, localTime(r.Expires), r.Online))
 }

@@ -16,7 +16,7 @@ import (
 func homeFlags(cmd *cobra.Command, cfg *lanternway.Config) {
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&cfg.PortMapping), "port-mapping", string(lanternway.MapAuto),
-		"`HOW` strangers get through the router: auto (NAT-PMP or UPnP), manual (you have forwarded the port) or off")
+		"`HOW` strangers get through the router: auto (NAT-PMP, PCP or UPnP), manual (you have forwarded the port) or off")
 	flags.BoolVar(&cfg.MDNS, "mdns", true, "find peers of the network on this LAN, and be found by them")
 	flags.Func("upload-cap", fmt.Sprintf("the most `KB` a second to send, or 0 for no cap (default %d, and none on a private network)",
 		lanternway.DefaultUploadCap/1000), func(text string) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"os"
 	"slices"
@@ -37,7 +38,7 @@ func provideCommand() *cobra.Command {
 	c := newClient(cmd)
 	ttl := cmd.Flags().Duration("ttl", lanternway.DefaultLifetime, "how long the record outlives this node")
 	once := cmd.Flags().Bool("once", false, "let the record expire; otherwise the node renews it until it is withdrawn")
-	addresses := cmd.Flags().StringArray("address", nil, "a `MULTIADDR` where the content is served, such as /ip4/0.0.0.0/tcp/6881; may be repeated")
+	addresses := cmd.Flags().StringArray("address", nil, "an `ADDRESS` where the content is served: a multiaddr such as /ip4/0.0.0.0/tcp/6881, or an https:// URL; may be repeated")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		offer := api.Offer{Addresses: *addresses, Renew: new(!*once)}
 		if cmd.Flags().Changed("ttl") { // Else the node decides, since its network may allow less.
@@ -177,7 +178,7 @@ func (j *job) oneByOne(ctx context.Context, list []item) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	left := len(list)
-	for o := range eachOf(ctx, list, publish) {
+	for o := range eachOf(ctx, slices.Values(list), publish) {
 		if left--; ctx.Err() != nil {
 			continue
 		}
@@ -274,14 +275,14 @@ func (j *job) showProgress(saved int) {
 }
 
 // eachOf finds the keys of several at a time and has then go on with each, until ctx ends.
-func eachOf(ctx context.Context, list []item, then func(context.Context, *outcome)) <-chan outcome {
+func eachOf(ctx context.Context, list iter.Seq[item], then func(context.Context, *outcome)) <-chan outcome {
 	outcomes := make(chan outcome)
 	go func() {
 		defer close(outcomes)
 		var running sync.WaitGroup
 		defer running.Wait()
 		slots := make(chan struct{}, atOnce)
-		for _, it := range list {
+		for it := range list {
 			if slots <- struct{}{}; ctx.Err() != nil {
 				return
 			}

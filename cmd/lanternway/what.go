@@ -34,7 +34,10 @@ type item struct {
 	others []lanternway.Key
 	// private marks a private torrent.
 	private bool
-	err     error
+	// listed marks a key from a list. standsFor is the key that the user gave, if this is another reading of it.
+	listed    bool
+	standsFor lanternway.Key
+	err       error
 }
 
 func itemOf(what string, c lanternway.Content) item {
@@ -145,7 +148,9 @@ func itemsInEntry(e keylist.Entry) []item {
 	case e.Path != "":
 		return itemsAt(e.Path)
 	}
-	return []item{itemOf(e.Keys[0].String(), e.Content)}
+	it := itemOf(e.Keys[0].String(), e.Content)
+	it.listed = true
+	return []item{it}
 }
 
 // plainKey matches hex digits and CIDs, but not the 32 letters of base32, which many a file's name could pass for.

@@ -20,6 +20,7 @@ import (
 const (
 	NetworkName  = "network.toml"
 	IdentityName = "identity.toml"
+	BlockedName  = "blocked.txt"
 	NamesName    = "names.jsonl"
 	LeasesName   = "leases.jsonl"
 )

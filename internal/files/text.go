@@ -43,6 +43,8 @@ func likelyCause(text []byte, number int) (cause string) {
 	switch line := lines[min(max(number, 1), len(lines))-1]; {
 	case strings.HasPrefix(lines[0], `{\rtf`):
 		return "the file is rich text; save it as plain text"
+	case strings.HasPrefix(line, "```"):
+		return "remove the lines of backticks, with which a chat program marks code"
 	case !utf8.ValidString(line):
 		return "the file is not in UTF-8; save it in that encoding"
 	case strings.ContainsAny(line, "“”„‘’"):

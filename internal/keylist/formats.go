@@ -14,6 +14,7 @@ import (
 var ignored = regexp.MustCompile(strings.Join([]string{
 	`^(#|;|//)`,                   // a comment
 	`^[-=+|:,;"\s\x1a\x{feff}]*$`, // a blank line, a rule under a heading, or an empty row
+	"^```\\w*$",                   // a fence around text from a chat
 	`^sep=.$`,                     // Excel's note of its delimiter
 	`^SHA(1|256) hash of .*:$`,    // certutil, before the hash
 	`^CertUtil: -hashfile .* successfully\.$`,

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lanternway"
 )
@@ -20,6 +21,9 @@ func readJSON(r io.Reader, yield func(Entry) bool) {
 		if err := documents.Decode(&document); errors.Is(err, io.EOF) {
 			return
 		} else if err != nil {
+			if rest, _ := io.ReadAll(documents.Buffered()); strings.TrimSpace(string(rest)) == "```" {
+				return // It was pasted from a chat, in a fence.
+			}
 			yield(Entry{Err: fmt.Errorf("%w: the list begins as JSON, and then: %w", lanternway.ErrInvalid, err)})
 			return
 		}

@@ -31,6 +31,11 @@ type Entry struct {
 // maxLine is room for a magnet link with hundreds of trackers, or for ten thousand hashes on one line.
 const maxLine = 1 << 20
 
+// maxRow is the longest row of several lines.
+const maxRow = 4096
+
+var errOpenQuote = fmt.Errorf("%w: a quote is not closed, so the rest of the list is left out", lanternway.ErrInvalid)
+
 // startsJSON tells JSON from the name of a file such as "[1928] Steamboat.mkv".
 var startsJSON = regexp.MustCompile(`^\s*(\{\s*("|$)|\[\s*("|\{|\]\s*$|$))`)
 
@@ -52,8 +57,18 @@ func Read(r io.Reader, isPath func(string) bool) iter.Seq[Entry] {
 				readJSON(io.MultiReader(strings.NewReader(line), text), yield)
 				return
 			}
+			first := number
+			for err == nil && t.hasOpenQuote(line) && len(line) < maxRow {
+				var rest string
+				rest, err = readLine(text)
+				line, number = line+" "+rest, number+1
+			}
+			if t.hasOpenQuote(line) {
+				yield(Entry{Line: first, Err: errOpenQuote})
+				return
+			}
 			for _, e := range t.entriesIn(line, isPath) {
-				e.Line = number
+				e.Line = first
 				if !yield(e) {
 					return
 				}

@@ -60,6 +60,15 @@ func (t *table) contentsIn(line string) ([]lanternway.Content, error) {
 	return []lanternway.Content{alone}, notAKey
 }
 
+// hasOpenQuote reports whether a row goes on in the next line, as it does if a spreadsheet's cell has a line break.
+func (t *table) hasOpenQuote(line string) bool {
+	if t.delimiter == 0 || t.delimiter == ' ' || strings.Count(line, `"`)%2 == 0 {
+		return false
+	}
+	open := strings.LastIndex(strings.ReplaceAll(line, `""`, "__"), `"`)
+	return open == 0 || (open > 0 && rune(line[open-1]) == t.delimiter)
+}
+
 // hasSeveralCells reports whether a line that begins with a link surely goes on with something else.
 func hasSeveralCells(line string) bool {
 	return strings.Contains(line, "\t") || strings.Count(strings.ToLower(line), "magnet:") > 1

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
@@ -73,8 +74,10 @@ type Record struct {
 	Renewal   uint64             `json:"renewal"`
 	Expires   time.Time          `json:"expires"`
 	Addresses []string           `json:"addresses"`
-	Signed    []byte             `json:"signed"`
-	Online    Presence           `json:"online,omitzero"`
+	// URLs has those of the addresses that are of web servers, as URLs.
+	URLs   []string `json:"urls,omitempty"`
+	Signed []byte   `json:"signed"`
+	Online Presence `json:"online,omitzero"`
 }
 
 // A Presence is a [lanternway.Presence] in JSON: true, false or null, and left out if it was not asked for.
@@ -260,6 +263,7 @@ func recordFrom(r lanternway.Record) Record {
 		Owner: r.Owner, Seq: r.Seq, Renewal: r.Renewal, Expires: r.Expires.UTC(),
 		Signed: r.Signed, Online: Presence(r.Presence),
 		Addresses: each(r.Addresses, multiaddr.Multiaddr.String),
+		URLs:      slices.DeleteFunc(each(r.Addresses, lanternway.URLOf), func(url string) bool { return url == "" }),
 	}
 }
 

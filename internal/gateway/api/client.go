@@ -182,10 +182,20 @@ func call[Reply any](ctx context.Context, c *Client, r request) (reply Reply, er
 			return reply, invalid("%w", err)
 		}
 	}
-	req, err := http.NewRequestWithContext(limited, r.method, c.URL+r.path, bytes.NewReader(body))
+	err = c.exchange(ctx, limited, r.method, r.path, bytes.NewReader(body), func(response *http.Response) error {
+		return read(response, &reply, r.early)
+	})
+	return reply, err
+}
+
+// exchange makes a request, and has take read the response. limited ends with ctx, or if the node has hung.
+func (c *Client) exchange(
+	ctx, limited context.Context, method, path string, body io.Reader, take func(*http.Response) error,
+) error {
+	req, err := http.NewRequestWithContext(limited, method, c.URL+path, body)
 	if err != nil {
 		// It is not shown, as it may have a token.
-		return reply, invalid("the node's URL is not one like http://%s", DefaultAddr)
+		return invalid("the node's URL is not one like http://%s", DefaultAddr)
 	}
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)
@@ -193,18 +203,18 @@ func call[Reply any](ctx context.Context, c *Client, r request) (reply Reply, er
 	response, err := c.HTTP.Do(req)
 	if err == nil {
 		defer response.Body.Close()
-		err = read(response, &reply, r.early)
+		err = take(response)
 	}
 	if _, answered := errors.AsType[*Problem](err); answered || err == nil {
-		return reply, err
+		return err
 	}
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		err = failure.Err
 	}
 	if ctx.Err() != nil {
-		return reply, ctx.Err()
+		return ctx.Err()
 	}
-	return reply, fmt.Errorf("%w at %s://%s: %w", ErrNoNode, req.URL.Scheme, req.URL.Host, err)
+	return fmt.Errorf("%w at %s://%s: %w", ErrNoNode, req.URL.Scheme, req.URL.Host, err)
 }
 
 // read passes on the early records of a response, and decodes its last document.
@@ -253,6 +263,10 @@ func isANodes(reply any) bool {
 		return r.Settled
 	case *Status:
 		return r.Peer != lanternway.PeerKey{}
+	case *Block:
+		return r.Peer != lanternway.PeerKey{}
+	case *Blocked:
+		return r.Peers != nil
 	case *Health:
 		return r.Code != ""
 	case *Invitation:

@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/multiformats/go-multiaddr"
-
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/refusal"
@@ -196,9 +194,13 @@ func sendLive(w http.ResponseWriter, a Answer, now func() time.Time) error {
 
 // readBody leaves v as it is if there is no body.
 func readBody(w http.ResponseWriter, r *http.Request, v any, example string) error {
-	body, err := io.ReadAll(usertext.NewReader(http.MaxBytesReader(w, r.Body, maxBody)))
+	return readBodyWithin(w, r, maxBody, v, example)
+}
+
+func readBodyWithin(w http.ResponseWriter, r *http.Request, limit int64, v any, example string) error {
+	body, err := io.ReadAll(usertext.NewReader(http.MaxBytesReader(w, r.Body, limit)))
 	if err != nil {
-		return invalid("%w", err)
+		return invalid("%w; it may have %d bytes", err, limit)
 	}
 	// A mistyped field would otherwise publish something that was not meant.
 	decoder := json.NewDecoder(bytes.NewReader(body))
@@ -208,9 +210,20 @@ func readBody(w http.ResponseWriter, r *http.Request, v any, example string) err
 	case errors.Is(err, lanternway.ErrInvalid):
 		return err
 	case err != nil || !json.Valid(body):
-		return invalid("the body must be JSON like %s, with no other fields", example)
+		return invalid("the body must be JSON like %s, with no other fields: %.200s", example, faultIn(err))
 	}
 	return nil
+}
+
+// faultIn says what is wrong with a body, without naming Go's types.
+func faultIn(err error) string {
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return fmt.Sprintf("%s cannot be this %s", cmp.Or(wrong.Field, "it"), wrong.Value)
+	}
+	if err == nil {
+		return "there is more after its end"
+	}
+	return strings.TrimPrefix(err.Error(), "json: ")
 }
 
 func readBatch(w http.ResponseWriter, r *http.Request) (batch Batch, err error) {
@@ -230,9 +243,9 @@ func (o Offer) parse() (offer lanternway.Offer, err error) {
 		offer.Lifetime = time.Duration(min(*ttl, 1<<32) * float64(time.Second))
 	}
 	for _, s := range o.Addresses {
-		address, err := multiaddr.NewMultiaddr(usertext.Clean(s))
+		address, err := lanternway.ParseAddress(s)
 		if err != nil {
-			return offer, invalid("%.80q is not a multiaddr like /ip4/192.0.2.7/tcp/6881", s)
+			return offer, err
 		}
 		offer.Addresses = append(offer.Addresses, address)
 	}

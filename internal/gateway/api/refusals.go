@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -46,7 +47,8 @@ func (h *handlers) noteOffer(r *http.Request, offer lanternway.Offer, err error,
 
 // publishes reports whether r is a request to publish, at any gateway.
 func publishes(r *http.Request) bool {
-	return r.Method == http.MethodPut || r.URL.Path == batchPath || r.URL.Path == "/announce"
+	provides := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/v1/providers")
+	return provides || r.URL.Path == batchPath || r.URL.Path == "/announce"
 }
 
 // failureCount spares the node a pass over a large library at every request for its status.

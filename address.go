@@ -1,0 +1,89 @@
+package lanternway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"strings"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway/internal/usertext"
+)
+
+var defaultPorts = map[string]string{"http": "80", "https": "443"}
+
+// ParseAddress reads a multiaddr, or an https:// or http:// URL. A record holds multiaddrs, so
+// https://example.org/a/b becomes /dns/example.org/tcp/443/tls/http/http-path/a%2Fb, and [URLOf] turns that back.
+// A multiaddr has no place for a URL's query, fragment or password, so those are refused.
+func ParseAddress(s string) (multiaddr.Multiaddr, error) {
+	s = usertext.Clean(s)
+	if scheme, _, _ := strings.Cut(s, "://"); defaultPorts[strings.ToLower(scheme)] != "" {
+		a, err := addressOfURL(s)
+		return a, invalid(err)
+	}
+	a, err := multiaddr.NewMultiaddr(s)
+	if err != nil {
+		return nil, invalid(fmt.Errorf("%.80q is not a multiaddr like /ip4/192.0.2.7/tcp/6881, or an https:// URL", s))
+	}
+	return a, nil
+}
+
+// addressOfURL does not quote text in its errors, since a URL may have a secret in it.
+func addressOfURL(text string) (multiaddr.Multiaddr, error) {
+	u, err := url.Parse(text)
+	switch {
+	case err != nil:
+		return nil, errors.New("an address begins like a URL, and is not a valid one")
+	case u.User != nil:
+		return nil, errors.New("a URL with a user name or a password cannot be an address, since everyone could read it")
+	case u.RawQuery != "" || u.Fragment != "":
+		return nil, errors.New("a URL with a ? or a # cannot be an address; give one that has only a host and a path")
+	}
+	family := "dns"
+	switch ip, err := netip.ParseAddr(u.Hostname()); {
+	case err == nil && ip.Is4():
+		family = "ip4"
+	case err == nil:
+		family = "ip6"
+	case !hostName.MatchString(u.Hostname()):
+		return nil, errors.New("a URL's host must be an IP address or a name in ASCII, such as its xn-- form")
+	}
+	port := cmp.Or(u.Port(), defaultPorts[u.Scheme])
+	address := fmt.Sprintf("/%s/%s/tcp/%s", family, strings.ToLower(u.Hostname()), port)
+	if u.Scheme == "https" {
+		address += "/tls"
+	}
+	address += "/http"
+	if path := strings.TrimPrefix(u.EscapedPath(), "/"); path != "" {
+		address += "/http-path/" + url.QueryEscape(path)
+	}
+	return multiaddr.NewMultiaddr(address)
+}
+
+var webAddress = regexp.MustCompile(
+	`^/(?:ip4|ip6|dns[46]?)/([\w.:-]+)/tcp/(\d+)/(http|https|tls/http)(?:/http-path/([^/]+))?$`)
+
+// URLOf returns the URL that an address stands for, or "" if it is not that of a web server.
+// It is the word of the record's owner, and may lead anywhere, even to the reader's own machine.
+func URLOf(a multiaddr.Multiaddr) string {
+	m := webAddress.FindStringSubmatch(a.String())
+	if m == nil {
+		return ""
+	}
+	scheme := "https"
+	if m[3] == "http" {
+		scheme = "http"
+	}
+	host := strings.TrimSuffix(net.JoinHostPort(m[1], m[2]), ":"+defaultPorts[scheme])
+	path, _ := url.QueryUnescape(m[4]) // String has just escaped it.
+	u, err := url.Parse(scheme + "://" + host + "/" + path)
+	if err != nil || strings.ContainsAny(path, "?#") {
+		return ""
+	}
+	return u.String()
+}

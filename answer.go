@@ -1,0 +1,47 @@
+package lanternway
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// addEffort adds the cost and the steps of a further lookup for the same answer.
+func (a *Answer) addEffort(page Answer) {
+	first := len(a.Steps)
+	for _, s := range page.Steps {
+		if s.By >= 0 {
+			s.By += first
+		}
+		a.Steps = append(a.Steps, s)
+	}
+	a.Cost = Traffic{a.Cost.Packets + page.Cost.Packets, a.Cost.Bytes + page.Cost.Bytes}
+	a.Attacked = a.Attacked || page.Attacked
+}
+
+// revise is for an answer that has waited, for further lookups or for its caller. It drops the records that have
+// expired meanwhile, updates those that another call has outdated, and puts the owners who are online first.
+// It fails if none is left, since they may have been renewed.
+func (n *Node) revise(a *Answer) error {
+	if len(a.Records) == 0 {
+		return nil
+	}
+	var signed []record.Record
+	presence := map[PeerKey]Presence{}
+	for _, r := range a.Records {
+		if parsed, err := record.Parse(string(r.Signed)); err == nil && !n.isBlocked(r) {
+			signed, presence[r.Owner] = append(signed, parsed), r.Presence
+		}
+	}
+	a.Records = recordsFrom(n.driver.Returnable(signed))
+	for i, r := range a.Records {
+		a.Records[i].Presence = presence[r.Owner]
+	}
+	order := map[Presence]int{Online: -1, Offline: 1}
+	slices.SortStableFunc(a.Records, func(x, y Record) int { return order[x.Presence] - order[y.Presence] })
+	if len(a.Records) == 0 {
+		return fmt.Errorf("%w: the records ended before they could be returned, and may have been renewed", ErrTimedOut)
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package lanternway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// Block leaves an owner's records out of all that n returns from now on, across restarts too. It returns once that is
+// on disk. No peer is told, and n still holds the owner's records for the rest of the network.
+func (n *Node) Block(owner PeerKey) error {
+	if owner == n.key {
+		return invalid(errors.New("that is this node's own key"))
+	}
+	return n.setBlocked(owner, true)
+}
+
+// Unblock undoes [Node.Block]. It does nothing if the owner is not blocked.
+func (n *Node) Unblock(owner PeerKey) error { return n.setBlocked(owner, false) }
+
+// Blocked returns the owners that are blocked, in order of key.
+func (n *Node) Blocked() []PeerKey { return n.blocked.All() }
+
+func (n *Node) setBlocked(owner PeerKey, blocked bool) error {
+	if n.closed.Load() {
+		return ErrClosed
+	}
+	switch err := n.blocked.Set(owner, blocked); {
+	case errors.Is(err, files.ErrTooManyBlocked):
+		return invalid(err)
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	return nil
+}
+
+func (n *Node) isBlocked(r Record) bool { return n.blocked.Has(r.Owner) }
+
+// findUnblocked is find without the owners who are blocked. Their places go to those on later pages, or a few
+// blocked owners could fill the only page that most callers read.
+func (n *Node) findUnblocked(ctx context.Context, key record.Key, q Query) (Answer, error) {
+	if early := q.Early; early != nil {
+		q.Early = func(r Record) {
+			if !n.isBlocked(r) {
+				early(r)
+			}
+		}
+	}
+	deadline := time.Now().Add(dht.LookupTime)
+	a, err := n.find(ctx, key, q)
+	if err != nil || !slices.ContainsFunc(a.Records, n.isBlocked) {
+		return a, err
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	limit := cmp.Or(q.Limit, DefaultLimit)
+	for next := q; err == nil; {
+		a.Records = slices.DeleteFunc(a.Records, n.isBlocked)
+		if a.Next == "" || len(a.Records) == limit {
+			break
+		}
+		next.Cursor, next.Limit = a.Next, limit-len(a.Records)
+		var page Answer
+		page, err = n.find(ctx, key, next)
+		if err == nil {
+			a.Records, a.Next = append(a.Records, page.Records...), page.Next
+		}
+		a.addEffort(page)
+	}
+	if err := n.revise(&a); err != nil {
+		return a, err
+	}
+	switch {
+	case len(a.Records) > 0 || q.Cursor != "":
+		return a, nil
+	case err != nil:
+		return a, err
+	}
+	return a, ErrNotFound
+}

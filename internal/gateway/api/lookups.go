@@ -1,0 +1,133 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/lanternway/lanternway"
+)
+
+const (
+	lookupsPath = "/v1/lookups"
+	// MaxLookups is how many keys one request may look up, and maxLookupsBody is room for that many.
+	MaxLookups, maxLookupsBody = 100_000, 16 << 20
+	// lineWait is how long a client waits for the next line. Its list may share the node with others, and wait for it.
+	lineWait = 5 * time.Minute
+)
+
+// Lookups is the body of a request to look up many keys.
+type Lookups struct {
+	Keys []string `json:"keys"`
+}
+
+// A Lookup is one line of the answer to Lookups.
+type Lookup struct {
+	// Key is as the request had it, at Index.
+	Key   string `json:"key"`
+	Index int    `json:"index"`
+	// Status is 200 if there are records, 404 if there are none, and 504 if the node could not find out.
+	Status  int      `json:"status"`
+	Records []Record `json:"records"`
+	Next    string   `json:"next"`
+	// Detail says why it could not.
+	Detail string `json:"detail,omitempty"`
+	Report
+}
+
+func (h *handlers) lookUpAll(w http.ResponseWriter, r *http.Request) error {
+	q, early, err := readQuery(r)
+	if err != nil {
+		return err
+	}
+	if early || q.Cursor != "" {
+		return invalid("a list of lookups takes no cursor, and has no early records")
+	}
+	texts, list, err := readLookups(w, r)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	out := http.NewResponseController(w)
+	_ = out.Flush() // If the caller has gone, its context ends.
+	for l := range h.node.FindAllContent(r.Context(), list, q) {
+		if r.Context().Err() != nil {
+			break
+		}
+		h.lookups.count(l.Took, l.Attacked, l.Err)
+		send(w, lookupFrom(texts[l.Index], l))
+		_ = out.Flush()
+	}
+	return nil
+}
+
+func readLookups(w http.ResponseWriter, r *http.Request) (texts []string, list []lanternway.Content, err error) {
+	var body Lookups
+	const example = `{"keys": ["c12fe1c06bba254a9dc9f519b335aa7c1367a88a"]}`
+	if err := readBodyWithin(w, r, maxLookupsBody, &body, example); err != nil {
+		return nil, nil, err
+	}
+	if len(body.Keys) == 0 || len(body.Keys) > MaxLookups {
+		return nil, nil, invalid("there must be between 1 and %d keys", MaxLookups)
+	}
+	list = make([]lanternway.Content, len(body.Keys))
+	for i, text := range body.Keys {
+		list[i], err = lanternway.ParseContent(text)
+		if err != nil {
+			return nil, nil, fmt.Errorf("keys[%d]: %w", i, err)
+		}
+	}
+	return body.Keys, list, nil
+}
+
+func lookupFrom(key string, l lanternway.Lookup) Lookup {
+	line := Lookup{
+		Key: key, Index: l.Index, Status: http.StatusOK, Records: []Record{},
+		Report: Report{Traffic(l.Cost), l.Attacked, each(l.Steps, stepFrom)},
+	}
+	switch {
+	case l.Err == nil:
+		line.Records, line.Next = each(l.Records, recordFrom), l.Next
+	case errors.Is(l.Err, lanternway.ErrNotFound):
+		line.Status = http.StatusNotFound
+	default:
+		line.Status, line.Detail = http.StatusGatewayTimeout, l.Err.Error()
+	}
+	return line
+}
+
+// FindAll looks up at most MaxLookups keys, and calls settled with each outcome as it comes. The node waits while
+// settled does. Unless FindAll fails, there has been one call for each key.
+func (c *Client) FindAll(ctx context.Context, keys []string, q Query, settled func(Lookup)) error {
+	body, _ := json.Marshal(Lookups{keys}) // Any strings can be encoded.
+	limited, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(lineWait, func() { cancel(errors.New("it has stopped answering")) })
+	defer silence.Stop()
+
+	path := q.request(lookupsPath).path
+	return c.exchange(ctx, limited, http.MethodPost, path, bytes.NewReader(body), func(response *http.Response) error {
+		if response.Header.Get("Content-Type") != "application/x-ndjson" {
+			return cmp.Or(read(response, new(Lookup), nil), fmt.Errorf("some other program answers %q", response.Status))
+		}
+		lines := json.NewDecoder(response.Body)
+		for done := range keys {
+			var l Lookup
+			if err := lines.Decode(&l); err != nil {
+				return fmt.Errorf("its answer broke off after %d of %d keys: %w", done, len(keys), err)
+			}
+			if l.Status == 0 || l.Index < 0 || l.Index >= len(keys) {
+				return errors.New("some other program answers")
+			}
+			silence.Stop()
+			settled(l)
+			silence.Reset(lineWait)
+		}
+		return nil
+	})
+}
