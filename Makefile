@@ -33,7 +33,7 @@ CORES ?= 0,1
 SCENARIOS ?= $(filter-out world gauntlet,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test release platforms screenshots soak scenarios crowds mutants audit bench surge floods full-store memory peers lint fmt fuzz packages help
+.PHONY: build test api-types release platforms screenshots soak scenarios crowds mutants audit bench surge floods full-store memory peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -54,6 +54,11 @@ platforms: ## run the Dockerfile with buildah, and the Windows service under Win
 	@.ci/install ip:iproute2 buildah:buildah wine:wine x86_64-w64-mingw32-ld:binutils-mingw-w64-x86-64
 	packaging/test-image
 	packaging/test-windows
+
+api-types: ## generate TypeScript types from openapi.json, and compile the basic calls with them; it needs npm
+	rm -rf out/api-types && mkdir -p out && cp -r internal/gateway/api/testdata/typescript out/api-types
+	cd out/api-types && npm install --silent && npx openapi-typescript ../../internal/gateway/api/openapi.json -o api.d.ts
+	cd out/api-types && npx tsc --strict --target es2022 --module nodenext calls.ts
 
 screenshots: ## photograph the status page into out/screenshots/, and for the README
 	go test ./internal/gateway/web -count 1 -nodes 120 -screenshots $(abspath out/screenshots)

@@ -40,6 +40,7 @@ func TestMain(m *testing.M) {
 //	announce API N PORT [EVENT]   tell a tracker of the torrent whose hash is the number N
 //	finds API N REGEXP   wait until what find prints for that hash matches
 //	get URL [METHOD]     print the body of the answer
+//	call STATUS METHOD URL [BODY]   check the status, and that the request and the answer agree with openapi.json
 //	gone                 wait until their processes have ended (Linux only)
 func TestScripts(t *testing.T) {
 	t.Parallel()
@@ -54,7 +55,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "start": start, "await": await, "signal": sendSignal, "nodes": setNodes, "gone": gone, "hashes": writeHashes,
-			"announce": announce, "finds": finds, "get": get,
+			"announce": announce, "finds": finds, "get": get, "call": call,
 		},
 	})
 }

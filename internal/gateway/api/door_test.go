@@ -52,6 +52,7 @@ func TestToken(t *testing.T) {
 		{elsewhere, "GET http://nas/page/page.js", "", 200},
 		{elsewhere, "GET http://nas/page/../v1/status", "", 401},
 		{elsewhere, "PUT http://nas/", "", 401},
+		{elsewhere, "PUT http://nas" + sample, "", 401},
 	} {
 		method, url, _ := strings.Cut(tt.request, " ")
 		r, w := httptest.NewRequest(method, url, nil), httptest.NewRecorder()

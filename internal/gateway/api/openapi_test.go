@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/json"
 	"math"
 	"path"
 	"slices"
@@ -15,9 +16,19 @@ type schema struct {
 	Type                 string
 	Required             []string
 	Properties           map[string]*schema
-	AdditionalProperties *schema
+	AdditionalProperties others
 	Items                *schema
 	AnyOf                []*schema
+}
+
+// others describes the fields that a schema does not name. True and false describe none.
+type others struct{ schema *schema }
+
+func (o *others) UnmarshalJSON(text []byte) error {
+	if text[0] != '{' {
+		return nil
+	}
+	return json.Unmarshal(text, &o.schema)
 }
 
 type schemas map[string]*schema
@@ -63,10 +74,27 @@ func (all schemas) check(t *testing.T, at string, s *schema, value any) {
 			}
 		}
 		for name, field := range v {
-			all.check(t, at+"."+name, cmp.Or(s.Properties[name], s.AdditionalProperties), field)
+			all.check(t, at+"."+name, cmp.Or(s.Properties[name], s.AdditionalProperties.schema), field)
 		}
 	}
 	if !fits {
 		t.Errorf("%s is %v, and openapi.json says %q", at, value, s.Type)
+	}
+}
+
+// Generators make a required field of one that has a default, and the simplest call would then not compile.
+func TestNoFieldOfARequestHasADefault(t *testing.T) {
+	type withDefaults struct {
+		Properties map[string]struct{ Default any }
+	}
+	all := decode[struct {
+		Components struct{ Schemas map[string]withDefaults }
+	}](t, string(openAPI)).Components.Schemas
+	for _, name := range []string{"Offer", "Batch", "Lookups", "Names"} {
+		for field, s := range all[name].Properties {
+			if s.Default != nil {
+				t.Errorf("%s.%s has one", name, field)
+			}
+		}
 	}
 }
