@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/multiformats/go-multiaddr"
-
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -29,15 +27,8 @@ type Publication struct {
 	// Saved reports whether that version is saved, and live unless it is a withdrawal. After a start it is
 	// false until the holders have confirmed the version, since the data folder may have come from a backup.
 	Saved bool
-	// Lapses is when the last version that reached its holders expires, or zero. Record may be of a call that has failed since.
-	Lapses time.Time
-	// Owed says that the offer came by [Node.ProvideAll], and has yet to reach its holders. Record may be of an earlier one.
+	// Owed says that the offer has yet to reach its holders. Record may be of an earlier one.
 	Owed bool
-	// Unconfirmed says that the offer is as the data folder had it, and that the holders have yet to show whether there is a later one.
-	Unconfirmed bool
-	// Learned says that they did show one, whose addresses the offer now has. Former are those that the folder had.
-	Learned bool
-	Former  []multiaddr.Multiaddr
 	// Withdrawn marks a key that the node no longer provides. Only Progress has those.
 	Withdrawn bool
 	// Attacked says that the key was under attack at its last publish, and Err why that failed, if it did.
@@ -175,8 +166,7 @@ func (n *Node) publicationsFrom(owned []dht.Owned) (published []Publication) {
 		o = o.At(now)
 		pub := Publication{
 			Key: Key{string(o.Label)}, Offer: Offer{Addresses: multiaddrsFrom(o.Addresses), Lifetime: o.Lifetime, Once: !o.Renew},
-			Saved: o.Saved, Lapses: o.Lapses, Owed: o.Owed, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,
-			Unconfirmed: o.Unconfirmed, Learned: o.Learned, Former: multiaddrsFrom(o.Former),
+			Saved: o.Saved, Owed: o.Owed, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,
 		}
 		if pub.Name = n.names.Of(pub.Key.String()); !o.Record.IsZero() {
 			pub.Record = recordFrom(o.Record)

@@ -33,6 +33,9 @@ var (
 	// ErrFewHolders comes with ErrNotSaved if the network has fewer than 8 members that strangers can reach.
 	// Lookups return the record all the same, and the node saves it once there are enough, unless it is for once only.
 	ErrFewHolders = dht.ErrFewHolders
+	// ErrObstructed comes with both of those if fake peers crowd around the key and will not sign. The record is
+	// then in the key's other homes, where lookups find it.
+	ErrObstructed = dht.ErrObstructed
 	// ErrAlone means that the node is the first of its network, and nobody has joined it yet.
 	ErrAlone = dht.ErrAlone
 	// ErrNoPeers means that the node is cut off from the network.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/publish"
+	"github.com/lanternway/lanternway/internal/driver"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -25,20 +26,17 @@ type Offer struct {
 	// Addresses are where to fetch the content. In one such as
 	// /ip4/0.0.0.0/tcp/6881, the node fills in its public IP address.
 	Addresses []multiaddr.Multiaddr
-	// Lifetime runs from a second to the network's maximum, and is rounded up
-	// to whole seconds. A record may last up to a second longer. Zero means the default.
+	// Lifetime runs from a second to the network's maximum. Zero means the default.
 	Lifetime time.Duration
 	// Once lets the record expire. Otherwise the node renews it, across
 	// restarts too, until it is withdrawn.
 	Once bool
-	// Asked is for an offer that was made at that time, before the node started, and has been kept in its data folder.
-	// The folder may be a backup, so [Node.Provide] then gives way to whatever the node has said since, and fails.
-	Asked time.Time
 }
 
 // Saved is a record, with the receipts that show it to be saved.
 type Saved struct {
 	Record
+	// With [ErrObstructed] there are Receipts too, from the key's other homes.
 	Receipts []Receipt
 	// Cost is what the node had sent and received for the publish when it ended.
 	// It is set even if the publish failed.
@@ -58,11 +56,7 @@ type Saved struct {
 // also keeps trying after ErrNotSaved. If it is set, the node keeps
 // to whatever it offered before, unless the error is also ErrFewHolders.
 func (n *Node) Provide(ctx context.Context, key Key, offer Offer) (Saved, error) {
-	in := n.intent(offer)
-	if !offer.Asked.IsZero() {
-		in.Asked = offer.Asked.UnixMilli()
-	}
-	return n.publish(ctx, key, in)
+	return n.publish(ctx, key, n.intent(offer))
 }
 
 // Withdraw ends this node's record for key. A withdrawal is a version like any
@@ -76,7 +70,7 @@ func (n *Node) Withdraw(ctx context.Context, key Key) (Saved, error) {
 // of its upload cap, and tries each until it is saved, across restarts too.
 // [Node.Progress] tells how far it has come.
 //
-// Keys that are already renewed with the same offer cost nothing, so a call
+// Keys that have been given the same offer since the node started cost nothing, so a call
 // that was cut short can simply be made again. With offer.Once each gets a whole new lifetime.
 func (n *Node) ProvideAll(ctx context.Context, keys []Key, offer Offer) error {
 	return n.entrust(ctx, keys, n.intent(offer))
@@ -105,8 +99,8 @@ func (n *Node) Progress(keys []Key) (known []Publication, queued int) {
 	return known, queued
 }
 
-// Hurry has a key that is [Publication.Unconfirmed] confirmed before the others, of which a library has many after a start.
-func (n *Node) Hurry(key Key) { n.driver.Hurry(record.ProvidersOf(key.Multihash())) }
+// Ledger is for this module's gateways, which keep their leases there. It is not part of the stable API.
+func (n *Node) Ledger() driver.Ledger { return n.driver.Ledger() }
 
 func (n *Node) intent(offer Offer) dht.Intent {
 	in := dht.Intent{Lifetime: cmp.Or(offer.Lifetime, min(DefaultLifetime, n.network.MaxLifetime)), Renew: !offer.Once}
@@ -152,12 +146,12 @@ func (n *Node) publish(ctx context.Context, key Key, in dht.Intent) (saved Saved
 		return saved, err
 	}
 	result := n.driver.Publish(ctx, in)
-	if saved.Cost, saved.Attacked = Traffic(result.Cost), result.Attacked; result.Err != nil {
-		return saved, result.Err
+	saved.Cost, saved.Attacked = Traffic(result.Cost), result.Attacked
+	if len(result.Records) > 0 {
+		saved.Record = recordFrom(result.Records[0])
 	}
-	saved.Record = recordFrom(result.Records[0])
 	for _, rc := range result.Receipts {
 		saved.Receipts = append(saved.Receipts, Receipt{rc.Peer, rc.Signature})
 	}
-	return saved, nil
+	return saved, result.Err
 }

@@ -124,7 +124,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	}
 	rule, err := egress.Open(node, leases, filepath.Join(o.config.Dir, egress.FileName), "")
 	if err != nil {
-		return hintedError{errors.Join(err, leases.Close(), node.Close()), programsHint}
+		return hintedError{errors.Join(err, node.Close()), programsHint}
 	}
 	torrents := tracker.New(node, leases, rule)
 	server.Open(doors(node, leases, rule, torrents, server))
@@ -141,9 +141,6 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	<-ctx.Done()
 	defer log.Info("stopped")
 	rule.Close() // A node that has stopped has no addresses, which would look like a change.
-	if err := leases.Close(); err != nil {
-		log.Warn("some records will be published again at the next start", "error", err)
-	}
 	return node.Close()
 }
 
@@ -152,7 +149,7 @@ func doors(
 	node *lanternway.Node, leases *lease.Table, rule *egress.Rule, torrents *tracker.Tracker, server *api.Server,
 ) *http.ServeMux {
 	router := ipfs.New(node, leases, rule)
-	mux := api.RoutesThrough(node, leases, torrents.Refusals, router.Refusals, server.Refusals, rule)
+	mux := api.RoutesThrough(node, node, torrents.Refusals, router.Refusals, server.Refusals, rule)
 	mux.Handle(api.ProgramsPath, api.ProgramsOf(rule))
 	mux.Handle(api.ReleasePath, api.Releases(torrents.Release))
 	mux.Handle(tracker.Path, torrents)

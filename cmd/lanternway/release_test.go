@@ -1,10 +1,14 @@
 package main
 
 import (
+	"crypto/sha1"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,29 +18,37 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// lastRelease is the commit that members run today. Move it after each release, and change nothing else.
-const lastRelease = "4aabb974801a8de7644855b99b9a428144e56fa7"
+// releases are the commits whose data folders must open whole. Add each new release, and change nothing else.
+// Each has the features that it lacks.
+var releases = map[string][]string{"4aabb97": {"tracker"}, "3bba735": {"claims"}, "29c9538": nil}
 
-func TestUpgradingFromTheLastRelease(t *testing.T) {
+func TestUpgradingFromEachRelease(t *testing.T) {
 	t.Parallel()
-	program, version := build(t, lastRelease)
-	upgrade(t, program, version == wire.Version)
+	for commit, lacks := range releases {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			program, version := build(t, commit)
+			upgrade(t, program, version == wire.Version, lacks...)
+		})
+	}
 }
 
-// While the last release speaks another version, this is what exercises the checks of a mixed network.
+// While every release speaks another version, this is what exercises the checks of a mixed network.
 func TestUpgradingFromThisRelease(t *testing.T) {
 	t.Parallel()
 	upgrade(t, "lanternway", true)
 }
 
 // upgrade founds a community with the old program, and moves half of it and then the rest to this one.
-func upgrade(t *testing.T, old string, sameProtocol bool) {
+// lacks are the features that the old program does not have.
+func upgrade(t *testing.T, old string, sameProtocol bool, lacks ...string) {
 	c := &community{T: t, dir: t.TempDir()}
 	c.run(old, "network", "new", "club", "--private", "--difficulty", "2")
 	members := []*member{c.join(old)}
@@ -50,9 +62,14 @@ func upgrade(t *testing.T, old string, sameProtocol bool) {
 	_, err := members[6].Withdraw(t.Context(), withdrawn.Key)
 	c.check(err)
 	leaver.stop()
+	checkPrograms := func(*member) {}
+	if !slices.Contains(lacks, "tracker") {
+		checkPrograms = c.usePrograms(members[2], members[3], !slices.Contains(lacks, "claims"))
+	}
 
 	early, late := members[:5], members[5:]
 	for _, m := range early {
+		m.killWhileStarting()
 		m.restart("lanternway")
 	}
 	if sameProtocol {
@@ -71,6 +88,7 @@ func upgrade(t *testing.T, old string, sameProtocol bool) {
 	if _, err := newcomer.Find(t.Context(), withdrawn.Key, api.Query{}); !errors.Is(err, lanternway.ErrNotFound) {
 		t.Errorf("a withdrawn record gives %v", err)
 	}
+	checkPrograms(newcomer)
 	if again := members[1].provide("kept"); again.Seq <= kept.Seq {
 		t.Errorf("version %d follows %d", again.Seq, kept.Seq)
 	}
@@ -83,6 +101,71 @@ func upgrade(t *testing.T, old string, sameProtocol bool) {
 	c.awaitServing(members)
 	c.join("lanternway", members[0]).expect(left)
 	members[0].expect(members[1].provide("raised"))
+}
+
+// usePrograms has owner name a file, and a BitTorrent client announce through it. With claims, the user offers one of
+// those torrents too. It returns the check that all this has carried over.
+func (c *community) usePrograms(owner, reader *member, claims bool) func(reader *member) {
+	const client, users = "/ip4/127.0.0.1/tcp/6881", "/dns/users"
+	named := owner.provide("named").Key
+	c.check(owner.SetNames(c.Context(), map[lanternway.Key]string{named: "named.txt"}))
+	seeded, shared := owner.announce("seeded", "started"), owner.announce("shared", "started")
+	reader.awaitAddresses(seeded, client)
+	var offered []string
+	if claims {
+		offered = []string{users}
+		_, err := owner.Provide(c.Context(), shared, api.Offer{Addresses: offered})
+		c.check(err)
+	}
+	reader.awaitAddresses(shared, append(offered, client)...)
+
+	return func(reader *member) {
+		library, err := owner.Library(c.Context(), "")
+		if c.check(err); !strings.Contains(fmt.Sprint(library), "named.txt") {
+			c.Errorf("its library is %+v", library)
+		}
+		reader.awaitAddresses(seeded, client)
+		reader.awaitAddresses(shared, append(offered, client)...)
+		owner.announce("seeded", "stopped")
+		owner.announce("shared", "stopped")
+		reader.awaitAddresses(seeded)
+		reader.awaitAddresses(shared, offered...)
+	}
+}
+
+// announce is a seeder's call to m's tracker.
+func (m *member) announce(torrent, event string) lanternway.Key {
+	hash := sha1.Sum([]byte(torrent))
+	query := url.Values{"info_hash": {string(hash[:])}, "port": {"6881"}, "left": {"0"}, "numwant": {"0"}, "event": {event}}
+	reply, err := http.Get(m.url + "/announce?" + query.Encode())
+	m.c.check(err)
+	reply.Body.Close()
+	key, err := lanternway.ParseKey(hex.EncodeToString(hash[:]))
+	m.c.check(err)
+	return key
+}
+
+func (m *member) awaitAddresses(key lanternway.Key, want ...string) {
+	m.c.Helper()
+	m.c.await(fmt.Sprint(m.name, " finds ", want), func() bool {
+		answer, err := m.Find(m.c.Context(), key, api.Query{})
+		if len(want) == 0 {
+			return errors.Is(err, lanternway.ErrNotFound)
+		}
+		return len(answer.Records) == 1 && fmt.Sprint(answer.Records[0].Addresses) == fmt.Sprint(want)
+	})
+}
+
+// killWhileStarting starts this release in m's folder a few times, and kills it a little later each time.
+func (m *member) killWhileStarting() {
+	m.stop()
+	for wait := 5 * time.Millisecond; wait < 200*time.Millisecond; wait *= 2 {
+		process := m.command("lanternway")
+		m.c.check(process.Start())
+		time.Sleep(wait)
+		process.Process.Kill()
+		process.Wait()
+	}
 }
 
 // workTogether has every member publish, and find what all the others have.
@@ -140,6 +223,7 @@ type member struct {
 	process      *exec.Cmd
 	name         string
 	peer, listen string
+	url          string
 }
 
 func (c *community) join(program string, through ...*member) *member {
@@ -171,8 +255,8 @@ func (m *member) restart(program string) {
 	log, err := os.Create(filepath.Join(m.c.dir, m.name+".log"))
 	m.c.check(err)
 	defer log.Close()
-	m.process = exec.Command(program, append([]string{"node", "--data", m.name, "--network", "club.toml", "--listen", m.listen, "--api", "127.0.0.1:0"}, m.args...)...)
-	m.process.Dir, m.process.Stderr = m.c.dir, log
+	m.process = m.command(program)
+	m.process.Stderr = log
 	m.c.check(m.process.Start())
 	var text []byte
 	if !eventually(func() bool { text, _ = os.ReadFile(log.Name()); return startedLine.Match(text) }) {
@@ -182,7 +266,13 @@ func (m *member) restart(program string) {
 	if m.peer != "" && m.peer != match[1] {
 		m.c.Fatalf("%s was %s, and is now %s", m.name, m.peer, match[1])
 	}
-	m.peer, m.Client = match[1], api.NewClient(match[2])
+	m.peer, m.url, m.Client = match[1], match[2], api.NewClient(match[2])
+}
+
+func (m *member) command(program string) *exec.Cmd {
+	cmd := exec.Command(program, append([]string{"node", "--data", m.name, "--network", "club.toml", "--listen", m.listen, "--api", "127.0.0.1:0"}, m.args...)...)
+	cmd.Dir = m.c.dir
+	return cmd
 }
 
 func (m *member) stop() {

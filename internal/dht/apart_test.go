@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -156,7 +155,8 @@ func (w *world) plant(owner *node, key, padding int, holders ...*node) record.Re
 	for j := range padding {
 		in.Addresses = append(in.Addresses, append([]byte{0x35, 60}, slices.Repeat([]byte{'a' + byte(j)}, 60)...))
 	}
-	r, err := in.Draft(w.now, owner.contact.Key, owner.nat.Addresses(), record.Record{}).Sign(w.rules.ID(), identity.NewKeyring(owner.secret))
+	r := owner.signAt(w.now, in)
+	var err error
 	for _, n := range holders {
 		if err == nil {
 			_, err = n.server.Hold(&wire.Store{Record: r}, w.pointOf(r.Key()), wire.Contact{})

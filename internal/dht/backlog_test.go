@@ -3,7 +3,6 @@
 package dht
 
 import (
-	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
@@ -55,15 +55,12 @@ func (n *node) savedOnDisk() (records []record.Record) {
 		if e.Shelf != disk.Owned {
 			continue
 		}
-		var owned struct {
-			Record []byte
-			Saved  bool
-		}
-		if err := json.Unmarshal([]byte(value), &owned); err != nil {
+		row, _, err := ledger.Decode(value)
+		if err != nil {
 			n.w.Fatal(err)
 		}
-		if r, err := record.Parse(string(owned.Record)); err == nil && owned.Saved && r.Key().Kind == record.Provider {
-			records = append(records, r)
+		if row.Stage == ledger.Saved && row.Version.Key().Kind == record.Provider {
+			records = append(records, row.Version)
 		}
 	}
 	return records
@@ -91,9 +88,7 @@ func TestAnArchiveIsPublishedAcrossPowerCutsAndRenewedWithLittleRouting(t *testi
 	w.run(syncTime)
 	n.kill()
 	done := n.savedOnDisk()
-	n.start()
-	n.handOver(intents...)
-	n.workDownTo(0)
+	n.start().workDownTo(0)
 	if len(done) < keys/2 || slices.ContainsFunc(done, func(r record.Record) bool { return n.recordOf(r.Key()) != r }) {
 		t.Errorf("of the %d that were saved before the cut, some were published again", len(done))
 	}

@@ -60,6 +60,7 @@ var (
 	ErrNoPeers    = errors.New("no peer answers")
 	ErrStopped    = errors.New("the node is stopping")
 	ErrFewHolders = publish.ErrFewHolders
+	ErrObstructed = publish.ErrObstructed
 	ErrAlone      = publish.ErrAlone
 
 	errSlow = errors.New("many peers answer too late to be heard; this machine or its link may be overloaded")
@@ -104,7 +105,7 @@ func (p *Peer) PublishLate(now time.Time, waited time.Duration, in Intent) Call 
 	case !p.busy(wire.ForPublish):
 		p.publisher.Publish(&c.job, in, func(o publish.Outcome) {
 			r := Result{Err: o.Err, Receipts: o.Receipts, Attacked: o.Attacked}
-			if o.Err == nil {
+			if !o.Record.IsZero() {
 				r.Records = []record.Record{o.Record}
 			}
 			p.calls.tell(c, r)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -188,9 +187,17 @@ func TestLiarsWhoChanceToBeTheClosestElevenCannotStopAPublishByRefusing(t *testi
 	}
 }
 
-// loneSurvivor reports whether a reader is given a record's first version by its last signer, who was cut off while the
-// owner may have updated it. Neither of them can hear from the owner, so to both the two histories are the same.
-func loneSurvivor(t *testing.T, updated bool) bool {
+// A record's last signer is cut off while the owner may update it. Then all other members die, and the owner cannot
+// reach the signer. In one history there was an update and in the other there was none, and the signer and the reader
+// receive the same datagrams in both. So the reader gets the saved version that it can have, until the owner gets through.
+func TestARecordIsFoundThoughItsOwnerIsBlockedFromItsLastSigner(t *testing.T) {
+	t.Parallel()
+	for _, updated := range []bool{false, true} {
+		loneSurvivor(t, updated)
+	}
+}
+
+func loneSurvivor(t *testing.T, updated bool) {
 	w := newWorld(t, 12)
 	survivor, members := w.nodes[3], slices.Clone(w.nodes)
 	owner, reader := w.addBehindNAT(), w.addBehindNAT()
@@ -201,19 +208,9 @@ func loneSurvivor(t *testing.T, updated bool) bool {
 	kill(slices.DeleteFunc(members, func(n *node) bool { return n == survivor }))
 	w.cut(func(a, b *node) bool { return a == survivor && b == owner })
 	w.run(3 * time.Minute)
-	return slices.Contains(reader.find(content(0)).Records, old)
-}
-
-func TestARecordIsFoundThoughItsOwnerIsBlockedFromItsLastSigner(t *testing.T) {
-	t.Parallel()
-	if !loneSurvivor(t, false) {
-		t.Error("the lookup did not return the saved version")
-	}
-}
-
-func TestAnUpdateWhoseHoldersDieIsFoundThoughItsOwnerIsBlockedFromTheSurvivor(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, "P12", loneSurvivor(t, true), "the lookup returned the version before the saved one")
+	reader.expect(content(0), old)
+	w.healFor(time.Minute)
+	reader.expect(content(0), owner.recordOf(content(0)))
 }
 
 func TestMembersWhoHaveBecomeClientsDoNotStopAPublish(t *testing.T) {

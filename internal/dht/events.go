@@ -44,6 +44,8 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.serveGet(q, m)
 	case *wire.Store:
 		p.serveStore(q, m)
+	case *wire.Audit:
+		p.server.ServeAudit(q, m, p.duty)
 	case *wire.Reserve:
 		p.server.ServeReserve(m)
 	case *wire.Overloaded:
@@ -201,12 +203,6 @@ func (p *Peer) signed(versions []record.Record, done func(error)) {
 	})
 }
 
-// disown undoes signed, for a version that a wrong clock has dated in the future.
-func (p *Peer) disown(key record.Key) {
-	p.reader.Marks.Disown(key)
-	p.server.Disown(key.Point(p.env.Network, 0))
-}
-
 // lastHeard returns when another peer last answered this one, or asked it anything.
 func (p *Peer) lastHeard() time.Time {
 	if p.watch.visited.After(p.watch.heard) {
@@ -238,7 +234,7 @@ func (p *Peer) takePlace() {
 	if p.nat.Outdated() || !p.roll.announcer.Listed() {
 		listedAt = [2]netip.AddrPort{} // Nobody sends heartbeats to a witness that most members do not list, or list elsewhere.
 	}
-	p.witness.Pulse(record.IPsOf(p.nat.Addresses()), listedAt)
+	p.witness.Pulse(p.publisher.PublicIPs(), listedAt)
 	if p.roll.Knows(p.env.Self.Position) {
 		p.roll.announcer.Serve(p.nat.Open())
 		if !p.repairer.CaughtUp() {
@@ -363,6 +359,7 @@ func (p *Peer) setClock(now time.Time) {
 	slept := now.Round(0).Sub(last.Round(0)) - now.Sub(last)
 	if slept > pausedAfter {
 		p.env.Skip(slept)
+		p.publisher.Slept(slept)
 	}
 	away := max(now.Sub(p.env.Next()), slept)
 	if p.env.MoveTo(now); away > pausedAfter {

@@ -3,7 +3,6 @@
 package dht
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -83,10 +81,7 @@ func TestAShortUpdateOutlastsAnOfferThatItsOwnersBackupLacks(t *testing.T) {
 func TestAnUpdateThatAnEarlierReleaseKeptTooBrieflyIsStillRepaired(t *testing.T) {
 	t.Parallel()
 	w, owner, away := forgottenOffer(t)
-	brief, err := once(0, time.Minute).Draft(w.now, owner.contact.Key, owner.nat.Addresses(), record.Record{}).Sign(w.rules.ID(), owner.env.Keys)
-	if err != nil {
-		t.Fatal(err)
-	}
+	brief := owner.signAt(w.now, once(0, time.Minute))
 	owner.request(w.nodes[2].contact, &wire.Store{Record: brief})
 	w.run(2 * time.Minute)
 	away[0].start()
@@ -318,38 +313,27 @@ func TestAnOwnerChecksOnEveryVersionThatEndsAnother(t *testing.T) {
 	}
 }
 
-// midCall has an owner replace a renewed offer by one for once, and start again from its disk as that was when it had signed. Either the
-// disk failed at that moment and so did the call, or it was copied then and the call succeeded. It reports whether the earlier offer is renewed.
-func midCall(t *testing.T, diskFails bool) bool {
-	w := newWorld(t, 12)
-	owner, earlier, later := w.nodes[1], offerAt(0, elsewhere, 1), offerAt(0, elsewhere, 2)
-	first := owner.save(earlier)
-	later.Renew = false
-	call := owner.Publish(w.now, later)
-	for owner.drain(); len(owner.unsynced) > 0; {
-		w.step()
-	}
-	image := owner.backup()
-	if owner.full = diskFails; (owner.await(call).Err != nil) != diskFails {
-		t.Fatal("the call has not ended as it should")
-	}
-	owner.full = false
-	owner.restartOn(image)
-	w.run(time.Minute)
-	r := w.nodes[2].find(content(0))
-	return len(r.Records) == 1 && bytes.Equal(r.Records[0].Addresses()[0], first.Addresses()[0])
-}
-
-func TestAnOfferStaysRenewedIfTheDiskFailsUnderTheCallThatWasToReplaceIt(t *testing.T) {
-	t.Parallel()
-	if !midCall(t, true) {
-		t.Error("the earlier offer is gone")
-	}
-}
-
 func TestABackupThatIsMadeDuringACallDoesNotUndoIt(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "P1", midCall(t, false), "the offer that the call had replaced is renewed")
+	// The disk may as well fail at that moment, since the call needs no further write.
+	for _, diskFails := range []bool{false, true} {
+		w := newWorld(t, 12)
+		owner, later := w.nodes[1], offerAt(0, elsewhere, 2)
+		owner.save(offerAt(0, elsewhere, 1))
+		later.Renew = false
+		call := owner.Publish(w.now, later)
+		for owner.drain(); len(owner.unsynced) > 0; {
+			w.step()
+		}
+		image := owner.backup()
+		if owner.full = diskFails; owner.await(call).Err != nil {
+			t.Fatal("the call has failed")
+		}
+		owner.full = false
+		owner.restartOn(image)
+		w.run(time.Minute)
+		w.nodes[2].expectOffer(later)
+	}
 }
 
 func TestAnOwnerThatHasRestartedStillChecksOnAnUpdateThatHasExpired(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
-	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -45,10 +44,7 @@ func newEvening(t *testing.T, members, keys, uploadCap int) *homecoming {
 	w := newWorld(t, members)
 	m, owner := &homecoming{world: w, holder: w.nodes[0], returners: w.nodes[9:]}, w.nodes[1]
 	sign := func(i int) record.Record {
-		r, err := Intent{Key: content(i), Lifetime: 24 * time.Hour}.Draft(w.now, owner.contact.Key, owner.nat.Addresses(), record.Record{}).Sign(w.rules.ID(), identity.NewKeyring(owner.secret))
-		if err != nil {
-			t.Fatal(err)
-		}
+		r := owner.signAt(w.now, Intent{Key: content(i), Lifetime: 24 * time.Hour})
 		return r
 	}
 	for i := range updates {

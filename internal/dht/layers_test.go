@@ -14,7 +14,7 @@ const module = "github.com/lanternway/lanternway/internal/"
 
 // layers are the parts from the bottom up. A part may import only those of lower layers.
 var layers = [][]string{
-	{"env"},
+	{"env", "ledger"},
 	{"disk", "rpc"},
 	{"membership", "storage"},
 	{"nat", "routing"},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -53,12 +54,12 @@ func TestTheFirstRenewalsAfterARestartLeaveRoomForLookups(t *testing.T) {
 	}
 }
 
-func TestHurriedKeysDoNotHoldBackARenewal(t *testing.T) {
+func TestLeasesDoNotHoldBackARenewal(t *testing.T) {
 	t.Parallel()
 	intents := archive(600, provide(0))
 	owner := restartedLibrary(t, 12, append(intents, Intent{Key: content(-1), Lifetime: time.Minute, Renew: true}))
 	for _, in := range intents {
-		owner.await(owner.Hurry(owner.clock(), in.Key))
+		owner.lease(in.Key, record.Tracker, leaseAt(1, time.Hour))
 	}
 	for second := range 90 {
 		if owner.w.run(time.Second); owner.publisher.Totals().Lapsed > 0 {
@@ -69,7 +70,7 @@ func TestHurriedKeysDoNotHoldBackARenewal(t *testing.T) {
 
 func TestALibraryThatHasTimeKeepsToHalfOfTheCapAfterARestart(t *testing.T) {
 	t.Parallel()
-	owner := restartedLibrary(t, 12, archive(300, Intent{Lifetime: 20 * time.Minute, Renew: true}))
+	owner := restartedLibrary(t, 12, archive(600, Intent{Lifetime: 20 * time.Minute, Renew: true}))
 	owner.stop()
 	owner.w.run(12 * time.Minute)
 	owner.start()
@@ -88,10 +89,9 @@ func TestALibraryThatIsShortOfTimeKeepsToHalfOfTheCapAfterARestart(t *testing.T)
 	before := owner.Counters().Sent[wire.ForRenewal].Bytes
 	owner.w.run(rpc.CapSpan)
 	rate := float64(owner.Counters().Sent[wire.ForRenewal].Bytes-before) / rpc.CapSpan.Seconds()
-	if t.Logf("renewals send %.0f bytes a second", rate); rate > homeCap {
-		t.Error("that is over the whole cap")
+	if t.Logf("renewals send %.0f bytes a second", rate); rate > homeCap*0.55 {
+		t.Error("the first renewals take more than half of the cap")
 	}
-	knownbug.Shows(t, "P5", rate > homeCap*0.55, "the first renewals take more than half of the cap")
 }
 
 func TestALibraryDoesNotLapseAfterARestartWhileItsOwnerLooksUp(t *testing.T) {

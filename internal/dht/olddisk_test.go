@@ -16,7 +16,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -120,43 +119,31 @@ func TestAnOldDiskIsCheckedAgainstTheHoldersUnasked(t *testing.T) {
 	}
 }
 
-func TestAHurriedKeyIsConfirmedBeforeTheRestOfAnOldDisk(t *testing.T) {
+func TestALibraryIsConfirmedInSecondsAndItsOneForgottenUpdateIsFound(t *testing.T) {
 	t.Parallel()
 	const keys = 300
 	w := newWorld(t, 12)
-	owner := w.nodes[1]
+	owner, changed := w.nodes[1], offerAt(keys/2, elsewhere, 2)
 	for i := range keys {
 		owner.save(offerAt(i, elsewhere, 1))
 	}
-	w.run(time.Second)
-	last := content(0)
-	for _, o := range owner.Owned(0) {
-		if o.Key.Kind == last.Kind {
-			last = o.Key
-		}
-	}
-	backup, changed := owner.backup(), offerAt(0, elsewhere, 2)
-	changed.Key = last
+	backup := owner.backup()
 	owner.save(changed)
 
-	owner.restartOn(backup)
-	owner.await(owner.Hurry(owner.clock(), last))
-	o, _ := owner.Owns(last)
-	if !o.Unconfirmed {
+	if owner.restartOn(backup); owner.hasSaved(changed.Key) {
 		t.Fatal("the disk's offer passes for confirmed")
 	}
-	for began := w.now; o.Unconfirmed && w.now.Sub(began) < time.Minute; o, _ = owner.Owns(last) {
-		w.step()
+	for began := w.now; owner.Queued() > 0; w.step() {
+		o, _ := owner.Owns(changed.Key)
+		if o.Saved && !bytes.Equal(o.Addresses[0], changed.Addresses[0]) {
+			t.Fatal("an offer that has been replaced is called saved")
+		}
+		if w.now.Sub(began) > 20*time.Second {
+			t.Fatalf("%d keys are still queued", owner.Queued())
+		}
 	}
-	if o.Unconfirmed || owner.Queued() < keys/2 {
-		t.Errorf("only %d keys came after it", owner.Queued())
-	}
-	if !o.Learned || !o.Same(changed) || len(o.Former) != 1 {
-		t.Errorf("the intent is %+v", o.Intent)
-	}
-	owner.await(owner.Entrust(owner.clock(), []Intent{changed}))
-	if o, _ := owner.Owns(last); o.Learned {
-		t.Error("an offer that has been given again still counts as learned")
+	if s := owner.Status(w.now); s.Unsaved > 0 || s.Sent[wire.ForRenewal].Bytes+s.Sent[wire.ForRepair].Bytes > 500*keys {
+		t.Errorf("%d are not saved, and it has sent %+v", s.Unsaved, s.Sent)
 	}
 }
 
@@ -274,10 +261,8 @@ func TestAFolderThatAFastClockHasSpoiledRecovers(t *testing.T) {
 	var spoilt []Owned
 	// Earlier releases signed whatever the clock said, marked that, and held it.
 	spoil := func(in Intent) {
-		r, err := in.Draft(w.now.Add(3*time.Hour), owner.contact.Key, owner.nat.Addresses(), owner.save(in)).Sign(w.rules.ID(), identity.NewKeyring(owner.secret))
-		if err != nil {
-			t.Fatal(err)
-		}
+		owner.save(in)
+		r := owner.signAt(w.now.Add(3*time.Hour), in)
 		owner.reader.Marks.Assume(r)
 		owner.server.Put(w.now, storage.Copy{Record: r, Point: w.pointOf(r.Key())})
 		spoilt = append(spoilt, Owned{Intent: in, Record: r})
@@ -396,7 +381,9 @@ func TestAnOfferThatWasChangedAtAnotherAddressFollowsABackupToAThird(t *testing.
 		t.Errorf("the offer is renewed with %x, and not with the node's address", got)
 	}
 	typed := learned(second.Addr())[0]
-	knownbug.Shows(t, "P1", bytes.Equal(typed, offerAt(0, third.Addr(), 2).Addresses[0]), "an address that the user gave is replaced, since it was the node's own too")
+	if bytes.Equal(typed, offerAt(0, third.Addr(), 2).Addresses[0]) {
+		t.Error("an address that the user gave is replaced, since it was the node's own too")
+	}
 }
 
 func TestAnOfferThatIsLearnedFromTheHoldersFollowsABackupToAnotherAddress(t *testing.T) {
@@ -413,24 +400,6 @@ func TestAnOfferThatIsLearnedFromTheHoldersFollowsABackupToAnotherAddress(t *tes
 	owner.restartOn(backup)
 	w.run(4 * time.Minute)
 	w.nodes[2].expectOffer(offerAt(0, owner.contact.Addr.Addr(), 2))
-}
-
-func TestAnOfferThatCannotBeSavedIsConfirmedOnceItsHoldersAreHeard(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 8)
-	owner := w.nodes[1]
-	owner.save(renewed(0))
-	w.intercept(w.nodes[7:], func(x *exchange) {
-		if _, ok := x.request.(*wire.Store); ok {
-			x.reply.Body = &wire.Refusal{Reason: wire.Full}
-		}
-	})
-	owner.stop()
-	owner.start()
-	w.run(30 * time.Second)
-	if o, _ := owner.Owns(content(0)); o.Unconfirmed || o.Saved {
-		t.Errorf("unconfirmed: %t, saved: %t, error: %v", o.Unconfirmed, o.Saved, o.Err)
-	}
 }
 
 func TestASnapshotTakesAFullStoreInPieces(t *testing.T) {
@@ -459,8 +428,8 @@ func TestAnOwnerRemembersWhenItsOfferForOnceEndsThoughALaterCallFailed(t *testin
 	w.cut(func(a, _ *node) bool { return a == owner })
 	owner.await(owner.Publish(owner.clock(), Intent{Key: content(0), Lifetime: 20 * time.Second}))
 	for _, when := range []string{"before", "after"} {
-		if o, _ := owner.Owns(content(0)); !o.Lapses.Equal(saved.Expires()) {
-			t.Errorf("%s a restart it ends at %v, and its last version at %v", when, o.Lapses, o.Record.Expires())
+		if o, _ := owner.Owns(content(0)); !o.Ends.Equal(saved.Expires()) {
+			t.Errorf("%s a restart it ends at %v, and its last version at %v", when, o.Ends, o.Record.Expires())
 		}
 		owner.stop()
 		owner.start()

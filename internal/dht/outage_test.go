@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // restoredInAnOutage saves an offer for an hour, and after a backup perhaps withdraws it. So much later it restores the backup,
@@ -69,7 +69,7 @@ func outlivesALowWithdrawal(t *testing.T, ownerLeaves bool) bool {
 	owner.stop()
 	owner.offset = 5 * time.Minute
 	owner.start()
-	offer := owner.save(renewed(0))
+	owner.save(renewed(0))
 	w.run(5 * time.Second)
 	away := w.holders(content(0))
 	owner.stop()
@@ -77,9 +77,7 @@ func outlivesALowWithdrawal(t *testing.T, ownerLeaves bool) bool {
 	owner.offset, owner.saved = 0, map[Entry]string{}
 	owner.startWith(reader.contact)
 	w.run(40 * time.Second)
-	if owner.save(withdrawal(0)).Seq() > offer.Seq() {
-		t.Fatal("a holder was left")
-	}
+	owner.save(withdrawal(0))
 	if ownerLeaves {
 		owner.stop()
 	}
@@ -94,16 +92,18 @@ func outlivesALowWithdrawal(t *testing.T, ownerLeaves bool) bool {
 	return len(r.Records) > 0
 }
 
-func TestAWithdrawalThatWasNumberedTooLowWhileTheHoldersWereAwayIsSignedAgain(t *testing.T) {
+func TestAWithdrawalAfterAFastClockStandsThoughTheHoldersWereAway(t *testing.T) {
 	t.Parallel()
 	if outlivesALowWithdrawal(t, false) {
 		t.Error("the offer is back")
 	}
 }
 
-func TestAWithdrawalThatWasNumberedTooLowStandsThoughItsOwnerHasGone(t *testing.T) {
+func TestAWithdrawalAfterAFastClockStandsThoughItsOwnerHasGone(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "P1", outlivesALowWithdrawal(t, true), "the offer is back")
+	if outlivesALowWithdrawal(t, true) {
+		t.Error("the offer is back")
+	}
 }
 
 // The owner's disk, and all that it hears, are the same in this test and the next.
@@ -117,7 +117,9 @@ func TestARenewalThatIsDueWhileTheHoldersAreAwayDoesNotUndoAWithdrawal(t *testin
 	t.Parallel()
 	owner, reader := restoredInAnOutage(t, true, 61*time.Minute)
 	owner.w.healFor(2 * time.Minute)
-	knownbug.Shows(t, "P1", len(reader.find(content(0)).Records) > 0, "a withdrawn offer is back")
+	if len(reader.find(content(0)).Records) > 0 {
+		t.Error("a withdrawn offer is back")
+	}
 }
 
 // The owner does not stay, so it cannot mend anything when the holders are back.
@@ -154,30 +156,30 @@ func backOnTheOtherSide(t *testing.T, ran time.Duration, then Intent, fromBackup
 	owner.start()
 	w.run(ran)
 	w.cut(func(a, b *node) bool { return slices.Contains(first, a) != slices.Contains(first, b) })
-	earlier := owner.save(offerAt(0, elsewhere, 1))
+	owner.save(offerAt(0, elsewhere, 1))
 	owner.kill()
 	first = slices.DeleteFunc(first, func(n *node) bool { return n == owner })
 	owner.offset, owner.saved = 0, disk
 	owner.start()
 	w.run(20 * time.Second)
-	if owner.save(then).Seq() > earlier.Seq() {
-		t.Fatal("it has heard of the earlier offer")
-	}
+	owner.save(then)
 	return owner
 }
 
-func TestAWithdrawalThatWasNumberedTooLowInHalfOfANetworkIsSignedAgain(t *testing.T) {
+func TestAWithdrawalAfterAFastClockStandsInHalfOfANetwork(t *testing.T) {
 	t.Parallel()
 	w := reinstalledOnTheOtherSide(t, time.Minute, withdrawal(0)).w
 	w.healFor(time.Minute)
 	w.nodes[2].expect(content(0))
 }
 
-func TestAWithdrawalThatWasNumberedTooLowOnABackupIsSignedAgain(t *testing.T) {
+func TestAWithdrawalAfterAFastClockStandsOnABackup(t *testing.T) {
 	t.Parallel()
 	w := backOnTheOtherSide(t, time.Minute, withdrawal(0), true).w
 	w.healFor(time.Minute)
-	knownbug.Shows(t, "P1", len(w.nodes[2].find(content(0)).Records) > 0, "the offer is back")
+	if len(w.nodes[2].find(content(0)).Records) > 0 {
+		t.Error("the offer is back")
+	}
 }
 
 // keepsItsLastWord reports whether readers get a reinstalled owner's offer, and not its earlier one, if it restarts before it hears of that.
@@ -204,7 +206,32 @@ func TestARestartDoesNotMakeAnOwnerGoByWhatAFastClockSignedEarlier(t *testing.T)
 
 func TestARestartDoesNotMakeAnOwnerGoByWhatAFastClockSignedJustAfterAStart(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "P1", !keepsItsLastWord(t, time.Minute), "the earlier offer is back")
+	if !keepsItsLastWord(t, time.Minute) {
+		t.Error("the earlier offer is back")
+	}
+}
+
+// The edit of the forgotten offer is in the future, as it is if the owner's peers shared its fast clock.
+func TestAWordThatWasNumberedTooLowIsSignedAgainOnceTheHoldersAreBack(t *testing.T) {
+	t.Parallel()
+	for _, last := range []Intent{withdrawal(0), offerAt(0, elsewhere, 2)} {
+		w := newWorld(t, 20)
+		away, owner := slices.Clone(w.nodes[10:]), w.addBehindNAT()
+		w.cut(func(a, b *node) bool { return slices.Contains(away, a) != slices.Contains(away, b) })
+		forgotten := owner.signAt(w.now.Add(5*time.Minute), offerAt(0, elsewhere, 1))
+		for _, n := range away {
+			n.server.Hold(&wire.Store{Record: forgotten}, w.pointOf(content(0)), wire.Contact{})
+		}
+		w.run(time.Minute)
+		if owner.save(last).Supersedes(forgotten) {
+			t.Fatal("it has heard of the earlier offer")
+		}
+		if w.healFor(time.Minute); last.Withdraw {
+			w.nodes[2].expect(content(0))
+		} else {
+			w.nodes[2].expectOffer(last)
+		}
+	}
 }
 
 func TestAListThatIsGivenAgainOutranksAWithdrawalWhoseHoldersAreNoLongerListed(t *testing.T) {

@@ -30,7 +30,10 @@ func (n *node) expectOffer(in Intent) {
 	}
 }
 
-func TestOnlyAPublishThatIsSavedEndsARenewal(t *testing.T) {
+// A power cut once the call's version has left is, on every disk, the same as a backup that is made at that moment of a
+// call that goes on to succeed. The second must not undo the call, so the first lets it take effect too. Its caller has
+// been told nothing. See TestABackupThatIsMadeDuringACallDoesNotUndoIt.
+func TestAPublishThatFailsDoesNotEndARenewal(t *testing.T) {
 	t.Parallel()
 	renewed, once := offerAt(0, elsewhere, 1), offerAt(0, elsewhere, 2)
 	once.Renew = false
@@ -60,7 +63,7 @@ func TestOnlyAPublishThatIsSavedEndsARenewal(t *testing.T) {
 				owner.kill()
 				owner.start()
 			}
-			if w.run(20 * time.Minute); fate == "power cut once saved" {
+			if w.run(20 * time.Minute); fate != "not saved" {
 				reader.expect(content(0))
 			} else {
 				reader.expectOffer(renewed)

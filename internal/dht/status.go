@@ -176,13 +176,5 @@ func (p *Peer) Owned(from keyspace.Point) iter.Seq2[keyspace.Point, Owned] {
 	return p.publisher.Owned(from)
 }
 
-// Hurry has an intent that is [Owned.Unconfirmed] confirmed before the rest of the backlog. The call ends at once.
-func (p *Peer) Hurry(now time.Time, key record.Key) Call {
-	c := p.open(now, wire.ForPublish)
-	p.publisher.Hurry(key)
-	p.calls.tell(c, Result{})
-	return c.id
-}
-
 // Owns returns what the peer publishes under key, if anything.
 func (p *Peer) Owns(key record.Key) (Owned, bool) { return p.publisher.Owns(key) }

@@ -279,6 +279,7 @@ func TestAnOwnerThatIsCatchingUpOffersOneRecordAtATime(t *testing.T) {
 	}
 	owner.stop()
 	owner.start()
+	owner.handOver(archive(40, offerAt(0, elsewhere, 1))...)
 	if w.run(10 * time.Second); len(offered) != 1 {
 		t.Errorf("it has offered %d records", len(offered))
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -61,7 +60,9 @@ func TestAnOwnerNoticesARestoreThoughItUpdatesItsLatestListAgain(t *testing.T) {
 	restore(backups)
 	owner.handOver(archive(overWatched, offerAt(0, elsewhere, 3))...)
 	w.run(2 * time.Minute)
-	knownbug.Shows(t, "P12", members[2].findsAny(withdrawn), "the lookup returned an offer whose withdrawal was saved")
+	if members[2].findsAny(withdrawn) {
+		t.Error("the lookup returned an offer whose withdrawal was saved")
+	}
 }
 
 func TestAnOwnerOffersAllItsUpdatesAgainAfterASecondRestore(t *testing.T) {
@@ -80,5 +81,7 @@ func TestAnOwnerOffersAllItsUpdatesAgainAfterASecondRestore(t *testing.T) {
 	restore(copies)
 	w.run(2 * time.Minute)
 	reader := w.addBehindNAT()
-	knownbug.Shows(t, "P12", reader.findsAny(old...), "a lookup returned the version before the saved one")
+	if reader.findsAny(old...) {
+		t.Error("a lookup returned the version before the saved one")
+	}
 }

@@ -46,11 +46,6 @@ func (d *Driver) Entrust(ctx context.Context, intents []dht.Intent) error {
 	return d.call(ctx, make(chan dht.Result, 1), nil, func(now time.Time) dht.Call { return d.core.Entrust(now, intents) }).Err
 }
 
-// Hurry has what the disk said under key confirmed before the rest of the backlog.
-func (d *Driver) Hurry(key record.Key) {
-	d.call(context.Background(), make(chan dht.Result, 1), nil, func(now time.Time) dht.Call { return d.core.Hurry(now, key) })
-}
-
 // Returnable drops the records that have expired, and updates those that another
 // call has outdated, since the core gave them out.
 func (d *Driver) Returnable(records []record.Record) []record.Record {

@@ -71,8 +71,19 @@ func (ips IPs) FillAll(claims []Claim) (filled [][]byte) {
 	return filled
 }
 
-// NeedIPs reports whether templates leave anything for Fill to put in.
-func NeedIPs(templates [][]byte) bool { return needsIP(templates, 0) || needsIP(templates, 1) }
+// Among reports whether each of ips that is not zero is one of allowed.
+func (ips IPs) Among(allowed []netip.Addr) bool {
+	return !slices.ContainsFunc(ips[:], func(a netip.AddrPort) bool {
+		return a.IsValid() && !slices.Contains(allowed, a.Addr())
+	})
+}
+
+// NeedIPs reports whether claims leave anything for Fill to put in.
+func NeedIPs(claims []Claim) bool {
+	return slices.ContainsFunc(claims, func(c Claim) bool {
+		return !c.Ended() && (needsIP(c.Addresses, 0) || needsIP(c.Addresses, 1))
+	})
+}
 
 func needsIP(templates [][]byte, version int) bool {
 	return len(templates) == 0 || slices.ContainsFunc(templates, func(t []byte) bool { return blankIn(t) == version })
@@ -110,6 +121,11 @@ func (r Record) AddressesAt(ips IPs) [][]byte {
 		return r.plainClaim().Addresses
 	}
 	return ips.FillAll(r.Claims())
+}
+
+// IsAt reports whether r's addresses are what they would be for an owner at ips.
+func (r Record) IsAt(ips IPs) bool {
+	return slices.EqualFunc(r.Addresses(), r.AddressesAt(ips), bytes.Equal)
 }
 
 func (r Record) claimsAt() int {

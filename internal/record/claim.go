@@ -82,7 +82,7 @@ func (e Edits) Cover(other Edits) bool {
 func appendClaim(b []byte, c Claim) []byte {
 	switch head := byte(c.Writer) << 4; {
 	case c.Ended():
-		return appendNumber(append(b, head|ended), c.Edit, timeSize)
+		return appendNumber(append(b, head+ended), c.Edit, timeSize)
 	case c.Lifetime > 0:
 		b = appendNumber(append(b, head|renewed), c.Edit, timeSize)
 		b = appendNumber(b, uint64(c.Lifetime.Milliseconds()), timeSize)

@@ -117,6 +117,8 @@ var examples = []Body{
 	&Forward{0x0123456789abcdef, sample},
 	&Offer{[]Listing{{Place{point, 7}, 9}}, []Store{{Record: sample}}},
 	&Offered{Held: 2, Wanted: 1},
+	&Audit{Salt: 0x77777777, Parts: []AuditPart{{keyspace.Range{First: point, Last: point}, 0x88888888}}},
+	&Audited{Differs: 1, Displaced: sample},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

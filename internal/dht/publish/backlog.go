@@ -52,12 +52,12 @@ type Need struct {
 	// Backoff grows with each failure. Keys that have failed come after those that
 	// have not, so that they cannot hold up the rest.
 	Backoff time.Duration
-	// InPlace says that its version probably is, and has only to be confirmed. Asked says that a caller wants to know.
+	// InPlace says that readers most likely get the right answer already. Asked says that a caller has spoken.
 	InPlace, Asked bool
 	// Renewed says that a version has reached its holders, and that there is always to be one.
 	Renewed bool
-	// Hurried says that another publish waits for this one.
-	Hurried bool
+	// Awaited says that someone waits for it now, and Leased that a program has asked for it.
+	Awaited, Leased bool
 	// Spare says that its version is saved, and that nothing shows it to be lost.
 	Spare bool
 }
@@ -71,17 +71,18 @@ const (
 	changed            // one is out there, and a caller has asked for another
 	lapsed             // one was, and has expired for want of its renewal
 	absent             // none is, so a wait loses nothing that was saved
-	awaited            // one is, and a caller waits for that to be confirmed
-	idle               // one is, and nobody does
-	spare              // one is, and has been confirmed
-	hurried            // another publish waits for it; these stand outside the order, and get every other turn
+	idle               // one is, and says what it should
+	spare              // the same, and nothing shows it to be lost
+	hurried            // a program has asked for it; these stand outside the order, and get every other turn
 
 	urgencies = iota
 )
 
 // window is how many publishes may be in progress for one more to begin. The
 // more urgent never wait for the less to end.
-var window = [...]int{ownAddress: 33, lapsing: 32, changed: 28, lapsed: 24, absent: 24, awaited: 20, idle: 16, spare: 16, hurried: 32}
+var window = [...]int{
+	ownAddress: 33, lapsing: 32, changed: 28, lapsed: 24, absent: 24, idle: 16, spare: 16, hurried: 32,
+}
 
 // A Queue orders and paces all publishing that no caller waits for: what was entrusted to a
 // peer, renewals, and second tries. It goes by urgency, and then by point.
@@ -104,7 +105,7 @@ func (q *Queue[T]) Len() (n int) {
 	return n
 }
 
-// Pressed reports whether a publish waits for an item, a record has expired for want of its renewal,
+// Pressed reports whether a program waits, a record has expired for want of its renewal,
 // or one may if the renewals go one at a time and each takes as long as given.
 func (q *Queue[T]) Pressed(now time.Time, each time.Duration) bool {
 	renewals := q.waiting[lapsing]
@@ -117,12 +118,12 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 	switch {
 	case need.Kind == record.Address:
 		t.urgency = ownAddress
-	case need.Hurried:
+	case need.Awaited:
+		t.urgency, t.by = hurried, 0 // A stranger may be behind the announces that would otherwise come first.
+	case need.Leased:
 		t.urgency, t.by = hurried, now.UnixMilli()
 	case need.Spare:
 		t.urgency = spare
-	case need.InPlace && need.Asked:
-		t.urgency = awaited
 	case need.InPlace:
 		t.urgency = idle
 	case need.Lapses.After(now):

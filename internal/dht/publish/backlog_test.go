@@ -149,7 +149,7 @@ func TestHurriedKeysGetEveryOtherTurnAndStarveNothing(t *testing.T) {
 	var q Queue[*item]
 	q.Push(epoch, &item{name: "new"}, Need{})
 	for range 2 * fairTurn {
-		q.Push(epoch, &item{name: "hurried"}, Need{Hurried: true})
+		q.Push(epoch, &item{name: "hurried"}, Need{Leased: true})
 		q.Push(epoch, &item{name: "renewal"}, Need{Lapses: epoch.Add(time.Minute), Lifetime: time.Hour})
 	}
 	for turn := range 2 * fairTurn {

@@ -1,41 +1,28 @@
 package publish
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// An Intent is what an owner wants said under a key. The peer signs versions
-// of it for as long as it stands.
-//
-// Wherever a method takes public, that is how others see the owner, with at most one
-// address for each IP version.
+// An Intent is what the user wants said under a key.
 type Intent struct {
-	Key record.Key `json:"-"`
+	Key record.Key
 	// Label is the caller's name for the key, which is only kept for it.
-	Label []byte `json:"label,omitempty"`
+	Label []byte
 	// Addresses are binary multiaddrs. An unspecified IP address in one stands
 	// for the peer's public one, and none at all for the peer's own address.
-	Addresses [][]byte      `json:"addresses,omitempty"`
-	Lifetime  time.Duration `json:"lifetime,omitempty"`
+	Addresses [][]byte
+	Lifetime  time.Duration
 	// Renew keeps the record alive until it is withdrawn.
-	Renew bool `json:"renew,omitempty"`
-	// Withdraw ends the record. The other fields do not matter then.
-	Withdraw bool `json:"withdraw,omitempty"`
-	// Learned says that the addresses are those of a version that the owner had forgotten, and Former which it had before.
-	// For its address record, Former are those of the last version that it had forgotten.
-	Learned bool     `json:"learned,omitempty"`
-	Former  [][]byte `json:"former,omitempty"`
-	// Asked is when it was given, in Unix milliseconds, if that was in an earlier life. It then counts as read from a disk.
-	Asked int64 `json:"-"`
+	Renew bool
+	// Withdraw ends the record, with all leases. The other fields do not matter then.
+	Withdraw bool
 }
 
 // Check returns why in cannot be published on a network with the given longest lifetime.
@@ -49,83 +36,86 @@ func (in Intent) Check(maxLifetime time.Duration) error {
 	return record.Draft{Addresses: in.Addresses}.Check()
 }
 
-// Same reports whether in and other ask for the same, whatever their keys and labels.
-func (in Intent) Same(other Intent) bool {
-	return in.Withdraw == other.Withdraw && in.Renew == other.Renew && in.Lifetime == other.Lifetime &&
-		slices.EqualFunc(in.Addresses, other.Addresses, bytes.Equal)
-}
-
-// renews reports whether in calls for one version after another, and once whether it calls for one offer only.
-func (in Intent) renews() bool { return in.Renew && !in.Withdraw }
-
 func (in Intent) once() bool { return !in.Renew && !in.Withdraw }
 
-// mark has d, a version of in, say whether it is to be renewed.
-func (in Intent) mark(d record.Draft) record.Draft {
-	if in.renews() {
-		d.Claims = []record.Claim{{Writer: record.User, Edit: record.EditOf(d.Seq), Lifetime: in.Lifetime}}
-		d.Claims[0].Addresses = d.Addresses
+// word returns in as the ledger has it.
+func (in Intent) word() (record.Writer, []ledger.Offer) {
+	if in.Withdraw {
+		return record.Everyone, nil
 	}
-	return d
+	return record.User, []ledger.Offer{{Addresses: in.Addresses, Lifetime: in.Lifetime, Renew: in.Renew}}
 }
 
-// Renewed reports whether r says that it is to be renewed.
-func Renewed(r record.Record) bool { return r.Claims()[0].Lifetime > 0 }
-
-// Once reports whether r says that it is an offer for once.
-func Once(r record.Record) bool { return !r.IsPlain() && !r.Withdrawn() && !Renewed(r) }
-
-// NeedsAddress reports whether a version of in would name the owner's public address.
-func (in Intent) NeedsAddress() bool {
-	blank := slices.ContainsFunc(in.Addresses, func(m []byte) bool { return blankIn(m) >= 0 })
-	return !in.Withdraw && (blank || len(in.Addresses) == 0)
+// isSaidIn reports whether saying in again would change nothing. A word from the disk will not do, since that may be an
+// old one. Nor will an offer for once, since each asks for a whole lifetime.
+func (in Intent) isSaidIn(row *ledger.Row) bool {
+	writer, offers := in.word()
+	w := row.Word(writer)
+	if in.Withdraw {
+		return w.Fresh() && len(row.Words) == 1
+	}
+	return w.Fresh() && in.Renew && slices.EqualFunc(w.Offers, offers, ledger.Offer.SameAs)
 }
 
-// Draft returns the version of in that follows earlier, which may be zero.
-func (in Intent) Draft(now time.Time, owner identity.Key, public []netip.AddrPort, earlier record.Record) record.Draft {
-	d := record.Draft{Key: in.Key, Owner: owner, Seq: record.SeqAt(now), Withdrawn: in.Withdraw, Expires: now}
-	if !in.Withdraw {
-		d.Expires, d.Addresses = now.Add(in.Lifetime), fill(in.Addresses, public)
-	}
-	d.Keep = d.Expires
-	if !earlier.IsZero() {
-		d.Seq = max(d.Seq, record.SeqOf(earlier.Edit()+1, 0))
-		d.Keep = slices.MaxFunc([]time.Time{d.Keep, earlier.Keep()}, time.Time.Compare)
-	}
-	return d
+// Owned is what the peer says under a key, and how far that has come.
+type Owned struct {
+	// Intent has the addresses of any leases after the user's own.
+	Intent
+	// Record is zero until a version has been signed.
+	Record record.Record
+	// Saved says that holders have signed for that version, that it says what it should, and that it is live or a
+	// withdrawal. After a start it is false until holders have shown that they have no later one.
+	Saved bool
+	// Ends is when the last offer runs out, or zero if one is renewed or has yet to begin.
+	Ends time.Time
+	// Owed says that a call has changed something, and that no version with that has reached its holders.
+	Owed bool
+	// Attacked and Err are as in the Outcome of its last publish.
+	Attacked bool
+	Err      error
 }
 
-// Outdates reports whether r is zero, or has other addresses than a new version would.
-func (in Intent) Outdates(r record.Record, public []netip.AddrPort) bool {
-	return r.IsZero() || !slices.EqualFunc(r.Addresses(), fill(in.Addresses, public), bytes.Equal)
+// At returns o as it is at a later time, if nothing has been published meanwhile.
+func (o Owned) At(now time.Time) Owned {
+	if !o.Withdraw && !o.Record.IsZero() && !o.Record.Live(now) {
+		o.Saved = false
+		if errors.Is(o.Err, ErrFewHolders) {
+			o.Err = nil
+		}
+	}
+	return o
 }
 
-// Renewal returns when to renew a version that expires as given: when a hand that goes
-// round the key space, six times in a lifetime, passes its key nearest to the middle of
-// its life. So neighbours fall due together. The key lies offset from where the hand
-// starts, which is elsewhere for each peer.
-func (in Intent) Renewal(expires time.Time, offset keyspace.Distance) time.Time {
-	lap := in.Lifetime / 6
-	phase := time.Duration(offset.Share() * float64(lap))
-	return expires.Add(-in.Lifetime/2 + lap/2 - phase).Truncate(lap).Add(phase)
+// Stands reports whether o says that the peer provides something, now or soon.
+func (o Owned) Stands(now time.Time) bool {
+	return !o.Withdraw && (o.Ends.IsZero() || now.Before(o.Ends))
 }
 
-// Heed returns what is left of in, given a later version that its owner has forgotten signing. One that says that
-// it is for once is not renewed. Any other changed offer is if the old one was, unless it has expired and does not say
-// that it was to be renewed. The renewal takes the later version's place, so it must last as long, or it would end a saved record early.
-func (in Intent) Heed(now time.Time, later record.Record) Intent {
-	in.Lifetime = max(in.Lifetime, later.Expires().Sub(later.Issued()))
-	same := !later.Withdrawn() && !in.Withdraw && mayComeOf(later.Addresses(), in.Addresses)
-	if same && (!in.Renew || !Once(later)) {
-		return in
+func (e *entry) view(s ledger.Setting) Owned {
+	o := Owned{
+		Intent: Intent{Key: e.key, Label: e.Label, Withdraw: true}, Record: e.Version,
+		Saved: e.isSaved(s.Now), Owed: e.Owed, Attacked: e.attacked, Err: e.err,
 	}
-	if !in.Learned {
-		in.Learned, in.Former = true, in.Addresses
+	endless := false
+	add := func(offer ledger.Offer) {
+		o.Withdraw, o.Renew = false, o.Renew || offer.Renew
+		o.Addresses = slices.Concat(o.Addresses, offer.Addresses)
+		endless = endless || offer.Until == 0
+		if until := time.UnixMilli(offer.Until); until.After(o.Ends) {
+			o.Ends = until
+		}
+		if o.Lifetime == 0 {
+			o.Lifetime = offer.Lifetime
+		}
 	}
-	stands := later.Live(now) || (in.renews() && Renewed(later))
-	in.Renew = in.renews() && stands && !Once(later)
-	if in.Withdraw = !stands; !same {
-		in.Addresses = later.Addresses()
+	for _, offer := range e.Offers(s) {
+		add(offer)
 	}
-	return in
+	if users := e.Word(record.User).Offers; o.Withdraw && len(users) > 0 {
+		add(users[0]) // It has run out, which is no withdrawal.
+	}
+	if endless {
+		o.Ends = time.Time{}
+	}
+	return o.At(s.Now)
 }

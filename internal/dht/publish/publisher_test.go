@@ -16,12 +16,16 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-var errSilence = errors.New("nobody answers")
+var (
+	errSilence = errors.New("nobody answers")
+	epoch      = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+)
+
+func offering() Intent { return Intent{Key: record.ProvidersOf(nil), Lifetime: time.Hour, Renew: true} }
 
 // A scene is an owner, and 24 members who are the home of every key.
 type scene struct {
@@ -57,7 +61,7 @@ func sceneOn(net *rpctest.Network, members int, others ...func(*rpctest.Network,
 		Finder: lookup.Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: routing.NewTable(us.Env, m, book)}, Journal: journal,
 		Mark:      func(_ []record.Record, then func(error)) { journal.WhenDurable(journal.Written(), then) },
 		Addresses: func() []netip.AddrPort { return []netip.AddrPort{us.Addr} }, Introduced: book.Introduced, TimedOut: func() error { return errSilence },
-		Alone: no, Young: no, CatchingUp: no, AddressInDoubt: no, Member: m.ContactAt, Disown: func(record.Key) {}, Heard: us.Env.Now,
+		Alone: no, Young: no, CatchingUp: no, AddressInDoubt: no, Member: m.ContactAt, Lists: m.Knows, Heard: us.Env.Now,
 		ClockAhead: func() time.Duration { return 0 }, Seen: func(record.Key) uint64 { return 0 },
 	})
 	net.Every(20*time.Millisecond, net.Rand, func() {
@@ -79,6 +83,8 @@ func (s *scene) behave(nodes []*rpctest.Node) {
 			switch request := q.Body.(type) {
 			case *wire.Get:
 				server.ServeGet(q, request, storage.Replica)
+			case *wire.Audit:
+				server.ServeAudit(q, request, func(keyspace.Point) storage.Duty { return storage.Replica })
 			case *wire.Reserve:
 				server.ServeReserve(request)
 			case *wire.Store:
@@ -119,6 +125,7 @@ func (s *scene) restart(saved []disk.Entry) {
 	for o := range s.shelf.from(0) {
 		s.Stop(&o.timer)
 	}
+	s.shelf = shelf{}
 	s.Publisher = NewPublisher(s.Needs)
 	for _, e := range saved {
 		s.Restore(e)
@@ -193,7 +200,8 @@ func TestNoVersionLeavesBeforeItIsOnTheOwnersDisk(t *testing.T) {
 func TestAnOwnerWithoutItsDiskSignsAboveWhatItHadSigned(t *testing.T) {
 	s := newScene()
 	// Its clock was ahead then.
-	d := offering().Draft(s.Now().Add(5*time.Minute), s.env.Self.Key, nil, record.Record{})
+	then := s.Now().Add(5 * time.Minute)
+	d := record.Draft{Key: offering().Key, Owner: s.env.Self.Key, Seq: record.SeqAt(then), Expires: then.Add(time.Hour), Keep: then.Add(time.Hour)}
 	forgotten, _ := d.Sign(s.env.Network, s.env.Keys)
 	s.holders[0].Ask(s.holders[20], &wire.Store{Record: forgotten})
 	o := s.publish(offering())
@@ -254,7 +262,7 @@ func TestMembersWhoMissedARecordAreGivenItOnlyIfFewHaveIt(t *testing.T) {
 		o := s.publish(offering())
 		s.Advance(5 * time.Minute)
 		s.behave(absent)
-		if s.Advance(time.Minute); o.Err != nil || s.holding(absent, o.Record) != want || len(s.hints.queue) > 0 {
+		if s.Advance(time.Minute); o.Err != nil || s.holding(absent, o.Record) != want {
 			t.Errorf("of %d who were away, %d have the record (%v)", away, s.holding(absent, o.Record), o.Err)
 		}
 	}
@@ -264,29 +272,39 @@ func TestAMemberWhoReturnsIsGivenTheLatestVersionAtOnce(t *testing.T) {
 	s := newScene()
 	absent := s.holders[8:]
 	serve(absent, rpctest.Silent)
-	s.publish(offering())
 	latest := s.publish(offering()).Record
 	s.behave(absent)
 	s.Returned(absent[15].Contact)
-	if s.Advance(rpctest.RoundTrip); s.holding(absent[15:], latest) != 1 {
+	if s.Advance(2 * rpctest.RoundTrip); s.holding(absent[15:], latest) != 1 {
 		t.Error("it does not have it")
 	}
 }
 
-func TestHintsAreBoundedInNumberAndInTime(t *testing.T) {
-	net := rpctest.New(1)
-	us, gone := net.Add(1), rpctest.Contacts(net.Scatter(2*maxHinted, rpctest.Anywhere))
-	h := hints{env: us.Env, ep: us.Endpoint, latest: func(key record.Key) record.Record { return us.Sign(key, 0) }}
-	h.add(offering().Key, gone)
-	for i := range 2 * maxHints {
-		h.add(record.ProvidersOf([]byte(strconv.Itoa(i))), gone[len(gone)-1:])
+func TestHoldersWhoAlwaysDifferCostABoundedUpload(t *testing.T) {
+	const keys = 600
+	s := newScene()
+	var intents []Intent
+	for i := range keys {
+		intents = append(intents, Intent{Key: record.ProvidersOf([]byte(strconv.Itoa(i))), Lifetime: 24 * time.Hour, Renew: true})
 	}
-	if len(h.queue) != maxHinted || len(h.queue[maxHinted-1].keys) != maxHints {
-		t.Errorf("%d members are owed, the last %d keys", len(h.queue), len(h.queue[len(h.queue)-1].keys))
+	s.Entrust(intents, func(error) {})
+	s.Until(10*time.Minute, func() bool { return s.Totals().Queued == 0 })
+	for _, liar := range s.holders[:5] {
+		honest := liar.Serve
+		liar.Serve = func(q *rpc.Inquiry) {
+			if _, ok := q.Body.(*wire.Audit); ok {
+				q.Reply(&wire.Audited{Differs: 1<<32 - 1})
+			} else {
+				honest(q)
+			}
+		}
 	}
-	net.Advance(hintFor + time.Minute)
-	if sent := us.Endpoint.Counters.Sent[wire.ForRepair].Packets; net.Len() > 0 || sent > uint64(hintFor/hintGap) {
-		t.Errorf("%d requests were sent, and %d timers are left", sent, net.Len())
+	const span = 10 * time.Minute
+	before := s.Finder.Endpoint.Counters.Sent[wire.ForRepair].Bytes
+	s.Advance(span)
+	rate := float64(s.Finder.Endpoint.Counters.Sent[wire.ForRepair].Bytes-before) / span.Seconds()
+	if t.Logf("audits send %.0f bytes a second", rate); rate > 1000 || s.Totals() != (Totals{Standing: keys}) {
+		t.Errorf("the totals are %+v", s.Totals())
 	}
 }
 
@@ -329,7 +347,7 @@ func TestAVersionThatIsOfferedAgainGoesBeyondTheFirstEightWhoSign(t *testing.T) 
 
 func TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt(t *testing.T) {
 	for seed := range uint64(5) {
-		for _, later := range []int{maxWatched, 4 * maxWatched} {
+		for _, later := range []int{32, 128} {
 			if !rescues(sceneOn(rpctest.New(1+seed), 480), later) {
 				t.Errorf("with seed %d no member has the update that %d others have followed", 1+seed, later)
 			}
@@ -338,7 +356,9 @@ func TestAnOwnerNoticesWithinAMinuteThatTheHomeOfAnEarlierUpdateHasLostIt(t *tes
 }
 
 func TestAnOwnerOfUpdatesInVeryManyHomesNoticesThatOneHasLostItsUpdate(t *testing.T) {
-	knownbug.Shows(t, "P12", !rescues(newSceneOf(2400), 4*maxWatched), "no member has the update, so readers get what the backups have")
+	if !rescues(newSceneOf(2400), 128) {
+		t.Error("no member has the update, so readers get what the backups have")
+	}
 }
 
 // rescues reports whether an update is back a minute after its holders have lost it, when so many have been made elsewhere since.

@@ -85,16 +85,6 @@ func (m *Marks) raise(records []record.Record, then func(error)) {
 // Own returns the mark of the peer's own record under key, or 0.
 func (m *Marks) Own(key record.Key) uint64 { return m.set.levels[markKeyOf(key, m.env.Self.Key)].Seq }
 
-// Disown erases the mark of the peer's own record under key, if that is dated in the future. No holder
-// has taken that version, and its mark would hide the ones that they have.
-func (m *Marks) Disown(key record.Key) {
-	own := markKeyOf(key, m.env.Self.Key)
-	if l, ok := m.set.levels[own]; ok && l.Seq > record.SeqAt(m.env.Now().Add(network.Skew)) {
-		m.set.remove(own)
-		m.erase([]mark{{Key: own}})
-	}
-}
-
 // Hides reports whether a newer version than r may have been seen, and there is none to give in its place.
 func (m *Marks) Hides(r record.Record) bool {
 	_, ok := m.set.Latest(r, m.journal.Durable())

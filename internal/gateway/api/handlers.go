@@ -74,7 +74,9 @@ func (h *handlers) publish(w http.ResponseWriter, r *http.Request, publish func(
 
 	report := Report{Cost: Traffic(saved.Cost), Attacked: saved.Attacked}
 	if err != nil {
-		return report.problem(err)
+		problem := report.problem(err)
+		problem.Receipts = each(saved.Receipts, receiptFrom)
+		return problem
 	}
 	send(w, Saved{key, recordFrom(saved.Record), each(saved.Receipts, receiptFrom), report})
 	return nil

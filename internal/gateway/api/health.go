@@ -25,7 +25,7 @@ func (c *Client) Health(ctx context.Context) (Health, error) {
 
 // health gives only a finding's code, since its words may name addresses and paths.
 func (h *handlers) health(w http.ResponseWriter, _ *http.Request) error {
-	findings := diagnose(h.patient(h.nodeStatus()))
+	findings := diagnose(h.patient(h.node.Status()))
 	if f := failing(findings); f != nil {
 		return fmt.Errorf("%w: %s", errUnhealthy, f.Code)
 	}

@@ -18,7 +18,7 @@ import (
 // snapshot of the node and a registry would only copy that.
 func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	s := h.nodeStatus()
+	s := h.node.Status()
 	p := h.patient(s)
 
 	roles := map[string]uint64{}

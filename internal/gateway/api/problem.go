@@ -22,8 +22,10 @@ type Problem struct {
 	Hint string `json:"hint,omitempty"`
 	// Settled is true for not-found, the one problem that is also an answer.
 	Settled bool `json:"settled,omitempty"`
-	// Findable is true for not-saved if readers get the record all the same, and the network is only too small to save it.
-	Findable bool `json:"findable,omitempty"`
+	// Findable is true for not-saved if readers get the record all the same. The network is too small to save it, or
+	// fake peers around its key will not sign. In the second case Receipts are from the key's other homes.
+	Findable bool      `json:"findable,omitempty"`
+	Receipts []Receipt `json:"receipts,omitempty"`
 	Report
 }
 
@@ -70,6 +72,8 @@ var kinds = []struct {
 		`check the node's bootstrap peers, and that UDP can leave this machine; "lanternway status" may know more`},
 	{lanternway.ErrFewHolders, http.StatusServiceUnavailable, "not-saved",
 		"wait for more peers to join; the node saves it by itself once there are enough, unless told not to renew it"},
+	{lanternway.ErrObstructed, http.StatusServiceUnavailable, "not-saved",
+		"the record can be found; the node keeps trying to save it, unless told not to renew it"},
 	{lanternway.ErrAlone, http.StatusServiceUnavailable, "no-peers",
 		"if you are founding this network, invite its first members, and what you provide is published when they come; if not, get a network file that names some peers"},
 	{lanternway.ErrDisk, http.StatusServiceUnavailable, "disk", "free some space on the disk that has the node's data folder"},

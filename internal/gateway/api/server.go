@@ -102,16 +102,13 @@ func (s *Server) Close() error {
 	return nil
 }
 
-// A Publisher takes the calls that say what a node provides. It is the node itself, unless other programs have a word in that too.
+// A Publisher takes the calls that say what a node provides. It is the node itself, except in tests.
 type Publisher interface {
 	Provide(context.Context, lanternway.Key, lanternway.Offer) (lanternway.Saved, error)
 	Withdraw(context.Context, lanternway.Key) (lanternway.Saved, error)
 	ProvideAll(context.Context, []lanternway.Key, lanternway.Offer) error
 	WithdrawAll(context.Context, []lanternway.Key) error
 }
-
-// A keeper is a Publisher with a file of its own, without which it cannot publish.
-type keeper interface{ DiskErr() error }
 
 // A Tallier counts what a gateway does not publish.
 type Tallier interface{ Tallies() []refusal.Tally }

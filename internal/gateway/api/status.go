@@ -12,7 +12,7 @@ import (
 )
 
 func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
-	s, network := h.nodeStatus(), h.node.Network()
+	s, network := h.node.Status(), h.node.Network()
 	status := Status{
 		Peer: h.node.Key(), Version: version.String(), Network: network.Name, NetworkID: network.ID(),
 		Bootstrap: h.node.Contact().String(), BootstrapPeers: s.BootstrapPeers,
@@ -37,15 +37,6 @@ func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
 	status.Diagnosis = diagnose(p)
 	send(w, status)
 	return nil
-}
-
-// nodeStatus counts the publisher's disk as the node's.
-func (h *handlers) nodeStatus() lanternway.Status {
-	s := h.node.Status()
-	if k, ok := h.publisher.(keeper); ok && s.DiskErr == nil {
-		s.DiskErr = k.DiskErr()
-	}
-	return s
 }
 
 func (h *handlers) patient(s lanternway.Status) patient {

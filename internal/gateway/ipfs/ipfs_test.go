@@ -24,7 +24,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
-	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/gateway/lease/leasetest"
 )
 
 // The CIDs of one block, as Kubo provides it and as it looks for it.
@@ -40,7 +40,6 @@ var (
 
 // A fakeNode is at 192.0.2.1 in a public network, and finds what it is given.
 type fakeNode struct {
-	lease.Node
 	providers, peers lanternway.Answer
 	failure          error
 	offers           chan lanternway.Offer
@@ -53,15 +52,6 @@ type fakeNode struct {
 func (n *fakeNode) Key() lanternway.PeerKey { return lanternway.PeerKey{} }
 func (n *fakeNode) Addr() netip.AddrPort    { return netip.MustParseAddrPort("0.0.0.0:7500") }
 func (n *fakeNode) Now() time.Time          { return time.Now() }
-
-func (n *fakeNode) Published() []lanternway.Publication { return nil }
-
-func (n *fakeNode) Progress(keys []lanternway.Key) ([]lanternway.Publication, int) {
-	if n.byHand == nil {
-		return nil, 0
-	}
-	return []lanternway.Publication{{Key: keys[0], Offer: lanternway.Offer{Addresses: n.byHand, Lifetime: time.Hour}}}, 0
-}
 
 func (n *fakeNode) Withdraw(context.Context, lanternway.Key) (lanternway.Saved, error) {
 	return lanternway.Saved{}, nil
@@ -108,14 +98,17 @@ func (openGate) Admit(context.Context, egress.Call) (string, error) { return "",
 func (openGate) LeadsOut([]netip.Addr) bool                         { return true }
 
 func newRouter(t *testing.T, node *fakeNode) *Router {
-	leases, err := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
+	book := leasetest.New(t, node)
+	book.Users = node.byHand
+	return routerOn(t, node, book)
+}
+
+// routerOn returns the router that a node has when it starts with a given ledger.
+func routerOn(t *testing.T, node *fakeNode, book *leasetest.Ledger) *Router {
+	leases, err := lease.Open(book, filepath.Join(t.TempDir(), "leases"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() {
-		leases.Close()
-		time.Sleep(node.takes)
-	})
 	return New(node, leases, openGate{})
 }
 
@@ -422,51 +415,29 @@ func TestARoundThatCameWhileTheNodeWasOffIsMadeUpForOnce(t *testing.T) {
 	})
 }
 
-type upgraded struct {
-	*fakeNode
-	offered lanternway.Publication
-}
-
-func (n upgraded) Published() []lanternway.Publication { return []lanternway.Publication{n.offered} }
-
 func TestAnEarlierReleasesOfferForOnceIsNotCarriedOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		key, _ := parseCID(rawCID)
 		offer := lanternway.Offer{Addresses: record(0, "/dns/users/p2p/"+kubo).Addresses, Lifetime: 24 * time.Hour, Once: true}
-		node := upgraded{&fakeNode{}, lanternway.Publication{Key: key, Offer: offer, Record: lanternway.Record{Expires: time.Now().Add(time.Hour)}}}
-		leases, _ := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
-		defer leases.Close()
-		New(node, leases, openGate{})
-		if on := leases.On(key, lease.Router); len(on) != 1 || !on[0].Until.Equal(node.offered.Record.Expires) {
+		node, ends := &fakeNode{}, time.Now().Add(time.Hour)
+		book := leasetest.New(t, node)
+		book.Load(t, key, leasetest.EarlierOffer(offer, ends))
+		if on := routerOn(t, node, book).leases.On(key, lease.Router); len(on) != 1 || !on[0].Until.Equal(ends) {
 			t.Errorf("the leases are %v", on)
 		}
 	})
-}
-
-// A mindful node knows that it has offered every key at no address, as a real one does until its clock is confirmed.
-type mindful struct{ *fakeNode }
-
-func (mindful) Progress(keys []lanternway.Key) ([]lanternway.Publication, int) {
-	return []lanternway.Publication{{Key: keys[0], Offer: lanternway.Offer{Addresses: record(0, "/p2p/"+kubo).Addresses, Once: true}}}, 0
 }
 
 func TestARoundIsMadeUpForWheneverTheNodeWasOff(t *testing.T) {
 	// A file may have been added an hour before the round, and a lease may run out while the node is off.
 	for _, off := range []time.Duration{2 * time.Hour, 25 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			node, path := &fakeNode{}, filepath.Join(t.TempDir(), "leases")
-			leases, _ := lease.Open(node, path)
-			ask(New(node, leases, openGate{}), "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
-			leases.Close()
+			node := &fakeNode{}
+			book := leasetest.New(t, node)
+			ask(routerOn(t, node, book), "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
 			time.Sleep(off)
-			leases, _ = lease.Open(mindful{node}, path)
-			defer leases.Close()
-			synctest.Wait()
-			rt := New(node, leases, openGate{})
-			if time.Sleep(2*kubosPeriod - off); off > 24*time.Hour {
-				// The same folder may as well be an old backup, whose expired offers must stay ended.
-				knownbug.Shows(t, "G6", leased(rt, cids(1)) == 0, "a lease that ran out while the node was off is not there until Kubo's next round")
-			} else if leased(rt, cids(1)) != 1 {
+			rt := routerOn(t, node, book)
+			if time.Sleep(2*kubosPeriod - off); leased(rt, cids(1)) != 1 {
 				t.Errorf("after %v off, the lease has ended before Kubo's next round", off)
 			}
 			if time.Sleep(5 * time.Hour); leased(rt, cids(1)) != 0 {
@@ -476,27 +447,19 @@ func TestARoundIsMadeUpForWheneverTheNodeWasOff(t *testing.T) {
 	}
 }
 
-type upgradedWithKubo struct {
-	*fakeNode
-	offered []lanternway.Publication
-}
-
-func (n upgradedWithKubo) Published() []lanternway.Publication { return n.offered }
-
 func TestKubosOwnOffersOfAnEarlierReleaseAreCarriedOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		id, _ := parsePeerID(kubo)
 		self, _ := id.key()
 		file, _ := parseCID(rawCID)
 		users, _ := parseCID(strings.Trim(cids(1)[0], `"`))
-		node := upgradedWithKubo{fakeNode: &fakeNode{}}
+		node := &fakeNode{}
+		book := leasetest.New(t, node)
 		for key, at := range map[lanternway.Key]string{self: "/ip4/0.0.0.0/tcp/4001", file: "/ip4/0.0.0.0/tcp/4001", users: "/dns/users"} {
 			offer := lanternway.Offer{Addresses: record(0, at+"/p2p/"+kubo).Addresses, Lifetime: 9 * time.Hour, Once: true}
-			node.offered = append(node.offered, lanternway.Publication{Key: key, Offer: offer, Record: lanternway.Record{Expires: time.Now().Add(time.Hour)}})
+			book.Load(t, key, leasetest.EarlierOffer(offer, time.Now().Add(time.Hour)))
 		}
-		leases, _ := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
-		defer leases.Close()
-		rt := New(node, leases, openGate{})
+		rt := routerOn(t, node, book)
 		if time.Sleep(kubosPeriod); leased(rt, []string{rawCID}) != 1 || leased(rt, cids(1)) != 0 {
 			t.Errorf("Kubo's file has %d leases, and the user's %d", leased(rt, []string{rawCID}), leased(rt, cids(1)))
 		}

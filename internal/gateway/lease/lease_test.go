@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,178 +16,88 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/gateway/lease/leasetest"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
-// A slowNode takes a second over each publish, and notes them as they begin.
-type slowNode struct {
-	mu          sync.Mutex
-	log         []string
-	open, peak  int
-	members     int
-	failure     error
-	public      string
-	maxLifetime time.Duration
-	// slept is how far its clock is ahead of the monotonic one.
-	slept   time.Duration
-	doubted bool
-	// hurried is the last key that it was asked to confirm first.
-	hurried lanternway.Key
-	offers  map[lanternway.Key]lanternway.Publication
+// These tests are of what the doors ask of the ledger. Those of internal/dht show what readers then get.
+
+const server = "/ip4/192.0.2.9/tcp/80"
+
+// A story is a table on a ledger whose publishes take a second each.
+type story struct {
+	*testing.T
+	*Table
+	book *leasetest.Ledger
+	path string
+
+	mu      sync.Mutex
+	log     []string
+	failure error
 }
 
-func (n *slowNode) Provide(ctx context.Context, key lanternway.Key, o lanternway.Offer) (lanternway.Saved, error) {
-	return n.publish(ctx, key, &o)
-}
-
-func (n *slowNode) Withdraw(ctx context.Context, key lanternway.Key) (lanternway.Saved, error) {
-	return n.publish(ctx, key, nil)
-}
-
-func (n *slowNode) ProvideAll(_ context.Context, keys []lanternway.Key, o lanternway.Offer) (err error) {
-	for _, key := range keys {
-		err = n.intend(key, &o)
-	}
-	return err
-}
-
-func (n *slowNode) WithdrawAll(_ context.Context, keys []lanternway.Key) (err error) {
-	for _, key := range keys {
-		err = n.intend(key, nil)
-	}
-	return err
-}
-
-func (n *slowNode) intend(key lanternway.Key, o *lanternway.Offer) (err error) {
-	p, what := lanternway.Publication{Key: key, Withdrawn: o == nil}, "withdraw"
-	if o != nil {
-		p.Offer, what = *o, fmt.Sprint(o.Addresses, " ", o.Lifetime, " ", o.Once)
-		p.Saved, p.Record = true, lanternway.Record{Signed: []byte(what), Expires: n.Now().Add(o.Lifetime)}
-	}
-	n.with(func() {
-		onTrial := p.Offer.Once && errors.Is(n.failure, lanternway.ErrNotSaved) && n.offers[key].Offer.Lifetime > 0 && !n.offers[key].Offer.Once
-		if n.log, err = append(n.log, what), n.failure; !errors.Is(err, lanternway.ErrBusy) && !onTrial {
-			n.offers[key] = p
-		}
+func tell(t *testing.T, steps func(*story)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &story{T: t, path: filepath.Join(t.TempDir(), "leases.jsonl")}
+		s.book = leasetest.New(t, s)
+		s.open()
+		steps(s)
 	})
-	return err
 }
 
-func (n *slowNode) publish(ctx context.Context, key lanternway.Key, o *lanternway.Offer) (lanternway.Saved, error) {
-	if ctx.Err() != nil {
-		return lanternway.Saved{}, ctx.Err()
+func (s *story) open() {
+	s.Helper()
+	var err error
+	if s.Table, err = Open(s.book, s.path); err != nil {
+		s.Fatal(err)
 	}
-	err := n.intend(key, o)
-	n.with(func() { n.open, n.peak = n.open+1, max(n.peak, n.open+1) })
-	select {
-	case <-time.After(time.Second):
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	n.with(func() { n.open-- })
-	return lanternway.Saved{}, err
 }
 
-func (n *slowNode) Progress(keys []lanternway.Key) (known []lanternway.Publication, queued int) {
-	n.with(func() {
-		if p, ok := n.offers[keys[0]]; ok {
-			known = append(known, p)
-		}
-	})
-	return known, 0
+func (s *story) Provide(_ context.Context, _ lanternway.Key, o lanternway.Offer) (lanternway.Saved, error) {
+	return s.publish(fmt.Sprint(o.Addresses, " ", o.Lifetime))
 }
 
-func (n *slowNode) Hurry(key lanternway.Key) { n.with(func() { n.hurried = key }) }
-
-func (n *slowNode) lastHurried() (key lanternway.Key) {
-	n.with(func() { key = n.hurried })
-	return key
+func (s *story) Withdraw(context.Context, lanternway.Key) (lanternway.Saved, error) {
+	return s.publish("withdraw")
 }
 
-func (n *slowNode) Published() (all []lanternway.Publication) {
-	n.with(func() { all = slices.Collect(maps.Values(n.offers)) })
-	return all
-}
-
-func (n *slowNode) Status() (s lanternway.Status) {
-	n.with(func() { s.Addresses = []netip.AddrPort{netip.MustParseAddrPort(n.public + ":7500")} })
-	n.with(func() { s.NetworkSize, s.ClockDoubted = n.members, n.doubted })
-	return s
-}
-
-func (n *slowNode) Network() *lanternway.Network {
-	return &lanternway.Network{MaxLifetime: n.maxLifetime}
-}
-func (n *slowNode) Key() lanternway.PeerKey { return lanternway.PeerKey{1} }
-
-func (n *slowNode) Addr() netip.AddrPort { return netip.MustParseAddrPort("127.0.0.1:7500") }
-
-func (n *slowNode) Now() (now time.Time) {
-	n.with(func() { now = time.Now().Add(n.slept) })
-	return now
-}
-
-// says returns what the node offers under a key, less its lifetime.
-func (n *slowNode) says(key lanternway.Key) string {
-	known, _ := n.Progress([]lanternway.Key{key})
-	if len(known) == 0 || known[0].Withdrawn || known[0].Offer.Once && !known[0].Record.Expires.After(n.Now()) {
-		return "nothing"
-	}
-	return fmt.Sprint(known[0].Offer.Addresses, " ", known[0].Offer.Once)
-}
-
-func (n *slowNode) with(f func()) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	f()
+func (s *story) publish(what string) (lanternway.Saved, error) {
+	s.mu.Lock()
+	s.log = append(s.log, what)
+	s.mu.Unlock()
+	time.Sleep(time.Second)
+	return lanternway.Saved{}, s.failure
 }
 
 // expect lets time pass, and checks what has been published since the last call.
-func (n *slowNode) expect(t *testing.T, wait time.Duration, want ...string) {
-	t.Helper()
+func (s *story) expect(wait time.Duration, want ...string) {
+	s.Helper()
 	time.Sleep(wait)
 	synctest.Wait()
-	var got []string
-	if n.with(func() { got, n.log = n.log, nil }); !slices.Equal(got, want) {
-		t.Fatalf("published %q, want %q", got, want)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Equal(s.log, want) {
+		s.Fatalf("published %q, want %q", s.log, want)
+	}
+	s.log = nil
+}
+
+// says checks the addresses under the first key.
+func (s *story) says(want ...string) {
+	s.Helper()
+	if got := s.book.Says(key(0)); got != fmt.Sprint(want) {
+		s.Fatalf("the node says %s, want %s", got, want)
 	}
 }
 
-// story runs in virtual time, and ends by checking that nothing is kept for ever.
-func story(t *testing.T, tell func(*testing.T, *slowNode, *Table)) {
-	storyWithin(t, 48*time.Hour, tell)
+// change has the ledger itself change the row under the first key.
+func (s *story) change(change func(*ledger.Row, ledger.Date)) {
+	s.book.Use(func(b ledger.Book) { b.Change(record.ProvidersOf(key(0).Multihash()), change) })
 }
 
-func storyWithin(t *testing.T, maxLifetime time.Duration, tell func(*testing.T, *slowNode, *Table)) {
-	synctest.Test(t, func(t *testing.T) {
-		node := &slowNode{public: "192.0.2.1", maxLifetime: maxLifetime, offers: map[lanternway.Key]lanternway.Publication{}}
-		table, err := Open(node, filepath.Join(t.TempDir(), "leases"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		tell(t, node, table)
-		time.Sleep(2 * time.Hour)
-		table.mu.Lock()
-		defer table.mu.Unlock()
-		workers := table.lanes[Router].workers + table.lanes[Tracker].workers
-		if !table.closed && (len(table.entries) > 0 || workers > 0 || table.sweeper != nil || len(table.inHand) > 0 || table.leased[Router]+table.leased[Tracker] != 0) {
-			t.Errorf("%d entries and %d workers are left", len(table.entries), workers)
-		}
-	})
-}
-
-// crash ends a table without a last write, and returns the one that the node has after a restart.
-func crash(t *testing.T, node *slowNode, table *Table) *Table {
-	synctest.Wait()
-	text, _ := os.ReadFile(table.file.path)
-	table.Close()
-	path := filepath.Join(t.TempDir(), "leases")
-	os.WriteFile(path, append(text, `{"owner":"torn`...), 0o600)
-	table, err := Open(node, path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { table.Close() })
-	return table
+func (s *story) userWithdraws() {
+	s.change(func(row *ledger.Row, date ledger.Date) { row.Say(record.Everyone, nil, date) })
 }
 
 func key(i int) lanternway.Key {
@@ -197,170 +105,224 @@ func key(i int) lanternway.Key {
 	return k
 }
 
-func onPort(port string) Lease {
-	return Lease{Door: Tracker, Client: port, Addresses: []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/0.0.0.0/tcp/" + port)}, Lifetime: time.Hour}
+func addresses(texts ...string) (all []multiaddr.Multiaddr) {
+	for _, text := range texts {
+		all = append(all, multiaddr.StringCast(text))
+	}
+	return all
 }
 
-func TestVanishedClientIsNotRenewed(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		table.Hold(key(0), onPort("1"))
-		node.expect(t, 48*time.Hour, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
-	})
+func port(number string) string { return "/ip4/0.0.0.0/tcp/" + number }
+
+func onPort(number string) Lease {
+	return Lease{Door: Tracker, Client: number, Addresses: addresses(port(number)), Lifetime: time.Hour}
 }
 
-func TestLastCallWins(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		table.Hold(key(0), onPort("1"))
-		node.expect(t, time.Second, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
-		table.Release(key(0), Tracker, "1")
-		node.expect(t, 0, "withdraw")
-		for range 1000 {
-			table.Release(key(0), Tracker, "1")
-			table.Hold(key(0), onPort("1"))
+func TestClientsShareARecordAndEachEndsOnlyItsOwnLease(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Hold(key(0), onPort("1"))
+		s.expect(30*time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s")
+		s.Hold(key(0), onPort("2"))
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/1 /ip4/0.0.0.0/tcp/2] 1h0m0s")
+		if s.Release(key(0), Tracker, "3") || s.Release(key(0), Router, "2") {
+			s.Error("a stranger has ended a lease")
 		}
-		node.expect(t, time.Second, "[/ip4/0.0.0.0/tcp/1] 59m59s true")
-		table.Release(key(0), Tracker, "1")
-		node.expect(t, time.Minute, "withdraw")
-		if node.peak != 1 {
-			t.Errorf("%d publishes raced under one key", node.peak)
-		}
-	})
-}
-
-func TestClientsShareARecord(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		table.Hold(key(0), onPort("1"))
-		node.expect(t, 30*time.Minute+time.Second, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
-		table.Hold(key(0), onPort("2"))
-		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/1 /ip4/0.0.0.0/tcp/2] 1h0m0s true")
-		node.expect(t, 30*time.Minute, "[/ip4/0.0.0.0/tcp/2] 30m1s true")
-		table.Release(key(0), Tracker, "3")
-		node.expect(t, time.Minute)
-		table.Release(key(0), Tracker, "2")
-		node.expect(t, time.Minute, "withdraw")
+		s.Release(key(0), Tracker, "2")
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/1] 29m0s")
+		s.Release(key(0), Tracker, "1")
+		s.expect(time.Minute, "withdraw")
 	})
 }
 
 func TestSlackSparesOnlyARecordThatWillDo(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
+	tell(t, func(s *story) {
 		l := onPort("1")
 		l.Slack = 10 * time.Minute
-		table.Hold(key(0), l)
-		node.expect(t, 9*time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
-		if outcome, held, _ := table.Hold(key(0), l); held != 9*time.Minute || outcome.Wait(t.Context()) != nil {
-			t.Errorf("held for %v, with outcome %v", held, outcome.err)
+		s.Hold(key(0), l)
+		s.expect(9*time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s")
+		if outcome, age, _ := s.Hold(key(0), l); age != 9*time.Minute || outcome.Wait(s.Context()) != nil {
+			s.Errorf("it has been held for %v", age)
 		}
-		node.expect(t, 2*time.Minute)
-		table.Hold(key(0), l)
-		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
+		s.expect(2 * time.Minute)
+		if _, age, _ := s.Hold(key(0), l); age != 11*time.Minute {
+			s.Errorf("it has been held for %v", age)
+		}
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s")
 		l.Addresses = onPort("2").Addresses
-		table.Hold(key(0), l)
-		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/2] 1h0m0s true")
+		s.Hold(key(0), l)
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/2] 1h0m0s")
+
+		// After a withdrawal, and after a start, an announce is a new word.
+		s.userWithdraws()
+		s.expect(time.Minute, "withdraw")
+		s.Hold(key(0), l)
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/2] 1h0m0s")
+		s.change(func(row *ledger.Row, _ ledger.Date) { *row, _, _ = ledger.Decode(row.Encode(false)) })
+		s.Hold(key(0), l)
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/2] 1h0m0s")
 	})
 }
 
-func TestFailureIsReportedAndTriedAgain(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		node.failure = lanternway.ErrNotSaved
-		outcome, _, _ := table.Hold(key(0), onPort("1"))
-		if err := outcome.Wait(t.Context()); !errors.Is(err, lanternway.ErrNotSaved) {
-			t.Errorf("got %v", err)
+func TestAnOutcomeSaysWhyALeaseIsNotPublished(t *testing.T) {
+	tell(t, func(s *story) {
+		s.failure = lanternway.ErrBusy
+		outcome, _, _ := s.Hold(key(1), onPort("1"))
+		if err := outcome.Wait(s.Context()); !errors.Is(err, lanternway.ErrBusy) || s.Published(Tracker) > 0 {
+			s.Errorf("a failure gave %v", err)
 		}
-		node.with(func() { node.failure = nil })
-		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true", "[/ip4/0.0.0.0/tcp/1] 59m45s true")
+		s.failure = nil
+		outcome, _, _ = s.Hold(key(0), onPort("1"))
+		s.userWithdraws()
+		if err := outcome.Wait(s.Context()); !errors.Is(err, lanternway.ErrNotSaved) {
+			s.Errorf("a withdrawal gave %v", err)
+		}
+		inIPv6 := Lease{Door: Router, Addresses: addresses("/ip6/::/tcp/80"), Lifetime: time.Minute}
+		s.Hold(key(0), onPort("1"))
+		if s.Hold(key(0), inIPv6); !errors.Is(s.Fits(key(0), inIPv6), lanternway.ErrNotSaved) {
+			s.Error("a lease that cannot be filled in hides behind another")
+		}
 	})
 }
 
-func TestASmallNetworkIsAskedAgainOnlyWhenItHasGrown(t *testing.T) {
-	for _, tableIsTold := range []bool{true, false} {
-		story(t, func(t *testing.T, node *slowNode, table *Table) {
-			node.failure, node.members = lanternway.ErrFewHolders, 7
-			table.Hold(key(0), onPort("1"))
-			node.expect(t, 0, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
-			table.Hold(key(1), onPort("2"))
-			node.expect(t, 20*time.Minute-time.Second, "[/ip4/0.0.0.0/tcp/2] 1h0m0s true")
-			// The first is withdrawn by hand, and must stay so.
-			if tableIsTold {
-				table.WithdrawAll(t.Context(), []lanternway.Key{key(0)})
-			} else {
-				node.WithdrawAll(t.Context(), []lanternway.Key{key(0)})
+func TestADoorHasBoundedRoomAndAWithdrawalFreesSome(t *testing.T) {
+	tell(t, func(s *story) {
+		for i := range MaxKeys + 10 {
+			if _, _, err := s.Hold(key(i), onPort("1")); errors.Is(err, ErrFull) != (i >= MaxKeys) {
+				s.Fatalf("key %d: %v", i, err)
 			}
-			node.with(func() { node.failure, node.members = nil, 8 })
-			node.expect(t, time.Hour, "withdraw", "[/ip4/0.0.0.0/tcp/2] 40m0s true")
+		}
+		for number := range 100 {
+			if _, _, err := s.Hold(key(0), onPort(fmt.Sprint(number))); err != nil {
+				s.Fatalf("a full table must still extend its leases: %v", err)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if s.says(port("96"), port("97"), port("98"), port("99")); len(s.Crowd(Tracker)) != MaxKeys {
+			s.Errorf("the crowd has %d keys", len(s.Crowd(Tracker)))
+		}
+		if _, _, err := s.Hold(key(-1), Lease{Door: Router, Addresses: addresses(server), Lifetime: time.Hour}); err != nil {
+			s.Errorf("the tracker has taken the router's room: %v", err)
+		}
+		s.userWithdraws()
+		if _, _, err := s.Hold(key(-2), onPort("1")); err != nil {
+			s.Error(err)
+		}
+	})
+}
+
+func TestARecordGivesUpTheTrackersAddressesFirstAndThenTheLeastUseful(t *testing.T) {
+	tell(t, func(s *story) {
+		s.book.Users = addresses(server)
+		long := func(c string) string { return "/dns4/" + strings.Repeat(c, 235) }
+		forged := onPort("1")
+		forged.Addresses = addresses(long("t"))
+		s.Hold(key(0), forged)
+		given := []string{"/ip4/127.0.0.1/tcp/1", long("a"), long("b"), long("c"), long("d"), "/ip4/172.17.0.1/tcp/1", port("1")}
+		s.Hold(key(0), Lease{Door: Router, Addresses: addresses(given...), Lifetime: time.Hour})
+		s.says(server, port("1"), long("a"), long("b"), long("c"), "/ip4/172.17.0.1/tcp/1", "/ip4/127.0.0.1/tcp/1")
+		if err := s.Fits(key(0), forged); !errors.Is(err, ErrLeftOut) {
+			s.Errorf("the lease that is left out gets %v", err)
+		}
+	})
+}
+
+func TestARecordIsMarkedOnlyIfNobodySeeds(t *testing.T) {
+	tell(t, func(s *story) {
+		fetching := onPort("1")
+		fetching.Partial = true
+		s.Hold(key(0), fetching)
+		s.says(port("1"), "/dns/downloading.invalid")
+		s.Hold(key(0), onPort("2"))
+		s.says(port("1"), port("2"))
+		s.Release(key(0), Tracker, "2")
+		s.change(func(row *ledger.Row, date ledger.Date) {
+			row.Say(record.User, []ledger.Offer{{Addresses: [][]byte{addresses(server)[0].Bytes()}, Lifetime: time.Hour}}, date)
 		})
-	}
-}
-
-func TestRecordFollowsTheNodeButLivesNoLonger(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		table.Hold(key(0), Lease{Door: Router, Addresses: []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/192.0.2.9/tcp/1")}, Lifetime: time.Hour})
-		node.expect(t, 0, "[/ip4/192.0.2.9/tcp/1] 1h0m0s true")
-		table.Hold(key(1), onPort("1"))
-		node.expect(t, 20*time.Minute-time.Second, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
-		node.with(func() { node.public = "192.0.2.2" })
-		node.expect(t, time.Hour, "[/ip4/0.0.0.0/tcp/1] 40m0s true")
+		s.says(server, port("1"))
 	})
 }
 
-func TestNewAddressDoesNotUndoAWithdrawalByHand(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		table.Hold(key(0), onPort("1"))
-		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
-		// The table is not told, as if an earlier release had been running.
-		node.Withdraw(t.Context(), key(0))
-		node.with(func() { node.public = "192.0.2.2" })
-		node.expect(t, time.Hour, "withdraw")
-	})
-}
-
-func TestBounds(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		for i := range 2 * MaxKeys {
-			if _, _, err := table.Hold(key(i), onPort("1")); errors.Is(err, ErrFull) != (i >= MaxKeys) {
-				t.Fatalf("key %d: %v", i, err)
-			}
-		}
-		time.Sleep(MaxKeys / maxWorkers * time.Second)
-		node.with(func() {
-			if len(node.log) != MaxKeys || node.peak != maxWorkers {
-				t.Errorf("%d publishes, %d at once", len(node.log), node.peak)
-			}
+func TestALeaseThatIsKnownOnlyFromARecordCanBeStoppedByItsClient(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Hold(key(1), onPort("1"))
+		s.Hold(key(1), onPort("2"))
+		time.Sleep(time.Minute)
+		var forgotten record.Record
+		s.book.Use(func(b ledger.Book) { forgotten = b.Row(record.ProvidersOf(key(1).Multihash())).Version })
+		s.change(func(row *ledger.Row, _ ledger.Date) {
+			row.Label = key(0).Multihash()
+			row.Learn(forgotten, s.book.Setting())
 		})
-		for port := range 100 {
-			if _, _, err := table.Hold(key(0), onPort(fmt.Sprint(port))); err != nil {
-				t.Fatalf("a full table must still extend its leases: %v", err)
-			}
+		s.says(port("1"), port("2"))
+		s.Release(key(0), Tracker, "1")
+		s.says(port("2"))
+	})
+}
+
+func TestCarryingALeaseOutranksNothing(t *testing.T) {
+	tell(t, func(s *story) {
+		edit := func() (edit uint64) {
+			s.book.Use(func(b ledger.Book) { edit = b.Row(record.ProvidersOf(key(0).Multihash())).Word(record.Tracker).Edit })
+			return edit
 		}
-		table.mu.Lock()
-		defer table.mu.Unlock()
-		if holders := table.entries[key(0)].Leases; len(holders) != MaxClients {
-			t.Errorf("%d holders", len(holders))
+		s.Hold(key(0), onPort("1"))
+		before := edit()
+		time.Sleep(50 * time.Minute)
+		s.Carry(Tracker, "1", 0)
+		s.ExcuseOneRound(Tracker, time.Hour)
+		time.Sleep(69 * time.Minute)
+		if s.says(port("1")); edit() != before || !s.On(key(0), Tracker)[0].Overdue(time.Now()) {
+			s.Error("it counts as a call")
+		}
+		time.Sleep(time.Minute)
+		s.says()
+	})
+}
+
+func fromSource(number, source string) Lease {
+	l := onPort(number)
+	l.Source = source
+	return l
+}
+
+var atHome = []netip.Addr{leasetest.Home.Addr()}
+
+func TestASuspendedLeaseIsWithdrawnAndComesBackWithoutItsProgram(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Permit("vpn", atHome)
+		s.Hold(key(0), fromSource("1", "vpn"))
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s")
+		s.Suspend("vpn")
+		s.expect(time.Minute, "withdraw")
+		s.Hold(key(0), onPort("2"))
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/2] 1h0m0s")
+		s.Permit("vpn", atHome)
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/1 /ip4/0.0.0.0/tcp/2] 59m0s")
+	})
+}
+
+func TestNothingIsSentForALeaseThatIsSuspendedOrUndecided(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Suspend("vpn")
+		s.Permit("moved", []netip.Addr{netip.MustParseAddr("203.0.113.9")})
+		outcome, _, _ := s.Hold(key(0), fromSource("1", "vpn"))
+		s.Hold(key(1), fromSource("1", "moved"))
+		s.Hold(key(2), fromSource("1", "unheard of"))
+		if err := outcome.Wait(s.Context()); !errors.Is(err, ErrSuspended) {
+			s.Errorf("the outcome is %v", err)
+		}
+		if s.expect(time.Minute); len(s.Sources()) != 3 {
+			s.Errorf("the sources are %v", s.Sources())
 		}
 	})
 }
 
-func TestFitGivesUpTheLongest(t *testing.T) {
-	long, short := multiaddr.StringCast("/dns4/"+strings.Repeat("x", 200)), multiaddr.StringCast("/ip4/192.0.2.1/tcp/1")
-	if got := fit(nil, append(slices.Repeat([]multiaddr.Multiaddr{long}, 30), short)); len(got) != 21 || !got[0].Equal(short) {
-		t.Errorf("kept %v", got)
-	}
-}
-
-func TestFitPutsFirstWhatReachesFarthest(t *testing.T) {
-	given := addresses("/ip4/127.0.0.1/tcp/1", "/ip4/172.17.0.1/tcp/1", "/ip4/0.0.0.0/udp/1/quic-v1", "/ip4/0.0.0.0/tcp/1")
-	if got := fmt.Sprint(fit(nil, given)); got != "[/ip4/0.0.0.0/tcp/1 /ip4/0.0.0.0/udp/1/quic-v1 /ip4/172.17.0.1/tcp/1 /ip4/127.0.0.1/tcp/1]" {
-		t.Errorf("got %s", got)
-	}
-}
-
-func TestSlackSparesARecordInANetworkTooSmallToSaveIt(t *testing.T) {
-	story(t, func(t *testing.T, node *slowNode, table *Table) {
-		node.failure, node.members = lanternway.ErrFewHolders, 7
-		again := onPort("1")
-		again.Slack = 10 * time.Minute
-		table.Hold(key(0), again)
-		node.expect(t, time.Minute, "[/ip4/0.0.0.0/tcp/1] 1h0m0s true")
-		table.Hold(key(0), again)
-		node.expect(t, time.Minute)
+func TestAWithdrawalByTheUserEndsASuspendedLease(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Suspend("vpn")
+		s.Hold(key(0), fromSource("1", "vpn"))
+		s.userWithdraws()
+		s.Permit("vpn", atHome)
+		s.says()
 	})
 }

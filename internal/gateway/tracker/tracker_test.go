@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/gateway/lease/leasetest"
 )
 
 const (
@@ -26,7 +27,6 @@ const (
 
 // A fakeNode gives a set answer, and takes a minute over each publish.
 type fakeNode struct {
-	lease.Node
 	answer    lanternway.Answer
 	failure   error
 	published chan string
@@ -37,9 +37,6 @@ func (n *fakeNode) Network() *lanternway.Network { return lanternway.NewNetwork(
 func (n *fakeNode) Status() lanternway.Status    { return lanternway.Status{} }
 func (n *fakeNode) Addr() netip.AddrPort         { return netip.MustParseAddrPort("0.0.0.0:7500") }
 func (n *fakeNode) Now() time.Time               { return time.Now() }
-
-func (n *fakeNode) Published() []lanternway.Publication                       { return nil }
-func (n *fakeNode) Progress([]lanternway.Key) ([]lanternway.Publication, int) { return nil, 0 }
 
 func (n *fakeNode) Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error) {
 	return n.answer, n.failure
@@ -78,15 +75,17 @@ func story(t *testing.T, tell func(*testing.T, *fakeNode, *Tracker)) {
 	})
 }
 
+// newTracker takes the addresses that the user offers under every key, if any.
 func newTracker(t *testing.T, node interface {
 	Node
-	lease.Node
-}) *Tracker {
-	leases, err := lease.Open(node, filepath.Join(t.TempDir(), "leases"))
+	leasetest.Publisher
+}, users ...multiaddr.Multiaddr) *Tracker {
+	book := leasetest.New(t, node)
+	book.Users = users
+	leases, err := lease.Open(book, filepath.Join(t.TempDir(), "leases"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { leases.Close() })
 	tracker := New(node, leases, openGate{})
 	tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return true }
 	tracker.isGone = func(_ context.Context, at netip.AddrPort) bool { return at.Port() < 1024 }
@@ -201,20 +200,13 @@ func TestRefusalsPublishNothing(t *testing.T) {
 	})
 }
 
-// byHand is a node whose user has filled a record with addresses.
-type byHand struct{ *fakeNode }
-
-func (byHand) Progress(keys []lanternway.Key) ([]lanternway.Publication, int) {
-	p := lanternway.Publication{Key: keys[0], Offer: lanternway.Offer{Lifetime: time.Hour}}
-	for i := range 73 {
-		p.Offer.Addresses = append(p.Offer.Addresses, multiaddr.StringCast(fmt.Sprint("/ip4/192.0.2.1/udp/", i+1)))
-	}
-	return []lanternway.Publication{p}, 0
-}
-
 func TestAClientIsWarnedIfAnOfferByHandLeavesItNoRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tracker := newTracker(t, byHand{&fakeNode{published: make(chan string, 100)}})
+		var users []multiaddr.Multiaddr
+		for i := range 73 {
+			users = append(users, multiaddr.StringCast(fmt.Sprint("/ip4/192.0.2.1/udp/", i+1)))
+		}
+		tracker := newTracker(t, &fakeNode{published: make(chan string, 100)}, users...)
 		for range 2 {
 			if got := get(tracker, started).Body.String(); !strings.Contains(got, "others cannot find you") {
 				t.Errorf("got %q", got)

@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// Downloading marks the record of a member that does not have the whole content yet. Readers use only addresses, so
+// it is one: /dns/downloading.invalid, under a domain that is reserved never to lead anywhere (RFC 2606).
+var Downloading = append([]byte{0x35, 19}, "downloading.invalid"...)
+
+// A Permit says whether the leases of one source may be published.
+type Permit uint8
+
+// The permits.
+const (
+	// Undecided leases are left out of what is signed, and cause nothing to be.
+	Undecided Permit = iota
+	// Suspended leases are kept, and count as no offer.
+	Suspended
+	Permitted
+)
+
+// A Setting is all that a row's next version depends on beside the row.
+type Setting struct {
+	Now time.Time
+	// Ahead is how far that is ahead of its peers' time.
+	Ahead time.Duration
+	// IPs are zero while the owner does not know its address.
+	IPs         record.IPs
+	MaxLifetime time.Duration
+	// Permit is asked about each source that is not empty.
+	Permit func(source string) Permit
+}
+
+// PermitOf returns whether the leases of any source may be published.
+func (s Setting) PermitOf(source string) Permit {
+	switch {
+	case source == "":
+		return Permitted
+	case strings.HasPrefix(source, learnedAt):
+		return learnedPermit(source, s.IPs)
+	}
+	return s.Permit(source)
+}
+
+// counts reports whether o belongs in a version that is signed now.
+func (s Setting) counts(o Offer) bool { return o.Live(s.Now) && s.PermitOf(o.Source) == Permitted }
+
+// Offers yields those that belong in a version that is signed now, the user's first.
+func (r *Row) Offers(s Setting) func(yield func(record.Writer, Offer) bool) {
+	return func(yield func(record.Writer, Offer) bool) {
+		for _, w := range r.Words {
+			for _, o := range w.Offers {
+				if s.counts(o) && !yield(w.Writer, o) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Stands reports whether r offers anything.
+func (r *Row) Stands(s Setting) bool {
+	for range r.Offers(s) {
+		return true
+	}
+	return false
+}
+
+// Exposed reports whether readers may be getting a lease that is not permitted.
+func (r *Row) Exposed(s Setting) bool {
+	forbidden := func(source string) bool { return s.PermitOf(source) != Permitted }
+	return s.Now.UnixMilli() < r.Ends && slices.ContainsFunc(r.Shows, forbidden)
+}
+
+func (r *Row) undecided(s Setting) bool {
+	for o := range r.leases {
+		if o.Live(s.Now) && s.PermitOf(o.Source) == Undecided {
+			return true
+		}
+	}
+	return false
+}
+
+// Claims returns r's words as a version that is signed now has them. The user's addresses come first and whole, and
+// then as many of the router's as fit. The tracker's come last, since a stranger may be behind those.
+func (r *Row) Claims(s Setting) []record.Claim {
+	claims := make([]record.Claim, len(r.Words))
+	for i, w := range r.Words {
+		claims[i] = record.Claim{Writer: w.Writer, Edit: w.Edit}
+	}
+	for i, w := range r.Words {
+		for _, o := range w.Offers {
+			if !s.counts(o) {
+				continue
+			}
+			before := claims[i]
+			claims[i] = extended(claims[i], o, s.Now)
+			if w.Writer == record.User {
+				claims[i].Addresses = o.Addresses
+			} else if addWhatFits(claims, i, o.Addresses) == 0 {
+				claims[i] = before
+			}
+		}
+		if w.Writer == record.Tracker && !claims[i].Ended() && r.isPartial(s) {
+			addWhatFits(claims, i, [][]byte{Downloading})
+		}
+	}
+	return claims
+}
+
+// extended returns c as lasting as long as o does.
+func extended(c record.Claim, o Offer, now time.Time) record.Claim {
+	until := time.UnixMilli(o.Until)
+	if o.Until == 0 {
+		until = time.UnixMilli(now.Add(o.Lifetime).UnixMilli())
+	}
+	if o.Renew {
+		c.Lifetime = o.Lifetime
+	} else if until.After(c.Until) {
+		c.Until = until
+	}
+	return c
+}
+
+// addWhatFits adds addresses to one of the claims, and returns how many of them it then has.
+func addWhatFits(claims []record.Claim, i int, addresses [][]byte) (has int) {
+	for _, a := range addresses {
+		if before := claims[i].Addresses; !hasAddress(before, a) {
+			claims[i].Addresses = append(slices.Clip(before), a)
+			if (record.Draft{Claims: claims}).Check() != nil {
+				claims[i].Addresses = before
+				continue
+			}
+		}
+		has++
+	}
+	return has
+}
+
+// isPartial reports whether none of the tracker's clients has all of the content, and the user has named no other.
+func (r *Row) isPartial(s Setting) bool {
+	for writer, o := range r.Offers(s) {
+		seeds := writer == record.Tracker && !o.Partial
+		if seeds || (writer == record.User && len(o.Addresses) > 0) {
+			return false
+		}
+	}
+	return true
+}

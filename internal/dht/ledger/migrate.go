@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// The releases of protocols 1 and 2 kept one intent for each key, and signed plain records.
+
+// intent is a row of those releases. Each left out some of the fields.
+type intent struct {
+	Addresses [][]byte      `json:"addresses"`
+	Lifetime  time.Duration `json:"lifetime"`
+	Renew     bool          `json:"renew"`
+	Withdraw  bool          `json:"withdraw"`
+	// Asked is when it was given. Saved and Held say how far the record has come, if that says what the intent does.
+	Asked int64 `json:"asked"`
+	Saved bool  `json:"saved"`
+	Held  bool  `json:"held"`
+	// Lapses is when an offer for once ends, if the record is of a later call that has failed.
+	Lapses int64 `json:"lapses"`
+}
+
+// migrate fills in r from such a row. Its label, version, Owed and Ends have the same names, and are read already.
+// Nothing is written until the row next changes, so a kill loses nothing.
+func (r *Row) migrate(text string) error {
+	var was intent
+	if err := json.Unmarshal([]byte(text), &was); err != nil {
+		return err
+	}
+	word := Word{Writer: record.User, Edit: uint64(max(was.Asked, 1))}
+	offer := Offer{Addresses: was.Addresses, Lifetime: was.Lifetime, Renew: was.Renew}
+	r.Lapses, r.Mixed = 0, true
+	if v := r.Version; !v.IsZero() {
+		r.Top, r.Keep = v.Seq(), v.Keep().UnixMilli()
+		r.Ends = max(r.Ends, v.Expires().UnixMilli())
+		r.Lapses = max(was.Lapses, v.Expires().UnixMilli())
+		word.Edit = r.migratedEdit(was, word.Edit)
+	}
+	if !was.Renew && !r.Owed {
+		offer.Until = max(r.Lapses, 1)
+	}
+	if was.Withdraw {
+		word.Writer = record.Everyone
+	} else if was.Lifetime > 0 {
+		word.Offers = []Offer{offer}
+	}
+	r.Words = []Word{word}
+	return nil
+}
+
+// migratedEdit sets the stage of a version from an earlier release, and returns the edit of the intent beside it.
+func (r *Row) migratedEdit(was intent, asked uint64) uint64 {
+	failedOnce := !was.Renew && !was.Withdraw && !r.Owed && was.Lapses == 0
+	switch {
+	case was.Saved:
+		r.Stage, r.Reached = Saved, r.Top
+	case was.Held:
+		r.Stage, r.Reached = Held, r.Top
+	case failedOnce:
+		r.Stage = Held // It is not to be tried again. Whoever has it keeps it until it expires.
+	default:
+		r.Stage = Signed
+		return max(asked, r.Version.Edit()+1) // The version may be of an earlier intent.
+	}
+	return r.Version.Edit()
+}
+
+// claimsIn returns the claims in a version that a holder has shown. A plain one does not say whether it was to be
+// renewed, so it counts as an offer for once, unless it is what a renewal of the row's own offer would have been.
+func (r *Row) claimsIn(shown record.Record) []record.Claim {
+	claims := shown.Claims()
+	offer, renewed := r.renewedOffer()
+	if !shown.IsPlain() || !renewed || r.Version.IsZero() {
+		return claims
+	}
+	sameLifetime := (shown.Expires().Sub(shown.Issued()) - offer.Lifetime).Abs() <= 2*time.Second
+	if sameLifetime && sameAddresses(shown.Addresses(), r.Version.Addresses()) {
+		claims[0] = record.Claim{Writer: record.User, Edit: claims[0].Edit, Lifetime: offer.Lifetime}
+		claims[0].Addresses = offer.Addresses
+	}
+	return claims
+}
+
+// Unmix replaces the one offer of a Mixed row with the user's own, if there is one, and the programs' leases.
+// asked is when the last of those was given, if that is known.
+func (r *Row) Unmix(offers map[record.Writer][]Offer, asked time.Time) {
+	edit := max(r.Word(record.User).Edit, r.Word(record.Everyone).Edit+1, record.Millis(asked))
+	r.takeOut(func(w Word) bool { return w.Writer != record.Everyone })
+	r.Mixed = false
+	for _, writer := range []record.Writer{record.User, record.Router, record.Tracker} {
+		if writer == record.User || len(offers[writer]) > 0 {
+			r.put(Word{Writer: writer, Edit: edit, Offers: offers[writer]})
+		}
+	}
+	for o := range r.leases {
+		if o.Source != "" {
+			r.Shows = append(r.Shows, o.Source)
+		}
+	}
+}

@@ -1,0 +1,289 @@
+package publish
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/recent"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// The owner goes round the key space, and in each block where it has records asks a few holders whether they have the
+// same versions. That finds a holder who has lost one or was away, and a version that the owner has itself forgotten.
+// visit.go has what it does about a difference.
+
+const (
+	// urgentRound is the least time for a round of the blocks in which a difference may mislead someone now.
+	// Several must fit in the minute within which an update is promised, since a liar may be asked.
+	urgentRound = 10 * time.Second
+	// routineGap is the time between two visits to any of the blocks whose members the peer lists.
+	routineGap = 30 * time.Second
+	// hurryGap is how soon a round begins after news of a holder.
+	hurryGap = 2 * time.Second
+	// Questions may take auditRate bytes a second, after a burst of auditBurst at that rate.
+	auditRate, auditBurst = 500, 10 * time.Minute
+	// thinFor is how long a version is treated as an update if most of its home was away, so that all who have it may
+	// be Sybils.
+	thinFor = 3 * time.Hour
+	// homesKept is for how many blocks the holders are remembered, at least.
+	homesKept = 64
+)
+
+// An auditor compares the ledger with what holders have.
+type auditor struct {
+	p               *Publisher
+	urgent, routine sweep
+	// homes has who was asked to sign for the last update in a block, by the block's first point.
+	homes recent.Map[keyspace.Point, *home]
+	pace  timer.Bucket
+}
+
+// A sweep visits the blocks that have an entry of some kind, one after another.
+type sweep struct {
+	wants func(*entry, time.Time) bool
+	// gap is the time between two visits, and round the least between two passes of the cursor through 0.
+	gap, round time.Duration
+	cursor     keyspace.Point
+	began      time.Time
+	visiting   bool
+	timer      timer.Timer
+}
+
+// A home is the holders of a block.
+type home struct {
+	holders []holder
+	// owed are those who were away when few others signed. Each may be the only honest one, so it is asked by itself.
+	owed []wire.Contact
+	// rescued is when its updates were last offered again for want of their signers.
+	rescued time.Time
+}
+
+type holder struct {
+	wire.Contact
+	// expected says that it has signed, or else is not known to be silent.
+	expected bool
+}
+
+func (a *auditor) start(p *Publisher) {
+	a.p, a.homes = p, recent.New[keyspace.Point, *home](homesKept)
+	a.urgent = sweep{round: urgentRound, wants: func(e *entry, now time.Time) bool {
+		return e.isUnconfirmed(now) || e.isContested(now)
+	}}
+	a.routine = sweep{gap: routineGap, wants: func(e *entry, now time.Time) bool {
+		return e.Guards(now) && p.Lists(e.point)
+	}}
+	a.urgent.timer.Fire = func() { a.advance(&a.urgent) }
+	a.routine.timer.Fire = func() { a.advance(&a.routine) }
+}
+
+func (e *entry) isContested(now time.Time) bool {
+	return e.Guards(now) && now.UnixMilli() < e.Contested
+}
+
+// wake has a sweep go on within a time.
+func (a *auditor) wake(s *sweep, within time.Duration) {
+	if !s.visiting && !s.timer.Running() {
+		a.p.env.Reset(&s.timer, within)
+	}
+}
+
+// hurry begins an urgent round soon.
+func (a *auditor) hurry() {
+	if s := &a.urgent; !s.visiting {
+		a.p.env.Reset(&s.timer, max(hurryGap-a.p.env.Since(s.began), 0))
+	}
+	a.wake(&a.routine, routineGap)
+}
+
+// noticed takes a member that has fallen silent, or has come back.
+func (a *auditor) noticed(position keyspace.Point, back bool) {
+	near := a.blockOf(position)
+	size := near.Last - near.First + 1
+	// A home reaches over the four blocks around a point.
+	for i := range keyspace.Point(4) {
+		h, watched := a.homes.Get(near.First ^ (i * size))
+		if !watched {
+			continue
+		}
+		if at := slices.IndexFunc(h.owed, func(c wire.Contact) bool { return c.Position == position }); back && at >= 0 {
+			a.repay(a.blockOf(near.First^(i*size)), h, at)
+		} else if a.urgent.timer.Running() {
+			a.hurry()
+		}
+	}
+}
+
+// repay compares a block with one of the members that it is owed to, who is crossed off if it answers.
+func (a *auditor) repay(block keyspace.Range, h *home, at int) {
+	c := h.owed[at]
+	h.owed = slices.Delete(h.owed, at, at+1)
+	if moved, ok := a.p.Member(c.Position); ok && moved.Key == c.Key {
+		c = moved
+	}
+	newVisit(a, a.newJob(), block, []holder{{Contact: c}}, func() {}).beginAlone(func(answered bool) {
+		if !answered && !slices.Contains(h.owed, c) {
+			h.owed = append(h.owed, c)
+		}
+	})
+}
+
+func (a *auditor) newJob() *rpc.Job {
+	return &rpc.Job{Purpose: wire.ForRepair, Sending: func(bytes int) {
+		a.pace.Spend(a.p.env.Now(), time.Duration(bytes)*time.Second/auditRate)
+	}}
+}
+
+// offered takes an offer that has reached its holders.
+func (a *auditor) offered(e *entry, o *offer) {
+	a.wake(&a.routine, routineGap)
+	now := a.p.env.Now()
+	missed := o.missed()
+	if len(missed) > 0 {
+		e.Contested = max(e.Contested, now.Add(thinFor).UnixMilli())
+	}
+	if !e.isContested(now) {
+		return
+	}
+	h := a.homeOf(a.blockOf(e.point))
+	for _, c := range missed {
+		if !slices.Contains(h.owed, c) && c.Key != a.p.env.Self.Key {
+			h.owed = append(h.owed[max(len(h.owed)-membership.HomeSize+1, 0):], c)
+		}
+	}
+	h.holders = nil
+	for _, m := range o.byDistance() {
+		known := m.Replica || (o.lookup.Shown(m) && m.Outcome != lookup.Lied)
+		if known && len(h.holders) < membership.HomeSize {
+			h.holders = append(h.holders, holder{m.Contact, m.Replica})
+		}
+	}
+	a.wake(&a.urgent, urgentRound)
+}
+
+func (a *auditor) homeOf(block keyspace.Range) *home {
+	h, ok := a.homes.Get(block.First)
+	if !ok {
+		h = new(home)
+	}
+	a.homes.Put(block.First, h)
+	return h
+}
+
+// blockOf returns the block that a point is in. Half a home or less is expected in one, so the members in it and in
+// the one beside it hold all of its keys.
+func (a *auditor) blockOf(point keyspace.Point) keyspace.Range {
+	size := a.p.Finder.Directory.Size()
+	if size <= membership.HomeSize {
+		return keyspace.All
+	}
+	return point.Subtree(int(math.Ceil(math.Log2(2 * size / membership.HomeSize))))
+}
+
+// advance visits a sweep's next block. A sweep that finds none in a whole round rests until it is woken.
+func (a *auditor) advance(s *sweep) {
+	p, now := a.p, a.p.env.Now()
+	if wait := a.pace.Owed(now) - auditBurst; wait > 0 {
+		p.env.Reset(&s.timer, wait)
+		return
+	}
+	if s.cursor == 0 {
+		s.began = now
+	}
+	next := a.next(s, now)
+	switch {
+	case next == nil && s.cursor == 0:
+	case next == nil:
+		s.cursor = 0
+		p.env.Reset(&s.timer, s.round-now.Sub(s.began))
+	case !p.env.ClockIsAgreed() || p.Finder.Endpoint.Defers():
+		p.env.Reset(&s.timer, max(s.gap, hurryGap))
+	default:
+		s.visiting = true
+		block := a.blockOf(next.point)
+		a.visit(block, next.point, func() {
+			s.visiting, s.cursor = false, block.Last+1
+			wait := p.env.Jitter(s.gap)
+			if s.cursor == 0 {
+				wait = max(wait, s.round-p.env.Since(s.began))
+			}
+			p.env.Reset(&s.timer, wait)
+		})
+	}
+}
+
+func (a *auditor) next(s *sweep, now time.Time) *entry {
+	for e := range a.p.shelf.from(s.cursor) {
+		if s.wants(e, now) {
+			return e
+		}
+	}
+	return nil
+}
+
+// visit finds the holders of a block by a point in it, and compares with them.
+func (a *auditor) visit(block keyspace.Range, point keyspace.Point, done func()) {
+	p, job := a.p, a.newJob()
+	if h, known := a.homes.Get(block.First); known {
+		for range min(len(h.owed), witnesses) {
+			a.repay(block, h, 0)
+		}
+	}
+	begin := func(listed []wire.Contact) {
+		newVisit(a, job, block, a.holdersOf(block, listed), done).begin()
+	}
+	if _, known := a.homes.Get(block.First); known || p.Lists(point) {
+		begin(a.listedAround(point))
+		return
+	}
+	var l *lookup.Lookup
+	l = p.Finder.Start(job, lookup.Plan{
+		Point: point, Quorum: 1,
+		Question: func(*lookup.Peer, bool) wire.Request { return &wire.Ping{} },
+		Heard:    func(m *lookup.Peer, _ wire.Request, _ wire.Body) { m.Outcome, m.Replica = lookup.Routed, true },
+		Done: func(bool) {
+			for _, m := range l.Replicas() {
+				h := a.homeOf(block)
+				h.holders = append(h.holders, holder{m.Contact, true})
+			}
+			begin(nil)
+		},
+	})
+}
+
+func (a *auditor) listedAround(point keyspace.Point) []wire.Contact {
+	f := a.p.Finder
+	if !a.p.Lists(point) {
+		return nil
+	}
+	return f.Directory.List(&wire.Find{Point: point}, f.Endpoint.Families, membership.HomeSize).Contacts
+}
+
+// holdersOf returns those who are remembered for a block and those who are listed there, in random order.
+func (a *auditor) holdersOf(block keyspace.Range, listed []wire.Contact) (holders []holder) {
+	p := a.p
+	h, remembered := a.homes.Get(block.First)
+	if remembered {
+		holders = slices.Clone(h.holders)
+	}
+	for i, known := range holders {
+		if moved, ok := p.Member(known.Position); ok && moved.Key == known.Key {
+			holders[i].Contact = moved
+		}
+	}
+	for _, c := range listed {
+		if !slices.ContainsFunc(holders, func(known holder) bool { return known.Key == c.Key }) {
+			holders = append(holders, holder{c, !remembered && !p.Finder.Directory.Silent(c.Position)})
+		}
+	}
+	holders = slices.DeleteFunc(holders, func(h holder) bool {
+		return h.Key == p.env.Self.Key || p.Finder.Directory.Liar(h.Position)
+	})
+	p.env.Rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	return holders
+}

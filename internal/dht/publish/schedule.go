@@ -1,0 +1,284 @@
+package publish
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// What is due under a key follows from its row and the setting. So whatever changes either calls reconsider, and
+// calling it needlessly is harmless.
+
+const (
+	// A publish that failed is tried again at intervals that double between these.
+	minRetry, maxRetry = time.Second, 5 * time.Minute
+	// youngWindow is how many of the backlog may be in progress while the lists are young.
+	youngWindow = 2
+	// holdBackFor is the time between two looks at a backlog that is being held back.
+	holdBackFor = 2 * time.Second
+	// clockSlack is how much too late an offer may end before a clock is taken to have been set back.
+	clockSlack = 30 * time.Second
+)
+
+// reconsider puts e in the backlog or takes it out, counts it, and sets its timer for when any of that may change.
+func (p *Publisher) reconsider(e *entry) {
+	s := p.settingFor(e)
+	if p.env.ClockIsAgreed() {
+		e.Shorten(s.Now, clockSlack)
+	}
+	var next time.Time
+	e.task, next = e.Due(s, keyspace.Distance(e.point-p.env.Self.Position).Share())
+	if !e.Guards(s.Now) {
+		e.again = noRepeat
+	}
+	if p.isOver(e, s) {
+		p.forget(e)
+		return
+	}
+
+	turn, wanted := e.nextTurn(s)
+	if wanted && !s.Now.Before(turn) {
+		p.backlog.Push(s.Now, e, e.need(s))
+		p.env.Reset(&p.timer, 0)
+	} else {
+		p.backlog.Remove(e)
+	}
+	p.shelf.recount(e, s, wanted || e.task != ledger.Nothing)
+
+	wait := s.MaxLifetime
+	for _, t := range []time.Time{next, turn, e.OverAt()} {
+		if t.After(s.Now) {
+			wait = min(wait, t.Sub(s.Now))
+		}
+	}
+	p.env.Reset(&e.timer, wait)
+	if e.current == nil && e.task == ledger.Nothing {
+		e.tellWaiters(e.err)
+	}
+}
+
+// nextTurn returns from when on e wants a turn in the backlog, if it does.
+func (e *entry) nextTurn(s ledger.Setting) (at time.Time, wanted bool) {
+	switch {
+	case e.trial != nil:
+		return at, false
+	case e.current != nil:
+		// Receipts may take longer than a short-lived version lasts, and its holders need the next one all the same.
+		lifetime := e.Lifetime(s)
+		if lifetime == 0 || !e.current.signed || e.current.record != e.Version {
+			return at, false
+		}
+		return e.Version.Expires().Add(-lifetime / 3), true
+	case e.task != ledger.Nothing:
+		return e.retry, true
+	}
+	return at, e.again != noRepeat
+}
+
+// need returns what decides e's turn.
+func (e *entry) need(s ledger.Setting) Need {
+	lifetime := e.Lifetime(s)
+	n := Need{
+		Kind: e.key.Kind, Point: e.point, Lapses: time.UnixMilli(e.Lapses), Lifetime: lifetime, Backoff: e.backoff,
+		Asked: e.Owed, Renewed: lifetime > 0 && e.Lapses > 0,
+		Spare: e.task == ledger.Nothing && e.current == nil && e.again == precaution,
+	}
+	for _, o := range e.Offers(s) {
+		n.Lifetime = max(n.Lifetime, o.Lifetime)
+	}
+	n.InPlace = e.isInPlace(s)
+	if e.backoff == 0 && !n.InPlace {
+		n.Awaited = len(e.waiters) > 0 || e.Exposed(s)
+		n.Leased = e.Owed && e.LastWriter() > record.User
+	}
+	return n
+}
+
+// isInPlace reports whether readers most likely get the right answer under e's key already, and will for a while.
+func (e *entry) isInPlace(s ledger.Setting) bool {
+	if e.task == ledger.Deliver {
+		return e.Reached == e.Version.Seq()
+	}
+	return e.task == ledger.Replace && e.Stage >= ledger.Held && e.OnlyRepeats(s)
+}
+
+// isOver reports whether e may be forgotten. A clock alone is not enough for that, since it may be wrong.
+func (p *Publisher) isOver(e *entry, s ledger.Setting) bool {
+	if e.task != ledger.Nothing || e.attempts > 0 || e.Stands(s) {
+		return false
+	}
+	if e.Version.IsZero() {
+		return !e.HasLeases() || p.env.Outlived(e.OverAt().Add(-s.MaxLifetime), e.OverAt())
+	}
+	return p.env.Outlived(e.Version.Issued(), e.OverAt())
+}
+
+func (p *Publisher) forget(e *entry) {
+	p.env.Stop(&e.timer)
+	p.backlog.Remove(e)
+	p.shelf.remove(e)
+	e.tellWaiters(nil)
+	p.Journal.Write(disk.Entry{Shelf: disk.Owned, Key: string(e.key.Append(nil))})
+}
+
+// backOff puts off the next try after a failure, but not for so long that a renewed record would lapse for want of one.
+func (p *Publisher) backOff(e *entry) {
+	now := p.env.Now()
+	e.backoff = min(max(2*e.backoff, minRetry), maxRetry)
+	wait := e.backoff
+	if lifetime := e.Lifetime(p.setting()); lifetime > 0 {
+		wait = min(wait, lifetime/6)
+		if left := time.UnixMilli(e.Lapses).Sub(now); left > 0 {
+			wait = min(wait, max(left/3, minRetry))
+		}
+	}
+	e.retry = now.Add(p.env.Jitter(wait))
+}
+
+// holdsBack reports whether the backlog had better wait. With young lists a publish asks dozens
+// of peers the way, and under strain it is likely to fail. While lookups need the cap, its time would run out in the queue.
+func (p *Publisher) holdsBack() bool {
+	// The holders may have been away with us. They then sign nothing, and need their uplinks to catch up.
+	if p.backlog.running > 0 && p.CatchingUp() {
+		return true
+	}
+	// Strain may last for good, as on a slow line, and must not let records expire.
+	if ep := p.Finder.Endpoint; ep.Strained() && !p.backlog.Pressed(p.env.Now(), Deadline) {
+		return p.backlog.running > 0 || ep.Defers()
+	}
+	return p.backlog.running >= youngWindow && (p.Young() || p.Finder.Endpoint.Backlogged())
+}
+
+// work begins as much of the backlog as its pace allows, and comes back for the rest.
+func (p *Publisher) work() {
+	for {
+		if p.backlog.Len() > 0 && p.holdsBack() {
+			p.env.Reset(&p.timer, p.env.Jitter(holdBackFor))
+			return
+		}
+		e, wait, ok := p.backlog.Next(p.env.Now(), p.Finder.Endpoint.Takes)
+		if wait > 0 {
+			p.env.Reset(&p.timer, wait)
+		}
+		if !ok {
+			return
+		}
+		p.begin(e)
+	}
+}
+
+// begin gives e its turn.
+func (p *Publisher) begin(e *entry) {
+	job := &rpc.Job{Purpose: wire.ForRenewal, Sending: p.backlog.Meter(p.env.Now, p.Finder.Endpoint.Takes)}
+	a := p.newAttempt(job, e)
+	if e.task == ledger.Nothing && e.current == nil {
+		// It is saved already, so one offer is enough. Retries would multiply the traffic just when the network fails.
+		a.record, a.tries, a.repeat = e.Version, retries, true
+	} else if e.current != nil && background(e.current.job) {
+		defer e.current.fail(errOvertaken)
+	}
+	e.again = noRepeat
+	a.start(func(Outcome) {
+		p.backlog.Done()
+		p.env.Reset(&p.timer, 0)
+	})
+}
+
+// Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep
+// or cut off, its clock or its address has changed, or its disk takes writes again.
+func (p *Publisher) Resume() {
+	p.surveys = nil
+	p.departed.forget()
+	p.auditor.hurry()
+	p.visit(0, func(e *entry) {
+		e.backoff, e.retry = 0, time.Time{}
+		if p.redate(e) || e.unwritten {
+			p.write(e)
+		}
+		p.reconsider(e)
+	})
+}
+
+// redate gives the words that were dated by an unchecked clock the time of its peers, once that is known.
+func (p *Publisher) redate(e *entry) bool {
+	known := p.env.ClockIsAgreed() || p.env.ClockIsOff()
+	return known && e.Undated() && e.Redate(p.date(e))
+}
+
+// Moved publishes the peer's address record, and every record that names
+// the peer's address, now that it is known or has changed.
+func (p *Publisher) Moved() {
+	p.sayWhere()
+	p.Resume()
+}
+
+// Reoffer has the versions that were signed since a given time offered again, for when their holders may all be gone.
+func (p *Publisher) Reoffer(since time.Time) { p.offerSince(since, rescue) }
+
+// Reinforce is Reoffer as a precaution, which comes after all other work.
+func (p *Publisher) Reinforce(since time.Time) { p.offerSince(since, precaution) }
+
+func (p *Publisher) offerSince(since time.Time, why repetition) {
+	p.visit(0, func(e *entry) {
+		if e.Stage >= ledger.Findable && e.Version.Issued().After(since) {
+			e.again = max(e.again, why)
+			p.reconsider(e)
+		}
+	})
+}
+
+// Returned takes a peer that has answered after a silence. It may have missed something.
+func (p *Publisher) Returned(c wire.Contact) {
+	p.departed.heard(p.env.Now(), c)
+	p.auditor.noticed(c.Position, true)
+}
+
+// FellSilent takes a member that has missed a request. It may have been one of the last to hold something.
+func (p *Publisher) FellSilent(position keyspace.Point) { p.auditor.noticed(position, false) }
+
+// Review looks for what no event tells of: that most peers answer again, and that the network now has members enough to
+// save the records that are short of holders. It must be called once in every rpc.Tick.
+func (p *Publisher) Review(members func() int) {
+	p.growth.follow(p.Finder.Directory.Size())
+	answered := p.Finder.Endpoint.Gauge.ResponseRate() >= 0.5
+	if answered && p.unanswered {
+		p.Resume()
+	}
+	p.unanswered = !answered
+	p.reviewWhere()
+	if !p.short || members() < record.Quorum {
+		return
+	}
+	p.short = false
+	p.visit(0, func(e *entry) {
+		if e.Stage == ledger.Held || e.Stage == ledger.Findable {
+			e.Stage = ledger.Signed
+		}
+		if errors.Is(e.err, errFewAnswer) {
+			e.retry = time.Time{}
+		}
+		p.reconsider(e)
+	})
+}
+
+// visit calls f with all that is owned from a point on, and pauses after each stride.
+func (p *Publisher) visit(from keyspace.Point, f func(*entry)) {
+	// f may forget a record, so the stride is gathered first.
+	var stride []*entry
+	for e := range p.shelf.from(from) {
+		if len(stride) == Stride {
+			p.env.After(time.Millisecond, func() { p.visit(e.point, f) })
+			break
+		}
+		stride = append(stride, e)
+	}
+	for _, e := range stride {
+		f(e)
+	}
+}

@@ -1,0 +1,75 @@
+package publish
+
+import (
+	"fmt"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// write puts e on disk, or if that is failing leaves it to Resume.
+func (p *Publisher) write(e *entry) {
+	e.unwritten = p.Journal.Err() != nil
+	if !e.unwritten {
+		e.written = p.Journal.Write(e.onDisk())
+	}
+}
+
+func (e *entry) onDisk() disk.Entry {
+	return disk.Entry{Shelf: disk.Owned, Key: string(e.key.Append(nil)), Value: e.Encode(e.attacked)}
+}
+
+// Entries returns what p has on disk.
+func (p *Publisher) Entries() (entries []disk.Entry) {
+	for e := range p.shelf.from(0) {
+		entries = append(entries, e.onDisk())
+	}
+	return entries
+}
+
+// Signed returns the version in an entry that some peer wrote, or no record.
+func Signed(e disk.Entry) record.Record {
+	row, _, _ := ledger.Decode(e.Value)
+	return row.Version
+}
+
+// errStillFew is the outcome that a row which is only findable had before the start.
+var errStillFew = fmt.Errorf("%w: it takes %d peers that strangers can reach; the record can be found already, but is %w",
+	ErrNotSaved, record.Quorum, ErrFewHolders)
+
+// Restore takes an entry that an earlier life wrote, and reports whether that was under another identity.
+// Nothing is done about it before Resume.
+func (p *Publisher) Restore(stored disk.Entry) (foreign bool, err error) {
+	if len(stored.Key) != record.KeySize {
+		return false, disk.ErrShort
+	}
+	row, attacked, err := ledger.Decode(stored.Value)
+	if err != nil {
+		return false, err
+	}
+	key, self := record.KeyFrom([record.KeySize]byte([]byte(stored.Key))), p.env.Self.Key
+	switch {
+	case key.Kind == record.Address && key != record.AddressOf(self):
+		row, foreign = ledger.Row{}, true
+	case !row.Version.IsZero() && row.Version.Owner() != self:
+		row, foreign = row.Inherit(), true
+	}
+	e := p.entryFor(key)
+	e.Row, e.attacked, e.confirmation = row, attacked, unconfirmed
+	if e.Stage == ledger.Findable {
+		e.err = errStillFew
+	}
+	p.short = p.short || e.Stage == ledger.Held || e.Stage == ledger.Findable
+	return foreign, nil
+}
+
+// Assume takes on a record that is known to be saved. It is for simulations.
+func (p *Publisher) Assume(owned Owned) {
+	e, setting := p.entryFor(owned.Key), p.setting()
+	writer, offers := owned.word()
+	e.Label, e.Words = owned.Label, []ledger.Word{{Writer: writer, Edit: owned.Record.Edit(), Offers: offers}}
+	e.Sign(owned.Record, setting)
+	e.Reach(owned.Record, ledger.Saved, setting)
+	p.reconsider(e)
+}

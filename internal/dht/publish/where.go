@@ -1,0 +1,78 @@
+package publish
+
+import (
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// addressLifetime is that of the peer's address record, unless the network allows less.
+const addressLifetime = 24 * time.Hour
+
+// PublicIPs returns what the peer may tell readers of where it is.
+//
+// Every record leads to its owner's address. So while readers may be getting a lease that is not permitted, as when a
+// VPN has dropped, the peer tells of no IP that it has not told of before.
+func (p *Publisher) PublicIPs() record.IPs {
+	s := p.setting()
+	if !p.exposed(s) {
+		return s.IPs
+	}
+	var told record.IPs
+	if v := p.Latest(record.AddressOf(p.env.Self.Key)); !v.IsZero() {
+		told = v.IPs()
+	}
+	for v := range s.IPs {
+		if s.IPs[v].Addr() != told[v].Addr() {
+			s.IPs[v] = told[v]
+		}
+	}
+	return s.IPs
+}
+
+// exposed reports whether any such lease is yet to be withdrawn. One try is enough, or full holders could hide a peer.
+func (p *Publisher) exposed(s ledger.Setting) (exposed bool) {
+	p.shelf.leased.Scan(func(_ string, e *entry) bool {
+		tried := e.err != nil && e.task == ledger.Deliver
+		exposed = e.Exposed(s) && !tried
+		return !exposed
+	})
+	return exposed
+}
+
+// settingFor is setting for one entry.
+func (p *Publisher) settingFor(e *entry) ledger.Setting {
+	s := p.setting()
+	if e.key.Kind == record.Address {
+		s.IPs = p.PublicIPs()
+	}
+	return s
+}
+
+// sayWhere has the address record signed as a new word, unless it is one from this start and is still true. The peer's
+// address is always the one that it has now, whatever it has forgotten saying.
+func (p *Publisher) sayWhere() {
+	e := p.entryFor(record.AddressOf(p.env.Self.Key))
+	current := !e.Version.IsZero() && e.Version.IPs() == p.PublicIPs()
+	said := e.Word(record.User).Fresh() || (e.confirmation == confirmed && len(e.Words) > 0)
+	if said && (current || e.task == ledger.Replace) {
+		return
+	}
+	in := Intent{Lifetime: min(p.env.Rules.MaxLifetime, addressLifetime), Renew: true}
+	p.say(e, in)
+	e.Owed = false
+	p.write(e)
+	p.reconsider(e)
+}
+
+// reviewWhere publishes an address that has been withheld, once it no longer is.
+func (p *Publisher) reviewWhere() {
+	e, ok := p.find(record.AddressOf(p.env.Self.Key))
+	if !ok || p.shelf.leased.Len()+len(p.permits) == 0 || len(p.Addresses()) == 0 {
+		return
+	}
+	if e.Version.IsZero() || e.Version.IPs() != record.IPsOf(p.Addresses()) {
+		p.sayWhere()
+	}
+}

@@ -1,0 +1,357 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/driver"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// diskWait is how long a caller waits for a write.
+const diskWait = 10 * time.Second
+
+var errSlowDisk = fmt.Errorf("%w: the leases have not been written in %v", lanternway.ErrDisk, diskWait)
+
+// Node is what a Table needs of a [lanternway.Node].
+type Node interface {
+	Ledger() driver.Ledger
+	Key() lanternway.PeerKey
+}
+
+// A Table is a node's leases. It is safe for concurrent use. Once the node has stopped, it has none.
+type Table struct {
+	keeper driver.Ledger
+	// published counts the outcomes that were successes, by writer.
+	published [record.Writers]atomic.Int64
+}
+
+// Open returns node's leases. It first moves those of an earlier release into the ledger, from the file at path.
+func Open(node Node, path string) (*Table, error) {
+	t := &Table{keeper: node.Ledger()}
+	return t, t.migrate(node.Key(), path)
+}
+
+func (t *Table) use(f func(b ledger.Book, now time.Time)) {
+	_ = t.keeper.Use(func(b ledger.Book) { f(b, b.Setting().Now) })
+}
+
+// Hold starts or extends a lease, and returns how long the client has held it. It fails only with
+// [ErrFull]. Call Sync before telling the client. Nobody need wait for the Outcome.
+func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Duration, err error) {
+	l.Addresses = byUse(l.Addresses)
+	outcome = &Outcome{t, key, l}
+	t.use(func(b ledger.Book, now time.Time) {
+		row, writer := b.Row(recordKey(key)), l.Door.writer()
+		if !row.Leases(writer, now) && b.LeasedKeys(writer) >= MaxKeys {
+			err = fmt.Errorf("%w: a node publishes at most %d for this kind of program", ErrFull, MaxKeys)
+			return
+		}
+		leases, held := leasesIn(row, l.Door), Held{Lease: l, Key: key, Since: now, Until: now.Add(l.Lifetime)}
+		if at := slices.IndexFunc(leases, isClient(l.Client)); at >= 0 && leases[at].Until.After(now) {
+			old := leases[at]
+			age = max(now.Sub(old.Since), 0).Truncate(time.Millisecond)
+			// A word from before the start will not do, since the user may have withdrawn the key after a backup.
+			if old.willDo(held) && row.Word(writer).Fresh() {
+				remember(row, old.Lease, memo{old.Standing, max(old.Place, l.Place)})
+				if b.Settled(recordKey(key)) {
+					outcome = nil
+				}
+				return
+			}
+			held = old.extendedBy(held)
+		}
+		err = say(b, key, l.Door, func(leases []Held) []Held { return with(leases, held) })
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return outcome, age, nil
+}
+
+// willDo reports whether h can stand in place of next.
+func (h Held) willDo(next Held) bool {
+	return next.Slack > 0 && h.same(next.Lease) && h.Carried == 0 && h.Until.After(next.Until.Add(-next.Slack))
+}
+
+func (h Held) extendedBy(next Held) Held {
+	next.Since, next.Standing, next.Place = h.Since, h.Standing, max(h.Place, next.Place)
+	if h.Lifetime == next.Lifetime && h.heard().After(next.heard()) {
+		next.Until = h.Until // The clock may be slow. If it is right, the ledger sees to that.
+	}
+	return next
+}
+
+// with returns leases with h in the place of its client's, or else of the one that was heard from longest ago.
+func with(leases []Held, h Held) []Held {
+	if at := slices.IndexFunc(leases, isClient(h.Client)); at >= 0 {
+		leases[at] = h
+		return leases
+	}
+	if len(leases) >= MaxClients {
+		leases = slices.DeleteFunc(leases, isClient(slices.MinFunc(leases, byHeard).Client))
+	}
+	return append(leases, h)
+}
+
+func byHeard(a, b Held) int { return a.heard().Compare(b.heard()) }
+
+// say gives a door's new word under key.
+func say(b ledger.Book, key lanternway.Key, d Door, change func([]Held) []Held) error {
+	err := b.Change(recordKey(key), func(row *ledger.Row, date ledger.Date) {
+		row.Label = key.Multihash()
+		leases := leasesIn(row, d)
+		if date.Agreed {
+			leases = running(leases, b.Setting().Now)
+		}
+		row.Say(d.writer(), offersOf(change(leases)), date)
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return nil
+}
+
+func running(leases []Held, now time.Time) []Held {
+	return slices.DeleteFunc(leases, func(h Held) bool { return !h.Until.After(now) })
+}
+
+func remember(row *ledger.Row, l Lease, m memo) {
+	offers := row.Word(l.Door.writer()).Offers
+	if at := slices.IndexFunc(offers, func(o ledger.Offer) bool { return o.Client == l.Client }); at >= 0 {
+		offers[at].Memo = m
+	}
+}
+
+// Fits fails if key's record can have none of l's addresses: with [ErrLeftOut] if other claims leave no
+// room, or because the node lacks their IP version. It is held all the same, and is published once that changes.
+func (t *Table) Fits(key lanternway.Key, l Lease) (err error) {
+	t.use(func(b ledger.Book, now time.Time) {
+		row, s := b.Row(recordKey(key)), b.Setting()
+		held := slices.ContainsFunc(running(leasesIn(row, l.Door), now), isClient(l.Client))
+		if !held || s.PermitOf(l.Source) != ledger.Permitted {
+			return
+		}
+		var kept [][]byte
+		for _, c := range row.Claims(s) {
+			for _, a := range multiaddrsOf(c.Addresses) {
+				if slices.ContainsFunc(l.Addresses, a.Equal) {
+					kept = append(kept, a.Bytes())
+				}
+			}
+		}
+		switch {
+		case len(kept) == 0:
+			err = ErrLeftOut
+		case s.IPs != record.IPs{} && len(s.IPs.Fill(kept)) == 0:
+			err = errNoAddress
+		}
+	})
+	return err
+}
+
+// Release ends a client's lease on key, and reports whether there was one. Call Sync before telling the client.
+func (t *Table) Release(key lanternway.Key, d Door, client string) bool {
+	return t.ReleaseBefore(key, d, client, math.MaxUint64)
+}
+
+// ReleaseBefore is Release for a lease whose Place is no later than the given one.
+func (t *Table) ReleaseBefore(key lanternway.Key, d Door, client string, place uint64) (released bool) {
+	ends := func(h Held) bool { return h.Client == client && h.Place <= place }
+	t.use(func(b ledger.Book, _ time.Time) {
+		released = slices.ContainsFunc(leasesIn(b.Row(recordKey(key)), d), ends)
+		if released {
+			_ = say(b, key, d, func(leases []Held) []Held { return slices.DeleteFunc(leases, ends) }) // The row is there.
+		}
+	})
+	return released
+}
+
+// Sync returns once all that has been said to t is on disk, or fails with [lanternway.ErrDisk].
+// The node then keeps trying.
+func (t *Table) Sync(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, diskWait, errSlowDisk)
+	defer cancel()
+	if err := t.keeper.Sync(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// Carry extends a client's leases as if it had asked for each again, unless that gains less than slack.
+// It is for a program that was cut short while it was asking.
+func (t *Table) Carry(d Door, client string, slack time.Duration) {
+	t.extend(d, func(h Held, now time.Time) time.Duration {
+		gain := now.Add(h.Lifetime).Sub(h.Until)
+		if h.Client != client || gain <= slack || !h.Until.After(now) {
+			return 0
+		}
+		return gain
+	})
+}
+
+// ExcuseOneRound lets a door's programs miss one turn to ask for their leases of at least the given lifetime. It is for
+// a start: a program that called while the node was off may not try again before its next turn.
+func (t *Table) ExcuseOneRound(d Door, lifetime time.Duration) {
+	t.extend(d, func(h Held, _ time.Time) time.Duration {
+		if h.Lifetime < lifetime {
+			return 0
+		}
+		return h.Lifetime - h.Carried
+	})
+}
+
+// extend puts off the end of leases. No program has asked for that, so it outranks nothing that the user may have said
+// since a backup.
+func (t *Table) extend(d Door, gainFor func(Held, time.Time) time.Duration) {
+	t.use(func(b ledger.Book, now time.Time) {
+		for _, row := range slices.Collect(b.Leased()) {
+			leases, changed := leasesIn(row, d), false
+			for i, h := range leases {
+				if gain := gainFor(h, now); gain > 0 && !h.Inherited {
+					leases[i].Until, leases[i].Carried, changed = h.Until.Add(gain), h.Carried+gain, true
+				}
+			}
+			if changed {
+				amend := func(row *ledger.Row, _ ledger.Date) { row.Amend(d.writer(), offersOf(leases)) }
+				_ = b.Change(recordKey(leases[0].Key), amend) // The row is there.
+			}
+		}
+	})
+}
+
+// On returns the leases on key through a door that have not run out, first the one that was heard from longest ago.
+func (t *Table) On(key lanternway.Key, d Door) (leases []Held) {
+	t.use(func(b ledger.Book, now time.Time) { leases = running(leasesIn(b.Row(recordKey(key)), d), now) })
+	slices.SortStableFunc(leases, byHeard)
+	return leases
+}
+
+// Through is On for all keys.
+func (t *Table) Through(d Door) []Held {
+	var leases []Held
+	t.use(func(b ledger.Book, now time.Time) { leases = slices.Concat(byKey(b, d, now)...) })
+	slices.SortStableFunc(leases, byHeard)
+	return leases
+}
+
+// Crowd returns the leases on each key through a door if that is full, and otherwise nothing.
+func (t *Table) Crowd(d Door) (crowd [][]Held) {
+	t.use(func(b ledger.Book, now time.Time) {
+		if b.LeasedKeys(d.writer()) >= MaxKeys {
+			crowd = byKey(b, d, now)
+		}
+	})
+	return crowd
+}
+
+func byKey(b ledger.Book, d Door, now time.Time) (all [][]Held) {
+	for row := range b.Leased() {
+		if row.Leases(d.writer(), now) {
+			all = append(all, running(leasesIn(row, d), now))
+		}
+	}
+	return all
+}
+
+// Note sets the standing of h, if it is still held.
+func (t *Table) Note(h Held, s Standing) {
+	t.use(func(b ledger.Book, _ time.Time) {
+		row := b.Row(recordKey(h.Key))
+		leases := leasesIn(row, h.Door)
+		if at := slices.IndexFunc(leases, isClient(h.Client)); at >= 0 {
+			remember(row, h.Lease, memo{s, leases[at].Place})
+		}
+	})
+}
+
+// Permit has the leases of a source published while every public IP address of the node is among ips. At other times,
+// and until the first word on a source after a start, they are undecided: neither published anew nor withdrawn.
+func (t *Table) Permit(source string, ips []netip.Addr) {
+	// An address that no node has keeps a permit without any from being a suspension.
+	ips = append(slices.Clone(ips), netip.Addr{})
+	t.use(func(b ledger.Book, _ time.Time) { b.Permit(source, ips) })
+}
+
+// Suspend withdraws the leases of a source from their records. They are kept, and a later Permit brings them back.
+func (t *Table) Suspend(source string) {
+	t.use(func(b ledger.Book, _ time.Time) { b.Permit(source, nil) })
+}
+
+// Sources counts the leases of each source that have not run out.
+func (t *Table) Sources() map[string]int {
+	counts := map[string]int{}
+	t.use(func(b ledger.Book, now time.Time) {
+		for row := range b.Leased() {
+			for _, w := range row.Words {
+				for _, o := range w.Offers {
+					if o.NeedsPermit() && o.Live(now) {
+						counts[o.Source]++
+					}
+				}
+			}
+		}
+	})
+	return counts
+}
+
+// Published counts the outcomes through a door that have been waited for, and were successes.
+func (t *Table) Published(d Door) int { return int(t.published[d.writer()].Load()) }
+
+// An Outcome is how the publish of a lease ends. It is nil for one that needed none.
+type Outcome struct {
+	table *Table
+	key   lanternway.Key
+	lease Lease
+}
+
+// undecidedGap is the time between two looks at a lease whose source has yet to be decided on.
+const undecidedGap = 200 * time.Millisecond
+
+// Wait returns nil once the record is saved, or why the first try failed.
+func (o *Outcome) Wait(ctx context.Context) error {
+	if o == nil {
+		return nil
+	}
+	for {
+		err := o.table.keeper.Await(ctx, recordKey(o.key))
+		held, permit := o.state()
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case !held && !errors.Is(err, lanternway.ErrClosed):
+			return errEnded
+		case permit == ledger.Suspended:
+			return ErrSuspended
+		case permit == ledger.Permitted:
+			if err == nil || errors.Is(err, lanternway.ErrFewHolders) {
+				o.table.published[o.lease.Door.writer()].Add(1)
+			}
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(undecidedGap):
+		}
+	}
+}
+
+func (o *Outcome) state() (held bool, permit ledger.Permit) {
+	permit = ledger.Permitted
+	o.table.use(func(b ledger.Book, _ time.Time) {
+		leases := leasesIn(b.Row(recordKey(o.key)), o.lease.Door)
+		if at := slices.IndexFunc(leases, isClient(o.lease.Client)); at >= 0 {
+			held, permit = true, b.Setting().PermitOf(leases[at].Source)
+		}
+	})
+	return held, permit
+}
