@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -46,38 +47,63 @@ func refusers(members []*lookup.Peer) (n int) {
 	return n
 }
 
-// needsSalt reports whether the record must go to the salted homes too. A crowded
-// home has those written even without its receipts, since readers will look there.
-func (o *offer) needsSalt() bool { return o.lookup.Capacity(routing.Writers) == 0 || o.obstructed() }
+// A salting is the writing of the salted homes. It goes on beside the offer to home 0, since
+// a Sybil there could otherwise have its own records at the salted homes first.
+type salting struct {
+	copier *replication.Copier
+	// findable says that readers are sure to find the record, and over that all the homes have been written.
+	findable, over bool
+	err            error
+	// then is set once the offer has only this to wait for.
+	then func()
+}
 
-// salt writes the salted homes, and ends the offer. err is what came of home 0.
-func (o *offer) salt(err error) {
-	obstructed := o.obstructed()
-	copier := &replication.Copier{
-		Finder: o.finder, Job: o.job, Records: []record.Record{o.record}, Preface: o.preface, Signed: obstructed,
+// salt begins to write the salted homes, unless that has been done.
+func (o *offer) salt() {
+	if o.salting != nil {
+		return
+	}
+	s := &salting{then: func() {}}
+	o.salting, s.copier = s, &replication.Copier{
+		Finder: o.finder, Job: o.job, Records: []record.Record{o.record}, Preface: o.preface, Signed: true,
 		Seen: func(r record.Record) { o.recall(r) },
+		Findable: func() {
+			s.findable = true
+			s.then()
+		},
 	}
-	findable := func() {
-		o.salted = copier.Receipts
-		o.done(o, fmt.Errorf("%w; the record can be found at its other homes, but is %w", ErrObstructed, ErrFewHolders))
-	}
-	told := false
-	if obstructed && !background(o.job) {
-		// The caller need not wait for the higher levels. Holders write them, and so does the next try.
-		copier.Findable = func() {
-			told = true
-			findable()
-		}
-	}
-	copier.Salt(func(saltErr error) {
-		switch {
-		case told:
-		case saltErr != nil:
-			o.done(o, saltErr)
-		case obstructed:
-			findable()
-		default:
-			o.done(o, err)
-		}
+	s.copier.Salt(func(err error) {
+		s.over, s.err = true, err
+		s.then()
 	})
+}
+
+// conclude ends an offer whose home 0 has come to err. A crowded one
+// has the salted homes written even without its receipts, since readers will look there.
+func (o *offer) conclude(err error) {
+	obstructed := o.obstructed()
+	if obstructed || o.lookup.Capacity(routing.Writers) == 0 {
+		o.salt()
+	}
+	s := o.salting
+	if s == nil {
+		o.done(o, err)
+		return
+	}
+	if obstructed {
+		err = fmt.Errorf("%w; the record can be found at its other homes, but is %w", ErrObstructed, ErrFewHolders)
+	}
+	s.then = func() {
+		// A caller who cannot have "saved" need not wait for the higher levels. The next try writes them.
+		early := s.findable && obstructed && !background(o.job)
+		if !s.over && !early {
+			return
+		}
+		s.then = func() {}
+		if obstructed {
+			o.salted = s.copier.Receipts
+		}
+		o.done(o, cmp.Or(s.err, err))
+	}
+	s.then()
 }

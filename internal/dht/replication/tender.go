@@ -20,8 +20,8 @@ const (
 	// tendGap is the time between two keys, while there are any to tend, and keysAtOnce how many are tended side by side.
 	tendGap, keysAtOnce = 500 * time.Millisecond, 3
 	// One holder in saltingShare copies a key to its salted homes, which leaves about
-	// six honest ones to do it. They wait for saltAfter, since the publisher may be at it.
-	saltingShare, saltAfter = 3, 10 * time.Second
+	// six honest ones to do it.
+	saltingShare = 3
 	// A holder takes on up to maxTended of a key's owners at a time.
 	// The first inOrder are written in the order in which they came.
 	maxTended, inOrder = 1024, 2 * wire.MaxLimit
@@ -123,7 +123,7 @@ func (t *Tender) due() []storage.Copy {
 		if measured == nil || measured.Point != c.Point {
 			measured, exceeds = c, t.table.Exceeds(c.Point, owners(c))
 		}
-		return exceeds && now.Sub(c.Record.Issued()).Abs() > saltAfter && c.Record.Keep().After(now) && t.solvent(c)
+		return exceeds && c.Record.Keep().After(now) && t.solvent(c)
 	}
 	return t.server.Untended(maxTended, needs, func(a, b *storage.Copy) bool {
 		return cmp.Or(cmp.Compare(owners(b), owners(a)), cmp.Compare(t.lot(a.Point), t.lot(b.Point))) < 0
