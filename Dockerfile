@@ -19,6 +19,8 @@ COPY --from=build --chown=65532:65532 /out/data /data
 USER 65532:65532
 # The data folder is then /data/lanternway, and a config.toml in it is read.
 ENV PATH=/bin XDG_DATA_HOME=/data XDG_CONFIG_HOME=/data
+# A runtime may pass strangers on to a published port from the container's own address. With this, they need the token.
+ENV LANTERNWAY_IN_CONTAINER=1
 VOLUME /data
 EXPOSE 7500/udp
 # The first start mints an identity, which may take long.

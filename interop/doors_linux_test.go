@@ -137,3 +137,31 @@ func strangerFillsTheTracker(t *testing.T, internet *testbed.Internet) {
 		})
 	}
 }
+
+// A runtime without root passes each connection to a published port on from inside the container's network.
+func TestAStrangerAtAContainersPortNeedsTheToken(t *testing.T) {
+	internet := testbed.NewEmptyInternet(t)
+	container, ip := internet.NewHost(t)
+	image, _ := os.ReadFile("../Dockerfile")
+	container.Env = regexp.MustCompile(`LANTERNWAY_\w+=\S+`).FindAllString(string(image), -1)
+	guide, _ := os.ReadFile("../docs/guides/join.md")
+	flags := regexp.MustCompile("--api 0.0.0.0:7400 --token-file /data/token").Find(guide)
+	container.Run(internet.Program, "network", "new", "club", "--difficulty", "1")
+	container.Start(internet.Program, strings.Fields("node club.toml "+strings.Replace(string(flags), "/data/", "", 1))...)
+	testbed.Eventually(t, "the command works inside, without the token", func() bool {
+		_, err := container.Try(internet.Program, "status")
+		return err == nil
+	})
+	token, _ := os.ReadFile(filepath.Join(container.Dir, "token"))
+	for _, at := range []string{"127.0.0.1", ip} {
+		for _, path := range []string{"/v1/status", "/announce", "/routing/v1/providers/bafkqaaa"} {
+			for given, want := range map[string]bool{"": false, strings.TrimSpace(string(token)): true} {
+				r, _ := http.NewRequest(http.MethodGet, "http://"+at+":7400"+path+"?token="+given, nil)
+				r.Host = "localhost:7400"
+				if response, err := container.HTTP().Do(r); err != nil || (response.StatusCode != http.StatusUnauthorized) != want {
+					t.Errorf("%s from %s, with the token: %t, got %v, %v", path, at, want, response, err)
+				}
+			}
+		}
+	}
+}

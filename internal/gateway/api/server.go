@@ -71,6 +71,7 @@ func Listen(addr, token string, log *slog.Logger) (*Server, error) {
 	// On every address it is on loopback too. A container's runtime may then pass strangers on from the container's own address.
 	ip := s.listener.Addr().(*net.TCPAddr).IP
 	s.guard.Bound = !ip.IsUnspecified() && !ip.IsLoopback()
+	s.guard.Published = !ip.IsLoopback() && door.HasPublishedPorts()
 	s.http = http.Server{
 		Handler: http.HandlerFunc(s.serve), ConnContext: door.Accepted, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 		ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,

@@ -31,6 +31,9 @@ type Guard struct {
 	// Bound is for a listener that a program on this machine may not be able to reach by loopback. It also
 	// lets in one that comes from another of the machine's addresses, unless that is a browser.
 	Bound bool
+	// Published is for a listener that strangers may reach from this machine's own addresses, as in [HasPublishedPorts].
+	// Only the lanternway command then comes in without the token.
+	Published bool
 }
 
 // Admit lets this machine in without the token, since torrents and other
@@ -75,6 +78,8 @@ func (g Guard) foreign(r *http.Request) string {
 		return "the Host must be localhost or a loopback address"
 	case slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" }):
 		return "a proxy has passed this request on, so it needs a node with a token"
+	case g.Published && !isOwnCommand(socketBetween(from, to)):
+		return "in a container, only the lanternway command may come in without the token"
 	}
 	return ""
 }

@@ -182,3 +182,12 @@ func PortsOf(program string, port uint16) (others []uint16) {
 	}
 	return others
 }
+
+// isOwnCommand reports whether s belongs to a process that runs the node's own program.
+func isOwnCommand(s *Socket) bool {
+	own, err := os.Stat("/proc/self/exe")
+	return s != nil && err == nil && slices.ContainsFunc(s.search(), func(folder string) bool {
+		program, err := os.Stat(filepath.Join(filepath.Dir(folder), "exe"))
+		return err == nil && os.SameFile(own, program)
+	})
+}

@@ -19,5 +19,7 @@ func receivers() []Socket { return nil }
 
 func sameProcess(_, _ Socket) bool { return true }
 
+func isOwnCommand(*Socket) bool { return false }
+
 // PortsOf returns nothing, since only Linux says which ports a process has.
 func PortsOf(string, uint16) []uint16 { return nil }
