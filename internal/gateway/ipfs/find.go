@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"mime"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/multiformats/go-multiaddr"
 
@@ -90,7 +93,7 @@ func (rt *Router) peersIn(answer lanternway.Answer, r *http.Request) (peers []pe
 		address, _ := splitPeerID(l.Address)
 		return transports.admits(namesIn(address))
 	}
-	for _, lead := range vet.Leads(rt.rules, answer.Records, maxPerOwner, wanted) {
+	for _, lead := range vet.Leads(rt.rules, rt.dialable(r.Context(), answer.Records), maxPerOwner, wanted) {
 		address, program := splitPeerID(lead.Address)
 		// libp2p finds out a false ID when it connects, and HTTP never does. Kubo would also forget the peer's true addresses.
 		if slices.ContainsFunc(address, isHTTP) {
@@ -132,11 +135,23 @@ func sendPeers(w http.ResponseWriter, r *http.Request, field string, peers []pee
 		}
 	}
 	w.Header().Set("Vary", "Accept")
-	if strings.Contains(strings.Join(r.Header.Values("Accept"), ","), ndjson) {
+	w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat)) // It has just been looked up.
+	if wantsStream(r) {
 		send(w, http.StatusOK, ndjson, wanted...)
 	} else {
 		send(w, http.StatusOK, "application/json", map[string][]peer{field: wanted})
 	}
+}
+
+// wantsStream reports whether r names NDJSON, and likes it no less than JSON. A wildcard does not ask for a stream.
+func wantsStream(r *http.Request) bool {
+	weights := map[string]float64{}
+	for choice := range strings.SplitSeq(strings.Join(r.Header.Values("Accept"), ","), ",") {
+		if mediaType, parameters, err := mime.ParseMediaType(choice); err == nil {
+			weights[mediaType], _ = strconv.ParseFloat(cmp.Or(parameters["q"], "1"), 64) // A bad weight is none.
+		}
+	}
+	return weights[ndjson] > 0 && weights[ndjson] >= weights["application/json"]
 }
 
 // A filter lists names to want, and names to refuse with "!" before them.

@@ -16,6 +16,8 @@ import (
 	"net/netip"
 	"time"
 
+	madns "github.com/multiformats/go-multiaddr-dns"
+
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
@@ -50,6 +52,7 @@ type Router struct {
 	node        Node
 	gate        Gate
 	leases      *lease.Table
+	resolver    resolver
 	rules       network.Rules
 	maxLifetime time.Duration
 	mux         http.ServeMux
@@ -60,6 +63,7 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 	n := node.Network()
 	rt := &Router{
 		node: node, gate: gate, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime,
+		resolver: madns.DefaultResolver,
 	}
 	rt.Refusals = refusal.NewLog("router", lanternway.DefaultLifetime)
 	rt.mux.Handle("GET "+Path+"providers/{cid...}", handler(rt.findProviders))
@@ -79,8 +83,8 @@ func (rt *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// and a cache could serve it after it has expired, or after a newer one.
 	w.Header().Set("Cache-Control", "no-store, max-age=0")
 	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Allow-Methods", "GET, OPTIONS")
 	if r.Method == http.MethodOptions {
-		w.Header().Set("Access-Control-Allow-Methods", "GET, OPTIONS")
 		w.Header().Set("Access-Control-Allow-Headers", "*, Authorization")
 		w.WriteHeader(http.StatusNoContent)
 		return

@@ -9,6 +9,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multiaddr"
+	madns "github.com/multiformats/go-multiaddr-dns"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
@@ -109,7 +111,17 @@ func routerOn(t *testing.T, node *fakeNode, book *leasetest.Ledger) *Router {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return New(node, leases, openGate{})
+	rt := New(node, leases, openGate{})
+	rt.resolver, _ = madns.NewResolver(madns.WithDefaultResolver(&madns.MockResolver{
+		IP: map[string][]net.IPAddr{
+			"home.example.org.": {{IP: net.IPv4(192, 0, 2, 7)}, {IP: net.IPv4(192, 168, 1, 1)}},
+			"home.example.org":  {{IP: net.IPv4(192, 0, 2, 7)}, {IP: net.IPv4(192, 168, 1, 1)}},
+			"lan.example.org":   {{IP: net.IPv4(192, 168, 1, 1)}},
+			"printer.home.arpa": {{IP: net.IPv4(192, 0, 2, 8)}},
+		},
+		TXT: map[string][]string{"_dnsaddr.example.org": {"dnsaddr=/dns4/home.example.org/tcp/4001/p2p/" + kubo}},
+	}))
+	return rt
 }
 
 // cids returns so many CIDs, each in quotes.
@@ -224,6 +236,39 @@ func TestStrangersCannotAimAProgramAtItsOwnNetwork(t *testing.T) {
 	node := &fakeNode{}
 	node.providers.Records = []lanternway.Record{record(1, "/ip4/192.168.1.1/tcp/80/ws", "/ip6/::1/tcp/22", "/ip6zone/eth0/ip6/fe80::1/tcp/1", "/ip4/192.0.2.2/tcp/1")}
 	expect(t, newRouter(t, node), "providers/"+dagCID, ndjson, `{"Schema":"peer","ID":"`+idOf(1)+`","Addrs":["/ip4/192.0.2.2/tcp/1"]}`)
+}
+
+func TestAProviderThatAnnouncesADNSNameIsReturned(t *testing.T) {
+	for announced, want := range map[string]string{
+		"/dns4/home.example.org/tcp/4001":         `"/ip4/192.0.2.7/tcp/4001"`,
+		"/dns/home.example.org./udp/4001/quic-v1": `"/ip4/192.0.2.7/udp/4001/quic-v1"`,
+		"/dnsaddr/example.org":                    `"/ip4/192.0.2.7/tcp/4001"`,
+		"/dns4/home.example.org/tcp/443/tls/ws":   `"/dns4/home.example.org/tcp/443/tls/ws"`,
+		"/dns4/lan.example.org/tcp/4001":          "",
+		"/dns4/printer.home.arpa/tcp/4001":        "",
+		"/dns4/unknown.example.org/tcp/4001":      "",
+	} {
+		node := &fakeNode{}
+		node.providers.Records = []lanternway.Record{record(1, announced+"/p2p/"+kubo)}
+		for _, path := range []string{"providers/" + dagCID, "peers/" + kubo} {
+			expect(t, newRouter(t, node), path, ndjson, `{"Schema":"peer","ID":"`+kubo+`","Addrs":[`+want+`],"Protocols":["transport-bitswap"]}`)
+		}
+	}
+}
+
+func TestAnswersHaveTheHeadersOfTheSpec(t *testing.T) {
+	rt := newRouter(t, &fakeNode{})
+	for accept, streams := range map[string]bool{
+		"": false, "*/*": false, "application/*": false, "text/html": false, ndjson + "-seq": false,
+		"application/json, " + ndjson + ";q=0": false, ndjson + "; q=0.5, application/json": false,
+		ndjson + ",application/json": true, "Application/X-NDJSON": true, "application/json;q=0.1, " + ndjson: true,
+	} {
+		h := ask(rt, "GET", "providers/"+dagCID, accept, "").Header()
+		_, err := http.ParseTime(h.Get("Last-Modified"))
+		if err != nil || (h.Get("Content-Type") == ndjson) != streams || h.Get("Vary") != "Accept" || h.Get("Access-Control-Allow-Methods") != "GET, OPTIONS" {
+			t.Errorf("%q is answered with %v", accept, h)
+		}
+	}
 }
 
 func TestOneOwnerCannotFillAnAnswer(t *testing.T) {

@@ -40,7 +40,7 @@ func Leads(rules network.Rules, page []lanternway.Record, perOwner int, wanted f
 			addresses = []multiaddr.Multiaddr{nil}
 		}
 		for _, a := range addresses {
-			if lead := (Lead{r.Owner, a}); round < perOwner && safe(rules, a) && wanted(lead) {
+			if lead := (Lead{r.Owner, a}); round < perOwner && Safe(rules, a) && wanted(lead) {
 				rounds[round] = append(rounds[round], lead)
 				round++
 			}
@@ -60,8 +60,8 @@ var (
 	}, encrypted...)
 )
 
-// safe reports whether a program may be sent to a on a stranger's word.
-func safe(rules network.Rules, a multiaddr.Multiaddr) bool {
+// Safe reports whether a program may be sent to a on a stranger's word.
+func Safe(rules network.Rules, a multiaddr.Multiaddr) bool {
 	if len(a) == 0 || len(a) == 1 && a[0].Code() == multiaddr.P_P2P {
 		return true // It says who, and not where.
 	}
@@ -85,6 +85,12 @@ func safe(rules network.Rules, a multiaddr.Multiaddr) bool {
 	}
 	ip, _ := lease.SplitIP(a)
 	return rules.Allows(netip.AddrPortFrom(ip, 1))
+}
+
+// HasPublicName reports whether a begins with a DNS name that is not of the reader's own network.
+func HasPublicName(a multiaddr.Multiaddr) bool {
+	names := []int{multiaddr.P_DNS, multiaddr.P_DNS4, multiaddr.P_DNS6, multiaddr.P_DNSADDR}
+	return len(a) > 0 && slices.Contains(names, a[0].Code()) && isPublicName(strings.TrimSuffix(a[0].Value(), "."))
 }
 
 // hostName leaves out the characters that would let a name pass for more of a URL.

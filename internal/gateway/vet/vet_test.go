@@ -41,7 +41,7 @@ func TestWhereAStrangerMaySendAProgram(t *testing.T) {
 	} {
 		for _, text := range c.addresses {
 			a := multiaddr.StringCast(text)
-			if public, private := safe(network.Rules{}, a), safe(network.Rules{Private: true}, a); public != c.public || private != c.private {
+			if public, private := Safe(network.Rules{}, a), Safe(network.Rules{Private: true}, a); public != c.public || private != c.private {
 				t.Errorf("%s is passed on in a public network: %v, and in a private one: %v", a, public, private)
 			}
 		}
