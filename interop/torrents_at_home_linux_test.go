@@ -5,16 +5,17 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/lab/testbed"
 )
 
@@ -42,6 +43,8 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"a folder of torrents":              folderOfTorrents,
 		"the downloader comes first":        downloaderFirst,
 		"rtorrent comes first":              rtorrentFirst,
+		"a resume during a stop":            resumeDuringAStop,
+		"aria2 with a bare magnet link":     aria2IsNoSeedWithoutMetadata,
 		"attach":                            attachBothClients,
 		"undo at another port":              undoAtAnotherPort,
 		"a client on another machine":       clientBesideTheNode,
@@ -155,25 +158,70 @@ func downloaderFirst(t *testing.T, internet *testbed.Internet) {
 func rtorrentFirst(t *testing.T, internet *testbed.Internet) {
 	to, m := internet.StartNode(newRouter(t, internet).newHost(2)), makeTorrent("later", version1, announceURL)
 	to.Await(lanternway.Client)
-	rtorrent := func() (stop func()) {
-		_, stop = to.Start("rtorrent", "-n", "-o", "system.daemon.set=true,dht.mode.set=disable,protocol.pex.set=no", m.save(t, to.Host))
-		return stop
-	}
 	arrived := func() bool {
 		got, _ := os.ReadFile(filepath.Join(to.Dir, m.name))
 		return bytes.Equal(got, m.content)
 	}
-	stop := rtorrent()
+	to.Start("rtorrent", "-n", "-o", "system.daemon.set=true,dht.mode.set=disable,protocol.pex.set=no", m.save(t, to.Host))
 	testbed.Eventually(t, "the downloader is published", func() bool {
 		page, _ := to.API.Library(t.Context(), "")
 		return page.Total > 0 && (page.Publications[0].Saved || page.Publications[0].Findable)
 	})
 	newHome(t, internet).reachable().seed(m)
-	time.Sleep(time.Minute)
-	knownbug.Shows(t, "G8", !arrived(), "rtorrent has not heard of a seeder that came a minute ago")
-	stop()
-	rtorrent()
-	testbed.Eventually(t, "its next announce brings the file", arrived)
+	for end := time.Now().Add(time.Minute); !arrived(); time.Sleep(time.Second) {
+		if time.Now().After(end) {
+			t.Fatal("rtorrent has not heard of a seeder that came a minute ago")
+		}
+	}
+}
+
+// resumeDuringAStop holds the node up while one torrent is paused and resumed, one paused, and one loses the tracker.
+func resumeDuringAStop(t *testing.T, internet *testbed.Internet) {
+	h := newHome(t, internet)
+	resumed, paused, detached := makeTorrent("resumed", version1, boundURL), makeTorrent("paused", version1, boundURL), makeTorrent("detached", version1, boundURL)
+	h.seed(resumed, paused, detached)
+	isFound := func(m made) bool {
+		_, err := internet.Members[0].Try(h.program, "find", m.hash())
+		return err == nil
+	}
+	timed(t, "all are found", func() bool { return isFound(resumed) && isFound(paused) && isFound(detached) })
+	time.Sleep(3 * time.Second) // The announces from its other interfaces are answered too.
+	call := func(method string, form url.Values) {
+		if _, err := h.webUI.PostForm(webUI+"torrents/"+method, form); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+	}
+	h.Process.Signal(syscall.SIGSTOP)
+	call("pause", url.Values{"hashes": {resumed.hash() + "|" + paused.hash() + "|" + detached.hash()}})
+	call("removeTrackers", url.Values{"hash": {detached.hash()}, "urls": {boundURL}})
+	call("resume", url.Values{"hashes": {resumed.hash() + "|" + detached.hash()}})
+	h.Process.Signal(syscall.SIGCONT)
+	timed(t, "two are withdrawn", func() bool { return !isFound(paused) && !isFound(detached) })
+	time.Sleep(3 * time.Second) // All three stops have been taken up by now.
+	timed(t, "the one that was resumed is found", func() bool { return isFound(resumed) })
+	if isFound(paused) || isFound(detached) {
+		t.Error("a torrent that was stopped is found again")
+	}
+}
+
+// aria2IsNoSeedWithoutMetadata has aria2 claim that it lacks nothing, as it does while it has only a magnet link.
+func aria2IsNoSeedWithoutMetadata(t *testing.T, internet *testbed.Internet) {
+	fetcher, seeder := join(t, internet), join(t, internet)
+	wanted, had := makeTorrent("wanted", version1, announceURL), makeTorrent("had", version1, announceURL)
+	aria2(t, fetcher.Host, "magnet:?xt=urn:btih:"+wanted.hash()+"&tr="+announceURL)
+	write(t, seeder.Host, had.name, had.content)
+	aria2(t, seeder.Host, had.save(t, seeder.Host))
+	for hash, downloads := range map[string]bool{wanted.hash(): true, had.hash(): false} {
+		var found string
+		timed(t, "aria2 is found", func() bool {
+			found, _ = internet.Members[0].Try(internet.Program, "find", hash)
+			return strings.Contains(found, "/tcp/6881")
+		})
+		if strings.Contains(found, "downloading.invalid") != downloads {
+			t.Errorf("it downloads: %t, and is published as %s", downloads, found)
+		}
+	}
 }
 
 func attachBothClients(t *testing.T, internet *testbed.Internet) {

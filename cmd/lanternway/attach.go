@@ -25,6 +25,7 @@ import (
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/torrent"
 	"github.com/lanternway/lanternway/internal/gateway/tracker"
+	"github.com/lanternway/lanternway/internal/usertext"
 )
 
 const (
@@ -182,6 +183,7 @@ func (c *client) machineAt(ctx context.Context, host string, byToken bool) []net
 
 // controlURL returns the URL of a client's remote control, with the user and password in it.
 func controlURL(text, user string) (url.URL, error) {
+	text = usertext.Clean(text)
 	if !strings.Contains(text, "://") {
 		text = "http://" + text
 	}
@@ -189,6 +191,7 @@ func controlURL(text, user string) (url.URL, error) {
 	if err != nil {
 		return url.URL{}, err
 	}
+	at.RawQuery, at.Fragment = "", "" // It may be as it stands in the browser.
 	password, set := os.LookupEnv(passwordVariable)
 	if user != "" && !set {
 		password, err = askPassword(user)
@@ -270,7 +273,8 @@ func printAttached(r torrent.Result, announceURL string, undone bool) {
 	if undone {
 		fmt.Printf("Took the tracker off %s.\n", count(r.Changed, "torrent"))
 	} else {
-		fmt.Printf("Added %s to %s; %d had it already.\n", announceURL, count(r.Changed, "torrent"), r.Unchanged)
+		fmt.Printf("Added %s to %s; %d had it already.\n",
+			withoutSecrets(announceURL), count(r.Changed, "torrent"), r.Unchanged)
 	}
 	if r.Replaced >= announcesAtOnce {
 		fmt.Println("Restart the client, or it may spend some minutes more on announces to the tracker's old address.")

@@ -17,7 +17,7 @@ type qBittorrent struct {
 // QBittorrent returns the qBittorrent whose Web UI is at a URL, which may have a user and password.
 func QBittorrent(at url.URL) Client {
 	q := &qBittorrent{at: at, user: at.User, http: newHTTP()}
-	q.at.User = nil
+	q.at.User, q.at.Path = nil, strings.TrimSuffix(at.Path, "index.html")
 	return q
 }
 

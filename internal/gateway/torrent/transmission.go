@@ -7,10 +7,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 )
 
 // sessionHeader has a token that Transmission hands out with a 409, and wants back in each call.
 const sessionHeader = "X-Transmission-Session-Id"
+
+// webPage matches what a browser shows in place of the path for calls, which is beside it.
+var webPage = regexp.MustCompile(`(?:/web(?:/|/index\.html)?|/rpc/|(/transmission)/?)$`)
 
 type transmission struct {
 	rpc, session string
@@ -22,6 +26,7 @@ func Transmission(at url.URL) Client {
 	if at.Path == "" || at.Path == "/" {
 		at.Path = "/transmission/rpc"
 	}
+	at.Path = webPage.ReplaceAllString(at.Path, "$1/rpc")
 	return &transmission{rpc: at.String(), http: newHTTP()}
 }
 

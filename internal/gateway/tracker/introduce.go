@@ -43,18 +43,13 @@ const (
 func introduce(ctx context.Context, client netip.AddrPort, hash string, peers []netip.AddrPort) error {
 	ctx, cancel := context.WithTimeout(ctx, introductionTime)
 	defer cancel()
-	conn, stream, err := shakeHands(ctx, client, hash)
+	c, err := greet(ctx, client, hash)
 	if err != nil {
 		return err
 	}
-	hello := []byte(greeting + hash + rand.Text()[:peerIDSize])
-	if _, err := stream.Write(appendExtended(hello, extensionList, []byte(ourExtensions))); err != nil {
-		return err
-	}
-	heard := bufio.NewReader(io.LimitReader(stream, maxHeard))
-	holepunch, err := readHolepunchNumber(heard)
-	if err != nil {
-		return err
+	holepunch := byte(c.Numbers["ut_holepunch"])
+	if holepunch == 0 {
+		return errors.New("the client does not have the holepunch extension")
 	}
 	var messages []byte
 	for _, p := range peers {
@@ -65,15 +60,52 @@ func introduce(ctx context.Context, client netip.AddrPort, hash string, peers []
 		noError := make([]byte, 4)
 		messages = appendExtended(messages, holepunch, append(appendCompact(head, p), noError...))
 	}
-	if _, err := stream.Write(messages); err != nil {
+	if _, err := c.stream.Write(messages); err != nil {
 		return err
 	}
 	// Closing with something unread would reset the connection, and the client might lose our messages.
-	if err := conn.CloseWrite(); err != nil {
+	if err := c.conn.CloseWrite(); err != nil {
 		return err
 	}
-	_, err = io.Copy(io.Discard, heard)
+	_, err = io.Copy(io.Discard, c.heard)
 	return err
+}
+
+// lacksMetadata reports whether a client shows that it has no metadata for a torrent (BEP 9).
+func lacksMetadata(ctx context.Context, client netip.AddrPort, hash string) bool {
+	ctx, cancel := context.WithTimeout(ctx, introductionTime)
+	defer cancel()
+	c, err := greet(ctx, client, hash)
+	return err == nil && c.MetadataSize == 0
+}
+
+// A conversation is with a client that has listed its extensions.
+type conversation struct {
+	extensions
+	conn   *net.TCPConn
+	stream io.Writer
+	heard  *bufio.Reader
+}
+
+// extensions are what a client says of itself (BEP 10).
+type extensions struct {
+	Numbers      map[string]int `bencode:"m"`
+	MetadataSize int64          `bencode:"metadata_size"`
+}
+
+// greet begins a conversation, which lasts until ctx ends.
+func greet(ctx context.Context, client netip.AddrPort, hash string) (conversation, error) {
+	conn, stream, err := shakeHands(ctx, client, hash)
+	if err != nil {
+		return conversation{}, err
+	}
+	hello := []byte(greeting + hash + rand.Text()[:peerIDSize])
+	if _, err := stream.Write(appendExtended(hello, extensionList, []byte(ourExtensions))); err != nil {
+		return conversation{}, err
+	}
+	c := conversation{conn: conn, stream: stream, heard: bufio.NewReader(io.LimitReader(stream, maxHeard))}
+	c.extensions, err = readExtensions(c.heard)
+	return c, err
 }
 
 // hasTorrent reports whether a client shakes hands for a torrent, which it can only if it knows the hash.
@@ -103,31 +135,22 @@ func shakeHands(ctx context.Context, client netip.AddrPort, hash string) (*net.T
 	return conn, stream, err
 }
 
-// readHolepunchNumber returns the number by which a client knows the holepunch extension.
-func readHolepunchNumber(r *bufio.Reader) (byte, error) {
+func readExtensions(r *bufio.Reader) (listed extensions, err error) {
 	if _, err := r.Discard(greetingSize); err != nil {
-		return 0, err
+		return listed, err
 	}
 	for {
 		var size uint32
 		if err := binary.Read(r, binary.BigEndian, &size); err != nil {
-			return 0, err
+			return listed, err
 		}
 		message, err := io.ReadAll(io.LimitReader(r, int64(size)))
 		if err != nil {
-			return 0, err
+			return listed, err
 		}
 		if list, ok := bytes.CutPrefix(message, []byte{extended, extensionList}); ok {
-			var extensions struct {
-				Numbers map[string]int `bencode:"m"`
-			}
-			if err := bencode.Unmarshal(list, &extensions); err != nil {
-				return 0, err
-			}
-			if number := byte(extensions.Numbers["ut_holepunch"]); number != 0 {
-				return number, nil
-			}
-			return 0, errors.New("the client does not have the holepunch extension")
+			err := bencode.Unmarshal(list, &listed)
+			return listed, err
 		}
 	}
 }

@@ -32,8 +32,9 @@ type announce struct {
 	event  string
 	want   int
 	// downloading says that the client lacks something, and starved that it has also received nothing.
-	// aria2 claims to lack nothing until it has a magnet link's metadata.
 	downloading, starved bool
+	// idle says that it has neither received nor sent anything.
+	idle bool
 	// mayBePrivate says that the URL has the parameter Unread, and that the client has since got the metadata.
 	mayBePrivate bool
 }
@@ -97,11 +98,15 @@ func parseAnnounce(r *http.Request) (a announce, err error) {
 			a.want = min(want, maxPeers)
 		}
 	}
-	isZero := func(name string) bool { return query.Get(name) == "" || query.Get(name) == "0" }
-	a.downloading = !isZero("left")
-	a.starved = a.downloading && isZero("downloaded")
+	// A client is a seed only if it says so. Its own word comes after whatever a stranger's URL has.
+	own := func(name string) string { return append([]string{""}, query[name]...)[len(query[name])] }
+	isZero := func(name string) bool { return strings.Trim(own(name), "0") == "" }
+	left, err := strconv.ParseUint(own("left"), 10, 64)
+	a.downloading = left > 0 || (err != nil && a.event != "completed")
+	// A client that has all the files that it wants says "paused", and waits for nothing (BEP 21).
+	a.starved = a.downloading && query.Has("left") && isZero("downloaded") && a.event != "paused"
+	a.idle = isZero("downloaded") && isZero("uploaded")
 	// A client counts what it has received anew at each start, so only what it lacks shows whether it knows the torrent's size.
-	left, _ := strconv.ParseUint(query.Get("left"), 10, 64)
 	a.mayBePrivate = query.Has(Unread) && (!a.starved || left > libtorrentUnknown && left < transmissionUnknown)
 	return a, nil
 }

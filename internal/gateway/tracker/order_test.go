@@ -5,13 +5,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func TestAStopThatWasGivenUpEndsOnlyWhatCameBeforeIt(t *testing.T) {
@@ -33,19 +31,6 @@ func TestAStopThatWasGivenUpEndsOnlyWhatCameBeforeIt(t *testing.T) {
 			}
 		})
 	}
-}
-
-// libtorrent sends no start while its stop is unanswered. It announces next when the stop's reply says, but not within five minutes.
-func TestATorrentThatIsResumedDuringItsStopIsPublishedAgain(t *testing.T) {
-	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
-		tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return true }
-		get(tracker, started)
-		if reply := get(tracker, hash+"&port=6881&event=stopped").Body.String(); !strings.Contains(reply, "8:intervali30e") {
-			t.Errorf("a stop is answered with %q", reply)
-		}
-		time.Sleep(libtorrentInterval - time.Second)
-		knownbug.Shows(t, "G8", len(tracker.leases.Through(lease.Tracker)) == 0, "a client that seeds is not published until it announces again")
-	})
 }
 
 func TestTheLaterOfAStopAndAnAnnounceStandsWhicheverIsHandledFirst(t *testing.T) {

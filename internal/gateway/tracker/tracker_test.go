@@ -22,7 +22,7 @@ import (
 
 const (
 	hash    = "info_hash=%00%FF%20456789abcdefghijk"
-	started = hash + "&port=6881&event=started&key=%FE%00"
+	started = hash + "&port=6881&left=0&event=started&key=%FE%00"
 )
 
 // A fakeNode gives a set answer, and takes a minute over each publish.
@@ -153,6 +153,64 @@ func TestIntervalGrowsUnlessTheLookupFails(t *testing.T) {
 		}
 		node.failure = lanternway.ErrTimedOut
 		expect(t, tracker, hash+"&port=6881", "d8:intervali60e5:peers0:6:peers60:15:warning message28:the lookup failed: timed oute")
+	})
+}
+
+func TestOnlyAClientThatSaysThatItLacksNothingIsASeed(t *testing.T) {
+	for query, seeds := range map[string]bool{
+		"left=0": true, "left=00": true, "event=completed": true, "left=13&left=0": true,
+		"": false, "left": false, "left=": false, "left=-1": false, "left=NaN": false, "left=0&left=13": false,
+		"left=13&event=paused": false, "left=18446744073709551616": false,
+	} {
+		story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+			get(tracker, hash+"&port=6881&"+query)
+			if got := <-node.published; strings.Contains(got, "downloading") == seeds {
+				t.Errorf("%q is published as %s", query, got)
+			}
+		})
+	}
+}
+
+func TestATorrentThatIsResumedDuringItsStopIsMadeToAnnounceAgain(t *testing.T) {
+	for running, want := range map[bool]string{true: "8:intervali1e", false: "d8:intervali30e"} {
+		story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+			tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return running }
+			get(tracker, started, "User-Agent", "qBittorrent/4.5.2")
+			got := get(tracker, hash+"&port=6881&event=stopped", "User-Agent", "qBittorrent/4.5.2").Body.String()
+			if !strings.Contains(got, want) || strings.Contains(got, "failure reason") != running {
+				t.Errorf("it is running: %t, and its stop is answered with %q", running, got)
+			}
+			if len(tracker.leases.Through(lease.Tracker)) > 0 {
+				t.Error("the stop has not ended the lease")
+			}
+		})
+	}
+}
+
+func TestAPartialSeedWaitsForNothing(t *testing.T) {
+	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		const paused = hash + "&port=6881&left=13&event=paused"
+		get(tracker, paused)
+		time.Sleep(2 * time.Minute)
+		if got := get(tracker, paused).Body.String(); !strings.Contains(got, "8:intervali120e") {
+			t.Errorf("it is answered with %q", got)
+		}
+	})
+}
+
+func TestRtorrentIsKeptAskingUntilThereIsAPeer(t *testing.T) {
+	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		ask := func() string {
+			return get(tracker, hash+"&port=6881&left=13", "User-Agent", "rtorrent/0.9.8").Body.String()
+		}
+		began := time.Now()
+		if got := ask(); !strings.Contains(got, "failure reason") || time.Since(began) != holdTime {
+			t.Errorf("after %v it is answered with %q", time.Since(began), got)
+		}
+		node.knows(1, "/ip4/192.0.2.2/tcp/6881")
+		if got := ask(); !strings.Contains(got, "5:peers6:") || time.Since(began) != holdTime {
+			t.Errorf("after %v it is answered with %q", time.Since(began), got)
+		}
 	})
 }
 

@@ -1,0 +1,72 @@
+package tracker
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/gateway/lease"
+)
+
+// This file makes up for three habits of particular clients. journal/client-habits.md has what was tried.
+
+const (
+	// holdTime is how long rtorrent's announce is kept waiting for a first peer. It gives up after two minutes.
+	holdTime = 100 * time.Second
+	// The lookup is repeated after each holdGap, for at most maxHeld announces at once.
+	holdGap, maxHeld = 10 * time.Second, 8
+)
+
+var (
+	errNobodyYet = errors.New("no other member has this torrent yet; the client will ask again")
+	errResumed   = errors.New("the torrent is running again; the client will announce it in a moment")
+)
+
+// onLibtorrent are the user agents of the clients that are built on libtorrent.
+var onLibtorrent = []string{"qbittorrent", "deluge", "libtorrent"}
+
+// awaitPeers is for a download of rtorrent's that has found nobody. After an answer it stays away for five minutes,
+// and it takes no introductions. But it waits for an answer, and after a failure it soon asks again.
+func (t *Tracker) awaitPeers(ctx context.Context, a announce) (swarm, error) {
+	select {
+	case t.held <- struct{}{}:
+		defer func() { <-t.held }()
+	default:
+		return swarm{}, errNobodyYet
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdTime)
+	defer cancel()
+	for ticks := time.Tick(holdGap); ; {
+		select {
+		case <-ctx.Done():
+			return swarm{}, errNobodyYet
+		case <-ticks:
+		}
+		if s, err := t.find(ctx, a); err == nil && len(s.peers) > 0 {
+			return s, nil
+		}
+	}
+}
+
+func (a announce) waitsForFirstPeer(s swarm) bool {
+	return a.program == "rtorrent" && a.starved && len(s.peers) == 0
+}
+
+// hasResumed reports whether a torrent is running again before its stop has been answered. libtorrent then sends no
+// start, and takes the stop's answer for that of the start, so that it would stay withdrawn for five minutes. After
+// a failure it announces within seconds. One that has only lost this tracker does not, and rightly stays withdrawn.
+func (t *Tracker) hasResumed(ctx context.Context, a announce) bool {
+	if !slices.Contains(onLibtorrent, a.program) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, proofTime)
+	defer cancel()
+	return t.room.check(ctx, lease.Held{Lease: lease.Lease{At: a.at}, Key: a.key()}) == lease.Confirmed
+}
+
+// onlyPosesAsSeed reports whether a is from an aria2 that claims to lack nothing because it has no metadata yet.
+func (t *Tracker) onlyPosesAsSeed(ctx context.Context, a announce) bool {
+	mayPose := a.program == "aria2" && !a.downloading && a.idle && a.at.IsValid()
+	return mayPose && t.lacksMetadata(ctx, a.at, a.hash)
+}
