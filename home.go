@@ -61,6 +61,9 @@ func (cfg Config) uploadCap(network *Network) int {
 }
 
 func (cfg Config) home(network *Network, listen netip.AddrPort) driver.Home {
+	if cfg.Interface != "" {
+		return driver.Home{}
+	}
 	return driver.Home{
 		MapPort: cfg.PortMapping == MapAuto && !network.Private && !listen.Addr().IsLoopback(),
 		MDNS:    cfg.MDNS && !listen.Addr().IsLoopback(),

@@ -35,6 +35,7 @@ func TestNoLeaks(t *testing.T) {
 		"Kubo moves into a VPN":           kuboMovesIntoAVPN,
 		"Kubo first calls after the drop": kuboFirstCallsAfterTheDrop,
 		"the VPN comes up under the node": vpnComesUp,
+		"--interface":                     nodeBoundToTheVPN,
 		"the node restarts outside":       nodeRestartsOutside,
 
 		"drops: Kubo":                         kuboThroughDrops(swarm, tcp),
@@ -276,6 +277,36 @@ func nodeRestartsOutside(h *vpnHome) {
 	h.connect()
 	h.startNode()
 	h.expectAt(h.exit, key)
+}
+
+// nodeBoundToTheVPN has the node start before its VPN, which then drops and returns. The home's router sees none of it.
+func nodeBoundToTheVPN(h *vpnHome) {
+	h.own.Run("nft", "add table ip spy; add chain ip spy in { type filter hook prerouting priority -300; }; add rule ip spy in iifname lan0 meta l4proto udp counter")
+	h.drop()
+	h.Node = h.internet.StartNode(h.Host, "--interface", "tun0")
+	time.Sleep(3 * time.Second)
+	h.dig("tun0")
+	h.connect()
+	h.Await(lanternway.Client)
+	number := 0
+	add := func() lanternway.Key {
+		number++
+		hash := fmt.Sprintf("bound-%014d", number)
+		key := h.hide(hex.EncodeToString([]byte(hash)))
+		h.announce("", "'"+announceURL+"?port=6881&left=0&numwant=0&info_hash="+hash+"'")
+		return key
+	}
+	before := add()
+	h.expectAt(h.exit, before)
+	h.drop()
+	during := add()
+	time.Sleep(15 * time.Second) // It would have polled its peers twice.
+	h.dig("tun0")
+	h.connect()
+	h.expectAt(h.exit, before, during, add())
+	if seen := h.own.Run("nft", "list table ip spy"); !strings.Contains(seen, "packets 0 ") {
+		h.t.Errorf("the node has sent by the home's line: %s", seen)
+	}
 }
 
 func (h *vpnHome) startQBittorrent(r *router, boundTo string) *home {

@@ -76,6 +76,8 @@ over it. A node that is given --data reads one only if it is given --config too.
 	flags.StringVar(&o.config.Dir, "data", defaultData(), "the `DIR` for the node's identity and records")
 	flags.StringVar(&o.network, "network", "", "the network `FILE`, or a link (default: the one that the data folder last joined)")
 	flags.StringVar(&o.config.Listen, "listen", lanternway.DefaultListen, "the UDP `ADDR` for other peers; by TCP it is a tracker, for this machine only")
+	flags.StringVar(&o.config.Interface, "interface", "",
+		"the `NAME` of the only network interface to use, such as a VPN's; without it the node is silent (Linux)")
 	flags.StringVar(&o.api, "api", api.DefaultAddr, "the `ADDR` for the HTTP API and the status page")
 	flags.StringVar(&o.tokenFile, "token-file", "", "a `FILE` with the token that other machines must show, made if missing; needed for --api beyond loopback")
 	flags.StringArrayVar(&o.bootstrap, "bootstrap", nil, "a `PEER` to join through, as KEY@host:port; may be repeated")
@@ -122,7 +124,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	if err != nil {
 		return hintedError{errors.Join(err, node.Close()), leasesHint}
 	}
-	rule, err := egress.Open(node, leases, filepath.Join(o.config.Dir, egress.FileName), "")
+	rule, err := egress.Open(node, leases, filepath.Join(o.config.Dir, egress.FileName), o.config.Interface)
 	if err != nil {
 		return hintedError{errors.Join(err, node.Close()), programsHint}
 	}

@@ -43,9 +43,10 @@ func footingOf(sys system, listen netip.Addr, device string, public []lanternway
 		public = []lanternway.PublicAddress{{}}
 	}
 	for _, a := range public {
-		e := exit{public: a.IP, confirmed: a.Confirmed, route: route{link: device}}
-		if device == "" {
-			e.route = sys.route(f.links, anywhere(a.IP), listen, uint32(os.Geteuid()))
+		e := exit{public: a.IP, confirmed: a.Confirmed}
+		e.route = sys.route(f.links, anywhere(a.IP), listen, uint32(os.Geteuid()))
+		if device != "" && e.route.link != device {
+			e.route = route{link: f.links.find(func(l link) bool { return l.name == device }).name}
 		}
 		holder := f.links.having(a.IP)
 		e.link, e.own = cmp.Or(holder, e.route.link), holder != "" || a.IP.IsLoopback()

@@ -35,6 +35,8 @@ type Socket struct {
 	conn   *net.UDPConn
 	raw    syscall.RawConn
 	floods floods
+	// device is the index of the interface that it is tied to, or 0.
+	device int
 	// arrived is when the datagram that is being served did, and at is the address that it came to. Either
 	// may be zero. Only Serve's goroutine uses them.
 	arrived time.Time
@@ -42,15 +44,17 @@ type Socket struct {
 }
 
 // Listen opens a socket at host:port. With no host, it takes both IP versions.
-func Listen(address string) (*Socket, error) {
-	conn, err := net.ListenPacket("udp", address)
+func Listen(address string) (*Socket, error) { return listenOn(0, address) }
+
+func listenOn(device int, address string) (*Socket, error) {
+	conn, err := open(device, address)
 	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, wsaEADDRINUSE) {
 		return nil, fmt.Errorf("%w: another program listens at %s; stop it, or listen on another port", ErrPortTaken, address)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; give an address of this machine as host:port, or just :port", err)
 	}
-	s := &Socket{conn: conn.(*net.UDPConn), floods: floods{hosts: map[dht.Flood]*time.Timer{}}}
+	s := &Socket{conn: conn, device: device, floods: floods{hosts: map[dht.Flood]*time.Timer{}}}
 	s.raw, _ = s.conn.SyscallConn()         // It fails only for a conn that was never opened.
 	_ = s.conn.SetReadBuffer(receiveBuffer) // The default works too, with more loss in bursts.
 	s.stampArrivals()
@@ -126,7 +130,8 @@ var errMustWait = errors.New("the datagram cannot be sent at once")
 func (s *Socket) send(d dht.Datagram, deadline *time.Time) (err error) {
 	conn := s.conn
 	if d.Aside {
-		if conn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.Addr().Addr(), 0))); err != nil {
+		conn, err = open(s.device, netip.AddrPortFrom(s.Addr().Addr(), 0).String())
+		if err != nil {
 			return err
 		}
 		defer conn.Close()
