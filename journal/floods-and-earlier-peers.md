@@ -14,7 +14,7 @@ Each is symmetrical only to a node that remembers nothing from before. Each fix 
 
 - **Regulars.** It can make a thousand hosts known before it floods, or push the honest ones out with two thousand. The node is then where it was before. Ranking hosts by how often they ask was not built, since these ask less often than a reader.
 - **Warned clients.** It can push them out with 96 nearby hosts. Sybils gain nothing by warning, which they could always do. A forged address has no pass, so nothing is bounced.
-- **Hosts that never answer.** It can announce IDs at an honest newcomer's address, so that the limit is in force when that starts. The newcomer's first request with a pass lifts it, which a test shows.
+- **Hosts that never answer.** It can announce IDs at an honest newcomer's address, so that the limit is in force when that starts. The newcomer's first request lifts it, and knocks are exempt. At first it took a request with a pass, and knocks were held back too. Members whom the newcomer had never asked could then, by the code, have withheld the knock that shows it to be reachable. A forged request now lifts the limit too, which only restores the old traffic.
 - **Turns.** Only the node's own callers take them.
 
 ## What lost

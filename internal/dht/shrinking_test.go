@@ -128,7 +128,7 @@ func TestAMemberThatOnlyAClientHasReachedCatchesUpOnceANewMemberAnswers(t *testi
 	t.Parallel()
 	w := newWorld(t, 12)
 	owner, member, client := w.nodes[1], w.nodes[0], w.addBehindNAT()
-	old := owner.save(provide(0))
+	owner.save(provide(0))
 	w.cut(func(a, b *node) bool { return (a == member || a == client) && b != member && b != client })
 	w.repeat(time.Second, func() { client.request(member.contact, &wire.Ping{}) })
 	owner.save(provide(0))
@@ -137,7 +137,7 @@ func TestAMemberThatOnlyAClientHasReachedCatchesUpOnceANewMemberAnswers(t *testi
 	newcomer.awaitServing()
 	w.cut(func(a, b *node) bool { return a == member && b != client && b != newcomer })
 	member.Meet(member.clock(), newcomer.contact)
-	for began := w.now; member.Role() == Serving && member.has(old); w.step() {
+	for began := w.now; member.Role() == Serving; w.step() {
 		if w.now.Sub(began) > 15*time.Second {
 			t.Fatal("it goes on serving what it had")
 		}

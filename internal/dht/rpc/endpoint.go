@@ -174,9 +174,7 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 		return errOverCap
 	}
 	ep.Counters.Received.add(from, len(datagram))
-	if proven {
-		ep.heardFrom(from)
-	}
+	ep.heardFrom(from)
 
 	at := ep.ArrivedAt
 	q := &Inquiry{Packet: request, Addr: from, Room: wire.Room(len(datagram), from) - ep.raise().Size(), Reply: func(body wire.Body) {
@@ -254,7 +252,8 @@ func (ep *Endpoint) noteFlood(from netip.AddrPort, proven bool, pass wire.Pass) 
 
 // Tell sends a request that needs no reply, at once, and returns the datagram's length.
 func (ep *Endpoint) Tell(purpose wire.Purpose, to wire.Contact, body wire.Request) int {
-	if ep.withholds(purpose, to) {
+	// A knock has been asked for, and its loss would make a client of the member whom a liar has framed.
+	if _, knock := body.(*wire.Knock); !knock && ep.withholds(purpose, to) {
 		return 0
 	}
 	ep.env.Spend(handshakeTime)

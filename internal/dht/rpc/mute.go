@@ -11,7 +11,7 @@ import (
 
 // A liar can announce any number of IDs at a victim's address, and each would draw a member's upkeep there. A single
 // one looks like a member beyond a partition, who must be called on. So the limit is for hosts that are said to have
-// several members, none of whom has ever answered. Users' calls go out regardless, and one reply lifts the limit.
+// several members, none of whom has ever answered. Users' calls go out regardless, and any packet ends it.
 
 const (
 	// muteIDs is how many members that takes. A member that has replaced its identity is listed twice for a while.
@@ -62,5 +62,6 @@ func (ep *Endpoint) bookUnanswered(purpose wire.Purpose, to wire.Contact, size i
 	ep.mute.Put(ep.Source(to.Addr), h)
 }
 
-// heardFrom takes a host that has shown that it gets our datagrams: by a reply, or by a request with its pass.
+// heardFrom takes a host that has answered or asked us anything. A request may be forged, which only brings the host
+// the upkeep that it would get without a limit. To insist on a pass would let liars keep a newcomer from being heard.
 func (ep *Endpoint) heardFrom(addr netip.AddrPort) { ep.mute.Delete(ep.Source(addr)) }
