@@ -3,6 +3,8 @@
 package dht
 
 import (
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,4 +108,25 @@ func TestALibraryDoesNotLapseAfterARestartWhileItsOwnerLooksUp(t *testing.T) {
 	}
 	t.Logf("%d have expired at once", lapsed)
 	knownbug.Shows(t, "P5", lapsed > 0, "saved records have expired before their first renewal")
+}
+
+func TestAHundredKeysFollowAMoveWithinAMinuteAtTheDefaultCap(t *testing.T) {
+	t.Parallel()
+	intents := archive(100, offerAt(0, netip.IPv4Unspecified(), 1))
+	owner := restartedLibrary(t, 40, intents)
+	w := owner.w
+	w.run(time.Minute)
+	owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	for !slices.Contains(owner.nat.Addresses(), owner.contact.Addr) {
+		w.step()
+	}
+	noticed := w.now
+	w.run(time.Second)
+	if owner.workDownTo(0); w.now.Sub(noticed) > time.Minute {
+		t.Errorf("it took %v", w.now.Sub(noticed))
+	}
+	t.Logf("it took %v", w.now.Sub(noticed))
+	for i := range intents {
+		w.nodes[2].expectOffer(offerAt(i, owner.contact.Addr.Addr(), 1))
+	}
 }

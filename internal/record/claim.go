@@ -79,6 +79,29 @@ func (e Edits) Cover(other Edits) bool {
 	return true
 }
 
+// Displaces returns those of other versions that have a writer's latest claim, where r does not cover that.
+// There is at most one for each writer. Zero records are passed over.
+func (r Record) Displaces(others ...Record) (displaced []Record) {
+	latest, from := r.Edits(), [Writers]Record{}
+	for _, other := range others {
+		if other.IsZero() || other == r {
+			continue
+		}
+		for writer, edit := range other.Edits() {
+			if edit > latest[writer] {
+				latest[writer], from[writer] = edit, other
+			}
+		}
+	}
+	for writer, other := range from {
+		stands := Writer(writer) == Everyone || latest[writer] > latest[Everyone]
+		if !other.IsZero() && stands && !slices.Contains(displaced, other) {
+			displaced = append(displaced, other)
+		}
+	}
+	return displaced
+}
+
 func appendClaim(b []byte, c Claim) []byte {
 	switch head := byte(c.Writer) << 4; {
 	case c.Ended():

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -18,21 +19,23 @@ import (
 // each of which acts as one. An oracle that knows only what was asked and acknowledged says what readers must get.
 
 const (
-	histories, steps = 4000, 24
-	maxLifetime      = 48 * time.Hour
+	steps       = 24
+	maxLifetime = 48 * time.Hour
 )
+
+var histories = flag.Int("histories", 4000, "how many histories the model plays")
 
 func TestTheLastAcknowledgedWordWinsInEveryHistory(t *testing.T) {
 	t.Parallel()
 	var seen coverage
-	for seed := range uint64(histories) {
+	for seed := range uint64(*histories) {
 		m := newModel(seed, mutant{}, &seen)
 		if fault := m.play(); fault != "" {
 			t.Fatalf("seed %d: %s, after\n%s", seed, fault, strings.Join(m.log, "\n"))
 		}
 	}
 	t.Logf("%+v", seen)
-	if min(seen.learned, seen.displaced, seen.insisted) < histories/100 || seen.judged < 4*seen.excused {
+	if min(seen.learned, seen.displaced, seen.insisted) < *histories/100 || seen.judged < 4*seen.excused {
 		t.Error("the histories do not try what they should")
 	}
 }
@@ -46,7 +49,7 @@ func TestTheModelCatchesEachMutant(t *testing.T) {
 		"a new word gives way to an older, higher edit": {noInsisting: true},
 	} {
 		caught := false
-		for seed := uint64(0); seed < histories && !caught; seed++ {
+		for seed := uint64(0); seed < uint64(*histories) && !caught; seed++ {
 			caught = newModel(seed, weakened, new(coverage)).play() != ""
 		}
 		if !caught {
@@ -66,7 +69,7 @@ type call struct {
 	// until is zero for an offer that is renewed.
 	at, until    time.Time
 	acknowledged bool
-	// together says that it was given while the owner could hear every holder.
+	// together says that it was acknowledged at once, while the owner could hear every holder.
 	together bool
 	// unprotected says that all holders have dropped it in due course, so that a backup may undo it.
 	unprotected bool
@@ -78,7 +81,10 @@ type image struct {
 	calls []*call
 }
 
-type side struct{ held, displaced record.Record }
+type side struct {
+	held      record.Record
+	displaced []record.Record
+}
 
 type model struct {
 	mutant
@@ -207,7 +213,7 @@ func (m *model) setting() Setting {
 
 // say gives a word, which offers nothing if it has no lifetime.
 func (m *model) say(writer record.Writer, lifetime time.Duration, renew bool) {
-	c := &call{writer: writer, at: m.now, together: m.healed && m.offset == 0}
+	c := &call{writer: writer, at: m.now}
 	var offers []Offer
 	if lifetime > 0 {
 		c.port = byte(len(m.calls) + 1)
@@ -233,6 +239,8 @@ func (m *model) say(writer record.Writer, lifetime time.Duration, renew bool) {
 		m.load(m.disk())
 	}
 	m.calls, m.known = append(m.calls, c), append(m.known, c)
+	m.work()
+	c.together = m.healed && c.acknowledged
 }
 
 // run lets time pass with the owner at work.
@@ -278,19 +286,14 @@ func (m *model) store(s *side, r record.Record) (shown []record.Record) {
 	if r.Supersedes(before) {
 		s.held = r
 	}
-	if !s.displaced.IsZero() && s.held.Edits().Cover(s.displaced.Edits()) {
-		s.displaced = record.Record{}
-	}
-	for _, v := range []record.Record{before, r} {
-		if !v.IsZero() && !s.held.Edits().Cover(v.Edits()) && !m.noDisplaced {
-			s.displaced = v
-			m.displaced++
-		}
+	if !m.noDisplaced {
+		s.displaced = s.held.Displaces(append(s.displaced, before, r)...)
+		m.displaced += len(s.displaced)
 	}
 	if !before.IsZero() && (before.Seq() >= r.Seq() || before.Keep().After(r.Keep())) {
 		shown = append(shown, before)
 	}
-	return append(shown, s.displaced)
+	return append(shown, s.displaced[:min(len(s.displaced), 1)]...)
 }
 
 // work is the publisher: it signs what is due, and offers its version to all holders within reach, as a publish or an

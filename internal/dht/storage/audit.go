@@ -12,19 +12,25 @@ import (
 // An owner that is back on an old disk may sign a version that outranks one which it has forgotten. Holders then keep
 // the displaced version beside the winner, and show it only to the owner, who signs one with the words of both.
 
-// maxDisplaced is how many of those a holder remembers, at least. They are rare, so it keeps them only in memory.
-const maxDisplaced = 256
+// maxDisplaced is for how many copies a holder remembers those, at least. They are rare, and kept only in memory.
+const maxDisplaced = 128
 
 // noteDisplaced takes the versions of a copy that have met, and the one that the holder has kept.
 func (s *Server) noteDisplaced(place wire.Place, kept record.Record, versions ...record.Record) {
-	if earlier, ok := s.displaced.Get(place); ok && kept.Edits().Cover(earlier.Edits()) {
+	earlier, _ := s.displaced.Get(place)
+	if displaced := kept.Displaces(append(versions, earlier...)...); len(displaced) > 0 {
+		s.displaced.Put(place, displaced)
+	} else if len(earlier) > 0 {
 		s.displaced.Delete(place)
 	}
-	for _, r := range versions {
-		if !kept.Edits().Cover(r.Edits()) {
-			s.displaced.Put(place, r)
-		}
+}
+
+// displacedAt returns one of the versions that are displaced at a place, or no record.
+func (s *Server) displacedAt(place wire.Place) record.Record {
+	if displaced, ok := s.displaced.Get(place); ok {
+		return displaced[0]
 	}
+	return record.Record{}
 }
 
 // missedBy returns a version that the owner of sent has forgotten, if there is one. held is what the holder had before.
@@ -34,8 +40,7 @@ func (s *Server) missedBy(place wire.Place, sent, held record.Record) record.Rec
 			return held
 		}
 	}
-	displaced, _ := s.displaced.Get(place)
-	return displaced
+	return s.displacedAt(place)
 }
 
 // ServeAudit answers an Audit, for a peer that has the given duties.
@@ -66,7 +71,7 @@ func (s *Server) audit(q *rpc.Inquiry, m *wire.Audit) *wire.Audited {
 				continue
 			}
 			sum += m.Print(c.Record)
-			if r, ok := s.displaced.Get(c.Place()); ok && wire.EmptyAuditedSize+wire.RecordSize(r) <= q.Room {
+			if r := s.displacedAt(c.Place()); !r.IsZero() && wire.EmptyAuditedSize+wire.RecordSize(r) <= q.Room {
 				reply.Displaced = r
 			}
 		}
