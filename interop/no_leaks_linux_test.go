@@ -104,7 +104,7 @@ func (h *vpnHome) startNode(flags ...string) {
 	h.Await(lanternway.Client)
 }
 
-// hide fails the test if a reader is led to the home by key from now on.
+// hide fails the test if a reader is led to the home by key from now on, by the record or by its owner.
 func (h *vpnHome) hide(text string) lanternway.Key {
 	key, err := lanternway.ParseKey(text)
 	if err != nil {
@@ -117,15 +117,22 @@ func (h *vpnHome) hide(text string) lanternway.Key {
 	}
 	var watcher sync.WaitGroup
 	h.t.Cleanup(watcher.Wait)
-	reader := h.internet.Members[2].API
+	owner, reader := h.Key, h.internet.Members[2].API
+	isOwnerAtHome := func() bool {
+		peer, _ := reader.FindPeer(h.t.Context(), owner, api.Query{})
+		return isAt(peer, h.own)
+	}
 	watcher.Go(func() {
 		for ctx := h.t.Context(); ctx.Err() == nil && !h.t.Failed(); time.Sleep(300 * time.Millisecond) {
 			h.mu.Lock()
 			keys := slices.Clone(h.hidden)
 			h.mu.Unlock()
 			for _, key := range keys {
-				if found, _ := reader.Find(ctx, key, api.Query{}); isAt(found, h.own) {
-					h.t.Errorf("the home is at %s, and a reader finds %v", h.own.ip, found.Records[0].Addresses)
+				// The owner is looked up before and after, so that it led there at the time of the record.
+				ledHome := isOwnerAtHome()
+				found, _ := reader.Find(ctx, key, api.Query{})
+				if len(found.Records) > 0 && (isAt(found, h.own) || (ledHome && isOwnerAtHome())) {
+					h.t.Errorf("a reader finds %v, and is led to the home at %s", found.Records[0].Addresses, h.own.ip)
 				}
 			}
 		}

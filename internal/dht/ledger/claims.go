@@ -77,7 +77,8 @@ func (r *Row) Exposed(s Setting) bool {
 	return s.Now.UnixMilli() < r.Ends && slices.ContainsFunc(r.Shows, forbidden)
 }
 
-func (r *Row) undecided(s Setting) bool {
+// Waits reports whether any of r's leases is undecided.
+func (r *Row) Waits(s Setting) bool {
 	for o := range r.leases {
 		if o.Live(s.Now) && s.PermitOf(o.Source) == Undecided {
 			return true

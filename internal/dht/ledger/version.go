@@ -65,7 +65,7 @@ func (r *Row) Due(s Setting, phase float64) (task Task, next time.Time) {
 	case r.Stage == Signed && r.matters(s.Now):
 		task = Deliver
 	}
-	if task != Nothing && r.undecided(s) {
+	if task != Nothing && r.Waits(s) {
 		_, userRenews := r.renewedOffer()
 		if !r.userOwed() && (!userRenews || s.Now.Before(renewal)) {
 			return Nothing, next

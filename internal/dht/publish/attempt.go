@@ -356,6 +356,7 @@ func (a *attempt) finish(outcome Outcome) {
 	}
 	e.attempts--
 	p.reconsider(e)
+	p.toldWhere(e)
 	a.done(outcome)
 }
 

@@ -58,7 +58,7 @@ func (p *Publisher) reconsider(e *entry) {
 		}
 	}
 	p.env.Reset(&e.timer, wait)
-	if e.current == nil && e.task == ledger.Nothing {
+	if e.current == nil && e.task == ledger.Nothing && !e.Waits(s) {
 		e.tellWaiters(e.err)
 	}
 }

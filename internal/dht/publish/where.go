@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/ledger"
@@ -46,8 +47,40 @@ func (p *Publisher) settingFor(e *entry) ledger.Setting {
 	s := p.setting()
 	if e.key.Kind == record.Address {
 		s.IPs = p.PublicIPs()
+	} else if p.misleads(s.IPs) {
+		// When a VPN has come up, the address record still has the home's IP. A lease that is not yet shown waits for it.
+		permit := s.Permit
+		s.Permit = func(source string) ledger.Permit {
+			if given := permit(source); given != ledger.Permitted || slices.Contains(e.Shows, source) {
+				return given
+			}
+			return ledger.Undecided
+		}
 	}
 	return s
+}
+
+// misleads reports whether readers may be getting an address record with other IPs than those given, while any lease
+// depends on that. One try at replacing it is enough.
+func (p *Publisher) misleads(ips record.IPs) bool {
+	if len(p.permits) == 0 {
+		return false
+	}
+	e, ok := p.find(record.AddressOf(p.env.Self.Key))
+	if !ok || e.Version.IsZero() {
+		return false
+	}
+	return e.Version.IPs() != ips || (e.Stage < ledger.Held && e.err == nil)
+}
+
+// toldWhere takes the end of an attempt. If that was for the address record, leases may have been waiting for it.
+func (p *Publisher) toldWhere(e *entry) {
+	if e.key.Kind != record.Address || len(p.permits) == 0 {
+		return
+	}
+	for _, leased := range p.shelf.leased.Values() {
+		p.reconsider(leased)
+	}
 }
 
 // sayWhere has the address record signed as a new word, unless it is one from this start and is still true. The peer's

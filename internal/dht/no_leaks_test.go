@@ -1,0 +1,64 @@
+package dht
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+func TestALeaseWhoseVPNIsBackWaitsUntilTheNodeIsSeenThere(t *testing.T) {
+	s := newStage(t)
+	bound, exit := leaseAt(1, time.Hour), netip.MustParseAddrPort("10.9.9.8:7500")
+	bound.Source = "vpn"
+	s.owner.permit("vpn")
+	s.owner.lease(content(0), record.Router, bound)
+	s.settles(soon)
+
+	s.owner.contact.Addr = exit
+	s.owner.restartOn(s.owner.saved)
+	s.owner.permit("vpn", exit.Addr())
+	answered := false
+	s.owner.publisher.Await(content(0), func(err error) {
+		if answered = true; err != nil || s.owner.recordOf(content(0)).IsZero() {
+			t.Errorf("the program is answered before its record is there: %v", err)
+		}
+	})
+	s.owner.w.tap = func(*node, Datagram) bool {
+		where, _ := s.owner.publisher.Owns(record.AddressOf(s.owner.contact.Key))
+		told := where.Saved && where.Record.IPs()[0] == exit
+		if !told && !s.owner.recordOf(content(0)).IsZero() {
+			t.Fatal("the lease is signed while its owner still leads to the home")
+		}
+		return true
+	}
+	if s.settles(2*time.Minute, 1); !answered {
+		t.Error("the program is never answered")
+	}
+}
+
+func TestAnAddressThatThePeerHasLeftIsNotConfirmed(t *testing.T) {
+	s := newStage(t)
+	confirmed := func() netip.Addr {
+		s.owner.RecheckAddresses(s.owner.w.now)
+		if s.owner.PublicAddresses()[0].Confirmed {
+			t.Error("the address is confirmed before anyone has answered")
+		}
+		s.settles(10 * time.Second)
+		if a := s.owner.PublicAddresses()[0]; a.Confirmed {
+			return a.IP
+		}
+		return netip.Addr{}
+	}
+	if got := confirmed(); got != s.owner.contact.Addr.Addr() {
+		t.Errorf("where the peer has stayed, %v is confirmed", got)
+	}
+	s.owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	if got := confirmed(); got.IsValid() {
+		t.Errorf("where the peer has moved, %v is confirmed", got)
+	}
+	if got := confirmed(); got != s.owner.contact.Addr.Addr() {
+		t.Errorf("at the next check, %v is confirmed", got)
+	}
+}
