@@ -120,7 +120,7 @@ func readEntry(e dht.Entry) (about topic, seq uint64, err error) {
 	var entry struct{ Record []byte }
 	switch e.Shelf {
 	case disk.Marks:
-		return topic(e.Key), binary.BigEndian.Uint64([]byte(e.Value)), nil
+		return topic(e.Key), binary.BigEndian.Uint64([]byte(e.Value[1:])), nil // The first byte is the format.
 	case disk.Held:
 		entry.Record = []byte(e.Value[headOfACopy:])
 	case disk.Owned:
