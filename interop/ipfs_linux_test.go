@@ -240,9 +240,10 @@ func kuboNamesOnlyABridge(t *testing.T, internet *testbed.Internet) {
 	}
 }
 
-// boxo runs the tests in kubo/, which need a node to talk to.
-func boxo(t *testing.T, internet *testbed.Internet) {
-	node := join(t, internet)
+// boxo runs the tests in kubo/, which need a node to talk to. They ask only once, so the node has a network of
+// its own. In the shared one most members leave as their stories end, and lookups may then time out for a while.
+func boxo(t *testing.T, _ *testbed.Internet) {
+	node := join(t, testbed.NewInternet(t))
 	t.Log(node.Run(tool(t, "boxo.test"), "-test.v", "-api", node.API.URL))
 }
 
