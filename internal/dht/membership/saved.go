@@ -45,7 +45,7 @@ func (b *Book) Entries() []disk.Entry {
 	turnPage := func() {
 		entries, page = append(entries, disk.Entry{Shelf: disk.Peers, Key: pageKey(len(entries)), Value: string(page)}), page[:0]
 	}
-	for _, c := range slices.Concat(b.old, b.sample(b.seeds, max(bookSize/4-m.Zone.Len(), 0)), m.spread(bookSize/4)) {
+	for _, c := range slices.Concat(b.old, b.unlistedSeeds(), m.spread(bookSize/4)) {
 		old = c.Append(old)
 	}
 	for _, r := range []*Roster{&m.Lapsed, &m.Column.Roster, &m.Zone.Roster} {
@@ -76,6 +76,15 @@ func (b *Book) Entries() []disk.Entry {
 		disk.Entry{Shelf: disk.Peers, Key: ebbKey, Value: strconv.Itoa(int(m.ebb.lasted.Seconds()))},
 		disk.Entry{Shelf: disk.Peers, Key: oldKey, Value: string(old)},
 	)
+}
+
+// unlistedSeeds returns the seeds that stand in for a list which has yet to fill. A seed that a complete list lacks
+// is a client. Its NAT keeps out a peer that comes back later or elsewhere, so calling it would only delay the start.
+func (b *Book) unlistedSeeds() []wire.Contact {
+	if b.members.complete {
+		return nil
+	}
+	return b.sample(b.seeds, max(bookSize/4-b.members.Zone.Len(), 0))
 }
 
 // spread returns up to n members from all over the zone. They are for a release that reads only the old contacts.
