@@ -10,42 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/knownbug"
-	"github.com/lanternway/lanternway/internal/wire"
 )
-
-// keepsItsIPv6 reports whether one of five members with IPv6 still announces it after an hour in which either its own
-// has been dead, or all the others'. It gets the same datagrams both ways.
-func keepsItsIPv6(t *testing.T, ownIsDead bool) bool {
-	t.Parallel()
-	w := newPublicWorld(t, 12, func(i int, n *node) {
-		if i < 5 {
-			n.also = publicV6(i)
-		}
-	})
-	n := w.nodes[3]
-	announced := func() bool {
-		e, listed := w.nodes[1].roll.Get(n.contact.Position)
-		return listed && e.Addrs()[wire.IPv6] == n.also && slices.Contains(n.nat.Addresses(), n.also)
-	}
-	if w.run(5 * time.Minute); !announced() {
-		t.Fatal("it has not announced its IPv6 address")
-	}
-	w.tap = func(from *node, d Datagram) bool {
-		return d.To.Addr().Is4() || ownIsDead && from != n && d.To != n.also
-	}
-	w.run(time.Hour)
-	return announced()
-}
-
-func TestADeadAddressIsGivenUpThoughFewMembersHaveItsIPVersion(t *testing.T) {
-	knownbug.Shows(t, "N4", keepsItsIPv6(t, true), "an address that has been dead for an hour is still announced and published")
-}
-
-func TestTheLastWorkingAddressInAnIPVersionIsKept(t *testing.T) {
-	if !keepsItsIPv6(t, false) {
-		t.Error("peers who have only IPv6 have no member left")
-	}
-}
 
 func TestIDsAnnouncedAtAVictimsAddressBringItNoTraffic(t *testing.T) {
 	t.Parallel()

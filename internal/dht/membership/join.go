@@ -54,6 +54,11 @@ type Joiner struct {
 	calledBack timer.Bucket
 	// visitors have asked us something since the last try began.
 	visitors []wire.Contact
+	// askedBack is how many of them the latest try has asked, and unheard are those of these who have not answered.
+	askedBack int
+	unheard   []wire.Contact
+	// hadList says that the peer began to join with a list from before.
+	hadList bool
 	// joined says that the last try found someone. visited says that some try has included a visitor.
 	joined, trying, visited bool
 	// founder says that it has taken itself for the first of its network.
@@ -81,6 +86,7 @@ func (j *Joiner) Join() {
 	j.members.resume()
 	j.book.keep(j.members.sweep()) // The size that joining finds will leave out those who have lapsed meanwhile.
 	j.joined, j.interval = false, 0
+	j.hadList = j.members.Zone.Len()+j.members.Lapsed.Len() > 0
 	j.env.Reset(&j.timer, 0)
 }
 
@@ -146,6 +152,7 @@ func (j *Joiner) AskingBack() bool {
 // So it is compared with: at once if it is a bootstrap peer that was too slow to be a seed, and otherwise within a budget.
 func (j *Joiner) Heard(c wire.Contact) {
 	m, now, given := j.members, j.env.Now(), j.book.Heard(c.ID)
+	j.unheard = slices.DeleteFunc(j.unheard, func(visitor wire.Contact) bool { return visitor.Key == c.Key })
 	if _, listed := m.Get(c.Position); listed && c.Key != j.env.Self.Key {
 		j.answered = now
 	}
@@ -186,7 +193,9 @@ func (j *Joiner) try() {
 	if j.trying {
 		return
 	}
+	j.askedBack, j.unheard = 0, nil
 	if j.interval > 0 && len(j.visitors) > 0 {
+		j.askedBack, j.unheard = len(j.visitors), slices.Clone(j.visitors)
 		through, j.visitors, j.askingBack, j.visited = append(through, j.visitors...), nil, !j.visited, true
 	}
 	j.trying = true
@@ -222,12 +231,20 @@ func (j *Joiner) failed(first bool) {
 		j.env.Warn("no bootstrap or remembered peer answers; check the network file, and that UDP can leave this machine",
 			"bootstrap", len(j.book.given), "remembered", j.members.Zone.Len()+j.members.Lapsed.Len()+len(j.book.old))
 	}
-	if m := j.members; !m.complete && (first || j.visited && j.interval >= lonelyRetry) {
+	if m := j.members; !m.complete && (first || j.mayBeLast()) {
 		for !m.complete {
 			m.passed(&m.Zone)
 		}
 		j.Joined()
 	}
+}
+
+// mayBeLast reports whether a peer whose tries fail is to go by its own list. Without a list from before, it would take
+// itself for the whole network. So most of its visitors must have answered, and had no list either. If they can
+// send to it and do not answer, datagrams are being lost, and nothing shows that the network is gone.
+func (j *Joiner) mayBeLast() bool {
+	answered := 2*len(j.unheard) < j.askedBack && !j.ep.Strained()
+	return j.visited && j.interval >= lonelyRetry && (j.hadList || answered)
 }
 
 // reunite calls on peers that are not listed any more, or never were. If one answers, it may be

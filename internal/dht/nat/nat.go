@@ -20,6 +20,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -63,6 +64,10 @@ type Monitor struct {
 	polls, drawn int
 	// wanted is what drawn must come to for the gauge to be up to date.
 	wanted int
+	// remeasuring is how many polls are still to replace the gauge's round trips. remeasured is run up by each run of
+	// those.
+	remeasuring int
+	remeasured  timer.Bucket
 	// latest has the last bits of the positions that were last drawn, the latest first.
 	latest [rpc.Samples - 1]uint32
 	budget *rate.Limiter
@@ -89,6 +94,8 @@ type family struct {
 	answered, visited time.Time
 	// unanswered counts the polls since then that had no reply, while the other version had.
 	unanswered int
+	// worksElsewhere is when a member who does not answer us in this version last said that it works for others.
+	worksElsewhere time.Time
 	dialBack
 }
 
@@ -119,6 +126,7 @@ func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *me
 			m.pollAgain(&m.families[i], true)
 		}
 	}
+	ep.Remeasure = m.remeasure
 	ep.Window.Member = m.polled
 	m.setLocal(local)
 	m.startClockCheck()
@@ -289,10 +297,11 @@ func (m *Monitor) poll(f *family) {
 	})
 	m.env.After(m.ep.Gauge.FullPatience(), func() {
 		if silent && m.families[f.ip.Other()].answered.After(sent) && !f.answered.After(sent) {
-			m.unanswered(f)
+			m.unanswered(f, voter)
 		}
 		if silent && gauged {
 			s := sample()
+			m.ep.Gauge.Overdue(s, voter.Key)
 			m.env.After(rpc.RipeAfter, func() { m.ep.Gauge.Ripen(s) })
 			f.votes.Abstain(f.public)
 			abstained = f.public.IsValid()

@@ -1,16 +1,52 @@
 package nat
 
-import "github.com/lanternway/lanternway/internal/keyspace"
+import (
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// worksElsewhereFor is how long a member is believed who has said that an IP version works for it. It is asked again
+// far more often.
+const worksElsewhereFor = 10 * time.Minute
 
 // unanswered takes a poll that had no reply, although one came in the other IP version meanwhile.
+// After a round of those the other version is preferred, which any one reply undoes.
 //
-// After a round of those the other version is preferred, which any one reply undoes. The address is given up only after
-// as many as it takes to shut a peer, with the same care: nobody has come to it, and most of those who are polled answer.
-func (m *Monitor) unanswered(f *family) {
+// Where few members have the version, they may all have lost it while ours works. So the silent member is asked in
+// the other version, and its silence counts only if it says that both work for it. Liars gain nothing by that, since
+// it takes only a few of their IDs to make a version seem common.
+func (m *Monitor) unanswered(f *family, silent wire.Contact) {
 	if f.unanswered++; f.unanswered >= probes {
 		m.ep.Families.Working[f.ip] = false
 	}
-	if f.public.IsValid() && f.unanswered >= shutAfter && m.env.Since(f.visited) > abandonedAfter && m.ep.Gauge.ResponseRate() >= 0.5 && !m.rare(f) {
+	if f.unanswered < shutAfter {
+		return
+	}
+	if !m.rare(f) {
+		m.giveUpIfDead(f)
+		return
+	}
+	member, listed := m.members.Get(silent.Position)
+	if !listed || !member.Addrs()[f.ip.Other()].IsValid() {
+		return
+	}
+	silent.Addr = member.Addrs()[f.ip.Other()]
+	m.ep.Call(&m.job, silent, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
+		if _, ok := rpc.BodyOf[*wire.Pong](reply); ok && reply.BothIPs {
+			f.worksElsewhere = m.env.Now()
+			m.giveUpIfDead(f)
+		}
+	})
+}
+
+// giveUpIfDead gives up an address with the care that it takes to shut a peer: as many polls have failed,
+// nobody has come to it, and most of those who are polled in the other version answer.
+func (m *Monitor) giveUpIfDead(f *family) {
+	unheard := f.unanswered >= shutAfter && m.env.Since(f.visited) > abandonedAfter
+	if f.public.IsValid() && unheard && m.ep.Gauge.ResponseRate() >= 0.5 {
 		m.env.Warn("peers answer in one IP version only, so this node gives up its address in the other", "address", f.public)
 		m.giveUp(f)
 	}
@@ -23,7 +59,8 @@ func (m *Monitor) giveUp(f *family) {
 	}
 	f.open = false
 	m.save(f)
-	*f, m.ep.Families.Working[f.ip] = family{ip: f.ip}, false
+	*f = family{ip: f.ip, worksElsewhere: f.worksElsewhere}
+	m.ep.Families.Working[f.ip] = false
 	m.Changed()
 }
 
@@ -42,6 +79,9 @@ func (m *Monitor) pioneer(f *family) {
 	}
 	if f.public.IsValid() || !member || !m.rare(f) {
 		return
+	}
+	if m.env.Since(f.worksElsewhere) < worksElsewhereFor {
+		return // Others serve in this version, and do not hear us in it.
 	}
 	// A knock may have opened it already, so setOpen would tell nobody of the address.
 	f.public, f.open = local, true

@@ -26,6 +26,8 @@ type Endpoint struct {
 	Gauge Gauge
 	// Resample asks whoever that is for more polls, since other requests suggest that the Gauge is out of date.
 	Resample func()
+	// Remeasure asks for enough of them to replace its round trips, since other replies have become much quicker.
+	Remeasure func()
 	// Liar reports whether a member has been caught lying. It then has no say in the window, nor in what our address is.
 	Liar func(keyspace.Point) bool
 	// Urgent, while it is set, picks requests that are served before others when the cap is full. It takes opening them all to find those.
@@ -60,6 +62,8 @@ type Endpoint struct {
 	mostPending int
 	scheduler   scheduler
 	backlog     backlog
+	// drift grows while most replies are quicker than the Gauge's median.
+	drift int
 	// mismatches is run up by those that we send.
 	mismatches timer.Bucket
 	// crowded is when a request was last turned away for want of room under the cap.
@@ -87,6 +91,7 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 		Liar: func(keyspace.Point) bool { return false }, late: recent.New[keyspace.Point, struct{}](latePeers),
 	}
 	ep.mute = recent.New[netip.AddrPort, muteHost](muteHosts)
+	ep.Remeasure = func() {}
 	ep.scheduler.timer.Fire = ep.release
 	ep.Window.start(ep)
 	return ep
@@ -175,6 +180,7 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	}
 	ep.Counters.Received.add(from, len(datagram))
 	ep.heardFrom(from)
+	ep.noteHeard(h.Sender)
 
 	at := ep.ArrivedAt
 	q := &Inquiry{Packet: request, Addr: from, Room: wire.Room(len(datagram), from) - ep.raise().Size(), Reply: func(body wire.Body) {

@@ -52,6 +52,10 @@ type Gauge struct {
 	takenBy [ripeAfter]int
 	// ripened is how many samples are known to be ripe, whatever the ticks say.
 	ripened int
+
+	unanswering unanswering
+	// losing is explained at Losing.
+	losing bool
 }
 
 // A Sample is a poll that may yet be answered.
@@ -84,6 +88,7 @@ func (g *Gauge) Ripen(s Sample) {
 func (g *Gauge) Tick() {
 	g.takenBy[copy(g.takenBy[:], g.takenBy[1:])] = g.taken
 	g.slowTicks = max(g.slowTicks-1, 0)
+	g.unanswering.tick()
 	g.update()
 }
 
@@ -121,10 +126,10 @@ func (g *Gauge) ResponseRate() float64 { return g.share(g.taken-Samples, g.taken
 // promptRate is ResponseRate without those who answered later than any ordinary lookup waits.
 func (g *Gauge) promptRate() float64 { return g.ResponseRate() - g.lateShare(g.taken-Samples, g.taken) }
 
-// AliveRate returns the share of members that may be there, however slow. It rises with
-// ResponseRate, and falls only once the silent have had a long time to answer.
+// AliveRate returns the share of members that may be there, however slow or lossy. It rises with ResponseRate and
+// with those who are heard in other ways, and falls only once the silent have had a long time to answer.
 func (g *Gauge) AliveRate() float64 {
-	return max(g.share(g.ripe()-Samples, g.ripe()), g.ResponseRate())
+	return max(g.share(g.ripe()-Samples, g.ripe()), g.ResponseRate()+g.heardShare())
 }
 
 // SteadyRate returns the share of members that have answered, among twice as many polls as AliveRate goes by, if there is room to remember so many.
@@ -140,7 +145,7 @@ func (g *Gauge) Surprising(prompt bool) bool {
 	if prompt {
 		// One reply must not end a run of polls while the latest fare far worse, or far better, than those before. Routine
 		// polls alone take minutes to show a change, so a collapse would pass for the usual rate, and its end go unnoticed.
-		return g.Slow() || math.Abs(g.share(g.taken-Samples/4, g.taken)-g.ResponseRate()) > 0.25
+		return g.Slow() || g.losing || math.Abs(g.share(g.taken-Samples/4, g.taken)-g.ResponseRate()) > 0.25
 	}
 	// After a collapse, this goes on until nearly all the samples from before it are replaced.
 	first := g.taken - Samples
@@ -165,6 +170,7 @@ func (g *Gauge) update() {
 		g.common = time.Duration(millis[len(millis)-plenty]) * time.Millisecond
 	}
 	g.deserted = g.AliveRate() < Plenty
+	g.losing = g.heardShare() >= Plenty && g.hardlyAnyAnswer()
 	// The latest polls understate it, since many of their replies are still to come.
 	switch ripe := g.ripe(); {
 	case min(g.median, g.common) > maxPatience:

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/identity"
 )
 
 // gauged returns a gauge after many polls, of which the ith took as long as took says, or went unanswered for 0.
@@ -131,5 +133,46 @@ func TestAThirdWhoAnswerLateSeldomMakeTheNetworkSlow(t *testing.T) {
 	}
 	if third, most := slowShare(1.0/3), slowShare(2.0/3); third > 0.02 || most < 0.99 {
 		t.Errorf("it is slow %.3f of the time with a third late, and %.3f with two thirds", third, most)
+	}
+}
+
+// silentPolls returns a gauge whose latest polls have all been silent for long, and the members whom they went to.
+func silentPolls() (g *Gauge, members []identity.Key) {
+	g = new(Gauge)
+	for range Samples {
+		g.Begin()
+	}
+	for i := range Samples {
+		members = append(members, identity.Key{byte(1 + i)})
+		g.Overdue(g.Begin(), members[i])
+	}
+	g.Assume()
+	return g, members
+}
+
+func TestMembersWhoAreHeardAndDoNotAnswerShowLossUntilTheyFallSilent(t *testing.T) {
+	g, members := silentPolls()
+	for _, member := range members[:Samples/2] {
+		g.heard(member)
+	}
+	if !g.Losing() || g.AliveRate() != 0.5 {
+		t.Errorf("losing is %t, and the share that is alive is %v", g.Losing(), g.AliveRate())
+	}
+	for range RipeAfter / Tick {
+		g.Tick()
+	}
+	if g.Losing() || g.AliveRate() != 0 {
+		t.Errorf("once they have died, losing is %t, and the share that is alive is %v", g.Losing(), g.AliveRate())
+	}
+}
+
+func TestSybilsCannotMakeADisasterPassForLossHoweverMuchTheySend(t *testing.T) {
+	g, members := silentPolls()
+	for i := range 1000 {
+		g.heard(members[i%(Samples/3)])
+		g.heard(identity.Key{0xff, byte(i), byte(i >> 8)})
+	}
+	if g.Losing() || g.AliveRate() >= Plenty {
+		t.Errorf("losing is %t, and the share that is alive is %v", g.Losing(), g.AliveRate())
 	}
 }

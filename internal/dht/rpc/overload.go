@@ -66,10 +66,11 @@ func (ep *Endpoint) timeLeft(began time.Time, wait time.Duration) time.Duration 
 // Strained reports whether replies are so late, by our fault or by that of the network, that silence says little.
 func (ep *Endpoint) Strained() bool { return ep.behind() || ep.peersSlow() }
 
-// peersSlow reports whether much of the network answers late, or says that it is overloaded and does not answer.
+// peersSlow reports whether much of the network answers late, or is there and does not answer.
 // IDs that are placed around the peer can send it many warnings, but cannot silence the members whom it polls.
 func (ep *Endpoint) peersSlow() bool {
-	return ep.Gauge.Slow() || ep.Warnings.many(ep.env.Now()) && ep.Gauge.promptRate() < 0.5
+	warned := ep.Warnings.many(ep.env.Now()) && ep.Gauge.promptRate() < 0.5
+	return ep.Gauge.Slow() || ep.Gauge.Losing() || warned
 }
 
 // Prompt reports whether more members are being heard in time than Sybils could account for. That asks less
