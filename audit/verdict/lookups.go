@@ -199,7 +199,11 @@ func (j *judge) found(c *history.Call, page []history.Record, right bool) {
 		return
 	}
 	if answered(c) && len(evidence) > 1 {
-		j.report.note("settled answers that lacked a live record, "+j.circumstance(c, evidence[1:]), evidence...)
+		kind := "settled answers that lacked a live record, "
+		if c.More {
+			kind = "answers with a cursor for more that lacked a live record, "
+		}
+		j.report.note(kind+j.circumstance(c, evidence[1:]), evidence...)
 	}
 	j.rate(c.Draw, c, right, evidence...)
 	if j.h.Nodes[c.Node].NAT {

@@ -4,7 +4,9 @@ package fleet
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,7 +119,23 @@ func (f *fleet) report(s stretch, until time.Duration) {
 	f.book.Write(history.Line{Strain: &history.Strain{Machine: f.Machine, From: s.from, Until: until, CPU: cpu, Memory: memory, Delays: delays}})
 	f.log.Info("census", "up", up, "serving", serving, "lookups", s.lookups.String(), "publishes", s.publishes.String(),
 		"open", f.tally.open.Load(), "packets", delays.Packets(), "late_p99", delays.Within(0.99), "dropped", delays.Dropped,
-		"cpu", fmt.Sprintf("%d%%, nodes %d%%, lab %d%%", cpu.All/10, cpu.Nodes/10, cpu.Lab/10), "used_mib", memory.All)
+		"cpu", fmt.Sprintf("%d%%, nodes %d%%, lab %d%%", cpu.All/10, cpu.Nodes/10, cpu.Lab/10), "used_mib", memory.All,
+		"sent", s.sentByPurpose())
+}
+
+// sentByPurpose says what the packets were for. Unlike the report, the log has that for the setup too.
+func (s stretch) sentByPurpose() string {
+	packets := map[string]int64{}
+	for _, traffic := range s.traffic {
+		for purpose, cost := range traffic.Sent {
+			packets[purpose] += cost.Packets
+		}
+	}
+	var parts []string
+	for _, purpose := range slices.Sorted(maps.Keys(packets)) {
+		parts = append(parts, fmt.Sprint(purpose, " ", packets[purpose]))
+	}
+	return strings.Join(parts, ", ")
 }
 
 func (w waits) String() string {
