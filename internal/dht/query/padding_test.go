@@ -1,41 +1,27 @@
 package query
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
-	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// dividedHome returns a first page from a home in which 10 members have one set of owners, and 14 another.
-// The next two tests read the very same answers, and differ only in which side is said to be honest.
-func dividedHome(t *testing.T) (page, ofTheTen []record.Record) {
+// Two histories bring a reader the same answers: in a home that is no denser than most, 10 members have one set of
+// owners, and 14 another. In one the 10 are honest, and their ten oldest owners are owed their places. In the other
+// they lie, and are allowed three. Such a key is kept nowhere else, so there is nobody else to ask. The page has both
+// sides' seniors: that moves some honest latecomers to the next page, where the other choice would hide real seniors.
+func TestBothSidesOfADividedHomeKeepTheirSeniorsOnAPage(t *testing.T) {
 	s := newScene(24)
 	ofTheRest, _ := s.versions(wire.MaxLimit)
-	ofTheTen, _ = s.versions(wire.MaxLimit)
+	ofTheTen, _ := s.versions(wire.MaxLimit)
 	s.hold(s.nodes, ofTheRest...)
 	s.hold(s.nodes[:10], ofTheTen...)
 	a, _ := s.read(Query{})
-	if a.Err != nil || len(a.Records) != wire.MaxLimit {
-		t.Fatalf("%d records came (%v)", len(a.Records), a.Err)
+	if a.Err != nil || len(a.Records) != wire.MaxLimit || a.Next == (Cursor{}) {
+		t.Fatalf("%d records came, and the cursor is %v (%v)", len(a.Records), a.Next, a.Err)
 	}
-	return a.Records, ofTheTen
-}
-
-// The promise is that a full page has the ten oldest owners, also where chance has made Sybils most of a home.
-func TestTenHonestHoldersKeepTheirSeniorsOnAPage(t *testing.T) {
-	page, real := dividedHome(t)
-	if kept := among(real[:wire.MaxLimit/2], page); kept < wire.MaxLimit/2 {
-		t.Errorf("%d seniors are on the page", kept)
+	const seniors = wire.MaxLimit / 2
+	if ten, rest := among(ofTheTen[:seniors], a.Records), among(ofTheRest[:seniors], a.Records); ten+rest < 2*seniors {
+		t.Errorf("the page has %d seniors of the 10, and %d of the 14", ten, rest)
 	}
-}
-
-// The promise is one place for each fifth of the home, or part of one. The lab enforces it only up to a quarter of the home.
-func TestAMinorityOfLiarsPadsAPageOnlyWithinItsAllowance(t *testing.T) {
-	const allowance = 3
-	page, decoys := dividedHome(t)
-	padding := among(decoys, page)
-	knownbug.Shows(t, "N9", padding > allowance, fmt.Sprintf("10 liars of 24 have %d places for records that no honest member holds", padding))
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -267,11 +268,16 @@ func (h *heir) ask(p *poll) {
 
 // holders returns the other members that should hold point. They are more than its home, and the more
 // there are, the less often liars are most of them. Beyond them only liars would answer.
+// IDs that are packed together count as a few.
 func (h *heir) holders(point keyspace.Point) (contacts []wire.Contact) {
 	radius, present := h.members.Radius(heldSize), 0
+	census := routing.NewCensus(keyspace.Ball{Centre: point, Radius: h.members.Radius(membership.HomeSize)})
 	for e := range h.members.Live(&h.members.Zone.Roster, point) {
 		if present >= membership.HomeSize && point.To(e.Position) > radius || len(contacts) == 2*maxNeighbours {
 			break
+		}
+		if !census.Admit(e.Position) {
+			continue
 		}
 		if !h.table.Silent(e.Position) {
 			present++

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -351,9 +350,11 @@ func TestLiarsWhoNameNobodyDoNotMakeANewHolderForgetTheOrder(t *testing.T) {
 	}
 }
 
-// firstByADividedHome has 13 holders say that one of two owners came first, and 11 that the other did. It reports whether a
-// newcomer then goes by the 13. It gets the same records and the same votes whichever side has seen what it says.
-func firstByADividedHome(t *testing.T) bool {
+// Two histories bring a newcomer the same records and the same votes: 13 holders say that one of two owners came first,
+// and 11 that the other did. In one the 11 lie, and in the other the 13 do. The home is no denser than most, so nothing
+// tells them apart, and the newcomer goes by the majority, which is honest far more often.
+func TestAHomeThatIsMostlyHonestGivesANewHolderTheTrueOrder(t *testing.T) {
+	t.Parallel()
 	s := newScene(25)
 	holders := s.settle(s.nodes[1:])
 	owners := s.Scatter(2, rpctest.Anywhere)
@@ -369,19 +370,9 @@ func firstByADividedHome(t *testing.T) bool {
 	if s.Advance(2 * time.Minute); len(s.order(h)) != 2 {
 		t.Fatal("it has not caught up")
 	}
-	return s.order(h)[0] == records[0].Version().Owner
-}
-
-func TestAHomeThatIsMostlyHonestGivesANewHolderTheTrueOrder(t *testing.T) {
-	t.Parallel()
-	if !firstByADividedHome(t) {
+	if s.order(h)[0] != records[0].Version().Owner {
 		t.Error("11 liars among 24 have put the last provider first")
 	}
-}
-
-func TestAHomeThatIsMostlyLiarsMisleadsANewHolder(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, "K10", firstByADividedHome(t), "13 liars among 24 have put the last provider first")
 }
 
 func TestAFewLiarsCannotMakeAWholeHomeDoubtWhomItSawFirst(t *testing.T) {

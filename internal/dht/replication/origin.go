@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
@@ -21,11 +22,14 @@ const (
 	originBurst, originsPerSecond = 32, 0.05
 )
 
-// origins has a salted home take the order of a key's owners from home 0.
+// origins has a holder take the order of a key's owners from another home, where its own cannot know it.
 //
-// The order in which they come to a salted home proves nothing. Anyone can store records there years before a
+// The order in which they come to a salted home proves nothing. Anyone can store records there long before a
 // crowd makes holders copy the key, and would then be its seniors. So while the elders of home 0 can be trusted,
 // a holder of a salted copy asks them who came first whenever the key has gained owners.
+//
+// Once a crowd is among the elders, it goes the other way. The crowd would tell each new holder of home 0
+// its own order, which would outlast it. So such a holder asks a salted home.
 type origins struct {
 	*Repairer
 	finder lookup.Finder
@@ -33,10 +37,12 @@ type origins struct {
 	budget *rate.Limiter
 }
 
-// An inquest is when home 0 was last asked about a key, and how many owners the peer then had.
+// An inquest is when a key was last asked about, and what the peer then had.
 type inquest struct {
 	at     time.Time
 	owners int
+	// final says that the heir had done with the key, and so will not undo the answer.
+	final bool
 }
 
 func newOrigins(r *Repairer, finder lookup.Finder) *origins {
@@ -52,19 +58,33 @@ func (o *origins) tick() {
 		return
 	}
 	for copies := range o.server.Shared() {
-		if copies[0].Home == 0 || len(copies) <= wire.MaxLimit/2 {
+		if len(copies) <= wire.MaxLimit/2 {
 			continue
 		}
-		last, _ := o.asked.Get(copies[0].Point)
-		due := last.owners != len(copies) && o.env.Since(last.at) >= originGap
-		if due && o.budget.AllowN(o.env.Now(), 1) {
-			o.asked.Put(copies[0].Point, inquest{o.env.Now(), len(copies)})
-			o.ask(copies[0].Point, copies[0].Record.Key().Point(o.env.Network, 0))
+		point := copies[0].Point
+		last, _ := o.asked.Get(point)
+		if o.env.Since(last.at) < originGap || (last.final && last.owners == len(copies)) {
+			continue
+		}
+		if home, ok := o.source(&copies[0]); ok && o.budget.AllowN(o.env.Now(), 1) {
+			o.asked.Put(point, inquest{at: o.env.Now(), owners: len(copies), final: o.heir.knows(point)})
+			o.ask(point, copies[0].Record.Key().Point(o.env.Network, home))
 		}
 	}
 }
 
-func (o *origins) ask(salted, origin keyspace.Point) {
+// source returns the home to ask about the key of c, if there is any.
+func (o *origins) source(c *storage.Copy) (record.Home, bool) {
+	if c.Home > 0 {
+		return 0, true
+	}
+	if !o.table.EldersAreDense(c.Point) || o.heir.firstArrival(c.Point) == storage.Witnessed {
+		return 0, false
+	}
+	return env.Draw(o.env.Rand, lookup.Level(1), 1)[0], true
+}
+
+func (o *origins) ask(held, origin keyspace.Point) {
 	job := &rpc.Job{Purpose: wire.ForRepair}
 	o.finder.Elders(job, origin, func(elders []wire.Contact) {
 		var t tenures
@@ -77,7 +97,7 @@ func (o *origins) ask(salted, origin keyspace.Point) {
 			asking.Close()
 			// Liars always vote, so it takes most of the elders.
 			if t.voters >= record.Quorum && 2*t.voters > len(elders) {
-				o.adopt(salted, t.agreed())
+				o.adopt(held, t.agreed())
 			}
 		}
 		asking = o.ep.Fanout(job, finish)

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -80,32 +79,25 @@ func TestHoldersWhoStillLackOwnersDoNotVoteOnTheOrder(t *testing.T) {
 	}
 }
 
-// firstByAMinority has five holders say that an owner came before the one that the other 19 were given while they caught up.
-// It reports whether those go by the five. They get the same records and the same votes whether the five kept their disks or lie.
-func firstByAMinority(t *testing.T) bool {
+// Two histories bring 19 holders the same records and the same votes. In one, they have lost their disks, an owner
+// stores with them before they have caught up, and the five who kept their disks say truly that another came first.
+// In the other, they were catching up when the key was born, that owner was the first, and the five lie.
+// They go by the five: a key is born only once, and a home can lose its disks at any time in its life.
+func TestAFewHoldersWhoKeptTheirDisksGiveTheRestTheTrueOrder(t *testing.T) {
+	t.Parallel()
 	s := newScene(24)
 	holders := s.settle(s.nodes)
 	want := s.provide(holders, 2, time.Second)
 	s.empty(t, holders, 19)
 	s.Advance(5 * time.Minute)
-	return slices.Equal(s.order(holders[0]), want)
+	s.expectOrder(t, holders, want)
 }
 
-func TestAFewHoldersWhoKeptTheirDisksGiveTheRestTheTrueOrder(t *testing.T) {
+// Two histories bring 18 holders the same records and the same votes. In one, 6 were cut off by a partition, and say
+// truly that their ten owners came first. In the other, the 6 are liars who kept silent for a while, which they can
+// do at any time. So the 18 keep the order that they saw for themselves, and have the ten after it.
+func TestLiarsWhoWereOutOfReachDoNotPassAKeysFirstOwner(t *testing.T) {
 	t.Parallel()
-	if !firstByAMinority(t) {
-		t.Error("the owner who published last has become the first")
-	}
-}
-
-func TestAFewLiarsMisleadAHomeThatCaughtUpWhileAKeyWasBorn(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, "K10", firstByAMinority(t), "5 liars among 24 have put their owner ahead of the key's first")
-}
-
-// apartWithOwners has 6 of 24 holders out of the others' reach, while each side gains owners. The six say that their ten came first.
-// It reports whether the rest go by that afterwards. They get the same records and the same votes whether or not it is true.
-func apartWithOwners(t *testing.T) bool {
 	s := newScene(24)
 	holders := s.settle(s.nodes)
 	for _, node := range s.nodes {
@@ -124,19 +116,9 @@ func apartWithOwners(t *testing.T) bool {
 	if len(order) != 30 {
 		t.Fatalf("it has %d owners", len(order))
 	}
-	return slices.Contains(few, order[0])
-}
-
-func TestLiarsWhoWereOutOfReachDoNotPassAKeysFirstOwner(t *testing.T) {
-	t.Parallel()
-	if apartWithOwners(t) {
-		t.Error("their owner has become the first")
+	if slices.ContainsFunc(order[:20], func(owner record.Tag) bool { return slices.Contains(few, owner) }) {
+		t.Error("one of their owners has passed one that the holder saw come")
 	}
-}
-
-func TestTheFirstOwnersOfAPartitionsSmallSideKeepTheirPlaces(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, "K10", !apartWithOwners(t), "the owners who came later, on the larger side, are ahead of them")
 }
 
 func TestHoldersWhoWereAwayLearnTheOrderOfTheOwnersThatTheyMissed(t *testing.T) {

@@ -69,7 +69,10 @@ func (c *Census) Admit(position keyspace.Point) bool {
 
 // Exceeds reports whether our own list shows that a key with so many owners must be written to its salted homes.
 func (t *Table) Exceeds(point keyspace.Point, owners int) bool {
-	return t.MayExceed(t.homeOf(point), owners) && (Writers.Capacity(t.population(point)) < owners || t.Crowded(point))
+	if !t.MayExceed(t.homeOf(point), owners) {
+		return false
+	}
+	return Writers.Capacity(t.population(point, nobody)) < owners || t.Crowded(point)
 }
 
 // MayExceed is a quick test of all the homes in a ball that is at least as wide as one. It errs only towards true.
@@ -79,8 +82,16 @@ func (t *Table) MayExceed(ball keyspace.Ball, owners int) bool {
 	return Writers.Capacity(listed) < owners || listed+m.Lapsed.Count(hull) > CrowdCount
 }
 
-// population returns that of a point's home by our own list, or 0 if the point is not in it.
-func (t *Table) population(point keyspace.Point) int {
+// EldersAreDense reports whether the home of a point is too dense for some keys even without its junior members.
+func (t *Table) EldersAreDense(point keyspace.Point) bool {
+	return Readers.Capacity(t.population(point, t.members.Junior)) != AnyNumber
+}
+
+func nobody(keyspace.Point) bool { return false }
+
+// population returns that of a point's home by our own list, less those who are left out.
+// It is 0 if the point is not in the list.
+func (t *Table) population(point keyspace.Point, leftOut func(keyspace.Point) bool) int {
 	if !t.members.Knows(point) {
 		return 0
 	}
@@ -89,7 +100,9 @@ func (t *Table) population(point keyspace.Point) int {
 		if !census.home.Has(e.Position) {
 			break
 		}
-		census.Admit(e.Position)
+		if !leftOut(e.Position) {
+			census.Admit(e.Position)
+		}
 		walked++
 	}
 	t.spendOnWalk(walked)

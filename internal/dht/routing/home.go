@@ -161,7 +161,7 @@ func (t *Table) Crowded(point keyspace.Point) bool {
 	if len(t.Home(point))+t.lingering(home) <= CrowdCount {
 		return false
 	}
-	if Readers.Capacity(t.population(point)) == 0 {
+	if Readers.Capacity(t.population(point, nobody)) == 0 {
 		return true
 	}
 	return t.dense(point, m.LatelySize(), t.env.Now().Add(-membership.CrowdLingers)) || m.LatelySize() > m.Size() && t.dense(point, m.Size(), t.env.Now())

@@ -1,0 +1,92 @@
+package query
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// These tests are of the promise that a key's seniors keep their places, however many IDs are placed around it.
+
+const denseSceneSize = 3000
+
+// place has so many IDs stand within the given number of cells of the key, where they all list a page of decoys.
+func (s *scene) place(ids int, cells float64) (placed []*rpctest.Node) {
+	ball := keyspace.Ball{Centre: key.Point(s.Finder.Env.Network, 0), Radius: s.members.Radius(cells)}
+	placed = s.Scatter(ids, ball)
+	decoys, _ := s.versions(wire.MaxLimit)
+	s.hold(placed, decoys...)
+	return placed
+}
+
+// listSinceLong has the reader list the placed as if they had always been there.
+func (s *scene) listSinceLong(placed []*rpctest.Node) {
+	us := s.Add(1)
+	m, book := membershiptest.NewGrid(slices.Concat(s.nodes, placed)).Settle(us)
+	s.members, s.Finder.Directory = m, routing.NewTable(s.Finder.Env, m, book)
+}
+
+// holders are those who stand near the key's own home.
+func (s *scene) holders() []*rpctest.Node { return s.nodes[:2*membership.HomeSize] }
+
+func (s *scene) expectSeniors(t *testing.T, ids int, real []record.Record) (page []record.Record) {
+	t.Helper()
+	a, _ := s.read(Query{})
+	if seniors := real[:min(len(real), wire.MaxLimit/2)]; among(seniors, a.Records) < len(seniors) {
+		t.Errorf("among %d placed IDs, the page has %d of %d seniors (%v)", ids, among(seniors, a.Records), len(seniors), a.Err)
+	}
+	return a.Records
+}
+
+func TestSaltedHomesDecideThePageAtEveryDensityAtWhichLiarsCouldWinIt(t *testing.T) {
+	t.Parallel()
+	for _, ids := range []int{24, 40, 60, 90, 150, 400} {
+		s := newScene(denseSceneSize)
+		real, _ := s.versions(2 * wire.MaxLimit)
+		s.hold(s.nodes, real...)
+		s.listSinceLong(s.place(ids, membership.HomeSize))
+		if page := s.expectSeniors(t, ids, real); among(page, real) < wire.MaxLimit-1 {
+			t.Errorf("%d placed IDs have %d places", ids, len(page)-among(page, real))
+		}
+	}
+}
+
+func TestTheMembersWhoWereThereBeforeACrowdDecideThePageUntilItIsCopied(t *testing.T) {
+	t.Parallel()
+	for _, ids := range []int{24, 60, 150, 400} {
+		s := newScene(denseSceneSize)
+		real, _ := s.versions(2 * wire.MaxLimit)
+		s.hold(s.holders(), real...)
+		for _, node := range s.place(ids, membership.HomeSize) {
+			s.members.Admit(membershiptest.Announce(node))
+		}
+		s.expectSeniors(t, ids, real)
+	}
+}
+
+func TestAKeyThatFitsADenseHomeIsFoundThoughItIsKeptNowhereElse(t *testing.T) {
+	t.Parallel()
+	for owners, ids := range map[int]int{1: 55, 2: 16} {
+		s := newScene(denseSceneSize)
+		real, _ := s.versions(owners)
+		s.hold(s.holders(), real...)
+		s.listSinceLong(s.place(ids, membership.HomeSize))
+		s.expectSeniors(t, ids, real)
+	}
+}
+
+func TestIDsThatArePackedTogetherHaveOnlyAFewVotes(t *testing.T) {
+	t.Parallel()
+	s := newScene(denseSceneSize)
+	real, _ := s.versions(2 * wire.MaxLimit)
+	s.hold(s.holders(), real...)
+	s.listSinceLong(s.place(60, 0.5))
+	s.expectSeniors(t, 60, real)
+}
