@@ -25,7 +25,6 @@ The times are arithmetic. `TestLiarsWhoAnswerFirstCannotHideAMoveForAMinute` hol
 Heartbeats are now dated and judged by the agreed time. By local clocks, an owner that is 40 s fast would give liars 40 s more, and a heartbeat could not be compared with a record's time of issue.
 The price is that liars who are most of a peer's last 31 polls can shift its heartbeats, which readers then treat like those of a wrong clock.
 
-MEASURED
 ## "Offline" stays
 The design review proposed to report only "seen" and "not seen", since a peer beyond a partition cannot be told from one that has stopped. The API has three values, and clients sort by them, so it keeps them.
 What is promised instead is that `false` costs an owner only its place on the page. Four tests that were expected to fail now hold it to that.

@@ -181,7 +181,7 @@ func TestBadRecordsAreRefused(t *testing.T) {
 	target, s := w.nodes[1], w.stranger()
 	for name, edit := range map[string]func(*record.Draft){
 		"another's":  func(d *record.Draft) { d.Owner = target.contact.Key },
-		"future":     func(d *record.Draft) { d.Seq = record.SeqAt(w.now.Add(2 * network.Skew)) },
+		"future":     func(d *record.Draft) { d.Seq = record.SeqAt(w.now.Add(w.rules.MaxLifetime + 2*network.Skew)) },
 		"long-lived": func(d *record.Draft) { d.Expires = w.now.Add(w.rules.MaxLifetime + time.Second) },
 		"long over":  func(d *record.Draft) { d.Expires = w.now.Add(-time.Hour) },
 	} {

@@ -25,7 +25,7 @@ Each new test has both histories in its comment.
 | `TestFastClocksDoNotConfirmEachOther` | Its record lived for an hour, and had to be kept for two or four. It now lives until five minutes after the end, since erasing what has truly expired is right |
 | `TestAPeerOfANetworkThatHasShrunkForGoodComesToRelyOnItsClock` | Now `...ForgetsWhatIsOver`. It looks at a record, and not at the verdict |
 | `TestAPeerIsNoWitnessForItself`, `TestALargeMinorityWithAFastClockIsRefusedThoughManyDatagramsAreLost` | They read the status in place of the verdict |
-| `TestWhatFailsVerificationIsNeitherHeldNorSignedFor`, `TestTheCursorDoesNotJumpOverOwnersWhoseRecordsAreDatedAhead`, the attacker's `plantAhead` | Their records are dated at the new limit, `max_lifetime` further ahead |
+| `TestBadRecordsAreRefused`, `TestWhatFailsVerificationIsNeitherHeldNorSignedFor`, `TestTheCursorDoesNotJumpOverOwnersWhoseRecordsAreDatedAhead`, the attacker's `plantAhead` | Their records are dated at the new limit, `max_lifetime` further ahead |
 | The mutant `clocks-vouch-alone` | It skips the head count whenever the polls agree |
 | `TestAFloorStandsInForMarksThatAreLost` and its mock archive | The mock begins with a floor, as the real archive does |
 | The archive's tests in `host/store` | An answer may be too low only if it says that marks were lost |
