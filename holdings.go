@@ -110,8 +110,11 @@ func (e expiry) compare(other expiry) int {
 	return cmp.Or(cmp.Compare(e.millis, other.millis), cmp.Compare(e.digest, other.digest))
 }
 
-// standing yields what n provides. The core goes on between strides.
-func (n *Node) standing(yield func(dht.Owned) bool) {
+// standing yields what n provides.
+func (n *Node) standing(yield func(dht.Owned) bool) { n.standingOf(record.Provider, yield) }
+
+// standingOf yields what n says under keys of one kind. The core goes on between strides.
+func (n *Node) standingOf(kind record.Kind, yield func(dht.Owned) bool) {
 	for from, more := keyspace.Point(0), true; more; runtime.Gosched() {
 		more = false
 		n.driver.Inspect(func(p *dht.Peer, now time.Time) {
@@ -121,7 +124,7 @@ func (n *Node) standing(yield func(dht.Owned) bool) {
 					from, more = point, true
 					return
 				}
-				if o.Key.Kind == record.Provider && o.Stands(now) && !yield(o) {
+				if o.Key.Kind == kind && o.Stands(now) && !yield(o) {
 					return
 				}
 			}

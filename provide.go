@@ -103,11 +103,15 @@ func (n *Node) Progress(keys []Key) (known []Publication, queued int) {
 func (n *Node) Ledger() driver.Ledger { return n.driver.Ledger() }
 
 func (n *Node) intent(offer Offer) dht.Intent {
-	in := dht.Intent{Lifetime: cmp.Or(offer.Lifetime, min(DefaultLifetime, n.network.MaxLifetime)), Renew: !offer.Once}
+	in := dht.Intent{Lifetime: n.lifetime(offer.Lifetime), Renew: !offer.Once}
 	for _, a := range offer.Addresses {
 		in.Addresses = append(in.Addresses, a.Bytes())
 	}
 	return in
+}
+
+func (n *Node) lifetime(asked time.Duration) time.Duration {
+	return cmp.Or(asked, min(DefaultLifetime, n.network.MaxLifetime))
 }
 
 func (n *Node) entrust(ctx context.Context, keys []Key, in dht.Intent) (err error) {
@@ -145,6 +149,10 @@ func (n *Node) publish(ctx context.Context, key Key, in dht.Intent) (saved Saved
 	if in, err = under(key, in); err != nil {
 		return saved, err
 	}
+	return n.say(ctx, in)
+}
+
+func (n *Node) say(ctx context.Context, in dht.Intent) (saved Saved, err error) {
 	result := n.driver.Publish(ctx, in)
 	saved.Cost, saved.Attacked = Traffic(result.Cost), result.Attacked
 	if len(result.Records) > 0 {

@@ -10,7 +10,7 @@ import (
 )
 
 // A Record is one version of what an owner says: where it, or some content
-// that it has, can be reached.
+// that it has, can be reached, or what the value of one of its pointers is.
 type Record struct {
 	Owner PeerKey
 	// Seq rises when the owner changes its offer, never falls, and stays below 2^53.
@@ -23,6 +23,8 @@ type Record struct {
 	Withdrawn bool
 	// Addresses are the owner's word. Any that are not multiaddrs are left out.
 	Addresses []multiaddr.Multiaddr
+	// Value is that of a [Pointer]. It is the owner's word, like the addresses.
+	Value string
 	// Signed is the record as its owner signed it. See [ParseRecord].
 	Signed []byte
 	// Presence is set in the answer to a Query that has Online.
@@ -75,7 +77,7 @@ func (rc Receipt) Verify(network *Network, signed []byte) bool {
 func recordFrom(r record.Record) Record {
 	return Record{
 		Owner: r.Owner(), Seq: r.Edit(), Renewal: r.Renewal(), Expires: r.Expires(), Withdrawn: r.Withdrawn(),
-		Addresses: multiaddrsFrom(r.Addresses()), Signed: []byte(r.Signed()),
+		Addresses: multiaddrsFrom(r.Addresses()), Value: r.Value(), Signed: []byte(r.Signed()),
 	}
 }
 

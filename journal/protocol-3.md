@@ -22,6 +22,15 @@ A default record grows from 157 bytes to 178. The twelve addresses of `TestADoze
 A Store used to pay with padding for a reply with the longest record. At 1,024 bytes that would have added 86 bytes to each of 24 requests, so it pays for 768 as
 before, and for all of it only when it tries again. A full store's reserve likewise promises room for 768, since 1,024 for each of 10,000 IDs would take 3 MiB more.
 
+## Pointers
+
+A record of an unknown kind makes its whole message malformed, so pointers were the one addition that could not wait. They are a third kind of key, and the value stands where the user's addresses would.
+Numbers, renewal, withdrawal, audits, marks and quotas apply unchanged, and the core gained no rule.
+
+A holder must be able to check that only the owner writes under the key, or strangers could fill its page. The first design hashed owner and label together, and put the label in the record for the holder to check.
+A withdrawal would then have needed the label too, and every holder would have read it. The key is now half of the owner's key and half of the label's hash. A second owner for it costs 2¹²⁸ tries, and two labels that
+collide cost their own owner 2⁶⁴ and harm nobody else.
+
 ## Adding to it later
 
 A peer drops a kind of message that it does not know, and ignores whatever follows a body. So a new message or a new last field needs no break, as long as its sender has a way to go on without an answer.
@@ -35,9 +44,5 @@ Audit is already by range, so confirming a library after a start costs bytes for
 **Smaller lists.** A Find can gain a last field with a salt, which asks for keyed fingerprints in place of contacts. A lister that ignores it answers in full, which is still right.
 
 **Heartbeats with a page.** A heartbeat is signed by itself and has the owner's IPs, so a holder or a cache can append some to an Answer.
-
-**Pointers.** A third kind of key, `u8 3 ‖ SHA-256(owner ‖ label)`. The user's claim has the label as its first entry and the value in the rest, so a holder can check that only the owner writes there, as it does
-for an address. Numbers, renewal, withdrawal, audits and marks then apply unchanged, and about 800 bytes are left for label and value. A record of an unknown kind makes its whole message malformed, so this one addition must be
-made before protocol 3 is released. It is the only one that must.
 
 **Watches.** A request to be told, and a notice that causes an ordinary lookup. Both are new kinds.

@@ -35,15 +35,18 @@ is saved, and the name that it was provided or attached under.`,
 
 func printLibrary(page api.Published) {
 	for _, p := range page.Publications {
-		state := "unsaved"
-		if p.Saved {
-			state = "saved"
-		}
-		fmt.Println(strings.TrimSpace(fmt.Sprintf("%-64v  %-7s  %s", p.Key, state, printable(p.Name))))
+		fmt.Println(strings.TrimSpace(fmt.Sprintf("%-64v  %-7s  %s", p.Key, savedOrNot(p.Saved), printable(p.Name))))
 	}
 	if page.Next == "" {
 		fmt.Fprintln(os.Stderr, count(page.Total, "key"))
 	}
+}
+
+func savedOrNot(saved bool) string {
+	if saved {
+		return "saved"
+	}
+	return "unsaved"
 }
 
 // setNames only warns of a failure, and leaves a missing node for the next call to report.

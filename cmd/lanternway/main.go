@@ -42,7 +42,7 @@ Exit codes: 0 done, 1 not found, 2 bad usage or input, 3 timed out or not saved,
 	cobra.EnableCommandSorting = false
 	root.AddCommand(devnetCommand(), networkCommand(), nodeCommand(), inviteCommand(), serviceCommand(),
 		provideCommand(), withdrawCommand(), listCommand(), attachCommand(), confirmCommand(),
-		findCommand(), peerCommand(), blockCommand(), unblockCommand(), statusCommand())
+		findCommand(), peerCommand(), pointerCommand(), blockCommand(), unblockCommand(), statusCommand())
 	root.SetFlagErrorFunc(usageError)
 	root.SetVersionTemplate(fmt.Sprintf("lanternway {{.Version}} (%s, %s/%s)\n", runtime.Version(), runtime.GOOS, runtime.GOARCH))
 

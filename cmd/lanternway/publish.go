@@ -36,14 +36,11 @@ func provideCommand() *cobra.Command {
 		Args:  takes(cobra.MinimumNArgs(1)),
 	}
 	c := newClient(cmd)
-	ttl := cmd.Flags().Duration("ttl", lanternway.DefaultLifetime, "how long the record outlives this node")
-	once := cmd.Flags().Bool("once", false, "let the record expire; otherwise the node renews it until it is withdrawn")
+	terms := termFlags(cmd)
 	addresses := cmd.Flags().StringArray("address", nil, "an `ADDRESS` where the content is served: a multiaddr such as /ip4/0.0.0.0/tcp/6881, or an https:// URL; may be repeated")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		offer := api.Offer{Addresses: *addresses, Renew: new(!*once)}
-		if cmd.Flags().Changed("ttl") { // Else the node decides, since its network may allow less.
-			offer.TTLSeconds = new(ttl.Seconds())
-		}
+		offer := api.Offer{Addresses: *addresses}
+		offer.TTLSeconds, offer.Renew = terms()
 		err := c.publishAll(cmd.Context(), args, api.Batch{Offer: offer})
 		if (err == nil || onlyShortOfHolders(err)) && len(*addresses) == 0 && !c.json {
 			fmt.Fprintln(os.Stderr, "lanternway: note: others can see that you have it, but not fetch it, since a node serves no files; "+
@@ -52,6 +49,18 @@ func provideCommand() *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// termFlags gives cmd the flags that say how long a record lasts, and returns what reads them.
+func termFlags(cmd *cobra.Command) func() (ttlSeconds *float64, renew *bool) {
+	ttl := cmd.Flags().Duration("ttl", lanternway.DefaultLifetime, "how long the record outlives this node")
+	once := cmd.Flags().Bool("once", false, "let the record expire; otherwise the node renews it until it is withdrawn")
+	return func() (ttlSeconds *float64, renew *bool) {
+		if cmd.Flags().Changed("ttl") { // Else the node decides, since its network may allow less.
+			ttlSeconds = new(ttl.Seconds())
+		}
+		return ttlSeconds, new(!*once)
+	}
 }
 
 func withdrawCommand() *cobra.Command {

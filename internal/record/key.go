@@ -18,6 +18,8 @@ const (
 	Provider Kind = 1
 	// Address records say where a peer is. Only that peer may own one.
 	Address Kind = 2
+	// Pointer records have a value that a peer has set under a label. Only that peer may own one.
+	Pointer Kind = 3
 )
 
 // A Key is what records are published and looked up under.
@@ -35,6 +37,26 @@ func ProvidersOf(multihash []byte) Key { return Key{Provider, sha256.Sum256(mult
 
 // AddressOf returns the key for a peer's address record.
 func AddressOf(peer identity.Key) Key { return Key{Address, peer} }
+
+// PointerOf returns the key for a peer's pointer. It begins with half of the peer's key, so a holder knows
+// whose it is without being told the label.
+func PointerOf(owner identity.Key, label string) Key {
+	sum := sha256.Sum256([]byte(label))
+	return Key{Pointer, [32]byte(append(owner[:ownerHalf], sum[:ownerHalf]...))}
+}
+
+const ownerHalf = len(identity.Key{}) / 2
+
+// Admits reports whether owner may have a record under k.
+func (k Key) Admits(owner identity.Key) bool {
+	switch k.Kind {
+	case Address:
+		return k.Hash == owner
+	case Pointer:
+		return [ownerHalf]byte(k.Hash[:]) == [ownerHalf]byte(owner[:])
+	}
+	return k.Kind == Provider
+}
 
 // KeyFrom is the inverse of Key.Append.
 func KeyFrom(b [KeySize]byte) Key { return Key{Kind(b[0]), [32]byte(b[1:])} }

@@ -69,12 +69,11 @@ func Parse(signed string) (Record, error) {
 }
 
 func (r Record) wellFormed() bool {
-	key := r.Key()
 	switch {
-	case key.Kind != Provider && key != AddressOf(r.Owner()), r.Keep().Before(r.Expires()):
+	case !r.Key().Admits(r.Owner()), r.Keep().Before(r.Expires()):
 		return false
 	case r.IsPlain():
-		return r.wellFormedPlain()
+		return r.Key().Kind != Pointer && r.wellFormedPlain()
 	case r.signed[flagsAt]&^knownFlags != 0, len(r.body()) < r.claimsAt():
 		return false
 	}

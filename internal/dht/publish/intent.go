@@ -28,8 +28,8 @@ type Intent struct {
 // Check returns why in cannot be published on a network with the given longest lifetime.
 func (in Intent) Check(maxLifetime time.Duration) error {
 	switch {
-	case in.Key.Kind != record.Provider:
-		return errors.New("only provider records can be published")
+	case in.Key.Kind != record.Provider && in.Key.Kind != record.Pointer:
+		return errors.New("only provider records and pointers can be published")
 	case !in.Withdraw && (in.Lifetime < time.Second || in.Lifetime > maxLifetime):
 		return fmt.Errorf("a lifetime must be between 1s and %v", maxLifetime)
 	}

@@ -50,7 +50,7 @@ func (p *Publisher) Restore(stored disk.Entry) (foreign bool, err error) {
 	}
 	key, self := record.KeyFrom([record.KeySize]byte([]byte(stored.Key))), p.env.Self.Key
 	switch {
-	case key.Kind == record.Address && key != record.AddressOf(self):
+	case !key.Admits(self):
 		row, foreign = ledger.Row{}, true
 	case !row.Version.IsZero() && row.Version.Owner() != self:
 		row, foreign = row.Inherit(), true

@@ -267,6 +267,10 @@ func isANodes(reply any) bool {
 		return r.Peer != lanternway.PeerKey{}
 	case *Blocked:
 		return r.Peers != nil
+	case *Pointer:
+		return len(r.Signed) > 0
+	case *Pointers:
+		return r.Pointers != nil
 	case *Health:
 		return r.Code != ""
 	case *Invitation:

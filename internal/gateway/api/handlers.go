@@ -69,17 +69,23 @@ func (h *handlers) publish(w http.ResponseWriter, r *http.Request, publish func(
 	}
 	saved, err := publish(r.Context(), key)
 	others.Wait()
-	err = cmp.Or(err, cmp.Or(failures...))
-	h.publishes.count(time.Since(began), saved.Attacked, err)
-
-	report := Report{Cost: Traffic(saved.Cost), Attacked: saved.Attacked}
-	if err != nil {
-		problem := report.problem(err)
-		problem.Receipts = each(saved.Receipts, receiptFrom)
-		return problem
+	report, err := h.reportOn(saved, began, cmp.Or(err, cmp.Or(failures...)))
+	if err == nil {
+		send(w, Saved{key, recordFrom(saved.Record), each(saved.Receipts, receiptFrom), report})
 	}
-	send(w, Saved{key, recordFrom(saved.Record), each(saved.Receipts, receiptFrom), report})
-	return nil
+	return err
+}
+
+// reportOn counts a publish that has ended, and makes a Problem of its failure.
+func (h *handlers) reportOn(saved lanternway.Saved, began time.Time, err error) (Report, error) {
+	h.publishes.count(time.Since(began), saved.Attacked, err)
+	report := Report{Cost: Traffic(saved.Cost), Attacked: saved.Attacked}
+	if err == nil {
+		return report, nil
+	}
+	problem := report.problem(err)
+	problem.Receipts = each(saved.Receipts, receiptFrom)
+	return report, problem
 }
 
 func (h *handlers) entrust(w http.ResponseWriter, r *http.Request) error {

@@ -48,7 +48,8 @@ func (h *handlers) noteOffer(r *http.Request, offer lanternway.Offer, err error,
 // publishes reports whether r is a request to publish, at any gateway.
 func publishes(r *http.Request) bool {
 	provides := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/v1/providers")
-	return provides || r.URL.Path == batchPath || r.URL.Path == "/announce"
+	points := r.Method == http.MethodPut && strings.HasPrefix(r.URL.Path, pointersPath)
+	return provides || points || r.URL.Path == batchPath || r.URL.Path == "/announce"
 }
 
 // failureCount spares the node a pass over a large library at every request for its status.

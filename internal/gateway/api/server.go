@@ -125,6 +125,8 @@ func RoutesThrough(node *lanternway.Node, p Publisher, logs ...Tallier) *http.Se
 	mux := http.NewServeMux()
 	mux.Handle("/v1/providers/{key...}", methods{"GET": h.find, "PUT": h.provide, "DELETE": h.withdraw})
 	mux.Handle("/v1/peers/{key...}", methods{"GET": h.findPeer})
+	mux.Handle(pointersPath, methods{"GET": h.pointers})
+	mux.Handle(pointersPath+"/{name...}", methods{"GET": h.findPointer, "PUT": h.setPointer, "DELETE": h.withdrawPointer})
 	mux.Handle(lookupsPath, methods{"POST": h.lookUpAll})
 	mux.Handle(blockedPath, methods{"GET": h.blocked})
 	mux.Handle(blockedPath+"/{key...}", methods{"PUT": h.setBlocked, "DELETE": h.setBlocked})
