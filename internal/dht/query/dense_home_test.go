@@ -90,3 +90,15 @@ func TestIDsThatArePackedTogetherHaveOnlyAFewVotes(t *testing.T) {
 	s.listSinceLong(s.place(60, 0.5))
 	s.expectSeniors(t, 60, real)
 }
+
+func TestIDsThatFillAHomeToJustBelowTheLimitDoNotOutvoteAThirdOfIt(t *testing.T) {
+	t.Parallel()
+	s := newScene(denseSceneSize)
+	ball := keyspace.Ball{Centre: key.Point(s.Finder.Env.Network, 0), Radius: s.members.Radius(membership.HomeSize)}
+	s.nodes = slices.DeleteFunc(s.nodes, func(node *rpctest.Node) bool { return ball.Has(node.Position) })
+	honest := s.Scatter(11, keyspace.Ball{Centre: ball.Centre, Radius: ball.Radius.Times(0.9)})
+	real, _ := s.versions(2 * wire.MaxLimit)
+	s.hold(honest, real...)
+	s.listSinceLong(append(s.place(20, 0.9*membership.HomeSize), honest...))
+	s.expectSeniors(t, 20, real)
+}

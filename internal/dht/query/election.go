@@ -26,7 +26,7 @@ const (
 	senior
 	// backed has as many members of a dense home behind it as may be all the honest ones. See shield.
 	backed
-	// rivalSenior is in the first half of two fifths of the pages. Only two sides can be that large, and a page has
+	// rivalSenior is in the first half of about two fifths of the pages. Only two sides can be that large, and a page has
 	// room for the seniors of both, so liars must outnumber honest voters by half again before a senior is left out.
 	rivalSenior
 	// common is on most voters' pages.
@@ -111,11 +111,13 @@ func elect(o *owner, voters, rivalVotes int, page wire.Page) (standing, float64)
 
 // rivalVotes returns how many voters it takes to make a rivalSenior. That is two fifths, or one fifth if the silent
 // could have made up the rest. Liars may then take the lottery's places, which costs less than to lose the seniors.
+//
+// Voters beyond a home's usual number may have been placed there, so they raise it only once it is a mere third.
 func (t *tally) rivalVotes(voters int) int {
 	if t.divided {
 		return (voters + 4) / 5
 	}
-	return (2*voters + 4) / 5
+	return max((2*min(voters, membership.HomeSize)+4)/5, voters/3+1)
 }
 
 // fifth returns how many voters it takes to have a first choice on the page. On a short page that is more than a

@@ -13,7 +13,7 @@ import (
 // This file decides who votes on a first page. In a dense home the liars may be any share of the voters, so a reader
 // who hears two sides there takes the question to other homes. Every home that it has heard can still show it records.
 
-// fewestHonest is how few of a home's honest members chance leaves to be heard, but for once in 700 times.
+// fewestHonest is how few of a home's honest members chance leaves to be heard, but for once in 900 times.
 const fewestHonest = membership.HomeSize / 4
 
 // enfranchise gives the replicas of one home a say in the order of the page, unless that home is crowded.
