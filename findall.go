@@ -21,9 +21,9 @@ type Lookup struct {
 }
 
 const (
-	// lookupCost is about what one lookup sends, in bytes. A node runs as many of a list's at a time as its upload cap
-	// carries in a second, within these bounds. More would only wait in line, ahead of the node's other callers.
-	lookupCost                     = 6000
+	// lookupCost is about what one lookup is charged, in bytes. A node runs as many of a list's at a time as its upload
+	// cap carries in a second, within these bounds. More would only wait in line, ahead of the node's other callers.
+	lookupCost                     = 12_500
 	minListLookups, maxListLookups = 2, 64
 	// A lookup that the node is too busy for is tried again after each busyGap, for at most busyWait.
 	busyGap, busyWait = 250 * time.Millisecond, 30 * time.Second

@@ -26,6 +26,7 @@ import (
 	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/ipfs"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/gateway/refusal"
 	"github.com/lanternway/lanternway/internal/gateway/tracker"
 	"github.com/lanternway/lanternway/internal/host/service"
 )
@@ -129,7 +130,9 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return hintedError{errors.Join(err, node.Close()), programsHint}
 	}
 	torrents := tracker.New(node, leases, rule)
-	server.Open(doors(node, leases, rule, torrents, server))
+	router := ipfs.New(node, leases, rule)
+	defer refusal.Keep(filepath.Join(o.config.Dir, refusal.FileName), torrents.Refusals, router.Refusals)()
+	server.Open(doors(node, rule, torrents, router, server))
 	// A node that keeps to loopback has no use for it, and a devnet needs such TCP ports for its APIs.
 	if !node.Addr().Addr().IsLoopback() {
 		if port, err := torrents.Listen(); err != nil {
@@ -148,9 +151,8 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 
 // doors returns the node's own API, and those that other programs speak.
 func doors(
-	node *lanternway.Node, leases *lease.Table, rule *egress.Rule, torrents *tracker.Tracker, server *api.Server,
+	node *lanternway.Node, rule *egress.Rule, torrents *tracker.Tracker, router *ipfs.Router, server *api.Server,
 ) *http.ServeMux {
-	router := ipfs.New(node, leases, rule)
 	mux := api.RoutesThrough(node, node, torrents.Refusals, router.Refusals, server.Refusals, rule)
 	mux.Handle(api.ProgramsPath, api.ProgramsOf(rule))
 	mux.Handle(api.ReleasePath, api.Releases(torrents.Release))

@@ -58,7 +58,8 @@ func printStatus(s api.Status, page string) {
 	}
 	line("publishes", "%s, %d not saved", count(s.Published, "record"), s.Unsaved)
 	for _, r := range s.Refusals {
-		line("refused", "%s now, %d in all (%s)", count(r.Keys, "key"), r.Total, printable(r.Gateway+", "+r.Reason))
+		cause := printable(r.Gateway + ", " + r.Reason)
+		line("refused", "%s now, %d since the start (%s)", count(r.Keys, "key"), r.Total, cause)
 	}
 	if s.Queued > 0 {
 		line("queued", "%d to save or renew", s.Queued)

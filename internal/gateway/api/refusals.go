@@ -92,7 +92,7 @@ func refused(p patient) (findings []Finding) {
 		}
 		findings = append(findings, Finding{
 			"refused", levelWarning, "Not everything is published",
-			fmt.Sprintf("The node has refused to publish %s for %s. The last answer was: %.300s.",
+			fmt.Sprintf("The node has refused to publish %s for %s. The last answer was: %s.",
 				keysText(t.Keys), gatewayNames[t.Gateway], t.Last),
 			t.Fix,
 		})

@@ -6,10 +6,14 @@
 package refusal
 
 import (
-	"hash/maphash"
+	"fmt"
 	"maps"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/lanternway/lanternway"
 )
@@ -26,7 +30,6 @@ type Log struct {
 	gateway  string
 	lifetime time.Duration
 	began    time.Time
-	seed     maphash.Seed
 
 	mu sync.Mutex
 	// standing has the last refusal of each key, by the key's hash.
@@ -35,6 +38,9 @@ type Log struct {
 	swept time.Duration
 	// history has an entry for each of the reasons.
 	history []history
+	// changed says that standing is not as it was saved, at savedAt.
+	changed bool
+	savedAt time.Duration
 }
 
 type refusal struct {
@@ -64,7 +70,7 @@ type Tally struct {
 // longer than the gateway's programs wait before they ask again.
 func NewLog(gateway string, lifetime time.Duration) *Log {
 	return &Log{
-		gateway: gateway, lifetime: lifetime, began: time.Now(), seed: maphash.MakeSeed(),
+		gateway: gateway, lifetime: lifetime, began: time.Now(),
 		standing: map[uint64]refusal{}, history: make([]history, len(reasons)),
 	}
 }
@@ -76,7 +82,10 @@ func (l *Log) Note(err error, keys ...lanternway.Key) {
 	defer l.mu.Unlock()
 	if err == nil {
 		for _, key := range keys {
-			delete(l.standing, maphash.Comparable(l.seed, key))
+			if _, refused := l.standing[hashOf(key)]; refused {
+				delete(l.standing, hashOf(key))
+				l.changed = true
+			}
 		}
 		return
 	}
@@ -89,16 +98,36 @@ func (l *Log) Note(err error, keys ...lanternway.Key) {
 		keys = []lanternway.Key{{}}
 	}
 	l.history[reason].total += uint64(len(keys))
-	l.history[reason].last = err.Error()
+	l.history[reason].last = plain(err)
 	if now-l.swept > briefly {
 		l.sweep(now)
 	}
 	for _, key := range keys {
-		hash := maphash.Comparable(l.seed, key)
-		if _, known := l.standing[hash]; known || len(l.standing) < maxKeys {
-			l.standing[hash] = refusal{reason, until}
-		}
+		l.put(hashOf(key), refusal{reason, until})
 	}
+}
+
+func (l *Log) put(hash uint64, r refusal) {
+	old, known := l.standing[hash]
+	if !known && len(l.standing) >= maxKeys {
+		return
+	}
+	l.standing[hash] = r
+	// A program that only asks again is not worth a write each time.
+	stale := time.Since(l.began)-l.savedAt > l.lifetime/4
+	l.changed = l.changed || !known || old.reason != r.reason || stale
+}
+
+func hashOf(key lanternway.Key) uint64 { return xxh3.Hash(key.Multihash()) }
+
+// plain makes an error safe to show, since it may quote a stranger whose words could steer a terminal.
+func plain(err error) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return ' '
+	}, fmt.Sprintf("%.300s", err))
 }
 
 // Tallies returns a Tally for each reason for which there has been a refusal, in an order that does not change.
@@ -111,7 +140,7 @@ func (l *Log) Tallies() (tallies []Tally) {
 		keys[r.reason]++
 	}
 	for i, h := range l.history {
-		if h.total > 0 {
+		if h.total > 0 || keys[i] > 0 {
 			tallies = append(tallies, Tally{l.gateway, reasons[i].Reason, keys[i], h.total, h.last})
 		}
 	}

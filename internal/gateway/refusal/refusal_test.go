@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -45,6 +46,33 @@ func TestARefusalShowsUntilItsKeyIsAcceptedOrNoLongerAskedFor(t *testing.T) {
 
 		time.Sleep(45 * time.Minute)
 		expect(t, l, "full 1 of 4, busy 0 of 1, other 0 of 1")
+	})
+}
+
+func TestRefusalsOutlastARestartAndACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), FileName)
+		restart := func() *Log {
+			l := NewLog("router", time.Hour)
+			Keep(path, NewLog("tracker", time.Hour), l)()
+			return l
+		}
+		os.WriteFile(path, []byte("torn"), 0o600)
+		l := NewLog("router", time.Hour)
+		stop := Keep(path, l)
+		l.Note(lease.ErrFull, key(1), key(2), key(3))
+		time.Sleep(2 * savePeriod)
+		expect(t, restart(), "full 3 of 0")
+		l.Note(nil, key(1))
+		stop()
+
+		time.Sleep(50 * time.Minute)
+		l = restart()
+		expect(t, l, "full 2 of 0")
+		l.Note(nil, key(2))
+		expect(t, l, "full 1 of 0")
+		time.Sleep(11 * time.Minute)
+		expect(t, restart(), "")
 	})
 }
 
