@@ -12,11 +12,12 @@ import (
 
 // ignored matches the lines that name nothing.
 var ignored = regexp.MustCompile(strings.Join([]string{
-	`^(#|;|//)`,                   // a comment
-	`^[-=+|:,;"\s\x1a\x{feff}]*$`, // a blank line, a rule under a heading, or an empty row
-	"^```\\w*$",                   // a fence around text from a chat
-	`^sep=.$`,                     // Excel's note of its delimiter
-	`^SHA(1|256) hash of .*:$`,    // certutil, before the hash
+	`^(#|;|//)`,                              // a comment
+	`^[-=+|:,;"\s\x1a\x{feff}]*$`,            // a blank line, a rule under a heading, or an empty row
+	"^```\\w*$",                              // a fence around text from a chat
+	`^(Algorithm +: SHA(1|256)|Path +: .*)$`, // PowerShell's Format-List, around the hash
+	`^sep=.$`,                                // Excel's note of its delimiter
+	`^SHA(1|256) hash of .*:$`,               // certutil, before the hash
 	`^CertUtil: -hashfile .* successfully\.$`,
 	`^\d+ (keys?|of \d+ (saved|withdrawn))$`, // the totals of lanternway list, provide and withdraw
 }, "|"))
@@ -31,6 +32,10 @@ var formats = []struct {
 	{regexp.MustCompile(`^(?P<key>\w+) +(?:un)?saved(?:  +(?P<name>.*))?$`), unquote},
 	// lanternway provide and withdraw
 	{regexp.MustCompile(`^(?:saved|published|withdrawn) (?P<key>\w{8,})(?: with \d+ receipts?| but not saved yet)?(?:: .*)?$`), nil},
+	// lanternway find
+	{regexp.MustCompile(`^(?P<key>\w+)  (?:not found|timed out|[[:xdigit:]]{64}  .* until \d)`), nil},
+	// ipfs ls
+	{regexp.MustCompile(`^(?P<key>(?:Qm|baf)\w+) +(?:\d+|-) +(?P<name>.+)$`), nil},
 	// ipfs pin ls
 	{regexp.MustCompile(`^(?P<key>\w+) (?:recursive|direct|indirect(?: through \w+)?)(?: +(?P<name>.*))?$`), nil},
 	// ipfs add and ipfs pin add

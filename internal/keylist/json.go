@@ -61,7 +61,10 @@ func entriesOfObject(object map[string]any) (entries []Entry) {
 	var name string
 	found := false
 	for _, field := range slices.Sorted(maps.Keys(object)) {
+		c, notAKey := lanternway.ParseContent(field)
 		switch value := object[field]; {
+		case notAKey == nil: // as from ipfs pin ls
+			entries, found = append(entries, Entry{Content: c}), true
 		case value == "" || value == nil:
 		case keyHeading.MatchString(field) || slices.Contains(containers, field):
 			entries, found = append(entries, entriesOf(value)...), true

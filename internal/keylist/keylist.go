@@ -92,7 +92,7 @@ func readLine(r *bufio.Reader) (string, error) {
 			}
 			return string(line), nil
 		case b == 0:
-			return "", usertext.ErrNotText
+			return "", fmt.Errorf("%w, or leave out -print0 or -z", usertext.ErrNotText)
 		default:
 			line = append(line, b)
 		}

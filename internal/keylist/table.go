@@ -3,6 +3,7 @@ package keylist
 import (
 	"cmp"
 	"encoding/csv"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"slices"
@@ -27,6 +28,12 @@ var (
 	nameHeading = regexp.MustCompile(`(?i)^(name|title|path|file([ _-]?name)?)$`)
 	// looksLikeAHash matches the start of one, however it is damaged.
 	looksLikeAHash = regexp.MustCompile(`^[[:xdigit:]]{16}`)
+	// remark is a comment that cannot be part of a link's name, as "Part #2" can.
+	remark = regexp.MustCompile(`\s+#\s.*`)
+	// restOfLink is what is left over when a delimiter in a magnet link's name has cut off one of its hashes.
+	restOfLink = regexp.MustCompile(`(?i)&(amp;)?xt(\.\d+)?=`)
+	// asText is how a spreadsheet is told that some digits are no number.
+	asText = regexp.MustCompile(`^(?:="(\w+)"|'(\w+))$`)
 	// trailingComment begins after blank space, since a URL may have a # in it.
 	trailingComment = regexp.MustCompile(`\s+(#|//)(\s.*|\w.*)?$`)
 )
@@ -42,10 +49,13 @@ func (t *table) contentsIn(line string) ([]lanternway.Content, error) {
 	if c, known, err := inKnownFormat(line); known {
 		return []lanternway.Content{c}, err
 	}
-	alone, notAKey := lanternway.ParseContent(line)
+	alone, notAKey := lanternway.ParseContent(remark.ReplaceAllString(line, ""))
 	// A magnet link's name may have delimiters in it, so it runs to the end of the line unless that is known to be a row.
 	if notAKey == nil && t.delimiter == 0 && !hasSeveralCells(line) {
 		return []lanternway.Content{alone}, nil
+	}
+	if strings.HasPrefix(line, "['") {
+		line = strings.Trim(line, "[]") // It is a list as Python prints it.
 	}
 	for _, delimiter := range t.delimitersFor(line) {
 		cells := split(line, delimiter)
@@ -98,7 +108,7 @@ func split(line string, delimiter rune) (cells []string) {
 	row.Comma, row.LazyQuotes, row.TrimLeadingSpace = delimiter, true, delimiter != '\t'
 	cells, _ = row.Read() // With lazy quotes, any line is a row.
 	for i, cell := range cells {
-		cells[i] = strings.TrimSpace(cell)
+		cells[i] = asText.ReplaceAllString(strings.TrimSpace(cell), "$1$2")
 	}
 	return cells
 }
@@ -134,6 +144,9 @@ func (t *table) contentsOf(cells []string, delimiter rune) (contents []lanternwa
 	switch {
 	case damage != nil && noStandIn:
 		return nil, damage
+	case len(contents) > 0 && isCutInTwo(cells):
+		return nil, fmt.Errorf("%w: a hash or a magnet link is cut in two; join it, and put it between double quotes",
+			lanternway.ErrInvalid)
 	case len(words) > 0 && differ(contents):
 		return nil, fmt.Errorf(`%w: the line has several hashes among other text; keep only the one that is meant, `+
 			`or give its column the heading "hash"`, lanternway.ErrInvalid)
@@ -144,6 +157,19 @@ func (t *table) contentsOf(cells []string, delimiter rune) (contents []lanternwa
 		contents[i].Name = cmp.Or(name, contents[i].Name)
 	}
 	return contents, nil
+}
+
+// isCutInTwo reports whether a cell that passes for a key may be only the start of one.
+func isCutInTwo(cells []string) bool {
+	const sha1Digits, sha256Digits = 40, 64
+	for i := 1; i < len(cells); i++ {
+		_, err := hex.DecodeString(cells[i-1] + cells[i])
+		halves := err == nil && len(cells[i-1]) == sha1Digits && len(cells[i]) == sha256Digits-sha1Digits
+		if halves || (restOfLink.MatchString(cells[i]) && !strings.Contains(strings.ToLower(cells[i]), "magnet:")) {
+			return true
+		}
+	}
+	return false
 }
 
 // differ reports whether some of contents are not the same as the first.
