@@ -134,7 +134,7 @@ func writeHashes(ts *testscript.TestScript, _ bool, args []string) {
 func announce(ts *testscript.TestScript, _ bool, args []string) {
 	hash, err := hex.DecodeString(fmt.Sprintf("%040s", args[1]))
 	ts.Check(err)
-	query := url.Values{"info_hash": {string(hash)}, "port": {args[2]}, "event": args[3:], "numwant": {"0"}}
+	query := url.Values{"info_hash": {string(hash)}, "port": {args[2]}, "event": args[3:], "numwant": {"0"}, "left": {"0"}}
 	response, err := http.Get(args[0] + "/announce?" + query.Encode())
 	ts.Check(err)
 	ts.Check(response.Body.Close())

@@ -8,3 +8,4 @@ None was removed.
 | `TestToken` in `api` | One more request, and a check that its refusal is noted | |
 | `TestDiagnosis` | Rows for `failed`, `store-full` and `refused` | |
 | `checkDocument` in `api` | It reads `additionalProperties` that is true or false | Request bodies are now closed. A field that is not described still fails |
+| The scripts' `announce` | It sends `left=0` | It stands for a seed, and an announce without `left` is no longer taken for one |
