@@ -21,7 +21,8 @@ type Record struct {
 	// Withdrawn marks a version that only ends the earlier ones. Lookups do not
 	// return those.
 	Withdrawn bool
-	// Addresses are the owner's word. Any that are not multiaddrs are left out.
+	// Addresses are the owner's word. Any that are not multiaddrs are left out. In the answer to a Query
+	// that has Online, they may have newer IPs than Signed, which the owner has signed in a heartbeat.
 	Addresses []multiaddr.Multiaddr
 	// Value is that of a [Pointer]. It is the owner's word, like the addresses.
 	Value string
