@@ -4,6 +4,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,6 +53,10 @@ func TestNoLeaks(t *testing.T) {
 		"a VPN by firewall mark":        aria2InItsOwnVPN("marked", markRules),
 		"a VPN by user":                 aria2InItsOwnVPN("routed", "ip rule add uidrange 65534-65534 table 100"),
 		"a VPN by port":                 aria2InItsOwnVPN("marked", "ip rule add sport 6881 table 100"),
+		"the node is left out by mark":  nodeLeftOutByMark,
+		"a node without privileges":     nodeWithoutPrivileges,
+		"a client behind a proxy":       aria2BehindAProxy,
+		"the user's word":               usersWord,
 		"WireGuard's rules":             wireGuardsRules,
 		"qBittorrent in a VPN":          qBittorrentAlone,
 		"every door checks the way out": waysOut,
@@ -365,12 +372,14 @@ func qBittorrentAlone(h *vpnHome) {
 }
 
 // startAria2 has a user of its own seed a torrent.
-func (h *vpnHome) startAria2() lanternway.Key {
+func (h *vpnHome) startAria2(flags ...string) lanternway.Key {
 	m, dir := makeTorrent("film", version1, announceURL), openFolder(h.t)
 	os.WriteFile(filepath.Join(dir, "film.torrent"), m.file, 0o644)
 	key := h.hide(m.hash())
-	h.Start("setpriv", "--reuid=65534", "--pdeathsig=KILL", "env", "HOME="+dir, "aria2c", "--no-conf", "--enable-dht=false", "--enable-dht6=false",
-		"--enable-peer-exchange=false", "--bt-enable-lpd=false", "--listen-port=6881", "--dir="+dir, filepath.Join(dir, "film.torrent"))
+	h.Start("setpriv", append([]string{
+		"--reuid=65534", "--pdeathsig=KILL", "env", "HOME=" + dir, "aria2c", "--no-conf", "--enable-dht=false", "--enable-dht6=false",
+		"--enable-peer-exchange=false", "--bt-enable-lpd=false", "--listen-port=6881", "--dir=" + dir, filepath.Join(dir, "film.torrent"),
+	}, flags...)...)
 	return key
 }
 
@@ -399,10 +408,87 @@ func aria2InItsOwnVPN(code, rules string) func(*vpnHome) {
 	}
 }
 
-// wireGuardsRules are those of wg-quick, which has a mark and yet takes every program.
+// wgQuick has the rules of wg-quick, which has a mark and yet takes every program.
+const wgQuick = `ip route add default via 10.8.0.1 table 51820; ip rule add not fwmark 51820 table 51820
+	ip rule add table main suppress_prefixlength 0`
+
+// nodeLeftOutByMark has a VPN take every program but the node, whose routes then look like everyone's.
+func nodeLeftOutByMark(h *vpnHome) {
+	h.Run("sh", "-ec", wgQuick)
+	h.Run("nft", `add table ip vpn; add chain ip vpn out { type route hook output priority 0; }; add rule ip vpn out meta skuid 65533 meta mark set 51820
+		add chain ip vpn post { type nat hook postrouting priority 100; }; add rule ip vpn post oifname eth0 masquerade`)
+	h.startNodeAs("65533")
+	h.own.expectFound(h.Node)
+	h.expectWithheld("routed", h.startAria2())
+	h.expectNothingPublished()
+}
+
+// startNodeAs starts the node as a user who may look into no other's processes, as the Debian service's may not.
+func (h *vpnHome) startNodeAs(user string, flags ...string) {
+	dir := openFolder(h.t)
+	h.Run("install", h.internet.Program, h.internet.NetworkFile, dir)
+	h.Start("setpriv", append([]string{"--reuid=" + user, "--pdeathsig=KILL", dir + "/lanternway", "node", dir + "/club.toml", "--data", dir + "/data"}, flags...)...)
+	h.API = &api.Client{URL: "http://" + api.DefaultAddr, HTTP: h.HTTP()}
+	testbed.Eventually(h.t, "the node has joined", func() bool {
+		s, err := h.API.Status(h.t.Context())
+		h.Key = s.Peer
+		return err == nil && s.Published > 0 && s.Unsaved == 0
+	})
+}
+
+func nodeWithoutPrivileges(h *vpnHome) {
+	h.connect()
+	h.startNodeAs("65533", "--interface", "tun0")
+	h.startKubo("Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
+	keys := []lanternway.Key{h.startAria2(), h.addToKubo()}
+	h.expectAt(h.exit, keys...)
+	h.drop()
+	h.dig("tun0")
+	h.connect()
+	h.expectAt(h.exit, append(keys, h.addToKubo())...)
+}
+
+// aria2BehindAProxy announces its real port through a proxy on the machine.
+func aria2BehindAProxy(h *vpnHome) {
+	h.startNode()
+	var listener net.Listener
+	var err error
+	if h.Do(func() { listener, err = net.Listen("tcp", "127.0.0.1:3128") }); err != nil {
+		h.t.Fatal(err)
+	}
+	defer listener.Close()
+	go http.Serve(listener, &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: h.HTTP().Transport})
+	h.expectWithheld("relayed", h.startAria2("--all-proxy=127.0.0.1:3128"))
+	h.expectNothingPublished()
+}
+
+// usersWord has a machine with a VPN by mark that the client is not in, which the node cannot see.
+func usersWord(h *vpnHome) {
+	h.Run("sh", "-ec", "ip route add default via 10.8.0.1 table 100; "+markRules)
+	q, m := h.startQBittorrent(h.own, ""), makeTorrent("film", version1, "")
+	key, _ := lanternway.ParseKey(m.hash())
+	q.seed(m)
+	q.attach("lanternway confirm qbittorrent@user0 " + h.own.ip)
+	h.expectNothingPublished()
+	// script gives the command a terminal, at which it asks.
+	h.Run("sh", "-ec", `echo y | script -qec "$0 attach qbittorrent --user admin" /dev/null`, h.internet.Program)
+	h.expectAt(h.own, key)
+
+	h.Stop()
+	h.own.move(h.own.ip + "0")
+	h.startNode()
+	h.expectWithheld("marked", key)
+	if said, err := h.Try(h.internet.Program, "confirm", "qbittorrent", h.exit.ip); err == nil || !strings.Contains(said, h.own.ip) {
+		h.t.Errorf("a wrong address is answered with %s", said)
+	}
+	q.lanternway("published on your word", "confirm", "qbittorrent", h.own.ip)
+	h.expectAt(h.own, key)
+	h.Run(h.internet.Program, "confirm", "--undo", "qbittorrent")
+	h.expectWithheld("marked", key)
+}
+
 func wireGuardsRules(h *vpnHome) {
-	h.Run("sh", "-ec", `ip route add default via 10.8.0.1 table 51820; ip rule add not fwmark 51820 table 51820
-		ip rule add table main suppress_prefixlength 0`)
+	h.Run("sh", "-ec", wgQuick)
 	h.startNode()
 	key := h.startAria2()
 	h.expectAt(h.exit, key)

@@ -69,8 +69,9 @@ type Rule struct {
 	// and is zero until it has been.
 	footing   footing
 	rechecked time.Time
-	// verdicts and admitted have the last verdict on each source, and when a program last called with it.
-	verdicts map[string]verdict
+	// evidence has the last verdict on each source as it came from judge, and verdicts as it was applied.
+	evidence, verdicts map[string]verdict
+	// admitted has when a program last called with each.
 	admitted map[string]time.Time
 	// refusals counts the calls that were withheld.
 	refusals uint64
@@ -191,16 +192,7 @@ func (r *Rule) review() {
 		r.footing = footing{} // Nobody watches, so the node's address must be checked anew for the next program.
 		return
 	}
-	// Routes that change while they are read would seem to differ between the node and a program.
-	var verdicts map[string]verdict
-	for settled := false; !settled; {
-		r.footing = r.look()
-		verdicts = map[string]verdict{}
-		for id, s := range r.state.Sources {
-			verdicts[id] = r.footing.judge(s, r.system)
-		}
-		settled = r.footing.sameAs(r.readFooting())
-	}
+	verdicts := r.judgeAll()
 	for id, v := range verdicts {
 		program := r.state.Sources[id].Program
 		if v.hides && !r.state.Hiding[program] {
@@ -218,6 +210,22 @@ func (r *Rule) review() {
 			v = last
 		}
 		r.apply(id, v)
+	}
+}
+
+// judgeAll returns the verdict on each source by the evidence alone. Routes that change while they are read would seem
+// to differ between the node and a program, so news counts only if the node's footing has stood still meanwhile.
+func (r *Rule) judgeAll() map[string]verdict {
+	for {
+		r.footing = r.look()
+		verdicts := map[string]verdict{}
+		for id, s := range r.state.Sources {
+			verdicts[id] = r.footing.judge(s, r.system)
+		}
+		if maps.Equal(verdicts, r.evidence) || r.footing.sameAs(r.readFooting()) {
+			r.evidence = maps.Clone(verdicts)
+			return verdicts
+		}
 	}
 }
 

@@ -14,8 +14,7 @@ type footing struct {
 	links links
 	// exits has one for each IP version in which the node has a public address, or one for IPv4 while it has none.
 	exits []exit
-	// selective says that a routing rule picks out packets by something that sockets do not show.
-	selective bool
+	rules
 }
 
 // An exit is one of the node's public addresses, and the way that leads there.
@@ -38,13 +37,13 @@ func anywhere(like netip.Addr) netip.Addr {
 }
 
 func footingOf(sys system, listen netip.Addr, device string, public []lanternway.PublicAddress) footing {
-	f := footing{links: sys.links(), selective: sys.hasSelectiveRules()}
+	f := footing{links: sys.links(), rules: sys.rules()}
 	if len(public) == 0 {
 		public = []lanternway.PublicAddress{{}}
 	}
 	for _, a := range public {
 		e := exit{public: a.IP, confirmed: a.Confirmed}
-		e.route = sys.route(f.links, anywhere(a.IP), listen, uint32(os.Geteuid()))
+		e.route = sys.route(f.links, packet{anywhere(a.IP), listen, uint32(os.Geteuid()), f.ownMark})
 		if device != "" && e.route.link != device {
 			e.route = route{link: f.links.find(func(l link) bool { return l.name == device }).name}
 		}
@@ -60,7 +59,7 @@ func footingOf(sys system, listen netip.Addr, device string, public []lanternway
 
 // sameAs compares addresses and routes, whatever peers have confirmed.
 func (f footing) sameAs(other footing) bool {
-	return f.selective == other.selective && slices.EqualFunc(f.exits, other.exits, func(a, b exit) bool {
+	return f.rules == other.rules && slices.EqualFunc(f.exits, other.exits, func(a, b exit) bool {
 		return a.public == b.public && a.route == b.route && a.link == b.link
 	})
 }
@@ -174,7 +173,7 @@ func (f footing) doubtOfGroup(e exit, group []binding, user uint32, sys system) 
 		if f.links.having(b.IP) != "" {
 			from = b.IP
 		}
-		way := sys.route(f.links, anywhere(e.public), from, user)
+		way := sys.route(f.links, packet{to: anywhere(e.public), from: from, user: user})
 		if way.link == e.route.link && (way.gateway == e.route.gateway || f.links.isTunnel(way.link)) {
 			return doubt{}
 		}

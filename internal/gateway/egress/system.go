@@ -11,12 +11,25 @@ import (
 type system interface {
 	links() links
 	sockets(Call) []socket
-	// route returns how a user's packets go to an address. from may be unspecified or zero.
-	route(all links, to, from netip.Addr, user uint32) route
-	hasSelectiveRules() bool
+	route(all links, p packet) route
+	rules() rules
 }
 
 type hostSystem struct{}
+
+// A packet is what the system chooses a route by. from may be unspecified or zero.
+type packet struct {
+	to, from   netip.Addr
+	user, mark uint32
+}
+
+// rules is what the machine's routing rules come to.
+type rules struct {
+	// selective says that one picks out packets by something that sockets do not show.
+	selective bool
+	// ownMark is the firewall mark of the node's own packets, if any rule goes by marks.
+	ownMark uint32
+}
 
 // A route is an interface and a gateway. The zero value is no way at all.
 type route struct {

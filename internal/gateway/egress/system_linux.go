@@ -2,27 +2,34 @@ package egress
 
 import (
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 )
 
 // A struct fib_rule_hdr is as long as a struct rtmsg, and has these fields at these offsets (linux/fib_rules.h).
-const ruleTOS, ruleTable, ruleAction, ruleFlags = 3, 4, 7, 8
+const ruleTable, ruleAction, ruleFlags = 4, 7, 8
+
+// markWait is ample for a datagram on loopback, which arrives at once unless the firewall drops it.
+const markWait = 10 * time.Millisecond
 
 // unseenSelectors are the parts of a routing rule that match what a program's sockets do not show.
 var unseenSelectors = []uint16{unix.FRA_FWMARK, unix.FRA_IP_PROTO, unix.FRA_SPORT_RANGE, unix.FRA_DPORT_RANGE}
 
-func (hostSystem) route(all links, to, from netip.Addr, user uint32) (found route) {
+func (hostSystem) route(all links, p packet) (found route) {
+	to, from := p.to, p.from
 	header, attributes := make([]byte, unix.SizeofRtMsg), netlink.NewAttributeEncoder()
 	header[0], header[1] = unix.AF_INET, byte(to.BitLen())
 	if to.Is6() {
 		header[0] = unix.AF_INET6
 	}
 	attributes.Bytes(unix.RTA_DST, to.AsSlice())
-	attributes.Uint32(unix.RTA_UID, user)
+	attributes.Uint32(unix.RTA_UID, p.user)
+	attributes.Uint32(unix.RTA_MARK, p.mark)
 	if from.BitLen() == to.BitLen() && !from.IsUnspecified() {
 		header[2] = byte(from.BitLen())
 		attributes.Bytes(unix.RTA_SRC, from.AsSlice())
@@ -44,29 +51,70 @@ func (hostSystem) route(all links, to, from netip.Addr, user uint32) (found rout
 	return found
 }
 
-// hasSelectiveRules reports whether any rule sends the packets that it picks out to a table of their own. That is how
-// a VPN takes some programs. One that takes all inverts its rule, or sends its own packets to the main table.
-func (hostSystem) hasSelectiveRules() bool {
-	rules, err := askRoutes(unix.RTM_GETRULE, netlink.Dump, make([]byte, unix.SizeofRtMsg))
-	return err != nil || slices.ContainsFunc(rules, func(m netlink.Message) bool { return isSelective(m.Data) })
+func (hostSystem) rules() (found rules) {
+	all, err := askRoutes(unix.RTM_GETRULE, netlink.Dump, make([]byte, unix.SizeofRtMsg))
+	found.selective = err != nil
+	byMark := false
+	for _, rule := range all {
+		selectors := selectorsOf(rule.Data)
+		found.selective = found.selective || (len(selectors) > 0 && diverts(rule.Data))
+		byMark = byMark || slices.Contains(selectors, unix.FRA_FWMARK)
+	}
+	if byMark {
+		found.ownMark = ownMark()
+	}
+	return found
 }
 
-func isSelective(rule []byte) bool {
-	if len(rule) < unix.SizeofRtMsg || binary.NativeEndian.Uint32(rule[ruleFlags:])&unix.FIB_RULE_INVERT != 0 {
-		return false
+// selectorsOf returns those of the unseenSelectors that a rule has, unless it is for what the machine forwards.
+func selectorsOf(rule []byte) (selectors []uint16) {
+	if len(rule) < unix.SizeofRtMsg {
+		return nil
 	}
-	ordinary := []byte{unix.RT_TABLE_MAIN, unix.RT_TABLE_DEFAULT, unix.RT_TABLE_LOCAL}
-	diverts := rule[ruleAction] == unix.FR_ACT_GOTO ||
-		(rule[ruleAction] == unix.FR_ACT_TO_TBL && !slices.Contains(ordinary, rule[ruleTable]))
-	selects := rule[ruleTOS] != 0
 	attributes, err := netlink.NewAttributeDecoder(rule[unix.SizeofRtMsg:])
 	for err == nil && attributes.Next() {
 		if attributes.Type() == unix.FRA_IIFNAME && attributes.String() != "lo" {
-			return false // It is for what the machine forwards.
+			return nil
 		}
-		selects = selects || slices.Contains(unseenSelectors, attributes.Type())
+		if slices.Contains(unseenSelectors, attributes.Type()) {
+			selectors = append(selectors, attributes.Type())
+		}
 	}
-	return diverts && selects
+	return selectors
+}
+
+// diverts reports whether a rule sends the packets that it picks out to a table of their own. That is how a VPN takes
+// some programs. One that takes all inverts its rule, or sends its own packets to the main table.
+func diverts(rule []byte) bool {
+	if binary.NativeEndian.Uint32(rule[ruleFlags:])&unix.FIB_RULE_INVERT != 0 {
+		return false
+	}
+	ordinary := []byte{unix.RT_TABLE_MAIN, unix.RT_TABLE_DEFAULT, unix.RT_TABLE_LOCAL}
+	return rule[ruleAction] == unix.FR_ACT_GOTO ||
+		(rule[ruleAction] == unix.FR_ACT_TO_TBL && !slices.Contains(ordinary, rule[ruleTable]))
+}
+
+// ownMark returns the mark that the firewall gives this process's packets, as when a VPN has been told to leave the
+// node out. Only root may read the firewall, but since Linux 5.19 anyone may see the mark of a datagram sent to itself.
+func ownMark() uint32 {
+	loopback := &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(fd)
+	wait := unix.NsecToTimeval(int64(markWait))
+	err = errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVMARK, 1),
+		unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &wait), unix.Bind(fd, loopback))
+	self, unnamed := unix.Getsockname(fd)
+	if errors.Join(err, unnamed) != nil || unix.Sendto(fd, nil, 0, self) != nil {
+		return 0
+	}
+	control := make([]byte, unix.CmsgSpace(4))
+	if _, size, _, _, err := unix.Recvmsg(fd, nil, control, 0); err != nil || size < unix.CmsgLen(4) {
+		return 0
+	}
+	return binary.NativeEndian.Uint32(control[unix.CmsgLen(0):])
 }
 
 func askRoutes(kind netlink.HeaderType, flags netlink.HeaderFlags, request []byte) ([]netlink.Message, error) {

@@ -2,10 +2,8 @@
 
 package egress
 
-import "net/netip"
-
 // Only Linux is asked about routes. Elsewhere no socket is seen either, so every program needs the user's word.
 
-func (hostSystem) route(links, netip.Addr, netip.Addr, uint32) route { return route{} }
+func (hostSystem) route(links, packet) route { return route{} }
 
-func (hostSystem) hasSelectiveRules() bool { return false }
+func (hostSystem) rules() rules { return rules{} }
