@@ -57,6 +57,8 @@ func TestNoLeaks(t *testing.T) {
 		"a node without privileges":     nodeWithoutPrivileges,
 		"a client behind a proxy":       aria2BehindAProxy,
 		"the user's word":               usersWord,
+		"a namespace and a forwarder":   clientsInANamespace,
+		"drops: 100 torrents":           libraryThroughADrop,
 		"WireGuard's rules":             wireGuardsRules,
 		"qBittorrent in a VPN":          qBittorrentAlone,
 		"every door checks the way out": waysOut,
@@ -460,6 +462,54 @@ func aria2BehindAProxy(h *vpnHome) {
 	go http.Serve(listener, &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: h.HTTP().Transport})
 	h.expectWithheld("relayed", h.startAria2("--all-proxy=127.0.0.1:3128"))
 	h.expectNothingPublished()
+}
+
+// clientsInANamespace has the VPN in a network namespace of its own, whose loopback port 7400 is forwarded to the node's.
+func clientsInANamespace(h *vpnHome) {
+	h.startNode()
+	box := testbed.NewHost(h.t)
+	box.Plug(h.tunnel, "tun0", "10.8.0.3/24")
+	box.Run("ip", "route", "add", "default", "via", "10.8.0.1")
+	var listener net.Listener
+	var err error
+	if box.Do(func() { listener, err = net.Listen("tcp", api.DefaultAddr) }); err != nil {
+		h.t.Fatal(err)
+	}
+	defer listener.Close()
+	go http.Serve(listener, &httputil.ReverseProxy{
+		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", api.DefaultAddr },
+		Transport: h.HTTP().Transport,
+	})
+	m, inside := makeTorrent("film", version1, announceURL), &testbed.Node{Host: box, API: h.API}
+	key := h.hide(m.hash())
+	transmission(h.t, box, m.save(h.t, box))
+	h.expectWithheld("relayed", key)
+	prepareKubo(h.t, inside)
+	startKubo(h.t, inside, "Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
+	box.Run(tool(h.t, "ipfs"), "add", "file")
+	timed(h.t, "Kubo has called", func() bool { return strings.Contains(h.Run(h.internet.Program, "confirm"), "kubo") })
+	h.expectNothingPublished()
+}
+
+// libraryThroughADrop has more withdrawals to make than the upload cap lets out before the node knows its new address.
+func libraryThroughADrop(h *vpnHome) {
+	h.connect()
+	q := h.startQBittorrent(h.exit, "")
+	var collection []made
+	var sample []lanternway.Key
+	for i := range 100 {
+		if collection = append(collection, makeTorrent(fmt.Sprint("old-", i), version1, boundURL)); i%10 == 9 {
+			sample = append(sample, h.hide(collection[i].hash()))
+		}
+	}
+	q.seed(collection...)
+	h.expectAt(h.exit, sample...)
+	h.drop()
+	h.own.expectFound(h.Node)
+	h.expectWithheld("left-vpn", sample...)
+	h.dig("tun0")
+	h.connect()
+	h.expectAt(h.exit, sample...)
 }
 
 // usersWord has a machine with a VPN by mark that the client is not in, which the node cannot see.

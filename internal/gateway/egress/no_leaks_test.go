@@ -230,6 +230,16 @@ func TestAProgramIsPublishedOnlyOnEvidence(t *testing.T) {
 			m.listening[0].callers = false
 			return c
 		}, relayed},
+		"through a forwarder": {func(m *machine) Call {
+			c := m.callFrom(lo)
+			c.Listens = true
+			return c
+		}, relayed},
+		"Kubo through a forwarder": {func(m *machine) Call {
+			c := fromKubo(m.callFrom(lo, "0.0.0.0"), "10.9.0.2:4001")
+			c.Listens = true
+			return c
+		}, relayed},
 		"its user is routed": {func(m *machine) Call {
 			m.usersWay = "tun0"
 			return fromKubo(m.callFrom(lo, "0.0.0.0"), home+":443")

@@ -22,6 +22,8 @@ type Call struct {
 	Caller door.Caller
 	// Agent is its User-Agent header.
 	Agent string
+	// Listens says that it is a real client, which has sockets for its peers, and not a script of the user's.
+	Listens bool
 	// Port is where a BitTorrent client says that it listens.
 	Port uint16
 	// Peer is the ID of an IPFS program, and Named are its addresses. One that has a DNS name has only its port here.
@@ -81,8 +83,8 @@ func sourceOf(call Call, all links, sockets []socket) source {
 	own := slices.DeleteFunc(slices.Clone(sockets), func(s socket) bool { return !s.callers })
 	bindings := all.bindingsOf(own)
 	switch {
-	case len(own) == 0 && len(sockets) > 0:
-		s.Unseen = relayed
+	case call.isPassedOn(all, own, sockets):
+		s.Unseen, s.Named = relayed, publicIn(call.Named)
 	case len(bindings) == 0 && len(own) > 0:
 		s.Unseen, s.Named = loopbackOnly, publicIn(call.Named)
 	case call.Peer == "" && isOnLoopback(own):
@@ -105,6 +107,16 @@ func sourceOf(call Call, all links, sockets []socket) source {
 		s.Bound = append(s.Bound, []binding{from})
 	}
 	return s
+}
+
+// isPassedOn reports whether the process that has called is not the program, but a proxy or a forwarder.
+// own are those of the sockets that are the process's.
+func (c Call) isPassedOn(all links, own, sockets []socket) bool {
+	if len(own) == 0 {
+		return c.Listens || len(sockets) > 0
+	}
+	isAnothers := func(at netip.AddrPort) bool { return at.Addr().IsPrivate() && all.having(at.Addr()) == "" }
+	return c.Listens && !slices.ContainsFunc(own, c.names) && slices.ContainsFunc(c.Named, isAnothers)
 }
 
 func unspecified(like netip.Addr) netip.Addr {
@@ -138,8 +150,10 @@ func (hostSystem) sockets(call Call) (found []socket) {
 		return nil
 	}
 	if call.Peer == "" {
+		// That is at another port if the client names the one that its router has given it.
+		reached, _ := call.Caller.Listening(call.Port)
 		for _, s := range door.Listeners() {
-			if s.At.Port() == call.Port {
+			if s.At.Port() == call.Port || s.At == reached {
 				found = append(found, socket{s, call.Caller.Owns(s)})
 			}
 		}

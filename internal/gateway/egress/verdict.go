@@ -67,7 +67,7 @@ func (d doubt) describe(f footing) string {
 	case unseen:
 		return "may be in a VPN, which the node cannot see on this system"
 	case relayed:
-		return "names another program's port, as when a proxy passes a call on"
+		return "does not listen at the port that it names, as when a proxy or a forwarder passes its call on"
 	case loopbackOnly:
 		return "listens only on loopback, as behind a proxy"
 	case halfCovered:

@@ -78,7 +78,7 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 		}
 		caller := door.CallerOf(r)
 		p.source, p.withheld = rt.gate.Admit(r.Context(), egress.Call{
-			Caller: caller, Agent: r.UserAgent(), Peer: p.id.String(), Named: p.endpoints(),
+			Caller: caller, Agent: r.UserAgent(), Peer: p.id.String(), Named: p.endpoints(), Listens: isKubo(r),
 		})
 		if p.withheld != nil && !errors.Is(p.withheld, egress.ErrWithheld) {
 			rt.Refusals.Note(p.withheld, p.keys...)
