@@ -160,7 +160,15 @@ func (r *Row) renewal(s Setting, phase float64) (at time.Time, renews bool) {
 	}
 	lap := lifetime / 6
 	offset := time.Duration(phase * float64(lap))
-	return r.Version.Expires().Add(-lifetime/2 + lap/2 - offset).Truncate(lap).Add(offset), true
+	at = r.Version.Expires().Add(-lifetime/2 + lap/2 - offset).Truncate(lap).Add(offset)
+	// A lease that has been carried is renewed as if its program had asked, since the node may be off at the next turn.
+	for _, o := range r.Offers(s) {
+		asked := time.UnixMilli(o.Until).Add(-o.Lifetime)
+		if o.Carried > 0 && r.Version.Issued().Add(s.Ahead).Before(asked.Add(-time.Second)) {
+			at = earliest(at, asked)
+		}
+	}
+	return at, true
 }
 
 // Draft returns the next version, but for its key and owner. It is a withdrawal if no offer has an address.
