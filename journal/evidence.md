@@ -1,0 +1,71 @@
+# One rule of evidence in place of guessing at VPNs
+
+All figures are from real processes in network namespaces on three cores, unless they say otherwise.
+
+## The problem
+
+At 29c9538 the node published for a program unless it could see a reason not to. The reasons were spread over three packages:
+`door.CheckWayOut`, `ipfs.checkWayOut` with `checkBehind`, and `Via`, `Named`, `astray` and `follow` in the lease table. Twenty bugs
+had come from them, and five tests were expected to fail. A qBittorrent behind a SOCKS proxy had the home's address published,
+and so had a client in a VPN by firewall mark. When a VPN dropped, Kubo's records lost their addresses and stayed live, although
+their owner led to the home in one more lookup.
+
+## The options
+
+| Option | What came of it |
+|---|---|
+| Add a guess for each open case | Not built. The default stays "publish", so each unknown set-up is a leak |
+| Only `--interface` | Built as an addition. It leaves the default unsafe |
+| Bind the node by itself while it has leases in a VPN | Not built. It is the only design that never shows the home. But a user who turns a VPN off would have a dead node until Kubo's leases ran out, a day later |
+| Have a peer report where the client comes from | Not built. A client tells its tracker nothing of the kind, so the node would have to make it dial a helper, whom it would show its address. Kubo does report it, and that is used |
+| Dial the client at the node's public address | Not built. It shows where the client can be reached, and not where it leaves. A client in a VPN with a forwarded port at home would pass |
+| Refuse the lease | Not built. After a confirmation or a VPN's return, Kubo would stay unpublished for 22 hours |
+| **Keep the lease, and permit or suspend its source** | Chosen (6eea9cf). [The design](../docs/design/egress.md) describes it |
+
+## What each part gained by itself
+
+`TestNoLeaks` has a reader look up each hidden key three times a second, and follow the owner, while the VPN drops and returns.
+
+| Step | Result |
+|---|---|
+| The rule, on the old lease table | No record had the home's address in 23 stories. In 6 of the 9 with a drop, the reader still saw a live record and an owner at home. It looked the owner up only before the record then, so some of those may have been false alarms |
+| The ledger holds back a new address until the withdrawals are out, and a lease waits for the address record (2fde3bd) | None in 24 stories. These two were not measured apart |
+| The same with 500 torrents, beside ten other tests on the same cores | None among 10 sampled keys. The node's new address was held back for 90 s, which is how long the withdrawals took at the default upload cap. The test that is kept has 100 |
+| A recheck of the address after a change of route | Needed by "the VPN comes up under the node". It costs 8 polls, and a file is found 0.4 to 2 s after the VPN is up |
+| The node's own mark | Needed by "the node is left out by mark", where every route that can be looked up says that both are in the VPN |
+| A real client must have a socket in the calling process | Needed by "a namespace and a forwarder" |
+
+The last three were found by reasoning, and their stories were not run without them.
+
+## Wrong guesses
+
+- **A source for each program.** Two runs of aria2 with the same name and port, one bound to the VPN and one not, would have shared
+  a permit, and the second would have published the first's torrents. A source is now what one call has shown.
+- **libtorrent's listeners are its bindings.** Bound to nothing, it listens on each interface by itself. A torrent that was added while the
+  VPN was down counted as bound to the home's link, and was not found three minutes after the VPN was back. Listening on loopback and on every working interface now counts as
+  bound to nothing.
+- **Recheck at every change.** The extra polls moved a node that had lost its VPN to the home's address in about half a second, ahead of its withdrawals.
+  It now rechecks only for a program that is waiting to be published.
+- **A default route into a tunnel shows a VPN.** A node whose community is on its own link is still seen there. It was taken to have left a
+  VPN, and "Kubo keeps its LAN" failed. Only the interface of the public address counts.
+- **Marks can be read.** The kernel gives a socket's mark only to root, and a firewall marks packets, not sockets. The rules can be read by anyone, so the node goes by those.
+
+## Why a program stays tied to tunnels
+
+By the evidence alone, a program that is bound to nothing should be published at home when its VPN drops, since it then does leave from there. That is the moment
+that its user fears. Asking after every change of both interface and address would stop each laptop that goes from a cable to a café's Wi-Fi. So the node
+asks only when it has left a tunnel. This is the one guess that is left, and a wrong yes only costs a confirmation. Only interfaces named like tunnels were tried, since the
+test machine's tunnels are virtual Ethernet pairs.
+
+## `--interface`
+
+`SO_BINDTOIFINDEX` ties a socket to one life of an interface, and only root may change it. `IP_UNICAST_IF` can be changed, but does not filter what
+comes in. So the node opens another socket at the same port when the interface has a new index. In the test, the home's router counts 0 datagrams from a node that
+starts before its VPN, and lives through a drop.
+
+## The container's door
+
+A runtime without root passes a published port on from inside the container, so a stranger comes from loopback or from the container's own address. A second port that
+always asks for the token would have broken nothing, but would have protected only those who changed their command. So the image sets a variable, and an API beyond loopback then lets in only
+the node's own program without the token. A container on the host's network is known by its hardware interfaces, and is as before. This was tested in a network namespace with
+the image's variable and the guide's flags, and not under a real runtime.
