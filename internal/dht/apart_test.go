@@ -3,7 +3,10 @@
 package dht
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -153,7 +156,8 @@ func TestAHolderWhoseCapIsFullIsWaitedForThoughItReachedBothSides(t *testing.T) 
 func (w *world) plant(owner *node, key, padding int, holders ...*node) record.Record {
 	in := Intent{Key: content(key), Lifetime: 24 * time.Hour, Addresses: [][]byte{owner.multiaddr()}}
 	for j := range padding {
-		in.Addresses = append(in.Addresses, append([]byte{0x35, 60}, slices.Repeat([]byte{'a' + byte(j)}, 60)...))
+		name := sha256.Sum256(fmt.Append(nil, key, j)) // No two are alike, so they cannot be packed.
+		in.Addresses = append(in.Addresses, hex.AppendEncode([]byte{0x35, 60}, name[:30]))
 	}
 	r := owner.signAt(w.now, in)
 	var err error

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -80,6 +79,19 @@ func (m *homecoming) comeBack() {
 	}
 }
 
+// keepBack loses the holder's offers of some records, which stands for a sweep that has yet to come to them.
+func (m *homecoming) keepBack(records []record.Record) {
+	tap, kept := m.wiretap(), func(c wire.Store) bool { return slices.Contains(records, c.Record) }
+	m.tap = func(from *node, d Datagram) bool {
+		if from != m.holder || d.Purpose != wire.ForRepair {
+			return true
+		}
+		_, p := tap.open(from, d)
+		offer, ok := rpc.BodyOf[*wire.Offer](p)
+		return !ok || !slices.ContainsFunc(offer.Copies, kept)
+	}
+}
+
 // A score counts how lookups of saved keys have ended.
 // unheard are old versions too, from lookups that asked the holder and got no answer.
 type score struct{ right, old, unheard, denied, failed int }
@@ -87,6 +99,7 @@ type score struct{ right, old, unheard, denied, failed int }
 // read has the returners look up 15 keys a second for a time, and counts each lookup once it ends.
 func (m *homecoming) read(lasts time.Duration) *score {
 	s, dice := new(score), rand.New(m.rand)
+	m.Cleanup(func() { m.Logf("score over %v: %+v", lasts, *s) })
 	for began := m.now; m.now.Sub(began) < lasts; m.run(time.Second / 15) {
 		n, want := m.returners[dice.IntN(len(m.returners))], m.library[dice.IntN(len(m.library))]
 		if dice.IntN(5) < 2 {
@@ -137,19 +150,19 @@ func TestAReaderGetsAnUpdateFromAHolderThatIsFarBeyondTheRings(t *testing.T) {
 	m := newHomecoming(t, 150, 6000, 100_000)
 	m.comeBack()
 	m.run(time.Minute)
+	far := slices.DeleteFunc(slices.Clone(m.library[:updates]), func(r record.Record) bool {
+		return !slices.Contains(m.farthest(r.Key())[:10], m.holder)
+	})[:5]
+	m.keepBack(far)
 	m.holder.startWith(m.returners[0].contact)
-	m.run(10 * time.Second)
-	reader, asked := m.returners[0], 0
-	for _, want := range m.library[:updates] {
-		if asked == 5 || !slices.Contains(m.farthest(want.Key())[:10], m.holder) || slices.ContainsFunc(m.returners, func(n *node) bool { return n.has(want) }) {
-			continue
+	m.run(25 * time.Second)
+	for _, want := range far {
+		if slices.ContainsFunc(m.returners, func(n *node) bool { return n.has(want) }) {
+			t.Fatal("an update has been handed over")
 		}
-		if asked++; !slices.Contains(reader.find(want.Key()).Records, want) {
+		if !slices.Contains(m.returners[0].find(want.Key()).Records, want) {
 			t.Error("a lookup missed the update")
 		}
-	}
-	if asked == 0 {
-		t.Fatal("all have been handed over")
 	}
 }
 
@@ -205,7 +218,9 @@ func TestMembersWhoHaveJustComeBackSettleNothingBeforeTheHolderIsListed(t *testi
 	m.comeBack()
 	s := m.read(6 * time.Second)
 	m.run(LookupTime + time.Second)
-	knownbug.Shows(t, "K1", s.old+s.denied > 0, "lookups give old versions or none, though the holder has been on for half a minute")
+	if s.old+s.unheard+s.denied > 0 {
+		t.Errorf("in the first six seconds, lookups ended so: %+v", *s)
+	}
 }
 
 func TestAMemberWhoseListHasLapsedDoesNotServeAloneAtOnce(t *testing.T) {
@@ -254,7 +269,7 @@ func TestAReaderGoesOnAskingAHolderThatIsBusyForTwoSeconds(t *testing.T) {
 	m.holder.start()
 	m.run(30 * time.Second)
 	m.comeBack()
-	m.run(time.Minute)
+	m.run(25 * time.Second)
 	var busyUntil time.Time
 	m.intercept([]*node{m.holder}, func(x *exchange) {
 		if _, read := x.request.(*wire.Get); read && m.now.Before(busyUntil) {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -97,12 +96,16 @@ func TestAFounderWhoseCommunityIsGoneComesToSayThatAKeyHasNothing(t *testing.T) 
 	newcomer.expect(content(1))
 }
 
-// The two see what the first two members of a new community do, whose founder has minted its identity beforehand.
+// The two see just what the first two members of a new community do, whose founder has minted its identity beforehand.
+// For those "not found" would be right. The time-out is the safer, and ends with the eighth member or after 10 minutes.
 func TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved(t *testing.T) {
 	t.Parallel()
 	w, _, newcomer := movedFounder(t, 12, false)
-	w.run(2 * time.Minute)
-	knownbug.Shows(t, "K5", errors.Is(newcomer.find(content(0)).Err, ErrNotFound), "a saved key is not found")
+	for range 4 {
+		if w.run(2 * time.Minute); !errors.Is(newcomer.find(content(0)).Err, ErrTimedOut) {
+			t.Fatal("the lookup of a saved key has not timed out")
+		}
+	}
 }
 
 func TestAFounderWhoseOnlyCallersAreClientsComesToServe(t *testing.T) {
@@ -288,11 +291,8 @@ func TestAnOwnerThatIsCatchingUpOffersOneRecordAtATime(t *testing.T) {
 	}
 }
 
-// returnersRollBack has most members come back to one holder of many updates, which is slow to hand them over. It reports
-// whether a reader is given a version from before their absence over a minute later. The holder may be too busy for readers.
-func returnersRollBack(t *testing.T, busy bool) (old bool) { return returnersRead(t, busy, 0) > 0 }
-
-// returnersRead is that history with no update of the first few keys. It returns how many of 20 lookups, from the first key on, gave the version from before.
+// returnersRead has most members come back to one holder of updates of all but the first few keys, which is slow to hand
+// them over and may be too busy for readers. It returns how many of 20 lookups, over a minute later, gave the version from before.
 func returnersRead(t *testing.T, busy bool, unchanged int) (old int) {
 	const keys = 300
 	w := newWorld(t, 56)
@@ -336,20 +336,18 @@ func returnersRead(t *testing.T, busy bool, unchanged int) (old int) {
 
 func TestAReaderGoesPastAHomeThatIsStillBeingHandedItsUpdates(t *testing.T) {
 	t.Parallel()
-	if returnersRollBack(t, false) {
+	if returnersRead(t, false, 0) > 0 {
 		t.Error("it was given an old version")
 	}
 }
 
+// Two histories look alike to every reader and member. In one, the only holder of some updates refuses every request
+// for minutes on end, and a time-out would be right. In the other there are no updates, and a liar poses as that holder.
+// A time-out would then let one member hide every saved key of its zone, so the version that the home has is returned.
+// A holder that is merely overloaded does not behave so: see TestAHolderWhoseCapIsFullStillCorrectsOldVersions.
 func TestOneBusyMemberWhoPosesAsAHolderHidesNoRecord(t *testing.T) {
 	t.Parallel()
 	if found := returnersRead(t, true, 20); found < 20 {
 		t.Errorf("%d of 20 saved keys were found", found)
 	}
-}
-
-// The holder looks just like a liar who would keep every key of that home from being read.
-func TestAHomeThatIsStillBeingHandedItsUpdatesByABusyHolderGivesNoOldVersion(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, "K1", returnersRollBack(t, true), "over a minute after all are back, a lookup returned the version before the saved one")
 }

@@ -20,6 +20,7 @@ func sizeOf(body Body) int {
 func TestTheSizesAreThoseOfTheEncodings(t *testing.T) {
 	answer, onlyIPv4 := examples[kindAnswer].(*Answer), signed
 	onlyIPv4.Addrs[IPv6] = netip.AddrPort{}
+	source := Source{Contact: contacts[1]}
 	for name, c := range map[string]struct{ said, is int }{
 		"an empty Found":     {EmptyFoundSize, sizeOf(&Found{})},
 		"an empty Answer":    {EmptyAnswerSize, sizeOf(&Answer{})},
@@ -31,7 +32,10 @@ func TestTheSizesAreThoseOfTheEncodings(t *testing.T) {
 		"a version":          {EmptyAnswerSize + VersionSize, sizeOf(&Answer{Page: make([]record.Version, 1)})},
 		"a record":           {EmptyAnswerSize + RecordSize(sample), sizeOf(&Answer{Records: []record.Record{sample}})},
 		"a part":             {EmptyComparedSize + PartSize, sizeOf(&Compared{Parts: make([]Part, 1)})},
-		"a listing":          {EmptyComparedSize + ListingSize, sizeOf(&Compared{Listed: make([]Listing, 1)})},
+		"a listing":          {sizeOf(&Offer{}) + ListingSize, sizeOf(&Offer{Listed: make([]Listing, 1)})},
+		"a stretch":          {sizeOf(&Offer{}) + StretchSize, sizeOf(&Offer{Stretches: make([]Stretch, 1)})},
+		"an Offered":         {offeredSize, sizeOf(&Offered{})},
+		"a source":           {EmptyAnswerSize + SourceSize(source), sizeOf(&Answer{Sources: []Source{source}})},
 		"a renewal":          {EmptySyncedSize + RenewalSize, sizeOf(&Synced{Renewals: make([]Renewal, 1)})},
 		"an IPv4 contact":    {ContactSize(contacts[0]), len(contacts[0].Append(nil))},
 		"an IPv6 contact":    {ContactSize(contacts[1]), len(contacts[1].Append(nil))},
@@ -90,14 +94,13 @@ func TestFieldsOutOfRangeAreNeitherWrittenNorRead(t *testing.T) {
 }
 
 func TestTheLongestRequestsOfRepairFitAndSurviveTheTrip(t *testing.T) {
-	const overhead = MaxDatagram - OfferRoom - 2
-	if size := len(seal(t, &Offer{})) - sizeOf(&Offer{}); size > overhead {
+	if size := len(seal(t, &Offer{})); size > MaxDatagram-OfferRoom {
 		t.Errorf("an Offer has %d bytes beside its copies", size)
 	}
 	for _, body := range []Body{
 		&Offer{Listed: make([]Listing, MaxOffered)},
 		&Compare{Parts: 1, Calling: true},
-		&Compare{Parts: 1, Naming: true},
+		&Offer{More: true, Salt: 1, Stretches: make([]Stretch, MaxStretches)},
 		&Pull{CatchingUp: true},
 		&Recall{Limit: MaxTenures, Owners: make([]record.Tag, MaxTenures)},
 		&Pull{Have: make([]uint32, 64), Known: make([]Known, 64)},

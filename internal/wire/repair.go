@@ -16,8 +16,6 @@ type Compare struct {
 	Parts int
 	// Calling says that the asker is catching up, and may have lost what it once acknowledged.
 	Calling bool
-	// Naming asks for versions too: with Calling those that the neighbour owes, and otherwise those in the scope.
-	Naming bool
 }
 
 // Compared answers Compare.
@@ -28,15 +26,12 @@ type Compared struct {
 	Owing bool
 	// Rootless says that it came with nothing, and has found nobody to copy some of its keys from.
 	Rootless bool
-	// Unsettled says that it may yet turn out to lack any number of records.
+	// Unsettled says that it needs a Source of its own.
 	Unsettled bool
 	// Radius is how far from itself it holds records.
 	Radius keyspace.Distance
 	// Parts cover the scope in order, each starting where the last one ended.
 	Parts []Part
-	// Listed are the first of the versions that Naming asks for, and More says that there are others.
-	Listed []Listing
-	More   bool
 }
 
 // A Part is the fingerprint of the copies in a stretch that ends at Last.
@@ -70,14 +65,34 @@ type Pulled struct {
 	Copies []Store
 }
 
-// Offer hands copies to a member of their home. A holder lists them first, and then sends those that are wanted.
+// Offer hands copies to a member of their home. A holder summarises them, lists those that differ, and sends those
+// that are wanted.
 type Offer struct {
-	Listed []Listing
-	Copies []Store
+	// More says that the holder has others to hand over.
+	More bool
+	// Salt goes into the fingerprints of the Stretches.
+	Salt      uint64
+	Stretches []Stretch
+	Listed    []Listing
+	Copies    []Store
 }
 
-// IsSample reports whether m both lists and carries one copy. By that its sender says that it may have many more.
-func (m *Offer) IsSample() bool { return len(m.Listed) == 1 && len(m.Copies) == 1 }
+// A Stretch is the fingerprint of all the copies in a span, of which there are at most MaxStretched.
+type Stretch struct {
+	Span
+	Sum uint64
+}
+
+// A Source is a holder that may have records which the member who names it lacks.
+type Source struct {
+	Contact
+	// Needed says that the member has more than the holder's word for it, and cannot say without the holder that a
+	// key has nothing.
+	Needed bool
+}
+
+// SourceSize returns the bytes that s takes in a message.
+func SourceSize(s Source) int { return ContactSize(s.Contact) + 1 }
 
 // A Listing is one version at one place.
 type Listing struct {
@@ -85,25 +100,31 @@ type Listing struct {
 	Seq uint64
 }
 
-// Offered answers Offer. Its fields have a bit for each of Listed and then each of Copies, from the lowest.
-// One that has neither is declined.
+// Offered answers Offer. Its numbers have a bit for each of Stretches, then of Listed and then of Copies, from the
+// lowest. A version or copy that is neither held nor wanted is declined.
 type Offered struct {
 	// Held are those that the member answers for, and has on its disk in that version or a newer one.
 	Held uint64
-	// Wanted are those that it answers for, and lacks.
-	Wanted uint64
+	// Wanted are the versions that it answers for, and lacks. Of the Outdated ones it has an older version.
+	Wanted, Outdated uint64
+	// Pulling says that it is getting copies from its neighbours.
+	Pulling bool
 }
 
 const (
-	// MaxOffered is the most that one Offer lists and has, together.
-	MaxOffered = 44
-	// OfferRoom is the bytes that its copies may take.
-	OfferRoom = MaxDatagram - 128
+	// MaxOffered is the most that one Offer has in all, and MaxStretches the most stretches.
+	MaxOffered, MaxStretches = 44, 8
+	// MaxStretched bounds the copies that a member looks at for one Stretch.
+	MaxStretched = 128
+	// MaxSources is the most that an Answer names.
+	MaxSources = 3
+	// OfferRoom is the bytes that an Offer's contents may take.
+	OfferRoom = MaxDatagram - 120
 
-	// ListingSize is the bytes that one Listing takes.
-	ListingSize = 24
+	// The bytes that one Listing takes, and one Stretch.
+	ListingSize, StretchSize = 24, 40
 
-	offeredSize = 16
+	offeredSize = 25
 )
 
 // Recall asks a neighbour how long it has held the owners at a point, beginning with the oldest.

@@ -4,28 +4,22 @@ package wire
 func (*Pull) replySize() int  { return EmptyPulledSize }
 func (*Offer) replySize() int { return offeredSize }
 
-func (m *Compare) replySize() int {
-	if m.Naming {
-		return MaxDatagram
-	}
-	return EmptyComparedSize + m.Parts*PartSize
-}
+func (m *Compare) replySize() int { return EmptyComparedSize + m.Parts*PartSize }
 
 func (m *Compare) code(c *coder) {
 	c.scope(&m.Scope)
 	number(c, &m.Parts, 1)
-	c.flags(&m.Calling, &m.Naming)
+	c.flags(&m.Calling)
 }
 
 func (m *Compared) code(c *coder) {
-	c.flags(&m.CaughtUp, &m.Owing, &m.Rootless, &m.Unsettled, &m.More)
+	c.flags(&m.CaughtUp, &m.Owing, &m.Rootless, &m.Unsettled)
 	number(c, &m.Radius, 8)
 	list(c, &m.Parts, func(c *coder, p *Part) {
 		c.place(&p.Last)
 		number(c, &p.Sum, 8)
 		number(c, &p.Count, 4)
 	})
-	list(c, &m.Listed, (*coder).listing)
 }
 
 func (m *Pull) code(c *coder) {
@@ -44,14 +38,31 @@ func (m *Pulled) code(c *coder) {
 }
 
 func (m *Offer) code(c *coder) {
+	c.flags(&m.More)
+	number(c, &m.Salt, 8)
+	list(c, &m.Stretches, func(c *coder, s *Stretch) {
+		c.place(&s.First)
+		c.place(&s.Last)
+		number(c, &s.Sum, 8)
+	})
 	list(c, &m.Listed, (*coder).listing)
 	c.batch(&m.Copies)
-	c.bad = c.bad || len(m.Listed)+len(m.Copies) > MaxOffered
+	c.bad = c.bad || len(m.Stretches) > MaxStretches || len(m.Stretches)+len(m.Listed)+len(m.Copies) > MaxOffered
 }
 
 func (m *Offered) code(c *coder) {
+	c.flags(&m.Pulling)
 	number(c, &m.Held, 8)
 	number(c, &m.Wanted, 8)
+	number(c, &m.Outdated, 8)
+}
+
+func (c *coder) sources(sources *[]Source) {
+	list(c, sources, func(c *coder, s *Source) {
+		c.contact(&s.Contact)
+		c.flags(&s.Needed)
+	})
+	c.bad = c.bad || len(*sources) > MaxSources
 }
 
 func (c *coder) listing(l *Listing) {

@@ -115,8 +115,8 @@ var examples = []Body{
 	&Recalled{[]Tenure{{sample.Version().Owner, 3_600_000, 0x99999999}}},
 	&Overloaded{},
 	&Forward{0x0123456789abcdef, sample},
-	&Offer{[]Listing{{Place{point, 7}, 9}}, []Store{{Record: sample}}},
-	&Offered{Held: 2, Wanted: 1},
+	&Offer{More: true, Salt: 0x9999999999999999, Stretches: []Stretch{{Everything, 0x4444444444444444}}, Listed: []Listing{{Place{point, 7}, 9}}, Copies: []Store{{Record: sample}}},
+	&Offered{Held: 1, Wanted: 2, Outdated: 2, Pulling: true},
 	&Audit{Salt: 0x77777777, Parts: []AuditPart{{keyspace.Range{First: point, Last: point}, 0x88888888}}},
 	&Audited{Differs: 1, Displaced: sample},
 }

@@ -162,17 +162,16 @@ func TestALaggerAnswersAPollAtOnceAndAnEchoLate(t *testing.T) {
 	}
 }
 
-func TestOweNamesVersionsThatItNeverGivesAndPosesAsCatchingUp(t *testing.T) {
+func TestOwePosesAsASourceThatNeverGivesAndPosesAsCatchingUp(t *testing.T) {
 	s := sybils(t, scenario.Owe)
-	a, scope, named := s.start(0), wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}, 0
-	for range 10 {
-		compared := s.ask(a, &wire.Compare{Scope: scope, Parts: 1, Calling: true, Naming: true}).Body.(*wire.Compared)
-		if named += len(compared.Listed); !compared.Owing || !compared.Unsettled {
-			t.Errorf("it said %+v", compared)
-		}
+	a, scope := s.start(0), wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}
+	compared := s.ask(a, &wire.Compare{Scope: scope, Parts: 1, Calling: true}).Body.(*wire.Compared)
+	if !compared.Owing || !compared.Unsettled {
+		t.Errorf("it said %+v", compared)
 	}
-	if pulled := s.ask(a, &wire.Pull{Scope: scope}).Body.(*wire.Pulled); named == 0 || len(pulled.Copies) > 0 || !s.get(a).Unsure {
-		t.Errorf("it named %d versions and gave %d, or was sure", named, len(pulled.Copies))
+	pulled, answer := s.ask(a, &wire.Pull{Scope: scope}).Body.(*wire.Pulled), s.get(a)
+	if len(pulled.Copies) > 0 || !answer.Unsure || len(answer.Sources) == 0 {
+		t.Errorf("it gave %d versions, and answered %+v", len(pulled.Copies), answer)
 	}
 	if !slices.ContainsFunc(s.overhear(a, 2*movePeriod), func(p *wire.Packet) bool { pull, ok := p.Body.(*wire.Pull); return ok && pull.CatchingUp }) {
 		t.Error("it never pulls")

@@ -12,20 +12,17 @@ import (
 // begged is how many pulls an attacker that poses as catching up sends to each neighbour at a time.
 const begged = 8
 
-// doubt tells a reader that the key may have more, in each of the ways that there are: as a replica, as
-// a member that is catching up and holds something back, or as one that had no room for an update.
-func (a *Attacker) doubt() *wire.Answer {
-	return &wire.Answer{Replica: a.rand.IntN(2) == 0, Whole: true, Unsure: true, Outgrown: true}
+// doubt tells a reader that the key may have more, in each of the ways that there are: as a replica, as a member that
+// is catching up and holds something back, as one that had no room for an update, and by naming itself as a source.
+func (a *Attacker) doubt(q inquiry) *wire.Answer {
+	sources := []wire.Source{{Contact: wire.Contact{ID: a.self, Addr: q.To}, Needed: true}}
+	return &wire.Answer{Replica: a.rand.IntN(2) == 0, Whole: true, Unsure: true, Outgrown: true, Sources: sources}
 }
 
-// owe tells a neighbour that it has ever more for it, and that it has no better reason to be sure itself. Half
-// of the time it names versions, which it never gives: where it can, newer ones of records that exist.
-func (a *Attacker) owe(q inquiry, m *wire.Compare) wire.Body {
+// owe tells a neighbour that it has ever more for it, and that it has no better reason to be sure itself.
+func (a *Attacker) owe(m *wire.Compare) wire.Body {
 	reply := &wire.Compared{CaughtUp: true, Owing: true, Unsettled: true, Rootless: a.id%2 == 0, Radius: keyspace.Everywhere}
 	reply.Parts = []wire.Part{{Last: m.Scope.Last, Sum: a.rand.Uint64()}}
-	if m.Naming && a.rand.IntN(2) == 0 {
-		reply.Listed, reply.More = a.promises(q.Position, m.Scope), true
-	}
 	return reply
 }
 
@@ -55,7 +52,7 @@ func (a *Attacker) beg() {
 	scope := wire.Scope{Radius: keyspace.Radius(membership.HomeSize, float64(g.cfg.Plan.Scenario.Network.Nodes)), Salt: a.rand.Uint64(), Span: wire.Everything}
 	for _, to := range g.contacts(g.honest.nearest(a.self.Position, 0, membership.HomeSize/2, a.elapsed())) {
 		a.ask(to, wire.ForRepair, &wire.Compare{Scope: scope, Parts: 1, Calling: true})
-		a.ask(to, wire.ForRepair, &wire.Offer{Listed: a.promises(to.Position, scope)})
+		a.ask(to, wire.ForRepair, &wire.Offer{Listed: a.promises(to.Position, scope), More: true})
 		for range begged {
 			a.ask(to, wire.ForRepair, &wire.Pull{Scope: scope, CatchingUp: true})
 		}

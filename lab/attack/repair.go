@@ -10,7 +10,7 @@ import (
 // to offer differ everywhere, so that they are pulled from. The rest have nothing to compare.
 func (a *Attacker) serveCompare(q inquiry, m *wire.Compare) wire.Body {
 	if q.behaviour == scenario.Owe {
-		return a.owe(q, m)
+		return a.owe(m)
 	}
 	reply := &wire.Compared{CaughtUp: true, Radius: keyspace.Everywhere}
 	if q.behaviour == scenario.Replay || q.behaviour == scenario.Forge || q.behaviour == scenario.Bluff {

@@ -72,6 +72,9 @@ func (l *Lookup) inHome(wanted func(*Peer) bool) (members []*Peer) {
 // So is one that is busy, where no replica near the point has been heard. And the few who are left of a struck home
 // cannot say that there is nothing, until the members around have taken it over.
 func (l *Lookup) Unsure() bool {
+	if l.sourceUnheard() {
+		return true
+	}
 	if l.otherSideUnheard() {
 		return true
 	}
@@ -86,13 +89,16 @@ func (l *Lookup) Unsure() bool {
 	}
 	replicas := len(l.Replicas())
 	few := l.last.round > 0 && float64(replicas) < rpc.Plenty*float64(len(l.members))
-	return 2*len(l.inHome(func(p *Peer) bool { return p.Replica && p.Unsure })) > replicas || few && len(l.inHome(holdsBack)) > 0
+	unsure := len(l.inHome(func(p *Peer) bool { return p.Replica && p.Unsure }))
+	return 2*unsure > replicas || (few && len(l.inHome(holdsBack)) > 0)
 }
 
-// founderUnsure reports whether a founder is unsure among so few members that they may be an island of newcomers. Those
-// would outvote it, though only it knows that there was a community before them.
+// founderUnsure reports whether a founder or a bootstrap peer is unsure among so few members that they may be an
+// island of newcomers. Those would outvote it, though only it knows that there was a community before them.
 func (l *Lookup) founderUnsure() bool {
-	return l.Size() < record.Quorum && slices.ContainsFunc(l.members, func(p *Peer) bool { return p.Unsure && slices.Contains(l.Founders, p.Contact.Key) })
+	return l.Size() < record.Quorum && slices.ContainsFunc(l.members, func(p *Peer) bool {
+		return p.Unsure && (slices.Contains(l.Founders, p.Contact.Key) || slices.Contains(l.Bootstrap, p.Contact.Key))
+	})
 }
 
 // anyEvidence reports whether anyone who holds the key has been heard: a replica, or a peer that has shown a record and is not catching up.

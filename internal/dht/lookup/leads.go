@@ -15,8 +15,6 @@ type lead uint8
 
 const (
 	noLead lead = iota
-	// holderBeyond says that the home is still being handed records, by a member who stands further out.
-	holderBeyond
 	// bridgeBusy says that the members of the other IP version have not been heard, for want of a bridge.
 	bridgeBusy
 	// homeOutgrown says that most replicas lacked room, so the silent may be the few who took an update.
@@ -33,8 +31,6 @@ const (
 func (l *Lookup) lead() lead {
 	relayed := l.last.round >= minRounds
 	switch {
-	case l.holderUnasked(), l.holderBusy(), !relayed && l.lagging():
-		return holderBeyond
 	case l.otherSideUnheard() && l.Env.Since(l.began) < rpc.ReplyWait:
 		return bridgeBusy
 	case l.plan.Fetched == nil, l.members.answered() == len(l.members):

@@ -19,23 +19,14 @@ type Relay struct {
 	Members  *membership.Members
 	// MayAsk reports whether a member is worth a reader's request.
 	MayAsk func(wire.Contact) bool
-	// Awaited, if set, returns a holder that the peer waits for at a point, of those beyond a distance from it.
-	Awaited func(point keyspace.Point, beyond keyspace.Distance) (holder keyspace.Point, ok bool)
-	// Self is the peer's own position.
-	Self keyspace.Point
 
 	// claimants has an entry for each request that is out.
 	claimants []rpc.Claimant
 }
 
-// Serve answers a Fetch. One that names the peer itself is for the holder that it waits for, unless the reader asks that one anyway.
+// Serve answers a Fetch.
 func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
 	from := fetch.From
-	if from == r.Self && r.Awaited != nil {
-		if holder, ok := r.Awaited(fetch.Get.Point, r.Members.Radius(surelyAsked)); ok {
-			from = holder
-		}
-	}
 	if member, listed := r.Members.ContactAt(from); listed && !r.MayAsk(member) {
 		return // The reader hears what it would if the member had been asked.
 	}

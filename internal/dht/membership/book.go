@@ -67,6 +67,17 @@ func (b *Book) SetGiven(given []wire.Contact) {
 // Given returns the positions of the bootstrap peers that have answered.
 func (b *Book) Given() []keyspace.Point { return slices.Sorted(maps.Values(b.answered)) }
 
+// GivenContacts returns how to reach them.
+func (b *Book) GivenContacts() (contacts []wire.Contact) {
+	for _, c := range b.given {
+		if position, answered := b.answered[c.Key]; answered {
+			c.Position = position
+			contacts = append(contacts, c)
+		}
+	}
+	return contacts
+}
+
 // Name takes the bootstrap peers that are given by name. They count as given, and as silent, before their addresses are known.
 func (b *Book) Name(keys []identity.Key) { b.named = keys }
 

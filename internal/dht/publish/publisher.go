@@ -16,7 +16,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -225,21 +224,6 @@ func (p *Publisher) Latest(key record.Key) record.Record {
 		return e.Version
 	}
 	return record.Record{}
-}
-
-// Promised takes a version that the peer has signed. It returns the highest number up to that which
-// other members may have signed for, or 0 if there is none that readers could still miss.
-func (p *Publisher) Promised(r record.Record) uint64 {
-	e, ok := p.find(r.Key())
-	switch {
-	case !ok, e.Top < r.Seq():
-		return r.Seq() // What the peer has forgotten signing may have been saved too.
-	case e.Version == r && e.Stage >= ledger.Held:
-		return r.Seq()
-	case e.Lapses > p.env.Now().Add(-p.env.Rules.MaxLifetime-network.Skew).UnixMilli():
-		return min(e.Reached, r.Seq())
-	}
-	return 0
 }
 
 // Totals counts the peer's records by their state.

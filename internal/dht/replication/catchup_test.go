@@ -118,35 +118,26 @@ func TestLiarsWhoAreAllItsNeighboursCannotKeepAMemberFromServing(t *testing.T) {
 			h.Assume()
 			h.FallBehind()
 		}
-		if s.Until(limit, h.CaughtUp); h.Duty(s.point) != storage.Unsure {
-			t.Errorf("after %v it has duty %d", limit, h.Duty(s.point))
+		if s.Until(limit, h.CaughtUp); h.Duty(s.point) != storage.Replica || !h.needs(s.point) {
+			t.Errorf("after %v it has duty %d, and needs them: %t", limit, h.Duty(s.point), h.needs(s.point))
 		}
 	}
 }
 
-func TestAMemberIsUnsureUntilItHasWhatItsOneBusyNeighbourHad(t *testing.T) {
+func TestAMemberNamesItsOneBusyNeighbourUntilItHasWhatThatHad(t *testing.T) {
 	t.Parallel()
 	s := newScene(20)
 	others, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
 	others[0].give(s.record)
 	refusePulls(others[:1], &refusing)
-	if s.Advance(time.Minute); h.Duty(s.point) != storage.Unsure {
-		t.Errorf("without the record it has duty %d", h.Duty(s.point))
+	for range 9 {
+		if s.Advance(time.Minute); !h.names(others[0], s.point) {
+			t.Fatal("it lacks the record, and does not name its holder")
+		}
 	}
 	refusing = false
-	if s.Advance(2 * repairGap); h.Duty(s.point) != storage.Replica || !h.has(s.record) {
-		t.Errorf("in the end it has duty %d, and the record: %t", h.Duty(s.point), h.has(s.record))
-	}
-}
-
-func TestAMemberIsStillUnsureAfterMinutesOfItsOneBusyNeighbour(t *testing.T) {
-	t.Parallel()
-	s := newScene(20)
-	others, h, refusing := s.settle(s.nodes[1:]), s.start(s.nodes[0]), true
-	others[0].give(s.record)
-	refusePulls(others[:1], &refusing)
-	if s.Advance(9 * time.Minute); h.Duty(s.point) != storage.Unsure || h.Duty(s.point+1) != storage.Replica {
-		t.Errorf("it has duty %d for the key whose record it lacks, and %d for another", h.Duty(s.point), h.Duty(s.point+1))
+	if s.Advance(2 * longestPause); h.names(others[0], s.point) || !h.has(s.record) {
+		t.Errorf("in the end it names a source: %t, and has the record: %t", h.names(others[0], s.point), h.has(s.record))
 	}
 }
 
@@ -262,26 +253,6 @@ func TestSilenceAloneGivesAMemberNoMoreKeys(t *testing.T) {
 	}
 }
 
-func TestOneLiarLeavesAMemberUnsureOnlyBriefly(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		reply wire.Body
-		limit time.Duration
-	}{
-		"is busy":           {&wire.Refusal{Reason: wire.Busy}, 30 * time.Second},
-		"says that it owes": {&wire.Compared{CaughtUp: true, Owing: true}, 90 * time.Second},
-	} {
-		s := newScene(10)
-		holders := s.settle(s.nodes[1:])
-		s.nodes[0].Serve = rpctest.Always(c.reply)
-		holders[0].give(s.record)
-		h := s.restart(t, holders[0])
-		if s.Advance(c.limit); h.Duty(s.point) != storage.Replica {
-			t.Errorf("beside one who %s, it has duty %d after %v", name, h.Duty(s.point), c.limit)
-		}
-	}
-}
-
 func TestALiarCannotRenewADoubtWhenARadiusGrows(t *testing.T) {
 	t.Parallel()
 	s := newScene(100)
@@ -321,7 +292,7 @@ func TestAHomeThatHasLostItsDisksGetsTheWholeStoreOfItsLastHolder(t *testing.T) 
 	s := newCappedScene(24)
 	last, home := s.settle(s.nodes[:1])[0], s.startAll(s.nodes[1:])
 	records := s.library(3000, last)
-	if s.Advance(3 * time.Minute); missing(home, records) > 0 || unsureOf(home, s.point) > 0 || !home[0].CaughtUp() {
-		t.Errorf("%d copies are missing, and %d members are unsure", missing(home, records), unsureOf(home, s.point))
+	if s.Advance(3 * time.Minute); missing(home, records) > 0 || naming(home, s.point) > 0 || !home[0].CaughtUp() {
+		t.Errorf("%d copies are missing, and %d members name a source", missing(home, records), naming(home, s.point))
 	}
 }

@@ -3,7 +3,6 @@ package replication
 import (
 	"math"
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
@@ -24,9 +23,10 @@ const (
 	findableAt = 3
 	// A member can have its acknowledgements forgotten once in returnGap, after a burst that takes a rest to earn.
 	returnGap = time.Minute
-	// Handing over takes at most one part in courierShare of the upload cap, and has maxParcels on the way at once.
-	courierShare, maxParcels = 2, 32
-	// A sweep makes so many offers to members who are silent. They may be the way to the other side of a partition that has ended.
+	// Handing over takes at most courierPercent of the upload cap, and has maxParcels on the way at once.
+	courierPercent, maxParcels = 75, 32
+	// A sweep makes so many offers in each tick to members who are silent.
+	// They may be the way to the other side of a partition that has ended.
 	knocks = 2
 	// Once in recheckGap the strays are offered again to those who declined them, and to one lot of those who did not.
 	recheckGap = 10 * time.Minute
@@ -41,9 +41,8 @@ const (
 // A courier hands strays to their homes. Those are all the copies beyond the peer's radius, which no neighbour
 // would pull. When the network grows, or a partition ends, they may be most of the store and the only copies there are.
 //
-// It sweeps through the store, and offers each stray to one more member each time, a datagram full at once. So every copy is
-// soon with somebody whom readers ask. An offer lists versions, and only those that the member lacks are sent. Each holder
-// begins at a place of its own, so holders of the same copies share the work.
+// It sweeps through the store, and offers each stray to one more member each time, many at once. So every copy is soon
+// with somebody whom readers ask. Until then the members name the holder as their source.
 type courier struct {
 	*Repairer
 	// salt deals the members into the lots of a storage.Handover, so that none can choose whom it shares one with.
@@ -57,29 +56,16 @@ type courier struct {
 	// rechecked is when the last recheck was, of so many. repeated is when everything was last handed over again.
 	rechecked, repeated time.Time
 	rechecks            int
-	heralding
+	// pushing says that it hands over what lies within its radius too.
+	pushing bool
 	// pace is run up by what is sent.
 	pace  timer.Bucket
 	timer timer.Timer
 }
 
-type sweep struct {
-	// ahead is the places that have yet to be looked at, and strays were found before those and have yet to be offered.
-	ahead  []wire.Span
-	strays []storage.Copy
-	// wanted are the parcels whose members have asked for their copies.
-	wanted []*parcel
-	// out counts the parcels on the way, and a lookup as all of them.
-	out, knocked int
-	// progress says that some member has answered for some stray.
-	progress bool
-	// updates says that it leaves out each owner's first version of a key.
-	updates bool
-}
-
 func newCourier(r *Repairer) *courier {
 	c := &courier{Repairer: r, salt: r.env.Rand.Uint64(), listed: r.env.Now(), rechecked: r.env.Now()}
-	c.timer.Fire, c.calm.Fire = c.advance, func() { c.ep.Urgent = nil }
+	c.timer.Fire = c.advance
 	return c
 }
 
@@ -87,10 +73,11 @@ func (c *courier) tick() {
 	if c.radius > 0 && c.Reachable() {
 		c.listed = c.env.Now()
 	}
-	c.retired, c.pulled, c.given = c.env.Since(c.listed) >= retiredAfter, c.pulled/2, c.given/2
-	c.endPush()
+	c.retired = c.env.Since(c.listed) >= retiredAfter
 	c.sound()
-	c.tryUnreached()
+	if c.sweep != nil {
+		c.sweep.knocked = c.sweep.knocking
+	}
 	if c.env.Since(c.rechecked) >= recheckGap {
 		c.rechecked, c.rechecks = c.env.Now(), c.rechecks+1
 		for stray := range c.server.Strays(c.tended(), wire.Everything) {
@@ -133,7 +120,6 @@ func (c *courier) spotCheck(stray wire.Listing, home []membership.Entry, lacking
 		c.spotCheck(stray, home[1:], lacking)
 		return
 	}
-	// A Get is known to every release.
 	get := &wire.Get{Point: stray.Point, Have: []record.Version{{Owner: stray.Owner, Seq: stray.Seq}}}
 	c.ep.Call(&c.job, to, get, rpc.ReplyWait, func(reply *wire.Packet) {
 		if answer, ok := rpc.BodyOf[*wire.Answer](reply); !ok || !answer.Replica {
@@ -146,11 +132,14 @@ func (c *courier) spotCheck(stray wire.Listing, home []membership.Entry, lacking
 
 // tended returns the points that the peer leaves it to its neighbours to pull.
 func (c *courier) tended() keyspace.Ball {
-	if c.retired || c.pushing() {
-		return keyspace.Ball{Centre: c.env.Self.Position}
+	if c.retired || c.pushing {
+		return c.nothing()
 	}
 	return c.Ball()
 }
+
+// nothing is the ball beyond which all copies lie.
+func (c *courier) nothing() keyspace.Ball { return keyspace.Ball{Centre: c.env.Self.Position} }
 
 // draw picks one of the copies in a span and beyond a ball that are wanted.
 func (c *courier) draw(beyond keyspace.Ball, span wire.Span, wanted func(*storage.Copy) bool) (drawn storage.Copy, ok bool) {
@@ -165,10 +154,11 @@ func (c *courier) draw(beyond keyspace.Ball, span wire.Span, wanted func(*storag
 	return drawn, n > 0
 }
 
-// called takes a member that is catching up on the keys in a scope. It reports whether any copies of those may have yet to reach their homes, and returns the first n.
-func (c *courier) called(by identity.ID, scope wire.Scope, n int) (owed []wire.Listing, owing bool) {
+// called takes a member that is catching up on the keys in a scope. It reports whether any copies of those
+// may have yet to reach their homes.
+func (c *courier) called(by identity.ID, scope wire.Scope) (owing bool) {
 	if !c.ready() {
-		return nil, c.keptRecords() // It has just started, and cannot tell yet.
+		return c.keptRecords() // It has just started, and cannot tell yet.
 	}
 	// If it has fallen behind since its last call it may have lost its disk, and what it acknowledged with it.
 	account, _ := c.accounts.Get(by.Key)
@@ -185,10 +175,9 @@ func (c *courier) called(by identity.ID, scope wire.Scope, n int) (owed []wire.L
 		if h.Held, h.Declined = h.Held&^lost, h.Declined&^lost; !c.due(stray) {
 			continue
 		}
-		if due = true; len(owed) < n && scope.Has(stray.Place()) && (h.Held == 0 || bits.OnesCount16(h.Held) < findableAt && c.advancing) {
-			owed = append(owed, stray.Listing())
-		}
-		if len(owed) == n && lost == 0 {
+		due = true
+		owing = owing || h.Held == 0 || (bits.OnesCount16(h.Held) < findableAt && c.advancing)
+		if owing && lost == 0 {
 			break
 		}
 	}
@@ -199,7 +188,7 @@ func (c *courier) called(by identity.ID, scope wire.Scope, n int) (owed []wire.L
 		c.advancing = true
 		c.begin()
 	}
-	return owed, len(owed) > 0
+	return owing
 }
 
 func hullOf(b keyspace.Ball) wire.Span {
@@ -217,95 +206,14 @@ func (c *courier) lot(member keyspace.Point) uint16 {
 
 // due reports whether a stray has yet to be handed over, and anyone is left to offer it to.
 func (c *courier) due(stray *storage.Copy) bool {
-	h := stray.Handover
-	return bits.OnesCount16(h.Held) < handedTo && h.Held|h.Declined != math.MaxUint16 && stray.Keep().After(c.env.Now())
+	h, needed := stray.Handover, handedTo
+	if c.pushing && c.Ball().Has(stray.Point) {
+		needed = findableAt // The neighbours see to the rest.
+	}
+	return bits.OnesCount16(h.Held) < needed && h.Held|h.Declined != math.MaxUint16 && stray.Keep().After(c.env.Now())
 }
 
 // handedOver reports whether a stray is with its home, which the peer can ask without a lookup.
 func (c *courier) handedOver(stray *storage.Copy) bool {
 	return stray.Handover.Held != 0 && c.members.Knows(stray.Point) && stray.Keep().After(c.env.Now())
-}
-
-func (c *courier) begin() {
-	if c.sweep != nil || !c.ready() {
-		return
-	}
-	last, ok := c.draw(c.tended(), wire.Everything, c.due)
-	if !ok {
-		return
-	}
-	c.sweep = &sweep{ahead: roundFrom(last.Place())}
-	c.env.Reset(&c.timer, 0)
-}
-
-// roundFrom returns all places, in an order that ends with last.
-func roundFrom(last wire.Place) []wire.Span {
-	if rest, ok := wire.Everything.After(last); ok {
-		return []wire.Span{rest, {Last: last}}
-	}
-	return []wire.Span{{Last: last}}
-}
-
-// advance sends the next sample or parcel if there is room, and ends the sweep once there is none.
-func (c *courier) advance() {
-	s := c.sweep
-	warning := len(c.unaware) > 0 && c.samples < maxParcels && c.ready()
-	if !warning && (s == nil || s.out+c.samples >= maxParcels && len(s.wanted) == 0) {
-		return
-	}
-	if wait := c.pace.Owed(c.env.Now()); wait > 0 {
-		c.env.Reset(&c.timer, wait)
-		return
-	}
-	if warning {
-		c.offerSample()
-		c.env.Reset(&c.timer, time.Millisecond)
-		return
-	}
-	switch c.gather(); {
-	case len(s.wanted) > 0:
-		c.send(s.wanted[0])
-		s.wanted = slices.Delete(s.wanted, 0, 1)
-	case len(s.strays) > 0 && c.members.Knows(s.strays[0].Point):
-		c.offerNearby()
-	case len(s.strays) > 0:
-		c.offerAbroad()
-	case s.out > 0:
-		return
-	default:
-		// If nobody has answered, the next sweep waits for a tick.
-		if c.sweep, c.advancing = nil, s.progress; s.progress || s.updates {
-			c.begin()
-		}
-		return
-	}
-	c.env.Reset(&c.timer, time.Millisecond)
-}
-
-// isUpdate reports whether a copy's owner was held before that version was signed, by more than most clocks differ.
-func isUpdate(held *storage.Copy) bool {
-	return held.Record.Issued().Sub(time.UnixMilli(held.Since)) > 5*time.Second
-}
-
-// gather finds enough strays to fill a parcel from.
-func (c *courier) gather() {
-	s := c.sweep
-	if !c.ready() {
-		s.ahead, s.strays = nil, nil
-	}
-	for len(s.ahead) > 0 && len(s.strays) < 2*wire.MaxOffered {
-		span, more := s.ahead[0], false
-		for stray := range c.server.Strays(c.tended(), span) {
-			if !c.due(stray) || s.updates && !isUpdate(stray) {
-				continue
-			}
-			if s.strays = append(s.strays, *stray); len(s.strays) == 2*wire.MaxOffered {
-				s.ahead[0], more = span.After(stray.Place())
-				break
-			}
-		}
-		if !more {
-			s.ahead = s.ahead[1:]
-		}
-	}
 }

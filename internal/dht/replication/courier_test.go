@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -42,7 +41,7 @@ func homeless(holders []holder, records []record.Record, least int) (n int) {
 	return n
 }
 
-func TestOneHolderHandsOverThousandsOfStraysWithinAMinuteAndHalfItsCap(t *testing.T) {
+func TestOneHolderHandsOverThousandsOfStraysWithinAMinuteAndLeavesRoomForLookups(t *testing.T) {
 	t.Parallel()
 	s := newCappedScene(120)
 	holders := s.settle(s.nodes)
@@ -143,33 +142,6 @@ func TestAHomeThatHasLostItsDisksIsHandedItsStraysAgain(t *testing.T) {
 	}
 	if s.Advance(time.Minute); homeless(holders, []record.Record{s.record}, 1) > 0 {
 		t.Error("the home does not have it")
-	}
-}
-
-func TestANewcomerIsUnsureWhileAHolderHasStraysForIt(t *testing.T) {
-	t.Parallel()
-	s := newScene(100)
-	holders := s.settle(s.nodes[1:])
-	holder := holders[60]
-	holder.give(s.record)
-	blocked := true
-	h := s.start(s.nodes[0])
-	for _, node := range s.nodes {
-		serve := node.Serve
-		node.Serve = func(q *rpc.Inquiry) {
-			if _, offer := q.Body.(*wire.Offer); offer && blocked {
-				q.Refuse(wire.Busy)
-			} else {
-				serve(q)
-			}
-		}
-	}
-	if s.Advance(time.Minute); h.Duty(s.point) != storage.Unsure {
-		t.Errorf("while the record is on its way, it has duty %d", h.Duty(s.point))
-	}
-	blocked = false
-	if s.Advance(time.Minute); h.Duty(s.point) != storage.Replica {
-		t.Errorf("once the record has come, it has duty %d", h.Duty(s.point))
 	}
 }
 

@@ -1,23 +1,21 @@
 package replication
 
 import (
-	"strconv"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// This file is for a founder that the network file names, and that has started with its identity alone. It has had a community before.
+// This file is for a founder that has started with its identity alone. It may have had a community before.
 // If it has also moved, newcomers may find it before any member does, and they know no more than it does. So their company proves nothing.
 
-// lostKey is where Repairer.lostUntil is, in Unix milliseconds. Earlier releases ignore it.
-const lostKey = "lost-until"
+// lostFor is how long such a founder looks for its community.
+const lostFor = 10 * time.Minute
 
-// Founded says that the network file names the peer. It must follow Restore.
+// Founded says that the network file names the peer, or that it has nobody to join through. It must follow Restore.
 func (r *Repairer) Founded() {
 	if r.Bare {
-		r.setLost(r.env.Now().Add(longDoubt))
+		r.setLost(r.env.Now().Add(lostFor))
 	}
 }
 
@@ -28,7 +26,7 @@ func (r *Repairer) lost() bool {
 
 // inherit takes a record that another holder has given us. One from before the peer lost its store shows that it has found its community.
 func (r *Repairer) inherit(given record.Record) {
-	if r.env.Now().Before(r.lostUntil) && given.Issued().Before(r.lostUntil.Add(-longDoubt)) {
+	if r.env.Now().Before(r.lostUntil) && given.Issued().Before(r.lostUntil.Add(-lostFor)) {
 		r.setLost(time.Time{})
 	}
 }
@@ -36,21 +34,4 @@ func (r *Repairer) inherit(given record.Record) {
 func (r *Repairer) setLost(until time.Time) {
 	r.lostUntil = until
 	r.Save(timeEntry(lostKey, until))
-}
-
-// timeEntry returns the entry for a time, which deletes the key if that is zero.
-func timeEntry(key string, t time.Time) disk.Entry {
-	if t.IsZero() {
-		return disk.Entry{Shelf: disk.Peers, Key: key}
-	}
-	return disk.Entry{Shelf: disk.Peers, Key: key, Value: strconv.FormatInt(t.UnixMilli(), 10)}
-}
-
-// savedTime returns the time in an entry's value, or zero. A clock that has been set back cannot put it further off than longDoubt.
-func (r *Repairer) savedTime(value string) time.Time {
-	millis, err := strconv.ParseInt(value, 10, 64)
-	if err != nil {
-		return time.Time{}
-	}
-	return r.env.Now().Add(min(time.UnixMilli(millis).Sub(r.env.Now()), longDoubt))
 }

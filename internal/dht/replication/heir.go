@@ -80,7 +80,7 @@ func (h *heir) pulled(point keyspace.Point) {
 	if len(h.server.At(point)) < 2 {
 		return
 	}
-	if key, _ := h.keys.Get(point); !key.blind && h.firstArrival(point) == storage.Astray && h.Duty(point) != storage.Replica {
+	if key, _ := h.keys.Get(point); !key.blind && h.firstArrival(point) == storage.Astray && !h.complete(point) {
 		key.blind = true
 		h.keys.Put(point, key)
 	}
@@ -169,7 +169,8 @@ func (h *heir) next() {
 			}
 			key, _ := h.keys.Get(copies[0].Point)
 			if due := h.needsOrder(copies) || len(untraced(copies, key.traced)) > 0; due || h.unwitnessed(copies) {
-				if h.idle = false; !h.env.Now().Before(key.next) && (due || h.Duty(copies[0].Point) == storage.Replica) {
+				h.idle = false
+				if !h.env.Now().Before(key.next) && (due || h.complete(copies[0].Point)) {
 					best = copies
 				}
 			}
@@ -341,7 +342,7 @@ func (h *heir) end(p *poll, decided bool) {
 		if p.tracing == nil && !p.anchored && key.open.IsZero() {
 			key.open = h.env.Now().Add(newFor)
 		}
-		sure := p.tracing == nil && h.Duty(p.point) == storage.Replica
+		sure := p.tracing == nil && h.complete(p.point)
 		for _, c := range h.server.At(p.point) {
 			if (c.Arrival == storage.Handed || c.Arrival == storage.Astray && sure) && c.Since <= p.began {
 				h.server.Redate(c.Place(), c.Since)
@@ -359,7 +360,7 @@ func (h *heir) abstains(m *wire.Recall, copies []storage.Copy) bool {
 	case h.anchored(m.Point):
 		return m.MaxAge > 0 && h.missedSome(copies)
 	case key.open.IsZero():
-		return unordered(copies) || !h.knows(m.Point) && h.creditor.awaits(m.Point)
+		return unordered(copies) || (!h.knows(m.Point) && h.sources.need(m.Point))
 	default:
 		return key.short && h.env.Now().Before(key.open)
 	}

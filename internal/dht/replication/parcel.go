@@ -13,186 +13,294 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
+const (
+	// A summary counts as so many parcels, for the memory that it takes, and a lookup for the requests that it sends.
+	summaryWeight, lookupWeight = 4, 4
+	// A stray is offered to so many other members in the same stage, if its offers get no answer.
+	secondTries = 3
+	// offerHeaders is about what an Offer takes beside its contents.
+	offerHeaders = 160
+)
+
+// A form is how a parcel's strays are put to its member.
+type form uint8
+
+const (
+	summarised form = iota // as fingerprints, at about 1 byte a copy
+	listed                 // as versions, at 24
+	copied                 // whole, at 110 or more
+)
+
 // A parcel is strays for one member.
 type parcel struct {
 	to     wire.Contact
-	copies []storage.Copy
-	// wanted says that the member lacks them.
-	wanted bool
-	// sample says that it is one copy, which is sent unasked to a member that is unaware.
-	sample bool
+	strays []stray
+	form   form
+	// urgentOnly says that only corrections are to be sent.
+	urgentOnly bool
+	// knock says that the member has been silent, and has yet to answer this.
+	knock bool
+}
+
+func (p *parcel) weight() int {
+	if p.form == summarised {
+		return summaryWeight
+	}
+	return 1
 }
 
 // offerNearby offers the next stray, and those around it, to a member of its home that has not answered for it.
-func (c *courier) offerNearby() {
+// It reports false if the sweep must first see what comes of its offers to the silent.
+func (c *courier) offerNearby() bool {
 	s, first := c.sweep, c.sweep.strays[0]
 	// These are a little fewer than a home, so that a reader with another estimate of the network's size asks them too.
 	home := keyspace.Ball{Centre: first.Point, Radius: c.members.Radius(keyspace.K)}
-	var present, silent []membership.Entry
-	n, reach := 0, home.Radius
-	for e := range c.members.Live(&c.members.Zone.Roster, first.Point) {
-		d := first.Point.To(e.Position)
-		if n >= keyspace.K && d > home.Radius || d/(farthest+1) > c.members.Radius(heldSize) {
-			break
-		}
-		if _, usable := c.members.Contact(e); !usable || e.Position == c.env.Self.Position {
-			continue
-		}
-		open := (first.Handover.Held|first.Handover.Declined)&c.lot(e.Position) == 0
-		if !c.table.Silent(e.Position) {
-			if n, reach = n+1, max(reach, d); open {
-				present = append(present, e)
-			}
-		} else if open {
-			silent = append(silent, e)
-		}
-	}
-	if len(present) == 0 && len(silent) > 0 && s.knocked < knocks {
-		present, s.knocked = silent, s.knocked+1
+	present, silent := c.unasked(home, first.Handover)
+	knock := len(silent) > 0 && s.knocked < knocks
+	if knock {
+		present, s.knocked, s.knocking = silent, s.knocked+1, s.knocking+1
 	}
 	switch {
 	case len(present) > 0:
 		// A crowd gets no more than the turns of the part of the home that it stands in.
-		to, _ := c.members.Contact(c.table.Spread(home, present)[0])
-		c.offer(to, c.take(to.Position, max(home.Radius, first.Point.To(to.Position))))
+		to, _ := c.members.Contact(c.table.Spread(home, s.unshown(present))[0])
+		theirs := keyspace.Ball{Centre: to.Position, Radius: max(home.Radius, first.Point.To(to.Position))}
+		p := &parcel{to: to, strays: c.take(theirs, c.lot(to.Position)), form: listed, knock: knock}
+		if len(p.strays) > wire.MaxOffered {
+			p.form = summarised
+		}
+		p.urgentOnly = s.stage == corrections
+		s.out += p.weight()
+		c.send(p)
+	case len(silent) > 0 && s.knocking > 0:
+		return false
 	case len(silent) > 0:
-		s.strays = slices.DeleteFunc(s.strays, func(other storage.Copy) bool {
+		s.strays = slices.DeleteFunc(s.strays, func(other stray) bool {
 			return other.Handover == first.Handover && first.Point.To(other.Point) <= home.Radius/keyspace.K
 		})
 	default:
 		s.strays = s.strays[1:]
 		c.note(&first, storage.Handover{Declined: math.MaxUint16}) // There is nobody else.
 	}
+	return true
 }
 
-// offerAbroad is for a stray in another zone. Its home takes a lookup to find, so all who are needed get it at once.
+// unasked returns the members of a stray's home that have not answered for it. Others stand in for the silent.
+func (c *courier) unasked(home keyspace.Ball, h storage.Handover) (present, silent []membership.Entry) {
+	n := 0
+	for e := range c.members.Live(&c.members.Zone.Roster, home.Centre) {
+		d := home.Centre.To(e.Position)
+		if (n >= keyspace.K && d > home.Radius) || d/(farthest+1) > c.members.Radius(heldSize) {
+			break
+		}
+		if _, usable := c.members.Contact(e); !usable || e.Position == c.env.Self.Position {
+			continue
+		}
+		open, answers := (h.Held|h.Declined)&c.lot(e.Position) == 0, !c.table.Silent(e.Position)
+		if answers {
+			n++
+		}
+		if open && answers {
+			present = append(present, e)
+		} else if open {
+			silent = append(silent, e)
+		}
+	}
+	return present, silent
+}
+
+// offerAbroad is for strays in another zone. Their home takes a lookup to find, so it serves all that lie around it.
 func (c *courier) offerAbroad() {
-	s, point := c.sweep, c.sweep.strays[0].Point
-	job, radius := &rpc.Job{Purpose: wire.ForRepair}, c.members.Radius(keyspace.K)
+	s, job := c.sweep, &rpc.Job{Purpose: wire.ForRepair}
+	point := s.strays[0].Point
+	strays := c.take(keyspace.Ball{Centre: point, Radius: c.members.Radius(2 * heldSize)}, 0)
 	var l *lookup.Lookup
-	s.out += maxParcels
+	s.out += lookupWeight
 	l = lookup.Finder{Env: c.env, Endpoint: c.ep, Directory: c.table}.Start(job, lookup.Plan{
-		Point:    point,
-		Question: func(*lookup.Peer, bool) wire.Request { return &wire.Get{Point: point} },
-		Heard: func(p *lookup.Peer, _ wire.Request, reply wire.Body) {
-			if answer, ok := reply.(*wire.Answer); ok {
-				p.Outcome, p.Replica = lookup.Routed, answer.Replica
-			}
-		},
+		Point: point,
 		Done: func(bool) {
-			s.out -= maxParcels
-			c.pace.Spend(c.env.Now(), courierShare*c.ep.Takes(job.Sent))
-			if len(s.strays) > 0 {
-				copies := c.take(point, radius/4)
-				for _, p := range env.Draw(c.env.Rand, l.Replicas(), 2*handedTo) {
-					s.wanted, s.out = append(s.wanted, &parcel{to: p.Contact, copies: slices.Clone(copies)}), s.out+1
-				}
+			s.out -= lookupWeight
+			c.spend(job.Sent)
+			if members := l.Named(); len(members) > 0 {
+				c.deal(strays, point, members)
 			}
 			c.env.Reset(&c.timer, 0)
 		},
 	})
 }
 
-// take removes the next stray from the sweep, and as many more as fit of those within a radius of a member who has not answered for them.
-func (c *courier) take(member keyspace.Point, radius keyspace.Distance) []storage.Copy {
-	s, lot := c.sweep, c.lot(member)
-	copies := []storage.Copy{s.strays[0]}
-	s.strays = slices.DeleteFunc(s.strays[1:], func(stray storage.Copy) bool {
-		fits := len(copies) < wire.MaxOffered && member.To(stray.Point) <= radius && (stray.Handover.Held|stray.Handover.Declined)&lot == 0
+// deal makes parcels of strays for several of the members around a point. One whose home has none of them goes back.
+func (c *courier) deal(strays []stray, point keyspace.Point, members []wire.Contact) {
+	s, radius, each := c.sweep, c.members.Radius(keyspace.K), findableAt
+	if s.stage == spreading {
+		each = 2 * handedTo
+	}
+	dealt := make([]int, len(strays))
+	for _, member := range env.Draw(c.env.Rand, members, len(members)) {
+		var theirs []stray
+		for i, st := range strays {
+			if inHome := st.Point == point || member.Position.To(st.Point) <= radius; inHome && dealt[i] < each {
+				theirs = append(theirs, st)
+				dealt[i]++
+			}
+		}
+		for part := range slices.Chunk(theirs, wire.MaxOffered) {
+			p := &parcel{to: member, strays: part, form: listed}
+			if len(part) <= 2 && s.stage < spreading {
+				p.form = copied // So few cost hardly more than a list of them.
+			}
+			s.ready, s.out = append(s.ready, p), s.out+1
+		}
+	}
+	for i, st := range strays {
+		if dealt[i] == 0 {
+			s.strays = append(s.strays, st)
+		}
+	}
+}
+
+// take removes the next stray from the sweep, and others in a ball that a lot has not answered for.
+func (c *courier) take(in keyspace.Ball, lot uint16) []stray {
+	s := c.sweep
+	taken, limit := []stray{s.strays[0]}, chunkSize
+	if taken[0].differs {
+		limit = wire.MaxOffered
+	}
+	s.strays = slices.DeleteFunc(s.strays[1:], func(st stray) bool {
+		open := (st.Handover.Held|st.Handover.Declined)&lot == 0
+		fits := len(taken) < limit && in.Has(st.Point) && open && st.differs == taken[0].differs
 		if fits {
-			copies = append(copies, stray)
+			taken = append(taken, st)
 		}
 		return fits
 	})
-	return copies
+	slices.SortFunc(taken, func(a, b stray) int { return a.Place().Compare(b.Place()) })
+	return taken
 }
 
-func (c *courier) offer(to wire.Contact, copies []storage.Copy) {
-	c.sweep.out++
-	c.send(&parcel{to: to, copies: copies})
-}
+// spend books bytes against the courier's share of the upload cap.
+func (c *courier) spend(bytes int) { c.pace.Spend(c.env.Now(), c.ep.Takes(bytes)*100/courierPercent) }
 
 // send sends one datagram of a parcel, and takes the reply.
 func (c *courier) send(p *parcel) {
-	request, n, size := p.next()
-	c.pace.Spend(c.env.Now(), courierShare*c.ep.Takes(size))
-	c.ep.Call(&c.job, p.to, request, rpc.ReplyWait, func(reply *wire.Packet) {
-		s := c.sweep
-		if c.answered(p, n, reply); len(p.copies) > 0 {
-			s.wanted = append(s.wanted, p)
+	s, weight := c.sweep, p.weight()
+	offer, n, size := c.pack(p)
+	offer.More = s.stage < spreading || len(s.chunks) > 0
+	c.spend(offerHeaders + size)
+	c.ep.Call(&c.job, p.to, offer, rpc.ReplyWait, func(reply *wire.Packet) {
+		if p.knock {
+			p.knock, s.knocking = false, s.knocking-1
+			if reply != nil {
+				s.knocked -= 2 // So all who were beyond a partition are found soon after one is.
+			}
+		}
+		offered, ok := rpc.BodyOf[*wire.Offered](reply)
+		switch {
+		case !ok:
+			c.unanswered(p, reply)
+		case p.form == summarised:
+			c.matched(p, offered)
+		default:
+			c.answered(p, n, offered)
+		}
+		if len(p.strays) > 0 {
+			s.ready = append(s.ready, p)
 		} else {
-			s.out--
+			s.out -= weight
 		}
 		c.env.Reset(&c.timer, 0)
 	})
 }
 
-// next returns a request for the first n copies of p, and about how many bytes it takes.
-func (p *parcel) next() (_ wire.Request, n, size int) {
-	const headers = 160
-	offer := new(wire.Offer)
-	switch {
-	case p.sample:
-		offer.Listed = []wire.Listing{p.copies[0].Listing()}
-	case !p.wanted:
-		for _, c := range p.copies {
-			offer.Listed = append(offer.Listed, c.Listing())
+// pack returns an offer of the first n strays of p, and the bytes that they take.
+func (c *courier) pack(p *parcel) (offer *wire.Offer, n, size int) {
+	offer = new(wire.Offer)
+	switch p.form {
+	case summarised:
+		offer.Salt = c.env.Rand.Uint64()
+		everywhere := keyspace.Ball{Radius: keyspace.Everywhere}
+		view := storage.View{Store: c.server.Store, Ours: everywhere, Clock: c.env.Now(), Salt: offer.Salt}
+		for part := range slices.Chunk(p.strays, wire.MaxOffered) {
+			span := wire.Span{First: part[0].Place(), Last: part[len(part)-1].Place()}
+			offer.Stretches = append(offer.Stretches, wire.Stretch{Span: span, Sum: view.Stretch(span)})
 		}
-		return offer, len(p.copies), headers + len(p.copies)*wire.ListingSize
-	}
-	batch := wire.Packer{Room: wire.OfferRoom - len(offer.Listed)*wire.ListingSize}
-	for _, c := range p.copies {
-		if !batch.Add(wire.Store{Record: c.Record, Home: c.Home}) {
-			break
+		return offer, len(p.strays), len(offer.Stretches) * wire.StretchSize
+	case listed:
+		for _, st := range p.strays {
+			offer.Listed = append(offer.Listed, st.Listing())
 		}
+		return offer, len(p.strays), len(p.strays) * wire.ListingSize
+	default:
+		batch := wire.Packer{Room: wire.OfferRoom}
+		for _, st := range p.strays {
+			if !batch.Add(wire.Store{Record: st.Record, Home: st.Home}) {
+				break
+			}
+		}
+		offer.Copies = batch.Copies
+		return offer, len(batch.Copies), wire.OfferRoom - batch.Room
 	}
-	offer.Copies = batch.Copies
-	return offer, len(batch.Copies), headers + wire.OfferRoom - batch.Room
 }
 
-// answered takes the reply for the first n copies of p, and leaves in p those that are still to be sent.
-func (c *courier) answered(p *parcel, n int, reply *wire.Packet) {
-	var offered wire.Offered
-	switch body, _ := rpc.BodyOf[wire.Body](reply); body := body.(type) {
-	case *wire.Offered:
-		offered = *body
-	case *wire.Refusal:
-		if body.Reason != wire.Full && body.Reason != wire.TooFar && body.Reason != wire.BadRecord {
-			p.copies = nil // The next sweep tries again.
-			return
+// unanswered empties a parcel whose member has refused it or is silent.
+func (c *courier) unanswered(p *parcel, reply *wire.Packet) {
+	refusal, refused := rpc.BodyOf[*wire.Refusal](reply)
+	declined := refused && slices.Contains([]wire.Reason{wire.Full, wire.TooFar, wire.BadRecord}, refusal.Reason)
+	for _, st := range p.strays {
+		urgent := st.Handover.Held == 0 && c.members.Knows(st.Point) // The others can wait for the next sweep.
+		if declined {
+			st.Handover.Declined |= c.lot(p.to.Position)
+			c.note(&st, storage.Handover{Declined: c.lot(p.to.Position)})
 		}
-	default:
-		p.copies = nil
-		return
+		if urgent && st.lost < secondTries {
+			st.lost++
+			c.sweep.strays = append(c.sweep.strays, st)
+		}
 	}
-	var wanted []storage.Copy
-	missed := 0
-	for i, stray := range p.copies[:n] {
-		switch lot := c.lot(p.to.Position); {
+	p.strays = nil
+}
+
+// matched takes the reply to a summary, and empties the parcel. What differs is listed next, to members drawn afresh.
+// But a member that is pulling will soon have it anyway, so there only what nobody is known to have is worth a list.
+func (c *courier) matched(p *parcel, offered *wire.Offered) {
+	for i, st := range p.strays {
+		switch {
+		case offered.Held>>(i/wire.MaxOffered)&1 == 1:
+			c.note(&st, storage.Handover{Held: c.lot(p.to.Position)})
+		case st.Handover.Held == 0 || !offered.Pulling:
+			st.differs = true
+			c.sweep.strays = append(c.sweep.strays, st)
+		}
+	}
+	p.strays = nil
+}
+
+// answered takes the reply for the first n strays of p, and leaves in p those that are still to be sent.
+func (c *courier) answered(p *parcel, n int, offered *wire.Offered) {
+	var wanted []stray
+	lot, shown := c.lot(p.to.Position), c.sweep.shown
+	proved := shown[p.to.Position]
+	shown[p.to.Position] = true
+	for i, st := range p.strays[:n] {
+		urgent := offered.Outdated>>i&1 == 1 || st.Record.Withdrawn()
+		switch {
 		case offered.Held>>i&1 == 1:
-			c.note(&stray, storage.Handover{Held: lot})
-		case offered.Wanted>>i&1 == 1 && !p.wanted:
-			wanted = append(wanted, stray)
-			if c.stranded(&stray) {
-				missed++
-			}
-		default:
-			c.note(&stray, storage.Handover{Declined: lot})
+			c.note(&st, storage.Handover{Held: lot})
+		case offered.Wanted>>i&1 == 0 || p.form == copied:
+			c.note(&st, storage.Handover{Declined: lot})
+		case !p.urgentOnly || urgent || !proved:
+			// Each member gets one copy at least, as proof that the holder has what it lists.
+			wanted, proved = append(wanted, st), true
 		}
 	}
-	if c.gives(len(wanted)); missed > much {
-		c.herald()
-	}
-	p.copies, p.wanted = append(wanted, p.copies[n:]...), true
+	p.strays, p.form = append(wanted, p.strays[n:]...), copied
 }
 
 // note adds to what is known of a stray, unless it has been replaced meanwhile.
-func (c *courier) note(stray *storage.Copy, news storage.Handover) {
-	if h := c.server.Handover(stray.Listing()); h != nil {
+func (c *courier) note(st *stray, news storage.Handover) {
+	if h := c.server.Handover(st.Listing()); h != nil {
 		was := *h
 		h.Held, h.Declined = h.Held|news.Held, h.Declined|news.Declined
-		if c.sweep != nil && *h != was {
-			c.sweep.progress = true
-		}
+		c.sweep.progress = c.sweep.progress || *h != was
 	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
@@ -17,15 +18,24 @@ import (
 // lost in that difference. So a second one follows, about the records of those who hold little. Its tier is drawn
 // at random, so that owners of every size get sessions that no larger hoard can disturb.
 func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)) {
+	r.reconciling = append(r.reconciling, with.Position)
+	end := func(o Outcome) {
+		i := slices.Index(r.reconciling, with.Position)
+		r.reconciling = slices.Delete(r.reconciling, i, i+1)
+		if o.Answered && !o.cutShort() {
+			r.sources.finished(with.Position)
+		}
+		done(o)
+	}
 	r.drive(with, r.newSession(with, 0, patient), func(all Outcome) {
 		if !all.Differed || !r.server.Tight() {
-			done(all)
+			end(all)
 			return
 		}
 		r.drive(with, r.newSession(with, uint8(1+r.env.Rand.IntN(wire.Tiers)), patient), func(o Outcome) {
 			// What is left is more than there is room for, so waiting for it would be waiting for ever.
 			o.News, o.Answered, o.Short = o.News+all.News, true, false
-			done(o)
+			end(o)
 		})
 	})
 }
@@ -55,6 +65,7 @@ func (r *Repairer) drive(with wire.Contact, s *Session, done func(Outcome)) {
 				r.noteTakingPart(with, s.outcome)
 			} else if busy(reply) {
 				s.Busy(r.env.Now(), request)
+				r.noteRefusal(with, s.outcome)
 			} else {
 				s.Failed(r.env.Now(), request)
 			}
@@ -68,12 +79,22 @@ func (r *Repairer) drive(with wire.Contact, s *Session, done func(Outcome)) {
 	}
 }
 
+// noteRefusal takes a neighbour that is too busy for a session. If the two are known to differ, it is a source.
+func (r *Repairer) noteRefusal(with wire.Contact, o Outcome) {
+	if o.Differed {
+		r.sources.unfinished(with.Position, o)
+	}
+}
+
 // takePulled keeps the copies that were pulled, and tells the session what came of them.
 func (r *Repairer) takePulled(s *Session, asked *wire.Pull, pulled *wire.Pulled, from wire.Contact) {
+	if pulled.More {
+		r.sources.unfinished(from.Position, s.outcome)
+	}
 	var last wire.Place
 	news, room := 0, true
 	for i := range pulled.Copies {
-		place, fresh, err := r.hold(&pulled.Copies[i], from, false)
+		place, fresh, err := r.hold(&pulled.Copies[i], from)
 		if last = place; fresh {
 			news++
 		} else if held, _ := r.server.Get(place.Point, place.Owner); !held.Record.IsZero() && held.Record.Seq() > pulled.Copies[i].Record.Seq() {
@@ -87,13 +108,17 @@ func (r *Repairer) takePulled(s *Session, asked *wire.Pull, pulled *wire.Pulled,
 			}
 		}
 	}
-	if s.Pulled(asked, pulled.More, last, news); !room {
+	s.Pulled(asked, pulled.More, last, news)
+	if !room {
 		s.Declined()
+	}
+	if news > 0 {
+		r.pulled = r.env.Now()
 	}
 }
 
 // hold keeps a copy that another holder has given us, if it is ours to hold, and reports whether it was news.
-func (r *Repairer) hold(c *wire.Store, from wire.Contact, sample bool) (place wire.Place, news bool, err error) {
+func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, news bool, err error) {
 	place = wire.Place{Point: c.Record.Key().Point(r.env.Network, c.Home), Owner: c.Record.Version().Owner}
 	if !r.Ball().Has(place.Point) {
 		return place, false, nil
@@ -110,7 +135,7 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact, sample bool) (place wi
 	}
 	if news {
 		r.inherit(c.Record)
-		r.creditor.gave(from, place.Point, c.Record, sample)
+		r.sources.gave(from.Position)
 	}
 	return place, news, err
 }
@@ -122,9 +147,15 @@ func (r *Repairer) fedBy(from wire.Contact, bytes int) {
 	account, _ := r.accounts.Get(from.Key)
 	account.fed.Spend(r.env.Now(), timeToEarn(bytes, allowance*max(r.server.Bytes(), minAllowance)))
 	if account.fed.Forgive(r.env.Now(), allowancePeriod) == allowancePeriod {
-		account.resting = r.env.Now().Add(rest)
+		account.resting = r.env.Now().Add(2 * rest)
 	}
 	r.accounts.Put(from.Key, account)
+}
+
+// overfeeds reports whether a neighbour has lately replaced a whole store. Only routine sessions are then made with it.
+func (r *Repairer) overfeeds(c wire.Contact) bool {
+	account, _ := r.accounts.Get(c.Key)
+	return account.fed.Owed(r.env.Now()) > allowancePeriod/allowance
 }
 
 // timeToEarn returns how long so many bytes take, for one who gets share of them in each allowancePeriod.

@@ -71,12 +71,17 @@ func (s *scene) start(node *rpctest.Node) holder {
 		table.Replied(from)
 		r.Heard()
 	}
+	relay := lookup.Relay{Endpoint: ep, Members: m, MayAsk: table.MayAsk}
 	node.Serve = func(q *rpc.Inquiry) {
 		switch request := q.Body.(type) {
 		case *wire.Ping:
 			q.Reply(&wire.Pong{})
 		case *wire.Get:
 			r.server.ServeGet(q, request, r.Duty(request.Point))
+		case *wire.Find:
+			q.Reply(table.Serve(q, request))
+		case *wire.Fetch:
+			relay.Serve(q, request)
 		case *wire.Store:
 			r.server.ServeStore(q, request, r.Duty)
 		case *wire.Compare:

@@ -70,15 +70,20 @@ func (v View) Versions(span wire.Span) (known []wire.Known) {
 	return known
 }
 
-// List returns the first n versions in span.
-func (v View) List(span wire.Span, n int) (listed []wire.Listing) {
-	for c := range v.copies(span) {
-		if len(listed) == n {
-			break
+// Stretch returns the fingerprint of the copies in span that are Ours, or 0 if the span has over wire.MaxStretched.
+func (v View) Stretch(span wire.Span) (sum uint64) {
+	over, n := v.Clock.Add(network.Skew).UnixMilli(), 0
+	for c := range v.Store.copies.in(span) {
+		if n == wire.MaxStretched {
+			return 0
 		}
-		listed = append(listed, c.Listing())
+		n++
+		v.Store.glances++
+		if v.Ours.Has(c.Point) && c.Until > over {
+			sum += v.print(c)
+		}
 	}
-	return listed
+	return sum
 }
 
 // Lacking returns the copies in span that have does not list, and that are not older than is Known, within room bytes.

@@ -8,8 +8,8 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
-// A peer cannot wait for every holder before it serves, or one liar could keep it from ever doing so. But it must not pass
-// for one that knows that a key has nothing. So it serves, and says in its answers that it is unsure. This file says of which keys.
+// A peer that has taken over keys from nobody must not pass for one that knows that they have nothing. It serves,
+// and says that it is unsure. This file says of which keys. It goes only by what the peer has seen itself.
 
 // foundingTime is how long a peer that knows of no other waits for a call. Members who list it send several in that time, and a lookup can wait as long.
 const foundingTime = 6 * time.Second
@@ -21,7 +21,7 @@ const movingTime = 90 * time.Second
 func (r *Repairer) unsure(point keyspace.Point) bool {
 	c := &r.catchUp
 	switch {
-	case r.creditor.awaits(point), r.merging(), r.lost():
+	case r.lost():
 		return true
 	case c.alone && r.members.Zone.Len() <= 1 && (r.env.Since(c.started) < foundingTime || r.Bare && r.env.Since(c.started) < movingTime):
 		return true
@@ -29,21 +29,6 @@ func (r *Repairer) unsure(point keyspace.Point) bool {
 		return false
 	}
 	return r.orphaned(point)
-}
-
-// Awaited draws a holder that may have more for the peer at point, of those beyond a distance from it. Those who have sent records come first.
-func (r *Repairer) Awaited(point keyspace.Point, beyond keyspace.Distance) (holder keyspace.Point, ok bool) {
-	c := r.creditor
-	debts := slices.DeleteFunc(slices.Clone(c.debts), func(d *debt) bool {
-		return point.To(d.with.Position) <= beyond || !c.covers(d, point) && !c.names(d, point)
-	})
-	if slices.ContainsFunc(debts, func(d *debt) bool { return d.shown }) {
-		debts = slices.DeleteFunc(debts, func(d *debt) bool { return !d.shown })
-	}
-	if len(debts) == 0 {
-		return 0, false
-	}
-	return debts[r.env.Rand.IntN(len(debts))].with.Position, true
 }
 
 // merging reports whether the network has doubled since the last round. It may be two that have merged, and then most neighbours have news.
@@ -58,7 +43,7 @@ func (r *Repairer) orphaned(point keyspace.Point) bool {
 		if listed >= membership.HomeSize && point.To(e.Position) > radius || listed == 2*maxNeighbours {
 			break
 		}
-		if c.rooted && e.Position == r.env.Self.Position || slices.Contains(c.sources, e.Position) {
+		if (c.rooted && e.Position == r.env.Self.Position) || slices.Contains(c.roots, e.Position) {
 			return false
 		}
 		if listed++; r.table.Silent(e.Position) {

@@ -1,0 +1,220 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// This file finds a peer's sources, and follows each until it has no more.
+
+// inherit takes up what a round of catching up has left unfinished.
+func (ss *sources) inherit(this *round, footing footing) {
+	ss.caughtUp, ss.footing = ss.r.env.Now(), footing
+	for _, a := range this.neighbours {
+		if a.pending() {
+			ss.unfinished(a.with.Position, a.Outcome)
+		}
+	}
+	if first := !ss.r.catchUp.once && !ss.r.keptRecords(); first {
+		ss.newUntil = ss.caughtUp.Add(neededFor)
+	}
+	if footing != amongSettled && ss.unsettled() && ss.caughtUp.Before(ss.newUntil) {
+		ss.r.Save(timeEntry(newKey, ss.newUntil))
+	}
+}
+
+// called takes what a member has said to the roll call.
+func (ss *sources) called(member keyspace.Point, reply *wire.Packet) {
+	compared, ok := rpc.BodyOf[*wire.Compared](reply)
+	switch {
+	case reply == nil:
+		ss.suspect(member)
+	case busy(reply):
+		s := ss.hear(member, firstPause)
+		s.owes, s.shares, s.busy = true, true, true
+	case ok && compared.Owing:
+		ss.hear(member, firstPause).owes = true
+	}
+}
+
+// suspect has a member called that the roll call has missed. It is named once it answers. A peer that this one has
+// joined through is named at once: it is the likeliest to hold its keys, and to be overloaded by other newcomers.
+func (ss *sources) suspect(member keyspace.Point) {
+	if ss.find(member) != nil {
+		return
+	}
+	s := ss.hear(member, 0)
+	s.owes, s.shares = true, true
+	if !s.bootstrap {
+		s.misses = maxMisses
+	}
+}
+
+// unfinished takes a neighbour that has more than a session has pulled so far.
+func (ss *sources) unfinished(neighbour keyspace.Point, o Outcome) {
+	s := ss.hear(neighbour, firstPause)
+	s.shares, s.radius = true, o.Radius
+}
+
+// finished takes a neighbour with which a session has ended and left nothing.
+func (ss *sources) finished(neighbour keyspace.Point) {
+	if s := ss.find(neighbour); s != nil {
+		s.shares = false
+	}
+}
+
+// offered takes a holder that has listed or sent copies which the peer lacked, and has more.
+func (ss *sources) offered(holder keyspace.Point) {
+	s := ss.hear(holder, longestPause)
+	s.owes, s.offered = true, true
+}
+
+// gave takes a record that was news.
+func (ss *sources) gave(holder keyspace.Point) {
+	if s := ss.find(holder); s != nil {
+		s.given, s.gave = s.given+1, ss.r.env.Now()
+	}
+}
+
+// returned has a source that answers again, has moved or is listed at last asked at once.
+func (ss *sources) returned(member keyspace.Point) {
+	if s := ss.find(member); s != nil && s.turn.Running() {
+		s.pause = firstPause
+		ss.r.env.Reset(&s.turn, 0)
+	}
+}
+
+func (ss *sources) find(position keyspace.Point) *source {
+	if i := slices.IndexFunc(ss.all, func(s *source) bool { return s.position == position }); i >= 0 {
+		return ss.all[i]
+	}
+	return nil
+}
+
+// hear returns the source of a holder that has spoken. A new one has its first turn after the given time.
+func (ss *sources) hear(position keyspace.Point, firstTurn time.Duration) *source {
+	s := ss.find(position)
+	if s == nil {
+		if len(ss.all) == maxSources {
+			ss.drop(ss.least())
+		}
+		s = &source{position: position, added: ss.r.env.Now(), radius: keyspace.Everywhere, pause: firstPause}
+		s.bootstrap, s.turn.Fire = ss.r.isBootstrap(position), func() { ss.ask(s) }
+		ss.all = append(ss.all, s)
+		ss.r.env.Reset(&s.turn, firstTurn)
+	}
+	if s.misses >= maxMisses {
+		ss.returned(position)
+	}
+	s.heard, s.misses = ss.r.env.Now(), 0
+	return s
+}
+
+// least returns the source that is least missed. Outsiders go first, since there can be any number of those.
+func (ss *sources) least() *source {
+	if i := slices.IndexFunc(ss.all, func(s *source) bool { return !ss.listed(s) }); i >= 0 {
+		return ss.all[i]
+	}
+	return slices.MinFunc(ss.all, func(a, b *source) int { return cmp.Or(ss.byMerit(a, b), a.heard.Compare(b.heard)) })
+}
+
+func (ss *sources) drop(s *source) {
+	ss.r.env.Stop(&s.turn)
+	ss.all = slices.DeleteFunc(ss.all, func(other *source) bool { return other == s })
+}
+
+// ask is one turn: a call, and a session if there may be more to pull.
+func (ss *sources) ask(s *source) {
+	r, given := ss.r, s.given
+	member, listed := r.contactAt(s.position)
+	switch {
+	case !s.owes && !s.shares:
+		ss.drop(s)
+		return
+	case !listed || slices.Contains(r.reconciling, s.position):
+		ss.endTurn(s, given)
+		return
+	}
+	r.call(member, func(reply *wire.Packet) {
+		compared, ok := rpc.BodyOf[*wire.Compared](reply)
+		s.busy = busy(reply)
+		switch {
+		case reply == nil:
+			if s.misses == 0 {
+				s.pause = firstPause
+			}
+			s.misses++
+		case s.busy:
+			s.heard, s.misses = r.env.Now(), 0
+		case !ok:
+			s.owes, s.shares = false, false
+		default:
+			s.heard, s.misses = r.env.Now(), 0
+			s.owes, s.shares, s.radius = compared.Owing, s.shares && shares(compared), compared.Radius
+		}
+		if !ok || !s.shares || r.overfeeds(member) {
+			ss.endTurn(s, given)
+			return
+		}
+		r.reconcile(member, true, func(o Outcome) {
+			// A radius that has shrunk since the call has made strays that neither has shown.
+			s.owes = s.owes || o.Radius < compared.Radius
+			ss.endTurn(s, given)
+		})
+	})
+}
+
+// endTurn drops a source that has no more, or sets its next turn. given is its count when this one began.
+func (ss *sources) endTurn(s *source, given int) {
+	r := ss.r
+	if over := !s.owes && !s.shares; over || r.env.Since(s.heard) >= forgetAfter {
+		ss.drop(s)
+		return
+	}
+	if s.given > given && s.shares {
+		s.pause = firstPause
+	}
+	if ss.find(s.position) == s {
+		r.env.Reset(&s.turn, r.env.Jitter(s.pause))
+	}
+	s.pause *= 3
+	if ss.there(s) {
+		s.pause = min(s.pause, longestPause)
+	}
+}
+
+func (r *Repairer) isBootstrap(position keyspace.Point) bool {
+	return slices.ContainsFunc(r.Bootstrap(), func(c wire.Contact) bool { return c.Position == position })
+}
+
+// contactAt returns how to reach a member. After a long absence the list may not have a bootstrap peer yet.
+func (r *Repairer) contactAt(position keyspace.Point) (wire.Contact, bool) {
+	if member, listed := r.members.ContactAt(position); listed {
+		return member, true
+	}
+	for _, given := range r.Bootstrap() {
+		if given.Position == position {
+			return given, true
+		}
+	}
+	return wire.Contact{}, false
+}
+
+// call asks a member whether it has copies to hand to us, and for one fingerprint of what it shares with us.
+func (r *Repairer) call(member wire.Contact, heard func(*wire.Packet)) {
+	scope := wire.Scope{Radius: r.radius, Salt: r.catchUp.salt, Span: wire.Everything}
+	r.ep.Call(&r.job, member, &wire.Compare{Scope: scope, Parts: 1, Calling: true}, r.wait(member), heard)
+}
+
+// shares reports whether the reply to a call shows any copy that lies within both radii.
+func shares(reply *wire.Compared) bool { return len(reply.Parts) > 0 && reply.Parts[0].Sum != 0 }
+
+func busy(reply *wire.Packet) bool {
+	refusal, ok := rpc.BodyOf[*wire.Refusal](reply)
+	return ok && refusal.Reason == wire.Busy
+}

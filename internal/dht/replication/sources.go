@@ -1,0 +1,206 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A member cannot wait for every holder before it serves, or one liar could keep it from ever doing so. So it serves,
+// and names in its answers the holders that may have more for it: its sources. Readers ask those too. A liar who poses
+// as a source gets a request, like any member of the home.
+//
+// An honest source may be too busy to answer, and a time-out is then better than a false "not found". So a member
+// calls a source needed, but only in the minutes after its own start, or for a ration of time while records come.
+
+const (
+	// maxSources bounds those that are kept track of.
+	maxSources = 2 * maxCalled
+	// A source is asked whether it still has more after firstPause, and after three times as long for each turn that
+	// brings nothing. One that answers is asked at least once in longestPause.
+	firstPause, longestPause = time.Second, 30 * time.Second
+	// A source is not named once it has missed maxMisses calls in a row. It is forgotten after silence for forgetAfter.
+	maxMisses, forgetAfter = 4, 10 * time.Minute
+	// A source counts as giving for givingFor after its last record.
+	givingFor = 3 * time.Minute
+	// Giving sources can be needed for ration at a stretch, which takes rationRest times as long to earn back.
+	ration, rationRest = 20 * time.Minute, 16
+	// The sources that a peer has in its first settlingTime of serving are needed for that long. One that has shown
+	// more than its word is for neededFor, which is time enough to hand over a full store at the least cap.
+	settlingTime, neededFor = time.Minute, 10 * time.Minute
+	// A peer that has kept its store lacks far less than a newcomer, and goes by a mere word only for briefly.
+	briefly = 15 * time.Second
+)
+
+// A footing is how a peer stood among its neighbours when it last began to serve.
+type footing uint8
+
+const (
+	// amongSettled says that most had long had everything. Readers hear those, so the peer needs no source.
+	amongSettled footing = iota
+	// amongNewcomers says that most were new or had been away too, so any one holder may be all who has a record.
+	amongNewcomers
+	// outvoted says that most had more than it could get.
+	outvoted
+)
+
+// sources are the holders that may have records which the peer lacks. It asks each in turn until that has no more.
+type sources struct {
+	r   *Repairer
+	all []*source
+	// caughtUp is when the peer last did.
+	caughtUp time.Time
+	footing  footing
+	// rationed is run up while a source is giving.
+	rationed timer.Bucket
+	// newUntil is on disk. A newcomer that restarts in the middle of a hand-over is a newcomer still.
+	newUntil time.Time
+}
+
+type source struct {
+	position keyspace.Point
+	// owes says that it may have copies to hand over. shares says that it may have more to pull, within radius.
+	owes, shares bool
+	radius       keyspace.Distance
+	// offered says that it has listed versions that the peer lacked, and bootstrap that the peer has joined through it.
+	offered, bootstrap bool
+	// added is when it was.
+	added time.Time
+	// heard is when it last spoke, or else when it was added, and misses counts the calls that it has missed since.
+	heard  time.Time
+	misses int
+	// busy says that it has refused the last one.
+	busy bool
+	// given counts the records that it has given and the peer lacked, and gave is when the last came.
+	given int
+	gave  time.Time
+	pause time.Duration
+	turn  timer.Timer
+}
+
+// name returns the sources that a reader of point should ask: the likeliest, and one of the rest at random.
+// So the members of a home mostly agree, and yet liars cannot take all the places.
+func (ss *sources) name(point keyspace.Point) (named []wire.Source) {
+	r := ss.r
+	var relevant []*source
+	for _, s := range ss.all {
+		if ss.covers(s, point) {
+			relevant = append(relevant, s)
+		}
+	}
+	if len(relevant) == 0 {
+		return nil
+	}
+	relevant = env.Draw(r.env.Rand, relevant, len(relevant))
+	slices.SortStableFunc(relevant, func(a, b *source) int { return ss.byMerit(b, a) })
+	if last := wire.MaxSources - 1; len(relevant) > last {
+		drawn := last + r.env.Rand.IntN(len(relevant)-last)
+		relevant[last], relevant[drawn] = relevant[drawn], relevant[last]
+	}
+	for _, s := range relevant {
+		// A holder that has just come on is ahead of its announcement, and has no address that can be trusted.
+		if member, listed := r.contactAt(s.position); listed && len(named) < wire.MaxSources {
+			named = append(named, wire.Source{Contact: member, Needed: ss.needed(s)})
+		}
+	}
+	return named
+}
+
+// needed reports whether the peer should not say that a key has nothing unless the reader has heard a source.
+func (ss *sources) needed(s *source) bool {
+	left := ss.rationed.Owed(ss.r.env.Now()) < ration*rationRest
+	return ss.neededSinceStart(s) || (left && ss.handsOver(s))
+}
+
+// handsOver reports whether a member has copies to hand over, and has lately shown that by giving one.
+func (ss *sources) handsOver(s *source) bool { return s.owes && ss.lately(s) > 0 && ss.listed(s) }
+
+func (ss *sources) listed(s *source) bool {
+	_, listed := ss.r.contactAt(s.position)
+	return listed
+}
+
+// tick books the time in which a source is needed for its records' sake. Any liar can sign records, so once the ration
+// is used up the time is booked all the same, and a liar who goes on gains nothing more.
+func (ss *sources) tick() {
+	if slices.ContainsFunc(ss.all, ss.handsOver) {
+		now := ss.r.env.Now()
+		ss.rationed.Spend(now, (rationRest+1)*repairGap)
+		ss.rationed.Forgive(now, (ration+time.Minute)*rationRest)
+	}
+}
+
+// neededSinceStart reports whether the peer would still be catching up from a source, if it could tell that this is
+// no liar. No stranger can start that time again.
+func (ss *sources) neededSinceStart(s *source) bool {
+	if !ss.r.CaughtUp() {
+		return true
+	}
+	if ss.footing == amongSettled || s.added.Sub(ss.caughtUp) >= settlingTime {
+		return false
+	}
+	lasts, newcomer := briefly, ss.caughtUp.Before(ss.newUntil)
+	switch {
+	case s.given > 0, ss.footing == outvoted, newcomer && s.bootstrap:
+		lasts = neededFor
+	case newcomer:
+		lasts = settlingTime
+	}
+	return ss.r.env.Since(ss.caughtUp) < lasts
+}
+
+// byMerit orders sources by how likely they are to have what nobody else does, and then by what they have given.
+func (ss *sources) byMerit(a, b *source) int {
+	rank := func(s *source) int {
+		switch {
+		case s.offered:
+			return 3
+		case s.owes && (s.bootstrap || s.busy):
+			return 2 // The holder that all need is the likeliest to be overloaded.
+		case s.owes:
+			return 1
+		}
+		return 0 // What it shares, other neighbours have too or soon will.
+	}
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(ss.lately(a), ss.lately(b)))
+}
+
+// lately returns how many records a source has given, or 0 if it has stopped.
+func (ss *sources) lately(s *source) int {
+	if ss.r.env.Since(s.gave) >= givingFor {
+		return 0
+	}
+	return s.given
+}
+
+// covers reports whether a source may have a record at point, and is worth a reader's request.
+func (ss *sources) covers(s *source, point keyspace.Point) bool {
+	return ss.there(s) && (s.owes || (s.shares && s.position.To(point) <= s.radius))
+}
+
+// there reports whether a source answers, or is known to have records and may only be paused.
+func (ss *sources) there(s *source) bool {
+	return s.misses < maxMisses || (s.given > 0 && ss.needed(s))
+}
+
+// need reports whether the peer needs some source for a point.
+func (ss *sources) need(point keyspace.Point) bool {
+	return slices.ContainsFunc(ss.all, func(s *source) bool { return ss.covers(s, point) && ss.needed(s) })
+}
+
+// complete reports whether the peer has all that there is at a point, as far as it knows.
+func (r *Repairer) complete(point keyspace.Point) bool {
+	return r.Duty(point) == storage.Replica && !r.sources.need(point)
+}
+
+// unsettled reports whether the peer needs any source.
+func (ss *sources) unsettled() bool {
+	return slices.ContainsFunc(ss.all, func(s *source) bool { return ss.there(s) && ss.needed(s) })
+}
+

@@ -1,0 +1,254 @@
+//go:build !race
+
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// These tests are about the promise that nothing a stranger does keeps readers from learning that a key has no records.
+
+// promptly is how long a lookup takes that waits only as it would for a silent member. slowly also waits for a source.
+const promptly, slowly = 1500 * time.Millisecond, rpc.ReplyWait + 500*time.Millisecond
+
+var owing = &wire.Compared{CaughtUp: true, Owing: true}
+
+// poseAsHolder has a member tell others that it has much for them, give each so many records, and ignore readers.
+func (s *scene) poseAsHolder(liar *rpctest.Node, others []holder, records int) {
+	liar.Serve = func(q *rpc.Inquiry) {
+		if _, read := q.Body.(*wire.Get); !read {
+			q.Reply(owing)
+		}
+	}
+	for _, h := range others {
+		offer := &wire.Offer{More: true, Listed: []wire.Listing{{Place: wire.Place{Point: h.Position}, Seq: 1}}}
+		near := keyspace.Ball{Centre: h.Position, Radius: h.members.Radius(keyspace.K)}
+		for len(offer.Copies) < records {
+			if r := liar.Sign(keyOf(-1-s.Rand.IntN(1<<30)), time.Minute); near.Has(r.Key().Point(h.env.Network, 0)) {
+				offer.Copies = append(offer.Copies, wire.Store{Record: r})
+			}
+		}
+		liar.Ask(h.Node, offer)
+	}
+}
+
+// feed has an outsider store so many new records on the holder alone, in each of some ticks. Lookups go on meanwhile.
+func (w *wave) feed(t *testing.T, readers []holder, ticks, records int) {
+	t.Helper()
+	outsider, n := w.Add(3), 0
+	w.Every(repairGap/time.Duration(records), w.Rand, func() {
+		n++
+		store := &wire.Store{Record: outsider.Sign(keyOf(1<<30+n), 0)}
+		outsider.Endpoint.Call(new(rpc.Job), w.old.Contact, store, time.Second, func(*wire.Packet) {})
+	})
+	for range ticks {
+		w.Advance(repairGap)
+		w.expectAbsent(t, readers, slowly)
+	}
+	if held := readers[0].server.Changes(); held < 200 {
+		t.Errorf("only %d records have spread", held)
+	}
+}
+
+func TestAnOutsidersRecordsCauseNoTimeOuts(t *testing.T) {
+	t.Parallel()
+	t.Run("within the holder's radius", func(t *testing.T) {
+		w := newCommunity(24)
+		w.feed(t, w.newcomers, 12, 100)
+	})
+	t.Run("mostly beyond it", func(t *testing.T) {
+		w := newCommunity(90)
+		w.feed(t, w.newcomers, 6, 400)
+	})
+	t.Run("after its absence", func(t *testing.T) {
+		w := newCommunity(24)
+		w.saveApart(200)
+		w.part()
+		w.Advance(5 * time.Minute)
+		w.feed(t, w.newcomers, 12, 100)
+	})
+	t.Run("while a third are silent", func(t *testing.T) {
+		w := newCommunity(24)
+		w.part(w.newcomers[:9]...)
+		w.Advance(2 * time.Minute)
+		w.feed(t, w.newcomers[9:], 12, 100)
+	})
+}
+
+func TestALiarsWordCostsAReaderNoMoreThanItsSilence(t *testing.T) {
+	t.Parallel()
+	w := newCommunity(54)
+	for range 6 {
+		w.poseAsHolder(w.old.Node, w.newcomers, 0)
+		w.expectAbsent(t, w.newcomers, promptly)
+		w.Advance(time.Minute)
+	}
+}
+
+// Such a liar looks just like the only holder of a large library whose cap is full, for which a time-out is right.
+func TestLiarsWhoKeepGivingRecordsCauseTimeOutsOnlyForARation(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{1, 8} {
+		w := newCommunity(30)
+		for began, i := w.Now(), 0; i < 30; i++ {
+			w.renew(w.newcomers...)
+			if w.poseAsHolder(w.newcomers[i%n].Node, w.newcomers[n:], 2); w.Since(began) > ration+time.Minute {
+				w.expectAbsent(t, w.newcomers[n:], slowly)
+			}
+			w.Advance(2 * time.Minute)
+		}
+	}
+}
+
+func TestANewcomerAmongSettledNeighboursNeedsNoLiar(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]func(*rpc.Inquiry){"is busy": tooBusy, "says that it owes": rpctest.Always(owing)} {
+		s := newScene(10)
+		s.settle(s.nodes[2:])
+		s.nodes[1].Serve = lie
+		h := s.start(s.nodes[0])
+		if s.Until(time.Minute, h.CaughtUp); h.Duty(s.point) != storage.Replica || h.needs(s.point) {
+			t.Errorf("beside one who %s, it has duty %d, and needs it: %t", name, h.Duty(s.point), h.needs(s.point))
+		}
+	}
+}
+
+func TestOneLiarsWordMisleadsAHomeOfNewcomersOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []func(*rpc.Inquiry){tooBusy, rpctest.Always(owing)} {
+		s := newScene(10)
+		s.nodes[0].Serve = lie
+		home := s.startAll(s.nodes[1:])
+		s.Advance(settlingTime + 2*repairGap)
+		s.expectAbsent(t, home, slowly)
+	}
+}
+
+// TestNewcomersDenyNothingWhileTheirHolderIsAwayOrBusy is the history that looks the same.
+func TestALiarThatGivesRecordsMisleadsAHomeOfNewcomersOnlyOnce(t *testing.T) {
+	t.Parallel()
+	s := newScene(10)
+	s.nodes[0].Serve = rpctest.Always(owing)
+	home := s.startAll(s.nodes[1:])
+	for i := range 30 {
+		s.renew(home...)
+		s.poseAsHolder(s.nodes[0], home, 6)
+		if s.Advance(time.Minute); i >= 22 {
+			s.expectAbsent(t, home, slowly)
+		}
+	}
+}
+
+func TestOneLiarsWordMisleadsAHomeThatHasRestartedOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []func(*rpc.Inquiry){tooBusy, rpctest.Always(owing)} {
+		s := newScene(10)
+		home := s.settle(s.nodes[1:])
+		s.nodes[0].Serve = lie
+		for i := range home {
+			home[i].give(s.record)
+			home[i] = s.restart(t, home[i])
+		}
+		s.Advance(20 * time.Second)
+		s.expectAbsent(t, home, slowly)
+	}
+}
+
+func TestAHolderThatHasLeftCausesNoTimeOutsAmongSettledMembers(t *testing.T) {
+	t.Parallel()
+	w, _ := newSlowHandOver(100)
+	w.Advance(3 * time.Minute)
+	w.expectFound(t, 0)
+	w.old.Serve = rpctest.Silent
+	w.expectAbsent(t, w.newcomers, slowly)
+	if got := w.newcomers[0].read(key); w.Until(time.Minute, func() bool { return got.over }) > slowly || !got.sure {
+		t.Errorf("the lookup of its key came to %+v", *got)
+	}
+}
+
+func TestNewcomersAnswerForOtherKeysWhileAHolderHandsOver(t *testing.T) {
+	t.Parallel()
+	w := newWave()
+	for range 6 {
+		w.Advance(20 * time.Second)
+		w.expectAbsent(t, w.newcomers, promptly)
+	}
+}
+
+func TestMembersNameNoHolderWhoseRecordsTheyHave(t *testing.T) {
+	t.Parallel()
+	w := newWave()
+	w.stalled = false
+	for _, h := range w.newcomers {
+		for _, r := range w.records {
+			h.give(r)
+		}
+		h.Review()
+	}
+	if w.Advance(time.Minute); naming(w.newcomers, keyspace.All.Last) > 0 {
+		t.Errorf("%d name a source", naming(w.newcomers, keyspace.All.Last))
+	}
+}
+
+func TestTheHalvesOfASmallNetworkCauseEachOtherNoTimeOuts(t *testing.T) {
+	t.Parallel()
+	w := newCommunity(24)
+	half := w.newcomers[:12]
+	w.part(half...)
+	w.Advance(2 * time.Minute)
+	w.library(1000, half...)
+	w.part()
+	for range 12 {
+		w.Advance(5 * time.Second)
+		w.expectAbsent(t, w.newcomers, slowly)
+	}
+}
+
+func TestAnOrdinaryRepairMakesNoSource(t *testing.T) {
+	t.Parallel()
+	s := newScene(12)
+	home := s.startAll(s.nodes)
+	s.Advance(11 * time.Minute)
+	home[0].give(s.record)
+	for range 600 {
+		if s.Advance(100 * time.Millisecond); naming(home, s.point) > 0 {
+			t.Fatal("a member names one")
+		}
+	}
+	if slices.ContainsFunc(home, func(h holder) bool { return !h.has(s.record) }) {
+		t.Error("the record has not spread")
+	}
+}
+
+func TestALiarWhoDiffersAndWillNotSendCostsLittle(t *testing.T) {
+	t.Parallel()
+	s := newScene(10)
+	others, liar, h := s.settle(s.nodes[2:]), s.nodes[1], s.start(s.nodes[0])
+	s.library(2000, append(others, h)...)
+	asked := 0
+	liar.Serve = func(q *rpc.Inquiry) {
+		if q.Sender == h.Key {
+			asked++
+		}
+		compare, ok := q.Body.(*wire.Compare)
+		if !ok {
+			q.Refuse(wire.Busy)
+			return
+		}
+		view := storage.View{Store: h.server.Store, Ours: rpctest.Anywhere, Theirs: rpctest.Anywhere, Salt: 1}
+		q.Reply(&wire.Compared{CaughtUp: true, Radius: keyspace.Everywhere, Parts: view.Split(compare.Scope.Span, compare.Parts)})
+	}
+	s.Advance(time.Minute)
+	asked = 0
+	if s.Advance(5 * time.Minute); asked == 0 || asked > 600 {
+		t.Errorf("in five minutes it was sent %d requests", asked)
+	}
+}
