@@ -18,7 +18,18 @@ That was a choice for speed, and no limit. A new test showed a worse case beside
 | **Wait for every hollow home** (e905440) | Cures both |
 | **The same, and always ask through relays, with no more requests while only time is lacking** (b776e49) | One rule in place of two. `takenOver` now only decides whether to say "not found" |
 
-The cost falls on networks that have just lost many members.
+The cost falls on networks that have just lost many members. `last-signer` with `--set network.nodes=1500` is such a one, since its accident then kills about 40% of them. Each row is one run.
+
+| Build | Seed | Success | Median | p99 | Packets a lookup | Success on the struck keys |
+|---|---|---|---|---|---|---|
+| 29c9538 | 15 | 99.996% | 1.23 s | 4.49 s | 274 | 100% |
+| e905440 | 15 | 99.985% | 3.06 s | 4.47 s | 348 | 99.98% |
+| e905440 with only the change of b776e49 | 15 | 99.992% | 3.03 s | 4.43 s | 303 | 99.96% |
+| 29c9538 | 16 | 99.84% | 0.93 s | 5.40 s | 293 | 99.50% |
+| e905440 with only the change of b776e49 | 16 | 99.80% | 3.00 s | 5.40 s | 317 | 99.56% |
+
+So the median triples, and the p99 stays. The eight failures of the third row that were listed all began within 45 s of the accident. At e905440, `promise-1k` had 100% and a p99 of 625 ms, against 623.
+`bad-night` with 300 nodes had 99.91% and 3.59 s, against 99.90% and 3.55 s. The choice was made all the same, because a late answer is allowed and an old one is not.
 
 Sharing what is known of the dead would win the time back. A reader needs five misses of its own for each member, and one that looks up little never has them. That was not built.
 
