@@ -102,3 +102,13 @@ func TestIDsThatFillAHomeToJustBelowTheLimitDoNotOutvoteAThirdOfIt(t *testing.T)
 	s.listSinceLong(append(s.place(20, 0.9*membership.HomeSize), honest...))
 	s.expectSeniors(t, 20, real)
 }
+
+func TestADenseHomeStillAnswersIfItsSaltedHomesDoNot(t *testing.T) {
+	t.Parallel()
+	s := newScene(denseSceneSize)
+	real, _ := s.versions(2 * wire.MaxLimit)
+	serve(s.nodes, rpctest.Silent)
+	s.hold(s.holders(), real...)
+	s.listSinceLong(s.place(20, membership.HomeSize))
+	s.expectSeniors(t, 20, real)
+}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
@@ -18,6 +19,8 @@ const (
 	proof = 8
 	// maxSampled bounds the homes that one reading visits: enough for each level, and the last one twice.
 	maxSampled = (lookup.Levels + 1) * proof
+	// lastFollowUps is how much of a reading's time a search leaves for the follow-ups.
+	lastFollowUps = 3 * time.Second
 )
 
 // A search is the part of a reading that goes beyond a home 0 which does not suffice.
@@ -51,13 +54,28 @@ func (g *Reading) searchFurther() {
 	if g.search != nil {
 		return
 	}
-	g.search = &search{sampler: sampler{rand: g.env.Rand}}
+	s := &search{sampler: sampler{rand: g.env.Rand}}
+	g.search = s
+	g.env.After(max(g.deadline.At().Sub(g.env.Now())-lastFollowUps, 0), func() { g.cutShort(s) })
 	roll := g.Finder.Elders(g.job, g.home.Point(), func(elders []wire.Contact) {
-		g.search.elders, g.open = elders, g.open-1
+		s.elders, g.open = elders, g.open-1
 		g.heardHomes()
 	})
 	g.lookups, g.open = append(g.lookups, roll), g.open+1
 	g.visitSalted()
+}
+
+// cutShort ends a search that is still open when its time is up, if what has been heard will do.
+func (g *Reading) cutShort(s *search) {
+	searching := !g.stopped && g.search == s && g.open > 0
+	if !searching || !g.heardEnough() {
+		return
+	}
+	for _, l := range g.lookups {
+		l.Stop()
+	}
+	g.open = 0
+	g.heardHomes()
 }
 
 func (g *Reading) visitSalted() {
