@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/lab/testbed"
 )
@@ -132,8 +134,10 @@ func strangerFillsTheTracker(t *testing.T, internet *testbed.Internet) {
 	// The records themselves wait behind the stranger's, which takes minutes at the usual upload cap.
 	for _, program := range []string{"qbittorrent", "transmission", "aria2"} {
 		timed(t, program+" has a lease", func() bool {
-			leases, _ := os.ReadFile(filepath.Join(h.Dir, ".local/share/lanternway/leases.jsonl"))
-			return strings.Contains(string(leases), `"program":"`+program+`"`)
+			list, _ := h.API.Programs(t.Context())
+			return slices.ContainsFunc(list.Programs, func(p egress.Program) bool {
+				return strings.HasPrefix(p.Name, program) && p.Standing == egress.Published
+			})
 		})
 	}
 }

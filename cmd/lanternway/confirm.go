@@ -18,7 +18,7 @@ import (
 )
 
 // A client that has been attached is given announceWait to make its first announce, which shows how it goes out.
-const announceWait, announceGap = 5 * time.Second, 100 * time.Millisecond
+const announceWait, announceGap = 15 * time.Second, 100 * time.Millisecond
 
 func confirmCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -78,8 +78,12 @@ func (c *client) offerToConfirm(ctx context.Context, client string, announces bo
 			return err
 		}
 		its = slices.DeleteFunc(list.Programs, func(p egress.Program) bool { return !strings.HasPrefix(p.Name, client) })
-		if len(its) > 0 || !announces || time.Since(began) > announceWait {
+		if len(its) > 0 || !announces {
 			break
+		}
+		if time.Since(began) > announceWait {
+			fmt.Fprintln(os.Stderr, `The client has not announced yet. "lanternway confirm" will show whether it is published.`)
+			return nil
 		}
 	}
 	its = slices.DeleteFunc(its, func(p egress.Program) bool { return p.Standing != egress.Withheld })

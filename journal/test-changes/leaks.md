@@ -24,3 +24,4 @@ and a reader who watches throughout and follows the owner. "Has no address" has 
 | `TestACallerThatHasHungUpDoesNotPassTheCheck` | It looks at `Caller.Gone`, on which the rule refuses |
 | `TestAStrangerBehindAPlainForwarderNeedsTheToken` (expected failure) | Impossible for a forwarder of the user's: `TestAForwarderOfTheUsersOwnCountsAsTheUser` has both histories. `TestAStrangerAtAContainersPortNeedsTheToken` has our own set-up |
 | `TestRefusalsPublishNothing` no longer has port 0, and the tracker tests' usual announce says `left=0` | `TestAClientThatListensNowhereGetsPeersAndIsNotPublished` and `TestOnlyAClientThatSaysThatItLacksNothingIsASeed` |
+| "a stranger fills the tracker" looked for each client's lease in `leases.jsonl`, which is gone | It asks `/v1/programs` |
