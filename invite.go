@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -136,6 +137,7 @@ func (n *Node) contactOn(host string) (Contact, error) {
 	if c, err := files.ParseContact(n.key.String() + "@" + host); err == nil {
 		return c, nil
 	}
+	host = strings.Trim(host, "[]") // as an IPv6 address stands in a URL
 	c, err := files.ParseContact(Contact{Key: n.key, Host: host, Port: n.addr.Port()}.String())
 	if _, notIP := netip.ParseAddr(host); err != nil || notIP != nil && !hostName.MatchString(host) {
 		return Contact{}, fmt.Errorf("%q is not a host such as first.example.org or 192.0.2.7:7500", host)

@@ -29,6 +29,12 @@ work, and other callers were refused.
 
 The capped rate is no better than a loop of single calls. It will rise only when the keys of one region share their requests.
 
+## Whose clock
+
+A line can also wait in the socket, so the client checks expiry once more, as it does for a single lookup. That check first went by the client's own clock. On a machine
+that is a day fast, and whose node has `--clock-offset`, it would have dropped every record. A lookup's response now has the node's time in `Lanternway-Time`, and the client
+goes by that if it is not between the sending and the answer.
+
 ## 64 digits in a list
 
 `find` of 64 typed digits also tries them as a version 2 info hash. A list does not, since lists of file hashes are mostly absent and would cost nearly twice as much.

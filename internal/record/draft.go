@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"time"
 
@@ -42,7 +43,7 @@ func (d Draft) Check() error {
 	for _, c := range claims {
 		for _, a := range c.Addresses {
 			if len(a) == 0 || len(a) > maxAddress {
-				return ErrMalformed
+				return fmt.Errorf("%w: an address must have between 1 and %d bytes", ErrMalformed, maxAddress)
 			}
 			expanded += len(a)
 		}

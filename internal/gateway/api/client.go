@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -27,6 +28,9 @@ type Client struct {
 	// Token is what a node on another machine asks for.
 	Token string
 	HTTP  *http.Client
+
+	// nodeAhead is by how many nanoseconds the node's clock is ahead of ours.
+	nodeAhead atomic.Int64
 }
 
 // A Query is a [lanternway.Query] for a Client.
@@ -119,14 +123,14 @@ func (c *Client) FindPeer(ctx context.Context, key lanternway.PeerKey, q Query) 
 func (c *Client) lookUp(ctx context.Context, r request) (Answer, error) {
 	if early := r.early; early != nil {
 		r.early = func(record Early) {
-			if record.Expires.After(time.Now()) {
+			if record.Expires.After(c.now()) {
 				early(record)
 			}
 		}
 	}
 	answer, err := call[Answer](ctx, c, r)
 	if err == nil {
-		_, err = answer.dropExpired(time.Now())
+		_, err = answer.dropExpired(c.now())
 	}
 	return answer, err
 }
@@ -200,8 +204,10 @@ func (c *Client) exchange(
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)
 	}
+	sent := time.Now()
 	response, err := c.HTTP.Do(req)
 	if err == nil {
+		c.learnTime(response, sent)
 		defer response.Body.Close()
 		err = take(response)
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -19,4 +20,36 @@ func (a *Answer) dropExpired(now time.Time) (dropped bool, err error) {
 		return true, errExpired
 	}
 	return dropped, nil
+}
+
+// timeHeader has the time by the node's clock at which it took up a lookup. Records expire by that clock, and the
+// caller's may be wrong, as it is wherever the node needs a clock offset.
+const timeHeader = "Lanternway-Time"
+
+func (h *handlers) tellTime(w http.ResponseWriter) {
+	w.Header().Set(timeHeader, h.node.Now().UTC().Format(time.RFC3339Nano))
+}
+
+// learnTime takes a response that has just come, to a request that was sent at the given time.
+func (c *Client) learnTime(response *http.Response, sent time.Time) {
+	switch told, err := time.Parse(time.RFC3339Nano, response.Header.Get(timeHeader)); {
+	case err != nil:
+	case told.Before(sent) || told.After(time.Now()):
+		c.nodeAhead.Store(int64(told.Sub(sent))) // If it errs, records expire a little early.
+	default:
+		c.nodeAhead.Store(0)
+	}
+}
+
+// now returns the time by the node's clock.
+func (c *Client) now() time.Time { return time.Now().Add(time.Duration(c.nodeAhead.Load())) }
+
+// dropExpired is for a line that may have waited long in a socket, behind a slow reader.
+func (l *Lookup) dropExpired(now time.Time) {
+	answer := Answer{Records: l.Records, Next: l.Next}
+	_, err := answer.dropExpired(now)
+	l.Records = answer.Records
+	if err != nil {
+		l.Status, l.Detail = http.StatusGatewayTimeout, err.Error()
+	}
 }

@@ -126,6 +126,7 @@ func (h *handlers) progressOf(batch Batch) Progress {
 }
 
 func (h *handlers) find(w http.ResponseWriter, r *http.Request) error {
+	h.tellTime(w)
 	content, err := contentIn(r)
 	if err != nil {
 		return err
@@ -145,6 +146,7 @@ func contentIn(r *http.Request) (lanternway.Content, error) {
 }
 
 func (h *handlers) findPeer(w http.ResponseWriter, r *http.Request) error {
+	h.tellTime(w)
 	key, err := lanternway.ParsePeerKey(r.PathValue("key"))
 	if err != nil {
 		return err

@@ -41,6 +41,7 @@ type Lookup struct {
 }
 
 func (h *handlers) lookUpAll(w http.ResponseWriter, r *http.Request) error {
+	h.tellTime(w)
 	q, early, err := readQuery(r)
 	if err != nil {
 		return err
@@ -125,6 +126,7 @@ func (c *Client) FindAll(ctx context.Context, keys []string, q Query, settled fu
 				return errors.New("some other program answers")
 			}
 			silence.Stop()
+			l.dropExpired(c.now())
 			settled(l)
 			silence.Reset(lineWait)
 		}

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway"
+)
+
+func TestAClientChecksExpiryByTheNodesClock(t *testing.T) {
+	for _, ahead := range []time.Duration{-48 * time.Hour, 0, 48 * time.Hour} {
+		now := time.Now().Add(ahead)
+		live, expired := Record{Seq: 1, Expires: now.Add(time.Hour)}, Record{Seq: 2, Expires: now.Add(-time.Hour)}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(timeHeader, time.Now().Add(ahead).Format(time.RFC3339Nano))
+			if r.URL.Path != lookupsPath {
+				send(w, Answer{Records: []Record{expired, live}, Settled: true})
+				return
+			}
+			w.Header().Set("Content-Type", "application/x-ndjson")
+			send(w, Lookup{Index: 1, Status: 200, Records: []Record{expired}})
+			send(w, Lookup{Index: 0, Status: 200, Records: []Record{expired, live}})
+		}))
+		c := NewClient(server.URL)
+		if a, err := c.FindPeer(t.Context(), lanternway.PeerKey{}, Query{}); len(a.Records) != 1 || a.Records[0].Seq != 1 {
+			t.Errorf("%v ahead, a lookup gives %+v, %v", ahead, a.Records, err)
+		}
+		var got [3]Lookup
+		err := c.FindAll(t.Context(), []string{"a", "b", "c"}, Query{}, func(l Lookup) { got[l.Index] = l })
+		if got[0].Status != 200 || len(got[0].Records) != 1 || got[1].Status != 504 || len(got[1].Records) > 0 {
+			t.Errorf("%v ahead, a list gives %+v", ahead, got)
+		}
+		if !errors.Is(err, ErrNoNode) {
+			t.Errorf("an answer that lacks a line gives %v", err)
+		}
+		server.Close()
+	}
+}
