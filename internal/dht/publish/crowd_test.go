@@ -111,3 +111,36 @@ func TestAPublishIntoASilentCrowdThatIsTooLargeToAskSoonEndsAsFindable(t *testin
 		newCrowdedScene(1, ids, rpctest.Silent).expectFindable(t)
 	}
 }
+
+// besideAPack has 600 IDs stand in a tenth of each cell from the 14th to the 20th, which proves a crowd. They refuse.
+func besideAPack(seed uint64) *scene {
+	const members = 480
+	return sceneOn(rpctest.New(seed), members, func(net *rpctest.Network, point keyspace.Point) (crowd []*rpctest.Node) {
+		for cell := 14.0; cell < 20; cell++ {
+			centre := point ^ keyspace.Point(keyspace.Radius(cell+0.5, members))
+			crowd = append(crowd, net.Scatter(100, keyspace.Ball{Centre: centre, Radius: keyspace.Radius(0.1, members)})...)
+		}
+		serve(crowd, noRoom)
+		return crowd
+	})
+}
+
+func TestACrowdBesideAKeyDoesNotKeepItFromBeingSaved(t *testing.T) {
+	for seed := range uint64(5) {
+		s := besideAPack(1 + seed)
+		if o := s.publish(offering()); o.Err != nil {
+			t.Errorf("with seed %d: %v", 1+seed, o.Err)
+		}
+	}
+}
+
+func TestACrowdBesideAKeyDoesNotHideTheMembersWhoWerePassedOver(t *testing.T) {
+	for seed := range uint64(5) {
+		s := besideAPack(1 + seed)
+		serve(s.holders[:7], noRoom)
+		serve(s.holders[7:13], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
+		if o := s.publish(offering()); !errors.Is(o.Err, ErrNotSaved) {
+			t.Errorf("with seed %d the error is %v", 1+seed, o.Err)
+		}
+	}
+}

@@ -21,6 +21,9 @@ const (
 	// announcements as fit in a datagram. Honest members are that dense once in 50,000 tries.
 	CrowdCount, CrowdStretch, CrowdProof = 4 * membership.HomeSize, 0.8, 7
 
+	// SurelyNamed is how many members of each cell a sample of a home has before it has more of any.
+	SurelyNamed = 3
+
 	// walkTime is what it costs to go past one member in order of distance.
 	walkTime = 40 * time.Nanosecond
 )
@@ -95,7 +98,7 @@ func (t *Table) TakeTurns(ball keyspace.Ball, entries []membership.Entry) []memb
 		return entries
 	}
 	// Chance alone puts few parts over a fair number, so ordinary homes are simply shuffled.
-	const parts, fair, usual = membership.HomeSize, 3, 4 * membership.HomeSize
+	const parts, fair, usual = membership.HomeSize, SurelyNamed, 4 * membership.HomeSize
 	var taken [2][parts]int
 	// It is a counting sort by round. places has each entry's round at first, and then where it goes.
 	places, starts := make([]int, 0, usual), append(make([]int, 0, 2*usual), make([]int, 2*len(entries)+1)...)
