@@ -26,7 +26,8 @@ and the network is not depleted. So a full store in a community whose clocks are
 
 ## Signing
 The design review proposed to delete the vote altogether, and to go by the median offset of the polls. That is not enough. By a fast clock the polls draw only those who share the error, and they
-[call records saved among themselves](bugs/clocks/x-fast-clocks-form-an-island.md). The mutant `clocks-vouch-alone` is now exactly that design.
+[call records saved among themselves](bugs/clocks/x-fast-clocks-form-an-island.md). The mutant `clocks-vouch-alone`, which asks only the live, gives 23 falsely saved records.
+A first mutant, which only skipped the count while the median agreed, survived, so it did not remove the defence.
 
 But a wrong verdict no longer destroys anything, so a plain count will do: one vote for each remembered member, live or lapsed, asked only after one of them has objected.
 

@@ -26,7 +26,7 @@ Each new test has both histories in its comment.
 | `TestAPeerOfANetworkThatHasShrunkForGoodComesToRelyOnItsClock` | Now `...ForgetsWhatIsOver`. It looks at a record, and not at the verdict |
 | `TestAPeerIsNoWitnessForItself`, `TestALargeMinorityWithAFastClockIsRefusedThoughManyDatagramsAreLost` | They read the status in place of the verdict |
 | `TestBadRecordsAreRefused`, `TestWhatFailsVerificationIsNeitherHeldNorSignedFor`, `TestTheCursorDoesNotJumpOverOwnersWhoseRecordsAreDatedAhead`, the attacker's `plantAhead` | Their records are dated at the new limit, `max_lifetime` further ahead |
-| The mutant `clocks-vouch-alone` | It skips the head count whenever the polls agree |
+| The mutant `clocks-vouch-alone` | It leaves the lapsed members out of the head count |
 | `TestAFloorStandsInForMarksThatAreLost` and its mock archive | The mock begins with a floor, as the real archive does |
 | The archive's tests in `host/store` | An answer may be too low only if it says that marks were lost |
 | `TestTheArchiveIsNotReliedOnOnceAnEarlierReleaseHasRun` | `TestTheArchiveIsNotReliedOnIfAReleaseWithoutOneRanLast`, on a folder that 29c9538 wrote |
