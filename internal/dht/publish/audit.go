@@ -60,8 +60,10 @@ type home struct {
 	holders []holder
 	// owed are those who were away when few others signed. Each may be the only honest one, so it is asked by itself.
 	owed []wire.Contact
-	// rescued is when its updates were last offered again for want of their signers.
+	// rescued is when its updates were last offered again for want of their signers, and gap how long that must be
+	// ago for the next time.
 	rescued time.Time
+	gap     time.Duration
 }
 
 type holder struct {
@@ -155,6 +157,9 @@ func (a *auditor) offered(e *entry, o *offer) {
 		if !slices.Contains(h.owed, c) && c.Key != a.p.env.Self.Key {
 			h.owed = append(h.owed[max(len(h.owed)-membership.HomeSize+1, 0):], c)
 		}
+	}
+	if o.kind != repeated {
+		h.gap = min(h.gap, rescueGap)
 	}
 	h.holders = nil
 	for _, m := range o.byDistance() {

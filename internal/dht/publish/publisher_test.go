@@ -308,6 +308,31 @@ func TestHoldersWhoAlwaysDifferCostABoundedUpload(t *testing.T) {
 	}
 }
 
+func TestSignersWhoIgnoreAuditsHaveAnUpdateOfferedOnlyAFewTimes(t *testing.T) {
+	s := newScene()
+	stores := 0
+	for _, liar := range s.holders[:18] {
+		honest := liar.Serve
+		liar.Serve = func(q *rpc.Inquiry) {
+			if _, ok := q.Body.(*wire.Store); ok && liar == s.holders[0] {
+				stores++
+			}
+			if _, ok := q.Body.(*wire.Audit); !ok {
+				honest(q)
+			}
+		}
+	}
+	lasting := offering()
+	lasting.Lifetime = 24 * time.Hour
+	s.publish(lasting)
+	s.publish(lasting)
+	stores = 0
+	s.Advance(time.Hour)
+	if stores == 0 || stores > 4 {
+		t.Errorf("it is offered %d times in an hour", stores)
+	}
+}
+
 func TestASybilThatHearsOfANewKeyFirstCannotGetAheadOfItsProvider(t *testing.T) {
 	s := newScene()
 	sybil, honest, accomplices := s.holders[0], s.holders[1:], s.Scatter(wire.MaxLimit, rpctest.Anywhere)

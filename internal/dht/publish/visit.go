@@ -22,8 +22,9 @@ const (
 	maxMended, mendWindow = 256, 4
 	// mendShare is one over the part of the upload cap that mending may take.
 	mendShare = 2
-	// rescueGap is the least time between two offers of a block's updates. Signers may come and go on purpose.
-	rescueGap = time.Minute
+	// rescueGap is the least time between two offers of a block's updates. It grows by rescueFactor each time, until
+	// there is a new version, since liars can sign and then ignore audits. They could hide a loss by agreeing anyway.
+	rescueGap, rescueFactor = time.Minute, 4
 )
 
 // A visit compares one block with its holders.
@@ -286,9 +287,9 @@ func (v *visit) rescue(q *poll) {
 		return
 	}
 	h, remembered := v.homes.Get(v.block.First)
-	again := remembered && q.absent > 0 && p.env.Since(h.rescued) >= rescueGap
+	again := remembered && q.absent > 0 && p.env.Since(h.rescued) >= h.gap
 	if again {
-		h.rescued = p.env.Now()
+		h.rescued, h.gap = p.env.Now(), max(rescueFactor*h.gap, rescueGap)
 	}
 	for _, e := range slices.Collect(p.shelf.in(v.block)) {
 		switch {
