@@ -265,7 +265,7 @@ func TestAFolderThatAFastClockHasSpoiledRecovers(t *testing.T) {
 		r := owner.signAt(w.now.Add(3*time.Hour), in)
 		owner.reader.Marks.Assume(r)
 		owner.server.Put(w.now, storage.Copy{Record: r, Point: w.pointOf(r.Key())})
-		spoilt = append(spoilt, Owned{Intent: in, Record: r})
+		spoilt = append(spoilt, Owned{Intent: in, Record: r, Saved: true})
 	}
 	spoil(renewed(0))
 	spoil(renewed(1))

@@ -64,12 +64,14 @@ func (p *Publisher) Restore(stored disk.Entry) (foreign bool, err error) {
 	return foreign, nil
 }
 
-// Assume takes on a record that is known to be saved. It is for simulations.
+// Assume takes on a record that has been signed, and that is offered unless it is saved. It is for simulations.
 func (p *Publisher) Assume(owned Owned) {
 	e, setting := p.entryFor(owned.Key), p.setting()
 	writer, offers := owned.word()
 	e.Label, e.Words = owned.Label, []ledger.Word{{Writer: writer, Edit: owned.Record.Edit(), Offers: offers}}
 	e.Sign(owned.Record, setting)
-	e.Reach(owned.Record, ledger.Saved, setting)
+	if owned.Saved {
+		e.Reach(owned.Record, ledger.Saved, setting)
+	}
 	p.reconsider(e)
 }
