@@ -48,7 +48,11 @@ func TestNoLeaks(t *testing.T) {
 		"drops: Kubo by QUIC":                 kuboThroughDrops(swarm, quic, announce, exit, gateway, `"/ip4/0.0.0.0/tcp/8080"`),
 		"drops: qBittorrent":                  qBittorrentThroughDrops("tun0"),
 		"drops: qBittorrent bound to nothing": qBittorrentThroughDrops(""),
-		"drops: Transmission":                 transmissionThroughDrops,
+		"drops: the home has a forwarded port": func(h *vpnHome) {
+			h.own.forward()
+			kuboThroughDrops(swarm, tcp)(h)
+		},
+		"drops: Transmission": transmissionThroughDrops,
 
 		"a VPN by firewall mark":        aria2InItsOwnVPN("marked", markRules),
 		"a VPN by user":                 aria2InItsOwnVPN("routed", "ip rule add uidrange 65534-65534 table 100"),
@@ -139,7 +143,7 @@ func (h *vpnHome) hide(text string) lanternway.Key {
 			for _, key := range keys {
 				// The owner is looked up before and after, so that it led there at the time of the record.
 				ledHome := isOwnerAtHome()
-				found, _ := reader.Find(ctx, key, api.Query{})
+				found, _ := reader.Find(ctx, key, api.Query{Online: true}) // So addresses from a heartbeat count too.
 				if len(found.Records) > 0 && (isAt(found, h.own) || (ledHome && isOwnerAtHome())) {
 					h.t.Errorf("a reader finds %v, and is led to the home at %s", found.Records[0].Addresses, h.own.ip)
 				}
@@ -269,6 +273,7 @@ func kuboFirstCallsAfterTheDrop(h *vpnHome) {
 // vpnComesUp has a node that still takes the home for its address when a program in the new VPN first calls.
 func vpnComesUp(h *vpnHome) {
 	h.startNode()
+	time.Sleep(10 * time.Second) // A node that has just joined polls so often that it would move at once.
 	const hash = "added-as-the-vpn-is-"
 	key := h.hide(hex.EncodeToString([]byte(hash)))
 	h.connect()

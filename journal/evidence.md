@@ -29,13 +29,18 @@ their owner led to the home in one more lookup.
 | Step | Result |
 |---|---|
 | The rule, on the old lease table | No record had the home's address in 23 stories. In 6 of the 9 with a drop, the reader still saw a live record and an owner at home. It looked the owner up only before the record then, so some of those may have been false alarms |
-| The ledger holds back a new address until the withdrawals are out, and a lease waits for the address record (2fde3bd) | None in 24 stories. These two were not measured apart |
-| The same with 500 torrents, beside ten other tests on the same cores | None among 10 sampled keys. The node's new address was held back for 90 s, which is how long the withdrawals took at the default upload cap. The test that is kept has 100 |
-| A recheck of the address after a change of route | Needed by "the VPN comes up under the node". It costs 8 polls, and a file is found 0.4 to 2 s after the VPN is up |
-| The node's own mark | Needed by "the node is left out by mark", where every route that can be looked up says that both are in the VPN |
-| A real client must have a socket in the calling process | Needed by "a namespace and a forwarder" |
+| All parts (2fde3bd and later) | No leak in any story |
+| The same with 500 torrents, beside ten other tests on the same cores | None among 10 sampled keys. The node's new address was held back for 90 s, while the withdrawals went out under the default upload cap. The test that is kept has 100 |
 
-The last three were found by reasoning, and their stories were not run without them.
+Then each part was taken out by itself, and its stories were run once.
+
+| Without | Result |
+|---|---|
+| Holding back a new address until the withdrawals are out | 5 of the 10 stories with a drop leak, by the owner |
+| A lease's wait for the address record | None of those 10 leaks, since the gap is one publish and the reader looks only three times a second. The simulated `TestALeaseWhoseVPNIsBackWaitsUntilTheNodeIsSeenThere` fails |
+| The recheck of the address after a change of route | "The VPN comes up under the node" has the home's address published, and the VPN's only after 9.5 s. With it, that takes 0.9 s. The story at first passed without it, because a node that has just joined polls so often, and it now lets the node settle |
+| The node's own mark | "The node is left out by mark" leaks. Every route that can be looked up says that both are in the VPN |
+| A real client's need for a socket in the calling process | "A namespace and a forwarder" leaks |
 
 ## Wrong guesses
 

@@ -207,6 +207,7 @@ func TestRtorrentIsKeptAskingUntilThereIsAPeer(t *testing.T) {
 		if got := ask(); !strings.Contains(got, "failure reason") || time.Since(began) != holdTime {
 			t.Errorf("after %v it is answered with %q", time.Since(began), got)
 		}
+		synctest.Wait() // The watch on the download has read the answer too.
 		node.knows(1, "/ip4/192.0.2.2/tcp/6881")
 		if got := ask(); !strings.Contains(got, "5:peers6:") || time.Since(began) != holdTime {
 			t.Errorf("after %v it is answered with %q", time.Since(began), got)
