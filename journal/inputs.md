@@ -22,6 +22,8 @@ against what it could misread.
 
 ## Options that lost
 
+These were weighed against the inputs that they would misread, and were not built.
+
 - **The first word of a line is the key.** It is one line of code, and passes the known cases. It silently drops the second hash of `A B`,
   and cannot read BSD sums or a table whose first column is a name.
 - **Any hash anywhere in the line.** It takes the name for the key in `md5sum`'s line for a file that is named by its SHA-256, and the owner in

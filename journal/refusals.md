@@ -27,3 +27,8 @@ for most of a day. The set now goes to `refusals.json` within five seconds of a 
   takes at most a fiftieth of the time.
 - **A holder** counts the copies that it had no room for, and warns for an hour after the last. One hoarder who has reached its share also causes that.
   It was left so, since the holder cannot tell a hoarder from an archivist.
+
+## Seen on real nodes
+
+Nine nodes on one machine, one run each, at 01454b7. Of 1,040 announces the last 40 were refused. The status, the page and the metrics counted 40 keys, and so did the
+status and the metrics after a SIGKILL. An owner of 45,000 long records filled the holders at about 23,700. It then said `failed`, with "8 have no room", and the holder that was checked said `store-full`.
