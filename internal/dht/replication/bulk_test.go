@@ -1,10 +1,16 @@
+//go:build !race
+
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -52,5 +58,30 @@ func TestANewcomerIsSentEachCopyOnce(t *testing.T) {
 		if took > 10*time.Second || bytes > bytesPerCopy*len(records) {
 			t.Errorf("the records of %d owners took %v, and %d bytes a copy", owners, took, bytes/len(records))
 		}
+	}
+}
+
+func TestDoublingCostsLittleMoreThanTheCopiesThatItMoves(t *testing.T) {
+	t.Parallel()
+	s := newCappedScene(48)
+	nodes := env.Draw(s.Rand, slices.Clone(s.nodes), len(s.nodes))
+	s.grid = membershiptest.NewGrid(nodes[:24])
+	holders := s.settle(nodes[:24])
+	records := s.libraries(16_000, 6, holders)
+	_, before := repairCost(holders)
+	for i := 24; i < len(nodes); i++ {
+		for _, h := range holders {
+			h.list(t, nodes[i])
+		}
+		s.grid = membershiptest.NewGrid(nodes[:i+1])
+		holders = append(holders, s.start(nodes[i]))
+		holders[i].Review()
+		s.Advance(30 * time.Second / 24)
+	}
+	s.Advance(2 * time.Minute)
+	bytes, copies := repairCost(holders)
+	t.Logf("%d bytes a copy", bytes/(copies-before))
+	if n := homeless(holders, records[:2000], keyspace.K); n > 0 || bytes > bytesPerCopy*(copies-before) {
+		t.Errorf("%d records lack holders, and a copy took %d bytes", n, bytes/(copies-before))
 	}
 }

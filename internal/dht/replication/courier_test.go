@@ -118,13 +118,13 @@ func TestOnlyWhatAHomeLacksIsSentToIt(t *testing.T) {
 		serve := h.Serve
 		h.Serve = func(q *rpc.Inquiry) {
 			if offer, ok := q.Body.(*wire.Offer); ok {
-				listed, sent = listed+len(offer.Listed), sent+len(offer.Copies)
+				listed, sent = listed+len(offer.Listed)+len(offer.Stretches), sent+len(offer.Copies)
 			}
 			serve(q)
 		}
 	}
 	if s.Advance(5 * time.Minute); listed == 0 || listed > 500*handedTo || sent > 0 {
-		t.Errorf("%d versions were listed, and %d copies sent", listed, sent)
+		t.Errorf("%d versions and stretches were listed, and %d copies sent", listed, sent)
 	}
 }
 

@@ -76,7 +76,8 @@ func (ss *sources) offered(holder keyspace.Point) {
 
 // gave takes a record that was news.
 func (ss *sources) gave(holder keyspace.Point) {
-	if s := ss.find(holder); s != nil {
+	if ss.find(holder) != nil {
+		s := ss.hear(holder, 0)
 		s.given, s.gave = s.given+1, ss.r.env.Now()
 	}
 }
@@ -182,7 +183,7 @@ func (ss *sources) endTurn(s *source, given int) {
 	if ss.find(s.position) == s {
 		r.env.Reset(&s.turn, r.env.Jitter(s.pause))
 	}
-	s.pause *= 3
+	s.pause = min(3*s.pause, forgetAfter/2)
 	if ss.there(s) {
 		s.pause = min(s.pause, longestPause)
 	}

@@ -96,8 +96,13 @@ func (h *heir) firstArrival(point keyspace.Point) storage.Arrival {
 
 // offered notes who hands over a key that the peer has yet to learn the order of.
 func (h *heir) offered(by wire.Contact, offer *wire.Offer) {
-	inherits := func(l wire.Listing) bool { return h.Ball().Has(l.Point) && !h.knows(l.Point) }
-	if c, ok := h.members.ContactAt(by.Position); ok && c.Key == by.Key && !slices.Contains(h.bequeathers, c) && slices.ContainsFunc(offer.Listed, inherits) {
+	inherits := func(point keyspace.Point) bool { return h.Ball().Has(point) && !h.knows(point) }
+	bequeaths := slices.ContainsFunc(offer.Listed, func(l wire.Listing) bool { return inherits(l.Point) }) ||
+		slices.ContainsFunc(offer.Stretches, func(s wire.Stretch) bool { return inherits(s.First.Point) })
+	if !bequeaths {
+		return
+	}
+	if c, ok := h.members.ContactAt(by.Position); ok && c.Key == by.Key && !slices.Contains(h.bequeathers, c) {
 		h.bequeathers = append(h.bequeathers[max(len(h.bequeathers)-heldSize+1, 0):], c)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	summaryWeight, lookupWeight = 4, 4
 	// A stray is offered to so many other members in the same stage, if its offers get no answer.
 	secondTries = 3
+	// More than fewStrays are summarised, to so many members if they differ. That costs far less than one list.
+	fewStrays, summaryTries = 4, 3
 	// offerHeaders is about what an Offer takes beside its contents.
 	offerHeaders = 160
 )
@@ -36,6 +38,8 @@ type parcel struct {
 	to     wire.Contact
 	strays []stray
 	form   form
+	// stretches are the strays again, in the runs that a summary has a fingerprint for.
+	stretches [][]stray
 	// urgentOnly says that only corrections are to be sent.
 	urgentOnly bool
 	// knock says that the member has been silent, and has yet to answer this.
@@ -66,8 +70,8 @@ func (c *courier) offerNearby() bool {
 		to, _ := c.members.Contact(c.table.Spread(home, s.unshown(present))[0])
 		theirs := keyspace.Ball{Centre: to.Position, Radius: max(home.Radius, first.Point.To(to.Position))}
 		p := &parcel{to: to, strays: c.take(theirs, c.lot(to.Position)), form: listed, knock: knock}
-		if len(p.strays) > wire.MaxOffered {
-			p.form = summarised
+		if len(p.strays) > fewStrays && !first.differs() {
+			c.summarise(p)
 		}
 		p.urgentOnly = s.stage == corrections
 		s.out += p.weight()
@@ -83,6 +87,30 @@ func (c *courier) offerNearby() bool {
 		c.note(&first, storage.Handover{Declined: math.MaxUint16}) // There is nobody else.
 	}
 	return true
+}
+
+// summarise divides a parcel into stretches of copies that follow each other in the store, and puts back what is left.
+// If its strays are too scattered for that, it leaves as many as can be listed.
+func (c *courier) summarise(p *parcel) {
+	var stretches [][]stray
+	covered := 0
+	for covered < len(p.strays) && len(stretches) < wire.MaxStretches {
+		rest, n := p.strays[covered:], 0
+		for held := range c.server.Strays(c.nothing(), wire.Span{First: rest[0].Place(), Last: wire.Everything.Last}) {
+			if n == min(len(rest), wire.MaxStretched) || held.Place() != rest[n].Place() {
+				break
+			}
+			n++
+		}
+		n = max(n, 1) // It has expired meanwhile.
+		stretches, covered = append(stretches, rest[:n]), covered+n
+	}
+	if listable := min(len(p.strays), wire.MaxOffered); covered < listable {
+		covered = listable
+	} else {
+		p.form, p.stretches = summarised, stretches
+	}
+	c.sweep.strays, p.strays = append(c.sweep.strays, p.strays[covered:]...), p.strays[:covered]
 }
 
 // unasked returns the members of a stray's home that have not answered for it. Others stand in for the silent.
@@ -163,12 +191,12 @@ func (c *courier) deal(strays []stray, point keyspace.Point, members []wire.Cont
 func (c *courier) take(in keyspace.Ball, lot uint16) []stray {
 	s := c.sweep
 	taken, limit := []stray{s.strays[0]}, chunkSize
-	if taken[0].differs {
+	if taken[0].differs() {
 		limit = wire.MaxOffered
 	}
 	s.strays = slices.DeleteFunc(s.strays[1:], func(st stray) bool {
 		open := (st.Handover.Held|st.Handover.Declined)&lot == 0
-		fits := len(taken) < limit && in.Has(st.Point) && open && st.differs == taken[0].differs
+		fits := len(taken) < limit && in.Has(st.Point) && open && st.differs() == taken[0].differs()
 		if fits {
 			taken = append(taken, st)
 		}
@@ -220,7 +248,7 @@ func (c *courier) pack(p *parcel) (offer *wire.Offer, n, size int) {
 		offer.Salt = c.env.Rand.Uint64()
 		everywhere := keyspace.Ball{Radius: keyspace.Everywhere}
 		view := storage.View{Store: c.server.Store, Ours: everywhere, Clock: c.env.Now(), Salt: offer.Salt}
-		for part := range slices.Chunk(p.strays, wire.MaxOffered) {
+		for _, part := range p.stretches {
 			span := wire.Span{First: part[0].Place(), Last: part[len(part)-1].Place()}
 			offer.Stretches = append(offer.Stretches, wire.Stretch{Span: span, Sum: view.Stretch(span)})
 		}
@@ -260,16 +288,20 @@ func (c *courier) unanswered(p *parcel, reply *wire.Packet) {
 	p.strays = nil
 }
 
-// matched takes the reply to a summary, and empties the parcel. What differs is listed next, to members drawn afresh.
-// But a member that is pulling will soon have it anyway, so there only what nobody is known to have is worth a list.
+// matched takes the reply to a summary, and empties the parcel. What differs goes to another member.
+// But a member that is pulling will soon have it anyway, so there only what nobody is known to have is worth that.
 func (c *courier) matched(p *parcel, offered *wire.Offered) {
-	for i, st := range p.strays {
-		switch {
-		case offered.Held>>(i/wire.MaxOffered)&1 == 1:
-			c.note(&st, storage.Handover{Held: c.lot(p.to.Position)})
-		case st.Handover.Held == 0 || !offered.Pulling:
-			st.differs = true
-			c.sweep.strays = append(c.sweep.strays, st)
+	for i, stretch := range p.stretches {
+		for _, st := range stretch {
+			switch {
+			case offered.Held>>i&1 == 1:
+				c.note(&st, storage.Handover{Held: c.lot(p.to.Position)})
+			case st.Handover.Held == 0 || !offered.Pulling:
+				st.differed++
+				c.sweep.strays = append(c.sweep.strays, st)
+			default:
+				c.sweep.early = true
+			}
 		}
 	}
 	p.strays = nil

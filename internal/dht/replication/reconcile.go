@@ -53,6 +53,7 @@ func (r *Repairer) newSession(with wire.Contact, tier uint8, patient bool) *Sess
 
 // drive takes a session to its end.
 func (r *Repairer) drive(with wire.Contact, s *Session, done func(Outcome)) {
+	s.Narrow(r.radius)
 	for request := s.Next(r.env.Now()); request != nil; request = s.Next(r.env.Now()) {
 		clock := r.env.Now()
 		r.ep.Call(&r.job, with, request, r.wait(with), func(reply *wire.Packet) {

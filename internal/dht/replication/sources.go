@@ -203,4 +203,3 @@ func (r *Repairer) complete(point keyspace.Point) bool {
 func (ss *sources) unsettled() bool {
 	return slices.ContainsFunc(ss.all, func(s *source) bool { return ss.there(s) && ss.needed(s) })
 }
-

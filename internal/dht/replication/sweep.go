@@ -25,7 +25,7 @@ const (
 )
 
 // chunkSize is how many strays are taken from the store at a time. One parcel can summarise so many.
-const chunkSize = wire.MaxStretches * wire.MaxOffered
+const chunkSize = wire.MaxStretches * wire.MaxStretched
 
 // A sweep goes through the store once in each stage. It takes its chunks in random order, so every home soon hears
 // that the holder has more, and holders of the same copies share the work.
@@ -44,15 +44,19 @@ type sweep struct {
 	knocked, knocking int
 	// progress says that some member has answered for some stray.
 	progress bool
+	// early says that a summary has differed at a member that is still pulling.
+	early bool
 }
 
 // A stray is a copy in a sweep.
 type stray struct {
 	storage.Copy
-	// differs says that a summary of it has not matched. lost counts the offers of it that got no answer.
-	differs bool
-	lost    uint8
+	// differed counts the summaries of it that have not matched, and lost the offers of it that got no answer.
+	differed, lost uint8
 }
+
+// differs reports whether summaries are of no use, so that s has to be listed.
+func (s *stray) differs() bool { return s.differed >= summaryTries }
 
 // unshown returns those of some members who have gone without a copy, so that all see records coming. If there are
 // none, it begins a new turn.
@@ -168,12 +172,13 @@ func (c *courier) endStage() {
 	if c.ready() && c.startSweep(c.sweep.stage+1) {
 		return
 	}
-	// If nobody has answered, the next sweep waits for a tick.
-	c.advancing, c.sweep, c.ep.Urgent = c.sweep.progress, nil, nil
-	if c.advancing {
+	// The next sweep waits for a tick if nobody has answered, or if the copies are on their way by other means.
+	last := c.sweep
+	c.advancing, c.sweep, c.ep.Urgent = last.progress, nil, nil
+	if c.advancing && !last.early {
 		c.begin()
 	}
-	if c.sweep == nil && c.pushing {
+	if c.sweep == nil && c.pushing && !last.early {
 		c.endPush()
 	}
 }

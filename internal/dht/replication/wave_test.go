@@ -286,8 +286,14 @@ func (w *wave) expectEnd(t *testing.T) {
 	t.Helper()
 	w.stalled = false
 	w.expectNoDenial(t, time.Minute)
-	w.Advance(2 * longestPause)
-	if n := homeless(w.newcomers, w.records, 1); n > 0 || naming(w.newcomers, w.point) > 0 {
-		t.Errorf("in the end %d name a source, and %d records have not come", naming(w.newcomers, w.point), n)
+	if n := homeless(w.newcomers, w.records, 1); n > 0 {
+		t.Fatalf("%d records have not come", n)
+	}
+	w.expectAbsent(t, w.newcomers, time.Second)
+	for i := 0; i < 3 && naming(w.newcomers, w.point) > 0; i++ {
+		w.Advance(time.Minute)
+	}
+	if naming(w.newcomers, w.point) > 0 {
+		t.Errorf("in the end %d name a source", naming(w.newcomers, w.point))
 	}
 }
