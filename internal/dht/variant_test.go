@@ -1,0 +1,9 @@
+package dht
+
+import (
+	"flag"
+
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+)
+
+func init() { flag.StringVar(&lookup.Variant, "variant", "", "see lookup.Variant") }
