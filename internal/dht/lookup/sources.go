@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
-	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -20,16 +19,9 @@ import (
 // A member that is asked again may name other sources, until it has named maxNamed.
 const maxNamed = 3 * wire.MaxSources
 
-// Variant picks another way to deal with a home that may be behind, for an experiment. Each has lost to the usual
-// one, which is "", and journal/sources.md has the scores. With "none" readers ignore sources. With "rings" they ask
-// the rings if most members have any. With "word" none is ever needed, and with "start" only after a member's start.
-var Variant string
-
 // sources are those that the members of a lookup have named.
 type sources struct {
 	named []*source
-	// settling counts the answers that have named any.
-	settling int
 	// timer runs while one is awaited.
 	timer timer.Timer
 }
@@ -57,12 +49,6 @@ func (l *Lookup) noteSources(namer *Peer, answer *wire.Answer) {
 	// One that is catching up holds its records back, and a first question has room for only a short one.
 	holdsBack := (answer.Filling && answer.Unsure) || len(answer.Records) < len(answer.Page)+len(answer.Others)
 	namer.toldAll = namer.toldAll || !holdsBack
-	if Variant == "rings" && len(answer.Sources) > 0 {
-		l.sources.settling++
-	}
-	if Variant == "none" || Variant == "rings" {
-		return
-	}
 	if l.plan.Fetched == nil || l.Directory.Liar(namer.Contact.Position) || len(namer.sources) >= maxNamed {
 		return
 	}
@@ -137,10 +123,6 @@ func (l *Lookup) awaits(s *source) bool {
 
 // pursueSources asks the awaited sources again, at growing intervals.
 func (l *Lookup) pursueSources() {
-	for l.plan.Fetched != nil && l.sources.settling >= Quorum && l.last.rings < routing.Rings {
-		l.widen()
-		l.askMembers()
-	}
 	patience := l.Endpoint.Gauge.Patience()
 	gap := min(max(l.Env.Since(l.began)/2, patience), rpc.ReplyWait/5)
 	for _, s := range l.sources.named {

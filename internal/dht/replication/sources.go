@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
-	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
@@ -116,9 +115,6 @@ func (ss *sources) name(point keyspace.Point) (named []wire.Source) {
 // needed reports whether the peer should not say that a key has nothing unless the reader has heard a source.
 func (ss *sources) needed(s *source) bool {
 	left := ss.rationed.Owed(ss.r.env.Now()) < ration*rationRest
-	if lookup.Variant == "word" || lookup.Variant == "start" {
-		return lookup.Variant == "start" && ss.neededSinceStart(s)
-	}
 	return ss.neededSinceStart(s) || (left && ss.handsOver(s))
 }
 
