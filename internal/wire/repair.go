@@ -24,6 +24,8 @@ type Compared struct {
 	CaughtUp bool
 	// Owing says that it has copies beyond its radius and within the asker's, which it has yet to hand to their homes.
 	Owing bool
+	// Owed are a few of those, drawn at random. If the neighbour falls silent, they show whether it is missed.
+	Owed []Listing
 	// Rootless says that it came with nothing, and has found nobody to copy some of its keys from.
 	Rootless bool
 	// Unsettled says that it needs a Source of its own.
@@ -116,6 +118,8 @@ const (
 	MaxOffered, MaxStretches = 44, 8
 	// MaxStretched bounds the copies that a member looks at for one Stretch.
 	MaxStretched = 128
+	// MaxOwed is the most versions that a Compared has. A call has room for so many without padding.
+	MaxOwed = 8
 	// MaxSources is the most that an Answer names.
 	MaxSources = 3
 	// OfferRoom is the bytes that an Offer's contents may take.

@@ -20,6 +20,8 @@ func (m *Compared) code(c *coder) {
 		number(c, &p.Sum, 8)
 		number(c, &p.Count, 4)
 	})
+	list(c, &m.Owed, (*coder).listing)
+	c.bad = c.bad || len(m.Owed) > MaxOwed
 }
 
 func (m *Pull) code(c *coder) {

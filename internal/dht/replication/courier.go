@@ -155,10 +155,10 @@ func (c *courier) draw(beyond keyspace.Ball, span wire.Span, wanted func(*storag
 }
 
 // called takes a member that is catching up on the keys in a scope. It reports whether any copies of those
-// may have yet to reach their homes.
-func (c *courier) called(by identity.ID, scope wire.Scope) (owing bool) {
+// may have yet to reach their homes, and draws a few.
+func (c *courier) called(by identity.ID, scope wire.Scope) (owed []wire.Listing, owing bool) {
 	if !c.ready() {
-		return c.keptRecords() // It has just started, and cannot tell yet.
+		return nil, c.keptRecords() // It has just started, and cannot tell yet.
 	}
 	// If it has fallen behind since its last call it may have lost its disk, and what it acknowledged with it.
 	account, _ := c.accounts.Get(by.Key)
@@ -167,6 +167,7 @@ func (c *courier) called(by identity.ID, scope wire.Scope) (owing bool) {
 		lost = c.lot(by.Position)
 	}
 	theirs, due := keyspace.Ball{Centre: by.Position, Radius: min(scope.Radius, c.members.Radius(farthest*heldSize))}, false
+	count := 0
 	for stray := range c.server.Strays(c.tended(), hullOf(theirs)) {
 		h := &stray.Handover
 		if !theirs.Has(stray.Point) {
@@ -176,9 +177,14 @@ func (c *courier) called(by identity.ID, scope wire.Scope) (owing bool) {
 			continue
 		}
 		due = true
-		owing = owing || h.Held == 0 || (bits.OnesCount16(h.Held) < findableAt && c.advancing)
-		if owing && lost == 0 {
-			break
+		if findable := h.Held != 0 && (bits.OnesCount16(h.Held) >= findableAt || !c.advancing); findable {
+			continue
+		}
+		count++
+		if count <= wire.MaxOwed {
+			owed = append(owed, stray.Listing())
+		} else if i := c.env.Rand.IntN(count); i < wire.MaxOwed {
+			owed[i] = stray.Listing()
 		}
 	}
 	if due && lost != 0 {
@@ -188,7 +194,7 @@ func (c *courier) called(by identity.ID, scope wire.Scope) (owing bool) {
 		c.advancing = true
 		c.begin()
 	}
-	return owing
+	return owed, count > 0
 }
 
 func hullOf(b keyspace.Ball) wire.Span {

@@ -122,7 +122,7 @@ func TestNewcomersSendReadersToAHolderThatRestarts(t *testing.T) {
 	w.expectNoDenial(t, 30*time.Second)
 	w.old = w.restart(t, w.old)
 	w.old.radius = 0
-	if !w.old.courier.called(w.newcomers[0].ID, wire.Scope{}) {
+	if _, owing := w.old.courier.called(w.newcomers[0].ID, wire.Scope{}); !owing {
 		t.Error("before it knows its place, it says that it owes nothing")
 	}
 	w.expectFound(t, time.Minute)

@@ -38,7 +38,8 @@ func (ss *sources) called(member keyspace.Point, reply *wire.Packet) {
 		s := ss.hear(member, firstPause)
 		s.owes, s.shares, s.busy = true, true, true
 	case ok && compared.Owing:
-		ss.hear(member, firstPause).owes = true
+		s := ss.hear(member, firstPause)
+		s.owes, s.owed = true, compared.Owed
 	}
 }
 
@@ -157,6 +158,7 @@ func (ss *sources) ask(s *source) {
 		default:
 			s.heard, s.misses = r.env.Now(), 0
 			s.owes, s.shares, s.radius = compared.Owing, s.shares && shares(compared), compared.Radius
+			s.owed = compared.Owed
 		}
 		if !ok || !s.shares || r.overfeeds(member) {
 			ss.endTurn(s, given)
@@ -180,13 +182,13 @@ func (ss *sources) endTurn(s *source, given int) {
 	if s.given > given && s.shares {
 		s.pause = firstPause
 	}
+	if ss.there(s) {
+		s.pause = min(s.pause, longestPause)
+	}
 	if ss.find(s.position) == s {
 		r.env.Reset(&s.turn, r.env.Jitter(s.pause))
 	}
 	s.pause = min(3*s.pause, forgetAfter/2)
-	if ss.there(s) {
-		s.pause = min(s.pause, longestPause)
-	}
 }
 
 func (r *Repairer) isBootstrap(position keyspace.Point) bool {

@@ -68,6 +68,8 @@ type source struct {
 	// owes says that it may have copies to hand over. shares says that it may have more to pull, within radius.
 	owes, shares bool
 	radius       keyspace.Distance
+	// owed are some of the versions that it last said it had to hand over.
+	owed []wire.Listing
 	// offered says that it has listed versions that the peer lacked, and bootstrap that the peer has joined through it.
 	offered, bootstrap bool
 	// added is when it was.
@@ -184,9 +186,13 @@ func (ss *sources) covers(s *source, point keyspace.Point) bool {
 	return ss.there(s) && (s.owes || (s.shares && s.position.To(point) <= s.radius))
 }
 
-// there reports whether a source answers, or is known to have records and may only be paused.
+// there reports whether a source answers, or may only be paused and have records that nobody else has brought.
 func (ss *sources) there(s *source) bool {
-	return s.misses < maxMisses || (s.given > 0 && ss.needed(s))
+	if s.misses < maxMisses {
+		return true
+	}
+	undelivered := s.shares || len(s.owed) == 0 || slices.ContainsFunc(s.owed, ss.r.server.Lacks)
+	return s.given > 0 && undelivered && ss.needed(s)
 }
 
 // need reports whether the peer needs some source for a point.

@@ -174,6 +174,23 @@ func TestAHolderThatHasLeftCausesNoTimeOutsAmongSettledMembers(t *testing.T) {
 	}
 }
 
+func TestNewcomersDoNotWaitForAHolderThatHasLeftOnceAnotherHasBroughtItsRecords(t *testing.T) {
+	t.Parallel()
+	w := newWave()
+	w.Advance(3 * time.Minute)
+	w.old.Serve = rpctest.Silent
+	w.old.server.Restore(nil)
+	for _, h := range w.newcomers {
+		for _, r := range w.records {
+			if h.Ball().Has(r.Key().Point(h.env.Network, 0)) {
+				h.give(r)
+			}
+		}
+	}
+	w.Advance(time.Minute + repairGap)
+	w.expectAbsent(t, w.newcomers, slowly)
+}
+
 func TestNewcomersAnswerForOtherKeysWhileAHolderHandsOver(t *testing.T) {
 	t.Parallel()
 	w := newWave()
