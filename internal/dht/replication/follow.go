@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -75,11 +76,15 @@ func (ss *sources) offered(holder keyspace.Point) {
 	s.owes, s.offered = true, true
 }
 
-// gave takes a record that was news.
-func (ss *sources) gave(holder keyspace.Point) {
-	if ss.find(holder) != nil {
-		s := ss.hear(holder, 0)
-		s.given, s.gave = s.given+1, ss.r.env.Now()
+// gave takes a record that was news. One of the holder's own shows less: it may never have been saved.
+func (ss *sources) gave(holder wire.Contact, r record.Record) {
+	if ss.find(holder.Position) == nil {
+		return
+	}
+	s := ss.hear(holder.Position, 0)
+	s.given++
+	if r.Owner() != holder.Key {
+		s.gave = ss.r.env.Now()
 	}
 }
 

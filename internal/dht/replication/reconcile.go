@@ -136,7 +136,7 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, new
 	}
 	if news {
 		r.inherit(c.Record)
-		r.sources.gave(from.Position)
+		r.sources.gave(from, c.Record)
 	}
 	return place, news, err
 }

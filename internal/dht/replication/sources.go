@@ -79,7 +79,7 @@ type source struct {
 	misses int
 	// busy says that it has refused the last one.
 	busy bool
-	// given counts the records that it has given and the peer lacked, and gave is when the last came.
+	// given counts the records that it has given and the peer lacked, and gave is when another owner's last came.
 	given int
 	gave  time.Time
 	pause time.Duration

@@ -28,11 +28,12 @@ func (s *scene) poseAsHolder(liar *rpctest.Node, others []holder, records int) {
 			q.Reply(owing)
 		}
 	}
+	accomplice := s.Add(3)
 	for _, h := range others {
 		offer := &wire.Offer{More: true, Listed: []wire.Listing{{Place: wire.Place{Point: h.Position}, Seq: 1}}}
 		near := keyspace.Ball{Centre: h.Position, Radius: h.members.Radius(keyspace.K)}
 		for len(offer.Copies) < records {
-			if r := liar.Sign(keyOf(-1-s.Rand.IntN(1<<30)), time.Minute); near.Has(r.Key().Point(h.env.Network, 0)) {
+			if r := accomplice.Sign(keyOf(-1-s.Rand.IntN(1<<30)), time.Minute); near.Has(r.Key().Point(h.env.Network, 0)) {
 				offer.Copies = append(offer.Copies, wire.Store{Record: r})
 			}
 		}
