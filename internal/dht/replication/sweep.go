@@ -44,6 +44,8 @@ type sweep struct {
 	knocked, knocking int
 	// progress says that some member has answered for some stray.
 	progress bool
+	// listedAll says that the last stage has found these strays lacking, so no summary would match.
+	listedAll bool
 	// early says that a summary has differed at a member that is still pulling.
 	early bool
 }
@@ -95,6 +97,7 @@ func (c *courier) startSweep(from stage) bool {
 			c.sweep = new(sweep)
 		}
 		s := c.sweep
+		s.listedAll = s.shown != nil && s.stage == corrections && stage == firstCopies
 		s.stage, s.strays, s.shown = stage, nil, map[keyspace.Point]bool{}
 		s.chunks = env.Draw(c.env.Rand, chunks, len(chunks))
 		c.ep.Urgent = c.urgent
@@ -162,7 +165,11 @@ func (c *courier) gather() {
 	for ; len(s.strays) == 0 && len(s.chunks) > 0; s.chunks = s.chunks[1:] {
 		for held := range c.server.Strays(c.tended(), s.chunks[0]) {
 			if c.inStage(s.stage, held) {
-				s.strays = append(s.strays, stray{Copy: *held})
+				st := stray{Copy: *held}
+				if s.listedAll {
+					st.differed = summaryTries
+				}
+				s.strays = append(s.strays, st)
 			}
 		}
 	}
