@@ -58,11 +58,12 @@ func (c *courier) sample(in keyspace.Ball) (listed []wire.Listing) {
 
 // survey lists a copy for its home, and begins to push if two thirds of those who answer lack it. Liars are too few
 // to bring that about, or to prevent it. Those who lack it take the peer for a source, so it also tells them.
+// The silent are asked too, since they may have been beyond a partition that has ended.
 func (c *courier) survey(copied wire.Listing) {
 	out, lacking, having := 0, 0, 0
 	for _, e := range env.Draw(c.env.Rand, c.table.Home(copied.Point), maxNeighbours) {
 		member, usable := c.members.Contact(e)
-		if !usable || member.Key == c.env.Self.Key || c.table.Silent(e.Position) {
+		if !usable || member.Key == c.env.Self.Key {
 			continue
 		}
 		out++
