@@ -106,16 +106,8 @@ func (c *courier) endPush() {
 }
 
 // urgent picks the reads that a holder serves first when its cap is full. A reader who has been shown an old version
-// returns that if it is turned away, and any other can time out. So those come next only once corrections are out.
+// returns that if it is turned away, and any other can time out.
 func (c *courier) urgent(request wire.Body) bool {
 	get, ok := request.(*wire.Get)
-	if !ok || c.sweep == nil {
-		return false
-	}
-	if c.server.Corrects(get) {
-		return true
-	}
-	unheld := func(held storage.Copy) bool { return held.Handover.Held == 0 }
-	owed := !c.tended().Has(get.Point) && slices.ContainsFunc(c.server.At(get.Point), unheld)
-	return owed && get.AsSource && c.sweep.stage > corrections
+	return ok && c.server.Corrects(get)
 }

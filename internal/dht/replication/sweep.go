@@ -181,11 +181,14 @@ func (c *courier) endStage() {
 	}
 	// The next sweep waits for a tick if nobody has answered, or if the copies are on their way by other means.
 	last := c.sweep
-	c.advancing, c.sweep, c.ep.Urgent = last.progress, nil, nil
+	c.advancing, c.sweep = last.progress, nil
 	if c.advancing && !last.early {
 		c.begin()
 	}
 	if c.sweep == nil && c.pushing && !last.early {
 		c.endPush()
+	}
+	if c.sweep == nil && !c.pushing {
+		c.ep.Urgent = nil
 	}
 }
