@@ -65,8 +65,18 @@ The restart is the audit's doing. Most of the rest is one small change: when its
 After a disaster owners send more than before. In `last-signer`, cut to 500 simulated nodes, renewals take 4.3 kB/s a peer against 3.1. The audits' own offers are 13 of about 1,750.
 The others come from the older rule that offers the last hour's versions again when most members fall silent, at over 150 kB each. Audits could take that over too, and would spare the blocks that have holders left.
 
-At first the lab's attackers did not know of audits, and the same run had 6.3 kB/s. That is the cost of liars who sign and then ignore audits: where they are over three fifths of an update's signers, it is offered again once a minute.
-Remembering signers from beyond the home did not lower that, since misrouting makes most of those liars too.
+At first the lab's attackers did not know of audits, and so showed a lever by accident. Where liars who sign and then ignore audits are over three fifths of an update's signers, the owner takes its holders
+for dead, and it offered the update again once a minute. These are simulated runs of `last-signer` at 1,500 nodes.
+
+| | Renewals, bytes a second | Median publish |
+|---|---|---|
+| 29c9538 | 1,910 | 3.9 s |
+| Liars agree in audits | 2,937 | 4.4 s |
+| Liars ignore audits | 7,736 | 22.2 s |
+| The same, and the gap between offers grows fourfold each time | 4,816 | 4.1 s |
+
+Two other cures lost. Remembering signers from beyond the home changed nothing, since misrouting makes most of those liars too. Not counting the silence of those who then sign again would also stop counting honest
+holders after one short outage of the owner's link. The growing gap gives liars nothing new, since where they are so many they could hide a loss by agreeing.
 
 The owner's side is no smaller. `publish` and `gateway/lease` had 4,936 lines without tests, and with `ledger` they have 5,058, which includes salted homes, evidence for leases and the migration. What changed is that the decisions are in
 `ledger`, which has no timers and no network and can be modelled, and that the gateway keeps no state.
