@@ -1,4 +1,4 @@
-# A torrent that is resumed while its stop is unanswered stays withdrawn for five minutes (open)
+# A torrent that is resumed while its stop is unanswered stays withdrawn for five minutes
 
 **Found by** a tester of the clients, with qBittorrent 4.5.2.
 
@@ -11,3 +11,5 @@
 **Test.** `TestATorrentThatIsResumedDuringItsStopIsPublishedAgain` in `internal/gateway/tracker` checks the reply, and expects the five minutes as a failure.
 
 **Cost.** None.
+
+**Since fixed.** [Client habits](../../client-habits.md) has how.

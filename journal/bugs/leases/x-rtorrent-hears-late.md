@@ -11,3 +11,5 @@
 **Test.** "rtorrent comes first" in `TestBitTorrentAtHome` is expected to fail.
 
 **Cost.** None.
+
+**Since fixed.** [Client habits](../../client-habits.md) has how.

@@ -18,3 +18,5 @@ The protocol's allowed addresses are fewer.
 
 **Still open.** Routing by firewall mark or control group cannot be seen without privileges, and nor can the way out of a client that has the token and is elsewhere. To refuse every client on a machine that has such rules
 would also refuse those who run everything in WireGuard, which sets one. "a VPN by firewall mark" in `interop` shows it, and is expected to fail.
+
+**Since fixed.** [One rule of evidence](../../evidence.md) has replaced this mechanism.

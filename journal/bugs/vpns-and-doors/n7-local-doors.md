@@ -16,3 +16,5 @@ A request with `Forwarded`, `Via`, `X-Forwarded-*` or `X-Real-IP` is never local
 **Still open.** A forwarder that only copies bytes, or a proxy that adds no header, makes strangers local. Its connection is that of any local program. Asking local programs for the token too would end that, but every torrent has the plain
 URL written into it. Refusing a Host with another port would stop only `ssh -L`, since a stranger writes the Host. `TestAStrangerBehindAPlainForwarderNeedsTheToken` in `door` shows it, and is expected to fail.
 Outside Linux the node still knocks at whatever port is announced.
+
+**Since then,** the container asks for the token, as [the rule of evidence](../../evidence.md#the-containers-door) describes. A forwarder of the user's own is a stated limit.

@@ -1,4 +1,4 @@
-# When its VPN comes back, a Kubo's records have the home address for some seconds (open)
+# When its VPN comes back, a Kubo's records have the home address for some seconds
 
 **Found by** a tester of the fixes to the gateways, with a real Kubo.
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried. The lease would have to wait until the node's address has been confirmed since the way changed, which the node does not report.
 
 **Test.** `TestALeaseWhoseVPNIsBackWaitsUntilTheNodeIsSeenThere` in `lease` is expected to fail.
+
+**Since fixed.** [One rule of evidence](../../evidence.md) has replaced this mechanism.
