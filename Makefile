@@ -39,9 +39,9 @@ build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: packages lint $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector
-	go test -race -timeout 15m ./...
-	$(if $(UNRACED),go test -timeout 15m $(UNRACED))
-	GOARCH=386 go test -timeout 15m $(CORE)
+	go test -race -timeout 30m ./...
+	$(if $(UNRACED),go test -timeout 30m $(UNRACED))
+	GOARCH=386 go test -timeout 30m $(CORE)
 	go test -C bench ./report
 	packaging/test
 

@@ -174,7 +174,9 @@ func (in *claimReader) claim(withAddresses bool) Claim {
 	} else {
 		c.Until = time.UnixMilli(int64(millis))
 	}
-	in.bad = in.bad || term > lapsing || c.Writer == Everyone || millis == 0 || millis > maxEdit
+	isOffer := term <= lapsing && c.Writer != Everyone
+	hasTime := millis > 0 && millis <= maxEdit
+	in.bad = in.bad || !isOffer || !hasTime
 
 	var last []byte
 	lastSize := 0

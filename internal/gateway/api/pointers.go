@@ -63,7 +63,7 @@ func (c *Client) WithdrawPointer(ctx context.Context, label string) (Pointer, er
 // FindPointer returns an owner's pointer.
 func (c *Client) FindPointer(ctx context.Context, owner lanternway.PeerKey, label string) (Pointer, error) {
 	p, err := call[Pointer](ctx, c, request{method: http.MethodGet, path: pointerAt(owner.String() + "/" + label)})
-	if err == nil && !p.Expires.After(time.Now()) {
+	if err == nil && !p.Expires.After(c.now()) {
 		return Pointer{Report: p.Report}, p.problem(errExpired)
 	}
 	return p, err
@@ -130,6 +130,7 @@ func (h *handlers) findPointer(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	h.tellTime(w)
 	began := time.Now()
 	answer, err := h.node.FindPointer(r.Context(), owner, label, lanternway.Query{})
 	h.lookups.count(time.Since(began), answer.Attacked, err)

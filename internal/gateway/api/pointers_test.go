@@ -1,8 +1,13 @@
 package api
 
 import (
+	"errors"
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway"
 )
 
 func TestPointers(t *testing.T) {
@@ -33,4 +38,18 @@ func TestPointers(t *testing.T) {
 
 	checkDocument(t, "Pointer", ask(t, owner, "DELETE /v1/pointers/releases/stable", "").is(t, http.StatusOK).body)
 	ask(t, reader, "GET "+name, "").is(t, http.StatusNotFound)
+}
+
+func TestAClientChecksAPointersExpiryByTheNodesClock(t *testing.T) {
+	now := time.Now().Add(-48 * time.Hour)
+	for left, want := range map[time.Duration]error{time.Hour: nil, -time.Hour: lanternway.ErrTimedOut} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(timeHeader, now.Format(time.RFC3339Nano))
+			send(w, Pointer{Expires: now.Add(left), Signed: []byte{1}})
+		}))
+		if _, err := NewClient(server.URL).FindPointer(t.Context(), lanternway.PeerKey{}, "a"); !errors.Is(err, want) {
+			t.Errorf("with %v left it gives %v", left, err)
+		}
+		server.Close()
+	}
 }
