@@ -112,3 +112,20 @@ func TestADenseHomeStillAnswersIfItsSaltedHomesDoNot(t *testing.T) {
 	s.listSinceLong(s.place(20, membership.HomeSize))
 	s.expectSeniors(t, 20, real)
 }
+
+func TestADenseSaltedHomeIsNotTrustedBecauseOnlyItsLiarsHavePages(t *testing.T) {
+	t.Parallel()
+	s := newScene(denseSceneSize)
+	real, _ := s.versions(2 * wire.MaxLimit)
+	decoys, _ := s.versions(wire.MaxLimit)
+	s.hold(s.nodes, real...)
+	placed := s.place(60, membership.HomeSize)
+	for home := record.Home(1); home <= 3; home++ {
+		ball := keyspace.Ball{Centre: key.Point(s.Finder.Env.Network, home), Radius: s.members.Radius(membership.HomeSize)}
+		s.hold(rpctest.Closest(ball.Centre, s.nodes)[:2*membership.HomeSize])
+		placed = append(placed, s.Scatter(50, ball)...)
+	}
+	s.hold(placed, decoys...)
+	s.listSinceLong(placed)
+	s.expectSeniors(t, len(placed), real)
+}

@@ -42,7 +42,7 @@ func (t *tally) suffices(home *lookup.Lookup) bool {
 	if capacity == 0 || capacity == routing.AnyNumber || t.page.After > 0 {
 		return capacity > 0
 	}
-	long := slices.DeleteFunc(t.pagesOf(home), func(w *witness) bool { return w.fits(capacity) })
+	long := t.longPages(home, capacity)
 	listers, callSenior := map[record.Tag]int{}, map[record.Tag]int{}
 	for _, w := range long {
 		for place, v := range w.claims[:w.onPage] {
@@ -58,6 +58,21 @@ func (t *tally) suffices(home *lookup.Lookup) bool {
 		}
 	}
 	return true
+}
+
+// hasRoom is suffices for a salted home, where it is no sign of honesty that nobody disagrees: the honest members may
+// not have been written to. So all but a few must say that the key is within the home's capacity.
+func (t *tally) hasRoom(home *lookup.Lookup) bool {
+	capacity := home.Capacity(routing.Readers)
+	if capacity == 0 || capacity == routing.AnyNumber || t.page.After > 0 {
+		return capacity > 0
+	}
+	return len(t.longPages(home, capacity)) < fewestHonest
+}
+
+// longPages returns the voters of a home who say that the key has more owners than fit.
+func (t *tally) longPages(home *lookup.Lookup, capacity int) []*witness {
+	return slices.DeleteFunc(t.pagesOf(home), func(w *witness) bool { return w.fits(capacity) })
 }
 
 // shield has the members of a dense home 0 back the owners that it can be trusted with, whoever votes in the end:

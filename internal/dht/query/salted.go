@@ -85,7 +85,7 @@ func (g *Reading) visitSalted() {
 }
 
 func (g *Reading) visitedSalted(l *lookup.Lookup, settled bool) {
-	s, suffices := g.search, settled && g.tally.suffices(l)
+	s, suffices := g.search, settled && g.tally.hasRoom(l)
 	if suffices {
 		s.sufficient = append(s.sufficient, l)
 	}
