@@ -266,6 +266,40 @@ func TestNoCallIsAcknowledgedWhileTheDiskHasTheOfferThatItReplaced(t *testing.T)
 	w.nodes[2].expect(content(0))
 }
 
+func TestTheLaterOfTwoOverlappingCallsStandsThoughTheDiskFillsOnceItIsSigned(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner := w.nodes[1]
+	owner.save(offerAt(0, elsewhere, 1))
+	slow, quick := offerAt(0, elsewhere, 2), offerAt(0, elsewhere, 3)
+	slow.Renew, quick.Renew = false, false
+	w.intercept(w.allBut(owner), func(x *exchange) {
+		store, ok := x.request.(*wire.Store)
+		if ok && slices.EqualFunc(store.Record.Addresses(), slow.Addresses, bytes.Equal) {
+			x.wait = 2 * time.Second
+		}
+	})
+	first := owner.Publish(w.now, slow)
+	owner.drain()
+	w.run(time.Second)
+	second := owner.Publish(w.now, quick)
+	for owner.drain(); len(owner.unsynced) > 0; {
+		w.step()
+	}
+	owner.full = true
+	if r := owner.await(second); r.Err != nil {
+		t.Fatalf("the second call ended with %v", r.Err)
+	}
+	owner.await(first)
+
+	owner.full = false
+	owner.restartOn(owner.saved)
+	w.run(time.Minute)
+	w.nodes[2].expectOffer(quick)
+	w.run(20 * time.Minute)
+	w.nodes[2].expect(content(0))
+}
+
 func TestWhatABusyNodeTurnsAwayItStillSeesTo(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)

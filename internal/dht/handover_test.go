@@ -268,8 +268,9 @@ func TestAReaderGoesOnAskingAHolderThatIsBusyForTwoSeconds(t *testing.T) {
 	m := newHomecoming(t, 32, 8000, rpc.MinCap)
 	m.holder.start()
 	m.run(30 * time.Second)
+	m.keepBack(m.library[:5])
 	m.comeBack()
-	m.run(25 * time.Second)
+	m.run(time.Minute)
 	var busyUntil time.Time
 	m.intercept([]*node{m.holder}, func(x *exchange) {
 		if _, read := x.request.(*wire.Get); read && m.now.Before(busyUntil) {

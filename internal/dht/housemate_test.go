@@ -46,7 +46,7 @@ func TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt(t *testing.T) {
 			t.Fatalf("a key without records gave %v", r.Err)
 		}
 	}
-	if 2*timedOut > len(others) {
+	if timedOut > 0 {
 		t.Errorf("%d lookups of keys without records time out", timedOut)
 	}
 }

@@ -310,7 +310,7 @@ func returnersRead(t *testing.T, busy bool, unchanged int) (old int) {
 	kill(w.nodes[1:9])
 	w.intercept([]*node{holder}, func(x *exchange) {
 		_, pull := x.request.(*wire.Pull)
-		if get, ok := x.request.(*wire.Get); pull || busy && ok && get.Limit > 0 {
+		if _, get := x.request.(*wire.Get); pull || (busy && get) {
 			x.reply.Body = &wire.Refusal{Reason: wire.Busy}
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -51,4 +52,11 @@ func TestWhatIsSavedInTheOtherIPVersionIsNotDeniedWhileItsBridgeIsBusy(t *testin
 	if r := lookThroughBusyBridge(0.5, time.Hour); !r.settled || !r.Unsure() || r.took > 5*time.Second {
 		t.Errorf("past a long overload, settled is %t and unsure %t after %v", r.settled, r.Unsure(), r.took)
 	}
+}
+
+// A reader already waits for longer than this for a bridge that is silent, so to ask again would give Sybils nothing.
+func TestWhatIsSavedInTheLesserIPVersionIsNotDeniedIfItsBridgeIsBusyForAMoment(t *testing.T) {
+	r := lookThroughBusyBridge(1.0/3, patience/3)
+	denied := r.settled && !r.Unsure() && r.fetched == 0
+	knownbug.Shows(t, "R6", denied, "after one refusal the lookup goes by the members of its own IP version alone")
 }

@@ -271,6 +271,7 @@ func TestMembersWhoMissedARecordAreGivenItOnlyIfFewHaveIt(t *testing.T) {
 func TestAMemberWhoReturnsIsGivenTheLatestVersionAtOnce(t *testing.T) {
 	s := newScene()
 	absent := s.holders[8:]
+	s.publish(offering())
 	serve(absent, rpctest.Silent)
 	latest := s.publish(offering()).Record
 	s.behave(absent)

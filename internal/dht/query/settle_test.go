@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -139,24 +140,37 @@ func TestIDsThatOutnumberTheHonestHoldersCannotHideAKeyByBluffing(t *testing.T) 
 	}
 }
 
-// A first answer carries the records of a key with one or two owners, so its holder may then fall silent for good. Of
-// more owners it only lists most, and the reader waits over two seconds for those.
+// readPastReplayers has 16 honest holders give a first answer and then fall silent for a time, while 8 replay. It
+// returns how many owners came up to date, and how many old.
+func readPastReplayers(owners int, silence time.Duration) (fresh, old int) {
+	s := newScene(24)
+	older, newer := s.versions(owners)
+	s.hold(s.nodes, newer...)
+	back := s.Now().Add(silence)
+	tamper(s.nodes, func(get *wire.Get, _ *wire.Answer) bool { return get.Limit > 0 || !s.Now().Before(back) })
+	s.hold(s.nodes[:8], older...)
+	a, _ := s.read(Query{})
+	return among(a.Records, newer), among(a.Records, older)
+}
+
+// Between them the first answers carry the records of half a page, so their holders may then fall silent for good. Of
+// more owners they only list some, and the reader waits over two seconds for those.
 func TestEightReplayersAreNotBelievedWhenAllHonestHoldersFallSilent(t *testing.T) {
 	const briefly = 2500 * time.Millisecond
 	for _, c := range []struct {
 		owners  int
 		silence time.Duration
-	}{{1, time.Hour}, {2, time.Hour}, {5, briefly}, {wire.MaxLimit, briefly}} {
-		s := newScene(24)
-		older, newer := s.versions(c.owners)
-		s.hold(s.nodes, newer...)
-		back := s.Now().Add(c.silence)
-		tamper(s.nodes, func(get *wire.Get, _ *wire.Answer) bool { return get.Limit > 0 || !s.Now().Before(back) })
-		s.hold(s.nodes[:8], older...)
-		if a, _ := s.read(Query{}); among(a.Records, newer) != c.owners {
-			t.Errorf("of %d owners, %d came up to date and %d old (%v)", c.owners, among(a.Records, newer), among(a.Records, older), a.Err)
+	}{{1, time.Hour}, {2, time.Hour}, {5, time.Hour}, {wire.MaxLimit / 2, time.Hour}, {wire.MaxLimit, briefly}} {
+		if fresh, old := readPastReplayers(c.owners, c.silence); fresh != c.owners {
+			t.Errorf("of %d owners, %d came up to date and %d old", c.owners, fresh, old)
 		}
 	}
+}
+
+// These holders would not look like bluffers if their first answers had room for more than one record each.
+func TestEightReplayersAreNotBelievedOnAFullPageWhenAllHonestHoldersFallSilent(t *testing.T) {
+	_, old := readPastReplayers(wire.MaxLimit, time.Hour)
+	knownbug.Shows(t, "R2", old > 0, "the lookup returned versions before the saved ones")
 }
 
 func TestReplayersAreNotBelievedWhenTheReadersLinkGoesDown(t *testing.T) {

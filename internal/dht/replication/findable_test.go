@@ -99,6 +99,18 @@ func TestARecordIsFoundOnceItsHolderIsBack(t *testing.T) {
 	}
 }
 
+func TestARecordIsFoundOnceItsHolderHasRestarted(t *testing.T) {
+	t.Parallel()
+	w, _ := newSlowHandOver(100)
+	w.Advance(time.Minute)
+	w.old.Serve = rpctest.Silent
+	w.Advance(45 * time.Second)
+	w.old = w.restart(t, w.old)
+	w.Advance(5 * time.Second)
+	w.expectFound(t, 30*time.Second)
+	w.expectEnd(t)
+}
+
 // The holder looks just like a liar who has given each newcomer one record of its own, and ignores readers. For the
 // holder a time-out is right, and beside the liar "not found" would be. The time-out is the safer.
 func TestNewcomersDenyNothingWhileTheirHolderIsAwayOrBusy(t *testing.T) {

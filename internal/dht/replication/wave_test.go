@@ -241,15 +241,15 @@ func (w *wave) owed() []record.Record {
 	})
 }
 
-// watch looks up some of the records that only the holder has, every few seconds for a time, and shows judge each.
-func (w *wave) watch(t *testing.T, lasts time.Duration, judge func(want record.Record, got *reading) bool) {
+// watch looks up n of the records that only the holder has, every few seconds for a time, and shows judge each.
+func (w *wave) watch(t *testing.T, n int, lasts time.Duration, judge func(want record.Record, got *reading) bool) {
 	t.Helper()
 	if len(w.owed()) == 0 {
 		t.Fatal("the hand-over is over")
 	}
 	for began := w.Now(); w.Since(began) <= lasts; w.Advance(5 * time.Second) {
 		var keys []record.Key
-		wanted := env.Draw(w.Rand, w.owed(), 8)
+		wanted := env.Draw(w.Rand, w.owed(), n)
 		for _, r := range wanted {
 			keys = append(keys, r.Key())
 		}
@@ -265,7 +265,7 @@ func (w *wave) watch(t *testing.T, lasts time.Duration, judge func(want record.R
 // expectFound fails unless readers get the records that only the holder has, and every one of their homes names it.
 func (w *wave) expectFound(t *testing.T, lasts time.Duration) {
 	t.Helper()
-	w.watch(t, lasts, func(want record.Record, got *reading) bool { return got.settled && got.newest == want })
+	w.watch(t, 8, lasts, func(want record.Record, got *reading) bool { return got.settled && got.newest == want })
 	for _, r := range w.owed() {
 		point := r.Key().Point(w.old.env.Network, 0)
 		names := func(h holder) bool { return h.Ball().Has(point) && h.names(w.old, point) }
@@ -278,7 +278,7 @@ func (w *wave) expectFound(t *testing.T, lasts time.Duration) {
 // expectNoDenial fails if readers are told that such a record does not exist. They may time out.
 func (w *wave) expectNoDenial(t *testing.T, lasts time.Duration) {
 	t.Helper()
-	w.watch(t, lasts, func(want record.Record, got *reading) bool { return got.newest == want || !got.sure })
+	w.watch(t, 32, lasts, func(want record.Record, got *reading) bool { return got.newest == want || !got.sure })
 }
 
 // expectEnd lets the hand-over go on. It must end, and nobody go on naming a source.
