@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -61,10 +60,11 @@ func TestSettledMembersDenyNothingWhileABusyHolderHandsOver(t *testing.T) {
 	}
 }
 
-// The members can tell the liar from the holder. They only have one ration for both.
 func TestOneLiarDoesNotUseUpTheTimeThatABusyHolderIsWaitedFor(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "K1", denialsBesideABusyHolder(t, true) > 0, "saved records are not found while their holder is up")
+	if n := denialsBesideABusyHolder(t, true); n > 0 {
+		t.Errorf("%d lookups were told that a saved record does not exist", n)
+	}
 }
 
 // The holder has listed its records, and none of its copies has arrived. A reader who asked it again would get them.
@@ -88,5 +88,7 @@ func TestNewcomersDenyNothingBesideALossyHolderThatHasGivenThemNothingYet(t *tes
 		}
 	}
 	w.expectNoDenial(t, 45*time.Second)
-	knownbug.Shows(t, "K1", w.denials(t, 75*time.Second) > 0, "one lost request has a saved record called not found")
+	if n := w.denials(t, 75*time.Second); n > 0 {
+		t.Errorf("%d lookups were told that a saved record does not exist", n)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -31,6 +32,8 @@ const (
 	givingFor = 3 * time.Minute
 	// Giving sources can be needed for ration at a stretch, which takes rationRest times as long to earn back.
 	ration, rationRest = 20 * time.Minute, 16
+	// One source uses up at most fairPart of that, so that a liar leaves some for an honest holder.
+	fairPart = ration / 2
 	// The sources that a peer has in its first settlingTime of serving are needed for that long. One that has shown
 	// more than its word is for neededFor, which is time enough to hand over a full store at the least cap.
 	settlingTime, neededFor = time.Minute, 10 * time.Minute
@@ -57,8 +60,10 @@ type sources struct {
 	// caughtUp is when the peer last did.
 	caughtUp time.Time
 	footing  footing
-	// rationed is run up while a source is giving.
+	// rationed is run up while a source is giving, and so is its own in used. Those outlast the source, since a liar
+	// could have itself dropped.
 	rationed timer.Bucket
+	used     recent.Map[keyspace.Point, timer.Bucket]
 	// newUntil is on disk. A newcomer that restarts in the middle of a hand-over is a newcomer still.
 	newUntil time.Time
 }
@@ -116,8 +121,18 @@ func (ss *sources) name(point keyspace.Point) (named []wire.Source) {
 
 // needed reports whether the peer should not say that a key has nothing unless the reader has heard a source.
 func (ss *sources) needed(s *source) bool {
-	left := ss.rationed.Owed(ss.r.env.Now()) < ration*rationRest
+	own, _ := ss.used.Get(s.position)
+	left := max(ss.spent(ss.rationed), ss.spent(own)) < ration
 	return ss.neededSinceStart(s) || (left && ss.handsOver(s))
+}
+
+// spent returns how much of a ration has yet to be earned back.
+func (ss *sources) spent(b timer.Bucket) time.Duration { return b.Owed(ss.r.env.Now()) / rationRest }
+
+func (ss *sources) spend(b *timer.Bucket) {
+	now := ss.r.env.Now()
+	b.Spend(now, (rationRest+1)*repairGap)
+	b.Forgive(now, (ration+time.Minute)*rationRest)
 }
 
 // handsOver reports whether a member has copies to hand over, and has lately shown that by giving one.
@@ -131,10 +146,18 @@ func (ss *sources) listed(s *source) bool {
 // tick books the time in which a source is needed for its records' sake. Any liar can sign records, so once the ration
 // is used up the time is booked all the same, and a liar who goes on gains nothing more.
 func (ss *sources) tick() {
-	if slices.ContainsFunc(ss.all, ss.handsOver) {
-		now := ss.r.env.Now()
-		ss.rationed.Spend(now, (rationRest+1)*repairGap)
-		ss.rationed.Forgive(now, (ration+time.Minute)*rationRest)
+	shared := false
+	for _, s := range ss.all {
+		if !ss.handsOver(s) {
+			continue
+		}
+		own, _ := ss.used.Get(s.position)
+		shared = shared || ss.spent(own) < fairPart
+		ss.spend(&own)
+		ss.used.Put(s.position, own)
+	}
+	if shared {
+		ss.spend(&ss.rationed)
 	}
 }
 
@@ -149,7 +172,7 @@ func (ss *sources) neededSinceStart(s *source) bool {
 	}
 	lasts, newcomer := briefly, ss.caughtUp.Before(ss.newUntil)
 	switch {
-	case s.given > 0, ss.footing == outvoted, newcomer && s.bootstrap:
+	case s.given > 0, newcomer && s.offered, ss.footing == outvoted, newcomer && s.bootstrap:
 		lasts = neededFor
 	case newcomer:
 		lasts = settlingTime
