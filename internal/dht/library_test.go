@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -106,8 +105,9 @@ func TestALibraryDoesNotLapseAfterARestartWhileItsOwnerLooksUp(t *testing.T) {
 		owner.w.run(max(next.Sub(owner.w.now), 0))
 		lapsed = max(lapsed, owner.publisher.Totals().Lapsed)
 	}
-	t.Logf("%d have expired at once", lapsed)
-	knownbug.Shows(t, "P5", lapsed > 0, "saved records have expired before their first renewal")
+	if lapsed > 0 {
+		t.Errorf("%d saved records have expired at once", lapsed)
+	}
 }
 
 func TestAHundredKeysFollowAMoveWithinAMinuteAtTheDefaultCap(t *testing.T) {

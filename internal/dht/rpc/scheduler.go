@@ -12,6 +12,9 @@ import (
 // However much more urgent work there is, upkeep gets one turn in upkeepShare, so that nothing expires for want of it.
 const upkeepShare = 4
 
+// maxRunning bounds the jobs that are followed to their end. An older one keeps what was set aside for it.
+const maxRunning = 64
+
 // A scheduler holds the peer's own work back for the sake of the window and the upload cap. A job begins only
 // while no request of its own priority waits, so the requests that wait are those of a few jobs, and what has begun is finished.
 type scheduler struct {
@@ -19,6 +22,8 @@ type scheduler struct {
 	requests []*request
 	jobs     []waitingJob
 	timer    timer.Timer
+	// running are the latest jobs to have begun under an upload cap, until they are seen to be over.
+	running []*Job
 	// begun counts the jobs that have. retried is run up by retries, and each job that begins pays off one.
 	begun, retried int
 	// capped is when anything last had to wait for the upload cap.
@@ -125,6 +130,7 @@ func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
 // release lets go of as much as there is room for, and comes back for the rest.
 func (ep *Endpoint) release() {
 	s := &ep.scheduler
+	ep.reclaim()
 	for len(s.requests)+len(s.jobs) > 0 {
 		if ep.releaseOwed() {
 			ep.env.Reset(&s.timer, time.Microsecond)
@@ -214,9 +220,22 @@ func (ep *Endpoint) begin(job waitingJob) bool {
 	}
 	s := &ep.scheduler
 	s.begun, s.retried = s.begun+1, max(s.retried-1, 0)
-	ep.uplink.Begin(ep.env.Now())
+	if ep.uplink != nil {
+		ep.uplink.Begin(ep.env.Now())
+		s.running = append(slices.Delete(s.running, 0, max(len(s.running)-maxRunning+1, 0)), job.Job)
+	}
 	job.begin()
 	return true
+}
+
+// reclaim gives the cap back what was set aside for the jobs that have ended, and that they did not send.
+func (ep *Endpoint) reclaim() {
+	ep.scheduler.running = slices.DeleteFunc(ep.scheduler.running, func(job *Job) bool {
+		if job.Over {
+			ep.uplink.End(ep.env.Now(), job.Sent)
+		}
+		return job.Over
+	})
 }
 
 // nextJob returns the index of the job whose turn it is, and whether it comes before the requests that wait. That is the most

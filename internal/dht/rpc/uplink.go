@@ -47,7 +47,7 @@ const (
 	answerShare, backgroundShare = 2, 4
 	// Saying no may take one part in noticeShare.
 	noticeShare = 10
-	// lookupBytes is about what one lookup sends.
+	// lookupBytes is set aside for each job as it begins. It is about what a lookup in a large network sends.
 	lookupBytes = 12 << 10
 )
 
@@ -185,6 +185,13 @@ func (u *Uplink) Send(now time.Time, bytes int) bool {
 func (u *Uplink) Begin(now time.Time) {
 	if u != nil {
 		u.begun.Spend(now, u.time(lookupBytes))
+	}
+}
+
+// End takes what a job has sent that Begin has booked, and gives back the rest.
+func (u *Uplink) End(now time.Time, sent int) {
+	if u != nil && sent < lookupBytes {
+		u.begun.Forgive(now, max(u.begun.Owed(now)-u.time(lookupBytes-sent), 0))
 	}
 }
 
