@@ -9,8 +9,10 @@ import "time"
 
 const (
 	// A reply that is quicker than the median adds one to the drift, and any other takes slowerWeight away. So it grows
-	// only while over two thirds are quicker. Where half are, it reaches enoughDrift once in 100,000 tries.
+	// only while over two thirds are quicker.
 	slowerWeight, enoughDrift = 2, 24
+	// One that takes under a third of the median adds so much more. An idle client has only a reply in 3 s to go by.
+	muchQuickerWeight = 2
 )
 
 // noteRoundTrip takes that of any reply, and has the history replaced once most are quicker than it says.
@@ -20,7 +22,10 @@ func (ep *Endpoint) noteRoundTrip(took time.Duration) {
 		return
 	}
 	ep.drift++
-	if ep.drift == enoughDrift {
+	if took < ep.Gauge.median/3 {
+		ep.drift += muchQuickerWeight
+	}
+	if ep.drift >= enoughDrift {
 		ep.drift = 0
 		ep.env.After(0, ep.Remeasure)
 	}
