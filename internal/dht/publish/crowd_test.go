@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -142,5 +143,18 @@ func TestACrowdBesideAKeyDoesNotHideTheMembersWhoWerePassedOver(t *testing.T) {
 		if o := s.publish(offering()); !errors.Is(o.Err, ErrNotSaved) {
 			t.Errorf("with seed %d the error is %v", 1+seed, o.Err)
 		}
+	}
+}
+
+func TestMembersWhoAreCatchingUpInAHomeThatChanceHasFilledAreWaitedFor(t *testing.T) {
+	const members, extra = 480, 10
+	s := newCrowdedScene(1, extra, rpctest.Silent)
+	point := offering().Key.Point(s.env.Network, 0)
+	home := keyspace.Ball{Centre: point, Radius: keyspace.Radius(membership.HomeSize, members)}
+	behind := slices.DeleteFunc(slices.Clone(s.holders[:16]), func(node *rpctest.Node) bool { return !home.Has(node.Position) })
+	serve(behind, rpctest.Always(&wire.Refusal{Reason: wire.CatchingUp}))
+	s.env.After(15*time.Second, func() { s.behave(behind) })
+	if o := s.publish(offering()); o.Err != nil {
+		t.Errorf("with %d of them: %v", len(behind), o.Err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/replication"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/record"
@@ -29,8 +30,13 @@ func (o *offer) obstructed() bool {
 	}
 	// Readers rely on this home, so its other members must have the record. And the refusers must be
 	// an addition to it, or they may be honest members who are about to catch up.
-	inExcess := routing.Writers.Capacity(len(l.Members())) != routing.AnyNumber
-	return inExcess && o.shown && len(o.receipts) >= record.Quorum && refusers(o.byDistance()) > maxUnsigned
+	members := o.byDistance()
+	refusing := refusers(members)
+	if refusing <= maxUnsigned || !o.shown || len(o.receipts) < record.Quorum {
+		return false
+	}
+	inHome := countHome(members, o.point, o.size())
+	return inHome > byChance || inHome-refusing >= membership.HomeSize
 }
 
 // refusers counts the members who have replied without signing, and are closer than the last signer of a quorum.

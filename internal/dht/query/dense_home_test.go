@@ -3,10 +3,12 @@ package query
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
@@ -128,4 +130,34 @@ func TestADenseSaltedHomeIsNotTrustedBecauseOnlyItsLiarsHavePages(t *testing.T) 
 	s.hold(placed, decoys...)
 	s.listSinceLong(placed)
 	s.expectSeniors(t, len(placed), real)
+}
+
+// An update reaches the salted homes only when holders copy it, which overloaded ones put off.
+func TestSaltedHomesDoNotVouchForVersionsWhileTheKeysOwnHomeIsTooBusyToShowNewerOnes(t *testing.T) {
+	t.Parallel()
+	for _, busyFor := range []time.Duration{4 * time.Second, time.Hour} {
+		s := newScene(denseSceneSize)
+		older, newer := s.versions(2 * wire.MaxLimit)
+		s.hold(s.nodes, older...)
+		s.hold(s.holders(), newer...)
+		// These are honest too. They have seen the owners come in another order, so the reader goes further.
+		placed, reversed := s.place(20, membership.HomeSize), slices.Clone(newer)
+		slices.Reverse(reversed)
+		s.hold(placed, reversed...)
+		s.listSinceLong(placed)
+		began := s.Now()
+		for _, node := range slices.Concat(s.holders(), placed) {
+			answer := node.Serve
+			node.Serve = func(q *rpc.Inquiry) {
+				get, isGet := q.Body.(*wire.Get)
+				if followsUp := isGet && len(get.Have) > 0; !followsUp || s.Since(began) > busyFor {
+					answer(q)
+				}
+			}
+		}
+		a, _ := s.read(Query{})
+		if old := among(older, a.Records); old > 0 || (busyFor < Deadline && among(newer, a.Records) < wire.MaxLimit/2) {
+			t.Errorf("beside a home that is busy for %v, %d of %d records are old (%v)", busyFor, old, len(a.Records), a.Err)
+		}
+	}
 }

@@ -98,6 +98,9 @@ func (t *tally) chooseElectorate(home *lookup.Lookup, s *search) {
 		isElder := slices.ContainsFunc(s.elders, func(c wire.Contact) bool { return c.Key == w.Contact.Key })
 		return !isElder || !slices.Contains(replicas, w.Peer) || home.Directory.Liar(w.Contact.Position)
 	})
+	if !home.Crowded() {
+		t.anchors = t.pagesOf(home)
+	}
 	if len(electorate) < enoughVoters {
 		electorate = nil
 		for _, salted := range s.sufficient {
@@ -110,6 +113,21 @@ func (t *tally) chooseElectorate(home *lookup.Lookup, s *search) {
 	for _, w := range t.witnesses {
 		w.votes = slices.Contains(electorate, w) || (w.votes && len(electorate) == 0)
 	}
+}
+
+// unanchored reports whether too few of home 0 have said that they have nothing newer of o's. Whoever votes, a
+// publisher writes only to that home unless it is crowded, so the salted homes may be behind.
+func (t *tally) unanchored(o *owner) bool {
+	agreeing, unheard := 0, 0
+	for _, w := range t.anchors {
+		switch {
+		case w.unshown(o) == 0 && !w.untold(o.tag):
+			agreeing++
+		case !w.out || w.mute:
+			unheard++
+		}
+	}
+	return agreeing < fewestHonest && unheard > 0
 }
 
 func mostHavePages(witnesses []*witness) bool {

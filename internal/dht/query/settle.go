@@ -112,6 +112,9 @@ func (t *tally) unsure(o *owner, now time.Time) bool {
 // disputed reports whether more voters than liars can account for list a version of o's that has not been shown.
 // If untold is set, those count too who have not spoken of o.
 func (t *tally) disputed(o *owner, untold bool, heeded func(*witness) bool) bool {
+	if untold && t.unanchored(o) {
+		return true
+	}
 	holdouts, others := t.sides(o, untold, heeded)
 	// Of a swamped home we hear every liar and a few of the honest, so numbers say nothing.
 	if t.swamped {
@@ -196,10 +199,11 @@ func (t *tally) insistence(now time.Time, open []*owner, random *rand.Rand) []*f
 	}
 	b, heeded := t.newBatch(true, random), t.heeded()
 	for _, o := range open {
-		asked := 0
+		asked, unanchored := 0, t.unanchored(o)
 		for _, w := range slices.Clone(b.order) {
+			needed := unanchored && w.mute && slices.Contains(t.anchors, w)
 			switch claim := w.unshown(o); {
-			case w.out && !heeded(w):
+			case w.out && !heeded(w) && !needed:
 			case claim > 0 && (w.out && !w.mute || asked < insistEach):
 				if b.add(w, o, claim); !w.out || w.mute {
 					asked++
