@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"os/signal"
 	"regexp"
 	"strconv"
 	"syscall"
@@ -43,6 +44,10 @@ func TestMain(m *testing.M) {
 //	call STATUS METHOD URL [BODY]   check the status, and that the request and the answer agree with openapi.json
 //	gone                 wait until their processes have ended (Linux only)
 func TestScripts(t *testing.T) {
+	if signal.Ignored(syscall.SIGHUP) {
+		// Under nohup the nodes would inherit that, and a script that hangs up on one would wait for ever.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
 	t.Parallel()
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata", RequireExplicitExec: true,
