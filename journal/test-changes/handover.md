@@ -18,7 +18,7 @@ A stalled wave now takes one copy from the holder before it refuses offers, as a
 | `TestOneLiarLeavesAHomeOfNewcomersUnsureOnlyBriefly` | `TestOneLiarsWordMisleadsAHomeOfNewcomersOnlyBriefly`, after 80 seconds and not 9 minutes |
 | `TestHomesInAnotherZoneHearOfAHolderWithinAMinute` | `TestHomesInAnotherZoneGetAHoldersRecordsWithinAMinute`, which wants each record itself in its home |
 | `TestAHolderIsWaitedForThoughThreeHaveLeftInTheMiddleOfAHandOver`, `TestAHolderIsWaitedForThoughSeveralLiarsHavePosedAsHolders` | `TestAHolderIsAskedThoughThreeHaveLeftInTheMiddleOfAHandOver`, `TestAHolderIsAskedThoughSeveralLiarsPoseAsHolders` |
-| `TestMembersWhoHaveJustComeBackSettleNothingBeforeTheHolderIsListed`, `TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt`, `TestAnOverloadInWhichSomeMembersSleptLeavesNobodyInDoubt` | The same histories and bounds |
+| `TestMembersWhoHaveJustComeBackSettleNothingBeforeTheHolderIsListed`, `TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt`, `TestAnOverloadInWhichSomeMembersSleptLeavesNobodyInDoubt` | The same histories and bounds. The second passes because the pair leaves before it has given most members a record. Leaving later would cause up to three minutes of time-outs |
 
 ## Expected failures whose history is one of two that look alike
 
