@@ -63,7 +63,7 @@ It would also be missing just when the holder is overloaded. It is the next thin
 
 - The doubling above had 1 time-out in 1,721 lookups at b3fc752, and no wrong answer. A run on starved cores, with nodes waiting to run half of the time, had many time-outs and no wrong answer either.
 - The outsider's drip causes no time-outs beyond the script's 1%. After 20 of 32 members return to one holder, every lookup is right from the second minute on. Both were run at cc39dd4.
-- At b3fc752 `bad-night` meets all its bounds. `long-partition` has no violation, and misses success and p99 as it did before, with 134 false not-founds against 142, all while it is cut in two. `doubling`, cut to 600 nodes, has no violation and 99.97% success.
+- At b3fc752 `bad-night` meets all its bounds. `long-partition` has no violation, and misses success and p99 as it did before, with 134 false not-founds against 142, all while it is cut in two. `doubling`, cut to 600 nodes, has no violation and 99.97% success, against 99.96% at 29c9538. Its p99 has risen from 2,286 ms to 3,087, most likely through the 3 seconds that a reader gives a needed source.
 
 ## What stays of doubt
 
