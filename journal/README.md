@@ -8,6 +8,28 @@ peer to peer, as other Kademlias do. [grid.md](grid.md) says why it lost, and [b
 
 Each bug has a page too, in [bugs/](bugs/README.md), by area. [test-changes/](test-changes/) lists every test that was removed or changed, and what replaces it.
 
+## Protocol 3
+These decisions replaced parts of the present core and of the gateways. Where one of them differs from a page further down, it is the later.
+
+| | |
+|---|---|
+| [protocol-3.md](protocol-3.md) | The new record, pointers, and what can be added without another break |
+| [ledger.md](ledger.md) | One ledger for what an owner publishes, audits of its holders, and what a model found |
+| [sources.md](sources.md) | Named sources in place of doubt, and four rules that lost |
+| [bulk-repair.md](bulk-repair.md) | What repair costs, change by change |
+| [look-alike-histories.md](look-alike-histories.md) | What a reader can and cannot tell apart |
+| [floods-and-earlier-peers.md](floods-and-earlier-peers.md) | Four floods, each cured by a small memory |
+| [loss-and-recovery.md](loss-and-recovery.md) | Telling loss from death, and recovering from an overload |
+| [clocks.md](clocks.md) | Erasing by running time, and counting heads only to sign |
+| [marks-of-ranks.md](marks-of-ranks.md) | High-water marks, now that a number is no longer a time |
+| [moves-by-heartbeat.md](moves-by-heartbeat.md) | How readers learn of a move |
+| [evidence.md](evidence.md) | One rule in place of guessing at VPNs |
+| [client-habits.md](client-habits.md) | Making up for the habits of BitTorrent clients |
+| [inputs.md](inputs.md) | One reader for each kind of input, and openapi.json |
+| [refusals.md](refusals.md) | Showing what is not published |
+| [bulk-lookups.md](bulk-lookups.md) | Looking up a list |
+| [test-changes/check.md](test-changes/check.md) | A second reader's verdict on each case that is called impossible, and on the changed tests |
+
 ## The present core
 | | |
 |---|---|
