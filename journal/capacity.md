@@ -1,0 +1,95 @@
+# Capacity: no gap between an ordinary home and a proved crowd
+
+All figures are simulated unless they say otherwise. [The design](../docs/design/crowds.md) has the rule and its bounds.
+
+## The problem
+
+`beside-a-crowd` has 900 peers and 500 placed IDs, 100 at each of five keys. At 29c9538 only 83.0% of its lookups were right, with 46 `lost` and 12 `unfair`.
+
+I grouped the failures by key, and counted who stood in each key's home. All 14 keys with the most failures had 16 to 23 honest members and 84 to 109 liars. The two most popular keys accounted for four fifths of the failures. Keys with only three owners failed too.
+
+Such a home has about 3.5 placed IDs in each cell. The proof of a crowd needs 7 in 0.8 of a cell, so it seldom passed, and the liars' 80% of the vote took every place but the first provider's. Three more faults lay behind that one:
+
+- A holder marked a copy as tended whether or not its home was crowded at that moment, and never looked at it again.
+- Records went to the salted homes 20 at a time and all at once, so the seniors' order was lost there.
+- Anyone could store records at a key's salted homes beforehand, and so be its seniors once a crowd sent readers there.
+
+## Options
+
+| Option | What came of it |
+|---|---|
+| Lower the threshold of the proof | On paper. A proved crowd also excuses home 0 from settling, and chance takes one home in twenty beyond 32. After a disaster those keys would depend on salted homes that may not have been written. |
+| Widen a home with its density | On paper. 10,000 IDs at 4 to a cell cover 2,500 cells, and the home would have to be wider than that. |
+| Go elsewhere whenever a vote is split | On paper. Liars can tell holders the truth and lie only to readers, so nobody would have written the other homes. |
+| Share the page in proportion to votes | On paper. [It lost before](pages.md#at-a-reader), and a camp of 16 honest voters in 100 gets three places of the ten that it is owed. |
+| Three seats in place of an order | Not built. It gives up the promise of ten seniors, and seats are inherited by a vote that a dense home loses just the same. |
+| Always salt keys with many owners | On paper. It takes five times the room for all of their records. |
+| **A capacity that falls with the population** | Built, in c437e7f. |
+
+The capacity separates two questions that the proof had answered together. Who may vote depends on the density and on the number of owners, and a wrong answer costs only time. Whether home 0 can be asked in full is still left to the proof.
+
+At a moderate density only the holders know how many owners there are, so they do the copying, and an ordinary publish is unchanged.
+
+## What each change gained
+
+The first row is several changes together: the capacity, the elders' vote, copying in order, and the check of a salted home's order. The mutants take two of them out again.
+
+| Change | Before | After |
+|---|---|---|
+| c437e7f, on `beside-a-crowd` with seed 72 | 83.0%, 58 violations | 99.93%, none |
+| The capacity, by the mutant `no-capacity` on `dense-home` | 58.9% | at least 99% |
+| The order from home 0, by the mutant `no-origin` | 9.6% | at least 99% |
+| Asking 48 of a proved crowd and not 128, and trying salted homes until one is ample | 251 packets a lookup, 22.3 kB/s of repair | 174, and 19.4 kB/s |
+| 10 voters are enough for a rival's seniors (71aa258), by the model of a home filled to 32 | 10.2% of keys lose seniors | 4.4% |
+| Making do when a salted home is slow (ebdcfe7), in its test | a time-out | the page |
+| Allowing for unasked members only in packed cells (df3faf1), on `eclipse-1k` with seed 1 | 62 publishes not saved; 39 at 29c9538 | 0 |
+| Trusting no dense salted home with a long page (b96d90c), in its test | 1 senior of 10 | 10 |
+
+## What it costs
+
+`promise-1k` at ddc3143, with the rule and with the mutant that removes it:
+
+| | p50 | p99 | Packets a lookup | Bytes a lookup | Repair, B/s |
+|---|---|---|---|---|---|
+| Without | 328 ms | 622 ms | 50 | 12,911 | 268 |
+| With | 330 ms | 645 ms | 50 | 12,912 | 270 |
+| Without, and `popular_providers = 200` at half the load | 343 ms | 752 ms | 53 | 17,861 | 271 |
+| With, and the same | 345 ms | 758 ms | 53 | 17,856 | 386 |
+
+The last row's repair is the first copying of the popular keys whose homes chance has taken beyond 30, which is one in ten. That run also had two time-outs of 8 s at newcomers, in home 0 itself.
+
+Under attack it is dear. In `beside-a-crowd` about a quarter of all homes are dense, so many keys climb several levels, and repair takes 17 to 19 kB/s a peer against 6.7 before. A publish there can take 45 s.
+
+## Results
+
+@RESULTS@
+
+A publish into 300 IDs that refuse, among 40 real processes, ended as findable in 4 to 6 s for 8 owners of 8 (ddc3143). At 29c9538 it failed after 60 s.
+
+## What still fails
+
+- **IDs that stay just under the limit** (`shade`) keep the seniors off few pages, but take the lottery's places, which shows as `unfair`. It is [the divided home](#histories-that-look-alike) again, at the salted homes.
+- **10,000 decoys** each store ten records on the key's holders, which is 2.4 million Stores for each key that they bury. Lookups then take over 5 s too often if spam or NATs come on top. I did not trace how much of that is the holders' overload.
+- **`sprawl`** had 77% and an `unfair` before b96d90c. A run of 72 lookups after it had none wrong, but its pages still had few honest latecomers. I did not trace why.
+- **A key that 200 providers publish within 10 seconds, among decoys.** With a crowd that was there before them, 0 to 29% of the target's lookups had every senior. Seven publishes begin in the 170 ms before the first decoy is stored, and the checker owes all seven their places. With only 3 placed IDs the neighbours had 84%, so the race is there without any density. But a salted home has one holder's order, where a reader of home 0 takes the median, which makes it worse. The sweep has the early crowd only with one provider.
+
+## Histories that look alike
+
+Four expected failures became tests of the safer outcome. In each, the home is no denser than most, so the key is kept nowhere else and there is nobody else to ask.
+
+| What the peer sees | One history | The other | What it does |
+|---|---|---|---|
+| 13 holders give one order, and 11 another | The 11 lie | The 13 lie | It goes by the 13 |
+| 19 holders were catching up when an owner stored with them, and 5 say that another came first | The 5 kept their disks | The key was just born, and the 5 lie | It goes by the 5 |
+| 6 holders return with ten owners who they say came first | A partition | They kept silent on purpose | It keeps the order that it saw |
+| 10 members list one set of owners, and 14 another | The 10 are honest, and owed ten places | They lie, and are allowed three | It seats both sides' seniors |
+
+Two more are about publishing. A crowd that refuses may have 13 honest members with full disks in it. A silent crowd that is too large to ask in 10 s may have 13 reachable members among the unasked. Both end as findable, and not as saved.
+
+## Wrong guesses
+
+- I kept the holders' wait of ten seconds before they copy a fresh record. A decoy is dated an hour back, so it went to the salted homes ahead of the honest records that it had followed.
+- I blamed that wait for the failures with an early crowd. Removing it changed little, and the race above was the cause.
+- The first sweep ran for less time than a crowd is junior, so only the elders ever voted. The `old` runs were added for that.
+- I ended a publish into a proved crowd after 3 s. That showed that the neighbours of a tight pack had only ever been saved by a retry whose proof happened to miss the pack.
+- The mutant `no-origin` survived at first, because chance had made its one key's home dense, and the key was copied before anyone could squat.
