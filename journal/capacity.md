@@ -43,7 +43,7 @@ The first row is several changes together: the capacity, the elders' vote, copyi
 | 10 voters are enough for a rival's seniors (71aa258), by the model of a home filled to 32 | 10.2% of keys lose seniors | 4.4% |
 | Making do when a salted home is slow (ebdcfe7), in its test | a time-out | the page |
 | Allowing for unasked members only in packed cells (df3faf1), on `eclipse-1k` with seed 1 | 62 publishes not saved; 39 at 29c9538 | 0 |
-| Trusting no dense salted home with a long page (b96d90c), in its test | 1 senior of 10 | 10 |
+| Trusting no dense salted home with a long page (b96d90c), on `200-sprawl` | 77%, and an `unfair` | 100%, and none |
 
 ## What it costs
 
@@ -62,7 +62,19 @@ Under attack it is dear. In `beside-a-crowd` about a quarter of all homes are de
 
 ## Results
 
-@RESULTS@
+The machine was shared, so the runs are spread over the commits from 2651bd2 to b96d90c, and each was made once.
+
+| Scenario | Size | Result |
+|---|---|---|
+| `beside-a-crowd`, seeds 72, 1 and 2 | full | 99.88%, 100% and 99.98%; p99 at most 2.9 s; no violation |
+| `eclipse-tight`, `eclipse-region` and `eclipse-adaptive`, seeds 17, 1 and 2 | `scale = 0.04`: 2,000 peers, 400 IDs | All nine meet their bounds |
+| `eclipse-1k`, seed 17 | full | It meets its bounds |
+| `eclipse-1k`, seed 2 | full | The target has 100%. Other keys have 99.88% where 99.9% is asked, since two newcomers timed out |
+| `eclipse-1k`, seed 1 | full | The target has 100%. Upkeep is 1,669 B/s where 1,500 is asked; it was 2,513 at 29c9538. Other keys have 99.88%: a newcomer timed out, and the simulator had left a record unpublished, which 1b4a35e mends |
+| `make crowds`, seed 1 | 800 peers; 1,200 with NATs; 2,000 for `sprawl` | 31 of 34 runs pass |
+| `crowds` with 60 IDs and 60 providers, which has readers in other zones | 12,000 peers | 99.4% for the target, and 100% for its neighbours |
+
+The three runs that fail are `80-shade` (100% right, and one `unfair`), `10000-spam` (98.7% for the target, and a p99 of 7.4 s for its neighbours) and `10000-nats` (99.2% and 5.3 s for the neighbours).
 
 A publish into 300 IDs that refuse, among 40 real processes, ended as findable in 4 to 6 s for 8 owners of 8 (ddc3143). At 29c9538 it failed after 60 s.
 
@@ -70,7 +82,7 @@ A publish into 300 IDs that refuse, among 40 real processes, ended as findable i
 
 - **IDs that stay just under the limit** (`shade`) keep the seniors off few pages, but take the lottery's places, which shows as `unfair`. It is [the divided home](#histories-that-look-alike) again, at the salted homes.
 - **10,000 decoys** each store ten records on the key's holders, which is 2.4 million Stores for each key that they bury. Lookups then take over 5 s too often if spam or NATs come on top. I did not trace how much of that is the holders' overload.
-- **`sprawl`** had 77% and an `unfair` before b96d90c. A run of 72 lookups after it had none wrong, but its pages still had few honest latecomers. I did not trace why.
+- **Some 3,500 IDs over nearly all the salted homes** win the vote on all but the first provider. That is by arithmetic, and needs too large a network to have been run.
 - **A key that 200 providers publish within 10 seconds, among decoys.** With a crowd that was there before them, 0 to 29% of the target's lookups had every senior. Seven publishes begin in the 170 ms before the first decoy is stored, and the checker owes all seven their places. With only 3 placed IDs the neighbours had 84%, so the race is there without any density. But a salted home has one holder's order, where a reader of home 0 takes the median, which makes it worse. The sweep has the early crowd only with one provider.
 
 ## Histories that look alike
