@@ -244,3 +244,19 @@ Of 3,211 random networks of up to 120 peers, 22 failed (6b8e79b). In 6 a client 
 | Seconds for 1,450 first publishes | 1.8, 2.0, 4.8 | 29, 29, 29 |
 
 A first publish now waits 150 ms or more, so that [its place on the page](../docs/design/pages.md) is fixed before any Sybil learns the key. That is the probable cause of the last row.
+
+## Beside the first runs of protocol 3
+
+`SEEDS=1 CONDITIONS=promise SYSTEMS=lanternway bench/run -nodes 600 -ops 300`, on a machine whose other cores and disk were very busy. The last four rows are all the runs that were made there, in order.
+Every lookup and publish succeeded.
+
+| Commit | Cores | Late packets in publishes | First record p50, s | Settled p50 / p99, s | Packets / kB a lookup | Publish p50, s | Packets a publish |
+|---|---|---|---|---|---|---|---|
+| 29c9538, earlier and elsewhere | 3 | | 0.04 | 0.30 / 0.39 | 58 / 10.9 | 0.47 | 110 |
+| 247b2e0 | 2 | 39% | 0.61 | 0.62 / 1.14 | 49 / 10.8 | 9.18 | 885 |
+| 29c9538 | 2 | 39% | 0.04 | 0.63 / 1.14 | 48 / 9.5 | 8.93 | 749 |
+| cebf8c0 | 2 | 2% | 0.05 | 0.30 / 0.41 | 63 / 12.7 | 0.47 | 104 |
+| 92dfb3e | 2 | 1% | 0.04 | 0.30 / 0.43 | 76 / 13.7 | 0.47 | 131 |
+
+The run of 247b2e0 looked like a regression, until the old build fell behind in the same way. Its slow first record was not traced. That waits for the disk, which is the likely cause, and cebf8c0 has the same core.
+The rise in packets from 58 to 76 was not traced either. The bytes that are marked as lookups' were 10.6 and 10.7 kB in the last two runs, so it is probably other traffic that the subtraction of the idle background leaves in.
