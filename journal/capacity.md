@@ -78,6 +78,16 @@ The three runs that fail are `80-shade` (100% right, and one `unfair`), `10000-s
 
 A publish into 300 IDs that refuse, among 40 real processes, ended as findable in 4 to 6 s for 8 owners of 8 (ddc3143). At 29c9538 it failed after 60 s.
 
+## What honest networks showed
+
+The sweeps all had an attacker. Runs without one found three costs of the rule, since chance takes one home in ten beyond 30 members, and a lagging estimate of the size takes many more.
+
+- **Old versions from salted homes.** In the audit's `rush`, on real and overloaded processes, two lookups returned a version that had been replaced minutes before. An update goes to home 0 alone, and once the salted homes had the vote,
+  home 0's silence held nothing up. A test shows the same in simulation, with 3 of 20 records old. Since b20df5b, 6 members of home 0 must have nothing newer.
+- **Members who were catching up passed for a crowd that will not sign.** `bad-night` at 300 nodes saved 99.29% of its publishes, against 100% at 29c9538. Since b20df5b a home must have over 40 members, or 24 without the refusers, and it saves 99.98%.
+  So a publish into 12 to 20 placed IDs that refuse often takes its whole minute again. It is not saved either way.
+- **Needless copies.** In `rush`, where 84 to 138 members join quickly, 30 to 45% of all held copies were at salted homes. That is not cured. In so small a network the salted homes are mostly the same members again.
+
 ## What still fails
 
 - **IDs that stay just under the limit** (`shade`) keep the seniors off few pages, but take the lottery's places, which shows as `unfair`. It is [the divided home](#histories-that-look-alike) again, at the salted homes.

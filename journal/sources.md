@@ -42,7 +42,10 @@ The first needs a time-out, and the second "not found". A wrong answer is the wo
 It now takes a listed member that keeps delivering and is itself unheard. An honest holder that answers causes none, whatever an outsider has stored on it. A mere word causes none among settled members, and a minute's worth among newcomers.
 When the ration is used up, readers still ask the holder. Before, members then denied its records outright.
 
-What is worse than before: one liar can use up the ration, where that took several. And members no longer know which versions a holder has, so a settled home says "not found" for them if the holder has been silent for three minutes, or has never given most of them a record.
+At first there was one ration for all sources, and [a second reader](test-changes/check.md) showed that one liar could use it up. Since fa038ff each source has its own too, and takes only half of the shared one, so it takes two liars.
+The same commit has newcomers wait for a holder that has listed records and given none yet. A liar gains nothing by that, since it could always give one.
+
+What is still worse than before: members no longer know which versions a holder has, so a settled home says "not found" for them if the holder has been silent for three minutes, or has never given most of them a record.
 
 ## Not built
 

@@ -5,7 +5,7 @@ Each case that is called impossible was asked three questions. Do its two histor
 
 ## Merely unfixed
 
-These have expected failures again, since 710fca0.
+These were made expected failures again in 710fca0. The two of K1 were then fixed in fa038ff, and their tests pass as the second reader wrote them.
 
 | Bug and test | Why it is not a limit | What would fix it |
 |---|---|---|
