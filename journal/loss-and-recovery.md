@@ -66,7 +66,17 @@ In `opening-day` at half size, an idle network had a median of 753 ms a minute a
 | Forget the older polls once the latest 32 are all quicker | No. A run of quick replies must not shorten patience, since Sybils can be such a run. |
 | Poll more after each surprisingly quick poll | No. By arithmetic it stalls at 1.5 to 1.75 times the true median, and the overload has used up the polls' budget. |
 | **Let ordinary replies cause a fresh set of polls, from a budget of its own** | Kept. The median was 420 ms, with a p99 of 1,004. |
-| And weigh a reply of under a third of the median three times | Kept, for idle clients. See the runs below. |
+| And weigh a reply of under a third of the median three times | Kept, for idle clients. It was not measured by itself. |
+
+| `opening-day` with `--set scale=0.5` | First publishes that failed, of 4,200 | p50, ms | p99, ms | Absent keys' p99, ms | Packets a lookup |
+|---|---|---|---|---|---|
+| Its bounds | | 450 | 1,000 | 1,500 | |
+| 29c9538, seed 75 | 38 | 753 | 1,268 | 1,004 | 51 |
+| 04de9bd, seed 75 | 143 | 420 | 1,004 | 932 | 51 |
+| f37b785, seeds 75, 76 and 77 | 42, 32, 6 | 530, 476, 479 | 1,332, 1,068, 1,204 | 3,448, 1,217, 2,268 | 71, 78, 74 |
+
+**No run meets every bound.** Between the last two rows a lookup came to take 20 more packets. I did not trace that, and named sources are my first suspect. The failures among first publishes vary too much to rank the builds.
+Those that the log names were refused as busy, while under half of the members served. Catching up has the lowest priority, though publishes wait for it. Raising it is untried.
 
 A lasting rise of 120 ms is still taken for congestion for two minutes. It had no part in these failures. Measuring the baseline afresh at the least window would also take others' queues for distance, so I left it.
 
