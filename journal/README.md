@@ -16,6 +16,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [protocol-3.md](protocol-3.md) | The new record, pointers, and what can be added without another break |
 | [ledger.md](ledger.md) | One ledger for what an owner publishes, audits of its holders, and what a model found |
 | [sources.md](sources.md) | Named sources in place of doubt, and four rules that lost |
+| [capacity.md](capacity.md) | No gap between an ordinary home and a proved crowd |
 | [bulk-repair.md](bulk-repair.md) | What repair costs, change by change |
 | [look-alike-histories.md](look-alike-histories.md) | What a reader can and cannot tell apart |
 | [floods-and-earlier-peers.md](floods-and-earlier-peers.md) | Four floods, each cured by a small memory |

@@ -189,6 +189,8 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [Two founders who had lost their stores formed an island](membership/x-two-founders.md)
 - [A node that had not joined made a link to an island](membership/x-unjoined-node-invites.md)
 - [Where its own port was taken, a node left a mapping behind after each failed check](membership/x-upnp-mappings-pile-up.md)
+- [N4: an address stayed announced after it had died, if few members had its IP version](membership/dead-address-in-a-rare-ip-version.md)
+- [The only member moved, and one client never found it again](membership/moved-founder-called-its-client.md)
 
 ## Who is online
 
@@ -237,6 +239,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [After half of a small network died, repairs crowded out lookups](overload/x-survivors-uplinks.md)
 - [After a partition, readers of unsure homes kept a young network overloaded (partly fixed)](overload/x-unsure-homes-multiply-reads.md)
 - [A node that had just started turned lookups away as busy](overload/x-woken-node-is-busy.md)
+- [The test with boxo's client got a time-out for an absent key](overload/boxo-shared-a-dying-network.md)
 
 ## Disks and logs
 
