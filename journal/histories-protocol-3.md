@@ -1,0 +1,39 @@
+# Checked histories of protocol 3
+
+A separate script, which is not in this repository, runs real nodes under faults and checks every answer from its bytes. There are 45 honest members and 11 of the lab's liars, with default caps, 5% blocked pairs and 1% loss.
+It makes 50 lookups and 4 writes a second, and single nodes leave and return all the while. The liars' decoys fill the pages of popular keys, so the nodes are often at their caps. Each row is one run.
+
+## Beside 29c9538
+
+Both builds ran side by side through five faults: a third of the members killed, emptied, starved and throttled, and then a wave that doubles the network. The random choices differ between the two. The shares leave out outages and the minute after each.
+
+| | 29c9538 | 38c7f04 |
+|---|---|---|
+| Lookups of live keys that fail or take over 5 s | 6.0% of 8,378 | 7.1% of 7,768 |
+| The same for keys without records | 6.5% of 1,973 | 17.0% of 1,939 |
+| The same for publishes | 2.8% of 1,573 | 3.8% of 1,516 |
+| Forged, expired, rolled back, outdated or falsely saved | 0 | 0 |
+| Whole answers that lack an owner | 19 of 18,604 | 4 of 11,094 |
+
+The missing owners that were read, in both builds, had records of 30 seconds while their owners were throttled or the wave came. The checker also called 7 copies forgotten at 38c7f04. The three that were read were there,
+beside an older copy for a salted home, which the checker took for the only one.
+
+**Keys without records have got worse here,** although [sources](sources.md) were built to cure just that. From the second fault until the wave, about one in seven of those lookups ended as unsure, at all readers.
+A build that says why showed each home needing four or more different sources, most of them silent. A reader is unsure if most replicas need *any* source that it has not heard, but asks again only those that two fifths need.
+That was seen during an outage, and is a lead and not a proof for the time after one. Things to try: count the need for each source by itself, and stop needing a silent source whose copies other neighbours share.
+
+## Twelve faults
+
+A longer run at 3d2bedc, before b20df5b, had 5 outdated answers in 72,509, all 60 to 75 s after the key's holders had been starved or throttled. In those that were read, the newer version was a withdrawal or had expired, so it was on no holder's page,
+and liars stood among the closest. It was not traced further, nor run at 29c9538. The same run had 21 running owners called offline, and 76 copies that a member lacked when it began to serve, which may be the older salted copies again.
+
+Three of its complaints were the checker's own, where they were read:
+
+- A "rollback" after a restore, from a backup that was made during the lookup and so before its mark was written. That was traced in an earlier run, and this one's look the same.
+- An offer for once that was "renewed". A later call for once had failed, and the earlier word was said again above it, with its old expiry.
+- In a first run, copies that were "forgotten". The script kept only the first 84 bytes of each, which no longer have the whole number.
+
+## The audit
+
+`rush` with seed 90417 ran at d222f1b on five cores, which the test suite also used for most of that time. It had no outdated answer and none that was called findable and was not, against 2 and 3 before b20df5b. `behind` fell from 596 to 42.
+But only 17 to 50% of the lookups succeeded, with 108 `lost` and 61 `not_serving`, and 4 settled answers lacked a live record. It says little about rates, and has yet to be run on 32 quiet cores.
