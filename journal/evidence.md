@@ -74,3 +74,11 @@ A runtime without root passes a published port on from inside the container, so 
 always asks for the token would have broken nothing, but would have protected only those who changed their command. So the image sets a variable, and an API beyond loopback then lets in only
 the node's own program without the token. A container on the host's network is known by its hardware interfaces, and is as before. This was tested in a network namespace with
 the image's variable and the guide's flags, and not under a real runtime.
+
+## A heartbeat that came too soon
+
+`TestNoLeaks` failed once in two runs of the whole suite: just as the VPN had dropped, a reader got Kubo's record with the home's address in it. The record itself cannot have named the home, since that Kubo is bound to the tunnel.
+The likely cause is that the reader read the record just before its withdrawal, and the owner's heartbeat just after, and filled the one in from the other. The node told its new IP as soon as the withdrawal was saved.
+It now waits 17 seconds more, which is longer than a lookup and its question about presence. A simulated test holds it to that.
+
+A cache can serve the withdrawn record for longer, and whoever has noted a record's owner can look that peer up at any later time. Only `--interface` prevents those.

@@ -64,3 +64,36 @@ func TestAnAddressThatThePeerHasLeftIsNotConfirmed(t *testing.T) {
 		t.Errorf("at the next check, %v is confirmed", got)
 	}
 }
+
+// A lookup reads the record within 10 s and the heartbeat within 2 more, and fills the one in from the other.
+func TestANodeWhoseVPNHasDroppedTellsNoLookupThatHasReadItsLeaseWhereItIs(t *testing.T) {
+	s := newStage(t)
+	bound, home := leaseAt(1, time.Hour), netip.MustParseAddrPort("10.9.9.8:7500")
+	bound.Source = "vpn"
+	s.owner.permit("vpn", s.owner.contact.Addr.Addr())
+	s.owner.lease(content(0), record.Router, bound)
+	s.settles(soon, 1)
+
+	s.owner.contact.Addr = home
+	s.owner.restartOn(s.owner.saved)
+	s.owner.permit("vpn")
+	var withdrawn, told time.Time
+	s.owner.w.tap = func(*node, Datagram) bool {
+		if withdrawn.IsZero() && s.owner.recordOf(content(0)).Withdrawn() {
+			withdrawn = s.owner.w.now
+		}
+		if told.IsZero() && s.toldAt(home) {
+			told = s.owner.w.now
+		}
+		return true
+	}
+	s.settles(2 * time.Minute)
+	if gap := told.Sub(withdrawn); told.IsZero() || gap < 12*time.Second || gap > 40*time.Second {
+		t.Errorf("the lease is withdrawn at %v, and the node tells where it is at %v", withdrawn, told)
+	}
+}
+
+func (s *stage) toldAt(a netip.AddrPort) bool {
+	where, _ := s.owner.publisher.Owns(record.AddressOf(s.owner.contact.Key))
+	return !where.Record.IsZero() && where.Record.IPs()[0] == a
+}

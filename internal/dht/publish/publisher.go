@@ -88,8 +88,10 @@ type Publisher struct {
 	shelf   shelf
 	backlog Queue[*entry]
 	timer   timer.Timer
-	auditor auditor
-	permits permits
+	// lastExposed is when readers were last found to be getting a lease that is not permitted. See PublicIPs.
+	lastExposed time.Time
+	auditor     auditor
+	permits     permits
 
 	surveys  []survey
 	growth   growth

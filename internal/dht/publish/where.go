@@ -5,11 +5,16 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
 // addressLifetime is that of the peer's address record, unless the network allows less.
 const addressLifetime = 24 * time.Hour
+
+// readersFinish is how long after a withdrawal a lookup that has read the record before it may still ask for the
+// owner's heartbeat, with one tick for noticing. It would fill the record's addresses in with the IPs from that.
+const readersFinish = 12*time.Second + rpc.Tick
 
 // PublicIPs returns what the peer may tell readers of where it is.
 //
@@ -17,7 +22,10 @@ const addressLifetime = 24 * time.Hour
 // VPN has dropped, the peer tells of no IP that it has not told of before.
 func (p *Publisher) PublicIPs() record.IPs {
 	s := p.setting()
-	if !p.exposed(s) {
+	if p.exposed(s) {
+		p.lastExposed = s.Now
+	}
+	if since := s.Now.Sub(p.lastExposed); since < 0 || since >= readersFinish {
 		return s.IPs
 	}
 	var told record.IPs
