@@ -52,8 +52,8 @@ func mine(ctx context.Context, network files.Network, progress func(tried, expec
 	found := make(chan files.Identity, cores)
 	for range cores {
 		miners.Go(func() {
-			for work := network.Puzzle.Miner(); ctx.Err() == nil; tried.Add(1) {
-				if self, key := draw(); work(key, self.Stamp) >= difficulty {
+			for ; ctx.Err() == nil; tried.Add(1) {
+				if self, key := draw(); network.Puzzle.Work(key, self.Stamp) >= difficulty {
 					found <- self
 					return
 				}

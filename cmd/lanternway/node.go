@@ -14,7 +14,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -189,14 +188,9 @@ func (o *nodeOptions) start(ctx context.Context, log *slog.Logger) (*lanternway.
 	bar := newProgress(func(text string) { log.Info(text) })
 	defer bar.clear()
 	o.config.Logger = log
-	// A full store is read before paceCollector runs. A node that has to mint has none, and makes much garbage.
-	usual, show := debug.SetGCPercent(tightPace), showMinting(bar)
-	relax := sync.OnceFunc(func() { debug.SetGCPercent(usual) })
-	defer relax()
-	o.config.Minting = func(tried, expected uint64) {
-		relax()
-		show(tried, expected)
-	}
+	// A full store is read before paceCollector runs.
+	defer debug.SetGCPercent(debug.SetGCPercent(tightPace))
+	o.config.Minting = showMinting(bar)
 	node, err := lanternway.Start(ctx, o.config)
 	if errors.Is(err, lanternway.ErrNoNetwork) {
 		err = hintedError{err, networkHint}

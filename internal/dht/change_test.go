@@ -20,7 +20,7 @@ const raisedTo = 12
 
 // restartRaised restarts n with a network file that has a raise, and with the work that this asks.
 func (n *node) restartRaised(from time.Time) *node {
-	stamp, work := identity.Stamp(1), n.w.rules.Puzzle.Miner()
+	stamp, work := identity.Stamp(1), n.w.rules.Puzzle.Work
 	for work(n.contact.Key, stamp) < raisedTo {
 		stamp++
 	}

@@ -3,6 +3,7 @@ package identity
 import (
 	"encoding/binary"
 	"math/bits"
+	"sync"
 
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/crypto/blake2b"
@@ -10,23 +11,36 @@ import (
 
 // A hasher computes Argon2id (RFC 9106) with one pass and one lane, always in the same memory.
 //
-// Package argon2 allocates its memory afresh for each hash. A mint makes a million hashes on every
-// core, which outruns the collector: journal/minting.md has the figures. Only minting uses a hasher.
-// Every check goes through the library, so a mistake here cannot make a false identity pass.
+// Package argon2 allocates its memory afresh for each hash, and with the collector that was half of the
+// cost of a lookup among strangers: journal/cost.md has the figures. A fuzz test holds the two to the same results.
 type hasher struct {
-	puzzle Puzzle
-	blocks []block
+	memoryKiB uint32
+	blocks    []block
 	// choices are the random numbers of the first half of the blocks, which do not depend on the password.
 	choices []uint64
+	// last is room for the input of the final hash: a length and a block.
+	last [4 + 1024]byte
 }
 
 type block [128]uint64
 
 const argon2id = 2 // its number among the types of Argon2
 
-func newHasher(p Puzzle) *hasher {
-	segment := int(p.MemoryKiB / 4)
-	h := &hasher{puzzle: p, blocks: make([]block, 4*segment)}
+// hashers has those that are not in use. The collector takes them from a peer that has long met no stranger.
+var hashers sync.Pool
+
+func (p Puzzle) hash(password []byte) [hashSize]byte {
+	h, _ := hashers.Get().(*hasher)
+	if h == nil || h.memoryKiB != p.MemoryKiB {
+		h = newHasher(p.MemoryKiB)
+	}
+	defer hashers.Put(h)
+	return h.hash(password, p.Salt[:])
+}
+
+func newHasher(memoryKiB uint32) *hasher {
+	segment := int(memoryKiB / 4)
+	h := &hasher{memoryKiB: memoryKiB, blocks: make([]block, 4*segment)}
 	for slice := range 2 {
 		input := block{2: uint64(slice), 3: uint64(len(h.blocks)), 4: 1, 5: argon2id}
 		for left := segment; left > 0; left -= len(input) {
@@ -40,13 +54,13 @@ func newHasher(p Puzzle) *hasher {
 	return h
 }
 
-func (h *hasher) hash(password []byte) []byte {
+func (h *hasher) hash(password, salt []byte) [hashSize]byte {
 	le := binary.LittleEndian
 	input := make([]byte, 0, 128)
-	for _, n := range [...]uint32{1, hashSize, h.puzzle.MemoryKiB, 1, argon2.Version, argon2id, uint32(len(password))} {
+	for _, n := range [...]uint32{1, hashSize, h.memoryKiB, 1, argon2.Version, argon2id, uint32(len(password))} {
 		input = le.AppendUint32(input, n)
 	}
-	input = append(le.AppendUint32(append(input, password...), uint32(len(h.puzzle.Salt))), h.puzzle.Salt[:]...)
+	input = append(le.AppendUint32(append(input, password...), uint32(len(salt))), salt...)
 	seed := blake2b.Sum512(le.AppendUint64(input, 0)) // There is no secret, and no associated data.
 	h.blocks[0].expand(seed, 0)
 	h.blocks[1].expand(seed, 1)
@@ -61,13 +75,13 @@ func (h *hasher) hash(password []byte) []byte {
 		h.blocks[i].compress(&h.blocks[i-1], &h.blocks[i-2-int(back)])
 	}
 
-	last := le.AppendUint32(make([]byte, 0, 4+1024), hashSize)
+	last := le.AppendUint32(h.last[:0], hashSize)
 	for _, word := range &h.blocks[len(h.blocks)-1] {
 		last = le.AppendUint64(last, word)
 	}
 	digest, _ := blake2b.New(hashSize, nil) // Only a wrong size fails.
 	digest.Write(last)
-	return digest.Sum(nil)
+	return [hashSize]byte(digest.Sum(last[:0]))
 }
 
 // expand makes one of the first two blocks: a chain of hashes, of which all but the last give their first half.
@@ -85,9 +99,9 @@ func (b *block) expand(seed [64]byte, number uint64) {
 	}
 }
 
-// compress sets b to the RFC's G(x, y). It takes a block as 8 rows of 8 pairs of words,
+// compressPortably sets b to the RFC's G(x, y). It takes a block as 8 rows of 8 pairs of words,
 // and permutes each row and then each column.
-func (b *block) compress(x, y *block) {
+func (b *block) compressPortably(x, y *block) {
 	for i := range b {
 		b[i] = x[i] ^ y[i]
 	}

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"golang.org/x/crypto/argon2"
-
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
@@ -42,7 +40,7 @@ func (p Puzzle) Try(key Key) (ID, bool) {
 		return ID{key, keyspace.Point(binary.BigEndian.Uint64(key[:]))}, true
 	}
 	out := p.hash(key[:])
-	return ID{key, keyspace.Point(binary.BigEndian.Uint64(out))}, workIn(out) >= p.Difficulty
+	return ID{key, keyspace.Point(binary.BigEndian.Uint64(out[:]))}, workIn(out) >= p.Difficulty
 }
 
 // Check reports whether id has done its work and stands where it claims to.
@@ -63,20 +61,9 @@ func (p Puzzle) Work(key Key, stamp Stamp) uint8 {
 	return workIn(p.hash(stamp.password(key)))
 }
 
-// Miner returns a Work that allocates its memory only once. It is not safe for concurrent use.
-func (p Puzzle) Miner() (work func(Key, Stamp) uint8) {
-	if p.Free() {
-		return p.Work
-	}
-	h := newHasher(p)
-	return func(key Key, stamp Stamp) uint8 { return workIn(h.hash(stamp.password(key))) }
+func workIn(hash [hashSize]byte) uint8 {
+	return uint8(bits.LeadingZeros64(binary.BigEndian.Uint64(hash[8:])))
 }
-
-func (p Puzzle) hash(password []byte) []byte {
-	return argon2.IDKey(password, p.Salt[:], 1, p.MemoryKiB, 1, hashSize)
-}
-
-func workIn(hash []byte) uint8 { return uint8(bits.LeadingZeros64(binary.BigEndian.Uint64(hash[8:]))) }
 
 func (s Stamp) password(key Key) []byte {
 	if s == 0 {
