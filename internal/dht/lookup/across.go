@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"time"
+
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -8,17 +10,18 @@ import (
 // crossings is how many members of the other IP version are asked. Each may be gone or a liar, and so may its bridge.
 const crossings = 2 * Relays
 
-// A crossing is how far a lookup has got with the members of the other IP version.
-type crossing uint8
+// bridgeTries is how often a bridge that says "busy" is asked, within the time that a silent one would have been given.
+const bridgeTries = 3
 
-const (
-	// noCrossing says that there is nothing to wait for. Usually no bridge is asked.
-	noCrossing crossing = iota
-	// crossingRefused says that many members are on the other side, and that the bridges have only said "busy".
-	crossingRefused
+// A crossing is how far a lookup has got with the members of the other IP version. Usually no bridge is asked.
+type crossing struct {
+	// refused says that many members are on the other side, and that a bridge has said "busy".
+	refused bool
 	// crossed says that a bridge has brought an answer.
-	crossed
-)
+	crossed bool
+	// paused counts the requests that are about to be made again.
+	paused int
+}
 
 // fetchAcross is for a home whose members of one IP version cannot compare with those of the other. Each kind makes a
 // quorum by itself, and may know nothing of what the other has saved. So some of the other kind are asked through bridges.
@@ -30,21 +33,39 @@ func (l *Lookup) fetchAcross() {
 	for i := 0; i < len(beyond) && len(bridges) > 0; i++ {
 		get, _ := l.plan.Question(new(Peer), true).(*wire.Get)
 		get.Optional, get.Stripe = false, uint8(i*wire.MaxLimit/crossings) // A reply has room for only some of a page.
-		l.asking.Ask(bridges[i%len(bridges)], &wire.Fetch{From: beyond[i], Get: *get}, 2*l.patience(nil), l.heardAcross)
+		l.askBridge(bridges[i%len(bridges)], &wire.Fetch{From: beyond[i], Get: *get}, 2*l.patience(nil), bridgeTries)
 	}
 }
 
-func (l *Lookup) heardAcross(reply *wire.Packet, _ bool) {
-	if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
-		l.crossing = crossed
-		l.plan.Fetched(answer)
+func (l *Lookup) askBridge(bridge wire.Contact, fetch *wire.Fetch, wait time.Duration, tries int) {
+	l.asking.Ask(bridge, fetch, wait, func(reply *wire.Packet, _ bool) {
+		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
+			l.crossing.crossed = true
+			l.plan.Fetched(answer)
+			return
+		}
+		// Sybils can pose as members of the other version and as their bridge, but not as Plenty of the whole zone.
+		l.crossing.refused = l.Link != nil && l.Link.OutOfReach() >= rpc.Plenty
+		l.askBridgeAgain(bridge, fetch, tries-1)
+	})
+}
+
+// askBridgeAgain holds the lookup open for a pause. A liar gains nothing by that, since it could have kept silent.
+func (l *Lookup) askBridgeAgain(bridge wire.Contact, fetch *wire.Fetch, tries int) {
+	patience := l.Endpoint.Gauge.Patience()
+	pause := patience / 4
+	wait := 2*patience - l.Env.Since(l.began) - pause
+	if tries == 0 || wait <= 0 {
 		return
 	}
-	// Sybils can pose as members of the other version and as their bridge, but not as Plenty of the whole zone.
-	if l.crossing == noCrossing && l.Link != nil && l.Link.OutOfReach() >= rpc.Plenty {
-		l.crossing = crossingRefused
-	}
+	l.crossing.paused++
+	l.Env.After(pause, func() {
+		l.crossing.paused--
+		if !l.over {
+			l.askBridge(bridge, fetch, wait, tries)
+		}
+	})
 }
 
 // otherSideUnheard reports whether honest members of the other IP version may hold the key, behind busy bridges.
-func (l *Lookup) otherSideUnheard() bool { return l.crossing == crossingRefused }
+func (l *Lookup) otherSideUnheard() bool { return l.crossing.refused && !l.crossing.crossed }

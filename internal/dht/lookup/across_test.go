@@ -7,7 +7,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -57,6 +56,7 @@ func TestWhatIsSavedInTheOtherIPVersionIsNotDeniedWhileItsBridgeIsBusy(t *testin
 // A reader already waits for longer than this for a bridge that is silent, so to ask again would give Sybils nothing.
 func TestWhatIsSavedInTheLesserIPVersionIsNotDeniedIfItsBridgeIsBusyForAMoment(t *testing.T) {
 	r := lookThroughBusyBridge(1.0/3, patience/3)
-	denied := r.settled && !r.Unsure() && r.fetched == 0
-	knownbug.Shows(t, "R6", denied, "after one refusal the lookup goes by the members of its own IP version alone")
+	if !r.settled || r.fetched == 0 {
+		t.Errorf("past a short overload, settled is %t, with %d answers from the other side", r.settled, r.fetched)
+	}
 }
