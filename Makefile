@@ -43,6 +43,7 @@ test: packages lint $(IPFS) ## lint, then every test, fuzz corpus and CLI script
 	$(if $(UNRACED),go test -timeout 30m $(UNRACED))
 	GOARCH=386 go test -timeout 30m $(CORE)
 	go test -C bench ./report
+	go test -C libp2prouter -race ./...
 	packaging/test
 
 release: ## build static binaries for each system, and Debian packages, into dist/
@@ -110,6 +111,7 @@ lint: $(LINT) ## check formatting and go.mod, then vet, the habits of new code a
 	go run ./internal/style
 	$(LINT) run
 	cd bench && GOOS=linux ../$(LINT) run
+	cd libp2prouter && go mod tidy -diff && ../$(LINT) run
 
 fmt: $(LINT) ## format the code
 	$(LINT) fmt

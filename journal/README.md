@@ -26,6 +26,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [marks-of-ranks.md](marks-of-ranks.md) | High-water marks, now that a number is no longer a time |
 | [moves-by-heartbeat.md](moves-by-heartbeat.md) | How readers learn of a move |
 | [evidence.md](evidence.md) | One rule in place of guessing at VPNs |
+| [ipns.md](ipns.md) | Who may write under a name whose key is not a node's, and the router for go-libp2p |
 | [client-habits.md](client-habits.md) | Making up for the habits of BitTorrent clients |
 | [inputs.md](inputs.md) | One reader for each kind of input, and openapi.json |
 | [refusals.md](refusals.md) | Showing what is not published |

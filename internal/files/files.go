@@ -22,6 +22,7 @@ const (
 	IdentityName = "identity.toml"
 	BlockedName  = "blocked.txt"
 	NamesName    = "names.jsonl"
+	IPNSName     = "ipns.jsonl"
 	LeasesName   = "leases.jsonl"
 )
 

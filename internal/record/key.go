@@ -20,6 +20,8 @@ const (
 	Address Kind = 2
 	// Pointer records have a value that a peer has set under a label. Only that peer may own one.
 	Pointer Kind = 3
+	// Name records have an IPNS record as their value. Any peer that has been given a valid one may own one.
+	Name Kind = 4
 )
 
 // A Key is what records are published and looked up under.
@@ -55,8 +57,11 @@ func (k Key) Admits(owner identity.Key) bool {
 	case Pointer:
 		return [ownerHalf]byte(k.Hash[:]) == [ownerHalf]byte(owner[:])
 	}
-	return k.Kind == Provider
+	return k.Kind == Provider || k.Kind == Name
 }
+
+// HasOneOwner reports whether k admits no more than that.
+func (k Key) HasOneOwner() bool { return k.Kind == Address || k.Kind == Pointer }
 
 // KeyFrom is the inverse of Key.Append.
 func KeyFrom(b [KeySize]byte) Key { return Key{Kind(b[0]), [32]byte(b[1:])} }

@@ -73,7 +73,7 @@ func (r Record) wellFormed() bool {
 	case !r.Key().Admits(r.Owner()), r.Keep().Before(r.Expires()):
 		return false
 	case r.IsPlain():
-		return r.Key().Kind != Pointer && r.wellFormedPlain()
+		return r.Key().Kind < Pointer && r.wellFormedPlain()
 	case r.signed[flagsAt]&^knownFlags != 0, len(r.body()) < r.claimsAt():
 		return false
 	}
@@ -89,8 +89,12 @@ func (r Record) Verify(now time.Time, net network.ID, maxLifetime time.Duration,
 		return ErrLifetime
 	case !keys.Verify(r.Owner(), signable("record", net, body), identity.Signature([]byte(r.signed[len(body):]))):
 		return ErrForged
+	}
+	if err := r.verifyName(keys); err != nil {
+		return err
+	}
 	// A version that a fast clock has dated ahead is good, unless it would be live for longer than a new one could.
-	case r.Expires().After(latest), r.Issued().After(latest):
+	if r.Expires().After(latest) || r.Issued().After(latest) {
 		return ErrFuture // This comes last, since it is taken for an honest mistake.
 	}
 	return nil

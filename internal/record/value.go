@@ -26,13 +26,20 @@ func ValueIn(pieces [][]byte) string {
 	return string(value)
 }
 
-// Value returns the value of a pointer. Any other record has none.
+// Value returns the value of a pointer, or the IPNS record under a name. Any other record has none.
 func (r Record) Value() string {
-	if r.Key().Kind != Pointer {
-		return ""
+	switch r.Key().Kind {
+	case Pointer:
+		return r.valueBy(User)
+	case Name:
+		return r.valueBy(Router)
 	}
+	return ""
+}
+
+func (r Record) valueBy(writer Writer) string {
 	for _, c := range r.Claims() {
-		if c.Writer == User {
+		if c.Writer == writer {
 			return ValueIn(c.Addresses)
 		}
 	}

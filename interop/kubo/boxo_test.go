@@ -3,6 +3,7 @@
 package kubo
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
@@ -15,12 +16,14 @@ import (
 	"time"
 
 	"github.com/ipfs/boxo/ipns"
+	"github.com/ipfs/boxo/path"
 	"github.com/ipfs/boxo/routing/http/client"
 	"github.com/ipfs/boxo/routing/http/types"
 	"github.com/ipfs/boxo/routing/http/types/iter"
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/routing"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
 )
@@ -77,14 +80,49 @@ func TestAbsentAndUnsupported(t *testing.T) {
 	eachFormat(t, func(t *testing.T, c *client.Client) {
 		expect(t, must(c.FindProviders(t.Context(), newCID())), "")
 		expect(t, must(c.FindPeers(t.Context(), id)), "")
-		_, ipnsErr := c.GetIPNS(t.Context(), ipns.NameFromPeer(id))
-		_, closestErr := c.GetClosestPeers(t.Context(), newCID())
-		for _, err := range []error{ipnsErr, closestErr} {
-			if e, ok := errors.AsType[*client.HTTPError](err); !ok || e.StatusCode != http.StatusNotImplemented {
-				t.Errorf("got %v, want 501", err)
-			}
+		if _, err := c.GetIPNS(t.Context(), ipns.NameFromPeer(id)); !errors.Is(err, routing.ErrNotFound) {
+			t.Errorf("got %v for a name that nobody has published", err)
 		}
+		_, err := c.GetClosestPeers(t.Context(), newCID())
+		expectStatus(t, err, http.StatusNotImplemented)
 	})
+}
+
+func TestNames(t *testing.T) {
+	secret, _, _ := crypto.GenerateEd25519Key(rand.Reader)
+	c, name := must(client.New(*api)), ipns.NameFromPeer(must(peer.IDFromPrivateKey(secret)))
+	version := func(signer crypto.PrivKey, sequence uint64, rest string) *ipns.Record {
+		value := must(path.NewPath("/ipfs/" + newCID().String() + "/" + rest))
+		return must(ipns.NewRecord(signer, value, sequence, time.Now().Add(1000*time.Hour), time.Minute))
+	}
+	for sequence, rest := range []string{"first", "second", strings.Repeat("x", 400)} {
+		put := version(secret, uint64(sequence), rest)
+		if err := c.PutIPNS(t.Context(), name, put); err != nil {
+			t.Fatal(err)
+		}
+		got := must(c.GetIPNS(t.Context(), name))
+		if must(got.Value()).String() != must(put.Value()).String() {
+			t.Errorf("got %v, want %v", must(got.Value()), must(put.Value()))
+		}
+		if sent := must(ipns.MarshalRecord(put)); len(sent) <= 768 && !bytes.Equal(must(ipns.MarshalRecord(got)), sent) {
+			t.Error("a record that fits has come back changed")
+		}
+	}
+	stranger, _, _ := crypto.GenerateEd25519Key(rand.Reader)
+	expectStatus(t, c.PutIPNS(t.Context(), name, version(secret, 1, "older")), http.StatusConflict)
+	for _, bad := range []*ipns.Record{version(stranger, 9, "forged"), version(secret, 9, strings.Repeat("x", 800))} {
+		expectStatus(t, c.PutIPNS(t.Context(), name, bad), http.StatusUnprocessableEntity)
+	}
+	if got := must(must(c.GetIPNS(t.Context(), name)).Sequence()); got != 2 {
+		t.Errorf("the refused records have left version %d", got)
+	}
+}
+
+func expectStatus(t *testing.T, err error, want int) {
+	t.Helper()
+	if e, ok := errors.AsType[*client.HTTPError](err); !ok || e.StatusCode != want {
+		t.Errorf("got %v, want %d", err, want)
+	}
 }
 
 func eachFormat(t *testing.T, test func(*testing.T, *client.Client)) {

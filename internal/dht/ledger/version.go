@@ -189,6 +189,22 @@ func (r *Row) Draft(s Setting, keep time.Time) record.Draft {
 	}
 	d.Expires = earliest(d.Expires, longest)
 	d.Keep = earliest(latest(d.Expires, time.UnixMilli(r.Keep), keep), longest)
+	if d.Withdrawn && r.Version.Key().Kind == record.Name {
+		return r.withProof(d, s)
+	}
+	return d
+}
+
+// withProof makes a withdrawal fit for an IPNS name. Holders take it only with an IPNS record that was valid at its
+// date.
+func (r *Row) withProof(d record.Draft, s Setting) record.Draft {
+	d.Claims = r.Version.Claims()
+	for _, c := range d.Claims {
+		if c.Writer == record.Router {
+			d.Issued, d.Expires = earliest(d.Issued, c.Until), earliest(d.Expires, c.Until)
+		}
+	}
+	d.Keep = earliest(d.Keep, d.Issued.Add(s.MaxLifetime))
 	return d
 }
 

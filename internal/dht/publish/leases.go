@@ -100,7 +100,7 @@ func (e *entry) tellWaiters(err error) {
 // Slept takes a time for which the machine did, and so the timers by which its programs renew their leases.
 func (p *Publisher) Slept(d time.Duration) {
 	for _, e := range p.shelf.leased.Values() {
-		if e.Sleep(d) {
+		if e.key.Kind != record.Name && e.Sleep(d) { // An IPNS record ends when it says.
 			p.write(e)
 		}
 	}

@@ -15,8 +15,8 @@ var ErrUnsure = fmt.Errorf("%w: the peers that now hold this key have not been a
 
 // unsure reports whether the key may have records beyond these versions that its home has not been given.
 func (g *Reading) unsure(versions []record.Record) bool {
-	if g.query.Key.Kind != record.Provider && len(versions) > 0 {
-		return false // Such a key has only one owner.
+	if g.query.Key.HasOneOwner() && len(versions) > 0 {
+		return false
 	}
 	if g.tally.cached {
 		return g.detour.group != nil && g.detour.group.Unsure()

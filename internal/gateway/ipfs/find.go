@@ -25,8 +25,8 @@ const (
 	maxPerOwner = 8
 )
 
-// A peer is a record in the peer schema.
-type peer struct {
+// A Peer is a record in the peer schema.
+type Peer struct {
 	Schema    string
 	ID        string
 	Addrs     []multiaddr.Multiaddr
@@ -42,7 +42,7 @@ func (rt *Router) findProviders(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
 		return err
 	}
-	sendPeers(w, r, "Providers", rt.peersIn(answer, r))
+	sendPeers(w, r, "Providers", rt.peersFor(r, answer))
 	return nil
 }
 
@@ -55,13 +55,13 @@ func (rt *Router) findPeer(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
 		return err
 	}
-	sendPeers(w, r, "Peers", slices.DeleteFunc(rt.peersIn(answer, r), func(p peer) bool { return p.ID != id.String() }))
+	sendPeers(w, r, "Peers", only(id, rt.peersFor(r, answer)))
 	return nil
 }
 
 // locate looks for a node and for a program at once, since their IDs look alike.
 // What others say of an ID counts only if no node has signed for it itself.
-func (rt *Router) locate(ctx context.Context, id peerID) (lanternway.Answer, error) {
+func (rt *Router) locate(ctx context.Context, id PeerID) (lanternway.Answer, error) {
 	key, err := id.key()
 	if err != nil {
 		return lanternway.Answer{}, err
@@ -85,15 +85,23 @@ func (rt *Router) locate(ctx context.Context, id peerID) (lanternway.Answer, err
 	return said, err
 }
 
-// peersIn gathers by peer those addresses of an answer that r asks for. Clients heed only the
+func only(id PeerID, peers []Peer) []Peer {
+	return slices.DeleteFunc(peers, func(p Peer) bool { return p.ID != id.String() })
+}
+
+func (rt *Router) peersFor(r *http.Request, answer lanternway.Answer) []Peer {
+	return rt.peersIn(r.Context(), answer, filterOf(r.URL.Query().Get("filter-addrs")), maxPerOwner)
+}
+
+// peersIn gathers by peer those addresses of an answer that have the given transports. Clients heed only the
 // first entry for an ID, so a false one must not be able to hide the true one.
-func (rt *Router) peersIn(answer lanternway.Answer, r *http.Request) (peers []peer) {
-	transports := filterOf(r.URL.Query().Get("filter-addrs"))
+func (rt *Router) peersIn(ctx context.Context, answer lanternway.Answer, transports filter, perOwner int) []Peer {
+	var peers []Peer
 	wanted := func(l vet.Lead) bool {
 		address, _ := splitPeerID(l.Address)
 		return transports.admits(namesIn(address))
 	}
-	for _, lead := range vet.Leads(rt.rules, rt.dialable(r.Context(), answer.Records), maxPerOwner, wanted) {
+	for _, lead := range vet.Leads(rt.rules, rt.dialable(ctx, answer.Records), perOwner, wanted) {
 		address, program := splitPeerID(lead.Address)
 		// libp2p finds out a false ID when it connects, and HTTP never does. Kubo would also forget the peer's true addresses.
 		if slices.ContainsFunc(address, isHTTP) {
@@ -104,9 +112,9 @@ func (rt *Router) peersIn(answer lanternway.Answer, r *http.Request) (peers []pe
 			continue
 		}
 		id := cmp.Or(program, peerIDOf(lead.Owner)).String()
-		at := slices.IndexFunc(peers, func(p peer) bool { return p.ID == id })
+		at := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == id })
 		if at < 0 {
-			at, peers = len(peers), append(peers, peer{Schema: "peer", ID: id, Addrs: []multiaddr.Multiaddr{}})
+			at, peers = len(peers), append(peers, Peer{Schema: "peer", ID: id, Addrs: []multiaddr.Multiaddr{}})
 		}
 		if peers[at].add(address); program != "" {
 			peers[at].Protocols = []string{bitswap}
@@ -119,7 +127,7 @@ func isHTTP(c multiaddr.Component) bool {
 	return c.Code() == multiaddr.P_HTTP || c.Code() == multiaddr.P_HTTPS
 }
 
-func (p *peer) add(a multiaddr.Multiaddr) {
+func (p *Peer) add(a multiaddr.Multiaddr) {
 	if len(a) > 0 && !slices.ContainsFunc(p.Addrs, a.Equal) {
 		p.Addrs = append(p.Addrs, a)
 	}
@@ -127,8 +135,8 @@ func (p *peer) add(a multiaddr.Multiaddr) {
 
 // sendPeers streams nothing early even as NDJSON, which has no way to take back
 // a record that turns out to be stale.
-func sendPeers(w http.ResponseWriter, r *http.Request, field string, peers []peer) {
-	protocols, wanted := filterOf(r.URL.Query().Get("filter-protocols")), []peer{}
+func sendPeers(w http.ResponseWriter, r *http.Request, field string, peers []Peer) {
+	protocols, wanted := filterOf(r.URL.Query().Get("filter-protocols")), []Peer{}
 	for _, p := range peers {
 		if protocols.admits(p.Protocols) {
 			wanted = append(wanted, p)
@@ -139,19 +147,36 @@ func sendPeers(w http.ResponseWriter, r *http.Request, field string, peers []pee
 	if wantsStream(r) {
 		send(w, http.StatusOK, ndjson, wanted...)
 	} else {
-		send(w, http.StatusOK, "application/json", map[string][]peer{field: wanted})
+		send(w, http.StatusOK, "application/json", map[string][]Peer{field: wanted})
 	}
 }
 
 // wantsStream reports whether r names NDJSON, and likes it no less than JSON. A wildcard does not ask for a stream.
 func wantsStream(r *http.Request) bool {
+	weights := acceptedBy(r)
+	return weights[ndjson] > 0 && weights[ndjson] >= weights["application/json"]
+}
+
+// accepts reports whether r takes an application's media type.
+func accepts(r *http.Request, mediaType string) bool {
+	weights := acceptedBy(r)
+	for _, choice := range []string{mediaType, "application/*", "*/*"} {
+		if weight, named := weights[choice]; named {
+			return weight > 0
+		}
+	}
+	return len(weights) == 0
+}
+
+// acceptedBy returns the weight of each media type that r names.
+func acceptedBy(r *http.Request) map[string]float64 {
 	weights := map[string]float64{}
 	for choice := range strings.SplitSeq(strings.Join(r.Header.Values("Accept"), ","), ",") {
 		if mediaType, parameters, err := mime.ParseMediaType(choice); err == nil {
 			weights[mediaType], _ = strconv.ParseFloat(cmp.Or(parameters["q"], "1"), 64) // A bad weight is none.
 		}
 	}
-	return weights[ndjson] > 0 && weights[ndjson] >= weights["application/json"]
+	return weights
 }
 
 // A filter lists names to want, and names to refuse with "!" before them.

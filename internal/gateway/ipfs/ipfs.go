@@ -1,5 +1,5 @@
 // Package ipfs makes a node a router for IPFS programs. It speaks Delegated
-// Routing V1 for providers and peers, and takes Kubo's provide call.
+// Routing V1 for providers, peers and IPNS names, and takes Kubo's provide call.
 //
 // An IPFS program has a key of its own, while every record is signed by a node.
 // So the node ends each of the program's addresses with /p2p/ and its peer ID,
@@ -34,6 +34,8 @@ type Node interface {
 	Now() time.Time
 	Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error)
 	FindPeer(context.Context, lanternway.PeerKey, lanternway.Query) (lanternway.Answer, error)
+	FindIPNS(ctx context.Context, name [32]byte) ([]byte, error)
+	AcceptIPNS(name [32]byte, encoded []byte) error
 	Network() *lanternway.Network
 }
 
@@ -70,8 +72,11 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 	rt.mux.Handle("GET "+Path+"peers/{id...}", handler(rt.findPeer))
 	rt.mux.Handle("PUT "+Path+"providers/{$}", handler(rt.provide))
 	rt.mux.Handle("PUT "+Path+"providers", handler(rt.provide))
+	rt.mux.Handle("GET "+Path+"ipns/{name...}", handler(rt.getName))
+	rt.mux.Handle("PUT "+Path+"ipns/{name...}", handler(rt.putName))
+	other := always(fmt.Errorf("%w: this router only finds and publishes providers, peers and names", ErrUnsupported))
 	for _, known := range []string{"providers/", "peers/", "ipns/", "dht/"} {
-		rt.mux.Handle(Path+known, always(fmt.Errorf("%w: this router only finds providers and peers, and takes provides", errUnsupported)))
+		rt.mux.Handle(Path+known, other)
 	}
 	rt.mux.Handle(Path, always(errNoRoute))
 	leases.ExcuseOneRound(lease.Router, kubosPeriod)
@@ -92,10 +97,12 @@ func (rt *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	rt.mux.ServeHTTP(w, r)
 }
 
+// ErrUnsupported means that the standard allows a request, and this router does not.
+var ErrUnsupported = errors.New("not supported")
+
 var (
-	errNoRoute     = errors.New("no such route")
-	errUnsupported = errors.New("not supported")
-	errSignature   = errors.New("the signature is not by the key in ID")
+	errNoRoute   = errors.New("no such route")
+	errSignature = errors.New("the signature is not by the key in ID")
 )
 
 // A handler that returns an error has written nothing.
@@ -119,11 +126,15 @@ func statusOf(err error) int {
 		return http.StatusBadRequest
 	case errors.Is(err, errSignature), errors.Is(err, egress.ErrWithheld), errors.Is(err, lease.ErrSuspended):
 		return http.StatusForbidden
+	case errors.Is(err, errMediaType):
+		return http.StatusNotAcceptable
+	case errors.Is(err, lanternway.ErrSuperseded):
+		return http.StatusConflict
 	case errors.Is(err, lanternway.ErrInvalid):
 		return http.StatusUnprocessableEntity
 	case errors.Is(err, lease.ErrFull), errors.Is(err, lanternway.ErrBusy):
 		return http.StatusTooManyRequests
-	case errors.Is(err, errUnsupported):
+	case errors.Is(err, ErrUnsupported):
 		return http.StatusNotImplemented
 	case errors.Is(err, lanternway.ErrTimedOut) && !errors.Is(err, lanternway.ErrNotSaved):
 		return http.StatusGatewayTimeout

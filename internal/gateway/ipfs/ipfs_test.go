@@ -77,6 +77,12 @@ func (n *fakeNode) FindPeer(context.Context, lanternway.PeerKey, lanternway.Quer
 	return n.found(n.peers)
 }
 
+func (n *fakeNode) FindIPNS(context.Context, [32]byte) ([]byte, error) {
+	return nil, cmp.Or(n.failure, lanternway.ErrNotFound)
+}
+
+func (n *fakeNode) AcceptIPNS([32]byte, []byte) error { return nil }
+
 func (n *fakeNode) found(a lanternway.Answer) (lanternway.Answer, error) {
 	if n.failure == nil && a.Records == nil {
 		return a, lanternway.ErrNotFound
@@ -190,8 +196,12 @@ func TestStatuses(t *testing.T) {
 		{"PUT", "providers/", provideBody(kubo, `"nonsense"`, ""), nil, 422},
 		{"PUT", "providers/", provideBody(kubo, "", `"nonsense"`), nil, 422},
 		{"GET", "providers/" + dagCID, "", lanternway.ErrBusy, 429},
-		{"GET", "ipns/" + kubo, "", nil, 501},
-		{"PUT", "ipns/" + kubo, "", nil, 501},
+		{"GET", "ipns/" + kubo, "", nil, 200},
+		{"PUT", "ipns/" + kubo, "", nil, 406},
+		{"GET", "ipns/nonsense", "", nil, 422},
+		{"GET", "ipns/QmYyQSo1c1Ym7orWxLYvCrM2EmxFTANf8wXmmE7DWjhx5N", "", nil, 501},
+		{"DELETE", "ipns/" + kubo, "", nil, 501},
+		{"GET", "ipns/" + kubo, "", lanternway.ErrTimedOut, 504},
 		{"GET", "dht/closest/peers/" + dagCID, "", nil, 501},
 		{"DELETE", "providers/" + dagCID, "", nil, 501},
 		{"PUT", "providers/", `{"Providers":[{"Schema":"peer"}]}`, nil, 501},

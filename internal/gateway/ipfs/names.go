@@ -20,39 +20,39 @@ func parseCID(s string) (lanternway.Key, error) {
 	return lanternway.KeyFromMultihash(c.Hash())
 }
 
-// A peerID is a libp2p peer ID in binary form: a multihash of a public key.
-type peerID string
+// A PeerID is a libp2p peer ID in binary form: a multihash of a public key.
+type PeerID string
 
 // ed25519Prefix is the identity multihash of a protobuf that holds an Ed25519
 // key, up to where the key begins.
 const ed25519Prefix = "\x00\x24\x08\x01\x12\x20"
 
-func peerIDOf(key lanternway.PeerKey) peerID { return peerID(ed25519Prefix + string(key[:])) }
+func peerIDOf(key lanternway.PeerKey) PeerID { return PeerID(ed25519Prefix + string(key[:])) }
 
 // parsePeerID reads either way of writing one: base58, or a CID.
-func parsePeerID(s string) (peerID, error) {
+func parsePeerID(s string) (PeerID, error) {
 	c, err := multiaddr.NewComponent("p2p", s)
 	if err != nil {
 		return "", invalid("%.80q is not a peer ID", s)
 	}
-	return peerID(c.RawValue()), nil
+	return PeerID(c.RawValue()), nil
 }
 
-func (id peerID) String() string { return multihash.Multihash(id).B58String() }
+func (id PeerID) String() string { return multihash.Multihash(id).B58String() }
 
 // peerKey returns the Ed25519 key that id is made of, if it is of that kind.
-func (id peerID) peerKey() (key lanternway.PeerKey, ok bool) {
+func (id PeerID) peerKey() (key lanternway.PeerKey, ok bool) {
 	rest, ok := strings.CutPrefix(string(id), ed25519Prefix)
 	return key, ok && copy(key[:], rest) == len(key)
 }
 
 // key is where nodes say how the program with this ID can be reached.
-func (id peerID) key() (lanternway.Key, error) { return lanternway.KeyFromMultihash([]byte(id)) }
+func (id PeerID) key() (lanternway.Key, error) { return lanternway.KeyFromMultihash([]byte(id)) }
 
 // splitPeerID returns a without its /p2p/ ending, and the ID in that, if any.
-func splitPeerID(a multiaddr.Multiaddr) (multiaddr.Multiaddr, peerID) {
+func splitPeerID(a multiaddr.Multiaddr) (multiaddr.Multiaddr, PeerID) {
 	if last := len(a) - 1; last >= 0 && a[last].Code() == multiaddr.P_P2P {
-		return a[:last], peerID(a[last].RawValue())
+		return a[:last], PeerID(a[last].RawValue())
 	}
 	return a, ""
 }

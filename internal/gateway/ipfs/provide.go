@@ -51,7 +51,7 @@ type provideResult struct {
 
 // A provide is what a signedProvide comes to, once it has been checked.
 type provide struct {
-	id        peerID
+	id        PeerID
 	keys      []lanternway.Key
 	addresses []multiaddr.Multiaddr
 	lifetime  time.Duration
@@ -118,7 +118,7 @@ func isKubo(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "kub
 
 func (s signedProvide) check() (p provide, err error) {
 	if s.Schema != "bitswap" {
-		return p, fmt.Errorf("%w: the schema must be bitswap", errUnsupported)
+		return p, fmt.Errorf("%w: the schema must be bitswap", ErrUnsupported)
 	}
 	var payload struct {
 		ID          string
@@ -143,10 +143,10 @@ func (s signedProvide) check() (p provide, err error) {
 	return p, s.verify(p.id)
 }
 
-func (s signedProvide) verify(id peerID) error {
+func (s signedProvide) verify(id PeerID) error {
 	key, ok := id.peerKey()
 	if !ok {
-		return fmt.Errorf(`%w: the peer's key must be Ed25519; "ipfs key rotate" makes one`, errUnsupported)
+		return fmt.Errorf(`%w: the peer's key must be Ed25519; "ipfs key rotate" makes one`, ErrUnsupported)
 	}
 	digest := sha256.Sum256(s.Payload)
 	if _, signature, err := multibase.Decode(s.Signature); err != nil || !ed25519.Verify(key[:], digest[:], signature) {
@@ -207,9 +207,8 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 		return err
 	}
 	for _, outcome := range outcomes {
-		// A program asks only to be found, which it is in a network too small to save anything. Its lease sees to the rest.
-		if failure := outcome.Wait(ctx); failure != nil && !errors.Is(failure, lanternway.ErrFewHolders) {
-			return cmp.Or(context.Cause(ctx), failure)
+		if err := awaitFindable(ctx, outcome); err != nil {
+			return err
 		}
 	}
 	for _, key := range p.keys {
@@ -221,8 +220,17 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	return err
 }
 
+// awaitFindable returns once readers get a lease. A program asks only to be found, which it is in a network too small
+// to save anything. Its lease sees to the rest.
+func awaitFindable(ctx context.Context, outcome *lease.Outcome) error {
+	if failure := outcome.Wait(ctx); failure != nil && !errors.Is(failure, lanternway.ErrFewHolders) {
+		return cmp.Or(context.Cause(ctx), failure)
+	}
+	return nil
+}
+
 // lastOf returns the lease that says where a program is, or a zero one.
-func (rt *Router) lastOf(id peerID) lease.Held {
+func (rt *Router) lastOf(id PeerID) lease.Held {
 	self, _ := id.key()
 	for _, h := range rt.leases.On(self, lease.Router) {
 		if h.Client == id.String() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"net/netip"
 	"slices"
@@ -35,9 +36,12 @@ type Table struct {
 	published [record.Writers]atomic.Int64
 }
 
-// Open returns node's leases. It first moves those of an earlier release into the ledger, from the file at path.
+// Of returns node's leases.
+func Of(node Node) *Table { return &Table{keeper: node.Ledger()} }
+
+// Open is like Of, and first moves those of an earlier release into the ledger, from the file at path.
 func Open(node Node, path string) (*Table, error) {
-	t := &Table{keeper: node.Ledger()}
+	t := Of(node)
 	return t, t.migrate(node.Key(), path)
 }
 
@@ -49,11 +53,10 @@ func (t *Table) use(f func(b ledger.Book, now time.Time)) {
 // [ErrFull]. Call Sync before telling the client. Nobody need wait for the Outcome.
 func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Duration, err error) {
 	l.Addresses = byUse(l.Addresses)
-	outcome = &Outcome{t, key, l}
+	outcome = &Outcome{t, recordKey(key), l}
 	t.use(func(b ledger.Book, now time.Time) {
 		row, writer := b.Row(recordKey(key)), l.Door.writer()
-		if !row.Leases(writer, now) && b.LeasedKeys(writer) >= MaxKeys {
-			err = fmt.Errorf("%w: a node publishes at most %d for this kind of program", ErrFull, MaxKeys)
+		if err = checkRoom(b, row, l.Door); err != nil {
 			return
 		}
 		leases, held := leasesIn(row, l.Door), Held{Lease: l, Key: key, Since: now, Until: now.Add(l.Lifetime)}
@@ -76,6 +79,14 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Du
 		return nil, 0, err
 	}
 	return outcome, age, nil
+}
+
+// checkRoom fails if a lease in row would be one key too many for a door.
+func checkRoom(b ledger.Book, row *ledger.Row, d Door) error {
+	if !row.Leases(d.writer(), b.Setting().Now) && b.LeasedKeys(d.writer()) >= MaxKeys {
+		return fmt.Errorf("%w: a node publishes at most %d for this kind of program", ErrFull, MaxKeys)
+	}
+	return nil
 }
 
 // willDo reports whether h can stand in place of next.
@@ -107,14 +118,17 @@ func byHeard(a, b Held) int { return a.heard().Compare(b.heard()) }
 
 // say gives a door's new word under key.
 func say(b ledger.Book, key lanternway.Key, d Door, change func([]Held) []Held) error {
-	err := b.Change(recordKey(key), func(row *ledger.Row, date ledger.Date) {
+	return asFull(b.Change(recordKey(key), func(row *ledger.Row, date ledger.Date) {
 		row.Label = key.Multihash()
 		leases := leasesIn(row, d)
 		if date.Agreed {
 			leases = running(leases, b.Setting().Now)
 		}
 		row.Say(d.writer(), offersOf(change(leases)), date)
-	})
+	}))
+}
+
+func asFull(err error) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
@@ -214,7 +228,7 @@ func (t *Table) ExcuseOneRound(d Door, lifetime time.Duration) {
 // since a backup.
 func (t *Table) extend(d Door, gainFor func(Held, time.Time) time.Duration) {
 	t.use(func(b ledger.Book, now time.Time) {
-		for _, row := range slices.Collect(b.Leased()) {
+		for _, row := range slices.Collect(ofContent(b)) {
 			leases, changed := leasesIn(row, d), false
 			for i, h := range leases {
 				if gain := gainFor(h, now); gain > 0 && !h.Inherited {
@@ -255,12 +269,23 @@ func (t *Table) Crowd(d Door) (crowd [][]Held) {
 }
 
 func byKey(b ledger.Book, d Door, now time.Time) (all [][]Held) {
-	for row := range b.Leased() {
+	for row := range ofContent(b) {
 		if row.Leases(d.writer(), now) {
 			all = append(all, running(leasesIn(row, d), now))
 		}
 	}
 	return all
+}
+
+// ofContent yields the rows with leases whose keys are known to be those of some content.
+func ofContent(b ledger.Book) iter.Seq[*ledger.Row] {
+	return func(yield func(*ledger.Row) bool) {
+		for row := range b.Leased() {
+			if len(row.Label) > 0 && !yield(row) {
+				return
+			}
+		}
+	}
 }
 
 // Note sets the standing of h, if it is still held.
@@ -310,7 +335,7 @@ func (t *Table) Published(d Door) int { return int(t.published[d.writer()].Load(
 // An Outcome is how the publish of a lease ends. It is nil for one that needed none.
 type Outcome struct {
 	table *Table
-	key   lanternway.Key
+	key   record.Key
 	lease Lease
 }
 
@@ -323,7 +348,7 @@ func (o *Outcome) Wait(ctx context.Context) error {
 		return nil
 	}
 	for {
-		err := o.table.keeper.Await(ctx, recordKey(o.key))
+		err := o.table.keeper.Await(ctx, o.key)
 		held, permit := o.state()
 		switch {
 		case ctx.Err() != nil:
@@ -348,7 +373,10 @@ func (o *Outcome) Wait(ctx context.Context) error {
 func (o *Outcome) state() (held bool, permit ledger.Permit) {
 	permit = ledger.Permitted
 	o.table.use(func(b ledger.Book, _ time.Time) {
-		leases := leasesIn(b.Row(recordKey(o.key)), o.lease.Door)
+		leases := leasesIn(b.Row(o.key), o.lease.Door)
+		if offers := b.Row(o.key).Word(record.Router).Offers; o.key.Kind == record.Name && len(offers) > 0 {
+			leases = []Held{{Lease: Lease{Source: offers[0].Source}}}
+		}
 		if at := slices.IndexFunc(leases, isClient(o.lease.Client)); at >= 0 {
 			held, permit = true, b.Setting().PermitOf(leases[at].Source)
 		}

@@ -1,0 +1,60 @@
+package files
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// MaxSequences is how many names' numbers are sure to be remembered. Those that rose longest ago are forgotten first.
+const MaxSequences = 10_000
+
+// Sequences is a file with the highest sequence number that a node has seen of each IPNS name, and when it rose to
+// that. It is safe for concurrent use.
+type Sequences struct {
+	raising sync.Mutex
+	file    *Names
+}
+
+// ReadSequences reads the file at path, if there is one.
+func ReadSequences(path string) (*Sequences, error) {
+	file, err := ReadNames(path)
+	return &Sequences{file: file}, err
+}
+
+// Raise writes down a name's number unless it has a higher one, and returns the highest.
+func (s *Sequences) Raise(name string, sequence uint64, now time.Time) (highest uint64, err error) {
+	if highest, _ := s.of(name); highest >= sequence {
+		return highest, nil // It need not wait for another name's write.
+	}
+	s.raising.Lock()
+	defer s.raising.Unlock()
+	if highest, _ := s.of(name); highest >= sequence {
+		return highest, nil
+	}
+	if err := s.file.Trim(MaxSequences, s.latest); err != nil {
+		return 0, err
+	}
+	return sequence, s.file.Add(map[string]string{name: fmt.Sprint(sequence, now.Unix())})
+}
+
+func (s *Sequences) of(name string) (sequence uint64, rose int64) {
+	number, date, _ := strings.Cut(s.file.Of(name), " ")
+	sequence, _ = strconv.ParseUint(number, 10, 64)
+	rose, _ = strconv.ParseInt(date, 10, 64)
+	return sequence, rose
+}
+
+func (s *Sequences) latest() []string {
+	names := slices.SortedFunc(maps.Keys(s.file.byKey), func(a, b string) int {
+		_, roseA := s.of(a)
+		_, roseB := s.of(b)
+		return cmp.Compare(roseB, roseA)
+	})
+	return names[:min(len(names), MaxSequences)]
+}

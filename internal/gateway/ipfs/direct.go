@@ -1,0 +1,55 @@
+package ipfs
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
+)
+
+// This file has the router's calls for a libp2p host in the node's own process, which needs no HTTP.
+
+// maxPerHost is room for six transports in both IP versions, and a few relays.
+const maxPerHost = 16
+
+// Embedded returns a router that is not to be served. The program that runs the node knows where its own sockets lead,
+// so it is taken at its word.
+func Embedded(node *lanternway.Node) *Router { return New(node, lease.Of(node), ownProcess{}) }
+
+type ownProcess struct{}
+
+func (ownProcess) Admit(context.Context, egress.Call) (string, error) { return "", ErrUnsupported }
+func (ownProcess) LeadsOut([]netip.Addr) bool                         { return true }
+
+// Provide publishes for a day that the host with this ID is at some addresses and has some keys, which may be none.
+// It returns once all of that can be found.
+func (rt *Router) Provide(ctx context.Context, id PeerID, at []multiaddr.Multiaddr, keys []lanternway.Key) error {
+	return rt.publish(ctx, provide{id: id, keys: keys, addresses: at, lifetime: lanternway.DefaultLifetime})
+}
+
+// FindProviders returns the peers in one page of a key's records, and the cursor for the next if there is one.
+func (rt *Router) FindProviders(ctx context.Context, key lanternway.Key, cursor string) ([]Peer, string, error) {
+	answer, err := rt.node.Find(ctx, key, lanternway.Query{Online: true, Cursor: cursor})
+	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
+		return nil, "", err
+	}
+	return rt.peersIn(ctx, answer, nil, maxPerHost), answer.Next, nil
+}
+
+// FindPeer returns the addresses of a host or a node, or fails with [lanternway.ErrNotFound].
+func (rt *Router) FindPeer(ctx context.Context, id PeerID) ([]multiaddr.Multiaddr, error) {
+	answer, err := rt.locate(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	found := only(id, rt.peersIn(ctx, answer, nil, maxPerHost))
+	if len(found) == 0 || len(found[0].Addrs) == 0 {
+		return nil, lanternway.ErrNotFound
+	}
+	return found[0].Addrs, nil
+}

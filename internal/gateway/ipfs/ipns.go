@@ -1,0 +1,131 @@
+package ipfs
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/ipns"
+)
+
+const (
+	ipnsType = "application/vnd.ipfs.ipns-record"
+	// anyPublisher stands for the peer ID of a program that publishes a name, which its call does not give.
+	anyPublisher = "ipns"
+)
+
+var (
+	errMediaType = errors.New("IPNS records are sent as " + ipnsType)
+	errKeyType   = fmt.Errorf(`%w: a name's key must be Ed25519; "ipfs key gen" makes one`, ErrUnsupported)
+)
+
+func (rt *Router) getName(w http.ResponseWriter, r *http.Request) error {
+	name, err := parsePeerID(r.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	if !accepts(r, ipnsType) {
+		return fmt.Errorf("%w; name that in Accept", errMediaType)
+	}
+	w.Header().Set("Vary", "Accept")
+	switch encoded, err := rt.FindName(r.Context(), name); {
+	case errors.Is(err, lanternway.ErrNotFound):
+		// The standard has an answer of any other type stand for no record.
+		http.Error(w, "no record was found for this name", http.StatusOK)
+	case err != nil:
+		return err
+	default:
+		w.Header().Set("Content-Type", ipnsType)
+		w.Header().Set("Etag", fmt.Sprintf(`"%x"`, sha256.Sum256(encoded)))
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		_, _ = w.Write(encoded) // If the caller has gone, there is nobody to tell.
+	}
+	return nil
+}
+
+// FindName returns the newest IPNS record of a name, as [lanternway.Node.FindIPNS] does.
+func (rt *Router) FindName(ctx context.Context, name PeerID) ([]byte, error) {
+	key, ok := name.peerKey()
+	if !ok {
+		return nil, errKeyType
+	}
+	return rt.node.FindIPNS(ctx, key)
+}
+
+func (rt *Router) putName(w http.ResponseWriter, r *http.Request) error {
+	name, err := parsePeerID(r.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	if mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); mediaType != ipnsType {
+		return fmt.Errorf("%w; name that in Content-Type", errMediaType)
+	}
+	encoded, err := io.ReadAll(http.MaxBytesReader(w, r.Body, ipns.MaxSize))
+	if err != nil {
+		return invalid("the body must be an IPNS record of at most %d bytes", ipns.MaxSize)
+	}
+	return rt.publishName(r.Context(), name, encoded, func() (string, error) {
+		return rt.gate.Admit(r.Context(), egress.Call{
+			Caller: door.CallerOf(r), Agent: r.UserAgent(), Peer: anyPublisher, Listens: isKubo(r),
+		})
+	})
+}
+
+// PublishName publishes an IPNS record for a program in the node's own process, and returns once it is saved.
+func (rt *Router) PublishName(ctx context.Context, name PeerID, encoded []byte) error {
+	return rt.publishName(ctx, name, encoded, func() (string, error) { return "", nil })
+}
+
+// publishName asks admit for the source. A name is usually its program's peer ID, and its record has the node's key, so
+// it would give away a program in a VPN as a provide would.
+func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, admit func() (string, error)) error {
+	key, ok := name.peerKey()
+	if !ok {
+		return errKeyType
+	}
+	fitted, err := lease.FitName(key, string(encoded))
+	if err != nil {
+		return err
+	}
+	source, withheld := admit()
+	if withheld != nil && !errors.Is(withheld, egress.ErrWithheld) {
+		return withheld
+	}
+	if err := rt.node.AcceptIPNS(key, encoded); err != nil {
+		return err
+	}
+	outcome, err := rt.leases.HoldName(key, fitted, source)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, provideTime, errSlow)
+	defer cancel()
+	if err := cmp.Or(rt.leases.Sync(ctx), withheld); err != nil {
+		return err
+	}
+
+	// Another node may have been given a newer version. Readers would get that, so the publisher should hear of it.
+	looked := make(chan struct{})
+	go func() {
+		defer close(looked)
+		_, _ = rt.node.FindIPNS(ctx, key) // The node remembers the highest number that this finds.
+	}()
+	if err := awaitFindable(ctx, outcome); err != nil {
+		return err
+	}
+	<-looked
+	if err := rt.node.AcceptIPNS(key, encoded); errors.Is(err, lanternway.ErrSuperseded) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package ipfs
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/ipns/ipnstest"
+)
+
+func TestMembersWhoRepeatAnOldVersionNeitherBuryANameNorRollItBack(t *testing.T) {
+	net, err := lanternway.StartTestnet(t.Context(), 26)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer net.Close()
+	secret, folder := identity.Secret{7}, t.TempDir()
+	publish := func(n *lanternway.Node, version string) {
+		if err := Embedded(n).PublishName(t.Context(), peerIDOf(secret.Key()), []byte(version)); err != nil {
+			t.Error(err)
+		}
+	}
+	// Each reading is by a node that has just started, in the same folder.
+	read := func() (string, error) {
+		reader, err := lanternway.Start(t.Context(), lanternway.Config{Dir: folder, Network: net.Network, Listen: "127.0.0.1:0"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reader.Close()
+		for {
+			found, err := reader.FindIPNS(t.Context(), secret.Key())
+			if !errors.Is(err, lanternway.ErrTimedOut) {
+				return string(found), err
+			}
+		}
+	}
+
+	old := ipnstest.Sign(secret, "/ipfs/old", 1, time.Now().Add(40*time.Hour))
+	publish(net.Nodes[0], old)
+	var repeaters sync.WaitGroup
+	for _, n := range net.Nodes[1:] {
+		repeaters.Go(func() { publish(n, old) })
+	}
+	repeaters.Wait()
+	newer := ipnstest.Sign(secret, "/ipfs/new", 2, time.Now().Add(time.Hour))
+	publish(net.Nodes[0], newer)
+	if got, err := read(); got != newer {
+		t.Fatalf("among 25 who repeat the old version, got %q, %v", got, err)
+	}
+
+	// A reader that blocks the publisher's node is left with only the old version, as it is once the newer has expired.
+	key := net.Nodes[0].Key()
+	if err := os.WriteFile(filepath.Join(folder, files.BlockedName), []byte(key.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := read(); !errors.Is(err, lanternway.ErrNotFound) || !errors.Is(err, lanternway.ErrSuperseded) {
+		t.Errorf("after a restart, got %q, %v", got, err)
+	}
+}
