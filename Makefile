@@ -30,7 +30,7 @@ FUZZTIME ?= 30s
 SEEDS ?= 1000
 SEED ?= 1
 CORES ?= 0,1
-SCENARIOS ?= $(filter-out world gauntlet,$(basename $(notdir $(wildcard scenarios/*.toml))))
+SCENARIOS ?= $(filter-out world gauntlet library-500k,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
 .PHONY: build test api-types release platforms screenshots soak scenarios crowds mutants audit bench surge floods full-store memory peers lint fmt fuzz packages help
@@ -70,7 +70,7 @@ soak: build ## simulate every network that ever failed, then SEEDS more of each 
 	bin/lanternway-lab soak --seeds $(SEEDS) --out out/soak
 	bin/lanternway-lab soak --first 1000000 --seeds $(SEEDS) --out out/soak
 
-scenarios: build ## simulate the long SCENARIOS (default: all but world and gauntlet), with reports in out/
+scenarios: build ## simulate the long SCENARIOS (default: all but the three largest), with reports in out/
 	@failed=; for name in $(SCENARIOS); do \
 		bin/lanternway-lab sim scenarios/$$name.toml --out out/$$name $(FLAGS) || failed="$$failed $$name"; echo; \
 	done; test -z "$$failed" || { echo "Failed:$$failed"; exit 1; }

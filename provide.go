@@ -158,8 +158,23 @@ func (n *Node) say(ctx context.Context, in dht.Intent) (saved Saved, err error) 
 	if len(result.Records) > 0 {
 		saved.Record = recordFrom(result.Records[0])
 	}
-	for _, rc := range result.Receipts {
-		saved.Receipts = append(saved.Receipts, Receipt{rc.Peer, rc.Signature})
-	}
+	saved.Receipts = receiptsFrom(result.Receipts)
 	return saved, result.Err
+}
+
+// onSaved returns Config.OnSaved as the core takes it.
+func (cfg Config) onSaved() func(record.Record, []record.Receipt) {
+	if cfg.OnSaved == nil {
+		return nil
+	}
+	return func(r record.Record, receipts []record.Receipt) {
+		cfg.OnSaved(Saved{Record: recordFrom(r), Receipts: receiptsFrom(receipts)})
+	}
+}
+
+func receiptsFrom(receipts []record.Receipt) (public []Receipt) {
+	for _, rc := range receipts {
+		public = append(public, Receipt{rc.Peer, rc.Signature})
+	}
+	return public
 }

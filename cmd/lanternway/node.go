@@ -34,6 +34,7 @@ type nodeOptions struct {
 	config       lanternway.Config
 	network, api string
 	tokenFile    string
+	receiptsFile string
 	bootstrap    []string
 }
 
@@ -82,9 +83,11 @@ over it. A node that is given --data reads one only if it is given --config too.
 	flags.StringVar(&o.tokenFile, "token-file", "", "a `FILE` with the token that other machines must show, made if missing; needed for --api beyond loopback")
 	flags.StringArrayVar(&o.bootstrap, "bootstrap", nil, "a `PEER` to join through, as KEY@host:port; may be repeated")
 	flags.DurationVar(&o.config.ClockOffset, "clock-offset", 0, "added to the clock, for a machine where it is wrong and cannot be set")
+	flags.StringVar(&o.receiptsFile, "receipts", "",
+		"a `FILE` to which the receipts of every saved record are added, as JSON lines")
 	homeFlags(cmd, &o.config)
 	// These marks guide shell completion, and say which settings are paths.
-	cobra.CheckErr(errors.Join(cmd.MarkFlagDirname("data"),
+	cobra.CheckErr(errors.Join(cmd.MarkFlagDirname("data"), cmd.MarkFlagFilename("receipts"),
 		cmd.MarkFlagFilename("config", "toml"), cmd.MarkFlagFilename("network", "toml"), cmd.MarkFlagFilename("token-file")))
 	return cmd
 }
@@ -111,6 +114,14 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer server.Close()
+	if o.receiptsFile != "" {
+		receipts, err := openReceiptLog(o.receiptsFile, log)
+		if err != nil {
+			return err
+		}
+		defer receipts.close()
+		o.config.OnSaved = receipts.add
+	}
 
 	node, err := o.start(ctx, log)
 	if err != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/lanternway/lanternway/internal/host/portmap"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 // Config is what a Driver starts with.
@@ -47,6 +48,8 @@ type Config struct {
 	UploadCap   int
 	Home        Home
 	Logger      *slog.Logger
+	// OnSaved is as in dht.Config.
+	OnSaved func(record.Record, []record.Receipt)
 }
 
 // A Socket is a udp.Socket, or a benchmark's that delays and loses datagrams.
@@ -97,7 +100,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
 		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Counted: cfg.Counted, Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
-		Newborn: cfg.Newborn,
+		Newborn: cfg.Newborn, OnSaved: cfg.OnSaved,
 	}
 	for _, c := range named {
 		if !slices.Contains(core.Named, c.Key) {

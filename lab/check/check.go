@@ -53,6 +53,7 @@ func Judge(dirs ...string) (*Report, error) {
 	report.measureUpkeep(r, r.measured())
 	report.measureMachines(r, r.measured())
 	report.measurePeers(r)
+	report.measureBatches(r, keys)
 	for _, phase := range r.Phases {
 		report.addPhase(r, keys, phase)
 	}

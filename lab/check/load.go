@@ -22,6 +22,7 @@ type run struct {
 	faults  []*history.Fault
 	omitted history.Omitted
 	traffic []*history.Traffic
+	imports []*history.Import
 	tables  []*history.Table
 	memory  []*history.Memory
 	strains []*history.Strain
@@ -112,6 +113,8 @@ func (r *run) add(line history.Line) {
 		r.changes = append(r.changes, line.Change)
 	case line.Fault != nil:
 		r.faults = append(r.faults, line.Fault)
+	case line.Import != nil:
+		r.imports = append(r.imports, line.Import)
 	case line.Omitted != nil:
 		r.omitted.Publishes += line.Omitted.Publishes
 		r.omitted.Saved += line.Omitted.Saved

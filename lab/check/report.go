@@ -28,6 +28,8 @@ type Report struct {
 	Figures
 	Phases map[string]*Phase `json:"phases,omitempty"`
 
+	Batches Batches `json:"batches"`
+
 	// Walks are the follow-ups that had several pages. One has failed if it left out an owner.
 	Walks Tally `json:"walks"`
 

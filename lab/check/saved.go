@@ -27,10 +27,16 @@ func NewRoll(links history.Links, peers []history.Peer) Roll {
 func (r Roll) SurelySaved(p *history.Publish) bool { return r.network.faultInReceipts(p) == "" }
 
 func (k *key) judgeReceipts(n *network, p publish) {
-	if p.Outcome != history.OK || p.Settled {
+	placed := p.Settled && !p.Batch
+	if p.Outcome != history.OK || placed {
 		return
 	}
-	if what := n.faultInReceipts(p.Publish); what != "" {
+	attempt := *p.Publish
+	if p.Batch {
+		// The key may have waited for hours. Those who have joined meanwhile are among its closest all the same.
+		attempt.Start = max(p.Start, p.End-longestAttempt)
+	}
+	if what := n.faultInReceipts(&attempt); what != "" {
 		k.violates(falseSaved, p.End, what, p)
 	}
 }

@@ -115,6 +115,7 @@ func (m *member) read(l *life, patience time.Duration) bool {
 		m.note(history.Change{Kind: history.Client})
 	}
 	m.f.tally.addSince(l.senders(), l.status, now)
+	m.library.noteSent(l.status, now)
 	l.status = now
 	return true
 }
@@ -133,6 +134,7 @@ func (f *fleet) watch(from, to plan.PeerID) {
 		if m == nil {
 			continue
 		}
+		m.library.noteExchange(f.contact(ends[1]).Addr)
 		m.meterMu.Lock()
 		isNew := m.meter.Note(f.contact(ends[1]).Addr, time.Since(began))
 		m.meterMu.Unlock()

@@ -44,6 +44,7 @@ func (f *fleet) direct() {
 			}
 		}
 	}
+	f.openLibraries()
 	f.rebinds = map[plan.PeerID]int{}
 	f.gang = attack.NewGang(attack.Config{
 		Plan: f.Plan, Epoch: f.run.Epoch, Contact: f.contact, Keyring: f.keyring,
@@ -72,6 +73,7 @@ func (f *fleet) direct() {
 	}
 	if f.ctx.Err() == nil {
 		f.count(f.now())
+		f.closeLibraries()
 	}
 	for _, m := range f.members {
 		m.then(m.stop)
@@ -110,6 +112,8 @@ func (f *fleet) do(step plan.Step) {
 	case m == nil:
 		f.startAttacker(step.Peer, f.bootstrap(step))
 	case f.calledOff(step):
+	case step.Do == plan.Entrust || step.Do == plan.Recall:
+		m.entrust(step)
 	case isCall(step):
 		m.call(step)
 	default:

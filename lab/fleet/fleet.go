@@ -81,14 +81,14 @@ func Check(s *scenario.Scenario, hosts int) error {
 	if s.Network.UplinkKbit != 0 {
 		return s.Errorf("network.uplink_kbit", simulate, "limit uplinks")
 	}
-	if s.Network.UploadCap != 0 {
-		return s.Errorf("network.upload_cap", simulate, "cap uploads")
+	if s.Network.UploadCap%1000 != 0 {
+		return s.Errorf("network.upload_cap", "a real node takes only whole thousands")
 	}
 	if s.Load.LeasesPerSecond != 0 {
 		return s.Errorf("load.leases_per_second", simulate, "take leases")
 	}
 	for i, e := range s.Events {
-		if slices.Contains([]string{scenario.KillHolders, scenario.Throttle, scenario.Suspend, scenario.ClockJump, scenario.Batch}, e.Do) {
+		if slices.Contains([]string{scenario.KillHolders, scenario.Throttle, scenario.Suspend, scenario.ClockJump}, e.Do) {
 			return s.Errorf(fmt.Sprintf("event.%d.do", i), simulate, "do "+e.Do)
 		}
 	}

@@ -38,6 +38,9 @@ type member struct {
 	// life is nil while no process answers.
 	life atomic.Pointer[life]
 
+	// library is nil unless the plan gives the member a batch.
+	library *library
+
 	meterMu sync.Mutex
 	meter   meter.Meter
 }
@@ -114,6 +117,12 @@ func (m *member) start(boot plan.Boot, contacts []wire.Contact) {
 	args := []string{
 		"node", "--data", string(m.disk), "--network", f.networkFile(), "--listen", self.Addr.String(),
 		"--api", layout.API(m.id).String(), "--clock-offset=" + f.Peers[m.id].Clock.String(), "--mdns=false", "--port-mapping=off",
+	}
+	if limit := f.Scenario.Network.UploadCap; limit > 0 {
+		args = append(args, "--upload-cap", fmt.Sprint(limit/1000))
+	}
+	if m.library != nil {
+		args = append(args, "--receipts", m.receiptsFile())
 	}
 	for _, c := range contacts {
 		args = append(args, "--bootstrap", files.Contact{Key: c.Key, Host: c.Addr.Addr().String(), Port: c.Addr.Port()}.String())

@@ -121,6 +121,8 @@ func (f *fleet) passOver(step plan.Step, p *past) {
 		if !p.calls[callID{step.Peer, step.Key, step.At}] {
 			f.book.Write(f.scribe.Line(step, calls.Answer{End: f.now(), Outcome: history.Broken}))
 		}
+	case step.Do == plan.Entrust || step.Do == plan.Recall:
+		f.book.Write(history.Line{Note: "A machine went down after a batch had begun, whose later keys were not followed."})
 	case step.Do == plan.Backup:
 		if !m.disk.HasBackup() {
 			m.backUp()

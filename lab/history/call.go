@@ -82,8 +82,25 @@ type Publish struct {
 	BadReceipts int      `json:"bad_receipts,omitempty"`
 
 	// Settled marks a record that no client asked for: the simulator put it in place before the run, or the node saved
-	// its own address or a key of a batch. End is a time by which it was saved. It is not counted, and its receipts are not judged.
+	// its own address or a key of a batch. End is a time by which it was saved. It does not count as a call.
 	Settled bool `json:"settled,omitempty"`
+	// Batch marks those of them that are keys of a batch. Their receipts are judged, unlike the others'.
+	// Start is when the owner was given the batch.
+	Batch bool `json:"batch,omitempty"`
+	// Unproven says that the owner calls such a key saved, but has shown no receipts for it.
+	Unproven bool `json:"unproven,omitempty"`
+}
+
+// An Import is what a batch of new keys cost its owner, from when it was given them until it had saved the last.
+// If it never did, Until is when it was told to withdraw them, or else when the run ended.
+type Import struct {
+	Peer  PeerID        `json:"peer"`
+	From  time.Duration `json:"from"`
+	Until time.Duration `json:"until"`
+	// Sent is all that the owner sent meanwhile, for any purpose.
+	Sent Cost `json:"sent"`
+	// MostAddresses is the most remote addresses with which it exchanged packets in any two minutes of that time.
+	MostAddresses int `json:"most_addresses"`
 }
 
 // A Plant is an attacker sending valid records of its accomplices to the honest holders of the key that lies at Point.

@@ -30,6 +30,7 @@ type Line struct {
 	Lookup  *Lookup  `json:"lookup,omitempty"`
 	Publish *Publish `json:"publish,omitempty"`
 	Plant   *Plant   `json:"plant,omitempty"`
+	Import  *Import  `json:"import,omitempty"`
 	Omitted *Omitted `json:"omitted,omitempty"`
 	Traffic *Traffic `json:"traffic,omitempty"`
 	Table   *Table   `json:"table,omitempty"`

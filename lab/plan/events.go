@@ -117,6 +117,7 @@ func (w *writer) batch(e *Event, index int, owner PeerID) {
 		}
 	}
 	w.write(Step{Do: Entrust, Peer: owner, Key: first, Index: int32(index)})
+	w.askAsOwner(e, owner)
 	w.at(e.Until, func() {
 		if !w.ready(owner) {
 			return
@@ -126,6 +127,19 @@ func (w *writer) batch(e *Event, index int, owner PeerID) {
 			if i := w.find(key, owner); i >= 0 {
 				w.retire(key, i, settling)
 			}
+		}
+	})
+}
+
+// askAsOwner has the owner of a batch go on looking up keys.
+func (w *writer) askAsOwner(e *Event, owner PeerID) {
+	dice := w.dice("owner", int(owner))
+	skew := &zipf{dice: dice, skew: w.Scenario.Load.Zipf}
+	w.poisson(w.now, dice, steady(e.OwnerLookupsPerSecond), func() {
+		if w.now < e.Until && w.ready(owner) {
+			lookup := w.pickLookup(dice, skew)
+			lookup.Peer = owner
+			w.write(lookup)
 		}
 	})
 }

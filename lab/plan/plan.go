@@ -157,7 +157,7 @@ const (
 	Recall
 )
 
-// Watched is how many keys of each batch are followed.
+// Watched is how many keys of each batch join the load.
 const Watched = 20
 
 // A Boot is what a peer has when it starts.

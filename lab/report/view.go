@@ -49,6 +49,7 @@ func viewOf(r *check.Report) *view {
 	v.tabulatePhases()
 	v.Tables = slices.DeleteFunc(v.Tables, func(rows [][]string) bool { return len(rows) == 1 })
 	v.sortPurposes()
+	v.describeBatches()
 	v.describePeers()
 	v.conclude()
 	return v

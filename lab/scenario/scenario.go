@@ -216,6 +216,8 @@ type Event struct {
 	Disk             string        `key:"disk"`
 	Keys             int           `key:"keys"`
 	LookupsPerSecond float64       `key:"lookups_per_second"`
+	// OwnerLookupsPerSecond is how often each owner of a batch looks up a key while the event lasts.
+	OwnerLookupsPerSecond float64 `key:"owner_lookups_per_second"`
 	// PacketsPerSecond is the most that a throttled peer reads.
 	PacketsPerSecond float64 `key:"packets_per_second"`
 	// By is how far clocks jump ahead, or back if it is negative.

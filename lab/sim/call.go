@@ -10,7 +10,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/lab/calls"
-	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 )
@@ -45,6 +44,9 @@ func (s *shard) call(n *node, o order) {
 		intent.Withdraw = step.Do == plan.Withdraw
 		if step.Do == plan.Lease {
 			intent.Lifetime, intent.Renew = s.Scenario.Records.LeaseTTL, false
+		}
+		if n.library != nil {
+			n.library.Replaced(step)
 		}
 		c.id = n.core.Publish(s.clock(n), intent)
 	}
@@ -97,10 +99,7 @@ func (s *shard) returned(n *node, r *dht.Result) {
 	for _, rec := range r.Dead {
 		answer.Dead = append(answer.Dead, []byte(rec.Signed()))
 	}
-	for i := range r.Receipts {
-		receipt := &r.Receipts[i]
-		answer.Receipts = append(answer.Receipts, check.Receipt{Peer: receipt.Peer[:], Signature: receipt.Signature[:]})
-	}
+	answer.Receipts = receiptsOf(r.Receipts)
 	c.steps, c.err, c.next = r.Steps, r.Err, r.Next
 	s.tell(note{line: s.scribe.Line(c.Step, answer), call: c})
 }

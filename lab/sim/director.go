@@ -30,8 +30,6 @@ type director struct {
 	cull cull
 	// cast is how many of the plan's peers take part. That leaves out the spare until it is needed.
 	cast int
-	// entrusted are the watched keys of batches that their owners have yet to call saved, each as the call that it stands for.
-	entrusted []plan.Step
 }
 
 // An order is a step, with what its peer's shard could not look up safely.
@@ -159,10 +157,7 @@ func (w *world) assign(step plan.Step) {
 		}
 		w.open++
 	case plan.Publish, plan.Withdraw, plan.Lease, plan.NoteAddress:
-		w.unwatch(step)
 		w.open++
-	case plan.Entrust, plan.Recall:
-		w.watchBatch(step)
 	}
 	w.give(o)
 }

@@ -81,7 +81,7 @@ func (w *world) take(n note) {
 	case line.Publish != nil:
 		w.mark(&line.Publish.Call)
 		w.cull.note(line.Publish)
-	case line.Change == nil && line.Plant == nil:
+	case line.Change == nil && line.Plant == nil && line.Import == nil:
 		return
 	}
 	w.record(n.line)
@@ -144,13 +144,14 @@ func (w *world) finish() {
 	for _, s := range w.shards {
 		s.now = w.now
 		for i := range s.nodes {
-			if n := &s.nodes[i]; len(n.calls) > 0 {
+			n := &s.nodes[i]
+			s.endBatches(n)
+			if len(n.calls) > 0 {
 				s.halt(n, plan.Stop)
 			}
 		}
 	}
 	w.collect()
-	w.giveUpBatches()
 	w.countTraffic()
 	if w.storm != nil {
 		w.out.Write(history.Line{Storm: w.storm})

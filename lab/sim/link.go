@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/meter"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
@@ -88,6 +89,9 @@ func (s *shard) send(n *node, d *dht.Datagram) {
 	sent.Packets++
 	sent.Bytes += int64(size)
 	s.meter(n, d.To)
+	if n.library != nil {
+		n.library.Sent(history.Cost{Packets: 1, Bytes: int64(size)})
+	}
 
 	leaves, to := s.now, peerAt(d.To)
 	if kbit := s.Scenario.Network.UplinkKbit; kbit > 0 && n.core != nil {
@@ -164,6 +168,9 @@ func (s *shard) deliver(n *node, p *packet) {
 func (s *shard) meter(n *node, other netip.AddrPort) {
 	if n.core == nil || !n.nat && s.now < s.From-meter.Memory {
 		return
+	}
+	if n.library != nil {
+		n.library.Exchanged(other, s.now)
 	}
 	t := &s.traffic[n.group]
 	t.busiest = max(t.busiest, int64(n.meter.Count(s.now)))

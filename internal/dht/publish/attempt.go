@@ -304,6 +304,9 @@ func (a *attempt) conclude(o *offer, err error) {
 		a.retry(ErrUnintroduced)
 	default:
 		a.reach(o, ledger.Saved)
+		if p.OnSaved != nil {
+			p.OnSaved(a.record, o.closest())
+		}
 		a.finish(Outcome{Record: a.record, Receipts: o.closest()})
 	}
 }

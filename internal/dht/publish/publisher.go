@@ -69,6 +69,8 @@ type Needs struct {
 	Newborn bool
 	// TimedOut returns the likeliest reason why peers have not answered.
 	TimedOut func() error
+	// OnSaved, if set, takes each version that comes to count as saved, with the receipts that make it so.
+	OnSaved func(record.Record, []record.Receipt)
 }
 
 // An Outcome is what came of a publish.
