@@ -77,12 +77,12 @@ func TestNode(t *testing.T) {
 func TestAbsentAndUnsupported(t *testing.T) {
 	_, public, _ := crypto.GenerateEd25519Key(rand.Reader)
 	id := must(peer.IDFromPublicKey(public))
+	if _, err := must(client.New(*api)).GetIPNS(t.Context(), ipns.NameFromPeer(id)); !errors.Is(err, routing.ErrNotFound) {
+		t.Errorf("got %v for a name that nobody has published", err)
+	}
 	eachFormat(t, func(t *testing.T, c *client.Client) {
 		expect(t, must(c.FindProviders(t.Context(), newCID())), "")
 		expect(t, must(c.FindPeers(t.Context(), id)), "")
-		if _, err := c.GetIPNS(t.Context(), ipns.NameFromPeer(id)); !errors.Is(err, routing.ErrNotFound) {
-			t.Errorf("got %v for a name that nobody has published", err)
-		}
 		_, err := c.GetClosestPeers(t.Context(), newCID())
 		expectStatus(t, err, http.StatusNotImplemented)
 	})
