@@ -2,7 +2,6 @@ package lanternway
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -28,18 +27,18 @@ func (n *Node) revise(a *Answer) error {
 		return nil
 	}
 	var signed []record.Record
-	presence := map[PeerKey]Presence{}
+	known := map[PeerKey]Record{}
 	for _, r := range a.Records {
 		if parsed, err := record.Parse(string(r.Signed)); err == nil && !n.isBlocked(r) {
-			signed, presence[r.Owner] = append(signed, parsed), r.Presence
+			signed, known[r.Owner] = append(signed, parsed), r
 		}
 	}
 	a.Records = recordsFrom(n.driver.Returnable(signed))
 	for i, r := range a.Records {
-		a.Records[i].Presence = presence[r.Owner]
+		was := known[r.Owner]
+		a.Records[i].Presence, a.Records[i].Reach, a.Records[i].Obstacle = was.Presence, was.Reach, was.Obstacle
 	}
-	order := map[Presence]int{Online: -1, Offline: 1}
-	slices.SortStableFunc(a.Records, func(x, y Record) int { return order[x.Presence] - order[y.Presence] })
+	rank(a.Records)
 	if len(a.Records) == 0 {
 		return fmt.Errorf("%w: the records ended before they could be returned, and may have been renewed", ErrTimedOut)
 	}

@@ -30,6 +30,9 @@ type Record struct {
 	Signed []byte
 	// Presence is set in the answer to a Query that has Online.
 	Presence Presence
+	// Reach is set along with it for an owner who is online, if it is known. Obstacle says why one is Unreachable.
+	Reach    Reach
+	Obstacle Obstacle
 }
 
 // A Presence says whether the node of a record's owner is running.

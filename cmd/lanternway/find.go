@@ -127,6 +127,7 @@ func printAnswer(answer api.Answer) {
 	for _, r := range answer.Records {
 		fmt.Println(recordLine(r))
 	}
+	explainObstacles(answer.Records)
 	if answer.Next != "" {
 		fmt.Fprintf(os.Stderr, "There may be more: raise --limit, or go on with --cursor=%s\n", answer.Next)
 	}
@@ -141,5 +142,5 @@ func recordLine(r api.Record) string {
 		}
 	}
 	where := cmp.Or(printable(strings.Join(addresses, ",")), "-")
-	return strings.TrimSpace(fmt.Sprintf("%v  %s  until %s  %s", r.Owner, where, localTime(r.Expires), r.Online))
+	return strings.TrimSpace(fmt.Sprintf("%v  %s  until %s  %s", r.Owner, where, localTime(r.Expires), stateOf(r)))
 }

@@ -18,6 +18,9 @@ import (
 
 // serve gives a request to the part that answers it.
 func (p *Peer) serve(q *rpc.Inquiry) {
+	if p.serveIntroduction(q) {
+		return
+	}
 	if q.Sender != p.env.Self.Key {
 		p.noteClock()
 		p.noteVisit(q.Asker())
@@ -78,6 +81,8 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.witness.ServeWho(q, m)
 	case *wire.Seek:
 		p.witness.ServeSeek(q, m)
+	case *wire.PassRing:
+		p.introducer.ServePassRing(q, m)
 	}
 }
 
@@ -234,6 +239,7 @@ func (p *Peer) takePlace() {
 	if p.nat.Outdated() || !p.roll.announcer.Listed() {
 		listedAt = [2]netip.AddrPort{} // Nobody sends heartbeats to a witness that most members do not list, or list elsewhere.
 	}
+	p.witness.SetWays(p.nat.Ways(), p.publisher.Totals().Standing > 1) // One is its address record.
 	p.witness.Pulse(p.publisher.PublicIPs(), listedAt)
 	if p.roll.Knows(p.env.Self.Position) {
 		p.roll.announcer.Serve(p.nat.Open())

@@ -21,6 +21,7 @@ var layers = [][]string{
 	{"lookup"},
 	{"query", "replication"},
 	{"cache", "presence", "publish"},
+	{"intro"},
 	{"."},
 }
 

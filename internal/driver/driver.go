@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/intro"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/host/mdns"
 	"github.com/lanternway/lanternway/internal/host/portmap"
@@ -85,6 +86,8 @@ type Driver struct {
 	machine  []netip.AddrPort // its own addresses
 	mapping  portmap.Mapping
 	stopped  bool
+	// listeners are told of introductions.
+	listeners map[chan intro.Arrival]bool
 	// progressed is when the disk last ended a write, well or badly, or had none to make. stepped is when the core last ran.
 	progressed, stepped time.Time
 }
@@ -95,6 +98,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 		socket: cfg.Socket, disk: cfg.Disk, offset: cfg.ClockOffset,
 		home: cfg.Home, machine: cfg.Socket.Local(),
 		written: make(chan struct{}, 1), calls: map[dht.Call]chan dht.Result{},
+		listeners: map[chan intro.Arrival]bool{},
 	}
 	literal, named := splitBootstrap(cfg.Bootstrap)
 	core := dht.Config{
@@ -217,6 +221,7 @@ func (d *Driver) step(input func(now time.Time)) bool {
 	for _, r := range d.out.Results {
 		d.deliver(r)
 	}
+	d.tellListeners()
 	for _, n := range d.out.Notices {
 		d.logger.add(n)
 	}

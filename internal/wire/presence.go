@@ -17,6 +17,7 @@ type Heartbeat struct {
 	At time.Time
 	// IPs are those of the peer's address record.
 	IPs       record.IPs
+	Ways      Ways
 	Signature identity.Signature
 }
 
@@ -31,7 +32,11 @@ func (h Heartbeat) Signable(net network.ID) []byte {
 type Beat struct{ Heartbeat Heartbeat }
 
 // Who asks who the witnesses of the peer at a position are. It is answered with a Found.
-type Who struct{ Position keyspace.Point }
+type Who struct {
+	Position keyspace.Point
+	// Doormen asks instead for those who pass on its introductions.
+	Doormen bool
+}
 
 // Seek asks a witness, or the peer itself, for a peer's heartbeat.
 type Seek struct{ Peer identity.ID }
@@ -45,7 +50,7 @@ func (*Seek) kind() kind { return kindSeek }
 func (*Seen) kind() kind { return kindSeen }
 
 // ipv4ContactSize is what a contact usually takes, and seenSize what a Seen takes at most.
-const ipv4ContactSize, seenSize = 47, 98
+const ipv4ContactSize, seenSize = 47, 99
 
 func (*Beat) replySize() int { return 0 }
 func (*Who) replySize() int  { return EmptyFoundSize + MaxWitnesses*ipv4ContactSize }
@@ -53,7 +58,10 @@ func (*Seek) replySize() int { return seenSize }
 
 func (m *Beat) code(c *coder) { c.heartbeat(&m.Heartbeat) }
 
-func (m *Who) code(c *coder) { number(c, &m.Position, 8) }
+func (m *Who) code(c *coder) {
+	number(c, &m.Position, 8)
+	c.flags(&m.Doormen)
+}
 
 func (m *Seek) code(c *coder) { c.id(&m.Peer) }
 
@@ -73,6 +81,11 @@ func (c *coder) heartbeatBody(h *Heartbeat) {
 	c.time(&h.At)
 	has := [...]bool{h.IPs[IPv4].IsValid(), h.IPs[IPv6].IsValid()}
 	c.flags(&has[IPv4], &has[IPv6])
+	ways := h.Ways[IPv4] | h.Ways[IPv6]<<2
+	number(c, &ways, 1)
+	if c.reading {
+		h.Ways = Ways{ways & 3, ways >> 2 & 3}
+	}
 	for v := range h.IPs {
 		if has[v] {
 			c.addr(&h.IPs[v])

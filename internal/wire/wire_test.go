@@ -48,7 +48,8 @@ var (
 	firstPage      = Page{Limit: 20, Salt: 0x66666666}
 	signed, second = announce(0), announce(2)
 	heartbeatIPs   = record.IPs{netip.MustParseAddrPort("192.0.2.1:7500"), netip.MustParseAddrPort("[2001:db8::1]:7500")}
-	heartbeat      = Heartbeat{now, heartbeatIPs, identity.NewKeyring(asker).Sign(Heartbeat{At: now, IPs: heartbeatIPs}.Signable(net))}
+	unsigned       = Heartbeat{At: now, IPs: heartbeatIPs, Ways: Ways{ChangesPorts, OpenWay}}
+	heartbeat      = Heartbeat{now, heartbeatIPs, unsigned.Ways, identity.NewKeyring(asker).Sign(unsigned.Signable(net))}
 )
 
 // announce makes the asker's announcement by the words of docs/protocol.md. Package
@@ -108,7 +109,7 @@ var examples = []Body{
 	&Reserve{CommitmentTo(sample)},
 	&Probed{contacts[1].Addr},
 	&Beat{heartbeat},
-	&Who{askerID.Position},
+	&Who{askerID.Position, true},
 	&Seek{askerID},
 	&Seen{heartbeat},
 	&Recall{Point: point, MaxAge: 86_400_000, Limit: MaxTenures},
@@ -119,6 +120,10 @@ var examples = []Body{
 	&Offered{Held: 1, Wanted: 2, Outdated: 2, Pulling: true},
 	&Audit{Salt: 0x77777777, Parts: []AuditPart{{keyspace.Range{First: point, Last: point}, 0x88888888}}},
 	&Audited{Differs: 1, Displaced: sample},
+	&PassRing{holderID.Key, Ring{contacts[0], 0x8888888888888888}},
+	&Ring{contacts[0], 0x8888888888888888},
+	&CallBack{0x8888888888888888, 0x9999999999999999},
+	&Wish{0x9999999999999999, sample.Key(), 6881},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

@@ -31,6 +31,9 @@ type Beacon struct {
 	opened time.Time
 	// ips are how others see the peer.
 	ips record.IPs
+	// ways and needsDoormen are from SetWays.
+	ways         wire.Ways
+	needsDoormen bool
 	// told has when each of the present witnesses was last sent a heartbeat.
 	told map[wire.Contact]time.Time
 	last wire.Heartbeat
@@ -54,7 +57,7 @@ func (b *Beacon) Pulse(ips record.IPs, open [2]netip.AddrPort) {
 		b.open, b.opened = open, now
 	}
 	witnesses, told := witnessesOf(b.members, b.env.Self.Position, b.ep.Families), make(map[wire.Contact]time.Time, wire.MaxWitnesses)
-	for _, c := range append(witnesses.Contacts, b.bridges(witnesses)...) {
+	for _, c := range slices.Concat(witnesses.Contacts, b.bridges(witnesses), b.doormen()) {
 		if _, again := told[c]; again {
 			continue
 		}
@@ -135,8 +138,9 @@ func (b *Beacon) served() time.Duration {
 
 // Heartbeat returns the peer's own. It signs at most once a second while the peer stays put, however many ask.
 func (b *Beacon) Heartbeat() wire.Heartbeat {
-	if now := agreedNow(b.env); now.Sub(b.last.At).Abs() >= time.Second || b.last.IPs != b.ips {
-		b.last = Sign(b.env.Network, b.env.Keys, now, b.ips)
+	now := agreedNow(b.env)
+	if now.Sub(b.last.At).Abs() >= time.Second || b.last.IPs != b.ips || b.last.Ways != b.ways {
+		b.last = signed(b.env.Network, b.env.Keys, wire.Heartbeat{At: now, IPs: b.ips, Ways: b.ways})
 	}
 	return b.last
 }

@@ -20,7 +20,10 @@ const (
 
 // Sign returns a heartbeat of the owner of keys, who is at ips.
 func Sign(net network.ID, keys identity.Keyring, at time.Time, ips record.IPs) wire.Heartbeat {
-	beat := wire.Heartbeat{At: at, IPs: ips}
+	return signed(net, keys, wire.Heartbeat{At: at, IPs: ips})
+}
+
+func signed(net network.ID, keys identity.Keyring, beat wire.Heartbeat) wire.Heartbeat {
 	beat.Signature = keys.Sign(beat.Signable(net))
 	return beat
 }

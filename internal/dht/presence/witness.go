@@ -2,6 +2,7 @@ package presence
 
 import (
 	"maps"
+	"net/netip"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -30,6 +31,8 @@ type Witness struct {
 type watched struct {
 	heartbeat    wire.Heartbeat
 	heard, asked time.Time
+	// from is where its last Beat came from.
+	from netip.AddrPort
 	// busy says that the peer, when last asked, was there and gave no heartbeat.
 	busy bool
 	// waiting are the requests to answer when it has been heard or has had its time.
@@ -45,14 +48,18 @@ func (w *Witness) ServeBeat(q *rpc.Inquiry, m *wire.Beat) {
 		return
 	}
 	if peer := w.watch(q.Sender); peer != nil {
-		peer.heartbeat, peer.heard = m.Heartbeat, w.env.Now()
+		peer.heartbeat, peer.heard, peer.from = m.Heartbeat, w.env.Now(), q.Addr
 	}
 }
 
 // ServeWho names the witnesses of a position.
 func (w *Witness) ServeWho(q *rpc.Inquiry, m *wire.Who) {
 	found, room := witnessesOf(w.members, m.Position, q.Families()), q.Room-wire.EmptyFoundSize
-	addBridges(found, w.members, m.Position, q.Families())
+	if m.Doormen {
+		found = Doormen(w.members, m.Position, q.Families())
+	} else {
+		addBridges(found, w.members, m.Position, q.Families())
+	}
 	if found.Contacts = wire.Fit(found.Contacts, &room, wire.ContactSize); !found.Whole {
 		found = new(wire.Found)
 	}

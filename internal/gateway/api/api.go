@@ -78,6 +78,10 @@ type Record struct {
 	URLs   []string `json:"urls,omitempty"`
 	Signed []byte   `json:"signed"`
 	Online Presence `json:"online,omitzero"`
+	// Advice is the Obstacle and its cure in words.
+	Reach    lanternway.Reach    `json:"reach,omitempty"`
+	Obstacle lanternway.Obstacle `json:"obstacle,omitempty"`
+	Advice   string              `json:"advice,omitempty"`
 }
 
 // A Presence is a [lanternway.Presence] in JSON: true, false or null, and left out if it was not asked for.
@@ -262,6 +266,7 @@ func recordFrom(r lanternway.Record) Record {
 	return Record{
 		Owner: r.Owner, Seq: r.Seq, Renewal: r.Renewal, Expires: r.Expires.UTC(),
 		Signed: r.Signed, Online: Presence(r.Presence),
+		Reach: r.Reach, Obstacle: r.Obstacle, Advice: r.Obstacle.Advice(),
 		Addresses: each(r.Addresses, multiaddr.Multiaddr.String),
 		URLs:      slices.DeleteFunc(each(r.Addresses, lanternway.URLOf), func(url string) bool { return url == "" }),
 	}

@@ -1,0 +1,93 @@
+package lanternway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/intro"
+	"github.com/lanternway/lanternway/internal/dht/presence"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// A Reach says how the home of a record's owner can be reached from this node's. It goes by what each node has found
+// out about its own port, so a program whose port is forwarded by itself can be reached whatever it says.
+type Reach string
+
+// The reaches. The empty one is not known.
+const (
+	// Direct means that the owner's node takes calls from strangers.
+	Direct Reach = "direct"
+	// ByIntroduction means that the owner has to be told to dial too. See [Node.Introduce].
+	ByIntroduction Reach = "introduction"
+	// Unreachable comes with an [Obstacle].
+	Unreachable Reach = "unreachable"
+)
+
+// An Obstacle is why an owner is [Unreachable].
+type Obstacle string
+
+// The obstacles.
+const (
+	BothRoutersChangePorts  Obstacle = "both-routers-change-ports"
+	TheirRouterChangesPorts Obstacle = "their-router-changes-ports"
+	OurRouterChangesPorts   Obstacle = "our-router-changes-ports"
+	NoCommonIPVersion       Obstacle = "no-common-ip-version"
+)
+
+// Advice says what o is and how to cure it, in a sentence for people.
+func (o Obstacle) Advice() string {
+	const forward = "; on either router, turn on UPnP or forward the program's port and the node's"
+	switch o {
+	case BothRoutersChangePorts:
+		return "both your router and theirs change ports" + forward
+	case TheirRouterChangesPorts:
+		return "their router changes ports and yours lets no stranger in" + forward
+	case OurRouterChangesPorts:
+		return "your router changes ports and theirs lets no stranger in" + forward
+	case NoCommonIPVersion:
+		return "one of you has only IPv4 and the other only IPv6; either needs the other version too, as from a VPN"
+	}
+	return ""
+}
+
+var (
+	reaches   = map[intro.Reach]Reach{intro.Direct: Direct, intro.TheyDial: ByIntroduction, intro.BothDial: ByIntroduction}
+	obstacles = map[intro.Reach]Obstacle{
+		intro.BothRoutersChange: BothRoutersChangePorts, intro.TheirRouterChanges: TheirRouterChangesPorts,
+		intro.OurRouterChanges: OurRouterChangesPorts, intro.NoCommonVersion: NoCommonIPVersion,
+	}
+)
+
+// judgeReach sets the Reach of the owners who are online, and ranks the records.
+func (n *Node) judgeReach(records []Record, heartbeats presence.Heartbeats) {
+	var ours wire.Heartbeat
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { ours = p.Whereabouts() })
+	for i := range records {
+		r := &records[i]
+		reach, _ := intro.Judge(ours, heartbeats[r.Owner])
+		switch {
+		case r.Presence != Online:
+		case r.Owner == n.key:
+			r.Reach = Direct
+		case reach.Hopeless():
+			r.Reach, r.Obstacle = Unreachable, obstacles[reach]
+		default:
+			r.Reach = reaches[reach]
+		}
+	}
+	rank(records)
+}
+
+var (
+	presenceOrder = map[Presence]int{Online: -1, Offline: 1}
+	reachOrder    = map[Reach]int{Direct: -2, ByIntroduction: -1, Unreachable: 1}
+)
+
+// rank puts the owners who are online first, and among those the easiest to reach. Otherwise it keeps their order.
+func rank(records []Record) {
+	slices.SortStableFunc(records, func(a, b Record) int {
+		return cmp.Or(presenceOrder[a.Presence]-presenceOrder[b.Presence], reachOrder[a.Reach]-reachOrder[b.Reach])
+	})
+}
