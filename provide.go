@@ -174,7 +174,7 @@ func (cfg Config) onSaved() func(record.Record, []record.Receipt) {
 
 func receiptsFrom(receipts []record.Receipt) (public []Receipt) {
 	for _, rc := range receipts {
-		public = append(public, Receipt{rc.Peer, rc.Signature})
+		public = append(public, Receipt{rc.Peer, rc.Signature, rc.Lot})
 	}
 	return public
 }

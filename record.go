@@ -69,13 +69,17 @@ func (r Record) Provides(key Key) bool {
 type Receipt struct {
 	Peer      PeerKey
 	Signature [64]byte
+	// Lot is set only in what Config.OnSaved is given, if the peer has signed for several records at once.
+	// It has the bytes that the peer signed.
+	Lot string
 }
 
 // Verify reports whether rc was signed for exactly this record, given as in
 // Record.Signed. It takes no node and no secret.
 func (rc Receipt) Verify(network *Network, signed []byte) bool {
 	r, err := record.Parse(string(signed))
-	return err == nil && record.Receipt{Peer: rc.Peer, Signature: rc.Signature}.Covers(r, network.file().ID(), identity.Verify)
+	receipt := record.Receipt{Peer: rc.Peer, Signature: rc.Signature, Lot: rc.Lot}
+	return err == nil && receipt.Covers(r, network.file().ID(), identity.Verify)
 }
 
 func recordFrom(r record.Record) Record {

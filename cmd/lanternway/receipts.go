@@ -51,7 +51,7 @@ func (l *receiptLog) write(file *os.File, log *slog.Logger) {
 func (l *receiptLog) add(saved lanternway.Saved) {
 	proof := &api.Proof{At: time.Now(), Signed: saved.Record.Signed}
 	for _, rc := range saved.Receipts {
-		proof.Receipts = append(proof.Receipts, api.Receipt{Peer: rc.Peer, Signature: rc.Signature[:]})
+		proof.Receipts = append(proof.Receipts, api.Receipt{Peer: rc.Peer, Signature: rc.Signature[:], Lot: []byte(rc.Lot)})
 	}
 	select {
 	case l.queue <- proof:

@@ -113,7 +113,7 @@ func TestAnArchiveIsPublishedAcrossPowerCutsAndRenewedWithLittleRouting(t *testi
 
 func TestAnArchiveStarvesNothing(t *testing.T) {
 	t.Parallel()
-	const keys = 1000
+	const keys = 4000
 	w := newWorld(t, 30)
 	refused := map[bool]int{}
 	n := w.capped(func(_ Datagram, h wire.Header) { refused[h.Busy]++ })

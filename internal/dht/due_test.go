@@ -37,7 +37,7 @@ func TestARecordThatExpiresInTheQueueIsNotCalledSaved(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)
 	n := w.capped(func(Datagram, wire.Header) {})
-	intents := archive(150, Intent{Lifetime: time.Minute, Renew: true})
+	intents := archive(3800, Intent{Lifetime: time.Minute, Renew: true})
 	n.handOver(intents...)
 	// That is three times what the cap can carry.
 	behind, renewals := false, map[int]int{}

@@ -46,7 +46,15 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 	case *wire.Get:
 		p.serveGet(q, m)
 	case *wire.Store:
-		p.serveStore(q, m)
+		p.server.ServeStore(p.asSigner(q), m, p.duty)
+	case *wire.StoreLot:
+		p.server.ServeStoreLot(p.asSigner(q), m, p.duty, p.table.Reach)
+	case *wire.Locate:
+		p.table.ServeLocate(q, m)
+	case *wire.Herald:
+		p.delegate.ServeHerald(q, m)
+	case *wire.Delegate:
+		p.delegate.ServeDelegate(q, m)
 	case *wire.Audit:
 		p.server.ServeAudit(q, m, p.duty)
 	case *wire.Reserve:
@@ -113,15 +121,16 @@ func (p *Peer) serveGet(q *rpc.Inquiry, get *wire.Get) {
 	}
 }
 
-// serveStore has a client say why it does not sign. It may be listed for half an hour yet, and publishers must not wait for it.
+// asSigner has a client say why it does not sign, and returns what the store is to answer.
+// The client may be listed for half an hour yet, and publishers must not wait for it.
 // A peer whose clock most members refuse is no member to them either. Whoever asks it shares the error, and may not have noticed.
-func (p *Peer) serveStore(q *rpc.Inquiry, m *wire.Store) {
+func (p *Peer) asSigner(q *rpc.Inquiry) *rpc.Inquiry {
 	if p.Role() == Client || p.ep.Shunned() {
 		q.Refuse(wire.NoMember)
 		unanswered := *q
 		q, unanswered.Reply = &unanswered, func(wire.Body) {}
 	}
-	p.server.ServeStore(q, m, p.duty)
+	return q
 }
 
 // serveForward passes on only what the peer holds, and only for its owner, so that it lends its work to nobody.

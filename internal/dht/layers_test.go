@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"disk", "rpc"},
 	{"membership", "storage"},
 	{"nat", "routing"},
-	{"lookup"},
+	{"delegate", "lookup"},
 	{"query", "replication"},
 	{"cache", "presence", "publish"},
 	{"intro"},

@@ -71,7 +71,7 @@ func TestLeasesDoNotHoldBackARenewal(t *testing.T) {
 
 func TestALibraryThatHasTimeKeepsToHalfOfTheCapAfterARestart(t *testing.T) {
 	t.Parallel()
-	owner := restartedLibrary(t, 12, archive(600, Intent{Lifetime: 20 * time.Minute, Renew: true}))
+	owner := restartedLibrary(t, 12, archive(3000, Intent{Lifetime: 20 * time.Minute, Renew: true}))
 	owner.stop()
 	owner.w.run(12 * time.Minute)
 	owner.start()

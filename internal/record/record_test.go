@@ -182,7 +182,12 @@ func TestAReceiptCoversOneVersion(t *testing.T) {
 	later.Seq++
 	r, _ := draft.Sign(net, keys)
 	next, _ := later.Sign(net, keys)
-	receipt := Receipt{owner.Key(), r.Acknowledge(net, keys)}
+	lot := LotOf([]Record{next, r}, []byte{LeastHeld - 1, LeastHeld})
+	shared := Receipt{owner.Key(), keys.Sign(LotReceipt(net, lot)), lot}
+	if !shared.Covers(r, net, identity.Verify) || shared.Covers(next, net, identity.Verify) {
+		t.Error("a lot's receipt must cover what is held, and not what was refused")
+	}
+	receipt := Receipt{Peer: owner.Key(), Signature: r.Acknowledge(net, keys)}
 	if !receipt.Covers(r, net, identity.Verify) || receipt.Covers(next, net, identity.Verify) {
 		t.Error("a receipt must cover its record and no other")
 	}

@@ -9,7 +9,7 @@ const (
 	ForLookup  Purpose = iota // a client's lookup, and what follows from it
 	ForPublish                // a client's publish or withdrawal
 	ForTable                  // joining, and keeping track of the other members
-	ForRenewal                // keeping the peer's own records alive
+	ForRenewal                // keeping the peer's own records alive, or an owner's as its delegate
 	ForRepair                 // keeping other owners' records alive
 
 	Purposes = iota // how many there are

@@ -84,6 +84,12 @@ func filterOf(a Announcement, salt uint32) []byte {
 	return filter
 }
 
+var (
+	verdicts  = []byte{byte(HeldWithin(1 << 48))}
+	lotSigned = record.LotReceipt(net, record.LotOf([]record.Record{sample}, verdicts))
+	storedLot = StoredLot{verdicts, identity.NewKeyring(holder).Sign(lotSigned)}
+)
+
 // examples has one message of every kind.
 var examples = []Body{
 	&Refusal{CatchingUp},
@@ -106,7 +112,7 @@ var examples = []Body{
 	&Probe{0x0123456789abcdef, 0x8888888888888888, false},
 	&Introduce{contacts[0], 0x8888888888888888},
 	&Knock{0x8888888888888888},
-	&Reserve{CommitmentTo(sample)},
+	&Reserve{Commitment: CommitmentTo(sample)},
 	&Probed{contacts[1].Addr},
 	&Beat{heartbeat},
 	&Who{askerID.Position, true},
@@ -124,6 +130,13 @@ var examples = []Body{
 	&Ring{contacts[0], 0x8888888888888888},
 	&CallBack{0x8888888888888888, 0x9999999999999999},
 	&Wish{0x9999999999999999, sample.Key(), 6881},
+	&Locate{Point: point, Depth: 14},
+	&Located{Crowded: 2, Members: []Prefix{0x01234567, 0x89abcdef}},
+	&Herald{To: []Prefix{PrefixOf(holderID.Position)}, Commitments: []uint64{CommitmentTo(sample)}},
+	&Delegate{Wait: time.Second, To: []Target{{PrefixOf(holderID.Position), 1}}, Copies: []Store{{Record: sample}}},
+	&Delegated{[]LotReceipt{{holderID, storedLot}}},
+	&StoreLot{Source: 0x9999, Copies: []Store{{Record: sample}}},
+	&storedLot,
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

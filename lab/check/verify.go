@@ -21,7 +21,8 @@ type Verifier struct {
 }
 
 // A Receipt is a holder's public key and its signature, as the node's API returned them.
-type Receipt struct{ Peer, Signature []byte }
+// Lot is what the holder has signed, if that is about several records.
+type Receipt struct{ Peer, Signature, Lot []byte }
 
 // Where the fields of a record lie. The first 33 bytes are its key: a kind, and a hash or a peer key.
 const (
@@ -63,13 +64,28 @@ func (v Verifier) Record(key, signed []byte) history.Record {
 // Signers returns the peers whose receipts are valid for exactly the signed record, and how many receipts are not.
 func (v Verifier) Signers(signed []byte, receipts []Receipt) (signers []history.PeerID, bad int) {
 	for _, r := range receipts {
-		if v.signed("receipt", r.Peer, signed, r.Signature) {
+		if v.covers(r, signed) {
 			signers = append(signers, v.PeerOf([32]byte(r.Peer)))
 		} else {
 			bad++
 		}
 	}
 	return signers, bad
+}
+
+func (v Verifier) covers(r Receipt, signed []byte) bool {
+	if len(r.Lot) == 0 {
+		return v.signed("receipt", r.Peer, signed, r.Signature)
+	}
+	const recordAt, leastHeld = 3, 2
+	for rest := r.Lot; len(rest) >= recordAt; {
+		verdict, end := rest[0], min(recordAt+int(number(rest[1:recordAt])), len(rest))
+		if verdict >= leastHeld && bytes.Equal(rest[recordAt:end], signed) {
+			return v.signed("lot receipt", r.Peer, r.Lot, r.Signature)
+		}
+		rest = rest[end:]
+	}
+	return false
 }
 
 func (v Verifier) signed(purpose string, signer, content, signature []byte) bool {

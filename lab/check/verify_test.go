@@ -29,9 +29,14 @@ func TestVerifierAgreesWithTheNode(t *testing.T) {
 		equal(t, "forged, for another key", v.Record(record.ProvidersOf(nil).Append(nil), signed).Forged, true)
 
 		holderKey, signature := holder.Key(), r.Acknowledge(v.Network, identity.NewKeyring(holder))
-		receipts := []Receipt{{holderKey[:], signature[:]}, {holderKey[:5], nil}}
-		if signers, bad := v.Signers(signed, receipts); !slices.Equal(signers, []history.PeerID{bob}) || bad != 1 {
-			t.Errorf("got signers %v and %d bad receipts, want Bob and one", signers, bad)
+		receipts := []Receipt{{Peer: holderKey[:], Signature: signature[:]}, {Peer: holderKey[:5]}}
+		for _, verdict := range []byte{record.LeastHeld - 1, record.LeastHeld} {
+			lot := record.LotOf([]record.Record{{}, r}, []byte{record.LeastHeld, verdict})
+			shared := identity.NewKeyring(holder).Sign(record.LotReceipt(v.Network, lot))
+			receipts = append(receipts, Receipt{holderKey[:], shared[:], []byte(lot)})
+		}
+		if signers, bad := v.Signers(signed, receipts); !slices.Equal(signers, []history.PeerID{bob, bob}) || bad != 2 {
+			t.Errorf("got signers %v and %d bad receipts, want Bob twice and two", signers, bad)
 		}
 		for i := range signed {
 			altered := bytes.Clone(signed)

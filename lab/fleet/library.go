@@ -111,7 +111,7 @@ func (m *member) followLibrary() {
 		}
 		var receipts []check.Receipt
 		for _, r := range proof.Receipts {
-			receipts = append(receipts, check.Receipt{Peer: r.Peer[:], Signature: r.Signature})
+			receipts = append(receipts, check.Receipt{Peer: r.Peer[:], Signature: r.Signature, Lot: r.Lot})
 		}
 		lib.locked(func() { lib.Saved(proof.At.Sub(m.f.run.Epoch).Round(time.Millisecond), proof.Signed, receipts) })
 	}

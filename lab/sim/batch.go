@@ -34,8 +34,8 @@ func (s *shard) saved(n *node, r record.Record, receipts []record.Receipt) {
 }
 
 func receiptsOf(receipts []record.Receipt) (toCheck []check.Receipt) {
-	for i := range receipts {
-		toCheck = append(toCheck, check.Receipt{Peer: receipts[i].Peer[:], Signature: receipts[i].Signature[:]})
+	for _, r := range receipts {
+		toCheck = append(toCheck, check.Receipt{Peer: r.Peer[:], Signature: r.Signature[:], Lot: []byte(r.Lot)})
 	}
 	return toCheck
 }

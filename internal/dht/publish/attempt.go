@@ -59,6 +59,9 @@ type attempt struct {
 	inquired bool
 	// repeat says that record has reached its holders already, and is only to be delivered once more.
 	repeat bool
+	again  repetition
+	// lot is set if the version travels with others, and has no offer of its own.
+	lot *lot
 
 	deadline timer.Timer
 	tries    int
@@ -232,6 +235,10 @@ func (a *attempt) offer() {
 			a.fail(err)
 			return
 		}
+		if a.lot != nil {
+			a.lot.add(a)
+			return
+		}
 		kind := a.kind()
 		p.Finder.Endpoint.Admit(a.job, func() {
 			a.stop = p.newOffer(a.job, a.record, kind, a.tries > 0, a.recall, a.offered).stop
@@ -248,10 +255,11 @@ func (a *attempt) offer() {
 
 func (a *attempt) kind() offerKind {
 	e := a.entry
+	unoffered := a.signed || e.fellShort > 0
 	switch {
 	case a.repeat:
 		return repeated
-	case a.signed && a.tries == 0 && e.Lapses <= a.p.env.Now().UnixMilli():
+	case unoffered && a.tries == 0 && e.Lapses <= a.p.env.Now().UnixMilli():
 		return first
 	case a.call == 0 && !e.Owed && e.err == nil:
 		return routine
@@ -285,7 +293,7 @@ func (a *attempt) conclude(o *offer, err error) {
 		}
 	case errors.Is(err, ErrFewHolders):
 		// Asking the same members again would not make them more. The caller is told that readers get this version.
-		a.reach(o, ledger.Findable)
+		a.reach(ledger.Findable, o.missed(), o.holders())
 		outcome := Outcome{Err: fmt.Errorf("%w: %w", ErrNotSaved, err), Receipts: o.salted}
 		if len(o.salted) > 0 {
 			outcome.Record = a.record
@@ -293,7 +301,7 @@ func (a *attempt) conclude(o *offer, err error) {
 		a.finish(outcome)
 	case few && a.call == 0:
 		if o.signedByOthers() && !a.record.Withdrawn() {
-			a.reach(o, ledger.Held)
+			a.reach(ledger.Held, o.missed(), o.holders())
 		}
 		a.fail(err)
 	case errors.Is(err, errNoRoom):
@@ -303,23 +311,28 @@ func (a *attempt) conclude(o *offer, err error) {
 	case !p.Introduced():
 		a.retry(ErrUnintroduced)
 	default:
-		a.reach(o, ledger.Saved)
-		if p.OnSaved != nil {
-			p.OnSaved(a.record, o.closest())
-		}
-		a.finish(Outcome{Record: a.record, Receipts: o.closest()})
+		a.reach(ledger.Saved, o.missed(), o.holders())
+		a.saved(o.closest())
 	}
 }
 
-// reach notes how far the version has come, and who has it.
-func (a *attempt) reach(o *offer, stage ledger.Stage) {
+func (a *attempt) saved(receipts []record.Receipt) {
+	// A version that is only delivered once more has had its receipts, and these need not be a quorum.
+	if a.p.OnSaved != nil && !a.repeat {
+		a.p.OnSaved(a.record, receipts)
+	}
+	a.finish(Outcome{Record: a.record, Receipts: receipts})
+}
+
+// reach notes how far the version has come, who has missed it, and who was asked if the peer asked them itself.
+func (a *attempt) reach(stage ledger.Stage, missed []wire.Contact, holders []holder) {
 	p, e := a.p, a.entry
 	if !a.repeat {
 		e.Reach(a.record, stage, p.settingFor(e))
 	}
 	if a.record == e.Version {
-		e.confirmation = confirmed
-		p.auditor.offered(e, o)
+		e.confirmation, e.fellShort = confirmed, 0
+		p.auditor.offered(e, missed, holders, a.repeat)
 	}
 }
 

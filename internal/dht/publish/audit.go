@@ -141,15 +141,21 @@ func (a *auditor) newJob() *rpc.Job {
 	}}
 }
 
-// offered takes an offer that has reached its holders.
-func (a *auditor) offered(e *entry, o *offer) {
+// offered takes a version that has reached its holders, for the first time unless it is repeated.
+func (a *auditor) offered(e *entry, missed []wire.Contact, holders []holder, repeated bool) {
 	a.wake(&a.routine, routineGap)
 	now := a.p.env.Now()
-	missed := o.missed()
 	if len(missed) > 0 {
 		e.Contested = max(e.Contested, now.Add(thinFor).UnixMilli())
 	}
 	if !e.isContested(now) {
+		return
+	}
+	a.wake(&a.urgent, urgentRound)
+	if holders == nil {
+		holders = a.listedHolders(e.point, missed)
+	}
+	if holders == nil {
 		return
 	}
 	h := a.homeOf(a.blockOf(e.point))
@@ -158,17 +164,33 @@ func (a *auditor) offered(e *entry, o *offer) {
 			h.owed = append(h.owed[max(len(h.owed)-membership.HomeSize+1, 0):], c)
 		}
 	}
-	if o.kind != repeated {
+	if !repeated {
 		h.gap = min(h.gap, rescueGap)
 	}
-	h.holders = nil
+	h.holders = holders
+}
+
+// holders returns the closest members whom the offer has asked.
+func (o *offer) holders() []holder {
+	holders := make([]holder, 0, membership.HomeSize)
 	for _, m := range o.byDistance() {
-		known := m.Replica || (o.lookup.Shown(m) && m.Outcome != lookup.Lied)
-		if known && len(h.holders) < membership.HomeSize {
-			h.holders = append(h.holders, holder{m.Contact, m.Replica})
+		member := o.lookup.Shown(m) && m.Outcome != lookup.Lied
+		if len(holders) == membership.HomeSize {
+			break
+		}
+		if m.Replica || member {
+			holders = append(holders, holder{m.Contact, m.Replica})
 		}
 	}
-	a.wake(&a.urgent, urgentRound)
+	return holders
+}
+
+// listedHolders returns those of a point by the peer's own list, or nil if it is in another zone.
+func (a *auditor) listedHolders(point keyspace.Point, missed []wire.Contact) (holders []holder) {
+	for _, c := range a.listedAround(point) {
+		holders = append(holders, holder{c, !slices.Contains(missed, c) && !a.p.Finder.Directory.Silent(c.Position)})
+	}
+	return holders
 }
 
 func (a *auditor) homeOf(block keyspace.Range) *home {

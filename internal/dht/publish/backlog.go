@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 const (
@@ -23,6 +24,9 @@ const (
 	fairTurn = 8
 	// Those that have nothing to lose go by how long they have waited, in steps so long that neighbours stay together.
 	waitStep = 5 * time.Minute
+	// New keys wait while the backlog has contacted more than one address in contactGap, after a burst. Some homes'
+	// routers have room for only 1,024 in all.
+	contactGap, contactBurst = time.Second / 3, time.Minute
 )
 
 // An Item can wait in a Queue. It keeps its own Turn, so that a long list takes no
@@ -95,6 +99,8 @@ type Queue[T Item] struct {
 	lastHurried bool
 	// pace is run up by each publish, and by what it sends beyond offerBytes.
 	pace timer.Bucket
+	// contacts is run up by each new address in another zone.
+	contacts timer.Bucket
 }
 
 // Len returns how many items are waiting.
@@ -197,11 +203,36 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 			urgency = absent
 		}
 	}
+	if full := q.contacts.Forgive(now, 2*contactBurst) - contactBurst; full > 0 && q.canWait(urgency) {
+		urgency = q.firstThatCannotWait()
+		if urgency == urgencies {
+			return item, full, false
+		}
+	}
 	item = q.waiting[urgency][0]
 	q.pace.Spend(now, max(gap, share*takes(offerBytes)))
 	q.running++
 	q.Remove(item)
 	return item, 0, true
+}
+
+// canWait reports whether the first item of an urgency, if any, loses nothing by waiting for room in the router.
+func (q *Queue[T]) canWait(u urgency) bool {
+	if len(q.waiting[u]) == 0 {
+		return true
+	}
+	if u == hurried {
+		return q.waiting[u][0].Turn().by > 0
+	}
+	return u >= absent
+}
+
+// firstThatCannotWait returns the most urgent of which that is not so, or urgencies.
+func (q *Queue[T]) firstThatCannotWait() (u urgency) {
+	for u < urgencies && q.canWait(u) {
+		u++
+	}
+	return u
 }
 
 // Meter returns what an item that has begun is to call with the size of each datagram that it sends. So
@@ -214,6 +245,18 @@ func (q *Queue[T]) Meter(now func() time.Time, takes func(bytes int) time.Durati
 			paid = 0
 		}
 	}
+}
+
+// Refund gives back what an item has paid for and not sent. Lots are mostly cheaper than one offer.
+func (q *Queue[T]) Refund(now time.Time, takes func(bytes int) time.Duration, sent int) {
+	if unsent := offerBytes - max(sent, wire.MaxDatagram); unsent > 0 {
+		q.pace.Forgive(now, max(q.pace.Owed(now)-share*takes(unsent), 0))
+	}
+}
+
+// Contacted takes how many new addresses an item is about to send to.
+func (q *Queue[T]) Contacted(now time.Time, addresses int) {
+	q.contacts.Spend(now, time.Duration(addresses)*contactGap)
 }
 
 // Done ends one of the items in progress.

@@ -28,6 +28,8 @@ type entry struct {
 	confirmation confirmation
 	// again is whether a version that has reached its holders is to be delivered once more.
 	again repetition
+	// fellShort is the Unix second in which a lot last failed to save it, or 0 if it has had an outcome since.
+	fellShort uint32
 
 	// attempts counts those in progress, of which current began last. lastCall is the number of the user's last call.
 	attempts int

@@ -10,12 +10,15 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/delegate"
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -41,6 +44,9 @@ var (
 type Needs struct {
 	Finder  lookup.Finder
 	Journal *disk.Journal
+	// Table and Delegate are for libraries. Without them each key goes alone.
+	Table    *routing.Table
+	Delegate *delegate.Delegate
 	// Mark makes the numbers of records durable as the highest seen, and then calls back.
 	Mark func([]record.Record, func(error))
 	// Seen returns the highest number of the peer's own that it has signed or looked up under a key.
@@ -95,9 +101,10 @@ type Publisher struct {
 	auditor     auditor
 	permits     permits
 
-	surveys  []survey
-	growth   growth
-	departed departed
+	surveys   []survey
+	growth    growth
+	departed  departed
+	districts districts
 
 	// calls numbers the user's calls, so that those under one key take effect in order.
 	calls uint64
@@ -117,6 +124,7 @@ func NewPublisher(n Needs) *Publisher {
 	}
 	p.timer.Fire = p.work
 	p.departed.forget()
+	p.districts.contacted = recent.New[netip.AddrPort, time.Time](entriesKept)
 	p.auditor.start(p)
 	p.env.OnClockChange(p.Resume)
 	return p

@@ -6,6 +6,8 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
@@ -33,7 +35,7 @@ func (p *Publisher) reconsider(e *entry) {
 		e.Shorten(s.Now, clockSlack)
 	}
 	var next time.Time
-	e.task, next = e.Due(s, keyspace.Distance(e.point-p.env.Self.Position).Share())
+	e.task, next = e.Due(s, p.phaseOf(e.point))
 	if !e.Guards(s.Now) {
 		e.again = noRepeat
 	}
@@ -92,10 +94,14 @@ func (e *entry) need(s ledger.Setting) Need {
 	for _, o := range e.Offers(s) {
 		n.Lifetime = max(n.Lifetime, o.Lifetime)
 	}
+	if e.fellShort > 0 {
+		n.Backoff++ // It will cost as much as a few lots, and so comes after them.
+	}
 	n.InPlace = e.isInPlace(s)
 	if e.backoff == 0 && !n.InPlace {
-		n.Awaited = len(e.waiters) > 0 || e.Exposed(s)
 		n.Leased = e.Owed && e.LastWriter() > record.User
+		hadItsTurn := n.Leased && e.fellShort > 0
+		n.Awaited = len(e.waiters) > 0 || e.Exposed(s) || hadItsTurn
 	}
 	return n
 }
@@ -169,31 +175,48 @@ func (p *Publisher) work() {
 		if !ok {
 			return
 		}
-		p.begin(e)
+		if p.goesInLot(e) {
+			p.beginLot(e)
+		} else {
+			p.begin(e)
+		}
 	}
 }
 
-// begin gives e its turn.
+// begin gives e a turn of its own.
 func (p *Publisher) begin(e *entry) {
-	job := &rpc.Job{Purpose: wire.ForRenewal, Sending: p.backlog.Meter(p.env.Now, p.Finder.Endpoint.Takes)}
-	a := p.newAttempt(job, e)
+	if p.isLibrary() && !p.Lists(e.point) {
+		p.backlog.Contacted(p.env.Now(), routing.Paths+membership.HomeSize)
+	}
+	p.takeTurn(p.newAttempt(p.backlogJob(), e), p.turnEnded)
+}
+
+func (p *Publisher) backlogJob() *rpc.Job {
+	return &rpc.Job{Purpose: wire.ForRenewal, Sending: p.backlog.Meter(p.env.Now, p.Finder.Endpoint.Takes)}
+}
+
+// takeTurn starts an attempt from the backlog.
+func (p *Publisher) takeTurn(a *attempt, done func()) {
+	e := a.entry
 	if e.task == ledger.Nothing && e.current == nil {
 		// It is saved already, so one offer is enough. Retries would multiply the traffic just when the network fails.
 		a.record, a.tries, a.repeat = e.Version, retries, true
 	} else if e.current != nil && background(e.current.job) {
 		defer e.current.fail(errOvertaken)
 	}
-	e.again = noRepeat
-	a.start(func(Outcome) {
-		p.backlog.Done()
-		p.env.Reset(&p.timer, 0)
-	})
+	a.again, e.again = e.again, noRepeat
+	a.start(func(Outcome) { done() })
+}
+
+func (p *Publisher) turnEnded() {
+	p.backlog.Done()
+	p.env.Reset(&p.timer, 0)
 }
 
 // Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep
 // or cut off, its clock or its address has changed, or its disk takes writes again.
 func (p *Publisher) Resume() {
-	p.surveys = nil
+	p.surveys, p.districts.kept, p.districts.near = nil, nil, nil
 	p.departed.forget()
 	p.auditor.hurry()
 	p.visit(0, func(e *entry) {

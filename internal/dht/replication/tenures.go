@@ -76,12 +76,14 @@ func (t *tenures) source(owner record.Tag) uint32 {
 			sources = append(sources, b.source)
 		}
 	}
-	if slices.Sort(sources); len(sources) == 0 || 2*len(t.ballots[owner]) <= t.voters {
+	// Only the lower half is the owner's. The upper may stand for a delegate, and each voter may have had another.
+	slices.SortFunc(sources, func(a, b uint32) int { return cmp.Or(cmp.Compare(uint16(a), uint16(b)), cmp.Compare(a, b)) })
+	if len(sources) == 0 || 2*len(t.ballots[owner]) <= t.voters {
 		return 0
 	}
 	// A source that most have is in the middle of them.
 	source, all := sources[len(sources)/2], len(sources)
-	same := len(slices.DeleteFunc(sources, func(other uint32) bool { return other != source }))
+	same := len(slices.DeleteFunc(sources, func(other uint32) bool { return uint16(other) != uint16(source) }))
 	if 2*same <= all || same < min(record.Quorum, t.voters/2+1) {
 		return 0
 	}

@@ -113,7 +113,7 @@ func (l shortlist) has(c *Copy) bool {
 // lastFrom returns where the nth copy from a source is, if l has so many.
 func (l shortlist) lastFrom(source uint32, n int) (i int, ok bool) {
 	for i := range l {
-		if l[i].Source == source {
+		if sameSubnet(l[i].Source, source) {
 			if n--; n == 0 {
 				return i, true
 			}

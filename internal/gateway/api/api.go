@@ -115,11 +115,17 @@ type Saved struct {
 type Receipt struct {
 	Peer      lanternway.PeerKey `json:"peer"`
 	Signature []byte             `json:"signature"`
+	// Lot is only in the file of --receipts.
+	Lot []byte `json:"lot,omitempty"`
 }
 
 // Verify reports whether rc was signed for exactly the record in Record.Signed.
 func (rc Receipt) Verify(network *lanternway.Network, signed []byte) bool {
-	return len(rc.Signature) == 64 && lanternway.Receipt{Peer: rc.Peer, Signature: [64]byte(rc.Signature)}.Verify(network, signed)
+	if len(rc.Signature) != 64 {
+		return false
+	}
+	receipt := lanternway.Receipt{Peer: rc.Peer, Signature: [64]byte(rc.Signature), Lot: string(rc.Lot)}
+	return receipt.Verify(network, signed)
 }
 
 // An Answer is what a lookup settled on.
@@ -284,7 +290,9 @@ func publicationFrom(p lanternway.Publication) Publication {
 	return pub
 }
 
-func receiptFrom(r lanternway.Receipt) Receipt { return Receipt{r.Peer, r.Signature[:]} }
+func receiptFrom(r lanternway.Receipt) Receipt {
+	return Receipt{Peer: r.Peer, Signature: r.Signature[:]}
+}
 
 func stepFrom(s lanternway.Step) Step {
 	return Step{

@@ -1,0 +1,258 @@
+package publish
+
+import (
+	"maps"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/recent"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// districtSize is the most members that a district is expected to have. Its list then fits in a datagram.
+	districtSize = 8 * membership.HomeSize
+	// districtFor is how long a district's list is used, and the delegates in the peer's own zone.
+	districtFor = time.Minute
+	// unknownFor is how long a district whose members could not be learned is left alone.
+	unknownFor = 10 * time.Second
+	// districtsKept is enough for all the lots that are under way at once.
+	districtsKept = 32
+	// entryLasts is about how long a home's router remembers an address.
+	entryLasts, entriesKept = 2 * time.Minute, 512
+)
+
+// A district is a subtree that has the whole homes of its keys.
+type district struct {
+	question wire.Locate
+	asked    time.Time
+	// own says that it is in the peer's zone.
+	own bool
+	// list is nil if its members are not known.
+	list *wire.Located
+	// delegates are members of its zone.
+	delegates *panel
+	// waiting is not nil while its members are being asked for.
+	waiting []func(*district)
+}
+
+// A panel is some members that were drawn at random, less those who have since failed as delegates.
+type panel struct {
+	members []wire.Contact
+	drawn   int
+	at      time.Time
+	failed  map[wire.Contact]bool
+}
+
+func newPanel(now time.Time, members []wire.Contact) *panel {
+	return &panel{members: members, drawn: len(members), at: now, failed: map[wire.Contact]bool{}}
+}
+
+// fair reports whether most are left. Liars need not fail, so the last few may all be theirs.
+func (p *panel) fair() bool { return p != nil && 2*len(p.members) >= p.drawn }
+
+// judge takes whether a delegate has brought any receipt. One that fails twice in a row is dropped.
+func (p *panel) judge(delegate wire.Contact, fruitful bool) {
+	if p.failed[delegate] && !fruitful {
+		p.members = slices.DeleteFunc(p.members, func(c wire.Contact) bool { return c == delegate })
+	}
+	p.failed[delegate] = !fruitful
+}
+
+// districts are those that the backlog has lately worked in.
+type districts struct {
+	kept []*district
+	// near are the delegates for the peer's own zone.
+	near *panel
+	// contacted has when each lister was last asked.
+	contacted recent.Map[netip.AddrPort, time.Time]
+}
+
+// withDistrict calls use with the district of a point, once its members have been asked for.
+func (p *Publisher) withDistrict(job *rpc.Job, point keyspace.Point, use func(*district)) {
+	ds := &p.districts
+	ds.kept = slices.DeleteFunc(ds.kept, func(d *district) bool { return d.outdated(p.env.Now()) })
+	i := slices.IndexFunc(ds.kept, func(d *district) bool { return d.question.District().Has(point) })
+	if i < 0 {
+		d := p.newDistrict(point)
+		d.waiting = append(d.waiting, use)
+		ds.kept = append(ds.kept[max(len(ds.kept)-districtsKept+1, 0):], d)
+		// Other lots will wait for it too, so it must outlast the job of this one.
+		p.locate(&rpc.Job{Purpose: job.Purpose, Sending: job.Sending}, d)
+		return
+	}
+	d := ds.kept[i]
+	if d.waiting != nil {
+		d.waiting = append(d.waiting, use)
+		return
+	}
+	if d.own && d.list != nil {
+		d.list, _ = p.Table.Locate(&d.question)
+	}
+	use(d)
+}
+
+func (p *Publisher) newDistrict(point keyspace.Point) *district {
+	size := p.Table.Size()
+	depth := max(int(math.Ceil(math.Log2(size/districtSize))), 0)
+	room := int(1.5*math.Ldexp(size, -depth)) + membership.HomeSize
+	return &district{question: wire.Locate{Point: point, Depth: depth, Room: room}, asked: p.env.Now()}
+}
+
+func (d *district) outdated(now time.Time) bool {
+	switch age := now.Sub(d.asked).Abs(); {
+	case d.waiting != nil:
+		return false
+	case d.list == nil || !d.delegates.fair():
+		return age > unknownFor
+	default:
+		return age > districtFor
+	}
+}
+
+func (d *district) located() {
+	waiting := d.waiting
+	d.waiting = nil
+	for _, use := range waiting {
+		use(d)
+	}
+}
+
+func (p *Publisher) locate(job *rpc.Job, d *district) {
+	d.list, d.own = p.Table.Locate(&d.question)
+	if !d.own {
+		p.askListers(job, d)
+		return
+	}
+	ds := &p.districts
+	if !ds.near.fair() || p.env.Since(ds.near.at) > districtFor {
+		members := p.Table.Spare(d.question.Point).Listers
+		for _, c := range p.Table.Spare(d.question.Point).Listers {
+			if !slices.Contains(members, c) {
+				members = append(members, c)
+			}
+		}
+		ds.near = newPanel(p.env.Now(), members)
+	}
+	d.delegates = ds.near
+	p.askLapsed(job, d)
+}
+
+// askLapsed gives up on the peer's own list if many who have lapsed from it answer. A partition has then just ended,
+// and neither this list nor the holders' have the other side yet.
+func (p *Publisher) askLapsed(job *rpc.Job, d *district) {
+	var lapsed []wire.Contact
+	if lately, _ := p.Table.LatelySize(); lately > p.Table.Size() {
+		lapsed = p.Table.Lapsed(d.question.Point)
+	}
+	p.askAll(job, lapsed, &wire.Ping{}, func(replies map[wire.Contact]*wire.Packet) {
+		if 5*len(replies) > 2*len(lapsed) {
+			d.list = nil
+		}
+		d.located()
+	})
+}
+
+// askListers learns the members of a district in another zone, and takes those who tell it for its delegates.
+func (p *Publisher) askListers(job *rpc.Job, d *district) {
+	listers := p.Table.Route(d.question.Point).Listers
+	for _, c := range listers {
+		if last, _ := p.districts.contacted.Get(c.Addr); p.env.Since(last) > entryLasts {
+			p.backlog.Contacted(p.env.Now(), 1)
+		}
+		p.districts.contacted.Put(c.Addr, p.env.Now())
+	}
+	p.askAll(job, listers, &d.question, func(replies map[wire.Contact]*wire.Packet) {
+		var lists []*wire.Located
+		var answering []wire.Contact
+		for _, c := range listers {
+			if list, ok := rpc.BodyOf[*wire.Located](replies[c]); ok {
+				lists, answering = append(lists, list), append(answering, c)
+			}
+		}
+		if 2*len(lists) > max(len(listers), routing.Paths) {
+			d.list, d.delegates = agreedList(lists), newPanel(p.env.Now(), answering)
+		}
+		d.located()
+	})
+}
+
+// askAll puts a question to some peers, and calls done when each has replied or had its time.
+func (p *Publisher) askAll(job *rpc.Job, peers []wire.Contact, question wire.Request,
+	done func(map[wire.Contact]*wire.Packet)) {
+	ep, replies, waiting := p.Finder.Endpoint, map[wire.Contact]*wire.Packet{}, len(peers)
+	if waiting == 0 {
+		done(replies)
+	}
+	for _, c := range peers {
+		ep.Call(job, c, question, 2*ep.Gauge.FullPatience(), func(reply *wire.Packet) {
+			if reply != nil {
+				replies[c] = reply
+			}
+			waiting--
+			if waiting == 0 {
+				done(replies)
+			}
+		})
+	}
+}
+
+// agreedList returns what two fifths of the lists say. A member who is left out could make a record seem saved, and
+// that takes over three fifths. One who is invented only costs time.
+func agreedList(lists []*wire.Located) *wire.Located {
+	named, crowded := map[wire.Prefix]int{}, [1 << wire.DistrictBlockBits]int{}
+	for _, list := range lists {
+		for _, member := range list.Members {
+			named[member]++
+		}
+		for i := range crowded {
+			crowded[i] += int(list.Crowded >> i & 1)
+		}
+	}
+	maps.DeleteFunc(named, func(_ wire.Prefix, votes int) bool { return 5*votes < 2*len(lists) })
+	agreed := &wire.Located{Members: slices.Sorted(maps.Keys(named))}
+	for i, votes := range crowded {
+		if 5*votes >= 2*len(lists) {
+			agreed.Crowded |= 1 << i
+		}
+	}
+	return agreed
+}
+
+// home returns the members of a point's home in a network of some size, the closest first. It returns none if they are
+// not known, or are so many that the key needs its salted homes.
+func (d *district) home(point keyspace.Point, size float64) []wire.Prefix {
+	ball := keyspace.Ball{Centre: point, Radius: keyspace.Radius(membership.HomeSize, size)}
+	if d.list == nil || len(d.list.Members) < min(lookup.Quorum, int(size)) {
+		return nil
+	}
+	hull := ball.Hull()
+	if blocks := 2*d.question.Block(hull.Last) - d.question.Block(hull.First); d.list.Crowded&blocks != 0 {
+		return nil
+	}
+	centre := wire.PrefixOf(point)
+	distances := make([]wire.Prefix, len(d.list.Members))
+	for i, member := range d.list.Members {
+		distances[i] = member ^ centre
+	}
+	slices.Sort(distances)
+	var home []wire.Prefix
+	for _, distance := range distances {
+		member := distance ^ centre
+		if len(home) >= membership.HomeSize && !ball.Has(member.Range().First) {
+			break
+		}
+		home = append(home, member)
+	}
+	if routing.Writers.Capacity(len(home)) == 0 {
+		return nil
+	}
+	return home
+}

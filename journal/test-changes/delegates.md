@@ -1,0 +1,13 @@
+# Tests that changed with delegates
+
+Three tests need a backlog that outlasts them, and failed because the library was now done too soon. Only their numbers of keys changed.
+
+| Test | Keys before | Now | Why so many |
+|---|---|---|---|
+| `TestARecordThatExpiresInTheQueueIsNotCalledSaved` | 150 | 3,800 | The least cap carried 72 keys a minute, and now carries 1,850. Both libraries are just over twice that |
+| `TestAnArchiveStarvesNothing` | 1,000 | 4,000 | Half must still wait after two minutes |
+| `TestALibraryThatHasTimeKeepsToHalfOfTheCapAfterARestart` | 600 | 3,000 | Some must still wait after a minute |
+
+The nodes of a test's world now share their verdicts on signatures, which are still real Ed25519. Checking the same record on 24 holders took half of such a test's time.
+
+The lab's checker accepts a signature over a lot as a receipt, if the lot has exactly that record with a verdict that it is held. `TestVerifierAgreesWithTheNode` has both sides of that.
