@@ -33,7 +33,7 @@ CORES ?= 0,1
 SCENARIOS ?= $(filter-out world gauntlet library-500k,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test api-types release platforms screenshots soak scenarios crowds mutants audit bench surge floods full-store memory peers lint fmt fuzz packages help
+.PHONY: build test api-types release platforms screenshots soak scenarios crowds mutants audit bench bench-cold surge floods full-store memory peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -88,6 +88,9 @@ audit: build ## hold real nodes to the promises with a separate client, for SEED
 
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway
+
+bench-cold: build ## measure the processor time of a lookup and a publish among 2.2 million strangers, on Linux
+	@go run ./lab/benchmark --cold bin/lanternway
 
 surge: build ## hold a real devnet to CORES, offer it five times what it can carry, and see that it copes and recovers
 	@go run ./lab/benchmark --surge $(CORES) bin/lanternway

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -23,19 +22,19 @@ func nthSecret(n int) (secret identity.Secret) {
 }
 
 // mint returns the numbers of the other members whose positions are wanted. Trying them all takes
-// a quarter of an hour of processor time, so the result is kept in out/ if that can be written.
-func (t *target) mint(ctx context.Context, wanted func(keyspace.Point) bool) (numbers []int) {
+// three minutes of processor time, so the result is kept in out/ if that can be written, under a name for what is wanted.
+func (t *target) mint(ctx context.Context, name string, wanted func(keyspace.Point) bool) (numbers []int) {
 	isWanted := func(n int) bool {
 		id, _ := t.rules.Puzzle.Try(nthSecret(n).Key())
 		return wanted(id.Position)
 	}
 	// The name has all that the result depends on.
-	path := filepath.Join("out", fmt.Sprintf("members-%v-%d-%d-%d.json", t.position(), fullSize, fullShape.ZoneBits, fullShape.ColumnBits))
+	name = fmt.Sprintf("%s-%v-%d-%d-%d.json", name, t.position(), fullSize, fullShape.ZoneBits, fullShape.ColumnBits)
+	path := filepath.Join("out", name)
 	if kept, err := os.ReadFile(path); err == nil && json.Unmarshal(kept, &numbers) == nil {
 		return numbers
 	}
 
-	defer debug.SetGCPercent(debug.SetGCPercent(4000)) // Each try leaves its memory as garbage.
 	var minting sync.WaitGroup
 	found := make([][]int, runtime.GOMAXPROCS(0))
 	for core := range found {

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +29,18 @@ func cpuTime(nodes []devnet.Node) (total time.Duration, err error) {
 		}
 	}
 	return total, nil
+}
+
+// runTime is cpuTime for one process, to the nanosecond. Go never ends a thread, so none is left out.
+func runTime(pid int) (total time.Duration) {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid)) // Only a bad pattern fails.
+	for _, path := range threads {
+		var ran time.Duration
+		text, _ := os.ReadFile(path) // If the node has died, its calls show that.
+		_, _ = fmt.Sscan(string(text), &ran)
+		total += ran
+	}
+	return total
 }
 
 // privateMiB returns the memory that a process shares with no other.
