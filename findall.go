@@ -1,12 +1,16 @@
 package lanternway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
-	"sync/atomic"
+	"slices"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/driver"
+	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 // A Lookup is the outcome of one of the lookups in a list.
@@ -20,25 +24,12 @@ type Lookup struct {
 	Took time.Duration
 }
 
-const (
-	// lookupCost is about what one lookup is charged, in bytes. A node runs as many of a list's at a time as its upload
-	// cap carries in a second, within these bounds. More would only wait in line, ahead of the node's other callers.
-	lookupCost                     = 12_500
-	minListLookups, maxListLookups = 2, 64
-	// A lookup that the node is too busy for is tried again after each busyGap, for at most busyWait.
-	busyGap, busyWait = 250 * time.Millisecond, 30 * time.Second
-)
-
-// listLookups returns how many lookups a node runs at a time for all lists together.
-func listLookups(uploadCap int) int {
-	if uploadCap <= 0 {
-		return maxListLookups
-	}
-	return min(max(uploadCap/lookupCost, minListLookups), maxListLookups)
-}
+// A lookup that the node is too busy for is tried again after each busyGap, for at most busyWait.
+const busyGap, busyWait = 250 * time.Millisecond, 30 * time.Second
 
 // FindAll looks up any number of keys, and yields each outcome as it settles. It goes as fast as the node's upload cap
-// and the caller's loop allow, and waits where [Node.Find] would fail with [ErrBusy].
+// and the caller's loop allow, and waits where [Node.Find] would fail with [ErrBusy]. The keys are taken in an order of
+// its own, in which their lookups share datagrams, and other callers' lookups go ahead of them.
 //
 // q applies to each key, and must have no Cursor and no Early. Unless the caller leaves the loop, every key has exactly
 // one outcome. If ctx ends, the rest have its error.
@@ -55,24 +46,23 @@ func (n *Node) FindAllContent(ctx context.Context, list []Content, q Query) iter
 	return func(yield func(Lookup) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		var taken atomic.Int64
-		outcomes, left := make(chan Lookup), make(chan struct{})
+		// The room for outcomes bounds how far the lookups run ahead of a slow caller.
+		room := min(len(list), maxListLookups)
+		outcomes, places, left := make(chan Lookup, room), make(chan struct{}, room), make(chan struct{})
 		defer close(left)
-		for range min(len(list), cap(n.listTurns)) {
-			go func() {
-				for i := int(taken.Add(1)) - 1; i < len(list); i = int(taken.Add(1)) - 1 {
-					l := n.findInTurn(ctx, list[i], q)
-					l.Index = i
-					select {
-					case outcomes <- l:
-					case <-left:
-						return
-					}
+		go func() {
+			for _, i := range n.byPosition(list) {
+				select {
+				case places <- struct{}{}:
+					n.findInTurn(ctx, i, list[i], q, outcomes)
+				case <-left:
+					return
 				}
-			}()
-		}
+			}
+		}()
 		for range list {
 			l := <-outcomes
+			<-places
 			if l.Err == nil {
 				l.Err = n.revise(&l.Answer) // It may have waited long for the caller.
 			}
@@ -83,20 +73,41 @@ func (n *Node) FindAllContent(ctx context.Context, list []Content, q Query) iter
 	}
 }
 
-// findInTurn gives up its turn before it returns, so a caller who is slow to take the outcome holds up no other list.
-func (n *Node) findInTurn(ctx context.Context, c Content, q Query) Lookup {
+// findInTurn returns once the lookup has begun. That gives up its turn as it ends, so a caller who is slow to take
+// the outcome holds up no other list.
+func (n *Node) findInTurn(ctx context.Context, index int, c Content, q Query, outcomes chan<- Lookup) {
 	if q.Cursor != "" || q.Early != nil {
-		return Lookup{Err: invalid(errors.New("a list of lookups takes no cursor, and has no early records"))}
+		err := invalid(errors.New("a list of lookups takes no cursor, and has no early records"))
+		outcomes <- Lookup{Index: index, Err: err}
+		return
 	}
-	select {
-	case n.listTurns <- struct{}{}:
-		defer func() { <-n.listTurns }()
-	case <-ctx.Done():
-		return Lookup{Err: n.ended(ctx)}
+	if !n.listTurns.take(ctx) {
+		outcomes <- Lookup{Index: index, Err: n.ended(ctx)}
+		return
 	}
-	began := time.Now()
-	answer, err := n.findPatiently(ctx, c, q)
-	return Lookup{Answer: answer, Err: err, Took: time.Since(began)}
+	go func() {
+		began := time.Now()
+		answer, err := n.findPatiently(driver.InBulk(ctx), c, q)
+		took := time.Since(began)
+		n.listTurns.giveBack(took)
+		outcomes <- Lookup{Index: index, Answer: answer, Err: err, Took: took}
+	}()
+}
+
+// byPosition returns the indexes of list in the order of its keys' points. Keys that are looked up at the same time
+// then have the same holders, and their questions share datagrams.
+func (n *Node) byPosition(list []Content) []int {
+	order, points := make([]int, len(list)), make([]keyspace.Point, len(list))
+	net := n.network.file().ID()
+	for i, c := range list {
+		order[i] = i
+		if len(c.Keys) > 0 {
+			key, _ := c.Keys[0].providers() // A bad key fails in its turn.
+			points[i] = key.Point(net, 0)
+		}
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(points[a], points[b]) })
+	return order
 }
 
 func (n *Node) findPatiently(ctx context.Context, c Content, q Query) (Answer, error) {

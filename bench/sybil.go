@@ -54,13 +54,15 @@ func (s *sybil) receive(from netip.AddrPort, datagram []byte) {
 		return
 	}
 	id := s.l.contacts[s.self].ID
-	reply, err := s.codec.Seal(nil, &wire.Packet{
-		Header:   wire.Header{ID: h.ID, Salt: rand.Uint64(), Sender: id.Key},
-		Position: id.Position, Purpose: request.Purpose, Clock: time.Now(), To: from,
-		Body: s.answer(request.Body, wire.Room(len(datagram), from)),
-	}, h.Sender)
-	check(err)
-	s.socket.Send([]dht.Datagram{{To: from, Data: reply, Purpose: request.Purpose}})
+	for part, room := range request.Requests(len(datagram), from) {
+		reply, err := s.codec.Seal(nil, &wire.Packet{
+			Header:   wire.Header{ID: part.ID, Salt: rand.Uint64(), Sender: id.Key},
+			Position: id.Position, Purpose: request.Purpose, Clock: time.Now(), To: from,
+			Body: s.answer(part.Body, room),
+		}, h.Sender)
+		check(err)
+		s.socket.Send([]dht.Datagram{{To: from, Data: reply, Purpose: request.Purpose}})
+	}
 }
 
 func (s *sybil) answer(request wire.Body, room int) wire.Body {

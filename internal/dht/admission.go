@@ -25,7 +25,10 @@ type turns struct {
 
 // admitsLookup reports whether there is room for a lookup of key. While lookups are being turned away, a key that has
 // just had its turn may queue for only half as long, so it gets the places that no other key wants.
-func (p *Peer) admitsLookup(key record.Key) bool {
+func (p *Peer) admitsLookup(key record.Key, bulk bool) bool {
+	if bulk {
+		return len(p.calls.open) <= maxCalls
+	}
 	t, now := &p.turns, p.env.Now()
 	rationing := now.Sub(t.refused) < LookupTime
 	if !rationing {

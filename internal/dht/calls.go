@@ -73,8 +73,14 @@ const (
 )
 
 // Lookup starts a search for live records.
-func (p *Peer) Lookup(now time.Time, q Query) Call {
-	return p.lookUp(now, q.Key, func(c *call) {
+func (p *Peer) Lookup(now time.Time, q Query) Call { return p.search(now, q, false) }
+
+// LookupInBulk is Lookup for a key of a long list. It waits behind single calls, and is not turned away for the length
+// of its queue, so the caller must keep that short.
+func (p *Peer) LookupInBulk(now time.Time, q Query) Call { return p.search(now, q, true) }
+
+func (p *Peer) search(now time.Time, q Query, bulk bool) Call {
+	return p.lookUp(now, q.Key, bulk, func(c *call) {
 		early := func(records []record.Record) { p.calls.tell(c, Result{Early: true, Records: records}) }
 		done := func(a query.Answer, found presence.Findings) {
 			if a.Err == ErrTimedOut { //nolint:errorlint // One that is wrapped has its reason already.
@@ -162,9 +168,10 @@ func (p *Peer) Returnable(now time.Time, records []record.Record) []record.Recor
 	return p.reader.Marks.ReturnableAt(now, records)
 }
 
-func (p *Peer) lookUp(now time.Time, key record.Key, begin func(*call)) Call {
+func (p *Peer) lookUp(now time.Time, key record.Key, bulk bool, begin func(*call)) Call {
 	c := p.open(now, wire.ForLookup)
-	if !p.admitsLookup(key) {
+	c.job.Bulk = bulk
+	if !p.admitsLookup(key, bulk) {
 		p.calls.tell(c, Result{Err: ErrBusy})
 	} else {
 		begin(c)

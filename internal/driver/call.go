@@ -21,8 +21,17 @@ func (d *Driver) Lookup(ctx context.Context, q dht.Query, early func(record.Reco
 	if q.Early {
 		results = make(chan dht.Result, 1+maxEarly)
 	}
-	return d.call(ctx, results, early, func(now time.Time) dht.Call { return d.core.Lookup(now, q) })
+	lookUp := d.core.Lookup
+	if ctx.Value(inBulk{}) != nil {
+		lookUp = d.core.LookupInBulk
+	}
+	return d.call(ctx, results, early, func(now time.Time) dht.Call { return lookUp(now, q) })
 }
+
+type inBulk struct{}
+
+// InBulk returns a context whose lookups are those of a long list. See dht.Peer.LookupInBulk.
+func InBulk(ctx context.Context) context.Context { return context.WithValue(ctx, inBulk{}, true) }
 
 type askedAt struct{}
 

@@ -137,6 +137,8 @@ var examples = []Body{
 	&Delegated{[]LotReceipt{{holderID, storedLot}}},
 	&StoreLot{Source: 0x9999, Copies: []Store{{Record: sample}}},
 	&storedLot,
+	&Bundle{0x9999999999999999, []Question{{126, &Get{Point: point, Page: firstPage}}, {247, &Find{Point: point}}}},
+	&Bundled{Ticket: 0x9999999999999999, Replies: []NthReply{{0, &Answer{Replica: true}}, {1, &Refusal{Busy}}}},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

@@ -22,7 +22,8 @@ func nthSecret(n int) (secret identity.Secret) {
 }
 
 // mint returns the numbers of the other members whose positions are wanted. Trying them all takes
-// three minutes of processor time, so the result is kept in out/ if that can be written, under a name for what is wanted.
+// three minutes of processor time, so the result is kept in out/ if that can be written. The name
+// stands for what is wanted.
 func (t *target) mint(ctx context.Context, name string, wanted func(keyspace.Point) bool) (numbers []int) {
 	isWanted := func(n int) bool {
 		id, _ := t.rules.Puzzle.Try(nthSecret(n).Key())

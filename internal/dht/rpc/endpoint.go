@@ -13,7 +13,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -47,14 +46,15 @@ type Endpoint struct {
 	// version, or if that is ours, is of another network.
 	Mismatched func(from wire.Contact, version uint8)
 
-	env    *env.Env
-	codec  wire.Codec
-	out    *Outbox
-	uplink *Uplink
-	passes passes
-	unread unread
-	late   recent.Map[keyspace.Point, struct{}]
-	mute   recent.Map[netip.AddrPort, muteHost]
+	env     *env.Env
+	codec   wire.Codec
+	out     *Outbox
+	uplink  *Uplink
+	passes  passes
+	tickets recent.Map[wire.Contact, heldTicket]
+	unread  unread
+	late    recent.Map[keyspace.Point, struct{}]
+	mute    recent.Map[netip.AddrPort, muteHost]
 	// Every request is charged to gate. Those with a pass are to proven too, and either may admit them.
 	gate, proven Gate
 	// pending are the requests that are out, and mostPending is how many that map has grown to hold.
@@ -92,7 +92,9 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 	}
 	ep.mute = recent.New[netip.AddrPort, muteHost](muteHosts)
 	ep.Remeasure = func() {}
-	ep.scheduler.timer.Fire = ep.release
+	ep.tickets = recent.New[wire.Contact, heldTicket](heldTickets)
+	ep.scheduler.timer.Fire, ep.scheduler.lookupBytes = ep.release, jobBytes
+	ep.scheduler.pace.perSecond = firstPace
 	ep.Window.start(ep)
 	return ep
 }
@@ -129,132 +131,6 @@ func (ep *Endpoint) Receive(from netip.AddrPort, datagram []byte) {
 
 // Crowded reports whether a request has lately been turned away for want of room under the upload cap.
 func (ep *Endpoint) Crowded() bool { return ep.env.Since(ep.crowded) < lingers }
-
-// An Inquiry is a request that is being served.
-type Inquiry struct {
-	*wire.Packet
-	// Addr is where it came from. That may be forged, so all that is sent there
-	// because of the request must fit in Room.
-	Addr     netip.AddrPort
-	Claimant Claimant
-	// Room is the bytes that the reply's body may take.
-	Room  int
-	Reply func(wire.Body)
-}
-
-// Refuse replies with a refusal.
-func (q *Inquiry) Refuse(reason wire.Reason) { q.Reply(&wire.Refusal{Reason: reason}) }
-
-// Asker returns who sent q, and from where. Its position is only a claim.
-func (q *Inquiry) Asker() wire.Contact { return wire.Contact{ID: q.From(), Addr: q.Addr} }
-
-var (
-	errBadClock  = errors.New("dated too far from our clock")
-	errOverLimit = errors.New("over its source's share")
-	errOverCap   = errors.New("no room under the upload cap")
-	errTooLate   = errors.New("it has waited until its sender gave up")
-	errUnasked   = errors.New("a reply to nothing")
-)
-
-func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram []byte) error {
-	now, pass := ep.env.Now(), ep.passes.issue(ep.env, ep.Source(from))
-	proven := h.Pass() == pass
-	err := ep.admit(from, proven)
-	sifting := errors.Is(err, errOverCap) && ep.Urgent != nil && ep.uplink.Admits(now, ep.Source(from), proven, Urgent)
-	if err != nil && !sifting {
-		ep.unread.note(now, h.Sender)
-		ep.turnAway(h, from, pass)
-		return err
-	}
-	request, err := ep.codec.Open(h, datagram)
-	if err != nil {
-		ep.charge(from, proven, 0, requestTime)
-		return err
-	}
-	// Background work has its own share, which urgent requests must not take from it.
-	if sifting && !ep.Urgent(request.Body) && !request.Purpose.Background() {
-		ep.charge(from, proven, h.Sender.Prefix(), requestTime)
-		ep.unread.note(now, h.Sender)
-		ep.turnAway(h, from, pass)
-		return errOverCap
-	}
-	ep.Counters.Received.add(from, len(datagram))
-	ep.heardFrom(from)
-	ep.noteHeard(h.Sender)
-
-	at := ep.ArrivedAt
-	q := &Inquiry{Packet: request, Addr: from, Room: wire.Room(len(datagram), from) - ep.raise().Size(), Reply: func(body wire.Body) {
-		reply := &wire.Packet{Header: wire.Header{ID: h.ID}, Purpose: request.Purpose, To: from, Raise: ep.raise(), Body: body}
-		if size := ep.send(reply, h.Sender, at, pass); size > 0 {
-			ep.uplink.Answered(ep.env.Now(), ep.Source(from), proven, request.Purpose.Background(), OnWire(from, size))
-		}
-	}}
-	q.Claimant = Claimant{ep.Source(from), proven}
-	before := ep.env.Spent()
-	switch {
-	case request.Clock.Sub(now).Abs() > network.Skew:
-		q.Refuse(wire.BadClock)
-		err = errBadClock
-	case request.Purpose.Background() && !ep.uplink.Admits(now, ep.Source(from), proven, Background):
-		// The purpose is only the sender's word. One who calls its work a lookup gets what a lookup would.
-		ep.turnAway(h, from, pass)
-		err = errOverCap
-	default:
-		ep.Serve(q)
-	}
-	if ep.charge(from, proven, h.Sender.Prefix(), requestTime+ep.env.Spent()-before) {
-		ep.noteFlood(from, proven, pass)
-	}
-	return err
-}
-
-// admit returns why a request cannot be opened, or nil.
-func (ep *Endpoint) admit(from netip.AddrPort, proven bool) error {
-	switch now := ep.env.Now(); {
-	case ep.Backlog() > ReplyWait:
-		return errTooLate
-	case !ep.gate.Admits(now, from) && !(proven && ep.proven.Admits(now, from)):
-		return errOverLimit
-	case !ep.uplink.Admits(now, ep.Source(from), proven, Usual):
-		return errOverCap
-	}
-	return nil
-}
-
-// charge is Gate.Charge. Only a host's own requests can make those with its pass a flood.
-func (ep *Endpoint) charge(from netip.AddrPort, proven bool, sender uint64, w time.Duration) (floods bool) {
-	if floods = ep.gate.Charge(ep.env.Now(), from, sender, w); proven {
-		return ep.proven.Charge(ep.env.Now(), from, sender, w)
-	}
-	return floods
-}
-
-// raise returns what our replies say of the network's difficulty and of our work.
-func (ep *Endpoint) raise() wire.Raise {
-	if len(ep.env.Rules.Raises) == 0 && ep.env.Stamp == 0 {
-		return wire.Raise{}
-	}
-	return wire.Raise{Difficulty: ep.env.Rules.FinalDifficulty(), Stamp: ep.env.Stamp}
-}
-
-// turnAway tells an asker that we are alive and busy, without any cryptography.
-func (ep *Endpoint) turnAway(h wire.Header, from netip.AddrPort, pass wire.Pass) {
-	now, proven, gate := ep.env.Now(), h.Pass() == pass, &ep.gate
-	if proven {
-		gate = &ep.proven
-	}
-	if gate.Floods(now, from) {
-		ep.noteFlood(from, proven, pass)
-	}
-	if busy := ep.codec.Busy(ep.out.Spare(), h, pass); ep.gate.Notifies(now) && ep.uplink.Notifies(now, OnWire(from, len(busy))) {
-		ep.emit(Datagram{To: from, Data: busy, Purpose: wire.ForTable, From: ep.ArrivedAt})
-	}
-}
-
-func (ep *Endpoint) noteFlood(from netip.AddrPort, proven bool, pass wire.Pass) {
-	ep.unread.thinned = ep.env.Now()
-	ep.out.Floods = append(ep.out.Floods, Flood{ep.Source(from).Addr(), proven, pass})
-}
 
 // Tell sends a request that needs no reply, at once, and returns the datagram's length.
 func (ep *Endpoint) Tell(purpose wire.Purpose, to wire.Contact, body wire.Request) int {
@@ -321,11 +197,4 @@ func (f Families) Pick(addrs [2]netip.AddrPort) netip.AddrPort {
 		}
 	}
 	return netip.AddrPort{}
-}
-
-// Families returns the IP versions that q's sender can use.
-func (q *Inquiry) Families() (f Families) {
-	v := wire.IPOf(q.Addr)
-	f.Usable[v], f.Working[v], f.Usable[v.Other()] = true, true, q.BothIPs
-	return f
 }

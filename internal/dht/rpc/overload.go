@@ -96,7 +96,7 @@ func (ep *Endpoint) behind() bool { return ep.env.Since(ep.backlog.grave) < ling
 // and if the caller expects it to be futile. Once most members are gone no call ends without retries, so it is the others who must wait.
 func (ep *Endpoint) MayRetry(job *Job, futile bool) bool {
 	s := &ep.scheduler
-	waits := func(w waitingJob) bool { return !w.Over && w.Purpose <= min(job.Purpose, wire.ForPublish) }
+	waits := func(w waitingJob) bool { return !w.Over && !w.Bulk && w.Purpose <= min(job.Purpose, wire.ForPublish) }
 	if !futile && !ep.Strained() && (ep.Window.exempt(job) || !slices.ContainsFunc(s.jobs, waits)) {
 		return true
 	}

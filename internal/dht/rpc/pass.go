@@ -51,26 +51,33 @@ func newPasses() passes { return passes{held: recent.New[uint32, wire.Pass](held
 
 // issue returns our pass for a source. It stays the same across restarts, so a flood gains nothing by one.
 func (p *passes) issue(e *env.Env, source netip.AddrPort) wire.Pass {
-	return wire.Pass(p.hash(e, 0, source))
+	return wire.Pass(p.hash(e, passUse, source))
 }
 
 func (p *passes) keep(e *env.Env, giver netip.AddrPort, pass wire.Pass) {
-	p.held.Put(p.hash(e, 1, giver), pass)
+	p.held.Put(uint32(p.hash(e, indexUse, giver)), pass)
 }
 
 func (p *passes) show(e *env.Env, to netip.AddrPort) wire.Pass {
-	pass, _ := p.held.Get(p.hash(e, 1, to))
+	pass, _ := p.held.Get(uint32(p.hash(e, indexUse, to)))
 	return pass
 }
 
-func (p *passes) hash(e *env.Env, use byte, addr netip.AddrPort) uint32 {
+// The uses of the secret. Tickets have one for each period.
+const (
+	passUse = iota
+	indexUse
+	firstTicketUse
+)
+
+func (p *passes) hash(e *env.Env, use uint32, addr netip.AddrPort) uint64 {
 	if p.secret == nil {
 		seed := e.Keys.Sign(append([]byte("lanternway 2 pass"), e.Network[:]...)) // It is never sent anywhere.
 		secret := sha256.Sum256(seed[:])
 		p.secret = &secret
 	}
 	ip, input := addr.Addr().As16(), make([]byte, 0, 64)
-	input = append(append(append(input, p.secret[:]...), use), ip[:]...)
+	input = append(binary.BigEndian.AppendUint32(append(input, p.secret[:]...), use), ip[:]...)
 	sum := sha256.Sum256(binary.BigEndian.AppendUint16(input, addr.Port()))
-	return binary.BigEndian.Uint32(sum[:])
+	return binary.BigEndian.Uint64(sum[:])
 }

@@ -134,7 +134,8 @@ func congested(net *rpctest.Network, purpose wire.Purpose) (us, them *rpctest.No
 	them, net.UploadCap = answering(net, 0), rpc.MinCap
 	us, backlog = answering(net, 0), &rpc.Job{Purpose: purpose}
 	for range 3000 {
-		us.Endpoint.Call(backlog, them.Contact, &wire.Find{}, patience, func(*wire.Packet) {})
+		// A Sync is padded, and shares no datagram.
+		us.Endpoint.Call(backlog, them.Contact, &wire.Sync{}, patience, func(*wire.Packet) {})
 	}
 	return us, them, backlog
 }

@@ -12,8 +12,8 @@ import (
 // However much more urgent work there is, upkeep gets one turn in upkeepShare, so that nothing expires for want of it.
 const upkeepShare = 4
 
-// maxRunning bounds the jobs that are followed to their end. An older one keeps what was set aside for it.
-const maxRunning = 64
+// bulkPatience is how long a bulk lookup lets single calls go first. After that it counts as one of them.
+const bulkPatience = 3 * time.Second
 
 // A scheduler holds the peer's own work back for the sake of the window and the upload cap. A job begins only
 // while no request of its own priority waits, so the requests that wait are those of a few jobs, and what has begun is finished.
@@ -22,10 +22,20 @@ type scheduler struct {
 	requests []*request
 	jobs     []waitingJob
 	timer    timer.Timer
-	// running are the latest jobs to have begun under an upload cap, until they are seen to be over.
-	running []*Job
-	// begun counts the jobs that have. retried is run up by retries, and each job that begins pays off one.
-	begun, retried int
+	// running are the latest jobs to have begun, until they are seen to be over.
+	running []runningJob
+	// begun counts the jobs that have, and turns counts a convoy of them as one.
+	begun, turns int
+	// retried is run up by retries, and each job that begins pays off one.
+	retried int
+	// lookupBytes is the mean of what the latest lookups have sent.
+	lookupBytes int
+	pace        pace
+	// No convoy begins before its time.
+	nextConvoy, nextBulkConvoy time.Time
+	// Requests are queued for a moment, so as to share datagrams, while the first of a convoy are gathering
+	// and while the peer is unpacking the replies of one datagram.
+	gathering, unpacking bool
 	// capped is when anything last had to wait for the upload cap.
 	capped time.Time
 }
@@ -42,23 +52,31 @@ type waitingJob struct {
 func (ep *Endpoint) Admit(job *Job, begin func()) {
 	s := &ep.scheduler
 	s.jobs = slices.DeleteFunc(s.jobs, func(w waitingJob) bool { return w.Over })
-	s.jobs = insert(s.jobs, waitingJob{job, begin, ep.env.Now(), s.begun}, func(w waitingJob) wire.Purpose { return w.Purpose })
-	ep.env.Reset(&s.timer, 0)
+	s.jobs = insert(s.jobs, waitingJob{job, begin, ep.env.Now(), s.begun})
+	ep.releaseSoon()
+}
+
+// releaseSoon has the queues looked at before this step of the peer's ends, unless a convoy is gathering.
+func (ep *Endpoint) releaseSoon() {
+	if !ep.scheduler.gathering {
+		ep.env.Reset(&ep.scheduler.timer, 0)
+	}
 }
 
 // Delay estimates how long a new job would wait to begin and to be heard, from how quickly the queue has moved.
 func (ep *Endpoint) Delay(purpose wire.Purpose) time.Duration {
 	s, ahead := &ep.scheduler, 0
+	doubling := ep.Window.doubling() && ep.env.Since(s.capped) >= lingers
 	var each time.Duration
 	for _, w := range s.jobs {
-		if w.Purpose > purpose {
+		if w.Purpose > purpose || w.Bulk {
 			break
 		}
 		if w.Over {
 			continue
 		}
 		// Behind a window that is still doubling, the queue will move far more quickly than it has.
-		if ep.Window.doubling() && ep.env.Since(s.capped) >= lingers {
+		if doubling {
 			return ep.env.Since(w.since) + ep.Backlog()
 		}
 		// A burst that has only just come says nothing yet.
@@ -79,6 +97,14 @@ func (ep *Endpoint) Congested() bool {
 // Queued reports whether any request or job is waiting its turn. Work that a stranger asks for
 // and can do without must not join that queue, since a job begins only once the requests ahead of it have left.
 func (ep *Endpoint) Queued() bool {
+	requests, jobs := ep.inLine()
+	// Bulk lookups hold nothing up.
+	return ep.scheduler.gathering || slices.ContainsFunc(requests, func(r *request) bool { return !r.job.Bulk }) ||
+		slices.ContainsFunc(jobs, func(w waitingJob) bool { return !w.Bulk })
+}
+
+// wantsRoom is Queued, with the bulk lookups.
+func (ep *Endpoint) wantsRoom() bool {
 	requests, jobs := ep.inLine()
 	return len(requests)+len(jobs) > 0
 }
@@ -104,15 +130,21 @@ func (ep *Endpoint) Defers() bool { return ep.Congested() && ep.env.Rand.IntN(up
 
 func (ep *Endpoint) enqueue(r *request) {
 	s := &ep.scheduler
+	sharing := s.gathering || s.unpacking
 	switch ahead, _ := ep.inLine(); {
 	case r.to.Key == ep.env.Self.Key:
 		ep.askSelf(r)
-	case len(ahead) == 0 && ep.wait(r.job, Requests) == 0:
+	case len(ahead) == 0 && !sharing && ep.wait(r.job, Requests) == 0:
 		ep.transmit(r)
 	default:
-		s.requests = insert(s.requests, r, func(r *request) wire.Purpose { return r.job.Purpose })
-		ep.env.Reset(&s.timer, 0)
+		ep.enqueueToShare(r)
 	}
+}
+
+// enqueueToShare queues r even if there is room for it, so that others for its peer can join it.
+func (ep *Endpoint) enqueueToShare(r *request) {
+	ep.scheduler.requests = insert(ep.scheduler.requests, r)
+	ep.releaseSoon()
 }
 
 // wait returns 0 if something of the given rank may be sent, and otherwise when to ask again.
@@ -124,13 +156,33 @@ func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
 	if ep.Window.exempt(job) {
 		return wait
 	}
-	return max(wait, ep.Window.wait())
+	return max(wait, ep.Window.waitFor(job))
+}
+
+// waitToBegin is wait for a job that has not begun.
+func (ep *Endpoint) waitToBegin(job *Job) time.Duration {
+	wait := ep.wait(job, job.rank())
+	if job.Purpose == wire.ForLookup {
+		wait = max(wait, min(ep.scheduler.nextConvoyOf(job).Sub(ep.env.Now()), paceBurst))
+		wait = max(wait, ep.scheduler.pace.wait(ep.env.Now()))
+	}
+	return wait
+}
+
+// rank returns that of beginning j.
+func (j *Job) rank() Rank {
+	if j.Bulk {
+		return bulkWork
+	}
+	return NewWork
 }
 
 // release lets go of as much as there is room for, and comes back for the rest.
 func (ep *Endpoint) release() {
 	s := &ep.scheduler
+	s.gathering = false
 	ep.reclaim()
+	ep.promoteBulk()
 	for len(s.requests)+len(s.jobs) > 0 {
 		if ep.releaseOwed() {
 			ep.env.Reset(&s.timer, time.Microsecond)
@@ -147,21 +199,23 @@ func (ep *Endpoint) release() {
 		if !due && len(jobs) > 0 && ep.Window.exempt(s.jobs[0].Job) && !ep.Window.exempt(s.requests[0].job) {
 			next, due = 0, true
 		}
-		if due && ep.wait(s.jobs[next].Job, NewWork) == 0 {
-			if ep.begin(take(&s.jobs, next)) && len(s.requests)+len(s.jobs) > 0 {
+		if due && ep.waitToBegin(s.jobs[next].Job) == 0 {
+			began := ep.beginConvoy(next)
+			more := s.gathering || len(s.requests)+len(s.jobs) > 0
+			if began && more {
 				ep.env.Reset(&s.timer, time.Microsecond) // The next must see what this one is about to send.
 				return
 			}
 			continue
 		}
-		var job *Job
-		rank := NewWork
+		var wait time.Duration
+		rank := Requests
 		if len(requests) > 0 {
-			job, rank = s.requests[0].job, Requests
+			wait = ep.wait(s.requests[0].job, rank)
 		} else {
-			job = s.jobs[next].Job
+			wait, rank = ep.waitToBegin(s.jobs[next].Job), s.jobs[next].rank()
 		}
-		if wait := ep.wait(job, rank); wait > 0 {
+		if wait > 0 {
 			if ep.uplink.Wait(ep.env.Now(), rank) > 0 {
 				s.capped = ep.env.Now()
 			}
@@ -193,7 +247,7 @@ func (ep *Endpoint) releaseOwed() bool {
 	if i == len(s.jobs) || ep.wait(s.jobs[i].Job, Requests) > 0 {
 		return false
 	}
-	ep.begin(take(&s.jobs, i))
+	ep.beginConvoy(i)
 	return true
 }
 
@@ -208,59 +262,53 @@ func (s *scheduler) urgentJobs() int {
 
 // sendQueued takes the ith request out of the queue, and sends it if anyone still waits for it.
 func (ep *Endpoint) sendQueued(i int) {
-	if r := take(&ep.scheduler.requests, i); r.heard != nil && !r.job.Over {
-		ep.transmit(r)
+	r := take(&ep.scheduler.requests, i)
+	if r.wanted() {
+		ep.transmitWithOthers(r)
 	}
 }
 
-// begin begins a job unless it is over, and reports whether it did.
-func (ep *Endpoint) begin(job waitingJob) bool {
-	if job.Over {
-		return false
-	}
+// promoteBulk makes a single call of the first bulk lookup, if those have kept it and all others waiting too long.
+func (ep *Endpoint) promoteBulk() {
 	s := &ep.scheduler
-	s.begun, s.retried = s.begun+1, max(s.retried-1, 0)
-	if ep.uplink != nil {
-		ep.uplink.Begin(ep.env.Now())
-		s.running = append(slices.Delete(s.running, 0, max(len(s.running)-maxRunning+1, 0)), job.Job)
+	if len(s.jobs) == 0 || ep.env.Since(s.nextBulkConvoy) < bulkPatience {
+		return
 	}
-	job.begin()
-	return true
+	i := sort.Search(len(s.jobs), func(i int) bool { return s.jobs[i].Bulk || s.jobs[i].Purpose.Background() })
+	if i < len(s.jobs) && s.jobs[i].Bulk && ep.env.Since(s.jobs[i].since) > bulkPatience {
+		job := take(&s.jobs, i)
+		job.Bulk, job.since, job.after = false, ep.env.Now(), s.begun
+		s.jobs = insert(s.jobs, job)
+	}
 }
 
-// reclaim gives the cap back what was set aside for the jobs that have ended, and that they did not send.
-func (ep *Endpoint) reclaim() {
-	ep.scheduler.running = slices.DeleteFunc(ep.scheduler.running, func(job *Job) bool {
-		if job.Over {
-			ep.uplink.End(ep.env.Now(), job.Sent)
-		}
-		return job.Over
-	})
-}
-
-// nextJob returns the index of the job whose turn it is, and whether it comes before the requests that wait. That is the most
-// urgent job, and it goes ahead of less urgent requests. But on upkeep's turn it is the oldest, and all requests go first.
+// nextJob returns the index of the job whose turn it is, and whether it comes before the requests that wait. That is
+// the most urgent job, and it goes ahead of less urgent requests. But on upkeep's turn it is the oldest, and all
+// requests go first. Bulk lookups have no part in that turn.
 func (s *scheduler) nextJob(requests []*request, jobs []waitingJob) (next int, due bool) {
 	if len(jobs) == 0 {
 		return 0, false
 	}
-	if s.begun%upkeepShare > 0 {
-		return 0, len(requests) == 0 || jobs[0].Purpose < requests[0].job.Purpose
+	if s.turns%upkeepShare > 0 {
+		return 0, len(requests) == 0 || jobs[0].priority() < requests[0].priority()
 	}
 	for i, w := range jobs {
-		if w.since.Before(jobs[next].since) {
+		older := jobs[next].Bulk || w.since.Before(jobs[next].since)
+		if older && !w.Bulk {
 			next = i
 		}
+	}
+	if len(requests) > 0 && requests[0].job.Bulk {
+		return next, !jobs[next].Bulk
 	}
 	return next, len(requests) == 0
 }
 
+func (r *request) priority() int { return r.job.priority() }
+
 // insert puts item behind all others of its own priority or a better one.
-func insert[T any](queue []T, item T, priority func(T) wire.Purpose) []T {
-	i := len(queue)
-	for i > 0 && priority(queue[i-1]) > priority(item) {
-		i--
-	}
+func insert[T interface{ priority() int }](queue []T, item T) []T {
+	i := sort.Search(len(queue), func(i int) bool { return queue[i].priority() > item.priority() })
 	return slices.Insert(queue, i, item)
 }
 

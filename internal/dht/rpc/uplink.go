@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -28,7 +29,9 @@ const (
 	heavy = Rank(250 * time.Millisecond)
 	light = Rank(750 * time.Millisecond)
 	// urgency is how much higher a stranger's urgent request ranks than its others. That keeps it below the peer's own work.
-	urgency  = Rank(200 * time.Millisecond)
+	urgency = Rank(200 * time.Millisecond)
+	// bulkWork is over a convoyTime below NewWork, so that bulk lookups leave a single one room to begin at once.
+	bulkWork = NewWork - Rank(convoyTime+150*time.Millisecond)
 	NewWork  = Rank(time.Second)
 	Requests = Rank(1750 * time.Millisecond)
 	// owed is for their own share. A queue of requests keeps the peer a datagram past Requests.
@@ -47,8 +50,6 @@ const (
 	answerShare, backgroundShare = 2, 4
 	// Saying no may take one part in noticeShare.
 	noticeShare = 10
-	// lookupBytes is set aside for each job as it begins. It is about what a lookup in a large network sends.
-	lookupBytes = 12 << 10
 )
 
 // A Need is how soon a stranger's request is served when the cap is full.
@@ -147,7 +148,7 @@ func (u *Uplink) Wait(now time.Time, r Rank) time.Duration {
 		return 0
 	}
 	wait := u.sent.Forgive(now, 2*time.Duration(Anything)) - time.Duration(r)
-	if r == NewWork {
+	if r == NewWork || r == bulkWork {
 		wait = max(wait, u.begun.Forgive(now, 2*time.Duration(Anything))-time.Duration(r))
 	}
 	return max(wait, 0)
@@ -180,18 +181,18 @@ func (u *Uplink) Send(now time.Time, bytes int) bool {
 	return true
 }
 
-// Begin books a lookup or a publish. It sends little at first, so if only what is sent counted,
+// Begin sets bytes aside for a lookup or a publish. It sends little at first, so if only what is sent counted,
 // far more would begin than can finish.
-func (u *Uplink) Begin(now time.Time) {
+func (u *Uplink) Begin(now time.Time, bytes int) {
 	if u != nil {
-		u.begun.Spend(now, u.time(lookupBytes))
+		u.begun.Spend(now, u.time(bytes))
 	}
 }
 
-// End takes what a job has sent that Begin has booked, and gives back the rest.
-func (u *Uplink) End(now time.Time, sent int) {
-	if u != nil && sent < lookupBytes {
-		u.begun.Forgive(now, max(u.begun.Owed(now)-u.time(lookupBytes-sent), 0))
+// End gives back those that a job has not sent, if any.
+func (u *Uplink) End(now time.Time, unsent int) {
+	if u != nil && unsent > 0 {
+		u.begun.Forgive(now, max(u.begun.Owed(now)-u.time(unsent), 0))
 	}
 }
 
@@ -244,6 +245,14 @@ func (u *Uplink) Takes(bytes int) time.Duration {
 		return 0
 	}
 	return u.time(bytes)
+}
+
+// Carries returns how many bytes the cap lets through in d.
+func (u *Uplink) Carries(d time.Duration) int {
+	if u == nil {
+		return math.MaxInt32
+	}
+	return int(min(float64(u.rate)*d.Seconds(), math.MaxInt32))
 }
 
 func (u *Uplink) time(bytes int) time.Duration { return time.Duration(bytes)*time.Second/u.rate + 1 }

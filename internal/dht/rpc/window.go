@@ -35,6 +35,8 @@ type Window struct {
 
 	ep          *Endpoint
 	limit, used int
+	// bulk is the part of used that is for bulk lookups.
+	bulk int
 	// oldest and newest are the ends of the list of requests that may be in flight.
 	oldest, newest *request
 
@@ -95,6 +97,9 @@ func (w *Window) launch(r *request, size int) {
 	if w.exempt(r.job) {
 		return
 	}
+	if r.job.Bulk {
+		w.bulk += size
+	}
 	if r.size, w.used = size, w.used+size; w.oldest == nil {
 		w.oldest = r
 	} else {
@@ -108,7 +113,12 @@ func (w *Window) launch(r *request, size int) {
 }
 
 // land takes r out of flight, if it is not already.
-func (w *Window) land(r *request) { w.used, r.size = w.used-r.size, 0 }
+func (w *Window) land(r *request) {
+	if r.job.Bulk {
+		w.bulk -= r.size
+	}
+	w.used, r.size = w.used-r.size, 0
+}
 
 // heard takes any reply. Our own queue is no longer than that round trip, whatever late echoes have
 // said, since nobody can answer sooner than a request leaves. Under strain the queues are those of others.
@@ -116,6 +126,16 @@ func (w *Window) heard(r *request) {
 	if w.land(r); !w.ep.Strained() {
 		w.delay = min(w.delay, w.ep.env.Since(r.sent))
 	}
+}
+
+// waitFor is wait for a job. Bulk lookups keep the window full, so more urgent work does not count their part of it.
+func (w *Window) waitFor(job *Job) time.Duration {
+	wait := w.wait()
+	urgent := !job.Bulk && !job.Purpose.Background()
+	if urgent && w.bulk > 0 && w.used-w.bulk < w.limit {
+		return 0
+	}
+	return wait
 }
 
 // wait returns 0 if the window has room, and otherwise when to ask again if no reply comes.
@@ -179,7 +199,7 @@ func (w *Window) echo(i int) {
 		w.panel[i] = 0
 		return
 	}
-	sent, used, full := w.ep.env.Now(), w.used, w.ep.Queued()
+	sent, used, full := w.ep.env.Now(), w.used, w.ep.wantsRoom()
 	w.ep.Poll(member, echoWait, func(reply *wire.Packet) {
 		if w.panel[i] != member.Position {
 			return

@@ -146,7 +146,7 @@ func TestAPeerThatIsFarBehindShedsLoadUntilItHasCaughtUp(t *testing.T) {
 	us.Ask(answering(net, time.Hour), &wire.Ping{})
 	retries := 0
 	for range 100 {
-		us.Endpoint.Admit(job, func() {})
+		us.Endpoint.Admit(&rpc.Job{Purpose: wire.ForPublish}, func() {})
 		if net.Advance(time.Millisecond); us.Endpoint.MayRetry(job, false) {
 			retries++
 		}
