@@ -57,6 +57,8 @@ type Window struct {
 	cause        Overload
 	// grew is when it was last raised, or set up.
 	grew time.Time
+
+	baseline baseline
 }
 
 // start sets up a window that knows nothing of the link yet. It begins with a suspicion, so that its first burst is measured.
@@ -147,7 +149,7 @@ func (w *Window) wait() time.Duration {
 	}
 	for r := w.oldest; r != nil; r = w.oldest {
 		if left := w.ep.timeLeft(r.sent, hold); r.size > 0 && left > 0 {
-			if w.used < w.limit {
+			if w.used < w.limit && !w.baseline.resting {
 				return 0
 			}
 			return left
@@ -156,6 +158,9 @@ func (w *Window) wait() time.Duration {
 		w.oldest, r.next = r.next, nil
 	}
 	w.newest = nil
+	if w.baseline.resting {
+		w.endRest()
+	}
 	return 0
 }
 
@@ -179,27 +184,37 @@ func (w *Window) measure() {
 		n = max(cutLead-w.lead, 1)
 	}
 	for range n {
-		for _, i := range w.ep.env.Rand.Perm(Samples) {
-			// Where half of the members are gone, Sybils are most of those who answer.
-			if w.panel[i] != 0 && w.ep.Liar(w.panel[i]) {
-				w.panel[i] = 0
-			}
-			if w.panel[i] != 0 {
-				w.echo(i)
-				break
-			}
+		for _, i := range w.drawPanel(1) {
+			w.echo(i)
 		}
 	}
 }
 
-// echo pings the ith member of the panel, and adjusts the limit by how long that takes.
-func (w *Window) echo(i int) {
+// drawPanel returns the places of n members of the panel, or of as many as it has.
+func (w *Window) drawPanel(n int) (places []int) {
+	for _, i := range w.ep.env.Rand.Perm(Samples) {
+		// Where half of the members are gone, Sybils are most of those who answer.
+		if w.panel[i] != 0 && w.ep.Liar(w.panel[i]) {
+			w.panel[i] = 0
+		}
+		if w.panel[i] != 0 {
+			places = append(places, i)
+		}
+		if len(places) == n {
+			break
+		}
+	}
+	return places
+}
+
+// time pings the ith member of the panel. If that replies, it calls heard with the time beyond its shortest.
+func (w *Window) time(i int, heard func(delay time.Duration, reply *wire.Packet)) {
 	member, listed := w.Member(w.panel[i])
 	if !listed {
 		w.panel[i] = 0
 		return
 	}
-	sent, used, full := w.ep.env.Now(), w.used, w.ep.wantsRoom()
+	sent := w.ep.env.Now()
 	w.ep.Poll(member, echoWait, func(reply *wire.Packet) {
 		if w.panel[i] != member.Position {
 			return
@@ -210,7 +225,14 @@ func (w *Window) echo(i int) {
 		}
 		took := millisOf(w.ep.env.Since(sent))
 		w.shortest[i] = min(w.shortest[i], took)
-		delay := time.Duration(took-w.shortest[i]) * time.Millisecond
+		heard(time.Duration(took-w.shortest[i])*time.Millisecond, reply)
+	})
+}
+
+// echo pings the ith member of the panel, and adjusts the limit by how long that takes.
+func (w *Window) echo(i int) {
+	sent, used, full := w.ep.env.Now(), w.used, w.ep.wantsRoom()
+	w.time(i, func(delay time.Duration, reply *wire.Packet) {
 		if delay < targetDelay && !reply.Busy {
 			if w.lead, w.delay = max(w.lead-1, 0), 0; full && used >= w.limit/2 {
 				w.grow(delay)
@@ -222,7 +244,11 @@ func (w *Window) echo(i int) {
 		}
 		// An echo that was sent before the last cut cannot show that it was too little.
 		if w.delay = min(delay, ReplyWait); !sent.Before(w.cut) {
+			atLeast := w.limit == minWindow
 			w.shrink(used)
+			if atLeast {
+				w.doubtBaseline(delay)
+			}
 		}
 	})
 }

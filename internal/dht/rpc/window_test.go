@@ -76,6 +76,21 @@ func TestAWindowFindsWhatTheUplinkCarriesAndKeepsItsQueueShort(t *testing.T) {
 	}
 }
 
+func TestALastingRiseOfAllRoundTripsIsSoonToldFromAQueue(t *testing.T) {
+	const requests, rise = 300, 120 * time.Millisecond
+	s, fair := newSender(1<<30), newSender(1<<30)
+	for i := range s.members {
+		s.members[i].Lag += rise
+		fair.members[i].Lag += rise
+		fair.Endpoint.Window.Enrol(fair.members[i].Position, rpctest.RoundTrip+fair.members[i].Lag, true)
+	}
+	s.pour(requests, s.members, 8*time.Second)
+	want := fair.pour(requests, fair.members, 10*time.Second)
+	if got := s.pour(requests, s.members, 10*time.Second); got < want*9/10 {
+		t.Errorf("%d bytes a second are sent instead of %d", got, want)
+	}
+}
+
 func TestAFifthOfTheMembersCannotShrinkTheWindow(t *testing.T) {
 	for name, lie := range map[string]func(*rpctest.Node){
 		"late":   func(n *rpctest.Node) { n.Lag = 700 * time.Millisecond },
