@@ -37,7 +37,11 @@ func (w *Window) doubtBaseline(delay time.Duration) {
 }
 
 func (w *Window) mayRise(d time.Duration) bool {
-	return w.baseline.risen.Owed(w.ep.env.Now())+d*(riseSpan/maxRise) <= riseSpan
+	return w.baseline.risen.Owed(w.ep.env.Now())+timeToEarn(d) <= riseSpan
+}
+
+func timeToEarn(rise time.Duration) time.Duration {
+	return time.Duration(float64(rise) / float64(maxRise) * float64(riseSpan))
 }
 
 // endRest sends the echoes. All must be delayed, and the least delay counts, so liars seldom have a say.
@@ -59,7 +63,7 @@ func (w *Window) endRest() {
 
 // rise takes every way to be d longer, and starts the window afresh. A quicker echo corrects that for its member.
 func (w *Window) rise(d time.Duration) {
-	w.baseline.risen.Spend(w.ep.env.Now(), d*(riseSpan/maxRise))
+	w.baseline.risen.Spend(w.ep.env.Now(), timeToEarn(d))
 	for i, shortest := range w.shortest {
 		w.shortest[i] = millisOf(time.Duration(shortest)*time.Millisecond + d)
 	}
