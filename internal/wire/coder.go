@@ -75,6 +75,14 @@ func (c *coder) flags(flags ...*bool) {
 
 // list codes a count of one byte, then each item.
 func list[T any](c *coder, items *[]T, item func(*coder, *T)) {
+	length(c, items)
+	for i := range *items {
+		item(c, &(*items)[i])
+	}
+}
+
+// length codes the count of a list, each of whose items takes at least a byte.
+func length[T any](c *coder, items *[]T) {
 	n := len(*items)
 	number(c, &n, 1)
 	if c.reading && n > 0 {
@@ -83,9 +91,6 @@ func list[T any](c *coder, items *[]T, item func(*coder, *T)) {
 			return
 		}
 		*items = make([]T, n)
-	}
-	for i := range *items {
-		item(c, &(*items)[i])
 	}
 }
 

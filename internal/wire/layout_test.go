@@ -30,7 +30,7 @@ func TestTheSizesAreThoseOfTheEncodings(t *testing.T) {
 		"a Stored":           {EmptyStoredSize + len(sample.Signed()), sizeOf(&Stored{Missed: sample})},
 		"an Answer":          {answer.Size(), sizeOf(answer)},
 		"a version":          {EmptyAnswerSize + VersionSize, sizeOf(&Answer{Page: make([]record.Version, 1)})},
-		"a record":           {EmptyAnswerSize + RecordSize(sample), sizeOf(&Answer{Records: []record.Record{sample}})},
+		"a record":           {2 + RecordSize(sample), sizeOf(&Store{Record: sample})},
 		"a part":             {EmptyComparedSize + PartSize, sizeOf(&Compared{Parts: make([]Part, 1)})},
 		"a listing":          {sizeOf(&Offer{}) + ListingSize, sizeOf(&Offer{Listed: make([]Listing, 1)})},
 		"a stretch":          {sizeOf(&Offer{}) + StretchSize, sizeOf(&Offer{Stretches: make([]Stretch, 1)})},

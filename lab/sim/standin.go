@@ -42,7 +42,9 @@ func standInVerify(signer identity.Key, message []byte, signature identity.Signa
 }
 
 func standInSignature(signer identity.Key, message []byte) (signature identity.Signature) {
+	// No part may be the same for all signers, or records would pack more tightly than real ones do.
 	copy(signature[8:], signer[:])
+	copy(signature[8+len(signer):], signer[:])
 	binary.LittleEndian.PutUint64(signature[:], xxh3.Hash(message)^xxh3.Hash(signer[:]))
 	return signature
 }

@@ -108,18 +108,21 @@ func (c *Cache) servePage(q *rpc.Inquiry, get *wire.Get, p *page) {
 			listed, a.Page = append(listed, f.newest), append(a.Page, f.newest.Version())
 		}
 	}
-	first := int(get.Stripe) % max(len(listed), 1)
+	if get.Bare {
+		listed = nil
+	}
+	listed = listed[:min(len(listed), get.Limit)] // A spare is seldom needed.
+	first := get.FirstOf(len(listed))
 	reply(q, a, slices.Concat(listed[first:], listed[:first]))
 }
 
 // reply sends a with as many of records as fit, or refuses if a itself does not.
 func reply(q *rpc.Inquiry, a *wire.Answer, records []record.Record) {
-	room := q.Room - a.Size()
-	if room < 0 {
+	if a.Size() > q.Room {
 		q.Refuse(wire.Busy)
 		return
 	}
-	a.Records = wire.Fit(records, &room, wire.RecordSize)
+	a.Show(records, q.Room)
 	q.Reply(a)
 }
 

@@ -32,7 +32,7 @@ func (l *Lookup) fetchAcross() {
 	beyond, bridges := l.Directory.Across(l.plan.Point, crossings)
 	for i := 0; i < len(beyond) && len(bridges) > 0; i++ {
 		get, _ := l.plan.Question(new(Peer), true).(*wire.Get)
-		get.Optional, get.Stripe = false, uint8(i*wire.MaxLimit/crossings) // A reply has room for only some of a page.
+		get.Optional = false
 		l.askBridge(bridges[i%len(bridges)], &wire.Fetch{From: beyond[i], Get: *get}, 2*l.patience(nil), bridgeTries)
 	}
 }

@@ -32,8 +32,9 @@ func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
 	}
 	asked := r.ask(q, wire.ForLookup, from, &fetch.Get, func(reply *wire.Packet) {
 		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
-			room := q.Room - wire.EmptyAnswerSize
-			q.Reply(&wire.Answer{Records: wire.Fit(answer.Records, &room, wire.RecordSize), Filling: answer.Filling})
+			passed := &wire.Answer{Filling: answer.Filling}
+			passed.Show(answer.Records, q.Room)
+			q.Reply(passed)
 		}
 	})
 	if !asked {

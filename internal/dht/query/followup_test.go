@@ -23,6 +23,7 @@ func (s *scene) withdrawn() (old, withdrawal record.Record) {
 // It pads its answers to seem short of room. last may add to the one of the last round.
 func (s *scene) spinOut(liar *rpctest.Node, claims []record.Version, last func(*wire.Answer)) {
 	_, decoys := s.versions(len(claimants))
+	_, padding := s.versions(2)
 	round := 0
 	liar.Serve = func(q *rpc.Inquiry) {
 		a, get := &wire.Answer{Replica: true, Whole: true}, q.Body.(*wire.Get)
@@ -32,7 +33,7 @@ func (s *scene) spinOut(liar *rpctest.Node, claims []record.Version, last func(*
 			}
 			a.Others = claims
 		} else if i := slices.IndexFunc(decoys, func(r record.Record) bool { return r.Version().Owner == get.Have[0].Owner }); i >= 0 {
-			a.Records = slices.Repeat(decoys[i:i+1], 3)
+			a.Records = slices.Concat(decoys[i:i+1], padding)
 			if round++; round == len(claimants) {
 				last(a)
 			}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -153,8 +152,7 @@ func readPastReplayers(owners int, silence time.Duration) (fresh, old int) {
 	return among(a.Records, newer), among(a.Records, older)
 }
 
-// Between them the first answers carry the records of half a page, so their holders may then fall silent for good. Of
-// more owners they only list some, and the reader waits over two seconds for those.
+// Between them the first answers carry the records of a page, so their holders may then fall silent for good.
 func TestEightReplayersAreNotBelievedWhenAllHonestHoldersFallSilent(t *testing.T) {
 	const briefly = 2500 * time.Millisecond
 	for _, c := range []struct {
@@ -167,10 +165,10 @@ func TestEightReplayersAreNotBelievedWhenAllHonestHoldersFallSilent(t *testing.T
 	}
 }
 
-// These holders would not look like bluffers if their first answers had room for more than one record each.
 func TestEightReplayersAreNotBelievedOnAFullPageWhenAllHonestHoldersFallSilent(t *testing.T) {
-	_, old := readPastReplayers(wire.MaxLimit, time.Hour)
-	knownbug.Shows(t, "R2", old > 0, "the lookup returned versions before the saved ones")
+	if fresh, old := readPastReplayers(wire.MaxLimit, time.Hour); fresh != wire.MaxLimit {
+		t.Errorf("%d owners came up to date and %d old", fresh, old)
+	}
 }
 
 func TestReplayersAreNotBelievedWhenTheReadersLinkGoesDown(t *testing.T) {

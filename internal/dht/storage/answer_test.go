@@ -94,7 +94,7 @@ func TestHoldersWithDifferentStripesSendAWholePageBetweenThem(t *testing.T) {
 	k, _ := popular(20)
 	sent := map[record.Record]bool{}
 	for stripe := range uint8(20) {
-		a, _ := k.Answer(start, &wire.Get{Point: point, Page: wire.Page{Limit: 20}, Stripe: stripe}, 560)
+		a, _ := k.Answer(start, &wire.Get{Point: point, Page: wire.Page{Limit: 20}, Stripe: 13 * stripe}, 560)
 		sent[a.Records[0]] = true
 	}
 	if len(sent) != 20 {

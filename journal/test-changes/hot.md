@@ -1,0 +1,9 @@
+# First answers, hot keys, presence and watches
+
+| Test | Change | Why |
+|---|---|---|
+| `TestEightReplayersAreNotBelievedOnAFullPageWhenAllHonestHoldersFallSilent` | Was expected to fail. It has the same history, and now asserts that all 20 owners come up to date | [R2](../first-answers.md) |
+| `spinOut`, in internal/dht/query | The liar pads its answers with two other owners' records, and not with two copies of one | Copies now pack into a few bytes, so the answer no longer looked full |
+| `TestHoldersWithDifferentStripesSendAWholePageBetweenThem` | Its 20 stripes are 13 apart | A stripe is now in 256ths of the page |
+| `TestTheSizesAreThoseOfTheEncodings` | `RecordSize` is compared with a Store | An Answer packs its records |
+| The stand-in signatures of lab/sim | They have no bytes that are always zero | Records would have packed better than real ones, which flattered every figure |
