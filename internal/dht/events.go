@@ -89,6 +89,10 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.witness.ServeWho(q, m)
 	case *wire.Seek:
 		p.witness.ServeSeek(q, m)
+	case *wire.Gather:
+		p.board.ServeGather(q, m)
+	case *wire.Pin:
+		p.board.ServePin(m)
 	case *wire.PassRing:
 		p.introducer.ServePassRing(q, m)
 	}
@@ -248,7 +252,7 @@ func (p *Peer) takePlace() {
 	if p.nat.Outdated() || !p.roll.announcer.Listed() {
 		listedAt = [2]netip.AddrPort{} // Nobody sends heartbeats to a witness that most members do not list, or list elsewhere.
 	}
-	p.witness.SetWays(p.nat.Ways(), p.publisher.Totals().Standing > 1) // One is its address record.
+	p.witness.SetWays(p.nat.Ways())
 	p.witness.Pulse(p.publisher.PublicIPs(), listedAt)
 	if p.roll.Knows(p.env.Self.Position) {
 		p.roll.announcer.Serve(p.nat.Open())

@@ -39,7 +39,7 @@ func (n *node) introduce(to *node, key int) error {
 }
 
 func (n *node) doormen() (doormen []*node) {
-	for _, c := range presence.Doormen(n.roll.Members, n.contact.Position, n.ep.Families).Contacts {
+	for _, c := range presence.WitnessesOf(n.roll.Members, n.contact.Position, n.ep.Families).Contacts {
 		doormen = append(doormen, n.w.at(c.Addr))
 	}
 	return doormen

@@ -9,8 +9,14 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// MaxWitnesses is the most members that keep one peer's heartbeats.
-const MaxWitnesses = 16
+const (
+	// MaxWitnesses is how many members keep one peer's heartbeats, beside MaxBridges who have both IP versions.
+	MaxWitnesses, MaxBridges = 16, 4
+	// WitnessesRoom is the bytes that a list of them may take. That is all that a datagram has over IPv6.
+	WitnessesRoom = 1125
+	// SampleSize is how many a Sampled names.
+	SampleSize, EmptySampledSize = 2, 9
+)
 
 // A Heartbeat is a peer's signed word that it was running at a time, and where. The zero value is none.
 type Heartbeat struct {
@@ -34,8 +40,15 @@ type Beat struct{ Heartbeat Heartbeat }
 // Who asks who the witnesses of the peer at a position are. It is answered with a Found.
 type Who struct {
 	Position keyspace.Point
-	// Doormen asks instead for those who pass on its introductions.
-	Doormen bool
+	// Sample asks for a Sampled instead.
+	Sample bool
+}
+
+// Sampled names a few of a peer's witnesses, drawn at random.
+type Sampled struct {
+	// Digest is that of the Found which would name them all.
+	Digest   uint64
+	Contacts []Contact
 }
 
 // Seek asks a witness, or the peer itself, for a peer's heartbeat.
@@ -53,14 +66,28 @@ func (*Seen) kind() kind { return kindSeen }
 const ipv4ContactSize, seenSize = 47, 99
 
 func (*Beat) replySize() int { return 0 }
-func (*Who) replySize() int  { return EmptyFoundSize + MaxWitnesses*ipv4ContactSize }
 func (*Seek) replySize() int { return seenSize }
 
 func (m *Beat) code(c *coder) { c.heartbeat(&m.Heartbeat) }
 
 func (m *Who) code(c *coder) {
 	number(c, &m.Position, 8)
-	c.flags(&m.Doormen)
+	c.flags(&m.Sample)
+}
+
+func (m *Who) replySize() int {
+	if m.Sample {
+		return 0 // The request is long enough by itself.
+	}
+	return MaxDatagram
+}
+
+func (*Sampled) kind() kind { return kindSampled }
+
+func (m *Sampled) code(c *coder) {
+	number(c, &m.Digest, 8)
+	list(c, &m.Contacts, (*coder).contact)
+	c.bad = c.bad || len(m.Contacts) > SampleSize
 }
 
 func (m *Seek) code(c *coder) { c.id(&m.Peer) }

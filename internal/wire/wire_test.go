@@ -139,6 +139,11 @@ var examples = []Body{
 	&storedLot,
 	&Bundle{0x9999999999999999, []Question{{126, &Get{Point: point, Page: firstPage}}, {247, &Find{Point: point}}}},
 	&Bundled{Ticket: 0x9999999999999999, Replies: []NthReply{{0, &Answer{Replica: true}}, {1, &Refusal{Busy}}}},
+	&Sampled{0x4444444444444444, contacts},
+	&Gather{point, []record.Tag{sample.Version().Owner, 7}},
+	&Gathered{true, []Seen{{heartbeat}, {}}},
+	&Pin{[]Pinned{{askerID.Key, heartbeat}}},
+	&Notice{askerID, NoticeHops, 0x8888888888888888, holderID.Position, sample.Version()},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.

@@ -136,13 +136,13 @@ func (c *call) findDoormen() {
 		route := c.Table.Route(c.peer.Position)
 		c.listers, wanted = route.Listers, max(listers-route.Own, 0)
 		if route.Own > 0 {
-			c.take(presence.Doormen(c.Members, c.peer.Position, c.Endpoint.Families))
+			c.take(presence.WitnessesOf(c.Members, c.peer.Position, c.Endpoint.Families))
 		}
 	}
 	asked := c.listers[:min(wanted, len(c.listers))]
 	c.listers = c.listers[len(asked):]
 	for _, lister := range asked {
-		c.asking.Ask(lister, &wire.Who{Position: c.peer.Position, Doormen: true}, Limit, func(reply *wire.Packet, _ bool) {
+		c.asking.Ask(lister, &wire.Who{Position: c.peer.Position}, Limit, func(reply *wire.Packet, _ bool) {
 			if found, ok := rpc.BodyOf[*wire.Found](reply); ok {
 				c.take(found)
 			}

@@ -31,9 +31,8 @@ type Beacon struct {
 	opened time.Time
 	// ips are how others see the peer.
 	ips record.IPs
-	// ways and needsDoormen are from SetWays.
-	ways         wire.Ways
-	needsDoormen bool
+	// ways are from SetWays.
+	ways wire.Ways
 	// told has when each of the present witnesses was last sent a heartbeat.
 	told map[wire.Contact]time.Time
 	last wire.Heartbeat
@@ -56,8 +55,8 @@ func (b *Beacon) Pulse(ips record.IPs, open [2]netip.AddrPort) {
 	if open != b.open {
 		b.open, b.opened = open, now
 	}
-	witnesses, told := witnessesOf(b.members, b.env.Self.Position, b.ep.Families), make(map[wire.Contact]time.Time, wire.MaxWitnesses)
-	for _, c := range slices.Concat(witnesses.Contacts, b.bridges(witnesses), b.doormen()) {
+	witnesses, told := WitnessesOf(b.members, b.env.Self.Position, b.ep.Families), make(map[wire.Contact]time.Time, wire.MaxWitnesses)
+	for _, c := range slices.Concat(witnesses.Contacts, b.bridges(witnesses)) {
 		if _, again := told[c]; again {
 			continue
 		}

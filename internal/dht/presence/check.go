@@ -19,8 +19,6 @@ import (
 const (
 	// Limit is the longest that a check takes.
 	Limit = 2 * time.Second
-	// listers is how many peers are asked who the witnesses are, if our own list does not say.
-	listers = 8
 	// A verdict is reused for so long, since one owner often has many keys. At least so many are remembered.
 	verdictLifetime, verdicts = 10 * time.Second, 256
 )
@@ -74,14 +72,26 @@ type check struct {
 	*Checker
 	peer   identity.ID
 	asking *rpc.Fanout
-	limit  timer.Timer
 	done   func(State)
-	// lists are the witnesses by each of so many sources. crowds counts the sources that said there are too many to name.
-	lists           [][]wire.Contact
-	sources, crowds int
-	said            map[wire.Contact]testimony
+	// limit ends the check, and widen turns it thorough.
+	limit, widen timer.Timer
+	thorough     bool
+	// sources is how many lists there could be: our own, if we have one, and the listers', of whom spare are unasked.
+	sources int
+	ownList *wire.Found
+	spare   []wire.Contact
+	leads   []*lead
+	said    map[wire.Contact]testimony
+	// answers counts the witnesses who have answered without ending the check.
+	answers int
 	// newest is the best of the heartbeats that have been shown.
 	newest wire.Heartbeat
+}
+
+// A roll is the witnesses on one list. crowded says that there are too many to name.
+type roll struct {
+	witnesses []wire.Contact
+	crowded   bool
 }
 
 type testimony uint8
@@ -101,24 +111,14 @@ const (
 func (c *Checker) Check(job *rpc.Job, key identity.Key, done func(State)) (stop func()) {
 	k := &check{Checker: c, peer: c.env.IDOf(key), done: done, said: map[wire.Contact]testimony{}}
 	k.asking, k.limit.Fire = c.ep.Fanout(job, k.review), func() { k.finish(k.judge()) }
+	k.widen.Fire = func() {
+		k.turnThorough()
+		k.review()
+	}
 	c.env.Reset(&k.limit, Limit)
-
-	route := c.table.Route(k.peer.Position)
-	if route.Own > 0 {
-		k.sources++
-		found := witnessesOf(c.members, k.peer.Position, c.ep.Families)
-		addBridges(found, c.members, k.peer.Position, c.ep.Families)
-		k.take(found)
-	}
-	for _, lister := range route.Listers[:min(len(route.Listers), max(listers-route.Own, 0))] {
-		k.sources++
-		k.asking.Ask(lister, &wire.Who{Position: k.peer.Position}, c.ep.Gauge.Patience(), func(reply *wire.Packet, _ bool) {
-			if found, ok := rpc.BodyOf[*wire.Found](reply); ok && found.Whole {
-				k.take(found)
-			}
-		})
-	}
-	if !k.asking.Waiting() {
+	c.env.Reset(&k.widen, c.ep.Gauge.Patience())
+	k.setOut()
+	if k.sources == 0 {
 		c.env.Reset(&k.limit, 0)
 	}
 	return k.stop
@@ -126,51 +126,59 @@ func (c *Checker) Check(job *rpc.Job, key identity.Key, done func(State)) (stop 
 
 // take asks the witnesses in a list who have not been asked yet. Those who are far off, or beyond its count, are bridges.
 // They can show a heartbeat and have no other say, since a liar can become one from anywhere.
-func (k *check) take(found *wire.Found) {
-	var list []wire.Contact
-	bridged := 0
-	for i, c := range found.Contacts[:min(len(found.Contacts), wire.MaxWitnesses)] {
-		_, asked := k.said[c]
-		bridge := i >= int(found.Count) || k.peer.Position.To(c.Position) > k.members.Radius(farthest)
-		if bridge {
+func (k *check) take(found *wire.Found, wait time.Duration) *roll {
+	r, bridged := &roll{crowded: found.Count > wire.MaxWitnesses}, 0
+	for i, c := range found.Contacts {
+		beyond := i >= min(int(found.Count), wire.MaxWitnesses)
+		switch {
+		case !k.usable(c):
+		case beyond || k.peer.Position.To(c.Position) > k.members.Radius(farthest):
 			bridged++
-		}
-		if !asked && (bridge && bridged > bridges || !k.ep.Families.Usable[wire.IPOf(c.Addr)] || !k.env.Rules.Allows(c.Addr)) {
-			continue
-		}
-		if !asked && !k.env.HasWorked(c.ID) {
-			return // No honest list has such a member.
-		}
-		if !bridge {
-			list = append(list, c)
-		}
-		if !asked {
-			k.ask(c)
+			if bridged <= bridges {
+				k.ask(c, wait)
+			}
+		case !k.env.HasWorked(c.ID):
+			return new(roll) // No honest list has such a member.
+		default:
+			r.witnesses = append(r.witnesses, c)
+			k.ask(c, wait)
 		}
 	}
-	if found.Count > wire.MaxWitnesses {
-		k.crowds++
-	} else if len(list) > 0 {
-		k.lists = append(k.lists, list)
-	}
+	return r
 }
 
-func (k *check) ask(witness wire.Contact) {
-	wait := k.ep.Gauge.Patience()
-	// A member is among its own witnesses. While it is silent, the honest ones are still waiting for it too.
-	if witness.Key == k.peer.Key {
-		wait += fetchWait
+func (k *check) usable(c wire.Contact) bool {
+	return k.ep.Families.Usable[wire.IPOf(c.Addr)] && k.env.Rules.Allows(c.Addr)
+}
+
+// waitAfterLister is the wait for a witness whom the reply that is being heard has named. As in a lookup, a slow
+// lister has used up some of it.
+func (k *check) waitAfterLister() time.Duration {
+	patience := k.ep.Gauge.Patience()
+	return min(max(patience*6/5-k.asking.Took, patience*2/5), patience)
+}
+
+// ask asks a witness, unless that has been done or cannot be.
+func (k *check) ask(witness wire.Contact, wait time.Duration) {
+	if _, asked := k.said[witness]; asked || !k.usable(witness) {
+		return
 	}
 	k.said[witness] = silence
 	k.asking.Ask(witness, &wire.Seek{Peer: k.peer}, wait, func(reply *wire.Packet, _ bool) {
-		if seen, ok := rpc.BodyOf[*wire.Seen](reply); ok {
-			k.hear(witness, seen.Heartbeat)
+		if seen, ok := rpc.BodyOf[*wire.Seen](reply); ok && k.hear(witness, seen.Heartbeat) {
+			k.finish(Online)
+			return
+		}
+		k.askListers(moreListers)
+		k.answers++
+		if k.answers == manyDenials {
+			k.turnThorough()
 		}
 	})
 }
 
-// hear takes what a witness has shown, which may be nothing.
-func (k *check) hear(witness wire.Contact, beat wire.Heartbeat) {
+// hear takes what a witness has shown, which may be nothing, and reports whether that ends the check.
+func (k *check) hear(witness wire.Contact, beat wire.Heartbeat) bool {
 	now := agreedNow(k.env)
 	off := now.Sub(beat.At).Abs()
 	genuine := off <= 2*network.Skew+Lifetime && (beat == k.newest || Verify(k.env, k.peer.Key, beat))
@@ -179,7 +187,7 @@ func (k *check) hear(witness wire.Contact, beat wire.Heartbeat) {
 	}
 	switch {
 	case witness.Key == k.peer.Key, genuine && mayBeLatest(beat, now):
-		k.finish(Online)
+		return true
 	case !genuine:
 		k.said[witness] = denial
 	case off > network.Skew+Lifetime:
@@ -189,14 +197,21 @@ func (k *check) hear(witness wire.Contact, beat wire.Heartbeat) {
 	default:
 		k.said[witness] = proof
 	}
+	return false
 }
 
-// review ends the check once everyone has had their time, unless a late reply could still decide it.
+// review ends the check once everyone has been asked and had their time, unless a late reply could still decide it.
 func (k *check) review() {
 	if k.asking.Waiting() {
 		return
 	}
-	if state := k.judge(); state != Unknown {
+	if k.thorough {
+		for _, l := range k.leads {
+			k.fetch(l, listers) // Those who were asked for it may only have copied an honest lister's digest.
+		}
+	}
+	k.turnThorough()
+	if state := k.judge(); state != Unknown && !k.asking.Waiting() {
 		k.finish(state)
 	}
 }
@@ -208,20 +223,29 @@ func (k *check) judge() State {
 	if slices.Contains(slices.Collect(maps.Values(k.said)), proof) {
 		return Online
 	}
-	denied, vouched, disputed := 0, 0, false
-	for _, list := range k.lists {
-		disputed = disputed || k.count(list, denial) > 0
+	denied, vouched, crowds, disputed := 0, 0, 0, false
+	for _, l := range k.leads {
+		if l.roll == nil {
+			continue
+		}
+		if l.roll.crowded {
+			crowds += l.backers
+			continue
+		}
+		list := l.roll.witnesses
+		denials, vouchers := k.count(list, denial), k.count(list, vouching)
+		disputed = disputed || denials > 0
 		switch {
-		case 2*k.count(list, vouching) > len(list):
-			vouched++
-		case 3*k.count(list, denial) >= len(list) && k.count(list, denial) > k.count(list, vouching)+k.count(list, dated):
-			denied++
+		case 2*vouchers > len(list):
+			vouched += l.backers
+		case 3*denials >= len(list) && denials > vouchers+k.count(list, dated):
+			denied += l.backers
 		}
 	}
 	switch {
 	case 2*vouched > k.sources && !disputed:
 		return Online
-	case 2*denied >= k.sources && denied > 2*k.crowds && !k.ep.Strained():
+	case 2*denied >= k.sources && denied > 2*crowds && !k.ep.Strained():
 		return Gone
 	}
 	return Unknown
@@ -233,12 +257,17 @@ func (k *check) count(list []wire.Contact, t testimony) int {
 
 func (k *check) finish(state State) {
 	k.stop()
-	newest := newer(k.lastHeartbeat(k.peer.Key), k.newest, agreedNow(k.env))
-	k.verdicts.Put(k.peer.Key, verdict{state, newest, k.env.Now()})
+	k.conclude(k.peer.Key, state, k.newest)
 	k.done(state)
+}
+
+// conclude remembers a verdict, and the heartbeat that it was reached with, if any.
+func (c *Checker) conclude(key identity.Key, state State, beat wire.Heartbeat) {
+	c.verdicts.Put(key, verdict{state, newer(c.lastHeartbeat(key), beat, agreedNow(c.env)), c.env.Now()})
 }
 
 func (k *check) stop() {
 	k.asking.Close()
 	k.env.Stop(&k.limit)
+	k.env.Stop(&k.widen)
 }

@@ -3,46 +3,18 @@ package presence
 import (
 	"net/netip"
 
-	"github.com/lanternway/lanternway/internal/dht/membership"
-	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // Heartbeats hold a path open through the sender's router, from each member that they go to.
-// This file lends those paths to package intro.
+// This file lends those paths to packages intro and watching.
 
-// Doormen returns the members through whom the peer at position takes introductions: the wire.MaxWitnesses closest.
-// Its witnesses alone would leave one peer in a hundred without an honest path, where half of the members lie.
-func Doormen(m *membership.Members, position keyspace.Point, families rpc.Families) *wire.Found {
-	found := &wire.Found{Whole: m.Knows(position)}
-	for e := range m.Live(&m.Zone.Roster, position) {
-		if addr := families.Pick(m.Addrs(e)); addr.IsValid() {
-			found.Contacts = append(found.Contacts, wire.Contact{ID: e.ID(), Addr: addr})
-		}
-		found.Count++
-		if found.Count == wire.MaxWitnesses {
-			break
-		}
-	}
-	return found
-}
-
-// SetWays takes what the heartbeats are to say of the peer's router. With awaits they also go to the peer's Doormen,
-// if it needs them.
-func (b *Beacon) SetWays(ways wire.Ways, awaits bool) {
+// SetWays takes what the heartbeats are to say of the peer's router.
+func (b *Beacon) SetWays(ways wire.Ways) {
 	if ways != b.ways {
 		b.ways, b.told = ways, nil
 	}
-	b.needsDoormen = awaits && max(ways[wire.IPv4], ways[wire.IPv6]) > wire.OpenWay
-}
-
-func (b *Beacon) doormen() []wire.Contact {
-	if !b.needsDoormen {
-		return nil
-	}
-	return Doormen(b.members, b.env.Self.Position, b.ep.Families).Contacts
 }
 
 // Whereabouts returns what the peer's heartbeat says, without a time or a signature.

@@ -27,13 +27,15 @@ import (
 const (
 	// Period is the time between two heartbeats, and Lifetime how long one counts. So one may be lost.
 	Period, Lifetime = 25 * time.Second, 55 * time.Second
-	// Witnesses is how many a peer has at least, and how many are expected within the radius that makes a member one.
-	Witnesses = wire.MaxWitnesses / 2
-	// farthest is how many members are expected within the distance beyond which none is taken for a witness.
-	farthest = 4 * Witnesses
+	// Witnesses is how many a peer has. With half of the members lying, half as many leave one peer in 150 without
+	// an honest one whom a reader can hear.
+	Witnesses = wire.MaxWitnesses
+	// So many members are expected within the distance at which every member should be a witness, and within that
+	// beyond which none is taken for one.
+	nearest, farthest = Witnesses / 2, 5 * Witnesses / 2
 	// A peer may lack the IP version of all those around it. So bridges of its witnesses have both
 	// versions, if there are so many among the bridgeReach closest members.
-	bridges, bridgeReach = 4, 256
+	bridges, bridgeReach = wire.MaxBridges, 256
 )
 
 // A State is what is known of a peer. The states are in the order in which records are shown.
@@ -54,18 +56,19 @@ func (s States) Sort(records []record.Record) {
 	slices.SortStableFunc(records, func(a, b record.Record) int { return cmp.Compare(s[a.Owner()], s[b.Owner()]) })
 }
 
-// witnessesOf returns the witnesses of the peer at position, for someone with the given IP versions. They are all members within
-// a radius, and at least the closest few, so an attacker who adds IDs there takes no honest member's place. If there are
-// more than wire.MaxWitnesses, Count says so.
-func witnessesOf(m *membership.Members, position keyspace.Point, families rpc.Families) *wire.Found {
-	found, radius := &wire.Found{Whole: m.Knows(position)}, m.Radius(Witnesses)
+// WitnessesOf returns the witnesses of the peer at position, for someone with the given IP versions. They are the
+// closest members. If an attacker's IDs have pushed out one who is near, Count says that there are too many.
+func WitnessesOf(m *membership.Members, position keyspace.Point, families rpc.Families) *wire.Found {
+	found, radius := &wire.Found{Whole: m.Knows(position)}, m.Radius(nearest)
+	found.Contacts = make([]wire.Contact, 0, Witnesses)
 	for e := range m.Live(&m.Zone.Roster, position) {
-		if found.Count >= Witnesses && position.To(e.Position) > radius {
+		if found.Count == Witnesses {
+			if position.To(e.Position) <= radius {
+				found.Count++
+			}
 			break
 		}
-		if found.Count++; found.Count > wire.MaxWitnesses {
-			break
-		}
+		found.Count++
 		if addr := families.Pick(m.Addrs(e)); addr.IsValid() {
 			found.Contacts = append(found.Contacts, wire.Contact{ID: e.ID(), Addr: addr})
 		}
@@ -73,13 +76,15 @@ func witnessesOf(m *membership.Members, position keyspace.Point, families rpc.Fa
 	return found
 }
 
-// addBridges adds to found, which has the witnesses around position, those beyond them that have both IP versions.
-func addBridges(found *wire.Found, m *membership.Members, position keyspace.Point, families rpc.Families) {
+// listOf returns the witnesses around position, and then those beyond them that have both IP versions.
+func listOf(m *membership.Members, position keyspace.Point, families rpc.Families) *wire.Found {
+	found := WitnessesOf(m, position, families)
 	for closer, e := range bridgesOf(m, position) {
-		if closer >= int(found.Count) && len(found.Contacts) < wire.MaxWitnesses {
+		if closer >= Witnesses {
 			found.Contacts = append(found.Contacts, wire.Contact{ID: e.ID(), Addr: families.Pick(m.Addrs(e))})
 		}
 	}
+	return found
 }
 
 // bridgesOf yields the members closest to position that have both IP versions, each with how many members are closer.

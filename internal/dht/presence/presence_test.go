@@ -26,7 +26,7 @@ type scene struct {
 	// members are the closest to the owner first, without the owner itself.
 	members []*rpctest.Node
 	checker *Checker
-	// known is the list of an owner behind a NAT.
+	// known is the owner's list.
 	known *membership.Members
 	gone  bool
 	// ips are where the owner says that it is.
@@ -54,17 +54,17 @@ func newScene(size, extra int, member bool) *scene {
 			serve(w, q)
 		}
 	}
+	s.known, _ = grid.Settle(s.owner)
+	beacon := NewBeacon(s.owner.Env, s.owner.Endpoint, s.known)
+	net.Every(3*time.Second, net.Rand, func() {
+		if !s.gone {
+			beacon.Pulse(s.ips, [2]netip.AddrPort{})
+		}
+	})
 	if !member {
-		m, _ := grid.Settle(s.owner)
-		beacon := NewBeacon(s.owner.Env, s.owner.Endpoint, m)
 		var sentTo []netip.AddrPort
-		s.known, s.owner.Sent = m, func(to netip.AddrPort) { sentTo = append(sentTo, to) }
+		s.owner.Sent = func(to netip.AddrPort) { sentTo = append(sentTo, to) }
 		s.owner.Admits = func(from netip.AddrPort) bool { return slices.Contains(sentTo, from) }
-		net.Every(3*time.Second, net.Rand, func() {
-			if !s.gone {
-				beacon.Pulse(s.ips, [2]netip.AddrPort{})
-			}
-		})
 	}
 	m, book := grid.Settle(s.reader)
 	s.checker = NewChecker(NewBeacon(s.reader.Env, s.reader.Endpoint, m), routing.NewTable(s.reader.Env, m, book))
@@ -120,7 +120,7 @@ func TestOneHonestWitnessIsEnoughThoughTheLiarsAreFaster(t *testing.T) {
 	s.members[Witnesses-1].Lag = 200 * time.Millisecond
 	s.expect(t, Online)
 
-	// The reader is blocked from this member, and it is slow to answer the one witness who asks it.
+	// The reader is blocked from this member, and its link is slow.
 	s = newScene(300, 0, true)
 	deny(s.members[1:])
 	s.owner.Admits, s.owner.Lag = func(from netip.AddrPort) bool { return from != s.reader.Addr }, 800*time.Millisecond
@@ -131,15 +131,22 @@ func TestOneHonestListerIsEnough(t *testing.T) {
 	s := newScene(12_000, 0, false)
 	accomplices, asked := s.members[wire.MaxWitnesses:][:Witnesses], 0
 	for _, node := range s.members {
-		honest := node.Serve
+		honest, lies := node.Serve, false
 		node.Serve = func(q *rpc.Inquiry) {
-			if _, who := q.Body.(*wire.Who); who {
-				if asked++; asked < listers {
-					q.Reply(&wire.Found{Whole: true, Count: Witnesses, Contacts: rpctest.Contacts(accomplices)})
-					return
-				}
+			who, ok := q.Body.(*wire.Who)
+			if ok && who.Sample {
+				asked++
+				lies = asked < listers
 			}
-			honest(q)
+			found := &wire.Found{Whole: true, Count: Witnesses, Contacts: rpctest.Contacts(accomplices)}
+			switch {
+			case !ok || !lies:
+				honest(q)
+			case who.Sample:
+				q.Reply(&wire.Sampled{Digest: Digest(found), Contacts: found.Contacts[:wire.SampleSize]})
+			default:
+				q.Reply(found)
+			}
 		}
 	}
 	if s.expect(t, Online); asked != listers {
@@ -148,7 +155,7 @@ func TestOneHonestListerIsEnough(t *testing.T) {
 }
 
 func TestIDsThatArePlacedBesideAnOwnerCannotMakeItLookGone(t *testing.T) {
-	for extra, want := range map[int]State{Witnesses: Online, 500: Unknown} {
+	for extra, want := range map[int]State{nearest: Online, 500: Unknown} {
 		s := newScene(300, extra, false)
 		deny(s.members[:extra])
 		s.expect(t, want)
@@ -246,7 +253,7 @@ func TestSilenceIsNoVerdict(t *testing.T) {
 	s.expect(t, Unknown)
 }
 
-func TestAWitnessAsksAMemberOnceHoweverManyAskIt(t *testing.T) {
+func TestSeeksCauseNoTrafficToTheirPeer(t *testing.T) {
 	for _, gone := range []bool{false, true} {
 		s := newScene(300, 0, true)
 		if gone {
@@ -258,7 +265,7 @@ func TestAWitnessAsksAMemberOnceHoweverManyAskIt(t *testing.T) {
 			}
 			s.Advance(Period / 201)
 		}
-		if s.owner.Asked == 0 || s.owner.Asked > 2*farthest {
+		if s.owner.Asked > 0 {
 			t.Errorf("the member was sent %d requests", s.owner.Asked)
 		}
 	}

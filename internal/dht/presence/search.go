@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// prompt is how long after its start a search that has someone online stops waiting to hear about the rest.
-	// It leaves the caller its answer within Limit.
-	prompt = Limit * 19 / 20
+	// A search that has someone online stops waiting to hear about the rest after so many halves of a patience, which
+	// is enough to find nearly everyone gone. latest leaves the caller its answer within Limit.
+	promptHalves, latest = 7, Limit * 19 / 20
 	// If nobody on a first page is online, up to maxPages more are read, in up to maxStrands at once.
 	maxPages, maxStrands = 12, 8
 	// congestedGap is how often a search looks whether the upload cap has room for more checks.
@@ -47,6 +47,9 @@ type Search struct {
 	done   func(query.Answer, Findings)
 	began  time.Time
 
+	// first reads the page that was asked for.
+	first  *query.Reading
+	boards gathering
 	// page is valid once settled is set. further are the settled records of other pages.
 	page    query.Answer
 	settled time.Time
@@ -62,6 +65,8 @@ type Search struct {
 	beats  Heartbeats
 	stops  []func()
 	timer  timer.Timer
+	// held says that the upload cap has kept the search or its checks waiting.
+	held bool
 	// stopped says that no answer is to come.
 	stopped bool
 }
@@ -71,17 +76,19 @@ func (c *Checker) Search(reader *query.Reader, job *rpc.Job, q query.Query, earl
 	s := &Search{
 		Checker: c, reader: reader, query: q, done: done, began: c.env.Now(),
 		jobs: []*rpc.Job{{Purpose: job.Purpose}}, states: States{}, seen: map[identity.Key]time.Time{},
-		beats: Heartbeats{},
+		beats: Heartbeats{}, held: c.ep.Queued(),
 	}
 	s.timer.Fire, q.Early = s.advance, true
-	s.stops = append(s.stops, reader.Read(job, q, func(records []record.Record) {
-		if s.want(records); s.query.Early {
+	s.first = reader.Read(job, q, func(records []record.Record) {
+		s.want(records)
+		if s.query.Early {
 			early(records)
 		}
 	}, func(page query.Answer) {
 		s.page, s.settled = page, c.env.Now()
 		s.want(page.Records)
-	}).Stop)
+	})
+	s.stops = append(s.stops, s.first.Stop)
 	return s
 }
 
@@ -101,6 +108,7 @@ func (s *Search) halt() {
 
 // want has the owners of records checked.
 func (s *Search) want(records []record.Record) {
+	var unknown []record.Record
 	for _, r := range records {
 		if _, seen := s.seen[r.Owner()]; seen {
 			continue
@@ -109,9 +117,16 @@ func (s *Search) want(records []record.Record) {
 		if state := s.Known(r.Owner()); state != Unknown {
 			s.learn(r.Owner(), state)
 		} else {
-			s.queue = append(s.queue, r.Owner())
+			unknown = append(unknown, r)
 		}
 	}
+	s.gather(unknown, boardsAsked)
+	s.env.Reset(&s.timer, 0)
+}
+
+// enqueue has an owner's witnesses asked.
+func (s *Search) enqueue(owner identity.Key) {
+	s.queue, s.boards.missed = append(s.queue, owner), append(s.boards.missed, owner)
 	s.env.Reset(&s.timer, 0)
 }
 
@@ -128,6 +143,7 @@ func (s *Search) advance() {
 		s.stops = append(s.stops, s.Check(s.jobs[0], owner, func(state State) { s.learn(owner, state) }))
 	}
 	if len(s.queue) > 0 {
+		s.held = true
 		s.env.Reset(&s.timer, congestedGap)
 	}
 	if s.settled.IsZero() {
@@ -141,9 +157,20 @@ func (s *Search) advance() {
 		}
 	}
 	waiting := s.checking(s.page.Records) || !found && (s.reading > 0 || s.checking(s.further))
-	if !waiting || s.reached(s.settled.Add(Limit)) || found && s.reached(s.began.Add(prompt)) {
+	if !waiting || s.reached(s.deadline(found)) {
 		s.finish()
 	}
+}
+
+// deadline returns when a search whose page has settled stops waiting for its checks.
+func (s *Search) deadline(anyOnline bool) time.Time {
+	switch {
+	case !anyOnline:
+		return s.settled.Add(Limit)
+	case s.held:
+		return s.began.Add(latest)
+	}
+	return s.began.Add(min(s.ep.Gauge.Patience()*promptHalves/2, latest))
 }
 
 // reached reports whether t has come. If not, it has advance run again by then.
@@ -198,6 +225,7 @@ func (s *Search) read(from query.Cursor, end uint64) {
 }
 
 func (s *Search) finish() {
+	s.pin()
 	s.halt()
 	s.reader.Marks.Recall(s.merged(), func(error) {
 		if !s.stopped {
