@@ -54,7 +54,10 @@ func (c *cursor) String() string {
 // query asks for the next page, long enough to hold want records that are new.
 func (c *cursor) query(key record.Key, want int, q Query) dht.Query {
 	limit := min(want+len(c.skip), wire.MaxLimit)
-	return dht.Query{Key: key, Limit: limit, From: c.from, Early: q.Early != nil, Explain: q.Explain, Online: q.Online}
+	return dht.Query{
+		Key: key, Limit: limit, From: c.from,
+		Early: q.Early != nil, Explain: q.Explain, Online: q.Online, Watched: q.watched,
+	}
 }
 
 func (c *cursor) skips(r record.Record) bool { return slices.Contains(c.skip, tagOf(r)) }

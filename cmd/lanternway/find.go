@@ -21,15 +21,22 @@ func findCommand() *cobra.Command {
 		Short: "Find who has some content",
 		Long:  "Find who has some content. Each line has a peer, its addresses, their expiry, and whether\nthe peer is online. Those who are come first.\n\n" + whatHelp + findAllHelp,
 	}
-	c, q := lookupCommand(cmd, oneItem, findItem)
+	wait := cmd.Flags().Bool("wait", false, "if nobody has it, wait until somebody does")
+	find := func(ctx context.Context, c *api.Client, it item, q api.Query) (api.Answer, error) {
+		if *wait {
+			return awaitItem(ctx, c, it, q)
+		}
+		return findItem(ctx, c, it, q)
+	}
+	c, q := lookupCommand(cmd, oneItem, find)
 	findOne := cmd.RunE
 	cmd.Args = takes(cobra.MinimumNArgs(1))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 1 && args[0] != "-" {
 			return findOne(cmd, args)
 		}
-		if slices.ContainsFunc([]string{"early", "explain", "cursor"}, cmd.Flags().Changed) {
-			return usageError(cmd, errors.New("--early, --explain and --cursor are for one WHAT at a time"))
+		if slices.ContainsFunc([]string{"early", "explain", "cursor", "wait"}, cmd.Flags().Changed) {
+			return usageError(cmd, errors.New("--wait, --early, --explain and --cursor are for one WHAT at a time"))
 		}
 		q.Online = checksWhoIsOnline(cmd)
 		return c.findAll(cmd.Context(), args, *q)

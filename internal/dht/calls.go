@@ -82,11 +82,13 @@ func (p *Peer) LookupInBulk(now time.Time, q Query) Call { return p.search(now, 
 func (p *Peer) search(now time.Time, q Query, bulk bool) Call {
 	return p.lookUp(now, q.Key, bulk, func(c *call) {
 		early := func(records []record.Record) { p.calls.tell(c, Result{Early: true, Records: records}) }
+		looked := p.watches.Begin(&q)
 		done := func(a query.Answer, found presence.Findings) {
 			if a.Err == ErrTimedOut { //nolint:errorlint // One that is wrapped has its reason already.
 				a.Err = p.whyTimedOut()
 			}
 			c.job.Cost = c.job.Cost.Plus(found.Cost)
+			looked(a, c.job.Cost)
 			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Dead: a.Dead, Next: a.Next, Unsure: a.Unsure, Attacked: a.Attacked, Steps: a.Steps, Presence: found})
 		}
 		if q.Online {
@@ -116,7 +118,7 @@ func (p *Peer) PublishLate(now time.Time, waited time.Duration, in Intent) Call 
 			}
 			p.calls.tell(c, r)
 		})
-	case (in.Renew || in.Withdraw) && len(p.calls.open) <= 2*maxCalls:
+	case (in.Renew || in.Withdraw) && p.calls.active() <= 2*maxCalls:
 		// Nobody can wait for it now, but it is what the owner wants, and the backlog has room.
 		p.publisher.Entrust([]Intent{in}, func(err error) { p.calls.tell(c, Result{Err: cmp.Or(err, ErrBusy)}) })
 	default:
@@ -131,7 +133,7 @@ func (p *Peer) PublishLate(now time.Time, waited time.Duration, in Intent) Call 
 // restarts too. An intent that is already seen to costs nothing, unless it is an offer for once.
 func (p *Peer) Entrust(now time.Time, intents []Intent) Call {
 	c := p.open(now, wire.ForPublish)
-	if len(p.calls.open) > 2*maxCalls { // It waits only for the disk.
+	if p.calls.active() > 2*maxCalls { // It waits only for the disk.
 		p.calls.tell(c, Result{Err: ErrBusy})
 	} else {
 		p.publisher.Entrust(intents, func(err error) { p.calls.tell(c, Result{Err: err}) })
@@ -187,7 +189,7 @@ func (p *Peer) open(now time.Time, purpose wire.Purpose) *call {
 }
 
 func (p *Peer) busy(purpose wire.Purpose) bool {
-	return len(p.calls.open) > maxCalls || p.ep.Delay(purpose) > maxDelay[purpose]
+	return p.calls.active() > maxCalls || p.ep.Delay(purpose) > maxDelay[purpose]
 }
 
 func (p *Peer) whyTimedOut() error {
@@ -223,7 +225,11 @@ type calls struct {
 	out  *[]Result
 	last Call
 	open map[Call]*call
+	// idle counts those that only wait, which are the watches.
+	idle int
 }
+
+func (cs *calls) active() int { return len(cs.open) - cs.idle }
 
 type call struct {
 	id  Call

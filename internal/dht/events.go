@@ -93,6 +93,8 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.board.ServeGather(q, m)
 	case *wire.Pin:
 		p.board.ServePin(m)
+	case *wire.Notice:
+		p.watches.courier.Serve(q, m)
 	case *wire.PassRing:
 		p.introducer.ServePassRing(q, m)
 	}
@@ -121,6 +123,7 @@ func (p *Peer) serveGet(q *rpc.Inquiry, get *wire.Get) {
 	} else if advice := p.adviser.Asked(q, get); advice.Hot() {
 		q.Reply(&wire.Answer{Advice: advice})
 	} else {
+		p.watches.register.Take(q, get)
 		p.adviser.Answered(get.Point, p.server.ServeGet(q, get, p.duty(get.Point)))
 	}
 }

@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"delegate", "lookup"},
 	{"query", "replication"},
 	{"cache", "presence", "publish"},
-	{"intro"},
+	{"intro", "watching"},
 	{"."},
 }
 

@@ -104,6 +104,10 @@ func (d *Driver) call(ctx context.Context, results chan dht.Result, early func(r
 
 // deliver never blocks, because it leaves room for the one last result.
 func (d *Driver) deliver(r dht.Result) {
+	if hint := d.watches[r.Call]; hint != nil {
+		hint(r)
+		return
+	}
 	switch results, waiting := d.calls[r.Call]; {
 	case !waiting:
 	case !r.Early:

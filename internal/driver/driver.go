@@ -82,6 +82,7 @@ type Driver struct {
 	timer    *time.Timer
 	deadline time.Time // that the timer is set for
 	calls    map[dht.Call]chan dht.Result
+	watches  map[dht.Call]func(dht.Result)
 	backlog  []dht.Entry      // not yet durable, the oldest first
 	machine  []netip.AddrPort // its own addresses
 	mapping  portmap.Mapping
@@ -97,7 +98,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	d := &Driver{
 		socket: cfg.Socket, disk: cfg.Disk, offset: cfg.ClockOffset,
 		home: cfg.Home, machine: cfg.Socket.Local(),
-		written: make(chan struct{}, 1), calls: map[dht.Call]chan dht.Result{},
+		written: make(chan struct{}, 1), calls: map[dht.Call]chan dht.Result{}, watches: map[dht.Call]func(dht.Result){},
 		listeners: map[chan intro.Arrival]bool{},
 	}
 	literal, named := splitBootstrap(cfg.Bootstrap)

@@ -81,12 +81,16 @@ type heldBack struct {
 }
 
 func (a *Attacker) replyAfter(wait time.Duration, q inquiry, body wire.Body) {
+	a.after(wait, func() { a.reply(q, body) })
+}
+
+func (a *Attacker) after(wait time.Duration, send func()) {
 	switch {
 	case wait <= 0:
-		a.reply(q, body)
+		send()
 	case wait != never && len(a.held) < maxHeld:
 		due := a.now.Add(wait)
 		i, _ := slices.BinarySearchFunc(a.held, due, func(h heldBack, t time.Time) int { return h.due.Compare(t) })
-		a.held = slices.Insert(a.held, i, heldBack{due, func() { a.reply(q, body) }})
+		a.held = slices.Insert(a.held, i, heldBack{due, send})
 	}
 }

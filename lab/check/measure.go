@@ -50,7 +50,9 @@ func (r *Report) measureCalls(run *run, keys []*key, during span) {
 		during.until = history.Forever // The last calls go on sending after it.
 	}
 	lookupPrice, publishPrice := run.priceOf(history.ForLookup, during), run.priceOf(history.ForPublish, during)
+	var watches watchMeter
 	for _, k := range keys {
+		watches.addKey(run, k, m.span)
 		for i := range k.lookups {
 			lookupPrice.add(k.lookups[i].Call)
 			m.addLookup(k, &k.lookups[i])
@@ -62,6 +64,7 @@ func (r *Report) measureCalls(run *run, keys []*key, during span) {
 			}
 		}
 	}
+	r.Watches = watches.report()
 	r.Lookups, r.Calm = m.lookups.asLookups(lookupPrice), m.calm.asLookups(lookupPrice)
 	r.Targets, r.Absent = m.targets.asLookups(lookupPrice), m.absent.asLookups(lookupPrice)
 	for i := range m.during {

@@ -61,6 +61,7 @@ type Figures struct {
 	Targets   Lookups `json:"targets"`   // For live keys that an attack or an event singled out.
 	Absent    Lookups `json:"absent"`    // For keys that were not live.
 	Online    Online  `json:"online"`    // Those of all classes that asked who is online.
+	Watches   Watches `json:"watches"`
 
 	Publishes       Publishes `json:"publishes"`
 	TargetPublishes Publishes `json:"target_publishes"`

@@ -155,6 +155,7 @@ const (
 	// time. Recall hands it the same keys to withdraw. The load uses only the first Watched.
 	Entrust
 	Recall
+	Watch // have Peer watch Key until it is stopped
 )
 
 // Watched is how many keys of each batch join the load.
@@ -196,6 +197,7 @@ func New(s *scenario.Scenario) *Plan {
 	w.scheduleEvents()
 	w.scheduleChurn()
 	w.scheduleLoad()
+	w.scheduleWatchers()
 	w.run()
 	w.castSides()
 	w.noteUsedKeys()

@@ -112,6 +112,11 @@ func (v *view) tabulate() {
 		v.state("Owners up", fmt.Sprintf("%s called offline, %s unknown", percent(o.Up.Offline), percent(o.Up.Unknown)))
 		v.state("Owners down", fmt.Sprintf("%s called online, %s unknown", percent(o.Down.Online), percent(o.Down.Unknown)))
 	}
+	if w := v.Watches; w.Count > 0 {
+		v.state("Watchers", fmt.Sprintf("showed %s of %d changes", percent(w.Shown), w.Count),
+			fmt.Sprintf("p50 %s, p99 %s", wait(w.P50), wait(w.P99)),
+			fmt.Sprintf("%s lookups a change, and at most %d a second of one key", amount(w.LookupsEach), w.PeakLookupsS))
+	}
 	if v.Walks.Count > 0 {
 		v.state("Cursor", fmt.Sprintf("%d of %d walks left out an owner", v.Walks.Failed, v.Walks.Count))
 	}

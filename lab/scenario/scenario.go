@@ -110,6 +110,9 @@ type Load struct {
 	NewcomerShare         float64 `key:"newcomer_share,share"`
 	// LeasesPerSecond each begin a series of offers for once, as a node makes for a program that keeps announcing.
 	LeasesPerSecond float64 `key:"leases_per_second"`
+	// Watchers is how many watches are begun, of the WatchedKeys most popular keys. Only the simulator runs them.
+	Watchers    int `key:"watchers"`
+	WatchedKeys int `key:"watched_keys"`
 	// Online has every lookup but the follow-ups ask who is online.
 	Online bool `key:"online"`
 }
@@ -281,6 +284,7 @@ func (s *Scenario) applyScale() {
 	whole := func(n *int) { *n = int(math.Round(float64(*n) * s.Scale)) }
 	whole(&s.Network.Nodes)
 	l := &s.Load
+	whole(&l.Watchers)
 	rates := []*float64{&l.LookupsPerSecond, &l.PublishesPerSecond, &l.UpdatesPerSecond, &l.WithdrawalsPerSecond, &l.ReplacementsPerSecond, &l.LeasesPerSecond}
 	for i := range s.Attacks {
 		whole(&s.Attacks[i].IDs)

@@ -22,6 +22,8 @@ type call struct {
 	// walk says which page a lookup is for, and next is the cursor that it returned.
 	walk calls.Walk
 	next query.Cursor
+	// watch is the one that it was made for, if any.
+	watch *watch
 	// steps and err are kept for the explainer.
 	steps []lookup.Step
 	err   error
@@ -75,7 +77,8 @@ func (s *shard) addressLine(n *node, key record.Key, step plan.Step) history.Lin
 func (s *shard) returned(n *node, r *dht.Result) {
 	i := slices.IndexFunc(n.calls, func(c *call) bool { return c.id == r.Call })
 	if i < 0 {
-		return // It has taken on a batch, whose keys are followed one by one.
+		n.hinted(r) // Or else it has taken on a batch, whose keys are followed one by one.
+		return
 	}
 	c := n.calls[i]
 	if r.Early {
@@ -101,7 +104,11 @@ func (s *shard) returned(n *node, r *dht.Result) {
 	}
 	answer.Receipts = receiptsOf(r.Receipts)
 	c.steps, c.err, c.next = r.Steps, r.Err, r.Next
-	s.tell(note{line: s.scribe.Line(c.Step, answer), call: c})
+	line := s.scribe.Line(c.Step, answer)
+	if c.watch != nil {
+		c.watch.looked(line.Lookup)
+	}
+	s.tell(note{line: line, call: c})
 }
 
 var presences = map[presence.State]history.Presence{presence.Online: history.Online, presence.Unknown: history.Unknown, presence.Gone: history.Offline}
@@ -122,5 +129,5 @@ func (s *shard) abandonCalls(n *node) {
 	for _, c := range n.calls {
 		s.tell(note{line: s.scribe.Line(c.Step, calls.Answer{End: s.now, Outcome: history.Broken, Walk: c.walk}), call: c})
 	}
-	n.calls = nil
+	n.calls, n.watches = nil, nil
 }

@@ -65,7 +65,7 @@ func (w *world) collect() {
 }
 
 func (w *world) take(n note) {
-	if n.call != nil {
+	if n.call != nil && n.call.watch == nil {
 		w.open--
 	}
 	switch line := n.line; {

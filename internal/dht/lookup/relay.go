@@ -30,6 +30,7 @@ func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
 	if member, listed := r.Members.ContactAt(from); listed && !r.MayAsk(member) {
 		return // The reader hears what it would if the member had been asked.
 	}
+	fetch.Get.Watch = 0 // The member would take us for the watcher.
 	asked := r.ask(q, wire.ForLookup, from, &fetch.Get, func(reply *wire.Packet) {
 		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
 			passed := &wire.Answer{Filling: answer.Filling}

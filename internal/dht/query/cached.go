@@ -198,9 +198,8 @@ func (g *Reading) leaveGroup() {
 func (g *Reading) goHome() {
 	g.stopAsking()
 	g.open = 0
-	if g.startOver(false); g.tally.page.After == 0 {
-		g.tally.page.Salt = g.env.Rand.Uint32()
-	}
+	g.startOver(false)
+	g.tally.page.Salt = g.salt
 	g.visit(0)
 }
 

@@ -131,9 +131,12 @@ func (h *handlers) find(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return h.lookUp(w, r, func(q lanternway.Query) (lanternway.Answer, error) {
-		return h.node.FindContent(r.Context(), content, q)
-	})
+	return h.lookUpOrWatch(w, r,
+		func(q lanternway.Query) (lanternway.Answer, error) {
+			return h.node.FindContent(r.Context(), content, q)
+		},
+		func(q lanternway.Query) pages { return h.node.WatchContent(r.Context(), content, q) },
+	)
 }
 
 // contentIn reads the key in a request's path. A magnet link that was not escaped has its hashes in the query.
@@ -151,7 +154,10 @@ func (h *handlers) findPeer(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return h.lookUp(w, r, func(q lanternway.Query) (lanternway.Answer, error) { return h.node.FindPeer(r.Context(), key, q) })
+	return h.lookUpOrWatch(w, r,
+		func(q lanternway.Query) (lanternway.Answer, error) { return h.node.FindPeer(r.Context(), key, q) },
+		func(q lanternway.Query) pages { return h.node.WatchPeer(r.Context(), key, q) },
+	)
 }
 
 func (h *handlers) lookUp(w http.ResponseWriter, r *http.Request, find func(lanternway.Query) (lanternway.Answer, error)) error {

@@ -131,6 +131,12 @@ func (h *handlers) findPointer(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	h.tellTime(w)
+	switch watching, err := asksToWatch(r); {
+	case err != nil:
+		return err
+	case watching:
+		return h.watchPointer(w, r, owner, label)
+	}
 	began := time.Now()
 	answer, err := h.node.FindPointer(r.Context(), owner, label, lanternway.Query{})
 	h.lookups.count(time.Since(began), answer.Attacked, err)

@@ -1,0 +1,42 @@
+package dht
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/watching"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// watches is the parts of package watching.
+type watches struct {
+	*watching.Watcher
+	register *watching.Register
+	courier  *watching.Courier
+}
+
+func (p *Peer) assembleWatches() {
+	w := &p.watches
+	w.Watcher = watching.NewWatcher(p.env, p.ep, p.roll.Members, p.table)
+	w.courier = watching.NewCourier(w.Watcher, p.witness)
+	w.register = watching.NewRegister(p.env, w.courier.Send)
+	p.server.Changed = w.register.Changed
+}
+
+// Watch starts a call that has an Early result, without records, whenever key should be looked up again. It lasts
+// until it is cancelled. The caller makes those lookups with Query.Watched, and the first of them unasked.
+func (p *Peer) Watch(now time.Time, key record.Key) Call {
+	c := p.open(now, wire.ForLookup)
+	stop, err := p.watches.Watch(key, func() { p.calls.tell(c, Result{Early: true}) })
+	if err != nil {
+		p.calls.tell(c, Result{Err: fmt.Errorf("%w: %w", ErrBusy, err)})
+		return c.id
+	}
+	p.calls.idle++
+	c.stop = func() {
+		p.calls.idle--
+		stop()
+	}
+	return c.id
+}

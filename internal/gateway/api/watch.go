@@ -1,0 +1,134 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/lanternway/lanternway"
+)
+
+// pages is what a watch yields.
+type pages = iter.Seq2[lanternway.Answer, error]
+
+// asksToWatch reads the parameter watch.
+func asksToWatch(r *http.Request) (bool, error) {
+	text := r.URL.Query().Get("watch")
+	if text == "" {
+		return false, nil
+	}
+	watch, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, invalid("watch must be true or false")
+	}
+	return watch, nil
+}
+
+// lookUpOrWatch answers a request for a page, or for a stream of them.
+func (h *handlers) lookUpOrWatch(
+	w http.ResponseWriter, r *http.Request,
+	find func(lanternway.Query) (lanternway.Answer, error), watch func(lanternway.Query) pages,
+) error {
+	switch watching, err := asksToWatch(r); {
+	case err != nil:
+		return err
+	case !watching:
+		return h.lookUp(w, r, find)
+	}
+	q, early, err := readQuery(r)
+	if err != nil {
+		return err
+	}
+	if early {
+		return invalid("a watch has only settled pages, so early must be false")
+	}
+	return h.stream(w, r, watch(q), func(page lanternway.Answer, report Report) any {
+		answer := Answer{each(page.Records, recordFrom), page.Next, true, report}
+		_, _ = answer.dropExpired(h.node.Now()) // A watch looks again once a record has expired.
+		return answer
+	})
+}
+
+// watchPointer has a not-found problem for a line while the pointer has no value.
+func (h *handlers) watchPointer(w http.ResponseWriter, r *http.Request, owner lanternway.PeerKey, label string) error {
+	values := h.node.WatchPointer(r.Context(), owner, label, lanternway.Query{})
+	return h.stream(w, r, values, func(page lanternway.Answer, report Report) any {
+		switch {
+		case len(page.Records) == 0:
+			return report.problem(lanternway.ErrNotFound)
+		case !page.Records[0].Expires.After(h.node.Now()):
+			return report.problem(errExpired)
+		}
+		return pointerFrom(label, page.Records[0], report)
+	})
+}
+
+// stream writes a line for each page and each problem. A watch that is refused gets an ordinary response.
+func (h *handlers) stream(w http.ResponseWriter, r *http.Request, all pages, line func(lanternway.Answer, Report) any) error {
+	streaming := false
+	for page, err := range all {
+		if err != nil && !streaming && !errors.Is(err, lanternway.ErrTimedOut) {
+			return err
+		}
+		streaming = true
+		w.Header().Set("Content-Type", "application/x-ndjson")
+		report := Report{Traffic(page.Cost), page.Attacked, each(page.Steps, stepFrom)}
+		if err != nil {
+			send(w, report.problem(err))
+		} else {
+			send(w, line(page, report))
+		}
+		if http.NewResponseController(w).Flush() != nil || r.Method == http.MethodHead {
+			break
+		}
+	}
+	return nil
+}
+
+// WatchContent is [lanternway.Node.WatchContent] for a Client. A node that goes away ends it with [ErrNoNode].
+func (c *Client) WatchContent(ctx context.Context, keys []lanternway.Key, q Query) iter.Seq2[Answer, error] {
+	path := q.request("/v1/providers/"+url.PathEscape(Spell(keys))).path + "&watch=true"
+	return func(yield func(Answer, error) bool) {
+		err := c.exchange(ctx, ctx, http.MethodGet, path, http.NoBody, func(response *http.Response) error {
+			if response.Header.Get("Content-Type") == "application/x-ndjson" {
+				return c.readPages(json.NewDecoder(response.Body), yield)
+			}
+			if err := read(response, new(Answer), nil); err != nil && !errors.Is(err, lanternway.ErrNotFound) {
+				return err
+			}
+			return errors.New("it cannot watch a key, and may be of an earlier release")
+		})
+		if err != nil && ctx.Err() == nil {
+			yield(Answer{}, err)
+		}
+	}
+}
+
+// readPages yields the pages and the time-outs of a stream, and returns any other error.
+func (c *Client) readPages(lines *json.Decoder, yield func(Answer, error) bool) error {
+	for {
+		var line json.RawMessage
+		if err := lines.Decode(&line); err != nil {
+			return err
+		}
+		var page Answer
+		var problem Problem
+		if err := errors.Join(json.Unmarshal(line, &page), json.Unmarshal(line, &problem)); err != nil {
+			return err
+		}
+		_, err := page.dropExpired(c.now())
+		if problem.Type != "" {
+			err = &problem
+		}
+		if err != nil && !errors.Is(err, lanternway.ErrTimedOut) {
+			return err
+		}
+		if !yield(page, err) {
+			return nil
+		}
+	}
+}

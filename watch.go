@@ -1,0 +1,172 @@
+package lanternway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/watching"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// MaxWatches is how many keys a node can watch at a time. Any further watch fails with [ErrBusy].
+const MaxWatches = watching.MaxWatches
+
+// A watch whose lookup has failed tries again after firstRetry, and then twice as long each time up to lastRetry.
+const firstRetry, lastRetry = 250 * time.Millisecond, 30 * time.Second
+
+// Watch yields the first page of key's providers, and then again whenever a record on it is added, changed or ended.
+// Each page is the answer of an ordinary lookup, and has no Records if nobody provides key. A change usually shows
+// within two seconds. Changes in quick succession, or while the caller is busy, show as one. That an owner goes
+// online or offline is no change.
+//
+// An error that is [ErrTimedOut] says that lookups are failing. The watch goes on, and yields the next page that it
+// gets, changed or not. Any other error is the last thing that it yields. It ends without one when ctx does.
+//
+// q must have no Cursor, no Early, and no Limit above [DefaultLimit]. All of a node's watches together cost under
+// 1 kB a second while nothing changes.
+func (n *Node) Watch(ctx context.Context, key Key, q Query) iter.Seq2[Answer, error] {
+	return n.WatchContent(ctx, Content{Keys: []Key{key}}, q)
+}
+
+// WatchContent is to [Node.FindContent] as Watch is to Find.
+func (n *Node) WatchContent(ctx context.Context, c Content, q Query) iter.Seq2[Answer, error] {
+	w := watch{Node: n, query: q, find: func(q Query) (Answer, error) { return n.FindContent(ctx, c, q) }}
+	for _, key := range c.Keys[:min(len(c.Keys), maxContentKeys)] {
+		// The first lookup reports what is wrong with c.
+		if under, err := key.providers(); err == nil {
+			w.keys = append(w.keys, under)
+		}
+	}
+	return w.pages(ctx)
+}
+
+// WatchPointer is to [Node.FindPointer] as Watch is to Find.
+func (n *Node) WatchPointer(ctx context.Context, owner PeerKey, label string, q Query) iter.Seq2[Answer, error] {
+	w := watch{Node: n, query: q, find: func(q Query) (Answer, error) { return n.FindPointer(ctx, owner, label, q) }}
+	if parsed, err := parseLabel(label); err == nil {
+		w.keys = []record.Key{record.PointerOf(owner, parsed)}
+	}
+	return w.pages(ctx)
+}
+
+// WatchPeer is to [Node.FindPeer] as Watch is to Find.
+func (n *Node) WatchPeer(ctx context.Context, key PeerKey, q Query) iter.Seq2[Answer, error] {
+	find := func(q Query) (Answer, error) { return n.FindPeer(ctx, key, q) }
+	return watch{Node: n, keys: []record.Key{record.AddressOf(key)}, query: q, find: find}.pages(ctx)
+}
+
+// A watch is what one caller waits for.
+type watch struct {
+	*Node
+	keys  []record.Key
+	query Query
+	find  func(Query) (Answer, error)
+}
+
+func (w watch) pages(ctx context.Context) iter.Seq2[Answer, error] {
+	return func(yield func(Answer, error) bool) {
+		if err := w.follow(ctx, yield); err != nil && ctx.Err() == nil {
+			yield(Answer{}, err)
+		}
+	}
+}
+
+// follow yields pages and time-outs, and returns any other error.
+func (w watch) follow(ctx context.Context, yield func(Answer, error) bool) error {
+	onePage := w.query.Limit >= 0 && w.query.Limit <= DefaultLimit
+	if !onePage || w.query.Cursor != "" || w.query.Early != nil {
+		return invalid(fmt.Errorf("a watch shows a settled first page, so it takes no cursor, "+
+			"no limit above %d, and has no early records", DefaultLimit))
+	}
+	hints, stop := w.driver.Watch(w.keys)
+	defer stop()
+	var shown *Answer
+	var retry time.Duration
+	for warned := false; ctx.Err() == nil; {
+		page, err := w.look(ctx, hints)
+		var refused refusedWatch
+		switch {
+		case errors.As(err, &refused), ctx.Err() != nil:
+			return err
+		case err == nil:
+			if shown == nil || !sameRecords(shown.Records, page.Records) {
+				shown = &Answer{Records: slices.Clone(page.Records)}
+				if !yield(page, nil) {
+					return nil
+				}
+			}
+			retry, warned = 0, false
+		case errors.Is(err, ErrTimedOut) && !warned:
+			shown, retry, warned = nil, firstRetry, true
+			if !yield(page, err) {
+				return nil
+			}
+		case errors.Is(err, ErrTimedOut), errors.Is(err, ErrBusy):
+			retry = min(max(2*retry, firstRetry), lastRetry)
+		default:
+			return err
+		}
+		if err := await(ctx, hints, retry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A refusedWatch is an error of the watch itself, and not of one lookup.
+type refusedWatch struct{ error }
+
+func (e refusedWatch) Unwrap() error { return e.error }
+
+// look makes one lookup. It takes its turn as those of a list do, since a thousand watches may begin at once.
+func (w watch) look(ctx context.Context, hints <-chan dht.Result) (Answer, error) {
+	if len(hints) > 0 {
+		if hint := <-hints; hint.Err != nil {
+			return Answer{}, refusedWatch{hint.Err}
+		}
+	}
+	select {
+	case w.listTurns <- struct{}{}:
+		defer func() { <-w.listTurns }()
+	case <-ctx.Done():
+		return Answer{}, w.ended(ctx)
+	}
+	// The core is to see a whole page, or it would take the rest for news.
+	page, err := w.find(Query{Explain: w.query.Explain, Online: w.query.Online, watched: true})
+	if errors.Is(err, ErrNotFound) {
+		return page, nil
+	}
+	if limit := cmp.Or(w.query.Limit, DefaultLimit); len(page.Records) > limit {
+		page.Records, page.Next = page.Records[:limit], ""
+	}
+	return page, err
+}
+
+// await waits for a hint, or for retry unless that is 0.
+func await(ctx context.Context, hints <-chan dht.Result, retry time.Duration) error {
+	var due <-chan time.Time
+	if retry > 0 {
+		due = time.After(retry)
+	}
+	select {
+	case hint := <-hints:
+		return hint.Err
+	case <-due:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// sameRecords reports whether two pages have the same versions, in any order.
+func sameRecords(a, b []Record) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(r Record) bool {
+		return !slices.ContainsFunc(b, func(other Record) bool { return bytes.Equal(r.Signed, other.Signed) })
+	})
+}

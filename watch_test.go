@@ -1,0 +1,72 @@
+package lanternway
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"testing"
+	"time"
+)
+
+// pull returns a function that waits for the next page of a watch.
+func pull(t *testing.T, watch func(context.Context) iter.Seq2[Answer, error]) func() ([]Record, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	next, stop := iter.Pull2(watch(ctx))
+	t.Cleanup(stop)
+	t.Cleanup(cancel)
+	return func() ([]Record, error) {
+		t.Helper()
+		for {
+			page, err, ok := next()
+			if !ok {
+				t.Fatal("the watch has ended")
+			}
+			if !errors.Is(err, ErrTimedOut) {
+				return page.Records, err
+			}
+		}
+	}
+}
+
+func TestAWatchYieldsEachChangeAndEndsWithItsNode(t *testing.T) {
+	t.Parallel()
+	nodes, key := testnet(t, 10).Nodes, keyNamed("awaited")
+	reader := nodes[9]
+	watchKey := func(ctx context.Context) iter.Seq2[Answer, error] { return reader.Watch(ctx, key, Query{}) }
+	callers := []func() ([]Record, error){pull(t, watchKey), pull(t, watchKey)}
+	value := pull(t, func(ctx context.Context) iter.Seq2[Answer, error] {
+		return reader.WatchPointer(ctx, nodes[1].Key(), "latest", Query{})
+	})
+	allHave := func(providers int) {
+		t.Helper()
+		for _, next := range callers {
+			if records, err := next(); err != nil || len(records) != providers {
+				t.Fatalf("the page has %d records, want %d (%v)", len(records), providers, err)
+			}
+		}
+	}
+	allHave(0)
+	provide(t, nodes[1], key)
+	allHave(1)
+	provide(t, nodes[2], key)
+	allHave(2)
+	_, err := nodes[1].Withdraw(t.Context(), key)
+	check(t, err)
+	allHave(1)
+
+	for _, text := range []string{"one", "two"} {
+		_, err := nodes[1].SetPointer(t.Context(), Pointer{Label: "latest", Value: text})
+		check(t, err)
+		if records, err := value(); len(records) != 1 || records[0].Value != text {
+			t.Fatalf("the pointer is %v, want %q (%v)", records, text, err)
+		}
+	}
+
+	for _, q := range []Query{{Limit: DefaultLimit + 1}, {Limit: -1}, {Cursor: "x"}} {
+		_, err := pull(t, func(ctx context.Context) iter.Seq2[Answer, error] { return reader.Watch(ctx, key, q) })()
+		expect(t, err, ErrInvalid)
+	}
+	check(t, reader.Close())
+	_, err = callers[0]()
+	expect(t, err, ErrClosed)
+}
