@@ -7,3 +7,7 @@
 | `TestHoldersWithDifferentStripesSendAWholePageBetweenThem` | Its 20 stripes are 13 apart | A stripe is now in 256ths of the page |
 | `TestTheSizesAreThoseOfTheEncodings` | `RecordSize` is compared with a Store | An Answer packs its records |
 | The stand-in signatures of lab/sim | They have no bytes that are always zero | Records would have packed better than real ones, which flattered every figure |
+| The scene of internal/dht/presence | An owner that is a member now sends heartbeats, as a real one does | Witnesses no longer fetch them |
+| `TestAWitnessAsksAMemberOnceHoweverManyAskIt` | Is `TestSeeksCauseNoTrafficToTheirPeer`, with the same flood, and allows no request at all | The same |
+| `TestOneHonestListerIsEnough` | The liars also answer with samples. There are 13 of them, not 7 | A check has 14 listers |
+| `TestIDsThatArePlacedBesideAnOwnerCannotMakeItLookGone` | Its 8 IDs are named by another constant | `Witnesses` is now 16 |

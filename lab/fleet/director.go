@@ -114,6 +114,8 @@ func (f *fleet) do(step plan.Step) {
 	case f.calledOff(step):
 	case step.Do == plan.Entrust || step.Do == plan.Recall:
 		m.entrust(step)
+	case step.Do == plan.Watch:
+		m.watch(step)
 	case isCall(step):
 		m.call(step)
 	default:

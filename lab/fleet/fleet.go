@@ -87,9 +87,6 @@ func Check(s *scenario.Scenario, hosts int) error {
 	if s.Load.LeasesPerSecond != 0 {
 		return s.Errorf("load.leases_per_second", simulate, "take leases")
 	}
-	if s.Load.Watchers > 0 {
-		return s.Errorf("load.watchers", simulate, "watch keys")
-	}
 	for i, e := range s.Events {
 		if slices.Contains([]string{scenario.KillHolders, scenario.Throttle, scenario.Suspend, scenario.ClockJump}, e.Do) {
 			return s.Errorf(fmt.Sprintf("event.%d.do", i), simulate, "do "+e.Do)

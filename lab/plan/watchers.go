@@ -13,7 +13,8 @@ func (w *writer) scheduleWatchers() {
 		for i := range l.Watchers {
 			peer := peers[i%len(peers)]
 			w.at(w.From+w.Scenario.Duration/3*time.Duration(i)/time.Duration(l.Watchers), func() {
-				if keys := min(max(l.WatchedKeys, 1), len(w.live.members)); keys > 0 && w.ready(peer) {
+				keys := min(max(l.WatchedKeys, 1), len(w.live.members))
+				if keys > 0 && w.ready(peer) && w.addressOf[w.live.members[i%keys]] == Nobody {
 					step := w.lookupOf(w.live.members[i%keys])
 					step.Do, step.Peer = Watch, peer
 					w.write(step)

@@ -110,7 +110,7 @@ type Load struct {
 	NewcomerShare         float64 `key:"newcomer_share,share"`
 	// LeasesPerSecond each begin a series of offers for once, as a node makes for a program that keeps announcing.
 	LeasesPerSecond float64 `key:"leases_per_second"`
-	// Watchers is how many watches are begun, of the WatchedKeys most popular keys. Only the simulator runs them.
+	// Watchers is how many watches are begun, of the WatchedKeys most popular keys.
 	Watchers    int `key:"watchers"`
 	WatchedKeys int `key:"watched_keys"`
 	// Online has every lookup but the follow-ups ask who is online.

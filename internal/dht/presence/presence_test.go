@@ -284,3 +284,33 @@ func TestAFullWitnessDeniesNobody(t *testing.T) {
 		t.Error("it speaks of a peer for whom it may have had no room")
 	}
 }
+
+// The liars name witnesses who deny the owner, and the one who has heard it is unlikely to be in the honest sample.
+func TestListersWhoCopyTheHonestDigestCannotKeepItsListFromAReader(t *testing.T) {
+	for _, sendsAnother := range []bool{false, true} {
+		s := newScene(12_000, 0, false)
+		deny(s.members[1 : 2*Witnesses])
+		truth := Digest(listOf(s.known, place, s.reader.Endpoint.Families))
+		another := &wire.Found{Whole: true, Count: Witnesses, Contacts: rpctest.Contacts(s.members[1:][:Witnesses])}
+		asked := 0
+		for _, node := range s.members[2*Witnesses:] {
+			honest, lies := node.Serve, false
+			node.Serve = func(q *rpc.Inquiry) {
+				sample := q.Body.(*wire.Who).Sample
+				if sample {
+					asked++
+					lies = asked < listers
+				}
+				switch {
+				case sample:
+					q.Reply(&wire.Sampled{Digest: truth, Contacts: another.Contacts[:wire.SampleSize]})
+				case !lies:
+					honest(q)
+				case sendsAnother:
+					q.Reply(another)
+				}
+			}
+		}
+		s.expect(t, Online)
+	}
+}

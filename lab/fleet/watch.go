@@ -1,0 +1,44 @@
+//go:build linux
+
+package fleet
+
+import (
+	"context"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/lab/calls"
+	"github.com/lanternway/lanternway/lab/history"
+	"github.com/lanternway/lanternway/lab/plan"
+)
+
+// watch follows a key until the measured time or the node's process ends, and writes each page down as a lookup.
+// The API does not say when that began, so its start is the earliest that it can have been.
+func (m *member) watch(step plan.Step) {
+	f, settled := m.f, m.settled
+	step.Do = plan.Lookup
+	f.work.Go(func() {
+		<-settled
+		key, err := lanternway.KeyFromMultihash(f.Multihash(step.Key))
+		l := m.life.Load()
+		if err != nil || l == nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(l.ctx, f.Until-f.now())
+		defer cancel()
+		for page, err := range m.api.WatchContent(ctx, []lanternway.Key{key}, api.Query{}) {
+			answer := calls.Answer{End: f.now(), Outcome: calls.OutcomeOf(err), Cost: costOf(page.Cost)}
+			for _, r := range page.Records {
+				answer.Records = append(answer.Records, r.Signed)
+			}
+			if err == nil && len(page.Records) == 0 {
+				answer.Outcome = history.NotFound
+			}
+			step.At = max(step.At, answer.End-dht.LookupTime)
+			line := f.scribe.Line(step, answer)
+			line.Lookup.Watch, line.Lookup.Online, step.At = true, false, answer.End
+			f.record(line)
+		}
+	})
+}
