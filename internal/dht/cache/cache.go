@@ -108,9 +108,6 @@ func (c *Cache) servePage(q *rpc.Inquiry, get *wire.Get, p *page) {
 			listed, a.Page = append(listed, f.newest), append(a.Page, f.newest.Version())
 		}
 	}
-	if get.Bare {
-		listed = nil
-	}
 	listed = listed[:min(len(listed), get.Limit)] // A spare is seldom needed.
 	first := get.FirstOf(len(listed))
 	reply(q, a, slices.Concat(listed[first:], listed[:first]))

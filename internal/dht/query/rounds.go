@@ -68,19 +68,6 @@ func (g *Reading) topUp(skipped []*owner) bool {
 	return len(followUps) > 0
 }
 
-// chaseEarly begins the first round during l's wait for the silent, which mostly hides it, if that is due.
-// In a dense home the first to answer say little about the rest.
-func (g *Reading) chaseEarly(l *lookup.Lookup, due bool) {
-	current := !g.stopped && g.open > 0 && l == g.lookups[len(g.lookups)-1]
-	if !due || !current || g.search != nil {
-		return
-	}
-	if !g.tally.complete() && !l.Dense() {
-		g.tally.enfranchise(l)
-		g.chase()
-	}
-}
-
 // chase sends the follow-ups of this round that are due, and not out already.
 func (g *Reading) chase() {
 	if g.recall(); !g.tally.complete() {

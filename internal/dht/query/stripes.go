@@ -9,7 +9,7 @@ import (
 // This file decides what each member is asked to send with its first answer. A holder that lists a version and then
 // falls silent looks like one that bluffs, so the first answers should bring every record of the page several times.
 // But an answer is paid for with padding, before the reader knows whether the key has twenty owners or none. So every
-// other member is paid for a whole datagram, which has six records, and the rest only list their versions.
+// other member is paid for a whole datagram, which has six records, and the rest only for the page's versions.
 
 // stripeStep is 256 over the golden ratio, so the stripes of any number of members are spread evenly over a page.
 const stripeStep = 158
@@ -28,13 +28,13 @@ func (g *Reading) newDealer() *dealer {
 }
 
 // deal completes the question for one member. One that is asked again, or late in a home that has failed, may be
-// the last holder, and always sends records.
+// the last holder, and is never asked a short one.
 func (d *dealer) deal(get *wire.Get, again bool) {
 	if !again {
 		d.dealt++
-		get.Bare = d.dealt%2 == 0 && d.dealt <= membership.HomeSize
+		get.Short = d.dealt%2 == 0 && d.dealt <= 2*membership.HomeSize
 	}
-	if !get.Bare {
+	if !get.Short {
 		d.stripe += stripeStep
 		get.Stripe, get.Padded = d.stripe, d.padded
 	}

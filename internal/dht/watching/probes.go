@@ -110,7 +110,7 @@ func (w *watch) isNoHolder(c wire.Contact) bool {
 
 func (w *watch) probeHolders(holders []wire.Contact) {
 	for _, holder := range holders {
-		get := &wire.Get{Point: w.key.Point(w.env.Network, 0), Bare: true, Watch: w.tokenFor(holder.Position)}
+		get := &wire.Get{Point: w.key.Point(w.env.Network, 0), Short: true, Watch: w.tokenFor(holder.Position)}
 		get.Page = wire.Page{Limit: wire.MaxLimit, Salt: w.salt}
 		w.call(holder, get, func(reply *wire.Packet) {
 			answer, answered := reply.Body.(*wire.Answer)
