@@ -64,17 +64,23 @@ func TestNoPeerSendsMoreThanAHeartbeatToEachWitnessInAPeriod(t *testing.T) {
 	// A heartbeat is the only datagram of upkeep that has its length.
 	s := w.stranger()
 	size := len(s.seal(w.nodes[0], &wire.Beat{Heartbeat: wire.Heartbeat{At: w.now, IPs: record.IPs{s.contact.Addr}}}))
-	beats := map[*node]int{}
+	beats, greeted := map[*node]int{}, map[[2]*node]bool{}
 	w.tap = func(from *node, d Datagram) bool {
 		if len(d.Data) == size && d.Purpose == wire.ForTable {
-			beats[from]++
+			// A peer that joins has other witnesses at first, so the first heartbeat to each is not counted.
+			pair := [2]*node{from, w.at(d.To)}
+			if greeted[pair] {
+				beats[from]++
+			}
+			greeted[pair] = true
 		}
 		return true
 	}
 	client := w.addBehindNAT()
 	w.run(5 * time.Minute)
 	for _, n := range w.nodes {
-		if beats[n] == 0 && n.Peer != nil || beats[n] > 13*wire.MaxWitnesses {
+		mute := beats[n] == 0 && n.Peer != nil
+		if mute || beats[n] > 12*wire.MaxWitnesses {
 			t.Errorf("%v sent %d heartbeats, where the client is %v", n.contact.Addr, beats[n], client.contact.Addr)
 		}
 	}

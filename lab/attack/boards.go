@@ -14,7 +14,8 @@ import (
 // This file has the attacks on the short cuts of a check: samples of witnesses, and heartbeats that holders keep.
 
 // serveWhoOrSample draws a sample from accomplices. Stallers and withholders give the honest list's digest with it, so
-// that the asker may turn to them for that list, and not to an honest lister. Replayers each have a list fetched in vain.
+// that the asker may turn to them for that list, and not to an honest lister. Replayers each have a list fetched in
+// vain.
 func (a *Attacker) serveWhoOrSample(q inquiry, who *wire.Who) wire.Body {
 	found := a.serveWho(q, who)
 	if !who.Sample {

@@ -8,10 +8,12 @@ import (
 	"github.com/lanternway/lanternway/lab/plan"
 )
 
-// maxRetries bounds the lookups in a row that a watch makes because the last has failed. A node spaces those out instead.
+// maxRetries bounds the lookups in a row that a watch makes because the last has failed. A node spaces those out
+// instead.
 const maxRetries = 20
 
-// A watch does what a node does for a caller of Watch: it looks the key up at first, after each hint, and after a failure.
+// A watch does what a node does for a caller of Watch: it looks the key up at first, after each hint, and after a
+// failure.
 type watch struct {
 	id   dht.Call
 	step plan.Step

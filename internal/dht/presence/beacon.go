@@ -55,7 +55,8 @@ func (b *Beacon) Pulse(ips record.IPs, open [2]netip.AddrPort) {
 	if open != b.open {
 		b.open, b.opened = open, now
 	}
-	witnesses, told := WitnessesOf(b.members, b.env.Self.Position, b.ep.Families), make(map[wire.Contact]time.Time, wire.MaxWitnesses)
+	witnesses := WitnessesOf(b.members, b.env.Self.Position, b.ep.Families)
+	told := make(map[wire.Contact]time.Time, wire.MaxWitnesses)
 	for _, c := range slices.Concat(witnesses.Contacts, b.bridges(witnesses)) {
 		if _, again := told[c]; again {
 			continue

@@ -106,7 +106,8 @@ func (k *check) turnThorough() {
 		k.fetch(l, fetchers)
 	}
 	if k.ownList != nil {
-		k.leads = append(k.leads, &lead{digest: Digest(k.ownList), backers: 1, roll: k.take(k.ownList, k.ep.Gauge.Patience())})
+		own := k.take(k.ownList, k.ep.Gauge.Patience())
+		k.leads = append(k.leads, &lead{digest: Digest(k.ownList), backers: 1, roll: own})
 	}
 }
 

@@ -15,7 +15,8 @@ import (
 const (
 	// copies is by how many ways a holder sends each notice. With a fifth of the members lying, half of the ways work.
 	copies = 2
-	// A member passes on the notices of one source as fast as an honest holder sends them, and of all together a few times that.
+	// A member passes on the notices of one source as fast as an honest holder sends them, and of all together a few
+	// times that.
 	passGap, passBurst, passShares = noticeGap / copies, noticeBurst * copies, 2
 	// At least so many sources are remembered.
 	pacedSources = 64

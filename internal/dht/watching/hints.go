@@ -10,7 +10,8 @@ import (
 )
 
 // This file decides when a hint is acted on. One holder's word is enough, since it may be the only honest one. But
-// a holder whose hints have led to nothing waits longer each time, so a liar causes few lookups, and delays nobody else.
+// a holder whose hints have led to nothing waits longer each time, so a liar causes few lookups, and delays nobody
+// else.
 
 // penalties is how long after the last lookup a holder is heeded, by how many of its hints in a row were in vain.
 var penalties = [...]time.Duration{0, 2 * time.Second, time.Minute, 30 * time.Minute, 12 * time.Hour}

@@ -3,6 +3,7 @@ package watching
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
@@ -61,7 +62,8 @@ func NewRegister(e *env.Env, send func(*wire.Notice)) *Register {
 	return r
 }
 
-// Take keeps the token that get has, if any. A watcher needs an ID with work, and can push out only tokens drawn at random.
+// Take keeps the token that get has, if any. A watcher needs an ID with work, and can push out only tokens drawn at
+// random.
 func (r *Register) Take(q *rpc.Inquiry, get *wire.Get) {
 	if get.Watch == 0 {
 		return
@@ -134,7 +136,7 @@ func (r *Register) Changed(point keyspace.Point, version record.Version) {
 			continue
 		}
 		t.due = r.env.Now().Add(time.Duration(max(i-atOnce+1, 0)) * keyGap)
-		at, _ := slices.BinarySearchFunc(r.owed, t.due.Add(1), func(t *token, due time.Time) int { return t.due.Compare(due) })
+		at := sort.Search(len(r.owed), func(i int) bool { return r.owed[i].due.After(t.due) })
 		r.owed = slices.Insert(r.owed, at, t)
 	}
 	if len(tokens) > 0 {

@@ -68,7 +68,9 @@ func (h *handlers) watchPointer(w http.ResponseWriter, r *http.Request, owner la
 }
 
 // stream writes a line for each page and each problem. A watch that is refused gets an ordinary response.
-func (h *handlers) stream(w http.ResponseWriter, r *http.Request, all pages, line func(lanternway.Answer, Report) any) error {
+func (h *handlers) stream(
+	w http.ResponseWriter, r *http.Request, all pages, line func(lanternway.Answer, Report) any,
+) error {
 	streaming := false
 	for page, err := range all {
 		if err != nil && !streaming && !errors.Is(err, lanternway.ErrTimedOut) {
