@@ -132,12 +132,11 @@ func (w watch) look(ctx context.Context, hints <-chan dht.Result) (Answer, error
 			return Answer{}, refusedWatch{hint.Err}
 		}
 	}
-	select {
-	case w.listTurns <- struct{}{}:
-		defer func() { <-w.listTurns }()
-	case <-ctx.Done():
+	if !w.listTurns.take(ctx) {
 		return Answer{}, w.ended(ctx)
 	}
+	began := time.Now()
+	defer func() { w.listTurns.giveBack(time.Since(began)) }()
 	// The core is to see a whole page, or it would take the rest for news.
 	page, err := w.find(Query{Explain: w.query.Explain, Online: w.query.Online, watched: true})
 	if errors.Is(err, ErrNotFound) {
