@@ -2,10 +2,7 @@ package lanternway
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"iter"
-	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -56,60 +53,6 @@ func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) 
 	return n.publicationsFrom(first), total
 }
 
-// Held returns the live records that n holds for others, but for blocked owners. A holder is not told
-// what content they are about, but can test a guess with [Record.Provides].
-func (n *Node) Held() []Record { return recordsFrom(slices.Collect(n.live)) }
-
-// Holdings are a page of the records that a node holds for others.
-type Holdings struct {
-	Records []Record
-	// Total is how many there are on all pages.
-	Total int
-	// Next is the cursor for the next page, or empty if there is none.
-	Next string
-}
-
-// HeldSoonest returns at most limit of the records that n holds for others, the
-// soonest to expire first. The cursor is empty, or the Next of the page before.
-// A record that is renewed meanwhile may come twice.
-func (n *Node) HeldSoonest(limit int, cursor string) (h Holdings, err error) {
-	if limit < 1 {
-		return h, invalid(errors.New("a limit must be at least 1"))
-	}
-	var from expiry
-	if _, err := fmt.Sscanf(cursor, expiryFormat, &from.millis, &from.digest); err != nil && cursor != "" {
-		return h, invalid(errors.New("the cursor is not one that a list of held records returned"))
-	}
-	rest := func(yield func(record.Record) bool) {
-		for r := range n.live {
-			if h.Total++; expiryOf(r).compare(from) > 0 && !yield(r) {
-				return
-			}
-		}
-	}
-	first, _ := least(rest, min(limit, math.MaxInt-1)+1, func(a, b record.Record) int { return expiryOf(a).compare(expiryOf(b)) })
-	if len(first) > limit {
-		last := expiryOf(first[limit-1])
-		first, h.Next = first[:limit], fmt.Sprintf(expiryFormat, last.millis, last.digest)
-	}
-	h.Records = recordsFrom(first)
-	return h, nil
-}
-
-// An expiry is a record's place in the order of HeldSoonest.
-type expiry struct {
-	millis int64
-	digest uint64
-}
-
-const expiryFormat = "%x.%x"
-
-func expiryOf(r record.Record) expiry { return expiry{r.Expires().UnixMilli(), r.Digest()} }
-
-func (e expiry) compare(other expiry) int {
-	return cmp.Or(cmp.Compare(e.millis, other.millis), cmp.Compare(e.digest, other.digest))
-}
-
 // standing yields what n provides.
 func (n *Node) standing(yield func(dht.Owned) bool) { n.standingOf(record.Provider, yield) }
 
@@ -130,17 +73,6 @@ func (n *Node) standingOf(kind record.Kind, yield func(dht.Owned) bool) {
 			}
 		})
 	}
-}
-
-// live yields what n holds for others. The core waits meanwhile.
-func (n *Node) live(yield func(record.Record) bool) {
-	n.driver.Inspect(func(p *dht.Peer, now time.Time) {
-		for c := range p.Held() {
-			if c.Record.Live(now) && !n.blocked.Has(c.Record.Owner()) && !yield(c.Record) {
-				return
-			}
-		}
-	})
 }
 
 // least returns the limit values of all that come first, in order, and how many

@@ -1,10 +1,13 @@
 package lanternway
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/driver"
 	"github.com/lanternway/lanternway/internal/host/portmap"
 )
@@ -42,7 +45,18 @@ type Mapping = portmap.Mapping
 // ErrNoRouter is the Err of a Mapping if the machine is not behind a home router.
 var ErrNoRouter = portmap.ErrNoRouter
 
+// Values for Config.StoreSize, in bytes.
+const (
+	// DefaultStoreSize is room for 1.1 million usual records, of which one owner can have a million.
+	DefaultStoreSize = dht.DefaultStoreSize
+	// MinStoreSize is the least that 10,000 identities cannot fill, and MaxStoreSize is room for 6 million records.
+	MinStoreSize, MaxStoreSize = 82 << 20, storage.MaxQuota
+)
+
 func (cfg Config) checkHome() error {
+	if size := cmp.Or(cfg.StoreSize, DefaultStoreSize); size < MinStoreSize || size > MaxStoreSize {
+		return fmt.Errorf("a store's size must be from %d to %d MiB", MinStoreSize>>20, MaxStoreSize>>20)
+	}
 	if cfg.UploadCap > 0 && cfg.UploadCap < MinUploadCap {
 		return fmt.Errorf("an upload cap must be at least %d kB/s", MinUploadCap/1000)
 	}

@@ -174,9 +174,7 @@ func (l *lanterns) lookup(ctx context.Context, node int, key seed, saw func(int)
 func (l *lanterns) holds(node int, key seed, provider int) (held bool) {
 	under := recordKey(key)
 	l.drivers[node].Inspect(func(p *dht.Peer, _ time.Time) {
-		for c := range p.Held() {
-			held = held || c.Record.Key() == under && c.Record.Owner() == l.contacts[provider].Key
-		}
+		held = p.HoldsFrom(under, l.contacts[provider].Key)
 	})
 	return held
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternway/lanternway"
 )
 
-// homeFlags are about the router, the LAN and the line. Unlike the library, the
+// homeFlags are about the router, the LAN, the line and the disk. Unlike the library, the
 // command uses them unless it is told not to.
 func homeFlags(cmd *cobra.Command, cfg *lanternway.Config) {
 	flags := cmd.Flags()
@@ -25,6 +25,16 @@ func homeFlags(cmd *cobra.Command, cfg *lanternway.Config) {
 			return errors.New("give a number of kilobytes a second, such as 50")
 		}
 		cfg.UploadCap = cmp.Or(1000*int(kB), lanternway.NoUploadCap)
+		return nil
+	})
+	usage := "the most `MIB` of other people's records to hold (default %d, which is a million of them)"
+	flags.Func("store-size", fmt.Sprintf(usage, lanternway.DefaultStoreSize>>20), func(text string) error {
+		const least, most = lanternway.MinStoreSize >> 20, lanternway.MaxStoreSize >> 20
+		mebibytes, err := strconv.Atoi(text)
+		if err != nil || mebibytes < least || mebibytes > most {
+			return fmt.Errorf("give a number of mebibytes from %d to %d", least, most)
+		}
+		cfg.StoreSize = mebibytes << 20
 		return nil
 	})
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// serve gives a request to the part that answers it.
+// serve notes who has sent a request, and has it answered.
 func (p *Peer) serve(q *rpc.Inquiry) {
 	if p.serveIntroduction(q) {
 		return
@@ -36,6 +36,13 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.repairer.Heard()
 		p.recheck(q.Asker())
 	}
+	if !p.server.Defers(q) {
+		p.dispatch(q)
+	}
+}
+
+// dispatch gives a request to the part that answers it.
+func (p *Peer) dispatch(q *rpc.Inquiry) {
 	switch m := q.Body.(type) {
 	case *wire.Ping:
 		q.Reply(&wire.Pong{})
@@ -215,9 +222,8 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 func (p *Peer) signed(versions []record.Record, done func(error)) {
 	p.reader.Marks.Raise(versions, func(err error) {
 		for _, r := range versions {
-			point := r.Key().Point(p.env.Network, 0)
-			if _, held := p.server.Get(point, r.Version().Owner); held && err == nil {
-				_, _ = p.server.Hold(&wire.Store{Record: r}, point, wire.Contact{}) // If that fails, repair is left to do it.
+			if err == nil {
+				p.server.Update(r)
 			}
 		}
 		done(err)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -127,11 +126,7 @@ func (p *Peer) Status(now time.Time) Status {
 	for range p.Contacts() {
 		s.Contacts++
 	}
-	for c := range p.Held() {
-		if c.Record.Live(now) {
-			s.Held++
-		}
-	}
+	s.Held = p.server.Live(now)
 	return s
 }
 
@@ -157,18 +152,6 @@ func (p *Peer) AlsoAt(c wire.Contact) (addr netip.AddrPort) {
 		addr = e.Addrs()[wire.IPOf(c.Addr).Other()]
 	}
 	return addr
-}
-
-// Held yields the copies that the peer holds for others.
-func (p *Peer) Held() iter.Seq[storage.Copy] { return p.server.All() }
-
-// Holds reports whether the peer holds any record of key in its own home.
-func (p *Peer) Holds(key record.Key) bool { return len(p.server.At(key.Point(p.env.Network, 0))) > 0 }
-
-// HoldsVersion reports whether the peer holds exactly r.
-func (p *Peer) HoldsVersion(r record.Record) bool {
-	held, _ := p.server.Get(r.Key().Point(p.env.Network, 0), r.Version().Owner)
-	return held.Record == r
 }
 
 // Owned yields what the peer publishes, in order of point from a given one on.

@@ -128,8 +128,8 @@ func (d *Driver) rewrite() (covered int, err error) {
 	d.mu.Lock()
 	covered = len(d.backlog)
 	entries := d.core.Snapshot(func(take func()) { d.Inspect(func(*dht.Peer, time.Time) { take() }) })
-	// A snapshot does not stand for what is on its way to the archive.
-	archived := slices.DeleteFunc(slices.Clone(d.backlog), func(e dht.Entry) bool { return e.Shelf != disk.Archive })
+	// A snapshot does not stand for what is on its way to the archive or the vault.
+	archived := slices.DeleteFunc(slices.Clone(d.backlog), func(e dht.Entry) bool { return e.Shelf < disk.Shelves })
 	d.mu.Unlock()
 	if err := m.Replace(entries); err != nil {
 		return 0, err

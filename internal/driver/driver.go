@@ -8,6 +8,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/intro"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/host/mdns"
@@ -51,6 +53,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// OnSaved is as in dht.Config.
 	OnSaved func(record.Record, []record.Receipt)
+	// StoreSize is the quota if Disk can keep records out of memory, or 0 for dht.DefaultStoreSize.
+	StoreSize int
 }
 
 // A Socket is a udp.Socket, or a benchmark's that delays and loses datagrams.
@@ -84,6 +88,7 @@ type Driver struct {
 	calls    map[dht.Call]chan dht.Result
 	watches  map[dht.Call]func(dht.Result)
 	backlog  []dht.Entry      // not yet durable, the oldest first
+	reads    chan disk.Read   // nil until there is one
 	machine  []netip.AddrPort // its own addresses
 	mapping  portmap.Mapping
 	stopped  bool
@@ -111,6 +116,9 @@ func Start(cfg Config) (_ *Driver, err error) {
 		if !slices.Contains(core.Named, c.Key) {
 			core.Named = append(core.Named, c.Key)
 		}
+	}
+	if _, ok := cfg.Disk.(vault); ok {
+		core.Quota, core.Resident = cmp.Or(cfg.StoreSize, dht.DefaultStoreSize), dht.DefaultResident
 	}
 	rand.Read(core.Seed[:])
 	if cfg.Settled != nil {
@@ -211,6 +219,7 @@ func (d *Driver) step(input func(now time.Time)) bool {
 	now := d.Now()
 	input(now)
 	d.queueWrites(now)
+	d.queueReads()
 	if failed := d.socket.Send(d.out.Datagrams); failed > 0 {
 		d.unsent.Add(uint64(failed))
 	}

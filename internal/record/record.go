@@ -151,6 +151,15 @@ func (r Record) Supersedes(old Record) bool {
 // signature is as good as a hash.
 func (r Record) Digest() uint64 { return number(r.signed[len(r.body()):][:8]) }
 
+// Check returns 16 bits that tell apart two versions which an owner has given the same number.
+func (r Record) Check() uint16 { return uint16(r.Digest() >> 48) }
+
+// Stamp returns what stands for r among its owner's versions in fingerprints. Holders can keep it without the record.
+func (r Record) Stamp() uint64 { return StampOf(r.Seq(), r.Check()) }
+
+// StampOf returns the Stamp of a version with the given number and Check.
+func StampOf(seq uint64, check uint16) uint64 { return seq ^ uint64(check)<<48 }
+
 // A Tag is the start of an owner's key: short enough to list by the dozen, and
 // too long to match on purpose.
 type Tag uint64

@@ -14,7 +14,7 @@ type Audit struct {
 }
 
 // An AuditPart has the sum of the fingerprints of the sender's records whose first homes lie in a range. Those
-// whose keep is not after the request's clock are left out.
+// whose keep is not after the Cutoff of the request's clock are left out.
 type AuditPart struct {
 	keyspace.Range
 	Sum uint32
@@ -23,9 +23,9 @@ type AuditPart struct {
 // MaxAuditParts is the most that one Audit has.
 const MaxAuditParts = 32
 
-// Print returns the fingerprint of a version.
-func (m *Audit) Print(r record.Record) uint32 {
-	return uint32(keyspace.Mix(r.Digest() ^ uint64(m.Salt)))
+// Print returns the fingerprint of the version that has the given record.Record.Stamp.
+func (m *Audit) Print(stamp uint64) uint32 {
+	return uint32(keyspace.Mix(stamp ^ uint64(m.Salt)))
 }
 
 // Audited answers Audit.

@@ -186,6 +186,10 @@ const Tiers = 5
 // TierBytes returns the limit of a tier, which is from 1 KiB to 256.
 func TierBytes(tier uint8) int { return 256 << (2 * min(tier, Tiers)) }
 
+// Cutoff returns the latest keep that fingerprints leave out, by a request's clock. It is a whole second, since a large
+// holder knows no more of a keep without reading its disk.
+func Cutoff(clock time.Time) time.Time { return clock.Truncate(time.Second) }
+
 // A Span is the places from First to Last, both included.
 type Span struct{ First, Last Place }
 

@@ -30,7 +30,9 @@ const (
 	Shelves = iota // how many there are
 )
 
-func (s Shelf) String() string { return [...]string{"held", "owned", "marks", "peers", "archive"}[s] }
+func (s Shelf) String() string {
+	return [...]string{"held", "owned", "marks", "peers", "archive", "vault"}[s]
+}
 
 var (
 	// ErrFailed wraps the reason why writes cannot be made.

@@ -79,7 +79,8 @@ func (s *scene) expectFindable(t *testing.T) {
 	}
 	holders := 0
 	for node, store := range s.stores {
-		for c := range store.Salted() {
+		for b := range store.Salted() {
+			c, _ := store.Get(b.Point, b.Place().Owner)
 			signed := func(r record.Receipt) bool {
 				return r.Peer == node.Key && r.Covers(c.Record, s.env.Network, s.env.Verify)
 			}

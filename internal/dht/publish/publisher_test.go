@@ -225,7 +225,7 @@ func TestARecordIsRenewedBeforeItExpiresAndAcrossARestart(t *testing.T) {
 			s.restart(s.Entries())
 		}
 		s.Advance(10 * time.Second)
-		if c := slices.Collect(s.stores[s.holders[0]].All())[0]; !c.Record.Live(s.Now().Add(time.Minute)) {
+		if c := slices.Collect(s.stores[s.holders[0]].Briefs(wire.Everything))[0]; !c.Live(s.Now().Add(time.Minute)) {
 			t.Fatalf("after %d s the holders' version is about to expire", second)
 		}
 	}

@@ -127,7 +127,7 @@ func (v *visit) poll(r keyspace.Range, parts int, holders []holder, first int, p
 // question divides the rows in a range evenly into parts.
 func (v *visit) question(r keyspace.Range, parts int) *wire.Audit {
 	now, m := v.p.env.Now(), &wire.Audit{Salt: v.p.env.Rand.Uint32()}
-	held := func(e *entry) bool { return !e.Version.IsZero() && e.Version.Keep().After(now) }
+	held := func(e *entry) bool { return !e.Version.IsZero() && e.Version.Keep().After(wire.Cutoff(now)) }
 	rows, i := 0, 0
 	for e := range v.p.shelf.in(r) {
 		if held(e) {
@@ -143,7 +143,7 @@ func (v *visit) question(r keyspace.Range, parts int) *wire.Audit {
 			m.Parts, n = append(m.Parts, wire.AuditPart{Range: keyspace.Range{First: e.point}}), n+1
 		}
 		m.Parts[n-1].Last = e.point
-		m.Parts[n-1].Sum += m.Print(e.Version)
+		m.Parts[n-1].Sum += m.Print(e.Version.Stamp())
 		i++
 	}
 	return m

@@ -142,7 +142,8 @@ func (c *courier) tended() keyspace.Ball {
 func (c *courier) nothing() keyspace.Ball { return keyspace.Ball{Centre: c.env.Self.Position} }
 
 // draw picks one of the copies in a span and beyond a ball that are wanted.
-func (c *courier) draw(beyond keyspace.Ball, span wire.Span, wanted func(*storage.Copy) bool) (drawn storage.Copy, ok bool) {
+func (c *courier) draw(beyond keyspace.Ball, span wire.Span, wanted func(*storage.Brief) bool) (storage.Brief, bool) {
+	var drawn storage.Brief
 	n := 0
 	for stray := range c.server.Strays(beyond, span) {
 		if wanted(stray) {
@@ -211,7 +212,7 @@ func (c *courier) lot(member keyspace.Point) uint16 {
 }
 
 // due reports whether a stray has yet to be handed over, and anyone is left to offer it to.
-func (c *courier) due(stray *storage.Copy) bool {
+func (c *courier) due(stray *storage.Brief) bool {
 	h, needed := stray.Handover, handedTo
 	if c.pushing && c.Ball().Has(stray.Point) {
 		needed = findableAt // The neighbours see to the rest.
@@ -220,6 +221,6 @@ func (c *courier) due(stray *storage.Copy) bool {
 }
 
 // handedOver reports whether a stray is with its home, which the peer can ask without a lookup.
-func (c *courier) handedOver(stray *storage.Copy) bool {
+func (c *courier) handedOver(stray *storage.Brief) bool {
 	return stray.Handover.Held != 0 && c.members.Knows(stray.Point) && stray.Keep().After(c.env.Now())
 }

@@ -179,7 +179,8 @@ func TestInventedKeysCauseFewPolls(t *testing.T) {
 }
 
 func (h holder) onDisk() (entries []disk.Entry) {
-	for c := range h.server.All() {
+	for b := range h.server.Briefs(wire.Everything) {
+		c, _ := h.server.Get(b.Point, b.Place().Owner)
 		entries = append(entries, c.Entry())
 	}
 	return entries

@@ -209,8 +209,33 @@ func (c *courier) take(in keyspace.Ball, lot uint16) []stray {
 // spend books bytes against the courier's share of the upload cap.
 func (c *courier) spend(bytes int) { c.pace.Spend(c.env.Now(), c.ep.Takes(bytes)*100/courierPercent) }
 
-// send sends one datagram of a parcel, and takes the reply.
+// send sends one datagram of a parcel, once the records that it needs are in memory.
 func (c *courier) send(p *parcel) {
+	if p.form != copied {
+		c.call(p)
+		return
+	}
+	var points []keyspace.Point
+	for _, st := range p.strays {
+		points = append(points, st.Point)
+	}
+	c.server.With(points, func(error) {
+		// What has been erased meanwhile is left out. What cannot be read waits for the next sweep.
+		p.strays = slices.DeleteFunc(p.strays, func(st stray) bool {
+			_, held := c.server.Get(st.Point, st.Place().Owner)
+			return !held
+		})
+		if len(p.strays) > 0 {
+			c.call(p)
+			return
+		}
+		c.sweep.out -= p.weight()
+		c.env.Reset(&c.timer, 0)
+	})
+}
+
+// call offers the next strays of a parcel, and takes the reply.
+func (c *courier) call(p *parcel) {
 	s, weight := c.sweep, p.weight()
 	offer, n, size := c.pack(p)
 	offer.More = s.stage < spreading || len(s.chunks) > 0
@@ -261,7 +286,8 @@ func (c *courier) pack(p *parcel) (offer *wire.Offer, n, size int) {
 	default:
 		batch := wire.Packer{Room: wire.OfferRoom}
 		for _, st := range p.strays {
-			if !batch.Add(wire.Store{Record: st.Record, Home: st.Home}) {
+			held, _ := c.server.Get(st.Point, st.Place().Owner)
+			if !batch.Add(wire.Store{Record: held.Record, Home: held.Home}) {
 				break
 			}
 		}
@@ -314,7 +340,7 @@ func (c *courier) answered(p *parcel, n int, offered *wire.Offered) {
 	proved := shown[p.to.Position]
 	shown[p.to.Position] = true
 	for i, st := range p.strays[:n] {
-		urgent := offered.Outdated>>i&1 == 1 || st.Record.Withdrawn()
+		urgent := offered.Outdated>>i&1 == 1 || st.Withdrawn()
 		switch {
 		case offered.Held>>i&1 == 1:
 			c.note(&st, storage.Handover{Held: lot})

@@ -62,8 +62,16 @@ func (r *Repairer) drive(with wire.Contact, s *Session, done func(Outcome)) {
 				s.Compared(clock, compare, compared)
 				r.noteTakingPart(with, s.outcome)
 			} else if pulled, ok := rpc.BodyOf[*wire.Pulled](reply); ok && !comparing {
-				r.takePulled(s, request.(*wire.Pull), pulled, with)
-				r.noteTakingPart(with, s.outcome)
+				r.server.With(r.server.Points(pulled.Copies), func(err error) {
+					if err != nil {
+						s.Busy(r.env.Now(), request)
+					} else {
+						r.takePulled(s, request.(*wire.Pull), pulled, with)
+					}
+					r.noteTakingPart(with, s.outcome)
+					r.drive(with, s, done)
+				})
+				return
 			} else if busy(reply) {
 				s.Busy(r.env.Now(), request)
 				r.noteRefusal(with, s.outcome)

@@ -198,14 +198,19 @@ func (f forged) Sign([]byte) (s identity.Signature) {
 
 func TestAnOwnerCannotMakeItsRecordPassForAnothers(t *testing.T) {
 	t.Parallel()
-	s := newScene(2)
-	holders := s.settle(s.nodes)
-	holders[0].give(s.record)
-	d := record.Draft{Key: keyOf(1), Seq: s.record.Seq(), Expires: s.record.Expires(), Keep: s.record.Keep()}
-	point := d.Key.Point(s.Rules.ID(), 0)
-	twin, _ := d.Sign(s.Rules.ID(), forged{start: s.record.Digest() ^ uint64(s.point^point)})
-	_, _, _ = holders[1].server.Put(s.Now(), storage.Copy{Record: twin, Point: point})
-	if s.Advance(time.Minute); !holders[1].has(s.record) {
-		t.Error("repair does not bring the honest record")
+	// The twin has the same stamp, or one that differs as much as its point does.
+	for _, offsets := range []uint64{0, 1} {
+		s := newScene(2)
+		holders := s.settle(s.nodes)
+		holders[0].give(s.record)
+		point := keyOf(1).Point(s.Rules.ID(), 0)
+		seq := s.record.Seq() ^ offsets*uint64(s.point^point)
+		d := record.Draft{Key: keyOf(1), Seq: seq, Expires: s.record.Expires(), Keep: s.record.Keep()}
+		twin, _ := d.Sign(s.Rules.ID(), forged{start: s.record.Digest()})
+		_, _, _ = holders[1].server.Put(s.Now(), storage.Copy{Record: twin, Point: point})
+		s.Advance(time.Minute)
+		if !holders[1].has(s.record) {
+			t.Error("repair does not bring the honest record")
+		}
 	}
 }

@@ -52,7 +52,7 @@ type sweep struct {
 
 // A stray is a copy in a sweep.
 type stray struct {
-	storage.Copy
+	storage.Brief
 	// differed counts the summaries of it that have not matched, and lost the offers of it that got no answer.
 	differed, lost uint8
 }
@@ -107,7 +107,7 @@ func (c *courier) startSweep(from stage) bool {
 	return false
 }
 
-func (c *courier) inStage(stage stage, held *storage.Copy) bool {
+func (c *courier) inStage(stage stage, held *storage.Brief) bool {
 	return c.due(held) && (stage == spreading || held.Handover.Held == 0)
 }
 
@@ -165,7 +165,7 @@ func (c *courier) gather() {
 	for ; len(s.strays) == 0 && len(s.chunks) > 0; s.chunks = s.chunks[1:] {
 		for held := range c.server.Strays(c.tended(), s.chunks[0]) {
 			if c.inStage(s.stage, held) {
-				st := stray{Copy: *held}
+				st := stray{Brief: *held}
 				if s.listedAll {
 					st.differed = summaryTries
 				}

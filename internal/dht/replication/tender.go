@@ -79,18 +79,28 @@ func (t *Tender) tick() {
 	if len(t.busy) > 0 {
 		return
 	}
-	var due []storage.Copy
+	var due []wire.Place
 	for c := range t.server.Salted() {
-		if homes := int64(1) << (2 * lookup.LevelOf(c.Home)); t.env.Rand.Int64N(int64(revisit/repairGap)*homes) == 0 && t.solvent(&c) {
-			due = append(due, c)
+		homes := int64(1) << (2 * lookup.LevelOf(c.Home))
+		if t.env.Rand.Int64N(int64(revisit/repairGap)*homes) == 0 && t.solvent(c) {
+			due = append(due, c.Place())
 		}
 	}
 	if len(due) > 0 {
-		t.tend(env.Draw(t.env.Rand, due, 1))
+		t.revisit(env.Draw(t.env.Rand, due, 1)[0])
 	}
 	if !t.timer.Running() {
 		t.next()
 	}
+}
+
+// revisit tends the salted copy at a place once more.
+func (t *Tender) revisit(place wire.Place) {
+	t.server.With([]keyspace.Point{place.Point}, func(error) {
+		if c, held := t.server.Get(place.Point, place.Owner); held {
+			t.tend([]storage.Copy{c})
+		}
+	})
 }
 
 // next begins on the key with the most owners that needs it, since its page is the first that liars can take.
@@ -100,34 +110,43 @@ func (t *Tender) next() {
 		return
 	}
 	t.server.Charge(func() {
-		if copies := t.due(); len(copies) > 0 {
-			t.tend(copies)
-			t.env.Reset(&t.timer, tendGap)
+		point, ok := t.due()
+		if !ok {
+			return
 		}
+		t.server.With([]keyspace.Point{point}, func(error) {
+			if copies := t.server.Untended(point, maxTended, t.needs()); len(copies) > 0 {
+				t.tend(copies)
+				t.env.Reset(&t.timer, tendGap)
+			}
+		})
 	})
 }
 
-// due returns the copies of the key to tend next, if any, and marks them as tended.
-func (t *Tender) due() []storage.Copy {
+// due returns the key to tend next, if any.
+func (t *Tender) due() (keyspace.Point, bool) {
 	if !t.anyMayExceed() {
-		return nil
+		return 0, false
 	}
+	return t.server.Neediest(t.needs(), func(a, b keyspace.Point) bool {
+		return cmp.Or(cmp.Compare(t.server.Owners(b), t.server.Owners(a)), cmp.Compare(t.lot(a), t.lot(b))) < 0
+	})
+}
+
+// needs returns a function that reports whether the peer should tend a copy now.
+func (t *Tender) needs() func(*storage.Brief) bool {
 	// A key's copies come one after another, so its home is measured once.
-	var measured *storage.Copy
-	exceeds, now := false, t.env.Now()
-	owners := func(c *storage.Copy) int { return len(t.server.At(c.Point)) }
-	needs := func(c *storage.Copy) bool {
-		if !t.fallsToUs(c) {
+	var last keyspace.Point
+	measured, exceeds, now := false, false, t.env.Now()
+	return func(c *storage.Brief) bool {
+		if !t.fallsToUs(c.Point, c.Home) {
 			return false
 		}
-		if measured == nil || measured.Point != c.Point {
-			measured, exceeds = c, t.table.Exceeds(c.Point, owners(c))
+		if !measured || last != c.Point {
+			measured, last, exceeds = true, c.Point, t.table.Exceeds(c.Point, t.server.Owners(c.Point))
 		}
-		return exceeds && c.Record.Keep().After(now) && t.solvent(c)
+		return exceeds && c.Keep().After(now) && t.solvent(c)
 	}
-	return t.server.Untended(maxTended, needs, func(a, b *storage.Copy) bool {
-		return cmp.Or(cmp.Compare(owners(b), owners(a)), cmp.Compare(t.lot(a.Point), t.lot(b.Point))) < 0
-	})
 }
 
 // anyMayExceed spares most holders a search of their stores.
@@ -136,17 +155,17 @@ func (t *Tender) anyMayExceed() bool {
 		return true
 	}
 	for copies := range t.server.Shared() {
-		if t.fallsToUs(&copies[0]) && t.table.Exceeds(copies[0].Point, len(copies)) {
+		if t.fallsToUs(copies[0].Point, copies[0].Home) && t.table.Exceeds(copies[0].Point, len(copies)) {
 			return true
 		}
 	}
 	return false
 }
 
-// fallsToUs reports whether the peer is one of those who tend c's key, and is not at it already.
-func (t *Tender) fallsToUs(c *storage.Copy) bool {
-	holders := uint64(saltingShare) << (2 * lookup.LevelOf(c.Home))
-	return t.lot(c.Point)%holders == 0 && t.Ball().Has(c.Point) && !slices.Contains(t.busy, c.Point)
+// fallsToUs reports whether the peer is one of those who tend a key, and is not at it already.
+func (t *Tender) fallsToUs(point keyspace.Point, home record.Home) bool {
+	holders := uint64(saltingShare) << (2 * lookup.LevelOf(home))
+	return t.lot(point)%holders == 0 && t.Ball().Has(point) && !slices.Contains(t.busy, point)
 }
 
 func (t *Tender) lot(point keyspace.Point) uint64 { return keyspace.Mix(uint64(point) ^ t.salt) }
@@ -197,7 +216,7 @@ func (t *Tender) rewrite(copies []storage.Copy, done func()) {
 	})
 }
 
-func (t *Tender) solvent(c *storage.Copy) bool {
+func (t *Tender) solvent(c *storage.Brief) bool {
 	debt, _ := t.debts.Get(c.Place().Owner)
 	return debt.Owed(t.env.Now()) < ownerBurst
 }

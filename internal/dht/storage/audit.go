@@ -63,14 +63,15 @@ func (s *Server) ServeAudit(q *rpc.Inquiry, m *wire.Audit, duty func(keyspace.Po
 
 func (s *Server) audit(q *rpc.Inquiry, m *wire.Audit) *wire.Audited {
 	owner, reply := record.TagOf(q.Sender), new(wire.Audited)
+	cutoff := wire.Cutoff(q.Clock)
 	for i, part := range m.Parts {
 		var sum uint32
-		for c := range s.copies.in(wire.Span{First: spanOf(part.First).First, Last: spanOf(part.Last).Last}) {
+		for c := range s.Briefs(wire.Span{First: spanOf(part.First).First, Last: spanOf(part.Last).Last}) {
 			s.glances++
-			if c.owner != owner || c.Home != 0 || !c.Record.Keep().After(q.Clock) {
+			if c.owner != owner || c.Home != 0 || !c.ownersKeep().After(cutoff) {
 				continue
 			}
-			sum += m.Print(c.Record)
+			sum += m.Print(c.stamp)
 			if r := s.displacedAt(c.Place()); !r.IsZero() && wire.EmptyAuditedSize+wire.RecordSize(r) <= q.Room {
 				reply.Displaced = r
 			}

@@ -28,49 +28,71 @@ const (
 
 // Entry returns c as it is kept on disk.
 func (c *Copy) Entry() disk.Entry {
+	value := string(c.appendHead(make([]byte, 0, headSize+timeSize))) + c.Record.Signed()
+	return disk.Entry{Shelf: disk.Held, Key: c.entryKey(), Value: value}
+}
+
+func (c *Copy) entryKey() string {
 	owner := c.Record.Owner()
-	key := append(c.Record.Key().Append(binary.BigEndian.AppendUint16(nil, uint16(c.Home))), owner[:]...)
-	b := append(make([]byte, 0, headSize+timeSize), format)
+	return string(append(c.Record.Key().Append(binary.BigEndian.AppendUint16(nil, uint16(c.Home))), owner[:]...))
+}
+
+// appendHead appends what comes before the record in the value of c's entry.
+func (c *Copy) appendHead(b []byte) []byte {
 	sender := c.Sender
 	if c.Home == 0 {
 		sender = notedMark | uint32(c.notes&outgrown)<<2 | uint32(c.Arrival)
 	}
-	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, c.Source), sender)
-	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(c.Since)), uint64(c.Until))
-	return disk.Entry{Shelf: disk.Held, Key: string(key), Value: string(b) + c.Record.Signed()}
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(b, format), c.Source), sender)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(c.Since)), uint64(c.Until))
 }
 
 // ParseEntry is the inverse of Copy.Entry.
 func ParseEntry(net network.ID, e disk.Entry) (c Copy, err error) {
-	value := e.Value
-	if len(e.Key) < 2 || len(value) < headSize+timeSize {
+	if len(e.Key) < 2 {
+		return c, disk.ErrShort
+	}
+	c, err = parseValue(record.Home(binary.BigEndian.Uint16([]byte(e.Key[:2]))), e.Value)
+	if err != nil {
+		return c, err
+	}
+	c.Point = c.Record.Key().Point(net, c.Home)
+	// The clone takes only the memory that the copy is charged for.
+	c.Record, err = record.Parse(strings.Clone(c.Record.Signed()))
+	return c, err
+}
+
+// parseValue returns the copy in an entry's value, without its point.
+func parseValue(home record.Home, value string) (c Copy, err error) {
+	if len(value) < headSize+timeSize {
 		return c, disk.ErrShort
 	}
 	if head := []byte(value[:headSize]); head[0] == format {
 		c.Source, c.Sender = binary.BigEndian.Uint32(head[1:]), binary.BigEndian.Uint32(head[5:])
 		value = value[headSize:]
 	}
-	// The clone takes only the memory that the copy is charged for.
-	if c.Record, err = record.Parse(strings.Clone(value[timeSize:])); err != nil {
+	c.Record, err = record.Parse(value[timeSize:])
+	if err != nil {
 		return c, err
 	}
 	times := []byte(value[:timeSize])
 	c.Since, c.Until = int64(binary.BigEndian.Uint64(times)), int64(binary.BigEndian.Uint64(times[8:]))
-	c.Home = record.Home(binary.BigEndian.Uint16([]byte(e.Key[:2])))
-	if c.Arrival = Placed; c.Home == 0 && c.Sender&^0xf == notedMark {
+	c.Home, c.Arrival, c.owner, c.stamp = home, Placed, c.Record.Version().Owner, c.Record.Stamp()
+	if c.Home == 0 && c.Sender&^0xf == notedMark {
 		c.Arrival, c.notes, c.Sender = Arrival(c.Sender&3), notes(c.Sender>>2)&outgrown, 0
 	}
-	c.Point = c.Record.Key().Point(net, c.Home)
 	return c, nil
 }
 
 // Load takes an entry that an earlier life wrote, whatever the quota: it was signed for.
 func (s *Store) Load(net network.ID, e disk.Entry) error {
+	if e.Shelf == disk.Vault {
+		return s.loadVault(e)
+	}
 	c, err := ParseEntry(net, e)
 	if err != nil {
 		return err
 	}
-	c.owner, c.digest = c.Record.Version().Owner, c.Record.Digest()
 	s.copies.insert(c)
 	s.count(&c, +1)
 	s.loaded = true
@@ -80,7 +102,8 @@ func (s *Store) Load(net network.ID, e disk.Entry) error {
 // Loaded reports whether s has taken any entry of an earlier life.
 func (s *Store) Loaded() bool { return s.loaded }
 
-// InPieces returns a function that gives what s has on disk, a few entries at each call and then none. s may change between calls.
+// InPieces returns a function that gives what s has on the shelf disk.Held, a few entries at each call and then none.
+// s may change between calls.
 func (s *Store) InPieces() func() []disk.Entry {
 	const stride = 256
 	rest, ended := wire.Everything, false

@@ -44,14 +44,21 @@ func (x *index) at(point keyspace.Point) []Copy {
 	return within(x.runs[x.runFor(point)], spanOf(point))
 }
 
+// runsIn yields the copies in span, a run at a time.
+func (x *index) runsIn(span wire.Span) iter.Seq[[]Copy] {
+	return func(yield func([]Copy) bool) {
+		for _, run := range x.runs[x.runFor(span.First.Point):] {
+			if run[0].Point > span.Last.Point || !yield(within(run, span)) {
+				return
+			}
+		}
+	}
+}
+
 // in yields the copies in span.
 func (x *index) in(span wire.Span) iter.Seq[*Copy] {
 	return func(yield func(*Copy) bool) {
-		for _, run := range x.runs[x.runFor(span.First.Point):] {
-			if run[0].Point > span.Last.Point {
-				return
-			}
-			run = within(run, span)
+		for run := range x.runsIn(span) {
 			for i := range run {
 				if !yield(&run[i]) {
 					return
@@ -75,6 +82,16 @@ func (x *index) insert(c Copy) {
 	}
 	if x.runs[i] = slices.Insert(run, rankOf(run, c.Place()), c); len(run) >= maxRun {
 		x.runs = slices.Replace(x.runs, i, i+1, cut(x.runs[i])...)
+	}
+}
+
+// remove takes out the copy at a place, which must have one.
+func (x *index) remove(place wire.Place) {
+	n := x.runFor(place.Point)
+	i := rankOf(x.runs[n], place)
+	x.runs[n] = slices.Delete(x.runs[n], i, i+1)
+	if len(x.runs[n]) == 0 {
+		x.runs = slices.Delete(x.runs, n, n+1)
 	}
 }
 

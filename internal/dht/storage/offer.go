@@ -30,11 +30,12 @@ func (s *Server) Judge(q *rpc.Inquiry, m *wire.Offer, ball keyspace.Ball) *wire.
 		}
 	})
 	for i, l := range m.Listed {
-		switch c, bit := s.copies.find(l.Place), uint64(1)<<(len(m.Stretches)+i); {
+		seq, held := s.seqAt(l.Place)
+		switch bit := uint64(1) << (len(m.Stretches) + i); {
 		case !ball.Has(l.Point):
-		case c == nil:
+		case !held:
 			reply.Wanted |= bit
-		case c.Record.Seq() < l.Seq:
+		case seq < l.Seq:
 			reply.Wanted, reply.Outdated = reply.Wanted|bit, reply.Outdated|bit
 		default:
 			reply.Held |= bit

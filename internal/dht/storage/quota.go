@@ -9,7 +9,7 @@ import (
 )
 
 // Nothing is ever evicted, so room is rationed as it is given out. Every copy is charged, at the memory
-// that it takes, to the identity that caused it. That is its owner, whose signature says so however the
+// that it takes when it is read, to the identity that caused it. That is its owner, whose signature says so however the
 // copy came and however often the peer restarts. Only a salted copy is charged to its sender, since anyone
 // can replay an honest record to 340 salted homes. An identity may take more only while its total stays
 // within the share, which is the same for all, and halves with each step by which the store fills. In the
@@ -26,6 +26,13 @@ const (
 	greatest = record.LongSize + overhead
 	// The quota has so many steps. The share is leastShare while no more than reserve of them are free, and doubles with each further one.
 	reserve, steps = 32, 93
+	// A large store needs no larger reserve, so a step is at most maxStep. That makes the reserve enough for
+	// 10,000 identities with two parties each.
+	maxStep = 896 << 10
+	// partyCost is the surcharge for each party in a vault. One takes the memory of three stubs.
+	partyCost = 3 * leastShare
+	// MaxQuota is the greatest quota. Accounts, and the numbers of parties, have no room for more.
+	MaxQuota = 2000 << 20
 )
 
 // accounting is how many glances it costs to look up an account.
@@ -38,18 +45,33 @@ type payer uint32
 // shortTag is long enough, since a key that shares an honest one's must also solve the puzzle.
 func shortTag(tag record.Tag) uint32 { return uint32(tag >> 32) }
 
-func (c *Copy) payer() payer {
-	if c.Home > 0 {
-		return payer(^c.Sender)
+func (c *Copy) payer() payer  { return party{c.owner, c.Sender, c.Home}.payer() }
+func (b *Brief) payer() payer { return party{b.owner, b.sender, b.Home}.payer() }
+
+func (p party) payer() payer {
+	if p.home > 0 {
+		return payer(^p.sender)
 	}
-	return payer(shortTag(c.owner))
+	return payer(shortTag(p.owner))
 }
 
-func (c *Copy) cost() int { return (len(c.Record.Signed())+grain-1)/grain*grain + overhead }
+func (c *Copy) cost() int { return costOf(len(c.Record.Signed())) }
+
+// costOf returns what is charged for a record of the given length.
+func costOf(length int) int { return (length+grain-1)/grain*grain + overhead }
+
+// shortfall returns by how much a stub's record costs less than a usual one.
+func (st *stub) shortfall() int { return max(leastShare-costOf(st.size()), 0) }
+
+// surcharge is what a vault takes of the quota beyond its copies' costs, and is in nobody's account. With it, a stub
+// takes at least leastShare, and so the quota bounds the memory too.
+func (x *stubIndex) surcharge() int { return x.shortfall + len(x.parties.numbers)*partyCost }
 
 // A ledger says how much of the quota is used, and by whom.
 type ledger struct {
 	quota, used int
+	// surcharge is the part of used that is in no account.
+	surcharge int
 	// accounts is nil until it is first needed, which in most stores is never.
 	accounts map[payer]int32
 	// declined counts the copies that there was no room for, and lastDeclined is when the last one came.
@@ -78,13 +100,16 @@ func (l *ledger) book(p payer, cost int) {
 	}
 }
 
+func (l *ledger) setSurcharge(to int) { l.used, l.surcharge = l.used+to-l.surcharge, to }
+
 // share returns the most that one payer may hold, if it takes so much more.
 func (l *ledger) share(more int) int64 {
 	free := int64(l.quota - l.used - more)
 	if free < 0 {
 		return 0
 	}
-	return leastShare << min(max(free*steps/int64(l.quota)-reserve, 0), 32)
+	freeSteps := max(free*steps/int64(l.quota), free/maxStep)
+	return leastShare << min(max(freeSteps-reserve, 0), 32)
 }
 
 // Tight reports whether the store is so full that the share may matter. Neighbours then
@@ -94,6 +119,9 @@ func (s *Store) Tight() bool { return int64(s.ledger.used) > s.ledger.share(0) }
 // admits reports whether there is room for a new copy. A popular key has many owners who each
 // hold little, so it also must leave as much room as it takes, or it could shut out the keys around it.
 func (s *Store) admits(c *Copy) bool {
+	if s.vault != nil && !s.vault.admitsOwner(c.Point) {
+		return false
+	}
 	return len(s.At(c.Point))*c.cost() <= s.ledger.quota-s.ledger.used && s.affords(c, c.cost())
 }
 
@@ -114,21 +142,22 @@ func (s *Store) affords(c *Copy, more int) bool {
 	return share > 0 && more < c.cost() && little
 }
 
-// inTier reports whether c's payer holds little enough for a tier of a wire.Scope.
-func (s *Store) inTier(c *Copy, tier uint8) bool {
-	if tier == 0 {
-		return true
-	}
+// inTier reports whether p holds little enough for a tier of a wire.Scope.
+func (s *Store) inTier(p payer, tier uint8) bool {
+	return tier == 0 || s.holdsAtMost(p, tier)
+}
+
+func (s *Store) holdsAtMost(p payer, tier uint8) bool {
 	s.glances += accounting
-	return s.account(c.payer()) <= wire.TierBytes(tier)
+	return s.account(p) <= wire.TierBytes(tier)
 }
 
 // account returns the cost of all that is charged to p.
 func (s *Store) account(p payer) int {
 	if s.ledger.accounts == nil {
 		s.ledger.accounts = map[payer]int32{}
-		for c := range s.copies.in(wire.Everything) {
-			s.ledger.accounts[c.payer()] += int32(c.cost())
+		for b := range s.Briefs(wire.Everything) {
+			s.ledger.accounts[b.payer()] += int32(costOf(b.size()))
 		}
 	}
 	return int(s.ledger.accounts[p])

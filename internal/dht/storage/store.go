@@ -3,6 +3,10 @@
 //
 // A Store is the records, and trusts its caller to have verified them. A Server verifies
 // what strangers send, keeps the Store on disk, and answers for it.
+//
+// A small store is all in memory. A large one keeps its records in a vault on disk, and only a stub of each in
+// memory. Whatever gives or takes a Copy then needs its key to have been read, which Server.With and Server.Defers
+// see to. Whatever gives a Brief, a fingerprint or a count never needs the disk.
 package storage
 
 import (
@@ -34,10 +38,11 @@ type Copy struct {
 	// Sender stands for the peer that first sent it, who pays for it if Home is a salted one.
 	Sender uint32
 	// Handover is how far this version has got to its home, if it lies beyond the peer's radius. It is not kept on disk.
+	// In a vault it is with the stub.
 	Handover Handover
 
-	owner  record.Tag
-	digest uint64
+	owner record.Tag
+	stamp uint64
 }
 
 // An Arrival is how a copy came to a holder, which decides what its Since says about who was there first.
@@ -65,9 +70,6 @@ const (
 	outgrown
 )
 
-// Keep returns when c's version and all before it have expired. That is later than its record says if the owner had forgotten one of those.
-func (c *Copy) Keep() time.Time { return time.UnixMilli(c.Until).Add(-network.Skew) }
-
 // Place returns where c comes in the order of copies.
 func (c *Copy) Place() wire.Place { return wire.Place{Point: c.Point, Owner: c.owner} }
 
@@ -77,6 +79,8 @@ type Store struct {
 	Full bool
 
 	copies index
+	// vault is nil while all copies are in memory.
+	vault  *vault
 	salted int // of the copies
 	bytes  int
 	// rewritten is the size of the updates that were taken lately.
@@ -90,7 +94,7 @@ type Store struct {
 // ErrFull is Put's error for a new owner, or a longer version, that there is no room for.
 var ErrFull = errors.New("the quota is used up")
 
-// NewStore returns a Store whose copies may take quota bytes of memory.
+// NewStore returns a Store whose copies may cost quota bytes.
 func NewStore(quota int) *Store { return &Store{ledger: ledger{quota: quota}} }
 
 // Restore replaces what s holds with copies, whatever the quota. It is for simulations.
@@ -98,7 +102,7 @@ func (s *Store) Restore(copies []Copy) {
 	*s = Store{Full: s.Full, ledger: ledger{quota: s.ledger.quota}, glances: s.glances}
 	for i := range copies {
 		c := &copies[i]
-		c.owner, c.digest = c.Record.Version().Owner, c.Record.Digest()
+		c.owner, c.stamp = c.Record.Version().Owner, c.Record.Stamp()
 		s.count(c, +1)
 	}
 	s.copies = indexOf(copies)
@@ -110,13 +114,15 @@ func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 	r := c.Record
 	// A reader's clock may be behind ours, and it must still be contradicted.
 	c.Since, c.Until = cmp.Or(c.Since, now.UnixMilli()), max(c.Until, r.Keep().Add(network.Skew).UnixMilli())
-	c.owner, c.digest = r.Version().Owner, r.Digest()
-	switch held := s.copies.find(c.Place()); {
+	c.owner, c.stamp = r.Version().Owner, r.Stamp()
+	switch held := s.find(c.Place()); {
+	case s.unread(c.Point):
+		return Copy{}, false, ErrUnread
 	case held == nil:
 		if s.Full || !s.admits(&c) {
 			return Copy{}, false, ErrFull
 		}
-		s.copies.insert(c)
+		s.insert(c)
 		s.count(&c, +1)
 		s.changes++
 		return c, true, nil
@@ -140,7 +146,7 @@ func (s *Store) Put(now time.Time, c Copy) (Copy, bool, error) {
 // But others may have taken it, so answers that have the older version say that it is outgrown.
 func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 	next := *held
-	next.Record, next.digest, next.Until, next.notes = c.Record, c.digest, max(held.Until, c.Until), 0
+	next.Record, next.stamp, next.Until, next.notes = c.Record, c.stamp, max(held.Until, c.Until), 0
 	next.Source, next.Handover = cmp.Or(c.Source, held.Source), Handover{}
 	if growth := next.cost() - held.cost(); growth > 0 && !s.affords(&next, growth) {
 		// Whoever first sent a salted copy may have filled its own account on purpose. The update's sender then takes it over.
@@ -153,38 +159,48 @@ func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 	s.changes++
 	s.count(held, -1)
 	s.count(&next, +1)
+	if s.vault != nil {
+		s.vault.cache.resize(s.vault.cache.at(c.Point), next.cost()-held.cost())
+	}
 	*held = next
 	return next, true, nil
 }
 
-// All yields every copy, in order of point.
-func (s *Store) All() iter.Seq[Copy] {
-	return func(yield func(Copy) bool) {
-		for c := range s.copies.in(wire.Everything) {
-			if !yield(*c) {
-				return
-			}
-		}
-	}
-}
-
-// Salted yields the copies that are held for a salted home.
-func (s *Store) Salted() iter.Seq[Copy] {
-	return func(yield func(Copy) bool) {
-		for c := range s.All() {
-			if s.salted == 0 || c.Home > 0 && !yield(c) {
-				return
-			}
-		}
-	}
-}
-
 // At returns the copies that live at point, in order of owner. The slice is
-// valid until s next changes.
-func (s *Store) At(point keyspace.Point) []Copy { return s.copies.at(point) }
+// valid until s next changes. It is empty for a key that has not been read.
+func (s *Store) At(point keyspace.Point) []Copy {
+	if s.vault == nil {
+		return s.copies.at(point)
+	}
+	if k := s.vault.cache.at(point); k != nil {
+		return k.copies
+	}
+	return nil
+}
 
-// Shared yields the copies of each key that has several, as At would.
+// find returns the copy at a place, or nil. The pointer is valid until the next insertion or removal.
+func (s *Store) find(place wire.Place) *Copy {
+	copies := s.At(place.Point)
+	if i, held := search(copies, place.Owner); held {
+		return &copies[i]
+	}
+	return nil
+}
+
+func (s *Store) insert(c Copy) {
+	if s.vault == nil {
+		s.copies.insert(c)
+	} else {
+		s.vault.cache.insert(c) // It gets its stub when it is written.
+	}
+}
+
+// Shared yields the copies of each key in memory that has several, as At would.
 func (s *Store) Shared() iter.Seq[[]Copy] {
+	if s.vault != nil {
+		s.glances += uint64(len(s.vault.cache.keys))
+		return s.vault.cache.shared
+	}
 	return func(yield func([]Copy) bool) {
 		for _, run := range s.copies.runs {
 			for s.glances += uint64(len(run)); len(run) > 1; {
@@ -203,33 +219,43 @@ func (s *Store) Shared() iter.Seq[[]Copy] {
 
 // Get returns the copy of an owner's record at point, if there is one.
 func (s *Store) Get(point keyspace.Point, owner record.Tag) (Copy, bool) {
-	if c := s.copies.find(wire.Place{Point: point, Owner: owner}); c != nil {
+	if c := s.find(wire.Place{Point: point, Owner: owner}); c != nil {
 		return *c, true
 	}
 	return Copy{}, false
 }
 
-// Untended returns up to n copies of one key that need tending and have had none, the longest
-// held first, and takes it that they get it. Of the keys that have any, it picks the best.
-func (s *Store) Untended(n int, needs func(*Copy) bool, better func(a, b *Copy) bool) (copies []Copy) {
-	var best *Copy
-	for c := range s.copies.in(wire.Everything) {
-		if s.glances++; c.notes&tended == 0 && needs(c) && (best == nil || better(c, best)) {
-			best = c
+// Neediest returns the best of the keys that have a copy which needs tending and has had none.
+func (s *Store) Neediest(needs func(*Brief) bool, better func(a, b keyspace.Point) bool) (keyspace.Point, bool) {
+	var best keyspace.Point
+	found := false
+	for b := range s.Briefs(wire.Everything) {
+		s.glances++
+		if b.tended || !needs(b) {
+			continue
+		}
+		if !found || better(b.Point, best) {
+			best, found = b.Point, true
 		}
 	}
-	if best == nil {
-		return nil
-	}
-	oldest := make(shortlist, 0, n)
-	key := s.At(best.Point)
+	return best, found
+}
+
+// Untended returns up to n copies at point that need tending and have had none, the longest
+// held first, and takes it that they get it.
+func (s *Store) Untended(point keyspace.Point, n int, needs func(*Brief) bool) (copies []Copy) {
+	oldest, key, b := make(shortlist, 0, n), s.At(point), new(Brief)
 	for i := range key {
-		if c := (ranked{&key[i], uint64(key[i].Since)}); c.notes&tended == 0 && needs(c.Copy) && oldest.wants(c) {
+		c := ranked{&key[i], uint64(key[i].Since)}
+		if c.notes&tended == 0 && needs(b.ofCopy(c.Copy)) && oldest.wants(c) {
 			oldest = oldest.add(c)
 		}
 	}
 	for _, c := range oldest {
 		copies, c.notes = append(copies, *c.Copy), c.notes|tended
+		if s.vault != nil {
+			s.vault.stubs.find(c.Place()).packed |= tendedBit
+		}
 	}
 	return copies
 }
@@ -248,9 +274,12 @@ func (s *Store) Changes() int { return s.changes }
 func (s *Store) Glances() uint64 { return s.glances }
 
 // count adds c to the totals, or with -1 takes it out of them.
-func (s *Store) count(c *Copy, sign int) {
-	s.ledger.book(c.payer(), sign*c.cost())
-	if s.bytes += sign * len(c.Record.Signed()); c.Home > 0 {
+func (s *Store) count(c *Copy, sign int) { s.countBrief(new(Brief).ofCopy(c), sign) }
+
+func (s *Store) countBrief(b *Brief, sign int) {
+	s.ledger.book(b.payer(), sign*costOf(b.size()))
+	s.bytes += sign * b.size()
+	if b.Home > 0 {
 		s.salted += sign
 	}
 }

@@ -102,7 +102,7 @@ func TestStraysAreExactlyTheCopiesBeyondTheRadius(t *testing.T) {
 			ball := keyspace.Ball{Centre: centre, Radius: radius}
 			var got []Copy
 			for c := range k.Strays(ball, wire.Everything) {
-				got = append(got, *c)
+				got = append(got, *k.find(c.Place()))
 			}
 			if want := slices.DeleteFunc(slices.Collect(k.All()), func(c Copy) bool { return ball.Has(c.Point) }); !slices.Equal(got, want) {
 				t.Fatalf("beyond %v there are %d strays, and not %d", radius, len(got), len(want))

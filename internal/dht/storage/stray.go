@@ -15,42 +15,76 @@ type Handover struct {
 }
 
 // Strays yields the copies in span that lie outside b, in order. The caller may change their Handover, and nothing else.
-func (s *Store) Strays(b keyspace.Ball, span wire.Span) iter.Seq[*Copy] {
-	return func(yield func(*Copy) bool) {
+func (s *Store) Strays(ball keyspace.Ball, span wire.Span) iter.Seq[*Brief] {
+	return func(yield func(*Brief) bool) {
+		if s.vault != nil {
+			s.straysInVault(ball, span, yield)
+			return
+		}
+		var b *Brief // Most stores have no strays.
 		for _, run := range s.copies.runs[s.copies.runFor(span.First.Point):] {
-			if run[0].Point > span.Last.Point || !s.strays(within(run, span), b, yield) {
+			copies := within(run, span)
+			visit := func(i int) bool {
+				if b == nil {
+					b = new(Brief)
+				}
+				more := yield(b.ofCopy(&copies[i]))
+				copies[i].Handover = b.Handover
+				return more
+			}
+			point := func(i int) keyspace.Point { return copies[i].Point }
+			if run[0].Point > span.Last.Point || !s.beyond(ball, 0, len(copies), point, visit) {
 				return
 			}
 		}
 	}
 }
 
-// strays passes over whole subtrees that lie in b, so it looks at few copies that do.
-func (s *Store) strays(copies []Copy, b keyspace.Ball, yield func(*Copy) bool) bool {
-	n := len(copies)
-	if s.glances++; n == 0 || b.Centre.To(copies[0].Point)|keyspace.Everywhere>>copies[0].Point.Depth(copies[n-1].Point) <= b.Radius {
+func (s *Store) straysInVault(ball keyspace.Ball, span wire.Span, yield func(*Brief) bool) {
+	stubs, b := &s.vault.stubs, new(Brief)
+	for part := range stubs.in(span) {
+		visit := func(i int) bool {
+			was := stubs.brief(b, part.run, i).Handover
+			more := yield(b)
+			if b.Handover != was {
+				*part.run.handover(i) = b.Handover
+			}
+			return more
+		}
+		point := func(i int) keyspace.Point { return part.run.stubs[i].point }
+		if !s.beyond(ball, part.from, part.to, point, visit) {
+			return
+		}
+	}
+}
+
+// beyond visits the numbers from one up to another whose points, which are in order, lie outside b. It passes over
+// whole subtrees that lie in b, so it looks at few points that do. It reports false once visit has.
+func (s *Store) beyond(b keyspace.Ball, from, to int, point func(int) keyspace.Point, visit func(int) bool) bool {
+	s.glances++
+	if from == to {
 		return true
 	}
-	if n == 1 {
-		return yield(&copies[0])
+	first, last := point(from), point(to-1)
+	switch middle := (from + to) / 2; {
+	case b.Centre.To(first)|keyspace.Everywhere>>first.Depth(last) <= b.Radius:
+		return true
+	case to-from == 1:
+		return visit(from)
+	default:
+		return s.beyond(b, from, middle, point, visit) && s.beyond(b, middle, to, point, visit)
 	}
-	return s.strays(copies[:n/2], b, yield) && s.strays(copies[n/2:], b, yield)
 }
 
 // Handover returns that of the copy at a place for the caller to change, or nil unless the copy is
 // of the given version. The pointer is valid until s next changes.
 func (s *Store) Handover(l wire.Listing) *Handover {
-	if c := s.copies.find(l.Place); c != nil && c.Record.Seq() == l.Seq {
-		return &c.Handover
+	if seq, held := s.seqAt(l.Place); !held || seq != l.Seq {
+		return nil
 	}
-	return nil
+	if s.vault == nil {
+		return &s.copies.find(l.Place).Handover
+	}
+	run, i, _ := s.vault.stubs.seek(l.Place)
+	return s.vault.stubs.runs[run].handover(i)
 }
-
-// Lacks reports whether s has neither a version nor a newer one.
-func (s *Store) Lacks(l wire.Listing) bool {
-	c := s.copies.find(l.Place)
-	return c == nil || c.Record.Seq() < l.Seq
-}
-
-// Listing returns c's place and version.
-func (c *Copy) Listing() wire.Listing { return wire.Listing{Place: c.Place(), Seq: c.Record.Seq()} }

@@ -25,39 +25,10 @@ type View struct {
 	Known []wire.Known
 }
 
-// Sum returns the fingerprint of the copies in span, and how many they are.
-func (v View) Sum(span wire.Span) (sum uint64, n int) {
-	for c := range v.copies(span) {
-		sum, n = sum+v.print(c), n+1
-	}
-	return sum, n
-}
-
-// Split cuts span into at most n parts with about as many copies in each.
-func (v View) Split(span wire.Span, n int) []wire.Part {
-	each := 0
-	if n > 1 {
-		_, count := v.Sum(span)
-		each = (count + n - 1) / n
-	}
-	parts := make([]wire.Part, 1, max(n, 1))
-	for c := range v.copies(span) {
-		if each > 0 && int(parts[len(parts)-1].Count) == each {
-			parts = append(parts, wire.Part{})
-		}
-		last := &parts[len(parts)-1]
-		last.Last = c.Place()
-		last.Sum += v.print(c)
-		last.Count++
-	}
-	parts[len(parts)-1].Last = span.Last
-	return parts
-}
-
 // Have returns a short fingerprint of each copy in span.
 func (v View) Have(span wire.Span) (have []uint32) {
 	for c := range v.copies(span) {
-		have = append(have, uint32(v.print(c)))
+		have = append(have, uint32(v.print(c.Place(), c.stamp)))
 	}
 	return have
 }
@@ -65,68 +36,91 @@ func (v View) Have(span wire.Span) (have []uint32) {
 // Versions returns the number of each copy in span.
 func (v View) Versions(span wire.Span) (known []wire.Known) {
 	for c := range v.copies(span) {
-		known = append(known, wire.Known{Place: v.placePrint(c), Seq: c.Record.Seq()})
+		known = append(known, wire.Known{Place: uint32(v.placePrint(c.Place())), Seq: c.Listing().Seq})
 	}
 	return known
 }
 
 // Stretch returns the fingerprint of the copies in span that are Ours, or 0 if the span has over wire.MaxStretched.
 func (v View) Stretch(span wire.Span) (sum uint64) {
-	over, n := v.Clock.Add(network.Skew).UnixMilli(), 0
-	for c := range v.Store.copies.in(span) {
+	over, n := v.over(), 0
+	for c := range v.Store.Briefs(span) {
 		if n == wire.MaxStretched {
 			return 0
 		}
 		n++
 		v.Store.glances++
-		if v.Ours.Has(c.Point) && c.Until > over {
-			sum += v.print(c)
+		if v.Ours.Has(c.Point) && c.until > over {
+			sum += v.print(c.Place(), c.stamp)
 		}
 	}
 	return sum
 }
 
 // Lacking returns the copies in span that have does not list, and that are not older than is Known, within room bytes.
-// It also reports whether have lists any that this end lacks.
+// It also reports whether have lists any that this end lacks. It stops at a key that has not been read: see Wanted.
 func (v View) Lacking(span wire.Span, have []uint32, room int) (pulled *wire.Pulled, behind bool) {
 	batch, matched := wire.Packer{Room: room - wire.EmptyPulledSize}, 0
-	for c := range v.copies(span) {
-		switch {
-		case slices.Contains(have, uint32(v.print(c))):
+	for b := range v.copies(span) {
+		if v.listed(have, b) {
 			matched++
-		case v.outdated(c):
-		case !batch.Add(wire.Store{Record: c.Record, Home: c.Home}):
+			continue
+		}
+		if v.outdated(b) {
+			continue
+		}
+		c := v.Store.find(b.Place())
+		added := c != nil && batch.Add(wire.Store{Record: c.Record, Home: c.Home})
+		if !added {
 			return &wire.Pulled{More: true, Copies: batch.Copies}, false
 		}
 	}
 	return &wire.Pulled{Copies: batch.Copies}, matched < len(have)
 }
 
-func (v View) outdated(c *Copy) bool {
-	place := v.placePrint(c)
-	return slices.ContainsFunc(v.Known, func(k wire.Known) bool { return k.Place == place && k.Seq > c.Record.Seq() })
+// Wanted returns the points of the keys that Lacking needs to have been read.
+func (v View) Wanted(span wire.Span, have []uint32, room int) (points []keyspace.Point) {
+	if v.Store.vault == nil {
+		return nil
+	}
+	for b := range v.copies(span) {
+		if v.listed(have, b) || v.outdated(b) {
+			continue
+		}
+		points = append(points, b.Point)
+		if len(points)*leastPacked > room {
+			break
+		}
+	}
+	return points
 }
 
-func (v View) placePrint(c *Copy) uint32 {
-	return uint32(keyspace.Mix(keyspace.Mix(uint64(c.Point)^v.Salt) ^ uint64(c.owner)))
+// leastPacked is the least that a copy takes in a datagram: its signature, and its key or its owner.
+const leastPacked = 96
+
+func (v *View) listed(have []uint32, b *Brief) bool {
+	return slices.Contains(have, uint32(v.print(b.Place(), b.stamp)))
 }
 
-func (v View) copies(span wire.Span) iter.Seq[*Copy] {
-	return func(yield func(*Copy) bool) {
-		over := v.Clock.Add(network.Skew).UnixMilli()
-		for c := range v.Store.copies.in(span) {
+func (v *View) outdated(b *Brief) bool {
+	place := uint32(v.placePrint(b.Place()))
+	return slices.ContainsFunc(v.Known, func(k wire.Known) bool { return k.Place == place && k.Seq > b.Listing().Seq })
+}
+
+// over returns the latest Until of the copies that are left out.
+func (v *View) over() int64 { return wire.Cutoff(v.Clock).Add(network.Skew).UnixMilli() }
+
+func (v *View) shares(point keyspace.Point) bool { return v.Ours.Has(point) && v.Theirs.Has(point) }
+
+func (v View) copies(span wire.Span) iter.Seq[*Brief] {
+	return func(yield func(*Brief) bool) {
+		over := v.over()
+		for b := range v.Store.Briefs(span) {
 			v.Store.glances++
-			if v.Ours.Has(c.Point) && v.Theirs.Has(c.Point) && c.Until > over && v.Store.inTier(c, v.Tier) && !yield(c) {
+			shared := v.shares(b.Point) && b.until > over && v.Store.inTier(b.payer(), v.Tier)
+			if shared && !yield(b) {
 				return
 			}
 		}
 	}
-}
-
-// print scrambles a copy's digest with the salt. Sums of plain digests could be
-// made to cancel by an owner who signs enough records.
-//
-// An owner chooses both digest and point. So the salt must come between them, or it could match another's record for every salt.
-func (v View) print(c *Copy) uint64 {
-	return keyspace.Mix(keyspace.Mix(uint64(c.Point)^v.Salt) ^ c.digest)
 }

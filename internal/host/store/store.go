@@ -2,7 +2,8 @@
 //
 // The core holds everything in memory, so all that it needs of a disk is to
 // have writes made durable in order, and to get them back at the next start.
-// The exception is a busy reader's older marks, which go to an archive beside the log.
+// There are two exceptions. A busy reader's older marks go to an archive beside the log,
+// and the records of a large holder to a vault.
 // journal/store.md says why a log does that better than a database.
 package store
 
@@ -69,6 +70,8 @@ type Store struct {
 	live int64 // what the log would shrink to, when that was last known
 	// damaged says that the log could not be read back, and lost that the whole folder may have been away since it was locked.
 	damaged, lost bool
+
+	vault vault
 }
 
 // Open locks dir and returns its store, which it has checked for damage.
@@ -94,6 +97,9 @@ func Open(dir string) (*Store, error) {
 	if err == nil {
 		err = s.upgrade()
 	}
+	if err == nil {
+		err = s.vault.open(filepath.Join(dir, VaultName))
+	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -116,7 +122,14 @@ func (s *Store) begin() error {
 }
 
 // Read calls keep with each entry. It gives one at a time, since all those of a full store would be most of a node's memory.
-func (s *Store) Read(keep func(dht.Entry)) (err error) {
+func (s *Store) Read(keep func(dht.Entry)) error {
+	if err := s.readLog(keep); err != nil {
+		return err
+	}
+	return s.vault.read(keep)
+}
+
+func (s *Store) readLog(keep func(dht.Entry)) (err error) {
 	defer func() { s.damaged, s.lost = err != nil, s.lost || err != nil }()
 	file, err := os.Open(s.path)
 	if err != nil {
@@ -158,7 +171,9 @@ func (s *Store) Check() {
 	}
 	if h, err := scan(io.NewSectionReader(s.file, 0, s.head.end), func(uint32, write) {}); err != nil || h != s.head || !s.inPlace() {
 		s.damaged, s.lost, _ = true, true, s.closeFile()
+		return
 	}
+	_ = s.vault.putBack() // The next check tries again.
 }
 
 // inPlace reports whether the next start would find the file that is being written to, and the lock that guards it.
@@ -195,13 +210,21 @@ func (s *Store) Replace(entries iter.Seq[dht.Entry]) error {
 	if err != nil {
 		return err
 	}
-	return s.reopen()
+	return errors.Join(s.vault.putBack(), s.reopen())
 }
 
-// Write makes entries durable, all or none. If it fails, it may be tried again.
+// Write makes entries durable: first those of the vault, and then the others, all or none.
+// If it fails, it may be tried again.
 func (s *Store) Write(entries []dht.Entry) error {
 	if err := s.reopen(); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(entries, inVault) {
+		err := s.writeVault(entries)
+		entries = slices.DeleteFunc(slices.Clone(entries), inVault)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
 	}
 	if slices.ContainsFunc(entries, inArchive) {
 		for _, e := range entries {
@@ -248,6 +271,9 @@ func (s *Store) Tidy() error {
 			return err
 		}
 	}
+	if err := s.tidyVault(); err != nil {
+		return err
+	}
 	if s.size >= s.head.end+reserve {
 		return nil
 	}
@@ -286,7 +312,7 @@ func (s *Store) regain() error {
 }
 
 // Close releases the folder.
-func (s *Store) Close() error { return errors.Join(s.closeFile(), s.lock.Close()) }
+func (s *Store) Close() error { return errors.Join(s.closeFile(), s.vault.close(), s.lock.Close()) }
 
 // Newer returns the error for a store in dir that is whole, and that this release cannot make sense of for the given reason.
 func Newer(dir string, reason error) error {
@@ -308,7 +334,7 @@ func (s *Store) reopen() error {
 	}
 	// A node that was killed may have left frames, or the log's very name, in
 	// the system's cache alone. From here on they count as durable.
-	if err = errors.Join(s.Read(func(dht.Entry) {}), file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err != nil {
+	if err = errors.Join(s.readLog(func(dht.Entry) {}), file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.file = file
@@ -328,7 +354,7 @@ func (s *Store) compact() error {
 	if err := s.closeFile(); err != nil {
 		return err
 	}
-	if err := s.replace(s.Read); err != nil {
+	if err := s.replace(s.readLog); err != nil {
 		return err // The next use opens the old log again.
 	}
 	return s.reopen()

@@ -1,0 +1,95 @@
+package storage
+
+import (
+	"math"
+
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// Sum returns the fingerprint of the copies in span, and how many they are.
+func (v View) Sum(span wire.Span) (sum uint64, n int) {
+	part := v.first(span, math.MaxUint32)
+	return part.Sum, int(part.Count)
+}
+
+// Split cuts span into at most n parts with about as many copies in each.
+func (v View) Split(span wire.Span, n int) []wire.Part {
+	rest := v.first(span, math.MaxUint32)
+	rest.Last, n = span.Last, max(n, 1)
+	parts, each := make([]wire.Part, 0, n), (rest.Count+uint32(n)-1)/uint32(n)
+	for rest.Count > each {
+		part := v.first(span, each)
+		parts, rest.Sum, rest.Count = append(parts, part), rest.Sum-part.Sum, rest.Count-each
+		span, _ = span.After(part.Last)
+	}
+	return append(parts, rest)
+}
+
+// first returns the part that has the first copies in span, up to a limit. This is most of a large holder's work at
+// rest, so it goes without Briefs.
+func (v *View) first(span wire.Span, limit uint32) (part wire.Part) {
+	if v.Store.vault != nil {
+		for run := range v.Store.vault.stubs.in(span) {
+			part = v.addStubs(part, run.stubs(), limit)
+			if part.Count == limit {
+				break
+			}
+		}
+		return part
+	}
+	for run := range v.Store.copies.runsIn(span) {
+		part = v.addCopies(part, run, limit)
+		if part.Count == limit {
+			break
+		}
+	}
+	return part
+}
+
+func (v *View) addCopies(to wire.Part, copies []Copy, limit uint32) wire.Part {
+	sum, count, over := to.Sum, to.Count, v.over()
+	v.Store.glances += uint64(len(copies))
+	for i := range copies {
+		c := &copies[i]
+		if !v.shares(c.Point) || c.Until <= over || !v.Store.inTier(c.payer(), v.Tier) {
+			continue
+		}
+		sum, count = sum+v.print(c.Place(), c.stamp), count+1
+		if count == limit {
+			return wire.Part{Last: c.Place(), Sum: sum, Count: count}
+		}
+	}
+	return wire.Part{Sum: sum, Count: count}
+}
+
+func (v *View) addStubs(to wire.Part, stubs []stub, limit uint32) wire.Part {
+	sum, count, over, parties := to.Sum, to.Count, v.over(), v.Store.vault.stubs.parties.list
+	v.Store.glances += uint64(len(stubs))
+	for i := range stubs {
+		st := &stubs[i]
+		p := &parties[st.party()]
+		if !v.shares(st.point) || st.untilMillis() <= over || !v.Store.inTier(p.payer(), v.Tier) {
+			continue
+		}
+		place := wire.Place{Point: st.point, Owner: p.owner}
+		sum, count = sum+v.print(place, st.stamp()), count+1
+		if count == limit {
+			return wire.Part{Last: place, Sum: sum, Count: count}
+		}
+	}
+	return wire.Part{Sum: sum, Count: count}
+}
+
+func (v *View) placePrint(place wire.Place) uint64 {
+	return keyspace.Mix(uint64(place.Point)^v.Salt) + keyspace.Mix(uint64(place.Owner)^v.Salt)
+}
+
+// print scrambles a copy's stamp with the salt. Sums of plain stamps could be made to cancel by an owner who signs
+// enough records.
+//
+// An owner chooses both stamp and place. So the salt must come between them, or it could match another's record for
+// every salt.
+func (v *View) print(place wire.Place, stamp uint64) uint64 {
+	return keyspace.Mix(v.placePrint(place) ^ stamp)
+}

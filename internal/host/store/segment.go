@@ -1,0 +1,239 @@
+package store
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/files"
+)
+
+// A segment is one file of the vault. It has a head like the log's, and then a frame for each entry at the offset that
+// its address gives. So any entry can be read and checked alone, and a bad sector costs only those in it.
+//
+//	frame: checksum of the rest, from the seed plus the offset (4 bytes), length (2), value, zeros up to the alignment
+//
+// The file's name has its number and its seed, since the head is rewritten at every sync and is the likeliest to be
+// lost.
+type segment struct {
+	path   string
+	number uint64
+	seed   uint32
+	// file is nil until it has been made. It is replaced when it fails, since a disk that has gone away and come back
+	// takes only files that are opened anew.
+	file atomic.Pointer[os.File]
+	// sound says that the last write succeeded.
+	sound bool
+}
+
+const segmentName = "%08d-%08x"
+
+func newSegment(dir string, number uint64, seed uint32) *segment {
+	return &segment{path: filepath.Join(dir, fmt.Sprintf(segmentName, number, seed)), number: number, seed: seed}
+}
+
+func segmentNamed(dir, name string) (*segment, bool) {
+	var number uint64
+	var seed uint32
+	_, err := fmt.Sscanf(name, "%d-%x", &number, &seed)
+	s := newSegment(dir, number, seed)
+	return s, err == nil && filepath.Base(s.path) == name
+}
+
+func (s *segment) reopen(flags int) error {
+	file, err := os.OpenFile(s.path, os.O_RDWR|flags, 0o600)
+	if err == nil {
+		_ = s.file.Swap(file).Close() // It is nil, or has failed.
+	}
+	return err
+}
+
+func (s *segment) close() error {
+	if file := s.file.Swap(nil); file != nil {
+		return file.Close()
+	}
+	return nil
+}
+
+func (s *segment) remove() error {
+	_ = s.close() // Nothing in it is needed, and Windows cannot delete an open file.
+	if err := os.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return files.SyncFolder(filepath.Dir(s.path))
+}
+
+// create opens the file anew, and makes it if there is none.
+func (s *segment) create() error {
+	dir := filepath.Dir(s.path)
+	if err := errors.Join(files.MakeFolder(dir), s.putBack()); err != nil {
+		return err
+	}
+	return errors.Join(s.reopen(os.O_CREATE), files.SyncFolder(dir))
+}
+
+// putBack writes the file anew if it has been deleted while it was open.
+func (s *segment) putBack() error {
+	file := s.file.Load()
+	if _, err := os.Stat(s.path); file == nil || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := files.MakeFolder(filepath.Dir(s.path)); err != nil {
+		return err
+	}
+	err := files.Replace(s.path, 0o600, func(f *os.File) error {
+		_, err := io.Copy(f, io.NewSectionReader(file, 0, disk.SegmentSize))
+		return err
+	})
+	return errors.Join(err, s.reopen(0))
+}
+
+// append makes entries durable whose addresses follow each other.
+func (s *segment) append(entries []dht.Entry) error {
+	if !s.sound {
+		if err := s.create(); err != nil {
+			return err
+		}
+	}
+	s.sound = false
+	file, offset := s.file.Load(), int64(entries[0].Address()%disk.SegmentSize)
+	frames := s.frames(offset, entries)
+	if _, err := file.WriteAt(frames, offset); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	// As in the log, the head follows the sync and needs none of its own.
+	_, _ = file.WriteAt(head{s.seed, offset + int64(len(frames))}.bytes(), 0)
+	err := s.putBack()
+	s.sound = err == nil
+	return err
+}
+
+func (s *segment) frames(offset int64, entries []dht.Entry) []byte {
+	size := 0
+	for _, e := range entries {
+		size += disk.FrameSize(len(e.Value))
+	}
+	frames, at := make([]byte, size), 0
+	for _, e := range entries {
+		frame := frames[at:][:disk.FrameHead+len(e.Value)]
+		binary.BigEndian.PutUint16(frame[4:], uint16(len(e.Value)))
+		copy(frame[disk.FrameHead:], e.Value)
+		binary.BigEndian.PutUint32(frame, s.checksum(offset+int64(at), frame))
+		at += disk.FrameSize(len(e.Value))
+	}
+	return frames
+}
+
+func (s *segment) checksum(offset int64, frame []byte) uint32 {
+	return crc32.Update(s.seed+uint32(offset), castagnoli, frame[4:])
+}
+
+// valueAt returns the value of the frame with which b begins, or nothing unless a whole one for that offset does.
+func (s *segment) valueAt(offset int64, b []byte) string {
+	if len(b) <= disk.FrameHead {
+		return ""
+	}
+	size := disk.FrameHead + int(binary.BigEndian.Uint16(b[4:]))
+	if size > len(b) || binary.BigEndian.Uint32(b) != s.checksum(offset, b[:size]) {
+		return ""
+	}
+	return string(b[disk.FrameHead:size])
+}
+
+// fetch returns the value at an extent, or nothing if that is lost. An error says that the whole file cannot be read.
+func (s *segment) fetch(extent disk.Extent) (string, error) {
+	offset, frame := int64(extent.Address%disk.SegmentSize), make([]byte, disk.FrameHead+extent.Length)
+	n, err := s.file.Load().ReadAt(frame, offset)
+	if err == nil || errors.Is(err, io.EOF) {
+		return s.valueAt(offset, frame[:n]), nil
+	}
+	if err := s.reopen(0); err != nil {
+		return "", err
+	}
+	n, err = forgiving{s.file.Load()}.ReadAt(frame, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return "", err
+	}
+	return s.valueAt(offset, frame[:n]), nil
+}
+
+// scan gives keep the entries that are whole, and returns how many bytes that had been durable are not.
+func (s *segment) scan(keep func(dht.Entry)) (damaged int64, err error) {
+	file := s.file.Load()
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return 0, err
+	}
+	return s.scanFrom(io.NewSectionReader(forgiving{file}, 0, size), keep)
+}
+
+func (s *segment) scanFrom(file *io.SectionReader, keep func(dht.Entry)) (damaged int64, err error) {
+	durable := int64(0)
+	if h, err := headOf(file); err == nil {
+		durable = h.end
+	}
+	offset := int64(disk.SegmentHead)
+	frames := bufio.NewReaderSize(io.NewSectionReader(file, offset, disk.SegmentSize-offset), 64*sector)
+	for {
+		next, err := frames.Peek(disk.FrameSize(disk.MaxValue))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		if len(next) == 0 {
+			return damaged + max(durable-offset, 0), nil
+		}
+		size := disk.Alignment
+		if value := s.valueAt(offset, next); value != "" {
+			keep(disk.InVault(s.number*disk.SegmentSize+uint64(offset), value))
+			size = disk.FrameSize(len(value))
+		} else if offset < durable {
+			damaged += disk.Alignment
+		}
+		_, _ = frames.Discard(size) // At the end there may be less.
+		offset += int64(size)
+	}
+}
+
+// A forgiving file gives zeros for the sectors that cannot be read. If none at its start can either, it is the disk
+// that is away.
+type forgiving struct{ file io.ReaderAt }
+
+func (f forgiving) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.file.ReadAt(b, offset)
+	if err == nil || errors.Is(err, io.EOF) {
+		return n, err
+	}
+	for n = 0; n < len(b); {
+		at := offset + int64(n)
+		part := b[n:min(n+int(sector-at%sector), len(b))]
+		read, _ := f.file.ReadAt(part, at) // What is not read stays zero.
+		clear(part[read:])
+		n += len(part)
+	}
+	if !f.present() {
+		return 0, err
+	}
+	return n, nil
+}
+
+func (f forgiving) present() bool {
+	const tries = 4
+	for i := range int64(tries) {
+		if _, err := f.file.ReadAt(make([]byte, 1), i*sector); err == nil {
+			return true
+		}
+	}
+	return false
+}
