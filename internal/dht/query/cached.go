@@ -213,6 +213,7 @@ func (g *Reading) remember(versions []record.Record) {
 
 // recall brings the tally up to the versions that were remembered.
 func (g *Reading) recall() {
+	g.takeKept()
 	for _, page := range g.lastRead {
 		if g.tally.hot && page[0].Key() == g.query.Key {
 			for _, r := range page {

@@ -59,6 +59,9 @@ func (g *Reading) conclude(d draft) {
 		g.goHome() // We have seen an update that this group has yet to fetch.
 		return
 	}
+	// Nobody has been asked about the dead, so a record that another reading keeps meanwhile must not revive one.
+	settled := g.env.Now()
+	dead := func(r record.Record) bool { return !r.Live(settled) }
 	g.mark(d.versions, func(err error) {
 		hidden := slices.IndexFunc(d.versions, func(r record.Record) bool { return r.Live(g.env.Now()) && g.Marks.Hides(r) })
 		// Those whom we did not hear may have the version that we have seen, so its owner is not settled. If a quorum
@@ -67,7 +70,7 @@ func (g *Reading) conclude(d draft) {
 		if short && g.tally.page.After > 0 {
 			d.versions, d.next = d.versions[:hidden], 0
 		}
-		a, next := Answer{Records: g.Marks.Returnable(d.versions)}, d.next
+		a, next := Answer{Records: g.Marks.Returnable(slices.DeleteFunc(d.versions, dead))}, d.next
 		// A version that was dead took no place, but an update that we have seen may have come in its stead.
 		if limit := g.tally.page.Limit; len(a.Records) > limit {
 			a.Records, next = a.Records[:limit], 1
