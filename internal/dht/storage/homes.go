@@ -1,0 +1,34 @@
+package storage
+
+import (
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// firstHomes counts a key's own home and the first level of its salted ones. Only an attack takes a key beyond those.
+const firstHomes record.Home = 5
+
+// align gives the peer's copies of r's key and owner the newest version among them. In a small network one peer stands
+// in several of a key's homes. An update is published to home 0 alone, and may never be copied to the others.
+func (s *Server) align(r record.Record) {
+	if s.salted == 0 {
+		return
+	}
+	copies, newest := make([]Copy, 0, firstHomes), r
+	for home := range firstHomes {
+		c, held := s.Get(r.Key().Point(s.env.Network, home), r.Version().Owner)
+		if !held || c.Record.Key() != r.Key() || c.Record.Owner() != r.Owner() {
+			continue
+		}
+		copies = append(copies, c)
+		if c.Record.Supersedes(newest) {
+			newest = c.Record
+		}
+	}
+	for _, c := range copies {
+		if c.Record != newest {
+			// If there is no room, the copy says that it is outgrown.
+			_, _ = s.Hold(&wire.Store{Record: newest, Home: c.Home}, c.Point, wire.Contact{})
+		}
+	}
+}
