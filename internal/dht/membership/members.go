@@ -331,7 +331,8 @@ func (m *Members) putEntry(e Entry) {
 		}
 		m.juniors[0][e.Position] = true
 	}
-	if m.complete && m.Zone.Len() > m.counted*5/4 {
+	// A size that lags by a quarter would make every other home look dense.
+	if m.complete && m.Zone.Len() > m.counted+m.counted/32 {
 		m.recount()
 	}
 	if listed && before.Addrs() == e.Addrs() {
