@@ -22,7 +22,7 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 	end := func(o Outcome) {
 		i := slices.Index(r.reconciling, with.Position)
 		r.reconciling = slices.Delete(r.reconciling, i, i+1)
-		if o.Answered && !o.cutShort() {
+		if o.Answered && !o.cutShort() && !o.PutOff {
 			r.sources.finished(with.Position)
 		}
 		done(o)
