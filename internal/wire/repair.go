@@ -26,6 +26,8 @@ type Compared struct {
 	Owing bool
 	// Owed are a few of those, drawn at random. If the neighbour falls silent, they show whether it is missed.
 	Owed []Listing
+	// Where passes the points of all of those.
+	Where Filter
 	// Rootless says that it came with nothing, and has found nobody to copy some of its keys from.
 	Rootless bool
 	// Unsettled says that it needs a Source of its own.
@@ -118,7 +120,7 @@ const (
 	MaxOffered, MaxStretches = 44, 8
 	// MaxStretched bounds the copies that a member looks at for one Stretch.
 	MaxStretched = 128
-	// MaxOwed is the most versions that a Compared has. A call has room for so many without padding.
+	// MaxOwed is the most versions that a Compared has.
 	MaxOwed = 8
 	// MaxSources is the most that an Answer names.
 	MaxSources = 3

@@ -4,7 +4,12 @@ package wire
 func (*Pull) replySize() int  { return EmptyPulledSize }
 func (*Offer) replySize() int { return offeredSize }
 
-func (m *Compare) replySize() int { return EmptyComparedSize + m.Parts*PartSize }
+func (m *Compare) replySize() int {
+	if m.Calling {
+		return EmptyComparedSize + m.Parts*PartSize + MaxOwed*ListingSize + FilterSize
+	}
+	return EmptyComparedSize + m.Parts*PartSize
+}
 
 func (m *Compare) code(c *coder) {
 	c.scope(&m.Scope)
@@ -22,6 +27,9 @@ func (m *Compared) code(c *coder) {
 	})
 	list(c, &m.Owed, (*coder).listing)
 	c.bad = c.bad || len(m.Owed) > MaxOwed
+	if m.Owing {
+		c.bytes(m.Where[:])
+	}
 }
 
 func (m *Pull) code(c *coder) {

@@ -155,11 +155,12 @@ func (c *courier) draw(beyond keyspace.Ball, span wire.Span, wanted func(*storag
 	return drawn, n > 0
 }
 
-// called takes a member that is catching up on the keys in a scope. It reports whether any copies of those
-// may have yet to reach their homes, and draws a few.
-func (c *courier) called(by identity.ID, scope wire.Scope) (owed []wire.Listing, owing bool) {
+// called takes a member that is catching up on the keys in a scope. It says in reply whether any copies of those
+// may have yet to reach their homes, and where, and draws a few.
+func (c *courier) called(by identity.ID, scope wire.Scope, reply *wire.Compared) {
 	if !c.ready() {
-		return nil, c.keptRecords() // It has just started, and cannot tell yet.
+		reply.Owing = c.keptRecords() // It has just started, and cannot tell yet.
+		return
 	}
 	// If it has fallen behind since its last call it may have lost its disk, and what it acknowledged with it.
 	account, _ := c.accounts.Get(by.Key)
@@ -169,6 +170,7 @@ func (c *courier) called(by identity.ID, scope wire.Scope) (owed []wire.Listing,
 	}
 	theirs, due := keyspace.Ball{Centre: by.Position, Radius: min(scope.Radius, c.members.Radius(farthest*heldSize))}, false
 	count := 0
+	reply.Where = wire.EmptyFilter()
 	for stray := range c.server.Strays(c.tended(), hullOf(theirs)) {
 		h := &stray.Handover
 		if !theirs.Has(stray.Point) {
@@ -178,14 +180,15 @@ func (c *courier) called(by identity.ID, scope wire.Scope) (owed []wire.Listing,
 			continue
 		}
 		due = true
+		reply.Where.Add(stray.Point)
 		if findable := h.Held != 0 && (bits.OnesCount16(h.Held) >= findableAt || !c.advancing); findable {
 			continue
 		}
 		count++
 		if count <= wire.MaxOwed {
-			owed = append(owed, stray.Listing())
+			reply.Owed = append(reply.Owed, stray.Listing())
 		} else if i := c.env.Rand.IntN(count); i < wire.MaxOwed {
-			owed[i] = stray.Listing()
+			reply.Owed[i] = stray.Listing()
 		}
 	}
 	if due && lost != 0 {
@@ -195,7 +198,7 @@ func (c *courier) called(by identity.ID, scope wire.Scope) (owed []wire.Listing,
 		c.advancing = true
 		c.begin()
 	}
-	return owed, count > 0
+	reply.Owing = count > 0
 }
 
 func hullOf(b keyspace.Ball) wire.Span {

@@ -134,7 +134,9 @@ func TestNewcomersSendReadersToAHolderThatRestarts(t *testing.T) {
 	w.expectNoDenial(t, 30*time.Second)
 	w.old = w.restart(t, w.old)
 	w.old.radius = 0
-	if _, owing := w.old.courier.called(w.newcomers[0].ID, wire.Scope{}); !owing {
+	var reply wire.Compared
+	w.old.courier.called(w.newcomers[0].ID, wire.Scope{}, &reply)
+	if !reply.Owing || !reply.Where.Passes(w.point) {
 		t.Error("before it knows its place, it says that it owes nothing")
 	}
 	w.expectFound(t, time.Minute)

@@ -29,25 +29,33 @@ func (ss *sources) inherit(this *round, footing footing) {
 	}
 }
 
-// called takes what a member has said to the roll call.
-func (ss *sources) called(member keyspace.Point, reply *wire.Packet) {
+// called takes what a member has said to the roll call for a radius.
+func (ss *sources) called(member keyspace.Point, radius keyspace.Distance, reply *wire.Packet) {
 	compared, ok := rpc.BodyOf[*wire.Compared](reply)
 	switch {
 	case reply == nil:
 		ss.suspect(member)
 	case busy(reply):
 		s := ss.hear(member, firstPause)
-		s.owes, s.shares, s.busy = true, true, true
+		s.shares, s.busy = true, true
+		s.mayOweAnywhere()
 	case ok && compared.Owing:
-		s := ss.hear(member, firstPause)
-		s.owes, s.owed = true, compared.Owed
+		ss.hear(member, firstPause).told(compared, radius)
 	}
 }
+
+// told takes what a source owes within a radius of the peer.
+func (s *source) told(compared *wire.Compared, radius keyspace.Distance) {
+	s.owes, s.owed, s.where, s.asked = compared.Owing, compared.Owed, compared.Where, radius
+}
+
+func (s *source) mayOweAnywhere() { s.owes, s.where = true, wire.Filter{} }
 
 // suspect has a member called that the roll call has missed. It is named once it answers. A peer that this one has
 // joined through is named at once: it is the likeliest to hold its keys, and to be overloaded by other newcomers.
 func (ss *sources) suspect(member keyspace.Point) {
-	if ss.find(member) != nil {
+	if s := ss.find(member); s != nil {
+		s.mayOweAnywhere()
 		return
 	}
 	s := ss.hear(member, 0)
@@ -70,10 +78,19 @@ func (ss *sources) finished(neighbour keyspace.Point) {
 	}
 }
 
-// offered takes a holder that has listed or sent copies which the peer lacked, and has more.
-func (ss *sources) offered(holder keyspace.Point) {
-	s := ss.hear(holder, longestPause)
-	s.owes, s.offered = true, true
+// offered takes a holder that has listed versions of which the peer lacked some, and has more. If it has not said
+// before that it owes those, it is soon asked again what it does.
+func (ss *sources) offered(holder keyspace.Point, listed []wire.Listing) {
+	s := ss.hear(holder, firstPause)
+	s.offered = true
+	untold := func(l wire.Listing) bool { return ss.r.Ball().Has(l.Point) && !ss.mayOwe(s, l.Point) }
+	if !slices.ContainsFunc(listed, untold) {
+		return
+	}
+	s.mayOweAnywhere()
+	if soon := ss.r.env.Now().Add(firstPause); s.turn.Running() && s.turn.At().After(soon) {
+		ss.r.env.Set(&s.turn, soon)
+	}
 }
 
 // gave takes a record that was news. One of the holder's own shows less: it may never have been saved.
@@ -137,7 +154,7 @@ func (ss *sources) drop(s *source) {
 
 // ask is one turn: a call, and a session if there may be more to pull.
 func (ss *sources) ask(s *source) {
-	r, given := ss.r, s.given
+	r, given, radius := ss.r, s.given, ss.r.radius
 	member, listed := r.contactAt(s.position)
 	switch {
 	case !s.owes && !s.shares:
@@ -162,8 +179,8 @@ func (ss *sources) ask(s *source) {
 			s.owes, s.shares = false, false
 		default:
 			s.heard, s.misses = r.env.Now(), 0
-			s.owes, s.shares, s.radius = compared.Owing, s.shares && shares(compared), compared.Radius
-			s.owed = compared.Owed
+			s.shares, s.radius = s.shares && shares(compared), compared.Radius
+			s.told(compared, radius)
 		}
 		if !ok || !s.shares || r.overfeeds(member) {
 			ss.endTurn(s, given)
@@ -171,7 +188,9 @@ func (ss *sources) ask(s *source) {
 		}
 		r.reconcile(member, true, func(o Outcome) {
 			// A radius that has shrunk since the call has made strays that neither has shown.
-			s.owes = s.owes || o.Radius < compared.Radius
+			if o.Radius < compared.Radius {
+				s.mayOweAnywhere()
+			}
 			ss.endTurn(s, given)
 		})
 	})

@@ -75,6 +75,9 @@ type source struct {
 	radius       keyspace.Distance
 	// owed are some of the versions that it last said it had to hand over.
 	owed []wire.Listing
+	// where passes the points of all of them, as far from the peer as it was asked about.
+	where wire.Filter
+	asked keyspace.Distance
 	// offered says that it has listed versions that the peer lacked, and bootstrap that the peer has joined through it.
 	offered, bootstrap bool
 	// added is when it was.
@@ -206,7 +209,13 @@ func (ss *sources) lately(s *source) int {
 
 // covers reports whether a source may have a record at point, and is worth a reader's request.
 func (ss *sources) covers(s *source, point keyspace.Point) bool {
-	return ss.there(s) && (s.owes || (s.shares && s.position.To(point) <= s.radius))
+	shared := s.shares && s.position.To(point) <= s.radius
+	return (shared || ss.mayOwe(s, point)) && ss.there(s)
+}
+
+// mayOwe reports whether a source may have a copy to hand over at point. In a busy network most holders have a few.
+func (ss *sources) mayOwe(s *source, point keyspace.Point) bool {
+	return s.owes && (s.where.Passes(point) || ss.r.env.Self.Position.To(point) > s.asked)
 }
 
 // there reports whether a source answers, or may only be paused and have records that nobody else has brought.

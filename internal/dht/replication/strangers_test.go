@@ -270,3 +270,29 @@ func TestALiarWhoDiffersAndWillNotSendCostsLittle(t *testing.T) {
 		t.Errorf("in five minutes it was sent %d requests", asked)
 	}
 }
+
+// Publishers also store on members just beyond a home, so in a busy network most holders have a few copies to hand over.
+func TestABusyHolderOfAFewRecordsHoldsUpOnlyTheirKeys(t *testing.T) {
+	t.Parallel()
+	w := &wave{scene: newScene(70), stalled: true}
+	w.old, w.newcomers = w.settle(w.nodes[69:])[0], w.startAll(w.nodes[:69])
+	w.records = w.library(20, w.old)
+	w.stall()
+	w.Advance(time.Minute)
+	serve, reads := w.old.Serve, 0
+	w.old.Serve = func(q *rpc.Inquiry) {
+		get, read := q.Body.(*wire.Get)
+		if !read {
+			serve(q)
+			return
+		}
+		if get.AsSource {
+			reads++
+		}
+		q.Refuse(wire.Busy)
+	}
+	w.expectAbsent(t, w.newcomers, promptly)
+	if reads > 0 {
+		t.Errorf("the holder was asked %d times about keys that it has nothing of", reads)
+	}
+}
