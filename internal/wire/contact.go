@@ -32,6 +32,9 @@ func IPOf(addr netip.AddrPort) IP {
 // Other returns the version that v is not.
 func (v IP) Other() IP { return 1 - v }
 
+// The sizes of a contact in each IP version.
+const contactSize4, contactSize6 = 47, 59
+
 // ContactSize returns the bytes that c takes in a message.
 func ContactSize(c Contact) int { return len(c.Key) + 8 + addrSize(c.Addr) }
 
