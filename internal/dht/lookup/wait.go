@@ -18,9 +18,11 @@ func (l *Lookup) patience(lister *Peer) time.Duration {
 	}
 }
 
-// grace is the last part of each wait. It brings one honest reply in eleven, which
-// a reader needs only if it would otherwise go into the last phase.
-func (f Finder) grace() time.Duration { return f.Endpoint.Gauge.Patience() / 5 }
+// grace is the last fifth of each wait. It brings one honest reply in 14, which a reader needs only if it would
+// otherwise go into the last phase. Where the patience has been cut short at its bound, there is none to spare.
+func (f Finder) grace() time.Duration {
+	return max(f.Endpoint.Gauge.Patience()-f.Endpoint.Gauge.FullPatience()*4/5, 0)
+}
 
 // Wait returns how long a reader gives a member, from when its request has left, if a quorum has answered.
 func (f Finder) Wait() time.Duration { return f.Endpoint.Gauge.Patience() - f.grace() }
