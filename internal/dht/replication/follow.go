@@ -82,7 +82,9 @@ func (ss *sources) finished(neighbour keyspace.Point) {
 // before that it owes those, it is soon asked again what it does.
 func (ss *sources) offered(holder keyspace.Point, listed []wire.Listing) {
 	s := ss.hear(holder, firstPause)
-	s.offered = true
+	if !s.offered {
+		s.offered, s.firstOffer = true, ss.r.env.Now()
+	}
 	untold := func(l wire.Listing) bool { return ss.r.Ball().Has(l.Point) && !ss.mayOwe(s, l.Point) }
 	if !slices.ContainsFunc(listed, untold) {
 		return

@@ -80,8 +80,8 @@ type source struct {
 	asked keyspace.Distance
 	// offered says that it has listed versions that the peer lacked, and bootstrap that the peer has joined through it.
 	offered, bootstrap bool
-	// added is when it was.
-	added time.Time
+	// added is when it was, and firstOffer when offered was set.
+	added, firstOffer time.Time
 	// heard is when it last spoke, or else when it was added, and misses counts the calls that it has missed since.
 	heard  time.Time
 	misses int
@@ -94,8 +94,8 @@ type source struct {
 	turn  timer.Timer
 }
 
-// name returns the sources that a reader of point should ask: the likeliest, and one of the rest at random.
-// So the members of a home mostly agree, and yet liars cannot take all the places.
+// name returns the sources that a reader of point should ask: the likeliest, the first to have offered copies, and one
+// of the rest at random. So the members of a home mostly agree, and yet liars cannot take all the places.
 func (ss *sources) name(point keyspace.Point) (named []wire.Source) {
 	r := ss.r
 	var relevant []*source
@@ -109,6 +109,7 @@ func (ss *sources) name(point keyspace.Point) (named []wire.Source) {
 	}
 	relevant = env.Draw(r.env.Rand, relevant, len(relevant))
 	slices.SortStableFunc(relevant, func(a, b *source) int { return ss.byMerit(b, a) })
+	ss.putOriginFirst(relevant[1:])
 	if last := wire.MaxSources - 1; len(relevant) > last {
 		drawn := last + r.env.Rand.IntN(len(relevant)-last)
 		relevant[last], relevant[drawn] = relevant[drawn], relevant[last]
@@ -120,6 +121,23 @@ func (ss *sources) name(point keyspace.Point) (named []wire.Source) {
 		}
 	}
 	return named
+}
+
+// putOriginFirst moves the needed source that was the first to offer copies to the front. Members pass on what a holder
+// has dealt to them, and soon give more than it does. It is still the only one who has the rest.
+func (ss *sources) putOriginFirst(list []*source) {
+	origin := -1
+	for i, s := range list {
+		if !s.offered || !ss.needed(s) {
+			continue
+		}
+		if origin < 0 || s.firstOffer.Before(list[origin].firstOffer) {
+			origin = i
+		}
+	}
+	if origin > 0 {
+		list[0], list[origin] = list[origin], list[0]
+	}
 }
 
 // needed reports whether the peer should not say that a key has nothing unless the reader has heard a source.
