@@ -2,136 +2,146 @@ package membership
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"sort"
-	"unique"
+	"strings"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
-// leafSize is the most members that a leaf has. Every change copies one leaf.
-const leafSize = 32
-
-// A leaf has the members of one subtree of a Roster.
-type leaf struct {
-	// heads has the heads of its entries, which are all that a scan reads, and then their renewals.
-	heads  string
-	bodies string
-}
-
-// A shared is a leaf as a Roster keeps it. Most changes are renewals, which leave the
-// bodies alone. Those are four fifths of the bytes, so they are interned by themselves.
-type shared unique.Handle[parts]
-
-type parts struct {
-	heads  string
-	bodies unique.Handle[string]
-}
-
-func (s shared) parts() parts { return unique.Handle[parts](s).Value() }
-
-func (s shared) leaf() leaf { return leaf{s.parts().heads, s.parts().bodies.Value()} }
-
-func (s shared) len() int { return len(s.parts().heads) / headsEach }
-
-// One entry takes headsEach bytes of leaf.heads.
 const (
-	headSize  = 8 + 4
-	headsEach = headSize + renewalSize
+	// blockSize is the most entries that a block has, which is one for each bit of a leaf's set.
+	blockSize = 64
+	// leafSize is the most members that a leaf is made with. The rest of its block is room for news.
+	leafSize = 52
+
+	headSize = 8 + 4
+	tailSize = renewalSize + bodySize
 )
 
-func leafOf(entries []Entry) shared {
-	var heads [leafSize * headsEach]byte
-	var bodies [leafSize * bodySize]byte
-	n := len(entries)
-	for i, e := range entries {
-		putHead(heads[:n*headsEach], i, e)
-		copy(bodies[i*bodySize:], e.body)
+// A block has entries from one subtree, in order of position. It never changes, and the
+// garbage collector need not look into its strings. It may have several versions of one member.
+type block struct {
+	// heads are all that a scan reads. tails has the renewal and the body of each entry.
+	heads, tails string
+	// slot is the subtree's place in a Pool, or nil if the block is one peer's own.
+	slot *slot
+}
+
+// A leaf has the members of one subtree of a Roster. They are those entries of a block whose bits are set.
+type leaf struct {
+	*block
+	set uint64
+}
+
+func newBlock(entries []Entry, s *slot) *block {
+	var room [blockSize * headSize]byte
+	var tails strings.Builder
+	heads := room[:0]
+	tails.Grow(len(entries) * tailSize)
+	for _, e := range entries {
+		heads = binary.NativeEndian.AppendUint64(heads, uint64(e.Position))
+		heads = binary.NativeEndian.AppendUint32(heads, uint32(e.date))
+		tails.WriteString(e.renewal)
+		tails.WriteString(e.body)
 	}
-	return share(heads[:n*headsEach], unique.Make(string(bodies[:n*bodySize])))
+	return &block{string(heads), tails.String(), s}
 }
 
-func share(heads []byte, bodies unique.Handle[string]) shared {
-	return shared(unique.Make(parts{string(heads), bodies}))
+func (b *block) size() int { return len(b.heads) / headSize }
+
+func (b *block) position(i int) keyspace.Point { return b.head(i).Position }
+
+func (b *block) head(i int) head {
+	field := []byte(b.heads[i*headSize : (i+1)*headSize])
+	return head{keyspace.Point(binary.NativeEndian.Uint64(field)), unix(binary.NativeEndian.Uint32(field[8:]))}
 }
 
-// with returns s with e in place of its ith entry.
-func (s shared) with(i int, e Entry) shared {
-	l := s.leaf()
-	if l.entry(i).body != e.body {
-		var room [leafSize]Entry
-		entries := l.appendTo(room[:0])
-		entries[i] = e
-		return leafOf(entries)
+func (b *block) entry(i int) Entry {
+	tail := b.tails[i*tailSize:][:tailSize]
+	return Entry{b.head(i), tail[:renewalSize], tail[renewalSize:]}
+}
+
+// whole returns the leaf that has all of b's entries.
+func (b *block) whole() leaf { return leaf{b, below(b.size())} }
+
+// below returns the set of the first n entries of a block.
+func below(n int) uint64 { return 1<<n - 1 }
+
+// at returns the set of the entries at a position, and the index at which those begin or would.
+func (b *block) at(position keyspace.Point) (set uint64, first int) {
+	first = sort.Search(b.size(), func(i int) bool { return b.position(i) >= position })
+	for i := first; i < b.size() && b.position(i) == position; i++ {
+		set |= 1 << i
 	}
-	var room [leafSize * headsEach]byte
-	heads := room[:copy(room[:], l.heads)]
-	putHead(heads, i, e)
-	return share(heads, s.parts().bodies)
+	return set, first
 }
 
-func putHead(heads []byte, i int, e Entry) {
-	binary.NativeEndian.PutUint64(heads[i*headSize:], uint64(e.Position))
-	binary.NativeEndian.PutUint32(heads[i*headSize+8:], uint32(e.date))
-	copy(heads[len(heads)/headsEach*headSize+i*renewalSize:], e.renewal)
-}
-
-func (l leaf) len() int { return len(l.heads) / headsEach }
-
-func (l leaf) position(i int) keyspace.Point { return l.head(i).Position }
-
-func (l leaf) head(i int) head {
-	b := []byte(l.heads[i*headSize : (i+1)*headSize])
-	return head{keyspace.Point(binary.NativeEndian.Uint64(b)), unix(binary.NativeEndian.Uint32(b[8:]))}
-}
-
-func (l leaf) entry(i int) Entry {
-	return Entry{l.head(i), l.heads[l.len()*headSize+i*renewalSize:][:renewalSize], l.bodies[i*bodySize:][:bodySize]}
+// setOf returns where b has some entries, which are in order of position. It leaves out those that it lacks.
+func (b *block) setOf(entries []Entry) (set uint64) {
+	i := 0
+	for _, e := range entries {
+		for ; i < b.size() && b.position(i) <= e.Position; i++ {
+			if b.head(i) == e.head && b.entry(i) == e {
+				set |= 1 << i
+			}
+		}
+	}
+	return set
 }
 
 // prefetch reads a byte from each cache line of the heads. Go has no other way to ask for
 // them early. If it were inlined, the compiler would see that nobody needs the result.
 //
 //go:noinline
-func (l leaf) prefetch() (sum byte) {
-	for i := 0; i < l.len()*headSize; i += 64 {
-		sum += l.heads[i]
+func prefetch(heads string) (sum byte) {
+	for i := 0; i < len(heads); i += 64 {
+		sum += heads[i]
 	}
 	return sum
 }
 
-// since returns a bit for each entry that is dated oldest or later.
-func (l leaf) since(oldest unix) (set uint32) {
-	for b := []byte(l.heads[:l.len()*headSize]); len(b) >= headSize; b = b[:len(b)-headSize] {
+// since returns the set of those heads that are dated oldest or later.
+func since(heads string, oldest unix) (set uint64) {
+	for b := []byte(heads); len(b) >= headSize; b = b[:len(b)-headSize] {
 		date := binary.NativeEndian.Uint32(b[len(b)-4:])
-		set = set<<1 | uint32((uint64(oldest)-uint64(date)-1)>>63) // That wraps round unless oldest is the later.
+		set = set<<1 | (uint64(oldest)-uint64(date)-1)>>63 // That wraps round unless oldest is the later.
 	}
 	return set
 }
 
-func (l leaf) appendTo(entries []Entry) []Entry {
-	for i := range l.len() {
-		entries = append(entries, l.entry(i))
+func (l leaf) len() int { return bits.OnesCount64(l.set) }
+
+// all yields the members in order of position.
+func (l leaf) all(yield func(Entry) bool) {
+	for set := l.set; set != 0; set &= set - 1 {
+		if !yield(l.entry(bits.TrailingZeros64(set))) {
+			return
+		}
 	}
-	return entries
 }
 
-func (l leaf) search(position keyspace.Point) (int, bool) {
-	i := sort.Search(l.len(), func(i int) bool { return l.position(i) >= position })
-	return i, i < l.len() && l.position(i) == position
+func (l leaf) get(position keyspace.Point) (Entry, bool) {
+	if set, _ := l.at(position); set&l.set != 0 {
+		return l.entry(bits.TrailingZeros64(set & l.set)), true
+	}
+	return Entry{}, false
 }
 
-// walk visits the entries from first up to end, the closest to point first.
-func (l leaf) walk(first, end int, point keyspace.Point, yield func(Entry) bool) bool {
-	if end-first <= 1 {
-		return first == end || yield(l.entry(first))
+// walk visits the members, the closest to point first.
+func (l leaf) walk(point keyspace.Point, yield func(Entry) bool) bool {
+	first, last := bits.TrailingZeros64(l.set), bits.Len64(l.set)-1
+	if first >= last {
+		return l.set == 0 || yield(l.entry(first))
 	}
-	bit := keyspace.Point(1) << (63 - l.position(first).Depth(l.position(end-1)))
+	bit := keyspace.Point(1) << (63 - l.position(first).Depth(l.position(last)))
 	middle := first + 1
 	for l.position(middle)&bit == 0 {
 		middle++
 	}
-	if point&bit == 0 {
-		return l.walk(first, middle, point, yield) && l.walk(middle, end, point, yield)
+	near, far := leaf{l.block, l.set & below(middle)}, leaf{l.block, l.set &^ below(middle)}
+	if point&bit != 0 {
+		near, far = far, near
 	}
-	return l.walk(middle, end, point, yield) && l.walk(first, middle, point, yield)
+	return near.walk(point, yield) && far.walk(point, yield)
 }

@@ -92,8 +92,9 @@ type Members struct {
 	// may have grown since.
 	known    keyspace.Range
 	complete bool
-	// juniors are the positions of those who were first listed in this sweep or the last.
-	juniors [2]map[keyspace.Point]bool
+	// juniors are those who were first listed in this sweep or the last.
+	juniors [2]Roster
+	pool    *Pool
 	// sighted has where some members have been heard from, who are silent where they are listed.
 	sighted recent.Map[keyspace.Point, sighting]
 }
@@ -104,6 +105,13 @@ func NewMembers(e *env.Env, families *rpc.Families) *Members {
 		Zone: List{within: keyspace.All}, Column: List{within: keyspace.All}, Joined: func(Entry) {}, Moved: func(Entry) {},
 		env: e, families: families, since: e.Now(), expected: func() float64 { return 0 }, sighted: recent.New[keyspace.Point, sighting](sightings),
 	}
+}
+
+// Share has lists that are still empty keep their entries in a Pool.
+func (m *Members) Share(p *Pool) {
+	m.pool = p
+	m.Zone.root, m.Column.root = p.root(listKind{}), p.root(listKind{})
+	m.Lapsed.root, m.juniors[0].root = p.root(listKind{lapsed: true}), p.root(listKind{junior: true})
 }
 
 // Size returns the estimate of how many members the network has, or 0 if there is none yet.
@@ -130,7 +138,9 @@ func (m *Members) Knows(point keyspace.Point) bool { return m.complete && m.know
 
 // Junior reports whether a member has been listed only in the last few minutes.
 func (m *Members) Junior(position keyspace.Point) bool {
-	return m.juniors[0][position] || m.juniors[1][position]
+	_, inThis := m.juniors[0].Get(position)
+	_, inLast := m.juniors[1].Get(position)
+	return inThis || inLast
 }
 
 // Get returns the live member at position, from either list.
@@ -326,10 +336,7 @@ func (m *Members) putEntry(e Entry) {
 	before, listed := m.Zone.Get(e.Position)
 	m.Zone.put(e)
 	if !listed && m.complete {
-		if m.juniors[0] == nil {
-			m.juniors[0] = map[keyspace.Point]bool{}
-		}
-		m.juniors[0][e.Position] = true
+		m.juniors[0].put(e)
 	}
 	// A size that lags by a quarter would make every other home look dense.
 	if m.complete && m.Zone.Len() > m.counted+m.counted/32 {

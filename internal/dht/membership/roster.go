@@ -14,54 +14,47 @@ import (
 
 // A Roster is a set of members in order of position. The zero value is empty.
 //
-// It is a binary trie, of which only the leaves are kept. A leaf is made of immutable strings, which the
-// garbage collector need not look into. Leaves and their bounds are interned, so that the
-// peers of a simulation share those on which they happen to agree, and learn nothing by it.
+// It is a binary trie, of which only the leaves are kept. The peers of a simulation share the leaves' blocks
+// through a Pool, and their bounds by interning.
 type Roster struct {
 	// firsts has the point at which each leaf's subtree begins. It ends where the next begins.
 	firsts unique.Handle[points]
-	leaves []shared
+	leaves []leaf
 	len    int
+	// root is nil unless the blocks are in a Pool.
+	root *slot
 }
 
 // NewRoster returns a Roster of announcements that are in order of position.
 func NewRoster(announcements []wire.Announcement) Roster {
-	entries := make([]Entry, len(announcements))
-	for i, a := range announcements {
-		entries[i] = entryOf(a)
-	}
-	return rosterOf(entries)
+	return (*Pool)(nil).Roster(announcements, 0)
 }
 
-func rosterOf(entries []Entry) Roster {
-	firsts, leaves := split(nil, nil, keyspace.All, entries)
-	return Roster{unique.Make(points(firsts)), leaves, len(entries)}
+func rosterOf(root *slot, entries []Entry) Roster {
+	firsts, leaves := split(nil, nil, root, keyspace.All, entries)
+	return Roster{unique.Make(points(firsts)), leaves, len(entries), root}
 }
 
-// Clone returns a copy of r, which shares its leaves.
-func (r *Roster) Clone() Roster { return Roster{r.firsts, slices.Clone(r.leaves), r.len} }
+// Clone returns a copy of r, which shares its blocks.
+func (r *Roster) Clone() Roster { return Roster{r.firsts, slices.Clone(r.leaves), r.len, r.root} }
 
 // Len returns how many members r has.
 func (r *Roster) Len() int { return r.len }
 
 // Get returns the member at position.
 func (r *Roster) Get(position keyspace.Point) (Entry, bool) {
-	if r.len > 0 {
-		l := r.leaves[r.leafAt(position)].leaf()
-		if i, found := l.search(position); found {
-			return l.entry(i), true
-		}
+	if r.len == 0 {
+		return Entry{}, false
 	}
-	return Entry{}, false
+	return r.leaves[r.leafAt(position)].get(position)
 }
 
 // In yields the members in a range, in order of position. r must not change meanwhile.
 func (r *Roster) In(within keyspace.Range) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for _, s := range r.over(within) {
-			l := s.leaf()
-			for i := range l.len() {
-				if within.Has(l.position(i)) && !yield(l.entry(i)) {
+		for _, l := range r.over(within) {
+			for e := range l.all {
+				if within.Has(e.Position) && !yield(e) {
 					return
 				}
 			}
@@ -73,24 +66,24 @@ func (r *Roster) In(within keyspace.Range) iter.Seq[Entry] {
 // Gossip goes through thousands for each request, and mostly waits for memory. So leaves are taken
 // in batches, by loops that do not branch on what they read, and their cache misses overlap.
 func (r *Roster) heads(heads []head, within keyspace.Range, oldest unix) []head {
-	var leaves [16]leaf
-	var wanted [len(leaves)]uint32
-	for batch := range slices.Chunk(r.over(within), len(leaves)) {
-		for i, s := range batch {
-			leaves[i].heads = s.parts().heads
+	var blocks [16]string
+	var wanted [len(blocks)]uint64
+	for batch := range slices.Chunk(r.over(within), len(blocks)) {
+		for i, l := range batch {
+			blocks[i] = l.heads
 		}
 		for i := range batch {
-			wanted[i] = uint32(leaves[i].prefetch()) // Only the reading matters.
+			wanted[i] = uint64(prefetch(blocks[i])) // Only the reading matters.
 		}
-		for i := range batch {
-			wanted[i] = leaves[i].since(oldest)
+		for i, l := range batch {
+			wanted[i] = since(blocks[i], oldest) & l.set
 		}
 		for i := range batch {
 			for set := wanted[i]; set != 0; set &= set - 1 {
 				if len(heads) == cap(heads) {
 					return heads
 				}
-				if h := leaves[i].head(bits.TrailingZeros32(set)); within.Has(h.Position) {
+				if h := batch[i].head(bits.TrailingZeros64(set)); within.Has(h.Position) {
 					heads = append(heads, h)
 				}
 			}
@@ -108,23 +101,23 @@ func (r *Roster) Count(within keyspace.Range) (n int) {
 	for _, l := range leaves[:len(leaves)-1] {
 		n += l.len()
 	}
-	before, _ := leaves[0].leaf().search(within.First)
-	through, found := leaves[len(leaves)-1].leaf().search(within.Last)
-	if found {
-		through++
-	}
-	return n - before + through
+	first, last := leaves[0], leaves[len(leaves)-1]
+	_, begin := first.at(within.First)
+	atEnd, end := last.at(within.Last)
+	return n - bits.OnesCount64(first.set&below(begin)) + bits.OnesCount64(last.set&(below(end)|atEnd))
 }
 
 // Nth returns the nth member in order of position, counted from 0.
 func (r *Roster) Nth(n int) Entry {
-	for i := 0; ; i++ {
-		l := r.leaves[i].leaf()
-		if n < l.len() {
-			return l.entry(n)
-		}
-		n -= l.len()
+	i := 0
+	for ; n >= r.leaves[i].len(); i++ {
+		n -= r.leaves[i].len()
 	}
+	l := r.leaves[i]
+	for range n {
+		l.set &= l.set - 1
+	}
+	return l.entry(bits.TrailingZeros64(l.set))
 }
 
 // Outward yields the members in order of distance from point. r must not change meanwhile.
@@ -139,8 +132,7 @@ func (r *Roster) Outward(point keyspace.Point) iter.Seq[Entry] {
 // walk visits the leaves from first up to end, which are one subtree with its root at the given depth.
 func (r *Roster) walk(first, end, depth int, point keyspace.Point, yield func(Entry) bool) bool {
 	if end-first == 1 {
-		l := r.leaves[first].leaf()
-		return l.walk(0, l.len(), point, yield)
+		return r.leaves[first].walk(point, yield)
 	}
 	firsts, bit := r.firsts.Value(), keyspace.Point(1)<<(63-depth)
 	middle := first + sort.Search(end-first, func(i int) bool { return firsts.at(first+i)&bit != 0 })
@@ -153,44 +145,60 @@ func (r *Roster) walk(first, end, depth int, point keyspace.Point, yield func(En
 // put adds e, in place of any member at its position.
 func (r *Roster) put(e Entry) {
 	if len(r.leaves) == 0 {
-		*r = rosterOf(nil)
+		*r = rosterOf(r.root, nil)
 	}
 	i := r.leafAt(e.Position)
-	l := r.leaves[i].leaf()
-	j, found := l.search(e.Position)
-	if found {
-		r.leaves[i] = r.leaves[i].with(j, e)
-		return
+	l := &r.leaves[i]
+	versions, place := l.at(e.Position)
+	if l.set&versions == 0 {
+		r.len++
 	}
-	var room [leafSize + 1]Entry
-	entries := slices.Insert(l.appendTo(room[:0]), j, e)
-	if r.len++; len(entries) <= leafSize {
-		r.leaves[i] = leafOf(entries)
+	l.set &^= versions
+	for ; versions != 0; versions &= versions - 1 {
+		if j := bits.TrailingZeros64(versions); l.entry(j) == e {
+			l.set |= 1 << j
+			return
+		}
+	}
+	r.rebuild(i, bits.OnesCount64(l.set&below(place)), e)
+}
+
+// rebuild gives the ith leaf a block that has e too, as its nth member, or splits it if there is no room.
+func (r *Roster) rebuild(i, n int, e Entry) {
+	var room [blockSize + 1]Entry
+	l, entries := r.leaves[i], room[:0]
+	for member := range l.all {
+		entries = append(entries, member)
+	}
+	entries = slices.Insert(entries, n, e)
+	if grown, fits := l.slot.leafOf(entries); fits {
+		r.leaves[i] = grown
 		return
 	}
 	old := r.firsts.Value()
-	firsts, leaves := split([]byte(old[:i*pointSize]), nil, r.rangeOf(i), entries)
+	firsts, leaves := split([]byte(old[:i*pointSize]), nil, l.slot, r.rangeOf(i), entries)
 	r.firsts = unique.Make(points(append(firsts, old[(i+1)*pointSize:]...)))
 	r.leaves = slices.Concat(r.leaves[:i], leaves, r.leaves[i+1:]) // A list's size is steady, so it gets no spare room.
 }
 
 // deleteFunc removes the members for which unwanted is true.
 func (r *Roster) deleteFunc(unwanted func(Entry) bool) {
-	var room [leafSize]Entry
-	for i := range r.leaves {
-		l := r.leaves[i].leaf()
-		if kept := slices.DeleteFunc(l.appendTo(room[:0]), unwanted); len(kept) < l.len() {
-			r.leaves[i], r.len = leafOf(kept), r.len-l.len()+len(kept)
+	for i, l := range r.leaves {
+		for set := l.set; set != 0; set &= set - 1 {
+			if j := bits.TrailingZeros64(set); unwanted(l.entry(j)) {
+				r.leaves[i].set &^= 1 << j
+				r.len--
+			}
 		}
 	}
 	// Leaves are never merged, so after a large loss the trie is built again.
-	if len(r.leaves) > leafSize+r.len/4 {
-		*r = rosterOf(slices.Collect(r.In(keyspace.All)))
+	if len(r.leaves) > leafSize+r.len/8 {
+		*r = rosterOf(r.root, slices.Collect(r.In(keyspace.All)))
 	}
 }
 
 // over returns the leaves whose subtrees overlap a range.
-func (r *Roster) over(within keyspace.Range) []shared {
+func (r *Roster) over(within keyspace.Range) []leaf {
 	if r.len == 0 || within.First > within.Last {
 		return nil
 	}
@@ -211,14 +219,14 @@ func (r *Roster) rangeOf(i int) keyspace.Range {
 }
 
 // split appends the first points and the leaves of a subtree that has the given entries.
-func split(firsts []byte, leaves []shared, subtree keyspace.Range, entries []Entry) ([]byte, []shared) {
-	if len(entries) <= leafSize {
-		return binary.NativeEndian.AppendUint64(firsts, uint64(subtree.First)), append(leaves, leafOf(entries))
+func split(firsts []byte, leaves []leaf, s *slot, subtree keyspace.Range, entries []Entry) ([]byte, []leaf) {
+	if l, fits := s.leafOf(entries); fits {
+		return binary.NativeEndian.AppendUint64(firsts, uint64(subtree.First)), append(leaves, l)
 	}
-	middle := subtree.First + (subtree.Last-subtree.First)/2
+	middle, halves := subtree.First+(subtree.Last-subtree.First)/2, s.split()
 	i := sort.Search(len(entries), func(i int) bool { return entries[i].Position > middle })
-	firsts, leaves = split(firsts, leaves, keyspace.Range{First: subtree.First, Last: middle}, entries[:i])
-	return split(firsts, leaves, keyspace.Range{First: middle + 1, Last: subtree.Last}, entries[i:])
+	firsts, leaves = split(firsts, leaves, halves[0], keyspace.Range{First: subtree.First, Last: middle}, entries[:i])
+	return split(firsts, leaves, halves[1], keyspace.Range{First: middle + 1, Last: subtree.Last}, entries[i:])
 }
 
 // points are a string of them.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/netip"
@@ -28,14 +29,48 @@ func TestAnEntryKeepsAllOfItsAnnouncement(t *testing.T) {
 	}
 }
 
-func TestARosterAgreesWithAPlainMap(t *testing.T) {
-	dice := rand.New(rand.NewPCG(1, 2))
+func TestARosterAgreesWithAPlainMap(t *testing.T) { compareWithMap(t, Roster{}, 1) }
+
+// Those with the same seed are given the same entries, and all meet at the ends of the key space with different ones.
+func TestRostersThatShareAPoolLearnNothingFromEachOther(t *testing.T) {
+	root := new(Pool).root(listKind{})
+	for _, seed := range []uint64{1, 1, 2, 3} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			compareWithMap(t, Roster{root: root}, seed)
+		})
+	}
+}
+
+func TestRostersThatDisagreeStillShareTheirBlocks(t *testing.T) {
+	dice, root := rand.New(rand.NewPCG(1, 2)), new(Pool).root(listKind{})
+	var members []Entry
+	for range 500 {
+		members = append(members, entryAt(keyspace.Point(dice.Uint64()), 1000))
+	}
+	blocks := map[*block]bool{}
+	for range 1000 {
+		r := Roster{root: root}
+		for _, i := range dice.Perm(len(members))[:len(members)/2] {
+			r.put(members[i])
+		}
+		for _, l := range r.leaves {
+			blocks[l.block] = true
+		}
+	}
+	if len(blocks) > 200 {
+		t.Errorf("1,000 different halves of 500 members take %d blocks", len(blocks))
+	}
+}
+
+func compareWithMap(t *testing.T, r Roster, seed uint64) {
+	t.Helper()
+	dice := rand.New(rand.NewPCG(seed, 2))
 	// Positions are spread out, packed as tightly as can be, or at either end of the key space.
 	draw := func() keyspace.Point {
 		p := keyspace.Point(dice.Uint64())
 		return [...]keyspace.Point{p, p, 0xa5<<56 | p>>40, p >> 58, ^(p >> 58)}[dice.IntN(5)]
 	}
-	var r Roster
 	model := map[keyspace.Point]Entry{}
 	for round := range 200 {
 		before, contents := r.Clone(), slices.Collect(r.In(keyspace.All))

@@ -31,7 +31,12 @@ const (
 // pageSize is about how many bytes a page has. Small pages keep down the memory that it takes to write and read them.
 const pageSize = 32_000
 
-func pageKey(n int) string { return "members " + strconv.Itoa(n) }
+const pagePrefix = "members "
+
+func pageKey(n int) string { return pagePrefix + strconv.Itoa(n) }
+
+// IsPage reports whether an entry is a page of the lists, and so has nothing but announcements.
+func IsPage(e disk.Entry) bool { return e.Shelf == disk.Peers && strings.HasPrefix(e.Key, pagePrefix) }
 
 // Entries returns all that is worth having after a restart: the lists, so that silence
 // cannot shrink them, and the address book.
@@ -161,10 +166,11 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 func (m *Members) fill(members []Entry) {
 	slices.SortFunc(members, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(b.date, a.date)) })
 	members = slices.CompactFunc(members, func(a, b Entry) bool { return a.Position == b.Position })
-	those := func(belongs func(keyspace.Point) bool) Roster {
-		return rosterOf(slices.DeleteFunc(slices.Clone(members), func(e Entry) bool { return !belongs(e.Position) }))
+	those := func(belongs func(keyspace.Point) bool) []Entry {
+		return slices.DeleteFunc(slices.Clone(members), func(e Entry) bool { return !belongs(e.Position) })
 	}
-	m.Zone.Roster, m.Column.Roster = those(m.Zone.within.Has), those(m.inColumn)
+	m.Zone.Roster = rosterOf(m.Zone.root, those(m.Zone.within.Has))
+	m.Column.Roster = rosterOf(m.Column.root, those(m.inColumn))
 }
 
 // Assume gives a peer the lists that it would have some time after joining a network of the given

@@ -3,6 +3,7 @@ package membership
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
@@ -122,6 +123,9 @@ func (m *Members) reshape(shape Shape) {
 	m.Zone.deleteFunc(outside)
 	m.Lapsed.deleteFunc(outside)
 	m.Column.deleteFunc(func(e Entry) bool { return !m.inColumn(e.Position) })
+	if root := m.pool.root(columnKind(m.env.Self.Position, shape.ColumnBits)); root != m.Column.root {
+		m.Column.Roster = rosterOf(root, slices.Collect(m.Column.In(keyspace.All)))
+	}
 	for e := range zone.In(keyspace.All) {
 		if m.inColumn(e.Position) {
 			m.Column.put(e)
@@ -136,7 +140,7 @@ func (m *Members) reshape(shape Shape) {
 // unless the clock is agreed, and if the clock is set back, the lapsed are listed again.
 func (m *Members) sweep() (forgotten []Entry) {
 	now, agreed := m.env.Now(), m.env.ClockIsAgreed()
-	m.juniors = [2]map[keyspace.Point]bool{nil, m.juniors[0]}
+	m.juniors = [2]Roster{{root: m.juniors[0].root}, m.juniors[0]}
 	misdated := func(e Entry) bool { return agreed && m.premature(e.date) }
 	m.Column.deleteFunc(func(e Entry) bool { return !e.Live(now) || misdated(e) })
 	m.Zone.deleteFunc(func(e Entry) bool {
