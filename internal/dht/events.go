@@ -262,6 +262,7 @@ func (p *Peer) takePlace() {
 		listedAt = [2]netip.AddrPort{} // Nobody sends heartbeats to a witness that most members do not list, or list elsewhere.
 	}
 	p.witness.SetWays(p.nat.Ways())
+	p.roll.joiner.Trim(p.Role() < CatchingUp)
 	p.witness.Pulse(p.publisher.PublicIPs(), listedAt)
 	if p.roll.Knows(p.env.Self.Position) {
 		p.roll.announcer.Serve(p.nat.Open())

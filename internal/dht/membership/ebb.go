@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"math"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -40,5 +41,6 @@ func (m *Members) followEbb() {
 // expectedInZone returns how many members of a network of the given size the zone's list should have. The zone's width
 // may go by the size that others have given, and liars must not make it so narrow that a single member would do.
 func (m *Members) expectedInZone(size float64) float64 {
-	return max(size*m.Zone.within.Share(), min(size, minZone))
+	least := math.Ldexp(min(size, minZone), m.shape.ZoneBits-m.zoneDepth())
+	return max(size*m.Zone.within.Share(), least)
 }

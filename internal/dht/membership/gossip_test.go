@@ -22,6 +22,7 @@ type peer struct {
 	book      *membership.Book
 	gossip    *membership.Gossip
 	announcer *membership.Announcer
+	joiner    *membership.Joiner
 }
 
 // join starts a peer, which is told by seeds that the network has the given size. Without seeds it is the first.
@@ -30,10 +31,11 @@ func join(node *rpctest.Node, seeds []*rpctest.Node, size int) *peer {
 	m := membership.NewMembers(e, &ep.Families)
 	book := membership.NewBook(e, m, rpctest.Contacts(seeds), nil)
 	gossip := membership.NewGossip(e, ep, m, book)
-	p := &peer{node, m, book, gossip, membership.NewAnnouncer(e, ep, gossip)}
-	membership.NewJoiner(e, ep, gossip, func(_ []wire.Contact, done func([]wire.Contact, float64)) {
+	p := &peer{node, m, book, gossip, membership.NewAnnouncer(e, ep, gossip), nil}
+	p.joiner = membership.NewJoiner(e, ep, gossip, func(_ []wire.Contact, done func([]wire.Contact, float64)) {
 		done(rpctest.Contacts(seeds), float64(size))
-	}).Join()
+	})
+	p.joiner.Join()
 	node.Serve = func(q *rpc.Inquiry) {
 		switch request := q.Body.(type) {
 		case *wire.Sync:

@@ -77,6 +77,8 @@ type Members struct {
 	families *rpc.Families
 	shape    Shape
 	size     float64
+	// trimmed says that the zone's list has only the part around the peer. See Trim.
+	trimmed bool
 	// lapsedSize estimates how many members of the network had lately lapsed at the last sweep.
 	lapsedSize float64
 	ebb        ebb
@@ -250,7 +252,12 @@ func (m *Members) DrawAny() (Entry, bool) {
 
 // flooded reports whether l has a quarter more members than the network's size explains. That size is the lower of the two lists' estimates.
 func (m *Members) flooded(l *List) bool {
-	return float64(l.Len()) > math.Ldexp(m.size*l.within.Share(), -l.columnBits)*5/4
+	return float64(l.Len()) > m.expectedIn(l)*5/4
+}
+
+// expectedIn returns how many members the network's size puts in l.
+func (m *Members) expectedIn(l *List) float64 {
+	return math.Ldexp(m.size*l.within.Share(), -l.columnBits)
 }
 
 // ErrBadAnnouncement is the error for an announcement that no honest peer would pass on.

@@ -20,6 +20,8 @@ const (
 	pagesKey = "pages"
 	// passesKey has how many passes both lists had had.
 	passesKey = "passes"
+	// trimmedKey says whether the zone's list was a client's part of it.
+	trimmedKey = "trimmed"
 	// waitedKey has for how many seconds the peer has waited to be introduced.
 	waitedKey = "waited"
 	// linksKey has the sizes in the last maxLinks links with which the peer has been introduced.
@@ -74,6 +76,7 @@ func (b *Book) Entries() []disk.Entry {
 	return append(entries,
 		disk.Entry{Shelf: disk.Peers, Key: pagesKey, Value: strconv.Itoa(len(entries))},
 		disk.Entry{Shelf: disk.Peers, Key: passesKey, Value: strconv.Itoa(m.passes())},
+		disk.Entry{Shelf: disk.Peers, Key: trimmedKey, Value: strconv.FormatBool(m.trimmed)},
 		disk.Entry{Shelf: disk.Peers, Key: sizeKey, Value: size},
 		disk.Entry{Shelf: disk.Peers, Key: waitedKey, Value: waited},
 		disk.Entry{Shelf: disk.Peers, Key: linksKey, Value: strings.Join(b.links, " ")},
@@ -150,6 +153,9 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 	lasted, _ := strconv.Atoi(saved[ebbKey])
 	b.members.ebb = ebb{usual, time.Duration(lasted) * time.Second}
 	b.members.resize(float64(size))
+	if shape := b.members.shape; saved[trimmedKey] == "true" && shape.ZoneBits >= trimFrom {
+		b.members.reshape(shape, true)
+	}
 	b.members.fill(members)
 	b.old = slices.DeleteFunc(b.old, func(c wire.Contact) bool {
 		e, listed := b.members.Zone.Get(c.Position)

@@ -95,20 +95,20 @@ func (m *Members) resize(size float64) {
 	m.size = max(size, 1)
 	// A newcomer that has counted only Sybils would widen its zone beyond those of the honest members. They could then not fill it.
 	if shape := m.shape.resized(max(m.size, m.expected())); shape != m.shape {
-		m.reshape(shape)
+		m.reshape(shape, m.trimmed && shape.ZoneBits >= trimFrom)
 	}
 }
 
 // reshape sorts the members into the lists of a new shape. A list that has grown has to be filled.
-func (m *Members) reshape(shape Shape) {
-	old := m.shape
-	m.shape = shape
+func (m *Members) reshape(shape Shape, trimmed bool) {
+	old, oldDepth := m.shape, m.zoneDepth()
+	m.shape, m.trimmed = shape, trimmed
 	if shape.ZoneBits == 0 && old.ZoneBits == 0 {
 		return
 	}
 	zone, column := m.Zone.Clone(), m.Column.Clone()
-	m.Zone.within, m.Column.columnBits = m.env.Self.Position.Subtree(shape.ZoneBits), shape.ColumnBits
-	if shape.ZoneBits < old.ZoneBits {
+	m.Zone.within, m.Column.columnBits = m.env.Self.Position.Subtree(m.zoneDepth()), shape.ColumnBits
+	if m.zoneDepth() < oldDepth {
 		m.Zone.passes = 0
 	} else if m.known.Covers(m.Zone.within) {
 		m.known = m.Zone.within
@@ -121,6 +121,7 @@ func (m *Members) reshape(shape Shape) {
 
 	outside := func(e Entry) bool { return !m.Zone.within.Has(e.Position) }
 	m.Zone.deleteFunc(outside)
+	m.Zone.passedLen = min(m.Zone.passedLen, m.Zone.Len())
 	m.Lapsed.deleteFunc(outside)
 	m.Column.deleteFunc(func(e Entry) bool { return !m.inColumn(e.Position) })
 	if root := m.pool.root(columnKind(m.env.Self.Position, shape.ColumnBits)); root != m.Column.root {
@@ -174,7 +175,7 @@ func (m *Members) sweep() (forgotten []Entry) {
 // countLapsed goes by a few hundred members around the peer. A zone that has just been doubled knows nothing of those who lapsed in its other half.
 func (m *Members) countLapsed() {
 	const sample = 512
-	around, then := m.env.Self.Position.Subtree(max(m.shape.ZoneBits, math.Ilogb(max(m.size/sample, 1)))), m.env.Now().Add(-CrowdLingers)
+	around, then := m.env.Self.Position.Subtree(max(m.zoneDepth(), math.Ilogb(max(m.size/sample, 1)))), m.env.Now().Add(-CrowdLingers)
 	m.lapsedSize = float64(evenly(around, func(part keyspace.Range) (n int) {
 		for e := range m.Lapsed.In(part) {
 			if e.Live(then) {

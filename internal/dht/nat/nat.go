@@ -62,6 +62,8 @@ type Monitor struct {
 
 	// polls are out. drawn counts those that went to members drawn from the lists.
 	polls, drawn int
+	// lastSilent says that no poll has been answered in time since one was not.
+	lastSilent bool
 	// wanted is what drawn must come to for the gauge to be up to date.
 	wanted int
 	// remeasuring is how many polls are still to replace the gauge's round trips. remeasured is run up by each run of
@@ -305,7 +307,7 @@ func (m *Monitor) poll(f *family) {
 			m.env.After(rpc.RipeAfter, func() { m.ep.Gauge.Ripen(s) })
 			f.votes.Abstain(f.public)
 			abstained = f.public.IsValid()
-			m.pollAgain(f, m.ep.Gauge.Surprising(false))
+			m.followSilence(f)
 		}
 	})
 	m.ep.Poll(voter, lateWait, func(reply *wire.Packet) {
@@ -313,6 +315,9 @@ func (m *Monitor) poll(f *family) {
 			return
 		}
 		took := m.env.Since(sent)
+		if took <= m.ep.Gauge.FullPatience() {
+			m.lastSilent = false
+		}
 		if reply.Busy {
 			took = max(took, rpc.ReplyWait) // It is there and gives no answers, like a peer that is too slow.
 		} else {
@@ -330,17 +335,33 @@ func (m *Monitor) poll(f *family) {
 	})
 }
 
-// pollAgain asks more peers after a surprise, and while the address is in doubt.
+// followSilence asks more peers after a poll has gone unanswered. On an ordinary day up to one in four does,
+// so one silence causes only one more poll. From the second in a row they double, which soon shows a collapse.
+func (m *Monitor) followSilence(f *family) {
+	surprised := m.ep.Gauge.Surprising(false)
+	m.pollIfInDoubt(f, surprised)
+	m.pollIfInDoubt(f, surprised && m.lastSilent)
+	m.lastSilent = true
+}
+
+// pollAgain asks two more peers after a surprise, and while the address is in doubt.
 func (m *Monitor) pollAgain(f *family, surprised bool) {
-	for range 2 {
-		// Liars can keep a vote open for ever, and must not use up the polls that it takes to notice a collapse.
-		voting := f.votes.Unsure() || f.isRechecking() || m.clockNeedsPolls()
-		// Nor must the polls of a peer that has no list yet, since the gauge has to start over once it has one.
-		spare, listed := m.budget.TokensAt(m.env.Now()) >= gaugeReserve+1, m.members.Knows(m.env.Self.Position)
-		doubt := (surprised || m.Learning() || m.drawn < m.wanted) && listed || (surprised || voting) && spare
-		if doubt && m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.ep.Backlog() < m.ep.Gauge.Patience() && m.budget.AllowN(m.env.Now(), 1) {
-			m.poll(f)
-		}
+	m.pollIfInDoubt(f, surprised)
+	m.pollIfInDoubt(f, surprised)
+}
+
+func (m *Monitor) pollIfInDoubt(f *family, surprised bool) {
+	// Liars can keep a vote open for ever, and must not use up the polls that it takes to notice a collapse.
+	voting := f.votes.Unsure() || f.isRechecking() || m.clockNeedsPolls()
+	gauging := surprised || m.Learning() || m.drawn < m.wanted
+	// Nor must the polls of a peer that has no list yet, since the gauge has to start over once it has one.
+	doubt := gauging && m.members.Knows(m.env.Self.Position)
+	if m.budget.TokensAt(m.env.Now()) >= gaugeReserve+1 {
+		doubt = doubt || surprised || voting
+	}
+	room := m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.ep.Backlog() < m.ep.Gauge.Patience()
+	if doubt && room && m.budget.AllowN(m.env.Now(), 1) {
+		m.poll(f)
 	}
 }
 
