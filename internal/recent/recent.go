@@ -36,3 +36,6 @@ func (m *Map[K, V]) Delete(k K) {
 	delete(m.young, k)
 	delete(m.old, k)
 }
+
+// Clear forgets everything.
+func (m *Map[K, V]) Clear() { m.young, m.old = nil, nil }

@@ -507,12 +507,14 @@ func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Con
 	f.public, f.open, f.proven, m.ep.Families.Working[f.ip] = addr, open, open, true
 	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))
 	for ; m.drawn < rpc.History; m.drawn++ {
-		sample := m.ep.Gauge.Begin()
-		if voter, ok := m.voter(f.ip); ok {
-			if took, answers := roundTrip(voter); answers {
-				m.ep.Gauge.End(sample, took)
-				m.ep.Window.Enrol(voter.Position, took, true)
-			}
+		var took time.Duration
+		voter, answers := m.voter(f.ip)
+		if answers {
+			took, answers = roundTrip(voter)
+		}
+		m.ep.Gauge.AssumePoll(took, answers)
+		if answers {
+			m.ep.Window.Enrol(voter.Position, took, true)
 		}
 	}
 	m.ep.Gauge.Assume()

@@ -1,7 +1,6 @@
 package presence
 
 import (
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -34,11 +34,33 @@ type Beacon struct {
 	// ways are from SetWays.
 	ways wire.Ways
 	// told has when each of the present witnesses was last sent a heartbeat.
-	told map[wire.Contact]time.Time
+	told tellings
 	last wire.Heartbeat
 	// consulted is when others were last asked who the witnesses are.
 	consulted time.Time
 }
+
+// A telling is the last heartbeat that a member was sent at one address.
+type telling struct {
+	position keyspace.Point
+	addr     netip.AddrPort
+	at       time.Time
+}
+
+// tellings are few, and as a map they would take three times the memory.
+type tellings []telling
+
+// when returns the time of c's, or zero.
+func (ts tellings) when(c wire.Contact) time.Time {
+	for _, t := range ts {
+		if t.position == c.Position && t.addr == c.Addr {
+			return t.at
+		}
+	}
+	return time.Time{}
+}
+
+func (ts tellings) has(c wire.Contact) bool { return !ts.when(c).IsZero() }
 
 // NewBeacon returns a Beacon, which sends nothing until Pulse is called.
 func NewBeacon(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Beacon {
@@ -56,15 +78,18 @@ func (b *Beacon) Pulse(ips record.IPs, open [2]netip.AddrPort) {
 		b.open, b.opened = open, now
 	}
 	witnesses := WitnessesOf(b.members, b.env.Self.Position, b.ep.Families)
-	told := make(map[wire.Contact]time.Time, wire.MaxWitnesses)
-	for _, c := range slices.Concat(witnesses.Contacts, b.bridges(witnesses)) {
-		if _, again := told[c]; again {
+	contacts := slices.Concat(witnesses.Contacts, b.bridges(witnesses))
+	told := make(tellings, 0, len(contacts))
+	for _, c := range contacts {
+		if told.has(c) {
 			continue
 		}
-		if told[c] = b.told[c]; b.env.Since(told[c]) >= Period {
-			told[c] = now
+		last := b.told.when(c)
+		if b.env.Since(last) >= Period {
+			last = now
 			b.beat(c)
 		}
+		told = append(told, telling{c.Position, c.Addr, last})
 	}
 	if b.told = told; witnesses.Count > wire.MaxWitnesses && b.env.Since(b.consulted) >= Period {
 		b.consulted = now
@@ -90,7 +115,7 @@ func (b *Beacon) bridges(witnesses *wire.Found) (contacts []wire.Contact) {
 // consult sends heartbeats to those whom readers will be sent to. A crowd in our own list may have been
 // shown to us alone, so as to keep the heartbeats from the witnesses that everyone else knows.
 func (b *Beacon) consult() {
-	told := maps.Clone(b.told)
+	told := slices.Clone(b.told)
 	for range opinions {
 		e, drawn := b.members.Draw(&b.members.Zone.Roster)
 		if !drawn {
@@ -105,8 +130,8 @@ func (b *Beacon) consult() {
 				if !listed {
 					continue
 				}
-				if c, usable := b.members.Contact(e); usable && told[c].IsZero() {
-					told[c] = b.env.Now()
+				if c, usable := b.members.Contact(e); usable && !told.has(c) {
+					told = append(told, telling{c.Position, c.Addr, b.env.Now()})
 					b.beat(c)
 				}
 			}

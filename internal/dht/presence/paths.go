@@ -22,8 +22,7 @@ func (b *Beacon) Whereabouts() wire.Heartbeat { return wire.Heartbeat{IPs: b.ips
 
 // Tells reports whether the peer sends its heartbeats to a member.
 func (b *Beacon) Tells(member wire.Contact) bool {
-	_, told := b.told[member]
-	return told
+	return b.told.has(member)
 }
 
 // PathTo returns a peer's last heartbeat and the address that it came from, or zeros if none has come lately.

@@ -25,8 +25,17 @@ func (ep *Endpoint) noteRoundTrip(took time.Duration) {
 	if took < ep.Gauge.median/3 {
 		ep.drift += muchQuickerWeight
 	}
+	// The quicker half of one lookup's replies all come first, so the rest are given their time.
+	if ep.drift >= enoughDrift && !ep.drifting {
+		ep.drifting = true
+		ep.env.After(ep.Gauge.Patience(), ep.judgeDrift)
+	}
+}
+
+func (ep *Endpoint) judgeDrift() {
+	ep.drifting = false
 	if ep.drift >= enoughDrift {
 		ep.drift = 0
-		ep.env.After(0, ep.Remeasure)
+		ep.Remeasure()
 	}
 }

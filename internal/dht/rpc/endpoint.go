@@ -54,7 +54,7 @@ type Endpoint struct {
 	tickets recent.Map[wire.Contact, heldTicket]
 	unread  unread
 	late    recent.Map[keyspace.Point, struct{}]
-	mute    recent.Map[netip.AddrPort, muteHost]
+	mute    recent.Map[uint64, *muteHost]
 	// Every request is charged to gate. Those with a pass are to proven too, and either may admit them.
 	gate, proven Gate
 	// pending are the requests that are out, and mostPending is how many that map has grown to hold.
@@ -64,6 +64,8 @@ type Endpoint struct {
 	backlog     backlog
 	// drift grows while most replies are quicker than the Gauge's median.
 	drift int
+	// drifting says that it is about to be judged.
+	drifting bool
 	// mismatches is run up by those that we send.
 	mismatches timer.Bucket
 	// crowded is when a request was last turned away for want of room under the cap.
@@ -90,7 +92,7 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {}, pending: map[uint64]*request{},
 		Liar: func(keyspace.Point) bool { return false }, late: recent.New[keyspace.Point, struct{}](latePeers),
 	}
-	ep.mute = recent.New[netip.AddrPort, muteHost](muteHosts)
+	ep.mute = recent.New[uint64, *muteHost](muteHosts)
 	ep.Remeasure = func() {}
 	ep.tickets = recent.New[wire.Contact, heldTicket](heldTickets)
 	ep.scheduler.timer.Fire, ep.scheduler.lookupBytes = ep.release, jobBytes

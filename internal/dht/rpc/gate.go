@@ -42,9 +42,11 @@ type Gate struct {
 	bySubnet     bool
 	quiet, total timer.Bucket
 	notices      timer.Bucket
-	sources      recent.Map[netip.AddrPort, source]
-	subnets      recent.Map[network.Subnet, timer.Bucket]
-	refused      recent.Map[netip.AddrPort, timer.Bucket]
+	// charged is when a source last was.
+	charged time.Time
+	sources recent.Map[netip.AddrPort, source]
+	subnets recent.Map[network.Subnet, timer.Bucket]
+	refused recent.Map[netip.AddrPort, timer.Bucket]
 }
 
 type source struct {
@@ -86,8 +88,10 @@ func (g *Gate) Admits(now time.Time, addr netip.AddrPort) bool {
 func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w time.Duration) (floods bool) {
 	if g.quiet.Owed(now) < burst {
 		g.quiet.Spend(now, (w+handshakeTime)*idle)
+		g.forgetPaid(now)
 		return false
 	}
+	g.charged = now
 	s, _ := g.sources.Get(g.Source(addr))
 	if sender == 0 || sender != s.last {
 		w += handshakeTime
@@ -110,6 +114,15 @@ func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w time.
 		g.subnets.Put(key, subnet)
 	}
 	return floods && g.bySubnet
+}
+
+// forgetPaid frees the memory that a rush has taken, once all its debts must have been paid.
+func (g *Gate) forgetPaid(now time.Time) {
+	if !g.charged.IsZero() && now.Sub(g.charged) > 3*burst {
+		g.sources.Clear()
+		g.subnets.Clear()
+		g.charged = time.Time{}
+	}
 }
 
 // spend books d, which is plain or more. It leaves at most a burst or plain to pay before the next

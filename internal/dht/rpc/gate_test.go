@@ -107,3 +107,24 @@ func TestAThousandNewcomersASecondHaveNobodyTurnedAway(t *testing.T) {
 		}
 	}
 }
+
+// Light clients have done no work, so a host can have a new key for each request.
+func TestEverNewKeysGetAHostNoLargerShare(t *testing.T) {
+	admitted := func(keys uint64) (n int) {
+		gate, now, host := NewGate(true), time.Unix(1_800_000_000, 0), netip.MustParseAddrPort("192.0.2.1:7500")
+		for i := range uint64(100_000) {
+			now = now.Add(100 * time.Microsecond)
+			if gate.Admits(now, host) {
+				gate.Charge(now, host, 1+i%keys, requestTime)
+				n++
+			}
+		}
+		if !gate.Admits(now, netip.MustParseAddrPort("198.51.100.1:7500")) {
+			t.Errorf("a host with %d keys shuts another out", keys)
+		}
+		return n
+	}
+	if many, one := admitted(100_000), admitted(1); many > one || many > 10_000 {
+		t.Errorf("of 100,000 requests in 10 s, %d are served with ever new keys and %d with one", many, one)
+	}
+}

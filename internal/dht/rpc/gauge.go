@@ -73,9 +73,13 @@ func (g *Gauge) Begin() Sample {
 func (g *Gauge) End(s Sample, took time.Duration) {
 	if g.taken-int(s) <= History {
 		g.millis[s%History] = millisOf(took)
-		g.median = max(leastOf(g.sorted(Samples), clearMajority), leastOf(g.sorted(History), 0.5))
+		g.updateMedian()
 		g.update()
 	}
+}
+
+func (g *Gauge) updateMedian() {
+	g.median = max(leastOf(g.sorted(Samples), clearMajority), leastOf(g.sorted(History), 0.5))
 }
 
 // Ripen takes a sample that began RipeAfter ago. Ticks would show that too, but up to a Tick later, and after a collapse every lookup waits for it.
@@ -92,8 +96,18 @@ func (g *Gauge) Tick() {
 	g.update()
 }
 
+// AssumePoll adds a poll to the history, which counts once Assume has been called. It is for simulations.
+func (g *Gauge) AssumePoll(took time.Duration, answered bool) {
+	g.millis[g.taken%History] = unanswered
+	if answered {
+		g.millis[g.taken%History] = millisOf(took)
+	}
+	g.taken++
+}
+
 // Assume has the polls so far count as long past. It is for simulations.
 func (g *Gauge) Assume() {
+	g.updateMedian()
 	for range ripeAfter {
 		g.Tick()
 	}

@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -25,7 +27,7 @@ const (
 // A muteHost has been sent upkeep, and has not answered.
 type muteHost struct {
 	// ids are the prefixes of the first keys that were sought there, and since is when the first was.
-	ids   [muteIDs]uint64
+	ids   [muteIDs]uint32
 	since time.Time
 	sent  timer.Bucket
 }
@@ -37,11 +39,14 @@ func (ep *Endpoint) watches(purpose wire.Purpose, to wire.Contact) bool {
 
 // withholds reports whether a request must not be sent, since its host has had its allowance.
 func (ep *Endpoint) withholds(purpose wire.Purpose, to wire.Contact) bool {
-	h, _ := ep.mute.Get(ep.Source(to.Addr))
-	if h.ids[muteIDs-1] == 0 || ep.env.Since(h.since) < ep.Gauge.FullPatience() || !ep.watches(purpose, to) {
+	h, _ := ep.mute.Get(ep.hostOf(to.Addr))
+	if h == nil || h.ids[muteIDs-1] == 0 {
 		return false
 	}
-	ep.mute.Put(ep.Source(to.Addr), h)
+	if ep.env.Since(h.since) < ep.Gauge.FullPatience() || !ep.watches(purpose, to) {
+		return false
+	}
+	ep.mute.Put(ep.hostOf(to.Addr), h)
 	return h.sent.Owed(ep.env.Now()) > muteBurst*muteByteTime
 }
 
@@ -50,18 +55,27 @@ func (ep *Endpoint) bookUnanswered(purpose wire.Purpose, to wire.Contact, size i
 	if !ep.watches(purpose, to) {
 		return
 	}
-	h, known := ep.mute.Get(ep.Source(to.Addr))
+	h, known := ep.mute.Get(ep.hostOf(to.Addr))
 	if !known {
-		h.since = ep.env.Now()
+		h = &muteHost{since: ep.env.Now()}
 	}
-	if free := slices.Index(h.ids[:], 0); free >= 0 && !slices.Contains(h.ids[:], to.Key.Prefix()) {
-		h.ids[free] = to.Key.Prefix()
+	id := uint32(to.Key.Prefix())
+	if free := slices.Index(h.ids[:], 0); free >= 0 && !slices.Contains(h.ids[:], id) {
+		h.ids[free] = id
 	}
 	h.sent.Spend(ep.env.Now(), time.Duration(size)*muteByteTime)
 	h.sent.Forgive(ep.env.Now(), (muteBurst+wire.MaxDatagram)*muteByteTime)
-	ep.mute.Put(ep.Source(to.Addr), h)
+	ep.mute.Put(ep.hostOf(to.Addr), h)
 }
 
 // heardFrom takes a host that has answered or asked us anything. A request may be forged, which only brings the host
 // the upkeep that it would get without a limit. To insist on a pass would let liars keep a newcomer from being heard.
-func (ep *Endpoint) heardFrom(addr netip.AddrPort) { ep.mute.Delete(ep.Source(addr)) }
+func (ep *Endpoint) heardFrom(addr netip.AddrPort) { ep.mute.Delete(ep.hostOf(addr)) }
+
+// hostOf returns a hash of an address's Source. One who finds a collision gains no more than by forging a request.
+func (ep *Endpoint) hostOf(addr netip.AddrPort) uint64 {
+	source := ep.Source(addr)
+	ip := source.Addr().As16()
+	hash := keyspace.Mix(keyspace.Mix(binary.BigEndian.Uint64(ip[:])) ^ binary.BigEndian.Uint64(ip[8:]))
+	return hash ^ uint64(source.Port())
+}
