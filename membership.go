@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -46,7 +47,7 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 	if last != nil && last.ID() == network.ID() {
 		network = keepingNames(network, last)
 	}
-	self, err := identityIn(ctx, cfg, network.file(), disk)
+	self, err := identityIn(ctx, cfg, network, disk)
 	if err != nil || reflect.DeepEqual(network, last) {
 		return network, self, err
 	}
@@ -72,8 +73,14 @@ func keepingNames(network, last *Network) *Network {
 }
 
 // identityIn returns the identity in cfg's data folder, once that has done all the work that the network asks.
-func identityIn(ctx context.Context, cfg Config, network files.Network, disk *store.Store) (files.Identity, error) {
-	path := filepath.Join(cfg.Dir, files.IdentityName)
+func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.Store) (files.Identity, error) {
+	path, network := filepath.Join(cfg.Dir, files.IdentityName), joined.file()
+	if cfg.light {
+		if _, err := os.Stat(path); err == nil {
+			return files.Identity{}, invalid(dht.ErrNotLight)
+		}
+		return throwawayIdentity(joined), checkStore(disk, network)
+	}
 	self, err := files.ReadIdentity(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -82,6 +89,7 @@ func identityIn(ctx context.Context, cfg Config, network files.Network, disk *st
 		}
 		// The link is kept first, since a mint is long enough to be interrupted.
 		if err = network.Write(filepath.Join(cfg.Dir, files.NetworkName)); err == nil {
+			defer cfg.lookUpMeanwhile(joined, disk)()
 			self, err = mint(ctx, network, cfg.Minting)
 		}
 	case err != nil:

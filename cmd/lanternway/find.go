@@ -54,8 +54,8 @@ A key without providers has a line that says "not found" or "timed out". The exi
 code is that of the gravest. In a list, 64 digits are only ever a file's hash.`
 
 func checksWhoIsOnline(cmd *cobra.Command) bool {
-	noCheck, _ := cmd.Flags().GetBool("no-check") // lookupCommand has defined it.
-	return !noCheck
+	noCheck, _ := cmd.Flags().GetBool("no-check")      // lookupCommand has defined it.
+	return !noCheck && !cmd.Flags().Changed("network") // A light client has no lists to find witnesses by.
 }
 
 // oneItem returns the one thing that the user means by what.
@@ -99,7 +99,7 @@ func findPeer(ctx context.Context, c *api.Client, key lanternway.PeerKey, q api.
 func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
 	find func(context.Context, *api.Client, Key, api.Query) (api.Answer, error),
 ) (*client, *api.Query) {
-	c, q := newClient(cmd), new(api.Query)
+	c, q := newReader(cmd), new(api.Query)
 	early := cmd.Flags().Bool("early", false, "show records as they arrive, before the answer is settled")
 	cmd.Flags().Bool("no-check", false, "do not find out who is online, which takes up to two seconds")
 	cmd.Flags().BoolVar(&q.Explain, "explain", false, "show each path, and what went wrong on it")

@@ -114,6 +114,10 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer server.Close()
+	o.config.WhileMinting = func(client *lanternway.LightClient) func() {
+		log.Info("lookups are answered while the identity is minted", "url", server.URL())
+		return server.Meanwhile(client)
+	}
 	if o.receiptsFile != "" {
 		receipts, err := openReceiptLog(o.receiptsFile, log)
 		if err != nil {

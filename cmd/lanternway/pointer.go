@@ -91,7 +91,7 @@ func (c *client) printPointed(did string, p api.Pointer, err error) error {
 
 func getPointerCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "get PEERKEY/LABEL", Short: "Print a peer's value", Args: takes(cobra.ExactArgs(1))}
-	c := newClient(cmd)
+	c := newReader(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		peer, label, named := strings.Cut(usertext.Unwrap(args[0]), "/")
 		if !named {

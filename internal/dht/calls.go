@@ -87,6 +87,7 @@ func (p *Peer) search(now time.Time, q Query, bulk bool) Call {
 			if a.Err == ErrTimedOut { //nolint:errorlint // One that is wrapped has its reason already.
 				a.Err = p.whyTimedOut()
 			}
+			p.lookedUp(a)
 			c.job.Cost = c.job.Cost.Plus(found.Cost)
 			looked(a, c.job.Cost)
 			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Dead: a.Dead, Next: a.Next, Unsure: a.Unsure, Attacked: a.Attacked, Steps: a.Steps, Presence: found})
@@ -194,6 +195,8 @@ func (p *Peer) busy(purpose wire.Purpose) bool {
 
 func (p *Peer) whyTimedOut() error {
 	switch {
+	case p.guide != nil:
+		return p.whyLightTimedOut()
 	case p.alone():
 		return fmt.Errorf("%w: %w: %w", ErrTimedOut, ErrNoPeers, ErrAlone)
 	case p.ep.Shunned():

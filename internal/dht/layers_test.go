@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"membership", "storage"},
 	{"nat", "routing"},
 	{"delegate", "lookup"},
-	{"query", "replication"},
+	{"light", "query", "replication"},
 	{"cache", "presence", "publish"},
 	{"intro", "watching"},
 	{"."},

@@ -55,6 +55,15 @@ func (o *origin) check(rules network.Rules, keys identity.Keyring) error {
 	return nil
 }
 
+// namesPeer reports whether the disk says that it is an identity's. A light client's names only its network.
+func (o *origin) namesPeer() bool {
+	_, peer, _ := strings.Cut(o.whose, " ")
+	return peer != ""
+}
+
 func (p *Peer) whose() Entry {
+	if p.guide != nil {
+		return Entry{Shelf: disk.Peers, Key: whoseKey, Value: p.env.Network.String() + " "}
+	}
 	return Entry{Shelf: disk.Peers, Key: whoseKey, Value: p.env.Network.String() + " " + p.env.Self.Key.String()}
 }

@@ -35,6 +35,7 @@ type Config struct {
 	Rules     network.Rules
 	Identity  files.Identity
 	Newborn   bool
+	Light     bool
 	Bootstrap []files.Contact
 	Founders  []identity.Key
 	Members   int
@@ -110,7 +111,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
 		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Counted: cfg.Counted, Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
-		Newborn: cfg.Newborn, OnSaved: cfg.OnSaved,
+		Newborn: cfg.Newborn, Light: cfg.Light, OnSaved: cfg.OnSaved,
 	}
 	for _, c := range named {
 		if !slices.Contains(core.Named, c.Key) {

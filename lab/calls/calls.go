@@ -70,7 +70,7 @@ func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 	if step.Do == plan.Lookup {
 		return history.Line{Lookup: &history.Lookup{
 			Call: call, FollowUp: step.FollowUp, Newcomer: step.Newcomer, First: a.First, Records: records, Dead: dead,
-			Online: s.AsksOnline(step), Answered: a.Answered, CheckCost: a.CheckCost,
+			Light: s.Plan.Peers[step.Peer].Light, Online: s.AsksOnline(step), Answered: a.Answered, CheckCost: a.CheckCost,
 			Page: a.Walk.page, Began: a.Walk.began, Cursor: a.Cursor, More: step.FollowUp && a.Cursor != 0 && !a.Walk.endless(s.Plan),
 		}}
 	}

@@ -20,10 +20,10 @@ type meter struct {
 	// span is the time in which the calls to be measured began.
 	span span
 
-	lookups, calm, newcomers, targets, absent, publishes, targetPublishes class
-	during                                                                []class // By fault.
-	online                                                                onlineMeter
-	examples                                                              map[string][]string
+	lookups, calm, newcomers, light, targets, absent, publishes, targetPublishes class
+	during                                                                       []class // By fault.
+	online                                                                       onlineMeter
+	examples                                                                     map[string][]string
 }
 
 // A class gathers calls of one kind. Those for one key must be added one after another.
@@ -71,6 +71,7 @@ func (r *Report) measureCalls(run *run, keys []*key, during span) {
 		r.Faults[i].Lookups = m.during[i].asLookups(lookupPrice)
 	}
 	r.Newcomers, r.Online = m.newcomers.asLookups(lookupPrice), m.online.report(lookupPrice)
+	r.Light = m.light.asLookups(lookupPrice)
 	r.Publishes, r.TargetPublishes = m.publishes.asPublishes(publishPrice), m.targetPublishes.asPublishes(publishPrice)
 	r.LookupsPerSecond = ratio(r.Lookups.Count+r.Targets.Count+r.Absent.Count, (m.span.until - m.span.from).Seconds())
 	r.StoppedShare = run.network.stoppedShare(m.span)
@@ -134,6 +135,9 @@ func (m *meter) addLookup(k *key, l *lookup) {
 			if f.inForce.holds(l.Start) {
 				m.during[i].addLookup(l)
 			}
+		}
+		if l.Light {
+			m.light.addLookup(l)
 		}
 		if l.Newcomer {
 			m.newcomers.addLookup(l)

@@ -58,6 +58,7 @@ type Figures struct {
 	Lookups   Lookups `json:"lookups"`   // For live keys, less the targets.
 	Calm      Lookups `json:"calm"`      // The part of Lookups that began well clear of any event.
 	Newcomers Lookups `json:"newcomers"` // The part of Lookups made by peers that had just started.
+	Light     Lookups `json:"light"`     // The part of Lookups made by light clients.
 	Targets   Lookups `json:"targets"`   // For live keys that an attack or an event singled out.
 	Absent    Lookups `json:"absent"`    // For keys that were not live.
 	Online    Online  `json:"online"`    // Those of all classes that asked who is online.

@@ -46,6 +46,7 @@ type Lookup struct {
 	FollowUp bool `json:"follow_up,omitempty"` // The driver asks again after a miss, every 10 s for 60 s.
 	Newcomer bool `json:"newcomer,omitempty"`  // The peer was started for this lookup.
 	Watch    bool `json:"watch,omitempty"`     // The peer made it for a watch.
+	Light    bool `json:"light,omitempty"`     // The peer is a light client, started for this lookup.
 
 	// A follow-up walks the cursor, and has a line for each page. Page counts them from 0, Began is the Start of
 	// page 0 on the later ones, and More says that the driver went on to another.

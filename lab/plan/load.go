@@ -3,6 +3,7 @@ package plan
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 func (w *writer) scheduleLoad() {
@@ -12,10 +13,11 @@ func (w *writer) scheduleLoad() {
 		skew := &zipf{dice: dice, skew: l.Zipf}
 		w.poisson(w.From, dice, steady(perSecond), func() { do(dice, skew) })
 	}
-	each("lookups", l.LookupsPerSecond*(1-l.NewcomerShare), func(dice *rand.Rand, skew *zipf) {
+	each("lookups", l.LookupsPerSecond*(1-l.NewcomerShare-l.LightShare), func(dice *rand.Rand, skew *zipf) {
 		w.ask(dice, w.pickLookup(dice, skew))
 	})
 	each("newcomers", l.LookupsPerSecond*l.NewcomerShare, w.askAsNewcomer)
+	each("light clients", l.LookupsPerSecond*l.LightShare, w.askAsLightClient)
 	each("publishes", l.PublishesPerSecond, w.publishNew)
 	each("updates", l.UpdatesPerSecond, w.update)
 	each("withdrawals", l.WithdrawalsPerSecond, w.withdraw)
@@ -40,6 +42,22 @@ func (w *writer) askAsNewcomer(dice *rand.Rand, skew *zipf) {
 			w.write(lookup)
 		}
 	})
+}
+
+// lightLife outlasts a lookup.
+const lightLife = 12 * time.Second
+
+// askAsLightClient starts a light client behind a NAT, which makes one lookup at once and then ends.
+func (w *writer) askAsLightClient(dice *rand.Rand, skew *zipf) {
+	peer := w.newHonestPeer(true)
+	w.Peers[peer].Light = true
+	w.write(w.boot(peer, Boot{Contacts: w.contacts(dice, peer, w.up.members, w.sybils)}))
+	lookup := w.pickLookup(dice, skew)
+	lookup.Peer = peer
+	w.write(lookup)
+	if end := w.now + lightLife; end < w.Until {
+		w.at(end, func() { w.write(Step{Do: Stop, Peer: peer, Key: NoKey}) })
+	}
 }
 
 func (w *writer) lookupOf(key KeyID) Step {

@@ -75,6 +75,8 @@ type Peer struct {
 	Attack int16
 	// NAT says that the peer is behind a NAT that admits only replies.
 	NAT bool
+	// Light says that it is a light client, which has done no work.
+	Light bool
 	// First says that the peer is up by time 0.
 	First bool
 }

@@ -71,7 +71,10 @@ func (t *callTable) add(name string, c check.Calls, success float64) {
 
 func (v *view) tabulate() {
 	table := newCallTable("")
-	classes := []class[check.Lookups]{{"lookups", v.Lookups}, {"newcomers", v.Newcomers}, {"targets", v.Targets}, {"absent", v.Absent}}
+	classes := []class[check.Lookups]{
+		{"lookups", v.Lookups}, {"newcomers", v.Newcomers}, {"light", v.Light},
+		{"targets", v.Targets}, {"absent", v.Absent},
+	}
 	if v.Calm.Count != v.Lookups.Count {
 		classes = slices.Insert(classes, 1, class[check.Lookups]{"calm", v.Calm})
 	}

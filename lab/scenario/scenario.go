@@ -107,6 +107,7 @@ type Load struct {
 	WithdrawalsPerSecond float64 `key:"withdrawals_per_second"`
 	// ReplacementsPerSecond each have one provider of a key withdraw, and a new one publish.
 	ReplacementsPerSecond float64 `key:"replacements_per_second"`
+	LightShare            float64 `key:"light_share,share"`
 	NewcomerShare         float64 `key:"newcomer_share,share"`
 	// LeasesPerSecond each begin a series of offers for once, as a node makes for a program that keeps announcing.
 	LeasesPerSecond float64 `key:"leases_per_second"`

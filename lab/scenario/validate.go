@@ -27,6 +27,7 @@ func (s *Scenario) validate() error {
 		s.require("churn", c.SameDisk+c.OldDisk+c.EmptyDisk <= 1+1e-9, "same_disk, old_disk and empty_disk add up to more than 1"),
 		s.require("records.ttl", s.Records.TTL >= time.Second, "must be at least 1s"),
 		s.require("records.lease_ttl", s.Records.LeaseTTL >= time.Second, "must be at least 1s"),
+		s.require("load.light_share", s.Load.LightShare+s.Load.NewcomerShare <= 1, "leaves no room for newcomer_share"),
 		s.require("network.upload_cap", n.UploadCap == 0 || n.UploadCap >= rpc.MinCap, "must be at least %d", rpc.MinCap),
 		s.require("records.popular_providers", s.Records.PopularProviders >= 1, "must be at least 1"),
 	)

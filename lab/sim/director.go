@@ -231,7 +231,7 @@ func (w *world) drawCaller(instead plan.PeerID) plan.PeerID {
 // one if it can find none.
 func (w *world) drawPeer(instead plan.PeerID, willDo func(*node) bool) plan.PeerID {
 	for range 4 * w.cast {
-		if n := w.node(plan.PeerID(w.dice.IntN(w.cast))); n.id != instead && willDo(n) {
+		if n := w.node(plan.PeerID(w.dice.IntN(w.cast))); n.id != instead && !w.Peers[n.id].Light && willDo(n) {
 			return n.id
 		}
 	}

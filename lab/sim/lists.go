@@ -50,10 +50,10 @@ func (w *world) listMembers() {
 		zones[zone], columns[column] = append(zones[zone], a), append(columns[column], a)
 	}
 	for _, zone := range zones {
-		l.zones = append(l.zones, w.pool.Roster(zone, 0))
+		l.zones = append(l.zones, membership.NewPooledRoster(&w.pool, zone, 0))
 	}
 	for _, column := range columns {
-		l.columns = append(l.columns, w.pool.Roster(column, l.shape.ColumnBits))
+		l.columns = append(l.columns, membership.NewPooledRoster(&w.pool, column, l.shape.ColumnBits))
 	}
 }
 

@@ -74,7 +74,7 @@ type puzzle struct{ *world }
 
 func (p puzzle) Try(key identity.Key) (identity.ID, bool) {
 	if peer := p.peerOf(key); peer != history.Stranger {
-		return identity.ID{Key: key, Position: p.Peers[peer].Position}, true
+		return identity.ID{Key: key, Position: p.Peers[peer].Position}, !p.Peers[peer].Light
 	}
 	departed := p.departed(claimedPeer(key))
 	return departed.ID, departed.Key == key

@@ -35,9 +35,9 @@ func (l *Lookup) sparse() bool {
 	return !l.dense
 }
 
-// outlivedDoubt reports whether the peer has come to trust its list while the lookup was sparse. That does
-// nothing for those whom the lookup has asked so far, so it must take its route afresh.
-func (l *Lookup) outlivedDoubt() bool { return l.sparse() && l.Link.Doubt().Size == 0 }
+// outlivedDoubt reports whether the peer has come to trust its list, or learned that the network is smaller, while the
+// lookup was sparse. That does nothing for those whom the lookup has asked so far, so it must take its route afresh.
+func (l *Lookup) outlivedDoubt() bool { return l.sparse() && l.Link.Doubt().Size < l.expected }
 
 // asDenseAs reports whether at least so many of peers, who are in order of distance, stand as close together as a share of the expected members do.
 func (l *Lookup) asDenseAs(share float64, peers []*Peer, least int) bool {

@@ -55,6 +55,9 @@ func (e Entry) Announcement() wire.Announcement {
 	return a
 }
 
+// Date returns when the announcement was last renewed.
+func (e Entry) Date() time.Time { return e.date.time() }
+
 // Live reports whether the member's announcement is still good.
 func (e Entry) Live(now time.Time) bool { return e.date > lapsedBy(now) }
 

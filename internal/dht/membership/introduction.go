@@ -71,7 +71,16 @@ type Doubt struct {
 	Short, Stuck bool
 }
 
-// Doubt returns that. It lasts until the list is long enough and of age, since a young one may have only Sybils in some parts.
+// DoubtWithoutLists returns the Doubt of a peer that lists nobody, and has been told of so many members.
+func DoubtWithoutLists(size float64) Doubt {
+	if size < leastExpected {
+		return Doubt{}
+	}
+	return Doubt{Size: size, Short: true}
+}
+
+// Doubt returns a newcomer's. It lasts until the list is long enough and of age, since a young one may have only
+// Sybils in some parts.
 func (b *Book) Doubt() Doubt {
 	if b.expected < leastExpected || b.settle() {
 		return Doubt{}

@@ -10,32 +10,33 @@ import (
 )
 
 const (
-	// blockSize is the most entries that a block has, which is one for each bit of a leaf's set.
-	blockSize = 64
-	// leafSize is the most members that a leaf is made with. The rest of its block is room for news.
-	leafSize = 52
+	// BlockSize is the most entries that a block has, which is one for each bit of a leaf's set.
+	BlockSize = 64
+	// LeafSize is the most members that a leaf is made with. The rest of its block is room for news.
+	LeafSize = 52
 
 	headSize = 8 + 4
 	tailSize = renewalSize + bodySize
 )
 
-// A block has entries from one subtree, in order of position. It never changes, and the
+// A Block has entries from one subtree, in order of position. It never changes, and the
 // garbage collector need not look into its strings. It may have several versions of one member.
-type block struct {
+type Block struct {
 	// heads are all that a scan reads. tails has the renewal and the body of each entry.
 	heads, tails string
 	// slot is the subtree's place in a Pool, or nil if the block is one peer's own.
-	slot *slot
+	slot Slot
 }
 
-// A leaf has the members of one subtree of a Roster. They are those entries of a block whose bits are set.
-type leaf struct {
-	*block
-	set uint64
+// A Leaf has the members of one subtree of a Roster. They are those entries of a block whose bits are set.
+type Leaf struct {
+	*Block
+	Set uint64
 }
 
-func newBlock(entries []Entry, s *slot) *block {
-	var room [blockSize * headSize]byte
+// NewBlock returns a Block of at most BlockSize entries, which are in order of position.
+func NewBlock(entries []Entry, s Slot) *Block {
+	var room [BlockSize * headSize]byte
 	var tails strings.Builder
 	heads := room[:0]
 	tails.Grow(len(entries) * tailSize)
@@ -45,31 +46,31 @@ func newBlock(entries []Entry, s *slot) *block {
 		tails.WriteString(e.renewal)
 		tails.WriteString(e.body)
 	}
-	return &block{string(heads), tails.String(), s}
+	return &Block{string(heads), tails.String(), s}
 }
 
-func (b *block) size() int { return len(b.heads) / headSize }
+func (b *Block) size() int { return len(b.heads) / headSize }
 
-func (b *block) position(i int) keyspace.Point { return b.head(i).Position }
+func (b *Block) position(i int) keyspace.Point { return b.head(i).Position }
 
-func (b *block) head(i int) head {
+func (b *Block) head(i int) head {
 	field := []byte(b.heads[i*headSize : (i+1)*headSize])
 	return head{keyspace.Point(binary.NativeEndian.Uint64(field)), unix(binary.NativeEndian.Uint32(field[8:]))}
 }
 
-func (b *block) entry(i int) Entry {
+func (b *Block) entry(i int) Entry {
 	tail := b.tails[i*tailSize:][:tailSize]
 	return Entry{b.head(i), tail[:renewalSize], tail[renewalSize:]}
 }
 
-// whole returns the leaf that has all of b's entries.
-func (b *block) whole() leaf { return leaf{b, below(b.size())} }
+// Whole returns the leaf that has all of b's entries.
+func (b *Block) Whole() Leaf { return Leaf{b, below(b.size())} }
 
 // below returns the set of the first n entries of a block.
 func below(n int) uint64 { return 1<<n - 1 }
 
 // at returns the set of the entries at a position, and the index at which those begin or would.
-func (b *block) at(position keyspace.Point) (set uint64, first int) {
+func (b *Block) at(position keyspace.Point) (set uint64, first int) {
 	first = sort.Search(b.size(), func(i int) bool { return b.position(i) >= position })
 	for i := first; i < b.size() && b.position(i) == position; i++ {
 		set |= 1 << i
@@ -77,8 +78,8 @@ func (b *block) at(position keyspace.Point) (set uint64, first int) {
 	return set, first
 }
 
-// setOf returns where b has some entries, which are in order of position. It leaves out those that it lacks.
-func (b *block) setOf(entries []Entry) (set uint64) {
+// SetOf returns where b has some entries, which are in order of position. It leaves out those that it lacks.
+func (b *Block) SetOf(entries []Entry) (set uint64) {
 	i := 0
 	for _, e := range entries {
 		for ; i < b.size() && b.position(i) <= e.Position; i++ {
@@ -110,36 +111,36 @@ func since(heads string, oldest unix) (set uint64) {
 	return set
 }
 
-func (l leaf) len() int { return bits.OnesCount64(l.set) }
+func (l Leaf) len() int { return bits.OnesCount64(l.Set) }
 
-// all yields the members in order of position.
-func (l leaf) all(yield func(Entry) bool) {
-	for set := l.set; set != 0; set &= set - 1 {
+// All yields the members in order of position.
+func (l Leaf) All(yield func(Entry) bool) {
+	for set := l.Set; set != 0; set &= set - 1 {
 		if !yield(l.entry(bits.TrailingZeros64(set))) {
 			return
 		}
 	}
 }
 
-func (l leaf) get(position keyspace.Point) (Entry, bool) {
-	if set, _ := l.at(position); set&l.set != 0 {
-		return l.entry(bits.TrailingZeros64(set & l.set)), true
+func (l Leaf) get(position keyspace.Point) (Entry, bool) {
+	if set, _ := l.at(position); set&l.Set != 0 {
+		return l.entry(bits.TrailingZeros64(set & l.Set)), true
 	}
 	return Entry{}, false
 }
 
 // walk visits the members, the closest to point first.
-func (l leaf) walk(point keyspace.Point, yield func(Entry) bool) bool {
-	first, last := bits.TrailingZeros64(l.set), bits.Len64(l.set)-1
+func (l Leaf) walk(point keyspace.Point, yield func(Entry) bool) bool {
+	first, last := bits.TrailingZeros64(l.Set), bits.Len64(l.Set)-1
 	if first >= last {
-		return l.set == 0 || yield(l.entry(first))
+		return l.Set == 0 || yield(l.entry(first))
 	}
 	bit := keyspace.Point(1) << (63 - l.position(first).Depth(l.position(last)))
 	middle := first + 1
 	for l.position(middle)&bit == 0 {
 		middle++
 	}
-	near, far := leaf{l.block, l.set & below(middle)}, leaf{l.block, l.set &^ below(middle)}
+	near, far := Leaf{l.Block, l.Set & below(middle)}, Leaf{l.Block, l.Set &^ below(middle)}
 	if point&bit != 0 {
 		near, far = far, near
 	}

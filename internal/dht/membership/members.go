@@ -96,7 +96,7 @@ type Members struct {
 	complete bool
 	// juniors are those who were first listed in this sweep or the last.
 	juniors [2]Roster
-	pool    *Pool
+	pool    Pool
 	// sighted has where some members have been heard from, who are silent where they are listed.
 	sighted recent.Map[keyspace.Point, sighting]
 }
@@ -110,10 +110,10 @@ func NewMembers(e *env.Env, families *rpc.Families) *Members {
 }
 
 // Share has lists that are still empty keep their entries in a Pool.
-func (m *Members) Share(p *Pool) {
+func (m *Members) Share(p Pool) {
 	m.pool = p
-	m.Zone.root, m.Column.root = p.root(listKind{}), p.root(listKind{})
-	m.Lapsed.root, m.juniors[0].root = p.root(listKind{lapsed: true}), p.root(listKind{junior: true})
+	m.Zone.root, m.Column.root = rootOf(p, ListKind{}), rootOf(p, ListKind{})
+	m.Lapsed.root, m.juniors[0].root = rootOf(p, ListKind{lapsed: true}), rootOf(p, ListKind{junior: true})
 }
 
 // Size returns the estimate of how many members the network has, or 0 if there is none yet.

@@ -63,7 +63,8 @@ func (g *Gossip) tick() {
 }
 
 // takeTurn compares the next slice of a list that is of age, if one is due. A short list of a large network
-// gets as many laps as a full one. A small network has only one list, in which every member matters, so that misses no turn.
+// gets as many laps as a full one. A small network has only one list, in which every member matters, so that misses
+// no turn.
 func (g *Gossip) takeTurn(s *sweep) {
 	turn, alone := s.turns, g.members.shape.ZoneBits == 0
 	if !alone && s.list.Len() <= shortList {

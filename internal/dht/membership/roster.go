@@ -19,18 +19,18 @@ import (
 type Roster struct {
 	// firsts has the point at which each leaf's subtree begins. It ends where the next begins.
 	firsts unique.Handle[points]
-	leaves []leaf
+	leaves []Leaf
 	len    int
 	// root is nil unless the blocks are in a Pool.
-	root *slot
+	root Slot
 }
 
 // NewRoster returns a Roster of announcements that are in order of position.
 func NewRoster(announcements []wire.Announcement) Roster {
-	return (*Pool)(nil).Roster(announcements, 0)
+	return NewPooledRoster(nil, announcements, 0)
 }
 
-func rosterOf(root *slot, entries []Entry) Roster {
+func rosterOf(root Slot, entries []Entry) Roster {
 	firsts, leaves := split(nil, nil, root, keyspace.All, entries)
 	return Roster{unique.Make(points(firsts)), leaves, len(entries), root}
 }
@@ -53,7 +53,7 @@ func (r *Roster) Get(position keyspace.Point) (Entry, bool) {
 func (r *Roster) In(within keyspace.Range) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		for _, l := range r.over(within) {
-			for e := range l.all {
+			for e := range l.All {
 				if within.Has(e.Position) && !yield(e) {
 					return
 				}
@@ -76,7 +76,7 @@ func (r *Roster) heads(heads []head, within keyspace.Range, oldest unix) []head 
 			wanted[i] = uint64(prefetch(blocks[i])) // Only the reading matters.
 		}
 		for i, l := range batch {
-			wanted[i] = since(blocks[i], oldest) & l.set
+			wanted[i] = since(blocks[i], oldest) & l.Set
 		}
 		for i := range batch {
 			for set := wanted[i]; set != 0; set &= set - 1 {
@@ -104,7 +104,7 @@ func (r *Roster) Count(within keyspace.Range) (n int) {
 	first, last := leaves[0], leaves[len(leaves)-1]
 	_, begin := first.at(within.First)
 	atEnd, end := last.at(within.Last)
-	return n - bits.OnesCount64(first.set&below(begin)) + bits.OnesCount64(last.set&(below(end)|atEnd))
+	return n - bits.OnesCount64(first.Set&below(begin)) + bits.OnesCount64(last.Set&(below(end)|atEnd))
 }
 
 // Nth returns the nth member in order of position, counted from 0.
@@ -115,9 +115,9 @@ func (r *Roster) Nth(n int) Entry {
 	}
 	l := r.leaves[i]
 	for range n {
-		l.set &= l.set - 1
+		l.Set &= l.Set - 1
 	}
-	return l.entry(bits.TrailingZeros64(l.set))
+	return l.entry(bits.TrailingZeros64(l.Set))
 }
 
 // Outward yields the members in order of distance from point. r must not change meanwhile.
@@ -150,28 +150,28 @@ func (r *Roster) put(e Entry) {
 	i := r.leafAt(e.Position)
 	l := &r.leaves[i]
 	versions, place := l.at(e.Position)
-	if l.set&versions == 0 {
+	if l.Set&versions == 0 {
 		r.len++
 	}
-	l.set &^= versions
+	l.Set &^= versions
 	for ; versions != 0; versions &= versions - 1 {
 		if j := bits.TrailingZeros64(versions); l.entry(j) == e {
-			l.set |= 1 << j
+			l.Set |= 1 << j
 			return
 		}
 	}
-	r.rebuild(i, bits.OnesCount64(l.set&below(place)), e)
+	r.rebuild(i, bits.OnesCount64(l.Set&below(place)), e)
 }
 
 // rebuild gives the ith leaf a block that has e too, as its nth member, or splits it if there is no room.
 func (r *Roster) rebuild(i, n int, e Entry) {
-	var room [blockSize + 1]Entry
+	var room [BlockSize + 1]Entry
 	l, entries := r.leaves[i], room[:0]
-	for member := range l.all {
+	for member := range l.All {
 		entries = append(entries, member)
 	}
 	entries = slices.Insert(entries, n, e)
-	if grown, fits := l.slot.leafOf(entries); fits {
+	if grown, fits := leafOf(l.slot, entries); fits {
 		r.leaves[i] = grown
 		return
 	}
@@ -184,21 +184,21 @@ func (r *Roster) rebuild(i, n int, e Entry) {
 // deleteFunc removes the members for which unwanted is true.
 func (r *Roster) deleteFunc(unwanted func(Entry) bool) {
 	for i, l := range r.leaves {
-		for set := l.set; set != 0; set &= set - 1 {
+		for set := l.Set; set != 0; set &= set - 1 {
 			if j := bits.TrailingZeros64(set); unwanted(l.entry(j)) {
-				r.leaves[i].set &^= 1 << j
+				r.leaves[i].Set &^= 1 << j
 				r.len--
 			}
 		}
 	}
 	// Leaves are never merged, so after a large loss the trie is built again.
-	if len(r.leaves) > leafSize+r.len/8 {
+	if len(r.leaves) > LeafSize+r.len/8 {
 		*r = rosterOf(r.root, slices.Collect(r.In(keyspace.All)))
 	}
 }
 
 // over returns the leaves whose subtrees overlap a range.
-func (r *Roster) over(within keyspace.Range) []leaf {
+func (r *Roster) over(within keyspace.Range) []Leaf {
 	if r.len == 0 || within.First > within.Last {
 		return nil
 	}
@@ -219,11 +219,11 @@ func (r *Roster) rangeOf(i int) keyspace.Range {
 }
 
 // split appends the first points and the leaves of a subtree that has the given entries.
-func split(firsts []byte, leaves []leaf, s *slot, subtree keyspace.Range, entries []Entry) ([]byte, []leaf) {
-	if l, fits := s.leafOf(entries); fits {
+func split(firsts []byte, leaves []Leaf, s Slot, subtree keyspace.Range, entries []Entry) ([]byte, []Leaf) {
+	if l, fits := leafOf(s, entries); fits {
 		return binary.NativeEndian.AppendUint64(firsts, uint64(subtree.First)), append(leaves, l)
 	}
-	middle, halves := subtree.First+(subtree.Last-subtree.First)/2, s.split()
+	middle, halves := subtree.First+(subtree.Last-subtree.First)/2, halvesOf(s)
 	i := sort.Search(len(entries), func(i int) bool { return entries[i].Position > middle })
 	firsts, leaves = split(firsts, leaves, halves[0], keyspace.Range{First: subtree.First, Last: middle}, entries[:i])
 	return split(firsts, leaves, halves[1], keyspace.Range{First: middle + 1, Last: subtree.Last}, entries[i:])

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/netip"
@@ -31,36 +30,29 @@ func TestAnEntryKeepsAllOfItsAnnouncement(t *testing.T) {
 
 func TestARosterAgreesWithAPlainMap(t *testing.T) { compareWithMap(t, Roster{}, 1) }
 
-// Those with the same seed are given the same entries, and all meet at the ends of the key space with different ones.
-func TestRostersThatShareAPoolLearnNothingFromEachOther(t *testing.T) {
-	root := new(Pool).root(listKind{})
-	for _, seed := range []uint64{1, 1, 2, 3} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			compareWithMap(t, Roster{root: root}, seed)
-		})
-	}
+// CompareWithMap is for the tests of a Pool, which cannot be in this package.
+func CompareWithMap(t *testing.T, p Pool, seed uint64) {
+	t.Helper()
+	compareWithMap(t, Roster{root: p.Root(ListKind{})}, seed)
 }
 
-func TestRostersThatDisagreeStillShareTheirBlocks(t *testing.T) {
-	dice, root := rand.New(rand.NewPCG(1, 2)), new(Pool).root(listKind{})
+// BlocksOfHalves returns how many blocks it takes for so many rosters, each of a different half of 500 members.
+func BlocksOfHalves(p Pool, rosters int) int {
+	dice, blocks := rand.New(rand.NewPCG(1, 2)), map[*Block]bool{}
 	var members []Entry
 	for range 500 {
 		members = append(members, entryAt(keyspace.Point(dice.Uint64()), 1000))
 	}
-	blocks := map[*block]bool{}
-	for range 1000 {
-		r := Roster{root: root}
+	for range rosters {
+		r := Roster{root: p.Root(ListKind{})}
 		for _, i := range dice.Perm(len(members))[:len(members)/2] {
 			r.put(members[i])
 		}
 		for _, l := range r.leaves {
-			blocks[l.block] = true
+			blocks[l.Block] = true
 		}
 	}
-	if len(blocks) > 200 {
-		t.Errorf("1,000 different halves of 500 members take %d blocks", len(blocks))
-	}
+	return len(blocks)
 }
 
 func compareWithMap(t *testing.T, r Roster, seed uint64) {

@@ -124,7 +124,7 @@ func (m *Members) reshape(shape Shape, trimmed bool) {
 	m.Zone.passedLen = min(m.Zone.passedLen, m.Zone.Len())
 	m.Lapsed.deleteFunc(outside)
 	m.Column.deleteFunc(func(e Entry) bool { return !m.inColumn(e.Position) })
-	if root := m.pool.root(columnKind(m.env.Self.Position, shape.ColumnBits)); root != m.Column.root {
+	if root := rootOf(m.pool, columnKind(m.env.Self.Position, shape.ColumnBits)); root != m.Column.root {
 		m.Column.Roster = rosterOf(root, slices.Collect(m.Column.In(keyspace.All)))
 	}
 	for e := range zone.In(keyspace.All) {
@@ -175,7 +175,8 @@ func (m *Members) sweep() (forgotten []Entry) {
 // countLapsed goes by a few hundred members around the peer. A zone that has just been doubled knows nothing of those who lapsed in its other half.
 func (m *Members) countLapsed() {
 	const sample = 512
-	around, then := m.env.Self.Position.Subtree(max(m.zoneDepth(), math.Ilogb(max(m.size/sample, 1)))), m.env.Now().Add(-CrowdLingers)
+	around := m.env.Self.Position.Subtree(max(m.zoneDepth(), math.Ilogb(max(m.size/sample, 1))))
+	then := m.env.Now().Add(-CrowdLingers)
 	m.lapsedSize = float64(evenly(around, func(part keyspace.Range) (n int) {
 		for e := range m.Lapsed.In(part) {
 			if e.Live(then) {

@@ -51,6 +51,7 @@ type Server struct {
 	guard    door.Guard
 	open     chan struct{}
 	handler  http.Handler
+	interim  interim
 }
 
 // Listen starts a server at addr, which is host:port, and on loopback unless
@@ -65,6 +66,7 @@ func Listen(addr, token string, log *slog.Logger) (*Server, error) {
 		return nil, invalid("%w, not %q", ErrExposed, addr)
 	}
 	s := &Server{guard: door.Guard{Token: token}, open: make(chan struct{}), Refusals: refusal.NewLog("door", toldFor)}
+	s.interim.begun = make(chan struct{})
 	if s.listener, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
 		return nil, err
 	}
@@ -169,9 +171,18 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 
 // pass gives a request to the node, if that has started or does so within wait.
 func (s *Server) pass(w http.ResponseWriter, r *http.Request, wait time.Duration) {
+	waited := time.After(wait)
 	select {
 	case <-s.open:
-	case <-time.After(wait):
+	case <-waited:
+	case <-s.interim.begun:
+		if s.interim.serve(w, r) {
+			return
+		}
+		select {
+		case <-s.open:
+		case <-waited:
+		}
 	}
 	select {
 	case <-s.open:
