@@ -31,6 +31,10 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [inputs.md](inputs.md) | One reader for each kind of input, and openapi.json |
 | [refusals.md](refusals.md) | Showing what is not published |
 | [bulk-lookups.md](bulk-lookups.md) | Looking up a list |
+| [shared-lists.md](shared-lists.md) | Fitting 2 million peers, and a doubling, into the simulator |
+| [cheaper-lists.md](cheaper-lists.md) | Where upkeep went, quicker joins, and less for clients to keep |
+| [light-client.md](light-client.md) | Looking up with no mint and no lists |
+| [twenty-million.md](twenty-million.md) | Where the grid ends, by arithmetic |
 | [test-changes/check.md](test-changes/check.md) | A second reader's verdict on each case that is called impossible, and on the changed tests |
 
 ## The present core

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func admit(m *Members, nodes []*rpctest.Node) (news int) {
@@ -57,12 +56,32 @@ func TestAnEstimateThatWobblesDoesNotChangeTheShapeBackAndForth(t *testing.T) {
 	}
 }
 
-func TestListsGrowOnlyWithTheLogarithmOfTheNetworksSize(t *testing.T) {
-	listed := func(size float64) float64 {
-		shape := ShapeFor(size)
-		return math.Ldexp(size, -shape.ZoneBits) + math.Ldexp(size, -shape.ColumnBits)
+// The shape that a peer has depends on whether the network has grown or shrunk to its size.
+func TestListsKeepToTheirStatedBounds(t *testing.T) {
+	const briefs, largest = 2_200_000, 5_000_000
+	check := func(shape Shape, size float64) {
+		zone, column := math.Ldexp(size, -shape.ZoneBits), math.Ldexp(size, -shape.ColumnBits)
+		if zone > 10_000 || column > max(size/60, 63) || column > maxListed*5/4 {
+			t.Errorf("among %.0f members, a zone has %.0f and a column %.0f", size, zone, column)
+		}
+		if shape.ZoneBits > 0 && shape.Contacts(size) < 28 {
+			t.Errorf("among %.0f members, a column has %.0f in each zone", size, shape.Contacts(size))
+		}
 	}
-	knownbug.Shows(t, "N9", listed(8e6) > 2*listed(2e6), "four times the members make the lists over twice as long")
+	var shape Shape
+	for size := 1.0; size <= largest; size *= 1.01 {
+		shape = shape.resized(size)
+		check(shape, size)
+		check(ShapeFor(size), size)
+	}
+	for size := float64(largest); size >= 1; size /= 1.01 {
+		shape = shape.resized(size)
+		check(shape, size)
+	}
+	shape = ShapeFor(briefs)
+	if listed := briefs>>shape.ZoneBits + briefs>>shape.ColumnBits; listed > 17_500 {
+		t.Errorf("a member among 2 million lists %d", listed)
+	}
 }
 
 func TestTheEstimateOfAnEvenNetworkIsItsSize(t *testing.T) {

@@ -1,0 +1,3 @@
+# Cheaper lists
+
+The measurements are being taken.

@@ -1,0 +1,3 @@
+# Light client
+
+The measurements are being taken.

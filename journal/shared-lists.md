@@ -1,0 +1,3 @@
+# Shared lists
+
+The measurements are being taken.
