@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/timer"
 )
 
 // A Disk is where a peer's writes go. It is used by one goroutine at a time.
@@ -47,6 +48,9 @@ const (
 	maxBatch = 256 << 10
 	// retryPeriod is how often a disk in trouble is tried again.
 	retryPeriod = time.Second
+	// Writes that no caller waits for get one sync in syncGap, after a burst, unless manyWrites have come together.
+	// Each sync rewrites a few pages however little is new, so a library would otherwise wear out a flash card.
+	syncGap, syncBurst, manyWrites = 250 * time.Millisecond, 10 * time.Second, 96
 )
 
 var errSlow = errors.New("the disk does not keep up")
@@ -59,10 +63,16 @@ func (d *Driver) queueWrites(now time.Time) {
 	} else if now.Sub(d.progressed) > stallAfter || len(d.backlog) > maxBacklog && len(d.out.Writes) > 0 {
 		d.core.DiskFailed(now, errSlow)
 	}
-	if len(d.out.Writes) == 0 {
+	d.backlog = append(d.backlog, d.out.Writes...)
+	if len(d.backlog) == 0 {
 		return
 	}
-	d.backlog = append(d.backlog, d.out.Writes...)
+	pressing := len(d.backlog) >= manyWrites || d.core.WritesAwaited()
+	news := pressing != d.pressing || len(d.out.Writes) > 0
+	d.pressing = pressing
+	if !news {
+		return
+	}
 	select {
 	case d.written <- struct{}{}:
 	default:
@@ -74,6 +84,7 @@ func (d *Driver) queueWrites(now time.Time) {
 func (d *Driver) write(ctx context.Context) {
 	// While retry is set the disk is in trouble, and what failed waits for it.
 	var retry <-chan time.Time
+	var syncs timer.Bucket
 	checks := time.Tick(checkPeriod)
 	for {
 		written := d.written
@@ -86,10 +97,34 @@ func (d *Driver) write(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-written:
+			d.gather(ctx, &syncs)
 		case <-retry:
 			retry = nil
 		case <-checks:
 			d.check()
+		}
+	}
+}
+
+// gather waits until the backlog is worth a sync. syncs is run up by those that nobody has waited for.
+func (d *Driver) gather(ctx context.Context, syncs *timer.Bucket) {
+	for {
+		d.mu.Lock()
+		goesNow := d.pressing || len(d.backlog) == 0
+		d.mu.Unlock()
+		if goesNow {
+			return
+		}
+		wait := syncs.Owed(time.Now()) - syncBurst
+		if wait <= 0 {
+			syncs.Spend(time.Now(), syncGap)
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.written:
+		case <-time.After(wait):
 		}
 	}
 }

@@ -89,6 +89,7 @@ type Driver struct {
 	calls    map[dht.Call]chan dht.Result
 	watches  map[dht.Call]func(dht.Result)
 	backlog  []dht.Entry      // not yet durable, the oldest first
+	pressing bool             // the backlog must not wait for more
 	reads    chan disk.Read   // nil until there is one
 	machine  []netip.AddrPort // its own addresses
 	mapping  portmap.Mapping

@@ -5,6 +5,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 )
@@ -48,11 +49,14 @@ type Journal struct {
 	written, synced int
 	waiters         []waiter
 	failure, low    error
+	patient         bool
 }
 
 type waiter struct {
 	upTo int
 	then func(error)
+	// patient says that it is background work.
+	patient bool
 }
 
 // NewJournal returns a Journal that appends its writes to out.
@@ -83,14 +87,29 @@ func (j *Journal) Low() error { return j.low }
 
 // WhenDurable calls then once the first upTo writes are durable, or with the
 // reason why they will not be soon.
-func (j *Journal) WhenDurable(upTo int, then func(error)) {
+func (j *Journal) WhenDurable(upTo int, then func(error)) { j.await(waiter{upTo, then, j.patient}) }
+
+// Patiently runs background work. Its calls of WhenDurable can wait for more writes to share the sync.
+func (j *Journal) Patiently(work func()) {
+	was := j.patient
+	j.patient = true
+	work()
+	j.patient = was
+}
+
+// Awaited reports whether anything but background work waits for the outstanding writes.
+func (j *Journal) Awaited() bool {
+	return slices.ContainsFunc(j.waiters, func(w waiter) bool { return !w.patient })
+}
+
+func (j *Journal) await(w waiter) {
 	switch {
-	case upTo <= j.synced:
-		then(nil)
+	case w.upTo <= j.synced:
+		w.then(nil)
 	case j.failure != nil:
-		then(j.failure)
+		w.then(j.failure)
 	default:
-		j.waiters = append(j.waiters, waiter{upTo, then})
+		j.waiters = append(j.waiters, w)
 	}
 }
 
@@ -127,6 +146,6 @@ func (j *Journal) release() {
 	waiters := j.waiters
 	j.waiters = nil
 	for _, w := range waiters {
-		j.WhenDurable(w.upTo, w.then)
+		j.await(w)
 	}
 }

@@ -84,7 +84,7 @@ func (p *Publisher) beginLot(first *entry) {
 	for _, e := range entries {
 		a := p.newAttempt(&rpc.Job{Purpose: wire.ForRenewal}, e)
 		a.lot = l
-		p.takeTurn(a, func() { l.finished(a) })
+		p.Journal.Patiently(func() { p.takeTurn(a, func() { l.finished(a) }) })
 	}
 }
 

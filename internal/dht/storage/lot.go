@@ -32,12 +32,13 @@ func (s *Server) ServeStoreLot(q *rpc.Inquiry, m *wire.StoreLot, duty func(keysp
 		}
 		records[i], verdicts[i] = r, byte(verdict)
 	}
-	s.journal.WhenDurable(s.journal.Written(), func(err error) {
+	sign := func(err error) {
 		if err != nil {
 			q.Refuse(wire.Full)
 			return
 		}
 		signature := s.env.Keys.Sign(record.LotReceipt(s.env.Network, record.LotOf(records, verdicts)))
 		q.Reply(&wire.StoredLot{Verdicts: verdicts, Signature: signature})
-	})
+	}
+	s.journal.Patiently(func() { s.journal.WhenDurable(s.journal.Written(), sign) })
 }
