@@ -278,11 +278,16 @@ func (s *Store) Tidy() error {
 		return nil
 	}
 	size := s.head.end + reserve + growth
-	_, err := s.file.WriteAt(make([]byte, size-s.size), s.size)
+	err := extend(s.file, s.size, size)
 	if err == nil {
 		s.size = size
 	}
 	return s.failed(err)
+}
+
+func writeZeros(file *os.File, from, to int64) error {
+	_, err := file.WriteAt(make([]byte, to-from), from)
+	return err
 }
 
 // failed closes the log after any error but a full disk. A disk that has gone away and come back takes only files that are opened anew.
