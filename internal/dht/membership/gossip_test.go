@@ -445,3 +445,21 @@ func TestANewcomerThatLeavesItsIslandIsInDoubtUntilItsListIsFilled(t *testing.T)
 		t.Errorf("it trusts a list that lacks %d members", p.lacks(nodes))
 	}
 }
+
+// It may answer one of the newcomer's lookups, and be the last honest member a moment later.
+func TestANewcomerOnAnIslandComparesWithAnyUnlistedPeerThatAnswersIt(t *testing.T) {
+	net := rpctest.New(1)
+	nodes := net.Scatter(50, rpctest.Anywhere)
+	liars, honest := nodes[:9], nodes[9:]
+	serveFrom(membershiptest.NewGrid(liars), liars)
+	serveFrom(membershiptest.NewGrid(nodes), honest)
+	p := join(net.Add(1), liars[:8], len(nodes))
+	p.book.Expect(len(nodes), time.Time{}, identity.Key{})
+	net.Until(time.Minute, func() bool { return p.Zone.Passes() == 5 })
+
+	p.joiner.Heard(honest[0].Contact)
+	net.Advance(5 * time.Second)
+	if p.lacks(nodes) > 0 {
+		t.Errorf("it still lacks %d members", p.lacks(nodes))
+	}
+}

@@ -156,6 +156,11 @@ func (j *Joiner) Heard(c wire.Contact) {
 	if _, listed := m.Get(c.Position); listed && c.Key != j.env.Self.Key {
 		j.answered = now
 	}
+	// A newcomer that has found only an island must not pass over the one peer who can show it the rest.
+	passedOver := j.joined && m.Zone.passes > 0 && m.lacks(c.Position)
+	if passedOver && j.book.Doubt().Short {
+		j.gossip.try(c)
+	}
 	if !j.joined || !m.Zone.within.Has(c.Position) || !given && (!m.complete || j.compared.Owed(now) > 0) {
 		return
 	}
