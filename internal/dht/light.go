@@ -32,6 +32,7 @@ func newLight(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
 
 	finder := &p.reader.Finder
 	finder.Directory, finder.Link, finder.Bootstrap = p.guide, p.guide, cfg.bootstrapKeys()
+	finder.Doubting = p.guide.TakeCensus
 	p.ep.Serve, p.ep.Sent = func(*rpc.Inquiry) {}, p.guide.Sent
 	p.ep.Replied = func(from wire.Contact, reply *wire.Packet) {
 		if _, refused := reply.Body.(*wire.Refusal); !refused {

@@ -80,6 +80,9 @@ func TestALightClientWorksInANetworkThatHasShrunk(t *testing.T) {
 	saved := w.nodes[9].save(renewed(0))
 	// A census shows that two thirds are more than Sybils. It takes the inviter's word to believe in a tenth.
 	w.lightClient(60, w.nodes[:7], nil)().expect(content(0), saved)
+	for i := range 10 {
+		w.lightClient(60, w.nodes[:7], nil)().expect(content(1 + i))
+	}
 	w.lightClient(400, w.nodes[:7], w.nodes[2])().expect(content(0), saved)
 	if r := w.lightClient(400, w.nodes[:7], nil)().find(content(0)); !errors.Is(r.Err, errFewerThanLinked) {
 		t.Errorf("without it, a lookup gave %v", r.Err)

@@ -35,8 +35,8 @@ type census struct {
 	answered, expected float64
 }
 
-// takeCensus begins one, unless there is no doubt for it to lift, or one has just been taken.
-func (g *Guide) takeCensus() {
+// TakeCensus begins one, unless there is no doubt for it to lift, or one has just been taken.
+func (g *Guide) TakeCensus() {
 	if !g.Unvouched() || g.Doubt().Size == 0 || g.env.Since(g.counted) < censusTime {
 		return
 	}

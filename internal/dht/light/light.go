@@ -123,11 +123,7 @@ func (g *Guide) Route(keyspace.Point) routing.Route {
 }
 
 // Spare returns more entrances, silent or not, for a lookup that has heard too little.
-// That may be for a doubt that is unfounded, so it also begins a census.
 func (g *Guide) Spare(keyspace.Point) (route routing.Route) {
-	if g.Unheard() < rpc.ReplyWait {
-		g.takeCensus()
-	}
 	// A client that has just started does not know how slow its link is.
 	entrances := slices.DeleteFunc(g.shuffled(), func(e *entrance) bool {
 		return e.tries > 0 && g.env.Since(e.asked) < slowReply
