@@ -89,7 +89,7 @@ func (p *Peer) search(now time.Time, q Query, bulk bool) Call {
 			}
 			p.lookedUp(a)
 			c.job.Cost = c.job.Cost.Plus(found.Cost)
-			looked(a, c.job.Cost)
+			looked(a)
 			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Dead: a.Dead, Next: a.Next, Unsure: a.Unsure, Attacked: a.Attacked, Steps: a.Steps, Presence: found})
 		}
 		if q.Online {

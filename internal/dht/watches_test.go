@@ -188,6 +188,32 @@ func TestAThousandWatchesCostUnderAKilobyteASecond(t *testing.T) {
 	f.shows(time.Second, w.nodes[1].save(provide(0)))
 }
 
+func TestALiarWhoHoldsEveryWatchedKeyWastesFewLookupsInAll(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	reader := w.addBehindNAT()
+	w.run(time.Minute)
+	var followers []*follower
+	for i := range 100 {
+		followers = append(followers, reader.follow(content(i)))
+	}
+	liar := w.nodes[2]
+	liar.Wake(liar.clock())
+	for _, f := range followers {
+		liar.watches.register.Changed(w.pointOf(f.key), record.Version{Owner: 1, Seq: 1})
+	}
+	liar.drain()
+	w.run(10 * time.Second)
+	wasted := 0
+	for _, f := range followers {
+		wasted += f.lookups - 1
+	}
+	if wasted == 0 || wasted > 32 {
+		t.Errorf("it has caused %d lookups", wasted)
+	}
+	followers[99].shows(time.Second, w.nodes[1].save(provide(99)))
+}
+
 func TestWatchesAreBoundedAndCostNothingOnceCancelled(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10)

@@ -10,8 +10,8 @@ import (
 )
 
 // This file decides when a hint is acted on. One holder's word is enough, since it may be the only honest one. But
-// a holder whose hints have led to nothing waits longer each time, so a liar causes few lookups, and delays nobody
-// else.
+// a holder whose hints have led to nothing waits longer each time, and all of a peer's watches together may waste only
+// so many lookups. Several holders who have never been wrong need no allowance, so liars delay hardly any true notice.
 
 // penalties is how long after the last lookup a holder is heeded, by how many of its hints in a row were in vain.
 var penalties = [...]time.Duration{0, 2 * time.Second, time.Minute, 30 * time.Minute, 12 * time.Hour}
@@ -19,6 +19,9 @@ var penalties = [...]time.Duration{0, 2 * time.Second, time.Minute, 30 * time.Mi
 const (
 	// Honest hints are in vain too if the change is off the page. So many holders together wait for manyWait at most.
 	many, manyWait = 10, 30 * time.Second
+	// So many holders who have never been wrong are believed. On the word of fewer, a peer wastes one lookup in
+	// wasteGap, after a burst.
+	several, wasteGap, wasteBurst = 4, 80 * time.Second, 30
 	// The lookups of one watch are leastGap apart, and steadyGap once a burst is used up.
 	leastGap, steadyGap, burst = 200 * time.Millisecond, 5 * time.Second, 100
 	// maxHinters bounds the holders that one watch keeps track of.
@@ -32,6 +35,8 @@ type hints struct {
 	// lookedAt is when the last settled lookup began, and lookingUntil the deadline of one that is under way.
 	lookedAt, lookingUntil time.Time
 	pace                   timer.Bucket
+	// onCredit says that the next lookup has been charged as wasted, until it brings news.
+	onCredit bool
 	// due tells the callers of the pending hints, and expiry that a record on the page has expired.
 	due, expiry timer.Timer
 }
@@ -69,7 +74,38 @@ func (w *watch) schedule() {
 	}
 	now := w.env.Now()
 	wait = max(wait, leastGap) - now.Sub(w.lookedAt)
-	w.env.Reset(&w.due, max(wait, w.pace.Owed(now)-burst*steadyGap, w.lookingUntil.Sub(now), 0))
+	w.env.Reset(&w.due, max(wait, w.waitForCredit(), w.pace.Owed(now)-burst*steadyGap, w.lookingUntil.Sub(now), 0))
+}
+
+// doubtful reports whether the pending hints may all be lies, and have not been paid for as such.
+func (w *watch) doubtful() bool {
+	blameless := 0
+	for _, h := range w.pending {
+		if w.vain[h.holder] == 0 {
+			blameless++
+		}
+	}
+	return blameless < several && !w.onCredit
+}
+
+func (w *watch) waitForCredit() time.Duration {
+	if !w.doubtful() {
+		return 0
+	}
+	return w.waste.Owed(w.env.Now()) - wasteBurst*wasteGap
+}
+
+// heed acts on the pending hints, unless another watch has just taken the credit for that.
+func (w *watch) heed() {
+	if w.waitForCredit() > 0 {
+		w.schedule()
+		return
+	}
+	if w.doubtful() {
+		w.onCredit = true
+		w.waste.Spend(w.env.Now(), wasteGap)
+	}
+	w.tellCallers()
 }
 
 func (w *watch) tellCallers() {
@@ -83,7 +119,10 @@ func (w *watch) weighHints(began time.Time, news bool) {
 	if w.vain == nil || len(w.vain) >= maxHinters {
 		w.vain = map[keyspace.Point]int{}
 	}
-	w.lookedAt = began
+	if news && w.onCredit {
+		w.waste.Spend(w.env.Now(), -wasteGap)
+	}
+	w.lookedAt, w.onCredit = began, false
 	w.pace.Spend(w.env.Now(), steadyGap/time.Duration(2*len(w.callers)-1))
 	var later []hint
 	for _, h := range w.pending {

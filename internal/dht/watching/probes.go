@@ -16,14 +16,12 @@ import (
 // for the versions on the page, and leaves tokens with them.
 
 const (
-	// Budget is the bytes a second, sent and received, that all of a peer's probes and wasted lookups take together.
-	Budget = 800
+	// budget is the bytes a second, sent and received, that all of a peer's probes take together.
+	budget = 600
 	// A watch is first probed after firstProbe, and then twice as long each time up to probeGap, as the budget allows.
 	firstProbe, probeGap = 5 * time.Second, 40 * time.Second
 	// While its holders say that they are busy, that goes on up to busyGap.
 	busyGap = 8 * probeGap
-	// maxDebt bounds how long wasted lookups can keep the probes waiting.
-	maxDebt = 10 * time.Minute
 )
 
 type probes struct {
@@ -51,9 +49,7 @@ func (w *watch) queueProbe() {
 
 // charge takes bytes from the budget.
 func (ws *Watcher) charge(bytes int) {
-	if ws.budget.Owed(ws.env.Now()) < maxDebt {
-		ws.budget.Spend(ws.env.Now(), time.Duration(bytes)*time.Second/Budget)
-	}
+	ws.budget.Spend(ws.env.Now(), time.Duration(bytes)*time.Second/budget)
 }
 
 // probeInTurn probes the watch that has waited longest, as soon as the budget allows.

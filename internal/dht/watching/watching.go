@@ -47,6 +47,8 @@ type Watcher struct {
 	unprobed []*watch
 	budget   timer.Bucket
 	nextTurn timer.Timer
+	// waste limits the lookups that false hints cause.
+	waste timer.Bucket
 }
 
 // A watch is of one key, for any number of callers.
@@ -97,7 +99,7 @@ func (ws *Watcher) add(key record.Key) *watch {
 	for w.id == 0 || ws.byID[w.id] != nil {
 		w.id = ws.env.Rand.Uint32()
 	}
-	w.due.Fire, w.expiry.Fire, w.probeDue.Fire = w.tellCallers, w.tellCallers, w.queueProbe
+	w.due.Fire, w.expiry.Fire, w.probeDue.Fire = w.heed, w.tellCallers, w.queueProbe
 	ws.byKey[key], ws.byID[w.id] = w, w
 	return w
 }
@@ -114,30 +116,27 @@ func (w *watch) end() {
 func (w *watch) ended() bool { return len(w.callers) == 0 }
 
 // Begin makes q a lookup for the watch of its key, if there is one. It returns what to call with the answer.
-func (ws *Watcher) Begin(q *query.Query) (looked func(query.Answer, rpc.Traffic)) {
+func (ws *Watcher) Begin(q *query.Query) (looked func(query.Answer)) {
 	w := ws.byKey[q.Key]
 	if w == nil || !q.Watched || q.From.After > 0 {
-		return func(query.Answer, rpc.Traffic) {}
+		return func(query.Answer) {}
 	}
 	began := ws.env.Now()
 	q.From.Salt, q.Token = w.salt, w.tokenFor
 	w.lookingUntil = began.Add(query.Deadline)
 	ws.env.Stop(&w.due)
-	return func(a query.Answer, cost rpc.Traffic) {
+	return func(a query.Answer) {
 		w.lookingUntil = time.Time{}
 		settled := a.Err == nil || errors.Is(a.Err, query.ErrNotFound)
 		if settled && !w.ended() {
-			w.looked(began, a, cost)
+			w.looked(began, a)
 		}
 	}
 }
 
 // looked takes the answer of a lookup that has settled.
-func (w *watch) looked(began time.Time, a query.Answer, cost rpc.Traffic) {
+func (w *watch) looked(began time.Time, a query.Answer) {
 	news := w.learn(slices.Concat(a.Dead, a.Records))
-	if !news && len(w.pending) > 0 {
-		w.charge(int(cost.Bytes))
-	}
 	w.weighHints(began, news)
 	if news && len(w.callers) > 1 {
 		w.tellCallers() // The others' lookups may have come just too soon, and no hint will now be news.
