@@ -19,8 +19,12 @@ import (
 
 // All rates are in lookups a second. Answering 200 fills a 1 Mbit/s uplink.
 const (
-	// hotRate is that from which a key is hot.
-	hotRate = 60
+	// hotRate is that from which a key is hot. One whose answers have at most lightAnswer bytes is hot only from
+	// lightRate, since its home is a round trip nearer than its caches. Listers cannot tell, and leave the band
+	// between the two to the holders.
+	hotRate, lightRate, lightAnswer = 60, 150, 400
+	// The rate over the short span is noisy, and counts only from so many times those.
+	suddenly = 1.5
 	// fillRate is the least that pays for the fills of the fewest groups. Below it caches are of no use, whatever load a few sources cause.
 	fillRate = query.MinGroups * price / float64(refresh/time.Second)
 	// loadUnit is the bytes of answers that count as one lookup. At hotRate they take half of the usual upload cap.
@@ -74,14 +78,24 @@ func (a *Adviser) Asked(q *rpc.Inquiry, get *wire.Get) wire.Advice {
 
 // Answered counts the bytes of a holder's answer. Long pages, and the fills and checks of caches, fill its uplink at far fewer readers than hotRate.
 func (a *Adviser) Answered(point keyspace.Point, bytes int) {
-	if query.MostGroups(a.members.Size()) > 0 {
-		a.loads.track(a.env.Now(), point).add(float64(bytes+headers) / loadUnit)
+	if query.MostGroups(a.members.Size()) == 0 {
+		return
+	}
+	load := a.loads.track(a.env.Now(), point)
+	load.heavy = true
+	load.add(float64(bytes+headers) / loadUnit)
+	if bytes <= lightAnswer {
+		return
+	}
+	if readers := a.gets.at(a.env.Now(), point); readers != nil {
+		readers.heavy = true
 	}
 }
 
-// Own returns the advice for the peer's own lookups. It is one lister's and not a majority's, so it takes a lasting rate.
+// Own returns the advice for the peer's own lookups. It is one lister's and not a majority's, so it takes a high and
+// lasting rate.
 func (a *Adviser) Own(point keyspace.Point) wire.Advice {
-	if m := a.finds.at(a.env.Now(), point); m != nil && m.long >= hotRate {
+	if m := a.finds.at(a.env.Now(), point); m != nil && m.long >= 2*lightRate {
 		return a.advice(m)
 	}
 	return wire.Advice{}
@@ -109,6 +123,8 @@ type meter struct {
 	// short and long are the rate over those spans, and open is how many groups are, all as of at.
 	short, long, open float64
 	at                time.Time
+	// heavy says that the key's answers are known to be long.
+	heavy bool
 	// seen has a bit for each source that has been counted, and is cleared when a quarter are set. So however often a few sources
 	// ask, they count only once. It cannot wait for more: in a network of two zones, a lister is asked by as few as 28 peers.
 	seen uint64
@@ -120,7 +136,13 @@ func (m *meter) pass(now time.Time) {
 	d := max(now.Sub(m.at), 0).Seconds()
 	m.short, m.long = m.short*math.Exp(-d/shortSpan.Seconds()), m.long*math.Exp(-d/longSpan.Seconds())
 	wanted := max(min(m.long/leastRate, math.Sqrt(2*m.long)), m.short/easyRate)
-	if m.open, m.at = min(max(wanted, query.MinGroups), m.open+d/query.GroupGap.Seconds()), now; !m.hot() {
+	m.open, m.at = min(max(wanted, query.MinGroups), m.open+d/query.GroupGap.Seconds()), now
+	switch {
+	case m.hot():
+	case m.long >= m.threshold()/2:
+		// A key that keeps turning hot for a moment must not send all its readers to the same lottery.
+		m.open = min(m.open, query.MinGroups)
+	default:
 		m.open = 1
 	}
 }
@@ -129,7 +151,14 @@ func (m *meter) add(readers float64) {
 	m.short, m.long = m.short+readers/shortSpan.Seconds(), m.long+readers/longSpan.Seconds()
 }
 
-func (m *meter) hot() bool { return max(m.short, m.long) >= hotRate }
+func (m *meter) hot() bool { return max(m.short/suddenly, m.long) >= m.threshold() }
+
+func (m *meter) threshold() float64 {
+	if m.heavy {
+		return hotRate
+	}
+	return lightRate
+}
 
 // weigh returns 0 for a source that may have been counted. Any other also stands for the new ones whose bits happened to be set.
 func (m *meter) weigh(source netip.AddrPort) float64 {

@@ -43,6 +43,22 @@ func TestAQuietKeyIsNotCached(t *testing.T) {
 	}
 }
 
+func TestAKeyWithShortAnswersStaysAtHomeForLonger(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		owners, rate int
+		cached       bool
+	}{{1, 110, false}, {20, 110, true}, {1, 300, true}} {
+		s := newScene()
+		s.weighed = true
+		s.provide(c.owners)
+		s.crowd(c.rate, 3*time.Second)
+		if cached := s.declined > 0; cached != c.cached {
+			t.Errorf("with %d owners and %d lookups a second, the holders declined %d Gets", c.owners, c.rate, s.declined)
+		}
+	}
+}
+
 func TestNothingIsServedForLongerThanMaxAge(t *testing.T) {
 	t.Parallel()
 	s := newScene()

@@ -34,6 +34,9 @@ type scene struct {
 	held, declined int
 	// unsure has the holders say that they are.
 	unsure bool
+	// weighed has them go by the real size of their answers. Otherwise they take the key for heavy, so that a
+	// small crowd is enough to test the caches.
+	weighed bool
 }
 
 type peer struct {
@@ -81,6 +84,11 @@ func (s *scene) serve(p *peer, q *rpc.Inquiry) {
 		reply := q.Reply
 		q.Reply = func(body wire.Body) {
 			body.(*wire.Answer).Unsure = s.unsure
+			if s.weighed {
+				p.adviser.Answered(get.Point, body.(*wire.Answer).Size())
+			} else if m := p.adviser.gets.at(s.Now(), get.Point); m != nil {
+				m.heavy = true
+			}
 			reply(body)
 		}
 		answerFrom(s.store, s.Now(), q, *get)

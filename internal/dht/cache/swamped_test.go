@@ -119,7 +119,7 @@ func TestAKeyStaysHotForAListerThatFewPeersAsk(t *testing.T) {
 		m.pass(now)
 		m.add(400 * m.weigh(netip.AddrPortFrom(netip.AddrFrom4([4]byte{99, byte(i % 28), 0, 1}), 7500)))
 	}
-	if m.long < hotRate {
+	if m.long < lightRate {
 		t.Errorf("it counts %.0f of 400 readers a second", m.long)
 	}
 }
