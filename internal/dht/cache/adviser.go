@@ -32,7 +32,9 @@ const (
 	loadUnit, headers = 800, 120
 	// Under a lasting load there are never so many groups that each has less than leastRate. In a flash crowd
 	// they open until each has easyRate, and readers would rather wait for that than give one over mostRate.
-	leastRate, easyRate, mostRate = 12, 25, 80
+	leastRate, easyRate, mostRate = 12, 50, 80
+	// Any further groups open easyGap apart.
+	easyGap = time.Second
 	// The rate is averaged over two spans: one to notice a flash crowd by, and one to plan by.
 	shortSpan, longSpan = time.Second / 2, 16 * time.Second
 	// maxMetered is how many points a peer keeps track of, in each of its three counts.
@@ -105,6 +107,7 @@ func (a *Adviser) Own(point keyspace.Point) wire.Advice {
 func (a *Adviser) count(ms *meters, q *rpc.Inquiry, point keyspace.Point, readers float64) wire.Advice {
 	m := ms.track(a.env.Now(), point)
 	advice := a.advice(m)
+	m.unit = readers
 	m.add(readers * m.weigh(a.ep.Source(q.Addr)))
 	return advice
 }
@@ -114,7 +117,7 @@ func (a *Adviser) advice(m *meter) wire.Advice {
 		return wire.Advice{}
 	}
 	most := float64(query.MostGroups(a.members.Size()))
-	return wire.Advice{Open: uint8(min(m.open, most)), Needed: uint8(min(m.short/mostRate, most))}
+	return wire.Advice{Open: uint8(min(m.open, most)), Needed: uint8(min(m.surge()/mostRate, most))}
 }
 
 // A meter estimates how many sources a second ask about one point.
@@ -123,6 +126,8 @@ type meter struct {
 	// short and long are the rate over those spans, and open is how many groups are, all as of at.
 	short, long, open float64
 	at                time.Time
+	// unit is how many readers one request stands for.
+	unit float64
 	// heavy says that the key's answers are known to be long.
 	heavy bool
 	// seen has a bit for each source that has been counted, and is cleared when a quarter are set. So however often a few sources
@@ -135,8 +140,9 @@ type meter struct {
 func (m *meter) pass(now time.Time) {
 	d := max(now.Sub(m.at), 0).Seconds()
 	m.short, m.long = m.short*math.Exp(-d/shortSpan.Seconds()), m.long*math.Exp(-d/longSpan.Seconds())
-	wanted := max(min(m.long/leastRate, math.Sqrt(2*m.long)), m.short/easyRate)
-	m.open, m.at = min(max(wanted, query.MinGroups), m.open+d/query.GroupGap.Seconds()), now
+	wanted := max(min(m.long/leastRate, math.Sqrt(2*m.long)), m.surge()/easyRate, query.MinGroups)
+	urgent := min(max(m.surge()/easyRate, query.MinGroups), m.open+d/query.GroupGap.Seconds())
+	m.open, m.at = min(wanted, max(urgent, m.open+d/easyGap.Seconds())), now
 	switch {
 	case m.hot():
 	case m.long >= m.threshold()/2:
@@ -147,11 +153,15 @@ func (m *meter) pass(now time.Time) {
 	}
 }
 
+// surge is the rate over the short span, less one request. The readers of a column ask much the same listers, so a
+// single one of them would otherwise have most of those call the key hot to the next.
+func (m *meter) surge() float64 { return max(m.short-m.unit/shortSpan.Seconds(), 0) }
+
 func (m *meter) add(readers float64) {
 	m.short, m.long = m.short+readers/shortSpan.Seconds(), m.long+readers/longSpan.Seconds()
 }
 
-func (m *meter) hot() bool { return max(m.short/suddenly, m.long) >= m.threshold() }
+func (m *meter) hot() bool { return max(m.surge()/suddenly, m.long) >= m.threshold() }
 
 func (m *meter) threshold() float64 {
 	if m.heavy {

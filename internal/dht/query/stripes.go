@@ -20,16 +20,22 @@ type dealer struct {
 	dealt  int
 	stripe uint8
 	padded bool
+	// sparing is for a cache's fill. It has most records already, and the holders have no uplink to waste.
+	sparing bool
 }
 
 func (g *Reading) newDealer() *dealer {
 	padded := !g.tally.thrifty && g.query.Key.Kind != record.Address
-	return &dealer{stripe: uint8(g.env.Rand.Uint32()), padded: padded}
+	return &dealer{stripe: uint8(g.env.Rand.Uint32()), padded: padded, sparing: g.tally.fill}
 }
 
 // deal completes the question for one member. One that is asked again, or late in a home that has failed, may be
 // the last holder, and is never asked a short one.
 func (d *dealer) deal(get *wire.Get, again bool) {
+	if d.sparing {
+		get.Short = true
+		return
+	}
 	if !again {
 		d.dealt++
 		get.Short = d.dealt%2 == 0 && d.dealt <= 2*membership.HomeSize
