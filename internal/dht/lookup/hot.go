@@ -12,8 +12,9 @@ import (
 // This file has what a lookup does about hot keys. That a key is hot is only advice, which costs
 // time if it is false. So it is taken by a majority, of the listers or else of the members.
 
-// enoughAdvice is how many must agree that a key is hot for a lookup to act before it has heard the rest.
-const enoughAdvice = routing.Paths / 2
+// So many must agree that a key is hot, or that it is not, for a lookup to act before it has heard the rest.
+// Liars gain one wasted round by the first. By the second they send a reader to holders who may be swamped.
+const earlyAdvice, enoughAdvice = 2 * routing.Paths / 5, routing.Paths / 2
 
 // heedAdvice leaves the home alone if the key is hot. It reports whether the lookup must do nothing else for now.
 func (l *Lookup) heedAdvice() (hold bool) {
@@ -101,7 +102,11 @@ func (p poll) cold() int {
 // and IDs that are added to a home do not lower that bar.
 func (p poll) result(final bool) wire.Advice {
 	n, open := p.hot(), p.open[p.cold():]
-	if n <= p.cold() || !final && (n < enoughAdvice || open[n*3/4] > 2*open[n/4]) {
+	if n <= p.cold() {
+		return wire.Advice{}
+	}
+	agreed := n >= earlyAdvice && open[n*3/4] <= 2*open[n/4]
+	if !final && !agreed {
 		return wire.Advice{}
 	}
 	advice := wire.Advice{Open: uint8(open[n/2]), Needed: uint8(p.needed[min(len(p.needed), routing.Paths)/3])}

@@ -48,6 +48,9 @@ type detour struct {
 	rush bool
 	// stays says that the reader does not go home just because groups fail it. There would be too many who did.
 	stays bool
+	// mayShift says that the reader may once leave a group that is only just being filled, since the others have room.
+	mayShift bool
+	slot     int
 	// turn is the wait for the first to open, and began is when that did.
 	turn  timer.Timer
 	began time.Time
@@ -101,6 +104,7 @@ func (g *Reading) divert(advice wire.Advice) {
 	}
 	// The number of groups grows with the root of the number of readers, so this lets as many go home as the least hot key has.
 	d.stays = d.rush || g.env.Rand.IntN(d.groups*d.groups) >= MinGroups*MinGroups
+	d.mayShift = advice.Needed < advice.Open && open >= MinGroups
 	slot := g.env.Rand.IntN(d.groups)
 	g.tally.hot = true
 	g.startOver(true)
@@ -118,7 +122,8 @@ func (g *Reading) visitGroup(slot int) {
 	if g.home != nil {
 		size, advisers = g.home.Size(), g.home.Advisers()
 	}
-	if d.warm = 0; g.tally.page.After == 0 {
+	d.slot, d.warm = slot, 0
+	if g.tally.page.After == 0 {
 		g.tally.page.Salt = SaltAt(g.env.Now(), slot)
 	}
 	d.group = g.look(lookup.Plan{
@@ -140,6 +145,25 @@ func (g *Reading) visitGroup(slot int) {
 			g.followUp()
 		},
 	}, wire.Get{Point: GroupPoint(g.query.Key.Point(g.env.Network, 0), g.tally.page, size), Cached: g.query.Key})
+}
+
+// shiftIfCold goes on to an older group as soon as the first answers show this one to be new. The reader has paid
+// towards its fill, and would have to wait half a second more for that.
+// It reports whether it has.
+func (g *Reading) shiftIfCold() bool {
+	d := &g.detour
+	warm, filling, idle := g.tally.caches()
+	if !d.mayShift || g.tally.page.After > 0 || filling+idle < max(fewestHonest, warm) {
+		return false
+	}
+	d.mayShift = false
+	d.group.Stop()
+	g.open--
+	g.startOver(true)
+	// The new groups are those in the highest slots, and each minute the one in slot 0.
+	others := max(d.groups*2/3, 3)
+	g.visitGroup(1 + (d.slot+g.env.Rand.IntN(others-1))%others)
+	return true
 }
 
 // retryGroup reports whether a group that has no quorum yet is worth asking again.

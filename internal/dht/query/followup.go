@@ -14,7 +14,7 @@ import (
 
 // claimants is how many of those who claim a version are asked for it, in each round of follow-ups.
 // All of a round's requests share one wait, so liars can add three waits to a lookup and no more.
-var claimants = [...]int{1, 4, math.MaxInt}
+var claimants = [...]int{2, 4, math.MaxInt}
 
 // maxRounds includes the repeats of the last round, which only a majority of the witnesses can cause.
 const maxRounds = len(claimants) + 2
@@ -81,6 +81,18 @@ func (t *tally) newBatch(last bool, random *rand.Rand) *batch {
 		b.each = t.recordsEach()
 	}
 	return b
+}
+
+// preferQuick has the quicker half of the witnesses asked first. Their order stays random, so that liars cannot have
+// every request by being quick.
+func (b *batch) preferQuick() {
+	times := []time.Duration{0}
+	for _, w := range b.order {
+		times = append(times, w.Took)
+	}
+	slices.Sort(times)
+	slow := func(w *witness) int { return max(cmp.Compare(w.Took, times[len(times)/2]), 0) }
+	slices.SortStableFunc(b.order, func(v, w *witness) int { return slow(v) - slow(w) })
 }
 
 // recordsEach returns how many of this key's records are likely to fit in an answer. To ask for more would leave the rest to
@@ -150,6 +162,9 @@ func (b *batch) recheck(o *owner) {
 // behind the claims that matter, and about each owner on the page, of every holder that has not spoken of it.
 func (t *tally) followUps(now time.Time, round int, random *rand.Rand) []*followUp {
 	b := t.newBatch(round == len(claimants)-1, random)
+	if round == 0 {
+		b.preferQuick()
+	}
 	// Claims matter until the page is full of owners that have been shown, or that most replicas list.
 	// Caches that were filled at different times disagree about a place or two, so there a third will do.
 	majority, solid, places := b.voters/2+1, 0, t.places()

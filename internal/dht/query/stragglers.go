@@ -39,7 +39,7 @@ func (g *Reading) awaitsFollowUps() bool {
 		if f.sent.IsZero() || f.recheck || g.tally.awaitsClaimOf(f) {
 			return true
 		}
-		left = max(left, g.Finder.Endpoint.Gauge.Patience()*stragglerPercent/100-g.env.Since(f.sent))
+		left = max(left, g.Finder.Endpoint.Gauge.FullPatience()*stragglerPercent/100-g.env.Since(f.sent))
 	}
 	if left > 0 {
 		g.env.Reset(&g.stragglers, left)

@@ -40,7 +40,7 @@ func (w *watch) startProbes() {
 }
 
 // awaitProbe draws its wait, so that watchers who began together soon drift apart.
-func (w *watch) awaitProbe() { w.env.Reset(&w.probeDue, w.gap*3/4+w.env.Jitter(w.gap/2)) }
+func (w *watch) awaitProbe() { w.env.Reset(&w.probeDue, w.gap/2+w.env.Jitter(w.gap/2)) }
 
 func (w *watch) queueProbe() {
 	w.unprobed = append(w.unprobed, w)
