@@ -32,9 +32,7 @@ const (
 	loadUnit, headers = 800, 120
 	// Under a lasting load there are never so many groups that each has less than leastRate. In a flash crowd
 	// they open until each has easyRate, and readers would rather wait for that than give one over mostRate.
-	leastRate, easyRate, mostRate = 12, 50, 80
-	// Any further groups open easyGap apart.
-	easyGap = time.Second
+	leastRate, easyRate, mostRate = 12, 25, 80
 	// The rate is averaged over two spans: one to notice a flash crowd by, and one to plan by.
 	shortSpan, longSpan = time.Second / 2, 16 * time.Second
 	// maxMetered is how many points a peer keeps track of, in each of its three counts.
@@ -62,7 +60,10 @@ func (a *Adviser) Listed(q *rpc.Inquiry, find *wire.Find) wire.Advice {
 		return wire.Advice{}
 	}
 	// Each reader asks only routing.Paths members of the zone, so each Find stands for many.
-	return a.count(&a.finds, q, find.Point, max(float64(a.members.Zone.Len())/routing.Paths, 1))
+	// Those who live in the zone ask none, and are at most half.
+	zone := float64(a.members.Zone.Len())
+	outsiders := max(1-zone/max(a.members.Size(), 1), 0.5)
+	return a.count(&a.finds, q, find.Point, max(zone/routing.Paths/outsiders, 1))
 }
 
 // Asked counts a Get for a holder, and returns the advice to decline it with, if any.
@@ -141,8 +142,7 @@ func (m *meter) pass(now time.Time) {
 	d := max(now.Sub(m.at), 0).Seconds()
 	m.short, m.long = m.short*math.Exp(-d/shortSpan.Seconds()), m.long*math.Exp(-d/longSpan.Seconds())
 	wanted := max(min(m.long/leastRate, math.Sqrt(2*m.long)), m.surge()/easyRate, query.MinGroups)
-	urgent := min(max(m.surge()/easyRate, query.MinGroups), m.open+d/query.GroupGap.Seconds())
-	m.open, m.at = min(wanted, max(urgent, m.open+d/easyGap.Seconds())), now
+	m.open, m.at = min(wanted, m.open+d/query.GroupGap.Seconds()), now
 	switch {
 	case m.hot():
 	case m.long >= m.threshold()/2:
@@ -153,9 +153,14 @@ func (m *meter) pass(now time.Time) {
 	}
 }
 
-// surge is the rate over the short span, less one request. The readers of a column ask much the same listers, so a
-// single one of them would otherwise have most of those call the key hot to the next.
-func (m *meter) surge() float64 { return max(m.short-m.unit/shortSpan.Seconds(), 0) }
+// surge is the rate over the short span, less one request unless the key has long been busy. The readers of a column
+// ask much the same listers, so a single one of them would otherwise have most of those call the key hot to the next.
+func (m *meter) surge() float64 {
+	if m.long >= m.threshold() {
+		return m.short
+	}
+	return max(m.short-m.unit/shortSpan.Seconds(), 0)
+}
 
 func (m *meter) add(readers float64) {
 	m.short, m.long = m.short+readers/shortSpan.Seconds(), m.long+readers/longSpan.Seconds()

@@ -42,7 +42,9 @@ func (d *dealer) deal(get *wire.Get, again bool) {
 	}
 	if !get.Short {
 		d.stripe += stripeStep
-		get.Stripe, get.Padded = d.stripe, d.padded
+		// A cache that has been silent may have a full uplink.
+		spared := again && get.ToCache()
+		get.Stripe, get.Padded = d.stripe, d.padded && !spared
 	}
 }
 
