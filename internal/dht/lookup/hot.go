@@ -31,7 +31,8 @@ func (l *Lookup) heedAdvice() (hold bool) {
 	if allHeard && len(holders.open) < Quorum && holders.hot() > 1 {
 		advice = cmp.Or(advice, wire.Advice{Open: uint8(holders.open[holders.cold()])})
 	}
-	if 2*listers.hot() >= 3*listers.cold() {
+	// A reader who has set off turns back only if it is outvoted, since that costs it a whole lookup.
+	if 2*listers.hot() >= 3*listers.cold() || l.diverted {
 		advice = cmp.Or(listers.result(!listing || l.diverted), advice)
 	}
 	switch {
