@@ -23,8 +23,8 @@ const (
 	// lightRate, since its home is a round trip nearer than its caches. Listers cannot tell, and leave the band
 	// between the two to the holders.
 	hotRate, lightRate, lightAnswer = 60, 150, 400
-	// The rate over the short span is noisy, and counts only from so many times those.
-	suddenly = 1.5
+	// The rate over the short span is noisy, so it makes a light key hot only from suddenRate.
+	suddenRate = 225
 	// fillRate is the least that pays for the fills of the fewest groups. Below it caches are of no use, whatever load a few sources cause.
 	fillRate = query.MinGroups * price / float64(refresh/time.Second)
 	// loadUnit is the bytes of answers that count as one lookup. At hotRate they take half of the usual upload cap.
@@ -166,7 +166,12 @@ func (m *meter) add(readers float64) {
 	m.short, m.long = m.short+readers/shortSpan.Seconds(), m.long+readers/longSpan.Seconds()
 }
 
-func (m *meter) hot() bool { return max(m.surge()/suddenly, m.long) >= m.threshold() }
+func (m *meter) hot() bool {
+	if m.heavy {
+		return max(m.short, m.long) >= hotRate
+	}
+	return m.long >= lightRate || m.surge() >= suddenRate
+}
 
 func (m *meter) threshold() float64 {
 	if m.heavy {
