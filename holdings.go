@@ -1,7 +1,6 @@
 package lanternway
 
 import (
-	"cmp"
 	"iter"
 	"runtime"
 	"slices"
@@ -34,32 +33,25 @@ type Publication struct {
 }
 
 // Published returns what n provides, in an order that does not change.
-func (n *Node) Published() []Publication { return n.publicationsFrom(slices.Collect(n.standing)) }
+func (n *Node) Published() []Publication {
+	published, _ := n.Progress(slices.Collect(n.provided))
+	return published
+}
 
 // PublishedSoonest returns at most limit of what n provides, and how many there
 // are in all. First come those under attack, then those that are not saved, then
-// the soonest to expire.
+// the soonest to expire. In a library of over 1,000 keys, that is to within a minute.
 func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) {
-	savedUntil := func(o dht.Owned) int64 {
-		switch {
-		case o.Attacked:
-			return -1
-		case !o.Saved || o.Record.IsZero():
-			return 0
-		}
-		return o.Record.Expires().UnixMilli()
-	}
-	first, total := least(n.standing, limit, func(a, b dht.Owned) int { return cmp.Compare(savedUntil(a), savedUntil(b)) })
+	var first []dht.Owned
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { first, total = p.Soonest(limit) })
 	return n.publicationsFrom(first), total
 }
 
-// standing yields what n provides.
-func (n *Node) standing(yield func(dht.Owned) bool) { n.standingOf(record.Provider, yield) }
-
-// standingOf yields what n says under keys of one kind. The core goes on between strides.
-func (n *Node) standingOf(kind record.Kind, yield func(dht.Owned) bool) {
+// provided yields the keys that n provides. The core waits only while a stride is gathered.
+func (n *Node) provided(yield func(Key) bool) {
 	for from, more := keyspace.Point(0), true; more; runtime.Gosched() {
 		more = false
+		var keys []Key
 		n.driver.Inspect(func(p *dht.Peer, now time.Time) {
 			seen := 0
 			for point, o := range p.Owned(from) {
@@ -67,11 +59,16 @@ func (n *Node) standingOf(kind record.Kind, yield func(dht.Owned) bool) {
 					from, more = point, true
 					return
 				}
-				if o.Key.Kind == kind && o.Stands(now) && !yield(o) {
-					return
+				if o.Key.Kind == record.Provider && o.Stands(now) {
+					keys = append(keys, Key{string(o.Label)})
 				}
 			}
 		})
+		for _, key := range keys {
+			if !yield(key) {
+				return
+			}
+		}
 	}
 }
 

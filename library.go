@@ -5,10 +5,13 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+	"weak"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 // maxName is the longest path that Linux takes.
@@ -48,10 +51,12 @@ func (n *Node) SetNames(names map[Key]string) error {
 }
 
 func (n *Node) writeNames(names map[string]string) error {
-	err := n.names.Trim(n.Status().Published, func() (needed []string) {
-		for _, key := range n.providedKeys() {
-			needed = append(needed, key.String())
-		}
+	err := n.names.Trim(n.Status().Published, func(text string) (needed bool) {
+		key, _ := ParseKey(text)
+		n.driver.Inspect(func(p *dht.Peer, now time.Time) {
+			o, owned := p.Owns(record.ProvidersOf(key.Multihash()))
+			needed = owned && o.Stands(now)
+		})
 		return needed
 	})
 	if err := errors.Join(err, n.names.Add(names)); err != nil {
@@ -70,7 +75,7 @@ type Library struct {
 }
 
 // Library returns at most limit of what n provides, in order of name and then of key.
-// The cursor is empty, or the Next of the page before.
+// The cursor is empty, or the Next of the page before. A key that is provided or renamed meanwhile may be left out.
 func (n *Node) Library(limit int, cursor string) (l Library, err error) {
 	if limit < 1 {
 		return l, invalid(errors.New("a limit must be at least 1"))
@@ -79,32 +84,61 @@ func (n *Node) Library(limit int, cursor string) (l Library, err error) {
 	if err != nil {
 		return l, invalid(errors.New("the cursor is not one that the library returned"))
 	}
-	keys := n.providedKeys()
+	ahead := n.lookahead.Swap(nil)
+	if !ahead.serves(from, limit) {
+		ahead = n.lookAhead(from, limit)
+	}
+	page := make([]Key, min(limit, len(ahead.marks)))
+	for i := range page {
+		page[i] = ahead.marks[i].key
+	}
+	if ahead.left > limit {
+		last := ahead.marks[limit-1]
+		l.Next = last.String()
+		n.keep(&lookahead{last, ahead.marks[limit:], ahead.left - limit, ahead.total})
+	}
+	l.Publications, _ = n.Progress(page)
+	l.Publications = slices.DeleteFunc(l.Publications, func(p Publication) bool { return p.Withdrawn })
+	l.Total = ahead.total
+	return l, nil
+}
+
+// Finding a page takes a pass over all keys. So for a caller that goes on to a second page, one pass finds the next
+// lookaheadKeys, which are kept for lookaheadTime after each page.
+const lookaheadKeys, lookaheadTime = 32_000, 10 * time.Second
+
+// A lookahead has the first of the marks that are left after from, in a library of so many in total.
+type lookahead struct {
+	from        shelfMark
+	marks       []shelfMark
+	left, total int
+}
+
+func (a *lookahead) serves(from shelfMark, limit int) bool {
+	return a != nil && a.from == from && len(a.marks) >= min(limit, a.left)
+}
+
+func (n *Node) lookAhead(from shelfMark, limit int) *lookahead {
+	a := &lookahead{from: from}
 	rest := func(yield func(shelfMark) bool) {
-		for _, key := range keys {
+		for key := range n.provided {
+			a.total++
 			if mark := (shelfMark{n.names.Of(key.String()), key}); mark.compare(from) > 0 && !yield(mark) {
 				return
 			}
 		}
 	}
-	marks, left := least(rest, limit, shelfMark.compare)
-	if left > limit {
-		l.Next = marks[limit-1].String()
+	if from != (shelfMark{}) {
+		limit = max(limit, lookaheadKeys)
 	}
-	page := make([]Key, len(marks))
-	for i, mark := range marks {
-		page[i] = mark.key
-	}
-	l.Publications, _ = n.Progress(page)
-	l.Total = len(keys)
-	return l, nil
+	a.marks, a.left = least(rest, limit, shelfMark.compare)
+	return a
 }
 
-func (n *Node) providedKeys() (keys []Key) {
-	for o := range n.standing {
-		keys = append(keys, Key{string(o.Label)})
-	}
-	return keys
+func (n *Node) keep(a *lookahead) {
+	n.lookahead.Store(a)
+	kept := weak.Make(a) // The timer must not keep it once the next page has taken its place.
+	time.AfterFunc(lookaheadTime, func() { n.lookahead.CompareAndSwap(kept.Value(), nil) })
 }
 
 // A shelfMark is a key's place in the library.

@@ -79,7 +79,12 @@ type OwnPointer struct {
 // Pointers returns those that n publishes, in order of label.
 func (n *Node) Pointers() (pointers []OwnPointer) {
 	now := n.Now()
-	n.standingOf(record.Pointer, func(o dht.Owned) bool {
+	var owned []dht.Owned
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { owned = p.Pointers() })
+	for _, o := range owned {
+		if !o.Stands(now) {
+			continue
+		}
 		o = o.At(now)
 		p := OwnPointer{Saved: o.Saved, Err: o.Err}
 		p.Pointer = Pointer{string(o.Label), record.ValueIn(o.Addresses), o.Lifetime, !o.Renew}
@@ -87,8 +92,7 @@ func (n *Node) Pointers() (pointers []OwnPointer) {
 			p.Record = recordFrom(o.Record)
 		}
 		pointers = append(pointers, p)
-		return true
-	})
+	}
 	slices.SortFunc(pointers, func(a, b OwnPointer) int { return cmp.Compare(a.Label, b.Label) })
 	return pointers
 }

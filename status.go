@@ -1,7 +1,6 @@
 package lanternway
 
 import (
-	"errors"
 	"net/netip"
 	"time"
 
@@ -142,14 +141,13 @@ type Failures struct {
 	Err error
 }
 
-// Failures takes a pass over all that n provides. It leaves out the records that readers get,
+// Failures returns those of n. It leaves out the records that readers get,
 // in a network that is too small to save them.
 func (n *Node) Failures() (f Failures) {
-	for o := range n.standing {
-		if !o.Saved && o.Err != nil && !errors.Is(o.Err, ErrFewHolders) {
-			f = Failures{f.Count + 1, Key{string(o.Label)}, o.Err}
-		}
-	}
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) {
+		count, one := p.Failures()
+		f = Failures{count, Key{string(one.Label)}, one.Err}
+	})
 	return f
 }
 

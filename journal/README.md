@@ -66,6 +66,7 @@ These decisions still stand. Where a page is marked †, its figures were taken 
 | [minting.md](minting.md) | Minting within 64 MiB, and how long is left |
 | [store.md](store.md) † | The log on disk |
 | [vault.md](vault.md) | A million records at one holder |
+| [packed-rows.md](packed-rows.md) | A million keys at one owner |
 | [threads.md](threads.md) † | How many threads a node gets |
 | [routers.md](routers.md) † | Home routers, the upload cap and two IP versions |
 | [more-routers.md](more-routers.md) | PCP, odd UPnP routers, and why mDNS has no library |

@@ -234,10 +234,13 @@ const tightPace = 15
 func paceCollector(ctx context.Context, node *lanternway.Node) {
 	const large, huge, ceiling, period = 3 << 20, 16 << 20, 48 << 20, 10 * time.Second
 	given := debug.SetMemoryLimit(-1)
-	for live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}; ; {
+	for live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}; ; {
 		switch metrics.Read(live); {
 		case live[0].Value.Uint64() > huge:
-			debug.SetGCPercent(tightPace) // One stranger's records can make it so, and must fit in 64 MiB.
+			// One stranger's records can make it so, and must fit in 64 MiB. Stubs and packed rows have no pointers, so
+			// they cost the collector little and need no slack of their own.
+			all, scanned := live[0].Value.Uint64(), live[1].Value.Uint64()
+			debug.SetGCPercent(int(max(tightPace*min(huge+scanned, all)/all, 3)))
 		case node.Status().Overload != "":
 			debug.SetGCPercent(300) // Waiting calls make the heap large, and a tighter pace would make them wait longer still.
 		case live[0].Value.Uint64() > large:

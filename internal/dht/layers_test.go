@@ -31,7 +31,7 @@ var pure = []string{
 	module + "identity", module + "keyspace", module + "network", module + "recent", module + "record", module + "timer", module + "wire",
 	"bytes", "cmp", "container/heap", "crypto/sha256", "encoding/binary", "encoding/json", "errors", "fmt", "iter", "maps",
 	"math", "math/bits", "math/rand/v2", "net/netip", "slices", "sort", "strconv", "strings", "time", "unique",
-	"container/list", "github.com/tidwall/btree", "golang.org/x/time/rate",
+	module + "snug", "container/list", "github.com/tidwall/btree", "golang.org/x/time/rate",
 }
 
 // impure is what those packages have that reads the machine's clock or the global source of randomness.

@@ -159,5 +159,14 @@ func (p *Peer) Owned(from keyspace.Point) iter.Seq2[keyspace.Point, Owned] {
 	return p.publisher.Owned(from)
 }
 
+// Pointers returns those that the peer publishes.
+func (p *Peer) Pointers() []Owned { return p.publisher.Pointers() }
+
+// Soonest is as for a publish.Publisher.
+func (p *Peer) Soonest(limit int) (first []Owned, total int) { return p.publisher.Soonest(limit) }
+
+// Failures is as for a publish.Publisher.
+func (p *Peer) Failures() (count int, one Owned) { return p.publisher.Failures() }
+
 // Owns returns what the peer publishes under key, if anything.
 func (p *Peer) Owns(key record.Key) (Owned, bool) { return p.publisher.Owns(key) }

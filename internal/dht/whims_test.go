@@ -94,6 +94,7 @@ func (h *whims) watch() {
 	h.drain()
 	unsaved := 0
 	for _, o := range h.Owned(0) {
+		o, _ = h.Owns(o.Key)
 		if o.Stands(h.clock()) && !o.Saved {
 			unsaved++
 		}

@@ -2,105 +2,210 @@ package files
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
-	"maps"
+	"math"
 	"os"
+	"slices"
 	"sync"
 )
 
-// spareNames is how many lines a names file may have beyond twice the names that are needed.
-const spareNames = 4096
+const (
+	// spareNames is how many lines a names file may have beyond twice the names that are needed.
+	spareNames = 4096
+	// namesInMemory is how many are kept there. Each takes about 200 bytes, so any others are read when they are asked
+	// for.
+	namesInMemory = 2*MaxSequences + 2*spareNames
+)
 
 // Names is a file that says what a node's owner calls its keys. Each line is a JSON
 // object such as {"KEY": "holiday.mkv"}, and a later line wins. It is safe for concurrent use.
 type Names struct {
 	path string
 
-	// writing is held while the file is. It is enough for reading byKey, and a change takes mu too, so Of never waits for the disk.
+	// writing is held while the file is written. A change takes mu too, so Of never waits for a write.
 	writing, mu sync.Mutex
-	byKey       map[string]string
-	lines       int
+	known
+	// reader is open once a name has had to be read.
+	reader *os.File
+}
+
+// known is what is kept in memory of a names file.
+type known struct {
+	byKey map[string]string
+	// others has the lines of the keys that byKey had no room for.
+	others lineIndex
+	lines  int
+}
+
+func (k *known) note(key, name string, offset int64) {
+	if k.byKey == nil {
+		k.byKey = map[string]string{}
+	}
+	k.lines++
+	if _, has := k.byKey[key]; has || len(k.byKey) < namesInMemory {
+		k.byKey[key] = name
+	} else {
+		k.others.add(key, offset)
+	}
 }
 
 // ReadNames reads the file at path, if there is one. A name is not worth failing to start for. So it
 // passes over a line that a crash has torn, and beside an error it returns the names that it could read.
 func ReadNames(path string) (*Names, error) {
-	n := &Names{path: path, byKey: map[string]string{}}
-	text, err := os.ReadFile(path)
+	n := &Names{path: path}
+	err := n.scan(n.note)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
-	}
-	for line := range bytes.Lines(text) {
-		var names map[string]string
-		_ = json.Unmarshal(line, &names)
-		maps.Copy(n.byKey, names)
-		n.lines++
 	}
 	return n, err
 }
 
-// Of returns the name of key, or "".
+// scan visits the names in the file in order, each with the offset of its line.
+func (n *Names) scan(visit func(key, name string, offset int64)) error {
+	f, err := os.Open(n.path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	lines, offset := bufio.NewReaderSize(f, 1<<16), int64(0)
+	for {
+		line, err := lines.ReadBytes('\n')
+		for key, name := range parseNames(line) {
+			visit(key, name, offset)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		offset += int64(len(line))
+	}
+}
+
+func parseNames(line []byte) (names map[string]string) {
+	_ = json.Unmarshal(line, &names) // A torn line has none.
+	return names
+}
+
+// Of returns the name of key, or "" if it has none or the disk cannot give it.
 func (n *Names) Of(key string) string {
+	name, _ := n.latest(key)
+	return name
+}
+
+// latest returns the name of key, and the offset of its line or -1 if it was not read from one.
+func (n *Names) latest(key string) (name string, offset int64) {
+	name, offsets, reader := n.locate(key)
+	for _, offset := range slices.Backward(offsets) {
+		line, _ := bufio.NewReaderSize(io.NewSectionReader(reader, offset, math.MaxInt32), 256).ReadBytes('\n')
+		if name, ok := parseNames(line)[key]; ok {
+			return name, offset
+		}
+	}
+	return name, -1
+}
+
+// stands reports whether the line at an offset has the name that its key has now, and that is not empty.
+func (n *Names) stands(key, name string, offset int64) bool {
+	latest, at := n.latest(key)
+	return name != "" && name == latest && at <= offset
+}
+
+// locate returns the name of key if that is in memory, and otherwise where it may be.
+func (n *Names) locate(key string) (name string, offsets []int64, reader *os.File) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.byKey[key]
+	if name, has := n.byKey[key]; has {
+		return name, nil, nil
+	}
+	offsets = n.others.find(key)
+	if len(offsets) > 0 && n.reader == nil {
+		n.reader, _ = os.Open(n.path) // A nil file fails each read.
+	}
+	return "", offsets, n.reader
+}
+
+// Close closes the file, if it is open for reading.
+func (n *Names) Close() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.closeReader()
+}
+
+func (n *Names) closeReader() {
+	_ = n.reader.Close() // Nothing was written to it, and it may be nil.
+	n.reader = nil
 }
 
 // Add writes down names by their keys.
 func (n *Names) Add(names map[string]string) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
-	news := maps.Clone(names)
-	if maps.DeleteFunc(news, func(key, name string) bool { return n.byKey[key] == name }); len(news) == 0 {
+	text, offsets := []byte("\n"), map[string]int{} // It ends a torn line, if there is one.
+	for key, name := range names {
+		if n.Of(key) != name {
+			offsets[key] = len(text)
+			text = appendName(text, key, name)
+		}
+	}
+	if len(offsets) == 0 {
 		return nil
 	}
 	f, err := os.OpenFile(n.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteString("\n") // It ends a torn line, if there is one.
-	if err := errors.Join(err, writeNames(f, news), f.Sync(), f.Close()); err != nil {
+	start, seekErr := f.Seek(0, io.SeekEnd)
+	_, err = f.Write(text)
+	if err := errors.Join(seekErr, err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	maps.Copy(n.byKey, news)
-	n.lines += 1 + len(news)
+	n.lines++
+	for key, offset := range offsets {
+		n.note(key, names[key], start+int64(offset))
+	}
 	return nil
 }
 
 // Trim forgets all but the names of the needed keys, of which there are about count. It does so only
 // once the file has grown to twice their size, so that the rewriting costs little for each name.
-func (n *Names) Trim(count int, needed func() []string) error {
+func (n *Names) Trim(count int, needed func(key string) bool) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
 	if n.lines <= 2*count+spareNames {
 		return nil
 	}
-	kept := map[string]string{}
-	for _, key := range needed() {
-		if name := n.byKey[key]; name != "" {
-			kept[key] = name
-		}
-	}
-	if err := Replace(n.path, 0o600, func(f *os.File) error { return writeNames(f, kept) }); err != nil {
+	var kept known
+	err := Replace(n.path, 0o600, func(f *os.File) error {
+		defer n.Close() // Windows cannot replace an open file.
+		w, offset := bufio.NewWriter(f), int64(0)
+		err := n.scan(func(key, name string, at int64) {
+			if _, has := kept.byKey[key]; has || !n.stands(key, name, at) || !needed(key) {
+				return
+			}
+			kept.note(key, name, offset)
+			written, _ := w.Write(appendName(nil, key, name)) // Flush returns the first error.
+			offset += int64(written)
+		})
+		return errors.Join(err, w.Flush())
+	})
+	if err != nil {
 		return err
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.byKey, n.lines = kept, len(kept)
+	n.known = kept
+	n.closeReader()
 	return nil
 }
 
-func writeNames(w io.Writer, names map[string]string) error {
-	buffer := bufio.NewWriter(w)
-	lines := json.NewEncoder(buffer)
-	for key, name := range names {
-		_ = lines.Encode(map[string]string{key: name}) // Flush returns the first error.
-	}
-	return buffer.Flush()
+func appendName(text []byte, key, name string) []byte {
+	line, _ := json.Marshal(map[string]string{key: name}) // Strings cannot fail.
+	return append(append(text, line...), '\n')
 }

@@ -1,9 +1,12 @@
 package files
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -36,11 +39,39 @@ func TestNamesThatAreNotNeededDoNotPileUp(t *testing.T) {
 		for i := range 1000 {
 			more[fmt.Sprint(round, "-", i)] = "name"
 		}
-		if err := names.Trim(1, func() []string { return []string{"0-7"} }); err != nil {
+		if err := names.Trim(1, func(key string) bool { return key == "0-7" }); err != nil {
 			t.Fatal(err)
 		}
 		if err := names.Add(more); err != nil || names.lines > spareNames+1100 || names.Of("0-7") != "name" {
 			t.Fatalf("round %d: %d lines, %v", round, names.lines, err)
 		}
 	}
+}
+
+func TestNamesBeyondThoseInMemoryAreChangedKeptAndTrimmedAlike(t *testing.T) {
+	const count = 3 * namesInMemory
+	path, want, changed := filepath.Join(t.TempDir(), NamesName), map[string]string{}, map[string]string{}
+	for i := range count {
+		want[fmt.Sprint(i)] = fmt.Sprint("name ", i)
+		if i%7 == 0 {
+			changed[fmt.Sprint(i)] = strings.Repeat("long\n", i%3*100)
+		}
+	}
+	names := readNames(t, path)
+	expect := func(err error) {
+		t.Helper()
+		for _, n := range []*Names{names, readNames(t, path)} {
+			for i := range count {
+				if got := n.Of(fmt.Sprint(i)); err != nil || got != want[fmt.Sprint(i)] {
+					t.Fatalf("key %d is called %q (%v)", i, got, err)
+				}
+			}
+			n.Close()
+		}
+	}
+	err := errors.Join(names.Add(want), names.Add(changed))
+	maps.Copy(want, changed)
+	expect(err)
+	maps.DeleteFunc(want, func(key, _ string) bool { return key[len(key)-1] > '3' })
+	expect(names.Trim(len(want), func(key string) bool { return want[key] != "" }))
 }

@@ -37,7 +37,8 @@ func (s *Sequences) Raise(name string, sequence uint64, now time.Time) (highest 
 	if highest, _ := s.of(name); highest >= sequence {
 		return highest, nil
 	}
-	if err := s.file.Trim(MaxSequences, s.latest); err != nil {
+	latest := sync.OnceValue(s.latest)
+	if err := s.file.Trim(MaxSequences, func(name string) bool { return latest()[name] }); err != nil {
 		return 0, err
 	}
 	return sequence, s.file.Add(map[string]string{name: fmt.Sprint(sequence, now.Unix())})
@@ -50,11 +51,16 @@ func (s *Sequences) of(name string) (sequence uint64, rose int64) {
 	return sequence, rose
 }
 
-func (s *Sequences) latest() []string {
+// latest returns the names to keep. There are never too many for all to be in memory.
+func (s *Sequences) latest() map[string]bool {
 	names := slices.SortedFunc(maps.Keys(s.file.byKey), func(a, b string) int {
 		_, roseA := s.of(a)
 		_, roseB := s.of(b)
 		return cmp.Compare(roseB, roseA)
 	})
-	return names[:min(len(names), MaxSequences)]
+	kept := map[string]bool{}
+	for _, name := range names[:min(len(names), MaxSequences)] {
+		kept[name] = true
+	}
+	return kept
 }

@@ -63,7 +63,39 @@ func (d Draft) Sign(net network.ID, keys identity.Keyring) (Record, error) {
 	if err := d.Check(); err != nil {
 		return Record{}, err
 	}
-	b := append(d.Key.Append(make([]byte, 0, MaxSize)), d.Owner[:]...)
+	b := d.appendBody(make([]byte, 0, MaxSize))
+	signature := keys.Sign(signable("record", net, string(b)))
+	return Parse(string(append(b, signature[:]...)))
+}
+
+// WithSignature turns d into a record with a signature that was made before.
+func (d Draft) WithSignature(signature identity.Signature) (Record, error) {
+	return Parse(string(append(d.appendBody(make([]byte, 0, MaxSize)), signature[:]...)))
+}
+
+// Draft returns what r was made of, unless r is plain.
+func (r Record) Draft() Draft {
+	return Draft{
+		Key: r.Key(), Owner: r.Owner(), Seq: r.Seq(), Issued: r.Issued(), Expires: r.Expires(), Keep: r.Keep(),
+		Withdrawn: r.Withdrawn(), Claims: r.Claims(), IPs: r.IPs(),
+	}
+}
+
+// Signature returns r's.
+func (r Record) Signature() (signature identity.Signature) {
+	copy(signature[:], r.signed[len(r.body()):])
+	return signature
+}
+
+// SignedAgain returns r with the signature that its owner's keys make. That is the same each time.
+func (r Record) SignedAgain(net network.ID, keys identity.Keyring) Record {
+	signature := keys.Sign(signable("record", net, r.body()))
+	return Record{r.body() + string(signature[:])}
+}
+
+// appendBody appends all of d's record but the signature to an empty b.
+func (d Draft) appendBody(b []byte) []byte {
+	b = append(d.Key.Append(b), d.Owner[:]...)
 	for _, n := range []uint64{EditOf(d.Seq), Millis(d.Expires), Millis(d.Keep)} {
 		b = appendNumber(b, n, timeSize)
 	}
@@ -82,8 +114,7 @@ func (d Draft) Sign(net network.ID, keys identity.Keyring) (Record, error) {
 	for _, c := range claims {
 		b = appendClaim(b, c)
 	}
-	signature := keys.Sign(signable("record", net, string(b)))
-	return Parse(string(append(b, signature[:]...)))
+	return b
 }
 
 func (d Draft) claims() []Claim {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/host/store"
 	"github.com/lanternway/lanternway/internal/identity"
@@ -124,7 +125,9 @@ func readEntry(e dht.Entry) (about topic, seq uint64, err error) {
 	case disk.Held:
 		entry.Record = []byte(e.Value[headOfACopy:])
 	case disk.Owned:
-		err = json.Unmarshal([]byte(e.Value), &entry)
+		var row ledger.Row
+		row, _, err = ledger.Decode(e.Value)
+		entry.Record = []byte(row.Version.Signed())
 	}
 	if len(entry.Record) == 0 {
 		return "", 0, err

@@ -2,36 +2,76 @@ package ledger
 
 import (
 	"encoding/json"
+	"strings"
 
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// format tells a Row on disk from what the releases of protocols 1 and 2 wrote, which has no such field.
-const format = 3
-
-// stored is JSON because an operator may one day want to rescue the list.
-type stored struct {
-	Format int `json:"format"`
-	*Row
-	Record []byte `json:"record,omitempty"`
-	// Attacked says that the key was under attack at its last publish. The row's keeper notes that.
-	Attacked bool `json:"attacked,omitempty"`
-}
+// A row on disk is the byte format, a byte of flags, the rest of its version's signature if it has one, the length of
+// its Shape as a varint, its Shape and its Own. Earlier releases wrote JSON.
+const format = 4
 
 // Encode returns r as it is kept on disk.
+// attacked says that the key was under attack at its last publish. The row's keeper notes that.
 func (r *Row) Encode(attacked bool) string {
-	text, _ := json.Marshal(stored{format, r, []byte(r.Version.Signed()), attacked}) // Plain data cannot fail.
-	return string(text)
+	const usual = 256
+	key := record.ProvidersOf(r.Label) // Only the version needs one, and this takes no room.
+	if !r.Version.IsZero() {
+		key = r.Version.Key()
+	}
+	packed, signed := r.Pack(key, Packed{make([]byte, usual), make([]byte, usual/4)}), !r.Version.IsZero()
+	out := stream{data: append(make([]byte, 0, 2*usual), format)}
+	out.flags(&attacked, &signed)
+	if signed {
+		signature := r.Version.Signature()
+		out.raw(signature[checkSize:])
+	}
+	size := len(packed.Shape)
+	number(&out, &size)
+	out.raw(packed.Shape)
+	out.raw(packed.Own)
+	return string(out.data)
 }
 
 // Decode is the inverse of Encode. It also takes the rows of earlier releases.
-func Decode(text string) (r Row, attacked bool, err error) {
-	s := stored{Row: &r}
+func Decode(stored string) (r Row, attacked bool, err error) {
+	rest, ok := strings.CutPrefix(stored, string(rune(format)))
+	if !ok {
+		return decodeJSON(stored)
+	}
+	in, signed, size := stream{data: []byte(rest), reading: true}, false, 0
+	var signature identity.Signature
+	in.flags(&attacked, &signed)
+	if signed {
+		in.raw(signature[checkSize:])
+	}
+	number(&in, &size)
+	if size <= 0 || size > len(in.data) {
+		return r, false, errMalformed
+	}
+	_, err = Packed{in.data[:size], in.data[size:]}.unpack(&r, new(record.Key), signature)
+	for i := range r.Words {
+		r.Words[i].insists, r.Words[i].undated = 0, false // Those hold for one life.
+	}
+	return r, attacked, err
+}
+
+// lastJSON is the format of the first builds of protocol 3. The releases before those wrote no format.
+const lastJSON = 3
+
+func decodeJSON(text string) (r Row, attacked bool, err error) {
+	s := struct {
+		Format int `json:"format"`
+		*Row
+		Record   []byte `json:"record"`
+		Attacked bool   `json:"attacked"`
+	}{Row: &r}
 	err = json.Unmarshal([]byte(text), &s)
 	if err == nil && len(s.Record) > 0 {
 		r.Version, err = record.Parse(string(s.Record))
 	}
-	if err == nil && s.Format < format {
+	if err == nil && s.Format < lastJSON {
 		err = r.migrate(text)
 	}
 	return r, s.Attacked, err

@@ -75,7 +75,7 @@ type attempt struct {
 }
 
 func (p *Publisher) newAttempt(job *rpc.Job, e *entry) *attempt {
-	return &attempt{p: p, job: job, entry: e, began: p.env.Now(), stop: func() {}}
+	return &attempt{p: p, job: job, entry: p.signAgain(e), began: p.env.Now(), stop: func() {}}
 }
 
 // background reports whether no caller waits for job.

@@ -46,7 +46,9 @@ type auditor struct {
 
 // A sweep visits the blocks that have an entry of some kind, one after another.
 type sweep struct {
-	wants func(*entry, time.Time) bool
+	wants func(traits) bool
+	// listedOnly leaves out the blocks whose members the peer does not list.
+	listedOnly bool
 	// gap is the time between two visits, and round the least between two passes of the cursor through 0.
 	gap, round time.Duration
 	cursor     keyspace.Point
@@ -74,12 +76,8 @@ type holder struct {
 
 func (a *auditor) start(p *Publisher) {
 	a.p, a.homes = p, recent.New[keyspace.Point, *home](homesKept)
-	a.urgent = sweep{round: urgentRound, wants: func(e *entry, now time.Time) bool {
-		return e.isUnconfirmed(now) || e.isContested(now)
-	}}
-	a.routine = sweep{gap: routineGap, wants: func(e *entry, now time.Time) bool {
-		return e.Guards(now) && p.Lists(e.point)
-	}}
+	a.urgent = sweep{round: urgentRound, wants: func(t traits) bool { return t.unconfirmed || t.contested }}
+	a.routine = sweep{gap: routineGap, wants: func(t traits) bool { return t.guards }, listedOnly: true}
 	a.urgent.timer.Fire = func() { a.advance(&a.urgent) }
 	a.routine.timer.Fire = func() { a.advance(&a.routine) }
 }
@@ -222,18 +220,18 @@ func (a *auditor) advance(s *sweep) {
 	if s.cursor == 0 {
 		s.began = now
 	}
-	next := a.next(s, now)
+	next, found := a.next(s, now)
 	switch {
-	case next == nil && s.cursor == 0:
-	case next == nil:
+	case !found && s.cursor == 0:
+	case !found:
 		s.cursor = 0
 		p.env.Reset(&s.timer, s.round-now.Sub(s.began))
 	case !p.env.ClockIsAgreed() || p.Finder.Endpoint.Defers():
 		p.env.Reset(&s.timer, max(s.gap, hurryGap))
 	default:
 		s.visiting = true
-		block := a.blockOf(next.point)
-		a.visit(block, next.point, func() {
+		block := a.blockOf(next)
+		a.visit(block, next, func() {
 			s.visiting, s.cursor = false, block.Last+1
 			wait := p.env.Jitter(s.gap)
 			if s.cursor == 0 {
@@ -244,13 +242,14 @@ func (a *auditor) advance(s *sweep) {
 	}
 }
 
-func (a *auditor) next(s *sweep, now time.Time) *entry {
-	for e := range a.p.shelf.from(s.cursor) {
-		if s.wants(e, now) {
-			return e
+// next returns the point of the next row that a sweep wants.
+func (a *auditor) next(s *sweep, now time.Time) (keyspace.Point, bool) {
+	for r := range a.p.shelf.in(onwards(s.cursor), now, s.wants) {
+		if !s.listedOnly || a.p.Lists(r.point) {
+			return r.point, true
 		}
 	}
-	return nil
+	return 0, false
 }
 
 // visit finds the holders of a block by a point in it, and compares with them.

@@ -40,7 +40,9 @@ type Turn struct {
 	backoff, lifetime time.Duration
 	point             keyspace.Point
 	place             int32 // plus one
-	urgency           urgency
+	// count is how many it stands for.
+	count   int32
+	urgency urgency
 }
 
 // Queued reports whether the item is waiting.
@@ -92,7 +94,9 @@ var window = [...]int{
 // peer, renewals, and second tries. It goes by urgency, and then by point.
 // The zero value is empty.
 type Queue[T Item] struct {
-	waiting        [urgencies]byTurn[T]
+	waiting [urgencies]byTurn[T]
+	// counts has the sum of their counts.
+	counts         [urgencies]int32
 	running, begun int
 	newKeysTurn    bool
 	// lastHurried says that the last turn went to a hurried item.
@@ -105,8 +109,8 @@ type Queue[T Item] struct {
 
 // Len returns how many items are waiting.
 func (q *Queue[T]) Len() (n int) {
-	for _, waiting := range q.waiting {
-		n += len(waiting)
+	for _, count := range q.counts {
+		n += int(count)
 	}
 	return n
 }
@@ -114,8 +118,11 @@ func (q *Queue[T]) Len() (n int) {
 // Pressed reports whether a program waits, a record has expired for want of its renewal,
 // or one may if the renewals go one at a time and each takes as long as given.
 func (q *Queue[T]) Pressed(now time.Time, each time.Duration) bool {
-	renewals := q.waiting[lapsing]
-	return len(q.waiting[hurried])+len(q.waiting[lapsed]) > 0 || len(renewals) > 0 && renewals[0].Turn().by <= now.Add(time.Duration(len(renewals))*each).UnixMilli()
+	if q.counts[hurried]+q.counts[lapsed] > 0 {
+		return true
+	}
+	renewals, done := q.waiting[lapsing], now.Add(time.Duration(q.counts[lapsing])*each)
+	return len(renewals) > 0 && renewals[0].Turn().by <= done.UnixMilli()
 }
 
 // Push adds item, or gives it a new turn. It keeps its place for as long as its urgency stays the same.
@@ -147,6 +154,14 @@ func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 		t.by = min(t.by, had.by)
 	}
 	q.Remove(item)
+	q.Return(item, t, t.point, 1)
+}
+
+// Return adds an item that is not waiting, with a turn that Push once gave to others. It stands for so many of them,
+// the first of which is at point.
+func (q *Queue[T]) Return(item T, t Turn, point keyspace.Point, count int) {
+	t.point, t.count = point, int32(count)
+	q.counts[t.urgency] += t.count
 	*item.Turn() = t
 	heap.Push(&q.waiting[t.urgency], item)
 }
@@ -162,6 +177,7 @@ func roughly(now, deadline time.Time) int64 {
 func (q *Queue[T]) Remove(item T) {
 	if t := item.Turn(); t.Queued() {
 		waiting := &q.waiting[t.urgency]
+		q.counts[t.urgency] -= t.count
 		if heap.Remove(waiting, int(t.place)-1); len(*waiting) == 0 {
 			*waiting = nil // An idle peer does not keep the memory.
 		}

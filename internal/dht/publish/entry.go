@@ -1,16 +1,13 @@
 package publish
 
 import (
-	"encoding/binary"
-	"iter"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // An entry is a row of the ledger, and the work that is being done on it.
@@ -18,6 +15,13 @@ type entry struct {
 	ledger.Row
 	key   record.Key
 	point keyspace.Point
+
+	// rests is set while the entry is only a copy of a row that rests. unsigned says that its version has come from
+	// such a row, and still lacks its signature. See rest.go.
+	rests *packing
+	// marked is the high-water mark that the row keeps in place of the reader, if it has been on disk or at rest.
+	marked   uint64
+	unsigned bool
 
 	// task is what the row needed when it was last considered.
 	task ledger.Task
@@ -77,6 +81,10 @@ func (e *entry) isSaved(now time.Time) bool {
 	return settled && (e.Version.Withdrawn() || e.Version.Live(now))
 }
 
+func (e *entry) isHeld(now time.Time) bool {
+	return !e.Version.IsZero() && e.Version.Keep().After(wire.Cutoff(now))
+}
+
 func (e *entry) isUnconfirmed(now time.Time) bool {
 	return e.confirmation == unconfirmed && e.Guards(now)
 }
@@ -93,66 +101,5 @@ type Totals struct {
 	Routed, Tracked int
 }
 
-// totals is how many counts a Totals has.
-const totals = 7
-
-// A shelf has the peer's entries in order of point.
-type shelf struct {
-	byPlace btree.Map[string, *entry]
-	// leased are those that have leases.
-	leased btree.Map[string, *entry]
-	totals Totals
-}
-
-func placeOf(point keyspace.Point, key record.Key) string {
-	return string(key.Append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+record.KeySize), uint64(point))))
-}
-
-func (s *shelf) get(point keyspace.Point, key record.Key) (*entry, bool) {
-	return s.byPlace.Get(placeOf(point, key))
-}
-
-func (s *shelf) in(r keyspace.Range) iter.Seq[*entry] {
-	return func(yield func(*entry) bool) {
-		s.byPlace.Ascend(placeOf(r.First, record.Key{}), func(_ string, e *entry) bool {
-			return e.point <= r.Last && yield(e)
-		})
-	}
-}
-
-func (s *shelf) from(point keyspace.Point) iter.Seq[*entry] {
-	return s.in(keyspace.Range{First: point, Last: keyspace.All.Last})
-}
-
-func (s *shelf) remove(e *entry) {
-	s.count(e, [totals]bool{})
-	s.byPlace.Delete(placeOf(e.point, e.key))
-	s.leased.Delete(placeOf(e.point, e.key))
-}
-
-// recount brings the totals and the index of leases up to date with e.
-func (s *shelf) recount(e *entry, setting ledger.Setting, queued bool) {
-	now, stands := setting.Now, e.Stands(setting)
-	lapsed := e.Lapses > 0 && e.Lapses <= now.UnixMilli() && e.Lifetime(setting) > 0
-	s.count(e, [...]bool{
-		stands, stands && !e.isSaved(now), stands && e.attacked, lapsed, queued || e.isUnconfirmed(now),
-		e.Leases(record.Router, now), e.Leases(record.Tracker, now),
-	})
-	if e.HasLeases() {
-		s.leased.Set(placeOf(e.point, e.key), e)
-	} else if s.leased.Len() > 0 {
-		s.leased.Delete(placeOf(e.point, e.key))
-	}
-}
-
-func (s *shelf) count(e *entry, states [totals]bool) {
-	t := &s.totals
-	for i, total := range [...]*int{&t.Standing, &t.Unsaved, &t.Attacked, &t.Lapsed, &t.Queued, &t.Routed, &t.Tracked} {
-		if states[i] && !e.counted[i] {
-			*total++
-		} else if !states[i] && e.counted[i] {
-			*total--
-		}
-	}
-	e.counted = states
-}
+// totals is how many counts a Totals has, and the others are the places of two among them.
+const totals, standingTotal, unsavedTotal = 7, 0, 1

@@ -117,5 +117,9 @@ func (e *entry) view(s ledger.Setting) Owned {
 	if endless {
 		o.Ends = time.Time{}
 	}
-	return o.At(s.Now)
+	o = o.At(s.Now)
+	if e.unsigned {
+		o.Record = record.Record{}
+	}
+	return o
 }

@@ -27,10 +27,10 @@ func (p *Publisher) Leased() iter.Seq[*ledger.Row] {
 	}
 }
 
-// Mixed yields the rows of earlier releases, likewise.
+// Mixed yields the rows of earlier releases that may have leases in an offer for once, likewise.
 func (p *Publisher) Mixed() iter.Seq[*ledger.Row] {
 	return func(yield func(*ledger.Row) bool) {
-		for e := range p.shelf.from(0) {
+		for _, e := range p.shelf.byPlace.Values() {
 			if e.Mixed && e.key.Kind == record.Provider && !yield(&e.Row) {
 				return
 			}
@@ -51,13 +51,13 @@ func (p *Publisher) Setting() ledger.Setting { return p.setting() }
 
 // Settled reports whether the version under key says what it should, and readers get it.
 func (p *Publisher) Settled(key record.Key) bool {
-	e, ok := p.find(key)
+	e, ok := p.peek(key)
 	return ok && e.Stage >= ledger.Findable && e.task != ledger.Replace
 }
 
 // Change has a gateway change the row under key, which is then written down and published. date is for a new word.
 func (p *Publisher) Change(key record.Key, change func(row *ledger.Row, date ledger.Date)) error {
-	if _, known := p.find(key); !known {
+	if _, known := p.peek(key); !known {
 		if err := p.checkRoom(1); err != nil {
 			return err
 		}

@@ -38,12 +38,12 @@ type lot struct {
 	sent                  bool
 }
 
-func (p *Publisher) isLibrary() bool { return p.Table != nil && p.shelf.byPlace.Len() >= libraryKeys }
+func (p *Publisher) isLibrary() bool { return p.Table != nil && p.shelf.len() >= libraryKeys }
 
 // phaseOf returns how far round the key space a point is from the peer, for ledger.Row.Due.
 func (p *Publisher) phaseOf(point keyspace.Point) float64 {
 	if p.isLibrary() {
-		point = point.Subtree(int(math.Log2(float64(p.shelf.byPlace.Len() / renewedTogether)))).First
+		point = point.Subtree(int(math.Log2(float64(p.shelf.len() / renewedTogether)))).First
 	}
 	return keyspace.Distance(point - p.env.Self.Position).Share()
 }
@@ -68,17 +68,21 @@ func (p *Publisher) fitsInLot(e *entry) bool {
 func (p *Publisher) beginLot(first *entry) {
 	entries, passed := []*entry{first}, 0
 	near := keyspace.Ball{Centre: first.point, Radius: keyspace.Radius(membership.HomeSize, p.Table.Size())}.Hull()
-	for e := range p.shelf.in(keyspace.Range{First: first.point, Last: near.Last}) {
+	for r := range p.shelf.in(keyspace.Range{First: first.point, Last: near.Last}, p.env.Now(), nil) {
 		if len(entries) == wire.MaxLot || passed == Stride {
 			break
 		}
-		if e.turn.Queued() && p.fitsInLot(e) {
+		passed++
+		if !r.queued() {
+			continue
+		}
+		if e := r.entry(); p.fitsInLot(e) {
 			entries = append(entries, e)
 		}
-		passed++
 	}
 	l := &lot{p: p, job: p.backlogJob(), preparing: len(entries), unfinished: len(entries)}
 	for _, e := range entries {
+		p.wake(e)
 		p.backlog.Remove(e)
 	}
 	for _, e := range entries {

@@ -6,7 +6,6 @@ package publish
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"net/netip"
 	"time"
 
@@ -31,7 +30,7 @@ const (
 	// else is to wait for more than a few milliseconds.
 	Stride = 256
 	// maxOwned bounds the keys that one peer publishes.
-	maxOwned = 1 << 19
+	maxOwned = 1 << 22
 )
 
 // The ways in which a publish can fail. Each is wrapped with details.
@@ -51,6 +50,8 @@ type Needs struct {
 	Mark func([]record.Record, func(error))
 	// Seen returns the highest number of the peer's own that it has signed or looked up under a key.
 	Seen func(record.Key) uint64
+	// Unmark has that forgotten, if it is no higher than a number that Marked now answers for.
+	Unmark func(record.Key, uint64)
 	// Member returns how to reach a member that the peer lists.
 	Member func(keyspace.Point) (wire.Contact, bool)
 	// Lists reports whether the peer lists all members around a point.
@@ -110,6 +111,8 @@ type Publisher struct {
 	calls uint64
 	// started is when the peer did, unless it is Newborn, and online when it could first sign anything.
 	started, online time.Time
+	// resuming counts the calls of Resume that have yet to get through all rows.
+	resuming int32
 	// short says that some record waits for the network to have more members.
 	short bool
 	// unanswered says that most peers were silent at the last Review.
@@ -210,16 +213,12 @@ func (p *Publisher) setting() ledger.Setting {
 	return ledger.Setting{Now: now, Ahead: now.Sub(agreed), IPs: ips, MaxLifetime: p.env.Rules.MaxLifetime, Permit: permit}
 }
 
-// Owned yields what the peer publishes, in order of point from a given one on.
-func (p *Publisher) Owned(from keyspace.Point) iter.Seq2[keyspace.Point, Owned] {
-	return func(yield func(keyspace.Point, Owned) bool) {
-		setting := p.setting()
-		for e := range p.shelf.from(from) {
-			if !yield(e.point, e.view(setting)) {
-				return
-			}
-		}
+// Marked returns the high-water mark that the row under key keeps, or 0.
+func (p *Publisher) Marked(key record.Key) uint64 {
+	if e, ok := p.peek(key); ok {
+		return e.marked
 	}
+	return 0
 }
 
 // Owns returns what the peer publishes under key, if anything.
@@ -247,7 +246,7 @@ func (p *Publisher) check(intents ...Intent) error {
 		if err := in.Check(p.env.Rules.MaxLifetime); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		if _, known := p.find(in.Key); !known {
+		if _, known := p.peek(in.Key); !known {
 			added++
 		}
 	}
@@ -261,19 +260,30 @@ func (p *Publisher) checkRoom(added int) error {
 	return nil
 }
 
-func (p *Publisher) find(key record.Key) (*entry, bool) {
+// peek returns the entry under key as shelf.get does.
+func (p *Publisher) peek(key record.Key) (*entry, bool) {
 	return p.shelf.get(key.Point(p.env.Network, 0), key)
 }
 
+// find is peek for a caller that needs the version whole.
+func (p *Publisher) find(key record.Key) (*entry, bool) {
+	e, ok := p.peek(key)
+	if ok {
+		p.signAgain(e)
+	}
+	return e, ok
+}
+
+// entryFor is find for one that is about to change the row, or to begin it.
 func (p *Publisher) entryFor(key record.Key) *entry {
 	point := key.Point(p.env.Network, 0)
 	e, ok := p.shelf.get(point, key)
 	if !ok {
 		e = &entry{key: key, point: point}
-		e.timer.Fire = func() { p.reconsider(e) }
-		p.shelf.byPlace.Set(placeOf(point, key), e)
+		p.shelve(e)
 	}
-	return e
+	p.wake(e)
+	return p.signAgain(e)
 }
 
 // learn takes a version that a holder says the peer signed under e's key. It reports whether the peer did, and whether

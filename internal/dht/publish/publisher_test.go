@@ -63,6 +63,7 @@ func sceneOn(net *rpctest.Network, members int, others ...func(*rpctest.Network,
 		Addresses: func() []netip.AddrPort { return []netip.AddrPort{us.Addr} }, Introduced: book.Introduced, TimedOut: func() error { return errSilence },
 		Alone: no, Young: no, CatchingUp: no, AddressInDoubt: no, Member: m.ContactAt, Lists: m.Knows, Heard: us.Env.Now,
 		ClockAhead: func() time.Duration { return 0 }, Seen: func(record.Key) uint64 { return 0 },
+		Unmark: func(record.Key, uint64) {},
 	})
 	net.Every(20*time.Millisecond, net.Rand, func() {
 		if !s.stalled {
@@ -122,7 +123,7 @@ func (s *scene) publish(in Intent) (o Outcome) {
 
 // restart replaces the publisher with one that has only the given entries.
 func (s *scene) restart(saved []disk.Entry) {
-	for o := range s.shelf.from(0) {
+	for _, o := range s.shelf.byPlace.Values() {
 		s.Stop(&o.timer)
 	}
 	s.shelf = shelf{}
@@ -222,7 +223,7 @@ func TestARecordIsRenewedBeforeItExpiresAndAcrossARestart(t *testing.T) {
 	s.publish(short())
 	for second := 0; second < 15*60; second += 10 {
 		if second == 5*60 {
-			s.restart(s.Entries())
+			s.restart(s.InPieces()())
 		}
 		s.Advance(10 * time.Second)
 		if c := slices.Collect(s.stores[s.holders[0]].Briefs(wire.Everything))[0]; !c.Live(s.Now().Add(time.Minute)) {
@@ -234,7 +235,7 @@ func TestARecordIsRenewedBeforeItExpiresAndAcrossARestart(t *testing.T) {
 func TestAnOldDiskDoesNotBringBackWhatWasWithdrawn(t *testing.T) {
 	s := newScene()
 	s.publish(short())
-	backup := s.Entries()
+	backup := s.InPieces()()
 	s.Advance(time.Second)
 	withdrawal := s.publish(Intent{Key: short().Key, Withdraw: true}).Record
 	s.restart(backup)

@@ -30,6 +30,9 @@ const (
 
 // reconsider puts e in the backlog or takes it out, counts it, and sets its timer for when any of that may change.
 func (p *Publisher) reconsider(e *entry) {
+	if !p.wake(e) {
+		return
+	}
 	s := p.settingFor(e)
 	if p.env.ClockIsAgreed() {
 		e.Shorten(s.Now, clockSlack)
@@ -175,6 +178,7 @@ func (p *Publisher) work() {
 		if !ok {
 			return
 		}
+		e = p.turnTaker(e)
 		if p.goesInLot(e) {
 			p.beginLot(e)
 		} else {
@@ -219,7 +223,21 @@ func (p *Publisher) Resume() {
 	p.surveys, p.districts.kept, p.districts.near = nil, nil, nil
 	p.departed.forget()
 	p.auditor.hurry()
-	p.visit(0, func(e *entry) {
+	p.resuming++
+	if p.resuming == 1 {
+		p.resumeRows()
+	}
+}
+
+// resumeRows goes through the rows for Resume. All calls that come meanwhile share one more pass.
+func (p *Publisher) resumeRows() {
+	ended := func() {
+		p.resuming = min(p.resuming-1, 1)
+		if p.resuming > 0 {
+			p.resumeRows()
+		}
+	}
+	p.visitThen(keyspace.All, nil, ended, func(e *entry) {
 		e.backoff, e.retry = 0, time.Time{}
 		if p.redate(e) || e.unwritten {
 			p.write(e)
@@ -248,7 +266,7 @@ func (p *Publisher) Reoffer(since time.Time) { p.offerSince(since, rescue) }
 func (p *Publisher) Reinforce(since time.Time) { p.offerSince(since, precaution) }
 
 func (p *Publisher) offerSince(since time.Time, why repetition) {
-	p.visit(0, func(e *entry) {
+	p.visit(keyspace.All, nil, func(e *entry) {
 		if e.Stage >= ledger.Findable && e.Version.Issued().After(since) {
 			e.again = max(e.again, why)
 			p.reconsider(e)
@@ -279,7 +297,7 @@ func (p *Publisher) Review(members func() int) {
 		return
 	}
 	p.short = false
-	p.visit(0, func(e *entry) {
+	p.visit(keyspace.All, nil, func(e *entry) {
 		if e.Stage == ledger.Held || e.Stage == ledger.Findable {
 			e.Stage = ledger.Signed
 		}
@@ -290,18 +308,29 @@ func (p *Publisher) Review(members func() int) {
 	})
 }
 
-// visit calls f with all that is owned from a point on, and pauses after each stride.
-func (p *Publisher) visit(from keyspace.Point, f func(*entry)) {
+// visit calls f with the entries in a range that shelf.in yields, and pauses after each stride. Their versions may be
+// unsigned. What f changes is lost unless it reconsiders the entry.
+func (p *Publisher) visit(r keyspace.Range, wanted func(traits) bool, f func(*entry)) {
+	p.visitThen(r, wanted, func() {}, f)
+}
+
+// visitThen is visit, and calls ended after the last.
+func (p *Publisher) visitThen(r keyspace.Range, wanted func(traits) bool, ended func(), f func(*entry)) {
 	// f may forget a record, so the stride is gathered first.
 	var stride []*entry
-	for e := range p.shelf.from(from) {
+	last := true
+	for row := range p.shelf.in(r, p.env.Now(), wanted) {
 		if len(stride) == Stride {
-			p.env.After(time.Millisecond, func() { p.visit(e.point, f) })
+			r.First, last = row.point, false
+			p.env.After(time.Millisecond, func() { p.visitThen(r, wanted, ended, f) })
 			break
 		}
-		stride = append(stride, e)
+		stride = append(stride, row.entry())
 	}
 	for _, e := range stride {
 		f(e)
+	}
+	if last {
+		ended()
 	}
 }

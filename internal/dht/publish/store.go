@@ -5,27 +5,43 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
 // write puts e on disk, or if that is failing leaves it to Resume.
 func (p *Publisher) write(e *entry) {
+	if !p.wake(e) {
+		return
+	}
 	e.unwritten = p.Journal.Err() != nil
 	if !e.unwritten {
-		e.written = p.Journal.Write(e.onDisk())
+		e.written = p.Journal.Write(p.onDisk(e))
 	}
 }
 
-func (e *entry) onDisk() disk.Entry {
-	return disk.Entry{Shelf: disk.Owned, Key: string(e.key.Append(nil)), Value: e.Encode(e.attacked)}
+func (p *Publisher) onDisk(e *entry) disk.Entry {
+	return disk.Entry{Shelf: disk.Owned, Key: string(e.key.Append(nil)), Value: p.signAgain(e).Encode(e.attacked)}
 }
 
-// Entries returns what p has on disk.
-func (p *Publisher) Entries() (entries []disk.Entry) {
-	for e := range p.shelf.from(0) {
-		entries = append(entries, e.onDisk())
+// InPieces returns a function that gives what p has on disk, a few entries at each call and then none. p may change
+// between calls.
+func (p *Publisher) InPieces() func() []disk.Entry {
+	rest, ended := keyspace.All, false
+	return func() (entries []disk.Entry) {
+		if ended {
+			return nil
+		}
+		for r := range p.shelf.in(rest, p.env.Now(), nil) {
+			if len(entries) == Stride {
+				rest.First = r.point
+				return entries
+			}
+			entries = append(entries, p.onDisk(r.entry()))
+		}
+		ended = true
+		return entries
 	}
-	return entries
 }
 
 // Signed returns the version in an entry that some peer wrote, or no record.
@@ -56,11 +72,15 @@ func (p *Publisher) Restore(stored disk.Entry) (foreign bool, err error) {
 		row, foreign = row.Inherit(), true
 	}
 	e := p.entryFor(key)
-	e.Row, e.attacked, e.confirmation = row, attacked, unconfirmed
+	e.Row, e.attacked, e.confirmation, e.marked = row, attacked, unconfirmed, row.Top
+	e.unwritten = foreign
 	if e.Stage == ledger.Findable {
 		e.err = errStillFew
 	}
 	p.short = p.short || e.Stage == ledger.Held || e.Stage == ledger.Findable
+	if p.shelf.isCrowded() {
+		p.settle()
+	}
 	return foreign, nil
 }
 

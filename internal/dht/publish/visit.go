@@ -44,7 +44,7 @@ type visit struct {
 	// still to be sent.
 	differing []holder
 	suspect   []keyspace.Range
-	wrong     []*entry
+	wrong     []record.Key
 	mended    int
 	sending   int
 }
@@ -55,11 +55,9 @@ func newVisit(a *auditor, job *rpc.Job, block keyspace.Range, holders []holder, 
 
 func (v *visit) begin() {
 	first := 1
-	for e := range v.p.shelf.in(v.block) {
-		if e.isUnconfirmed(v.began) {
-			first = witnesses
-			break
-		}
+	for range v.p.shelf.in(v.block, v.began, isUnconfirmed) {
+		first = witnesses
+		break
 	}
 	v.poll(v.block, firstParts, v.holders, first, func(q *poll) {
 		v.differing = q.differing[:min(len(q.differing), witnesses)]
@@ -78,9 +76,11 @@ func (v *visit) beginAlone(polled func(answered bool)) {
 // next takes the next step, or ends the visit.
 func (v *visit) next() {
 	for len(v.wrong) > 0 && v.sending < mendWindow {
-		e := v.wrong[0]
+		e, ok := v.p.find(v.wrong[0])
 		v.wrong = v.wrong[1:]
-		v.mend(e)
+		if ok {
+			v.mend(e)
+		}
 	}
 	switch {
 	case v.sending > 0:
@@ -127,23 +127,18 @@ func (v *visit) poll(r keyspace.Range, parts int, holders []holder, first int, p
 // question divides the rows in a range evenly into parts.
 func (v *visit) question(r keyspace.Range, parts int) *wire.Audit {
 	now, m := v.p.env.Now(), &wire.Audit{Salt: v.p.env.Rand.Uint32()}
-	held := func(e *entry) bool { return !e.Version.IsZero() && e.Version.Keep().After(wire.Cutoff(now)) }
+	held := v.p.shelf.in(r, now, func(t traits) bool { return t.held })
 	rows, i := 0, 0
-	for e := range v.p.shelf.in(r) {
-		if held(e) {
-			rows++
-		}
+	for range held {
+		rows++
 	}
-	for e := range v.p.shelf.in(r) {
-		if !held(e) {
-			continue
-		}
+	for e := range held {
 		n := len(m.Parts)
 		if n == 0 || (i*parts >= n*rows && e.point > m.Parts[n-1].Last) {
 			m.Parts, n = append(m.Parts, wire.AuditPart{Range: keyspace.Range{First: e.point}}), n+1
 		}
 		m.Parts[n-1].Last = e.point
-		m.Parts[n-1].Sum += m.Print(e.Version.Stamp())
+		m.Parts[n-1].Sum += m.Print(e.stamp())
 		i++
 	}
 	return m
@@ -217,26 +212,21 @@ func (v *visit) judge(q *poll) {
 		case part.First < part.Last:
 			v.suspect = append(v.suspect, part.Range)
 		default:
-			v.wrong = slices.AppendSeq(v.wrong, v.p.shelf.in(part.Range))
+			for r := range v.p.shelf.in(part.Range, v.began, nil) {
+				v.wrong = append(v.wrong, r.entry().key)
+			}
 		}
 	}
 }
 
 func (v *visit) confirm(r keyspace.Range) {
-	for _, e := range v.unconfirmedIn(r) {
+	v.p.visit(r, isUnconfirmed, func(e *entry) {
 		e.confirmation = confirmed
 		v.p.reconsider(e)
-	}
+	})
 }
 
-func (v *visit) unconfirmedIn(r keyspace.Range) (entries []*entry) {
-	for e := range v.p.shelf.in(r) {
-		if e.isUnconfirmed(v.began) {
-			entries = append(entries, e)
-		}
-	}
-	return entries
-}
+func isUnconfirmed(t traits) bool { return t.unconfirmed }
 
 // mend sends a row's version to the holders that differ. One from the disk is then saved again in the usual way.
 func (v *visit) mend(e *entry) {
@@ -250,7 +240,7 @@ func (v *visit) mend(e *entry) {
 	waiting := len(v.differing)
 	for _, h := range v.differing {
 		ep.Call(job, h.Contact, store, 2*ep.Gauge.FullPatience(), func(reply *wire.Packet) {
-			v.stored(e, reply)
+			v.stored(e.key, reply)
 			waiting--
 			if waiting > 0 {
 				return
@@ -263,8 +253,9 @@ func (v *visit) mend(e *entry) {
 	}
 }
 
-func (v *visit) stored(e *entry, reply *wire.Packet) {
-	if still, _ := v.p.shelf.get(e.point, e.key); still != e {
+func (v *visit) stored(key record.Key, reply *wire.Packet) {
+	e, ok := v.p.find(key)
+	if !ok {
 		return
 	}
 	if stored, ok := rpc.BodyOf[*wire.Stored](reply); ok && !stored.Missed.IsZero() {
@@ -291,15 +282,15 @@ func (v *visit) rescue(q *poll) {
 	if again {
 		h.rescued, h.gap = p.env.Now(), max(rescueFactor*h.gap, rescueGap)
 	}
-	for _, e := range slices.Collect(p.shelf.in(v.block)) {
+	p.visit(v.block, v.urgent.wants, func(e *entry) {
 		switch {
 		case e.isUnconfirmed(v.began) && q.agreeing+len(q.differing) < witnesses:
 			e.Stage = ledger.Signed
 		case again && e.isContested(v.began):
 			e.again = rescue
 		default:
-			continue
+			return
 		}
 		p.reconsider(e)
-	}
+	})
 }

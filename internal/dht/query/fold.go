@@ -19,8 +19,8 @@ const (
 // Floored reports whether r has no mark of its own, and is no newer than a floor.
 func (s *markSet) Floored(r record.Record) bool {
 	m := markOf(r)
-	_, has := s.levels[m.Key]
-	return !has && m.Seq <= s.seq(m)
+	_, has := s.levelOf(r, m.Key)
+	return !has && m.Seq <= s.seq(r, m)
 }
 
 // Use keeps the marks of records in memory for a while.

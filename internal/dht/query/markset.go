@@ -71,10 +71,12 @@ func (k markKey) isFloor() bool { return binary.BigEndian.Uint64(k[8:]) == 0 }
 // A markSet is one peer's marks. The zero value is empty.
 type markSet struct {
 	// self is the peer. The own marks are for what it has published, which is bounded otherwise, and are never folded.
-	self    record.Tag
-	own     int
-	levels  map[markKey]level
-	updates []update // the oldest first
+	self record.Tag
+	own  int
+	// inLedger is explained at Marks.UseLedger, and may be nil.
+	inLedger func(record.Key) uint64
+	levels   map[markKey]level
+	updates  []update // the oldest first
 	// kept has the records of some marks.
 	kept map[markKey]update
 	// inUse are the marks that were last looked at, the latest last.
@@ -91,11 +93,11 @@ type update struct {
 }
 
 // Compare returns +1 if r is newer than any version that may have been seen, -1 if it is older, and otherwise 0.
-func (s *markSet) Compare(r record.Record) int { return cmp.Compare(r.Seq(), s.seq(markOf(r))) }
+func (s *markSet) Compare(r record.Record) int { return cmp.Compare(r.Seq(), s.seq(r, markOf(r))) }
 
-// seq returns the highest number that may have been seen for m's key and owner.
-func (s *markSet) seq(m mark) uint64 {
-	if l, ok := s.levels[m.Key]; ok {
+// seq returns the highest number that may have been seen for the key and owner of r, whose mark would be m.
+func (s *markSet) seq(r record.Record, m mark) uint64 {
+	if l, ok := s.levelOf(r, m.Key); ok {
 		return l.Seq
 	}
 	return s.floor(m.Owner).Seq
@@ -110,7 +112,7 @@ func (s *markSet) floor(owner record.Tag) level {
 // or if it is wanted. The caller must then ForgetUpdate once the lookups now in progress are over.
 func (s *markSet) Raise(r record.Record, wanted bool, write func(mark) int) (kept bool) {
 	m := markOf(r)
-	replaced, known := s.levels[m.Key]
+	replaced, known := s.levelOf(r, m.Key)
 	m.level = m.cover(replaced)
 	s.Restore(m)
 	written := write(m)
@@ -165,7 +167,7 @@ func (s *markSet) ForgetUpdate() {
 // when the writes up to synced are durable.
 func (s *markSet) Latest(r record.Record, synced int) (record.Record, bool) {
 	m := markOf(r)
-	if r.Seq() >= s.seq(m) {
+	if r.Seq() >= s.seq(r, m) {
 		return r, true
 	}
 	for _, u := range s.updates {
@@ -180,7 +182,7 @@ func (s *markSet) Latest(r record.Record, synced int) (record.Record, bool) {
 	if u, ok := s.kept[m.Key]; ok && u.written <= synced {
 		r = u.record
 	}
-	return r, r.Seq() >= s.seq(m)
+	return r, r.Seq() >= s.seq(r, m)
 }
 
 // Restore takes a mark that is on disk already.

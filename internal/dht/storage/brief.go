@@ -111,8 +111,8 @@ func (s *Store) Briefs(span wire.Span) iter.Seq[*Brief] {
 		}
 		stubs := &s.vault.stubs
 		for part := range stubs.in(span) {
-			for i := part.from; i < part.to; i++ {
-				if !yield(stubs.brief(b, part.run, i)) {
+			for i := range part.stubs {
+				if !yield(stubs.brief(b, part.page, part.offset+i)) {
 					return
 				}
 			}

@@ -92,7 +92,7 @@ func (k *cachedKey) leave() {
 
 func (c *cache) insert(held Copy) {
 	k := c.open(held.Point)
-	k.copies = insertSnugly(k.copies, rankOf(k.copies, held.Place()), held)
+	k.copies = slices.Insert(k.copies, rankOf(k.copies, held.Place()), held)
 	c.resize(k, held.cost())
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -14,9 +15,21 @@ func (s *Server) align(r record.Record) {
 	if s.salted == 0 {
 		return
 	}
-	copies, newest := make([]Copy, 0, firstHomes), r
+	var points []keyspace.Point
 	for home := range firstHomes {
-		c, held := s.Get(r.Key().Point(s.env.Network, home), r.Version().Owner)
+		place := wire.Place{Point: r.Key().Point(s.env.Network, home), Owner: r.Version().Owner}
+		if _, held := s.seqAt(place); held {
+			points = append(points, place.Point)
+		}
+	}
+	s.With(points, func(error) { s.alignAt(points, r) })
+}
+
+// alignAt leaves out the copies that could not be read.
+func (s *Server) alignAt(points []keyspace.Point, r record.Record) {
+	copies, newest := make([]Copy, 0, firstHomes), r
+	for _, point := range points {
+		c, held := s.Get(point, r.Version().Owner)
 		if !held || c.Record.Key() != r.Key() || c.Record.Owner() != r.Owner() {
 			continue
 		}

@@ -44,15 +44,15 @@ func (s *Store) straysInVault(ball keyspace.Ball, span wire.Span, yield func(*Br
 	stubs, b := &s.vault.stubs, new(Brief)
 	for part := range stubs.in(span) {
 		visit := func(i int) bool {
-			was := stubs.brief(b, part.run, i).Handover
+			was := stubs.brief(b, part.page, part.offset+i).Handover
 			more := yield(b)
 			if b.Handover != was {
-				*part.run.handover(i) = b.Handover
+				*stubs.handover(part.page, part.offset+i) = b.Handover
 			}
 			return more
 		}
-		point := func(i int) keyspace.Point { return part.run.stubs[i].point }
-		if !s.beyond(ball, part.from, part.to, point, visit) {
+		point := func(i int) keyspace.Point { return part.stubs[i].point }
+		if !s.beyond(ball, 0, len(part.stubs), point, visit) {
 			return
 		}
 	}
@@ -85,6 +85,6 @@ func (s *Store) Handover(l wire.Listing) *Handover {
 	if s.vault == nil {
 		return &s.copies.find(l.Place).Handover
 	}
-	run, i, _ := s.vault.stubs.seek(l.Place)
-	return s.vault.stubs.runs[run].handover(i)
+	page, i, _ := s.vault.stubs.seek(l.Place)
+	return s.vault.stubs.handover(page, i)
 }

@@ -1,49 +1,38 @@
 package storage
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/snug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// maxStubRun is how many stubs a run may have. Up to that size, the allocator's classes are close enough to waste
-// little.
-const maxStubRun = 128
-
-// A stubIndex keeps stubs in order of place, in short runs so that an insertion moves few. A B-tree's nodes would be
-// a third empty. No run is empty, and the zero value has none.
+// A stubIndex keeps stubs in order of place. The zero value is empty.
 type stubIndex struct {
-	runs    []stubRun
-	parties parties
+	pages snug.Pages[stub]
+	// handovers has one for each stub of each page, or nil for a page while all its are zero. Only strays have any.
+	handovers [][]Handover
+	parties   parties
 	// count and shortfall are totals of the stubs.
 	count, shortfall int
 }
 
-type stubRun struct {
-	// first is no later than the place of its first stub, and later than all in the runs before. The first run's is zero.
-	first wire.Place
-	stubs []stub
-	// handovers has one for each stub, or is nil while all are zero. Only strays have any.
-	handovers []Handover
+// A pagePart is the stubs of a page from an offset on, as far as they are wanted.
+type pagePart struct {
+	page, offset int
+	stubs        []stub
 }
 
-// A runPart is the stubs of a run from one number up to another.
-type runPart struct {
-	run      *stubRun
-	from, to int
-}
-
-func (p runPart) stubs() []stub { return p.run.stubs[p.from:p.to] }
-
-// handover returns that of the ith stub, for the caller to change.
-func (r *stubRun) handover(i int) *Handover {
-	if r.handovers == nil {
-		r.handovers = make([]Handover, len(r.stubs))
+// handover returns that of a stub, for the caller to change.
+func (x *stubIndex) handover(page, i int) *Handover {
+	if x.handovers[page] == nil {
+		x.handovers[page] = make([]Handover, len(x.pages.All[page]))
 	}
-	return &r.handovers[i]
+	return &x.handovers[page][i]
 }
 
 func (x *stubIndex) party(st *stub) *party { return &x.parties.list[st.party()] }
@@ -52,54 +41,58 @@ func (x *stubIndex) place(st *stub) wire.Place {
 	return wire.Place{Point: st.point, Owner: x.party(st).owner}
 }
 
-// brief makes b that of the ith stub of a run.
-func (x *stubIndex) brief(b *Brief, r *stubRun, i int) *Brief {
+// brief makes b that of a stub.
+func (x *stubIndex) brief(b *Brief, page, i int) *Brief {
 	var h Handover
-	if r.handovers != nil {
-		h = r.handovers[i]
+	if x.handovers[page] != nil {
+		h = x.handovers[page][i]
 	}
-	return b.ofStub(&r.stubs[i], x.party(&r.stubs[i]), h)
+	st := &x.pages.All[page][i]
+	return b.ofStub(st, x.party(st), h)
 }
 
-// seek returns the run in which a place belongs, how many of its stubs come before the place, and whether the next
+func (x *stubIndex) compare(st *stub, place wire.Place) int {
+	if st.point != place.Point {
+		return cmp.Compare(st.point, place.Point)
+	}
+	return cmp.Compare(x.party(st).owner, place.Owner)
+}
+
+// seek returns the page in which a place belongs, how many of its stubs come before the place, and whether the next
 // is at it.
-func (x *stubIndex) seek(place wire.Place) (run, i int, found bool) {
-	if len(x.runs) == 0 {
+func (x *stubIndex) seek(place wire.Place) (page, i int, found bool) {
+	pages := x.pages.All
+	if len(pages) == 0 {
 		return 0, 0, false
 	}
-	run = sort.Search(len(x.runs), func(i int) bool { return x.runs[i].first.Compare(place) > 0 }) - 1
-	stubs := x.runs[run].stubs
-	i = sort.Search(len(stubs), func(i int) bool {
-		if stubs[i].point != place.Point {
-			return stubs[i].point > place.Point
-		}
-		return x.party(&stubs[i]).owner >= place.Owner
-	})
-	return run, i, i < len(stubs) && x.place(&stubs[i]) == place
+	page = max(sort.Search(len(pages), func(i int) bool { return x.compare(&pages[i][0], place) > 0 })-1, 0)
+	stubs := pages[page]
+	i = sort.Search(len(stubs), func(i int) bool { return x.compare(&stubs[i], place) >= 0 })
+	return page, i, i < len(stubs) && x.place(&stubs[i]) == place
 }
 
 // find returns the stub at a place, or nil. The pointer is valid until the next insertion or removal.
 func (x *stubIndex) find(place wire.Place) *stub {
-	if run, i, found := x.seek(place); found {
-		return &x.runs[run].stubs[i]
+	if page, i, found := x.seek(place); found {
+		return &x.pages.All[page][i]
 	}
 	return nil
 }
 
-// in yields the stubs in span, a run at a time.
-func (x *stubIndex) in(span wire.Span) iter.Seq[runPart] {
-	return func(yield func(runPart) bool) {
-		run, from, _ := x.seek(span.First)
+// in yields the stubs in span, a page at a time.
+func (x *stubIndex) in(span wire.Span) iter.Seq[pagePart] {
+	return func(yield func(pagePart) bool) {
+		page, from, _ := x.seek(span.First)
 		last, end, found := x.seek(span.Last)
 		if found {
 			end++
 		}
-		for ; run <= last && run < len(x.runs); run, from = run+1, 0 {
-			part := runPart{&x.runs[run], from, len(x.runs[run].stubs)}
-			if run == last {
-				part.to = end
+		for ; page <= last && page < len(x.pages.All); page, from = page+1, 0 {
+			stubs := x.pages.All[page]
+			if page == last {
+				stubs = stubs[:end]
 			}
-			if part.from < part.to && !yield(part) {
+			if from < len(stubs) && !yield(pagePart{page, from, stubs[from:]}) {
 				return
 			}
 		}
@@ -110,7 +103,7 @@ func (x *stubIndex) in(span wire.Span) iter.Seq[runPart] {
 func (x *stubIndex) each(span wire.Span) iter.Seq[*stub] {
 	return func(yield func(*stub) bool) {
 		for part := range x.in(span) {
-			stubs := part.stubs()
+			stubs := part.stubs
 			for i := range stubs {
 				if !yield(&stubs[i]) {
 					return
@@ -122,7 +115,7 @@ func (x *stubIndex) each(span wire.Span) iter.Seq[*stub] {
 
 func (x *stubIndex) owners(point keyspace.Point) (n int) {
 	for part := range x.in(spanOf(point)) {
-		n += part.to - part.from
+		n += len(part.stubs)
 	}
 	return n
 }
@@ -140,96 +133,71 @@ func (x *stubIndex) live(now int64) (n int) {
 // it.
 func (x *stubIndex) set(c *Copy, at uint32) {
 	st := stubOf(c, x.parties.take(partyOf(c)), at)
-	run, i, found := x.seek(c.Place())
+	page, i, found := x.seek(c.Place())
 	if !found {
-		x.insert(run, i, st)
+		x.insert(page, i, st)
 		return
 	}
-	r := &x.runs[run]
-	was := r.stubs[i]
+	was := x.pages.All[page][i]
 	if was.stamp() == st.stamp() {
 		st.packed |= was.packed & tendedBit
-	} else if r.handovers != nil {
-		r.handovers[i] = Handover{}
+	} else if x.handovers[page] != nil {
+		x.handovers[page][i] = Handover{}
 	}
-	r.stubs[i] = st
+	x.pages.All[page][i] = st
 	x.shortfall += st.shortfall() - was.shortfall()
 	x.parties.release(was.party())
 }
 
-func (x *stubIndex) insert(run, i int, st stub) {
-	if len(x.runs) == 0 {
-		x.runs = []stubRun{{}}
+func (x *stubIndex) insert(page, i int, st stub) {
+	if x.pages.Moving == nil {
+		x.pages.Moving = x.moveHandovers
 	}
 	x.count, x.shortfall = x.count+1, x.shortfall+st.shortfall()
-	r := &x.runs[run]
-	r.stubs = insertSnugly(r.stubs, i, st)
-	if r.handovers != nil {
-		r.handovers = insertSnugly(r.handovers, i, Handover{})
+	page, i = x.pages.MakeRoom(page, i, 1)
+	x.pages.All[page] = slices.Insert(x.pages.All[page], i, st)
+	if x.handovers[page] != nil {
+		x.handovers[page] = slices.Insert(x.handovers[page], i, Handover{})
 	}
-	if len(r.stubs) <= maxStubRun {
-		return
-	}
-	const half = maxStubRun / 2
-	upper := stubRun{first: x.place(&r.stubs[half]), stubs: slices.Clone(r.stubs[half:])}
-	r.stubs = slices.Clone(r.stubs[:half])
-	if r.handovers != nil {
-		r.handovers, upper.handovers = slices.Clone(r.handovers[:half]), slices.Clone(r.handovers[half:])
-	}
-	x.runs = slices.Insert(x.runs, run+1, upper)
-}
-
-// insertSnugly is slices.Insert, but grows s only to the allocator's next size.
-func insertSnugly[T any](s []T, i int, v T) []T {
-	if len(s) == cap(s) {
-		s = append(slices.Grow([]T(nil), len(s)+1), s...)
-	}
-	return slices.Insert(s, i, v)
 }
 
 // remove takes out the stub at a place, which must have one.
 func (x *stubIndex) remove(place wire.Place) {
-	run, i, _ := x.seek(place)
-	r := &x.runs[run]
-	x.count, x.shortfall = x.count-1, x.shortfall-r.stubs[i].shortfall()
-	x.parties.release(r.stubs[i].party())
-	r.stubs = slices.Delete(r.stubs, i, i+1)
-	if r.handovers != nil {
-		r.handovers = slices.Delete(r.handovers, i, i+1)
+	page, i, _ := x.seek(place)
+	st := &x.pages.All[page][i]
+	x.count, x.shortfall = x.count-1, x.shortfall-st.shortfall()
+	x.parties.release(st.party())
+	if x.handovers[page] != nil {
+		x.handovers[page] = slices.Delete(x.handovers[page], i, i+1)
 	}
-	if len(r.stubs) > 0 {
-		return
+	x.pages.Remove(page, i, 1)
+}
+
+// moveHandovers has them follow their stubs to other pages.
+func (x *stubIndex) moveHandovers(from, to int) (moved func(to int)) {
+	var rest []Handover
+	if slices.ContainsFunc(x.handovers[from:to], func(h []Handover) bool { return h != nil }) {
+		for page := from; page < to; page++ {
+			at := len(rest)
+			rest = append(rest, make([]Handover, len(x.pages.All[page]))...)
+			copy(rest[at:], x.handovers[page])
+		}
 	}
-	x.runs = slices.Delete(x.runs, run, run+1)
-	if len(x.runs) > 0 {
-		x.runs[0].first = wire.Place{}
+	return func(end int) {
+		dealt := make([][]Handover, end-from)
+		for i := 0; len(rest) > 0; i++ {
+			n := len(x.pages.All[from+i])
+			dealt[i], rest = slices.Clone(rest[:n]), rest[n:]
+		}
+		x.handovers = slices.Replace(x.handovers, from, to, dealt...)
 	}
 }
 
-// shrink gives back the memory that removals, and handovers that are forgotten, have left unused.
+// shrink gives back the memory of the handovers that are forgotten.
 func (x *stubIndex) shrink() {
-	kept := x.runs[:0]
-	for _, r := range x.runs {
-		if !slices.ContainsFunc(r.handovers, func(h Handover) bool { return h != Handover{} }) {
-			r.handovers = nil
+	for page, handovers := range x.handovers {
+		if !slices.ContainsFunc(handovers, func(h Handover) bool { return h != Handover{} }) {
+			x.handovers[page] = nil
 		}
-		if len(kept) > 0 && kept[len(kept)-1].absorb(r) {
-			continue
-		}
-		if cap(r.stubs) > len(r.stubs)+len(r.stubs)/5+1 {
-			r.stubs = slices.Clone(r.stubs)
-		}
-		kept = append(kept, r)
 	}
-	clear(x.runs[len(kept):])
-	x.runs = kept
-}
-
-// absorb takes the stubs of the next run if both are short, and reports whether it has.
-func (r *stubRun) absorb(next stubRun) bool {
-	if len(r.stubs)+len(next.stubs) > maxStubRun/2 || r.handovers != nil || next.handovers != nil {
-		return false
-	}
-	r.stubs = slices.Concat(r.stubs, next.stubs)
-	return true
 }

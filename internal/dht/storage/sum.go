@@ -30,8 +30,8 @@ func (v View) Split(span wire.Span, n int) []wire.Part {
 // rest, so it goes without Briefs.
 func (v *View) first(span wire.Span, limit uint32) (part wire.Part) {
 	if v.Store.vault != nil {
-		for run := range v.Store.vault.stubs.in(span) {
-			part = v.addStubs(part, run.stubs(), limit)
+		for page := range v.Store.vault.stubs.in(span) {
+			part = v.addStubs(part, page.stubs, limit)
 			if part.Count == limit {
 				break
 			}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/lanternway/lanternway/internal/dht"
-	"github.com/lanternway/lanternway/internal/dht/disk"
 )
 
 // The log is a head, then one frame for each Write, then the reserve. Numbers
@@ -130,50 +128,34 @@ type write struct {
 	key, value cryptobyte.String
 }
 
-// place tells keys apart in far less memory than they take.
-func (w write) place() [16]byte {
-	sum := sha256.Sum256(append(append(make([]byte, 0, 128), w.shelf), w.key...))
-	return [16]byte(sum[:])
-}
-
-// replay calls keep with each entry that log leaves standing, and returns its head
-// with the end moved to that of the last whole frame. It goes through the log
-// twice, because a copy of a full one would be most of a node's memory.
-func replay(log *io.SectionReader, keep func(dht.Entry)) (head, error) {
-	latest := map[[16]byte]uint32{}
-	_, err := scan(log, func(n uint32, w write) {
-		if w.value.Empty() {
-			delete(latest, w.place())
-		} else {
-			latest[w.place()] = n
-		}
-	})
-	if err != nil {
-		return head{}, err
-	}
-	return scan(log, func(n uint32, w write) {
-		if latest[w.place()] == n {
-			keep(dht.Entry{Shelf: disk.Shelf(w.shelf), Key: string(w.key), Value: string(w.value)})
-		}
-	})
-}
-
 // scan calls visit with each write in log, numbered from 1.
 func scan(log *io.SectionReader, visit func(n uint32, w write)) (h head, err error) {
 	if h, err = headOf(log); err != nil {
 		return h, err
 	}
-	var frame []byte
-	durable, n := h.end, uint32(0)
-	for h.end = headSize; ; h.end += int64(len(frame)) {
-		if frame, err = h.next(log, frame); frame == nil || !parse(frame[frameHead:], rejoin(func(w write) { n++; visit(n, w) })) {
-			break
-		}
-	}
+	durable := h.end
+	h, err = scanFrom(log, head{h.seed, headSize}, visit)
 	if err == nil && h.end < durable {
 		err = damage(fmt.Sprintf("it is damaged or cut short at byte %d of %d", h.end, durable))
 	}
 	return h, err
+}
+
+// scanFrom is scan for the frames from h.end on, as far as they are whole.
+func scanFrom(log *io.SectionReader, h head, visit func(n uint32, w write)) (_ head, err error) {
+	var frame []byte
+	var n uint32
+	numbered := func(w write) {
+		n++
+		visit(n, w)
+	}
+	for {
+		frame, err = h.next(log, frame)
+		if frame == nil || !parse(frame[frameHead:], rejoin(numbered)) {
+			return h, err
+		}
+		h.end += int64(len(frame))
+	}
 }
 
 // parse visits the writes in a frame's body, and reports whether it is well formed.

@@ -71,7 +71,9 @@ type Store struct {
 	// damaged says that the log could not be read back, and lost that the whole folder may have been away since it was locked.
 	damaged, lost bool
 
-	vault vault
+	// compaction is nil unless one has paused.
+	compaction *compaction
+	vault      vault
 }
 
 // Open locks dir and returns its store, which it has checked for damage.
@@ -129,6 +131,7 @@ func (s *Store) Read(keep func(dht.Entry)) error {
 	return s.vault.read(keep)
 }
 
+// readLog only checks the log if keep is nil.
 func (s *Store) readLog(keep func(dht.Entry)) (err error) {
 	defer func() { s.damaged, s.lost = err != nil, s.lost || err != nil }()
 	file, err := os.Open(s.path)
@@ -140,11 +143,15 @@ func (s *Store) readLog(keep func(dht.Entry)) (err error) {
 		return err
 	}
 	was := s.head
-	s.live = 0
-	s.head, err = replay(io.NewSectionReader(file, 0, s.size), func(e dht.Entry) {
-		s.live += int64(entriesSize(e))
-		keep(e)
-	})
+	if log := io.NewSectionReader(file, 0, s.size); keep == nil {
+		s.head, err = scan(log, func(uint32, write) {})
+	} else {
+		s.live = 0
+		s.head, err = replay(log, func(e dht.Entry) {
+			s.live += int64(entriesSize(e))
+			keep(e)
+		})
+	}
 	if err == nil && was.end > 0 && (s.head.seed != was.seed || s.head.end < was.end) {
 		err = damage("it lacks what was last written to it")
 	}
@@ -266,7 +273,7 @@ func (s *Store) Tidy() error {
 	if err := s.reopen(); err != nil {
 		return err
 	}
-	if s.head.end > 2*s.live+slack {
+	if s.compaction != nil || s.head.end > 2*s.live+slack {
 		if err := s.compact(); err != nil {
 			return err
 		}
@@ -339,7 +346,7 @@ func (s *Store) reopen() error {
 	}
 	// A node that was killed may have left frames, or the log's very name, in
 	// the system's cache alone. From here on they count as durable.
-	if err = errors.Join(s.readLog(func(dht.Entry) {}), file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err != nil {
+	if err = errors.Join(s.readLog(nil), file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.file = file
@@ -347,45 +354,12 @@ func (s *Store) reopen() error {
 }
 
 func (s *Store) closeFile() (err error) {
+	if c := s.compaction; c != nil {
+		s.compaction = nil
+		c.abandon()
+	}
 	if s.file != nil {
 		err, s.file = s.file.Close(), nil
-	}
-	return err
-}
-
-// compact closes the log first, because Windows cannot replace an open file,
-// and so that nothing more is written to one that turns out to be damaged.
-func (s *Store) compact() error {
-	if err := s.closeFile(); err != nil {
-		return err
-	}
-	if err := s.replace(s.readLog); err != nil {
-		return err // The next use opens the old log again.
-	}
-	return s.reopen()
-}
-
-// replace makes the log one that holds just the entries that read gives.
-func (s *Store) replace(read func(keep func(dht.Entry)) error) error {
-	err := files.Replace(s.path, 0o600, func(f *os.File) error {
-		var entries []dht.Entry
-		var failure error
-		h, size := newHead(), 0
-		flush := func() {
-			n, err := f.WriteAt(h.frame(entries), h.end)
-			h.end, entries, size, failure = h.end+int64(n), entries[:0], 0, cmp.Or(failure, err)
-		}
-		err := read(func(e dht.Entry) {
-			if entries, size = append(entries, e), size+entriesSize(e); size >= compactFrame {
-				flush()
-			}
-		})
-		flush()
-		_, headErr := f.WriteAt(h.bytes(), 0)
-		return cmp.Or(err, failure, headErr)
-	})
-	if err == nil {
-		s.head = head{}
 	}
 	return err
 }

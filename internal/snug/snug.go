@@ -1,0 +1,114 @@
+// Package snug keeps a long sorted list in hardly more memory than its items take.
+//
+// The list is cut into pages of one size, and a full page shares its items with its neighbours. So pages are about 95%
+// full, where a B-tree's are 70%, and unlike slices that grow they leave no garbage and no gaps in the heap. It is the
+// caller who knows the order, and who searches.
+package snug
+
+import (
+	"slices"
+	"unsafe"
+)
+
+const (
+	// pageSize is the bytes of a page, and one of the allocator's sizes.
+	pageSize = 8192
+	// window is how many pages share their items.
+	window = 16
+)
+
+// Pages is a list of items, each of which is one or more elements of a page. An item may take a fifth of a page at
+// most. No page is empty, and the zero value has none.
+type Pages[T any] struct {
+	// All has the pages. The caller may change elements in place.
+	All [][]T
+	// ItemSize returns the length of the item with which rest begins. If it is nil, each element is an item.
+	ItemSize func(rest []T) int
+	// Moving, if set, is told that the items of the pages from one up to another are about to be dealt out anew. The
+	// function that it returns is then told up to which page they have gone.
+	Moving func(from, to int) (moved func(to int))
+
+	scratch []T
+}
+
+func (p *Pages[T]) capacity() int { return pageSize / int(unsafe.Sizeof(*new(T))) }
+
+// MakeRoom sees to it that an item of a given size fits at an offset of a page, or of the first if there is none yet.
+// It returns where that place has come to be. The caller must then insert the item there.
+func (p *Pages[T]) MakeRoom(page, offset, size int) (int, int) {
+	if len(p.All) == 0 {
+		moved := p.moving(0, 0)
+		p.All = [][]T{make([]T, 0, p.capacity())}
+		moved(1)
+	}
+	if len(p.All[page])+size <= p.capacity() {
+		return page, offset
+	}
+	from, to := p.windowAt(page)
+	for _, before := range p.All[from:page] {
+		offset += len(before)
+	}
+	p.deal(from, to, size)
+	for page = from; offset > len(p.All[page]); page++ {
+		offset -= len(p.All[page])
+	}
+	return page, offset
+}
+
+// Remove takes out the item of a given size at an offset of a page.
+func (p *Pages[T]) Remove(page, offset, size int) {
+	p.All[page] = slices.Delete(p.All[page], offset, offset+size)
+	sparse := len(p.All[page]) < p.capacity()/4 && len(p.All) > 1
+	if sparse || len(p.All[page]) == 0 {
+		from, to := p.windowAt(page)
+		p.deal(from, to, 0)
+	}
+}
+
+func (p *Pages[T]) windowAt(page int) (from, to int) {
+	from = max(min(page-window/2, len(p.All)-window), 0)
+	return from, min(from+window, len(p.All))
+}
+
+func (p *Pages[T]) moving(from, to int) (moved func(to int)) {
+	if p.Moving == nil {
+		return func(int) {}
+	}
+	return p.Moving(from, to)
+}
+
+// deal spreads the items of some pages evenly over as few as leave each a given room, and a little more.
+func (p *Pages[T]) deal(from, to, room int) {
+	moved, rest := p.moving(from, to), p.scratch[:0]
+	for _, page := range p.All[from:to] {
+		rest = append(rest, page...)
+	}
+	p.scratch = rest
+	most := p.capacity() - room
+	usual := most - p.capacity()/64
+	next := from
+	for left := (len(rest) + usual - 1) / usual; len(rest) > 0; left, next = max(left-1, 1), next+1 {
+		if next == to {
+			p.All, to = slices.Insert(p.All, to, make([]T, 0, p.capacity())), to+1
+		}
+		n := p.cut(rest, (len(rest)+left-1)/left, most)
+		p.All[next], rest = append(p.All[next][:0], rest[:n]...), rest[n:]
+	}
+	p.All = slices.Delete(p.All, next, to)
+	moved(next)
+}
+
+// cut returns the length of the first items of rest that make up a wanted length, or as much of it as is within most.
+func (p *Pages[T]) cut(rest []T, wanted, most int) (n int) {
+	if p.ItemSize == nil {
+		return min(wanted, most)
+	}
+	for n < wanted {
+		size := p.ItemSize(rest[n:])
+		if n+size > most {
+			break
+		}
+		n += size
+	}
+	return n
+}

@@ -1,0 +1,1 @@
+# A million keys at one owner
