@@ -15,6 +15,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 |---|---|
 | [protocol-3.md](protocol-3.md) | The new record, pointers, and what can be added without another break |
 | [ledger.md](ledger.md) | One ledger for what an owner publishes, audits of its holders, and what a model found |
+| [delegates.md](delegates.md) | Publishing a library through other members, against direct batches |
 | [histories-protocol-3.md](histories-protocol-3.md) | Checked histories on real processes, beside 29c9538: what got worse, and the leads |
 | [sources.md](sources.md) | Named sources in place of doubt, and four rules that lost |
 | [capacity.md](capacity.md) | No gap between an ordinary home and a proved crowd |
