@@ -30,10 +30,12 @@ FUZZTIME ?= 30s
 SEEDS ?= 1000
 SEED ?= 1
 CORES ?= 0,1
+TORRENTS ?= 10000
+PINS ?= 20000
 SCENARIOS ?= $(filter-out world gauntlet library-500k,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test api-types release platforms screenshots soak scenarios crowds mutants audit bench bench-cold surge floods full-store memory peers lint fmt fuzz packages help
+.PHONY: build test api-types release platforms screenshots soak scenarios crowds mutants audit libraries bench bench-cold surge floods full-store memory peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -85,6 +87,9 @@ audit: build ## hold real nodes to the promises with a separate client, for SEED
 	@.ci/install ip:iproute2 nft:nftables
 	go build -o bin/ ./audit
 	bin/audit -seed $(SEED) -play "$(PLAY)"
+
+libraries: packages $(IPFS) ## publish TORRENTS from a real qBittorrent and PINS from a real Kubo, and restart both sides; as root on Linux, in an hour
+	go test ./interop -v -count 1 -timeout 0 -run TestLibraries -torrents $(TORRENTS) -pins $(PINS)
 
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway

@@ -120,10 +120,10 @@ func strangerFillsTheTracker(t *testing.T, internet *testbed.Internet) {
 		answer, _ := io.ReadAll(response.Body)
 		return string(answer)
 	}
-	for number := range lease.MaxKeys {
+	for number := range lease.MaxTorrents {
 		forge(number)
 	}
-	if got := forge(lease.MaxKeys); !strings.Contains(got, "too many records") {
+	if got := forge(lease.MaxTorrents); !strings.Contains(got, "too many records") {
 		t.Fatalf("a full tracker answers %q", got)
 	}
 	h.seed(makeTorrent("by-qbittorrent", version1, boundURL))

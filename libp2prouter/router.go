@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/event"
@@ -20,9 +19,6 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/ipfs"
 )
-
-// provideStride is how many keys of a long list are in progress at once.
-const provideStride = 1000
 
 // A Router is a [routing.Routing] for one host. It is safe for concurrent use.
 type Router struct {
@@ -83,12 +79,7 @@ func (r *Router) ProvideMany(ctx context.Context, hashes []multihash.Multihash) 
 			return err
 		}
 	}
-	for stride := range slices.Chunk(keys, provideStride) {
-		if err := r.provide(ctx, stride); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.provide(ctx, keys)
 }
 
 func (r *Router) provide(ctx context.Context, keys []lanternway.Key) error {

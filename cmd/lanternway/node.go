@@ -143,6 +143,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	if err != nil {
 		return hintedError{errors.Join(err, node.Close()), programsHint}
 	}
+	go leases.EndSilent(ctx)
 	torrents := tracker.New(node, leases, rule)
 	router := ipfs.New(node, leases, rule)
 	defer refusal.Keep(filepath.Join(o.config.Dir, refusal.FileName), torrents.Refusals, router.Refusals)()

@@ -41,8 +41,8 @@ func NewEmptyInternet(t *testing.T) *Internet {
 	return in
 }
 
-// NewInternet returns once the community is ready to save records.
-func NewInternet(t *testing.T) *Internet {
+// NewInternet returns once the community is ready to save records. Its members get the given flags.
+func NewInternet(t *testing.T, flags ...string) *Internet {
 	t.Helper()
 	in := NewEmptyInternet(t)
 	network := lanternway.NewNetwork("club")
@@ -52,7 +52,7 @@ func NewInternet(t *testing.T) *Internet {
 			t.Fatal(err)
 		}
 		host, ip := in.NewHost(t)
-		node := in.StartNode(host)
+		node := in.StartNode(host, flags...)
 		if in.Members = append(in.Members, node); len(in.Members) == 1 {
 			network.Bootstrap = []lanternway.Contact{{Key: node.Key, Host: ip, Port: Port}}
 		}

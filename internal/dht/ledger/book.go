@@ -13,7 +13,7 @@ type Book interface {
 	// Row returns the row under key, or an empty one.
 	Row(key record.Key) *Row
 	// Leased yields the rows that have leases, and Mixed those that are [Row.Mixed].
-	Leased() iter.Seq[*Row]
+	Leased() iter.Seq2[record.Key, *Row]
 	Mixed() iter.Seq[*Row]
 	// LeasedKeys counts the rows in which a gateway has a lease that has not run out.
 	LeasedKeys(gateway record.Writer) int

@@ -77,6 +77,16 @@ func (r *Row) Exposed(s Setting) bool {
 	return s.Now.UnixMilli() < r.Ends && slices.ContainsFunc(r.Shows, forbidden)
 }
 
+// HasUnshown reports whether r has a lease from a source that readers are not getting yet.
+func (r *Row) HasUnshown() bool {
+	for o := range r.leases {
+		if o.Source != "" && !slices.Contains(r.Shows, o.Source) {
+			return true
+		}
+	}
+	return false
+}
+
 // Waits reports whether any of r's leases is undecided.
 func (r *Row) Waits(s Setting) bool {
 	for o := range r.leases {

@@ -21,9 +21,9 @@ func (p *Publisher) Row(key record.Key) *ledger.Row {
 }
 
 // Leased yields the rows that have leases, which must not be changed meanwhile.
-func (p *Publisher) Leased() iter.Seq[*ledger.Row] {
-	return func(yield func(*ledger.Row) bool) {
-		p.shelf.leased.Scan(func(_ string, e *entry) bool { return yield(&e.Row) })
+func (p *Publisher) Leased() iter.Seq2[record.Key, *ledger.Row] {
+	return func(yield func(record.Key, *ledger.Row) bool) {
+		p.shelf.leased.Scan(func(_ string, e *entry) bool { return yield(e.key, &e.Row) })
 	}
 }
 

@@ -20,6 +20,10 @@ type shelf struct {
 	resting  *resting
 	settling bool
 	totals   Totals
+	// shown has every source that is in any entry's Shows, and may have more.
+	shown []string
+	// exposedAt is the place of the entry that was last found to be exposed.
+	exposedAt string
 }
 
 func placeOf(point keyspace.Point, key record.Key) string {
@@ -169,6 +173,7 @@ func (s *shelf) recount(e *entry, setting ledger.Setting, queued bool) {
 	})
 	if e.HasLeases() {
 		s.leased.Set(placeOf(e.point, e.key), e)
+		s.shown = withAll(s.shown, e.Shows)
 	} else if s.leased.Len() > 0 {
 		s.leased.Delete(placeOf(e.point, e.key))
 	}

@@ -41,13 +41,34 @@ func (p *Publisher) PublicIPs() record.IPs {
 }
 
 // exposed reports whether any such lease is yet to be withdrawn. One try is enough, or full holders could hide a peer.
+//
+// Each heartbeat asks. So it looks at no entry while every source is permitted, and otherwise goes on where it stopped.
 func (p *Publisher) exposed(s ledger.Setting) (exposed bool) {
-	p.shelf.leased.Scan(func(_ string, e *entry) bool {
-		tried := e.err != nil && e.task == ledger.Deliver
-		exposed = e.Exposed(s) && !tried
-		return !exposed
-	})
-	return exposed
+	if !slices.ContainsFunc(p.shelf.shown, func(source string) bool { return s.PermitOf(source) != ledger.Permitted }) {
+		return false
+	}
+	var shown []string
+	for _, from := range []string{p.shelf.exposedAt, ""} {
+		p.shelf.leased.Ascend(from, func(place string, e *entry) bool {
+			tried := e.err != nil && e.task == ledger.Deliver
+			exposed, shown, p.shelf.exposedAt = e.Exposed(s) && !tried, withAll(shown, e.Shows), place
+			return !exposed
+		})
+		if exposed {
+			return true
+		}
+	}
+	p.shelf.shown = shown
+	return false
+}
+
+func withAll(sources, more []string) []string {
+	for _, source := range more {
+		if !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+	}
+	return sources
 }
 
 // settingFor is setting for one entry.
@@ -87,7 +108,9 @@ func (p *Publisher) toldWhere(e *entry) {
 		return
 	}
 	for _, leased := range p.shelf.leased.Values() {
-		p.reconsider(leased)
+		if leased.HasUnshown() {
+			p.reconsider(leased)
+		}
 	}
 }
 

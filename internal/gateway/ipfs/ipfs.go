@@ -17,6 +17,7 @@ import (
 	"time"
 
 	madns "github.com/multiformats/go-multiaddr-dns"
+	"golang.org/x/time/rate"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
@@ -58,6 +59,8 @@ type Router struct {
 	rules       network.Rules
 	maxLifetime time.Duration
 	mux         http.ServeMux
+	// awaited rations the keys of a library whose calls wait until they are saved.
+	awaited *rate.Limiter
 }
 
 // New returns a router that looks up through node, and publishes through its leases what gate admits.
@@ -65,7 +68,7 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 	n := node.Network()
 	rt := &Router{
 		node: node, gate: gate, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime,
-		resolver: madns.DefaultResolver,
+		resolver: madns.DefaultResolver, awaited: rate.NewLimiter(awaitedRate, awaitedBurst),
 	}
 	rt.Refusals = refusal.NewLog("router", lanternway.DefaultLifetime)
 	rt.mux.Handle("GET "+Path+"providers/{cid...}", handler(rt.findProviders))

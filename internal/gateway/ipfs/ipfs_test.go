@@ -14,6 +14,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -39,6 +40,9 @@ var (
 	kuboKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))
 	kubo    = peerIDOf(lanternway.PeerKey(kuboKey.Public().(ed25519.PublicKey))).String()
 )
+
+// maxKeys is the room that a door has in these tests.
+const maxKeys = 1000
 
 // A fakeNode is at 192.0.2.1 in a public network, and finds what it is given.
 type fakeNode struct {
@@ -117,6 +121,7 @@ func routerOn(t *testing.T, node *fakeNode, book *leasetest.Ledger) *Router {
 	if err != nil {
 		t.Fatal(err)
 	}
+	leases.MaxKeys[lease.Router] = maxKeys
 	rt := New(node, leases, openGate{})
 	rt.resolver, _ = madns.NewResolver(madns.WithDefaultResolver(&madns.MockResolver{
 		IP: map[string][]net.IPAddr{
@@ -336,7 +341,7 @@ func TestProvideNamesAddressesThatStrangersCanUse(t *testing.T) {
 
 func TestFullRouterRefusesUntilRecordsExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		keys := cids(lease.MaxKeys)
+		keys := cids(maxKeys)
 		rt := newRouter(t, &fakeNode{})
 		put := func(keys []string) int {
 			return ask(rt, "PUT", "providers/", "", provideBody(kubo, strings.Join(keys, ","), "")).Code
@@ -369,8 +374,8 @@ func leased(rt *Router, quoted []string) (count int) {
 
 func TestARoundThatIsCutShortLosesNoRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rt, keys := newRouter(t, &fakeNode{}), cids(lease.MaxKeys+1)
-		held, more := keys[:lease.MaxKeys-1], keys[lease.MaxKeys-1:]
+		rt, keys := newRouter(t, &fakeNode{}), cids(maxKeys+1)
+		held, more := keys[:maxKeys-1], keys[maxKeys-1:]
 		put := func(keys ...string) int {
 			return ask(rt, "PUT", "providers/", "", provideBody(kubo, strings.Join(keys, ","), "")).Code
 		}
@@ -528,7 +533,7 @@ func TestAProvideWithoutAddressesKeepsTheLastForADay(t *testing.T) {
 			ask(rt, "PUT", "providers/", "", provideBody(kubo, keys[0], `"/ip4/192.168.1.2/tcp/4001"`))
 			for _, want := range []string{"/ip4/0.0.0.0/tcp/4001/p2p/", "/ip4/0.0.0.0/tcp/4001/p2p/", "/p2p/"} {
 				ask(rt, "PUT", "providers/", "", provideBody(kubo, keys[1], none))
-				for _, h := range rt.leases.Through(lease.Router) {
+				for _, h := range slices.Concat(rt.leases.ByKey(lease.Router)...) {
 					if fmt.Sprint(h.Addresses) != "["+want+kubo+"]" {
 						t.Errorf("a lease has %v, want %s", h.Addresses, want)
 					}
@@ -537,4 +542,22 @@ func TestAProvideWithoutAddressesKeepsTheLastForADay(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALibrarysRoundIsTakenAtOnceAndALaterFileIsWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rt, keys := newRouter(t, &fakeNode{takes: time.Second}), cids(lease.LibraryKeys+201)
+		rt.leases.MaxKeys[lease.Router] = lease.MaxPins
+		var waited []bool
+		for call := range slices.Chunk(keys, 100) {
+			began := time.Now()
+			if w := ask(rt, "PUT", "providers/", "", provideBodyFor(kubo, strings.Join(call, ","), "", time.Hour)); w.Code != 200 {
+				t.Fatalf("got %d: %s", w.Code, w.Body)
+			}
+			waited = append(waited, time.Since(began) > 0)
+		}
+		if got := fmt.Sprint(waited[9:]); got != "[true false false true]" || leased(rt, keys) != len(keys) {
+			t.Errorf("the last calls waited: %s; %d of %d keys are leased", got, leased(rt, keys), len(keys))
+		}
+	})
 }

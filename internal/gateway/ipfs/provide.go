@@ -31,6 +31,10 @@ const (
 	provideTime = 59 * time.Second
 	// A call that is sent back to wait on has waitsParameter, which counts that. Kubo follows nine redirects.
 	waitsParameter, maxWaits = "waits", 8
+	// Keys that come faster than awaitedRate a second, after a burst, are taken for a round.
+	awaitedRate, awaitedBurst = 1, 20
+	// syncedKeys is how many leases a call may have waiting for the disk.
+	syncedKeys = 1000
 	// kubosPeriod is how often Kubo asks for its leases, which last a day.
 	kubosPeriod = 22 * time.Hour
 )
@@ -59,9 +63,12 @@ type provide struct {
 	slack    time.Duration
 	source   string
 	withheld error
+	// entrusted says that the call ends once its leases are on disk.
+	entrusted bool
 }
 
-// provide answers once every record is saved, which also paces the caller.
+// provide answers once every record is saved, unless the call is part of a library's round. The node publishes
+// neighbouring keys together, so it needs the whole round at once, and not the few calls that Kubo has in progress.
 func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	var call struct{ Providers []signedProvide }
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody)).Decode(&call); err != nil || len(call.Providers) == 0 {
@@ -97,6 +104,9 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 		// Kubo pays no heed to the answer, so a lease may be longer than the network lets one record be.
 		p.lifetime = min(p.lifetime, max(rt.maxLifetime, lanternway.DefaultLifetime))
 		p.slack = min(time.Duration(min(waits, maxWaits))*2*provideTime, p.lifetime/2)
+		if rt.leases.HasLibrary(lease.Router) && !rt.awaited.AllowN(time.Now(), len(p.keys)) {
+			p.entrusted, p.slack = true, p.lifetime/48
+		}
 		switch err := rt.publish(ctx, p); {
 		// Kubo gives up its round at an error, and one of hundreds of keys takes minutes under the upload cap.
 		case errors.Is(err, errSlow) && isKubo(r) && waits < maxWaits && rt.leases.Published(lease.Router) > published:
@@ -186,17 +196,21 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	}
 	hold := func(key lanternway.Key) error {
 		outcome, _, err := rt.leases.Hold(key, leaseOn(key))
-		if err == nil {
+		if err == nil && !p.entrusted {
 			outcomes = append(outcomes, outcome)
 		}
 		return err
 	}
-	for _, key := range keys {
+	for i, key := range keys {
 		if hold(key) != nil {
 			refused = append(refused, key) // Later keys may be old ones, which must still be renewed.
 		}
+		if (i+1)%syncedKeys == 0 {
+			_ = rt.leases.Sync(ctx) // The last one tells of a failure.
+		}
 	}
-	rt.makeRoom(len(refused))
+	// The program may have dropped those that were only carried, and they would keep it over the limit for good.
+	rt.leases.EndOverdue(lease.Router, len(refused))
 	rt.Refusals.Note(nil, keys...)
 	for _, key := range refused {
 		full := hold(key)
@@ -262,27 +276,10 @@ func (rt *Router) isLinkless(p provide, now, last []multiaddr.Multiaddr) bool {
 func (rt *Router) carry(p provide) {
 	slack := p.lifetime / 2
 	if len(p.keys) > 1 {
-		slack = 0 // It is a round, and not a file that has just been added.
+		// It is a round, and not a file that has just been added. Several of its calls fail together.
+		slack = p.lifetime / 96
 	}
 	rt.leases.Carry(lease.Router, p.id.String(), slack)
-}
-
-// makeRoom ends the leases on up to so many keys, among those that stand only because they were carried.
-// Their program may have dropped them, and they would keep it over the limit for good.
-func (rt *Router) makeRoom(keys int) {
-	if keys == 0 {
-		return
-	}
-	now := rt.node.Now()
-	for _, on := range rt.leases.Crowd(lease.Router) {
-		if keys == 0 || slices.ContainsFunc(on, func(h lease.Held) bool { return !h.Overdue(now) }) {
-			continue
-		}
-		for _, h := range on {
-			rt.leases.Release(h.Key, lease.Router, h.Client)
-		}
-		keys--
-	}
 }
 
 // endpoints returns the IP address and the port of each of p's addresses, as far as it has them.

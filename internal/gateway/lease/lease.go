@@ -3,7 +3,7 @@
 //
 // Leases live in the node's ledger, which keeps their records true after a failure, a move, a sleep or a restart. Each
 // door is the one writer of its own word there, so a program ends only its own lease and the user's offer stands apart.
-// A withdrawal by the user ends all leases that were taken before it. This package keeps no state of its own.
+// A withdrawal by the user ends all leases that were taken before it. This package has no file of its own.
 package lease
 
 import (
@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// MaxKeys is how many keys may have leases through one door.
-	MaxKeys = 1000
+	// MaxTorrents and MaxPins are how many keys may have leases through the tracker, and through the router.
+	MaxTorrents, MaxPins = 50_000, 250_000
 	// MaxClients is how many programs may hold a lease on one key through one door.
 	// One more replaces the one that was heard from longest ago.
 	MaxClients = 4
@@ -96,10 +96,13 @@ type Held struct {
 	Standing Standing `json:"-"`
 	// Inherited says that the lease was made of an earlier release's offer, which may as well have been the user's.
 	Inherited bool `json:"inherited,omitempty"`
+
+	// round is that of [Table.EndSilent] in which the program last asked. It is 0 after a restart.
+	round int32
 }
 
 // A Standing says what a door has found out about a lease.
-type Standing int
+type Standing uint8
 
 // The standings.
 const (
@@ -107,9 +110,6 @@ const (
 	Confirmed
 	Doubted
 )
-
-// Overdue reports whether h would have run out by now, had it not been carried.
-func (h Held) Overdue(now time.Time) bool { return h.Until.Add(-h.Carried).Before(now) }
 
 // heard returns when h's program last asked for it.
 func (h Held) heard() time.Time { return h.Until.Add(-h.Carried - h.Lifetime) }
@@ -129,6 +129,7 @@ type (
 	}
 	memo struct {
 		standing Standing
+		round    int32
 		place    uint64
 	}
 )
@@ -139,7 +140,7 @@ func offersOf(leases []Held) (offers []ledger.Offer) {
 		offers = append(offers, ledger.Offer{
 			Addresses: binaryOf(h.Addresses), Lifetime: h.Lifetime, Until: max(h.Until.UnixMilli(), 1),
 			Client: h.Client, Source: h.Source, Partial: h.Partial, Carried: h.Carried,
-			Note: string(text), Memo: memo{h.Standing, h.Place},
+			Note: string(text), Memo: memo{h.Standing, h.round, h.Place},
 		})
 	}
 	return offers
@@ -159,7 +160,7 @@ func leasesIn(row *ledger.Row, d Door) (leases []Held) {
 			},
 			Key: key, Until: time.UnixMilli(o.Until), Carried: o.Carried, Standing: m.standing, Inherited: n.Inherited,
 		}
-		h.Since = h.heard().Add(-n.Age)
+		h.Since, h.round = h.heard().Add(-n.Age), m.round
 		if o.Note == "" {
 			leases = append(leases, byClient(h)...)
 		} else {

@@ -186,8 +186,10 @@ func TestAnOutcomeSaysWhyALeaseIsNotPublished(t *testing.T) {
 
 func TestADoorHasBoundedRoomAndAWithdrawalFreesSome(t *testing.T) {
 	tell(t, func(s *story) {
-		for i := range MaxKeys + 10 {
-			if _, _, err := s.Hold(key(i), onPort("1")); errors.Is(err, ErrFull) != (i >= MaxKeys) {
+		const maxKeys = 1000
+		s.MaxKeys = map[Door]int{Tracker: maxKeys, Router: maxKeys}
+		for i := range maxKeys + 10 {
+			if _, _, err := s.Hold(key(i), onPort("1")); errors.Is(err, ErrFull) != (i >= maxKeys) {
 				s.Fatalf("key %d: %v", i, err)
 			}
 		}
@@ -197,8 +199,8 @@ func TestADoorHasBoundedRoomAndAWithdrawalFreesSome(t *testing.T) {
 			}
 			time.Sleep(time.Millisecond)
 		}
-		if s.says(port("96"), port("97"), port("98"), port("99")); len(s.Crowd(Tracker)) != MaxKeys {
-			s.Errorf("the crowd has %d keys", len(s.Crowd(Tracker)))
+		if s.says(port("96"), port("97"), port("98"), port("99")); len(s.ByKey(Tracker)) != maxKeys {
+			s.Errorf("the crowd has %d keys", len(s.ByKey(Tracker)))
 		}
 		if _, _, err := s.Hold(key(-1), Lease{Door: Router, Addresses: addresses(server), Lifetime: time.Hour}); err != nil {
 			s.Errorf("the tracker has taken the router's room: %v", err)
@@ -271,7 +273,7 @@ func TestCarryingALeaseOutranksNothing(t *testing.T) {
 		s.Carry(Tracker, "1", 0)
 		s.ExcuseOneRound(Tracker, time.Hour)
 		time.Sleep(69 * time.Minute)
-		if s.says(port("1")); edit() != before || !s.On(key(0), Tracker)[0].Overdue(time.Now()) {
+		if s.says(port("1")); edit() != before || time.Since(s.On(key(0), Tracker)[0].heard()) != 119*time.Minute {
 			s.Error("it counts as a call")
 		}
 		time.Sleep(time.Minute)

@@ -43,7 +43,7 @@ func (t *Table) HoldName(name identity.Key, encoded, source string) (outcome *Ou
 				return
 			}
 		}
-		if err = checkRoom(b, row, Router); err != nil {
+		if err = t.checkRoom(b, row, Router); err != nil {
 			return
 		}
 		offer := ledger.Offer{

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"net/netip"
 	"slices"
@@ -31,13 +30,21 @@ type Node interface {
 
 // A Table is a node's leases. It is safe for concurrent use. Once the node has stopped, it has none.
 type Table struct {
+	// MaxKeys is how many keys may have leases through each door. Tests may change it before they use the table.
+	MaxKeys map[Door]int
+
 	keeper driver.Ledger
+	census census
+	// round counts those of EndSilent.
+	round atomic.Int32
 	// published counts the outcomes that were successes, by writer.
 	published [record.Writers]atomic.Int64
 }
 
 // Of returns node's leases.
-func Of(node Node) *Table { return &Table{keeper: node.Ledger()} }
+func Of(node Node) *Table {
+	return &Table{MaxKeys: map[Door]int{Tracker: MaxTorrents, Router: MaxPins}, keeper: node.Ledger()}
+}
 
 // Open is like Of, and first moves those of an earlier release into the ledger, from the file at path.
 func Open(node Node, path string) (*Table, error) {
@@ -56,16 +63,19 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Du
 	outcome = &Outcome{t, recordKey(key), l}
 	t.use(func(b ledger.Book, now time.Time) {
 		row, writer := b.Row(recordKey(key)), l.Door.writer()
-		if err = checkRoom(b, row, l.Door); err != nil {
+		if err = t.checkRoom(b, row, l.Door); err != nil {
 			return
 		}
 		leases, held := leasesIn(row, l.Door), Held{Lease: l, Key: key, Since: now, Until: now.Add(l.Lifetime)}
+		held.round = t.round.Load()
 		if at := slices.IndexFunc(leases, isClient(l.Client)); at >= 0 && leases[at].Until.After(now) {
 			old := leases[at]
 			age = max(now.Sub(old.Since), 0).Truncate(time.Millisecond)
 			// A word from before the start will not do, since the user may have withdrawn the key after a backup.
-			if old.willDo(held) && row.Word(writer).Fresh() {
-				remember(row, old.Lease, memo{old.Standing, max(old.Place, l.Place)})
+			// That is too dear for a library, where the announce after the node has learned of it brings the key back.
+			trusted := row.Word(writer).Fresh() || l.isLong()
+			if old.willDo(held) && trusted {
+				remember(row, old.Lease, memo{old.Standing, held.round, max(old.Place, l.Place)})
 				if b.Settled(recordKey(key)) {
 					outcome = nil
 				}
@@ -78,13 +88,14 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Du
 	if err != nil {
 		return nil, 0, err
 	}
+	t.census.note(l.Source)
 	return outcome, age, nil
 }
 
 // checkRoom fails if a lease in row would be one key too many for a door.
-func checkRoom(b ledger.Book, row *ledger.Row, d Door) error {
-	if !row.Leases(d.writer(), b.Setting().Now) && b.LeasedKeys(d.writer()) >= MaxKeys {
-		return fmt.Errorf("%w: a node publishes at most %d for this kind of program", ErrFull, MaxKeys)
+func (t *Table) checkRoom(b ledger.Book, row *ledger.Row, d Door) error {
+	if !row.Leases(d.writer(), b.Setting().Now) && b.LeasedKeys(d.writer()) >= t.MaxKeys[d] {
+		return fmt.Errorf("%w: a node publishes at most %d for this kind of program", ErrFull, t.MaxKeys[d])
 	}
 	return nil
 }
@@ -201,91 +212,11 @@ func (t *Table) Sync(ctx context.Context) error {
 	return nil
 }
 
-// Carry extends a client's leases as if it had asked for each again, unless that gains less than slack.
-// It is for a program that was cut short while it was asking.
-func (t *Table) Carry(d Door, client string, slack time.Duration) {
-	t.extend(d, func(h Held, now time.Time) time.Duration {
-		gain := now.Add(h.Lifetime).Sub(h.Until)
-		if h.Client != client || gain <= slack || !h.Until.After(now) {
-			return 0
-		}
-		return gain
-	})
-}
-
-// ExcuseOneRound lets a door's programs miss one turn to ask for their leases of at least the given lifetime. It is for
-// a start: a program that called while the node was off may not try again before its next turn.
-func (t *Table) ExcuseOneRound(d Door, lifetime time.Duration) {
-	t.extend(d, func(h Held, _ time.Time) time.Duration {
-		if h.Lifetime < lifetime {
-			return 0
-		}
-		return h.Lifetime - h.Carried
-	})
-}
-
-// extend puts off the end of leases. No program has asked for that, so it outranks nothing that the user may have said
-// since a backup.
-func (t *Table) extend(d Door, gainFor func(Held, time.Time) time.Duration) {
-	t.use(func(b ledger.Book, now time.Time) {
-		for _, row := range slices.Collect(ofContent(b)) {
-			leases, changed := leasesIn(row, d), false
-			for i, h := range leases {
-				if gain := gainFor(h, now); gain > 0 && !h.Inherited {
-					leases[i].Until, leases[i].Carried, changed = h.Until.Add(gain), h.Carried+gain, true
-				}
-			}
-			if changed {
-				amend := func(row *ledger.Row, _ ledger.Date) { row.Amend(d.writer(), offersOf(leases)) }
-				_ = b.Change(recordKey(leases[0].Key), amend) // The row is there.
-			}
-		}
-	})
-}
-
 // On returns the leases on key through a door that have not run out, first the one that was heard from longest ago.
 func (t *Table) On(key lanternway.Key, d Door) (leases []Held) {
 	t.use(func(b ledger.Book, now time.Time) { leases = running(leasesIn(b.Row(recordKey(key)), d), now) })
 	slices.SortStableFunc(leases, byHeard)
 	return leases
-}
-
-// Through is On for all keys.
-func (t *Table) Through(d Door) []Held {
-	var leases []Held
-	t.use(func(b ledger.Book, now time.Time) { leases = slices.Concat(byKey(b, d, now)...) })
-	slices.SortStableFunc(leases, byHeard)
-	return leases
-}
-
-// Crowd returns the leases on each key through a door if that is full, and otherwise nothing.
-func (t *Table) Crowd(d Door) (crowd [][]Held) {
-	t.use(func(b ledger.Book, now time.Time) {
-		if b.LeasedKeys(d.writer()) >= MaxKeys {
-			crowd = byKey(b, d, now)
-		}
-	})
-	return crowd
-}
-
-func byKey(b ledger.Book, d Door, now time.Time) (all [][]Held) {
-	for row := range ofContent(b) {
-		if row.Leases(d.writer(), now) {
-			all = append(all, running(leasesIn(row, d), now))
-		}
-	}
-	return all
-}
-
-// ofContent yields the rows with leases whose keys are known to be those of some content.
-func ofContent(b ledger.Book) iter.Seq[*ledger.Row] {
-	return func(yield func(*ledger.Row) bool) {
-		for row := range b.Leased() {
-			if len(row.Label) > 0 && !yield(row) {
-				return
-			}
-		}
-	}
 }
 
 // Note sets the standing of h, if it is still held.
@@ -294,7 +225,7 @@ func (t *Table) Note(h Held, s Standing) {
 		row := b.Row(recordKey(h.Key))
 		leases := leasesIn(row, h.Door)
 		if at := slices.IndexFunc(leases, isClient(h.Client)); at >= 0 {
-			remember(row, h.Lease, memo{s, leases[at].Place})
+			remember(row, h.Lease, memo{s, leases[at].round, leases[at].Place})
 		}
 	})
 }
@@ -310,23 +241,6 @@ func (t *Table) Permit(source string, ips []netip.Addr) {
 // Suspend withdraws the leases of a source from their records. They are kept, and a later Permit brings them back.
 func (t *Table) Suspend(source string) {
 	t.use(func(b ledger.Book, _ time.Time) { b.Permit(source, nil) })
-}
-
-// Sources counts the leases of each source that have not run out.
-func (t *Table) Sources() map[string]int {
-	counts := map[string]int{}
-	t.use(func(b ledger.Book, now time.Time) {
-		for row := range b.Leased() {
-			for _, w := range row.Words {
-				for _, o := range w.Offers {
-					if o.NeedsPermit() && o.Live(now) {
-						counts[o.Source]++
-					}
-				}
-			}
-		}
-	})
-	return counts
 }
 
 // Published counts the outcomes through a door that have been waited for, and were successes.

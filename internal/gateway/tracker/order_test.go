@@ -26,7 +26,7 @@ func TestAStopThatWasGivenUpEndsOnlyWhatCameBeforeIt(t *testing.T) {
 			}
 			tracker.ServeHTTP(httptest.NewRecorder(), start)
 			tracker.ServeHTTP(httptest.NewRecorder(), stop)
-			if got := len(tracker.leases.Through(lease.Tracker)); got != want {
+			if got := len(tracker.leases.ByKey(lease.Tracker)); got != want {
 				t.Errorf("the stop came first: %t, and there are %d leases", stopFirst, got)
 			}
 		})
@@ -45,7 +45,7 @@ func TestTheLaterOfAStopAndAnAnnounceStandsWhicheverIsHandledFirst(t *testing.T)
 			if tracker.ServeHTTP(reply, earlier); reply.Header().Get("Connection") != "close" {
 				t.Error("the connection is kept")
 			}
-			if got := len(tracker.leases.Through(lease.Tracker)); got != want {
+			if got := len(tracker.leases.ByKey(lease.Tracker)); got != want {
 				t.Errorf("the client has %s, and there are %d leases", last, got)
 			}
 		})
@@ -72,7 +72,7 @@ func TestAStopBetweenTwoAnnouncesEndsNothingWhicheverIsHandledFirst(t *testing.T
 		for _, i := range []int{2, 0, 1} {
 			tracker.ServeHTTP(httptest.NewRecorder(), requests[i])
 		}
-		if len(tracker.leases.Through(lease.Tracker)) != 1 {
+		if len(tracker.leases.ByKey(lease.Tracker)) != 1 {
 			t.Error("the lease has ended")
 		}
 	})

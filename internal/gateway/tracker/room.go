@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -28,7 +27,7 @@ type room struct {
 	leases *lease.Table
 	has    func(ctx context.Context, client netip.AddrPort, hash string) bool
 
-	auditing atomic.Bool
+	suspects suspects
 	// turns have one handshake at a time go to a port, since Transmission takes no more from one address.
 	turns [64]chan struct{}
 }
@@ -51,26 +50,30 @@ func (r *room) hold(ctx context.Context, key lanternway.Key, l lease.Lease) (run
 		r.dropOneOf(ctx, others)
 	}
 	_, running, err = r.leases.Hold(key, l)
-	crowd := r.leases.Crowd(lease.Tracker)
-	unchecked := r.audit(crowd)
+	if err == nil && running == 0 {
+		r.suspects.expectMore()
+	}
+	unchecked := r.leases.IsFull(lease.Tracker) && r.audit()
 	if !errors.Is(err, lease.ErrFull) {
 		return running, false, err
 	}
-	doubted, hoards := mostDoubted(crowd, l.Client)
-	if doubted == nil {
+	client, doubted := r.suspects.worst()
+	if doubted == 0 {
 		return 0, unchecked, err
 	}
+	// Even a client that can show nothing may have some of the room, if another has over half of it for doubted leases.
+	hoards := doubted > r.leases.MaxKeys[lease.Tracker]/2 && client != l.Client
 	if newcomer.Standing = r.check(ctx, newcomer); newcomer.Standing != lease.Confirmed && !hoards {
 		return 0, ctx.Err() != nil, err
 	}
 	for {
 		// Others may have made room or taken it meanwhile.
-		doubted, _ = mostDoubted(r.leases.Crowd(lease.Tracker), l.Client)
-		for _, h := range doubted {
-			r.leases.Release(h.Key, lease.Tracker, h.Client)
+		hasRoom := !r.leases.IsFull(lease.Tracker) || r.dropSuspect()
+		_, running, err = r.leases.Hold(key, l)
+		if err == nil {
+			r.note(newcomer, newcomer.Standing)
 		}
-		if _, running, err = r.leases.Hold(key, l); err == nil || doubted == nil {
-			r.leases.Note(newcomer, newcomer.Standing)
+		if err == nil || !hasRoom {
 			return running, err != nil, err
 		}
 	}
@@ -90,47 +93,6 @@ func (r *room) dropOneOf(ctx context.Context, leases []lease.Held) {
 	if at := slices.IndexFunc(leases, func(h lease.Held) bool { return h.Standing != lease.Confirmed }); at >= 0 {
 		r.leases.Release(leases[at].Key, lease.Tracker, leases[at].Client)
 	}
-}
-
-// mostDoubted returns the leases on one key, all of which are doubted, from the client that has most such. hoards says
-// that it has over half of the room for them, and is not the given one: even a client that can show nothing may have some of that.
-func mostDoubted(crowd [][]lease.Held, client string) (leases []lease.Held, hoards bool) {
-	counts, most := map[string]int{}, 0
-	for _, on := range crowd {
-		if slices.ContainsFunc(on, func(h lease.Held) bool { return h.Standing != lease.Doubted }) {
-			continue
-		}
-		if counts[on[0].Client]++; counts[on[0].Client] > most {
-			leases, most = on, counts[on[0].Client]
-		}
-	}
-	return leases, most > lease.MaxKeys/2 && leases[0].Client != client
-}
-
-// audit has the leases of a full tracker checked in the background, and reports whether any have yet to be.
-func (r *room) audit(crowd [][]lease.Held) bool {
-	byClient := map[string][]lease.Held{}
-	for _, h := range slices.Concat(crowd...) {
-		if h.Standing == lease.Unchecked {
-			byClient[h.Client] = append(byClient[h.Client], h)
-		}
-	}
-	if len(byClient) == 0 || r.auditing.Swap(true) {
-		return len(byClient) > 0
-	}
-	var clients sync.WaitGroup
-	for _, leases := range byClient {
-		clients.Go(func() {
-			for _, h := range leases {
-				r.leases.Note(h, r.check(context.Background(), h))
-			}
-		})
-	}
-	go func() {
-		clients.Wait()
-		r.auditing.Store(false)
-	}()
-	return true
 }
 
 func (r *room) check(ctx context.Context, h lease.Held) lease.Standing {

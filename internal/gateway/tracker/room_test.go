@@ -50,7 +50,7 @@ func TestAStrangersAnnouncesGiveWayToRealOnes(t *testing.T) {
 	} {
 		roomStory(t, func(t *testing.T, tracker *Tracker) {
 			seed(tracker, 0, 6881)
-			for forged := 2000; forged < 2020+lease.MaxKeys; forged++ {
+			for forged := 2000; forged < 2020+maxKeys; forged++ {
 				seed(tracker, forged, port(forged))
 			}
 			for torrent := 1; torrent < 20; torrent++ {
@@ -71,8 +71,8 @@ func TestAStrangersAnnouncesGiveWayToRealOnes(t *testing.T) {
 
 func TestRealAnnouncesDoNotPushEachOtherOut(t *testing.T) {
 	roomStory(t, func(t *testing.T, tracker *Tracker) {
-		for torrent := range lease.MaxKeys + 20 {
-			if seed(tracker, torrent, 6881) != (torrent < lease.MaxKeys) {
+		for torrent := range maxKeys + 20 {
+			if seed(tracker, torrent, 6881) != (torrent < maxKeys) {
 				t.Fatalf("torrent %d", torrent)
 			}
 		}

@@ -25,6 +25,9 @@ const (
 	started = hash + "&port=6881&left=0&event=started&key=%FE%00"
 )
 
+// maxKeys is the room that a door has in these tests.
+const maxKeys = 1000
+
 // A fakeNode gives a set answer, and takes a minute over each publish.
 type fakeNode struct {
 	answer    lanternway.Answer
@@ -86,6 +89,7 @@ func newTracker(t *testing.T, node interface {
 	if err != nil {
 		t.Fatal(err)
 	}
+	leases.MaxKeys[lease.Tracker] = maxKeys
 	tracker := New(node, leases, openGate{})
 	tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return true }
 	tracker.isGone = func(_ context.Context, at netip.AddrPort) bool { return at.Port() < 1024 }
@@ -180,7 +184,7 @@ func TestATorrentThatIsResumedDuringItsStopIsMadeToAnnounceAgain(t *testing.T) {
 			if !strings.Contains(got, want) || strings.Contains(got, "failure reason") != running {
 				t.Errorf("it is running: %t, and its stop is answered with %q", running, got)
 			}
-			if len(tracker.leases.Through(lease.Tracker)) > 0 {
+			if len(tracker.leases.ByKey(lease.Tracker)) > 0 {
 				t.Error("the stop has not ended the lease")
 			}
 		})

@@ -133,7 +133,15 @@ func (l *Ledger) Setting() ledger.Setting {
 func (l *Ledger) Row(key record.Key) *ledger.Row { return &l.row(key).Row }
 
 // Leased is explained at Setting.
-func (l *Ledger) Leased() iter.Seq[*ledger.Row] { return l.where((*ledger.Row).HasLeases) }
+func (l *Ledger) Leased() iter.Seq2[record.Key, *ledger.Row] {
+	return func(yield func(record.Key, *ledger.Row) bool) {
+		for _, r := range l.rows {
+			if r.HasLeases() && !yield(r.key, &r.Row) {
+				return
+			}
+		}
+	}
+}
 
 // Mixed is explained at Setting.
 func (l *Ledger) Mixed() iter.Seq[*ledger.Row] {

@@ -1,0 +1,65 @@
+package lease
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// A BitTorrent client announces each torrent every quarter of an hour. A record that is to run out soon after the last
+// announce must be published about as often, which a home's line cannot do for a library. So a library's leases are
+// long, an announce is only noted in memory, and the node withdraws the leases that are no longer asked for.
+
+const (
+	// LibraryKeys is how many keys a door may have before they count as a library.
+	LibraryKeys = 1000
+	// A long lease lasts longLifetime, and is published anew by an announce in its last longMargin.
+	longLifetime, longMargin = 24 * time.Hour, 2 * time.Hour
+	// Silence ends a long lease. It lets a client miss one announce, and leaves the rest of AnnounceLifetime for the
+	// withdrawals.
+	Silence = 32 * time.Minute
+	// roundTime is the time between two looks for such leases. Silence is counted in rounds, so a sleep adds nothing.
+	roundTime = 30 * time.Second
+)
+
+// HasLibrary reports whether a door has more than LibraryKeys.
+func (t *Table) HasLibrary(d Door) bool { return t.keys(d) > LibraryKeys }
+
+// IsFull reports whether a door takes no more keys.
+func (t *Table) IsFull(d Door) bool { return t.keys(d) >= t.MaxKeys[d] }
+
+func (t *Table) keys(d Door) (count int) {
+	t.use(func(b ledger.Book, _ time.Time) { count = b.LeasedKeys(d.writer()) })
+	return count
+}
+
+// Long returns l as a lease that ends after a Silence, while [Table.EndSilent] runs. It is for the tracker.
+func (l Lease) Long() Lease {
+	l.Lifetime, l.Slack = longLifetime, longLifetime-longMargin
+	return l
+}
+
+func (l Lease) isLong() bool { return l.Door == Tracker && l.Lifetime == longLifetime }
+
+// EndSilent ends the long leases that have not been asked for in a Silence, until ctx ends. A start counts as asking.
+func (t *Table) EndSilent(ctx context.Context) {
+	for rounds := time.Tick(roundTime); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-rounds:
+		}
+		round := t.round.Add(1)
+		isSilent := func(o ledger.Offer, now time.Time) bool {
+			m, _ := o.Memo.(memo)
+			return o.Lifetime > AnnounceLifetime && o.Live(now) && time.Duration(round-m.round)*roundTime > Silence
+		}
+		if t.keys(Tracker) > 0 {
+			t.visit(Tracker, isSilent, func(b ledger.Book, key record.Key, _ time.Time) {
+				endOffers(b, key, Tracker, isSilent)
+			})
+		}
+	}
+}
