@@ -2,6 +2,7 @@ package interop
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -111,7 +112,9 @@ func aria2AsTheGuideSays(t *testing.T, internet *testbed.Internet) {
 
 // strangerFillsTheTracker has each real client show that it has a torrent, by the handshake.
 func strangerFillsTheTracker(t *testing.T, internet *testbed.Internet) {
+	const forged = 1000
 	h := newHome(t, internet)
+	takeUpRoom(h, lease.MaxTorrents-forged)
 	forge := func(number int) string {
 		response, err := h.HTTP().Get(fmt.Sprintf("%s?info_hash=%020d&port=%d&numwant=0", announceURL, number, 10_000+number))
 		if err != nil || response.StatusCode != http.StatusOK {
@@ -120,10 +123,10 @@ func strangerFillsTheTracker(t *testing.T, internet *testbed.Internet) {
 		answer, _ := io.ReadAll(response.Body)
 		return string(answer)
 	}
-	for number := range lease.MaxTorrents {
+	for number := range forged {
 		forge(number)
 	}
-	if got := forge(lease.MaxTorrents); !strings.Contains(got, "too many records") {
+	if got := forge(forged); !strings.Contains(got, "too many records") {
 		t.Fatalf("a full tracker answers %q", got)
 	}
 	h.seed(makeTorrent("by-qbittorrent", version1, boundURL))
@@ -140,6 +143,29 @@ func strangerFillsTheTracker(t *testing.T, internet *testbed.Internet) {
 			})
 		})
 	}
+}
+
+// takeUpRoom writes leases straight into the node's data folder, since so many announces would take minutes. Like
+// the stranger's, they are of no client. They have no permit either, and so cost the other members nothing.
+func takeUpRoom(h *home, keys int) {
+	h.Stop()
+	config := lanternway.Config{Dir: filepath.Join(h.Dir, ".local/share/lanternway"), Listen: "127.0.0.1:0"}
+	var node *lanternway.Node
+	var err error
+	h.Do(func() { node, err = lanternway.Start(h.t.Context(), config) })
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	leases := lease.Of(node)
+	for number := range keys {
+		key, _ := lanternway.ParseKey(fmt.Sprintf("%040d", number))
+		leases.Hold(key, lease.Lease{Door: lease.Tracker, Client: "1", Lifetime: lease.AnnounceLifetime, Source: "none"})
+	}
+	if err := errors.Join(leases.Sync(h.t.Context()), node.Close()); err != nil {
+		h.t.Fatal(err)
+	}
+	h.Node = h.router.internet.StartNode(h.Host)
+	h.Await(lanternway.Client)
 }
 
 // A runtime without root passes each connection to a published port on from inside the container's network.

@@ -78,63 +78,89 @@ With --user, it reads the password from standard input, unless that is in $` + p
 		if err != nil {
 			return err
 		}
-		status, err := c.Status(ctx)
+		result, announceAt, err := c.attach(ctx, attachment{name, at, *announceURL, *undo})
 		if err != nil {
 			return err
 		}
-		// The machine may have nodes of other communities too, and their trackers are not ours to touch.
-		onLoopback, onInterfaces, usual := withoutPassword(c.URL)+tracker.Path, boundTrackerURL(status), "http://"+api.DefaultAddr+tracker.Path
-		ours := []string{onLoopback}
-		peer, answers := trackerAt(ctx, onInterfaces)
-		if peer == "" || peer == status.Peer.String() {
-			if ours = append(ours, onInterfaces); program.bound && answers {
-				*announceURL = cmp.Or(*announceURL, onInterfaces)
-			}
-		}
-		if peer, _ := trackerAt(ctx, usual); peer == status.Peer.String() {
-			ours = append(ours, usual)
-		}
-		if *announceURL == "" && !*undo {
-			if _, answers := trackerAt(ctx, onLoopback); !answers {
-				return hintedError{fmt.Errorf("the node's tracker would turn away a client that asks at %s", onLoopback),
-					"give the URL with the node's token, as in --tracker '" + onLoopback + "?token=TOKEN'"}
-			}
-		}
-		*announceURL = cmp.Or(*announceURL, onLoopback)
-
-		var result torrent.Result
-		byToken := strings.Contains(*announceURL, "token=")
-		if *undo {
-			result, err = torrent.Detach(ctx, program.open(at), func(url string) bool {
-				isOurs := url == *announceURL || slices.Contains(ours, url) || c.isTrackerOf(ctx, status, url)
-				byToken = byToken || isOurs && strings.Contains(url, "token=")
-				return isOurs
-			})
-		} else {
-			result, err = torrent.Attach(ctx, program.open(at), *announceURL, ours)
-		}
-		// A client whose port is left to chance takes one for each interface, and its settings have none of them.
-		ports := []uint16{result.Port}
-		if control, _ := strconv.ParseUint(at.Port(), 10, 16); door.IsThisMachine(at.Hostname()) {
-			if taken := door.PortsOf(name, uint16(control)); len(taken) > 0 {
-				ports = taken
-			}
-		}
-		if err := c.release(ctx, name, c.machineAt(ctx, at.Hostname(), byToken), ports, result); err != nil {
-			return hintedError{err, "it is safe to run this again"}
-		}
-		switch c.setNames(ctx, result.Names); {
-		case errors.Is(err, torrent.ErrLogin):
-			return hintedError{err, "give the user name of its " + program.setting + " with --user, and the password when asked"}
-		case err != nil:
-			return hintedError{err, "is it running, with its " + program.setting + " turned on at " + at.Host + "? It is safe to run this again"}
-		}
-		if err := c.print(result, nil, func() { printAttached(result, *announceURL, *undo) }); err != nil || *undo {
+		if err := c.print(result, nil, func() { printAttached(result, announceAt, *undo) }); err != nil || *undo {
 			return err
 		}
 		return c.offerToConfirm(ctx, name, result.Changed > 0)
 	}
 	return cmd
+}
+
+// An attachment is a wish to add the tracker to the torrents of one of the programs, or to take it off.
+type attachment struct {
+	program string
+	// at is where its remote control is, with the user and password.
+	at url.URL
+	// announceURL is empty unless the user has chosen one.
+	announceURL string
+	undo        bool
+}
+
+// attach also returns the URL that the client has for the tracker.
+func (c *client) attach(ctx context.Context, a attachment) (result torrent.Result, announceURL string, err error) {
+	name, program, at, announceURL := a.program, programs[a.program], a.at, a.announceURL
+	status, err := c.Status(ctx)
+	if err != nil {
+		return result, "", err
+	}
+	// The machine may have nodes of other communities too, and their trackers are not ours to touch.
+	onLoopback, onInterfaces, usual := withoutPassword(c.URL)+tracker.Path, boundTrackerURL(status), "http://"+api.DefaultAddr+tracker.Path
+	ours := []string{onLoopback}
+	peer, answers := trackerAt(ctx, onInterfaces)
+	if peer == "" || peer == status.Peer.String() {
+		ours = append(ours, onInterfaces)
+		if program.bound && answers {
+			announceURL = cmp.Or(announceURL, onInterfaces)
+		}
+	}
+	if peer, _ := trackerAt(ctx, usual); peer == status.Peer.String() {
+		ours = append(ours, usual)
+	}
+	if announceURL == "" && !a.undo {
+		if _, answers := trackerAt(ctx, onLoopback); !answers {
+			err = fmt.Errorf("the node's tracker would turn away a client that asks at %s", onLoopback)
+			return result, "", hintedError{err,
+				"give the URL with the node's token, as in --tracker '" + onLoopback + "?token=TOKEN'"}
+		}
+	}
+	announceURL = cmp.Or(announceURL, onLoopback)
+
+	byToken := strings.Contains(announceURL, "token=")
+	if a.undo {
+		result, err = torrent.Detach(ctx, program.open(at), func(url string) bool {
+			isOurs := url == announceURL || slices.Contains(ours, url) || c.isTrackerOf(ctx, status, url)
+			if isOurs && strings.Contains(url, "token=") {
+				byToken = true
+			}
+			return isOurs
+		})
+	} else {
+		result, err = torrent.Attach(ctx, program.open(at), announceURL, ours)
+	}
+	// A client whose port is left to chance takes one for each interface, and its settings have none of them.
+	ports := []uint16{result.Port}
+	if control, _ := strconv.ParseUint(at.Port(), 10, 16); door.IsThisMachine(at.Hostname()) {
+		if taken := door.PortsOf(name, uint16(control)); len(taken) > 0 {
+			ports = taken
+		}
+	}
+	if err := c.release(ctx, name, c.machineAt(ctx, at.Hostname(), byToken), ports, result); err != nil {
+		return result, "", hintedError{err, "it is safe to run this again"}
+	}
+	c.setNames(ctx, result.Names)
+	switch {
+	case errors.Is(err, torrent.ErrLogin):
+		err = hintedError{err,
+			"give the user name of its " + program.setting + " with --user, and the password when asked"}
+	case err != nil:
+		err = hintedError{err,
+			"is it running, with its " + program.setting + " turned on at " + at.Host + "? It is safe to run this again"}
+	}
+	return result, announceURL, err
 }
 
 // release ends the client's announces of the torrents that have lost the tracker, since clients do not tell a tracker that is

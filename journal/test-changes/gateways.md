@@ -4,3 +4,6 @@
 |---|---|---|
 | `TestStatuses` in `ipfs` | The two rows that expected 501 for `/ipns/` became six, for 200, 406, 422, 501 and 504 | IPNS is served |
 | `TestAbsentAndUnsupported` in `interop/kubo` | An unknown name must give `routing.ErrNotFound` and not 501 | Likewise |
+| The tests of a full door in `lease`, `tracker` and `ipfs` | They set the table's limit to 1,000, which was a constant. `Crowd` and `Through` became `ByKey` | The limits are now 50,000 and 250,000. The steps and checks are the same |
+| `TestCarryingALeaseOutranksNothing` | It checks that the program was last heard 119 minutes ago, in place of `Overdue` | That method is gone |
+| `strangerFillsTheTracker` in `interop` | 49,000 leases are written into the data folder first. The 1,000 forged announces then fill the tracker, as before | The limit is higher |
