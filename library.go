@@ -76,7 +76,13 @@ type Library struct {
 
 // Library returns at most limit of what n provides, in order of name and then of key.
 // The cursor is empty, or the Next of the page before. A key that is provided or renamed meanwhile may be left out.
-func (n *Node) Library(limit int, cursor string) (l Library, err error) {
+func (n *Node) Library(limit int, cursor string) (Library, error) {
+	return n.SearchLibrary("", limit, cursor)
+}
+
+// SearchLibrary is like Library for the keys that match a search. That is a key or a link, or else some words, each of
+// which must be in the name or begin the key. Upper and lower case, and accents, make no difference.
+func (n *Node) SearchLibrary(search string, limit int, cursor string) (l Library, err error) {
 	if limit < 1 {
 		return l, invalid(errors.New("a limit must be at least 1"))
 	}
@@ -85,8 +91,8 @@ func (n *Node) Library(limit int, cursor string) (l Library, err error) {
 		return l, invalid(errors.New("the cursor is not one that the library returned"))
 	}
 	ahead := n.lookahead.Swap(nil)
-	if !ahead.serves(from, limit) {
-		ahead = n.lookAhead(from, limit)
+	if !ahead.serves(search, from, limit) {
+		ahead = n.lookAhead(search, from, limit)
 	}
 	page := make([]Key, min(limit, len(ahead.marks)))
 	for i := range page {
@@ -95,7 +101,7 @@ func (n *Node) Library(limit int, cursor string) (l Library, err error) {
 	if ahead.left > limit {
 		last := ahead.marks[limit-1]
 		l.Next = last.String()
-		n.keep(&lookahead{last, ahead.marks[limit:], ahead.left - limit, ahead.total})
+		n.keep(&lookahead{search, last, ahead.marks[limit:], ahead.left - limit, ahead.total})
 	}
 	l.Publications, _ = n.Progress(page)
 	l.Publications = slices.DeleteFunc(l.Publications, func(p Publication) bool { return p.Withdrawn })
@@ -107,23 +113,29 @@ func (n *Node) Library(limit int, cursor string) (l Library, err error) {
 // lookaheadKeys, which are kept for lookaheadTime after each page.
 const lookaheadKeys, lookaheadTime = 32_000, 10 * time.Second
 
-// A lookahead has the first of the marks that are left after from, in a library of so many in total.
+// A lookahead has the first of the marks that are left after from, of so many in total that match a search.
 type lookahead struct {
+	search      string
 	from        shelfMark
 	marks       []shelfMark
 	left, total int
 }
 
-func (a *lookahead) serves(from shelfMark, limit int) bool {
-	return a != nil && a.from == from && len(a.marks) >= min(limit, a.left)
+func (a *lookahead) serves(search string, from shelfMark, limit int) bool {
+	follows := a != nil && a.search == search && a.from == from
+	return follows && len(a.marks) >= min(limit, a.left)
 }
 
-func (n *Node) lookAhead(from shelfMark, limit int) *lookahead {
-	a := &lookahead{from: from}
+func (n *Node) lookAhead(search string, from shelfMark, limit int) *lookahead {
+	a, matches := &lookahead{search: search, from: from}, matcherOf(search)
 	rest := func(yield func(shelfMark) bool) {
 		for key := range n.provided {
+			mark := shelfMark{n.names.Of(key.String()), key}
+			if !matches(mark) {
+				continue
+			}
 			a.total++
-			if mark := (shelfMark{n.names.Of(key.String()), key}); mark.compare(from) > 0 && !yield(mark) {
+			if mark.compare(from) > 0 && !yield(mark) {
 				return
 			}
 		}

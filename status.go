@@ -22,6 +22,9 @@ type Status struct {
 	// Contacts is the size of the routing table: the members that the node lists, less
 	// those that have just been silent. That is everyone, in a network of up to 10,000.
 	Contacts int
+	// BehindRouters counts the peers that strangers cannot reach, and that keep in touch with this node. Only a node that
+	// can be reached has any. Until there are more than 8 such nodes, each has them all.
+	BehindRouters int
 	// BootstrapPeers is how many other peers the node was given to join through.
 	BootstrapPeers int
 	// KnowsOthers says that the node has been told of another member, or remembers one. Only a founder that is still the one member does not.
@@ -112,7 +115,8 @@ type Traffic struct{ Packets, Bytes uint64 }
 // Status returns how n is doing.
 func (n *Node) Status() Status {
 	var s dht.Status
-	n.driver.Inspect(func(p *dht.Peer, now time.Time) { s = p.Status(now) })
+	var behindRouters int
+	n.driver.Inspect(func(p *dht.Peer, now time.Time) { s, behindRouters = p.Status(now), p.BehindRouters() })
 	status := Status{
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved, Lapsed: s.Lapsed,
@@ -121,7 +125,7 @@ func (n *Node) Status() Status {
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections, KnowsOthers: s.KnowsOthers, Introduction: s.Introduction,
-		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap, ClockDoubted: s.ClockDoubted,
+		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap.get(), BehindRouters: behindRouters, ClockDoubted: s.ClockDoubted,
 		Unsent: n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
 	}
 	for purpose, sent := range s.Sent {

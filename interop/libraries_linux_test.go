@@ -22,6 +22,8 @@ var (
 	libraryPins     = flag.Int("pins", 0, "how many pins Kubo has in TestLibraries")
 )
 
+const libraryMembers = 16
+
 // TestLibraries is "make libraries". The owner's node has the default upload cap. The other members have none, so that
 // every key can be looked up after each step.
 func TestLibraries(t *testing.T) {
@@ -34,7 +36,15 @@ func TestLibraries(t *testing.T) {
 				t.Skip(`it takes an hour; "make libraries" runs it`)
 			}
 			t.Parallel()
-			story.tell(t, testbed.NewInternet(t, "--upload-cap", "0"), story.size)
+			internet := testbed.NewInternet(t, "--upload-cap", "0")
+			for len(internet.Members) < libraryMembers {
+				host, _ := internet.NewHost(t)
+				internet.Members = append(internet.Members, internet.StartNode(host, "--upload-cap", "0"))
+			}
+			for _, member := range internet.Members {
+				member.Await(lanternway.Serving)
+			}
+			story.tell(t, internet, story.size)
 		})
 	}
 }

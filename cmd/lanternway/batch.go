@@ -31,12 +31,13 @@ type batch struct {
 	waiting map[lanternway.Key][]string
 	// queued is how much the node has left to do, and least the least that it has had.
 	queued, least int
+	secondsLeft   int
 	// advanced is when that last fell, or a key of ours was saved.
 	advanced time.Time
 	// setback is why a publish last failed.
 	setback string
-	// findable counts the keys that are waiting only for the network to grow, as of the last time that all were asked after.
-	findable int
+	// findable has the keys that are waiting only for the network to grow, as of the last time that all were asked after.
+	findable []api.Publication
 }
 
 func (j *job) inBatches(ctx context.Context, list []item) error {
@@ -46,7 +47,7 @@ func (j *job) inBatches(ctx context.Context, list []item) error {
 	}
 	b.least, b.advanced = math.MaxInt, time.Now()
 	for next := time.Now(); len(b.waiting) > 0; {
-		b.showProgress(b.saved + max(len(b.waiting)-b.queued, 0))
+		b.showProgress(b.saved, float64(b.secondsLeft))
 		time.Sleep(tick)
 		began := time.Now()
 		thorough := b.queued == 0 || began.After(next)
@@ -56,14 +57,33 @@ func (j *job) inBatches(ctx context.Context, list []item) error {
 		if !thorough {
 			continue
 		}
-		if b.findable == len(b.waiting) && b.findable > 0 {
-			return notSaved(fmt.Sprintf("%s not saved yet: %s", count(b.findable, "key"), strings.TrimPrefix(b.setback, "not saved: ")))
+		if len(b.findable) == len(b.waiting) && len(b.findable) > 0 {
+			b.endUnsaved()
+			return nil
 		}
 		if next = began.Add(min(askShare*time.Since(began), maxStall)); time.Since(b.advanced) > maxStall {
 			return notSaved(fmt.Sprintf("%s left, and none saved for %v: %s", count(len(b.waiting), "key"), maxStall, cmp.Or(b.setback, "the node is busy")))
 		}
 	}
 	return nil
+}
+
+// endUnsaved is for when all keys that are left wait only for the network to grow.
+func (b *batch) endUnsaved() {
+	why := strings.TrimPrefix(b.setback, "not saved: ")
+	b.shortage = notSaved(fmt.Sprintf("%s not saved yet: %s", count(len(b.findable), "key"), why))
+	if !b.client.findable {
+		return
+	}
+	b.bar.clear()
+	for _, p := range b.findable {
+		for _, what := range b.waiting[p.Key] {
+			b.reportUnsaved(outcome{item: item{what: what, key: p.Key}})
+			if err := b.print(p, nil, func() {}); err != nil {
+				b.fail(err)
+			}
+		}
+	}
 }
 
 // handOver passes keys to the node as they become known, since files take long to hash.
@@ -104,11 +124,7 @@ func (b *batch) entrust(ctx context.Context, items []item, patient bool) error {
 	for _, it := range items {
 		order.Keys, b.waiting[it.key] = append(order.Keys, it.key), append(b.waiting[it.key], it.what)
 	}
-	progress, err := b.Entrust(ctx, order)
-	for began := time.Now(); patient && err != nil && !errors.Is(err, lanternway.ErrInvalid) && time.Since(began) < maxStall; {
-		time.Sleep(handOverPeriod)
-		progress, err = b.Entrust(ctx, order)
-	}
+	progress, err := persist(patient, func() (api.Progress, error) { return b.Entrust(ctx, order) })
 	if err != nil {
 		return err
 	}
@@ -119,17 +135,28 @@ func (b *batch) entrust(ctx context.Context, items []item, patient bool) error {
 	return nil
 }
 
+// persist makes a call. If it is patient, it repeats that while the node is busy or restarting.
+func persist(patient bool, call func() (api.Progress, error)) (api.Progress, error) {
+	for began := time.Now(); ; time.Sleep(handOverPeriod) {
+		progress, err := call()
+		mayPass := err != nil && !errors.Is(err, lanternway.ErrInvalid) && !errors.Is(err, context.Canceled)
+		if !patient || !mayPass || time.Since(began) > maxStall {
+			return progress, err
+		}
+	}
+}
+
 // ask asks after every key that is waiting, or else after any one.
 func (b *batch) ask(ctx context.Context, every bool) error {
 	var all []lanternway.Key
-	b.findable = 0
+	b.findable = nil
 	for key := range b.waiting {
 		if all = append(all, key); !every {
 			break
 		}
 	}
 	for keys := range slices.Chunk(all, api.MaxBatch) {
-		progress, err := b.Progress(ctx, keys)
+		progress, err := persist(true, func() (api.Progress, error) { return b.Progress(ctx, keys) })
 		if err != nil {
 			return err
 		}
@@ -140,9 +167,10 @@ func (b *batch) ask(ctx context.Context, every bool) error {
 
 // take reports those of keys that are saved, and those that will not be.
 func (b *batch) take(keys []lanternway.Key, progress api.Progress) {
-	if b.queued = progress.Queued; b.queued < b.least {
-		b.least, b.advanced = b.queued, time.Now()
+	if progress.Queued < b.least {
+		b.least, b.advanced = progress.Queued, time.Now()
 	}
+	b.queued, b.secondsLeft = progress.Queued, progress.SecondsLeft
 	states := map[lanternway.Key]api.Publication{}
 	for _, p := range progress.Publications {
 		states[p.Key] = p
@@ -152,7 +180,7 @@ func (b *batch) take(keys []lanternway.Key, progress api.Progress) {
 		ours := known && p.Withdrawn == b.order.Withdraw
 		if ours && !p.Saved {
 			if b.setback = cmp.Or(p.Error, b.setback); p.Findable {
-				b.findable++
+				b.findable = append(b.findable, p)
 			}
 			continue
 		}

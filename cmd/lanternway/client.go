@@ -20,6 +20,8 @@ const apiVariable = "LANTERNWAY_API"
 type client struct {
 	*api.Client
 	json bool
+	// findable says that it is enough for readers to get a record, where it cannot be saved.
+	findable bool
 }
 
 func newClient(cmd *cobra.Command) *client {

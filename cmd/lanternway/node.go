@@ -170,6 +170,7 @@ func doors(
 ) *http.ServeMux {
 	mux := api.RoutesThrough(node, node, torrents.Refusals, router.Refusals, server.Refusals, rule)
 	mux.Handle(api.ProgramsPath, api.ProgramsOf(rule))
+	mux.Handle(api.AttachPath, api.Attaches((&client{Client: server.Client()}).attachForPage))
 	mux.Handle(api.ReleasePath, api.Releases(torrents.Release))
 	mux.Handle(tracker.Path, torrents)
 	mux.Handle(tracker.ScrapePath, torrents)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -44,6 +45,7 @@ func setPointerCommand() *cobra.Command {
 read it by the name that is printed. A VALUE of - is read from standard input.`,
 	}
 	c, terms := newClient(cmd), termFlags(cmd)
+	c.findableFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		text, err := valueOf(args[1])
 		if err != nil {
@@ -52,6 +54,9 @@ read it by the name that is printed. A VALUE of - is read from standard input.`,
 		value := api.Value{Value: &text}
 		value.TTLSeconds, value.Renew = terms()
 		saved, err := c.SetPointer(cmd.Context(), args[0], value)
+		if c.findable && onlyShortOfHolders(err) {
+			return c.printUnsavedPointer(cmd.Context(), "published", args[0], err)
+		}
 		return c.printPointed("saved", saved, err)
 	}
 	return cmd
@@ -73,8 +78,12 @@ func valueOf(arg string) (value string, err error) {
 func withdrawPointerCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "withdraw LABEL", Short: "End one", Args: takes(cobra.ExactArgs(1))}
 	c := newClient(cmd)
+	c.findableFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		saved, err := c.WithdrawPointer(cmd.Context(), args[0])
+		if c.findable && onlyShortOfHolders(err) {
+			return c.printUnsavedPointer(cmd.Context(), "withdrawn", args[0], err)
+		}
 		return c.printPointed("withdrawn", saved, err)
 	}
 	return cmd
@@ -86,6 +95,13 @@ func (c *client) printPointed(did string, p api.Pointer, err error) error {
 	}
 	return c.print(p, err, func() {
 		fmt.Printf("%s %v/%s with %s\n", did, p.Owner, p.Label, count(len(p.Receipts), "receipt"))
+	})
+}
+
+func (c *client) printUnsavedPointer(ctx context.Context, did, label string, shortage error) error {
+	s, err := c.Status(ctx)
+	return c.print(api.ProblemOf(shortage), err, func() {
+		fmt.Printf("%s %v/%s but not saved yet\n", did, s.Peer, label)
 	})
 }
 

@@ -70,6 +70,14 @@ func showMinting(bar *progress) func(tried, expected uint64) {
 	}
 }
 
+// timeLeft returns the end of a line of progress, which is empty for 0.
+func timeLeft(seconds float64) string {
+	if seconds <= 0 {
+		return ""
+	}
+	return ", about " + roughly(seconds) + " left"
+}
+
 // roughly writes so many seconds in the largest unit of which there are two.
 func roughly(seconds float64) string {
 	for _, unit := range []struct {

@@ -36,6 +36,7 @@ func provideCommand() *cobra.Command {
 		Args:  takes(cobra.MinimumNArgs(1)),
 	}
 	c := newClient(cmd)
+	c.findableFlag(cmd)
 	terms := termFlags(cmd)
 	addresses := cmd.Flags().StringArray("address", nil, "an `ADDRESS` where the content is served: a multiaddr such as /ip4/0.0.0.0/tcp/6881, or an https:// URL; may be repeated")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -63,6 +64,11 @@ func termFlags(cmd *cobra.Command) func() (ttlSeconds *float64, renew *bool) {
 	}
 }
 
+func (c *client) findableFlag(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&c.findable, "findable", false,
+		"succeed once others see the change, even if the community is too small to save it")
+}
+
 func withdrawCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "withdraw WHAT...",
@@ -71,6 +77,7 @@ func withdrawCommand() *cobra.Command {
 		Args:  takes(cobra.MinimumNArgs(1)),
 	}
 	c := newClient(cmd)
+	c.findableFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return c.publishAll(cmd.Context(), args, api.Batch{Withdraw: true})
 	}
@@ -103,8 +110,9 @@ type job struct {
 	done  string
 	bar   *progress
 
-	total, saved int
-	gravest      error
+	// unsaved counts those that readers get all the same.
+	total, saved, unsaved int
+	gravest               error
 	// shortage is the node's word that the network is too small to save a record. It is the same for all, and is told once.
 	shortage error
 }
@@ -137,12 +145,18 @@ func (c *client) publishAll(ctx context.Context, args []string, order api.Batch)
 	} else if err := j.inBatches(ctx, list); err != nil {
 		j.fail(err)
 	}
+	var rest string
 	if j.shortage != nil {
-		j.fail(j.shortage)
 		j.done = "saved" // Withdrawals are then in effect without being saved.
+		if j.findable {
+			rest = fmt.Sprintf(", and %d more in effect", j.unsaved)
+		} else {
+			j.fail(j.shortage)
+		}
 	}
-	if j.bar.clear(); len(list) != 1 {
-		fmt.Fprintf(os.Stderr, "%d of %d %s\n", j.saved, len(list), j.done)
+	j.bar.clear()
+	if len(list) != 1 {
+		fmt.Fprintf(os.Stderr, "%d of %d %s%s\n", j.saved, len(list), j.done, rest)
 	}
 	return j.gravest
 }
@@ -194,7 +208,7 @@ func (j *job) oneByOne(ctx context.Context, list []item) {
 		if j.printOutcome(o); o.hopeless {
 			cancel()
 		} else if left > 0 {
-			j.showProgress(j.saved)
+			j.showProgress(j.saved, 0)
 		}
 	}
 }
@@ -236,13 +250,8 @@ func (j *job) name(ctx context.Context, items ...item) {
 func (j *job) printOutcome(o outcome) {
 	err := j.report(o, o.saved, " with "+count(len(o.saved.Receipts), "receipt"), o.saved.Attacked)
 	if onlyShortOfHolders(err) {
-		did := "published"
-		if j.order.Withdraw {
-			did = "withdrawn"
-		}
-		if j.shortage = err; !j.json {
-			o.printLine(did, " but not saved yet")
-		}
+		j.shortage = err
+		j.reportUnsaved(o)
 		return
 	}
 	if _, fromNode := errors.AsType[*api.Problem](err); fromNode && !o.hopeless {
@@ -250,6 +259,18 @@ func (j *job) printOutcome(o outcome) {
 	}
 	if err != nil {
 		j.fail(err)
+	}
+}
+
+// reportUnsaved counts o as in effect, though it is not saved.
+func (j *job) reportUnsaved(o outcome) {
+	j.unsaved++
+	switch {
+	case j.json:
+	case j.order.Withdraw:
+		o.printLine("withdrawn", " but not saved yet")
+	default:
+		o.printLine("published", " but not saved yet")
 	}
 }
 
@@ -279,8 +300,9 @@ func (j *job) fail(err error) {
 	}
 }
 
-func (j *job) showProgress(saved int) {
-	j.bar.show(float64(saved)/float64(j.total), fmt.Sprintf("%d of %d %s so far", saved, j.total, j.done))
+func (j *job) showProgress(saved int, secondsLeft float64) {
+	text := fmt.Sprintf("%d of %d %s so far", saved, j.total, j.done)
+	j.bar.show(float64(saved)/float64(j.total), text+timeLeft(secondsLeft))
 }
 
 // eachOf finds the keys of several at a time and has then go on with each, until ctx ends.

@@ -48,6 +48,9 @@ func printStatus(s api.Status, page string) {
 	line("role", "%s", s.Role)
 	line("network", "%s (%.8s), of about %s", printable(s.Network), s.NetworkID, count(max(s.NetworkSize, s.Contacts, 1), "reachable peer"))
 	line("contacts", "%d", s.Contacts)
+	if s.BehindRouters > 0 {
+		line("connected", "%s from behind routers", count(s.BehindRouters, "more peer"))
+	}
 	line("listening", "%s", s.Listen)
 	line("seen at", "%s", cmp.Or(strings.Join(s.Addresses, ", "), "not known yet"))
 	if m := s.Mapping; m != nil {
@@ -62,7 +65,7 @@ func printStatus(s api.Status, page string) {
 		line("refused", "%s now, %d since the start (%s)", count(r.Keys, "key"), r.Total, cause)
 	}
 	if s.Queued > 0 {
-		line("queued", "%d to save or renew", s.Queued)
+		line("queued", "%d to save or renew%s", s.Queued, timeLeft(float64(s.SecondsLeft)))
 	}
 	line("holds", "%s for others, %s", count(s.Held, "record"), size(uint64(s.HeldBytes)))
 	if s.Declined > 0 {

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -14,7 +12,7 @@ import (
 	"strings"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/gateway/torrent"
+	"github.com/lanternway/lanternway/internal/gateway/filekey"
 	"github.com/lanternway/lanternway/internal/keylist"
 	"github.com/lanternway/lanternway/internal/usertext"
 )
@@ -57,17 +55,20 @@ func (it item) hashed() item {
 		return it
 	}
 	defer f.Close()
-	content := bufio.NewReader(f)
-	if info, err := f.Stat(); err == nil && !info.Mode().IsRegular() {
-		// A pipe can be read only once, and its other end may be slow, so itemsAt has left it alone.
-		var read strings.Builder
-		if _, err := readTorrent(content, &read); err == nil {
-			it.err = hintedError{fmt.Errorf("%s is a torrent that comes through a pipe", it.what), "save it as a file first"}
-			return it
-		}
-		content = bufio.NewReader(io.MultiReader(strings.NewReader(read.String()), content))
+	if info, err := f.Stat(); err != nil || info.Mode().IsRegular() {
+		it.key, it.err = lanternway.KeyOf(f)
+		return it
 	}
-	it.key, it.err = lanternway.KeyOf(content)
+	// A pipe can be read only once, and its other end may be slow, so itemsAt has left it alone.
+	switch m, hashed, err := filekey.Read("", f); {
+	case err != nil:
+		it.err = err
+	case !hashed:
+		err = fmt.Errorf("%s is a torrent that comes through a pipe", it.what)
+		it.err = hintedError{err, "save it as a file first"}
+	default:
+		it.key = m.Keys[0]
+	}
 	return it
 }
 
@@ -208,51 +209,18 @@ func itemsInFolder(folder string) (items []item) {
 	return items
 }
 
-// torrentName matches a torrent's name, also after a client has marked it as taken from its watch folder.
-var torrentName = regexp.MustCompile(`(?i)\.torrent(\.(added|loaded|imported|invalid))?$`)
-
-// itemInFile goes by what a regular file has in it. If only its name says that it is a torrent, it is a damaged one.
+// itemInFile leaves a regular file unhashed, unless it is a torrent or has a magnet link.
 func itemInFile(file, name string) item {
 	f, err := os.Open(file)
 	if err != nil {
 		return item{what: file, err: err}
 	}
 	defer f.Close()
-	if strings.EqualFold(filepath.Ext(file), ".magnet") {
-		return itemInMagnetFile(file, f)
+	m, err := filekey.Glance(printable(file), f)
+	if err != nil || len(m.Keys) == 0 {
+		return item{what: file, name: name, err: err}
 	}
-	t, err := readTorrent(bufio.NewReaderSize(f, torrent.HeadSize), io.Discard)
-	switch {
-	case err == nil:
-		it := itemOf(file, lanternway.Content{Keys: t.Keys, Name: t.Name})
-		it.private = t.Private
-		return it
-	case torrentName.MatchString(file):
-		return item{what: file, err: fmt.Errorf("%s is %w", printable(file), err)}
-	}
-	return item{what: file, name: name}
-}
-
-// readTorrent reads r only if it begins like a torrent, and copies what it has read to w.
-func readTorrent(r *bufio.Reader, w io.Writer) (torrent.File, error) {
-	if head, _ := r.Peek(torrent.HeadSize); !torrent.MayBe(head) {
-		return torrent.File{}, errors.New("not a torrent: it does not begin like one, and may be a web page or an archive")
-	}
-	return torrent.Read(io.TeeReader(r, w))
-}
-
-// maxMagnetFile is room for a link with hundreds of trackers.
-const maxMagnetFile = 1 << 20
-
-// itemInMagnetFile reads a file in which a client keeps one magnet link.
-func itemInMagnetFile(file string, r io.Reader) item {
-	var c lanternway.Content
-	link, err := usertext.ReadAll(io.LimitReader(r, maxMagnetFile))
-	if err == nil {
-		c, err = lanternway.ParseContent(link)
-	}
-	if err != nil {
-		return item{what: file, err: fmt.Errorf("%s: %w", printable(file), err)}
-	}
-	return itemOf(file, c)
+	it := itemOf(file, m.Content)
+	it.private = m.Private
+	return it
 }

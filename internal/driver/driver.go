@@ -147,6 +147,9 @@ func Start(cfg Config) (_ *Driver, err error) {
 // Now returns the time by the peer's clock.
 func (d *Driver) Now() time.Time { return time.Now().Add(d.offset) }
 
+// SetUploadCap replaces Config.UploadCap.
+func (d *Driver) SetUploadCap(limit int) { d.step(func(time.Time) { d.core.SetUploadCap(limit) }) }
+
 // Inspect calls read, which must be quick and cause no output, with the core.
 func (d *Driver) Inspect(read func(p *dht.Peer, now time.Time)) {
 	d.mu.Lock()

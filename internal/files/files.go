@@ -23,6 +23,7 @@ const (
 	BlockedName  = "blocked.txt"
 	NamesName    = "names.jsonl"
 	IPNSName     = "ipns.jsonl"
+	CapName      = "upload-cap.json"
 	LeasesName   = "leases.jsonl"
 )
 

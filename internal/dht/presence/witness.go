@@ -27,6 +27,8 @@ type Witness struct {
 type watched struct {
 	heartbeat wire.Heartbeat
 	heard     time.Time
+	// unlisted says that it was not a member then.
+	unlisted bool
 	// from is where its last Beat came from.
 	from netip.AddrPort
 }
@@ -40,6 +42,8 @@ func (w *Witness) ServeBeat(q *rpc.Inquiry, m *wire.Beat) {
 		return
 	}
 	if peer := w.watch(q.Sender); peer != nil {
+		_, listed := w.members.Get(q.Position)
+		peer.unlisted = !listed
 		peer.heartbeat, peer.heard, peer.from = m.Heartbeat, w.env.Now(), q.Addr
 	}
 }

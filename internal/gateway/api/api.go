@@ -65,6 +65,8 @@ type Progress struct {
 	// Publications leaves out the keys that the node does not know.
 	Publications []Publication `json:"publications"`
 	Queued       int           `json:"queued"`
+	// SecondsLeft estimates how long all that is queued will take. It is 0 if there is no telling.
+	SecondsLeft int `json:"seconds_left,omitempty"`
 }
 
 // A Record is a [lanternway.Record] in JSON.
@@ -191,6 +193,8 @@ type Status struct {
 	UploadCapBytes int             `json:"upload_cap_bytes"`
 	Contacts       int             `json:"contacts"`
 	NetworkSize    int             `json:"network_size"`
+	BehindRouters  int             `json:"behind_routers"`
+	PortsNeeded    int             `json:"ports_needed"`
 	Held           int             `json:"held"`
 	HeldBytes      int             `json:"held_bytes"`
 	Published      int             `json:"published"`
@@ -199,6 +203,7 @@ type Status struct {
 	Refusals       []Refusal       `json:"refusals"`
 	Declined       uint64          `json:"declined"`
 	Queued         int             `json:"queued"`
+	SecondsLeft    int             `json:"seconds_left,omitempty"`
 	Attacked       int             `json:"attacked"`
 	Crowded        bool            `json:"crowded"`
 	Overload       string          `json:"overload,omitempty"`

@@ -237,16 +237,35 @@ func badClock(p patient) *Finding {
 	}
 }
 
+// portsNeeded returns how many more peers strangers must be able to reach for records to be saved, if that is known.
+func (p patient) portsNeeded() int {
+	if p.Role == lanternway.Joining || p.cutOff() {
+		return 0
+	}
+	return max(record.Quorum-p.members(), 0)
+}
+
 func tooFewPeers(p patient) *Finding {
-	if p.Role == lanternway.Joining || p.cutOff() || p.members() >= record.Quorum {
+	needed := p.portsNeeded()
+	if needed == 0 {
 		return nil
 	}
-	return &Finding{
-		"few-peers", levelWarning, "Too few peers",
-		fmt.Sprintf("It takes %d peers that strangers can reach to save a record, and this node knows of %d. Until there are more, "+
-			"records can be found, but only while one of those is running.", record.Quorum, p.members()),
+	f := &Finding{
+		"few-peers", levelWarning, fmt.Sprintf("Saving needs %d more open ports", needed),
+		fmt.Sprintf("It takes %d peers that strangers can reach to save a record, and this node knows of %d. "+
+			"Until there are more, records can be found, but only while one of those is running.",
+			record.Quorum, p.members()),
 		"Ask more members to forward their ports. The node then saves its records by itself.",
 	}
+	if needed == 1 {
+		f.Title = "Saving needs one more open port"
+	}
+	if p.BehindRouters > 0 {
+		connected := p.members() + p.BehindRouters
+		f.Detail = fmt.Sprintf("%d members are connected, %d from behind a router. %s",
+			connected, p.BehindRouters, f.Detail)
+	}
+	return f
 }
 
 func overloaded(p patient) *Finding {
@@ -265,7 +284,7 @@ func overloaded(p patient) *Finding {
 	case lanternway.OverloadCap:
 		return &Finding{
 			"overloaded", levelNote, "Overloaded: at the upload cap",
-			fmt.Sprintf("The node's own work waits, so as to stay under %d kB/s.", p.UploadCap/1000) + effect, "If your line has room to spare, raise --upload-cap.",
+			fmt.Sprintf("The node's own work waits, so as to stay under %d kB/s.", p.UploadCap/1000) + effect, "If your line has room to spare, raise the cap on the page, or with --upload-cap.",
 		}
 	case lanternway.OverloadPeers:
 		return &Finding{
@@ -345,7 +364,7 @@ func capped(p patient) *Finding {
 	return &Finding{
 		"capped", levelNote, "More is asked than the upload cap allows",
 		fmt.Sprintf("To stay under %d kB/s, the node has turned away %d requests since it started. Other peers answer those.", p.UploadCap/1000, shed),
-		"If your line has room to spare, raise --upload-cap.",
+		"If your line has room to spare, raise the cap on the page, or with --upload-cap.",
 	}
 }
 

@@ -31,6 +31,7 @@ type handlers struct {
 	refusals *refusal.Log
 	logs     []Tallier
 	failures failureCount
+	pace     pace
 }
 
 func (h *handlers) provide(w http.ResponseWriter, r *http.Request) error {
@@ -122,7 +123,7 @@ func (h *handlers) progress(w http.ResponseWriter, r *http.Request) error {
 
 func (h *handlers) progressOf(batch Batch) Progress {
 	known, queued := h.node.Progress(batch.Keys)
-	return Progress{each(known, publicationFrom), queued}
+	return Progress{each(known, publicationFrom), queued, h.pace.secondsLeft(h.node.Status())}
 }
 
 func (h *handlers) find(w http.ResponseWriter, r *http.Request) error {

@@ -25,15 +25,19 @@ func (c *Client) SetNames(ctx context.Context, names map[lanternway.Key]string) 
 	for keys := range slices.Chunk(slices.Collect(maps.Keys(names)), namesAtOnce) {
 		some := Names{map[lanternway.Key]string{}}
 		for _, key := range keys {
-			// A magnet link may have any name, and one that is too long would cost the rest theirs.
-			name := strings.ToValidUTF8(names[key], "\uFFFD")
-			some.Names[key] = strings.ToValidUTF8(name[:min(len(name), maxName)], "")
+			some.Names[key] = fitName(names[key])
 		}
 		if _, err := call[Names](ctx, c, request{method: http.MethodPost, path: "/v1/names", body: some}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// fitName cuts a name short. A magnet link may have any name, and one that is too long would cost the rest theirs.
+func fitName(name string) string {
+	name = strings.ToValidUTF8(name, "\uFFFD")
+	return strings.ToValidUTF8(name[:min(len(name), maxName)], "")
 }
 
 // Library returns a page of what the node provides. The cursor is empty, or the Next of the page before.
@@ -62,7 +66,7 @@ func (h *handlers) library(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	page, err := h.node.Library(limit, r.URL.Query().Get("cursor"))
+	page, err := h.node.SearchLibrary(r.URL.Query().Get("search"), limit, r.URL.Query().Get("cursor"))
 	if err == nil {
 		send(w, Published{each(page.Publications, publicationFrom), page.Total, page.Next})
 	}

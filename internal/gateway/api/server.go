@@ -89,6 +89,13 @@ func Listen(addr, token string, log *slog.Logger) (*Server, error) {
 // URL returns where s answers on this machine.
 func (s *Server) URL() string { return localURL(s.listener.Addr().String()) }
 
+// Client returns one with which the node can call itself.
+func (s *Server) Client() *Client {
+	c := NewClient(s.URL())
+	c.Token = s.guard.Token
+	return c
+}
+
 // Open lets requests through to h. It may be called once.
 func (s *Server) Open(h http.Handler) {
 	s.handler = h
@@ -138,6 +145,8 @@ func RoutesThrough(node *lanternway.Node, p Publisher, logs ...Tallier) *http.Se
 	mux.Handle("/v1/published", methods{"GET": h.published})
 	mux.Handle("/v1/library", methods{"GET": h.library})
 	mux.Handle("/v1/names", methods{"POST": h.setNames})
+	mux.Handle("/v1/keys", methods{"POST": keysOf})
+	mux.Handle("/v1/upload-cap", methods{"PUT": h.setUploadCap})
 	mux.Handle("/v1/held", methods{"GET": h.held})
 	mux.Handle("/v1/table", methods{"GET": h.table})
 	mux.Handle("/v1/invitation", methods{"GET": h.invite})

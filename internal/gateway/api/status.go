@@ -34,6 +34,8 @@ func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
 	}
 	p := h.patient(s)
 	status.Failed, status.Refusals, status.Declined = p.failures.Count, each(p.refusals, refusalFrom), s.Declined
+	status.BehindRouters, status.PortsNeeded = s.BehindRouters, p.portsNeeded()
+	status.SecondsLeft = h.pace.secondsLeft(s)
 	status.Diagnosis = diagnose(p)
 	send(w, status)
 	return nil

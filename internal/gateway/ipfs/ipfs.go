@@ -17,7 +17,6 @@ import (
 	"time"
 
 	madns "github.com/multiformats/go-multiaddr-dns"
-	"golang.org/x/time/rate"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
@@ -59,8 +58,7 @@ type Router struct {
 	rules       network.Rules
 	maxLifetime time.Duration
 	mux         http.ServeMux
-	// awaited rations the keys of a library whose calls wait until they are saved.
-	awaited *rate.Limiter
+	rounds      rounds
 }
 
 // New returns a router that looks up through node, and publishes through its leases what gate admits.
@@ -68,7 +66,7 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 	n := node.Network()
 	rt := &Router{
 		node: node, gate: gate, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime,
-		resolver: madns.DefaultResolver, awaited: rate.NewLimiter(awaitedRate, awaitedBurst),
+		resolver: madns.DefaultResolver,
 	}
 	rt.Refusals = refusal.NewLog("router", lanternway.DefaultLifetime)
 	rt.mux.Handle("GET "+Path+"providers/{cid...}", handler(rt.findProviders))

@@ -441,24 +441,22 @@ func TestAFilterSeesAllOfAnOwnersAddresses(t *testing.T) {
 	}
 }
 
-func TestKuboIsSentBackToWaitWhileItsRoundMakesProgress(t *testing.T) {
-	for node, want := range map[*fakeNode]string{{takes: 10 * time.Second}: "[307 307 200]", {takes: time.Minute, failure: lanternway.ErrNotSaved}: "[503]"} {
-		synctest.Test(t, func(t *testing.T) {
-			rt, body := newRouter(t, node), provideBodyFor(kubo, strings.Join(cids(100), ","), "", 24*time.Hour)
-			var got []int
-			for query := ""; len(got) == 0 || query != ""; {
-				w, r, began := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, Path+"providers/"+query, strings.NewReader(body)), time.Now()
-				r.Header.Set("User-Agent", "kubo/0.38.0/")
-				if rt.ServeHTTP(w, r); time.Since(began) > time.Minute {
-					t.Errorf("a call took %v", time.Since(began))
-				}
-				got, query = append(got, w.Code), w.Header().Get("Location")
-			}
-			if fmt.Sprint(got) != want {
-				t.Errorf("got %v, want %s", got, want)
-			}
-		})
-	}
+func TestKubosRoundIsNotCutShortHoweverSlowlyItIsSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &fakeNode{takes: 10 * time.Second, offers: make(chan lanternway.Offer, 200)}
+		rt, body := newRouter(t, node), provideBodyFor(kubo, strings.Join(cids(100), ","), "", 24*time.Hour)
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, Path+"providers/", strings.NewReader(body))
+		r.Header.Set("User-Agent", "kubo/0.38.0/")
+		began := time.Now()
+		rt.ServeHTTP(w, r)
+		if w.Code != http.StatusOK || time.Since(began) > 0 {
+			t.Errorf("got %d after %v", w.Code, time.Since(began))
+		}
+		time.Sleep(3 * time.Minute)
+		if len(node.offers) != 101 {
+			t.Errorf("%d records were published, want 100 and that of Kubo's own ID", len(node.offers))
+		}
+	})
 }
 
 func TestARoundThatCameWhileTheNodeWasOffIsMadeUpForOnce(t *testing.T) {
@@ -550,6 +548,7 @@ func TestALibrarysRoundIsTakenAtOnceAndALaterFileIsWaitedFor(t *testing.T) {
 		rt.leases.MaxKeys[lease.Router] = lease.MaxPins
 		var waited []bool
 		for call := range slices.Chunk(keys, 100) {
+			time.Sleep(roundGap)
 			began := time.Now()
 			if w := ask(rt, "PUT", "providers/", "", provideBodyFor(kubo, strings.Join(call, ","), "", time.Hour)); w.Code != 200 {
 				t.Fatalf("got %d: %s", w.Code, w.Body)

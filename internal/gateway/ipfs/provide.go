@@ -29,10 +29,6 @@ const (
 	maxBody = 256 << 10
 	// provideTime is how long a call waits for its records to be saved. Their leases go on after that.
 	provideTime = 59 * time.Second
-	// A call that is sent back to wait on has waitsParameter, which counts that. Kubo follows nine redirects.
-	waitsParameter, maxWaits = "waits", 8
-	// Keys that come faster than awaitedRate a second, after a burst, are taken for a round.
-	awaitedRate, awaitedBurst = 1, 20
 	// syncedKeys is how many leases a call may have waiting for the disk.
 	syncedKeys = 1000
 	// kubosPeriod is how often Kubo asks for its leases, which last a day.
@@ -59,16 +55,15 @@ type provide struct {
 	keys      []lanternway.Key
 	addresses []multiaddr.Multiaddr
 	lifetime  time.Duration
-	// slack and source are as in a lease. withheld says why that source is suspended, if it is.
-	slack    time.Duration
+	// source is as in a lease. withheld says why it is suspended, if it is.
 	source   string
 	withheld error
 	// entrusted says that the call ends once its leases are on disk.
 	entrusted bool
 }
 
-// provide answers once every record is saved, unless the call is part of a library's round. The node publishes
-// neighbouring keys together, so it needs the whole round at once, and not the few calls that Kubo has in progress.
+// provide answers once every record is saved, unless the call is part of a round of Kubo's or of a library's.
+// The node publishes neighbouring keys together, so it needs the whole round at once.
 func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	var call struct{ Providers []signedProvide }
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody)).Decode(&call); err != nil || len(call.Providers) == 0 {
@@ -97,24 +92,16 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(r.Context(), provideTime, errSlow)
 	defer cancel()
-	query, published := r.URL.Query(), rt.leases.Published(lease.Router)
-	waits, _ := strconv.ParseUint(query.Get(waitsParameter), 10, 8)
 	var results []provideResult
 	for _, p := range provides {
 		// Kubo pays no heed to the answer, so a lease may be longer than the network lets one record be.
 		p.lifetime = min(p.lifetime, max(rt.maxLifetime, lanternway.DefaultLifetime))
-		p.slack = min(time.Duration(min(waits, maxWaits))*2*provideTime, p.lifetime/2)
-		if rt.leases.HasLibrary(lease.Router) && !rt.awaited.AllowN(time.Now(), len(p.keys)) {
-			p.entrusted, p.slack = true, p.lifetime/48
+		if rt.rounds.enter(len(p.keys)) {
+			p.entrusted = isKubo(r) || rt.leases.HasLibrary(lease.Router)
 		}
-		switch err := rt.publish(ctx, p); {
-		// Kubo gives up its round at an error, and one of hundreds of keys takes minutes under the upload cap.
-		case errors.Is(err, errSlow) && isKubo(r) && waits < maxWaits && rt.leases.Published(lease.Router) > published:
-			query.Set(waitsParameter, fmt.Sprint(waits+1))
-			w.Header().Set("Location", "?"+query.Encode())
-			w.WriteHeader(http.StatusTemporaryRedirect)
-			return nil
-		case err != nil:
+		err := rt.publish(ctx, p)
+		rt.rounds.leave(len(p.keys))
+		if err != nil {
 			rt.carry(p)
 			return err
 		}
@@ -174,7 +161,10 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	}
 	content := lease.Lease{
 		Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Source: p.source,
-		Lifetime: p.lifetime, Slack: p.slack,
+		Lifetime: p.lifetime,
+	}
+	if p.entrusted {
+		content.Slack = p.lifetime / 48 // A round may come just after an import.
 	}
 	whereabouts := content
 	whereabouts.Lifetime = max(p.lifetime, lanternway.DefaultLifetime)

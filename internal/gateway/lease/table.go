@@ -37,8 +37,6 @@ type Table struct {
 	census census
 	// round counts those of EndSilent.
 	round atomic.Int32
-	// published counts the outcomes that were successes, by writer.
-	published [record.Writers]atomic.Int64
 }
 
 // Of returns node's leases.
@@ -243,9 +241,6 @@ func (t *Table) Suspend(source string) {
 	t.use(func(b ledger.Book, _ time.Time) { b.Permit(source, nil) })
 }
 
-// Published counts the outcomes through a door that have been waited for, and were successes.
-func (t *Table) Published(d Door) int { return int(t.published[d.writer()].Load()) }
-
 // An Outcome is how the publish of a lease ends. It is nil for one that needed none.
 type Outcome struct {
 	table *Table
@@ -272,9 +267,6 @@ func (o *Outcome) Wait(ctx context.Context) error {
 		case permit == ledger.Suspended:
 			return ErrSuspended
 		case permit == ledger.Permitted:
-			if err == nil || errors.Is(err, lanternway.ErrFewHolders) {
-				o.table.published[o.lease.Door.writer()].Add(1)
-			}
 			return err
 		}
 		select {

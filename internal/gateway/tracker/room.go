@@ -43,7 +43,7 @@ func newRoom(leases *lease.Table) *room {
 // hold is [lease.Table.Hold], but takes the place of a lease that its client does not bear out, if there is no other.
 // When it fails, again says that it may succeed soon.
 func (r *room) hold(ctx context.Context, key lanternway.Key, l lease.Lease) (running time.Duration, again bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, proofTime)
+	ctx, cancel := context.WithTimeout(ctx, auditWait+proofTime)
 	defer cancel()
 	newcomer := lease.Held{Lease: l, Key: key}
 	if others := r.leases.On(key, lease.Tracker); len(others) >= lease.MaxClients && !slices.ContainsFunc(others, isClient(l.Client)) {
@@ -57,6 +57,7 @@ func (r *room) hold(ctx context.Context, key lanternway.Key, l lease.Lease) (run
 	if !errors.Is(err, lease.ErrFull) {
 		return running, false, err
 	}
+	r.suspects.awaitFirst()
 	client, doubted := r.suspects.worst()
 	if doubted == 0 {
 		return 0, unchecked, err

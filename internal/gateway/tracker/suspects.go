@@ -13,19 +13,34 @@ import (
 // auditGap is the least time between two audits. Each reads every lease, and a stranger could ask for any number.
 const auditGap = time.Minute
 
+// auditWait is for how long after an audit has begun an announce waits for its first result. libtorrent would not come
+// back for five minutes.
+const auditWait = 8 * time.Second
+
 // suspects are the keys on which a full tracker has found a lease that its client does not bear out.
 type suspects struct {
 	mu       sync.Mutex
 	byClient map[string][]lanternway.Key
 	// complete says that no lease has come unchecked since the last audit began.
 	complete, auditing bool
-	audited            time.Time
+	began, audited     time.Time
 }
 
 func (s *suspects) expectMore() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.complete = false
+}
+
+func (s *suspects) awaitFirst() {
+	isDue := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.auditing && len(s.byClient) == 0 && time.Since(s.began) < auditWait
+	}
+	for isDue() {
+		time.Sleep(auditWait / 100)
+	}
 }
 
 // worst returns the client that has most, and how many.
@@ -61,6 +76,7 @@ func (r *room) audit() bool {
 	defer s.mu.Unlock()
 	if !s.complete && !s.auditing && time.Since(s.audited) >= auditGap {
 		s.byClient, s.complete, s.auditing = map[string][]lanternway.Key{}, true, true
+		s.began = time.Now()
 		go func() {
 			r.checkAll()
 			s.mu.Lock()

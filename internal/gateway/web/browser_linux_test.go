@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +42,10 @@ type tab struct {
 	ctx context.Context
 }
 
-func open(t *testing.T, url string) *tab {
+func open(t *testing.T, url string) *tab { return openTolerating(t, url) }
+
+// openTolerating lets the console have complaints with any of the given words.
+func openTolerating(t *testing.T, url string, words ...string) *tab {
 	if _, err := exec.LookPath("chromium"); err != nil && os.Getenv("CI") == "" {
 		t.Skip(err)
 	}
@@ -54,6 +58,9 @@ func open(t *testing.T, url string) *tab {
 	go func() {
 		defer close(done)
 		for m, err := range console {
+			if slices.ContainsFunc(words, func(w string) bool { return strings.Contains(fmt.Sprint(m), w) }) {
+				continue
+			}
 			// The browser also logs each refusal by the API, and those are meant.
 			if err == nil && (m.Source != "network" || !strings.Contains(m.URL, "/v1/")) && m.Source != "recommendation" {
 				t.Errorf("the console says: %v", m)

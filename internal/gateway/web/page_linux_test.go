@@ -132,6 +132,7 @@ func TestBadDay(t *testing.T) {
 	}
 	mux := http.NewServeMux()
 	for path, document := range map[string]any{
+		"/v1/blocked": api.Blocked{Peers: []lanternway.PeerKey{}}, api.ProgramsPath: map[string]any{},
 		"/v1/status": status, "/v1/held": api.Held{Records: []api.Record{}},
 		"/v1/published": api.Published{Total: 100_000, Publications: []api.Publication{{Key: keyNumber(0)}}},
 		"/v1/peers/":    timedOut(45), "/v1/providers/": timedOut(2000),

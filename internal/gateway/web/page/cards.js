@@ -1,10 +1,13 @@
 // What the page says about the node, one function for each place.
 
+import { actionButton } from "./actions.js";
 import { secondsUntil } from "./api.js";
-import { count, el, fact, figure, hostPort, noun, number, short, show, size, span, sum, wait } from "./show.js";
+import { count, el, fact, figure, hostPort, noun, number, sentence, short, show, size, span, sum, wait } from "./show.js";
 
 // Joining is a burst, so a day's traffic is not guessed at before this many seconds.
 const typicalAfter = 3600;
+// It takes this many reachable members to save a record.
+const quorum = 8;
 
 export function showFacts(s) {
   show("network", s.network);
@@ -18,6 +21,7 @@ export function showFacts(s) {
 }
 
 export function showHealth(s) {
+  if (s.ports_needed > 0) return showClub(s);
   // The size is an estimate, and more digits would only be noise.
   const peers = Math.max(s.network_size, s.contacts, 1);
   const rounded = peers.toLocaleString("en", { maximumSignificantDigits: 2, notation: peers < 1e6 ? "standard" : "compact", compactDisplay: "long" });
@@ -26,6 +30,21 @@ export function showHealth(s) {
     el("dl.rows",
       fact("Peers that you know", number(s.contacts)),
       fact("Bad packets turned away", number(sum(Object.values(s.dropped))))));
+}
+
+// showClub is for a community too small to save records. A reachable node then hears from every member, and the others
+// only from the reachable ones.
+function showClub(s) {
+  const open = quorum - s.ports_needed;
+  const hearsAll = s.role !== "client";
+  const connected = open + (hearsAll ? s.behind_routers : 1);
+  show("health",
+    figure(hearsAll ? number(connected) : `At least ${connected}`, `${noun(connected, "member")} connected`),
+    el("progress", { value: open, max: quorum, "aria-label": "Open ports" }),
+    el("p.shares", `Records can be found. Saving them needs ${count(s.ports_needed, "more open port")}.`),
+    el("dl.rows",
+      fact("With an open port", number(open)),
+      fact("Behind a router", hearsAll ? number(s.behind_routers) : "you, and any others")));
 }
 
 export function showLastLookup(steps, took) {
@@ -66,19 +85,6 @@ function shares(byPurpose, total) {
   return [el("div.bar", parts.map(segment)), el("ul.shares", { "aria-label": "Sent for" }, parts.map(label))];
 }
 
-export function showPublished({ publications, total }) {
-  const state = (p) => {
-    if (p.attacked) return el("span.alarm", p.saved ? "under attack, and saved" : "under attack, not saved yet");
-    if (!p.saved) return el("span.alarm", p.findable ? "can be found, not saved yet" : "not saved yet");
-    return p.renew ? expiry(p, "renews within") : expiry(p);
-  };
-  show("published",
-    figure(number(total), noun(total, "key")),
-    el("ul.rows.library", publications.map((p) => el("li", lookUpButton("providers", p.key), state(p), p.name && el("div.name", p.name)))),
-    total === 0 && el("p.quiet", "Nothing yet but where to reach you. Try ", el("code", "lanternway provide FILE"), "."),
-    rest(total - publications.length, total > publications.length && "“lanternway list” has them all."));
-}
-
 export function showHeld({ records, total }) {
   show("held",
     figure(number(total), noun(total, "record")),
@@ -86,8 +92,10 @@ export function showHeld({ records, total }) {
     rest(total - records.length, "These are only addresses, never anyone’s content."));
 }
 
-export function recordList(records) {
-  const row = (r) => el("li", lookUpButton("peers", r.owner), expiry(r), el("div.quiet", presence(r), r.addresses.map((a) => el("code", a))));
+export function recordList(records, { blockable } = {}) {
+  const row = (r) =>
+    el("li", lookUpButton("peers", r.owner), expiry(r), blockable && actionButton("block", r.owner, "Block"),
+      el("div.quiet", presence(r), reach(r), r.addresses.map((a) => el("code", a))));
   return el("ul.rows.records", records.map(row));
 }
 
@@ -97,17 +105,22 @@ function presence({ online }) {
   return el(online ? "span.presence.online" : "span.presence", online ? "online" : online === false ? "offline" : "may be offline");
 }
 
+function reach(r) {
+  if (r.reach === "unreachable") return el("span.presence.alarm", sentence(`cannot be reached: ${r.reach_detail}`));
+  return r.reach === "introduction" && el("span.presence", "behind a router, reached by introduction");
+}
+
 function rest(more, remark) {
   const words = [more > 0 && `And ${count(more, "other")}.`, remark].filter(Boolean).join(" ");
   return words && el("p.small", words);
 }
 
 // lookUpButton is a key that search.js looks up when it is pressed.
-function lookUpButton(kind, key) {
+export function lookUpButton(kind, key) {
   return el("button", { "data-kind": kind, "data-key": key, title: `Look up ${key}` }, key.length > 20 ? `${short(key)}…${key.slice(-6)}` : key);
 }
 
-function expiry({ expires }, verb = "expires in") {
+export function expiry({ expires }, verb = "expires in") {
   const left = secondsUntil(expires);
   return el("time.quiet", { datetime: expires, title: new Date(expires).toLocaleString() }, left > 0 ? `${verb} ${span(left)}` : "expired");
 }

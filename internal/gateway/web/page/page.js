@@ -1,8 +1,11 @@
 // The page asks for the node's status while it is in view, and shows it.
 
 import { ask, hasToken, problemOf, setClock, useToken } from "./api.js";
-import { showCost, showFacts, showHealth, showHeld, showPublished } from "./cards.js";
+import { showCost, showFacts, showHealth, showHeld } from "./cards.js";
+import { refreshLibrary, showProgress } from "./library.js";
 import { testOnce } from "./search.js";
+import { refreshSettings } from "./settings.js";
+import "./share.js";
 import { el, show } from "./show.js";
 
 const statusPeriod = 2000;
@@ -48,20 +51,19 @@ async function showNode(status) {
   showFacts(status);
   showHealth(status);
   showCost(status);
+  showProgress(status);
   node.hidden = false;
   node.classList.remove("stale");
   testOnce(status);
 
   await refreshLists(status);
-  showPublished(lists.published);
-  showHeld(lists.held);
 }
 
 async function refreshLists(status) {
   const lengths = [status.published, status.unsaved, status.held].join();
   if (performance.now() - lists.at < (lengths === lists.lengths ? listsLate : listsSoon)) return;
-  const [published, held] = await Promise.all([ask("v1/published?limit=6"), ask("v1/held?limit=4")]);
-  lists = { published, held, lengths, at: performance.now() };
+  lists = { lengths, at: performance.now() };
+  await Promise.all([ask("v1/held?limit=4").then(showHeld), refreshLibrary(), refreshSettings(status)]);
 }
 
 function showTrouble(finding) {
@@ -82,6 +84,10 @@ unlock.addEventListener("submit", (event) => {
   event.preventDefault();
   useToken(unlock.elements.token.value.trim());
   unlock.reset();
+  refresh();
+});
+document.addEventListener("changed", () => {
+  lists = { at: -Infinity };
   refresh();
 });
 document.addEventListener("visibilitychange", refresh);

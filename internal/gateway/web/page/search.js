@@ -3,7 +3,7 @@
 import { ask, problemOf } from "./api.js";
 import { recordList, showLastLookup } from "./cards.js";
 import { showPaths } from "./paths.js";
-import { count, el, show, size, wait } from "./show.js";
+import { count, el, sentence, show, size, wait } from "./show.js";
 
 const form = document.getElementById("search");
 const card = document.getElementById("lookup");
@@ -12,7 +12,8 @@ let searches = 0;
 // testOnce looks for the node itself, as soon as there is something to find.
 // That shows whether the network works before the user has a key to try.
 export function testOnce(status) {
-  if (searches > 0 || status.role === "joining" || status.published === status.unsaved) return;
+  const isFindable = status.ports_needed ? status.published > status.queued : status.published > status.unsaved;
+  if (searches > 0 || status.role === "joining" || !isFindable) return;
   search("peers", status.peer, "As a test, you looked for yourself");
 }
 
@@ -30,7 +31,7 @@ async function search(kind, key, title) {
   card.ariaBusy = false;
   if (reply.steps) showLastLookup(reply.steps, took);
   show("answer", reply.records ? found(kind, reply, title) : failed(reply), reply.attacked && underAttack(),
-    reply.steps && effort(reply, took), reply.records && recordList(reply.records));
+    reply.steps && effort(reply, took), reply.records && recordList(reply.records, { blockable: !title }));
   showPaths(reply.steps ?? []);
 }
 
@@ -49,8 +50,6 @@ function failed(problem) {
 }
 
 const underAttack = () => el("p.alarm", "This key is under attack: fake peers crowd around it, so the lookup had to ask more widely.");
-
-const sentence = (words) => `${words[0].toUpperCase()}${words.slice(1)}.`;
 
 function effort({ records, steps, cost }, took) {
   const paths = new Set(steps.map((s) => s.path)).size;

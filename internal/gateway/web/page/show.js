@@ -36,6 +36,7 @@ export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 export const number = (n) => n.toLocaleString("en");
 export const noun = (n, word) => (n === 1 ? word : `${word}s`);
 export const count = (n, word) => `${number(n)} ${noun(n, word)}`;
+export const sentence = (words) => `${words[0].toUpperCase()}${words.slice(1)}.`;
 export const short = (key) => key.slice(0, 8);
 export const wait = (ms) => (ms < 1000 ? `${Math.ceil(ms)}\u00a0ms` : `${(ms / 1000).toFixed(1)}\u00a0s`);
 

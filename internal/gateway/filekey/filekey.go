@@ -1,0 +1,81 @@
+// Package filekey says what a file stands for: a torrent for its info hashes, a magnet file for its link, and any other
+// file for its SHA-256. The command and the page both use it, so that they provide a file under the same key.
+package filekey
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/torrent"
+	"github.com/lanternway/lanternway/internal/usertext"
+)
+
+// maxMagnetFile is room for a link with hundreds of trackers.
+const maxMagnetFile = 1 << 20
+
+// torrentName matches a torrent's name, also after a client has marked it as taken from its watch folder.
+var torrentName = regexp.MustCompile(`(?i)\.torrent(\.(added|loaded|imported|invalid))?$`)
+
+var errNoTorrent = errors.New("not a torrent: it does not begin like one, and may be a web page or an archive")
+
+// A Meaning is what a file stands for. Its Name is the one inside a torrent or a link.
+type Meaning struct {
+	lanternway.Content
+	// Private marks a private torrent.
+	Private bool
+}
+
+// Glance goes by what a file has in it, and gives no keys for one that has to be hashed. If only its name says that it
+// is a torrent, it is a damaged one. Errors begin with the name.
+func Glance(name string, r io.Reader) (Meaning, error) {
+	if strings.EqualFold(filepath.Ext(name), ".magnet") {
+		return readMagnet(name, r)
+	}
+	t, err := readTorrent(bufio.NewReaderSize(r, torrent.HeadSize))
+	switch {
+	case err == nil:
+		return Meaning{lanternway.Content{Keys: t.Keys, Name: t.Name}, t.Private}, nil
+	case torrentName.MatchString(name):
+		return Meaning{}, fmt.Errorf("%s is %w", name, err)
+	}
+	return Meaning{}, nil
+}
+
+// Read is Glance and then the hashing, for a file that can be read only once. hashed says that it came to that.
+func Read(name string, r io.Reader) (m Meaning, hashed bool, err error) {
+	var seen strings.Builder
+	m, err = Glance(name, io.TeeReader(r, &seen))
+	if err != nil || len(m.Keys) > 0 {
+		return m, false, err
+	}
+	key, err := lanternway.KeyOf(io.MultiReader(strings.NewReader(seen.String()), r))
+	if err == nil {
+		m.Keys = []lanternway.Key{key}
+	}
+	return m, true, err
+}
+
+func readTorrent(r *bufio.Reader) (torrent.File, error) {
+	if head, _ := r.Peek(torrent.HeadSize); !torrent.MayBe(head) {
+		return torrent.File{}, errNoTorrent
+	}
+	return torrent.Read(r)
+}
+
+// readMagnet reads a file in which a client keeps one magnet link.
+func readMagnet(name string, r io.Reader) (m Meaning, err error) {
+	link, err := usertext.ReadAll(io.LimitReader(r, maxMagnetFile))
+	if err == nil {
+		m.Content, err = lanternway.ParseContent(link)
+	}
+	if err != nil {
+		return Meaning{}, fmt.Errorf("%s: %w", name, err)
+	}
+	return m, nil
+}
