@@ -22,7 +22,7 @@ var (
 	libraryPins     = flag.Int("pins", 0, "how many pins Kubo has in TestLibraries")
 )
 
-const libraryMembers = 16
+const libraryMembers = 40
 
 // TestLibraries is "make libraries". The owner's node has the default upload cap. The other members have none, so that
 // every key can be looked up after each step.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -20,6 +21,8 @@ const (
 	// Silence ends a long lease. It lets a client miss one announce, and leaves the rest of AnnounceLifetime for the
 	// withdrawals.
 	Silence = 32 * time.Minute
+	// restartTime is how long a client that has stopped a whole library is given to start again.
+	restartTime = 5 * time.Minute
 	// roundTime is the time between two looks for such leases. Silence is counted in rounds, so a sleep adds nothing.
 	roundTime = 30 * time.Second
 )
@@ -42,6 +45,23 @@ func (l Lease) Long() Lease {
 }
 
 func (l Lease) isLong() bool { return l.Door == Tracker && l.Lifetime == longLifetime }
+
+// ReleaseSoon is like [Table.ReleaseBefore] for a seed's long lease, but leaves its client some minutes to ask again.
+// It reports whether there was one.
+func (t *Table) ReleaseSoon(key lanternway.Key, client string, place uint64) (found bool) {
+	t.use(func(b ledger.Book, _ time.Time) {
+		row := b.Row(recordKey(key))
+		for _, h := range leasesIn(row, Tracker) {
+			isMeant := h.Client == client && h.Place <= place
+			if isMeant && h.isLong() && !h.Partial {
+				heard := min(h.round, t.round.Load()-int32((Silence-restartTime)/roundTime))
+				remember(row, h.Lease, memo{h.Standing, heard, h.Place})
+				found = true
+			}
+		}
+	})
+	return found
+}
 
 // EndSilent ends the long leases that have not been asked for in a Silence, until ctx ends. A start counts as asking.
 func (t *Table) EndSilent(ctx context.Context) {

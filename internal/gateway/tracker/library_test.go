@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -17,12 +18,15 @@ func TestALibraryIsPublishedOnceADayAndWithdrawnWhenItsClientHasGone(t *testing.
 		// The rest of the library has no permit, so only the one torrent is published.
 		rest := lease.Lease{Door: lease.Tracker, Client: "1", Lifetime: lifetime, Source: "withheld"}
 		start := func() *Tracker { return New(node, lease.Of(book), openGate{}) }
+		announce := func(tracker *Tracker) {
+			get(tracker, fmt.Sprintf("info_hash=%020d&port=6881&left=0&numwant=0", 0))
+		}
 		announceFor := func(tracker *Tracker, d time.Duration) {
 			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(2 * maxInterval) {
 				for torrent := range lease.LibraryKeys + 1 {
 					tracker.leases.Hold(numbered(1+torrent), rest)
 				}
-				seed(tracker, 0, 6881)
+				announce(tracker)
 			}
 		}
 		expect := func(when, want string) {
@@ -44,5 +48,28 @@ func TestALibraryIsPublishedOnceADayAndWithdrawnWhenItsClientHasGone(t *testing.
 		expect("before the record's end", "24h0m0s")
 		time.Sleep(lease.Silence - 2*maxInterval + time.Minute)
 		expect("after the client had gone", "withdraw")
+
+		stop := func(torrents int) {
+			for torrent := torrents - 1; torrent >= 0; torrent-- {
+				get(restarted, fmt.Sprintf("info_hash=%020d&port=6881&event=stopped", torrent))
+			}
+			time.Sleep(3 * time.Minute)
+		}
+		for _, torrents := range []int{1, 2 * stopBurst} {
+			time.Sleep(time.Minute) // The withdrawal takes that long.
+			announceFor(restarted, time.Minute)
+			expect("when the client was back", "24h0m0s")
+			stop(2 * stopBurst)
+			announce(restarted)
+			time.Sleep(10 * time.Minute)
+			if len(node.published) > 0 {
+				t.Fatalf("a restart of the client made the node publish %s", <-node.published)
+			}
+			stop(torrents)
+			if torrents > 1 {
+				time.Sleep(3 * time.Minute)
+			}
+			expect(fmt.Sprint("after a stop of ", torrents), "withdraw")
+		}
 	})
 }

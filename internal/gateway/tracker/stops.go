@@ -4,16 +4,22 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/recent"
 )
 
 // Requests that have waited together are handled in any order, so a stop and an announce go by their places, as from [door.PlaceOf].
 
+// Stops that come faster than stopRate a second, after a burst, are taken for those of a client that quits.
+const stopRate, stopBurst = 1, 100
+
 // stops has the places of the latest stops.
 type stops struct {
 	mu     sync.Mutex
 	places recent.Map[[2]string, uint64]
+	pace   *rate.Limiter
 }
 
 // note takes a request, and returns the place of the last stop for its torrent and client.
@@ -31,6 +37,10 @@ func (s *stops) note(a announce) uint64 {
 
 // stop ends what a's client has announced before the given place.
 func (t *Tracker) stop(a announce, place uint64) {
+	// A client that quits stops every torrent. To withdraw a library and publish it again takes longer than a restart.
+	if !t.stops.pace.Allow() && t.leases.ReleaseSoon(a.key(), a.client, place) {
+		return
+	}
 	t.leases.ReleaseBefore(a.key(), lease.Tracker, a.client, place)
 	if !slices.ContainsFunc(t.leases.On(a.key(), lease.Tracker), isClient(a.client)) {
 		t.starved.end(a.hash, a.client)
