@@ -59,6 +59,7 @@ func TestALibraryIsPublishedOnceADayAndWithdrawnWhenItsClientHasGone(t *testing.
 			time.Sleep(time.Minute) // The withdrawal takes that long.
 			announceFor(restarted, time.Minute)
 			expect("when the client was back", "24h0m0s")
+			announce(restarted) // The last one was half an hour ago.
 			stop(2 * stopBurst)
 			announce(restarted)
 			time.Sleep(10 * time.Minute)
