@@ -84,6 +84,9 @@ func Check(s *scenario.Scenario, hosts int) error {
 	if s.Network.UploadCap%1000 != 0 {
 		return s.Errorf("network.upload_cap", "a real node takes only whole thousands")
 	}
+	if s.Network.OnDisk {
+		return s.Errorf("network.on_disk", simulate, "keep small stores on disk alone")
+	}
 	if s.Load.LightShare != 0 {
 		return s.Errorf("load.light_share", simulate, "start light clients")
 	}

@@ -75,6 +75,8 @@ type Network struct {
 	Jitter time.Duration `key:"jitter"`
 	// SyncDelay is how long a simulated disk takes to make a batch of writes durable.
 	SyncDelay time.Duration `key:"sync_delay"`
+	// OnDisk has simulated holders keep their records on disk alone, as real ones do beyond 47,000.
+	OnDisk bool `key:"on_disk"`
 }
 
 // Churn says how fast honest peers come and go, and how many come back.

@@ -89,7 +89,8 @@ func (w *world) keepDisks() {
 			keep(step.Peer)
 		}
 	}
-	if slices.ContainsFunc(w.Events, func(e plan.Event) bool { return e.Do == scenario.KillHolders && e.Until != scenario.Forever }) {
+	returning := func(e plan.Event) bool { return e.Do == scenario.KillHolders && e.Until != scenario.Forever }
+	if slices.ContainsFunc(w.Events, returning) || w.Scenario.Network.OnDisk {
 		for peer := range w.Peers {
 			keep(plan.PeerID(peer))
 		}
