@@ -180,7 +180,9 @@ func (c *courier) called(by identity.ID, scope wire.Scope, reply *wire.Compared)
 			continue
 		}
 		due = true
-		reply.Where.Add(stray.Point)
+		if bits.OnesCount16(h.Held) <= findableAt {
+			reply.Where.Add(stray.Point) // So no key is left out before the sweep is over that has made it findable.
+		}
 		if findable := h.Held != 0 && (bits.OnesCount16(h.Held) >= findableAt || !c.advancing); findable {
 			continue
 		}

@@ -42,8 +42,6 @@ type parcel struct {
 	stretches [][]stray
 	// urgentOnly says that only corrections are to be sent.
 	urgentOnly bool
-	// knock says that the member has been silent, and has yet to answer this.
-	knock bool
 }
 
 func (p *parcel) weight() int {
@@ -60,16 +58,15 @@ func (c *courier) offerNearby() bool {
 	// These are a little fewer than a home, so that a reader with another estimate of the network's size asks them too.
 	home := keyspace.Ball{Centre: first.Point, Radius: c.members.Radius(keyspace.K)}
 	present, silent := c.unasked(home, first.Handover)
-	knock := len(silent) > 0 && s.knocked < knocks
-	if knock {
-		present, s.knocked, s.knocking = silent, s.knocked+1, s.knocking+1
+	if len(silent) > 0 && s.knocked < knocks {
+		c.knock(c.table.Spread(home, silent)[0], first.Listing())
 	}
 	switch {
 	case len(present) > 0:
 		// A crowd gets no more than the turns of the part of the home that it stands in.
 		to, _ := c.members.Contact(c.table.Spread(home, s.unshown(present))[0])
 		theirs := keyspace.Ball{Centre: to.Position, Radius: max(home.Radius, first.Point.To(to.Position))}
-		p := &parcel{to: to, strays: c.take(theirs, c.lot(to.Position)), form: listed, knock: knock}
+		p := &parcel{to: to, strays: c.take(theirs, c.lot(to.Position)), form: listed}
 		if len(p.strays) > fewStrays && !first.differs() {
 			c.summarise(p)
 		}
@@ -87,6 +84,21 @@ func (c *courier) offerNearby() bool {
 		c.note(&first, storage.Handover{Declined: math.MaxUint16}) // There is nobody else.
 	}
 	return true
+}
+
+// knock lists one stray for a member who has been silent. The sweep goes on with those who are not.
+func (c *courier) knock(member membership.Entry, stray wire.Listing) {
+	s := c.sweep
+	s.knocked, s.knocking = s.knocked+1, s.knocking+1
+	to, _ := c.members.Contact(member)
+	offer := &wire.Offer{Listed: []wire.Listing{stray}, More: true}
+	c.ep.Call(&c.job, to, offer, rpc.ReplyWait, func(reply *wire.Packet) {
+		s.knocking--
+		if reply != nil {
+			s.knocked -= 2 // So all who were beyond a partition are found soon after one is.
+		}
+		c.env.Reset(&c.timer, 0)
+	})
 }
 
 // summarise divides a parcel into stretches of copies that follow each other in the store, and puts back what is left.
@@ -240,13 +252,7 @@ func (c *courier) call(p *parcel) {
 	offer, n, size := c.pack(p)
 	offer.More = s.stage < spreading || len(s.chunks) > 0
 	c.spend(offerHeaders + size)
-	c.ep.Call(&c.job, p.to, offer, rpc.ReplyWait, func(reply *wire.Packet) {
-		if p.knock {
-			p.knock, s.knocking = false, s.knocking-1
-			if reply != nil {
-				s.knocked -= 2 // So all who were beyond a partition are found soon after one is.
-			}
-		}
+	c.ep.Call(&c.job, p.to, offer, c.wait(p.to), func(reply *wire.Packet) {
 		offered, ok := rpc.BodyOf[*wire.Offered](reply)
 		switch {
 		case !ok:
@@ -315,14 +321,16 @@ func (c *courier) unanswered(p *parcel, reply *wire.Packet) {
 }
 
 // matched takes the reply to a summary, and empties the parcel. What differs goes to another member.
-// But a member that is pulling will soon have it anyway, so there only what nobody is known to have is worth that.
+// But a member that is pulling will soon have it anyway, so there it is worth that only if nobody is known to have
+// it, or if it is little and the uplink has room.
 func (c *courier) matched(p *parcel, offered *wire.Offered) {
+	cheap := len(p.strays) <= wire.MaxOffered && c.pace.Owed(c.env.Now()) == 0
 	for i, stretch := range p.stretches {
 		for _, st := range stretch {
 			switch {
 			case offered.Held>>i&1 == 1:
 				c.note(&st, storage.Handover{Held: c.lot(p.to.Position)})
-			case st.Handover.Held == 0 || !offered.Pulling:
+			case st.Handover.Held == 0 || !offered.Pulling || cheap:
 				st.differed++
 				c.sweep.strays = append(c.sweep.strays, st)
 			default:
