@@ -26,6 +26,8 @@ type listTurns struct {
 	mu sync.Mutex
 	// turns counts those that are free and those that are taken.
 	turns int
+	// lacked is when a lookup last found none free.
+	lacked time.Time
 }
 
 func newListTurns(uploadCap int) *listTurns {
@@ -41,6 +43,11 @@ func newListTurns(uploadCap int) *listTurns {
 
 // take waits for a turn, and reports whether it got one before ctx ended.
 func (t *listTurns) take(ctx context.Context) bool {
+	if len(t.free) == 0 {
+		t.mu.Lock()
+		t.lacked = time.Now()
+		t.mu.Unlock()
+	}
 	select {
 	case <-t.free:
 		return true
@@ -53,8 +60,8 @@ func (t *listTurns) take(ctx context.Context) bool {
 func (t *listTurns) giveBack(took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// Turns that nobody takes go too, since the next list may share less.
-	tooMany := took > listLookupTime || len(t.free) > t.floor
+	// Turns that nobody needs go too, since the next list may share less.
+	tooMany := took > listLookupTime || time.Since(t.lacked) > listLookupTime
 	if tooMany && t.turns > t.floor {
 		t.turns--
 		return
