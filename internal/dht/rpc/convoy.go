@@ -4,23 +4,31 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // Lookups can share datagrams only if their requests wait at the same moment. So those that have queued begin together,
-// as a convoy. Its length goes by what lookups have lately sent: dozens where they share nearly all, and one or two
-// in a large network, where a longer convoy would only make a longer queue.
+// as a convoy, and nothing leaves until the last has made its requests. A convoy grows for as long as its lookups ask
+// the same peers. In a large network they seldom do, and a longer one would only make a longer queue.
 
 const (
 	// jobBytes is about what a lookup or a publish sends in a large network.
 	jobBytes = 12 << 10
 	// The mean of what lookups send follows about the last meanOver.
 	meanOver = 4
+	// A request takes about paddedBytes, or sharedBytes in a datagram that has a ticket.
+	paddedBytes, sharedBytes = 250, 30
+	// Where lookups have shared nothing, one in tryEvery is given a follower.
+	tryEvery = 8
 	// convoyTime is how much of the upload cap one convoy may take.
 	convoyTime = 400 * time.Millisecond
 	// While at least manyLookups are running, convoys are gapEach apart for each of them, and at most maxGap. That
 	// little wait costs their callers less than the datagrams that it saves.
-	manyLookups, gapEach, maxGap = 16, 200 * time.Microsecond, 10 * time.Millisecond
+	manyLookups, gapEach, maxGap = 16, 100 * time.Microsecond, 20 * time.Millisecond
+	// Nor does one begin then while datagrams wait longer than maxBacklog to be read. The window would allow
+	// a queue that is longer than the socket holds.
+	maxBacklog = 15 * time.Millisecond
 	// maxRunning bounds the jobs that are followed to their end. An older one keeps what was set aside for it.
 	maxRunning = 1024
 )
@@ -31,51 +39,107 @@ type runningJob struct {
 	aside int
 }
 
-// beginConvoy begins the ith job, and if that is a lookup, those behind it that there is room for.
-// It reports whether any has begun.
-func (ep *Endpoint) beginConvoy(i int) bool {
+// beginConvoy begins the ith job, and if that is a lookup, those behind it that can share its datagrams.
+func (ep *Endpoint) beginConvoy(i int) {
 	s := &ep.scheduler
-	first, end := s.jobs[i], i+1
-	if first.Purpose == wire.ForLookup {
-		most := min(i+ep.convoyLength(), len(s.jobs))
-		for end < most && s.jobs[end].priority() == first.priority() {
-			end++
-		}
-	}
-	convoy, begun := slices.Clone(s.jobs[i:end]), s.begun
-	s.jobs = slices.Delete(s.jobs, i, end)
-	s.gathering = len(convoy) > 1
-	for _, job := range convoy {
-		ep.begin(job)
-	}
-	if s.begun == begun {
-		s.gathering = false
-		return false
+	first := take(&s.jobs, i)
+	if first.Over {
+		return
 	}
 	s.turns++
-	if first.Purpose == wire.ForLookup {
-		*s.nextConvoyOf(first.Job) = ep.env.Now().Add(ep.gap(first.Job, len(convoy)))
+	if first.Purpose != wire.ForLookup {
+		ep.begin(first)
+		return
 	}
-	return true
+	length := 1
+	worthTrying := !s.apart || s.turns%tryEvery == 0
+	if worthTrying && s.follower(first.Job) >= 0 {
+		length = ep.gather(first)
+	} else {
+		ep.begin(first)
+	}
+	*s.nextConvoyOf(first.Job) = ep.env.Now().Add(ep.gap(first.Job, length))
 }
 
-func (ep *Endpoint) convoyLength() int {
-	bytes := max(min(ep.Window.limit, ep.uplink.Carries(convoyTime)), jobBytes)
-	return min(max(bytes/ep.scheduler.lookupBytes, 1), wire.MaxBundle, ep.scheduler.pace.longestConvoy())
+// follower returns the index of the next job of first's priority, or -1.
+func (s *scheduler) follower(first *Job) int {
+	return slices.IndexFunc(s.jobs, func(w waitingJob) bool { return !w.Over && w.priority() == first.priority() })
+}
+
+// gather begins first and its followers, one by one, and leaves their requests in the queue. It returns their number.
+func (ep *Endpoint) gather(first waitingJob) (length int) {
+	s := &ep.scheduler
+	c := &convoy{peers: map[keyspace.Point]int{}}
+	s.gathering = c
+	defer func() { s.gathering = nil }()
+	room := max(min(ep.Window.limit, ep.uplink.Carries(convoyTime)), jobBytes)
+	longest := min(wire.MaxBundle, s.pace.longestConvoy())
+	for job := first; ; {
+		c.shared = 0
+		ep.begin(job)
+		ep.env.RunDue() // A lookup makes its first requests from a timer.
+		length++
+		s.apart = length > 1 && c.shared == 0
+		next := s.follower(first.Job)
+		full := c.bytes >= room || length == longest
+		if s.apart || full || next < 0 {
+			s.apart = s.apart && length == 2
+			return length
+		}
+		job = take(&s.jobs, next)
+	}
+}
+
+// A convoy is what the lookups that are beginning together have asked for so far.
+type convoy struct {
+	// peers has what a further request for each would add to bytes.
+	peers map[keyspace.Point]int
+	bytes int
+	// shared counts the requests of the latest lookup that have joined others.
+	shared int
+}
+
+// board takes a request that has been queued while a convoy gathers.
+func (ep *Endpoint) board(r *request) {
+	c := ep.scheduler.gathering
+	if bytes, asked := c.peers[r.to.Position]; asked && r.mayShare() {
+		c.bytes, c.shared = c.bytes+bytes, c.shared+1
+		return
+	}
+	c.bytes, c.peers[r.to.Position] = c.bytes+paddedBytes, sharedBytes
+	if ep.ticketFrom(r.to) == 0 {
+		c.peers[r.to.Position] = paddedBytes
+	}
 }
 
 // gap returns how long after job's convoy of n the next of its priority may begin.
 func (ep *Endpoint) gap(job *Job, n int) time.Duration {
-	s, running := &ep.scheduler, 0
+	running := ep.scheduler.runningLike(job)
+	if running < manyLookups {
+		return 0
+	}
+	return max(min(time.Duration(running)*gapEach, maxGap), ep.scheduler.pace.take(ep.env.Now(), n))
+}
+
+// runningLike returns how many jobs of the same priority are running.
+func (s *scheduler) runningLike(job *Job) (running int) {
 	for _, other := range s.running {
 		if other.priority() == job.priority() {
 			running++
 		}
 	}
-	if running < manyLookups {
-		return 0
+	return running
+}
+
+// convoyWait returns 0 if a convoy may begin with job, and otherwise when to ask again.
+func (ep *Endpoint) convoyWait(job *Job) time.Duration {
+	s, now := &ep.scheduler, ep.env.Now()
+	wait := max(min(s.nextConvoyOf(job).Sub(now), paceBurst), s.pace.wait(now))
+	if wait == 0 && ep.Backlog() > maxBacklog && s.runningLike(job) >= manyLookups {
+		s.pace.ease(now)
+		return maxGap
 	}
-	return max(min(time.Duration(running)*gapEach, maxGap), s.pace.take(ep.env.Now(), n))
+	return wait
 }
 
 func (s *scheduler) nextConvoyOf(job *Job) *time.Time {

@@ -23,6 +23,8 @@ const (
 	manyBusy = 8
 	// busyPause is how long holders get to catch up after a cut. One source can get that far ahead of their caps.
 	busyPause = time.Duration(heavy)
+	// A peer that cannot keep up with the replies eases to easeTo of its pace, once in easeGap.
+	easeTo, easeGap = 0.9, 100 * time.Millisecond
 	// paceBurst is for how long a time's lookups may begin at once.
 	paceBurst = 120 * time.Millisecond
 )
@@ -32,6 +34,7 @@ type pace struct {
 	perSecond float64
 	// cut is when it was last lowered, and free when the lookups that have begun will have had their time.
 	cut, free time.Time
+	eased     time.Time
 	// refused are the requests that will be sent again after the pause.
 	refused []*request
 }
@@ -68,6 +71,12 @@ func (ep *Endpoint) noteBusy(r *request) {
 // wait returns for how much longer no lookup may begin because of a cut. The refused requests need the pause too.
 func (p *pace) wait(now time.Time) time.Duration {
 	return min(max(p.cut.Add(busyPause).Sub(now), 0), busyPause)
+}
+
+func (p *pace) ease(now time.Time) {
+	if now.Sub(p.eased) >= easeGap && p.perSecond > firstPace {
+		p.perSecond, p.eased = p.perSecond*easeTo, now
+	}
 }
 
 func isBusy(reply *wire.Packet) bool {

@@ -33,9 +33,12 @@ type scheduler struct {
 	pace        pace
 	// No convoy begins before its time.
 	nextConvoy, nextBulkConvoy time.Time
-	// Requests are queued for a moment, so as to share datagrams, while the first of a convoy are gathering
+	// Requests are queued for a moment, so as to share datagrams, while a convoy is gathering
 	// and while the peer is unpacking the replies of one datagram.
-	gathering, unpacking bool
+	gathering *convoy
+	unpacking bool
+	// apart says that the lookups of the last convoy asked different peers.
+	apart bool
 	// capped is when anything last had to wait for the upload cap.
 	capped time.Time
 }
@@ -58,7 +61,7 @@ func (ep *Endpoint) Admit(job *Job, begin func()) {
 
 // releaseSoon has the queues looked at before this step of the peer's ends, unless a convoy is gathering.
 func (ep *Endpoint) releaseSoon() {
-	if !ep.scheduler.gathering {
+	if ep.scheduler.gathering == nil {
 		ep.env.Reset(&ep.scheduler.timer, 0)
 	}
 }
@@ -99,7 +102,8 @@ func (ep *Endpoint) Congested() bool {
 func (ep *Endpoint) Queued() bool {
 	requests, jobs := ep.inLine()
 	// Bulk lookups hold nothing up.
-	return ep.scheduler.gathering || slices.ContainsFunc(requests, func(r *request) bool { return !r.job.Bulk }) ||
+	return ep.scheduler.gathering != nil ||
+		slices.ContainsFunc(requests, func(r *request) bool { return !r.job.Bulk }) ||
 		slices.ContainsFunc(jobs, func(w waitingJob) bool { return !w.Bulk })
 }
 
@@ -130,7 +134,7 @@ func (ep *Endpoint) Defers() bool { return ep.Congested() && ep.env.Rand.IntN(up
 
 func (ep *Endpoint) enqueue(r *request) {
 	s := &ep.scheduler
-	sharing := s.gathering || s.unpacking
+	sharing := s.gathering != nil || s.unpacking
 	switch ahead, _ := ep.inLine(); {
 	case r.to.Key == ep.env.Self.Key:
 		ep.askSelf(r)
@@ -144,6 +148,9 @@ func (ep *Endpoint) enqueue(r *request) {
 // enqueueToShare queues r even if there is room for it, so that others for its peer can join it.
 func (ep *Endpoint) enqueueToShare(r *request) {
 	ep.scheduler.requests = insert(ep.scheduler.requests, r)
+	if ep.scheduler.gathering != nil {
+		ep.board(r)
+	}
 	ep.releaseSoon()
 }
 
@@ -163,8 +170,7 @@ func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
 func (ep *Endpoint) waitToBegin(job *Job) time.Duration {
 	wait := ep.wait(job, job.rank())
 	if job.Purpose == wire.ForLookup {
-		wait = max(wait, min(ep.scheduler.nextConvoyOf(job).Sub(ep.env.Now()), paceBurst))
-		wait = max(wait, ep.scheduler.pace.wait(ep.env.Now()))
+		wait = max(wait, ep.convoyWait(job))
 	}
 	return wait
 }
@@ -180,7 +186,6 @@ func (j *Job) rank() Rank {
 // release lets go of as much as there is room for, and comes back for the rest.
 func (ep *Endpoint) release() {
 	s := &ep.scheduler
-	s.gathering = false
 	ep.reclaim()
 	ep.promoteBulk()
 	for len(s.requests)+len(s.jobs) > 0 {
@@ -200,9 +205,9 @@ func (ep *Endpoint) release() {
 			next, due = 0, true
 		}
 		if due && ep.waitToBegin(s.jobs[next].Job) == 0 {
-			began := ep.beginConvoy(next)
-			more := s.gathering || len(s.requests)+len(s.jobs) > 0
-			if began && more {
+			begun := s.begun
+			ep.beginConvoy(next)
+			if s.begun == begun+1 && len(s.requests)+len(s.jobs) > 0 {
 				ep.env.Reset(&s.timer, time.Microsecond) // The next must see what this one is about to send.
 				return
 			}

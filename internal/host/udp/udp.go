@@ -17,9 +17,9 @@ import (
 var ErrPortTaken = errors.New("the UDP port is taken")
 
 const (
-	// receiveBuffer holds the replies to a few dozen calls at once. The system
+	// receiveBuffer holds the replies to a few hundred calls at once. The system
 	// spends it only while datagrams wait, and may grant less.
-	receiveBuffer = 1 << 20
+	receiveBuffer = 4 << 20
 	// sendWait is how long a full send buffer may hold up the node.
 	sendWait = 50 * time.Millisecond
 	// One read in quietReads wakes the runtime's monitor, without which a flood
