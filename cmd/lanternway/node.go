@@ -12,10 +12,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -226,43 +224,6 @@ func slim(ctx context.Context, node *lanternway.Node) {
 	}
 	relaxTimers()
 	debug.FreeOSMemory()
-}
-
-// tightPace is by how many percent a large heap may grow between collections.
-const tightPace = 15
-
-// paceCollector has garbage collected sooner while the heap is large. On a small
-// one, that costs a tenth of the processor time and saves too little.
-func paceCollector(ctx context.Context, node *lanternway.Node) {
-	const large, huge, ceiling, period = 3 << 20, 16 << 20, 48 << 20, 10 * time.Second
-	given := debug.SetMemoryLimit(-1)
-	for live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}; ; {
-		switch metrics.Read(live); {
-		case live[0].Value.Uint64() > huge:
-			// One stranger's records can make it so, and must fit in 64 MiB. Stubs and packed rows have no pointers, so
-			// they cost the collector little and need no slack of their own.
-			all, scanned := live[0].Value.Uint64(), live[1].Value.Uint64()
-			debug.SetGCPercent(int(max(tightPace*min(huge+scanned, all)/all, 3)))
-		case node.Status().Overload != "":
-			debug.SetGCPercent(300) // Waiting calls make the heap large, and a tighter pace would make them wait longer still.
-		case live[0].Value.Uint64() > large:
-			debug.SetGCPercent(25) // Lists of full size make it so, and must fit in 15 MiB.
-		default:
-			debug.SetGCPercent(100)
-		}
-		// A burst of garbage, as from compacting a full store, outruns any pace. So there is also a ceiling,
-		// which leaves room for the program's text. Only a node that itself publishes a great deal lives above it.
-		if live[0].Value.Uint64() > ceiling*5/6 {
-			debug.SetMemoryLimit(given)
-		} else {
-			debug.SetMemoryLimit(min(ceiling, given))
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(period):
-		}
-	}
 }
 
 func parseContacts(texts []string) (contacts []lanternway.Contact, err error) {

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/lanternway/lanternway"
+)
+
+const (
+	// tightPace is by how many percent a huge heap may grow between collections.
+	tightPace = 15
+	// Lists of full size make the heap large, and must fit in 15 MiB. One stranger's records can make it huge,
+	// and must fit in 64 MiB, of which the ceiling leaves room for the program's text.
+	largeHeap, hugeHeap, heapCeiling = 3 << 20, 16 << 20, 48 << 20
+	// Those bounds are for what strangers can cause. The node's own programs may have many calls open, which shows as
+	// goroutines beyond idleGoroutines. Each has about callMemory, with its stack, its buffers and its lookup.
+	idleGoroutines, callMemory = 64, 48 << 10
+	// Nor do they hold for a node that publishes more than largeLibrary keys.
+	largeLibrary = 5000
+	// The pace is reviewed after a collection, and at most once in reviewGap.
+	reviewGap = 200 * time.Millisecond
+)
+
+// paceCollector has garbage collected sooner while the heap is large. On a small
+// one, that costs a tenth of the processor time and saves too little.
+func paceCollector(ctx context.Context, node *lanternway.Node) {
+	given := debug.SetMemoryLimit(-1)
+	for sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}; ; {
+		metrics.Read(sample)
+		calls := int64(max(runtime.NumGoroutine()-idleGoroutines, 0)) * callMemory
+		live := int64(sample[0].Value.Uint64()) - calls
+		status := node.Status()
+		switch {
+		case live > hugeHeap:
+			// Stubs and packed rows have no pointers, so they cost the collector little and need no slack of their own.
+			scanned := int64(sample[1].Value.Uint64())
+			debug.SetGCPercent(int(max(tightPace*min(hugeHeap+scanned, live)/live, 3)))
+		case calls > 0 || status.Overload != "":
+			debug.SetGCPercent(200) // Waiting calls make the heap large, and a tighter pace would keep them waiting.
+		case live > largeHeap:
+			debug.SetGCPercent(25)
+		default:
+			debug.SetGCPercent(100)
+		}
+		// A burst of garbage, as from compacting a full store, outruns any pace. So there is also
+		// a ceiling. Only a node that itself publishes a great deal lives above it.
+		if live > heapCeiling*5/6 || status.Published > largeLibrary {
+			debug.SetMemoryLimit(given)
+		} else {
+			debug.SetMemoryLimit(min(heapCeiling+2*calls, given))
+		}
+		if !awaitCollection(ctx) {
+			return
+		}
+	}
+}
+
+// awaitCollection waits for reviewGap and then for a collection. It reports whether ctx has lasted so long.
+func awaitCollection(ctx context.Context) bool {
+	collected := make(chan struct{})
+	time.AfterFunc(reviewGap, func() {
+		// A smaller object would share its memory with others, and be kept for as long as they are.
+		runtime.AddCleanup(new([32]byte), func(c chan struct{}) { close(c) }, collected)
+	})
+	select {
+	case <-ctx.Done():
+		return false
+	case <-collected:
+		return true
+	}
+}
