@@ -55,7 +55,8 @@ func (c *cursor) String() string {
 func (c *cursor) query(key record.Key, want int, q Query) dht.Query {
 	limit := min(want+len(c.skip), wire.MaxLimit)
 	return dht.Query{
-		Key: key, Limit: limit, From: c.from,
+		MaySpotCheck: true,
+		Key:          key, Limit: limit, From: c.from,
 		Early: q.Early != nil, Explain: q.Explain, Online: q.Online, Watched: q.watched,
 	}
 }

@@ -40,7 +40,10 @@ func (s *shard) call(n *node, o order) {
 		s.tell(note{line: s.addressLine(n, key, step), call: c})
 		return
 	case plan.Lookup:
-		c.id = n.core.Lookup(s.clock(n), dht.Query{Key: key, From: o.from, Early: true, Online: s.scribe.AsksOnline(step), Explain: s.explainer.wants(step.Key)})
+		c.id = n.core.Lookup(s.clock(n), dht.Query{
+			Key: key, From: o.from, Early: true, MaySpotCheck: true,
+			Online: s.scribe.AsksOnline(step), Explain: s.explainer.wants(step.Key),
+		})
 	default:
 		intent := s.intent(key)
 		intent.Withdraw = step.Do == plan.Withdraw

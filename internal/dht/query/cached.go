@@ -82,6 +82,9 @@ func GroupPoint(point keyspace.Point, page wire.Page, size float64) keyspace.Poi
 
 // begin goes to the key's home, unless this peer is one of its listers and has seen for itself that the key is hot.
 func (g *Reading) begin() {
+	if g.spotCheck() {
+		return
+	}
 	g.tally.thrifty = g.Finder.Endpoint.Queued()
 	if point := g.query.Key.Point(g.env.Network, 0); g.mayDivert() && g.Advice(point).Hot() && !g.Finder.Directory.Crowded(point) {
 		g.divert(g.Advice(point))

@@ -97,6 +97,9 @@ func (g *Reading) conclude(d draft) {
 		if err == nil {
 			a.Dead = g.tally.dead(g.env.Now())
 		}
+		if len(a.Records) > 0 && next == 0 {
+			g.noteAgreement()
+		}
 		g.finish(a)
 	})
 }
