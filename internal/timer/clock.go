@@ -23,7 +23,11 @@ func (c *Clock) Now() time.Time { return c.now }
 // The monotonic clock stands still in a suspend, and the wall clock may be set back. Whichever has moved
 // further is right in both cases. A wall clock that is set forward looks like a suspend, and only ages things early.
 func (c *Clock) Since(t time.Time) time.Duration {
-	return max(c.now.Sub(t), c.now.Round(0).Sub(t.Round(0)))
+	passed := c.now.Sub(t)
+	if c.now.Unix()-t.Unix() <= int64(passed/time.Second)+1 {
+		return passed // The clocks agree to within two seconds. This is asked many times for each datagram.
+	}
+	return max(passed, c.now.Round(0).Sub(t.Round(0)))
 }
 
 // MoveTo sets the time without firing any timer.

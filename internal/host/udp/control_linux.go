@@ -41,6 +41,7 @@ func (s *Socket) reader(buf []byte) func() (int, netip.AddrPort, error) {
 
 // readControl takes the control messages that came with a datagram.
 func (s *Socket) readControl(messages []byte) {
+	s.arrived, s.at = time.Time{}, netip.Addr{}
 	for len(messages) >= unix.SizeofCmsghdr {
 		h, data, rest, err := unix.ParseOneSocketControlMessage(messages)
 		if err != nil {

@@ -10,8 +10,11 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lanternway/lanternway/internal/dht"
 )
@@ -21,28 +24,65 @@ type sockaddr [syscall.SizeofSockaddrInet6]byte
 
 const portAt, ip4At, ip6At, scopeAt = 2, 4, 8, 24
 
-// sendAtOnce sends d if that takes no wait, and otherwise returns errMustWait.
-func (s *Socket) sendAtOnce(d dht.Datagram) error {
-	if !d.To.IsValid() || d.To.Addr().Zone() != "" {
-		return errMustWait // Package net knows the zones.
+const (
+	// sendBatch covers the requests of a lookup.
+	sendBatch = 32
+	readBatch = 16
+)
+
+// A message is the kernel's mmsghdr.
+type message struct {
+	syscall.Msghdr
+	length uint32
+}
+
+// An envelope is what a message points to.
+type envelope struct {
+	control
+	data syscall.Iovec
+	peer sockaddr
+}
+
+func (e *envelope) message(data, control []byte) message {
+	e.data.Base = unsafe.SliceData(data)
+	e.data.SetLen(len(data))
+	m := syscall.Msghdr{
+		Name: &e.peer[0], Namelen: uint32(len(e.peer)), Iov: &e.data, Iovlen: 1, Control: unsafe.SliceData(control),
 	}
-	to := sockaddrOf(d.To)
-	var errno syscall.Errno
-	err := s.raw.Control(func(fd uintptr) {
-		var c control
-		data, source := syscall.Iovec{Base: unsafe.SliceData(d.Data)}, c.from(d.From)
-		data.SetLen(len(d.Data))
-		message := syscall.Msghdr{Name: &to[0], Namelen: uint32(len(to)), Iov: &data, Iovlen: 1, Control: unsafe.SliceData(source)}
-		message.SetControllen(len(source))
-		_, _, errno = syscall.RawSyscall(syscall.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
+	m.SetControllen(len(control))
+	return message{Msghdr: m}
+}
+
+// outgoing is the room for one batch. It is kept, since clearing it would cost more than a short batch does.
+type outgoing struct {
+	sync.Mutex
+	envelopes [sendBatch]envelope
+	messages  [sendBatch]message
+}
+
+// sendAtOnce sends the first of datagrams in one system call, and returns how many. It stops
+// at any that fails, would have to wait, or needs another socket or a zone, which package net knows.
+func (s *Socket) sendAtOnce(datagrams []dht.Datagram) (sent int) {
+	s.outgoing.Lock()
+	defer s.outgoing.Unlock()
+	envelopes, messages := &s.outgoing.envelopes, &s.outgoing.messages
+	_ = s.raw.Control(func(fd uintptr) { // If the socket is closed, the ordinary way says so.
+		n := 0
+		for i, d := range datagrams[:min(len(datagrams), sendBatch)] {
+			if d.Aside || !d.To.IsValid() || d.To.Addr().Zone() != "" {
+				break
+			}
+			envelopes[i].peer = sockaddrOf(d.To)
+			messages[i] = envelopes[i].message(d.Data, envelopes[i].from(d.From))
+			n++
+		}
+		first := unsafe.Pointer(messages)
+		count, _, errno := syscall.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(first), uintptr(n), 0, 0, 0)
+		if errno == 0 {
+			sent = int(count)
+		}
 	})
-	switch errno {
-	case 0:
-		return err
-	case syscall.EAGAIN:
-		return errMustWait
-	}
-	return errno
+	return sent
 }
 
 // stampArrivals has the kernel note when each datagram arrives. Without that, a node knows only how late its timers are.
@@ -50,31 +90,43 @@ func (s *Socket) stampArrivals() {
 	_ = s.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_TIMESTAMP, 1) })
 }
 
-// quietReader returns a function that waits for a datagram and reads it into buf.
-func (s *Socket) quietReader(buf []byte) func() (int, netip.AddrPort, error) {
-	var from sockaddr
-	var c control
-	var n uintptr
-	var errno syscall.Errno
-	data := syscall.Iovec{Base: &buf[0]}
-	data.SetLen(len(buf))
-	message := syscall.Msghdr{Name: &from[0], Iov: &data, Iovlen: 1, Control: &c.bytes[0]}
-	try := func(fd uintptr) bool {
-		message.Namelen = uint32(len(from))
-		message.SetControllen(len(c.bytes))
-		n, _, errno = syscall.RawSyscall(syscall.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
-		return errno != syscall.EAGAIN
+// quietReader returns a function that waits for datagrams, and hands them to receive until it has had quietReads.
+func (s *Socket) quietReader(receive func(from netip.AddrPort, datagram []byte)) func() error {
+	var (
+		envelopes [readBatch]envelope
+		messages  [readBatch]message
+		buffers   [readBatch][bufferSize]byte
+		zones     = zones{0: ""}
+		left      int
+	)
+	reset := func(i int) { messages[i] = envelopes[i].message(buffers[i][:], envelopes[i].bytes[:]) }
+	for i := range messages {
+		reset(i)
 	}
-	zones := zones{0: ""}
-	return func() (int, netip.AddrPort, error) {
-		if err := s.raw.Read(try); err != nil {
-			return 0, netip.AddrPort{}, err
+	// Package net forgets that the socket is ready whenever a Read begins. Within one it does not, so after
+	// a batch that was not full there is no need to ask again before waiting.
+	drain := func(fd uintptr) (done bool) {
+		for left > 0 {
+			first := unsafe.Pointer(&messages)
+			n, _, errno := syscall.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(first), readBatch, 0, 0, 0)
+			if errno != 0 {
+				return errno != syscall.EAGAIN
+			}
+			for i := range int(n) {
+				s.readControl(envelopes[i].bytes[:messages[i].Controllen])
+				receive(unmap(envelopes[i].peer.addrPort(zones)), buffers[i][:messages[i].length])
+				reset(i)
+			}
+			left -= int(n)
+			if n < readBatch {
+				break
+			}
 		}
-		if errno != 0 {
-			return 0, netip.AddrPort{}, errno
-		}
-		s.readControl(c.bytes[:message.Controllen])
-		return int(n), from.addrPort(zones), nil
+		return left <= 0
+	}
+	return func() error {
+		left = quietReads
+		return s.raw.Read(drain)
 	}
 }
 

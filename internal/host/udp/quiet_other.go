@@ -8,8 +8,12 @@ import (
 	"github.com/lanternway/lanternway/internal/dht"
 )
 
-func (*Socket) sendAtOnce(dht.Datagram) error { return errMustWait }
+type outgoing struct{}
+
+func (*Socket) sendAtOnce([]dht.Datagram) (sent int) { return 0 }
 
 func (*Socket) stampArrivals() {}
 
-func (s *Socket) quietReader(buf []byte) func() (int, netip.AddrPort, error) { return s.reader(buf) }
+func (*Socket) quietReader(func(netip.AddrPort, []byte)) func() error {
+	return func() error { return nil }
+}

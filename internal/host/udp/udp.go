@@ -20,6 +20,8 @@ const (
 	// receiveBuffer holds the replies to a few hundred calls at once. The system
 	// spends it only while datagrams wait, and may grant less.
 	receiveBuffer = 4 << 20
+	// bufferSize has one byte to spare, so that an oversized datagram is seen to be one.
+	bufferSize = wire.MaxDatagram + 1
 	// sendWait is how long a full send buffer may hold up the node.
 	sendWait = 50 * time.Millisecond
 	// One read in quietReads wakes the runtime's monitor, without which a flood
@@ -32,9 +34,10 @@ const (
 // A Socket sends and receives datagrams. An IPv4 peer always has an IPv4
 // address, never one mapped into IPv6.
 type Socket struct {
-	conn   *net.UDPConn
-	raw    syscall.RawConn
-	floods floods
+	conn     *net.UDPConn
+	raw      syscall.RawConn
+	floods   floods
+	outgoing outgoing
 	// device is the index of the interface that it is tied to, or 0.
 	device int
 	// arrived is when the datagram that is being served did, and at is the address that it came to. Either
@@ -84,17 +87,11 @@ func (s *Socket) Local() (local []netip.AddrPort) {
 
 // Serve hands each datagram to receive, which must not keep it, until s is closed.
 func (s *Socket) Serve(receive func(from netip.AddrPort, datagram []byte)) {
-	// One byte to spare, so that an oversized datagram is seen to be one.
-	buf := make([]byte, wire.MaxDatagram+1)
-	quiet, ordinary := s.quietReader(buf), s.reader(buf)
-	for turn := 1; ; turn++ {
-		read := quiet
-		s.arrived, s.at = time.Time{}, netip.Addr{}
-		if turn%quietReads == 0 {
-			read = ordinary
-		}
-		// Other errors are about one datagram, and anyone can provoke them.
-		switch n, from, err := read(); {
+	buf := make([]byte, bufferSize)
+	quiet, ordinary := s.quietReader(receive), s.reader(buf)
+	// Other errors are about one datagram, and anyone can provoke them.
+	for !errors.Is(quiet(), net.ErrClosed) {
+		switch n, from, err := ordinary(); {
 		case err == nil:
 			receive(unmap(from), buf[:n])
 		case errors.Is(err, net.ErrClosed):
@@ -115,15 +112,15 @@ func (s *Socket) ArrivedAt() netip.Addr { return s.at }
 // are as good as lost on the way, which the protocol expects.
 func (s *Socket) Send(datagrams []dht.Datagram) (failed int) {
 	var deadline time.Time
-	for _, d := range datagrams {
-		if s.send(d, &deadline) != nil {
+	for len(datagrams) > 0 {
+		sent := s.sendAtOnce(datagrams)
+		if sent == 0 && s.send(datagrams[0], &deadline) != nil {
 			failed++
 		}
+		datagrams = datagrams[max(sent, 1):]
 	}
 	return failed
 }
-
-var errMustWait = errors.New("the datagram cannot be sent at once")
 
 // send sets the deadline of a batch only when a datagram first has to wait. It is a timer,
 // which wakes the process later on for nothing, at an eighth of the cost of an answer.
@@ -135,8 +132,6 @@ func (s *Socket) send(d dht.Datagram, deadline *time.Time) (err error) {
 			return err
 		}
 		defer conn.Close()
-	} else if err = s.sendAtOnce(d); !errors.Is(err, errMustWait) {
-		return err
 	}
 	if deadline.IsZero() {
 		*deadline = time.Now().Add(sendWait)
