@@ -328,7 +328,7 @@ func TestARequestThatOurOwnCapHoldsBackIsNeitherAnsweredNorMissed(t *testing.T) 
 	n.Wake(n.clock())
 	// These take about ten seconds at the cap, which is longer than any request is waited for.
 	for range 500 {
-		n.ep.Call(&rpc.Job{Purpose: wire.ForLookup}, w.nodes[3].contact, &wire.Find{}, rpc.ReplyWait, func(*wire.Packet) {})
+		n.ep.Call(&rpc.Job{Purpose: wire.ForLookup}, w.nodes[3].contact, &wire.Sync{}, rpc.ReplyWait, func(*wire.Packet) {})
 	}
 	replies := map[*node]*wire.Packet{}
 	for _, to := range []*node{alive, dead} {

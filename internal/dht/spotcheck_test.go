@@ -43,6 +43,36 @@ func TestARepeatedLookupAsksAFewHoldersAndSeesEveryChangeAtOnce(t *testing.T) {
 	expect()
 }
 
+func TestSpotChecksOfAKeyWithManyOwnersStillDrawHalfOfThePageByLot(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40)
+	w.run(time.Minute)
+	far := w.farthest(content(0))
+	var offers []record.Record
+	for _, owner := range far[1:37] {
+		offers = append(offers, owner.save(provide(0)))
+	}
+	checked, drawn := 0, map[record.Record]int{}
+	for range 80 {
+		got := far[0].reread()
+		if len(got.Records) != wire.MaxLimit || got.Records[0] != offers[0] || got.Next.After == 0 {
+			t.Fatalf("a lookup gave %d records, the cursor %v and %v", len(got.Records), got.Next, got.Err)
+		}
+		if got.Cost.Packets <= 6 {
+			checked++
+			for _, r := range got.Records {
+				drawn[r]++
+			}
+		}
+	}
+	for i, r := range offers {
+		senior := i < wire.MaxLimit/2
+		if checked < 60 || drawn[r] < checked/6 || senior != (drawn[r] == checked) {
+			t.Errorf("owner %d was on %d of the %d pages that were spot-checked", i, drawn[r], checked)
+		}
+	}
+}
+
 func TestHoldersWhoReplayAtSpotChecksHideAnUpdateForSecondsAtMost(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 40)

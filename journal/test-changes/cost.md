@@ -4,6 +4,6 @@
 |---|---|---|---|
 | `FuzzTheHasherAgreesWithTheLibrary` | It calls `argon2.IDKey` itself | It compared the minter's hash with the check's, which was the library's. Both are ours now. | identity: check puzzles with the minter's Argon2id |
 | `TestAStampCountsForOneKey`, `BenchmarkWork`, and a helper in `change_test.go` | `Puzzle.Work` for `Puzzle.Miner` | `Miner` is gone, since `Work` keeps its memory | The same |
-| The helper `congested` in `internal/dht/rpc` | Its backlog is 3,000 Syncs, not Finds | The tests need a cap that stays full for a minute. Finds for one peer now share datagrams, and the backlog was gone in seconds. A Sync is as long as a Find was. No bound has changed. | rpc: let lookups share datagrams |
+| The helper `congested` in `internal/dht/rpc`, and `TestARequestThatOurOwnCapHoldsBackIsNeitherAnsweredNorMissed` | Their backlog is as many Syncs, not Finds | The tests need a cap that stays full for a minute. Finds for one peer now share datagrams, and the backlog was gone in seconds. A Sync is as long as a Find was. No bound has changed. | rpc: let lookups share datagrams |
 | `TestAPeerThatIsFarBehindShedsLoadUntilItHasCaughtUp` | The 100 jobs that pay for retries are publishes, not lookups | It needs each job to begin within a millisecond, and lookups that never end are now paced. The bounds are the same. | The same |
 | The lab's attackers, the Sybils of `bench/` and the stand-ins of `lab/benchmark` | They answer each request of a Bundle as they would alone | They would otherwise fall silent for a busy reader, and lie less | The same |

@@ -97,8 +97,8 @@ func (g *Reading) conclude(d draft) {
 		if err == nil {
 			a.Dead = g.tally.dead(g.env.Now())
 		}
-		if len(a.Records) > 0 && next == 0 {
-			g.noteAgreement()
+		if len(a.Records) > 0 && !a.Unsure {
+			g.noteAgreement(next == 0)
 		}
 		g.finish(a)
 	})
