@@ -7,3 +7,4 @@
 | The helper `congested` in `internal/dht/rpc`, and `TestARequestThatOurOwnCapHoldsBackIsNeitherAnsweredNorMissed` | Their backlog is as many Syncs, not Finds | The tests need a cap that stays full for a minute. Finds for one peer now share datagrams, and the backlog was gone in seconds. A Sync is as long as a Find was. No bound has changed. | rpc: let lookups share datagrams |
 | `TestAPeerThatIsFarBehindShedsLoadUntilItHasCaughtUp` | The 100 jobs that pay for retries are publishes, not lookups | It needs each job to begin within a millisecond, and lookups that never end are now paced. The bounds are the same. | The same |
 | The lab's attackers, the Sybils of `bench/` and the stand-ins of `lab/benchmark` | They answer each request of a Bundle as they would alone | They would otherwise fall silent for a busy reader, and lie less | The same |
+| `TestBothKindsOfReadAgree` and the two tests of thinning in `internal/host/udp` | They close the socket on another goroutine | `Close` now waits for a `receive` that is under way, and they called it from there | udp: send and receive in batches |

@@ -37,7 +37,8 @@ func TestOnlyAFloodsRequestsAreThinned(t *testing.T) {
 		got := 0
 		s.Serve(func(_ netip.AddrPort, datagram []byte) {
 			if datagram[1] == last {
-				_, _ = s.Close(), conn.Close()
+				go s.Close()
+				conn.Close()
 			} else {
 				got++
 			}
@@ -69,7 +70,8 @@ func TestAForgedFloodDoesNotThinItsVictim(t *testing.T) {
 		got := map[byte]int{}
 		s.Serve(func(_ netip.AddrPort, datagram []byte) {
 			if datagram[wire.DirectionAt] == 1 {
-				_, _ = s.Close(), conn.Close()
+				go s.Close()
+				conn.Close()
 			} else {
 				got[datagram[lastByte]]++
 			}

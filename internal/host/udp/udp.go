@@ -140,7 +140,7 @@ func (s *Socket) send(d dht.Datagram, deadline *time.Time) (err error) {
 	return write(conn, d)
 }
 
-// Close ends Serve.
+// Close ends Serve. It waits for a receive that is under way, which therefore must not call it.
 func (s *Socket) Close() error { return s.conn.Close() }
 
 func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

@@ -71,7 +71,8 @@ func TestBothKindsOfReadAgree(t *testing.T) {
 			t.Errorf("datagram %d is %v from %v", n, b, from)
 		}
 		if n++; n > 2*quietReads {
-			s.Close()
+			go s.Close()
+			return
 		}
 		send(n)
 	})
