@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -47,7 +48,7 @@ func (j *job) inBatches(ctx context.Context, list []item) error {
 	}
 	b.least, b.advanced = math.MaxInt, time.Now()
 	for next := time.Now(); len(b.waiting) > 0; {
-		b.showProgress(b.saved, float64(b.secondsLeft))
+		b.showProgress(b.saved+max(len(b.waiting)-b.queued, 0), float64(b.secondsLeft))
 		time.Sleep(tick)
 		began := time.Now()
 		thorough := b.queued == 0 || began.After(next)
@@ -139,11 +140,18 @@ func (b *batch) entrust(ctx context.Context, items []item, patient bool) error {
 func persist(patient bool, call func() (api.Progress, error)) (api.Progress, error) {
 	for began := time.Now(); ; time.Sleep(handOverPeriod) {
 		progress, err := call()
-		mayPass := err != nil && !errors.Is(err, lanternway.ErrInvalid) && !errors.Is(err, context.Canceled)
-		if !patient || !mayPass || time.Since(began) > maxStall {
+		if !patient || !mayPass(err) || time.Since(began) > maxStall {
 			return progress, err
 		}
 	}
+}
+
+// mayPass reports whether err is from a node that is busy, stopping, off or starting.
+func mayPass(err error) bool {
+	if problem, fromNode := errors.AsType[*api.Problem](err); fromNode {
+		return problem.Status >= http.StatusInternalServerError
+	}
+	return errors.Is(err, api.ErrNoNode) || errors.Is(err, lanternway.ErrClosed)
 }
 
 // ask asks after every key that is waiting, or else after any one.

@@ -22,6 +22,8 @@ func findCommand() *cobra.Command {
 		Long:  "Find who has some content. Each line has a peer, its addresses, their expiry, and whether\nthe peer is online. Those who are come first.\n\n" + whatHelp + findAllHelp,
 	}
 	wait := cmd.Flags().Bool("wait", false, "if nobody has it, wait until somebody does")
+	resume := cmd.Flags().String("resume", "",
+		"add each answer to this `FILE`, and pass over the keys that are settled there")
 	find := func(ctx context.Context, c *api.Client, it item, q api.Query) (api.Answer, error) {
 		if *wait {
 			return awaitItem(ctx, c, it, q)
@@ -32,14 +34,14 @@ func findCommand() *cobra.Command {
 	findOne := cmd.RunE
 	cmd.Args = takes(cobra.MinimumNArgs(1))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if len(args) == 1 && args[0] != "-" {
+		if len(args) == 1 && args[0] != "-" && *resume == "" {
 			return findOne(cmd, args)
 		}
 		if slices.ContainsFunc([]string{"early", "explain", "cursor", "wait"}, cmd.Flags().Changed) {
 			return usageError(cmd, errors.New("--wait, --early, --explain and --cursor are for one WHAT at a time"))
 		}
 		q.Online = checksWhoIsOnline(cmd)
-		return c.findAll(cmd.Context(), args, *q)
+		return c.findAll(cmd.Context(), args, *q, *resume)
 	}
 	cmd.Flags().IntVar(&q.Limit, "limit", lanternway.DefaultLimit, "show at most `N` providers")
 	cmd.Flags().StringVar(&q.Cursor, "cursor", "", "go on from the `CURSOR` where an earlier find ended")

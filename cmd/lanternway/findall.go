@@ -7,7 +7,9 @@ import (
 	"iter"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,30 +21,50 @@ import (
 const (
 	// requestsAtOnce is how many parts of a list the node has. With one, it would idle during each part's last lookups.
 	requestsAtOnce = 4
-	// gatherTime is how long a part waits for more items, so that a list that comes slowly is answered as it comes.
-	gatherTime = 20 * time.Millisecond
+	// partSize is large, since the node saves datagrams by sorting a part. So many of the longest keys fit in a request.
+	partSize = api.MaxLookups / 2
+	// A part waits gatherGap for each further item and gatherTime in all, so that a list that comes slowly is answered
+	// as it comes.
+	gatherGap, gatherTime = 20 * time.Millisecond, 500 * time.Millisecond
 )
 
 // A search is the looking up of a list. It goes on past whatever fails alone.
 type search struct {
 	*client
 	query api.Query
+	log   *logbook
+	// gathering is held while a part is. listed counts the items to be looked up, and allListed says that no more will
+	// come.
+	gathering sync.Mutex
+	listed    atomic.Int64
+	allListed atomic.Bool
 
 	// mu is held while anything is printed.
 	mu sync.Mutex
 	// outcomes counts the items by the exit code that each would have alone.
 	outcomes map[int]int
 	gravest  error
+	// answered counts the lookups that have ended since began.
+	answered int64
+	began    time.Time
+	bar      *progress
 }
 
-// findAll returns the gravest failure. It reads only a little ahead of the answers, so a list may be of any length.
-func (c *client) findAll(ctx context.Context, args []string, q api.Query) error {
-	s := &search{client: c, query: q, outcomes: map[int]int{}}
+// findAll returns the gravest failure. It reads only a few parts ahead of the answers, so a list may be of any length.
+func (c *client) findAll(ctx context.Context, args []string, q api.Query, resume string) (err error) {
+	s := &search{client: c, query: q, outcomes: map[int]int{}, began: time.Now(), bar: newListProgress()}
+	if resume != "" {
+		s.log, err = openLogbook(resume)
+		if err != nil {
+			return err
+		}
+		defer s.log.Close()
+	}
 	requests, ctx := errgroup.WithContext(ctx)
 	ready := s.keysOf(ctx, expand(args))
 	for range requestsAtOnce {
 		requests.Go(func() error {
-			for part := nextPart(ctx, ready); len(part) > 0; part = nextPart(ctx, ready) {
+			for part := s.nextPart(ctx, ready); len(part) > 0; part = s.nextPart(ctx, ready) {
 				if err := s.find(ctx, part); err != nil {
 					return err
 				}
@@ -50,7 +72,11 @@ func (c *client) findAll(ctx context.Context, args []string, q api.Query) error 
 			return nil
 		})
 	}
-	if err := requests.Wait(); err != nil {
+	err = requests.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bar.clear()
+	if err != nil {
 		return s.print(nil, err, nil)
 	}
 	fmt.Fprintf(os.Stderr, "%d found, %d not found, %d timed out\n",
@@ -63,11 +89,17 @@ func (s *search) keysOf(ctx context.Context, items iter.Seq[item]) <-chan item {
 	ready := make(chan item, api.MaxBatch)
 	go func() {
 		defer close(ready)
+		defer s.allListed.Store(true)
 		for o := range eachOf(ctx, items, func(context.Context, *outcome) {}) {
 			if o.err != nil {
 				s.show(o.err, func() { complain(o.err) })
 				continue
 			}
+			if settled, failure := s.log.outcome(o.key); settled {
+				s.show(failure, func() {})
+				continue
+			}
+			s.listed.Add(1)
 			select {
 			case ready <- o.item:
 			case <-ctx.Done():
@@ -78,9 +110,11 @@ func (s *search) keysOf(ctx context.Context, items iter.Seq[item]) <-chan item {
 }
 
 // nextPart waits for one item, and takes those that come soon after it. It returns nothing at the end of the list.
-func nextPart(ctx context.Context, ready <-chan item) (part []item) {
-	var gathered <-chan time.Time
-	for len(part) < api.MaxBatch {
+func (s *search) nextPart(ctx context.Context, ready <-chan item) (part []item) {
+	s.gathering.Lock()
+	defer s.gathering.Unlock()
+	var gathered, paused <-chan time.Time
+	for len(part) < partSize {
 		select {
 		case it, more := <-ready:
 			if !more {
@@ -89,8 +123,10 @@ func nextPart(ctx context.Context, ready <-chan item) (part []item) {
 			if len(part) == 0 {
 				gathered = time.After(gatherTime)
 			}
-			part = append(part, it)
+			part, paused = append(part, it), time.After(gatherGap)
 		case <-gathered:
+			return part
+		case <-paused:
 			return part
 		case <-ctx.Done():
 			return nil
@@ -99,25 +135,55 @@ func nextPart(ctx context.Context, ready <-chan item) (part []item) {
 	return part
 }
 
-// find looks up one part of the list.
+// find looks up one part of the list. Once any answer has come, it waits for a node that is restarting.
 func (s *search) find(ctx context.Context, part []item) error {
+	for advanced := time.Now(); len(part) > 0; {
+		rest, err := s.ask(ctx, part)
+		if len(rest) < len(part) {
+			advanced = time.Now()
+		}
+		part = rest
+		if err == nil {
+			continue
+		}
+		s.mu.Lock()
+		patient := s.answered > 0 && time.Since(advanced) < maxStall
+		s.mu.Unlock()
+		if !patient || !mayPass(err) {
+			return err
+		}
+		time.Sleep(handOverPeriod)
+	}
+	return nil
+}
+
+// ask makes one request, and returns the items that need another.
+func (s *search) ask(ctx context.Context, part []item) (rest []item, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	keys := make([]string, len(part))
 	for i, it := range part {
 		keys[i] = api.Spell(it.keys())
 	}
-	var torrents []item
-	err := s.FindAll(ctx, keys, s.query, func(l api.Lookup) {
+	ended := make([]bool, len(part))
+	err = s.FindAll(ctx, keys, s.query, func(l api.Lookup) {
 		it := part[l.Index]
+		if strings.Contains(l.Detail, lanternway.ErrClosed.Error()) {
+			return
+		}
+		ended[l.Index] = true
 		if key, ok := it.asInfoHash(); ok && !it.listed && l.Status == http.StatusNotFound {
-			torrents = append(torrents, item{what: it.what, key: key, standsFor: it.key})
-		} else {
-			s.report(it, l)
+			rest = append(rest, item{what: it.what, key: key, standsFor: it.key})
+		} else if err := s.report(it, l); err != nil {
+			stop(err)
 		}
 	})
-	if err != nil || len(torrents) == 0 {
-		return err
+	for i, it := range part {
+		if !ended[i] {
+			rest, err = append(rest, it), cmp.Or(err, lanternway.ErrClosed)
+		}
 	}
-	return s.find(ctx, torrents)
+	return rest, cmp.Or(context.Cause(ctx), err)
 }
 
 // A foundLine is a line of the HTTP API's answer, for one thing that the user has named.
@@ -129,7 +195,8 @@ type foundLine struct {
 	What string `json:"what,omitempty"`
 }
 
-func (s *search) report(it item, l api.Lookup) {
+func (s *search) report(it item, l api.Lookup) (err error) {
+	l.SecondsLeft = 0 // That is for one part.
 	line := foundLine{Lookup: l}
 	line.Key = cmp.Or(it.standsFor, it.key).String()
 	var suffix string
@@ -157,7 +224,24 @@ func (s *search) report(it item, l api.Lookup) {
 				fmt.Printf("%s  %v%s\n", line.Key, failure, suffix)
 			}
 		})
+		s.answered++
+		err = s.log.add(line)
+		s.showProgress()
 	})
+	return err
+}
+
+func (s *search) showProgress() {
+	listed, took := s.listed.Load(), time.Since(s.began)
+	if took < time.Second {
+		return
+	}
+	text := fmt.Sprintf("%d looked up so far", s.answered)
+	if s.allListed.Load() {
+		left := took.Seconds() * float64(listed-s.answered) / float64(s.answered)
+		text = fmt.Sprintf("%d of %d looked up so far%s", s.answered, listed, timeLeft(left))
+	}
+	s.bar.show(float64(s.answered)/float64(listed), text)
 }
 
 // show prints what came of an item, and counts it.

@@ -22,6 +22,13 @@ func newProgress(tell func(text string)) *progress {
 	return &progress{terminal: err == nil && info.Mode()&os.ModeCharDevice != 0, tell: tell}
 }
 
+// newListProgress returns one whose first line of text comes only after a while.
+func newListProgress() *progress {
+	p := newProgress(func(text string) { fmt.Fprintln(os.Stderr, text) })
+	p.shown = time.Now()
+	return p
+}
+
 // show says that a share of the work is done, from 0 to 1.
 func (p *progress) show(share float64, text string) {
 	const width, period = 20, 5 * time.Second

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -136,8 +135,8 @@ func (c *client) publishAll(ctx context.Context, args []string, order api.Batch)
 	if order.Withdraw {
 		list = c.withTorrents(ctx, list)
 	}
-	j := &job{client: c, order: order, done: "saved", total: len(list), bar: newProgress(func(text string) { fmt.Fprintln(os.Stderr, text) })}
-	if j.bar.shown = time.Now(); order.Withdraw {
+	j := &job{client: c, order: order, done: "saved", total: len(list), bar: newListProgress()}
+	if order.Withdraw {
 		j.done = "withdrawn"
 	}
 	if len(list) <= shortList {

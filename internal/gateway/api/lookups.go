@@ -37,6 +37,8 @@ type Lookup struct {
 	Next    string   `json:"next"`
 	// Detail says why it could not.
 	Detail string `json:"detail,omitempty"`
+	// SecondsLeft estimates how long the rest of the list will take. It is 0 at first.
+	SecondsLeft int `json:"seconds_left,omitempty"`
 	Report
 }
 
@@ -56,12 +58,16 @@ func (h *handlers) lookUpAll(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	out := http.NewResponseController(w)
 	_ = out.Flush() // If the caller has gone, its context ends.
+	began, done := time.Now(), 0
 	for l := range h.node.FindAllContent(r.Context(), list, q) {
 		if r.Context().Err() != nil {
 			break
 		}
 		h.lookups.count(l.Took, l.Attacked, l.Err)
-		send(w, lookupFrom(texts[l.Index], l))
+		line := lookupFrom(texts[l.Index], l)
+		done++
+		line.SecondsLeft = secondsFor(len(list)-done, float64(done), time.Since(began).Seconds())
+		send(w, line)
 		_ = out.Flush()
 	}
 	return nil

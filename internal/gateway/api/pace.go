@@ -38,8 +38,14 @@ func (p *pace) secondsLeft(s lanternway.Status) int {
 		p.done, p.seconds = fading*p.done+float64(done), fading*p.seconds+passed
 	}
 	p.at, p.saved, p.queued = s.Uptime, saved, s.Queued
-	if p.done < 1 || p.seconds < leastWatch.Seconds() {
+	return secondsFor(s.Queued, p.done, p.seconds)
+}
+
+// secondsFor returns how long some keys will take if others were done in so many seconds, or 0 if that shows too
+// little.
+func secondsFor(keys int, done, seconds float64) int {
+	if done < 1 || seconds < leastWatch.Seconds() {
 		return 0
 	}
-	return int(math.Ceil(min(float64(s.Queued)*p.seconds/p.done, math.MaxInt32)))
+	return int(math.Ceil(min(float64(keys)*seconds/done, math.MaxInt32)))
 }
