@@ -140,6 +140,18 @@ func extended(c record.Claim, o Offer, now time.Time) record.Claim {
 
 // addWhatFits adds addresses to one of the claims, and returns how many of them it then has.
 func addWhatFits(claims []record.Claim, i int, addresses [][]byte) (has int) {
+	// Mostly all fit, and one check is enough.
+	had := claims[i].Addresses
+	claims[i].Addresses = slices.Grow(slices.Clip(had), len(addresses))
+	for _, a := range addresses {
+		if !hasAddress(claims[i].Addresses, a) {
+			claims[i].Addresses = append(claims[i].Addresses, a)
+		}
+	}
+	if (record.Draft{Claims: claims}).Check() == nil {
+		return len(addresses)
+	}
+	claims[i].Addresses = had
 	for _, a := range addresses {
 		if before := claims[i].Addresses; !hasAddress(before, a) {
 			claims[i].Addresses = append(slices.Clip(before), a)

@@ -244,6 +244,17 @@ func (r *Row) HasLeases() bool {
 	return len(r.Shows) > 0
 }
 
+// Share lets r's leases use the memory of those parts of like that they have too, and then makes like one of them.
+// A program names the same addresses under each of its keys.
+func (r *Row) Share(like *Offer) {
+	for o := range r.leases {
+		if o.Client == like.Client && o.Source == like.Source && sameAddresses(o.Addresses, like.Addresses) {
+			o.Client, o.Source, o.Addresses = like.Client, like.Source, like.Addresses
+		}
+		*like = *o
+	}
+}
+
 // put sets a word, and drops those that the user's withdrawal has ended.
 func (r *Row) put(w Word) {
 	words := slices.DeleteFunc(slices.Clone(r.Words), func(old Word) bool { return old.Writer == w.Writer })

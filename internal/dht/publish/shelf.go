@@ -24,6 +24,8 @@ type shelf struct {
 	shown []string
 	// exposedAt is the place of the entry that was last found to be exposed.
 	exposedAt string
+	// lastLease is that of the entry with leases that was last counted, or nil.
+	lastLease *ledger.Offer
 }
 
 func placeOf(point keyspace.Point, key record.Key) string {
@@ -174,6 +176,10 @@ func (s *shelf) recount(e *entry, setting ledger.Setting, queued bool) {
 	if e.HasLeases() {
 		s.leased.Set(placeOf(e.point, e.key), e)
 		s.shown = withAll(s.shown, e.Shows)
+		if s.lastLease == nil {
+			s.lastLease = new(ledger.Offer)
+		}
+		e.Share(s.lastLease)
 	} else if s.leased.Len() > 0 {
 		s.leased.Delete(placeOf(e.point, e.key))
 	}

@@ -80,7 +80,11 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 		rt.mux.Handle(Path+known, other)
 	}
 	rt.mux.Handle(Path, always(errNoRoute))
-	leases.ExcuseOneRound(lease.Router, kubosPeriod)
+	if leases.HasLibrary(lease.Router) {
+		go leases.ExcuseOneRound(lease.Router, kubosPeriod) // That takes seconds, for which the API need not wait.
+	} else {
+		leases.ExcuseOneRound(lease.Router, kubosPeriod)
+	}
 	return rt
 }
 

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -158,17 +159,18 @@ func remember(row *ledger.Row, l Lease, m memo) {
 // Fits fails if key's record can have none of l's addresses: with [ErrLeftOut] if other claims leave no
 // room, or because the node lacks their IP version. It is held all the same, and is published once that changes.
 func (t *Table) Fits(key lanternway.Key, l Lease) (err error) {
+	addresses := binaryOf(l.Addresses)
 	t.use(func(b ledger.Book, now time.Time) {
 		row, s := b.Row(recordKey(key)), b.Setting()
-		held := slices.ContainsFunc(running(leasesIn(row, l.Door), now), isClient(l.Client))
-		if !held || s.PermitOf(l.Source) != ledger.Permitted {
+		isIts := func(o ledger.Offer) bool { return o.Client == l.Client && o.Live(now) }
+		if !slices.ContainsFunc(row.Word(l.Door.writer()).Offers, isIts) || s.PermitOf(l.Source) != ledger.Permitted {
 			return
 		}
 		var kept [][]byte
 		for _, c := range row.Claims(s) {
-			for _, a := range multiaddrsOf(c.Addresses) {
-				if slices.ContainsFunc(l.Addresses, a.Equal) {
-					kept = append(kept, a.Bytes())
+			for _, a := range c.Addresses {
+				if slices.ContainsFunc(addresses, func(own []byte) bool { return bytes.Equal(a, own) }) {
+					kept = append(kept, a)
 				}
 			}
 		}
