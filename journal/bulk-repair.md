@@ -49,3 +49,17 @@ The aim was 250. The gap to the simulation has not been traced. Real records hav
 
 Comparisons are the largest waste. Every session goes down its own tree of fingerprints, also into neighbours who are only behind. A holder with a million records on disk will also need sums that it can keep for ranges, which a salt for each session rules out.
 The courier still goes through all strays when a stage begins and when it is called, and keeps its acknowledgements in memory. No message would have to change for that.
+
+## Counted by message
+
+The size of the network is now counted more often while it grows, so radii shrink in small steps. That took the simulated doubling of the test, with 16,000 records, to 277 bytes a copy. This time I counted the bytes of each kind of message.
+
+| Change | Copies | Pulls, and empty replies | Comparisons and calls | Offers | All |
+|---|---|---|---|---|---|
+| Before | 137 | 45 | 72 | 23 | 277 |
+| A reply is checked against the radius that was asked for, and spans that have fallen out of range are dropped | 137 | 40 | 69 | 21 | 267 |
+| A routine session leaves out the parts in which a neighbour who is catching up has fewer copies | 137 | 31 | 47 | 18 | **233** |
+
+A session that is itself catching up still looks at every part, since it has no next time.
+
+These figures flatter. Half of each stand-in signature in that test is zeros, which a batch packs away. That explains most of the gap to real processes.

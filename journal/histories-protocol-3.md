@@ -37,3 +37,24 @@ Three of its complaints were the checker's own, where they were read:
 
 `rush` with seed 90417 ran at d222f1b on five cores, which the test suite also used for most of that time. It had no outdated answer and none that was called findable and was not, against 2 and 3 before b20df5b. `behind` fell from 596 to 42.
 But only 17 to 50% of the lookups succeeded, with 108 `lost` and 61 `not_serving`, and 4 settled answers lacked a live record. It says little about rates, and has yet to be run on 32 quiet cores.
+
+## What the leads came to
+
+**The outdated answers came from the reader itself.** A build that printed what each witness had said showed 2 more in 27,854 checks, both on later pages. No honest holder had been asked about the owner.
+
+1. A liar replays an old, live version. Few list it, so the reader keeps it beside its mark, in case it is an update that was never saved.
+2. In a later lookup a liar replays a still older version, which has expired. Nobody is asked about a dead version, since it will not be returned.
+3. As its last step, the reader puts the kept record in the place of the older one. The withdrawal is on no holder's page, so nobody has shown it.
+
+Since dd0d4381 a kept record enters the tally as soon as its owner comes up, and the holders are asked about it like any other. I had expected either too few honest voters or slow repair, from the timing. Neither had a part.
+
+**The time-outs of absent keys** have [a page of their own](sources-by-key.md).
+
+**The audit** was run again at 92c0386, on five cores, with 75 `behind`, 237 `lost`, 67 `not_serving`, and 11 settled answers that lacked a record.
+
+| What | Cause | Cure |
+|---|---|---|
+| `behind` | In all 75, the node had several copies of one owner's record, for a key's own and salted homes, and not all of one version. An update goes to home 0 alone. | A holder keeps one version for all of a key's first five homes (46580fc8). |
+| So many salted copies | The network's size was counted again only after it had grown by a quarter. Homes then seemed to have 30 members on average, which is the writers' limit. | It is counted again after a thirty-second (ed3491ff). |
+| Answers that lacked a record | All 11 were of records that live for 31 to 46 s, while a publish took up to 30 s. The last version that anyone was shown had expired, and the next was not yet signed, or only seconds before. | None. An expired record must not be returned. |
+| `lost` and `not_serving` | The cases that I read were all time-outs and "too busy". The cores had more to run than they could throughout. | None. |

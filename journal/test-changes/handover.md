@@ -55,3 +55,10 @@ A stalled wave now takes one copy from the holder before it refuses offers, as a
 | `TestAHolderWarnsOfItsOwnRecordsOnlyIfTheHomeLacksASavedVersion` | A holder warns nobody. `TestAMemberThatProvidedWhileItsLineWasDownLeavesNobodyInDoubt` still checks what users see |
 | `TestAHandOverIsWaitedForAsLongAsItsRecordsKeepComing`, `TestAHolderWhoseDebtHasEndedEarlyGetsTheRestOfItsTime` | They checked the accounts. A source is asked for as long as it has more, as the test of eleven minutes shows. It is needed only within the ration |
 | `TestAHolderThatAnswersAgainIsAskedAtOnce` | A reader asks the holder itself, so nothing depends on when members do |
+
+## With the filter of what a source owes
+
+| Test | Change |
+|---|---|
+| `TestWhatIsSavedInTheLesserIPVersionIsNotDeniedIfItsBridgeIsBusyForAMoment` | It was expected to fail, and since 2c29c112 must pass. It is stricter: the lookup must bring an answer from the other side, where being unsure was enough |
+| `TestNewcomersSendReadersToAHolderThatRestarts` | `courier.called` now fills in the reply. The test also checks that the filter passes the key |
