@@ -30,12 +30,13 @@ FUZZTIME ?= 30s
 SEEDS ?= 1000
 SEED ?= 1
 CORES ?= 0,1
+IDLE ?= 3m
 TORRENTS ?= 10000
 PINS ?= 20000
 SCENARIOS ?= $(filter-out world gauntlet library-500k,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test api-types release platforms screenshots soak scenarios crowds mutants audit libraries bench bench-cold surge floods full-store memory peers lint fmt fuzz packages help
+.PHONY: build test api-types release platforms screenshots soak scenarios crowds mutants audit libraries bench bench-cold surge floods full-store memory nat-matrix peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -108,6 +109,9 @@ full-store: build ## fill a real node's store and marks in the worst ways, and s
 
 memory: build ## have a real node list its share of 2.2 million peers, and see that it fits in 15 MiB
 	@go run ./lab/benchmark --full-size bin/lanternway
+
+nat-matrix: packages $(IPFS) ## move files between homes behind each kind of NAT, with real clients; as root on Linux, in 12 minutes
+	go test -C interop -count 1 -timeout 1h -run NATMatrix -nat-pairs 20 -nat-idle $(IDLE)
 
 peers: ## compare with libp2p and Mainline on Linux, in about an hour; bench/README.md has the method
 	@bench/run

@@ -34,6 +34,8 @@ const (
 	TheirRouterChangesPorts Obstacle = "their-router-changes-ports"
 	OurRouterChangesPorts   Obstacle = "our-router-changes-ports"
 	NoCommonIPVersion       Obstacle = "no-common-ip-version"
+	// IntroductionFailed means that the last one did, within ten minutes. Another may be tried.
+	IntroductionFailed Obstacle = "introduction-failed"
 )
 
 // Advice says what o is and how to cure it, in a sentence for people.
@@ -46,6 +48,8 @@ func (o Obstacle) Advice() string {
 		return "their router changes ports and yours lets no stranger in" + forward
 	case OurRouterChangesPorts:
 		return "your router changes ports and theirs lets no stranger in" + forward
+	case IntroductionFailed:
+		return "the last introduction did not get through" + forward
 	case NoCommonIPVersion:
 		return "one of you has only IPv4 and the other only IPv6; either needs the other version too, as from a VPN"
 	}
@@ -73,6 +77,8 @@ func (n *Node) judgeReach(records []Record, heartbeats presence.Heartbeats) {
 			r.Reach = Direct
 		case reach.Hopeless():
 			r.Reach, r.Obstacle = Unreachable, obstacles[reach]
+		case reaches[reach] == ByIntroduction && n.unanswered.has(r.Owner):
+			r.Reach, r.Obstacle = Unreachable, IntroductionFailed
 		default:
 			r.Reach = reaches[reach]
 		}

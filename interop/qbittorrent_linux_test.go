@@ -81,15 +81,21 @@ func newHomeInVPN(t *testing.T, internet *testbed.Internet) *home {
 }
 
 func moveIn(t *testing.T, r *router, host *testbed.Host, boundTo string) *home {
-	salt := []byte(rand.Text())
+	node := r.internet.StartNode(host)
+	node.Await(lanternway.Client)
+	return furnish(t, r, node, boundTo)
+}
+
+// furnish starts a qBittorrent beside a node.
+func furnish(t *testing.T, r *router, node *testbed.Node, boundTo string) *home {
+	host, salt := node.Host, []byte(rand.Text())
 	hash, _ := pbkdf2.Key(sha512.New, webUIPassword, salt, 100_000, sha512.Size)
 	os.MkdirAll(filepath.Join(host.Dir, ".config/qBittorrent"), 0o700)
 	write(t, host, ".config/qBittorrent/qBittorrent.conf",
 		fmt.Appendf(nil, qBittorrentSettings, base64.StdEncoding.EncodeToString(salt), base64.StdEncoding.EncodeToString(hash), host.Dir, boundTo))
 	host.Env = append(host.Env, "LANTERNWAY_CLIENT_PASSWORD="+webUIPassword)
 
-	h := &home{Node: r.internet.StartNode(host), t: t, program: r.internet.Program, router: r, boundTo: boundTo, webUI: host.HTTP()}
-	h.Await(lanternway.Client)
+	h := &home{Node: node, t: t, program: r.internet.Program, router: r, boundTo: boundTo, webUI: host.HTTP()}
 	h.startQBittorrent()
 	return h
 }

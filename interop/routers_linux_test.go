@@ -197,11 +197,15 @@ type router struct {
 func newRouter(t *testing.T, internet *testbed.Internet) *router {
 	r := &router{t: t, internet: internet, lan: testbed.NewSwitch(t)}
 	r.Host, r.ip = internet.NewHost(t)
-	r.move(testbed.RouterPrefix + strings.TrimPrefix(r.ip, "198.18."))
+	r.setUp(testbed.RouterPrefix + strings.TrimPrefix(r.ip, "198.18."))
+	return r
+}
+
+func (r *router) setUp(ip string) {
+	r.move(ip)
 	r.Plug(r.lan, "lan0", "192.168.1.1/24")
 	r.Run("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
 	r.boot()
-	return r
 }
 
 // move gives the router another address on the internet.

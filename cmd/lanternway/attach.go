@@ -63,6 +63,7 @@ http://127.0.0.1:8080 for qBittorrent and http://127.0.0.1:9091 for Transmission
 With --user, it reads the password from standard input, unless that is in $` + passwordVariable + `.`,
 		Args: takes(cobra.RangeArgs(1, 2)), ValidArgs: []string{"qbittorrent", "transmission"},
 	}
+	cmd.AddCommand(attachKuboCommand())
 	c := newClient(cmd)
 	user := cmd.Flags().String("user", "", "log in to the client as `NAME`")
 	announceURL := cmd.Flags().String("tracker", "", "the `URL` at which the client reaches the tracker, if it is on another machine or in a container")

@@ -145,6 +145,10 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	torrents := tracker.New(node, leases, rule)
 	router := ipfs.New(node, leases, rule)
 	defer refusal.Keep(filepath.Join(o.config.Dir, refusal.FileName), torrents.Refusals, router.Refusals)()
+	if err := router.RememberKuboIn(filepath.Join(o.config.Dir, ipfs.KuboFileName)); err != nil {
+		log.Warn(`Kubo gets no introductions until you run "lanternway attach kubo" again`, "error", err)
+	}
+	defer answerCallers(ctx, node, torrents, router)()
 	server.Open(doors(node, rule, torrents, router, server))
 	// A node that keeps to loopback has no use for it, and a devnet needs such TCP ports for its APIs.
 	if !node.Addr().Addr().IsLoopback() {
@@ -162,6 +166,17 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	return node.Close()
 }
 
+// answerCallers has the gateways' programs dial those who are introduced, until stop is called.
+func answerCallers(
+	ctx context.Context, node *lanternway.Node, torrents *tracker.Tracker, router *ipfs.Router,
+) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go torrents.Answer(ctx, node.Callers(ctx))
+	go router.Answer(ctx, node.Callers(ctx))
+	go router.TendRelays(ctx)
+	return stop
+}
+
 // doors returns the node's own API, and those that other programs speak.
 func doors(
 	node *lanternway.Node, rule *egress.Rule, torrents *tracker.Tracker, router *ipfs.Router, server *api.Server,
@@ -170,6 +185,7 @@ func doors(
 	mux.Handle(api.ProgramsPath, api.ProgramsOf(rule))
 	mux.Handle(api.AttachPath, api.Attaches((&client{Client: server.Client()}).attachForPage))
 	mux.Handle(api.ReleasePath, api.Releases(torrents.Release))
+	mux.Handle(api.KuboPath, api.KuboOf(router))
 	mux.Handle(tracker.Path, torrents)
 	mux.Handle(tracker.ScrapePath, torrents)
 	mux.Handle(ipfs.Path, router)

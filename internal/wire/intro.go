@@ -47,6 +47,8 @@ type Wish struct {
 	Proof uint64
 	Key   record.Key
 	Port  uint16
+	// Identity is the program's own key, if it has one.
+	Identity identity.Key
 }
 
 func (*PassRing) kind() kind { return kindPassRing }
@@ -79,4 +81,5 @@ func (m *Wish) code(c *coder) {
 	number(c, &m.Key.Kind, 1)
 	c.bytes(m.Key.Hash[:])
 	number(c, &m.Port, 2)
+	c.bytes(m.Identity[:])
 }

@@ -30,13 +30,16 @@ type Request struct {
 	Peer identity.Key
 	Key  record.Key
 	Port uint16
+	// Identity is the program's own key, if it has one.
+	Identity identity.Key
 }
 
 // An Arrival is a Request as the provider gets it. The caller has shown that it is at the IP address of Program.
 type Arrival struct {
-	Caller  identity.Key
-	Key     record.Key
-	Program netip.AddrPort
+	Caller   identity.Key
+	Key      record.Key
+	Program  netip.AddrPort
+	Identity identity.Key
 }
 
 // Needs are what an Introducer is made of.

@@ -16,9 +16,11 @@ func (m *Monitor) Ways() (ways wire.Ways) {
 		case !f.public.IsValid():
 		case f.open:
 			ways[v] = wire.OpenWay
-		case slices.ContainsFunc(m.local.all, isKept):
+		case f.public.Port() == 0:
+			ways[v] = wire.ChangesPorts
+		case len(m.local.all) == 0, slices.ContainsFunc(m.local.all, isKept): // Without our own port, a steady one must do.
 			ways[v] = wire.KeepsPorts
-		case len(m.local.all) > 0:
+		default:
 			ways[v] = wire.ChangesPorts
 		}
 	}

@@ -26,6 +26,8 @@ type ownProcess struct{}
 func (ownProcess) Admit(context.Context, egress.Call) (string, error) { return "", ErrUnsupported }
 func (ownProcess) LeadsOut([]netip.Addr) bool                         { return true }
 
+func (ownProcess) Publishes(context.Context, string) bool { return true }
+
 // Provide publishes for a day that the host with this ID is at some addresses and has some keys, which may be none.
 // It returns once all of that can be found.
 func (rt *Router) Provide(ctx context.Context, id PeerID, at []multiaddr.Multiaddr, keys []lanternway.Key) error {

@@ -42,6 +42,7 @@ func (rt *Router) findProviders(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
 		return err
 	}
+	rt.meet(r, key, answer.Records)
 	sendPeers(w, r, "Providers", rt.peersFor(r, answer))
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/gateway/meet"
 	"github.com/lanternway/lanternway/internal/gateway/refusal"
 	"github.com/lanternway/lanternway/internal/network"
 )
@@ -30,6 +31,7 @@ const Path = "/routing/v1/"
 
 // Node is what a Router needs of a [lanternway.Node].
 type Node interface {
+	meet.Node
 	Status() lanternway.Status
 	Now() time.Time
 	Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error)
@@ -42,6 +44,7 @@ type Node interface {
 // A Gate is what a Router needs of an [egress.Rule].
 type Gate interface {
 	Admit(context.Context, egress.Call) (source string, err error)
+	Publishes(ctx context.Context, source string) bool
 	LeadsOut([]netip.Addr) bool
 }
 
@@ -55,6 +58,8 @@ type Router struct {
 	gate        Gate
 	leases      *lease.Table
 	resolver    resolver
+	broker      *meet.Broker
+	attached    attachment
 	rules       network.Rules
 	maxLifetime time.Duration
 	mux         http.ServeMux
@@ -66,7 +71,7 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 	n := node.Network()
 	rt := &Router{
 		node: node, gate: gate, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime,
-		resolver: madns.DefaultResolver,
+		resolver: madns.DefaultResolver, broker: meet.New(node),
 	}
 	rt.Refusals = refusal.NewLog("router", lanternway.DefaultLifetime)
 	rt.mux.Handle("GET "+Path+"providers/{cid...}", handler(rt.findProviders))

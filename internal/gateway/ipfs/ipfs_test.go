@@ -63,6 +63,10 @@ func (n *fakeNode) Withdraw(context.Context, lanternway.Key) (lanternway.Saved, 
 	return lanternway.Saved{}, nil
 }
 
+func (n *fakeNode) Introduce(context.Context, lanternway.PeerKey, lanternway.Key, lanternway.Program) error {
+	return nil
+}
+
 func (n *fakeNode) Network() *lanternway.Network {
 	network := lanternway.NewNetwork("club")
 	network.MaxLifetime = cmp.Or(n.maxLifetime, network.MaxLifetime)
@@ -108,6 +112,7 @@ type openGate struct{}
 
 func (openGate) Admit(context.Context, egress.Call) (string, error) { return "", nil }
 func (openGate) LeadsOut([]netip.Addr) bool                         { return true }
+func (openGate) Publishes(context.Context, string) bool             { return true }
 
 func newRouter(t *testing.T, node *fakeNode) *Router {
 	book := leasetest.New(t, node)

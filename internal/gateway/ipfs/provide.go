@@ -79,6 +79,7 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		caller := door.CallerOf(r)
+		p.addresses = append(p.addresses, rt.behindRelays(r.Context(), p)...)
 		p.source, p.withheld = rt.gate.Admit(r.Context(), egress.Call{
 			Caller: caller, Agent: r.UserAgent(), Peer: p.id.String(), Named: p.endpoints(), Listens: isKubo(r),
 		})

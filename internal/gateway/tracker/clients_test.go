@@ -236,8 +236,9 @@ func TestScrapeTellsSeedersFromDownloaders(t *testing.T) {
 		for torrent := range 60 {
 			many += fmt.Sprintf("info_hash=%020d&", torrent)
 		}
-		if got := strings.Count(scrape(many), "8:complete"); got != rationBurst-1 {
-			t.Errorf("%d torrents were looked up at once", got)
+		began := time.Now()
+		if got := strings.Count(scrape(many), "8:complete"); got != 45 || time.Since(began) >= 10*time.Second {
+			t.Errorf("%d torrents were counted in %v, by a node that looks up five a second", got, time.Since(began))
 		}
 		for _, query := range []string{"", many + "info_hash=short"} {
 			if got := scrape(query); got != "d14:failure reason26:info_hash must be 20 bytese" {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/anacrolix/torrent/bencode"
@@ -38,7 +39,7 @@ const (
 )
 
 // introduce has a client connect to peers for a torrent. A tracker cannot speak first, but a peer
-// can, so the node connects to the client as one and sends the holepunch extension's "connect".
+// can, so the node connects to the client as one and names them.
 // It asks for no pieces, and hangs up.
 func introduce(ctx context.Context, client netip.AddrPort, hash string, peers []netip.AddrPort) error {
 	ctx, cancel := context.WithTimeout(ctx, introductionTime)
@@ -47,18 +48,14 @@ func introduce(ctx context.Context, client netip.AddrPort, hash string, peers []
 	if err != nil {
 		return err
 	}
-	holepunch := byte(c.Numbers["ut_holepunch"])
-	if holepunch == 0 {
-		return errors.New("the client does not have the holepunch extension")
-	}
 	var messages []byte
-	for _, p := range peers {
-		head := []byte{holepunchConnect, 0}
-		if p.Addr().Is6() {
-			head[1] = 1
-		}
-		noError := make([]byte, 4)
-		messages = appendExtended(messages, holepunch, append(appendCompact(head, p), noError...))
+	switch holepunch := byte(c.Numbers["ut_holepunch"]); {
+	case holepunch != 0:
+		messages = connectsTo(peers, holepunch)
+	case strings.HasPrefix(c.Version, "Transmission"):
+		messages = handshakesAs(peers)
+	default:
+		return errors.New("the client cannot be told to dial")
 	}
 	if _, err := c.stream.Write(messages); err != nil {
 		return err
@@ -69,6 +66,34 @@ func introduce(ctx context.Context, client netip.AddrPort, hash string, peers []
 	}
 	_, err = io.Copy(io.Discard, c.heard)
 	return err
+}
+
+// connectsTo returns the holepunch extension's "connect" for each peer, which libtorrent follows at once.
+func connectsTo(peers []netip.AddrPort, holepunch byte) (messages []byte) {
+	for _, p := range peers {
+		head := []byte{holepunchConnect, 0}
+		if p.Addr().Is6() {
+			head[1] = 1
+		}
+		noError := make([]byte, 4)
+		messages = appendExtended(messages, holepunch, append(appendCompact(head, p), noError...))
+	}
+	return messages
+}
+
+// handshakesAs returns handshakes that give each peer's address as a further one of our own (BEP 10). Transmission has
+// no holepunch extension, but dials those by uTP within half a second, even with peer exchange off.
+func handshakesAs(peers []netip.AddrPort) (messages []byte) {
+	for _, p := range peers {
+		version := "ipv4"
+		if p.Addr().Is6() {
+			version = "ipv6"
+		}
+		handshake := map[string]any{version: p.Addr().AsSlice(), "p": p.Port()}
+		messages = appendExtended(messages, extensionList, bencode.MustMarshal(handshake))
+	}
+	// It would otherwise seek us at the last of those ports, on this machine, and a stranger has chosen that.
+	return appendExtended(messages, extensionList, []byte("d1:pi0ee"))
 }
 
 // lacksMetadata reports whether a client shows that it has no metadata for a torrent (BEP 9).
@@ -90,6 +115,7 @@ type conversation struct {
 // extensions are what a client says of itself (BEP 10).
 type extensions struct {
 	Numbers      map[string]int `bencode:"m"`
+	Version      string         `bencode:"v"`
 	MetadataSize int64          `bencode:"metadata_size"`
 }
 

@@ -122,7 +122,7 @@ type reply struct {
 }
 
 func (r *reply) describe(s swarm) {
-	r.Complete, r.Incomplete = &s.Complete, &s.Incomplete
+	r.Complete, r.Incomplete = new(len(s.seeders)), new(len(s.downloaders))
 	for _, p := range s.peers {
 		if p.Addr().Is4() {
 			r.Peers = appendCompact(r.Peers, p)

@@ -25,9 +25,11 @@ const (
 
 // A swarm is who has a torrent, as far as one lookup has read.
 type swarm struct {
-	counts
+	seeders, downloaders []lanternway.Record
 	// peers leaves out the client that asked.
 	peers []netip.AddrPort
+	// introduced is closed once the introductions that the lookup has led to have ended.
+	introduced <-chan struct{}
 }
 
 func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
@@ -35,17 +37,16 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 	if a.starved && a.event != "started" {
 		q.Limit = maxSought
 	}
-	answer, err := t.node.Find(ctx, a.key(), q)
+	var answer lanternway.Answer
+	if page := t.starved.deserted(a); page != nil {
+		answer = *page
+	} else {
+		answer, err = t.node.Find(ctx, a.key(), q)
+	}
 	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
 		return s, err
 	}
-	for _, r := range answer.Records {
-		if isDownloading(r) {
-			s.Incomplete++
-		} else if slices.ContainsFunc(r.Addresses, func(m multiaddr.Multiaddr) bool { return lease.Endpoint(m).IsValid() }) {
-			s.Complete++
-		}
-	}
+	s = swarmOf(answer.Records)
 	if a.starved {
 		answer.Records = seedersFirst(answer.Records)
 	}
@@ -58,7 +59,20 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 			s.peers = append(s.peers, peer)
 		}
 	}
+	s.introduced = t.meet(a, s)
 	return s, nil
+}
+
+func swarmOf(records []lanternway.Record) (s swarm) {
+	isClient := func(m multiaddr.Multiaddr) bool { return lease.Endpoint(m).IsValid() }
+	for _, r := range records {
+		if isDownloading(r) {
+			s.downloaders = append(s.downloaders, r)
+		} else if slices.ContainsFunc(r.Addresses, isClient) {
+			s.seeders = append(s.seeders, r)
+		}
+	}
+	return s
 }
 
 // isOnAnotherMachine reports whether an address in the node's own record is not that of a's machine.

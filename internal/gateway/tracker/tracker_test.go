@@ -1,8 +1,10 @@
 package tracker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -45,6 +47,27 @@ func (n *fakeNode) Find(context.Context, lanternway.Key, lanternway.Query) (lant
 	return n.answer, n.failure
 }
 
+// FindAll makes five lookups a second.
+func (n *fakeNode) FindAll(ctx context.Context, keys []lanternway.Key, _ lanternway.Query) iter.Seq[lanternway.Lookup] {
+	return func(yield func(lanternway.Lookup) bool) {
+		for i := range keys {
+			if ctx.Err() == nil {
+				time.Sleep(199 * time.Millisecond)
+			}
+			yield(lanternway.Lookup{Index: i, Answer: n.answer, Err: cmp.Or(ctx.Err(), n.failure)})
+		}
+	}
+}
+
+// Watch is refused, as by a node that has too many.
+func (n *fakeNode) Watch(context.Context, lanternway.Key, lanternway.Query) iter.Seq2[lanternway.Answer, error] {
+	return func(yield func(lanternway.Answer, error) bool) { yield(lanternway.Answer{}, lanternway.ErrBusy) }
+}
+
+func (n *fakeNode) Introduce(context.Context, lanternway.PeerKey, lanternway.Key, lanternway.Program) error {
+	return nil
+}
+
 func (n *fakeNode) Provide(_ context.Context, key lanternway.Key, o lanternway.Offer) (lanternway.Saved, error) {
 	n.published <- fmt.Sprintf("%v {%v %v %v}", key, o.Addresses, o.Lifetime, o.Once)
 	time.Sleep(time.Minute)
@@ -69,6 +92,8 @@ func (n *fakeNode) knows(owner byte, addresses ...string) {
 type openGate struct{}
 
 func (openGate) Admit(context.Context, egress.Call) (string, error) { return "", nil }
+
+func (openGate) Publishes(context.Context, string) bool { return true }
 
 func story(t *testing.T, tell func(*testing.T, *fakeNode, *Tracker)) {
 	synctest.Test(t, func(t *testing.T) {

@@ -5,7 +5,10 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/lanternway/lanternway"
 )
 
 const (
@@ -20,10 +23,12 @@ const (
 	watchTime = libtorrentInterval + minInterval
 )
 
-// A watchList has the downloads that have received nothing yet, so that each hears of a seeder
-// within a minute of its coming. Their clients are asked to announce again soon. For one that
-// does not, the node makes the lookup itself and introduces the peers that it finds.
+// A watchList has the downloads that have received nothing yet, so that each hears of a seeder as it comes.
+// The node watches their keys, and tells the clients of the peers that it finds. A watch shows neither an owner who
+// comes back online nor one beyond the first page, so a key that has other owners is also looked up in each
+// watchPeriod.
 type watchList struct {
+	node      Node
 	find      func(context.Context, announce) (swarm, error)
 	introduce func(ctx context.Context, client netip.AddrPort, hash string, peers []netip.AddrPort) error
 
@@ -34,6 +39,11 @@ type watchList struct {
 type watch struct {
 	hash, client string
 	stop         context.CancelFunc
+	// Each announce puts off the end of the watch, and its next lookup.
+	expiry *time.Timer
+	period *time.Ticker
+	// deserted is the key's page for as long as the node is known to be its only owner.
+	deserted atomic.Pointer[lanternway.Answer]
 }
 
 // update begins, extends or ends the watch on a's download, and reports whether there is one.
@@ -41,24 +51,28 @@ type watch struct {
 func (l *watchList) update(a announce) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := slices.IndexFunc(l.watches, func(w *watch) bool { return w.hash == a.hash && w.client == a.client })
-	if at >= 0 {
-		l.remove(l.watches[at])
+	waits, w := a.starved && a.want > 0, l.on(a.hash, a.client)
+	if w != nil && waits && a.event != "started" {
+		w.period.Reset(watchPeriod)
+		if w.expiry.Reset(watchTime) {
+			return true
+		}
+	}
+	if w != nil {
+		l.remove(w)
 	}
 	switch full := len(l.watches) == maxWatched; {
-	case !a.starved || a.want == 0 || full && a.event != "started":
+	case !waits, full && a.event != "started":
 		return false
 	case full:
 		l.remove(l.watches[0])
 	}
-	if at < 0 {
-		at = len(l.watches)
-	}
-	ctx, stop := context.WithTimeout(context.Background(), watchTime)
-	w := &watch{a.hash, a.client, stop}
-	l.watches = slices.Insert(l.watches, at, w)
+	ctx, stop := context.WithCancel(context.Background())
+	w = &watch{hash: a.hash, client: a.client, stop: stop}
+	w.expiry, w.period = time.AfterFunc(watchTime, stop), time.NewTicker(watchPeriod)
+	l.watches = append(l.watches, w)
 	go func() {
-		l.keepLooking(ctx, a)
+		l.keepLooking(ctx, w, a)
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.remove(w)
@@ -70,32 +84,72 @@ func (l *watchList) update(a announce) bool {
 func (l *watchList) end(hash, client string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if at := slices.IndexFunc(l.watches, func(w *watch) bool { return w.hash == hash && w.client == client }); at >= 0 {
-		l.remove(l.watches[at])
+	if w := l.on(hash, client); w != nil {
+		l.remove(w)
 	}
+}
+
+// deserted returns the page of a's key if its watch shows no other owner, which spares a lookup, and otherwise nil.
+func (l *watchList) deserted(a announce) *lanternway.Answer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w := l.on(a.hash, a.client); w != nil {
+		return w.deserted.Load()
+	}
+	return nil
+}
+
+func (l *watchList) on(hash, client string) *watch {
+	for _, w := range l.watches {
+		if w.hash == hash && w.client == client {
+			return w
+		}
+	}
+	return nil
 }
 
 func (l *watchList) remove(w *watch) {
 	w.stop()
+	w.expiry.Stop()
 	l.watches = slices.DeleteFunc(l.watches, func(other *watch) bool { return other == w })
 }
 
 // keepLooking introduces the same peers again each time. A client ignores those that it is connected
 // to, and one that it has given up on may be a seeder who has come back.
-func (l *watchList) keepLooking(ctx context.Context, a announce) {
+func (l *watchList) keepLooking(ctx context.Context, w *watch, a announce) {
+	changes := make(chan struct{}, 1)
+	go l.follow(ctx, w, changes)
 	if !a.at.IsValid() {
 		<-ctx.Done()
 		return
 	}
 	a.event, a.want = "", min(a.want, maxIntroduced)
-	for ticks := time.Tick(watchPeriod); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-w.period.C:
+		case <-changes:
 		}
 		if s, err := l.find(ctx, a); err == nil && len(s.peers) > 0 {
 			_ = l.introduce(ctx, a.at, a.hash, s.peers) // If this fails, the client hears of them at its next announce.
 		}
+	}
+}
+
+// follow keeps w.deserted true, and signals each change after the first page, which the announce has seen itself.
+func (l *watchList) follow(ctx context.Context, w *watch, changes chan<- struct{}) {
+	defer w.deserted.Store(nil)
+	isAnothers, first := func(r lanternway.Record) bool { return r.Owner != l.node.Key() }, true
+	for page, err := range l.node.Watch(ctx, keyOf(w.hash), lanternway.Query{}) {
+		if err == nil && page.Next == "" && !slices.ContainsFunc(page.Records, isAnothers) {
+			w.deserted.Store(&page)
+		} else {
+			w.deserted.Store(nil)
+		}
+		if !first && len(changes) == 0 {
+			changes <- struct{}{}
+		}
+		first = false
 	}
 }

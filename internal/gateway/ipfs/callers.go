@@ -1,0 +1,84 @@
+package ipfs
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/gateway/meet"
+)
+
+// This file has both ends of an introduction between two Kubos. docs/design/introductions.md explains it.
+
+// meet has the attached Kubo introduced to the providers that it is about to dial, if r is its request.
+func (rt *Router) meet(r *http.Request, key lanternway.Key, providers []lanternway.Record) {
+	k := rt.attached.get()
+	if k.ID == "" || len(providers) == 0 {
+		return
+	}
+	call := egress.Call{Caller: door.CallerOf(r), Agent: r.UserAgent(), Peer: k.ID, Listens: true}
+	program := func(ctx context.Context) (lanternway.Program, bool) { return rt.publishedProgram(ctx, k, call) }
+	// Kubo does not say how a download fares, and takes a second connection in its stride.
+	rt.broker.Arrange(meet.Wish{Key: key, Owners: [][]lanternway.Record{providers}, Insist: true, Program: program})
+}
+
+// publishedProgram returns k as a Program, if it has made call and a provide of its own would be published.
+func (rt *Router) publishedProgram(ctx context.Context, k Kubo, call egress.Call) (p lanternway.Program, ok bool) {
+	if at, _ := call.Caller.Listening(k.API.Port()); !call.Caller.Here || !at.IsValid() {
+		return p, false
+	}
+	addresses := k.listening(ctx)
+	quic := slices.IndexFunc(addresses, isQUIC)
+	if quic < 0 {
+		return p, false
+	}
+	id, _ := parsePeerID(k.ID)
+	p.Identity, _ = id.peerKey()
+	p.Port, call.Named = portIn(addresses[quic][1:]), provide{addresses: addresses}.endpoints()
+	source, err := rt.gate.Admit(ctx, call)
+	return p, err == nil && rt.gate.Publishes(ctx, source)
+}
+
+// Answer has the attached Kubo dial the callers under whose keys it is published, until there are no more callers.
+func (rt *Router) Answer(ctx context.Context, callers iter.Seq[lanternway.Caller]) {
+	var dials sync.WaitGroup
+	for c := range callers {
+		dials.Go(func() { rt.dial(ctx, rt.attached.get(), c) })
+	}
+	dials.Wait()
+}
+
+func (rt *Router) dial(ctx context.Context, k Kubo, c lanternway.Caller) {
+	isPublished := func(h lease.Held) bool { return h.Client == k.ID && rt.gate.Publishes(ctx, h.Source) }
+	if c.Identity == (lanternway.PeerKey{}) || !slices.ContainsFunc(rt.leases.On(c.Key, lease.Router), isPublished) {
+		return
+	}
+	version := "ip4"
+	if c.Addr.Addr().Is6() {
+		version = "ip6"
+	}
+	to := fmt.Sprintf("/%s/%v/udp/%d/quic-v1/p2p/%v", version, c.Addr.Addr(), c.Addr.Port(), peerIDOf(c.Identity))
+	if k.isRunning(ctx) {
+		_ = k.call(ctx, "swarm/connect", url.Values{"arg": {to}}, new(any)) // A dial that fails opens the router too.
+	}
+}
+
+// behindRelays returns the addresses that the attached Kubo has left unsaid, if p is its call. Once it has a relay it
+// names only that, and an introduction leads to its own port.
+func (rt *Router) behindRelays(ctx context.Context, p provide) []multiaddr.Multiaddr {
+	isRelayed := func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(a, isRelay) }
+	if k := rt.attached.get(); k.ID == p.id.String() && slices.ContainsFunc(p.addresses, isRelayed) {
+		return k.listening(ctx)
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package ipfs
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/files"
+)
+
+// KuboFileName is that of the file in the data folder which has the attached Kubo.
+const KuboFileName = "kubo.json"
+
+// A Kubo is one that the user has attached. The node uses its RPC API to have it dial, and to give it relays.
+type Kubo struct {
+	// ID is its peer ID.
+	ID string `json:"id"`
+	// API is where its RPC API is, on loopback.
+	API netip.AddrPort `json:"api"`
+	// Relays are those that it has been given. OwnRelays are the user's, and stay among them.
+	Relays    []string `json:"relays,omitempty"`
+	OwnRelays []string `json:"own_relays,omitempty"`
+	// IsRelay says that it serves others as one, and so needs none.
+	IsRelay bool `json:"is_relay,omitempty"`
+}
+
+// attachment has the attached Kubo, which is zero if there is none.
+type attachment struct {
+	// changing is held for the whole of a change, and mu only to read or replace kubo.
+	changing, mu sync.Mutex
+	path         string
+	kubo         Kubo
+}
+
+func (a *attachment) get() Kubo {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.kubo
+}
+
+func (a *attachment) set(k Kubo) error {
+	err := files.Replace(a.path, 0o600, func(f *os.File) error { return json.NewEncoder(f).Encode(k) })
+	if err != nil {
+		return fmt.Errorf("%w: %w", lanternway.ErrDisk, err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.kubo = k
+	return nil
+}
+
+// RememberKuboIn reads the attached Kubo from the file at path, and keeps it there from now on.
+// It must come before any request. After an error none is attached.
+func (rt *Router) RememberKuboIn(path string) error {
+	rt.attached.path = path
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var k Kubo
+	if err := json.Unmarshal(text, &k); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	rt.attached.kubo = k
+	return nil
+}
+
+// AttachKubo takes a Kubo with the Relays that it has now, in place of any other. It returns the settings that it
+// should have for relays, by their names in "ipfs config".
+func (rt *Router) AttachKubo(ctx context.Context, k Kubo) (map[string]any, error) {
+	id, err := parsePeerID(k.ID)
+	if err != nil {
+		return nil, err
+	}
+	if _, ok := id.peerKey(); !ok {
+		return nil, invalid(`Kubo's key must be Ed25519; "ipfs key rotate" makes one`)
+	}
+	if !k.API.Addr().IsLoopback() || k.API.Port() == 0 {
+		return nil, invalid("Kubo's RPC API must be at a fixed port on loopback, such as 127.0.0.1:5001")
+	}
+	rt.attached.changing.Lock()
+	defer rt.attached.changing.Unlock()
+	k.ID, k.OwnRelays = id.String(), rt.attached.get().usersAmong(k.Relays)
+	k.Relays = rt.chooseRelays(ctx, k)
+	return k.relaySettings(), rt.attached.set(k)
+}
+
+// DetachKubo forgets the attached Kubo, and returns the settings that take away the relays which the node gave it.
+func (rt *Router) DetachKubo() (map[string]any, error) {
+	rt.attached.changing.Lock()
+	defer rt.attached.changing.Unlock()
+	settings := map[string]any{}
+	if k := rt.attached.get(); k.ID != "" {
+		maps.Copy(settings, Kubo{Relays: k.OwnRelays}.relaySettings())
+	}
+	return settings, rt.attached.set(Kubo{})
+}
+
+const (
+	// rpcTime is ample for Kubo to answer, and longer than it tries to dial by QUIC.
+	rpcTime = 10 * time.Second
+	// maxRPCReply is more than any reply that the node asks for.
+	maxRPCReply = 1 << 20
+)
+
+// rpcTransport takes no proxy from the environment, and follows no redirect.
+var rpcTransport = &http.Transport{DisableKeepAlives: true}
+
+// call runs one of Kubo's commands, and decodes its answer into reply.
+func (k Kubo) call(ctx context.Context, command string, args url.Values, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, rpcTime)
+	defer cancel()
+	at := url.URL{Scheme: "http", Host: k.API.String(), Path: "/api/v0/" + command, RawQuery: args.Encode()}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, at.String(), nil)
+	if err != nil {
+		return err
+	}
+	response, err := rpcTransport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: Kubo answers %s", command, response.Status)
+	}
+	return json.NewDecoder(io.LimitReader(response.Body, maxRPCReply)).Decode(reply)
+}
+
+// isRunning reports whether k is the program at its API's port, which another Kubo may have taken.
+func (k Kubo) isRunning(ctx context.Context) bool {
+	var reply struct{ ID string }
+	return k.ID != "" && k.call(ctx, "id", nil, &reply) == nil && reply.ID == k.ID
+}
+
+// listening returns where k listens by plain TCP and by plain QUIC, or nothing if it does not say.
+func (k Kubo) listening(ctx context.Context) (addresses []multiaddr.Multiaddr) {
+	var reply struct{ Strings []multiaddr.Multiaddr }
+	if !k.isRunning(ctx) || k.call(ctx, "swarm/addrs/listen", nil, &reply) != nil {
+		return nil
+	}
+	for _, a := range reply.Strings {
+		if isTCP := len(a) == 2 && a[1].Code() == multiaddr.P_TCP; isTCP || isQUIC(a) {
+			addresses = append(addresses, a)
+		}
+	}
+	return addresses
+}
+
+func isQUIC(a multiaddr.Multiaddr) bool { return len(a) == 3 && a[2].Code() == multiaddr.P_QUIC_V1 }

@@ -1,0 +1,72 @@
+package ipfs
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway"
+)
+
+func relayAt(host string) string { return "/ip4/" + host + "/udp/4001/quic-v1/p2p/" + kubo }
+
+func (n *fakeNode) offersRelays(hosts ...string) {
+	n.providers.Records = nil
+	for i, host := range hosts {
+		addresses := []multiaddr.Multiaddr{multiaddr.StringCast(relayAt(host))}
+		n.providers.Records = append(n.providers.Records, lanternway.Record{Owner: lanternway.PeerKey{1, byte(i)}, Addresses: addresses})
+	}
+}
+
+func TestKubosRelaysFollowTheOffersAndTheUsersStay(t *testing.T) {
+	var relays []string
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if args := r.URL.Query()["arg"]; len(args) == 2 && args[0] == RelaysSetting {
+			json.Unmarshal([]byte(args[1]), &relays)
+		}
+		json.NewEncoder(w).Encode(map[string]any{"ID": kubo, "Value": relays})
+	}))
+	defer server.Close()
+	node, path, own := new(fakeNode), filepath.Join(t.TempDir(), KuboFileName), relayAt("192.0.2.99")
+	start := func() *Router {
+		rt := newRouter(t, node)
+		if err := rt.RememberKuboIn(path); err != nil {
+			t.Fatal(err)
+		}
+		return rt
+	}
+	node.offersRelays("192.0.2.2", "192.168.1.1", "127.0.0.1")
+	k := Kubo{ID: kubo, API: netip.MustParseAddrPort(server.Listener.Addr().String()), Relays: []string{own}}
+	settings, err := start().AttachKubo(t.Context(), k)
+	relays, _ = settings[RelaysSetting].([]string)
+	if err != nil || !slices.Equal(relays, []string{own, relayAt("192.0.2.2")}) {
+		t.Fatal(settings, err)
+	}
+	for _, offers := range [][]string{{"192.0.2.3"}, nil} {
+		node.offersRelays(offers...)
+		err := start().renewRelays(t.Context())
+		if err != nil || !slices.Equal(relays, []string{own, relayAt("192.0.2.3")}) {
+			t.Fatalf("where %v are offered, Kubo has %v: %v", offers, relays, err)
+		}
+	}
+	settings, err = start().DetachKubo()
+	if err != nil || fmt.Sprint(settings[RelaysSetting]) != "["+own+"]" || start().attached.get().ID != "" {
+		t.Fatal(settings, err)
+	}
+}
+
+func TestOnlyAKuboOnLoopbackIsAttached(t *testing.T) {
+	for _, k := range []Kubo{{ID: kubo}, {ID: kubo, API: netip.MustParseAddrPort("192.0.2.1:5001")}, {ID: "nobody"}} {
+		if _, err := newRouter(t, new(fakeNode)).AttachKubo(t.Context(), k); !errors.Is(err, lanternway.ErrInvalid) {
+			t.Errorf("%+v: %v", k, err)
+		}
+	}
+}

@@ -1,0 +1,145 @@
+// Package meet decides to which owners in an answer the tracker and the IPFS router have a program introduced.
+//
+// An introduction tells an owner that the node's address wants a key, as a lease would. So it takes the same evidence.
+package meet
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/recent"
+)
+
+const (
+	// maxOwners is how many introductions one answer leads to, and maxRunning how many answers are seen to at once.
+	maxOwners, maxRunning = 6, 16
+	// openFor is how long two routers surely stay open for two programs after an introduction, whatever the key.
+	openFor = 10 * time.Second
+	// remembered is how many introductions are remembered at least.
+	remembered = 1024
+)
+
+// Node is what a Broker needs of a [lanternway.Node].
+type Node interface {
+	Key() lanternway.PeerKey
+	Introduce(context.Context, lanternway.PeerKey, lanternway.Key, lanternway.Program) error
+}
+
+// A Broker asks for introductions. It is safe for concurrent use.
+type Broker struct {
+	node    Node
+	running *semaphore.Weighted
+
+	mu    sync.Mutex
+	tries recent.Map[pair, try]
+}
+
+type pair struct {
+	owner lanternway.PeerKey
+	port  uint16
+}
+
+// A try is an introduction. ended is closed when it has succeeded or failed.
+type try struct {
+	began time.Time
+	ended chan struct{}
+}
+
+// New returns a Broker that asks through node.
+func New(node Node) *Broker {
+	return &Broker{node: node, running: semaphore.NewWeighted(maxRunning), tries: recent.New[pair, try](remembered)}
+}
+
+// A Wish is a program's, to fetch a key from the owners of some records.
+type Wish struct {
+	Key lanternway.Key
+	// Owners are in groups, the most wanted first.
+	Owners [][]lanternway.Record
+	// Insist says that dialling alone has got the program nothing. A node may be open where its program is not.
+	Insist bool
+	// Program returns who wishes, or false if the rule of evidence does not publish it. It may take some seconds.
+	Program func(context.Context) (lanternway.Program, bool)
+}
+
+// Arrange asks for introductions in the background, and returns a channel that is closed when they have all ended.
+// The program is to dial meanwhile, which opens its router.
+func (b *Broker) Arrange(w Wish) <-chan struct{} {
+	ended, owners := make(chan struct{}), b.choose(w)
+	if len(owners) == 0 || !b.running.TryAcquire(1) {
+		close(ended) // A program that gets nothing asks again.
+		return ended
+	}
+	go func() {
+		defer close(ended)
+		defer b.running.Release(1)
+		program, published := w.Program(context.Background())
+		if !published {
+			return
+		}
+		var tries []try
+		for _, owner := range owners {
+			tries = append(tries, b.introduce(owner, w.Key, program))
+		}
+		for _, t := range tries {
+			<-t.ended
+		}
+	}()
+	return ended
+}
+
+// choose draws within each group, so that the first owners of a popular key do not get every call.
+func (b *Broker) choose(w Wish) (owners []lanternway.PeerKey) {
+	for _, group := range w.Owners {
+		for _, i := range rand.Perm(len(group)) {
+			if r := group[i]; len(owners) < maxOwners && r.Owner != b.node.Key() && isWorthIt(r, w.Insist) {
+				owners = append(owners, r.Owner)
+			}
+		}
+	}
+	return owners
+}
+
+func isWorthIt(r lanternway.Record, insist bool) bool {
+	switch {
+	case r.Presence == lanternway.Offline:
+		return false
+	case r.Reach == lanternway.Unreachable:
+		return r.Obstacle == lanternway.IntroductionFailed
+	}
+	return insist || r.Reach != lanternway.Direct
+}
+
+// introduce begins a try, unless a recent one will do.
+func (b *Broker) introduce(owner lanternway.PeerKey, key lanternway.Key, program lanternway.Program) try {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if last, _ := b.tries.Get(pair{owner, program.Port}); time.Since(last.began) < openFor {
+		return last
+	}
+	t := try{time.Now(), make(chan struct{})}
+	b.tries.Put(pair{owner, program.Port}, t)
+	go func() {
+		defer close(t.ended)
+		_ = b.node.Introduce(context.Background(), owner, key, program) // The node's next answers tell of a failure.
+	}()
+	return t
+}
+
+// Advice says why none of the other owners who may be online can be reached, and the cure. Otherwise it is empty.
+func (b *Broker) Advice(records []lanternway.Record) (advice string) {
+	for _, r := range records {
+		switch {
+		case r.Presence == lanternway.Offline, r.Owner == b.node.Key():
+		case r.Reach != lanternway.Unreachable:
+			return ""
+		case advice == "":
+			advice = r.Obstacle.Advice()
+		}
+	}
+	return advice
+}

@@ -1,0 +1,49 @@
+package tracker
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/lanternway/lanternway"
+)
+
+// scrapeTime is how long a scrape goes on. libtorrent gives up on a tracker that has been silent for ten seconds.
+const scrapeTime = 9 * time.Second
+
+const scrapePeriod = 30 * time.Minute
+
+// scrape counts the members of each torrent that it is asked about. It leaves out those whose lookup fails or does not
+// get its turn in time, and a client then shows what it knew before. Lists take turns, and hold up no announce.
+func (t *Tracker) scrape(request *http.Request) (any, error) {
+	var keys []lanternway.Key
+	for _, hash := range request.URL.Query()["info_hash"] {
+		if len(hash) != hashSize {
+			return nil, errHash
+		}
+		keys = append(keys, keyOf(hash))
+	}
+	if len(keys) == 0 {
+		return nil, errHash
+	}
+	// Clients ask in a fixed order, and the same torrents would be left out each time.
+	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+
+	ctx, cancel := context.WithTimeout(request.Context(), scrapeTime)
+	defer cancel()
+	files := map[string]counts{}
+	for l := range t.node.FindAll(ctx, keys, lanternway.Query{Limit: maxPeers}) {
+		if l.Err == nil || errors.Is(l.Err, lanternway.ErrNotFound) {
+			s := swarmOf(l.Records)
+			files[hashOf(keys[l.Index])] = counts{Complete: len(s.seeders), Incomplete: len(s.downloaders)}
+		}
+	}
+	reply := map[string]any{"files": files}
+	// Transmission scrapes all its torrents in each scrapePeriod. For a large library that must not exceed one a second.
+	if needed := t.node.Status().Published; needed > seconds(scrapePeriod) {
+		reply["flags"] = map[string]int{"min_request_interval": needed}
+	}
+	return reply, nil
+}
