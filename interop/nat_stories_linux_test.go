@@ -18,6 +18,8 @@ func TestIntroductions(t *testing.T) {
 	var all sync.WaitGroup
 	for name, tell := range map[string]story{
 		"Kubo finds a member's relay":            kuboFindsARelay,
+		"Transmission waits for its seeder":      seederComesLater("Transmission"),
+		"qBittorrent waits for its seeder":       seederComesLater("qBittorrent"),
 		"a hidden Transmission calls nobody":     hiddenReader("Transmission"),
 		"a hidden Kubo calls nobody":             hiddenReader("Kubo"),
 		"a hidden Transmission answers no calls": hiddenSeeder,
@@ -55,6 +57,20 @@ func kuboFindsARelay(t *testing.T, internet *testbed.Internet) {
 	to.Run(to.ipfs, "shutdown")
 	timed(t, "Kubo has stopped", func() bool { return to.Run("find", ".ipfs", "-name", "repo.lock", "-o", "-name", "api") == "" })
 	to.start()
+}
+
+// seederComesLater has no open port on either side, and a downloader that announces only once.
+func seederComesLater(program string) story {
+	return func(t *testing.T, internet *testbed.Internet) {
+		from, to, file := newNAT(t, internet, keeps, false), newNAT(t, internet, keeps, false), sharedTorrent()
+		seeder, node := furnish(t, from, startBehind(from, keeps), ""), startBehind(to, keeps)
+		sharers[program](to, node).fetch(file)
+		awaitFound(t, internet, file.key, to.ip)
+		time.Sleep(3 * time.Second)
+		stopAnnounces(node.Host)
+		seeder.seed(file.asAttached())
+		timed(t, "the file has arrived", func() bool { return file.hasArrivedAt(node.Host) })
+	}
 }
 
 // expectNothingFrom fails the test if a packet comes to r from a port at other, up to some seconds after act.

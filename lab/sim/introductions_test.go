@@ -29,7 +29,7 @@ type introduction struct {
 }
 
 // introProbe introduces readers to providers behind NATs, each drawn from all who are running. A reader has made no lookup
-// first, and so has neither the provider's heartbeat nor its doormen.
+// first, and so has neither the provider's heartbeat nor its witnesses.
 type introProbe struct {
 	dice *rand.Rand
 	next time.Duration

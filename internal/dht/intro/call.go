@@ -16,9 +16,9 @@ import (
 const (
 	// Limit is the longest that a call takes. It rings in so many rounds, a patience or two apart.
 	Limit, rounds = 5 * time.Second, 3
-	// listers is how many more are asked in each round who the doormen are, if our own list does not say.
+	// listers is how many more are asked in each round who the witnesses are, if our own list does not say.
 	listers = 8
-	// farthest is how many members are expected within the distance beyond which none is taken for a doorman.
+	// farthest is how many members are expected within the distance beyond which none is taken for a witness.
 	farthest = 2 * wire.MaxWitnesses
 )
 
@@ -39,8 +39,8 @@ type call struct {
 	next, limit timer.Timer
 	// tickets has one for each round so far.
 	tickets []uint64
-	// listers have yet to be asked, and doormen are all who have been named.
-	listers, doormen []wire.Contact
+	// listers have yet to be asked, and witnesses are all who have been named.
+	listers, witnesses []wire.Contact
 	// heartbeat is the newest of the peer's.
 	heartbeat wire.Heartbeat
 }
@@ -84,17 +84,17 @@ func (c *call) round() {
 	if reach == Direct && len(c.tickets) == 1 {
 		return
 	}
-	for _, doorman := range c.doormen {
-		c.ringThrough(doorman)
+	for _, witness := range c.witnesses {
+		c.ringThrough(witness)
 	}
-	c.findDoormen()
+	c.findWitnesses()
 }
 
 func (c *call) ring() wire.Ring {
 	_, v := c.reach()
 	self := wire.Contact{ID: c.Env.Self, Addr: c.Witness.Whereabouts().IPs[v]}
 	if !self.Addr.IsValid() {
-		// No doorman passes this on. They still show the heartbeat, which is all that it takes if the peer is open.
+		// No witness passes this on. They still show the heartbeat, which is all that it takes if the peer is open.
 		self.Addr = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
 	}
 	return wire.Ring{Caller: self, Ticket: c.tickets[len(c.tickets)-1]}
@@ -108,8 +108,8 @@ func (c *call) ringPeer() {
 	}
 }
 
-func (c *call) ringThrough(doorman wire.Contact) {
-	c.asking.Ask(doorman, &wire.PassRing{Peer: c.Peer, Ring: c.ring()}, Limit, func(reply *wire.Packet, _ bool) {
+func (c *call) ringThrough(witness wire.Contact) {
+	c.asking.Ask(witness, &wire.PassRing{Peer: c.Peer, Ring: c.ring()}, Limit, func(reply *wire.Packet, _ bool) {
 		if seen, ok := rpc.BodyOf[*wire.Seen](reply); ok {
 			c.hear(seen.Heartbeat)
 		}
@@ -117,7 +117,7 @@ func (c *call) ringThrough(doorman wire.Contact) {
 }
 
 // hear takes a heartbeat. Only the first is acted on at once, or a peer could have us ring at a new address for each
-// of its doormen.
+// of its witnesses.
 func (c *call) hear(beat wire.Heartbeat) {
 	if !beat.At.After(c.heartbeat.At) || !c.isFresh(beat) || !presence.Verify(c.Env, c.Peer, beat) {
 		return
@@ -129,8 +129,8 @@ func (c *call) hear(beat wire.Heartbeat) {
 	}
 }
 
-// findDoormen goes by our own list, and by those of as many others as it takes.
-func (c *call) findDoormen() {
+// findWitnesses goes by our own list, and by those of as many others as it takes.
+func (c *call) findWitnesses() {
 	wanted := listers
 	if c.listers == nil {
 		route := c.Table.Route(c.peer.Position)
@@ -155,13 +155,13 @@ func (c *call) take(found *wire.Found) {
 	for _, d := range found.Contacts[:min(len(found.Contacts), wire.MaxWitnesses)] {
 		usable := c.Endpoint.Families.Usable[wire.IPOf(d.Addr)] && c.Env.Rules.Allows(d.Addr)
 		near := c.peer.Position.To(d.Position) <= c.Members.Radius(farthest)
-		if !usable || !near || slices.Contains(c.doormen, d) {
+		if !usable || !near || slices.Contains(c.witnesses, d) {
 			continue
 		}
 		if !c.Env.HasWorked(d.ID) {
 			return // No honest list has such a member.
 		}
-		c.doormen = append(c.doormen, d)
+		c.witnesses = append(c.witnesses, d)
 		c.ringThrough(d)
 	}
 }

@@ -1,12 +1,12 @@
 // Package intro lets a reader tell a provider behind a router that it wants a key, so that their programs can dial
 // each other at the same moment. docs/design/introductions.md has the reasons.
 //
-// The caller sends a ring to the provider's doormen, to whom its heartbeats hold a path open, and they pass it on. It
+// The caller sends a ring to the provider's witnesses, to whom its heartbeats hold a path open, and they pass it on. It
 // also rings the provider itself, which opens the caller's own router. The provider calls back, straight to the address
 // in the ring, and only then does the caller name the key and its program's port.
 //
-// So a doorman learns neither, and is believed in nothing: a program is sent only to an address that has answered the
-// provider itself. One honest doorman is enough.
+// So a witness learns neither, and is believed in nothing: a program is sent only to an address that has answered the
+// provider itself. One honest witness is enough.
 package intro
 
 import (
@@ -55,12 +55,12 @@ type Needs struct {
 	Arrived func(Arrival)
 }
 
-// An Introducer plays a peer's three parts: caller, doorman and provider.
+// An Introducer plays a peer's three parts: caller, witness and provider.
 type Introducer struct {
 	Needs
 	// calls are the peer's own, by each of their tickets.
 	calls    map[uint64]*call
-	doorman  *doorman
+	witness  *witness
 	provider *provider
 }
 
@@ -91,8 +91,8 @@ func (l *limit[K]) allows(now time.Time, who K) bool {
 	return allowed
 }
 
-// One caller may ring a provider so often, and all callers together so often. A doorman passes on no more, and a
-// provider takes no more from one doorman, nor tells its programs of more.
+// One caller may ring a provider so often, and a crowd of them so often. A witness passes on no more, and a
+// provider tells its programs of no more.
 const (
 	callerBurst, callerGap = 8, 2 * time.Second
 	crowdBurst, crowdGap   = 64, 200 * time.Millisecond

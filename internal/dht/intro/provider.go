@@ -29,7 +29,7 @@ type provider struct {
 
 	answered  recent.Map[wire.Ring, int]
 	arrived   recent.Map[Arrival, time.Time]
-	byDoorman limit[identity.Key]
+	byWitness limit[identity.Key]
 	byCaller  limit[netip.AddrPort]
 	byAll     limit[struct{}]
 }
@@ -41,7 +41,7 @@ func (in *Introducer) asProvider() *provider {
 			began:     in.Env.Now(),
 			answered:  recent.New[wire.Ring, int](remembered),
 			arrived:   recent.New[Arrival, time.Time](remembered),
-			byDoorman: newLimit[identity.Key](crowdBurst, crowdGap),
+			byWitness: newLimit[identity.Key](2*crowdBurst, crowdGap/2), // It has two crowds.
 			byCaller:  newLimit[netip.AddrPort](callerBurst, callerGap),
 			byAll:     newLimit[struct{}](crowdBurst, crowdGap),
 		}
@@ -49,7 +49,7 @@ func (in *Introducer) asProvider() *provider {
 	return in.provider
 }
 
-// ServeRing calls back. A doorman may have made up the address, so that gets one datagram, shorter than the ring.
+// ServeRing calls back. A witness may have made up the address, so that gets one datagram, shorter than the ring.
 func (in *Introducer) ServeRing(q *rpc.Inquiry, m *wire.Ring) {
 	caller := m.Caller
 	if caller.Key == q.Sender {
@@ -62,13 +62,13 @@ func (in *Introducer) ServeRing(q *rpc.Inquiry, m *wire.Ring) {
 }
 
 // takesRing reports whether to answer a ring that has been passed on. A liar uses up only its own allowance.
-func (in *Introducer) takesRing(doorman wire.Contact, m *wire.Ring) bool {
-	if !in.Witness.Tells(doorman) || !in.Env.Rules.Allows(m.Caller.Addr) {
+func (in *Introducer) takesRing(witness wire.Contact, m *wire.Ring) bool {
+	if !in.Witness.Tells(witness) || !in.Env.Rules.Allows(m.Caller.Addr) {
 		return false
 	}
 	p := in.asProvider()
 	answered, _ := p.answered.Get(*m)
-	if answered == callBacks || !p.byDoorman.allows(in.Env.Now(), doorman.Key) {
+	if answered == callBacks || !p.byWitness.allows(in.Env.Now(), witness.Key) {
 		return false
 	}
 	p.answered.Put(*m, answered+1)

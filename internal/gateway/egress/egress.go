@@ -117,13 +117,13 @@ func (r *Rule) Admit(ctx context.Context, call Call) (string, error) {
 		return "", door.ErrGone
 	}
 	s := sourceOf(call, r.system.links(), r.system.sockets(call))
-	id, err := r.admit(s)
+	id, err := r.admit(s, call.Reads)
 	// If this fails, the watch tries again. A lease whose source was never written is suspended at the next start.
 	_ = r.file.wait(ctx)
 	return id, err
 }
 
-func (r *Rule) admit(s source) (string, error) {
+func (r *Rule) admit(s source, reads bool) (string, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	id := s.id()
@@ -138,13 +138,13 @@ func (r *Rule) admit(s source) (string, error) {
 		default:
 		}
 	}
-	if s.Peer != "" && r.state.Latest[s.Peer] != id {
+	if !reads && s.Peer != "" && r.state.Latest[s.Peer] != id {
 		r.state.Latest[s.Peer] = id
 		r.file.save(r.state)
 	}
 	r.admitted[id] = time.Now()
 	r.review()
-	if r.verdicts[id].standing == Withheld {
+	if !reads && r.verdicts[id].standing == Withheld {
 		r.refusals++
 	}
 	return id, r.verdicts[id].explain(s.Program, r.footing)

@@ -29,6 +29,8 @@ type Call struct {
 	// Peer is the ID of an IPFS program, and Named are its addresses. One that has a DNS name has only its port here.
 	Peer  string
 	Named []netip.AddrPort
+	// Reads says that it only wants to be introduced. Such a call has no say in what becomes of its leases.
+	Reads bool
 }
 
 // A source is all that a call has shown of how its program reaches the internet. A lease is published on the evidence

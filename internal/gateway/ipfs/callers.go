@@ -26,7 +26,7 @@ func (rt *Router) meet(r *http.Request, key lanternway.Key, providers []lanternw
 	if k.ID == "" || len(providers) == 0 {
 		return
 	}
-	call := egress.Call{Caller: door.CallerOf(r), Agent: r.UserAgent(), Peer: k.ID, Listens: true}
+	call := egress.Call{Caller: door.CallerOf(r), Agent: r.UserAgent(), Peer: k.ID, Listens: true, Reads: true}
 	program := func(ctx context.Context) (lanternway.Program, bool) { return rt.publishedProgram(ctx, k, call) }
 	// Kubo does not say how a download fares, and takes a second connection in its stride.
 	rt.broker.Arrange(meet.Wish{Key: key, Owners: [][]lanternway.Record{providers}, Insist: true, Program: program})

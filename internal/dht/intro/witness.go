@@ -6,10 +6,17 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// doorman is the state of passing on rings.
-type doorman struct {
+// witness is the state of passing on rings.
+type witness struct {
 	byCaller limit[pair]
-	byPeer   limit[identity.Key]
+	byPeer   limit[crowd]
+}
+
+// A crowd is all who ring one peer, with a pass or without. A caller has one from its second ring on, so forged
+// addresses cannot keep it out.
+type crowd struct {
+	proven bool
+	peer   identity.Key
 }
 
 type pair struct {
@@ -28,11 +35,11 @@ func (in *Introducer) ServePassRing(q *rpc.Inquiry, m *wire.PassRing) {
 	if !path.IsValid() || !ringsForItself(q, m.Caller) {
 		return
 	}
-	if in.doorman == nil {
-		in.doorman = &doorman{newLimit[pair](callerBurst, callerGap), newLimit[identity.Key](crowdBurst, crowdGap)}
+	if in.witness == nil {
+		in.witness = &witness{newLimit[pair](callerBurst, callerGap), newLimit[crowd](crowdBurst, crowdGap)}
 	}
-	now := in.Env.Now()
-	if in.doorman.byCaller.allows(now, pair{q.Claimant, m.Peer}) && in.doorman.byPeer.allows(now, m.Peer) {
+	w, now := in.witness, in.Env.Now()
+	if w.byCaller.allows(now, pair{q.Claimant, m.Peer}) && w.byPeer.allows(now, crowd{q.Claimant.Proven(), m.Peer}) {
 		in.Endpoint.Tell(wire.ForLookup, wire.Contact{ID: identity.ID{Key: m.Peer}, Addr: path}, &m.Ring)
 	}
 }
