@@ -36,7 +36,7 @@ type Broker struct {
 	running *semaphore.Weighted
 
 	mu    sync.Mutex
-	tries recent.Map[pair, try]
+	began recent.Map[pair, time.Time]
 }
 
 type pair struct {
@@ -44,15 +44,10 @@ type pair struct {
 	port  uint16
 }
 
-// A try is an introduction. ended is closed when it has succeeded or failed.
-type try struct {
-	began time.Time
-	ended chan struct{}
-}
-
 // New returns a Broker that asks through node.
 func New(node Node) *Broker {
-	return &Broker{node: node, running: semaphore.NewWeighted(maxRunning), tries: recent.New[pair, try](remembered)}
+	began := recent.New[pair, time.Time](remembered)
+	return &Broker{node: node, running: semaphore.NewWeighted(maxRunning), began: began}
 }
 
 // A Wish is a program's, to fetch a key from the owners of some records.
@@ -66,30 +61,25 @@ type Wish struct {
 	Program func(context.Context) (lanternway.Program, bool)
 }
 
-// Arrange asks for introductions in the background, and returns a channel that is closed when they have all ended.
-// The program is to dial meanwhile, which opens its router.
-func (b *Broker) Arrange(w Wish) <-chan struct{} {
-	ended, owners := make(chan struct{}), b.choose(w)
+// Arrange asks for introductions in the background. The program is to dial meanwhile, which opens its router.
+func (b *Broker) Arrange(w Wish) {
+	owners := b.choose(w)
 	if len(owners) == 0 || !b.running.TryAcquire(1) {
-		close(ended) // A program that gets nothing asks again.
-		return ended
+		return // A program that gets nothing asks again.
 	}
 	go func() {
-		defer close(ended)
 		defer b.running.Release(1)
-		program, published := w.Program(context.Background())
+		ctx := context.Background()
+		program, published := w.Program(ctx)
 		if !published {
 			return
 		}
-		var tries []try
-		for _, owner := range owners {
-			tries = append(tries, b.introduce(owner, w.Key, program))
+		var all sync.WaitGroup
+		for _, owner := range b.claim(owners, program.Port) {
+			all.Go(func() { _ = b.node.Introduce(ctx, owner, w.Key, program) }) // The node's next answers tell of a failure.
 		}
-		for _, t := range tries {
-			<-t.ended
-		}
+		all.Wait()
 	}()
-	return ended
 }
 
 // choose draws within each group, so that the first owners of a popular key do not get every call.
@@ -114,20 +104,17 @@ func isWorthIt(r lanternway.Record, insist bool) bool {
 	return insist || r.Reach != lanternway.Direct
 }
 
-// introduce begins a try, unless a recent one will do.
-func (b *Broker) introduce(owner lanternway.PeerKey, key lanternway.Key, program lanternway.Program) try {
+// claim returns the owners to whom the program at port has not just been introduced, and notes that it now is.
+func (b *Broker) claim(owners []lanternway.PeerKey, port uint16) (due []lanternway.PeerKey) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if last, _ := b.tries.Get(pair{owner, program.Port}); time.Since(last.began) < openFor {
-		return last
+	for _, owner := range owners {
+		if last, _ := b.began.Get(pair{owner, port}); time.Since(last) >= openFor {
+			b.began.Put(pair{owner, port}, time.Now())
+			due = append(due, owner)
+		}
 	}
-	t := try{time.Now(), make(chan struct{})}
-	b.tries.Put(pair{owner, program.Port}, t)
-	go func() {
-		defer close(t.ended)
-		_ = b.node.Introduce(context.Background(), owner, key, program) // The node's next answers tell of a failure.
-	}()
-	return t
+	return due
 }
 
 // Advice says why none of the other owners who may be online can be reached, and the cure. Otherwise it is empty.

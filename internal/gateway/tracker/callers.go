@@ -16,10 +16,12 @@ import (
 // This file has both ends of an introduction between two homes. docs/design/introductions.md explains it.
 
 const (
-	// dialTime is how long after an introduction a seeder has dialled.
-	dialTime = time.Second
-	// seeThroughTime is how old an announce may get on that account. libtorrent waits ten seconds for its answer.
-	seeThroughTime = 8 * time.Second
+	// dialTime is how soon after an announce an introduced seeder has usually dialled.
+	dialTime = 2 * time.Second
+	// answerTime is how soon a client has read its answer.
+	answerTime = 100 * time.Millisecond
+	// steerTime is how long an announce waits for its own client to take a connection.
+	steerTime = time.Second
 	// maxDials bounds the callers that wait for one client.
 	maxDials = 64
 	// Transmission turns away a second connection from one address until it has cleared the first, twice a second.
@@ -27,7 +29,7 @@ const (
 )
 
 // meet has a's client introduced to the owners that it is about to dial. A seed has no use for other seeds.
-func (t *Tracker) meet(a announce, s swarm) <-chan struct{} {
+func (t *Tracker) meet(a announce, s swarm) {
 	w := meet.Wish{Key: a.key(), Owners: [][]lanternway.Record{s.downloaders}, Insist: a.starved && a.event != "started"}
 	if a.downloading {
 		w.Owners = [][]lanternway.Record{s.seeders, s.downloaders}
@@ -36,39 +38,44 @@ func (t *Tracker) meet(a announce, s swarm) <-chan struct{} {
 		isPublished := func(h lease.Held) bool { return h.Client == a.client && t.gate.Publishes(ctx, h.Source) }
 		return lanternway.Program{Port: a.port}, slices.ContainsFunc(t.leases.On(w.Key, lease.Tracker), isPublished)
 	}
-	return t.broker.Arrange(w)
+	t.broker.Arrange(w)
 }
 
-// seeThrough is for a download of libtorrent's whose seeders all need an introduction. It returns the swarm to tell it
-// of.
+// steerLibtorrent returns the peers to answer with. It is for a download whose seeders all need an introduction, and
+// for a seed whose downloaders do.
 //
 // libtorrent dials a tracker's peer once by uTP, which comes before the other router is open, and then by TCP for 15 s.
 // Meanwhile it turns away half of the peers that dial it. But a peer that the holepunch extension names is dialled by
 // uTP twice. And where strangers reach us, it is best not to dial before the seeder has.
-func (t *Tracker) seeThrough(ctx context.Context, a announce, s swarm) swarm {
-	peers := s.peersBehindRouters()
-	if !a.starved || !slices.Contains(onLibtorrent, a.program) || len(peers) == 0 {
-		return s
+//
+// So they are left out of the answer and named after it. libtorrent would not report a download that ended before it.
+func (t *Tracker) steerLibtorrent(ctx context.Context, a announce, s swarm) []netip.AddrPort {
+	var behind []netip.AddrPort
+	if a.starved {
+		behind = s.behindRouters(s.seeders)
+	} else if !a.downloading {
+		behind = s.behindRouters(s.downloaders)
 	}
-	if t.node.Status().Role == lanternway.Client && a.at.IsValid() {
-		_ = t.starved.introduce(ctx, a.at, a.hash, peers) // The answer names them too.
+	canBeTold := slices.Contains(onLibtorrent, a.program) && a.at.IsValid()
+	if !canBeTold || len(behind) == 0 {
+		return s.peers
 	}
-	select {
-	case <-s.introduced:
-	case <-ctx.Done():
-		return s
+	ctx, cancel := context.WithTimeout(ctx, steerTime)
+	defer cancel()
+	if t.starved.introduce(ctx, a.at, a.hash, nil) != nil {
+		return s.peers // It could not be told later either.
 	}
-	time.Sleep(dialTime)
-	// The client would hear of a failure only five minutes from now.
-	if later, err := t.find(ctx, a); err == nil {
-		return later
+	delay := dialTime
+	if t.node.Status().Role == lanternway.Client {
+		delay = answerTime
 	}
-	return s
+	time.AfterFunc(delay, func() { _ = t.starved.introduce(context.Background(), a.at, a.hash, behind) })
+	return slices.DeleteFunc(slices.Clone(s.peers), func(p netip.AddrPort) bool { return slices.Contains(behind, p) })
 }
 
-// peersBehindRouters returns the seeders that need an introduction, or none if any seeder needs none.
-func (s swarm) peersBehindRouters() (peers []netip.AddrPort) {
-	for _, r := range s.seeders {
+// behindRouters returns the peers of those owners who need an introduction, or none if any owner needs none.
+func (s swarm) behindRouters(owners []lanternway.Record) (peers []netip.AddrPort) {
+	for _, r := range owners {
 		if r.Reach == lanternway.Direct {
 			return nil
 		}
@@ -88,7 +95,7 @@ func (t *Tracker) whyNoWay(a announce, s swarm) string {
 	case advice != "":
 		return "no seeder can be reached from here: " + advice
 	// The nodes can meet where their programs cannot, as when either lacks uTP.
-	case a.event != "started" && len(s.peersBehindRouters()) > 0:
+	case a.event != "started" && len(s.behindRouters(s.seeders)) > 0:
 		return "every seeder is behind a router, and nothing has come yet; " +
 			"on either router, turn on UPnP or forward the client's port"
 	}

@@ -28,8 +28,6 @@ type swarm struct {
 	seeders, downloaders []lanternway.Record
 	// peers leaves out the client that asked.
 	peers []netip.AddrPort
-	// introduced is closed once the introductions that the lookup has led to have ended.
-	introduced <-chan struct{}
 }
 
 func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
@@ -59,7 +57,7 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 			s.peers = append(s.peers, peer)
 		}
 	}
-	s.introduced = t.meet(a, s)
+	t.meet(a, s)
 	return s, nil
 }
 

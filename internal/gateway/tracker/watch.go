@@ -137,19 +137,24 @@ func (l *watchList) keepLooking(ctx context.Context, w *watch, a announce) {
 	}
 }
 
-// follow keeps w.deserted true, and signals each change after the first page, which the announce has seen itself.
+// follow keeps w.deserted true, and signals each new seeder. The announce has seen those of the first page itself.
 func (l *watchList) follow(ctx context.Context, w *watch, changes chan<- struct{}) {
 	defer w.deserted.Store(nil)
 	isAnothers, first := func(r lanternway.Record) bool { return r.Owner != l.node.Key() }, true
+	var known []lanternway.Record
+	isNew := func(r lanternway.Record) bool {
+		return !slices.ContainsFunc(known, func(k lanternway.Record) bool { return k.Owner == r.Owner })
+	}
 	for page, err := range l.node.Watch(ctx, keyOf(w.hash), lanternway.Query{}) {
 		if err == nil && page.Next == "" && !slices.ContainsFunc(page.Records, isAnothers) {
 			w.deserted.Store(&page)
 		} else {
 			w.deserted.Store(nil)
 		}
-		if !first && len(changes) == 0 {
+		seeders := swarmOf(page.Records).seeders
+		if !first && len(changes) == 0 && slices.ContainsFunc(seeders, isNew) {
 			changes <- struct{}{}
 		}
-		first = false
+		first, known = false, seeders
 	}
 }
