@@ -70,6 +70,9 @@ func (t *Tracker) steerLibtorrent(ctx context.Context, a announce, s swarm) []ne
 		delay = answerTime
 	}
 	time.AfterFunc(delay, func() { _ = t.starved.introduce(context.Background(), a.at, a.hash, behind) })
+	if a.downloading {
+		time.AfterFunc(delay+steerTime, func() { t.noteUnreportedEnd(a) })
+	}
 	return slices.DeleteFunc(slices.Clone(s.peers), func(p netip.AddrPort) bool { return slices.Contains(behind, p) })
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
-// This file makes up for three habits of particular clients. journal/client-habits.md has what was tried.
+// This file makes up for habits of particular clients. journal/client-habits.md has what was tried.
 
 const (
 	// holdTime is how long rtorrent's announce is kept waiting for a first peer. It gives up after two minutes.
@@ -69,4 +69,22 @@ func (t *Tracker) hasResumed(ctx context.Context, a announce) bool {
 func (t *Tracker) onlyPosesAsSeed(ctx context.Context, a announce) bool {
 	mayPose := a.program == "aria2" && !a.downloading && a.idle && a.at.IsValid()
 	return mayPose && t.lacksMetadata(ctx, a.at, a.hash)
+}
+
+// noteUnreportedEnd publishes a download of libtorrent's as a seed if it has become one. libtorrent does not report one
+// that ends while an announce is under way, as a small one can when its seeder does the dialling.
+func (t *Tracker) noteUnreportedEnd(a announce) {
+	if a.unread || !hasAll(context.Background(), a.at, a.hash) {
+		return
+	}
+	for _, h := range t.leases.On(a.key(), lease.Tracker) {
+		if h.Client == a.client && h.Partial {
+			h.Partial = false
+			_, _, _ = t.leases.Hold(h.Key, h.Lease) // It has its place already.
+			t.starved.end(a.hash, a.client)
+		}
+	}
+	if stopped := t.stops.note(a); stopped > a.place {
+		t.stop(a, stopped)
+	}
 }

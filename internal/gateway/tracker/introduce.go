@@ -29,6 +29,8 @@ const (
 	ourExtensions           = "d1:md12:ut_holepunchi1eee"
 	// holepunchConnect asks a peer to connect to an address.
 	holepunchConnect = 1
+	// A seed sends haveAll to a peer whose greeting ends in fastExtension (BEP 6).
+	haveAll, fastExtension = 14, "\x04"
 )
 
 const (
@@ -104,6 +106,29 @@ func lacksMetadata(ctx context.Context, client netip.AddrPort, hash string) bool
 	return err == nil && c.MetadataSize == 0
 }
 
+// hasAll reports whether a client says that it has every piece of a torrent.
+func hasAll(ctx context.Context, client netip.AddrPort, hash string) bool {
+	ctx, cancel := context.WithTimeout(ctx, proofTime)
+	defer cancel()
+	_, stream, err := shakeHands(ctx, client, hash)
+	if err != nil {
+		return false
+	}
+	// If either of these fails, so does the reading.
+	_, _ = io.WriteString(stream, greeting[:len(greeting)-1]+fastExtension+hash+rand.Text()[:peerIDSize])
+	heard := bufio.NewReader(io.LimitReader(stream, maxHeard))
+	_, _ = heard.Discard(greetingSize)
+	for {
+		message, err := readMessage(heard)
+		if err != nil {
+			return false
+		}
+		if len(message) > 0 && message[0] != extended {
+			return message[0] == haveAll
+		}
+	}
+}
+
 // A conversation is with a client that has listed its extensions.
 type conversation struct {
 	extensions
@@ -166,11 +191,7 @@ func readExtensions(r *bufio.Reader) (listed extensions, err error) {
 		return listed, err
 	}
 	for {
-		var size uint32
-		if err := binary.Read(r, binary.BigEndian, &size); err != nil {
-			return listed, err
-		}
-		message, err := io.ReadAll(io.LimitReader(r, int64(size)))
+		message, err := readMessage(r)
 		if err != nil {
 			return listed, err
 		}
@@ -179,6 +200,14 @@ func readExtensions(r *bufio.Reader) (listed extensions, err error) {
 			return listed, err
 		}
 	}
+}
+
+func readMessage(r io.Reader) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(r, int64(size)))
 }
 
 func appendExtended(b []byte, extension byte, payload []byte) []byte {

@@ -35,8 +35,8 @@ type announce struct {
 	downloading, starved bool
 	// idle says that it has neither received nor sent anything.
 	idle bool
-	// mayBePrivate says that the URL has the parameter Unread, and that the client has since got the metadata.
-	mayBePrivate bool
+	// unread says that the URL has the parameter Unread, and mayBePrivate that the client has since got the metadata.
+	unread, mayBePrivate bool
 }
 
 func (a announce) key() lanternway.Key { return keyOf(a.hash) }
@@ -105,6 +105,7 @@ func parseAnnounce(r *http.Request) (a announce, err error) {
 	a.downloading = left > 0 || (err != nil && a.event != "completed")
 	// A client that has all the files that it wants says "paused", and waits for nothing (BEP 21).
 	a.starved = a.downloading && query.Has("left") && isZero("downloaded") && a.event != "paused"
+	a.unread = query.Has(Unread)
 	a.idle = isZero("downloaded") && isZero("uploaded")
 	// A client counts what it has received anew at each start, so only what it lacks shows whether it knows the torrent's size.
 	a.mayBePrivate = query.Has(Unread) && (!a.starved || left > libtorrentUnknown && left < transmissionUnknown)
