@@ -35,14 +35,17 @@ func (t *Tracker) meet(a announce, s swarm) {
 		w.Owners = [][]lanternway.Record{s.seeders, s.downloaders}
 	}
 	w.Program = func(ctx context.Context) (lanternway.Program, bool) {
+		// The other side could not get through to such a client, and libtorrent may turn it away while it tries.
+		if slices.Contains(withoutUTP, a.program) && t.node.Status().Role == lanternway.Client {
+			return lanternway.Program{}, false
+		}
 		isPublished := func(h lease.Held) bool { return h.Client == a.client && t.gate.Publishes(ctx, h.Source) }
 		return lanternway.Program{Port: a.port}, slices.ContainsFunc(t.leases.On(w.Key, lease.Tracker), isPublished)
 	}
 	t.broker.Arrange(w)
 }
 
-// steerLibtorrent returns the peers to answer with. It is for a download whose seeders all need an introduction, and
-// for a seed whose downloaders do.
+// steerLibtorrent is for a download whose seeders all need an introduction. It returns the peers to answer with.
 //
 // libtorrent dials a tracker's peer once by uTP, which comes before the other router is open, and then by TCP for 15 s.
 // Meanwhile it turns away half of the peers that dial it. But a peer that the holepunch extension names is dialled by
@@ -50,14 +53,9 @@ func (t *Tracker) meet(a announce, s swarm) {
 //
 // So they are left out of the answer and named after it. libtorrent would not report a download that ended before it.
 func (t *Tracker) steerLibtorrent(ctx context.Context, a announce, s swarm) []netip.AddrPort {
-	var behind []netip.AddrPort
-	if a.starved {
-		behind = s.behindRouters(s.seeders)
-	} else if !a.downloading {
-		behind = s.behindRouters(s.downloaders)
-	}
+	behind := s.seedersBehindRouters()
 	canBeTold := slices.Contains(onLibtorrent, a.program) && a.at.IsValid()
-	if !canBeTold || len(behind) == 0 {
+	if !a.starved || !canBeTold || len(behind) == 0 {
 		return s.peers
 	}
 	ctx, cancel := context.WithTimeout(ctx, steerTime)
@@ -70,15 +68,13 @@ func (t *Tracker) steerLibtorrent(ctx context.Context, a announce, s swarm) []ne
 		delay = answerTime
 	}
 	time.AfterFunc(delay, func() { _ = t.starved.introduce(context.Background(), a.at, a.hash, behind) })
-	if a.downloading {
-		time.AfterFunc(delay+steerTime, func() { t.noteUnreportedEnd(a) })
-	}
+	time.AfterFunc(delay+steerTime, func() { t.noteUnreportedEnd(a) })
 	return slices.DeleteFunc(slices.Clone(s.peers), func(p netip.AddrPort) bool { return slices.Contains(behind, p) })
 }
 
-// behindRouters returns the peers of those owners who need an introduction, or none if any owner needs none.
-func (s swarm) behindRouters(owners []lanternway.Record) (peers []netip.AddrPort) {
-	for _, r := range owners {
+// seedersBehindRouters returns those that need an introduction, or none if any seeder needs none.
+func (s swarm) seedersBehindRouters() (peers []netip.AddrPort) {
+	for _, r := range s.seeders {
 		if r.Reach == lanternway.Direct {
 			return nil
 		}
@@ -98,7 +94,7 @@ func (t *Tracker) whyNoWay(a announce, s swarm) string {
 	case advice != "":
 		return "no seeder can be reached from here: " + advice
 	// The nodes can meet where their programs cannot, as when either lacks uTP.
-	case a.event != "started" && len(s.behindRouters(s.seeders)) > 0:
+	case a.event != "started" && len(s.seedersBehindRouters()) > 0:
 		return "every seeder is behind a router, and nothing has come yet; " +
 			"on either router, turn on UPnP or forward the client's port"
 	}

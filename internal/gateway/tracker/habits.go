@@ -26,6 +26,9 @@ var (
 // onLibtorrent are the user agents of the clients that are built on libtorrent.
 var onLibtorrent = []string{"qbittorrent", "deluge", "libtorrent"}
 
+// withoutUTP are those of the clients that have only TCP.
+var withoutUTP = []string{"aria2", "rtorrent"}
+
 // awaitPeers is for a download of rtorrent's that has found nobody. After an answer it stays away for five minutes,
 // and it takes no introductions. But it waits for an answer, and after a failure it soon asks again.
 func (t *Tracker) awaitPeers(ctx context.Context, a announce) (swarm, error) {

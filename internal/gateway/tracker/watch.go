@@ -19,6 +19,8 @@ const (
 	maxIntroduced = 20
 	// watchPeriod leaves a client that heeds minInterval the time to come back by itself.
 	watchPeriod = minInterval + 5*time.Second
+	// settleTime is for how long a new watch is backed by lookups. A lost notice could cost its user over a minute.
+	settleTime = 2 * time.Minute
 	// watchTime lasts until libtorrent's next announce, which begins another watch if need be.
 	watchTime = libtorrentInterval + minInterval
 )
@@ -39,6 +41,7 @@ type watchList struct {
 type watch struct {
 	hash, client string
 	stop         context.CancelFunc
+	began        time.Time
 	// Each announce puts off the end of the watch, and its next lookup.
 	expiry *time.Timer
 	period *time.Ticker
@@ -68,7 +71,7 @@ func (l *watchList) update(a announce) bool {
 		l.remove(l.watches[0])
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	w = &watch{hash: a.hash, client: a.client, stop: stop}
+	w = &watch{hash: a.hash, client: a.client, stop: stop, began: time.Now()}
 	w.expiry, w.period = time.AfterFunc(watchTime, stop), time.NewTicker(watchPeriod)
 	l.watches = append(l.watches, w)
 	go func() {
@@ -93,7 +96,7 @@ func (l *watchList) end(hash, client string) {
 func (l *watchList) deserted(a announce) *lanternway.Answer {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if w := l.on(a.hash, a.client); w != nil {
+	if w := l.on(a.hash, a.client); w != nil && time.Since(w.began) > settleTime {
 		return w.deserted.Load()
 	}
 	return nil

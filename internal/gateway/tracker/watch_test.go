@@ -38,7 +38,7 @@ func TestADownloadWaitsForItsSeederWithoutLookups(t *testing.T) {
 			time.Sleep(minInterval)
 			ask(t, tracker, 0, starved)
 		}
-		if node.lookups.Load() > 1 {
+		if node.lookups.Load() > 1+int32(settleTime/minInterval) {
 			t.Errorf("an hour's wait took %d lookups", node.lookups.Load())
 		}
 		if at := <-told; !at.Equal(node.seederComes) || len(ask(t, tracker, 0, starved).Peers) == 0 {
