@@ -8,33 +8,38 @@ package recent
 // and leaves nothing to the order of map iteration, so runs can be replayed.
 type Map[K comparable, V any] struct {
 	n          int
-	young, old map[K]V
+	young, old *generation[K, V]
 }
 
 // New returns an empty Map. It takes memory only as it fills.
 func New[K comparable, V any](n int) Map[K, V] { return Map[K, V]{n: n} }
 
 // Get returns the value last put for k, if it is still remembered.
-func (m *Map[K, V]) Get(k K) (V, bool) {
-	if v, ok := m.young[k]; ok {
-		return v, true
+func (m *Map[K, V]) Get(k K) (v V, ok bool) {
+	for _, g := range [...]*generation[K, V]{m.young, m.old} {
+		if i := g.find(k); i >= 0 {
+			return g.values[i], true
+		}
 	}
-	v, ok := m.old[k]
-	return v, ok
+	return v, false
 }
 
 // Put remembers v for k.
 func (m *Map[K, V]) Put(k K, v V) {
-	if _, ok := m.young[k]; !ok && (m.young == nil || len(m.young) >= m.n) {
-		m.young, m.old = map[K]V{}, m.young
+	if i := m.young.find(k); i >= 0 {
+		m.young.values[i] = v
+		return
 	}
-	m.young[k] = v
+	if m.young == nil || len(m.young.keys) >= m.n {
+		m.young, m.old = new(generation[K, V]), m.young
+	}
+	m.young.add(k, v)
 }
 
 // Delete forgets k.
 func (m *Map[K, V]) Delete(k K) {
-	delete(m.young, k)
-	delete(m.old, k)
+	m.young.remove(k)
+	m.old.remove(k)
 }
 
 // Clear forgets everything.

@@ -68,7 +68,8 @@ func (b *Book) SetGiven(given []wire.Contact) {
 func (b *Book) Given() []keyspace.Point { return slices.Sorted(maps.Values(b.answered)) }
 
 // GivenContacts returns how to reach them.
-func (b *Book) GivenContacts() (contacts []wire.Contact) {
+func (b *Book) GivenContacts() []wire.Contact {
+	contacts := make([]wire.Contact, 0, len(b.answered))
 	for _, c := range b.given {
 		if position, answered := b.answered[c.Key]; answered {
 			c.Position = position

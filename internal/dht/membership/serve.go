@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -78,6 +79,9 @@ func add(reply *wire.Synced, e Entry, brief bool, room *int) bool {
 		return *room >= 0
 	}
 	a := e.Announcement()
+	if len(reply.Announcements) == 1 { // Where a second is lacking, most are.
+		reply.Announcements = slices.Grow(reply.Announcements, max(*room, 0)/a.Size())
+	}
 	if *room -= a.Size(); *room >= 0 {
 		reply.Announcements = append(reply.Announcements, a)
 	}

@@ -42,7 +42,9 @@ func (m *Monitor) ClockAhead() time.Duration {
 	if len(m.clock.offsets) == 0 {
 		return 0
 	}
-	return slices.Sorted(slices.Values(m.clock.offsets))[len(m.clock.offsets)/2]
+	offsets := append(make([]time.Duration, 0, clockVotes), m.clock.offsets...)
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2]
 }
 
 // ClockJumped forgets what peers have said of the clock, and asks them again.
@@ -123,7 +125,7 @@ func (m *Monitor) offset(theirs time.Time, roundTrip time.Duration) time.Duratio
 // compareClocks takes the time in the reply of a peer that we have drawn, and reports whether it is close to ours.
 func (m *Monitor) compareClocks(theirs time.Time, roundTrip time.Duration) (agrees bool) {
 	c, offset := m.clock, m.offset(theirs, roundTrip)
-	c.offsets = append(c.offsets[max(len(c.offsets)-clockVotes+1, 0):], offset)
+	c.offsets = append(slices.Delete(c.offsets, 0, max(len(c.offsets)-clockVotes+1, 0)), offset)
 	m.env.SetClockAhead(m.ClockAhead())
 	agrees = offset.Abs() <= network.Skew
 	if agrees {

@@ -48,7 +48,9 @@ func (k *Knocker) Visited(q *rpc.Inquiry) {
 		return
 	}
 	if _, listed := k.members.Get(q.Position); !listed {
-		k.clients = slices.DeleteFunc(k.clients, func(v visit) bool { return v.Key == q.Sender })
+		k.clients = slices.DeleteFunc(k.clients, func(v visit) bool {
+			return v.Key == q.Sender || k.env.Since(v.at) > visitLasts
+		})
 		k.clients = append(slices.Delete(k.clients, 0, max(len(k.clients)-maxVisitors+1, 0)), visit{q.Asker(), k.env.Now()})
 	}
 }

@@ -70,6 +70,7 @@ type Monitor struct {
 	// those.
 	remeasuring int
 	remeasured  timer.Bucket
+	trial       trial
 	// latest has the last bits of the positions that were last drawn, the latest first.
 	latest [rpc.Samples - 1]uint32
 	budget *rate.Limiter
@@ -326,6 +327,7 @@ func (m *Monitor) poll(f *family) {
 			m.count(f, voter, reply, abstained)
 		}
 		if gauged {
+			m.trial.take(took)
 			m.ep.Gauge.End(sample(), took)
 			m.ep.Window.Enrol(reply.Position, took, idle)
 		}

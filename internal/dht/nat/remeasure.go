@@ -12,7 +12,25 @@ const (
 	remeasurePolls = rpc.History * 3 / 4
 	// An overload may ebb in a few steps. After remeasureBurst runs of polls, liars can cause one in remeasureGap.
 	remeasureBurst, remeasureGap = 3, 5 * time.Minute
+	// falseAlarm ends a run. If the median is right, that takes about 20 polls. If it is twice too long, 1 run in 100
+	// ends.
+	falseAlarm = 8
 )
+
+// A trial compares the polls of a run with the median that they are to replace.
+type trial struct {
+	median time.Duration
+	// lead grows only while over two thirds are quicker.
+	lead int
+}
+
+func (t *trial) take(took time.Duration) {
+	if took < t.median {
+		t.lead++
+	} else {
+		t.lead -= 2
+	}
+}
 
 // remeasure replaces the gauge's history. It has a budget of its own, since an overload uses up that of the other
 // polls.
@@ -23,14 +41,14 @@ func (m *Monitor) remeasure() {
 		return
 	}
 	m.remeasured.Spend(m.env.Now(), remeasureGap)
-	m.remeasuring = remeasurePolls
+	m.remeasuring, m.trial = remeasurePolls, trial{median: m.ep.Gauge.Median()}
 	m.remeasureSome()
 }
 
 // remeasureSome sends as many polls as may be out at once, and comes back for the rest. It stops if the overload
-// returns.
+// returns, or if the polls so far show that the median is about right.
 func (m *Monitor) remeasureSome() {
-	if m.ep.Strained() {
+	if m.ep.Strained() || m.trial.lead <= -falseAlarm {
 		m.remeasuring = 0
 	}
 	f := &m.families[wire.IPv4]

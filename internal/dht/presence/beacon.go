@@ -78,9 +78,8 @@ func (b *Beacon) Pulse(ips record.IPs, open [2]netip.AddrPort) {
 		b.open, b.opened = open, now
 	}
 	witnesses := WitnessesOf(b.members, b.env.Self.Position, b.ep.Families)
-	contacts := slices.Concat(witnesses.Contacts, b.bridges(witnesses))
-	told := make(tellings, 0, len(contacts))
-	for _, c := range contacts {
+	told := make(tellings, 0, wire.MaxWitnesses)
+	for _, c := range append(witnesses.Contacts, b.bridges(witnesses)...) {
 		if told.has(c) {
 			continue
 		}
@@ -91,7 +90,8 @@ func (b *Beacon) Pulse(ips record.IPs, open [2]netip.AddrPort) {
 		}
 		told = append(told, telling{c.Position, c.Addr, last})
 	}
-	if b.told = told; witnesses.Count > wire.MaxWitnesses && b.env.Since(b.consulted) >= Period {
+	b.told = append(b.told[:0], told...)
+	if witnesses.Count > wire.MaxWitnesses && b.env.Since(b.consulted) >= Period {
 		b.consulted = now
 		b.consult()
 	}

@@ -113,6 +113,9 @@ func (g *Gauge) Assume() {
 	}
 }
 
+// Median returns the round trip that Patience goes by.
+func (g *Gauge) Median() time.Duration { return g.median }
+
 // Patience returns how long to give a peer in the ordinary course of a lookup.
 func (g *Gauge) Patience() time.Duration {
 	return min(max(g.median*patienceHalves/2, minPatience), maxPatience)
