@@ -1,6 +1,7 @@
 package lanternway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"iter"
@@ -20,8 +21,10 @@ type LightConfig struct {
 	// numbers that the client has seen, and some members to ask once those of its link have left.
 	Dir string
 	// Network is the network to ask. Nil means the one that Dir was last used with.
-	Network     *Network
-	Bootstrap   []Contact
+	Network   *Network
+	Bootstrap []Contact
+	// Listen is the UDP address to send from. Empty means any address and any port.
+	Listen      string
 	Interface   string
 	ClockOffset time.Duration
 }
@@ -36,15 +39,14 @@ type LightClient struct{ node *Node }
 func OpenLight(cfg LightConfig) (*LightClient, error) {
 	return Config{
 		Dir: cfg.Dir, Network: cfg.Network, Bootstrap: cfg.Bootstrap, Interface: cfg.Interface, ClockOffset: cfg.ClockOffset,
-	}.openLight(nil)
+	}.openLight(cmp.Or(cfg.Listen, ":0"), nil)
 }
 
-// openLight returns a light client on a port of its own. It uses the given store, if a node has that open already.
-func (cfg Config) openLight(lent *store.Store) (*LightClient, error) {
-	host, _, _ := net.SplitHostPort(cfg.Listen) // Without one, it is every address.
+// openLight returns a light client. It uses the given store, if a node has that open already.
+func (cfg Config) openLight(listen string, lent *store.Store) (*LightClient, error) {
 	node, err := Start(context.Background(), Config{
 		Dir: cfg.Dir, Network: cfg.Network, Bootstrap: cfg.Bootstrap, Interface: cfg.Interface, ClockOffset: cfg.ClockOffset,
-		Listen: net.JoinHostPort(host, "0"), UploadCap: cfg.UploadCap, light: true, lent: lent,
+		Listen: listen, UploadCap: cfg.UploadCap, light: true, lent: lent,
 	})
 	if err != nil {
 		return nil, err
@@ -98,7 +100,8 @@ func (cfg Config) lookUpMeanwhile(network *Network, disk *store.Store) (end func
 		return func() {}
 	}
 	cfg.Network = network
-	client, err := cfg.openLight(disk)
+	host, _, _ := net.SplitHostPort(cfg.Listen) // Without one, it is every address.
+	client, err := cfg.openLight(net.JoinHostPort(host, "0"), disk)
 	if err != nil {
 		cfg.Logger.Info("lookups must wait until the identity is minted", "reason", err)
 		return func() {}

@@ -37,7 +37,7 @@ func newReader(cmd *cobra.Command) *client {
 			return err
 		}
 		cobra.OnFinalize(func() { _ = light.Close() }) // Nothing has been shown whose mark is not on disk.
-		c.Client = api.ClientOf(light)
+		c.Client, _ = api.ClientOf(light)              // It ends with the process.
 		return nil
 	}
 	return c

@@ -180,3 +180,18 @@ func TestALightClientIsNotFooledBySybilsWhoNameHonestIDsWhereNobodyIs(t *testing
 		}
 	}
 }
+
+func TestALightClientThatWatchesIsToldToLookAgainWithinAMinute(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8)
+	n := w.lightClient(8, w.nodes[:7], nil)()
+	call := n.Watch(n.clock(), content(0))
+	n.drain()
+	w.run(time.Minute)
+	hints := len(n.results[call])
+	n.Cancel(call)
+	w.run(2 * time.Minute)
+	if hints == 0 || len(n.results[call]) > hints {
+		t.Errorf("it had %d hints while it watched, and %d in all", hints, len(n.results[call]))
+	}
+}

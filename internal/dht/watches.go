@@ -28,7 +28,11 @@ func (p *Peer) assembleWatches() {
 // until it is cancelled. The caller makes those lookups with Query.Watched, and the first of them unasked.
 func (p *Peer) Watch(now time.Time, key record.Key) Call {
 	c := p.open(now, wire.ForLookup)
-	stop, err := p.watches.Watch(key, func() { p.calls.tell(c, Result{Early: true}) })
+	begin := p.watches.Watch
+	if p.guide != nil {
+		begin = p.guide.Watch
+	}
+	stop, err := begin(key, func() { p.calls.tell(c, Result{Early: true}) })
 	if err != nil {
 		p.calls.tell(c, Result{Err: fmt.Errorf("%w: %w", ErrBusy, err)})
 		return c.id

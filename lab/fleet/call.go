@@ -30,7 +30,9 @@ func (m *member) call(step plan.Step) {
 // callOnce makes one request, and returns the cursor if it was a follow-up that has more pages to read.
 func (m *member) callOnce(step plan.Step, walk calls.Walk, cursor string) (next string) {
 	f, answer := m.f, calls.Answer{Outcome: history.Broken, Walk: walk}
-	if l := m.life.Load(); l != nil {
+	if f.Peers[m.id].Light {
+		answer.Outcome = calls.OutcomeOf(m.askAsLightClient(step, &answer))
+	} else if l := m.life.Load(); l != nil {
 		var err error
 		next, err = m.ask(l.ctx, step, cursor, &answer)
 		answer.Outcome, answer.Cursor = calls.OutcomeOf(err), calls.HashOf(next)

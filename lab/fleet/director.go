@@ -112,6 +112,8 @@ func (f *fleet) do(step plan.Step) {
 	case m == nil:
 		f.startAttacker(step.Peer, f.bootstrap(step))
 	case f.calledOff(step):
+	case f.Peers[m.id].Light && !isCall(step):
+		m.changeLight(step)
 	case step.Do == plan.Entrust || step.Do == plan.Recall:
 		m.entrust(step)
 	case step.Do == plan.Watch:

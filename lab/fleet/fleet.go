@@ -87,9 +87,6 @@ func Check(s *scenario.Scenario, hosts int) error {
 	if s.Network.OnDisk {
 		return s.Errorf("network.on_disk", simulate, "keep small stores on disk alone")
 	}
-	if s.Load.LightShare != 0 {
-		return s.Errorf("load.light_share", simulate, "start light clients")
-	}
 	if s.Load.LeasesPerSecond != 0 {
 		return s.Errorf("load.leases_per_second", simulate, "take leases")
 	}

@@ -38,6 +38,8 @@ type member struct {
 	// life is nil while no process answers.
 	life atomic.Pointer[life]
 
+	// link has the peers that the member was given, if it is a light client.
+	link []wire.Contact
 	// library is nil unless the plan gives the member a batch.
 	library *library
 

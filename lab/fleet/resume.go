@@ -123,6 +123,7 @@ func (f *fleet) passOver(step plan.Step, p *past) {
 		}
 	case step.Do == plan.Entrust || step.Do == plan.Recall:
 		f.book.Write(history.Line{Note: "A machine went down after a batch had begun, whose later keys were not followed."})
+	case f.Peers[m.id].Light: // It would have ended by now.
 	case step.Do == plan.Backup:
 		if !m.disk.HasBackup() {
 			m.backUp()

@@ -69,25 +69,47 @@ func (i *interim) serve(w http.ResponseWriter, r *http.Request) bool {
 	return true
 }
 
-// ClientOf returns a Client whose lookups a light client in this process answers. No other program can reach it.
-func ClientOf(light *lanternway.LightClient) *Client {
-	pipes := make(pipeListener)
+// ClientOf returns a Client whose lookups a light client in this process answers, until stop is called.
+// No other program can reach it.
+func ClientOf(light *lanternway.LightClient) (c *Client, stop func() error) {
+	pipes := &pipeListener{conns: make(chan net.Conn)}
+	pipes.open, pipes.close = context.WithCancel(context.Background())
 	server := &http.Server{Handler: lookupRoutes(light), ReadHeaderTimeout: time.Minute}
-	go server.Serve(pipes) //nolint:errcheck // It ends with the process.
-	c := NewClient("http://light-client")
+	go server.Serve(pipes) //nolint:errcheck // It ends only when it is closed.
+	c = NewClient("http://light-client")
 	c.HTTP.Transport = &http.Transport{DialContext: pipes.dial}
-	return c
+	return c, server.Close
 }
 
 // A pipeListener accepts connections from its own process.
-type pipeListener chan net.Conn
-
-func (l pipeListener) dial(context.Context, string, string) (net.Conn, error) {
-	ours, theirs := net.Pipe()
-	l <- theirs
-	return ours, nil
+type pipeListener struct {
+	conns chan net.Conn
+	open  context.Context
+	close context.CancelFunc
 }
 
-func (l pipeListener) Accept() (net.Conn, error) { return <-l, nil }
-func (pipeListener) Close() error                { return nil }
-func (pipeListener) Addr() net.Addr              { return &net.UnixAddr{Name: "pipe"} }
+func (l *pipeListener) dial(context.Context, string, string) (net.Conn, error) {
+	ours, theirs := net.Pipe()
+	select {
+	case l.conns <- theirs:
+		return ours, nil
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Close() error {
+	l.close()
+	return nil
+}
+
+func (*pipeListener) Addr() net.Addr { return &net.UnixAddr{Name: "pipe"} }
