@@ -15,8 +15,6 @@ const (
 	pageSize = 8192
 	// window is how many pages share their items.
 	window = 16
-	// After inOrder insertions in a row into one page, items are taken to come in order.
-	inOrder = 8
 )
 
 // Pages is a list of items, each of which is one or more elements of a page. An item may take a fifth of a page at
@@ -30,9 +28,7 @@ type Pages[T any] struct {
 	// function that it returns is then told up to which page they have gone.
 	Moving func(from, to int) (moved func(to int))
 
-	// last is the page of the last insertion, and streak how many in a row have gone to one page.
-	last, streak int
-	scratch      []T
+	scratch []T
 }
 
 func (p *Pages[T]) capacity() int { return pageSize / int(unsafe.Sizeof(*new(T))) }
@@ -45,35 +41,9 @@ func (p *Pages[T]) MakeRoom(page, offset, size int) (int, int) {
 		p.All = [][]T{make([]T, 0, p.capacity())}
 		moved(1)
 	}
-	if page != p.last {
-		p.streak = 0
+	if len(p.All[page])+size <= p.capacity() {
+		return page, offset
 	}
-	switch {
-	case len(p.All[page])+size <= p.capacity():
-	case p.streak >= inOrder && len(p.All) > window:
-		page, offset = p.split(page, offset, size)
-	default:
-		page, offset = p.share(page, offset, size)
-	}
-	p.last, p.streak = page, min(p.streak+1, inOrder)
-	return page, offset
-}
-
-// split is MakeRoom for items that come in order. They will fill a new page by themselves, and sharing would make room
-// for only a few at a time.
-func (p *Pages[T]) split(page, offset, size int) (int, int) {
-	moved := p.moving(page, page+1)
-	p.All = slices.Insert(p.All, page+1, append(make([]T, 0, p.capacity()), p.All[page][offset:]...))
-	p.All[page] = p.All[page][:offset]
-	moved(page + 2)
-	if offset+size > p.capacity() {
-		return page + 1, 0
-	}
-	return page, offset
-}
-
-// share is MakeRoom for any other.
-func (p *Pages[T]) share(page, offset, size int) (int, int) {
 	from, to := p.windowAt(page)
 	for _, before := range p.All[from:page] {
 		offset += len(before)
