@@ -135,13 +135,7 @@ func (v *vault) tidy() error {
 	if err := v.putBack(); err != nil {
 		return err
 	}
-	return files.Replace(path, 0o600, func(f *os.File) (err error) {
-		zeros := make([]byte, growth)
-		for at := 0; at < spareSize && err == nil; at += len(zeros) {
-			_, err = f.Write(zeros)
-		}
-		return err
-	})
+	return files.Replace(path, 0o600, func(f *os.File) error { return extend(f, 0, spareSize) })
 }
 
 // putBack restores the segments that were deleted while they were open.
