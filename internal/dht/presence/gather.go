@@ -13,24 +13,57 @@ import (
 // This file is a Search's side of the Boards. It asks a holder for the heartbeats of a first page's owners before it
 // asks their witnesses, and afterwards leaves those that were missing with all the holders.
 
-// boardsAsked is how many are asked about one owner at most.
-const boardsAsked = 2
+const (
+	// boardsAsked is how many are asked about one owner at most.
+	boardsAsked = 3
+	// An owner of a popular key is likely to be on the page once so many holders list it. Until then it may be one that
+	// only a liar shows, so only the first few are checked, for the sake of a caller who needs just one.
+	likelyListers, firstFew = 4, 2
+)
 
 // gathering is what a Search knows of the Boards.
 type gathering struct {
-	// empty are the holders who have had nothing.
+	// deferred are the records whose owners nobody has been asked about, and released counts the others.
+	deferred []record.Record
+	released int
+	// empty are the holders who have lacked most of what they were asked for.
 	empty []*lookup.Peer
 	// missed are the owners whom no Board has had, and wanted says that other readers could use their heartbeats.
 	missed []identity.Key
 	wanted bool
 }
 
+// release begins to find out about the owners who are worth it by now.
+func (s *Search) release() {
+	var due []record.Record
+	s.boards.deferred = slices.DeleteFunc(s.boards.deferred, func(r record.Record) bool {
+		listers := len(s.first.Keepers(r))
+		unlikely := listers > 0 && listers < likelyListers && s.boards.released >= firstFew
+		if unlikely && !hasOwner(s.page.Records, r) && len(s.jobs) == 1 {
+			return false
+		}
+		due, s.boards.released = append(due, r), s.boards.released+1
+		return true
+	})
+	s.gather(due, boardsAsked)
+	if len(s.boards.deferred) > 0 && s.settled.IsZero() {
+		s.env.Reset(&s.timer, s.ep.Gauge.Patience()/15)
+	}
+}
+
+func hasOwner(records []record.Record, of record.Record) bool {
+	return slices.ContainsFunc(records, func(r record.Record) bool { return r.Owner() == of.Owner() })
+}
+
 // gather finds out about the owners of records, from Boards if the key has any. An owner whom one lacks is checked,
-// unless it has lacked all and tries remain: its holder may be new, or a liar.
+// unless it has lacked most and tries remain: its holder may be new, or a liar.
 func (s *Search) gather(records []record.Record, tries int) {
 	for len(records) > 0 {
 		keepers := s.first.Keepers(records[0])
 		i := slices.IndexFunc(keepers, func(p *lookup.Peer) bool { return !slices.Contains(s.boards.empty, p) })
+		if i < 0 && tries == boardsAsked {
+			i = len(keepers) - 1
+		}
 		if i < 0 || tries == 0 {
 			s.enqueue(records[0].Owner())
 			records = records[1:]
@@ -55,10 +88,10 @@ func (s *Search) askBoard(keeper *lookup.Peer, records []record.Record, tries in
 			return
 		}
 		asking.Close()
-		if len(lacked) < len(records) {
-			tries = 0
-		} else if len(records) > 1 {
+		if 2*len(lacked) > len(records) {
 			s.boards.empty = append(s.boards.empty, keeper)
+		} else {
+			tries = 0
 		}
 		s.gather(lacked, tries)
 	})

@@ -19,7 +19,7 @@ const (
 	// members lying, one check in 2,000 hears no honest one.
 	listers = 14
 	// A check begins with firstListers of them, or with ownSample witnesses from our own list.
-	firstListers, ownSample = 6, 4
+	firstListers, ownSample = 8, 4
 	// Each denial has moreListers asked, and after manyDenials the check turns thorough.
 	moreListers, manyDenials = 2, 6
 	// fetchers is how many listers are asked for one list at a time, since one may have copied its digest.

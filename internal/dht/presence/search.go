@@ -108,7 +108,6 @@ func (s *Search) halt() {
 
 // want has the owners of records checked.
 func (s *Search) want(records []record.Record) {
-	var unknown []record.Record
 	for _, r := range records {
 		if _, seen := s.seen[r.Owner()]; seen {
 			continue
@@ -117,10 +116,9 @@ func (s *Search) want(records []record.Record) {
 		if state := s.Known(r.Owner()); state != Unknown {
 			s.learn(r.Owner(), state)
 		} else {
-			unknown = append(unknown, r)
+			s.boards.deferred = append(s.boards.deferred, r)
 		}
 	}
-	s.gather(unknown, boardsAsked)
 	s.env.Reset(&s.timer, 0)
 }
 
@@ -138,6 +136,7 @@ func (s *Search) learn(owner identity.Key, state State) {
 
 // advance takes every step that has become possible, and sets the timer for the next that time alone will bring.
 func (s *Search) advance() {
+	s.release()
 	for ; len(s.queue) > 0 && !s.ep.Congested(); s.queue = s.queue[1:] {
 		owner := s.queue[0]
 		s.stops = append(s.stops, s.Check(s.jobs[0], owner, func(state State) { s.learn(owner, state) }))
