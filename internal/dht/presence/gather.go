@@ -15,10 +15,10 @@ import (
 
 const (
 	// boardsAsked is how many are asked about one owner at most.
-	boardsAsked = 3
+	boardsAsked = 2
 	// An owner of a popular key is likely to be on the page once so many holders list it. Until then it may be one that
 	// only a liar shows, so only the first few are checked, for the sake of a caller who needs just one.
-	likelyListers, firstFew = 4, 2
+	likelyListers, firstFew = 3, 2
 )
 
 // gathering is what a Search knows of the Boards.

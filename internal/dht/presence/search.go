@@ -65,8 +65,9 @@ type Search struct {
 	beats  Heartbeats
 	stops  []func()
 	timer  timer.Timer
-	// held says that the upload cap has kept the search or its checks waiting.
-	held bool
+	// held is how long the upload cap has kept the search or its checks waiting, before heldSince if that is set.
+	held      time.Duration
+	heldSince time.Time
 	// stopped says that no answer is to come.
 	stopped bool
 }
@@ -76,7 +77,10 @@ func (c *Checker) Search(reader *query.Reader, job *rpc.Job, q query.Query, earl
 	s := &Search{
 		Checker: c, reader: reader, query: q, done: done, began: c.env.Now(),
 		jobs: []*rpc.Job{{Purpose: job.Purpose}}, states: States{}, seen: map[identity.Key]time.Time{},
-		beats: Heartbeats{}, held: c.ep.Queued(),
+		beats: Heartbeats{},
+	}
+	if c.ep.Queued() {
+		s.held = latest
 	}
 	s.timer.Fire, q.Early = s.advance, true
 	s.first = reader.Read(job, q, func(records []record.Record) {
@@ -141,8 +145,8 @@ func (s *Search) advance() {
 		owner := s.queue[0]
 		s.stops = append(s.stops, s.Check(s.jobs[0], owner, func(state State) { s.learn(owner, state) }))
 	}
+	s.noteHeld()
 	if len(s.queue) > 0 {
-		s.held = true
 		s.env.Reset(&s.timer, congestedGap)
 	}
 	if s.settled.IsZero() {
@@ -161,15 +165,23 @@ func (s *Search) advance() {
 	}
 }
 
+// noteHeld adds up the time in which checks have waited for the upload cap.
+func (s *Search) noteHeld() {
+	if !s.heldSince.IsZero() {
+		s.held += s.env.Since(s.heldSince)
+	}
+	s.heldSince = time.Time{}
+	if len(s.queue) > 0 {
+		s.heldSince = s.env.Now()
+	}
+}
+
 // deadline returns when a search whose page has settled stops waiting for its checks.
 func (s *Search) deadline(anyOnline bool) time.Time {
-	switch {
-	case !anyOnline:
+	if !anyOnline {
 		return s.settled.Add(Limit)
-	case s.held:
-		return s.began.Add(latest)
 	}
-	return s.began.Add(min(s.ep.Gauge.Patience()*promptHalves/2, latest))
+	return s.began.Add(min(s.ep.Gauge.Patience()*promptHalves/2+s.held, latest))
 }
 
 // reached reports whether t has come. If not, it has advance run again by then.
@@ -268,8 +280,10 @@ func (s *Search) merged() []record.Record {
 			extra = append(extra, r)
 		}
 	}
+	// If the page has someone online after all, those who were only slow to be checked keep their places.
+	anyOnline := slices.ContainsFunc(page, s.online)
 	for i := len(page) - 1; i >= limit/2 && len(page)+len(extra) > limit; i-- {
-		if !s.online(page[i]) {
+		if !anyOnline || s.states[page[i].Owner()] == Gone {
 			page = slices.Delete(page, i, i+1)
 		}
 	}

@@ -36,10 +36,14 @@ func (g *Reading) awaitsFollowUps() bool {
 	}
 	var left time.Duration
 	for _, f := range g.unanswered {
-		if f.sent.IsZero() || f.recheck || g.tally.awaitsClaimOf(f) {
+		if f.sent.IsZero() || f.recheck {
 			return true
 		}
-		left = max(left, g.Finder.Endpoint.Gauge.FullPatience()*stragglerPercent/100-g.env.Since(f.sent))
+		wait := g.Finder.Endpoint.Gauge.FullPatience()
+		if !g.tally.awaitsClaimOf(f) {
+			wait = wait * stragglerPercent / 100
+		}
+		left = max(left, wait-g.env.Since(f.sent))
 	}
 	if left > 0 {
 		g.env.Reset(&g.stragglers, left)
