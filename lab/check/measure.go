@@ -109,6 +109,7 @@ func (m *meter) addLookup(k *key, l *lookup) {
 	}
 	switch {
 	case l.Page > 0:
+	case l.Watch && m.run.Mode != "sim": // Its start is not known.
 	case l.FollowUp:
 		m.Apart.FollowUps++
 	case !m.span.holds(l.Start):

@@ -63,9 +63,15 @@ func (m *watchMeter) addKey(run *run, k *key, during span) {
 
 // waitFor returns how long after its start one watcher's lookups showed a publish.
 func waitFor(p publish, lookups []*lookup) time.Duration {
-	isAsNew := func(r history.Record) bool { return r.Owner == p.Record.Owner && r.Seq >= p.Record.Seq }
+	isOwners := func(r history.Record) bool { return r.Owner == p.Record.Owner }
+	isAsNew := func(r history.Record) bool { return isOwners(r) && r.Seq >= p.Record.Seq }
 	for _, l := range lookups {
 		shows := slices.ContainsFunc(l.Records, isAsNew) || slices.ContainsFunc(l.Dead, isAsNew)
+		// Only the simulator knows of the dead versions that a lookup saw.
+		settled := l.Outcome == history.OK || l.Outcome == history.NotFound
+		if p.Record.Withdrawn && settled && l.End > p.Start {
+			shows = shows || !slices.ContainsFunc(l.Records, isOwners)
+		}
 		if shows && l.End <= p.Start+watchTime {
 			return max(l.End-p.Start, 0)
 		}

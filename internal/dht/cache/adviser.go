@@ -19,12 +19,8 @@ import (
 
 // All rates are in lookups a second. Answering 200 fills a 1 Mbit/s uplink.
 const (
-	// hotRate is that from which a key is hot. One whose answers have at most lightAnswer bytes is hot only from
-	// lightRate, since its home is a round trip nearer than its caches. Listers cannot tell, and leave the band
-	// between the two to the holders.
-	hotRate, lightRate, lightAnswer = 60, 150, 400
-	// The rate over the short span is noisy, so it makes a light key hot only from suddenRate.
-	suddenRate = 225
+	// hotRate is that from which a key is hot, unless its answers have at most lightAnswer bytes.
+	hotRate, lightAnswer = 60, 400
 	// fillRate is the least that pays for the fills of the fewest groups. Below it caches are of no use, whatever load a few sources cause.
 	fillRate = query.MinGroups * price / float64(refresh/time.Second)
 	// loadUnit is the bytes of answers that count as one lookup. At hotRate they take half of the usual upload cap.
@@ -37,6 +33,17 @@ const (
 	shortSpan, longSpan = time.Second / 2, 16 * time.Second
 	// maxMetered is how many points a peer keeps track of, in each of its three counts.
 	maxMetered = 32
+)
+
+// A threshold is the rate from which a key is hot, over the long span and over the short one, which is noisy.
+type threshold struct{ lasting, sudden float64 }
+
+var (
+	// A light key's home can bear more, and is a round trip nearer than its caches. Listers cannot tell which keys are
+	// heavy, and leave that to the holders.
+	light, heavy = threshold{150, 225}, threshold{hotRate, hotRate}
+	// loaded is in loadUnits. A holder who declines by itself is only asked again, so a burst must not reach it.
+	loaded = threshold{hotRate, 90}
 )
 
 // An Adviser notices which keys are hot, and tells their readers over how many groups of caches to spread.
@@ -85,20 +92,20 @@ func (a *Adviser) Answered(point keyspace.Point, bytes int) {
 		return
 	}
 	load := a.loads.track(a.env.Now(), point)
-	load.heavy = true
+	load.threshold = &loaded
 	load.add(float64(bytes+headers) / loadUnit)
 	if bytes <= lightAnswer {
 		return
 	}
 	if readers := a.gets.at(a.env.Now(), point); readers != nil {
-		readers.heavy = true
+		readers.threshold = &heavy
 	}
 }
 
 // Own returns the advice for the peer's own lookups. It is one lister's and not a majority's, so it takes a high and
 // lasting rate.
 func (a *Adviser) Own(point keyspace.Point) wire.Advice {
-	if m := a.finds.at(a.env.Now(), point); m != nil && m.long >= 2*lightRate {
+	if m := a.finds.at(a.env.Now(), point); m != nil && m.long >= 2*light.lasting {
 		return a.advice(m)
 	}
 	return wire.Advice{}
@@ -129,8 +136,7 @@ type meter struct {
 	at                time.Time
 	// unit is how many readers one request stands for.
 	unit float64
-	// heavy says that the key's answers are known to be long.
-	heavy bool
+	*threshold
 	// seen has a bit for each source that has been counted, and is cleared when a quarter are set. So however often a few sources
 	// ask, they count only once. It cannot wait for more: in a network of two zones, a lister is asked by as few as 28 peers.
 	seen uint64
@@ -145,7 +151,7 @@ func (m *meter) pass(now time.Time) {
 	m.open, m.at = min(wanted, m.open+d/query.GroupGap.Seconds()), now
 	switch {
 	case m.hot():
-	case m.long >= m.threshold()/2:
+	case m.long >= m.lasting/2:
 		// A key that keeps turning hot for a moment must not send all its readers to the same lottery.
 		m.open = min(m.open, query.MinGroups)
 	default:
@@ -156,7 +162,7 @@ func (m *meter) pass(now time.Time) {
 // surge is the rate over the short span, less one request unless the key has long been busy. The readers of a column
 // ask much the same listers, so a single one of them would otherwise have most of those call the key hot to the next.
 func (m *meter) surge() float64 {
-	if m.long >= m.threshold() {
+	if m.long >= m.lasting {
 		return m.short
 	}
 	return max(m.short-m.unit/shortSpan.Seconds(), 0)
@@ -166,19 +172,7 @@ func (m *meter) add(readers float64) {
 	m.short, m.long = m.short+readers/shortSpan.Seconds(), m.long+readers/longSpan.Seconds()
 }
 
-func (m *meter) hot() bool {
-	if m.heavy {
-		return max(m.short, m.long) >= hotRate
-	}
-	return m.long >= lightRate || m.surge() >= suddenRate
-}
-
-func (m *meter) threshold() float64 {
-	if m.heavy {
-		return hotRate
-	}
-	return lightRate
-}
+func (m *meter) hot() bool { return m.long >= m.lasting || m.surge() >= m.sudden }
 
 // weigh returns 0 for a source that may have been counted. Any other also stands for the new ones whose bits happened to be set.
 func (m *meter) weigh(source netip.AddrPort) float64 {
@@ -221,6 +215,6 @@ func (ms *meters) track(now time.Time, point keyspace.Point) *meter {
 	if len(*ms) == 0 || len(*ms) < maxMetered && now.Sub((*ms)[coolest].at) < longSpan {
 		coolest, *ms = len(*ms), append(*ms, meter{})
 	}
-	(*ms)[coolest] = meter{point: point, open: 1, at: now}
+	(*ms)[coolest] = meter{point: point, threshold: &light, open: 1, at: now}
 	return &(*ms)[coolest]
 }

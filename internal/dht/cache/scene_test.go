@@ -87,7 +87,7 @@ func (s *scene) serve(p *peer, q *rpc.Inquiry) {
 			if s.weighed {
 				p.adviser.Answered(get.Point, body.(*wire.Answer).Size())
 			} else if m := p.adviser.gets.at(s.Now(), get.Point); m != nil {
-				m.heavy = true
+				m.threshold = &heavy
 			}
 			reply(body)
 		}

@@ -113,13 +113,13 @@ func TestFewReadersOfAVeryHotKeyGoHomeWhenItsGroupsFail(t *testing.T) {
 func TestAKeyStaysHotForAListerThatFewPeersAsk(t *testing.T) {
 	t.Parallel()
 	now := time.Unix(0, 0)
-	m := meter{open: 1, at: now}
+	m := meter{threshold: &light, open: 1, at: now}
 	for i := range 200 {
 		now = now.Add(time.Second)
 		m.pass(now)
 		m.add(400 * m.weigh(netip.AddrPortFrom(netip.AddrFrom4([4]byte{99, byte(i % 28), 0, 1}), 7500)))
 	}
-	if m.long < lightRate {
+	if m.long < light.lasting {
 		t.Errorf("it counts %.0f of 400 readers a second", m.long)
 	}
 }
