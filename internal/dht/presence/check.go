@@ -109,6 +109,10 @@ const (
 
 // Check calls done within Limit, and never before it has returned, unless stop is called first.
 func (c *Checker) Check(job *rpc.Job, key identity.Key, done func(State)) (stop func()) {
+	return c.check(job, key, wide, done)
+}
+
+func (c *Checker) check(job *rpc.Job, key identity.Key, width int, done func(State)) (stop func()) {
 	k := &check{Checker: c, peer: c.env.IDOf(key), done: done, said: map[wire.Contact]testimony{}}
 	k.asking, k.limit.Fire = c.ep.Fanout(job, k.review), func() { k.finish(k.judge()) }
 	k.widen.Fire = func() {
@@ -117,7 +121,7 @@ func (c *Checker) Check(job *rpc.Job, key identity.Key, done func(State)) (stop 
 	}
 	c.env.Reset(&k.limit, Limit)
 	c.env.Reset(&k.widen, c.ep.Gauge.Patience())
-	k.setOut()
+	k.setOut(width)
 	if k.sources == 0 {
 		c.env.Reset(&k.limit, 0)
 	}

@@ -18,8 +18,9 @@ const (
 	// listers is how many peers are asked who the witnesses are, if our own list does not say. With half of the
 	// members lying, one check in 2,000 hears no honest one.
 	listers = 14
-	// A check begins with firstListers of them, or with ownSample witnesses from our own list.
-	firstListers, ownSample = 8, 4
+	// A check begins with so many of them, or with half as many witnesses from our own list. It is wide if its
+	// caller waits for the first owner who is online.
+	narrow, wide = 6, 12
 	// Each denial has moreListers asked, and after manyDenials the check turns thorough.
 	moreListers, manyDenials = 2, 6
 	// fetchers is how many listers are asked for one list at a time, since one may have copied its digest.
@@ -48,7 +49,7 @@ func Digest(found *wire.Found) uint64 {
 }
 
 // setOut asks the first few.
-func (k *check) setOut() {
+func (k *check) setOut(width int) {
 	route := k.table.Route(k.peer.Position)
 	k.spare = route.Listers[:min(len(route.Listers), max(listers-route.Own, 0))]
 	k.sources = len(k.spare)
@@ -58,11 +59,11 @@ func (k *check) setOut() {
 		heard := slices.DeleteFunc(slices.Clone(k.ownList.Contacts), func(c wire.Contact) bool {
 			return k.table.Silent(c.Position)
 		})
-		for _, c := range env.Draw(k.env.Rand, heard, ownSample) {
+		for _, c := range env.Draw(k.env.Rand, heard, width/2) {
 			k.ask(c, k.ep.Gauge.Patience())
 		}
 	}
-	k.askListers(firstListers)
+	k.askListers(width)
 }
 
 // askListers asks n more for a sample.

@@ -65,6 +65,9 @@ type Search struct {
 	beats  Heartbeats
 	stops  []func()
 	timer  timer.Timer
+	// checks counts those that have begun, and anyOnline says that an owner has been found to be.
+	checks    int
+	anyOnline bool
 	// held is how long the upload cap has kept the search or its checks waiting, before heldSince if that is set.
 	held      time.Duration
 	heldSince time.Time
@@ -134,7 +137,7 @@ func (s *Search) enqueue(owner identity.Key) {
 
 func (s *Search) learn(owner identity.Key, state State) {
 	s.states[owner], s.seen[owner] = state, s.env.Now()
-	s.beats[owner] = s.lastHeartbeat(owner)
+	s.beats[owner], s.anyOnline = s.lastHeartbeat(owner), s.anyOnline || state == Online
 	s.env.Reset(&s.timer, 0)
 }
 
@@ -142,8 +145,12 @@ func (s *Search) learn(owner identity.Key, state State) {
 func (s *Search) advance() {
 	s.release()
 	for ; len(s.queue) > 0 && !s.ep.Congested(); s.queue = s.queue[1:] {
-		owner := s.queue[0]
-		s.stops = append(s.stops, s.Check(s.jobs[0], owner, func(state State) { s.learn(owner, state) }))
+		owner, width := s.queue[0], narrow
+		if s.checks < firstFew && !s.anyOnline {
+			width = wide
+		}
+		s.checks++
+		s.stops = append(s.stops, s.check(s.jobs[0], owner, width, func(state State) { s.learn(owner, state) }))
 	}
 	s.noteHeld()
 	if len(s.queue) > 0 {
