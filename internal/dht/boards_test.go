@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -73,5 +74,20 @@ func TestHoldersCanNeitherKeepAnOwnerOnlineNorHideOne(t *testing.T) {
 		if !asked || states[gone.contact.Key] != presence.Gone || states[providers[1].contact.Key] != presence.Online {
 			t.Errorf("with lie %d the states are %v, and a holder was asked: %t", i, states, asked)
 		}
+	}
+}
+
+func TestAnOwnerWhoHasMissedAHeartbeatComesAfterTheOthersWhoAreOnline(t *testing.T) {
+	t.Parallel()
+	w, providers := withProviders(t, 2)
+	first := w.nodes[1].findOnline(content(0)).Records[0].Owner()
+	leaver := providers[slices.IndexFunc(providers, func(n *node) bool { return n.contact.Key == first })]
+	leaver.witness.Away() // Its next pulse goes to every witness.
+	w.run(8 * time.Second)
+	leaver.kill()
+	w.run(34 * time.Second)
+	r := w.nodes[2].findOnline(content(0))
+	if r.Presence.States[first] != presence.Online || r.Records[0].Owner() == first {
+		t.Errorf("it still comes first, or the states are %v", r.Presence.States)
 	}
 }

@@ -265,6 +265,9 @@ func (s *Search) answer() {
 	if a.Records = s.reader.Marks.Returnable(s.merged()); a.Err == nil && len(a.Records) == 0 && a.Next.After == 0 {
 		a.Err = query.ErrNotFound
 	}
+	if s.query.From.After == 0 {
+		slices.SortStableFunc(a.Records, func(x, y record.Record) int { return s.overdue(x) - s.overdue(y) })
+	}
 	for _, r := range a.Records {
 		if at := s.seen[r.Owner()]; s.online(r) && (found.FirstOnline.IsZero() || at.Before(found.FirstOnline)) {
 			found.FirstOnline = at
@@ -274,6 +277,17 @@ func (s *Search) answer() {
 		found.Cost = found.Cost.Plus(job.Cost)
 	}
 	s.done(a, found)
+}
+
+// overdue returns 1 if r's owner counts as online although no witness had its latest heartbeat, and otherwise 0.
+// Such an owner has probably just left, so a caller should try the others first.
+func (s *Search) overdue(r record.Record) int {
+	v, _ := s.verdicts.Get(r.Owner())
+	then := agreedNow(s.env).Add(-s.env.Since(v.at))
+	if s.online(r) && isFresh(v.heartbeat, then) && then.Sub(v.heartbeat.At) > latestFor+clockError {
+		return 1
+	}
+	return 0
 }
 
 // merged returns the page with those in it who were found online further on. They take at most
