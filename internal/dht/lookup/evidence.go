@@ -19,8 +19,7 @@ func (l *Lookup) Quorate() bool {
 	if l.plan.Question == nil {
 		return len(l.lists.all) > 0
 	}
-	// A member that has been caught lying counts too. It could have counted by lying better, so that costs no safety.
-	return l.anyEvidence() && len(l.inHome(func(p *Peer) bool { return p.Replica || p.Outcome == Lied })) >= l.quorum() && l.plan.Enough(l)
+	return l.anyEvidence() && len(l.inHome((*Peer).inQuorum)) >= l.quorum() && l.plan.Enough(l)
 }
 
 // quorum is how many replicas must be heard. That is a majority, except where much of the network is gone.

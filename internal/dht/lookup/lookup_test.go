@@ -117,7 +117,7 @@ func TestListsThatComeLateCannotKeepALookupOpen(t *testing.T) {
 
 func TestAQuorumThatAnswersFirstDoesNotEndTheWaitForTheRest(t *testing.T) {
 	s := newScene()
-	s.members[0].Lag = patience - 2*rpctest.RoundTrip
+	s.members[0].Lag = patience*4/5 - rpctest.RoundTrip - time.Millisecond
 	if r := s.look(); r.heard(s.members[:1]) != 1 {
 		t.Errorf("the lookup ended after %v without the slowest member", r.took)
 	}

@@ -30,6 +30,8 @@ type scene struct {
 	// members are those of the home, and beyond those of the first ring.
 	members, beyond []*rpctest.Node
 	listers, spares []*rpctest.Node
+	// own says that the home is in the asker's own list.
+	own bool
 	// lately is the size that the network had, if it has shrunk.
 	lately float64
 	// newcomer says that the asker was not there to see that.
@@ -54,7 +56,7 @@ func newScene() *scene {
 	serve(slices.Concat(s.members, s.beyond), rpctest.Always(&wire.Answer{Replica: true}))
 	serve(slices.Concat(s.listers, s.spares), func(q *rpc.Inquiry) {
 		if find, ok := q.Body.(*wire.Find); ok {
-			q.Reply(listOf(rpctest.Contacts([routing.Rings + 1][]*rpctest.Node{s.members, s.beyond}[find.Ring])))
+			s.naming([routing.Rings + 1][]*rpctest.Node{s.members, s.beyond}[find.Ring])(q)
 		}
 	})
 	return s
@@ -68,6 +70,21 @@ func serve(nodes []*rpctest.Node, how func(*rpc.Inquiry)) {
 
 func listOf(contacts []wire.Contact) *wire.Found {
 	return &wire.Found{Whole: true, Size: size, Count: uint16(len(contacts)), Contacts: contacts}
+}
+
+// naming returns how an honest lister answers, if nodes are the home.
+func (s *scene) naming(nodes []*rpctest.Node) func(*rpc.Inquiry) {
+	return func(q *rpc.Inquiry) {
+		find, ok := q.Body.(*wire.Find)
+		if !ok {
+			return
+		}
+		found := listOf(rpctest.Contacts(nodes))
+		if n := find.NamesOf(len(nodes)); n < len(nodes) {
+			found.Contacts = env.Draw(s.Rand, found.Contacts, n)
+		}
+		q.Reply(found)
+	}
 }
 
 // invent returns a list's worth of contacts right beside the point, whose keys have done no work.
@@ -98,9 +115,17 @@ func (s *scene) Across(keyspace.Point, int) ([]keyspace.Point, []wire.Contact) {
 	return s.across, rpctest.Contacts(s.bridges)
 }
 
-func (*scene) List(*wire.Find, rpc.Families, int) *wire.Found { return &wire.Found{} }
+func (s *scene) List(*wire.Find, rpc.Families, int) *wire.Found {
+	if s.own {
+		return listOf(rpctest.Contacts(s.members))
+	}
+	return &wire.Found{}
+}
 
 func (s *scene) Route(keyspace.Point) routing.Route {
+	if s.own {
+		return routing.Route{Own: routing.Paths}
+	}
 	return routing.Route{Listers: rpctest.Contacts(s.listers)}
 }
 
@@ -128,6 +153,7 @@ func (s *scene) lookAdjusted(adjust func(*Plan)) (r result) {
 	over := false
 	plan := Plan{
 		Point:    point,
+		Reader:   true,
 		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point} },
 		Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome, p.Replica = Held, true },
 		Fetched:  func(*wire.Answer) bool { r.fetched++; return false },

@@ -1,52 +1,99 @@
 package lookup
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+)
 
 // This file decides for how long the silent are waited for. That never depends on how many have answered or on what
 // they say, since an attacker can place a quorum of quick IDs beside a key. docs/design/lookup.md derives the times.
 
+// leastWait is twice the median round trip of the open internet.
+const leastWait = 240 * time.Millisecond
+
 // patience is how long a peer that is asked now is waited for. If a lister's reply has led to the request, a slow lister has
 // used up some of that time, or any lister could double a lookup's length. The quicker ones do not change it.
 func (l *Lookup) patience(lister *Peer) time.Duration {
-	switch patience := l.Endpoint.Gauge.Patience(); {
-	case l.last.round > 0:
+	usual := l.Endpoint.Gauge.Patience()
+	whole, least, listing := usual, usual*2/5, usual/5
+	if l.hurries() {
+		whole, least, listing = max(usual, l.wait), usual/5, listingTime(l.wait)
+	}
+	switch {
+	case l.last.round > 0 && !l.hurries():
 		return l.Endpoint.Gauge.FullPatience()
 	case lister == nil:
-		return patience
-	default:
-		return min(max(patience*6/5-lister.Took, patience*2/5), patience)
+		return whole
 	}
+	return min(max(whole+listing-lister.Took, least), whole)
 }
 
-// grace is the last fifth of each wait. It brings one honest reply in 14, which a reader needs only if it would
-// otherwise go into the last phase. Where the patience has been cut short at its bound, there is none to spare.
-func (f Finder) grace() time.Duration {
-	return max(f.Endpoint.Gauge.Patience()-f.Endpoint.Gauge.FullPatience()*4/5, 0)
+// readersWait returns how long a reader must give a member, even if a quorum has answered.
+//
+// It is about the time in which five replies in six come. Sybils who answer polls at once make that seem shorter than
+// it is. They cannot take it below leastWait, so whatever is measured beyond that counts twice, to make up for them.
+// Those who answer late can stretch it, so it is also bounded by the patience, which follows the median.
+func readersWait(g *rpc.Gauge) time.Duration {
+	measured := leastWait + 2*(g.Slowest(1.0/6)-leastWait)
+	return min(max(measured, g.Patience()*4/5), g.Patience()*6/5)
 }
 
-// Wait returns how long a reader gives a member, from when its request has left, if a quorum has answered.
-func (f Finder) Wait() time.Duration { return f.Endpoint.Gauge.Patience() - f.grace() }
+// listingTime is how long a lister may take before the members whom it names get less than a reader's wait.
+func listingTime(wait time.Duration) time.Duration { return wait * 3 / 10 }
+
+// grace is the rest of a patience. It brings few replies, and a reader needs them only if it lacks a quorum.
+func (l *Lookup) grace() time.Duration { return max(l.Endpoint.Gauge.Patience()-l.wait, 0) }
 
 // waiting reports whether the lookup must give someone more time. If so, advance will be called again.
 func (l *Lookup) waiting() bool {
 	if !l.listing.Waiting() && !l.asking.Waiting() {
 		return false
 	}
-	if !l.mayForgoGrace() {
+	if !l.hurries() || l.honestMayComeLate() {
 		return true
 	}
-	if left := max(l.listing.Left(), l.asking.Left()); left > l.grace() {
+	if left := max(l.listing.Left(), l.asking.Left()); left > l.grace() && !l.quorumCameLate() {
 		l.Env.Reset(&l.graceBegins, left-l.grace())
 		return true
 	}
 	return !l.quorumSettles()
 }
 
-// mayForgoGrace reports whether this is an ordinary reading. In a dense home the honest members are named later.
-func (l *Lookup) mayForgoGrace() bool {
-	firstTry := l.last.round == 0 && l.doubts == 0
-	usualHome := len(l.members) <= denseCount && !l.crowded
-	return l.readsAsUsual() && firstTry && usualHome
+// hurries reports whether this is an ordinary reading, on its first or second try, in a network that is not slow.
+func (l *Lookup) hurries() bool {
+	early := l.last.round <= 1 && l.doubts == 0
+	prompt := l.Endpoint.Gauge.FullPatience() == l.Endpoint.Gauge.Patience()
+	return l.readsAsUsual() && early && prompt
+}
+
+// honestMayComeLate reports whether the only honest holders may have been asked later than usual. They are named
+// later in a dense home, and a source is named only by those who answer. Several must vouch for that.
+func (l *Lookup) honestMayComeLate() bool {
+	awaited := func(s *source) bool { return len(s.namers) > 2 && !s.heard() }
+	return l.members.moreThan(denseCount*(1+l.last.rings)) || l.crowded || slices.ContainsFunc(l.sources.named, awaited)
+}
+
+// noteNearMiss is called as the last phase begins. In one ordinary home in 150, a few slow replies are all that a
+// quorum lacks. Most must have come in time, or our link may have been down, and the quick would win the next round.
+func (l *Lookup) noteNearMiss() {
+	if float64(len(l.Replicas())) >= rpc.Plenty*membership.HomeSize && l.heardOut() {
+		l.last.nearMiss = l.inHome(func(*Peer) bool { return true })
+	}
+}
+
+// quorumCameLate reports whether those who were asked first have made up a quorum after all.
+// They have then had more time than usual, so the last phase was needless.
+func (l *Lookup) quorumCameLate() bool {
+	heard := 0
+	for _, p := range l.last.nearMiss {
+		if p.inQuorum() {
+			heard++
+		}
+	}
+	return l.last.round == 1 && heard >= Quorum
 }
 
 // readsAsUsual reports whether the lookup is that of a reader who has no doubt about its lists.

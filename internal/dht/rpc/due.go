@@ -8,3 +8,6 @@ func (f *Fanout) Left() time.Duration {
 	last, unsent := f.awaited()
 	return max(unsent, f.timeLeft(last))
 }
+
+// Slowest returns the round trip that a share of the replies to polls took at least.
+func (g *Gauge) Slowest(share float64) time.Duration { return leastOf(g.sorted(History), share) }
