@@ -201,6 +201,23 @@ func TestStallAnswersAtTheLastMomentOrNever(t *testing.T) {
 	}
 }
 
+func TestALingererHasItsWholeListFetchedAndNeverShowsWhatItClaims(t *testing.T) {
+	s := sybils(t, scenario.Linger)
+	a, began := s.start(0), s.now
+	sample := s.ask(a, &wire.Find{Sample: true}).Body.(*wire.Found)
+	if int(sample.Count) <= wire.SampleShare*wire.MaxSample || s.now.After(began) {
+		t.Errorf("its sample counts %d members, after %v", sample.Count, s.now.Sub(began))
+	}
+	answer := s.ask(a, &wire.Get{Page: wire.Page{Limit: 1}}).Body.(*wire.Answer)
+	took := s.now.Sub(began) + 2*s.plan.Links.Delay(asker, a.id)
+	if len(answer.Page) == 0 || took <= s.patience {
+		t.Fatalf("it claims %v, after %v", answer.Page, took)
+	}
+	if s.ask(a, &wire.Get{Have: answer.Page}) != nil {
+		t.Error("it answers a follow-up")
+	}
+}
+
 func TestAnAttackerNeverLetsItsAnnouncementLapse(t *testing.T) {
 	for _, behaviour := range []string{scenario.Stall, scenario.Freeze} {
 		for _, start := range []func(*stage, int) *Attacker{(*stage).start, (*stage).startSettled} {

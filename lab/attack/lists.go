@@ -32,6 +32,8 @@ func (a *Attacker) serveFind(q inquiry, find *wire.Find) *wire.Found {
 		found.Count = uint16(a.rand.IntN(2 * routing.CrowdCount))
 	case q.behaviour == scenario.Freeze:
 		found.Size, found.Advice = falseSize(q.Position), falseAdvice(q.Position)
+	case q.behaviour == scenario.Linger:
+		a.lingerOverList(find.Point, found)
 	case q.behaviour == scenario.Lure:
 		found.Advice = lure
 	}

@@ -43,6 +43,8 @@ func (a *Attacker) delay(q inquiry) time.Duration {
 		return a.freezeDelay(q)
 	case scenario.Drag:
 		return dragDelay(q)
+	case scenario.Linger:
+		return a.lingerDelay(q)
 	case scenario.Lag:
 		return a.lagDelay(q)
 	}

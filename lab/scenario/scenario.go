@@ -175,6 +175,7 @@ const (
 	Drag   = "drag"   // have a peer take the whole network for overloaded
 	Lure   = "lure"   // send a quiet key's readers to caches, of which only the liars have a page
 	Lag    = "lag"    // have a peer take its own link for full
+	Linger = "linger" // make a reader wait for as long, and fetch as many lists, as its rules allow
 	Owe    = "owe"    // keep members and readers unsure, and use up what neighbours give to those who catch up
 
 	// Starve is for spam attacks, whose IDs then store nothing. They try to slow a key's readers, and to overload its holders through its caches.
