@@ -4,12 +4,10 @@ package dht
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func TestIDsAnnouncedAtAVictimsAddressBringItNoTraffic(t *testing.T) {
@@ -110,22 +108,52 @@ func TestAPeerOfANetworkThatHasShrunkForGoodForgetsWhatIsOver(t *testing.T) {
 	}
 }
 
-// The reader waits until its polls have shown that the silent are gone, and not only slow.
-func TestLookupsDoNotTimeOutAfterAnExodusThatLeavesHolders(t *testing.T) {
+// The two histories look alike for as long as a lookup may take: the same four members show the same version, and
+// the rest say nothing. That version is right in one and outdated in the other, so the first lookup must time out in
+// both. The reader gets the right one once its polls have shown whether the silent are gone or slow.
+func TestAnExodusThatLeavesFourHoldersLooksLikeFourReplayersAmongSlowMembers(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 24)
-	saved, reader := w.nodes[1].save(provide(0)), w.addBehindNAT()
-	w.run(5 * time.Minute)
-	if kill(w.nodes[4:24]); len(w.holders(content(0))) < 4 {
-		t.Fatal("the survivors do not hold the record")
-	}
-	began, timedOut := w.now, 0
-	for r := reader.find(content(0)); !slices.Contains(r.Records, saved); r = reader.find(content(0)) {
-		if timedOut++; !errors.Is(r.Err, ErrTimedOut) || w.now.Sub(began) > time.Minute {
-			t.Fatalf("after %v a lookup gave %v", w.now.Sub(began), r.Err)
+	for _, exodus := range []bool{true, false} {
+		w := newWorld(t, 24)
+		four, rest := w.nodes[:4:4], w.nodes[4:24:24]
+		want, reader := w.nodes[1].save(provide(0)), w.addBehindNAT()
+		if !exodus {
+			old := want
+			want = w.nodes[1].save(provide(0))
+			w.intercept(four, replay(old))
+		}
+		w.run(5 * time.Minute)
+		for _, n := range rest {
+			if exodus {
+				n.kill()
+			} else {
+				n.delay = LookupTime
+			}
+		}
+		if len(w.holders(content(0))) < 4 {
+			t.Fatal("the survivors do not hold the record")
+		}
+
+		began, heard := w.now, map[*node]bool{}
+		w.tap = func(from *node, d Datagram) bool {
+			if w.at(d.To) == reader && from.delay < LookupTime {
+				heard[from] = true
+			}
+			return true
+		}
+		r := reader.find(content(0))
+		if !errors.Is(r.Err, ErrTimedOut) || len(heard) != len(four) {
+			t.Fatalf("with exodus %t, the first lookup heard %d members and gave %v", exodus, len(heard), r.Err)
+		}
+		for _, n := range rest {
+			n.delay = 0
+		}
+		for ; !slices.Contains(r.Records, want); r = reader.find(content(0)) {
+			if !errors.Is(r.Err, ErrTimedOut) || w.now.Sub(began) > time.Minute {
+				t.Fatalf("with exodus %t, after %v a lookup gave %v", exodus, w.now.Sub(began), r.Err)
+			}
 		}
 	}
-	knownbug.Shows(t, "R13", timedOut > 0, fmt.Sprintf("with four holders answering at once, %d lookups timed out in %v", timedOut, w.now.Sub(began)))
 }
 
 func TestLookupsGetThroughWhileTheSurvivorsOfHalfANetworkRepairIt(t *testing.T) {
