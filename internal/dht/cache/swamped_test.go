@@ -60,7 +60,7 @@ func TestTheFewHoldersOfASwampedHomeWhoAreHeardSendReadersToTheCaches(t *testing
 		switch {
 		case i < 3:
 			holder.Serve = func(q *rpc.Inquiry) {
-				if q.Body.(*wire.Get).Optional {
+				if get, ok := q.Body.(*wire.Get); ok && get.Optional {
 					q.Reply(&wire.Answer{Advice: wire.Advice{Open: 1}})
 				}
 			}

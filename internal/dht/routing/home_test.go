@@ -41,6 +41,28 @@ func TestAHomeIsAllWithinTheRadiusAndAtLeastTheClosestAndItsRingsFollowOn(t *tes
 	}
 }
 
+func TestSamplesNameEachMemberOfAHomeAboutOneTimeInThree(t *testing.T) {
+	const samples = 600
+	net := rpctest.New(1)
+	table := tableOf(net, net.Scatter(1000, rpctest.Anywhere))
+	point := ^here
+	home, named := table.contactsOf(table.Home(point)), map[wire.Contact]int{}
+	for range samples {
+		found := table.list(&wire.Find{Point: point, Sample: true})
+		if int(found.Count) != len(home) {
+			t.Fatalf("a sample counts %d of %d members", found.Count, len(home))
+		}
+		for _, c := range found.Contacts {
+			named[c]++
+		}
+	}
+	for _, c := range home {
+		if named[c] < samples/5 || named[c] > samples/2 {
+			t.Errorf("a member is in %d of %d samples", named[c], samples)
+		}
+	}
+}
+
 func TestIDsPackedAroundAKeyTakeFewPlacesInItsList(t *testing.T) {
 	net := rpctest.New(1)
 	honest := net.Scatter(1000, rpctest.Anywhere)

@@ -1,0 +1,72 @@
+package lookup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// usualLength is that of a lookup with two hops and a silent member, if the gauge has measured nothing.
+var usualLength = leastWait + listingTime(leastWait)
+
+func TestListersCannotLengthenAReadingWheneverTheyNameNewMembers(t *testing.T) {
+	for lag := time.Duration(0); lag < patience; lag += 10 * time.Millisecond {
+		s := newScene()
+		for _, liar := range s.listers[:2] {
+			found := listOf(rpctest.Contacts(s.Scatter(ownNames, home)))
+			found.Count = routing.CrowdCount
+			liar.Serve, liar.Lag = rpctest.Always(found), lag
+		}
+		r := s.look()
+		if !r.settled || r.took > usualLength || s.listers[0].Asked != 1 {
+			t.Errorf("with a lag of %v, settled is %t after %v and %d lists", lag, r.settled, r.took, s.listers[0].Asked)
+		}
+	}
+}
+
+func TestAHomeThatLacksOneSlowReplyIsSettledWhenThatComes(t *testing.T) {
+	const lag = patience * 3 / 2
+	s := newScene()
+	serve(s.members[Quorum:], rpctest.Silent)
+	s.members[0].Lag = lag
+	r := s.look()
+	if !r.settled || r.heard(s.members) != Quorum || r.took > lag+2*rpctest.RoundTrip {
+		t.Errorf("settled is %t after %v, and %d were heard", r.settled, r.took, r.heard(s.members))
+	}
+	if r.LosesReplies() {
+		t.Error("a slow reply was taken for a lost one")
+	}
+}
+
+func TestAfterALostFirstTryTheQuickestDoNotSettleTheSecond(t *testing.T) {
+	s := newScene()
+	for i, member := range s.members {
+		member.Serve = func(q *rpc.Inquiry) {
+			if member.Asked > 1 {
+				q.Reply(&wire.Answer{Replica: true})
+			}
+		}
+		if i >= Quorum {
+			member.Lag = patience / 2
+		}
+	}
+	r := s.look()
+	if r.heard(s.members) != len(s.members) || !r.LosesReplies() {
+		t.Errorf("%d were heard, and LosesReplies is %t", r.heard(s.members), r.LosesReplies())
+	}
+}
+
+func TestAllOfADenseHomeAreAskedThoughSamplesHaveRoomForFew(t *testing.T) {
+	s := newScene()
+	s.members = s.Scatter(3*membership.HomeSize, home)
+	serve(s.members, rpctest.Always(&wire.Answer{Replica: true}))
+	r := s.look()
+	if r.heard(s.members) != len(s.members) {
+		t.Errorf("%d of %d were heard", r.heard(s.members), len(s.members))
+	}
+}
