@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
-	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 )
 
@@ -44,7 +43,7 @@ func (l *Lookup) lead() lead {
 		return noLead
 	case !relayed:
 		return homeHollow
-	case l.survivorMayBeSlow() && !l.thinnedLikeTheRest():
+	case l.survivorMayBeSlow():
 		return survivorSlow
 	}
 	return noLead
@@ -67,22 +66,7 @@ func (l *Lookup) outgrown() bool {
 // hollow reports whether so few of the home have answered that they may all be Sybils.
 // The quorum is then made up from around it, by members who may not have copied from its last survivor yet.
 func (l *Lookup) hollow() bool {
-	answered, silent := l.turnout()
-	return float64(answered) < rpc.Plenty*membership.HomeSize && silent > answered
-}
-
-// thinnedLikeTheRest reports whether an outage has taken a third to a half of all members, and a quarter of a
-// home's worth are left here. Chance then makes one home in 30 hollow, and one in 10,000 lose all its honest members.
-func (l *Lookup) thinnedLikeTheRest() bool {
-	answered, _ := l.turnout()
-	rate := answerRate(l.trail.controls)
-	outage := len(l.trail.controls) > routing.Paths && rate > rpc.Plenty && rate < lossyRate
-	return outage && answered >= membership.HomeSize/4 && !l.Endpoint.Strained()
-}
-
-// turnout counts those within the home's radius who were asked.
-func (l *Lookup) turnout() (answered, silent int) {
-	home := l.home()
+	home, answered, silent := l.home(), 0, 0
 	for _, p := range l.members {
 		if !home.Has(p.Contact.Position) {
 			continue
@@ -93,7 +77,7 @@ func (l *Lookup) turnout() (answered, silent int) {
 			silent++
 		}
 	}
-	return answered, silent
+	return float64(answered) < rpc.Plenty*membership.HomeSize && silent > answered
 }
 
 func (l *Lookup) empty() bool { return l.plan.Empty != nil && l.plan.Empty() }
