@@ -2,11 +2,7 @@
 
 package sim
 
-import (
-	"testing"
-
-	"github.com/lanternway/lanternway/internal/knownbug"
-)
+import "testing"
 
 // Every peer begins with a window that its link cannot carry, and makes about three lookups.
 func TestAPeersFirstLookupsOverAThinUplinkEndWithinFiveSeconds(t *testing.T) {
@@ -16,5 +12,7 @@ func TestAPeersFirstLookupsOverAThinUplinkEndWithinFiveSeconds(t *testing.T) {
 	if len(r.Evidence) > 0 {
 		t.Fatalf("a promise was broken: %v", r.Evidence)
 	}
-	knownbug.Shows(t, "R13", r.Lookups.P99 > 5000, "over 1% of lookups take over 5 s or fail")
+	if r.Lookups.P99 > 5000 {
+		t.Errorf("over 1%% of lookups take over 5 s or fail: the p99 is %v ms", r.Lookups.P99)
+	}
 }
