@@ -81,6 +81,9 @@ func (t *trail) byChance(polls float64) bool {
 // pollsOutdated reports whether the controls answer much worse than the latest polls have. Where few answer either, chance must not explain it.
 func (t *trail) pollsOutdated(ep *rpc.Endpoint) bool {
 	polls := ep.Gauge.ResponseRate()
+	if answerRate(t.controls) < polls/3 {
+		return true // After a second collapse both shares are so small that chance could explain any difference.
+	}
 	return answerRate(t.controls) < usualShare*polls && (polls >= rpc.Plenty || !t.byChance(polls))
 }
 
