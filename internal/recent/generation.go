@@ -13,35 +13,39 @@ const scanBytes = 1024
 type generation[K comparable, V any] struct {
 	keys   []K
 	values []V
-	// places is nil until there are too many keys to scan.
-	places map[K]int32
+	// large takes their place once there are too many keys to scan.
+	large map[K]V
 }
 
-// find returns the index of k, or -1.
-func (g *generation[K, V]) find(k K) int {
-	switch {
-	case g == nil:
-		return -1
-	case g.places == nil:
-		return slices.Index(g.keys, k)
+func (g *generation[K, V]) len() int { return len(g.keys) + len(g.large) }
+
+func (g *generation[K, V]) get(k K) (v V, ok bool) {
+	if g == nil {
+		return v, false
 	}
-	if i, ok := g.places[k]; ok {
-		return int(i)
+	if i := slices.Index(g.keys, k); i >= 0 {
+		return g.values[i], true
 	}
-	return -1
+	v, ok = g.large[k]
+	return v, ok
 }
 
-// add takes a key that g lacks.
-func (g *generation[K, V]) add(k K, v V) {
+func (g *generation[K, V]) put(k K, v V) {
+	if g.large != nil {
+		g.large[k] = v
+		return
+	}
+	if i := slices.Index(g.keys, k); i >= 0 {
+		g.values[i] = v
+		return
+	}
 	g.keys, g.values = append(withRoom(g.keys), k), append(withRoom(g.values), v)
-	switch {
-	case g.places != nil:
-		g.places[k] = int32(len(g.keys) - 1)
-	case len(g.keys)*int(reflect.TypeFor[K]().Size()) > scanBytes:
-		g.places = make(map[K]int32, len(g.keys))
+	if len(g.keys)*int(reflect.TypeFor[K]().Size()) > scanBytes {
+		g.large = make(map[K]V, len(g.keys))
 		for i, key := range g.keys {
-			g.places[key] = int32(i)
+			g.large[key] = g.values[i]
 		}
+		g.keys, g.values = nil, nil
 	}
 }
 
@@ -54,15 +58,11 @@ func withRoom[T any](s []T) []T {
 }
 
 func (g *generation[K, V]) remove(k K) {
-	i := g.find(k)
-	if i < 0 {
+	if g == nil {
 		return
 	}
-	last := len(g.keys) - 1
-	g.keys[i], g.values[i] = g.keys[last], g.values[last]
-	if g.places != nil {
-		g.places[g.keys[i]] = int32(i)
-		delete(g.places, k)
+	delete(g.large, k)
+	if i := slices.Index(g.keys, k); i >= 0 {
+		g.keys, g.values = slices.Delete(g.keys, i, i+1), slices.Delete(g.values, i, i+1)
 	}
-	g.keys, g.values = slices.Delete(g.keys, last, last+1), slices.Delete(g.values, last, last+1)
 }

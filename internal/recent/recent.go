@@ -15,25 +15,21 @@ type Map[K comparable, V any] struct {
 func New[K comparable, V any](n int) Map[K, V] { return Map[K, V]{n: n} }
 
 // Get returns the value last put for k, if it is still remembered.
-func (m *Map[K, V]) Get(k K) (v V, ok bool) {
-	for _, g := range [...]*generation[K, V]{m.young, m.old} {
-		if i := g.find(k); i >= 0 {
-			return g.values[i], true
-		}
+func (m *Map[K, V]) Get(k K) (V, bool) {
+	if v, ok := m.young.get(k); ok {
+		return v, true
 	}
-	return v, false
+	return m.old.get(k)
 }
 
 // Put remembers v for k.
 func (m *Map[K, V]) Put(k K, v V) {
-	if i := m.young.find(k); i >= 0 {
-		m.young.values[i] = v
-		return
+	if m.young == nil || m.young.len() >= m.n {
+		if _, has := m.young.get(k); !has {
+			m.young, m.old = new(generation[K, V]), m.young
+		}
 	}
-	if m.young == nil || len(m.young.keys) >= m.n {
-		m.young, m.old = new(generation[K, V]), m.young
-	}
-	m.young.add(k, v)
+	m.young.put(k, v)
 }
 
 // Delete forgets k.

@@ -113,3 +113,19 @@ func TestAClientKeepsAnEighthOfItsZoneUntilStrangersReachIt(t *testing.T) {
 		t.Errorf("a minute after strangers got through, it lacks %d of its zone", p.lacks(zone))
 	}
 }
+
+func TestAWholeComparisonBringsOnlyTheRenewalOfAMemberThatIsListed(t *testing.T) {
+	net := rpctest.New(1)
+	peers, nodes := community(net, 16)
+	announcements, renewals := 0, 0
+	peers[3].Replied = func(_ wire.Contact, reply *wire.Packet) {
+		if synced, ok := reply.Body.(*wire.Synced); ok && synced.Through == keyspace.All.Last {
+			announcements += len(synced.Announcements)
+			renewals += len(synced.Renewals)
+		}
+	}
+	net.Advance(time.Hour)
+	if announcements > 0 || renewals == 0 || lacking(peers, nodes) > 0 {
+		t.Errorf("an hour without joins took %d announcements and %d renewals", announcements, renewals)
+	}
+}

@@ -12,6 +12,9 @@ import (
 // scanTime is what it costs to look at one entry.
 const scanTime = 10 * time.Nanosecond
 
+// renewalSeconds is RenewalPeriod as a difference of dates.
+const renewalSeconds = renewalEpochs * epochSeconds
+
 // ServeSync gives the asker the announcements that it lacks, in order of position, as far as there is room.
 func (m *Members) ServeSync(q *rpc.Inquiry, sync *wire.Sync) {
 	reply := &wire.Synced{Covers: true, Through: sync.Range.Last}
@@ -27,9 +30,19 @@ func (m *Members) ServeSync(q *rpc.Inquiry, sync *wire.Sync) {
 	}
 
 	known, room := filter{sync.Filter, sync.Salt}, q.Room-wire.EmptySyncedSize
-	lacked := func(h head) bool { return SameColumn(h.Position, q.Position, int(sync.Column)) && !known.has(h) }
+	now := unixOf(m.env.Now())
+	lacked := func(h head) bool {
+		if !SameColumn(h.Position, q.Position, int(sync.Column)) || known.has(h) {
+			return false
+		}
+		// The asker may have a renewal that has yet to reach us.
+		next := head{h.Position, h.date + renewalSeconds}
+		return next.date > now || !known.has(next)
+	}
 	fits := func(e Entry) bool {
-		fit := add(reply, e, sync.Since > 0, &room)
+		// If the filter is wrong about that, the next one has another salt.
+		hasEarlier := known.has(head{e.Position, e.date - renewalSeconds})
+		fit := add(reply, e, sync.Since > 0 || hasEarlier, &room)
 		if !fit {
 			reply.Through = e.Position - 1
 		}
