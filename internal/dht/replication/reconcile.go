@@ -25,6 +25,9 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 		if o.Answered && !o.cutShort() && !o.PutOff {
 			r.sources.finished(with.Position)
 		}
+		if patient && o.PutOff {
+			r.sources.unfinished(with.Position, o)
+		}
 		done(o)
 	}
 	r.drive(with, r.newSession(with, 0, patient), func(all Outcome) {
