@@ -1,9 +1,8 @@
 package files
 
 import (
+	"cmp"
 	"hash/maphash"
-	"slices"
-	"sort"
 
 	"github.com/lanternway/lanternway/internal/snug"
 )
@@ -24,20 +23,14 @@ func lineItem(key string, offset int64) uint64 {
 
 // seek returns where an item belongs.
 func (x *lineIndex) seek(item uint64) (page, i int) {
-	pages := x.pages.All
-	if len(pages) == 0 {
-		return 0, 0
-	}
-	page = max(sort.Search(len(pages), func(i int) bool { return pages[i][0] > item })-1, 0)
-	i, _ = slices.BinarySearch(pages[page], item)
+	page, i, _ = x.pages.Search(func(other *uint64) int { return cmp.Compare(*other, item) })
 	return page, i
 }
 
 func (x *lineIndex) add(key string, offset int64) {
 	item := lineItem(key, offset)
 	page, i := x.seek(item)
-	page, i = x.pages.MakeRoom(page, i, 1)
-	x.pages.All[page] = slices.Insert(x.pages.All[page], i, item)
+	x.pages.Insert(page, i, item)
 }
 
 // find returns the offsets of the lines about key in order, and now and then one of another key.

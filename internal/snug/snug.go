@@ -2,11 +2,12 @@
 //
 // The list is cut into pages of one size, and a full page shares its items with its neighbours. So pages are about 95%
 // full, where a B-tree's are 70%, and unlike slices that grow they leave no garbage and no gaps in the heap. It is the
-// caller who knows the order, and who searches.
+// caller who knows the order.
 package snug
 
 import (
 	"slices"
+	"sort"
 	"unsafe"
 )
 
@@ -33,9 +34,27 @@ type Pages[T any] struct {
 
 func (p *Pages[T]) capacity() int { return pageSize / int(unsafe.Sizeof(*new(T))) }
 
-// MakeRoom sees to it that an item of a given size fits at an offset of a page, or of the first if there is none yet.
-// It returns where that place has come to be. The caller must then insert the item there.
-func (p *Pages[T]) MakeRoom(page, offset, size int) (int, int) {
+// Search returns the page and offset at which an item belongs, and whether it is there, if each element is an item.
+// compare returns a negative number for an element that comes before it, and a positive one for one that comes after.
+func (p *Pages[T]) Search(compare func(*T) int) (page, offset int, found bool) {
+	if len(p.All) == 0 {
+		return 0, 0, false
+	}
+	page = max(sort.Search(len(p.All), func(i int) bool { return compare(&p.All[i][0]) > 0 })-1, 0)
+	items := p.All[page]
+	offset = sort.Search(len(items), func(i int) bool { return compare(&items[i]) >= 0 })
+	return page, offset, offset < len(items) && compare(&items[offset]) == 0
+}
+
+// Insert puts an item at an offset of a page, or of the first if there is none yet. It returns where the item has come
+// to be, since items may move to make room.
+func (p *Pages[T]) Insert(page, offset int, item ...T) (int, int) {
+	page, offset = p.makeRoom(page, offset, len(item))
+	p.All[page] = slices.Insert(p.All[page], offset, item...)
+	return page, offset
+}
+
+func (p *Pages[T]) makeRoom(page, offset, size int) (int, int) {
 	if len(p.All) == 0 {
 		moved := p.moving(0, 0)
 		p.All = [][]T{make([]T, 0, p.capacity())}

@@ -40,8 +40,8 @@ func TestPagesAgreeWithOneSliceAndStayNearlyFull(t *testing.T) {
 		item = append(item, bytes.Repeat([]byte{byte(i)}, p.ItemSize(item)-1)...)
 		at := dice.IntN(len(model) + 1)
 		page, offset := locate(at)
-		page, offset = p.MakeRoom(page, offset, len(item))
-		p.All[page], model = slices.Insert(p.All[page], offset, item...), slices.Insert(model, at, item)
+		p.Insert(page, offset, item...)
+		model = slices.Insert(model, at, item)
 		if i == 9_999 {
 			expectFilled(92)
 		}

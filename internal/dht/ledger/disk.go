@@ -21,7 +21,7 @@ func (r *Row) Encode(attacked bool) string {
 		key = r.Version.Key()
 	}
 	packed, signed := r.Pack(key, Packed{make([]byte, usual), make([]byte, usual/4)}), !r.Version.IsZero()
-	out := stream{data: append(make([]byte, 0, 2*usual), format)}
+	out := stream{data: append(make([]byte, 0, usual), format)}
 	out.flags(&attacked, &signed)
 	if signed {
 		signature := r.Version.Signature()

@@ -2,7 +2,6 @@ package publish
 
 import (
 	"encoding/binary"
-	"slices"
 	"sort"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -62,8 +61,7 @@ func (ps *pages) insert(row packedRow) {
 	if ps.ends(at) && at.page > 0 {
 		at = spot{at.page - 1, len(ps.All[at.page-1])}
 	}
-	at.page, at.offset = ps.MakeRoom(at.page, at.offset, len(b))
-	ps.All[at.page] = slices.Insert(ps.All[at.page], at.offset, b...)
+	ps.Insert(at.page, at.offset, b...)
 }
 
 // remove takes out the row at a spot.

@@ -14,7 +14,7 @@ const (
 	// settled among the keys in memory. So crowded keys have a room of their own, which reading others does not empty.
 	fewOwners = wire.MaxLimit / 2
 	// plainRoom is the memory for the other keys.
-	plainRoom = 1 << 20
+	plainRoom = 512 << 10
 	// Crowded keys get what the stubs leave of sharedRoom, and at least leastCrowdedRoom.
 	sharedRoom, leastCrowdedRoom = 24 << 20, 4 << 20
 	// stubSize is the memory of a stub, and keyOverhead that of a key in the cache beside its copies.

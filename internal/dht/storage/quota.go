@@ -29,7 +29,7 @@ const (
 	// A large store needs no larger reserve, so a step is at most maxStep. That makes the reserve enough for
 	// 10,000 identities with two parties each.
 	maxStep = 896 << 10
-	// partyCost is the surcharge for each party in a vault. One takes the memory of three stubs.
+	// partyCost is the surcharge for each party in a vault. With its account, one takes the memory of up to three stubs.
 	partyCost = 3 * leastShare
 	// MaxQuota is the greatest quota. Accounts, and the numbers of parties, have no room for more.
 	MaxQuota = 2000 << 20
@@ -65,7 +65,7 @@ func (st *stub) shortfall() int { return max(leastShare-costOf(st.size()), 0) }
 
 // surcharge is what a vault takes of the quota beyond its copies' costs, and is in nobody's account. With it, a stub
 // takes at least leastShare, and so the quota bounds the memory too.
-func (x *stubIndex) surcharge() int { return x.shortfall + len(x.parties.numbers)*partyCost }
+func (x *stubIndex) surcharge() int { return x.shortfall + x.parties.len()*partyCost }
 
 // A ledger says how much of the quota is used, and by whom.
 type ledger struct {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sort"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/snug"
@@ -61,14 +60,7 @@ func (x *stubIndex) compare(st *stub, place wire.Place) int {
 // seek returns the page in which a place belongs, how many of its stubs come before the place, and whether the next
 // is at it.
 func (x *stubIndex) seek(place wire.Place) (page, i int, found bool) {
-	pages := x.pages.All
-	if len(pages) == 0 {
-		return 0, 0, false
-	}
-	page = max(sort.Search(len(pages), func(i int) bool { return x.compare(&pages[i][0], place) > 0 })-1, 0)
-	stubs := pages[page]
-	i = sort.Search(len(stubs), func(i int) bool { return x.compare(&stubs[i], place) >= 0 })
-	return page, i, i < len(stubs) && x.place(&stubs[i]) == place
+	return x.pages.Search(func(st *stub) int { return x.compare(st, place) })
 }
 
 // find returns the stub at a place, or nil. The pointer is valid until the next insertion or removal.
@@ -154,8 +146,7 @@ func (x *stubIndex) insert(page, i int, st stub) {
 		x.pages.Moving = x.moveHandovers
 	}
 	x.count, x.shortfall = x.count+1, x.shortfall+st.shortfall()
-	page, i = x.pages.MakeRoom(page, i, 1)
-	x.pages.All[page] = slices.Insert(x.pages.All[page], i, st)
+	page, i = x.pages.Insert(page, i, st)
 	if x.handovers[page] != nil {
 		x.handovers[page] = slices.Insert(x.handovers[page], i, Handover{})
 	}
