@@ -7,7 +7,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
+	mathrand "math/rand/v2"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -25,12 +28,8 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-const (
-	// hoarders is how many requests are out at once.
-	hoarders = 8
-	// compacting is enough updates of long records to double a full log, so that it is compacted.
-	compacting = 40_000
-)
+// hoarders is how many requests are out at once. So many lots are enough for the node to sync without a wait.
+const hoarders = 16
 
 var longest = slices.Repeat([][]byte{make([]byte, 205)}, 3)
 
@@ -71,14 +70,14 @@ func (h hoardShape) measure(ctx context.Context, program, dir string) error {
 		}
 		t.Node, t.addr = d.Nodes[0], netip.MustParseAddrPort(d.Nodes[0].Listen)
 		if life == "filled" {
-			err = t.rewrite(ctx, rewriter, 1)
+			err = t.rewrite(ctx, rewriter)
 		}
 		// What is left when the shape's owners are declined goes to single short records.
 		for _, shape := range []hoardShape{h, {each: 1}} {
 			err = cmp.Or(err, t.hoard(ctx, shape))
 		}
 		if life == "restarted" {
-			err = cmp.Or(err, t.rewrite(ctx, rewriter, compacting))
+			err = cmp.Or(err, t.wearOut(ctx, rewriter))
 		}
 		s, statusErr := api.NewClient(t.API).Status(ctx)
 		peak, peakErr := peakMiB(t.PID)
@@ -118,6 +117,9 @@ func (t *target) hoard(ctx context.Context, shape hoardShape) error {
 	for range hoarders {
 		group.Go(func() error {
 			for s, held := t.speaker(), 0; running.Err() == nil; {
+				if held == 0 && shape.addresses == nil {
+					held = s.storeLots(running, shape.each-1, &requests)
+				}
 				reply, err := s.ask(spread(int(requests.Add(1))), s.store(held, shape.addresses...), patience)
 				refusal, refused := reply.(*wire.Refusal)
 				full := refused && refusal.Reason == wire.Full
@@ -138,10 +140,42 @@ func (t *target) hoard(ctx context.Context, shape hoardShape) error {
 	return group.Wait()
 }
 
-// rewrite has s store about so many versions of a few long records.
-func (t *target) rewrite(ctx context.Context, s *speaker, versions int) (err error) {
-	for i := 0; i < max(versions, 2*hoarders) && err == nil; i++ {
-		_, err = s.ask(spread(i), s.store(i%(2*hoarders), longest...), patience)
+// storeLots has s store up to so many short records in lots, which is quicker, and returns how many it has stored
+// before any was declined.
+func (s *speaker) storeLots(ctx context.Context, most int, requests *atomic.Uint32) (held int) {
+	for held+wire.MaxLot <= most && ctx.Err() == nil {
+		lot := new(wire.StoreLot)
+		for i := range wire.MaxLot {
+			lot.Copies = append(lot.Copies, *s.store(held + i))
+		}
+		reply, _ := s.ask(spread(int(requests.Add(1))), lot, patience) // The single records meet any error too.
+		stored, ok := reply.(*wire.StoredLot)
+		if !ok || slices.Contains(stored.Verdicts, byte(wire.NoRoom)) {
+			break
+		}
+		held += wire.MaxLot
+	}
+	return held
+}
+
+// wearOut has s update its records until the node has emptied its oldest segment, and has deleted it.
+func (t *target) wearOut(ctx context.Context, s *speaker) error {
+	vault := filepath.Join(t.Data, store.VaultName)
+	segments, err := os.ReadDir(vault)
+	for err == nil {
+		_, err = os.Stat(filepath.Join(vault, segments[0].Name()))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		err = cmp.Or(err, t.rewrite(ctx, s))
+	}
+	return err
+}
+
+// rewrite has s store a new version of a few long records.
+func (t *target) rewrite(ctx context.Context, s *speaker) (err error) {
+	for i := 0; i < hoarders && err == nil; i++ {
+		_, err = s.ask(spread(mathrand.Int()), s.store(i, longest...), patience)
 		err = cmp.Or(err, ctx.Err())
 	}
 	return err
