@@ -13,6 +13,8 @@ import (
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/lanternway/lanternway/internal/recent"
 )
 
 // The sizes of struct inet_diag_req_v2 and struct inet_diag_msg, as sock_diag(7) describes them.
@@ -147,13 +149,33 @@ func (s Socket) search() []string {
 	return slices.Clone(slices.DeleteFunc(folders, func(folder string) bool { return !s.isIn(folder) }))
 }
 
+// descriptors has the number under which each socket was last found open. One call asks after the same few sockets
+// several times, and a busy client has hundreds of files.
+var descriptors = struct {
+	sync.Mutex
+	of recent.Map[uint32, string]
+}{of: recent.New[uint32, string](maxOwners)}
+
 func (s Socket) isIn(folder string) bool {
-	entries, _ := os.ReadDir(folder)
 	want := fmt.Sprintf("socket:[%d]", s.inode)
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		link, _ := os.Readlink(filepath.Join(folder, entry.Name()))
+	isAt := func(descriptor string) bool {
+		link, _ := os.Readlink(filepath.Join(folder, descriptor))
 		return link == want
-	})
+	}
+	descriptors.Lock()
+	last, known := descriptors.of.Get(s.inode)
+	descriptors.Unlock()
+	if known && isAt(last) {
+		return true
+	}
+	entries, _ := os.ReadDir(folder)
+	at := slices.IndexFunc(entries, func(entry os.DirEntry) bool { return isAt(entry.Name()) })
+	if at >= 0 {
+		descriptors.Lock()
+		defer descriptors.Unlock()
+		descriptors.of.Put(s.inode, entries[at].Name())
+	}
+	return at >= 0
 }
 
 // PortsOf returns the other TCP ports at which the process listens that does so at the given one. It returns
