@@ -133,6 +133,9 @@ func TestBadDay(t *testing.T) {
 	mux := http.NewServeMux()
 	for path, document := range map[string]any{
 		"/v1/blocked": api.Blocked{Peers: []lanternway.PeerKey{}}, api.ProgramsPath: map[string]any{},
+		"/v1/providers/walled": api.Answer{Records: []api.Record{{
+			Addresses: []string{}, Reach: lanternway.Unreachable, Advice: lanternway.BothRoutersChangePorts.Advice(),
+		}}},
 		"/v1/status": status, "/v1/held": api.Held{Records: []api.Record{}},
 		"/v1/published": api.Published{Total: 100_000, Publications: []api.Publication{{Key: keyNumber(0)}}},
 		"/v1/peers/":    timedOut(45), "/v1/providers/": timedOut(2000),
@@ -160,6 +163,8 @@ func TestBadDay(t *testing.T) {
 	}
 	b.fits("traced")
 
+	b.enter(searchBox, "walled")
+	b.shows("#answer", "Cannot be reached: both your router and theirs change ports")
 	b.enter(searchBox, "crowded")
 	b.shows("#steps", "The first 300 of 2,000 steps")
 }

@@ -106,7 +106,7 @@ function presence({ online }) {
 }
 
 function reach(r) {
-  if (r.reach === "unreachable") return el("span.presence.alarm", sentence(`cannot be reached: ${r.reach_detail}`));
+  if (r.reach === "unreachable") return el("span.presence.alarm", sentence(`cannot be reached: ${r.advice}`));
   return r.reach === "introduction" && el("span.presence", "behind a router, reached by introduction");
 }
 
