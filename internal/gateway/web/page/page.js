@@ -60,7 +60,7 @@ async function showNode(status) {
 }
 
 async function refreshLists(status) {
-  const lengths = [status.published, status.unsaved, status.held].join();
+  const lengths = [status.published, status.unsaved, status.held, status.refusals?.map((r) => r.keys)].join();
   if (performance.now() - lists.at < (lengths === lists.lengths ? listsLate : listsSoon)) return;
   lists = { lengths, at: performance.now() };
   await Promise.all([ask("v1/held?limit=4").then(showHeld), refreshLibrary(), refreshSettings(status)]);
