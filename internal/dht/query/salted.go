@@ -49,6 +49,16 @@ func (g *Reading) crowded(home record.Home, l *lookup.Lookup) {
 	}
 }
 
+// searchIfSplit begins the search as soon as a dense home 0 has two sides, so that it overlaps the wait for the silent.
+func (g *Reading) searchIfSplit(l *lookup.Lookup) {
+	if l != g.home || g.search != nil || g.tally.cached {
+		return
+	}
+	if l.Dense() && !g.tally.suffices(l) {
+		g.searchFurther()
+	}
+}
+
 // searchFurther begins the search, unless that has been done.
 func (g *Reading) searchFurther() {
 	if g.search != nil {
