@@ -18,6 +18,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [delegates.md](delegates.md) | Publishing a library through other members, against direct batches |
 | [histories-protocol-3.md](histories-protocol-3.md) | Checked histories on real processes, beside 29c9538: what got worse, and the leads |
 | [sources-by-key.md](sources-by-key.md) | Why nearly every holder was a source, a filter of what each owes, and sweeps that end |
+| [waiting.md](waiting.md) | A reader's wait, samples in place of whole lists, and how to measure a rare stale answer |
 | [sources.md](sources.md) | Named sources in place of doubt, and four rules that lost |
 | [capacity.md](capacity.md) | No gap between an ordinary home and a proved crowd |
 | [bulk-repair.md](bulk-repair.md) | What repair costs, change by change |
