@@ -31,6 +31,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [evidence.md](evidence.md) | One rule in place of guessing at VPNs |
 | [ipns.md](ipns.md) | Who may write under a name whose key is not a node's, and the router for go-libp2p |
 | [client-habits.md](client-habits.md) | Making up for the habits of BitTorrent clients |
+| [introductions.md](introductions.md) | Getting two programs behind routers to dial each other, and what the clients really do |
 | [inputs.md](inputs.md) | One reader for each kind of input, and openapi.json |
 | [refusals.md](refusals.md) | Showing what is not published |
 | [bulk-lookups.md](bulk-lookups.md) | Looking up a list |

@@ -26,8 +26,9 @@ import (
 
 func attachKuboCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "kubo",
-		Short: "Make this node the router of the Kubo on this machine",
+		Use:     "kubo",
+		Aliases: []string{"Kubo", "ipfs"},
+		Short:   "Make this node the router of the Kubo on this machine",
 		Long: `Make this node the only router of the Kubo on this machine, in place of the public
 IPFS network. Every member can then see what you add or pin. The node also has
 Kubo dial those who cannot reach it, and gives it relays that members offer.
@@ -77,9 +78,12 @@ func (c *client) attachKubo(ctx context.Context, k kubo, isRelay bool) error {
 	}
 	return c.print(reply, nil, func() {
 		relays, _ := reply.Settings[ipfs.RelaysSetting].([]any)
-		if isRelay {
+		switch {
+		case isRelay:
 			fmt.Println("Kubo has this node as its router, and is a relay for the members.")
-		} else {
+		case len(relays) == 0:
+			fmt.Println("Kubo has this node as its router. No member's relay was found, and most homes need none.")
+		default:
 			fmt.Printf("Kubo has this node as its router, and %s.\n", count(len(relays), "relay"))
 		}
 		fmt.Println(`Start it with "ipfs daemon", or restart it if it is running.`)

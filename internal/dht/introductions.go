@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/intro"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -25,10 +26,10 @@ func (p *Peer) Whereabouts() wire.Heartbeat { return p.witness.Whereabouts() }
 
 // newIntroducer passes on only the introductions for keys under which anyone can find the peer. So nothing that a
 // caller asks for makes the peer or its programs show more than its records do.
-func (p *Peer) newIntroducer(out *Output) *intro.Introducer {
+func (p *Peer) newIntroducer(finder lookup.Finder, out *Output) *intro.Introducer {
 	return intro.New(intro.Needs{
 		Env: p.env, Endpoint: p.ep, Members: p.roll.Members, Table: p.table, Witness: p.witness,
-		LastHeartbeat: p.checker.LastHeartbeat,
+		Finder: finder, LastHeartbeat: p.checker.LastHeartbeat,
 		Arrived: func(a intro.Arrival) {
 			if own := p.publisher.Latest(a.Key); !own.IsZero() && own.Live(p.env.Now()) {
 				out.Arrivals = append(out.Arrivals, a)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/identity"
@@ -41,6 +43,8 @@ type call struct {
 	tickets []uint64
 	// listers have yet to be asked, and witnesses are all who have been named.
 	listers, witnesses []wire.Contact
+	// search is for more listers, if there were too few.
+	search *lookup.Lookup
 	// heartbeat is the newest of the peer's.
 	heartbeat wire.Heartbeat
 }
@@ -132,13 +136,29 @@ func (c *call) hear(beat wire.Heartbeat) {
 // findWitnesses goes by our own list, and by those of as many others as it takes.
 func (c *call) findWitnesses() {
 	wanted := listers
-	if c.listers == nil {
+	if c.listers == nil && c.search == nil {
 		route := c.Table.Route(c.peer.Position)
 		c.listers, wanted = route.Listers, max(listers-route.Own, 0)
 		if route.Own > 0 {
 			c.take(presence.WitnessesOf(c.Members, c.peer.Position, c.Endpoint.Families))
 		}
+		if len(c.listers) < wanted {
+			c.findListers()
+		}
 	}
+	c.askListers(wanted)
+}
+
+// findListers is for a newcomer, who knows few.
+func (c *call) findListers() {
+	job := &rpc.Job{Purpose: wire.ForLookup}
+	c.search = c.Finder.Start(job, lookup.Plan{Point: c.peer.Position, Done: func(bool) {
+		c.listers = append(c.listers, env.Draw(c.Env.Rand, c.search.Listers(), 2*listers)...)
+		c.askListers(len(c.listers))
+	}})
+}
+
+func (c *call) askListers(wanted int) {
 	asked := c.listers[:min(wanted, len(c.listers))]
 	c.listers = c.listers[len(asked):]
 	for _, lister := range asked {
@@ -184,6 +204,9 @@ func (c *call) finish(err error) {
 }
 
 func (c *call) stop() {
+	if c.search != nil {
+		c.search.Stop()
+	}
 	c.asking.Close()
 	c.Env.Stop(&c.next)
 	c.Env.Stop(&c.limit)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/dht/routing"
@@ -48,6 +49,7 @@ type Needs struct {
 	Endpoint *rpc.Endpoint
 	Members  *membership.Members
 	Table    *routing.Table
+	Finder   lookup.Finder
 	Witness  *presence.Witness
 	// LastHeartbeat returns a verified heartbeat of a peer's, if one is remembered.
 	LastHeartbeat func(identity.Key) wire.Heartbeat

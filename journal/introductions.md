@@ -1,0 +1,87 @@
+# Introductions
+
+**The problem.** Most members take no calls from strangers, so most answers named a provider that nobody could dial, and `find` called it online. At 29c9538, between two homes behind
+Linux NATs with a seeder that was 25 minutes old, qBittorrent took 406 to 559 s or never finished, Transmission finished 0 of 5 in ten minutes, and Kubo never did. A transfer began only
+when the seeder's next announce happened to fall beside one of the downloader's dials.
+
+[docs/design/introductions.md](../docs/design/introductions.md) says what was built, and [docs/results.md](../docs/results.md) has the latest figures. The clients are qBittorrent 4.5.2 on libtorrent 2.0.8,
+Transmission 3.00 and Kubo 0.43.1. What is said of their behaviour is from their sources, and from `make nat-matrix`.
+
+## Who proves the reader's address
+
+A provider's program dials whatever it is told, so the address must be the caller's own. These were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| The witness says where it saw the caller | One lying witness aims the program at anybody |
+| The caller signs its address | The caller is the attacker |
+| Several witnesses must agree | In `as-deployed` half of the members lie. Any quorum that the honest reach 99 times in 100, the liars reach as often |
+| **The provider calls back** | It costs one more round trip, and a liar can still cause one short datagram to a victim for each that it sends |
+
+The call back gave two things that were not aimed at. The key goes from reader to provider directly, so witnesses never learn it. And the two nodes try the very thing that their
+programs are about to, so a failure is evidence, which `find` shows as `introduction-failed`.
+
+Its price is that a pair between which no datagram passes is never introduced. That is 5% of the pairs in `as-deployed`. They could exchange no file either, so the figures leave them out and say so.
+
+**Eight witnesses are too few.** With half lying, one in nine of the rest gone, and two legs that are each blocked for 5% of pairs, a witness is of use about 39 times in 100. Eight then all fail for about
+2% of providers, and 16 for 0.04%. That is reckoned, not run. At b64dd2fc only providers behind routers kept 16. The check of who is online needed as many, so now every peer does.
+
+**A newcomer knows too few listers.** A network that has more than one zone did not fit in the memory at hand, so 5,000 peers were also run with `maxZone, minZone` set to 600 and 240. There 1,629 of 1,648 introductions arrived within 2 s,
+which missed the aim of 99%, against 1,644 in one zone. A reader who lacks 8 listers now finds more by a lookup. That alone gave 1,644, with a median of 0.30 s and a p99 of 1.05 s.
+
+**A wrong guess: that a ring is a request like any other.** A client that is visited by an unlisted peer takes that for a sign that it has joined an island, and compares lists with it. Routers had always kept
+such visits away. The first introduction made the provider send the reader some 70 datagrams, which a test of what a reader can learn showed. The three messages between the two homes now pass by all that is noted about visitors.
+
+## Making a client dial
+
+The plan was to keep the client's password after `attach` and use its API. That was not built. Transmission's API cannot add a peer, and can only make the client announce, which had given 12 s once and failed twice.
+
+- **libtorrent** dials on the holepunch extension's `connect`, which the tracker already used for downloads that wait.
+- **Transmission** has no such extension, and drops peer exchange if that is turned off, as our guide suggests. But it adds the `ipv4` and `p` of an incoming peer's extension handshake to its list whatever the settings, and dials that by uTP.
+  A handshake may be repeated, so one connection names many peers. The sources of 4.0.6 and 4.1.5 read those fields too. Those versions were not run.
+- **Kubo** has nothing of the kind, so it takes its RPC API.
+
+So BitTorrent needs no password and no step beyond naming the tracker.
+
+## libtorrent turns its seeder away
+
+The first run had 2 of 3 for qBittorrent where routers keep ports, and 0 of 2 with the downloader's ports forwarded, although the routers' tables showed that the seeder's dial had come through.
+libtorrent sends one uTP SYN, waits 3 s, and then tries TCP for 15 s. While that attempt is pending it takes a call from the same address for a duplicate, and keeps the one of the two that was
+made from the lower port, or either if the ports are equal. So it dropped the working connection for the doomed one.
+
+| Option | Result |
+|---|---|
+| Both simply dial | 2 of 3, and 0 of 2 to an open downloader |
+| Name the seeder by `connect`, which is tried twice by uTP, and hold the announce's answer until a second after the introduction (01bcf897) | 4 of 4 in 1.8 to 6 s, and 2 of 2. It could also tell of a failed introduction in the first answer |
+| **Answer at once without those seeders, and name them by `connect` afterwards** | In the results |
+| Have the seeder dial first, and the downloader after it | Not built. It would lose downloaders whose routers have no firewall for themselves, who now work |
+
+The hold was dropped because an old story failed: a finished download stayed published as a downloader. libtorrent sends no `completed` for a download that ends while an announce is under way.
+**That the hold caused this was a wrong guess,** and so was the next, that naming the seeder before the answer did. A log of the announces showed the cause. qBittorrent restarts a magnet link once it has the metadata, the seeder
+now knows the downloader and dials it again at once, and 32 KiB arrive within the 20 ms of the new announce. The node now asks the client, as a peer, whether it has every piece. The hold stayed out, since it made that window a hundred times longer.
+
+Naming downloaders to a seed by `connect` (4070f6e5) did not clearly help a Transmission that waited for a later qBittorrent: 27.5 s twice, against 32.5 s once. It was taken out.
+
+## What is left
+
+- **Transmission takes 10 to 25 s** with or without an open port, since it chooses whom to serve every ten seconds.
+- **A seeder's router without a firewall for itself** takes the downloader's first datagram for its own, and then gives the seeder another port toward that address. The two nodes may still meet, since their datagrams cross,
+  so nothing shows it beforehand. A download that has got nothing by its second announce is told the cure. Dialling within a few milliseconds of each other would get through, which Transmission's half-second pulse rules out.
+- **One router that changes ports is as hopeless as two** if the other filters as Linux does. Guessing ports would mean hundreds of dials on a stranger's word, so such a pair is told at once.
+- **Reach is the node's, not the program's.** To know the program's, a member would have to dial it by TCP on request. That was not built, so a verdict never keeps an address from a program.
+
+## Relays for Kubo
+
+An offer is a pinned block with a fixed text. Kubo then publishes it as it does any file, with its own addresses and under the rule of evidence, and the node needs no state for it.
+
+Kubo can take relays from among its connected peers, but by its source it looks at those ever less often, down to once an hour. Static relays are used at once, so the node writes those. A Kubo that has a relay
+names no other address, so the node adds its listening ports, or there could be no introduction. With the provider's node stopped, so that only the relay could help, a file came in 3.4 s.
+
+A lookup of Kubo's is put to the rule of evidence before it is introduced. As first written, that call also became the program's last word, and so could have withheld its leases or released them. It was caught by reading, and has a test.
+
+## Watches and scrapes in the tracker
+
+A download that nobody else has makes no lookup after its first two minutes. On virtual time an hour's wait takes at most 5, where it took 121. A key with other owners is still looked up every 35 s, since a watch shows neither an owner who comes back
+nor one beyond the first page. At first the watch was trusted from its start. The story of rtorrent then failed once in a full run, and not in 8 runs by itself. A lost notice is the likely cause, but that was not shown.
+
+Of 1,000 absent hashes scraped in a burst on a devnet of 20, 92c0386 answered 20. With the bulk lookup all are answered, in 1.3 s. That is one run of each.
