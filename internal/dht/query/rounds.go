@@ -27,7 +27,7 @@ func (g *Reading) followUp() {
 	// Even the last round is then repeated while there is time, since a newer version that nobody has shown counts for nothing.
 	again := g.insisting.IsZero() && 2*g.tally.witnessesOf(g.unanswered) > len(g.tally.witnesses)
 	if g.round+1 < len(claimants) {
-		again = again || slices.ContainsFunc(g.lookups, (*lookup.Lookup).Lossy)
+		again = again || slices.ContainsFunc(g.lookups, (*lookup.Lookup).LosesReplies)
 	} else {
 		again = again && g.round+1 < maxRounds && g.deadline.At().Sub(g.env.Now()) > 4*g.Finder.Endpoint.Gauge.Patience()
 	}
@@ -99,7 +99,7 @@ func (g *Reading) send(followUps []*followUp) {
 	for _, f := range followUps {
 		g.unanswered = append(g.unanswered, f)
 		// The witness has answered once, which shows how long it may need.
-		wait := max(patience, min(f.to.Took*5/4, 2*patience))
+		wait := max(patience, min(f.to.RoundTrip*5/4, 2*patience))
 		if f.relayed() {
 			wait += patience
 		}

@@ -39,9 +39,9 @@ func (g *Reading) awaitsFollowUps() bool {
 		if f.sent.IsZero() || f.recheck {
 			return true
 		}
-		wait := g.Finder.Endpoint.Gauge.FullPatience()
-		if !g.tally.awaitsClaimOf(f) {
-			wait = wait * stragglerPercent / 100
+		wait := g.Finder.Endpoint.Gauge.FullPatience() * stragglerPercent / 100
+		if g.tally.awaitsClaimOf(f) {
+			wait = max(wait, f.to.RoundTrip*3/2) // It may be the last holder, on a slow line.
 		}
 		left = max(left, wait-g.env.Since(f.sent))
 	}
@@ -54,7 +54,7 @@ func (g *Reading) awaitsFollowUps() bool {
 // mayHurry reports whether all is going as usual, with a quorum heard and no sign of loss or load.
 func (g *Reading) mayHurry() bool {
 	ep := g.Finder.Endpoint
-	loaded := ep.Congested() || g.tally.swamped || slices.ContainsFunc(g.lookups, (*lookup.Lookup).Lossy)
+	loaded := ep.Congested() || g.tally.swamped || slices.ContainsFunc(g.lookups, (*lookup.Lookup).LosesReplies)
 	quorate := g.quorate || g.tally.cached
 	usual := g.round < len(claimants)-1 && g.search == nil && ep.Backlog() < ep.Gauge.Patience()/10
 	return usual && quorate && !loaded
