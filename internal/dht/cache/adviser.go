@@ -40,7 +40,7 @@ type threshold struct{ lasting, sudden float64 }
 
 var (
 	// A light key's home can bear more, and is a round trip nearer than its caches. Listers cannot tell which keys are
-	// heavy, and leave that to the holders.
+	// heavy, until a reader says that the holders have declined it.
 	light, heavy = threshold{150, 225}, threshold{hotRate, hotRate}
 	// loaded is in loadUnits. A holder who declines by itself is only asked again, so a burst must not reach it.
 	loaded = threshold{hotRate, 90}
@@ -63,6 +63,12 @@ func NewAdviser(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Advi
 
 // Listed counts a Find, and returns the advice for its sender.
 func (a *Adviser) Listed(q *rpc.Inquiry, find *wire.Find) wire.Advice {
+	if find.Declined != 0 {
+		// That is only one reader's word, so it makes no key hot that few others read.
+		if m := a.finds.at(a.env.Now(), find.Declined); m != nil {
+			m.threshold = &heavy
+		}
+	}
 	if !find.Reader || !a.members.Knows(find.Point) {
 		return wire.Advice{}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -56,6 +57,59 @@ func TestAKeyWithShortAnswersStaysAtHomeForLonger(t *testing.T) {
 		if cached := s.declined > 0; cached != c.cached {
 			t.Errorf("with %d owners and %d lookups a second, the holders declined %d Gets", c.owners, c.rate, s.declined)
 		}
+	}
+}
+
+func TestAListerCallsAKeyHotSoonerOnceItsHoldersHaveDeclinedIt(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	lister, readers := s.peers[100], s.peers[200:]
+	// In this network each Find stands for 60 readers.
+	hotAfter := func(finds int, gap time.Duration, declined keyspace.Point) (hot bool) {
+		for range finds {
+			s.Advance(gap)
+			q := &rpc.Inquiry{Addr: readers[0].Addr}
+			hot, readers = lister.adviser.Listed(q, &wire.Find{Point: s.point, Reader: true}).Hot(), readers[1:]
+			lister.adviser.Listed(q, &wire.Find{Declined: declined})
+		}
+		return hot
+	}
+	if hotAfter(2, time.Millisecond, 0) || hotAfter(50, 600*time.Millisecond, 0) {
+		t.Error("it takes one reader, or 100 a second of a light key, for a crowd")
+	}
+	if !hotAfter(2, 600*time.Millisecond, s.point) {
+		t.Error("it keeps sending 100 readers a second to holders who decline them")
+	}
+	if hotAfter(20, 5*time.Second, s.point) {
+		t.Error("readers can make a quiet key hot by saying so")
+	}
+}
+
+func TestAReaderWhoseGroupIsStillBeingFilledGoesOnToAnotherAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	_, newer := s.provide(1)
+	s.crowd(200, 3*time.Second)
+	met := 0
+	for _, p := range s.peers {
+		honest := p.Serve
+		p.Serve = func(q *rpc.Inquiry) {
+			if get, ok := q.Body.(*wire.Get); ok && get.ToCache() && get.Salt == query.SaltAt(s.Now(), 0) {
+				met++
+				q.Reply(&wire.Answer{Filling: true})
+				return
+			}
+			honest(q)
+		}
+	}
+	for _, p := range s.peers[size-20:] {
+		began := s.Now()
+		if a := s.readFromCaches(p); !slices.Equal(a.Records, newer) || s.Since(began) > 250*time.Millisecond {
+			t.Fatalf("%d records came after %v (%v)", len(a.Records), s.Since(began), a.Err)
+		}
+	}
+	if met == 0 {
+		t.Error("nobody drew the new group")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -43,7 +44,9 @@ func (l *Lookup) heedAdvice() (hold bool) {
 	default:
 		// Those who have declined are asked again. Otherwise an attacker could make
 		// a key hot for its honest holders alone, and the Sybils would be the only ones heard.
-		if allHeard || l.Quorate() {
+		// A few are asked at once, since any liar can decline.
+		few := holders.cold() >= Quorum/2 && 3*holders.hot() <= holders.cold()
+		if few || allHeard || l.Quorate() {
 			for _, p := range l.members {
 				if p.advice.Hot() {
 					l.ask(p, l.patience(nil))
@@ -57,6 +60,14 @@ func (l *Lookup) heedAdvice() (hold bool) {
 		l.finish(advice.Hot()) // The quickest may have been liars, whom the rest have now outvoted.
 	}
 	return true
+}
+
+// Declined returns the point if most of the members who have answered call it hot, and otherwise 0.
+func (l *Lookup) Declined() keyspace.Point {
+	if l.members.poll().result(true).Hot() {
+		return l.plan.Point
+	}
+	return 0
 }
 
 // Advisers returns the listers who have said that the point is hot. Members who have only make up for too few, since they are busy.

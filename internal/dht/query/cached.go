@@ -122,8 +122,9 @@ func (g *Reading) divert(advice wire.Advice) {
 func (g *Reading) visitGroup(slot int) {
 	d, size := &g.detour, g.Finder.Directory.Size()
 	var advisers []wire.Contact
+	var declined keyspace.Point
 	if g.home != nil {
-		size, advisers = g.home.Size(), g.home.Advisers()
+		size, advisers, declined = g.home.Size(), g.home.Advisers(), g.home.Declined()
 	}
 	d.slot, d.warm = slot, 0
 	if g.tally.page.After == 0 {
@@ -136,6 +137,7 @@ func (g *Reading) visitGroup(slot int) {
 			return warm > filling+idle && filling+idle < tooMany
 		},
 		Advisers: advisers,
+		Declined: declined,
 		Retry:    g.retryGroup,
 		Done: func(settled bool) {
 			g.open--
