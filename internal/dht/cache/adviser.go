@@ -165,10 +165,10 @@ func (m *meter) pass(now time.Time) {
 	}
 }
 
-// surge is the rate over the short span, less one request unless the key has long been busy. The readers of a column
+// surge is the rate over the short span, less one request while the key may be light and quiet. The readers of a column
 // ask much the same listers, so a single one of them would otherwise have most of those call the key hot to the next.
 func (m *meter) surge() float64 {
-	if m.long >= m.lasting {
+	if m.long >= m.lasting || m.threshold != &light {
 		return m.short
 	}
 	return max(m.short-m.unit/shortSpan.Seconds(), 0)

@@ -44,11 +44,12 @@ func (l *Lookup) heedAdvice() (hold bool) {
 	default:
 		// Those who have declined are asked again. Otherwise an attacker could make
 		// a key hot for its honest holders alone, and the Sybils would be the only ones heard.
+		// Their advice still counts, or that of a swamped home, which trickles in, would never add up.
 		// A few are asked at once, since any liar can decline.
 		few := holders.cold() >= Quorum/2 && 3*holders.hot() <= holders.cold()
 		if few || allHeard || l.Quorate() {
 			for _, p := range l.members {
-				if p.advice.Hot() {
+				if p.advice.Hot() && !p.overruled {
 					l.ask(p, l.patience(nil))
 				}
 			}
@@ -62,9 +63,9 @@ func (l *Lookup) heedAdvice() (hold bool) {
 	return true
 }
 
-// Declined returns the point if most of the members who have answered call it hot, and otherwise 0.
+// Declined returns the point if members who have called it hot have turned the lookup away, and otherwise 0.
 func (l *Lookup) Declined() keyspace.Point {
-	if l.members.poll().result(true).Hot() {
+	if l.diverted && l.members.poll().hot() > 1 {
 		return l.plan.Point
 	}
 	return 0
