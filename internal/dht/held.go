@@ -19,7 +19,7 @@ const (
 	DefaultQuota = 25 << 20
 	// DefaultStoreSize is the quota for one that has them on disk. It is room for 1.1 million, whose stubs are what
 	// is left of 64 MiB beside the program, the marks and the garbage collector's slack.
-	DefaultStoreSize = 384 << 20
+	DefaultStoreSize = 372 << 20
 	// DefaultResident is the Config.Resident that goes with it, and is 47,000 records.
 	DefaultResident = 16 << 20
 	// MaxReads is the most Output.Reads that are unanswered at any time.

@@ -28,9 +28,9 @@ const (
 	reserve, steps = 32, 93
 	// A large store needs no larger reserve, so a step is at most maxStep. That makes the reserve enough for
 	// 10,000 identities with two parties each.
-	maxStep = 896 << 10
-	// partyCost is the surcharge for each party in a vault. With its account, one takes the memory of up to three stubs.
-	partyCost = 3 * leastShare
+	maxStep = 704 << 10
+	// partyCost is the surcharge for each party in a vault. With its account, one takes the memory of up to two stubs.
+	partyCost = 2 * leastShare
 	// MaxQuota is the greatest quota. Accounts, and the numbers of parties, have no room for more.
 	MaxQuota = 2000 << 20
 )

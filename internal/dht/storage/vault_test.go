@@ -21,7 +21,7 @@ import (
 )
 
 // defaultStoreSize is dht.DefaultStoreSize.
-const defaultStoreSize = 384 << 20
+const defaultStoreSize = 372 << 20
 
 // A pager is a Server with a disk that the test drives.
 type pager struct {
