@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -16,8 +17,9 @@ type stubIndex struct {
 	// handovers has one for each stub of each page, or nil for a page while all its are zero. Only strays have any.
 	handovers [][]Handover
 	parties   parties
-	// count and shortfall are totals of the stubs.
+	// These are totals of the stubs.
 	count, shortfall int
+	census           census
 }
 
 // A pagePart is the stubs of a page from an offset on, as far as they are wanted.
@@ -112,13 +114,34 @@ func (x *stubIndex) owners(point keyspace.Point) (n int) {
 	return n
 }
 
-func (x *stubIndex) live(now int64) (n int) {
-	for st := range x.each(wire.Everything) {
-		if st.early != withdrawal && st.expiresMillis() > now {
-			n++
+// A census counts the stubs that were live at one time. None of those expires before another. Both are in Unix
+// milliseconds. It spares the status a pass over all stubs, which may be asked for several times a second.
+type census struct {
+	live       int
+	at, before int64
+}
+
+// count adds a stub, or with -1 takes it out.
+func (c *census) count(st *stub, sign int) {
+	if st.early != withdrawal && st.expiresMillis() > c.at {
+		c.live, c.before = c.live+sign, min(c.before, st.expiresMillis())
+	}
+}
+
+func (x *stubIndex) live(now int64) int {
+	if now < x.census.at || now >= x.census.before {
+		x.census = census{at: now, before: math.MaxInt64}
+		for st := range x.each(wire.Everything) {
+			x.census.count(st, +1)
 		}
 	}
-	return n
+	return x.census.live
+}
+
+// total adds a stub to the totals, or with -1 takes it out of them.
+func (x *stubIndex) total(st *stub, sign int) {
+	x.count, x.shortfall = x.count+sign, x.shortfall+sign*st.shortfall()
+	x.census.count(st, sign)
 }
 
 // set makes the stub at c's place that of c at an address. A stub that stays of the same version keeps what is known of
@@ -137,7 +160,8 @@ func (x *stubIndex) set(c *Copy, at uint32) {
 		x.handovers[page][i] = Handover{}
 	}
 	x.pages.All[page][i] = st
-	x.shortfall += st.shortfall() - was.shortfall()
+	x.total(&was, -1)
+	x.total(&st, +1)
 	x.parties.release(was.party())
 }
 
@@ -145,7 +169,7 @@ func (x *stubIndex) insert(page, i int, st stub) {
 	if x.pages.Moving == nil {
 		x.pages.Moving = x.moveHandovers
 	}
-	x.count, x.shortfall = x.count+1, x.shortfall+st.shortfall()
+	x.total(&st, +1)
 	page, i = x.pages.Insert(page, i, st)
 	if x.handovers[page] != nil {
 		x.handovers[page] = slices.Insert(x.handovers[page], i, Handover{})
@@ -156,7 +180,7 @@ func (x *stubIndex) insert(page, i int, st stub) {
 func (x *stubIndex) remove(place wire.Place) {
 	page, i, _ := x.seek(place)
 	st := &x.pages.All[page][i]
-	x.count, x.shortfall = x.count-1, x.shortfall-st.shortfall()
+	x.total(st, -1)
 	x.parties.release(st.party())
 	if x.handovers[page] != nil {
 		x.handovers[page] = slices.Delete(x.handovers[page], i, i+1)

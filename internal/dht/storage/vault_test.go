@@ -203,6 +203,10 @@ func TestAStoreOnDiskAnswersAsOneInMemoryDoes(t *testing.T) {
 		if got, want := tell(paged), tell(model); !reflect.DeepEqual(got, want) {
 			t.Fatalf("they differ after %d steps", step)
 		}
+		now := paged.net.Now()
+		if live := paged.Live(now); live < model.Live(now) || live > model.Live(now.Add(-time.Minute-time.Second)) {
+			t.Fatalf("after %d steps it counts %d as live, and %d are", step, live, model.Live(now))
+		}
 	}
 	paged.net.Advance(4 * time.Hour)
 	paged.settle()
