@@ -89,6 +89,9 @@ type place struct {
 	topic topic
 }
 
+// A copy in the vault has headInVault more bytes at its start. An entry of endInVault says that one has expired.
+const headInVault, endInVault = 10, 16
+
 // readDisks returns the highest sequence numbers on each shelf of each node. A store that does not open is an error.
 func readDisks(data string) (map[place]uint64, error) {
 	seqs := map[place]uint64{}
@@ -104,6 +107,9 @@ func readDisks(data string) (map[place]uint64, error) {
 		}
 		who := id.Secret.Key()
 		readErr := s.Read(func(e dht.Entry) {
+			if e.Shelf == disk.Vault && len(e.Value) > endInVault {
+				e.Shelf, e.Value = disk.Held, e.Value[headInVault:]
+			}
 			about, seq, entryErr := readEntry(e)
 			at := place{who, e.Shelf, about}
 			seqs[at], err = max(seqs[at], seq), errors.Join(err, entryErr)

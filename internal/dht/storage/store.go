@@ -225,41 +225,6 @@ func (s *Store) Get(point keyspace.Point, owner record.Tag) (Copy, bool) {
 	return Copy{}, false
 }
 
-// Neediest returns the best of the keys that have a copy which needs tending and has had none.
-func (s *Store) Neediest(needs func(*Brief) bool, better func(a, b keyspace.Point) bool) (keyspace.Point, bool) {
-	var best keyspace.Point
-	found := false
-	for b := range s.Briefs(wire.Everything) {
-		s.glances++
-		if b.tended || !needs(b) {
-			continue
-		}
-		if !found || better(b.Point, best) {
-			best, found = b.Point, true
-		}
-	}
-	return best, found
-}
-
-// Untended returns up to n copies at point that need tending and have had none, the longest
-// held first, and takes it that they get it.
-func (s *Store) Untended(point keyspace.Point, n int, needs func(*Brief) bool) (copies []Copy) {
-	oldest, key, b := make(shortlist, 0, n), s.At(point), new(Brief)
-	for i := range key {
-		c := ranked{&key[i], uint64(key[i].Since)}
-		if c.notes&tended == 0 && needs(b.ofCopy(c.Copy)) && oldest.wants(c) {
-			oldest = oldest.add(c)
-		}
-	}
-	for _, c := range oldest {
-		copies, c.notes = append(copies, *c.Copy), c.notes|tended
-		if s.vault != nil {
-			s.vault.stubs.find(c.Place()).packed |= tendedBit
-		}
-	}
-	return copies
-}
-
 // Bytes returns the size of all records held.
 func (s *Store) Bytes() int { return s.bytes }
 

@@ -20,6 +20,8 @@ type vault struct {
 	moves moves
 	// The addresses from start to end are in use.
 	start, end uint64
+	// tendFrom is where Neediest looks next.
+	tendFrom wire.Place
 }
 
 // Paging is what a Server needs to keep its records on disk alone.
@@ -183,7 +185,7 @@ func (s *Server) spill() {
 // before it is taken off its old shelf, so a kill can leave it on both, and never on neither.
 func (s *Server) openVault() {
 	v := s.vault
-	v.cache.timer.Fire = s.trim
+	v.cache.timer.Fire, v.tendFrom.Point = s.trim, s.env.Self.Position
 	var moved []wire.Place
 	for c := range s.copies.in(wire.Everything) {
 		if s.Lacks(wire.Listing{Place: c.Place(), Seq: c.Record.Seq()}) {

@@ -339,6 +339,31 @@ func TestHandoversStayWithTheirStubs(t *testing.T) {
 	}
 }
 
+func TestEveryKeyInAVaultIsTendedOnceAndNoSearchGoesThroughAll(t *testing.T) {
+	const keys, oneIn = 3 * tendStride, 2048
+	p := library(keys, 1)
+	needs, tended, want := func(b *Brief) bool { return b.Point%oneIn == 0 }, 0, 0
+	for b := range p.Briefs(wire.Everything) {
+		if needs(b) {
+			want++
+		}
+	}
+	for range want + 10 {
+		before := p.Glances()
+		point, found := p.Neediest(needs, func(a, b keyspace.Point) bool { return a > b })
+		if glances := p.Glances() - before; glances > keys/2 {
+			t.Fatalf("a search went through %d copies", glances)
+		}
+		if found {
+			p.With([]keyspace.Point{point}, func(error) { tended += len(p.Untended(point, 1, needs)) })
+			p.settle()
+		}
+	}
+	if tended != want {
+		t.Errorf("%d copies were tended, and not %d", tended, want)
+	}
+}
+
 // fillForgetfully fills a store without the memory for a disk. It offers only keys that are new, so nothing is read.
 func (p *pager) fillForgetfully(offer func(i int) Copy) (taken int) {
 	for ; p.offer(offer(taken)); taken++ {
