@@ -35,6 +35,8 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [inputs.md](inputs.md) | One reader for each kind of input, and openapi.json |
 | [refusals.md](refusals.md) | Showing what is not published |
 | [bulk-lookups.md](bulk-lookups.md) | Looking up a list |
+| [bundles.md](bundles.md) | Lookups that share datagrams, and keeping one busy reader from collapsing |
+| [cost.md](cost.md) | The puzzle check, spot checks and batched socket calls, against the floor |
 | [shared-lists.md](shared-lists.md) | Fitting 2 million peers, and a doubling, into the simulator |
 | [cheaper-lists.md](cheaper-lists.md) | Where upkeep went, quicker joins, and less for clients to keep |
 | [light-client.md](light-client.md) | Looking up with no mint and no lists |
