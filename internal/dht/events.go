@@ -270,7 +270,9 @@ func (p *Peer) takePlace() {
 			p.repairer.Review()
 		}
 		// A peer that is killed soon after joining, or after the network has grown, should not have to fetch it all again.
-		if p.roll.Zone.Len() > p.roll.saved+p.roll.saved/16 || p.roll.savedYoung && !p.roll.young() {
+		cameOfAge := p.roll.savedYoung && !p.roll.young()
+		if cameOfAge || p.roll.outgrown(p.env.Now()) {
+			p.roll.savedAt = p.env.Now()
 			p.roll.save()
 		}
 	}
