@@ -48,7 +48,7 @@ func paceCollector(ctx context.Context, node *lanternway.Node) {
 		}
 		// A burst of garbage, as from compacting a full store, outruns any pace. So there is also
 		// a ceiling. Only a node that itself publishes a great deal lives above it.
-		if live > heapCeiling*9/10 || status.Published > largeLibrary {
+		if live > heapCeiling*5/6 || status.Published > largeLibrary {
 			debug.SetMemoryLimit(given)
 		} else {
 			debug.SetMemoryLimit(min(heapCeiling+2*calls, given))

@@ -66,7 +66,7 @@ func (r *Repairer) drive(with wire.Contact, s *Session, done func(Outcome)) {
 				r.noteTakingPart(with, s.outcome)
 			} else if pulled, ok := rpc.BodyOf[*wire.Pulled](reply); ok && !comparing {
 				r.server.With(r.server.Points(pulled.Copies), func(err error) {
-					if err != nil {
+					if err != nil || r.server.Swamped() {
 						s.Busy(r.env.Now(), request)
 					} else {
 						r.takePulled(s, request.(*wire.Pull), pulled, with)

@@ -31,7 +31,7 @@ func (s *Server) eraseExpired() {
 }
 
 // eraseStride is the most copies that are erased from the vault for one sync.
-const eraseStride = 4096
+const eraseStride = maxUnsynced / 2
 
 // eraseFromVault takes every record to have had the longest lifetime, since a stub does not say when it was issued.
 func (s *Server) eraseFromVault(byClock bool) {

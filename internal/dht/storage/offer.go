@@ -9,7 +9,7 @@ import (
 // AdmitsOffer reports whether the peer can take an Offer now, and refuses it if not.
 func (s *Server) AdmitsOffer(q *rpc.Inquiry) bool {
 	switch {
-	case s.journal.Waiting() >= maxWaiting:
+	case s.journal.Waiting() >= maxWaiting, s.Swamped():
 		q.Refuse(wire.Busy)
 	case !s.env.HasWorked(q.From()):
 		q.Refuse(wire.BadWork)

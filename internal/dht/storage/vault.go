@@ -69,6 +69,14 @@ func short(address uint64) uint32 { return uint32(address / disk.Alignment) }
 // address is the inverse of short.
 func (v *vault) address(at uint32) uint64 { return v.end - uint64(short(v.end)-at)*disk.Alignment }
 
+// maxUnsynced is how many writes may wait for the disk before a vault takes no more. Each takes about 1 kB meanwhile.
+const maxUnsynced = 3072
+
+// Swamped reports whether the disk is so far behind that the peer should take no copies for now.
+func (s *Server) Swamped() bool {
+	return s.vault != nil && s.journal.Written()-s.journal.Durable() > maxUnsynced && s.journal.Err() == nil
+}
+
 // save writes a copy that is new or has changed.
 func (s *Server) save(c *Copy) {
 	if s.vault == nil {

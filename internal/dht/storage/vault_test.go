@@ -282,6 +282,23 @@ func TestASlowDiskHoldsUpOnlyTheRequestsThatNeedIt(t *testing.T) {
 	}
 }
 
+func TestRecordsAreTurnedAwayWhileTheDiskIsFarBehind(t *testing.T) {
+	p := library(1, 1)
+	for i := range maxUnsynced + 1 {
+		p.offer(fresh(1+i, 0))
+	}
+	var reply wire.Body
+	sender := &wire.Packet{Header: wire.Header{Sender: p.env.Self.Key}, Position: p.env.Self.Position}
+	q := &rpc.Inquiry{Packet: sender, Reply: func(body wire.Body) { reply = body }}
+	if p.AdmitsOffer(q) || !refused(reply, wire.Busy) {
+		t.Errorf("a sender got %v", reply)
+	}
+	p.settle()
+	if !p.AdmitsOffer(q) {
+		t.Errorf("once the disk had caught up, a sender got %v", reply)
+	}
+}
+
 func TestADiskThatIsAwayDeniesNoKeyAndLosesNone(t *testing.T) {
 	p, c := library(100, 1), fresh(5, 0)
 	p.away = errors.New("no such device")
