@@ -61,10 +61,10 @@ func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, replay str
 	for _, key := range f.explainKeys {
 		o.ExplainKeys = append(o.ExplainKeys, plan.KeyID(key))
 	}
-	limit, show := heap.Tune(s.Network.Nodes), showProgress(cmd.ErrOrStderr(), s.Name)
+	keeper, show := heap.NewKeeper(heap.Tune(s.Network.Nodes)), showProgress(cmd.ErrOrStderr(), s.Name)
 	o.Progress = func(done, total time.Duration) error {
 		show(done, total)
-		err := heap.Check(limit)
+		err := keeper.Check()
 		if cmd.Context().Err() != nil {
 			err = fmt.Errorf("interrupted after %v of %v, so there is no verdict", done.Round(time.Second), total)
 		}
@@ -81,6 +81,7 @@ func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, replay str
 	}
 	err := sim.Run(s, f.out, o)
 	pprof.StopCPUProfile()
+	keeper.Release()
 
 	files := map[string][]byte{"explain.txt": explanations.Bytes(), "cpu.pprof": cpuProfile.Bytes(), "heap.pprof": heapProfile.Bytes()}
 	for name, content := range files {

@@ -5,11 +5,9 @@
 package heap
 
 import (
-	"fmt"
 	"math"
 	"os"
 	"runtime/debug"
-	"runtime/metrics"
 )
 
 const (
@@ -37,15 +35,4 @@ func Tune(peers int) (limit int64) {
 		ballast = make([]byte, min(128<<20, limit/16))
 	}
 	return limit
-}
-
-// Check returns an error once the live data all but fills the limit. Going on
-// would spend nearly all the time collecting, and then take the machine down.
-func Check(limit int64) error {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	if metrics.Read(live); int64(live[0].Value.Uint64()) < limit/10*9 {
-		return nil
-	}
-	return fmt.Errorf("the simulation has outgrown %.1f GiB of memory; use fewer nodes, or allow more with GOMEMLIMIT",
-		float64(limit)/(1<<30))
 }
