@@ -14,6 +14,10 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | | |
 |---|---|
 | [protocol-3.md](protocol-3.md) | The new record, pointers, and what can be added without another break |
+| [first-answers.md](first-answers.md) | How much of a page comes at once, and how long follow-ups wait |
+| [hot-keys-sooner.md](hot-keys-sooner.md) | False alarms, cold groups, and two collapses on the way |
+| [cheap-checks.md](cheap-checks.md) | Samples of witnesses, and heartbeats that readers leave with holders |
+| [watching.md](watching.md) | Watching a key for one byte a second |
 | [ledger.md](ledger.md) | One ledger for what an owner publishes, audits of its holders, and what a model found |
 | [delegates.md](delegates.md) | Publishing a library through other members, against direct batches |
 | [histories-protocol-3.md](histories-protocol-3.md) | Checked histories on real processes, beside 29c9538: what got worse, and the leads |

@@ -14,3 +14,4 @@
 | `TestNoPeerSendsMoreThanAHeartbeatToEachWitnessInAPeriod` | It allowed 13 × 16 heartbeats in five minutes. It now allows 12 × 16, beside the first to each member | With 16 witnesses the bound had no slack, and a joining client sent 212, since it has other witnesses until its list is whole |
 | The scene of internal/dht/cache | Its holders take the key for one with long answers | Its crowds of 70 to 100 a second would otherwise no longer reach the caches that they test |
 | `TestAKeyStaysHotForAListerThatFewPeersAsk` | The lister must count 150 a second, not 60 | That is a lister's new threshold |
+| The checker's new figure `watches.shown` | After its first real run, it also takes an owner's absence from a page as showing its withdrawal | A real run does not report dead versions, so no withdrawal could count |

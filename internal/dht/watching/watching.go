@@ -124,7 +124,7 @@ func (ws *Watcher) Begin(q *query.Query) (looked func(query.Answer)) {
 	began := ws.env.Now()
 	q.From.Salt, q.Token = w.salt, w.tokenFor
 	w.lookingUntil = began.Add(query.Deadline)
-	ws.env.Stop(&w.due)
+	w.schedule() // Its caller may leave before it ends, and the others must still be told.
 	return func(a query.Answer) {
 		w.lookingUntil = time.Time{}
 		settled := a.Err == nil || errors.Is(a.Err, query.ErrNotFound)

@@ -24,4 +24,4 @@ So it would give up the promise about eclipses on a calm network, and gain littl
 
 **Cost.** Nothing on an ordinary lookup, and a minority of liars still costs three waits at most. Lookups that used to be wrong now take up to 10 s, or time out. Bluffers who are most of a home and fall silent cost about 3 s, and a time-out if fewer than 8 honest members answer. No format has changed.
 
-**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open.
+**Later.** [What a reader can and cannot tell apart](../../look-alike-histories.md) takes up what this page leaves open, and [fuller first answers](../../first-answers.md) mend the case of a full page.
