@@ -20,6 +20,10 @@ const (
 	budget = 600
 	// A watch is first probed after firstProbe, and then twice as long each time up to probeGap, as the budget allows.
 	firstProbe, probeGap = 5 * time.Second, 40 * time.Second
+	// A probe that has reached no holder who has the page is repeated after about retryGap.
+	retryGap = 8 * time.Second
+	// pollCost is about the bytes of a lookup, which a peer without lists makes in place of a probe.
+	pollCost = 25_000
 	// While its holders say that they are busy, that goes on up to busyGap.
 	busyGap = 8 * probeGap
 )
@@ -69,7 +73,7 @@ func (ws *Watcher) probeInTurn() {
 		longest = busyGap
 	}
 	w.gap = min(2*w.gap, longest)
-	w.awaitProbe()
+	ws.env.Reset(&w.probeDue, ws.env.Jitter(retryGap))
 	w.probe()
 }
 
@@ -89,7 +93,12 @@ func (w *watch) probe() {
 		w.probeHolders(env.Draw(w.env.Rand, holders, wire.SampleSize))
 		return
 	}
-	for _, lister := range env.Draw(w.env.Rand, w.table.Route(point).Listers, 1) {
+	listers := w.table.Route(point).Listers
+	if len(listers) == 0 {
+		w.charge(pollCost)
+		w.tellCallers()
+	}
+	for _, lister := range env.Draw(w.env.Rand, listers, 1) {
 		w.call(lister, &wire.Who{Position: point, Sample: true}, func(reply *wire.Packet) {
 			if sample, ok := rpc.BodyOf[*wire.Sampled](reply); ok {
 				w.probeHolders(slices.DeleteFunc(sample.Contacts, w.isNoHolder))
@@ -111,11 +120,20 @@ func (w *watch) probeHolders(holders []wire.Contact) {
 		w.call(holder, get, func(reply *wire.Packet) {
 			answer, answered := reply.Body.(*wire.Answer)
 			w.busy = !answered
+			heard := w.busy || w.hasPage(answer)
+			if heard && w.probeDue.Running() {
+				w.awaitProbe()
+			}
 			if answered {
 				w.compare(holder, answer)
 			}
 		})
 	}
+}
+
+// hasPage reports whether an answer can be that of an honest holder, as far as a withholder's is easily told from one.
+func (w *watch) hasPage(answer *wire.Answer) bool {
+	return answer.Replica && len(answer.Page)+len(answer.Others) >= min(w.live, 1)
 }
 
 // compare takes as a hint a live version that the watch lacks, or a dead one that ends a record which it has.

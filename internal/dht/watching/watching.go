@@ -61,6 +61,8 @@ type watch struct {
 	callers  []*func()
 	// known has the newest version of each of the last maxKnown owners that its lookups have seen.
 	known []record.Version
+	// live is how many records the last page had.
+	live int
 	hints
 	probes
 }
@@ -137,6 +139,7 @@ func (ws *Watcher) Begin(q *query.Query) (looked func(query.Answer)) {
 // looked takes the answer of a lookup that has settled.
 func (w *watch) looked(began time.Time, a query.Answer) {
 	news := w.learn(slices.Concat(a.Dead, a.Records))
+	w.live = len(a.Records)
 	w.weighHints(began, news)
 	if news && len(w.callers) > 1 {
 		w.tellCallers() // The others' lookups may have come just too soon, and no hint will now be news.
