@@ -25,7 +25,7 @@ Hot keys were 4% of `promise-50k`'s lookups and 71% of its slowest 1%, and `hot-
 | Change | Gain |
 |---|---|
 | A key with short answers stays at home up to 150 readers a second | `promise-50k`'s busiest key, among about 20,000 peers: from 121 packets to the 75 of any key |
-| A lister takes no single Find for a crowd | FALSEALARMS |
+| A lister takes no single Find for a crowd | The p99 of its three busiest keys was 1,760, 1,146 and 1,392 ms, against 700 for others. It is now 614, 606 and 576, against 641 |
 | Setting off after 8 votes, leaving a cold group at once, and two quick claimants | Not measured apart. With the shorter waits, a key with 1,000 owners and 1,200 to 1,400 readers a second went from 617 ms and a p99 of 1,360 to 436 and about 850, once its groups were open |
 
 With 2,200 readers a second among 20,000 peers, for the first 50 s of the crowd, the target's p50 was 487 ms and its p99 870, at a6922fe9. After the first 12 s the p99 was 800 to 860.
