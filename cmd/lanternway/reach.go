@@ -10,17 +10,18 @@ import (
 	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
-// stateOf ends a record's line. A plain "online" is kept for an owner who can simply be dialled.
+// stateOf ends a record's line. Scripts read its last word.
+// A plain "online" is kept for an owner who can simply be dialled.
 func stateOf(r api.Record) string {
 	switch {
 	case lanternway.Presence(r.Online) != lanternway.Online, r.Reach == lanternway.Direct:
 		return string(r.Online)
 	case r.Reach == lanternway.ByIntroduction:
-		return "online  by introduction"
+		return "by introduction  online"
 	case r.Reach == lanternway.Unreachable:
-		return "online  not reachable from here"
+		return "not reachable from here  online"
 	}
-	return "online  reach unknown"
+	return "reach unknown  online"
 }
 
 // explainObstacles says once for each obstacle among records what it is and how to cure it.
