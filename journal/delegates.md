@@ -64,6 +64,19 @@ The fewer keys share a home, the smaller the lots. These two runs had 31,250 mem
 
 The work moves, and does not vanish. Among 40 real nodes the others send 6.0 kB for each key as delegates and holders, and 1.0 kB for repair.
 
+## On real nodes
+
+Forty nodes ran in one network namespace, each at an address of its own, with 50 ms added each way and the default cap. One was given its keys through `POST /v1/batch`. Its bytes include IP and UDP headers and all upkeep.
+After each phase, 400 keys were looked up from the other nodes, and all answers were right.
+
+| | Commit | Keys | Keys a second | Bytes a key |
+|---|---|---|---|---|
+| Default cap | aaa8730 | 100,000 | 52.9 | 889 |
+| No cap, so direct batches, with all nodes on two full cores | aaa8730 | 30,000 | 248 | 4,156 |
+| Kubo 0.43.1's sweep among 40 Kubos, without a cap or delay | | 4,025 | about 1,000 | 4,685 |
+
+My first attempt at measuring Kubo put all its nodes on one loopback interface. Its connections then left from the address that they went to, and the owner seemed to send nothing.
+
 ## The owner's disk
 
 With lots, the owner still wrote 17 kB for a key, by the kernel's count. Only about 1 kB of that was data.
@@ -73,6 +86,9 @@ With lots, the owner still wrote 17 kB for a key, by the kernel's count. Only ab
 | 29c9538 | 63,000 |
 | Lots | 17,000 |
 | Writes that no caller waits for share one sync in 250 ms | 9,400 |
+| The reserve is taken with `fallocate`, and rows are no longer JSON | 3,000 |
 
 I had guessed that syncs were all of it. The other half was the log's reserve, which was written as zeros. The kernel keeps such a write in large pages, and counts a whole one as dirty at each later append.
 In a loop of appends of 10 kB, that gave 57 kB for each, zeros written page by page 30 kB, and `fallocate` 18 kB.
+
+The aim of 2 kB is missed. Among 40 members the owner also holds seven tenths of its own records, and each of its four syncs a second dirties a few pages. Without a cap, where syncs are shared by more keys, it is 2.1 kB.
