@@ -69,11 +69,14 @@ func (l *Lookup) hurries() bool {
 	return l.readsAsUsual() && early && prompt
 }
 
-// honestMayComeLate reports whether the only honest holders may have been asked later than usual. They are named
-// later in a dense home, and a source is named only by those who answer. Several must vouch for that.
+// honestMayComeLate reports whether the only honest holders may be asked later than usual. They are named later in a
+// dense home, and held back while a crowd's proof is awaited. A source is named only by those who answer.
 func (l *Lookup) honestMayComeLate() bool {
+	if l.lists.fresh || l.Attacked() {
+		return true
+	}
 	awaited := func(s *source) bool { return len(s.namers) > 2 && !s.heard() }
-	return l.members.moreThan(denseCount*(1+l.last.rings)) || l.crowded || slices.ContainsFunc(l.sources.named, awaited)
+	return l.members.moreThan(denseCount*(1+l.last.rings)) || slices.ContainsFunc(l.sources.named, awaited)
 }
 
 // noteNearMiss is called as the last phase begins. In one ordinary home in 150, a few slow replies are all that a

@@ -70,3 +70,28 @@ func TestAllOfADenseHomeAreAskedThoughSamplesHaveRoomForFew(t *testing.T) {
 		t.Errorf("%d of %d were heard", r.heard(s.members), len(s.members))
 	}
 }
+
+// The honest lists count a crowd, so their names are held back for its proof, which does not come.
+func TestNamesThatWereHeldBackGetTheirTimeThoughLiarsHaveMadeAQuorum(t *testing.T) {
+	s := newScene()
+	placed := s.Scatter(membership.HomeSize, home)
+	serve(placed, rpctest.Always(&wire.Answer{Replica: true}))
+	for i, liar := range s.listers[:enoughSamples] {
+		liar.Serve = rpctest.Always(listOf(rpctest.Contacts(placed[i*ownNames:])))
+	}
+	for _, lister := range s.listers[enoughSamples:] {
+		lister.Lag = rpctest.RoundTrip
+		lister.Serve = func(q *rpc.Inquiry) {
+			if _, find := q.Body.(*wire.Find); find {
+				q.Reply(&wire.Found{Whole: true, Size: size, Count: 2 * vastCount})
+			}
+		}
+	}
+	last := listOf(rpctest.Contacts(s.members[:1]))
+	last.Count = 2 * vastCount
+	s.listers[routing.Paths-1].Serve, s.members[0].Lag = rpctest.Always(last), patience/2
+	r := s.look()
+	if r.heard(s.members) == 0 {
+		t.Errorf("the lookup ended after %v without the honest member", r.took)
+	}
+}
