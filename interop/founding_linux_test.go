@@ -34,7 +34,7 @@ func TestFounding(t *testing.T) {
 	first := c.provide(ann, false)
 	bob, _ := c.join(founder)
 	c.finds(bob, ann, first)
-	c.says(bob, "Lookups work.", "Too few peers")
+	c.says(bob, "Lookups work.", "Saving needs 7 more open ports")
 	if found := bob.Run(c.internet.Program, "peer", ann.Key.String()); !strings.HasSuffix(found, " online") {
 		t.Errorf("peer says:\n%s", found)
 	}

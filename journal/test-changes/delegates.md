@@ -11,3 +11,5 @@ Three tests need a backlog that outlasts them, and failed because the library wa
 The nodes of a test's world now share their verdicts on signatures, which are still real Ed25519. Checking the same record on 24 holders took half of such a test's time.
 
 The lab's checker accepts a signature over a lot as a receipt, if the lot has exactly that record with a verdict that it is held. `TestVerifierAgreesWithTheNode` has both sides of that.
+
+`TestFounding` waited for the title "Too few peers". The status now says how many ports are missing, and the test waits for that, with the exact number.
