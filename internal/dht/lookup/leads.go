@@ -66,18 +66,11 @@ func (l *Lookup) outgrown() bool {
 // hollow reports whether so few of the home have answered that they may all be Sybils.
 // The quorum is then made up from around it, by members who may not have copied from its last survivor yet.
 func (l *Lookup) hollow() bool {
-	home, answered, silent := l.home(), 0, 0
-	for _, p := range l.members {
-		if !home.Has(p.Contact.Position) {
-			continue
-		}
-		if p.Outcome.Answered() {
-			answered++
-		} else {
-			silent++
-		}
-	}
-	return float64(answered) < rpc.Plenty*membership.HomeSize && silent > answered
+	// Each ID counts once, or liars could make any thin home hollow by naming its members at wrong addresses.
+	home := l.home()
+	asked := slices.DeleteFunc(slices.Clone(l.members), func(p *Peer) bool { return !home.Has(p.Contact.Position) })
+	answered := asked.answered()
+	return float64(answered) < rpc.Plenty*membership.HomeSize && asked.moreThan(2*answered)
 }
 
 func (l *Lookup) empty() bool { return l.plan.Empty != nil && l.plan.Empty() }

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -93,5 +95,26 @@ func TestNamesThatWereHeldBackGetTheirTimeThoughLiarsHaveMadeAQuorum(t *testing.
 	r := s.look()
 	if r.heard(s.members) == 0 {
 		t.Errorf("the lookup ended after %v without the honest member", r.took)
+	}
+}
+
+func TestWrongAddressesDoNotMakeAThinHomeHollow(t *testing.T) {
+	s := newScene()
+	inner := s.members[:Quorum-4]
+	s.members = slices.Clone(inner)
+	for i := range membership.HomeSize - len(inner) {
+		s.members = append(s.members, s.Add(point^keyspace.Point(home.Radius.Times(1.1+float64(i)/100))))
+	}
+	serve(s.members, rpctest.Always(&wire.Answer{Replica: true}))
+	for i, liar := range s.listers[:4] {
+		wrong := rpctest.Contacts(inner)
+		for j := range wrong {
+			wrong[j].Addr = s.spares[i*len(wrong)+j].Addr
+		}
+		liar.Serve = rpctest.Always(listOf(wrong))
+	}
+	r := s.look()
+	if !r.settled || r.took > usualLength {
+		t.Errorf("settled is %t after %v", r.settled, r.took)
 	}
 }
