@@ -32,9 +32,13 @@ So short a run has cold holders, and hardly any owner who has left. The second r
 | Samples, 16 witnesses, and heartbeats at the holders | 1,514 | 856 | 52.7 | 15.2 | 0.007% | 0.24% |
 | Owners wait until 4 holders list them, and 3 holders are tried | 1,694 | 854 | 51.0 | 13.6 | 0.010% | 0.87% |
 | Until 3 list them, and 2 are tried | 1,571 | 839 | 51.7 | 14.4 | 0.006% | 0.46% |
+| The first two checks begin wide and the rest narrow, with the lookup's other changes up to a1c80bac | 1,463 | 699 | 48.0 | 13.1 | 0.006% | 0.39% |
 
 The two savings can be told apart by the keys. For those with one owner, which use only samples, checks fell from 6.3 to 3.9 kB. For the 7th to 25th most popular they fell from 129 to 28.
 Narrow samples made the first kind slower: the p99 to an online provider rose from 606 ms, leaving out those who were called offline, to 861. That is why a page's first checks begin wide.
+
+`online-day` has many owners who have left. With 300 peers, five times its churn and 50 minutes, an answer's p50 fell from 1,349 to 766 ms, and its bytes stayed at 49 kB.
+Running owners were called offline in 0 cases, where it had been 0.24%. Those who had left were unknown in 5.6%, down from 11.4%.
 
 ## What is left
 

@@ -44,3 +44,4 @@ Requiring a full listing with such an answer would beat the lab's attacker and n
 With round trips of 120 ms at the median and 600 at p99, placed IDs then win 6.6 times in a million, and only for a withdrawn owner of a key with over 20. A follow-up whose records others have brought meanwhile is not waited for at all.
 
 This and the fuller first answers took `promise-50k`, cut to 22,000 peers and 40 s, from a p99 of 1,066 ms to 974. The second run had 750 lookups a second and the first 1,000, so the gain is less than it looks. They were not measured apart.
+With the shorter wait for the silent, the sampled lists and [the work on hot keys](hot-keys-sooner.md), the first run's settings gave 624 ms and 26.8 kB at cbd0c22c.

@@ -28,7 +28,7 @@ Hot keys were 4% of `promise-50k`'s lookups and 71% of its slowest 1%, and `hot-
 | A lister takes no single Find for a crowd | The p99 of its three busiest keys was 1,760, 1,146 and 1,392 ms, against 700 for others. It is now 614, 606 and 576, against 641 |
 | Setting off after 8 votes, leaving a cold group at once, and two quick claimants | Not measured apart. With the shorter waits, a key with 1,000 owners and 1,200 to 1,400 readers a second went from 617 ms and a p99 of 1,360 to 436 and about 850, once its groups were open |
 
-With 2,200 readers a second among 20,000 peers, for the first 50 s of the crowd, the target's p50 was 487 ms and its p99 870, at a6922fe9. After the first 12 s the p99 was 800 to 860.
+With 2,200 readers a second among 20,000 peers, for the first 50 s of the crowd, the target's p50 was 487 ms and its p99 870, at a6922fe9. After the first 12 s the p99 was 800 to 860. At a167f170 they were 491 and 876.
 
     lanternway-lab sim scenarios/hot-key.toml --set network.nodes=20000 --set records.per_node=0.5 --set warmup=2s --set duration=80s \
       --set load.lookups_per_second=2600 --set load.zipf=1.12 --set event.0.share=0.83 --set load.updates_per_second=12

@@ -30,6 +30,7 @@ Probes draw their holders afresh. Keeping to those who had answered would drift 
 | 1,000 HTTP watches at one node of a devnet of 40, without liars, by the firewall's counters | Its traffic, both ways, rose from 1,189 to 1,658 B/s. 100 new providers showed in 183 ms at the median, and 252 at worst |
 | `watchers`, simulated, at d452f12d | All 740 changes shown, with a p99 of 957 ms |
 | `watched-key`, simulated, with 20,000 watchers, at cbd0c22c | 97.6% of changes shown within two minutes, with a p50 of 17 s. No lookup failed, at most 1,331 began in a second, and the busiest peer had 617 packets a second |
+| The same at a1c80bac, which repeats a probe after 8 s if it has reached no holder | 99.6% shown, with a p50 of 16 s and a p99 of 86 s. At most 1,441 lookups a second, and the same busiest peer |
 
 The node with 1,000 streams grew from 7 to 49 MB, just after it had made their first lookups within 2 s. I did not find out how much of that lasts.
 
