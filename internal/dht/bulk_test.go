@@ -101,6 +101,30 @@ func TestAListSlowsDownForHoldersWhoseCapsAreFull(t *testing.T) {
 	}
 }
 
+func TestRepliesThatTheReadersOwnSocketHasDroppedAreOnlyAskedForAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	r := w.bulkReader(0)
+	for r.ended < 500 {
+		r.read(300)
+	}
+	until := w.now.Add(150 * time.Millisecond)
+	w.tap = func(_ *node, d Datagram) bool {
+		if d.To != r.contact.Addr || w.now.After(until) {
+			return true
+		}
+		r.Overflowed()
+		return false
+	}
+	before := r.Counters().Sent[wire.ForLookup].Bytes
+	for r.ended < 1000 {
+		r.read(300)
+	}
+	if sent := (r.Counters().Sent[wire.ForLookup].Bytes - before) / 500; sent > 1500 {
+		t.Errorf("%d bytes were sent for each key", sent)
+	}
+}
+
 func TestABundleIsAmplifiedOnlyForTheHostThatHasLatelyBeenGivenItsTicket(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)

@@ -94,6 +94,7 @@ type Driver struct {
 	machine  []netip.AddrPort // its own addresses
 	mapping  portmap.Mapping
 	stopped  bool
+	dropped  uint32 // by the socket, as the core last heard
 	// listeners are told of introductions.
 	listeners map[chan intro.Arrival]bool
 	// progressed is when the disk last ended a write, well or badly, or had none to make. stepped is when the core last ran.
@@ -185,7 +186,15 @@ func (d *Driver) receive(from netip.AddrPort, datagram []byte) {
 	if s, ok := d.socket.(interface{ ArrivedAt() netip.Addr }); ok {
 		at = s.ArrivedAt()
 	}
+	var dropped uint32
+	if s, ok := d.socket.(interface{ Dropped() uint32 }); ok {
+		dropped = s.Dropped()
+	}
 	d.step(func(now time.Time) {
+		if dropped != d.dropped {
+			d.dropped = dropped
+			d.core.Overflowed()
+		}
 		if d.core.ArrivingAt(at); arrived.IsZero() {
 			d.core.Receive(now, from, datagram)
 		} else {

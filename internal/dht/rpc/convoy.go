@@ -73,7 +73,7 @@ func (ep *Endpoint) gather(first waitingJob) (length int) {
 	s.gathering = c
 	defer func() { s.gathering = nil }()
 	room := max(min(ep.Window.limit, ep.uplink.Carries(convoyTime)), jobBytes)
-	longest := min(wire.MaxBundle, s.pace.longestConvoy())
+	longest := min(wire.MaxBundle, s.pace.longestConvoy(ep.env.Now()))
 	for job := first; ; {
 		c.shared = 0
 		ep.begin(job)
@@ -118,7 +118,11 @@ func (ep *Endpoint) gap(job *Job, n int) time.Duration {
 	if running < manyLookups {
 		return 0
 	}
-	return max(min(time.Duration(running)*gapEach, maxGap), ep.scheduler.pace.take(ep.env.Now(), n))
+	pace, now := &ep.scheduler.pace, ep.env.Now()
+	if n >= min(wire.MaxBundle, pace.longestConvoy(now)) {
+		return pace.take(now, n) // Waiting would not make the next any longer.
+	}
+	return max(min(time.Duration(running)*gapEach, maxGap), pace.take(now, n))
 }
 
 // runningLike returns how many jobs of the same priority are running.

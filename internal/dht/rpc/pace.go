@@ -35,12 +35,11 @@ type pace struct {
 	// cut is when it was last lowered, and free when the lookups that have begun will have had their time.
 	cut, free time.Time
 	eased     time.Time
+	// overflowed is when the socket last dropped datagrams, and shortened when that was last acted on.
+	overflowed, shortened time.Time
 	// refused are the requests that will be sent again after the pause.
 	refused []*request
 }
-
-// longestConvoy returns how many lookups may begin at once.
-func (p *pace) longestConvoy() int { return int(p.perSecond * paceBurst.Seconds()) }
 
 // take books n lookups that begin now, and returns how long the next must wait.
 func (p *pace) take(now time.Time, n int) time.Duration {
@@ -64,9 +63,11 @@ func (ep *Endpoint) noteBusy(r *request) {
 	p := &ep.scheduler.pace
 	r.job.refusals++
 	if r.shared && r.job.refusals == manyBusy && r.sent.Sub(p.cut) > cutGap {
-		p.perSecond, p.cut = max(p.perSecond*cutTo, leastPace), ep.env.Now()
+		p.lower(ep.env.Now())
 	}
 }
+
+func (p *pace) lower(now time.Time) { p.perSecond, p.cut = max(p.perSecond*cutTo, leastPace), now }
 
 // wait returns for how much longer no lookup may begin because of a cut. The refused requests need the pause too.
 func (p *pace) wait(now time.Time) time.Duration {

@@ -104,6 +104,9 @@ func (b *Bound) Arrived() time.Time { return b.served.Arrived() }
 // ArrivedAt is [Socket.ArrivedAt].
 func (b *Bound) ArrivedAt() netip.Addr { return b.served.ArrivedAt() }
 
+// Dropped is [Socket.Dropped].
+func (b *Bound) Dropped() uint32 { return b.served.Dropped() }
+
 // Thin is [Socket.Thin].
 func (b *Bound) Thin(flood dht.Flood) { b.current.Load().Thin(flood) }
 

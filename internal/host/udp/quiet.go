@@ -87,7 +87,10 @@ func (s *Socket) sendAtOnce(datagrams []dht.Datagram) (sent int) {
 
 // stampArrivals has the kernel note when each datagram arrives. Without that, a node knows only how late its timers are.
 func (s *Socket) stampArrivals() {
-	_ = s.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_TIMESTAMP, 1) })
+	_ = s.raw.Control(func(fd uintptr) {
+		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_TIMESTAMP, 1)
+		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, unix.SO_RXQ_OVFL, 1) // And how many it has dropped by then.
+	})
 }
 
 // quietReader returns a function that waits for datagrams, and hands them to receive until it has had quietReads.

@@ -44,6 +44,8 @@ type Socket struct {
 	// may be zero. Only Serve's goroutine uses them.
 	arrived time.Time
 	at      netip.Addr
+	// dropped is how many the system had dropped by then.
+	dropped uint32
 }
 
 // Listen opens a socket at host:port. With no host, it takes both IP versions.
@@ -107,6 +109,10 @@ func (s *Socket) Arrived() time.Time { return s.arrived }
 // ArrivedAt returns which of the machine's addresses that datagram was sent to, or the zero address if the
 // socket has only one or the system does not say. It must be called from Serve's receive.
 func (s *Socket) ArrivedAt() netip.Addr { return s.at }
+
+// Dropped returns how many datagrams the system had dropped when that one arrived, or 0 if it
+// does not say. It must be called from Serve's receive.
+func (s *Socket) Dropped() uint32 { return s.dropped }
 
 // Send sends datagrams, and returns how many the system would not take. Those
 // are as good as lost on the way, which the protocol expects.
