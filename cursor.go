@@ -55,7 +55,7 @@ func (c *cursor) String() string {
 func (c *cursor) query(key record.Key, want int, q Query) dht.Query {
 	limit := min(want+len(c.skip), wire.MaxLimit)
 	return dht.Query{
-		MaySpotCheck: true,
+		MaySpotCheck: !q.Explain, // Whoever asks for an explanation wants to see the whole home.
 		Key:          key, Limit: limit, From: c.from,
 		Early: q.Early != nil, Explain: q.Explain, Online: q.Online, Watched: q.watched,
 	}

@@ -62,8 +62,7 @@ type agreements struct {
 
 // maySpotCheck reports whether g is of a kind that uses agreements, and makes them.
 func (g *Reading) maySpotCheck() bool {
-	plain := !g.query.Explain && !g.query.Watched
-	return g.query.MaySpotCheck && plain && g.tally.page.After == 0
+	return g.query.MaySpotCheck && !g.query.Watched && g.tally.page.After == 0
 }
 
 // noteAgreement takes a reading that has been settled, and whether its page has all of the key's owners.
