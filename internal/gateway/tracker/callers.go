@@ -18,6 +18,8 @@ import (
 const (
 	// dialTime is how soon after an announce an introduced seeder has usually dialled.
 	dialTime = 2 * time.Second
+	// redialTime is how long libtorrent gives a dial by uTP.
+	redialTime = 3 * time.Second
 	// answerTime is how soon a client has read its answer.
 	answerTime = 100 * time.Millisecond
 	// steerTime is how long an announce waits for its own client to take a connection.
@@ -67,9 +69,23 @@ func (t *Tracker) steerLibtorrent(ctx context.Context, a announce, s swarm) []ne
 	if t.node.Status().Role == lanternway.Client {
 		delay = answerTime
 	}
-	time.AfterFunc(delay, func() { _ = t.starved.introduce(context.Background(), a.at, a.hash, behind) })
-	time.AfterFunc(delay+steerTime, func() { t.noteUnreportedEnd(a) })
+	go t.keepNaming(a, behind, delay)
 	return slices.DeleteFunc(slices.Clone(s.peers), func(p netip.AddrPort) bool { return slices.Contains(behind, p) })
+}
+
+// keepNaming names peers to libtorrent after a delay, and a few times more. When two dials cross, each side drops one
+// of the two connections, maybe not the same, and neither dials again for minutes. A peer that it has is passed over.
+func (t *Tracker) keepNaming(a announce, peers []netip.AddrPort, delay time.Duration) {
+	ctx := context.Background()
+	time.Sleep(delay)
+	for _, wait := range [...]time.Duration{redialTime / 2, redialTime, 5 * redialTime, redialTime} {
+		_ = t.starved.introduce(ctx, a.at, a.hash, peers) // After a failure there is the next turn, or the watch.
+		time.Sleep(wait)
+		if hasAll(ctx, a.at, a.hash) {
+			t.noteUnreportedEnd(a)
+			return
+		}
+	}
 }
 
 // seedersBehindRouters returns those that need an introduction, or none if any seeder needs none.
@@ -122,12 +138,20 @@ func (t *Tracker) work(ctx context.Context, queues *dialQueues, client netip.Add
 		if peers == nil {
 			return
 		}
-		for range dialTries {
-			if !t.gate.Publishes(ctx, h.Source) || t.starved.introduce(ctx, client, hashOf(h.Key), peers) == nil {
-				break
-			}
-			time.Sleep(dialGap)
+		t.tell(ctx, h, peers)
+		if slices.Contains(onLibtorrent, h.Program) {
+			time.AfterFunc(2*redialTime, func() { t.tell(ctx, h, peers) }) // See keepNaming.
 		}
+	}
+}
+
+// tell has the client of a lease dial peers, if it is published.
+func (t *Tracker) tell(ctx context.Context, h lease.Held, peers []netip.AddrPort) {
+	for range dialTries {
+		if !t.gate.Publishes(ctx, h.Source) || t.starved.introduce(ctx, h.At, hashOf(h.Key), peers) == nil {
+			return
+		}
+		time.Sleep(dialGap)
 	}
 }
 

@@ -74,10 +74,10 @@ func (t *Tracker) onlyPosesAsSeed(ctx context.Context, a announce) bool {
 	return mayPose && t.lacksMetadata(ctx, a.at, a.hash)
 }
 
-// noteUnreportedEnd publishes a download of libtorrent's as a seed if it has become one. libtorrent does not report one
+// noteUnreportedEnd publishes a download of libtorrent's as the seed that it now is. libtorrent does not report one
 // that ends while an announce is under way, as a small one can when its seeder does the dialling.
 func (t *Tracker) noteUnreportedEnd(a announce) {
-	if a.unread || !hasAll(context.Background(), a.at, a.hash) {
+	if a.unread {
 		return
 	}
 	for _, h := range t.leases.On(a.key(), lease.Tracker) {
