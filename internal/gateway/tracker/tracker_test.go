@@ -117,6 +117,7 @@ func newTracker(t *testing.T, node interface {
 	leases.MaxKeys[lease.Tracker] = maxKeys
 	tracker := New(node, leases, openGate{})
 	tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return true }
+	tracker.starved.introduce = func(context.Context, netip.AddrPort, string, []netip.AddrPort) error { return nil }
 	tracker.isGone = func(_ context.Context, at netip.AddrPort) bool { return at.Port() < 1024 }
 	return tracker
 }
