@@ -37,6 +37,12 @@ So short a run has cold holders, and hardly any owner who has left. The second r
 The two savings can be told apart by the keys. For those with one owner, which use only samples, checks fell from 6.3 to 3.9 kB. For the 7th to 25th most popular they fell from 129 to 28.
 Narrow samples made the first kind slower: the p99 to an online provider rose from 606 ms, leaving out those who were called offline, to 861. That is why a page's first checks begin wide.
 
+**That short run flatters.** It has two zones, so half of its lookups and checks need no listers. With all 50,000 peers at a167f170 the figures were 1,725 ms, 825 ms and 63.4 kB, of which checks took 18.8.
+It called 0.007% of running owners offline, and 0.77% unknown. Of those who had left, 23% were unknown, probably because a search that has someone online now stops after about a second.
+One lookup in 82,699 was a false not-found. I did not trace it, and chance should leave about one in 50,000 without an honest lister there.
+
+    lanternway-lab sim scenarios/as-deployed.toml --set records.per_node=1 --set warmup=75s --set duration=150s
+
 `online-day` has many owners who have left. With 300 peers, five times its churn and 50 minutes, an answer's p50 fell from 1,349 to 766 ms, and its bytes stayed at 49 kB.
 Running owners were called offline in 0 cases, where it had been 0.24%. Those who had left were unknown in 5.6%, down from 11.4%.
 
@@ -45,5 +51,5 @@ Running owners were called offline in 0 cases, where it had been 0.24%. Those wh
 - **The p99 is that of the lookup itself.** Absent keys alone take 810 ms here, since slow readers have a long patience. Of the 344 lookups in the fourth row that took over 1.15 s to settle, a quarter were in the last phase,
   a quarter had been declined by some holders, and the rest were close elections and follow-ups among as many liars as honest holders.
 - **`unfair` has a cause and no cure.** Where liars are most of a home, no owner of the honest lottery is on most pages. The places are then shared with the head of the replayers' pages, and latecomers got 0.66 to 0.9 of their due on such keys.
-  Putting a minority's second half last changed nothing. Its first half is protected on purpose, since it looks like the page of a last honest holder. No run here was long enough for the checker to call that a violation.
+  Putting a minority's second half last changed nothing. Its first half is protected on purpose, since it looks like the page of a last honest holder. In the longer run three keys were `unfair`, with an owner at half of its due.
 - An owner who has left costs every reader a whole check, as before.
