@@ -28,8 +28,11 @@ const (
 // A batch is a long list that the node publishes by itself.
 type batch struct {
 	*job
-	// waiting has what the user called each key that is not saved yet.
-	waiting map[lanternway.Key][]string
+	// waiting has the items that are not saved yet, of which there are so many left. Each list fits in a request.
+	waiting []waitlist
+	left    int
+	// taken counts the items that the node has been handed.
+	taken int
 	// queued is how much the node has left to do, and least the least that it has had.
 	queued, least int
 	secondsLeft   int
@@ -37,54 +40,47 @@ type batch struct {
 	advanced time.Time
 	// setback is why a publish last failed.
 	setback string
-	// findable has the keys that are waiting only for the network to grow, as of the last time that all were asked after.
-	findable []api.Publication
+	// stuck counts the items that wait only for the network to grow, as of the last time that all were asked after.
+	stuck int
+	// givingUp says that those are no longer to be waited for.
+	givingUp bool
 }
 
-func (j *job) inBatches(ctx context.Context, list []item) error {
-	b := &batch{job: j, waiting: map[lanternway.Key][]string{}}
-	if err := b.handOver(ctx, list); err != nil {
-		return err
-	}
+// await returns once all that was handed over is saved, or will not be.
+func (b *batch) await(ctx context.Context) error {
 	b.least, b.advanced = math.MaxInt, time.Now()
-	for next := time.Now(); len(b.waiting) > 0; {
-		b.showProgress(b.saved+max(len(b.waiting)-b.queued, 0), float64(b.secondsLeft))
+	for next := time.Now(); b.left > 0; {
+		b.showProgress(b.saved+max(b.left-b.queued, 0), float64(b.secondsLeft))
 		time.Sleep(tick)
 		began := time.Now()
-		thorough := b.queued == 0 || began.After(next)
+		thorough := b.queued == 0 || began.After(next) || time.Since(b.advanced) > maxStall
 		if err := b.ask(ctx, thorough); err != nil {
 			return hintedError{err, "the node has the list, and goes on with it when it runs; repeat this command to see how far it is"}
 		}
 		if !thorough {
 			continue
 		}
-		if len(b.findable) == len(b.waiting) && len(b.findable) > 0 {
-			b.endUnsaved()
-			return nil
+		if b.stuck == b.left && b.stuck > 0 {
+			return b.endUnsaved(ctx)
 		}
-		if next = began.Add(min(askShare*time.Since(began), maxStall)); time.Since(b.advanced) > maxStall {
-			return notSaved(fmt.Sprintf("%s left, and none saved for %v: %s", count(len(b.waiting), "key"), maxStall, cmp.Or(b.setback, "the node is busy")))
+		next = began.Add(askShare * time.Since(began))
+		if time.Since(b.advanced) > maxStall {
+			why := cmp.Or(b.setback, "the node is busy")
+			return notSaved(fmt.Sprintf("%s left, and none saved for %v: %s", count(b.left, "key"), maxStall, why))
 		}
 	}
 	return nil
 }
 
 // endUnsaved is for when all keys that are left wait only for the network to grow.
-func (b *batch) endUnsaved() {
+func (b *batch) endUnsaved(ctx context.Context) error {
 	why := strings.TrimPrefix(b.setback, "not saved: ")
-	b.shortage = notSaved(fmt.Sprintf("%s not saved yet: %s", count(len(b.findable), "key"), why))
-	if !b.client.findable {
-		return
+	b.shortage = notSaved(fmt.Sprintf("%s not saved yet: %s", count(b.stuck, "key"), why))
+	if !b.findable {
+		return nil
 	}
-	b.bar.clear()
-	for _, p := range b.findable {
-		for _, what := range b.waiting[p.Key] {
-			b.reportUnsaved(outcome{item: item{what: what, key: p.Key}})
-			if err := b.print(p, nil, func() {}); err != nil {
-				b.fail(err)
-			}
-		}
-	}
+	b.givingUp = true
+	return b.ask(ctx, true)
 }
 
 // handOver passes keys to the node as they become known, since files take long to hash.
@@ -94,7 +90,7 @@ func (b *batch) handOver(ctx context.Context, list []item) error {
 	var ready []item
 	hashed := eachOf(ctx, slices.Values(list), func(context.Context, *outcome) {})
 	ticks := time.Tick(handOverPeriod)
-	for taken, more := 0, true; more; {
+	for more := true; more; {
 		var o outcome
 		select {
 		case <-ticks:
@@ -109,12 +105,12 @@ func (b *batch) handOver(ctx context.Context, list []item) error {
 			}
 		}
 		if len(ready) > 0 {
-			if err := b.entrust(ctx, ready, taken > 0); err != nil {
+			if err := b.entrust(ctx, ready, b.taken > 0); err != nil {
 				return b.print(nil, err, nil)
 			}
 		}
-		taken, ready = taken+len(ready), nil
-		b.bar.show(float64(taken)/float64(b.total), fmt.Sprintf("%d of %d handed to the node", taken, b.total))
+		b.taken, ready = b.taken+len(ready), nil
+		b.bar.show(float64(b.taken)/float64(b.total), fmt.Sprintf("%d of %d handed to the node", b.taken, b.total))
 	}
 	return nil
 }
@@ -122,9 +118,7 @@ func (b *batch) handOver(ctx context.Context, list []item) error {
 // entrust hands items to the node. If it is patient, it waits for a node that is busy or restarting.
 func (b *batch) entrust(ctx context.Context, items []item, patient bool) error {
 	order := b.order
-	for _, it := range items {
-		order.Keys, b.waiting[it.key] = append(order.Keys, it.key), append(b.waiting[it.key], it.what)
-	}
+	order.Keys = keysIn(items)
 	progress, err := persist(patient, func() (api.Progress, error) { return b.Entrust(ctx, order) })
 	if err != nil {
 		return err
@@ -132,7 +126,8 @@ func (b *batch) entrust(ctx context.Context, items []item, patient bool) error {
 	if !order.Withdraw {
 		b.name(ctx, items...)
 	}
-	b.take(order.Keys, progress)
+	b.left += len(items)
+	b.waiting = append(b.waiting, b.take(items, progress))
 	return nil
 }
 
@@ -154,27 +149,31 @@ func mayPass(err error) bool {
 	return errors.Is(err, api.ErrNoNode) || errors.Is(err, lanternway.ErrClosed)
 }
 
-// ask asks after every key that is waiting, or else after any one.
+// ask asks after every item that is waiting, or else only how much the node has left.
 func (b *batch) ask(ctx context.Context, every bool) error {
-	var all []lanternway.Key
-	b.findable = nil
-	for key := range b.waiting {
-		if all = append(all, key); !every {
-			break
-		}
+	b.waiting = slices.DeleteFunc(b.waiting, func(w waitlist) bool { return len(w) == 0 })
+	progressOf := func(items []item) (api.Progress, error) {
+		return persist(true, func() (api.Progress, error) { return b.Progress(ctx, keysIn(items)) })
 	}
-	for keys := range slices.Chunk(all, api.MaxBatch) {
-		progress, err := persist(true, func() (api.Progress, error) { return b.Progress(ctx, keys) })
+	if !every {
+		progress, err := progressOf(b.waiting[0].items()[:1])
+		b.take(nil, progress)
+		return err
+	}
+	b.stuck = 0
+	for i, w := range b.waiting {
+		items := w.items()
+		progress, err := progressOf(items)
 		if err != nil {
 			return err
 		}
-		b.take(keys, progress)
+		b.waiting[i] = b.take(items, progress)
 	}
 	return nil
 }
 
-// take reports those of keys that are saved, and those that will not be.
-func (b *batch) take(keys []lanternway.Key, progress api.Progress) {
+// take reports those of items that are saved and those that will not be, and returns the rest.
+func (b *batch) take(items []item, progress api.Progress) waitlist {
 	if progress.Queued < b.least {
 		b.least, b.advanced = progress.Queued, time.Now()
 	}
@@ -183,25 +182,31 @@ func (b *batch) take(keys []lanternway.Key, progress api.Progress) {
 	for _, p := range progress.Publications {
 		states[p.Key] = p
 	}
-	for _, key := range keys {
-		p, known := states[key]
-		ours := known && p.Withdrawn == b.order.Withdraw
-		if ours && !p.Saved {
-			if b.setback = cmp.Or(p.Error, b.setback); p.Findable {
-				b.findable = append(b.findable, p)
+	var rest []item
+	for _, it := range items {
+		var err error
+		switch p, known := states[it.key]; {
+		case !known || p.Withdrawn != b.order.Withdraw:
+			err = notSaved(it.what + ": another call has changed what the node says about it")
+		case p.Saved:
+			err = b.report(outcome{item: it}, p, "", p.Attacked)
+		case p.Findable && b.givingUp:
+			b.bar.clear()
+			b.reportUnsaved(outcome{item: it})
+			err = b.print(p, nil, func() {})
+		default:
+			b.setback, rest = cmp.Or(p.Error, b.setback), append(rest, it)
+			if p.Findable {
+				b.stuck++
 			}
 			continue
 		}
-		for _, what := range b.waiting[key] {
-			if !ours {
-				b.fail(notSaved(what + ": another call has changed what the node says about it"))
-			} else if err := b.report(outcome{item: item{what: what, key: key}}, p, "", p.Attacked); err != nil {
-				b.fail(err)
-			}
+		if err != nil {
+			b.fail(err)
 		}
-		delete(b.waiting, key)
-		b.advanced = time.Now()
+		b.left, b.advanced = b.left-1, time.Now()
 	}
+	return waitlistOf(rest)
 }
 
 func notSaved(why string) error {

@@ -25,6 +25,8 @@ const (
 	atOnce = 16
 	// shortList is the longest that is published key by key, with receipts.
 	shortList = 100
+	// readAhead is how much of a list is read before any of it is handed over.
+	readAhead = 100_000
 )
 
 func provideCommand() *cobra.Command {
@@ -126,22 +128,11 @@ type outcome struct {
 
 // publishAll returns the gravest failure.
 func (c *client) publishAll(ctx context.Context, args []string, order api.Batch) error {
-	list := oneForEachKey(expand(args))
-	for i, it := range list {
-		if it.private && !order.Withdraw {
-			list[i].err = hintedError{fmt.Errorf("%s is a private torrent", printable(it.what)), "only its own tracker may hear of it; to publish it all the same, give its info hash"}
-		}
-	}
-	if order.Withdraw {
-		list = c.withTorrents(ctx, list)
-	}
-	j := &job{client: c, order: order, done: "saved", total: len(list), bar: newListProgress()}
+	j := &job{client: c, order: order, done: "saved", bar: newListProgress()}
 	if order.Withdraw {
 		j.done = "withdrawn"
 	}
-	if len(list) <= shortList {
-		j.oneByOne(ctx, list)
-	} else if err := j.inBatches(ctx, list); err != nil {
+	if err := j.run(ctx, expand(args)); err != nil {
 		j.fail(err)
 	}
 	var rest string
@@ -154,10 +145,37 @@ func (c *client) publishAll(ctx context.Context, args []string, order api.Batch)
 		}
 	}
 	j.bar.clear()
-	if len(list) != 1 {
-		fmt.Fprintf(os.Stderr, "%d of %d %s%s\n", j.saved, len(list), j.done, rest)
+	if j.total != 1 {
+		fmt.Fprintf(os.Stderr, "%d of %d %s%s\n", j.saved, j.total, j.done, rest)
 	}
 	return j.gravest
+}
+
+func (j *job) run(ctx context.Context, items iter.Seq[item]) error {
+	b := &batch{job: j}
+	for part := range oneForEachKey(items, readAhead) {
+		if j.order.Withdraw {
+			part = j.withTorrents(ctx, part)
+		} else {
+			refusePrivate(part)
+		}
+		j.total += len(part)
+		if j.total <= shortList {
+			j.oneByOne(ctx, part)
+		} else if err := b.handOver(ctx, part); err != nil {
+			return err
+		}
+	}
+	return b.await(ctx)
+}
+
+func refusePrivate(list []item) {
+	for i, it := range list {
+		if it.private {
+			list[i].err = hintedError{fmt.Errorf("%s is a private torrent", printable(it.what)),
+				"only its own tracker may hear of it; to publish it all the same, give its info hash"}
+		}
+	}
 }
 
 // withTorrents adds the torrents that the node provides, and that items may be the version 2 info hashes of.

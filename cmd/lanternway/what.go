@@ -107,15 +107,25 @@ func expand(args []string) iter.Seq[item] {
 	}
 }
 
-// oneForEachKey gives each key of a hybrid torrent an item of its own.
-func oneForEachKey(items iter.Seq[item]) (list []item) {
-	for it := range items {
-		for _, key := range it.keys() {
-			it.key, it.others = key, nil
-			list = append(list, it)
+// oneForEachKey gives each key of a hybrid torrent an item of its own, and yields about so many at a time.
+func oneForEachKey(items iter.Seq[item], size int) iter.Seq[[]item] {
+	return func(yield func([]item) bool) {
+		var part []item
+		for it := range items {
+			for _, key := range it.keys() {
+				it.key, it.others = key, nil
+				part = append(part, it)
+			}
+			if len(part) < size {
+				continue
+			}
+			if !yield(part) {
+				return
+			}
+			part = nil
 		}
+		yield(part)
 	}
-	return list
 }
 
 const noSuchFile = "there is no file of that name either"
