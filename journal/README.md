@@ -34,6 +34,8 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [moves-by-heartbeat.md](moves-by-heartbeat.md) | How readers learn of a move |
 | [evidence.md](evidence.md) | One rule in place of guessing at VPNs |
 | [ipns.md](ipns.md) | Who may write under a name whose key is not a node's, and the router for go-libp2p |
+| [gateway-libraries.md](gateway-libraries.md) | Tens of thousands of torrents and pins through the gateways |
+| [page-actions.md](page-actions.md) | Sharing from a browser, and counting a club's members |
 | [client-habits.md](client-habits.md) | Making up for the habits of BitTorrent clients |
 | [introductions.md](introductions.md) | Getting two programs behind routers to dial each other, and what the clients really do |
 | [inputs.md](inputs.md) | One reader for each kind of input, and openapi.json |

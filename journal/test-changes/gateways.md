@@ -1,5 +1,7 @@
 # Tests changed with IPNS, the page's actions and large libraries at the gateways
 
+The first two are from f080814, those about the limits from 259b6f2 and the commit after it, and the last three from e35d746.
+
 | Test | Change | Why |
 |---|---|---|
 | `TestStatuses` in `ipfs` | The two rows that expected 501 for `/ipns/` became six, for 200, 406, 422, 501 and 504 | IPNS is served |
