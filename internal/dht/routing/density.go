@@ -49,7 +49,16 @@ type Census struct {
 }
 
 // NewCensus returns an empty Census of home.
-func NewCensus(home keyspace.Ball) *Census { return &Census{home: home} }
+//
+// A home that is over a third of the network starts below zero. Chance would otherwise make half of all keys dense at
+// once, in one such network of eight, and their salted homes would mostly be the same members again.
+func NewCensus(home keyspace.Ball) *Census {
+	c := &Census{home: home}
+	if home.Radius > keyspace.Everywhere/3 {
+		c.Population = -membership.HomeSize / 3
+	}
+	return c
+}
 
 // Admit counts a member unless its cell is full, and reports whether it has.
 func (c *Census) Admit(position keyspace.Point) bool {
