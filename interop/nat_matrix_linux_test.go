@@ -129,7 +129,8 @@ func (c *cell) download(r *router, file shared) {
 	}
 	found, _ := node.Try(r.internet.Program, "find", file.key)
 	if c.cure == "" {
-		r.t.Logf("no transfer in %v\n%s\n%s", limit, found, r.Run("sh", "-c", "conntrack -L | grep -E '=(6881|4001) '; true"))
+		// One such pair is allowed, and the log of a test that passes is not shown.
+		fmt.Printf("%v: no transfer in %v\n%s\n%s\n", c, limit, found, r.Run("sh", "-c", "conntrack -L | grep -E '=(6881|4001) '; true"))
 	} else if foreseen := strings.Contains(found, c.cure) || c.from == unguarded; !told || !foreseen {
 		r.t.Errorf("a hopeless pair is not told %q, but\n%s\n%s", c.cure, program.complaint(file), found)
 	}

@@ -4,7 +4,7 @@
 Linux NATs with a seeder that was 25 minutes old, qBittorrent took 406 to 559 s or never finished, Transmission finished 0 of 5 in ten minutes, and Kubo never did. A transfer began only
 when the seeder's next announce happened to fall beside one of the downloader's dials.
 
-[docs/design/introductions.md](../docs/design/introductions.md) says what was built, and [docs/results.md](../docs/results.md) has the latest figures. The clients are qBittorrent 4.5.2 on libtorrent 2.0.8,
+[docs/design/introductions.md](../docs/design/introductions.md) says what was built, and [docs/results.md](../docs/results.md#between-two-homes) has the latest figures. The clients are qBittorrent 4.5.2 on libtorrent 2.0.8,
 Transmission 3.00 and Kubo 0.43.1. What is said of their behaviour is from their sources, and from `make nat-matrix`.
 
 ## Who proves the reader's address
@@ -53,12 +53,26 @@ made from the lower port, or either if the ports are equal. So it dropped the wo
 |---|---|
 | Both simply dial | 2 of 3, and 0 of 2 to an open downloader |
 | Name the seeder by `connect`, which is tried twice by uTP, and hold the announce's answer until a second after the introduction (01bcf897) | 4 of 4 in 1.8 to 6 s, and 2 of 2. It could also tell of a failed introduction in the first answer |
-| **Answer at once without those seeders, and name them by `connect` afterwards** | In the results |
+| **Answer at once without those seeders, and name them by `connect` afterwards** | 9 of 20 by itself, and 20 of 20 once it is repeated |
 | Have the seeder dial first, and the downloader after it | Not built. It would lose downloaders whose routers have no firewall for themselves, who now work |
 
 The hold was dropped because an old story failed: a finished download stayed published as a downloader. libtorrent sends no `completed` for a download that ends while an announce is under way.
 **That the hold caused this was a wrong guess,** and so was the next, that naming the seeder before the answer did. A log of the announces showed the cause. qBittorrent restarts a magnet link once it has the metadata, the seeder
 now knows the downloader and dials it again at once, and 32 KiB arrive within the 20 ms of the new announce. The node now asks the client, as a peer, whether it has every piece. The hold stayed out, since it made that window a hundred times longer.
+
+**The first whole matrix failed,** at 1c9b35e9 with seeders idle for 20 minutes: qBittorrent had 9 of 20. Runs of one to four pairs had hidden that. A trace of the uTP packets of 18 further pairs showed two failures, and five pairs
+whose SYNs had left within 30 ms of each other and crossed. Each side then has two connections and drops one at random. If those differ, nobody dials again. Answering at once had made that timing common.
+Since f657b5d4 the downloader is told again after 1.5, 4.5 and 19.5 s, and the seeder after 6 s. The two changes were not measured apart, and the seeders of the second run were younger.
+
+| Where routers keep ports | 1c9b35e9, idle for 20 minutes | f657b5d4, idle for 3 |
+|---|---|---|
+| qBittorrent | 9 of 20 | 20 of 20 |
+| Transmission | 20 of 20 | 20 of 20 |
+| Kubo | 20 of 20 | 20 of 20 |
+| Transmission to qBittorrent | 20 of 20 | 20 of 20 |
+| qBittorrent to Transmission | 19 of 20 | **18 of 20** |
+
+The last row is an open miss, and telling the seeder twice did not cure it. Its failures have not been traced.
 
 Naming downloaders to a seed by `connect` (4070f6e5) did not clearly help a Transmission that waited for a later qBittorrent: 27.5 s twice, against 32.5 s once. It was taken out.
 

@@ -6,6 +6,7 @@
 | The wire's vectors and examples | A heartbeat has `ways`, and there are four more messages | The layout changed | b64dd2fc, 01bcf897 |
 | The layers of the core | `intro` is a layer above `presence` | It is new | b64dd2fc |
 | The fakes of `tracker` and `ipfs` | They have the new methods. The tracker's refuses watches, so the older tests of waiting downloads now hold the fallback to the same limits | `TestADownloadWaitsForItsSeederWithoutLookups` covers watches | 01bcf897 |
+| `newTracker` in the tracker's tests | Its `introduce` does nothing | It really dialled the made-up client, which hung a test on virtual time | f657b5d4 |
 
 These new tests were changed after they had first run:
 
