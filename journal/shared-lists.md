@@ -3,7 +3,7 @@
 **Problem.** `world` outgrew 95 GiB just as its load began, and a crowd of newcomers among 30,000 peers outgrew 45 GiB. The aims were `world` in 100 GiB and an hour, and a doubling of 50,000 in 30 GiB.
 Neither was run at full size here. Everything below is from fractions, on four cores of a machine whose load was 40 to 200, where identical runs differed by up to threefold in CPU time.
 
-**Result.** The doubling should fit. `world` should need about 95 GiB of live data, so it **misses** 100 GiB and needs 108.
+**Result.** The doubling should fit. `world` should need about 95 GiB of live data, so it **misses** 100 GiB. With room for garbage and fragmentation it needs a machine of about 125.
 
 ## Lists on which peers disagree
 
@@ -44,7 +44,7 @@ The simulation now stands still for each collection once the heap is 65% full (1
 | Concurrent | about 390 s | about 85 s of 150 | 2,800 MiB |
 | Standing still | 200 s | about 145 s | 3,140 MiB |
 
-That limit stands for 100 GiB at full size. The second run's resident size peaked at 3.9 GiB with profiling on, 17% over the limit. I did not find out how much of that grows with the size, so leave the machine room.
+That limit stands for 100 GiB at full size. The second run's resident size peaked at 3.9 GiB with profiling on, 17% over the limit. That grows with the size: `library-500k` peaked at 31.2 GiB under a limit of 27. I take it for fragmentation, and did not check.
 
 ## What a peer takes
 
@@ -73,6 +73,6 @@ A first `recent.Map` kept an index beside its slices once it was large. That had
 
 46 KiB is 88 GiB, and a full column adds 6.5, for **95 GiB at the end**. The peers' work was about 130 µs for each peer-second, or 39,000 core-seconds. A full column and a larger heap may make that 55,000.
 They make 10 kB of garbage a second each, and a collection takes 1.5 core-seconds for each GiB. With `GOMEMLIMIT=108GiB` that is about 270 collections and 37,000 core-seconds, so **about 50 minutes of 32 cores** in all.
-Both earlier extrapolations of this kind were too hopeful. If 108 GiB are not to be had, `--set scale=0.9` keeps the shape and should fit in 100.
+Both earlier extrapolations of this kind were too hopeful. The process would then be up to 125 GiB resident. On a machine of 110, `--set scale=0.83` with `GOMEMLIMIT=92GiB` has as many zones, and should fit.
 
-It would take 5 KiB a peer less to fit. No single item has that. The likeliest are the witness's heartbeats, the meters, the IPv6 half of `nat.Monitor`, and making the publisher's and repairer's idle parts on demand.
+It would take about 10 KiB a peer less to fit in 100 GiB. No single item has a third of that, but for the lists. The likeliest are the witness's heartbeats, the meters, the IPv6 half of `nat.Monitor`, and making the publisher's and repairer's idle parts on demand.
