@@ -80,6 +80,21 @@ An earlier model was up to six times too hopeful, so this one was held against t
 
 **What is given up.** Where a third of the members are Sybils, the chance is now 4 × 10⁻⁵. It was derived as 5 × 10⁻⁶ before.
 
+### A stale answer that the measurement missed
+
+`eclipse-tight`, cut to 11,000 peers and 3,000 IDs, gave 3 stale answers in 1,177. Three liars' samples opened the lookup and gave it a quorum. The honest lists then counted a crowd, so their names were held
+back for its proof until the listers' time was up. The reader now ended before that, and never asked them. The test above fills a home to 96 at most, so it never met a crowd.
+
+Since cf8cdc2 a lookup does not end early while any list is unused, and names that were held back get their whole wait. The same run then had none.
+
+## The best reply
+
+`linger` is the attacker written against these rules. With `--set 'attack.0.behave=["linger"]'` in the run at the top, the median stays at 335 ms, and a lookup costs 111 packets and 39 kB. But 1.3% take over 3 s, with 600 packets or more.
+I guessed that its wrong addresses were making homes look hollow. They could, and eb7760d mends that, but the p99 stayed at 3.2 s. The cause has not been traced.
+
+In the second of those runs every lookup of one key timed out at 10 s. That fits a home in which most replicas never answer a follow-up and fewer than 8 do. It has not been traced either, nor tried on 29c9538.
+So short a warm-up also leaves the gauges untouched, so `linger`'s late polls had little effect.
+
 ## Thin uplinks
 
 Over 100 kbit/s a node's first lookups took over 5 s. I expected the cause in the window's first size. But the router dropped two thirds of the first burst, and the last phase answered that
@@ -102,6 +117,8 @@ c6593c9 skipped that wait if two fifths to two thirds of the controls had answer
 Publishes in that outage wait for the same reason. About one in 50 has 12 silent members closer than its eighth signer, and gives them 22 s to prove merely slow.
 
 ## What is left of the slowest 1%
+
+These were traced on one seed each, at about 32a28ca.
 
 | Scenario | Cause |
 |---|---|

@@ -8,5 +8,7 @@
 | `TestAPeersFirstLookupsOverAThinUplinkEndWithinFiveSeconds` | e0a9038 | Was expected to fail, and now asserts the same bound on the same run | [It is mended](../waiting.md#thin-uplinks) |
 | `TestTheFewHoldersOfASwampedHomeWhoAreHeardSendReadersToTheCaches` | 588380f | Its holders ignore a request that is no Get | They panicked when one was drawn as a lister |
 | The mutants `no-patience` and `no-rollback-guard` | 5def3d4, ac23a66 | The same weakening, at text that has moved | |
+| The mutant `no-expiry-check` | 686d9d8 | It also removes a second check | The reader had gained one, so the mutant weakened nothing and survived |
+| The attacker `recant` | 364935d | It answers a follow-up just before 0.65 of a patience, not a whole one | Its answers came after the round had ended, so the mutant `jumping-cursor` survived |
 
 The attacker `stall` is unchanged, so that its figures can be compared with earlier ones. `linger` is the new reply to samples and the shorter wait.
