@@ -113,6 +113,9 @@ func fillMarks(dir string) error {
 // hoard has new owners take room until one gets none.
 func (t *target) hoard(ctx context.Context, shape hoardShape) error {
 	var requests atomic.Uint32
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() { stop(t.awaitFull(ctx)) }()
 	group, running := errgroup.WithContext(ctx)
 	for range hoarders {
 		group.Go(func() error {
@@ -137,7 +140,31 @@ func (t *target) hoard(ctx context.Context, shape hoardShape) error {
 			return running.Err()
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	if errors.Is(context.Cause(ctx), errFull) {
+		return nil
+	}
+	return err
+}
+
+var errFull = errors.New("the store is full")
+
+// awaitFull returns errFull once the node declines records and takes none, or else why ctx has ended. Filling takes
+// minutes, in which a node with one neighbour may become a client. Its refusals then no longer say that it is full.
+func (t *target) awaitFull(ctx context.Context) error {
+	var last api.Status
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(10 * time.Second):
+		}
+		s, err := api.NewClient(t.API).Status(ctx)
+		if err == nil && s.Held == last.Held && s.Declined > last.Declined {
+			return errFull
+		}
+		last = s
+	}
 }
 
 // storeLots has s store up to so many short records in lots, which is quicker, and returns how many it has stored
