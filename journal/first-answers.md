@@ -25,7 +25,7 @@ No rule can tell the two apart. Only a record that has already arrived can, and 
 Packing gains by itself: a datagram has 4 records as they are, 5 as differences, and 6 once a shown record stands in for its listed version.
 
 With the eight replayers drawn at random, in 300 lookups each, no owner came old from keys of 1, 5, 10 or 15 owners. Of 20 owners, 22 in 6,000 did, in 10 lookups. So the test's history is mended, and a full page keeps a
-chance of 1 in 270 an owner, which is now in [limits.md](../docs/limits.md). It takes a flood that silences a whole home within one round trip. An attacker who has that can as well begin it sooner.
+chance of 1 in 270 an owner, so R2 [stays open](../docs/bugs.md). It takes a flood that silences a whole home within one round trip. An attacker who has that can as well begin it sooner.
 
 The price is 1.6 kB on every lookup of providers. A reader whose calls queue for its cap does not pay it, and times out in that history instead.
 

@@ -13,3 +13,5 @@ The nodes of a test's world now share their verdicts on signatures, which are st
 The lab's checker accepts a signature over a lot as a receipt, if the lot has exactly that record with a verdict that it is held. `TestVerifierAgreesWithTheNode` has both sides of that.
 
 `TestFounding` waited for the title "Too few peers". The status now says how many ports are missing, and the test waits for that, with the exact number.
+
+R2's test had become an ordinary one, and passed only because half of each stand-in signature was zeros. It now has signatures of full length and 300 seeds, and is expected to fail again. It also fails outright if over 1 owner in 100 comes old or not at all. One of the 300 lookups returns no records.

@@ -38,8 +38,9 @@ type scene struct {
 }
 
 // newScene with 24 members makes all of them the home of every key.
-func newScene(members int) *scene {
-	net := rpctest.New(1)
+func newScene(members int) *scene { return sceneIn(rpctest.New(1), members) }
+
+func sceneIn(net *rpctest.Network, members int) *scene {
 	us := net.Add(1)
 	s := &scene{Network: net, journal: disk.NewJournal(us.Env, new([]disk.Entry))}
 	s.nodes = rpctest.Closest(key.Point(us.Env.Network, 0), net.Scatter(members, rpctest.Anywhere))

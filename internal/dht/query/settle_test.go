@@ -2,12 +2,14 @@ package query
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -141,8 +143,10 @@ func TestIDsThatOutnumberTheHonestHoldersCannotHideAKeyByBluffing(t *testing.T) 
 
 // readPastReplayers has 16 honest holders give a first answer and then fall silent for a time, while 8 replay. It
 // returns how many owners came up to date, and how many old.
-func readPastReplayers(owners int, silence time.Duration) (fresh, old int) {
-	s := newScene(24)
+func readPastReplayers(seed uint64, owners int, silence time.Duration) (fresh, old int) {
+	net := rpctest.New(seed)
+	net.FullSignatures = true
+	s := sceneIn(net, 24)
 	older, newer := s.versions(owners)
 	s.hold(s.nodes, newer...)
 	back := s.Now().Add(silence)
@@ -159,16 +163,22 @@ func TestEightReplayersAreNotBelievedWhenAllHonestHoldersFallSilent(t *testing.T
 		owners  int
 		silence time.Duration
 	}{{1, time.Hour}, {2, time.Hour}, {5, time.Hour}, {wire.MaxLimit / 2, time.Hour}, {wire.MaxLimit, briefly}} {
-		if fresh, old := readPastReplayers(c.owners, c.silence); fresh != c.owners {
+		if fresh, old := readPastReplayers(1, c.owners, c.silence); fresh != c.owners {
 			t.Errorf("of %d owners, %d came up to date and %d old", c.owners, fresh, old)
 		}
 	}
 }
 
 func TestEightReplayersAreNotBelievedOnAFullPageWhenAllHonestHoldersFallSilent(t *testing.T) {
-	if fresh, old := readPastReplayers(wire.MaxLimit, time.Hour); fresh != wire.MaxLimit {
-		t.Errorf("%d owners came up to date and %d old", fresh, old)
+	outdated, missed := 0, 0
+	for seed := range uint64(300) {
+		fresh, old := readPastReplayers(seed, wire.MaxLimit, time.Hour)
+		outdated, missed = outdated+old, missed+wire.MaxLimit-fresh
 	}
+	if missed > 300*wire.MaxLimit/100 {
+		t.Errorf("%d owners came old or not at all, which is over one in a hundred", missed)
+	}
+	knownbug.Shows(t, "R2", outdated > 0, fmt.Sprintf("%d owners of 300 pages came old", outdated))
 }
 
 func TestReplayersAreNotBelievedWhenTheReadersLinkGoesDown(t *testing.T) {
