@@ -60,6 +60,9 @@ The size of the network is now counted more often while it grows, so radii shrin
 | A reply is checked against the radius that was asked for, and spans that have fallen out of range are dropped | 137 | 40 | 69 | 21 | 267 |
 | A routine session leaves out the parts in which a neighbour who is catching up has fewer copies | 137 | 31 | 47 | 18 | **233** |
 
-A session that is itself catching up still looks at every part, since it has no next time.
+In those rows, a session that is itself catching up still looks at every part.
 
 These figures flatter. Half of each stand-in signature in that test is zeros, which a batch packs away. That explains most of the gap to real processes.
+
+On real processes those two changes took a copy from 283 bytes to 275, at e2229bb8. With whole signatures the test gave 293, and newcomers still compared their half-filled stores with each other.
+Since 64eabc66 a newcomer leaves the large parts of another newcomer for later too, and names it as a source meanwhile. That took the test, with whole signatures, to 262. It has not been measured on real processes, so the aim of 250 has not been shown.

@@ -115,3 +115,26 @@ Two more are about publishing. A crowd that refuses may have 13 honest members w
 - The first sweep ran for less time than a crowd is junior, so only the elders ever voted. The `old` runs were added for that.
 - I ended a publish into a proved crowd after 3 s. That showed that the neighbours of a tight pack had only ever been saved by a retry whose proof happened to miss the pack.
 - The mutant `no-origin` survived at first, because chance had made its one key's home dense, and the key was copied before anyone could squat.
+
+## Later changes
+
+**The search begins as soon as a dense home is split** (f9205e5b). Under mixed attacks, about 1 to 2% of readings go on to salted homes, and they are most of the slowest. Each row is one simulated run of 8,000 peers, with about 100 such readings.
+
+| | Their median, ms | The p99 of all, ms |
+|---|---|---|
+| The search begins when home 0 has ended | 1,035 | 1,092 |
+| **It begins when two sides have shown** | **862** | **1,047** |
+| And salted homes get no follow-ups about owners that they have not listed | 827 | 1,040 |
+| And follow-ups begin during the search | 871 | 1,045 |
+
+The last two gain no more than the noise, and were dropped.
+
+**A small network gets an allowance of 8** (9cc42219). Among 50 members a home is half of the key space, and one network in eight is split 31 to 19 or worse. Half of its keys are then dense at once, and so are half of their salted homes.
+One run of `make bench` held 5,142 records a node in place of 835. That this was the cause is by arithmetic, and the benchmark was not run again. The price is that an attacker can fill such a home to 40, and not 32, before readers go further.
+
+**The sweep at f9205e5b,** on seed 1, passed 27 of the 32 runs that were made. `10000-spam` and `10000-nats` were not among them, and both passed at 92c0386.
+
+- `80-shade` fails as before. Its liars are about two fifths of each salted home, which an honest minority can be too. Writing one level more would only move the limit, at five times the cost.
+- The three runs of `old-nats-spam` have 96.9 to 98.8%, and `10000-many` has two `lost`. They passed in the earlier sweep, which was spread over older commits. I have not traced them, nor found the commit at which they began to fail.
+
+`beside-a-crowd` met its bounds on seeds 72, 1 and 2 at e2229bb8. At f9205e5b `eclipse-1k` met them on seeds 17 and 1. On seed 2, two newcomers expect 1,395 members where there are 1,250, and take a thin home for one of Sybils.

@@ -58,3 +58,18 @@ Since dd0d4381 a kept record enters the tally as soon as its owner comes up, and
 | So many salted copies | The network's size was counted again only after it had grown by a quarter. Homes then seemed to have 30 members on average, which is the writers' limit. | It is counted again after a thirty-second (ed3491ff). |
 | Answers that lacked a record | All 11 were of records that live for 31 to 46 s, while a publish took up to 30 s. The last version that anyone was shown had expired, and the next was not yet signed, or only seconds before. | None. An expired record must not be returned. |
 | `lost` and `not_serving` | The cases that I read were all time-outs and "too busy". The cores had more to run than they could throughout. | None. |
+
+The load script's run with those cures had no outdated answer. It had four other complaints, of one case each. A "rollback" was again from a backup made during the lookup.
+A missing and a buried record each lived for 30 s, with a fault in force on the uplinks. A running owner who was called offline was not traced.
+
+## The audit afterwards
+
+`rush` with seed 90417 ran again at 09469ad6, on five cores. 43 to 52% of the ordinary lookups succeeded, against 21 to 37%. No answer was forged, expired, rolled back or outdated. It still fails.
+
+| What | Before | After | What is known |
+|---|---|---|---|
+| `behind`, with an outdated copy beside a newer one | 75 | 7 | The one that I read had over 10 copies, so the key had gone beyond the first level of salted homes |
+| `behind`, with no copy | 0 | 11 | They are at two newcomers, which served 20 and 41 s after they began to catch up. That fits the rule which gives up after 20 s if most neighbours are behind too. I have not shown that, nor ruled out this round's changes |
+| `forgot` | 0 | 1 | The owner was publishing a version that lives for 24 s, and the list took two pages. If that arrived between them, it moved the record behind the cursor. That is not proved either |
+| `lost`, and `not_serving` | 237, and 67 | 143, and 55 | They were not read |
+| Settled answers that lacked a record | 11 | 3 | Again all were of records that live for under 40 s |
