@@ -23,6 +23,8 @@ const (
 	requestsAtOnce = 4
 	// partSize is large, since the node saves datagrams by sorting a part. So many of the longest keys fit in a request.
 	partSize = api.MaxLookups / 2
+	// listedAhead is how many more items are read. The time left can be told once the list's end is among those.
+	listedAhead = 100_000
 	// A part waits gatherGap for each further item and gatherTime in all, so that a list that comes slowly is answered
 	// as it comes.
 	gatherGap, gatherTime = 20 * time.Millisecond, 500 * time.Millisecond
@@ -50,7 +52,7 @@ type search struct {
 	bar      *progress
 }
 
-// findAll returns the gravest failure. It reads only a few parts ahead of the answers, so a list may be of any length.
+// findAll returns the gravest failure. It reads only so far ahead of the answers, so a list may be of any length.
 func (c *client) findAll(ctx context.Context, args []string, q api.Query, resume string) (err error) {
 	s := &search{client: c, query: q, outcomes: map[int]int{}, began: time.Now(), bar: newListProgress()}
 	if resume != "" {
@@ -86,7 +88,7 @@ func (c *client) findAll(ctx context.Context, args []string, q api.Query, resume
 
 // keysOf hashes the files among items, several at a time, and reports the items that have no key.
 func (s *search) keysOf(ctx context.Context, items iter.Seq[item]) <-chan item {
-	ready := make(chan item, api.MaxBatch)
+	ready := make(chan item, listedAhead)
 	go func() {
 		defer close(ready)
 		defer s.allListed.Store(true)
