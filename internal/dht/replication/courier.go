@@ -48,6 +48,8 @@ type courier struct {
 	// salt deals the members into the lots of a storage.Handover, so that none can choose whom it shares one with.
 	salt  uint64
 	sweep *sweep
+	// wasCrowded says that the cap was full at the last sounding.
+	wasCrowded bool
 	// advancing says that the last sweep has got somewhere.
 	advancing bool
 	// listed is when the peer was last a member that strangers reach, or else when it started. retired says that this is long ago.

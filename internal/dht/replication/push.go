@@ -17,7 +17,10 @@ import (
 
 // sound lists some copies for one neighbour, and asks the home about one that the neighbour lacks.
 func (c *courier) sound() {
-	suspects := c.ep.Crowded() || (c.sweep != nil && c.sweep.stage < spreading)
+	// A push makes the peer a needed source for all its keys, so a cap that is full for a moment is not reason enough.
+	staysCrowded := c.wasCrowded && c.ep.Crowded()
+	c.wasCrowded = c.ep.Crowded()
+	suspects := staysCrowded || (c.sweep != nil && c.sweep.stage < spreading)
 	if !suspects || !c.ready() || c.pushing {
 		return
 	}
