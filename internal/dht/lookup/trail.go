@@ -46,7 +46,8 @@ func (t *trail) note(now time.Time, p *Peer) {
 	}
 }
 
-// unheard counts the steps that have had no answer, but for those of replicas. A slow one has been heard, though a later request for its list is still out.
+// unheard counts the peers who have left a request unanswered, each once, but for replicas. A slow one has been heard,
+// though a later request for its list is still out.
 func (t *trail) unheard() (n int) {
 	heard := map[keyspace.Point]bool{}
 	for _, p := range t.steps {
@@ -55,6 +56,7 @@ func (t *trail) unheard() (n int) {
 	for _, p := range t.steps {
 		if !p.gaveAnswer() && !heard[p.Contact.Position] {
 			n++
+			heard[p.Contact.Position] = p.Contact.Position != 0 // That of a bootstrap peer is not known.
 		}
 	}
 	return n
