@@ -21,6 +21,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [ledger.md](ledger.md) | One ledger for what an owner publishes, audits of its holders, and what a model found |
 | [delegates.md](delegates.md) | Publishing a library through other members, against direct batches |
 | [histories-protocol-3.md](histories-protocol-3.md) | Checked histories on real processes, beside 29c9538: what got worse, and the leads |
+| [histories-libraries.md](histories-libraries.md) | Checked histories with delegates, vaults and spot checks, promise by promise |
 | [sources-by-key.md](sources-by-key.md) | Why nearly every holder was a source, a filter of what each owes, and sweeps that end |
 | [waiting.md](waiting.md) | A reader's wait, samples in place of whole lists, and how to measure a rare stale answer |
 | [sources.md](sources.md) | Named sources in place of doubt, and four rules that lost |
@@ -48,6 +49,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [light-client.md](light-client.md) | Looking up with no mint and no lists |
 | [twenty-million.md](twenty-million.md) | Where the grid ends, by arithmetic |
 | [test-changes/check.md](test-changes/check.md) | A second reader's verdict on each case that is called impossible, and on the changed tests |
+| [test-changes/check-2.md](test-changes/check-2.md) | A second reader's verdict on the tests changed since 92c0386, and on the six former expected failures |
 
 ## The present core
 | | |
