@@ -38,6 +38,8 @@ They are those of [promises.md](../docs/promises.md), [libraries.md](../docs/des
 That last share was 13.8% and 5.3% during outages, and 4.8% and 0.4% in the minute after one. For keys without records it was 1.6% of 449 and none of 212, when healed.
 In B one answer was outdated during the partition, which the promise allows.
 
+After three small later changes to the core, a run of three minutes at 5325bebe killed 16 nodes, with seed 4 and the mix of liars. Its 7,183 lookups and 3,856 saved records broke no rule.
+
 ## What was found
 
 **Members served with a third to a half of their records missing.** Of 14 nodes that came back together on empty disks, three said that they had caught up after about 20 s. They held 1,367 to 1,700 records, and about 2,500 at the end, 80 s later.
