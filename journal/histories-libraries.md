@@ -60,3 +60,12 @@ A first, shorter run at 04c99b53 broke no promise, but had two kinds of complain
 
 The network has one zone, so no lot went to another zone's district. No vault was large enough to delete a file, and a kill is no power cut. No liar was written against delegates or spot checks for these runs.
 Only 36 and 101 spot checks passed at the nodes that log them, which is thin evidence. Fair pages, watches, pointers, light clients and the limits on a delegate's traffic were not checked.
+
+## Two fault tests that new dice broke
+
+A change in how often lists are written down (9ca498cd) made two old tests fail. On 20 seeds each, both had failed twice at 92c0386 already, so they had been passing by luck. Neither test was changed.
+
+| Test | Cause | Change | Failures on other seeds |
+|---|---|---|---|
+| `TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt` | A holder's sounding fell into the two seconds in which 22 neighbours pulled from it. It began to push, became a needed source for every key, and died | It pushes only if its cap is full at two soundings in a row | 3 of 20 before, and none of 18 after |
+| `TestHeavyLossCostsTimeButNoRightAnswer` | The reader had heard 26 of 28 holders. But each unanswered request counted as one unheard peer, so a few silent ones passed for a whole home | Each peer counts once | 2 of 20 before, and 2 of 18 after. So this mends the history that failed, and not the rate. The others end with "many peers answer too late", and are not traced |

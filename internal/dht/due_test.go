@@ -39,7 +39,7 @@ func TestARecordThatExpiresInTheQueueIsNotCalledSaved(t *testing.T) {
 	n := w.capped(func(Datagram, wire.Header) {})
 	intents := archive(3800, Intent{Lifetime: time.Minute, Renew: true})
 	n.handOver(intents...)
-	// That is three times what the cap can carry.
+	// That is twice what the cap can carry.
 	behind, renewals := false, map[int]int{}
 	for range 15 {
 		w.run(time.Minute)
