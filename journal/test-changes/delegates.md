@@ -15,3 +15,5 @@ The lab's checker accepts a signature over a lot as a receipt, if the lot has ex
 `TestFounding` waited for the title "Too few peers". The status now says how many ports are missing, and the test waits for that, with the exact number.
 
 R2's test had become an ordinary one, and passed only because half of each stand-in signature was zeros. It now has signatures of full length and 300 seeds, and is expected to fail again. It also fails outright if over 1 owner in 100 comes old or not at all. One of the 300 lookups returns no records.
+
+The router's 307 had gone with the waiting for whole rounds, although calls of up to 12 keys still wait. It is back for those, and so is its test with the case of 503, for 12 keys in place of 100.

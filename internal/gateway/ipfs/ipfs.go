@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	madns "github.com/multiformats/go-multiaddr-dns"
@@ -64,6 +65,8 @@ type Router struct {
 	maxLifetime time.Duration
 	mux         http.ServeMux
 	rounds      rounds
+	// published counts the records that calls have waited for, and that readers get.
+	published atomic.Int64
 }
 
 // New returns a router that looks up through node, and publishes through its leases what gate admits.

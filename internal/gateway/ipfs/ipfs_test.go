@@ -446,6 +446,31 @@ func TestAFilterSeesAllOfAnOwnersAddresses(t *testing.T) {
 	}
 }
 
+func TestKuboIsSentBackToWaitWhileItsCallMakesProgress(t *testing.T) {
+	for node, want := range map[*fakeNode]string{
+		{takes: 40 * time.Second}:                             "[307 200]",
+		{takes: time.Minute, failure: lanternway.ErrNotSaved}: "[503]",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			rt, body := newRouter(t, node), provideBodyFor(kubo, strings.Join(cids(roundKeys), ","), "", 24*time.Hour)
+			var got []int
+			for query := ""; len(got) == 0 || query != ""; {
+				r := httptest.NewRequest(http.MethodPut, Path+"providers/"+query, strings.NewReader(body))
+				r.Header.Set("User-Agent", "kubo/0.38.0/")
+				w, began := httptest.NewRecorder(), time.Now()
+				rt.ServeHTTP(w, r)
+				if time.Since(began) > time.Minute {
+					t.Errorf("a call took %v", time.Since(began))
+				}
+				got, query = append(got, w.Code), w.Header().Get("Location")
+			}
+			if fmt.Sprint(got) != want {
+				t.Errorf("got %v, want %s", got, want)
+			}
+		})
+	}
+}
+
 func TestKubosRoundIsNotCutShortHoweverSlowlyItIsSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := &fakeNode{takes: 10 * time.Second, offers: make(chan lanternway.Offer, 200)}

@@ -29,6 +29,8 @@ const (
 	maxBody = 256 << 10
 	// provideTime is how long a call waits for its records to be saved. Their leases go on after that.
 	provideTime = 59 * time.Second
+	// A call that is sent back to wait on has waitsParameter, which counts that. Kubo follows nine redirects.
+	waitsParameter, maxWaits = "waits", 8
 	// syncedKeys is how many leases a call may have waiting for the disk.
 	syncedKeys = 1000
 	// kubosPeriod is how often Kubo asks for its leases, which last a day.
@@ -55,7 +57,8 @@ type provide struct {
 	keys      []lanternway.Key
 	addresses []multiaddr.Multiaddr
 	lifetime  time.Duration
-	// source is as in a lease. withheld says why it is suspended, if it is.
+	// slack and source are as in a lease. withheld says why that source is suspended, if it is.
+	slack    time.Duration
 	source   string
 	withheld error
 	// entrusted says that the call ends once its leases are on disk.
@@ -93,15 +96,26 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(r.Context(), provideTime, errSlow)
 	defer cancel()
+	query, published := r.URL.Query(), rt.published.Load()
+	waits, _ := strconv.ParseUint(query.Get(waitsParameter), 10, 8)
 	var results []provideResult
 	for _, p := range provides {
 		// Kubo pays no heed to the answer, so a lease may be longer than the network lets one record be.
 		p.lifetime = min(p.lifetime, max(rt.maxLifetime, lanternway.DefaultLifetime))
+		p.slack = min(time.Duration(min(waits, maxWaits))*2*provideTime, p.lifetime/2)
 		if rt.rounds.enter(len(p.keys)) {
 			p.entrusted = isKubo(r) || rt.leases.HasLibrary(lease.Router)
 		}
 		err := rt.publish(ctx, p)
 		rt.rounds.leave(len(p.keys))
+		// Kubo gives up its round at an error, and the first calls of one cannot be told from single files.
+		advancing := errors.Is(err, errSlow) && rt.published.Load() > published
+		if advancing && isKubo(r) && waits < maxWaits {
+			query.Set(waitsParameter, fmt.Sprint(waits+1))
+			w.Header().Set("Location", "?"+query.Encode())
+			w.WriteHeader(http.StatusTemporaryRedirect)
+			return nil
+		}
 		if err != nil {
 			rt.carry(p)
 			return err
@@ -162,7 +176,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	}
 	content := lease.Lease{
 		Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Source: p.source,
-		Lifetime: p.lifetime,
+		Lifetime: p.lifetime, Slack: p.slack,
 	}
 	if p.entrusted {
 		content.Slack = p.lifetime / 48 // A round may come just after an import.
@@ -214,6 +228,9 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	for _, outcome := range outcomes {
 		if err := awaitFindable(ctx, outcome); err != nil {
 			return err
+		}
+		if outcome != nil {
+			rt.published.Add(1)
 		}
 	}
 	for _, key := range p.keys {
