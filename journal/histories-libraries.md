@@ -69,3 +69,11 @@ A change in how often lists are written down (9ca498cd) made two old tests fail.
 |---|---|---|---|
 | `TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt` | A holder's sounding fell into the two seconds in which 22 neighbours pulled from it. It began to push, became a needed source for every key, and died | It pushes only if its cap is full at two soundings in a row | 3 of 20 before, and none of 18 after |
 | `TestHeavyLossCostsTimeButNoRightAnswer` | The reader had heard 26 of 28 holders. But each unanswered request counted as one unheard peer, so a few silent ones passed for a whole home | Each peer counts once | 2 of 20 before, and 2 of 18 after. So this mends the history that failed, and not the rate. The others end with "many peers answer too late", and are not traced |
+
+## Outdated answers in `10000-many`
+
+At 133cfe1f this run of `make crowds` had two `stale` and one `lost`. It is not mended. The update was published 62 s after the crowd came, for 83 kB, so its owner's list did not show a crowd yet and it wrote home 0 alone.
+Of the lookups that then returned that owner, 52 had the new version and 2 the old. `--explain-key 182` shows the first of those: 11 honest holders of home 0 refused, 2 were silent, and 46 decoys replayed.
+
+`unanchored` keeps a reader from believing salted homes alone, but not if home 0 is a proved crowd. That assumes that the writer saw the crowd too, which is false for some minutes.
+A cure to try is to anchor on the elders while there are any. It would turn these into time-outs while the holders are busy.
