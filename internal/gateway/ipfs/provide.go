@@ -178,9 +178,6 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 		Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Source: p.source,
 		Lifetime: p.lifetime, Slack: p.slack,
 	}
-	if p.entrusted {
-		content.Slack = p.lifetime / 48 // A round may come just after an import.
-	}
 	whereabouts := content
 	whereabouts.Lifetime = max(p.lifetime, lanternway.DefaultLifetime)
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
