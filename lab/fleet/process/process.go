@@ -32,6 +32,9 @@ func Start(log, program string, args ...string) (*Process, error) {
 	defer out.Close()
 	p := &Process{cmd: exec.Command(program, args...), ended: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = out, out
+	// A node cuts itself down to one processor once it has minted, but keeps the threads that it made until then.
+	// These have no need to mint. With 6 threads each instead of 15, thousands fit within the system's thread IDs.
+	p.cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	// The signal is sent when the starting thread ends. Go ends one early only if a goroutine is locked to it.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	usual := getAhead()
