@@ -31,13 +31,19 @@ type member struct {
 	router *libp2prouter.Router
 }
 
-// join starts a host that has no other router.
-func join(t testing.TB, node *lanternway.Node, listen ...string) (m member) {
+// newMember starts a host that has no other router.
+func newMember(node *lanternway.Node, listen ...string) (m member) {
 	m.Host = must(libp2p.New(libp2p.ListenAddrStrings(listen...),
 		libp2p.Routing(func(h host.Host) (_ routing.PeerRouting, err error) {
 			m.router, err = libp2prouter.New(node, h)
 			return m.router, err
 		})))
+	return m
+}
+
+// join is newMember for the length of a test.
+func join(t testing.TB, node *lanternway.Node, listen ...string) member {
+	m := newMember(node, listen...)
 	t.Cleanup(func() { check(t, errors.Join(m.router.Close(), m.Close())) })
 	return m
 }
