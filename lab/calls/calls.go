@@ -26,6 +26,8 @@ type Answer struct {
 	// Records are the signed bytes of a lookup's answer, or of the record that was saved.
 	Records  [][]byte
 	Receipts []check.Receipt
+	// Value is the one that the node showed with a pointer's record.
+	Value string
 	// Dead are the signed bytes of the withdrawals and the expired versions that a lookup saw.
 	Dead [][]byte
 	// Walk says which page a lookup was for, and Cursor is a hash of the cursor for the next, or 0 if there is none.
@@ -64,6 +66,10 @@ func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 	for _, signed := range a.Dead {
 		dead = append(dead, s.Verifier.Record(key.Append(nil), signed))
 	}
+	_, pointer := s.Plan.PointerOf(step.Key)
+	if pointer && len(records) > 0 && !hasValue(records[0], step, a.Value) {
+		records[0].Forged = true
+	}
 	for i, presence := range a.Presences {
 		records[i].Presence = presence
 	}
@@ -86,6 +92,9 @@ func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 		Renew:   step.Do == plan.NoteAddress || step.Do == plan.Publish && !rules.OwnersLeave,
 		Settled: step.Do == plan.NoteAddress,
 	}
+	if pointer && step.Do == plan.Publish {
+		p.Record.Value = history.ValueDigest(plan.ValueOf(step))
+	}
 	if len(records) > 0 {
 		p.Record = records[0]
 		p.Signers, p.BadReceipts = s.Verifier.Signers(a.Records[0], a.Receipts)
@@ -93,8 +102,22 @@ func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 	return history.Line{Publish: p}
 }
 
-// AsksOnline reports whether a lookup is to ask who is online.
+// hasValue reports whether a pointer's record has the value that the node showed, and that a step has set, if any.
+func hasValue(r history.Record, step plan.Step, shown string) bool {
+	switch {
+	case step.Do == plan.Withdraw:
+		return r.Value == 0
+	case step.Do == plan.Publish && shown != plan.ValueOf(step):
+		return false
+	}
+	return r.Value == history.ValueDigest(shown)
+}
+
+// AsksOnline reports whether a lookup is to ask who is online. One for a pointer cannot.
 func (s *Scribe) AsksOnline(step plan.Step) bool {
+	if _, pointer := s.Plan.PointerOf(step.Key); pointer {
+		return false
+	}
 	return s.Plan.Scenario.Load.Online && step.Do == plan.Lookup && !step.FollowUp
 }
 

@@ -48,6 +48,9 @@ func (k *key) judgeRecords(n *network, all owners, l *lookup) {
 			violates(forged, fmt.Sprintf("the seq %d returned is not the one that owner %d published", r.Seq, r.Owner), p)
 			continue
 		}
+		if r.Value != 0 {
+			o.judgeValue(r, l.Call, violates)
+		}
 		if clock >= r.Expires {
 			violates(expired, fmt.Sprintf("owner %d's seq %d was returned %v after its expiry, by the client's clock",
 				r.Owner, r.Seq, clock-r.Expires))

@@ -22,6 +22,7 @@ type meter struct {
 
 	lookups, calm, newcomers, light, targets, absent, publishes, targetPublishes class
 	during                                                                       []class // By fault.
+	pointers                                                                     class
 	online                                                                       onlineMeter
 	examples                                                                     map[string][]string
 }
@@ -71,7 +72,7 @@ func (r *Report) measureCalls(run *run, keys []*key, during span) {
 		r.Faults[i].Lookups = m.during[i].asLookups(lookupPrice)
 	}
 	r.Newcomers, r.Online = m.newcomers.asLookups(lookupPrice), m.online.report(lookupPrice)
-	r.Light = m.light.asLookups(lookupPrice)
+	r.Light, r.Pointers = m.light.asLookups(lookupPrice), m.pointers.asLookups(lookupPrice)
 	r.Publishes, r.TargetPublishes = m.publishes.asPublishes(publishPrice), m.targetPublishes.asPublishes(publishPrice)
 	r.LookupsPerSecond = ratio(r.Lookups.Count+r.Targets.Count+r.Absent.Count, (m.span.until - m.span.from).Seconds())
 	r.StoppedShare = run.network.stoppedShare(m.span)
@@ -136,6 +137,9 @@ func (m *meter) addLookup(k *key, l *lookup) {
 			if f.inForce.holds(l.Start) {
 				m.during[i].addLookup(l)
 			}
+		}
+		if k.pointer() {
+			m.pointers.addLookup(l)
 		}
 		if l.Light {
 			m.light.addLookup(l)

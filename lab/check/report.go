@@ -59,6 +59,7 @@ type Figures struct {
 	Calm      Lookups `json:"calm"`      // The part of Lookups that began well clear of any event.
 	Newcomers Lookups `json:"newcomers"` // The part of Lookups made by peers that had just started.
 	Light     Lookups `json:"light"`     // The part of Lookups made by light clients.
+	Pointers  Lookups `json:"pointers"`  // The part of Lookups that was for pointers.
 	Targets   Lookups `json:"targets"`   // For live keys that an attack or an event singled out.
 	Absent    Lookups `json:"absent"`    // For keys that were not live.
 	Online    Online  `json:"online"`    // Those of all classes that asked who is online.

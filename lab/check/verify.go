@@ -37,7 +37,7 @@ const (
 	withdrawn, hasClaims = 1, 2
 	renewalBits          = 21
 
-	addressKind = 2
+	addressKind, pointerKind = 2, 3
 )
 
 // Record reads a signed record that was returned for key, which is the 33 bytes of the key that was asked.
@@ -55,10 +55,24 @@ func (v Verifier) Record(key, signed []byte) history.Record {
 	}
 	r.Expires = time.UnixMilli(int64(number(body[expiresAt:keepAt]))).Sub(v.Epoch)
 	r.Withdrawn = body[flagsAt]&withdrawn != 0
-	r.Forged = !bytes.Equal(body[:ownerAt], key) ||
-		body[0] == addressKind && !bytes.Equal(body[1:ownerAt], owner) ||
-		!v.signed("record", owner, body, signature)
+	r.Forged = !bytes.Equal(body[:ownerAt], key) || !admits(key, owner) || !v.signed("record", owner, body, signature)
+	if body[0] == pointerKind {
+		if value, ok := valueIn(body); ok {
+			r.Value = history.ValueDigest(string(value))
+		}
+	}
 	return r
+}
+
+// admits reports whether owner may have a record under key.
+func admits(key, owner []byte) bool {
+	switch key[0] {
+	case addressKind:
+		return bytes.Equal(key[1:], owner)
+	case pointerKind:
+		return bytes.HasPrefix(key[1:], owner[:len(owner)/2])
+	}
+	return true
 }
 
 // Signers returns the peers whose receipts are valid for exactly the signed record, and how many receipts are not.

@@ -61,6 +61,9 @@ func (m *member) callOnce(step plan.Step, walk calls.Walk, cursor string) (next 
 }
 
 func (m *member) ask(ctx context.Context, step plan.Step, cursor string, a *calls.Answer) (next string, err error) {
+	if pointer, ok := m.f.PointerOf(step.Key); ok {
+		return "", m.askAboutPointer(ctx, step, pointer, a)
+	}
 	key, err := lanternway.KeyFromMultihash(m.f.Multihash(step.Key))
 	if err != nil {
 		return "", err
@@ -98,12 +101,16 @@ func (m *member) publish(ctx context.Context, step plan.Step, key lanternway.Key
 		saved, err = m.api.Withdraw(ctx, key)
 	}
 	if a.Cost = costOf(saved.Cost); err == nil {
-		a.Records = [][]byte{saved.Signed}
-		for _, r := range saved.Receipts {
-			a.Receipts = append(a.Receipts, check.Receipt{Peer: r.Peer[:], Signature: r.Signature})
-		}
+		a.Records, a.Receipts = [][]byte{saved.Signed}, receiptsOf(saved.Receipts)
 	}
 	return err
+}
+
+func receiptsOf(shown []api.Receipt) (receipts []check.Receipt) {
+	for _, r := range shown {
+		receipts = append(receipts, check.Receipt{Peer: r.Peer[:], Signature: r.Signature})
+	}
+	return receipts
 }
 
 func costOf(t api.Traffic) history.Cost {

@@ -4,6 +4,7 @@ package fleet
 
 import (
 	"context"
+	"iter"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/dht"
@@ -20,25 +21,43 @@ func (m *member) watch(step plan.Step) {
 	step.Do = plan.Lookup
 	f.work.Go(func() {
 		<-settled
-		key, err := lanternway.KeyFromMultihash(f.Multihash(step.Key))
 		l := m.life.Load()
-		if err != nil || l == nil {
+		if l == nil {
 			return
 		}
 		ctx, cancel := context.WithTimeout(l.ctx, f.Until-f.now())
 		defer cancel()
-		for page, err := range m.api.WatchContent(ctx, []lanternway.Key{key}, api.Query{}) {
-			answer := calls.Answer{End: f.now(), Outcome: calls.OutcomeOf(err), Cost: costOf(page.Cost)}
-			for _, r := range page.Records {
-				answer.Records = append(answer.Records, r.Signed)
-			}
-			if err == nil && len(page.Records) == 0 {
-				answer.Outcome = history.NotFound
-			}
+		for answer := range m.pages(ctx, step.Key) {
+			answer.End = f.now()
 			step.At = max(step.At, answer.End-dht.LookupTime)
 			line := f.scribe.Line(step, answer)
 			line.Lookup.Watch, line.Lookup.Online, step.At = true, false, answer.End
 			f.record(line)
 		}
 	})
+}
+
+// pages yields what a watch of a key shows.
+func (m *member) pages(ctx context.Context, id plan.KeyID) iter.Seq[calls.Answer] {
+	if pointer, ok := m.f.PointerOf(id); ok {
+		return m.pointerPages(ctx, pointer)
+	}
+	return func(yield func(calls.Answer) bool) {
+		key, err := lanternway.KeyFromMultihash(m.f.Multihash(id))
+		if err != nil {
+			return
+		}
+		for page, err := range m.api.WatchContent(ctx, []lanternway.Key{key}, api.Query{}) {
+			answer := calls.Answer{Outcome: calls.OutcomeOf(err), Cost: costOf(page.Cost)}
+			for _, r := range page.Records {
+				answer.Records = append(answer.Records, r.Signed)
+			}
+			if err == nil && len(page.Records) == 0 {
+				answer.Outcome = history.NotFound
+			}
+			if !yield(answer) {
+				return
+			}
+		}
+	}
 }

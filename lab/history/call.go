@@ -74,7 +74,7 @@ type Lookup struct {
 type Publish struct {
 	Call
 	Point uint64 `json:"point"` // Where the key lies.
-	// Record is what was saved. If the publish was not acknowledged, only Withdrawn and Expires matter, and the
+	// Record is what was saved. If the publish was not acknowledged, only Withdrawn, Value and Expires matter, and the
 	// driver reckons Expires from Start and the lifetime that it asked for.
 	Record Record `json:"record"`
 	Renew  bool   `json:"renew,omitempty"` // The owner's node is to keep the record alive.
@@ -124,6 +124,8 @@ type Record struct {
 	Forged bool `json:"forged,omitempty"`
 	// OwnerCutOff says that the owner had had no path to any honest peer for a minute when a lookup for the record began.
 	OwnerCutOff bool `json:"owner_cut_off,omitempty"`
+	// Value is the [ValueDigest] of a pointer's value, or 0 if the record has none.
+	Value uint32 `json:"value,omitempty"`
 	// Presence is what the lookup said of the owner, if it was asked to.
 	Presence Presence `json:"presence,omitempty"`
 }
@@ -141,6 +143,9 @@ const (
 // Digest returns a short fingerprint of a signed record. It need not resist an attacker, since the signature does
 // that: it only tells apart two records that claim to be the same version.
 func Digest(signed []byte) uint32 { return crc32.ChecksumIEEE(signed) }
+
+// ValueDigest returns a fingerprint of a pointer's value, which is never 0.
+func ValueDigest(value string) uint32 { return max(Digest([]byte(value)), 1) }
 
 // Omitted counts publishes that have no line of their own, to keep a very large history small. A driver may omit a
 // publish only if it ended before the measured time, no other call names its key, and it either failed or was

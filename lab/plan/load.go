@@ -113,7 +113,7 @@ func (w *writer) lease(dice *rand.Rand, skew *zipf) {
 	if !ok {
 		return
 	}
-	key, i, ok := w.pickRecord(dice, skew.rank, func(KeyID) bool { return true })
+	key, i, ok := w.pickRecord(dice, skew.rank, w.takesProviders)
 	switch x := dice.IntN(4); {
 	case !ok || x < 2:
 		key = w.newKey(Nobody)

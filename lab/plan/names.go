@@ -101,6 +101,9 @@ func (p *Plan) RecordKey(key KeyID, public func(PeerID) identity.Key) record.Key
 	if peer, ok := p.AddressOf(key); ok {
 		return record.AddressOf(public(peer))
 	}
+	if pointer, ok := p.PointerOf(key); ok {
+		return record.PointerOf(public(pointer.Owner), pointer.Label)
+	}
 	return record.ProvidersOf(p.Multihash(key))
 }
 

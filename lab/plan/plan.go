@@ -45,6 +45,8 @@ type Plan struct {
 
 	// addressOf says, by KeyID, whose address a key is for, or Nobody.
 	addressOf []PeerID
+	// pointers has the keys that are pointers'.
+	pointers map[KeyID]Pointer
 	// usedLater says, by KeyID, whether anything after the setup may name a key.
 	usedLater []bool
 	boots     []Boot
@@ -144,7 +146,7 @@ const (
 	Begin  // an event comes into force
 	End    // an event ends
 	Lookup
-	Publish // a new provider record or an update, to live for the scenario's ttl
+	Publish // a new provider record or pointer, or an update, to live for the scenario's ttl
 	Withdraw
 	// NoteAddress writes down, as a settled publish, the address record that
 	// Peer has saved by itself. It comes only in the setup.
@@ -200,6 +202,7 @@ func New(s *scenario.Scenario) *Plan {
 	w.scheduleChurn()
 	w.scheduleLoad()
 	w.scheduleWatchers()
+	w.schedulePointers()
 	w.run()
 	w.castSides()
 	w.noteUsedKeys()

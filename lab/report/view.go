@@ -72,7 +72,7 @@ func (t *callTable) add(name string, c check.Calls, success float64) {
 func (v *view) tabulate() {
 	table := newCallTable("")
 	classes := []class[check.Lookups]{
-		{"lookups", v.Lookups}, {"newcomers", v.Newcomers}, {"light", v.Light},
+		{"lookups", v.Lookups}, {"newcomers", v.Newcomers}, {"light", v.Light}, {"pointers", v.Pointers},
 		{"targets", v.Targets}, {"absent", v.Absent},
 	}
 	if v.Calm.Count != v.Lookups.Count {

@@ -113,6 +113,8 @@ type Load struct {
 	NewcomerShare         float64 `key:"newcomer_share,share"`
 	// LeasesPerSecond each begin a series of offers for once, as a node makes for a program that keeps announcing.
 	LeasesPerSecond float64 `key:"leases_per_second"`
+	// PointersPerSecond each set a pointer, which is then looked up, updated and withdrawn as other keys are.
+	PointersPerSecond float64 `key:"pointers_per_second"`
 	// Watchers is how many watches are begun, of the WatchedKeys most popular keys.
 	Watchers    int `key:"watchers"`
 	WatchedKeys int `key:"watched_keys"`
@@ -290,6 +292,7 @@ func (s *Scenario) applyScale() {
 	l := &s.Load
 	whole(&l.Watchers)
 	rates := []*float64{&l.LookupsPerSecond, &l.PublishesPerSecond, &l.UpdatesPerSecond, &l.WithdrawalsPerSecond, &l.ReplacementsPerSecond, &l.LeasesPerSecond}
+	rates = append(rates, &l.PointersPerSecond)
 	for i := range s.Attacks {
 		whole(&s.Attacks[i].IDs)
 		whole(&s.Attacks[i].Owners)

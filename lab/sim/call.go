@@ -50,6 +50,12 @@ func (s *shard) call(n *node, o order) {
 		if step.Do == plan.Lease {
 			intent.Lifetime, intent.Renew = s.Scenario.Records.LeaseTTL, false
 		}
+		if pointer, ok := s.PointerOf(step.Key); ok {
+			intent.Label = []byte(pointer.Label)
+			if !intent.Withdraw {
+				intent.Addresses = record.Pieces(plan.ValueOf(step))
+			}
+		}
 		if n.library != nil {
 			n.library.Replaced(step)
 		}
@@ -100,7 +106,7 @@ func (s *shard) returned(n *node, r *dht.Result) {
 		s.notePresence(n, r, &answer)
 	}
 	for _, rec := range r.Records {
-		answer.Records = append(answer.Records, []byte(rec.Signed()))
+		answer.Records, answer.Value = append(answer.Records, []byte(rec.Signed())), rec.Value()
 	}
 	for _, rec := range r.Dead {
 		answer.Dead = append(answer.Dead, []byte(rec.Signed()))

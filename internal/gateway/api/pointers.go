@@ -63,10 +63,19 @@ func (c *Client) WithdrawPointer(ctx context.Context, label string) (Pointer, er
 // FindPointer returns an owner's pointer.
 func (c *Client) FindPointer(ctx context.Context, owner lanternway.PeerKey, label string) (Pointer, error) {
 	p, err := call[Pointer](ctx, c, request{method: http.MethodGet, path: pointerAt(owner.String() + "/" + label)})
-	if err == nil && !p.Expires.After(c.now()) {
-		return Pointer{Report: p.Report}, p.problem(errExpired)
+	if err == nil {
+		err = c.dropIfExpired(&p)
 	}
 	return p, err
+}
+
+// dropIfExpired leaves only the report of a pointer that has expired on its way.
+func (c *Client) dropIfExpired(p *Pointer) error {
+	if p.Expires.After(c.now()) {
+		return nil
+	}
+	*p = Pointer{Report: p.Report}
+	return p.problem(errExpired)
 }
 
 // Pointers returns those that the node has set.

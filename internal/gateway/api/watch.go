@@ -94,10 +94,24 @@ func (h *handlers) stream(
 // WatchContent is [lanternway.Node.WatchContent] for a Client. A node that goes away ends it with [ErrNoNode].
 func (c *Client) WatchContent(ctx context.Context, keys []lanternway.Key, q Query) iter.Seq2[Answer, error] {
 	path := q.request("/v1/providers/"+url.PathEscape(Spell(keys))).path + "&watch=true"
-	return func(yield func(Answer, error) bool) {
+	return watchAt(ctx, c, path, func(page *Answer) error {
+		_, err := page.dropExpired(c.now())
+		return err
+	})
+}
+
+// WatchPointer yields each new value of a pointer, and [lanternway.ErrNotFound] whenever it comes to have none.
+// It ends as WatchContent does.
+func (c *Client) WatchPointer(ctx context.Context, owner lanternway.PeerKey, label string) iter.Seq2[Pointer, error] {
+	return watchAt(ctx, c, pointerAt(owner.String()+"/"+label)+"?watch=true", c.dropIfExpired)
+}
+
+// watchAt yields the lines of a watch. vet is given each that is no problem, as it arrives.
+func watchAt[T any](ctx context.Context, c *Client, path string, vet func(*T) error) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
 		err := c.exchange(ctx, ctx, http.MethodGet, path, http.NoBody, func(response *http.Response) error {
 			if response.Header.Get("Content-Type") == "application/x-ndjson" {
-				return c.readPages(json.NewDecoder(response.Body), yield)
+				return readPages(json.NewDecoder(response.Body), vet, yield)
 			}
 			if err := read(response, new(Answer), nil); err != nil && !errors.Is(err, lanternway.ErrNotFound) {
 				return err
@@ -105,28 +119,30 @@ func (c *Client) WatchContent(ctx context.Context, keys []lanternway.Key, q Quer
 			return errors.New("it cannot watch a key, and may be of an earlier release")
 		})
 		if err != nil && ctx.Err() == nil {
-			yield(Answer{}, err)
+			yield(*new(T), err)
 		}
 	}
 }
 
-// readPages yields the pages and the time-outs of a stream, and returns any other error.
-func (c *Client) readPages(lines *json.Decoder, yield func(Answer, error) bool) error {
+// readPages yields the pages, the time-outs and the not-founds of a stream, and returns any other error.
+func readPages[T any](lines *json.Decoder, vet func(*T) error, yield func(T, error) bool) error {
 	for {
 		var line json.RawMessage
 		if err := lines.Decode(&line); err != nil {
 			return err
 		}
-		var page Answer
+		var page T
 		var problem Problem
-		if err := errors.Join(json.Unmarshal(line, &page), json.Unmarshal(line, &problem)); err != nil {
+		err := errors.Join(json.Unmarshal(line, &page), json.Unmarshal(line, &problem))
+		switch {
+		case err != nil:
 			return err
-		}
-		_, err := page.dropExpired(c.now())
-		if problem.Type != "" {
+		case problem.Type != "":
 			err = &problem
+		default:
+			err = vet(&page)
 		}
-		if err != nil && !errors.Is(err, lanternway.ErrTimedOut) {
+		if err != nil && !errors.Is(err, lanternway.ErrTimedOut) && !errors.Is(err, lanternway.ErrNotFound) {
 			return err
 		}
 		if !yield(page, err) {
