@@ -38,9 +38,12 @@ func (f *Figures) measureMachines(run *run, during span) {
 	}
 }
 
-func useOf(u history.Use) Use { return Use{float64(u.Nodes), float64(u.Lab), float64(u.All)} }
+func useOf(u history.Use) Use {
+	return Use{float64(u.Nodes), float64(u.Lab), float64(u.All), float64(u.Stolen)}
+}
 
 // add adds one of so many parts of another.
 func (u *Use) add(other Use, parts int) {
 	u.Nodes, u.Lab, u.All = u.Nodes+ratio(other.Nodes, parts), u.Lab+ratio(other.Lab, parts), u.All+ratio(other.All, parts)
+	u.Stolen += ratio(other.Stolen, parts)
 }

@@ -20,7 +20,8 @@ func TestPhasesAreMeasuredApart(t *testing.T) {
 		from, until := at(100*float64(i)), at(100*float64(i+1))
 		s.add(history.Line{Traffic: &history.Traffic{From: from, Until: until, Sent: map[string]history.Cost{history.ForLookup: {Packets: packets}}}})
 		for machine := range 2 {
-			s.add(history.Line{Strain: &history.Strain{Machine: machine, From: from, Until: until, CPU: history.Use{All: int64(250 << i << machine)}}})
+			cpu := history.Use{All: int64(250 << i << machine), Stolen: int64(250 * machine)}
+			s.add(history.Line{Strain: &history.Strain{Machine: machine, From: from, Until: until, CPU: cpu}})
 		}
 	}
 
@@ -32,5 +33,6 @@ func TestPhasesAreMeasuredApart(t *testing.T) {
 	equal(t, "stale", [2]int{calm.Violations.Stale, storm.Violations.Stale}, [2]int{0, 1})
 	equal(t, "stopped", [2]float64{calm.StoppedShare, storm.StoppedShare}, [2]float64{0, 1.0 / 3})
 	equal(t, "CPU", [2]float64{storm.Machines.CPU.All, storm.Machines.BusiestCPU.All}, [2]float64{0.75, 1})
+	equal(t, "stolen", [2]float64{storm.Machines.CPU.Stolen, storm.Machines.BusiestCPU.Stolen}, [2]float64{0.125, 0.25})
 	equal(t, "held", [2]bool{r.Expectations[0].Held, r.Expectations[1].Held}, [2]bool{true, false})
 }

@@ -202,9 +202,10 @@ type Machines struct {
 
 // Use is the mean of some [history.Use].
 type Use struct {
-	Nodes float64 `json:"nodes"`
-	Lab   float64 `json:"lab"`
-	All   float64 `json:"all"`
+	Nodes  float64 `json:"nodes"`
+	Lab    float64 `json:"lab"`
+	All    float64 `json:"all"`
+	Stolen float64 `json:"stolen"`
 }
 
 // A Rate is traffic for each honest serving peer and second.

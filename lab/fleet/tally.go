@@ -117,10 +117,11 @@ func (f *fleet) report(s stretch, until time.Duration) {
 	cpu, memory := f.gauge.Read(nodes)
 	delays := f.wall.Delays()
 	f.book.Write(history.Line{Strain: &history.Strain{Machine: f.Machine, From: s.from, Until: until, CPU: cpu, Memory: memory, Delays: delays}})
+	shares := fmt.Sprintf("%d%%, nodes %d%%, lab %d%%, stolen %d%%",
+		cpu.All/10, cpu.Nodes/10, cpu.Lab/10, cpu.Stolen/10)
 	f.log.Info("census", "up", up, "serving", serving, "lookups", s.lookups.String(), "publishes", s.publishes.String(),
 		"open", f.tally.open.Load(), "packets", delays.Packets(), "late_p99", delays.Within(0.99), "dropped", delays.Dropped,
-		"cpu", fmt.Sprintf("%d%%, nodes %d%%, lab %d%%", cpu.All/10, cpu.Nodes/10, cpu.Lab/10), "used_mib", memory.All,
-		"sent", s.sentByPurpose())
+		"cpu", shares, "used_mib", memory.All, "sent", s.sentByPurpose())
 }
 
 // sentByPurpose says what the packets were for. Unlike the report, the log has that for the setup too.

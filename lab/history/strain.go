@@ -22,6 +22,8 @@ type Use struct {
 	Nodes int64 `json:"nodes"`
 	Lab   int64 `json:"lab"`
 	All   int64 `json:"all"`
+	// Stolen is the part of all processor time in which a virtual machine had work, but its host ran something else.
+	Stolen int64 `json:"stolen,omitempty"`
 }
 
 // Delays says how well the firewall of a real run kept the packets' delays.

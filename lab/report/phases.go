@@ -12,11 +12,15 @@ import (
 // tabulatePhases adds a table of the calls in each phase, and one of how hard the machines worked.
 func (v *view) tabulatePhases() {
 	calls := newCallTable("phase")
-	machines := [][]string{{"a machine", "CPU", "nodes", "lab", "busiest", "MiB", "nodes", "lab", "fullest", "queue p99", "dropped"}}
+	machines := [][]string{{
+		"a machine", "CPU", "nodes", "lab", "stolen", "busiest",
+		"MiB", "nodes", "lab", "fullest", "queue p99", "dropped",
+	}}
 	addMachines := func(name string, f *check.Figures) {
 		if m := f.Machines; m != (check.Machines{}) {
 			machines = append(machines, []string{
-				name, roughly(m.CPU.All), roughly(m.CPU.Nodes), roughly(m.CPU.Lab), roughly(m.BusiestCPU.All),
+				name, roughly(m.CPU.All), roughly(m.CPU.Nodes), roughly(m.CPU.Lab),
+				roughly(m.CPU.Stolen), roughly(m.BusiestCPU.All),
 				amount(m.MiB.All), amount(m.MiB.Nodes), amount(m.MiB.Lab), amount(m.FullestMiB.All),
 				wait(f.Firewall.LateP99), count(int(f.Firewall.Dropped)),
 			})

@@ -33,15 +33,16 @@ func (g *Gauge) Read(children []*Process) (cpu, memory history.Use) {
 	// A child that is being killed is counted in neither way for a moment.
 	used.Nodes = max(used.Nodes, g.used.Nodes)
 
-	const idle, waitingForDisk, kinds = 3, 4, 8
+	const idle, waitingForDisk, stolen, kinds = 3, 4, 7, 8
 	var passed int64
 	ticks := numbersAfter("/proc/stat", "cpu ")
 	for _, n := range ticks[:kinds] {
 		passed += n
 	}
-	used.All = passed - ticks[idle] - ticks[waitingForDisk]
+	used.All, used.Stolen = passed-ticks[idle]-ticks[waitingForDisk], ticks[stolen]
 	share := func(now, before int64) int64 { return 1000 * (now - before) / max(passed-g.passed, 1) }
 	cpu = history.Use{Nodes: share(used.Nodes, g.used.Nodes), Lab: share(used.Lab, g.used.Lab), All: share(used.All, g.used.All)}
+	cpu.Stolen = share(used.Stolen, g.used.Stolen)
 	g.passed, g.used = passed, used
 
 	memory.All = numbersAfter("/proc/meminfo", "MemTotal:")[0] - numbersAfter("/proc/meminfo", "MemAvailable:")[0]
