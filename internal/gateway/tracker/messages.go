@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -23,6 +24,8 @@ type announce struct {
 	place uint64
 	hash  string
 	port  uint16
+	// torrent is the same under both hashes of a hybrid, where libtorrent sends its "key", which is one for each torrent.
+	torrent string
 	// client tells it from others, and program is what it calls itself.
 	client, program string
 	// at is where the node can reach it, and is zero if the port is not the client's own.
@@ -88,6 +91,7 @@ func parseAnnounce(r *http.Request) (a announce, err error) {
 		return a, errors.New("port must be between 0 and 65535")
 	}
 	a.port, a.event, a.want = uint16(port), query.Get("event"), maxPeers
+	a.torrent = cmp.Or(fmt.Sprintf("%.32s", query.Get("key")), a.hash)
 	a.program, _, _ = strings.Cut(strings.ToLower(fmt.Sprintf("%.32s", r.UserAgent())), "/")
 	if s := query.Get("numwant"); s != "" {
 		want, err := strconv.Atoi(s)

@@ -33,6 +33,7 @@ type watchList struct {
 	node      Node
 	find      func(context.Context, announce) (swarm, error)
 	introduce func(ctx context.Context, client netip.AddrPort, hash string, peers []netip.AddrPort) error
+	dialling  *dialling
 
 	mu      sync.Mutex
 	watches []*watch // the oldest first
@@ -127,15 +128,27 @@ func (l *watchList) keepLooking(ctx context.Context, w *watch, a announce) {
 		return
 	}
 	a.event, a.want = "", min(a.want, maxIntroduced)
+	var again <-chan time.Time
 	for {
+		hasNews := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.period.C:
+		case <-again:
 		case <-changes:
+			hasNews = true
 		}
-		if s, err := l.find(ctx, a); err == nil && len(s.peers) > 0 {
-			_ = l.introduce(ctx, a.at, a.hash, s.peers) // If this fails, the client hears of them at its next announce.
+		s, err := l.find(ctx, a)
+		if err != nil {
+			continue
+		}
+		due := l.dialling.claim(a, s.peers)
+		if hasNews && len(due) < len(s.peers) {
+			again = time.After(fallbackTime) // The dial that is under way may have come too early for the new seeder.
+		}
+		if len(due) > 0 {
+			_ = l.introduce(ctx, a.at, a.hash, due) // If this fails, there is the next period.
 		}
 	}
 }

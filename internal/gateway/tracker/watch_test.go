@@ -2,8 +2,10 @@ package tracker
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"net/netip"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,4 +48,55 @@ func TestADownloadWaitsForItsSeederWithoutLookups(t *testing.T) {
 		}
 		time.Sleep(2 * lifetime)
 	})
+}
+
+// A lateNode hears of the seeder some seconds later under a hybrid's second hash.
+type lateNode struct {
+	watchingNode
+	lag time.Duration
+}
+
+func (n *lateNode) Watch(ctx context.Context, key lanternway.Key, q lanternway.Query) iter.Seq2[lanternway.Answer, error] {
+	return func(yield func(lanternway.Answer, error) bool) {
+		for page, err := range n.watchingNode.Watch(ctx, key, q) {
+			if key == numbered(1) && len(page.Records) > 0 {
+				time.Sleep(n.lag)
+			}
+			yield(page, err)
+		}
+	}
+}
+
+func TestLibtorrentHearsOfASeederAtOnceAndIsLeftTheTimeToTryTCP(t *testing.T) {
+	for comes := time.Second; comes < 2*watchPeriod; comes += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			node := &lateNode{lag: comes % (9 * time.Second)}
+			node.published, node.seederComes = make(chan string, 100), time.Now().Add(comes)
+			node.knows(1, "/ip4/192.0.2.2/tcp/6881")
+			var mu sync.Mutex
+			var told []time.Duration
+			tracker := newTracker(t, node)
+			tracker.starved.introduce = func(context.Context, netip.AddrPort, string, []netip.AddrPort) error {
+				mu.Lock()
+				defer mu.Unlock()
+				told = append(told, time.Since(node.seederComes))
+				return nil
+			}
+			for hash := range 2 {
+				query := fmt.Sprintf("info_hash=%020d&port=6881&key=C0FFEE00&event=started&%s", hash, starved)
+				get(tracker, query, "User-Agent", "qBittorrent/4.5.2")
+			}
+			time.Sleep(2 * lifetime)
+			mu.Lock()
+			defer mu.Unlock()
+			if len(told) < 2 || told[0] != 0 {
+				t.Fatalf("of a seeder that came after %v, the client was told after %v", comes, told)
+			}
+			for i, at := range told[1:] {
+				if gap := at - told[i]; gap < 10*time.Second || gap > time.Minute {
+					t.Errorf("of a seeder that came after %v, the client was told again after %v", comes, gap)
+				}
+			}
+		})
+	}
 }
