@@ -6,6 +6,7 @@ package meet
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,13 +63,17 @@ type Wish struct {
 }
 
 // Arrange asks for introductions in the background. The program is to dial meanwhile, which opens its router.
-func (b *Broker) Arrange(w Wish) {
-	owners := b.choose(w)
+// The channel is closed once an owner of the most wanted group has been introduced, or none will be.
+func (b *Broker) Arrange(w Wish) <-chan struct{} {
+	owners, settled := b.choose(w), make(chan struct{})
+	settle := sync.OnceFunc(func() { close(settled) })
 	if len(owners) == 0 || !b.running.TryAcquire(1) {
-		return // A program that gets nothing asks again.
+		settle()
+		return settled // A program that gets nothing asks again.
 	}
 	go func() {
 		defer b.running.Release(1)
+		defer settle()
 		ctx := context.Background()
 		program, published := w.Program(ctx)
 		if !published {
@@ -76,10 +81,20 @@ func (b *Broker) Arrange(w Wish) {
 		}
 		var all sync.WaitGroup
 		for _, owner := range b.claim(owners, program.Port) {
-			all.Go(func() { _ = b.node.Introduce(ctx, owner, w.Key, program) }) // The node's next answers tell of a failure.
+			all.Go(func() {
+				err := b.node.Introduce(ctx, owner, w.Key, program) // The node's next answers tell of a failure.
+				if err == nil && w.wantsMost(owner) {
+					settle()
+				}
+			})
 		}
 		all.Wait()
 	}()
+	return settled
+}
+
+func (w Wish) wantsMost(owner lanternway.PeerKey) bool {
+	return slices.ContainsFunc(w.Owners[0], func(r lanternway.Record) bool { return r.Owner == owner })
 }
 
 // choose draws within each group, so that the first owners of a popular key do not get every call.

@@ -31,20 +31,23 @@ const (
 )
 
 // meet has a's client introduced to the owners that it is about to dial. A seed has no use for other seeds.
-func (t *Tracker) meet(a announce, s swarm) {
+// The channel is that of [meet.Broker.Arrange].
+func (t *Tracker) meet(a announce, s swarm) <-chan struct{} {
 	w := meet.Wish{Key: a.key(), Owners: [][]lanternway.Record{s.downloaders}, Insist: a.starved && a.event != "started"}
 	if a.downloading {
 		w.Owners = [][]lanternway.Record{s.seeders, s.downloaders}
 	}
+	late := a.dialsLate(s)
 	w.Program = func(ctx context.Context) (lanternway.Program, bool) {
 		// The other side could not get through to such a client, and libtorrent may turn it away while it tries.
 		if slices.Contains(withoutUTP, a.program) && t.node.Status().Role == lanternway.Client {
 			return lanternway.Program{}, false
 		}
 		isPublished := func(h lease.Held) bool { return h.Client == a.client && t.gate.Publishes(ctx, h.Source) }
-		return lanternway.Program{Port: a.port}, slices.ContainsFunc(t.leases.On(w.Key, lease.Tracker), isPublished)
+		program := lanternway.Program{Port: a.port, Late: late}
+		return program, slices.ContainsFunc(t.leases.On(w.Key, lease.Tracker), isPublished)
 	}
-	t.broker.Arrange(w)
+	return t.broker.Arrange(w)
 }
 
 // steerLibtorrent is for a download whose seeders all need an introduction. It returns the peers to answer with.
@@ -121,10 +124,25 @@ func (t *Tracker) whyNoWay(a announce, s swarm) string {
 func (t *Tracker) Answer(ctx context.Context, callers iter.Seq[lanternway.Caller]) {
 	var queues dialQueues
 	var workers sync.WaitGroup
+	enqueue := func(d dial) {
+		if !d.At.IsValid() {
+			return
+		}
+		isNew := queues.add(d)
+		if isNew {
+			workers.Go(func() { t.work(ctx, &queues, d.At) })
+		}
+	}
 	for c := range callers {
 		for _, h := range t.leases.On(c.Key, lease.Tracker) {
-			if h.At.IsValid() && queues.add(dial{h, c.Addr}) {
-				workers.Go(func() { t.work(ctx, &queues, h.At) })
+			d := dial{h, c.Addr}
+			if c.Late && h.Program == transmission {
+				workers.Go(func() {
+					time.Sleep(lateTime)
+					enqueue(d)
+				})
+			} else {
+				enqueue(d)
 			}
 		}
 	}

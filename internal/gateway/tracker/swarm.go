@@ -57,7 +57,10 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 			s.peers = append(s.peers, peer)
 		}
 	}
-	t.meet(a, s)
+	met := t.meet(a, s)
+	if a.dialsLate(s) {
+		s.peers = letSeedersGoFirst(ctx, s, met)
+	}
 	return s, nil
 }
 
