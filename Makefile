@@ -36,7 +36,7 @@ PINS ?= 20000
 SCENARIOS ?= $(filter-out world gauntlet library-500k,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test api-types release platforms screenshots soak scenarios crowds mutants audit libraries bench bench-cold surge floods full-store memory nat-matrix peers lint fmt fuzz packages help
+.PHONY: build test api-types release platforms screenshots soak scenarios crowds zones mutants audit libraries bench bench-cold surge floods full-store memory nat-matrix peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -80,6 +80,15 @@ scenarios: build ## simulate the long SCENARIOS (default: all but the three larg
 
 crowds: build ## simulate from 20 to 10,000 IDs around a key, in each of several ways, for SEED; with reports in out/crowds/
 	@lab/attack/sweep bin/lanternway-lab out/crowds --seed $(SEED) $(FLAGS)
+
+SCOPE := internal/dht/membership/scope.go
+zones: ## run 4,000 real nodes, built with zones of a fifth of the size, through faults; 30 minutes, 32 cores and 50 GiB
+	mkdir -p out/zones
+	sed 's/maxZone, minZone = 10_000, 4_000/maxZone, minZone = 2_000, 800/' $(SCOPE) > out/zones/scope.txt
+	! cmp -s $(SCOPE) out/zones/scope.txt
+	echo '{"Replace": {"$(SCOPE)": "out/zones/scope.txt"}}' > out/zones/overlay.json
+	CGO_ENABLED=0 go build -overlay out/zones/overlay.json -o out/zones/ ./cmd/...
+	out/zones/lanternway-lab run scenarios/zones.toml --out out/zones $(FLAGS)
 
 mutants: ## weaken the node in each of the listed ways, or in those named by MUTANTS, and see that the lab catches it
 	@go run ./lab/mutants -seed $(SEED) $(MUTANTS)
