@@ -119,6 +119,9 @@ func (n *Node) ownContacts(status Status, host string, alone bool) (own []Contac
 	switch {
 	case host != "":
 		c, err := n.contactOn(host)
+		if err == nil && namesNoMachine(c.Host) {
+			err = fmt.Errorf("%s is no machine's address; give the one at which others reach this node", c.Host)
+		}
 		return []Contact{c}, err
 	case status.Role == Serving || status.Role == CatchingUp:
 		addrs = status.Addresses
@@ -143,6 +146,13 @@ func (n *Node) contactOn(host string) (Contact, error) {
 		return Contact{}, fmt.Errorf("%q is not a host such as first.example.org or 192.0.2.7:7500", host)
 	}
 	return c, nil
+}
+
+// namesNoMachine reports whether host is an IP address that only stands for any machine, or for many.
+func namesNoMachine(host string) bool {
+	ip, _ := netip.ParseAddr(host) // A name gives the zero value.
+	ip = ip.Unmap()
+	return ip.IsUnspecified() || ip.IsMulticast() || ip == netip.AddrFrom4([4]byte{255, 255, 255, 255})
 }
 
 var hostName = regexp.MustCompile(`^[\w.-]+$`)

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
 )
@@ -42,6 +44,21 @@ func TestNetworkFileRoundTrip(t *testing.T) {
 		}
 		if got, err := ReadNetwork(path); err != nil || !reflect.DeepEqual(got, n) {
 			t.Errorf("wrote %+v, read %+v, %v", n, got, err)
+		}
+	}
+}
+
+func TestANetworkKeepsItsNameThoughAnEditorNormalisesTheFile(t *testing.T) {
+	for _, name := range []string{"caf\u00e9", "cafe\u0301", "\ud55c \"a\\b\" $1 \U0001F3EE"} {
+		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
+			path := filepath.Join(t.TempDir(), NetworkName)
+			if err := (Network{Rules: network.Rules{Name: name, MaxLifetime: time.Hour}}).Write(path); err != nil {
+				t.Fatal(err)
+			}
+			text, _ := os.ReadFile(path)
+			if got, err := parseNetwork(path, form.Bytes(text)); err != nil || got.Name != name {
+				t.Errorf("%+q has become %+q, %v", name, got.Name, err)
+			}
 		}
 	}
 }

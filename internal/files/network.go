@@ -93,6 +93,7 @@ func (n Network) Write(path string) error {
 	if err != nil {
 		return err
 	}
+	text = withStableName(text, n.Name)
 	return writeText(path, 0o644, "# A Lanternway network. Give this file to every member. It holds no secret.", text)
 }
 

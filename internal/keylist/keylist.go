@@ -12,6 +12,7 @@ import (
 	"io"
 	"iter"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/lanternway/lanternway"
@@ -26,6 +27,8 @@ type Entry struct {
 	Path string
 	lanternway.Content
 	Err error
+
+	mayBeTitle bool
 }
 
 // maxLine is room for a magnet link with hundreds of trackers, or for ten thousand hashes on one line.
@@ -43,35 +46,56 @@ var startsJSON = regexp.MustCompile(`^\s*(\{\s*("|$)|\[\s*("|\{|\]\s*$|$))`)
 // which then stands for itself whatever it looks like. A bad line is an entry with an error, and the list goes on.
 func Read(r io.Reader, isPath func(string) bool) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		text := bufio.NewReader(usertext.NewReader(r))
 		var t table
-		for number := 1; ; number++ {
-			line, err := readLine(text)
-			if err != nil {
-				if !errors.Is(err, io.EOF) {
-					yield(Entry{Line: number, Err: err})
-				}
+		// The errors of the first lines wait, and are dropped if a table's headings follow.
+		var titles []Entry
+		release := func() bool {
+			held := titles
+			titles = nil
+			return t.headings != nil || !slices.ContainsFunc(held, func(e Entry) bool { return !yield(e) })
+		}
+		t.read(r, isPath, func(e Entry) bool {
+			if e.mayBeTitle && e.Line <= maxTitleLines {
+				titles = append(titles, e)
+				return true
+			}
+			return release() && yield(e)
+		})
+		release()
+	}
+}
+
+// maxTitleLines is how far down a title may go.
+const maxTitleLines = 4
+
+func (t *table) read(r io.Reader, isPath func(string) bool, yield func(Entry) bool) {
+	text := bufio.NewReader(usertext.NewReader(r))
+	for number := 1; ; number++ {
+		line, err := readLine(text)
+		if err != nil {
+			if !errors.Is(err, io.EOF) {
+				yield(Entry{Line: number, Err: err})
+			}
+			return
+		}
+		if !t.begun && startsJSON.MatchString(line) && !isPath(line) {
+			readJSON(io.MultiReader(strings.NewReader(line), text), yield)
+			return
+		}
+		first := number
+		for err == nil && t.hasOpenQuote(line) && len(line) < maxRow {
+			var rest string
+			rest, err = readLine(text)
+			line, number = line+" "+rest, number+1
+		}
+		if t.hasOpenQuote(line) {
+			yield(Entry{Line: first, Err: errOpenQuote})
+			return
+		}
+		for _, e := range t.entriesIn(line, isPath) {
+			e.Line, e.mayBeTitle = first, e.Err != nil && t.mayBeTitle(line)
+			if !yield(e) {
 				return
-			}
-			if !t.begun && startsJSON.MatchString(line) && !isPath(line) {
-				readJSON(io.MultiReader(strings.NewReader(line), text), yield)
-				return
-			}
-			first := number
-			for err == nil && t.hasOpenQuote(line) && len(line) < maxRow {
-				var rest string
-				rest, err = readLine(text)
-				line, number = line+" "+rest, number+1
-			}
-			if t.hasOpenQuote(line) {
-				yield(Entry{Line: first, Err: errOpenQuote})
-				return
-			}
-			for _, e := range t.entriesIn(line, isPath) {
-				e.Line = first
-				if !yield(e) {
-					return
-				}
 			}
 		}
 	}

@@ -79,6 +79,9 @@ var lists = map[string]string{
 	"[\n \"ONE\",\n \"TWO\"\n]\n":                                                             "ONE | TWO",
 	`{"key":"ONE","owner":"TWO"}` + "\n" + `{"publications":[{"key":"TWO","name":"b"}]}` + "": "ONE | TWO b",
 
+	"Our films,,\nas of 2 May\n\nname,size,hash\nTotal,1,ONE\nTotal,\"1,5 GB\",\n": "ONE Total",
+	"hash;size\nONE;1\nSum:;1\n;Total: 1 file\n":                                   "ONE",
+
 	"# not here.mkv\n[1928] ONE here.mkv\n\"C:\\here.mkv\"\n": "file # not here.mkv | file [1928] ONE here.mkv | file C:\\here.mkv",
 }
 
@@ -107,6 +110,10 @@ func TestAListIsReadAsProgramsPrintItAndEditorsSaveIt(t *testing.T) {
 func TestALineThatCouldMeanTwoThingsIsAnErrorThatNamesTheCause(t *testing.T) {
 	for list, cause := range map[string]string{
 		"ONE\r\nnonsense\r\n":                                   "line 2: ",
+		"Our films\nONE\n":                                      "line 1: ",
+		"HASH0\nhash,name\nONE,a\n":                             "line 1: ",
+		"name,hash\nTotal Recall,\n":                            "line 2: ",
+		"name,hash\nTotal,7.69E+63\n":                           "line 2: ",
 		"my key.txt\n":                                          "not 64 or 40",
 		"the hash is below\n":                                   "not 64 or 40",
 		"a,ONE,TWO\n":                                           "several hashes",

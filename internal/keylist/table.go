@@ -26,6 +26,11 @@ var (
 	keyHeading = regexp.MustCompile(
 		`(?i)^((info|file)?[ _-]?hash(es|string)?([ _-]?v[12])?|sha-?(1|256)(sum)?|checksum|cids?|keys?|magnets?([ _-]?(link|ur[il]))?)$`)
 	nameHeading = regexp.MustCompile(`(?i)^(name|title|path|file([ _-]?name)?)$`)
+	// totalWord begins the first cell of a row of totals that is not empty, and an amount is such as "1,5 GB" or none.
+	totalWord = regexp.MustCompile(`(?i)^([\s,;|"]*)((grand |sub)?totals?|sum)\b:?`)
+	amount    = regexp.MustCompile(`^(\d[\d.,' ]{0,19}\pL{0,8})?$`)
+	// partOfKey matches what is left of a damaged hash, CID or link.
+	partOfKey = regexp.MustCompile(`(?i)[[:alnum:]]{20}|magnet:`)
 	// looksLikeAHash matches the start of one, however it is damaged.
 	looksLikeAHash = regexp.MustCompile(`^[[:xdigit:]]{16}`)
 	// remark is a comment that cannot be part of a link's name, as "Part #2" can.
@@ -43,7 +48,7 @@ const delimiters = "\t;,| "
 
 // contentsIn returns nothing for a line that needs no key, such as a comment or a heading.
 func (t *table) contentsIn(line string) ([]lanternway.Content, error) {
-	if ignored.MatchString(line) {
+	if ignored.MatchString(line) || t.isTotals(line) {
 		return nil, nil
 	}
 	if c, known, err := inKnownFormat(line); known {
@@ -68,6 +73,20 @@ func (t *table) contentsIn(line string) ([]lanternway.Content, error) {
 		}
 	}
 	return []lanternway.Content{alone}, notAKey
+}
+
+// isTotals reports whether a line is a table's row of totals: a word that says so, and otherwise only amounts.
+func (t *table) isTotals(line string) bool {
+	if t.delimiter == 0 || !totalWord.MatchString(line) {
+		return false
+	}
+	cells := split(totalWord.ReplaceAllString(line, "$1"), t.delimiter)
+	return !slices.ContainsFunc(cells, func(cell string) bool { return !amount.MatchString(cell) })
+}
+
+// mayBeTitle reports whether a line that has no key is a table's title, if headings follow it.
+func (t *table) mayBeTitle(line string) bool {
+	return !t.begun && t.headings == nil && !partOfKey.MatchString(line)
 }
 
 // hasOpenQuote reports whether a row goes on in the next line, as it does if a spreadsheet's cell has a line break.

@@ -12,6 +12,9 @@ import (
 	"io"
 	"regexp"
 	"strconv"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/htmlindex"
 
 	"github.com/lanternway/lanternway"
 )
@@ -60,8 +63,8 @@ func Read(r io.Reader) (f File, err error) {
 	}
 	// Transmission also heeds the flag outside the info.
 	isSet := func(flag []byte) bool { return flag != nil && string(flag) != "i0e" }
-	// Older clients wrote the name in the machine's code page, and again in UTF-8.
-	name := cmp.Or(string(stringIn(info["name.utf-8"])), string(stringIn(info["name"])))
+	// Older clients wrote the name in the machine's code page. Some wrote it again in UTF-8, or named the page.
+	name := cmp.Or(string(stringIn(info["name.utf-8"])), inUTF8(stringIn(info["name"]), file["encoding"]))
 	f = File{Name: name, Private: isSet(info["private"]) || isSet(file["private"])}
 	if v1 := sha1.Sum(file["info"]); isV1 {
 		f.Keys = keysOf(hex.EncodeToString(v1[:]))
@@ -70,6 +73,16 @@ func Read(r io.Reader) (f File, err error) {
 		f.Keys = append(f.Keys, keysOf(hex.EncodeToString(v2[:]))...)
 	}
 	return f, nil
+}
+
+// inUTF8 converts text that is not UTF-8 from the encoding that its torrent names, if that is a known one.
+func inUTF8(text, encoding []byte) string {
+	page, err := htmlindex.Get(string(stringIn(encoding)))
+	if err != nil || utf8.Valid(text) {
+		return string(text)
+	}
+	converted, _ := page.NewDecoder().Bytes(text) // A decoder replaces what it cannot read.
+	return string(converted)
 }
 
 func fromLink(link string, name []byte) (File, error) {

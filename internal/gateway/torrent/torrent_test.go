@@ -38,6 +38,20 @@ func TestRead(t *testing.T) {
 	}
 }
 
+func TestANameInAnOldCodePage(t *testing.T) {
+	for _, c := range []struct{ encoding, name, want string }{
+		{"GBK", "\xb5\xc6\xc1\xfd", "灯笼"},
+		{"windows-1251", "\xca\xe8\xed\xee", "Кино"},
+		{"windows-1251", "Кино", "Кино"},
+		{"unheard of", "a\xff", "a\xff"},
+	} {
+		text := fmt.Sprintf("d8:encoding%d:%s4:infod4:name%d:%s6:pieces0:ee", len(c.encoding), c.encoding, len(c.name), c.name)
+		if f, err := Read(strings.NewReader(text)); err != nil || f.Name != c.want {
+			t.Errorf("%q in %s gives %q, %v", c.name, c.encoding, f.Name, err)
+		}
+	}
+}
+
 func TestOddFiles(t *testing.T) {
 	if _, err := Read(strings.NewReader("d4:info" + strings.Repeat("l", 30<<20))); err == nil {
 		t.Error("lists without end are a torrent")
