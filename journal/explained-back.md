@@ -49,3 +49,10 @@ requirements, and wrote the first two sections before it opened any source file.
 | 19 | clocks | "Something is erased once it is over by every note that is young enough to be from when it was there." |
 | 20 | egress | "Permit" is used without being defined, and "source" means something else in holders.md. |
 | 21 | libraries | "The owner counts the delegates that have answered, less those that have not": what the count is for comes only in the table. |
+
+## What was mended
+
+The same reader then read the code behind most of these, and rewrote all 21 places. Nobody who is new to the code has read the new wording.
+
+Most had one of three causes: a word that only the code defines (1, 2, 3, 6, 12, 18, 20), a rule without its reason (7 to 10, 15, 21), or a sentence whose pronouns stand for too much (5, 14, 16, 17, 19).
+The invariants at the heads of the sections were what made the pages readable. The one page without any was the hardest for its length.
