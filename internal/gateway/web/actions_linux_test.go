@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternway/lanternway"
@@ -123,12 +124,28 @@ func TestShareAndWithdraw(t *testing.T) {
 	}
 }
 
+// expectCopied clicks Copy with the mouse, as the clipboard demands, and pastes into a field.
+func (b *tab) expectCopied(want string) {
+	b.t.Helper()
+	b.do(chromedp.Click(chromedp.CSS("[data-copy]")))
+	b.shows("#copy-said", "Copied")
+	b.do(chromedp.Click(chromedp.CSS("#invite input")))
+	paste := input.DispatchKeyEventParams{Type: "keyDown", Commands: []string{"paste"}}
+	_, err := chromedp.Call(b.ctx, input.DispatchKeyEvent, paste)
+	must(b.t, err)
+	testbed.Eventually(b.t, "the link is pasted", func() bool {
+		return eval[string](b, `document.querySelector("#invite input").value`) == want
+	})
+}
+
 func TestInviteBlockAndChangeTheCap(t *testing.T) {
 	network := testnet(t, 8)
 	b := pageOf(t, network[1])
 	b.press("#invite button")
 	b.shows("#invite-said", "They join with")
-	invited, err := lanternway.LoadNetwork(eval[string](b, `document.querySelector("#invite-said code").innerText`))
+	link := eval[string](b, `document.querySelector("#invite-said code").innerText`)
+	b.expectCopied(link)
+	invited, err := lanternway.LoadNetwork(link)
 	must(t, err)
 	config := lanternway.Config{Dir: t.TempDir(), Network: invited, Listen: "127.0.0.1:0", UploadCap: 900_000}
 	node, err := lanternway.Start(t.Context(), config)

@@ -17,7 +17,8 @@ import (
 	"github.com/lanternway/lanternway/lab/testbed"
 )
 
-// This test has real processes: a founder with an open port, three members behind firewalls, and a Transmission.
+// This test has real processes: a founder with an open port, three members behind firewalls, Transmission and
+// qBittorrent.
 func TestAClubLooksAliveAndItsFounderAttachesAClient(t *testing.T) {
 	internet := testbed.NewEmptyInternet(t)
 	host, ip := internet.NewHost(t)
@@ -79,9 +80,53 @@ func TestAClubLooksAliveAndItsFounderAttachesAClient(t *testing.T) {
 	b.shows("#attach-said", "It is published")
 	b.shows("#programs", "1 key, published")
 
+	startQBittorrent(t, host, "holiday.torrent")
+	b.press("#attach [value=qbittorrent]")
+	b.do(chromedp.SendKeys(chromedp.CSS("#attach [name=url]"), qBittorrentURL))
+	b.press("#attach [name=do]")
+	b.shows("#attach-said", "Added the tracker to 1 torrent")
+	testbed.Eventually(t, "a member finds it at qBittorrent's port", func() bool {
+		found, _ := member.Try(internet.Program, "find", filepath.Join(host.Dir, "holiday.torrent"))
+		return strings.Contains(found, "/ip4/"+ip+"/tcp/6999")
+	})
+
 	b.do(chromedp.Navigate(tunnelTo(t, member)))
 	b.shows("#health", "At least 2 members connected")
 	b.fits("member")
+}
+
+const qBittorrentURL = "http://127.0.0.1:8099"
+
+const qBittorrentSettings = `[LegalNotice]
+Accepted=true
+[Network]
+PortForwardingEnabled=false
+[Preferences]
+Connection\ResolvePeerCountries=false
+WebUI\Address=127.0.0.1
+WebUI\Port=8099
+WebUI\UseUPnP=false
+WebUI\LocalHostAuth=false
+[BitTorrent]
+Session\DHTEnabled=false
+Session\LSDEnabled=false
+Session\Port=6999
+`
+
+func startQBittorrent(t *testing.T, host *testbed.Host, torrent string) {
+	folder := filepath.Join(host.Dir, ".config/qBittorrent")
+	must(t, os.MkdirAll(folder, 0o700))
+	must(t, os.WriteFile(filepath.Join(folder, "qBittorrent.conf"), []byte(qBittorrentSettings), 0o600))
+	host.Start("qbittorrent-nox", torrent)
+	testbed.Eventually(t, "qBittorrent has the torrent", func() bool {
+		response, err := host.HTTP().Get(qBittorrentURL + "/api/v2/torrents/info")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		list, _ := io.ReadAll(response.Body)
+		return strings.Contains(string(list), `"hash"`)
+	})
 }
 
 // tunnelTo returns a URL at which the browser reaches the API of a node on another host, as through ssh -L.
