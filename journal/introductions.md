@@ -72,9 +72,50 @@ Since f657b5d4 the downloader is told again after 1.5, 4.5 and 19.5 s, and the s
 | Transmission to qBittorrent | 20 of 20 | 20 of 20 |
 | qBittorrent to Transmission | 19 of 20 | **18 of 20** |
 
-The last row is an open miss, and telling the seeder twice did not cure it. Its failures have not been traced.
+Telling the seeder twice did not cure the last row. [The next section](#transmission-must-not-dial-first) has what did.
 
 Naming downloaders to a seed by `connect` (4070f6e5) did not clearly help a Transmission that waited for a later qBittorrent: 27.5 s twice, against 32.5 s once. It was taken out.
+
+## Transmission must not dial first
+
+At 368544a6, 60 more downloads by Transmission from qBittorrent were captured at the seeder's router. Three failed.
+
+| Order of the first dials | Pairs | Failed |
+|---|---|---|
+| libtorrent's was dropped at the other router before Transmission's left | 53 | 0 |
+| Transmission's left first, or the two crossed | 7 | 3 |
+
+So crossing was only a part of it. Transmission repeats its SYN after 3 s, and by then the seeder's router is open. Whenever it goes first there are two connections.
+In each failure libtorrent ended both as duplicates. Its FIN carries the reason in uTP extension 3, and libutp takes a packet whose first extension is above 2 for no uTP at all.
+So Transmission never saw the end, went on sending to the dead connection for over 25 s, and turned away the seeder's next dial, since it had that peer already. No repeat can cure that.
+The test's introductions take only 0.1 s. Slower ones, as on the internet, would have made the bad order the usual one.
+
+| Option | Result |
+|---|---|
+| Have libtorrent wait until Transmission has stopped repeating | Not built. That is 6 s for Transmission 3.00, and 12 s for a libutp that sends a third SYN |
+| Hold Transmission's answer until a seeder has dialled, and change nothing else | Not built. A downloader whose router has no firewall for itself must go first, and between two Transmissions that works |
+| **Hold the answer, and say so in the wish, so that a seeding Transmission waits longer still** (e59f6d43) | libtorrent went first in 40 of 40, by 0.6 to 1.1 s, and no pair had two connections. 39 were done within 30 s. The median stayed at 13.9 s, since Transmission asks for pieces only every ten seconds |
+
+The one miss was of another kind, on a machine whose load average was in the hundreds. The clients had one connection after 3 s and exchanged their handshakes, and then neither asked anything of the other.
+The stream is encrypted, so the cause is not known.
+
+The price is that a Transmission behind a router without a firewall for itself no longer gets through to qBittorrent by luck.
+
+## A seeder that is named twice
+
+With 20 hybrid torrents waiting in qBittorrent, one or two never dialled a later seeder that has only TCP. That was so in 5 runs of 5 once watches had come, and not at 92c0386.
+
+A capture showed two uTP dials 4 s apart, and TCP after 8 s, for 19 torrents. libtorrent has no connection for up to a second before each of those steps. For the twentieth, the watch's lookup of every 35 s
+had named the seeder again 6 ms before the step to TCP. A `connect` marks its peer as having uTP, so that was a third uTP dial and a third failure, after which libtorrent dials a peer only when it is told to.
+Before watches, all namings were 35 s apart. A notice comes at any time, and with 20 torrents that were added a second apart, one period always fell into the gap.
+
+| Option | Result |
+|---|---|
+| Ignore notices | Passed once. A download waits up to 35 s longer |
+| Restart the period at each notice | Not built. The notice under a hybrid's other hash, or one for another seeder, can fall into the gap as well |
+| **Name no peer twice within 12 s, for both hashes together** | 5 runs of 5 pass, and the first naming is as early as before |
+
+libtorrent sends the same `key` under both hashes, which is how the node knows that they are one torrent.
 
 ## What is left
 
