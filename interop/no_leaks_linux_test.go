@@ -60,6 +60,7 @@ func TestNoLeaks(t *testing.T) {
 		"the node is left out by mark":  nodeLeftOutByMark,
 		"a node without privileges":     nodeWithoutPrivileges,
 		"a client behind a proxy":       aria2BehindAProxy,
+		"a stranger's URL by a proxy":   strangersURLByAProxy,
 		"the user's word":               usersWord,
 		"a namespace and a forwarder":   clientsInANamespace,
 		"drops: 100 torrents":           libraryThroughADrop,
@@ -458,15 +459,31 @@ func nodeWithoutPrivileges(h *vpnHome) {
 // aria2BehindAProxy announces its real port through a proxy on the machine.
 func aria2BehindAProxy(h *vpnHome) {
 	h.startNode()
+	h.startProxy()
+	h.expectWithheld("relayed", h.startAria2("--all-proxy=127.0.0.1:3128"))
+	h.expectNothingPublished()
+}
+
+// strangersURLByAProxy has a tracker's URL that names a hash and an idle port, and cuts off all that the client adds.
+func strangersURLByAProxy(h *vpnHome) {
+	const hash = "chosen-by-a-stranger"
+	h.startNode()
+	h.startProxy()
+	key := h.hide(hex.EncodeToString([]byte(hash)))
+	url := announceURL + "?info_hash=" + hash + "&port=9999&left=0#"
+	h.startAria2("--all-proxy=127.0.0.1:3128", "--bt-exclude-tracker=*", "--bt-tracker="+url)
+	h.expectWithheld("relayed", key)
+	h.expectNothingPublished()
+}
+
+func (h *vpnHome) startProxy() {
 	var listener net.Listener
 	var err error
 	if h.Do(func() { listener, err = net.Listen("tcp", "127.0.0.1:3128") }); err != nil {
 		h.t.Fatal(err)
 	}
-	defer listener.Close()
+	h.t.Cleanup(func() { listener.Close() })
 	go http.Serve(listener, &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: h.HTTP().Transport})
-	h.expectWithheld("relayed", h.startAria2("--all-proxy=127.0.0.1:3128"))
-	h.expectNothingPublished()
 }
 
 // clientsInANamespace has the VPN in a network namespace of its own, whose loopback port 7400 is forwarded to the node's.

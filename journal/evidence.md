@@ -82,3 +82,17 @@ The likely cause is that the reader read the record just before its withdrawal, 
 It now waits 17 seconds more, which is longer than a lookup and its question about presence. A simulated test holds it to that.
 
 A cache can serve the withdrawn record for longer, and whoever has noted a record's owner can look that peer up at any later time. Only `--interface` prevents those.
+
+## Four holes that were read from the code
+
+Each now has a test.
+
+| Hole | What was done | What else was weighed |
+|---|---|---|
+| A node that strangers can reach announced its home's address as soon as its VPN had dropped. In a simulated network of 13, all listed it there beside its live lease | The announcement waits as the address record and the heartbeat do | Going on with the old announcement would have renewed an address at which nobody answers |
+| Leases from before protocol 3 had no source, so they followed the node out of a VPN for up to a day | They are judged as a program's that is bound to nothing. A Kubo's next call speaks for its own | Withholding them all would unpublish every Kubo for up to 22 hours. Tying them to the IP in the old record would do that to each home whose address changes daily |
+| A stranger's tracker URL that ends in `#` cuts off the client's `key`. With an idle port in it, the call passed for a script's, even through a proxy | The user agent counts too, which a URL cannot change | A list of the agents of scripts would have refused programs that work today |
+| A record without IPs, such as an IPNS name's, does not show where it was permitted. A restored node that learned of a later one withdrew it | It goes by the source of the lease that it replaced | Leaving it undecided would have kept it live after a VPN had dropped |
+
+A program that a firewall mark keeps out of the node's VPN is still published at the VPN's address. The node could read the mark from the program's reply to a uTP datagram on loopback, as it reads its own.
+That was not built, since it would serve only two clients.

@@ -257,15 +257,17 @@ func (p *Peer) moved() {
 // takePlace has a peer that strangers can reach listed and caught up, once it knows its zone.
 // Every peer sends its heartbeats.
 func (p *Peer) takePlace() {
-	listedAt := p.nat.Open()
+	told := p.publisher.PublicIPs()
+	open := p.openAmong(told)
+	listedAt := open
 	if p.nat.Outdated() || !p.roll.announcer.Listed() {
 		listedAt = [2]netip.AddrPort{} // Nobody sends heartbeats to a witness that most members do not list, or list elsewhere.
 	}
 	p.witness.SetWays(p.nat.Ways())
 	p.roll.joiner.Trim(p.Role() < CatchingUp)
-	p.witness.Pulse(p.publisher.PublicIPs(), listedAt)
+	p.witness.Pulse(told, listedAt)
 	if p.roll.Knows(p.env.Self.Position) {
-		p.roll.announcer.Serve(p.nat.Open())
+		p.roll.announcer.Serve(open)
 		if !p.repairer.CaughtUp() {
 			p.repairer.Review()
 		}

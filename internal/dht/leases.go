@@ -1,6 +1,7 @@
 package dht
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/ledger"
@@ -13,6 +14,15 @@ func (p *Peer) UseLedger(now time.Time, use func(ledger.Book)) {
 	p.Wake(now)
 	use(p.publisher)
 	p.env.RunDue()
+}
+
+// openAmong returns where strangers reach the peer, or nowhere while it keeps a new IP from readers, who are told those
+// given. Any member can read an announcement, and link it to a lease that is yet to be withdrawn.
+func (p *Peer) openAmong(told record.IPs) [2]netip.AddrPort {
+	if told != record.IPsOf(p.publisher.Addresses()) {
+		return [2]netip.AddrPort{}
+	}
+	return p.nat.Open()
 }
 
 // Sync is a call that ends once all that the peer has been told is on disk.

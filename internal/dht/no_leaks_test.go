@@ -93,6 +93,56 @@ func TestANodeWhoseVPNHasDroppedTellsNoLookupThatHasReadItsLeaseWhereItIs(t *tes
 	}
 }
 
+func TestAMemberWhoseVPNHasDroppedIsListedAtHomeOnlyOnceItsLeaseIsWithdrawn(t *testing.T) {
+	s := newStage(t)
+	s.owner = s.nodes[5]
+	bound, home := leaseAt(1, time.Hour), netip.MustParseAddrPort("10.9.9.8:7500")
+	bound.Source = "vpn"
+	s.owner.permit("vpn", s.owner.contact.Addr.Addr())
+	s.owner.lease(content(0), record.Router, bound)
+	s.settles(soon, 1)
+	listers := func() (count int) {
+		for _, n := range s.nodes {
+			e, listed := n.roll.Get(s.owner.contact.Position)
+			if listed && e.Addrs()[0] == home {
+				count++
+			}
+		}
+		return count
+	}
+
+	s.owner.contact.Addr = home
+	s.settles(3*time.Minute, 1)
+	if s.owner.nat.Open()[0] != home || listers() > 0 {
+		t.Fatalf("beside its live lease, the peer is open at %v and %d list it at home", s.owner.nat.Open(), listers())
+	}
+	s.owner.permit("vpn")
+	s.settles(time.Minute)
+	if listers() < 12 {
+		t.Errorf("after the withdrawal only %d list it at home", listers())
+	}
+}
+
+// An IPNS name is such a lease, and so is that of a Kubo that names only its domain.
+func TestARestoreKeepsALaterLeaseWithoutIPsForAsLongAsItsProgramIsPermitted(t *testing.T) {
+	s := newStage(t)
+	publish := func(port byte) {
+		fixed := leaseAt(port, time.Hour)
+		fixed.Source, fixed.Addresses = "kubo", offerAt(0, elsewhere, port).Addresses
+		s.owner.lease(content(0), record.Router, fixed)
+		s.settles(soon, port)
+	}
+	s.owner.permit("kubo", s.owner.contact.Addr.Addr())
+	publish(1)
+	backup := s.owner.backup()
+	publish(2)
+	s.owner.restartOn(backup)
+	s.owner.permit("kubo", s.owner.contact.Addr.Addr())
+	s.settles(5*time.Minute, 2)
+	s.owner.permit("kubo")
+	s.settles(soon)
+}
+
 func (s *stage) toldAt(a netip.AddrPort) bool {
 	where, _ := s.owner.publisher.Owns(record.AddressOf(s.owner.contact.Key))
 	return !where.Record.IsZero() && where.Record.IPs()[0] == a

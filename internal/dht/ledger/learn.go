@@ -101,10 +101,19 @@ func offersOf(c record.Claim, had []Offer, in record.Record) (offers []Offer) {
 		}
 	}
 	if len(rest) > 0 {
-		whole.Addresses, whole.Source = rest, sourceAt(in.IPs())
+		whole.Addresses, whole.Source = rest, sourceFor(in, had)
 		offers = append(offers, whole)
 	}
 	return offers
+}
+
+// sourceFor returns the source of a lease that is known only from a record. One without IPs, such as an IPNS name's,
+// does not show where it was permitted. It goes by the evidence of the lease that it has replaced, if there is one.
+func sourceFor(in record.Record, replaced []Offer) string {
+	if in.IPs() == (record.IPs{}) && len(replaced) == 1 {
+		return replaced[0].Source
+	}
+	return sourceAt(in.IPs())
 }
 
 // A lease that is known only from a record was permitted where that record was signed, and nothing shows it to be

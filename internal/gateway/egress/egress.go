@@ -11,12 +11,15 @@ import (
 	"errors"
 	"maps"
 	"net/netip"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 const (
@@ -29,6 +32,8 @@ const (
 	prunePeriod = time.Minute
 	// maxSources bounds the sources that are remembered. A program has one, or a few after its settings have changed.
 	maxSources = 256
+	// earlierProgram stands for those whose leases are from before protocol 3.
+	earlierProgram = "before-upgrade"
 )
 
 var (
@@ -92,7 +97,11 @@ func open(node Node, leases Leases, path, device string, sys system) (*Rule, err
 		state: remembered, verdicts: map[string]verdict{}, admitted: map[string]time.Time{},
 	}
 	for id := range leases.Sources() {
-		if _, known := r.state.Sources[id]; !known {
+		_, known := r.state.Sources[id]
+		peer, isEarlier := strings.CutPrefix(id, lease.EarlierSource)
+		if isEarlier {
+			r.state.Sources[id] = source{Program: earlierProgram, Peer: peer, User: uint32(os.Geteuid())}
+		} else if !known {
 			leases.Suspend(id) // Its program's next call brings new evidence.
 		}
 	}

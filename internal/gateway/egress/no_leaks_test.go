@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 const (
@@ -399,6 +400,30 @@ func TestLeasesWhoseEvidenceIsLostAreSuspended(t *testing.T) {
 			t.Errorf("the status has %+v", got)
 		}
 		m.expect(m.hold(m.callFrom("127.0.0.1", "0.0.0.0")), at(home))
+	})
+}
+
+func TestLeasesFromBeforeTheUpgradeFollowTheNodeButNotOutOfAVPN(t *testing.T) {
+	const torrents, kubos = lease.EarlierSource, lease.EarlierSource + "12D3"
+	story(t, func(m *machine) {
+		m.change(func() { m.leased[torrents], m.leased[kubos] = 1, 1 })
+		m.restart()
+		m.seenAt(elsewhereIP)
+		m.expect(kubos, at(elsewhereIP))
+		m.hold(fromKubo(m.callFrom("127.0.0.1", "10.8.0.2"), "10.8.0.2:6881"))
+		m.expect(kubos, suspended)
+		m.expect(torrents, at(elsewhereIP))
+
+		m.change(func() { m.way = "tun0" })
+		m.seenAt(exitIP)
+		m.expect(torrents, at(exitIP))
+		m.change(func() { m.way = "eth0" })
+		m.restart()
+		m.seenAt(home)
+		m.expect(torrents, suspended)
+		m.confirm(earlierProgram, home)
+		m.seenAt(home)
+		m.expect(torrents, at(home))
 	})
 }
 

@@ -52,6 +52,11 @@ func (s *story) open() {
 	if s.Table, err = Open(s.book, s.path); err != nil {
 		s.Fatal(err)
 	}
+	for source := range s.Sources() { // The rule of evidence does this where there is no VPN.
+		if strings.HasPrefix(source, EarlierSource) {
+			s.Permit(source, []netip.Addr{leasetest.Home.Addr()})
+		}
+	}
 }
 
 func (s *story) Provide(_ context.Context, _ lanternway.Key, o lanternway.Offer) (lanternway.Saved, error) {

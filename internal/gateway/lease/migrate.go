@@ -25,6 +25,17 @@ import (
 // unknownSource is that of a lease whose program was bound to an interface. Nothing shows where that led.
 const unknownSource = "unknown"
 
+// EarlierSource begins the source of any other lease of those releases. For the router's, the peer ID follows.
+// Its program is judged as one that is bound to nothing, so that it does not follow the node out of a VPN.
+const EarlierSource = "earlier:"
+
+func earlierSourceOf(h Held) string {
+	if h.Door == Router {
+		return EarlierSource + h.Client
+	}
+	return EarlierSource
+}
+
 // A line is one of that file's. A later one for a key wins, and one without an entry ends the key's leases.
 type line struct {
 	Owner lanternway.PeerKey `json:"owner"`
@@ -105,6 +116,7 @@ func (e *filed) moveInto(b ledger.Book, key lanternway.Key) {
 	}
 	offers := map[record.Writer][]ledger.Offer{}
 	for _, l := range e.Leases {
+		l.Source = earlierSourceOf(l.Held)
 		if l.Via != "" {
 			l.Source = unknownSource
 		}
@@ -164,6 +176,7 @@ func guessLeases(b ledger.Book, now time.Time) map[lanternway.Key][]Held {
 	}
 	for leases := range maps.Values(guessed) {
 		for i, h := range leases {
+			leases[i].Source = earlierSourceOf(h)
 			leases[i].Since, leases[i].Inherited = now, !sameAddresses(h.Addresses, whereabouts[h.Client])
 			if !leases[i].Inherited {
 				// The offer has only what was left of it.

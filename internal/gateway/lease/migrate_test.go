@@ -85,6 +85,21 @@ func TestALeaseThatWasBoundToAnInterfaceWaitsForNewEvidence(t *testing.T) {
 	})
 }
 
+func TestAnyOtherLeaseOfAnEarlierReleaseCanBeSuspended(t *testing.T) {
+	tell(t, func(s *story) {
+		s.had(0, false, time.Hour, server, port("1"))
+		s.openWith(besideTheUsers(filedLease("1", "")))
+		s.Suspend(EarlierSource)
+		s.says(server)
+	})
+	tell(t, func(s *story) {
+		s.had(0, true, AnnounceLifetime, port("1"), "/ip6/::/tcp/1")
+		s.open()
+		s.Suspend(EarlierSource)
+		s.says()
+	})
+}
+
 func TestADamagedLineDoesNotLetAnEarlierOneUndoACall(t *testing.T) {
 	tell(t, func(s *story) {
 		s.had(0, false, time.Hour, "/dns/later")

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
@@ -28,6 +30,18 @@ var onLibtorrent = []string{"qbittorrent", "deluge", "libtorrent"}
 
 // withoutUTP are those of the clients that have only TCP.
 var withoutUTP = []string{"aria2", "rtorrent"}
+
+// otherClients are the user agents of those that have no "torrent" in theirs.
+var otherClients = []string{"aria2", "deluge", transmission, "biglybt", "azureus"}
+
+// hasLostItsKey reports whether an announce without a key is a client's all the same, and no script's. A stranger's URL
+// can end in "#", which cuts off all that a client adds, but cannot change its user agent. aria2 also fetches URLs for
+// scripts, and then has no socket that listens, as a client or a proxy does.
+func hasLostItsKey(a announce, caller door.Caller) bool {
+	begins := func(name string) bool { return strings.HasPrefix(a.program, name) }
+	isClient := strings.Contains(a.program, "torrent") || slices.ContainsFunc(otherClients, begins)
+	return isClient && slices.ContainsFunc(door.Listeners(), caller.Owns)
+}
 
 // awaitPeers is for a download of rtorrent's that has found nobody. After an answer it stays away for five minutes,
 // and it takes no introductions. But it waits for an answer, and after a failure it soon asks again.
