@@ -78,25 +78,25 @@ Naming downloaders to a seed by `connect` (4070f6e5) did not clearly help a Tran
 
 ## Transmission must not dial first
 
-At 368544a6, 60 more downloads by Transmission from qBittorrent were captured at the seeder's router. Three failed.
+At 368544a6, 60 more downloads by Transmission from qBittorrent were captured at the seeder's router. Three failed. These are the first 57:
 
 | Order of the first dials | Pairs | Failed |
 |---|---|---|
-| libtorrent's was dropped at the other router before Transmission's left | 53 | 0 |
+| libtorrent's was dropped at the other router before Transmission's left | 50 | 0 |
 | Transmission's left first, or the two crossed | 7 | 3 |
 
 So crossing was only a part of it. Transmission repeats its SYN after 3 s, and by then the seeder's router is open. Whenever it goes first there are two connections.
 In each failure libtorrent ended both as duplicates. Its FIN carries the reason in uTP extension 3, and libutp takes a packet whose first extension is above 2 for no uTP at all.
 So Transmission never saw the end, went on sending to the dead connection for over 25 s, and turned away the seeder's next dial, since it had that peer already. No repeat can cure that.
-The test's introductions take only 0.1 s. Slower ones, as on the internet, would have made the bad order the usual one.
+The test's round trip is only 80 ms. Slower introductions, as on the internet, would make the bad order more common.
 
 | Option | Result |
 |---|---|
 | Have libtorrent wait until Transmission has stopped repeating | Not built. That is 6 s for Transmission 3.00, and 12 s for a libutp that sends a third SYN |
 | Hold Transmission's answer until a seeder has dialled, and change nothing else | Not built. A downloader whose router has no firewall for itself must go first, and between two Transmissions that works |
-| **Hold the answer, and say so in the wish, so that a seeding Transmission waits longer still** (e59f6d43) | libtorrent went first in 40 of 40, by 0.6 to 1.1 s, and no pair had two connections. 39 were done within 30 s. The median stayed at 13.9 s, since Transmission asks for pieces only every ten seconds |
+| **Hold the answer, and say so in the wish, so that a seeding Transmission waits longer still** (e59f6d43) | libtorrent went first in 40 of 40, by 0.6 to 1.1 s. 39 were done within 30 s. The median stayed at 13.9 s, since Transmission asks for pieces only every ten seconds |
 
-The one miss was of another kind, on a machine whose load average was in the hundreds. The clients had one connection after 3 s and exchanged their handshakes, and then neither asked anything of the other.
+The one miss was of another kind, on a busy machine. The clients had one connection after 3 s and exchanged their handshakes, and then neither asked anything of the other.
 The stream is encrypted, so the cause is not known.
 
 The price is that a Transmission behind a router without a firewall for itself no longer gets through to qBittorrent by luck.
