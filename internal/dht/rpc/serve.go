@@ -64,11 +64,10 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	v := &visit{ep: ep, request: request, from: from, at: ep.ArrivedAt, pass: pass}
 	v.Claimant = Claimant{ep.Source(from), proven}
 	var refusal *wire.Refusal
-	switch {
+	switch need := needOf(request.Purpose); {
 	case request.Clock.Sub(now).Abs() > network.Skew:
 		refusal, err = &wire.Refusal{Reason: wire.BadClock}, errBadClock
-	case request.Purpose.Background() && !ep.uplink.Admits(now, ep.Source(from), proven, Background):
-		// The purpose is only the sender's word. One who calls its work a lookup gets what a lookup would.
+	case need < Usual && !ep.uplink.Admits(now, ep.Source(from), proven, need):
 		ep.turnAway(h, from, pass)
 		v.charge(requestTime)
 		return errOverCap
@@ -111,7 +110,7 @@ func (v *visit) reply(id uint64, body wire.Body) {
 	reply := &wire.Packet{Header: wire.Header{ID: id}, Purpose: purpose, To: v.from, Raise: ep.raise(), Body: body}
 	size := ep.send(reply, v.request.Sender, v.at, v.pass)
 	if size > 0 {
-		ep.uplink.Answered(ep.env.Now(), v.source, v.proven, purpose.Background(), OnWire(v.from, size))
+		ep.uplink.Answered(ep.env.Now(), v.source, v.proven, needOf(purpose), OnWire(v.from, size))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 const (
@@ -48,6 +49,8 @@ const (
 	// Background work may have one part in backgroundShare, however many lookups there
 	// are: the peer's own has that part of the cap, and that of strangers has that part of their share.
 	answerShare, backgroundShare = 2, 4
+	// Strangers' publishes may have one part in publishShare of their share, however many lookups there are.
+	publishShare = 3
 	// Saying no may take one part in noticeShare.
 	noticeShare = 10
 )
@@ -58,9 +61,23 @@ type Need uint8
 // The needs, from the least.
 const (
 	Background Need = iota
+	// Publishing gives way to lookups, since a reader whom the holders turn away hears only liars.
+	Publishing
 	Usual
 	Urgent
 )
+
+// needOf returns the need of a request that is not urgent. The purpose is only the sender's word.
+// One who calls its work a lookup gets what a lookup would.
+func needOf(purpose wire.Purpose) Need {
+	switch {
+	case purpose.Background():
+		return Background
+	case purpose == wire.ForPublish:
+		return Publishing
+	}
+	return Usual
+}
 
 // An Uplink keeps all that a peer sends under a cap. A nil Uplink has no cap.
 type Uplink struct {
@@ -77,12 +94,15 @@ type Uplink struct {
 }
 
 // shares are what some strangers have had together, of the parts of the cap that are kept for them.
-type shares struct{ answers, background timer.Bucket }
+type shares struct{ answers, background, publishing timer.Bucket }
 
-func (s *shares) spend(now time.Time, background bool, d time.Duration) {
+func (s *shares) spend(now time.Time, need Need, d time.Duration) {
 	s.answers.Spend(now, d*answerShare)
-	if background {
+	switch need {
+	case Background:
 		s.background.Spend(now, d*answerShare*backgroundShare)
+	case Publishing:
+		s.publishing.Spend(now, d*answerShare*publishShare)
 	}
 }
 
@@ -105,6 +125,11 @@ func (l *ledger) rank(now time.Time, addr netip.AddrPort, need Need, from *share
 	switch need {
 	case Background:
 		rank, share = rank/2, &from.background
+	case Publishing:
+		rank = rank * 3 / 4
+		if from.publishing.Forgive(now, time.Duration(NewWork)) < share.Owed(now) {
+			share = &from.publishing
+		}
 	case Urgent:
 		rank += urgency
 	}
@@ -115,13 +140,13 @@ func (l *ledger) rank(now time.Time, addr netip.AddrPort, need Need, from *share
 }
 
 // book takes an answer that uses the whole cap for d.
-func (l *ledger) book(now time.Time, addr netip.AddrPort, background bool, d time.Duration) {
+func (l *ledger) book(now time.Time, addr netip.AddrPort, need Need, d time.Duration) {
 	key := network.SubnetOf(addr.Addr())
 	source, _ := l.sources.Get(addr)
 	subnet, _ := l.subnets.Get(key)
 	source.Forgive(now, heaviest)
 	subnet.Forgive(now, heaviest)
-	l.spend(now, background, d)
+	l.spend(now, need, d)
 	source.Spend(now, d*fairShare)
 	subnet.Spend(now, d*fairShare/4)
 	l.sources.Put(addr, source)
@@ -212,18 +237,18 @@ func (u *Uplink) Admits(now time.Time, addr netip.AddrPort, proven bool, need Ne
 }
 
 // Answered books a reply that Send has let through against those who asked.
-func (u *Uplink) Answered(now time.Time, addr netip.AddrPort, proven, background bool, bytes int) {
+func (u *Uplink) Answered(now time.Time, addr netip.AddrPort, proven bool, need Need, bytes int) {
 	if u == nil {
 		return
 	}
-	u.all.book(now, addr, background, u.time(bytes))
+	u.all.book(now, addr, need, u.time(bytes))
 	if !proven {
 		return
 	}
-	u.proven.book(now, addr, background, u.time(bytes))
+	u.proven.book(now, addr, need, u.time(bytes))
 	if _, regular := u.regulars.Get(addr); regular || u.Wait(now, spare) == 0 {
 		u.regulars.Put(addr, struct{}{})
-		u.regularShares.spend(now, background, u.time(bytes))
+		u.regularShares.spend(now, need, u.time(bytes))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -143,5 +144,51 @@ func TestTheBackgroundWorkOfOthersLeavesRoomForOurOwnLookups(t *testing.T) {
 	}
 	if net.Advance(time.Minute); shareOfCap(us, wire.ForRepair, time.Minute) > 0.15 {
 		t.Errorf("their repair had %.2f of the cap, and our lookups %.2f", shareOfCap(us, wire.ForRepair, time.Minute), shareOfCap(us, wire.ForLookup, time.Minute))
+	}
+}
+
+// storeAndRead floods a peer at the least cap with stores and with reads, each from 20 hosts and so many a second.
+func storeAndRead(stores, reads time.Duration) (writers, readers *customer) {
+	const hosts = 20
+	net := rpctest.New(1)
+	strangers := net.Scatter(2*hosts, rpctest.Anywhere)
+	net.UploadCap = rpc.MinCap
+	us := answering(net, 0)
+	listing(net, us)
+	list := us.Serve
+	us.Serve = func(q *rpc.Inquiry) {
+		if _, stores := q.Body.(*wire.Store); stores {
+			q.Reply(&wire.Stored{})
+		} else {
+			list(q)
+		}
+	}
+	writers, readers = new(customer), new(customer)
+	for i, writer := range strangers[:hosts] {
+		store := &wire.Store{Record: writer.Sign(record.ProvidersOf(nil), 0)}
+		every(net, hosts*time.Second/stores, func() {
+			writers.asked++
+			writer.Endpoint.Call(&rpc.Job{Purpose: wire.ForPublish}, us.Contact, store, patience, func(reply *wire.Packet) {
+				if _, ok := rpc.BodyOf[*wire.Stored](reply); ok {
+					writers.served++
+				}
+			})
+		})
+		readers.ask(net, strangers[hosts+i], us, wire.ForLookup, hosts*time.Second/reads)
+		net.Advance(time.Second/reads + time.Second/stores)
+	}
+	net.Advance(time.Minute)
+	return writers, readers
+}
+
+func TestAFloodOfStoresLeavesRoomForReads(t *testing.T) {
+	if _, readers := storeAndRead(300, 7); readers.served < readers.asked*99/100 {
+		t.Errorf("%d of %d reads were answered", readers.served, readers.asked)
+	}
+}
+
+func TestAFloodOfReadsLeavesRoomForStores(t *testing.T) {
+	if writers, _ := storeAndRead(5, 60); writers.served < writers.asked*9/10 {
+		t.Errorf("%d of %d stores were answered", writers.served, writers.asked)
 	}
 }
