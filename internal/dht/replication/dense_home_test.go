@@ -23,8 +23,10 @@ type tendedScene struct {
 	all []holder
 }
 
-func newTendedScene() tendedScene {
-	s := tendedScene{scene: newScene(300)}
+func newTendedScene() tendedScene { return tendedIn(newScene(300)) }
+
+func tendedIn(network *scene) tendedScene {
+	s := tendedScene{scene: network}
 	s.all = s.settle(s.nodes)
 	for _, h := range s.all {
 		NewTender(h.Repairer, h.finder())
@@ -140,6 +142,40 @@ func TestACrowdDoesNotTeachANewHolderItsOwnOrder(t *testing.T) {
 		NewTender(h.Repairer, h.finder())
 		if s.Advance(15 * time.Minute); !slices.Equal(s.order(h), want) {
 			t.Errorf("with a crowd that is %s, it has %d owners in another order", name, len(s.order(h)))
+		}
+	}
+}
+
+// Under an upload cap it takes many minutes to copy a large key. Its owners write only to home 0 meanwhile.
+func TestAnUpdateReachesTheSaltedHomesWhileTheRestOfItsKeyIsBeingCopied(t *testing.T) {
+	t.Parallel()
+	net := rpctest.New(1)
+	net.UploadCap = 2 * rpc.MinCap
+	s := tendedIn(sceneOn(net, 300))
+	owners := s.Scatter(maxTended/2, rpctest.Anywhere)
+	publish := func(owner *rpctest.Node) record.Record {
+		r := owner.Sign(key, 0)
+		for _, h := range s.holdersOf(0) {
+			h.server.HoldLast(&wire.Store{Record: r}, s.point, owner.Contact)
+		}
+		s.Advance(time.Millisecond)
+		return r
+	}
+	for _, owner := range owners {
+		publish(owner)
+	}
+	s.place(100)
+	s.Advance(2 * repairGap)
+	update := publish(owners[0])
+	s.Advance(time.Minute)
+	for _, home := range lookup.Level(1) {
+		holders := s.holdersOf(home)
+		behind := slices.DeleteFunc(slices.Clone(holders), func(h holder) bool {
+			held, _ := h.server.Get(s.pointOf(home), update.Version().Owner)
+			return held.Record == update
+		})
+		if 2*len(behind) > len(holders) {
+			t.Errorf("%d of the %d members of home %d lack the update", len(behind), len(holders), home)
 		}
 	}
 }

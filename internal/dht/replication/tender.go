@@ -172,11 +172,18 @@ func (t *Tender) lot(point keyspace.Point) uint64 { return keyspace.Mix(uint64(p
 
 // tend writes copies of one key, which are the oldest first. After the first few each
 // holder goes in an order of its own, so that they share the work on a key with many owners.
+//
+// That can take minutes, and an owner who sees no crowd writes its update to home 0 alone. So updates take turns
+// with the rest.
 func (t *Tender) tend(copies []storage.Copy) {
 	point, batches := copies[0].Point, slices.Collect(slices.Chunk(copies, wire.MaxLimit))
 	rest := batches[min(len(batches), inOrder/wire.MaxLimit):]
 	env.Draw(t.env.Rand, rest, len(rest))
 	t.busy = append(t.busy, point)
+	owners := map[record.Tag]bool{}
+	for _, c := range t.server.At(point) {
+		owners[c.Place().Owner] = true
+	}
 	var next func()
 	next = func() {
 		if len(batches) == 0 {
@@ -184,16 +191,31 @@ func (t *Tender) tend(copies []storage.Copy) {
 			t.env.Reset(&t.timer, tendGap)
 			return
 		}
-		batch := batches[0]
+		batch, salt := batches[0], (*Copier).SaltOnce
+		if len(rest) > 0 && batch[0].Record == copies[0].Record {
+			// Another holder may have the seniors at only one home so far, and our later batches must not overtake them.
+			salt = (*Copier).Salt
+		}
 		batches = batches[1:]
-		t.rewrite(batch, next)
+		t.rewrite(batch, salt, func() { t.rewriteUpdates(point, owners, next) })
 	}
 	next()
 }
 
+// rewriteUpdates writes one batch of the new versions that the given owners have at point, the oldest owners first.
+func (t *Tender) rewriteUpdates(point keyspace.Point, owners map[record.Tag]bool, done func()) {
+	exceeds := t.table.Exceeds(point, len(owners))
+	updated := func(c *storage.Brief) bool { return exceeds && owners[c.Place().Owner] && t.solvent(c) }
+	if updates := t.server.Untended(point, wire.MaxLimit, updated); len(updates) > 0 {
+		t.rewrite(updates, (*Copier).SaltOnce, done)
+	} else {
+		done()
+	}
+}
+
 // rewrite does for copies what their owners would: it writes home 0, and salted homes if that is not ample.
 // A holder at home 0 leaves that to repair.
-func (t *Tender) rewrite(copies []storage.Copy, done func()) {
+func (t *Tender) rewrite(copies []storage.Copy, salt func(*Copier, func(error)), done func()) {
 	copier := &Copier{Finder: t.finder, Job: &rpc.Job{Purpose: wire.ForRepair}}
 	for _, c := range copies {
 		copier.Records = append(copier.Records, c.Record)
@@ -204,14 +226,14 @@ func (t *Tender) rewrite(copies []storage.Copy, done func()) {
 		done()
 	}
 	if copies[0].Home == 0 {
-		copier.SaltOnce(finish)
+		salt(copier, finish)
 		return
 	}
 	copier.To(0, func(result Copied) {
 		if result.Ample {
 			finish(nil)
 		} else {
-			copier.SaltOnce(finish)
+			salt(copier, finish)
 		}
 	})
 }
