@@ -161,3 +161,24 @@ func TestSaltedHomesDoNotVouchForVersionsWhileTheKeysOwnHomeIsTooBusyToShowNewer
 		}
 	}
 }
+
+func TestOneSaltedHomeWithTheWrongOrderCostsNoSeniorItsPlace(t *testing.T) {
+	t.Parallel()
+	s := newScene(denseSceneSize)
+	real, _ := s.versions(10 * wire.MaxLimit)
+	decoys, _ := s.versions(wire.MaxLimit)
+	reversed := slices.Clone(real)
+	slices.Reverse(reversed)
+	s.hold(s.nodes, real...)
+	for home := record.Home(1); home <= 4; home++ {
+		members := rpctest.Closest(key.Point(s.Finder.Env.Network, home), s.nodes)[:2*membership.HomeSize]
+		if home == 1 {
+			s.hold(members, reversed...)
+		}
+		s.hold(members[:enoughVoters], decoys...)
+	}
+	s.listSinceLong(s.place(150, membership.HomeSize))
+	for range 8 {
+		s.expectSeniors(t, 150, real)
+	}
+}

@@ -25,6 +25,7 @@ const (
 	// senior is in the first half of most voters' pages.
 	senior
 	// backed has as many members of a dense home behind it as may be all the honest ones. See shield.
+	// So has the head of any page, where most voters have none or do not agree.
 	backed
 	// rivalSenior is in the first half of about two fifths of the pages. Only two sides can be that large, and a page has
 	// room for the seniors of both, so liars must outnumber honest voters by half again before a senior is left out.
@@ -44,8 +45,7 @@ func (t *tally) ranked(now time.Time) []*owner {
 	heeded := t.heeded()
 	for _, w := range t.witnesses {
 		for place, v := range w.claims[:w.onPage] {
-			// A witness that is not heeded keeps its vote only for what has been shown.
-			if o := t.owner(v.Owner); !w.out || !o.best.IsZero() || heeded(w) && w.unshown(o) > 0 {
+			if o := t.owner(v.Owner); w.keepsVoteFor(o, heeded) {
 				if o.listed = min(cmp.Or(o.listed, place+1), place+1); w.votes {
 					o.places = append(o.places, place+1)
 				}
@@ -57,11 +57,16 @@ func (t *tally) ranked(now time.Time) []*owner {
 	}
 	var owners []*owner
 	voters := t.voters()
+	turnout, narrow := t.turnout()
 	for _, o := range t.owners {
 		// An owner that has been shown never leaves a later page, or that could grow when no round is left.
 		if t.page.Rank(o.tag) > t.page.After && (o.listed > 0 || o.live(now) || t.page.After > 0 && !o.best.IsZero()) {
 			if owners = append(owners, o); t.page.After == 0 {
-				o.standing, o.priority = elect(o, voters, t.rivalVotes(voters), t.page)
+				o.standing, o.priority = elect(o, turnout, t.rivalVotes(turnout), t.page)
+				if narrow && o.standing == rare && slices.Contains(o.places, 1) {
+					// Those who abstain may be honest and new, and this the last holder's first owner.
+					o.standing = backed
+				}
 				// Caches must agree on a page, or each reader would ask them all about the differences. So there the fringe gets no places of its own.
 				if (t.cached || t.fill) && o.onFringe(voters) {
 					o.standing, o.priority = rare, -float64(len(o.places))
@@ -74,6 +79,37 @@ func (t *tally) ranked(now time.Time) []*owner {
 			cmp.Compare(t.page.Rank(a.tag), t.page.Rank(b.tag)), cmp.Compare(a.tag, b.tag))
 	})
 	return owners
+}
+
+// keepsVoteFor reports whether the place that w gives o counts. One that is not heeded votes only for what has been shown.
+func (w *witness) keepsVoteFor(o *owner, heeded func(*witness) bool) bool {
+	switch {
+	case !w.out:
+		return true
+	case w.unshown(o) > 0:
+		return heeded(w)
+	}
+	return !o.best.IsZero()
+}
+
+// turnout returns the number of voters of whom an owner needs a share. One with an empty page abstains, since it
+// withholds the key or has yet to get it, unless that leaves no owner a majority of at least fewestHonest.
+// narrow says that no owner would have had a majority of them all.
+func (t *tally) turnout() (turnout int, narrow bool) {
+	voters, most := t.voters(), 0
+	for _, w := range t.witnesses {
+		if w.votes && w.onPage > 0 {
+			turnout++
+		}
+	}
+	for _, o := range t.owners {
+		most = max(most, len(o.places))
+	}
+	turnout = max(turnout, min(voters, 2*fewestHonest-1))
+	if 2*most <= turnout {
+		return voters, false
+	}
+	return turnout, 2*most <= voters
 }
 
 // elect returns an owner's standing, and its priority there. The lowest comes first.

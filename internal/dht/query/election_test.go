@@ -102,3 +102,16 @@ func TestSlowMembersDecideACloseElection(t *testing.T) {
 		t.Errorf("with only 4 liars the reader waited for %v", took)
 	}
 }
+
+func TestWithholdersDoNotHandTheLotteryToAFewReplayers(t *testing.T) {
+	const honest, replayers = 8, 4
+	s := newScene(24)
+	real, _ := s.versions(5 * wire.MaxLimit)
+	replayed, _ := s.versions(wire.MaxLimit)
+	s.hold(s.nodes[:honest], real...)
+	s.hold(s.nodes[honest:honest+replayers], replayed...)
+	a, _ := s.read(Query{})
+	if among(a.Records, real) < wire.MaxLimit-1 || among(real[:wire.MaxLimit/2], a.Records) < wire.MaxLimit/2 {
+		t.Errorf("the replayers have %d places (%v)", among(a.Records, replayed), a.Err)
+	}
+}

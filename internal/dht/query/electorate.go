@@ -7,7 +7,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/record"
-	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // This file decides who votes on a first page. In a dense home the liars may be any share of the voters, so a reader
@@ -75,6 +74,36 @@ func (t *tally) longPages(home *lookup.Lookup, capacity int) []*witness {
 	return slices.DeleteFunc(t.pagesOf(home), func(w *witness) bool { return w.fits(capacity) })
 }
 
+// disagree reports whether one of two salted homes has a senior whom most of the other leave off their pages. Liars
+// may have won that home, or its holders were sent the owners out of order.
+func (t *tally) disagree(a, b *lookup.Lookup) bool {
+	lacksSenior := func(home, of *lookup.Lookup) bool {
+		listed := t.mostPlace(home, t.page.Limit)
+		return slices.ContainsFunc(t.mostPlace(of, t.page.Seniors()), func(senior record.Tag) bool {
+			return !slices.Contains(listed, senior)
+		})
+	}
+	if t.page.After > 0 {
+		return false
+	}
+	return lacksSenior(a, b) || lacksSenior(b, a)
+}
+
+// mostPlace returns the owners that are within the first places of most pages at a home. Empty pages do not count.
+func (t *tally) mostPlace(home *lookup.Lookup, places int) (owners []record.Tag) {
+	pages := slices.DeleteFunc(t.pagesOf(home), func(w *witness) bool { return w.onPage == 0 })
+	votes := map[record.Tag]int{}
+	for _, w := range pages {
+		for _, v := range w.claims[:min(w.onPage, places)] {
+			votes[v.Owner]++
+			if votes[v.Owner] == len(pages)/2+1 {
+				owners = append(owners, v.Owner)
+			}
+		}
+	}
+	return owners
+}
+
 // shield has the members of a dense home 0 back the owners that it can be trusted with, whoever votes in the end:
 // all of a page that fits, and the head of any other. Those need not be kept anywhere else.
 func (t *tally) shield(home *lookup.Lookup) {
@@ -95,11 +124,14 @@ func (t *tally) shield(home *lookup.Lookup) {
 func (t *tally) chooseElectorate(home *lookup.Lookup, s *search) {
 	replicas := home.Replicas()
 	electorate := slices.DeleteFunc(slices.Clone(t.witnesses), func(w *witness) bool {
-		isElder := slices.ContainsFunc(s.elders, func(c wire.Contact) bool { return c.Key == w.Contact.Key })
-		return !isElder || !slices.Contains(replicas, w.Peer) || home.Directory.Liar(w.Contact.Position)
+		return !s.isElder(w.Peer) || !slices.Contains(replicas, w.Peer) || home.Directory.Liar(w.Contact.Position)
 	})
-	if !home.Crowded() {
-		t.anchors = t.pagesOf(home)
+	t.anchors = t.pagesOf(home)
+	if home.Crowded() {
+		t.anchors = electorate
+	}
+	if home.Crowded() && len(electorate) >= enoughVoters {
+		t.dismissCrowd(home, s)
 	}
 	if len(electorate) < enoughVoters {
 		electorate = nil
@@ -116,7 +148,7 @@ func (t *tally) chooseElectorate(home *lookup.Lookup, s *search) {
 }
 
 // unanchored reports whether too few of home 0 have said that they have nothing newer of o's. Whoever votes, a
-// publisher writes only to that home unless it is crowded, so the salted homes may be behind.
+// publisher writes only to that home unless it sees a crowd there, so the salted homes may be behind.
 func (t *tally) unanchored(o *owner) bool {
 	agreeing, unheard := 0, 0
 	for _, w := range t.anchors {

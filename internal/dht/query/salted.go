@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// cleanHomes is how many salted homes a reader takes the word of.
+	// cleanHomes is how many salted homes a reader takes the word of. If they disagree, it takes twice as many.
 	cleanHomes = 2
 	// proof is how many homes of a level must fail for a reader to go higher. A writer stops at a level of
 	// which three quarters are clean, and a reader misses those in 8 draws once in 65,000 times.
@@ -26,8 +26,10 @@ const (
 // A search is the part of a reading that goes beyond a home 0 which does not suffice.
 type search struct {
 	sampler
-	// elders are those of home 0, if it was no denser than others until lately.
-	elders []wire.Contact
+	// elders are those of home 0, if it was no denser than others until lately. knowsElders says that
+	// the listers have been heard on that.
+	elders      []wire.Contact
+	knowsElders bool
 	// sufficient are the salted homes that can be trusted with the page.
 	sufficient []*lookup.Lookup
 	// sound says that some salted home has been heard out, in which no record can be hidden.
@@ -68,7 +70,7 @@ func (g *Reading) searchFurther() {
 	g.search = s
 	g.env.After(max(g.deadline.At().Sub(g.env.Now())-lastFollowUps, 0), func() { g.cutShort(s) })
 	roll := g.Finder.Elders(g.job, g.home.Point(), func(elders []wire.Contact) {
-		s.elders, g.open = elders, g.open-1
+		s.elders, s.knowsElders, g.open = elders, true, g.open-1
 		g.heardHomes()
 	})
 	g.lookups, g.open = append(g.lookups, roll), g.open+1
@@ -101,6 +103,9 @@ func (g *Reading) visitedSalted(l *lookup.Lookup, settled bool) {
 	}
 	s.sound = s.sound || (settled && l.Capacity(routing.Readers) > 0)
 	s.found(suffices)
+	if s.clean == cleanHomes && g.tally.disagree(s.sufficient[0], s.sufficient[1]) {
+		s.extra = cleanHomes
+	}
 	g.visitSalted()
 }
 
@@ -112,12 +117,15 @@ type sampler struct {
 	untried []record.Home
 	// out, clean and failed count homes. failedHere are those of this level.
 	out, clean, failed, failedHere int
+	// extra is how many more clean homes are wanted than usual.
+	extra int
 }
 
 // next returns a home to visit now, if there is one.
 func (s *sampler) next() (record.Home, bool) {
 	// Each home that fails shows that more will.
-	if s.clean >= cleanHomes || s.failed+s.out >= maxSampled || s.out >= min(cleanHomes-s.clean+2*s.failed, proof) {
+	lacking := cleanHomes + s.extra - s.clean
+	if lacking <= 0 || s.failed+s.out >= maxSampled || s.out >= min(lacking+2*s.failed, proof) {
 		return 0, false
 	}
 	if spent := len(s.untried) == 0 || s.failedHere+s.out >= proof && s.level < lookup.Levels; spent {

@@ -53,6 +53,12 @@ func (t *tally) result(now time.Time) (d draft) {
 			break
 		}
 		live := o.live(now)
+		vetoed := live && t.vetoed(o)
+		if vetoed && !first && places > 0 {
+			more = true // The next page begins with o, and its records are dealt anew.
+			frontier = reached
+			break
+		}
 		switch unsure := t.unsure(o, now) || t.disputed(o, live, heeded); {
 		case unsure && (!first || t.disputed(o, live && o.timely, heeded)):
 			places, more, d.open = places+1, true, append(d.open, o)
@@ -63,6 +69,8 @@ func (t *tally) result(now time.Time) (d draft) {
 			if frontier < math.MaxUint64 {
 				d.skipped = append(d.skipped, o)
 			}
+		case vetoed && first:
+			more = true
 		case !first && len(d.open) > 0:
 			places++
 		case o.best.IsZero() && len(o.refused) == 0:
@@ -132,6 +140,7 @@ func (t *tally) disputed(o *owner, untold bool, heeded func(*witness) bool) bool
 func (t *tally) sides(o *owner, untold bool, heeded func(*witness) bool) (holdouts, others int) {
 	for _, w := range t.witnesses {
 		switch holdsOut := w.unshown(o) > 0 || untold && w.untold(o.tag); {
+		case holdsOut && t.lingers(w, o):
 		case holdsOut && heeded(w):
 			holdouts++
 		case !holdsOut && w.votes && (!w.out || w.mute):

@@ -2,14 +2,12 @@ package query
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -178,7 +176,9 @@ func TestEightReplayersAreNotBelievedOnAFullPageWhenAllHonestHoldersFallSilent(t
 	if missed > 300*wire.MaxLimit/100 {
 		t.Errorf("%d owners came old or not at all, which is over one in a hundred", missed)
 	}
-	knownbug.Shows(t, "R2", outdated > 0, fmt.Sprintf("%d owners of 300 pages came old", outdated))
+	if outdated > 0 {
+		t.Errorf("%d owners of 300 pages came old", outdated)
+	}
 }
 
 func TestReplayersAreNotBelievedWhenTheReadersLinkGoesDown(t *testing.T) {
