@@ -3,7 +3,7 @@
 Every bug that has been found since the present core took over at 3bba735, and where it stands. The README of that commit describes
 the open ones for users. Each page in the journal says how a bug showed, its cause, its fix and what that cost.
 
-A bug that is open, wholly or in part, has a test that is expected to fail. Such a test [really runs](../../internal/knownbug/knownbug.go), and breaks the build
+A bug that is open, wholly or in part, has a test that is expected to fail. Such a test really runs (`internal/knownbug`, which is in 368544a6), and breaks the build
 once the bug no longer shows. `go test -v -run NAME ./PACKAGE` prints its symptom.
 
 ## The first search

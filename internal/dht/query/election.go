@@ -81,7 +81,8 @@ func (t *tally) ranked(now time.Time) []*owner {
 	return owners
 }
 
-// keepsVoteFor reports whether the place that w gives o counts. One that is not heeded votes only for what has been shown.
+// keepsVoteFor reports whether the place that w gives o counts.
+// One that is not heeded votes only for what has been shown.
 func (w *witness) keepsVoteFor(o *owner, heeded func(*witness) bool) bool {
 	switch {
 	case !w.out:
