@@ -69,7 +69,7 @@ type repetition uint8
 
 const (
 	noRepeat   repetition = iota
-	precaution            // It has few holders. That comes after all other work.
+	precaution            // It may have few holders. That comes after all other work.
 	rescue                // Most of its holders are gone.
 )
 

@@ -189,7 +189,8 @@ func (p *Publisher) work() {
 
 // begin gives e a turn of its own.
 func (p *Publisher) begin(e *entry) {
-	if p.isLibrary() && !p.Lists(e.point) {
+	inBulk := p.isLibrary() || e.again == precaution
+	if inBulk && !p.Lists(e.point) {
 		p.backlog.Contacted(p.env.Now(), routing.Paths+membership.HomeSize)
 	}
 	p.takeTurn(p.newAttempt(p.backlogJob(), e), p.turnEnded)
@@ -260,6 +261,7 @@ func (p *Publisher) Moved() {
 }
 
 // Reoffer has the versions that were signed since a given time offered again, for when their holders may all be gone.
+// That is urgent only if an older version could take its place. For the others it is a precaution.
 func (p *Publisher) Reoffer(since time.Time) { p.offerSince(since, rescue) }
 
 // Reinforce is Reoffer as a precaution, which comes after all other work.
@@ -268,7 +270,10 @@ func (p *Publisher) Reinforce(since time.Time) { p.offerSince(since, precaution)
 func (p *Publisher) offerSince(since time.Time, why repetition) {
 	p.visit(keyspace.All, nil, func(e *entry) {
 		if e.Stage >= ledger.Findable && e.Version.Issued().After(since) {
-			e.again = max(e.again, why)
+			e.again = max(e.again, precaution)
+			if e.isContested(p.env.Now()) {
+				e.again = max(e.again, why)
+			}
 			p.reconsider(e)
 		}
 	})
