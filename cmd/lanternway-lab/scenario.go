@@ -63,7 +63,7 @@ func quote(word string) string {
 
 // showProgress returns a function that shows how much of a run's time has
 // passed: as a bar on a terminal, and as a line each minute in a log.
-func showProgress(w io.Writer, name string) func(done, total time.Duration) {
+func showProgress(w io.Writer, name string, details ...fmt.Stringer) func(done, total time.Duration) {
 	if file, ok := w.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
 		const steps = 1000
 		bar := progressbar.NewOptions(steps, progressbar.OptionSetWriter(w), progressbar.OptionSetDescription(name),
@@ -72,11 +72,16 @@ func showProgress(w io.Writer, name string) func(done, total time.Duration) {
 			_ = bar.Set(int(steps * float64(done+1) / float64(total+1))) // A run does not stop for its terminal.
 		}
 	}
-	last := time.Now()
+	start := time.Now()
+	last := start
 	return func(done, total time.Duration) {
 		if time.Since(last) >= time.Minute {
 			last = time.Now()
-			_, _ = fmt.Fprintf(w, "%s: %v of %v\n", name, done.Round(time.Second), total)
+			line := fmt.Sprintf("%s: %v of %v after %v", name, done.Round(time.Second), total, last.Sub(start).Round(time.Second))
+			for _, detail := range details {
+				line += "; " + detail.String()
+			}
+			_, _ = fmt.Fprintln(w, line)
 		}
 	}
 }

@@ -38,10 +38,15 @@ func simCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := f.simulate(cmd, s, replay); err != nil {
+			err = f.simulate(cmd, s, replay)
+			if err != nil && !errors.Is(err, sim.ErrCutShort) {
 				return err
 			}
-			return judge(cmd.OutOrStdout(), f.out, f.out)
+			verdict := judge(cmd.OutOrStdout(), f.out, f.out)
+			if errors.Is(verdict, errFailed) {
+				return cmp.Or(err, verdict) // A part of a run has a report, but no verdict.
+			}
+			return errors.Join(err, verdict)
 		},
 	}
 	f.addTo(cmd)
@@ -61,12 +66,13 @@ func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, replay str
 	for _, key := range f.explainKeys {
 		o.ExplainKeys = append(o.ExplainKeys, plan.KeyID(key))
 	}
-	keeper, show := heap.NewKeeper(heap.Tune(s.Network.Nodes)), showProgress(cmd.ErrOrStderr(), s.Name)
+	keeper := heap.NewKeeper(heap.Tune(s.Network.Nodes))
+	show := showProgress(cmd.ErrOrStderr(), s.Name, keeper)
 	o.Progress = func(done, total time.Duration) error {
 		show(done, total)
 		err := keeper.Check()
 		if cmd.Context().Err() != nil {
-			err = fmt.Errorf("interrupted after %v of %v, so there is no verdict", done.Round(time.Second), total)
+			err = fmt.Errorf("interrupted after %v of %v", done.Round(time.Second), total)
 		}
 		if f.profile && heapProfile.Len() == 0 && (done == total || err != nil) {
 			runtime.GC()

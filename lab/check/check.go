@@ -58,6 +58,7 @@ func Judge(dirs ...string) (*Report, error) {
 		report.addPhase(r, keys, phase)
 	}
 	report.describeStorm(r)
+	report.describeEarlyEnd(r)
 	report.warnOfUnsaved(r, keys)
 	report.conclude(r.Expect)
 	return report, nil

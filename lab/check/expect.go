@@ -44,7 +44,7 @@ var errNoField = errors.New("the report has no such number; docs/lab.md lists th
 
 // conclude holds the report against the scenario's bounds, and passes or fails the run.
 func (r *Report) conclude(expect map[string]string) {
-	r.Passed = r.Violations == Violations{} && r.Storm == nil
+	r.Passed = r.Violations == Violations{} && r.Storm == nil && r.CutShort == ""
 	fields := r.fields()
 	for _, name := range slices.Sorted(maps.Keys(expect)) {
 		e := Expectation{Field: name, Bound: expect[name]}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +30,8 @@ type run struct {
 	// storm is the first for which a machine stopped, and ended is when the last machine did.
 	storm *history.Storm
 	ended time.Duration
+	// early is why a machine ended before its time, other than for a storm.
+	early string
 }
 
 func load(dirs []string) (*run, error) {
@@ -129,7 +132,7 @@ func (r *run) add(line history.Line) {
 	case line.Storm != nil && (r.storm == nil || line.Storm.At < r.storm.At):
 		r.storm = line.Storm
 	case line.End != nil:
-		r.ended = max(r.ended, line.End.At)
+		r.ended, r.early = max(r.ended, line.End.At), cmp.Or(r.early, line.End.Early)
 	case line.Note != "" && !slices.Contains(r.notes, line.Note):
 		r.notes = append(r.notes, line.Note)
 	}

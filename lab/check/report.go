@@ -23,6 +23,7 @@ type Report struct {
 	Replay   string   `json:"replay"`
 	Commit   string   `json:"commit,omitempty"`
 	Storm    *Storm   `json:"storm,omitempty"`
+	CutShort string   `json:"cut_short,omitempty"` // Why the run ended early, if not for a storm. It has then not passed.
 	Notes    []string `json:"notes,omitempty"`
 
 	Figures

@@ -27,10 +27,10 @@ type Storm struct {
 	CutOff int `json:"cut_off,omitempty"`
 }
 
-// cutShort ends the measured time and the phases when the last machine of a run that stormed did, and forgets the
+// cutShort ends the measured time and the phases when the last machine of a run that ended early did, and forgets the
 // events that never came.
 func (r *run) cutShort() {
-	if r.storm == nil {
+	if r.storm == nil && r.early == "" {
 		return
 	}
 	r.Until = max(r.From, min(r.Until, r.ended))
@@ -38,6 +38,16 @@ func (r *run) cutShort() {
 	for i := range r.Phases {
 		r.Phases[i].Until = max(r.Phases[i].From, min(r.Phases[i].Until, r.ended))
 	}
+}
+
+func (r *Report) describeEarlyEnd(run *run) {
+	if run.early == "" {
+		return
+	}
+	r.CutShort = run.early
+	r.Warnings = append(r.Warnings, fmt.Sprintf("The run was cut short after %v of its measured time: %s. "+
+		"The figures end there, and leave out the calls that were still open.",
+		(run.Until-run.From).Round(time.Second), run.early))
 }
 
 func (r *Report) describeStorm(run *run) {

@@ -88,6 +88,8 @@ type Links struct {
 // End is the last line. A history without it was cut short, and is not judged.
 type End struct {
 	At time.Duration `json:"at"`
+	// Early says why the driver ended the run before its time, if it did so for another reason than a storm.
+	Early string `json:"early,omitempty"`
 }
 
 // A Storm is the traffic for which a driver stopped the run early, at At. It counts from From.

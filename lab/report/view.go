@@ -186,6 +186,9 @@ func (v *view) conclude() {
 	if s := v.Storm; s != nil {
 		v.Verdict = fmt.Sprintf("a storm of the %s (%s, %.1f times the calm rate); %s", s.Whose, s.Purpose, s.Multiple, v.Verdict)
 	}
+	if v.CutShort != "" {
+		v.Verdict = "cut short; " + v.Verdict
+	}
 	if n := len(v.Bounds); n > 0 {
 		v.Verdict += fmt.Sprintf("; %d of %d expectations met", n-missed, n)
 	}

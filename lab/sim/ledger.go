@@ -139,8 +139,9 @@ func (w *world) sampleTables() {
 	}
 }
 
-// finish ends the history. Calls are still open only at a paused peer or after a storm, and count as interrupted.
-func (w *world) finish() {
+// finish ends the history. Calls are still open only at a paused peer or in a run that ends early, and count as
+// interrupted. early is the reason for such an end, unless that is a storm.
+func (w *world) finish(early string) {
 	for _, s := range w.shards {
 		s.now = w.now
 		for i := range s.nodes {
@@ -156,5 +157,5 @@ func (w *world) finish() {
 	if w.storm != nil {
 		w.out.Write(history.Line{Storm: w.storm})
 	}
-	w.out.Write(history.Line{End: &history.End{At: w.now}})
+	w.out.Write(history.Line{End: &history.End{At: w.now, Early: early}})
 }

@@ -22,3 +22,12 @@ func useHugePages(size int64) {
 	_ = unix.Madvise(make([]byte, min(size, math.MaxInt/2)), unix.MADV_HUGEPAGE) // Without them it is only slower.
 	debug.FreeOSMemory()
 }
+
+// mostResident returns the most bytes that the process has had in memory.
+func mostResident() float64 {
+	var usage unix.Rusage
+	if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil {
+		return mapped()
+	}
+	return float64(usage.Maxrss) * 1024
+}
