@@ -69,7 +69,7 @@ func showProgress(w io.Writer, name string, details ...fmt.Stringer) func(done, 
 		bar := progressbar.NewOptions(steps, progressbar.OptionSetWriter(w), progressbar.OptionSetDescription(name),
 			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
 		return func(done, total time.Duration) {
-			_ = bar.Set(int(steps * float64(done+1) / float64(total+1))) // A run does not stop for its terminal.
+			_ = bar.Set(int(steps * float64(min(done, total)+1) / float64(total+1))) // A run does not stop for its terminal.
 		}
 	}
 	start := time.Now()
@@ -77,7 +77,11 @@ func showProgress(w io.Writer, name string, details ...fmt.Stringer) func(done, 
 	return func(done, total time.Duration) {
 		if time.Since(last) >= time.Minute {
 			last = time.Now()
-			line := fmt.Sprintf("%s: %v of %v after %v", name, done.Round(time.Second), total, last.Sub(start).Round(time.Second))
+			took := last.Sub(start).Round(time.Second)
+			line := fmt.Sprintf("%s: %v of %v after %v", name, done.Round(time.Second), total, took)
+			if done > total {
+				line += "; following up the last misses"
+			}
 			for _, detail := range details {
 				line += "; " + detail.String()
 			}

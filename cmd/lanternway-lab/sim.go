@@ -74,7 +74,8 @@ func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, replay str
 		if cmd.Context().Err() != nil {
 			err = fmt.Errorf("interrupted after %v of %v", done.Round(time.Second), total)
 		}
-		if f.profile && heapProfile.Len() == 0 && (done == total || err != nil) {
+		ending := done >= total || err != nil
+		if f.profile && heapProfile.Len() == 0 && ending {
 			runtime.GC()
 			err = cmp.Or(err, pprof.WriteHeapProfile(&heapProfile))
 		}

@@ -23,6 +23,7 @@ func TestSimExitsByItsVerdict(t *testing.T) {
 		{t.Context(), []string{"--set", "network.nodez=5"}, exitNoVerdict, "network.nodez: unknown key", ""},
 		{t.Context(), []string{"--set", "expect.lookups.sucess=> 0"}, exitNoVerdict, "expect.lookups.sucess: the report has no such", ""},
 		{interrupted, []string{"--profile"}, exitNoVerdict, "interrupted", "heap.pprof"},
+		{interrupted, nil, exitNoVerdict, "FAILED: cut short", "report.json"},
 	} {
 		var output strings.Builder
 		dir := t.TempDir()

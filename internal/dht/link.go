@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func (l *link) Hail() {
 
 func (l *link) visited(c wire.Contact) {
 	if l.env.Outside(c.Addr) && !slices.Contains(l.callers, c) {
-		l.callers = append(slices.Delete(l.callers, 0, max(len(l.callers)-maxCallers+1, 0)), c)
+		l.callers = append(recent.WithRoom(slices.Delete(l.callers, 0, max(len(l.callers)-maxCallers+1, 0))), c)
 	}
 }
 

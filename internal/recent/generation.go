@@ -39,7 +39,7 @@ func (g *generation[K, V]) put(k K, v V) {
 		g.values[i] = v
 		return
 	}
-	g.keys, g.values = append(withRoom(g.keys), k), append(withRoom(g.values), v)
+	g.keys, g.values = append(WithRoom(g.keys), k), append(WithRoom(g.values), v)
 	if len(g.keys)*int(reflect.TypeFor[K]().Size()) > scanBytes {
 		g.large = make(map[K]V, len(g.keys))
 		for i, key := range g.keys {
@@ -49,8 +49,8 @@ func (g *generation[K, V]) put(k K, v V) {
 	}
 }
 
-// withRoom makes room for one more. It grows by a quarter where append would double.
-func withRoom[T any](s []T) []T {
+// WithRoom makes room for one more. It grows by a quarter where append would double.
+func WithRoom[T any](s []T) []T {
 	if len(s) < cap(s) {
 		return s
 	}

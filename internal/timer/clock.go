@@ -9,14 +9,18 @@ import (
 // is, and how to be called back later. Whoever drives the machine advances it.
 type Clock struct {
 	Heap
-	now time.Time
+	now, first time.Time
 }
 
 // NewClock returns a Clock that reads now.
-func NewClock(now time.Time) *Clock { return &Clock{now: now} }
+func NewClock(now time.Time) *Clock { return &Clock{now: now, first: now} }
 
 // Now returns the time that the Clock was last moved to.
 func (c *Clock) Now() time.Time { return c.now }
+
+// Elapsed returns the time since the Clock was made, without any for which the machine was suspended. It takes a third
+// of the room of a time.Time, and the garbage collector need not look at it.
+func (c *Clock) Elapsed() time.Duration { return c.now.Sub(c.first) }
 
 // Since returns the time that has passed since t, including any for which the machine was suspended.
 //
@@ -46,6 +50,14 @@ func (c *Clock) Advance(d time.Duration) {
 		c.RunDue()
 	}
 	c.now = end
+}
+
+// Left returns how long it is until t fires, or 0 if it is not running.
+func (c *Clock) Left(t *Timer) time.Duration {
+	if !t.Running() {
+		return 0
+	}
+	return c.running[t.place-1].at - c.now.Sub(c.base)
 }
 
 // Reset starts t, or moves it, so that it fires d from now.

@@ -11,34 +11,35 @@ import (
 // is running must not be copied.
 type Timer struct {
 	Fire  func()
-	at    time.Time
 	place int // in the heap, plus one
 }
 
 // Running reports whether t has been set, and has neither fired nor been stopped since.
 func (t *Timer) Running() bool { return t.place > 0 }
 
-// At returns the time that t was last set to.
-func (t *Timer) At() time.Time { return t.at }
-
 // A Heap has the running timers. The zero value is empty.
 type Heap struct {
 	running byTime
 	// next is the earliest of them, which a driver asks for after every call.
 	next time.Time
+	// base is what the entries' times are counted from.
+	base time.Time
 }
 
 // Set starts t or moves it. The zero time stops it.
 func (h *Heap) Set(t *Timer, at time.Time) {
-	t.at = at
+	if h.Len() == 0 {
+		h.base = at
+	}
 	switch running := t.Running(); {
 	case running && at.IsZero():
 		heap.Remove(&h.running, t.place-1)
-	case running:
-		h.running[t.place-1].at = at
-		heap.Fix(&h.running, t.place-1)
 	case !at.IsZero():
-		heap.Push(&h.running, t)
+		if !running {
+			h.running.Push(t)
+		}
+		h.running[t.place-1].at = at.Sub(h.base)
+		heap.Fix(&h.running, t.place-1)
 	}
 	h.noteNext()
 }
@@ -48,18 +49,14 @@ func (h *Heap) Stop(t *Timer) { h.Set(t, time.Time{}) }
 
 // Skip brings every timer forward by d, for when the clock that they go by has missed that much time.
 func (h *Heap) Skip(d time.Duration) {
-	for i := range h.running {
-		e := &h.running[i]
-		e.at = e.at.Add(-d)
-		e.timer.at = e.at
-	}
+	h.base = h.base.Add(-d)
 	h.noteNext()
 }
 
 // Len returns how many timers are running.
 func (h *Heap) Len() int { return len(h.running) }
 
-// Next returns the time of the earliest timer. There must be one.
+// Next returns the time of the earliest timer. There must be one. Only its monotonic reading counts, if it has one.
 func (h *Heap) Next() time.Time { return h.next }
 
 // Run fires the timers that are due by now, the earliest first, and any that those
@@ -74,7 +71,7 @@ func (h *Heap) Run(now time.Time) {
 
 func (h *Heap) noteNext() {
 	if h.Len() > 0 {
-		h.next = h.running[0].at
+		h.next = h.base.Add(h.running[0].at)
 	}
 }
 
@@ -82,12 +79,12 @@ type byTime []entry
 
 // An entry repeats its timer's time, so that ordering them need not visit each timer.
 type entry struct {
-	at    time.Time
+	at    time.Duration
 	timer *Timer
 }
 
 func (ts *byTime) Len() int           { return len(*ts) }
-func (ts *byTime) Less(i, j int) bool { return (*ts)[i].at.Before((*ts)[j].at) }
+func (ts *byTime) Less(i, j int) bool { return (*ts)[i].at < (*ts)[j].at }
 
 func (ts *byTime) Swap(i, j int) {
 	s := *ts
@@ -97,7 +94,7 @@ func (ts *byTime) Swap(i, j int) {
 
 func (ts *byTime) Push(x any) {
 	t := x.(*Timer)
-	*ts = append(*ts, entry{t.at, t})
+	*ts = append(*ts, entry{timer: t})
 	t.place = len(*ts)
 }
 

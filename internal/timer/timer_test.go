@@ -22,7 +22,7 @@ func TestTimersFireInOrderUnlessMovedOrStopped(t *testing.T) {
 	if !slices.Equal(fired, []int{3, 0, 2}) {
 		t.Errorf("fired: %v", fired)
 	}
-	if h.Len() != 1 || !timers[4].Running() || !h.Next().Equal(timers[4].At()) {
+	if h.Len() != 1 || !timers[4].Running() || !h.Next().Equal(time.Unix(14, 0)) {
 		t.Error("the last timer is not what is left")
 	}
 }

@@ -34,6 +34,25 @@ func (h Heartbeat) Signable(net network.ID) []byte {
 	return c.buf
 }
 
+// A PackedHeartbeat is a Heartbeat as it travels, which takes less memory.
+type PackedHeartbeat string
+
+// Pack returns h as it travels.
+func (h Heartbeat) Pack() PackedHeartbeat {
+	s := newScratch()
+	defer s.release()
+	s.coder = coder{buf: s.plain[:0]}
+	s.heartbeat(&h)
+	return PackedHeartbeat(s.buf)
+}
+
+// Unpack is the inverse of Pack.
+func (p PackedHeartbeat) Unpack() (h Heartbeat) {
+	c := coder{buf: []byte(p), reading: true}
+	c.heartbeat(&h)
+	return h
+}
+
 // Beat gives a witness the sender's heartbeat. It is not answered.
 type Beat struct{ Heartbeat Heartbeat }
 

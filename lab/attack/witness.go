@@ -10,7 +10,7 @@ import (
 )
 
 // heartbeats are the last that each peer has sent to an attacker, who never lets one expire.
-type heartbeats = recent.Map[identity.Key, wire.Heartbeat]
+type heartbeats = recent.Map[identity.Key, wire.PackedHeartbeat]
 
 // keptHeartbeats is far more than a witness is sent by the peers of one hour.
 const keptHeartbeats = 256
@@ -30,7 +30,10 @@ func (a *Attacker) serveWho(q inquiry, who *wire.Who) *wire.Found {
 
 // serveSeek says that the peer is gone. Forgers and replayers say instead that one who has left is online, as far as they can.
 func (a *Attacker) serveSeek(q inquiry, seek *wire.Seek) *wire.Seen {
-	last, _ := a.heartbeats.Get(seek.Peer.Key)
+	var last wire.Heartbeat
+	if packed, heard := a.heartbeats.Get(seek.Peer.Key); heard {
+		last = packed.Unpack()
+	}
 	switch {
 	case seek.Peer.Key == a.self.Key, q.behaviour == scenario.Forge && last.At.IsZero():
 		return &wire.Seen{Heartbeat: presence.Sign(a.gang.network, a.keys, a.now, record.IPs{})}

@@ -20,6 +20,8 @@ type FollowUps struct {
 	due []plan.Step
 	// until is when each of those keys was last missed, plus followFor.
 	until map[plan.KeyID]time.Duration
+	// unfound has how many records were wanted of each key that no follow-up has found since it was last missed.
+	unfound map[plan.KeyID]uint8
 }
 
 // Note takes a lookup that has ended, and the number of records that its step wanted. Only those of
@@ -31,12 +33,16 @@ func (f *FollowUps) Note(l *history.Lookup, want uint8, honest func(plan.PeerID)
 			found++
 		}
 	}
+	if l.FollowUp && found >= int(f.unfound[l.Key]) {
+		delete(f.unfound, l.Key)
+	}
 	if l.FollowUp || l.Outcome == history.Broken || found >= int(want) {
 		return
 	}
 	if f.until == nil {
-		f.until = map[plan.KeyID]time.Duration{}
+		f.until, f.unfound = map[plan.KeyID]time.Duration{}, map[plan.KeyID]uint8{}
 	}
+	f.unfound[l.Key] = want
 	if _, followed := f.until[l.Key]; !followed {
 		f.schedule(plan.Step{At: l.End, Do: plan.Lookup, Peer: l.Peer, Key: l.Key, FollowUp: true})
 	}
@@ -45,6 +51,9 @@ func (f *FollowUps) Note(l *history.Lookup, want uint8, honest func(plan.PeerID)
 
 // Pending reports whether any lookup is still to be made.
 func (f *FollowUps) Pending() bool { return len(f.due) > 0 }
+
+// Unfound returns how many keys no follow-up has found since they were last missed.
+func (f *FollowUps) Unfound() int { return len(f.unfound) }
 
 // Next returns a lookup that is due before the given time, if there is one. Its
 // Peer is the one that missed: the driver must draw another to make the call.

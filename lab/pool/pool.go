@@ -7,12 +7,16 @@ package pool
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 type entry = membership.Entry
@@ -20,6 +24,18 @@ type entry = membership.Entry
 // A Pool is a membership.Pool. The zero value is empty, and it is safe for concurrent use.
 type Pool struct {
 	roots sync.Map // of slots, by membership.ListKind
+	// interned are the latest strings that Intern was given, by their hashes.
+	interned [1 << 17]atomic.Pointer[string]
+}
+
+// Intern returns a string that is equal to s. It mostly shares its memory with those that were lately given too.
+func (p *Pool) Intern(s string) string {
+	place := &p.interned[xxh3.HashString(s)%uint64(len(p.interned))]
+	if old := place.Load(); old != nil && *old == s {
+		return *old
+	}
+	place.Store(new(s))
+	return s
 }
 
 // Root implements membership.Pool.
@@ -34,10 +50,29 @@ func (p *Pool) Root(kind membership.ListKind) membership.Slot {
 // A slot is one subtree. Once its entries no longer fit in a block, it is split for good, and its latest block is
 // empty.
 type slot struct {
-	// writing is held while either of the others is replaced. Readers do without.
+	// writing is held for series, and while latest or halves is replaced. Readers do without.
 	writing sync.Mutex
+	series  membership.Series
 	latest  atomic.Pointer[membership.Block]
 	halves  atomic.Pointer[[2]membership.Slot]
+	// leaves are some that peers have lately had, by a hash of their sets. Most peers pass through the same few.
+	leaves [128]atomic.Pointer[membership.Leaf]
+}
+
+func (s *slot) Share(l membership.Leaf) *membership.Leaf {
+	place := &s.leaves[keyspace.Mix(l.Set)%uint64(len(s.leaves))]
+	old := place.Load()
+	sameBlock := old != nil && old.Block == l.Block
+	if sameBlock && old.Set == l.Set {
+		return old
+	}
+	made := new(l)
+	// A newcomer goes through dozens of part-filled leaves, which must not push out those that everybody wants.
+	const few = 2
+	if !sameBlock || bits.OnesCount64(l.Set)+few >= bits.OnesCount64(old.Set) {
+		place.Store(made)
+	}
+	return made
 }
 
 func newSlot() *slot {
@@ -48,7 +83,12 @@ func newSlot() *slot {
 
 func (s *slot) Latest() *membership.Block { return s.latest.Load() }
 
-func (s *slot) Halves() [2]membership.Slot { return *s.halves.Load() }
+func (s *slot) Halves() [2]membership.Slot {
+	if halves := s.halves.Load(); halves != nil {
+		return *halves
+	}
+	return [2]membership.Slot{}
+}
 
 // LeafOf makes a new latest block, of one peer's entries and those of the others.
 func (s *slot) LeafOf(entries []entry) (l membership.Leaf, fits bool) {
@@ -65,6 +105,7 @@ func (s *slot) LeafOf(entries []entry) (l membership.Leaf, fits bool) {
 		others, room = withoutOutdated(others, entries), membership.LeafSize
 	}
 	if len(others)+len(entries) > room {
+		s.series = membership.Series{}
 		s.halves.Store(&[2]membership.Slot{newSlot(), newSlot()})
 		s.latest.Store(membership.NewBlock(nil, s))
 		return l, false
@@ -73,7 +114,7 @@ func (s *slot) LeafOf(entries []entry) (l membership.Leaf, fits bool) {
 	slices.SortFunc(merged, func(a, b entry) int {
 		return cmp.Or(cmp.Compare(a.Position, b.Position), a.Date().Compare(b.Date()))
 	})
-	b := membership.NewBlock(merged, s)
+	b := s.series.Next(merged, s)
 	s.latest.Store(b)
 	return membership.Leaf{Block: b, Set: b.SetOf(entries)}, true
 }

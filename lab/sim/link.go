@@ -125,6 +125,9 @@ func (s *shard) arrive(n *node, p *packet) {
 		packets.Put(p)
 		return
 	}
+	if n.core != nil {
+		prefetch(n.core)
+	}
 	s.meter(n, p.from)
 	switch {
 	case !n.paused && !n.reading:

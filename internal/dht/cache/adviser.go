@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func NewAdviser(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Advi
 func (a *Adviser) Listed(q *rpc.Inquiry, find *wire.Find) wire.Advice {
 	if find.Declined != 0 {
 		// That is only one reader's word, so it makes no key hot that few others read.
-		if m := a.finds.at(a.env.Now(), find.Declined); m != nil {
+		if m := a.finds.at(a.env.Elapsed(), find.Declined); m != nil {
 			m.threshold = &heavy
 		}
 	}
@@ -85,8 +86,8 @@ func (a *Adviser) Asked(q *rpc.Inquiry, get *wire.Get) wire.Advice {
 	if !get.Optional || q.Sender == a.env.Self.Key {
 		return wire.Advice{}
 	}
-	advice, readers := a.count(&a.gets, q, get.Point, 1), a.gets.at(a.env.Now(), get.Point).long
-	if m := a.loads.at(a.env.Now(), get.Point); m != nil && !advice.Hot() && readers >= fillRate {
+	advice, readers := a.count(&a.gets, q, get.Point, 1), a.gets.at(a.env.Elapsed(), get.Point).long
+	if m := a.loads.at(a.env.Elapsed(), get.Point); m != nil && !advice.Hot() && readers >= fillRate {
 		advice.Open = min(a.advice(m).Open, query.MinGroups)
 	}
 	return advice
@@ -97,13 +98,13 @@ func (a *Adviser) Answered(point keyspace.Point, bytes int) {
 	if query.MostGroups(a.members.Size()) == 0 {
 		return
 	}
-	load := a.loads.track(a.env.Now(), point)
+	load := a.loads.track(a.env.Elapsed(), point)
 	load.threshold = &loaded
 	load.add(float64(bytes+headers) / loadUnit)
 	if bytes <= lightAnswer {
 		return
 	}
-	if readers := a.gets.at(a.env.Now(), point); readers != nil {
+	if readers := a.gets.at(a.env.Elapsed(), point); readers != nil {
 		readers.threshold = &heavy
 	}
 }
@@ -111,7 +112,7 @@ func (a *Adviser) Answered(point keyspace.Point, bytes int) {
 // Own returns the advice for the peer's own lookups. It is one lister's and not a majority's, so it takes a high and
 // lasting rate.
 func (a *Adviser) Own(point keyspace.Point) wire.Advice {
-	if m := a.finds.at(a.env.Now(), point); m != nil && m.long >= 2*light.lasting {
+	if m := a.finds.at(a.env.Elapsed(), point); m != nil && m.long >= 2*light.lasting {
 		return a.advice(m)
 	}
 	return wire.Advice{}
@@ -119,7 +120,7 @@ func (a *Adviser) Own(point keyspace.Point) wire.Advice {
 
 // count returns the advice that the requests before q give, and then takes q to stand for so many readers.
 func (a *Adviser) count(ms *meters, q *rpc.Inquiry, point keyspace.Point, readers float64) wire.Advice {
-	m := ms.track(a.env.Now(), point)
+	m := ms.track(a.env.Elapsed(), point)
 	advice := a.advice(m)
 	m.unit = readers
 	m.add(readers * m.weigh(a.ep.Source(q.Addr)))
@@ -139,7 +140,7 @@ type meter struct {
 	point keyspace.Point
 	// short and long are the rate over those spans, and open is how many groups are, all as of at.
 	short, long, open float64
-	at                time.Time
+	at                time.Duration
 	// unit is how many readers one request stands for.
 	unit float64
 	*threshold
@@ -150,8 +151,8 @@ type meter struct {
 
 // pass brings m up to date. More groups mean less work for each cache, and more for the holders who fill them,
 // so their number grows with the square root of the rate. They open no faster than the holders can fill them.
-func (m *meter) pass(now time.Time) {
-	d := max(now.Sub(m.at), 0).Seconds()
+func (m *meter) pass(now time.Duration) {
+	d := max(now-m.at, 0).Seconds()
 	m.short, m.long = m.short*math.Exp(-d/shortSpan.Seconds()), m.long*math.Exp(-d/longSpan.Seconds())
 	wanted := max(min(m.long/leastRate, math.Sqrt(2*m.long)), m.surge()/easyRate, query.MinGroups)
 	m.open, m.at = min(wanted, m.open+d/query.GroupGap.Seconds()), now
@@ -198,7 +199,7 @@ func (m *meter) weigh(source netip.AddrPort) float64 {
 type meters []meter
 
 // at returns the meter of a point, up to date, or nil.
-func (ms meters) at(now time.Time, point keyspace.Point) *meter {
+func (ms meters) at(now time.Duration, point keyspace.Point) *meter {
 	i := slices.IndexFunc(ms, func(m meter) bool { return m.point == point })
 	if i < 0 {
 		return nil
@@ -208,18 +209,18 @@ func (ms meters) at(now time.Time, point keyspace.Point) *meter {
 }
 
 // track is at, but makes a meter if there is none. That takes the place of the coolest, if it is long forgotten or there is no room.
-func (ms *meters) track(now time.Time, point keyspace.Point) *meter {
+func (ms *meters) track(now time.Duration, point keyspace.Point) *meter {
 	if m := ms.at(now, point); m != nil {
 		return m
 	}
 	coolest, least := 0, math.Inf(1)
 	for i, m := range *ms {
-		if rate := m.long / (1 + now.Sub(m.at).Seconds()/longSpan.Seconds()); rate < least {
+		if rate := m.long / (1 + (now-m.at).Seconds()/longSpan.Seconds()); rate < least {
 			coolest, least = i, rate
 		}
 	}
-	if len(*ms) == 0 || len(*ms) < maxMetered && now.Sub((*ms)[coolest].at) < longSpan {
-		coolest, *ms = len(*ms), append(*ms, meter{})
+	if len(*ms) == 0 || (len(*ms) < maxMetered && now-(*ms)[coolest].at < longSpan) {
+		coolest, *ms = len(*ms), append(recent.WithRoom(*ms), meter{})
 	}
 	(*ms)[coolest] = meter{point: point, threshold: &light, open: 1, at: now}
 	return &(*ms)[coolest]

@@ -325,10 +325,9 @@ func TestQuestionsAboutOwnersAreNotAmplified(t *testing.T) {
 
 func TestGroupsOpenNoFasterThanTheyCanBeFilled(t *testing.T) {
 	t.Parallel()
-	began := time.Unix(0, 0)
-	m := meter{threshold: &light, open: 1, at: began}
+	m := meter{threshold: &light, open: 1}
 	for since := time.Duration(0); since < time.Minute; since += time.Millisecond {
-		m.pass(began.Add(since))
+		m.pass(since)
 		if m.add(2); m.open > 1+float64(since)/float64(query.GroupGap) {
 			t.Fatalf("%.0f are open after %v", m.open, since)
 		}

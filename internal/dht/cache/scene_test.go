@@ -86,7 +86,7 @@ func (s *scene) serve(p *peer, q *rpc.Inquiry) {
 			body.(*wire.Answer).Unsure = s.unsure
 			if s.weighed {
 				p.adviser.Answered(get.Point, body.(*wire.Answer).Size())
-			} else if m := p.adviser.gets.at(s.Now(), get.Point); m != nil {
+			} else if m := p.adviser.gets.at(p.adviser.env.Elapsed(), get.Point); m != nil {
 				m.threshold = &heavy
 			}
 			reply(body)

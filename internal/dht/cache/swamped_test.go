@@ -112,10 +112,10 @@ func TestFewReadersOfAVeryHotKeyGoHomeWhenItsGroupsFail(t *testing.T) {
 
 func TestAKeyStaysHotForAListerThatFewPeersAsk(t *testing.T) {
 	t.Parallel()
-	now := time.Unix(0, 0)
+	now := time.Duration(0)
 	m := meter{threshold: &light, open: 1, at: now}
 	for i := range 200 {
-		now = now.Add(time.Second)
+		now += time.Second
 		m.pass(now)
 		m.add(400 * m.weigh(netip.AddrPortFrom(netip.AddrFrom4([4]byte{99, byte(i % 28), 0, 1}), 7500)))
 	}

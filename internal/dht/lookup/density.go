@@ -30,12 +30,12 @@ func (l *Lookup) Dense() bool { return l.Capacity(routing.Readers) != routing.An
 // silent count only if our own list has them, or as far as the median lister's count bears them out.
 func (l *Lookup) population() int {
 	named, shown := routing.NewCensus(l.home()), routing.NewCensus(l.home())
-	counted := map[keyspace.Point]bool{}
-	for _, p := range l.Members() {
-		if counted[p.Contact.Position] {
+	counted := make([]keyspace.Point, 0, 64)
+	for _, p := range l.members {
+		if l.members.answeredElsewhere(p) || slices.Contains(counted, p.Contact.Position) {
 			continue
 		}
-		counted[p.Contact.Position] = true
+		counted = append(counted, p.Contact.Position)
 		named.Admit(p.Contact.Position)
 		if p.Replied() || p.By < 0 {
 			shown.Admit(p.Contact.Position)

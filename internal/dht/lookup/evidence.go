@@ -53,7 +53,11 @@ func (l *Lookup) Replicas() []*Peer { return l.inHome(func(p *Peer) bool { retur
 
 // inHome returns the members of one kind that stand in the home, within the subnet limit.
 // Liars' lists can have others asked before the honest lists are in.
-func (l *Lookup) inHome(wanted func(*Peer) bool) (members []*Peer) {
+func (l *Lookup) inHome(wanted func(*Peer) bool) []*Peer {
+	return l.appendInHome(make([]*Peer, 0, 32), wanted) // This is inlined, so they mostly stay on the caller's stack.
+}
+
+func (l *Lookup) appendInHome(members []*Peer, wanted func(*Peer) bool) []*Peer {
 	var subnets network.SubnetCount
 	reach := l.reach()
 	for _, p := range l.members {

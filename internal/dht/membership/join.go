@@ -92,7 +92,7 @@ func (j *Joiner) Join() {
 
 // Hurry has a peer that has not joined try again soon, since something has changed or someone is waiting.
 func (j *Joiner) Hurry() {
-	if j.timer.Running() && j.timer.At().Sub(j.env.Now()) > minRetry {
+	if j.timer.Running() && j.env.Left(&j.timer) > minRetry {
 		j.env.Reset(&j.timer, minRetry)
 	}
 }

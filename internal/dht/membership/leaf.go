@@ -15,15 +15,15 @@ const (
 	// LeafSize is the most members that a leaf is made with. The rest of its block is room for news.
 	LeafSize = 52
 
-	headSize = 8 + 4
-	tailSize = renewalSize + bodySize
+	// A head has a position, the numbers of its body and its renewal, and a date.
+	headSize = 8 + 2 + 4
 )
 
 // A Block has entries from one subtree, in order of position. It never changes, and the
 // garbage collector need not look into its strings. It may have several versions of one member.
 type Block struct {
-	// heads are all that a scan reads. tails has the renewal and the body of each entry.
-	heads, tails string
+	// heads are all that a scan reads. The others may also have parts of entries that are not in this block.
+	heads, bodies, renewals string
 	// slot is the subtree's place in a Pool, or nil if the block is one peer's own.
 	slot Slot
 }
@@ -36,17 +36,80 @@ type Leaf struct {
 
 // NewBlock returns a Block of at most BlockSize entries, which are in order of position.
 func NewBlock(entries []Entry, s Slot) *Block {
-	var room [BlockSize * headSize]byte
-	var tails strings.Builder
-	heads := room[:0]
-	tails.Grow(len(entries) * tailSize)
+	var series Series
+	series.begin(len(entries), len(entries))
+	return series.extend(entries, s)
+}
+
+// A Series makes the successive blocks of one subtree. They share the bodies and renewals that they have in common,
+// which are nine tenths of a block. The zero value is ready.
+type Series struct {
+	bodies, renewals strings.Builder
+	last             Block
+}
+
+// Next is NewBlock for the next block of the series.
+func (z *Series) Next(entries []Entry, s Slot) *Block {
+	bodies, renewals := z.bodies.Len(), z.renewals.Len()
 	for _, e := range entries {
-		heads = binary.NativeEndian.AppendUint64(heads, uint64(e.Position))
-		heads = binary.NativeEndian.AppendUint32(heads, uint32(e.date))
-		tails.WriteString(e.renewal)
-		tails.WriteString(e.body)
+		body, renewal := z.last.numbersFor(e)
+		if body < 0 {
+			bodies += bodySize
+		}
+		if renewal < 0 {
+			renewals += renewalSize
+		}
 	}
-	return &Block{string(heads), tails.String(), s}
+	if bodies > z.bodies.Cap() || renewals > z.renewals.Cap() {
+		z.begin(len(entries)+BlockSize/8, len(entries)+BlockSize) // Most news are renewals.
+	}
+	return z.extend(entries, s)
+}
+
+// begin starts afresh, with room for so many bodies and renewals.
+func (z *Series) begin(bodies, renewals int) {
+	*z = Series{}
+	z.bodies.Grow(bodies * bodySize)
+	z.renewals.Grow(renewals * renewalSize)
+}
+
+func (z *Series) extend(entries []Entry, s Slot) *Block {
+	var room [BlockSize * headSize]byte
+	heads := room[:0]
+	for _, e := range entries {
+		body, renewal := z.last.numbersFor(e)
+		if body < 0 {
+			body = z.bodies.Len() / bodySize
+			z.bodies.WriteString(e.body)
+		}
+		if renewal < 0 {
+			renewal = z.renewals.Len() / renewalSize
+			z.renewals.WriteString(e.renewal)
+		}
+		heads = binary.NativeEndian.AppendUint64(heads, uint64(e.Position))
+		heads = binary.NativeEndian.AppendUint32(append(heads, byte(body), byte(renewal)), uint32(e.date))
+	}
+	z.last = Block{string(heads), z.bodies.String(), z.renewals.String(), s}
+	return new(z.last)
+}
+
+// numbersFor returns those of e's body and renewal in b, with -1 for one that b lacks.
+func (b *Block) numbersFor(e Entry) (body, renewal int) {
+	body, renewal = -1, -1
+	for versions, _ := b.at(e.Position); versions != 0; versions &= versions - 1 {
+		i := bits.TrailingZeros64(versions)
+		if b.entry(i).body == e.body {
+			body, _ = b.numbers(i)
+		}
+		if b.entry(i).renewal == e.renewal {
+			_, renewal = b.numbers(i)
+		}
+	}
+	return body, renewal
+}
+
+func (b *Block) numbers(i int) (body, renewal int) {
+	return int(b.heads[i*headSize+8]), int(b.heads[i*headSize+9])
 }
 
 func (b *Block) size() int { return len(b.heads) / headSize }
@@ -55,12 +118,12 @@ func (b *Block) position(i int) keyspace.Point { return b.head(i).Position }
 
 func (b *Block) head(i int) head {
 	field := []byte(b.heads[i*headSize : (i+1)*headSize])
-	return head{keyspace.Point(binary.NativeEndian.Uint64(field)), unix(binary.NativeEndian.Uint32(field[8:]))}
+	return head{keyspace.Point(binary.NativeEndian.Uint64(field)), unix(binary.NativeEndian.Uint32(field[10:]))}
 }
 
 func (b *Block) entry(i int) Entry {
-	tail := b.tails[i*tailSize:][:tailSize]
-	return Entry{b.head(i), tail[:renewalSize], tail[renewalSize:]}
+	body, renewal := b.numbers(i)
+	return Entry{b.head(i), b.renewals[renewal*renewalSize:][:renewalSize], b.bodies[body*bodySize:][:bodySize]}
 }
 
 // Whole returns the leaf that has all of b's entries.
@@ -71,6 +134,7 @@ func below(n int) uint64 { return 1<<n - 1 }
 
 // at returns the set of the entries at a position, and the index at which those begin or would.
 func (b *Block) at(position keyspace.Point) (set uint64, first int) {
+	prefetch(b.heads)
 	first = sort.Search(b.size(), func(i int) bool { return b.position(i) >= position })
 	for i := first; i < b.size() && b.position(i) == position; i++ {
 		set |= 1 << i
@@ -109,6 +173,14 @@ func since(heads string, oldest unix) (set uint64) {
 		set = set<<1 | (uint64(oldest)-uint64(date)-1)>>63 // That wraps round unless oldest is the later.
 	}
 	return set
+}
+
+// kept returns l in the form in which a Roster has it, which never changes and may be other peers' too.
+func (l Leaf) kept() *Leaf {
+	if l.slot == nil {
+		return new(l)
+	}
+	return l.slot.Share(l)
 }
 
 func (l Leaf) len() int { return bits.OnesCount64(l.Set) }

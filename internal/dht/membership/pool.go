@@ -20,7 +20,9 @@ type Slot interface {
 	Latest() *Block
 	// LeafOf returns a Leaf that has exactly the given entries, or reports that the subtree is split.
 	LeafOf([]Entry) (l Leaf, fits bool)
-	// Halves returns those of a subtree that is split.
+	// Share returns a Leaf that is equal to the given one, and that other peers may have been given too.
+	Share(Leaf) *Leaf
+	// Halves returns those of a subtree that is split, and otherwise nils.
 	Halves() [2]Slot
 }
 
@@ -63,6 +65,9 @@ func leafOf(s Slot, entries []Entry) (l Leaf, fits bool) {
 	l = Leaf{latest, latest.SetOf(entries)}
 	if l.len() == len(entries) {
 		return l, true
+	}
+	if s.Halves()[0] != nil {
+		return l, false
 	}
 	return s.LeafOf(slices.Clone(entries)) // The copy lets the caller keep them on its stack.
 }

@@ -28,7 +28,9 @@ type review struct {
 // Doubt has a peer that serves find out soon whether others list it.
 func (a *Announcer) Doubt() {
 	r := &a.review
-	if r.gap = firstReview; a.serves() && (!r.timer.Running() || r.timer.At().Sub(a.env.Now()) > r.gap) {
+	r.gap = firstReview
+	dueSoon := r.timer.Running() && a.env.Left(&r.timer) <= r.gap
+	if a.serves() && !dueSoon {
 		a.env.Reset(&r.timer, r.gap)
 	}
 }

@@ -14,12 +14,14 @@ import (
 
 // A Roster is a set of members in order of position. The zero value is empty.
 //
-// It is a binary trie, of which only the leaves are kept. The peers of a simulation share the leaves' blocks
+// It is a binary trie, of which only the leaves are kept. The peers of a simulation share leaves and their blocks
 // through a Pool, and their bounds by interning.
 type Roster struct {
 	// firsts has the point at which each leaf's subtree begins. It ends where the next begins.
 	firsts unique.Handle[points]
-	leaves []Leaf
+	leaves []*Leaf
+	// counts has how many members each leaf has, so that counting need not visit them.
+	counts []uint8
 	len    int
 	// root is nil unless the blocks are in a Pool.
 	root Slot
@@ -32,11 +34,21 @@ func NewRoster(announcements []wire.Announcement) Roster {
 
 func rosterOf(root Slot, entries []Entry) Roster {
 	firsts, leaves := split(nil, nil, root, keyspace.All, entries)
-	return Roster{unique.Make(points(firsts)), leaves, len(entries), root}
+	return Roster{unique.Make(points(firsts)), leaves, countsOf(leaves), len(entries), root}
+}
+
+func countsOf(leaves []*Leaf) []uint8 {
+	counts := make([]uint8, len(leaves))
+	for i, l := range leaves {
+		counts[i] = uint8(l.len())
+	}
+	return counts
 }
 
 // Clone returns a copy of r, which shares its blocks.
-func (r *Roster) Clone() Roster { return Roster{r.firsts, slices.Clone(r.leaves), r.len, r.root} }
+func (r *Roster) Clone() Roster {
+	return Roster{r.firsts, slices.Clone(r.leaves), slices.Clone(r.counts), r.len, r.root}
+}
 
 // Len returns how many members r has.
 func (r *Roster) Len() int { return r.len }
@@ -94,14 +106,14 @@ func (r *Roster) heads(heads []head, within keyspace.Range, oldest unix) []head 
 
 // Count returns how many members are in a range.
 func (r *Roster) Count(within keyspace.Range) (n int) {
-	leaves := r.over(within)
-	if len(leaves) == 0 {
+	if r.len == 0 || within.First > within.Last {
 		return 0
 	}
-	for _, l := range leaves[:len(leaves)-1] {
-		n += l.len()
+	i, j := r.leafAt(within.First), r.leafAt(within.Last)
+	for _, count := range r.counts[i:j] {
+		n += int(count)
 	}
-	first, last := leaves[0], leaves[len(leaves)-1]
+	first, last := r.leaves[i], r.leaves[j]
 	_, begin := first.at(within.First)
 	atEnd, end := last.at(within.Last)
 	return n - bits.OnesCount64(first.Set&below(begin)) + bits.OnesCount64(last.Set&(below(end)|atEnd))
@@ -110,10 +122,10 @@ func (r *Roster) Count(within keyspace.Range) (n int) {
 // Nth returns the nth member in order of position, counted from 0.
 func (r *Roster) Nth(n int) Entry {
 	i := 0
-	for ; n >= r.leaves[i].len(); i++ {
-		n -= r.leaves[i].len()
+	for ; n >= int(r.counts[i]); i++ {
+		n -= int(r.counts[i])
 	}
-	l := r.leaves[i]
+	l := *r.leaves[i]
 	for range n {
 		l.Set &= l.Set - 1
 	}
@@ -148,47 +160,54 @@ func (r *Roster) put(e Entry) {
 		*r = rosterOf(r.root, nil)
 	}
 	i := r.leafAt(e.Position)
-	l := &r.leaves[i]
+	l := *r.leaves[i]
 	versions, place := l.at(e.Position)
-	if l.Set&versions == 0 {
-		r.len++
-	}
 	l.Set &^= versions
 	for ; versions != 0; versions &= versions - 1 {
 		if j := bits.TrailingZeros64(versions); l.entry(j) == e {
-			l.Set |= 1 << j
+			r.setLeaf(i, Leaf{l.Block, l.Set | 1<<j})
 			return
 		}
 	}
-	r.rebuild(i, bits.OnesCount64(l.Set&below(place)), e)
+	r.rebuild(i, l, bits.OnesCount64(l.Set&below(place)), e)
 }
 
-// rebuild gives the ith leaf a block that has e too, as its nth member, or splits it if there is no room.
-func (r *Roster) rebuild(i, n int, e Entry) {
+func (r *Roster) setLeaf(i int, l Leaf) {
+	r.len += l.len() - int(r.counts[i])
+	r.leaves[i], r.counts[i] = l.kept(), uint8(l.len())
+}
+
+// rebuild makes the ith leaf of l's members, and of e as the nth, or splits it if there is no room.
+func (r *Roster) rebuild(i int, l Leaf, n int, e Entry) {
 	var room [BlockSize + 1]Entry
-	l, entries := r.leaves[i], room[:0]
+	entries := room[:0]
 	for member := range l.All {
 		entries = append(entries, member)
 	}
 	entries = slices.Insert(entries, n, e)
 	if grown, fits := leafOf(l.slot, entries); fits {
-		r.leaves[i] = grown
+		r.setLeaf(i, grown)
 		return
 	}
 	old := r.firsts.Value()
 	firsts, leaves := split([]byte(old[:i*pointSize]), nil, l.slot, r.rangeOf(i), entries)
 	r.firsts = unique.Make(points(append(firsts, old[(i+1)*pointSize:]...)))
 	r.leaves = slices.Concat(r.leaves[:i], leaves, r.leaves[i+1:]) // A list's size is steady, so it gets no spare room.
+	r.len += len(entries) - int(r.counts[i])
+	r.counts = slices.Concat(r.counts[:i], countsOf(leaves), r.counts[i+1:])
 }
 
 // deleteFunc removes the members for which unwanted is true.
 func (r *Roster) deleteFunc(unwanted func(Entry) bool) {
 	for i, l := range r.leaves {
+		rest := *l
 		for set := l.Set; set != 0; set &= set - 1 {
 			if j := bits.TrailingZeros64(set); unwanted(l.entry(j)) {
-				r.leaves[i].Set &^= 1 << j
-				r.len--
+				rest.Set &^= 1 << j
 			}
+		}
+		if rest.Set != l.Set {
+			r.setLeaf(i, rest)
 		}
 	}
 	// Leaves are never merged, so after a large loss the trie is built again.
@@ -198,7 +217,7 @@ func (r *Roster) deleteFunc(unwanted func(Entry) bool) {
 }
 
 // over returns the leaves whose subtrees overlap a range.
-func (r *Roster) over(within keyspace.Range) []Leaf {
+func (r *Roster) over(within keyspace.Range) []*Leaf {
 	if r.len == 0 || within.First > within.Last {
 		return nil
 	}
@@ -219,9 +238,9 @@ func (r *Roster) rangeOf(i int) keyspace.Range {
 }
 
 // split appends the first points and the leaves of a subtree that has the given entries.
-func split(firsts []byte, leaves []Leaf, s Slot, subtree keyspace.Range, entries []Entry) ([]byte, []Leaf) {
+func split(firsts []byte, leaves []*Leaf, s Slot, subtree keyspace.Range, entries []Entry) ([]byte, []*Leaf) {
 	if l, fits := leafOf(s, entries); fits {
-		return binary.NativeEndian.AppendUint64(firsts, uint64(subtree.First)), append(leaves, l)
+		return binary.NativeEndian.AppendUint64(firsts, uint64(subtree.First)), append(leaves, l.kept())
 	}
 	middle, halves := subtree.First+(subtree.Last-subtree.First)/2, halvesOf(s)
 	i := sort.Search(len(entries), func(i int) bool { return entries[i].Position > middle })

@@ -30,9 +30,10 @@ func (m *Monitor) appealed(f *family) bool {
 	if m.Survey == nil || !f.open || !f.public.IsValid() || abandoned || !surveyed || membership.NarrowestZone(m.members.Size()) == 0 {
 		return false
 	}
-	if f.appeal.left == 0 {
-		f.appeal = appeal{left: maxSurveys}
-		f.appeal.votes.Assume(f.public)
+	a := &f.inquire().appeal
+	if a.left == 0 {
+		*a = appeal{left: maxSurveys}
+		a.votes.Assume(f.public)
 		m.survey(f, f.public)
 	}
 	return true
@@ -40,7 +41,7 @@ func (m *Monitor) appealed(f *family) bool {
 
 func (m *Monitor) survey(f *family, standing netip.AddrPort) {
 	m.Survey(keyspace.All.Pick(m.env.Rand), func(seenAt []netip.AddrPort) {
-		a := &f.appeal
+		a := &f.inquire().appeal
 		if f.public != standing {
 			a.left = 0
 			return

@@ -192,7 +192,7 @@ func (m *Monitor) probe(f *family) {
 		k := knock{m.env.Rand.Uint64(), stranger}
 		f.expected = append(f.expected, k)
 		probe := &wire.Probe{Via: via, Nonce: k.nonce, Visitor: !stranger && m.unproven(f)}
-		m.ep.Call(&m.job, helper, probe, wait, func(reply *wire.Packet) {
+		m.ep.Call(m.ep.TableJob(), helper, probe, wait, func(reply *wire.Packet) {
 			// A helper who disagrees about the time has not tried.
 			if refusal, refused := rpc.BodyOf[*wire.Refusal](reply); reply != nil && !(refused && refusal.Reason == wire.BadClock) {
 				answered++

@@ -51,7 +51,6 @@ type Monitor struct {
 	journal *disk.Journal
 	members *membership.Members
 	book    *membership.Book
-	job     rpc.Job
 
 	local         Local
 	families      [2]family
@@ -89,10 +88,8 @@ type family struct {
 	public netip.AddrPort
 	// doubted is when a reply first showed another address, if no datagram has come for public since.
 	doubted time.Time
-	// queried is when a peer was last asked on that account.
-	queried time.Time
-	appeal  appeal
-	recheck recheck
+	// inquiries is nil until inquire is called, which it seldom is.
+	inquiries *inquiries
 	// answered is when a reply last came in this version, and visited when a request did.
 	answered, visited time.Time
 	// unanswered counts the polls since then that had no reply, while the other version had.
@@ -100,6 +97,21 @@ type family struct {
 	// worksElsewhere is when a member who does not answer us in this version last said that it works for others.
 	worksElsewhere time.Time
 	dialBack
+}
+
+// inquiries are the ways of looking into a standing address.
+type inquiries struct {
+	// queried is when a peer was last asked because it was doubted.
+	queried time.Time
+	appeal  appeal
+	recheck recheck
+}
+
+func (f *family) inquire() *inquiries {
+	if f.inquiries == nil {
+		f.inquiries = new(inquiries)
+	}
+	return f.inquiries
 }
 
 // abandoned takes the address that a datagram was sent to, and reports whether for some time all have
@@ -117,7 +129,7 @@ func (f *family) abandoned(now time.Time, to netip.AddrPort) bool {
 // NewMonitor starts polling. local are the machine's own addresses.
 func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *membership.Members, book *membership.Book, local []netip.AddrPort) *Monitor {
 	m := &Monitor{
-		env: e, ep: ep, journal: journal, members: members, book: book, job: rpc.Job{Purpose: wire.ForTable}, Changed: func() {},
+		env: e, ep: ep, journal: journal, members: members, book: book, Changed: func() {},
 		families: [2]family{{ip: wire.IPv4}, {ip: wire.IPv6}}, budget: rate.NewLimiter(pollsPerSecond, pollBurst),
 	}
 	ep.Resample = func() {
@@ -155,12 +167,13 @@ func (m *Monitor) InDoubt() (doubt bool) {
 		if f.doubted.IsZero() {
 			continue
 		}
-		if doubt = true; m.env.Since(f.queried) < m.ep.Gauge.Patience() {
+		doubt = true
+		if m.env.Since(f.inquire().queried) < m.ep.Gauge.Patience() {
 			continue
 		}
 		if voter, ok := m.voter(f.ip); ok {
-			f.queried = m.env.Now()
-			m.ep.Call(&m.job, voter, &wire.Ping{}, rpc.ReplyWait, func(*wire.Packet) {})
+			f.inquire().queried = m.env.Now()
+			m.ep.Call(m.ep.TableJob(), voter, &wire.Ping{}, rpc.ReplyWait, func(*wire.Packet) {})
 		}
 	}
 	return doubt
@@ -168,8 +181,8 @@ func (m *Monitor) InDoubt() (doubt bool) {
 
 // Open returns, by IP version, the addresses at which strangers can reach the peer.
 func (m *Monitor) Open() (addrs [2]netip.AddrPort) {
-	for v, f := range m.families {
-		if f.open && m.env.Rules.Allows(f.public) {
+	for v := range m.families {
+		if f := &m.families[v]; f.open && m.env.Rules.Allows(f.public) {
 			addrs[v] = f.public
 		}
 	}

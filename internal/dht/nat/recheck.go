@@ -24,25 +24,29 @@ type recheck struct {
 func (m *Monitor) Recheck() {
 	for i := range m.families {
 		f := &m.families[i]
-		f.recheck = recheck{ip: f.public.Addr(), since: m.env.Now()}
+		f.inquire().recheck = recheck{ip: f.public.Addr(), since: m.env.Now()}
 		m.pollAgain(f, false)
 	}
 }
 
 // Confirmed reports whether peers have shown a standing address since the last Recheck.
 func (m *Monitor) Confirmed(public netip.AddrPort) bool {
-	r := m.families[wire.IPOf(public)].recheck
+	r := m.families[wire.IPOf(public)].inquire().recheck
 	return r.ip == public.Addr() && r.score >= confirmLead
 }
 
 func (f *family) isRechecking() bool {
-	return f.public.IsValid() && f.recheck.ip == f.public.Addr() && f.recheck.score < confirmLead
+	if f.inquiries == nil {
+		return false
+	}
+	r := &f.inquiries.recheck
+	return f.public.IsValid() && r.ip == f.public.Addr() && r.score < confirmLead
 }
 
 // sighted takes the reply to a poll that was sent at the given time.
 func (m *Monitor) sighted(f *family, voter wire.Contact, sent time.Time, reply *wire.Packet) {
 	counts := m.env.Rules.Allows(voter.Addr) && m.env.Rules.Allows(reply.To) && !m.ep.Liar(reply.Position)
-	switch r := &f.recheck; {
+	switch r := &f.inquire().recheck; {
 	case !counts || !f.isRechecking() || sent.Before(r.since):
 	case reply.To.Addr() == r.ip:
 		r.score++

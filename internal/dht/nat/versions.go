@@ -34,7 +34,7 @@ func (m *Monitor) unanswered(f *family, silent wire.Contact) {
 		return
 	}
 	silent.Addr = member.Addrs()[f.ip.Other()]
-	m.ep.Call(&m.job, silent, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
+	m.ep.Call(m.ep.TableJob(), silent, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
 		if _, ok := rpc.BodyOf[*wire.Pong](reply); ok && reply.BothIPs {
 			f.worksElsewhere = m.env.Now()
 			m.giveUpIfDead(f)

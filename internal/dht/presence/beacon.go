@@ -43,8 +43,9 @@ type Beacon struct {
 // A telling is the last heartbeat that a member was sent at one address.
 type telling struct {
 	position keyspace.Point
-	addr     netip.AddrPort
-	at       time.Time
+	// addr is a hash. A member who makes two of its addresses collide only has its own heartbeat come later.
+	addr uint64
+	at   time.Time
 }
 
 // tellings are few, and as a map they would take three times the memory.
@@ -53,7 +54,7 @@ type tellings []telling
 // when returns the time of c's, or zero.
 func (ts tellings) when(c wire.Contact) time.Time {
 	for _, t := range ts {
-		if t.position == c.Position && t.addr == c.Addr {
+		if t.position == c.Position && t.addr == rpc.HashOf(c.Addr) {
 			return t.at
 		}
 	}
@@ -88,7 +89,7 @@ func (b *Beacon) Pulse(ips record.IPs, open [2]netip.AddrPort) {
 			last = now
 			b.beat(c)
 		}
-		told = append(told, telling{c.Position, c.Addr, last})
+		told = append(told, telling{c.Position, rpc.HashOf(c.Addr), last})
 	}
 	b.told = append(b.told[:0], told...)
 	if witnesses.Count > wire.MaxWitnesses && b.env.Since(b.consulted) >= Period {
@@ -131,7 +132,7 @@ func (b *Beacon) consult() {
 					continue
 				}
 				if c, usable := b.members.Contact(e); usable && !told.has(c) {
-					told = append(told, telling{c.Position, c.Addr, b.env.Now()})
+					told = append(told, telling{c.Position, rpc.HashOf(c.Addr), b.env.Now()})
 					b.beat(c)
 				}
 			}

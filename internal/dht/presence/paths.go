@@ -28,7 +28,7 @@ func (b *Beacon) Tells(member wire.Contact) bool {
 // PathTo returns a peer's last heartbeat and the address that it came from, or zeros if none has come lately.
 func (w *Witness) PathTo(key identity.Key) (wire.Heartbeat, netip.AddrPort) {
 	if peer := w.watched[key]; peer != nil && w.env.Since(peer.heard) < Lifetime {
-		return peer.heartbeat, peer.from
+		return peer.heartbeat.Unpack(), peer.from
 	}
 	return wire.Heartbeat{}, netip.AddrPort{}
 }

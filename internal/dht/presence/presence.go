@@ -59,8 +59,14 @@ func (s States) Sort(records []record.Record) {
 // WitnessesOf returns the witnesses of the peer at position, for someone with the given IP versions. They are the
 // closest members. If an attacker's IDs have pushed out one who is near, Count says that there are too many.
 func WitnessesOf(m *membership.Members, position keyspace.Point, families rpc.Families) *wire.Found {
-	found, radius := &wire.Found{Whole: m.Knows(position)}, m.Radius(nearest)
-	found.Contacts = make([]wire.Contact, 0, Witnesses)
+	// This is inlined, so that they can stay on the caller's stack.
+	return new(witnessesIn(make([]wire.Contact, 0, Witnesses), m, position, families))
+}
+
+func witnessesIn(
+	room []wire.Contact, m *membership.Members, position keyspace.Point, families rpc.Families,
+) wire.Found {
+	found, radius := wire.Found{Whole: m.Knows(position), Contacts: room}, m.Radius(nearest)
 	for e := range m.Live(&m.Zone.Roster, position) {
 		if found.Count == Witnesses {
 			if position.To(e.Position) <= radius {

@@ -196,7 +196,7 @@ func (s *Search) reached(t time.Time) bool {
 	if !t.After(s.env.Now()) {
 		return true
 	}
-	if !s.timer.Running() || t.Before(s.timer.At()) {
+	if !s.timer.Running() || t.Sub(s.env.Now()) < s.env.Left(&s.timer) {
 		s.env.Set(&s.timer, t)
 	}
 	return false

@@ -18,6 +18,8 @@ const maxWatched = 2048
 // A Witness keeps the heartbeats of the peers around it, and shows them to whoever asks.
 type Witness struct {
 	*Beacon
+	// Intern, if set, returns an equal string, so that the witnesses of a simulation can share a heartbeat's memory.
+	Intern  func(string) string
 	watched map[identity.Key]*watched
 	// swept is when old entries were last removed, and overflowed when a peer was last turned away for lack of room.
 	swept, overflowed time.Time
@@ -25,10 +27,10 @@ type Witness struct {
 
 // watched is what a witness knows of one peer. The time is by the witness's own clock.
 type watched struct {
-	heartbeat wire.Heartbeat
-	heard     time.Time
-	// unlisted says that it was not a member then.
+	heartbeat wire.PackedHeartbeat
+	// unlisted says that it was not a member when it was last heard.
 	unlisted bool
+	heard    time.Time
 	// from is where its last Beat came from.
 	from netip.AddrPort
 }
@@ -44,7 +46,10 @@ func (w *Witness) ServeBeat(q *rpc.Inquiry, m *wire.Beat) {
 	if peer := w.watch(q.Sender); peer != nil {
 		_, listed := w.members.Get(q.Position)
 		peer.unlisted = !listed
-		peer.heartbeat, peer.heard, peer.from = m.Heartbeat, w.env.Now(), q.Addr
+		peer.heartbeat, peer.heard, peer.from = m.Heartbeat.Pack(), w.env.Now(), q.Addr
+		if w.Intern != nil {
+			peer.heartbeat = wire.PackedHeartbeat(w.Intern(string(peer.heartbeat)))
+		}
 	}
 }
 
@@ -76,7 +81,7 @@ func (w *Witness) ServeSeek(q *rpc.Inquiry, m *wire.Seek) {
 	case !w.near(m.Peer.Position):
 		q.Refuse(wire.TooFar)
 	case peer != nil && w.env.Since(peer.heard) < Lifetime:
-		q.Reply(&wire.Seen{Heartbeat: peer.heartbeat})
+		q.Reply(&wire.Seen{Heartbeat: peer.heartbeat.Unpack()})
 	case w.wouldHaveHeard(m.Peer.Key):
 		q.Reply(&wire.Seen{})
 	default:

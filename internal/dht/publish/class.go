@@ -62,7 +62,8 @@ func (e *entry) traits(now time.Time) traits {
 const shortStep = 16
 
 // state returns e's, if it has the given shape.
-func (e *entry) state(now time.Time, shape []byte) state {
+func (e *entry) state(clock *timer.Clock, shape []byte) state {
+	now := clock.Now()
 	s := state{
 		shapeText: string(shape), backoff: e.backoff, fellShort: e.fellShort / shortStep * shortStep, task: e.task,
 		confirmation: e.confirmation, again: e.again, counted: e.counted, attacked: e.attacked, unwritten: e.unwritten,
@@ -75,7 +76,7 @@ func (e *entry) state(now time.Time, shape []byte) state {
 		s.retry = coarsely(now, e.retry)
 	}
 	if e.timer.Running() {
-		s.due = coarsely(now, e.timer.At())
+		s.due = coarsely(now, now.Add(clock.Left(&e.timer)))
 	}
 	if s.contested {
 		s.due = min(s.due, coarsely(now, time.UnixMilli(e.Contested)))

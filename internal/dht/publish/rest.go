@@ -79,7 +79,7 @@ func (p *Publisher) settle() {
 
 func (p *Publisher) putToRest(e *entry, packed ledger.Packed) {
 	rest, now := p.shelf.resting, p.env.Now()
-	c := p.classOf(e.state(now, packed.Shape), e.err)
+	c := p.classOf(e.state(p.env.Clock, packed.Shape), e.err)
 	c.span = keyspace.Range{First: min(c.span.First, e.point), Last: max(c.span.Last, e.point)}
 	if c.due > 0 {
 		p.env.Reset(&c.timer, time.UnixMilli(c.due).Sub(now))

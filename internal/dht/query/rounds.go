@@ -29,7 +29,7 @@ func (g *Reading) followUp() {
 	if g.round+1 < len(claimants) {
 		again = again || slices.ContainsFunc(g.lookups, (*lookup.Lookup).LosesReplies)
 	} else {
-		again = again && g.round+1 < maxRounds && g.deadline.At().Sub(g.env.Now()) > 4*g.Finder.Endpoint.Gauge.Patience()
+		again = again && g.round+1 < maxRounds && g.env.Left(&g.deadline) > 4*g.Finder.Endpoint.Gauge.Patience()
 	}
 	for _, f := range g.unanswered {
 		g.tally.unanswered(f, again || f.spared)
@@ -56,7 +56,8 @@ func (g *Reading) followUp() {
 // because others turned out to have left, or their round was lost at a swamped home. A caller who is given a short page reads another, which costs the holders far more.
 func (g *Reading) topUp(skipped []*owner) bool {
 	ep := g.Finder.Endpoint
-	if len(skipped) == 0 || g.tally.cached || g.topUps == maxTopUps || g.deadline.At().Sub(g.env.Now()) < 4*ep.Gauge.Patience() || !ep.MayRetry(g.job, false) {
+	needless := len(skipped) == 0 || g.tally.cached || g.topUps == maxTopUps
+	if needless || g.env.Left(&g.deadline) < 4*ep.Gauge.Patience() || !ep.MayRetry(g.job, false) {
 		return false
 	}
 	g.topUps, g.round, g.tally.rollCall = g.topUps+1, max(g.round, len(claimants)), false

@@ -68,7 +68,7 @@ func (g *Reading) searchFurther() {
 	}
 	s := &search{sampler: sampler{rand: g.env.Rand}}
 	g.search = s
-	g.env.After(max(g.deadline.At().Sub(g.env.Now())-lastFollowUps, 0), func() { g.cutShort(s) })
+	g.env.After(max(g.env.Left(&g.deadline)-lastFollowUps, 0), func() { g.cutShort(s) })
 	roll := g.Finder.Elders(g.job, g.home.Point(), func(elders []wire.Contact) {
 		s.elders, s.knowsElders, g.open = elders, true, g.open-1
 		g.heardHomes()

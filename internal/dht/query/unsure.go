@@ -28,7 +28,8 @@ func (g *Reading) unsure(versions []record.Record) bool {
 // mostly new, and sure within seconds. One that has taken long is mostly dead, and stays unsure for minutes.
 // A congested peer does not wait, since to read again would take the room that homes need to become sure.
 func (g *Reading) mayReadAgain() bool {
-	return !g.stopped && !g.Finder.Endpoint.Congested() && g.env.Since(g.asked) < againGap && g.deadline.At().Sub(g.env.Now()) > 2*againGap
+	hasTime := g.env.Since(g.asked) < againGap && g.env.Left(&g.deadline) > 2*againGap
+	return !g.stopped && !g.Finder.Endpoint.Congested() && hasTime
 }
 
 // after returns where the page begins that follows records, or 0 if there are none.

@@ -90,8 +90,8 @@ func (ss *sources) offered(holder keyspace.Point, listed []wire.Listing) {
 		return
 	}
 	s.mayOweAnywhere()
-	if soon := ss.r.env.Now().Add(firstPause); s.turn.Running() && s.turn.At().After(soon) {
-		ss.r.env.Set(&s.turn, soon)
+	if ss.r.env.Left(&s.turn) > firstPause {
+		ss.r.env.Reset(&s.turn, firstPause)
 	}
 }
 

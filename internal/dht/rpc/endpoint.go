@@ -37,6 +37,8 @@ type Endpoint struct {
 	Warnings Warnings
 	// Families are the IP versions that the peer can use.
 	Families Families
+	// drifting says that drift is about to be judged.
+	drifting bool
 	Counters Counters
 	// ArrivedAt is the address of this machine that the next datagram was sent to, if the driver says.
 	ArrivedAt netip.Addr
@@ -46,15 +48,16 @@ type Endpoint struct {
 	// version, or if that is ours, is of another network.
 	Mismatched func(from wire.Contact, version uint8)
 
-	env     *env.Env
-	codec   wire.Codec
-	out     *Outbox
-	uplink  *Uplink
-	passes  passes
-	tickets recent.Map[wire.Contact, heldTicket]
-	unread  unread
-	late    recent.Map[keyspace.Point, struct{}]
-	mute    recent.Map[uint64, *muteHost]
+	env      *env.Env
+	codec    wire.Codec
+	out      *Outbox
+	uplink   *Uplink
+	tableJob *Job
+	passes   passes
+	tickets  recent.Map[wire.Contact, heldTicket]
+	unread   unread
+	late     recent.Map[keyspace.Point, struct{}]
+	mute     recent.Map[uint64, muteHost]
 	// Every request is charged to gate. Those with a pass are to proven too, and either may admit them.
 	gate, proven Gate
 	// pending are the requests that are out, and mostPending is how many that map has grown to hold.
@@ -64,8 +67,6 @@ type Endpoint struct {
 	backlog     backlog
 	// drift grows while most replies are quicker than the Gauge's median.
 	drift int
-	// drifting says that it is about to be judged.
-	drifting bool
 	// mismatches is run up by those that we send.
 	mismatches timer.Bucket
 	// crowded is when a request was last turned away for want of room under the cap.
@@ -92,8 +93,8 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {}, pending: map[uint64]*request{},
 		Liar: func(keyspace.Point) bool { return false }, late: recent.New[keyspace.Point, struct{}](latePeers),
 	}
-	ep.mute = recent.New[uint64, *muteHost](muteHosts)
-	ep.Remeasure = func() {}
+	ep.mute = recent.New[uint64, muteHost](muteHosts)
+	ep.Remeasure, ep.tableJob = func() {}, &Job{Purpose: wire.ForTable}
 	ep.tickets = recent.New[wire.Contact, heldTicket](heldTickets)
 	ep.scheduler.timer.Fire, ep.scheduler.lookupBytes = ep.release, jobBytes
 	ep.scheduler.pace.perSecond = firstPace

@@ -42,11 +42,16 @@ type Gate struct {
 	bySubnet     bool
 	quiet, total timer.Bucket
 	notices      timer.Bucket
-	// charged is when a source last was.
-	charged time.Time
-	sources recent.Map[netip.AddrPort, source]
-	subnets recent.Map[network.Subnet, timer.Bucket]
-	refused recent.Map[netip.AddrPort, timer.Bucket]
+	refused      recent.Map[netip.AddrPort, timer.Bucket]
+	// debts is nil while sources are not told apart.
+	*debts
+}
+
+type debts struct {
+	// charged is when a source last was, and aged when the quiet ones were last forgotten.
+	charged, aged time.Time
+	sources       recent.Map[netip.AddrPort, source]
+	subnets       recent.Map[network.Subnet, timer.Bucket]
 }
 
 type source struct {
@@ -57,10 +62,7 @@ type source struct {
 
 // NewGate returns an open gate. bySubnet is false where many peers share a machine.
 func NewGate(bySubnet bool) Gate {
-	return Gate{
-		bySubnet: bySubnet, sources: recent.New[netip.AddrPort, source](sources), subnets: recent.New[network.Subnet, timer.Bucket](sources),
-		refused: recent.New[netip.AddrPort, timer.Bucket](sources / 16),
-	}
+	return Gate{bySubnet: bySubnet, refused: recent.New[netip.AddrPort, timer.Bucket](sources / 16)}
 }
 
 // Source returns what addr counts as. A host has every port for nothing, and in
@@ -78,6 +80,9 @@ func (g *Gate) Admits(now time.Time, addr netip.AddrPort) bool {
 	if g.quiet.Owed(now) < burst {
 		return true
 	}
+	if g.debts == nil {
+		return g.total.Owed(now) < burst
+	}
 	s, _ := g.sources.Get(g.Source(addr))
 	subnet, _ := g.subnets.Get(network.SubnetOf(addr.Addr()))
 	return max(s.debt.Owed(now), subnet.Owed(now), g.total.Owed(now)) < burst
@@ -90,6 +95,12 @@ func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w time.
 		g.quiet.Spend(now, (w+handshakeTime)*idle)
 		g.forgetPaid(now)
 		return false
+	}
+	if g.debts == nil {
+		g.debts = &debts{
+			sources: recent.New[netip.AddrPort, source](sources),
+			subnets: recent.New[network.Subnet, timer.Bucket](sources),
+		}
 	}
 	g.charged = now
 	s, _ := g.sources.Get(g.Source(addr))
@@ -116,12 +127,16 @@ func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w time.
 	return floods && g.bySubnet
 }
 
-// forgetPaid frees the memory that a rush has taken, once all its debts must have been paid.
+// forgetPaid frees the memory that a rush has taken, once its debts must have been paid.
 func (g *Gate) forgetPaid(now time.Time) {
-	if !g.charged.IsZero() && now.Sub(g.charged) > 3*burst {
-		g.sources.Clear()
-		g.subnets.Clear()
-		g.charged = time.Time{}
+	switch {
+	case g.debts == nil || g.quiet.Owed(now) >= burst:
+	case now.Sub(g.charged) > 3*burst:
+		g.debts = nil
+	case now.Sub(g.aged) > 3*burst:
+		g.aged = now
+		g.sources.Age()
+		g.subnets.Age()
 	}
 }
 

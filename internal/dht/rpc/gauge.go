@@ -46,8 +46,6 @@ type Gauge struct {
 	common time.Duration
 	// slowTicks is how many more ticks the network counts as slow for.
 	slowTicks int
-	// deserted says that fewer than Plenty are alive.
-	deserted bool
 	// takenBy is what taken was at each of the last ticks, the earliest first.
 	takenBy [ripeAfter]int
 	// ripened is how many samples are known to be ripe, whatever the ticks say.
@@ -56,6 +54,8 @@ type Gauge struct {
 	unanswering unanswering
 	// losing is explained at Losing.
 	losing bool
+	// deserted says that fewer than Plenty are alive.
+	deserted bool
 }
 
 // A Sample is a poll that may yet be answered.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -28,8 +27,9 @@ const (
 type muteHost struct {
 	// ids are the prefixes of the first keys that were sought there, and since is when the first was.
 	ids   [muteIDs]uint32
-	since time.Time
-	sent  timer.Bucket
+	since time.Duration
+	// paid is when it will have earned all that it was sent. Both times are as Clock.Elapsed gives them.
+	paid time.Duration
 }
 
 // watches reports whether a request is upkeep for an address that has not answered before. Every reply brings a pass.
@@ -40,14 +40,14 @@ func (ep *Endpoint) watches(purpose wire.Purpose, to wire.Contact) bool {
 // withholds reports whether a request must not be sent, since its host has had its allowance.
 func (ep *Endpoint) withholds(purpose wire.Purpose, to wire.Contact) bool {
 	h, _ := ep.mute.Get(ep.hostOf(to.Addr))
-	if h == nil || h.ids[muteIDs-1] == 0 {
+	if h.ids[muteIDs-1] == 0 {
 		return false
 	}
-	if ep.env.Since(h.since) < ep.Gauge.FullPatience() || !ep.watches(purpose, to) {
+	if ep.env.Elapsed()-h.since < ep.Gauge.FullPatience() || !ep.watches(purpose, to) {
 		return false
 	}
 	ep.mute.Put(ep.hostOf(to.Addr), h)
-	return h.sent.Owed(ep.env.Now()) > muteBurst*muteByteTime
+	return h.paid-ep.env.Elapsed() > muteBurst*muteByteTime
 }
 
 // bookUnanswered counts a request against its host, until that answers.
@@ -55,16 +55,16 @@ func (ep *Endpoint) bookUnanswered(purpose wire.Purpose, to wire.Contact, size i
 	if !ep.watches(purpose, to) {
 		return
 	}
+	now := ep.env.Elapsed()
 	h, known := ep.mute.Get(ep.hostOf(to.Addr))
 	if !known {
-		h = &muteHost{since: ep.env.Now()}
+		h = muteHost{since: now, paid: now}
 	}
 	id := uint32(to.Key.Prefix())
 	if free := slices.Index(h.ids[:], 0); free >= 0 && !slices.Contains(h.ids[:], id) {
 		h.ids[free] = id
 	}
-	h.sent.Spend(ep.env.Now(), time.Duration(size)*muteByteTime)
-	h.sent.Forgive(ep.env.Now(), (muteBurst+wire.MaxDatagram)*muteByteTime)
+	h.paid = min(max(h.paid, now)+time.Duration(size)*muteByteTime, now+(muteBurst+wire.MaxDatagram)*muteByteTime)
 	ep.mute.Put(ep.hostOf(to.Addr), h)
 }
 
@@ -73,9 +73,11 @@ func (ep *Endpoint) bookUnanswered(purpose wire.Purpose, to wire.Contact, size i
 func (ep *Endpoint) heardFrom(addr netip.AddrPort) { ep.mute.Delete(ep.hostOf(addr)) }
 
 // hostOf returns a hash of an address's Source. One who finds a collision gains no more than by forging a request.
-func (ep *Endpoint) hostOf(addr netip.AddrPort) uint64 {
-	source := ep.Source(addr)
-	ip := source.Addr().As16()
+func (ep *Endpoint) hostOf(addr netip.AddrPort) uint64 { return HashOf(ep.Source(addr)) }
+
+// HashOf returns a hash of an address. Anyone can make two collide.
+func HashOf(addr netip.AddrPort) uint64 {
+	ip := addr.Addr().As16()
 	hash := keyspace.Mix(keyspace.Mix(binary.BigEndian.Uint64(ip[:])) ^ binary.BigEndian.Uint64(ip[8:]))
-	return hash ^ uint64(source.Port())
+	return hash ^ uint64(addr.Port())
 }

@@ -139,6 +139,7 @@ func (ep *Endpoint) charge(from netip.AddrPort, proven bool, sender uint64, w ti
 	if floods = ep.gate.Charge(ep.env.Now(), from, sender, w); proven {
 		return ep.proven.Charge(ep.env.Now(), from, sender, w)
 	}
+	ep.proven.forgetPaid(ep.env.Now())
 	return floods
 }
 

@@ -12,26 +12,27 @@ import "github.com/lanternway/lanternway/internal/identity"
 const losingRate = 0.2
 
 // unanswering are the members who have not answered the latest Samples polls.
-type unanswering [Samples]struct {
-	sample Sample
-	// member is the prefix of its key, or 0 for a vacant place.
-	member uint64
-	// ticks is for how many more it counts as heard.
-	ticks int
+type unanswering struct {
+	// members are the prefixes of their keys, or 0 for a vacant place. Every datagram is compared with them.
+	members [Samples]uint64
+	samples [Samples]int32
+	// ticks is for how many more each counts as heard.
+	ticks [Samples]int8
 }
 
 // Overdue takes the member whose reply to a poll has not come in time.
 func (g *Gauge) Overdue(s Sample, member identity.Key) {
-	place := &g.unanswering[s%Samples]
-	place.sample, place.member, place.ticks = s, member.Prefix(), 0
+	u, i := &g.unanswering, s%Samples
+	u.samples[i], u.members[i], u.ticks[i] = int32(s), member.Prefix(), 0
 }
 
 // heard takes the sender of any authentic datagram. It reports whether that member had passed for silent.
 func (g *Gauge) heard(sender identity.Key) (news bool) {
-	for i := range g.unanswering {
-		if u := &g.unanswering[i]; u.member == sender.Prefix() && g.awaits(u.sample) {
-			news = news || u.ticks == 0
-			u.ticks = ripeAfter - 1
+	u, prefix := &g.unanswering, sender.Prefix()
+	for i := range Samples {
+		if u.members[i] == prefix && g.awaits(Sample(u.samples[i])) {
+			news = news || u.ticks[i] == 0
+			u.ticks[i] = int8(ripeAfter - 1)
 		}
 	}
 	if news {
@@ -49,8 +50,8 @@ func (g *Gauge) awaits(s Sample) bool {
 // the same.
 func (g *Gauge) heardShare() float64 {
 	n := 0
-	for _, u := range g.unanswering {
-		if u.ticks > 0 && g.awaits(u.sample) {
+	for i, ticks := range g.unanswering.ticks {
+		if ticks > 0 && g.awaits(Sample(g.unanswering.samples[i])) {
 			n++
 		}
 	}
@@ -66,8 +67,8 @@ func (g *Gauge) hardlyAnyAnswer() bool {
 }
 
 func (u *unanswering) tick() {
-	for i := range u {
-		u[i].ticks = max(u[i].ticks-1, 0)
+	for i := range u.ticks {
+		u.ticks[i] = max(u.ticks[i]-1, 0)
 	}
 }
 

@@ -15,6 +15,10 @@ import (
 // leastRoom for its garbage is given up.
 const tight, usable, leastRoom = 0.35, 0.98, 0.02
 
+// mostRoom bounds the garbage even while there is room for more. A few survivors keep each page that it has been in,
+// and only objects of their size can use the rest. So pages that garbage takes early on are lost to peers that grow.
+const mostRoom = 0.10
+
 // A Keeper holds a run's resident memory within its limit.
 //
 // Go's collector keeps all that is allocated while it marks. In a heap that is nearly full, that garbage takes
@@ -44,19 +48,20 @@ func (k *Keeper) Check() error {
 	limit := float64(k.limit)
 	if !k.takenOver && read("/gc/heap/live:bytes") > tight*limit {
 		debug.SetMemoryLimit(math.MaxInt64)
+		ballast = nil
 		k.takenOver, k.percent = true, debug.SetGCPercent(-1)
 	}
-	if !k.takenOver || !k.full() {
+	if !k.takenOver {
 		return nil
 	}
 	defer func(start time.Time) { k.stood += time.Since(start) }(time.Now())
 	for k.sweeping.Load() && k.full() {
 		time.Sleep(time.Millisecond)
 	}
-	if !k.full() {
+	allocated := read("/gc/heap/allocs:bytes")
+	if !k.full() && allocated-k.allocated < mostRoom*limit {
 		return nil
 	}
-	allocated := read("/gc/heap/allocs:bytes")
 	if allocated-k.allocated < leastRoom*limit {
 		return fmt.Errorf("the simulation has outgrown %.1f GiB of memory; use fewer nodes, or allow more with GOMEMLIMIT",
 			limit/gib)

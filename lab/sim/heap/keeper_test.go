@@ -13,20 +13,22 @@ func TestAKeeperHoldsANearlyFullHeapWithinItsLimitUntilItIsFull(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
 	k := NewKeeper(limit)
 	defer k.Release()
-	live := make([]byte, 85<<20)
+	live := [][]byte{make([]byte, 75<<20)}
 	runtime.GC()
 	for range 300 {
 		garbage = make([]byte, 1<<20)
 		if err := k.Check(); err != nil {
 			t.Fatal(err)
 		}
+		if taken := mapped(); taken > limit*1.05 {
+			t.Fatalf("the runtime has taken %.0f MiB", taken/(1<<20))
+		}
 	}
-	if allocated := read("/gc/heap/allocs:bytes"); k.collectsAt-allocated > 10<<20 || k.collectsAt < allocated {
-		t.Errorf("the next collection is due after %.0f bytes", k.collectsAt-allocated)
-	}
-	garbage = make([]byte, 10<<20)
-	if k.Check() == nil {
-		t.Errorf("%d MiB of live data were let through", (len(live)+len(garbage))>>20)
+	for k.Check() == nil {
+		live = append(live, make([]byte, 1<<19))
+		if len(live) > 60 {
+			t.Fatal("105 MiB of live data were let through")
+		}
 	}
 	runtime.KeepAlive(live)
 }
