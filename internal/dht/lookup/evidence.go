@@ -49,12 +49,17 @@ func (l *Lookup) near() keyspace.Ball {
 }
 
 // Replicas returns the members whose answers count.
-func (l *Lookup) Replicas() []*Peer { return l.inHome(func(p *Peer) bool { return p.Replica }) }
+func (l *Lookup) Replicas() []*Peer { return l.appendInHome(make([]*Peer, 0, usualHome), isReplica) }
+
+func isReplica(p *Peer) bool { return p.Replica }
+
+// usualHome is more members than a lookup usually asks.
+const usualHome = 32
 
 // inHome returns the members of one kind that stand in the home, within the subnet limit.
 // Liars' lists can have others asked before the honest lists are in.
 func (l *Lookup) inHome(wanted func(*Peer) bool) []*Peer {
-	return l.appendInHome(make([]*Peer, 0, 32), wanted) // This is inlined, so they mostly stay on the caller's stack.
+	return l.appendInHome(make([]*Peer, 0, usualHome), wanted) // This is inlined, so they stay on the stack.
 }
 
 func (l *Lookup) appendInHome(members []*Peer, wanted func(*Peer) bool) []*Peer {

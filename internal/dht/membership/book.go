@@ -20,11 +20,16 @@ const (
 
 // A Book is the address book: peers to turn to when the lists are empty, young or cut off.
 type Book struct {
+	// LastLife says that nothing will ever start from what Entries returns, so it may leave out the lists.
+	LastLife bool
+
 	env     *env.Env
 	members *Members
 	// given are the bootstrap peers. answered has the positions of those that have.
 	given    []wire.Contact
 	answered map[identity.Key]keyspace.Point
+	// reached is those of given that have, with their positions.
+	reached  []wire.Contact
 	founders []identity.Key
 	inviter  identity.Key
 	// mismatched has the version of each that says that we do not belong with it.
@@ -62,21 +67,23 @@ func NewBook(e *env.Env, members *Members, given []wire.Contact, founders []iden
 // SetGiven replaces the bootstrap peers.
 func (b *Book) SetGiven(given []wire.Contact) {
 	b.given = slices.DeleteFunc(slices.Clone(given), func(c wire.Contact) bool { return c.Key == b.env.Self.Key })
+	b.noteReached()
 }
 
 // Given returns the positions of the bootstrap peers that have answered.
 func (b *Book) Given() []keyspace.Point { return slices.Sorted(maps.Values(b.answered)) }
 
-// GivenContacts returns how to reach them.
-func (b *Book) GivenContacts() []wire.Contact {
-	contacts := make([]wire.Contact, 0, len(b.answered))
+// GivenContacts returns how to reach them. The caller must not change the slice.
+func (b *Book) GivenContacts() []wire.Contact { return b.reached }
+
+func (b *Book) noteReached() {
+	b.reached = nil
 	for _, c := range b.given {
 		if position, answered := b.answered[c.Key]; answered {
 			c.Position = position
-			contacts = append(contacts, c)
+			b.reached = append(b.reached, c)
 		}
 	}
-	return contacts
 }
 
 // Name takes the bootstrap peers that are given by name. They count as given, and as silent, before their addresses are known.
@@ -151,6 +158,7 @@ func (b *Book) Heard(id identity.ID) bool {
 		b.answered = map[identity.Key]keyspace.Point{}
 	}
 	b.answered[id.Key] = id.Position
+	b.noteReached()
 	return true
 }
 

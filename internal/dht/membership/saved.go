@@ -55,7 +55,11 @@ func (b *Book) Entries() []disk.Entry {
 	for _, c := range slices.Concat(b.old, b.unlistedSeeds(), m.spread(bookSize/4)) {
 		old = c.Append(old)
 	}
-	for _, r := range []*Roster{&m.Lapsed, &m.Column.Roster, &m.Zone.Roster} {
+	rosters := []*Roster{&m.Lapsed, &m.Column.Roster, &m.Zone.Roster}
+	if b.LastLife {
+		rosters = nil
+	}
+	for _, r := range rosters {
 		for e := range r.In(keyspace.All) {
 			a := e.Announcement()
 			if page = a.Append(page); len(page) >= pageSize {
