@@ -55,12 +55,20 @@ type slot struct {
 	series  membership.Series
 	latest  atomic.Pointer[membership.Block]
 	halves  atomic.Pointer[[2]membership.Slot]
-	// leaves are some that peers have lately had, by a hash of their sets. Most peers pass through the same few.
-	leaves [128]atomic.Pointer[membership.Leaf]
+	// shared begins afresh with each block, so as not to keep old ones alive.
+	shared atomic.Pointer[leaves]
 }
 
+// leaves are some that peers have lately had, by a hash of their sets. Most peers pass through the same few.
+type leaves [64]atomic.Pointer[membership.Leaf]
+
 func (s *slot) Share(l membership.Leaf) *membership.Leaf {
-	place := &s.leaves[keyspace.Mix(l.Set)%uint64(len(s.leaves))]
+	shared := s.shared.Load()
+	if shared == nil {
+		shared = new(leaves)
+		s.shared.Store(shared)
+	}
+	place := &shared[keyspace.Mix(l.Set)%uint64(len(shared))]
 	old := place.Load()
 	sameBlock := old != nil && old.Block == l.Block
 	if sameBlock && old.Set == l.Set {
@@ -97,6 +105,7 @@ func (s *slot) LeafOf(entries []entry) (l membership.Leaf, fits bool) {
 	if s.halves.Load() != nil {
 		return l, false
 	}
+	s.shared.Store(nil)
 	rest := s.Latest().Whole()
 	first := rest.Set == 0
 	rest.Set &^= rest.SetOf(entries)

@@ -24,7 +24,6 @@ type Announcer struct {
 	ep      *rpc.Endpoint
 	members *Members
 	gossip  *Gossip
-	job     rpc.Job
 
 	// addrs are where the peer serves, if anywhere.
 	addrs [2]netip.AddrPort
@@ -39,7 +38,7 @@ type Announcer struct {
 
 // NewAnnouncer returns an Announcer for a peer that does not serve yet.
 func NewAnnouncer(e *env.Env, ep *rpc.Endpoint, gossip *Gossip) *Announcer {
-	a := &Announcer{env: e, ep: ep, members: gossip.members, gossip: gossip, job: rpc.Job{Purpose: wire.ForTable}}
+	a := &Announcer{env: e, ep: ep, members: gossip.members, gossip: gossip}
 	a.timer.Fire, a.review.timer.Fire = func() { a.announce(!a.Listed()) }, a.reviewListing
 	// Gossip only pulls, so those whom we did not know would otherwise not hear of us, nor of those whom we list.
 	gossip.Discovered = func(c wire.Contact) {
@@ -112,7 +111,7 @@ func (a *Announcer) check(announced wire.Announcement) {
 		return
 	}
 	a.checking = append(a.checking, h)
-	a.ep.Call(&a.job, c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
+	a.ep.Call(a.ep.TableJob(), c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
 		a.checking = slices.DeleteFunc(a.checking, func(other head) bool { return other == h })
 		held, known := a.members.held(c.Position)
 		if _, ok := rpc.BodyOf[*wire.Pong](reply); ok && a.members.wants(announced, held, known) {
@@ -150,7 +149,7 @@ func (a *Announcer) announce(toNeighbours bool) {
 		}
 	}
 	for _, c := range recipients {
-		a.ep.Call(&a.job, c, &wire.Announce{Announcement: current}, rpc.ReplyWait, func(*wire.Packet) {})
+		a.ep.Call(a.ep.TableJob(), c, &wire.Announce{Announcement: current}, rpc.ReplyWait, func(*wire.Packet) {})
 	}
 	// If our own list will not have it, nobody's will.
 	if toNeighbours && a.Listed() {
@@ -169,7 +168,8 @@ func (a *Announcer) including(contacts []wire.Contact, e Entry) []wire.Contact {
 // tell gives our announcement to one peer.
 func (a *Announcer) tell(c wire.Contact) {
 	if self, _ := a.members.Get(a.env.Self.Position); a.Listed() {
-		a.ep.Call(&a.job, c, &wire.Announce{Announcement: self.Announcement()}, rpc.ReplyWait, func(*wire.Packet) {})
+		announce := &wire.Announce{Announcement: self.Announcement()}
+		a.ep.Call(a.ep.TableJob(), c, announce, rpc.ReplyWait, func(*wire.Packet) {})
 	}
 }
 

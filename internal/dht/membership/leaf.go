@@ -61,7 +61,7 @@ func (z *Series) Next(entries []Entry, s Slot) *Block {
 		}
 	}
 	if bodies > z.bodies.Cap() || renewals > z.renewals.Cap() {
-		z.begin(len(entries)+BlockSize/8, len(entries)+BlockSize) // Most news are renewals.
+		z.begin(len(entries)*5/4+2, 3*len(entries)+2) // Most news are renewals.
 	}
 	return z.extend(entries, s)
 }

@@ -47,7 +47,8 @@ func (a *Announcer) reviewListing() {
 		return
 	}
 	for _, c := range a.referees() {
-		a.ep.Call(&a.job, c, &wire.Sync{Range: keyspace.Range{First: self, Last: self}}, rpc.ReplyWait, func(reply *wire.Packet) {
+		sync := &wire.Sync{Range: keyspace.Range{First: self, Last: self}}
+		a.ep.Call(a.ep.TableJob(), c, sync, rpc.ReplyWait, func(reply *wire.Packet) {
 			if synced, ok := rpc.BodyOf[*wire.Synced](reply); ok && synced.Covers && a.Listed() {
 				a.compare(c, synced.Announcements)
 			}

@@ -34,7 +34,7 @@ func (g *Gossip) pull(s session, done func(pulled)) {
 		if s.visit {
 			wait = max(wait, rpc.ReplyWait)
 		}
-		g.ep.Call(&g.job, s.partner, g.request(s), wait, func(reply *wire.Packet) {
+		g.ep.Call(g.ep.TableJob(), s.partner, g.request(s), wait, func(reply *wire.Packet) {
 			synced, ok := rpc.BodyOf[*wire.Synced](reply)
 			if !ok {
 				done(pulled{replied: reply != nil || s.news > 0, rest: s.rest, news: s.news})

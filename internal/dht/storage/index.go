@@ -78,7 +78,7 @@ func (x *index) insert(c Copy) {
 	run := x.runs[i]
 	if n := len(run); n == cap(run) {
 		// A store's size is steady, so the usual doubling would mostly stay empty.
-		run = append(make([]Copy, 0, n+n/16+4), run...)
+		run = append(slices.Grow([]Copy(nil), n+n/32+1), run...)
 	}
 	if x.runs[i] = slices.Insert(run, rankOf(run, c.Place()), c); len(run) >= maxRun {
 		x.runs = slices.Replace(x.runs, i, i+1, cut(x.runs[i])...)
