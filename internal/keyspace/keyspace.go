@@ -66,6 +66,11 @@ type Ball struct {
 // Has reports whether point is in b.
 func (b Ball) Has(point Point) bool { return b.Centre.To(point) <= b.Radius }
 
+// Misses reports whether b has no point of the smallest subtree that holds both first and last.
+func (b Ball) Misses(first, last Point) bool {
+	return b.Centre.To(first)&^(Everywhere>>first.Depth(last)) > b.Radius
+}
+
 // Hull returns the smallest subtree that holds b.
 func (b Ball) Hull() Range { return b.Centre.Subtree(bits.LeadingZeros64(uint64(b.Radius))) }
 

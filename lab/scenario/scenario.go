@@ -77,6 +77,8 @@ type Network struct {
 	SyncDelay time.Duration `key:"sync_delay"`
 	// OnDisk has simulated holders keep their records on disk alone, as real ones do beyond 47,000.
 	OnDisk bool `key:"on_disk"`
+	// FullSizeStores gives simulated holders as much room as real ones have. Otherwise they have 25 MiB.
+	FullSizeStores bool `key:"full_size_stores"`
 }
 
 // Churn says how fast honest peers come and go, and how many come back.

@@ -140,6 +140,9 @@ func rankOf(copies []Copy, place wire.Place) int {
 }
 
 func within(copies []Copy, span wire.Span) []Copy {
+	if n := len(copies); n > 0 && span.First.Point < copies[0].Point && copies[n-1].Point < span.Last.Point {
+		return copies
+	}
 	rest := copies[rankOf(copies, span.First):]
 	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].Place().Compare(span.Last) > 0 })]
 }

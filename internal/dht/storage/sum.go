@@ -13,6 +13,14 @@ func (v View) Sum(span wire.Span) (sum uint64, n int) {
 	return part.Sum, int(part.Count)
 }
 
+// Count returns how many copies are in span, or limit if they are more. It looks at no more than that.
+func (v View) Count(span wire.Span, limit int) int { return int(v.first(span, uint32(limit)).Count) }
+
+// Misses reports whether the view can be seen to have nothing from one point to another, without a look at the copies.
+func (v *View) Misses(first, last keyspace.Point) bool {
+	return v.Ours.Misses(first, last) || v.Theirs.Misses(first, last)
+}
+
 // Split cuts span into at most n parts with about as many copies in each.
 func (v View) Split(span wire.Span, n int) []wire.Part {
 	rest := v.first(span, math.MaxUint32)
@@ -48,6 +56,10 @@ func (v *View) first(span wire.Span, limit uint32) (part wire.Part) {
 }
 
 func (v *View) addCopies(to wire.Part, copies []Copy, limit uint32) wire.Part {
+	if len(copies) == 0 || v.Misses(copies[0].Point, copies[len(copies)-1].Point) {
+		v.Store.glances++
+		return to
+	}
 	sum, count, over := to.Sum, to.Count, v.over()
 	v.Store.glances += uint64(len(copies))
 	for i := range copies {
@@ -64,6 +76,10 @@ func (v *View) addCopies(to wire.Part, copies []Copy, limit uint32) wire.Part {
 }
 
 func (v *View) addStubs(to wire.Part, stubs []stub, limit uint32) wire.Part {
+	if v.Misses(stubs[0].point, stubs[len(stubs)-1].point) {
+		v.Store.glances++
+		return to
+	}
 	sum, count, over, parties := to.Sum, to.Count, v.over(), v.Store.vault.stubs.parties.list
 	v.Store.glances += uint64(len(stubs))
 	for i := range stubs {
