@@ -29,7 +29,8 @@ const (
 	// They may be the way to the other side of a partition that has ended.
 	knocks = 2
 	// Once in recheckGap the strays are offered again to those who declined them, and to one lot of those who did not.
-	recheckGap = 10 * time.Minute
+	// A liar asks for every copy again, so a holder with more than maxRechecked takes them in turn.
+	recheckGap, maxRechecked = 10 * time.Minute, chunkSize
 	// If so many members in a row lack a stray that was handed over, everything is handed over again. Liars seldom manage that.
 	strikes = 3
 	// A peer that no neighbour has been able to pull from for retiredAfter hands over all that it holds.
@@ -55,9 +56,11 @@ type courier struct {
 	// listed is when the peer was last a member that strangers reach, or else when it started. retired says that this is long ago.
 	listed  time.Time
 	retired bool
-	// rechecked is when the last recheck was, of so many. repeated is when everything was last handed over again.
+	// rechecked is when the last recheck was. repeated is when everything was last handed over again.
 	rechecked, repeated time.Time
-	rechecks            int
+	// rechecks counts the times that those have begun at the first stray, and recheckFrom is where the next does.
+	rechecks    int
+	recheckFrom wire.Place
 	// pushing says that it hands over what lies within its radius too.
 	pushing bool
 	// pace is run up by what is sent.
@@ -81,10 +84,7 @@ func (c *courier) tick() {
 		c.sweep.knocked = c.sweep.knocking
 	}
 	if c.env.Since(c.rechecked) >= recheckGap {
-		c.rechecked, c.rechecks = c.env.Now(), c.rechecks+1
-		for stray := range c.server.Strays(c.tended(), wire.Everything) {
-			stray.Handover = storage.Handover{Held: stray.Handover.Held &^ (1 << (c.rechecks % 16))}
-		}
+		c.recheck()
 	}
 	if c.begin(); c.sweep != nil || !c.ready() || c.env.Since(c.repeated) < rest || c.ep.Defers() {
 		return
@@ -98,6 +98,23 @@ func (c *courier) tick() {
 		if stray, ok := c.draw(watched, wire.Everything, c.handedOver); ok {
 			c.spotCheck(stray.Listing(), env.Draw(c.env.Rand, c.table.Home(stray.Point), 2*strikes), 0)
 		}
+	}
+}
+
+// recheck has the next maxRechecked strays offered again.
+func (c *courier) recheck() {
+	rest, left := wire.Span{First: c.recheckFrom, Last: wire.Everything.Last}, maxRechecked
+	if rest == wire.Everything {
+		c.rechecks++
+	}
+	c.rechecked, c.recheckFrom = c.env.Now(), wire.Place{}
+	for stray := range c.server.Strays(c.tended(), rest) {
+		if left == 0 {
+			c.recheckFrom = stray.Place()
+			return
+		}
+		left--
+		stray.Handover = storage.Handover{Held: stray.Handover.Held &^ (1 << (c.rechecks % 16))}
 	}
 }
 
