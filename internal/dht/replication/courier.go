@@ -49,8 +49,9 @@ type courier struct {
 	// salt deals the members into the lots of a storage.Handover, so that none can choose whom it shares one with.
 	salt  uint64
 	sweep *sweep
-	// wasCrowded says that the cap was full at the last sounding.
+	// wasCrowded says that the cap was full at the last tick, and sounded is when the last sounding was.
 	wasCrowded bool
+	sounded    time.Time
 	// advancing says that the last sweep has got somewhere.
 	advancing bool
 	// listed is when the peer was last a member that strangers reach, or else when it started. retired says that this is long ago.
@@ -79,7 +80,7 @@ func (c *courier) tick() {
 		c.listed = c.env.Now()
 	}
 	c.retired = c.env.Since(c.listed) >= retiredAfter
-	c.sound()
+	c.soundIfSuspect()
 	if c.sweep != nil {
 		c.sweep.knocked = c.sweep.knocking
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -15,15 +16,36 @@ import (
 // or who has strays that nobody has acknowledged, finds out whether the homes lack its other copies. If they do it
 // pushes: it hands over all that it has, as if it were strays.
 
-// sound lists some copies for one neighbour, and asks the home about one that the neighbour lacks.
-func (c *courier) sound() {
+// soundGap is the time between two soundings of a holder that has both reasons for them. One often misses, because the
+// neighbour has just pulled the copies that it lists, and meanwhile the homes deny the rest.
+const soundGap = 2 * time.Second
+
+// soundIfSuspect is for each tick.
+func (c *courier) soundIfSuspect() {
 	// A push makes the peer a needed source for all its keys, so a cap that is full for a moment is not reason enough.
 	staysCrowded := c.wasCrowded && c.ep.Crowded()
 	c.wasCrowded = c.ep.Crowded()
-	suspects := staysCrowded || (c.sweep != nil && c.sweep.stage < spreading)
-	if !suspects || !c.ready() || c.pushing {
+	if staysCrowded || c.hasOnlyCopies() {
+		c.sound()
+	}
+}
+
+// soundIfPressed is for each step of a sweep.
+func (c *courier) soundIfPressed() {
+	if c.hasOnlyCopies() && c.ep.Crowded() && c.env.Since(c.sounded) >= soundGap {
+		c.sound()
+	}
+}
+
+// hasOnlyCopies reports whether a sweep is at copies that nobody has acknowledged.
+func (c *courier) hasOnlyCopies() bool { return c.sweep != nil && c.sweep.stage < spreading }
+
+// sound lists some copies for one neighbour, and asks the home about one that the neighbour lacks.
+func (c *courier) sound() {
+	if !c.ready() || c.pushing {
 		return
 	}
+	c.sounded = c.env.Now()
 	present := slices.DeleteFunc(c.neighbours(), func(n wire.Contact) bool {
 		return c.table.Silent(n.Position) || !c.Ball().Has(n.Position)
 	})
@@ -95,7 +117,7 @@ func (c *courier) probe(to wire.Contact, listed []wire.Listing, heard func(*wire
 
 // dealing reports whether the peer is pushing copies that nobody else has yet. It then lets nobody pull,
 // so that each leaves it once. Members get the rest from each other.
-func (c *courier) dealing() bool { return c.pushing && c.sweep != nil && c.sweep.stage < spreading }
+func (c *courier) dealing() bool { return c.pushing && c.hasOnlyCopies() }
 
 // endPush leaves the copies within the radius to the neighbours again, and forgets who has acknowledged them.
 // If they become strays, it is for other homes.

@@ -4,7 +4,9 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -17,13 +19,17 @@ const (
 	// A member that has missed one request gets so many more before its keys are taken over.
 	secondChances = 2
 	// A radius shrinks only once it can lose one part in surplus. Churn alone would soon widen it again.
+	// Such a fall means that the network is growing or mending, so for the length of a rest the radius follows closely.
 	surplus = 4
 )
 
 func (r *Repairer) resize() {
 	anyone := func(membership.Entry) bool { return true }
 	wanted := max(r.members.Radius(heldSize), r.reach(membership.HomeSize, anyone), r.span())
-	if r.catchUp.done && wanted >= r.radius-r.radius/surplus {
+	switch {
+	case wanted < r.radius-r.radius/surplus:
+		r.shrunk = r.env.Now()
+	case r.catchUp.done && r.env.Since(r.shrunk) >= rest:
 		wanted = max(wanted, r.radius)
 	}
 	r.radius = wanted
@@ -84,7 +90,7 @@ func (r *Repairer) Noticed(position keyspace.Point, silent bool) {
 		r.doubted = append(r.doubted, position)
 		r.env.After(0, func() { r.askAgain(position, secondChances) })
 	} else {
-		r.env.After(0, func() { r.lookAround(position, false) })
+		r.env.After(0, func() { r.welcome(position) })
 	}
 }
 
@@ -98,20 +104,14 @@ func (r *Repairer) askAgain(position keyspace.Point, chances int) {
 	}
 	r.doubted = slices.DeleteFunc(r.doubted, func(p keyspace.Point) bool { return p == position })
 	if r.table.Silent(position) {
-		r.lookAround(position, true)
+		r.lookAround(position)
 	}
 }
 
-// lookAround takes a member that has come or gone. Accidents take many at once, so the two next to it are tried who may
-// have done the same.
-func (r *Repairer) lookAround(position keyspace.Point, silent bool) {
-	allowed := r.catchUp.done && r.prompted.AllowN(r.env.Now(), 1)
-	if !allowed {
+// lookAround takes a member that has gone. Accidents take many at once, so the two next to it are tried.
+func (r *Repairer) lookAround(position keyspace.Point) {
+	if !r.mayPrompt() {
 		return
-	}
-	c, listed := r.members.ContactAt(position)
-	if listed && !silent && position != r.env.Self.Position {
-		r.enqueue(c)
 	}
 	tried := 0
 	for e := range r.members.Live(&r.members.Zone.Roster, position) {
@@ -119,7 +119,7 @@ func (r *Repairer) lookAround(position keyspace.Point, silent bool) {
 			break
 		}
 		c, usable := r.members.Contact(e)
-		if !usable || c.Key == r.env.Self.Key || r.table.Silent(e.Position) == silent {
+		if !usable || c.Key == r.env.Self.Key || r.table.Silent(e.Position) {
 			continue
 		}
 		due := r.enqueue(c)
@@ -129,3 +129,31 @@ func (r *Repairer) lookAround(position keyspace.Point, silent bool) {
 	}
 	r.Review()
 }
+
+// welcome takes a member that has come, or come back. It may be the first from beyond a partition that has ended, so
+// two of the silent are pinged. Those Pings go ahead of repair, since the other side's pulls soon fill the upload cap.
+func (r *Repairer) welcome(position keyspace.Point) {
+	var silent []wire.Contact
+	watched := keyspace.Ball{Centre: r.env.Self.Position, Radius: r.watched()}
+	for e := range r.members.Live(&r.members.Zone.Roster, watched.Centre) {
+		if !watched.Has(e.Position) {
+			break
+		}
+		if c, usable := r.members.Contact(e); usable && r.gone(e.Position) {
+			silent = append(silent, c)
+		}
+	}
+	for _, c := range env.Draw(r.env.Rand, silent, 2) {
+		r.ep.Call(&rpc.Job{Purpose: wire.ForTable}, c, &wire.Ping{}, rpc.ReplyWait, func(*wire.Packet) {})
+	}
+	if !r.mayPrompt() {
+		return
+	}
+	if c, listed := r.members.ContactAt(position); listed && position != r.env.Self.Position {
+		r.enqueue(c)
+	}
+	r.Review()
+}
+
+// mayPrompt takes one turn from the budget for sessions beyond the routine, and reports whether there was one.
+func (r *Repairer) mayPrompt() bool { return r.catchUp.done && r.prompted.AllowN(r.env.Now(), 1) }

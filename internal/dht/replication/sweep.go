@@ -136,6 +136,7 @@ func (c *courier) advance() {
 		c.env.Reset(&c.timer, wait)
 		return
 	}
+	c.soundIfPressed()
 	c.gather()
 	switch {
 	case len(s.ready) > 0:
