@@ -96,6 +96,9 @@ func (r *Repairer) noteRefusal(with wire.Contact, o Outcome) {
 	if o.Differed {
 		r.sources.unfinished(with.Position, o)
 	}
+	if o.Differed && o.CaughtUp {
+		r.noteTurnedAway(with)
+	}
 }
 
 // takePulled keeps the copies that were pulled, and tells the session what came of them.
@@ -126,6 +129,9 @@ func (r *Repairer) takePulled(s *Session, asked *wire.Pull, pulled *wire.Pulled,
 	}
 	if news > 0 {
 		r.pulled = r.env.Now()
+	}
+	if news > 0 && pulled.More && s.outcome.CaughtUp {
+		r.noteFilling(from)
 	}
 }
 

@@ -1,0 +1,72 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// Most of a peer's neighbours may be liars, or have lost their disks too, so it is not enough that most are through.
+// A round goes on while any one neighbour who has caught up is filling the peer. A liar can sign records without end,
+// so that counts only for a time after the peer has fallen behind.
+
+const (
+	// neededWait is that time for a peer whom readers need. For others it is longestWait.
+	neededWait = 3 * time.Minute
+	// A neighbour has stopped filling the peer after fillGap in which it has given no news, or had no more.
+	fillGap = 20 * time.Second
+)
+
+// noteFilling takes a neighbour who has given news, and has more.
+func (r *Repairer) noteFilling(with wire.Contact) {
+	if a := r.attemptWith(with); a != nil {
+		a.filled = r.env.Now()
+	}
+}
+
+// noteTurnedAway takes a neighbour who has caught up and differs, but is too busy to give anything. It may be filling
+// many others, so a peer that came with nothing gives it the round's first fillGap to begin.
+func (r *Repairer) noteTurnedAway(with wire.Contact) {
+	if r.catchUp.once || r.keptRecords() {
+		return
+	}
+	if a := r.attemptWith(with); a != nil && a.filled.IsZero() {
+		a.filled = r.catchUp.round.began
+	}
+}
+
+// attemptWith returns how far the round under way has got with a neighbour, or nil.
+func (r *Repairer) attemptWith(with wire.Contact) *attempt {
+	if r.catchUp.round == nil {
+		return nil
+	}
+	return r.catchUp.round.attemptWith(with)
+}
+
+// fills reports whether a neighbour is filling the peer, which has not yet been behind for limit.
+func (r *Repairer) fills(a *attempt, limit time.Duration) bool {
+	if r.catchUp.done || r.env.Since(r.catchUp.fell) >= limit {
+		return false
+	}
+	return a.pending() && r.env.Since(a.filled) < fillGap
+}
+
+// filling reports whether any neighbour fills the peer.
+func (r *Repairer) filling(this *round, limit time.Duration) bool {
+	return slices.ContainsFunc(this.neighbours, func(a *attempt) bool { return r.fills(a, limit) })
+}
+
+// resumeFilling has another session follow one that was cut short. If that brought nothing, the neighbour has most
+// likely reached its upload cap, and refusals take from that too.
+func (r *Repairer) resumeFilling(this *round, a *attempt) {
+	pause := backOff
+	if a.News == 0 {
+		pause = fillGap / 4
+	}
+	this.out++
+	r.env.After(r.env.Jitter(pause), func() {
+		this.todo, this.out = append(this.todo, a), this.out-1
+		r.advanceRound(this)
+	})
+}
