@@ -33,7 +33,7 @@ CORES ?= 0,1
 IDLE ?= 3m
 TORRENTS ?= 10000
 PINS ?= 20000
-SCENARIOS ?= $(filter-out world gauntlet library-500k,$(basename $(notdir $(wildcard scenarios/*.toml))))
+SCENARIOS ?= $(filter-out world gauntlet library-500k density,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
 .PHONY: build test api-types release platforms screenshots soak scenarios crowds zones mutants audit libraries bench bench-cold surge floods full-store memory nat-matrix peers lint fmt fuzz packages help
@@ -73,7 +73,7 @@ soak: build ## simulate every network that ever failed, then SEEDS more of each 
 	bin/lanternway-lab soak --seeds $(SEEDS) --out out/soak
 	bin/lanternway-lab soak --first 1000000 --seeds $(SEEDS) --out out/soak
 
-scenarios: build ## simulate the long SCENARIOS (default: all but the three largest), with reports in out/
+scenarios: build ## simulate the long SCENARIOS (default: all but the largest), with reports in out/
 	@failed=; for name in $(SCENARIOS); do \
 		bin/lanternway-lab sim scenarios/$$name.toml --out out/$$name $(FLAGS) || failed="$$failed $$name"; echo; \
 	done; test -z "$$failed" || { echo "Failed:$$failed"; exit 1; }

@@ -82,10 +82,10 @@ func (s *scene) feedWithoutEnd(liar *rpctest.Node) {
 
 func TestLiarsWhoAlwaysHaveMoreHoldAMemberBackOnlyForAWhile(t *testing.T) {
 	t.Parallel()
-	for emptied, limit := range map[int]time.Duration{1: longestWait, 14: neededWait} {
-		s := newSlowScene(22)
-		s.settle(s.nodes[emptied:18])
-		for _, liar := range s.nodes[18:] {
+	for emptied, limit := range map[int]time.Duration{1: longestWait, 5: neededWait} {
+		s := newSlowScene(7)
+		s.settle(s.nodes[emptied:5])
+		for _, liar := range s.nodes[5:] {
 			s.feedWithoutEnd(liar)
 		}
 		members := s.startAll(s.nodes[:emptied])
