@@ -27,6 +27,8 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [sources.md](sources.md) | Named sources in place of doubt, and four rules that lost |
 | [capacity.md](capacity.md) | No gap between an ordinary home and a proved crowd |
 | [bulk-repair.md](bulk-repair.md) | What repair costs, change by change |
+| [density.md](density.md) | Repair with 58,000 copies at each holder, and a radius that would not stand still |
+| [filling.md](filling.md) | Why emptied members served early, and how long a member now waits |
 | [look-alike-histories.md](look-alike-histories.md) | What a reader can and cannot tell apart |
 | [floods-and-earlier-peers.md](floods-and-earlier-peers.md) | Four floods, each cured by a small memory |
 | [loss-and-recovery.md](loss-and-recovery.md) | Telling loss from death, and recovering from an overload |

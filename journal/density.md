@@ -1,0 +1,55 @@
+# Repair at the density of a billion records
+
+## The problem
+
+A billion records, among 2 million devices of which a quarter serve, are 2,000 for each member and 48,000 in each home. The aim was that repair stays within 1,500 B/s there. Nothing had been run at that density under churn.
+
+[scenarios/density.toml](../scenarios/density.toml) has 2,000 peers, of which 400 are honest members and 400 are Sybils. A holder keeps a little more than its homes need, so it has about 58,000 copies. All figures here are simulated.
+
+**The first run measured 12,920 B/s,** over five minutes. By arithmetic, filling the newcomers should cost about 750.
+
+## Where the bytes went
+
+I counted the bytes of each kind of message with `scale=0.2`, and how far each holder's radius moved. These are minutes 10 to 12 of one seed, in which no newcomer was being filled.
+
+| B/s from each member | Before | After |
+|---|---|---|
+| Handing strays over | 6,200 | 6 |
+| Pulls and their replies | 1,790 | 165 |
+| Comparisons | 925 | 395 |
+| Pings | 0 | 21 |
+| Audits, and polls about order | 350 | 320 |
+| All repair | 9,278 | 910 |
+| Copies a second by which the radius grew | 224 | 0 |
+
+A holder's radius reaches as far as it is among the 24 closest members who are not silent, and one missed request made a member silent. Half of the members were Sybils who ignore one request in five.
+So the radius swung out and back all the time, by a whole store in every four minutes. Each new swing outwards pulled thousands of copies, and each swing back made them strays, which are offered to 8 members. The Sybils among those asked for every copy, and again at each recheck.
+With 900 copies at each holder, the same had passed for the ordinary price of Sybils.
+
+## What was changed
+
+These three were measured only together.
+
+1. **A member that misses a request is pinged twice** before its keys are taken over. That delays a real take-over by at most two patiences. It also ends the five sessions that each false silence used to prompt, which took the sessions of a member from 0.7 a second to 0.2.
+2. **A radius shrinks only when it can lose a quarter.** Real churn moves it too, and a liar can stay silent through three requests as easily as through one. After such a fall it follows closely for five minutes, so it ends where it should when a network has doubled or mended.
+3. **A recheck covers 1,024 strays,** and the next one goes on from there. A small store is rechecked as before.
+
+## A test that had passed by luck
+
+`TestOneLiarDoesNotUseUpTheTimeThatABusyHolderIsWaitedFor` then failed: 30 s after a partition, homes still denied records that only the returning holder had. With the first two changes turned off it failed on 5 seeds of 8 too. The test is unchanged.
+
+| Code | Seeds with false not-founds |
+|---|---|
+| Without the first two changes | 5 of 8 |
+| With them | 6 of 8 |
+| A member that answers again has two of the silent pinged, ahead of repair. Before, they got sessions, which waited behind the other side's pulls for up to 30 s | 1 of 8 |
+| The same, and the radius follows closely after a large fall | 1 of 8 |
+| Also, a sounding lists scattered copies and not one stretch. It only moved the failure to another seed, and was dropped | 1 of 8 |
+| In its place, a holder with a full cap and unacknowledged strays sounds every 2 s and not every 10 | **0 of 16** |
+
+## The lab
+
+- Simulated holders had a quota of 25 MiB, where real ones have 372. At this density they counted as nearly full, and made a second session after each first. The scenario sets `full_size_stores`.
+- A session went through the whole store about eight times. It now skips runs that lie outside either radius, and stops counting once it knows enough. With the larger quota, that took the simulator from about 12 core-seconds for each second to 2. The steady radius took it to about 0.6.
+- Real holders of so many copies keep them in a vault. The simulated ones have them in memory, since a simulated disk for each would double the run's size.
+- With `setup` alone, no first record would have been renewed within three hours. `joins` spreads them over 11 hours. About 4% are then overdue at the start, and are renewed in the warm-up.
