@@ -25,6 +25,8 @@ A liar can sign any number of records, with any dates. So nothing in the records
 
 My first version began a new round for that. Each has a roll call of up to 140 members, and a liar could have caused one every few seconds. The round now stays open, and only the sessions with those who are filling are repeated.
 
+`TestOneNeighbourWithEndlessNewsCannotDrawOutARestart` then failed, with 31 s against 1. So a member that has kept its store still believes a quorum of neighbours who have caught up.
+
 The limit is 10 minutes, as for a member that is outvoted. If most neighbours are behind, readers have no quorum meanwhile, so it is 3 minutes. **That is the price:** after most of a home has restarted, a liar who keeps giving records can hold it back for 3 minutes, where it was 20 s.
 
 ## Results

@@ -28,13 +28,16 @@ func (r *Repairer) noteFilling(with wire.Contact) {
 // noteTurnedAway takes a neighbour who has caught up and differs, but is too busy to give anything. It may be filling
 // many others, so a peer that came with nothing gives it the round's first fillGap to begin.
 func (r *Repairer) noteTurnedAway(with wire.Contact) {
-	if r.catchUp.once || r.keptRecords() {
+	if !r.cameEmpty() {
 		return
 	}
 	if a := r.attemptWith(with); a != nil && a.filled.IsZero() {
 		a.filled = r.catchUp.round.began
 	}
 }
+
+// cameEmpty reports whether the peer has started with nothing, and has yet to serve.
+func (r *Repairer) cameEmpty() bool { return !r.catchUp.once && !r.keptRecords() }
 
 // attemptWith returns how far the round under way has got with a neighbour, or nil.
 func (r *Repairer) attemptWith(with wire.Contact) *attempt {
@@ -45,8 +48,12 @@ func (r *Repairer) attemptWith(with wire.Contact) *attempt {
 }
 
 // fills reports whether a neighbour is filling the peer, which has not yet been behind for limit.
-func (r *Repairer) fills(a *attempt, limit time.Duration) bool {
+func (r *Repairer) fills(this *round, a *attempt, limit time.Duration) bool {
 	if r.catchUp.done || r.env.Since(r.catchUp.fell) >= limit {
+		return false
+	}
+	// A peer that has kept its store lacks little, and believes a quorum. So a few liars cannot draw out every restart.
+	if this.shortened && !r.cameEmpty() {
 		return false
 	}
 	return a.pending() && r.env.Since(a.filled) < fillGap
@@ -54,7 +61,7 @@ func (r *Repairer) fills(a *attempt, limit time.Duration) bool {
 
 // filling reports whether any neighbour fills the peer.
 func (r *Repairer) filling(this *round, limit time.Duration) bool {
-	return slices.ContainsFunc(this.neighbours, func(a *attempt) bool { return r.fills(a, limit) })
+	return slices.ContainsFunc(this.neighbours, func(a *attempt) bool { return r.fills(this, a, limit) })
 }
 
 // resumeFilling has another session follow one that was cut short. If that brought nothing, the neighbour has most

@@ -21,7 +21,7 @@ func (ss *sources) inherit(this *round, footing footing) {
 			ss.unfinished(a.with.Position, a.Outcome)
 		}
 	}
-	if first := !ss.r.catchUp.once && !ss.r.keptRecords(); first {
+	if ss.r.cameEmpty() {
 		ss.newUntil = ss.caughtUp.Add(neededFor)
 	}
 	if footing != amongSettled && ss.unsettled() && ss.caughtUp.Before(ss.newUntil) {
