@@ -51,24 +51,30 @@ func (s *Store) compact() error {
 	return cmp.Or(s.closeFile(), s.reopen(), c.err)
 }
 
-// rewrite replaces the log with one that has only what stands, and opens that. pause reports false to have it give up.
+// rewrite replaces the log with one that has only what stands, and opens that. It leaves the log as it is unless three
+// fifths are dead, so one that is mostly growing is not copied again and again. pause reports false to have it give up.
 func (s *Store) rewrite(pause func() bool) error {
-	var w *logWriter
-	var live int64
-	err := files.Replace(s.path, 0o600, func(f *os.File) error {
-		w = newLogWriter(f)
-		began, written := s.head, s.head.end
-		old := &pausing{file: s.file, left: stretch, pause: func() (int64, bool) {
-			w.failure = cmp.Or(w.failure, f.Sync())
-			goOn, before := pause(), written
-			written = s.head.end
-			// It reads the log a few times over, and is to be done before that has grown by much.
-			return stretch + 32*(written-before), goOn && w.failure == nil
-		}}
-		read, err := replay(io.NewSectionReader(old, 0, began.end), func(e dht.Entry) {
-			live += int64(entriesSize(e))
-			w.add(e)
-		})
+	w, began, written := newLogWriter(nil), s.head, s.head.end
+	old := io.NewSectionReader(&pausing{file: s.file, left: stretch, pause: func() (int64, bool) {
+		if w.file != nil {
+			w.failure = cmp.Or(w.failure, w.file.Sync())
+		}
+		goOn, before := pause(), written
+		written = s.head.end
+		// It reads the log a few times over, and is to be done before that has grown by much.
+		return stretch + 32*(written-before), goOn && w.failure == nil
+	}}, 0, began.end)
+	live, err := findStanding(old, maxKeys)
+	if err != nil {
+		return err
+	}
+	if 5*live.size > 2*began.end {
+		s.live = live.size
+		return nil
+	}
+	err = files.Replace(s.path, 0o600, func(f *os.File) error {
+		w.file = f
+		read, err := live.replay(old, w.add)
 		if err != nil || read != began {
 			return cmp.Or(w.failure, err, error(damage("it lacks what was written to it")))
 		}
@@ -77,7 +83,7 @@ func (s *Store) rewrite(pause func() bool) error {
 	if err != nil {
 		return err
 	}
-	s.head, s.live, s.size = w.head, live, w.head.end
+	s.head, s.live, s.size = w.head, live.size, w.head.end
 	s.file, err = os.OpenFile(s.path, os.O_RDWR, 0)
 	return err
 }

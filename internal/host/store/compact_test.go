@@ -13,14 +13,14 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/disk"
 )
 
-// largeStore returns one with more keys than a pass has room for, and more bytes than a stretch.
+// largeStore returns one with more keys than a pass has room for, and more bytes than a stretch. Two thirds are dead.
 func largeStore(t *testing.T, dir string) (*Store, model) {
 	s, entries := open(t, dir, nil), make([]dht.Entry, maxKeys*3/2)
 	for i := range entries {
 		entries[i] = dht.Entry{Shelf: disk.Shelf(i % 2), Key: fmt.Sprint(i / 2), Value: fmt.Sprintf("%100d", i)}
 	}
 	for some := range slices.Chunk(entries, 20_000) {
-		check(t, s.Write(some))
+		check(t, errors.Join(s.Write(some), s.Write(some), s.Write(some)))
 	}
 	return s, model{}.with(entries)
 }
@@ -59,4 +59,24 @@ func TestACompactionThatIsUnderWayEndsWithItsStore(t *testing.T) {
 		t.Errorf("it had paused: %t, and has left %v", paused, left)
 	}
 	open(t, dir, model{}.with(entries))
+}
+
+func TestALogIsCopiedOnlyOnceMostOfItIsDead(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	seed, live := s.head.seed, int64(0)
+	for round := range 4 {
+		for i := range 40 {
+			entry := dht.Entry{Key: fmt.Sprint(i), Value: strings.Repeat("x", slack/8)}
+			check(t, errors.Join(s.Write([]dht.Entry{entry}), s.Tidy()))
+			if round == 0 {
+				live += int64(entriesSize(entry))
+			}
+			if s.head.end > 3*live+slack {
+				t.Fatalf("the log has %d bytes for %d", s.head.end, live)
+			}
+		}
+		if round < 2 && s.head.seed != seed {
+			t.Fatalf("it was copied in round %d", round)
+		}
+	}
 }

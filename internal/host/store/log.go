@@ -27,6 +27,7 @@ const (
 	magic     = family + "2\n"
 	headSize  = 4096
 	frameHead = 8
+	entryHead = 1 + 2 + 3
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -85,7 +86,7 @@ func parseHead(log []byte) (h head, err error) {
 // entriesSize returns what entries take in a frame.
 func entriesSize(entries ...dht.Entry) (size int) {
 	for _, e := range entries {
-		size += 1 + 2 + 3 + len(e.Key) + len(e.Value)
+		size += entryHead + len(e.Key) + len(e.Value)
 	}
 	return size
 }

@@ -267,13 +267,13 @@ func (s *Store) Write(entries []dht.Entry) error {
 }
 
 // Tidy does what need not hold up a Write: it tops up the reserve, and compacts
-// the log once half of it may be dead. An error means that the disk is full or
+// the log once two thirds of it may be dead. An error means that the disk is full or
 // failing, and that Write will go on working for a while at best.
 func (s *Store) Tidy() error {
 	if err := s.reopen(); err != nil {
 		return err
 	}
-	if s.compaction != nil || s.head.end > 2*s.live+slack {
+	if s.compaction != nil || s.head.end > 3*s.live+slack {
 		if err := s.compact(); err != nil {
 			return err
 		}

@@ -91,7 +91,7 @@ func TestCompactionKeepsWhatTakesManyFrames(t *testing.T) {
 	}
 	dir := t.TempDir()
 	s := open(t, dir, nil)
-	check(t, errors.Join(s.Write(entries), s.Write(entries), s.Tidy(), s.Close()))
+	check(t, errors.Join(s.Write(entries), s.Write(entries), s.Write(entries), s.Tidy(), s.Close()))
 	if s = open(t, dir, model{}.with(entries)); s.head.end > s.live+2*headSize {
 		t.Errorf("the log takes %d bytes for %d", s.head.end, s.live)
 	}
