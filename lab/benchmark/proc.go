@@ -53,14 +53,22 @@ func anonymousMiB(pid int) (float64, error) { return sumMiB(pid, "smaps_rollup",
 // peakMiB returns the most memory that a process has ever had, its program's text included.
 func peakMiB(pid int) (float64, error) { return sumMiB(pid, "status", "VmHWM") }
 
-func sumMiB(pid int, file, prefix string) (mib float64, err error) {
+// writtenBytes returns how much a process has caused to be written to disks.
+func writtenBytes(pid int) (float64, error) { return sumOf(pid, "io", "write_bytes") }
+
+func sumMiB(pid int, file, prefix string) (float64, error) {
+	kib, err := sumOf(pid, file, prefix)
+	return kib / 1024, err
+}
+
+func sumOf(pid int, file, prefix string) (sum float64, err error) {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
 	for line := range strings.Lines(string(text)) {
 		var name string
-		var kib float64
-		if _, err := fmt.Sscan(line, &name, &kib); err == nil && strings.HasPrefix(name, prefix) {
-			mib += kib / 1024
+		var number float64
+		if _, err := fmt.Sscan(line, &name, &number); err == nil && strings.HasPrefix(name, prefix) {
+			sum += number
 		}
 	}
-	return mib, err
+	return sum, err
 }
