@@ -49,18 +49,20 @@ func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) 
 
 // provided yields the keys that n provides. The core waits only while a stride is gathered.
 func (n *Node) provided(yield func(Key) bool) {
+	const stride = 8 * publish.Stride
+	var keys []Key
 	for from, more := keyspace.Point(0), true; more; runtime.Gosched() {
-		more = false
-		var keys []Key
-		n.driver.Inspect(func(p *dht.Peer, now time.Time) {
+		more, keys = false, keys[:0]
+		n.driver.Inspect(func(p *dht.Peer, _ time.Time) {
 			seen := 0
-			for point, o := range p.Owned(from) {
-				if seen++; seen > publish.Stride {
+			for point, label := range p.Provided(from) {
+				seen++
+				if seen > stride {
 					from, more = point, true
 					return
 				}
-				if o.Key.Kind == record.Provider && o.Stands(now) {
-					keys = append(keys, Key{string(o.Label)})
+				if len(label) > 0 {
+					keys = append(keys, Key{string(label)})
 				}
 			}
 		})
@@ -92,7 +94,15 @@ func least[T any](all iter.Seq[T], limit int, compare func(a, b T) int) (kept []
 	return kept, total
 }
 
-func (n *Node) publicationsFrom(owned []dht.Owned) (published []Publication) {
+func (n *Node) publicationsFrom(owned []dht.Owned) []Publication {
+	published := n.namelessFrom(owned)
+	for i, p := range published {
+		published[i].Name = n.names.Of(p.Key.String())
+	}
+	return published
+}
+
+func (n *Node) namelessFrom(owned []dht.Owned) (published []Publication) {
 	now := n.Now() // After a sleep that is later than the core knows.
 	for _, o := range owned {
 		o = o.At(now)
@@ -100,7 +110,7 @@ func (n *Node) publicationsFrom(owned []dht.Owned) (published []Publication) {
 			Key: Key{string(o.Label)}, Offer: Offer{Addresses: multiaddrsFrom(o.Addresses), Lifetime: o.Lifetime, Once: !o.Renew},
 			Saved: o.Saved, Owed: o.Owed, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,
 		}
-		if pub.Name = n.names.Of(pub.Key.String()); !o.Record.IsZero() {
+		if !o.Record.IsZero() {
 			pub.Record = recordFrom(o.Record)
 		}
 		published = append(published, pub)

@@ -52,3 +52,42 @@ func TestANodeStartsThoughItsNamesCannotBeRead(t *testing.T) {
 		t.Errorf("its library is %+v, with %v", page, err)
 	}
 }
+
+// So many keys rest, have their names on disk, and are sorted there. Without a folder each page takes a pass instead.
+func TestALargeLibraryIsListedInOrderAfterARestart(t *testing.T) {
+	t.Parallel()
+	cfg := Config{Dir: t.TempDir(), Network: NewDevnet()}
+	n := start(t, cfg)
+	var keys []Key
+	var want []shelfMark
+	names := map[Key]string{}
+	for i := range 30_000 {
+		name := []string{"", "plain ", `"quoted":"\`, "é <&>\n"}[i%4] + fmt.Sprint(i%5000)
+		keys, want, names[keyNamed(i)] = append(keys, keyNamed(i)), append(want, shelfMark{name, keyNamed(i)}), name
+	}
+	const withdrawn = 2000
+	check(t, n.SetNames(names))
+	check(t, n.ProvideAll(t.Context(), keys, Offer{}))
+	check(t, n.WithdrawAll(t.Context(), keys[:withdrawn]))
+	check(t, n.Close())
+	want = slices.SortedFunc(slices.Values(want[withdrawn:]), shelfMark.compare)
+
+	n = start(t, cfg)
+	for _, dir := range []string{cfg.Dir, filepath.Join(cfg.Dir, "missing")} {
+		n.dir = dir
+		var got []shelfMark
+		for cursor := ""; len(got) == 0 || cursor != ""; {
+			page, err := n.SearchLibrary("", 10_000, cursor)
+			if err != nil || page.Total != len(want) {
+				t.Fatalf("a total of %d, and the error %v", page.Total, err)
+			}
+			for _, p := range page.Publications {
+				got = append(got, shelfMark{p.Name, p.Key})
+			}
+			cursor = page.Next
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("sorting in %s lists %d keys of %d, or others, or in another order", dir, len(got), len(want))
+		}
+	}
+}

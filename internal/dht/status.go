@@ -159,6 +159,14 @@ func (p *Peer) Owned(from keyspace.Point) iter.Seq2[keyspace.Point, Owned] {
 	return p.publisher.Owned(from)
 }
 
+// Provided is [publish.Publisher.Provided].
+func (p *Peer) Provided(from keyspace.Point) iter.Seq2[keyspace.Point, []byte] {
+	return p.publisher.Provided(from)
+}
+
+// Glance is [publish.Publisher.Glance].
+func (p *Peer) Glance(key record.Key) (Owned, bool) { return p.publisher.Glance(key) }
+
 // Pointers returns those that the peer publishes.
 func (p *Peer) Pointers() []Owned { return p.publisher.Pointers() }
 

@@ -9,7 +9,9 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"unicode/utf8"
 )
 
 const (
@@ -73,9 +75,7 @@ func (n *Names) scan(visit func(key, name string, offset int64)) error {
 	lines, offset := bufio.NewReaderSize(f, 1<<16), int64(0)
 	for {
 		line, err := lines.ReadBytes('\n')
-		for key, name := range parseNames(line) {
-			visit(key, name, offset)
-		}
+		parseNames(line, func(key, name string) { visit(key, name, offset) })
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
@@ -86,9 +86,33 @@ func (n *Names) scan(visit func(key, name string, offset int64)) error {
 	}
 }
 
-func parseNames(line []byte) (names map[string]string) {
+func parseNames(line []byte, visit func(key, name string)) {
+	if key, name, ok := parsePlain(line); ok {
+		visit(key, name)
+		return
+	}
+	var names map[string]string
 	_ = json.Unmarshal(line, &names) // A torn line has none.
-	return names
+	for key, name := range names {
+		visit(key, name)
+	}
+}
+
+// parsePlain reads a line as appendName writes it if nothing has to be escaped, in a tenth of the decoder's time.
+func parsePlain(line []byte) (key, name string, ok bool) {
+	text, opens := strings.CutPrefix(string(line), `{"`)
+	text, closes := strings.CutSuffix(text, "\"}\n")
+	key, name, paired := strings.Cut(text, `":"`)
+	plain := strings.Count(text, `"`) == 2 && !strings.Contains(text, `\`) && utf8.ValidString(text)
+	whole := opens && closes && paired
+	return key, name, whole && plain
+}
+
+// Empty reports whether no key has been given a name.
+func (n *Names) Empty() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.lines == 0
 }
 
 // Of returns the name of key, or "" if it has none or the disk cannot give it.
@@ -102,7 +126,13 @@ func (n *Names) latest(key string) (name string, offset int64) {
 	name, offsets, reader := n.locate(key)
 	for _, offset := range slices.Backward(offsets) {
 		line, _ := bufio.NewReaderSize(io.NewSectionReader(reader, offset, math.MaxInt32), 256).ReadBytes('\n')
-		if name, ok := parseNames(line)[key]; ok {
+		found := false
+		parseNames(line, func(other, its string) {
+			if other == key {
+				name, found = its, true
+			}
+		})
+		if found {
 			return name, offset
 		}
 	}

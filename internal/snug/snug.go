@@ -74,14 +74,32 @@ func (p *Pages[T]) makeRoom(page, offset, size int) (int, int) {
 	return page, offset
 }
 
-// Remove takes out the item of a given size at an offset of a page.
-func (p *Pages[T]) Remove(page, offset, size int) {
+// Replace puts any number of items, but at least one, in place of those of a page, or of the first if there is none
+// yet. That is much quicker than inserting them one by one, which would fill the same page again and again.
+func (p *Pages[T]) Replace(page int, items []T) {
+	p.makeRoom(page, 0, 0)
+	if len(items) <= p.capacity() {
+		moved := p.moving(page, page+1)
+		p.All[page] = append(p.All[page][:0], items...)
+		moved(page + 1)
+		return
+	}
+	from, to := p.windowAt(page)
+	p.scratch = p.gather(append(p.gather(p.scratch[:0], from, page), items...), page+1, to)
+	p.dealScratch(from, to, 0)
+}
+
+// Remove takes out the item of a given size at an offset of a page. It reports whether items may have gone to other
+// pages.
+func (p *Pages[T]) Remove(page, offset, size int) (dealt bool) {
 	p.All[page] = slices.Delete(p.All[page], offset, offset+size)
 	sparse := len(p.All[page]) < p.capacity()/4 && len(p.All) > 1
-	if sparse || len(p.All[page]) == 0 {
+	dealt = sparse || len(p.All[page]) == 0
+	if dealt {
 		from, to := p.windowAt(page)
 		p.deal(from, to, 0)
 	}
+	return dealt
 }
 
 func (p *Pages[T]) windowAt(page int) (from, to int) {
@@ -98,11 +116,21 @@ func (p *Pages[T]) moving(from, to int) (moved func(to int)) {
 
 // deal spreads the items of some pages evenly over as few as leave each a given room, and a little more.
 func (p *Pages[T]) deal(from, to, room int) {
-	moved, rest := p.moving(from, to), p.scratch[:0]
+	p.scratch = p.gather(p.scratch[:0], from, to)
+	p.dealScratch(from, to, room)
+}
+
+// gather appends the items of some pages to items.
+func (p *Pages[T]) gather(items []T, from, to int) []T {
 	for _, page := range p.All[from:to] {
-		rest = append(rest, page...)
+		items = append(items, page...)
 	}
-	p.scratch = rest
+	return items
+}
+
+// dealScratch is deal for the items in scratch, which take the place of those of the pages.
+func (p *Pages[T]) dealScratch(from, to, room int) {
+	moved, rest := p.moving(from, to), p.scratch
 	most := p.capacity() - room
 	usual := most - p.capacity()/64
 	next := from

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/lanternway/lanternway/internal/identity"
@@ -20,7 +21,10 @@ func (r *Row) Encode(attacked bool) string {
 	if !r.Version.IsZero() {
 		key = r.Version.Key()
 	}
-	packed, signed := r.Pack(key, Packed{make([]byte, usual), make([]byte, usual/4)}), !r.Version.IsZero()
+	stored := *r
+	stored.Words = slices.Clone(r.Words)
+	stored.endLife()
+	packed, signed := stored.Pack(key, Packed{make([]byte, usual), make([]byte, usual/4)}), !r.Version.IsZero()
 	out := stream{data: append(make([]byte, 0, usual), format)}
 	out.flags(&attacked, &signed)
 	if signed {
@@ -36,9 +40,16 @@ func (r *Row) Encode(attacked bool) string {
 
 // Decode is the inverse of Encode. It also takes the rows of earlier releases.
 func Decode(stored string) (r Row, attacked bool, err error) {
+	r, attacked, _, err = DecodeUnder(record.Key{}, stored)
+	return r, attacked, err
+}
+
+// DecodeUnder is Decode for the row under key. If the stored bytes have that row packed, it returns those too.
+func DecodeUnder(key record.Key, stored string) (r Row, attacked bool, packed Packed, err error) {
 	rest, ok := strings.CutPrefix(stored, string(rune(format)))
 	if !ok {
-		return decodeJSON(stored)
+		r, attacked, err = decodeJSON(stored)
+		return r, attacked, Packed{}, err
 	}
 	in, signed, size := stream{data: []byte(rest), reading: true}, false, 0
 	var signature identity.Signature
@@ -48,13 +59,26 @@ func Decode(stored string) (r Row, attacked bool, err error) {
 	}
 	number(&in, &size)
 	if size <= 0 || size > len(in.data) {
-		return r, false, errMalformed
+		return r, false, Packed{}, errMalformed
 	}
-	_, err = Packed{in.data[:size], in.data[size:]}.unpack(&r, new(record.Key), signature)
+	var packedKey record.Key
+	packed = Packed{in.data[:size], in.data[size:]}
+	_, err = packed.unpack(&r, &packedKey, signature)
+	changed := r.endLife()
+	if changed || packedKey != key {
+		packed = Packed{}
+	}
+	return r, attacked, packed, err
+}
+
+// endLife clears what holds only for one life of the owner, and reports whether there was any.
+func (r *Row) endLife() (changed bool) {
 	for i := range r.Words {
-		r.Words[i].insists, r.Words[i].undated = 0, false // Those hold for one life.
+		w := &r.Words[i]
+		changed = changed || w.insists > 0 || w.undated
+		w.insists, w.undated = 0, false
 	}
-	return r, attacked, err
+	return changed
 }
 
 // lastJSON is the format of the first builds of protocol 3. The releases before those wrote no format.

@@ -18,6 +18,9 @@ type Packed struct{ Shape, Own []byte }
 // Own begins with the Seq and the Check of the version.
 const stampSize, checkSize = 10, 2
 
+// sharedLabel is how many bytes of a label are in the Shape.
+const sharedLabel = 2
+
 // Pack returns r and its key as a Packed, in the memory of buffers.
 func (r *Row) Pack(key record.Key, buffers Packed) Packed {
 	c := coder{shape: stream{data: buffers.Shape[:0]}, own: stream{data: buffers.Own[:0]}}
@@ -44,6 +47,14 @@ func (p Packed) unpack(r *Row, key *record.Key, signature identity.Signature) (d
 // Stamp returns that of the row's version, which it must have.
 func (p Packed) Stamp() uint64 {
 	return record.StampOf(binary.BigEndian.Uint64(p.Own), binary.BigEndian.Uint16(p.Own[stampSize-checkSize:]))
+}
+
+// AppendLabel appends the row's to b, which is much quicker than unpacking the row.
+func (p Packed) AppendLabel(b []byte) []byte {
+	const flagsSize = 1
+	length, lengthSize := binary.Varint(p.Shape[flagsSize:])
+	shared := min(int(length), sharedLabel)
+	return append(append(b, p.Shape[flagsSize+lengthSize:][:shared]...), p.Own[stampSize:][:int(length)-shared]...)
 }
 
 // row codes r and its key, and reports whether the version is coded as a draft. One that is read then gets signature.
@@ -87,8 +98,8 @@ func (c *coder) key(key *record.Key, label *[]byte) {
 	follows := !c.own.reading && *key == record.ProvidersOf(*label)
 	c.shape.flags(&follows)
 	b := sized(c, label)
-	c.shape.raw(b[:min(len(b), 2)])
-	c.own.raw(b[min(len(b), 2):])
+	c.shape.raw(b[:min(len(b), sharedLabel)])
+	c.own.raw(b[min(len(b), sharedLabel):])
 	if !follows {
 		number(&c.shape, &key.Kind)
 		c.own.raw(key.Hash[:])
@@ -167,7 +178,10 @@ func (c *coder) draft(d *record.Draft) {
 	c.time(&d.Keep)
 	c.shape.flags(&d.Withdrawn)
 	for i := range d.IPs {
-		b, _ := d.IPs[i].MarshalBinary() // It cannot fail.
+		var b []byte
+		if !c.shape.reading {
+			b, _ = d.IPs[i].MarshalBinary() // It cannot fail.
+		}
 		c.shape.raw(sized(c, &b))
 		c.shape.short = d.IPs[i].UnmarshalBinary(b) != nil || c.shape.short
 	}

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// This file has what a user can ask about all of the peer's rows. Only Owned takes longer the more of them rest.
+// This file has what a user can ask about all of the peer's rows. Only Owned and Provided take longer the more of
+// them rest.
 
 // Owned yields what the peer publishes, in order of point from a given one on. In a library most come without their
 // Record, which takes a signature to make again. Owns has that.
@@ -20,6 +22,27 @@ func (p *Publisher) Owned(from keyspace.Point) iter.Seq2[keyspace.Point, Owned] 
 		setting := p.setting()
 		for r := range p.shelf.in(onwards(from), setting.Now, nil) {
 			if !yield(r.point, r.entry().view(setting)) {
+				return
+			}
+		}
+	}
+}
+
+// Provided is like Owned, but yields only each row's label, or none if the peer does not provide that key. It is much
+// quicker, since it unpacks few rows. A label is lent until the next.
+func (p *Publisher) Provided(from keyspace.Point) iter.Seq2[keyspace.Point, []byte] {
+	return func(yield func(keyspace.Point, []byte) bool) {
+		// If one row of a class is renewed, all are.
+		setting, renewed := p.setting(), map[*class]bool{}
+		var label []byte
+		for r := range p.shelf.in(onwards(from), setting.Now, nil) {
+			label = label[:0]
+			if r.of != nil && renewed[r.of] {
+				label = ledger.Packed{Shape: r.of.shape, Own: r.own}.AppendLabel(label)
+			} else if o := r.entry().view(setting); o.Key.Kind == record.Provider && o.Stands(setting.Now) {
+				label, renewed[r.of] = append(label, o.Label...), o.Renew
+			}
+			if !yield(r.point, label) {
 				return
 			}
 		}

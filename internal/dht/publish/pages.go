@@ -1,7 +1,9 @@
 package publish
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -11,7 +13,11 @@ import (
 // pages has packed rows in order of point, with no pointer to any of them. A row is
 //
 //	point (8 bytes), the number of its class (varint), length (varint), its own bytes
-type pages struct{ snug.Pages[byte] }
+type pages struct {
+	snug.Pages[byte]
+	// finger is the last row that a seek has passed. Most seeks are for one of the next few.
+	finger spot
+}
 
 // A packedRow is one of those. Its bytes are lent until the pages next change.
 type packedRow struct {
@@ -46,30 +52,70 @@ func (ps *pages) read(at spot) (packedRow, spot) {
 
 // seek returns the spot of the first row from a point on.
 func (ps *pages) seek(point keyspace.Point) spot {
-	after := sort.Search(len(ps.All), func(i int) bool { return pointIn(ps.All[i]) >= point })
+	after := ps.pagesBefore(point)
 	at := spot{page: max(after-1, 0)}
-	for at.page < after && pointIn(ps.All[at.page][at.offset:]) < point {
+	if after > 0 && ps.finger.page == at.page && ps.pointAt(ps.finger) < point {
+		at = ps.finger
+	}
+	for at.page < after && ps.pointAt(at) < point {
+		ps.finger = at
 		_, at = ps.read(at)
 	}
 	return at
 }
 
-func (ps *pages) insert(row packedRow) {
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, 128), uint64(row.point))
-	b = append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(row.class)), uint64(len(row.own))), row.own...)
-	at := ps.seek(row.point)
-	if ps.ends(at) && at.page > 0 {
-		at = spot{at.page - 1, len(ps.All[at.page-1])}
+// pagesBefore counts those that begin before a point.
+func (ps *pages) pagesBefore(point keyspace.Point) int {
+	return sort.Search(len(ps.All), func(i int) bool { return pointIn(ps.All[i]) >= point })
+}
+
+func (ps *pages) pointAt(at spot) keyspace.Point { return pointIn(ps.All[at.page][at.offset:]) }
+
+func appendRow(b []byte, row packedRow) []byte {
+	b = binary.BigEndian.AppendUint64(b, uint64(row.point))
+	return append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(row.class)), uint64(len(row.own))), row.own...)
+}
+
+// insert adds rows, and sorts the slice. All that belong in one page go in together.
+func (ps *pages) insert(rows []packedRow) {
+	slices.SortStableFunc(rows, func(a, b packedRow) int { return cmp.Compare(a.point, b.point) })
+	ps.finger = spot{}
+	var merged []byte
+	for len(rows) > 0 {
+		page := max(ps.pagesBefore(rows[0].point)-1, 0)
+		var old []byte
+		if page < len(ps.All) {
+			old = ps.All[page]
+		}
+		last := keyspace.All.Last
+		if page+1 < len(ps.All) {
+			last = pointIn(ps.All[page+1])
+		}
+		for merged = merged[:0]; len(rows) > 0 && rows[0].point <= last; rows = rows[1:] {
+			before := 0
+			for before < len(old) && pointIn(old[before:]) < rows[0].point {
+				before += rowSize(old[before:])
+			}
+			merged, old = appendRow(append(merged, old[:before]...), rows[0]), old[before:]
+		}
+		merged = append(merged, old...)
+		ps.Replace(page, merged)
 	}
-	ps.Insert(at.page, at.offset, b...)
 }
 
 // remove takes out the row at a spot.
 func (ps *pages) remove(at spot) {
-	ps.Remove(at.page, at.offset, rowSize(ps.All[at.page][at.offset:]))
+	size := rowSize(ps.All[at.page][at.offset:])
+	dealt := ps.Remove(at.page, at.offset, size)
+	if dealt || ps.finger.offset >= at.offset {
+		ps.finger = spot{}
+	}
 }
 
 func rowSize(b []byte) int {
+	if b[8]|b[9] < 0x80 {
+		return 10 + int(b[9]) // Both varints are single bytes, as in nearly every row.
+	}
 	_, size := parseRow(b)
 	return size
 }

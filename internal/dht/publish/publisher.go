@@ -113,6 +113,8 @@ type Publisher struct {
 	started, online time.Time
 	// resuming counts the calls of Resume that have yet to get through all rows.
 	resuming int32
+	// resumedTo is how far the pass has come, and resumeAgainTo how far it had at the last call.
+	resumedTo, resumeAgainTo keyspace.Point
 	// short says that some record waits for the network to have more members.
 	short bool
 	// unanswered says that most peers were silent at the last Review.
@@ -229,6 +231,18 @@ func (p *Publisher) Owns(key record.Key) (Owned, bool) {
 	return Owned{}, false
 }
 
+// Glance is Owns for a caller that has no use for the record's signature, which may be lacking. In a library, making it
+// again would take most of the time.
+func (p *Publisher) Glance(key record.Key) (Owned, bool) {
+	e, ok := p.peek(key)
+	if !ok {
+		return Owned{}, false
+	}
+	owned := e.view(p.setting())
+	owned.Record = e.Version
+	return owned, true
+}
+
 // Latest returns the last version that the peer has signed under key, or no record.
 func (p *Publisher) Latest(key record.Key) record.Record {
 	if e, ok := p.find(key); ok {
@@ -254,7 +268,7 @@ func (p *Publisher) check(intents ...Intent) error {
 }
 
 func (p *Publisher) checkRoom(added int) error {
-	if added > 0 && p.shelf.byPlace.Len()+added > maxOwned {
+	if added > 0 && p.shelf.len()+added > maxOwned {
 		return fmt.Errorf("%w: a node publishes at most %d keys", ErrInvalid, maxOwned)
 	}
 	return nil

@@ -23,6 +23,8 @@ type resting struct {
 	pages   pages
 	classes classes
 	rows    int
+	// unplaced are on their way into the pages, and cannot be found yet.
+	unplaced []packedRow
 	// restless is how many entries could not rest at the last try.
 	restless int
 	// written is the latest of that of any entry that rests.
@@ -74,26 +76,41 @@ func (p *Publisher) settle() {
 			p.putToRest(e, packed)
 		}
 	}
+	s.resting.place()
 	s.resting.restless = s.byPlace.Len()
 }
 
 func (p *Publisher) putToRest(e *entry, packed ledger.Packed) {
+	packed.Own = bytes.Clone(packed.Own)
+	c := p.addResting(e, packed)
+	p.env.Stop(&e.timer)
+	p.backlog.Remove(e)
+	p.shelf.byPlace.Delete(placeOf(e.point, e.key))
+	e.rests, e.marked = &packing{c, packed.Own}, e.Top
+}
+
+// addResting gives e's row a class, and keeps its bytes for the next call of place.
+func (p *Publisher) addResting(e *entry, packed ledger.Packed) *class {
 	rest, now := p.shelf.resting, p.env.Now()
 	c := p.classOf(e.state(p.env.Clock, packed.Shape), e.err)
 	c.span = keyspace.Range{First: min(c.span.First, e.point), Last: max(c.span.Last, e.point)}
 	if c.due > 0 {
 		p.env.Reset(&c.timer, time.UnixMilli(c.due).Sub(now))
 	}
-	rest.pages.insert(packedRow{e.point, c.number, packed.Own})
+	rest.unplaced = append(rest.unplaced, packedRow{e.point, c.number, packed.Own})
 	rest.written = max(rest.written, e.written)
 	p.resize(c, +1)
-
-	p.env.Stop(&e.timer)
-	p.backlog.Remove(e)
-	p.shelf.byPlace.Delete(placeOf(e.point, e.key))
-	e.rests, e.marked = &packing{c, bytes.Clone(packed.Own)}, e.Top
 	if e.Top > 0 && !e.unwritten {
 		p.Unmark(e.key, e.Top)
+	}
+	return c
+}
+
+// place puts the rows that were added into the pages.
+func (r *resting) place() {
+	if r != nil {
+		r.pages.insert(r.unplaced)
+		r.unplaced = nil
 	}
 }
 

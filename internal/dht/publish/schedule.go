@@ -226,19 +226,26 @@ func (p *Publisher) Resume() {
 	p.auditor.hurry()
 	p.resuming++
 	if p.resuming == 1 {
-		p.resumeRows()
+		p.resumeRows(keyspace.All.Last)
+	} else {
+		p.resumeAgainTo = p.resumedTo
 	}
 }
 
-// resumeRows goes through the rows for Resume. All calls that come meanwhile share one more pass.
-func (p *Publisher) resumeRows() {
+// resumeRows goes through the rows up to a point for Resume. All calls that come meanwhile share one more pass, over
+// the rows that this one had behind it at the last of them.
+func (p *Publisher) resumeRows(last keyspace.Point) {
+	p.resumedTo = keyspace.All.Last
 	ended := func() {
 		p.resuming = min(p.resuming-1, 1)
 		if p.resuming > 0 {
-			p.resumeRows()
+			p.resumeRows(p.resumeAgainTo)
 		}
 	}
-	p.visitThen(keyspace.All, nil, ended, func(e *entry) {
+	p.visitThen(keyspace.Range{Last: last}, nil, ended, func(e *entry) {
+		if last == keyspace.All.Last && p.shelf.resting != nil {
+			p.resumedTo = e.point // Any other pass is followed by a whole one.
+		}
 		e.backoff, e.retry = 0, time.Time{}
 		if p.redate(e) || e.unwritten {
 			p.write(e)

@@ -55,34 +55,54 @@ var errStillFew = fmt.Errorf("%w: it takes %d peers that strangers can reach; th
 	ErrNotSaved, record.Quorum, ErrFewHolders)
 
 // Restore takes an entry that an earlier life wrote, and reports whether that was under another identity.
-// Nothing is done about it before Resume.
+// Each key must come only once. Nothing is done about it before Resume.
 func (p *Publisher) Restore(stored disk.Entry) (foreign bool, err error) {
 	if len(stored.Key) != record.KeySize {
 		return false, disk.ErrShort
 	}
-	row, attacked, err := ledger.Decode(stored.Value)
+	key, self := record.KeyFrom([record.KeySize]byte([]byte(stored.Key))), p.env.Self.Key
+	row, attacked, packed, err := ledger.DecodeUnder(key, stored.Value)
 	if err != nil {
 		return false, err
 	}
-	key, self := record.KeyFrom([record.KeySize]byte([]byte(stored.Key))), p.env.Self.Key
 	switch {
 	case !key.Admits(self):
 		row, foreign = ledger.Row{}, true
 	case !row.Version.IsZero() && row.Version.Owner() != self:
 		row, foreign = row.Inherit(), true
 	}
-	e := p.entryFor(key)
+	e := &entry{key: key, point: key.Point(p.env.Network, 0)}
 	e.Row, e.attacked, e.confirmation, e.marked = row, attacked, unconfirmed, row.Top
 	e.unwritten = foreign
 	if e.Stage == ledger.Findable {
 		e.err = errStillFew
 	}
 	p.short = p.short || e.Stage == ledger.Held || e.Stage == ledger.Findable
+	p.shelveRestored(e, packed)
+	return foreign, nil
+}
+
+// shelveRestored lets the rows of a large library rest at once, in the bytes in which they were on disk.
+func (p *Publisher) shelveRestored(e *entry, packed ledger.Packed) {
+	rest, unchanged := p.shelf.resting, packed.Own != nil && !e.unwritten
+	if rest != nil && unchanged && e.mayRest() {
+		p.addResting(e, packed)
+		if len(rest.unplaced) >= restoredTogether {
+			rest.place()
+		}
+		return
+	}
+	p.shelve(e)
 	if p.shelf.isCrowded() {
 		p.settle()
 	}
-	return foreign, nil
 }
+
+// restoredTogether is how many rows from the disk go into the pages at a time.
+const restoredTogether = 16_384
+
+// Restored must be called after the last call of Restore.
+func (p *Publisher) Restored() { p.shelf.resting.place() }
 
 // Assume takes on a record that has been signed, and that is offered unless it is saved. It is for simulations.
 func (p *Publisher) Assume(owned Owned) {
