@@ -37,20 +37,33 @@ To try it, run "lanternway devnet".
 
 Exit codes: 0 done, 1 not found, 2 bad usage or input, 3 timed out or not saved,
 4 no node to talk to.`,
-		Version: version.String(), SilenceErrors: true, SilenceUsage: true,
+		SilenceErrors: true, SilenceUsage: true,
 	}
 	cobra.EnableCommandSorting = false
 	root.AddCommand(devnetCommand(), networkCommand(), nodeCommand(), inviteCommand(), serviceCommand(),
 		provideCommand(), withdrawCommand(), listCommand(), attachCommand(), confirmCommand(),
 		findCommand(), peerCommand(), pointerCommand(), blockCommand(), unblockCommand(), statusCommand())
 	root.SetFlagErrorFunc(usageError)
-	root.SetVersionTemplate(fmt.Sprintf("lanternway {{.Version}} (%s, %s/%s)\n", runtime.Version(), runtime.GOOS, runtime.GOARCH))
+	addVersionFlag(root)
 
 	if err := root.Execute(); err != nil {
 		if _, told := errors.AsType[toldError](err); !told {
 			complain(err)
 		}
 		os.Exit(exitCode(err))
+	}
+}
+
+// addVersionFlag does without cobra's templates. They call methods by name, so the linker would have to keep every
+// exported method, and a node would take megabytes more.
+func addVersionFlag(root *cobra.Command) {
+	asked := root.Flags().BoolP("version", "v", false, "version for lanternway")
+	root.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !*asked {
+			return cmd.Help()
+		}
+		fmt.Printf("lanternway %s (%s, %s/%s)\n", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		return nil
 	}
 }
 
