@@ -36,7 +36,7 @@ PINS ?= 20000
 SCENARIOS ?= $(filter-out world gauntlet library-500k density,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test api-types release platforms screenshots soak scenarios crowds zones mutants audit libraries bench bench-cold surge floods full-store memory nat-matrix peers lint fmt fuzz packages help
+.PHONY: build test api-types release platforms screenshots soak scenarios crowds zones mutants audit libraries bench bench-cold surge floods full-store million memory nat-matrix peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -115,6 +115,9 @@ floods: build ## flood a real node from one address, in about six minutes, and s
 
 full-store: build ## fill a real node's store and marks in the worst ways, and see that it fits in 64 MiB
 	@go run ./lab/benchmark --full-store bin/lanternway
+
+million: build ## time the start, renewal and listing of a real node's million keys; FLAGS=--named gives them names
+	@go run ./lab/benchmark --library 1000000 $(FLAGS) bin/lanternway
 
 memory: build ## have a real node list its share of 2.2 million peers, and see that it fits in 15 MiB
 	@go run ./lab/benchmark --full-size bin/lanternway

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -37,19 +36,46 @@ func (u *upkeep) run(ctx context.Context, program, dir string) error {
 	if err := errors.Join(d.Close(), u.stock(t.rules, nodes)); err != nil {
 		return err
 	}
-	// The owner comes last, so that it has the processors to itself.
-	for i := range slices.Backward(nodes) {
-		began := time.Now()
+	for i := 1; i < len(nodes); i++ {
 		stop, err := restart(ctx, &nodes[i])
 		defer stop()
 		if err != nil {
 			return err
 		}
-		if i == 0 {
-			show("start", "the owner of %d keys answers after %.1f s", u.keys, time.Since(began).Seconds())
-		}
 	}
+	serves := func(s api.Status) bool { return s.Role == lanternway.Serving }
+	if err := awaitStatus(ctx, nodes[len(nodes)-1], serves); err != nil {
+		return err
+	}
+
+	began := time.Now()
+	stop, err := restart(ctx, &nodes[0])
+	defer stop()
+	if err != nil {
+		return err
+	}
+	took := stopwatch{nodes[0].PID, began, 0}
+	show("start", "the owner of %d keys answers after %v", u.keys, took)
+	// Some keys are always being renewed, and are not saved meanwhile.
+	confirmed := func(s api.Status) bool { return serves(s) && s.Published > u.keys && s.Unsaved < 1000 }
+	if err := awaitStatus(ctx, nodes[0], confirmed); err != nil {
+		return err
+	}
+	show("confirmed", "it serves, and shows them saved, after %v", took)
 	return errors.Join(u.renew(ctx, nodes), u.list(ctx, program, nodes[0]), u.lookUp(ctx, nodes), u.weigh(nodes))
+}
+
+// A stopwatch prints the time since it began, and the processor time that a process has used meanwhile.
+type stopwatch struct {
+	pid   int
+	began time.Time
+	ran   time.Duration
+}
+
+func watchOver(n devnet.Node) stopwatch { return stopwatch{n.PID, time.Now(), runTime(n.PID)} }
+
+func (w stopwatch) String() string {
+	return fmt.Sprintf("%.1f s, and %.1f s of its CPU", time.Since(w.began).Seconds(), (runTime(w.pid) - w.ran).Seconds())
 }
 
 // restart runs a node again with the default cap, and waits until it answers.
@@ -60,14 +86,18 @@ func restart(ctx context.Context, n *devnet.Node) (stop func(), err error) {
 		return func() {}, err
 	}
 	n.PID, stop = cmd.Process.Pid, func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	return stop, awaitStatus(ctx, *n, func(api.Status) bool { return true })
+}
+
+func awaitStatus(ctx context.Context, n devnet.Node, ready func(api.Status) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		if _, err := api.NewClient(n.API).Status(ctx); err == nil {
+	for client := api.NewClient(n.API); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if s, err := client.Status(ctx); err == nil && ready(s) {
 			break
 		}
 	}
-	return stop, ctx.Err()
+	return ctx.Err()
 }
 
 // A reading has an owner's counters at one time.
@@ -90,7 +120,7 @@ func read(ctx context.Context, nodes []devnet.Node) (reading, error) {
 
 // renew fails unless the owner would get through its library in half of a lifetime.
 func (u *upkeep) renew(ctx context.Context, nodes []devnet.Node) error {
-	const warmUp = time.Minute
+	const warmUp = 20 * time.Second
 	var readings [2]reading
 	for i, wait := range []time.Duration{warmUp, u.lasts} {
 		select {
@@ -119,19 +149,19 @@ func (u *upkeep) renew(ctx context.Context, nodes []devnet.Node) error {
 }
 
 func (u *upkeep) list(ctx context.Context, program string, owner devnet.Node) error {
-	began := time.Now()
+	took := watchOver(owner)
 	page, err := api.NewClient(owner.API).Library(ctx, "")
 	if err != nil {
 		return err
 	}
-	show("first page", "%d of %d keys in %.2f s", len(page.Publications), page.Total, time.Since(began).Seconds())
+	show("first page", "%d of %d keys in %v", len(page.Publications), page.Total, took)
 
-	began = time.Now()
+	took = watchOver(owner)
 	lines, err := exec.CommandContext(ctx, program, "list", "--api", owner.API).Output()
 	if err != nil {
 		return err
 	}
-	show("list", "%.1f s", time.Since(began).Seconds())
+	show("list", "%v", took)
 	listed, count := map[string]bool{}, 0
 	for line := range bytes.Lines(lines) {
 		key, _, _ := bytes.Cut(line, []byte(" "))
