@@ -46,15 +46,15 @@ func newPlay(t *testing.T) *play {
 
 func (p *play) key() record.Key { return p.Plan.RecordKey(thePointer, p.PublicKey) }
 
-func (p *play) setAt(at time.Duration) plan.Step {
-	return plan.Step{At: at * time.Second, Do: plan.Publish, Peer: p.owner, Key: thePointer}
+func (p *play) setAt(at int) plan.Step {
+	return plan.Step{At: time.Duration(at) * time.Second, Do: plan.Publish, Peer: p.owner, Key: thePointer}
 }
 
-func (p *play) valueAt(at time.Duration) string { return plan.ValueOf(p.setAt(at)) }
+func (p *play) valueAt(at int) string { return plan.ValueOf(p.setAt(at)) }
 
 // sign has the owner sign a value at a time, which is also its number.
-func (p *play) sign(key record.Key, at time.Duration, value string) record.Record {
-	issued := p.Verifier.Epoch.Add(at * time.Second)
+func (p *play) sign(key record.Key, at int, value string) record.Record {
+	issued := p.Verifier.Epoch.Add(time.Duration(at) * time.Second)
 	expires := issued.Add(p.Plan.Scenario.Records.TTL)
 	r, err := record.Draft{
 		Key: key, Owner: p.PublicKey(p.owner), Seq: record.SeqAt(issued), Expires: expires, Keep: expires,
@@ -67,14 +67,14 @@ func (p *play) sign(key record.Key, at time.Duration, value string) record.Recor
 }
 
 // set has the value of a time saved, as it should be.
-func (p *play) set(at time.Duration) record.Record {
+func (p *play) set(at int) record.Record {
 	r := p.sign(p.key(), at, p.valueAt(at))
 	p.acknowledge(at, r, 8)
 	return r
 }
 
 // acknowledge answers the set of a time with r, and with receipts of the closest peers.
-func (p *play) acknowledge(at time.Duration, r record.Record, receipts int) {
+func (p *play) acknowledge(at int, r record.Record, receipts int) {
 	var peers []plan.PeerID
 	for id := range plan.PeerID(len(p.Plan.Peers)) {
 		peers = append(peers, id)
@@ -92,9 +92,9 @@ func (p *play) acknowledge(at time.Duration, r record.Record, receipts int) {
 }
 
 // get has the nth reader look the pointer up. All but the first two do so as follow-ups.
-func (p *play) get(n plan.PeerID, at time.Duration, a Answer) {
+func (p *play) get(n plan.PeerID, at int, a Answer) {
 	reader := (p.owner + n) % plan.PeerID(len(p.Plan.Peers))
-	p.answer(plan.Step{At: at * time.Second, Do: plan.Lookup, Peer: reader, Key: thePointer, FollowUp: n > 2}, a)
+	p.answer(plan.Step{At: time.Duration(at) * time.Second, Do: plan.Lookup, Peer: reader, Key: thePointer, FollowUp: n > 2}, a)
 }
 
 func (p *play) answer(step plan.Step, a Answer) {
@@ -164,7 +164,7 @@ func TestTheCheckerHoldsPointersToEachPromise(t *testing.T) {
 		}, check.Violations{Stale: 1}},
 		"not found for a minute": {func(p *play, _, _ record.Record) {
 			for n := range plan.PeerID(7) {
-				p.get(2+n, 200+10*time.Duration(n), Answer{Outcome: history.NotFound})
+				p.get(2+n, 200+10*int(n), Answer{Outcome: history.NotFound})
 			}
 		}, check.Violations{Lost: 1}},
 		"saved with seven receipts": {func(p *play, _, _ record.Record) {
