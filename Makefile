@@ -54,8 +54,9 @@ release: ## build static binaries for each system, and Debian packages, into dis
 	rm -rf dist
 	packaging/release dist
 
-platforms: ## run the Dockerfile with buildah, and the Windows service under Wine; as root on Linux
+platforms: ## install from a git URL, follow the Go guide, and run the image and the Windows service; as root on Linux
 	@.ci/install ip:iproute2 buildah:buildah wine:wine x86_64-w64-mingw32-ld:binutils-mingw-w64-x86-64
+	packaging/test-source
 	packaging/test-image
 	packaging/test-windows
 
