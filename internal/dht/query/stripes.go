@@ -30,15 +30,18 @@ func (g *Reading) newDealer() *dealer {
 }
 
 // deal completes the question for one member. One that is asked again, or late in a home that has failed, may be
-// the last holder, and is never asked a short one.
-func (d *dealer) deal(get *wire.Get, again bool) {
+// the last holder, and is never asked a short one. Those who are asked late in a crowd all are.
+func (d *dealer) deal(get *wire.Get, again, crowded bool) {
 	if d.sparing {
 		get.Short = true
 		return
 	}
 	if !again {
 		d.dealt++
-		get.Short = d.dealt%2 == 0 && d.dealt <= 2*membership.HomeSize
+		get.Short = d.dealt%2 == 0
+		if d.dealt > 2*membership.HomeSize {
+			get.Short = crowded
+		}
 	}
 	if !get.Short {
 		d.stripe += stripeStep

@@ -51,8 +51,9 @@ const (
 	answerShare, backgroundShare = 2, 4
 	// Strangers' publishes may have one part in publishShare of their share, however many lookups there are.
 	publishShare = 3
-	// Saying no may take one part in noticeShare.
-	noticeShare = 10
+	// Saying no may take one part in noticeShare. With the other shares that would leave the peer's own calls too
+	// little, so while none can begin it takes one part in leanNoticeShare.
+	noticeShare, leanNoticeShare = 10, 40
 )
 
 // A Need is how soon a stranger's request is served when the cap is full.
@@ -260,7 +261,11 @@ func (u *Uplink) Notifies(now time.Time, bytes int) bool {
 	if u.notices.Forgive(now, 2*burst) >= burst {
 		return false
 	}
-	u.notices.Spend(now, u.time(bytes)*noticeShare)
+	share := time.Duration(noticeShare)
+	if Rank(u.sent.Owed(now)) > NewWork {
+		share = leanNoticeShare
+	}
+	u.notices.Spend(now, u.time(bytes)*share)
 	return true
 }
 

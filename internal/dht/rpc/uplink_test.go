@@ -192,3 +192,22 @@ func TestAFloodOfReadsLeavesRoomForStores(t *testing.T) {
 		t.Errorf("%d of %d stores were answered", writers.served, writers.asked)
 	}
 }
+
+func TestOurOwnLookupsHaveAFifthOfACapThatStrangersAndBackgroundWorkFill(t *testing.T) {
+	net := rpctest.New(1)
+	strangers := net.Scatter(20, rpctest.Anywhere)
+	us, them, _ := congested(net, wire.ForRepair)
+	listing(net, us)
+	lookups := &rpc.Job{Purpose: wire.ForLookup}
+	for range 3000 {
+		us.Endpoint.Call(lookups, them.Contact, &wire.Sync{}, patience, func(*wire.Packet) {})
+	}
+	for _, stranger := range strangers {
+		new(customer).ask(net, stranger, us, wire.ForPublish, time.Second/5)
+		net.Advance(10 * time.Millisecond)
+	}
+	net.Advance(time.Minute)
+	if share := shareOfCap(us, wire.ForLookup, time.Minute); share < 0.2 {
+		t.Errorf("they had %.2f of it", share)
+	}
+}
