@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -180,5 +181,27 @@ func TestOneSaltedHomeWithTheWrongOrderCostsNoSeniorItsPlace(t *testing.T) {
 	s.listSinceLong(s.place(150, membership.HomeSize))
 	for range 8 {
 		s.expectSeniors(t, 150, real)
+	}
+}
+
+// Holders with many keys can take longer to copy one than its crowd stays junior.
+func TestSaltedHomesThatWereNeverWrittenDoNotSpeakForSlowHoldersAtTheEdgeOfACrowd(t *testing.T) {
+	t.Parallel()
+	for owners, want := range []error{ErrNotFound, nil} {
+		for _, lag := range []time.Duration{2 * patience, 2 * time.Second} {
+			s := newScene(denseSceneSize)
+			real, _ := s.versions(owners)
+			s.hold(s.holders(), real...)
+			for _, node := range s.holders() {
+				node.Lag = lag
+			}
+			crowd := s.place(200, 8)
+			s.hold(crowd)
+			s.listSinceLong(crowd)
+			a, took := s.read(Query{})
+			if !errors.Is(a.Err, want) || !a.Attacked || took > 5*time.Second {
+				t.Errorf("with holders %v late, %d of %d records came after %v (%v)", lag, len(a.Records), owners, took, a.Err)
+			}
+		}
 	}
 }

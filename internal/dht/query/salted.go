@@ -2,11 +2,13 @@ package query
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -49,6 +51,23 @@ func (g *Reading) crowded(home record.Home, l *lookup.Lookup) {
 	default:
 		g.searchFurther()
 	}
+}
+
+// mayLeaveCrowd reports whether a crowded home 0 has had time enough. Until salted homes have shown that they were
+// written, its silent members may have the only copies. The more of those there are, the less churn explains them, and
+// the longer they get.
+func (g *Reading) mayLeaveCrowd(home *lookup.Lookup) bool {
+	if !home.Crowded() {
+		return true
+	}
+	salted := slices.DeleteFunc(slices.Clone(g.tally.witnesses), func(w *witness) bool {
+		return w.about.Point == home.Point()
+	})
+	if len(salted) >= lookup.Quorum && mostHavePages(salted) {
+		return true
+	}
+	silent := time.Duration(min(home.Unanswered(), lookup.Quorum))
+	return g.env.Since(g.asked) >= silent*rpc.ReplyWait/lookup.Quorum
 }
 
 // searchIfSplit begins the search as soon as a dense home 0 has two sides, so that it overlaps the wait for the silent.
