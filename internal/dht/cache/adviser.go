@@ -37,14 +37,17 @@ const (
 )
 
 // A threshold is the rate from which a key is hot, over the long span and over the short one, which is noisy.
-type threshold struct{ lasting, sudden float64 }
+// So many of the latest requests are put down to chance.
+type threshold struct{ lasting, sudden, byChance float64 }
 
 var (
-	// A light key's home can bear more, and is a round trip nearer than its caches. Listers cannot tell which keys are
-	// heavy, until a reader says that the holders have declined it.
-	light, heavy = threshold{150, 225}, threshold{hotRate, hotRate}
+	// A light key's home can bear more, and is a round trip nearer than its caches.
+	light, heavy = threshold{lasting: 150, sudden: 225}, threshold{lasting: hotRate, sudden: hotRate}
+	// unconfirmed is for a lister, until a reader says that the holders have declined the key. They count every reader,
+	// and a lister only one in hundreds. If it erred, a few readers would go to caches that nobody has paid to fill.
+	unconfirmed = threshold{lasting: 2 * light.lasting, sudden: light.sudden, byChance: 3}
 	// loaded is in loadUnits. A holder who declines by itself is only asked again, so a burst must not reach it.
-	loaded = threshold{hotRate, 90}
+	loaded = threshold{lasting: hotRate, sudden: 90}
 )
 
 // An Adviser notices which keys are hot, and tells their readers over how many groups of caches to spread.
@@ -77,7 +80,7 @@ func (a *Adviser) Listed(q *rpc.Inquiry, find *wire.Find) wire.Advice {
 	// Those who live in the zone ask none, and are at most half.
 	zone := float64(a.members.Zone.Len())
 	outsiders := max(1-zone/max(a.members.Size(), 1), 0.5)
-	return a.count(&a.finds, q, find.Point, max(zone/routing.Paths/outsiders, 1))
+	return a.count(a.finds.track(a.env.Elapsed(), find.Point, &unconfirmed), q, max(zone/routing.Paths/outsiders, 1))
 }
 
 // Asked counts a Get for a holder, and returns the advice to decline it with, if any.
@@ -86,8 +89,13 @@ func (a *Adviser) Asked(q *rpc.Inquiry, get *wire.Get) wire.Advice {
 	if !get.Optional || q.Sender == a.env.Self.Key {
 		return wire.Advice{}
 	}
-	advice, readers := a.count(&a.gets, q, get.Point, 1), a.gets.at(a.env.Elapsed(), get.Point).long
-	if m := a.loads.at(a.env.Elapsed(), get.Point); m != nil && !advice.Hot() && readers >= fillRate {
+	readers := a.gets.track(a.env.Elapsed(), get.Point, &light)
+	advice := a.count(readers, q, 1)
+	if advice.Hot() {
+		// The first few who leave must not make the key cool again, or too few would follow to have the caches filled.
+		readers.threshold = &heavy
+	}
+	if m := a.loads.at(a.env.Elapsed(), get.Point); m != nil && !advice.Hot() && readers.long >= fillRate {
 		advice.Open = min(a.advice(m).Open, query.MinGroups)
 	}
 	return advice
@@ -98,9 +106,7 @@ func (a *Adviser) Answered(point keyspace.Point, bytes int) {
 	if query.MostGroups(a.members.Size()) == 0 {
 		return
 	}
-	load := a.loads.track(a.env.Elapsed(), point)
-	load.threshold = &loaded
-	load.add(float64(bytes+headers) / loadUnit)
+	a.loads.track(a.env.Elapsed(), point, &loaded).add(float64(bytes+headers) / loadUnit)
 	if bytes <= lightAnswer {
 		return
 	}
@@ -112,15 +118,14 @@ func (a *Adviser) Answered(point keyspace.Point, bytes int) {
 // Own returns the advice for the peer's own lookups. It is one lister's and not a majority's, so it takes a high and
 // lasting rate.
 func (a *Adviser) Own(point keyspace.Point) wire.Advice {
-	if m := a.finds.at(a.env.Elapsed(), point); m != nil && m.long >= 2*light.lasting {
+	if m := a.finds.at(a.env.Elapsed(), point); m != nil && m.long >= unconfirmed.lasting {
 		return a.advice(m)
 	}
 	return wire.Advice{}
 }
 
 // count returns the advice that the requests before q give, and then takes q to stand for so many readers.
-func (a *Adviser) count(ms *meters, q *rpc.Inquiry, point keyspace.Point, readers float64) wire.Advice {
-	m := ms.track(a.env.Elapsed(), point)
+func (a *Adviser) count(m *meter, q *rpc.Inquiry, readers float64) wire.Advice {
 	advice := a.advice(m)
 	m.unit = readers
 	m.add(readers * m.weigh(a.ep.Source(q.Addr)))
@@ -166,13 +171,13 @@ func (m *meter) pass(now time.Duration) {
 	}
 }
 
-// surge is the rate over the short span, less one request while the key may be light and quiet. The readers of a column
-// ask much the same listers, so a single one of them would otherwise have most of those call the key hot to the next.
+// surge is the rate over the short span, less a few requests while the key may be quiet. The readers of a column ask
+// much the same listers, so two of them in a row would otherwise have most of those call the key hot to the next.
 func (m *meter) surge() float64 {
-	if m.long >= m.lasting || m.threshold != &light {
+	if m.long >= m.lasting {
 		return m.short
 	}
-	return max(m.short-m.unit/shortSpan.Seconds(), 0)
+	return max(m.short-m.byChance*m.unit/shortSpan.Seconds(), 0)
 }
 
 func (m *meter) add(readers float64) {
@@ -209,7 +214,7 @@ func (ms meters) at(now time.Duration, point keyspace.Point) *meter {
 }
 
 // track is at, but makes a meter if there is none. That takes the place of the coolest, if it is long forgotten or there is no room.
-func (ms *meters) track(now time.Duration, point keyspace.Point) *meter {
+func (ms *meters) track(now time.Duration, point keyspace.Point, first *threshold) *meter {
 	if m := ms.at(now, point); m != nil {
 		return m
 	}
@@ -222,6 +227,6 @@ func (ms *meters) track(now time.Duration, point keyspace.Point) *meter {
 	if len(*ms) == 0 || (len(*ms) < maxMetered && now-(*ms)[coolest].at < longSpan) {
 		coolest, *ms = len(*ms), append(recent.WithRoom(*ms), meter{})
 	}
-	(*ms)[coolest] = meter{point: point, threshold: &light, open: 1, at: now}
+	(*ms)[coolest] = meter{point: point, threshold: first, open: 1, at: now}
 	return &(*ms)[coolest]
 }

@@ -1,0 +1,58 @@
+package lookup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+)
+
+// leave silences all but n of nodes, evenly spread. The first is never among those left.
+func leave(n int, nodes []*rpctest.Node) {
+	for i, node := range nodes {
+		if (i+1)*n/len(nodes) == i*n/len(nodes) {
+			node.Serve = rpctest.Silent
+		}
+	}
+}
+
+// thinnedHome returns a scene in which so many answer in the home and around it. One more of the home takes 2.5 s.
+func thinnedHome(inside, around int, outage bool) *scene {
+	s := newScene()
+	answer := s.members[0].Serve
+	leave(inside, s.members)
+	leave(around, s.beyond)
+	s.members[0].Serve, s.members[0].Lag = answer, rpc.ReplyWait*5/6
+	if outage {
+		leave(len(s.listers)*3/5, s.listers)
+		leave(len(s.spares)*3/5, s.spares)
+	}
+	return s
+}
+
+func TestAHomeThatAnOutageHasThinnedIsSettledWithinASecond(t *testing.T) {
+	s := thinnedHome(8, 12, true)
+	r := s.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return false } })
+	if !r.settled || r.took > time.Second {
+		t.Errorf("after %v settled is %t", r.took, r.settled)
+	}
+}
+
+func TestASlowSurvivorIsHeardUnlessMoreThanTheSybilsHaveShownAVersion(t *testing.T) {
+	for name, c := range map[string]struct {
+		inside, around int
+		outage, empty  bool
+	}{
+		"nothing was shown":             {inside: 8, around: 12, outage: true, empty: true},
+		"Sybils could be all":           {inside: 9, around: 7, outage: true},
+		"hardly any of the home answer": {inside: 5, around: 15, outage: true},
+		"the rest of the network works": {inside: 9, around: 7},
+	} {
+		s := thinnedHome(c.inside, c.around, c.outage)
+		r := s.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return c.empty } })
+		if !r.settled || r.heard(s.members[:1]) == 0 {
+			t.Errorf("where %s, settled is %t after %v, without the survivor", name, r.settled, r.took)
+		}
+	}
+}
