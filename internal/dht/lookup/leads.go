@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
@@ -8,6 +9,9 @@ import (
 )
 
 // This file decides whether a lookup has looked everywhere that the newest version may be.
+
+// outageRate is a share of replies that an ordinary day falls to in one sample of ten.
+const outageRate = 0.7
 
 // A lead is a reason to think that the only holders have yet to be heard. No lookup settles while it has one, even
 // with a quorum. Liars can cause any of them, so each ends after a fixed number of rounds or a fixed time.
@@ -39,7 +43,7 @@ func (l *Lookup) lead() lead {
 		return homeStruck
 	case !relayed && l.outgrown():
 		return homeOutgrown
-	case !l.hollow():
+	case !l.hollow() || l.onlyThinned():
 		return noLead
 	case !relayed:
 		return homeHollow
@@ -71,6 +75,28 @@ func (l *Lookup) hollow() bool {
 	asked := slices.DeleteFunc(slices.Clone(l.members), func(p *Peer) bool { return !home.Has(p.Contact.Position) })
 	answered := asked.answered()
 	return float64(answered) < rpc.Plenty*membership.HomeSize && asked.moreThan(2*answered)
+}
+
+// onlyThinned reports whether an honest replica of a hollow home has been heard all the same, because those in and
+// around it are more than Sybils explain. That takes 3.75 standard deviations. It takes 2.5 if many of the peers
+// elsewhere are silent too, since such an outage leaves thousands of homes hollow for each that it kills.
+// A key is never called empty on such odds.
+func (l *Lookup) onlyThinned() bool {
+	if l.last.round == 0 || l.empty() || l.Endpoint.Strained() {
+		return false
+	}
+	home, replicas := l.home(), l.inHome((*Peer).inQuorum)
+	inside := func(p *Peer) bool { return home.Has(p.Contact.Position) }
+	elsewhere := slices.DeleteFunc(slices.Clone(l.trail.steps), inside)
+
+	asked := float64(max(len(l.Members()), membership.HomeSize*(1+l.last.rings)))
+	margin := math.Sqrt(asked)
+	if len(elsewhere) < rpc.Samples || answerRate(elsewhere) > outageRate {
+		margin *= 1.5
+	}
+	beyondSybils := float64(len(replicas)) > sybilShare*asked+margin
+	around := len(slices.DeleteFunc(slices.Clone(replicas), inside))
+	return beyondSybils && len(replicas)-around >= membership.HomeSize/4
 }
 
 func (l *Lookup) empty() bool { return l.plan.Empty != nil && l.plan.Empty() }

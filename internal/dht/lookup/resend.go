@@ -13,6 +13,9 @@ import (
 // A reader resends maxResends times at most, and again only if its link is full, or so many more members have answered.
 const maxResends, worthResending = 4, 2
 
+// A full queue lets fewer than thinEnd of the last requests of a burst through.
+const thinEnd = 0.25
+
 // resends counts how often a reader has. answered is how many members had answered by the latest.
 type resends struct{ count, answered int }
 
@@ -28,20 +31,29 @@ func (l *Lookup) shouldResend() bool {
 	case l.Endpoint.Strained():
 		return false // Retries are rationed then, and the last phase needs them.
 	case l.Endpoint.Overload() == rpc.Link:
-		return true
+		return l.resends.count < 2 || answered > l.resends.answered
 	case l.Quorate():
 		return false
 	case l.resends.count > 0:
 		return answered >= l.resends.answered+worthResending
 	}
-	few := float64(answered) < rpc.Plenty*membership.HomeSize
-	endDropped := l.members[len(l.members)*2/3:].answered() == 0 && !l.lists.sampled
+	end := lastThird(l.members)
+	// If the end of each burst has fared well enough, no queue was full, and the silent are more likely gone.
+	endThin := answerRate(end) < thinEnd || l.listersEndThin()
+	few := endThin && float64(answered) < rpc.Plenty*membership.HomeSize
+	endDropped := countAnswers(end) == 0 && !l.lists.sampled
 	// Once polls show that most members are gone, the silence needs no other explanation.
 	if l.Endpoint.Gauge.ResponseRate() < 0.5 {
 		return false
 	}
 	return few || endDropped
 }
+
+func (l *Lookup) listersEndThin() bool {
+	return len(l.trail.controls) > 0 && answerRate(lastThird(l.trail.controls)) < thinEnd
+}
+
+func lastThird(peers []*Peer) []*Peer { return peers[len(peers)*2/3:] }
 
 // resend asks the silent again, the last first. A full queue drops the end of a burst.
 func (l *Lookup) resend() {
