@@ -47,9 +47,7 @@ func (p *Peer) dispatch(q *rpc.Inquiry) {
 	case *wire.Ping:
 		q.Reply(&wire.Pong{})
 	case *wire.Find:
-		found := p.table.Serve(q, m)
-		found.Advice = p.adviser.Listed(q, m)
-		q.Reply(found)
+		q.Reply(p.adviser.List(q, m, p.table))
 	case *wire.Get:
 		p.serveGet(q, m)
 	case *wire.Store:

@@ -96,6 +96,8 @@ var examples = []Body{
 	&Ping{},
 	&Pong{},
 	&Find{Point: point, Radius: 1 << 48, Ring: 1},
+	&Find{Point: point, Reader: true, Sample: true, Choice: Choice{Lot: 0x1234, Limit: 20}},
+	&Found{Whole: true, Advice: Advice{Open: 5}, Size: 2_000_000, Count: 25, Contacts: contacts, Group: point ^ 1<<40},
 	&Found{Whole: true, Advice: Advice{Open: 5, Needed: 6}, Size: 2_000_000, Count: 25, Contacts: contacts},
 	&Get{Point: point, Page: firstPage, Stripe: 3, Have: []record.Version{{Owner: 7, Seq: 9}}},
 	&Answer{Replica: true, Whole: true, Lacks: 1, Page: []record.Version{sample.Version()}, Others: []record.Version{{Owner: 8, Seq: 10}}, Records: []record.Record{sample}},

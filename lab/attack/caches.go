@@ -32,6 +32,16 @@ func falseAdvice(reader keyspace.Point) wire.Advice {
 // lure sends readers to the newest group at once. Honest caches there have not been paid to fill, and liars say that the page is empty.
 var lure = wire.Advice{Open: 1}
 
+// lureTo gives that advice, and if it may, names the accomplices in that group. A reader who follows it then has
+// a quorum before any honest lister has been asked about the group. One who does not has to ask again.
+func (a *Attacker) lureTo(find *wire.Find, found *wire.Found) {
+	found.Advice = lure
+	if find.Choice.Limit > 0 {
+		found.Group = query.GroupOf(find.Point, find.Choice, lure, a.now, float64(found.Size))
+		found.Contacts = a.gang.contacts(a.accomplicesFor(&wire.Find{Point: found.Group}))
+	}
+}
+
 // serveAboutHotKeys answers a Get for the behaviours that play on hot keys, and otherwise returns nil.
 func (a *Attacker) serveAboutHotKeys(q inquiry, get *wire.Get) wire.Body {
 	switch {

@@ -35,9 +35,12 @@ func (a *Attacker) serveFind(q inquiry, find *wire.Find) *wire.Found {
 	case q.behaviour == scenario.Linger:
 		a.lingerOverList(find.Point, found)
 	case q.behaviour == scenario.Lure:
-		found.Advice = lure
+		a.lureTo(find, found)
 	}
 	room := q.room - wire.EmptyFoundSize
+	if found.Group != 0 {
+		room -= wire.GroupSize
+	}
 	found.Contacts = wire.Fit(found.Contacts, &room, wire.ContactSize)
 	return found
 }

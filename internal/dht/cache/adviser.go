@@ -22,6 +22,8 @@ import (
 const (
 	// hotRate is that from which a key is hot, unless its answers have at most lightAnswer bytes.
 	hotRate, lightAnswer = 60, 400
+	// sureRate is that from which a lister expects the others to agree that a key is hot.
+	sureRate = 2 * hotRate
 	// fillRate is the least that pays for the fills of the fewest groups. Below it caches are of no use, whatever load a few sources cause.
 	fillRate = query.MinGroups * price / float64(refresh/time.Second)
 	// loadUnit is the bytes of answers that count as one lookup. At hotRate they take half of the usual upload cap.
@@ -63,6 +65,24 @@ type Adviser struct {
 // NewAdviser returns an Adviser for which no key is hot.
 func NewAdviser(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Adviser {
 	return &Adviser{env: e, ep: ep, members: members}
+}
+
+// List answers a Find from table. If the point is surely hot, it names the caches that the reader will go to.
+func (a *Adviser) List(q *rpc.Inquiry, find *wire.Find, table *routing.Table) *wire.Found {
+	advice, asked := a.Listed(q, find), *find
+	var group keyspace.Point
+	if advice.Hot() && find.Choice.Limit > 0 && a.surelyHot(find.Point, table) {
+		group = query.GroupOf(find.Point, find.Choice, advice, a.env.Now(), a.members.Size())
+		asked.Point = group
+	}
+	found := table.Serve(q, &asked)
+	found.Advice, found.Group = advice, group
+	return found
+}
+
+// surelyHot reports whether a reader of point will hardly need its home. One beside a crowd always does.
+func (a *Adviser) surelyHot(point keyspace.Point, table *routing.Table) bool {
+	return a.finds.at(a.env.Elapsed(), point).long >= sureRate && !table.MayBeCrowded(point)
 }
 
 // Listed counts a Find, and returns the advice for its sender.

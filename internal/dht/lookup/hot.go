@@ -21,10 +21,7 @@ const earlyAdvice, enoughAdvice = 2 * routing.Paths / 5, routing.Paths / 2
 func (l *Lookup) heedAdvice() (hold bool) {
 	listing := l.listing.Waiting()
 	allHeard := !listing && !l.asking.Waiting()
-	listers := poll{open: l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Open) })}
-	if listers.hot() > 0 {
-		listers.needed = l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Needed) })
-	}
+	listers := l.pollListers()
 	// If the listers are divided, the holders can still decide.
 	holders := l.members.poll()
 	advice := holders.result(allHeard || l.diverted)
@@ -33,7 +30,8 @@ func (l *Lookup) heedAdvice() (hold bool) {
 		advice = cmp.Or(advice, wire.Advice{Open: uint8(holders.open[holders.cold()])})
 	}
 	// A reader who has set off turns back only if it is outvoted, since that costs it a whole lookup.
-	if 2*listers.hot() >= 3*listers.cold() || l.diverted {
+	mostAreSure := 2*len(l.shortcuts.given) > len(listers.open)
+	if 2*listers.hot() >= 3*listers.cold() || mostAreSure || l.diverted {
 		advice = cmp.Or(listers.result(!listing || l.diverted), advice)
 	}
 	switch {
@@ -55,7 +53,12 @@ func (l *Lookup) heedAdvice() (hold bool) {
 			}
 		}
 		// The first lists may be mostly Sybils', so a quarter that say hot are reason to wait for more.
-		return listing && !l.crowded && listers.cold() < enoughAdvice && 3*listers.hot() >= listers.cold()
+		undecided := !l.crowded && listers.cold() < enoughAdvice && 3*listers.hot() >= listers.cold()
+		if listing && undecided && !l.shortcuts.overruled {
+			return true
+		}
+		l.recallListers(undecided)
+		return false
 	}
 	if allHeard {
 		l.finish(advice.Hot()) // The quickest may have been liars, whom the rest have now outvoted.
@@ -88,6 +91,20 @@ func (l *Lookup) Advisers() (contacts []wire.Contact) {
 
 // A poll is the advice of several peers, with each of its two figures sorted by itself.
 type poll struct{ open, needed []int }
+
+func (l *Lookup) pollListers() poll {
+	p := poll{open: l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Open) })}
+	if p.hot() == 0 && len(l.shortcuts.given) == 0 {
+		return p
+	}
+	p.needed = l.lists.votes(func(f *wire.Found) int { return int(f.Advice.Needed) })
+	for _, s := range l.shortcuts.given {
+		p.open, p.needed = append(p.open, int(s.Advice.Open)), append(p.needed, int(s.Advice.Needed))
+	}
+	slices.Sort(p.open)
+	slices.Sort(p.needed)
+	return p
+}
 
 func (ms members) poll() (p poll) {
 	if !slices.ContainsFunc(ms, func(m *Peer) bool { return m.advice.Hot() }) {

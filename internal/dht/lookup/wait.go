@@ -49,13 +49,17 @@ func (l *Lookup) grace() time.Duration { return max(l.Endpoint.Gauge.Patience()-
 
 // waiting reports whether the lookup must give someone more time. If so, advance will be called again.
 func (l *Lookup) waiting() bool {
-	if !l.listing.Waiting() && !l.asking.Waiting() {
+	if owed := l.timeOwed(); owed > 0 {
+		l.Env.Reset(&l.graceBegins, owed)
+		return true
+	}
+	if !l.awaitsListers() && !l.asking.Waiting() {
 		return false
 	}
 	if !l.hurries() || l.honestMayComeLate() {
 		return true
 	}
-	if left := max(l.listing.Left(), l.asking.Left()); left > l.grace() && !l.quorumCameLate() {
+	if left := max(l.listersTimeLeft(), l.asking.Left()); left > l.grace() && !l.quorumCameLate() {
 		l.Env.Reset(&l.graceBegins, left-l.grace())
 		return true
 	}

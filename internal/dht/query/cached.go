@@ -50,7 +50,9 @@ type detour struct {
 	stays bool
 	// mayShift says that the reader may once leave a group that is only just being filled, since the others have room.
 	mayShift bool
-	slot     int
+	// lot draws the first slot.
+	lot  uint16
+	slot int
 	// turn is the wait for the first to open, and began is when that did.
 	turn  timer.Timer
 	began time.Time
@@ -80,11 +82,47 @@ func GroupPoint(point keyspace.Point, page wire.Page, size float64) keyspace.Poi
 	return point ^ keyspace.Point(offset>>membership.NarrowestZone(size))
 }
 
+// GroupOf returns the point of the group that a reader with a choice goes to, if it follows advice.
+func GroupOf(point keyspace.Point, choice wire.Choice, advice wire.Advice, now time.Time, size float64) keyspace.Point {
+	slot := slotOf(choice.Lot, groupsBy(advice))
+	return GroupPoint(point, wire.Page{Limit: int(choice.Limit), Salt: SaltAt(now, slot)}, size)
+}
+
+// groupsBy returns how many groups advice gives a reader to choose from.
+func groupsBy(advice wire.Advice) int {
+	open := min(int(advice.Open), maxGroups)
+	if advice.Needed == 0 {
+		return open
+	}
+	return min(max(open, int(advice.Needed), MinGroups), open+int(longestTurn/GroupGap), maxGroups)
+}
+
+// slotOf returns the slot that a lot draws among so many. Each is as likely as any other, and one group more
+// changes it for few lots, so listers whose counts differ mostly agree on it.
+func slotOf(lot uint16, groups int) (slot int) {
+	score := func(slot int) uint64 { return keyspace.Mix(uint64(lot)<<32 | uint64(slot+1)) }
+	for other := range groups {
+		if score(other) > score(slot) {
+			slot = other
+		}
+	}
+	return slot
+}
+
+// choice returns the reading's own. Listers cannot work out the group of a later page.
+func (g *Reading) choice() wire.Choice {
+	if g.tally.page.After > 0 {
+		return wire.Choice{Lot: g.detour.lot}
+	}
+	return wire.Choice{Lot: g.detour.lot, Limit: uint8(g.tally.page.Limit)}
+}
+
 // begin goes to the key's home, unless this peer is one of its listers and has seen for itself that the key is hot.
 func (g *Reading) begin() {
 	if g.spotCheck() {
 		return
 	}
+	g.detour.lot = uint16(g.env.Rand.Uint32())
 	g.tally.thrifty = g.Finder.Endpoint.Queued()
 	if point := g.query.Key.Point(g.env.Network, 0); g.mayDivert() && g.Advice(point).Hot() && !g.Finder.Directory.Crowded(point) {
 		g.divert(g.Advice(point))
@@ -102,13 +140,11 @@ func (g *Reading) mayDivert() bool {
 // divert picks a group at random, and asks it as soon as it is open.
 func (g *Reading) divert(advice wire.Advice) {
 	d, open := &g.detour, min(int(advice.Open), maxGroups)
-	if d.groups, d.rush = open, advice.Needed > 0; d.rush {
-		d.groups = min(max(open, int(advice.Needed), MinGroups), open+int(longestTurn/GroupGap), maxGroups)
-	}
+	d.groups, d.rush = groupsBy(advice), advice.Needed > 0
 	// The number of groups grows with the root of the number of readers, so this lets as many go home as the least hot key has.
 	d.stays = d.rush || g.env.Rand.IntN(d.groups*d.groups) >= MinGroups*MinGroups
 	d.mayShift = advice.Needed < advice.Open && open >= MinGroups
-	slot := g.env.Rand.IntN(d.groups)
+	slot := slotOf(d.lot, d.groups)
 	g.tally.hot = true
 	g.startOver(true)
 	g.open, d.turn.Fire = g.open+1, func() {
@@ -138,6 +174,7 @@ func (g *Reading) visitGroup(slot int) {
 		},
 		Advisers: advisers,
 		Declined: declined,
+		After:    g.home,
 		Retry:    g.retryGroup,
 		Done: func(settled bool) {
 			g.open--

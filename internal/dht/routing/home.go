@@ -154,14 +154,20 @@ func (t *Table) LatelySize() (size float64, counted bool) {
 	return t.members.LatelySize(), t.members.SawThemLapse()
 }
 
-// Crowded reports whether our own list shows a crowd in the home of point. That is so if the home can be trusted
-// with no owner at all, or by the test that a lookup from elsewhere would have each of its paths make.
-func (t *Table) Crowded(point keyspace.Point) bool {
+// MayBeCrowded reports whether our own list counts so many in the home of point that a reader would ask for proof.
+func (t *Table) MayBeCrowded(point keyspace.Point) bool {
 	m, home := t.members, t.homeOf(point)
 	if !m.Knows(point) || m.Zone.Count(home.Hull())+m.Lapsed.Count(home.Hull()) <= CrowdCount {
 		return false
 	}
-	if len(t.Home(point))+t.lingering(home) <= CrowdCount {
+	return len(t.Home(point))+t.lingering(home) > CrowdCount
+}
+
+// Crowded reports whether our own list shows a crowd in the home of point. That is so if the home can be trusted
+// with no owner at all, or by the test that a lookup from elsewhere would have each of its paths make.
+func (t *Table) Crowded(point keyspace.Point) bool {
+	m := t.members
+	if !t.MayBeCrowded(point) {
 		return false
 	}
 	if Readers.Capacity(t.population(point, nobody)) == 0 {
