@@ -57,7 +57,7 @@ func (l *Lookup) heedAdvice() (hold bool) {
 		if listing && undecided && !l.shortcuts.overruled {
 			return true
 		}
-		l.recallListers(undecided)
+		l.recallListers()
 		return false
 	}
 	if allHeard {

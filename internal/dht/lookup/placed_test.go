@@ -46,6 +46,9 @@ type placing struct {
 	quiet bool
 	// own puts the key in the reader's own zone.
 	own bool
+	// cached makes the members a group of caches, which its listers name in their first reply.
+	// The honest listers do so too, unless astray has them name another group. They may do that for a home too.
+	cached, astray bool
 	// median is the round trip to honest peers.
 	median time.Duration
 }
@@ -55,10 +58,13 @@ func TestPlacedIDsMakeUnderOneAnswerIn100000Stale(t *testing.T) {
 	for _, median := range []time.Duration{usualTrip, usualTrip * 5 / 4, usualTrip * 3 / 2, 2 * usualTrip} {
 		plans = append(plans, placing{members: 24, median: median}, placing{members: 24, own: true, median: median})
 		plans = append(plans, placing{members: denseCount, quiet: true, median: median})
+		plans = append(plans, placing{members: denseCount, cached: true, median: median})
 	}
 	for _, members := range []int{denseCount, denseCount + 1, routing.CrowdCount} {
 		plans = append(plans, placing{members: members, median: usualTrip})
 	}
+	plans = append(plans, placing{members: 24, cached: true, astray: true, median: usualTrip * 5 / 4})
+	plans = append(plans, placing{members: 24, astray: true, median: usualTrip * 5 / 4})
 	for _, plan := range plans {
 		t.Run(fmt.Sprintf("%+v", plan), func(t *testing.T) {
 			t.Parallel()
@@ -108,7 +114,14 @@ func (plan placing) try(s *scene, pool []*rpctest.Node) (measured, derived float
 			asked[to] = s.Now()
 		}
 	}
-	if s.look().settled {
+	look := s.look
+	if plan.cached {
+		look = s.lookAfterAdvice
+	} else if plan.astray {
+		look = s.lookUnlessHot
+	}
+	r := look()
+	if r.settled && !r.diverted {
 		measured = weight
 	}
 	for _, node := range honest {
@@ -145,6 +158,11 @@ func (plan placing) drawListers(s *scene, placed []*rpctest.Node) (arrivals []ti
 			trip := plan.drawTrip(s)
 			lister.Serve, lister.Lag = s.naming(s.members), trip-rpctest.RoundTrip
 			arrivals, weight = append(arrivals, trip), weight*usual/trialListers
+			if plan.astray {
+				leadTo(otherGroup, lister)
+			} else if plan.cached {
+				leadTo(point, lister)
+			}
 			continue
 		}
 		weight *= (1 - usual) / (1 - trialListers)
@@ -152,6 +170,9 @@ func (plan placing) drawListers(s *scene, placed []*rpctest.Node) (arrivals []ti
 		sybil := s.Rand.Float64() < *sybils/(1-usual)
 		if sybil && !plan.quiet {
 			lister.Serve = s.naming(placed[:min(len(placed), membership.HomeSize)])
+		}
+		if plan.cached {
+			leadTo(point, lister)
 		}
 	}
 	slices.Sort(arrivals)

@@ -13,11 +13,15 @@ import (
 // something else. If the reader stays at home after all, it is those who gave a shortcut who are asked again.
 // Either way every lister is heard about the point that counts, so one honest lister is still enough.
 
+// Fewer than severalShortcuts listers are hardly ever all the honest ones.
+const severalShortcuts = 4
+
 // shortcuts is what the lookup of a home keeps for that.
 type shortcuts struct {
-	// given are those whose listers have not named the home since.
+	// given are those whose listers have not named the home since, out of ever.
 	given []*shortcut
-	// overruled says that the lookup has waited for all of its listers' advice, and stays at home.
+	ever  int
+	// overruled says that several have been asked for it, so the lookup no longer waits for more advice.
 	overruled bool
 	// heir is the lookup that has taken over the listers, and headStart how long they had had by then.
 	heir      *Lookup
@@ -41,6 +45,7 @@ func (l *Lookup) takeShortcut(lister *Peer, find *wire.Find, found *wire.Found, 
 	if found.Group != 0 {
 		if find.Choice.Limit > 0 {
 			ss.given = append(ss.given, &shortcut{Found: found, from: lister, late: !timely})
+			ss.ever++
 		}
 		return true
 	}
@@ -51,16 +56,17 @@ func (l *Lookup) takeShortcut(lister *Peer, find *wire.Find, found *wire.Found, 
 	return false
 }
 
-// recallListers asks those who have given a shortcut for the home. If their advice has held the lookup up,
-// they have not been slow, and get their whole time.
-func (l *Lookup) recallListers(heldUp bool) {
-	for _, s := range l.shortcuts.given {
+// recallListers asks those who have given a shortcut for the home. A few have used up some of their time by that,
+// or any liar could lengthen a lookup. Several get all of it again.
+func (l *Lookup) recallListers() {
+	ss := &l.shortcuts
+	for _, s := range ss.given {
 		if s.recalled || (s.late && l.last.round == 0) {
 			continue
 		}
 		s.recalled = true
-		if heldUp {
-			s.from.Took, l.shortcuts.overruled = 0, true
+		if ss.ever >= severalShortcuts {
+			s.from.Took, ss.overruled = 0, true
 		}
 		find := l.find(0, true)
 		find.Reader = false
@@ -68,15 +74,14 @@ func (l *Lookup) recallListers(heldUp bool) {
 	}
 }
 
-// mostLedTo reports whether most of the listers who have answered have named the group around point.
-func (l *Lookup) mostLedTo(point keyspace.Point) bool {
-	n := 0
+// ledTo counts the listers who have named the group around point.
+func (l *Lookup) ledTo(point keyspace.Point) (n int) {
 	for _, s := range l.shortcuts.given {
 		if s.Group == point {
 			n++
 		}
 	}
-	return 2*n > countAnswers(l.trail.controls)
+	return n
 }
 
 // takeOver makes the listers of Plan.After those of l, and reports whether it has. That must be worth it.
@@ -85,7 +90,8 @@ func (l *Lookup) takeOver() bool {
 	if home == nil || home.shortcuts.heir != nil || home.last.round > 0 {
 		return false
 	}
-	if !l.maySample() || len(l.trail.steps) > 0 || !home.mostLedTo(l.plan.Point) {
+	most := 2*home.ledTo(l.plan.Point) > countAnswers(home.trail.controls)
+	if !l.maySample() || len(l.trail.steps) > 0 || !most {
 		return false
 	}
 	ss := &home.shortcuts
@@ -110,11 +116,14 @@ func (l *Lookup) passOn(lister *Peer) {
 		return
 	}
 	p, find := heir.trail.controls[slices.Index(l.trail.controls, lister)], heir.find(0, true)
-	p.Took = ss.headStart + l.Env.Since(p.Asked)
-	timely := p.Took <= heir.patience(nil)
 	if i := ss.index(lister); i >= 0 && ss.given[i].Group == heir.plan.Point {
-		heir.takeList(p, find, ss.given[i].Found, 0, timely)
-	} else if timely {
+		p.Took = ss.headStart + l.Env.Since(heir.began)
+		heir.takeList(p, find, ss.given[i].Found, 0, p.Took <= heir.patience(nil))
+		return
+	}
+	// All who gave the shortcut may be quick liars, so the others are not charged for an ordinary first round trip.
+	p.Took = max(min(l.Env.Since(heir.began), l.Env.Since(l.began)-3*listingTime(l.wait)), 0)
+	if p.Took <= heir.patience(nil) {
 		heir.askLister(p, find, 0)
 	}
 }
@@ -133,13 +142,4 @@ func (l *Lookup) listersTimeLeft() time.Duration {
 		return max(l.listing.Left(), l.plan.After.listing.Left())
 	}
 	return l.listing.Left()
-}
-
-// timeOwed returns how much longer an heir must last whose shortcut most listers have not borne out. Those who gave it
-// may all be liars, and then each honest list has taken two round trips.
-func (l *Lookup) timeOwed() time.Duration {
-	if !l.isHeir() || l.plan.After.mostLedTo(l.plan.Point) {
-		return 0
-	}
-	return l.wait + 2*listingTime(l.wait) - l.Env.Since(l.began)
 }

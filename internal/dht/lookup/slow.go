@@ -32,6 +32,7 @@ func (l *Lookup) heardOut() bool {
 			busy++
 		}
 	}
+	manyAnswer := replicas >= l.majority()*3/2 || answerRate(l.trail.steps) >= lossyRate
 	switch {
 	case busy >= l.quorum() && replicas < l.quorum() && l.last.round <= minRounds:
 		// The home has said that it is there, which earns it one more round. An overloaded member serves a good share of those
@@ -41,7 +42,7 @@ func (l *Lookup) heardOut() bool {
 		// Its controls and its polls are peers who have answered before, so they cannot show that the silent are only slow.
 		// A list that comes meanwhile does not mend that, since they stay among those whom it has asked.
 		return false
-	case (replicas >= l.majority()*3/2 || answerRate(l.trail.steps) >= lossyRate) && (l.Endpoint.Prompt() || l.trail.unheard() < Quorum):
+	case manyAnswer && (l.Endpoint.Prompt() || l.unheardPeers() < Quorum):
 		// Chance does not bring so many Sybils together. An attacker does, so if the unheard could be the
 		// honest part of the home, peers drawn at random must be answering in time too.
 		return true

@@ -46,12 +46,13 @@ func (t *trail) note(now time.Time, p *Peer) {
 	}
 }
 
-// unheard counts the peers who have left a request unanswered, each once, but for replicas. A slow one has been heard,
-// though a later request for its list is still out.
-func (t *trail) unheard() (n int) {
-	heard := map[keyspace.Point]bool{}
+// unheardPeers counts the peers who have left a request unanswered, each once, but for replicas. A slow one has been
+// heard, though a later request for its list is still out. So has any member who has answered, if our own list will do.
+func (l *Lookup) unheardPeers() (n int) {
+	t, heard := &l.trail, map[keyspace.Point]bool{}
 	for _, p := range t.steps {
-		heard[p.Contact.Position] = heard[p.Contact.Position] || p.Replica
+		answered := l.lists.ofAge && p.namers > 0 && p.Outcome.Answered()
+		heard[p.Contact.Position] = heard[p.Contact.Position] || p.Replica || answered
 	}
 	for _, p := range t.steps {
 		if !p.gaveAnswer() && !heard[p.Contact.Position] {

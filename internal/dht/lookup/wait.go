@@ -49,10 +49,6 @@ func (l *Lookup) grace() time.Duration { return max(l.Endpoint.Gauge.Patience()-
 
 // waiting reports whether the lookup must give someone more time. If so, advance will be called again.
 func (l *Lookup) waiting() bool {
-	if owed := l.timeOwed(); owed > 0 {
-		l.Env.Reset(&l.graceBegins, owed)
-		return true
-	}
 	if !l.awaitsListers() && !l.asking.Waiting() {
 		return false
 	}
