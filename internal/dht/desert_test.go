@@ -353,7 +353,7 @@ func TestAnOwnerNoticesASecondCollapse(t *testing.T) {
 	}
 	kill(d.doomed)
 	kill(d.sybils)
-	for began := d.now; !d.reader.watch.fallen; d.run(time.Second) {
+	for began := d.now; !d.reader.watch.outage.fallen; d.run(time.Second) {
 		d.reader.Lookup(d.now, Query{Key: content(0)})
 		if d.reader.drain(); d.now.Sub(began) > 30*time.Second {
 			t.Fatalf("it takes %.0f%% of the members to answer, and has offered nothing again", 100*d.reader.ep.Gauge.ResponseRate())

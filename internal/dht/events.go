@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
-	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -289,15 +288,6 @@ const (
 	recheckBurst, recheckGap = 64, 500 * time.Millisecond
 	// savePeriod is how often the lists are written down.
 	savePeriod = time.Hour
-	// When most honest peers seem to be gone, the peer offers again what it signed in the last reofferFor.
-	reofferFor = time.Hour
-	// While most members are silent, a new version has few holders and their loss hardly shows. So it is
-	// offered three more times, reofferGap apart.
-	reofferGap = 90 * time.Second
-	// collapse is a fall of the response rate that chance does not explain.
-	collapse = 0.3
-	// silenceSpan is the time that the fall is measured over.
-	silenceSpan = 30 * time.Second
 )
 
 // watch is the state of noticing that the peer has been away, or that many others have gone.
@@ -309,13 +299,8 @@ type watch struct {
 	// rechecks is run up by pinging silent members.
 	rechecks timer.Bucket
 	// pulse is never far off, since a pause shows only in a timer that is late.
-	pulse timer.Timer
-	// silence is a running average of the share of members that do not answer.
-	silence float64
-	// fallen says that the response rate has collapsed.
-	fallen bool
-	// reoffered is when the peer last offered its records again.
-	reoffered time.Time
+	pulse  timer.Timer
+	outage outage
 }
 
 func (p *Peer) startWatch() {
@@ -326,7 +311,9 @@ func (p *Peer) startWatch() {
 		p.keepInTouch()
 		p.callBack()
 		p.warner.Review()
-		w.reoffer(p.env.Now(), p.ep, p.publisher)
+		if p.ep.SilenceCounts() { // The silent may otherwise only be slow, and would be slower for more offers.
+			w.outage.review(p.env, p.ep.Gauge.ResponseRate(), p.publisher)
+		}
 		p.publisher.Review(p.table.AnsweringSize)
 		p.ep.Gauge.Tick()
 	}
@@ -359,27 +346,6 @@ func (p *Peer) callBack() {
 	if p.Role() >= CatchingUp && p.env.Since(p.watch.visited) < rpc.Tick && p.link.CutOff(p.env.Now().Add(-offlineAfter/3)) {
 		p.link.Hail()
 	}
-}
-
-// reoffer has an owner stand in for holders who may all be gone.
-func (w *watch) reoffer(now time.Time, ep *rpc.Endpoint, publisher *publish.Publisher) {
-	if !ep.SilenceCounts() {
-		return // The silent may only be slow, and would be slower for it.
-	}
-	g := &ep.Gauge
-	// Chance moves a low rate less, and a second collapse has less far to fall.
-	usual := 1 - w.silence
-	fallen := g.ResponseRate() < max(usual-collapse, usual/2-0.5/rpc.Samples)
-	w.silence += (1 - g.ResponseRate() - w.silence) * float64(rpc.Tick) / float64(silenceSpan)
-	switch {
-	case fallen && !w.fallen:
-		publisher.Reoffer(now.Add(-reofferFor))
-		w.reoffered = now
-	case g.ResponseRate() < 0.5 && now.Sub(w.reoffered) >= reofferGap:
-		publisher.Reinforce(now.Add(-3 * reofferGap))
-		w.reoffered = now
-	}
-	w.fallen = fallen
 }
 
 // setClock notices if the peer was not running: stopped, suspended or starved.

@@ -189,8 +189,7 @@ func (p *Publisher) work() {
 
 // begin gives e a turn of its own.
 func (p *Publisher) begin(e *entry) {
-	inBulk := p.isLibrary() || e.again == precaution
-	if inBulk && !p.Lists(e.point) {
+	if p.isLibrary() && !p.Lists(e.point) {
 		p.backlog.Contacted(p.env.Now(), routing.Paths+membership.HomeSize)
 	}
 	p.takeTurn(p.newAttempt(p.backlogJob(), e), p.turnEnded)
@@ -268,19 +267,29 @@ func (p *Publisher) Moved() {
 }
 
 // Reoffer has the versions that were signed since a given time offered again, for when their holders may all be gone.
-// That is urgent only if an older version could take its place. For the others it is a precaution.
-func (p *Publisher) Reoffer(since time.Time) { p.offerSince(since, rescue) }
+// It leaves out the new keys in other zones, which cost the most and have no older version to take their place.
+func (p *Publisher) Reoffer(since time.Time) {
+	p.offerSince(since, keyspace.All, rescue, func(e *entry) bool { return !p.isNewAndFar(e) })
+}
 
-// Reinforce is Reoffer as a precaution, which comes after all other work.
-func (p *Publisher) Reinforce(since time.Time) { p.offerSince(since, precaution) }
+// ReofferRest offers again those in a range that Reoffer leaves out, after all other work.
+func (p *Publisher) ReofferRest(since time.Time, r keyspace.Range) {
+	p.offerSince(since, r, precaution, p.isNewAndFar)
+}
 
-func (p *Publisher) offerSince(since time.Time, why repetition) {
-	p.visit(keyspace.All, nil, func(e *entry) {
-		if e.Stage >= ledger.Findable && e.Version.Issued().After(since) {
-			e.again = max(e.again, precaution)
-			if e.isContested(p.env.Now()) {
-				e.again = max(e.again, why)
-			}
+// Reinforce offers all such versions again as a precaution, after all other work.
+func (p *Publisher) Reinforce(since time.Time) {
+	p.offerSince(since, keyspace.All, precaution, func(*entry) bool { return true })
+}
+
+func (p *Publisher) isNewAndFar(e *entry) bool {
+	return !e.isContested(p.env.Now()) && !p.Lists(e.point)
+}
+
+func (p *Publisher) offerSince(since time.Time, r keyspace.Range, why repetition, wanted func(*entry) bool) {
+	p.visit(r, nil, func(e *entry) {
+		if e.Stage >= ledger.Findable && e.Version.Issued().After(since) && wanted(e) {
+			e.again = max(e.again, why)
 			p.reconsider(e)
 		}
 	})
