@@ -7,7 +7,6 @@ package pool
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +15,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
-	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 type entry = membership.Entry
@@ -55,32 +53,6 @@ type slot struct {
 	series  membership.Series
 	latest  atomic.Pointer[membership.Block]
 	halves  atomic.Pointer[[2]membership.Slot]
-	// shared begins afresh with each block, so as not to keep old ones alive.
-	shared atomic.Pointer[leaves]
-}
-
-// leaves are some that peers have lately had, by a hash of their sets. Most peers pass through the same few.
-type leaves [64]atomic.Pointer[membership.Leaf]
-
-func (s *slot) Share(l membership.Leaf) *membership.Leaf {
-	shared := s.shared.Load()
-	if shared == nil {
-		shared = new(leaves)
-		s.shared.Store(shared)
-	}
-	place := &shared[keyspace.Mix(l.Set)%uint64(len(shared))]
-	old := place.Load()
-	sameBlock := old != nil && old.Block == l.Block
-	if sameBlock && old.Set == l.Set {
-		return old
-	}
-	made := new(l)
-	// A newcomer goes through dozens of part-filled leaves, which must not push out those that everybody wants.
-	const few = 2
-	if !sameBlock || bits.OnesCount64(l.Set)+few >= bits.OnesCount64(old.Set) {
-		place.Store(made)
-	}
-	return made
 }
 
 func newSlot() *slot {
@@ -105,7 +77,6 @@ func (s *slot) LeafOf(entries []entry) (l membership.Leaf, fits bool) {
 	if s.halves.Load() != nil {
 		return l, false
 	}
-	s.shared.Store(nil)
 	rest := s.Latest().Whole()
 	first := rest.Set == 0
 	rest.Set &^= rest.SetOf(entries)

@@ -3,11 +3,9 @@ package sim
 import (
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
-	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/meter"
 	"github.com/lanternway/lanternway/lab/plan"
@@ -22,19 +20,6 @@ const (
 	// A socket holds so many packets for a peer that is paused, and for one that is throttled.
 	pausedQueue, throttledQueue = 128, 256
 )
-
-// A packet is a datagram on its way.
-type packet struct {
-	next     *packet
-	from, to netip.AddrPort
-	arrives  time.Duration
-	tie      uint64
-	receiver plan.PeerID
-	size     int32
-	data     [wire.MaxDatagram]byte
-}
-
-var packets = sync.Pool{New: func() any { return new(packet) }}
 
 // conditions are the state of the network that events change.
 type conditions struct {
@@ -106,12 +91,11 @@ func (s *shard) send(n *node, d *dht.Datagram) {
 		return
 	}
 
-	p := packets.Get().(*packet)
+	p := packetOf(d.Data)
 	if p.from, p.to, p.receiver = n.addr, d.To, to; d.Aside {
 		p.from = netip.AddrPortFrom(n.addr.Addr(), uint16(firstPort+ports+n.dice.Uint64()%asidePorts))
 	}
 	p.arrives, p.tie = leaves+s.Links.Delay(n.id, to)+s.Links.Jitter(n.dice.Uint64), n.nextTie()
-	p.size = int32(copy(p.data[:], d.Data))
 	for inbox := &s.shardOf(to).inbox; ; {
 		if p.next = inbox.Load(); inbox.CompareAndSwap(p.next, p) {
 			return
@@ -122,7 +106,7 @@ func (s *shard) send(n *node, d *dht.Datagram) {
 // arrive hands a packet to whoever is at its address now.
 func (s *shard) arrive(n *node, p *packet) {
 	if n.program == nil || n.suspended || p.to != n.addr || n.nat && !n.meter.Knows(p.from, s.now) {
-		packets.Put(p)
+		p.release()
 		return
 	}
 	if n.core != nil {
@@ -135,7 +119,7 @@ func (s *shard) arrive(n *node, p *packet) {
 	case len(n.backlog) < pausedQueue || !n.paused && len(n.backlog) < throttledQueue:
 		n.backlog = append(n.backlog, p)
 	default:
-		packets.Put(p)
+		p.release()
 	}
 }
 
@@ -155,14 +139,14 @@ func (s *shard) deliver(n *node, p *packet) {
 	}
 	if n.leads != nil {
 		s.atlas.follow(n.leads, p.from)
-		s.search(n.leads, p.data[:p.size])
+		s.search(n.leads, p.data)
 	}
 	if waited := s.now - p.arrives; waited > 0 && n.core != nil {
-		n.core.ReceiveLate(s.clock(n), waited, p.from, p.data[:p.size]) // A real socket stamps each datagram.
+		n.core.ReceiveLate(s.clock(n), waited, p.from, p.data) // A real socket stamps each datagram.
 	} else {
-		n.program.Receive(s.clock(n), p.from, p.data[:p.size])
+		n.program.Receive(s.clock(n), p.from, p.data)
 	}
-	packets.Put(p)
+	p.release()
 	s.drain(n)
 }
 

@@ -175,14 +175,6 @@ func since(heads string, oldest unix) (set uint64) {
 	return set
 }
 
-// kept returns l in the form in which a Roster has it, which never changes and may be other peers' too.
-func (l Leaf) kept() *Leaf {
-	if l.slot == nil {
-		return new(l)
-	}
-	return l.slot.Share(l)
-}
-
 func (l Leaf) len() int { return bits.OnesCount64(l.Set) }
 
 // All yields the members in order of position.

@@ -12,6 +12,8 @@ import (
 type Pool interface {
 	// Root returns the Slot for the whole key space.
 	Root(ListKind) Slot
+	// Row is NewRow for a list of which many peers will have clones.
+	Row([]Leaf) Row
 }
 
 // A Slot is one subtree of a Pool.
@@ -20,8 +22,6 @@ type Slot interface {
 	Latest() *Block
 	// LeafOf returns a Leaf that has exactly the given entries, or reports that the subtree is split.
 	LeafOf([]Entry) (l Leaf, fits bool)
-	// Share returns a Leaf that is equal to the given one, and that other peers may have been given too.
-	Share(Leaf) *Leaf
 	// Halves returns those of a subtree that is split, and otherwise nils.
 	Halves() [2]Slot
 }
@@ -44,7 +44,10 @@ func NewPooledRoster(p Pool, announcements []wire.Announcement, columnBits int) 
 	for i, a := range announcements {
 		entries[i], kind = entryOf(a), columnKind(a.Position, columnBits)
 	}
-	return rosterOf(rootOf(p, kind), entries)
+	if p == nil {
+		return rosterOf(nil, entries)
+	}
+	return rosterIn(p.Root(kind), entries, p.Row)
 }
 
 func rootOf(p Pool, kind ListKind) Slot {

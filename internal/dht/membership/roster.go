@@ -19,7 +19,7 @@ import (
 type Roster struct {
 	// firsts has the point at which each leaf's subtree begins. It ends where the next begins.
 	firsts unique.Handle[points]
-	leaves []*Leaf
+	leaves Row
 	// counts has how many members each leaf has, so that counting need not visit them.
 	counts []uint8
 	len    int
@@ -32,12 +32,14 @@ func NewRoster(announcements []wire.Announcement) Roster {
 	return NewPooledRoster(nil, announcements, 0)
 }
 
-func rosterOf(root Slot, entries []Entry) Roster {
+func rosterOf(root Slot, entries []Entry) Roster { return rosterIn(root, entries, NewRow) }
+
+func rosterIn(root Slot, entries []Entry, rowOf func([]Leaf) Row) Roster {
 	firsts, leaves := split(nil, nil, root, keyspace.All, entries)
-	return Roster{unique.Make(points(firsts)), leaves, countsOf(leaves), len(entries), root}
+	return Roster{unique.Make(points(firsts)), rowOf(leaves), countsOf(leaves), len(entries), root}
 }
 
-func countsOf(leaves []*Leaf) []uint8 {
+func countsOf(leaves []Leaf) []uint8 {
 	counts := make([]uint8, len(leaves))
 	for i, l := range leaves {
 		counts[i] = uint8(l.len())
@@ -47,7 +49,10 @@ func countsOf(leaves []*Leaf) []uint8 {
 
 // Clone returns a copy of r, which shares its blocks.
 func (r *Roster) Clone() Roster {
-	return Roster{r.firsts, slices.Clone(r.leaves), slices.Clone(r.counts), r.len, r.root}
+	if r.leaves == nil {
+		return *r
+	}
+	return Roster{r.firsts, r.leaves.Clone(), slices.Clone(r.counts), r.len, r.root}
 }
 
 // Len returns how many members r has.
@@ -58,14 +63,14 @@ func (r *Roster) Get(position keyspace.Point) (Entry, bool) {
 	if r.len == 0 {
 		return Entry{}, false
 	}
-	return r.leaves[r.leafAt(position)].get(position)
+	return r.leaves.At(r.leafAt(position)).get(position)
 }
 
 // In yields the members in a range, in order of position. r must not change meanwhile.
 func (r *Roster) In(within keyspace.Range) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for _, l := range r.over(within) {
-			for e := range l.All {
+		for i, end := r.over(within); i < end; i++ {
+			for e := range r.leaves.At(i).All {
 				if within.Has(e.Position) && !yield(e) {
 					return
 				}
@@ -80,7 +85,12 @@ func (r *Roster) In(within keyspace.Range) iter.Seq[Entry] {
 func (r *Roster) heads(heads []head, within keyspace.Range, oldest unix) []head {
 	var blocks [16]string
 	var wanted [len(blocks)]uint64
-	for batch := range slices.Chunk(r.over(within), len(blocks)) {
+	var leaves [len(blocks)]Leaf
+	for first, end := r.over(within); first < end; first += len(leaves) {
+		batch := leaves[:min(len(leaves), end-first)]
+		for i := range batch {
+			batch[i] = r.leaves.At(first + i)
+		}
 		for i, l := range batch {
 			blocks[i] = l.heads
 		}
@@ -113,7 +123,7 @@ func (r *Roster) Count(within keyspace.Range) (n int) {
 	for _, count := range r.counts[i:j] {
 		n += int(count)
 	}
-	first, last := r.leaves[i], r.leaves[j]
+	first, last := r.leaves.At(i), r.leaves.At(j)
 	_, begin := first.at(within.First)
 	atEnd, end := last.at(within.Last)
 	return n - bits.OnesCount64(first.Set&below(begin)) + bits.OnesCount64(last.Set&(below(end)|atEnd))
@@ -125,7 +135,7 @@ func (r *Roster) Nth(n int) Entry {
 	for ; n >= int(r.counts[i]); i++ {
 		n -= int(r.counts[i])
 	}
-	l := *r.leaves[i]
+	l := r.leaves.At(i)
 	for range n {
 		l.Set &= l.Set - 1
 	}
@@ -136,7 +146,7 @@ func (r *Roster) Nth(n int) Entry {
 func (r *Roster) Outward(point keyspace.Point) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		if r.len > 0 {
-			r.walk(0, len(r.leaves), 0, point, yield)
+			r.walk(0, len(r.counts), 0, point, yield)
 		}
 	}
 }
@@ -144,7 +154,7 @@ func (r *Roster) Outward(point keyspace.Point) iter.Seq[Entry] {
 // walk visits the leaves from first up to end, which are one subtree with its root at the given depth.
 func (r *Roster) walk(first, end, depth int, point keyspace.Point, yield func(Entry) bool) bool {
 	if end-first == 1 {
-		return r.leaves[first].walk(point, yield)
+		return r.leaves.At(first).walk(point, yield)
 	}
 	firsts, bit := r.firsts.Value(), keyspace.Point(1)<<(63-depth)
 	middle := first + sort.Search(end-first, func(i int) bool { return firsts.at(first+i)&bit != 0 })
@@ -156,11 +166,11 @@ func (r *Roster) walk(first, end, depth int, point keyspace.Point, yield func(En
 
 // put adds e, in place of any member at its position.
 func (r *Roster) put(e Entry) {
-	if len(r.leaves) == 0 {
+	if len(r.counts) == 0 {
 		*r = rosterOf(r.root, nil)
 	}
 	i := r.leafAt(e.Position)
-	l := *r.leaves[i]
+	l := r.leaves.At(i)
 	versions, place := l.at(e.Position)
 	l.Set &^= versions
 	for ; versions != 0; versions &= versions - 1 {
@@ -174,7 +184,7 @@ func (r *Roster) put(e Entry) {
 
 func (r *Roster) setLeaf(i int, l Leaf) {
 	r.len += l.len() - int(r.counts[i])
-	r.leaves[i], r.counts[i] = l.kept(), uint8(l.len())
+	r.leaves, r.counts[i] = r.leaves.Set(i, l), uint8(l.len())
 }
 
 // rebuild makes the ith leaf of l's members, and of e as the nth, or splits it if there is no room.
@@ -192,15 +202,16 @@ func (r *Roster) rebuild(i int, l Leaf, n int, e Entry) {
 	old := r.firsts.Value()
 	firsts, leaves := split([]byte(old[:i*pointSize]), nil, l.slot, r.rangeOf(i), entries)
 	r.firsts = unique.Make(points(append(firsts, old[(i+1)*pointSize:]...)))
-	r.leaves = slices.Concat(r.leaves[:i], leaves, r.leaves[i+1:]) // A list's size is steady, so it gets no spare room.
+	r.leaves = r.leaves.Split(i, leaves)
 	r.len += len(entries) - int(r.counts[i])
 	r.counts = slices.Concat(r.counts[:i], countsOf(leaves), r.counts[i+1:])
 }
 
 // deleteFunc removes the members for which unwanted is true.
 func (r *Roster) deleteFunc(unwanted func(Entry) bool) {
-	for i, l := range r.leaves {
-		rest := *l
+	for i := range r.counts {
+		l := r.leaves.At(i)
+		rest := l
 		for set := l.Set; set != 0; set &= set - 1 {
 			if j := bits.TrailingZeros64(set); unwanted(l.entry(j)) {
 				rest.Set &^= 1 << j
@@ -211,36 +222,36 @@ func (r *Roster) deleteFunc(unwanted func(Entry) bool) {
 		}
 	}
 	// Leaves are never merged, so after a large loss the trie is built again.
-	if len(r.leaves) > LeafSize+r.len/8 {
+	if len(r.counts) > LeafSize+r.len/8 {
 		*r = rosterOf(r.root, slices.Collect(r.In(keyspace.All)))
 	}
 }
 
-// over returns the leaves whose subtrees overlap a range.
-func (r *Roster) over(within keyspace.Range) []*Leaf {
+// over returns the leaves whose subtrees overlap a range, from first up to end.
+func (r *Roster) over(within keyspace.Range) (first, end int) {
 	if r.len == 0 || within.First > within.Last {
-		return nil
+		return 0, 0
 	}
-	return r.leaves[r.leafAt(within.First) : r.leafAt(within.Last)+1]
+	return r.leafAt(within.First), r.leafAt(within.Last) + 1
 }
 
 func (r *Roster) leafAt(position keyspace.Point) int {
 	firsts := r.firsts.Value()
-	return sort.Search(len(r.leaves), func(i int) bool { return firsts.at(i) > position }) - 1
+	return sort.Search(len(r.counts), func(i int) bool { return firsts.at(i) > position }) - 1
 }
 
 func (r *Roster) rangeOf(i int) keyspace.Range {
 	firsts := r.firsts.Value()
-	if i+1 == len(r.leaves) {
+	if i+1 == len(r.counts) {
 		return keyspace.Range{First: firsts.at(i), Last: keyspace.All.Last}
 	}
 	return keyspace.Range{First: firsts.at(i), Last: firsts.at(i+1) - 1}
 }
 
 // split appends the first points and the leaves of a subtree that has the given entries.
-func split(firsts []byte, leaves []*Leaf, s Slot, subtree keyspace.Range, entries []Entry) ([]byte, []*Leaf) {
+func split(firsts []byte, leaves []Leaf, s Slot, subtree keyspace.Range, entries []Entry) ([]byte, []Leaf) {
 	if l, fits := leafOf(s, entries); fits {
-		return binary.NativeEndian.AppendUint64(firsts, uint64(subtree.First)), append(leaves, l.kept())
+		return binary.NativeEndian.AppendUint64(firsts, uint64(subtree.First)), append(leaves, l)
 	}
 	middle, halves := subtree.First+(subtree.Last-subtree.First)/2, halvesOf(s)
 	i := sort.Search(len(entries), func(i int) bool { return entries[i].Position > middle })

@@ -34,6 +34,7 @@ func TestARosterAgreesWithAPlainMap(t *testing.T) { compareWithMap(t, Roster{}, 
 func CompareWithMap(t *testing.T, p Pool, seed uint64) {
 	t.Helper()
 	compareWithMap(t, Roster{root: p.Root(ListKind{})}, seed)
+	compareWithMap(t, NewPooledRoster(p, nil, 0), seed)
 }
 
 // BlocksOfHalves returns how many blocks it takes for so many rosters, each of a different half of 500 members.
@@ -48,8 +49,8 @@ func BlocksOfHalves(p Pool, rosters int) int {
 		for _, i := range dice.Perm(len(members))[:len(members)/2] {
 			r.put(members[i])
 		}
-		for _, l := range r.leaves {
-			blocks[l.Block] = true
+		for i := range r.counts {
+			blocks[r.leaves.At(i).Block] = true
 		}
 	}
 	return len(blocks)

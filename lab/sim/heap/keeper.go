@@ -13,7 +13,7 @@ import (
 // These are shares of the limit. A Keeper takes over from the runtime once the live data is tight. The pages in use
 // may fill what is usable, which leaves room for free pages that are too scattered to use. A run that has under
 // leastRoom for its garbage is given up.
-const tight, usable, leastRoom = 0.35, 0.98, 0.02
+const tight, usable, leastRoom = 0.35, 0.99, 0.01
 
 // mostRoom bounds the garbage even while there is room for more. A few survivors keep each page that it has been in,
 // and only objects of their size can use the rest. So pages that garbage takes early on are lost to peers that grow.
