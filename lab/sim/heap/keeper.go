@@ -10,10 +10,10 @@ import (
 	"time"
 )
 
-// These are shares of the limit. A Keeper takes over from the runtime once the live data is tight. The pages in use
-// may fill what is usable, which leaves room for free pages that are too scattered to use. A run that has under
-// leastRoom for its garbage is given up.
-const tight, usable, leastRoom = 0.35, 0.99, 0.01
+// These are shares of the limit. A Keeper takes over from the runtime once the objects, live or not, are
+// tight. The pages in use may fill what is usable, which leaves room for free pages that are too scattered to use.
+// A run that has under leastRoom for its garbage is given up.
+const tight, usable, leastRoom = 0.5, 0.99, 0.01
 
 // mostRoom bounds the garbage even while there is room for more. A few survivors keep each page that it has been in,
 // and only objects of their size can use the rest. So pages that garbage takes early on are lost to peers that grow.
@@ -46,7 +46,10 @@ func NewKeeper(limit int64) *Keeper { return &Keeper{limit: limit} }
 // fills the limit. Going on would spend nearly all the time collecting, and then take the machine down.
 func (k *Keeper) Check() error {
 	limit := float64(k.limit)
-	if !k.takenOver && read("/gc/heap/live:bytes") > tight*limit {
+	if read("/memory/classes/heap/objects:bytes") < tight*limit && !k.full() {
+		return nil
+	}
+	if !k.takenOver {
 		debug.SetMemoryLimit(math.MaxInt64)
 		ballast = nil
 		k.takenOver, k.percent = true, debug.SetGCPercent(-1)
