@@ -66,8 +66,8 @@ func (g *Reading) mayLeaveCrowd(home *lookup.Lookup) bool {
 	if len(salted) >= lookup.Quorum && mostHavePages(salted) {
 		return true
 	}
-	silent := time.Duration(min(home.Unanswered(), lookup.Quorum))
-	return g.env.Since(g.asked) >= silent*rpc.ReplyWait/lookup.Quorum
+	silent := min(home.Unanswered(), lookup.Quorum)
+	return g.env.Since(g.asked) >= time.Duration(silent)*rpc.ReplyWait/lookup.Quorum
 }
 
 // searchIfSplit begins the search as soon as a dense home 0 has two sides, so that it overlaps the wait for the silent.

@@ -261,11 +261,11 @@ func (u *Uplink) Notifies(now time.Time, bytes int) bool {
 	if u.notices.Forgive(now, 2*burst) >= burst {
 		return false
 	}
-	share := time.Duration(noticeShare)
+	share := noticeShare
 	if Rank(u.sent.Owed(now)) > NewWork {
 		share = leanNoticeShare
 	}
-	u.notices.Spend(now, u.time(bytes)*share)
+	u.notices.Spend(now, u.time(bytes)*time.Duration(share))
 	return true
 }
 
