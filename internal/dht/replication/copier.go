@@ -19,8 +19,6 @@ const (
 	storeGap = 25 * time.Millisecond
 	// fewEnough is how many of a salted home may lack records that have been written there. They were blocked, or are new.
 	fewEnough = record.Quorum / 2
-	// A sparse copy goes to about four members of a home.
-	sparseShare = 6
 )
 
 // ErrCrowded is the error for records that could not be put beyond an attacker's reach.
@@ -38,10 +36,6 @@ type Copier struct {
 	Preface wire.Request
 	// Signed has every member sign for the first record, even one that holds it already.
 	Signed bool
-	// Sparse gives the records to only one member in sparseShare, and leaves the rest to repair. Those may all be
-	// liars, so the caller must write them again later. Skipped then counts the members who were passed over.
-	Sparse  bool
-	Skipped int
 	// Seen, if set, is shown any newer version that a member sends. It has not been verified.
 	Seen func(record.Record)
 	// Findable, if set, is called by Salt when readers are sure to find the records, though there are more homes to write.
@@ -110,10 +104,6 @@ func (w *copying) give(to wire.Contact, answer *wire.Answer) {
 	wanted := answer.Lacks
 	if wanted != 0 {
 		w.Lacking++
-	}
-	if wanted != 0 && w.Sparse && w.Finder.Env.Rand.IntN(sparseShare) > 0 {
-		w.Skipped++
-		return
 	}
 	if w.Signed && answer.Replica {
 		wanted |= 1

@@ -179,27 +179,3 @@ func TestAnUpdateReachesTheSaltedHomesWhileTheRestOfItsKeyIsBeingCopied(t *testi
 		}
 	}
 }
-
-// Readers go by the salted homes alone once a crowd is no longer junior, which can be after five minutes.
-func TestHoldersWithLittleUplinkCopyALargeKeyWhileItsCrowdIsJunior(t *testing.T) {
-	t.Parallel()
-	net := rpctest.New(1)
-	net.UploadCap = rpc.MinCap
-	s := tendedIn(sceneOn(net, 300))
-	owners := s.provide(s.holdersOf(0), 200, 100*time.Millisecond)
-	s.place(100)
-	took := s.Until(20*time.Minute, func() bool {
-		s.Advance(time.Second)
-		return !slices.ContainsFunc(lookup.Level(1), func(home record.Home) bool {
-			holders := s.holdersOf(home)
-			lacking := slices.DeleteFunc(slices.Clone(holders), func(h holder) bool {
-				return h.server.Owners(s.pointOf(home)) == len(owners)
-			})
-			return 2*len(lacking) >= len(holders)
-		})
-	})
-	t.Logf("it took %v", took)
-	if took > 5*time.Minute {
-		t.Error("that is too long")
-	}
-}

@@ -170,32 +170,15 @@ func (t *Tender) fallsToUs(point keyspace.Point, home record.Home) bool {
 
 func (t *Tender) lot(point keyspace.Point) uint64 { return keyspace.Mix(uint64(point) ^ t.salt) }
 
-// A leg is one batch of a key's copies, and the way in which it is written.
-type leg struct {
-	copies []storage.Copy
-	// everywhere checks each salted home, though the first shows that another holder has been there.
-	everywhere bool
-	// sparse is as in a Copier.
-	sparse bool
-}
-
-// legsOf divides copies, which are the oldest first. After the first few each holder goes in an order of its own,
-// so that they share the work on a key with many owners.
-func (t *Tender) legsOf(copies []storage.Copy) (legs []leg) {
-	for batch := range slices.Chunk(copies, wire.MaxLimit) {
-		legs = append(legs, leg{copies: batch, sparse: len(legs) > 0})
-	}
-	// Another holder may have the seniors at only one home so far, and our later batches must not overtake them.
-	legs[0].everywhere = len(legs) > 1
-	rest := legs[min(len(legs), inOrder/wire.MaxLimit):]
-	env.Draw(t.env.Rand, rest, len(rest))
-	return legs
-}
-
-// tend writes copies of one key. That can take minutes, and an owner who sees no crowd writes its update to home 0
-// alone. So updates take turns with the rest.
+// tend writes copies of one key, which are the oldest first. After the first few each
+// holder goes in an order of its own, so that they share the work on a key with many owners.
+//
+// That can take minutes, and an owner who sees no crowd writes its update to home 0 alone. So updates take turns
+// with the rest.
 func (t *Tender) tend(copies []storage.Copy) {
-	point, legs := copies[0].Point, t.legsOf(copies)
+	point, batches := copies[0].Point, slices.Collect(slices.Chunk(copies, wire.MaxLimit))
+	rest := batches[min(len(batches), inOrder/wire.MaxLimit):]
+	env.Draw(t.env.Rand, rest, len(rest))
 	t.busy = append(t.busy, point)
 	owners := map[record.Tag]bool{}
 	for _, c := range t.server.At(point) {
@@ -203,19 +186,18 @@ func (t *Tender) tend(copies []storage.Copy) {
 	}
 	var next func()
 	next = func() {
-		if len(legs) == 0 {
+		if len(batches) == 0 {
 			t.busy = slices.DeleteFunc(t.busy, func(busy keyspace.Point) bool { return busy == point })
 			t.env.Reset(&t.timer, tendGap)
 			return
 		}
-		this := legs[0]
-		legs = legs[1:]
-		t.rewrite(this, func(skipped int) {
-			if skipped > fewEnough {
-				legs = append(legs, leg{copies: this.copies, everywhere: true})
-			}
-			t.rewriteUpdates(point, owners, next)
-		})
+		batch, salt := batches[0], (*Copier).SaltOnce
+		if len(rest) > 0 && batch[0].Record == copies[0].Record {
+			// Another holder may have the seniors at only one home so far, and our later batches must not overtake them.
+			salt = (*Copier).Salt
+		}
+		batches = batches[1:]
+		t.rewrite(batch, salt, func() { t.rewriteUpdates(point, owners, next) })
 	}
 	next()
 }
@@ -225,7 +207,7 @@ func (t *Tender) rewriteUpdates(point keyspace.Point, owners map[record.Tag]bool
 	exceeds := t.table.Exceeds(point, len(owners))
 	updated := func(c *storage.Brief) bool { return exceeds && owners[c.Place().Owner] && t.solvent(c) }
 	if updates := t.server.Untended(point, wire.MaxLimit, updated); len(updates) > 0 {
-		t.rewrite(leg{copies: updates}, func(int) { done() })
+		t.rewrite(updates, (*Copier).SaltOnce, done)
 	} else {
 		done()
 	}
@@ -233,29 +215,25 @@ func (t *Tender) rewriteUpdates(point keyspace.Point, owners map[record.Tag]bool
 
 // rewrite does for copies what their owners would: it writes home 0, and salted homes if that is not ample.
 // A holder at home 0 leaves that to repair.
-func (t *Tender) rewrite(l leg, done func(skipped int)) {
-	copier := &Copier{Finder: t.finder, Job: &rpc.Job{Purpose: wire.ForRepair}, Sparse: l.sparse}
-	copies, salt := l.copies, copier.SaltOnce
-	if l.everywhere {
-		salt = copier.Salt
-	}
+func (t *Tender) rewrite(copies []storage.Copy, salt func(*Copier, func(error)), done func()) {
+	copier := &Copier{Finder: t.finder, Job: &rpc.Job{Purpose: wire.ForRepair}}
 	for _, c := range copies {
 		copier.Records = append(copier.Records, c.Record)
 	}
 	copier.Owners = max(len(t.server.At(copies[0].Point))-len(copies), 0)
 	finish := func(error) {
 		t.charge(copies, copier.Job.Sent)
-		done(copier.Skipped)
+		done()
 	}
 	if copies[0].Home == 0 {
-		salt(finish)
+		salt(copier, finish)
 		return
 	}
 	copier.To(0, func(result Copied) {
 		if result.Ample {
 			finish(nil)
 		} else {
-			salt(finish)
+			salt(copier, finish)
 		}
 	})
 }
