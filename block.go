@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -38,7 +39,33 @@ func (n *Node) setBlocked(owner PeerKey, blocked bool) error {
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
+	n.reblocked.ring()
 	return nil
+}
+
+// A bell wakes all who wait for its next ring. The zero value is ready for use.
+type bell struct {
+	mu   sync.Mutex
+	rung chan struct{}
+}
+
+// next returns a channel that the next ring closes.
+func (b *bell) next() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rung == nil {
+		b.rung = make(chan struct{})
+	}
+	return b.rung
+}
+
+func (b *bell) ring() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rung != nil {
+		close(b.rung)
+		b.rung = nil
+	}
 }
 
 func (n *Node) isBlocked(r Record) bool { return n.blocked.Has(r.Owner) }

@@ -90,6 +90,7 @@ func (w watch) follow(ctx context.Context, yield func(Answer, error) bool) error
 	var shown *Answer
 	var retry time.Duration
 	for warned := false; ctx.Err() == nil; {
+		reblocked := w.reblocked.next()
 		page, err := w.look(ctx, hints)
 		var refused refusedWatch
 		switch {
@@ -113,7 +114,7 @@ func (w watch) follow(ctx context.Context, yield func(Answer, error) bool) error
 		default:
 			return err
 		}
-		if err := await(ctx, hints, retry); err != nil {
+		if err := await(ctx, hints, reblocked, retry); err != nil {
 			return err
 		}
 	}
@@ -148,8 +149,8 @@ func (w watch) look(ctx context.Context, hints <-chan dht.Result) (Answer, error
 	return page, err
 }
 
-// await waits for a hint, or for retry unless that is 0.
-func await(ctx context.Context, hints <-chan dht.Result, retry time.Duration) error {
+// await waits for a hint, for a change of who is blocked, or for retry unless that is 0.
+func await(ctx context.Context, hints <-chan dht.Result, reblocked <-chan struct{}, retry time.Duration) error {
 	var due <-chan time.Time
 	if retry > 0 {
 		due = time.After(retry)
@@ -158,6 +159,7 @@ func await(ctx context.Context, hints <-chan dht.Result, retry time.Duration) er
 	case hint := <-hints:
 		return hint.Err
 	case <-due:
+	case <-reblocked:
 	case <-ctx.Done():
 	}
 	return nil
