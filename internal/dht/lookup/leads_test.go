@@ -20,6 +20,7 @@ func leave(n int, nodes []*rpctest.Node) {
 // thinnedHome returns a scene in which so many answer in the home and around it. One more of the home takes 2.5 s.
 func thinnedHome(inside, around int, outage bool) *scene {
 	s := newScene()
+	s.beyond = rpctest.Closest(point, s.beyond)
 	answer := s.members[0].Serve
 	leave(inside, s.members)
 	leave(around, s.beyond)
@@ -47,7 +48,7 @@ func TestASlowSurvivorIsHeardUnlessMoreThanTheSybilsHaveShownAVersion(t *testing
 		"nothing was shown":             {inside: 8, around: 12, outage: true, empty: true},
 		"Sybils could be all":           {inside: 9, around: 7, outage: true},
 		"hardly any of the home answer": {inside: 5, around: 15, outage: true},
-		"the rest of the network works": {inside: 9, around: 7},
+		"the rest of the network works": {inside: 8, around: 12},
 	} {
 		s := thinnedHome(c.inside, c.around, c.outage)
 		r := s.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return c.empty } })
