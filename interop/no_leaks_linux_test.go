@@ -58,6 +58,7 @@ func TestNoLeaks(t *testing.T) {
 		"a VPN by user":                 aria2InItsOwnVPN("routed", "ip rule add uidrange 65534-65534 table 100"),
 		"a VPN by port":                 aria2InItsOwnVPN("marked", "ip rule add sport 6881 table 100"),
 		"the node is left out by mark":  nodeLeftOutByMark,
+		"programs are left out by mark": programsLeftOutByMark,
 		"a node without privileges":     nodeWithoutPrivileges,
 		"a client behind a proxy":       aria2BehindAProxy,
 		"a stranger's URL by a proxy":   strangersURLByAProxy,
@@ -422,12 +423,29 @@ const wgQuick = `ip route add default via 10.8.0.1 table 51820; ip rule add not 
 
 // nodeLeftOutByMark has a VPN take every program but the node, whose routes then look like everyone's.
 func nodeLeftOutByMark(h *vpnHome) {
-	h.Run("sh", "-ec", wgQuick)
-	h.Run("nft", `add table ip vpn; add chain ip vpn out { type route hook output priority 0; }; add rule ip vpn out meta skuid 65533 meta mark set 51820
-		add chain ip vpn post { type nat hook postrouting priority 100; }; add rule ip vpn post oifname eth0 masquerade`)
+	h.connectAllBut("65533")
 	h.startNodeAs("65533")
 	h.own.expectFound(h.Node)
 	h.expectWithheld("routed", h.startAria2())
+	h.expectNothingPublished()
+}
+
+func (h *vpnHome) connectAllBut(users string) {
+	h.Run("sh", "-ec", wgQuick)
+	h.Run("nft", `add table ip vpn; add chain ip vpn out { type route hook output priority 0; }
+		add rule ip vpn out meta skuid `+users+` meta mark set 51820
+		add chain ip vpn post { type nat hook postrouting priority 100; }; add rule ip vpn post oifname eth0 masquerade`)
+}
+
+// programsLeftOutByMark has the node in the VPN. Its address would not lead to them, and their dials would show the home.
+func programsLeftOutByMark(h *vpnHome) {
+	h.connectAllBut("{ 0, 65534 }")
+	h.startNodeAs("65533")
+	h.exit.expectFound(h.Node)
+	h.expectWithheld("routed", h.startAria2())
+	h.startKubo("Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
+	h.addToKubo()
+	timed(h.t, "Kubo has called", func() bool { return strings.Contains(h.Run(h.internet.Program, "confirm"), "kubo") })
 	h.expectNothingPublished()
 }
 

@@ -125,7 +125,9 @@ func (r *Rule) Admit(ctx context.Context, call Call) (string, error) {
 	if call.Caller.Gone {
 		return "", door.ErrGone
 	}
-	s := sourceOf(call, r.system.links(), r.system.sockets(call))
+	sockets := r.system.sockets(call)
+	s := sourceOf(call, r.system.links(), sockets)
+	s.Mark = r.system.mark(sockets)
 	id, err := r.admit(s, call.Reads)
 	// If this fails, the watch tries again. A lease whose source was never written is suspended at the next start.
 	_ = r.file.wait(ctx)

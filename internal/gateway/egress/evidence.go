@@ -147,7 +147,7 @@ func (f footing) doubtAt(e exit, s source, sys system) doubt {
 	}
 	var first doubt
 	for _, group := range groups {
-		d := f.doubtOfGroup(e, group, s.User, sys)
+		d := f.doubtOfGroup(e, group, s, sys)
 		if d.isAboutRoutes() {
 			return d
 		}
@@ -157,7 +157,7 @@ func (f footing) doubtAt(e exit, s source, sys system) doubt {
 }
 
 // doubtOfGroup returns nothing if one of some sockets leaves by e.
-func (f footing) doubtOfGroup(e exit, group []binding, user uint32, sys system) (found doubt) {
+func (f footing) doubtOfGroup(e exit, group []binding, s source, sys system) (found doubt) {
 	for _, b := range group {
 		isBound := b.Interface != "" || (b.IP.IsValid() && !b.IP.IsUnspecified())
 		// A VPN may come back with another address, or on an interface of another name.
@@ -173,7 +173,7 @@ func (f footing) doubtOfGroup(e exit, group []binding, user uint32, sys system) 
 		if f.links.having(b.IP) != "" {
 			from = b.IP
 		}
-		way := sys.route(f.links, packet{to: anywhere(e.public), from: from, user: user})
+		way := sys.route(f.links, packet{to: anywhere(e.public), from: from, user: s.User, mark: s.Mark})
 		if way.link == e.route.link && (way.gateway == e.route.gateway || f.links.isTunnel(way.link)) {
 			return doubt{}
 		}

@@ -98,6 +98,8 @@ func (m *machine) links() (all links) {
 
 func (m *machine) sockets(Call) []socket { return m.listening }
 
+func (m *machine) mark([]socket) uint32 { return 0 }
+
 func (m *machine) route(_ links, p packet) (r route) {
 	m.locked(func() {
 		switch {

@@ -42,6 +42,8 @@ type source struct {
 	// Unseen says why its sockets show nothing, if they do not.
 	Unseen kind   `json:"unseen,omitempty"`
 	User   uint32 `json:"user"`
+	// Mark is the firewall mark of its packets, if a routing rule goes by that.
+	Mark uint32 `json:"mark,omitempty"`
 	// Bound has groups of its sockets. One of each group must be on the node's way out.
 	Bound [][]binding `json:"bound,omitempty"`
 	// Named are the public addresses that it gives as its own. They count where its sockets cannot be seen or told apart.

@@ -11,6 +11,7 @@ import (
 type system interface {
 	links() links
 	sockets(Call) []socket
+	mark([]socket) uint32
 	route(all links, p packet) route
 	rules() rules
 }

@@ -2,10 +2,8 @@ package egress
 
 import (
 	"encoding/binary"
-	"errors"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
@@ -13,9 +11,6 @@ import (
 
 // A struct fib_rule_hdr is as long as a struct rtmsg, and has these fields at these offsets (linux/fib_rules.h).
 const ruleTable, ruleAction, ruleFlags = 4, 7, 8
-
-// markWait is ample for a datagram on loopback, which arrives at once unless the firewall drops it.
-const markWait = 10 * time.Millisecond
 
 // unseenSelectors are the parts of a routing rule that match what a program's sockets do not show.
 var unseenSelectors = []uint16{unix.FRA_FWMARK, unix.FRA_IP_PROTO, unix.FRA_SPORT_RANGE, unix.FRA_DPORT_RANGE}
@@ -92,29 +87,6 @@ func diverts(rule []byte) bool {
 	ordinary := []byte{unix.RT_TABLE_MAIN, unix.RT_TABLE_DEFAULT, unix.RT_TABLE_LOCAL}
 	return rule[ruleAction] == unix.FR_ACT_GOTO ||
 		(rule[ruleAction] == unix.FR_ACT_TO_TBL && !slices.Contains(ordinary, rule[ruleTable]))
-}
-
-// ownMark returns the mark that the firewall gives this process's packets, as when a VPN has been told to leave the
-// node out. Only root may read the firewall, but since Linux 5.19 anyone may see the mark of a datagram sent to itself.
-func ownMark() uint32 {
-	loopback := &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return 0
-	}
-	defer unix.Close(fd)
-	wait := unix.NsecToTimeval(int64(markWait))
-	err = errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVMARK, 1),
-		unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &wait), unix.Bind(fd, loopback))
-	self, unnamed := unix.Getsockname(fd)
-	if errors.Join(err, unnamed) != nil || unix.Sendto(fd, nil, 0, self) != nil {
-		return 0
-	}
-	control := make([]byte, unix.CmsgSpace(4))
-	if _, size, _, _, err := unix.Recvmsg(fd, nil, control, 0); err != nil || size < unix.CmsgLen(4) {
-		return 0
-	}
-	return binary.NativeEndian.Uint32(control[unix.CmsgLen(0):])
 }
 
 func askRoutes(kind netlink.HeaderType, flags netlink.HeaderFlags, request []byte) ([]netlink.Message, error) {

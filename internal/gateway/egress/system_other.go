@@ -7,3 +7,5 @@ package egress
 func (hostSystem) route(links, packet) route { return route{} }
 
 func (hostSystem) rules() rules { return rules{} }
+
+func (hostSystem) mark([]socket) uint32 { return 0 }
