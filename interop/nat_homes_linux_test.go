@@ -129,9 +129,13 @@ func startTransmission(t *testing.T, h *testbed.Host, boundTo string) sharer {
 
 func (c transmissionSharer) share() shared {
 	s := sharedTorrent()
+	c.seed(s)
+	return s
+}
+
+func (c transmissionSharer) seed(s shared) {
 	write(c.t, c.Host, s.name, s.content)
 	c.fetch(s)
-	return s
 }
 
 func (c transmissionSharer) fetch(s shared) {

@@ -18,8 +18,9 @@ func TestIntroductions(t *testing.T) {
 	var all sync.WaitGroup
 	for name, tell := range map[string]story{
 		"Kubo finds a member's relay":            kuboFindsARelay,
-		"Transmission waits for its seeder":      seederComesLater("Transmission"),
-		"qBittorrent waits for its seeder":       seederComesLater("qBittorrent"),
+		"Transmission waits for its seeder":      seederComesLater("qBittorrent", "Transmission"),
+		"qBittorrent waits for its seeder":       seederComesLater("qBittorrent", "qBittorrent"),
+		"qBittorrent waits for Transmission":     seederComesLater("Transmission", "qBittorrent"),
 		"a hidden Transmission calls nobody":     hiddenReader("Transmission"),
 		"a hidden Kubo calls nobody":             hiddenReader("Kubo"),
 		"a hidden Transmission answers no calls": hiddenSeeder,
@@ -60,15 +61,20 @@ func kuboFindsARelay(t *testing.T, internet *testbed.Internet) {
 }
 
 // seederComesLater has no open port on either side, and a downloader that announces only once.
-func seederComesLater(program string) story {
+func seederComesLater(seeding, program string) story {
 	return func(t *testing.T, internet *testbed.Internet) {
 		from, to, file := newNAT(t, internet, keeps, false), newNAT(t, internet, keeps, false), sharedTorrent()
-		seeder, node := furnish(t, from, startBehind(from, keeps), ""), startBehind(to, keeps)
+		seeder, node := sharers[seeding](from, startBehind(from, keeps)), startBehind(to, keeps)
 		sharers[program](to, node).fetch(file)
 		awaitFound(t, internet, file.key, to.ip)
 		time.Sleep(3 * time.Second)
 		stopAnnounces(node.Host)
-		seeder.seed(file.asAttached())
+		switch seeder := seeder.(type) {
+		case qBittorrentSharer:
+			seeder.seed(file.asAttached())
+		case transmissionSharer:
+			seeder.seed(file)
+		}
 		timed(t, "the file has arrived", func() bool { return file.hasArrivedAt(node.Host) })
 	}
 }

@@ -6,19 +6,23 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/recent"
 )
 
 const (
 	// fallbackTime is how soon libtorrent has tried TCP for a peer that it was told of, after up to 9 s of uTP.
 	fallbackTime = 12 * time.Second
+	// queueTime is the same for a client with a thousand other peers to try, at 30 dials a second. A peer that needs an
+	// introduction cannot be given so long, since it must be dialled at each one.
+	queueTime = 100 * time.Second
 	// maxDialling is how many dials are remembered at least.
-	maxDialling = maxWatched * maxPeers
+	maxDialling = 2 * maxWatched * maxPeers
 )
 
 // dialling has the peers that libtorrent has just been given, so that it is left to finish with each.
 //
-// It tries uTP before TCP, and has no connection for up to a second after each try. If a peer is named again in such
+// It tries uTP before TCP, and has no connection for a second or more after each try. If a peer is named again in such
 // a gap, it starts over with uTP, and each try counts as a failure. After three it dials that peer only when told
 // to, which is always by uTP. So a seeder that has only TCP would never be reached.
 type dialling struct {
@@ -26,26 +30,44 @@ type dialling struct {
 	began recent.Map[attempt, time.Time]
 }
 
+// An attempt is at a peer for a torrent. With a seq, it is for one of its hashes and that version of the peer's record.
 type attempt struct {
 	client, torrent string
 	peer            netip.AddrPort
+	seq             uint64
 }
 
 func newDialling() *dialling { return &dialling{began: recent.New[attempt, time.Time](maxDialling)} }
 
-// claim returns the peers that a's client is not dialling, and notes that it now is.
-func (d *dialling) claim(a announce, peers []netip.AddrPort) (due []netip.AddrPort) {
+// claim returns the peers that a's client is to be told of, and notes that it now dials them.
+func (d *dialling) claim(a announce, s swarm) (due []netip.AddrPort) {
 	if !slices.Contains(onLibtorrent, a.program) {
-		return peers
+		return s.peers
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, peer := range peers {
-		this := attempt{a.client, a.torrent, peer}
-		if began, _ := d.began.Get(this); time.Since(began) >= fallbackTime {
-			d.began.Put(this, time.Now())
+	records := s.recordsByPeer()
+	for _, peer := range s.peers {
+		r := records[peer]
+		anyVersion, thisVersion := attempt{a.client, a.torrent, peer, 0}, attempt{a.client, a.hash, peer, r.Seq}
+		switch {
+		case r.Presence == lanternway.Offline: // Its tries are kept for when it is back.
+			d.began.Delete(thisVersion)
+		case d.isWithin(thisVersion, queueTime) && r.Reach == lanternway.Direct:
+		case d.isWithin(anyVersion, fallbackTime):
+			if d.isWithin(anyVersion, redialTime) { // That was this news, under the other hash.
+				d.began.Put(thisVersion, time.Now())
+			}
+		default:
+			d.began.Put(anyVersion, time.Now())
+			d.began.Put(thisVersion, time.Now())
 			due = append(due, peer)
 		}
 	}
 	return due
+}
+
+func (d *dialling) isWithin(a attempt, limit time.Duration) bool {
+	began, _ := d.began.Get(a)
+	return time.Since(began) < limit
 }

@@ -59,7 +59,7 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 	}
 	met := t.meet(a, s)
 	if a.dialsLate(s) {
-		s.peers = letSeedersGoFirst(ctx, s, met)
+		s.peers = letOthersGoFirst(ctx, s, met)
 	}
 	return s, nil
 }
@@ -74,6 +74,21 @@ func swarmOf(records []lanternway.Record) (s swarm) {
 		}
 	}
 	return s
+}
+
+// recordsByPeer returns the record that names each address. Of several, one whose owner may be online counts.
+func (s swarm) recordsByPeer() map[netip.AddrPort]lanternway.Record {
+	records := map[netip.AddrPort]lanternway.Record{}
+	for _, r := range slices.Concat(s.seeders, s.downloaders) {
+		for _, address := range r.Addresses {
+			peer := lease.Endpoint(address)
+			other, named := records[peer]
+			if !named || other.Presence == lanternway.Offline {
+				records[peer] = r
+			}
+		}
+	}
+	return records
 }
 
 // isOnAnotherMachine reports whether an address in the node's own record is not that of a's machine.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 // This file decides which of two clients that are introduced dials first. journal/introductions.md has the traces.
@@ -17,39 +16,39 @@ import (
 // and Transmission turns it away for as long as it believes in that connection. libtorrent does not repeat a dial, so
 // if it goes first there is only one connection.
 //
-// A reader does not know the seeder's client. So a downloading Transmission always dials late, and its node says so.
-// A seeding Transmission then dials later still, since a router without a firewall for itself must go first.
+// A node does not know the other's client. So a Transmission that calls always dials late, and its node says so.
+// One that is called then dials later still, since a router without a firewall for itself must go first.
 
 const transmission = "transmission"
 
 const (
-	// headStart is how soon after an introduction the seeder's dial has reached our router, also from far away.
+	// headStart is how soon after an introduction the other's dial has reached our router, also from far away.
 	headStart = 600 * time.Millisecond
 	// lateTime is how soon a caller that is late has dialled. Transmission dials twice a second.
 	lateTime = headStart + 1400*time.Millisecond
 )
 
 func (a announce) dialsLate(s swarm) bool {
-	return a.program == transmission && a.downloading && len(s.seedersBehindRouters()) > 0
+	if a.program != transmission {
+		return false
+	}
+	if a.downloading {
+		return len(s.seedersBehindRouters()) > 0
+	}
+	isBehindRouter := func(r lanternway.Record) bool { return r.Reach == lanternway.ByIntroduction }
+	return slices.ContainsFunc(s.downloaders, isBehindRouter)
 }
 
-// letSeedersGoFirst waits until a seeder has dialled, and returns the peers to give the client. Those who are offline
+// letOthersGoFirst waits until the first has dialled, and returns the peers to give the client. Those who are offline
 // are left out, since Transmission dials only 12 peers a second and libtorrent's turn comes again after 3 s.
-func letSeedersGoFirst(ctx context.Context, s swarm, met <-chan struct{}) []netip.AddrPort {
+func letOthersGoFirst(ctx context.Context, s swarm, met <-chan struct{}) []netip.AddrPort {
 	select {
 	case <-ctx.Done():
 	case <-time.After(dialTime):
 	case <-met:
 		time.Sleep(headStart)
 	}
-	mayAnswer := map[netip.AddrPort]bool{}
-	for _, r := range slices.Concat(s.seeders, s.downloaders) {
-		if r.Presence == lanternway.Offline {
-			continue
-		}
-		for _, address := range r.Addresses {
-			mayAnswer[lease.Endpoint(address)] = true
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(s.peers), func(p netip.AddrPort) bool { return !mayAnswer[p] })
+	records := s.recordsByPeer()
+	isOffline := func(p netip.AddrPort) bool { return records[p].Presence == lanternway.Offline }
+	return slices.DeleteFunc(slices.Clone(s.peers), isOffline)
 }

@@ -88,3 +88,18 @@ func TestOnlyTransmissionWaitsForACallerThatIsLate(t *testing.T) {
 		})
 	}
 }
+
+func TestASeedingTransmissionLetsAWaitingDownloaderGoFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &distantNode{fakeNode{published: make(chan string, 100)}, make(chan lanternway.Program, 100)}
+		node.knows(3, "/ip4/192.0.2.3/tcp/6881", "/dns/downloading.invalid")
+		node.answer.Records[0].Reach = lanternway.ByIntroduction
+		tracker, began := newTracker(t, node), time.Now()
+		get(tracker, started, "User-Agent", "Transmission/3.00")
+		took, wish := time.Since(began), <-node.wishes
+		if took < 700*time.Millisecond || took > time.Second || !wish.Late {
+			t.Errorf("it is answered after %v, and the downloader is told %+v", took, wish)
+		}
+		time.Sleep(2 * lifetime)
+	})
+}

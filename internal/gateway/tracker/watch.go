@@ -118,8 +118,8 @@ func (l *watchList) remove(w *watch) {
 	l.watches = slices.DeleteFunc(l.watches, func(other *watch) bool { return other == w })
 }
 
-// keepLooking introduces the same peers again each time. A client ignores those that it is connected
-// to, and one that it has given up on may be a seeder who has come back.
+// keepLooking introduces the same peers again, as often as [dialling] allows. A client ignores those that it is
+// connected to, and one that it has given up on may be a seeder who has come back.
 func (l *watchList) keepLooking(ctx context.Context, w *watch, a announce) {
 	changes := make(chan struct{}, 1)
 	go l.follow(ctx, w, changes)
@@ -143,7 +143,7 @@ func (l *watchList) keepLooking(ctx context.Context, w *watch, a announce) {
 		if err != nil {
 			continue
 		}
-		due := l.dialling.claim(a, s.peers)
+		due := l.dialling.claim(a, s)
 		if hasNews && len(due) < len(s.peers) {
 			again = time.After(fallbackTime) // The dial that is under way may have come too early for the new seeder.
 		}
