@@ -58,7 +58,7 @@ func TestNoLeaks(t *testing.T) {
 		"a VPN by user":                 aria2InItsOwnVPN("routed", "ip rule add uidrange 65534-65534 table 100"),
 		"a VPN by port":                 aria2InItsOwnVPN("marked", "ip rule add sport 6881 table 100"),
 		"the node is left out by mark":  nodeLeftOutByMark,
-		"programs are left out by mark": programsLeftOutByMark,
+		"a client is left out by mark":  clientLeftOutByMark,
 		"a node without privileges":     nodeWithoutPrivileges,
 		"a client behind a proxy":       aria2BehindAProxy,
 		"a stranger's URL by a proxy":   strangersURLByAProxy,
@@ -430,23 +430,22 @@ func nodeLeftOutByMark(h *vpnHome) {
 	h.expectNothingPublished()
 }
 
-func (h *vpnHome) connectAllBut(users string) {
+func (h *vpnHome) connectAllBut(user string) {
 	h.Run("sh", "-ec", wgQuick)
 	h.Run("nft", `add table ip vpn; add chain ip vpn out { type route hook output priority 0; }
-		add rule ip vpn out meta skuid `+users+` meta mark set 51820
+		add rule ip vpn out meta skuid `+user+` meta mark set 51820
 		add chain ip vpn post { type nat hook postrouting priority 100; }; add rule ip vpn post oifname eth0 masquerade`)
 }
 
-// programsLeftOutByMark has the node in the VPN. Its address would not lead to them, and their dials would show the home.
-func programsLeftOutByMark(h *vpnHome) {
-	h.connectAllBut("{ 0, 65534 }")
-	h.startNodeAs("65533")
-	h.exit.expectFound(h.Node)
+// clientLeftOutByMark has the node in the VPN, whose address does not lead to the client. The node is root, since
+// some kernels let no other user see a program's mark. docs/bugs.md has that.
+func clientLeftOutByMark(h *vpnHome) {
+	h.connectAllBut("65534")
+	h.startNode()
 	h.expectWithheld("routed", h.startAria2())
-	h.startKubo("Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
-	h.addToKubo()
-	timed(h.t, "Kubo has called", func() bool { return strings.Contains(h.Run(h.internet.Program, "confirm"), "kubo") })
 	h.expectNothingPublished()
+	h.startKubo("Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
+	h.expectAt(h.exit, h.addToKubo())
 }
 
 // startNodeAs starts the node as a user who may look into no other's processes, as the Debian service's may not.

@@ -148,7 +148,7 @@ func (p probe) isAnswered() bool {
 	program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	err = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program)
 	if err != nil {
-		return false
+		return false // Some kernels let only root filter TCP.
 	}
 	_ = unix.Connect(fd, address) // It does not wait for the outcome.
 	time.Sleep(markWait)
