@@ -67,6 +67,16 @@ func (d *dialling) claim(a announce, s swarm) (due []netip.AddrPort) {
 	return due
 }
 
+// release is for claimed peers of whom the client could not be told.
+func (d *dialling) release(a announce, s swarm, peers []netip.AddrPort) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	records := s.recordsByPeer()
+	for _, peer := range peers {
+		d.began.Delete(attempt{a.client, a.hash, peer, records[peer].Seq})
+	}
+}
+
 func (d *dialling) isWithin(a attempt, limit time.Duration) bool {
 	began, _ := d.began.Get(a)
 	return time.Since(began) < limit

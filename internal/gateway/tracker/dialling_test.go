@@ -1,10 +1,13 @@
 package tracker
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/anacrolix/torrent/bencode"
 
 	"github.com/lanternway/lanternway"
 )
@@ -39,6 +42,34 @@ func TestLibtorrentsTriesAtAnOpenSeederAreKeptForNews(t *testing.T) {
 				t.Errorf("in period %d the client is told of %v", i, due)
 			}
 			time.Sleep(watchPeriod)
+		}
+	})
+}
+
+func TestManyWaitingDownloadsGetFewDownloadersEachButAllSeeders(t *testing.T) {
+	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		peersFor := func(torrent int) int {
+			var r reply
+			query := fmt.Sprintf("info_hash=%020d&port=6881&%s", torrent, starved)
+			err := bencode.Unmarshal(get(tracker, query, "User-Agent", "qBittorrent/4.5.2").Body.Bytes(), &r)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return len(r.Peers) / 6
+		}
+		for i := range byte(40) {
+			node.knows(1+i, fmt.Sprintf("/ip4/192.0.2.%d/tcp/6881", 1+i), "/dns/downloading.invalid")
+		}
+		var given []int
+		for torrent := range 20 {
+			given = append(given, peersFor(torrent))
+		}
+		for i := range byte(15) {
+			node.knows(100+i, fmt.Sprintf("/ip4/192.0.2.%d/tcp/6881", 100+i))
+		}
+		withSeeders := peersFor(0)
+		if given[0] != 40 || given[19] != 10 || withSeeders != 15 {
+			t.Errorf("the downloads got %v peers, and one with 15 seeders got %d", given, withSeeders)
 		}
 	})
 }

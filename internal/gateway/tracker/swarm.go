@@ -52,8 +52,11 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 		peer := lease.Endpoint(l.Address)
 		return peer.IsValid() && (l.Owner != t.node.Key() || peer.Port() != a.port || t.isOnAnotherMachine(peer, a))
 	}
+	share, records := t.starved.share(a), s.recordsByPeer()
 	for _, lead := range t.reachableFirst(vet.Leads(t.rules, answer.Records, maxPerOwner, isAnotherClient)) {
-		if peer := lease.Endpoint(lead.Address); len(s.peers) < a.want && !slices.Contains(s.peers, peer) {
+		peer := lease.Endpoint(lead.Address)
+		hasRoom := len(s.peers) < share || !isDownloading(records[peer])
+		if hasRoom && len(s.peers) < a.want && !slices.Contains(s.peers, peer) {
 			s.peers = append(s.peers, peer)
 		}
 	}

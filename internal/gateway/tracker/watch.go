@@ -17,6 +17,9 @@ const (
 	maxWatched = 40
 	// maxIntroduced is how many peers a client is told to dial at once.
 	maxIntroduced = 20
+	// maxWaitingDials is how many peers all waiting downloads of one libtorrent share. At its limit of connections,
+	// which is 500 in qBittorrent, it may lose its dial to a seeder that comes, and not try again for minutes.
+	maxWaitingDials = 200
 	// watchPeriod leaves a client that heeds minInterval the time to come back by itself.
 	watchPeriod = minInterval + 5*time.Second
 	// settleTime is for how long a new watch is backed by lookups. A lost notice could cost its user over a minute.
@@ -103,6 +106,22 @@ func (l *watchList) deserted(a announce) *lanternway.Answer {
 	return nil
 }
 
+// share returns how many peers a's download is given, unless it has more seeders than that.
+func (l *watchList) share(a announce) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	waiting := 0
+	for _, w := range l.watches {
+		if w.client == a.client {
+			waiting++
+		}
+	}
+	if !a.starved || waiting == 0 || !slices.Contains(onLibtorrent, a.program) {
+		return maxPeers
+	}
+	return maxWaitingDials / waiting
+}
+
 func (l *watchList) on(hash, client string) *watch {
 	for _, w := range l.watches {
 		if w.hash == hash && w.client == client {
@@ -147,8 +166,12 @@ func (l *watchList) keepLooking(ctx context.Context, w *watch, a announce) {
 		if hasNews && len(due) < len(s.peers) {
 			again = time.After(fallbackTime) // The dial that is under way may have come too early for the new seeder.
 		}
-		if len(due) > 0 {
-			_ = l.introduce(ctx, a.at, a.hash, due) // If this fails, there is the next period.
+		if len(due) == 0 {
+			continue
+		}
+		err = l.introduce(ctx, a.at, a.hash, due)
+		if err != nil {
+			l.dialling.release(a, s, due) // They are named in the next period.
 		}
 	}
 }
