@@ -23,8 +23,6 @@ type Program struct {
 	Port uint16
 	// Identity is its own Ed25519 key, if those who dial it must know that, as in libp2p.
 	Identity PeerKey
-	// Late says that it dials only a second or two after the introduction, to let a program that needs to go first.
-	Late bool
 }
 
 // A Caller is another member's program that has been introduced. It wants one of this node's keys, and is dialling.
@@ -34,9 +32,8 @@ type Caller struct {
 	Peer PeerKey
 	// Addr has an IP address at which Peer has just answered this node, and a port that it has named.
 	Addr netip.AddrPort
-	// Identity and Late are as in a [Program], and are only Peer's word.
+	// Identity is as in a [Program], and is only Peer's word.
 	Identity PeerKey
-	Late     bool
 }
 
 // Introduce tells an owner of key that a program at this node's public address wants it.
@@ -52,9 +49,7 @@ func (n *Node) Introduce(ctx context.Context, owner PeerKey, key Key, program Pr
 	if program.Port == 0 || owner == n.key {
 		return invalid(errors.New("an introduction takes a port, and an owner other than this node"))
 	}
-	err = n.driver.Introduce(ctx, intro.Request{
-		Peer: owner, Key: under, Port: program.Port, Identity: program.Identity, Late: program.Late,
-	})
+	err = n.driver.Introduce(ctx, intro.Request{Peer: owner, Key: under, Port: program.Port, Identity: program.Identity})
 	n.unanswered.note(owner, err)
 	if errors.Is(err, intro.ErrUnanswered) {
 		return fmt.Errorf("%w: %w", ErrTimedOut, err)
@@ -106,7 +101,7 @@ func (n *Node) Callers(ctx context.Context) iter.Seq[Caller] {
 			if err != nil || n.blocked.Has(a.Caller) {
 				continue
 			}
-			if !yield(Caller{Key: key, Peer: a.Caller, Addr: a.Program, Identity: a.Identity, Late: a.Late}) {
+			if !yield(Caller{Key: key, Peer: a.Caller, Addr: a.Program, Identity: a.Identity}) {
 				return
 			}
 		}

@@ -49,8 +49,6 @@ type Wish struct {
 	Port  uint16
 	// Identity is the program's own key, if it has one.
 	Identity identity.Key
-	// Late says that the program dials only in a second or two.
-	Late bool
 }
 
 func (*PassRing) kind() kind { return kindPassRing }
@@ -84,5 +82,4 @@ func (m *Wish) code(c *coder) {
 	c.bytes(m.Key.Hash[:])
 	number(c, &m.Port, 2)
 	c.bytes(m.Identity[:])
-	c.flags(&m.Late)
 }

@@ -129,7 +129,7 @@ var examples = []Body{
 	&PassRing{holderID.Key, Ring{contacts[0], 0x8888888888888888}},
 	&Ring{contacts[0], 0x8888888888888888},
 	&CallBack{0x8888888888888888, 0x9999999999999999},
-	&Wish{0x9999999999999999, sample.Key(), 6881, holderID.Key, true},
+	&Wish{0x9999999999999999, sample.Key(), 6881, holderID.Key},
 	&Locate{Point: point, Depth: 14},
 	&Located{Crowded: 2, Members: []Prefix{0x01234567, 0x89abcdef}},
 	&Herald{To: []Prefix{PrefixOf(holderID.Position)}, Commitments: []uint64{CommitmentTo(sample)}},

@@ -193,7 +193,7 @@ func (in *Introducer) ServeCallBack(q *rpc.Inquiry, m *wire.CallBack) {
 		return
 	}
 	for range 2 {
-		c.asking.Tell(q.Asker(), &wire.Wish{Proof: m.Proof, Key: c.Key, Port: c.Port, Identity: c.Identity, Late: c.Late})
+		c.asking.Tell(q.Asker(), &wire.Wish{Proof: m.Proof, Key: c.Key, Port: c.Port, Identity: c.Identity})
 	}
 	c.finish(nil)
 }

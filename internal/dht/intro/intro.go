@@ -33,8 +33,6 @@ type Request struct {
 	Port uint16
 	// Identity is the program's own key, if it has one.
 	Identity identity.Key
-	// Late says that the program dials only in a second or two.
-	Late bool
 }
 
 // An Arrival is a Request as the provider gets it. The caller has shown that it is at the IP address of Program.
@@ -43,7 +41,6 @@ type Arrival struct {
 	Key      record.Key
 	Program  netip.AddrPort
 	Identity identity.Key
-	Late     bool
 }
 
 // Needs are what an Introducer is made of.

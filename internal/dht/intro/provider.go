@@ -78,8 +78,7 @@ func (in *Introducer) takesRing(witness wire.Contact, m *wire.Ring) bool {
 // ServeWish takes the last step of an introduction.
 func (in *Introducer) ServeWish(q *rpc.Inquiry, m *wire.Wish) {
 	p, now := in.provider, in.Env.Now()
-	program := netip.AddrPortFrom(q.Addr.Addr(), m.Port)
-	a := Arrival{Caller: q.Sender, Key: m.Key, Program: program, Identity: m.Identity, Late: m.Late}
+	a := Arrival{Caller: q.Sender, Key: m.Key, Program: netip.AddrPortFrom(q.Addr.Addr(), m.Port), Identity: m.Identity}
 	if p == nil || !in.Env.Rules.Allows(a.Program) {
 		return
 	}

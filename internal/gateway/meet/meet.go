@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,8 @@ import (
 const (
 	// maxOwners is how many introductions one answer leads to, and maxRunning how many answers are seen to at once.
 	maxOwners, maxRunning = 6, 16
+	// If all of those fail, so many more are tried, up to maxTried. An owner that has left counts as online for a minute.
+	maxTried = 3 * maxOwners
 	// openFor is how long two routers surely stay open for two programs after an introduction, whatever the key.
 	openFor = 10 * time.Second
 	// remembered is how many introductions are remembered at least.
@@ -79,18 +82,35 @@ func (b *Broker) Arrange(w Wish) <-chan struct{} {
 		if !published {
 			return
 		}
-		var all sync.WaitGroup
-		for _, owner := range b.claim(owners, program.Port) {
-			all.Go(func() {
-				err := b.node.Introduce(ctx, owner, w.Key, program) // The node's next answers tell of a failure.
-				if err == nil && w.wantsMost(owner) {
-					settle()
-				}
-			})
+		for round := range slices.Chunk(owners, maxOwners) {
+			hasFailed := b.introduce(ctx, w, program, round, settle)
+			if !hasFailed {
+				return
+			}
 		}
-		all.Wait()
 	}()
 	return settled
+}
+
+// introduce asks for some owners at once, and calls met for each of the most wanted that answers.
+// It reports whether all have failed. One that has just been asked for another wish has not.
+func (b *Broker) introduce(
+	ctx context.Context, w Wish, program lanternway.Program, owners []lanternway.PeerKey, met func(),
+) bool {
+	var all sync.WaitGroup
+	var failures atomic.Int32
+	for _, owner := range b.claim(owners, program.Port) {
+		all.Go(func() {
+			err := b.node.Introduce(ctx, owner, w.Key, program) // The node's next answers tell of a failure.
+			if err != nil {
+				failures.Add(1)
+			} else if w.wantsMost(owner) {
+				met()
+			}
+		})
+	}
+	all.Wait()
+	return int(failures.Load()) == len(owners)
 }
 
 func (w Wish) wantsMost(owner lanternway.PeerKey) bool {
@@ -101,7 +121,7 @@ func (w Wish) wantsMost(owner lanternway.PeerKey) bool {
 func (b *Broker) choose(w Wish) (owners []lanternway.PeerKey) {
 	for _, group := range w.Owners {
 		for _, i := range rand.Perm(len(group)) {
-			if r := group[i]; len(owners) < maxOwners && r.Owner != b.node.Key() && isWorthIt(r, w.Insist) {
+			if r := group[i]; len(owners) < maxTried && r.Owner != b.node.Key() && isWorthIt(r, w.Insist) {
 				owners = append(owners, r.Owner)
 			}
 		}

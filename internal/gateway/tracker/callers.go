@@ -37,15 +37,13 @@ func (t *Tracker) meet(a announce, s swarm) <-chan struct{} {
 	if a.downloading {
 		w.Owners = [][]lanternway.Record{s.seeders, s.downloaders}
 	}
-	late := a.dialsLate(s)
 	w.Program = func(ctx context.Context) (lanternway.Program, bool) {
 		// The other side could not get through to such a client, and libtorrent may turn it away while it tries.
 		if slices.Contains(withoutUTP, a.program) && t.node.Status().Role == lanternway.Client {
 			return lanternway.Program{}, false
 		}
 		isPublished := func(h lease.Held) bool { return h.Client == a.client && t.gate.Publishes(ctx, h.Source) }
-		program := lanternway.Program{Port: a.port, Late: late}
-		return program, slices.ContainsFunc(t.leases.On(w.Key, lease.Tracker), isPublished)
+		return lanternway.Program{Port: a.port}, slices.ContainsFunc(t.leases.On(w.Key, lease.Tracker), isPublished)
 	}
 	return t.broker.Arrange(w)
 }
@@ -124,25 +122,10 @@ func (t *Tracker) whyNoWay(a announce, s swarm) string {
 func (t *Tracker) Answer(ctx context.Context, callers iter.Seq[lanternway.Caller]) {
 	var queues dialQueues
 	var workers sync.WaitGroup
-	enqueue := func(d dial) {
-		if !d.At.IsValid() {
-			return
-		}
-		isNew := queues.add(d)
-		if isNew {
-			workers.Go(func() { t.work(ctx, &queues, d.At) })
-		}
-	}
 	for c := range callers {
 		for _, h := range t.leases.On(c.Key, lease.Tracker) {
-			d := dial{h, c.Addr}
-			if c.Late && h.Program == transmission {
-				workers.Go(func() {
-					time.Sleep(lateTime)
-					enqueue(d)
-				})
-			} else {
-				enqueue(d)
+			if h.At.IsValid() && queues.add(dial{h, c.Addr}) {
+				workers.Go(func() { t.work(ctx, &queues, h.At) })
 			}
 		}
 	}

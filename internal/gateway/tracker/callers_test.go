@@ -67,6 +67,38 @@ func TestWhoIsIntroducedAndWhoIsWarned(t *testing.T) {
 	}
 }
 
+// A desertedNode has only one owner who still answers.
+type desertedNode struct {
+	fakeNode
+	met atomic.Bool
+}
+
+func (n *desertedNode) Introduce(_ context.Context, o lanternway.PeerKey, _ lanternway.Key, _ lanternway.Program) error {
+	if o[0] != 1 {
+		time.Sleep(5 * time.Second)
+		return lanternway.ErrTimedOut
+	}
+	n.met.Store(true)
+	return nil
+}
+
+func TestTheOneSeederThatIsLeftAmongEighteenIsIntroduced(t *testing.T) {
+	for range 20 { // The order is drawn.
+		synctest.Test(t, func(t *testing.T) {
+			node := &desertedNode{fakeNode: fakeNode{published: make(chan string, 100)}}
+			for i := range byte(18) {
+				node.knows(1+i, fmt.Sprintf("/ip4/192.0.2.%d/tcp/1", 1+i))
+			}
+			ask(t, newTracker(t, node), 0, starved+"&event=started")
+			time.Sleep(11 * time.Second)
+			if !node.met.Load() {
+				t.Error("it has not been called")
+			}
+			time.Sleep(2 * lifetime)
+		})
+	}
+}
+
 func TestOnlyAPublishedClientDialsItsCallers(t *testing.T) {
 	for gate, want := range map[Gate]int{openGate{}: 30, shutGate{}: 0} {
 		story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {

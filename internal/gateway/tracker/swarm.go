@@ -28,6 +28,8 @@ type swarm struct {
 	seeders, downloaders []lanternway.Record
 	// peers leaves out the client that asked.
 	peers []netip.AddrPort
+	// met is closed once the client has been introduced to one of those that it wants most, or will not be.
+	met <-chan struct{}
 }
 
 func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
@@ -60,10 +62,7 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 			s.peers = append(s.peers, peer)
 		}
 	}
-	met := t.meet(a, s)
-	if a.dialsLate(s) {
-		s.peers = letOthersGoFirst(ctx, s, met)
-	}
+	s.met = t.meet(a, s)
 	return s, nil
 }
 

@@ -16,17 +16,14 @@ import (
 // and Transmission turns it away for as long as it believes in that connection. libtorrent does not repeat a dial, so
 // if it goes first there is only one connection.
 //
-// A node does not know the other's client. So a Transmission that calls always dials late, and its node says so.
-// One that is called then dials later still, since a router without a firewall for itself must go first.
+// A node does not know the other's client, so it always holds back an answer to Transmission. One that is told to dial
+// takes two seconds over that by itself. So between two Transmissions the one that has announced still goes first,
+// which a router without a firewall for itself needs.
 
 const transmission = "transmission"
 
-const (
-	// headStart is how soon after an introduction the other's dial has reached our router, also from far away.
-	headStart = 600 * time.Millisecond
-	// lateTime is how soon a caller that is late has dialled. Transmission dials twice a second.
-	lateTime = headStart + 1400*time.Millisecond
-)
+// headStart is how soon after an introduction the other's dial has reached our router, also from far away.
+const headStart = 600 * time.Millisecond
 
 func (a announce) dialsLate(s swarm) bool {
 	if a.program != transmission {
@@ -41,11 +38,11 @@ func (a announce) dialsLate(s swarm) bool {
 
 // letOthersGoFirst waits until the first has dialled, and returns the peers to give the client. Those who are offline
 // are left out, since Transmission dials only 12 peers a second and libtorrent's turn comes again after 3 s.
-func letOthersGoFirst(ctx context.Context, s swarm, met <-chan struct{}) []netip.AddrPort {
+func letOthersGoFirst(ctx context.Context, s swarm) []netip.AddrPort {
 	select {
 	case <-ctx.Done():
 	case <-time.After(dialTime):
-	case <-met:
+	case <-s.met:
 		time.Sleep(headStart)
 	}
 	records := s.recordsByPeer()
