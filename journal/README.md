@@ -48,6 +48,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [bundles.md](bundles.md) | Lookups that share datagrams, and keeping one busy reader from collapsing |
 | [cost.md](cost.md) | The puzzle check, spot checks and batched socket calls, against the floor |
 | [shared-lists.md](shared-lists.md) | Fitting 2 million peers, and a doubling, into the simulator |
+| [fitting-world.md](fitting-world.md) | Getting `world` from 125 GiB resident to under 98, and why a Go heap exceeds its objects |
 | [cheaper-lists.md](cheaper-lists.md) | Where upkeep went, quicker joins, and less for clients to keep |
 | [light-client.md](light-client.md) | Looking up with no mint and no lists |
 | [twenty-million.md](twenty-million.md) | Where the grid ends, by arithmetic |
