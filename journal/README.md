@@ -23,6 +23,8 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [histories-protocol-3.md](histories-protocol-3.md) | Checked histories on real processes, beside 29c9538: what got worse, and the leads |
 | [histories-libraries.md](histories-libraries.md) | Checked histories with delegates, vaults and spot checks, promise by promise |
 | [sources-by-key.md](sources-by-key.md) | Why nearly every holder was a source, a filter of what each owes, and sweeps that end |
+| [shortcuts.md](shortcuts.md) | Naming a hot key's caches in the first reply, and where a lookup's packets go |
+| [thinned-homes.md](thinned-homes.md) | Telling a home that an outage has thinned from a dead one, and lookups under heavy loss |
 | [waiting.md](waiting.md) | A reader's wait, samples in place of whole lists, and how to measure a rare stale answer |
 | [sources.md](sources.md) | Named sources in place of doubt, and four rules that lost |
 | [capacity.md](capacity.md) | No gap between an ordinary home and a proved crowd |
