@@ -75,12 +75,15 @@ func (hostSystem) mark(sockets []socket) uint32 {
 		return 0
 	}
 	listeners := door.Listeners()
-	at := slices.IndexFunc(sockets, func(s socket) bool {
-		return s.callers && !s.At.Addr().IsLinkLocalUnicast() && slices.Contains(listeners, s.Socket)
-	})
-	for _, m := range matches {
-		if at >= 0 && (probe{sockets[at].Socket, m}).matches() {
-			return m.mark
+	for _, is4 := range []bool{true, false} { // A firewall may mark only one IP version.
+		at := slices.IndexFunc(sockets, func(s socket) bool {
+			fits := s.At.Addr().Is4() == is4 && !s.At.Addr().IsLinkLocalUnicast()
+			return fits && s.callers && slices.Contains(listeners, s.Socket)
+		})
+		for _, m := range matches {
+			if at >= 0 && (probe{sockets[at].Socket, m}).matches() {
+				return m.mark
+			}
 		}
 	}
 	return 0
