@@ -47,7 +47,7 @@ The figures are from heap profiles, or by arithmetic where marked. A profile of 
 | Mute hosts likewise, and are kept by value | 1,700 | 1,030 |
 | A timer's time is 8 bytes, and only in the heap (arithmetic) | 2,400 | 1,200 |
 | `rpc.Endpoint` and `nat.Monitor` each fit a smaller size class (arithmetic) | 4,700 | 4,000 |
-| Gates forget quiet sources one by one | 810 | **970, so no gain** |
+| Gates forget quiet sources one by one (in 8e1dd95e) | 810 to 1,000 | **970, so it was taken out** |
 | The leaves of one list: 2 bytes each, and a catalog | 3,400 | 1,300 |
 
 The last row counts twice at full size, where a column is as long as a zone. It took three tries.

@@ -78,14 +78,14 @@ func showProgress(w io.Writer, name string, details ...fmt.Stringer) func(done, 
 		if time.Since(last) >= time.Minute {
 			last = time.Now()
 			took := last.Sub(start).Round(time.Second)
-			line := fmt.Sprintf("%s: %v of %v after %v", name, done.Round(time.Second), total, took)
+			parts := []string{fmt.Sprintf("%s: %v of %v after %v", name, done.Round(time.Second), total, took)}
 			if done > total {
-				line += "; following up the last misses"
+				parts = append(parts, "following up the last misses")
 			}
 			for _, detail := range details {
-				line += "; " + detail.String()
+				parts = append(parts, detail.String())
 			}
-			_, _ = fmt.Fprintln(w, line)
+			_, _ = fmt.Fprintln(w, strings.Join(parts, "; "))
 		}
 	}
 }

@@ -38,8 +38,5 @@ func (m *Map[K, V]) Delete(k K) {
 	m.old.remove(k)
 }
 
-// Age forgets the keys that have not been put since it was last called.
-func (m *Map[K, V]) Age() { m.young, m.old = nil, m.young }
-
 // Clear forgets everything.
 func (m *Map[K, V]) Clear() { m.young, m.old = nil, nil }

@@ -134,7 +134,7 @@ func below(n int) uint64 { return 1<<n - 1 }
 
 // at returns the set of the entries at a position, and the index at which those begin or would.
 func (b *Block) at(position keyspace.Point) (set uint64, first int) {
-	prefetch(b.heads)
+	prefetch(b.heads) //nolint:staticcheck // Only the reading matters.
 	first = sort.Search(b.size(), func(i int) bool { return b.position(i) >= position })
 	for i := first; i < b.size() && b.position(i) == position; i++ {
 		set |= 1 << i

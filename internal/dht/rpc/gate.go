@@ -48,8 +48,8 @@ type Gate struct {
 }
 
 type debts struct {
-	// charged is when a source last was, and aged when the quiet ones were last forgotten.
-	charged, aged time.Time
+	// charged is when a source last was.
+	charged time.Time
 	sources       recent.Map[netip.AddrPort, source]
 	subnets       recent.Map[network.Subnet, timer.Bucket]
 }
@@ -129,14 +129,8 @@ func (g *Gate) Charge(now time.Time, addr netip.AddrPort, sender uint64, w time.
 
 // forgetPaid frees the memory that a rush has taken, once its debts must have been paid.
 func (g *Gate) forgetPaid(now time.Time) {
-	switch {
-	case g.debts == nil || g.quiet.Owed(now) >= burst:
-	case now.Sub(g.charged) > 3*burst:
+	if g.debts != nil && now.Sub(g.charged) > 3*burst && g.quiet.Owed(now) < burst {
 		g.debts = nil
-	case now.Sub(g.aged) > 3*burst:
-		g.aged = now
-		g.sources.Age()
-		g.subnets.Age()
 	}
 }
 
