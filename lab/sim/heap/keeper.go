@@ -2,7 +2,6 @@ package heap
 
 import (
 	"fmt"
-	"math"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -50,7 +49,8 @@ func (k *Keeper) Check() error {
 		return nil
 	}
 	if !k.takenOver {
-		debug.SetMemoryLimit(math.MaxInt64)
+		// The runtime still steps in if there is a burst of garbage between two checks, as when many peers restart.
+		debug.SetMemoryLimit(k.limit + k.limit/10)
 		ballast = nil
 		k.takenOver, k.percent = true, debug.SetGCPercent(-1)
 	}

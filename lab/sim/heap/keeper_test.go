@@ -32,3 +32,21 @@ func TestAKeeperHoldsANearlyFullHeapWithinItsLimitUntilItIsFull(t *testing.T) {
 	}
 	runtime.KeepAlive(live)
 }
+
+func TestABurstOfGarbageBetweenTwoChecksIsCollected(t *testing.T) {
+	const limit = 100 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
+	k := NewKeeper(limit)
+	defer k.Release()
+	live := make([]byte, 60<<20)
+	if err := k.Check(); err != nil || !k.takenOver {
+		t.Fatalf("it has not taken over: %v", err)
+	}
+	for range 30_000 {
+		garbage = make([]byte, 16<<10)
+	}
+	if taken := mapped(); taken > 2*limit {
+		t.Errorf("the runtime has taken %.0f MiB", taken/(1<<20))
+	}
+	runtime.KeepAlive(live)
+}
