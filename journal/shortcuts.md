@@ -64,6 +64,8 @@ Its few honest lists then take two round trips each, and leave their members no 
 
     go test -v ./internal/dht/lookup -run 'PlacedIDs/astray:true' -trials 30000
 
+`lure` now gives shortcuts for every key. Among 22,000 peers with quiet keys, and all Sybils luring from links of 10 ms, all 17,037 lookups were right. The p99 was 888 ms with 109 packets, against 881 and 108 at 368544a6.
+
 A flash crowd's first four seconds are no better: a seventh to a quarter of its readers take over a second, while the groups open.
 Cautious listers [once let a large key's home collapse](hot-keys-sooner.md#what-failed), so that crowd was run again. Its p99 was 4.1 s in the first 6 s, and 0.9 s in the next 10.
 
