@@ -76,3 +76,16 @@ To make the publisher's or the repairer's parts on demand would have gained a fe
 | 1,024 shards at full size, in place of 256 | By arithmetic, 4% less waiting for the last shard on 30 cores. Not measured |
 
 The profile is flat, and is mostly cache misses. A collection costs 1.3 core-seconds a GiB at 1 GiB, and 1.5 to 2.3 at 12 GiB. Setting up 500,000 peers took 72 s on 8 crowded cores, of which about 8 s were serial.
+
+## A crowd of newcomers
+
+| `doubling` at `scale=0.3`, so 1,500 peers to 3,000, at f7b6c615 | Live KiB a peer | In proportion, for 100,000 |
+|---|---|---|
+| 48 s after the wave began | 155 | 15 GiB |
+| Five minutes later | 133 | 13 GiB |
+| 2 s after half have come back from the power cut, by a heap profile | 310 | 30 GiB |
+
+So a doubling of 50,000 should fit in 30 GiB, at about 20 resident. **The power cut after it should not**: it would take about 38 resident, much of it for open requests and packets under way. That is a long way to extrapolate, and lists are three times as long there.
+
+This run also showed a fault in the keeper. It had the runtime's collector off and looked only between windows, and all 1,500 peers restart in one window. The process reached 7.3 GiB under a limit of 1.4.
+The runtime now keeps a limit of its own, a tenth higher. A shortened run with the same power cut then peaked at 1.40 GiB under a limit of 1.27.
