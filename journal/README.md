@@ -54,6 +54,8 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [cheaper-lists.md](cheaper-lists.md) | Where upkeep went, quicker joins, and less for clients to keep |
 | [light-client.md](light-client.md) | Looking up with no mint and no lists |
 | [twenty-million.md](twenty-million.md) | Where the grid ends, by arithmetic |
+| [pointers-in-the-lab.md](pointers-in-the-lab.md) | Holding a pointer's value to the promises, under faults |
+| [million-upkeep.md](million-upkeep.md) | Starting, renewing and listing a million keys, and where the disk writes went |
 | [explained-back.md](explained-back.md) | What a reader who had not seen the code made of the design, and what was mended |
 | [test-changes/check.md](test-changes/check.md) | A second reader's verdict on each case that is called impossible, and on the changed tests |
 | [test-changes/check-2.md](test-changes/check-2.md) | A second reader's verdict on the tests changed since 92c0386, and on the six former expected failures |
