@@ -45,7 +45,7 @@ test: packages lint $(IPFS) ## lint, then every test, fuzz corpus and CLI script
 	go test -race -timeout 30m ./...
 	$(if $(UNRACED),go test -timeout 30m $(UNRACED))
 	GOARCH=386 go test -timeout 30m $(CORE)
-	go test -C bench ./report
+	go test -C lab/peers ./report
 	go test -C libp2prouter -race ./...
 	packaging/test
 
@@ -96,7 +96,7 @@ mutants: ## weaken the node in each of the listed ways, or in those named by MUT
 
 audit: build ## hold real nodes to the promises with a separate client, for SEED and maybe one PLAY; as root on Linux, in 11 minutes
 	@.ci/install ip:iproute2 nft:nftables
-	go build -o bin/ ./audit
+	go build -o bin/ ./lab/audit
 	bin/audit -seed $(SEED) -play "$(PLAY)"
 
 libraries: packages $(IPFS) ## publish TORRENTS from a real qBittorrent and PINS from a real Kubo, and restart both sides; as root on Linux, in an hour
@@ -126,8 +126,8 @@ memory: build ## have a real node list its share of 2.2 million peers, and see t
 nat-matrix: packages $(IPFS) ## move files between homes behind each kind of NAT, with real clients; as root on Linux, in 12 minutes
 	go test -C interop -count 1 -timeout 1h -run NATMatrix -nat-pairs 20 -nat-idle $(IDLE)
 
-peers: ## compare with libp2p and Mainline on Linux, in about an hour; bench/README.md has the method
-	@bench/run
+peers: ## compare with libp2p and Mainline on Linux, in about an hour; lab/peers/README.md has the method
+	@lab/peers/run
 
 lint: $(LINT) ## check formatting and go.mod, then vet, the habits of new code and golangci-lint
 	$(LINT) fmt --diff
@@ -135,7 +135,7 @@ lint: $(LINT) ## check formatting and go.mod, then vet, the habits of new code a
 	go vet ./...
 	go run ./internal/style
 	$(LINT) run
-	cd bench && GOOS=linux ../$(LINT) run
+	cd lab/peers && GOOS=linux ../../$(LINT) run
 	cd libp2prouter && go mod tidy -diff && ../$(LINT) run
 
 fmt: $(LINT) ## format the code

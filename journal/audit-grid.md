@@ -1,13 +1,13 @@
 # The audit of the present core
 
-[The audit](../audit/README.md) is a separate client. It records what real nodes are asked and what they answer while they fail under load, and holds that
+[The audit](../lab/audit/README.md) is a separate client. It records what real nodes are asked and what they answer while they fail under load, and holds that
 record to the promises. It was written for [the first core](audit.md). This page is about extending it, by someone who wrote neither core, and what that found.
 
 **It does not pass.** Eleven faults are mended. [Those that are open](#what-is-open) include stale answers and false receipts under overload.
 
 ## The promises, and how each is checked
 
-[audit/PROMISES.md](../audit/PROMISES.md) has the exact rules and their excuses. A name in `this type` is a line of the report. Those in bold are new.
+[audit/PROMISES.md](../lab/audit/PROMISES.md) has the exact rules and their excuses. A name in `this type` is a line of the report. Those in bold are new.
 
 | Promise | Source | Check |
 |---|---|---|

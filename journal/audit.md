@@ -1,6 +1,6 @@
 # What the audit found
 
-[The audit](../audit/README.md) is a client that was written from the documents alone. The numbers are those of its findings.
+[The audit](../lab/audit/README.md) is a client that was written from the documents alone. The numbers are those of its findings.
 Each cure has a story test in `internal/peer` that failed before it.
 
 | | Found | Cause | Cure |
