@@ -94,5 +94,14 @@ Each now has a test.
 | A stranger's tracker URL that ends in `#` cuts off the client's `key`. With an idle port in it, the call passed for a script's, even through a proxy | The user agent counts too, which a URL cannot change | A list of the agents of scripts would have refused programs that work today |
 | A record without IPs, such as an IPNS name's, does not show where it was permitted. A restored node that learned of a later one withdrew it | It goes by the source of the lease that it replaced | Leaving it undecided would have kept it live after a VPN had dropped |
 
-A program that a firewall mark keeps out of the node's VPN is still published at the VPN's address. The node could read the mark from the program's reply to a uTP datagram on loopback, as it reads its own.
-That was not built, since it would serve only two clients.
+## A program's own mark
+
+A program that a firewall mark kept out of the node's VPN was published at the VPN's address, and would have dialled its callers from the home's.
+
+| Option | What came of it |
+|---|---|
+| Read the mark from the program's reply to a uTP datagram, as the node reads its own | Not built. It would serve only two clients |
+| **Dial the program on loopback from a socket whose filter passes only packets with the mark** | Built. It needs only a TCP listener, and costs nothing on a machine without rules by mark |
+
+**It was a wrong guess that anyone may filter a socket.** Linux 7.3 refuses that for TCP to a user without privileges, and the story failed with such a node. It passes with a node that is root.
+So the Debian service has the fault still on such a kernel, and [bugs.md](../docs/bugs.md) says so. The first version also probed only one listener, which was in IPv6 where the firewall marked IPv4.

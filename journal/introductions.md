@@ -28,6 +28,7 @@ Its price is that a pair between which no datagram passes is never introduced. T
 
 **A newcomer knows too few listers.** A network that has more than one zone did not fit in the memory at hand, so 5,000 peers were also run with `maxZone, minZone` set to 600 and 240. There 1,629 of 1,648 introductions arrived within 2 s,
 which missed the aim of 99%, against 1,644 in one zone. A reader who lacks 8 listers now finds more by a lookup. That alone gave 1,644, with a median of 0.30 s and a p99 of 1.05 s.
+Among 20,000 peers with the real settings, all 1,628 later arrived within 2 s.
 
 **A wrong guess: that a ring is a request like any other.** A client that is visited by an unlisted peer takes that for a sign that it has joined an island, and compares lists with it. Routers had always kept
 such visits away. The first introduction made the provider send the reader some 70 datagrams, which a test of what a reader can learn showed. The three messages between the two homes now pass by all that is noted about visitors.
@@ -93,10 +94,17 @@ The test's round trip is only 80 ms. Slower introductions, as on the internet, w
 | Option | Result |
 |---|---|
 | Have libtorrent wait until Transmission has stopped repeating | Not built. That is 6 s for Transmission 3.00, and 12 s for a libutp that sends a third SYN |
-| Hold Transmission's answer until a seeder has dialled, and change nothing else | Not built. A downloader whose router has no firewall for itself must go first, and between two Transmissions that works |
-| **Hold the answer, and say so in the wish, so that a seeding Transmission waits longer still** (e59f6d43) | libtorrent went first in 40 of 40, by 0.6 to 1.1 s. 39 were done within 30 s. The median stayed at 13.9 s, since Transmission asks for pieces only every ten seconds |
+| Hold Transmission's answer until a seeder has dialled, and say so in the wish, so that a seeding Transmission waits 2 s longer (e59f6d43) | libtorrent went first in 40 of 40, by 0.6 to 1.1 s, and 39 were done within 30 s. But the whole matrix then had **17 of 20 between two Transmissions** |
+| **Hold the answer, and nothing else** (2349b0c2) | 20 of 20 in all five pairings. The median from qBittorrent to Transmission stayed at 14 s, since Transmission asks for pieces only every ten seconds |
 
-The one miss was of another kind, on a busy machine. The clients had one connection after 3 s and exchanged their handshakes, and then neither asked anything of the other.
+**The flag in the wish came from a wrong guess,** that Transmission dials within half a second of being told. A downloader whose router has no firewall for itself must go first, so a seeding Transmission seemed to need a delay.
+But it takes each step of the node's handshake at a pulse, and the captures put its dial at about 2 s. With 2 s more, its dial left just as the caller repeated its own. Both connections were dropped, and again ten seconds later, in step.
+
+**Transmission as the later seeder** had the same fault, since it dials the waiting qBittorrent as soon as it has announced. Eight pairs took 22 to 72 s. With a seed's answer held too, eight took 11.9 to 12.4 s.
+
+**Six introductions can all go to seeders who have just left,** and who count as online for a minute more. That cost one pair of qBittorrents in a traced run, where the one live seeder was never called, and probably one in the matrix. If all six fail, six more are now tried, up to 18.
+
+Two downloads by Transmission from qBittorrent, of 80 with the hold, were late all the same. In the one that was captured, the clients had one connection after 3 s and exchanged their handshakes, and no piece was asked for.
 The stream is encrypted, so the cause is not known.
 
 The price is that a Transmission behind a router without a firewall for itself no longer gets through to qBittorrent by luck.
@@ -117,12 +125,24 @@ Before watches, all namings were 35 s apart. A notice comes at any time, and wit
 
 libtorrent sends the same `key` under both hashes, which is how the node knows that they are one torrent.
 
+**That was not all.** With 39 other members waiting for the same 20 torrents, one download of the 20 still missed its seeder.
+
+| Step | Runs that passed |
+|---|---|
+| The 12 s alone | 0 of 1 |
+| Also naming an open peer only every 100 s, and no offline one | 3 of 6. The guess had been that libtorrent's queue of dials outlasts a period |
+| **Also sharing 200 fellow downloaders among the waiting torrents** | 6 of 6 |
+
+The captures showed qBittorrent at its limit of 500 connections for the first 16 s, with 780 downloaders to try that had nothing either. A seeder that was named in that time was dialled by uTP and never by TCP.
+libtorrent's source ends another connection for each that comes in at the limit, as the node's own do, which is the likely way. The second step stays, since a seeder with only TCP that comes back would otherwise have used up its three tries while it was away. That is from the source, and was not run.
+
 ## What is left
 
 - **Transmission takes 10 to 25 s** with or without an open port, since it chooses whom to serve every ten seconds.
 - **A seeder's router without a firewall for itself** takes the downloader's first datagram for its own, and then gives the seeder another port toward that address. The two nodes may still meet, since their datagrams cross,
   so nothing shows it beforehand. A download that has got nothing by its second announce is told the cure. Dialling within a few milliseconds of each other would get through, which Transmission's half-second pulse rules out.
 - **One router that changes ports is as hopeless as two** if the other filters as Linux does. Guessing ports would mean hundreds of dials on a stranger's word, so such a pair is told at once.
+- **A seeder with only TCP that turns libtorrent's first dial away** is not dialled by TCP again while the download is watched. Only an announce takes a failure off libtorrent's count, and each naming adds one.
 - **Reach is the node's, not the program's.** To know the program's, a member would have to dial it by TCP on request. That was not built, so a verdict never keeps an address from a program.
 
 ## Relays for Kubo

@@ -84,7 +84,7 @@ func connectsTo(peers []netip.AddrPort, holepunch byte) (messages []byte) {
 }
 
 // handshakesAs returns handshakes that give each peer's address as a further one of our own (BEP 10). Transmission has
-// no holepunch extension, but dials those by uTP within half a second, even with peer exchange off.
+// no holepunch extension, but dials those by uTP at its next pulse, even with peer exchange off.
 func handshakesAs(peers []netip.AddrPort) (messages []byte) {
 	for _, p := range peers {
 		version := "ipv4"
