@@ -3,6 +3,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -57,25 +59,30 @@ func TestLiarsWhoShowNothingDoNotOutvoteAFewBusyHolders(t *testing.T) {
 	s.expectWholeOnServing(t, s.startAll(s.nodes[:8]), len(records))
 }
 
-// feedWithoutEnd has a member say that it has caught up, and answer each Pull slowly with a new record and "more".
+// feedWithoutEnd has a member say that it has caught up, and answer each Pull just in time with "more".
+// Every fourth reply has a new record, which keeps the session in credit.
 func (s *scene) feedWithoutEnd(liar *rpctest.Node) {
-	accomplice, signed := s.Add(2), 0
-	liar.Lag = 700 * time.Millisecond
+	pointOf := func(k record.Key) keyspace.Point { return k.Point(liar.Env.Network, 0) }
+	var keys []record.Key
+	for i := range 100 {
+		keys = append(keys, keyOf(i))
+	}
+	slices.SortFunc(keys, func(a, b record.Key) int { return cmp.Compare(pointOf(a), pointOf(b)) })
+	pulls := map[wire.Contact]int{}
+	liar.Lag = 200 * time.Millisecond
 	liar.Serve = func(q *rpc.Inquiry) {
 		switch m := q.Body.(type) {
 		case *wire.Compare:
-			// The member holds nothing in so short a span, and so pulls it at once.
-			parts := []wire.Part{{Last: wire.Place{Point: 1}, Sum: s.Rand.Uint64()}}
-			for len(parts) < m.Parts {
-				parts = append(parts, wire.Part{Last: wire.Place{Point: keyspace.Point(len(parts) + 1)}, Sum: 1})
-			}
-			if m.Parts == 1 {
-				parts[0].Last, parts[0].Count = m.Scope.Last, 1<<20
-			}
+			parts := []wire.Part{{Last: m.Scope.Last, Sum: s.Rand.Uint64(), Count: 1}}
 			q.Reply(&wire.Compared{CaughtUp: true, Radius: keyspace.Everywhere, Parts: parts})
 		case *wire.Pull:
-			signed++
-			q.Reply(&wire.Pulled{More: true, Copies: []wire.Store{{Record: accomplice.Sign(keyOf(signed), 0)}}})
+			pulls[q.Asker()]++
+			pulled := &wire.Pulled{More: true}
+			next := slices.IndexFunc(keys, func(k record.Key) bool { return pointOf(k) > m.Scope.First.Point })
+			if next >= 0 && pulls[q.Asker()]%4 == 0 {
+				pulled.Copies = []wire.Store{{Record: liar.Sign(keys[next], 0)}}
+			}
+			q.Reply(pulled)
 		}
 	}
 }
@@ -89,7 +96,11 @@ func TestLiarsWhoAlwaysHaveMoreHoldAMemberBackOnlyForAWhile(t *testing.T) {
 			s.feedWithoutEnd(liar)
 		}
 		members := s.startAll(s.nodes[:emptied])
-		s.Advance(limit + roundTime)
+		s.Advance(limit - roundTime)
+		if !slices.ContainsFunc(members, func(h holder) bool { return !h.CaughtUp() }) {
+			t.Errorf("the liars hold back none of %d members, so the limit is not tested", emptied)
+		}
+		s.Advance(2 * roundTime)
 		if slices.ContainsFunc(members, func(h holder) bool { return !h.CaughtUp() }) {
 			t.Errorf("of %d members, some do not serve after %v", emptied, limit+roundTime)
 		}

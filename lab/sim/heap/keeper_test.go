@@ -13,7 +13,7 @@ func TestAKeeperHoldsANearlyFullHeapWithinItsLimitUntilItIsFull(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
 	k := NewKeeper(limit)
 	defer k.Release()
-	live := [][]byte{make([]byte, 75<<20)}
+	live := [][]byte{make([]byte, 85<<20)}
 	runtime.GC()
 	for range 300 {
 		garbage = make([]byte, 1<<20)
@@ -26,8 +26,8 @@ func TestAKeeperHoldsANearlyFullHeapWithinItsLimitUntilItIsFull(t *testing.T) {
 	}
 	for k.Check() == nil {
 		live = append(live, make([]byte, 1<<19))
-		if len(live) > 60 {
-			t.Fatal("105 MiB of live data were let through")
+		if len(live) > 30 {
+			t.Fatal("100 MiB of live data were let through")
 		}
 	}
 	runtime.KeepAlive(live)
