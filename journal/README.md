@@ -59,6 +59,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [explained-back.md](explained-back.md) | What a reader who had not seen the code made of the design, and what was mended |
 | [test-changes/check.md](test-changes/check.md) | A second reader's verdict on each case that is called impossible, and on the changed tests |
 | [test-changes/check-2.md](test-changes/check-2.md) | A second reader's verdict on the tests changed since 92c0386, and on the six former expected failures |
+| [test-changes/check-3.md](test-changes/check-3.md) | The same since 368544a6, and how liars can use the core's new rules |
 
 ## The present core
 | | |
