@@ -81,6 +81,10 @@ the image's variable and the guide's flags, and not under a real runtime.
 The likely cause is that the reader read the record just before its withdrawal, and the owner's heartbeat just after, and filled the one in from the other. The node told its new IP as soon as the withdrawal was saved.
 It now waits 17 seconds more, which is longer than a lookup and its question about presence. A simulated test holds it to that.
 
+**That wait had a gap,** and the same leak showed once more, with qBittorrent. The 17 seconds ran from when the node had last seen a lease exposed, and it looked only at each tick and at a move.
+A withdrawal that began and ended between two ticks, before the new address was known, was never seen. In the failing run the node was found at home 2 s after the drop. It now looks at each change of a permit too.
+A simulated test failed before that and passes after. Two other guesses, that a publish under way or one that had failed ended the wait, did not show in a test.
+
 A cache can serve the withdrawn record for longer, and whoever has noted a record's owner can look that peer up at any later time. Only `--interface` prevents those.
 
 ## Four holes that were read from the code

@@ -123,6 +123,56 @@ func TestAMemberWhoseVPNHasDroppedIsListedAtHomeOnlyOnceItsLeaseIsWithdrawn(t *t
 	}
 }
 
+func TestAWithdrawalThatIsDoneBeforeTheNodeKnowsItsNewAddressHoldsThatBackToo(t *testing.T) {
+	s := newStage(t)
+	bound, home := leaseAt(1, time.Hour), netip.MustParseAddrPort("10.9.9.8:7500")
+	bound.Source = "vpn"
+	s.owner.permit("vpn", s.owner.contact.Addr.Addr())
+	s.owner.lease(content(0), record.Router, bound)
+	s.settles(soon+2*time.Second, 1) // That is between two ticks.
+
+	s.owner.permit("vpn")
+	s.run(time.Second)
+	s.owner.contact.Addr = home
+	s.owner.RecheckAddresses(s.now)
+	s.run(11 * time.Second)
+	knows := s.owner.PublicAddresses()[0].IP == home.Addr()
+	if !knows || s.toldAt(home) {
+		t.Errorf("12 s after the withdrawal, the node knows its address: %v, and has told it: %v", knows, s.toldAt(home))
+	}
+	s.settles(30 * time.Second)
+	if !s.toldAt(home) {
+		t.Error("the node's address is still withheld")
+	}
+}
+
+// The node can learn its new address up to a second before its gateway has noticed the drop.
+func TestAVPNThatDropsDuringAPublishDoesNotShowTheHome(t *testing.T) {
+	for name, deaf := range map[string]time.Duration{"which goes on": time.Second / 2, "which has failed": 2 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			bound, home := leaseAt(1, time.Hour), netip.MustParseAddrPort("10.9.9.8:7500")
+			bound.Source = "vpn"
+			s.owner.permit("vpn", s.owner.contact.Addr.Addr())
+			s.tap = func(_ *node, d Datagram) bool { return s.at(d.To) != s.owner || len(s.holders(content(0))) == 0 }
+			s.owner.lease(content(0), record.Router, bound)
+			s.run(deaf)
+
+			s.owner.contact.Addr, s.tap = home, nil
+			s.run(5 * time.Minute)
+			isFound := len(s.reader.ports(content(0))) > 0
+			if !isFound || s.toldAt(home) || s.owner.publisher.PublicIPs()[0] == home {
+				t.Errorf("the lease is found: %v, and readers are told %v", isFound, s.owner.publisher.PublicIPs())
+			}
+			s.owner.permit("vpn")
+			s.settles(time.Minute)
+			if !s.toldAt(home) {
+				t.Error("the node's address is still withheld")
+			}
+		})
+	}
+}
+
 // An IPNS name is such a lease, and so is that of a Kubo that names only its domain.
 func TestARestoreKeepsALaterLeaseWithoutIPsForAsLongAsItsProgramIsPermitted(t *testing.T) {
 	s := newStage(t)

@@ -133,6 +133,7 @@ func (p *Publisher) Permit(source string, ips []netip.Addr) {
 		p.permits = permits{}
 	}
 	p.permits[source] = slices.Clone(ips)
+	p.noteExposure(p.setting())
 	for _, e := range p.shelf.leased.Values() {
 		e.backoff, e.retry, e.err = 0, time.Time{}, nil
 		p.reconsider(e)

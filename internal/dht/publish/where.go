@@ -22,9 +22,7 @@ const readersFinish = 12*time.Second + rpc.Tick
 // VPN has dropped, the peer tells of no IP that it has not told of before.
 func (p *Publisher) PublicIPs() record.IPs {
 	s := p.setting()
-	if p.exposed(s) {
-		p.lastExposed = s.Now
-	}
+	p.noteExposure(s)
 	if since := s.Now.Sub(p.lastExposed); since < 0 || since >= readersFinish {
 		return s.IPs
 	}
@@ -38,6 +36,13 @@ func (p *Publisher) PublicIPs() record.IPs {
 		}
 	}
 	return s.IPs
+}
+
+// noteExposure runs at each tick, and also when a permit changes, since a withdrawal may be over before the next tick.
+func (p *Publisher) noteExposure(s ledger.Setting) {
+	if p.exposed(s) {
+		p.lastExposed = s.Now
+	}
 }
 
 // exposed reports whether any such lease is yet to be withdrawn. One try is enough, or full holders could hide a peer.
