@@ -238,10 +238,19 @@ func (j *judge) lost(o *offer, c *history.Call, s standing, has bool) {
 		o.misses = nil
 		return
 	}
-	o.misses = slices.DeleteFunc(append(o.misses, c), func(miss *history.Call) bool {
+	excused := func(miss *history.Call) bool {
 		since := span{miss.Start, c.End}
 		return miss.Start < s.since || !j.healed(since) || len(j.keepers(s.saved, since)) == 0
-	})
+	}
+	// The misses are kept in order of their starts, since whatever excuses one excuses all before it.
+	at := len(o.misses)
+	for at > 0 && o.misses[at-1].Start > c.Start {
+		at--
+	}
+	o.misses = slices.Insert(o.misses, at, c)
+	for len(o.misses) > 0 && excused(o.misses[0]) {
+		o.misses = o.misses[1:]
+	}
 	if !o.lost && len(o.misses) >= 5 && c.Start-o.misses[0].Start >= minute {
 		o.lost = true
 		j.report.add(Lost, fmt.Sprintf("%d lookups in a row missed the record of node %d", len(o.misses), o.owner), s.saved, o.misses[0], c)
