@@ -18,6 +18,14 @@ The lists are 2.3 MB, or 2,150 datagrams, and the pace was fixed at 25 a second.
 Partners also get smaller slices and shorter turns, since a pass lasts as long as its slowest, and the column's first pass overlaps the zone's later ones.
 In virtual time, with round trips of up to 400 ms, a fifth of liars, a tenth gone and the default upload cap, the lists take 27 s. On loopback with no cap and no liars they take 19.
 
+### Pages without padding
+
+Each request for a page was padded to a third of its reply. After a session's first page the asker has the partner's pass, which proves its address, so the later requests now go without padding, as Pulls do.
+A simulated newcomer among 2.2 million then sends 45 bytes for each member that it lists, where it sent 77, and has its lists after 25.7 s and not 27.4. The replies are unchanged, at about 157 bytes a member.
+
+This was meant for `doubling`, whose upkeep is mostly lists: 4,000 newcomers fetch 9,000 members each, and 4,000 members fetch the newcomers. By arithmetic those 52 million announcements alone were 2,000 of the 3,000 B/s that it allows, and this saves about 250.
+**That is not measured.** The run was at its fourth minute of 14 after 27 minutes of processor time, and was stopped. In its third minute, lists were 13,700 of 15,700 B/s, and repair 470.
+
 ## Polls
 
 A peer should poll once in 6 s. It sent 0.7 to 0.9 Pings a second, each to a new address.

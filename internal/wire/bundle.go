@@ -107,9 +107,12 @@ func (m *Bundle) price() (bytes int) {
 }
 
 // Requests yields the requests of a Bundle as if each had come alone, or any other request as it is. With each
-// comes the room for its reply. It checks no Ticket, and is for stand-ins that answer anyone.
+// comes the room for its reply. It checks no Ticket or Pass, and is for stand-ins that answer anyone.
 func (p *Packet) Requests(length int, from netip.AddrPort) iter.Seq2[*Packet, int] {
 	return func(yield func(*Packet, int) bool) {
+		if sync, ok := p.Body.(*Sync); ok && sync.Continued {
+			length = MaxDatagram
+		}
 		bundle, bundled := p.Body.(*Bundle)
 		if !bundled {
 			yield(p, Room(length, from))

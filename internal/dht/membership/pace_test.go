@@ -84,6 +84,22 @@ func TestANewcomerAmongTwoMillionHasItsListsInHalfAMinute(t *testing.T) {
 	if took > 30*time.Second {
 		t.Errorf("that is over half a minute")
 	}
+	t.Logf("it has sent %d bytes for each", int(p.Endpoint.Counters.Sent[wire.ForTable].Bytes)/all)
+}
+
+func TestAnUnpaddedSyncGetsAWholePageOnlyWithAPass(t *testing.T) {
+	net := rpctest.New(1)
+	_, nodes := community(net, 16)
+	stranger := net.Add(1)
+	page := func() int {
+		sync := &wire.Sync{Range: keyspace.All, Continued: true}
+		return len(stranger.Ask(nodes[0], sync).(*wire.Synced).Announcements)
+	}
+	// The first reply brings the pass.
+	first, second := page(), page()
+	if first > 2 || second < 8 {
+		t.Errorf("a stranger got %d announcements at first, and then %d", first, second)
+	}
 }
 
 func TestAClientKeepsAnEighthOfItsZoneUntilStrangersReachIt(t *testing.T) {

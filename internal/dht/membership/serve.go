@@ -30,6 +30,9 @@ func (m *Members) ServeSync(q *rpc.Inquiry, sync *wire.Sync) {
 	}
 
 	known, room := filter{sync.Filter, sync.Salt}, q.Room-wire.EmptySyncedSize
+	if sync.Continued {
+		room = q.BulkRoom() - wire.EmptySyncedSize
+	}
 	now := unixOf(m.env.Now())
 	lacked := func(h head) bool {
 		if !SameColumn(h.Position, q.Position, int(sync.Column)) || known.has(h) {

@@ -19,6 +19,8 @@ type session struct {
 	news     int
 	// visit says that no other partner can take this one's place, so it is waited for even if it is slow.
 	visit bool
+	// continued says that the partner has sent a page, and has more.
+	continued bool
 }
 
 // pulled is how a session ended. Unless it finished, rest is still to be compared.
@@ -46,7 +48,7 @@ func (g *Gossip) pull(s session, done func(pulled)) {
 			}
 			more := s.rest.Has(synced.Through) && synced.Through < s.rest.Last
 			if more {
-				s.rest.First = synced.Through + 1
+				s.rest.First, s.continued = synced.Through+1, true
 			}
 			// Those whom we will not list are sent every time, and must not hide the members after them.
 			useful := news+unstamped > 0
@@ -63,10 +65,17 @@ func (g *Gossip) request(s session) *wire.Sync {
 	// A slice may have grown since it was cut. What is left out is only sent again.
 	heads := s.list.heads(make([]head, 0, sliceSize*5/4), s.rest, s.since)
 	known := newFilter(len(heads), g.env.Rand.Uint32())
+	if s.continued {
+		// No padding pays for this one. With two bytes an entry it is wrong about 1 in 400.
+		known.bits = known.bits[:min(len(known.bits), 2*len(heads))]
+	}
 	for _, h := range heads {
 		known.add(h)
 	}
-	return &wire.Sync{Range: s.rest, Column: uint8(s.list.columnBits), Since: uint32(s.since), Salt: known.salt, Filter: known.bits}
+	return &wire.Sync{
+		Range: s.rest, Column: uint8(s.list.columnBits), Since: uint32(s.since), Continued: s.continued,
+		Salt: known.salt, Filter: known.bits,
+	}
 }
 
 // take lists what a reply has. It returns how much of that was news, and how much would have been but for a raise.
