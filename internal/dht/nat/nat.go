@@ -375,6 +375,7 @@ func (m *Monitor) pollIfInDoubt(f *family, surprised bool) {
 		doubt = doubt || surprised || voting
 	}
 	room := m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.ep.Backlog() < m.ep.Gauge.Patience()
+	room = room && !m.ep.Gauge.Saturated()
 	if doubt && room && m.budget.AllowN(m.env.Now(), 1) {
 		m.poll(f)
 	}
