@@ -12,7 +12,7 @@ import (
 // so that counts only for a time after the peer has fallen behind.
 
 const (
-	// neededWait is that time for a peer whom readers need. For others it is longestWait.
+	// neededWait is that time for a peer that came with nothing, if readers need it. Otherwise it is longestWait.
 	neededWait = 3 * time.Minute
 	// A neighbour has stopped filling the peer after fillGap in which it has given no news, or had no more.
 	fillGap = 20 * time.Second
