@@ -34,6 +34,25 @@ These three were measured only together.
 2. **A radius shrinks only when it can lose a quarter.** Real churn moves it too, and a liar can stay silent through three requests as easily as through one. After such a fall it follows closely for five minutes, so it ends where it should when a network has doubled or mended.
 3. **A recheck covers 1,024 strays,** and the next one goes on from there. A small store is rechecked as before.
 
+## The long run
+
+It had been planned for three hours. On a machine that was shared with other runs it got through 100 measured minutes in 80, using two core-hours and 12 GiB, and was then stopped. [results.md](../docs/results.md#the-density-of-a-billion-records) has the figures. Nothing was lost.
+
+**Repair is still 1,852 B/s,** and went from 1,450 to 2,080 between the fourth ten minutes and the seventh. At a fifth of the size, minutes 10 to 50 were made up so:
+
+| What | B/s | What could be done |
+|---|---|---|
+| Filling newcomers and wider radii, 4 copies a second | 950 | Little. A copy takes about 220 bytes, of which 167 are the record |
+| Finding the renewals that missed the holders beyond a home, 0.15 a second | 650 | That is over 4 kB each, since each is found by three levels of fingerprints, and half of all descents find what only the neighbour lacks. A Pull for the last two minutes' versions, or renewals that go to all 28 holders, should save about 450 |
+| Owners' audits | 230, and rising | A block with an update is visited every 10 s for a day. Once the update has spread, far less would do |
+| Handing over | 180 | |
+| Polls about order | 125 | The small run overstates them, since it has as many popular keys |
+
+None of those was tried.
+
+**Success misses because of six newcomers.** Of 541, they were given 8 contacts of which none was both honest and reachable, as is to be expected where half of the members lie. They had 343 of the 347 time-outs.
+Of all other peers' 238,841 lookups, 12 failed or took over 1.5 s. No protocol helps such a newcomer, but a link with more contacts would. The scenario was left as it is.
+
 ## A test that had passed by luck
 
 `TestOneLiarDoesNotUseUpTheTimeThatABusyHolderIsWaitedFor` then failed: 30 s after a partition, homes still denied records that only the returning holder had. With the first two changes turned off it failed on 5 seeds of 8 too. The test is unchanged.

@@ -27,7 +27,10 @@ My first version began a new round for that. Each has a roll call of up to 140 m
 
 `TestOneNeighbourWithEndlessNewsCannotDrawOutARestart` then failed, with 31 s against 1. So a member that has kept its store still believes a quorum of neighbours who have caught up.
 
-The limit is 10 minutes, as for a member that is outvoted. If most neighbours are behind, readers have no quorum meanwhile, so it is 3 minutes. **That is the price:** after most of a home has restarted, a liar who keeps giving records can hold it back for 3 minutes, where it was 20 s.
+The limit is 10 minutes, as for a member that is outvoted. If most neighbours are behind, readers have no quorum meanwhile, so it is 3 minutes. **That is the price:** after most of a home has lost its disks, a liar who keeps giving records can hold it back for 3 minutes, where it was 20 s.
+
+At first those 3 minutes held for members with an earlier store too. A script on real processes, in which 20 of 32 members return to one holder of 2,500 updates, then had lookups failing for 90 s, where they had been right after 60.
+That rule was the likely cause, so such members again serve after 20 s if most neighbours are behind, and name the holder as a needed source. The script has not been run since. So a home that is restored from old backups all at once can still serve before it has everything.
 
 ## Results
 
@@ -43,3 +46,16 @@ These are simulated, with 4,000 records and the least cap. Each cell counts the 
 | 22, 19, 0 | 8, from the first second on | 14, all at the limit of 3 minutes |
 
 In the last row three holders fill 19 members through 2 kB/s each. Those members served with 63 to 96% of their records.
+
+## The audit
+
+Three plays ran once each, with seed 90417 and the node of 303b0f4a. They shared four cores with other work, so they say little about the change, and all three fail. None had a forged, rolled-back, stale, falsely saved or forgotten record.
+
+| Play | Seconds in which its wire was over 250 ms late | `behind` | Also |
+|---|---|---|---|
+| `founding` | 4 | 0 of 461 | `not_serving` 2: emptied members were filled for 110 s. `unready` 183: three restarted members signed while their role was `joining` |
+| `storms` | 449 | 5 of 2,614, not read | Three lookups in four failed, which gave 473 `lost` |
+| `rush` | 484 | 30 of 1,453 | Six lookups in seven failed, which gave 685 `lost`. One node ended with status 0 when the audit had not stopped it, which was not traced |
+
+All 30 of `rush` are at one overloaded newcomer, and the records that I read had much the same signers. Probably those answered so late that it took them for gone, but that is not shown.
+`rush` also had 3 `expired`. The two that I read were live when their calls began, and the audit's client may have read them seconds late, as its wire did.

@@ -216,3 +216,11 @@ spoiled, and under loss most do, so each renewal went up all four levels. Reques
 | **the first and third, and known contacts count in a sample** | 29,000 | after 20 s |
 
 Estimates under heavy loss are still about half of the truth.
+
+## A burst of polls that pushed out its own history
+
+A change to the filters of gossip gave `TestWhileHonestPeersAreSlowALookupIsRightOrTimesOut` new dice, and **a reader returned an outdated version** 11 s after all honest peers had become 7 s slow. Ten other seeds passed.
+
+A poll's silence counts as a death only after 25 s, unless the gauge has no room to remember so many. The reader had sent 188 polls in those 11 s, and the gauge holds 128. So it took the share of living members for 34%, and dropped the late replies that would have shown otherwise.
+
+While under 40% answer, a peer now sends no more than its routine polls once 64 have yet to ripen. In the same history it had then sent 89, took all members for alive, and had seen late replies. The test is unchanged.
