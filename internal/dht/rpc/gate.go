@@ -50,8 +50,8 @@ type Gate struct {
 type debts struct {
 	// charged is when a source last was.
 	charged time.Time
-	sources       recent.Map[netip.AddrPort, source]
-	subnets       recent.Map[network.Subnet, timer.Bucket]
+	sources recent.Map[netip.AddrPort, source]
+	subnets recent.Map[network.Subnet, timer.Bucket]
 }
 
 type source struct {
