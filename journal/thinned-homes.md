@@ -3,10 +3,12 @@
 A reader waits 3 s for the slow survivor of a hollow home, [since those who answered may all be Sybils](look-alike-histories.md). When three peers in ten lose power, chance makes one home in 40 hollow, so that wait was the p99.
 [An earlier rule](waiting.md#an-outage-a-gain-that-was-not-kept) skipped it whenever the rest of the network was thin too. That said nothing of the home itself, and was taken out.
 
-## The rule
+## The rule, which was taken out again
+
+It was in from 968f45f1 to 6a375501. A second reader then showed [a history](test-changes/check-3.md#the-new-rules-of-the-core) in which it called a saved key not found: the Sybils show a withdrawal of their own, so the answer is not empty to the rule.
+That could have been mended, but the old version that it gives by design could not. An outage may cost time and not a right answer, so the p99 is 3 s again. The change to resends below stays, and was not measured without the rule.
 
 By the end of its second try the reader has asked the next ring too. Honest members are replicas out to about the 36th closest, and of so many 7 are Sybils on average. If 14 or 15 say that they are replicas, one of them is very likely honest, and one is enough.
-[docs/design/lookup.md](../docs/design/lookup.md#when-a-lookup-ends) has the conditions.
 
 **What is given up.** The old rule already missed the 1 to 2.5% of dead homes that have ten Sybils, and any at which IDs are placed. By calculation this adds 0.1%, or 0.3% in an outage. In such a home the reader gets an old version
 if the Sybils show one and the last honest holder is slow or blocked. It is never told that there is no record, so absent keys still wait, and their p99 in the outage is 3 s.

@@ -1,18 +1,13 @@
 package lookup
 
 import (
-	"math"
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 // This file decides whether a lookup has looked everywhere that the newest version may be.
-
-// outageRate is a share of replies that an ordinary day falls to in one sample of ten.
-const outageRate = 0.7
 
 // A lead is a reason to think that the only holders have yet to be heard. No lookup settles while it has one, even
 // with a quorum. Liars can cause any of them, so each ends after a fixed number of rounds or a fixed time.
@@ -44,7 +39,7 @@ func (l *Lookup) lead() lead {
 		return homeStruck
 	case !relayed && l.outgrown():
 		return homeOutgrown
-	case !l.hollow() || l.onlyThinned():
+	case !l.hollow():
 		return noLead
 	case !relayed:
 		return homeHollow
@@ -76,48 +71,6 @@ func (l *Lookup) hollow() bool {
 	asked := slices.DeleteFunc(slices.Clone(l.members), func(p *Peer) bool { return !home.Has(p.Contact.Position) })
 	answered := asked.answered()
 	return float64(answered) < rpc.Plenty*membership.HomeSize && asked.moreThan(2*answered)
-}
-
-// onlyThinned reports whether an honest replica of a hollow home has been heard all the same, because those in and
-// just around it are more than Sybils explain. That takes over 3 standard deviations. It takes 2.5 if many of the peers
-// elsewhere are silent too, since such an outage leaves thousands of homes hollow for each that it kills.
-// A key is never called empty on such odds.
-func (l *Lookup) onlyThinned() bool {
-	if l.last.round == 0 || l.empty() || l.Endpoint.Strained() {
-		return false
-	}
-	// Further out only Sybils call themselves replicas.
-	sample := membership.HomeSize
-	if l.members.moreThan(sample) || l.last.rings > 0 {
-		sample = membership.HomeSize * maxReach
-	}
-	edge := l.distanceOf(sample)
-	replicas := l.inHome(func(p *Peer) bool { return p.inQuorum() && l.plan.Point.To(p.Contact.Position) <= edge })
-
-	home := l.home()
-	inside := func(p *Peer) bool { return home.Has(p.Contact.Position) }
-	elsewhere := slices.DeleteFunc(slices.Clone(l.trail.steps), inside)
-	margin := math.Sqrt(float64(sample))
-	if len(elsewhere) < rpc.Samples || answerRate(elsewhere) > outageRate {
-		margin *= 1.25
-	}
-	beyondSybils := float64(len(replicas)) > sybilShare*float64(sample)+margin
-	around := len(slices.DeleteFunc(slices.Clone(replicas), inside))
-	return beyondSybils && len(replicas)-around >= membership.HomeSize/4
-}
-
-// distanceOf returns that of the nth closest ID that has been asked, or any distance if there are fewer.
-func (l *Lookup) distanceOf(n int) keyspace.Distance {
-	var distances []keyspace.Distance
-	for _, p := range l.members {
-		distances = append(distances, l.plan.Point.To(p.Contact.Position))
-	}
-	slices.Sort(distances)
-	distances = slices.Compact(distances)
-	if len(distances) < n {
-		return keyspace.Everywhere
-	}
-	return distances[n-1]
 }
 
 func (l *Lookup) empty() bool { return l.plan.Empty != nil && l.plan.Empty() }

@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"testing"
-	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
@@ -32,20 +31,13 @@ func thinnedHome(inside, around int, outage bool) *scene {
 	return s
 }
 
-func TestAHomeThatAnOutageHasThinnedIsSettledWithinASecond(t *testing.T) {
-	s := thinnedHome(8, 12, true)
-	r := s.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return false } })
-	if !r.settled || r.took > time.Second {
-		t.Errorf("after %v settled is %t", r.took, r.settled)
-	}
-}
-
-func TestASlowSurvivorIsHeardUnlessMoreThanTheSybilsHaveShownAVersion(t *testing.T) {
+func TestASlowSurvivorIsHeardHoweverManyAnswerAroundAHollowHome(t *testing.T) {
 	for name, c := range map[string]struct {
 		inside, around int
 		outage, empty  bool
 	}{
 		"nothing was shown":             {inside: 8, around: 12, outage: true, empty: true},
+		"an outage could explain it":    {inside: 8, around: 12, outage: true},
 		"Sybils could be all":           {inside: 9, around: 7, outage: true},
 		"hardly any of the home answer": {inside: 5, around: 15, outage: true},
 		"the rest of the network works": {inside: 8, around: 12},

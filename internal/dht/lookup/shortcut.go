@@ -115,7 +115,12 @@ func (l *Lookup) passOn(lister *Peer) {
 	if heir == nil || heir.over {
 		return
 	}
-	p, find := heir.trail.controls[slices.Index(l.trail.controls, lister)], heir.find(0, true)
+	// The heir drops its controls if the peer has got a list since they were drawn.
+	at := slices.Index(l.trail.controls, lister)
+	if at < 0 || at >= len(heir.trail.controls) || heir.trail.controls[at].Contact != lister.Contact {
+		return
+	}
+	p, find := heir.trail.controls[at], heir.find(0, true)
 	if i := ss.index(lister); i >= 0 && ss.given[i].Group == heir.plan.Point {
 		p.Took = ss.headStart + l.Env.Since(heir.began)
 		heir.takeList(p, find, ss.given[i].Found, 0, p.Took <= heir.patience(nil))

@@ -120,3 +120,28 @@ func TestAFewListersWhoNameCachesOfAQuietKeyAddLittleTime(t *testing.T) {
 		}
 	}
 }
+
+// The reader is without its list as the group's lookup begins, and has one again before the last lister replies.
+func TestALateListerDoesNotCrashALookupThatHasDroppedItsControls(t *testing.T) {
+	defer func() {
+		if p := recover(); p != nil {
+			t.Error("panic: ", p)
+		}
+	}()
+	s, link := newScene(), &joiner{}
+	s.link = link
+	for i, lister := range s.listers {
+		leadTo(point, lister)
+		lister.Lag = time.Duration(i) * 10 * time.Millisecond
+	}
+	first := s.finder().Start(new(rpc.Job), Plan{
+		Point: hotPoint, Reader: true, Choice: anyChoice,
+		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: hotPoint, Optional: true} },
+		Heard:    func(*Peer, wire.Request, wire.Body) {},
+		Hot:      func(wire.Advice) { link.listless = true },
+		Done:     func(bool) {},
+	})
+	s.Until(time.Minute, func() bool { return link.listless })
+	s.After(20*time.Millisecond, func() { link.listless = false })
+	s.lookAdjusted(func(plan *Plan) { plan.After = first })
+}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -36,7 +37,9 @@ func (t *tally) vetoed(o *owner) bool {
 		}
 	}
 	protected := t.page.After == 0 && o.standing <= rivalSenior && others > enoughVoters
-	return against > others && !protected
+	// Beside a lone survivor, the Sybils' share of a home would be most of the voters.
+	sybils := min(len(t.witnesses), membership.HomeSize) / 5
+	return against > max(others, sybils) && !protected
 }
 
 // lingers reports whether w holds out about o by its silence alone, and has not made good even its own page.

@@ -34,6 +34,8 @@ func TestAKeeperHoldsANearlyFullHeapWithinItsLimitUntilItIsFull(t *testing.T) {
 }
 
 func TestABurstOfGarbageBetweenTwoChecksIsCollected(t *testing.T) {
+	// On a busy machine the collector's other threads may not run until the burst is over.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const limit = 100 << 20
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
 	k := NewKeeper(limit)
