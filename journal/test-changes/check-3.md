@@ -1,7 +1,7 @@
 # A second reader's check of the changes since 368544a6
 
-A reader who wrote none of them read the altered and removed lines of the tests, scenarios, checkers, mutants and attackers between 368544a6 and a1e6e183, and then the new rules of the core.
-The reader was a model. The times are from tests on virtual time, each with one seed, laid over the tree by `go test -overlay`. No scenario of 368544a6 and nothing in `lab/soak` was altered, and the audit only moved.
+A reader who wrote none of them read the altered and removed lines of the tests, scenarios, checkers, mutants and attackers between 368544a6 and 1d7fbafb, and then the new rules of the core.
+The reader was a model. The times are from tests on virtual time, each with one seed, laid over the tree by `go test -overlay`. No scenario of 368544a6 and nothing in `lab/soak` was altered.
 
 ## Made stricter by this check
 
@@ -17,7 +17,8 @@ All but the last two rows are of tests that are new since 368544a6, and were loo
 | Test | How | Listed by its author |
 |---|---|---|
 | `TestNoLeaks`, a client that is left out by its mark (6fc68793) | The node had no privileges, and is now root. Kubo is no longer among the marked programs. The case that was dropped is the Debian service's, and is an open bug | No |
-| `TestASlowSurvivorIsHeardUnlessMoreThanTheSybilsHaveShownAVersion` (087d2774) | A case was moved with the rule. The rule itself now passes over slow survivors that 368544a6 heard, as shown below | No |
+| `TestABurstOfGarbageBetweenTwoChecksIsCollected` (1d7fbafb) | With 32 threads on two busy cores it failed 3 times in 10. It now runs on one processor, with the same bound. So it no longer says that the limit holds for many threads on a busy machine, where it does not | Yes |
+| `TestAHomeThatAnOutageHasThinnedIsSettledWithinASecond` (1d7fbafb) | It went with its rule, which gave wrong answers. Its scene must now hear the slow survivor | Yes |
 | `two-zones`, now `zones` (957b64f2) | It has 5,000 peers and not 11,000, and a build whose zones are a fifth of the size. It wants 95,000 lookups and not 100,000, at a rate that is lower by more. The other bounds stayed. So no scenario for one machine has real nodes in two zones of full size | No |
 | The tracker's `turns_test.go` (2349b0c2) | It lost one test and two checks with the wish's `Late` flag | No |
 | The store's tests of compaction | A log that is half dead need no longer shrink. That is the design, and a new test bounds the log at three times what is live | Yes |
@@ -36,10 +37,10 @@ All but the last two rows are of tests that are new since 368544a6, and were loo
 | The attacker `lure`, the packed heartbeats, and the mutant `no-patience` | `lure` has one more trick, and the others are the same acts. They were read and not run |
 | The lease table's test scene | It now permits the leases of earlier releases, as the node does. Two new tests have their suspension |
 | The tests of the cache, the timer, the roster, the wire and `TestAnOwnerNoticesASecondCollapse` | They follow new types and names, with the same bounds |
-| The test of offering again after a collapse (d4f7e05e) | It was replaced with its mechanism |
+| The test of offering again after a collapse (d4f7e05e) | Its three successors still want updates within 5 s, and all new keys in the end |
+| The test of a hollow home's slow survivor | One case was made harder, and one was added |
+| The audit, and its rule `lost` (d30c8458) | Whatever excuses a miss excuses all that began before it, so the same misses are kept. The rest only moved to `lab/audit` |
 | The helpers in `interop`, `libp2prouter` and `replication`, and all other altered files | Helpers were split, and cases were added |
-
-`TestABurstOfGarbageBetweenTwoChecksIsCollected` is new, and depends on the machine. With 32 threads on two busy cores it failed 3 times in 10.
 
 ## The two commits of the router
 
@@ -64,6 +65,7 @@ All but the last two rows are of tests that are new since 368544a6, and were loo
 | Filling | Two of 6 neighbours feed a new member a record a second | It serves after 9 s | After 10 minutes, as the threat model says |
 | | One feeds 15 members who have restarted with their disks | The first serves after 20 s | After 58 s |
 
-`vetoed` lacks the floor that `disputed` has, of a fifth of the witnesses. With that floor the survivor's owner keeps its place, and the tests of replayers and bluffers still pass.
+`vetoed` lacked the floor that `disputed` has, of a fifth of the witnesses. 1d7fbafb adds that, removes the rule for thinned homes, and guards against the panic. That commit was read, and of its changes only the floor was run here.
+Since 594afa78, the first of the restarted members serves after 20 s again. The decoy, the elders and the four shortcuts are [open bugs](../../docs/bugs.md#shown-by-small-histories).
 
-Reading found no such use of the steady radius, of offering again after a collapse, or of ranking lookups above publishes. The changes to membership, NATs and the ledger, which are mostly of layout, were not read.
+Reading found no such use of the steady radius, of offering again after a collapse, or of ranking lookups above publishes. The changes to membership, NATs and the ledger, which are mostly of layout, were not reviewed.
