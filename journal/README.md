@@ -106,6 +106,7 @@ These decisions still stand. Where a page is marked †, its figures were taken 
 | [simulator.md](simulator.md) † | How the simulator scales |
 | [attackers.md](attackers.md) † | Showing that each attacker does harm |
 | [firewall.md](firewall.md) † | Faults on real packets |
+| [gauntlet.md](gauntlet.md) | 50,000 real nodes on protocol 3, what one machine holds, and the wrong answers that they showed |
 | [machines.md](machines.md) † | 200 real peers on two cores |
 | [lab-verdicts.md](lab-verdicts.md) † | Three things that the lab did not see |
 | [mutants.md](mutants.md) | Whether the lab notices a weaker node |

@@ -61,3 +61,53 @@ It came again in the last step of load, where overload looked like a collapse. A
 
 Updates still go at once, since an older version could take their place. A liar who brings about a collapse gets no more offers than before. The price is that a new key whose holders have all died can be missing for five minutes.
 A network of one zone gains nothing, and one of four zones still sends a quarter. Asking a few holders before offering would cure that too, and was not built.
+
+## The full size
+
+100 machines of 8 cores ran it at d4f7e05e, for 679 core-hours. They started in 80 s. [The run](../docs/runs/gauntlet.txt) **failed**: it had 51 `stale` answers and 57 `false_saved`, and its lookups took 90.5 packets against a bound of 90.
+It met the other 17 bounds. Of its 2.6 million lookups of live keys, 41 more were false not-founds. It was not repeated, since most of the causes below are not fixed.
+
+| The first phase | Real | Simulated | Real over simulated |
+|---|---|---|---|
+| Lookups that succeed | 99.998% | 99.998% | |
+| Their p50 and p99, ms | 420, 699 | 386, 675 | 1.09, 1.04 |
+| Their packets and kB | 90.5, 29.4 | 89.9, 30.2 | 1.01, 0.97 |
+| A publish's p50 and p99, ms | 547, 1,073 | 542, 1,081 | 1.01, 0.99 |
+| A member's upkeep, B/s | 1,094 | 1,336 | 0.82 |
+| The eclipse's target in the next phase: p50 and p99, ms | 955, 3,792 | 936, 3,744 | 1.02, 1.01 |
+
+The simulation was stopped 100 s into the eclipse, to make room for `world`, so the later phases were not compared.
+
+**The ceiling** was 21,232 lookups a second, with a p99 of 3.7 s. That is 26.5 for each core, against an aim of 42. The nodes had 46% of the cores in that step, which is 17 ms a lookup with all upkeep.
+The lab had 11%, the hosts took 6%, and the tunnels and the rest of the system 23%. So by the nodes' own time it is 58 for each core, and I do not claim that figure.
+
+The partition still made members send 26 packets a second to offer records again, so the change above did less than I had expected. The machines were at 67%.
+
+### The wrong answers
+
+I sorted every one by its reader or publisher. The nodes' logs were not kept, so each cause is inferred from the history and the plan unless it says otherwise.
+
+| Who | `stale` | `false_saved` | Not found | Cause |
+|---|---|---|---|---|
+| Peers 21619, 24366 and 36513 | 2 | 53 | 5 | Each of their 8 bootstrap peers was a Sybil or blocked, as the plan shows. All their signers were Sybils |
+| Readers of those peers' keys | | | 6 | Only Sybils had the records |
+| Peers 33388, 35340, 62547, 62549 and 63087 | 25 | 4 | 12 | They had one to five honest bootstrap peers, and yet behaved as if they listed only Sybils. Two had joined during the partition. One was still wrong after 36 minutes |
+| 24 readers, in 7 s of the last step of load | 24 | | | The machines were full, and packets came up to 4 s late. 21 of these lookups took 8 s or more |
+| Readers of four popular keys | | | 9 | Probably a thin group of caches. See below |
+| Others | | | 9 | Not traced. Six were in the last three steps of load, and two in the partition |
+
+**Newcomers among Sybils.** A node refuses an island of Sybils only if its link has told it the network's size. The simulator gives every newcomer that count, and the real lab starts nodes with `--bootstrap` and none.
+So the simulator could not have shown this, and 1,000 real nodes had too few joins for a chance of 1 in 10,000. It is a way in which users can start a node, so I did not change the lab to hide it.
+The count would not be the whole cure. Reading `Joiner` shows that a bootstrap peer in another zone is never led through again if it was slow in the first try, unless `Doubt` is set. That needs the count too.
+A cure to try is to join again through each bootstrap peer that answers and whose word on the size is far above the list's. Simply believing that word would let one liar stop a newcomer.
+To replay these in the simulator, have `linkSize` return 0.
+
+**Overload.** At 8 s `giveUp` settles a lookup that has heard anyone, if enough of its listers have answered. The attackers run in the lab's process, ahead of the nodes, so on full machines they are the ones who answer. A real attacker would be no slower.
+Honest holders that are 4 s late are taken for dead. The rehearsal was as overloaded and had none, among a thirteenth as many lookups.
+
+**A thin group of caches.** Three readers were told within 2.3 s that the second most popular key had no records, 5 s after a step of load had begun. One took only 260 ms and 45 packets.
+A reader settles on a group if those with the page outnumber those without, and the latter are under 8. Where Sybils are 27% of the members, about one group in 100 has so few honest caches, by a rough calculation. While it is new, only its liars have a page.
+A test with such a group gave the same answer. Since adfb88cf a reader asks a second group before it calls the key empty. That costs a hot absent key one more round trip if any cache lacks the page, and nothing otherwise. It was not measured in a network.
+Liars who show an old version in such a group are still believed.
+
+Of the 1.5 million first publishes, 1,778 failed. I did not trace them. In the measured time, the owners of the most popular keys had updates refused within 100 to 500 ms, probably because their next update had overtaken them.
