@@ -43,8 +43,8 @@ Its ceiling was 1,463 lookups a second, or 24 for each core. It showed four thin
 **Six cores are too few.** The joins took the machines to between 67% and 96% with lists of 3,700, and the full size has over three times the checks. So the full run got 8 cores for each 500 peers, and its 14 minutes of joins.
 A node's profile is flat. Among 500 joining on one machine, system calls had 42%, Argon2id 10% and signatures 7%. Over half of a join's packets are for repair, although the stores are empty.
 
-**One lookup of 248,322 did not find a saved record.** Its key stood at the edge of the eclipse, with 26 honest members and 150 attackers in its home, and its machine's queue was half a second late. The lookup of a proved crowd ended after one patience,
-whoever was silent. [elders.md](elders.md) has the cure.
+**One lookup of 248,322 did not find a saved record.** Its key stood at the edge of the eclipse, with 26 honest members and 150 attackers in its home, and its machine's queue was up to 256 ms late. The lookup of a proved crowd ended after one patience,
+whoever was silent, which is the likely cause. [elders.md](elders.md) has the cure.
 
 **A partition made owners offer all their records again.** That is the next section.
 
