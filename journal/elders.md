@@ -38,7 +38,7 @@ Untried: one holder alone writes the first batch, where now all do at once; a sa
 
 ## A false not-found at the edge of a crowd
 
-A run on real nodes had one, at a reader whose packets were up to 500 ms late. The lookup of a proved crowd ended after one patience, whoever was silent, and empty salted homes settled the rest. A test of that history gives the same answer. The real run was not replayed.
+A run on real nodes had one, at a reader whose packets were up to 256 ms late. The lookup of a proved crowd ended after one patience, whoever was silent, and empty salted homes settled the rest. A test of such a history, with longer delays, gives the same answer. The real run was not replayed.
 Since a7b062f0 the silent get up to 3 s while the salted homes are empty. The time grows with their number, so that churn alone costs an absent key there about a second.
 
 ## One salted home in the wrong order

@@ -89,3 +89,19 @@ So a doubling of 50,000 should fit in 30 GiB, at about 20 resident. **The power 
 
 This run also showed a fault in the keeper. It had the runtime's collector off and looked only between windows, and all 1,500 peers restart in one window. The process reached 7.3 GiB under a limit of 1.4.
 The runtime now keeps a limit of its own, a tenth higher. A shortened run with the same power cut then peaked at 1.40 GiB under a limit of 1.27.
+
+## The full size, as it went
+
+The run was at 2471e7dd, built with `-pgo`, on 28 threads with `GOMEMLIMIT=98GiB`. Tests ran on the other cores for much of the time. [Its report](../docs/runs/world-67-seconds.txt) is simulated, and **cut short**:
+I ended it after 48 minutes, at 67 of its 120 measured seconds, because the machine was needed.
+
+| | Extrapolated | Measured |
+|---|---|---|
+| Resident at 70 s, GiB | 85 | 83, and 87 at 95 s |
+| Minutes for the whole run | 49 to 53 | 10 for the set-up and warm-up, and then one for every 2 s. That points to 70, and about 17 more for the follow-ups |
+
+So memory was foreseen well, and time was too hopeful once more. The simulation stood still for the collector for 22 of its 47 minutes. It collected five times a minute, since `mostRoom` allows only a tenth of the limit for garbage,
+although 11 to 28 GiB more were free. A larger share is the first thing to try. Between collections only 6 to 15 cores were busy for some seconds, which I did not trace.
+
+The p99 of the lookups that succeeded was 3.8 s in the first 10 s, when no cache is warm, and 740 ms after that. All 383 publishes that were not saved had been overtaken by their owner's next publish of the same key. The load updates the most popular key
+dozens of times a second. Such a call could instead end with the publish that overtook it.
