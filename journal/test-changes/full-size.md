@@ -7,3 +7,11 @@
 | `TestAfterACollapseUpdatesAreOfferedAtOnceAndNewKeysAtARoutersPace` | Replaced by three tests of the rule that took its place | [gauntlet.md](../gauntlet.md#offering-again-after-a-collapse) |
 
 All three were new since 368544a6.
+
+## Marooned nodes get a link's count
+
+Three nodes of the first `gauntlet` had only Sybils and blocked peers among their 8 contacts, and no word on the network's size. To such a node, 10,000 Sybils who show only each other look just like a real network of 10,000
+in which some of its contacts have left. The one needs "saved" and the other must not get it, so the test asked for the impossible there.
+
+A real run now tells a node the size only if `Plan.Marooned` holds for it. All others still start without one, also those whose honest contacts are cut off by a partition or have lost power. The simulator has always told everybody, and so does every invitation link.
+No bound, seed, step or rule of the checker has changed, and a marooned node's time-outs count as failures.
