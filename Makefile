@@ -36,7 +36,7 @@ PINS ?= 20000
 SCENARIOS ?= $(filter-out world gauntlet library-500k density,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test api-types release platforms screenshots soak scenarios crowds zones mutants audit libraries bench bench-cold surge floods full-store million memory nat-matrix peers lint fmt fuzz packages help
+.PHONY: build test api-types release platforms screenshots soak scenarios crowds zones mutants audit libraries bench bench-calls bench-cold surge floods full-store million memory nat-matrix peers lint fmt fuzz packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -104,6 +104,9 @@ libraries: packages $(IPFS) ## publish TORRENTS from a real qBittorrent and PINS
 
 bench: build ## measure a devnet on Linux; the last line is lookups per CPU-second
 	@go run ./lab/benchmark bin/lanternway
+
+bench-calls: build ## time the main calls through the command, HTTP, the tracker and the router, on a devnet on Linux
+	@go run ./lab/benchmark --calls $(FLAGS) bin/lanternway
 
 bench-cold: build ## measure the processor time of a lookup and a publish among 2.2 million strangers, on Linux
 	@go run ./lab/benchmark --cold bin/lanternway
