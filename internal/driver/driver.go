@@ -23,6 +23,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/intro"
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/host/alarm"
 	"github.com/lanternway/lanternway/internal/host/mdns"
 	"github.com/lanternway/lanternway/internal/host/portmap"
 	"github.com/lanternway/lanternway/internal/identity"
@@ -56,6 +57,9 @@ type Config struct {
 	OnSaved func(record.Record, []record.Receipt)
 	// StoreSize is the quota if Disk can keep records out of memory, or 0 for dht.DefaultStoreSize.
 	StoreSize int
+
+	// alarm is set by tests on virtual time.
+	alarm alarm.Alarm
 }
 
 // A Socket is a udp.Socket, or a benchmark's that delays and loses datagrams.
@@ -71,6 +75,7 @@ type Socket interface {
 type Driver struct {
 	socket Socket
 	disk   Disk
+	alarm  alarm.Alarm
 	offset time.Duration
 	home   Home
 	logger logbook
@@ -84,8 +89,7 @@ type Driver struct {
 	mu       sync.Mutex
 	core     *dht.Peer
 	out      dht.Output
-	timer    *time.Timer
-	deadline time.Time // that the timer is set for
+	deadline time.Time // that the alarm is set for
 	calls    map[dht.Call]chan dht.Result
 	watches  map[dht.Call]func(dht.Result)
 	backlog  []dht.Entry      // not yet durable, the oldest first
@@ -132,9 +136,12 @@ func Start(cfg Config) (_ *Driver, err error) {
 
 	ctx, cancel := context.WithCancel(context.Background())
 	d.cancel, d.close = cancel, sync.OnceValue(d.shutDown)
-	d.timer, d.logger = time.NewTimer(time.Hour), newLogbook(cfg.Logger)
+	d.alarm, d.logger = cfg.alarm, newLogbook(cfg.Logger)
+	if d.alarm == nil {
+		d.alarm = alarm.Quiet()
+	}
 	d.wake()
-	d.workers.Go(func() { d.keepTime(ctx) })
+	d.workers.Go(func() { d.alarm.Serve(d.wake) })
 	d.workers.Go(func() { d.socket.Serve(d.receive) })
 	d.workers.Go(func() { d.write(ctx) })
 	lan := mdns.Config{Network: cfg.Rules.ID(), Key: core.Self.Key, Listen: d.socket.Addr(), Found: d.meet}
@@ -170,7 +177,7 @@ func (d *Driver) shutDown() error {
 		d.stopped = true
 	})
 	defer d.logger.close()
-	d.timer.Stop()
+	d.alarm.Close()
 	d.cancel()
 	err := d.socket.Close()
 	d.workers.Wait()
@@ -202,18 +209,6 @@ func (d *Driver) receive(from netip.AddrPort, datagram []byte) {
 			d.core.ReceiveLate(now, max(now.Sub(arrived)-d.offset, 0), from, datagram)
 		}
 	})
-}
-
-// keepTime is one goroutine for all deadlines, since a new one for each would have to grow its stack again.
-func (d *Driver) keepTime(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-d.timer.C:
-			d.wake()
-		}
-	}
 }
 
 func (d *Driver) wake() {
@@ -253,7 +248,7 @@ func (d *Driver) step(input func(now time.Time)) bool {
 
 	if deadline := d.core.Deadline(); !deadline.Equal(d.deadline) {
 		d.deadline = deadline
-		d.timer.Reset(deadline.Sub(d.Now()))
+		d.alarm.Set(deadline.Sub(d.Now()))
 	}
 	return true
 }
