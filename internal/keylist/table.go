@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/usertext"
@@ -26,9 +27,10 @@ var (
 	keyHeading = regexp.MustCompile(
 		`(?i)^((info|file)?[ _-]?hash(es|string)?([ _-]?v[12])?|sha-?(1|256)(sum)?|checksum|cids?|keys?|magnets?([ _-]?(link|ur[il]))?)$`)
 	nameHeading = regexp.MustCompile(`(?i)^(name|title|path|file([ _-]?name)?)$`)
-	// totalWord begins the first cell of a row of totals that is not empty, and an amount is such as "1,5 GB" or none.
+	// totalWord begins the first cell of a row of totals that is not empty.
 	totalWord = regexp.MustCompile(`(?i)^([\s,;|"]*)((grand |sub)?totals?|sum)\b:?`)
-	amount    = regexp.MustCompile(`^(\d[\d.,' ]{0,19}\pL{0,8})?$`)
+	// An amount is such as "1,5 GB", or none. Compiling it takes a megabyte, which few commands need.
+	amount = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(\d[\d.,' ]{0,19}\pL{0,8})?$`) })
 	// partOfKey matches what is left of a damaged hash, CID or link.
 	partOfKey = regexp.MustCompile(`(?i)[[:alnum:]]{20}|magnet:`)
 	// looksLikeAHash matches the start of one, however it is damaged.
@@ -81,7 +83,7 @@ func (t *table) isTotals(line string) bool {
 		return false
 	}
 	cells := split(totalWord.ReplaceAllString(line, "$1"), t.delimiter)
-	return !slices.ContainsFunc(cells, func(cell string) bool { return !amount.MatchString(cell) })
+	return !slices.ContainsFunc(cells, func(cell string) bool { return !amount().MatchString(cell) })
 }
 
 // mayBeTitle reports whether a line that has no key is a table's title, if headings follow it.
