@@ -92,13 +92,25 @@ func (c *coder) writeRuns(signed, base string) {
 	for at := 0; at < len(signed); {
 		repeated := repeatAt(signed, base, at, maxRun)
 		at += repeated
-		own := 0
-		for at+own < len(signed) && own < maxRun && repeatAt(signed, base, at+own, leastRepeat) < leastRepeat {
-			own++
-		}
+		own := min(nextRepeat(signed, base, at)-at, maxRun)
 		c.buf = append(append(c.buf, byte(repeated), byte(own)), signed[at:at+own]...)
 		at += own
 	}
+}
+
+// nextRepeat returns the first offset from at on where a and b have leastRepeat bytes in common, or the end of a.
+func nextRepeat(a, b string, at int) int {
+	for end := min(len(a), len(b)); at+leastRepeat <= end; {
+		switch last := at + leastRepeat - 1; {
+		case a[last] != b[last]:
+			at = last + 1 // No repeat can have that byte in it.
+		case a[at:last] == b[at:last]:
+			return at
+		default:
+			at++
+		}
+	}
+	return len(a)
 }
 
 // repeatAt returns how many bytes from an offset on are the same in a and b, up to a limit.
@@ -111,7 +123,7 @@ func repeatAt(a, b string, at, limit int) (n int) {
 }
 
 func (c *coder) readRuns(size int, base string) string {
-	signed := make([]byte, 0, size)
+	signed := make([]byte, 0, record.MaxSize) // It stays on the stack.
 	for len(signed) < size && !c.bad {
 		var repeated, own int
 		number(c, &repeated, 1)
