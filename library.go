@@ -48,7 +48,7 @@ func (n *Node) SetNames(names map[Key]string) error {
 }
 
 func (n *Node) writeNames(names map[string]string) error {
-	err := n.names.Trim(n.Status().Published, func(text string) (needed bool) {
+	err := n.names.Trim(n.Summary().Published, func(text string) (needed bool) {
 		key, _ := ParseKey(text)
 		n.driver.Inspect(func(p *dht.Peer, now time.Time) {
 			o, owned := p.Owns(record.ProvidersOf(key.Multihash()))

@@ -33,13 +33,13 @@ func paceCollector(ctx context.Context, node *lanternway.Node) {
 		metrics.Read(sample)
 		calls := int64(max(runtime.NumGoroutine()-idleGoroutines, 0)) * callMemory
 		live := int64(sample[0].Value.Uint64()) - calls
-		status := node.Status()
+		summary := node.Summary()
 		switch {
 		case live > hugeHeap:
 			// Stubs and packed rows have no pointers, so they cost the collector little and need no slack of their own.
 			scanned := int64(sample[1].Value.Uint64())
 			debug.SetGCPercent(int(max(tightPace*min(hugeHeap+scanned, live)/live, 3)))
-		case calls > 0 || status.Overload != "":
+		case calls > 0 || summary.Overload != "":
 			debug.SetGCPercent(200) // Waiting calls make the heap large, and a tighter pace would keep them waiting.
 		case live > largeHeap:
 			debug.SetGCPercent(25)
@@ -48,7 +48,7 @@ func paceCollector(ctx context.Context, node *lanternway.Node) {
 		}
 		// A burst of garbage, as from compacting a full store, outruns any pace. So there is also
 		// a ceiling. Only a node that itself publishes a great deal lives above it.
-		if live > heapCeiling*5/6 || status.Published > largeLibrary {
+		if live > heapCeiling*5/6 || summary.Published > largeLibrary {
 			debug.SetMemoryLimit(given)
 		} else {
 			debug.SetMemoryLimit(min(heapCeiling+2*calls, given))

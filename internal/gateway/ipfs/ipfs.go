@@ -33,7 +33,7 @@ const Path = "/routing/v1/"
 // Node is what a Router needs of a [lanternway.Node].
 type Node interface {
 	meet.Node
-	Status() lanternway.Status
+	Summary() lanternway.Summary
 	Now() time.Time
 	Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error)
 	FindPeer(context.Context, lanternway.PeerKey, lanternway.Query) (lanternway.Answer, error)

@@ -73,8 +73,8 @@ func (n *fakeNode) Network() *lanternway.Network {
 	return network
 }
 
-func (n *fakeNode) Status() lanternway.Status {
-	return lanternway.Status{Addresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7500")}}
+func (n *fakeNode) Summary() lanternway.Summary {
+	return lanternway.Summary{Addresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7500")}}
 }
 
 func (n *fakeNode) Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error) {

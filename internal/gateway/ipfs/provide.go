@@ -343,7 +343,7 @@ func isBare(addresses []multiaddr.Multiaddr) bool {
 // that in wherever the program has named it or an address on the LAN.
 func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 	ending := multiaddr.StringCast("/p2p/" + p.id.String())
-	public := rt.node.Status().Addresses
+	public := rt.node.Summary().Addresses
 	for _, a := range p.addresses {
 		a, _ = splitPeerID(a)
 		ip, rest := lease.SplitIP(a)

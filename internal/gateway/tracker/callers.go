@@ -39,7 +39,7 @@ func (t *Tracker) meet(a announce, s swarm) <-chan struct{} {
 	}
 	w.Program = func(ctx context.Context) (lanternway.Program, bool) {
 		// The other side could not get through to such a client, and libtorrent may turn it away while it tries.
-		if slices.Contains(withoutUTP, a.program) && t.node.Status().Role == lanternway.Client {
+		if slices.Contains(withoutUTP, a.program) && t.node.Summary().Role == lanternway.Client {
 			return lanternway.Program{}, false
 		}
 		isPublished := func(h lease.Held) bool { return h.Client == a.client && t.gate.Publishes(ctx, h.Source) }
@@ -67,7 +67,7 @@ func (t *Tracker) steerLibtorrent(ctx context.Context, a announce, s swarm) []ne
 		return s.peers // It could not be told later either.
 	}
 	delay := dialTime
-	if t.node.Status().Role == lanternway.Client {
+	if t.node.Summary().Role == lanternway.Client {
 		delay = answerTime
 	}
 	go t.keepNaming(a, behind, delay)

@@ -42,7 +42,7 @@ func (t *Tracker) scrape(request *http.Request) (any, error) {
 	}
 	reply := map[string]any{"files": files}
 	// Transmission scrapes all its torrents in each scrapePeriod. For a large library that must not exceed one a second.
-	if needed := t.node.Status().Published; needed > seconds(scrapePeriod) {
+	if needed := t.node.Summary().Published; needed > seconds(scrapePeriod) {
 		reply["flags"] = map[string]int{"min_request_interval": needed}
 	}
 	return reply, nil

@@ -106,7 +106,7 @@ func (t *Tracker) isOnAnotherMachine(peer netip.AddrPort, a announce) bool {
 // reachableFirst moves the leads in an IP version that the node lacks to the back. Owners name
 // IPv4 first, and in a large swarm a client without it would get nothing else.
 func (t *Tracker) reachableFirst(leads []vet.Lead) []vet.Lead {
-	own := t.node.Status().Addresses
+	own := t.node.Summary().Addresses
 	var reachable, rest []vet.Lead
 	for _, l := range leads {
 		is4 := lease.Endpoint(l.Address).Addr().Is4()

@@ -39,7 +39,7 @@ type fakeNode struct {
 
 func (n *fakeNode) Key() lanternway.PeerKey      { return lanternway.PeerKey{0} }
 func (n *fakeNode) Network() *lanternway.Network { return lanternway.NewNetwork("club") }
-func (n *fakeNode) Status() lanternway.Status    { return lanternway.Status{} }
+func (n *fakeNode) Summary() lanternway.Summary  { return lanternway.Summary{} }
 func (n *fakeNode) Addr() netip.AddrPort         { return netip.MustParseAddrPort("0.0.0.0:7500") }
 func (n *fakeNode) Now() time.Time               { return time.Now() }
 
@@ -307,8 +307,8 @@ func TestAClientIsWarnedIfAnOfferByHandLeavesItNoRoom(t *testing.T) {
 
 type withoutIPv4 struct{ *fakeNode }
 
-func (withoutIPv4) Status() lanternway.Status {
-	return lanternway.Status{Addresses: []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:7500")}}
+func (withoutIPv4) Summary() lanternway.Summary {
+	return lanternway.Summary{Addresses: []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:7500")}}
 }
 
 func TestAClientWithoutIPv4GetsPeersInALargeSwarm(t *testing.T) {
