@@ -87,3 +87,15 @@ func (l *Lookup) canvass() {
 		l.lists.take(l.plan.Point, &list{Found: found}, l.trail.newPath())
 	}
 }
+
+// Unheard returns the members of the home who were asked the question, and have answered at none of their addresses.
+func (l *Lookup) Unheard() (unheard []*Peer) {
+	home := l.home()
+	for _, p := range l.Members() {
+		counted := slices.ContainsFunc(unheard, func(other *Peer) bool { return other.Contact.Key == p.Contact.Key })
+		if p.Outcome < Lied && home.Has(p.Contact.Position) && !counted {
+			unheard = append(unheard, p)
+		}
+	}
+	return unheard
+}

@@ -5,9 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/routing"
-	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // This file measures how dense a home is, which decides whether its word on a key is enough.
@@ -52,34 +50,4 @@ func (l *Lookup) Voters(salt uint32) []*Peer {
 	slices.SortFunc(replicas, func(a, b *Peer) int { return cmp.Compare(lot(a), lot(b)) })
 	census := routing.NewCensus(l.home())
 	return slices.DeleteFunc(replicas, func(p *Peer) bool { return !census.Admit(p.Contact.Position) })
-}
-
-// Elders finds the members of a point's home who are not junior. If a crowd has only just arrived, they are the home
-// as it was before, and can speak for it while its keys are being copied elsewhere. If they are too many
-// to be trusted with any key themselves, done gets none.
-func (f Finder) Elders(job *rpc.Job, point keyspace.Point, done func([]wire.Contact)) (l *Lookup) {
-	l = f.Start(job, Plan{Point: point, elders: true, Done: func(settled bool) {
-		// Liars would pass their crowd off as the elders, so it takes three quarters of the lists.
-		counts := l.lists.votes(func(f *wire.Found) int { return int(f.Count) })
-		if !settled || len(counts) == 0 || routing.Readers.Capacity(counts[len(counts)*3/4]) != routing.AnyNumber {
-			done(nil)
-			return
-		}
-		done(l.agreedNames())
-	}})
-	return l
-}
-
-// agreedNames returns the members in our own list if that is of age, and otherwise those whom most lists have.
-func (l *Lookup) agreedNames() (contacts []wire.Contact) {
-	agreed := l.mostName
-	if l.lists.ofAge {
-		agreed = l.inOwnList
-	}
-	for _, p := range l.lists.named {
-		if agreed(p) {
-			contacts = append(contacts, p.Contact)
-		}
-	}
-	return contacts
 }

@@ -2,52 +2,88 @@ package query
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// This file has a reader hear the elders of home 0 while its crowd is new. For some minutes not every owner sees
-// that crowd, and the holders have not copied all of the key. So the elders may have the only copy of a version,
-// and the crowd, which answers at once, must not make up a quorum in their place.
+// This file has a reader hear the holders of home 0 beside a crowd. For some minutes not every owner sees that crowd,
+// and the holders have not copied all of the key. So they may have the only copy of a version. The crowd, which answers
+// at once, cannot speak for them. Nor can the salted homes, where anyone may have stored a decoy or an old version.
 
-// heardElders reports whether the lookup of home 0 may end: most of the elders have answered, or they have had as
-// long as a slow member gets and are not merely busy. Until then the lookup asks again, also through other members.
-func (g *Reading) heardElders(home *lookup.Lookup) bool {
+// usuallyUnheard is how many of a home are gone, or blocked from a reader, on an ordinary day.
+const usuallyUnheard = membership.HomeSize / 4
+
+// mayLeaveHome reports whether the lookup of home 0 may end. Until then it asks again, also through other members.
+func (g *Reading) mayLeaveHome(home *lookup.Lookup) bool {
 	s := g.search
 	if s == nil {
 		return true
 	}
-	if g.env.Since(g.asked) >= rpc.ReplyWait {
-		return !s.eldersAreBusy(home)
+	return s.attendance(home).suffices() && g.env.Since(g.asked) >= s.wait(home)
+}
+
+// wait returns how long the unheard members of home 0 get. The more they are, the less churn explains them.
+func (s *search) wait(home *lookup.Lookup) time.Duration {
+	if !s.attendance(home).quorate() {
+		return rpc.ReplyWait
 	}
-	answered := s.countElders(home, func(p *lookup.Peer) bool { return p.Outcome >= lookup.Lied })
-	needed := min(max(len(s.elders)/2+1, enoughVoters), len(s.elders))
-	return s.knowsElders && answered >= needed
+	if !home.Crowded() {
+		return 0
+	}
+	unheard := home.Unheard()
+	if len(s.elders.Members) > 0 {
+		unheard = slices.DeleteFunc(unheard, func(p *lookup.Peer) bool { return !s.isElder(p) })
+	}
+	unexplained := min(len(unheard)-usuallyUnheard, lookup.Quorum)
+	return time.Duration(unexplained) * rpc.ReplyWait / lookup.Quorum
 }
 
-// eldersAreBusy reports whether two thirds of the elders have only said that they are busy. The reading then times
-// out. Liars can say so too, but so many of them would have won the key's page before the crowd came.
-func (s *search) eldersAreBusy(home *lookup.Lookup) bool {
-	busy := s.countElders(home, func(p *lookup.Peer) bool { return p.Outcome == lookup.Refused })
-	replied := s.countElders(home, (*lookup.Peer).Replied)
-	return busy >= enoughVoters && 3*busy >= 2*replied
+// An attendance is how the elders have replied.
+type attendance struct {
+	known bool
+	// expected is their number, but no more than a home's usual one, since the rest may have been placed there.
+	expected, answered, refused int
 }
 
-// countElders counts the elders whom the lookup of home 0 has asked, and who pass a test.
-func (s *search) countElders(home *lookup.Lookup, test func(*lookup.Peer) bool) (n int) {
+func (s *search) attendance(home *lookup.Lookup) attendance {
+	a := attendance{known: s.elders.Known, expected: min(len(s.elders.Members), membership.HomeSize)}
 	members := home.Members()
-	for _, elder := range s.elders {
-		if slices.ContainsFunc(members, func(p *lookup.Peer) bool { return p.Contact.Key == elder.Key && test(p) }) {
-			n++
+	for _, elder := range s.elders.Members {
+		outcome := lookup.Unasked
+		for _, p := range members {
+			if p.Contact.Key == elder.Key {
+				outcome = max(outcome, p.Outcome)
+			}
+		}
+		if outcome >= lookup.Lied {
+			a.answered++
+		} else if outcome == lookup.Refused {
+			a.refused++
 		}
 	}
-	return n
+	return a
+}
+
+// quorate reports whether most of the elders have answered, and enoughVoters unless they are fewer.
+func (a attendance) quorate() bool {
+	return a.known && a.answered >= min(max(a.expected/2+1, enoughVoters), a.expected)
+}
+
+// suffices reports whether more elders have answered than Sybils explain, and than are too busy to. Otherwise the
+// reading times out, since a crowd can flood the honest ones until they seem to be gone.
+func (a attendance) suffices() bool {
+	if a.quorate() {
+		return true
+	}
+	return float64(a.answered) >= rpc.Plenty*float64(a.expected) && a.answered > a.refused
 }
 
 func (s *search) isElder(p *lookup.Peer) bool {
-	return slices.ContainsFunc(s.elders, func(c wire.Contact) bool { return c.Key == p.Contact.Key })
+	return slices.ContainsFunc(s.elders.Members, func(c wire.Contact) bool { return c.Key == p.Contact.Key })
 }
 
 // dismissCrowd spares the juniors of home 0 the questions about owners that they have not listed. Any owner writes

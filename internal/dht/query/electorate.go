@@ -133,7 +133,9 @@ func (t *tally) chooseElectorate(home *lookup.Lookup, s *search) {
 	if home.Crowded() && len(electorate) >= enoughVoters {
 		t.dismissCrowd(home, s)
 	}
-	if len(electorate) < enoughVoters {
+	// A later page has no order to be won. Its voters only say whom the cursor must not pass.
+	trusted := s.elders.MayVote || t.page.After > 0
+	if len(electorate) < enoughVoters || !trusted {
 		electorate = nil
 		for _, salted := range s.sufficient {
 			electorate = append(electorate, t.pagesOf(salted)...)

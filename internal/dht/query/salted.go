@@ -2,15 +2,12 @@ package query
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/routing"
-	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
-	"github.com/lanternway/lanternway/internal/wire"
 )
 
 const (
@@ -28,10 +25,8 @@ const (
 // A search is the part of a reading that goes beyond a home 0 which does not suffice.
 type search struct {
 	sampler
-	// elders are those of home 0, if it was no denser than others until lately. knowsElders says that
-	// the listers have been heard on that.
-	elders      []wire.Contact
-	knowsElders bool
+	// elders are those of home 0.
+	elders lookup.Elders
 	// sufficient are the salted homes that can be trusted with the page.
 	sufficient []*lookup.Lookup
 	// sound says that some salted home has been heard out, in which no record can be hidden.
@@ -53,23 +48,6 @@ func (g *Reading) crowded(home record.Home, l *lookup.Lookup) {
 	}
 }
 
-// mayLeaveCrowd reports whether a crowded home 0 has had time enough. Until salted homes have shown that they were
-// written, its silent members may have the only copies. The more of those there are, the less churn explains them, and
-// the longer they get.
-func (g *Reading) mayLeaveCrowd(home *lookup.Lookup) bool {
-	if !home.Crowded() {
-		return true
-	}
-	salted := slices.DeleteFunc(slices.Clone(g.tally.witnesses), func(w *witness) bool {
-		return w.about.Point == home.Point()
-	})
-	if len(salted) >= lookup.Quorum && mostHavePages(salted) {
-		return true
-	}
-	silent := min(home.Unanswered(), lookup.Quorum)
-	return g.env.Since(g.asked) >= time.Duration(silent)*rpc.ReplyWait/lookup.Quorum
-}
-
 // searchIfSplit begins the search as soon as a dense home 0 has two sides, so that it overlaps the wait for the silent.
 func (g *Reading) searchIfSplit(l *lookup.Lookup) {
 	if l != g.home || g.search != nil || g.tally.cached {
@@ -88,8 +66,10 @@ func (g *Reading) searchFurther() {
 	s := &search{sampler: sampler{rand: g.env.Rand}}
 	g.search = s
 	g.env.After(max(g.env.Left(&g.deadline)-lastFollowUps, 0), func() { g.cutShort(s) })
-	roll := g.Finder.Elders(g.job, g.home.Point(), func(elders []wire.Contact) {
-		s.elders, s.knowsElders, g.open = elders, true, g.open-1
+	roll := g.Finder.Elders(g.job, g.home.Point(), func(elders lookup.Elders) {
+		s.elders = elders
+		g.home.Include(elders)
+		g.open--
 		g.heardHomes()
 	})
 	g.lookups, g.open = append(g.lookups, roll), g.open+1
