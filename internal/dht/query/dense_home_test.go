@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -203,5 +206,37 @@ func TestSaltedHomesThatWereNeverWrittenDoNotSpeakForSlowHoldersAtTheEdgeOfACrow
 				t.Errorf("with holders %v late, %d of %d records came after %v (%v)", lag, len(a.Records), owners, took, a.Err)
 			}
 		}
+	}
+}
+
+func TestAWalkDoesNotEndAtSaltedHomesThatAreStillBeingWritten(t *testing.T) {
+	t.Parallel()
+	s := newScene(denseSceneSize)
+	real, _ := s.versions(2 * wire.MaxLimit)
+	for _, home := range lookup.Level(1) {
+		point := key.Point(s.Finder.Env.Network, home)
+		for _, node := range rpctest.Closest(point, s.nodes)[:2*membership.HomeSize] {
+			server := storage.NewServer(node.Env, node.Endpoint, disk.NewJournal(node.Env, new([]disk.Entry)), 1<<30)
+			for _, r := range real {
+				server.Put(s.Now(), storage.Copy{Record: r, Point: point, Home: home})
+			}
+			usual := node.Serve
+			node.Serve = func(q *rpc.Inquiry) {
+				if get, ok := q.Body.(*wire.Get); ok && get.Point == point {
+					server.ServeGet(q, get, storage.Replica)
+				} else {
+					usual(q)
+				}
+			}
+		}
+	}
+	s.listSinceLong(s.surround())
+	for _, want := range []error{ErrUnsure, nil} {
+		began := s.Now()
+		all, err := s.walk(0)
+		if !errors.Is(err, want) || among(real, all) < len(real) || s.Since(began) > 5*time.Second {
+			t.Errorf("%d owners came in %v, and then %v in place of %v", among(real, all), s.Since(began), err, want)
+		}
+		s.Advance(3 * time.Minute)
 	}
 }

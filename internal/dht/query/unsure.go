@@ -2,8 +2,10 @@ package query
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -21,6 +23,11 @@ func (g *Reading) unsure(versions []record.Record) bool {
 	if g.tally.cached {
 		return g.detour.group != nil && g.detour.group.Unsure()
 	}
+	if g.search != nil && g.home.Crowded() {
+		// Without elders, only the salted homes can say where a walk ends.
+		bySalted := g.tally.page.After > 0 && len(g.search.elders.Members) == 0
+		return bySalted && slices.ContainsFunc(g.search.sufficient, (*lookup.Lookup).Unsure)
+	}
 	return g.home != nil && !g.home.Crowded() && g.home.Unsure()
 }
 
@@ -28,6 +35,9 @@ func (g *Reading) unsure(versions []record.Record) bool {
 // mostly new, and sure within seconds. One that has taken long is mostly dead, and stays unsure for minutes.
 // A congested peer does not wait, since to read again would take the room that homes need to become sure.
 func (g *Reading) mayReadAgain() bool {
+	if g.home != nil && g.home.Crowded() {
+		return false // Its salted homes are unsure for minutes, and anyone can make them so.
+	}
 	hasTime := g.env.Since(g.asked) < againGap && g.env.Left(&g.deadline) > 2*againGap
 	return !g.stopped && !g.Finder.Endpoint.Congested() && hasTime
 }
