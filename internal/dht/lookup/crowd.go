@@ -99,3 +99,30 @@ func (l *Lookup) Unheard() (unheard []*Peer) {
 	}
 	return unheard
 }
+
+// A vigil is a reader's wait for the holders of a home whose crowd has answered. It takes the place of the last
+// phase, which would ask hundreds more of the crowd and fill the reader's uplink.
+type vigil struct {
+	tries int
+	next  time.Time
+}
+
+// crowdHasAnswered reports whether a reader has a quorum of a crowded home, and so lacks only particular members.
+func (l *Lookup) crowdHasAnswered() bool {
+	return l.crowded && l.plan.Fetched != nil && len(l.Replicas()) >= Quorum
+}
+
+// awaitHolders asks the unheard again, at growing intervals, and once through other members.
+func (l *Lookup) awaitHolders() {
+	v, now, patience := &l.vigil, l.Env.Now(), l.Endpoint.Gauge.Patience()
+	l.Env.Reset(&l.last.timer, patience/4)
+	if now.Before(v.next) || !l.Endpoint.MayRetry(l.job, false) {
+		return
+	}
+	v.tries++
+	v.next = now.Add(time.Duration(v.tries) * patience)
+	l.askAgain()
+	if v.tries == minRounds {
+		l.fetch()
+	}
+}

@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"slices"
+
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -19,8 +21,8 @@ type Elders struct {
 	Known bool
 	// Members is empty once the crowd is no longer junior.
 	Members []wire.Contact
-	// MayVote says that they are few enough to be trusted with the order of any key's owners.
-	MayVote bool
+	// Voters are those of them who can be trusted with the order of any key's owners. A dense home has none.
+	Voters []wire.Contact
 }
 
 // Elders finds those of a point's home.
@@ -29,9 +31,11 @@ func (f Finder) Elders(job *rpc.Job, point keyspace.Point, done func(Elders)) (l
 		counts := l.lists.votes(func(f *wire.Found) int { return int(f.Count) })
 		elders := Elders{Known: settled && len(counts) > 0}
 		if elders.Known && l.lists.count() <= maxElders {
+			elders.Members = l.likelyElders()
 			// Liars would pass their crowd off as the elders, so it takes three quarters of the lists.
-			elders.MayVote = routing.Readers.Capacity(counts[len(counts)*3/4]) == routing.AnyNumber
-			elders.Members = l.agreedNames(elders.MayVote)
+			if routing.Readers.Capacity(counts[len(counts)*3/4]) == routing.AnyNumber {
+				elders.Voters = l.agreedElders()
+			}
 		}
 		done(elders)
 	}})
@@ -46,17 +50,31 @@ func (l *Lookup) askOthersForElders() {
 	}
 }
 
-// agreedNames returns the members in our own list if that is of age. Otherwise voters must be in most lists,
-// and those who are only to be heard in a quarter.
-func (l *Lookup) agreedNames(voters bool) (contacts []wire.Contact) {
-	agreed := func(p *Peer) bool { return 4*p.namers > len(l.lists.all) }
+// agreed reports whether p is in our own list if that is of age, and otherwise in most lists.
+func (l *Lookup) agreed(p *Peer) bool {
 	if l.lists.ofAge {
-		agreed = l.inOwnList
-	} else if voters {
-		agreed = l.mostName
+		return l.inOwnList(p)
 	}
+	return l.mostName(p)
+}
+
+func (l *Lookup) agreedElders() (contacts []wire.Contact) {
 	for _, p := range l.lists.named {
-		if agreed(p) {
+		if l.agreed(p) {
+			contacts = append(contacts, p.Contact)
+		}
+	}
+	return contacts
+}
+
+// likelyElders makes the agreed ones up to the median list's count, with the names that come next and are in over a
+// quarter of the lists. No name is in most of them if half of the listers lie, and few are if each list is a sample.
+func (l *Lookup) likelyElders() (contacts []wire.Contact) {
+	named, count := slices.Clone(l.lists.named), l.lists.count()
+	slices.SortStableFunc(named, func(a, b *Peer) int { return b.namers - a.namers })
+	for i, p := range named {
+		likely := i < count && 4*p.namers > len(l.lists.all)
+		if likely || l.agreed(p) {
 			contacts = append(contacts, p.Contact)
 		}
 	}

@@ -14,8 +14,9 @@ import (
 // and the holders have not copied all of the key. So they may have the only copy of a version. The crowd, which answers
 // at once, cannot speak for them. Nor can the salted homes, where anyone may have stored a decoy or an old version.
 
-// usuallyUnheard is how many of a home are gone, or blocked from a reader, on an ordinary day.
-const usuallyUnheard = membership.HomeSize / 4
+// On an ordinary day about usuallyGone of a home's members have left, and one in blockedShare of all who are asked is
+// blocked from the reader or loses a packet.
+const usuallyGone, blockedShare = membership.HomeSize / 6, 14
 
 // mayLeaveHome reports whether the lookup of home 0 may end. Until then it asks again, also through other members.
 func (g *Reading) mayLeaveHome(home *lookup.Lookup) bool {
@@ -34,12 +35,15 @@ func (s *search) wait(home *lookup.Lookup) time.Duration {
 	if !home.Crowded() {
 		return 0
 	}
-	unheard := home.Unheard()
+	asked, unheard := len(home.Members()), home.Unheard()
 	if len(s.elders.Members) > 0 {
+		asked = len(s.elders.Members)
 		unheard = slices.DeleteFunc(unheard, func(p *lookup.Peer) bool { return !s.isElder(p) })
 	}
-	unexplained := min(len(unheard)-usuallyUnheard, lookup.Quorum)
-	return time.Duration(unexplained) * rpc.ReplyWait / lookup.Quorum
+	// A quorum of them may be all the honest holders, and gets as long as any reply can take.
+	const most = lookup.Quorum - usuallyGone
+	unexplained := min(len(unheard)-asked/blockedShare-usuallyGone, most)
+	return time.Duration(unexplained) * rpc.ReplyWait / most
 }
 
 // An attendance is how the elders have replied.
@@ -82,8 +86,10 @@ func (a attendance) suffices() bool {
 	return float64(a.answered) >= rpc.Plenty*float64(a.expected) && a.answered > a.refused
 }
 
-func (s *search) isElder(p *lookup.Peer) bool {
-	return slices.ContainsFunc(s.elders.Members, func(c wire.Contact) bool { return c.Key == p.Contact.Key })
+func (s *search) isElder(p *lookup.Peer) bool { return isAmong(p, s.elders.Members) }
+
+func isAmong(p *lookup.Peer, contacts []wire.Contact) bool {
+	return slices.ContainsFunc(contacts, func(c wire.Contact) bool { return c.Key == p.Contact.Key })
 }
 
 // dismissCrowd spares the juniors of home 0 the questions about owners that they have not listed. Any owner writes

@@ -134,8 +134,11 @@ func (t *tally) chooseElectorate(home *lookup.Lookup, s *search) {
 		t.dismissCrowd(home, s)
 	}
 	// A later page has no order to be won. Its voters only say whom the cursor must not pass.
-	trusted := s.elders.MayVote || t.page.After > 0
-	if len(electorate) < enoughVoters || !trusted {
+	if t.page.After == 0 {
+		untrusted := func(w *witness) bool { return !isAmong(w.Peer, s.elders.Voters) }
+		electorate = slices.DeleteFunc(slices.Clone(electorate), untrusted)
+	}
+	if len(electorate) < enoughVoters {
 		electorate = nil
 		for _, salted := range s.sufficient {
 			electorate = append(electorate, t.pagesOf(salted)...)

@@ -87,9 +87,6 @@ func (o *origins) source(c *storage.Copy) (record.Home, bool) {
 func (o *origins) ask(held, origin keyspace.Point) {
 	job := &rpc.Job{Purpose: wire.ForRepair}
 	o.finder.Elders(job, origin, func(elders lookup.Elders) {
-		if !elders.MayVote {
-			return
-		}
 		var t tenures
 		var asking *rpc.Fanout
 		recall := &wire.Recall{Point: origin, Limit: inOrder}
@@ -99,12 +96,12 @@ func (o *origins) ask(held, origin keyspace.Point) {
 			}
 			asking.Close()
 			// Liars always vote, so it takes most of the elders.
-			if t.voters >= record.Quorum && 2*t.voters > len(elders.Members) {
+			if t.voters >= record.Quorum && 2*t.voters > len(elders.Voters) {
 				o.adopt(held, t.agreed())
 			}
 		}
 		asking = o.ep.Fanout(job, finish)
-		for _, c := range elders.Members {
+		for _, c := range elders.Voters {
 			asking.Ask(c, recall, 3*o.ep.Gauge.FullPatience(), func(reply *wire.Packet, _ bool) {
 				if recalled, ok := rpc.BodyOf[*wire.Recalled](reply); ok && len(recalled.Tenures) > 0 {
 					t.add(o.env.Now(), recalled.Tenures, recall.Limit)
