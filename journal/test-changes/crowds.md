@@ -21,3 +21,14 @@
 | `TestOnlyThoseWhoJoinACrowdAreJuniorAndNotForLong` | It is `TestOnlyThoseWhoHaveJustJoinedAreJunior`, since every new member is now junior |
 | `TestACrowdThatHasJustArrivedIsNamedAfterTheHolders` | A list must name all the holders, and not only 4 |
 | `TestAFolderThatAFastClockHasSpoiledRecovers` | Its records now say that they are saved, which they were taken to be before |
+
+## When silent elders came to cost a time-out
+
+`TestAKeyIsFoundBesideANewCrowdIfItsHoldersAreGoneOrLie` wanted an answer within 5 s if all of a new crowd's elders were silent, or 20 of them. A reader sees just the same if they are flooded and have an update, so those two cases demanded [a wrong answer](check-3.md#the-new-rules-of-the-core).
+
+| Its case | Now |
+|---|---|
+| All are gone, or 20 keep silent | `TestAKeyWhoseEldersAreGoneIsFoundOnceItsCrowdIsNoLongerNew` wants a time-out while the crowd is junior, and the same answer within 5 s afterwards. **That is less strict about availability** |
+| Ten liars seem busy | `TestAKeyIsFoundBesideANewCrowdThoughMostOfItsEldersAreGoneOrLie` has 10 and 11 of 24, and 27 of 40. It also has 14 silent of 24. Its salted homes have the older version, where they had the newer |
+
+Of the third check's histories, the suite has up to 12 replayers beside busy elders, and up to 9 beside silent ones. **With 13 and with 10 the reader still gets the older version.** Those are the mirror images of the last row.
