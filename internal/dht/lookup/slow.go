@@ -3,8 +3,10 @@ package lookup
 import (
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 // This file tells slow peers from dead ones. Where honest peers are slow, those who have answered are the
@@ -18,6 +20,9 @@ const easingTime = rpc.ReplyWait / 2
 
 // strainedRate is how many must be heard under strain, when dropped polls make the members seem fewer than they are.
 const strainedRate = 0.6
+
+// steepFall is a fall in the share of polls that are answered which chance brings about once in 1,000 times.
+const steepFall = 0.25
 
 // heardOut reports whether those who have not answered can be taken to be gone, and not merely slow.
 func (l *Lookup) heardOut() bool {
@@ -33,6 +38,11 @@ func (l *Lookup) heardOut() bool {
 		}
 	}
 	manyAnswer := replicas >= l.majority()*3/2 || answerRate(l.trail.steps) >= lossyRate
+	// Many may be IDs that were placed. If most are silent all the same, new polls must first have had time to show an overload.
+	pollsAreWell := l.last.round > minRounds && !justFallen(&l.Endpoint.Gauge)
+	if manyAnswer && !pollsAreWell {
+		manyAnswer = l.mostAnswered()
+	}
 	switch {
 	case busy >= l.quorum() && replicas < l.quorum() && l.last.round <= minRounds:
 		// The home has said that it is there, which earns it one more round. An overloaded member serves a good share of those
@@ -49,12 +59,43 @@ func (l *Lookup) heardOut() bool {
 	case l.last.round == 0:
 		// It does sometimes bring a quorum of them, so others must be answering in time too.
 		fewListers := len(l.trail.controls) < routing.Paths/2
-		return !l.Endpoint.Strained() && l.Endpoint.Gauge.ResponseRate() >= rpc.Plenty && (fewListers || answerRate(l.trail.controls) >= rpc.Plenty)
+		listersAnswer := fewListers || answerRate(l.trail.controls) >= rpc.Plenty
+		seemsWell := !l.Endpoint.Strained() && l.Endpoint.Gauge.ResponseRate() >= rpc.Plenty
+		return seemsWell && listersAnswer && l.mostAnswered()
 	}
+	return l.controlsAnswer()
+}
+
+// mostAnswered reports whether most of the members and controls have. That needs no polls, which know nothing of an
+// overload in its first seconds. A control counts twice, since nobody can place one.
+func (l *Lookup) mostAnswered() bool {
+	controls := l.trail.controls
+	lead := 2 * (2*countAnswers(controls) - len(controls))
+	if l.lists.ofAge || len(controls) < routing.Paths/2 {
+		most := lead + 2*l.members.heardIn(keyspace.Ball{Radius: keyspace.Everywhere}) - 1
+		return most >= 0 && !l.members.moreThan(most)
+	}
+	// If only liars have given lists, all whom they name answer. It then shows only in how few of them are in the home.
+	return lead+2*min(l.members.heardIn(l.home()), membership.HomeSize) > min(membership.HomeSize, int(l.Size()))
+}
+
+// controlsAnswer reports whether so many peers elsewhere have answered in the last phase that the silent can be given up.
+func (l *Lookup) controlsAnswer() bool {
+	ep := l.Endpoint
+	controls, since := l.currentControls()
+	expected := expectedRate(ep, l.Env.Since(l.began))
 	// One round's controls are so few that Sybils are Plenty of them once in 30 times. The latest polls are a second sample.
-	expected, controls := expectedRate(l.Endpoint, l.Env.Since(l.began)), l.trail.controls
-	pooled := (float64(countAnswers(controls)) + l.Endpoint.Gauge.ResponseRate()*rpc.Samples) / float64(len(controls)+rpc.Samples)
-	return answerRate(controls) >= expected && pooled >= min(expected, rpc.Plenty) || l.trail.beyondSybils(l.Endpoint)
+	pooled := (float64(countAnswers(controls)) + ep.Gauge.ResponseRate()*rpc.Samples) / float64(len(controls)+rpc.Samples)
+	if answerRate(controls) >= expected && pooled >= min(expected, rpc.Plenty) {
+		return true
+	}
+	overloaded := justFallen(&ep.Gauge) && l.othersAnswerLate()
+	return !overloaded && !ep.Strained() && l.trail.beyondSybils(since, l.Size())
+}
+
+// justFallen reports whether far fewer polls are answered than were, and the silent have not had the time that shows them dead.
+func justFallen(g *rpc.Gauge) bool {
+	return g.AliveRate() > 0.5 && g.SteadyRate()-g.ResponseRate() >= steepFall
 }
 
 // dropUnfairControls forgets the controls that the peer drew before it had a list, once it has one. They would now pass for a fair sample.
@@ -66,16 +107,19 @@ func (l *Lookup) dropUnfairControls() {
 
 // expectedRate returns the share of the controls who must have answered when a lookup is so old.
 //
-// At first that is most of those who may be alive. With time it falls, to where Plenty have been heard, so that some are
-// honest, or at most Plenty are missing. Sybils who answer polls and nothing else can therefore cost time, and no more.
-// After a collapse that leaves less, lookups time out until the gauge has given the silent long enough to answer.
+// At first that is most of those who may be alive. With time it falls, to where at most Plenty are missing. Sybils who
+// answer polls and nothing else can therefore cost time, and no more. It does not fall if the polls go unanswered too.
+// After such a collapse lookups may time out, until the gauge has given the silent long enough to answer.
 func expectedRate(ep *rpc.Endpoint, age time.Duration) float64 {
 	alive := ep.Gauge.AliveRate()
 	usual := usualShare * alive
 	if ep.Strained() {
 		return max(usual, strainedRate)
 	}
-	least := min(usual, rpc.Plenty, alive-rpc.Plenty)
+	if justFallen(&ep.Gauge) {
+		return usual
+	}
+	least := min(usual, alive-rpc.Plenty)
 	return usual - (usual-least)*min(float64(age)/float64(easingTime), 1)
 }
 

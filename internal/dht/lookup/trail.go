@@ -12,6 +12,9 @@ import (
 // sybilShare is the share of the members that the promises allow to be Sybils.
 const sybilShare = 0.2
 
+// sybilMembers is what that share of all IDs comes to among the members, if a third of the honest peers are behind NATs.
+const sybilMembers = 0.27
+
 // A trail is everyone whom a lookup has asked. It is also a sample of how the network is answering just now.
 type trail struct {
 	// steps are all who were asked, in order. controls are the listers among them that the lookup drew at random.
@@ -90,13 +93,13 @@ func (t *trail) pollsOutdated(ep *rpc.Endpoint) bool {
 	return answerRate(t.controls) < usualShare*polls && (polls >= rpc.Plenty || !t.byChance(polls))
 }
 
-// beyondSybils reports whether so many peers have been asked that a share well under Plenty is no accident of a network
-// in which only a fifth, the Sybils, answer. That is believed only while nobody is known to answer late.
-func (t *trail) beyondSybils(ep *rpc.Endpoint) bool {
+// beyondSybils reports whether so many of the peers who were asked since the given time have answered, in a network of
+// the given size, that they are not just the Sybils.
+func (t *trail) beyondSybils(since time.Time, size float64) bool {
 	// Our own list is as fair a sample as the controls, and in a small network it is everyone.
 	heard := map[keyspace.Point]bool{}
 	for _, p := range t.steps {
-		if p.By < 0 {
+		if p.By < 0 && !p.Asked.Before(since) {
 			heard[p.Contact.Position] = heard[p.Contact.Position] || p.gaveAnswer()
 		}
 	}
@@ -106,8 +109,11 @@ func (t *trail) beyondSybils(ep *rpc.Endpoint) bool {
 			answered++
 		}
 	}
-	// The margin is two and a half standard deviations.
-	return answered > sybilShare*asked+math.Sqrt(asked) && !ep.Strained() && !ep.Gauge.SomeLate()
+	// The margin is four standard deviations, and shrinks as the sample comes to be everyone. A small network's own share
+	// of Sybils is a matter of chance too, for which two and a half are allowed.
+	unasked := max(1-asked/max(size, 1), 0)
+	margin := 4 * math.Sqrt(asked*sybilMembers*(1-sybilMembers)*unasked)
+	return answered > max(sybilMembers*asked+margin, sybilShare*asked+math.Sqrt(asked))
 }
 
 // collapsed reports whether most of the network has just fallen silent. No lookup can settle until the gauge

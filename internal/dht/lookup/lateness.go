@@ -1,0 +1,78 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/routing"
+)
+
+// Controls who answer show that the silent members would have answered too, if they were there. That holds only if
+// those members have had as long as the controls took, and if the network has not stalled in between.
+// This file leaves out the controls who show no such thing.
+
+// lateAnswer is a round trip that one honest peer in 1,000 exceeds on an ordinary day.
+const lateAnswer = time.Second
+
+// noteWaitedOut is called when every request so far has left the peer's own queue, and has had its time.
+func (l *Lookup) noteWaitedOut() {
+	for _, p := range l.members {
+		if p.waitedOut == 0 {
+			p.waitedOut = l.Env.Since(l.began)
+		}
+	}
+	l.reviewListers()
+}
+
+// reviewListers finds the listers whose answers say nothing yet about the home's silence.
+func (l *Lookup) reviewListers() {
+	for _, list := range l.lists.all {
+		if list.from != nil && list.ring == 0 {
+			list.from.premature = 3*l.namesLackingTime(list) > len(list.names)
+		}
+	}
+}
+
+// namesLackingTime counts the members of the home in a list who could be as slow as its lister, and still be unheard.
+// Queues grow, so they get half as much again as the lister was overdue.
+func (l *Lookup) namesLackingTime(list *list) (n int) {
+	home, age := l.home(), l.Env.Since(l.began)
+	extra := (list.from.Took - l.Endpoint.Gauge.Patience()) * 3 / 2
+	toBeAsked := list.late || l.lists.fresh
+	for _, p := range list.names {
+		lacks := p.Outcome == Unasked && toBeAsked
+		if p.Outcome == Waiting {
+			lacks = p.waitedOut == 0 || age-p.waitedOut < extra
+		}
+		if lacks && home.Has(p.Contact.Position) {
+			n++
+		}
+	}
+	return n
+}
+
+// currentControls returns the controls who show how the network is answering now, and when the first was asked.
+// That is all of them, unless those of the last phase have fared much worse than the first listers.
+func (l *Lookup) currentControls() (controls []*Peer, since time.Time) {
+	all := l.trail.controls
+	first := slices.IndexFunc(all, func(p *Peer) bool { return !p.Asked.Before(l.last.began) })
+	if first <= 0 || len(all)-first < routing.Paths/2 {
+		return all, l.began
+	}
+	if answerRate(all[first:]) >= answerRate(all[:first])*lossyRate {
+		return all, l.began
+	}
+	return all[first:], l.last.began
+}
+
+// othersAnswerLate reports whether there is a sign of overload that death does not give. Sybils can give it too.
+func (l *Lookup) othersAnswerLate() bool {
+	late := 0
+	for _, p := range l.trail.controls {
+		if p.Took > lateAnswer || p.busy {
+			late++
+		}
+	}
+	ep := l.Endpoint
+	return 16*late > len(l.trail.controls) || ep.Gauge.SomeLate() || ep.Warnings.Some(l.Env.Now())
+}
