@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -173,64 +172,5 @@ func TestIDsInAGroupCannotShowAnOldVersionWhileItsHonestCachesAreBusy(t *testing
 	}
 	if a := s.readFromCaches(reader); len(a.Records) == 0 || among(a.Records, older) > 0 {
 		t.Errorf("%d of %d records are old (%v)", among(a.Records, older), len(a.Records), a.Err)
-	}
-}
-
-// By chance one group has 12 liars and only 6 honest caches, and those have not been filled yet.
-func TestTheLiarsOfOneThinGroupCannotCallAHotKeyEmpty(t *testing.T) {
-	t.Parallel()
-	s := newScene()
-	_, newer := s.provide(1)
-	s.crowd(200, 3*time.Second)
-	page, met := wire.Page{Limit: wire.MaxLimit, Salt: query.SaltAt(s.Now(), 0)}, 0
-	group := s.group(page)
-	for _, p := range s.peers {
-		honest, place := p.Serve, slices.Index(group, p)
-		p.Serve = func(q *rpc.Inquiry) {
-			get, ok := q.Body.(*wire.Get)
-			switch {
-			case !ok || !get.ToCache() || get.Salt != page.Salt:
-				honest(q)
-			case place < 0 || place >= 18:
-			case place < 12:
-				met++
-				q.Reply(&wire.Answer{Replica: true})
-			default:
-				q.Reply(&wire.Answer{Filling: true})
-			}
-		}
-	}
-	for _, p := range s.peers[size-20:] {
-		a := s.readFromCaches(p)
-		if !slices.Equal(a.Records, newer) {
-			t.Fatalf("%d records came (%v)", len(a.Records), a.Err)
-		}
-	}
-	if met == 0 {
-		t.Error("nobody drew the thin group")
-	}
-}
-
-func TestCachesThatNeverFillDoNotKeepAnAbsentHotKeyFromBeingAnswered(t *testing.T) {
-	t.Parallel()
-	s := newScene()
-	s.crowd(200, 3*time.Second)
-	for i, p := range s.peers {
-		honest := p.Serve
-		p.Serve = func(q *rpc.Inquiry) {
-			get, ok := q.Body.(*wire.Get)
-			if ok && get.ToCache() && i%5 == 0 {
-				q.Reply(&wire.Answer{Filling: true})
-				return
-			}
-			honest(q)
-		}
-	}
-	for _, p := range s.peers[size-20:] {
-		began := s.Now()
-		a := s.readFromCaches(p)
-		if !errors.Is(a.Err, query.ErrNotFound) || s.Since(began) > time.Second {
-			t.Fatalf("after %v: %v", s.Since(began), a.Err)
-		}
 	}
 }

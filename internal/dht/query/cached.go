@@ -50,8 +50,8 @@ type detour struct {
 	stays bool
 	// mayShift says that the reader may once leave a group that is only just being filled, since the others have room.
 	mayShift bool
-	// doubted says that it has left a group which called the key empty. Liars can make it do that only once.
-	doubted bool
+	// confirmation is what the groups so far add up to, if none was enough by itself.
+	confirmation confirmation
 	// lot draws the first slot.
 	lot  uint16
 	slot int
@@ -172,7 +172,7 @@ func (g *Reading) visitGroup(slot int) {
 		// Sybils have their pages ready while honest caches are still filling.
 		Enough: func(*lookup.Lookup) bool {
 			warm, filling, idle := g.tally.caches()
-			return warm > filling+idle && filling+idle < tooMany
+			return mostlyWarm(warm, filling+idle)
 		},
 		Advisers: advisers,
 		Declined: declined,
@@ -184,8 +184,8 @@ func (g *Reading) visitGroup(slot int) {
 				g.leaveGroup()
 				return
 			}
-			if g.doubtsEmptyGroup() {
-				g.askSecondGroup()
+			if !g.confirmed() {
+				g.askFurtherGroup()
 				return
 			}
 			g.tally.enfranchise(d.group)
@@ -193,26 +193,6 @@ func (g *Reading) visitGroup(slot int) {
 			g.followUp()
 		},
 	}, wire.Get{Point: GroupPoint(g.query.Key.Point(g.env.Network, 0), g.tally.page, size), Cached: g.query.Key})
-}
-
-// doubtsEmptyGroup reports whether the caches that call the key empty may all be liars. By chance those are most of
-// about one group in 100, and while it is new its honest caches have nothing to say.
-func (g *Reading) doubtsEmptyGroup() bool {
-	_, filling, idle := g.tally.caches()
-	empty := g.tally.page.After == 0 && len(g.tally.have(g.env.Now())) == 0
-	return !g.detour.doubted && empty && filling+idle > 0
-}
-
-// askSecondGroup goes on to any other group, or home if there is none.
-func (g *Reading) askSecondGroup() {
-	d := &g.detour
-	d.doubted = true
-	if d.groups == 1 {
-		g.goHome()
-		return
-	}
-	g.startOver(true)
-	g.visitGroup((d.slot + 1 + g.env.Rand.IntN(d.groups-1)) % d.groups)
 }
 
 // shiftIfCold goes on to an older group as soon as the first answers show this one to be new. The reader has paid
@@ -283,6 +263,7 @@ func (g *Reading) leaveGroup() {
 		g.goHome()
 		return
 	}
+	g.detour.confirmation.leave(warm, filling+idle)
 	g.startOver(true)
 	g.visitGroup(g.env.Rand.IntN(g.detour.groups))
 }
