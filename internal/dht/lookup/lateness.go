@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/routing"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 )
 
 // Controls who answer show that the silent members would have answered too, if they were there. That holds only if
@@ -24,11 +25,20 @@ func (l *Lookup) noteWaitedOut() {
 	l.reviewListers()
 }
 
-// reviewListers finds the listers whose answers say nothing yet about the home's silence.
+// reviewListers finds the controls whose answers say nothing yet about the home's silence. A slow one that has named
+// no members goes with those who have.
 func (l *Lookup) reviewListers() {
+	var listers []*Peer
+	some := false
 	for _, list := range l.lists.all {
 		if list.from != nil && list.ring == 0 {
 			list.from.premature = 3*l.namesLackingTime(list) > len(list.names)
+			listers, some = append(listers, list.from), some || list.from.premature
+		}
+	}
+	for _, p := range l.trail.controls {
+		if p.Took > l.Endpoint.Gauge.Patience() && !slices.Contains(listers, p) {
+			p.premature = some
 		}
 	}
 }
@@ -36,7 +46,7 @@ func (l *Lookup) reviewListers() {
 // namesLackingTime counts the members of the home in a list who could be as slow as its lister, and still be unheard.
 // Queues grow, so they get half as much again as the lister was overdue.
 func (l *Lookup) namesLackingTime(list *list) (n int) {
-	home, age := l.home(), l.Env.Since(l.began)
+	near, age := l.near(), l.Env.Since(l.began)
 	extra := (list.from.Took - l.Endpoint.Gauge.Patience()) * 3 / 2
 	toBeAsked := list.late || l.lists.fresh
 	for _, p := range list.names {
@@ -44,7 +54,7 @@ func (l *Lookup) namesLackingTime(list *list) (n int) {
 		if p.Outcome == Waiting {
 			lacks = p.waitedOut == 0 || age-p.waitedOut < extra
 		}
-		if lacks && home.Has(p.Contact.Position) {
+		if lacks && near.Has(p.Contact.Position) {
 			n++
 		}
 	}
@@ -67,12 +77,22 @@ func (l *Lookup) currentControls() (controls []*Peer, since time.Time) {
 
 // othersAnswerLate reports whether there is a sign of overload that death does not give. Sybils can give it too.
 func (l *Lookup) othersAnswerLate() bool {
-	late := 0
-	for _, p := range l.trail.controls {
+	ep, controls := l.Endpoint, l.trail.controls
+	return 16*countLate(controls) > len(controls) || ep.Gauge.SomeLate() || ep.Warnings.Some(l.Env.Now())
+}
+
+// plentyAnswerLate reports whether more of the first controls have than Sybils explain. Later ones have had less time
+// to.
+func (l *Lookup) plentyAnswerLate() bool {
+	first := l.trail.controls[:min(len(l.trail.controls), routing.Paths)]
+	return float64(countLate(first)) >= rpc.Plenty*routing.Paths
+}
+
+func countLate(controls []*Peer) (late int) {
+	for _, p := range controls {
 		if p.Took > lateAnswer || p.busy {
 			late++
 		}
 	}
-	ep := l.Endpoint
-	return 16*late > len(l.trail.controls) || ep.Gauge.SomeLate() || ep.Warnings.Some(l.Env.Now())
+	return late
 }

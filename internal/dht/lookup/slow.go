@@ -1,8 +1,6 @@
 package lookup
 
 import (
-	"time"
-
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -38,8 +36,9 @@ func (l *Lookup) heardOut() bool {
 		}
 	}
 	manyAnswer := replicas >= l.majority()*3/2 || answerRate(l.trail.steps) >= lossyRate
-	// Many may be IDs that were placed. If most are silent all the same, new polls must first have had time to show an overload.
-	pollsAreWell := l.last.round > minRounds && !justFallen(&l.Endpoint.Gauge)
+	// Many may be IDs that were placed. If most are silent all the same, new polls must first have had time to show an
+	// overload.
+	pollsAreWell := l.Env.Since(l.began) >= rpc.ReplyWait && !justFallen(&l.Endpoint.Gauge)
 	if manyAnswer && !pollsAreWell {
 		manyAnswer = l.mostAnswered()
 	}
@@ -62,6 +61,8 @@ func (l *Lookup) heardOut() bool {
 		listersAnswer := fewListers || answerRate(l.trail.controls) >= rpc.Plenty
 		seemsWell := !l.Endpoint.Strained() && l.Endpoint.Gauge.ResponseRate() >= rpc.Plenty
 		return seemsWell && listersAnswer && l.mostAnswered()
+	case l.last.round == 1 && !l.mostAnswered():
+		return false // It may have no more controls yet than it began with.
 	}
 	return l.controlsAnswer()
 }
@@ -79,11 +80,12 @@ func (l *Lookup) mostAnswered() bool {
 	return lead+2*min(l.members.heardIn(l.home()), membership.HomeSize) > min(membership.HomeSize, int(l.Size()))
 }
 
-// controlsAnswer reports whether so many peers elsewhere have answered in the last phase that the silent can be given up.
+// controlsAnswer reports whether so many peers elsewhere have answered in the last phase that the silent can be given
+// up.
 func (l *Lookup) controlsAnswer() bool {
 	ep := l.Endpoint
 	controls, since := l.currentControls()
-	expected := expectedRate(ep, l.Env.Since(l.began))
+	expected := l.expectedRate()
 	// One round's controls are so few that Sybils are Plenty of them once in 30 times. The latest polls are a second sample.
 	pooled := (float64(countAnswers(controls)) + ep.Gauge.ResponseRate()*rpc.Samples) / float64(len(controls)+rpc.Samples)
 	if answerRate(controls) >= expected && pooled >= min(expected, rpc.Plenty) {
@@ -93,7 +95,8 @@ func (l *Lookup) controlsAnswer() bool {
 	return !overloaded && !ep.Strained() && l.trail.beyondSybils(since, l.Size())
 }
 
-// justFallen reports whether far fewer polls are answered than were, and the silent have not had the time that shows them dead.
+// justFallen reports whether far fewer polls are answered than were, and the silent have not had the time that shows
+// them dead.
 func justFallen(g *rpc.Gauge) bool {
 	return g.AliveRate() > 0.5 && g.SteadyRate()-g.ResponseRate() >= steepFall
 }
@@ -105,21 +108,26 @@ func (l *Lookup) dropUnfairControls() {
 	}
 }
 
-// expectedRate returns the share of the controls who must have answered when a lookup is so old.
+// expectedRate returns the share of the controls who must have answered by now.
 //
 // At first that is most of those who may be alive. With time it falls, to where at most Plenty are missing. Sybils who
-// answer polls and nothing else can therefore cost time, and no more. It does not fall if the polls go unanswered too.
-// After such a collapse lookups may time out, until the gauge has given the silent long enough to answer.
-func expectedRate(ep *rpc.Endpoint, age time.Duration) float64 {
+// answer polls and nothing else can therefore cost time, and no more. It does not fall if Plenty have answered late,
+// or if the polls go unanswered too. After such a collapse lookups may time out, until the gauge has given the silent
+// long enough to answer.
+func (l *Lookup) expectedRate() float64 {
+	ep, age := l.Endpoint, l.Env.Since(l.began)
 	alive := ep.Gauge.AliveRate()
 	usual := usualShare * alive
 	if ep.Strained() {
 		return max(usual, strainedRate)
 	}
-	if justFallen(&ep.Gauge) {
+	if justFallen(&ep.Gauge) || l.plentyAnswerLate() {
 		return usual
 	}
 	least := min(usual, alive-rpc.Plenty)
+	if alive > 0.5 && age < rpc.ReplyWait {
+		least = min(usual, 0.5) // New polls take that long to show a fall.
+	}
 	return usual - (usual-least)*min(float64(age)/float64(easingTime), 1)
 }
 

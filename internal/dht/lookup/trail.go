@@ -12,7 +12,8 @@ import (
 // sybilShare is the share of the members that the promises allow to be Sybils.
 const sybilShare = 0.2
 
-// sybilMembers is what that share of all IDs comes to among the members, if a third of the honest peers are behind NATs.
+// sybilMembers is what that share of all IDs comes to among the members, if a third of the honest peers are behind
+// NATs.
 const sybilMembers = 0.27
 
 // A trail is everyone whom a lookup has asked. It is also a sample of how the network is answering just now.

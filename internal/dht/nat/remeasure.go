@@ -48,7 +48,7 @@ func (m *Monitor) remeasure() {
 // remeasureSome sends as many polls as may be out at once, and comes back for the rest. It stops if the overload
 // returns, or if the polls so far show that the median is about right.
 func (m *Monitor) remeasureSome() {
-	if m.ep.Strained() || m.trial.lead <= -falseAlarm {
+	if m.ep.Strained() || m.ep.Gauge.Saturated() || m.trial.lead <= -falseAlarm {
 		m.remeasuring = 0
 	}
 	f := &m.families[wire.IPv4]

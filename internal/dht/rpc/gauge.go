@@ -160,7 +160,7 @@ func (g *Gauge) ripe() int { return max(g.takenBy[0], g.ripened, g.taken-History
 // Saturated reports whether most polls go unanswered, and so many have yet to ripen that the rest of a burst would
 // make the earliest count as ripe. Members who are only slow would then pass for dead.
 func (g *Gauge) Saturated() bool {
-	return g.ResponseRate() < Plenty && g.taken-g.ripe() >= History-2*Samples
+	return g.ResponseRate() < 0.5 && g.taken-g.ripe() >= History-2*Samples
 }
 
 // Surprising reports whether a poll's outcome suggests that the samples are out of date, so that more should be taken.
