@@ -78,7 +78,7 @@ func (l *Lookup) currentControls() (controls []*Peer, since time.Time) {
 // othersAnswerLate reports whether there is a sign of overload that death does not give. Sybils can give it too.
 func (l *Lookup) othersAnswerLate() bool {
 	ep, controls := l.Endpoint, l.trail.controls
-	return 16*countLate(controls) > len(controls) || ep.Gauge.SomeLate() || ep.Warnings.Some(l.Env.Now())
+	return 16*countLate(controls) > len(controls) || ep.Gauge.SomeLateNow() || ep.Warnings.Some(l.Env.Now())
 }
 
 // plentyAnswerLate reports whether more of the first controls have than Sybils explain. Later ones have had less time

@@ -133,8 +133,11 @@ func (g *Gauge) Slow() bool { return g.slowTicks > 0 }
 
 // SomeLate reports whether more members answer that late than a few stragglers would explain. Sybils can make it so.
 func (g *Gauge) SomeLate() bool {
-	return max(g.lateShare(g.taken-Samples, g.taken), g.lateShare(g.taken-History, g.taken)) >= 1.0/8
+	return g.SomeLateNow() || g.lateShare(g.taken-History, g.taken) >= 1.0/8
 }
+
+// SomeLateNow is SomeLate by the latest polls alone.
+func (g *Gauge) SomeLateNow() bool { return g.lateShare(g.taken-Samples, g.taken) >= 1.0/8 }
 
 // ResponseRate returns the share of peers that have lately answered. Samples that have
 // not been taken yet count as answered.
