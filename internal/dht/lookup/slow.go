@@ -70,6 +70,9 @@ func (l *Lookup) heardOut() bool {
 // mostAnswered reports whether most of the members and controls have. That needs no polls, which know nothing of an
 // overload in its first seconds. A control counts twice, since nobody can place one.
 func (l *Lookup) mostAnswered() bool {
+	if g := &l.Endpoint.Gauge; max(g.SteadyRate(), g.AliveRate()) < lossyRate {
+		return true // So many have long been gone that no majority can be expected.
+	}
 	controls := l.trail.controls
 	lead := 2 * (2*countAnswers(controls) - len(controls))
 	if l.lists.ofAge || len(controls) < routing.Paths/2 {
