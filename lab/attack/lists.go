@@ -34,6 +34,8 @@ func (a *Attacker) serveFind(q inquiry, find *wire.Find) *wire.Found {
 		found.Size, found.Advice = falseSize(q.Position), falseAdvice(q.Position)
 	case q.behaviour == scenario.Linger:
 		a.lingerOverList(find.Point, found)
+	case q.behaviour == scenario.Island:
+		found.Size = uint32(len(g.accomplices))
 	case q.behaviour == scenario.Lure:
 		a.lureTo(find, found)
 	}
@@ -67,6 +69,8 @@ func (a *Attacker) serveSync(q inquiry, sync *wire.Sync) *wire.Synced {
 	case q.behaviour == scenario.Forge:
 		a.forgeMembers(q, sync, synced)
 	case q.behaviour == scenario.Bluff:
+	case q.behaviour == scenario.Island:
+		a.showAccomplices(q, sync, synced)
 	case sync.Lapsed || sync.Since == 0 && sparse(sync.Filter):
 		a.showAccomplices(q, sync, synced)
 	}

@@ -137,6 +137,26 @@ func (w *writer) contacts(dice *rand.Rand, peer PeerID, a, b []PeerID) (contacts
 	return contacts
 }
 
+// link draws the bootstrap contacts of a peer that starts after the setup.
+func (w *writer) link(dice *rand.Rand, peer PeerID) []PeerID {
+	if w.Scenario.Link.Sybils == 0 || !w.Peers[peer].Honest() {
+		return w.contacts(dice, peer, w.up.members, w.sybils)
+	}
+	contacts := sample(dice, w.sybils, min(w.Scenario.Link.Sybils, BootstrapContacts))
+	reachable := func(c PeerID) bool {
+		serves := w.Peers[c].First && !w.Peers[c].NAT
+		blocked := w.Links.Blocked(peer, c) || w.Links.Blocked(c, peer)
+		taken := c == peer || slices.Contains(contacts, c)
+		return serves && !blocked && !taken
+	}
+	for range BootstrapContacts - len(contacts) {
+		if c, ok := w.up.draw(dice.IntN, reachable); ok {
+			contacts = append(contacts, c)
+		}
+	}
+	return contacts
+}
+
 func (w *writer) boot(peer PeerID, b Boot) Step {
 	w.boots = append(w.boots, b)
 	return Step{Do: Start, Peer: peer, Key: NoKey, Index: int32(len(w.boots) - 1)}
@@ -150,7 +170,7 @@ func (w *writer) start(dice *rand.Rand, disk history.Disk, peers ...PeerID) {
 		}
 	}
 	for _, peer := range peers {
-		b, l := Boot{Disk: disk, Contacts: w.contacts(dice, peer, w.up.members, w.sybils)}, &w.lives[peer]
+		b, l := Boot{Disk: disk, Contacts: w.link(dice, peer)}, &w.lives[peer]
 		if disk == history.OldDisk {
 			// The backup is from the middle of its last run, and comes before the stop.
 			b.DiskAsOf = min(part(max(l.started, 0)+l.stopped, 1, 2), l.stopped-time.Nanosecond)

@@ -33,6 +33,7 @@ type Scenario struct {
 
 	Network Network  `key:"network"`
 	Churn   Churn    `key:"churn"`
+	Link    Link     `key:"link"`
 	Records Records  `key:"records"`
 	Load    Load     `key:"load"`
 	Attacks []Attack `key:"attack"`
@@ -87,6 +88,15 @@ type Churn struct {
 	SameDisk  float64 `key:"same_disk,share"`
 	OldDisk   float64 `key:"old_disk,share"`
 	EmptyDisk float64 `key:"empty_disk,share"`
+}
+
+// Link describes what an honest peer is given when it starts.
+type Link struct {
+	// Count is the share of the network's size that it is told of in a simulation. With 0 it is told no size.
+	Count float64 `key:"count,share"`
+	// Sybils, if set, is how many of its bootstrap peers are Sybils, if it starts after the setup.
+	// The others are then first peers that it can reach.
+	Sybils int `key:"sybils"`
 }
 
 // Records describes what is saved before the warm-up.
@@ -180,6 +190,7 @@ const (
 	Lure   = "lure"   // send a quiet key's readers to caches, of which only the liars have a page
 	Lag    = "lag"    // have a peer take its own link for full
 	Linger = "linger" // make a reader wait for as long, and fetch as many lists, as its rules allow
+	Island = "island" // pass the gang off to a newcomer as a whole network, which is smaller and has no records
 	Owe    = "owe"    // keep members and readers unsure, and use up what neighbours give to those who catch up
 
 	// Starve is for spam attacks, whose IDs then store nothing. They try to slow a key's readers, and to overload its holders through its caches.
@@ -319,6 +330,7 @@ type defaulter interface{ setDefaults() }
 func (s *Scenario) setDefaults() {
 	s.Seed, s.Start, s.Scale, s.Storm = 1, Settled, 1, 3
 	s.Network = Network{Nodes: 1000, RTTMedian: 120 * time.Millisecond, RTTP99: 600 * time.Millisecond, SyncDelay: 5 * time.Millisecond}
+	s.Link = Link{Count: 1}
 	s.Records = Records{TTL: 24 * time.Hour, PopularProviders: 1, LeaseTTL: 40 * time.Minute}
 }
 

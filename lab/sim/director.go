@@ -177,7 +177,7 @@ func (w *world) give(o order) {
 		o.bootstrap = append(o.bootstrap, wire.Contact{ID: identity.ID{Key: w.keys[peer]}, Addr: w.node(peer).addr})
 	}
 	if o.Do == plan.Start {
-		o.members = w.linkSize()
+		o.members = int(float64(w.linkSize()) * w.Scenario.Link.Count)
 	}
 	s := w.shardOf(o.Peer)
 	i := len(s.orders)
