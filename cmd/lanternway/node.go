@@ -79,7 +79,8 @@ over it. A node that is given --data reads one only if it is given --config too.
 		"the `NAME` of the only network interface to use, such as a VPN's; without it the node is silent (Linux)")
 	flags.StringVar(&o.api, "api", api.DefaultAddr, "the `ADDR` for the HTTP API and the status page")
 	flags.StringVar(&o.tokenFile, "token-file", "", "a `FILE` with the token that other machines must show, made if missing; needed for --api beyond loopback")
-	flags.StringArrayVar(&o.bootstrap, "bootstrap", nil, "a `PEER` to join through, as KEY@host:port; may be repeated")
+	flags.StringArrayVar(&o.bootstrap, "bootstrap", nil,
+		"a `PEER` to join through, as KEY@host:port; may be repeated; a link is safer")
 	flags.DurationVar(&o.config.ClockOffset, "clock-offset", 0, "added to the clock, for a machine where it is wrong and cannot be set")
 	flags.StringVar(&o.receiptsFile, "receipts", "",
 		"a `FILE` to which the receipts of every saved record are added, as JSON lines")

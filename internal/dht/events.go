@@ -210,6 +210,9 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if !reply.Busy { // That reply has no seal, so it may be from a liar who has named a bootstrap peer at its own address.
 		p.roll.joiner.Heard(from)
 	}
+	if found, ok := reply.Body.(*wire.Found); ok {
+		p.roll.book.Told(from.Key, float64(found.Size))
+	}
 	p.nat.Replied(from, reply)
 	p.repairer.Heard()
 }
@@ -241,6 +244,12 @@ func (p *Peer) listed() {
 		p.nat.Check()
 	}
 	p.takePlace()
+}
+
+// rescued runs when the peer has left an island. It may have caught up from Sybils, and saved records with them.
+func (p *Peer) rescued(since time.Time) {
+	p.repairer.FallBehind()
+	p.publisher.Reinforce(since)
 }
 
 // moved runs when the peer's address has changed, or whether strangers reach it there.

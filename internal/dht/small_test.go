@@ -166,7 +166,7 @@ func TestTheOnlyMemberComesBackAfterAnyAbsence(t *testing.T) {
 			for _, n := range w.nodes[:1+others] {
 				n.kill()
 			}
-			if w.run(away); ann.Status(w.now).Unheard < away {
+			if w.run(away); ann.Status(w.now).Unheard < away-oneWay { // A last reply may have been under way.
 				t.Errorf("after %v alone, a client has heard someone %v ago", away, ann.Status(w.now).Unheard)
 			}
 			founder.start()

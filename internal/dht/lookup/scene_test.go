@@ -37,6 +37,7 @@ type scene struct {
 	// newcomer says that the asker was not there to see that.
 	newcomer bool
 	link     Link
+	guides   []membership.Guide
 	// caught are the positions of those who were reported as liars.
 	caught []keyspace.Point
 	// liars are those who are known to be from the start.
@@ -134,7 +135,8 @@ func (s *scene) Spare(keyspace.Point) routing.Route {
 }
 
 func (s *scene) finder() Finder {
-	return Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: s, Link: s.link}
+	guides := func() []membership.Guide { return slices.Clone(s.guides) }
+	return Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: s, Link: s.link, Guides: guides}
 }
 
 // A result is a lookup that has ended.

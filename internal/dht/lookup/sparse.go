@@ -26,30 +26,46 @@ func (l *Lookup) sparse() bool {
 	case l.stuck:
 		return true // Its whole list is too short, so a part that is dense enough is chance, or a few honest names among the Sybils'.
 	case !l.dense:
-		asked := slices.SortedFunc(slices.Values(l.members), func(a, b *Peer) int { return l.plan.Point.Compare(a.Contact.Position, b.Contact.Position) })
-		listed := slices.DeleteFunc(slices.Clone(asked), func(p *Peer) bool { return p.By >= 0 })
-		answered := slices.DeleteFunc(slices.Clone(asked), func(p *Peer) bool { return !p.Outcome.Answered() })
-		l.dense = l.asDenseAs(askedShare, listed, keyspace.K) ||
-			l.asDenseAs(askedShare, asked, keyspace.K) && l.asDenseAs(rpc.Plenty, answered, cmp.Or(l.plan.Quorum, Quorum))
+		listed := slices.DeleteFunc(l.askedInOrder(), func(p *Peer) bool { return p.By >= 0 })
+		l.dense = l.asDenseAs(askedShare, l.expected, listed, keyspace.K) || l.denseFor(l.expected, askedShare, rpc.Plenty)
 	}
 	return !l.dense
+}
+
+// denseFor reports whether the members who were asked, and those who have answered, stand as close together as
+// the given shares of a network of some size.
+func (l *Lookup) denseFor(size, ofAsked, ofAnswered float64) bool {
+	asked := l.askedInOrder()
+	if !l.asDenseAs(ofAsked, size, asked, keyspace.K) {
+		return false
+	}
+	answered := slices.DeleteFunc(asked, func(p *Peer) bool { return !p.Outcome.Answered() })
+	return l.asDenseAs(ofAnswered, size, answered, cmp.Or(l.plan.Quorum, Quorum))
+}
+
+// askedInOrder returns the members who were asked, the closest first.
+func (l *Lookup) askedInOrder() []*Peer {
+	return slices.SortedFunc(slices.Values(l.members), func(a, b *Peer) int {
+		return l.plan.Point.Compare(a.Contact.Position, b.Contact.Position)
+	})
 }
 
 // outlivedDoubt reports whether the peer has come to trust its list, or learned that the network is smaller, while the
 // lookup was sparse. That does nothing for those whom the lookup has asked so far, so it must take its route afresh.
 func (l *Lookup) outlivedDoubt() bool { return l.sparse() && l.Link.Doubt().Size < l.expected }
 
-// asDenseAs reports whether at least so many of peers, who are in order of distance, stand as close together as a share of the expected members do.
-func (l *Lookup) asDenseAs(share float64, peers []*Peer, least int) bool {
+// asDenseAs reports whether at least so many of peers, who are in order of distance, stand as close together
+// as a share of the members do in a network of the given size.
+func (l *Lookup) asDenseAs(share, size float64, peers []*Peer, least int) bool {
 	n, last := 0.0, keyspace.Point(0)
 	// A list may be sound further out and have only Sybils here. Within two homes, it cannot be dense enough without being sound in the first.
-	near := keyspace.Ball{Centre: l.plan.Point, Radius: keyspace.Radius(2*membership.HomeSize, l.expected)}
+	near := keyspace.Ball{Centre: l.plan.Point, Radius: keyspace.Radius(2*membership.HomeSize, size)}
 	for _, p := range peers {
 		if !near.Has(p.Contact.Position) || p.Contact.Position == last || !l.Env.HasWorked(p.Contact.ID) {
 			continue
 		}
 		n, last = n+1, p.Contact.Position
-		if n >= min(float64(least), share*l.expected) && l.plan.Point.To(last) <= keyspace.Radius(n/share, l.expected) {
+		if n >= min(float64(least), share*size) && l.plan.Point.To(last) <= keyspace.Radius(n/share, size) {
 			return true
 		}
 	}

@@ -27,6 +27,8 @@ func (l *Lookup) patience(lister *Peer) time.Duration {
 		return l.Endpoint.Gauge.FullPatience()
 	case lister == nil:
 		return whole
+	case l.guidance.needed:
+		return whole // The slow lister may be the only honest one.
 	}
 	return min(max(whole+listing-lister.Took, least), whole)
 }
@@ -64,7 +66,7 @@ func (l *Lookup) waiting() bool {
 
 // hurries reports whether this is an ordinary reading, on its first or second try, in a network that is not slow.
 func (l *Lookup) hurries() bool {
-	early := l.last.round <= 1 && l.doubts == 0
+	early := l.last.round <= 1 && l.doubts == 0 && !l.guidance.needed
 	prompt := l.Endpoint.Gauge.FullPatience() == l.Endpoint.Gauge.Patience()
 	return l.readsAsUsual() && early && prompt
 }

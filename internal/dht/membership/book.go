@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -25,9 +24,10 @@ type Book struct {
 
 	env     *env.Env
 	members *Members
-	// given are the bootstrap peers. answered has the positions of those that have.
-	given    []wire.Contact
-	answered map[identity.Key]keyspace.Point
+	// given are the bootstrap peers. answered has those that have, of whom the first did at firstAnswer.
+	given       []wire.Contact
+	answered    map[identity.Key]*hearing
+	firstAnswer time.Time
 	// reached is those of given that have, with their positions.
 	reached  []wire.Contact
 	founders []identity.Key
@@ -45,11 +45,13 @@ type Book struct {
 	named []identity.Key
 	// settled says that the peer has been introduced, in this life or an earlier one.
 	settled bool
-	// guided says that it needs its bootstrap peers as Guides no longer.
-	guided bool
+	// returned says that it was in an earlier one.
+	returned bool
 	// expected is the size of the network by the peer's link, or 0. waitedBefore is for how long earlier lives were not introduced.
 	expected     float64
 	waitedBefore time.Duration
+	// denseSlice says that some part of the zone has had more members than Sybils account for.
+	denseSlice bool
 	// counted is when the network had that size, or zero.
 	counted time.Time
 	// links are the sizes in the last few links with which the peer has been introduced.
@@ -71,7 +73,14 @@ func (b *Book) SetGiven(given []wire.Contact) {
 }
 
 // Given returns the positions of the bootstrap peers that have answered.
-func (b *Book) Given() []keyspace.Point { return slices.Sorted(maps.Values(b.answered)) }
+func (b *Book) Given() []keyspace.Point {
+	var positions []keyspace.Point
+	for _, h := range b.answered {
+		positions = append(positions, h.position)
+	}
+	slices.Sort(positions)
+	return positions
+}
 
 // GivenContacts returns how to reach them. The caller must not change the slice.
 func (b *Book) GivenContacts() []wire.Contact { return b.reached }
@@ -79,8 +88,8 @@ func (b *Book) GivenContacts() []wire.Contact { return b.reached }
 func (b *Book) noteReached() {
 	b.reached = nil
 	for _, c := range b.given {
-		if position, answered := b.answered[c.Key]; answered {
-			c.Position = position
+		if h := b.answered[c.Key]; h != nil {
+			c.Position = h.position
 			b.reached = append(b.reached, c)
 		}
 	}
@@ -151,13 +160,17 @@ func (b *Book) KnowsOnly(kind func(keyspace.Point) bool) bool {
 // Heard takes a peer that has answered, and reports whether it is a bootstrap peer that had not before.
 func (b *Book) Heard(id identity.ID) bool {
 	delete(b.mismatched, id.Key)
-	if _, heard := b.answered[id.Key]; heard || !b.gave(id.Key) {
+	if h := b.answered[id.Key]; h != nil {
+		h.missed = 0
+		return false
+	}
+	if !b.gave(id.Key) {
 		return false
 	}
 	if b.answered == nil {
-		b.answered = map[identity.Key]keyspace.Point{}
+		b.answered, b.firstAnswer = map[identity.Key]*hearing{}, b.env.Now()
 	}
-	b.answered[id.Key] = id.Position
+	b.answered[id.Key] = &hearing{position: id.Position}
 	b.noteReached()
 	return true
 }
@@ -169,7 +182,7 @@ func (b *Book) Missing() (missing []wire.Contact) {
 		return nil
 	}
 	for _, c := range b.given {
-		if position, heard := b.answered[c.Key]; !heard || b.members.lacks(position) {
+		if h := b.answered[c.Key]; h.silent() || b.members.lacks(h.position) {
 			missing = append(missing, c)
 		}
 	}

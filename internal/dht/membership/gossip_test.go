@@ -27,14 +27,18 @@ type peer struct {
 
 // join starts a peer, which is told by seeds that the network has the given size. Without seeds it is the first.
 func join(node *rpctest.Node, seeds []*rpctest.Node, size int) *peer {
-	e, ep := node.Env, node.Endpoint
-	m := membership.NewMembers(e, &ep.Families)
-	book := membership.NewBook(e, m, rpctest.Contacts(seeds), nil)
-	gossip := membership.NewGossip(e, ep, m, book)
-	p := &peer{node, m, book, gossip, membership.NewAnnouncer(e, ep, gossip), nil}
-	p.joiner = membership.NewJoiner(e, ep, gossip, func(_ []wire.Contact, done func([]wire.Contact, float64)) {
+	return joinBy(node, seeds, func(_ []wire.Contact, done func([]wire.Contact, float64)) {
 		done(rpctest.Contacts(seeds), float64(size))
 	})
+}
+
+func joinBy(node *rpctest.Node, given []*rpctest.Node, locate membership.Locator) *peer {
+	e, ep := node.Env, node.Endpoint
+	m := membership.NewMembers(e, &ep.Families)
+	book := membership.NewBook(e, m, rpctest.Contacts(given), nil)
+	gossip := membership.NewGossip(e, ep, m, book)
+	p := &peer{node, m, book, gossip, membership.NewAnnouncer(e, ep, gossip), nil}
+	p.joiner = membership.NewJoiner(e, ep, gossip, locate)
 	p.joiner.Join()
 	node.Serve = func(q *rpc.Inquiry) {
 		switch request := q.Body.(type) {

@@ -1,13 +1,13 @@
 package membership
 
 import (
-	"net/netip"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 // This file decides whether a newcomer has reason to think that what it sees is the network. If most of the peers that it was
@@ -22,6 +22,9 @@ const (
 	introductionTime = lapsedFor
 	// In a network of fewer than leastExpected members, Plenty of them are too few to tell Sybils by.
 	leastExpected = HomeSize * 2 / 3
+	// Half of a small community may switch off for the night. A network of largeNetwork members seldom shrinks so far,
+	// but where few homes can be reached, Sybils may be half of its members. islandShare is a little above that.
+	largeNetwork, islandShare = 1000, 0.55
 )
 
 // An Introduction is what a newcomer is waiting for. The zero value is nothing.
@@ -53,6 +56,15 @@ func (b *Book) Introduced() bool {
 // listsMost reports whether the list has about as many members as the link speaks of.
 func (b *Book) listsMost() bool { return b.expected > 0 && b.lists(plausibleShare) }
 
+// shortOfLink reports whether the peer is a newcomer that has not listed as many members as its link speaks of.
+// A link to a very small network cannot show that it has.
+func (b *Book) shortOfLink() bool {
+	if b.returned || b.expected == 0 || !b.young() {
+		return false
+	}
+	return b.expected < leastExpected || !b.passedWith(plausibleShare)
+}
+
 // passedWith reports whether it had a share of them when its last pass ended.
 func (b *Book) passedWith(share float64) bool {
 	return b.expected >= leastExpected && float64(b.members.Zone.passedLen) >= share*b.members.expectedInZone(b.expected)
@@ -69,6 +81,8 @@ type Doubt struct {
 	Size float64
 	// Short says that Sybils could be all whom the newcomer lists, and Stuck that this is so after all its passes, or all the time that they should take.
 	Short, Stuck bool
+	// Unproven says that no lookup may settle until gossip has shown more members. One home is too small a sample.
+	Unproven bool
 }
 
 // DoubtWithoutLists returns the Doubt of a peer that lists nobody, and has been told of so many members.
@@ -85,44 +99,50 @@ func (b *Book) Doubt() Doubt {
 	if b.expected < leastExpected || b.settle() {
 		return Doubt{}
 	}
-	short, ofAge := !b.lists(rpc.Plenty), b.ofAge()
-	if ofAge && b.shrunk() {
+	if b.ofAge() && b.shrunk() {
 		return Doubt{}
 	}
-	return Doubt{b.expected, short, short && (ofAge || b.waited() > youngFor)}
+	unproven := b.unproven()
+	short, overdue := unproven || !b.lists(rpc.Plenty), b.ofAge() || b.waited() > youngFor
+	return Doubt{Size: b.expected, Short: short, Stuck: short && overdue, Unproven: unproven}
+}
+
+// unproven reports whether all that the peer has seen of a large network could be Sybils who are islandShare of it.
+func (b *Book) unproven() bool {
+	if b.expected < largeNetwork || b.heardVoucher() || b.waited() > introductionTime {
+		return false
+	}
+	if b.denseSlice && !b.ofAge() {
+		return false
+	}
+	zone := &b.members.Zone
+	return !beyondIsland(evenCount(&zone.Roster, zone.within), b.members.expectedInZone(b.expected))
+}
+
+// filled takes a range of the zone that gossip has just been through, so that lookups need not wait for the whole list.
+func (b *Book) filled(r keyspace.Range) {
+	if !b.settled && !b.denseSlice {
+		b.denseSlice = beyondIsland(b.members.Zone.Count(r), max(b.expected*r.Share(), 2*HomeSize))
+	}
+}
+
+// beyondIsland reports whether n members, where so many are expected, are four standard deviations above islandShare.
+func beyondIsland(n int, expected float64) bool {
+	sybils := islandShare * expected
+	return float64(n) >= sybils+4*math.Sqrt(sybils)
 }
 
 // shrunk reports whether a list that is short of the link may be that of a network which has lost members. Such a one is thin
 // everywhere. One that is much denser in places may have only Sybils in the others, or else a crowd, so gossip is given time to show which.
 func (b *Book) shrunk() bool {
+	if b.unproven() {
+		return false
+	}
 	zone := &b.members.Zone
 	return b.lists(rpc.Plenty) && b.passedWith(rpc.Plenty) && (evenCount(&zone.Roster, zone.within) == zone.Len() || b.waited() > youngFor)
 }
 
 func (b *Book) ofAge() bool { return b.members.Zone.passes == FullPasses }
-
-// Guides returns the bootstrap peers who have answered, for as long as a newcomer has not listed as many members as it was told
-// of. Its lists may be mostly the Sybils' work although some of those peers are honest, and one honest referrer is enough.
-func (b *Book) Guides() []wire.Contact {
-	if b.expected < leastExpected || b.guided {
-		return nil
-	}
-	if b.guided = b.lists(plausibleShare) || b.waited() > introductionTime; b.guided {
-		return nil
-	}
-	// A peer may be given at an address of each IP version, and must take only one place.
-	addrs := map[identity.Key][2]netip.AddrPort{}
-	for _, c := range b.given {
-		both := addrs[c.Key]
-		both[wire.IPOf(c.Addr)] = c.Addr
-		addrs[c.Key] = both
-	}
-	useless := func(c wire.Contact) bool {
-		_, heard := b.answered[c.Key]
-		return !heard || c.Addr != b.members.families.Pick(addrs[c.Key])
-	}
-	return b.sample(slices.DeleteFunc(slices.Clone(b.given), useless), entrances/2)
-}
 
 // Introduction returns what the peer is waiting for.
 func (b *Book) Introduction() Introduction {
@@ -147,8 +167,11 @@ func (b *Book) settle() bool {
 // vouchedFor reports whether a founder has answered, or the link's maker has and the list is of age. The link was taken on that member's word,
 // so it is how a network that has really shrunk is told from an island. No number of the other peers will do, since all may be Sybils.
 func (b *Book) vouchedFor() bool {
-	heard := func(k identity.Key) bool { _, ok := b.answered[k]; return ok }
-	return slices.ContainsFunc(b.founders, heard) || (heard(b.inviter) || b.inviter == b.env.Self.Key) && b.ofAge()
+	invited := b.hasAnswered(b.inviter) || b.inviter == b.env.Self.Key
+	if invited && b.ofAge() {
+		return true
+	}
+	return slices.ContainsFunc(b.founders, b.hasAnswered)
 }
 
 // halfAnswered reports whether half of the given peers have answered, or they are too few to ask that of.

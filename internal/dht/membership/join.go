@@ -65,6 +65,14 @@ type Joiner struct {
 	founder bool
 	// askingBack says that its first try with visitors is under way.
 	askingBack bool
+	// informants have shown that the lists lack many members, and the next try goes through them too.
+	informants []wire.Contact
+	// suspected is the size of what may have been an island, or 0.
+	suspected float64
+	// rechecked is when the last recheck was.
+	rechecked time.Time
+	// Rescued is called when the peer has left what was an island. It may have been there since the given time.
+	Rescued func(since time.Time)
 	// Joined is called after each try that has found someone, or has shown that there is nobody to find.
 	Joined func()
 }
@@ -73,7 +81,7 @@ type Joiner struct {
 func NewJoiner(e *env.Env, ep *rpc.Endpoint, gossip *Gossip, locate Locator) *Joiner {
 	j := &Joiner{
 		env: e, ep: ep, members: gossip.members, book: gossip.book, gossip: gossip, locate: locate,
-		job: rpc.Job{Purpose: wire.ForTable}, Joined: func() {},
+		job: rpc.Job{Purpose: wire.ForTable}, rechecked: e.Now(), Joined: func() {}, Rescued: func(time.Time) {},
 	}
 	j.timer.Fire = j.try
 	e.Every(reunionGap, e.Rand, j.reunite)
@@ -110,7 +118,7 @@ func (j *Joiner) Visited(c wire.Contact) {
 		if j.AskingBack() && !j.trying {
 			j.env.Reset(&j.timer, 0)
 		}
-	case j.members.lacks(j.env.Self.Position), j.amongFounders(), j.book.young() && !j.book.guided && j.book.expected > 0:
+	case j.members.lacks(j.env.Self.Position), j.amongFounders(), j.book.shortOfLink():
 		j.callBack(c)
 	}
 }
@@ -152,6 +160,9 @@ func (j *Joiner) AskingBack() bool {
 // So it is compared with: at once if it is a bootstrap peer that was too slow to be a seed, and otherwise within a budget.
 func (j *Joiner) Heard(c wire.Contact) {
 	m, now, given := j.members, j.env.Now(), j.book.Heard(c.ID)
+	if given && j.env.Since(j.book.firstAnswer) >= rpc.ReplyWait {
+		j.suspect(m.size)
+	}
 	j.unheard = slices.DeleteFunc(j.unheard, func(visitor wire.Contact) bool { return visitor.Key == c.Key })
 	if _, listed := m.Get(c.Position); listed && c.Key != j.env.Self.Key {
 		j.answered = now
@@ -184,7 +195,7 @@ func (j *Joiner) Meet(c wire.Contact) {
 }
 
 func (j *Joiner) try() {
-	through := j.book.Entrances(entrances)
+	through := append(j.book.Entrances(entrances), j.informants...)
 	// Anyone can sit on a café's LAN, so the peers that we know of get the first try to themselves.
 	if j.interval > 0 || len(through) == 0 {
 		through = append(through, j.book.sample(j.book.nearby, entrances/2)...)
@@ -216,6 +227,11 @@ func (j *Joiner) try() {
 		// survivor joins again and again through its clients, and must not stop serving them each time.
 		if m := j.members; m.complete && (size > m.size*5/4 || size < m.size*3/4 || m.lacks(j.env.Self.Position) && !j.founder) {
 			m.distrust()
+		}
+		if len(j.informants) > 0 {
+			j.informants = nil
+			j.env.Inform("a bootstrap peer has shown many members that were missing")
+			j.members.distrust()
 		}
 		// If that size is a lie, a narrower zone may have none of those whom we know.
 		if m := j.members; m.shape.resized(size).ZoneBits > m.shape.ZoneBits {
@@ -261,6 +277,8 @@ func (j *Joiner) reunite() {
 	for _, c := range append(j.book.Missing(), j.stranger()...) {
 		j.call(c, func() {})
 	}
+	j.hearOut()
+	j.noticeRescue()
 	// A peer on the LAN says so seldom that the first meeting must not be the only one.
 	if len(j.book.nearby) > 0 && j.joined && j.env.Rand.IntN(int(nearbyGap/reunionGap)) == 0 {
 		j.call(j.book.sample(j.book.nearby, 1)[0], func() {})

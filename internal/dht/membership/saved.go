@@ -152,7 +152,7 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 	if (away || saved[waitedKey] != "") && len(b.links) > 0 && b.expected >= leastExpected && !slices.Contains(b.links, b.link()) {
 		settled = false
 	}
-	b.settled, b.guided = settled, settled
+	b.settled, b.returned = settled, settled
 	usual, _ := strconv.ParseFloat(cmp.Or(saved[usualKey], text), 64)
 	lasted, _ := strconv.Atoi(saved[ebbKey])
 	b.members.ebb = ebb{usual, time.Duration(lasted) * time.Second}

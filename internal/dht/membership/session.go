@@ -17,6 +17,8 @@ type session struct {
 	since    unix
 	deadline time.Time
 	news     int
+	// first is where rest began.
+	first keyspace.Point
 	// visit says that no other partner can take this one's place, so it is waited for even if it is slow.
 	visit bool
 	// continued says that the partner has sent a page, and has more.
@@ -31,6 +33,9 @@ type pulled struct {
 }
 
 func (g *Gossip) pull(s session, done func(pulled)) {
+	if !s.continued {
+		s.first = s.rest.First
+	}
 	g.env.After(g.pace.ReserveN(g.env.Now(), 1).DelayFrom(g.env.Now()), func() {
 		wait := 2 * g.ep.Gauge.FullPatience()
 		if s.visit {
@@ -44,7 +49,7 @@ func (g *Gossip) pull(s session, done func(pulled)) {
 			}
 			news, unstamped := g.take(synced)
 			if s.news += news; news > 0 {
-				g.grown(s)
+				g.grown(s, min(max(synced.Through, s.first), s.rest.Last))
 			}
 			more := s.rest.Has(synced.Through) && synced.Through < s.rest.Last
 			if more {

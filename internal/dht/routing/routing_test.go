@@ -257,6 +257,7 @@ func TestANewcomerWhoseListIsShortOfItsLinkAlsoAsksItsBootstrapPeers(t *testing.
 		book.Expect(1000, time.Time{}, identity.Key{})
 		for _, node := range nodes[:8] {
 			book.Heard(node.ID)
+			book.Told(node.Key, 1000)
 		}
 		if route := NewTable(us.Env, m, book).Route(elsewhere); among(route.Referrers, nodes[:8]) > 0 != asks {
 			t.Errorf("with %d of 1000 listed, it asks %d of them", listed, len(route.Referrers))
