@@ -85,8 +85,6 @@ type visit struct {
 	// at is the address of this machine that it was sent to.
 	at   netip.Addr
 	pass wire.Pass
-	// inquiry is here to save an allocation.
-	inquiry Inquiry
 }
 
 // serve serves a datagram of the given length, unless there is a refusal for it. It returns the processor time that
@@ -100,11 +98,10 @@ func (v *visit) serve(length int, refusal *wire.Refusal) time.Duration {
 		return 0
 	}
 	before := v.ep.env.Spent()
-	v.inquiry = Inquiry{
+	v.ep.Serve(&Inquiry{
 		Packet: v.request, Addr: v.from, Claimant: v.Claimant, Room: wire.Room(length, v.from) - v.ep.raise().Size(),
 		Reply: func(body wire.Body) { v.reply(v.request.ID, body) },
-	}
-	v.ep.Serve(&v.inquiry)
+	})
 	return v.ep.env.Spent() - before
 }
 
