@@ -240,6 +240,7 @@ func slim(ctx context.Context, node *lanternway.Node) {
 		go paceCollector(ctx, node)
 	}
 	relaxTimers()
+	go mapInHugePages() // It may have to read the whole program from the disk.
 	debug.FreeOSMemory()
 }
 
