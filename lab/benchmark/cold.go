@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/devnet"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
@@ -92,10 +93,45 @@ func amongStrangers(ctx context.Context, program, dir string) error {
 	if err := c.lookUp(ctx, keys[:coldCalls]); err != nil {
 		return err
 	}
-	return c.call(ctx, "publish", func(i int) error {
+	err = c.call(ctx, "publish", func(i int) error {
 		_, err := c.client.Provide(ctx, keys[coldCalls+i], api.Offer{})
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return c.tryDoors(ctx, &doors{program: program, client: c.client.HTTP})
+}
+
+// tryDoors shows the node's own time for a call through each interface. It must not grow with the node's lists.
+// The keys are absent, and in the node's own zone. An announce to the tracker is a publish too.
+func (c *coldCase) tryDoors(ctx context.Context, d *doors) error {
+	status := func(ctx context.Context, _ devnet.Node, _ string) (int, error) {
+		_, err := c.client.Status(ctx)
+		return 0, err
+	}
+	var times []any
+	for _, find := range []finder{d.findByHTTP, d.findByRouter, d.findByTracker, status} {
+		own, err := c.each(coldCalls/2, callGap, func(int) error {
+			return expect(0, 0)(find(ctx, c.Node, c.hashInOwnZone()))
+		})
+		if err != nil {
+			return err
+		}
+		times = append(times, ms(own))
+	}
+	show("doors", "%.1f ms at the caller by HTTP, %.1f by the router, %.1f by the tracker; %.1f for a status", times...)
+	return nil
+}
+
+func (t *target) hashInOwnZone() string {
+	for zone := t.position().Subtree(fullShape.ZoneBits); ; {
+		hash := hexKeys(1)[0]
+		key, _ := lanternway.ParseKey(hash) // It is well formed.
+		if zone.Has(record.ProvidersOf(key.Multihash()).Point(t.rules.ID(), 0)) {
+			return hash
+		}
+	}
 }
 
 // keysInOtherZones returns the same n keys in every run, and their points. No two of them share a zone.
