@@ -205,15 +205,15 @@ func TestAContactNamesAnAddressThatStrangersReach(t *testing.T) {
 	v4, v6, lan, every := at("192.0.2.7:7500"), at("[2001:db8::7]:7500"), at("192.168.1.5:7500"), at("[::]:7500")
 	for name, c := range map[string]struct {
 		listen netip.AddrPort
-		status dht.Status
+		status dht.Summary
 		want   netip.AddrPort
 	}{
-		"open in both":      {every, dht.Status{Addresses: []netip.AddrPort{v4, v6}, Open: [2]netip.AddrPort{v4, v6}}, v4},
-		"shut in IPv4":      {every, dht.Status{Addresses: []netip.AddrPort{v4, v6}, Open: [2]netip.AddrPort{1: v6}}, v6},
-		"behind a router":   {lan, dht.Status{Addresses: []netip.AddrPort{v4}, Open: [2]netip.AddrPort{v4}}, v4},
-		"a client":          {every, dht.Status{Addresses: []netip.AddrPort{v4}}, v4},
-		"a client on a LAN": {lan, dht.Status{Addresses: []netip.AddrPort{v4}}, lan},
-		"alone":             {every, dht.Status{}, at("127.0.0.1:7500")},
+		"open in both":      {every, dht.Summary{Addresses: []netip.AddrPort{v4, v6}, Open: [2]netip.AddrPort{v4, v6}}, v4},
+		"shut in IPv4":      {every, dht.Summary{Addresses: []netip.AddrPort{v4, v6}, Open: [2]netip.AddrPort{1: v6}}, v6},
+		"behind a router":   {lan, dht.Summary{Addresses: []netip.AddrPort{v4}, Open: [2]netip.AddrPort{v4}}, v4},
+		"a client":          {every, dht.Summary{Addresses: []netip.AddrPort{v4}}, v4},
+		"a client on a LAN": {lan, dht.Summary{Addresses: []netip.AddrPort{v4}}, lan},
+		"alone":             {every, dht.Summary{}, at("127.0.0.1:7500")},
 	} {
 		if got := wayIn(c.listen, c.status); got != c.want {
 			t.Errorf("%s: it names %v, want %v", name, got, c.want)

@@ -11,16 +11,19 @@ import (
 type Summary struct {
 	Role      Role
 	Addresses []netip.AddrPort
-	Published int
 	Overload  Overload
+	Uptime    time.Duration
+
+	Published, Unsaved, Queued int
 }
 
 // Summary is cheap enough to call for every request. Status counts all that the node
-// lists and holds, which in a large network holds it up for a millisecond or more.
+// lists and holds, which in a large network holds it up for milliseconds.
 func (n *Node) Summary() Summary {
 	var s dht.Summary
 	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { s = p.Summary() })
 	return Summary{
-		Role: Role(s.Role.String()), Addresses: s.Addresses, Published: s.Owned, Overload: Overload(s.Overload.String()),
+		Role: Role(s.Role.String()), Addresses: s.Addresses, Overload: Overload(s.Overload.String()),
+		Uptime: time.Since(n.started), Published: s.Owned, Unsaved: s.Unsaved, Queued: s.Queued,
 	}
 }

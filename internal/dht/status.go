@@ -123,10 +123,7 @@ func (p *Peer) Status(now time.Time) Status {
 	}
 	s.Declined, s.Declining = p.server.Declined(now)
 	s.Unheard = min(now.Sub(p.watch.heard), now.Sub(p.ep.GotThrough))
-	for range p.Contacts() {
-		s.Contacts++
-	}
-	s.Held = p.server.Live(now)
+	s.Contacts, s.Held = p.table.CountContacts(), p.server.Live(now)
 	return s
 }
 

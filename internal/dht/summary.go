@@ -10,11 +10,17 @@ import (
 type Summary struct {
 	Role      Role
 	Addresses []netip.AddrPort
-	Owned     int
+	Open      [2]netip.AddrPort
 	Overload  rpc.Overload
+
+	Owned, Unsaved, Queued int
 }
 
 // Summary returns those fields. Unlike Status it is cheap.
 func (p *Peer) Summary() Summary {
-	return Summary{p.Role(), p.nat.Addresses(), p.publisher.Totals().Standing, p.ep.Overload()}
+	totals := p.publisher.Totals()
+	return Summary{
+		Role: p.Role(), Addresses: p.nat.Addresses(), Open: p.nat.Open(), Overload: p.ep.Overload(),
+		Owned: totals.Standing, Unsaved: totals.Unsaved, Queued: totals.Queued,
+	}
 }

@@ -123,7 +123,7 @@ func (h *handlers) progress(w http.ResponseWriter, r *http.Request) error {
 
 func (h *handlers) progressOf(batch Batch) Progress {
 	known, queued := h.node.Progress(batch.Keys)
-	return Progress{each(known, publicationFrom), queued, h.pace.secondsLeft(h.node.Status())}
+	return Progress{each(known, publicationFrom), queued, h.pace.secondsLeft(h.node.Summary())}
 }
 
 func (h *handlers) find(w http.ResponseWriter, r *http.Request) error {

@@ -26,7 +26,7 @@ type pace struct {
 }
 
 // secondsLeft returns 0 if nothing is queued, or if there is no telling yet.
-func (p *pace) secondsLeft(s lanternway.Status) int {
+func (p *pace) secondsLeft(s lanternway.Summary) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	saved, passed := s.Published-s.Unsaved, max(s.Uptime-p.at, 0).Seconds()

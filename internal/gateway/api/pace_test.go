@@ -9,7 +9,7 @@ import (
 
 func TestTimeLeft(t *testing.T) {
 	var p pace
-	var s lanternway.Status
+	var s lanternway.Summary
 	after := func(seconds, added, saved int) (left int) {
 		for range seconds {
 			s.Uptime, s.Published, s.Unsaved = s.Uptime+time.Second, s.Published+added, s.Unsaved+added-saved

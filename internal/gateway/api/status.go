@@ -35,7 +35,7 @@ func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
 	p := h.patient(s)
 	status.Failed, status.Refusals, status.Declined = p.failures.Count, each(p.refusals, refusalFrom), s.Declined
 	status.BehindRouters, status.PortsNeeded = s.BehindRouters, p.portsNeeded()
-	status.SecondsLeft = h.pace.secondsLeft(s)
+	status.SecondsLeft = h.pace.secondsLeft(h.node.Summary())
 	status.Diagnosis = diagnose(p)
 	send(w, status)
 	return nil
