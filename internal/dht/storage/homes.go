@@ -6,9 +6,6 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// firstHomes counts a key's own home and the first level of its salted ones. Only an attack takes a key beyond those.
-const firstHomes record.Home = 5
-
 // align gives the peer's copies of r's key and owner the newest version among them. In a small network one peer stands
 // in several of a key's homes. An update is published to home 0 alone, and may never be copied to the others.
 func (s *Server) align(r record.Record) {
@@ -16,7 +13,7 @@ func (s *Server) align(r record.Record) {
 		return
 	}
 	var points []keyspace.Point
-	for home := range firstHomes {
+	for home := range s.lastHome + 1 {
 		place := wire.Place{Point: r.Key().Point(s.env.Network, home), Owner: r.Version().Owner}
 		if _, held := s.seqAt(place); held {
 			points = append(points, place.Point)
@@ -27,7 +24,7 @@ func (s *Server) align(r record.Record) {
 
 // alignAt leaves out the copies that could not be read.
 func (s *Server) alignAt(points []keyspace.Point, r record.Record) {
-	copies, newest := make([]Copy, 0, firstHomes), r
+	copies, newest := make([]Copy, 0, len(points)), r
 	for _, point := range points {
 		c, held := s.Get(point, r.Version().Owner)
 		if !held || c.Record.Key() != r.Key() || c.Record.Owner() != r.Owner() {

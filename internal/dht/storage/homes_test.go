@@ -22,3 +22,13 @@ func TestAPeerInSeveralHomesOfAKeyHoldsTheNewestVersionForEach(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpdateReachesAPeersCopiesOfEveryLevel(t *testing.T) {
+	s := newScene()
+	older, newer := s.owner.Sign(keyOf(0), time.Minute), s.owner.Sign(keyOf(0), 0)
+	s.owner.Ask(s.holder, &wire.Store{Record: older, Home: record.MaxHome})
+	s.owner.Ask(s.holder, &wire.Store{Record: newer})
+	if held, _ := s.Get(keyOf(0).Point(s.env.Network, record.MaxHome), newer.Version().Owner); held.Record != newer {
+		t.Error("the last home has the older version")
+	}
+}

@@ -83,6 +83,8 @@ type Store struct {
 	vault  *vault
 	salted int // of the copies
 	bytes  int
+	// lastHome is the highest that any copy has had.
+	lastHome record.Home
 	// rewritten is the size of the updates that were taken lately.
 	rewritten int
 	changes   int
@@ -246,5 +248,6 @@ func (s *Store) countBrief(b *Brief, sign int) {
 	s.bytes += sign * b.size()
 	if b.Home > 0 {
 		s.salted += sign
+		s.lastHome = max(s.lastHome, b.Home)
 	}
 }
