@@ -44,8 +44,12 @@ func (w *walk) over() bool {
 
 // query asks for the page that take expects next.
 func (w *walk) query(key record.Key, q Query) dht.Query {
+	if len(w.lapsed) == 0 && w.at.from == w.start.from {
+		return w.at.query(key, w.limit, q)
+	}
 	if len(w.lapsed) == 0 {
-		return w.at.query(key, w.limit-len(w.records), q)
+		// Owners who are gone keep their places on later pages, so short ones could follow each other for long.
+		return w.at.query(key, wire.MaxLimit, q)
 	}
 	from := query.Cursor{Salt: w.at.from.Salt, After: max(w.rank(w.lapsed[0])-1, 1)}
 	return dht.Query{Key: key, Limit: wire.MaxLimit, From: from, Explain: q.Explain, Online: q.Online}
