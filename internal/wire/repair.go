@@ -93,6 +93,8 @@ type Source struct {
 	// Needed says that the member has more than the holder's word for it, and cannot say without the holder that a
 	// key has nothing.
 	Needed bool
+	// Indispensable says that the member has yet to catch up from it, so that what the member shows may be outdated.
+	Indispensable bool
 }
 
 // SourceSize returns the bytes that s takes in a message.

@@ -70,7 +70,7 @@ func (m *Offered) code(c *coder) {
 func (c *coder) sources(sources *[]Source) {
 	list(c, sources, func(c *coder, s *Source) {
 		c.contact(&s.Contact)
-		c.flags(&s.Needed)
+		c.flags(&s.Needed, &s.Indispensable)
 	})
 	c.bad = c.bad || len(*sources) > MaxSources
 }

@@ -35,7 +35,10 @@ func (l *Lookup) heardOut() bool {
 			busy++
 		}
 	}
-	manyAnswer := replicas >= l.majority()*3/2 || answerRate(l.trail.steps) >= lossyRate
+	// Those whom a lookup has asked without a list stay among its steps.
+	stepsCount := !l.trail.listless || replicas >= l.majority()
+	mostSteps := stepsCount && answerRate(l.trail.steps) >= lossyRate
+	manyAnswer := replicas >= l.majority()*3/2 || mostSteps
 	// Many may be IDs that were placed. If most are silent all the same, new polls must first have had time to show an
 	// overload.
 	pollsAreWell := l.Env.Since(l.began) >= rpc.ReplyWait && !justFallen(&l.Endpoint.Gauge)
@@ -47,9 +50,7 @@ func (l *Lookup) heardOut() bool {
 		// The home has said that it is there, which earns it one more round. An overloaded member serves a good share of those
 		// whom it replies to, so by then some honest one has. Any longer, and a few Sybils could hide a key by saying so for ever.
 		return false
-	case replicas < l.majority() && (l.trail.listless || l.Link != nil && l.Link.Listless()):
-		// Its controls and its polls are peers who have answered before, so they cannot show that the silent are only slow.
-		// A list that comes meanwhile does not mend that, since they stay among those whom it has asked.
+	case replicas < l.majority() && l.lacksFairControls():
 		return false
 	case manyAnswer && (l.Endpoint.Prompt() || l.unheardPeers() < Quorum):
 		// Chance does not bring so many Sybils together. An attacker does, so if the unheard could be the
@@ -102,13 +103,6 @@ func (l *Lookup) controlsAnswer() bool {
 // them dead.
 func justFallen(g *rpc.Gauge) bool {
 	return g.AliveRate() > 0.5 && g.SteadyRate()-g.ResponseRate() >= steepFall
-}
-
-// dropUnfairControls forgets the controls that the peer drew before it had a list, once it has one. They would now pass for a fair sample.
-func (l *Lookup) dropUnfairControls() {
-	if l.trail.unfair && !l.Link.Listless() {
-		l.trail.controls, l.trail.unfair = nil, false
-	}
 }
 
 // expectedRate returns the share of the controls who must have answered by now.

@@ -14,7 +14,8 @@ import (
 // A member that may be behind names its sources, the holders that may have more for it, and a reader asks those too.
 // One member's word buys one request. A source that much of the home needs is asked again, directly and through
 // members, until a slow member's reply would be due. Its silence then hides no record. It only keeps the reader from
-// saying that there is nothing more, and only if most of the home needs it.
+// saying that there is nothing more, and only if most of the home needs it. But a lookup does not settle without a
+// source from which most replicas have yet to catch up.
 
 // A member that is asked again may name other sources, until it has named maxNamed.
 const maxNamed = 3 * wire.MaxSources
@@ -32,6 +33,8 @@ type source struct {
 	// namers are the members who have named it, of whom so many need it.
 	namers  []*Peer
 	needers int
+	// laggards are those of them who call it indispensable.
+	laggards []*Peer
 	// asked is when it last was, by this file.
 	asked time.Time
 	// relays are the namers who have brought its answer, and fetched says that one of those had news.
@@ -61,6 +64,9 @@ func (l *Lookup) noteSources(namer *Peer, answer *wire.Answer) {
 		if named.Needed {
 			s.needers++
 			namer.needs = append(namer.needs, s)
+		}
+		if named.Needed && named.Indispensable {
+			s.laggards = append(s.laggards, namer)
 		}
 		wanted := len(namer.sources) == 1 || len(s.namers) > 1 || named.Needed
 		// A member that we take for silent may have been passed over.
@@ -158,13 +164,33 @@ func (l *Lookup) fetchSource(s *source) {
 	}
 }
 
+// restsOnLaggards reports whether most replicas have yet to catch up from one source, which has not answered. What
+// they have shown may then be from old disks, unless it is too new for that.
+func (l *Lookup) restsOnLaggards() bool {
+	unheard := slices.ContainsFunc(l.sources.named, func(s *source) bool {
+		if len(s.laggards) == 0 || s.heard() {
+			return false
+		}
+		lagging := l.inHome(func(p *Peer) bool { return p.Replica && slices.Contains(s.laggards, p) })
+		return 2*len(lagging) > len(l.Replicas())
+	})
+	if !unheard {
+		return false
+	}
+	return l.plan.Recent == nil || !l.plan.Recent()
+}
+
 // sourceUnheard reports whether most replicas need a source that has not answered, or most of all who have answered.
 // The first few who serve may not have heard of it, and those who have only just started may not have either.
+//
+// A source that under a quarter of them need does not count. After an outage each member has a few of its own, and
+// some of those are always blocked from the reader or have left. Others have what such a source had.
 func (l *Lookup) sourceUnheard() bool {
 	most := func(members []*Peer) bool {
 		lacking := 0
+		missed := func(s *source) bool { return !s.heard() && 4*s.needers >= len(members) }
 		for _, p := range members {
-			if slices.ContainsFunc(p.needs, func(s *source) bool { return !s.heard() }) {
+			if slices.ContainsFunc(p.needs, missed) {
 				lacking++
 			}
 		}

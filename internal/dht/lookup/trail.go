@@ -24,6 +24,8 @@ type trail struct {
 	// unfair says that some controls were drawn while the peer had no list, and so from those who had answered it before.
 	// listless says that this was ever so.
 	unfair, listless bool
+	// listed is when such a lookup found that the list had come.
+	listed time.Time
 }
 
 // newPath returns the first step of a path, which is a peer of our own choosing or our own list.
@@ -100,7 +102,7 @@ func (t *trail) beyondSybils(since time.Time, size float64) bool {
 	// Our own list is as fair a sample as the controls, and in a small network it is everyone.
 	heard := map[keyspace.Point]bool{}
 	for _, p := range t.steps {
-		if p.By < 0 && !p.Asked.Before(since) {
+		if p.By < 0 && !p.Asked.Before(since) && !p.Asked.Before(t.listed) {
 			heard[p.Contact.Position] = heard[p.Contact.Position] || p.gaveAnswer()
 		}
 	}

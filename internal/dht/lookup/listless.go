@@ -1,0 +1,34 @@
+package lookup
+
+// A peer without a list draws its controls from those who have answered it before, so they cannot show that the silent
+// are only slow. Its lookups need a majority of the home. One that lacks it goes on with fair controls once the list
+// has come, which takes a second or two.
+
+// watchForList forgets the controls that the peer drew before it had a list, and ends their round, once it has one.
+func (l *Lookup) watchForList() {
+	t := &l.trail
+	switch {
+	case !t.unfair:
+	case !l.Link.Listless():
+		t.controls, t.unfair, t.listed = nil, false, l.Env.Now()
+		if !l.plan.Thorough {
+			l.Env.Stop(&l.last.timer)
+		}
+	case l.last.timer.Running():
+		l.Env.Reset(&l.last.listCheck, l.Endpoint.Gauge.Patience()/2)
+	}
+}
+
+// lacksFairControls reports whether the lookup has been without a list, and has drawn no controls from one since.
+func (l *Lookup) lacksFairControls() bool {
+	if l.Link != nil && l.Link.Listless() {
+		return true
+	}
+	noneDrawn := l.trail.unfair || len(l.trail.controls) == 0
+	return l.trail.listless && noneDrawn
+}
+
+// justListed reports whether the list has come during the lookup, a moment ago. The silent have had their time by then.
+func (l *Lookup) justListed() bool {
+	return !l.plan.Thorough && l.Env.Since(l.trail.listed) < l.Endpoint.Gauge.Patience()
+}
