@@ -109,6 +109,9 @@ func (l *Lookup) founderUnsure() bool {
 	})
 }
 
+// FounderLost reports whether a founder is unsure although others have joined it, and so not for having just started.
+func (l *Lookup) FounderLost() bool { return l.Size() > 1 && l.founderUnsure() }
+
 // anyEvidence reports whether anyone who holds the key has been heard: a replica, or a peer that has shown a record and is not catching up.
 // Known liars are still asked, but a lookup would rather time out than end on their word alone.
 //

@@ -38,7 +38,11 @@ func (g *Reading) mayReadAgain() bool {
 	if g.home != nil && g.home.Crowded() {
 		return false // Its salted homes are unsure for minutes, and anyone can make them so.
 	}
-	hasTime := g.env.Since(g.asked) < againGap && g.env.Left(&g.deadline) > 2*againGap
+	reserve := 2 * againGap
+	if g.home != nil && g.home.FounderLost() {
+		reserve = Deadline/2 + againGap*5/4 // That can last for minutes, so the caller hears within half of its time.
+	}
+	hasTime := g.env.Since(g.asked) < againGap && g.env.Left(&g.deadline) > reserve
 	return !g.stopped && !g.Finder.Endpoint.Congested() && hasTime
 }
 
