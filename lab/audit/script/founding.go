@@ -1,6 +1,7 @@
 package script
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,12 +14,14 @@ const (
 	holders     = 12
 	community   = holders + 7
 	hoarders    = community - 3
+	// The stores have the least size that a node takes, in MiB. It takes so many times 21,000 records to fill them.
+	leastStore, hoardParts = 82, 4
 )
 
 // founding grows a community from one holder to five, seven and twelve, with a storm while they are too few to save
 // anything. Three members then publish more than the holders have room for, and a second storm comes on top of that.
 func (s *Script) founding() {
-	s.Length, s.Bootstrap = foundingEnd, 1
+	s.Length, s.Bootstrap, s.StoreSize = foundingEnd, 1, leastStore
 	for node := range community {
 		at := time.Duration([]int{0, 45, 45, 45, 45, 130, 130, 200, 200, 200, 200, 200, 1, 1, 2, 2, 3, 3, 3}[node]) * second
 		s.start(at, s.mint(node >= holders), history.Empty)
@@ -31,7 +34,11 @@ func (s *Script) founding() {
 	s.smallLoad()
 
 	for i := range 21 {
-		s.call(262*second+time.Duration(i)*second, hoarders+i%3, history.Hoard, s.keys[s.newKey()], "")
+		key := s.keys[s.newKey()]
+		for part := range hoardParts {
+			at := 262*second + time.Duration(i)*second + time.Duration(part)*second/hoardParts
+			s.call(at, hoarders+i%3, history.Hoard, fmt.Sprintf("%02x%s", part, key[2:]), "")
+		}
 	}
 	for at := 280 * second; at < s.Length-60*second; at += 10 * second {
 		key := s.newKey()

@@ -29,6 +29,7 @@ type Script struct {
 	Seed      uint64
 	Length    time.Duration
 	Bootstrap int // How many nodes the network file names.
+	StoreSize int // In MiB, or 0 for the default.
 	Network   proof.Network
 	Nodes     []history.Node
 	Secrets   [][]byte

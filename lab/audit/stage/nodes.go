@@ -64,6 +64,9 @@ func (st *stage) arguments(e history.Event) []string {
 		"node", "--data", st.disk(n), "--network", st.networkFile(), "--mdns=false", "--port-mapping", mapping,
 		"--listen", fmt.Sprint(st.inside(n), ":", e.Port), "--api", api(n), "--clock-offset=" + e.Clock.String(),
 	}
+	if size := st.script.StoreSize; size > 0 {
+		args = append(args, "--store-size", strconv.Itoa(size))
+	}
 	for _, other := range e.Through {
 		args = append(args, "--bootstrap", fmt.Sprintf("%s@%s:%d", st.script.Nodes[other].Peer, ip(other), st.node(other).port))
 	}
@@ -75,7 +78,11 @@ func (st *stage) arguments(e history.Event) []string {
 func (st *stage) watch(ctx context.Context, n int, process *os.Process, ended chan struct{}) {
 	last, said, wait := "", "", 20*time.Millisecond
 	var later <-chan time.Time // Nil until it has served.
-	list := func(why string) { st.send(ctx, &history.Call{Node: n, Op: history.Held, Draw: why, Due: st.now()}) }
+	// A full store takes ten seconds to list, and the role may change meanwhile.
+	list := func(why string) {
+		c := &history.Call{Node: n, Op: history.Held, Draw: why, Due: st.now()}
+		st.watchers.Go(func() { st.send(ctx, c) })
+	}
 	for {
 		select {
 		case <-ended:

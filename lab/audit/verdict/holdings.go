@@ -31,6 +31,8 @@ func (j *judge) holdings(c *history.Call) {
 			case slices.Contains(j.keepers(s.saved, during(c)), c.Node):
 				j.demand(Forgot, held, o, s.saved)
 			case !near || !j.fetchable(s.saved, c):
+			case j.hadNoRoom(held, s.saved) && j.lacks(Behind, held, o, s.saved):
+				j.report.note("records of the hoarder that a node had no room for, once it had caught up", s.saved, c)
 			case knownNear || !j.lacks(Behind, held, o, s.saved):
 				j.demand(Behind, held, o, s.saved)
 			default:
@@ -38,6 +40,21 @@ func (j *judge) holdings(c *history.Call) {
 			}
 		}
 	}
+}
+
+// hadNoRoom reports whether v is the hoarder's, who has been turned away, and a node holds within 1% of the most that
+// any does. Full stores have different parts of a hoard, so no node can have what each of its neighbours does.
+func (j *judge) hadNoRoom(held listing, v *history.Call) bool {
+	if v.Draw != "hoarder" || !j.full {
+		return false
+	}
+	most := 0
+	for _, lists := range j.lists {
+		for _, list := range lists {
+			most = max(most, list.Total)
+		}
+	}
+	return 100*held.Total >= 99*most
 }
 
 // near reports whether a node is among the 20 closest to a key. An open peer has a rank from its first answer until

@@ -103,6 +103,9 @@ func TestRules(t *testing.T) {
 			y.restart(110, 0, h.Empty)
 			y.held(0, y.first, second)
 		}},
+		{"a full store lacks the hoarder's", "", func(y *story) { y.hoards(990) }},
+		{"a store with room lacks the hoarder's", Behind, func(y *story) { y.hoards(989) }},
+		{"a full store lacks another's", Behind, func(y *story) { y.hoards(1000); y.Calls[0].Draw = "" }},
 		{"the 9th closest has not", Behind, func(y *story) { y.returns(8) }},
 		{"the 20th closest has not", Behind, func(y *story) { y.returns(19) }},
 		{"the 20th closest is a minute late", Behind, func(y *story) { y.returns(19); y.later(171, 19, y.first) }},
@@ -297,6 +300,17 @@ func (y *story) later(at, n int, records ...h.Record) {
 
 // returns has node n serve on an empty disk, with nothing on it.
 func (y *story) returns(n int) { y.restart(110, n, h.Empty); y.held(n) }
+
+// hoards makes the owner the hoarder. Node 9 holds 1,000 records of the hoard, and node 8 returns with so many.
+func (y *story) hoards(held int) {
+	refused := y.call(102, hidden, h.Provide)
+	y.Calls[0].Draw, refused.Draw, refused.Status = "hoarder", "hoarder", 503
+	y.restart(120, 8, h.Empty)
+	for n, total := range map[int]int{8: held, 9: 1000} {
+		c := y.call(122, n, h.Held)
+		c.Draw, c.Pages, c.Total, c.Omitted = "serving", 1, total, total
+	}
+}
 
 // catchesUp restarts node n, which serves only from the given time.
 func (y *story) catchesUp(n, until int) {
