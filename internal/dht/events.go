@@ -167,7 +167,7 @@ func (p *Peer) recheck(c wire.Contact) {
 // duty returns what the peer owes for a point. One that is not open may still be listed and
 // asked, and must then sign and vouch for nothing, as its role says. Nor may a founder that has yet to hear from its first callers.
 func (p *Peer) duty(point keyspace.Point) storage.Duty {
-	if p.Role() == Client || p.roll.joiner.AskingBack() {
+	if p.Role() < CatchingUp || p.roll.joiner.AskingBack() {
 		return min(p.repairer.Duty(point), storage.Behind)
 	}
 	return p.repairer.Duty(point)
@@ -272,17 +272,19 @@ func (p *Peer) takePlace() {
 	p.witness.SetWays(p.nat.Ways())
 	p.roll.joiner.Trim(p.Role() < CatchingUp)
 	p.witness.Pulse(told, listedAt)
-	if p.roll.Knows(p.env.Self.Position) {
-		p.roll.announcer.Serve(open)
-		if !p.repairer.CaughtUp() {
-			p.repairer.Review()
-		}
-		// A peer that is killed soon after joining, or after the network has grown, should not have to fetch it all again.
-		cameOfAge := p.roll.savedYoung && !p.roll.young()
-		if cameOfAge || p.roll.outgrown(p.env.Now()) {
-			p.roll.savedAt = p.env.Now()
-			p.roll.save()
-		}
+	if !p.roll.Knows(p.env.Self.Position) {
+		p.repairer.FallBehind() // Those whom it has caught up with may have been an island.
+		return
+	}
+	p.roll.announcer.Serve(open)
+	if !p.repairer.CaughtUp() {
+		p.repairer.Review()
+	}
+	// A peer that is killed soon after joining, or after the network has grown, should not have to fetch it all again.
+	cameOfAge := p.roll.savedYoung && !p.roll.young()
+	if cameOfAge || p.roll.outgrown(p.env.Now()) {
+		p.roll.savedAt = p.env.Now()
+		p.roll.save()
 	}
 }
 

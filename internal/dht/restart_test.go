@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -88,5 +89,26 @@ func TestASilentMemberThatAsksSomethingIsAskedAgain(t *testing.T) {
 	away.request(n.contact, &wire.Ping{})
 	if w.run(4 * oneWay); n.table.Silent(away.contact.Position) {
 		t.Fatal("it is still passed over")
+	}
+}
+
+func TestAMemberThatHasToJoinAgainSignsNothingUntilItServes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	member, owner := w.closest(content(0))[0], w.farthest(content(0))[0]
+	tap := w.wiretap()
+	w.tap = func(from *node, d Datagram) bool {
+		if from != member {
+			return true
+		}
+		_, p := tap.open(from, d)
+		_, comparesLists := rpc.BodyOf[*wire.Sync](p)
+		return !comparesLists
+	}
+	member.roll.joiner.Join()
+	r := owner.await(owner.Publish(owner.clock(), provide(0)))
+	signed := slices.ContainsFunc(r.Receipts, func(receipt record.Receipt) bool { return receipt.Peer == member.contact.Key })
+	if r.Err != nil || member.Role() != Joining || signed {
+		t.Errorf("the publish ended with %v, and a member that is %v has signed: %t", r.Err, member.Role(), signed)
 	}
 }

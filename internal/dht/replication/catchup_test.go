@@ -296,3 +296,22 @@ func TestAHomeThatHasLostItsDisksGetsTheWholeStoreOfItsLastHolder(t *testing.T) 
 		t.Errorf("%d copies are missing, and %d members name a source", missing(home, records), naming(home, s.point))
 	}
 }
+
+func TestAMemberCatchesUpOnTheKeysOfThoseWhoDieWhileItDoes(t *testing.T) {
+	t.Parallel()
+	s := newCappedScene(200)
+	beyond := slices.IndexFunc(s.nodes, func(n *rpctest.Node) bool { return s.point.Depth(n.Position) < 2 })
+	s.settle(s.nodes[:12])[0].give(s.record)
+	dying, others := s.settle(s.nodes[12:beyond]), s.settle(s.nodes[beyond+1:])
+	h := s.start(s.nodes[beyond])
+	s.shelve(2000, h, others[:1])
+	others[0].Lag = 200 * time.Millisecond // That makes one round last.
+	h.Review()
+	s.Advance(2 * time.Second)
+	for _, gone := range dying {
+		gone.Admits = func(netip.AddrPort) bool { return false }
+	}
+	if took := s.Until(time.Minute, h.CaughtUp); !h.has(s.record) || !h.CaughtUp() {
+		t.Errorf("after %v the 13th closest has duty %d, and the record: %t", took, h.Duty(s.point), h.has(s.record))
+	}
+}

@@ -9,14 +9,10 @@ import (
 
 // Most of a peer's neighbours may be liars, or have lost their disks too, so it is not enough that most are through.
 // A round goes on while any one neighbour who has caught up is filling the peer. A liar can sign records without end,
-// so that counts only for a time after the peer has fallen behind.
+// so that counts only for longestWait after the peer has fallen behind. If readers need the peer sooner, it lags.
 
-const (
-	// neededWait is that time for a peer that came with nothing, if readers need it. Otherwise it is longestWait.
-	neededWait = 3 * time.Minute
-	// A neighbour has stopped filling the peer after fillGap in which it has given no news, or had no more.
-	fillGap = 20 * time.Second
-)
+// A neighbour has stopped filling the peer after fillGap in which it has given no news, or had no more.
+const fillGap = 20 * time.Second
 
 // noteFilling takes a neighbour who has given news, and has more.
 func (r *Repairer) noteFilling(with wire.Contact) {
@@ -47,9 +43,9 @@ func (r *Repairer) attemptWith(with wire.Contact) *attempt {
 	return r.catchUp.round.attemptWith(with)
 }
 
-// fills reports whether a neighbour is filling the peer, which has not yet been behind for limit.
-func (r *Repairer) fills(this *round, a *attempt, limit time.Duration) bool {
-	if r.catchUp.done || r.env.Since(r.catchUp.fell) >= limit {
+// fills reports whether a neighbour is filling the peer.
+func (r *Repairer) fills(this *round, a *attempt) bool {
+	if r.catchUp.done || r.env.Since(r.catchUp.fell) >= longestWait {
 		return false
 	}
 	// A peer that has kept its store lacks little, and believes a quorum. So a few liars cannot draw out every restart.
@@ -60,8 +56,8 @@ func (r *Repairer) fills(this *round, a *attempt, limit time.Duration) bool {
 }
 
 // filling reports whether any neighbour fills the peer.
-func (r *Repairer) filling(this *round, limit time.Duration) bool {
-	return slices.ContainsFunc(this.neighbours, func(a *attempt) bool { return r.fills(this, a, limit) })
+func (r *Repairer) filling(this *round) bool {
+	return slices.ContainsFunc(this.neighbours, func(a *attempt) bool { return r.fills(this, a) })
 }
 
 // resumeFilling has another session follow one that was cut short. If that brought nothing, the neighbour has most

@@ -60,7 +60,7 @@ func TestLiarsWhoShowNothingDoNotOutvoteAFewBusyHolders(t *testing.T) {
 }
 
 // feedWithoutEnd has a member say that it has caught up, and answer each Pull just in time with "more".
-// Every fourth reply has a new record, which keeps the session in credit.
+// Every fourth reply has a new record with an old date, which keeps the session in credit.
 func (s *scene) feedWithoutEnd(liar *rpctest.Node) {
 	pointOf := func(k record.Key) keyspace.Point { return k.Point(liar.Env.Network, 0) }
 	var keys []record.Key
@@ -80,7 +80,7 @@ func (s *scene) feedWithoutEnd(liar *rpctest.Node) {
 			pulled := &wire.Pulled{More: true}
 			next := slices.IndexFunc(keys, func(k record.Key) bool { return pointOf(k) > m.Scope.First.Point })
 			if next >= 0 && pulls[q.Asker()]%4 == 0 {
-				pulled.Copies = []wire.Store{{Record: liar.Sign(keys[next], 0)}}
+				pulled.Copies = []wire.Store{{Record: liar.Sign(keys[next], 15*time.Minute)}}
 			}
 			q.Reply(pulled)
 		}
@@ -89,7 +89,8 @@ func (s *scene) feedWithoutEnd(liar *rpctest.Node) {
 
 func TestLiarsWhoAlwaysHaveMoreHoldAMemberBackOnlyForAWhile(t *testing.T) {
 	t.Parallel()
-	for emptied, limit := range map[int]time.Duration{1: longestWait, 5: neededWait} {
+	const limit = longestWait
+	for _, emptied := range []int{1, 5} {
 		s := newSlowScene(7)
 		s.settle(s.nodes[emptied:5])
 		for _, liar := range s.nodes[5:] {

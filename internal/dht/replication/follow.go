@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -55,7 +56,9 @@ func (s *source) mayOweAnywhere() { s.owes, s.where = true, wire.Filter{} }
 // joined through is named at once: it is the likeliest to hold its keys, and to be overloaded by other newcomers.
 func (ss *sources) suspect(member keyspace.Point) {
 	if s := ss.find(member); s != nil {
-		s.mayOweAnywhere()
+		if s.misses == 0 { // Otherwise it has been silent since it said what it owes.
+			s.mayOweAnywhere()
+		}
 		return
 	}
 	s := ss.hear(member, 0)
@@ -69,6 +72,9 @@ func (ss *sources) suspect(member keyspace.Point) {
 func (ss *sources) unfinished(neighbour keyspace.Point, o Outcome) {
 	s := ss.hear(neighbour, firstPause)
 	s.shares, s.radius = true, o.Radius
+	if o.Compared {
+		s.count, s.counted = o.Count, o.Asked
+	}
 }
 
 // finished takes a neighbour with which a session has ended and left nothing.
@@ -82,6 +88,9 @@ func (ss *sources) finished(neighbour keyspace.Point) {
 // before that it owes those, it is soon asked again what it does.
 func (ss *sources) offered(holder keyspace.Point, listed []wire.Listing) {
 	s := ss.hear(holder, firstPause)
+	if ss.missedAmong(listed) > 0 {
+		s.lastNews = ss.r.env.Now()
+	}
 	if !s.offered {
 		s.offered, s.firstOffer = true, ss.r.env.Now()
 	}
@@ -102,13 +111,16 @@ func (ss *sources) gave(holder wire.Contact, r record.Record) {
 	}
 	s := ss.hear(holder.Position, 0)
 	s.given++
+	if ss.r.missed(r.Issued()) {
+		s.lastNews = ss.r.env.Now()
+	}
 	if r.Owner() != holder.Key {
 		s.gave = ss.r.env.Now()
 	}
 }
 
-// returned has a source that answers again, has moved or is listed at last asked at once.
-func (ss *sources) returned(member keyspace.Point) {
+// askNow is for a source that has fallen silent, answers again, has moved or is listed at last.
+func (ss *sources) askNow(member keyspace.Point) {
 	if s := ss.find(member); s != nil && s.turn.Running() {
 		s.pause = firstPause
 		ss.r.env.Reset(&s.turn, 0)
@@ -135,7 +147,7 @@ func (ss *sources) hear(position keyspace.Point, firstTurn time.Duration) *sourc
 		ss.r.env.Reset(&s.turn, firstTurn)
 	}
 	if s.misses >= maxMisses {
-		ss.returned(position)
+		ss.askNow(position)
 	}
 	s.heard, s.misses = ss.r.env.Now(), 0
 	return s
@@ -171,11 +183,12 @@ func (ss *sources) ask(s *source) {
 		s.busy = busy(reply)
 		switch {
 		case reply == nil:
-			if s.misses == 0 {
+			likelyDead := !ss.silent(s) && r.gone(s.position)
+			if s.misses == 0 || likelyDead {
 				s.pause = firstPause
 			}
-			s.misses++
-		case s.busy:
+			s.misses, s.hadMore = s.misses+1, ss.hadMore(s)
+		case s.busy, !ok && slices.ContainsFunc(s.owed, r.wants): // One that restarts has no place at first.
 			s.heard, s.misses = r.env.Now(), 0
 		case !ok:
 			s.owes, s.shares = false, false
@@ -183,6 +196,8 @@ func (ss *sources) ask(s *source) {
 			s.heard, s.misses = r.env.Now(), 0
 			s.shares, s.radius = s.shares && shares(compared), compared.Radius
 			s.told(compared, radius)
+			more := s.shares || ss.owesMissed(s)
+			s.filler = s.filler && more
 		}
 		if !ok || !s.shares || r.overfeeds(member) {
 			ss.endTurn(s, given)
@@ -198,9 +213,28 @@ func (ss *sources) ask(s *source) {
 	})
 }
 
+// hadMore reports whether a source last had more copies to pull than the peer has by now, from anyone.
+func (ss *sources) hadMore(s *source) bool {
+	r := ss.r
+	view := storage.View{
+		Store: r.server.Store, Clock: r.env.Now(),
+		Ours:   keyspace.Ball{Centre: r.env.Self.Position, Radius: s.counted},
+		Theirs: keyspace.Ball{Centre: s.position, Radius: s.radius},
+	}
+	count := s.count
+	if kept := r.radius; kept < s.counted {
+		// The peer no longer pulls the rest, and can only guess how many of them were within what it keeps.
+		view.Ours.Radius, count = kept, int(float64(count)*float64(kept)/float64(s.counted)*3/4)
+	}
+	return s.shares && view.Count(wire.Everything, count) < count
+}
+
 // endTurn drops a source that has no more, or sets its next turn. given is its count when this one began.
 func (ss *sources) endTurn(s *source, given int) {
 	r := ss.r
+	if r.lags() {
+		r.env.After(0, r.Review)
+	}
 	if over := !s.owes && !s.shares; over || r.env.Since(s.heard) >= forgetAfter {
 		ss.drop(s)
 		return
@@ -211,11 +245,17 @@ func (ss *sources) endTurn(s *source, given int) {
 	if ss.there(s) {
 		s.pause = min(s.pause, longestPause)
 	}
+	if r.lags() && ss.fills(s) && !ss.owesMuch(s) {
+		s.pause = min(s.pause, secondLook)
+	}
 	if ss.find(s.position) == s {
 		r.env.Reset(&s.turn, r.env.Jitter(s.pause))
 	}
 	s.pause = min(3*s.pause, forgetAfter/2)
 }
+
+// wants reports whether the peer should hold a version, and does not.
+func (r *Repairer) wants(l wire.Listing) bool { return r.Ball().Has(l.Point) && r.server.Lacks(l) }
 
 func (r *Repairer) isBootstrap(position keyspace.Point) bool {
 	return slices.ContainsFunc(r.Bootstrap(), func(c wire.Contact) bool { return c.Position == position })

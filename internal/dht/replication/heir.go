@@ -161,7 +161,7 @@ func (h *heir) next() {
 	if h.polling || h.timer.Running() || h.idle && h.changes == h.server.Changes() {
 		return
 	}
-	if !h.CaughtUp() || h.ep.Defers() || h.budget.TokensAt(h.env.Now()) < 1 {
+	if !h.catchUp.done || h.ep.Defers() || h.budget.TokensAt(h.env.Now()) < 1 {
 		h.env.Reset(&h.timer, pollDelay)
 		return
 	}
@@ -379,11 +379,9 @@ func (r *Repairer) ServeRecall(q *rpc.Inquiry, m *wire.Recall) {
 		q.Refuse(wire.BadWork)
 		return
 	}
-	stray := !r.Ball().Has(m.Point)
 	r.server.Charge(func() {
 		copies := r.server.At(m.Point)
-		if len(copies) == 0 || r.heir.abstains(m, copies) ||
-			stray && r.heir.firstArrival(m.Point) == storage.Astray || !stray && r.Duty(m.Point) < storage.Unsure {
+		if len(copies) == 0 || r.heir.abstains(m, copies) || !r.hasTended(m.Point) {
 			q.Refuse(wire.CatchingUp)
 			return
 		}
@@ -393,6 +391,14 @@ func (r *Repairer) ServeRecall(q *rpc.Inquiry, m *wire.Recall) {
 		}
 		q.Reply(reply)
 	})
+}
+
+// hasTended reports whether the peer keeps a key that it holds up to date, or did before it handed that over.
+func (r *Repairer) hasTended(point keyspace.Point) bool {
+	if r.Ball().Has(point) {
+		return r.fullDuty(point) >= storage.Unsure
+	}
+	return r.heir.firstArrival(point) != storage.Astray
 }
 
 // recalled returns up to n of the copies that m asks about.

@@ -73,9 +73,7 @@ func (r *Repairer) gone(member keyspace.Point) bool {
 
 // Noticed takes a member that has joined, has moved, answers again, or has fallen silent.
 func (r *Repairer) Noticed(position keyspace.Point, silent bool) {
-	if !silent {
-		r.sources.returned(position)
-	}
+	r.sources.askNow(position)
 	if !r.catchUp.done || r.env.Self.Position.To(position) > r.watched() {
 		return
 	}
@@ -149,7 +147,9 @@ func (r *Repairer) welcome(position keyspace.Point) {
 	if !r.mayPrompt() {
 		return
 	}
-	if c, listed := r.members.ContactAt(position); listed && position != r.env.Self.Position {
+	// Most newcomers among the watched share no keys with the peer. One who was cut off may have taken some over.
+	mayShare := r.Ball().Hull().Has(position) || !r.members.Junior(position)
+	if c, listed := r.members.ContactAt(position); listed && mayShare && position != r.env.Self.Position {
 		r.enqueue(c)
 	}
 	r.Review()

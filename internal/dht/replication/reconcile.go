@@ -43,6 +43,31 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 	})
 }
 
+// In a store of less than largeStore bytes, a whole session is hardly dearer than one Pull.
+const largeStore = 1 << 20
+
+// pullBack takes a neighbour whose Pull has listed a copy that we lack, and who was sent so many. In a large store it
+// takes several comparisons to find one copy, so we begin where the neighbour's have ended. A whole session follows
+// only if there is a sign of more.
+func (r *Repairer) pullBack(with wire.Contact, scope wire.Scope, sent int) {
+	account, _ := r.accounts.Get(with.Key)
+	free := r.sessions < maxSessions && !r.env.Now().Before(account.resting)
+	if sent > 1 || r.server.Bytes() < largeStore || !free {
+		r.enqueue(with)
+		return
+	}
+	s := r.newSession(with, scope.Tier, false)
+	s.Confine(r.env.Now(), scope)
+	r.sessions++
+	r.drive(with, s, func(o Outcome) {
+		r.sessions--
+		if o.News > 1 {
+			r.enqueue(with)
+		}
+		r.startSessions()
+	})
+}
+
 func (r *Repairer) newSession(with wire.Contact, tier uint8, patient bool) *Session {
 	view := storage.View{Store: r.server.Store, Ours: r.Ball(), Theirs: keyspace.Ball{Centre: with.Position}, Salt: r.env.Rand.Uint64(), Tier: tier}
 	s := NewSession(r.env.Now(), view, r.env.Rand, &r.pulls)
@@ -120,6 +145,9 @@ func (r *Repairer) takePulled(s *Session, asked *wire.Pull, pulled *wire.Pulled,
 			this.unwritten = this.unwritten || errors.Is(err, disk.ErrFailed)
 			if fresh {
 				this.fetched += len(pulled.Copies[i].Record.Signed())
+			}
+			if fresh && r.missed(pulled.Copies[i].Record.Issued()) {
+				this.recovered++
 			}
 		}
 	}

@@ -73,6 +73,10 @@ type source struct {
 	// owes says that it may have copies to hand over. shares says that it may have more to pull, within radius.
 	owes, shares bool
 	radius       keyspace.Distance
+	// count is how many it had to pull, as far from the peer as counted. hadMore is set when it misses a call.
+	count   int
+	counted keyspace.Distance
+	hadMore bool
 	// owed are some of the versions that it last said it had to hand over.
 	owed []wire.Listing
 	// where passes the points of all of them, as far from the peer as it was asked about.
@@ -80,8 +84,11 @@ type source struct {
 	asked keyspace.Distance
 	// offered says that it has listed versions that the peer lacked, and bootstrap that the peer has joined through it.
 	offered, bootstrap bool
-	// added is when it was, and firstOffer when offered was set.
-	added, firstOffer time.Time
+	// added is when it was, firstOffer when offered was set, and lastNews when it last listed or gave a version
+	// that the peer had missed.
+	added, firstOffer, lastNews time.Time
+	// filler says that it had records which the peer had missed when the last round ended, and has had ever since.
+	filler bool
 	// heard is when it last spoke, or else when it was added, and misses counts the calls that it has missed since.
 	heard  time.Time
 	misses int
@@ -117,7 +124,8 @@ func (ss *sources) name(point keyspace.Point) (named []wire.Source) {
 	for _, s := range relevant {
 		// A holder that has just come on is ahead of its announcement, and has no address that can be trusted.
 		if member, listed := r.contactAt(s.position); listed && len(named) < wire.MaxSources {
-			named = append(named, wire.Source{Contact: member, Needed: ss.needed(s)})
+			indispensable := ss.indispensable(s)
+			named = append(named, wire.Source{Contact: member, Needed: ss.needed(s), Indispensable: indispensable})
 		}
 	}
 	return named
@@ -185,7 +193,8 @@ func (ss *sources) tick() {
 // neededSinceStart reports whether the peer would still be catching up from a source, if it could tell that this is
 // no liar. No stranger can start that time again.
 func (ss *sources) neededSinceStart(s *source) bool {
-	if !ss.r.CaughtUp() {
+	lagsFor := ss.r.lags() && ss.fills(s)
+	if !ss.r.catchUp.done || lagsFor {
 		return true
 	}
 	if ss.footing == amongSettled || s.added.Sub(ss.caughtUp) >= settlingTime {
@@ -227,8 +236,15 @@ func (ss *sources) lately(s *source) int {
 
 // covers reports whether a source may have a record at point, and is worth a reader's request.
 func (ss *sources) covers(s *source, point keyspace.Point) bool {
-	shared := s.shares && s.position.To(point) <= s.radius
-	return (shared || ss.mayOwe(s, point)) && ss.there(s)
+	shared, owed := s.shares && s.position.To(point) <= s.radius, ss.mayOwe(s, point)
+	if ss.silent(s) {
+		// After an accident many have died as sources, so each is missed only for what it has shown to have.
+		shared, owed = shared && s.hadMore, s.owes && s.where.Passes(point)
+	}
+	if !shared && !owed {
+		return false
+	}
+	return ss.there(s)
 }
 
 // mayOwe reports whether a source may have a copy to hand over at point. In a busy network most holders have a few.
@@ -236,12 +252,23 @@ func (ss *sources) mayOwe(s *source, point keyspace.Point) bool {
 	return s.owes && (s.where.Passes(point) || ss.r.env.Self.Position.To(point) > s.asked)
 }
 
+// silent reports whether a source has missed too many requests in a row. Calls alone take half a minute to show that.
+func (ss *sources) silent(s *source) bool {
+	if s.misses == 0 {
+		return false
+	}
+	missed, _ := ss.r.table.Misses(s.position)
+	return s.misses >= maxMisses || missed > maxMisses
+}
+
 // there reports whether a source answers, or may only be paused and have records that nobody else has brought.
 func (ss *sources) there(s *source) bool {
-	if s.misses < maxMisses {
+	if !ss.silent(s) {
 		return true
 	}
-	undelivered := s.shares || len(s.owed) == 0 || slices.ContainsFunc(s.owed, ss.r.server.Lacks)
+	spoke := s.offered || s.busy
+	untold, unpulled := s.owes && spoke && len(s.owed) == 0, s.shares && s.hadMore
+	undelivered := untold || unpulled || slices.ContainsFunc(s.owed, ss.r.wants)
 	return s.given > 0 && undelivered && ss.needed(s)
 }
 
@@ -252,7 +279,7 @@ func (ss *sources) need(point keyspace.Point) bool {
 
 // complete reports whether the peer has all that there is at a point, as far as it knows.
 func (r *Repairer) complete(point keyspace.Point) bool {
-	return r.Duty(point) == storage.Replica && !r.sources.need(point)
+	return r.fullDuty(point) == storage.Replica && !r.sources.need(point)
 }
 
 // unsettled reports whether the peer needs any source.
