@@ -29,6 +29,6 @@
 | Its case | Now |
 |---|---|
 | All are gone, or 20 keep silent | `TestAKeyWhoseEldersAreGoneIsFoundOnceItsCrowdIsNoLongerNew` wants a time-out while the crowd is junior, and the same answer within 5 s afterwards. **That is less strict about availability** |
-| Ten liars seem busy | `TestAKeyIsFoundBesideANewCrowdThoughMostOfItsEldersAreGoneOrLie` has 10 and 11 of 24, and 27 of 40. It also has 14 silent of 24. Its salted homes have the older version, where they had the newer |
+| Ten liars seem busy | `TestAKeyIsFoundBesideANewCrowdThoughMostOfItsEldersAreGoneOrLie` has 10 and 11 of 24, and 19 of 40. It had 27 at 19b56eda, until a second reader showed that 13 placed IDs could then speak for 24 busy elders. It also has 14 silent of 24. Its salted homes have the older version, where they had the newer |
 
 Of the third check's histories, the suite has up to 12 replayers beside busy elders, and up to 9 beside silent ones. **With 13 and with 10 the reader still gets the older version.** Those are the mirror images of the last row.

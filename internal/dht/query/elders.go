@@ -49,7 +49,7 @@ func (s *search) wait(home *lookup.Lookup) time.Duration {
 // An attendance is how the elders have replied.
 type attendance struct {
 	known bool
-	// expected is their number, but no more than a home's usual one, since the rest may have been placed there.
+	// expected is their number, less the silent beyond a home's usual size, who may have been placed there.
 	expected, answered, refused int
 }
 
@@ -68,6 +68,10 @@ func (s *search) attendance(home *lookup.Lookup) attendance {
 		} else if outcome == lookup.Refused {
 			a.refused++
 		}
+	}
+	if home.Crowded() {
+		// Liars who say that they are busy can then hold readers up, but only while their crowd is new.
+		a.expected = max(a.expected, a.answered+a.refused)
 	}
 	return a
 }

@@ -101,7 +101,7 @@ func TestNoOldVersionComesWhileANewCrowdKeepsTheHonestEldersFromAnswering(t *tes
 		honest            string
 		elders, replayers int
 	}{
-		{"busy", 24, 0}, {"busy", 24, 8}, {"busy", 24, 9}, {"busy", 24, 12}, {"busy", 40, 12},
+		{"busy", 24, 0}, {"busy", 24, 8}, {"busy", 24, 9}, {"busy", 24, 12}, {"busy", 40, 12}, {"busy", 40, 20},
 		{"silent", 24, 0}, {"silent", 24, 5}, {"silent", 24, 9}, {"silent", 40, 9},
 	} {
 		s := withHomeOf(c.elders)
@@ -121,7 +121,7 @@ func TestAKeyIsFoundBesideANewCrowdThoughMostOfItsEldersAreGoneOrLie(t *testing.
 	for _, c := range []struct {
 		others         string
 		elders, honest int
-	}{{"busy", 24, 14}, {"busy", 24, 13}, {"busy", 40, 13}, {"silent", 24, 10}, {"silent", 40, 10}, {"silent", 15, 6}} {
+	}{{"busy", 24, 14}, {"busy", 24, 13}, {"busy", 40, 21}, {"silent", 24, 10}, {"silent", 40, 10}, {"silent", 15, 6}} {
 		s := withHomeOf(c.elders)
 		older, newer := s.versions(3)
 		s.hold(s.nodes, older...)
