@@ -57,9 +57,10 @@ type Config struct {
 	OnSaved func(record.Record, []record.Receipt)
 	// StoreSize is the quota if Disk can keep records out of memory, or 0 for dht.DefaultStoreSize.
 	StoreSize int
-
-	// alarm is set by tests on virtual time.
-	alarm alarm.Alarm
+	// QuietAlarm has deadlines kept by alarm.Quiet, which saves an idle process an eighth of its time. It is off for
+	// tests on virtual time, and for a benchmark whose process never sleeps, where it costs as much.
+	// See journal/waking.md.
+	QuietAlarm bool
 }
 
 // A Socket is a udp.Socket, or a benchmark's that delays and loses datagrams.
@@ -136,8 +137,8 @@ func Start(cfg Config) (_ *Driver, err error) {
 
 	ctx, cancel := context.WithCancel(context.Background())
 	d.cancel, d.close = cancel, sync.OnceValue(d.shutDown)
-	d.alarm, d.logger = cfg.alarm, newLogbook(cfg.Logger)
-	if d.alarm == nil {
+	d.alarm, d.logger = alarm.Portable(), newLogbook(cfg.Logger)
+	if cfg.QuietAlarm {
 		d.alarm = alarm.Quiet()
 	}
 	d.wake()

@@ -21,7 +21,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
-	"github.com/lanternway/lanternway/internal/host/alarm"
 	"github.com/lanternway/lanternway/internal/host/store"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
@@ -105,7 +104,6 @@ func start(t *testing.T, cfg Config) *Driver {
 	t.Helper()
 	cfg.Rules, cfg.Logger = network.Rules{MaxLifetime: time.Hour, Private: true}, cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Identity.Position = func() identity.ID { id, _ := cfg.Rules.Puzzle.Try(cfg.Identity.Secret.Key()); return id }().Position
-	cfg.alarm = alarm.Portable()
 	d, err := Start(cfg)
 	if err != nil {
 		t.Fatal(err)
