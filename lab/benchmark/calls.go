@@ -29,6 +29,8 @@ const (
 	singleKeys, sharedKeys = 1000, 10
 	// listKeys is the length of a list that is given to a command.
 	listKeys = 1000
+	// publishers are at work at once, since each publish spends most of its time waiting.
+	publishers = 32
 	// crowdOfCallers all call one node at once.
 	crowdOfCallers = 300
 	// afterglow is how long the nodes' work after a case still counts as part of it.
@@ -99,10 +101,10 @@ func (s *callSeries) run(ctx context.Context, program, dir string) error {
 
 func (s *callSeries) cases(ctx context.Context) []callCase {
 	cases := []callCase{
-		{name: "http publish", calls: singleKeys, callers: askers, needed: true, call: func(i int) error {
+		{name: "http publish", calls: singleKeys, callers: publishers, needed: true, call: func(i int) error {
 			return s.provide(ctx, s.node(i), i%nodes, s.single[i])
 		}},
-		{name: "http publish shared", calls: sharedKeys * topProviders, callers: askers, needed: true,
+		{name: "http publish shared", calls: sharedKeys * topProviders, callers: publishers, needed: true,
 			call: func(i int) error {
 				return s.provide(ctx, s.node(i/sharedKeys), i/sharedKeys, s.shared[i%sharedKeys])
 			}},
