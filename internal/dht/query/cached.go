@@ -44,6 +44,8 @@ const (
 type detour struct {
 	// groups is how many there are to choose from, or 0 if the reading has not been diverted.
 	groups int
+	// open is how many of them were in use by then.
+	open int
 	// rush says that readers come so fast that an idle group will soon have been asked enough to fill.
 	rush bool
 	// stays says that the reader does not go home just because groups fail it. There would be too many who did.
@@ -61,6 +63,8 @@ type detour struct {
 	// group is the lookup of the latest, and warm how many had the page when it was last retried.
 	group *lookup.Lookup
 	warm  int
+	// visited is when that was begun.
+	visited time.Time
 }
 
 // MostGroups returns how many groups a key may have in a network of the given size. In a small one, they would be the holders again.
@@ -142,7 +146,7 @@ func (g *Reading) mayDivert() bool {
 // divert picks a group at random, and asks it as soon as it is open.
 func (g *Reading) divert(advice wire.Advice) {
 	d, open := &g.detour, min(int(advice.Open), maxGroups)
-	d.groups, d.rush = groupsBy(advice), advice.Needed > 0
+	d.groups, d.open, d.rush = groupsBy(advice), open, advice.Needed > 0
 	// The number of groups grows with the root of the number of readers, so this lets as many go home as the least hot key has.
 	d.stays = d.rush || g.env.Rand.IntN(d.groups*d.groups) >= MinGroups*MinGroups
 	d.mayShift = advice.Needed < advice.Open && open >= MinGroups
@@ -164,7 +168,7 @@ func (g *Reading) visitGroup(slot int) {
 	if g.home != nil {
 		size, advisers, declined = g.home.Size(), g.home.Advisers(), g.home.Declined()
 	}
-	d.slot, d.warm = slot, 0
+	d.slot, d.warm, d.visited = slot, 0, g.env.Now()
 	if g.tally.page.After == 0 {
 		g.tally.page.Salt = SaltAt(g.env.Now(), slot)
 	}
@@ -172,7 +176,7 @@ func (g *Reading) visitGroup(slot int) {
 		// Sybils have their pages ready while honest caches are still filling.
 		Enough: func(*lookup.Lookup) bool {
 			warm, filling, idle := g.tally.caches()
-			return mostlyWarm(warm, filling+idle)
+			return mostlyWarm(warm, filling+idle) && !g.awaitsFills()
 		},
 		Advisers: advisers,
 		Declined: declined,
@@ -216,6 +220,9 @@ func (g *Reading) shiftIfCold() bool {
 
 // retryGroup reports whether a group that has no quorum yet is worth asking again.
 func (g *Reading) retryGroup(round int) bool {
+	if g.awaitsFills() {
+		return true
+	}
 	warm, filling, idle := g.tally.caches()
 	progress := round == 0 || warm > g.detour.warm || filling > warm
 	g.detour.warm = warm

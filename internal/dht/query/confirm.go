@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 )
@@ -14,8 +15,12 @@ import (
 // fewLacking caches without the page are hardly ever all the honest ones who answer, however many IDs have been placed.
 const fewLacking = 3
 
-// sureLead is the lead that several groups must add up to. One by itself needs that of a quorum.
-const sureLead = 16
+// One such group needs the lead of a quorum, or clearLead after the reader has met cold ones.
+// Several must add up to sureLead.
+const clearLead, sureLead = 15, 16
+
+// fillTime is how long a fill takes while a crowd of readers is arriving.
+const fillTime = time.Second
 
 // A confirmation is what the groups that a reader has settled on add up to. The zero value is ready.
 type confirmation struct {
@@ -29,6 +34,9 @@ type confirmation struct {
 func (c *confirmation) add(salt uint32, warm, lacking int) (sure bool) {
 	if lacking == 0 {
 		return true // Every honest cache that was heard has the page, as in a home.
+	}
+	if lacking <= fewLacking && warm-lacking >= clearLead {
+		return true
 	}
 	if slices.Contains(c.salts, salt) {
 		return false
@@ -54,10 +62,27 @@ func (g *Reading) confirmed() bool {
 	return g.detour.confirmation.add(g.tally.page.Salt, warm, filling+idle)
 }
 
+// awaitsFills reports whether a group in doubt is worth waiting in. During a rush the others have no room to spare, and
+// it costs far less to ask again those who are filling.
+func (g *Reading) awaitsFills() bool {
+	d := &g.detour
+	warm, filling, idle := g.tally.caches()
+	if !d.rush || filling == 0 || g.env.Since(d.visited) >= fillTime {
+		return false
+	}
+	trial := confirmation{salts: slices.Clone(d.confirmation.salts), lead: d.confirmation.lead}
+	return mostlyWarm(warm, filling+idle) && !trial.add(g.tally.page.Salt, warm, filling+idle)
+}
+
 // askFurtherGroup goes on to a group that has not been counted, or home if there is none. A later page has only one.
+// It prefers those that are open, since one that is asked before its turn adds to the holders' load.
 func (g *Reading) askFurtherGroup() {
 	d := &g.detour
-	slots := slices.DeleteFunc(g.env.Rand.Perm(d.groups), func(slot int) bool {
+	slots := g.env.Rand.Perm(d.open)
+	for slot := d.open; slot < d.groups; slot++ {
+		slots = append(slots, slot)
+	}
+	slots = slices.DeleteFunc(slots, func(slot int) bool {
 		return slices.Contains(d.confirmation.salts, SaltAt(g.env.Now(), slot))
 	})
 	if len(slots) == 0 || g.tally.page.After > 0 || g.overdue() {
