@@ -77,7 +77,8 @@ func (l *Lookup) mostAnswered() bool {
 	controls := l.trail.controls
 	lead := 2 * (2*countAnswers(controls) - len(controls))
 	if l.lists.ofAge || len(controls) < routing.Paths/2 {
-		most := lead + 2*l.members.heardIn(keyspace.Ball{Radius: keyspace.Everywhere}) - 1
+		// Our own list is a fair sample by itself, so controls that a thin uplink has dropped do not count against it.
+		most := max(lead, 0) + 2*l.members.heardIn(keyspace.Ball{Radius: keyspace.Everywhere}) - 1
 		return most >= 0 && !l.members.moreThan(most)
 	}
 	// If only liars have given lists, all whom they name answer. It then shows only in how few of them are in the home.
@@ -121,7 +122,7 @@ func (l *Lookup) expectedRate() float64 {
 	if justFallen(&ep.Gauge) || l.plentyAnswerLate() {
 		return usual
 	}
-	least := min(usual, alive-rpc.Plenty)
+	least := min(usual, rpc.Plenty, alive-rpc.Plenty)
 	if alive > 0.5 && age < rpc.ReplyWait {
 		least = min(usual, 0.5) // New polls take that long to show a fall.
 	}
