@@ -155,6 +155,19 @@ func (r *Row) Amend(writer record.Writer, offers []Offer) {
 	}
 }
 
+// WithEarlier returns r with an offer of the user's in place of the one that has replaced it, to draft a version of.
+// That is as if the version had been signed in between. So it reports false once anything has been signed or learned
+// that ranks as high, or the user has withdrawn.
+func (r *Row) WithEarlier(w Word) (Row, bool) {
+	spoken := max(record.EditOf(r.Top), r.Word(record.Everyone).Edit)
+	if w.undated || w.Edit <= spoken || w.Edit >= r.Word(record.User).Edit {
+		return Row{}, false
+	}
+	earlier := *r
+	earlier.put(w)
+	return earlier, true
+}
+
 // TakeBack undoes the user's last word, which was signed and has not been saved. before is the row as it was.
 // If anything stands without that word, it is said again, since any one copy of the failed version would end it.
 func (r *Row) TakeBack(before *Row, date Date, s Setting) {

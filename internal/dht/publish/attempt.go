@@ -53,6 +53,9 @@ type attempt struct {
 	// call is the number of the user's call, or 0 if the attempt is from the backlog. intent is what that asked for.
 	call   uint64
 	intent Intent
+	// word is the renewed offer that it has said, and earlier the call before it if that may still be waiting.
+	word    ledger.Word
+	earlier *attempt
 	// These are for a call for once: its trial, what it has said there, and whether it has asked what came before.
 	trial    *trial
 	offers   []ledger.Offer
@@ -63,8 +66,9 @@ type attempt struct {
 	// lot is set if the version travels with others, and has no offer of its own.
 	lot *lot
 
-	deadline timer.Timer
-	tries    int
+	// wait runs while the peer does not know the time or its address.
+	wait, deadline timer.Timer
+	tries          int
 	// stop ends whatever the attempt has out.
 	stop func()
 	// record is zero until there is a version to offer.
@@ -90,6 +94,7 @@ func (a *attempt) start(done func(Outcome)) {
 	}
 	a.p.reconsider(a.entry)
 	a.done, a.deadline.Fire = done, func() { a.fail(a.p.TimedOut()) }
+	a.wait.Fire = a.try
 	a.p.env.Reset(&a.deadline, max(Deadline-a.job.Waited, 0))
 	a.try()
 }
@@ -109,8 +114,9 @@ func (a *attempt) try() {
 	case e.ClockIsOff():
 		a.fail(ErrClock)
 	case p.Alone(), !e.ClockIsAgreed(), a.awaitsAddress():
-		e.After(waitGap, a.try)
+		e.Reset(&a.wait, waitGap)
 	default:
+		a.letEarlierSign()
 		a.choose()
 	}
 }
@@ -148,13 +154,12 @@ func (a *attempt) choose() {
 		p.reconsider(e)
 	}
 	usable := !a.record.IsZero() && !a.stale() && !a.refuted
-	overtaken := a.call > 0 && a.call < e.lastCall
 	switch {
-	case a.call == 0 && e.current != a, overtaken && !usable:
+	case a.call == 0 && e.current != a:
 		a.fail(errOvertaken)
-	case overtaken, a.call > 0 && usable && a.record == e.Version:
+	case a.isOvertaken() && usable, a.call > 0 && usable && a.record == e.Version:
 		a.offer()
-	case a.isOnce() && a.mustInquire():
+	case a.isOnce() && !a.isOvertaken() && a.mustInquire():
 		p.Finder.Endpoint.Admit(a.job, a.inquire)
 	case a.call > 0, e.task >= ledger.Renew:
 		a.sign()
@@ -194,12 +199,17 @@ func (a *attempt) sign() {
 		a.fail(err)
 		return
 	}
-	if a.isOnce() {
+	if a.isOnce() && !a.isOvertaken() {
 		a.sayOnce(s)
+	}
+	row, inTime := a.rowToSign()
+	if !inTime {
+		a.fail(errOvertaken)
+		return
 	}
 	// The disk may lack what was signed before this start, and its holders need not be there to say so.
 	forgotten := s.Now.Add(s.MaxLifetime - min(max(p.env.Since(p.started), 0), s.MaxLifetime))
-	draft := e.Draft(s, forgotten)
+	draft := row.Draft(s, forgotten)
 	draft.Key, draft.Owner = e.key, p.env.Self.Key
 	r, err := draft.Sign(p.env.Network, p.env.Keys)
 	if err != nil {
@@ -361,6 +371,7 @@ func (a *attempt) finish(outcome Outcome) {
 	p, e := a.p, a.entry
 	a.job.Over, outcome.Attacked = true, a.attacked
 	a.stop()
+	p.env.Stop(&a.wait)
 	p.env.Stop(&a.deadline)
 	made := outcome.Err == nil || errors.Is(outcome.Err, ErrFewHolders)
 	a.endTrial(made)

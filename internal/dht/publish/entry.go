@@ -35,7 +35,8 @@ type entry struct {
 	// fellShort is the Unix second in which a lot last failed to save it, or 0 if it has had an outcome since.
 	fellShort uint32
 
-	// attempts counts those in progress, of which current began last. lastCall is the number of the user's last call.
+	// attempts counts those in progress, of which current began last.
+	// lastCall is the number of the user's last call that has put its word into the row.
 	attempts int
 	current  *attempt
 	lastCall uint64

@@ -146,14 +146,15 @@ func (p *Publisher) Publish(job *rpc.Job, in Intent, done func(Outcome)) {
 	}
 	e := p.entryFor(in.Key)
 	p.calls++
-	e.lastCall = p.calls
 	a := p.newAttempt(job, e)
 	a.call, a.intent = p.calls, in
+	a.follow(e.current)
 	if in.once() {
 		a.start(done) // It is said only as it is signed. See trial.
 		return
 	}
 	p.say(e, in)
+	e.lastCall, a.word = a.call, e.Word(record.User)
 	before := e.written
 	a.start(done)
 	if !job.Over && e.written == before {

@@ -34,6 +34,7 @@ func (a *attempt) sayOnce(s ledger.Setting) {
 	_, offers := a.intent.word()
 	offers[0].Until = s.Now.Add(a.intent.Lifetime).UnixMilli()
 	e.Label, a.offers, a.trial.last = a.intent.Label, offers, a.call
+	e.lastCall = a.call
 	e.Say(record.User, offers, a.p.date(e))
 }
 
