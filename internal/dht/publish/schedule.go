@@ -266,35 +266,6 @@ func (p *Publisher) Moved() {
 	p.Resume()
 }
 
-// Reoffer has the versions that were signed since a given time offered again, for when their holders may all be gone.
-// It leaves out the new keys in other zones, which cost the most and have no older version to take their place.
-func (p *Publisher) Reoffer(since time.Time) {
-	p.offerSince(since, keyspace.All, rescue, func(e *entry) bool { return !p.isNewAndFar(e) })
-}
-
-// ReofferRest offers again those in a range that Reoffer leaves out, after all other work.
-func (p *Publisher) ReofferRest(since time.Time, r keyspace.Range) {
-	p.offerSince(since, r, precaution, p.isNewAndFar)
-}
-
-// Reinforce offers all such versions again as a precaution, after all other work.
-func (p *Publisher) Reinforce(since time.Time) {
-	p.offerSince(since, keyspace.All, precaution, func(*entry) bool { return true })
-}
-
-func (p *Publisher) isNewAndFar(e *entry) bool {
-	return !e.isContested(p.env.Now()) && !p.Lists(e.point)
-}
-
-func (p *Publisher) offerSince(since time.Time, r keyspace.Range, why repetition, wanted func(*entry) bool) {
-	p.visit(r, nil, func(e *entry) {
-		if e.Stage >= ledger.Findable && e.Version.Issued().After(since) && wanted(e) {
-			e.again = max(e.again, why)
-			p.reconsider(e)
-		}
-	})
-}
-
 // Returned takes a peer that has answered after a silence. It may have missed something.
 func (p *Publisher) Returned(c wire.Contact) {
 	p.departed.heard(p.env.Now(), c)

@@ -125,9 +125,9 @@ func (v *visit) poll(r keyspace.Range, parts int, holders []holder, first int, p
 }
 
 // question divides the rows in a range evenly into parts.
-func (v *visit) question(r keyspace.Range, parts int) *wire.Audit {
-	now, m := v.p.env.Now(), &wire.Audit{Salt: v.p.env.Rand.Uint32()}
-	held := v.p.shelf.in(r, now, func(t traits) bool { return t.held })
+func (a *auditor) question(r keyspace.Range, parts int) *wire.Audit {
+	now, m := a.p.env.Now(), &wire.Audit{Salt: a.p.env.Rand.Uint32()}
+	held := a.p.shelf.in(r, now, func(t traits) bool { return t.held })
 	rows, i := 0, 0
 	for range held {
 		rows++
