@@ -15,8 +15,8 @@ const (
 	silenceSpan = 30 * time.Second
 	// After one, the peer offers again what it signed in the last reofferFor, if too few holders have that.
 	reofferFor = time.Hour
-	// All owners notice a collapse together, and most partitions soon end. So the thorough count for new keys
-	// waits for outageGrace, and then takes one slice of the key space in each sliceGap.
+	// All owners notice a collapse together, and most partitions soon end. So new keys that may still have holders
+	// wait for outageGrace, and then go one slice of the key space in each sliceGap.
 	outageGrace, sliceGap = time.Minute, 15 * time.Second
 	sliceBits             = 4
 	// They are left alone if the collapse has not lasted for that long within outageMemory.

@@ -107,6 +107,8 @@ func (a *attempt) try() {
 	}
 	switch {
 	case a.job.Over:
+	case a.repeat && a.again == spread && a.lot == nil:
+		p.Finder.Endpoint.Admit(a.job, a.spread)
 	case a.repeat:
 		a.offer()
 	case p.Alone() && e.Since(a.began) >= aloneWait:

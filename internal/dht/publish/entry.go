@@ -70,7 +70,8 @@ type repetition uint8
 
 const (
 	noRepeat   repetition = iota
-	precaution            // It may have few holders. That comes after all other work.
+	spread                // Its few holders may all be Sybils. This and the next come after all other work.
+	precaution            // It may have few holders for long.
 	rescue                // Most of its holders are gone.
 )
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -14,15 +15,16 @@ import (
 
 // When many members fall silent at once, a version may have lost all its honest holders before repair could copy it.
 // Nearly always it has not, and all owners notice together. So an owner first counts the holders who still have it,
-// which takes a few packets where an offer among so many silent members takes hundreds.
+// which takes a few dozen packets where an offer among so many silent members takes hundreds.
 
 // recountWindow is how many blocks one recount asks about at once.
 const recountWindow = 8
 
 // Reoffer has the versions that were signed since a given time offered again if too few holders have them.
 //
-// An older version could take the place of an update, so that needs more holders than Sybils could be. A new key needs
-// only a few, and one in another zone is left out, since its holders take a lookup to find. ReofferRest is for those.
+// That is so unless more have them than Sybils could be. On the small side of a partition hardly any home has so many.
+// So a new key, which no older version can take the place of, is only spread if it has a few holders. One in another
+// zone is left out, since its holders take a lookup to find. ReofferRest is for both.
 func (p *Publisher) Reoffer(since time.Time) {
 	(&recount{p: p, since: since, rest: keyspace.All, why: rescue}).next()
 }
@@ -35,17 +37,22 @@ func (p *Publisher) ReofferRest(since time.Time, r keyspace.Range) {
 
 // Reinforce offers all versions that were signed since a given time again, after all other work.
 func (p *Publisher) Reinforce(since time.Time) {
-	p.offerAgain(keyspace.All, precaution, func(e *entry) bool { return e.reachedSince(since) })
+	p.offerAgain(keyspace.All, func(e *entry) repetition {
+		if e.reachedSince(since) {
+			return precaution
+		}
+		return noRepeat
+	})
 }
 
 func (e *entry) reachedSince(since time.Time) bool {
 	return e.Stage >= ledger.Findable && e.Version.Issued().After(since)
 }
 
-func (p *Publisher) offerAgain(r keyspace.Range, why repetition, wanted func(*entry) bool) {
+func (p *Publisher) offerAgain(r keyspace.Range, reason func(*entry) repetition) {
 	p.visit(r, nil, func(e *entry) {
-		if wanted(e) {
-			e.again = max(e.again, why)
+		if why := reason(e); why > e.again {
+			e.again = why
 			p.reconsider(e)
 		}
 	})
@@ -62,38 +69,15 @@ type recount struct {
 	asking int
 }
 
-// A backing is how many holders must have a version for it to be left alone.
-type backing uint8
-
-const (
-	noHolders backing = iota
-	fewHolders
-	plentyOfHolders
-)
-
-// among returns that number for a home of some size.
-func (b backing) among(home int) int {
-	switch b {
-	case noHolders:
-		return 0
-	case fewHolders:
-		return witnesses
-	default:
-		return max(int(math.Ceil(rpc.Plenty*float64(home))), witnesses)
-	}
-}
-
-func (c *recount) needs(e *entry) backing {
+func (c *recount) concerns(e *entry) bool {
 	if !e.reachedSince(c.since) {
-		return noHolders
+		return false
 	}
-	switch update, first := e.isContested(c.p.env.Now()), c.why == rescue; {
-	case first && update, !first && !update:
-		return plentyOfHolders
-	case first && c.p.Lists(e.point):
-		return fewHolders
+	update := e.isContested(c.p.env.Now())
+	if c.why == rescue {
+		return update || c.p.Lists(e.point)
 	}
-	return noHolders
+	return !update
 }
 
 // next begins as many blocks as the window has room for. It pauses after a stride of rows that need nothing.
@@ -109,11 +93,11 @@ func (c *recount) next() {
 	}
 }
 
-// seek looks through a stride of the rest for a row that needs holders.
+// seek looks through a stride of the rest for a row that it concerns.
 func (c *recount) seek() (_ keyspace.Point, found bool) {
 	looked := 0
 	for row := range c.p.shelf.in(c.rest, c.p.env.Now(), nil) {
-		if c.needs(row.entry()) != noHolders {
+		if c.concerns(row.entry()) {
 			return row.point, true
 		}
 		looked++
@@ -135,8 +119,8 @@ func (c *recount) beginBlock(point keyspace.Point) {
 	p.withMembers(job, point, func(members []wire.Contact) {
 		h := &headcount{recount: c, job: job, question: p.auditor.question(r, wire.MaxAuditParts)}
 		h.unasked, h.agree = p.auditor.holdersOf(block, members), make([]int, len(h.question.Parts))
-		h.home = max(len(h.unasked), len(members))
-		h.wanted = c.mostNeeded(r).among(h.home)
+		home := max(len(members), min(int(p.Finder.Directory.Size()), membership.HomeSize))
+		h.wanted = max(int(math.Ceil(rpc.Plenty*float64(home))), witnesses)
 		h.done = func() {
 			p.env.After(mendShare*recountWindow*p.Finder.Endpoint.Takes(sent), func() {
 				c.asking--
@@ -145,13 +129,6 @@ func (c *recount) beginBlock(point keyspace.Point) {
 		}
 		h.ask(h.wanted)
 	})
-}
-
-func (c *recount) mostNeeded(r keyspace.Range) backing {
-	for range c.p.shelf.in(r, c.p.env.Now(), func(t traits) bool { return t.contested || c.why != rescue }) {
-		return plentyOfHolders
-	}
-	return fewHolders
 }
 
 // withMembers calls use with those of a point's home, by the peer's own list or else by others'.
@@ -170,8 +147,8 @@ type headcount struct {
 	job      *rpc.Job
 	question *wire.Audit
 	unasked  []holder
-	// home is how many holders there are, and wanted how many must agree for the rest not to be asked.
-	home, wanted, waiting int
+	// wanted is how many must agree for the rest not to be asked.
+	wanted, waiting int
 	// agree counts those who do, for each part of the question.
 	agree []int
 	done  func()
@@ -209,8 +186,28 @@ func (h *headcount) heard(reply *wire.Packet) {
 func (h *headcount) conclude() {
 	for i, part := range h.question.Parts {
 		if h.agree[i] < h.wanted {
-			h.p.offerAgain(part.Range, h.why, func(e *entry) bool { return h.agree[i] < h.needs(e).among(h.home) })
+			h.p.offerAgain(part.Range, func(e *entry) repetition { return h.remedy(e, h.agree[i]) })
 		}
 	}
 	h.done()
+}
+
+// remedy returns what to do about a version that only so many holders have.
+func (c *recount) remedy(e *entry, holders int) repetition {
+	switch {
+	case !c.concerns(e):
+		return noRepeat
+	case c.why == rescue && holders >= witnesses && !e.isContested(c.p.env.Now()):
+		return spread
+	}
+	return c.why
+}
+
+// spread sends the version once to the members beyond its home, who are the next that readers turn to.
+func (a *attempt) spread() {
+	f, beyond := a.p.Finder, &wire.Find{Point: a.entry.point, Ring: 1}
+	members := f.Directory.List(beyond, f.Endpoint.Families, membership.HomeSize).Contacts
+	a.p.askAll(a.job, members, &wire.Store{Record: a.record}, func(map[wire.Contact]*wire.Packet) {
+		a.finish(Outcome{})
+	})
 }

@@ -92,7 +92,7 @@ func (e *entry) need(s ledger.Setting) Need {
 	n := Need{
 		Kind: e.key.Kind, Point: e.point, Lapses: time.UnixMilli(e.Lapses), Lifetime: lifetime, Backoff: e.backoff,
 		Asked: e.Owed, Renewed: lifetime > 0 && e.Lapses > 0,
-		Spare: e.task == ledger.Nothing && e.current == nil && e.again == precaution,
+		Spare: e.task == ledger.Nothing && e.current == nil && e.again != rescue,
 	}
 	for _, o := range e.Offers(s) {
 		n.Lifetime = max(n.Lifetime, o.Lifetime)
