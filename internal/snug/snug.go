@@ -23,13 +23,16 @@ const (
 type Pages[T any] struct {
 	// All has the pages. The caller may change elements in place.
 	All [][]T
-	// ItemSize returns the length of the item with which rest begins. If it is nil, each element is an item.
+	// ItemSize returns the length of the item with which rest begins. If it is nil, all have the same length, which
+	// is 1 until Recode is called.
 	ItemSize func(rest []T) int
 	// Moving, if set, is told that the items of the pages from one up to another are about to be dealt out anew. The
 	// function that it returns is then told up to which page they have gone.
 	Moving func(from, to int) (moved func(to int))
 
 	scratch []T
+	// length is that of each item, if Recode has set it.
+	length int
 }
 
 func (p *Pages[T]) capacity() int { return pageSize / int(unsafe.Sizeof(*new(T))) }
@@ -102,6 +105,29 @@ func (p *Pages[T]) Remove(page, offset, size int) (dealt bool) {
 	return dealt
 }
 
+// Recode gives another length to items that all have the same. It calls code to fill in each from what it was.
+func (p *Pages[T]) Recode(length int, code func(item, was []T)) {
+	moved, old, oldLength := p.moving(0, len(p.All)), p.All, max(p.length, 1)
+	p.All, p.length = nil, length
+	// spare are the old pages that have been read, so that the list is never in memory twice.
+	var spare [][]T
+	for _, page := range old {
+		for was := range slices.Chunk(page, oldLength) {
+			if len(p.All) == 0 || len(p.All[len(p.All)-1])+length > p.capacity()-p.capacity()/32 {
+				if len(spare) == 0 {
+					spare = append(spare, make([]T, 0, p.capacity()))
+				}
+				p.All, spare = append(p.All, spare[0]), spare[1:]
+			}
+			last := &p.All[len(p.All)-1]
+			*last = (*last)[:len(*last)+length]
+			code((*last)[len(*last)-length:], was)
+		}
+		spare = append(spare, page[:0])
+	}
+	moved(len(p.All))
+}
+
 func (p *Pages[T]) windowAt(page int) (from, to int) {
 	from = max(min(page-window/2, len(p.All)-window), 0)
 	return from, min(from+window, len(p.All))
@@ -148,7 +174,8 @@ func (p *Pages[T]) dealScratch(from, to, room int) {
 // cut returns the length of the first items of rest that make up a wanted length, or as much of it as is within most.
 func (p *Pages[T]) cut(rest []T, wanted, most int) (n int) {
 	if p.ItemSize == nil {
-		return min(wanted, most)
+		length := max(p.length, 1)
+		return min(wanted+length-1, most) / length * length
 	}
 	for n < wanted {
 		size := p.ItemSize(rest[n:])

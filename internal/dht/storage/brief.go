@@ -111,7 +111,7 @@ func (s *Store) Briefs(span wire.Span) iter.Seq[*Brief] {
 		}
 		stubs := &s.vault.stubs
 		for part := range stubs.in(span) {
-			for i := range part.stubs {
+			for i := range part.count {
 				if !yield(stubs.brief(b, part.page, part.offset+i)) {
 					return
 				}

@@ -17,7 +17,7 @@ const (
 	plainRoom = 512 << 10
 	// Crowded keys get what the stubs leave of sharedRoom, and at least leastCrowdedRoom.
 	sharedRoom, leastCrowdedRoom = 24 << 20, 4 << 20
-	// stubSize is the memory of a stub, and keyOverhead that of a key in the cache beside its copies.
+	// stubSize is the most memory that a stub takes, and keyOverhead that of a key in the cache beside its copies.
 	stubSize, keyOverhead = 32, 192
 )
 

@@ -66,13 +66,17 @@ func (v *vault) mustMove(st *stub) bool { return st.at == inLog || v.address(st.
 
 // due returns the points of the copies that must move, in the order in which they lie on disk.
 func (v *vault) due() (points []keyspace.Point) {
-	var due []*stub
+	type entry struct {
+		point keyspace.Point
+		at    uint32
+	}
+	var due []entry
 	for st := range v.stubs.each(wire.Everything) {
 		if v.mustMove(st) {
-			due = append(due, st)
+			due = append(due, entry{st.point, st.at})
 		}
 	}
-	slices.SortStableFunc(due, func(a, b *stub) int { return cmp.Compare(a.at, b.at) })
+	slices.SortStableFunc(due, func(a, b entry) int { return cmp.Compare(a.at, b.at) })
 	points = make([]keyspace.Point, len(due))
 	for i, st := range due {
 		points[i] = st.point

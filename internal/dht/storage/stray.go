@@ -51,8 +51,8 @@ func (s *Store) straysInVault(ball keyspace.Ball, span wire.Span, yield func(*Br
 			}
 			return more
 		}
-		point := func(i int) keyspace.Point { return part.stubs[i].point }
-		if !s.beyond(ball, 0, len(part.stubs), point, visit) {
+		point := func(i int) keyspace.Point { return pointOf(part.at(i)) }
+		if !s.beyond(ball, 0, part.count, point, visit) {
 			return
 		}
 	}

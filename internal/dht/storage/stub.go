@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// A stub is all that stays in memory of a copy in the vault: 32 bytes, and no pointer for the collector to follow.
+// A stub is all that stays in memory of a copy in the vault. It is kept packed, as its index's layout says.
 type stub struct {
 	point keyspace.Point
 	seq   uint64

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/snug"
@@ -13,7 +14,8 @@ import (
 
 // A stubIndex keeps stubs in order of place. The zero value is empty.
 type stubIndex struct {
-	pages snug.Pages[stub]
+	pages  snug.Pages[byte]
+	layout layout
 	// handovers has one for each stub of each page, or nil for a page while all its are zero. Only strays have any.
 	handovers [][]Handover
 	parties   parties
@@ -25,13 +27,25 @@ type stubIndex struct {
 // A pagePart is the stubs of a page from an offset on, as far as they are wanted.
 type pagePart struct {
 	page, offset int
-	stubs        []stub
+	// packed has count of them.
+	count  int
+	packed []byte
+	layout *layout
 }
+
+func (p *pagePart) at(i int) []byte { return p.packed[i*p.layout.size:][:p.layout.size] }
+
+func (x *stubIndex) at(page, i int) []byte {
+	return x.pages.All[page][i*x.layout.size:][:x.layout.size]
+}
+
+// countIn returns how many stubs a page has.
+func (x *stubIndex) countIn(page int) int { return len(x.pages.All[page]) / x.layout.size }
 
 // handover returns that of a stub, for the caller to change.
 func (x *stubIndex) handover(page, i int) *Handover {
 	if x.handovers[page] == nil {
-		x.handovers[page] = make([]Handover, len(x.pages.All[page]))
+		x.handovers[page] = make([]Handover, x.countIn(page))
 	}
 	return &x.handovers[page][i]
 }
@@ -48,27 +62,37 @@ func (x *stubIndex) brief(b *Brief, page, i int) *Brief {
 	if x.handovers[page] != nil {
 		h = x.handovers[page][i]
 	}
-	st := &x.pages.All[page][i]
+	st := x.layout.unpack(x.at(page, i), &b.stub)
 	return b.ofStub(st, x.party(st), h)
 }
 
-func (x *stubIndex) compare(st *stub, place wire.Place) int {
-	if st.point != place.Point {
-		return cmp.Compare(st.point, place.Point)
+func (x *stubIndex) compare(packed []byte, place wire.Place) int {
+	if point := pointOf(packed); point != place.Point {
+		return cmp.Compare(point, place.Point)
 	}
-	return cmp.Compare(x.party(st).owner, place.Owner)
+	return cmp.Compare(x.parties.list[x.layout.fields[partyField].of(packed)].owner, place.Owner)
 }
 
 // seek returns the page in which a place belongs, how many of its stubs come before the place, and whether the next
 // is at it.
 func (x *stubIndex) seek(place wire.Place) (page, i int, found bool) {
-	return x.pages.Search(func(st *stub) int { return x.compare(st, place) })
+	if len(x.pages.All) == 0 {
+		return 0, 0, false
+	}
+	page = max(sort.Search(len(x.pages.All), func(page int) bool { return x.compare(x.at(page, 0), place) > 0 })-1, 0)
+	count := x.countIn(page)
+	i = sort.Search(count, func(i int) bool { return x.compare(x.at(page, i), place) >= 0 })
+	return page, i, i < count && x.compare(x.at(page, i), place) == 0
 }
 
-// find returns the stub at a place, or nil. The pointer is valid until the next insertion or removal.
+// find returns a copy of the stub at a place, or nil.
 func (x *stubIndex) find(place wire.Place) *stub {
+	return x.findInto(new(stub), place) // This is inlined, so the copy can be on the caller's stack.
+}
+
+func (x *stubIndex) findInto(st *stub, place wire.Place) *stub {
 	if page, i, found := x.seek(place); found {
-		return &x.pages.All[page][i]
+		return x.layout.unpack(x.at(page, i), st)
 	}
 	return nil
 }
@@ -82,24 +106,24 @@ func (x *stubIndex) in(span wire.Span) iter.Seq[pagePart] {
 			end++
 		}
 		for ; page <= last && page < len(x.pages.All); page, from = page+1, 0 {
-			stubs := x.pages.All[page]
+			to := x.countIn(page)
 			if page == last {
-				stubs = stubs[:end]
+				to = end
 			}
-			if from < len(stubs) && !yield(pagePart{page, from, stubs[from:]}) {
+			if from < to && !yield(pagePart{page, from, to - from, x.pages.All[page][from*x.layout.size:], &x.layout}) {
 				return
 			}
 		}
 	}
 }
 
-// each yields the stubs in span one by one.
+// each yields the stubs in span one by one. It lends the same memory for all.
 func (x *stubIndex) each(span wire.Span) iter.Seq[*stub] {
 	return func(yield func(*stub) bool) {
+		st := new(stub)
 		for part := range x.in(span) {
-			stubs := part.stubs
-			for i := range stubs {
-				if !yield(&stubs[i]) {
+			for i := range part.count {
+				if !yield(x.layout.unpack(part.at(i), st)) {
 					return
 				}
 			}
@@ -109,7 +133,7 @@ func (x *stubIndex) each(span wire.Span) iter.Seq[*stub] {
 
 func (x *stubIndex) owners(point keyspace.Point) (n int) {
 	for part := range x.in(spanOf(point)) {
-		n += len(part.stubs)
+		n += part.count
 	}
 	return n
 }
@@ -148,44 +172,67 @@ func (x *stubIndex) total(st *stub, sign int) {
 // it.
 func (x *stubIndex) set(c *Copy, at uint32) {
 	st := stubOf(c, x.parties.take(partyOf(c)), at)
+	x.makeFit(&st)
 	page, i, found := x.seek(c.Place())
 	if !found {
 		x.insert(page, i, st)
 		return
 	}
-	was := x.pages.All[page][i]
+	was := *x.layout.unpack(x.at(page, i), new(stub))
 	if was.stamp() == st.stamp() {
 		st.packed |= was.packed & tendedBit
 	} else if x.handovers[page] != nil {
 		x.handovers[page][i] = Handover{}
 	}
-	x.pages.All[page][i] = st
+	x.layout.pack(x.at(page, i), &st)
 	x.total(&was, -1)
 	x.total(&st, +1)
 	x.parties.release(was.party())
 }
 
-func (x *stubIndex) insert(page, i int, st stub) {
-	if x.pages.Moving == nil {
-		x.pages.Moving = x.moveHandovers
+// makeFit packs all stubs anew if st does not fit their layout.
+func (x *stubIndex) makeFit(st *stub) {
+	if x.layout.fits(st) {
+		return
 	}
+	old, wider, other := x.layout, x.layout.widenedFor(st), new(stub)
+	moved := x.moveHandovers(0, len(x.pages.All))
+	x.pages.Moving = nil // The handovers can be dealt out only by the new layout.
+	x.pages.Recode(wider.size, func(item, was []byte) { wider.pack(item, old.unpack(was, other)) })
+	x.layout, x.pages.Moving = wider, x.moveHandovers
+	moved(len(x.pages.All))
+}
+
+// tend sets the tendedBit of the stub at a place, which must have one.
+func (x *stubIndex) tend(place wire.Place) {
+	st := x.find(place)
+	st.packed |= tendedBit
+	x.makeFit(st)
+	page, i, _ := x.seek(place)
+	x.layout.pack(x.at(page, i), st)
+}
+
+func (x *stubIndex) insert(page, i int, st stub) {
 	x.total(&st, +1)
-	page, i = x.pages.Insert(page, i, st)
+	var packed [stubSize]byte
+	size := x.layout.size
+	x.layout.pack(packed[:size], &st)
+	page, offset := x.pages.Insert(page, i*size, packed[:size]...)
 	if x.handovers[page] != nil {
-		x.handovers[page] = slices.Insert(x.handovers[page], i, Handover{})
+		x.handovers[page] = slices.Insert(x.handovers[page], offset/size, Handover{})
 	}
 }
 
 // remove takes out the stub at a place, which must have one.
 func (x *stubIndex) remove(place wire.Place) {
 	page, i, _ := x.seek(place)
-	st := &x.pages.All[page][i]
+	st := x.layout.unpack(x.at(page, i), new(stub))
 	x.total(st, -1)
 	x.parties.release(st.party())
 	if x.handovers[page] != nil {
 		x.handovers[page] = slices.Delete(x.handovers[page], i, i+1)
 	}
-	x.pages.Remove(page, i, 1)
+	x.pages.Remove(page, i*x.layout.size, x.layout.size)
 }
 
 // moveHandovers has them follow their stubs to other pages.
@@ -194,14 +241,14 @@ func (x *stubIndex) moveHandovers(from, to int) (moved func(to int)) {
 	if slices.ContainsFunc(x.handovers[from:to], func(h []Handover) bool { return h != nil }) {
 		for page := from; page < to; page++ {
 			at := len(rest)
-			rest = append(rest, make([]Handover, len(x.pages.All[page]))...)
+			rest = append(rest, make([]Handover, x.countIn(page))...)
 			copy(rest[at:], x.handovers[page])
 		}
 	}
 	return func(end int) {
 		dealt := make([][]Handover, end-from)
 		for i := 0; len(rest) > 0; i++ {
-			n := len(x.pages.All[from+i])
+			n := x.countIn(from + i)
 			dealt[i], rest = slices.Clone(rest[:n]), rest[n:]
 		}
 		x.handovers = slices.Replace(x.handovers, from, to, dealt...)

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func (v View) Split(span wire.Span, n int) []wire.Part {
 func (v *View) first(span wire.Span, limit uint32) (part wire.Part) {
 	if v.Store.vault != nil {
 		for page := range v.Store.vault.stubs.in(span) {
-			part = v.addStubs(part, page.stubs, limit)
+			part = v.addStubs(part, &page, limit)
 			if part.Count == limit {
 				break
 			}
@@ -75,21 +76,23 @@ func (v *View) addCopies(to wire.Part, copies []Copy, limit uint32) wire.Part {
 	return wire.Part{Sum: sum, Count: count}
 }
 
-func (v *View) addStubs(to wire.Part, stubs []stub, limit uint32) wire.Part {
-	if v.Misses(stubs[0].point, stubs[len(stubs)-1].point) {
+func (v *View) addStubs(to wire.Part, stubs *pagePart, limit uint32) wire.Part {
+	if v.Misses(pointOf(stubs.at(0)), pointOf(stubs.at(stubs.count-1))) {
 		v.Store.glances++
 		return to
 	}
 	sum, count, over, parties := to.Sum, to.Count, v.over(), v.Store.vault.stubs.parties.list
-	v.Store.glances += uint64(len(stubs))
-	for i := range stubs {
-		st := &stubs[i]
-		p := &parties[st.party()]
-		if !v.shares(st.point) || st.untilMillis() <= over || !v.Store.inTier(p.payer(), v.Tier) {
+	v.Store.glances += uint64(stubs.count)
+	f := &stubs.layout.fields
+	for i := range stubs.count {
+		packed := stubs.at(i)
+		point, p := pointOf(packed), &parties[f[partyField].of(packed)]
+		if !v.shares(point) || 1000*int64(f[untilField].of(packed)) <= over || !v.Store.inTier(p.payer(), v.Tier) {
 			continue
 		}
-		place := wire.Place{Point: st.point, Owner: p.owner}
-		sum, count = sum+v.print(place, st.stamp()), count+1
+		place := wire.Place{Point: point, Owner: p.owner}
+		seq := record.SeqOf(f[editField].of(packed), f[renewalField].of(packed))
+		sum, count = sum+v.print(place, record.StampOf(seq, uint16(f[checkField].of(packed)))), count+1
 		if count == limit {
 			return wire.Part{Last: place, Sum: sum, Count: count}
 		}

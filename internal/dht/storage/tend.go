@@ -73,7 +73,7 @@ func (s *Store) Untended(point keyspace.Point, n int, needs func(*Brief) bool) (
 	for _, c := range oldest {
 		copies, c.notes = append(copies, *c.Copy), c.notes|tended
 		if s.vault != nil {
-			s.vault.stubs.find(c.Place()).packed |= tendedBit
+			s.vault.stubs.tend(c.Place())
 		}
 	}
 	return copies
