@@ -17,8 +17,8 @@ import (
 const (
 	// spareNames is how many lines a names file may have beyond twice the names that are needed.
 	spareNames = 4096
-	// namesInMemory is how many are kept there. Each takes about 200 bytes, so any others are read when they are asked
-	// for.
+	// namesInMemory is how many are kept there. Each takes about 200 bytes, so once there are more, all are read when
+	// they are asked for.
 	namesInMemory = 2*MaxSequences + 2*spareNames
 )
 
@@ -36,21 +36,33 @@ type Names struct {
 
 // known is what is kept in memory of a names file.
 type known struct {
-	byKey map[string]string
-	// others has the lines of the keys that byKey had no room for.
-	others lineIndex
-	lines  int
+	// byKey has all the names until it has no room. From then on it is nil, and index has their lines.
+	byKey   map[string]keptName
+	index   lineIndex
+	indexed bool
+	lines   int
+}
+
+type keptName struct {
+	name   string
+	offset int64
 }
 
 func (k *known) note(key, name string, offset int64) {
-	if k.byKey == nil {
-		k.byKey = map[string]string{}
-	}
 	k.lines++
-	if _, has := k.byKey[key]; has || len(k.byKey) < namesInMemory {
-		k.byKey[key] = name
-	} else {
-		k.others.add(key, offset)
+	if k.indexed {
+		k.index.add(key, offset)
+		return
+	}
+	if k.byKey == nil {
+		k.byKey = map[string]keptName{}
+	}
+	k.byKey[key] = keptName{name, offset}
+	if len(k.byKey) > namesInMemory {
+		for key, line := range k.byKey {
+			k.index.add(key, line.offset)
+		}
+		k.byKey, k.indexed = nil, true
 	}
 }
 
@@ -149,10 +161,10 @@ func (n *Names) stands(key, name string, offset int64) bool {
 func (n *Names) locate(key string) (name string, offsets []int64, reader *os.File) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if name, has := n.byKey[key]; has {
-		return name, nil, nil
+	if line, has := n.byKey[key]; has {
+		return line.name, nil, nil
 	}
-	offsets = n.others.find(key)
+	offsets = n.index.find(key)
 	if len(offsets) > 0 && n.reader == nil {
 		n.reader, _ = os.Open(n.path) // A nil file fails each read.
 	}

@@ -28,7 +28,7 @@ func TestNamesOutliveATornLine(t *testing.T) {
 		t.Fatal(err)
 	}
 	if n := readNames(t, path); n.Of("a") != "two\nlines" || n.Of("b") != "kept" || n.Of("c") != "" {
-		t.Errorf("read %q", n.byKey)
+		t.Errorf("read %v", n.byKey)
 	}
 }
 

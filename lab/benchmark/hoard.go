@@ -38,14 +38,17 @@ type hoardShape struct {
 	name      string
 	each      int
 	addresses [][]byte
+	// scattered gives them numbers, lifetimes and lengths that have as little in common as can be.
+	scattered bool
 }
 
 // cram measures the memory of a node whose marks and store are both full, for several ways of filling the store.
 func cram(ctx context.Context, program, dir string) (err error) {
 	for i, shape := range []hoardShape{
-		{"most owners", 1, nil},
-		{"smallest", hoard, nil},
-		{"largest", hoard, longest},
+		{name: "most owners", each: 1},
+		{name: "smallest", each: hoard},
+		{name: "largest", each: hoard, addresses: longest},
+		{name: "scattered", each: hoard, scattered: true},
 	} {
 		if failure := shape.measure(ctx, program, filepath.Join(dir, fmt.Sprint(i))); failure != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", shape.name, failure))
@@ -64,6 +67,7 @@ func (h hoardShape) measure(ctx context.Context, program, dir string) error {
 		return err
 	}
 	rewriter := t.speaker()
+	t.scattered = h.scattered
 	for _, life := range []string{"filled", "restarted"} {
 		if d, err = devnet.Start(ctx, program, dir, 2); err != nil {
 			return err

@@ -18,6 +18,8 @@ type speaker struct {
 	id    identity.ID
 	keys  identity.Keyring
 	codec wire.Codec
+	// scattered is as in a hoardShape.
+	scattered bool
 }
 
 func (t *target) speaker() *speaker {
@@ -27,7 +29,7 @@ func (t *target) speaker() *speaker {
 }
 
 func (t *target) speakerOf(secret identity.Secret) *speaker {
-	s := &speaker{to: t, keys: identity.NewKeyring(secret)}
+	s := &speaker{to: t, keys: identity.NewKeyring(secret), scattered: t.scattered}
 	s.id, _ = t.rules.Puzzle.Try(secret.Key())
 	s.codec = wire.NewCodec(t.rules.ID(), s.keys)
 	return s
@@ -50,8 +52,12 @@ func (s *speaker) store(n int, addresses ...[]byte) *wire.Store {
 func (s *speaker) storeUnder(key record.Key, addresses ...[]byte) *wire.Store {
 	now := time.Now()
 	d := record.Draft{
-		Key: key, Owner: s.id.Key,
+		Key: key, Owner: s.id.Key, Issued: now,
 		Seq: record.SeqAt(now), Expires: now.Add(time.Hour), Keep: now.Add(time.Hour), Addresses: addresses,
+	}
+	if s.scattered {
+		d.Seq, d.Addresses = mathrand.Uint64(), [][]byte{make([]byte, 1+mathrand.IntN(64))}
+		d.Keep = d.Expires.Add(mathrand.N(s.to.rules.MaxLifetime - time.Hour))
 	}
 	r, _ := d.Sign(s.to.rules.ID(), s.keys) // It fails only for too many addresses.
 	return &wire.Store{Record: r}

@@ -77,6 +77,8 @@ type target struct {
 	rules network.Rules
 	addr  netip.AddrPort
 	conns []*net.UDPConn
+	// scattered is for the speakers that are made from now on.
+	scattered bool
 }
 
 func (t *target) measure(ctx context.Context, nodes []devnet.Node) error {
