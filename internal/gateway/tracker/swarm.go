@@ -28,6 +28,8 @@ type swarm struct {
 	seeders, downloaders []lanternway.Record
 	// peers leaves out the client that asked.
 	peers []netip.AddrPort
+	// brokenOff says that a later page has failed. The newest owners are on the last.
+	brokenOff bool
 	// met is closed once the client has been introduced to one of those that it wants most, or will not be.
 	met <-chan struct{}
 }
@@ -47,6 +49,7 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 		return s, err
 	}
 	s = swarmOf(answer.Records)
+	s.brokenOff = answer.Next != "" && len(answer.Records) < q.Limit
 	if a.starved {
 		answer.Records = seedersFirst(answer.Records)
 	}

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -149,31 +150,58 @@ func (l *watchList) keepLooking(ctx context.Context, w *watch, a announce) {
 	a.event, a.want = "", min(a.want, maxIntroduced)
 	var again <-chan time.Time
 	for {
-		hasNews := false
+		hasNews, repeats := false, false
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.period.C:
 		case <-again:
+			repeats = true
 		case <-changes:
 			hasNews = true
 		}
 		s, err := l.find(ctx, a)
-		if err != nil {
-			continue
-		}
 		due := l.dialling.claim(a, s)
 		if hasNews && len(due) < len(s.peers) {
 			again = time.After(fallbackTime) // The dial that is under way may have come too early for the new seeder.
 		}
-		if len(due) == 0 {
-			continue
-		}
-		err = l.introduce(ctx, a.at, a.hash, due)
-		if err != nil {
-			l.dialling.release(a, s, due) // They are named in the next period.
+		err = cmp.Or(err, l.nameSeedersFirst(ctx, a, s, due))
+		fellShort := err != nil || s.brokenOff
+		if fellShort && !repeats {
+			again = time.After(fallbackTime)
 		}
 	}
+}
+
+// nameSeedersFirst gives libtorrent's seeders a head start. It tries TCP only on its second dial, and that would wait
+// in line behind the dials to all the other peers.
+func (l *watchList) nameSeedersFirst(ctx context.Context, a announce, s swarm, due []netip.AddrPort) error {
+	var seeders, others []netip.AddrPort
+	records := s.recordsByPeer()
+	for _, peer := range due {
+		if isDownloading(records[peer]) {
+			others = append(others, peer)
+		} else {
+			seeders = append(seeders, peer)
+		}
+	}
+	if len(seeders) == 0 || len(others) == 0 || !slices.Contains(onLibtorrent, a.program) {
+		return l.name(ctx, a, s, due)
+	}
+	time.AfterFunc(fallbackTime, func() { _ = l.name(ctx, a, s, others) }) // The next period makes up for a failure.
+	return l.name(ctx, a, s, seeders)
+}
+
+// name tells a's client of peers that have been claimed, and releases them if it cannot.
+func (l *watchList) name(ctx context.Context, a announce, s swarm, peers []netip.AddrPort) error {
+	if len(peers) == 0 {
+		return nil
+	}
+	err := l.introduce(ctx, a.at, a.hash, peers)
+	if err != nil {
+		l.dialling.release(a, s, peers)
+	}
+	return err
 }
 
 // follow keeps w.deserted true, and signals each new seeder. The announce has seen those of the first page itself.

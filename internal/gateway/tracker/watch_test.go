@@ -100,3 +100,37 @@ func TestLibtorrentHearsOfASeederAtOnceAndIsLeftTheTimeToTryTCP(t *testing.T) {
 		})
 	}
 }
+
+func TestALookupThatFailsDoesNotCostADownloadAWholePeriod(t *testing.T) {
+	swarmStory(t, time.Second, func(t *testing.T, node *swarmNode, tracker *Tracker, introduced <-chan time.Time) {
+		began, find := time.Now(), tracker.starved.find
+		tracker.starved.find = func(ctx context.Context, a announce) (swarm, error) {
+			if time.Since(began) <= watchPeriod {
+				return swarm{}, lanternway.ErrBusy
+			}
+			return find(ctx, a)
+		}
+		ask(t, tracker, 0, starved+"&event=started")
+		if waited := (<-introduced).Sub(began); waited > watchPeriod+fallbackTime {
+			t.Errorf("the client heard of the seeder after %v", waited)
+		}
+	})
+}
+
+func TestLibtorrentHearsOfOtherDownloadersOnlyOnceItHasTriedANewSeeder(t *testing.T) {
+	swarmStory(t, time.Second, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
+		node.knows(2, "/ip4/192.0.2.3/tcp/6881", "/dns/downloading.invalid")
+		began, told := time.Now(), make(chan string, 100)
+		tracker.starved.introduce = func(_ context.Context, _ netip.AddrPort, _ string, peers []netip.AddrPort) error {
+			told <- fmt.Sprint(time.Since(began), peers)
+			return nil
+		}
+		query := fmt.Sprintf("info_hash=%020d&port=6881&key=C0FFEE00&event=started&%s", 0, starved)
+		get(tracker, query, "User-Agent", "qBittorrent/4.5.2")
+		for _, want := range []string{"35s [192.0.2.2:6881]", "47s [192.0.2.3:6881]"} {
+			if got := <-told; got != want {
+				t.Errorf("the client was told %s, and not %s", got, want)
+			}
+		}
+	})
+}
