@@ -19,6 +19,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [cheap-checks.md](cheap-checks.md) | Samples of witnesses, and heartbeats that readers leave with holders |
 | [watching.md](watching.md) | Watching a key for one byte a second |
 | [ledger.md](ledger.md) | One ledger for what an owner publishes, audits of its holders, and what a model found |
+| [recounts.md](recounts.md) | Calls that overlap under one key, and counting holders before offering records again |
 | [delegates.md](delegates.md) | Publishing a library through other members, against direct batches |
 | [histories-protocol-3.md](histories-protocol-3.md) | Checked histories on real processes, beside 29c9538: what got worse, and the leads |
 | [histories-libraries.md](histories-libraries.md) | Checked histories with delegates, vaults and spot checks, promise by promise |
