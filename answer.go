@@ -1,6 +1,7 @@
 package lanternway
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/lanternway/lanternway/internal/record"
@@ -37,6 +38,9 @@ func (n *Node) revise(a *Answer) error {
 	for i, r := range a.Records {
 		was := known[r.Owner]
 		a.Records[i].Presence, a.Records[i].Reach, a.Records[i].Obstacle = was.Presence, was.Reach, was.Obstacle
+		if bytes.Equal(r.Signed, was.Signed) {
+			a.Records[i].Addresses = was.Addresses // They may have the IPs of a later heartbeat.
+		}
 	}
 	rank(a.Records)
 	if len(a.Records) == 0 {
