@@ -73,3 +73,27 @@ func TestManyWaitingDownloadsGetFewDownloadersEachButAllSeeders(t *testing.T) {
 		}
 	})
 }
+
+func TestADownloadThatEndsGetsFewDownloadersWhileAnotherWaits(t *testing.T) {
+	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+		peersFor := func(torrent int, state string) int {
+			var r reply
+			query := fmt.Sprintf("info_hash=%020d&port=6881&%s", torrent, state)
+			err := bencode.Unmarshal(get(tracker, query, "User-Agent", "qBittorrent/4.5.2").Body.Bytes(), &r)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return len(r.Peers) / 6
+		}
+		for i := range byte(40) {
+			node.knows(1+i, fmt.Sprintf("/ip4/192.0.2.%d/tcp/6881", 1+i), "/dns/downloading.invalid")
+		}
+		peersFor(0, starved)
+		peersFor(1, starved)
+		const completed = "left=0&downloaded=1&event=completed"
+		first, last := peersFor(0, completed), peersFor(1, completed)
+		if first != 10 || last != 40 {
+			t.Errorf("the first to end got %d peers, and the last %d", first, last)
+		}
+	})
+}

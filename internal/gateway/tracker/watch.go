@@ -21,6 +21,9 @@ const (
 	// maxWaitingDials is how many peers all waiting downloads of one libtorrent share. At its limit of connections,
 	// which is 500 in qBittorrent, it may lose its dial to a seeder that comes, and not try again for minutes.
 	maxWaitingDials = 200
+	// completedShare is what one gets as it ends while others wait. A seeder often ends many within a minute, and their
+	// dials to all who still wait would bring the client to that limit before the last has had its turn.
+	completedShare = 10
 	// watchPeriod leaves a client that heeds minInterval the time to come back by itself.
 	watchPeriod = minInterval + 5*time.Second
 	// settleTime is for how long a new watch is backed by lookups. A lost notice could cost its user over a minute.
@@ -117,10 +120,14 @@ func (l *watchList) share(a announce) int {
 			waiting++
 		}
 	}
-	if !a.starved || waiting == 0 || !slices.Contains(onLibtorrent, a.program) {
-		return maxPeers
+	switch {
+	case waiting == 0 || !slices.Contains(onLibtorrent, a.program):
+	case a.starved:
+		return maxWaitingDials / waiting
+	case a.event == "completed":
+		return completedShare
 	}
-	return maxWaitingDials / waiting
+	return maxPeers
 }
 
 func (l *watchList) on(hash, client string) *watch {
@@ -165,31 +172,12 @@ func (l *watchList) keepLooking(ctx context.Context, w *watch, a announce) {
 		if hasNews && len(due) < len(s.peers) {
 			again = time.After(fallbackTime) // The dial that is under way may have come too early for the new seeder.
 		}
-		err = cmp.Or(err, l.nameSeedersFirst(ctx, a, s, due))
+		err = cmp.Or(err, l.name(ctx, a, s, due))
 		fellShort := err != nil || s.brokenOff
 		if fellShort && !repeats {
 			again = time.After(fallbackTime)
 		}
 	}
-}
-
-// nameSeedersFirst gives libtorrent's seeders a head start. It tries TCP only on its second dial, and that would wait
-// in line behind the dials to all the other peers.
-func (l *watchList) nameSeedersFirst(ctx context.Context, a announce, s swarm, due []netip.AddrPort) error {
-	var seeders, others []netip.AddrPort
-	records := s.recordsByPeer()
-	for _, peer := range due {
-		if isDownloading(records[peer]) {
-			others = append(others, peer)
-		} else {
-			seeders = append(seeders, peer)
-		}
-	}
-	if len(seeders) == 0 || len(others) == 0 || !slices.Contains(onLibtorrent, a.program) {
-		return l.name(ctx, a, s, due)
-	}
-	time.AfterFunc(fallbackTime, func() { _ = l.name(ctx, a, s, others) }) // The next period makes up for a failure.
-	return l.name(ctx, a, s, seeders)
 }
 
 // name tells a's client of peers that have been claimed, and releases them if it cannot.

@@ -116,21 +116,3 @@ func TestALookupThatFailsDoesNotCostADownloadAWholePeriod(t *testing.T) {
 		}
 	})
 }
-
-func TestLibtorrentHearsOfOtherDownloadersOnlyOnceItHasTriedANewSeeder(t *testing.T) {
-	swarmStory(t, time.Second, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
-		node.knows(2, "/ip4/192.0.2.3/tcp/6881", "/dns/downloading.invalid")
-		began, told := time.Now(), make(chan string, 100)
-		tracker.starved.introduce = func(_ context.Context, _ netip.AddrPort, _ string, peers []netip.AddrPort) error {
-			told <- fmt.Sprint(time.Since(began), peers)
-			return nil
-		}
-		query := fmt.Sprintf("info_hash=%020d&port=6881&key=C0FFEE00&event=started&%s", 0, starved)
-		get(tracker, query, "User-Agent", "qBittorrent/4.5.2")
-		for _, want := range []string{"35s [192.0.2.2:6881]", "47s [192.0.2.3:6881]"} {
-			if got := <-told; got != want {
-				t.Errorf("the client was told %s, and not %s", got, want)
-			}
-		}
-	})
-}
