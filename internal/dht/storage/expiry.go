@@ -53,7 +53,6 @@ func (s *Server) eraseFromVault(byClock bool) {
 		s.bury(place)
 	}
 	if len(over) < eraseStride {
-		stubs.shrink()
 		s.trimSoon()
 		s.clean()
 		return

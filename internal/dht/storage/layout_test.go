@@ -14,7 +14,7 @@ import (
 func TestStubsAndTheirHandoversOutlastEveryWideningOfTheLayout(t *testing.T) {
 	const stubs = 20_000
 	dice, x, want := rand.New(rand.NewPCG(1, 2)), new(stubIndex), map[keyspace.Point]stub{}
-	handoverOf := func(st stub) Handover { return Handover{Held: st.check % 7} }
+	handoverOf := func(st stub) Handover { return Handover{Held: uint16(st.point>>58) % 2 * (st.check % 3)} }
 	for n := range stubs {
 		// At first all are alike, and in the end they differ in every bit.
 		draw := func(width int) uint64 { return 0xa5a5a5a5a5a5a5a5 ^ dice.Uint64()>>(64-(width+1)*n/stubs) }
@@ -28,6 +28,11 @@ func TestStubsAndTheirHandoversOutlastEveryWideningOfTheLayout(t *testing.T) {
 		x.insert(page, i, st)
 		page, i, _ = x.seek(x.place(&st))
 		*x.handover(page, i), want[st.point] = handoverOf(st), st
+		if n%5 == 4 {
+			other := *x.layout.unpack(x.at(dice.IntN(len(x.pages.All)), 0), new(stub))
+			x.remove(x.place(&other))
+			delete(want, other.point)
+		}
 	}
 	inOrder := slices.SortedFunc(maps.Values(want), func(a, b stub) int { return cmp.Compare(a.point, b.point) })
 	var got []stub
@@ -39,7 +44,7 @@ func TestStubsAndTheirHandoversOutlastEveryWideningOfTheLayout(t *testing.T) {
 		got = append(got, *st)
 	}
 	if !slices.Equal(got, inOrder) {
-		t.Errorf("the %d stubs are not the %d that were put in", len(got), stubs)
+		t.Errorf("the %d stubs are not the %d that were put in", len(got), len(want))
 	}
 }
 

@@ -77,7 +77,7 @@ func (s *Store) beyond(b keyspace.Ball, from, to int, point func(int) keyspace.P
 }
 
 // Handover returns that of the copy at a place for the caller to change, or nil unless the copy is
-// of the given version. The pointer is valid until s next changes.
+// of the given version. The pointer is valid until s is next used.
 func (s *Store) Handover(l wire.Listing) *Handover {
 	if seq, held := s.seqAt(l.Place); !held || seq != l.Seq {
 		return nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -14,10 +13,9 @@ import (
 
 // A stubIndex keeps stubs in order of place. The zero value is empty.
 type stubIndex struct {
-	pages  snug.Pages[byte]
-	layout layout
-	// handovers has one for each stub of each page, or nil for a page while all its are zero. Only strays have any.
-	handovers [][]Handover
+	pages     snug.Pages[byte]
+	layout    layout
+	handovers handovers
 	parties   parties
 	// These are totals of the stubs.
 	count, shortfall int
@@ -42,12 +40,9 @@ func (x *stubIndex) at(page, i int) []byte {
 // countIn returns how many stubs a page has.
 func (x *stubIndex) countIn(page int) int { return len(x.pages.All[page]) / x.layout.size }
 
-// handover returns that of a stub, for the caller to change.
+// handover returns that of a stub, for the caller to change at once.
 func (x *stubIndex) handover(page, i int) *Handover {
-	if x.handovers[page] == nil {
-		x.handovers[page] = make([]Handover, x.countIn(page))
-	}
-	return &x.handovers[page][i]
+	return &x.handovers.of(page, x.countIn(page))[i]
 }
 
 func (x *stubIndex) party(st *stub) *party { return &x.parties.list[st.party()] }
@@ -59,8 +54,8 @@ func (x *stubIndex) place(st *stub) wire.Place {
 // brief makes b that of a stub.
 func (x *stubIndex) brief(b *Brief, page, i int) *Brief {
 	var h Handover
-	if x.handovers[page] != nil {
-		h = x.handovers[page][i]
+	if x.handovers.mayHave(page) {
+		h = *x.handover(page, i)
 	}
 	st := x.layout.unpack(x.at(page, i), &b.stub)
 	return b.ofStub(st, x.party(st), h)
@@ -181,8 +176,8 @@ func (x *stubIndex) set(c *Copy, at uint32) {
 	was := *x.layout.unpack(x.at(page, i), new(stub))
 	if was.stamp() == st.stamp() {
 		st.packed |= was.packed & tendedBit
-	} else if x.handovers[page] != nil {
-		x.handovers[page][i] = Handover{}
+	} else if x.handovers.mayHave(page) {
+		*x.handover(page, i) = Handover{}
 	}
 	x.layout.pack(x.at(page, i), &st)
 	x.total(&was, -1)
@@ -218,9 +213,7 @@ func (x *stubIndex) insert(page, i int, st stub) {
 	size := x.layout.size
 	x.layout.pack(packed[:size], &st)
 	page, offset := x.pages.Insert(page, i*size, packed[:size]...)
-	if x.handovers[page] != nil {
-		x.handovers[page] = slices.Insert(x.handovers[page], offset/size, Handover{})
-	}
+	x.handovers.insert(page, x.countIn(page)-1, offset/size)
 }
 
 // remove takes out the stub at a place, which must have one.
@@ -229,37 +222,11 @@ func (x *stubIndex) remove(place wire.Place) {
 	st := x.layout.unpack(x.at(page, i), new(stub))
 	x.total(st, -1)
 	x.parties.release(st.party())
-	if x.handovers[page] != nil {
-		x.handovers[page] = slices.Delete(x.handovers[page], i, i+1)
-	}
+	x.handovers.remove(page, x.countIn(page), i)
 	x.pages.Remove(page, i*x.layout.size, x.layout.size)
 }
 
 // moveHandovers has them follow their stubs to other pages.
 func (x *stubIndex) moveHandovers(from, to int) (moved func(to int)) {
-	var rest []Handover
-	if slices.ContainsFunc(x.handovers[from:to], func(h []Handover) bool { return h != nil }) {
-		for page := from; page < to; page++ {
-			at := len(rest)
-			rest = append(rest, make([]Handover, x.countIn(page))...)
-			copy(rest[at:], x.handovers[page])
-		}
-	}
-	return func(end int) {
-		dealt := make([][]Handover, end-from)
-		for i := 0; len(rest) > 0; i++ {
-			n := x.countIn(from + i)
-			dealt[i], rest = slices.Clone(rest[:n]), rest[n:]
-		}
-		x.handovers = slices.Replace(x.handovers, from, to, dealt...)
-	}
-}
-
-// shrink gives back the memory of the handovers that are forgotten.
-func (x *stubIndex) shrink() {
-	for page, handovers := range x.handovers {
-		if !slices.ContainsFunc(handovers, func(h Handover) bool { return h != Handover{} }) {
-			x.handovers[page] = nil
-		}
-	}
+	return x.handovers.move(from, to, x.countIn)
 }
