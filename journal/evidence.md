@@ -108,4 +108,16 @@ A program that a firewall mark kept out of the node's VPN was published at the V
 | **Dial the program on loopback from a socket whose filter passes only packets with the mark** | Built. It needs only a TCP listener, and costs nothing on a machine without rules by mark |
 
 **It was a wrong guess that anyone may filter a socket.** Linux 7.3 refuses that for TCP to a user without privileges, and the story failed with such a node. It passes with a node that is root.
-So the Debian service has the fault still on such a kernel, and [bugs.md](../docs/bugs.md) says so. The first version also probed only one listener, which was in IPv6 where the firewall marked IPv4.
+So the Debian service has the fault still on such a kernel, and [limits.md](../docs/limits.md#vpns-and-forwarders) says so. The first version also probed only one listener, which was in IPv6 where the firewall marked IPv4.
+
+No sound cure was found for a node that is not root. None of these was built.
+
+| Option | Why not |
+|---|---|
+| Withhold whenever a routing rule goes by mark and the program's cannot be read | wg-quick has such a rule for its own packets. So everyone with a plain WireGuard VPN would have to confirm each program, and again at each new address |
+| Withhold only a program of another user than the node's | The Debian service is always another user. A firewall can also pick by group, cgroup or port |
+| Ask the kernel for the socket's mark | It tells only root, and a firewall marks packets and not sockets |
+| Compare the sockets' `net_cls` classes | That would catch only firewalls that pick by that cgroup. The machine for the tests does not have it mounted, so it could not be tried |
+| Have the program dial a member, who says where it came from | That member would learn just what must stay hidden |
+
+The routes, the rules and the sockets, which are all that such a node may read, are the same with and without the firewall's rule.

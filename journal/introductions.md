@@ -136,6 +136,21 @@ libtorrent sends the same `key` under both hashes, which is how the node knows t
 The captures showed qBittorrent at its limit of 500 connections for the first 16 s, with 780 downloaders to try that had nothing either. A seeder that was named in that time was dialled by uTP and never by TCP.
 libtorrent's source ends another connection for each that comes in at the limit, as the node's own do, which is the likely way. The second step stays, since a seeder with only TCP that comes back would otherwise have used up its three tries while it was away. That is from the source, and was not run.
 
+**One download in 140 was still late after that.** I did not get that miss again in 7 traced runs, so its cause is not proved. The traces show two ways to it. A seeder beyond the first page is found by the lookup of every 35 s,
+which took up to 5 s, and the download then took 8 to 22 s more. That leaves little of the 75 s that the test allows, and none for a lookup or a naming that fails, which cost a whole period.
+
+Each row is four runs that shared one busy core.
+
+| Step | From finding the seeder to the end, for the slowest download of each run | Downloads that took over 15 s |
+|---|---|---|
+| Before | 20, 22, 21 and 18 s | 29 of 78 |
+| Naming seeders 12 s before other downloaders (the commit "tracker: let libtorrent try a new seeder before other downloaders") | 17, 23, 21 and 19 s. Removed | 16 of 80 |
+| **Giving a download that has just ended 10 peers and not 40, while others wait** | 13, 14, 21 and 13 s | 2 of 80 |
+
+**Wrong guess:** I had blamed the downloaders that are named together with the seeder. A capture then showed three downloads ending every four seconds, each time with a burst of 86 dials.
+libtorrent dials 30 of a tracker's peers at once, and each of those bursts was followed by three seconds without a dial. So every new seed, with its 39 waiting downloaders, held up the downloads that were left.
+A lookup or a naming that fails, or a lookup that breaks off before its last page, is now also tried once more after 12 s. The last two rows both have that.
+
 ## What is left
 
 - **Transmission takes 10 to 25 s** with or without an open port, since it chooses whom to serve every ten seconds.

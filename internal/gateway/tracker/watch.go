@@ -22,7 +22,7 @@ const (
 	// which is 500 in qBittorrent, it may lose its dial to a seeder that comes, and not try again for minutes.
 	maxWaitingDials = 200
 	// completedShare is what one gets as it ends while others wait. A seeder often ends many within a minute, and their
-	// dials to all who still wait would bring the client to that limit before the last has had its turn.
+	// dials to all who still wait would use up libtorrent's 30 a second before the last has had its turn.
 	completedShare = 10
 	// watchPeriod leaves a client that heeds minInterval the time to come back by itself.
 	watchPeriod = minInterval + 5*time.Second
