@@ -33,6 +33,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [bulk-repair.md](bulk-repair.md) | What repair costs, change by change |
 | [density.md](density.md) | Repair with 58,000 copies at each holder, and a radius that would not stand still |
 | [filling.md](filling.md) | Why emptied members served early, and how long a member now waits |
+| [lagging.md](lagging.md) | How a home that comes back together catches up, and what cannot be had |
 | [look-alike-histories.md](look-alike-histories.md) | What a reader can and cannot tell apart |
 | [floods-and-earlier-peers.md](floods-and-earlier-peers.md) | Four floods, each cured by a small memory |
 | [loss-and-recovery.md](loss-and-recovery.md) | Telling loss from death, and recovering from an overload |
@@ -69,6 +70,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [soak-grid.md](soak-grid.md) | What random accidents found in it |
 | [attack-grid.md](attack-grid.md) | What an attacker who read its source found |
 | [audit-grid.md](audit-grid.md) | What a separate client found in it |
+| [audit-quiet.md](audit-quiet.md) | Why its four plays failed on a quiet machine, and what mended them |
 | [attack-features.md](attack-features.md) | What a second found in caches, pages, the window and the address vote |
 | [pages.md](pages.md) | Who is on a first page |
 | [caches.md](caches.md) | Caches for hot keys, and the designs that lost |

@@ -53,6 +53,13 @@ None of those was tried.
 **Success misses because of six newcomers.** Of 541, they were given 8 contacts of which none was both honest and reachable, as is to be expected where half of the members lie. They had 343 of the 347 time-outs.
 Of all other peers' 238,841 lookups, 12 failed or took over 1.5 s. No protocol helps such a newcomer, but a link with more contacts would. The scenario was left as it is.
 
+## Beginning where the neighbour ended
+
+When a session finds a copy that only the asker has, its Pull shows that to the neighbour, which used to go down the whole tree of fingerprints again. It now pulls that one span, and makes a whole session only if that brings several copies.
+With `scale=0.2` and `duration=25m`, on one seed, repair went from 2,060 B/s at f2a0b05f to **1,858.** That run also had the smaller savings in [a join's requests](audit-quiet.md#what-a-join-costs). If the full size gains the same tenth, it has about 1,670, and still misses.
+
+In small stores the same change slowed the spreading of a flood, from 325 records in a minute to 184, and a test caught that. It is used only above 1 MiB, where the tree is deep enough to matter.
+
 ## A test that had passed by luck
 
 `TestOneLiarDoesNotUseUpTheTimeThatABusyHolderIsWaitedFor` then failed: 30 s after a partition, homes still denied records that only the returning holder had. With the first two changes turned off it failed on 5 seeds of 8 too. The test is unchanged.

@@ -30,7 +30,7 @@ My first version began a new round for that. Each has a roll call of up to 140 m
 The limit is 10 minutes, as for a member that is outvoted. If most neighbours are behind, readers have no quorum meanwhile, so it is 3 minutes. **That is the price:** after most of a home has lost its disks, a liar who keeps giving records can hold it back for 3 minutes, where it was 20 s.
 
 At first those 3 minutes held for members with an earlier store too. A script on real processes, in which 20 of 32 members return to one holder of 2,500 updates, then had lookups failing for 90 s, where they had been right after 60.
-That rule was the likely cause, so such members again serve after 20 s if most neighbours are behind, and name the holder as a needed source. The script has not been run since. So a home that is restored from old backups all at once can still serve before it has everything.
+That rule was the likely cause, so such members again serve after 20 s if most neighbours are behind, and name the holder as a needed source. The script has not been run since. So a home that was restored from old backups all at once could still serve before it had everything. [Lagging](lagging.md) has since replaced both limits.
 
 ## Results
 
