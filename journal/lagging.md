@@ -38,6 +38,9 @@ A member that lies can pose as the holder after most of a home has restarted. Th
 If the liar also ignores readers, they time out for up to 3 minutes. That was so on empty disks before, and is new on old ones. In return, an emptied home answers after 20 s if its holder does.
 The new wire flag `indispensable` serves this promise alone.
 
+A second reader found a hole in my first rule for readers. The 3 minutes bind only honest members, so liars who were most of a home's replicas could name a silent accomplice and **hide a key for ever.** About 17 placed IDs would have done.
+A reader now goes by three replicas who do not need the source. So three liars in a home that really lags bring back the old behaviour there: a reader who cannot hear the holder gets what the home has. Those two histories look alike too.
+
 ## What cannot be had
 
 | | An honest history | A liar's history | What the members see in both |

@@ -20,6 +20,9 @@ import (
 // A member that is asked again may name other sources, until it has named maxNamed.
 const maxNamed = 3 * wire.MaxSources
 
+// All but 1 home in 50,000 have enoughContent honest replicas, where a fifth of the members lie.
+const enoughContent = 3
+
 // sources are those that the members of a lookup have named.
 type sources struct {
 	named []*source
@@ -165,14 +168,16 @@ func (l *Lookup) fetchSource(s *source) {
 }
 
 // restsOnLaggards reports whether most replicas have yet to catch up from one source, which has not answered. What
-// they have shown may then be from old disks, unless it is too new for that.
+// they have shown may then be from old disks, unless it is too new for that. Liars can say so of an accomplice for
+// ever, and can be placed to be most of a home. So it does not hold if a few replicas can do without that source.
 func (l *Lookup) restsOnLaggards() bool {
 	unheard := slices.ContainsFunc(l.sources.named, func(s *source) bool {
 		if len(s.laggards) == 0 || s.heard() {
 			return false
 		}
 		lagging := l.inHome(func(p *Peer) bool { return p.Replica && slices.Contains(s.laggards, p) })
-		return 2*len(lagging) > len(l.Replicas())
+		content := l.inHome(func(p *Peer) bool { return p.Replica && !slices.Contains(p.needs, s) })
+		return 2*len(lagging) > len(l.Replicas()) && len(content) < enoughContent
 	})
 	if !unheard {
 		return false
