@@ -71,3 +71,20 @@ func TestASleepersFirstLookupsFindAKeyWhoseHomeHasMostlyLeft(t *testing.T) {
 		n.start().expectFirstLookups(0)
 	}
 }
+
+func TestANewcomerDoesNotWaitForFoundersWhoHaveLeft(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40)
+	w.nodes[39].save(provide(0))
+	founders, newcomer := w.nodes[:6], w.add()
+	kill(founders)
+	newcomer.adjust = func(cfg *Config) {
+		for _, n := range founders {
+			cfg.Founders = append(cfg.Founders, n.contact.Key)
+		}
+		for _, n := range w.nodes[:12] {
+			cfg.Bootstrap = append(cfg.Bootstrap, n.contact)
+		}
+	}
+	newcomer.startWith().expectFirstLookups(0)
+}

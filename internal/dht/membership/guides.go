@@ -92,6 +92,10 @@ func (b *Book) prefers(c wire.Contact) bool {
 // awaitsSilent reports whether the bootstrap peers that have not answered may only be slower than the Sybils.
 func (b *Book) awaitsSilent() bool {
 	wait, given := rpc.ReplyWait, b.givenPeers()
+	// Founders may all have left for good. Enough other peers are as fair a sample without them.
+	if others := given - len(b.founders); others >= enoughGiven {
+		given = others
+	}
 	if b.expected == 0 && given >= enoughGiven && 2*len(b.answered) <= given {
 		wait = silentHalfWait
 	}
