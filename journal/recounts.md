@@ -46,5 +46,9 @@ With 85% of the honest peers killed in place of the partition, no rule had a vio
 In the next two minutes they take 14 where they took 10, since the work is spread out. Of the 393 lookups in those first 50 s, 10 timed out before and 16 now. One run cannot tell that from chance.
 
 **What a liar gains.** One that stays silent or differs has the owner do what it always did. Three who agree falsely delay a new key's whole offer by up to five minutes. Two fifths of a home can prevent it, as they could already blind the audits.
+That is a price: by chance 1.3% of homes have so many Sybils if those are a fifth of the members, and 25% if they are a third. There the owner skips an offer that it used to make, which matters only if no honest holder is left.
+
+**A mistake on the way.** The first count did not wait its turn among the node's calls, as an offer does. Over uplinks of 100 kbit/s, where a full link looks like a collapse, the p99 of first lookups on three seeds went from 3.6, 3.2 and 7.2 s to 5.4, 3.3 and 8.2.
+`TestAPeersFirstLookupsOverAThinUplinkEndWithinFiveSeconds` showed that. With the turn they are 3.6, 3.6 and 6.5 s.
 
 **Not done.** A partition that lasts for over a minute still has the small side offer all its recent keys, over four minutes.

@@ -141,7 +141,7 @@ func (n *Names) latest(key string) (name string, offset int64) {
 		found := false
 		parseNames(line, func(other, its string) {
 			if other == key {
-				name, found = its, true
+				name, found = strings.Clone(its), true // A listing keeps thousands, and has no use for their lines.
 			}
 		})
 		if found {

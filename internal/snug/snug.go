@@ -168,6 +168,9 @@ func (p *Pages[T]) dealScratch(from, to, room int) {
 		p.All[next], rest = append(p.All[next][:0], rest[:n]...), rest[n:]
 	}
 	p.All = slices.Delete(p.All, next, to)
+	if cap(p.scratch) > 2*window*p.capacity() {
+		p.scratch = nil // Replace was given very many.
+	}
 	moved(next)
 }
 

@@ -22,7 +22,7 @@ const recountWindow = 8
 
 // Reoffer has the versions that were signed since a given time offered again if too few holders have them.
 //
-// That is so unless more have them than Sybils could be. On the small side of a partition hardly any home has so many.
+// That is so unless more have them than Sybils usually are. On a partition's small side hardly any home has so many.
 // So a new key, which no older version can take the place of, is only spread if it has a few holders. One in another
 // zone is left out, since its holders take a lookup to find. ReofferRest is for both.
 func (p *Publisher) Reoffer(since time.Time) {
@@ -30,7 +30,7 @@ func (p *Publisher) Reoffer(since time.Time) {
 }
 
 // ReofferRest is for the new keys in a range, once an outage has lasted. They are offered again after all other work,
-// unless more holders have them than Sybils could be.
+// unless more holders have them than Sybils usually are.
 func (p *Publisher) ReofferRest(since time.Time, r keyspace.Range) {
 	(&recount{p: p, since: since, rest: r, why: precaution}).next()
 }
@@ -116,19 +116,22 @@ func (c *recount) beginBlock(point keyspace.Point) {
 	r := keyspace.Range{First: point, Last: min(block.Last, c.rest.Last)}
 	c.rest.First, c.ended, c.asking = r.Last+1, r.Last == c.rest.Last, c.asking+1
 	job := &rpc.Job{Purpose: wire.ForRenewal, Sending: func(bytes int) { sent += bytes }}
-	p.withMembers(job, point, func(members []wire.Contact) {
+	count := func(members []wire.Contact) {
 		h := &headcount{recount: c, job: job, question: p.auditor.question(r, wire.MaxAuditParts)}
 		h.unasked, h.agree = p.auditor.holdersOf(block, members), make([]int, len(h.question.Parts))
 		home := max(len(members), min(int(p.Finder.Directory.Size()), membership.HomeSize))
 		h.wanted = max(int(math.Ceil(rpc.Plenty*float64(home))), witnesses)
 		h.done = func() {
+			job.Over = true
 			p.env.After(mendShare*recountWindow*p.Finder.Endpoint.Takes(sent), func() {
 				c.asking--
 				c.next()
 			})
 		}
 		h.ask(h.wanted)
-	})
+	}
+	// The silence may come from the peer's own full link, so it waits behind its user's calls as an offer would.
+	p.Finder.Endpoint.Admit(job, func() { p.withMembers(job, point, count) })
 }
 
 // withMembers calls use with those of a point's home, by the peer's own list or else by others'.
