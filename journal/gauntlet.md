@@ -111,3 +111,9 @@ A test with such a group gave the same answer. Since adfb88cf a reader asks a se
 Liars who show an old version in such a group are still believed.
 
 Of the 1.5 million first publishes, 1,778 failed. I did not trace them. In the measured time, the owners of the most popular keys had updates refused within 100 to 500 ms, probably because their next update had overtaken them.
+
+## The second run
+
+**The question, written before any machine was borrowed.** The three causes above were inferred, then reproduced in the simulator, and mended there. Each showed about once in 10,000 joins or 100,000 lookups, and one needs full machines,
+so a single machine's 4,000 nodes cannot say whether they were the real causes. Does the same run, with the same seed, now have no wrong result? It has the same 100 machines, since the first run's joins and partition left no room for fewer.
+One input differs: five nodes that have no honest contact at all [are told the network's size](test-changes/full-size.md#marooned-nodes-get-a-links-count). This time every node's log is kept.
