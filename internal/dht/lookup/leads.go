@@ -119,5 +119,7 @@ func (l *Lookup) missesLacking(p *Peer) (lacking int, tracked bool) {
 // A few earlier misses do not rule that out: it may have lost a request, or whoever sent one may have given up early.
 func (l *Lookup) replyMayBeLate(p *Peer) bool {
 	lacking, _ := l.missesLacking(p)
-	return lacking > 0 && l.Env.Since(p.Asked) < rpc.ReplyWait
+	missed, _ := l.Directory.Misses(p.Contact.Position)
+	sinceAsked := max(missed-p.missedBefore, 0)
+	return lacking+sinceAsked > 0 && l.Env.Since(p.Asked) < rpc.ReplyWait
 }

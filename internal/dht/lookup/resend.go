@@ -32,7 +32,7 @@ func (l *Lookup) shouldResend() bool {
 		return false // Retries are rationed then, and the last phase needs them.
 	case l.Endpoint.Overload() == rpc.Link:
 		return l.resends.count < 2 || answered > l.resends.answered
-	case l.Quorate():
+	case l.Quorate() && l.mostAnswered():
 		return false
 	case l.resends.count > 0:
 		return answered >= l.resends.answered+worthResending

@@ -38,10 +38,11 @@ func (l *Lookup) heardOut() bool {
 	// Those whom a lookup has asked without a list stay among its steps.
 	stepsCount := !l.trail.listless || replicas >= l.majority()
 	mostSteps := stepsCount && answerRate(l.trail.steps) >= lossyRate
-	manyAnswer := replicas >= l.majority()*3/2 || mostSteps
+	manyAnswer := replicas >= l.majority()*3/2 || mostSteps || l.ownListAnswers()
 	// Many may be IDs that were placed. If most are silent all the same, new polls must first have had time to show an
 	// overload.
-	pollsAreWell := l.Env.Since(l.began) >= rpc.ReplyWait && !justFallen(&l.Endpoint.Gauge)
+	pollsAreIn := l.Env.Since(l.began) >= rpc.ReplyWait
+	pollsAreWell := pollsAreIn && !justFallen(&l.Endpoint.Gauge) && !l.Endpoint.Gauge.SomeLateNow()
 	if manyAnswer && !pollsAreWell {
 		manyAnswer = l.mostAnswered()
 	}
@@ -83,6 +84,15 @@ func (l *Lookup) mostAnswered() bool {
 	}
 	// If only liars have given lists, all whom they name answer. It then shows only in how few of them are in the home.
 	return lead+2*min(l.members.heardIn(l.home()), membership.HomeSize) > min(membership.HomeSize, int(l.Size()))
+}
+
+// ownListAnswers reports whether the last phase has heard more of our own list than Sybils explain, while the polls
+// are steady. That needs no controls, which are asked only once, and which a thin uplink mostly drops.
+func (l *Lookup) ownListAnswers() bool {
+	if !l.lists.ofAge || l.last.round == 0 || justFallen(&l.Endpoint.Gauge) {
+		return false
+	}
+	return l.Quorate() && moreThanSybils(float64(l.members.answered()), float64(len(l.members)), l.Size())
 }
 
 // controlsAnswer reports whether so many peers elsewhere have answered in the last phase that the silent can be given

@@ -112,6 +112,11 @@ func (t *trail) beyondSybils(since time.Time, size float64) bool {
 			answered++
 		}
 	}
+	return moreThanSybils(answered, asked, size)
+}
+
+// moreThanSybils reports whether chance hardly ever puts so many Sybils in a fair sample of the members.
+func moreThanSybils(answered, asked, size float64) bool {
 	// The margin is four standard deviations, and shrinks as the sample comes to be everyone. A small network's own share
 	// of Sybils is a matter of chance too, for which two and a half are allowed.
 	unasked := max(1-asked/max(size, 1), 0)
