@@ -108,3 +108,21 @@ func TestControlsFromBeforeThereWasAListDoNotPassForAFairSample(t *testing.T) {
 		t.Error("it has settled on the quarter who were quick")
 	}
 }
+
+func TestAHomeThatIsDenseByChanceDoesNotOutweighTheLinksCount(t *testing.T) {
+	s := newScene()
+	us := s.Add(point)
+	var dense []*rpctest.Node
+	for i := range membership.HomeSize {
+		dense = append(dense, s.Add(point^keyspace.Point(keyspace.Radius(float64(i+1), 1.7*size))))
+	}
+	serve(s.listers, s.naming(dense))
+	s.listers[0].Serve = rpctest.Always(&wire.Found{Whole: true, Size: 2.4 * size})
+	finder := Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: s, Link: &newcomer{membership.Doubt{Size: size}}}
+	var told float64
+	finder.Locate(rpctest.Contacts(s.listers[:8]), func(_ []wire.Contact, size float64) { told = size })
+	s.Advance(10 * time.Second)
+	if told != size {
+		t.Errorf("the size is taken to be %v", told)
+	}
+}
