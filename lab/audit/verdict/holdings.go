@@ -151,7 +151,7 @@ func (j *judge) lacks(rule Rule, l listing, o *offer, v *history.Call) bool {
 }
 
 // slipped reports whether an update of v can have arrived between two pages, which go by expiry, and taken the record
-// from ahead of the cursor to behind it.
+// from ahead of the cursor to behind it. An update just before may have put it ahead.
 func (j *judge) slipped(l listing, o *offer, v *history.Call) bool {
 	cursors := map[int]time.Duration{}
 	for _, r := range l.Records {
@@ -160,10 +160,14 @@ func (j *judge) slipped(l listing, o *offer, v *history.Call) bool {
 		}
 	}
 	for _, cursor := range cursors {
-		if cursor <= j.when(version(v).Expires) && slices.ContainsFunc(o.writes, func(w *history.Call) bool {
-			return o.mayFollow(w, v) && w.Start < l.End && j.soonestExpiry(w) <= cursor
-		}) {
-			return true
+		for _, ahead := range o.saved {
+			current := ahead == v || (o.mayFollow(ahead, v) && ahead.Start < l.End)
+			behind := func(w *history.Call) bool {
+				return o.mayFollow(w, ahead) && w.Start < l.End && j.soonestExpiry(w) <= cursor
+			}
+			if current && cursor <= j.when(version(ahead).Expires) && slices.ContainsFunc(o.writes, behind) {
+				return true
+			}
 		}
 	}
 	return false

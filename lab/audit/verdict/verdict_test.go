@@ -103,6 +103,13 @@ func TestRules(t *testing.T) {
 			y.restart(110, 0, h.Empty)
 			y.held(0, y.first, second)
 		}},
+		{"two updates take it past the cursor and back", "", func(y *story) {
+			y.save(112, 3*time.Hour)
+			y.save(113, time.Hour)
+			y.paged(2 * time.Hour)
+			y.Calls[len(y.Calls)-1].End = 114 * s
+		}},
+		{"one update takes it past the cursor", Forgot, func(y *story) { y.save(112, 3*time.Hour); y.paged(2 * time.Hour) }},
 		{"a full store lacks the hoarder's", "", func(y *story) { y.hoards(990) }},
 		{"a store with room lacks the hoarder's", Behind, func(y *story) { y.hoards(989) }},
 		{"a full store lacks another's", Behind, func(y *story) { y.hoards(1000); y.Calls[0].Draw = "" }},
