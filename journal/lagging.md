@@ -32,6 +32,9 @@ The last two rows had 1,500 updates. All members then serve after 75 to 90 s.
 My first rule for ending was "until a round brings nothing with a number from before the return". It passed every simulated test, and on real nodes **20 members did not serve for a minute.** A renewal keeps its number, so every round brought some.
 A pulled record now counts by its date, a listed one only if its edit is lacking, and up to 8 may be stragglers.
 
+It was also too easy to use. Among real nodes with 20% liars, members that had served after 15 to 40 s took a minute at the median, and up to four. The liars listed versions that did not exist, and each list counted as a sign of filling.
+Only a record that is given counts now, but for the first 15 s after a return. If none has come, there is no further round.
+
 ## The price
 
 A member that lies can pose as the holder after most of a home has restarted. That home then signs nothing for up to 10 minutes, where it was 20 s, or 3 minutes on empty disks. Records that are sent to it are kept, and can be found.

@@ -88,9 +88,6 @@ func (ss *sources) finished(neighbour keyspace.Point) {
 // before that it owes those, it is soon asked again what it does.
 func (ss *sources) offered(holder keyspace.Point, listed []wire.Listing) {
 	s := ss.hear(holder, firstPause)
-	if ss.missedAmong(listed) > 0 {
-		s.lastNews = ss.r.env.Now()
-	}
 	if !s.offered {
 		s.offered, s.firstOffer = true, ss.r.env.Now()
 	}
@@ -113,6 +110,7 @@ func (ss *sources) gave(holder wire.Contact, r record.Record) {
 	s.given++
 	if ss.r.missed(r.Issued()) {
 		s.lastNews = ss.r.env.Now()
+		ss.r.catchUp.gathers = ss.r.catchUp.gathers || s.filler
 	}
 	if r.Owner() != holder.Key {
 		s.gave = ss.r.env.Now()

@@ -34,9 +34,6 @@ func (r *Repairer) leftLagging(this *round, footing footing) bool {
 	if footing == amongSettled && r.cameBack() && !r.lags() {
 		return false
 	}
-	if r.sources.noteFillers(this) {
-		return true
-	}
 	// A holder that a whole home calls on at once drops most requests, and so looks dead. What it has given to
 	// others shows in the next round, so rounds go on until one brings little that the peer had missed.
 	unheard := slices.ContainsFunc(this.neighbours, func(a *attempt) bool { return !a.through() })
@@ -44,7 +41,19 @@ func (r *Repairer) leftLagging(this *round, footing footing) bool {
 	if r.lags() {
 		mayHaveMore = this.recovered > stragglers
 	}
-	return r.cameBack() && unheard && mayHaveMore
+	looksAgain := r.cameBack() && unheard && mayHaveMore
+	filled := r.sources.noteFillers(this)
+	gave := func(s *source) bool { return s.filler && s.given > 0 }
+	r.catchUp.gathers = looksAgain || slices.ContainsFunc(r.sources.all, gave)
+	return filled || looksAgain
+}
+
+// endIdleLag has a peer serve that has lagged only for a word, of which nothing has come.
+func (r *Repairer) endIdleLag() {
+	if r.lags() && !r.catchUp.gathers && !r.sources.anyFills() {
+		r.catchUp.lagging = false
+		r.env.Inform("caught up with the neighbours")
+	}
 }
 
 // cameBack reports whether the peer had a store when it fell behind.
@@ -96,7 +105,11 @@ func (ss *sources) fills(s *source) bool {
 	if ss.lately(s) > 0 && ss.owesMuch(s) {
 		return true
 	}
-	return ss.r.env.Since(s.added) < briefly || ss.r.env.Since(s.lastNews) < fillGap
+	if ss.r.env.Since(s.lastNews) < fillGap {
+		return true
+	}
+	// Any liar can list versions, so a word counts only in the peer's first seconds, and not among settled neighbours.
+	return ss.footing != amongSettled && ss.r.env.Since(ss.r.catchUp.fell) < briefly
 }
 
 func (ss *sources) anyFills() bool { return slices.ContainsFunc(ss.all, ss.fills) }

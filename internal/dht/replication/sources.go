@@ -84,7 +84,7 @@ type source struct {
 	asked keyspace.Distance
 	// offered says that it has listed versions that the peer lacked, and bootstrap that the peer has joined through it.
 	offered, bootstrap bool
-	// added is when it was, firstOffer when offered was set, and lastNews when it last listed or gave a version
+	// added is when it was, firstOffer when offered was set, and lastNews when it last gave a version
 	// that the peer had missed.
 	added, firstOffer, lastNews time.Time
 	// filler says that it had records which the peer had missed when the last round ended, and has had ever since.
