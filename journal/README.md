@@ -128,6 +128,7 @@ These decisions still stand. Where a page is marked †, its figures were taken 
 | [adaptive.md](adaptive.md) | An attacker written from the source |
 | [shadows.md](shadows.md) | The table's answer to that attacker |
 | [joining.md](joining.md) | Whom a newcomer believes |
+| [one-honest-contact.md](one-honest-contact.md) | How a newcomer with one honest bootstrap peer ended among Sybils, and the cure |
 | [repair.md](repair.md) | Repair between neighbours |
 | [quotas.md](quotas.md) | Rationing a holder's room |
 | [hot-keys.md](hot-keys.md) | Caches for popular keys |

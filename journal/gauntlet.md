@@ -100,7 +100,7 @@ I sorted every one by its reader or publisher. The nodes' logs were not kept, so
 So the simulator could not have shown this, and 1,000 real nodes had too few joins for a chance of 1 in 10,000. It is a way in which users can start a node, so I did not change the lab to hide it.
 The count would not be the whole cure. Reading `Joiner` shows that a bootstrap peer in another zone is never led through again if it was slow in the first try, unless `Doubt` is set. That needs the count too.
 A cure to try is to join again through each bootstrap peer that answers and whose word on the size is far above the list's. Simply believing that word would let one liar stop a newcomer.
-To replay these in the simulator, have `linkSize` return 0.
+`--set link.count=0` replays these in the simulator, and [one-honest-contact.md](one-honest-contact.md) has the cure that was built.
 
 **Overload.** At 8 s `giveUp` settles a lookup that has heard anyone, if enough of its listers have answered. The attackers run in the lab's process, ahead of the nodes, so on full machines they are the ones who answer. A real attacker would be no slower.
 Honest holders that are 4 s late are taken for dead. The rehearsal was as overloaded and had none, among a thirteenth as many lookups.

@@ -1,6 +1,6 @@
 # Newcomers
 
-[One honest contact](../one-honest-contact.md) has the reasons. All three changes are in the commit "membership, lookup: hear out each bootstrap peer, with or without a count".
+[One honest contact](../one-honest-contact.md) has the reasons. All three changes are in b3e3d591.
 
 | Test | Change | Why |
 |---|---|---|
