@@ -17,7 +17,10 @@ const fewLacking = 3
 
 // One such group needs the lead of a quorum, or clearLead after the reader has met cold ones.
 // Several must add up to sureLead.
-const clearLead, sureLead = 15, 16
+const clearLead, sureLead = 16, 14
+
+// mostDebt is how far cold groups can take the lead below zero. More would cost time, and add little safety.
+const mostDebt = 5
 
 // fillTime is how long a fill takes while a crowd of readers is arriving.
 const fillTime = time.Second
@@ -50,7 +53,7 @@ func (c *confirmation) add(salt uint32, warm, lacking int) (sure bool) {
 
 // leave takes a group that has failed. If that was cold, others are more likely to be so too.
 func (c *confirmation) leave(warm, lacking int) {
-	c.lead = max(c.lead-max(lacking-warm, 0), -sureLead)
+	c.lead = max(c.lead-max(lacking-warm, 0), -mostDebt)
 }
 
 // mostlyWarm reports whether enough of a group have the page for it to count at all.
@@ -63,14 +66,15 @@ func (g *Reading) confirmed() bool {
 }
 
 // awaitsFills reports whether a group in doubt is worth waiting in. During a rush the others have no room to spare, and
-// it costs far less to ask again those who are filling.
+// it costs far less to ask again those who are filling. Liars can say so in every group, so it is done in only one.
 func (g *Reading) awaitsFills() bool {
 	d := &g.detour
 	warm, filling, idle := g.tally.caches()
-	if !d.rush || filling == 0 || g.env.Since(d.visited) >= fillTime {
+	first := d.rush && len(d.confirmation.salts) == 0
+	if !first || filling == 0 || g.env.Since(d.visited) >= fillTime {
 		return false
 	}
-	trial := confirmation{salts: slices.Clone(d.confirmation.salts), lead: d.confirmation.lead}
+	trial := confirmation{lead: d.confirmation.lead}
 	return mostlyWarm(warm, filling+idle) && !trial.add(g.tally.page.Salt, warm, filling+idle)
 }
 
