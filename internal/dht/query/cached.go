@@ -65,6 +65,8 @@ type detour struct {
 	warm  int
 	// visited is when that was begun.
 	visited time.Time
+	// tried has a bit for each slot that has been asked.
+	tried uint64
 }
 
 // MostGroups returns how many groups a key may have in a network of the given size. In a small one, they would be the holders again.
@@ -169,6 +171,7 @@ func (g *Reading) visitGroup(slot int) {
 		size, advisers, declined = g.home.Size(), g.home.Advisers(), g.home.Declined()
 	}
 	d.slot, d.warm, d.visited = slot, 0, g.env.Now()
+	d.tried |= 1 << slot
 	if g.tally.page.After == 0 {
 		g.tally.page.Salt = SaltAt(g.env.Now(), slot)
 	}
@@ -224,6 +227,9 @@ func (g *Reading) retryGroup(round int) bool {
 		return true
 	}
 	warm, filling, idle := g.tally.caches()
+	if len(g.detour.confirmation.salts) > 0 && !g.detour.rush {
+		return round == 0 && mostlyWarm(warm, filling+idle) // Any other group can confirm the first as well.
+	}
 	progress := round == 0 || warm > g.detour.warm || filling > warm
 	g.detour.warm = warm
 	return round == 0 && g.detour.rush || progress && idle <= warm+filling && idle < tooMany && round < maxRetries && !g.overdue()
@@ -271,6 +277,10 @@ func (g *Reading) leaveGroup() {
 		return
 	}
 	g.detour.confirmation.leave(warm, filling+idle)
+	if len(g.detour.confirmation.salts) > 0 && len(g.furtherSlots()) > 0 {
+		g.askFurtherGroup()
+		return
+	}
 	g.startOver(true)
 	g.visitGroup(g.env.Rand.IntN(g.detour.groups))
 }

@@ -79,20 +79,26 @@ func (g *Reading) awaitsFills() bool {
 }
 
 // askFurtherGroup goes on to a group that has not been counted, or home if there is none. A later page has only one.
-// It prefers those that are open, since one that is asked before its turn adds to the holders' load.
 func (g *Reading) askFurtherGroup() {
+	slots := g.furtherSlots()
+	if len(slots) == 0 || g.tally.page.After > 0 || g.overdue() {
+		g.goHome()
+		return
+	}
+	untried := slices.IndexFunc(slots, func(slot int) bool { return g.detour.tried&(1<<slot) == 0 })
+	g.startOver(true)
+	g.visitGroup(slots[max(untried, 0)])
+}
+
+// furtherSlots returns those of the groups that have not been counted. The open ones come first, in random order,
+// since a group that is asked before its turn adds to the holders' load.
+func (g *Reading) furtherSlots() []int {
 	d := &g.detour
 	slots := g.env.Rand.Perm(d.open)
 	for slot := d.open; slot < d.groups; slot++ {
 		slots = append(slots, slot)
 	}
-	slots = slices.DeleteFunc(slots, func(slot int) bool {
+	return slices.DeleteFunc(slots, func(slot int) bool {
 		return slices.Contains(d.confirmation.salts, SaltAt(g.env.Now(), slot))
 	})
-	if len(slots) == 0 || g.tally.page.After > 0 || g.overdue() {
-		g.goHome()
-		return
-	}
-	g.startOver(true)
-	g.visitGroup(slots[0])
 }
