@@ -51,6 +51,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [bulk-lookups.md](bulk-lookups.md) | Looking up a list |
 | [bundles.md](bundles.md) | Lookups that share datagrams, and keeping one busy reader from collapsing |
 | [cost.md](cost.md) | The puzzle check, spot checks and batched socket calls, against the floor |
+| [waking.md](waking.md) | Timers, huge pages and a status that grew with the lists, and each interface beside the last release |
 | [shared-lists.md](shared-lists.md) | Fitting 2 million peers, and a doubling, into the simulator |
 | [fitting-world.md](fitting-world.md) | Getting `world` from 125 GiB resident to under 98, and why a Go heap exceeds its objects |
 | [cheaper-lists.md](cheaper-lists.md) | Where upkeep went, quicker joins, and less for clients to keep |

@@ -8,3 +8,10 @@
 | `TestAPeerThatIsFarBehindShedsLoadUntilItHasCaughtUp` | The 100 jobs that pay for retries are publishes, not lookups | It needs each job to begin within a millisecond, and lookups that never end are now paced. The bounds are the same. | 9e73f2a1 |
 | The lab's attackers, the Sybils of `bench/` and the stand-ins of `lab/benchmark` | They answer each request of a Bundle as they would alone | They would otherwise fall silent for a busy reader, and lie less | The same |
 | `TestBothKindsOfReadAgree` and the two tests of thinning in `internal/host/udp` | They close the socket on another goroutine | `Close` now waits for a `receive` that is under way, and they called it from there | e2229bb8 |
+
+## With `Node.Summary`
+
+| Test | Change | Reason | Commit |
+|---|---|---|---|
+| The fake nodes in `gateway/tracker` and `gateway/ipfs` | They have `Summary` in place of `Status`, with the same values | The gateways call that now | b022bbea |
+| `gateway/api/pace_test.go`, and the test of `wayIn` in `node_test.go` | Their inputs are of type `Summary` | Those functions take one. No value or assertion has changed | e765e631 |
