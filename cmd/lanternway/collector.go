@@ -34,52 +34,29 @@ func paceCollector(ctx context.Context, node *lanternway.Node) {
 		calls := int64(max(runtime.NumGoroutine()-idleGoroutines, 0)) * callMemory
 		live := int64(sample[0].Value.Uint64()) - calls
 		summary := node.Summary()
-		pace := int64(100)
 		switch {
 		case live > hugeHeap:
 			// Stubs and packed rows have no pointers, so they cost the collector little and need no slack of their own.
 			scanned := int64(sample[1].Value.Uint64())
-			pace = max(tightPace*min(hugeHeap+scanned, live)/live, 3)
+			debug.SetGCPercent(int(max(tightPace*min(hugeHeap+scanned, live)/live, 3)))
 		case calls > 0 || summary.Overload != "":
-			pace = 200 // Waiting calls make the heap large, and a tighter pace would keep them waiting.
+			debug.SetGCPercent(200) // Waiting calls make the heap large, and a tighter pace would keep them waiting.
 		case live > largeHeap:
-			pace = 25
+			debug.SetGCPercent(25)
+		default:
+			debug.SetGCPercent(100)
 		}
-		debug.SetGCPercent(int(pace))
 		// A burst of garbage, as from compacting a full store, outruns any pace. So there is also
 		// a ceiling. Only a node that itself publishes a great deal lives above it.
-		switch fits := live <= heapCeiling*5/6; {
-		case summary.Published > largeLibrary && !fits:
-			debug.SetMemoryLimit(min(libraryCeiling(pace)+2*calls, given))
-		case summary.Published > largeLibrary || !fits:
+		if live > heapCeiling*5/6 || summary.Published > largeLibrary {
 			debug.SetMemoryLimit(given)
-		default:
+		} else {
 			debug.SetMemoryLimit(min(heapCeiling+2*calls, given))
 		}
 		if !awaitCollection(ctx) {
 			return
 		}
 	}
-}
-
-// libraryCeiling returns a limit that leaves the heap room to grow by so many percent, and hardly more. The runtime
-// would otherwise keep free pages of up to a tenth of the heap, which is several times the garbage.
-func libraryCeiling(pace int64) int64 {
-	// The runtime keeps 3% of a limit in hand.
-	const reserve = 4
-	sample := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"},
-		{Name: "/memory/classes/total:bytes"},
-		{Name: "/memory/classes/heap/released:bytes"},
-		{Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"},
-	}
-	metrics.Read(sample)
-	live, overhead := int64(sample[0].Value.Uint64()), int64(sample[1].Value.Uint64())
-	for _, part := range sample[2:] {
-		overhead -= int64(part.Value.Uint64())
-	}
-	return overhead + live*(100+pace+reserve)/100
 }
 
 // awaitCollection waits for reviewGap and then for a collection. It reports whether ctx has lasted so long.
