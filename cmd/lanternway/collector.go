@@ -21,6 +21,8 @@ const (
 	idleGoroutines, callMemory = 64, 48 << 10
 	// Nor do they hold for a node that publishes more than largeLibrary keys.
 	largeLibrary = 5000
+	// Only a library makes the heap larger than libraryHeap.
+	libraryHeap = 64 << 20
 	// The pace is reviewed after a collection, and at most once in reviewGap.
 	reviewGap = 200 * time.Millisecond
 )
@@ -36,9 +38,7 @@ func paceCollector(ctx context.Context, node *lanternway.Node) {
 		summary := node.Summary()
 		switch {
 		case live > hugeHeap:
-			// Stubs and packed rows have no pointers, so they cost the collector little and need no slack of their own.
-			scanned := int64(sample[1].Value.Uint64())
-			debug.SetGCPercent(int(max(tightPace*min(hugeHeap+scanned, live)/live, 3)))
+			debug.SetGCPercent(hugePace(live, int64(sample[1].Value.Uint64())))
 		case calls > 0 || summary.Overload != "":
 			debug.SetGCPercent(200) // Waiting calls make the heap large, and a tighter pace would keep them waiting.
 		case live > largeHeap:
@@ -56,6 +56,33 @@ func paceCollector(ctx context.Context, node *lanternway.Node) {
 		if !awaitCollection(ctx) {
 			return
 		}
+	}
+}
+
+// hugePace is tightPace, but for the stubs and packed rows. Those have no pointers, so they cost the collector little
+// and need no slack of their own.
+func hugePace(live, scanned int64) int {
+	return int(max(tightPace*min(hugeHeap+scanned, live)/live, 3))
+}
+
+// paceStart is paceCollector for while a node reads its folder. That lasts until stop is called.
+func paceStart() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	usual, stopped := debug.SetGCPercent(tightPace), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+		for awaitCollection(ctx) {
+			metrics.Read(sample)
+			if live := int64(sample[0].Value.Uint64()); live > libraryHeap {
+				debug.SetGCPercent(hugePace(live, int64(sample[1].Value.Uint64())))
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		<-stopped
+		debug.SetGCPercent(usual)
 	}
 }
 

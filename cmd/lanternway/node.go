@@ -220,8 +220,8 @@ func (o *nodeOptions) start(ctx context.Context, log *slog.Logger) (*lanternway.
 	bar := newProgress(func(text string) { log.Info(text) })
 	defer bar.clear()
 	o.config.Logger = log
-	// A full store is read before paceCollector runs.
-	defer debug.SetGCPercent(debug.SetGCPercent(tightPace))
+	stopPacing := paceStart()
+	defer stopPacing()
 	o.config.Minting = showMinting(bar)
 	node, err := lanternway.Start(ctx, o.config)
 	if errors.Is(err, lanternway.ErrNoNetwork) {
