@@ -30,6 +30,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [sources.md](sources.md) | Named sources in place of doubt, and four rules that lost |
 | [capacity.md](capacity.md) | No gap between an ordinary home and a proved crowd |
 | [elders.md](elders.md) | Whom a reader must hear beside a crowd, and what silent holders count for |
+| [hearing-holders.md](hearing-holders.md) | Why neither a crowd nor the salted homes may speak for unheard holders, and why `80-shade` stays unfair |
 | [bulk-repair.md](bulk-repair.md) | What repair costs, change by change |
 | [density.md](density.md) | Repair with 58,000 copies at each holder, and a radius that would not stand still |
 | [filling.md](filling.md) | Why emptied members served early, and how long a member now waits |

@@ -30,7 +30,7 @@ I wrote a checker that lets such a walk end a streak. It named other owners and 
 
 ### What is left
 
-A few readers know of no elders after three or four minutes. Their own lists seem to have been distrusted while part of the crowd was admitted, but I did not confirm that. They go by salted homes that the flooded holders are still writing.
+A few readers know of no elders after three or four minutes. Their own lists seem to have been distrusted while part of the crowd was admitted, but I did not confirm that, and [it was wrong](hearing-holders.md#readers-who-knew-of-no-elders). They go by salted homes that the flooded holders are still writing.
 One such walk in the last run ended without 141 of the key's 200 real providers. By arithmetic a batch of 20 owners costs 576 kB, which takes such a holder 85 s.
 
 19c7a804 gave later batches to one member in six, left the rest to repair, and checked them in a second pass. At the least cap, 200 owners then took 93, 80 and 89 s on three seeds, against 135, 106 and 130. That is too little for a second pass, and 2ef1a9de removed it.
