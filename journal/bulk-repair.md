@@ -66,3 +66,19 @@ These figures flatter. Half of each stand-in signature in that test is zeros, wh
 
 On real processes those two changes took a copy from 283 bytes to 275, at e2229bb8. With whole signatures the test gave 293, and newcomers still compared their half-filled stores with each other.
 Since 64eabc66 a newcomer leaves the large parts of another newcomer for later too, and names it as a source meanwhile. That took the test, with whole signatures, to 262. It has not been measured on real processes, so the aim of 250 has not been shown.
+
+## Since members lag
+
+The real doubling ran once at b15189be, with only the idle time of eight cores. Its nodes waited for a core 22% of the time, so it is no fair comparison with the runs above.
+
+**A copy took 290 bytes,** so the aim is still missed. No answer was wrong, but 61 of 1,352 lookups failed or took over 5 s, all in the first minute. Newcomers served after 58 to 91 s, and then had all their records, which is what [lagging](lagging.md) is for.
+Its further round of comparisons may explain the bytes. Lagging has been shortened since, and the run was not repeated.
+
+Other sizes of the tree gain little, so none was changed. These are simulated, with the test's half-empty signatures.
+
+| | Bytes a copy |
+|---|---|
+| As it is | 211 |
+| Parts of up to 256 or 512 copies, in place of 128 | 213, 207 |
+| Pulls that list up to 32 copies, in place of 64 | 215 |
+| Up to 32 parts in a comparison, in place of 16 | 215 |
