@@ -112,6 +112,7 @@ These decisions still stand. Where a page is marked †, its figures were taken 
 | [attackers.md](attackers.md) † | Showing that each attacker does harm |
 | [firewall.md](firewall.md) † | Faults on real packets |
 | [gauntlet.md](gauntlet.md) | 50,000 real nodes on protocol 3, what one machine holds, and the wrong answers that they showed |
+| [late-is-not-dead.md](late-is-not-dead.md) | How overload and cold groups of caches gave wrong answers, the cures, and their cost |
 | [machines.md](machines.md) † | 200 real peers on two cores |
 | [lab-verdicts.md](lab-verdicts.md) † | Three things that the lab did not see |
 | [mutants.md](mutants.md) | Whether the lab notices a weaker node |
