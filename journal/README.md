@@ -96,6 +96,7 @@ These decisions still stand. Where a page is marked †, its figures were taken 
 | [store.md](store.md) † | The log on disk |
 | [vault.md](vault.md) | A million records at one holder |
 | [packed-rows.md](packed-rows.md) | A million keys at one owner |
+| [packed-stubs.md](packed-stubs.md) | Less memory for a full store and a million keys, and where the peaks came from |
 | [threads.md](threads.md) † | How many threads a node gets |
 | [routers.md](routers.md) † | Home routers, the upload cap and two IP versions |
 | [more-routers.md](more-routers.md) | PCP, odd UPnP routers, and why mDNS has no library |
