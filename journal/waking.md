@@ -87,6 +87,12 @@ A short burst from many callers is slower because the [pace](../docs/overload.md
 
 `make surge` on one core kept 81% of a peak of 680 right answers a second, and f2a0b05f 88% of 766, once each. Other work disturbed both, and neither gave a wrong answer.
 
+## The figures of record
+
+Both are worse than those in cost.md, which were taken on other hosts. `make bench` gave 1.46 times 29c9538, where it had given 1.62. Its third pair of runs was made on another machine than the first two.
+`make bench-cold` gave medians of 21.2 and 46.2 ms, where it had given 18.3 and 38.5, and was not run in turn with an older build.
+The direct comparisons with f2a0b05f above show gains, so the hosts are the likely cause. A loss between 10387e33 and f2a0b05f, or in the core since ffcd63de, has not been ruled out.
+
 ## What is left
 
 A lookup among strangers wakes 44 processes, each for a key exchange. Only fewer requests would reach 13 ms.
