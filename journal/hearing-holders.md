@@ -54,8 +54,17 @@ Being heard and having a vote are now separate. The vote needs what it did. To b
 Liars' names could also use up the sample, so that an elder was waited for and never asked. The reader now asks them all.
 That is probably why the target's p99 was 3.8 s in `gauntlet`. `eclipse-region` with 30,000 peers, a third of them behind NATs, and 10,000 IDs that arrive in its 70 s, has 3,787 ms at f2a0b05f and **1,450 ms** at dd15f1c2. All 636 lookups are right in both. Other changes to lookups lie between those commits.
 
-**Copying can outlast the elders.** By [the earlier arithmetic](elders.md#what-is-left), flooded holders need about ten minutes for 560 owners. So a salted home that has lately gained a batch of owners says that it is unsure of its last page. That needs no new wire bit, and no state. Only a test shows it: no run has a flood that is over ten minutes old.
+**Copying can outlast the elders.** By [the earlier arithmetic](elders.md#what-is-left), flooded holders need about ten minutes for 560 owners. So a salted home that has lately gained a batch of owners says that it is unsure of its last page. That needs no new wire bit, and no state. Only a test shows the gain: no run has a flood that is over ten minutes old. The cost does show. Spam looks like copying, so in `200-old-nats-spam` 70 of 95 walks got that error after their last record.
 A copy that stalls for over three minutes still lets a walk end early. So does a caller who keeps the cursor after that error, and goes on when the copy is done, since the earlier pages lacked owners too.
+
+## `10000-many` fails
+
+At 19b56eda every walk that ended was whole. But 12 of 797 lookups timed out and 2 were turned away, which leaves the target 97.8%. None of the 14 had sent a packet, so no rule of this page ended them. They waited for their own peer to admit them, as the flooded holders' lookups [did before](elders.md#old-answers-beside-a-new-crowd).
+
+f2a0b05f fails too. I stopped it 25 s before its end, when 5 lookups had timed out, 1 had been turned away and 1 was buried. So the pass at f1a7d2c0 was lost before these changes. They may have made it worse, since every reading now asks all the elders, but one run of each cannot show that.
+The run takes 28 minutes of processor time, and ended too late for a cure to be tried. The first to try is in `rpc`: a lookup begins only once the requests ahead of it have left.
+
+`eclipse-adaptive`, cut down, has a p99 of 2.9 s, where a like run at cf8cdc2 had 1.6. The wait for the unheard is the likely cause. I did not trace it.
 
 ## `80-shade` is still unfair
 
