@@ -23,6 +23,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [delegates.md](delegates.md) | Publishing a library through other members, against direct batches |
 | [histories-protocol-3.md](histories-protocol-3.md) | Checked histories on real processes, beside 29c9538: what got worse, and the leads |
 | [histories-libraries.md](histories-libraries.md) | Checked histories with delegates, vaults and spot checks, promise by promise |
+| [independent-check-protocol-3.md](independent-check-protocol-3.md) | Every promise that a client can see, checked on real processes among liars and faults |
 | [sources-by-key.md](sources-by-key.md) | Why nearly every holder was a source, a filter of what each owes, and sweeps that end |
 | [shortcuts.md](shortcuts.md) | Naming a hot key's caches in the first reply, and where a lookup's packets go |
 | [thinned-homes.md](thinned-homes.md) | Telling a home that an outage has thinned from a dead one, and lookups under heavy loss |
@@ -64,6 +65,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [test-changes/check.md](test-changes/check.md) | A second reader's verdict on each case that is called impossible, and on the changed tests |
 | [test-changes/check-2.md](test-changes/check-2.md) | A second reader's verdict on the tests changed since 92c0386, and on the six former expected failures |
 | [test-changes/check-3.md](test-changes/check-3.md) | The same since 368544a6, and how liars can use the core's new rules |
+| [test-changes/check-4.md](test-changes/check-4.md) | The same since 6d6bff29 |
 
 ## The present core
 | | |
