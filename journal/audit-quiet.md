@@ -60,7 +60,30 @@ All four plays then ran at bf92e603, on all cores beside other work, and all fai
 - **`not_serving` in `rush`.** The sleeper that wakes at 445 s does not finish its round under that overload. It served at 538 s in the first run, and must by 505.
 - **Warnings outlast their overload by a minute.** If most members die in that time, a few readers take them for slow, and time out for 30 s. In `storms` that takes a part of the 1% that is allowed. It is the likely cause of `skewed` in `rush`.
 
-`caches`, `rush` and `founding` have had no fair run since the cures, and no play has had one with a second seed.
+No play has had a fair run with a second seed.
+
+## After the cures
+
+All four plays of b24fde5d ran with seed 90417 on 32 cores, beside only three small networks. **All four failed, and by far more than before the cures.** No answer was forged, expired, rolled back or stale, and nothing was falsely saved.
+
+| Play | Rules broken | `skewed`, before and after | Seconds in which the audit's wire was late, before and after |
+|---|---|---|---|
+| `storms` | none | 99.6%, 84.5% | 3, 66 |
+| `rush` | `lost` 125, `not_serving` 37, `overdue` 2 | 98.9%, 57.0% | 8, 159 |
+| `caches` | `lost` 18, `not_serving` 34 | | |
+| `founding` | `behind` 13, `not_serving` 1 | | 0, 0 |
+
+Twelve settled answers lacked a live record after a calm minute. Those were not traced. The `behind` cases that I read were a hoarder's records, at members that held almost 60,000 others.
+
+To tell the code from the machine, `storms` then ran for both builds at the same time, ahead of other work.
+
+| Build | `skewed` | Absent keys | `nat` | `paged` | `newcomer` |
+|---|---|---|---|---|---|
+| f2a0b05f | 99.8% | 92.6% | 98.3% | 92.7% | 80.9% |
+| b24fde5d | 99.7% | 99.1% | 99.5% | 100% | 96.8% |
+
+So the cures help where there is processor time. The machine's host was taking 5 to 10% of its time by then, and the tests had just needed two fifths more processor time than usual, which may explain the overload.
+**It is not ruled out that the new build copes worse once it is overloaded:** its readers wait and time out where they used to settle, and its members take longer to serve. The four plays of both builds would have to run in turn.
 
 ## What a join costs
 
