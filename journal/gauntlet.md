@@ -64,7 +64,7 @@ A network of one zone gains nothing, and one of four zones still sends a quarter
 
 ## The full size
 
-100 machines of 8 cores ran it at d4f7e05e, for 679 core-hours. They started in 80 s. [The run](../docs/runs/gauntlet.txt) **failed**: it had 51 `stale` answers and 57 `false_saved`, and its lookups took 90.5 packets against a bound of 90.
+100 machines of 8 cores ran it at d4f7e05e, for 679 core-hours. They started in 80 s. [The run](../docs/runs/gauntlet-first.txt) **failed**: it had 51 `stale` answers and 57 `false_saved`, and its lookups took 90.5 packets against a bound of 90.
 It met the other 17 bounds. Of its 2.6 million lookups of live keys, 41 more were false not-founds. It was not repeated, since most of the causes below are not fixed.
 
 | The first phase | Real | Simulated | Real over simulated |
@@ -117,3 +117,19 @@ Of the 1.5 million first publishes, 1,778 failed. I did not trace them. In the m
 **The question, written before any machine was borrowed.** The three causes above were inferred, then reproduced in the simulator, and mended there. Each showed about once in 10,000 joins or 100,000 lookups, and one needs full machines,
 so a single machine's 4,000 nodes cannot say whether they were the real causes. Does the same run, with the same seed, now have no wrong result? It has the same 100 machines, since the first run's joins and partition left no room for fewer.
 One input differs: five nodes that have no honest contact at all [are told the network's size](test-changes/full-size.md#marooned-nodes-get-a-links-count). This time every node's log is kept.
+
+[It ran](../docs/runs/gauntlet.txt) at b24fde5d, for 791 core-hours, and began its joins 42 s late. It met all 18 bounds, and **failed**.
+
+| | First run | Second run |
+|---|---|---|
+| `stale` | 51 | 2 |
+| `false_saved` | 57 | 26 |
+| False not-founds | 41 | 12 |
+| First publishes that failed | 1,778 | 98 |
+| The p99 of the eclipse's target, ms | 3,792 | 1,357 |
+| Success in the partition | 99.6% | 95.1% |
+
+**The input did not differ after all.** The lab's log shows that it told those five nodes a size of 0, which means none. I had tested the count on a whole plan, and never in a real run, although the reviewer had pointed that out. The change (4c525c63) is removed.
+
+Peer 36513 had both stale answers and 11 of the not-founds, and peer 13773 the other, which was not traced. The `false_saved` that I read were by 36513 and 24366. Neither of those two has an honest contact that it can reach.
+The nodes that had honest contacts had no stale answer, and the steps of load had no wrong one. The partition's loss is probably the price of [timing out where too few answer](late-is-not-dead.md). That a link's count protects such nodes is shown only in the simulator.

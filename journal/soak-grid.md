@@ -114,3 +114,5 @@ Six that had passed on all four moved to `testdata`.
 
 At 6b8e79b, 22 of 3,211 fresh seeds of up to 120 peers failed (seeds from 60000). Six never had a path and four had lost their last. These twelve are unexplained, and have not been traced:
 60161, 60485, 61592 and 63375 (`lost`); 61136, 61455, 61690, 62400, 64863 and 65350 (`stale`); 60240 and 64785 (`unfair`).
+
+At b24fde5d, none of 242 fresh seeds of up to 400 peers failed (from 80000), and 2 of 100 of the other kind did: 1080046 and 1080098, both `lost` and not traced.

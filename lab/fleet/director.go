@@ -4,16 +4,13 @@ package fleet
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/attack"
 	"github.com/lanternway/lanternway/lab/calls"
@@ -153,18 +150,6 @@ func (f *fleet) bootstrap(start plan.Step) (contacts []wire.Contact) {
 		contacts = append(contacts, c)
 	}
 	return contacts
-}
-
-// networkFileFor returns the network file for a Start step. Nodes are not told the network's size, which is the harder
-// way to join. A marooned one is, as a link would tell it, since nothing else could keep it from wrong answers.
-func (f *fleet) networkFileFor(start plan.Step) string {
-	if !f.Marooned(start) {
-		return f.networkFile()
-	}
-	path, members := filepath.Join(f.Data, fmt.Sprintf("link-%d.toml", start.Peer)), f.MembersBefore(start.At)
-	f.log.Info("a node has no honest contact, so it is told the network's size", "peer", start.Peer, "members", members)
-	f.must(files.Network{Rules: f.rules, Members: members}.Write(path))
-	return path
 }
 
 // followUp asks again for what was missed, each time from another of this machine's peers.
