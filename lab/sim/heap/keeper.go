@@ -16,7 +16,7 @@ const tight, usable, leastRoom = 0.5, 0.99, 0.01
 
 // mostRoom bounds the garbage even while there is room for more. A few survivors keep each page that it has been in,
 // and only objects of their size can use the rest. So pages that garbage takes early on are lost to peers that grow.
-const mostRoom = 0.10
+const mostRoom = 0.15
 
 // A Keeper holds a run's resident memory within its limit.
 //
