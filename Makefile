@@ -42,6 +42,8 @@ build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: packages lint $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector
+	@# With an empty build cache, compiling would compete with the first tests for the cores and the disk.
+	go list -race -test -export ./... >/dev/null && sync
 	go test -race -timeout 30m ./...
 	$(if $(UNRACED),go test -timeout 30m $(UNRACED))
 	GOARCH=386 go test -timeout 30m $(CORE)
