@@ -4,13 +4,16 @@ package fleet
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/attack"
 	"github.com/lanternway/lanternway/lab/calls"
@@ -29,6 +32,8 @@ type director struct {
 	// rebinds counts, for any peer of any machine, how often its address has changed.
 	rebinds map[plan.PeerID]int
 	gang    *attack.Gang
+	// sizes has the network's size at each start of a marooned peer of this machine.
+	sizes map[plan.Step]int
 
 	followMu  sync.Mutex
 	followUps calls.FollowUps
@@ -42,6 +47,12 @@ func (f *fleet) direct() {
 			if s.Peer == plan.Nobody || s.Do == plan.Rebind || f.ours(s.Peer) {
 				f.steps = append(f.steps, s)
 			}
+		}
+	}
+	f.sizes = map[plan.Step]int{}
+	for _, s := range f.steps {
+		if s.Do == plan.Start && f.Honest(s.Peer) && f.Marooned(s) {
+			f.sizes[s] = f.MembersBefore(s.At)
 		}
 	}
 	f.openLibraries()
@@ -150,6 +161,19 @@ func (f *fleet) bootstrap(start plan.Step) (contacts []wire.Contact) {
 		contacts = append(contacts, c)
 	}
 	return contacts
+}
+
+// networkFileFor returns the network file for a Start step. Nodes are not told the network's size, which is the harder
+// way to join. A marooned one is, as a link would tell it, since nothing else could keep it from wrong answers.
+func (f *fleet) networkFileFor(start plan.Step) string {
+	members, marooned := f.sizes[start]
+	if !marooned {
+		return f.networkFile()
+	}
+	path := filepath.Join(f.Data, fmt.Sprintf("link-%d.toml", start.Peer))
+	f.log.Info("a node has no honest contact, so it is told the network's size", "peer", start.Peer, "members", members)
+	f.must(files.Network{Rules: f.rules, Members: members}.Write(path))
+	return path
 }
 
 // followUp asks again for what was missed, each time from another of this machine's peers.

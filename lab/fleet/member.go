@@ -97,7 +97,7 @@ func (m *member) change(step plan.Step) func() {
 	switch step.Do {
 	case plan.Start:
 		boot, contacts := m.f.Boot(step), m.f.bootstrap(step)
-		return func() { m.start(boot, contacts) }
+		return func() { m.start(boot, m.f.networkFileFor(step), contacts) }
 	case plan.Pause:
 		return m.pause
 	case plan.Resume:
@@ -109,7 +109,7 @@ func (m *member) change(step plan.Step) func() {
 }
 
 // start returns once the node's API answers.
-func (m *member) start(boot plan.Boot, contacts []wire.Contact) {
+func (m *member) start(boot plan.Boot, networkFile string, contacts []wire.Contact) {
 	f, self := m.f, m.f.contact(m.id)
 	id := files.Identity{Network: f.rules.ID(), Secret: f.Secret(m.id), Position: self.Position}
 	if f.ctx.Err() != nil || !f.must(cmp.Or(m.swapDisk(boot.Disk),
@@ -117,7 +117,7 @@ func (m *member) start(boot plan.Boot, contacts []wire.Contact) {
 		return
 	}
 	args := []string{
-		"node", "--data", string(m.disk), "--network", f.networkFile(), "--listen", self.Addr.String(),
+		"node", "--data", string(m.disk), "--network", networkFile, "--listen", self.Addr.String(),
 		"--api", layout.API(m.id).String(), "--clock-offset=" + f.Peers[m.id].Clock.String(), "--mdns=false", "--port-mapping=off",
 	}
 	if limit := f.Scenario.Network.UploadCap; limit > 0 {
