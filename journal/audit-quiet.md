@@ -85,6 +85,18 @@ To tell the code from the machine, `storms` then ran for both builds at the same
 So the cures help where there is processor time. The machine's host was taking 5 to 10% of its time by then, and the tests had just needed two fifths more processor time than usual, which may explain the overload.
 **It is not ruled out that the new build copes worse once it is overloaded:** its readers wait and time out where they used to settle, and its members take longer to serve. The four plays of both builds would have to run in turn.
 
+### With nothing else running
+
+The same build and seed then had the machine to themselves. Four plays still fill it, and its host took up to 19% of the time. `founding` passed.
+
+| Play | Rules broken | `skewed` | Other rates missed |
+|---|---|---|---|
+| `storms` | none | 98.9% | `newcomer`, with 89.3%, and publishes |
+| `caches` | none | 97.5% | `newcomer`, `paged` and `online` |
+| `rush` | `lost` 3, `not_serving` 28, `overdue` 1 | 84% | not kept |
+
+So 143 `lost` became 3, and 13 `behind` none. Fourteen settled answers lacked a record that the audit took for live. Each was a record with a lifetime of 30 to 59 s, whose overloaded owner had not got its renewal out before it expired.
+
 ## What a join costs
 
 Over half of a join's packets were for repair, although all stores were empty. By the code, a newcomer called on up to 140 members, had a session with 48 or more, and did both again each time that a silent member widened its radius. Each of about 112 members then had a session with it.

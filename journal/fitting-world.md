@@ -32,7 +32,7 @@ where every decoded packet lay between the witness's entries. So room that garba
 | Collects when the pages in use reach the limit | Gave up at 65 s, with 1,233 MiB live, of which 119 were ballast |
 | Also collects after 14% of the limit in garbage, and drops the ballast | Reached 150 s with about 1,340 MiB live, and 1,884 resident |
 
-It now allows 10%. Resident memory is then 1.13 to 1.15 times the live data plus that room. The price is about 240 collections, which are a third of the CPU time.
+With 10% allowed, resident memory is 1.13 to 1.15 times the live data plus that room. The price is about 240 collections, which are a third of the CPU time.
 
 ## Smaller peers
 

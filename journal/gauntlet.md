@@ -132,4 +132,10 @@ One input differs: five nodes that have no honest contact at all [are told the n
 **The input did not differ after all.** The lab's log shows that it told those five nodes a size of 0, which means none. I had tested the count on a whole plan, and never in a real run, although the reviewer had pointed that out. The change (4c525c63) is removed.
 
 Peer 36513 had both stale answers and 11 of the not-founds, and peer 13773 the other, which was not traced. The `false_saved` that I read were by 36513 and 24366. Neither of those two has an honest contact that it can reach.
-The nodes that had honest contacts had no stale answer, and the steps of load had no wrong one. The partition's loss is probably the price of [timing out where too few answer](late-is-not-dead.md). That a link's count protects such nodes is shown only in the simulator.
+The nodes that had honest contacts had no stale answer, and the steps of load had no wrong one. The partition's loss is probably the price of [timing out where too few answer](late-is-not-dead.md).
+
+### A link's count on real processes
+
+The lab's change came back, mended, as fdcdd045. It ran on 120 real nodes, of which a quarter were Sybils who show only each other, with 16 newcomers whose 8 contacts were all Sybils.
+The newcomers were told counts of 120 or more. All their lookups timed out, and the checker found no violation. The result of a control run without the counts was lost, so this run does not show
+that the same newcomers would have gone wrong without them. The `gauntlet` has not been run with the counts.

@@ -16,4 +16,5 @@ in which some of its contacts have left. The one needs "saved" and the other mus
 A real run now tells a node the size only if `Plan.Marooned` holds for it. All others still start without one, also those whose honest contacts are cut off by a partition or have lost power. The simulator has always told everybody, and so does every invitation link.
 No bound, seed, step or rule of the checker has changed, and a marooned node's time-outs count as failures.
 
-**This was taken back.** In the one real run that used it, [the count was 0](../gauntlet.md#the-second-run), so no node was told anything.
+This input is less strict than before. Its first form did nothing: in the second `gauntlet` [the count was 0](../gauntlet.md#the-second-run), because the director had dropped the plan's steps before it counted.
+Since fdcdd045 it counts first.
