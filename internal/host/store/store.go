@@ -139,9 +139,11 @@ func (s *Store) readLog(keep func(dht.Entry)) (err error) {
 		return err
 	}
 	defer file.Close()
-	if s.size, err = file.Seek(0, io.SeekEnd); err != nil {
+	info, err := file.Stat()
+	if err != nil {
 		return err
 	}
+	s.size = info.Size()
 	was := s.head
 	if log := io.NewSectionReader(file, 0, s.size); keep == nil {
 		s.head, err = scan(log, func(uint32, write) {})
