@@ -92,7 +92,7 @@ The runtime now keeps a limit of its own, a tenth higher. A shortened run with t
 
 ## The full size, as it went
 
-The run was at 2471e7dd, built with `-pgo`, on 28 threads with `GOMEMLIMIT=98GiB`. Tests ran on the other cores for much of the time. [Its report](../docs/runs/world-67-seconds.txt) is simulated, and **cut short**:
+The run was at 2471e7dd, built with `-pgo`, on 28 threads with `GOMEMLIMIT=98GiB`. Tests ran on the other cores for much of the time. [Its report](world-67-seconds.txt) is simulated, and **cut short**:
 I ended it after 48 minutes, at 67 of its 120 measured seconds, because the machine was needed.
 
 | | Extrapolated | Measured |
@@ -105,3 +105,19 @@ although 11 to 28 GiB more were free. A larger share is the first thing to try. 
 
 The p99 of the lookups that succeeded was 3.8 s in the first 10 s, when no cache is warm, and 740 ms after that. All 383 publishes that were not saved had been overtaken by their owner's next publish of the same key. The load updates the most popular key
 dozens of times a second. Such a call could instead end with the publish that overtook it.
+
+## The second try
+
+`mostRoom` now allows 15% of the limit for garbage. The run was at 20993b8b, on 28 threads with `GOMEMLIMIT=98GiB`, and had the machine nearly to itself. [It stopped by itself](../docs/runs/world-92-seconds.txt) at 92 of its 120 measured seconds.
+
+| Virtual time, with 30 s of warm-up | Real minutes | GiB live | GiB resident | Minutes stood still |
+|---|---|---|---|---|
+| 32 s | 6 | 57.4 | 80.9 | 1 |
+| 60 s | 15 | 63.8 | 88.0 | 4 |
+| 98 s | 27 | 69.1 | 94.1 | 8 |
+| 120 s | 36 | 72.2 | 97.2 | 11 |
+
+It reached the first try's end in 27 minutes and not 48. Little of that can be credited to the larger room: with the same setting on another machine, beside other work, 86 s had taken 30 minutes.
+
+I had watched the time and overlooked the memory. Live data grows by 0.14 GiB in each virtual second, so it would be 76.5 GiB at the end, and it can fill only three quarters of the limit. That points to 105 GiB and 48 minutes, before the follow-ups.
+To fit in 100 GiB, each peer must shed about 1.5 kB. What grows was not profiled. Every bound but the count of lookups was met, and the overtaken publishes of the first try are gone.
