@@ -115,4 +115,30 @@ Six that had passed on all four moved to `testdata`.
 At 6b8e79b, 22 of 3,211 fresh seeds of up to 120 peers failed (seeds from 60000). Six never had a path and four had lost their last. These twelve are unexplained, and have not been traced:
 60161, 60485, 61592 and 63375 (`lost`); 61136, 61455, 61690, 62400, 64863 and 65350 (`stale`); 60240 and 64785 (`unfair`).
 
-At b24fde5d, none of 242 fresh seeds of up to 400 peers failed (from 80000), and 2 of 100 of the other kind did: 1080046 and 1080098, both `lost` and not traced.
+At b24fde5d, none of 242 fresh seeds of up to 400 peers failed (from 80000), and 2 of 100 of the other kind did: 1080046 and 1080098, both `lost`.
+
+## `lost` under an upload cap
+
+1080046, 1080098 and 1070014 fail alike. Every miss in the evidence that was read is a timeout or a refusal at once, and none says "not found".
+The history calls such a refusal `broken`, and `--explain-key 329` in 1080098 shows it to be "the node is too busy". Each scenario was simulated once as drawn, and once with `--set network.upload_cap=0`:
+
+| Seed | Cap | Accident | As drawn | With no cap |
+|---|---|---|---|---|
+| 1080046 | 20 kB/s | 71% of 55 peers die | 1 `lost`, 95.9% of lookups succeed | passes, 99.2% |
+| 1080098 | 20 kB/s | three times in 31 s, 34 to 40% of 41 peers restart on old disks | 3 `lost`, 80.7% | passes, 100% |
+| 1070014 | 100 kB/s | the holders of three keys die, among 35 peers | 4 `lost`, 74.3% | passes, 87.3% |
+
+So the cause seems to be in the readers, whose queues stay full for over a minute. In 1080098 a peer sends 17 kB/s on average even with no cap, which leaves little room
+to catch up in. One lookup there timed out after 10 s with no holder asked. In the other two the plan's calls fall on the few survivors, and 1070014 fails an eighth of its lookups with no cap too.
+Lifting the cap also rolls the dice again, so the verdicts alone show less than the rates of success. What fills the queues was not traced, and no cure was tried. The checker is unchanged, and the three still fail.
+
+Two others were replayed, and fail as before:
+
+- 70093 has 6 `stale`. In the three that the report prints, the update was saved by the last fifth of the peers alone, which by their numbers are the Sybils, while most honest peers were off or paused.
+- 1070071 has no violation, but 7 false not-founds. It is called off at 4.0 times the calm traffic, two minutes after its partition heals, with 45% of the honest packets for lookups. It was not traced further.
+
+## A short page at a node that blocks an owner
+
+The page is refilled first, and cleared of ended records afterwards. So a record that is withdrawn or expires meanwhile leaves a gap. With a withdrawal put between the two steps,
+a page had 3 records of 4 in 10 runs of 10. Clearing before each count filled it in 20 of 20. That the real short pages arose so is not proved.
+A test that withdrew from the `Early` callback passed with either order, and was dropped.
