@@ -77,6 +77,13 @@ After each phase, 400 keys were looked up from the other nodes, and all answers 
 
 My first attempt at measuring Kubo put all its nodes on one loopback interface. Its connections then left from the address that they went to, and the owner seemed to send nothing.
 
+## Forty members with liars
+
+`lanternway-lab run scenarios/library-1k.toml --set network.nodes=40 --set event.0.keys=12000 --set duration=7m` has real processes with 20% Sybils, 1% loss and 5% of pairs blocked. It ran once, on six cores that other runs shared,
+beside a large simulation. The nodes had [the patch for memory](packed-stubs.md#tried-and-not-kept), which changes no traffic.
+
+All keys were saved with receipts, at 34.2 a second. Every lookup succeeded, and no rule was broken. **The run fails,** since the owner sent 1,967 bytes a key, against 1,500. That is more than the 1,220 among 1,000 members. The cause was not sought.
+
 ## The owner's disk
 
 With lots, the owner still wrote 17 kB for a key, by the kernel's count. Only about 1 kB of that was data.

@@ -42,6 +42,17 @@ A start let the heap grow by 15% between collections, where a running library ge
 
 Four runs renewed 54, 66, 67 and 64 keys a second, for 40 s to 2 minutes each, where 23 are needed. Nothing was changed for that. The earlier 16 was at a load of 700 or more.
 
+## Tried and not kept
+One patch had all of these. They pass their tests, but no gain was shown.
+
+| Change | Result |
+|---|---|
+| The tags of opened packets in a table with linear probing, not in a map | `scattered` peaked at 67.8 MiB with 1,060,445 records, where it had 67.2 with 1,042,574 |
+| The index of names is sorted once at a start. Reading a name and printing a key make less garbage | Not measured |
+
+The run with names was void: something answered at the owner's API before the owner had used any CPU, and never showed its keys. `scattered` ran at the same time, and its node had probably taken that port
+while the library was being stocked. Give each of these benchmarks a network namespace of its own.
+
 ## Not done
 - The API answers after 6 s, or 8 to 12 with names. That is the quieter machine: the earlier build took 6.7 s on a folder on which this one took 7.1. The largest part is decoding each row.
 - Confirming the keys after a start still takes 70 to 100 s of CPU.
