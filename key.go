@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
@@ -22,9 +21,6 @@ type Key struct{ multihash string }
 
 // maxMultihash leaves room for the largest content that IPFS inlines in a CID.
 const maxMultihash = 160
-
-// A multihash begins with the code of its hash function and the length of its digest.
-const sha256Prefix, sha1Prefix = "\x12\x20", "\x11\x14"
 
 // ParseKey reads 64 hex digits (SHA-256), 40 hex digits (SHA-1, as BitTorrent uses), a CID or a magnet link,
 // in any form that [ParseContent] takes. Of a hybrid torrent's two keys it returns that of version 1.
@@ -67,11 +63,12 @@ func (k Key) Multihash() []byte { return []byte(k.multihash) }
 
 // String returns hex digits for SHA-256 and SHA-1, and a CID for other hashes.
 func (k Key) String() string {
-	if digest, ok := k.plainDigest(); ok {
-		return string(hex.AppendEncode(make([]byte, 0, 2*sha256.Size), []byte(digest)))
-	}
-	if _, err := multihash.Decode(k.Multihash()); err != nil {
+	m, err := multihash.Decode(k.Multihash())
+	if err != nil {
 		return ""
+	}
+	if plain, _ := digestKey(m.Digest); plain == k {
+		return hex.EncodeToString(m.Digest)
 	}
 	return cid.NewCidV1(cid.Raw, k.Multihash()).String()
 }
@@ -106,20 +103,11 @@ func (k Key) providers() (record.Key, error) {
 func digestKey(digest []byte) (Key, bool) {
 	switch len(digest) {
 	case 32:
-		return Key{sha256Prefix + string(digest)}, true
+		return Key{string([]byte{multihash.SHA2_256, 32}) + string(digest)}, true
 	case 20:
-		return Key{sha1Prefix + string(digest)}, true
+		return Key{string([]byte{multihash.SHA1, 20}) + string(digest)}, true
 	}
 	return Key{}, false
-}
-
-// plainDigest is the inverse of digestKey.
-func (k Key) plainDigest() (string, bool) {
-	if digest, ok := strings.CutPrefix(k.multihash, sha256Prefix); ok {
-		return digest, len(digest) == 32
-	}
-	digest, ok := strings.CutPrefix(k.multihash, sha1Prefix)
-	return digest, ok && len(digest) == 20
 }
 
 // invalid marks err, if there is one, as the caller's fault.

@@ -3,7 +3,6 @@ package files
 import (
 	"cmp"
 	"hash/maphash"
-	"slices"
 
 	"github.com/lanternway/lanternway/internal/snug"
 )
@@ -12,10 +11,6 @@ import (
 type lineIndex struct {
 	// Each item has a hash of the key in its upper bits, and the offset in the lower. They are in order.
 	pages snug.Pages[uint64]
-	// While an empty index is loading, its items gather in unsorted and cannot be found. Sorting them once takes a tenth
-	// of the time of inserting each.
-	loading  bool
-	unsorted []uint64
 }
 
 const offsetBits = 36
@@ -34,24 +29,12 @@ func (x *lineIndex) seek(item uint64) (page, i int) {
 
 func (x *lineIndex) add(key string, offset int64) {
 	item := lineItem(key, offset)
-	if x.loading {
-		x.unsorted = append(x.unsorted, item)
-		return
-	}
 	page, i := x.seek(item)
 	x.pages.Insert(page, i, item)
 }
 
-func (x *lineIndex) endLoading() {
-	if len(x.unsorted) > 0 {
-		slices.Sort(x.unsorted)
-		x.pages.Replace(0, x.unsorted)
-	}
-	x.loading, x.unsorted = false, nil
-}
-
-// find appends to offsets those of the lines about key in order, and now and then one of another key.
-func (x *lineIndex) find(key string, offsets []int64) []int64 {
+// find returns the offsets of the lines about key in order, and now and then one of another key.
+func (x *lineIndex) find(key string) (offsets []int64) {
 	first := lineItem(key, 0)
 	for page, i := x.seek(first); page < len(x.pages.All); page, i = page+1, 0 {
 		for _, item := range x.pages.All[page][i:] {

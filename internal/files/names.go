@@ -2,13 +2,14 @@ package files
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"unicode/utf8"
 )
@@ -19,8 +20,6 @@ const (
 	// namesInMemory is how many are kept there. Each takes about 200 bytes, so once there are more, all are read when
 	// they are asked for.
 	namesInMemory = 2*MaxSequences + 2*spareNames
-	// usualLine is how many bytes are first read for one line.
-	usualLine = 256
 )
 
 // Names is a file that says what a node's owner calls its keys. Each line is a JSON
@@ -71,9 +70,7 @@ func (k *known) note(key, name string, offset int64) {
 // passes over a line that a crash has torn, and beside an error it returns the names that it could read.
 func ReadNames(path string) (*Names, error) {
 	n := &Names{path: path}
-	n.index.loading = true
 	err := n.scan(n.note)
-	n.index.endLoading()
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
@@ -103,26 +100,22 @@ func (n *Names) scan(visit func(key, name string, offset int64)) error {
 
 func parseNames(line []byte, visit func(key, name string)) {
 	if key, name, ok := parsePlain(line); ok {
-		visit(string(key), string(name))
+		visit(key, name)
 		return
 	}
-	for key, name := range decodeNames(line) {
+	var names map[string]string
+	_ = json.Unmarshal(line, &names) // A torn line has none.
+	for key, name := range names {
 		visit(key, name)
 	}
 }
 
-func decodeNames(line []byte) (names map[string]string) {
-	// The copy lets the caller's line stay on the stack. A torn one has no names.
-	_ = json.Unmarshal(bytes.Clone(line), &names)
-	return names
-}
-
 // parsePlain reads a line as appendName writes it if nothing has to be escaped, in a tenth of the decoder's time.
-func parsePlain(line []byte) (key, name []byte, ok bool) {
-	text, opens := bytes.CutPrefix(line, []byte(`{"`))
-	text, closes := bytes.CutSuffix(text, []byte("\"}\n"))
-	key, name, paired := bytes.Cut(text, []byte(`":"`))
-	plain := bytes.Count(text, []byte(`"`)) == 2 && bytes.IndexByte(text, '\\') < 0 && utf8.Valid(text)
+func parsePlain(line []byte) (key, name string, ok bool) {
+	text, opens := strings.CutPrefix(string(line), `{"`)
+	text, closes := strings.CutSuffix(text, "\"}\n")
+	key, name, paired := strings.Cut(text, `":"`)
+	plain := strings.Count(text, `"`) == 2 && !strings.Contains(text, `\`) && utf8.ValidString(text)
 	whole := opens && closes && paired
 	return key, name, whole && plain
 }
@@ -141,38 +134,21 @@ func (n *Names) Of(key string) string {
 }
 
 // latest returns the name of key, and the offset of its line or -1 if it was not read from one.
-// A listing asks it for every key, so it allocates only the name.
 func (n *Names) latest(key string) (name string, offset int64) {
-	name, offsets, reader := n.locate(key, make([]int64, 0, 4))
-	buffer := make([]byte, usualLine)
+	name, offsets, reader := n.locate(key)
 	for _, offset := range slices.Backward(offsets) {
-		if name, found := nameIn(lineAt(reader, offset, buffer), key); found {
+		line, _ := bufio.NewReaderSize(io.NewSectionReader(reader, offset, math.MaxInt32), 256).ReadBytes('\n')
+		found := false
+		parseNames(line, func(other, its string) {
+			if other == key {
+				name, found = strings.Clone(its), true // A listing keeps thousands, and has no use for their lines.
+			}
+		})
+		if found {
 			return name, offset
 		}
 	}
 	return name, -1
-}
-
-// lineAt returns the line at an offset of f, in buffer if it fits. It returns none if that cannot be read.
-func lineAt(f *os.File, offset int64, buffer []byte) []byte {
-	for ; ; buffer = make([]byte, 4*len(buffer)) {
-		length, err := f.ReadAt(buffer, offset)
-		if end := bytes.IndexByte(buffer[:length], '\n'); end >= 0 {
-			return buffer[:end+1]
-		}
-		if err != nil {
-			return buffer[:length]
-		}
-	}
-}
-
-// nameIn returns the name that a line gives to key, if any.
-func nameIn(line []byte, key string) (name string, found bool) {
-	if other, its, ok := parsePlain(line); ok {
-		return string(its), string(other) == key
-	}
-	name, found = decodeNames(line)[key]
-	return name, found
 }
 
 // stands reports whether the line at an offset has the name that its key has now, and that is not empty.
@@ -181,14 +157,14 @@ func (n *Names) stands(key, name string, offset int64) bool {
 	return name != "" && name == latest && at <= offset
 }
 
-// locate returns the name of key if that is in memory, and otherwise appends to buffer where it may be.
-func (n *Names) locate(key string, buffer []int64) (name string, offsets []int64, reader *os.File) {
+// locate returns the name of key if that is in memory, and otherwise where it may be.
+func (n *Names) locate(key string) (name string, offsets []int64, reader *os.File) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if line, has := n.byKey[key]; has {
 		return line.name, nil, nil
 	}
-	offsets = n.index.find(key, buffer)
+	offsets = n.index.find(key)
 	if len(offsets) > 0 && n.reader == nil {
 		n.reader, _ = os.Open(n.path) // A nil file fails each read.
 	}
