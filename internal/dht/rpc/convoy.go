@@ -164,9 +164,6 @@ func (ep *Endpoint) begin(job waitingJob) {
 	}
 	s.begun, s.retried = s.begun+1, max(s.retried-1, 0)
 	ep.uplink.Begin(ep.env.Now(), aside)
-	if job.isCall() {
-		ep.uplink.SpentOnCall(ep.env.Now(), aside) // Or all that wait would begin before the first had sent much.
-	}
 	s.running = append(slices.Delete(s.running, 0, max(len(s.running)-maxRunning+1, 0)), runningJob{job.Job, aside})
 	job.begin()
 }

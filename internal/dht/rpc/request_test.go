@@ -172,7 +172,7 @@ func TestRequestsLeaveInOrderOfPurposeAndThenOfArrival(t *testing.T) {
 
 func TestAJobThatIsOverSendsNothingMoreAndIsNeverBegun(t *testing.T) {
 	net := rpctest.New(1)
-	us, them, backlog := congested(net, wire.ForLookup)
+	us, them, backlog := congested(net, wire.ForTable)
 	dropped, begun := new(rpc.Job), false
 	us.Endpoint.Admit(dropped, func() { t.Error("a job that is over was begun") })
 	us.Endpoint.Admit(new(rpc.Job), func() { begun = true })

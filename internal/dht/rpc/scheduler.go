@@ -54,7 +54,6 @@ type waitingJob struct {
 // Admit calls begin once there is room for another lookup or publish, unless the job is over first.
 func (ep *Endpoint) Admit(job *Job, begin func()) {
 	s := &ep.scheduler
-	job.admitted = true
 	s.jobs = slices.DeleteFunc(s.jobs, func(w waitingJob) bool { return w.Over })
 	s.jobs = insert(s.jobs, waitingJob{job, begin, ep.env.Now(), s.begun})
 	ep.releaseSoon()
@@ -157,9 +156,6 @@ func (ep *Endpoint) enqueueToShare(r *request) {
 
 // wait returns 0 if something of the given rank may be sent, and otherwise when to ask again.
 func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
-	if ep.owes(job) {
-		rank = owed
-	}
 	wait := ep.uplink.Wait(ep.env.Now(), rank)
 	if job.Purpose.Background() {
 		wait = max(wait, ep.uplink.Yields(ep.env.Now()))
@@ -169,12 +165,6 @@ func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
 	}
 	return max(wait, ep.Window.waitFor(job))
 }
-
-// owes reports whether job is a user's call, and those have not had their share of a full cap.
-func (ep *Endpoint) owes(job *Job) bool { return job.isCall() && ep.uplink.OwesCalls(ep.env.Now()) }
-
-// isCall reports whether j is a single lookup or publish. What the peer passes on for a stranger is never admitted.
-func (j *Job) isCall() bool { return j.admitted && !j.Bulk && j.Purpose <= wire.ForPublish }
 
 // waitToBegin is wait for a job that has not begun.
 func (ep *Endpoint) waitToBegin(job *Job) time.Duration {
@@ -209,7 +199,7 @@ func (ep *Endpoint) release() {
 			ep.env.Reset(&s.timer, yields)
 			return
 		}
-		next, due := ep.nextJob(requests, jobs)
+		next, due := s.nextJob(requests, jobs)
 		// A job that goes outside the window must not wait for upkeep's turn, which waits for the window.
 		if !due && len(jobs) > 0 && ep.Window.exempt(s.jobs[0].Job) && !ep.Window.exempt(s.requests[0].job) {
 			next, due = 0, true
@@ -299,12 +289,12 @@ func (ep *Endpoint) promoteBulk() {
 
 // nextJob returns the index of the job whose turn it is, and whether it comes before the requests that wait. That is
 // the most urgent job, and it goes ahead of less urgent requests. But on upkeep's turn it is the oldest, and all
-// requests go first. Bulk lookups have no part in that turn, and a call that is owed its share does not wait for it.
-func (ep *Endpoint) nextJob(requests []*request, jobs []waitingJob) (next int, due bool) {
+// requests go first. Bulk lookups have no part in that turn.
+func (s *scheduler) nextJob(requests []*request, jobs []waitingJob) (next int, due bool) {
 	if len(jobs) == 0 {
 		return 0, false
 	}
-	if ep.scheduler.turns%upkeepShare > 0 || ep.owes(jobs[0].Job) {
+	if s.turns%upkeepShare > 0 {
 		return 0, len(requests) == 0 || jobs[0].priority() < requests[0].priority()
 	}
 	for i, w := range jobs {

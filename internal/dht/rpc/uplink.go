@@ -35,8 +35,7 @@ const (
 	bulkWork = NewWork - Rank(convoyTime+150*time.Millisecond)
 	NewWork  = Rank(time.Second)
 	Requests = Rank(1750 * time.Millisecond)
-	// owed is for strangers and for users' calls, within their shares.
-	// A queue of requests keeps the peer a datagram past Requests.
+	// owed is for their own share. A queue of requests keeps the peer a datagram past Requests.
 	owed     = Rank(1900 * time.Millisecond)
 	Anything = Rank(2 * time.Second)
 )
@@ -52,9 +51,6 @@ const (
 	answerShare, backgroundShare = 2, 4
 	// Strangers' publishes may have one part in publishShare of their share, however many lookups there are.
 	publishShare = 3
-	// Users' calls may have one part in callShare, and save up a second of the cap. The other shares, with gossip and
-	// with what is passed on for strangers, can fill all of it for minutes.
-	callShare, callSavings = 5, 5 * time.Second
 	// Saying no may take one part in noticeShare. With the other shares that would leave the peer's own calls too
 	// little, so while none can begin it takes one part in leanNoticeShare.
 	noticeShare, leanNoticeShare = 10, 40
@@ -88,8 +84,8 @@ func needOf(purpose wire.Purpose) Need {
 type Uplink struct {
 	rate                 time.Duration // in bytes a second, so as to divide by it
 	sent, notices, begun timer.Bucket
-	// background is run up by the requests of the peer's own background work, and calls by its users' calls.
-	background, calls timer.Bucket
+	// background is run up by the requests of the peer's own background work.
+	background timer.Bucket
 	// Every answer is booked in all. Those to a request with a pass are in proven too, and get the better rank of the two.
 	all, proven ledger
 	// regulars are the hosts that have been answered with their pass while the cap had room to spare. They have
@@ -196,19 +192,6 @@ func (u *Uplink) Yields(now time.Time) time.Duration {
 func (u *Uplink) SentInBackground(now time.Time, bytes int) {
 	if u != nil {
 		u.background.Spend(now, u.time(bytes)*backgroundShare)
-	}
-}
-
-// OwesCalls reports whether the cap is full, and users' calls have not had their share of it.
-func (u *Uplink) OwesCalls(now time.Time) bool {
-	return u.Wait(now, NewWork) > 0 && u.calls.Forgive(now, 2*callSavings) < callSavings
-}
-
-// SpentOnCall books bytes against that share.
-func (u *Uplink) SpentOnCall(now time.Time, bytes int) {
-	if u != nil {
-		u.calls.Spend(now, u.time(bytes)*callShare)
-		u.calls.Forgive(now, 2*callSavings)
 	}
 }
 

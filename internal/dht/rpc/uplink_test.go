@@ -1,7 +1,6 @@
 package rpc_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -210,36 +209,5 @@ func TestOurOwnLookupsHaveAFifthOfACapThatStrangersAndBackgroundWorkFill(t *test
 	net.Advance(time.Minute)
 	if share := shareOfCap(us, wire.ForLookup, time.Minute); share < 0.2 {
 		t.Errorf("they had %.2f of it", share)
-	}
-}
-
-func TestCallsBeginThoughAnswersAndUpkeepKeepTheCapFull(t *testing.T) {
-	net := rpctest.New(1)
-	strangers := net.Scatter(20, rpctest.Anywhere)
-	us, them, _ := congested(net, wire.ForRepair)
-	listing(net, us)
-	for _, stranger := range strangers {
-		new(customer).ask(net, stranger, us, wire.ForLookup, time.Second/5)
-		net.Advance(10 * time.Millisecond)
-	}
-	// Gossip fetches one page after another while a crowd is arriving.
-	var gossip func(*wire.Packet)
-	gossip = func(*wire.Packet) {
-		us.Endpoint.Call(us.Endpoint.TableJob(), them.Contact, &wire.Sync{}, patience, gossip)
-	}
-	for range 4 {
-		gossip(nil)
-	}
-	net.Advance(10 * time.Second)
-	for i, purpose := range slices.Repeat([]wire.Purpose{wire.ForLookup, wire.ForLookup, wire.ForPublish}, 8) {
-		job := &rpc.Job{Purpose: purpose}
-		us.Endpoint.Admit(job, func() {
-			us.Endpoint.Call(job, them.Contact, &wire.Find{}, patience, func(*wire.Packet) { job.Over = true })
-		})
-		took := net.Until(10*time.Second, func() bool { return job.Over })
-		if took > time.Second {
-			t.Fatalf("call %d, for %v, took %v", i, purpose, took)
-		}
-		net.Advance(4 * time.Second) // A fifth of the least cap pays for an ordinary call in that time.
 	}
 }
