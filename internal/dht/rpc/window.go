@@ -37,8 +37,8 @@ type Window struct {
 	limit, used int
 	// bulk is the part of used that is for bulk lookups.
 	bulk int
-	// asked has the requests that expect a reply, and told has the others.
-	asked, told flight
+	// oldest and newest are the ends of the list of requests that may be in flight.
+	oldest, newest *request
 
 	// panel has the members who answered the latest polls, or 0 for a vacant place. shortest has their round trips in milliseconds.
 	panel    [Samples]keyspace.Point
@@ -60,9 +60,6 @@ type Window struct {
 
 	baseline baseline
 }
-
-// A flight is a list of requests that may be in flight, in the order in which they left.
-type flight struct{ oldest, newest *request }
 
 // start sets up a window that knows nothing of the link yet. It begins with a suspicion, so that its first burst is measured.
 func (w *Window) start(ep *Endpoint) {
@@ -98,21 +95,20 @@ func (w *Window) exempt(job *Job) bool {
 }
 
 // launch counts r as in flight.
-func (w *Window) launch(f *flight, r *request, size int) {
+func (w *Window) launch(r *request, size int) {
 	if w.exempt(r.job) {
 		return
 	}
 	if r.job.Bulk {
 		w.bulk += size
 	}
-	r.size, w.used = size, w.used+size
-	if f.oldest == nil {
-		f.oldest = r
+	if r.size, w.used = size, w.used+size; w.oldest == nil {
+		w.oldest = r
 	} else {
-		f.newest.next = r
+		w.newest.next = r
 	}
 	// Echoes are load too, so there is at most one for a dozen requests, and fewer the longer the queue.
-	f.newest, w.unmeasured = r, w.unmeasured+size
+	w.newest, w.unmeasured = r, w.unmeasured+size
 	if w.busy() && w.unmeasured >= minWindow && !w.timer.Running() {
 		w.ep.env.Reset(&w.timer, max(echoAfter, echoGap+w.delay-w.ep.env.Since(w.echoed)))
 	}
@@ -148,39 +144,23 @@ func (w *Window) waitFor(job *Job) time.Duration {
 func (w *Window) wait() time.Duration {
 	// A request to a member that has left is in nobody's queue, and must not keep its room for long.
 	hold := minPatience + w.delay
-	// Nor must one that has no reply keep it for much longer than a reply would take.
-	roundTrip := max(w.ep.Gauge.Median(), time.Millisecond)
-	toldHold := min(roundTrip*patienceHalves/2, minPatience) + w.delay
 	if w.ep.Strained() {
 		hold = max(hold, maxPatience)
-		toldHold = hold
 	}
-	left, toldLeft := w.expire(&w.asked, hold), w.expire(&w.told, toldHold)
-	switch {
-	case left == 0 && toldLeft == 0:
-		if w.baseline.resting {
-			w.endRest()
-		}
-		return 0
-	case w.used < w.limit && !w.baseline.resting:
-		return 0
-	case left == 0 || toldLeft == 0:
-		return max(left, toldLeft)
-	}
-	return min(left, toldLeft)
-}
-
-// expire lands the requests that have kept their room for long enough. It returns how long the
-// oldest of the rest has left, or 0 if there is none.
-func (w *Window) expire(f *flight, hold time.Duration) time.Duration {
-	for r := f.oldest; r != nil; r = f.oldest {
+	for r := w.oldest; r != nil; r = w.oldest {
 		if left := w.ep.timeLeft(r.sent, hold); r.size > 0 && left > 0 {
+			if w.used < w.limit && !w.baseline.resting {
+				return 0
+			}
 			return left
 		}
 		w.land(r)
-		f.oldest, r.next = r.next, nil
+		w.oldest, r.next = r.next, nil
 	}
-	f.newest = nil
+	w.newest = nil
+	if w.baseline.resting {
+		w.endRest()
+	}
 	return 0
 }
 

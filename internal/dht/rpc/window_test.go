@@ -265,25 +265,3 @@ func TestOnceMostMembersAreGoneALookupDoesNotWaitForUpkeepThatTheWindowHoldsBack
 		t.Errorf("%d of %d have begun", begun, lookups)
 	}
 }
-
-func TestRequestsWithoutAReplyKeepTheirRoomForAFewRoundTrips(t *testing.T) {
-	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond} {
-		net := rpctest.New(1)
-		us, them := answering(net, 0), answering(net, 0)
-		for range rpc.Samples {
-			us.Endpoint.Gauge.AssumePoll(roundTrip, true)
-		}
-		us.Endpoint.Gauge.Assume()
-		job := new(rpc.Job)
-		telling := us.Endpoint.Fanout(job, func() {})
-		for job.Sent < 2*us.Endpoint.Window.Limit() {
-			telling.Tell(them.Contact, &wire.Overloaded{})
-		}
-		begun := false
-		us.Endpoint.Admit(new(rpc.Job), func() { begun = true })
-		took := net.Until(time.Minute, func() bool { return begun })
-		if took < roundTrip || took > 3*roundTrip {
-			t.Errorf("with round trips of %v, the next lookup waited for %v", roundTrip, took)
-		}
-	}
-}
