@@ -31,24 +31,31 @@ func (n *Node) SetNames(names map[Key]string) error {
 		byText[key.String()] = name
 	}
 	// A write to a disk that has stalled cannot be broken off, so it is left to one goroutine.
-	written, limit := make(chan error, 1), time.After(dht.LookupTime)
+	// The limit is on each step, since a million names take longer than that on a sound disk.
+	written, stalled := make(chan error, 1), time.NewTimer(dht.LookupTime)
+	progress := func() { stalled.Reset(dht.LookupTime) }
 	for turn := n.naming; ; turn = nil {
 		select {
 		case turn <- struct{}{}:
 			go func() {
-				written <- n.writeNames(byText)
+				written <- n.writeNames(byText, progress)
 				<-n.naming
 			}()
 		case err := <-written:
 			return err
-		case <-limit:
+		case <-stalled.C:
 			return fmt.Errorf("%w: the disk does not keep up", ErrDisk)
 		}
 	}
 }
 
-func (n *Node) writeNames(names map[string]string) error {
+// namesPerWrite is how many names share a sync.
+const namesPerWrite = 1000
+
+// writeNames calls progress after each step of its work.
+func (n *Node) writeNames(names map[string]string, progress func()) error {
 	err := n.names.Trim(n.Summary().Published, func(text string) (needed bool) {
+		progress()
 		key, _ := ParseKey(text)
 		n.driver.Inspect(func(p *dht.Peer, now time.Time) {
 			o, owned := p.Owns(record.ProvidersOf(key.Multihash()))
@@ -56,10 +63,26 @@ func (n *Node) writeNames(names map[string]string) error {
 		})
 		return needed
 	})
-	if err := errors.Join(err, n.names.Add(names)); err != nil {
+	if err := errors.Join(err, n.addNames(names, progress)); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	return nil
+}
+
+func (n *Node) addNames(names map[string]string, progress func()) error {
+	batch := map[string]string{}
+	for key, name := range names {
+		batch[key] = name
+		if len(batch) < namesPerWrite {
+			continue
+		}
+		if err := n.names.Add(batch); err != nil {
+			return err
+		}
+		clear(batch)
+		progress()
+	}
+	return n.names.Add(batch)
 }
 
 // A Library is a page of what a node provides.

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"hash/maphash"
+	"slices"
 
 	"github.com/lanternway/lanternway/internal/snug"
 )
@@ -31,6 +32,16 @@ func (x *lineIndex) add(key string, offset int64) {
 	item := lineItem(key, offset)
 	page, i := x.seek(item)
 	x.pages.Insert(page, i, item)
+}
+
+// fill gives an empty index its first lines. Sorting them once is much quicker than adding each.
+func (x *lineIndex) fill(lines map[string]keptName) {
+	items := make([]uint64, 0, len(lines))
+	for key, line := range lines {
+		items = append(items, lineItem(key, line.offset))
+	}
+	slices.Sort(items)
+	x.pages.Replace(0, items)
 }
 
 // find returns the offsets of the lines about key in order, and now and then one of another key.

@@ -59,9 +59,7 @@ func (k *known) note(key, name string, offset int64) {
 	}
 	k.byKey[key] = keptName{name, offset}
 	if len(k.byKey) > namesInMemory {
-		for key, line := range k.byKey {
-			k.index.add(key, line.offset)
-		}
+		k.index.fill(k.byKey)
 		k.byKey, k.indexed = nil, true
 	}
 }
