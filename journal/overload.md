@@ -224,3 +224,37 @@ A change to the filters of gossip gave `TestWhileHonestPeersAreSlowALookupIsRigh
 A poll's silence counts as a death only after 25 s, unless the gauge has no room to remember so many. The reader had sent 188 polls in those 11 s, and the gauge holds 128. So it took the share of living members for 34%, and dropped the late replies that would have shown otherwise.
 
 While under 40% answer, a peer now sends no more than its routine polls once 64 have yet to ripen. In the same history it had then sent 89, took all members for alive, and had seen late replies. The test is unchanged.
+
+## Three changes to the scheduler
+
+Each was measured by itself, on six cores of a busy machine.
+
+### Freeing the room of requests without a reply
+
+Those kept their room in the window for 300 ms, however near the peers were. The change keeps it for 2.5 median round trips, if that is less. Its test fails without it.
+
+| `router shared` in `make bench-calls`, three real runs in turn | Without | With |
+|---|---|---|
+| p99, ms | 198, 244, 52 | 42, 39, 60 |
+| p50, ms | 14.1, 12.1, 18.8 | 17.3, 13.4, 17.8 |
+
+Short simulations of `promise-1k`, `hot-key` and `starved` with 1,000 peers gave the same figures with and without it.
+In one of `thin-uplinks` with 300, the lookups' p99 went from 2.65 to 2.57 s, but their far tail from 3.8 to 6.0 s, and the slowest of 85 absent keys from 2.4 to 3.2 s.
+A peer with no answered poll has a median of zero, and frees that room after 2.5 ms. It would be better to keep 300 ms there.
+
+### A share of a full cap for users' calls
+
+This gives calls a fifth of the cap, and is not in the product. In its test a call ends within 1 s, and without it has not ended after 10. The four short simulations did not change.
+Both runs of `10000-many` were cut short, at different times, so they do not show whether it passes.
+
+| Simulated | Without, for 212 of 240 s | With, for 218 |
+|---|---|---|
+| The targets' success | 97.3% | 100.0% |
+| That of other lookups | 99.1% | 99.8% |
+
+The core's tests were not run on it. `TestAJobThatIsOverSendsNothingMoreAndIsNeverBegun` fails with it unless its backlog is made of lookups, since calls then pass upkeep.
+
+### Counting silence under a short backlog
+
+A peer would warn its neighbours, and excuse silence, only if its socket overflows or its backlog exceeds any patience. This is meant for [`lost` in `rush`](audit-quiet.md#what-is-left).
+It is not in the product, and was not measured. Packets can be [late before they reach a socket](late-is-not-dead.md), so a short backlog may be the only sign of overload. It first needs those runs, with no more wrong answers.
