@@ -54,8 +54,8 @@ func TestANodeStartsThoughItsNamesCannotBeRead(t *testing.T) {
 }
 
 // So many keys rest, have their names on disk, and are sorted there. Without a folder each page takes a pass instead.
+// It runs alone, because the other tests' networks can starve its node until that takes its disk for stalled.
 func TestALargeLibraryIsListedInOrderAfterARestart(t *testing.T) {
-	t.Parallel()
 	cfg := Config{Dir: t.TempDir(), Network: NewDevnet()}
 	n := start(t, cfg)
 	var keys []Key
