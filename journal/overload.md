@@ -240,11 +240,11 @@ Those kept their room in the window for 300 ms, however near the peers were. The
 
 Short simulations of `promise-1k`, `hot-key` and `starved` with 1,000 peers gave the same figures with and without it.
 In one of `thin-uplinks` with 300, the lookups' p99 went from 2.65 to 2.57 s, but their far tail from 3.8 to 6.0 s, and the slowest of 85 absent keys from 2.4 to 3.2 s.
-A peer with no answered poll has a median of zero, and frees that room after 2.5 ms. It would be better to keep 300 ms there.
+A peer with no answered poll has a median of zero, and frees that room after 2.5 ms. It would be better to keep 300 ms there. For that and for the tail it is not in the product. Its commit is 13c47313.
 
 ### A share of a full cap for users' calls
 
-This gives calls a fifth of the cap, and is not in the product. In its test a call ends within 1 s, and without it has not ended after 10. The four short simulations did not change.
+This gives calls a fifth of the cap, and is not in the product. Its commit is 99cfafcc. Without it, the call in its test has not ended after 10 s. The four short simulations did not change.
 Both runs of `10000-many` were cut short, at different times, so they do not show whether it passes.
 
 | Simulated | Without, for 212 of 240 s | With, for 218 |

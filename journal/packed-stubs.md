@@ -43,7 +43,7 @@ A start let the heap grow by 15% between collections, where a running library ge
 Four runs renewed 54, 66, 67 and 64 keys a second, for 40 s to 2 minutes each, where 23 are needed. Nothing was changed for that. The earlier 16 was at a load of 700 or more.
 
 ## Tried and not kept
-One patch had all of these. They pass their tests, but no gain was shown.
+Commits c8c7ea38 and 6c0c642b have these. They pass their tests, but no gain was shown.
 
 | Change | Result |
 |---|---|
@@ -59,3 +59,10 @@ while the library was being stocked. Give each of these benchmarks a network nam
 
 ## 100,000 keys through the router
 A script made Kubo's calls for 100,000 CIDs, 100 at a time, at a node without a cap among 10 members. All were saved after 151 s, and all of 300 that another member looked up were found. The node peaked at 168 MiB, since rows with leases do not rest.
+
+## A long naming is no stalled disk
+
+`TestALargeLibraryIsListedInOrderAfterARestart` twice failed in the whole suite with "the disk does not keep up". I first blamed the disk, and moved the tests' folders into memory. The second failure was there, so that guess was wrong.
+
+`SetNames` gave a job of any size 8 s, its processor time included. The limit is now on each batch of 1,000 names, and on each name while the file is trimmed. Under the race detector on a busy machine, one run of 400,000 names
+took 7.4 s before, and 11.7 s with a sync for each batch, which now succeeds. The test's 30,000 thus need under a second by themselves, and were starved by the package's other tests. It now runs before those, with the same checks.
