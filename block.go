@@ -87,20 +87,7 @@ func (n *Node) findUnblocked(ctx context.Context, key record.Key, q Query) (Answ
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	limit := cmp.Or(q.Limit, DefaultLimit)
-	for next := q; err == nil; {
-		a.Records = slices.DeleteFunc(a.Records, n.isBlocked)
-		if a.Next == "" || len(a.Records) == limit {
-			break
-		}
-		next.Cursor, next.Limit = a.Next, limit-len(a.Records)
-		var page Answer
-		page, err = n.find(ctx, key, next)
-		if err == nil {
-			a.Records, a.Next = append(a.Records, page.Records...), page.Next
-		}
-		a.addEffort(page)
-	}
+	err = n.refill(ctx, key, q, &a)
 	if err := n.revise(&a); err != nil {
 		return a, err
 	}
@@ -111,4 +98,27 @@ func (n *Node) findUnblocked(ctx context.Context, key record.Key, q Query) (Answ
 		return a, err
 	}
 	return a, ErrNotFound
+}
+
+// refill takes the blocked owners out of a, and reads on until it is full, there are no more, or a page fails. Records
+// that have ended in the meantime take no place. If all have, they stay, so that the caller's revise fails.
+func (n *Node) refill(ctx context.Context, key record.Key, q Query, a *Answer) error {
+	limit := cmp.Or(q.Limit, DefaultLimit)
+	for {
+		a.Records = slices.DeleteFunc(a.Records, n.isBlocked)
+		revised := *a
+		if n.revise(&revised) == nil {
+			*a = revised
+		}
+		if a.Next == "" || len(revised.Records) >= limit {
+			return nil
+		}
+		q.Cursor, q.Limit = a.Next, limit-len(revised.Records)
+		page, err := n.find(ctx, key, q)
+		a.addEffort(page)
+		if err != nil {
+			return err
+		}
+		a.Records, a.Next = append(a.Records, page.Records...), page.Next
+	}
 }

@@ -58,3 +58,31 @@ func TestABlockedOwnerIsInNoAnswerAndTakesNoPlace(t *testing.T) {
 		t.Error("it started", n.Close())
 	}
 }
+
+func TestARecordThatEndsBeforeAPageIsRefilledTakesNoPlace(t *testing.T) {
+	t.Parallel()
+	net, key, q := testnet(t, 8), keyNamed("popular"), Query{Limit: 4}
+	nodes := map[PeerKey]*Node{}
+	for _, n := range net.Nodes {
+		provide(t, n, key)
+		nodes[n.Key()] = n
+	}
+	reader := start(t, Config{Dir: t.TempDir(), Network: net.Network})
+	under, err := key.providers()
+	check(t, err)
+	a, err := reader.find(t.Context(), under, q)
+	check(t, err)
+
+	check(t, reader.Block(a.Records[0].Owner))
+	_, err = nodes[a.Records[1].Owner].Withdraw(t.Context(), key)
+	check(t, err)
+	if other := find(t, reader, key, Query{}); len(other.Records) != 6 {
+		t.Fatalf("another call finds %d providers", len(other.Records))
+	}
+
+	check(t, reader.refill(t.Context(), under, q, &a))
+	check(t, reader.revise(&a))
+	if len(a.Records) != q.Limit {
+		t.Errorf("the page has %d records of %d", len(a.Records), q.Limit)
+	}
+}
