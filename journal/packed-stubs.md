@@ -62,7 +62,7 @@ A script made Kubo's calls for 100,000 CIDs, 100 at a time, at a node without a 
 
 ## A long naming is no stalled disk
 
-`TestALargeLibraryIsListedInOrderAfterARestart` twice failed in the whole suite with "the disk does not keep up". I first blamed the disk, and moved the tests' folders into memory. The second failure was there, so that guess was wrong.
+`TestALargeLibraryIsListedInOrderAfterARestart` twice failed in the whole suite with "the disk does not keep up". I first blamed the disk, and moved the tests' folders into memory. The second failure was there, so that guess was wrong, and they are on the disk again.
 
 `SetNames` gave a job of any size 8 s, its processor time included. The limit is now on each batch of 1,000 names, and on each name while the file is trimmed. Under the race detector on a busy machine, one run of 400,000 names
 took 7.4 s before, and 11.7 s with a sync for each batch, which now succeeds. The test's 30,000 thus need under a second by themselves, and were starved by the package's other tests. It now runs before those, with the same checks.
