@@ -3,6 +3,9 @@
 A reader who wrote none of the code listed what the brief, the README, `docs/` and the API's description promise. It recorded what clients sent to real nodes and got back, under load and faults, and checked the record against each promise.
 The reader was a model, and its scripts are not in this repository. They began as those of [the earlier histories](histories-protocol-3.md).
 
+**At 9bff4781, seed 8301 passed and seed 8302 failed: in the overload, three answers lacked a record that its owner was renewing.** Of their 36,289 lookups, none had a forged, expired, outdated or rolled-back record, and no record was lost or falsely saved.
+[That repeat](#the-repeat-at-9bff4781) had rebuilt scripts with fewer rules, because the earlier ones had not been kept.
+
 **At b24fde5d, in two runs on fresh seeds with 38,825 lookups, no record was forged, expired, outdated, rolled back, lost or falsely saved.** Two first pages were one record short, at a node that blocks an owner.
 Earlier runs found one kind of wrong answer and one slowdown, and both were mended.
 
@@ -30,7 +33,91 @@ A run takes under 8 minutes. The seed fixes the script's draws, but not the iden
 **The checker** reads records and receipts from their bytes, and checks signatures with OpenSSL. It applies freshness, completeness, the first page and the 99% only where the network has been healed for 60 s, as [promises.md](../docs/promises.md) does.
 Single restarts count as ordinary life, and excuse nothing. A second script alters one case of a real history for each rule, and wants that rule to complain. All 59 rules did, with seeds 7 and 8102. With the latter, two did so only after that script had been mended, since it had altered nothing for them. The rule on short pages was not tried so, and has failed by itself.
 
-## The promises
+## The repeat at 9bff4781
+
+Another model that wrote none of the code rebuilt the scripts from an older version of them and from the method above. So the figures cannot be compared one to one with those of b24fde5d. The network and the schedule of faults are as described, and these things differ.
+
+- No writes under one key overlap. The receipts of renewals and of lots are not read, so a batch's "saved" is checked only by later lookups. Nothing checks that a member signs nothing before it serves.
+- What members hold is compared only for records whose publish returned receipts. A watch's delay is checked only on keys with one owner.
+- Six nodes block an early owner of each large key, and the libraries' keys have names, so that the changed code runs.
+- Only 14 rules were tried on an altered history. All 14 complained.
+
+The scripts were rehearsed once, with seed 9, and not changed afterwards. Each fresh seed then ran once, side by side on six cores each, while a large simulation ran at a lower priority. Each cell has the breaches and the checks.
+
+| Promise | Seed 8301 | Seed 8302 |
+|---|---|---|
+| A saved record has 8 good receipts, for what was asked | 0 of 1,023 | 0 of 1,066 |
+| Its signers are among the 20 closest reachable members | 0 of 976 | 0 of 1,008 |
+| A library's batch saves all in the end, across a kill | 0 of 1,010 | 0 of 1,010 |
+| A signer keeps its copy | 0 of 834 | 0 of 775 |
+| A whole answer has every owner who is due | 0 of 4,581 | **1 of 4,524** |
+| No record is missed three times in a row, before the overload | 0 of 794 | 0 of 795 |
+| No record is forged | 0 of 130,819 | 0 of 144,189 |
+| Its addresses or value are what its owner was asked to say | 0 of 44,353 | 0 of 44,178 |
+| No record has expired | 0 of 130,324 | 0 of 143,821 |
+| An offer for once is not prolonged | 0 of 2,489 | 0 of 1,491 |
+| No client or watch goes back to a lower number | 0 of 131,842 | 0 of 145,255 |
+| An update or withdrawal shows after 60 s, where an older word existed | 0 of 6,749 | 0 of 7,796 |
+| The oldest providers of a large key stay on the first page | 0 of 1,582 | 0 of 793 |
+| A page with a limit of 20 or more has an honest owner | 0 of 2,640 | **2 of 2,714** |
+| A walk has no owner twice | 0 of 18,223 | 0 of 18,066 |
+| A first page that is not full has every owner who is due, before the overload | 0 of 2,322 | 0 of 2,345 |
+| The same in the overload, where both breaches are also counted above | 0 of 20 | **2 of 54** |
+| A blocked owner is left out | 0 of 13,219 | 0 of 12,466 |
+| An owner who is shown online has its new IP 40 s after it noticed a move | 0 of 564 | 0 of 533 |
+| A peer's address record follows a move or a new port | 0 of 264 | 0 of 315 |
+| An owner who stopped over 65 s ago is not shown online | 0 of 6,608 | 0 of 7,511 |
+| A running owner is not shown offline | 0 of 2,060 | 0 of 2,099 |
+| Those who are online come first, counting all pages | 0 of 20,494 | 0 of 20,458 |
+| A watch shows a change within 70 s, and ends only with its node | 0 of 191 | 0 of 182 |
+| A bulk lookup has one line for each key, and a light client exits with 0 just when it has records | 0 of 686 | 0 of 698 |
+| A member holds its homes' records when it begins to serve | 0 of 1,331 | 0 of 1,088 |
+| A call ends by its deadline | 0 of 19,624 | 0 of 19,872 |
+| It has a documented status and keeps to its limit, and no node crashes | 0 of 22,235 | 0 of 22,264 |
+| At most 1% of lookups of saved keys fail or take over 5 s, before the overload | 12 of 2,903 | 8 of 2,963 |
+
+Of the 20 in the last row, 7 were refused as "too busy", and 13 asked for 100 records and took over 5 s. **With the waits inside bulk lookups the shares would be 4.7% and 1.1%,** in place of 0.41% and 0.27%.
+
+| What faults cost | Seed 8301 | Seed 8302 |
+|---|---|---|
+| Restarts on the same, an old and an empty disk | 20, 33, 19 | 15, 29, 15 |
+| A single lookup of a saved key when healed: p50 and p99 | 0.37 s, 3.1 s | 0.34 s, 2.5 s |
+| Such lookups that failed during an outage | 212 of 703 | 118 of 706 |
+| … in the minute after one | 144 of 2,644 | 91 of 2,783 |
+| … in the overload | 434 of 459 | 412 of 466 |
+| Short first pages that lacked a due owner, in an outage or the minute after | 21 of 2,913 | 11 of 2,977 |
+| Lookups of absent keys that failed when healed | 4 of 509 | 0 of 537 |
+| Publishes when healed: failures, and p99 | 0 of 589, 3.0 s | 0 of 597, 0.8 s |
+
+### What failed
+
+All three wrong answers of seed 8302 came in the overload. Each lacked a record with a lifetime of 30 s, whose owner was running and renewing it.
+
+- **One lookup said not-found,** having begun 24 s into the overload. No member listed a live version of that offer at the end. Probably the renewal was late, as in the audit's case in [bugs.md](../docs/bugs.md).
+- **Two first pages of another key had only liars' records,** 15 and 20 of them, and a cursor. The key's only honest owner had been first on its pages. A renewal existed that was live until 6 s after both calls had ended, and one of the two readers had itself returned it 1.4 s before it asked again.
+  Eleven members listed that version at the end, both readers among them, but none of the key's 24 closest did. The owner began an update during both calls. The cause was not traced.
+
+**The rehearsal failed too,** with two such not-founds in the overload, both for lifetimes of 30 s. Two of its pages with a limit of 100 were also cut short there by the deadline. It had 18,115 lookups, and 17 of 3,317 failed or took over 5 s when healed.
+
+These complaints came in an outage or the minute after, and fail no run.
+
+- All 32 short pages had a cursor, and 8 were at nodes that block owners. Three of those 8 came within 3 s. The other 29 had run for 10 s or more.
+- With seed 8301, one reader showed running owners as offline five times. They were on the other side of the partition.
+- One answer with seed 8301, and 8 in the rehearsal, showed a moved owner online at its old IP, within 23 s of that owner's restart. The script leaves a moved node listening on its old public IP, so it probably announced that when it started.
+
+### A reading of the changes since b24fde5d
+
+- **A refill can still lose an owner who renews.** If a record expires while `refill` reads on, it is dropped, and the cursor skips its owner. A test that is not in the suite gave the oldest of 8 owners a lifetime of 6 s, blocked another, and held up the refill of `Find` for 6.5 s.
+  The whole walk had 6 owners, and a fresh lookup had 7. With the `block.go` of b24fde5d the walk lacks that owner too, but its first page has 3 records of 4. Now that page is full, so nothing shows the gap.
+- `refill` gives up at the first "too busy" or time-out of a further lookup, where `readPages` tries later pages again until the deadline. That may explain the three quick short pages.
+- A call of `SetNames` that waits for another's turn gets none of its progress, so it can report a stalled disk after 10 s on a sound one. A call that fails can have written some of its batches. Both were read from the code.
+- `TestALargeLibraryIsListedInOrderAfterARestart` checks as much as before, but no longer runs beside the other tests, so its load is lighter.
+- Real lab runs now do tell a marooned node the network's size, which is [less strict](test-changes/full-size.md).
+
+The brief's four promises each have rows above, and [promises.md](../docs/promises.md) states them without a change of meaning. Beyond [the list below](#what-was-not-checked), three things on that page have no rule here:
+that the 99% holds separately for each way of drawing keys and each behaviour of the liars, that overload ends when its cause does, and that no peer is indispensable.
+
+## The promises at b24fde5d
 
 Both runs are of b24fde5d, side by side on six cores each, while the test suite ran too. Each cell has the breaches and the checks, summed over the rules of its row. A check of freshness counts only if an older word existed.
 
