@@ -30,7 +30,7 @@ func (n *Node) revise(a *Answer) error {
 	var signed []record.Record
 	known := map[PeerKey]Record{}
 	for _, r := range a.Records {
-		if parsed, err := record.Parse(string(r.Signed)); err == nil && !n.isBlocked(r) {
+		if parsed, err := record.Parse(string(r.Signed)); err == nil && !n.blocked.Has(r.Owner) {
 			signed, known[r.Owner] = append(signed, parsed), r
 		}
 	}

@@ -1,6 +1,7 @@
 package lanternway
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,19 +71,30 @@ func TestARecordThatEndsBeforeAPageIsRefilledTakesNoPlace(t *testing.T) {
 	reader := start(t, Config{Dir: t.TempDir(), Network: net.Network})
 	under, err := key.providers()
 	check(t, err)
-	a, err := reader.find(t.Context(), under, q)
-	check(t, err)
+	w := newWalk(new(cursor), q.Limit, reader.driver.Now, reader.driver.Returnable, reader.blocked.Has)
+	first := reader.driver.Lookup(t.Context(), w.query(under, q), nil)
+	check(t, first.Err)
+	check(t, reader.Block(first.Records[0].Owner()))
+	w.take(first)
 
-	check(t, reader.Block(a.Records[0].Owner))
-	_, err = nodes[a.Records[1].Owner].Withdraw(t.Context(), key)
+	gone := w.records[0]
+	_, err = nodes[gone.Owner()].Withdraw(t.Context(), key)
 	check(t, err)
 	if other := find(t, reader, key, Query{}); len(other.Records) != 6 {
 		t.Fatalf("another call finds %d providers", len(other.Records))
 	}
 
-	check(t, reader.refill(t.Context(), under, q, &a))
-	check(t, reader.revise(&a))
-	if len(a.Records) != q.Limit {
-		t.Errorf("the page has %d records of %d", len(a.Records), q.Limit)
+	for !w.over() {
+		page := reader.driver.Lookup(t.Context(), w.query(under, q), nil)
+		if !errors.Is(page.Err, ErrNotFound) {
+			check(t, page.Err)
+		}
+		w.take(page)
+	}
+	if len(w.records) != q.Limit {
+		t.Errorf("the page has %d records of %d", len(w.records), q.Limit)
+	}
+	if hasOwner(w.records, gone) {
+		t.Error("it has the withdrawn record")
 	}
 }

@@ -22,14 +22,14 @@ var ErrSuperseded = errors.New("the name has a newer record")
 func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
 	// Any member may repeat an old version. The node to which the name was given came before them all, and is therefore
 	// on the first page, unless the name has moved to another node since.
-	answer, err := n.findUnblocked(ctx, record.NameOf(name), Query{})
+	answer, err := n.find(ctx, record.NameOf(name), Query{})
 	if err != nil {
 		return nil, err
 	}
 	if answer.Next != "" {
 		ctx, cancel := context.WithTimeout(ctx, laterPagesTime)
 		defer cancel()
-		rest, _ := n.findUnblocked(ctx, record.NameOf(name), Query{Cursor: answer.Next, Limit: MaxLimit})
+		rest, _ := n.find(ctx, record.NameOf(name), Query{Cursor: answer.Next, Limit: MaxLimit})
 		answer.Records = append(answer.Records, rest.Records...)
 	}
 

@@ -59,7 +59,7 @@ func (n *Node) FindPointer(ctx context.Context, owner PeerKey, label string, q Q
 	if err != nil {
 		return Answer{}, err
 	}
-	return n.findUnblocked(ctx, record.PointerOf(owner, label), q)
+	return n.find(ctx, record.PointerOf(owner, label), q)
 }
 
 // IsPointer reports whether r is a version of its owner's pointer with the given label.

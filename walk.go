@@ -24,6 +24,8 @@ type walk struct {
 	now   func() time.Time
 	// returnable updates or drops the records that have gone out of date.
 	returnable func([]record.Record) []record.Record
+	// blocked owners give their places to those on later pages, or a few could fill the only page that most callers read.
+	blocked func(PeerKey) bool
 
 	records []record.Record
 	// lapsed are those whose owners are to be asked for again, in order of rank. retried are the owners who have been.
@@ -33,9 +35,14 @@ type walk struct {
 	unsure bool
 }
 
-func newWalk(at *cursor, limit int, now func() time.Time, returnable func([]record.Record) []record.Record) *walk {
+func newWalk(
+	at *cursor, limit int, now func() time.Time, returnable func([]record.Record) []record.Record, blocked func(PeerKey) bool,
+) *walk {
 	start := cursor{from: at.from, skip: slices.Clone(at.skip)}
-	return &walk{at: at, start: start, limit: limit, began: now(), now: now, returnable: returnable, retried: map[record.Tag]bool{}}
+	return &walk{
+		at: at, start: start, limit: limit, began: now(), now: now,
+		returnable: returnable, blocked: blocked, retried: map[record.Tag]bool{},
+	}
 }
 
 func (w *walk) over() bool {
@@ -57,6 +64,7 @@ func (w *walk) query(key record.Key, q Query) dht.Query {
 
 // take takes a page that has settled.
 func (w *walk) take(page dht.Result) {
+	page.Records, page.Dead = w.unblocked(page.Records), w.unblocked(page.Dead)
 	switch {
 	case len(w.lapsed) > 0:
 		w.takeRenewals(page)
@@ -67,7 +75,7 @@ func (w *walk) take(page dht.Result) {
 		w.takeLater(page)
 	}
 	had := w.records
-	w.records = w.returnable(slices.Clone(had))
+	w.records = w.returnable(w.unblocked(had))
 	for _, r := range had {
 		if !w.retried[tagOf(r)] && !hasOwner(w.records, r) {
 			w.lapsed = append(w.lapsed, r)
@@ -113,7 +121,12 @@ func (w *walk) takeRenewals(page dht.Result) {
 
 // breakOff returns the records of a walk whose last page has failed. The cursor goes back for those that it could not ask for again.
 func (w *walk) breakOff() []record.Record {
-	return w.at.reopen(w.start, slices.Concat(w.records, w.lapsed), w.returnable(w.records))
+	return w.at.reopen(w.start, slices.Concat(w.records, w.lapsed), w.returnable(w.unblocked(w.records)))
+}
+
+// unblocked returns a copy of records without those of blocked owners.
+func (w *walk) unblocked(records []record.Record) []record.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return w.blocked(r.Owner()) })
 }
 
 // lapses reports whether r has expired since the call began.

@@ -20,7 +20,10 @@ type slowHome struct {
 	lifetimes []time.Duration
 	pageTakes time.Duration
 	pages     int
+	blocked   []PeerKey // by the reader
 }
+
+func (h *slowHome) blocks(owner PeerKey) bool { return slices.Contains(h.blocked, owner) }
 
 func (h *slowHome) record(owner int) record.Record {
 	secret, lifetime := identity.Secret{byte(owner)}, h.lifetimes[owner]
@@ -61,7 +64,7 @@ func (h *slowHome) page(q dht.Query) (page dht.Result) {
 func (h *slowHome) call(from string, limit int) (owners []PeerKey, next string) {
 	at, err := parseCursor(from)
 	check(h.t, err)
-	w := newWalk(&at, limit, func() time.Time { return h.now }, h.live)
+	w := newWalk(&at, limit, func() time.Time { return h.now }, h.live, h.blocks)
 	for deadline := h.now.Add(dht.LookupTime); !w.over(); {
 		if h.now.Add(h.pageTakes).After(deadline) {
 			h.now = deadline
@@ -71,6 +74,9 @@ func (h *slowHome) call(from string, limit int) (owners []PeerKey, next string) 
 		w.take(h.page(w.query(record.ProvidersOf(nil), Query{})))
 	}
 	for _, r := range w.records {
+		if h.blocks(r.Owner()) {
+			h.t.Fatal("a blocked owner came")
+		}
 		if owners = append(owners, r.Owner()); !r.Live(h.now) || len(owners) > limit {
 			h.t.Fatalf("record %d of at most %d expires after %v", len(owners), limit, r.Expires().Sub(h.now))
 		}
@@ -106,6 +112,21 @@ func TestAWalkOfSlowPagesHasEveryOwnerWhoRenewsInTime(t *testing.T) {
 			for _, takes := range []time.Duration{1500 * time.Millisecond, 2400 * time.Millisecond, 3300 * time.Millisecond} {
 				h := slowHome{t: t, now: time.Unix(1_800_000_000, 0), lifetimes: slices.Repeat([]time.Duration{12 * time.Second}, owners), pageTakes: takes}
 				h.expectAllBut(0, limit)
+			}
+		}
+	}
+}
+
+func TestAWalkBesideBlockedOwnersHasEveryOtherWhoRenewsInTime(t *testing.T) {
+	t.Parallel()
+	for _, blocked := range []int{1, 5, 25} {
+		for _, limit := range []int{4, 20, 100} {
+			for _, takes := range []time.Duration{1500 * time.Millisecond, 2400 * time.Millisecond, 3300 * time.Millisecond} {
+				h := slowHome{t: t, now: time.Unix(1_800_000_000, 0), lifetimes: slices.Repeat([]time.Duration{12 * time.Second}, 70), pageTakes: takes}
+				for owner := range blocked {
+					h.blocked = append(h.blocked, h.record(owner).Owner())
+				}
+				h.expectAllBut(blocked, limit)
 			}
 		}
 	}
@@ -161,7 +182,7 @@ func TestAnOwnerWhoseRecordIsOutdatedDuringACallIsAskedForAgain(t *testing.T) {
 		outdated := h.record(owners - 1)
 		w := newWalk(new(cursor), 100, func() time.Time { return time.Unix(1_800_000_000, 0) }, func(records []record.Record) []record.Record {
 			return slices.DeleteFunc(records, func(r record.Record) bool { return r == outdated })
-		})
+		}, h.blocks)
 		for !w.over() {
 			page := h.page(w.query(record.ProvidersOf(nil), Query{}))
 			if slices.Contains(page.Records, outdated) {
