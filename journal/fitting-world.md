@@ -108,7 +108,7 @@ dozens of times a second. Such a call could instead end with the publish that ov
 
 ## The second try
 
-`mostRoom` now allows 15% of the limit for garbage. The run was at 20993b8b, on 28 threads with `GOMEMLIMIT=98GiB`, and had the machine nearly to itself. [It stopped by itself](../docs/runs/world-92-seconds.txt) at 92 of its 120 measured seconds.
+`mostRoom` now allows 15% of the limit for garbage. The run was at 20993b8b, on 28 threads with `GOMEMLIMIT=98GiB`, and had the machine nearly to itself. [It stopped by itself](world-92-seconds.txt) at 92 of its 120 measured seconds.
 
 | Virtual time, with 30 s of warm-up | Real minutes | GiB live | GiB resident | Minutes stood still |
 |---|---|---|---|---|
@@ -121,3 +121,21 @@ It reached the first try's end in 27 minutes and not 48. Little of that can be c
 
 I had watched the time and overlooked the memory. Live data grows by 0.14 GiB in each virtual second, so it would be 76.5 GiB at the end, and it can fill only three quarters of the limit. That points to 105 GiB and 48 minutes, before the follow-ups.
 To fit in 100 GiB, each peer must shed about 1.5 kB. What grows was not profiled. Every bound but the count of lookups was met, and the overtaken publishes of the first try are gone.
+
+## The third try, which reached the end
+
+Nothing was changed but the limit and the threads: 9bff4781, `GOMEMLIMIT=106GiB`, 30 threads. Real networks of 40 to 140 nodes ran beside it for most of the time. [It passed](../docs/runs/world.txt), with all 8 bounds met and no violation.
+
+| Virtual time, with 30 s of warm-up | Real minutes | GiB live | GiB resident | Minutes stood still |
+|---|---|---|---|---|
+| 31 s | 6 | 56.0 | 81.5 | 1 |
+| 80 s | 21 | 67.0 | 92.0 | 6 |
+| 122 s | 39 | 72.5 | 99.4 | 12 |
+| 150 s, the end of the load | 52 | 75.9 | 103.6 | 16 |
+| 156 s | 54 | 71.1 | 103.7 | 17 |
+| 210 s, the end of the follow-ups | 71 | 72.3 | 103.8 | 22 |
+
+The second try's estimate of 76.5 GiB live and 105 resident was close. The aims of 100 GiB and an hour are **missed**, by 4 GiB and 13 minutes. The follow-ups alone took 19 minutes.
+Live data fell by 4.8 GiB within 6 s of the load's end, so that much probably belongs to lookups that are open or have just ended. That is the first place to look for the 3 GiB that must go.
+
+The p99 is 813 ms against an aim of 700. It was 843 after 92 s, which fits the first try's finding that the first 10 s, with cold caches, are the slowest.

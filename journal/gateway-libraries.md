@@ -48,6 +48,19 @@ A script gave the router 100,000 keys with eight addresses each. Each fifth took
 Two profiles were a surprise. The collector took 77% of the processor while the heap was just under the node's ceiling, which no longer applies to a library. And 48% of an announce went on reading the client's open files, several times over, for the same few sockets.
 The node now first tries the descriptor at which it last found one.
 
+### 100,000 pins
+
+`make libraries TORRENTS=0 PINS=100000` passed at 9bff4781, in 69 minutes, while a simulation filled the machine. All 100,000 keys were found in each of the four rounds of lookups, which took 92 to 106 s.
+
+| Step | Time | MB sent | Processor | The node's memory afterwards, MiB |
+|---|---|---|---|---|
+| `ipfs add` | 5 min 20 s | 10.5 | 255 s | 105 |
+| From then until all are saved | 30 min 35 s | 85.9 | 305 s | 173 |
+| After a kill, the node answers in 4.4 s. From then until all are shown saved | 18 s | 0.0 | 13 s | 189 |
+| Kubo restarts and provides all again | 25 min 2 s | 71.6 | 312 s | 196 |
+
+That is 46 keys a second, where 20,000 pins had 49, so the time grows with the job. The memory is about twice [the estimate](packed-rows.md), and more than a million keys without leases take.
+
 ## What failed
 
 With 50,000 leases, a full tracker's audit takes a while to find its first suspect. `strangerFillsTheTracker` then failed: qBittorrent never got a place, and it stays away for five minutes after a refusal. An announce now waits for that first result.

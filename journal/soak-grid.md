@@ -142,3 +142,6 @@ Two others were replayed, and fail as before:
 The page is refilled first, and cleared of ended records afterwards. So a record that is withdrawn or expires meanwhile leaves a gap. With a withdrawal put between the two steps,
 a page had 3 records of 4 in 10 runs of 10. Clearing before each count filled it in 20 of 20. That the real short pages arose so is not proved.
 A test that withdrew from the `Early` callback passed with either order, and was dropped.
+
+That cure (3cbb5e89) was the wrong one. [The independent check](independent-check-protocol-3.md) showed that a record which expired during the refill was dropped although its owner had renewed it, and that the cursor then skipped that owner.
+Filling the page only hid the gap. The refill was a second loop over pages, beside the walk, which already asks for lapsed owners again and retries a busy page. Since ff688cc7 the walk leaves blocked owners out of each page, and the second loop is gone.

@@ -18,3 +18,8 @@ No bound, seed, step or rule of the checker has changed, and a marooned node's t
 
 This input is less strict than before. Its first form did nothing: in the second `gauntlet` [the count was 0](../gauntlet.md#the-second-run), because the director had dropped the plan's steps before it counted.
 Since fdcdd045 it counts first.
+
+## Two tests of the Go package
+
+- `TestALargeLibraryIsListedInOrderAfterARestart` no longer runs beside the other tests (537c987a). It checks the same things under a lighter load, so it is less strict. The fault that the load had shown was mended in a47743ce.
+- `TestARecordThatEndsBeforeAPageIsRefilledTakesNoPlace` now steps through a walk, since [the loop that it called is gone](../soak-grid.md#a-short-page-at-a-node-that-blocks-an-owner). It also checks that the withdrawn record is absent.
