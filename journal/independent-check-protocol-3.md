@@ -3,6 +3,9 @@
 A reader who wrote none of the code listed what the brief, the README, `docs/` and the API's description promise. It recorded what clients sent to real nodes and got back, under load and faults, and checked the record against each promise.
 The reader was a model, and its scripts are not in this repository. They began as those of [the earlier histories](histories-protocol-3.md).
 
+**At ff688cc7, seeds 8303 and 8304 both failed.** In the overload, one lookup said not-found for a record that its owner was renewing. The deadline cut four first pages short, two of them on a healed network, and one light client was late.
+Of the 35,744 lookups of [that repeat](#the-repeat-at-ff688cc7), none had a forged, expired, outdated or rolled-back record, and no record was lost or falsely saved.
+
 **At 9bff4781, seed 8301 passed and seed 8302 failed: in the overload, three answers lacked a record that its owner was renewing.** Of their 36,289 lookups, none had a forged, expired, outdated or rolled-back record, and no record was lost or falsely saved.
 [That repeat](#the-repeat-at-9bff4781) had rebuilt scripts with fewer rules, because the earlier ones had not been kept.
 
@@ -32,6 +35,58 @@ A run takes under 8 minutes. The seed fixes the script's draws, but not the iden
 
 **The checker** reads records and receipts from their bytes, and checks signatures with OpenSSL. It applies freshness, completeness, the first page and the 99% only where the network has been healed for 60 s, as [promises.md](../docs/promises.md) does.
 Single restarts count as ordinary life, and excuse nothing. A second script alters one case of a real history for each rule, and wants that rule to complain. All 59 rules did, with seeds 7 and 8102. With the latter, two did so only after that script had been mended, since it had altered nothing for them. The rule on short pages was not tried so, and has failed by itself.
+
+## The repeat at ff688cc7
+
+A further model that wrote none of the code ran the scripts of [9bff4781](#the-repeat-at-9bff4781) unchanged. Each fresh seed ran once, side by side on six cores each. Seed 8302 remains a failure, since its cause has not been mended.
+Each cell has the breaches and the checks. The rules of that section that are not listed here had no breach.
+
+| Promise | Seed 8303 | Seed 8304 |
+|---|---|---|
+| A whole answer has every owner who is due | 0 of 5,271 | **1 of 4,722** |
+| A first page that is not full has every owner who is due, before the overload | **2 of 2,440** | 0 of 2,260 |
+| The same in the overload, where one breach is that of the first row | 0 of 39 | **3 of 39** |
+| A call ends by its deadline | 0 of 19,674 | **1 of 20,155** |
+| A page with a limit of 20 or more has an honest owner | 0 of 2,842 | 0 of 2,550 |
+| No record is forged | 0 of 130,376 | 0 of 137,139 |
+| No record has expired | 0 of 129,881 | 0 of 136,681 |
+| No client or watch goes back to a lower number | 0 of 131,418 | 0 of 138,238 |
+| An update or withdrawal shows after 60 s, where an older word existed | 0 of 6,656 | 0 of 7,390 |
+| A blocked owner is left out | 0 of 12,865 | 0 of 14,000 |
+| At most 1% of lookups of saved keys fail or take over 5 s, before the overload | 20 of 3,149 | 12 of 2,776 |
+
+Of the 32 in the last row, 18 were refused as "too busy". **With the waits inside bulk lookups the shares would be 3.4% and 3.6%,** in place of 0.64% and 0.43%.
+
+- **The not-found** came in a bulk lookup, 41 s into the overload, for a lifetime of 30 s. The last version that the reader had shown had expired 11 s before, and the owner was running. The reader's watch showed only five liars 19 s later, and the owner again 25 s after that.
+- **The four short pages** had 20 to 60 records of 100 and a cursor, and ended at the deadline. Those of seed 8303 came 74 and 82 s after an outage, at nodes that block nobody, and lacked one owner each. Those of seed 8304 began within a second before the overload, one at a node that blocks owners.
+- **The late call** was a light client's not-found during an outage. It took 14.3 s, which includes starting and joining.
+
+Some complaints fail no run. In an outage or the minute after, 38 first pages were short, all with a cursor. One of them ended after 6.9 s, and the others ran for 10 s or more. One reader showed a running owner as offline as the partition ended.
+At the end, one member lacked 27 copies that it should have had with seed 8303, and one lacked 13 with seed 8304. That was not traced.
+
+### A reading of ff688cc7
+
+That commit leaves blocked owners out within the walk, in place of `refill`. The reading found no wrong answer that it adds.
+
+**The owner whom a refill lost now comes.** The earlier reproduction was adapted to hold up the first further lookup by 6.5 or 10.5 s, before or after it runs, three times each way. The whole walk lacked the owner in 9 of 12 runs before the commit, and in none of 12 with it.
+If the delay passes the deadline, the first page is short and the cursor brings the owner.
+
+**The rewritten `TestARecordThatEndsBeforeAPageIsRefilledTakesNoPlace` is less strict in two ways.** It still catches a withdrawn record that keeps its place, and now checks for that record by name.
+
+- The old test removed blocked owners before it counted, so one that took a place failed it. The new one passes if only first pages are filtered, though two other tests then fail.
+- The old test blocked an owner whose record the call had already taken. The new one blocks it before. Without the two filters of gathered records in `take` and `breakOff`, it passes, and so do those two other tests.
+
+A copy that blocks a second owner after `take`, and wants both blocked owners absent, passes at ff688cc7 and fails with either fault. Each of these trials ran three times.
+
+### Why seed 8302 had pages of only liars
+
+The guess was that `walk.takeFirst` left a lapsed owner to the cursor, while the renewal had not reached the key's closest members. The history supports the circumstances, but not that branch of the code.
+
+- By their readers' clocks, the calls began 0.6 and 1.2 s before the old version expired, and they ended long after. About 3 s after they ended, no honest member among the 24 closest listed a version of that owner's. The renewal was then 26 s old, and 11 farther members listed it.
+- That branch acts only on a page with no cursor, and then ends the call at once if any record is left. This key had about 40 liars' records, and its earlier pages of 20 had a cursor too.
+- One call had 15 records of 100 and ended after 10.003 s, which points to a further lookup that met the deadline, and so to `breakOff`. The other had a full page of 20 after 9.2 s.
+
+So the core's first page probably lacked the owner already, and a change to that branch alone would not cure it. The history does not show what the members answered, so this is not proved.
 
 ## The repeat at 9bff4781
 
@@ -95,7 +150,7 @@ All three wrong answers of seed 8302 came in the overload. Each lacked a record 
 
 - **One lookup said not-found,** having begun 24 s into the overload. No member listed a live version of that offer at the end. Probably the renewal was late, as in the audit's case in [bugs.md](../docs/bugs.md).
 - **Two first pages of another key had only liars' records,** 15 and 20 of them, and a cursor. The key's only honest owner had been first on its pages. A renewal existed that was live until 6 s after both calls had ended, and one of the two readers had itself returned it 1.4 s before it asked again.
-  Eleven members listed that version at the end, both readers among them, but none of the key's 24 closest did. The owner began an update during both calls. The cause was not traced.
+  Eleven members listed that version at the end, both readers among them, but none of the key's 24 closest did. The owner began an update during both calls. The cause was [traced only in part](#why-seed-8302-had-pages-of-only-liars).
 
 **The rehearsal failed too,** with two such not-founds in the overload, both for lifetimes of 30 s. Two of its pages with a limit of 100 were also cut short there by the deadline. It had 18,115 lookups, and 17 of 3,317 failed or took over 5 s when healed.
 
@@ -108,7 +163,7 @@ These complaints came in an outage or the minute after, and fail no run.
 ### A reading of the changes since b24fde5d
 
 - **A refill can still lose an owner who renews.** If a record expires while `refill` reads on, it is dropped, and the cursor skips its owner. A test that is not in the suite gave the oldest of 8 owners a lifetime of 6 s, blocked another, and held up the refill of `Find` for 6.5 s.
-  The whole walk had 6 owners, and a fresh lookup had 7. With the `block.go` of b24fde5d the walk lacks that owner too, but its first page has 3 records of 4. Now that page is full, so nothing shows the gap.
+  The whole walk had 6 owners, and a fresh lookup had 7. With the `block.go` of b24fde5d the walk lacks that owner too, but its first page has 3 records of 4. Now that page is full, so nothing shows the gap. [ff688cc7 mended it.](#a-reading-of-ff688cc7)
 - `refill` gives up at the first "too busy" or time-out of a further lookup, where `readPages` tries later pages again until the deadline. That may explain the three quick short pages.
 - A call of `SetNames` that waits for another's turn gets none of its progress, so it can report a stalled disk after 10 s on a sound one. A call that fails can have written some of its batches. Both were read from the code.
 - `TestALargeLibraryIsListedInOrderAfterARestart` checks as much as before, but no longer runs beside the other tests, so its load is lighter.
