@@ -74,13 +74,15 @@ func TestARecordThatEndsBeforeAPageIsRefilledTakesNoPlace(t *testing.T) {
 	w := newWalk(new(cursor), q.Limit, reader.driver.Now, reader.driver.Returnable, reader.blocked.Has)
 	first := reader.driver.Lookup(t.Context(), w.query(under, q), nil)
 	check(t, first.Err)
-	check(t, reader.Block(first.Records[0].Owner()))
+	hidden := first.Records[0]
+	check(t, reader.Block(hidden.Owner()))
 	w.take(first)
 
-	gone := w.records[0]
+	gone, late := w.records[0], w.records[1]
+	check(t, reader.Block(late.Owner()))
 	_, err = nodes[gone.Owner()].Withdraw(t.Context(), key)
 	check(t, err)
-	if other := find(t, reader, key, Query{}); len(other.Records) != 6 {
+	if other := find(t, reader, key, Query{}); len(other.Records) != 5 {
 		t.Fatalf("another call finds %d providers", len(other.Records))
 	}
 
@@ -93,6 +95,9 @@ func TestARecordThatEndsBeforeAPageIsRefilledTakesNoPlace(t *testing.T) {
 	}
 	if len(w.records) != q.Limit {
 		t.Errorf("the page has %d records of %d", len(w.records), q.Limit)
+	}
+	if hasOwner(w.records, hidden) || hasOwner(w.records, late) {
+		t.Error("it has a blocked owner")
 	}
 	if hasOwner(w.records, gone) {
 		t.Error("it has the withdrawn record")
