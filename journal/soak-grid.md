@@ -145,3 +145,25 @@ A test that withdrew from the `Early` callback passed with either order, and was
 
 That cure (3cbb5e89) was the wrong one. [The independent check](independent-check-protocol-3.md) showed that a record which expired during the refill was dropped although its owner had renewed it, and that the cursor then skipped that owner.
 Filling the page only hid the gap. The refill was a second loop over pages, beside the walk, which already asks for lapsed owners again and retries a busy page. Since ff688cc7 the walk leaves blocked owners out of each page, and the second loop is gone.
+
+## 535 more seeds
+
+At 9bff4781, seeds of up to 400 peers ran for 15 minutes on 20 cores. Those still running then were dropped, so long ones are too few. None of 331 failed (from 90000), and 7 of 204 of the other kind did (from 1090000).
+
+Six are again `lost` under a cap. I guessed that a share of the cap for users' calls (99cfafcc, taken out since) would cure them. It does not. The last three columns are the lookups that succeed, in one simulation each.
+
+| Seed | Cap, kB/s | `lost` | As drawn | With that share, where all still fail | With no cap, where all pass |
+|---|---|---|---|---|---|
+| 1090029 | 20 | 37 | 40.6% | 44.9% | 95.0% |
+| 1090057 | 100 | 1 | 69.4% | 69.4% | 97.4% |
+| 1090085 | 20 | 139 | 32.9% | 33.1% | 97.5% |
+| 1090130 | 100 | 1, and 4 false not-founds | 84.8% | 84.8% | 93.3% |
+| 1090201 | 20 | 11 | 80.7% | 80.2% | 99.98% |
+| 1090203 | 20 | 2 | 48.5% | 46.1% | 88.1% |
+
+In the two seeds with 100 kB/s, the share changed no figure of the lookups at all. It acts only while a reader's own cap is full, so something else that comes with a cap probably holds those readers up.
+The window of requests and the admission of jobs are the next things to look at.
+
+The seventh, 1090174, has 3 `stale`, or 2 with no cap. Half of its 38 peers sleep from 114 to 373 s, and 58% die at 151 s. In the case that I read, six signers slept, and the other two died with the owner.
+The reader joined at 228 s and served from 244 s. All six sleepers served again by 410 s, but at 448 s it returned the old version, which it had at once, after a lookup of only 22 packets.
+So the newcomers had probably made a network of their own with the replaying Sybils, and had not yet listed the sleepers. Their lists were not looked at. The run also has 194 false not-founds, 161 of them while 37% of the clocks were 98 s slow, which overlaps the sleep.

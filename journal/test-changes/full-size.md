@@ -22,4 +22,4 @@ Since fdcdd045 it counts first.
 ## Two tests of the Go package
 
 - `TestALargeLibraryIsListedInOrderAfterARestart` no longer runs beside the other tests (537c987a). It checks the same things under a lighter load, so it is less strict. The fault that the load had shown was mended in a47743ce.
-- `TestARecordThatEndsBeforeAPageIsRefilledTakesNoPlace` now steps through a walk, since [the loop that it called is gone](../soak-grid.md#a-short-page-at-a-node-that-blocks-an-owner). It also checks that the withdrawn record is absent.
+- `TestARecordThatEndsBeforeAPageIsRefilledTakesNoPlace` now steps through a walk, since [the loop that it called is gone](../soak-grid.md#a-short-page-at-a-node-that-blocks-an-owner). A reviewer showed by two mutants that my first form of it was less strict. It now has the reviewer's form, which catches both.
