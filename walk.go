@@ -36,7 +36,8 @@ type walk struct {
 }
 
 func newWalk(
-	at *cursor, limit int, now func() time.Time, returnable func([]record.Record) []record.Record, blocked func(PeerKey) bool,
+	at *cursor, limit int, now func() time.Time,
+	returnable func([]record.Record) []record.Record, blocked func(PeerKey) bool,
 ) *walk {
 	start := cursor{from: at.from, skip: slices.Clone(at.skip)}
 	return &walk{
