@@ -166,4 +166,4 @@ The window of requests and the admission of jobs are the next things to look at.
 
 The seventh, 1090174, has 3 `stale`, or 2 with no cap. Half of its 38 peers sleep from 114 to 373 s, and 58% die at 151 s. In the case that I read, six signers slept, and the other two died with the owner.
 The reader joined at 228 s and served from 244 s. All six sleepers served again by 410 s, but at 448 s it returned the old version, which it had at once, after a lookup of only 22 packets.
-So the newcomers had probably made a network of their own with the replaying Sybils, and had not yet listed the sleepers. Their lists were not looked at. The run also has 194 false not-founds, 161 of them while 37% of the clocks were 98 s slow, which overlaps the sleep.
+`--explain-key 4` shows that it asked only the 10 newcomers, itself included, and the 3 Sybils. So those had made a network of their own, which had not yet merged with the sleepers. No cure was tried. The run also has 194 false not-founds, 161 of them while 37% of the clocks were 98 s slow, which overlaps the sleep.
