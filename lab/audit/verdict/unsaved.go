@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lanternway/lab/audit/history"
@@ -26,7 +27,7 @@ func (j *judge) ratePublish(c *history.Call) {
 	switch {
 	case c.Batch:
 	case c.Draw == "hoarder":
-		if first := (span{c.Start, c.Start + lookupDeadline}); c.Status == http.StatusServiceUnavailable && j.healed(first) && !j.overloaded(first) {
+		if c.Status == http.StatusServiceUnavailable && strings.Contains(c.Problem, "have no room") {
 			j.full = true
 			j.report.note("publishes of the hoarder that were turned away", c)
 		}
