@@ -102,3 +102,8 @@ So 143 `lost` became 3, and 13 `behind` none. Fourteen settled answers lacked a 
 Over half of a join's packets were for repair, although all stores were empty. By the code, a newcomer called on up to 140 members, had a session with 48 or more, and did both again each time that a silent member widened its radius. Each of about 112 members then had a session with it.
 
 Now a call that shows nothing to pull stands for the session. A round for a slightly wider radius has no roll call, and only members whose keys can overlap a newcomer's have a session with it. **The gain has not been measured by itself.**
+
+## An unfinished try: fewer warnings on a busy machine
+
+The guess was that survivors on a busy machine take the dead for overloaded, since even a short backlog makes a peer warn its neighbours. In a6ec9344 a peer warns only if it reads very late or its socket drops datagrams, and silence still counts during a short backlog.
+It was taken out at once. No gain is on record, and counting silence sooner risks [outdated answers](late-is-not-dead.md) when honest peers are only late.

@@ -59,10 +59,9 @@ func (w *Warner) isNeighbour(position keyspace.Point) bool {
 	return w.Env.Self.Position.To(position) <= w.Members.Radius(rpc.Neighbours*5/4)
 }
 
-// Review warns the closest members, if the peer is swamped or deaf, and has not said so lately.
+// Review warns the closest members, if the peer is behind with its reading or deaf, and has not said so lately.
 func (w *Warner) Review() {
-	looksDead := w.Endpoint.Swamped() || w.Deaf()
-	if !looksDead || w.Env.Since(w.warned) < rpc.WarningGap || w.Env.Now().Before(w.quiet) {
+	if w.Endpoint.Overload() != rpc.Processor && !w.Deaf() || w.Env.Since(w.warned) < rpc.WarningGap || w.Env.Now().Before(w.quiet) {
 		return
 	}
 	if _, listed := w.Members.Get(w.Env.Self.Position); !listed {

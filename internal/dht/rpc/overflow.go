@@ -15,7 +15,6 @@ const (
 // Overflowed takes the news that the socket has dropped datagrams. A flood can cause that, and can only slow down a
 // reader who has many lookups running.
 func (ep *Endpoint) Overflowed() {
-	ep.backlog.overflowed = ep.env.Now()
 	p := &ep.scheduler.pace
 	if ep.env.Since(p.free) > maxPatience {
 		return

@@ -35,8 +35,6 @@ type backlog struct {
 	until time.Time
 	// grave is when a datagram had last waited for longer than any patience.
 	grave time.Time
-	// overflowed is when the socket last dropped one.
-	overflowed time.Time
 }
 
 // SetBacklog takes how long the datagram that is read next has waited, or how late the peer has been woken.
@@ -86,21 +84,12 @@ func (ep *Endpoint) Shunned() bool {
 }
 
 // SilenceCounts reports whether a request without a reply says anything about its peer. It does
-// not under strain, nor when we have just been sending more than the link carries. A short backlog loses nothing.
+// not under strain, nor when we have just been sending more than the link carries.
 func (ep *Endpoint) SilenceCounts() bool {
-	onlyDelayed := ep.Window.cause == Processor && !ep.Swamped()
-	nothingLost := onlyDelayed || ep.env.Since(ep.Window.lowered) >= lingers
-	return nothingLost && !ep.Strained()
+	return !ep.Strained() && ep.env.Since(ep.Window.lowered) >= lingers
 }
 
 func (ep *Endpoint) behind() bool { return ep.env.Since(ep.backlog.grave) < lingers }
-
-// Swamped reports whether the peer may look dead to others, because it reads their requests too late or not at all.
-// A shorter backlog makes it send less, but all whom it answers can tell that it is there.
-func (ep *Endpoint) Swamped() bool {
-	dropping := ep.Overload() == Processor && ep.env.Since(ep.backlog.overflowed) < lingers
-	return dropping || ep.behind()
-}
 
 // MayRetry reports whether a job may ask the silent again, and if so books that. There is a budget while the peer
 // is strained, since the first requests are probably still queued somewhere, while users' calls as urgent have yet to begin,

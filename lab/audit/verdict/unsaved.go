@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"strings"
 	"time"
 
 	"github.com/lanternway/lanternway/lab/audit/history"
@@ -27,7 +26,7 @@ func (j *judge) ratePublish(c *history.Call) {
 	switch {
 	case c.Batch:
 	case c.Draw == "hoarder":
-		if c.Status == http.StatusServiceUnavailable && strings.Contains(c.Problem, "have no room") {
+		if first := (span{c.Start, c.Start + lookupDeadline}); c.Status == http.StatusServiceUnavailable && j.healed(first) && !j.overloaded(first) {
 			j.full = true
 			j.report.note("publishes of the hoarder that were turned away", c)
 		}
