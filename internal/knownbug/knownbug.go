@@ -1,0 +1,25 @@
+// Package knownbug marks tests that are expected to fail, because they show a bug that is still open.
+//
+// Such a test runs like any other, and its set-up must succeed. Only the one check that the bug
+// breaks is turned around:
+//
+//	r := reader.find(key)
+//	knownbug.Shows(t, "R8", r.Records[0] == old, "the lookup returned the version before the saved one")
+//
+// The README's known issues describe each of these bugs, and docs/bugs.md lists them by their names.
+package knownbug
+
+import "testing"
+
+// Shows passes if the named bug has shown, which symptom describes. It fails the test if the bug has
+// not, so that whoever fixes it also makes this an ordinary test, and takes the bug off the lists.
+//
+// shown must be the symptom itself, and not just any failure.
+func Shows(t testing.TB, name string, shown bool, symptom string) {
+	t.Helper()
+	if !shown {
+		t.Errorf("known bug %s no longer shows (%s). If it is fixed, make this an ordinary test, and update README.md and docs/bugs.md.", name, symptom)
+		return
+	}
+	t.Logf("expected failure, known bug %s: %s", name, symptom)
+}
