@@ -28,6 +28,8 @@ func TestClients(t *testing.T) {
 		"Transmission to aria2 by torrent": byTorrent(transmission, aria2),
 		"Transmission to aria2 by magnet":  byMagnet(transmission, aria2),
 		"Kubo to Kubo":                     kuboToKubo,
+		"Kubo resumes":                     kuboResumes,
+		"Kubo's settings come back":        kubosSettingsStayAndComeBack,
 		"Kubo follows a name":              kuboFollowsAName,
 		"Kubo's name stays in its VPN":     kubosNameStaysInItsVPN,
 		"Kubo with IPv6":                   kuboWithIPv6,

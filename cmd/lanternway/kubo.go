@@ -9,17 +9,14 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/multiformats/go-multiaddr"
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/ipfs"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
@@ -40,7 +37,7 @@ restart it.`,
 	c := newClient(cmd)
 	program := cmd.Flags().String("ipfs", "ipfs", "Kubo's `COMMAND`")
 	isRelay := cmd.Flags().Bool("relay", false, "offer this Kubo to the members as a relay; its port must be open")
-	undo := cmd.Flags().Bool("undo", false, "give Kubo its own routing back instead")
+	undo := cmd.Flags().Bool("undo", false, "give Kubo its own settings back instead")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if _, err := c.Status(cmd.Context()); err != nil {
 			return err
@@ -54,27 +51,41 @@ restart it.`,
 }
 
 func (c *client) attachKubo(ctx context.Context, k kubo, isRelay bool) error {
-	described, err := k.describe(ctx)
+	config, err := k.config(ctx)
 	if errors.Is(err, errNoRepo) {
-		_, err = k.run(ctx, "", "init", "--profile=autoconf-off")
-		if err == nil {
-			described, err = k.describe(ctx)
-		}
+		config, err = k.create(ctx)
 	}
 	if err != nil {
 		return err
 	}
+	changes, err := readChanges(config)
+	if err != nil {
+		return err
+	}
+	described := config.describe()
 	described.IsRelay = isRelay
 	reply, err := c.AttachKubo(ctx, described)
 	if err != nil {
 		return err
 	}
-	if _, err := k.run(ctx, "", "config", "profile", "apply", "autoconf-off"); err != nil {
+	if changes.isUsers(config, ipfs.ReachabilitySetting) && !isRelay {
+		delete(reply.Settings, ipfs.ReachabilitySetting)
+	}
+	strategy, _ := config.get(strategySetting).(string)
+	if !changes.isUsers(config, strategySetting) {
+		strategy = k.chooseStrategy(ctx)
+	}
+	maps.Copy(reply.Settings, config.routedBy(withoutPassword(c.URL)))
+	maps.Copy(reply.Settings, config.sharing(strategy))
+	if err := changes.record(config, reply.Settings); err != nil {
 		return err
 	}
-	maps.Copy(reply.Settings, routedBy(withoutPassword(c.URL)))
-	if err := k.configure(ctx, reply.Settings, isRelay); err != nil {
+	if err := k.configure(ctx, config, reply.Settings, isRelay); err != nil {
 		return err
+	}
+	if !providesEveryBlock(strategy) {
+		fmt.Fprintf(os.Stderr, "%s is %q, so others may be unable to resume a download from this Kubo. "+
+			"\"pinned\" lets them, for up to %d blocks.\n", strategySetting, strategy, lease.MaxPins)
 	}
 	return c.print(reply, nil, func() {
 		relays, _ := reply.Settings[ipfs.RelaysSetting].([]any)
@@ -91,38 +102,37 @@ func (c *client) attachKubo(ctx context.Context, k kubo, isRelay bool) error {
 }
 
 func (c *client) detachKubo(ctx context.Context, k kubo) error {
-	if _, err := k.describe(ctx); err != nil {
-		return err
-	}
-	reply, err := c.DetachKubo(ctx)
+	config, err := k.config(ctx)
 	if err != nil {
 		return err
 	}
-	if _, err := k.run(ctx, "", "config", "Routing.Routers."+routerName); err == nil {
-		reply.Settings["Routing"] = map[string]any{"Type": "dht"} // Its default would need the public network's settings.
+	changes, err := readChanges(config)
+	if err != nil {
+		return err
 	}
-	return c.print(reply, k.configure(ctx, reply.Settings, false), func() {
-		fmt.Println("Kubo stops using this node when you restart it.")
-		fmt.Println(`To join the public IPFS network, first run "ipfs config profile apply autoconf-on".`)
+	reply, err := c.DetachKubo(ctx, config.describe())
+	if err != nil {
+		return err
+	}
+	if changes.isUsers(config, ipfs.ReachabilitySetting) {
+		delete(reply.Settings, ipfs.ReachabilitySetting)
+	}
+	if _, known := reply.Settings[ipfs.RelaysSetting]; known {
+		delete(changes, ipfs.RelaysSetting) // Only the node knows which of them it has given since.
+	}
+	maps.Copy(reply.Settings, config.unrouted())
+	maps.Copy(reply.Settings, changes.undone(config))
+	if err = k.configure(ctx, config, reply.Settings, false); err == nil {
+		err = os.RemoveAll(changesPath(config))
+	}
+	return c.print(reply, err, func() {
+		fmt.Println("Kubo has its own settings back, and stops using this node when you restart it.")
+		if was, changed := reply.Settings[autoConfSetting]; changed && was != false {
+			fmt.Println("It will then announce what it has to the public IPFS network, as it did before.")
+		} else {
+			fmt.Println(`To join the public IPFS network, first run "ipfs config profile apply autoconf-on".`)
+		}
 	})
-}
-
-const routerName = "lanternway"
-
-// routedBy returns the settings that make the node at url Kubo's only router.
-func routedBy(url string) map[string]any {
-	methods := map[string]any{}
-	for _, method := range []string{"find-providers", "find-peers", "provide", "get-ipns", "put-ipns"} {
-		methods[method] = map[string]any{"RouterName": routerName}
-	}
-	router := map[string]any{"Type": "http", "Parameters": map[string]any{"Endpoint": url}}
-	routers := map[string]any{routerName: router}
-	return map[string]any{
-		"Routing":         map[string]any{"Type": "custom", "Routers": routers, "Methods": methods},
-		"AutoTLS.Enabled": false,
-		// That is enough to fetch a file or a folder. The default is every block, some 4,000 for each gigabyte.
-		"Provide.Strategy": "roots",
-	}
 }
 
 // A kubo is the name of the "ipfs" command. That works the same whether or not its daemon runs.
@@ -130,9 +140,13 @@ type kubo string
 
 var errNoRepo = errors.New(`there is no Kubo repository; set $IPFS_PATH if it is not in its usual place`)
 
-func hasRepo() bool {
+func repoPath() string {
 	home, _ := os.UserHomeDir() // Without one, Kubo has no default either.
-	_, err := os.Stat(filepath.Join(cmp.Or(os.Getenv("IPFS_PATH"), filepath.Join(home, ".ipfs")), "config"))
+	return cmp.Or(os.Getenv("IPFS_PATH"), filepath.Join(home, ".ipfs"))
+}
+
+func hasRepo() bool {
+	_, err := os.Stat(filepath.Join(repoPath(), "config"))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
@@ -153,46 +167,44 @@ func (k kubo) run(ctx context.Context, input string, args ...string) ([]byte, er
 	return bytes.TrimSpace(output), err
 }
 
-func (k kubo) describe(ctx context.Context) (api.Kubo, error) {
+func (k kubo) config(ctx context.Context) (config kuboConfig, err error) {
 	text, err := k.run(ctx, "", "config", "show")
 	if err != nil {
-		return api.Kubo{}, err
-	}
-	var config struct {
-		Identity  struct{ PeerID string }
-		Addresses struct{ API any }
-		Swarm     struct {
-			RelayClient struct{ StaticRelays []string }
-		}
+		return nil, err
 	}
 	if err := json.Unmarshal(text, &config); err != nil {
-		return api.Kubo{}, fmt.Errorf("%s does not show its settings as Kubo does: %w", k, err)
+		return nil, fmt.Errorf("%s does not show its settings as Kubo does: %w", k, err)
 	}
-	relays := config.Swarm.RelayClient.StaticRelays
-	return api.Kubo{ID: config.Identity.PeerID, API: loopbackIn(config.Addresses.API), Relays: relays}, nil
+	return config, nil
 }
 
-// loopbackIn returns where a setting of one multiaddr, or of a list of them, listens on loopback.
-func loopbackIn(setting any) netip.AddrPort {
-	list, isList := setting.([]any)
-	if !isList {
-		list = []any{setting}
-	}
-	for _, text := range list {
-		address, _ := multiaddr.NewMultiaddr(fmt.Sprint(text)) // A bad one has no endpoint.
-		switch at := lease.Endpoint(address); {
-		case at.Addr().IsLoopback():
-			return at
-		case at.Addr() == netip.IPv4Unspecified():
-			return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), at.Port())
+// create makes a repository that stays out of the public network, also after it has been detached.
+func (k kubo) create(ctx context.Context) (kuboConfig, error) {
+	for _, args := range [][]string{{"init", "--profile=autoconf-off"}, {"config", routingSetting, ownRouting}} {
+		if _, err := k.run(ctx, "", args...); err != nil {
+			return nil, err
 		}
 	}
-	return netip.AddrPort{}
+	return k.config(ctx)
 }
 
-// configure also pins the offer of a relay, or unpins it.
-func (k kubo) configure(ctx context.Context, settings map[string]any, isRelay bool) error {
+// chooseStrategy has Kubo provide every block of what is pinned, since a download that is resumed looks for the next
+// block and not for the first. If the node has no room for them all, it matters more that each file can be found.
+func (k kubo) chooseStrategy(ctx context.Context) string {
+	var stat struct{ NumObjects int }
+	text, err := k.run(ctx, "", "repo", "stat", "--encoding=json")
+	if err == nil && json.Unmarshal(text, &stat) == nil && stat.NumObjects >= lease.MaxPins {
+		return "roots"
+	}
+	return "pinned"
+}
+
+// configure makes those settings that differ from config. It also pins the offer of a relay, or unpins it.
+func (k kubo) configure(ctx context.Context, config kuboConfig, settings map[string]any, isRelay bool) error {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		if config.has(name, settings[name]) {
+			continue
+		}
 		value, _ := json.Marshal(settings[name]) // Plain data cannot fail.
 		if _, err := k.run(ctx, "", "config", "--json", name, string(value)); err != nil {
 			return err

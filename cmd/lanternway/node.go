@@ -175,6 +175,7 @@ func answerCallers(
 	go torrents.Answer(ctx, node.Callers(ctx))
 	go router.Answer(ctx, node.Callers(ctx))
 	go router.TendRelays(ctx)
+	go router.CatchUp(ctx)
 	return stop
 }
 

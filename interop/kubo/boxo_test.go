@@ -111,7 +111,7 @@ func TestNames(t *testing.T) {
 	stranger, _, _ := crypto.GenerateEd25519Key(rand.Reader)
 	expectStatus(t, c.PutIPNS(t.Context(), name, version(secret, 1, "older")), http.StatusConflict)
 	for _, bad := range []*ipns.Record{version(stranger, 9, "forged"), version(secret, 9, strings.Repeat("x", 800))} {
-		expectStatus(t, c.PutIPNS(t.Context(), name, bad), http.StatusUnprocessableEntity)
+		expectStatus(t, c.PutIPNS(t.Context(), name, bad), http.StatusBadRequest)
 	}
 	if got := must(must(c.GetIPNS(t.Context(), name)).Sequence()); got != 2 {
 		t.Errorf("the refused records have left version %d", got)

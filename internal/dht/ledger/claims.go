@@ -105,6 +105,9 @@ func (r *Row) Claims(s Setting) []record.Claim {
 		claims[i] = record.Claim{Writer: w.Writer, Edit: w.Edit}
 	}
 	for i, w := range r.Words {
+		if len(w.Offers) > 1 {
+			addEqualShares(claims, i, w.Offers, s)
+		}
 		for _, o := range w.Offers {
 			if !s.counts(o) {
 				continue
@@ -136,6 +139,30 @@ func extended(c record.Claim, o Offer, now time.Time) record.Claim {
 		c.Until = until
 	}
 	return c
+}
+
+// addEqualShares gives one of the claims the first addresses of each offer, as many as there is room for with all
+// treated alike. So no program's lesser addresses keep another program out of the record.
+func addEqualShares(claims []record.Claim, i int, offers []Offer, s Setting) {
+	trial := slices.Clone(claims)
+	for share, more := 1, true; more; share++ {
+		trial[i].Addresses, more = nil, false
+		for _, o := range offers {
+			if !s.counts(o) {
+				continue
+			}
+			trial[i], more = extended(trial[i], o, s.Now), more || len(o.Addresses) > share
+			for _, a := range o.Addresses[:min(share, len(o.Addresses))] {
+				if !hasAddress(trial[i].Addresses, a) {
+					trial[i].Addresses = append(trial[i].Addresses, a)
+				}
+			}
+		}
+		if (record.Draft{Claims: trial}).Check() != nil {
+			return
+		}
+		claims[i].Addresses = trial[i].Addresses
+	}
 }
 
 // addWhatFits adds addresses to one of the claims, and returns how many of them it then has.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/netip"
+	"net/url"
 
 	"github.com/lanternway/lanternway/internal/gateway/ipfs"
 )
@@ -30,8 +31,9 @@ func (c *Client) AttachKubo(ctx context.Context, k Kubo) (KuboSettings, error) {
 }
 
 // DetachKubo undoes AttachKubo.
-func (c *Client) DetachKubo(ctx context.Context) (KuboSettings, error) {
-	return call[KuboSettings](ctx, c, request{method: http.MethodDelete, path: KuboPath})
+func (c *Client) DetachKubo(ctx context.Context, k Kubo) (KuboSettings, error) {
+	query := url.Values{"id": {k.ID}, "relay": k.Relays}
+	return call[KuboSettings](ctx, c, request{method: http.MethodDelete, path: KuboPath + "?" + query.Encode()})
 }
 
 // KuboOf returns a handler that attaches a Kubo to router, and detaches it.
@@ -47,8 +49,8 @@ func KuboOf(router *ipfs.Router) http.Handler {
 		}
 		return err
 	}
-	detach := func(w http.ResponseWriter, _ *http.Request) error {
-		settings, err := router.DetachKubo()
+	detach := func(w http.ResponseWriter, r *http.Request) error {
+		settings, err := router.DetachKubo(ipfs.Kubo{ID: r.URL.Query().Get("id"), Relays: r.URL.Query()["relay"]})
 		if err == nil {
 			send(w, KuboSettings{settings})
 		}

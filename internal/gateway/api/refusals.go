@@ -48,8 +48,9 @@ func (h *handlers) noteOffer(r *http.Request, offer lanternway.Offer, err error,
 // publishes reports whether r is a request to publish, at any gateway.
 func publishes(r *http.Request) bool {
 	provides := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/v1/providers")
+	names := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/v1/ipns/")
 	points := r.Method == http.MethodPut && strings.HasPrefix(r.URL.Path, pointersPath)
-	return provides || points || r.URL.Path == batchPath || r.URL.Path == "/announce"
+	return provides || names || points || r.URL.Path == batchPath || r.URL.Path == "/announce"
 }
 
 // failureCount spares the node a pass over a large library at every request for its status.

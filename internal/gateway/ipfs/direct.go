@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 
 	"github.com/multiformats/go-multiaddr"
 
@@ -31,7 +32,27 @@ func (ownProcess) Publishes(context.Context, string) bool { return true }
 // Provide publishes for a day that the host with this ID is at some addresses and has some keys, which may be none.
 // It returns once all of that can be found.
 func (rt *Router) Provide(ctx context.Context, id PeerID, at []multiaddr.Multiaddr, keys []lanternway.Key) error {
+	for _, key := range keys {
+		rt.makeRoomFor(id, key)
+	}
 	return rt.publish(ctx, provide{id: id, keys: keys, addresses: at, lifetime: lanternway.DefaultLifetime})
+}
+
+// makeRoomFor ends the lease of a host that has ended with an earlier process, if a key has no other room. A host
+// takes a new ID at each start unless it is given one.
+func (rt *Router) makeRoomFor(id PeerID, key lanternway.Key) {
+	isIts := func(h lease.Held) bool { return h.Client == id.String() }
+	others := slices.DeleteFunc(rt.leases.On(key, lease.Router), isIts)
+	if len(others) < lease.MaxPeers {
+		return
+	}
+	for _, h := range others {
+		other, _ := parsePeerID(h.Client)
+		if self, err := other.key(); err == nil && h.Source == "" && !rt.leases.IsFresh(self, lease.Router) {
+			rt.leases.Release(key, lease.Router, h.Client)
+			return
+		}
+	}
 }
 
 // FindProviders returns the peers in one page of a key's records, and the cursor for the next if there is one.

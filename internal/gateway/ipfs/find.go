@@ -14,6 +14,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/gateway/vet"
 )
 
@@ -21,8 +22,8 @@ const (
 	bitswap = "transport-bitswap"
 	ndjson  = "application/x-ndjson"
 
-	// maxPerOwner is room for Kubo's four transports over both IP versions.
-	maxPerOwner = 8
+	// maxPerOwner is room for Kubo's four transports over both IP versions, or for one address of each program.
+	maxPerOwner = lease.MaxPeers
 )
 
 // A Peer is a record in the peer schema.

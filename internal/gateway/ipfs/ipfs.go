@@ -88,12 +88,17 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 		rt.mux.Handle(Path+known, other)
 	}
 	rt.mux.Handle(Path, always(errNoRoute))
-	if leases.HasLibrary(lease.Router) {
-		go leases.ExcuseOneRound(lease.Router, kubosPeriod) // That takes seconds, for which the API need not wait.
-	} else {
-		leases.ExcuseOneRound(lease.Router, kubosPeriod)
-	}
 	return rt
+}
+
+// CatchUp makes up for the calls that came while the node was off. Leases that are live last for another round, and the
+// attached Kubo is asked to repeat its round if any of its own has run out. It returns when that is over.
+func (rt *Router) CatchUp(ctx context.Context) {
+	lapsed := rt.leases.ExcuseOneRound(lease.Router, KubosPeriod)
+	// A Kubo that starts later sees by itself that its round is overdue.
+	if k := rt.attached.get(); lapsed[k.ID] && k.isRunning(ctx) {
+		_ = k.await(ctx, "routing/reprovide", nil, new(any)) // After a failure, its next round brings them back.
+	}
 }
 
 func (rt *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -135,7 +140,7 @@ func always(err error) handler {
 
 func statusOf(err error) int {
 	switch {
-	case errors.Is(err, errNoRoute):
+	case errors.Is(err, errNoRoute), errors.Is(err, errBadRecord):
 		return http.StatusBadRequest
 	case errors.Is(err, errSignature), errors.Is(err, egress.ErrWithheld), errors.Is(err, lease.ErrSuspended):
 		return http.StatusForbidden
@@ -145,7 +150,7 @@ func statusOf(err error) int {
 		return http.StatusConflict
 	case errors.Is(err, lanternway.ErrInvalid):
 		return http.StatusUnprocessableEntity
-	case errors.Is(err, lease.ErrFull), errors.Is(err, lanternway.ErrBusy):
+	case errors.Is(err, lease.ErrFull), errors.Is(err, lease.ErrCrowded), errors.Is(err, lanternway.ErrBusy):
 		return http.StatusTooManyRequests
 	case errors.Is(err, ErrUnsupported):
 		return http.StatusNotImplemented

@@ -51,6 +51,8 @@ type fakeNode struct {
 	offers           chan lanternway.Offer
 	// takes is how long a publish does, and maxLifetime the network's if it is not the default.
 	takes, maxLifetime time.Duration
+	// name is the IPNS record that it finds.
+	name string
 	// byHand are the addresses that the user has given under every key.
 	byHand []multiaddr.Multiaddr
 }
@@ -86,6 +88,9 @@ func (n *fakeNode) FindPeer(context.Context, lanternway.PeerKey, lanternway.Quer
 }
 
 func (n *fakeNode) FindIPNS(context.Context, [32]byte) ([]byte, error) {
+	if n.name != "" {
+		return []byte(n.name), nil
+	}
 	return nil, cmp.Or(n.failure, lanternway.ErrNotFound)
 }
 
@@ -128,6 +133,7 @@ func routerOn(t *testing.T, node *fakeNode, book *leasetest.Ledger) *Router {
 	}
 	leases.MaxKeys[lease.Router] = maxKeys
 	rt := New(node, leases, openGate{})
+	rt.CatchUp(t.Context())
 	rt.resolver, _ = madns.NewResolver(madns.WithDefaultResolver(&madns.MockResolver{
 		IP: map[string][]net.IPAddr{
 			"home.example.org.": {{IP: net.IPv4(192, 0, 2, 7)}, {IP: net.IPv4(192, 168, 1, 1)}},
@@ -496,7 +502,7 @@ func TestARoundThatCameWhileTheNodeWasOffIsMadeUpForOnce(t *testing.T) {
 		ask(rt, "PUT", "providers/", "", provideBodyFor(kubo, strings.Join(keys, ","), "", 24*time.Hour))
 		for i, want := range []int{3, 3, 0} {
 			time.Sleep(22*time.Hour + time.Minute)
-			if rt = New(node, rt.leases, openGate{}); leased(rt, keys) != want {
+			if rt.CatchUp(t.Context()); leased(rt, keys) != want {
 				t.Errorf("after %d missed rounds %d leases are left", i+1, leased(rt, keys))
 			}
 		}
@@ -517,15 +523,15 @@ func TestAnEarlierReleasesOfferForOnceIsNotCarriedOver(t *testing.T) {
 }
 
 func TestARoundIsMadeUpForWheneverTheNodeWasOff(t *testing.T) {
-	// A file may have been added an hour before the round, and a lease may run out while the node is off.
-	for _, off := range []time.Duration{2 * time.Hour, 25 * time.Hour} {
+	// A file may have been added an hour before the round, or its lease may be about to run out.
+	for _, off := range []time.Duration{2 * time.Hour, 23 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			node := &fakeNode{}
 			book := leasetest.New(t, node)
 			ask(routerOn(t, node, book), "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
 			time.Sleep(off)
 			rt := routerOn(t, node, book)
-			if time.Sleep(2*kubosPeriod - off); leased(rt, cids(1)) != 1 {
+			if time.Sleep(2*KubosPeriod - off); leased(rt, cids(1)) != 1 {
 				t.Errorf("after %v off, the lease has ended before Kubo's next round", off)
 			}
 			if time.Sleep(5 * time.Hour); leased(rt, cids(1)) != 0 {
@@ -548,7 +554,7 @@ func TestKubosOwnOffersOfAnEarlierReleaseAreCarriedOver(t *testing.T) {
 			book.Load(t, key, leasetest.EarlierOffer(offer, time.Now().Add(time.Hour)))
 		}
 		rt := routerOn(t, node, book)
-		if time.Sleep(kubosPeriod); leased(rt, []string{rawCID}) != 1 || leased(rt, cids(1)) != 0 {
+		if time.Sleep(KubosPeriod); leased(rt, []string{rawCID}) != 1 || leased(rt, cids(1)) != 0 {
 			t.Errorf("Kubo's file has %d leases, and the user's %d", leased(rt, []string{rawCID}), leased(rt, cids(1)))
 		}
 	})

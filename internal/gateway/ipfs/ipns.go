@@ -9,6 +9,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -26,6 +27,7 @@ const (
 
 var (
 	errMediaType = errors.New("IPNS records are sent as " + ipnsType)
+	errBadRecord = errors.New("the IPNS record is refused")
 	errKeyType   = fmt.Errorf(`%w: a name's key must be Ed25519; "ipfs key gen" makes one`, ErrUnsupported)
 )
 
@@ -62,23 +64,43 @@ func (rt *Router) FindName(ctx context.Context, name PeerID) ([]byte, error) {
 	return rt.node.FindIPNS(ctx, key)
 }
 
+// putName notes every refusal, since Kubo tells its user "Published" whatever it is answered.
 func (rt *Router) putName(w http.ResponseWriter, r *http.Request) error {
 	name, err := parsePeerID(r.PathValue("name"))
 	if err != nil {
+		rt.Refusals.Note(err)
 		return err
 	}
+	if err = rt.takeName(w, r, name); err != nil {
+		err = fmt.Errorf("/ipns/%s: %w", r.PathValue("name"), err)
+	}
+	key, _ := lanternway.KeyOf(strings.NewReader("/ipns/" + string(name))) // Text cannot fail to be read.
+	if errors.Is(err, egress.ErrWithheld) || errors.Is(err, lease.ErrSuspended) || errors.Is(err, context.Canceled) {
+		rt.Refusals.Note(nil, key) // It has its lease, and the gate counts what it withholds.
+	} else {
+		rt.Refusals.Note(err, key)
+	}
+	return err
+}
+
+func (rt *Router) takeName(w http.ResponseWriter, r *http.Request, name PeerID) error {
 	if mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); mediaType != ipnsType {
 		return fmt.Errorf("%w; name that in Content-Type", errMediaType)
 	}
 	encoded, err := io.ReadAll(http.MaxBytesReader(w, r.Body, ipns.MaxSize))
 	if err != nil {
-		return invalid("the body must be an IPNS record of at most %d bytes", ipns.MaxSize)
-	}
-	return rt.publishName(r.Context(), name, encoded, func() (string, error) {
-		return rt.gate.Admit(r.Context(), egress.Call{
-			Caller: door.CallerOf(r), Agent: r.UserAgent(), Peer: anyPublisher, Listens: isKubo(r),
+		err = invalid("the body must be an IPNS record of at most %d bytes", ipns.MaxSize)
+	} else {
+		err = rt.publishName(r.Context(), name, encoded, func() (string, error) {
+			return rt.gate.Admit(r.Context(), egress.Call{
+				Caller: door.CallerOf(r), Agent: r.UserAgent(), Peer: anyPublisher, Listens: isKubo(r),
+			})
 		})
-	})
+	}
+	if errors.Is(err, lanternway.ErrInvalid) {
+		return fmt.Errorf("%w: %w", errBadRecord, err)
+	}
+	return err
 }
 
 // PublishName publishes an IPNS record for a program in the node's own process, and returns once it is saved.
@@ -101,6 +123,17 @@ func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, 
 	if withheld != nil && !errors.Is(withheld, egress.ErrWithheld) {
 		return withheld
 	}
+	ctx, cancel := context.WithTimeoutCause(ctx, provideTime, errSlow)
+	defer cancel()
+	if withheld == nil {
+		// Another node may have been given a newer version. Readers would get that, and this one once that has expired.
+		// A lookup that fails is no reason to refuse, since readers choose the newest for themselves.
+		if rival, err := rt.node.FindIPNS(ctx, key); err == nil {
+			if err := lease.CheckNewer(key, fitted, string(rival)); err != nil {
+				return err
+			}
+		}
+	}
 	if err := rt.node.AcceptIPNS(key, encoded); err != nil {
 		return err
 	}
@@ -108,24 +141,8 @@ func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, 
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, provideTime, errSlow)
-	defer cancel()
 	if err := cmp.Or(rt.leases.Sync(ctx), withheld); err != nil {
 		return err
 	}
-
-	// Another node may have been given a newer version. Readers would get that, so the publisher should hear of it.
-	looked := make(chan struct{})
-	go func() {
-		defer close(looked)
-		_, _ = rt.node.FindIPNS(ctx, key) // The node remembers the highest number that this finds.
-	}()
-	if err := awaitFindable(ctx, outcome); err != nil {
-		return err
-	}
-	<-looked
-	if err := rt.node.AcceptIPNS(key, encoded); errors.Is(err, lanternway.ErrSuperseded) {
-		return err
-	}
-	return nil
+	return awaitFindable(ctx, outcome)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -101,14 +100,18 @@ func (rt *Router) AttachKubo(ctx context.Context, k Kubo) (map[string]any, error
 }
 
 // DetachKubo forgets the attached Kubo, and returns the settings that take away the relays which the node gave it.
-func (rt *Router) DetachKubo() (map[string]any, error) {
+// If k has an ID, it does so only for that Kubo, and goes by the Relays that k has now.
+func (rt *Router) DetachKubo(k Kubo) (map[string]any, error) {
 	rt.attached.changing.Lock()
 	defer rt.attached.changing.Unlock()
-	settings := map[string]any{}
-	if k := rt.attached.get(); k.ID != "" {
-		maps.Copy(settings, Kubo{Relays: k.OwnRelays}.relaySettings())
+	attached := rt.attached.get()
+	if k.ID == "" {
+		k = attached
 	}
-	return settings, rt.attached.set(Kubo{})
+	if k.ID == "" || k.ID != attached.ID {
+		return map[string]any{}, nil
+	}
+	return Kubo{Relays: attached.usersAmong(k.Relays)}.relaySettings(), rt.attached.set(Kubo{})
 }
 
 const (
@@ -125,6 +128,11 @@ var rpcTransport = &http.Transport{DisableKeepAlives: true}
 func (k Kubo) call(ctx context.Context, command string, args url.Values, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, rpcTime)
 	defer cancel()
+	return k.await(ctx, command, args, reply)
+}
+
+// await is call for a command that may take any time.
+func (k Kubo) await(ctx context.Context, command string, args url.Values, reply any) error {
 	at := url.URL{Scheme: "http", Host: k.API.String(), Path: "/api/v0/" + command, RawQuery: args.Encode()}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, at.String(), nil)
 	if err != nil {

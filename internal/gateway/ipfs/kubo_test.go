@@ -57,8 +57,12 @@ func TestKubosRelaysFollowTheOffersAndTheUsersStay(t *testing.T) {
 			t.Fatalf("where %v are offered, Kubo has %v: %v", offers, relays, err)
 		}
 	}
-	settings, err = start().DetachKubo()
-	if err != nil || fmt.Sprint(settings[RelaysSetting]) != "["+own+"]" || start().attached.get().ID != "" {
+	if settings, _ = start().DetachKubo(Kubo{ID: idOf(1)}); len(settings) > 0 || start().attached.get().ID != kubo {
+		t.Fatalf("another Kubo is given %v, or has detached this one", settings)
+	}
+	later := relayAt("192.0.2.98")
+	settings, err = start().DetachKubo(Kubo{ID: kubo, Relays: append(relays, later)})
+	if err != nil || fmt.Sprint(settings[RelaysSetting]) != fmt.Sprint([]string{own, later}) || start().attached.get().ID != "" {
 		t.Fatal(settings, err)
 	}
 }

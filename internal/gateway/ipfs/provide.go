@@ -33,8 +33,8 @@ const (
 	waitsParameter, maxWaits = "waits", 8
 	// syncedKeys is how many leases a call may have waiting for the disk.
 	syncedKeys = 1000
-	// kubosPeriod is how often Kubo asks for its leases, which last a day.
-	kubosPeriod = 22 * time.Hour
+	// KubosPeriod is how often Kubo asks for its leases, which last a day.
+	KubosPeriod = 22 * time.Hour
 )
 
 var errSlow = fmt.Errorf("%w: not all were saved in %v, and the node goes on with them", lanternway.ErrNotSaved, provideTime)
@@ -203,16 +203,21 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 		}
 		return err
 	}
+	lacking := 0
 	for i, key := range keys {
-		if hold(key) != nil {
+		refusal := hold(key)
+		if refusal != nil {
 			refused = append(refused, key) // Later keys may be old ones, which must still be renewed.
+		}
+		if errors.Is(refusal, lease.ErrFull) {
+			lacking++
 		}
 		if (i+1)%syncedKeys == 0 {
 			_ = rt.leases.Sync(ctx) // The last one tells of a failure.
 		}
 	}
 	// The program may have dropped those that were only carried, and they would keep it over the limit for good.
-	rt.leases.EndOverdue(lease.Router, len(refused))
+	rt.leases.EndOverdue(lease.Router, lacking)
 	rt.Refusals.Note(nil, keys...)
 	for _, key := range refused {
 		full := hold(key)

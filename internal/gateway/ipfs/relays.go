@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/url"
+	"reflect"
 	"slices"
 	"time"
 
@@ -78,8 +79,11 @@ func (rt *Router) relayIn(r lanternway.Record) string {
 	return r.Addresses[at].String()
 }
 
-// RelaysSetting is the name of Kubo's list of relays.
-const RelaysSetting = "Swarm.RelayClient.StaticRelays"
+// The names of Kubo's settings for relays.
+const (
+	RelaysSetting       = "Swarm.RelayClient.StaticRelays"
+	ReachabilitySetting = "Internal.Libp2pForceReachability"
+)
 
 // relaySettings also tell Kubo whether it can be reached. Outside the public network it has nobody to ask, and until it
 // knows it neither uses a relay nor is one.
@@ -91,7 +95,7 @@ func (k Kubo) relaySettings() map[string]any {
 		reachability = "private"
 	}
 	relays := append([]string{}, k.Relays...)
-	return map[string]any{RelaysSetting: relays, "Internal.Libp2pForceReachability": reachability}
+	return map[string]any{RelaysSetting: relays, ReachabilitySetting: reachability}
 }
 
 // TendRelays replaces the attached Kubo's relays as they come and go, until ctx ends. Kubo reads them when it starts.
@@ -122,7 +126,11 @@ func (rt *Router) renewRelays(ctx context.Context) error {
 	if slices.Equal(k.Relays, has.Value) {
 		return nil
 	}
+	before := Kubo{Relays: has.Value, IsRelay: k.IsRelay}.relaySettings()
 	for name, value := range k.relaySettings() {
+		if reflect.DeepEqual(value, before[name]) {
+			continue // The user may have set it otherwise.
+		}
 		text, _ := json.Marshal(value) // Plain data cannot fail.
 		if err := k.call(ctx, "config", url.Values{"arg": {name, string(text)}, "json": {"true"}}, new(any)); err != nil {
 			return err

@@ -35,10 +35,10 @@ func (rt *Router) dialable(ctx context.Context, records []lanternway.Record) []l
 	var all sync.WaitGroup
 	for i, r := range records {
 		all.Go(func() {
-			records[i].Addresses = rt.resolved(ctx, r.Addresses)
-			if len(records[i].Addresses) == 0 {
-				records[i].Addresses = peerIDsIn(r.Addresses)
-			}
+			safe := rt.resolved(ctx, r.Addresses)
+			reachable := peerIDsIn(safe)
+			isReachable := func(id multiaddr.Multiaddr) bool { return slices.ContainsFunc(reachable, id.Equal) }
+			records[i].Addresses = append(safe, slices.DeleteFunc(peerIDsIn(r.Addresses), isReachable)...)
 		})
 	}
 	all.Wait()

@@ -25,9 +25,9 @@ import (
 const (
 	// MaxTorrents and MaxPins are how many keys may have leases through the tracker, and through the router.
 	MaxTorrents, MaxPins = 50_000, 250_000
-	// MaxClients is how many programs may hold a lease on one key through one door.
-	// One more replaces the one that was heard from longest ago.
-	MaxClients = 4
+	// MaxClients and MaxPeers are how many programs may hold a lease on one key through each. Readers pass on that many
+	// addresses of one owner, so each program gets at least one.
+	MaxClients, MaxPeers = 4, 8
 	// AnnounceLifetime is the longest that a lease through the tracker lasts.
 	AnnounceLifetime = 40 * time.Minute
 )
@@ -35,6 +35,9 @@ const (
 var (
 	// ErrFull means that a door has as many keys as it may.
 	ErrFull = errors.New("too many records")
+
+	// ErrCrowded means that as many other programs have a lease on a key as may.
+	ErrCrowded = errors.New("too many programs provide this key")
 
 	// ErrLeftOut means that a key's record has no room for any of a lease's addresses.
 	ErrLeftOut = fmt.Errorf("%w: this node's other addresses under the key fill its record; provide it with fewer", lanternway.ErrNotSaved)
@@ -60,6 +63,13 @@ func (d Door) writer() record.Writer {
 		return record.Router
 	}
 	return record.Tracker
+}
+
+func (d Door) maxClients() int {
+	if d == Router {
+		return MaxPeers
+	}
+	return MaxClients
 }
 
 // A Lease is one program's word that it has some content.
@@ -99,6 +109,8 @@ type Held struct {
 
 	// round is that of [Table.EndSilent] in which the program last asked. It is 0 after a restart.
 	round int32
+	// stopped is when the program ended a lease that lingers, as in [Table.ReleaseSoon], in Unix milliseconds.
+	stopped int64
 }
 
 // A Standing says what a door has found out about a lease.
@@ -126,6 +138,7 @@ type (
 		// Age is how long the client had held the lease when it last asked. Unlike a date, a sleep leaves it true.
 		Age       time.Duration `json:"age,omitempty"`
 		Inherited bool          `json:"inherited,omitempty"`
+		Stopped   int64         `json:"stopped,omitempty"`
 	}
 	memo struct {
 		standing Standing
@@ -136,7 +149,8 @@ type (
 
 func offersOf(leases []Held) (offers []ledger.Offer) {
 	for _, h := range leases {
-		text, _ := json.Marshal(note{h.Program, h.At, h.heard().Sub(h.Since), h.Inherited}) // Plain data cannot fail.
+		n := note{h.Program, h.At, h.heard().Sub(h.Since), h.Inherited, h.stopped}
+		text, _ := json.Marshal(n) // Plain data cannot fail.
 		offers = append(offers, ledger.Offer{
 			Addresses: binaryOf(h.Addresses), Lifetime: h.Lifetime, Until: max(h.Until.UnixMilli(), 1),
 			Client: h.Client, Source: h.Source, Partial: h.Partial, Carried: h.Carried,
@@ -160,7 +174,7 @@ func leasesIn(row *ledger.Row, d Door) (leases []Held) {
 			},
 			Key: key, Until: time.UnixMilli(o.Until), Carried: o.Carried, Standing: m.standing, Inherited: n.Inherited,
 		}
-		h.Since, h.round = h.heard().Add(-n.Age), m.round
+		h.Since, h.round, h.stopped = h.heard().Add(-n.Age), m.round, n.Stopped
 		if o.Note == "" {
 			leases = append(leases, byClient(h)...)
 		} else {

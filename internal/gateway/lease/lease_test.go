@@ -199,12 +199,12 @@ func TestADoorHasBoundedRoomAndAWithdrawalFreesSome(t *testing.T) {
 			}
 		}
 		for number := range 100 {
-			if _, _, err := s.Hold(key(0), onPort(fmt.Sprint(number))); err != nil {
-				s.Fatalf("a full table must still extend its leases: %v", err)
+			if _, _, err := s.Hold(key(0), onPort(fmt.Sprint(number))); (err != nil) != (number >= MaxClients) {
+				s.Fatalf("a full table must still extend its leases, and push none out: %v", err)
 			}
 			time.Sleep(time.Millisecond)
 		}
-		if s.says(port("96"), port("97"), port("98"), port("99")); len(s.ByKey(Tracker)) != maxKeys {
+		if s.says(port("1"), port("0"), port("2"), port("3")); len(s.ByKey(Tracker)) != maxKeys {
 			s.Errorf("the crowd has %d keys", len(s.ByKey(Tracker)))
 		}
 		if _, _, err := s.Hold(key(-1), Lease{Door: Router, Addresses: addresses(server), Lifetime: time.Hour}); err != nil {
@@ -331,5 +331,32 @@ func TestAWithdrawalByTheUserEndsASuspendedLease(t *testing.T) {
 		s.userWithdraws()
 		s.Permit("vpn", atHome)
 		s.says()
+	})
+}
+
+func TestALibrarysStopOutlastsARestart(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Hold(key(0), onPort("1").Long())
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/1] 24h0m0s")
+		s.ReleaseSoon(key(0), "1", 0)
+		s.change(func(row *ledger.Row, _ ledger.Date) { row.Word(record.Tracker).Offers[0].Memo = nil })
+		s.open()
+		go s.EndSilent(s.Context())
+		s.expect(restartTime+2*roundTime, "withdraw")
+	})
+}
+
+func TestALeaseFollowsItsClientOnTheLANWithoutAPublish(t *testing.T) {
+	tell(t, func(s *story) {
+		l := onPort("1").Long()
+		for _, at := range []string{"192.168.1.2:1", "192.168.1.3:1"} {
+			l.At = netip.MustParseAddrPort(at)
+			s.Hold(key(0), l)
+			time.Sleep(time.Minute)
+		}
+		s.expect(0, "[/ip4/0.0.0.0/tcp/1] 24h0m0s")
+		if got := s.On(key(0), Tracker)[0].At; got != l.At {
+			s.Errorf("introductions go to %v", got)
+		}
 	})
 }

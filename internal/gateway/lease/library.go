@@ -1,7 +1,10 @@
 package lease
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -47,23 +50,22 @@ func (l Lease) Long() Lease {
 func (l Lease) isLong() bool { return l.Door == Tracker && l.Lifetime == longLifetime }
 
 // ReleaseSoon is like [Table.ReleaseBefore] for a seed's long lease, but leaves its client some minutes to ask again.
-// It reports whether there was one.
+// It reports whether there was one. Call Sync before telling the client.
 func (t *Table) ReleaseSoon(key lanternway.Key, client string, place uint64) (found bool) {
-	t.use(func(b ledger.Book, _ time.Time) {
-		row := b.Row(recordKey(key))
-		for _, h := range leasesIn(row, Tracker) {
+	t.use(func(b ledger.Book, now time.Time) {
+		for _, h := range leasesIn(b.Row(recordKey(key)), Tracker) {
 			isMeant := h.Client == client && h.Place <= place
 			if isMeant && h.isLong() && !h.Partial {
-				heard := min(h.round, t.round.Load()-int32((Silence-restartTime)/roundTime))
-				remember(row, h.Lease, memo{h.Standing, heard, h.Place})
-				found = true
+				h.Key, found = key, true
+				amend(b, h, func(h *Held) { h.stopped = cmp.Or(h.stopped, now.UnixMilli()) })
 			}
 		}
 	})
 	return found
 }
 
-// EndSilent ends the long leases that have not been asked for in a Silence, until ctx ends. A start counts as asking.
+// EndSilent ends the long leases that have not been asked for in a Silence, or have stayed stopped, until ctx ends.
+// A start begins the Silence anew.
 func (t *Table) EndSilent(ctx context.Context) {
 	for rounds := time.Tick(roundTime); ; {
 		select {
@@ -74,7 +76,8 @@ func (t *Table) EndSilent(ctx context.Context) {
 		round := t.round.Add(1)
 		isSilent := func(o ledger.Offer, now time.Time) bool {
 			m, _ := o.Memo.(memo)
-			return o.Lifetime > AnnounceLifetime && o.Live(now) && time.Duration(round-m.round)*roundTime > Silence
+			isOver := time.Duration(round-m.round)*roundTime > Silence || hasStayedStopped(o, now)
+			return o.Lifetime > AnnounceLifetime && o.Live(now) && isOver
 		}
 		if t.keys(Tracker) > 0 {
 			t.visit(Tracker, isSilent, func(b ledger.Book, key record.Key, _ time.Time) {
@@ -82,4 +85,11 @@ func (t *Table) EndSilent(ctx context.Context) {
 			})
 		}
 	}
+}
+
+func hasStayedStopped(o ledger.Offer, now time.Time) bool {
+	var n note
+	// Few notes have a stop, and to decode all of a library's would hold the node up.
+	return strings.Contains(o.Note, `"stopped":`) && json.Unmarshal([]byte(o.Note), &n) == nil &&
+		now.Sub(time.UnixMilli(n.Stopped)).Abs() > restartTime
 }

@@ -38,8 +38,8 @@ func (t *Table) HoldName(name identity.Key, encoded, source string) (outcome *Ou
 	t.use(func(b ledger.Book, now time.Time) {
 		row := b.Row(key)
 		for _, held := range row.Word(record.Router).Offers {
-			if held.Live(now) && checkedName(name, record.ValueIn(held.Addresses)).Sequence > version.Sequence {
-				err = lanternway.ErrSuperseded
+			if older := CheckNewer(name, encoded, record.ValueIn(held.Addresses)); older != nil && held.Live(now) {
+				err = older
 				return
 			}
 		}
@@ -58,6 +58,16 @@ func (t *Table) HoldName(name identity.Key, encoded, source string) (outcome *Ou
 		return nil, err
 	}
 	return &Outcome{t, key, Lease{Door: Router}}, nil
+}
+
+// CheckNewer fails with [lanternway.ErrSuperseded] if readers would prefer a rival IPNS record. The signatures of both
+// must be known to be good.
+func CheckNewer(name identity.Key, encoded, rival string) error {
+	if other := checkedName(name, rival); other.Compare(checkedName(name, encoded)) > 0 {
+		return fmt.Errorf("%w: that has the sequence number %d, and lasts until %s",
+			lanternway.ErrSuperseded, other.Sequence, other.Expires.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // checkedName reads an IPNS record whose signature is known to be good.

@@ -56,7 +56,7 @@ func (t *Table) use(f func(b ledger.Book, now time.Time)) {
 }
 
 // Hold starts or extends a lease, and returns how long the client has held it. It fails only with
-// [ErrFull]. Call Sync before telling the client. Nobody need wait for the Outcome.
+// [ErrFull] or [ErrCrowded]. Call Sync before telling the client. Nobody need wait for the Outcome.
 func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Duration, err error) {
 	l.Addresses = byUse(l.Addresses)
 	outcome = &Outcome{t, recordKey(key), l}
@@ -69,6 +69,7 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Du
 		held.round = t.round.Load()
 		if at := slices.IndexFunc(leases, isClient(l.Client)); at >= 0 && leases[at].Until.After(now) {
 			old := leases[at]
+			old.Key = key // A row that is known only from a record has no label.
 			age = max(now.Sub(old.Since), 0).Truncate(time.Millisecond)
 			// A word from before the start will not do, since the user may have withdrawn the key after a backup.
 			// That is too dear for a library, where the announce after the node has learned of it brings the key back.
@@ -78,9 +79,15 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Du
 				if b.Settled(recordKey(key)) {
 					outcome = nil
 				}
+				if old.At != l.At || old.Program != l.Program || old.stopped != 0 {
+					amend(b, old, func(h *Held) { h.At, h.Program, h.stopped = l.At, l.Program, 0 })
+				}
 				return
 			}
 			held = old.extendedBy(held)
+		} else if limit := l.Door.maxClients(); len(running(leases, now)) >= limit {
+			err = fmt.Errorf("%w: a node publishes it for at most %d of this kind", ErrCrowded, limit)
+			return
 		}
 		err = say(b, key, l.Door, func(leases []Held) []Held { return with(leases, held) })
 	})
@@ -112,14 +119,11 @@ func (h Held) extendedBy(next Held) Held {
 	return next
 }
 
-// with returns leases with h in the place of its client's, or else of the one that was heard from longest ago.
+// with returns leases with h in the place of its client's, or else at the end.
 func with(leases []Held, h Held) []Held {
 	if at := slices.IndexFunc(leases, isClient(h.Client)); at >= 0 {
 		leases[at] = h
 		return leases
-	}
-	if len(leases) >= MaxClients {
-		leases = slices.DeleteFunc(leases, isClient(slices.MinFunc(leases, byHeard).Client))
 	}
 	return append(leases, h)
 }
@@ -136,6 +140,15 @@ func say(b ledger.Book, key lanternway.Key, d Door, change func([]Held) []Held) 
 		}
 		row.Say(d.writer(), offersOf(change(leases)), date)
 	}))
+}
+
+// amend changes what only the disk has of a lease, which takes no publish.
+func amend(b ledger.Book, h Held, change func(*Held)) {
+	_ = b.Change(recordKey(h.Key), func(row *ledger.Row, _ ledger.Date) { // The row is there.
+		leases := leasesIn(row, h.Door)
+		change(&leases[slices.IndexFunc(leases, isClient(h.Client))])
+		row.Amend(h.Door.writer(), offersOf(leases))
+	})
 }
 
 func asFull(err error) error {
@@ -217,6 +230,12 @@ func (t *Table) On(key lanternway.Key, d Door) (leases []Held) {
 	t.use(func(b ledger.Book, now time.Time) { leases = running(leasesIn(b.Row(recordKey(key)), d), now) })
 	slices.SortStableFunc(leases, byHeard)
 	return leases
+}
+
+// IsFresh reports whether any program has spoken of key through a door since the node started.
+func (t *Table) IsFresh(key lanternway.Key, d Door) (fresh bool) {
+	t.use(func(b ledger.Book, _ time.Time) { fresh = b.Row(recordKey(key)).Word(d.writer()).Fresh() })
+	return fresh
 }
 
 // Note sets the standing of h, if it is still held.

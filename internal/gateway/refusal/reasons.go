@@ -33,9 +33,16 @@ var reasons = []struct {
 }{
 	{lease.ErrFull, false, Reason{
 		"full", `Publish the rest with "lanternway provide", which takes folders of torrents and lists of CIDs. ` +
-			`Have Kubo provide only what is pinned, with Provide.Strategy set to "roots".`,
+			`Have Kubo provide only the first block of what is pinned, with Provide.Strategy set to "roots".`,
 	}},
 	{lease.ErrLeftOut, false, Reason{"record-full", "Provide those keys with fewer addresses."}},
+	{lease.ErrCrowded, false, Reason{
+		"too-many-programs", `If some of the others have gone, run "lanternway withdraw" for the key, ` +
+			"and have the rest ask again.",
+	}},
+	{lanternway.ErrSuperseded, false, Reason{
+		"superseded", `Run "ipfs name publish" again, with a higher number as --sequence.`,
+	}},
 	{ErrNoPort, false, Reason{
 		"no-port", "It still gets peers. To be found as well, it must listen at a port, without a proxy.",
 	}},

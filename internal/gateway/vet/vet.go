@@ -31,19 +31,51 @@ type Lead struct {
 //
 // Every owner's first lead comes before anyone's second, and owners keep the
 // order of the page. So a program that reads only the start of the list gives
-// no owner more of it for having named more addresses.
+// no owner more of it for having named more addresses. The programs that share
+// an owner take turns in the same way.
 func Leads(rules network.Rules, page []lanternway.Record, perOwner int, wanted func(Lead) bool) []Lead {
-	rounds := make([][]Lead, perOwner)
+	var byOwner [][]Lead
 	for _, r := range page {
-		addresses, round := r.Addresses, 0
+		addresses := r.Addresses
 		if len(addresses) == 0 {
 			addresses = []multiaddr.Multiaddr{nil}
 		}
+		var programs []string
+		var byProgram [][]Lead
 		for _, a := range addresses {
-			if lead := (Lead{r.Owner, a}); round < perOwner && Safe(rules, a) && wanted(lead) {
-				rounds[round] = append(rounds[round], lead)
-				round++
+			lead := Lead{r.Owner, a}
+			if !Safe(rules, a) || !wanted(lead) {
+				continue
 			}
+			at := slices.Index(programs, programAt(a))
+			if at < 0 {
+				at, programs, byProgram = len(programs), append(programs, programAt(a)), append(byProgram, nil)
+			}
+			byProgram[at] = append(byProgram[at], lead)
+		}
+		leads := inTurn(byProgram)
+		byOwner = append(byOwner, leads[:min(len(leads), perOwner)])
+	}
+	return inTurn(byOwner)
+}
+
+// programAt returns the peer ID that a ends in, if any.
+func programAt(a multiaddr.Multiaddr) string {
+	if len(a) == 0 || a[len(a)-1].Code() != multiaddr.P_P2P {
+		return ""
+	}
+	return string(a[len(a)-1].RawValue())
+}
+
+// inTurn returns the first of each list, then the second of each, and so on.
+func inTurn(lists [][]Lead) []Lead {
+	var rounds [][]Lead
+	for _, list := range lists {
+		for i, lead := range list {
+			if i == len(rounds) {
+				rounds = append(rounds, nil)
+			}
+			rounds[i] = append(rounds[i], lead)
 		}
 	}
 	return slices.Concat(rounds...)

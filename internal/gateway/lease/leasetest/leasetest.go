@@ -262,7 +262,8 @@ func (l *Ledger) offerOf(r *ledger.Row) lanternway.Offer {
 	s, offer := l.Setting(), lanternway.Offer{Once: true}
 	for _, c := range r.Claims(s) {
 		for _, a := range c.Addresses {
-			offer.Addresses = append(offer.Addresses, multiaddr.Cast(a))
+			address, _ := multiaddr.NewMultiaddrBytes(a) // The pieces of an IPNS record are none.
+			offer.Addresses = append(offer.Addresses, address)
 		}
 		offer.Once = offer.Once && c.Lifetime == 0
 		offer.Lifetime = max(offer.Lifetime, c.Lifetime, c.Until.Sub(s.Now))

@@ -1,0 +1,149 @@
+package ipfs
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/gateway/lease/leasetest"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/ipns/ipnstest"
+)
+
+// These tests hold the router to its answers: what it has acknowledged reaches readers, and what it refuses is shown.
+
+// usualAddresses returns those of a libp2p host with its default transports, in both IP versions.
+func usualAddresses(port int) (addresses []multiaddr.Multiaddr) {
+	const cert = "/certhash/uEiDDq4_xNyDorZBH3TlGazyJdOWSwvo4PUo5YHFMrvDE8g"
+	for _, ip := range []string{"/ip4/192.0.2.9", "/ip6/2001:db8::9"} {
+		for _, rest := range []string{"/tcp/%d", "/udp/%d/quic-v1", "/udp/%d/quic-v1/webtransport" + cert + cert, "/udp/%d/webrtc-direct" + cert} {
+			addresses = append(addresses, multiaddr.StringCast(ip+fmt.Sprintf(rest, port)))
+		}
+	}
+	return addresses
+}
+
+func TestEveryProgramThatSharesAKeyIsGivenToReadersOrIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &fakeNode{}
+		book := leasetest.New(t, node)
+		rt := routerOn(t, node, book)
+		key, _ := parseCID(rawCID)
+		for i := range byte(10) {
+			err := rt.Provide(t.Context(), peerIDOf(lanternway.PeerKey{i + 1}), usualAddresses(4001+int(i)), []lanternway.Key{key})
+			if refused := err != nil; refused != (i >= 8) || refused != (len(rt.Refusals.Tallies()) > 0) {
+				t.Fatalf("program %d gets %v, and the status has %v", i+1, err, rt.Refusals.Tallies())
+			}
+			node.providers.Records = []lanternway.Record{record(0, strings.Fields(strings.Trim(book.Says(key), "[]"))...)}
+			var answer struct{ Providers []Peer }
+			json.NewDecoder(ask(rt, "GET", "providers/"+rawCID, "", "").Body).Decode(&answer)
+			for told := range min(i+1, 8) {
+				if !slices.ContainsFunc(answer.Providers, func(p Peer) bool { return p.ID == idOf(told+1) && len(p.Addrs) > 0 }) {
+					t.Fatalf("of %d programs, readers lack number %d", i+1, told+1)
+				}
+			}
+		}
+	})
+}
+
+func TestAHostIsFoundHoweverOftenItsProgramHasRunUnderOtherIDs(t *testing.T) {
+	net, err := lanternway.StartTestnet(t.Context(), 10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer net.Close()
+	key, _ := parseCID(rawCID)
+	folder := t.TempDir()
+	for run := range byte(10) {
+		node, err := lanternway.Start(t.Context(), lanternway.Config{Dir: folder, Network: net.Network, Listen: "127.0.0.1:0"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		rt := Embedded(node)
+		err = rt.Provide(t.Context(), peerIDOf(lanternway.PeerKey{run}), usualAddresses(4001+int(run)), []lanternway.Key{key})
+		found, _, unfound := rt.FindProviders(t.Context(), key, "")
+		err = errors.Join(err, unfound, node.Close())
+		if err != nil || !slices.ContainsFunc(found, func(p Peer) bool { return p.ID == idOf(run) }) {
+			t.Fatalf("in run %d the host is not among %d providers: %v", run+1, len(found), err)
+		}
+	}
+}
+
+func putName(rt *Router, name, encoded string) int {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, Path+"ipns/"+name, strings.NewReader(encoded))
+	r.Header.Set("Content-Type", ipnsType)
+	rt.ServeHTTP(w, r)
+	return w.Code
+}
+
+func TestANameThatReadersWouldNotGetIsRefusedAndTheStatusSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		secret := identity.Secret{7}
+		name := peerIDOf(secret.Key()).String()
+		signed := func(sequence uint64, lasts time.Duration) string {
+			return ipnstest.Sign(secret, "/ipfs/site", sequence, time.Now().Add(lasts))
+		}
+		older, renewal := signed(3, time.Minute), signed(3, time.Hour)
+		for what, c := range map[string]struct {
+			held, found, name, put string
+			want                   int
+		}{
+			"an older copy":               {renewal, "", name, older, 409},
+			"older than another node's":   {"", renewal, name, older, 409},
+			"a record that is cut short":  {"", "", name, older[:len(older)-1], 400},
+			"a name that is of a RSA key": {"", "", "QmYyQSo1c1Ym7orWxLYvCrM2EmxFTANf8wXmmE7DWjhx5N", older, 501},
+		} {
+			node := &fakeNode{name: c.found, offers: make(chan lanternway.Offer, 9)}
+			rt := newRouter(t, node)
+			if c.held != "" {
+				putName(rt, name, c.held)
+				<-node.offers
+			}
+			got, shown := putName(rt, c.name, c.put), rt.Refusals.Tallies()
+			if synctest.Wait(); got != c.want || len(node.offers) > 0 {
+				t.Errorf("%s gets %d, and makes %d publishes", what, got, len(node.offers))
+			}
+			if len(shown) != 1 || shown[0].Keys != 1 || !strings.Contains(shown[0].Last, c.name) {
+				t.Fatalf("after %s the status has %v", what, shown)
+			}
+			if putName(rt, c.name, signed(4, time.Minute)) == 200 && rt.Refusals.Tallies()[0].Keys > 0 {
+				t.Errorf("%s is still shown once the name is published", what)
+			}
+		}
+	})
+}
+
+func TestAStartRevivesNoLeaseAndAsksKuboInstead(t *testing.T) {
+	var asked atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked.Store(strings.HasSuffix(r.URL.Path, "routing/reprovide"))
+		json.NewEncoder(w).Encode(map[string]any{"ID": kubo})
+	}))
+	defer server.Close()
+	node := &fakeNode{}
+	book := leasetest.New(t, node)
+	rt := routerOn(t, node, book)
+	rt.attached.kubo = Kubo{ID: kubo, API: netip.MustParseAddrPort(server.Listener.Addr().String())}
+	ask(rt, "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
+	book.Use(func(b ledger.Book) {
+		for _, row := range b.Leased() {
+			row.Sleep(-30 * time.Hour)
+		}
+	})
+	if rt.CatchUp(t.Context()); leased(rt, cids(1)) > 0 || !asked.Load() {
+		t.Errorf("%d leases are back, and Kubo has been asked: %t", leased(rt, cids(1)), asked.Load())
+	}
+}
