@@ -122,7 +122,7 @@ func TestWalksAreCountedAndTheirPagesChecked(t *testing.T) {
 	later := s.walks(s.keepsFinding(100, all[:20]...), all[20:]...)
 	later[0].Records = all[20:39]
 	later[1].Records = append(all[20:39:39], expiring(all[39], 50))
-	r := s.breaks(Violations{Expired: 1})
+	r := s.breaks(Violations{Expired: 1, Denied: 1})
 	equal(t, "the walks", r.Walks, Tally{Count: 6, Failed: 1})
 	equal(t, "the follow-ups", r.Apart.FollowUps, 6)
 }

@@ -38,6 +38,8 @@ type lookup struct {
 	excused                 bool // It returned an older version, but every honest copy of the newer was gone.
 	// denies says that it failed with a wrong answer: it lacked an owner who was due, and said that there were no more.
 	denies bool
+	// denialExcused says why such an answer was no violation.
+	denialExcused excuse
 	// These say that it breaks a rule that is reported and not enforced. See [Lookups].
 	displaced, padded bool
 	// rest is the later pages of a follow-up.
@@ -70,7 +72,7 @@ func (f finding) comesFrom(pathless func(history.Call) bool) bool {
 			readers = readers && pathless(c.Call)
 		}
 	}
-	return (f.rule == stale || f.rule == lost || f.rule == falseSaved) && (publisher || readers)
+	return slices.Contains([]rule{stale, lost, denied, falseSaved}, f.rule) && (publisher || readers)
 }
 
 // judge applies every rule to the key's calls.
@@ -95,6 +97,9 @@ func (k *key) judge(n *network) {
 		k.judgeAnswer(n, owners, &k.lookups[i])
 	}
 	k.judgeWalks(n, owners)
+	for i := range k.lookups {
+		k.judgeDenial(n, owners, &k.lookups[i])
+	}
 	k.judgeLosses(n, owners)
 	k.judgeChances(n)
 }

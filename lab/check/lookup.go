@@ -84,8 +84,7 @@ func (k *key) judgeRecords(n *network, all owners, l *lookup) {
 // allCopiesGone is the one excuse for a stale answer. The copies that a history knows of are those of the honest
 // signers, and that of an owner who renews. If only attackers signed, nothing is known to have been destroyed.
 func (v *version) allCopiesGone(n *network, during history.Call) bool {
-	return slices.ContainsFunc(v.Signers, func(id history.PeerID) bool { return n.peer(id).honest }) &&
-		!v.signerUp(n, during.Start, during.End) &&
+	return v.hasHonestSigner(n) && !v.signerUp(n, during.Start, during.End) &&
 		(!v.Renew || !n.peer(v.Peer).holds(v.Call, during.Start, during.End))
 }
 

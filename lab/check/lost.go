@@ -40,19 +40,20 @@ func (a answer) reached(o *owner) bool { return a.page.has(o.id) || a.later[o.id
 // whole returns the call with all its pages.
 func (l *lookup) whole() history.Call {
 	c := l.Call
-	if len(l.rest) > 0 {
-		c.End = l.rest[len(l.rest)-1].End
-	}
+	c.End = l.lastPage().End
 	return c
+}
+
+func (l *lookup) lastPage() *lookup {
+	if len(l.rest) > 0 {
+		return l.rest[len(l.rest)-1]
+	}
+	return l
 }
 
 // cutShort reports whether a lookup says nothing of what can be found, because its peer or the run stopped before its last page.
 func (l *lookup) cutShort(n *network) bool {
-	last := l
-	if len(l.rest) > 0 {
-		last = l.rest[len(l.rest)-1]
-	}
-	return last.More || n.interrupted(l.whole())
+	return l.lastPage().More || n.interrupted(l.whole())
 }
 
 // judgeWalks gives each follow-up its later pages, and counts the walks that left out an owner.

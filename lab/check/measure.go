@@ -108,6 +108,13 @@ func (m *meter) addLookup(k *key, l *lookup) {
 	if l.excused {
 		m.Apart.StaleExcused++
 	}
+	switch l.denialExcused {
+	case noCopy:
+		m.Apart.DeniedNoCopy++
+	case beyondPartition:
+		m.Apart.DeniedBeyondPartition++
+	case noExcuse:
+	}
 	switch {
 	case l.Page > 0:
 	case l.Watch && m.run.Mode != "sim": // Its start is not known.

@@ -125,6 +125,7 @@ func TestWhatIsARightAnswer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := tell(t)
+			s.aboutMisses = true
 			c.plot(s)
 			r := s.breaksNothing()
 			class, _, failed := strings.Cut(c.want, ", ")
@@ -146,6 +147,7 @@ func TestFailuresAreInfinitelySlow(t *testing.T) {
 		l.End, l.First = l.Start+time.Duration(i+1)*time.Millisecond, l.Start+time.Millisecond
 	}
 	s.finds(carol, 100)
+	s.aboutMisses = true
 	r := s.breaksNothing().Lookups
 	equal(t, "success", r.Success, 0.999)
 	equal(t, "the waits", [4]Millis{r.P50, r.P99, r.P999, r.FirstP99}, [4]Millis{500, 990, 999, 1})
@@ -351,7 +353,7 @@ func TestWrongAnswersAreCountedApartFromOtherFailures(t *testing.T) {
 	s.finds(bob, 120).Outcome = history.TimedOut
 	s.finds(bob, 130, all[:2]...).Cursor = 1
 	s.finds(bob, 20)
-	if l := s.breaksNothing().Lookups; l.FalseNotFound != 1 || l.ShortPages != 1 || l.NotFound != 2 || l.Incomplete != 2 {
+	if l := s.breaks(Violations{Denied: 2}).Lookups; l.FalseNotFound != 1 || l.ShortPages != 1 || l.NotFound != 2 || l.Incomplete != 2 {
 		t.Errorf("got %+v", l)
 	}
 }

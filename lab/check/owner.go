@@ -168,3 +168,7 @@ func (o *owner) due(c history.Call) *version {
 func (v *version) signerUp(n *network, start, end time.Duration) bool {
 	return slices.ContainsFunc(v.Signers, func(id history.PeerID) bool { return n.peer(id).holds(v.Call, start, end) })
 }
+
+func (v *version) hasHonestSigner(n *network) bool {
+	return slices.ContainsFunc(v.Signers, func(id history.PeerID) bool { return n.peer(id).honest })
+}

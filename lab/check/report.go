@@ -151,6 +151,9 @@ type Apart struct {
 	StaleExcused   int `json:"stale_excused"`
 	EarlyPublishes int `json:"early_publishes"` // Made before the measured time.
 	EarlyUnsaved   int `json:"early_unsaved"`
+	// These count the answers that would be denied, but that no honest copy was left, or a partition hid the record.
+	DeniedNoCopy          int `json:"denied_no_copy"`
+	DeniedBeyondPartition int `json:"denied_beyond_partition"`
 	// UnsavedLookups is the part of Absent that was for keys whose publishes had all failed.
 	UnsavedLookups int `json:"unsaved_lookups"`
 }
@@ -162,6 +165,7 @@ type Violations struct {
 	Rollback   int `json:"rollback"`
 	Stale      int `json:"stale"`
 	Lost       int `json:"lost"`
+	Denied     int `json:"denied"`
 	FalseSaved int `json:"false_saved"`
 	Unfair     int `json:"unfair"`
 }
@@ -270,17 +274,18 @@ const (
 	rollback
 	stale
 	lost
+	denied
 	falseSaved
 	unfair
 	rules
 )
 
 func (r rule) String() string {
-	return [rules]string{"forged", "expired", "rollback", "stale", "lost", "false_saved", "unfair"}[r]
+	return [rules]string{"forged", "expired", "rollback", "stale", "lost", "denied", "false_saved", "unfair"}[r]
 }
 
 func (v *Violations) of(r rule) *int {
-	return [rules]*int{&v.Forged, &v.Expired, &v.Rollback, &v.Stale, &v.Lost, &v.FalseSaved, &v.Unfair}[r]
+	return [rules]*int{&v.Forged, &v.Expired, &v.Rollback, &v.Stale, &v.Lost, &v.Denied, &v.FalseSaved, &v.Unfair}[r]
 }
 
 // examples is how many of each kind a report shows.

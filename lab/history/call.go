@@ -62,6 +62,8 @@ type Lookup struct {
 	Records []Record      `json:"records,omitempty"`
 	// Dead are the withdrawals and the expired versions that the node verified. Only the simulator can tell.
 	Dead []Record `json:"dead,omitempty"`
+	// Held says of a key that was not found that an honest peer had a record of it. Only the simulator can tell.
+	Held bool `json:"held,omitempty"`
 
 	// Online says that it asked who is online. Answered is when an owner on the page was first known to be, and
 	// CheckCost the part of Cost that finding out took. A real run knows neither, and gives End and nothing.

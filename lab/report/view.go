@@ -128,6 +128,8 @@ func (v *view) tabulate() {
 	v.state("Counted apart", some(
 		tally{v.Apart.Interrupted, "interrupted"}, tally{v.Apart.FollowUps, "follow-ups"},
 		tally{v.Apart.StaleExcused, "stale but excused"}, tally{v.Apart.EarlyUnsaved, "early publishes not saved"},
+		tally{v.Apart.DeniedNoCopy, "denied with no honest copy left"},
+		tally{v.Apart.DeniedBeyondPartition, "denied beyond a partition"},
 	))
 }
 

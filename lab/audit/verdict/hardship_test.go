@@ -18,7 +18,6 @@ func TestRulesOfRushAndFounding(t *testing.T) {
 		{"a hot key 31 s behind", OldCache, func(y *story) { y.save(105, 0); y.find(136, y.first).Draw = "hot" }},
 
 		{"overload, and a time-out", "", func(y *story) { y.burden(h.Throttle, 9); y.find(175).Status = 504 }},
-		{"overload, and not-found", Hasty, func(y *story) { y.burden(h.Throttle, 9); y.find(175) }},
 		{"overload, and a part after 9 s", Hasty, func(y *story) { y.part(9 * s) }},
 		{"overload, and a part after 10 s", "", func(y *story) { y.part(10 * s) }},
 		{"overload, and an old version", Stale, func(y *story) { y.burden(h.Squeeze, reader); y.save(105, 0); y.find(175, y.first) }},
@@ -66,6 +65,15 @@ func TestRulesOfRushAndFounding(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestNotFoundUnderOverloadIsHastyAndDenied(t *testing.T) {
+	report := judged(func(y *story) { y.burden(h.Throttle, 9); y.find(175) })
+	for _, rule := range rules {
+		if broken := len(report.breaches[rule]) > 0; broken != (rule == Hasty || rule == Denied) {
+			t.Errorf("%s broken: %t\n%s", rule, broken, report.Evidence())
+		}
 	}
 }
 

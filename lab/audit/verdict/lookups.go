@@ -176,6 +176,7 @@ func (j *judge) found(c *history.Call, page []history.Record, right bool) {
 		has := slices.ContainsFunc(page, func(r history.Record) bool { return r.Owner == owner })
 		if has || room {
 			j.lost(o, c, s, has)
+			j.denied(o, c, s, has)
 			j.hasty(c, s, has)
 			j.unfindable(o, c, page)
 		}

@@ -21,6 +21,7 @@ const (
 	Stale        Rule = "stale"
 	FalseSaved   Rule = "false_saved"
 	Lost         Rule = "lost"
+	Denied       Rule = "denied"
 	Revived      Rule = "revived"
 	Forgot       Rule = "forgot"
 	Behind       Rule = "behind"
@@ -42,7 +43,7 @@ const (
 )
 
 var rules = []Rule{
-	Forged, Expired, Rollback, Stale, FalseSaved, Lost, Revived, Forgot, Behind, Unready, ShortKeep,
+	Forged, Expired, Rollback, Stale, FalseSaved, Lost, Denied, Revived, Forgot, Behind, Unready, ShortKeep,
 	Overdue, NotServing, FalseServing, Crashed, Interface,
 	OldCache, Hasty, Unfair, FalseOnline, FalseOffline, Unfindable, LeftUnsaved, Unsaid,
 }

@@ -73,6 +73,15 @@ func TestRules(t *testing.T) {
 		{"missed with no signer left", "", func(y *story) { y.leave(105, 8); y.miss(110, 170) }},
 		{"missed after a failed withdrawal", "", func(y *story) { y.call(105, owner, h.Withdraw).Status = 503; y.miss(110, 170) }},
 
+		{"not found within a minute", "", func(y *story) { y.find(159) }},
+		{"not found after a minute", Denied, func(y *story) { y.find(162) }},
+		{"not found in a cut", Denied, func(y *story) { y.cut(150, 170, reader); y.find(162) }},
+		{"saved beyond a cut", "", func(y *story) { y.cut(90, 170, reader); y.find(162) }},
+		{"saved beyond a cut that is over", Denied, func(y *story) { y.cut(90, 161, reader); y.find(162) }},
+		{"not found with one signer left", Denied, func(y *story) { y.leave(105, 7); y.find(162) }},
+		{"not found with no signer left", "", func(y *story) { y.leave(105, 8); y.find(162) }},
+		{"not found before a signer is back", Denied, func(y *story) { y.leave(105, 8); y.find(162); y.start(170, 0, h.Same) }},
+
 		{"renewed", "", func(y *story) { y.find(120, y.sign(115, time.Hour, y.first.Addresses[0])) }},
 		{"renewed though withdrawn", Revived, func(y *story) { y.save(105, 0); y.find(120, y.sign(115, time.Hour, y.first.Addresses[0])) }},
 
@@ -279,7 +288,7 @@ func (y *story) find(at int, records ...h.Record) *h.Call {
 
 func (y *story) miss(from, to int) {
 	for at := from; at <= to; at += 10 {
-		y.find(at)
+		y.find(at).Status = 504
 	}
 }
 
