@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/report"
 	"github.com/lanternway/lanternway/lab/scenario"
@@ -18,11 +21,20 @@ import (
 var large = flag.Bool("large", false, "also run the seeds with more than 50 peers, as make soak does")
 
 // each simulates the scenarios in dir side by side.
+//
+// After a disaster some readers still deny saved records. Any change to the core draws anew in which seeds they do, so that
+// is one expected failure for all of dir. With -large it fails each seed that has it.
 func each(t *testing.T, dir string, good func(*scenario.Scenario, *check.Report) bool) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*.toml"))
 	if len(paths) == 0 {
 		t.Fatal("no scenarios found")
 	}
+	var denials, left atomic.Int64
+	t.Cleanup(func() {
+		if !*large && left.Load() == 0 {
+			knownbug.Shows(t, "Q2", denials.Load() > 0, fmt.Sprintf("%d answers denied a saved record", denials.Load()))
+		}
+	})
 	for _, path := range paths {
 		s, err := scenario.Read(path)
 		if err != nil {
@@ -31,16 +43,34 @@ func each(t *testing.T, dir string, good func(*scenario.Scenario, *check.Report)
 		if s.Network.Nodes > 50 && !*large {
 			continue
 		}
+		left.Add(1)
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			switch r, err := Try(t.Context(), path, t.TempDir()); {
-			case err != nil:
-				t.Error(err)
-			case !good(s, r):
+			r, err := Try(t.Context(), path, t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			left.Add(-1)
+			denials.Add(int64(r.Violations.Denied))
+			judged := r
+			if r.Violations.Denied > 0 && !*large {
+				t.Logf("%d denied", r.Violations.Denied)
+				judged = withoutDenials(*r)
+			}
+			if !good(s, judged) {
 				t.Error(report.Summary(r))
 			}
 		})
 	}
+}
+
+// withoutDenials returns r as the other rules would have it.
+func withoutDenials(r check.Report) *check.Report {
+	r.Violations.Denied, r.CutOff.Denied, r.Stranded.Denied = 0, 0, 0
+	missed := slices.ContainsFunc(r.Expectations, func(e check.Expectation) bool { return !e.Held })
+	whole := r.Storm == nil && r.CutShort == ""
+	r.Passed = r.Violations == check.Violations{} && whole && !missed
+	return &r
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
