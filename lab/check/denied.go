@@ -40,7 +40,8 @@ func (k *key) judgeDenial(n *network, all owners, l *lookup) {
 	}
 }
 
-// claimsAll reports whether l's last page said that there is nothing after it. A time-out or a cursor says that there may be.
+// claimsAll reports whether l's last page said that there is nothing after it. A time-out or a cursor says that there
+// may be.
 func (l *lookup) claimsAll(n *network) bool {
 	last := l.lastPage()
 	settled := last.Outcome == history.OK || last.Outcome == history.NotFound
@@ -54,7 +55,8 @@ func (v *version) destroyed(n *network, during history.Call) bool {
 	return v.hasHonestSigner(n) && !slices.ContainsFunc(v.Signers, keeps) && (!v.Renew || !keeps(v.Peer))
 }
 
-// savedBeyondPartition reports whether a partition lay between o and a caller, and whatever o had saved before it had run out.
+// savedBeyondPartition reports whether a partition lay between o and a caller, and whatever o had saved before it had
+// run out.
 func (o *owner) savedBeyondPartition(n *network, c history.Call) bool {
 	return slices.ContainsFunc(n.faults, func(f fault) bool {
 		if f.Kind != history.Partition || !f.inForce.touches(c.Start, c.End) || !f.separates(o.id, c.Peer) {

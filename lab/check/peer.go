@@ -110,7 +110,8 @@ func (p *peer) holds(call history.Call, start, end time.Duration) bool {
 	return p.honest && p.awakeThroughout(start, end) && p.remembers(call, end)
 }
 
-// keeps reports whether p, having stored a record during a call, is honest and up with its disk at t, or when it next is up.
+// keeps reports whether p, having stored a record during a call, is honest and up with its disk at t, or when it next
+// is up.
 func (p *peer) keeps(call history.Call, t time.Duration) bool {
 	i := slices.IndexFunc(p.awake, func(s span) bool { return t < s.until })
 	return p.honest && i >= 0 && p.remembers(call, max(t, p.awake[i].from))
