@@ -34,6 +34,9 @@ var (
 	blanks  = [2][]byte{multiaddrOf(netip.IPv4Unspecified()), multiaddrOf(netip.IPv6Unspecified())}
 )
 
+// udp is what comes before a UDP port in a multiaddr.
+var udp = []byte{0x91, 0x02}
+
 const portSize = 2
 
 // Fill turns templates into binary multiaddrs. An unspecified IP address at the start of one stands for the node's
@@ -41,8 +44,7 @@ const portSize = 2
 func (ips IPs) Fill(templates [][]byte) (filled [][]byte) {
 	for _, a := range ips {
 		if len(templates) == 0 && a.IsValid() {
-			udp := append(multiaddrOf(a.Addr()), 0x91, 0x02)
-			filled = append(filled, binary.BigEndian.AppendUint16(udp, a.Port()))
+			filled = append(filled, binary.BigEndian.AppendUint16(append(multiaddrOf(a.Addr()), udp...), a.Port()))
 		}
 	}
 	for _, t := range templates {
@@ -54,6 +56,46 @@ func (ips IPs) Fill(templates [][]byte) (filled [][]byte) {
 		}
 	}
 	return filled
+}
+
+// Unfill returns the templates that some addresses were most likely filled in from, at IPs that are not known. Those
+// are the earlier templates, as far as the addresses bear them out, if they account for all of the addresses.
+func Unfill(addresses, earlier [][]byte) (templates [][]byte) {
+	isOwn := func(a []byte) bool {
+		v, rest := afterIP(a)
+		return v >= 0 && len(rest) == len(udp)+portSize && bytes.HasPrefix(rest, udp)
+	}
+	others := slices.Clone(addresses)
+	if len(earlier) == 0 && len(slices.DeleteFunc(slices.Clone(addresses), isOwn)) == 0 {
+		return nil
+	}
+	for _, t := range earlier {
+		v := blankIn(t)
+		fills := func(a []byte) bool {
+			version, rest := afterIP(a)
+			return bytes.Equal(a, t) || (v >= 0 && version == v && bytes.Equal(rest, t[len(blanks[v]):]))
+		}
+		inVersion := func(a []byte) bool { return a[0] == t[0] }
+		leftOut := v >= 0 && !slices.ContainsFunc(addresses, inVersion) // Its owner had no such IP.
+		if slices.ContainsFunc(addresses, fills) || leftOut {
+			templates, others = append(templates, t), slices.DeleteFunc(others, fills)
+		}
+	}
+	if len(others) > 0 {
+		// The offer has been changed, and may have been so as not to name its owner's IP any more.
+		return addresses
+	}
+	return templates
+}
+
+// afterIP returns the IP version that a multiaddr begins with and what follows the IP, or -1.
+func afterIP(address []byte) (version int, rest []byte) {
+	for v, blank := range blanks {
+		if len(address) >= len(blank) && address[0] == blank[0] {
+			return v, address[len(blank):]
+		}
+	}
+	return -1, nil
 }
 
 // FillAll returns the addresses of all claims, each once.

@@ -68,20 +68,31 @@ func (r *Row) migratedEdit(was intent, asked uint64) uint64 {
 	return r.Version.Edit()
 }
 
-// claimsIn returns the claims in a version that a holder has shown. A plain one does not say whether it was to be
-// renewed, so it counts as an offer for once, unless it is what a renewal of the row's own offer would have been.
+// claimsIn returns the claims in a version that a holder has shown. A plain one has its addresses filled in, and mostly
+// does not say whether it was to be renewed. It is if the row's own offer is, unless something shows otherwise.
 func (r *Row) claimsIn(shown record.Record) []record.Claim {
-	claims := shown.Claims()
 	offer, renewed := r.renewedOffer()
-	if !shown.IsPlain() || !renewed || r.Version.IsZero() {
-		return claims
+	if !shown.IsPlain() || !renewed || shown.Withdrawn() {
+		return shown.Claims()
 	}
-	sameLifetime := (shown.Expires().Sub(shown.Issued()) - offer.Lifetime).Abs() <= 2*time.Second
-	if sameLifetime && sameAddresses(shown.Addresses(), r.Version.Addresses()) {
-		claims[0] = record.Claim{Writer: record.User, Edit: claims[0].Edit, Lifetime: offer.Lifetime}
-		claims[0].Addresses = offer.Addresses
+	lifetime, term := shown.Expires().Sub(shown.Issued()), termOf(shown)
+	sameLifetime := (lifetime - offer.Lifetime).Abs() <= 2*time.Second
+	switch {
+	case term == termOnce, term != termRenewed && !sameLifetime:
+		return shown.Claims()
+	case !sameLifetime:
+		offer.Lifetime = lifetime.Truncate(time.Second) + time.Second
 	}
-	return claims
+	templates := record.Unfill(shown.Addresses(), offer.Addresses)
+	return []record.Claim{{Writer: record.User, Edit: shown.Edit(), Lifetime: offer.Lifetime, Addresses: templates}}
+}
+
+// The last release of protocol 2 chose the number of an offer so that termOf says whether it was to be renewed.
+const termRenewed, termOnce = 6, 7
+
+// termOf returns by how many milliseconds a plain record's life falls short of a whole number of seconds.
+func termOf(plain record.Record) int64 {
+	return 1000 - plain.Expires().Sub(plain.Issued()).Milliseconds()%1000
 }
 
 // Unmix replaces the one offer of a Mixed row with the user's own, if there is one, and the programs' leases.
