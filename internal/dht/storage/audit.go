@@ -25,6 +25,12 @@ func (s *Server) noteDisplaced(place wire.Place, kept record.Record, versions ..
 	}
 }
 
+// wouldDisplace reports whether the version that is held in r's place has a word that r does not know of.
+func (s *Server) wouldDisplace(r record.Record, point keyspace.Point) bool {
+	held, ok := s.Get(point, r.Version().Owner)
+	return ok && r.Supersedes(held.Record) && len(r.Displaces(held.Record)) > 0
+}
+
 // displacedAt returns one of the versions that are displaced at a place, or no record.
 func (s *Server) displacedAt(place wire.Place) record.Record {
 	if displaced, ok := s.displaced.Get(place); ok {

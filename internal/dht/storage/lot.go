@@ -10,7 +10,7 @@ import (
 // ServeStoreLot answers a StoreLot, once the records are on disk. reach is that of a wire.Verdict.
 //
 // It signs for no record whose owner has forgotten a version. The owner then sends that one in a Store, whose reply has
-// room for what it has missed.
+// room for what it has missed. That may be much later, so until then the forgotten version stays in its place.
 func (s *Server) ServeStoreLot(q *rpc.Inquiry, m *wire.StoreLot, duty func(keyspace.Point) Duty,
 	reach func(keyspace.Point) keyspace.Distance) {
 	if !s.AdmitsOffer(q) {
@@ -24,6 +24,10 @@ func (s *Server) ServeStoreLot(q *rpc.Inquiry, m *wire.StoreLot, duty func(keysp
 			source = byWayOf(source, m.Source)
 		}
 		verdict := wire.NotHeld
+		if s.wouldDisplace(r, point) {
+			records[i], verdicts[i] = r, byte(verdict)
+			continue
+		}
 		missed, refusal := s.take(q, &m.Copies[i], point, duty(point), source)
 		if refusal == nil && missed.IsZero() {
 			verdict = wire.HeldWithin(reach(point))
