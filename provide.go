@@ -54,7 +54,7 @@ type Saved struct {
 //
 // If ctx ends first, the publish goes on. Unless offer.Once is set, the node
 // also keeps trying after ErrNotSaved. If it is set, the node keeps
-// to whatever it offered before, unless the error is also ErrFewHolders.
+// to whatever it offered before, unless the error is also ErrFewHolders or [ErrNotUndone].
 func (n *Node) Provide(ctx context.Context, key Key, offer Offer) (Saved, error) {
 	return n.publish(ctx, key, n.intent(offer))
 }

@@ -62,6 +62,10 @@ var (
 	ErrFewHolders = publish.ErrFewHolders
 	ErrObstructed = publish.ErrObstructed
 	ErrAlone      = publish.ErrAlone
+	ErrNotUndone  = publish.ErrNotUndone
+
+	errNotTaken = fmt.Errorf("%w, and has changed nothing", ErrBusy)
+	errQueued   = fmt.Errorf("%w to wait for receipts; it has the change on disk, and publishes it in the background", ErrBusy)
 
 	errSlow = errors.New("many peers answer too late to be heard; this machine or its link may be overloaded")
 )
@@ -104,14 +108,14 @@ func (p *Peer) search(now time.Time, q Query, bulk bool) Call {
 // Publishes under one key take effect in the order of their calls.
 //
 // If it fails, the peer keeps trying, unless the intent is for one version only. That
-// leaves whatever stood before, which is signed again above it, unless it fails with ErrFewHolders and so can be found.
+// leaves whatever stood before, which is signed again above it, unless it fails with ErrFewHolders or ErrNotUndone.
 func (p *Peer) Publish(now time.Time, in Intent) Call { return p.PublishLate(now, 0, in) }
 
 // PublishLate is Publish for a caller who has waited already. That counts towards the deadline.
 func (p *Peer) PublishLate(now time.Time, waited time.Duration, in Intent) Call {
 	c := p.open(now, wire.ForPublish)
 	switch c.job.Waited = waited; {
-	case !p.busy(wire.ForPublish):
+	case !p.busy(wire.ForPublish) && p.publisher.Delay() <= maxDelay[wire.ForPublish]:
 		p.publisher.Publish(&c.job, in, func(o publish.Outcome) {
 			r := Result{Err: o.Err, Receipts: o.Receipts, Attacked: o.Attacked}
 			if !o.Record.IsZero() {
@@ -119,11 +123,11 @@ func (p *Peer) PublishLate(now time.Time, waited time.Duration, in Intent) Call 
 			}
 			p.calls.tell(c, r)
 		})
-	case (in.Renew || in.Withdraw) && p.calls.active() <= 2*maxCalls:
-		// Nobody can wait for it now, but it is what the owner wants, and the backlog has room.
-		p.publisher.Entrust([]Intent{in}, func(err error) { p.calls.tell(c, Result{Err: cmp.Or(err, ErrBusy)}) })
+	case in.Once():
+		p.calls.tell(c, Result{Err: errNotTaken})
 	default:
-		p.calls.tell(c, Result{Err: ErrBusy})
+		// Nobody can wait for it now, but it is what the owner wants, and the backlog has room.
+		p.publisher.Entrust([]Intent{in}, func(err error) { p.calls.tell(c, Result{Err: cmp.Or(err, errQueued)}) })
 	}
 	p.env.RunDue()
 	return c.id
@@ -134,11 +138,7 @@ func (p *Peer) PublishLate(now time.Time, waited time.Duration, in Intent) Call 
 // restarts too. An intent that is already seen to costs nothing, unless it is an offer for once.
 func (p *Peer) Entrust(now time.Time, intents []Intent) Call {
 	c := p.open(now, wire.ForPublish)
-	if p.calls.active() > 2*maxCalls { // It waits only for the disk.
-		p.calls.tell(c, Result{Err: ErrBusy})
-	} else {
-		p.publisher.Entrust(intents, func(err error) { p.calls.tell(c, Result{Err: err}) })
-	}
+	p.publisher.Entrust(intents, func(err error) { p.calls.tell(c, Result{Err: err}) })
 	p.env.RunDue()
 	return c.id
 }
@@ -216,7 +216,7 @@ func (p *Peer) alone() bool {
 	return p.watch.visited.IsZero() && p.roll.Zone.Len() == 0 && len(p.roll.book.Entrances(2)) == 0
 }
 
-// maxCalls bounds the calls in progress. As many again may be waiting only for the disk.
+// maxCalls bounds the calls in progress. More may be waiting for the disk, until it syncs or is found to fail.
 const maxCalls = 1024
 
 // maxDelay is the longest that a call is expected to queue. One that would wait longer is turned

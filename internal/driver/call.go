@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -47,7 +48,14 @@ func Asked(ctx context.Context) context.Context {
 // Publish waits until a record is saved, or will not be.
 func (d *Driver) Publish(ctx context.Context, in dht.Intent) dht.Result {
 	asked, _ := Asked(ctx).Value(askedAt{}).(time.Time)
-	return d.call(ctx, make(chan dht.Result, 1), nil, func(now time.Time) dht.Call { return d.core.PublishLate(now, time.Since(asked), in) })
+	start := func(now time.Time) dht.Call { return d.core.PublishLate(now, time.Since(asked), in) }
+	result := d.call(ctx, make(chan dht.Result, 1), nil, start)
+	// A stop undoes a call for once by a write, which only the end of closing makes durable.
+	undone := in.Once() && errors.Is(result.Err, dht.ErrStopped) && !errors.Is(result.Err, dht.ErrNotUndone)
+	if undone && d.close() != nil {
+		result.Err = fmt.Errorf("%w; %w", result.Err, publish.ErrUndoUnwritten)
+	}
+	return result
 }
 
 // Entrust waits until intents are on disk, to be published in the background.

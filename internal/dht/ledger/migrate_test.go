@@ -91,14 +91,34 @@ func TestALaterPlainVersionIsRenewedOnlyIfItIsARenewalOfTheRowsOwnOffer(t *testi
 		shown   record.Record
 		renewed bool
 	}{
-		"a renewal":         {plain(t, later, time.Hour, filled), true},
-		"an offer for once": {plain(t, later, time.Minute, filled), false},
-		"a withdrawal":      {plain(t, later, 0, nil), false},
+		"a renewal":               {plain(t, later, time.Hour, filled), true},
+		"an offer for once":       {plain(t, later, time.Minute, filled), false},
+		"a renewal at another IP": {plain(t, later, time.Hour, []byte{4, 192, 0, 2, 9, 6, 0, 1}), true},
+		"one marked as for once":  {plain(t, later, time.Hour-termOnce*time.Millisecond, filled), false},
+		"one marked as renewed":   {plain(t, later, time.Minute-termRenewed*time.Millisecond, filled), true},
+		"a withdrawal":            {plain(t, later, 0, nil), false},
 	} {
 		row, s := earlier(t, map[string]any{"renew": true, "saved": true}), upgrade
 		row.Learn(c.shown, s)
 		if s.Now = then.Add(3 * time.Hour); row.Stands(s) != c.renewed {
 			t.Errorf("after %s the offer is renewed: %t", name, row.Stands(s))
 		}
+	}
+}
+
+func TestAPlainRenewalAtAnotherIPStillFollowsItsOwner(t *testing.T) {
+	row := earlier(t, map[string]any{"renew": true, "saved": true})
+	row.Learn(plain(t, then.Add(time.Second), time.Hour, []byte{4, 192, 0, 2, 9, 6, 0, 1}), upgrade)
+	if got := upgrade.IPs.FillAll(row.Claims(upgrade)); !sameAddresses(got, [][]byte{filled}) {
+		t.Errorf("the next version has the addresses %v", got)
+	}
+}
+
+func TestTheFirstVersionAfterAnUpgradeOutranksThePlainRenewalsThatABackupLacks(t *testing.T) {
+	row, s := earlier(t, map[string]any{"renew": true, "saved": true}), upgrade
+	forgotten := plain(t, then.Add(24*time.Hour), time.Hour, filled)
+	s.Now = then.Add(96 * time.Hour)
+	if row.Draft(s, s.Now).Seq <= forgotten.Seq() {
+		t.Error("readers who have seen the renewal refuse it")
 	}
 }

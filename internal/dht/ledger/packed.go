@@ -117,7 +117,7 @@ func (c *coder) word(w *Word) {
 		o := &w.Offers[i]
 		c.addresses(&o.Addresses)
 		number(&c.shape, &o.Lifetime)
-		c.shape.flags(&o.Renew, &o.Partial)
+		c.shape.flags(&o.Renew, &o.Partial, &o.Inherited)
 		instant(c, &o.Until)
 		number(&c.shape, &o.Carried)
 		c.text(&o.Client)

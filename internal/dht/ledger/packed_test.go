@@ -62,7 +62,7 @@ func fullRow(t testing.TB) Row {
 	_, row := libraryRow(t, rand.New(rand.NewPCG(1, 1)))
 	lease := Offer{
 		Addresses: [][]byte{{1}, {2, 3}}, Lifetime: time.Second + 1, Renew: true, Until: 7, Client: "a client",
-		Source: "a source", Partial: true, Carried: time.Minute, Note: "a note",
+		Source: "a source", Partial: true, Inherited: true, Carried: time.Minute, Note: "a note",
 	}
 	row.Words = []Word{{Writer: record.Everyone, Edit: 5}, {Writer: record.Tracker, Edit: 1 << 42, Offers: []Offer{lease}}}
 	row.Label, row.Owed, row.Mixed, row.Shows = []byte("x"), true, true, []string{"a source"}

@@ -34,6 +34,9 @@ type Offer struct {
 	Source string `json:"source,omitempty"`
 	// Partial says that the program has only some of the content.
 	Partial bool `json:"partial,omitempty"`
+	// Inherited says that it was made of an earlier release's offer, which may as well have been the user's.
+	// So the user's next word ends it.
+	Inherited bool `json:"-"`
 	// Carried is by how much Until has been put off since the program last asked.
 	Carried time.Duration `json:"carried,omitempty"`
 	// Note is the gateway's own, and is kept on disk. Memo is too, and is forgotten at a restart.
@@ -141,9 +144,39 @@ func (r *Row) Word(writer record.Writer) Word {
 
 // Say replaces a writer's word, which then outranks all that came before it. That of record.Everyone ends all others.
 func (r *Row) Say(writer record.Writer, offers []Offer, date Date) {
-	edit := max(record.Millis(date.Time), record.EditOf(max(r.Top, date.Above))+1, r.lastEdit()+1)
+	if date.Agreed {
+		r.Redate(date) // Done any later, that would put earlier words above this one.
+	}
+	r.say(writer, offers, date)
+}
+
+func (r *Row) say(writer record.Writer, offers []Offer, date Date) {
+	r.Top = max(r.Top, date.Above)
+	edit := max(record.Millis(date.Time), record.EditOf(r.Top)+1, r.lastEdit()+1)
 	r.put(Word{Writer: writer, Edit: edit, Offers: offers, insists: maxInsists, undated: !date.Agreed})
 	r.Owed, r.Mixed = true, false
+}
+
+// EndInherited takes out the leases that may have been an offer of the user's, who has now replaced that.
+func (r *Row) EndInherited() {
+	inherited := func(o Offer) bool { return o.Inherited }
+	for _, w := range r.Words {
+		if slices.ContainsFunc(w.Offers, inherited) {
+			r.Amend(w.Writer, slices.DeleteFunc(slices.Clone(w.Offers), inherited))
+		}
+	}
+}
+
+// TakeBack undoes the user's last word, which was signed and has not been saved. before is the row as it was.
+// The earlier word is said again even if it offers nothing, since any one copy of the failed version would replace it.
+func (r *Row) TakeBack(before *Row, date Date) {
+	for _, w := range before.Words {
+		hadInherited := slices.ContainsFunc(w.Offers, func(o Offer) bool { return o.Inherited })
+		if hadInherited && r.Word(w.Writer).Edit == w.Edit {
+			r.Amend(w.Writer, w.Offers)
+		}
+	}
+	r.Say(record.User, before.Word(record.User).Offers, date)
 }
 
 // Amend changes the offers of a word that stands, for a reason other than a call. It outranks nothing, so it does no
@@ -168,29 +201,6 @@ func (r *Row) WithEarlier(w Word) (Row, bool) {
 	return earlier, true
 }
 
-// TakeBack undoes the user's last word, which was signed and has not been saved. before is the row as it was.
-// If anything stands without that word, it is said again, since any one copy of the failed version would end it.
-func (r *Row) TakeBack(before *Row, date Date, s Setting) {
-	r.takeOut(func(w Word) bool { return w.Writer == record.User })
-	users := before.Word(record.User)
-	switch {
-	case r.Stands(s), slices.ContainsFunc(users.Offers, s.counts), r.Version.Edits() != r.withUsers(r.Version):
-		r.Say(record.User, users.Offers, date)
-	default:
-		if users.Edit > 0 {
-			r.put(users)
-		}
-		r.Version, r.Stage, r.Owed = before.Version, before.Stage, before.Owed
-	}
-}
-
-// withUsers returns the row's edits, with the user's as it is in v.
-func (r *Row) withUsers(v record.Record) record.Edits {
-	edits := r.edits()
-	edits[record.User] = v.Edits()[record.User]
-	return edits
-}
-
 // Undated reports whether any word was given before peers had agreed with the clock.
 func (r *Row) Undated() bool {
 	return slices.ContainsFunc(r.Words, func(w Word) bool { return w.undated })
@@ -212,7 +222,7 @@ func (r *Row) Leases(gateway record.Writer, now time.Time) bool {
 func (r *Row) Redate(date Date) bool {
 	undated := r.takeOut(func(w Word) bool { return w.undated })
 	for _, w := range undated {
-		r.Say(w.Writer, w.Offers, date)
+		r.say(w.Writer, w.Offers, date)
 	}
 	return len(undated) > 0
 }
@@ -226,8 +236,10 @@ func (r *Row) Sleep(d time.Duration) (changed bool) {
 	return changed
 }
 
-// Shorten ends in time the offers that were dated by a clock which has been set back since.
-func (r *Row) Shorten(now time.Time, slack time.Duration) {
+// Shorten ends in time the offers that were dated by a clock which has been set back since. That cannot be undone,
+// so both the owner's clock and its peers' must call for it.
+func (r *Row) Shorten(s Setting, slack time.Duration) {
+	now := s.Now.Add(max(-s.Ahead, 0))
 	for _, w := range r.Words {
 		for i, o := range w.Offers {
 			latest := now.Add(o.Lifetime + min(o.Carried, o.Lifetime))

@@ -183,8 +183,8 @@ func (r *Row) Draft(s Setting, keep time.Time) record.Draft {
 			d.Expires = latest(d.Expires, s.Now.Add(c.Lifetime), c.Until)
 		}
 	}
-	// A backup may have an offer that the user has ended. Holders can say so only for as long as they keep this.
-	if _, renewed := r.renewedOffer(); !renewed && r.endsUsersOffer() {
+	// A backup may have an offer that the user has replaced or ended. Holders can say so only while they keep this.
+	if r.followsRenewedOffer() {
 		keep = longest
 	}
 	d.Expires = earliest(d.Expires, longest)
@@ -208,10 +208,14 @@ func (r *Row) withProof(d record.Draft, s Setting) record.Draft {
 	return d
 }
 
-// endsUsersOffer reports whether the user has just ended something that would not run out on a backup.
-func (r *Row) endsUsersOffer() bool {
+// followsRenewedOffer reports whether the next version renews, replaces or ends something that would not run out on a
+// backup.
+func (r *Row) followsRenewedOffer() bool {
 	if r.Version.IsZero() {
 		return r.Word(record.Everyone).Edit > 0
+	}
+	if r.Version.Key().Kind == record.Address {
+		return false // A restored peer says anew where it is.
 	}
 	withdraws := r.Word(record.Everyone).Edit > r.Version.Edits()[record.Everyone]
 	// A lease through the router is made to last longer after a start.
@@ -223,6 +227,10 @@ func (r *Row) endsUsersOffer() bool {
 // nextSeq returns the lowest number above all that the row knows of which ranks its words as they deserve.
 func (r *Row) nextSeq(now time.Time) uint64 {
 	edit := max(record.EditOf(r.Top), record.Millis(now.Add(-record.MaxLag)))
+	if !r.Version.IsZero() && r.Version.IsPlain() {
+		// Each plain renewal had the time for its edit, and readers may remember one that a backup lacks.
+		edit = max(edit, record.Millis(now))
+	}
 	for _, w := range r.Words {
 		if w.Writer <= record.User {
 			edit = max(edit, w.Edit)
@@ -252,10 +260,11 @@ func (r *Row) Sign(v record.Record, s Setting) {
 	r.Shows = r.withSources(r.Shows, s)
 }
 
-// Reach takes how far a version has come.
+// Reach takes how far a version has come. The lifetime of an offer for once begins when readers are sure to get it.
 func (r *Row) Reach(v record.Record, stage Stage, s Setting) {
+	begins := stage >= Findable && r.unbegun()
 	for _, c := range v.Claims() {
-		if w := r.Word(record.User); c.Writer == record.User && c.Edit == w.Edit && r.unbegun() {
+		if w := r.Word(record.User); c.Writer == record.User && c.Edit == w.Edit && begins {
 			offer := w.Offers[0]
 			offer.Until = c.Until.UnixMilli()
 			r.Amend(record.User, []Offer{offer})
@@ -284,7 +293,7 @@ func (r *Row) withSources(sources []string, s Setting) []string {
 	return sources
 }
 
-// OverAt returns from when on nothing would be lost by forgetting r, if it has no task then and does not stand.
+// OverAt returns from when on only its Top would be lost by forgetting r, if it has no task then and does not stand.
 // A lease that has run out is kept for one more lifetime, since its gateway may make up for a call that it has missed.
 func (r *Row) OverAt() time.Time {
 	over := time.UnixMilli(r.Keep)
@@ -293,6 +302,9 @@ func (r *Row) OverAt() time.Time {
 	}
 	return over.Add(network.Skew)
 }
+
+// TopMattersUntil returns until when a program's word in a new row would rank below r's Top, which readers remember.
+func (r *Row) TopMattersUntil() time.Time { return record.TimeOf(r.Top).Add(programLag + network.Skew) }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 

@@ -56,9 +56,10 @@ type attempt struct {
 	// word is the renewed offer that it has said, and earlier the call before it if that may still be waiting.
 	word    ledger.Word
 	earlier *attempt
-	// These are for a call for once: its trial, what it has said there, and whether it has asked what came before.
-	trial    *trial
-	offers   []ledger.Offer
+	// These are for a call for once: its trial, and what it has said there.
+	trial  *trial
+	offers []ledger.Offer
+	// inquired says that the holders have been asked what the peer has said last.
 	inquired bool
 	// repeat says that record has reached its holders already, and is only to be delivered once more.
 	repeat bool
@@ -85,7 +86,7 @@ func (p *Publisher) newAttempt(job *rpc.Job, e *entry) *attempt {
 // background reports whether no caller waits for job.
 func background(job *rpc.Job) bool { return job.Purpose == wire.ForRenewal }
 
-func (a *attempt) isOnce() bool { return a.call > 0 && a.intent.once() }
+func (a *attempt) isOnce() bool { return a.call > 0 && a.intent.Once() }
 
 func (a *attempt) start(done func(Outcome)) {
 	a.entry.attempts++
@@ -95,7 +96,11 @@ func (a *attempt) start(done func(Outcome)) {
 	a.p.reconsider(a.entry)
 	a.done, a.deadline.Fire = done, func() { a.fail(a.p.TimedOut()) }
 	a.wait.Fire = a.try
-	a.p.env.Reset(&a.deadline, max(Deadline-a.job.Waited, 0))
+	left := Deadline - a.job.Waited
+	if a.isOnce() {
+		left -= undoTime
+	}
+	a.p.env.Reset(&a.deadline, max(left, 0))
 	a.try()
 }
 
@@ -161,8 +166,8 @@ func (a *attempt) choose() {
 		a.fail(errOvertaken)
 	case a.isOvertaken() && usable, a.call > 0 && usable && a.record == e.Version:
 		a.offer()
-	case a.isOnce() && !a.isOvertaken() && a.mustInquire():
-		p.Finder.Endpoint.Admit(a.job, a.inquire)
+	case a.mustInquire():
+		a.inquire()
 	case a.call > 0, e.task >= ledger.Renew:
 		a.sign()
 	case e.task == ledger.Deliver:
@@ -376,6 +381,9 @@ func (a *attempt) finish(outcome Outcome) {
 	p.env.Stop(&a.wait)
 	p.env.Stop(&a.deadline)
 	made := outcome.Err == nil || errors.Is(outcome.Err, ErrFewHolders)
+	if a.call > 0 {
+		p.load.ended(outcome.Err == nil, a.job.Sent)
+	}
 	a.endTrial(made)
 	if e.current == a {
 		p.published(e, outcome, made)
@@ -386,7 +394,7 @@ func (a *attempt) finish(outcome Outcome) {
 	e.attempts--
 	p.reconsider(e)
 	p.toldWhere(e)
-	a.done(outcome)
+	a.tell(outcome, made)
 }
 
 // published takes the outcome of e's latest attempt.

@@ -26,7 +26,7 @@ const (
 	routineGap = 30 * time.Second
 	// hurryGap is how soon a round begins after news of a holder.
 	hurryGap = 2 * time.Second
-	// Questions may take auditRate bytes a second, after a burst of auditBurst at that rate.
+	// A sweep's questions that lead to nothing may take auditRate bytes a second, after a burst of auditBurst at that rate.
 	auditRate, auditBurst = 500, 10 * time.Minute
 	// thinFor is how long a version is treated as an update if most of its home was away, so that all who have it may
 	// be Sybils.
@@ -41,7 +41,8 @@ type auditor struct {
 	urgent, routine sweep
 	// homes has who was asked to sign for the last update in a block, by the block's first point.
 	homes recent.Map[keyspace.Point, *home]
-	pace  timer.Bucket
+	// checks are those in progress.
+	checks []*check
 }
 
 // A sweep visits the blocks that have an entry of some kind, one after another.
@@ -55,6 +56,7 @@ type sweep struct {
 	began      time.Time
 	visiting   bool
 	timer      timer.Timer
+	pace       timer.Bucket
 }
 
 // A home is the holders of a block.
@@ -76,11 +78,13 @@ type holder struct {
 
 func (a *auditor) start(p *Publisher) {
 	a.p, a.homes = p, recent.New[keyspace.Point, *home](homesKept)
-	a.urgent = sweep{round: urgentRound, wants: func(t traits) bool { return t.unconfirmed || t.contested }}
+	a.urgent = sweep{round: urgentRound, wants: isUrgent}
 	a.routine = sweep{gap: routineGap, wants: func(t traits) bool { return t.guards }, listedOnly: true}
 	a.urgent.timer.Fire = func() { a.advance(&a.urgent) }
 	a.routine.timer.Fire = func() { a.advance(&a.routine) }
 }
+
+func isUrgent(t traits) bool { return t.contested || (t.unconfirmed && t.guards) }
 
 func (e *entry) isContested(now time.Time) bool {
 	return e.Guards(now) && now.UnixMilli() < e.Contested
@@ -126,17 +130,23 @@ func (a *auditor) repay(block keyspace.Range, h *home, at int) {
 	if moved, ok := a.p.Member(c.Position); ok && moved.Key == c.Key {
 		c = moved
 	}
-	newVisit(a, a.newJob(), block, []holder{{Contact: c}}, func() {}).beginAlone(func(answered bool) {
+	a.visitFor(&a.urgent, block, func(keyspace.Point) {}).beginAlone(c, func(answered bool) {
 		if !answered && !slices.Contains(h.owed, c) {
 			h.owed = append(h.owed, c)
 		}
 	})
 }
 
-func (a *auditor) newJob() *rpc.Job {
-	return &rpc.Job{Purpose: wire.ForRepair, Sending: func(bytes int) {
-		a.pace.Spend(a.p.env.Now(), time.Duration(bytes)*time.Second/auditRate)
-	}}
+// visitFor returns a visit to a range, whose questions a sweep pays for.
+func (a *auditor) visitFor(s *sweep, r keyspace.Range, done func(keyspace.Point)) *visit {
+	costOf := func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / auditRate }
+	v := a.newVisit(r, s.wants, done)
+	v.job = &rpc.Job{Purpose: wire.ForRepair, Sending: func(bytes int) { s.pace.Spend(a.p.env.Now(), costOf(bytes)) }}
+	v.refund = func(bytes int) {
+		now := a.p.env.Now()
+		s.pace.Forgive(now, max(s.pace.Owed(now)-costOf(bytes), 0))
+	}
+	return v
 }
 
 // offered takes a version that has reached its holders, for the first time unless it is repeated.
@@ -213,7 +223,7 @@ func (a *auditor) blockOf(point keyspace.Point) keyspace.Range {
 // advance visits a sweep's next block. A sweep that finds none in a whole round rests until it is woken.
 func (a *auditor) advance(s *sweep) {
 	p, now := a.p, a.p.env.Now()
-	if wait := a.pace.Owed(now) - auditBurst; wait > 0 {
+	if wait := s.pace.Owed(now) - auditBurst; wait > 0 {
 		p.env.Reset(&s.timer, wait)
 		return
 	}
@@ -231,14 +241,17 @@ func (a *auditor) advance(s *sweep) {
 	default:
 		s.visiting = true
 		block := a.blockOf(next)
-		a.visit(block, next, func() {
-			s.visiting, s.cursor = false, block.Last+1
+		rest := keyspace.Range{First: max(block.First, s.cursor), Last: block.Last}
+		a.visit(next, a.visitFor(s, rest, func(reached keyspace.Point) {
+			s.visiting, s.cursor = false, reached+1
 			wait := p.env.Jitter(s.gap)
-			if s.cursor == 0 {
+			if reached < block.Last {
+				wait = 0
+			} else if s.cursor == 0 {
 				wait = max(wait, s.round-p.env.Since(s.began))
 			}
 			p.env.Reset(&s.timer, wait)
-		})
+		}))
 	}
 }
 
@@ -252,17 +265,15 @@ func (a *auditor) next(s *sweep, now time.Time) (keyspace.Point, bool) {
 	return 0, false
 }
 
-// visit finds the holders of a block by a point in it, and compares with them.
-func (a *auditor) visit(block keyspace.Range, point keyspace.Point, done func()) {
-	p, job := a.p, a.newJob()
+// visit finds the holders of v's block by a point in it, and begins v.
+func (a *auditor) visit(point keyspace.Point, v *visit) {
+	p, job, block := a.p, v.job, v.block
 	if h, known := a.homes.Get(block.First); known {
 		for range min(len(h.owed), witnesses) {
 			a.repay(block, h, 0)
 		}
 	}
-	begin := func(listed []wire.Contact) {
-		newVisit(a, job, block, a.holdersOf(block, listed), done).begin()
-	}
+	begin := func(listed []wire.Contact) { v.begin(a.holdersOf(block, listed), v.rescue) }
 	if _, known := a.homes.Get(block.First); known || p.Lists(point) {
 		begin(a.listedAround(point))
 		return

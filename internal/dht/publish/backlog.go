@@ -115,14 +115,21 @@ func (q *Queue[T]) Len() (n int) {
 	return n
 }
 
-// Pressed reports whether a program waits, a record has expired for want of its renewal,
-// or one may if the renewals go one at a time and each takes as long as given.
+// Pressed reports whether a program or the address record waits, a record has expired for want of its renewal,
+// or one is Lapsing.
 func (q *Queue[T]) Pressed(now time.Time, each time.Duration) bool {
-	if q.counts[hurried]+q.counts[lapsed] > 0 {
-		return true
+	return q.counts[hurried]+q.counts[ownAddress]+q.counts[lapsed] > 0 || q.Lapsing(now, each)
+}
+
+// Lapsing reports whether a record may expire if the renewals go one at a time, and each takes as long as given.
+func (q *Queue[T]) Lapsing(now time.Time, each time.Duration) bool {
+	for _, u := range []urgency{lapsing, changed} {
+		done := now.Add(time.Duration(q.counts[u]) * each)
+		if len(q.waiting[u]) > 0 && q.waiting[u][0].Turn().by <= done.UnixMilli() {
+			return true
+		}
 	}
-	renewals, done := q.waiting[lapsing], now.Add(time.Duration(q.counts[lapsing])*each)
-	return len(renewals) > 0 && renewals[0].Turn().by <= done.UnixMilli()
+	return false
 }
 
 // Push adds item, or gives it a new turn. It keeps its place for as long as its urgency stays the same.

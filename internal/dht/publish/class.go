@@ -48,13 +48,15 @@ type state struct {
 // traits are what entries can be picked by without unpacking them.
 type traits struct {
 	// held says that its version is yet to be forgotten by its holders. The others are as the entry's methods say.
-	held, guards, contested, unconfirmed, queued bool
+	held, guards, contested, queued bool
+	// unconfirmed is its confirmation, whether or not it guards anything.
+	unconfirmed bool
 }
 
 func (e *entry) traits(now time.Time) traits {
 	return traits{
-		held: e.isHeld(now), guards: e.Guards(now), contested: e.isContested(now), unconfirmed: e.isUnconfirmed(now),
-		queued: e.turn.Queued(),
+		held: e.isHeld(now), guards: e.Guards(now), contested: e.isContested(now), queued: e.turn.Queued(),
+		unconfirmed: e.confirmation == unconfirmed,
 	}
 }
 

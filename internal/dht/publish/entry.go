@@ -61,6 +61,8 @@ type confirmation uint8
 const (
 	// confirmed is also for a row that did not come from a disk.
 	confirmed confirmation = iota
+	// sampled has been compared with a few holders, who have no later version. Rarely, they all lie.
+	sampled
 	// unconfirmed may be from a backup, and holders may have a later version.
 	unconfirmed
 )
@@ -77,6 +79,9 @@ const (
 
 // Turn makes e an Item of the backlog.
 func (e *entry) Turn() *Turn { return &e.turn }
+
+// hasSpoken is false for a row that is only a number, or whose first call has yet to sign.
+func (e *entry) hasSpoken() bool { return len(e.Words) > 0 }
 
 func (e *entry) isSaved(now time.Time) bool {
 	settled := e.Stage == ledger.Saved && e.task != ledger.Replace && !e.isUnconfirmed(now)

@@ -36,7 +36,8 @@ func (in Intent) Check(maxLifetime time.Duration) error {
 	return record.Draft{Addresses: in.Addresses}.Check()
 }
 
-func (in Intent) once() bool { return !in.Renew && !in.Withdraw }
+// Once reports whether in is an offer that is not renewed.
+func (in Intent) Once() bool { return !in.Renew && !in.Withdraw }
 
 // word returns in as the ledger has it.
 func (in Intent) word() (record.Writer, []ledger.Offer) {

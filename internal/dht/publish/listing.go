@@ -21,7 +21,7 @@ func (p *Publisher) Owned(from keyspace.Point) iter.Seq2[keyspace.Point, Owned] 
 	return func(yield func(keyspace.Point, Owned) bool) {
 		setting := p.setting()
 		for r := range p.shelf.in(onwards(from), setting.Now, nil) {
-			if !yield(r.point, r.entry().view(setting)) {
+			if e := r.entry(); e.hasSpoken() && !yield(r.point, e.view(setting)) {
 				return
 			}
 		}

@@ -36,6 +36,7 @@ type lot struct {
 	ready                 []*attempt
 	preparing, unfinished int
 	sent                  bool
+	endTurn               func()
 }
 
 func (p *Publisher) isLibrary() bool { return p.Table != nil && p.shelf.len() >= libraryKeys }
@@ -80,7 +81,7 @@ func (p *Publisher) beginLot(first *entry) {
 			entries = append(entries, e)
 		}
 	}
-	l := &lot{p: p, job: p.backlogJob(), preparing: len(entries), unfinished: len(entries)}
+	l := &lot{p: p, job: p.backlogJob(), preparing: len(entries), unfinished: len(entries), endTurn: p.turnBegun(first)}
 	for _, e := range entries {
 		p.wake(e)
 		p.backlog.Remove(e)
@@ -106,7 +107,7 @@ func (l *lot) finished(a *attempt) {
 	if l.unfinished == 0 {
 		l.job.Over = true
 		l.p.backlog.Refund(l.p.env.Now(), l.p.Finder.Endpoint.Takes, l.job.Sent)
-		l.p.turnEnded()
+		l.endTurn()
 	} else if !l.sent && !slices.Contains(l.ready, a) {
 		l.prepared()
 	}

@@ -97,6 +97,8 @@ type Publisher struct {
 	shelf   shelf
 	backlog Queue[*entry]
 	timer   timer.Timer
+	// renewing counts the turns in progress that keep a live record from expiring.
+	renewing int
 	// lastExposed is when readers were last found to be getting a lease that is not permitted. See PublicIPs.
 	lastExposed time.Time
 	auditor     auditor
@@ -109,6 +111,9 @@ type Publisher struct {
 
 	// calls numbers the user's calls, so that those under one key take effect in order.
 	calls uint64
+	load  load
+	// onTrial are the calls for once that have signed a version and are still in progress.
+	onTrial []*attempt
 	// started is when the peer did, unless it is Newborn, and online when it could first sign anything.
 	started, online time.Time
 	// resuming counts the calls of Resume that have yet to get through all rows.
@@ -138,7 +143,7 @@ func NewPublisher(n Needs) *Publisher {
 // Publish saves a new version of one of the peer's provider records, and calls done once.
 //
 // If it fails, the peer keeps trying, unless the intent is for once. That leaves whatever stood before,
-// unless it fails with ErrFewHolders and so can be found.
+// unless it fails with ErrFewHolders and so can be found, or with ErrNotUndone.
 func (p *Publisher) Publish(job *rpc.Job, in Intent, done func(Outcome)) {
 	if err := p.check(in); err != nil {
 		done(Outcome{Err: err})
@@ -146,10 +151,11 @@ func (p *Publisher) Publish(job *rpc.Job, in Intent, done func(Outcome)) {
 	}
 	e := p.entryFor(in.Key)
 	p.calls++
+	p.load.calls++
 	a := p.newAttempt(job, e)
 	a.call, a.intent = p.calls, in
 	a.follow(e.current)
-	if in.once() {
+	if in.Once() {
 		a.start(done) // It is said only as it is signed. See trial.
 		return
 	}
@@ -188,6 +194,7 @@ func (p *Publisher) Entrust(intents []Intent, done func(error)) {
 func (p *Publisher) say(e *entry, in Intent) {
 	writer, offers := in.word()
 	e.Label, e.trial = in.Label, nil
+	e.EndInherited()
 	e.Say(writer, offers, p.date(e))
 }
 
@@ -226,7 +233,7 @@ func (p *Publisher) Marked(key record.Key) uint64 {
 
 // Owns returns what the peer publishes under key, if anything.
 func (p *Publisher) Owns(key record.Key) (Owned, bool) {
-	if e, ok := p.find(key); ok {
+	if e, ok := p.find(key); ok && e.hasSpoken() {
 		return e.view(p.setting()), true
 	}
 	return Owned{}, false
@@ -236,7 +243,7 @@ func (p *Publisher) Owns(key record.Key) (Owned, bool) {
 // again would take most of the time.
 func (p *Publisher) Glance(key record.Key) (Owned, bool) {
 	e, ok := p.peek(key)
-	if !ok {
+	if !ok || !e.hasSpoken() {
 		return Owned{}, false
 	}
 	owned := e.view(p.setting())

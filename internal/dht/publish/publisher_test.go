@@ -405,3 +405,23 @@ func rescues(s *scene, others int) bool {
 	s.Advance(time.Minute)
 	return s.holding(s.holders, update) > 0
 }
+
+func TestARenewalThatIsAboutToLapseDoesNotWaitForANewKey(t *testing.T) {
+	s, brief, stuck := newScene(), offering(), offering()
+	brief.Lifetime, stuck.Key = 20*time.Second, record.ProvidersOf([]byte{1})
+	s.publish(brief)
+	for _, holder := range s.holders {
+		honestly := holder.Serve
+		holder.Serve = func(q *rpc.Inquiry) {
+			if store, ok := q.Body.(*wire.Store); !ok || store.Record.Key() != stuck.Key {
+				honestly(q)
+			}
+		}
+	}
+	s.CatchingUp = func() bool { return true }
+	s.Entrust([]Intent{stuck}, func(error) {})
+	s.Until(Deadline, func() bool { return !s.Latest(brief.Key).Live(s.env.Now()) })
+	if !s.Latest(brief.Key).Live(s.env.Now()) {
+		t.Error("it has expired")
+	}
+}

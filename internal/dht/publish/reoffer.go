@@ -117,7 +117,7 @@ func (c *recount) beginBlock(point keyspace.Point) {
 	c.rest.First, c.ended, c.asking = r.Last+1, r.Last == c.rest.Last, c.asking+1
 	job := &rpc.Job{Purpose: wire.ForRenewal, Sending: func(bytes int) { sent += bytes }}
 	count := func(members []wire.Contact) {
-		h := &headcount{recount: c, job: job, question: p.auditor.question(r, wire.MaxAuditParts)}
+		h := &headcount{recount: c, job: job, question: p.auditor.question(r, isHeld, evenly(wire.MaxAuditParts))}
 		h.unasked, h.agree = p.auditor.holdersOf(block, members), make([]int, len(h.question.Parts))
 		home := max(len(members), min(int(p.Finder.Directory.Size()), membership.HomeSize))
 		h.wanted = max(int(math.Ceil(rpc.Plenty*float64(home))), witnesses)

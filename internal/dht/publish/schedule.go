@@ -35,7 +35,7 @@ func (p *Publisher) reconsider(e *entry) {
 	}
 	s := p.settingFor(e)
 	if p.env.ClockIsAgreed() {
-		e.Shorten(s.Now, clockSlack)
+		e.Shorten(s, clockSlack)
 	}
 	var next time.Time
 	e.task, next = e.Due(s, p.phaseOf(e.point))
@@ -43,7 +43,7 @@ func (p *Publisher) reconsider(e *entry) {
 		e.again = noRepeat
 	}
 	if p.isOver(e, s) {
-		p.forget(e)
+		p.retire(e)
 		return
 	}
 
@@ -128,12 +128,23 @@ func (p *Publisher) isOver(e *entry, s ledger.Setting) bool {
 	return p.env.Outlived(e.Version.Issued(), e.OverAt())
 }
 
-func (p *Publisher) forget(e *entry) {
-	p.env.Stop(&e.timer)
+// retire forgets a row that is over. Its highest number stays for as long as a new row could rank below that.
+func (p *Publisher) retire(e *entry) {
 	p.backlog.Remove(e)
-	p.shelf.remove(e)
-	e.tellWaiters(nil)
-	p.Journal.Write(disk.Entry{Shelf: disk.Owned, Key: string(e.key.Append(nil))})
+	defer e.tellWaiters(nil)
+	until := e.TopMattersUntil()
+	if !until.After(e.OverAt()) || e.Top == 0 || p.env.Outlived(record.TimeOf(e.Top), until) {
+		p.env.Stop(&e.timer)
+		p.shelf.remove(e)
+		p.Journal.Write(disk.Entry{Shelf: disk.Owned, Key: string(e.key.Append(nil))})
+		return
+	}
+	if e.hasSpoken() {
+		e.Row, e.unsigned, e.err, e.attacked = ledger.Row{Top: e.Top}, false, nil, false
+		p.write(e)
+		p.shelf.recount(e, p.setting(), false)
+	}
+	p.env.Reset(&e.timer, p.env.Rules.MaxLifetime)
 }
 
 // backOff puts off the next try after a failure, but not for so long that a renewed record would lapse for want of one.
@@ -153,15 +164,19 @@ func (p *Publisher) backOff(e *entry) {
 // holdsBack reports whether the backlog had better wait. With young lists a publish asks dozens
 // of peers the way, and under strain it is likely to fail. While lookups need the cap, its time would run out in the queue.
 func (p *Publisher) holdsBack() bool {
+	running := p.backlog.running
+	if p.backlog.Lapsing(p.env.Now(), Deadline) {
+		running = p.renewing // It does not wait for less urgent work to end.
+	}
 	// The holders may have been away with us. They then sign nothing, and need their uplinks to catch up.
-	if p.backlog.running > 0 && p.CatchingUp() {
+	if running > 0 && p.CatchingUp() {
 		return true
 	}
 	// Strain may last for good, as on a slow line, and must not let records expire.
 	if ep := p.Finder.Endpoint; ep.Strained() && !p.backlog.Pressed(p.env.Now(), Deadline) {
-		return p.backlog.running > 0 || ep.Defers()
+		return running > 0 || ep.Defers()
 	}
-	return p.backlog.running >= youngWindow && (p.Young() || p.Finder.Endpoint.Backlogged())
+	return running >= youngWindow && (p.Young() || p.Finder.Endpoint.Backlogged())
 }
 
 // work begins as much of the backlog as its pace allows, and comes back for the rest.
@@ -192,7 +207,7 @@ func (p *Publisher) begin(e *entry) {
 	if p.isLibrary() && !p.Lists(e.point) {
 		p.backlog.Contacted(p.env.Now(), routing.Paths+membership.HomeSize)
 	}
-	p.takeTurn(p.newAttempt(p.backlogJob(), e), p.turnEnded)
+	p.takeTurn(p.newAttempt(p.backlogJob(), e), p.turnBegun(e))
 }
 
 func (p *Publisher) backlogJob() *rpc.Job {
@@ -212,9 +227,18 @@ func (p *Publisher) takeTurn(a *attempt, done func()) {
 	a.start(func(Outcome) { done() })
 }
 
-func (p *Publisher) turnEnded() {
-	p.backlog.Done()
-	p.env.Reset(&p.timer, 0)
+// turnBegun counts a turn that the backlog has given to e, and returns what ends it.
+func (p *Publisher) turnBegun(e *entry) (end func()) {
+	renewals := 0
+	if e.task != ledger.Nothing && e.Lapses > p.env.Now().UnixMilli() {
+		renewals = 1
+	}
+	p.renewing += renewals
+	return func() {
+		p.renewing -= renewals
+		p.backlog.Done()
+		p.env.Reset(&p.timer, 0)
+	}
 }
 
 // Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep

@@ -12,269 +12,199 @@ import (
 )
 
 const (
-	// witnesses is how many holders must agree to confirm a row from the disk, and the most that one visit mends.
+	// witnesses is how many holders must answer to confirm a row from the disk, and the most that a row is sent to.
 	// Repair takes it from there, and one honest holder is enough for readers.
 	witnesses = 3
 	// firstParts is how many parts the first question has. Usually nothing differs, so it is kept short.
 	firstParts = 4
-	// maxMended bounds the rows that one visit sends, and so what holders who claim to differ can cost.
-	// mendWindow is how many of those are under way at once.
-	maxMended, mendWindow = 256, 4
-	// mendShare is one over the part of the upload cap that mending may take.
+	// maxPolls bounds one visit, so that its list of holders stays fresh. The next goes on from where it has ended.
+	maxPolls = 32
+	// mendWindow is how many rows are under way at once.
+	mendWindow = 8
+	// mendShare is one over the part of the upload cap that a visit may take.
 	mendShare = 2
 	// rescueGap is the least time between two offers of a block's updates. It grows by rescueFactor each time, until
 	// there is a new version, since liars can sign and then ignore audits. They could hide a loss by agreeing anyway.
 	rescueGap, rescueFactor = time.Minute, 4
 )
 
-// A visit compares one block with its holders.
+// A visit compares some of the rows in a block with its holders.
 //
-// It asks one of them, and two more for each that does not agree, so the questions die out unless most have lost
-// something. A part in which as many differ as agree is split and asked about again, down to single rows. Those go
-// to the holders that differ, whose replies show any version that the owner has forgotten.
+// A part in which as many differ as agree is split and asked about again, down to single rows, in order of point. Those
+// go to the holders that differ, whose replies show any version that the owner has forgotten. Each question is put to
+// holders who are drawn anew, so liars who have won one poll by chance do not win the next.
 type visit struct {
 	*auditor
-	job     *rpc.Job
-	block   keyspace.Range
-	holders []holder
-	began   time.Time
-	done    func()
+	// job is for its questions, and mending for the rows that it sends.
+	job, mending *rpc.Job
+	// refund gives back the cost of questions that have led to something.
+	refund func(bytes int)
+	// It is for the wanted rows in span, which lies in block.
+	block, span keyspace.Range
+	wants       func(traits) bool
+	holders     []holder
+	began       time.Time
+	// done is told the last point that the visit has dealt with.
+	done func(reached keyspace.Point)
 
-	// differing are the holders that are mended. suspect are the ranges still to be asked about, and wrong the rows
-	// still to be sent.
-	differing []holder
-	suspect   []keyspace.Range
-	wrong     []record.Key
-	mended    int
-	sending   int
+	// suspect are the ranges still to be asked about, the lowest last. polls is how many more it may ask about.
+	suspect []keyspace.Range
+	polls   int
 }
 
-func newVisit(a *auditor, job *rpc.Job, block keyspace.Range, holders []holder, done func()) *visit {
-	return &visit{auditor: a, job: job, block: block, holders: holders, began: a.p.env.Now(), done: done}
-}
-
-func (v *visit) begin() {
-	first := 1
-	for range v.p.shelf.in(v.block, v.began, isUnconfirmed) {
-		first = witnesses
-		break
+func (a *auditor) newVisit(span keyspace.Range, wants func(traits) bool, done func(keyspace.Point)) *visit {
+	return &visit{
+		auditor: a, mending: &rpc.Job{Purpose: wire.ForRepair}, refund: func(int) {}, block: a.blockOf(span.First),
+		span: span, wants: wants, began: a.p.env.Now(), done: done, polls: maxPolls,
 	}
-	v.poll(v.block, firstParts, v.holders, first, func(q *poll) {
-		v.differing = q.differing[:min(len(q.differing), witnesses)]
-		v.rescue(q)
-	})
+}
+
+// begin puts the first question to holders, who are in random order. polled sees the answers.
+func (v *visit) begin(holders []holder, polled func(*poll)) {
+	v.holders = holders
+	v.poll(v.span, evenly(firstParts), polled)
 }
 
 // beginAlone is begin for a visit to one holder. polled is told whether that has answered.
-func (v *visit) beginAlone(polled func(answered bool)) {
-	v.poll(v.block, firstParts, v.holders, 1, func(q *poll) {
-		v.differing = q.differing
-		polled(q.agreeing+len(q.differing) > 0 || len(q.question.Parts) == 0)
-	})
+// Nobody outvotes it if it lies, so the visit is a short one.
+func (v *visit) beginAlone(c wire.Contact, polled func(answered bool)) {
+	v.polls, v.wants = maxPolls/3, func(t traits) bool { return t.guards && !t.unconfirmed }
+	v.begin([]holder{{Contact: c}}, func(q *poll) { polled(q.answered() > 0 || len(q.question.Parts) == 0) })
 }
 
-// next takes the next step, or ends the visit.
+// next asks about the lowest suspect range, or ends the visit.
 func (v *visit) next() {
-	for len(v.wrong) > 0 && v.sending < mendWindow {
-		e, ok := v.p.find(v.wrong[0])
-		v.wrong = v.wrong[1:]
-		if ok {
-			v.mend(e)
-		}
+	if len(v.suspect) == 0 {
+		v.done(v.span.Last)
+		return
 	}
-	switch {
-	case v.sending > 0:
-	case len(v.suspect) == 0 || v.mended >= maxMended:
-		v.done()
-	default:
-		// Going by chance gets to every difference, though some never go away.
-		i := v.p.env.Rand.IntN(len(v.suspect))
-		r := v.suspect[i]
-		v.suspect = slices.Delete(v.suspect, i, i+1)
-		v.mended++
-		v.poll(r, wire.MaxAuditParts, v.differing, len(v.differing), func(*poll) {})
+	r := v.suspect[len(v.suspect)-1]
+	if v.polls == 0 {
+		v.done(r.First - 1)
+		return
 	}
+	v.suspect, v.polls = v.suspect[:len(v.suspect)-1], v.polls-1
+	v.p.env.Rand.Shuffle(len(v.holders), func(i, j int) { v.holders[i], v.holders[j] = v.holders[j], v.holders[i] })
+	v.poll(r, fully, func(*poll) {})
 }
 
-// A poll puts one question to several holders.
-type poll struct {
-	question *wire.Audit
-	unasked  []holder
-	waiting  int
-	// agree and differ count the answers for each part.
-	agree, differ []int
-	// agreeing counts those who agree in all parts, and differing are the others who have answered.
-	agreeing  int
-	differing []holder
-	// present and absent count those who were expected to answer.
-	present, absent int
-}
-
-// poll asks about a range in at most so many parts, beginning with some of holders.
-func (v *visit) poll(r keyspace.Range, parts int, holders []holder, first int, polled func(*poll)) {
-	q := &poll{question: v.question(r, parts), unasked: holders}
-	q.agree, q.differ = make([]int, len(q.question.Parts)), make([]int, len(q.question.Parts))
-	if len(q.question.Parts) == 0 {
-		q.unasked = nil
-	}
-	v.ask(q, first, func() {
-		polled(q)
-		v.judge(q)
-		v.next()
-	})
-}
-
-// question divides the rows in a range evenly into parts.
-func (a *auditor) question(r keyspace.Range, parts int) *wire.Audit {
-	now, m := a.p.env.Now(), &wire.Audit{Salt: a.p.env.Rand.Uint32()}
-	held := a.p.shelf.in(r, now, func(t traits) bool { return t.held })
-	rows, i := 0, 0
-	for range held {
-		rows++
-	}
-	for e := range held {
-		n := len(m.Parts)
-		if n == 0 || (i*parts >= n*rows && e.point > m.Parts[n-1].Last) {
-			m.Parts, n = append(m.Parts, wire.AuditPart{Range: keyspace.Range{First: e.point}}), n+1
-		}
-		m.Parts[n-1].Last = e.point
-		m.Parts[n-1].Sum += m.Print(e.stamp())
-		i++
-	}
-	return m
-}
-
-// ask puts the question to up to n more holders, and calls done once nobody is left to wait for.
-func (v *visit) ask(q *poll, n int, done func()) {
-	ep := v.p.Finder.Endpoint
-	asked := q.unasked[:min(n, len(q.unasked))]
-	q.unasked, q.waiting = q.unasked[len(asked):], q.waiting+len(asked)
-	if q.waiting == 0 {
-		done()
-	}
-	for _, h := range asked {
-		ep.Call(v.job, h.Contact, q.question, 2*ep.Gauge.FullPatience(), func(reply *wire.Packet) {
-			more := v.heard(q, h, reply)
-			if len(q.differing) >= q.agreeing+witnesses {
-				more = 0
-			}
-			q.waiting--
-			v.ask(q, more, done)
-		})
-	}
-}
-
-// heard takes a holder's reply, or nil, and returns how many more to ask because of it.
-func (v *visit) heard(q *poll, h holder, reply *wire.Packet) (more int) {
-	if h.expected && reply == nil {
-		q.absent++
-		return 2
-	}
-	if h.expected {
-		q.present++
-	}
-	audited, ok := rpc.BodyOf[*wire.Audited](reply)
-	if !ok {
-		return 1
-	}
-	if !audited.Displaced.IsZero() {
-		v.shown(audited.Displaced)
-	}
-	for i := range q.question.Parts {
-		if audited.Differs>>i&1 == 1 {
-			q.differ[i]++
-		} else {
-			q.agree[i]++
-		}
-	}
-	if audited.Differs == 0 {
-		q.agreeing++
-		return 0
-	}
-	q.differing = append(q.differing, h)
-	return 2
-}
-
-func (v *visit) shown(r record.Record) {
-	if e, ok := v.p.find(r.Key()); ok {
-		v.p.learn(e, r)
-		v.p.reconsider(e)
-	}
-}
-
-// judge confirms the rows in the parts that are agreed on, and takes up the others.
+// judge confirms the rows in the parts that are agreed on, takes up the others, and then goes on.
 func (v *visit) judge(q *poll) {
-	for i, part := range q.question.Parts {
+	p := v.p
+	var wrong []record.Key
+	judged := countdown{then: func() {
+		if q.fruitful {
+			v.refund(2 * q.cost) // It pays for the questions that have led to it, too.
+		}
+		if len(v.suspect) == 0 {
+			v.next()
+		} else {
+			p.env.After(mendShare*p.Finder.Endpoint.Takes(q.cost), v.next)
+		}
+	}}
+	for i, part := range slices.Backward(q.question.Parts) {
 		switch {
 		case q.agree[i]+q.differ[i] == 0:
 		case q.differ[i] < q.agree[i]:
-			v.confirm(part.Range)
+			v.confirm(q, part.Range, judged.add())
 		case part.First < part.Last:
 			v.suspect = append(v.suspect, part.Range)
 		default:
-			for r := range v.p.shelf.in(part.Range, v.began, nil) {
-				v.wrong = append(v.wrong, r.entry().key)
+			for r := range p.shelf.in(part.Range, p.env.Now(), v.wants) {
+				wrong = append(wrong, r.entry().key)
 			}
 		}
 	}
+	for lane := range slices.Chunk(wrong, max((len(wrong)+mendWindow-1)/mendWindow, 1)) {
+		v.mendEach(q, lane, judged.add())
+	}
+	judged.start()
 }
 
-func (v *visit) confirm(r keyspace.Range) {
-	v.p.visit(r, isUnconfirmed, func(e *entry) {
-		e.confirmation = confirmed
+func (v *visit) confirm(q *poll, r keyspace.Range, done func()) {
+	if !q.conclusive() {
+		done()
+		return
+	}
+	v.p.visitThen(r, isUnconfirmed, done, func(e *entry) {
+		e.confirmation, q.fruitful = sampled, true
 		v.p.reconsider(e)
 	})
 }
 
 func isUnconfirmed(t traits) bool { return t.unconfirmed }
 
-// mend sends a row's version to the holders that differ. One from the disk is then saved again in the usual way.
-func (v *visit) mend(e *entry) {
-	p, ep := v.p, v.p.Finder.Endpoint
-	if !e.Guards(p.env.Now()) || e.attempts > 0 {
+func isHeld(t traits) bool { return t.held }
+
+// mendEach mends some rows, one after another.
+func (v *visit) mendEach(q *poll, keys []record.Key, done func()) {
+	if len(keys) == 0 {
+		done()
 		return
 	}
-	store, sent := &wire.Store{Record: e.Version}, 0
-	job := &rpc.Job{Purpose: wire.ForRepair, Sending: func(bytes int) { sent += bytes }}
-	v.mended, v.sending = v.mended+1, v.sending+1
-	waiting := len(v.differing)
-	for _, h := range v.differing {
-		ep.Call(job, h.Contact, store, 2*ep.Gauge.FullPatience(), func(reply *wire.Packet) {
-			v.stored(e.key, reply)
-			waiting--
-			if waiting > 0 {
-				return
-			}
-			p.env.After(mendShare*mendWindow*ep.Takes(sent), func() {
-				v.sending--
-				v.next()
-			})
-		})
-	}
+	v.mend(q, keys[0], func() { v.mendEach(q, keys[1:], done) })
 }
 
-func (v *visit) stored(key record.Key, reply *wire.Packet) {
-	e, ok := v.p.find(key)
-	if !ok {
+// mend sends a row's version to the holders that differ. If it is from the disk, they are asked for theirs instead.
+func (v *visit) mend(q *poll, key record.Key, done func()) {
+	p, ep := v.p, v.p.Finder.Endpoint
+	var request wire.Request
+	switch e, ok := p.find(key); {
+	case ok && e.confirmation == unconfirmed:
+		request = p.laterVersion(e)
+	case ok && e.Guards(p.env.Now()) && e.attempts == 0:
+		request = &wire.Store{Record: e.Version}
+	default:
+		done()
 		return
 	}
-	if stored, ok := rpc.BodyOf[*wire.Stored](reply); ok && !stored.Missed.IsZero() {
-		v.p.learn(e, stored.Missed)
+	job := &rpc.Job{Purpose: v.mending.Purpose, Sending: v.mending.Sending}
+	asked := q.differingAt(key.Point(p.env.Network, 0))
+	p.askAll(job, asked, request, func(replies map[wire.Contact]*wire.Packet) {
+		if e, ok := p.find(key); ok {
+			v.mended(q, e, asked, replies)
+		}
+		p.env.After(mendShare*mendWindow*ep.Takes(job.Sent), done)
+	})
+}
+
+// mended takes the replies. A row from the disk that most holders lack is then saved again in the usual way.
+func (v *visit) mended(q *poll, e *entry, asked []wire.Contact, replies map[wire.Contact]*wire.Packet) {
+	answered, stored := 0, 0
+	for _, c := range asked {
+		if reply, ok := rpc.BodyOf[*wire.Stored](replies[c]); ok {
+			stored++
+			v.learn(e, reply.Missed)
+		}
+		if reply, ok := rpc.BodyOf[*wire.Answer](replies[c]); ok {
+			answered++
+			v.learn(e, reply.Records...)
+		}
 	}
-	if e.isUnconfirmed(v.began) {
+	q.fruitful = q.fruitful || 2*(stored+answered) > len(asked)
+	if e.isUnconfirmed(v.p.env.Now()) {
 		e.Stage = ledger.Signed
 	}
+	if e.confirmation == unconfirmed && answered == len(asked) && q.conclusive() {
+		e.confirmation = sampled
+	}
 	v.p.reconsider(e)
+}
+
+// learn takes the first of the versions that a holder has shown, if there is any.
+func (v *visit) learn(e *entry, shown ...record.Record) {
+	if len(shown) > 0 && !shown[0].IsZero() {
+		v.p.learn(e, shown[0])
+	}
 }
 
 // rescue has a block's updates, and its rows from the disk, offered again if so few of its holders are left that all
 // of those may be Sybils.
 func (v *visit) rescue(q *poll) {
-	p, expected := v.p, q.present+q.absent
-	deserted := len(q.unasked) == 0 && float64(q.present) < rpc.Plenty*float64(max(expected, 1))
+	p := v.p
 	// Silence says nothing while our own link may be down.
 	connected := len(v.holders) == 0 || (p.Heard().After(v.began.Add(-urgentRound)) && p.Finder.Endpoint.SilenceCounts())
-	if !deserted || !connected || len(q.question.Parts) == 0 {
+	if !q.deserted() || !connected || len(q.question.Parts) == 0 {
 		return
 	}
 	h, remembered := v.homes.Get(v.block.First)

@@ -124,7 +124,7 @@ func (p *Publisher) toldWhere(e *entry) {
 func (p *Publisher) sayWhere() {
 	e := p.entryFor(record.AddressOf(p.env.Self.Key))
 	current := !e.Version.IsZero() && e.Version.IPs() == p.PublicIPs()
-	said := e.Word(record.User).Fresh() || (e.confirmation == confirmed && len(e.Words) > 0)
+	said := e.Word(record.User).Fresh() || (e.confirmation != unconfirmed && len(e.Words) > 0)
 	if said && (current || e.task == ledger.Replace) {
 		return
 	}
