@@ -1,0 +1,13 @@
+# T4: a call for once that had failed took effect
+
+**Found by** a model that tested owners on real processes.
+
+**How it showed.** A PUT for once got 503 because the node was stopping. After the start it replaced the saved, renewed offer for good. Another failed in an outage, and then undid a saved withdrawal.
+
+**Cause.** What would undo the call was only in memory, and a stop answered the caller without undoing it. Where nothing had stood before, nothing was signed above the failed version, which then spread from the node's own store.
+
+**Fix.** A stop fails such calls first. The earlier word is always said again, even if it offers nothing. The caller is answered only once that is on disk, and otherwise gets `ErrNotUndone`. Keeping the earlier word on disk during the call was dropped, since a backup from that moment would undo a call that succeeded.
+
+**Cost.** A call for once has 58 s to be saved, and leaves 2 s for the disk. One that fails under a new key is followed by a withdrawal.
+
+**Tests.** `TestACallForOnceThatAStopCutsShortLeavesWhatStood`, `TestACallForOnceIsToldOfItsFailureOnlyWhenACrashCannotUndoThat`, `TestAFailedCallForOnceDoesNotUndoAWithdrawalFromTheDisk` and `TestACallForOnceSaysSoIfTheDiskCannotNoteItsFailure`.
