@@ -37,7 +37,7 @@ var (
 	// then in the key's other homes, where lookups find it.
 	ErrObstructed = dht.ErrObstructed
 	// ErrNotUndone comes with the failure of a call for once that may take effect all the same. Either it set a pointer
-	// whose new value readers may have seen, or the disk could not note the failure. Set or provide again what is to stand.
+	// whose new value readers may have seen, or the disk could not note the failure.
 	ErrNotUndone = dht.ErrNotUndone
 	// ErrAlone means that the node is the first of its network, and nobody has joined it yet.
 	ErrAlone = dht.ErrAlone

@@ -166,9 +166,9 @@ func (h *history) announce() {
 }
 
 func (h *history) skipDays() {
-	days := []time.Duration{3, 20}[h.dice.IntN(2)]
-	h.note("all nodes are off for ", days*day)
-	h.skip(days * day)
+	off := []time.Duration{3 * day, 20 * day}[h.dice.IntN(2)]
+	h.note("all nodes are off for ", off)
+	h.skip(off)
 	if !h.user.renewed() {
 		h.backups = nil // No holder need remember what has ended their offers.
 	}

@@ -26,7 +26,7 @@ const (
 	routineGap = 30 * time.Second
 	// hurryGap is how soon a round begins after news of a holder.
 	hurryGap = 2 * time.Second
-	// A sweep's questions that lead to nothing may take auditRate bytes a second, after a burst of auditBurst at that rate.
+	// A sweep's fruitless questions may take auditRate bytes a second, after a burst of auditBurst at that rate.
 	auditRate, auditBurst = 500, 10 * time.Minute
 	// thinFor is how long a version is treated as an update if most of its home was away, so that all who have it may
 	// be Sybils.

@@ -26,6 +26,8 @@ type Problem struct {
 	// fake peers around its key will not sign. In the second case Receipts are from the key's other homes.
 	Findable bool      `json:"findable,omitempty"`
 	Receipts []Receipt `json:"receipts,omitempty"`
+	// NotUndone is true if a call for once has failed, and may take effect all the same.
+	NotUndone bool `json:"not_undone,omitempty"`
 	Report
 }
 
@@ -89,6 +91,7 @@ func ProblemOf(err error) *Problem {
 		return p
 	}
 	p := &Problem{Detail: err.Error(), Settled: errors.Is(err, lanternway.ErrNotFound), Findable: errors.Is(err, lanternway.ErrFewHolders)}
+	p.NotUndone = errors.Is(err, lanternway.ErrNotUndone)
 	for _, k := range kinds {
 		if errors.Is(err, k.err) {
 			if p.Type == "" {

@@ -153,7 +153,7 @@ func offersOf(leases []Held) (offers []ledger.Offer) {
 		text, _ := json.Marshal(n) // Plain data cannot fail.
 		offers = append(offers, ledger.Offer{
 			Addresses: binaryOf(h.Addresses), Lifetime: h.Lifetime, Until: max(h.Until.UnixMilli(), 1),
-			Client: h.Client, Source: h.Source, Partial: h.Partial, Carried: h.Carried,
+			Client: h.Client, Source: h.Source, Partial: h.Partial, Carried: h.Carried, Inherited: h.Inherited,
 			Note: string(text), Memo: memo{h.Standing, h.round, h.Place},
 		})
 	}
