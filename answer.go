@@ -2,7 +2,6 @@ package lanternway
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -22,10 +21,11 @@ func (a *Answer) addEffort(page Answer) {
 
 // revise is for an answer that has waited, for further lookups or for its caller. It drops the records that have
 // expired meanwhile, updates those that another call has outdated, and puts the owners who are online first.
-// It fails if none is left, since they may have been renewed.
-func (n *Node) revise(a *Answer) error {
+// It reports whether every owner who is not blocked still has its record. Otherwise the answer is not to be relied on,
+// since the owner may have renewed it.
+func (n *Node) revise(a *Answer) (whole bool) {
 	if len(a.Records) == 0 {
-		return nil
+		return true
 	}
 	var signed []record.Record
 	known := map[PeerKey]Record{}
@@ -43,8 +43,5 @@ func (n *Node) revise(a *Answer) error {
 		}
 	}
 	rank(a.Records)
-	if len(a.Records) == 0 {
-		return fmt.Errorf("%w: the records ended before they could be returned, and may have been renewed", ErrTimedOut)
-	}
-	return nil
+	return len(a.Records) == len(signed) && len(signed) > 0
 }

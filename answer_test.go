@@ -12,7 +12,9 @@ func TestAnAnswerThatHasWaitedKeepsTheAddressThatAHeartbeatGave(t *testing.T) {
 	a := find(t, nodes[1], key, Query{Online: true})
 	moved := multiaddr.StringCast("/ip4/127.0.0.2/udp/7500")
 	a.Records[0].Addresses = []multiaddr.Multiaddr{moved}
-	check(t, nodes[1].revise(&a))
+	if !nodes[1].revise(&a) {
+		t.Fatal("the record is gone")
+	}
 	if got := a.Records[0].Addresses; len(got) != 1 || !got[0].Equal(moved) {
 		t.Errorf("the owner is shown at %v", got)
 	}

@@ -63,8 +63,11 @@ func (n *Node) FindAllContent(ctx context.Context, list []Content, q Query) iter
 		for range list {
 			l := <-outcomes
 			<-places
-			if l.Err == nil {
-				l.Err = n.revise(&l.Answer) // It may have waited long for the caller.
+			if l.Err == nil && !n.revise(&l.Answer) {
+				// It has waited too long for the caller. The new one must not wait behind the others again.
+				again := make(chan Lookup, 1)
+				n.findInTurn(ctx, l.Index, list[l.Index], q, again)
+				l = <-again
 			}
 			if !yield(l) {
 				return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 )
 
 func TestEveryKeyOfAListHasOneRightOutcome(t *testing.T) {
@@ -49,5 +50,24 @@ func TestEveryKeyOfAListHasOneRightOutcome(t *testing.T) {
 	cancel()
 	for l := range nodes[8].FindAll(ctx, keys, Query{}) {
 		expect(t, l.Err, context.Canceled)
+	}
+}
+
+func TestAListThatWaitsForItsCallerKeepsAnOwnerWhoHasRenewed(t *testing.T) {
+	t.Parallel()
+	nodes, key := testnet(t, 9).Nodes, keyNamed("renewed")
+	provide(t, nodes[0], key)
+	brief, err := nodes[1].Provide(t.Context(), key, Offer{Lifetime: 5 * time.Second, Once: true})
+	check(t, err)
+	waited := false
+	for l := range nodes[8].FindAll(t.Context(), []Key{key, key, key}, Query{}) {
+		if waited && (l.Err != nil || len(l.Records) != 2) {
+			t.Errorf("an answer has %d of 2 owners (%v)", len(l.Records), l.Err)
+		}
+		if !waited {
+			eventually(t, "the record expires", func() bool { return nodes[8].Now().After(brief.Expires) })
+			provide(t, nodes[1], key)
+			waited = true
+		}
 	}
 }

@@ -28,6 +28,7 @@ func (n *Node) FindContent(ctx context.Context, c Content, q Query) (Answer, err
 	if err != nil {
 		return Answer{}, err
 	}
+	start, seenBefore := slices.Clone(u.cursors), len(u.seen)
 	var failure error
 	for i, key := range c.Keys {
 		err := u.read(i, func(q Query) (Answer, error) { return n.Find(ctx, key, q) })
@@ -44,9 +45,18 @@ func (n *Node) FindContent(ctx context.Context, c Content, q Query) (Answer, err
 	case q.Cursor == "" && u.unfinished() == 0:
 		return a, ErrNotFound
 	}
+	if !n.revise(&a) {
+		if len(a.Records) == 0 {
+			return a, fmt.Errorf("%w: the records ended before they could be returned, and may have been renewed", ErrTimedOut)
+		}
+		// The cursor goes back for the owners who have dropped out, and skips the others.
+		u.cursors, u.seen = start, u.seen[:seenBefore]
+		for _, r := range a.Records {
+			u.seen = append(u.seen, providerOf(r))
+		}
+	}
 	a.Next = u.cursor()
-	err = n.revise(&a)
-	return a, err
+	return a, nil
 }
 
 // A union gathers one answer from the pages of several keys.

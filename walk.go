@@ -52,7 +52,7 @@ func (w *walk) over() bool {
 
 // query asks for the page that take expects next.
 func (w *walk) query(key record.Key, q Query) dht.Query {
-	if len(w.lapsed) == 0 && w.at.from == w.start.from {
+	if len(w.lapsed) == 0 && w.at.from == w.start.from && !q.watched { // A key's watches share whole pages.
 		return w.at.query(key, w.limit, q)
 	}
 	if len(w.lapsed) == 0 {
@@ -93,6 +93,9 @@ func (w *walk) takeFirst(page dht.Result) {
 	lapsed := func(r record.Record) bool { return w.lapses(r) && !hasOwner(page.Records, r) }
 	if page.Next.After == 0 && (len(page.Records) < had || slices.ContainsFunc(page.Dead, lapsed)) {
 		page.Next.After, page.Unsure = 1, true
+	}
+	if len(page.Records) > w.limit {
+		page.Records, page.Next.After = page.Records[:w.limit], 1
 	}
 	w.records = w.at.advance(page, w.limit)
 	w.unsure = page.Unsure && len(w.records) > 0

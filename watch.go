@@ -92,25 +92,30 @@ func (w watch) follow(ctx context.Context, yield func(Answer, error) bool) error
 	for warned := false; ctx.Err() == nil; {
 		reblocked := w.reblocked.next()
 		page, err := w.look(ctx, hints)
+		if errors.Is(err, ErrBusy) && retry == lastRetry {
+			err = fmt.Errorf("%w: %w", ErrTimedOut, err)
+		}
+		retry = min(max(2*retry, firstRetry), lastRetry)
 		var refused refusedWatch
 		switch {
 		case errors.As(err, &refused), ctx.Err() != nil:
 			return err
 		case err == nil:
-			if shown == nil || !sameRecords(shown.Records, page.Records) {
-				shown = &Answer{Records: slices.Clone(page.Records)}
+			if !w.isCutShort(page) {
+				retry = 0
+			}
+			if shown == nil || !samePage(*shown, page) {
+				shown, warned = &Answer{Records: slices.Clone(page.Records), Next: page.Next}, false
 				if !yield(page, nil) {
 					return nil
 				}
 			}
-			retry, warned = 0, false
 		case errors.Is(err, ErrTimedOut) && !warned:
-			shown, retry, warned = nil, firstRetry, true
+			shown, warned = nil, true
 			if !yield(page, err) {
 				return nil
 			}
 		case errors.Is(err, ErrTimedOut), errors.Is(err, ErrBusy):
-			retry = min(max(2*retry, firstRetry), lastRetry)
 		default:
 			return err
 		}
@@ -119,6 +124,11 @@ func (w watch) follow(ctx context.Context, yield func(Answer, error) bool) error
 		}
 	}
 	return nil
+}
+
+// isCutShort reports whether a page has room for more, and its lookup could not find out that there is none.
+func (w watch) isCutShort(page Answer) bool {
+	return page.Next != "" && len(page.Records) < cmp.Or(w.query.Limit, DefaultLimit)
 }
 
 // A refusedWatch is an error of the watch itself, and not of one lookup.
@@ -138,13 +148,11 @@ func (w watch) look(ctx context.Context, hints <-chan dht.Result) (Answer, error
 	}
 	began := time.Now()
 	defer func() { w.listTurns.giveBack(time.Since(began)) }()
-	// The core is to see a whole page, or it would take the rest for news.
-	page, err := w.find(Query{Explain: w.query.Explain, Online: w.query.Online, watched: true})
+	q := w.query
+	q.watched = true
+	page, err := w.find(q)
 	if errors.Is(err, ErrNotFound) {
 		return page, nil
-	}
-	if limit := cmp.Or(w.query.Limit, DefaultLimit); len(page.Records) > limit {
-		page.Records, page.Next = page.Records[:limit], ""
 	}
 	return page, err
 }
@@ -165,9 +173,10 @@ func await(ctx context.Context, hints <-chan dht.Result, reblocked <-chan struct
 	return nil
 }
 
-// sameRecords reports whether two pages have the same versions, in any order.
-func sameRecords(a, b []Record) bool {
-	return len(a) == len(b) && !slices.ContainsFunc(a, func(r Record) bool {
-		return !slices.ContainsFunc(b, func(other Record) bool { return bytes.Equal(r.Signed, other.Signed) })
-	})
+// samePage reports whether two pages have the same versions, in any order, and agree on whether there may be more.
+func samePage(a, b Answer) bool {
+	gone := func(r Record) bool {
+		return !slices.ContainsFunc(b.Records, func(other Record) bool { return bytes.Equal(r.Signed, other.Signed) })
+	}
+	return len(a.Records) == len(b.Records) && (a.Next == "") == (b.Next == "") && !slices.ContainsFunc(a.Records, gone)
 }

@@ -74,3 +74,28 @@ func TestAWatchYieldsEachChangeAndEndsWithItsNode(t *testing.T) {
 	_, err = callers[0]()
 	expect(t, err, ErrClosed)
 }
+
+func TestAWatchWithALimitSaysWhetherThereIsMore(t *testing.T) {
+	t.Parallel()
+	nodes, key := testnet(t, 10).Nodes, keyNamed("film")
+	provide(t, nodes[1], key)
+	provide(t, nodes[2], key)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for page, err := range nodes[0].Watch(ctx, key, Query{Limit: 2}) {
+		switch {
+		case errors.Is(err, ErrTimedOut):
+		case err != nil || len(page.Records) != 2:
+			t.Fatalf("the page has %d records (%v)", len(page.Records), err)
+		case page.Next == "":
+			provide(t, nodes[3], key)
+		default:
+			rest := find(t, nodes[0], key, Query{Cursor: page.Next}).Records
+			if len(rest) != 1 || rest[0].Owner == page.Records[0].Owner || rest[0].Owner == page.Records[1].Owner {
+				t.Errorf("the cursor leads to %v", rest)
+			}
+			return
+		}
+	}
+	t.Error("no page has said that there is a third provider")
+}

@@ -27,7 +27,7 @@ type turns struct {
 // just had its turn may queue for only half as long, so it gets the places that no other key wants.
 func (p *Peer) admitsLookup(key record.Key, bulk bool) bool {
 	if bulk {
-		return len(p.calls.open) <= maxCalls
+		return p.calls.active() <= maxCalls
 	}
 	t, now := &p.turns, p.env.Now()
 	rationing := now.Sub(t.refused) < LookupTime

@@ -21,7 +21,15 @@ func (p *Peer) assembleWatches() {
 	w.Watcher = watching.NewWatcher(p.env, p.ep, p.roll.Members, p.table)
 	w.courier = watching.NewCourier(w.Watcher, p.witness)
 	w.register = watching.NewRegister(p.env, w.courier.Send)
-	p.server.Changed = w.register.Changed
+	w.register.Answer, p.server.Changed = p.pageFor, w.register.Changed
+}
+
+// pageFor returns the page that the peer holds for get.
+func (p *Peer) pageFor(get *wire.Get) (a *wire.Answer) {
+	p.server.Charge(func() {
+		a, _ = p.server.Answer(p.env.Now(), &wire.Get{Point: get.Point, Page: get.Page}, wire.MaxDatagram) // A page fits.
+	})
+	return a
 }
 
 // Watch starts a call that has an Early result, without records, whenever key should be looked up again. It lasts

@@ -9,83 +9,94 @@ import (
 	"github.com/lanternway/lanternway/internal/timer"
 )
 
-// This file decides when a hint is acted on. One holder's word is enough, since it may be the only honest one. But
+// This file decides when one holder's word is acted on. That is enough, since it may be the only honest one. But
 // a holder whose hints have led to nothing waits longer each time, and all of a peer's watches together may waste only
-// so many lookups. Several holders who have never been wrong need no allowance, so liars delay hardly any true notice.
+// so many lookups. Hints only make a lookup come sooner: nothing here holds up one that a probe calls for.
 
 // penalties is how long after the last lookup a holder is heeded, by how many of its hints in a row were in vain.
 var penalties = [...]time.Duration{0, 2 * time.Second, time.Minute, 30 * time.Minute, 12 * time.Hour}
 
 const (
-	// Honest hints are in vain too if the change is off the page. So many holders together wait for manyWait at most.
-	many, manyWait = 10, 30 * time.Second
 	// So many holders who have never been wrong are believed. On the word of fewer, a peer wastes one lookup in
 	// wasteGap, after a burst.
 	several, wasteGap, wasteBurst = 4, 80 * time.Second, 30
 	// The lookups of one watch are leastGap apart, and steadyGap once a burst is used up.
 	leastGap, steadyGap, burst = 200 * time.Millisecond, 5 * time.Second, 100
-	// maxHinters bounds the holders that one watch keeps track of.
+	// maxHinters bounds those that one watch keeps track of.
 	maxHinters = 256
 )
 
 type hints struct {
-	// pending are those that no lookup has yet been made for, one for each holder.
-	pending []hint
-	vain    map[keyspace.Point]int
-	// lookedAt is when the last settled lookup began, and lookingUntil the deadline of one that is under way.
+	hinters []*hinter
+	// lookedAt is when the last lookup began, and lookingUntil the deadline of one that is called for or under way.
 	lookedAt, lookingUntil time.Time
 	pace                   timer.Bucket
-	// onCredit says that the next lookup has been charged as wasted, until it brings news.
+	// onCredit says that this round has been charged as wasted, until it brings news.
 	onCredit bool
-	// due tells the callers of the pending hints, and expiry that a record on the page has expired.
-	due, expiry timer.Timer
+	// due tells the callers of the pending hints.
+	due timer.Timer
 }
 
-// A hint is a holder's word that it has a version which the watch has not seen.
-type hint struct {
-	holder  keyspace.Point
+// A hinter is a holder who has said that it has a version which the watch has not seen.
+type hinter struct {
+	holder keyspace.Point
+	// onPage says whether its hints are about owners on a page. An honest holder can be wrong about who belongs there,
+	// so it has a second record for those hints, and is still believed when an owner on the page changes or leaves.
+	onPage bool
+	// version is its last hint, which is pending until a lookup begins.
 	version record.Version
-	at      time.Time
+	pending bool
+	// vain counts its hints in a row that no lookup has borne out.
+	vain int
 }
 
 func (w *watch) takeHint(holder keyspace.Point, version record.Version) {
-	if w.knows(version) {
-		return
+	onPage := w.shows(version.Owner)
+	i := slices.IndexFunc(w.hinters, func(h *hinter) bool { return h.holder == holder && h.onPage == onPage })
+	if i < 0 {
+		w.hinters = append(w.hinters[max(len(w.hinters)+1-maxHinters, 0):], &hinter{holder: holder, onPage: onPage})
+		i = len(w.hinters) - 1
 	}
-	w.pending = slices.DeleteFunc(w.pending, func(h hint) bool { return h.holder == holder })
-	if len(w.pending) < maxHinters {
-		w.pending = append(w.pending, hint{holder, version, w.env.Now()})
+	if w.hinters[i].version == version && w.isLooking() {
+		return // A notice comes by two ways.
 	}
+	w.hinters[i].version, w.hinters[i].pending = version, true
 	w.schedule()
+}
+
+// isOld reports whether a notice of v comes too late to be news.
+func (w *watch) isOld(v record.Version) bool {
+	// A large key's page does not show a withdrawal. It only lacks the owner.
+	borneOut := func(h *hinter) bool { return h.version == v && !h.pending && h.vain == 0 }
+	return w.knows(v) || (!w.shows(v.Owner) && slices.ContainsFunc(w.hinters, borneOut))
 }
 
 // schedule sets the time at which the callers are told of the pending hints.
 func (w *watch) schedule() {
-	if len(w.pending) == 0 {
+	vain := len(penalties)
+	for _, h := range w.hinters {
+		if h.pending {
+			vain = min(vain, h.vain)
+		}
+	}
+	if vain == len(penalties) {
 		w.env.Stop(&w.due)
 		return
 	}
-	wait := penalties[len(penalties)-1]
-	for _, h := range w.pending {
-		wait = min(wait, penalties[w.vain[h.holder]])
-	}
-	if len(w.pending) >= many {
-		wait = min(wait, manyWait)
-	}
 	now := w.env.Now()
-	wait = max(wait, leastGap) - now.Sub(w.lookedAt)
+	wait := max(penalties[vain], leastGap) - now.Sub(w.lookedAt)
 	w.env.Reset(&w.due, max(wait, w.waitForCredit(), w.pace.Owed(now)-burst*steadyGap, w.lookingUntil.Sub(now), 0))
 }
 
-// doubtful reports whether the pending hints may all be lies, and have not been paid for as such.
+// doubtful reports whether the pending hints may all be lies.
 func (w *watch) doubtful() bool {
-	blameless := 0
-	for _, h := range w.pending {
-		if w.vain[h.holder] == 0 {
-			blameless++
+	blameless := map[keyspace.Point]bool{}
+	for _, h := range w.hinters {
+		if h.pending && h.vain == 0 {
+			blameless[h.holder] = true
 		}
 	}
-	return blameless < several && !w.onCredit
+	return len(blameless) < several
 }
 
 func (w *watch) waitForCredit() time.Duration {
@@ -101,39 +112,33 @@ func (w *watch) heed() {
 		w.schedule()
 		return
 	}
-	if w.doubtful() {
-		w.onCredit = true
+	w.tellCallers()
+	w.pace.Spend(w.env.Now(), steadyGap)
+	w.onCredit = w.doubtful()
+	if w.onCredit {
 		w.waste.Spend(w.env.Now(), wasteGap)
 	}
-	w.tellCallers()
 }
 
-func (w *watch) tellCallers() {
-	for _, hint := range slices.Clone(w.callers) {
-		(*hint)()
-	}
-}
-
-// weighHints settles the hints that a lookup, begun at the given time, has borne out or should have.
-func (w *watch) weighHints(began time.Time, news bool) {
-	if w.vain == nil || len(w.vain) >= maxHinters {
-		w.vain = map[keyspace.Point]int{}
-	}
-	if news && w.onCredit {
-		w.waste.Spend(w.env.Now(), -wasteGap)
-	}
-	w.lookedAt, w.onCredit = began, false
-	w.pace.Spend(w.env.Now(), steadyGap/time.Duration(2*len(w.callers)-1))
-	var later []hint
-	for _, h := range w.pending {
-		switch {
-		case w.knows(h.version):
-			delete(w.vain, h.holder)
-		case h.at.After(began):
-			later = append(later, h)
-		case !news: // The page of a large key changes with a withdrawal, and does not show it.
-			w.vain[h.holder] = min(w.vain[h.holder]+1, len(penalties)-1)
+// putHintsToTest counts the pending hints as vain, until the lookup that now begins has borne them out.
+func (w *watch) putHintsToTest() {
+	w.lookedAt = w.env.Now()
+	for _, h := range w.hinters {
+		if h.pending {
+			h.pending, h.vain = false, min(h.vain+1, len(penalties)-1)
 		}
 	}
-	w.pending = later
+}
+
+// weighHints clears the hinters whom a changed page has borne out.
+func (w *watch) weighHints() {
+	if w.onCredit {
+		w.onCredit = false
+		w.waste.Spend(w.env.Now(), -wasteGap)
+	}
+	for _, h := range w.hinters {
+		if w.knows(h.version) || (h.onPage && !w.shows(h.version.Owner)) {
+			h.pending, h.vain = false, 0
+		}
+	}
 }

@@ -7,34 +7,39 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// This file keeps a watch alive while its holders come and go. A probe asks two holders, drawn afresh each time,
-// for the versions on the page, and leaves tokens with them.
+// This file keeps a watch true whatever becomes of its notices. A probe asks two holders, drawn afresh each time, for
+// the versions on each page, and leaves tokens with them. A page stands if one confirms it and none disputes it.
+// Silence confirms nothing, so the callers look again if none of a few draws does.
 
 const (
 	// budget is the bytes a second, sent and received, that all of a peer's probes take together.
 	budget = 600
 	// A watch is first probed after firstProbe, and then twice as long each time up to probeGap, as the budget allows.
 	firstProbe, probeGap = 5 * time.Second, 40 * time.Second
-	// A probe that has reached no holder who has the page is repeated after about retryGap.
-	retryGap = 8 * time.Second
-	// pollCost is about the bytes of a lookup, which a peer without lists makes in place of a probe.
+	// draws is how many a page gets in one probe. With a fifth of the holders lying, all have a liar one time in 20.
+	draws = 3
+	// pollCost is about the bytes of a lookup, which is made in place of a probe where that could confirm nothing.
 	pollCost = 25_000
-	// While its holders say that they are busy, that goes on up to busyGap.
-	busyGap = 8 * probeGap
 )
 
 type probes struct {
 	probeDue timer.Timer
 	// gap is the time before the next probe, or 0 before the first lookup.
 	gap time.Duration
-	// busy says that the last holder who was heard had no time for the probe.
-	busy bool
 }
+
+// A verdict is what a holder says of a page. That of a draw is the highest of its holders'.
+type verdict uint8
+
+const (
+	unknown verdict = iota
+	confirmed
+	disputed
+)
 
 func (w *watch) startProbes() {
 	if w.gap == 0 {
@@ -68,41 +73,68 @@ func (ws *Watcher) probeInTurn() {
 	w := ws.unprobed[0]
 	ws.unprobed = slices.Delete(ws.unprobed, 0, 1)
 	ws.env.Reset(&ws.nextTurn, ws.ep.Gauge.Patience()) // By then most of its cost is known.
-	longest := probeGap
-	if w.busy {
-		longest = busyGap
-	}
-	w.gap = min(2*w.gap, longest)
-	ws.env.Reset(&w.probeDue, ws.env.Jitter(retryGap))
+	w.gap = min(2*w.gap, probeGap)
+	w.awaitProbe()
 	w.probe()
 }
 
-// probe draws the holders from our own list, or else has one lister draw them.
+// probe checks the pages that are shown. A caller who has been told to look, and has yet to, needs no reminder.
 func (w *watch) probe() {
+	w.forgetUnread()
+	for _, p := range slices.Clone(w.pages) {
+		w.check(p, draws)
+	}
+}
+
+// check has the callers look again unless one of so many draws confirms p.
+func (w *watch) check(p *page, left int) {
+	switch {
+	case !w.isShown(p) || !slices.Contains(w.pages, p):
+	case p.failed || left == 0:
+		w.tellCallers()
+	case p.unprovable || !w.canDraw():
+		w.charge(pollCost)
+		w.tellCallers()
+	default:
+		w.draw(func(holders []wire.Contact) {
+			w.askAll(holders, p, func(v verdict) {
+				if v != confirmed {
+					w.check(p, left-1)
+				}
+			})
+		})
+	}
+}
+
+func (w *watch) canDraw() bool {
+	point := w.key.Point(w.env.Network, 0)
+	return w.members.Knows(point) || len(w.table.Route(point).Listers) > 0
+}
+
+// draw takes holders from our own list, or else has one lister draw them. It calls drawn once, perhaps with none.
+func (w *watch) draw(drawn func([]wire.Contact)) {
 	point := w.key.Point(w.env.Network, 0)
 	if w.members.Knows(point) {
 		var holders []wire.Contact
 		for e := range w.members.Live(&w.members.Zone.Roster, point) {
-			if c, ok := w.members.Contact(e); ok && !w.table.Silent(e.Position) {
+			// Our own copy would confirm the page even if we were cut off.
+			if c, ok := w.members.Contact(e); ok && !w.table.Silent(e.Position) && c.Key != w.env.Self.Key {
 				holders = append(holders, c)
 			}
 			if len(holders) == wire.MaxWitnesses {
 				break
 			}
 		}
-		w.probeHolders(env.Draw(w.env.Rand, holders, wire.SampleSize))
+		drawn(env.Draw(w.env.Rand, holders, wire.SampleSize))
 		return
 	}
-	listers := w.table.Route(point).Listers
-	if len(listers) == 0 {
-		w.charge(pollCost)
-		w.tellCallers()
-	}
-	for _, lister := range env.Draw(w.env.Rand, listers, 1) {
+	for _, lister := range env.Draw(w.env.Rand, w.table.Route(point).Listers, 1) {
 		w.call(lister, &wire.Who{Position: point, Sample: true}, func(reply *wire.Packet) {
+			var holders []wire.Contact
 			if sample, ok := rpc.BodyOf[*wire.Sampled](reply); ok {
-				w.probeHolders(slices.DeleteFunc(sample.Contacts, w.isNoHolder))
+				holders = slices.DeleteFunc(sample.Contacts, w.isNoHolder)
 			}
+			drawn(holders)
 		})
 	}
 }
@@ -113,47 +145,79 @@ func (w *watch) isNoHolder(c wire.Contact) bool {
 	return far || !w.env.Rules.Allows(c.Addr) || !w.env.HasWorked(c.ID)
 }
 
-func (w *watch) probeHolders(holders []wire.Contact) {
+func (w *watch) askAll(holders []wire.Contact, p *page, judged func(verdict)) {
+	all, waiting := unknown, len(holders)
+	if waiting == 0 {
+		judged(unknown)
+	}
 	for _, holder := range holders {
-		get := &wire.Get{Point: w.key.Point(w.env.Network, 0), Short: true, Watch: w.tokenFor(holder.Position)}
-		get.Page = wire.Page{Limit: wire.MaxLimit, Salt: w.salt}
-		w.call(holder, get, func(reply *wire.Packet) {
-			answer, answered := reply.Body.(*wire.Answer)
-			w.busy = !answered
-			heard := w.busy || w.hasPage(answer)
-			if heard && w.probeDue.Running() {
-				w.awaitProbe()
-			}
-			if answered {
-				w.compare(holder, answer)
+		w.ask(holder, p, func(v verdict) {
+			all, waiting = max(all, v), waiting-1
+			if waiting == 0 {
+				judged(all)
 			}
 		})
 	}
 }
 
-// hasPage reports whether an answer can be that of an honest holder, as far as a withholder's is easily told from one.
-func (w *watch) hasPage(answer *wire.Answer) bool {
-	return answer.Replica && len(answer.Page)+len(answer.Others) >= min(w.live, 1)
-}
-
-// compare takes as a hint a live version that the watch lacks, or a dead one that ends a record which it has.
-func (w *watch) compare(holder wire.Contact, answer *wire.Answer) {
-	for _, v := range answer.Others {
-		if w.knows(record.Version{Owner: v.Owner}) {
-			w.takeHint(holder.Position, v)
+// ask gets a holder's verdict on p.
+func (w *watch) ask(holder wire.Contact, p *page, judged func(verdict)) {
+	get := &wire.Get{Page: p.Page, Short: true, Watch: w.tokenFor(holder.Position)}
+	w.get(holder, p, get, judged, func(a *wire.Answer) {
+		switch missing := p.missingFrom(a); {
+		case p.isLast() && a.More: // It has owners whom it does not name.
+			judged(disputed)
+		case len(missing) == 0:
+			judged(confirmed)
+		case a.Whole:
+			judged(unknown)
+		default:
+			w.askAbout(holder, p, missing, judged)
 		}
-	}
-	for _, v := range slices.Backward(answer.Page) {
-		w.takeHint(holder.Position, v)
-	}
+	})
 }
 
-// call makes a request at the budget's cost, and calls heard if there is a reply while the watch lasts.
+// askAbout names the owners who are not on a holder's own page. They may have withdrawn, or only have no place there.
+// Such a question pays for a whole datagram, so it is not the first.
+func (w *watch) askAbout(holder wire.Contact, p *page, missing versions, judged func(verdict)) {
+	w.get(holder, p, &wire.Get{Have: missing}, judged, func(a *wire.Answer) {
+		if a.Lacks == 0 {
+			judged(confirmed)
+		} else {
+			judged(unknown)
+		}
+	})
+}
+
+// get asks a holder, and calls sure with the answer if that can be relied on and does not dispute p, or else judged.
+func (w *watch) get(holder wire.Contact, p *page, get *wire.Get, judged func(verdict), sure func(*wire.Answer)) {
+	get.Point = w.key.Point(w.env.Network, 0)
+	w.call(holder, get, func(reply *wire.Packet) {
+		a, answered := rpc.BodyOf[*wire.Answer](reply)
+		if !answered {
+			judged(unknown)
+			return
+		}
+		switch v, disputes := p.disputedBy(a); {
+		case disputes:
+			if !w.knows(v) {
+				w.takeHint(holder.Position, v)
+			}
+			judged(disputed)
+		case !a.Replica || a.Unsure:
+			judged(unknown)
+		default:
+			sure(a)
+		}
+	})
+}
+
+// call makes a request at the budget's cost. If the watch lasts so long, it calls heard with the reply, or with nil.
 func (w *watch) call(to wire.Contact, request wire.Request, heard func(*wire.Packet)) {
 	job := &rpc.Job{Purpose: wire.ForLookup, Sending: w.charge}
 	w.ep.Call(job, to, request, rpc.ReplyWait, func(reply *wire.Packet) {
 		w.charge(int(job.Cost.Bytes) - job.Sent)
-		if reply != nil && !w.ended() {
+		if !w.ended() {
 			heard(reply)
 		}
 	})

@@ -30,6 +30,9 @@ const (
 
 // A Register keeps the tokens that watchers have left with a holder, and sends them back when their keys change.
 type Register struct {
+	// Answer, if set, returns what the holder says to a Get. A watcher then hears only of changes to its pages.
+	Answer func(*wire.Get) *wire.Answer
+
 	env  *env.Env
 	send func(*wire.Notice)
 
@@ -48,6 +51,7 @@ type token struct {
 	point   keyspace.Point
 	value   uint64
 	left    time.Time
+	interest
 	// index is its place in Register.all, and sent counts its notices.
 	index, sent int
 	// due is zero unless it is owed a notice of version.
@@ -71,6 +75,7 @@ func (r *Register) Take(q *rpc.Inquiry, get *wire.Get) {
 	watcher, others := q.From(), r.byPoint[get.Point]
 	if i := slices.IndexFunc(others, func(t *token) bool { return t.watcher == watcher }); i >= 0 {
 		others[i].value, others[i].left, others[i].sent = get.Watch, r.env.Now(), 0
+		r.noteInterest(others[i], get)
 		return
 	}
 	if r.held[watcher] == 0 && !r.env.HasWorked(watcher) {
@@ -87,6 +92,7 @@ func (r *Register) Take(q *rpc.Inquiry, get *wire.Get) {
 	t := &token{watcher: watcher, point: get.Point, value: get.Watch, left: r.env.Now(), index: len(r.all)}
 	r.all, r.byPoint[t.point] = append(r.all, t), append(r.byPoint[t.point], t)
 	r.held[watcher]++
+	r.noteInterest(t, get)
 	if old := r.all[r.env.Rand.IntN(len(r.all))]; r.env.Since(old.left) > lease {
 		r.drop(old)
 	}
@@ -127,7 +133,7 @@ func (r *Register) drop(t *token) {
 // Changed takes a version that the holder has just stored at point. All holders tell a key's watchers in the same
 // order, so that they come to look no faster than one holder tells them.
 func (r *Register) Changed(point keyspace.Point, version record.Version) {
-	tokens := r.byPoint[point]
+	tokens := slices.DeleteFunc(slices.Clone(r.byPoint[point]), func(t *token) bool { return !t.includes(version.Owner) })
 	turn := func(t *token) uint64 { return keyspace.Mix(uint64(t.watcher.Position) ^ version.Seq) }
 	slices.SortFunc(tokens, func(a, b *token) int { return cmp.Compare(turn(a), turn(b)) })
 	for i, t := range tokens {

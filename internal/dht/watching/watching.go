@@ -1,15 +1,16 @@
 // Package watching tells a reader when to look a key up again. docs/watching.md explains the design.
 //
-// A watcher's lookups leave a token with each holder, which the holder sends back in a notice when it takes a new
-// version. A notice only causes an ordinary lookup, so it needs no trust: a false one wastes that lookup, and one
-// honest holder's is enough. Between lookups the watcher probes a few holders at a time, at a fixed cost for all its
-// watches together. That leaves tokens with new holders, and shows the changes whose notices were lost.
+// A watch keeps the pages that its callers were given, and has them look again unless holders confirm those. For that
+// the watcher probes a few holders at a time, at a fixed cost for all its watches together.
+//
+// Notices only make that sooner. Lookups and probes leave a token with each holder, which the holder sends back in a
+// notice when the page changes. A notice only causes an ordinary lookup, so it needs no trust: a false one wastes that
+// lookup, and one honest holder's is enough.
 package watching
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -27,9 +28,6 @@ import (
 
 // MaxWatches is how many keys one peer may watch. With more, its probes would not keep up with the holders' churn.
 const MaxWatches = 4096
-
-// maxKnown is several pages, since those of a large key differ a little from lookup to lookup.
-const maxKnown = 5 * wire.MaxLimit
 
 // ErrTooMany refuses a watch beyond those.
 var ErrTooMany = fmt.Errorf("it watches %d keys already", MaxWatches)
@@ -59,10 +57,14 @@ type watch struct {
 	id, salt uint32
 	secret   uint64
 	callers  []*func()
-	// known has the newest version of each of the last maxKnown owners that its lookups have seen.
-	known []record.Version
-	// live is how many records the last page had.
-	live int
+	// round counts how often the callers have been told to look. Pages of earlier rounds are no longer shown.
+	round int
+	// reconciling says that this round began because the callers had been given different pages.
+	reconciling bool
+	// pages has the last outcome for each cursor.
+	pages []*page
+	// expiry tells the callers that a record on a page has expired.
+	expiry timer.Timer
 	hints
 	probes
 }
@@ -120,53 +122,107 @@ func (w *watch) ended() bool { return len(w.callers) == 0 }
 // Begin makes q a lookup for the watch of its key, if there is one. It returns what to call with the answer.
 func (ws *Watcher) Begin(q *query.Query) (looked func(query.Answer)) {
 	w := ws.byKey[q.Key]
-	if w == nil || !q.Watched || q.From.After > 0 {
+	if w == nil || !q.Watched {
 		return func(query.Answer) {}
 	}
-	began := ws.env.Now()
-	q.From.Salt, q.Token = w.salt, w.tokenFor
-	w.lookingUntil = began.Add(query.Deadline)
-	w.schedule() // Its caller may leave before it ends, and the others must still be told.
+	if q.From.After == 0 {
+		q.From.Salt = w.salt
+		w.putHintsToTest()
+	}
+	q.Token = w.tokenFor
+	w.awaitLookup()
+	from, round := q.From, w.round
 	return func(a query.Answer) {
-		w.lookingUntil = time.Time{}
-		settled := a.Err == nil || errors.Is(a.Err, query.ErrNotFound)
-		if settled && !w.ended() {
-			w.looked(began, a)
+		if !w.ended() {
+			w.looked(pageOf(from, round, a))
 		}
 	}
 }
 
-// looked takes the answer of a lookup that has settled.
-func (w *watch) looked(began time.Time, a query.Answer) {
-	news := w.learn(slices.Concat(a.Dead, a.Records))
-	w.live = len(a.Records)
-	w.weighHints(began, news)
-	if news && len(w.callers) > 1 {
-		w.tellCallers() // The others' lookups may have come just too soon, and no hint will now be news.
+// awaitLookup holds back hints until a lookup has ended, or should have: its caller may leave before that.
+func (w *watch) awaitLookup() {
+	w.lookingUntil = w.env.Now().Add(query.Deadline)
+	w.schedule()
+}
+
+func (w *watch) isLooking() bool { return w.env.Now().Before(w.lookingUntil) }
+
+// forgetUnread drops the pages that the callers have had no need to read again.
+func (w *watch) forgetUnread() {
+	if !w.isLooking() {
+		w.pages = slices.DeleteFunc(w.pages, func(p *page) bool { return !w.isShown(p) })
+	}
+}
+
+// tellCallers has them all look again.
+func (w *watch) tellCallers() {
+	w.forgetUnread()
+	w.round++
+	w.reconciling, w.onCredit = false, false
+	w.env.Stop(&w.expiry)
+	w.awaitLookup()
+	for _, hint := range slices.Clone(w.callers) {
+		(*hint)()
+	}
+}
+
+// looked takes the outcome of a lookup.
+func (w *watch) looked(p *page) {
+	last := &page{round: -1, failed: true}
+	if i := slices.IndexFunc(w.pages, func(had *page) bool { return had.After == p.After }); i >= 0 {
+		last = w.pages[i]
+	}
+	if last.round > p.round {
+		return // Its caller has been told to look again.
+	}
+	w.pages = append(slices.DeleteFunc(w.pages, func(had *page) bool { return had == last }), p)
+	w.lookingUntil = time.Time{}
+	if !p.failed && !p.same(last) {
+		w.weighHints()
 	}
 	w.schedule()
-	w.env.Stop(&w.expiry)
-	if len(a.Records) > 0 {
-		first := slices.MinFunc(a.Records, func(a, b record.Record) int { return a.Expires().Compare(b.Expires()) })
-		w.env.Reset(&w.expiry, max(first.Expires().Sub(w.env.Now()), leastGap))
-	}
+	w.awaitExpiry()
 	w.startProbes()
-}
-
-// learn takes the versions that a lookup has seen, and reports whether any was news.
-func (w *watch) learn(seen []record.Record) (news bool) {
-	for _, r := range seen[max(len(seen)-maxKnown, 0):] {
-		v := r.Version()
-		news = news || !w.knows(v)
-		w.known = append(slices.DeleteFunc(w.known, func(had record.Version) bool { return had.Owner == v.Owner }), v)
+	if w.isShown(last) && len(w.callers) > 1 {
+		w.reconcile(last, p)
 	}
-	w.known = slices.Delete(w.known, 0, max(len(w.known)-maxKnown, 0))
-	return news
 }
 
-// knows reports whether a lookup has seen v, or a newer version of its owner's.
+// reconcile is for a page that takes the place of one which another caller may still show. If they differ, all look
+// again. That is done at once only once in a row, since the pages of a large key may differ at every lookup.
+func (w *watch) reconcile(last, p *page) {
+	switch {
+	case p.same(last):
+		p.unprovable = p.unprovable || last.unprovable
+	case w.reconciling:
+		p.unprovable = true
+	default:
+		w.tellCallers()
+		w.reconciling = true
+	}
+}
+
+func (w *watch) awaitExpiry() {
+	w.env.Stop(&w.expiry)
+	for _, p := range w.pages {
+		left := max(p.expires.Sub(w.env.Now()), leastGap)
+		sooner := !w.expiry.Running() || left < w.env.Left(&w.expiry)
+		if w.isShown(p) && len(p.live) > 0 && sooner {
+			w.env.Reset(&w.expiry, left)
+		}
+	}
+}
+
+func (w *watch) isShown(p *page) bool { return p.round == w.round }
+
+// knows reports whether the last lookups have seen v, or a newer version of its owner's.
 func (w *watch) knows(v record.Version) bool {
-	return slices.ContainsFunc(w.known, func(had record.Version) bool { return had.Owner == v.Owner && had.Seq >= v.Seq })
+	return slices.ContainsFunc(w.pages, func(p *page) bool { return p.knows(v) })
+}
+
+// shows reports whether the last lookups have returned a record of owner's.
+func (w *watch) shows(owner record.Tag) bool {
+	return slices.ContainsFunc(w.pages, func(p *page) bool { return p.live.have(owner) })
 }
 
 // tokenFor returns the token to leave with a holder. Each has its own, so that none can speak for another.
@@ -180,7 +236,7 @@ func (w *watch) tokenFor(holder keyspace.Point) uint64 {
 
 // Noticed takes a notice that has reached this peer.
 func (ws *Watcher) Noticed(m *wire.Notice) {
-	if w := ws.byID[uint32(m.Token>>32)]; w != nil && w.tokenFor(m.Holder) == m.Token {
+	if w := ws.byID[uint32(m.Token>>32)]; w != nil && w.tokenFor(m.Holder) == m.Token && !w.isOld(m.Version) {
 		w.takeHint(m.Holder, m.Version)
 	}
 }

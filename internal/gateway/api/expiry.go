@@ -1,8 +1,10 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -44,12 +46,13 @@ func (c *Client) learnTime(response *http.Response, sent time.Time) {
 // now returns the time by the node's clock.
 func (c *Client) now() time.Time { return time.Now().Add(time.Duration(c.nodeAhead.Load())) }
 
-// dropExpired is for a line that may have waited long in a socket, behind a slow reader.
-func (l *Lookup) dropExpired(now time.Time) {
-	answer := Answer{Records: l.Records, Next: l.Next}
-	_, err := answer.dropExpired(now)
-	l.Records = answer.Records
-	if err != nil {
-		l.Status, l.Detail = http.StatusGatewayTimeout, err.Error()
+// refresh is for a line that may have waited long in a socket, behind a slow reader. If a record has expired meanwhile,
+// its owner may have renewed it, so the key is looked up again.
+func (c *Client) refresh(ctx context.Context, l *Lookup, q Query) {
+	now := c.now()
+	if !slices.ContainsFunc(l.Records, func(r Record) bool { return !r.Expires.After(now) }) {
+		return
 	}
+	answer, err := c.lookUp(ctx, q.request("/v1/providers/"+url.PathEscape(l.Key)))
+	l.settle(answer.Records, answer.Next, err)
 }

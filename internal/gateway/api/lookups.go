@@ -93,19 +93,22 @@ func readLookups(w http.ResponseWriter, r *http.Request) (texts []string, list [
 }
 
 func lookupFrom(key string, l lanternway.Lookup) Lookup {
-	line := Lookup{
-		Key: key, Index: l.Index, Status: http.StatusOK, Records: []Record{},
-		Report: Report{Traffic(l.Cost), l.Attacked, each(l.Steps, stepFrom)},
-	}
-	switch {
-	case l.Err == nil:
-		line.Records, line.Next = each(l.Records, recordFrom), l.Next
-	case errors.Is(l.Err, lanternway.ErrNotFound):
-		line.Status = http.StatusNotFound
-	default:
-		line.Status, line.Detail = http.StatusGatewayTimeout, l.Err.Error()
-	}
+	line := Lookup{Key: key, Index: l.Index, Report: Report{Traffic(l.Cost), l.Attacked, each(l.Steps, stepFrom)}}
+	line.settle(each(l.Records, recordFrom), l.Next, l.Err)
 	return line
+}
+
+// settle gives l the outcome of its lookup.
+func (l *Lookup) settle(records []Record, next string, err error) {
+	l.Status, l.Records, l.Next = http.StatusOK, []Record{}, ""
+	switch {
+	case err == nil:
+		l.Records, l.Next = records, next
+	case errors.Is(err, lanternway.ErrNotFound):
+		l.Status = http.StatusNotFound
+	default:
+		l.Status, l.Detail = http.StatusGatewayTimeout, err.Error()
+	}
 }
 
 // FindAll looks up at most MaxLookups keys, and calls settled with each outcome as it comes. The node waits while
@@ -132,7 +135,7 @@ func (c *Client) FindAll(ctx context.Context, keys []string, q Query, settled fu
 				return errors.New("some other program answers")
 			}
 			silence.Stop()
-			l.dropExpired(c.now())
+			c.refresh(ctx, &l, q)
 			settled(l)
 			silence.Reset(lineWait)
 		}
