@@ -21,6 +21,9 @@ var defaultPorts = map[string]string{"http": "80", "https": "443"}
 // https://example.org/a/b becomes /dns/example.org/tcp/443/tls/http/http-path/a%2Fb, and [URLOf] turns that back.
 // A multiaddr has no place for a URL's query, fragment or password, so those are refused.
 func ParseAddress(s string) (multiaddr.Multiaddr, error) {
+	if len(s) > maxWord {
+		return nil, invalid(errors.New("an address is too long: it may have 255 bytes in a record"))
+	}
 	s = usertext.Clean(s)
 	if scheme, _, _ := strings.Cut(s, "://"); defaultPorts[strings.ToLower(scheme)] != "" {
 		a, err := addressOfURL(s)
@@ -59,11 +62,20 @@ func addressOfURL(text string) (multiaddr.Multiaddr, error) {
 		address += "/tls"
 	}
 	address += "/http"
-	if path := strings.TrimPrefix(u.EscapedPath(), "/"); path != "" {
+	if path := strings.TrimPrefix(escapedPath(u), "/"); path != "" {
 		address += "/http-path/" + url.QueryEscape(path)
 	}
 	return multiaddr.NewMultiaddr(address)
 }
+
+// escapedPath keeps the escapes that u was written with, since a server may tell %2F from a slash.
+// [url.URL.EscapedPath] drops them all if any other character has yet to be escaped.
+func escapedPath(u *url.URL) string {
+	return unescaped.ReplaceAllStringFunc(cmp.Or(u.RawPath, u.EscapedPath()), url.PathEscape)
+}
+
+// unescaped matches what a path cannot have by RFC 3986, apart from the brackets that browsers leave.
+var unescaped = regexp.MustCompile(`[^\w.~!$&'()*+,;=:@/%\[\]-]+`)
 
 var webAddress = regexp.MustCompile(
 	`^/(?:ip4|ip6|dns[46]?)/([\w.:-]+)/tcp/(\d+)/(http|https|tls/http)(?:/http-path/([^/]+))?$`)
@@ -85,5 +97,6 @@ func URLOf(a multiaddr.Multiaddr) string {
 	if err != nil || strings.ContainsAny(path, "?#") {
 		return ""
 	}
+	u.RawPath = escapedPath(u)
 	return u.String()
 }

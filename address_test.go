@@ -33,6 +33,31 @@ func TestAURLIsAnAddress(t *testing.T) {
 	}
 }
 
+func TestAURLKeepsItsEscapesBesideWhatIsNotEscaped(t *testing.T) {
+	for text, want := range map[string]string{
+		"https://example.org/café/films%2Fa.mkv":   "https://example.org/caf%C3%A9/films%2Fa.mkv",
+		"https://example.org/my books/C%2B%2B.pdf": "https://example.org/my%20books/C%2B%2B.pdf",
+	} {
+		if a, err := ParseAddress(text); err != nil || URLOf(a) != want {
+			t.Errorf("%s is %v (%v)", text, a, err)
+		}
+	}
+}
+
+func FuzzParseAddress(f *testing.F) {
+	f.Add("https://example.org:8443/café/a%2Fb c")
+	f.Add("/ip4/192.0.2.7/tcp/80/http/http-path/a%2F")
+	f.Fuzz(func(t *testing.T, text string) {
+		a, err := ParseAddress(text)
+		if err != nil || !strings.HasPrefix(text, "http") {
+			return
+		}
+		if again, err := addressOfURL(URLOf(a)); err != nil || !again.Equal(a) {
+			t.Errorf("%q is %v, which is shown as %q (%v)", text, a, URLOf(a), err)
+		}
+	})
+}
+
 func TestAStrangersAddressIsNoURLOfAnotherHost(t *testing.T) {
 	for _, text := range []string{
 		"/ip4/192.0.2.7/tcp/6881", "/dns/good.example@evil.example/tcp/443/https", "/dns/a.example/tcp/443/https/http-path/x%0Ay",

@@ -27,6 +27,10 @@ type Content struct {
 // maxContentKeys bounds the lookups and publishes that one link can ask for.
 const maxContentKeys = 8
 
+// maxLink is room for a magnet link with hundreds of trackers. maxWord is room for the longest CID or address in any
+// base. Base 58 takes time with the square of its length, so nothing longer is decoded.
+const maxLink, maxWord = 1 << 20, 2048
+
 // ParseContent reads a name for some content, as it comes out of a browser, a mail or another program:
 //
 //   - a SHA-256 or SHA-1 hash in hex, which may be in groups, or follow a label such as sha256: or urn:btih:
@@ -38,6 +42,9 @@ const maxContentKeys = 8
 func ParseContent(s string) (c Content, err error) {
 	if key, ok := hexKey(s); ok {
 		return Content{Keys: []Key{key}}, nil
+	}
+	if len(s) > maxLink {
+		return Content{}, invalid(fmt.Errorf("a key or a link may have %d bytes at most", maxLink))
 	}
 	text := undoEscapes(usertext.Clean(s))
 	switch scheme, rest, _ := strings.Cut(text, ":"); strings.ToLower(scheme) {
@@ -72,6 +79,9 @@ var (
 	// hexGroups are digits in groups, as certutil, OpenSSL and some BitTorrent clients show them.
 	hexGroups = regexp.MustCompile(`^(?:[[:xdigit:]]{2}){1,4}(?:[ :\x{a0}](?:[[:xdigit:]]{2}){1,4})+$`)
 	allHex    = regexp.MustCompile(`^[[:xdigit:]]+$`)
+	// secondLink is another link or hash after a magnet link, which would pass for a part of its name or its tracker.
+	secondLink = regexp.MustCompile(
+		`(?i)magnet:/*\?|[^:\s]\s+(ipfs://|\S*/ipfs/)?([[:xdigit:]]{40}|[[:xdigit:]]{64}|Qm\w{44}|baf\w{50,})(\s|$)`)
 	// topicName is xt, or xt.1 and so on where a link has several.
 	topicName = regexp.MustCompile(`^xt(\.\d+)?$`)
 )
@@ -117,7 +127,7 @@ func parseWord(word string) (Key, error) {
 	if key, ok := hexKey(word); ok {
 		return key, nil
 	}
-	if c, err := cid.Decode(word); err == nil {
+	if c, err := decodeCID(word); err == nil {
 		return keyOfMultihash(c.Hash())
 	}
 	// Some MD5 sums would pass for base32.
@@ -131,6 +141,13 @@ func parseWord(word string) (Key, error) {
 		return Key{}, fmt.Errorf("%w: it has been shortened for display", errNoKey)
 	}
 	return Key{}, errNoKey
+}
+
+func decodeCID(text string) (cid.Cid, error) {
+	if len(text) > maxWord {
+		return cid.Undef, errNoKey
+	}
+	return cid.Decode(text)
 }
 
 func hexKey(digits string) (Key, bool) {
@@ -173,8 +190,12 @@ func parseInfoHash(kind, text string) (Key, error) {
 // parseMagnet reads what follows "magnet:". It splits the query itself, since [url.ParseQuery] drops every
 // parameter with a semicolon or a bare percent sign, and names have both.
 func parseMagnet(link string) (c Content, err error) {
+	link = joinLines(link)
+	if secondLink.MatchString(link) {
+		return c, errors.New("that is a list of several links or hashes; give them one at a time")
+	}
 	var version2 []Key
-	for parameter := range strings.SplitSeq(strings.TrimLeft(joinLines(link), "/? "), "&") {
+	for parameter := range strings.SplitSeq(strings.TrimLeft(link, "/? "), "&") {
 		name, value, _ := strings.Cut(parameter, "=")
 		name, value = strings.ToLower(strings.TrimSpace(name)), unescape(value)
 		if name == "dn" && c.Name == "" {
@@ -251,7 +272,7 @@ func isNamespace(s string) bool { return strings.EqualFold(s, "ipfs") || strings
 func parseIPFSPath(path string) (Key, error) {
 	namespace, rest, _ := strings.Cut(path, "/")
 	root, within, _ := strings.Cut(rest, "/")
-	c, err := cid.Decode(root)
+	c, err := decodeCID(root)
 	switch {
 	case strings.EqualFold(namespace, "ipns"):
 		return Key{}, errors.New(`an IPNS name is not a hash; "ipfs resolve" gives the CID that it stands for`)

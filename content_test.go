@@ -124,3 +124,13 @@ func TestAHybridTorrentIsFoundUnderEitherHash(t *testing.T) {
 		}
 	}
 }
+
+func TestSeveralLinksAreNotTakenForOne(t *testing.T) {
+	const hash = "c12fe1c06bba254a9dc9f519b335aa7c1367a88a"
+	const link = "magnet:?xt=urn:btih:" + hash + "&dn=A film"
+	for _, text := range []string{link + link, link + " " + link, link + "\n" + link, link + " " + hash} {
+		if c, err := ParseContent(text); err == nil || !strings.Contains(err.Error(), "several") {
+			t.Errorf("%q is %v (%v)", text, c, err)
+		}
+	}
+}

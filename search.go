@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -28,13 +29,19 @@ func matcherOf(search string) func(shelfMark) bool {
 	}
 }
 
-// folded returns text in lower case, and without the accents of European scripts.
+// plainLetters is for those that Unicode does not take apart into a letter and an accent.
+var plainLetters = strings.NewReplacer("ı", "i", "ł", "l", "ø", "o", "đ", "d", "ħ", "h", "ŧ", "t")
+
+// folded returns text without its case, and without the accents of European scripts.
 func folded(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII }) {
+		return strings.ToLower(text) // A search goes through every name.
+	}
 	const firstAccent, lastAccent = 0x300, 0x36f
-	return strings.Map(func(r rune) rune {
+	return plainLetters.Replace(strings.Map(func(r rune) rune {
 		if firstAccent <= r && r <= lastAccent {
 			return -1
 		}
-		return unicode.ToLower(r)
-	}, norm.NFD.String(text))
+		return r
+	}, norm.NFD.String(cases.Fold().String(text))))
 }

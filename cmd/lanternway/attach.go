@@ -298,24 +298,24 @@ func trackerAt(ctx context.Context, url string) (peer string, answers bool) {
 
 func printAttached(r torrent.Result, announceURL string, undone bool) {
 	if undone {
-		fmt.Printf("Took the tracker off %s.\n", count(r.Changed, "torrent"))
+		results.printf("Took the tracker off %s.\n", count(r.Changed, "torrent"))
 	} else {
-		fmt.Printf("Added %s to %s; %d had it already.\n",
+		results.printf("Added %s to %s; %d had it already.\n",
 			withoutSecrets(announceURL), count(r.Changed, "torrent"), r.Unchanged)
 	}
 	if r.Replaced >= announcesAtOnce {
-		fmt.Println("Restart the client, or it may spend some minutes more on announces to the tracker's old address.")
+		results.println("Restart the client, or it may spend some minutes more on announces to the tracker's old address.")
 	}
 	if r.Private > 0 {
-		fmt.Printf("Left alone %s.\n", count(r.Private, "private torrent"))
+		results.printf("Left alone %s.\n", count(r.Private, "private torrent"))
 	}
 	if r.Cleared > 0 {
-		fmt.Printf("Took the tracker off %s that had got it before that was known.\n", count(r.Cleared, "private torrent"))
+		results.printf("Took the tracker off %s that had got it before that was known.\n", count(r.Cleared, "private torrent"))
 	}
 	if r.Waiting > 0 {
-		fmt.Printf("Run this again for %s when the metadata has come. Until then it may be private, and is not published as a seed.\n", count(r.Waiting, "magnet link"))
+		results.printf("Run this again for %s when the metadata has come. Until then it may be private, and is not published as a seed.\n", count(r.Waiting, "magnet link"))
 	}
 	if r.Unread > 0 {
-		fmt.Printf("Left alone %s, until the metadata says whether it is private.\n", count(r.Unread, "magnet link"))
+		results.printf("Left alone %s, until the metadata says whether it is private.\n", count(r.Unread, "magnet link"))
 	}
 }

@@ -123,8 +123,9 @@ func (b *batch) entrust(ctx context.Context, items []item, patient bool) error {
 	if err != nil {
 		return err
 	}
-	if !order.Withdraw {
-		b.name(ctx, items...)
+	_, err = persist(true, func() (api.Progress, error) { return api.Progress{}, b.name(ctx, items...) })
+	if err != nil {
+		b.fail(err)
 	}
 	b.left += len(items)
 	b.waiting = append(b.waiting, b.take(items, progress))

@@ -26,7 +26,7 @@ owner. PEERKEY is what "lanternway find" shows first. With none, list the blocke
 		blocked, err := c.Blocked(cmd.Context())
 		return c.print(blocked, err, func() {
 			for _, owner := range blocked.Peers {
-				fmt.Println(owner)
+				results.println(owner)
 			}
 		})
 	}
@@ -58,7 +58,7 @@ func (c *client) setBlocked(ctx context.Context, args []string, blocked bool) (e
 	}
 	for _, owner := range owners {
 		reply, err := c.SetBlocked(ctx, owner, blocked)
-		if err := c.print(reply, err, func() { fmt.Println(did, owner) }); err != nil {
+		if err := c.print(reply, err, func() { results.println(did, owner) }); err != nil {
 			return err
 		}
 	}

@@ -47,7 +47,9 @@ func (c *client) print(reply any, err error, words func()) error {
 		return err
 	}
 	if c.json {
-		return cmp.Or(json.NewEncoder(os.Stdout).Encode(reply), err)
+		line, unwritable := json.Marshal(reply)
+		results.printf("%s\n", line)
+		return cmp.Or(unwritable, err)
 	}
 	if err == nil {
 		words()

@@ -54,16 +54,16 @@ often, give "any" as the address.`,
 
 func printPrograms(programs []egress.Program) {
 	if len(programs) == 0 {
-		fmt.Println("No program has asked to be published.")
+		results.println("No program has asked to be published.")
 	}
 	for _, p := range programs {
-		fmt.Printf("%s: %s, %s", printable(p.Name), count(p.Keys, "key"), p.Standing)
+		results.printf("%s: %s, %s", printable(p.Name), count(p.Keys, "key"), p.Standing)
 		if p.Confirmed {
-			fmt.Print(" on your word")
+			results.printf(" on your word")
 		}
-		fmt.Println()
+		results.println()
 		if p.Standing == egress.Withheld {
-			fmt.Printf("  %s.\n  To publish, %s.\n", printable(p.Reason), p.Fix)
+			results.printf("  %s.\n  To publish, %s.\n", printable(p.Reason), p.Fix)
 		}
 	}
 }

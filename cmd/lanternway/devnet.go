@@ -54,22 +54,22 @@ func runDevnet(ctx context.Context, dir string, nodes int) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Starting %s in %s\n", count(nodes, "node"), dir)
+	results.printf("Starting %s in %s\n", count(nodes, "node"), dir)
 	began := time.Now()
 	d, err := devnet.Start(ctx, program, dir, nodes)
 	if err != nil {
 		return err
 	}
 	defer d.Close()
-	fmt.Printf("All are up after %.1f s. %s lists them.\n\n", time.Since(began).Seconds(), devnet.ListName)
+	results.printf("All are up after %.1f s. %s lists them.\n\n", time.Since(began).Seconds(), devnet.ListName)
 
 	// Scripts may be at the nodes already, so a sample that fails ends nothing.
 	if nodes < record.Quorum {
-		fmt.Printf("Nothing can be saved here: that takes %d nodes.\n", record.Quorum)
+		results.printf("Nothing can be saved here: that takes %d nodes.\n", record.Quorum)
 	} else if err := tour(ctx, d.Nodes); err != nil && ctx.Err() == nil {
 		complain(fmt.Errorf("the sample failed: %w", err))
 	}
-	fmt.Println("Press Ctrl-C to stop.")
+	results.println("Press Ctrl-C to stop.")
 	<-ctx.Done()
 	return nil
 }
@@ -82,19 +82,19 @@ func tour(ctx context.Context, nodes []devnet.Node) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Node 1 saved a sample, with %s:\n  %v\n", count(len(saved.Receipts), "signed receipt"), key)
+	results.printf("Node 1 saved a sample, with %s:\n  %v\n", count(len(saved.Receipts), "signed receipt"), key)
 
 	answer, err := api.NewClient(last.API).Find(ctx, key, api.Query{})
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Node %d found who has it:\n  %s\n", len(nodes), recordLine(answer.Records[0]))
+	results.printf("Node %d found who has it:\n  %s\n", len(nodes), recordLine(answer.Records[0]))
 
 	command, file := os.Args[0], "FILE"
 	if underGoRun() {
 		command, file = "go run ./cmd/lanternway", "README.md"
 	}
-	fmt.Printf(`
+	results.printf(`
 Try these in another terminal:
   export %[1]s=%[2]s
   %[3]s provide %[4]s

@@ -114,12 +114,12 @@ func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
 		q.Online = checksWhoIsOnline(cmd)
 		if *early {
 			q.Early = func(r api.Early) {
-				_ = c.print(r, nil, func() { fmt.Println(recordLine(r.Record), " (early)") })
+				_ = c.print(r, nil, func() { results.println(recordLine(r.Record), " (early)") })
 			}
 		}
 		answer, err := find(cmd.Context(), c.Client, key, *q)
 		if len(answer.Steps) > 0 && !c.json {
-			explain(os.Stdout, answer.Report)
+			explain(&results, answer.Report)
 		}
 		if answer.Attacked {
 			warnOfAttack(key)
@@ -134,7 +134,7 @@ func lookupCommand[Key any](cmd *cobra.Command, parse func(string) (Key, error),
 
 func printAnswer(answer api.Answer) {
 	for _, r := range answer.Records {
-		fmt.Println(recordLine(r))
+		results.println(recordLine(r))
 	}
 	explainObstacles(answer.Records)
 	if answer.Next != "" {

@@ -46,6 +46,8 @@ type search struct {
 	// outcomes counts the items by the exit code that each would have alone.
 	outcomes map[int]int
 	gravest  error
+	// partial counts the answers that have a cursor.
+	partial int
 	// answered counts the lookups that have ended since began.
 	answered int64
 	began    time.Time
@@ -56,7 +58,7 @@ type search struct {
 func (c *client) findAll(ctx context.Context, args []string, q api.Query, resume string) (err error) {
 	s := &search{client: c, query: q, outcomes: map[int]int{}, began: time.Now(), bar: newListProgress()}
 	if resume != "" {
-		s.log, err = openLogbook(resume)
+		s.log, err = openLogbook(resume, cmp.Or(q.Limit, lanternway.DefaultLimit))
 		if err != nil {
 			return err
 		}
@@ -81,6 +83,9 @@ func (c *client) findAll(ctx context.Context, args []string, q api.Query, resume
 	if err != nil {
 		return s.print(nil, err, nil)
 	}
+	if s.partial > 0 && !s.json {
+		fmt.Fprintf(os.Stderr, "lanternway: note: there may be more providers of %s\n", count(s.partial, "key"))
+	}
 	fmt.Fprintf(os.Stderr, "%d found, %d not found, %d timed out\n",
 		s.outcomes[0], s.outcomes[exitNotFound], s.outcomes[exitFailed])
 	return s.gravest
@@ -97,7 +102,7 @@ func (s *search) keysOf(ctx context.Context, items iter.Seq[item]) <-chan item {
 				s.show(o.err, func() { complain(o.err) })
 				continue
 			}
-			if settled, failure := s.log.outcome(o.key); settled {
+			if settled, failure := s.log.outcome(o.keys()); settled {
 				s.show(failure, func() {})
 				continue
 			}
@@ -193,13 +198,15 @@ type foundLine struct {
 	api.Lookup
 	// Index hides the API's, which is the place in a part of the list.
 	Index *int `json:"index,omitempty"`
+	// Others are its further keys, such as a hybrid torrent's second.
+	Others []lanternway.Key `json:"others,omitempty"`
 	// What is the argument or the path, if that is not the key.
 	What string `json:"what,omitempty"`
 }
 
 func (s *search) report(it item, l api.Lookup) (err error) {
 	l.SecondsLeft = 0 // That is for one part.
-	line := foundLine{Lookup: l}
+	line := foundLine{Lookup: l, Others: it.others}
 	line.Key = cmp.Or(it.standsFor, it.key).String()
 	var suffix string
 	if it.what != line.Key {
@@ -220,14 +227,19 @@ func (s *search) report(it item, l api.Lookup) (err error) {
 		}
 		_ = s.print(line, nil, func() {
 			for _, r := range l.Records {
-				fmt.Printf("%s  %s%s\n", line.Key, recordLine(r), suffix)
+				results.printf("%s  %s%s\n", line.Key, recordLine(r), suffix)
 			}
 			if failure != nil {
-				fmt.Printf("%s  %v%s\n", line.Key, failure, suffix)
+				results.printf("%s  %v%s\n", line.Key, failure, suffix)
 			}
 		})
 		s.answered++
-		err = s.log.add(line)
+		if l.Next != "" {
+			s.partial++
+		}
+		if err = results.err(); err == nil { // Otherwise the next run must print it.
+			err = s.log.add(line)
+		}
 		s.showProgress()
 	})
 	return err

@@ -30,7 +30,7 @@ long as one of those members or a bootstrap peer is up.`,
 			err = hintedError{err, `if others can reach this machine, say where, as in "lanternway invite --host first.example.org"; if not, see "lanternway status"`}
 		}
 		return c.print(invitation, err, func() {
-			fmt.Println(invitation.Link)
+			results.println(invitation.Link)
 			if len(invitation.Peers) == 0 {
 				fmt.Fprintln(os.Stderr, "lanternway: warning: no member has answered, so the link names only the network's bootstrap peers")
 			} else if status, err := c.Status(cmd.Context()); err == nil && status.Role == lanternway.Joining && !founds(status.Peer, invitation.Link) {

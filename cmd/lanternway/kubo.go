@@ -91,13 +91,13 @@ func (c *client) attachKubo(ctx context.Context, k kubo, isRelay bool) error {
 		relays, _ := reply.Settings[ipfs.RelaysSetting].([]any)
 		switch {
 		case isRelay:
-			fmt.Println("Kubo has this node as its router, and is a relay for the members.")
+			results.println("Kubo has this node as its router, and is a relay for the members.")
 		case len(relays) == 0:
-			fmt.Println("Kubo has this node as its router. No member's relay was found, and most homes need none.")
+			results.println("Kubo has this node as its router. No member's relay was found, and most homes need none.")
 		default:
-			fmt.Printf("Kubo has this node as its router, and %s.\n", count(len(relays), "relay"))
+			results.printf("Kubo has this node as its router, and %s.\n", count(len(relays), "relay"))
 		}
-		fmt.Println(`Start it with "ipfs daemon", or restart it if it is running.`)
+		results.println(`Start it with "ipfs daemon", or restart it if it is running.`)
 	})
 }
 
@@ -126,11 +126,11 @@ func (c *client) detachKubo(ctx context.Context, k kubo) error {
 		err = os.RemoveAll(changesPath(config))
 	}
 	return c.print(reply, err, func() {
-		fmt.Println("Kubo has its own settings back, and stops using this node when you restart it.")
+		results.println("Kubo has its own settings back, and stops using this node when you restart it.")
 		if was, changed := reply.Settings[autoConfSetting]; changed && was != false {
-			fmt.Println("It will then announce what it has to the public IPFS network, as it did before.")
+			results.println("It will then announce what it has to the public IPFS network, as it did before.")
 		} else {
-			fmt.Println(`To join the public IPFS network, first run "ipfs config profile apply autoconf-on".`)
+			results.println(`To join the public IPFS network, first run "ipfs config profile apply autoconf-on".`)
 		}
 	})
 }

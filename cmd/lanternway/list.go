@@ -35,7 +35,7 @@ is saved, and the name that it was provided or attached under.`,
 
 func printLibrary(page api.Published) {
 	for _, p := range page.Publications {
-		fmt.Println(strings.TrimSpace(fmt.Sprintf("%-64v  %-7s  %s", p.Key, savedOrNot(p.Saved), printable(p.Name))))
+		results.println(strings.TrimSpace(fmt.Sprintf("%-64v  %-7s  %s", p.Key, savedOrNot(p.Saved), printable(p.Name))))
 	}
 	if page.Next == "" {
 		fmt.Fprintln(os.Stderr, count(page.Total, "key"))

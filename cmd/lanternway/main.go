@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ import (
 const (
 	exitNotFound = 1
 	exitBadInput = 2
-	exitFailed   = 3 // timed out or not saved
+	exitFailed   = 3 // timed out, not saved, or the results could not be written
 	exitNoNode   = 4
 )
 
@@ -46,7 +47,8 @@ Exit codes: 0 done, 1 not found, 2 bad usage or input, 3 timed out or not saved,
 	root.SetFlagErrorFunc(usageError)
 	addVersionFlag(root)
 
-	if err := root.Execute(); err != nil {
+	failure := root.Execute()
+	if err := cmp.Or(results.err(), failure); err != nil {
 		if _, told := errors.AsType[toldError](err); !told {
 			complain(err)
 		}
@@ -62,7 +64,7 @@ func addVersionFlag(root *cobra.Command) {
 		if !*asked {
 			return cmd.Help()
 		}
-		fmt.Printf("lanternway %s (%s, %s/%s)\n", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		results.printf("lanternway %s (%s, %s/%s)\n", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		return nil
 	}
 }
@@ -73,6 +75,8 @@ func exitCode(err error) int {
 	switch {
 	case errors.Is(err, api.ErrNoNode):
 		return exitNoNode
+	case errors.Is(err, lanternway.ErrTimedOut), errors.Is(err, errOutput):
+		return exitFailed
 	case errors.Is(err, lanternway.ErrNotFound):
 		return exitNotFound
 	case fromNode && !errors.Is(err, lanternway.ErrInvalid), errors.Is(err, context.DeadlineExceeded):

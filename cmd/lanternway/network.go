@@ -47,7 +47,7 @@ func networkNewCommand() *cobra.Command {
 			if err := network.Write(path); err != nil {
 				return err
 			}
-			fmt.Println(path)
+			results.println(path)
 			fmt.Fprintf(os.Stderr, `Founded %q. Next:
   1. On a machine that others can reach, run: lanternway node --network %q
   2. There, run "lanternway invite", and give the link that it prints to the members.
@@ -93,7 +93,7 @@ longer holds records for those who have. That begins half a day before the date.
 		if err := network.Write(path); err != nil {
 			return err
 		}
-		fmt.Println(path)
+		results.println(path)
 		fmt.Fprintf(os.Stderr, `Members of %q need difficulty %d from %s. Next:
   1. Start your node again with: lanternway node --network %q
   2. Give the members that file, or what "lanternway invite" then prints.

@@ -94,14 +94,14 @@ func (c *client) printPointed(did string, p api.Pointer, err error) error {
 		warnOfAttack("the pointer")
 	}
 	return c.print(p, err, func() {
-		fmt.Printf("%s %v/%s with %s\n", did, p.Owner, p.Label, count(len(p.Receipts), "receipt"))
+		results.printf("%s %v/%s with %s\n", did, p.Owner, p.Label, count(len(p.Receipts), "receipt"))
 	})
 }
 
 func (c *client) printUnsavedPointer(ctx context.Context, did, label string, shortage error) error {
 	s, err := c.Status(ctx)
 	return c.print(api.ProblemOf(shortage), err, func() {
-		fmt.Printf("%s %v/%s but not saved yet\n", did, s.Peer, label)
+		results.printf("%s %v/%s but not saved yet\n", did, s.Peer, label)
 	})
 }
 
@@ -132,10 +132,10 @@ func getPointerCommand() *cobra.Command {
 // printValue gives a program the value as it is. A terminal could be steered by it.
 func printValue(value string) {
 	if !term.IsTerminal(int(os.Stdout.Fd())) {
-		fmt.Println(value)
+		results.println(value)
 		return
 	}
-	fmt.Println(strings.Map(func(r rune) rune {
+	results.println(strings.Map(func(r rune) rune {
 		if unicode.IsControl(r) && !strings.ContainsRune("\n\t", r) {
 			return utf8.RuneError
 		}
@@ -150,7 +150,7 @@ func listPointersCommand() *cobra.Command {
 		own, err := c.Pointers(cmd.Context())
 		return c.print(own, err, func() {
 			for _, p := range own.Pointers {
-				fmt.Printf("%s  %s  %q\n", p.Label, savedOrNot(p.Saved), p.Value)
+				results.printf("%s  %s  %q\n", p.Label, savedOrNot(p.Saved), p.Value)
 			}
 		})
 	}

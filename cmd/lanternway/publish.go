@@ -122,6 +122,8 @@ type job struct {
 type outcome struct {
 	item
 	saved api.Saved
+	// unnamed is why the node has not kept its name.
+	unnamed error
 	// hopeless marks an error that the rest would meet too.
 	hopeless bool
 }
@@ -155,9 +157,7 @@ func (j *job) run(ctx context.Context, items iter.Seq[item]) error {
 	b := &batch{job: j}
 	for part := range oneForEachKey(items, readAhead) {
 		if j.order.Withdraw {
-			part = j.withTorrents(ctx, part)
-		} else {
-			refusePrivate(part)
+			part = j.withTorrents(ctx, j.withoutUnknownPrivate(ctx, part))
 		}
 		j.total += len(part)
 		if j.total <= shortList {
@@ -169,20 +169,28 @@ func (j *job) run(ctx context.Context, items iter.Seq[item]) error {
 	return b.await(ctx)
 }
 
-func refusePrivate(list []item) {
-	for i, it := range list {
+// withoutUnknownPrivate lets a private torrent be withdrawn if the node has published it, and otherwise leaves it out.
+func (c *client) withoutUnknownPrivate(ctx context.Context, list []item) (kept []item) {
+	for _, it := range list {
 		if it.private {
-			list[i].err = hintedError{fmt.Errorf("%s is a private torrent", printable(it.what)),
-				"only its own tracker may hear of it; to publish it all the same, give its info hash"}
+			progress, err := c.Progress(ctx, it.keys())
+			if err == nil && len(progress.Publications) == 0 {
+				fmt.Fprintf(os.Stderr, "lanternway: note: %s is a private torrent that this node does not provide, so nobody is told of it\n",
+					printable(it.what))
+				continue
+			}
+			it.private, it.err = err != nil, err
 		}
+		kept = append(kept, it)
 	}
+	return kept
 }
 
 // withTorrents adds the torrents that the node provides, and that items may be the version 2 info hashes of.
 func (c *client) withTorrents(ctx context.Context, list []item) []item {
 	meant := map[lanternway.Key]item{}
 	for _, it := range list {
-		if key, ok := it.asInfoHash(); ok {
+		if key, ok := it.asInfoHash(); ok && !it.private {
 			meant[key] = item{what: it.what, key: key}
 		}
 	}
@@ -236,35 +244,40 @@ func (j *job) leave(ctx context.Context, it item, why error) error {
 	if order.Renew != nil && !*order.Renew {
 		return why
 	}
-	if order.Keys = []lanternway.Key{it.key}; !order.Withdraw {
-		j.name(ctx, it)
-	}
+	order.Keys = []lanternway.Key{it.key}
+	unnamed := j.name(ctx, it)
 	_, err := j.Entrust(ctx, order)
-	return cmp.Or(err, why)
+	return cmp.Or(err, unnamed, why)
 }
 
 func (j *job) publish(ctx context.Context, o *outcome) {
 	if j.order.Withdraw {
 		o.saved, o.err = j.Withdraw(ctx, o.key)
 	} else {
-		j.name(ctx, o.item)
+		o.unnamed = j.name(ctx, o.item)
 		o.saved, o.err = j.Provide(ctx, o.key, j.order.Offer)
 	}
 	o.hopeless = errors.Is(o.err, api.ErrNoNode) || errors.Is(o.err, lanternway.ErrInvalid)
 }
 
-// name tells the node what items are called. A record is of use without a name, so a failure stops nothing.
-func (j *job) name(ctx context.Context, items ...item) {
+// name tells the node what items are called. A record is of use without a name, so a failure stops no publish.
+func (j *job) name(ctx context.Context, items ...item) error {
 	names := map[lanternway.Key]string{}
 	for _, it := range items {
-		if it.name != "" {
+		if it.name != "" && !j.order.Withdraw {
 			names[it.key] = it.name
 		}
 	}
-	j.setNames(ctx, names)
+	if err := j.SetNames(ctx, names); err != nil {
+		return fmt.Errorf("the node has not kept %s: %w", count(len(names), "name"), err)
+	}
+	return nil
 }
 
 func (j *job) printOutcome(o outcome) {
+	if o.unnamed != nil && !o.hopeless {
+		j.fail(o.unnamed)
+	}
 	err := j.report(o, o.saved, " with "+count(len(o.saved.Receipts), "receipt"), o.saved.Attacked)
 	if onlyShortOfHolders(err) {
 		j.shortage = err
@@ -307,7 +320,7 @@ func (o outcome) printLine(did, how string) {
 	if o.what != o.key.String() {
 		how += ": " + withoutSecrets(printable(o.what))
 	}
-	fmt.Printf("%s %v%s\n", did, o.key, how)
+	results.printf("%s %v%s\n", did, o.key, how)
 }
 
 func (j *job) fail(err error) {

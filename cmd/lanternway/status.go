@@ -22,7 +22,7 @@ func statusCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *check {
 			health, err := c.Health(cmd.Context())
-			return c.print(health, err, func() { fmt.Println(health.Code) })
+			return c.print(health, err, func() { results.println(health.Code) })
 		}
 		s, err := c.Status(cmd.Context())
 		return c.print(s, err, func() { printStatus(s, withoutPassword(c.URL)) })
@@ -42,7 +42,7 @@ func printStatus(s api.Status, page string) {
 	}
 	for _, f := range s.Diagnosis {
 		printFinding(f)
-		fmt.Println()
+		results.println()
 	}
 	line("peer", "%v", s.Peer)
 	line("role", "%s", s.Role)
@@ -104,5 +104,5 @@ func paragraph(label, text string) {
 const margin = 11
 
 func line(label, format string, args ...any) {
-	fmt.Printf("%-*s%s\n", margin, label, fmt.Sprintf(format, args...))
+	results.printf("%-*s%s\n", margin, label, fmt.Sprintf(format, args...))
 }

@@ -44,8 +44,13 @@ func itemOf(what string, c lanternway.Content) item {
 
 func (it item) keys() []lanternway.Key { return append([]lanternway.Key{it.key}, it.others...) }
 
-// hashed returns it with its key, or with an error.
+// hashed returns it with its key, or with an error. Every key passes here on its way to the node, and even a lookup or a
+// withdrawal tells other members of it, so this is where private torrents are held back.
 func (it item) hashed() item {
+	if it.private && it.err == nil {
+		it.err = hintedError{fmt.Errorf("%s is a private torrent", printable(it.what)),
+			"only its own tracker may hear of it; to use it here all the same, give its info hash alone"}
+	}
 	if it.key != (lanternway.Key{}) || it.err != nil {
 		return it
 	}
@@ -160,7 +165,7 @@ func itemsInEntry(e keylist.Entry) []item {
 		return itemsAt(e.Path)
 	}
 	it := itemOf(e.Keys[0].String(), e.Content)
-	it.listed = true
+	it.listed, it.private = true, e.Private
 	return []item{it}
 }
 

@@ -1,83 +1,213 @@
 package keylist
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/lanternway/lanternway"
 )
 
-// readJSON reads any number of documents. One is a key in a string, a list of those, or an object whose fields are
+// A JSON list is any number of documents. One is a key in a string, a list of those, or an object whose fields are
 // named like the headings of a table. An object may also hold the list, as what "lanternway list --json" prints does.
-func readJSON(r io.Reader, yield func(Entry) bool) {
-	for documents := json.NewDecoder(r); ; {
-		var document any
-		if err := documents.Decode(&document); errors.Is(err, io.EOF) {
-			return
-		} else if err != nil {
-			if rest, _ := io.ReadAll(documents.Buffered()); strings.TrimSpace(string(rest)) == "```" {
-				return // It was pasted from a chat, in a fence.
-			}
-			yield(Entry{Err: fmt.Errorf("%w: the list begins as JSON, and then: %w", lanternway.ErrInvalid, err)})
-			return
+// Documents are read as they come, so one may be of any length.
+
+// containers are the fields that hold the list in the answers of this node, Transmission and qBittorrent.
+var containers = []string{"publications", "arguments", "result", "torrents"}
+
+// maxDepth is far deeper than any program puts its list.
+const maxDepth = 32
+
+var (
+	errNoField = fmt.Errorf(`%w: some JSON in the list is neither a key nor an object with a "key" or a "hash"`,
+		lanternway.ErrInvalid)
+	errLeft = errors.New("the caller has left")
+)
+
+// goesOn reports whether a document begins in line and goes on in rest. Otherwise the line stands alone, and any damage
+// to it, as from a writer that was killed, costs no other.
+func goesOn(line string, rest *bufio.Reader) bool {
+	var err error
+	for documents := json.NewDecoder(strings.NewReader(line)); err == nil; {
+		err = documents.Decode(new(json.RawMessage))
+	}
+	if !errors.Is(err, io.ErrUnexpectedEOF) {
+		return false
+	}
+	next, _ := rest.Peek(1)
+	isTorn := strings.HasPrefix(line, "{") && string(next) == "{" && !strings.HasSuffix(strings.TrimSpace(line), "[")
+	return len(next) > 0 && !isTorn
+}
+
+// readJSON yields the entries in r up to its first damage, which it returns. It returns errLeft if yield has said no.
+func readJSON(r io.Reader, yield func(Entry) bool) error {
+	j := jsonList{Decoder: json.NewDecoder(r)}
+	j.UseNumber()
+	emit := func(e Entry) {
+		if j.err == nil && !yield(e) {
+			j.err = errLeft
 		}
-		for _, e := range entriesOf(document) {
-			if !yield(e) {
-				return
-			}
+	}
+	for j.more() {
+		j.value(emit, 0)
+	}
+	if j.err == nil {
+		if _, err := j.Token(); !errors.Is(err, io.EOF) {
+			return err
 		}
+	}
+	if rest, _ := io.ReadAll(j.Buffered()); strings.TrimSpace(string(rest)) == "```" && !errors.Is(j.err, errLeft) {
+		return nil // It was pasted from a chat, in a fence.
+	}
+	return j.err
+}
+
+// A jsonList reads nothing more after its first error.
+type jsonList struct {
+	*json.Decoder
+	err error
+}
+
+func (j *jsonList) more() bool { return j.err == nil && j.More() }
+
+func (j *jsonList) note(err error) {
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	j.err = cmp.Or(j.err, err)
+}
+
+func (j *jsonList) next() json.Token {
+	if j.err != nil {
+		return nil
+	}
+	token, err := j.Token()
+	j.note(err)
+	return token
+}
+
+// word moves past the next value, and returns it as text unless it is null, a list or an object.
+func (j *jsonList) word() string {
+	token := j.next()
+	if _, nests := token.(json.Delim); !nests && token != nil {
+		return fmt.Sprint(token)
+	}
+	for depth := 0; j.err == nil; token = j.next() {
+		switch token {
+		case json.Delim('['), json.Delim('{'):
+			depth++
+		case json.Delim(']'), json.Delim('}'):
+			depth--
+		}
+		if depth == 0 || j.isTooDeep(depth) {
+			break
+		}
+	}
+	return ""
+}
+
+func (j *jsonList) isTooDeep(depth int) bool {
+	if depth > maxDepth {
+		j.note(fmt.Errorf("it is nested more than %d deep", maxDepth))
+	}
+	return depth > maxDepth
+}
+
+// value reads one that must name something.
+func (j *jsonList) value(emit func(Entry), depth int) {
+	if !j.valueIfAny(emit, depth) {
+		emit(Entry{Err: errNoField})
 	}
 }
 
-// containers are the fields that hold the list in the answers of this node and of Transmission.
-var containers = []string{"publications", "arguments", "torrents"}
-
-var errNoField = fmt.Errorf(`%w: some JSON in the list is neither a key nor an object with a "key" or a "hash"`,
-	lanternway.ErrInvalid)
-
-func entriesOf(value any) (entries []Entry) {
-	switch v := value.(type) {
-	case string:
-		c, err := lanternway.ParseContent(v)
-		return []Entry{{Content: c, Err: err}}
-	case []any:
-		for _, item := range v {
-			entries = append(entries, entriesOf(item)...)
-		}
-		return entries
-	case map[string]any:
-		return entriesOfObject(v)
+// valueIfAny reports false for null and for an empty string.
+func (j *jsonList) valueIfAny(emit func(Entry), depth int) bool {
+	token := j.next()
+	switch text, isText := token.(string); {
+	case token == nil, token == "":
+		return false
+	case isText && keyHeading.MatchString(text):
+		// Its rows may mark some torrents as private, so their hashes must not be picked out.
+		j.note(errors.New(`it is a table of lists; ask for the format "objects"`))
+	case isText:
+		c, err := lanternway.ParseContent(text)
+		emit(Entry{Content: c, Err: err})
+	case !j.container(token, emit, depth):
+		emit(Entry{Err: errNoField})
 	}
-	return []Entry{{Err: errNoField}}
+	return true
 }
 
-func entriesOfObject(object map[string]any) (entries []Entry) {
-	var name string
+// object reads the rest of one. Its own keys wait for its end, since any field may say that they are private.
+func (j *jsonList) object(emit func(Entry), depth int) {
+	var own []Entry
+	var about remarks
 	found := false
-	for _, field := range slices.Sorted(maps.Keys(object)) {
-		c, notAKey := lanternway.ParseContent(field)
-		switch value := object[field]; {
+	for j.more() {
+		field := j.word()
+		switch c, notAKey := lanternway.ParseContent(field); {
 		case notAKey == nil: // as from ipfs pin ls
-			entries, found = append(entries, Entry{Content: c}), true
-		case value == "" || value == nil:
-		case keyHeading.MatchString(field) || slices.Contains(containers, field):
-			entries, found = append(entries, entriesOf(value)...), true
-		case nameHeading.MatchString(field):
-			text, _ := value.(string)
-			name = cmp.Or(name, text)
+			emit(j.remarks().on(Entry{Content: c}))
+			found = true
+		case slices.Contains(containers, field):
+			found = j.container(j.next(), emit, depth) || found
+		case keyHeading.MatchString(field):
+			found = j.valueIfAny(func(e Entry) { own = append(own, e) }, depth) || found
+		case field == "instance": // A problem of this node's has the key only in its path.
+			if c, err := lanternway.ParseContent(strings.TrimPrefix(j.word(), "/v1/providers/")); err == nil {
+				own, found = append(own, Entry{Content: c}), true
+			}
+		default:
+			about.take(field, j.word())
 		}
 	}
+	j.next()
 	if !found {
-		return []Entry{{Err: errNoField}}
+		emit(Entry{Err: errNoField})
 	}
-	for i := range entries {
-		entries[i].Name = cmp.Or(entries[i].Name, name)
+	for _, e := range own {
+		emit(about.on(e))
 	}
-	return entries
+}
+
+// container reads the rest of a list or an object. It reports false if first begins neither, as Transmission's older
+// "result" does not.
+func (j *jsonList) container(first json.Token, emit func(Entry), depth int) bool {
+	if j.isTooDeep(depth) {
+		return false
+	}
+	switch first {
+	case json.Delim('['):
+		for j.more() {
+			j.value(emit, depth+1)
+		}
+		j.next()
+	case json.Delim('{'):
+		j.object(emit, depth+1)
+	default:
+		return false
+	}
+	return true
+}
+
+// remarks reads the value of a field whose name is a key.
+func (j *jsonList) remarks() (about remarks) {
+	switch j.next() {
+	case json.Delim('['):
+		for j.more() {
+			j.word()
+		}
+		j.next()
+	case json.Delim('{'):
+		for j.more() {
+			about.take(j.word(), j.word())
+		}
+		j.next()
+	}
+	return about
 }

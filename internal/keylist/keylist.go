@@ -7,6 +7,7 @@ package keylist
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,14 +22,39 @@ import (
 
 // An Entry is one thing that a list names.
 type Entry struct {
-	// Line counts from 1. It is 0 in JSON.
+	// Line counts from 1. It is 0 in JSON whose documents have several lines.
 	Line int
 	// Either Path is a file or a folder, or Content is set, or Err says why neither is.
 	Path string
 	lanternway.Content
 	Err error
+	// Private says that the list calls it a private torrent.
+	Private bool
 
 	mayBeTitle bool
+}
+
+// remarks are what a row or an object says beside its keys.
+type remarks struct {
+	name    string
+	private bool
+}
+
+// take takes a cell or a field.
+func (r *remarks) take(heading, text string) {
+	switch {
+	case privateHeading.MatchString(heading):
+		r.private = r.private || !notPrivate.MatchString(text)
+	case strings.EqualFold(heading, "name"):
+		r.name = cmp.Or(text, r.name)
+	case nameHeading.MatchString(heading):
+		r.name = cmp.Or(r.name, text)
+	}
+}
+
+func (r remarks) on(e Entry) Entry {
+	e.Name, e.Private = cmp.Or(e.Name, r.name), e.Private || r.private
+	return e
 }
 
 // maxLine is room for a magnet link with hundreds of trackers, or for ten thousand hashes on one line.
@@ -37,7 +63,11 @@ const maxLine = 1 << 20
 // maxRow is the longest row of several lines.
 const maxRow = 4096
 
-var errOpenQuote = fmt.Errorf("%w: a quote is not closed, so the rest of the list is left out", lanternway.ErrInvalid)
+var (
+	errOpenQuote = fmt.Errorf("%w: a quote is not closed, so the rest of the list is left out", lanternway.ErrInvalid)
+	errLongLine  = fmt.Errorf("a line may have %d bytes at most", maxLine)
+	errZeroByte  = fmt.Errorf("%w, or leave out -print0 or -z", usertext.ErrNotText)
+)
 
 // startsJSON tells JSON from the name of a file such as "[1928] Steamboat.mkv".
 var startsJSON = regexp.MustCompile(`^\s*(\{\s*("|$)|\[\s*("|\{|\]\s*$|$))`)
@@ -70,17 +100,36 @@ const maxTitleLines = 4
 
 func (t *table) read(r io.Reader, isPath func(string) bool, yield func(Entry) bool) {
 	text := bufio.NewReader(usertext.NewReader(r))
-	for number := 1; ; number++ {
+	for number, isJSON := 1, false; ; number++ {
 		line, err := readLine(text)
-		if err != nil {
-			if !errors.Is(err, io.EOF) {
-				yield(Entry{Line: number, Err: err})
+		isJSON = isJSON || (!t.begun && startsJSON.MatchString(line) && !isPath(line))
+		isLong := errors.Is(err, errLongLine)
+		spansLines := isJSON && (isLong || (err == nil && goesOn(line, text)))
+		// Zero bytes before any entry say that this is no list at all.
+		isDamaged := isLong || (errors.Is(err, errZeroByte) && t.begun)
+		switch {
+		case errors.Is(err, io.EOF):
+			return
+		case spansLines:
+			if err := readJSON(io.MultiReader(strings.NewReader(line), text), yield); err != nil && !errors.Is(err, errLeft) {
+				yield(Entry{Err: fmt.Errorf("%w, so the rest of the list is left out", badJSON(err))})
 			}
 			return
-		}
-		if !t.begun && startsJSON.MatchString(line) && !isPath(line) {
-			readJSON(io.MultiReader(strings.NewReader(line), text), yield)
+		case isDamaged:
+			if !yield(Entry{Line: number, Err: err}) {
+				return
+			}
+			skipLine(text)
+			continue
+		case err != nil:
+			yield(Entry{Line: number, Err: fmt.Errorf("%w; the rest of the list is left out", err)})
 			return
+		case isJSON:
+			t.begun = true
+			if !readJSONLine(line, number, yield) {
+				return
+			}
+			continue
 		}
 		first := number
 		for err == nil && t.hasOpenQuote(line) && len(line) < maxRow {
@@ -101,6 +150,26 @@ func (t *table) read(r io.Reader, isPath func(string) bool, yield func(Entry) bo
 	}
 }
 
+func badJSON(err error) error {
+	return fmt.Errorf("%w: the list begins as JSON, and then: %w", lanternway.ErrInvalid, err)
+}
+
+// readJSONLine reports whether the caller wants more.
+func readJSONLine(line string, number int, yield func(Entry) bool) bool {
+	err := readJSON(strings.NewReader(line), func(e Entry) bool {
+		e.Line = number
+		return yield(e)
+	})
+	return err == nil || (!errors.Is(err, errLeft) && yield(Entry{Line: number, Err: badJSON(err)}))
+}
+
+// skipLine passes over the rest of a damaged line.
+func skipLine(r *bufio.Reader) {
+	for err := errLongLine; errors.Is(err, errLongLine) || errors.Is(err, errZeroByte); {
+		_, err = readLine(r)
+	}
+}
+
 // readLine returns the text up to the next LF, CRLF or CR. Unlike a Scanner it takes no more than that from r.
 func readLine(r *bufio.Reader) (string, error) {
 	var line []byte
@@ -116,12 +185,12 @@ func readLine(r *bufio.Reader) (string, error) {
 			}
 			return string(line), nil
 		case b == 0:
-			return "", fmt.Errorf("%w, or leave out -print0 or -z", usertext.ErrNotText)
+			return "", errZeroByte
 		default:
 			line = append(line, b)
 		}
 	}
-	return "", fmt.Errorf("a line may have %d bytes at most", maxLine)
+	return string(line), errLongLine
 }
 
 func (t *table) entriesIn(line string, isPath func(string) bool) (entries []Entry) {
@@ -133,12 +202,12 @@ func (t *table) entriesIn(line string, isPath func(string) bool) (entries []Entr
 			return []Entry{{Path: path}}
 		}
 	}
-	contents, err := t.contentsIn(trimmed)
+	contents, private, err := t.contentsIn(line)
 	if err != nil {
 		return []Entry{{Err: err}}
 	}
 	for _, c := range contents {
-		t.begun, entries = true, append(entries, Entry{Content: c})
+		t.begun, entries = true, append(entries, Entry{Content: c, Private: private})
 	}
 	return entries
 }

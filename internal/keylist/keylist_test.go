@@ -27,6 +27,8 @@ func read(list string) string {
 			got = append(got, fmt.Sprintf("line %d: %v", e.Line, e.Err))
 		case e.Path != "":
 			got = append(got, "file "+e.Path)
+		case e.Private:
+			got = append(got, fmt.Sprint("private ", e.Keys[0]))
 		default:
 			got = append(got, strings.TrimSpace(strings.Trim(fmt.Sprint(e.Keys), "[]")+" "+e.Name))
 		}
@@ -79,6 +81,18 @@ var lists = map[string]string{
 	"[\n \"ONE\",\n \"TWO\"\n]\n":                                                             "ONE | TWO",
 	`{"key":"ONE","owner":"TWO"}` + "\n" + `{"publications":[{"key":"TWO","name":"b"}]}` + "": "ONE | TWO b",
 
+	"shelf;hash;name\nA;ONE;one\n;TWO;two\n;B;HASH;old\n; a note\n": "ONE one | TWO two",
+	"shelf\thash\tname\nA\tONE\tone\n\tTWO\ttwo\n":                  "ONE one | TWO two",
+	"one;ONE\n;TWO\n": "ONE one | TWO",
+	"ONE\n;TWO\n":     "ONE",
+
+	`{"id":1,"result":{"torrents":[{"hash_string":"HASH","name":"a"}]}}`:                     "HASH a",
+	`{"arguments":{"torrents":[{"hashString":"HASH","isPrivate":true}]},"result":"success"}`: "private HASH",
+	`[{"hash":"ONE","private":false},{"hash":"TWO","private":true}]`:                         "ONE | private TWO",
+	`{"torrents":{"HASH":{"name":"a","tags":[{}],"private":true}}}`:                          "private HASH",
+	"hash,Private\nONE,No\nTWO,Yes\nHASH,\n":                                                 "ONE | private TWO | HASH",
+	`{"status":503,"instance":"/v1/providers/ONE"}`:                                          "ONE",
+
 	"Our films,,\nas of 2 May\n\nname,size,hash\nTotal,1,ONE\nTotal,\"1,5 GB\",\n": "ONE Total",
 	"hash;size\nONE;1\nSum:;1\n;Total: 1 file\n":                                   "ONE",
 
@@ -109,30 +123,53 @@ func TestAListIsReadAsProgramsPrintItAndEditorsSaveIt(t *testing.T) {
 
 func TestALineThatCouldMeanTwoThingsIsAnErrorThatNamesTheCause(t *testing.T) {
 	for list, cause := range map[string]string{
-		"ONE\r\nnonsense\r\n":                                   "line 2: ",
-		"Our films\nONE\n":                                      "line 1: ",
-		"HASH0\nhash,name\nONE,a\n":                             "line 1: ",
-		"name,hash\nTotal Recall,\n":                            "line 2: ",
-		"name,hash\nTotal,7.69E+63\n":                           "line 2: ",
-		"my key.txt\n":                                          "not 64 or 40",
-		"the hash is below\n":                                   "not 64 or 40",
-		"a,ONE,TWO\n":                                           "several hashes",
-		"d41d8cd98f00b204e9800998ecf8427e  ONE":                 "32 digits",
-		"d41d8cd98f00b204e9800998ecf8427e,ONE":                  "32 digits",
-		"BLAKE2b-256 (a) = ONE":                                 "BLAKE2b-256",
-		"SHA256   HASH...   C:\\a":                              "shortened",
-		"hash,name\n7.69E+63,ONE":                               "not 64 or 40",
-		"hash,name\nONE,\"a\nTWO,b\n":                           "not closed",
-		"HASH 0123456789abcdef01234567":                         "cut in two",
-		"a,magnet:?xt=urn:btih:HASH&dn=b,c&xt=urn:btmh:1220ONE": "cut in two",
-		"a\x00b\x00":                                            "UTF-16",
-		`{"owner": "ONE"}`:                                      "neither a key",
-		`["ONE", `:                                              "JSON",
-		strings.Repeat("a", maxLine+1) + "\nONE":                "at most",
+		"ONE\r\nnonsense\r\n":                                     "line 2: ",
+		"Our films\nONE\n":                                        "line 1: ",
+		"HASH0\nhash,name\nONE,a\n":                               "line 1: ",
+		"name,hash\nTotal Recall,\n":                              "line 2: ",
+		"name,hash\nTotal,7.69E+63\n":                             "line 2: ",
+		"my key.txt\n":                                            "not 64 or 40",
+		"the hash is below\n":                                     "not 64 or 40",
+		"a,ONE,TWO\n":                                             "several hashes",
+		"d41d8cd98f00b204e9800998ecf8427e  ONE":                   "32 digits",
+		"d41d8cd98f00b204e9800998ecf8427e,ONE":                    "32 digits",
+		"BLAKE2b-256 (a) = ONE":                                   "BLAKE2b-256",
+		"SHA256   HASH...   C:\\a":                                "shortened",
+		"hash,name\n7.69E+63,ONE":                                 "not 64 or 40",
+		"hash,name\nONE,\"a\nTWO,b\n":                             "not closed",
+		"HASH 0123456789abcdef01234567":                           "cut in two",
+		"a,magnet:?xt=urn:btih:HASH&dn=b,c&xt=urn:btmh:1220ONE":   "cut in two",
+		`{"torrents":[["hashString","isPrivate"],["HASH",true]]}`: "a table of lists",
+		";ONE;one\nA;TWO;two":                                     "may be a comment",
+		`["ONE",` + strings.Repeat("[", 1000):                     "deep",
+		"a\x00b\x00":                                              "UTF-16",
+		`{"owner": "ONE"}`:                                        "neither a key",
+		`["ONE", `:                                                "JSON",
+		strings.Repeat("a", maxLine+1) + "\nONE":                  "at most",
 	} {
 		if got := read(spell(list)); !strings.Contains(got, "line ") || !strings.Contains(got, cause) {
 			t.Errorf("%.80q gives %.200q, want a word of %q", list, got, cause)
 		}
+	}
+}
+
+func TestADamagedLineCostsNoOther(t *testing.T) {
+	const one, two = `{"key":"ONE"}`, `{"key":"TWO"}`
+	for _, lines := range [][]string{
+		{one, `{"key":"abc`, two}, {one, `{"key":`, two}, {one, `{"key":"ab{"key":"HASH"}`, two}, {one, "\x00\x00", two},
+		{"ONE", "\x00\x00a\x00", "TWO"}, {"ONE", strings.Repeat("a", 3*maxLine), "TWO"},
+	} {
+		got := read(spell(strings.Join(lines, "\n")))
+		if !strings.HasPrefix(got, spell("ONE | line 2: ")) || !strings.HasSuffix(got, spell(" | TWO")) || strings.Count(got, " | ") != 2 {
+			t.Errorf("around %.40q it reads %q", lines[1], got)
+		}
+	}
+}
+
+func TestJSONMayBeOneLineOfAnyLength(t *testing.T) {
+	const n = 30_000
+	if got := read(spell("[" + strings.Repeat(`{"hash": "HASH"}, `, n) + `"ONE"]`)); got != spell(strings.Repeat("HASH | ", n)+"ONE") {
+		t.Errorf("it reads %.200q", got)
 	}
 }
 

@@ -21,12 +21,19 @@ type table struct {
 	// headings are those of the columns, if a line has named them, and delimiter is what stood between them.
 	headings  []string
 	delimiter rune
+	// privateColumn says which torrents are private. It counts from 1, and is 0 if there is none.
+	privateColumn int
+	// width is how many cells the last row with semicolons had.
+	width int
 }
 
 var (
 	keyHeading = regexp.MustCompile(
-		`(?i)^((info|file)?[ _-]?hash(es|string)?([ _-]?v[12])?|sha-?(1|256)(sum)?|checksum|cids?|keys?|magnets?([ _-]?(link|ur[il]))?)$`)
+		`(?i)^((info|file)?[ _-]?hash(es|_?string)?([ _-]?v[12])?|sha-?(1|256)(sum)?|checksum|cids?|keys?|magnets?([ _-]?(link|ur[il]))?)$`)
 	nameHeading = regexp.MustCompile(`(?i)^(name|title|path|file([ _-]?name)?)$`)
+	// A torrent is private if a cell under privateHeading says anything but no.
+	privateHeading = regexp.MustCompile(`(?i)^(is[ _-]?)?private$`)
+	notPrivate     = regexp.MustCompile(`(?i)^(|-|0|no?|non|nein|nee|false|falsch|faux|falso|public|n/a)$`)
 	// totalWord begins the first cell of a row of totals that is not empty.
 	totalWord = regexp.MustCompile(`(?i)^([\s,;|"]*)((grand |sub)?totals?|sum)\b:?`)
 	// An amount is such as "1,5 GB", or none. Compiling it takes a megabyte, which few commands need.
@@ -49,32 +56,81 @@ var (
 const delimiters = "\t;,| "
 
 // contentsIn returns nothing for a line that needs no key, such as a comment or a heading.
-func (t *table) contentsIn(line string) ([]lanternway.Content, error) {
-	if ignored.MatchString(line) || t.isTotals(line) {
-		return nil, nil
+func (t *table) contentsIn(raw string) (_ []lanternway.Content, private bool, _ error) {
+	line := strings.TrimSpace(raw)
+	isRow, err := t.beginsWithEmptyCell(line)
+	passedOver := (!isRow && ignored.MatchString(line)) || t.isTotals(line)
+	if err != nil || passedOver {
+		return nil, false, err
 	}
+	// A tab at its start follows an empty cell.
+	cellsBy := func(delimiter rune) []string {
+		if delimiter == '\t' {
+			return split(strings.TrimRight(raw, " \t"), delimiter)
+		}
+		return split(line, delimiter)
+	}
+	private = t.privateColumn > 0 && t.marksPrivate(cellsBy(t.delimiter))
 	if c, known, err := inKnownFormat(line); known {
-		return []lanternway.Content{c}, err
+		return []lanternway.Content{c}, private, err
 	}
 	alone, notAKey := lanternway.ParseContent(remark.ReplaceAllString(line, ""))
 	// A magnet link's name may have delimiters in it, so it runs to the end of the line unless that is known to be a row.
 	if notAKey == nil && t.delimiter == 0 && !hasSeveralCells(line) {
-		return []lanternway.Content{alone}, nil
+		return []lanternway.Content{alone}, false, nil
 	}
 	if strings.HasPrefix(line, "['") {
 		line = strings.Trim(line, "[]") // It is a list as Python prints it.
 	}
 	for _, delimiter := range t.delimitersFor(line) {
-		cells := split(line, delimiter)
+		cells := cellsBy(delimiter)
 		if contents, err := t.contentsOf(cells, delimiter); len(contents) > 0 || err != nil {
-			return contents, err
+			if delimiter == ';' {
+				t.width = len(cells)
+			}
+			return contents, private, err
 		}
 		if areHeadings(cells, delimiter) {
 			t.headings, t.delimiter = cells, delimiter
-			return nil, nil
+			t.privateColumn = slices.IndexFunc(cells, privateHeading.MatchString) + 1
+			return nil, false, nil
 		}
 	}
-	return []lanternway.Content{alone}, notAKey
+	return []lanternway.Content{alone}, private, notAKey
+}
+
+// marksPrivate also holds for a row with more cells than headings, since its columns cannot be told.
+func (t *table) marksPrivate(cells []string) bool {
+	says := len(cells) >= t.privateColumn && !notPrivate.MatchString(cells[t.privateColumn-1])
+	return says || len(cells) > len(t.headings)
+}
+
+// beginsWithEmptyCell tells a row that begins with a semicolon from a comment, by where its key is.
+func (t *table) beginsWithEmptyCell(line string) (bool, error) {
+	if !strings.HasPrefix(line, ";") {
+		return false, nil
+	}
+	cells := split(line, ';')
+	switch {
+	case t.delimiter == ';' && len(cells) <= len(t.headings):
+		for i, cell := range cells {
+			if keyHeading.MatchString(t.headings[i]) && partOfKey.MatchString(cell) {
+				return true, nil
+			}
+		}
+	case t.delimiter != 0, strings.HasPrefix(line, "; "), !slices.ContainsFunc(cells, isKey):
+	case t.width > 0:
+		return len(cells) == t.width, nil
+	case !t.begun && strings.Contains(strings.Trim(line, ";"), ";"):
+		return false, fmt.Errorf(`%w: the line may be a comment, or a row with an empty first cell; begin a comment `+
+			`with #, or give the key's column the heading "hash"`, lanternway.ErrInvalid)
+	}
+	return false, nil
+}
+
+func isKey(cell string) bool {
+	_, err := lanternway.ParseContent(cell)
+	return err == nil
 }
 
 // isTotals reports whether a line is a table's row of totals: a word that says so, and otherwise only amounts.

@@ -4,6 +4,7 @@ package usertext
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"unicode"
@@ -30,6 +31,16 @@ func ReadAll(r io.Reader) (string, error) {
 	text := lineEnds.Replace(string(b))
 	if err == nil && strings.ContainsRune(text, 0) {
 		return "", ErrNotText
+	}
+	return text, err
+}
+
+// ReadAtMost is ReadAll for text that may have so many bytes. It refuses more, and never cuts it short.
+func ReadAtMost(r io.Reader, limit int64) (string, error) {
+	limited := &io.LimitedReader{R: r, N: limit + 1}
+	text, err := ReadAll(limited)
+	if limited.N == 0 {
+		return "", fmt.Errorf("it may have %d bytes at most", limit)
 	}
 	return text, err
 }

@@ -47,12 +47,15 @@ func (c *Client) learnTime(response *http.Response, sent time.Time) {
 func (c *Client) now() time.Time { return time.Now().Add(time.Duration(c.nodeAhead.Load())) }
 
 // refresh is for a line that may have waited long in a socket, behind a slow reader. If a record has expired meanwhile,
-// its owner may have renewed it, so the key is looked up again.
+// its owner may have renewed it, so the others must not pass for all.
 func (c *Client) refresh(ctx context.Context, l *Lookup, q Query) {
-	now := c.now()
-	if !slices.ContainsFunc(l.Records, func(r Record) bool { return !r.Expires.After(now) }) {
+	answer := Answer{Records: l.Records, Next: l.Next}
+	dropped, err := answer.dropExpired(c.now())
+	if !dropped {
 		return
 	}
-	answer, err := c.lookUp(ctx, q.request("/v1/providers/"+url.PathEscape(l.Key)))
+	if err == nil {
+		answer, err = c.lookUp(ctx, q.request("/v1/providers/"+url.PathEscape(l.Key)))
+	}
 	l.settle(answer.Records, answer.Next, err)
 }

@@ -1,13 +1,10 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -17,7 +14,6 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/refusal"
-	"github.com/lanternway/lanternway/internal/usertext"
 )
 
 // maxBody is more than the largest offer, with a whole batch of the longest keys.
@@ -207,40 +203,6 @@ func sendLive(w http.ResponseWriter, a Answer, now func() time.Time) error {
 			return nil
 		}
 	}
-}
-
-// readBody leaves v as it is if there is no body.
-func readBody(w http.ResponseWriter, r *http.Request, v any, example string) error {
-	return readBodyWithin(w, r, maxBody, v, example)
-}
-
-func readBodyWithin(w http.ResponseWriter, r *http.Request, limit int64, v any, example string) error {
-	body, err := io.ReadAll(usertext.NewReader(http.MaxBytesReader(w, r.Body, limit)))
-	if err != nil {
-		return invalid("%w; it may have %d bytes", err, limit)
-	}
-	// A mistyped field would otherwise publish something that was not meant.
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	switch err := decoder.Decode(v); {
-	case errors.Is(err, io.EOF):
-	case errors.Is(err, lanternway.ErrInvalid):
-		return err
-	case err != nil || !json.Valid(body):
-		return invalid("the body must be JSON like %s, with no other fields: %.200s", example, faultIn(err))
-	}
-	return nil
-}
-
-// faultIn says what is wrong with a body, without naming Go's types.
-func faultIn(err error) string {
-	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return fmt.Sprintf("%s cannot be this %s", cmp.Or(wrong.Field, "it"), wrong.Value)
-	}
-	if err == nil {
-		return "there is more after its end"
-	}
-	return strings.TrimPrefix(err.Error(), "json: ")
 }
 
 func readBatch(w http.ResponseWriter, r *http.Request) (batch Batch, err error) {

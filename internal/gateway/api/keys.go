@@ -61,7 +61,7 @@ func meaningOf(part *multipart.Part) (m filekey.Meaning, err error) {
 		m, _, err = filekey.Read(part.FileName(), part)
 		return m, err
 	}
-	link, err := usertext.ReadAll(io.LimitReader(part, maxBody))
+	link, err := usertext.ReadAtMost(part, maxBody)
 	if err == nil {
 		m.Content, err = lanternway.ParseContent(link)
 	}

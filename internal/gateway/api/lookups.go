@@ -23,8 +23,28 @@ const (
 
 // Lookups is the body of a request to look up many keys.
 type Lookups struct {
-	Keys []string `json:"keys"`
+	Keys keyTexts `json:"keys"`
 }
+
+// keyTexts are counted before they are decoded, since short ones take many times their length in memory.
+type keyTexts []string
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (k *keyTexts) UnmarshalJSON(list []byte) error {
+	var counted []skipped
+	if json.Unmarshal(list, &counted) == nil && len(counted) > MaxLookups {
+		return errLookupCount
+	}
+	return json.Unmarshal(list, (*[]string)(k))
+}
+
+// skipped is any JSON value, and takes no memory.
+type skipped struct{}
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (*skipped) UnmarshalJSON([]byte) error { return nil }
+
+var errLookupCount = invalid("there must be between 1 and %d keys", MaxLookups)
 
 // A Lookup is one line of the answer to Lookups.
 type Lookup struct {
@@ -79,8 +99,8 @@ func readLookups(w http.ResponseWriter, r *http.Request) (texts []string, list [
 	if err := readBodyWithin(w, r, maxLookupsBody, &body, example); err != nil {
 		return nil, nil, err
 	}
-	if len(body.Keys) == 0 || len(body.Keys) > MaxLookups {
-		return nil, nil, invalid("there must be between 1 and %d keys", MaxLookups)
+	if len(body.Keys) == 0 {
+		return nil, nil, errLookupCount
 	}
 	list = make([]lanternway.Content, len(body.Keys))
 	for i, text := range body.Keys {

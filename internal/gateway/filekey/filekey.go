@@ -4,6 +4,8 @@ package filekey
 
 import (
 	"bufio"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -49,15 +51,15 @@ func Glance(name string, r io.Reader) (Meaning, error) {
 
 // Read is Glance and then the hashing, for a file that can be read only once. hashed says that it came to that.
 func Read(name string, r io.Reader) (m Meaning, hashed bool, err error) {
-	var seen strings.Builder
-	m, err = Glance(name, io.TeeReader(r, &seen))
+	hash := sha256.New()
+	m, err = Glance(name, io.TeeReader(r, hash))
 	if err != nil || len(m.Keys) > 0 {
 		return m, false, err
 	}
-	key, err := lanternway.KeyOf(io.MultiReader(strings.NewReader(seen.String()), r))
-	if err == nil {
-		m.Keys = []lanternway.Key{key}
+	if _, err := io.Copy(hash, r); err != nil {
+		return m, true, err
 	}
+	m.Content, err = lanternway.ParseContent(hex.EncodeToString(hash.Sum(nil)))
 	return m, true, err
 }
 
@@ -70,7 +72,7 @@ func readTorrent(r *bufio.Reader) (torrent.File, error) {
 
 // readMagnet reads a file in which a client keeps one magnet link.
 func readMagnet(name string, r io.Reader) (m Meaning, err error) {
-	link, err := usertext.ReadAll(io.LimitReader(r, maxMagnetFile))
+	link, err := usertext.ReadAtMost(r, maxMagnetFile)
 	if err == nil {
 		m.Content, err = lanternway.ParseContent(link)
 	}

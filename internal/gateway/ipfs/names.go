@@ -10,9 +10,15 @@ import (
 	"github.com/lanternway/lanternway"
 )
 
+// maxName is room for the longest CID or peer ID in any base. Base 58 takes time with the square of its length.
+const maxName = 2048
+
 // parseCID keeps only the multihash: Kubo provides a block under one CID, and
 // looks for it under another.
 func parseCID(s string) (lanternway.Key, error) {
+	if len(s) > maxName {
+		return lanternway.Key{}, invalid("%.80q is too long for a CID", s)
+	}
 	c, err := cid.Decode(s)
 	if err != nil {
 		return lanternway.Key{}, invalid("%.80q is not a CID", s)
@@ -31,6 +37,9 @@ func peerIDOf(key lanternway.PeerKey) PeerID { return PeerID(ed25519Prefix + str
 
 // parsePeerID reads either way of writing one: base58, or a CID.
 func parsePeerID(s string) (PeerID, error) {
+	if len(s) > maxName {
+		return "", invalid("%.80q is too long for a peer ID", s)
+	}
 	c, err := multiaddr.NewComponent("p2p", s)
 	if err != nil {
 		return "", invalid("%.80q is not a peer ID", s)

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/api"
+)
+
+func TestATimeOutHasItsExitCodeWhoeverNoticesIt(t *testing.T) {
+	if code := exitCode(fmt.Errorf("%w: the records expired", lanternway.ErrTimedOut)); code != exitFailed {
+		t.Errorf("it is %d", code)
+	}
+}
+
+func TestNamesAreSentAgainIfTheNodeGoesAwayMeanwhile(t *testing.T) {
+	t.Parallel()
+	var tries atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/names" && tries.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprint(w, "{}")
+	}))
+	defer node.Close()
+	b := &batch{job: &job{client: &client{Client: api.NewClient(node.URL)}, bar: newListProgress()}}
+	if err := b.entrust(t.Context(), itemsOf(fmt.Sprintf("magnet:?xt=urn:btih:%040d&dn=film", 1)), false); err != nil || tries.Load() != 2 {
+		t.Errorf("the names were sent %d times (%v)", tries.Load(), err)
+	}
+}
