@@ -25,7 +25,7 @@ func TestNamesAreSentAgainIfTheNodeGoesAwayMeanwhile(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}
 		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprint(w, "{}")
+		fmt.Fprint(w, `{"publications": [], "names": {}}`)
 	}))
 	defer node.Close()
 	b := &batch{job: &job{client: &client{Client: api.NewClient(node.URL)}, bar: newListProgress()}}

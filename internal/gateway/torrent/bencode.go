@@ -23,6 +23,7 @@ type scanner struct {
 	buffer     []byte
 	at, tapped int
 	tap        io.Writer
+	kept       []byte
 }
 
 func newScanner(r io.Reader) *scanner {
@@ -77,8 +78,10 @@ func (s *scanner) digits(into []byte, end byte) []byte {
 	return into
 }
 
-// head returns at most so many bytes of the string that must come next, and moves past all of it.
-func (s *scanner) head(most int) (kept []byte) {
+// head returns at most so many bytes of the string that must come next, and moves past all of it. They are valid until
+// the next call.
+func (s *scanner) head(most int) []byte {
+	s.kept = s.kept[:0]
 	size, err := strconv.ParseUint(string(s.digits(make([]byte, 0, maxDigits), ':')), 10, 31)
 	if err != nil {
 		s.fail()
@@ -86,10 +89,10 @@ func (s *scanner) head(most int) (kept []byte) {
 	for left := int(size); left > 0 && s.err == nil; {
 		s.peek()
 		part := s.buffer[s.at:][:min(left, len(s.buffer)-s.at)]
-		kept = append(kept, part[:min(len(part), most-len(kept))]...)
+		s.kept = append(s.kept, part[:min(len(part), most-len(s.kept))]...)
 		s.at, left = s.at+len(part), left-len(part)
 	}
-	return kept
+	return s.kept
 }
 
 // text moves past the next value, and returns it if it is a string, or its digits if it is a number.
