@@ -84,7 +84,7 @@ func (p *Peer) Lookup(now time.Time, q Query) Call { return p.search(now, q, fal
 func (p *Peer) LookupInBulk(now time.Time, q Query) Call { return p.search(now, q, true) }
 
 func (p *Peer) search(now time.Time, q Query, bulk bool) Call {
-	return p.lookUp(now, q.Key, bulk, func(c *call) {
+	return p.lookUp(now, q, bulk, func(c *call) {
 		early := func(records []record.Record) { p.calls.tell(c, Result{Early: true, Records: records}) }
 		looked := p.watches.Begin(&q)
 		done := func(a query.Answer, found presence.Findings) {
@@ -171,10 +171,11 @@ func (p *Peer) Returnable(now time.Time, records []record.Record) []record.Recor
 	return p.reader.Marks.ReturnableAt(now, records)
 }
 
-func (p *Peer) lookUp(now time.Time, key record.Key, bulk bool, begin func(*call)) Call {
+func (p *Peer) lookUp(now time.Time, q Query, bulk bool, begin func(*call)) Call {
 	c := p.open(now, wire.ForLookup)
 	c.job.Bulk = bulk
-	if !p.admitsLookup(key, bulk) {
+	if !p.admitsLookup(q.Key, bulk) {
+		p.watches.Begin(&q)(query.Answer{Err: ErrBusy})
 		p.calls.tell(c, Result{Err: ErrBusy})
 	} else {
 		begin(c)
