@@ -42,6 +42,12 @@ func (b *tab) press(selector string) {
 	})
 }
 
+// hides waits until there is nothing to read in the element with that selector.
+func (b *tab) hides(selector string) {
+	b.t.Helper()
+	testbed.Eventually(b.t, selector+" is empty", func() bool { return eval[bool](b, `!document.querySelector(%q)?.innerText`, selector) })
+}
+
 func (b *tab) choose(selector string, paths ...string) {
 	b.t.Helper()
 	b.do(chromedp.SetUploadFiles(chromedp.CSS(selector), paths))

@@ -1,13 +1,18 @@
 // The node's HTTP API.
 
 // ask returns the node's document, which is a problem if it has a type.
-// It throws if the node does not answer.
-export const ask = (path) => send(path, { signal: AbortSignal.timeout(30_000) });
+// It throws if the node does not answer within so many seconds.
+export const ask = (path, seconds = 30) => send(path, { signal: AbortSignal.timeout(1000 * seconds) });
 
-// tell makes any request, however long it takes, and throws on a problem too. A body is a form or a document.
-export async function tell(method, path, body) {
-  const request = { method, body: body instanceof FormData ? body : JSON.stringify(body) };
-  const reply = await send(path, request).catch(() => ({ type: "about:blank", detail: "the node does not answer" }));
+export const noAnswer = "the node does not answer";
+
+// tell makes any request, and throws on a problem too. A body is a form, which may take any time, or a document.
+export async function tell(method, path, body, seconds = 30) {
+  const request = body instanceof FormData ? { body } : { body: JSON.stringify(body), signal: AbortSignal.timeout(1000 * seconds) };
+  const reply = await send(path, { method, ...request }).catch((error) => {
+    const mayHaveCome = error.name === "TimeoutError" && method !== "GET";
+    return { type: "about:blank", detail: mayHaveCome ? "the node has not answered in time, and may yet do it" : noAnswer };
+  });
   if (reply.type) throw Object.assign(new Error(reply.detail.replace(/^invalid request: /, "")), { hint: reply.hint });
   return reply;
 }

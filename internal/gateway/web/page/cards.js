@@ -95,8 +95,15 @@ export function showHeld({ records, total }) {
 export function recordList(records, { blockable } = {}) {
   const row = (r) =>
     el("li", lookUpButton("peers", r.owner), expiry(r), blockable && actionButton("block", r.owner, "Block"),
-      el("div.quiet", presence(r), reach(r), r.addresses.map((a) => el("code", a))));
+      el("div.quiet", presence(r), reach(r), places(r).map((a) => el("code", a))));
   return el("ul.rows.records", records.map(row));
+}
+
+// As in the command, an address with a path is shown as its URL.
+function places({ addresses, urls = [] }) {
+  const withPaths = urls.filter((url) => /^\w+:\/\/[^/]*\/./.test(url));
+  const others = addresses.filter((a) => !a.includes("/http-path/"));
+  return others.length + withPaths.length === addresses.length ? [...withPaths, ...others] : addresses;
 }
 
 // presence says nothing of a record whose owner was not checked.

@@ -4,11 +4,14 @@ import { ask, hasToken, problemOf, setClock, useToken } from "./api.js";
 import { showCost, showFacts, showHealth, showHeld } from "./cards.js";
 import { refreshLibrary, showProgress } from "./library.js";
 import { testOnce } from "./search.js";
-import { refreshSettings } from "./settings.js";
+import { followCap, refreshSettings } from "./settings.js";
 import "./share.js";
 import { el, show } from "./show.js";
+import { followWithdrawals } from "./withdrawals.js";
 
 const statusPeriod = 2000;
+// A node that takes longer than this over its status is not shown as well.
+const statusSeconds = 5;
 // A list costs the node a pass over all its records, so lists are asked for
 // less often: this soon if their lengths have changed, and else this late.
 const listsSoon = 5000;
@@ -23,7 +26,7 @@ async function refresh() {
   clearTimeout(timer);
   if (document.hidden) return;
   try {
-    await showNode(await ask("v1/status"));
+    await showNode(await ask("v1/status", statusSeconds));
   } catch {
     showTrouble({
       level: "problem",
@@ -51,11 +54,13 @@ async function showNode(status) {
   showFacts(status);
   showHealth(status);
   showCost(status);
+  followCap(status);
   showProgress(status);
   node.hidden = false;
   node.classList.remove("stale");
   testOnce(status);
 
+  if (await followWithdrawals(status)) lists = { at: -Infinity };
   await refreshLists(status);
 }
 
@@ -68,6 +73,7 @@ async function refreshLists(status) {
 
 function showTrouble(finding) {
   showDiagnosis([finding]);
+  show("progress");
   node.classList.add("stale");
 }
 

@@ -1,6 +1,6 @@
 // The search box, and what a lookup found.
 
-import { ask, problemOf } from "./api.js";
+import { ask, noAnswer, problemOf } from "./api.js";
 import { recordList, showLastLookup } from "./cards.js";
 import { showPaths } from "./paths.js";
 import { count, el, sentence, show, size, wait } from "./show.js";
@@ -21,29 +21,34 @@ async function search(kind, key, title) {
   const mine = ++searches;
   card.ariaBusy = true;
   show("answer", el("h3", "Looking…"));
+  show("answer-said");
   const began = performance.now();
   let reply = await lookUp(kind, key);
   // 64 digits may be a file's hash or a version 2 torrent's, of which clients announce the first 40.
   if (kind === "providers" && /^[0-9a-f]{64}$/i.test(key) && !reply.records && problemOf(reply) === "not-found") reply = await lookUp(kind, key.slice(0, 40));
   const took = performance.now() - began;
+  const { peers: blocked = [] } = reply.records ? {} : await ask("v1/blocked", 5).catch(() => ({}));
   if (mine !== searches) return;
 
   card.ariaBusy = false;
   if (reply.steps) showLastLookup(reply.steps, took);
-  show("answer", reply.records ? found(kind, reply, title) : failed(reply), reply.attacked && underAttack(),
+  show("answer", reply.records ? found(kind, reply, title) : failed(reply, blocked.length), reply.attacked && underAttack(),
     reply.steps && effort(reply, took), reply.records && recordList(reply.records, { blockable: !title }));
   showPaths(reply.steps ?? []);
 }
 
 const lookUp = (kind, key) =>
-  ask(`v1/${kind}/${encodeURIComponent(key)}?explain=true&online=true`).catch(() => ({ type: "", detail: "the node does not answer" }));
+  ask(`v1/${kind}/${encodeURIComponent(key)}?explain=true&online=true`).catch(() => ({ type: "", detail: noAnswer }));
 
 function found(kind, { records, next }, title) {
   const providers = `${count(records.length, "peer")} ${records.length === 1 ? "has" : "have"} it`;
   return el("h3", title ?? (kind === "peers" ? "Found that peer" : next ? `At least ${providers}` : providers));
 }
 
-function failed(problem) {
+function failed(problem, blocked) {
+  if (problemOf(problem) === "not-found" && blocked > 0) {
+    return [el("h3", "Nobody has it, unless a blocked owner does"), el("p.quiet", `The records of ${count(blocked, "blocked owner")} are left out.`)];
+  }
   if (problemOf(problem) === "not-found") return el("h3", "Nobody has a live record of that");
   if (problemOf(problem) === "invalid") return [el("h3", "That is not a key"), el("p.quiet", sentence(problem.detail.replace(/^.*?: /, "")))];
   return [el("h3", "No answer"), el("p.quiet", [problem.detail, problem.hint].filter(Boolean).map(sentence).join(" "))];

@@ -14,11 +14,11 @@ let running = 0;
 
 // share takes things that each have a name, and a file or a link.
 async function share(things) {
-  const job = { addresses: addressesIn(form.elements.address.value), shared: 0, faults: [] };
+  const job = { addresses: addressesIn(form.elements.address.value), shared: 0, kept: 0, twins: 0, seen: new Set(), faults: [] };
   running++;
   try {
     for (const part of partsOf(things)) {
-      const done = job.shared + job.faults.length;
+      const done = job.shared + job.kept + job.twins + job.faults.length;
       show("share-said", el("progress", { value: done, max: things.length }),
         el("p.quiet", `Reading ${number(done + 1)} of ${number(things.length)}. Keep this tab open.`));
       await handOver(part, job);
@@ -33,8 +33,13 @@ async function share(things) {
 }
 
 // A bare port is one at this machine's public address.
-const addressesIn = (text) =>
-  text.split(/\s+/).filter(Boolean).flatMap((word) => (/^\d+$/.test(word) ? [`/ip4/0.0.0.0/tcp/${word}`, `/ip6/::/tcp/${word}`] : word));
+function addressesOf(word) {
+  if (!/^\d+$/.test(word)) return word;
+  if (word < 1 || word > 65535) throw new Error("a port must be between 1 and 65535");
+  return [`/ip4/0.0.0.0/tcp/${word}`, `/ip6/::/tcp/${word}`];
+}
+
+const addressesIn = (text) => text.split(/\s+/).filter(Boolean).flatMap(addressesOf);
 
 function* partsOf(things) {
   let part = [];
@@ -53,23 +58,40 @@ function* partsOf(things) {
 }
 
 async function handOver(part, job) {
-  const names = {};
-  let taken = 0;
+  const all = await itemsIn(part, job);
+  const names = all.flatMap(({ keys, name }) => (name ? keys.map((key) => [key, name]) : []));
+  // The names go first, so that no key is published without one if the node stops in between.
+  if (names.length > 0) await tell("POST", "v1/names", { names: Object.fromEntries(names) });
+  const items = job.addresses.length > 0 ? all : await withoutStanding(all);
+  job.kept += all.length - items.length;
+  if (items.length > 0) await tell("POST", "v1/batch", { keys: items.flatMap((item) => item.keys), addresses: job.addresses });
+  job.shared += items.length;
+}
+
+// itemsIn returns the keys and the name of each thing that can be shared.
+async function itemsIn(part, job) {
+  const items = [];
   for (const [i, item] of (await meaningsOf(part)).entries()) {
     if (item.error) {
-      job.faults.push(item.error);
+      job.faults.push(item.error.replace(/^invalid request: /, ""));
     } else if (item.private) {
       job.faults.push(`${part[i].name} is a private torrent, and only its own tracker may hear of it`);
+    } else if (job.seen.has(item.keys.join())) {
+      job.twins++;
     } else {
-      for (const key of item.keys) names[key] = item.name ?? part[i].name;
-      taken++;
+      job.seen.add(item.keys.join());
+      items.push({ keys: item.keys, name: item.name ?? part[i].name });
     }
   }
-  if (taken === 0) return;
-  await tell("POST", "v1/batch", { keys: Object.keys(names), addresses: job.addresses });
-  job.shared += taken;
-  const named = Object.entries(names).filter(([, name]) => name);
-  if (named.length > 0) await tell("POST", "v1/names", { names: Object.fromEntries(named) });
+  return items;
+}
+
+// withoutStanding leaves out what the node keeps publishing already. An offer with no address would take its own away.
+async function withoutStanding(items) {
+  if (items.length === 0) return items;
+  const { publications } = await tell("POST", "v1/batch/progress", { keys: items.flatMap((item) => item.keys) });
+  const standing = new Set(publications.filter((p) => p.renew && !p.withdrawn).map((p) => p.key));
+  return items.filter((item) => !item.keys.every((key) => standing.has(key)));
 }
 
 async function meaningsOf(part) {
@@ -87,11 +109,13 @@ async function meaningsOf(part) {
   }
 }
 
-function report({ addresses, shared, faults }) {
+function report({ addresses, shared, kept, twins, faults }) {
   const unshown = faults.length - faultsShown;
   return [
     el("p", shared > 0 ? `Added ${count(shared, "item")} to your library.` : "Nothing was added."),
     shared > 0 && addresses.length === 0 && el("p.quiet", "Others can see that you have it, but not where to fetch it."),
+    kept > 0 && el("p.quiet", `Your library has ${count(kept, "item")} already, with the same address as before.`),
+    twins > 0 && el("p.quiet", `Left out ${count(twins, "file")} with the same content as another.`),
     ...faults.slice(0, faultsShown).map((fault) => el("p.alarm", `${fault}.`)),
     unshown > 0 && el("p.alarm", sentence(`${number(unshown)} more were left out`)),
   ];

@@ -16,18 +16,27 @@ function make(namespace, name, rest) {
   return element;
 }
 
-// plain blanks out the invisible characters with which a stranger could reorder text.
-const plain = (part) => (typeof part === "string" ? part.replace(/[\p{Cc}\p{Cf}]/gu, "\uFFFD") : part);
+// plain blanks out the invisible characters with which a stranger could reorder text. It leaves those that words and
+// emoji are spelt with: joiners, marks of direction, the soft hyphen and the tags of flags.
+const invisible = /(?![\u00AD\u061C\u180E\u200C-\u200F\u{E0020}-\u{E007F}])[\p{Cc}\p{Cf}]/gu;
+const plain = (part) => (typeof part === "string" ? part.replace(invisible, "\uFFFD") : part);
 
 // show fills the element with that id. It leaves alone what has not changed,
-// so that the user's selection and focus outlast a refresh.
-export function show(id, ...children) {
-  const parent = document.getElementById(id);
-  const fresh = [...el("div", ...children).childNodes];
-  const old = [...parent.childNodes];
-  if (fresh.length !== old.length) parent.replaceChildren(...fresh);
-  else old.forEach((child, i) => child.isEqualNode(fresh[i]) || child.replaceWith(fresh[i]));
+// so that the user's selection, focus and place in a list outlast a refresh.
+export const show = (id, ...children) => fill(document.getElementById(id), el("div", ...children));
+
+function fill(parent, model) {
+  const [old, fresh] = [[...parent.childNodes], [...model.childNodes]];
+  for (const [i, child] of old.entries()) {
+    if (i >= fresh.length) child.remove();
+    else if (child.isEqualNode(fresh[i])) continue;
+    else if (isList(child) && child.cloneNode().isEqualNode(fresh[i].cloneNode())) fill(child, fresh[i]);
+    else child.replaceWith(fresh[i]);
+  }
+  parent.append(...fresh.slice(old.length));
 }
+
+const isList = (node) => ["UL", "LI"].includes(node.nodeName);
 
 export const fact = (name, value) => el("div", el("dt", name), el("dd", value));
 export const figure = (value, words) => el("p.figure", el("strong", value), ` ${words}`);
