@@ -44,8 +44,8 @@ func itemOf(what string, c lanternway.Content) item {
 
 func (it item) keys() []lanternway.Key { return append([]lanternway.Key{it.key}, it.others...) }
 
-// hashed returns it with its key, or with an error. Every key passes here on its way to the node, and even a lookup or a
-// withdrawal tells other members of it, so this is where private torrents are held back.
+// hashed returns it with its key, or with an error. Every key passes here on its way to the node, and even a
+// lookup or a withdrawal tells other members of it, so this is where private torrents are held back.
 func (it item) hashed() item {
 	if it.private && it.err == nil {
 		it.err = hintedError{fmt.Errorf("%s is a private torrent", printable(it.what)),

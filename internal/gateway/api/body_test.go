@@ -1,13 +1,14 @@
 package api
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 )
 
 func readValueIn(body string) (value Value, err error) {
-	err = readBody(httptest.NewRecorder(), httptest.NewRequest("PUT", "/", strings.NewReader(body)), &value, "")
+	err = readBody(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", strings.NewReader(body)), &value, "")
 	return value, err
 }
 
