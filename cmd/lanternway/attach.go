@@ -157,6 +157,8 @@ func (c *client) attach(ctx context.Context, a attachment) (result torrent.Resul
 	case errors.Is(err, torrent.ErrLogin):
 		err = hintedError{err,
 			"give the user name of its " + program.setting + " with --user, and the password when asked"}
+	case errors.Is(err, torrent.ErrRefused):
+		err = hintedError{err, "allow this machine and that host name in the settings of its " + program.setting}
 	case err != nil:
 		err = hintedError{err,
 			"is it running, with its " + program.setting + " turned on at " + at.Host + "? It is safe to run this again"}
@@ -233,7 +235,7 @@ func controlURL(text, user string) (url.URL, error) {
 func askPassword(user string) (string, error) {
 	stdin := int(os.Stdin.Fd())
 	if !term.IsTerminal(stdin) {
-		lines := bufio.NewScanner(os.Stdin)
+		lines := bufio.NewScanner(usertext.NewReader(os.Stdin))
 		lines.Scan()
 		return lines.Text(), lines.Err()
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/cookiejar"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -42,6 +43,9 @@ type torrent struct {
 
 // ErrLogin means that a client wants a user name and password, or others than it was given.
 var ErrLogin = errors.New("the client refuses the login")
+
+// ErrRefused means that a client turns the caller away, whatever its login.
+var ErrRefused = errors.New("the client refuses this caller")
 
 // A Result says what became of a client's torrents.
 type Result struct {
@@ -100,12 +104,7 @@ func Attach(ctx context.Context, c Client, announceURL string, aliases []string)
 		}
 		has := len(t.trackersAt(want)) > 0
 		others := slices.DeleteFunc(slices.Concat(named, guessed), func(url string) bool { return url == want })
-		if !has {
-			if err := c.add(ctx, t, want); err != nil {
-				return r, err
-			}
-		}
-		if err := remove(ctx, c, t, others); err != nil {
+		if err := replace(ctx, c, t, others, want); err != nil {
 			return r, err
 		}
 		r.count(!has || len(others) > 0)
@@ -167,6 +166,29 @@ func (r *Result) count(changed bool) {
 	}
 }
 
+// replace adds the new URL first, so that a call which is cut short leaves the torrent with one. But Transmission 4.0
+// refuses a URL that differs from another only in its query, so such twins go before.
+func replace(ctx context.Context, c Client, t torrent, old []string, want string) error {
+	if len(t.trackersAt(want)) > 0 {
+		return remove(ctx, c, t, old)
+	}
+	var twins, others []string
+	for _, u := range old {
+		if strings.Split(u, "?")[0] == strings.Split(want, "?")[0] {
+			twins = append(twins, u)
+		} else {
+			others = append(others, u)
+		}
+	}
+	if err := remove(ctx, c, t, twins); err != nil {
+		return err
+	}
+	if err := c.add(ctx, t, want); err != nil {
+		return err
+	}
+	return remove(ctx, c, t, others)
+}
+
 func remove(ctx context.Context, c Client, t torrent, trackers []string) error {
 	for _, tr := range trackers {
 		if err := c.remove(ctx, t, tr); err != nil {
@@ -214,15 +236,25 @@ func newHTTP() *http.Client {
 	return &http.Client{Transport: new(http.Transport), Jar: jar, Timeout: time.Minute}
 }
 
+// maxReason is more than a client's page about a refusal has.
+const maxReason = 4 << 10
+
+var markup = regexp.MustCompile(`<[^>]*>`)
+
 // readReply decodes a response's JSON into reply, unless that is nil.
 func readReply(response *http.Response, reply any) error {
 	body, err := io.ReadAll(response.Body)
 	at := url.URL{Scheme: response.Request.URL.Scheme, Host: response.Request.URL.Host, Path: response.Request.URL.Path}
+	// Both clients say why they turn a caller away, such as a whitelist or a ban. qBittorrent says nothing of a login.
+	reason := strings.Join(strings.Fields(markup.ReplaceAllString(string(body[:min(len(body), maxReason)]), " ")), " ")
+	reason = strings.TrimSuffix(reason, http.StatusText(response.StatusCode))
 	switch status := response.StatusCode; {
 	case err != nil:
 		return err
-	case status == http.StatusUnauthorized || status == http.StatusForbidden:
+	case status == http.StatusUnauthorized, status == http.StatusForbidden && reason == "":
 		return ErrLogin
+	case status == http.StatusForbidden, status == http.StatusMisdirectedRequest:
+		return fmt.Errorf("%w: %.400q", ErrRefused, reason)
 	case status/100 != 2:
 		return fmt.Errorf("%v answers %q", &at, response.Status)
 	case reply != nil && json.Unmarshal(body, reply) != nil:

@@ -11,6 +11,7 @@ import (
 )
 
 // sessionHeader has a token that Transmission hands out with a 409, and wants back in each call.
+// It takes a new one every hour.
 const sessionHeader = "X-Transmission-Session-Id"
 
 // webPage matches what a browser shows in place of the path for calls, which is beside it.
@@ -85,20 +86,16 @@ func (c *transmission) remove(ctx context.Context, t torrent, announceURL string
 
 func (c *transmission) call(ctx context.Context, method string, arguments map[string]any, results any) error {
 	body, _ := json.Marshal(map[string]any{"method": method, "arguments": arguments}) // Plain data cannot fail.
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, c.rpc, bytes.NewReader(body))
-	if err != nil {
-		return err
+	response, err := c.post(ctx, body)
+	if err == nil && response.StatusCode == http.StatusConflict {
+		response.Body.Close()
+		c.session = response.Header.Get(sessionHeader)
+		response, err = c.post(ctx, body)
 	}
-	r.Header.Set(sessionHeader, c.session)
-	response, err := c.http.Do(r)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if session := response.Header.Get(sessionHeader); response.StatusCode == http.StatusConflict && session != "" && c.session == "" {
-		c.session = session
-		return c.call(ctx, method, arguments, results)
-	}
 	reply := struct {
 		Result    string
 		Arguments any
@@ -110,4 +107,13 @@ func (c *transmission) call(ctx context.Context, method string, arguments map[st
 		return fmt.Errorf("%s failed: %q", method, reply.Result)
 	}
 	return nil
+}
+
+func (c *transmission) post(ctx context.Context, body []byte) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, c.rpc, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set(sessionHeader, c.session)
+	return c.http.Do(r)
 }
