@@ -59,12 +59,14 @@ func TestNoLeaks(t *testing.T) {
 		"a VPN by port":                 aria2InItsOwnVPN("marked", "ip rule add sport 6881 table 100"),
 		"the node is left out by mark":  nodeLeftOutByMark,
 		"a client is left out by mark":  clientLeftOutByMark,
+		"programs are left out by mark": programsLeftOutByMark,
 		"a node without privileges":     nodeWithoutPrivileges,
 		"a client behind a proxy":       aria2BehindAProxy,
 		"a stranger's URL by a proxy":   strangersURLByAProxy,
 		"the user's word":               usersWord,
 		"a namespace and a forwarder":   clientsInANamespace,
 		"drops: 100 torrents":           libraryThroughADrop,
+		"a VPN without an interface":    vpnWithoutAnInterface,
 		"WireGuard's rules":             wireGuardsRules,
 		"qBittorrent in a VPN":          qBittorrentAlone,
 		"every door checks the way out": waysOut,
@@ -437,8 +439,35 @@ func (h *vpnHome) connectAllBut(user string) {
 		add chain ip vpn post { type nat hook postrouting priority 100; }; add rule ip vpn post oifname eth0 masquerade`)
 }
 
-// clientLeftOutByMark has the node in the VPN, whose address does not lead to the client. The node is root, since
-// some kernels let no other user see a program's mark. docs/bugs.md has that.
+// programsLeftOutByMark has the node in the VPN. Its address would not lead to them, and their dials would show the home.
+// They are withheld as routed, or as marked where the kernel lets only root see their marks.
+func programsLeftOutByMark(h *vpnHome) {
+	h.connectAllBut("{ 0, 65534 }")
+	h.startNodeAs("65533")
+	h.exit.expectFound(h.Node)
+	h.expectWithheld("", h.startAria2())
+	h.startKubo("Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
+	h.addToKubo()
+	timed(h.t, "Kubo has called", func() bool { return strings.Contains(h.Run(h.internet.Program, "confirm"), "kubo") })
+	h.expectNothingPublished()
+}
+
+// vpnWithoutAnInterface sends from an address that is added beside the link's own, as a VPN by IPsec policy does.
+func vpnWithoutAnInterface(h *vpnHome) {
+	h.drop()
+	h.dig("eth1")
+	h.Run("sh", "-ec", `ip address add 10.8.0.9/32 dev eth1
+		ip route add default via 10.8.0.1 src 10.8.0.9 table 220; ip rule add table 220`)
+	h.startNode()
+	key := h.startAria2()
+	h.expectAt(h.exit, key)
+	h.drop()
+	h.own.expectFound(h.Node)
+	h.expectWithheld("left-vpn", key)
+}
+
+// clientLeftOutByMark has the node in the VPN, whose address does not lead to the client. The node is root, and so
+// can tell that client from another.
 func clientLeftOutByMark(h *vpnHome) {
 	h.connectAllBut("65534")
 	h.startNode()

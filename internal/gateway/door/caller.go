@@ -20,6 +20,9 @@ type Caller struct {
 	Socket *Socket
 	// Gone says that it has hung up, so that the system can no longer say.
 	Gone bool
+
+	// shortages is their count when it called.
+	shortages uint64
 }
 
 // A Socket is one in the node's network namespace.
@@ -28,6 +31,7 @@ type Socket struct {
 	User uint32
 	// Device is the index of the interface that it is bound to, or 0.
 	Device int
+	UDP    bool
 
 	inode uint32
 }
@@ -35,7 +39,8 @@ type Socket struct {
 // CallerOf returns who has made r.
 func CallerOf(r *http.Request) Caller {
 	from, to := ends(r)
-	c := Caller{From: from.Addr(), Here: to.IsValid() && isOwn(from.Addr())}
+	c := Caller{From: from.Addr(), shortages: shortages.Load()}
+	c.Here = to.IsValid() && isOwn(from.Addr())
 	if c.Here {
 		c.Socket = socketBetween(from, to)
 	}
@@ -47,6 +52,9 @@ func CallerOf(r *http.Request) Caller {
 func (c Caller) Owns(s Socket) bool {
 	return c.Socket != nil && s.User == c.Socket.User && sameProcess(s, *c.Socket)
 }
+
+// IsOpaque reports whether the node may not look into c's process, so that c seems to own all of its user's sockets.
+func (c Caller) IsOpaque() bool { return c.Socket == nil || isOpaque(*c.Socket) }
 
 // Listeners returns the TCP sockets that listen. There are none where the system does not say.
 func Listeners() []Socket {

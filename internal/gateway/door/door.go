@@ -159,9 +159,9 @@ func isOwn(ip netip.Addr) bool { return ip.IsLoopback() || interfaceOf(ip) != 0 
 
 // interfaceOf returns the index of the interface that has ip, or 0.
 func interfaceOf(ip netip.Addr) int {
-	interfaces, _ := net.Interfaces()
+	interfaces, _ := noted(net.Interfaces())
 	for _, in := range interfaces {
-		addresses, _ := in.Addrs()
+		addresses, _ := noted(in.Addrs())
 		for _, a := range addresses {
 			if prefix, err := netip.ParsePrefix(a.String()); err == nil && plain(prefix.Addr()) == ip {
 				return in.Index

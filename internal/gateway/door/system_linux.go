@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -82,13 +83,13 @@ func diagRequest(family byte, states uint32) []byte {
 }
 
 func diagnose(request []byte, flags netlink.HeaderFlags) (sockets []Socket, err error) {
-	conn, err := netlink.Dial(unix.NETLINK_SOCK_DIAG, nil)
+	conn, err := noted(netlink.Dial(unix.NETLINK_SOCK_DIAG, nil))
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
 	header := netlink.Header{Type: unix.SOCK_DIAG_BY_FAMILY, Flags: netlink.Request | flags}
-	replies, err := conn.Execute(netlink.Message{Header: header, Data: request})
+	replies, err := noted(conn.Execute(netlink.Message{Header: header, Data: request}))
 	for _, reply := range replies {
 		if b := reply.Data; len(b) >= diagReplySize {
 			ip := netip.AddrFrom16([16]byte(b[8:])).Unmap()
@@ -97,7 +98,7 @@ func diagnose(request []byte, flags netlink.HeaderFlags) (sockets []Socket, err 
 			}
 			at := netip.AddrPortFrom(ip, binary.BigEndian.Uint16(b[4:]))
 			sockets = append(sockets, Socket{
-				At: at, Device: int(binary.NativeEndian.Uint32(b[40:])),
+				At: at, Device: int(binary.NativeEndian.Uint32(b[40:])), UDP: request[1] == unix.IPPROTO_UDP,
 				User: binary.NativeEndian.Uint32(b[64:]), inode: binary.NativeEndian.Uint32(b[68:]),
 			})
 		}
@@ -126,8 +127,10 @@ func sameProcess(listener, caller Socket) bool {
 	if folders := ownersOf(listener); len(folders) > 0 {
 		return slices.ContainsFunc(folders, caller.isIn)
 	}
-	return len(caller.search()) == 0
+	return isOpaque(caller)
 }
+
+func isOpaque(s Socket) bool { return len(s.search()) == 0 }
 
 // ownersOf returns the folders of open files of the processes that have s.
 func ownersOf(s Socket) []string {
@@ -140,13 +143,23 @@ func ownersOf(s Socket) []string {
 	if owners.of == nil || len(owners.of) >= maxOwners {
 		owners.of = map[uint32][]string{}
 	}
-	owners.of[s.inode] = s.search()
-	return owners.of[s.inode]
+	before := shortages.Load()
+	folders := s.search()
+	if shortages.Load() == before {
+		owners.of[s.inode] = folders
+	}
+	return folders
 }
 
-func (s Socket) search() []string {
-	folders, _ := filepath.Glob("/proc/[0-9]*/fd")
-	return slices.Clone(slices.DeleteFunc(folders, func(folder string) bool { return !s.isIn(folder) }))
+func (s Socket) search() (folders []string) {
+	entries, _ := noted(os.ReadDir("/proc"))
+	for _, entry := range entries {
+		folder := filepath.Join("/proc", entry.Name(), "fd")
+		if _, err := strconv.Atoi(entry.Name()); err == nil && s.isIn(folder) {
+			folders = append(folders, folder)
+		}
+	}
+	return folders
 }
 
 // descriptors has the number under which each socket was last found open. One call asks after the same few sockets
@@ -168,7 +181,7 @@ func (s Socket) isIn(folder string) bool {
 	if known && isAt(last) {
 		return true
 	}
-	entries, _ := os.ReadDir(folder)
+	entries, _ := noted(os.ReadDir(folder))
 	at := slices.IndexFunc(entries, func(entry os.DirEntry) bool { return isAt(entry.Name()) })
 	if at >= 0 {
 		descriptors.Lock()

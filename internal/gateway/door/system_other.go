@@ -19,6 +19,8 @@ func receivers() []Socket { return nil }
 
 func sameProcess(_, _ Socket) bool { return true }
 
+func isOpaque(Socket) bool { return true }
+
 func isOwnCommand(*Socket) bool { return false }
 
 // PortsOf returns nothing, since only Linux says which ports a process has.

@@ -16,8 +16,8 @@ import (
 // Any stands for every address in a confirmation. It is for a user without a VPN whose address changes often.
 const Any = "any"
 
-// A confirmation is the user's word that a program may be published at some addresses. It answers only the doubt
-// that the user was shown, so it does not follow the program into a VPN.
+// A confirmation is the user's word that a program may be published at some addresses. It answers only one doubt
+// that the user was shown, and a program needs one for each, so it does not follow the program into a VPN.
 type confirmation struct {
 	Program string `json:"program"`
 	Doubt   doubt  `json:"doubt"`
@@ -53,9 +53,9 @@ func (r *Rule) Programs() []Program {
 			continue
 		}
 		v := r.verdicts[id]
-		p := Program{Name: s.Program, Standing: v.standing, Confirmed: v.confirmed}
+		p := Program{Name: s.Program, Standing: v.standing, Confirmed: v.isOnUsersWord()}
 		if v.standing == Withheld {
-			p.Code, p.Reason = string(v.doubt.Kind), v.reason(s.Program, r.footing).Error()
+			p.Code, p.Reason = string(v.open[0].Kind), v.reason(s.Program, r.footing).Error()
 			p.Fix = advice(s.Program, r.footing)
 		}
 		keys[p] += count
@@ -100,6 +100,11 @@ func (r *Rule) Confirm(ctx context.Context, name string, addresses []string) err
 	if err := r.confirm(name, prefixes); err != nil {
 		return err
 	}
+	r.awaitCheck(ctx, func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(r.verdicts)), func(v verdict) bool {
+			return has(v.open, unchecked)
+		})
+	})
 	return r.file.wait(ctx)
 }
 
@@ -114,15 +119,7 @@ func (r *Rule) confirm(name string, prefixes []netip.Prefix) error {
 	if !r.footing.isWithin(prefixes) {
 		return invalid("the node is seen at %v, and each of those must be named", r.footing.addresses())
 	}
-	// The user may confirm a VPN's address too, which must not let the program be published outside it.
-	if r.footing.goesOutPlainly() {
-		delete(r.state.Hiding, program)
-	}
-	for id, s := range r.state.Sources {
-		d := r.verdicts[id].doubt
-		if passes := d.Kind == "" || d.Kind == leftVPN || d.Kind == unchecked; passes || s.Program != program {
-			continue
-		}
+	for _, d := range r.doubtsToConfirm(program) {
 		r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, func(c confirmation) bool {
 			return c.Program == program && c.Doubt == d
 		})
@@ -133,6 +130,26 @@ func (r *Rule) confirm(name string, prefixes []netip.Prefix) error {
 	return nil
 }
 
+// doubtsToConfirm returns those that the user answers by naming a program. If one of that name is in a VPN of its own
+// and another is withheld outside any, the user is taken to mean only the second.
+func (r *Rule) doubtsToConfirm(program string) []doubt {
+	var all, outside []doubt
+	for id, s := range r.state.Sources {
+		if s.Program != program {
+			continue
+		}
+		doubts := r.verdicts[id].doubts
+		all = withAll(all, doubts...)
+		if r.evidence[id].own != inVPN && len(r.state.unanswered(program, doubts, r.footing)) > 0 {
+			outside = withAll(outside, doubts...)
+		}
+	}
+	if len(outside) > 0 {
+		return outside
+	}
+	return all
+}
+
 // Revoke takes back all that the user has confirmed for a program.
 func (r *Rule) Revoke(ctx context.Context, name string) error {
 	r.mu.Lock()
@@ -140,6 +157,11 @@ func (r *Rule) Revoke(ctx context.Context, name string) error {
 	if err == nil {
 		isIts := func(c confirmation) bool { return c.Program == program }
 		r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, isIts)
+		for id, s := range r.state.Sources {
+			if s.Program == program {
+				r.state.change(id, func(p *past) { p.At = nil }) // So its records do not stay while there is a doubt.
+			}
+		}
 		r.file.save(r.state)
 		r.review()
 	}
@@ -171,18 +193,13 @@ func (r *Rule) resolve(name string) (string, error) {
 	}
 }
 
-// withHistory amends a verdict by what the program has done before, and by what the user has said.
-func (s state) withHistory(program string, v verdict, f footing) verdict {
-	// When a VPN drops, a program that is bound to nothing falls back to the home's line together with the node.
-	if v.standing != Withheld && s.Hiding[program] && f.goesOutPlainly() {
-		v.standing, v.doubt = Withheld, doubt{Kind: leftVPN}
-	}
-	for _, c := range s.Confirmations {
-		if c.Program == program && c.Doubt == v.doubt && f.isWithin(c.Prefixes) {
-			return verdict{standing: Published, confirmed: true}
-		}
-	}
-	return v
+// unanswered returns those of some doubts for which the user has not confirmed a program at the node's addresses.
+func (s *state) unanswered(program string, doubts []doubt, f footing) []doubt {
+	return slices.DeleteFunc(slices.Clone(doubts), func(d doubt) bool {
+		return slices.ContainsFunc(s.Confirmations, func(c confirmation) bool {
+			return c.Program == program && c.Doubt == d && f.isWithin(c.Prefixes)
+		})
+	})
 }
 
 // isWithin reports whether all of the node's public addresses are in some prefixes.

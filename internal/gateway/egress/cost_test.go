@@ -8,6 +8,6 @@ import (
 // BenchmarkALook is what a node pays each second while a program has leases, and for each of that program's calls.
 func BenchmarkALook(b *testing.B) {
 	for b.Loop() {
-		footingOf(hostSystem{}, netip.IPv6Unspecified(), "", nil).judge(source{}, hostSystem{})
+		footingOf(readHost(), netip.IPv6Unspecified(), "", nil).weigh(source{}, readHost())
 	}
 }

@@ -3,15 +3,18 @@
 // A record names its owner, and the owner's address record gives the node's public address. So whatever is published
 // for a program tells every member where the node is, and must not be published for one that hides behind a VPN or a
 // proxy. The rule is that the node publishes only on evidence that the program leaves by the same public address, or
-// on the user's word. docs/design/egress.md has the reasons.
+// on the user's word. It withdraws only on evidence too, and what it cannot read changes nothing.
+// docs/design/egress.md has the reasons.
 package egress
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/netip"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -40,6 +43,9 @@ var (
 	// ErrWithheld means that there is no evidence for a program. Its leases are kept, and are not published.
 	ErrWithheld = errors.New("the node will not publish its address for it")
 
+	// ErrUnread means that the system did not say how a program goes out. That passes, so the call should be repeated.
+	ErrUnread = fmt.Errorf("%w: the node has run out of file descriptors or memory", lanternway.ErrBusy)
+
 	errTooMany = errors.New("too many different programs have leases")
 )
 
@@ -61,7 +67,7 @@ type Leases interface {
 type Rule struct {
 	node   Node
 	leases Leases
-	system system
+	system func() system
 	// device is the interface that the node is bound to, if any.
 	device string
 	file   file
@@ -74,8 +80,9 @@ type Rule struct {
 	// and is zero until it has been.
 	footing   footing
 	rechecked time.Time
-	// evidence has the last verdict on each source as it came from judge, and verdicts as it was applied.
-	evidence, verdicts map[string]verdict
+	// evidence and verdicts are the last on each source.
+	evidence map[string]evidence
+	verdicts map[string]verdict
 	// admitted has when a program last called with each.
 	admitted map[string]time.Time
 	// refusals counts the calls that were withheld.
@@ -84,10 +91,10 @@ type Rule struct {
 
 // Open returns the Rule whose memory is in the file at path. device is the interface that node is bound to, if any.
 func Open(node Node, leases Leases, path, device string) (*Rule, error) {
-	return open(node, leases, path, device, hostSystem{})
+	return open(node, leases, path, device, readHost)
 }
 
-func open(node Node, leases Leases, path, device string, sys system) (*Rule, error) {
+func open(node Node, leases Leases, path, device string, sys func() system) (*Rule, error) {
 	remembered, err := readState(path)
 	if err != nil {
 		return nil, err
@@ -125,16 +132,28 @@ func (r *Rule) Admit(ctx context.Context, call Call) (string, error) {
 	if call.Caller.Gone {
 		return "", door.ErrGone
 	}
-	sockets := r.system.sockets(call)
-	s := sourceOf(call, r.system.links(), sockets)
-	s.Mark = r.system.mark(sockets)
-	id, err := r.admit(s, call.Reads)
+	sys := r.system()
+	sockets := sys.sockets(call)
+	isKuboHere := call.isIPFS() && call.Listens && call.Caller.Socket != nil
+	isOpaque := isKuboHere && !slices.ContainsFunc(sockets, call.names) && sys.isOpaque(call)
+	if call.Name != "" {
+		call = r.identified(call, sockets, isOpaque)
+	}
+	if isOpaque && !slices.ContainsFunc(sockets, call.names) {
+		sockets = nil // They may all be other programs'.
+	}
+	s := sourceOf(call, sys.links(), sockets)
+	s.Mark, _ = sys.mark(s, sys.rules().marks)
+	if call.Caller.IsUnread() || (sys.failure() != nil && !s.isBlind()) {
+		return "", ErrUnread
+	}
+	id, err := r.admit(call, s, sockets)
 	// If this fails, the watch tries again. A lease whose source was never written is suspended at the next start.
 	_ = r.file.wait(ctx)
 	return id, err
 }
 
-func (r *Rule) admit(s source, reads bool) (string, error) {
+func (r *Rule) admit(call Call, s source, sockets []socket) (string, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	id := s.id()
@@ -143,19 +162,24 @@ func (r *Rule) admit(s source, reads bool) (string, error) {
 			return "", errTooMany
 		}
 		r.state.Sources[id] = s
+		if _, hasEarlier := r.state.Sources[lease.EarlierSource]; hasEarlier && !call.isIPFS() {
+			for _, c := range r.state.coversOf(lease.EarlierSource) {
+				r.state.sight(sighting{Program: s.Program, Cover: c}) // Those leases may have been this program's.
+			}
+		}
 		r.file.save(r.state)
 		select {
 		case r.wake <- struct{}{}:
 		default:
 		}
 	}
-	if !reads && s.Peer != "" && r.state.Latest[s.Peer] != id {
-		r.state.Latest[s.Peer] = id
+	provides := s.Peer != "" && !call.Reads && call.Name == ""
+	if provides && r.state.noteLast(s.Peer, id, lastCallOf(call, sockets)) {
 		r.file.save(r.state)
 	}
 	r.admitted[id] = time.Now()
 	r.review()
-	if !reads && r.verdicts[id].standing == Withheld {
+	if !call.Reads && r.verdicts[id].standing == Withheld {
 		r.refusals++
 	}
 	return id, r.verdicts[id].explain(s.Program, r.footing)
@@ -163,11 +187,21 @@ func (r *Rule) admit(s source, reads bool) (string, error) {
 
 // LeadsOut reports whether any of ips is on an interface by which the node goes out.
 func (r *Rule) LeadsOut(ips []netip.Addr) bool {
-	f := r.readFooting()
+	f := r.readFooting(r.system())
 	return slices.ContainsFunc(f.exits, func(e exit) bool {
 		return slices.ContainsFunc(ips, func(ip netip.Addr) bool { return e.link != "" && f.links.having(ip) == e.link })
 	})
 }
+
+// IsInVPN reports whether the node may be going out by one.
+func (r *Rule) IsInVPN() bool {
+	sys := r.system()
+	f := r.readFooting(sys)
+	return slices.ContainsFunc(f.exits, f.goesByTunnel) || sys.failure() != nil
+}
+
+// IsInVPN is [Rule.IsInVPN] for a node that has no Rule.
+func IsInVPN(node Node) bool { return (&Rule{node: node, system: readHost}).IsInVPN() }
 
 // watch sleeps while no program has leases, so that it costs an idle node nothing.
 func (r *Rule) watch(ctx context.Context) {
@@ -203,47 +237,52 @@ func (r *Rule) review() {
 		r.footing = footing{} // Nobody watches, so the node's address must be checked anew for the next program.
 		return
 	}
-	verdicts := r.judgeAll()
+	r.gather()
+	changed := false
+	for id, e := range r.evidence {
+		changed = r.state.remember(id, e, r.footing) || changed
+	}
+	verdicts := map[string]verdict{}
+	for id, e := range r.evidence {
+		verdicts[id] = r.state.judge(id, e, r.footing)
+	}
 	for id, v := range verdicts {
-		program := r.state.Sources[id].Program
-		if v.hides && !r.state.Hiding[program] {
-			r.state.Hiding[program] = true
-			r.file.save(r.state)
-		}
-	}
-	for id, s := range r.state.Sources {
-		verdicts[id] = r.state.withHistory(s.Program, verdicts[id], r.footing)
-	}
-	for id, s := range r.state.Sources {
-		v := verdicts[id]
 		// An IPFS program repeats its files only once a day, so its last call speaks against its earlier ones too.
-		if last := verdicts[r.state.Latest[s.Peer]]; last.standing == Withheld {
-			v = last
+		if last := verdicts[r.state.Latest[r.state.Sources[id].Peer]]; last.standing == Withheld && !v.hiding {
+			v.standing, v.open, v.hiding = Withheld, last.open, last.hiding
 		}
-		r.apply(id, v)
+		changed = r.apply(id, v) || changed
+	}
+	if changed {
+		r.file.save(r.state)
 	}
 }
 
-// judgeAll returns the verdict on each source by the evidence alone. Routes that change while they are read would seem
-// to differ between the node and a program, so news counts only if the node's footing has stood still meanwhile.
-func (r *Rule) judgeAll() map[string]verdict {
+// gather reads the evidence on each source. Routes that change while they are read would seem to differ between the
+// node and a program, so news counts only if the node's footing has stood still meanwhile.
+func (r *Rule) gather() {
 	for {
-		r.footing = r.look()
-		verdicts := map[string]verdict{}
+		sys, found := r.system(), map[string]evidence{}
+		r.footing = r.look(sys)
 		for id, s := range r.state.Sources {
-			verdicts[id] = r.footing.judge(s, r.system)
+			found[id] = r.footing.weigh(s, sys)
 		}
-		if maps.Equal(verdicts, r.evidence) || r.footing.sameAs(r.readFooting()) {
-			r.evidence = maps.Clone(verdicts)
-			return verdicts
+		if sys.failure() != nil {
+			for id, s := range r.state.Sources {
+				found[id] = s.unread()
+			}
+		} else if !reflect.DeepEqual(found, r.evidence) && !r.footing.sameAs(r.readFooting(sys)) {
+			continue
 		}
+		r.evidence = found
+		return
 	}
 }
 
 // look reads the node's footing. If that has changed, the address at which the node was last seen may be that
 // of the way that it has left, so it counts only once peers have shown it again.
-func (r *Rule) look() footing {
-	f := r.readFooting()
+func (r *Rule) look(sys system) footing {
+	f := r.readFooting(sys)
 	if !f.sameAs(r.footing) {
 		r.rechecked = time.Time{}
 	}
@@ -253,29 +292,41 @@ func (r *Rule) look() footing {
 	return f
 }
 
-func (r *Rule) readFooting() footing {
-	return footingOf(r.system, r.node.Addr().Addr(), r.device, r.node.PublicAddresses())
+func (r *Rule) readFooting(sys system) footing {
+	return footingOf(sys, r.node.Addr().Addr(), r.device, r.node.PublicAddresses())
 }
 
-func (r *Rule) apply(id string, v verdict) {
+// apply tells the leases, and reports whether the source's past has changed.
+func (r *Rule) apply(id string, v verdict) bool {
 	// Only a program that waits for it is worth a recheck, which also hastens the move of a node that has lost its VPN.
 	if v.standing == Checking && r.rechecked.IsZero() {
 		r.node.RecheckAddresses()
 		r.rechecked = time.Now()
 	}
 	if v.standing == Checking && r.verdicts[id].standing == Withheld {
-		r.verdicts[id] = verdict{standing: Withheld, doubt: doubt{Kind: unchecked}}
-		return
+		r.verdicts[id] = verdict{standing: Withheld, doubts: v.doubts, open: []doubt{{Kind: unchecked}}}
+		return false
 	}
 	r.verdicts[id] = v
-	switch v.standing {
-	case Published:
-		r.leases.Permit(id, r.footing.addresses())
-	case Checking:
+	was, here := r.state.Pasts[id], r.footing.addresses()
+	isNew := func(ip netip.Addr) bool { return !slices.Contains(was.At, ip) }
+	p, hasStayed := was, len(was.At) > 0 && !slices.ContainsFunc(here, isNew)
+	switch {
+	case v.standing == Published:
+		r.leases.Permit(id, here)
+		p.Plain = p.Plain || len(r.state.coversOf(id)) == 0
+		if len(here) > 0 {
+			p.At = here
+		}
+	case v.standing == Checking, !v.hiding && hasStayed:
 		r.leases.Permit(id, nil)
-	case Withheld:
+	default:
+		// A mere doubt withdraws only once the node has moved, since it cannot say where it is while the records live.
 		r.leases.Suspend(id)
+		p.At = nil
 	}
+	r.state.Pasts[id] = p
+	return !reflect.DeepEqual(p, was)
 }
 
 // prune forgets the sources that have no leases, unless a call may be about to hold one.
@@ -295,10 +346,12 @@ func (r *Rule) prune() {
 		}
 		r.leases.Suspend(id)
 		delete(r.state.Sources, id)
+		delete(r.state.Pasts, id)
 		delete(r.verdicts, id)
 		delete(r.admitted, id)
 		if r.state.Latest[s.Peer] == id {
 			delete(r.state.Latest, s.Peer)
+			delete(r.state.Peers, s.Peer)
 		}
 	}
 	if len(r.state.Sources) < before {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"os"
+	"reflect"
 	"slices"
 
 	"github.com/lanternway/lanternway"
@@ -45,7 +46,10 @@ func footingOf(sys system, listen netip.Addr, device string, public []lanternway
 		e := exit{public: a.IP, confirmed: a.Confirmed}
 		e.route = sys.route(f.links, packet{anywhere(a.IP), listen, uint32(os.Geteuid()), f.ownMark})
 		if device != "" && e.route.link != device {
-			e.route = route{link: f.links.find(func(l link) bool { return l.name == device }).name}
+			e.route = route{link: f.links.named(device).name}
+		}
+		if at := slices.IndexFunc(f.links, func(l link) bool { return l.name == e.route.link }); e.route.isVirtual {
+			f.links[at].mayBeTunnel = true
 		}
 		holder := f.links.having(a.IP)
 		e.link, e.own = cmp.Or(holder, e.route.link), holder != "" || a.IP.IsLoopback()
@@ -59,7 +63,7 @@ func footingOf(sys system, listen netip.Addr, device string, public []lanternway
 
 // sameAs compares addresses and routes, whatever peers have confirmed.
 func (f footing) sameAs(other footing) bool {
-	return f.rules == other.rules && slices.EqualFunc(f.exits, other.exits, func(a, b exit) bool {
+	return reflect.DeepEqual(f.rules, other.rules) && slices.EqualFunc(f.exits, other.exits, func(a, b exit) bool {
 		return a.public == b.public && a.route == b.route && a.link == b.link
 	})
 }
@@ -96,47 +100,56 @@ func (f footing) goesOutPlainly() bool {
 	return slices.ContainsFunc(f.exits, func(e exit) bool { return !e.isOffline() && !f.goesByTunnel(e) })
 }
 
-// judge weighs the evidence that s's program leaves by each of the node's public addresses.
-func (f footing) judge(s source, sys system) verdict {
+// weigh returns every doubt that s's program leaves by each of the node's public addresses.
+func (f footing) weigh(s source, sys system) (found evidence) {
+	marksShow := true
+	if !s.isBlind() {
+		s.Mark, marksShow = sys.mark(s, f.marks)
+	}
 	named := slices.ContainsFunc(f.exits, func(e exit) bool { return slices.Contains(s.Named, e.public) })
-	v, tunnelled := verdict{}, false
 	for _, e := range f.exits {
 		if e.isOffline() || e.public.IsLoopback() {
 			continue
 		}
-		d := f.doubtAt(e, s, sys)
+		doubts, isBoundToVPN := f.doubtsAt(e, s, sys, marksShow)
 		// Naming the address stands in for sockets that cannot be seen or told apart, and not for routes.
-		if named && !d.isAboutRoutes() {
-			d = doubt{}
+		if named {
+			doubts, isBoundToVPN = slices.DeleteFunc(doubts, func(d doubt) bool { return !d.isAboutRoutes() }), false
 		}
-		v.hides = v.hides || (d.isAboutRoutes() && !f.goesByTunnel(e))
-		v.doubt, tunnelled = cmp.Or(v.doubt, d), tunnelled || f.links.isTunnel(e.link)
-	}
-	if v.doubt == (doubt{}) && tunnelled {
-		v.hides = true
-		if f.goesOutPlainly() {
-			v.doubt = doubt{Kind: halfCovered}
+		found.doubts = withAll(found.doubts, doubts...)
+		switch {
+		case isBoundToVPN, has(doubts, routed) && !f.goesByTunnel(e):
+			found.own = inVPN
+		case has(doubts, selective) && !f.goesByTunnel(e):
+			found.own = cmp.Or(found.own, amongMarks)
+		case found.shared != inVPN && !slices.ContainsFunc(doubts, doubt.isShown):
+			found.shared = cmp.Or(f.links.coverOf(e.link), found.shared)
 		}
 	}
-	switch {
-	case v.doubt != doubt{}:
-		v.standing = Withheld
-	case f.isSure():
-		v.standing = Published
-	default:
-		v.standing = Checking
+	if found.shared != "" && (f.goesOutPlainly() || s.ShowsMachine) {
+		found.doubts = append(found.doubts, doubt{Kind: halfCovered})
 	}
-	return v
+	return found
 }
 
-// doubtAt returns why s's sockets do not show that it leaves by e, or nothing if they do.
-func (f footing) doubtAt(e exit, s source, sys system) doubt {
-	if s.Unseen == elsewhere || s.Unseen == unseen {
-		return doubt{Kind: s.Unseen}
+// isBlind reports whether the node sees nothing of s's sockets, so that routes say nothing of it either.
+func (s source) isBlind() bool { return s.Unseen == elsewhere || s.Unseen == unseen }
+
+// unread returns what is known of s while the system does not answer.
+func (s source) unread() evidence {
+	if s.isBlind() {
+		return evidence{unread: true, doubts: []doubt{{Kind: s.Unseen}}}
 	}
-	// The firewall may mark the program's packets, which only root can see. Inside a tunnel, no home is given away.
+	return evidence{unread: true}
+}
+
+// doubtsAt returns why s's sockets do not show that it leaves by e, and whether that is because they are in a VPN.
+func (f footing) doubtsAt(e exit, s source, sys system, marksShow bool) (doubts []doubt, isBoundToVPN bool) {
+	if s.isBlind() {
+		return []doubt{{Kind: s.Unseen}}, false
+	}
 	if f.selective && !f.goesByTunnel(e) {
-		return doubt{Kind: selective}
+		doubts = []doubt{{Kind: selective}}
 	}
 	groups := slices.DeleteFunc(slices.Clone(s.Bound), func(g []binding) bool { return g[0].IP.Is6() != e.public.Is6() })
 	if len(groups) == 0 {
@@ -145,29 +158,47 @@ func (f footing) doubtAt(e exit, s source, sys system) doubt {
 	if len(groups) == 0 {
 		groups = [][]binding{{{}}}
 	}
-	var first doubt
 	for _, group := range groups {
-		d := f.doubtOfGroup(e, group, s, sys)
-		if d.isAboutRoutes() {
-			return d
+		inTunnels := len(f.links.inTunnels(group)) == len(group)
+		if f.isHeldInTunnel(e, group) {
+			continue
 		}
-		first = cmp.Or(first, d)
+		d := f.doubtOfGroup(e, group, s, sys)
+		if d.Kind == "" && f.goesByTunnel(e) && f.mayLeaveOut(e, s, sys, marksShow) {
+			d = doubt{selective, e.link}
+		}
+		// A script that listens nowhere has no sockets that could fall back to the home's line.
+		isProgram := s.Port != 0 || s.Peer != ""
+		doubts, isBoundToVPN = withAll(doubts, d), isBoundToVPN || (d.Kind == bound && inTunnels && isProgram)
 	}
-	return cmp.Or(first, doubt{Kind: s.Unseen})
+	return withAll(doubts, doubt{Kind: s.Unseen}), isBoundToVPN
+}
+
+// isOnTheWay reports whether b is on e's interface. A VPN may come back with another address, or under another name.
+func (f footing) isOnTheWay(e exit, b binding) bool {
+	return e.link != "" && (b.Interface == e.link || f.links.having(b.IP) == e.link)
+}
+
+// isHeldInTunnel reports whether some sockets are bound to nothing but the tunnel by which the node goes out.
+func (f footing) isHeldInTunnel(e exit, group []binding) bool {
+	return f.links.isTunnel(e.link) && !slices.ContainsFunc(group, func(b binding) bool { return !f.isOnTheWay(e, b) })
+}
+
+// mayLeaveOut reports whether a rule could be keeping s out of the node's tunnel, unseen.
+func (f footing) mayLeaveOut(e exit, s source, sys system, marksShow bool) bool {
+	return f.byPort || (!marksShow && slices.ContainsFunc(f.marks, func(m markMatch) bool {
+		way := sys.route(f.links, packet{to: anywhere(e.public), user: s.User, mark: m.mark})
+		return way.link != "" && way.link != e.route.link
+	}))
 }
 
 // doubtOfGroup returns nothing if one of some sockets leaves by e.
 func (f footing) doubtOfGroup(e exit, group []binding, s source, sys system) (found doubt) {
 	for _, b := range group {
 		isBound := b.Interface != "" || (b.IP.IsValid() && !b.IP.IsUnspecified())
-		// A VPN may come back with another address, or on an interface of another name.
-		isOnTheWay := e.link != "" && (b.Interface == e.link || f.links.having(b.IP) == e.link)
-		if isBound && !isOnTheWay {
+		if isBound && !f.isOnTheWay(e, b) {
 			found = cmp.Or(found, doubt{bound, cmp.Or(b.Interface, b.IP.String())})
 			continue
-		}
-		if isBound && f.links.isTunnel(e.link) {
-			return doubt{}
 		}
 		from := netip.Addr{}
 		if f.links.having(b.IP) != "" {

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,13 +28,20 @@ type state struct {
 	Sources map[string]source `json:"sources"`
 	// Latest has the ID of each IPFS peer's last source.
 	Latest map[string]string `json:"latest"`
-	// Hiding has the programs that have been seen in a VPN since the user last confirmed them.
-	Hiding        map[string]bool `json:"hiding"`
+	// Peers has each one's last provide.
+	Peers map[string]lastCall `json:"peers"`
+	// Pasts are by the IDs of sources.
+	Pasts         map[string]past `json:"pasts"`
+	Sightings     []sighting      `json:"sightings,omitempty"`
 	Confirmations []confirmation  `json:"confirmations,omitempty"`
+	// Hiding is only read. An earlier format had it in place of Sightings.
+	Hiding map[string]bool `json:"hiding,omitempty"`
 }
 
 func readState(path string) (state, error) {
-	s := state{Sources: map[string]source{}, Latest: map[string]string{}, Hiding: map[string]bool{}}
+	s := state{
+		Sources: map[string]source{}, Latest: map[string]string{}, Peers: map[string]lastCall{}, Pasts: map[string]past{},
+	}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, nil
@@ -45,10 +54,33 @@ func readState(path string) (state, error) {
 	if !s.isWhole() {
 		return s, fmt.Errorf("%s is damaged: a part of it is empty", path)
 	}
+	s.migrate()
 	return s, nil
 }
 
-func (s state) isWhole() bool {
+// migrate takes over what an earlier format had. There, a confirmation also answered for having been in a VPN, and all
+// who published names went by one peer ID.
+func (s *state) migrate() {
+	const anyPublisher = "ipns"
+	for _, program := range slices.Sorted(maps.Keys(s.Hiding)) {
+		s.Sightings = append(s.Sightings, sighting{Program: program, Cover: inVPN})
+	}
+	for _, c := range s.Confirmations {
+		if s.Hiding[c.Program] && c.Doubt.isAboutRoutes() {
+			s.Confirmations = append(s.Confirmations, confirmation{c.Program, doubt{Kind: leftVPN}, c.Prefixes})
+		}
+	}
+	for id, source := range s.Sources {
+		if source.Peer == anyPublisher {
+			source.Peer = ""
+			s.Sources[id] = source
+		}
+	}
+	delete(s.Latest, anyPublisher)
+	s.Hiding = nil
+}
+
+func (s *state) isWhole() bool {
 	for _, source := range s.Sources {
 		for _, group := range source.Bound {
 			if len(group) == 0 {
@@ -56,7 +88,7 @@ func (s state) isWhole() bool {
 			}
 		}
 	}
-	return s.Sources != nil && s.Latest != nil && s.Hiding != nil
+	return s.Sources != nil && s.Latest != nil && s.Peers != nil && s.Pasts != nil
 }
 
 // A file writes a state in the background, so that a stalled disk never keeps a Rule from suspending leases.

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net/netip"
@@ -29,10 +30,10 @@ const (
 
 // ownMark returns the mark that the firewall gives this process's packets, as when a VPN has been told to leave the
 // node out. Since Linux 5.19 anyone may see the mark of a datagram sent to itself.
-func ownMark() uint32 {
+func (h *hostSystem) ownMark() uint32 {
 	loopback := &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
+	if h.failed(err) {
 		return 0
 	}
 	defer unix.Close(fd)
@@ -50,9 +51,6 @@ func ownMark() uint32 {
 	return binary.NativeEndian.Uint32(control[unix.CmsgLen(0):])
 }
 
-// A markMatch is the part of a routing rule that goes by marks.
-type markMatch struct{ mark, mask uint32 }
-
 type probe struct {
 	listener door.Socket
 	markMatch
@@ -68,64 +66,66 @@ var probed = struct {
 	recent.Map[probe, probeResult]
 }{Map: recent.New[probe, probeResult](maxProbed)}
 
-// mark returns the one that the caller's packets get, if a routing rule goes by it. sockets are from its call.
-func (hostSystem) mark(sockets []socket) uint32 {
-	matches := markMatches()
+// mark dials the source's listener, so that it follows a firewall that has changed since the program last called.
+// While nothing listens there, the mark is that of the call.
+func (h *hostSystem) mark(s source, matches []markMatch) (uint32, bool) {
 	if len(matches) == 0 {
-		return 0
+		return 0, true
 	}
-	listeners := door.Listeners()
+	fd, err := hearingOnly(unix.AF_INET, matches[0])
+	if errors.Is(err, unix.EPERM) || errors.Is(err, unix.EACCES) || h.failed(err) {
+		return 0, false // Some kernels let only root filter TCP.
+	}
+	unix.Close(fd)
+	listeners, mark := door.Listeners(), s.Mark
 	for _, is4 := range []bool{true, false} { // A firewall may mark only one IP version.
-		at := slices.IndexFunc(sockets, func(s socket) bool {
-			fits := s.At.Addr().Is4() == is4 && !s.At.Addr().IsLinkLocalUnicast()
-			return fits && s.callers && slices.Contains(listeners, s.Socket)
+		at := slices.IndexFunc(listeners, func(l door.Socket) bool {
+			fits := l.At.Addr().Is4() == is4 && !l.At.Addr().IsLinkLocalUnicast()
+			return fits && l.At.Port() == s.Port && l.User == s.User
 		})
-		for _, m := range matches {
-			if at >= 0 && (probe{sockets[at].Socket, m}).matches() {
-				return m.mark
-			}
-		}
-	}
-	return 0
-}
-
-func markMatches() (matches []markMatch) {
-	all, _ := askRoutes(unix.RTM_GETRULE, netlink.Dump, make([]byte, unix.SizeofRtMsg)) // rules notes a failure.
-	for _, rule := range all {
-		if !slices.Contains(selectorsOf(rule.Data), unix.FRA_FWMARK) {
+		if at < 0 {
 			continue
 		}
-		m := markMatch{mask: ^uint32(0)}
-		attributes, err := netlink.NewAttributeDecoder(rule.Data[unix.SizeofRtMsg:])
-		for err == nil && attributes.Next() {
-			switch attributes.Type() {
-			case unix.FRA_FWMARK:
-				m.mark = attributes.Uint32()
-			case unix.FRA_FWMASK:
-				m.mask = attributes.Uint32()
+		mark = 0
+		for _, m := range matches {
+			if h.matches(probe{listeners[at], m}) {
+				return m.mark, true
 			}
 		}
-		if !slices.Contains(matches, m) {
-			matches = append(matches, m)
-		}
 	}
-	return matches
+	return mark, true
 }
 
-func (p probe) matches() bool {
+func markMatchOf(rule []byte) markMatch {
+	m := markMatch{mask: ^uint32(0)}
+	attributes, err := netlink.NewAttributeDecoder(rule[unix.SizeofRtMsg:])
+	for err == nil && attributes.Next() {
+		switch attributes.Type() {
+		case unix.FRA_FWMARK:
+			m.mark = attributes.Uint32()
+		case unix.FRA_FWMASK:
+			m.mask = attributes.Uint32()
+		}
+	}
+	return m
+}
+
+func (h *hostSystem) matches(p probe) bool {
 	probed.Lock()
 	defer probed.Unlock()
-	result, _ := probed.Get(p)
-	if time.Since(result.at) > probedFor {
-		result = probeResult{p.isAnswered(), time.Now()}
-		probed.Put(p, result)
+	if result, _ := probed.Get(p); time.Since(result.at) <= probedFor {
+		return result.matches
 	}
-	return result.matches
+	answered, err := p.isAnswered()
+	if !h.failed(err) {
+		probed.Put(p, probeResult{answered, time.Now()})
+	}
+	return answered
 }
 
 // isAnswered dials the listener from a socket that hears only packets with the mark. A program whose packets lack it
 // never sees a connection.
-func (p probe) isAnswered() bool {
+func (p probe) isAnswered() (bool, error) {
 	to := p.listener.At
 	if to.Addr() == netip.IPv4Unspecified() {
 		to = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), to.Port())
@@ -136,25 +136,33 @@ func (p probe) isAnswered() bool {
 	if to.Addr().Is4() {
 		family, address = unix.AF_INET, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
 	}
-	fd, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	fd, err := hearingOnly(family, p.markMatch)
 	if err != nil {
-		return false
+		return false, err
 	}
 	defer unix.Close(fd)
+	_ = unix.Connect(fd, address) // It does not wait for the outcome.
+	time.Sleep(markWait)
+	_, unanswered := unix.Getpeername(fd)
+	return unanswered == nil, nil
+}
+
+// hearingOnly returns a TCP socket that hears only packets with a mark.
+func hearingOnly(family int, m markMatch) (int, error) {
+	fd, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return 0, err
+	}
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: markOffset},
-		{Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: p.mask},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: p.mark & p.mask, Jf: 1},
+		{Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: m.mask},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: m.mark & m.mask, Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: ^uint32(0)},
 		{Code: unix.BPF_RET | unix.BPF_K},
 	}
 	program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	err = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program)
-	if err != nil {
-		return false // Some kernels let only root filter TCP.
+	if err := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program); err != nil {
+		return 0, cmp.Or(err, unix.Close(fd))
 	}
-	_ = unix.Connect(fd, address) // It does not wait for the outcome.
-	time.Sleep(markWait)
-	_, err = unix.Getpeername(fd)
-	return err == nil
+	return fd, nil
 }

@@ -37,7 +37,13 @@ type machine struct {
 	// way and way6 are the interfaces of the default routes, and usersWay that of the programs' user if it differs.
 	way, way6, usersWay string
 	selective           bool
-	listening           []socket
+	// leavesOut says that a rule sends marked packets by eth0, as WireGuard's does.
+	leavesOut bool
+	// isService says that the node may look into no process.
+	isService bool
+	// failing makes every reading fail.
+	failing   error
+	listening []socket
 	// public is where the node believes that it is seen, and confirmed says that peers have shown that since a recheck.
 	public    []string
 	confirmed bool
@@ -60,7 +66,7 @@ func story(t *testing.T, tell func(*machine)) {
 
 func (m *machine) start() {
 	m.permits = map[string]string{}
-	rule, err := open(m, m, m.path, "", m)
+	rule, err := open(m, m, m.path, "", m.look)
 	if err != nil {
 		m.t.Fatal(err)
 	}
@@ -92,17 +98,33 @@ func (m *machine) seenAt(public ...string) {
 }
 
 func (m *machine) links() (all links) {
-	m.locked(func() { all = slices.Clone(m.all) })
+	if m.failure() == nil {
+		m.locked(func() { all = slices.Clone(m.all) })
+	}
+	all.markCarried([]int{1})
 	return all
 }
 
 func (m *machine) sockets(Call) []socket { return m.listening }
 
-func (m *machine) mark([]socket) uint32 { return 0 }
+func (m *machine) isOpaque(Call) bool { return m.isService }
+
+func (m *machine) look() system { return m }
+
+func (m *machine) failure() (err error) {
+	m.locked(func() { err = m.failing })
+	return err
+}
+
+// mark is that of a node which is not root.
+func (m *machine) mark(_ source, matches []markMatch) (uint32, bool) { return 0, len(matches) == 0 }
 
 func (m *machine) route(_ links, p packet) (r route) {
 	m.locked(func() {
 		switch {
+		case m.failing != nil:
+		case p.mark != 0:
+			r.link = "eth0"
 		case p.to.Is6():
 			r.link = m.way6
 		case p.user == user && m.usersWay != "":
@@ -115,7 +137,11 @@ func (m *machine) route(_ links, p packet) (r route) {
 }
 
 func (m *machine) rules() (r rules) {
-	m.locked(func() { r.selective = m.selective })
+	m.locked(func() {
+		if r.selective = m.selective; m.leavesOut {
+			r.marks = []markMatch{{51820, ^uint32(0)}}
+		}
+	})
 	return r
 }
 
@@ -381,8 +407,16 @@ func TestAUserWhoHasLeftAVPNForGoodSaysSoOnce(t *testing.T) {
 		m.seenAt(home)
 		m.expect(id, suspended)
 		m.confirm("client", home)
+		m.seenAt(home)
+		m.expect(id, at(home))
+		m.seenAt(elsewhereIP)
+		m.expect(id, suspended)
+		m.confirm("client", Any)
+		m.seenAt(home)
 		m.seenAt(elsewhereIP)
 		m.expect(id, at(elsewhereIP))
+		m.Revoke(m.t.Context(), "client")
+		m.expect(id, suspended)
 	})
 }
 
@@ -391,7 +425,7 @@ func TestLeasesWhoseEvidenceIsLostAreSuspended(t *testing.T) {
 		id := m.hold(m.callFrom("127.0.0.1", "0.0.0.0"))
 		for _, damage := range []string{"{", `{"sources": null}`, `{"sources": {"a": {"bound": [[]]}}}`} {
 			os.WriteFile(m.path, []byte(damage), 0o600)
-			if _, err := open(m, m, m.path, "", m); err == nil {
+			if _, err := open(m, m, m.path, "", m.look); err == nil {
 				t.Errorf("%s is taken", damage)
 			}
 		}

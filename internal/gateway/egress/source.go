@@ -14,8 +14,12 @@ import (
 	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
-// mdnsPort is open on every interface in many programs, wherever they are bound otherwise.
-const mdnsPort = 5353
+const (
+	// mdnsPort is open on every interface in many programs, wherever they are bound otherwise.
+	mdnsPort = 5353
+	// firstEphemeralPort is the lowest that Linux gives by default to a socket that asks for any.
+	firstEphemeralPort = 32768
+)
 
 // A Call is a program's request to be published.
 type Call struct {
@@ -29,6 +33,10 @@ type Call struct {
 	// Peer is the ID of an IPFS program, and Named are its addresses. One that has a DNS name has only its port here.
 	Peer  string
 	Named []netip.AddrPort
+	// Name is the IPNS name that it publishes, written as a peer ID. Such a call gives neither of those.
+	Name string
+	// ShowsMachine says that its records will have a public address of this machine's that is not the node's.
+	ShowsMachine bool
 	// Reads says that it only wants to be introduced. Such a call has no say in what becomes of its leases.
 	Reads bool
 }
@@ -39,6 +47,10 @@ type source struct {
 	// Program is the name by which the user knows it, and Peer is as in a Call.
 	Program string `json:"program"`
 	Peer    string `json:"peer,omitempty"`
+	// Port is the lowest at which it listens in TCP, which tells apart programs of one name.
+	Port uint16 `json:"port,omitempty"`
+	// ShowsMachine is as in a Call.
+	ShowsMachine bool `json:"shows_machine,omitempty"`
 	// Unseen says why its sockets show nothing, if they do not.
 	Unseen kind   `json:"unseen,omitempty"`
 	User   uint32 `json:"user"`
@@ -71,27 +83,49 @@ type socket struct {
 
 var agentName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,31}`)
 
+// program returns the name by which the user knows the caller.
+func (c Call) program() string {
+	name := cmp.Or(agentName.FindString(strings.ToLower(c.Agent)), "program")
+	switch {
+	case !c.Caller.Here:
+		return fmt.Sprint(name, "@", c.Caller.From)
+	case c.Caller.Socket == nil:
+		return name
+	}
+	return fmt.Sprint(name, "@user", c.Caller.Socket.User)
+}
+
 // sourceOf takes the sockets at the call's ports or, for an IPFS program that has none there, all of its own.
 func sourceOf(call Call, all links, sockets []socket) source {
 	c := call.Caller
-	s := source{Program: cmp.Or(agentName.FindString(strings.ToLower(call.Agent)), "program"), Peer: call.Peer}
+	s := source{Program: call.program(), Peer: call.Peer, ShowsMachine: call.ShowsMachine}
 	switch {
 	case !c.Here:
-		s.Program, s.Unseen, s.Named = fmt.Sprint(s.Program, "@", c.From), elsewhere, publicIn(call.Named)
+		s.Unseen, s.Named = elsewhere, publicIn(call.Named)
 		return s
 	case c.Socket == nil:
 		s.Unseen, s.Named = unseen, publicIn(call.Named)
 		return s
 	}
-	s.Program, s.User = fmt.Sprint(s.Program, "@user", c.Socket.User), c.Socket.User
-	own := slices.DeleteFunc(slices.Clone(sockets), func(s socket) bool { return !s.callers })
+	s.User = c.Socket.User
+	own := ownAmong(sockets)
+	if slices.ContainsFunc(own, call.names) {
+		own = slices.DeleteFunc(own, func(s socket) bool { return !call.names(s) })
+	} else {
+		own = all.withoutDials(own)
+	}
+	for _, l := range own {
+		if !l.UDP {
+			s.Port = min(cmp.Or(s.Port, l.At.Port()), l.At.Port())
+		}
+	}
 	bindings := all.bindingsOf(own)
 	switch {
 	case call.isPassedOn(all, own, sockets):
 		s.Unseen, s.Named = relayed, publicIn(call.Named)
 	case len(bindings) == 0 && len(own) > 0:
 		s.Unseen, s.Named = loopbackOnly, publicIn(call.Named)
-	case call.Peer == "" && isOnLoopback(own):
+	case !call.isIPFS() && isOnLoopback(own):
 		// libtorrent listens on each interface, loopback included, if it is bound to none.
 		s.Bound = byVersion(bindings)
 		for i, group := range s.Bound {
@@ -99,7 +133,7 @@ func sourceOf(call Call, all links, sockets []socket) source {
 				s.Bound[i] = []binding{{IP: unspecified(group[0].IP)}}
 			}
 		}
-	case call.Peer == "" || slices.ContainsFunc(own, call.names):
+	case !call.isIPFS() || slices.ContainsFunc(own, call.names):
 		s.Bound = append(byVersion(bindings), each(all.inTunnels(bindings))...)
 	default:
 		// There is no telling which of its sockets is for peers, so each must pass.
@@ -111,6 +145,31 @@ func sourceOf(call Call, all links, sockets []socket) source {
 		s.Bound = append(s.Bound, []binding{from})
 	}
 	return s
+}
+
+func (c Call) isIPFS() bool { return c.Peer != "" || c.Name != "" }
+
+func ownAmong(sockets []socket) []socket {
+	return slices.DeleteFunc(slices.Clone(sockets), func(s socket) bool { return !s.callers })
+}
+
+// withoutDials leaves out the sockets that exist only for a dial by WebRTC. That opens one on every interface for some
+// seconds, wherever the program is bound otherwise. A program that listens at such a port does so on one interface.
+func (all links) withoutDials(own []socket) []socket {
+	mayBeDial := func(s socket) bool {
+		return s.UDP && !s.At.Addr().IsUnspecified() && s.At.Port() >= firstEphemeralPort
+	}
+	interfaces, isUnbound := map[string]bool{}, false
+	for _, s := range own {
+		if mayBeDial(s) && s.At.Addr().IsGlobalUnicast() {
+			interfaces[all.bindingOf(s.Socket).Interface] = true
+		}
+		isUnbound = isUnbound || (s.UDP && s.At.Addr() == netip.IPv4Unspecified() && s.At.Port() < firstEphemeralPort)
+	}
+	if len(interfaces) < 2 && !isUnbound {
+		return own
+	}
+	return slices.DeleteFunc(own, mayBeDial)
 }
 
 // isPassedOn reports whether the process that has called is not the program, but a proxy or a forwarder.
@@ -149,11 +208,11 @@ func (c Call) names(s socket) bool {
 }
 
 // sockets returns those at which call's program may receive from its peers.
-func (hostSystem) sockets(call Call) (found []socket) {
+func (*hostSystem) sockets(call Call) (found []socket) {
 	if call.Caller.Socket == nil {
 		return nil
 	}
-	if call.Peer == "" {
+	if !call.isIPFS() {
 		// That is at another port if the client names the one that its router has given it.
 		reached, _ := call.Caller.Listening(call.Port)
 		for _, s := range door.Listeners() {
@@ -179,6 +238,8 @@ func (hostSystem) sockets(call Call) (found []socket) {
 	}
 	return found
 }
+
+func (*hostSystem) isOpaque(call Call) bool { return call.Caller.IsOpaque() }
 
 func publicIn(named []netip.AddrPort) (ips []netip.Addr) {
 	for _, at := range named {

@@ -2,11 +2,14 @@ package egress
 
 import (
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"slices"
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 // A struct fib_rule_hdr is as long as a struct rtmsg, and has these fields at these offsets (linux/fib_rules.h).
@@ -15,7 +18,7 @@ const ruleTable, ruleAction, ruleFlags = 4, 7, 8
 // unseenSelectors are the parts of a routing rule that match what a program's sockets do not show.
 var unseenSelectors = []uint16{unix.FRA_FWMARK, unix.FRA_IP_PROTO, unix.FRA_SPORT_RANGE, unix.FRA_DPORT_RANGE}
 
-func (hostSystem) route(all links, p packet) (found route) {
+func (h *hostSystem) route(all links, p packet) (found route) {
 	to, from := p.to, p.from
 	header, attributes := make([]byte, unix.SizeofRtMsg), netlink.NewAttributeEncoder()
 	header[0], header[1] = unix.AF_INET, byte(to.BitLen())
@@ -30,33 +33,56 @@ func (hostSystem) route(all links, p packet) (found route) {
 		attributes.Bytes(unix.RTA_SRC, from.AsSlice())
 	}
 	encoded, _ := attributes.Encode() // These are far too small to fail.
-	replies, err := askRoutes(unix.RTM_GETROUTE, 0, append(header, encoded...))
-	if err != nil || len(replies) == 0 || len(replies[0].Data) < unix.SizeofRtMsg {
+	replies := h.ask(unix.RTM_GETROUTE, 0, append(header, encoded...))
+	if len(replies) == 0 || len(replies[0].Data) < unix.SizeofRtMsg {
 		return route{}
 	}
 	reply, err := netlink.NewAttributeDecoder(replies[0].Data[unix.SizeofRtMsg:])
+	var source netip.Addr
 	for err == nil && reply.Next() {
 		switch reply.Type() {
 		case unix.RTA_OIF:
 			found.link = all.at(int(reply.Uint32()))
 		case unix.RTA_GATEWAY:
 			found.gateway, _ = netip.AddrFromSlice(reply.Bytes())
+		case unix.RTA_PREFSRC:
+			source, _ = netip.AddrFromSlice(reply.Bytes())
 		}
 	}
+	found.isVirtual = all.isVirtual(source, found.link)
 	return found
 }
 
-func (hostSystem) rules() (found rules) {
-	all, err := askRoutes(unix.RTM_GETRULE, netlink.Dump, make([]byte, unix.SizeofRtMsg))
-	found.selective = err != nil
-	byMark := false
-	for _, rule := range all {
+// gateways returns the indexes of the links that have a route by a gateway.
+func (h *hostSystem) gateways() (indexes []int) {
+	for _, reply := range h.ask(unix.RTM_GETROUTE, netlink.Dump, make([]byte, unix.SizeofRtMsg)) {
+		index, hasGateway := 0, false
+		attributes, err := netlink.NewAttributeDecoder(reply.Data[min(len(reply.Data), unix.SizeofRtMsg):])
+		for err == nil && attributes.Next() {
+			hasGateway = hasGateway || attributes.Type() == unix.RTA_GATEWAY
+			if attributes.Type() == unix.RTA_OIF {
+				index = int(attributes.Uint32())
+			}
+		}
+		if hasGateway && !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (h *hostSystem) rules() (found rules) {
+	for _, rule := range h.ask(unix.RTM_GETRULE, netlink.Dump, make([]byte, unix.SizeofRtMsg)) {
 		selectors := selectorsOf(rule.Data)
 		found.selective = found.selective || (len(selectors) > 0 && diverts(rule.Data))
-		byMark = byMark || slices.Contains(selectors, unix.FRA_FWMARK)
+		if !slices.Contains(selectors, unix.FRA_FWMARK) {
+			found.byPort = found.byPort || len(selectors) > 0
+		} else if m := markMatchOf(rule.Data); !slices.Contains(found.marks, m) {
+			found.marks = append(found.marks, m)
+		}
 	}
-	if byMark {
-		found.ownMark = ownMark()
+	if len(found.marks) > 0 {
+		found.ownMark = h.ownMark()
 	}
 	return found
 }
@@ -89,11 +115,18 @@ func diverts(rule []byte) bool {
 		(rule[ruleAction] == unix.FR_ACT_TO_TBL && !slices.Contains(ordinary, rule[ruleTable]))
 }
 
-func askRoutes(kind netlink.HeaderType, flags netlink.HeaderFlags, request []byte) ([]netlink.Message, error) {
+// ask returns the kernel's answer about its routes. It refuses a single route to say that there is none.
+func (h *hostSystem) ask(kind netlink.HeaderType, flags netlink.HeaderFlags, request []byte) []netlink.Message {
 	conn, err := netlink.Dial(unix.NETLINK_ROUTE, nil)
-	if err != nil {
-		return nil, err
+	if h.failed(err) {
+		return nil
 	}
 	defer conn.Close()
-	return conn.Execute(netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request | flags}, Data: request})
+	header := netlink.Header{Type: kind, Flags: netlink.Request | flags}
+	replies, err := conn.Execute(netlink.Message{Header: header, Data: request})
+	hasNoRules := errors.Is(err, unix.EOPNOTSUPP) // A kernel may be built without them.
+	if door.IsShortage(err) || (flags == netlink.Dump && !hasNoRules) {
+		h.failed(err)
+	}
+	return replies
 }

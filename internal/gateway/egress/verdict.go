@@ -3,6 +3,7 @@ package egress
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -17,15 +18,38 @@ const (
 	Withheld Standing = "withheld"
 )
 
-// A verdict is the judgement on one source.
+// Evidence is what one look at the machine shows of a source.
+type evidence struct {
+	doubts []doubt
+	// own is what may hide the program and not the node, and shared what hides both.
+	own, shared cover
+	// unread says that the system did not answer, so that there may be other doubts.
+	unread bool
+}
+
+// A cover is what may keep a program's peers from seeing the home's address. The zero value is none. They are stored.
+type cover string
+
+const (
+	// inVPN is a tunnel, or a route of the program's own.
+	inVPN cover = "vpn"
+	// onCarriedLink is a link that may be a VPN's, and may be the line itself.
+	onCarriedLink cover = "link"
+	// amongMarks is a rule that sends some packets elsewhere, which may be the program's.
+	amongMarks cover = "marks"
+)
+
+// A verdict is the judgement on one source. There are three outcomes: it is Published, it is shown to be hiding, or
+// the node does not know.
 type verdict struct {
 	standing Standing
-	doubt    doubt
-	// hides says that the program goes out by a tunnel, or may have a way of its own.
-	hides bool
-	// confirmed says that it is published on the user's word.
-	confirmed bool
+	// doubts are all that apply to the source, and open those for which it is withheld.
+	doubts, open []doubt
+	// hiding says that one of the open ones is shown to be true.
+	hiding bool
 }
+
+func (v verdict) isOnUsersWord() bool { return v.standing == Published && len(v.doubts) > 0 }
 
 // A doubt is why there is no evidence. The zero value is none.
 type doubt struct {
@@ -52,6 +76,22 @@ const (
 
 func (d doubt) isAboutRoutes() bool { return d.Kind == routed || d.Kind == selective }
 
+// isShown reports whether sockets or routes show d. The other kinds only say what the node cannot see.
+func (d doubt) isShown() bool { return d.Kind == bound || d.Kind == routed || d.Kind == halfCovered }
+
+func has(doubts []doubt, k kind) bool {
+	return slices.ContainsFunc(doubts, func(d doubt) bool { return d.Kind == k })
+}
+
+func withAll(doubts []doubt, more ...doubt) []doubt {
+	for _, d := range more {
+		if d.Kind != "" && !slices.Contains(doubts, d) {
+			doubts = append(slices.Clip(doubts), d)
+		}
+	}
+	return doubts
+}
+
 // describe completes a sentence that begins with the program's name.
 func (d doubt) describe(f footing) string {
 	nodes := cmp.Or(f.exits[0].link, "another way")
@@ -61,6 +101,9 @@ func (d doubt) describe(f footing) string {
 	case routed:
 		return fmt.Sprintf("is routed by %s and the node by %s", cmp.Or(d.Via, "no way at all"), nodes)
 	case selective:
+		if d.Via != "" {
+			return fmt.Sprintf("may be kept out of the node's VPN on %s by a firewall mark or by its port", d.Via)
+		}
 		return "may be in a VPN, since this machine routes some packets by their firewall mark or port"
 	case elsewhere:
 		return "is in a container or on another machine, where the node cannot see whether it is in a VPN"
@@ -71,9 +114,9 @@ func (d doubt) describe(f footing) string {
 	case loopbackOnly:
 		return "listens only on loopback, as behind a proxy"
 	case halfCovered:
-		return "is in a VPN that covers only one of the node's two IP versions"
+		return "is in a VPN that leaves out one of its addresses"
 	case leftVPN:
-		return "has been in a VPN, and the node now goes out by " + nodes
+		return "may have been in a VPN, and the node now goes out by " + nodes
 	}
 	return "must wait until the node knows where it is seen"
 }
@@ -87,7 +130,11 @@ func (v verdict) explain(program string, f footing) error {
 }
 
 func (v verdict) reason(program string, f footing) error {
-	return fmt.Errorf("%s %s, so %w", program, v.doubt.describe(f), ErrWithheld)
+	var all []string
+	for _, d := range v.open {
+		all = append(all, d.describe(f))
+	}
+	return fmt.Errorf("%s %s, so %w", program, strings.Join(all, "; it also "), ErrWithheld)
 }
 
 func advice(program string, f footing) string {

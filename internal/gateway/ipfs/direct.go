@@ -20,9 +20,11 @@ const maxPerHost = 16
 
 // Embedded returns a router that is not to be served. The program that runs the node knows where its own sockets lead,
 // so it is taken at its word.
-func Embedded(node *lanternway.Node) *Router { return New(node, lease.Of(node), ownProcess{}) }
+func Embedded(node *lanternway.Node) *Router { return New(node, lease.Of(node), ownProcess{node}) }
 
-type ownProcess struct{}
+type ownProcess struct{ node *lanternway.Node }
+
+func (p ownProcess) IsInVPN() bool { return egress.IsInVPN(p.node) }
 
 func (ownProcess) Admit(context.Context, egress.Call) (string, error) { return "", ErrUnsupported }
 func (ownProcess) LeadsOut([]netip.Addr) bool                         { return true }
@@ -35,7 +37,9 @@ func (rt *Router) Provide(ctx context.Context, id PeerID, at []multiaddr.Multiad
 	for _, key := range keys {
 		rt.makeRoomFor(id, key)
 	}
-	return rt.publish(ctx, provide{id: id, keys: keys, addresses: at, lifetime: lanternway.DefaultLifetime})
+	p := provide{id: id, keys: keys, addresses: at, lifetime: lanternway.DefaultLifetime}
+	p.replaced, _ = rt.machinesIn(p)
+	return rt.publish(ctx, p)
 }
 
 // makeRoomFor ends the lease of a host that has ended with an earlier process, if a key has no other room. A host

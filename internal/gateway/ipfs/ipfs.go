@@ -20,6 +20,7 @@ import (
 	madns "github.com/multiformats/go-multiaddr-dns"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/gateway/meet"
@@ -47,6 +48,7 @@ type Gate interface {
 	Admit(context.Context, egress.Call) (source string, err error)
 	Publishes(ctx context.Context, source string) bool
 	LeadsOut([]netip.Addr) bool
+	IsInVPN() bool
 }
 
 // A Router answers requests under Path. It leaves it to the server around it to
@@ -55,16 +57,17 @@ type Router struct {
 	// Refusals has the provides that are not published.
 	Refusals *refusal.Log
 
-	node        Node
-	gate        Gate
-	leases      *lease.Table
-	resolver    resolver
-	broker      *meet.Broker
-	attached    attachment
-	rules       network.Rules
-	maxLifetime time.Duration
-	mux         http.ServeMux
-	rounds      rounds
+	node          Node
+	gate          Gate
+	leases        *lease.Table
+	resolver      resolver
+	isThisMachine func(host string) bool
+	broker        *meet.Broker
+	attached      attachment
+	rules         network.Rules
+	maxLifetime   time.Duration
+	mux           http.ServeMux
+	rounds        rounds
 	// published counts the records that calls have waited for, and that readers get.
 	published atomic.Int64
 }
@@ -74,7 +77,7 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 	n := node.Network()
 	rt := &Router{
 		node: node, gate: gate, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime,
-		resolver: madns.DefaultResolver, broker: meet.New(node),
+		resolver: madns.DefaultResolver, broker: meet.New(node), isThisMachine: door.IsThisMachine,
 	}
 	rt.Refusals = refusal.NewLog("router", lanternway.DefaultLifetime)
 	rt.mux.Handle("GET "+Path+"providers/{cid...}", handler(rt.findProviders))

@@ -113,7 +113,9 @@ func (n *fakeNode) Provide(_ context.Context, _ lanternway.Key, o lanternway.Off
 }
 
 // An openGate has evidence for every program.
-type openGate struct{}
+type openGate struct{ isInVPN bool }
+
+func (g openGate) IsInVPN() bool { return g.isInVPN }
 
 func (openGate) Admit(context.Context, egress.Call) (string, error) { return "", nil }
 func (openGate) LeadsOut([]netip.Addr) bool                         { return true }
@@ -345,6 +347,24 @@ func TestProvideNamesAddressesThatStrangersCanUse(t *testing.T) {
 			}
 			if got := <-node.offers; fmt.Sprint(got.Addresses) != "["+want+"/p2p/"+kubo+"]" || !got.Once {
 				t.Errorf("%s: published %v", given, got)
+			}
+		})
+	}
+}
+
+func TestTheMachinesOtherAddressesArePublishedOnlyOutsideAVPNAndIfTheyAreNeeded(t *testing.T) {
+	const other, nodes, template = "/ip4/198.51.100.1/tcp/1", "/ip4/192.0.2.1/tcp/1", "/ip4/0.0.0.0/tcp/1"
+	for _, c := range []struct {
+		isInVPN     bool
+		named, want string
+	}{{false, other, other}, {true, other, template}, {false, other + `","` + nodes, template}} {
+		synctest.Test(t, func(t *testing.T) {
+			node := &fakeNode{offers: make(chan lanternway.Offer, 1)}
+			rt := newRouter(t, node)
+			rt.gate, rt.isThisMachine = openGate{c.isInVPN}, func(string) bool { return true }
+			ask(rt, "PUT", "providers/", "", provideBody(kubo, "", `"`+c.named+`"`))
+			if got := <-node.offers; fmt.Sprint(got.Addresses) != "["+c.want+"/p2p/"+kubo+"]" {
+				t.Errorf("%+v: published %v", c, got.Addresses)
 			}
 		})
 	}

@@ -13,17 +13,12 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/ipns"
 )
 
-const (
-	ipnsType = "application/vnd.ipfs.ipns-record"
-	// anyPublisher stands for the peer ID of a program that publishes a name, which its call does not give.
-	anyPublisher = "ipns"
-)
+const ipnsType = "application/vnd.ipfs.ipns-record"
 
 var (
 	errMediaType = errors.New("IPNS records are sent as " + ipnsType)
@@ -92,9 +87,7 @@ func (rt *Router) takeName(w http.ResponseWriter, r *http.Request, name PeerID) 
 		err = invalid("the body must be an IPNS record of at most %d bytes", ipns.MaxSize)
 	} else {
 		err = rt.publishName(r.Context(), name, encoded, func() (string, error) {
-			return rt.gate.Admit(r.Context(), egress.Call{
-				Caller: door.CallerOf(r), Agent: r.UserAgent(), Peer: anyPublisher, Listens: isKubo(r),
-			})
+			return rt.admit(r, egress.Call{Name: name.String()})
 		})
 	}
 	if errors.Is(err, lanternway.ErrInvalid) {

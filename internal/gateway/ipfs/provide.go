@@ -57,6 +57,8 @@ type provide struct {
 	keys      []lanternway.Key
 	addresses []multiaddr.Multiaddr
 	lifetime  time.Duration
+	// replaced are the public IPs among its addresses in whose place the node's is published.
+	replaced []netip.Addr
 	// slack and source are as in a lease. withheld says why that source is suspended, if it is.
 	slack    time.Duration
 	source   string
@@ -81,17 +83,16 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 			rt.Refusals.Note(err, p.keys...)
 			return err
 		}
-		caller := door.CallerOf(r)
 		p.addresses = append(p.addresses, rt.behindRelays(r.Context(), p)...)
-		p.source, p.withheld = rt.gate.Admit(r.Context(), egress.Call{
-			Caller: caller, Agent: r.UserAgent(), Peer: p.id.String(), Named: p.endpoints(), Listens: isKubo(r),
-		})
+		call := egress.Call{Peer: p.id.String(), Named: p.endpoints()}
+		p.replaced, call.ShowsMachine = rt.machinesIn(p)
+		p.source, p.withheld = rt.admit(r, call)
 		if p.withheld != nil && !errors.Is(p.withheld, egress.ErrWithheld) {
 			rt.Refusals.Note(p.withheld, p.keys...)
 			rt.carry(p)
 			return p.withheld
 		}
-		p.addresses = append(p.addresses, behindNAT(p.addresses, caller)...)
+		p.addresses = append(p.addresses, behindNAT(p.addresses, door.CallerOf(r))...)
 		provides = append(provides, p)
 	}
 	ctx, cancel := context.WithTimeoutCause(r.Context(), provideTime, errSlow)
@@ -124,6 +125,17 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 	}
 	send(w, http.StatusOK, "application/json", map[string]any{"ProvideResults": results})
 	return nil
+}
+
+// admit asks the gate about the program behind r. It waits out a shortage, since Kubo would ask again only after a day.
+func (rt *Router) admit(r *http.Request, call egress.Call) (source string, err error) {
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		call.Caller, call.Agent, call.Listens = door.CallerOf(r), r.UserAgent(), isKubo(r)
+		source, err = rt.gate.Admit(r.Context(), call)
+		if !errors.Is(err, egress.ErrUnread) || time.Since(began) > provideTime/2 {
+			return source, err
+		}
+	}
 }
 
 func isKubo(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "kubo/") }
@@ -290,84 +302,4 @@ func (rt *Router) carry(p provide) {
 		slack = p.lifetime / 96
 	}
 	rt.leases.Carry(lease.Router, p.id.String(), slack)
-}
-
-// endpoints returns the IP address and the port of each of p's addresses, as far as it has them.
-// Those of a relay say nothing about the program.
-func (p provide) endpoints() (named []netip.AddrPort) {
-	for _, a := range p.addresses {
-		if ip, _ := lease.SplitIP(a); len(a) > 1 && !slices.ContainsFunc(a, isRelay) {
-			named = append(named, netip.AddrPortFrom(ip, portIn(a[1:])))
-		}
-	}
-	return named
-}
-
-func isRelay(c multiaddr.Component) bool { return c.Code() == multiaddr.P_CIRCUIT }
-
-// portIn returns the port that begins what follows an IP address, or zero.
-func portIn(rest multiaddr.Multiaddr) uint16 {
-	if len(rest) == 0 {
-		return 0
-	}
-	port, _ := strconv.ParseUint(rest[0].Value(), 10, 16)
-	return uint16(port)
-}
-
-// behindNAT returns the IPv4 addresses that a program has left unsaid. Kubo names only its public addresses if it
-// has any, and in most homes those are in IPv6. It uses the same ports in both versions.
-func behindNAT(named []multiaddr.Multiaddr, caller door.Caller) (unsaid []multiaddr.Multiaddr) {
-	listens := false
-	for _, a := range named {
-		ip, rest := lease.SplitIP(a)
-		if ip.Is4() || !caller.Here {
-			return nil
-		}
-		if !ip.IsGlobalUnicast() || ip.IsPrivate() || !door.IsThisMachine(ip.String()) {
-			continue
-		}
-		unsaid = append(unsaid, slices.Concat(multiaddr.StringCast("/ip4/0.0.0.0"), rest))
-		if port := lease.Endpoint(a).Port(); port != 0 && !listens {
-			at, ips := caller.Listening(port)
-			listens = at.IsValid() && ips == nil || slices.Contains(ips, netip.IPv4Unspecified())
-		}
-	}
-	if !listens {
-		return nil
-	}
-	return unsaid
-}
-
-// isBare reports whether addresses from reachable are only a peer ID.
-func isBare(addresses []multiaddr.Multiaddr) bool {
-	return len(addresses) == 1 && len(addresses[0]) == 1
-}
-
-// reachable returns p's addresses as strangers should see them. A program at
-// home seldom knows its public IP address, and never for long, so the node fills
-// that in wherever the program has named it or an address on the LAN.
-func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
-	ending := multiaddr.StringCast("/p2p/" + p.id.String())
-	public := rt.node.Summary().Addresses
-	for _, a := range p.addresses {
-		a, _ = splitPeerID(a)
-		ip, rest := lease.SplitIP(a)
-		ours := slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == ip })
-		switch allowed := rt.rules.Allows(netip.AddrPortFrom(ip, 1)); {
-		case !ip.IsValid() || allowed && !ours:
-		case !allowed && (ip.IsLoopback() || ip.IsLinkLocalUnicast()):
-			continue
-		case ip.Is4():
-			a = slices.Concat(multiaddr.StringCast("/ip4/0.0.0.0"), rest)
-		default:
-			a = slices.Concat(multiaddr.StringCast("/ip6/::"), rest)
-		}
-		if a = slices.Concat(a, ending); !slices.ContainsFunc(addresses, a.Equal) {
-			addresses = append(addresses, a)
-		}
-	}
-	if len(addresses) == 0 {
-		return []multiaddr.Multiaddr{ending}
-	}
-	return addresses
 }

@@ -1,0 +1,122 @@
+package ipfs
+
+import (
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
+)
+
+// This file turns the addresses that a program names into those that are published for it.
+
+// endpoints returns the IP address and the port of each of p's addresses, as far as it has them.
+// Those of a relay say nothing about the program.
+func (p provide) endpoints() (named []netip.AddrPort) {
+	for _, a := range p.addresses {
+		if ip, _ := lease.SplitIP(a); len(a) > 1 && !slices.ContainsFunc(a, isRelay) {
+			named = append(named, netip.AddrPortFrom(ip, portIn(a[1:])))
+		}
+	}
+	return named
+}
+
+func isRelay(c multiaddr.Component) bool { return c.Code() == multiaddr.P_CIRCUIT }
+
+// portIn returns the port that begins what follows an IP address, or zero.
+func portIn(rest multiaddr.Multiaddr) uint16 {
+	if len(rest) == 0 {
+		return 0
+	}
+	port, _ := strconv.ParseUint(rest[0].Value(), 10, 16)
+	return uint16(port)
+}
+
+// behindNAT returns the IPv4 addresses that a program has left unsaid. Kubo names only its public addresses if it
+// has any, and in most homes those are in IPv6. It uses the same ports in both versions.
+func behindNAT(named []multiaddr.Multiaddr, caller door.Caller) (unsaid []multiaddr.Multiaddr) {
+	listens := false
+	for _, a := range named {
+		ip, rest := lease.SplitIP(a)
+		if ip.Is4() || !caller.Here {
+			return nil
+		}
+		if !ip.IsGlobalUnicast() || ip.IsPrivate() || !door.IsThisMachine(ip.String()) {
+			continue
+		}
+		unsaid = append(unsaid, slices.Concat(multiaddr.StringCast("/ip4/0.0.0.0"), rest))
+		if port := lease.Endpoint(a).Port(); port != 0 && !listens {
+			at, ips := caller.Listening(port)
+			listens = at.IsValid() && ips == nil || slices.Contains(ips, netip.IPv4Unspecified())
+		}
+	}
+	if !listens {
+		return nil
+	}
+	return unsaid
+}
+
+// isBare reports whether addresses from reachable are only a peer ID.
+func isBare(addresses []multiaddr.Multiaddr) bool {
+	return len(addresses) == 1 && len(addresses[0]) == 1
+}
+
+// reachable returns p's addresses as strangers should see them. A program at
+// home seldom knows its public IP address, and never for long, so the node fills
+// that in wherever the program has named it or an address on the LAN.
+func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
+	ending := multiaddr.StringCast("/p2p/" + p.id.String())
+	public := rt.node.Summary().Addresses
+	for _, a := range p.addresses {
+		a, _ = splitPeerID(a)
+		ip, rest := lease.SplitIP(a)
+		ours := slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == ip }) ||
+			slices.Contains(p.replaced, ip)
+		switch allowed := rt.rules.Allows(netip.AddrPortFrom(ip, 1)); {
+		case !ip.IsValid() || allowed && !ours:
+		case !allowed && (ip.IsLoopback() || ip.IsLinkLocalUnicast()):
+			continue
+		case ip.Is4():
+			a = slices.Concat(multiaddr.StringCast("/ip4/0.0.0.0"), rest)
+		default:
+			a = slices.Concat(multiaddr.StringCast("/ip6/::"), rest)
+		}
+		if a = slices.Concat(a, ending); !slices.ContainsFunc(addresses, a.Equal) {
+			addresses = append(addresses, a)
+		}
+	}
+	if len(addresses) == 0 {
+		return []multiaddr.Multiaddr{ending}
+	}
+	return addresses
+}
+
+// machinesIn looks at the public IPs of this machine's, other than the node's, that p names. A program that is bound to
+// nothing names every interface's. In a VPN those give the home away, and beside the node's own they only grow stale.
+// It returns those to replace for these reasons, and whether any is kept.
+func (rt *Router) machinesIn(p provide) (replaced []netip.Addr, keeps bool) {
+	var named []netip.Addr
+	for _, at := range p.endpoints() {
+		if ip := at.Addr(); ip.IsGlobalUnicast() && !ip.IsPrivate() && !slices.Contains(named, ip) {
+			named = append(named, ip)
+		}
+	}
+	public := rt.node.Summary().Addresses
+	for _, ip := range named {
+		var nodes netip.Addr
+		if at := slices.IndexFunc(public, func(at netip.AddrPort) bool { return at.Addr().Is4() == ip.Is4() }); at >= 0 {
+			nodes = public[at].Addr()
+		}
+		switch {
+		case ip == nodes, !rt.rules.Allows(netip.AddrPortFrom(ip, 1)), !rt.isThisMachine(ip.String()):
+		case slices.Contains(named, nodes), rt.gate.IsInVPN():
+			replaced = append(replaced, ip)
+		default:
+			keeps = true
+		}
+	}
+	return replaced, keeps
+}
