@@ -265,7 +265,7 @@ func (m *Monitor) Replied(from wire.Contact, reply *wire.Packet) {
 	}
 	// The polls that follow joining were all in the other version.
 	if working[v] = true; working[v.Other()] {
-		m.env.After(0, func() { m.poll(&m.families[v]) })
+		m.env.After(0, func() { m.poll(&m.families[v], true) })
 	}
 }
 
@@ -274,14 +274,15 @@ func (m *Monitor) Check() {
 	for i := range m.families {
 		if f := &m.families[i]; m.local.Routed(f.ip) || m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()] {
 			m.pioneer(f)
-			m.poll(f)
+			m.poll(f, true)
 			m.probe(f)
 		}
 	}
 	m.recountIfOff()
 }
 
-func (m *Monitor) poll(f *family) {
+// poll asks one peer for its vote. With sampled, the gauge may also learn how that went.
+func (m *Monitor) poll(f *family, sampled bool) {
 	voter, ok := m.voter(f.ip)
 	if !ok {
 		return
@@ -295,6 +296,7 @@ func (m *Monitor) poll(f *family) {
 	if seed, ok := m.substitute(f.ip); ok {
 		voter, gauged = seed, false // It says nothing about how many members answer.
 	}
+	sampled = sampled && gauged
 	// A poll becomes a sample when it is answered or overdue. Otherwise a burst of them would look like an outage.
 	sent, begun := m.env.Now(), (*rpc.Sample)(nil)
 	sample := func() rpc.Sample {
@@ -303,7 +305,8 @@ func (m *Monitor) poll(f *family) {
 		}
 		return *begun
 	}
-	if m.polls++; gauged && m.members.Knows(m.env.Self.Position) {
+	m.polls++
+	if sampled && m.members.Knows(m.env.Self.Position) {
 		m.drawn++
 	}
 	silent, abstained, idle := true, false, m.ep.Window.Idle()
@@ -315,10 +318,12 @@ func (m *Monitor) poll(f *family) {
 		if silent && m.families[f.ip.Other()].answered.After(sent) && !f.answered.After(sent) {
 			m.unanswered(f, voter)
 		}
-		if silent && gauged {
+		if silent && sampled {
 			s := sample()
 			m.ep.Gauge.Overdue(s, voter.Key)
 			m.env.After(rpc.RipeAfter, func() { m.ep.Gauge.Ripen(s) })
+		}
+		if silent && gauged {
 			f.votes.Abstain(f.public)
 			abstained = f.public.IsValid()
 			m.followSilence(f)
@@ -339,7 +344,7 @@ func (m *Monitor) poll(f *family) {
 			m.sighted(f, voter, sent, reply)
 			m.count(f, voter, reply, abstained)
 		}
-		if gauged {
+		if sampled {
 			m.trial.take(took)
 			m.ep.Gauge.End(sample(), took)
 			m.ep.Window.Enrol(reply.Position, took, idle)
@@ -368,16 +373,18 @@ func (m *Monitor) pollAgain(f *family, surprised bool) {
 func (m *Monitor) pollIfInDoubt(f *family, surprised bool) {
 	// Liars can keep a vote open for ever, and must not use up the polls that it takes to notice a collapse.
 	voting := f.votes.Unsure() || f.isRechecking() || m.clockNeedsPolls()
-	gauging := surprised || m.Learning() || m.drawn < m.wanted
+	// A gauge that has no room for more samples does not hold up the vote, for which a program may be waiting.
+	sampled := !m.ep.Gauge.Saturated()
+	surprised = surprised && sampled
+	gauging := surprised || (sampled && (m.Learning() || m.drawn < m.wanted))
 	// Nor must the polls of a peer that has no list yet, since the gauge has to start over once it has one.
 	doubt := gauging && m.members.Knows(m.env.Self.Position)
 	if m.budget.TokensAt(m.env.Now()) >= gaugeReserve+1 {
 		doubt = doubt || surprised || voting
 	}
 	room := m.ep.Families.Working[f.ip] && m.polls < maxPolls && m.ep.Backlog() < m.ep.Gauge.Patience()
-	room = room && !m.ep.Gauge.Saturated()
 	if doubt && room && m.budget.AllowN(m.env.Now(), 1) {
-		m.poll(f)
+		m.poll(f, sampled)
 	}
 }
 

@@ -279,7 +279,7 @@ func TestLiarsCannotMoveUsBySavingUpTheirVotes(t *testing.T) {
 	}
 	// Any doubt brings such a burst of polls.
 	for range pollBurst {
-		s.poll(&s.families[wire.IPv4])
+		s.poll(&s.families[wire.IPv4], true)
 		s.Advance(20 * time.Millisecond)
 	}
 	s.Advance(time.Minute)

@@ -57,7 +57,7 @@ func (m *Monitor) remeasureSome() {
 	}
 	for range min(maxPolls/2, m.remeasuring) {
 		m.remeasuring--
-		m.poll(f)
+		m.poll(f, true)
 	}
 	if m.remeasuring > 0 {
 		m.env.After(m.ep.Gauge.Patience(), m.remeasureSome)
