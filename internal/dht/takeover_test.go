@@ -88,22 +88,29 @@ func TestAFounderThatHasMovedWithoutItsStoreDoesNotMisleadANewcomer(t *testing.T
 	}
 }
 
-func TestAFounderWhoseCommunityIsGoneComesToSayThatAKeyHasNothing(t *testing.T) {
+func TestAFounderWhoseCommunityIsGoneSaysThatAKeyHasNothingOnceItHasANewOne(t *testing.T) {
 	t.Parallel()
-	w, _, newcomer := movedFounder(t, 2, true)
+	w, founder, newcomer := movedFounder(t, 2, true)
 	w.nodes[1].kill()
-	w.run(10 * time.Minute)
+	for range record.Quorum - 2 {
+		w.add().start()
+	}
+	w.run(2 * time.Minute)
 	newcomer.expect(content(1))
+	founder.expect(content(1))
 }
 
 // The two see just what the first two members of a new community do, whose founder has minted its identity beforehand.
-// For those "not found" would be right. The time-out is the safer, and ends with the eighth member or after 10 minutes.
+// For those "not found" would be right. The time-out is the safer, and ends with the eighth member.
 func TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved(t *testing.T) {
 	t.Parallel()
-	w, _, newcomer := movedFounder(t, 12, false)
-	for range 4 {
-		if w.run(2 * time.Minute); !errors.Is(newcomer.find(content(0)).Err, ErrTimedOut) {
-			t.Fatal("the lookup of a saved key has not timed out")
+	w, founder, newcomer := movedFounder(t, 12, false)
+	for range 12 {
+		w.run(2 * time.Minute)
+		for _, n := range []*node{founder, newcomer} {
+			if err := n.find(content(0)).Err; !errors.Is(err, ErrTimedOut) {
+				t.Fatalf("the lookup of a saved key at %v ends with %v", n.contact.Addr, err)
+			}
 		}
 	}
 }

@@ -59,6 +59,30 @@ func TestLiarsWhoShowNothingDoNotOutvoteAFewBusyHolders(t *testing.T) {
 	s.expectWholeOnServing(t, s.startAll(s.nodes[:8]), len(records))
 }
 
+func TestAMemberWhoseStoreIsWellFilledHasEveryUpdateWhenItServes(t *testing.T) {
+	t.Parallel()
+	s := newSlowScene(3)
+	s.quota = 8 << 20
+	holders, late := s.settle(s.nodes[1:]), s.start(s.nodes[0])
+	var updates []record.Record
+	for i, owner := range slices.Repeat(s.Scatter(20, rpctest.Anywhere), 900) {
+		late.give(owner.Sign(keyOf(i), time.Minute))
+		updates = append(updates, owner.Sign(keyOf(i), 0))
+		for _, h := range holders {
+			h.give(updates[i])
+		}
+	}
+	updates = slices.DeleteFunc(updates, func(r record.Record) bool { return !holders[0].has(r) })
+	if !late.server.Tight() || len(updates) < 10_000 || slices.ContainsFunc(updates, late.has) {
+		t.Fatalf("the store is not well filled with the old versions of %d records", len(updates))
+	}
+	late.Review()
+	took := s.Until(longestWait/2, late.CaughtUp)
+	if lacks := len(slices.DeleteFunc(updates, late.has)); lacks > 0 || !late.CaughtUp() {
+		t.Errorf("after %v it lacks %d updates, and serves: %v", took, lacks, late.CaughtUp())
+	}
+}
+
 // feedWithoutEnd has a member say that it has caught up, and answer each Pull just in time with "more".
 // Every fourth reply has a new record with an old date, which keeps the session in credit.
 func (s *scene) feedWithoutEnd(liar *rpctest.Node) {

@@ -56,7 +56,8 @@ func (r *Repairer) orphaned(point keyspace.Point) bool {
 // rooted reports whether the peer can be a source for others: it has had all its records from somewhere, or has them from its disk.
 func (r *Repairer) rooted() bool {
 	c := &r.catchUp
-	c.rooted = c.rooted || r.keptRecords() || c.done && !r.anyOrphaned()
+	onDisk := r.keptRecords() && r.startedAs == whole
+	c.rooted = c.rooted || onDisk || (c.done && !r.anyOrphaned())
 	return c.rooted
 }
 

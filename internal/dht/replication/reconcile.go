@@ -36,9 +36,7 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 			return
 		}
 		r.drive(with, r.newSession(with, uint8(1+r.env.Rand.IntN(wire.Tiers)), patient), func(o Outcome) {
-			// What is left is more than there is room for, so waiting for it would be waiting for ever.
-			o.News, o.Answered, o.Short = o.News+all.News, true, false
-			end(o)
+			end(all.followedBy(o))
 		})
 	})
 }
