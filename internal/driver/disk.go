@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -38,6 +37,8 @@ type archive interface {
 const (
 	// stallAfter is how long writes may wait in vain before the disk counts as failed. By then no lookup that needs one can succeed.
 	stallAfter = dht.LookupTime
+	// closeWait is how long Close waits for the disk.
+	closeWait = 20 * time.Second
 	// checkPeriod is how often the disk is read back, to find damage while the core still has everything in memory.
 	checkPeriod = time.Hour
 	// maxBacklog is how many writes may wait before the disk counts as failed,
@@ -53,7 +54,10 @@ const (
 	syncGap, syncBurst, manyWrites = 250 * time.Millisecond, 10 * time.Second, 96
 )
 
-var errSlow = errors.New("the disk does not keep up")
+var (
+	errSlow  = errors.New("the disk does not keep up")
+	errStuck = errors.New("the disk does not answer, so the node has stopped without its last writes; check the disk")
+)
 
 // queueWrites moves the core's writes to the backlog. It runs at every step, and so notices a disk that has stalled.
 func (d *Driver) queueWrites(now time.Time) {
@@ -162,19 +166,27 @@ func (d *Driver) rewrite() (covered int, err error) {
 	}
 	d.mu.Lock()
 	covered = len(d.backlog)
-	entries := d.core.Snapshot(func(take func()) { d.Inspect(func(*dht.Peer, time.Time) { take() }) })
-	// A snapshot does not stand for what is on its way to the archive or the vault.
-	archived := slices.DeleteFunc(slices.Clone(d.backlog), func(e dht.Entry) bool { return e.Shelf < disk.Shelves })
+	snapshot := d.core.Snapshot(func(take func()) { d.Inspect(func(*dht.Peer, time.Time) { take() }) })
 	d.mu.Unlock()
-	if err := m.Replace(entries); err != nil {
+	var backlog []dht.Entry
+	err = m.Replace(func(yield func(dht.Entry) bool) {
+		for e := range snapshot {
+			if !yield(e) {
+				return
+			}
+		}
+		// The snapshot lacks whatever had left for the archive or the vault by its end.
+		d.Inspect(func(*dht.Peer, time.Time) { backlog = d.backlog })
+		for _, e := range backlog {
+			if e.Shelf >= disk.Shelves && !yield(e) {
+				return
+			}
+		}
+	})
+	if err != nil {
 		return 0, err
 	}
-	if len(archived) > 0 {
-		if err := d.disk.Write(archived); err != nil {
-			return 0, err
-		}
-		d.answer(archived)
-	}
+	d.answer(backlog[:min(covered, len(backlog))])
 	d.logger.Warn("the store was damaged, and has been written anew with nothing lost; check the disk")
 	return covered, nil
 }

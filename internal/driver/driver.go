@@ -57,6 +57,8 @@ type Config struct {
 	OnSaved func(record.Record, []record.Receipt)
 	// StoreSize is the quota if Disk can keep records out of memory, or 0 for dht.DefaultStoreSize.
 	StoreSize int
+	// Resident is as in dht.Config, or 0 for dht.DefaultResident.
+	Resident int
 	// QuietAlarm has deadlines kept by alarm.Quiet, which saves an idle process an eighth of its time. It is off for
 	// tests on virtual time, and for a benchmark whose process never sleeps, where it costs as much.
 	// See journal/waking.md.
@@ -126,7 +128,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 		}
 	}
 	if _, ok := cfg.Disk.(vault); ok {
-		core.Quota, core.Resident = cmp.Or(cfg.StoreSize, dht.DefaultStoreSize), dht.DefaultResident
+		core.Quota, core.Resident = cmp.Or(cfg.StoreSize, dht.DefaultStoreSize), cmp.Or(cfg.Resident, dht.DefaultResident)
 	}
 	rand.Read(core.Seed[:])
 	if cfg.Settled != nil {
@@ -169,7 +171,8 @@ func (d *Driver) Inspect(read func(p *dht.Peer, now time.Time)) {
 // Unsent counts the datagrams that the system would not take.
 func (d *Driver) Unsent() uint64 { return d.unsent.Load() }
 
-// Close stops the peer, writes what it has left, and closes its socket and disk.
+// Close stops the peer, writes what it has left, and closes its socket and disk. If the disk is stuck, it returns an
+// error and leaves the last writes and the closing to go on. All that has been confirmed is durable either way.
 func (d *Driver) Close() error { return d.close() }
 
 func (d *Driver) shutDown() error {
@@ -181,8 +184,17 @@ func (d *Driver) shutDown() error {
 	d.alarm.Close()
 	d.cancel()
 	err := d.socket.Close()
-	d.workers.Wait()
-	return errors.Join(err, d.flush(), d.disk.Close())
+	closed := make(chan error, 1)
+	go func() {
+		d.workers.Wait()
+		closed <- errors.Join(d.flush(), d.disk.Close())
+	}()
+	select {
+	case diskErr := <-closed:
+		return errors.Join(err, diskErr)
+	case <-time.After(closeWait):
+		return errors.Join(err, errStuck)
+	}
 }
 
 func (d *Driver) receive(from netip.AddrPort, datagram []byte) {

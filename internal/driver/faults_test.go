@@ -142,6 +142,20 @@ func TestAStalledDiskEndsCallsAndIsReportedUntilItAnswers(t *testing.T) {
 	})
 }
 
+func TestAStuckDiskDoesNotHoldUpClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, gate := new(gatedDisk), make(chan struct{})
+		disk.gate.Store(&gate)
+		d := start(t, Config{Identity: identityOf(1), Socket: new(lan).listen("10.0.0.1:7500", false), Disk: disk})
+		time.AfterFunc(time.Hour, func() { close(gate) })
+		began := time.Now()
+		if err := d.Close(); err == nil || time.Since(began) > time.Minute {
+			t.Errorf("it ends after %v with %v", time.Since(began), err)
+		}
+		<-gate
+	})
+}
+
 func TestADamagedLogIsWrittenAnewFromMemory(t *testing.T) {
 	for name, after := range map[string]func(*Driver){
 		"when it is compacted": func(d *Driver) {

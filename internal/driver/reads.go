@@ -38,8 +38,12 @@ func (d *Driver) queueReads() {
 
 func (d *Driver) read() {
 	for r := range d.reads {
+		answer := func(reading disk.Reading) bool {
+			return d.step(func(now time.Time) { d.core.Fetched(now, reading) })
+		}
+		stalled := time.AfterFunc(stallAfter, func() { answer(r.Failed(errSlow)) })
 		reading := d.disk.(vault).Fetch(r)
-		if !d.step(func(now time.Time) { d.core.Fetched(now, reading) }) {
+		if stalled.Stop() && !answer(reading) {
 			return
 		}
 	}

@@ -57,6 +57,8 @@ type Answer struct {
 	Seq uint64
 	// LostUntil, if not 0, says that a higher mark may have been lost, of a version that was issued by then.
 	LostUntil uint64
+	// Err says that the archive cannot be read for now. The mark is then not known, and not lost either.
+	Err error
 }
 
 // Entry returns q as a write. It has no value, so a disk that has no archive stores nothing.

@@ -50,6 +50,8 @@ type Journal struct {
 	waiters         []waiter
 	failure, low    error
 	patient         bool
+	// unread is nil unless a read has failed.
+	unread *failedRead
 }
 
 type waiter struct {

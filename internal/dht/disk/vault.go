@@ -42,11 +42,21 @@ type Read struct {
 	Extents []Extent
 }
 
+// Failed returns the Reading that says that nothing of r can be read.
+func (r Read) Failed(err error) Reading {
+	reading := Reading{ID: r.ID, Values: make([]string, len(r.Extents)), Err: err}
+	for i := range r.Extents {
+		reading.Unread = append(reading.Unread, i)
+	}
+	return reading
+}
+
 // A Reading answers the Read with the same ID. Readings may come in any order.
 type Reading struct {
 	ID uint64
-	// Values has one for each extent. An empty one is lost for good.
+	// Values has one for each extent. An empty one is lost for good, unless it is among the Unread.
 	Values []string
-	// Err says that the disk cannot be read for now, and then there are no Values.
-	Err error
+	// Unread are the indexes of the extents that cannot be read for now, in order, and Err is a reason.
+	Unread []int
+	Err    error
 }

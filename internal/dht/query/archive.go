@@ -9,7 +9,7 @@ import (
 )
 
 // A floor says only that a record's mark may have left memory. The marks themselves go to the disk's archive, and come
-// back when a record is found that lies under a floor. If the archive cannot say, the floor hides what was issued
+// back when a record is found that lies under a floor. If the archive has lost them, the floor hides what was issued
 // before it. It lets later renewals through, or one lost file would hide most records until their next edit.
 
 // makeRoom archives marks and writes their floors before it erases them. Writes become durable in order, so a crash leaves one or both.
@@ -55,7 +55,7 @@ func (m *Marks) Recall(records []record.Record, then func(error)) {
 		then(err)
 		return
 	}
-	folds := m.folds
+	folds, unread := m.folds, m.unread
 	for _, r := range records {
 		if of := markOf(r); m.set.Floored(r) {
 			m.journal.Write(disk.Question{
@@ -68,6 +68,9 @@ func (m *Marks) Recall(records []record.Record, then func(error)) {
 		if err == nil && folds != m.folds {
 			m.Recall(records, then) // The answers may be out of date.
 			return
+		}
+		if err == nil && unread != m.unread && m.Floored(records) {
+			err = m.journal.ReadErr()
 		}
 		for _, r := range records {
 			if err == nil && m.set.Floored(r) {
@@ -85,8 +88,9 @@ func (m *Marks) goByFloor(r record.Record) {
 	switch {
 	case of.Issued > floor.Issued:
 		m.set.Restore(of.justBelow())
-	// A live record stays hidden, so nobody sees it. What is seen must stay covered, even if the archive answers later.
-	case !r.Live(m.env.Now()), of.Seq == floor.Seq:
+	// A withdrawal must stay covered, even if the archive answers later. Only a new edit can follow it, and that is above
+	// the floor. An offer stays hidden and gets no mark, since the floor's number would hide its renewals too.
+	case r.Withdrawn(), of.Seq == floor.Seq:
 		of.level = floor
 		m.set.Restore(of)
 		m.write(of)
@@ -101,6 +105,11 @@ func (m mark) justBelow() mark {
 
 // Recalled takes the archive's answer to a question.
 func (m *Marks) Recalled(a disk.Answer) {
+	if a.Err != nil {
+		m.unread++
+		m.journal.ReadFailed(a.Err, func(done func(error)) { m.askAgain(a.Question, done) })
+		return
+	}
 	asked := mark{level: level{a.RecordSeq, record.Tag(a.Owner), a.RecordIssued}}
 	binary.BigEndian.PutUint64(asked.Key[:], a.Key)
 	binary.BigEndian.PutUint64(asked.Key[8:], a.Rest)
@@ -116,4 +125,13 @@ func (m *Marks) Recalled(a disk.Answer) {
 		found.level = found.cover(asked.justBelow().level)
 		m.set.Restore(found)
 	}
+}
+
+// askAgain repeats a question. If the archive still cannot be read, Recalled has said so before done is called.
+func (m *Marks) askAgain(q disk.Question, done func(error)) {
+	if err := m.journal.Err(); err != nil {
+		done(err)
+		return
+	}
+	m.journal.WhenDurable(m.journal.Write(q.Entry()), done)
 }

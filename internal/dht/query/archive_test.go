@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -24,6 +25,8 @@ type archivist struct {
 	// deaf has it leave questions unanswered.
 	deaf    bool
 	crowded uint64
+	// away, if set, is the error of every answer.
+	away error
 }
 
 func newArchivist() *archivist {
@@ -42,7 +45,7 @@ func newArchivist() *archivist {
 			} else if q, ok := disk.QuestionIn(e); !ok {
 				s.saved[e.Key] = e.Value
 			} else if !s.deaf && len(s.archived) > 0 {
-				s.Marks.Recalled(disk.Answer{Question: q, Seq: s.archived[q.Key], LostUntil: s.floor})
+				s.Marks.Recalled(disk.Answer{Question: q, Seq: s.archived[q.Key], LostUntil: s.floor, Err: s.away})
 			}
 		}
 		n := len(s.writes)
@@ -295,5 +298,42 @@ func TestRecordsWhoseMarksAreFoldedWhileTheyWaitAreStillJudgedByThem(t *testing.
 	s.Marks.Recall(held, func(error) { got = s.Marks.Returnable(held) })
 	if s.Advance(time.Second); !slices.Equal(got, newer[1:]) {
 		t.Errorf("%d records may be returned", len(got))
+	}
+}
+
+func TestAnArchiveThatCannotBeReadFailsItsLookupsAndIsReportedUntilItCan(t *testing.T) {
+	s := newArchivist()
+	older, _ := s.versions(1)
+	s.overflow()
+	s.away = errors.New("input/output error")
+	s.hold(s.nodes, older...)
+	a, _ := s.read(Query{})
+	s.Advance(time.Minute)
+	if !errors.Is(a.Err, disk.ErrFailed) || !errors.Is(s.journal.ReadErr(), s.away) {
+		t.Errorf("the lookup ends with %v, and the report is %v", a.Err, s.journal.ReadErr())
+	}
+	s.away = nil
+	s.Advance(time.Minute)
+	if err := s.journal.ReadErr(); err != nil {
+		t.Errorf("it still reports %v", err)
+	}
+	s.expect(t, older, older)
+}
+
+func TestARecordThatIsSeenExpiredWithoutTheArchiveIsFoundOnceItIsRenewed(t *testing.T) {
+	s := newArchivist()
+	owner, lastWeek := s.Add(2), s.Now().Add(-7*24*time.Hour)
+	first := []record.Record{renewal(t, owner, lastWeek, 1)}
+	s.expect(t, first, first)
+	s.overflow()
+	s.deaf = true
+	s.Advance(time.Hour)
+	s.Marks.Raise(first, func(error) {})
+	s.Advance(time.Second)
+	renewed := []record.Record{renewal(t, owner, lastWeek, 2)}
+	s.Marks.Raise(renewed, func(error) {})
+	s.Advance(time.Second)
+	if len(s.Marks.Returnable(renewed)) == 0 {
+		t.Error("the renewal is hidden")
 	}
 }

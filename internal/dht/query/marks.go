@@ -21,6 +21,8 @@ type Marks struct {
 	set     markSet
 	// folds is the number of the last fold into the archive.
 	folds uint64
+	// unread counts the questions for which the archive could not be read.
+	unread int
 	// written is the write that made the latest mark.
 	written int
 	// readings counts those in progress for each key.

@@ -62,7 +62,7 @@ func (s *Store) unread(point keyspace.Point) bool {
 	return len(k.waiting) > 0
 }
 
-// With calls then once the keys at some points are in memory, or with the reason why they are not. They stay there
+// With calls then once the keys at some points are in memory, or with the reason why some are not. They stay there
 // until it returns. It calls it at once if they are there already, as all are in a store that has no vault.
 func (s *Server) With(points []keyspace.Point, then func(error)) {
 	if !slices.ContainsFunc(points, s.unread) {
@@ -157,18 +157,26 @@ func (s *Server) Fetched(reading disk.Reading) {
 
 func (s *Server) endRead(r *read, reading disk.Reading) {
 	v := s.vault
+	failures := map[keyspace.Point]error{}
+	for _, i := range reading.Unread {
+		points := []keyspace.Point{r.places[i].Point}
+		failures[points[0]] = reading.Err
+		s.journal.ReadFailed(reading.Err, func(done func(error)) { s.With(points, done) })
+	}
 	for i, value := range reading.Values {
-		s.takeValue(r.places[i], value)
+		if failures[r.places[i].Point] == nil {
+			s.takeValue(r.places[i], value)
+		}
 	}
 	var ended []*wait
 	for _, k := range r.keys {
 		for _, logged := range s.copies.at(k.point) {
 			s.takeCopy(logged)
 		}
-		if reading.Err != nil {
+		if failures[k.point] != nil {
 			v.cache.forget(k)
 		}
-		ended = k.wake(ended, reading.Err)
+		ended = k.wake(ended, failures[k.point])
 	}
 	for _, w := range ended {
 		v.reads.waits--

@@ -30,8 +30,9 @@ type pager struct {
 	saved  map[disk.Entry]string // by an entry without its value
 	writes []disk.Entry
 	reads  []disk.Read
-	// away, if set, is the error of every read.
-	away error
+	// away, if set, is the error of every read, or only of that at the address scratch if there is one.
+	away    error
+	scratch uint64
 }
 
 // newPager returns one whose copies leave memory when they cost more than above.
@@ -84,8 +85,12 @@ func (p *pager) read() {
 		r := p.reads[len(p.reads)-1]
 		p.reads = p.reads[:len(p.reads)-1]
 		reading := disk.Reading{ID: r.ID, Err: p.away}
-		for i := 0; i < len(r.Extents) && p.away == nil; i++ {
-			reading.Values = append(reading.Values, p.saved[disk.InVault(r.Extents[i].Address, "")])
+		for i, extent := range r.Extents {
+			value := p.saved[disk.InVault(extent.Address, "")]
+			if p.away != nil && cmp.Or(p.scratch, extent.Address) == extent.Address {
+				value, reading.Unread = "", append(reading.Unread, i)
+			}
+			reading.Values = append(reading.Values, value)
 		}
 		p.Fetched(reading)
 		p.net.Advance(0)
@@ -311,6 +316,28 @@ func TestADiskThatIsAwayDeniesNoKeyAndLosesNone(t *testing.T) {
 	p.away = nil
 	if !p.serves(c) {
 		t.Error("the record is gone, or an older one has taken its place")
+	}
+}
+
+func TestABadSectorCostsOnlyItsKeyAndIsReportedUntilItCanBeRead(t *testing.T) {
+	p, bad, other := library(100, 1), fresh(5, 0), fresh(6, 0)
+	bad.owner = bad.Record.Version().Owner
+	p.away, p.scratch = errors.New("input/output error"), p.vault.address(p.vault.stubs.find(bad.Place()).at)
+	p.With([]keyspace.Point{bad.Point, other.Point}, func(err error) {
+		if !errors.Is(err, ErrUnread) || len(p.At(other.Point)) != 1 {
+			t.Errorf("reading both ends with %v, and gives %d copies of the other key", err, len(p.At(other.Point)))
+		}
+	})
+	for _, away := range []error{p.away, p.away, nil} {
+		p.away = away
+		p.net.Advance(time.Minute)
+		p.settle()
+		if !errors.Is(p.journal.ReadErr(), away) || !p.serves(other) {
+			t.Errorf("it reports %v and not %v, or does not serve the other key", p.journal.ReadErr(), away)
+		}
+	}
+	if !p.serves(bad) {
+		t.Error("the record is gone")
 	}
 }
 

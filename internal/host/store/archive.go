@@ -6,14 +6,15 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -42,7 +43,9 @@ const (
 var errOverflow = errors.New("a page of the archive is full")
 
 type archive struct {
-	*os.File
+	// File is nil for one that has yet to be made.
+	File
+	system System
 	// salt is secret, so that no stranger can aim marks at one page. folds is the number of the last one that it has.
 	salt, bits, folds uint64
 }
@@ -53,25 +56,32 @@ type page struct {
 	marks []disk.Mark
 }
 
-// Answer answers the questions among entries, which have been written, as far as it can.
+// Answer answers the questions among entries, which have been written. It leaves out those whose marks are lost.
 func (s *Store) Answer(entries []dht.Entry) (answers []disk.Answer) {
 	if !slices.ContainsFunc(entries, inArchive) {
 		return nil
 	}
-	a, err := openArchive(s.archivePath())
-	if err != nil {
+	a, err := openArchive(s.system, s.archivePath())
+	if isLost(err) {
 		return nil
 	}
-	defer a.Close()
+	defer a.close()
 	for _, e := range entries {
-		if q, ok := disk.QuestionIn(e); ok && q.Folds <= a.folds {
-			if p, ok := a.read(a.pageOf(q.Key)); ok {
-				answers = append(answers, disk.Answer{Question: q, Seq: p.seq(q.Key), LostUntil: p.floor})
+		switch q, ok := disk.QuestionIn(e); {
+		case !ok:
+		case err != nil:
+			answers = append(answers, disk.Answer{Question: q, Err: err})
+		case q.Folds <= a.folds:
+			if p, err := a.read(a.pageOf(q.Key)); !isLost(err) {
+				answers = append(answers, disk.Answer{Question: q, Seq: p.seq(q.Key), LostUntil: p.floor, Err: err})
 			}
 		}
 	}
 	return answers
 }
+
+// isLost reports whether an error shows that the archive or a page is gone or wrong. Any other shows nothing.
+func isLost(err error) bool { return errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) }
 
 func inArchive(e dht.Entry) bool { return e.Shelf == disk.Archive }
 
@@ -80,20 +90,20 @@ func (s *Store) archivePath() string { return filepath.Join(filepath.Dir(s.path)
 // fold adds to the archive, and may be tried again if it fails. An archive that is missing or has missed a fold is begun anew.
 func (s *Store) fold(f disk.Fold) error {
 	path := s.archivePath()
-	a, err := openArchive(path)
+	a, err := openArchive(s.system, path)
 	if err == nil && (f.Top == 0 || a.folds+1 < f.Number) {
 		err = errors.Join(a.Close(), os.ErrNotExist)
 	}
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) {
+	if isLost(err) {
 		var salt [8]byte
 		rand.Read(salt[:])
-		a = archive{salt: binary.BigEndian.Uint64(salt[:]), bits: leastBits, folds: f.Number - 1}
-		err = a.create(path, func(uint64) page { return page{floor: f.Top} })
+		a = archive{system: s.system, salt: binary.BigEndian.Uint64(salt[:]), bits: leastBits, folds: f.Number - 1}
+		err = a.create(path, func(uint64) (page, error) { return page{floor: f.Top}, nil })
 	}
 	if err != nil {
 		return err
 	}
-	defer func() { _ = a.Close() }() // All that counts has been synced.
+	defer a.close()
 	for err = a.add(f); errors.Is(err, errOverflow); {
 		if err = a.double(path, f.Top); err == nil {
 			err = a.add(f)
@@ -108,18 +118,40 @@ func (s *Store) fold(f disk.Fold) error {
 	return errors.Join(err, a.Sync())
 }
 
-func openArchive(path string) (a archive, err error) {
-	if a.File, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
+func openArchive(system System, path string) (a archive, err error) {
+	a.system = system
+	a.File, err = system.Open(path, os.O_RDWR)
+	if err != nil {
 		return a, err
 	}
 	head := make([]byte, len(a.head()))
-	_, err = a.ReadAt(head, 0)
+	err = a.readAt(head, 0)
 	fields := head[len(archiveMagic):]
 	a.salt, a.bits, a.folds = binary.BigEndian.Uint64(fields), binary.BigEndian.Uint64(fields[8:]), binary.BigEndian.Uint64(fields[16:])
-	if err != nil || !slices.Equal(head, a.head()) {
-		return a, errors.Join(err, a.Close(), ErrCorrupt)
+	if err == nil && !slices.Equal(head, a.head()) {
+		err = ErrCorrupt
 	}
-	return a, nil
+	if err != nil {
+		a.close()
+	}
+	return a, err
+}
+
+func (a *archive) readAt(b []byte, offset int64) error {
+	_, err := a.ReadAt(b, offset)
+	if errors.Is(err, io.EOF) {
+		return ErrCorrupt
+	}
+	if err != nil {
+		return fmt.Errorf("%w; if that lasts, delete the file, and the records that it was for are hidden until they are renewed", err)
+	}
+	return nil
+}
+
+func (a *archive) close() {
+	if a.File != nil {
+		_ = a.Close() // All that counts has been synced.
+	}
 }
 
 func (a *archive) head() []byte {
@@ -131,18 +163,22 @@ func (a *archive) head() []byte {
 }
 
 // create makes the file at path one with a's head and the given pages, and opens it.
-func (a *archive) create(path string, pages func(n uint64) page) error {
-	err := files.Replace(path, 0o600, func(f *os.File) error {
-		w := bufio.NewWriterSize(f, 16*pageSize) // It keeps its first error for Flush.
+func (a *archive) create(path string, pages func(n uint64) (page, error)) error {
+	err := a.system.Replace(path, func(f File) error {
+		w := bufio.NewWriterSize(io.NewOffsetWriter(f, 0), 16*pageSize) // It keeps its first error for Flush.
 		_, _ = w.Write(append(a.head(), make([]byte, pageSize)...)[:pageSize])
 		for n := range uint64(1) << a.bits {
-			_, _ = w.Write(a.encode(n, pages(n)))
+			p, err := pages(n)
+			if err != nil {
+				return err
+			}
+			_, _ = w.Write(a.encode(n, p))
 		}
-		_ = a.Close() // Windows cannot replace an open file.
+		a.close() // Windows cannot replace an open file.
 		return w.Flush()
 	})
 	if err == nil {
-		*a, err = openArchive(path)
+		*a, err = openArchive(a.system, path)
 	}
 	return err
 }
@@ -151,13 +187,13 @@ func (a *archive) create(path string, pages func(n uint64) page) error {
 func (a *archive) double(path string, top uint64) error {
 	half := *a
 	a.bits++
-	return a.create(path, func(n uint64) page {
-		p := half.readOr(n/2, top)
+	return a.create(path, func(n uint64) (page, error) {
+		p, err := half.readOr(n/2, top)
 		p.marks = slices.DeleteFunc(p.marks, func(m disk.Mark) bool { return a.pageOf(m.Key) != n })
 		if len(p.marks) > pageMarks { // A page of protocol 2 had room for more.
 			p.shed()
 		}
-		return p
+		return p, err
 	})
 }
 
@@ -166,7 +202,10 @@ func (a *archive) add(f disk.Fold) error {
 	slices.SortFunc(f.Marks, func(x, y disk.Mark) int { return cmp.Compare(a.pageOf(x.Key), a.pageOf(y.Key)) })
 	for rest := f.Marks; len(rest) > 0; {
 		n := a.pageOf(rest[0].Key)
-		p := a.readOr(n, f.Top)
+		p, err := a.readOr(n, f.Top)
+		if err != nil {
+			return err
+		}
 		for ; len(rest) > 0 && a.pageOf(rest[0].Key) == n; rest = rest[1:] {
 			p.raise(rest[0])
 		}
@@ -201,11 +240,11 @@ func (a *archive) encode(n uint64, p page) []byte {
 	return b
 }
 
-// read returns a page, if it is whole.
-func (a *archive) read(n uint64) (p page, ok bool) {
+// read returns a page, or ErrCorrupt if it is not whole.
+func (a *archive) read(n uint64) (p page, err error) {
 	b := make([]byte, pageSize)
-	if _, err := a.ReadAt(b, int64(n+1)*pageSize); err != nil {
-		return p, false
+	if err := a.readAt(b, int64(n+1)*pageSize); err != nil {
+		return p, err
 	}
 	size, parse := markSize, parseMark
 	switch sum := a.checksum(n, b); binary.BigEndian.Uint32(b) {
@@ -213,7 +252,7 @@ func (a *archive) read(n uint64) (p page, ok bool) {
 	case sum:
 		size, parse = oldMarkSize, parseOldMark
 	default:
-		return p, false
+		return p, ErrCorrupt
 	}
 	p.floor = binary.BigEndian.Uint64(b[4:])
 	for rest := b[pageHead:]; len(rest) >= size; rest = rest[size:] {
@@ -221,7 +260,7 @@ func (a *archive) read(n uint64) (p page, ok bool) {
 			p.marks = append(p.marks, m)
 		}
 	}
-	return p, true
+	return p, nil
 }
 
 func parseMark(b []byte) disk.Mark {
@@ -234,11 +273,13 @@ func parseOldMark(b []byte) disk.Mark {
 	return disk.Mark{Key: binary.BigEndian.Uint64(b), Seq: record.SeqOf(edit, 0), Issued: edit}
 }
 
-func (a *archive) readOr(n, floor uint64) page {
-	if p, ok := a.read(n); ok {
-		return p
+// readOr is read, but a page that is not whole is an empty one with the given floor.
+func (a *archive) readOr(n, floor uint64) (page, error) {
+	p, err := a.read(n)
+	if isLost(err) {
+		return page{floor: floor}, nil
 	}
-	return page{floor: floor}
+	return p, err
 }
 
 func (p *page) find(key uint64) int {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/files"
 )
 
 // The log of a large library takes seconds to compact, and writes cannot wait so long. So a compaction pauses after
@@ -72,7 +71,7 @@ func (s *Store) rewrite(pause func() bool) error {
 		s.live = live.size
 		return nil
 	}
-	err = files.Replace(s.path, 0o600, func(f *os.File) error {
+	err = s.system.Replace(s.path, func(f File) error {
 		w.file = f
 		read, err := live.replay(old, w.add)
 		if err != nil || read != began {
@@ -84,7 +83,7 @@ func (s *Store) rewrite(pause func() bool) error {
 		return err
 	}
 	s.head, s.live, s.size = w.head, live.size, w.head.end
-	s.file, err = os.OpenFile(s.path, os.O_RDWR, 0)
+	s.file, err = s.system.Open(s.path, os.O_RDWR)
 	return err
 }
 
@@ -134,7 +133,7 @@ func (p *pausing) ReadAt(b []byte, offset int64) (int, error) {
 
 // replace makes the log one that holds just the entries that read gives.
 func (s *Store) replace(read func(keep func(dht.Entry)) error) error {
-	err := files.Replace(s.path, 0o600, func(f *os.File) error {
+	err := s.system.Replace(s.path, func(f File) error {
 		w := newLogWriter(f)
 		return cmp.Or(read(w.add), w.finish())
 	})
@@ -146,7 +145,7 @@ func (s *Store) replace(read func(keep func(dht.Entry)) error) error {
 
 // A logWriter makes a new log.
 type logWriter struct {
-	file *os.File
+	file File
 	head head
 	// entries, of size bytes, are for the next frame. frames have yet to be written.
 	entries []dht.Entry
@@ -155,7 +154,7 @@ type logWriter struct {
 	failure error
 }
 
-func newLogWriter(f *os.File) *logWriter { return &logWriter{file: f, head: newHead()} }
+func newLogWriter(f File) *logWriter { return &logWriter{file: f, head: newHead()} }
 
 func (w *logWriter) add(e dht.Entry) {
 	w.entries, w.size = append(w.entries, e), w.size+entriesSize(e)

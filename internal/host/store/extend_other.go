@@ -2,7 +2,5 @@
 
 package store
 
-import "os"
-
 // extend adds zeros to a file, and takes the room for them on the disk.
-func extend(file *os.File, from, to int64) error { return writeZeros(file, from, to) }
+func extend(file File, from, to int64) error { return writeZeros(file, from, to) }

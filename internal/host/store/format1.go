@@ -14,7 +14,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/files"
 )
 
 const (
@@ -82,5 +81,5 @@ func (s *Store) dropOutdatedArchive() error {
 	if err := os.Remove(s.archivePath()); err != nil {
 		return err
 	}
-	return files.SyncFolder(filepath.Dir(s.path))
+	return s.system.SyncFolder(filepath.Dir(s.path))
 }

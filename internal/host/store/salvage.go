@@ -13,17 +13,17 @@ import (
 // sector is the least that a disk loses at a time, as the system shows it.
 const sector = 4096
 
-func readDamaged(path string) ([]byte, error) {
-	file, err := os.Open(path)
+func readDamaged(system System, path string) ([]byte, error) {
+	file, err := system.Open(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	size, err := file.Seek(0, io.SeekEnd)
+	all, err := wholeOf(file)
 	if err != nil {
 		return nil, err
 	}
-	return readAround(file, size)
+	return readAround(all, all.Size())
 }
 
 // readAround returns a file with zeros for the sectors that cannot be read. If none can, it is the disk that is away.

@@ -25,36 +25,96 @@ import (
 // The file's name has its number and its seed, since the head is rewritten at every sync and is the likeliest to be
 // lost.
 type segment struct {
+	system System
 	path   string
 	number uint64
 	seed   uint32
 	// file is nil until it has been made. It is replaced when it fails, since a disk that has gone away and come back
 	// takes only files that are opened anew.
-	file atomic.Pointer[os.File]
+	file atomic.Pointer[handle]
 	// sound says that the last write succeeded.
 	sound bool
 }
 
 const segmentName = "%08d-%08x"
 
-func newSegment(dir string, number uint64, seed uint32) *segment {
-	return &segment{path: filepath.Join(dir, fmt.Sprintf(segmentName, number, seed)), number: number, seed: seed}
+type handle struct{ File }
+
+func (v *vault) newSegment(number uint64, seed uint32) *segment {
+	path := filepath.Join(v.dir, fmt.Sprintf(segmentName, number, seed))
+	return &segment{system: v.system, path: path, number: number, seed: seed}
 }
 
-func segmentNamed(dir, name string) (*segment, bool) {
+func (v *vault) segmentNamed(name string) (*segment, bool) {
 	var number uint64
 	var seed uint32
 	_, err := fmt.Sscanf(name, "%d-%x", &number, &seed)
-	s := newSegment(dir, number, seed)
+	s := v.newSegment(number, seed)
 	return s, err == nil && filepath.Base(s.path) == name
 }
 
-func (s *segment) reopen(flags int) error {
-	file, err := os.OpenFile(s.path, os.O_RDWR|flags, 0o600)
-	if err == nil {
-		_ = s.file.Swap(file).Close() // It is nil, or has failed.
+// resume opens a segment of an earlier life, and makes all of it durable.
+func (s *segment) resume() error {
+	if err := s.reopen(0); err != nil {
+		return err
 	}
-	return err
+	file := s.file.Load()
+	all, err := wholeOf(file)
+	if err != nil {
+		return err
+	}
+	durable, err := durableEnd(all)
+	if err != nil {
+		return err
+	}
+	return writeAgain(file, durable, all.Size())
+}
+
+// durableEnd returns how far a segment is known to be durable.
+func durableEnd(file *io.SectionReader) (int64, error) {
+	h, err := headOf(file)
+	if _, wrong := errors.AsType[damage](err); wrong || errors.Is(err, errFormat) {
+		return 0, nil
+	}
+	return h.end, err
+}
+
+// withAdvice says what to do if a segment cannot be read at a start. Only the operator can tell a bad sector from a
+// disk that will be back, and without the missing part the peer would deny records or give their older versions.
+func (s *segment) withAdvice(err error) error {
+	if failure, ok := errors.AsType[*fs.PathError](err); !ok || failure.Op != "read" {
+		return err
+	}
+	return fmt.Errorf("cannot read the records that this node holds for others: %w; check the disk and start again. "+
+		"If that fails too, move %s to %s: the node keeps all that can still be read, and fetches the rest from its neighbours",
+		err, s.path, s.path+damagedSuffix)
+}
+
+// salvage makes the file anew from what can be read of the one that the operator has called damaged.
+func (s *segment) salvage() error {
+	left, err := readDamaged(s.system, s.path+damagedSuffix)
+	if err != nil {
+		return err
+	}
+	err = s.system.Replace(s.path, func(f File) error {
+		_, err := f.WriteAt(left, 0)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return os.Rename(s.path+damagedSuffix, s.path+salvagedSuffix)
+}
+
+func (s *segment) reopen(flags int) error {
+	file, err := s.system.Open(s.path, os.O_RDWR|flags)
+	if err != nil {
+		return err
+	}
+	if old := s.file.Swap(&handle{file}); old != nil {
+		_ = old.Close() // It has failed.
+	}
+	return nil
 }
 
 func (s *segment) close() error {
@@ -69,7 +129,7 @@ func (s *segment) remove() error {
 	if err := os.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return files.SyncFolder(filepath.Dir(s.path))
+	return s.system.SyncFolder(filepath.Dir(s.path))
 }
 
 // create opens the file anew, and makes it if there is none.
@@ -78,7 +138,7 @@ func (s *segment) create() error {
 	if err := errors.Join(files.MakeFolder(dir), s.putBack()); err != nil {
 		return err
 	}
-	return errors.Join(s.reopen(os.O_CREATE), files.SyncFolder(dir))
+	return errors.Join(s.reopen(os.O_CREATE), s.system.SyncFolder(dir))
 }
 
 // putBack writes the file anew if it has been deleted while it was open.
@@ -90,8 +150,8 @@ func (s *segment) putBack() error {
 	if err := files.MakeFolder(filepath.Dir(s.path)); err != nil {
 		return err
 	}
-	err := files.Replace(s.path, 0o600, func(f *os.File) error {
-		_, err := io.Copy(f, io.NewSectionReader(file, 0, disk.SegmentSize))
+	err := s.system.Replace(s.path, func(f File) error {
+		_, err := io.Copy(io.NewOffsetWriter(f, 0), io.NewSectionReader(file, 0, disk.SegmentSize))
 		return err
 	})
 	return errors.Join(err, s.reopen(0))
@@ -152,17 +212,33 @@ func (s *segment) valueAt(offset int64, b []byte) string {
 	return string(b[disk.FrameHead:size])
 }
 
-// fetch returns the value at an extent, or nothing if that is lost. An error says that the whole file cannot be read.
+// fetch returns the value at an extent, or nothing if its bytes have been read and are wrong. An error says nothing
+// about them.
 func (s *segment) fetch(extent disk.Extent) (string, error) {
-	offset, frame := int64(extent.Address%disk.SegmentSize), make([]byte, disk.FrameHead+extent.Length)
-	n, err := s.file.Load().ReadAt(frame, offset)
-	if err == nil || errors.Is(err, io.EOF) {
-		return s.valueAt(offset, frame[:n]), nil
+	open := s.file.Load()
+	if open == nil {
+		return "", fs.ErrClosed
 	}
-	if err := s.reopen(0); err != nil {
+	value, err := s.fetchFrom(open, extent)
+	if err == nil {
+		return value, nil
+	}
+	file, err := s.system.Open(s.path, os.O_RDWR)
+	if err != nil {
 		return "", err
 	}
-	n, err = forgiving{s.file.Load()}.ReadAt(frame, offset)
+	// Others may be using the old file, so it is given up only for one that does better.
+	value, err = s.fetchFrom(file, extent)
+	if err == nil && s.file.CompareAndSwap(open, &handle{file}) {
+		file = open
+	}
+	_ = file.Close() // A write that this cuts short fails, and is tried again.
+	return value, err
+}
+
+func (s *segment) fetchFrom(file File, extent disk.Extent) (string, error) {
+	offset, frame := int64(extent.Address%disk.SegmentSize), make([]byte, disk.FrameHead+extent.Length)
+	n, err := file.ReadAt(frame, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return "", err
 	}
@@ -171,18 +247,17 @@ func (s *segment) fetch(extent disk.Extent) (string, error) {
 
 // scan gives keep the entries that are whole, and returns how many bytes that had been durable are not.
 func (s *segment) scan(keep func(dht.Entry)) (damaged int64, err error) {
-	file := s.file.Load()
-	size, err := file.Seek(0, io.SeekEnd)
+	all, err := wholeOf(s.file.Load())
 	if err != nil {
 		return 0, err
 	}
-	return s.scanFrom(io.NewSectionReader(forgiving{file}, 0, size), keep)
+	return s.scanFrom(all, keep)
 }
 
 func (s *segment) scanFrom(file *io.SectionReader, keep func(dht.Entry)) (damaged int64, err error) {
-	durable := int64(0)
-	if h, err := headOf(file); err == nil {
-		durable = h.end
+	durable, err := durableEnd(file)
+	if err != nil {
+		return 0, err
 	}
 	offset := int64(disk.SegmentHead)
 	frames := bufio.NewReaderSize(io.NewSectionReader(file, offset, disk.SegmentSize-offset), 64*sector)
@@ -204,36 +279,4 @@ func (s *segment) scanFrom(file *io.SectionReader, keep func(dht.Entry)) (damage
 		_, _ = frames.Discard(size) // At the end there may be less.
 		offset += int64(size)
 	}
-}
-
-// A forgiving file gives zeros for the sectors that cannot be read. If none at its start can either, it is the disk
-// that is away.
-type forgiving struct{ file io.ReaderAt }
-
-func (f forgiving) ReadAt(b []byte, offset int64) (int, error) {
-	n, err := f.file.ReadAt(b, offset)
-	if err == nil || errors.Is(err, io.EOF) {
-		return n, err
-	}
-	for n = 0; n < len(b); {
-		at := offset + int64(n)
-		part := b[n:min(n+int(sector-at%sector), len(b))]
-		read, _ := f.file.ReadAt(part, at) // What is not read stays zero.
-		clear(part[read:])
-		n += len(part)
-	}
-	if !f.present() {
-		return 0, err
-	}
-	return n, nil
-}
-
-func (f forgiving) present() bool {
-	const tries = 4
-	for i := range int64(tries) {
-		if _, err := f.file.ReadAt(make([]byte, 1), i*sector); err == nil {
-			return true
-		}
-	}
-	return false
 }

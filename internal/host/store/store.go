@@ -18,14 +18,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/files"
 )
 
 // Name is the name of the log in a data folder.
@@ -59,12 +57,13 @@ const (
 
 // A Store is one peer's disk. It is not safe for concurrent use.
 type Store struct {
-	path string
-	lock *flock.Flock
+	system System
+	path   string
+	lock   *flock.Flock
 	// folder and locked are the folder and the lock's file, as they were when it was locked.
 	folder, locked fs.FileInfo
 
-	file *os.File // nil if it could not be opened again after compaction
+	file File // nil if it could not be opened again after compaction
 	head head
 	size int64 // of the file, with the reserve
 	live int64 // what the log would shrink to, when that was last known
@@ -77,8 +76,11 @@ type Store struct {
 }
 
 // Open locks dir and returns its store, which it has checked for damage.
-func Open(dir string) (*Store, error) {
-	s := &Store{path: filepath.Join(dir, Name), lock: flock.New(filepath.Join(dir, "lock"))}
+func Open(dir string) (*Store, error) { return OpenOn(OS{}, dir) }
+
+// OpenOn is Open on any System.
+func OpenOn(system System, dir string) (*Store, error) {
+	s := &Store{system: system, path: filepath.Join(dir, Name), lock: flock.New(filepath.Join(dir, "lock"))}
 	ctx, cancel := context.WithTimeout(context.Background(), lockWait)
 	defer cancel()
 	_, err := s.lock.TryLockContext(ctx, lockWait/20)
@@ -100,7 +102,7 @@ func Open(dir string) (*Store, error) {
 		err = s.upgrade()
 	}
 	if err == nil {
-		err = s.vault.open(filepath.Join(dir, VaultName))
+		err = s.vault.open(system, filepath.Join(dir, VaultName))
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -110,7 +112,7 @@ func Open(dir string) (*Store, error) {
 
 // begin makes a log where there is none, with what can be salvaged of an earlier one.
 func (s *Store) begin() error {
-	old, err := readDamaged(s.path + damagedSuffix)
+	old, err := readDamaged(s.system, s.path+damagedSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.Replace(func(func(dht.Entry) bool) {})
 	}
@@ -134,7 +136,7 @@ func (s *Store) Read(keep func(dht.Entry)) error {
 // readLog only checks the log if keep is nil.
 func (s *Store) readLog(keep func(dht.Entry)) (err error) {
 	defer func() { s.damaged, s.lost = err != nil, s.lost || err != nil }()
-	file, err := os.Open(s.path)
+	file, err := s.system.Open(s.path, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
@@ -161,7 +163,7 @@ func (s *Store) readLog(keep func(dht.Entry)) (err error) {
 		s.head = was // Whatever lies beyond is of a write that failed, and may be in the system's cache alone.
 	}
 	if failure, ok := errors.AsType[*fs.PathError](err); ok && failure.Op == "read" {
-		err = damage("a part of it cannot be read: " + failure.Err.Error())
+		err = damage(fmt.Sprintf("a part of it cannot be read (%v), unless the disk was only away, which another start will show", failure.Err))
 	}
 	if d, ok := errors.AsType[damage](err); ok {
 		return fmt.Errorf("%w: %w; check the disk, then move %s to %s and start again: the node keeps all that can still be read. "+
@@ -204,17 +206,23 @@ func (s *Store) noteLock() {
 // Damaged reports whether the log could not be read back. Then it takes no writes until it is replaced.
 func (s *Store) Damaged() bool { return s.damaged }
 
-// Replace makes the log one that holds just entries.
+// Replace makes the log one that holds just entries. Any for the vault or the archive are durable there before the old
+// log goes, since that may have the only other copy.
 func (s *Store) Replace(entries iter.Seq[dht.Entry]) error {
 	_ = s.closeFile() // Nothing in it is needed any more.
 	if err := s.regain(); err != nil {
 		return err
 	}
 	err := s.replace(func(keep func(dht.Entry)) error {
+		var beside []dht.Entry
 		for e := range entries {
-			keep(e)
+			if besideLog(e) {
+				beside = append(beside, e)
+			} else {
+				keep(e)
+			}
 		}
-		return nil
+		return s.writeBeside(beside)
 	})
 	if err != nil {
 		return err
@@ -228,24 +236,15 @@ func (s *Store) Write(entries []dht.Entry) error {
 	if err := s.reopen(); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(entries, inVault) {
-		err := s.writeVault(entries)
-		entries = slices.DeleteFunc(slices.Clone(entries), inVault)
+	if slices.ContainsFunc(entries, besideLog) {
+		if !s.inPlace() { // The folder may be a bare mount point.
+			s.damaged = true
+			return s.failed(errGone)
+		}
+		err := s.writeBeside(entries)
+		entries = slices.DeleteFunc(slices.Clone(entries), besideLog)
 		if err != nil || len(entries) == 0 {
-			return err
-		}
-	}
-	if slices.ContainsFunc(entries, inArchive) {
-		for _, e := range entries {
-			if f, ok := disk.FoldIn(e); ok {
-				if err := s.fold(f); err != nil {
-					return s.failed(err)
-				}
-			}
-		}
-		entries = slices.DeleteFunc(slices.Clone(entries), inArchive)
-		if len(entries) == 0 {
-			return nil
+			return s.failed(err)
 		}
 	}
 	frame := s.head.frame(entries)
@@ -265,6 +264,23 @@ func (s *Store) Write(entries []dht.Entry) error {
 	// The head follows the sync, so it never claims more than is durable. It may
 	// claim less, so it needs no sync of its own and its failure loses nothing.
 	_, _ = s.file.WriteAt(s.head.bytes(), 0)
+	return nil
+}
+
+func besideLog(e dht.Entry) bool { return e.Shelf == disk.Vault || inArchive(e) }
+
+// writeBeside makes those of entries durable that are for the vault or the archive.
+func (s *Store) writeBeside(entries []dht.Entry) error {
+	if err := s.vault.writeOrSpare(entries); err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if f, ok := disk.FoldIn(e); ok {
+			if err := s.fold(f); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 
@@ -294,14 +310,14 @@ func (s *Store) Tidy() error {
 	return s.failed(err)
 }
 
-func writeZeros(file *os.File, from, to int64) error {
+func writeZeros(file File, from, to int64) error {
 	_, err := file.WriteAt(make([]byte, to-from), from)
 	return err
 }
 
 // failed closes the log after any error but a full disk. A disk that has gone away and come back takes only files that are opened anew.
 func (s *Store) failed(err error) error {
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err != nil && !isFull(err) {
 		s.lost, _ = true, s.closeFile()
 	}
 	return err
@@ -341,18 +357,29 @@ func (s *Store) reopen() error {
 	if err := s.regain(); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
+	file, err := s.system.Open(s.path, os.O_RDWR)
 	if err != nil {
 		s.damaged, s.lost = s.damaged || errors.Is(err, fs.ErrNotExist), true
 		return err
 	}
-	// A node that was killed may have left frames, or the log's very name, in
-	// the system's cache alone. From here on they count as durable.
-	if err = errors.Join(s.readLog(nil), file.Sync(), files.SyncFolder(filepath.Dir(s.path))); err != nil {
+	if err = s.readLog(nil); err == nil {
+		err = s.confirm(file)
+	}
+	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.file = file
 	return nil
+}
+
+// confirm makes the log durable as it has been read. Its last frames, or its very name, may be in the system's cache
+// alone.
+func (s *Store) confirm(file File) error {
+	written, err := headOf(io.NewSectionReader(file, 0, headSize))
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeAgain(file, written.end, s.head.end), s.system.SyncFolder(filepath.Dir(s.path)))
 }
 
 func (s *Store) closeFile() (err error) {

@@ -306,7 +306,7 @@ func TestASectorThatCannotBeReadCostsOnlyItsFrames(t *testing.T) {
 }
 
 func TestAStoreThatCannotBeReadGetsTheAdviceToSalvageIt(t *testing.T) {
-	s := &Store{path: t.TempDir()} // A folder opens as a file does, and fails at every read.
+	s := &Store{system: OS{}, path: t.TempDir()} // A folder opens as a file does, and fails at every read.
 	if err := s.Read(func(dht.Entry) {}); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), damagedSuffix) {
 		t.Errorf("got %v", err)
 	}

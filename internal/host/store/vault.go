@@ -2,17 +2,16 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/files"
 )
 
 // VaultName is the folder, beside the log, that has the segments of a large store.
@@ -24,7 +23,8 @@ const spareName, spareSize = "spare", 4 << 20
 
 // A vault is the shelf disk.Vault. Only fetch may be called while another method runs.
 type vault struct {
-	dir string
+	system System
+	dir    string
 	// damaged is how many bytes that had been durable could not be read at the start.
 	damaged int64
 
@@ -34,20 +34,33 @@ type vault struct {
 }
 
 // open finds the segments of an earlier life.
-func (v *vault) open(dir string) error {
-	v.dir, v.segments = dir, map[uint64]*segment{}
+func (v *vault) open(system System, dir string) error {
+	v.system, v.dir, v.segments = system, dir, map[uint64]*segment{}
 	listed, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	if err != nil {
+		return err
+	}
 	for _, file := range listed {
-		if s, ok := segmentNamed(dir, file.Name()); ok {
-			v.segments[s.number] = s
-			// A node that was killed may have left frames in the system's cache alone. From here on they count as durable.
-			err = errors.Join(err, s.reopen(0), s.file.Load().Sync())
+		name, damaged := strings.CutSuffix(file.Name(), damagedSuffix)
+		s, ok := v.segmentNamed(name)
+		if !ok || v.segments[s.number] != nil { // A salvage that was cut short leaves both files.
+			continue
+		}
+		v.segments[s.number] = s
+		if damaged {
+			err = s.salvage()
+		}
+		if err == nil {
+			err = s.resume()
+		}
+		if err != nil {
+			return s.withAdvice(err)
 		}
 	}
-	return errors.Join(err, files.SyncFolder(dir))
+	return system.SyncFolder(dir)
 }
 
 // read gives keep the entries in order, and then the address to go on at. That is in a new segment, so that nothing
@@ -58,8 +71,7 @@ func (v *vault) read(keep func(dht.Entry)) error {
 	for _, n := range numbers {
 		damaged, err := v.segments[n].scan(keep)
 		if err != nil {
-			return fmt.Errorf("cannot read the records that this node holds for others: %w; check the disk, "+
-				"then delete that file and start again: the node fetches them from its neighbours", err)
+			return v.segments[n].withAdvice(err)
 		}
 		v.damaged += damaged
 	}
@@ -104,7 +116,7 @@ func (v *vault) segment(number uint64) *segment {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.segments[number] == nil {
-		v.segments[number] = newSegment(v.dir, number, newHead().seed)
+		v.segments[number] = v.newSegment(number, newHead().seed)
 	}
 	return v.segments[number]
 }
@@ -135,7 +147,7 @@ func (v *vault) tidy() error {
 	if err := v.putBack(); err != nil {
 		return err
 	}
-	return files.Replace(path, 0o600, func(f *os.File) error { return extend(f, 0, spareSize) })
+	return v.system.Replace(path, func(f File) error { return extend(f, 0, spareSize) })
 }
 
 // putBack restores the segments that were deleted while they were open.
@@ -147,7 +159,7 @@ func (v *vault) putBack() (err error) {
 }
 
 func (v *vault) fetch(r disk.Read) disk.Reading {
-	values := make([]string, len(r.Extents))
+	reading := disk.Reading{ID: r.ID, Values: make([]string, len(r.Extents))}
 	for i, extent := range r.Extents {
 		v.mu.Lock()
 		s := v.segments[extent.Address/disk.SegmentSize]
@@ -157,11 +169,11 @@ func (v *vault) fetch(r disk.Read) disk.Reading {
 		}
 		value, err := s.fetch(extent)
 		if err != nil {
-			return disk.Reading{ID: r.ID, Err: err}
+			reading.Unread, reading.Err = append(reading.Unread, i), err
 		}
-		values[i] = value
+		reading.Values[i] = value
 	}
-	return disk.Reading{ID: r.ID, Values: values}
+	return reading
 }
 
 func (v *vault) close() (err error) {
@@ -171,23 +183,12 @@ func (v *vault) close() (err error) {
 	return err
 }
 
-func inVault(e dht.Entry) bool { return e.Shelf == disk.Vault }
-
 // Fetch answers a Read. Unlike the other methods, it may be called at any time and by many at once.
 func (s *Store) Fetch(r disk.Read) disk.Reading { return s.vault.fetch(r) }
 
 // Unreadable returns how many bytes of the records that the peer holds for others were found damaged by Read.
 // They are left out, since the peer's neighbours have them.
 func (s *Store) Unreadable() int64 { return s.vault.damaged }
-
-// writeVault writes to the vault only while the folder is the one that was locked, and not a bare mount point.
-func (s *Store) writeVault(entries []dht.Entry) error {
-	if !s.inPlace() {
-		s.damaged = true
-		return s.failed(errGone)
-	}
-	return s.failed(s.vault.writeOrSpare(entries))
-}
 
 func (s *Store) tidyVault() error {
 	if len(s.vault.segments) == 0 || !s.inPlace() {

@@ -43,7 +43,9 @@ func fetch(s *Store, e dht.Entry) disk.Reading {
 func scanned(t *testing.T, s *segment, file io.ReaderAt, size int) (entries []dht.Entry, damaged int64) {
 	t.Helper()
 	keep := func(e dht.Entry) { entries = append(entries, e) }
-	damaged, err := s.scanFrom(io.NewSectionReader(forgiving{file}, 0, int64(size)), keep)
+	salvaged, err := readAround(file, int64(size))
+	check(t, err)
+	damaged, err = s.scanFrom(io.NewSectionReader(bytes.NewReader(salvaged), 0, int64(size)), keep)
 	check(t, err)
 	return entries, damaged
 }
