@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/host/store"
 	"github.com/lanternway/lanternway/internal/record"
@@ -177,4 +178,35 @@ func (h *signer) expectSaved() error {
 		h.t.Fatalf("it lacks %d of the %d records that it has signed for", len(saved), signed)
 	}
 	return nil
+}
+
+func TestWhatAStartFindsOfAWriteWhoseSyncHasFailedOutlastsAPowerCut(t *testing.T) {
+	first := disk.InVault(disk.SegmentHead, "first")
+	second := disk.InVault(first.Address()+uint64(disk.FrameSize(len(first.Value))), "second")
+	for _, e := range []dht.Entry{{Key: "key", Value: "value"}, second} {
+		system, dir := newFaultySystem(), t.TempDir()
+		open := func() (s *store.Store, found bool) {
+			s = must(store.OpenOn(system, dir))
+			if err := s.Read(func(kept dht.Entry) { found = found || kept == e }); err != nil {
+				t.Fatal(err)
+			}
+			return s, found
+		}
+		s, _ := open()
+		before := s.Write([]dht.Entry{first})
+		system.fail("sync", 0)
+		if err := s.Write([]dht.Entry{e}); before != nil || err == nil {
+			t.Fatalf("the writes end with %v and %v", before, err)
+		}
+		s.Close()
+		system.fail("", 0)
+		s, cached := open()
+		s.Close()
+		system.cutPower()
+		s, durable := open()
+		s.Close()
+		if !cached || !durable {
+			t.Errorf("on the shelf %v, it is there after the restart: %v, and after the power cut: %v", e.Shelf, cached, durable)
+		}
+	}
 }

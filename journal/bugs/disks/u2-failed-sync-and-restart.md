@@ -10,4 +10,4 @@
 
 **Cost.** A start rewrites at most one batch in each file. It fails if the disk still refuses that write.
 
-**Test.** `TestAHolderKeepsAllThatItSignsForWhicheverDiskCallFails` in `internal/driver`, in the cases "sync until a restart". It runs the real store on a model of the system's cache, and `-disk-seed` gives other runs.
+**Test.** `TestAHolderKeepsAllThatItSignsForWhicheverDiskCallFails` in `internal/driver`, and `TestWhatAStartFindsOfAWriteWhoseSyncHasFailedOutlastsAPowerCut` beside it. They run the real store on a model of the system's cache, and `-disk-seed` gives other runs of the first.
