@@ -31,20 +31,27 @@ func (n *Node) SetNames(names map[Key]string) error {
 		byText[key.String()] = name
 	}
 	// A write to a disk that has stalled cannot be broken off, so it is left to one goroutine.
-	// The limit is on each step, since a million names take longer than that on a sound disk.
-	written, stalled := make(chan error, 1), time.NewTimer(dht.LookupTime)
-	progress := func() { stalled.Reset(dht.LookupTime) }
+	// The limit is on each step, of this call or of one before it, since a million names take longer than that on a
+	// sound disk. It counts ticks, so a time in which the process does not run counts as one.
+	written, ticks := make(chan error, 1), time.Tick(time.Second)
+	steps, idle := n.names.Steps(), time.Duration(0)
 	for turn := n.naming; ; turn = nil {
 		select {
 		case turn <- struct{}{}:
 			go func() {
-				written <- n.writeNames(byText, progress)
+				written <- n.writeNames(byText)
 				<-n.naming
 			}()
 		case err := <-written:
 			return err
-		case <-stalled.C:
-			return fmt.Errorf("%w: the disk does not keep up", ErrDisk)
+		case <-ticks:
+			idle += time.Second
+			if now := n.names.Steps(); now != steps {
+				steps, idle = now, 0
+			}
+			if idle >= dht.LookupTime {
+				return fmt.Errorf("%w: the disk does not keep up", ErrDisk)
+			}
 		}
 	}
 }
@@ -52,10 +59,8 @@ func (n *Node) SetNames(names map[Key]string) error {
 // namesPerWrite is how many names share a sync.
 const namesPerWrite = 1000
 
-// writeNames calls progress after each step of its work.
-func (n *Node) writeNames(names map[string]string, progress func()) error {
+func (n *Node) writeNames(names map[string]string) error {
 	err := n.names.Trim(n.Summary().Published, func(text string) (needed bool) {
-		progress()
 		key, _ := ParseKey(text)
 		n.driver.Inspect(func(p *dht.Peer, now time.Time) {
 			o, owned := p.Owns(record.ProvidersOf(key.Multihash()))
@@ -63,13 +68,13 @@ func (n *Node) writeNames(names map[string]string, progress func()) error {
 		})
 		return needed
 	})
-	if err := errors.Join(err, n.addNames(names, progress)); err != nil {
+	if err := errors.Join(err, n.addNames(names)); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	return nil
 }
 
-func (n *Node) addNames(names map[string]string, progress func()) error {
+func (n *Node) addNames(names map[string]string) error {
 	batch := map[string]string{}
 	for key, name := range names {
 		batch[key] = name
@@ -80,7 +85,6 @@ func (n *Node) addNames(names map[string]string, progress func()) error {
 			return err
 		}
 		clear(batch)
-		progress()
 	}
 	return n.names.Add(batch)
 }

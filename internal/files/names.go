@@ -2,6 +2,7 @@ package files
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unicode/utf8"
 )
 
@@ -32,6 +34,9 @@ type Names struct {
 	known
 	// reader is open once a name has had to be read.
 	reader *os.File
+	// unsure says that an error has left known without some of the file. It is guarded by writing.
+	unsure bool
+	steps  atomic.Uint64
 }
 
 // known is what is kept in memory of a names file.
@@ -68,12 +73,32 @@ func (k *known) note(key, name string, offset int64) {
 // passes over a line that a crash has torn, and beside an error it returns the names that it could read.
 func ReadNames(path string) (*Names, error) {
 	n := &Names{path: path}
-	err := n.scan(n.note)
+	return n, n.load()
+}
+
+// load reads the file anew.
+func (n *Names) load() error {
+	var read known
+	err := n.scan(read.note)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return n, err
+	n.unsure = err != nil
+	if err == nil || n.lines == 0 {
+		n.know(read)
+	}
+	return err
 }
+
+func (n *Names) know(k known) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.known = k
+	n.closeReader()
+}
+
+// Steps counts the lines that have been gone through and the writes that have been made. It shows that the disk works.
+func (n *Names) Steps() uint64 { return n.steps.Load() }
 
 // scan visits the names in the file in order, each with the offset of its line.
 func (n *Names) scan(visit func(key, name string, offset int64)) error {
@@ -93,6 +118,7 @@ func (n *Names) scan(visit func(key, name string, offset int64)) error {
 			return err
 		}
 		offset += int64(len(line))
+		n.steps.Add(1)
 	}
 }
 
@@ -127,15 +153,21 @@ func (n *Names) Empty() bool {
 
 // Of returns the name of key, or "" if it has none or the disk cannot give it.
 func (n *Names) Of(key string) string {
-	name, _ := n.latest(key)
+	name, _, _ := n.latest(key)
 	return name
 }
 
 // latest returns the name of key, and the offset of its line or -1 if it was not read from one.
-func (n *Names) latest(key string) (name string, offset int64) {
-	name, offsets, reader := n.locate(key)
+func (n *Names) latest(key string) (name string, offset int64, _ error) {
+	name, offsets, reader, err := n.locate(key)
+	if err != nil {
+		return "", -1, err
+	}
 	for _, offset := range slices.Backward(offsets) {
-		line, _ := bufio.NewReaderSize(io.NewSectionReader(reader, offset, math.MaxInt32), 256).ReadBytes('\n')
+		line, err := bufio.NewReaderSize(io.NewSectionReader(reader, offset, math.MaxInt32), 256).ReadBytes('\n')
+		if err != nil && !errors.Is(err, io.EOF) {
+			return "", -1, err
+		}
 		found := false
 		parseNames(line, func(other, its string) {
 			if other == key {
@@ -143,30 +175,30 @@ func (n *Names) latest(key string) (name string, offset int64) {
 			}
 		})
 		if found {
-			return name, offset
+			return name, offset, nil
 		}
 	}
-	return name, -1
+	return name, -1, nil
 }
 
 // stands reports whether the line at an offset has the name that its key has now, and that is not empty.
-func (n *Names) stands(key, name string, offset int64) bool {
-	latest, at := n.latest(key)
-	return name != "" && name == latest && at <= offset
+func (n *Names) stands(key, name string, offset int64) (bool, error) {
+	latest, at, err := n.latest(key)
+	return name != "" && name == latest && at <= offset, err
 }
 
 // locate returns the name of key if that is in memory, and otherwise where it may be.
-func (n *Names) locate(key string) (name string, offsets []int64, reader *os.File) {
+func (n *Names) locate(key string) (name string, offsets []int64, reader *os.File, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if line, has := n.byKey[key]; has {
-		return line.name, nil, nil
+		return line.name, nil, nil, nil
 	}
 	offsets = n.index.find(key)
 	if len(offsets) > 0 && n.reader == nil {
-		n.reader, _ = os.Open(n.path) // A nil file fails each read.
+		n.reader, err = os.Open(n.path)
 	}
-	return "", offsets, n.reader
+	return "", offsets, n.reader, err
 }
 
 // Close closes the file, if it is open for reading.
@@ -185,9 +217,10 @@ func (n *Names) closeReader() {
 func (n *Names) Add(names map[string]string) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
+	defer n.steps.Add(1)
 	text, offsets := []byte("\n"), map[string]int{} // It ends a torn line, if there is one.
 	for key, name := range names {
-		if n.Of(key) != name {
+		if was, _, err := n.latest(key); was != name || err != nil || n.unsure {
 			offsets[key] = len(text)
 			text = appendName(text, key, name)
 		}
@@ -218,6 +251,11 @@ func (n *Names) Add(names map[string]string) error {
 func (n *Names) Trim(count int, needed func(key string) bool) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
+	if n.unsure {
+		if err := n.load(); err != nil {
+			return err
+		}
+	}
 	if n.lines <= 2*count+spareNames {
 		return nil
 	}
@@ -225,24 +263,24 @@ func (n *Names) Trim(count int, needed func(key string) bool) error {
 	err := Replace(n.path, 0o600, func(f *os.File) error {
 		defer n.Close() // Windows cannot replace an open file.
 		w, offset := bufio.NewWriter(f), int64(0)
+		var unread error
 		err := n.scan(func(key, name string, at int64) {
-			if _, has := kept.byKey[key]; has || !n.stands(key, name, at) || !needed(key) {
+			stands, err := n.stands(key, name, at)
+			unread = cmp.Or(unread, err)
+			if _, has := kept.byKey[key]; has || !stands || !needed(key) {
 				return
 			}
 			kept.note(key, name, offset)
 			written, _ := w.Write(appendName(nil, key, name)) // Flush returns the first error.
 			offset += int64(written)
 		})
-		return errors.Join(err, w.Flush())
+		return errors.Join(err, unread, w.Flush())
 	})
-	if err != nil {
-		return err
+	n.unsure = err != nil // The file may be either.
+	if err == nil {
+		n.know(kept)
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.known = kept
-	n.closeReader()
-	return nil
+	return err
 }
 
 func appendName(text []byte, key, name string) []byte {

@@ -75,3 +75,31 @@ func TestNamesBeyondThoseInMemoryAreChangedKeptAndTrimmedAlike(t *testing.T) {
 	maps.DeleteFunc(want, func(key, _ string) bool { return key[len(key)-1] > '3' })
 	expect(names.Trim(len(want), func(key string) bool { return want[key] != "" }))
 }
+
+func TestNamesThatCouldNotBeReadForAMomentAreNotTrimmedAway(t *testing.T) {
+	for _, atStart := range []bool{true, false} {
+		path, all := filepath.Join(t.TempDir(), NamesName), map[string]string{}
+		for i := range namesInMemory + 1 {
+			all[fmt.Sprint(i)] = "name"
+		}
+		n, err := ReadNames(path)
+		err = errors.Join(err, n.Add(all))
+		if atStart { // A folder opens as a file does, and fails at every read.
+			err = errors.Join(err, os.Rename(path, path+".away"), os.Mkdir(path, 0o700))
+			n, _ = ReadNames(path)
+			err = errors.Join(err, os.Remove(path), os.Rename(path+".away", path))
+		} else {
+			n.Of("0")
+			err = errors.Join(err, n.reader.Close())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		needed := func(key string) bool { return key == "7" }
+		_ = n.Trim(1, needed) // It may fail.
+		if err := n.Trim(1, needed); err != nil || n.Of("7") != "name" || n.Of("8") != "" {
+			t.Errorf("the name that is needed is %q, and another %q (%v)", n.Of("7"), n.Of("8"), err)
+		}
+		n.Close()
+	}
+}
