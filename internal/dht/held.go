@@ -1,6 +1,7 @@
 package dht
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"time"
@@ -32,6 +33,9 @@ func (p *Peer) Fetched(now time.Time, reading disk.Reading) {
 	p.server.Fetched(reading)
 	p.env.RunDue()
 }
+
+// DiskErr returns why writes or reads fail, or soon may.
+func (p *Peer) DiskErr() error { return cmp.Or(p.journal.Err(), p.journal.Low(), p.journal.ReadErr()) }
 
 // Held yields the copies in a span that the peer holds for others.
 func (p *Peer) Held(span wire.Span) iter.Seq[*storage.Brief] { return p.server.Briefs(span) }

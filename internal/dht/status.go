@@ -58,7 +58,7 @@ type Status struct {
 	Introduction membership.Introduction
 	// Overload is what has lately kept the peer from doing all that it is asked, if anything.
 	Overload rpc.Overload
-	// DiskErr is why writes or reads fail, if they do.
+	// DiskErr is why writes fail, if they do.
 	DiskErr error
 	Counters
 }
@@ -116,9 +116,8 @@ func (p *Peer) Status(now time.Time) Status {
 	totals := p.publisher.Totals()
 	s := Status{
 		Role: p.Role(), NetworkSize: p.table.AnsweringSize(), Addresses: p.nat.Addresses(), Open: p.nat.Open(), ClockAhead: p.nat.ClockAhead(),
-		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), Counters: p.Counters(),
-		DiskErr: cmp.Or(p.journal.Err(), p.journal.Low(), p.journal.ReadErr()),
-		Owned:   totals.Standing, Unsaved: totals.Unsaved, Lapsed: totals.Lapsed, Attacked: totals.Attacked, Queued: totals.Queued,
+		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
+		Owned: totals.Standing, Unsaved: totals.Unsaved, Lapsed: totals.Lapsed, Attacked: totals.Attacked, Queued: totals.Queued,
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(), KnowsOthers: p.roll.book.KnowsOthers(),
 		Introduction: p.roll.book.Introduction(), ClockDoubted: !p.env.ClockIsAgreed(),
 	}
