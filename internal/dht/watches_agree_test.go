@@ -175,6 +175,16 @@ func TestAWatchThatIsCutOffSaysSo(t *testing.T) {
 	}
 }
 
+func TestAWatchIsNotConfirmedByTheFewHoldersOnItsSideOfAPartition(t *testing.T) {
+	t.Parallel()
+	w, _ := crowdedKey(t, 14, 1)
+	f := w.nodes[13].follow(content(0))
+	w.cut(func(a, b *node) bool { return slices.Index(w.nodes, a) < 9 && slices.Index(w.nodes, b) >= 9 })
+	if w.run(3 * time.Minute); f.lookups == 1 {
+		t.Error("it has not looked again")
+	}
+}
+
 // Anyone can have honest holders hint in vain, with records that expire before they are looked up.
 func TestAWatchHearsWithinAMinuteThoughAllItsHoldersAreDiscredited(t *testing.T) {
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -22,8 +23,9 @@ const (
 	firstProbe, probeGap = 5 * time.Second, 40 * time.Second
 	// draws is how many a page gets in one probe. With a fifth of the holders lying, all have a liar one time in 20.
 	draws = 3
-	// pollCost is about the bytes of a lookup, which is made in place of a probe where that could confirm nothing.
-	pollCost = 25_000
+	// drawCost is about the bytes of one draw. A lookup in a probe's place is charged as that, so that it holds up
+	// no other watch.
+	drawCost = 1500
 )
 
 type probes struct {
@@ -90,10 +92,8 @@ func (w *watch) probe() {
 func (w *watch) check(p *page, left int) {
 	switch {
 	case !w.isShown(p) || !slices.Contains(w.pages, p):
-	case p.failed || left == 0:
-		w.tellCallers()
-	case p.unprovable || !w.canDraw():
-		w.charge(pollCost)
+	case left == 0 || !w.canConfirm(p):
+		w.charge(drawCost)
 		w.tellCallers()
 	default:
 		w.draw(func(holders []wire.Contact) {
@@ -106,26 +106,17 @@ func (w *watch) check(p *page, left int) {
 	}
 }
 
-func (w *watch) canDraw() bool {
+func (w *watch) canConfirm(p *page) bool {
 	point := w.key.Point(w.env.Network, 0)
-	return w.members.Knows(point) || len(w.table.Route(point).Listers) > 0
+	canDraw := w.members.Knows(point) || len(w.table.Route(point).Listers) > 0
+	return canDraw && !p.failed && !p.unprovable
 }
 
 // draw takes holders from our own list, or else has one lister draw them. It calls drawn once, perhaps with none.
 func (w *watch) draw(drawn func([]wire.Contact)) {
 	point := w.key.Point(w.env.Network, 0)
 	if w.members.Knows(point) {
-		var holders []wire.Contact
-		for e := range w.members.Live(&w.members.Zone.Roster, point) {
-			// Our own copy would confirm the page even if we were cut off.
-			if c, ok := w.members.Contact(e); ok && !w.table.Silent(e.Position) && c.Key != w.env.Self.Key {
-				holders = append(holders, c)
-			}
-			if len(holders) == wire.MaxWitnesses {
-				break
-			}
-		}
-		drawn(env.Draw(w.env.Rand, holders, wire.SampleSize))
+		drawn(env.Draw(w.env.Rand, w.listedHolders(point), wire.SampleSize))
 		return
 	}
 	for _, lister := range env.Draw(w.env.Rand, w.table.Route(point).Listers, 1) {
@@ -137,6 +128,28 @@ func (w *watch) draw(drawn func([]wire.Contact)) {
 			drawn(holders)
 		})
 	}
+}
+
+// listedHolders returns those that answer, or none if most do not. The few on our side of a partition would confirm the
+// page, and so would our own copy.
+func (w *watch) listedHolders(point keyspace.Point) (holders []wire.Contact) {
+	silent := 0
+	for e := range w.members.Live(&w.members.Zone.Roster, point) {
+		switch c, ok := w.members.Contact(e); {
+		case !ok || c.Key == w.env.Self.Key:
+		case w.table.Silent(e.Position):
+			silent++
+		default:
+			holders = append(holders, c)
+		}
+		if len(holders)+silent == wire.MaxWitnesses {
+			break
+		}
+	}
+	if silent > len(holders) {
+		return nil
+	}
+	return holders
 }
 
 // isNoHolder reports whether only a lying lister would have named c.

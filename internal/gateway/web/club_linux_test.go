@@ -95,6 +95,24 @@ func TestAClubLooksAliveAndItsFounderAttachesAClient(t *testing.T) {
 	b.fits("member")
 }
 
+func TestAnotherMachineNeedsTheTokenToSeeAndToShare(t *testing.T) {
+	const token = "open-sesame-open-sesame"
+	internet := testbed.NewEmptyInternet(t)
+	host, ip := internet.NewHost(t)
+	phone, _ := internet.NewHost(t)
+	host.Run(internet.Program, "network", "new", "club", "--difficulty", "1")
+	must(t, os.WriteFile(filepath.Join(host.Dir, "token"), []byte(token), 0o600))
+	internet.RunNode(host, "club.toml", "--mdns=false", "--api", "0.0.0.0:7400", "--token-file", "token")
+	b := open(t, tunnel(t, phone, net.JoinHostPort(ip, "7400")))
+	b.shows("h1", "needs its token")
+	b.enter("#token", "barley")
+	b.shows("h1", "That is not the token")
+	b.enter("#token", token)
+	b.shows("h1", "Waiting for the first members")
+	b.choose("#share [name=files]", writeFiles(t, map[string]string{"holiday.mkv": "film"})+"/holiday.mkv")
+	b.shows("#published", "holiday.mkv")
+}
+
 const qBittorrentURL = "http://127.0.0.1:8099"
 
 const qBittorrentSettings = `[LegalNotice]
@@ -130,11 +148,14 @@ func startQBittorrent(t *testing.T, host *testbed.Host, torrent string) {
 }
 
 // tunnelTo returns a URL at which the browser reaches the API of a node on another host, as through ssh -L.
-func tunnelTo(t *testing.T, node *testbed.Node) string {
+func tunnelTo(t *testing.T, node *testbed.Node) string { return tunnel(t, node.Host, api.DefaultAddr) }
+
+// tunnel returns a URL at which the browser reaches an address as a program on that host would.
+func tunnel(t *testing.T, from *testbed.Host, address string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { listener.Close() })
-	dial := node.HTTP().Transport.(*http.Transport).DialContext
+	dial := from.HTTP().Transport.(*http.Transport).DialContext
 	pass := func(to, from net.Conn) {
 		io.Copy(to, from)
 		to.Close()
@@ -145,7 +166,7 @@ func tunnelTo(t *testing.T, node *testbed.Node) string {
 			if err != nil {
 				return
 			}
-			if far, err := dial(context.Background(), "tcp", api.DefaultAddr); err == nil {
+			if far, err := dial(context.Background(), "tcp", address); err == nil {
 				go pass(near, far)
 				go pass(far, near)
 			}

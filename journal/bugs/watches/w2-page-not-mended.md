@@ -12,4 +12,4 @@ The four changes that simulated watchers missed in `pointers-100` were one watch
 
 **Test.** `TestWatchesAgreeWithLookups`.
 
-**Cost.** A question by name pays for a whole datagram. It is needed only if a holder's page differs from the watcher's. A key that is under attack gets a lookup in place of each probe, which takes 40 s of the node's budget.
+**Cost.** A question by name pays for a whole datagram. It is needed only if a holder's page differs from the watcher's. A key that is under attack, or most of whose holders are silent, gets a lookup in place of each probe. A node with many such watches then spends more than 1 kB a second, since charging those lookups in full would hold up its other watches.
