@@ -37,7 +37,7 @@ func (a *Attacker) delay(q inquiry) time.Duration {
 	case scenario.Recant:
 		// An answer that came while the reader still waited for the silent would not use up a round.
 		if get, ok := q.Body.(*wire.Get); ok && get.Limit == 0 {
-			return a.lastMoment(q) - a.gang.patience*7/20 // A few stragglers get only 0.65 of a patience.
+			return a.lastMoment(q)
 		}
 	case scenario.Freeze:
 		return a.freezeDelay(q)

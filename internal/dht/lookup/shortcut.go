@@ -140,11 +140,3 @@ func (l *Lookup) isHeir() bool { return l.plan.After != nil && l.plan.After.shor
 func (l *Lookup) awaitsListers() bool {
 	return l.listing.Waiting() || (l.isHeir() && l.plan.After.listing.Waiting())
 }
-
-// listersTimeLeft returns how much time that is.
-func (l *Lookup) listersTimeLeft() time.Duration {
-	if l.isHeir() {
-		return max(l.listing.Left(), l.plan.After.listing.Left())
-	}
-	return l.listing.Left()
-}

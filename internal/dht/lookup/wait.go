@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 )
 
@@ -19,11 +18,11 @@ const leastWait = 240 * time.Millisecond
 func (l *Lookup) patience(lister *Peer) time.Duration {
 	usual := l.Endpoint.Gauge.Patience()
 	whole, least, listing := usual, usual*2/5, usual/5
-	if l.hurries() {
-		whole, least, listing = max(usual, l.wait), usual/5, listingTime(l.wait)
+	if l.isOrdinary() {
+		whole, least, listing = l.wait, usual/5, listingTime(l.wait)
 	}
 	switch {
-	case l.last.round > 0 && !l.hurries():
+	case l.last.round > 0 && !l.isOrdinary():
 		return l.Endpoint.Gauge.FullPatience()
 	case lister == nil:
 		return whole
@@ -33,39 +32,24 @@ func (l *Lookup) patience(lister *Peer) time.Duration {
 	return min(max(whole+listing-lister.Took, least), whole)
 }
 
-// readersWait returns how long a reader must give a member, even if a quorum has answered.
+// readersWait returns how long a reader gives a member, whoever else has answered. That is a patience or a little more.
 //
 // It is about the time in which five replies in six come. Sybils who answer polls at once make that seem shorter than
 // it is. They cannot take it below leastWait, so whatever is measured beyond that counts twice, to make up for them.
 // Those who answer late can stretch it, so it is also bounded by the patience, which follows the median.
 func readersWait(g *rpc.Gauge) time.Duration {
 	measured := leastWait + 2*(g.Slowest(1.0/6)-leastWait)
-	return min(max(measured, g.Patience()*4/5), g.Patience()*6/5)
+	return min(max(measured, g.Patience()), g.Patience()*6/5)
 }
 
 // listingTime is how long a lister may take before the members whom it names get less than a reader's wait.
 func listingTime(wait time.Duration) time.Duration { return wait * 3 / 10 }
 
-// grace is the rest of a patience. It brings few replies, and a reader needs them only if it lacks a quorum.
-func (l *Lookup) grace() time.Duration { return max(l.Endpoint.Gauge.Patience()-l.wait, 0) }
-
 // waiting reports whether the lookup must give someone more time. If so, advance will be called again.
-func (l *Lookup) waiting() bool {
-	if !l.awaitsListers() && !l.asking.Waiting() {
-		return false
-	}
-	if !l.hurries() || l.honestMayComeLate() {
-		return true
-	}
-	if left := max(l.listersTimeLeft(), l.asking.Left()); left > l.grace() && !l.quorumCameLate() {
-		l.Env.Reset(&l.graceBegins, left-l.grace())
-		return true
-	}
-	return !l.quorumSettles()
-}
+func (l *Lookup) waiting() bool { return l.awaitsListers() || l.asking.Waiting() }
 
-// hurries reports whether this is an ordinary reading, on its first or second try, in a network that is not slow.
-func (l *Lookup) hurries() bool {
+// isOrdinary reports whether this is an ordinary reading, on its first or second try, in a network that is not slow.
+func (l *Lookup) isOrdinary() bool {
 	early := l.last.round <= 1 && l.doubts == 0 && !l.guidance.needed
 	prompt := l.Endpoint.Gauge.FullPatience() == l.Endpoint.Gauge.Patience()
 	return l.readsAsUsual() && early && prompt
@@ -79,26 +63,6 @@ func (l *Lookup) honestMayComeLate() bool {
 	}
 	awaited := func(s *source) bool { return len(s.namers) > 2 && !s.heard() }
 	return l.members.moreThan(denseCount*(1+l.last.rings)) || slices.ContainsFunc(l.sources.named, awaited)
-}
-
-// noteNearMiss is called as the last phase begins. In one ordinary home in 150, a few slow replies are all that a
-// quorum lacks. Most must have come in time, or our link may have been down, and the quick would win the next round.
-func (l *Lookup) noteNearMiss() {
-	if float64(len(l.Replicas())) >= rpc.Plenty*membership.HomeSize && l.heardOut() {
-		l.last.nearMiss = l.inHome(func(*Peer) bool { return true })
-	}
-}
-
-// quorumCameLate reports whether those who were asked first have made up a quorum after all.
-// They have then had more time than usual, so the last phase was needless.
-func (l *Lookup) quorumCameLate() bool {
-	heard := 0
-	for _, p := range l.last.nearMiss {
-		if p.inQuorum() {
-			heard++
-		}
-	}
-	return l.last.round == 1 && heard >= Quorum
 }
 
 // readsAsUsual reports whether the lookup is that of a reader who has no doubt about its lists.

@@ -14,7 +14,7 @@ import (
 )
 
 // usualLength is that of a lookup with two hops and a silent member, if the gauge has measured nothing.
-var usualLength = leastWait + listingTime(leastWait)
+var usualLength = patience + listingTime(patience)
 
 func TestListersCannotLengthenAReadingWheneverTheyNameNewMembers(t *testing.T) {
 	for lag := time.Duration(0); lag < patience; lag += 10 * time.Millisecond {
@@ -31,17 +31,28 @@ func TestListersCannotLengthenAReadingWheneverTheyNameNewMembers(t *testing.T) {
 	}
 }
 
-func TestAHomeThatLacksOneSlowReplyIsSettledWhenThatComes(t *testing.T) {
-	const lag = patience * 3 / 2
+// A liar chooses when the reply comes that makes up the quorum.
+func TestASlowReplyThatMakesUpTheQuorumDoesNotCutTheSecondTryShort(t *testing.T) {
 	s := newScene()
-	serve(s.members[Quorum:], rpctest.Silent)
-	s.members[0].Lag = lag
+	serve(s.members[Quorum+1:], rpctest.Silent)
+	s.members[0].Lag, s.members[Quorum].Lag = patience*3/2, patience*7/4
 	r := s.look()
-	if !r.settled || r.heard(s.members) != Quorum || r.took > lag+2*rpctest.RoundTrip {
+	if !r.settled || r.heard(s.members) != Quorum+1 || r.took > 2*usualLength {
 		t.Errorf("settled is %t after %v, and %d were heard", r.settled, r.took, r.heard(s.members))
 	}
 	if r.LosesReplies() {
 		t.Error("a slow reply was taken for a lost one")
+	}
+}
+
+func TestAQuickQuorumTakesNoTimeFromTheOthers(t *testing.T) {
+	s := newScene()
+	for _, member := range s.members[Quorum+4:] {
+		member.Lag = patience - rpctest.RoundTrip - time.Millisecond
+	}
+	s.own = true
+	if r := s.look(); r.heard(s.members) != len(s.members) {
+		t.Errorf("the lookup ended after %v, when %d were heard", r.took, r.heard(s.members))
 	}
 }
 

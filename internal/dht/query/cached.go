@@ -315,7 +315,6 @@ func (g *Reading) recall() {
 
 // startOver forgets the witnesses so far. The records that they have shown stay good.
 func (g *Reading) startOver(cached bool) {
-	g.env.Stop(&g.stragglers)
 	g.following.Close()
 	g.following, g.unanswered, g.round = g.Finder.Endpoint.Fanout(g.job, g.followUp), nil, 0
 	g.tally.cached, g.tally.swamped, g.tally.witnesses, g.tally.chased = cached, false, nil, map[record.Version]int{}

@@ -35,8 +35,6 @@ type followUp struct {
 	// recheck says that it asks a cache whether records have been renewed. Any owner can have that asked
 	// all the time, so the cache may decline, and silence is not held against it.
 	recheck bool
-	// sent is when it left, or zero if it had to queue.
-	sent time.Time
 	// spared says that silence does not put the witness out.
 	spared bool
 }

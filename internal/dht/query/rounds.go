@@ -17,10 +17,9 @@ const maxTopUps = 3
 
 // followUp begins the next round of follow-ups once the lookups and the last round are over, or concludes.
 func (g *Reading) followUp() {
-	if g.open > 0 || g.awaitsFollowUps() {
+	if g.open > 0 || g.following.Waiting() {
 		return
 	}
-	g.env.Stop(&g.stragglers)
 	g.unanswered = slices.DeleteFunc(g.unanswered, func(f *followUp) bool { return f.recheck })
 	// Where many packets are lost, every honest witness could be put out by chance, and only the liars be left.
 	// The same goes for a round that most witnesses have missed, as they do when our own link drops out for a moment.
@@ -105,9 +104,6 @@ func (g *Reading) send(followUps []*followUp) {
 			wait += patience
 		}
 		g.following.Ask(f.to.Contact, f.get, wait, func(reply *wire.Packet, _ bool) { g.replied(f, reply.Body) })
-		if !g.Finder.Endpoint.Congested() {
-			f.sent = g.env.Now()
-		}
 	}
 }
 

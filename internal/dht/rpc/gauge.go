@@ -116,6 +116,9 @@ func (g *Gauge) Assume() {
 // Median returns the round trip that Patience goes by.
 func (g *Gauge) Median() time.Duration { return g.median }
 
+// Slowest returns the round trip that a share of the replies to polls took at least.
+func (g *Gauge) Slowest(share float64) time.Duration { return leastOf(g.sorted(History), share) }
+
 // Patience returns how long to give a peer in the ordinary course of a lookup.
 func (g *Gauge) Patience() time.Duration {
 	return min(max(g.median*patienceHalves/2, minPatience), maxPatience)
