@@ -22,7 +22,7 @@ type cursor struct {
 	done bool
 }
 
-// A cursor is written as a salt, a rank, and the tags to skip.
+// A cursor is written as a salt, a rank, and the tags to skip. One more byte says that the walk has gaps.
 const saltSize, tagSize = 4, 8
 
 func parseCursor(s string) (c cursor, err error) {
@@ -30,10 +30,14 @@ func parseCursor(s string) (c cursor, err error) {
 		return c, nil
 	}
 	b, err := base64.RawURLEncoding.DecodeString(s)
+	gaps := len(b)%tagSize == saltSize+1
+	if gaps {
+		b = b[:len(b)-1]
+	}
 	if err != nil || len(b) < saltSize+tagSize || len(b)%tagSize != saltSize || len(b) > saltSize+tagSize*(1+wire.MaxLimit) {
 		return c, invalid(errors.New("the cursor is not one that a lookup returned"))
 	}
-	c.from = query.Cursor{Salt: binary.BigEndian.Uint32(b), After: binary.BigEndian.Uint64(b[saltSize:])}
+	c.from = query.Cursor{Salt: binary.BigEndian.Uint32(b), After: binary.BigEndian.Uint64(b[saltSize:]), Gaps: gaps}
 	for tag := range slices.Chunk(b[saltSize+tagSize:], tagSize) {
 		c.skip = append(c.skip, record.Tag(binary.BigEndian.Uint64(tag)))
 	}
@@ -47,6 +51,9 @@ func (c *cursor) String() string {
 	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, c.from.Salt), c.from.After)
 	for _, tag := range c.skip {
 		b = binary.BigEndian.AppendUint64(b, uint64(tag))
+	}
+	if c.from.Gaps {
+		b = append(b, 1)
 	}
 	return base64.RawURLEncoding.EncodeToString(b)
 }
@@ -66,13 +73,16 @@ func (c *cursor) skips(r record.Record) bool { return slices.Contains(c.skip, ta
 // advance returns up to want records of page that are new, and moves past them.
 func (c *cursor) advance(page dht.Result, want int) []record.Record {
 	records, next := slices.DeleteFunc(page.Records, c.skips), page.Next
+	if c.stays(page, records[:min(len(records), want)]) {
+		return records[:min(len(records), want)]
+	}
 	if c.from.After == 0 {
 		c.skip = nil
 		for _, r := range records {
 			c.skip = append(c.skip, tagOf(r))
 		}
 	} else if len(records) > want {
-		records, next = records[:want], query.Cursor{Salt: c.from.Salt, After: rankOf(c.from, tagOf(records[want-1]))}
+		records, next.Salt, next.After = records[:want], c.from.Salt, rankOf(c.from, tagOf(records[want-1]))
 	}
 	if c.done = next.After == 0; c.done {
 		next = query.Cursor{Salt: c.from.Salt, After: math.MaxUint64}
@@ -80,6 +90,19 @@ func (c *cursor) advance(page dht.Result, want int) []record.Record {
 	c.from = next
 	c.skip = slices.DeleteFunc(c.skip, func(tag record.Tag) bool { return rankOf(next, tag) <= next.After })
 	return records
+}
+
+// stays takes a last page that its home could not vouch for. If the cursor has room to skip the records that are
+// returned, it stays where it is and reports so. The walk can then go on without a gap once the holders are back.
+func (c *cursor) stays(page dht.Result, returned []record.Record) bool {
+	firstGap := page.Unsure && page.Next.Gaps && !c.from.Gaps
+	if !firstGap || len(c.skip)+len(returned) >= wire.MaxLimit {
+		return false
+	}
+	for _, r := range returned {
+		c.skip = append(c.skip, tagOf(r))
+	}
+	return true
 }
 
 // reopen takes the records that a call has gathered since the cursor was at start, and those that are left of them. The

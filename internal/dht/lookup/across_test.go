@@ -38,18 +38,18 @@ func lookThroughBusyBridge(shareBeyond float64, busyFor time.Duration) result {
 // version, and the bridge is theirs. Or they are honest, hold a record that our side lacks, and their only bridge is
 // overloaded. To wait would let Sybils make every lookup of an absent key time out in any network of one IP version.
 func TestSybilsWhoPoseAsAnotherIPVersionDoNotMakeLookupsFail(t *testing.T) {
-	if r := lookThroughBusyBridge(1.0/3, time.Hour); !r.settled || r.Unsure() || r.took > patience {
+	if r := lookThroughBusyBridge(1.0/3, time.Hour); !r.settled || !r.Whole() || r.took > patience {
 		t.Error("the lookup does not go by the honest home")
 	}
 }
 
 // Half of the members are more than Sybils can be.
 func TestWhatIsSavedInTheOtherIPVersionIsNotDeniedWhileItsBridgeIsBusy(t *testing.T) {
-	if r := lookThroughBusyBridge(0.5, time.Second); !r.settled || r.Unsure() || r.fetched == 0 {
-		t.Errorf("past a short overload, settled is %t and unsure %t, with %d answers", r.settled, r.Unsure(), r.fetched)
+	if r := lookThroughBusyBridge(0.5, time.Second); !r.settled || !r.Whole() || r.fetched == 0 {
+		t.Errorf("past a short overload, settled is %t and unsure %t, with %d answers", r.settled, !r.Whole(), r.fetched)
 	}
-	if r := lookThroughBusyBridge(0.5, time.Hour); !r.settled || !r.Unsure() || r.took > 5*time.Second {
-		t.Errorf("past a long overload, settled is %t and unsure %t after %v", r.settled, r.Unsure(), r.took)
+	if r := lookThroughBusyBridge(0.5, time.Hour); !r.settled || r.Whole() || r.took > 5*time.Second {
+		t.Errorf("past a long overload, settled is %t and unsure %t after %v", r.settled, !r.Whole(), r.took)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -72,45 +71,6 @@ func (l *Lookup) appendInHome(members []*Peer, wanted func(*Peer) bool) []*Peer 
 	}
 	return members
 }
-
-// Unsure reports whether most replicas say that the key may have records which never reached them. What they
-// show is good, but they cannot say that there is no more. It takes most, so that a few liars cannot say so for them.
-//
-// Where all the replicas may be Sybils, one member is enough who has copies and may not show them until it has caught up.
-// So is one that is busy, where no replica near the point has been heard. And the few who are left of a struck home
-// cannot say that there is nothing, until the members around have taken it over.
-func (l *Lookup) Unsure() bool {
-	if l.sourceUnheard() {
-		return true
-	}
-	if l.otherSideUnheard() {
-		return true
-	}
-	if l.struck() && !l.takenOver() || l.founderUnsure() {
-		return true
-	}
-	if l.busyIn(l.near()) > 0 && !slices.ContainsFunc(l.Replicas(), l.Near) {
-		return true
-	}
-	holdsBack := func(p *Peer) bool {
-		return p.Unsure && !p.Replica && p.Outcome.Answered() && !l.discredited(p.Contact.Position)
-	}
-	replicas := len(l.Replicas())
-	few := l.last.round > 0 && float64(replicas) < rpc.Plenty*float64(len(l.members))
-	unsure := len(l.inHome(func(p *Peer) bool { return p.Replica && p.Unsure }))
-	return 2*unsure > replicas || (few && len(l.inHome(holdsBack)) > 0)
-}
-
-// founderUnsure reports whether a founder or a bootstrap peer is unsure among so few members that they may be an
-// island of newcomers. Those would outvote it, though only it knows that there was a community before them.
-func (l *Lookup) founderUnsure() bool {
-	return l.Size() < record.Quorum && slices.ContainsFunc(l.members, func(p *Peer) bool {
-		return p.Unsure && (slices.Contains(l.Founders, p.Contact.Key) || slices.Contains(l.Bootstrap, p.Contact.Key))
-	})
-}
-
-// FounderLost reports whether a founder is unsure although others have joined it, and so not for having just started.
-func (l *Lookup) FounderLost() bool { return l.Size() > 1 && l.founderUnsure() }
 
 // anyEvidence reports whether anyone who holds the key has been heard: a replica, or a peer that has shown a record and is not catching up.
 // Known liars are still asked, but a lookup would rather time out than end on their word alone.

@@ -75,15 +75,6 @@ func (l *Lookup) hollow() bool {
 
 func (l *Lookup) empty() bool { return l.plan.Empty != nil && l.plan.Empty() }
 
-// takenOver reports whether most of a home's worth of the closest members who answer are replicas. The honest
-// members around a dead home say so only once they have compared with all who are left of it. The Sybils do from the start.
-func (l *Lookup) takenOver() bool {
-	heard := slices.DeleteFunc(slices.Clone(l.members), func(p *Peer) bool { return !p.Outcome.Answered() })
-	slices.SortFunc(heard, func(a, b *Peer) int { return l.plan.Point.Compare(a.Contact.Position, b.Contact.Position) })
-	replicas := slices.DeleteFunc(heard[:min(len(heard), membership.HomeSize)], func(p *Peer) bool { return !p.Replica })
-	return len(replicas) >= l.majority()
-}
-
 // struck reports whether the home is hollow and has shown nothing, although most members elsewhere answer. Its silent are then asked through others a second
 // time, since two relays both fail once in 15 times. After a general disaster every home is hollow, and the survivors could not bear that.
 func (l *Lookup) struck() bool {

@@ -339,11 +339,16 @@ func (s *scene) read(shown bool) result {
 }
 
 func TestTheSybilsOfAStruckHomeCannotSayThatItHasNothing(t *testing.T) {
-	if r := struckHome(5).read(false); r.settled && !r.Unsure() {
+	if r := struckHome(5).read(false); r.settled && r.Whole() {
 		t.Error("it has taken their word")
 	}
-	if r := struckHome(1).read(false); !r.settled || r.Unsure() {
-		t.Errorf("once the members around have taken over, settled is %t and unsure %t", r.settled, r.Unsure())
+	if r := struckHome(1).read(false); !r.settled || r.Whole() {
+		t.Errorf("when those around it claim to have taken over, settled is %t and whole %t", r.settled, r.Whole())
+	}
+	s := struckHome(1)
+	s.members = slices.Concat(s.members[1:6], s.beyond[:19])
+	if r := s.read(false); !r.settled || !r.Whole() {
+		t.Errorf("once the silent have lapsed from the lists, settled is %t and whole %t", r.settled, r.Whole())
 	}
 }
 
@@ -634,8 +639,8 @@ func TestCopiesFromFarBeyondAHomeSettleNothingWhileAQuarterOfItIsBusy(t *testing
 // The same two histories apply to fewer. There the choice goes the other way, or the Sybils that are in nearly every home could hide
 // any far survivor. The busy get all of the lookup's time, and the page does not pass for whole.
 func TestTheSybilsUsualShareOfADeadHomeDoesNotHideAFarSurvivorBySayingBusy(t *testing.T) {
-	if r := lookPastBusy(membership.HomeSize / 5); !r.settled || r.took < lastPhaseEnd || !r.Unsure() {
-		t.Errorf("after %v settled is %t, and unsure is %t", r.took, r.settled, r.Unsure())
+	if r := lookPastBusy(membership.HomeSize / 5); !r.settled || r.took < lastPhaseEnd || r.Whole() {
+		t.Errorf("after %v settled is %t, and unsure is %t", r.took, r.settled, !r.Whole())
 	}
 }
 

@@ -46,7 +46,8 @@ func (g *Reading) draft() draft {
 func (g *Reading) conclude(d draft) {
 	g.following.Close()
 	g.env.Stop(&g.pause)
-	unsure := d.next == 0 && (d.unchecked || g.unsure(d.versions))
+	partial := g.query.From.Gaps || g.unsure(d.versions)
+	unsure := d.next == 0 && (d.unchecked || partial)
 	if unsure && g.tally.fill && len(d.versions) == 0 {
 		g.finish(Answer{Err: ErrUnsure})
 		return
@@ -79,11 +80,13 @@ func (g *Reading) conclude(d draft) {
 			next = g.after(a.Records)
 		}
 		if next != 0 {
-			a.Next = Cursor{g.tally.page.Salt, next}
+			a.Next = Cursor{Salt: g.tally.page.Salt, After: next, Gaps: partial && g.tally.page.After > 0}
 		}
 		switch empty := len(a.Records) == 0 && next == 0; {
 		case err != nil:
 			a = Answer{Err: err}
+		case empty && g.query.From.Gaps:
+			a.Err = errGaps
 		case empty && unsure && g.mayReadAgain():
 			g.env.Reset(&g.again, againGap)
 			return

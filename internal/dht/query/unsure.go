@@ -13,22 +13,27 @@ import (
 const againGap = 1500 * time.Millisecond
 
 // ErrUnsure is the time-out of a query whose home has nothing, and cannot say that there is nothing.
-var ErrUnsure = fmt.Errorf("%w: the peers that now hold this key have not been able to copy from those that held it before", ErrTimedOut)
+var ErrUnsure = fmt.Errorf("%w: too few of the peers that should hold this key have answered for it, so it may have records that they could not show", ErrTimedOut)
+
+// errGaps ends a walk that may have passed over some owners.
+var errGaps = fmt.Errorf("%w. That was during an earlier page, so begin again without a cursor", ErrUnsure)
 
 // unsure reports whether the key may have records beyond these versions that its home has not been given.
 func (g *Reading) unsure(versions []record.Record) bool {
-	if g.query.Key.HasOneOwner() && len(versions) > 0 {
+	// A version that has run out does not say that its owner has left. The unheard may have its renewal.
+	final := func(r record.Record) bool { return r.Withdrawn() || r.Live(g.env.Now()) }
+	if g.query.Key.HasOneOwner() && slices.ContainsFunc(versions, final) {
 		return false
 	}
 	if g.tally.cached {
-		return g.detour.group != nil && g.detour.group.Unsure()
+		return g.detour.group != nil && !g.detour.group.Vouched()
 	}
 	if g.search != nil && g.home.Crowded() {
 		// Without elders, only the salted homes can say where a walk ends.
 		bySalted := g.tally.page.After > 0 && len(g.search.elders.Members) == 0
-		return bySalted && slices.ContainsFunc(g.search.sufficient, (*lookup.Lookup).Unsure)
+		return bySalted && slices.ContainsFunc(g.search.sufficient, func(l *lookup.Lookup) bool { return !l.Vouched() })
 	}
-	return g.home != nil && !g.home.Crowded() && g.home.Unsure()
+	return g.home != nil && !g.home.Crowded() && !g.home.Whole()
 }
 
 // mayReadAgain reports whether an unsure home is worth waiting for. One that has answered quickly is

@@ -1,0 +1,112 @@
+package lookup
+
+import (
+	"slices"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+// This file decides whether a lookup may say that a key has no more records than were shown. A member that has been
+// silent for long may be dead, paused or beyond a partition, and no reader can tell which. Records have to be returned
+// without it, since one survivor must be enough. But nothing forces a reader to say that there are no others. So for that
+// only answers count, and a silent member stays open until it has lapsed from the lists.
+
+// Whole reports whether the key has no records beyond those that the lookup was shown.
+func (l *Lookup) Whole() bool {
+	if l.sourceUnheard() || l.otherSideUnheard() || l.founderUnsure() {
+		return false
+	}
+	return l.homeVouches() && l.networkIsThere()
+}
+
+// Vouched reports whether no more than half of the replicas say that the key may have records which never reached them.
+// It takes most, so that a few liars cannot say so for them.
+func (l *Lookup) Vouched() bool { return 2*len(l.inHome((*Peer).vouches)) >= len(l.Replicas()) }
+
+func (p *Peer) vouches() bool { return p.Replica && !p.Unsure }
+
+// homeVouches reports whether more of the listed home have said that they hold all of the key than Sybils explain.
+// Fewer will do only if every other member of it has shown all that it has. Those around a silent home have no say,
+// since Sybils claim to have taken over any.
+func (l *Lookup) homeVouches() bool {
+	home := l.listedHome()
+	credible := func(p *Peer) bool { return home.Has(p.Contact.Position) && !l.discredited(p.Contact.Position) }
+	vouchers := len(l.inHome(func(p *Peer) bool { return p.vouches() && credible(p) }))
+	if vouchers == 0 || !l.Vouched() {
+		return false
+	}
+	told := countIDs(l.members, func(p *Peer) bool { return p.Outcome.Answered() && !p.Unsure && credible(p) })
+	seats := l.seats(home)
+	return float64(vouchers) >= rpc.Plenty*seats || float64(told) >= max(seats, float64(countIDs(l.members, credible)))
+}
+
+// seats returns how many members the home should have, without its known liars. IDs that are placed there add none.
+func (l *Lookup) seats(home keyspace.Ball) float64 {
+	listed := countIDs(l.members, func(p *Peer) bool { return home.Has(p.Contact.Position) })
+	credible := countIDs(l.members, func(p *Peer) bool {
+		return home.Has(p.Contact.Position) && !l.discredited(p.Contact.Position)
+	})
+	usual := min(membership.HomeSize, max(l.Size(), float64(listed)))
+	return min(usual, float64(credible)+max(usual-float64(listed), 0))
+}
+
+// listedHome returns the home, widened if it is thin until it has HomeSize listed members, whether they answer or not.
+func (l *Lookup) listedHome() keyspace.Ball {
+	home, near := l.home(), l.near()
+	wanted, last := membership.HomeSize, keyspace.Point(0)
+	for _, p := range l.lists.named {
+		position := p.Contact.Position
+		if position == last || !l.likelyMember(p) {
+			continue
+		}
+		wanted, last = wanted-1, position
+		if wanted == 0 {
+			home.Radius = min(max(home.Radius, l.plan.Point.To(position)), near.Radius)
+			return home
+		}
+	}
+	return near
+}
+
+// networkIsThere reports whether most members answer, so that the reader is not on the small side of a partition, where
+// the Sybils of some homes are Plenty. The latest polls add to the lookup's own sample, and the home weighs only as
+// much as its seats. So few may be missing from a small network that they could not have saved a record.
+func (l *Lookup) networkIsThere() bool {
+	home := l.listedHome()
+	inside := func(p *Peer) bool { return home.Has(p.Contact.Position) }
+	seats := min(membership.HomeSize, l.Size())
+	present := min(float64(countIDs(l.members, func(p *Peer) bool { return inside(p) && p.Replied() })), seats)
+	if l.Size()-present < record.Quorum {
+		return true
+	}
+	asked := countIDs(l.trail.steps, func(p *Peer) bool { return !inside(p) && (p.By < 0 || p.namers > 1) })
+	heard := countIDs(l.trail.steps, func(p *Peer) bool { return !inside(p) && (p.By < 0 || p.namers > 1) && p.Replied() })
+	polled := l.Endpoint.Gauge.ResponseRate() * rpc.Samples
+	return 2*(present+float64(heard)+polled) > seats+float64(asked)+rpc.Samples
+}
+
+// countIDs counts the members that any of the wanted peers stands for. One may have been asked in several ways, and
+// liars can name it at several addresses.
+func countIDs(peers []*Peer, wanted func(*Peer) bool) int {
+	seen := make([]keyspace.Point, 0, 2*usualHome)
+	for _, p := range peers {
+		if wanted(p) && !slices.Contains(seen, p.Contact.Position) {
+			seen = append(seen, p.Contact.Position)
+		}
+	}
+	return len(seen)
+}
+
+// founderUnsure reports whether a founder or a bootstrap peer is unsure among so few members that they may be an
+// island of newcomers. Those would outvote it, though only it knows that there was a community before them.
+func (l *Lookup) founderUnsure() bool {
+	return l.Size() < record.Quorum && slices.ContainsFunc(l.members, func(p *Peer) bool {
+		return p.Unsure && (slices.Contains(l.Founders, p.Contact.Key) || slices.Contains(l.Bootstrap, p.Contact.Key))
+	})
+}
+
+// FounderLost reports whether a founder is unsure although others have joined it, and so not for having just started.
+func (l *Lookup) FounderLost() bool { return l.Size() > 1 && l.founderUnsure() }
