@@ -3,11 +3,13 @@
 package dht
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -168,6 +170,11 @@ func TestTheLastPeerToServeGoesOnServing(t *testing.T) {
 	for _, n := range w.nodes[1:12] {
 		n.kill()
 	}
+	if r := client.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("one member of 12 settled a lookup while the others could be late (%v)", r.Err)
+	}
+	w.nodes[0].find(content(0))
+	w.run(rpc.RipeAfter)
 	for range 4 {
 		client.expect(content(0), saved)
 		w.nodes[0].expect(content(0), saved)

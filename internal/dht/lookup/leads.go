@@ -84,7 +84,10 @@ func (l *Lookup) struck() bool {
 // plentyAnswered reports whether more of the members that were asked have answered than Sybils explain. Where many
 // are silent, more are asked in their place. Then Sybils alone can make a quorum, and the one honest survivor may be among the silent.
 func (l *Lookup) plentyAnswered() bool {
-	return l.last.round == 0 || float64(l.members.answered()) >= rpc.Plenty*float64(len(l.members))
+	if l.last.round == 0 || l.members.heardIn(l.home()) >= membership.HomeSize {
+		return true
+	}
+	return float64(l.members.answered()) >= rpc.Plenty*float64(len(l.members))
 }
 
 // allTried reports whether each silent member, of the rings too, has been asked so often that loss does not explain
@@ -92,7 +95,7 @@ func (l *Lookup) plentyAnswered() bool {
 func (l *Lookup) allTried() bool {
 	return !slices.ContainsFunc(l.Members(), func(p *Peer) bool {
 		lacking, tracked := l.missesLacking(p)
-		unproven := p.Tries < max(minRounds, lacking) || (tracked && l.replyMayBeLate(p))
+		unproven := p.waitedOut == 0 || p.Tries < max(minRounds, lacking) || (tracked && l.replyMayBeLate(p))
 		return p.Outcome == Waiting && unproven
 	})
 }

@@ -66,6 +66,7 @@ func TestOneHonestListIsEnoughToHearFromHonestMembers(t *testing.T) {
 		serve(sybils, rpctest.Always(&wire.Answer{Replica: true}))
 		serve(slices.Concat(s.listers[1:], s.spares), lie(s, sybils))
 		s.listers[0].Lag = patience / 2 // The liars are first.
+		s.answerPolls()
 		if r := s.look(); !r.settled || r.heard(s.members) < ownNames {
 			t.Errorf("among listers who %s, settled is %t, and %d honest members were heard", name, r.settled, r.heard(s.members))
 		}

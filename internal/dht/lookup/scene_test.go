@@ -88,6 +88,15 @@ func (s *scene) naming(nodes []*rpctest.Node) func(*rpc.Inquiry) {
 	}
 }
 
+// answerPolls has every poll answered that a lookup asks for. Otherwise none is made.
+func (s *scene) answerPolls() {
+	gauge := &s.us.Endpoint.Gauge
+	s.us.Endpoint.Resample = func() {
+		gauge.End(gauge.Begin(), rpctest.RoundTrip)
+		gauge.End(gauge.Begin(), rpctest.RoundTrip)
+	}
+}
+
 // invent returns a list's worth of contacts right beside the point, whose keys have done no work.
 func (s *scene) invent() []wire.Contact {
 	contacts := rpctest.Contacts(s.Scatter(membership.HomeSize, keyspace.Ball{Centre: point, Radius: 1 << 20}))
@@ -107,6 +116,7 @@ func (s *scene) Caught(position keyspace.Point) { s.caught = append(s.caught, po
 func (*scene) Silent(keyspace.Point) bool { return false }
 
 func (*scene) Misses(keyspace.Point) (int, bool)   { return 0, false }
+func (*scene) Gone(wire.Contact) bool              { return false }
 func (*scene) MayAsk(wire.Contact) bool            { return true }
 func (*scene) MayFetch(keyspace.Point) bool        { return true }
 func (*scene) Fetched(keyspace.Point)              {}

@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"slices"
+
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -13,14 +15,15 @@ import (
 // usualShare is how many of the members that are alive must be heard, for the network to be answering as usual.
 const usualShare = 0.75
 
-// easingTime is how long the share of the controls who must have answered takes to fall to its least.
-const easingTime = rpc.ReplyWait / 2
-
 // strainedRate is how many must be heard under strain, when dropped polls make the members seem fewer than they are.
 const strainedRate = 0.6
 
-// steepFall is a fall in the share of polls that are answered which chance brings about once in 1,000 times.
-const steepFall = 0.25
+// Gone reports whether p had been silent for long, and has let this lookup's own request go unanswered too.
+// If any such member has answered, the others may be back as well.
+func (l *Lookup) Gone(p *Peer) bool {
+	back := func(other *Peer) bool { return other.wasGone && other.Replied() }
+	return p.wasGone && p.waitedOut > 0 && !slices.ContainsFunc(l.members, back)
+}
 
 // heardOut reports whether those who have not answered can be taken to be gone, and not merely slow.
 func (l *Lookup) heardOut() bool {
@@ -39,17 +42,13 @@ func (l *Lookup) heardOut() bool {
 	stepsCount := !l.trail.listless || replicas >= l.majority()
 	mostSteps := stepsCount && answerRate(l.trail.steps) >= lossyRate
 	manyAnswer := replicas >= l.majority()*3/2 || mostSteps || l.ownListAnswers()
-	// Many may be IDs that were placed. If most are silent all the same, new polls must first have had time to show an
-	// overload.
-	pollsAreIn := l.Env.Since(l.began) >= rpc.ReplyWait
-	pollsAreWell := pollsAreIn && !justFallen(&l.Endpoint.Gauge) && !l.Endpoint.Gauge.SomeLateNow()
-	if manyAnswer && !pollsAreWell {
-		manyAnswer = l.mostAnswered()
-	}
+	// Many may be IDs that were placed. If most are silent all the same, new polls must show that there is no overload.
+	manyAnswer = manyAnswer && (l.mostAnswered() || l.Endpoint.Gauge.UsualSince(l.firstPoll))
+	mayAllLie := float64(replicas) < rpc.Plenty*membership.HomeSize
 	switch {
-	case busy >= l.quorum() && replicas < l.quorum() && l.last.round <= minRounds:
-		// The home has said that it is there, which earns it one more round. An overloaded member serves a good share of those
-		// whom it replies to, so by then some honest one has. Any longer, and a few Sybils could hide a key by saying so for ever.
+	case busy >= l.quorum() && replicas < l.quorum() && (mayAllLie || l.last.round <= minRounds):
+		// The home has said that it is there, so it is not gone however long that lasts. It takes a quorum, or a few
+		// Sybils could hide a key by saying so for ever.
 		return false
 	case replicas < l.majority() && l.lacksFairControls():
 		return false
@@ -100,7 +99,7 @@ func (l *Lookup) ownListAnswers() bool {
 func (l *Lookup) controlsAnswer() bool {
 	ep := l.Endpoint
 	controls, since := l.currentControls()
-	expected := l.expectedRate()
+	expected := l.expectedRate(controls)
 	// One round's controls are so few that Sybils are Plenty of them once in 30 times. The latest polls are a second sample.
 	pooled := (float64(countAnswers(controls)) + ep.Gauge.ResponseRate()*rpc.Samples) / float64(len(controls)+rpc.Samples)
 	if answerRate(controls) >= expected && pooled >= min(expected, rpc.Plenty) {
@@ -113,30 +112,29 @@ func (l *Lookup) controlsAnswer() bool {
 // justFallen reports whether far fewer polls are answered than were, and the silent have not had the time that shows
 // them dead.
 func justFallen(g *rpc.Gauge) bool {
-	return g.AliveRate() > 0.5 && g.SteadyRate()-g.ResponseRate() >= steepFall
+	return g.AliveRate() > 0.5 && g.SteadyRate()-g.ResponseRate() >= rpc.SteepFall
 }
 
-// expectedRate returns the share of the controls who must have answered by now.
+// expectedRate returns the share of the controls who must have answered. It depends on what has been heard, and never
+// on the lookup's age.
 //
-// At first that is most of those who may be alive. With time it falls, to where at most Plenty are missing. Sybils who
-// answer polls and nothing else can therefore cost time, and no more. It does not fall if Plenty have answered late,
-// or if the polls go unanswered too. After such a collapse lookups may time out, until the gauge has given the silent
-// long enough to answer.
-func (l *Lookup) expectedRate() float64 {
-	ep, age := l.Endpoint, l.Env.Since(l.began)
+// It is most of those whom the polls show to be alive, less those who have been found to answer only polls. So after a
+// collapse lookups may time out, until the gauge has given the silent long enough to answer. Where most have long been
+// gone, the Sybils may be all who answer polls, and it is enough that no more than Plenty are missing.
+func (l *Lookup) expectedRate(controls []*Peer) float64 {
+	ep := l.Endpoint
 	alive := ep.Gauge.AliveRate()
 	usual := usualShare * alive
-	if ep.Strained() {
-		return max(usual, strainedRate)
-	}
-	if justFallen(&ep.Gauge) || l.plentyAnswerLate() {
-		return usual
-	}
 	least := min(usual, rpc.Plenty, alive-rpc.Plenty)
-	if alive > 0.5 && age < rpc.ReplyWait {
-		least = min(usual, 0.5) // New polls take that long to show a fall.
+	switch {
+	case ep.Strained():
+		return max(usual, strainedRate)
+	case justFallen(&ep.Gauge) || l.plentyAnswerLate():
+		return usual
+	case alive <= 0.5, ep.Gauge.SteadyRate() <= 0.5 && l.trail.fewerByChance(ep):
+		return least
 	}
-	return usual - (usual-least)*min(float64(age)/float64(easingTime), 1)
+	return max(min(usualShare*(alive-muteShare(controls)), 0.5), least)
 }
 
 // MayBeSlow reports whether some of the silent may be only slow. A reader needs one honest answer, and goes by the signs.

@@ -73,6 +73,16 @@ func sceneOn(net *rpctest.Network, members int, others ...func(*rpctest.Network,
 	return s
 }
 
+// lose silences some holders, and has the polls show that they are gone.
+func (s *scene) lose(absent []*rpctest.Node) {
+	serve(absent, rpctest.Silent)
+	gauge, n := &s.Finder.Endpoint.Gauge, len(s.holders)
+	for i := range rpc.History {
+		gauge.AssumePoll(rpctest.RoundTrip, i*len(absent)%n >= len(absent))
+	}
+	gauge.Assume()
+}
+
 func no() bool { return false }
 
 // behave makes nodes honest holders that have nothing.
@@ -259,7 +269,7 @@ func TestMembersWhoMissedARecordAreGivenItOnlyIfFewHaveIt(t *testing.T) {
 	for away, want := range map[int]int{16: 16, 4: 0} {
 		s := newScene()
 		absent := s.holders[24-away:]
-		serve(absent, rpctest.Silent)
+		s.lose(absent)
 		o := s.publish(offering())
 		s.Advance(5 * time.Minute)
 		s.behave(absent)
@@ -273,7 +283,7 @@ func TestAMemberWhoReturnsIsGivenTheLatestVersionAtOnce(t *testing.T) {
 	s := newScene()
 	absent := s.holders[8:]
 	s.publish(offering())
-	serve(absent, rpctest.Silent)
+	s.lose(absent)
 	latest := s.publish(offering()).Record
 	s.behave(absent)
 	s.Returned(absent[15].Contact)

@@ -3,6 +3,7 @@ package routing
 import (
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -13,8 +14,11 @@ import (
 const (
 	// A member is long gone after so many tries in a row. At 30% loss each way, that befalls a live one once in 800 times.
 	longGone = 10
-	// It is then tried once in retryGap, so a member that comes back is heard again within that time.
-	retryGap = 5 * time.Second
+	// It is then tried once in retryGap while there is budget for that, and once in longestGap in any case.
+	// So a member that comes back is heard again well within the minute after which it must be.
+	retryGap, longestGap = 5 * time.Second, 30 * time.Second
+	// The budget is one part in goneShare of the upload cap, and a try takes about tryBytes of it.
+	goneShare, tryBytes = 10, 400
 )
 
 // tries are those that have been made in vain at one member, in one way.
@@ -24,13 +28,26 @@ type tries struct {
 	last int32
 }
 
-// take reports whether a try is due, and if so books it.
-func (s *tries) take(now time.Duration) bool {
-	if s.failed >= longGone && now < time.Duration(s.last)*time.Second+retryGap {
-		return false
+// take reports whether a try at a member is due, which takes so many requests, and if so books it.
+func (t *Table) take(s *tries, requests int) bool {
+	now := t.env.Since(t.made)
+	if last := time.Duration(s.last) * time.Second; s.failed >= longGone {
+		// Once one of them is back, the others may be too.
+		mustTry := now >= last+longestGap || last < t.returned
+		if now < last+retryGap || (!mustTry && t.spent > now+retryGap) {
+			return false
+		}
+		t.spent = min(max(t.spent, now)+goneShare*t.Takes(requests*tryBytes), now+longestGap)
 	}
 	s.last = int32(now / time.Second)
 	return true
+}
+
+// Gone reports whether a listed member has missed more requests in a row than loss explains, over a longer time than
+// any reply takes. Only requests that have left count, and only while silence says anything.
+func (t *Table) Gone(c wire.Contact) bool {
+	s, _ := t.silent.Get(c.Position)
+	return s.direct.failed >= longGone && s.at-s.since >= rpc.RipeAfter && t.Silent(c.Position) && t.listed(c)
 }
 
 // MayAsk reports whether a reader should send a request to c. If not, another has just been sent, and c counts as silent.
@@ -39,7 +56,7 @@ func (t *Table) MayAsk(c wire.Contact) bool {
 	if s.direct.failed < longGone || !t.Silent(c.Position) || !t.listed(c) {
 		return true
 	}
-	due := s.direct.take(t.env.Since(t.made))
+	due := t.take(&s.direct, 1)
 	t.silent.Put(c.Position, s)
 	return due
 }
@@ -51,7 +68,7 @@ func (t *Table) MayFetch(position keyspace.Point) bool {
 	}
 	s, _ := t.silent.Get(position)
 	last := s.relayed.last
-	due := s.relayed.take(t.env.Since(t.made))
+	due := t.take(&s.relayed, 2)
 	if s.relayed.last > last {
 		s.relayed.failed = min(s.relayed.failed+1, longGone)
 	}

@@ -9,6 +9,9 @@ import (
 // Plenty is a share of the members that is more than Sybils alone can make up.
 const Plenty = 0.4
 
+// SteepFall is a fall in the share of polls that are answered which chance brings about once in 1,000 times.
+const SteepFall = 0.25
+
 const (
 	// Samples is how many polls a Gauge goes by, to follow a change quickly. A third of the peers who lie
 	// are half of so many once in 27 times, and half of its History once in 15,000.
@@ -145,6 +148,15 @@ func (g *Gauge) SomeLateNow() bool { return g.lateShare(g.taken-Samples, g.taken
 // ResponseRate returns the share of peers that have lately answered. Samples that have
 // not been taken yet count as answered.
 func (g *Gauge) ResponseRate() float64 { return g.share(g.taken-Samples, g.taken) }
+
+// Next returns the sample that the next poll will become.
+func (g *Gauge) Next() Sample { return Sample(g.taken) }
+
+// UsualSince reports whether enough polls have been made from first on to show an overload, and they show none.
+func (g *Gauge) UsualSince(first Sample) bool {
+	from := max(int(first), g.taken-History)
+	return g.taken-from >= Samples/2 && g.SteadyRate()-g.share(from, g.taken) < SteepFall && !g.SomeLateNow()
+}
 
 // promptRate is ResponseRate without those who answered later than any ordinary lookup waits.
 func (g *Gauge) promptRate() float64 { return g.ResponseRate() - g.lateShare(g.taken-Samples, g.taken) }
