@@ -67,7 +67,9 @@ func TestARecordIsNotCalledMissingWhileItsLastHolderCatchesUp(t *testing.T) {
 	if r := d.reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
 		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
 	}
-	d.reader.expect(content(1))
+	if r := d.reader.find(content(1)); !errors.Is(r.Err, ErrUnsure) {
+		t.Errorf("on the word of the Sybils alone, a key without records gave %v", r.Err)
+	}
 }
 
 func TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole(t *testing.T) {
@@ -81,11 +83,35 @@ func TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole(t *testing.T) {
 		d.reader.find(content(0))
 		d.run(5 * time.Second)
 	}
+	if r := d.reader.find(content(0)); len(r.Records) != 1 || r.Next.After == 0 {
+		t.Errorf("while the dead were listed, it gave %d records, the cursor %v and error %v", len(r.Records), r.Next, r.Err)
+	}
+	d.run(40 * time.Minute)
 	d.repeat(50*time.Millisecond, newcomer.repairer.FallBehind)
 	if r := d.reader.find(content(0)); len(r.Records) != 1 || r.Next.After != 0 {
 		t.Errorf("the lookup gave %d records, the cursor %v and error %v", len(r.Records), r.Next, r.Err)
 	}
 	d.reader.expect(content(1))
+}
+
+func TestTheSmallSideOfAPartitionDeniesNoRecord(t *testing.T) {
+	t.Parallel()
+	const keys = 40
+	w := newWorld(t, 75)
+	side, liars := w.nodes[57:], w.nodes[60:]
+	for i := range keys {
+		w.nodes[i].save(provide(i))
+	}
+	w.rewrite(liars, withhold)
+	lie := w.tap
+	w.tap = func(from *node, d Datagram) bool {
+		return slices.Contains(side, from) == slices.Contains(side, w.at(d.To)) && lie(from, d)
+	}
+	for i := range 2 * keys {
+		if r := side[i%3].find(content(i % keys)); errors.Is(r.Err, ErrNotFound) {
+			t.Errorf("key %d was not found", i%keys)
+		}
+	}
 }
 
 func TestAVoteThatLiarsKeepOpenLeavesPollsToNoticeACollapse(t *testing.T) {

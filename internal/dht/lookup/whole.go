@@ -22,6 +22,9 @@ func (l *Lookup) Whole() bool {
 	return l.homeVouches() && l.networkIsThere()
 }
 
+// MaySoonBeWhole reports whether enough members answer for that, once they have copied what they lack.
+func (l *Lookup) MaySoonBeWhole() bool { return l.networkIsThere() }
+
 // Vouched reports whether no more than half of the replicas say that the key may have records which never reached them.
 // It takes most, so that a few liars cannot say so for them.
 func (l *Lookup) Vouched() bool { return 2*len(l.inHome((*Peer).vouches)) >= len(l.Replicas()) }
@@ -40,7 +43,11 @@ func (l *Lookup) homeVouches() bool {
 	}
 	told := countIDs(l.members, func(p *Peer) bool { return p.Outcome.Answered() && !p.Unsure && credible(p) })
 	seats := l.seats(home)
-	return float64(vouchers) >= rpc.Plenty*seats || float64(told) >= max(seats, float64(countIDs(l.members, credible)))
+	enough := float64(vouchers) >= rpc.Plenty*seats
+	if l.Size() < record.Quorum {
+		enough = float64(vouchers) > sybilShare*seats // They are no sample, so chance adds no Sybils.
+	}
+	return enough || float64(told) >= max(seats, float64(countIDs(l.members, credible)))
 }
 
 // seats returns how many members the home should have, without its known liars. IDs that are placed there add none.

@@ -151,3 +151,26 @@ func TestACongestedReaderAsksAnUnsureHomeOnlyOnce(t *testing.T) {
 		t.Errorf("it has given up after %v (%v)", took, a.Err)
 	}
 }
+
+func TestAWalkThatHasPassedUnheardOwnersDoesNotEndAsIfItWereWhole(t *testing.T) {
+	s := newScene(24)
+	_, records := s.versions(90)
+	serve(s.nodes, rpctest.Silent)
+	s.hold(s.nodes[:3], records[:50]...)
+	for i := range rpc.History {
+		s.Finder.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i%8 == 0)
+	}
+	s.Finder.Endpoint.Gauge.Assume()
+	if got, err := s.walk(0); among(records[:50], got) != 50 || !errors.Is(err, ErrUnsure) {
+		t.Errorf("the survivors' walk had %d of their 50 records (%v)", among(records[:50], got), err)
+	}
+	a, _ := s.read(Query{})
+	a, _ = s.read(Query{From: a.Next})
+	s.hold(s.nodes, records...)
+	for a.Next.After != 0 {
+		a, _ = s.read(Query{From: a.Next})
+	}
+	if !errors.Is(a.Err, ErrUnsure) {
+		t.Errorf("the walk that began in the outage ended with %v", a.Err)
+	}
+}

@@ -43,6 +43,9 @@ func (g *Reading) mayReadAgain() bool {
 	if g.home != nil && g.home.Crowded() {
 		return false // Its salted homes are unsure for minutes, and anyone can make them so.
 	}
+	if g.home != nil && !g.home.MaySoonBeWhole() {
+		return false // Most members are silent, and the rest have no uplink to spare.
+	}
 	reserve := 2 * againGap
 	if g.home != nil && g.home.FounderLost() {
 		reserve = Deadline/2 + againGap*5/4 // That can last for minutes, so the caller hears within half of its time.
