@@ -49,7 +49,8 @@ func (l *Lookup) reuseAsControl(c wire.Contact) bool {
 // pingControls finds the controls who answer pings and nothing else, if too few have answered. Polls are pings, so
 // those would otherwise keep the controls below what the polls predict for ever.
 func (l *Lookup) pingControls() {
-	if l.last.round < minRounds || l.Endpoint.Strained() || l.heardOut() {
+	pollsFareWell := !l.Endpoint.Strained() && !justFallen(&l.Endpoint.Gauge)
+	if l.last.round < minRounds || !pollsFareWell || l.heardOut() {
 		return
 	}
 	for _, p := range l.trail.controls {

@@ -18,7 +18,9 @@ const (
 	// So a member that comes back is heard again well within the minute after which it must be.
 	retryGap, longestGap = 5 * time.Second, 30 * time.Second
 	// The budget is one part in goneShare of the upload cap, and a try takes about tryBytes of it.
-	goneShare, tryBytes = 10, 400
+	goneShare, tryBytes = 20, 400
+	// A higher cap than the default buys no more, since the relays have caps too. That takes byteTime for each byte.
+	byteTime = 10 * time.Microsecond
 )
 
 // tries are those that have been made in vain at one member, in one way.
@@ -37,7 +39,8 @@ func (t *Table) take(s *tries, requests int) bool {
 		if now < last+retryGap || (!mustTry && t.spent > now+retryGap) {
 			return false
 		}
-		t.spent = min(max(t.spent, now)+goneShare*t.Takes(requests*tryBytes), now+longestGap)
+		cost := goneShare * time.Duration(requests) * max(t.Takes(tryBytes), tryBytes*byteTime)
+		t.spent = min(max(t.spent, now)+cost, now+longestGap)
 	}
 	s.last = int32(now / time.Second)
 	return true
@@ -68,7 +71,7 @@ func (t *Table) MayFetch(position keyspace.Point) bool {
 	}
 	s, _ := t.silent.Get(position)
 	last := s.relayed.last
-	due := t.take(&s.relayed, 2)
+	due := t.take(&s.relayed, 4) // Two relays are asked, and each passes that on.
 	if s.relayed.last > last {
 		s.relayed.failed = min(s.relayed.failed+1, longGone)
 	}
