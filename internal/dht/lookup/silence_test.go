@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -99,5 +100,21 @@ func TestAnAnswerIsWholeOnlyIfItsHomeAndMostOfTheNetworkAreHeard(t *testing.T) {
 		if r := s.look(); !r.settled || r.Whole() != c.whole {
 			t.Errorf("with %s, settled is %t and whole %t", c.name, r.settled, r.Whole())
 		}
+	}
+}
+
+func TestASourceAtAPrivateAddressIsNotAsked(t *testing.T) {
+	s := newScene()
+	source := wire.Source{Contact: s.Add(2).Contact}
+	source.Addr = netip.MustParseAddrPort("127.0.0.1:22")
+	s.own, s.us.Env.Rules.Private = true, false
+	s.members[0].Serve = rpctest.Always(&wire.Answer{Replica: true, Sources: []wire.Source{source}})
+	s.us.Sent = func(to netip.AddrPort) {
+		if to == source.Addr {
+			t.Error("a request went there")
+		}
+	}
+	if r := s.look(); !r.settled || r.heard(s.members[:1]) == 0 {
+		t.Error("the member who names it was not heard")
 	}
 }
