@@ -44,9 +44,10 @@ func (l *Lookup) heardOut() bool {
 	manyAnswer := replicas >= l.majority()*3/2 || mostSteps || l.ownListAnswers()
 	// Many may be IDs that were placed. If most are silent all the same, new polls must show that there is no overload.
 	manyAnswer = manyAnswer && (l.mostAnswered() || l.Endpoint.Gauge.UsualSince(l.firstPoll))
+	homeIsBusy := busy >= l.quorum() && replicas < l.quorum()
 	mayAllLie := float64(replicas) < rpc.Plenty*membership.HomeSize
 	switch {
-	case busy >= l.quorum() && replicas < l.quorum() && (mayAllLie || l.last.round <= minRounds):
+	case homeIsBusy && (mayAllLie || l.last.round <= minRounds):
 		// The home has said that it is there, so it is not gone however long that lasts. It takes a quorum, or a few
 		// Sybils could hide a key by saying so for ever.
 		return false

@@ -11,8 +11,8 @@ import (
 
 // This file decides whether a lookup may say that a key has no more records than were shown. A member that has been
 // silent for long may be dead, paused or beyond a partition, and no reader can tell which. Records have to be returned
-// without it, since one survivor must be enough. But nothing forces a reader to say that there are no others. So for that
-// only answers count, and a silent member stays open until it has lapsed from the lists.
+// without it, since one survivor must be enough. But nothing forces a reader to say that there are no others. So for
+// that only answers count, and a silent member stays open until it has lapsed from the lists.
 
 // Whole reports whether the key has no records beyond those that the lookup was shown.
 func (l *Lookup) Whole() bool {
