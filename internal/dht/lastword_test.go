@@ -4,7 +4,6 @@ package dht
 
 import (
 	"errors"
-	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -137,114 +136,6 @@ func TestAPointerThatIsSetForOnceWhileItsOwnerIsCutOffKeepsItsValue(t *testing.T
 	s.tap = nil
 	s.run(time.Minute)
 	s.reader.expectOffer(s.owner.pointerAt(1))
-}
-
-func TestAMonthOldBackupSignsNothingBeforeItHasHeardOfLaterWords(t *testing.T) {
-	const keys = 300
-	s := newStage(t)
-	say := func(port byte) {
-		in := offerAt(0, elsewhere, port)
-		in.Lifetime = day
-		s.owner.handOver(append(archive(keys, in), s.owner.pointerAt(port))...)
-		s.owner.workDownTo(0)
-	}
-	say(1)
-	backup := s.owner.backup()
-	s.skip(10 * day)
-	say(2)
-	s.skip(20 * day)
-
-	s.owner.restartOn(backup)
-	restored := s.now
-	for range 600 {
-		s.run(100 * time.Millisecond)
-		for _, in := range append(archive(keys, Intent{}), s.owner.pointerAt(0)) {
-			o, _ := s.owner.publisher.Glance(in.Key)
-			if a := o.Record.Addresses()[0]; o.Record.Issued().After(restored) && a[len(a)-1] != 2 {
-				t.Fatal("it has signed the backup's word anew")
-			}
-		}
-	}
-	if status := s.owner.Status(s.now); status.Unsaved > 0 {
-		t.Errorf("%d keys are not saved", status.Unsaved)
-	}
-	s.settles(0, 2)
-}
-
-func TestARestoredLibraryKeepsWhatProgramsHaveAnnouncedSince(t *testing.T) {
-	t.Parallel()
-	const keys = 600
-	// On an empty disk the user gives the list again.
-	for _, emptyDisk := range []bool{false, true} {
-		w := newWorld(t, 9)
-		owner, library := w.nodes[1], archive(keys, offerAt(0, elsewhere, 1))
-		owner.handOver(library...)
-		owner.workDownTo(0)
-		backup := owner.backup()
-		for _, in := range library {
-			owner.lease(in.Key, record.Tracker, leaseAt(2, time.Hour))
-		}
-		w.run(7 * time.Minute)
-		if emptyDisk {
-			clear(backup)
-		}
-		owner.restartOn(backup)
-		if emptyDisk {
-			owner.handOver(library...)
-		}
-		w.run(4 * time.Minute)
-		for _, in := range library {
-			if got := w.nodes[2].ports(in.Key); !slices.Equal(got, []byte{1, 2}) {
-				t.Fatalf("readers get the ports %v (the disk was empty: %t)", got, emptyDisk)
-			}
-		}
-	}
-}
-
-func TestHoldersRememberAnUpdateForABackupLongAfterItHasExpired(t *testing.T) {
-	s := newStage(t)
-	s.owner.save(offerAt(0, elsewhere, 1))
-	backup := s.owner.backup()
-	s.owner.save(offerAt(0, elsewhere, 2))
-	s.settles(0, 2)
-	s.owner.kill()
-	s.run(time.Hour)
-	s.owner.restartOn(backup)
-	s.settles(time.Minute, 2)
-}
-
-func TestALibrarysLostWithdrawalsAreAllSentAgainWithinMinutes(t *testing.T) {
-	t.Parallel()
-	const keys = 5000
-	w := newWorld(t, 8)
-	members, owner := w.nodes[:8:8], w.addBehindNAT()
-	owner.handOver(archive(keys, renewed(0))...)
-	owner.workDownTo(0)
-	backups := backUp(members)
-	owner.handOver(archive(keys, withdrawal(0))...)
-	owner.workDownTo(0)
-	restore(backups)
-	w.run(3 * time.Minute)
-	for i := 0; i < keys; i += 25 {
-		members[3].expect(content(i))
-	}
-}
-
-func TestKeysThatABackupLacksDoNotKeepItsOwnFromBeingConfirmed(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 9)
-	owner, library := w.nodes[1], archive(8000, renewed(0))
-	owner.handOver(library[:6000]...)
-	owner.workDownTo(0)
-	w.run(time.Second)
-	backup := owner.backup()
-	owner.handOver(library[6000:]...)
-	owner.workDownTo(0)
-	owner.restartOn(maps.Clone(backup))
-	w.run(time.Minute)
-	if s := owner.Status(w.now); s.Unsaved > 0 {
-		t.Errorf("%d keys are not shown as saved", s.Unsaved)
-	}
 }
 
 func TestASlowClockDoesNotShortenASavedOfferForOnce(t *testing.T) {

@@ -148,6 +148,10 @@ func (r *Row) Lifetime(s Setting) (lifetime time.Duration) {
 			lifetime = max(lifetime, min(o.Lifetime, s.MaxLifetime))
 		}
 	}
+	outlasts := func(c record.Claim) bool { return c.Until.After(r.Version.Expires()) }
+	if lifetime > 0 && !slices.ContainsFunc(r.Claims(s), outlasts) {
+		return 0 // The lease does not fit in a record, so another version would last no longer.
+	}
 	return lifetime
 }
 
@@ -241,6 +245,12 @@ func (r *Row) nextSeq(now time.Time) uint64 {
 	// Counting in seconds lets a renewal from an old disk outrank the earlier renewals of the same edit.
 	since := max(now.Sub(time.UnixMilli(int64(edit))), 0)
 	return max(record.SeqOf(edit, uint64(since/time.Second)), r.Top+1)
+}
+
+// LiftsOffer reports whether the next version would rank the user's offer above any edit that the row knows of.
+func (r *Row) LiftsOffer(s Setting) bool {
+	offers := slices.ContainsFunc(r.Word(record.User).Offers, s.counts)
+	return offers && record.EditOf(r.nextSeq(s.Now)) > max(record.EditOf(r.Top), r.Word(record.User).Edit)
 }
 
 // Sign takes the version that was made of Draft.

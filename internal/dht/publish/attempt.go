@@ -348,7 +348,10 @@ func (a *attempt) reach(stage ledger.Stage, missed []wire.Contact, holders []hol
 		e.Reach(a.record, stage, p.settingFor(e))
 	}
 	if a.record == e.Version {
-		e.confirmation, e.fellShort = confirmed, 0
+		e.fellShort = 0
+		if stage >= ledger.Findable || a.signed {
+			e.confirmation = confirmed
+		}
 		p.auditor.offered(e, missed, holders, a.repeat)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
@@ -157,5 +159,22 @@ func TestMembersWhoAreCatchingUpInAHomeThatChanceHasFilledAreWaitedFor(t *testin
 	s.env.After(15*time.Second, func() { s.behave(behind) })
 	if o := s.publish(offering()); o.Err != nil {
 		t.Errorf("with %d of them: %v", len(behind), o.Err)
+	}
+}
+
+func TestACrowdDoesNotKeepAnOldOfferFromBeingRenewedAfterARestart(t *testing.T) {
+	catchingUp := rpctest.Always(&wire.Answer{Filling: true})
+	for name, how := range map[string]func(*rpc.Inquiry){"silent": rpctest.Silent, "full": noRoom, "behind": catchingUp} {
+		for _, ids := range []int{60, 2000} {
+			s, in := newCrowdedScene(1, ids, how), offering()
+			var row ledger.Row
+			writer, offers := in.word()
+			row.Say(writer, offers, ledger.Date{Time: s.Now().Add(-2 * record.MaxLag), Agreed: true})
+			s.restart([]disk.Entry{{Key: string(in.Key.Append(nil)), Value: row.Encode(false)}})
+			s.Until(Deadline, func() bool { return !s.Latest(in.Key).IsZero() })
+			if s.Latest(in.Key).IsZero() {
+				t.Errorf("nothing is signed among %d IDs that are %s", ids, name)
+			}
+		}
 	}
 }

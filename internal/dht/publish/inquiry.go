@@ -1,14 +1,20 @@
 package publish
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // A row from the disk may be from a backup. A version that is signed of it can outrank a later word that the peer has
 // forgotten, and once any reader has that version it is too late. So the holders are asked first.
+
+var errUnconfirmed = errors.New("too few holders have said what this node published last")
 
 // mustInquire reports whether a is about to sign, and has to hear from the holders before that.
 func (a *attempt) mustInquire() bool {
@@ -42,7 +48,7 @@ func (e *entry) mayHaveForgotten() bool {
 func (a *attempt) inquire() {
 	switch {
 	case a.lot == nil:
-		a.p.Finder.Endpoint.Admit(a.job, a.askHome)
+		a.p.Finder.Endpoint.Admit(a.job, func() { a.ask(0) })
 	case a.inquired || a.entry.key.Kind == record.Pointer:
 		a.fallShort()
 	default:
@@ -60,38 +66,71 @@ func (p *Publisher) laterVersion(e *entry) *wire.Get {
 	return &wire.Get{Point: e.point, Have: []record.Version{mine}}
 }
 
-// askHome asks all holders within reach.
-func (a *attempt) askHome() {
-	p, get := a.p, a.p.laterVersion(a.entry)
-	connected, answered, catchingUp := p.Heard().After(a.began), 0, false
-	var l *lookup.Lookup
-	heard := func(holder *lookup.Peer, _ wire.Request, reply wire.Body) {
-		answer, ok := reply.(*wire.Answer)
-		if !ok || (len(answer.Records) > 0 && !a.recall(answer.Records[0])) {
-			return
-		}
-		counts := !holder.Replica && holder.Contact.Key != p.env.Self.Key
-		holder.Outcome, holder.Replica = lookup.Routed, answer.Replica
-		if counts {
-			catchingUp = catchingUp || answer.Filling
-			if answer.Replica {
-				answered++
-			}
-		}
-	}
-	done := func(settled bool) {
-		// Silence says that no other holder is there only if the peer's link worked while it asked.
-		linked := answered > 0 || connected || len(l.Members()) == 1
-		enough := answered >= witnesses || (linked && !catchingUp)
-		if !settled || !enough {
-			a.retry(p.TimedOut())
-			return
-		}
-		a.inquired, a.entry.confirmation = true, confirmed
-		a.try()
-	}
-	l = p.Finder.Start(a.job, lookup.Plan{
-		Point: get.Point, Question: func(*lookup.Peer, bool) wire.Request { return get }, Heard: heard, Done: done,
+// An inquiry asks all who are within reach in one of the key's homes for a later version.
+type inquiry struct {
+	*attempt
+	home   record.Home
+	lookup *lookup.Lookup
+	// linked says that the peer's link was seen to work before it asked.
+	linked bool
+	// answered counts the other holders who have. catchingUp says that some cannot yet.
+	answered   int
+	catchingUp bool
+}
+
+func (a *attempt) ask(home record.Home) {
+	q, get := &inquiry{attempt: a, home: home, linked: a.p.Heard().After(a.began)}, a.p.laterVersion(a.entry)
+	get.Point = a.entry.key.Point(a.p.env.Network, home)
+	q.lookup = a.p.Finder.Start(a.job, lookup.Plan{
+		Point: get.Point, Question: func(*lookup.Peer, bool) wire.Request { return get }, Heard: q.heard, Done: q.ended,
 	})
-	a.stop = l.Stop
+	a.stop = q.lookup.Stop
+}
+
+func (q *inquiry) heard(holder *lookup.Peer, _ wire.Request, reply wire.Body) {
+	answer, ok := reply.(*wire.Answer)
+	if !ok || (len(answer.Records) > 0 && !q.recall(answer.Records[0])) {
+		return
+	}
+	if !holder.Replica && holder.Contact.Key != q.p.env.Self.Key {
+		q.catchingUp = q.catchingUp || answer.Filling
+		if answer.Replica {
+			q.answered++
+		}
+	}
+	holder.Outcome, holder.Replica = lookup.Routed, answer.Replica
+}
+
+func (q *inquiry) ended(settled bool) {
+	if next := 4*q.home + 1 + record.Home(q.p.env.Rand.IntN(4)); q.lookup.Crowded() && next <= record.MaxHome {
+		q.ask(next) // Whatever a crowd says or keeps back, the records are at the next level of salted homes.
+		return
+	}
+	if !settled || !q.heardEnough() {
+		q.retry(fmt.Errorf("%w: %w", errUnconfirmed, q.p.TimedOut()))
+		return
+	}
+	q.inquired, q.entry.confirmation = true, confirmed
+	q.try()
+}
+
+func (q *inquiry) heardEnough() bool {
+	asked := 0
+	for _, m := range q.lookup.Members() {
+		if q.lookup.Shown(m) && !hasLeft(m) && m.Contact.Key != q.p.env.Self.Key {
+			asked++
+		}
+	}
+	mostSilent := asked >= record.Quorum-1 && float64(q.answered) < rpc.Plenty*float64(asked)
+	switch {
+	case q.answered >= record.Quorum:
+		return true // Silent IDs cost an attacker little, and must not let a record lapse that could be saved.
+	case mostSilent && (q.isOnce() || q.entry.LiftsOffer(q.p.setting())):
+		return false // The user's later word may be beyond a partition, and would lose once that ends.
+	case q.answered >= witnesses:
+		return true
+	default:
+		// Silence says that no other holder is there only if the peer's link worked.
+		return !q.catchingUp && (q.answered > 0 || q.linked || asked == 0)
+	}
 }

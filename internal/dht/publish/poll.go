@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -13,7 +14,8 @@ import (
 type poll struct {
 	question *wire.Audit
 	unasked  []holder
-	waiting  int
+	// holders counts all that it may ask, and waiting those who have yet to reply.
+	holders, waiting int
 	// agree and differ count the answers for each part.
 	agree, differ []int
 	// agreeing counts those who agree in all parts, and differing are the others who have answered.
@@ -73,7 +75,7 @@ func (a *auditor) question(r keyspace.Range, wanted func(traits) bool, divide di
 
 // poll asks about a range, and judges the answers once polled has seen them.
 func (v *visit) poll(r keyspace.Range, divide division, polled func(*poll)) {
-	q := &poll{question: v.question(r, v.wants, divide), unasked: slices.Clone(v.holders)}
+	q := &poll{question: v.question(r, v.wants, divide), unasked: slices.Clone(v.holders), holders: len(v.holders)}
 	q.agree, q.differ = make([]int, len(q.question.Parts)), make([]int, len(q.question.Parts))
 	if len(q.question.Parts) == 0 {
 		q.unasked = nil
@@ -156,7 +158,8 @@ func (q *poll) deserted() bool {
 
 // conclusive reports whether enough have answered to confirm a row from the disk, or all that a small network has.
 func (q *poll) conclusive() bool {
-	return q.answered() >= witnesses || (len(q.unasked) == 0 && q.unready == 0 && !q.deserted())
+	allOfFew := q.holders < record.Quorum-1 && len(q.unasked) == 0 && q.unready == 0
+	return q.answered() >= witnesses || (allOfFew && !q.deserted())
 }
 
 // differingAt returns a few of the holders who differ in the part that has a point.

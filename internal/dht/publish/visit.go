@@ -214,7 +214,7 @@ func (v *visit) rescue(q *poll) {
 	}
 	p.visit(v.block, v.urgent.wants, func(e *entry) {
 		switch {
-		case e.isUnconfirmed(v.began) && q.agreeing+len(q.differing) < witnesses:
+		case e.isUnconfirmed(v.began) && e.Stage > ledger.Held && q.answered() < witnesses:
 			e.Stage = ledger.Signed
 		case again && e.isContested(v.began):
 			e.again = rescue

@@ -1,0 +1,211 @@
+//go:build !race
+
+package dht
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// monthOldBackup has the owner offer a library and a pointer with port 1, and ten days later with port 2. It returns
+// the disk from in between, twenty more days later.
+func (s stage) monthOldBackup(keys int) map[Entry]string {
+	say := func(port byte) {
+		in := offerAt(0, elsewhere, port)
+		in.Lifetime = day
+		s.owner.handOver(append(archive(keys, in), s.owner.pointerAt(port))...)
+		s.owner.workDownTo(0)
+	}
+	say(1)
+	backup := s.owner.backup()
+	s.skip(10 * day)
+	say(2)
+	s.skip(20 * day)
+	s.owner.workDownTo(0)
+	return backup
+}
+
+// expectPort checks what readers get under the keys of a library.
+func (s stage) expectPort(keys int, port byte) {
+	s.Helper()
+	for i := range keys {
+		if got := s.reader.ports(content(i)); !slices.Equal(got, []byte{port}) {
+			s.Fatalf("readers get the ports %v under key %d", got, i)
+		}
+	}
+}
+
+func TestAMonthOldBackupWaitsForMoreThanAHousemate(t *testing.T) {
+	const keys = 300
+	s := newStage(t)
+	s.owner = s.nodes[5]
+	backup := s.monthOldBackup(keys)
+	housemate := s.nodes[6]
+	inHouse := func(n *node) bool { return n == s.owner || n == housemate }
+	s.intercept([]*node{housemate}, knowNothing)
+	lie := s.tap
+	s.tap = func(from *node, d Datagram) bool { return inHouse(from) == inHouse(s.at(d.To)) && lie(from, d) }
+	s.owner.restartOn(backup)
+	restored := s.now
+	s.run(10 * time.Minute)
+	for _, o := range s.owner.Owned(0) {
+		if o.Key.Kind != record.Address && o.Record.Issued().After(restored) {
+			t.Fatal("it has signed the backup's word anew")
+		}
+	}
+	s.tap = nil
+	s.run(5 * time.Minute)
+	s.expectPort(keys, 2)
+	if status := s.owner.Status(s.now); status.Unsaved > 0 {
+		t.Errorf("%d keys are not saved", status.Unsaved)
+	}
+}
+
+// knowNothing is the lie of a holder that has no later version than it is asked about.
+func knowNothing(x *exchange) {
+	switch x.reply.Body.(type) {
+	case *wire.Audited:
+		x.reply.Body = &wire.Audited{}
+	case *wire.Answer:
+		x.reply.Body = &wire.Answer{Replica: true, Whole: true}
+	}
+}
+
+func TestAMonthOldLibraryComesBackUnderTheCapThoughAFifthOfItsHoldersLie(t *testing.T) {
+	t.Parallel()
+	const keys = 1500
+	w := newWorld(t, 40)
+	s := stage{w, w.addBehindNAT(), w.nodes[2]}
+	backup := s.monthOldBackup(keys)
+	s.intercept(w.nodes[30:38], knowNothing)
+	s.owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	s.owner.restartOn(backup)
+	s.owner.SetUploadCap(100_000)
+	s.run(3 * time.Minute)
+	if status := s.owner.Status(s.now); status.Unsaved > 0 {
+		t.Errorf("%d keys are not saved", status.Unsaved)
+	}
+	s.expectPort(keys, 2)
+}
+
+func TestOneHolderDoesNotConfirmARowWhileTheOthersAreSilent(t *testing.T) {
+	s := newStage(t)
+	s.owner.save(offerAt(0, elsewhere, 1))
+	backup, liar := s.owner.backup(), s.nodes[0]
+	s.owner.save(offerAt(0, elsewhere, 2))
+	s.intercept(s.nodes[:12], func(x *exchange) {
+		if _, isAudit := x.request.(*wire.Audit); isAudit && x.liar == liar {
+			knowNothing(x)
+		} else if isAudit {
+			x.wait = time.Hour
+		}
+	})
+	s.owner.restartOn(backup)
+	for restored := s.now; s.now.Sub(restored) < time.Minute; s.step() {
+		if o, _ := s.owner.Owns(content(0)); o.Saved && !bytes.HasSuffix(o.Addresses[0], []byte{2}) {
+			t.Fatal("an offer that has been replaced is called saved")
+		}
+	}
+}
+
+func TestAMonthOldBackupSignsNothingBeforeItHasHeardOfLaterWords(t *testing.T) {
+	const keys = 300
+	s := newStage(t)
+	s.owner.restartOn(s.monthOldBackup(keys))
+	restored := s.now
+	for range 600 {
+		s.run(100 * time.Millisecond)
+		for _, in := range append(archive(keys, Intent{}), s.owner.pointerAt(0)) {
+			o, _ := s.owner.publisher.Glance(in.Key)
+			if a := o.Record.Addresses()[0]; o.Record.Issued().After(restored) && a[len(a)-1] != 2 {
+				t.Fatal("it has signed the backup's word anew")
+			}
+		}
+	}
+	if status := s.owner.Status(s.now); status.Unsaved > 0 {
+		t.Errorf("%d keys are not saved", status.Unsaved)
+	}
+	s.settles(0, 2)
+}
+
+func TestARestoredLibraryKeepsWhatProgramsHaveAnnouncedSince(t *testing.T) {
+	t.Parallel()
+	const keys = 600
+	// On an empty disk the user gives the list again.
+	for _, emptyDisk := range []bool{false, true} {
+		w := newWorld(t, 9)
+		owner, library := w.nodes[1], archive(keys, offerAt(0, elsewhere, 1))
+		owner.handOver(library...)
+		owner.workDownTo(0)
+		backup := owner.backup()
+		for _, in := range library {
+			owner.lease(in.Key, record.Tracker, leaseAt(2, time.Hour))
+		}
+		w.run(7 * time.Minute)
+		if emptyDisk {
+			clear(backup)
+		}
+		owner.restartOn(backup)
+		if emptyDisk {
+			owner.handOver(library...)
+		}
+		w.run(4 * time.Minute)
+		for _, in := range library {
+			if got := w.nodes[2].ports(in.Key); !slices.Equal(got, []byte{1, 2}) {
+				t.Fatalf("readers get the ports %v (the disk was empty: %t)", got, emptyDisk)
+			}
+		}
+	}
+}
+
+func TestHoldersRememberAnUpdateForABackupLongAfterItHasExpired(t *testing.T) {
+	s := newStage(t)
+	s.owner.save(offerAt(0, elsewhere, 1))
+	backup := s.owner.backup()
+	s.owner.save(offerAt(0, elsewhere, 2))
+	s.settles(0, 2)
+	s.owner.kill()
+	s.run(time.Hour)
+	s.owner.restartOn(backup)
+	s.settles(time.Minute, 2)
+}
+
+func TestALibrarysLostWithdrawalsAreAllSentAgainWithinMinutes(t *testing.T) {
+	t.Parallel()
+	const keys = 5000
+	w := newWorld(t, 8)
+	members, owner := w.nodes[:8:8], w.addBehindNAT()
+	owner.handOver(archive(keys, renewed(0))...)
+	owner.workDownTo(0)
+	backups := backUp(members)
+	owner.handOver(archive(keys, withdrawal(0))...)
+	owner.workDownTo(0)
+	restore(backups)
+	w.run(3 * time.Minute)
+	for i := 0; i < keys; i += 25 {
+		members[3].expect(content(i))
+	}
+}
+
+func TestKeysThatABackupLacksDoNotKeepItsOwnFromBeingConfirmed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 9)
+	owner, library := w.nodes[1], archive(8000, renewed(0))
+	owner.handOver(library[:6000]...)
+	owner.workDownTo(0)
+	w.run(time.Second)
+	backup := owner.backup()
+	owner.handOver(library[6000:]...)
+	owner.workDownTo(0)
+	owner.restartOn(backup)
+	w.run(time.Minute)
+	if s := owner.Status(w.now); s.Unsaved > 0 {
+		t.Errorf("%d keys are not shown as saved", s.Unsaved)
+	}
+}

@@ -1,0 +1,37 @@
+package ledger
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
+)
+
+func TestALeaseThatDoesNotFitCallsForNoRenewal(t *testing.T) {
+	var row Row
+	long := func(b byte) []byte { return bytes.Repeat([]byte{b}, 250) }
+	say := func(writer record.Writer, lifetime time.Duration, addresses ...[]byte) {
+		offer := Offer{Addresses: addresses, Lifetime: lifetime, Until: upgrade.Now.Add(lifetime).UnixMilli()}
+		row.Say(writer, []Offer{offer}, Date{Time: upgrade.Now, Agreed: true})
+	}
+	say(record.User, time.Hour, long(1), long(2), long(3))
+	say(record.Router, 24*time.Hour, long(5))
+	d := row.Draft(upgrade, then)
+	d.Key.Kind = record.Provider
+	version, err := d.Sign(network.ID{}, keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	row.Sign(version, upgrade)
+	row.Reach(version, Saved, upgrade)
+	if task, _ := row.Due(upgrade, 0); task != Nothing {
+		t.Errorf("a version that has just been saved has task %d", task)
+	}
+	later := upgrade
+	later.Now = version.Expires()
+	if task, _ := row.Due(later, 0); task != Replace {
+		t.Errorf("once the lease fits, the row has task %d", task)
+	}
+}
