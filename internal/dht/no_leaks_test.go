@@ -146,6 +146,25 @@ func TestAWithdrawalThatIsDoneBeforeTheNodeKnowsItsNewAddressHoldsThatBackToo(t 
 	}
 }
 
+func TestTheUsersOffersShowTheHomeOnlyOnceTheLeasesAreWithdrawn(t *testing.T) {
+	s := newStage(t)
+	bound, exit, home := leaseAt(1, time.Hour), s.owner.contact.Addr, netip.MustParseAddrPort("10.9.9.8:7500")
+	bound.Source = "vpn"
+	s.owner.permit("vpn", exit.Addr())
+	s.owner.lease(content(0), record.Router, bound)
+	s.owner.await(s.owner.Publish(s.owner.clock(), offerAt(1, netip.IPv4Unspecified(), 2)))
+
+	s.owner.contact.Addr = home
+	s.run(2 * time.Minute)
+	if s.owner.PublicAddresses()[0].IP != home.Addr() {
+		t.Fatal("the node does not know its new address")
+	}
+	s.reader.expectOffer(offerAt(1, exit.Addr(), 2))
+	s.owner.permit("vpn")
+	s.settles(time.Minute)
+	s.reader.expectOffer(offerAt(1, home.Addr(), 2))
+}
+
 // The node can learn its new address up to a second before its gateway has noticed the drop.
 func TestAVPNThatDropsDuringAPublishDoesNotShowTheHome(t *testing.T) {
 	for name, deaf := range map[string]time.Duration{"which goes on": time.Second / 2, "which has failed": 2 * time.Minute} {

@@ -101,8 +101,10 @@ type Publisher struct {
 	renewing int
 	// lastExposed is when readers were last found to be getting a lease that is not permitted. See PublicIPs.
 	lastExposed time.Time
-	auditor     auditor
-	permits     permits
+	// heldBack says that a row has been considered without a new IP, and must be again once that may be told.
+	heldBack bool
+	auditor  auditor
+	permits  permits
 
 	surveys   []survey
 	growth    growth

@@ -76,12 +76,13 @@ func withAll(sources, more []string) []string {
 	return sources
 }
 
-// settingFor is setting for one entry.
+// settingFor is setting for one entry. Whatever the peer signs has only the IPs that it may tell of.
 func (p *Publisher) settingFor(e *entry) ledger.Setting {
 	s := p.setting()
-	if e.key.Kind == record.Address {
-		s.IPs = p.PublicIPs()
-	} else if p.misleads(s.IPs) {
+	own := s.IPs
+	s.IPs = p.PublicIPs()
+	p.heldBack = p.heldBack || s.IPs != own
+	if e.key.Kind != record.Address && p.misleads(own) {
 		// When a VPN has come up, the address record still has the home's IP. A lease that is not yet shown waits for it.
 		permit := s.Permit
 		s.Permit = func(source string) ledger.Permit {
@@ -137,6 +138,10 @@ func (p *Publisher) sayWhere() {
 
 // reviewWhere publishes an address that has been withheld, once it no longer is.
 func (p *Publisher) reviewWhere() {
+	if p.heldBack && p.PublicIPs() == p.setting().IPs {
+		p.heldBack = false
+		defer p.Resume()
+	}
 	e, ok := p.find(record.AddressOf(p.env.Self.Key))
 	if !ok || p.shelf.leased.Len()+len(p.permits) == 0 || len(p.Addresses()) == 0 {
 		return
