@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -19,9 +18,6 @@ const (
 	probes, shutAfter = 8, 24
 	// A shut peer spreads a round's probes out so that one goes at least this often, and soon notices a port that has been forwarded.
 	shutProbeGap = maxProbeGap / probes
-	// A peer that is open without proof probes this often. It steps down once so many strangers' knocks
-	// have failed, and then takes no acquaintance's knock until none has failed for doubtLasts.
-	unprovenGap, maxMissed, doubtLasts = time.Minute, 4, 30 * time.Minute
 )
 
 // A dialBack is the state of testing whether strangers get through, in one IP version.
@@ -40,6 +36,8 @@ type dialBack struct {
 	// missed counts the strangers who have failed to since then, the last of them at missedAt.
 	missed   int
 	missedAt time.Time
+	// barred counts the acquaintances who have agreed to knock since the knock of one last came.
+	barred int
 	// expected are the knocks of the latest round.
 	expected []knock
 	// failed counts the probes that were answered since a knock last came.
@@ -83,8 +81,11 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 		case i < 0:
 		case stranger:
 			m.enter(f)
-		case !f.expected[i].stranger && !m.acquaintances.Has(q.Addr) && !m.inDoubt(f):
-			m.setOpen(f, true)
+		case !f.expected[i].stranger && !m.acquaintances.Has(q.Addr):
+			f.barred = 0
+			if !m.inDoubt(f) {
+				m.setOpen(f, true)
+			}
 		}
 		return
 	}
@@ -110,45 +111,6 @@ func (m *Monitor) enter(f *family) {
 		}
 	}
 	m.setOpen(f, true)
-}
-
-// Listed takes a member who is new to our list. It has announced itself to those around it, so if we are one of them
-// and it is a stranger to us still, it did not get in. We are about to send to it, after which it could tell us nothing.
-func (m *Monitor) Listed(e membership.Entry) {
-	if e.Position == m.env.Self.Position || m.env.Self.Position.To(e.Position) > m.members.Radius(membership.HomeSize) {
-		return
-	}
-	for v, addr := range e.Addrs() {
-		// It used IPv4 if both of us have that.
-		if f := &m.families[v]; f.open && addr.IsValid() {
-			if m.env.Since(f.opened) > unprovenGap && !m.acquaintances.Has(m.door(addr)) {
-				m.miss(f, maxMissed)
-			}
-			return
-		}
-	}
-}
-
-// unproven reports whether f may be behind a NAT that admits only the hosts that we have sent to.
-func (m *Monitor) unproven(f *family) bool {
-	return !f.proven && f.public != m.local.public[f.ip] && m.env.Since(f.entered) > Memory
-}
-
-func (m *Monitor) inDoubt(f *family) bool {
-	return f.missed >= maxMissed && m.env.Since(f.missedAt) < doubtLasts
-}
-
-// miss takes strangers who have failed to get in. Liars can invent those, so they count only against a verdict that has no proof.
-func (m *Monitor) miss(f *family, strangers int) {
-	if !m.unproven(f) {
-		return
-	}
-	if m.env.Since(f.missedAt) >= doubtLasts {
-		f.missed = 0
-	}
-	if f.missed, f.missedAt = f.missed+strangers, m.env.Now(); m.inDoubt(f) {
-		m.setOpen(f, false)
-	}
 }
 
 func (m *Monitor) setOpen(f *family, open bool) {
@@ -191,11 +153,16 @@ func (m *Monitor) probe(f *family) {
 		}
 		k := knock{m.env.Rand.Uint64(), stranger}
 		f.expected = append(f.expected, k)
-		probe := &wire.Probe{Via: via, Nonce: k.nonce, Visitor: !stranger && m.unproven(f)}
+		// A doubt rests on acquaintances getting in too, so some probes go on testing that.
+		byClient := m.unproven(f) && (!m.inDoubt(f) || m.env.Rand.IntN(2) == 0)
+		probe := &wire.Probe{Via: via, Nonce: k.nonce, Visitor: !stranger && byClient}
 		m.ep.Call(m.ep.TableJob(), helper, probe, wait, func(reply *wire.Packet) {
 			// A helper who disagrees about the time has not tried.
 			if refusal, refused := rpc.BodyOf[*wire.Refusal](reply); reply != nil && !(refused && refusal.Reason == wire.BadClock) {
 				answered++
+			}
+			if _, knocks := rpc.BodyOf[*wire.Pong](reply); knocks && !stranger {
+				f.barred++
 			}
 			// If that client's knock comes, we have our proof, and this counts for nothing.
 			if probed, ok := rpc.BodyOf[*wire.Probed](reply); ok && probe.Visitor && !m.acquaintances.Has(m.door(probed.Knocker)) {
@@ -206,6 +173,9 @@ func (m *Monitor) probe(f *family) {
 	m.env.After(wait, func() {
 		if missed > 0 {
 			m.miss(f, missed)
+		}
+		if !f.open && f.barred >= probes {
+			f.missed = 0 // The port is shut to all, so the strangers' failures say nothing of a filter by host.
 		}
 		// A probe that was not answered says nothing about strangers. While most members are silent or have lapsed, all
 		// who do answer may be Sybils, who would like nothing better than to shut the last honest holder.

@@ -92,6 +92,8 @@ type family struct {
 	inquiries *inquiries
 	// answered is when a reply last came in this version, and visited when a request did.
 	answered, visited time.Time
+	// reconnected is when a reply last came after two polls' time without any.
+	reconnected time.Time
 	// unanswered counts the polls since then that had no reply, while the other version had.
 	unanswered int
 	// worksElsewhere is when a member who does not answer us in this version last said that it works for others.
@@ -257,6 +259,9 @@ func (m *Monitor) Replied(from wire.Contact, reply *wire.Packet) {
 		return
 	}
 	f := &m.families[v]
+	if !f.answered.IsZero() && m.env.Since(f.answered) > 2*pollGap {
+		f.reconnected = m.env.Now()
+	}
 	if f.answered, f.unanswered = m.env.Now(), 0; m.env.Rules.Allows(reply.To) && wire.IPOf(reply.To) == v && f.abandoned(m.env.Now(), reply.To) {
 		m.vote(f, reply.To)
 	}
