@@ -40,8 +40,8 @@ type agreement struct {
 	versions []agreedVersion
 	// whole says that the key has no other versions. If it has, each page draws some of its owners by lot.
 	whole bool
-	// holders are drawn at random from those whose answer would have passed a spot check. There are none if
-	// few would have, as with a key that has many more owners than the reader has come across.
+	// holders are drawn at random from those whose answer would have passed a spot check. There are none unless
+	// most would have, as with a key that has many more owners than the reader has come across.
 	holders []wire.Contact
 }
 
@@ -90,7 +90,8 @@ func (g *Reading) noteAgreement(whole bool) {
 	passing := slices.DeleteFunc(slices.Clone(g.tally.witnesses), func(w *witness) bool {
 		return !w.dependable() || !a.allows(w.claims, w.whole, w.more)
 	})
-	if drawsTheKnown && len(passing) >= enoughVoters {
+	// A minority can word its answers so that it alone passes, and would then be given every spot check.
+	if drawsTheKnown && 2*len(passing) > len(g.home.Members()) {
 		for _, w := range env.Draw(g.env.Rand, passing, spotChecks) {
 			a.holders = append(a.holders, w.Contact)
 		}
