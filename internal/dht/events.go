@@ -272,7 +272,7 @@ func (p *Peer) takePlace() {
 	p.witness.SetWays(p.nat.Ways())
 	p.roll.joiner.Trim(p.Role() < CatchingUp)
 	p.witness.Pulse(told, listedAt)
-	if !p.roll.Knows(p.env.Self.Position) {
+	if !p.roll.Knows(p.env.Self.Position) || p.roll.book.Outside() {
 		p.repairer.FallBehind() // Those whom it has caught up with may have been an island.
 		return
 	}

@@ -45,7 +45,9 @@ type Book struct {
 	named []identity.Key
 	// settled says that the peer has been introduced, in this life or an earlier one.
 	settled bool
-	// returned says that it was in an earlier one.
+	// accounted says that each given peer has answered, or has been listed.
+	accounted bool
+	// returned says that it was introduced in an earlier life.
 	returned bool
 	// expected is the size of the network by the peer's link, or 0. waitedBefore is for how long earlier lives were not introduced.
 	expected     float64

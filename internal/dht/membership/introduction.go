@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // This file decides whether a newcomer has reason to think that what it sees is the network. If most of the peers that it was
@@ -33,7 +34,8 @@ type Introduction struct {
 	Left time.Duration
 	// Expected is how many members its link speaks of, or 0 if it does not say.
 	Expected int
-	// Blind says that it lists so few of those that it trusts no lookup. Otherwise it only calls nothing saved.
+	// Blind says that it trusts no lookup: it lists too few of those, or has no count and misses
+	// a bootstrap peer. Otherwise it only calls nothing saved.
 	Blind bool
 }
 
@@ -50,7 +52,10 @@ func (b *Book) Expect(size int, counted time.Time, inviter identity.Key) {
 
 // Introduced reports whether the peer may call a record saved, if the lookup that offered it was settled.
 func (b *Book) Introduced() bool {
-	return b.settle() || b.halfAnswered() || b.listsMost()
+	if b.settle() {
+		return true
+	}
+	return !b.missesGiven() && (b.halfAnswered() || b.listsMost())
 }
 
 // listsMost reports whether the list has about as many members as the link speaks of.
@@ -96,8 +101,12 @@ func DoubtWithoutLists(size float64) Doubt {
 // Doubt returns a newcomer's. It lasts until the list is long enough and of age, since a young one may have only
 // Sybils in some parts.
 func (b *Book) Doubt() Doubt {
-	if b.expected < leastExpected || b.settle() {
+	if b.settle() {
 		return Doubt{}
+	}
+	if b.expected < leastExpected {
+		blind := b.missesGiven()
+		return Doubt{Short: blind, Unproven: blind}
 	}
 	if b.ofAge() && b.shrunk() {
 		return Doubt{}
@@ -106,6 +115,10 @@ func (b *Book) Doubt() Doubt {
 	short, overdue := unproven || !b.lists(rpc.Plenty), b.ofAge() || b.waited() > youngFor
 	return Doubt{Size: b.expected, Short: short, Stuck: short && overdue, Unproven: unproven}
 }
+
+// Outside reports whether the peer has never been introduced, and may be seeing only Sybils. It must then not be listed,
+// or such newcomers would count each other towards the size in their links, and take themselves for the network.
+func (b *Book) Outside() bool { return len(b.links) == 0 && b.Doubt().Short }
 
 // unproven reports whether all that the peer has seen of a large network could be Sybils who are islandShare of it.
 func (b *Book) unproven() bool {
@@ -159,9 +172,39 @@ func (b *Book) Introduction() Introduction {
 func (b *Book) settle() bool {
 	if !b.settled {
 		patient := len(b.answered) > 0 && b.halfAnswered() || b.waited() > introductionTime
-		b.settled = b.vouchedFor() || b.expected < leastExpected && patient || b.expected > 0 && b.ofAge() && (b.lists(plausibleShare) || patient && b.shrunk())
+		uncounted := b.expected < leastExpected && patient && !b.missesGiven()
+		counted := b.expected > 0 && b.ofAge() && (b.lists(plausibleShare) || (patient && b.shrunk()))
+		b.settled = b.vouchedFor() || uncounted || counted
 	}
 	return b.settled
+}
+
+// missesGiven reports whether a peer without a count to go by has a given peer that it can find no trace of. That one
+// may have been the only honest one. One that is silent and listed will do: liars do not know whom a newcomer was given,
+// and cannot list the honest members without leading it to them. Founders may have left long ago, and prove nothing.
+func (b *Book) missesGiven() bool {
+	if b.expected >= leastExpected || b.heardVoucher() || b.accounted {
+		return false
+	}
+	if b.expected > 0 && b.lists(rpc.Plenty) {
+		return false
+	}
+	missing := slices.DeleteFunc(b.givenKeys(), func(key identity.Key) bool {
+		return b.hasAnswered(key) || slices.Contains(b.founders, key) ||
+			slices.ContainsFunc(b.old, func(c wire.Contact) bool { return c.Key == key })
+	})
+	for _, r := range []*Roster{&b.members.Zone.Roster, &b.members.Column.Roster, &b.members.Lapsed} {
+		for e := range r.In(keyspace.All) {
+			if len(missing) == 0 {
+				break
+			}
+			if i := slices.Index(missing, e.ID().Key); i >= 0 {
+				missing = slices.Delete(missing, i, i+1)
+			}
+		}
+	}
+	b.accounted = len(missing) == 0 && len(b.answered) > 0
+	return len(missing) > 0
 }
 
 // vouchedFor reports whether a founder has answered, or the link's maker has and the list is of age. The link was taken on that member's word,
@@ -181,14 +224,16 @@ func (b *Book) halfAnswered() bool {
 }
 
 // givenPeers counts the given peers, of whom some may have several addresses.
-func (b *Book) givenPeers() int {
+func (b *Book) givenPeers() int { return len(b.givenKeys()) }
+
+func (b *Book) givenKeys() []identity.Key {
 	keys := append(make([]identity.Key, 0, 8), b.named...)
 	for _, c := range b.given {
 		if !slices.Contains(keys, c.Key) {
 			keys = append(keys, c.Key)
 		}
 	}
-	return len(keys)
+	return keys
 }
 
 // lists reports whether the zone's list has a share of the members that are expected there. IDs that are packed together count for little.

@@ -1,0 +1,85 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/publish"
+	"github.com/lanternway/lanternway/internal/knownbug"
+)
+
+// expectDoubt fails the test unless n says that it cannot tell whether it is in the network.
+func (n *node) expectDoubt() {
+	n.w.Helper()
+	if r := n.find(content(0)); !errors.Is(r.Err, ErrTimedOut) || !errors.Is(r.Err, publish.ErrUnintroduced) {
+		n.w.Errorf("a lookup of a saved key gave %v", r.Err)
+	}
+	if r := n.await(n.Publish(n.clock(), provide(1))); !errors.Is(r.Err, publish.ErrUnintroduced) {
+		n.w.Errorf("a publish gave %v", r.Err)
+	}
+	if s := n.Status(n.w.now); !s.Introduction.Blind || s.Role == Serving {
+		n.w.Errorf("it is %v, and its status says %+v", s.Role, s.Introduction)
+	}
+}
+
+func TestANewcomerWithoutACountWaitsForItsOneHonestBootstrapPeer(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	island := w.nodes[len(mainland):]
+	n := w.invite(0, slices.Concat(mainland[2:3], island[:3]))()
+	for _, wait := range []time.Duration{10 * time.Second, 3 * time.Hour} {
+		w.run(wait)
+		n.expectDoubt()
+	}
+	mainland[2].startWith(mainland[9].contact)
+	w.run(2 * time.Minute)
+	n.expect(content(0), mainland[9].publisher.Latest(content(0)))
+	n.save(provide(1))
+	n.awaitServing()
+}
+
+func TestANewcomerWithoutACountWorksThoughAListedBootstrapPeerIsBlockedFromIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	saved := w.nodes[9].save(renewed(0))
+	start := w.invite(0, w.nodes[1:4])
+	w.cut(func(a, b *node) bool { return a == w.nodes[30] && b == w.nodes[2] })
+	n := start()
+	n.expect(content(0), saved)
+	n.save(provide(1))
+	n.awaitServing()
+}
+
+func TestNewcomersDoNotCountEachOtherTowardsTheirLinksSize(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	given := slices.Concat(mainland[2:4], w.nodes[len(mainland):][:6])
+	var newcomers []*node
+	for range 22 {
+		newcomers = append(newcomers, w.invite(40, given)())
+	}
+	w.run(5 * time.Minute)
+	newcomers[0].expectDoubt()
+
+	mainland[2].startWith(mainland[9].contact)
+	w.run(time.Minute)
+	for _, n := range newcomers {
+		n.expect(content(0), mainland[9].publisher.Latest(content(0)))
+		n.awaitServing()
+	}
+}
+
+// Sybils who go on listing the honest members that have died lose nothing by it.
+func TestANewcomerWithoutACountIsNotMisledBySybilsWhoListItsDeadBootstrapPeer(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	island := w.nodes[len(mainland):]
+	island[3].kill()
+	n := w.invite(0, island[:4])()
+	w.run(time.Minute)
+	knownbug.Shows(t, "S2", errors.Is(n.find(content(0)).Err, ErrNotFound), "a saved key was not found")
+}
