@@ -32,7 +32,7 @@ type director struct {
 	// rebinds counts, for any peer of any machine, how often its address has changed.
 	rebinds map[plan.PeerID]int
 	gang    *attack.Gang
-	// sizes has the network's size at each start of a marooned peer of this machine.
+	// sizes has the network's size at each start on this machine that is told it.
 	sizes map[plan.Step]int
 
 	followMu  sync.Mutex
@@ -50,9 +50,9 @@ func (f *fleet) direct() {
 		}
 	}
 	f.sizes = map[plan.Step]int{}
-	for _, s := range f.steps {
-		if s.Do == plan.Start && f.Honest(s.Peer) && f.Marooned(s) {
-			f.sizes[s] = f.MembersBefore(s.At)
+	for start, members := range f.Counts {
+		if members >= severalZones && f.ours(start.Peer) {
+			f.sizes[start] = members
 		}
 	}
 	f.openLibraries()
@@ -163,15 +163,17 @@ func (f *fleet) bootstrap(start plan.Step) (contacts []wire.Contact) {
 	return contacts
 }
 
+// severalZones is a little under the fewest members that any build of the lab's divides into zones.
+const severalZones = 1500
+
 // networkFileFor returns the network file for a Start step. Nodes are not told the network's size, which is the harder
-// way to join. A marooned one is, as a link would tell it, since nothing else could keep it from wrong answers.
+// way to join. Among several zones they all are, as by a link, since they could not list a silent bootstrap peer.
 func (f *fleet) networkFileFor(start plan.Step) string {
-	members, marooned := f.sizes[start]
-	if !marooned {
+	members, told := f.sizes[start]
+	if !told {
 		return f.networkFile()
 	}
 	path := filepath.Join(f.Data, fmt.Sprintf("link-%d.toml", start.Peer))
-	f.log.Info("a node has no honest contact, so it is told the network's size", "peer", start.Peer, "members", members)
 	f.must(files.Network{Rules: f.rules, Members: members}.Write(path))
 	return path
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -189,20 +190,24 @@ func (w *world) give(o order) {
 	s.queue.push(event{at: o.At, tie: 1<<63 + w.issued, peer: o.Peer, kind: ordered})
 }
 
-// linkSize returns how many members a link that was made in the last minute speaks of. That is what the first honest member would
-// put in it, and at least all who serve: the honest and the Sybils alike.
+// linkSize returns how many members a link that was made in the last minute speaks of. That is what the first honest
+// member would put in it, and at least all who serve: the honest and the Sybils alike. While no honest member is awake,
+// the link is one that a sleeper made before, or else the last that was made.
 func (w *world) linkSize() int {
 	if w.linked.size == 0 || w.now-w.linked.at > time.Minute {
-		w.linked.at, w.linked.size = w.now, 0
-		listed := 0
+		serving, byAwake, bySleeper := 0, 0, 0
 		for id := range plan.PeerID(len(w.Peers)) {
-			if n := w.node(id); w.couldBeContact(n) {
-				if w.linked.size++; listed == 0 && n.core != nil {
-					listed = n.core.LinkSize()
+			switch n := w.node(id); {
+			case w.couldBeContact(n):
+				serving++
+				if byAwake == 0 && n.core != nil {
+					byAwake = n.core.LinkSize()
 				}
+			case bySleeper == 0 && n.core != nil && !n.awake():
+				bySleeper = n.core.LinkSize()
 			}
 		}
-		w.linked.size = max(w.linked.size, listed)
+		w.linked.at, w.linked.size = w.now, max(serving, cmp.Or(byAwake, bySleeper, w.linked.size))
 	}
 	return w.linked.size
 }
