@@ -23,7 +23,7 @@ const invitedPeers = 6
 
 // Invite returns n's network for a newcomer, with Peers that have just answered: n itself, if strangers
 // can reach it, and a few members drawn at random. [Network.Link] puts that on one line.
-// A node that has yet to join passes on the peers that it was given.
+// A node that has yet to join, or doubts that it is in the real network, passes on the peers that it was given.
 //
 // host, unless it is empty, is the name or address at which others reach n, with a port if that
 // is not the one that n listens on. The first node of a network may need it, since nobody has seen it yet.
@@ -32,6 +32,7 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	var size int
 	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { size = p.LinkSize() })
 	switch {
+	case status.Introduction.Blind:
 	case status.Role == Joining:
 		// Without a count, a newcomer would take this node and itself for the whole network.
 		if size > 0 && size != network.Members {
@@ -64,13 +65,12 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 func (n *Node) answering(ctx context.Context) []Contact {
 	lookup := n.driver.Lookup(ctx, dht.Query{Key: record.ProvidersOf([]byte(rand.Text())), Explain: true}, nil)
 	var members []invitee
-	for _, i := range mathrand.Perm(len(lookup.Steps)) {
-		if step := lookup.Steps[i]; step.Outcome.Answered() && step.Contact.Key != n.key {
-			m := invitee{key: step.Contact.Key, addr: step.Contact.Addr}
-			n.driver.Inspect(func(p *dht.Peer, _ time.Time) { m.also = p.AlsoAt(step.Contact) })
-			members = append(members, m)
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) {
+		for _, c := range p.Invitees(lookup.Steps) {
+			members = append(members, invitee{key: c.Key, addr: c.Addr, also: p.AlsoAt(c)})
 		}
-	}
+	})
+	mathrand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	if len(members) == 0 {
 		return slices.DeleteFunc(slices.Clone(n.network.Peers), func(c Contact) bool { return c.Key == n.key })
 	}
@@ -125,12 +125,15 @@ func (n *Node) ownContacts(status Status, host string, alone bool) (own []Contac
 		return []Contact{c}, err
 	case status.Role == Serving || status.Role == CatchingUp:
 		addrs = status.Addresses
-	case alone:
-		addrs = append([]netip.AddrPort{status.Mapping.External}, n.local()...)
+	}
+	// The address that it remembers may be that of another machine, from which its folder was moved.
+	if alone {
+		addrs = slices.Concat(addrs, []netip.AddrPort{status.Mapping.External}, n.local())
 	}
 	for _, addr := range addrs {
-		if n.network.file().Allows(addr) && addr.Addr().IsLoopback() == n.addr.Addr().IsLoopback() && len(own) < invitedPeers {
-			own = append(own, contactAt(n.key, addr))
+		usable := n.network.file().Allows(addr) && addr.Addr().IsLoopback() == n.addr.Addr().IsLoopback()
+		if c := contactAt(n.key, addr); usable && len(own) < invitedPeers && !slices.Contains(own, c) {
+			own = append(own, c)
 		}
 	}
 	return own, nil

@@ -2,6 +2,7 @@ package lanternway
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 )
 
@@ -17,6 +18,19 @@ func TestAnInvitationHasPeersInBothIPVersions(t *testing.T) {
 		}
 		if peers := choosePeers(members); len(peers) != want {
 			t.Errorf("with IPv6 from member %d on it names %v", withIPv6, peers)
+		}
+	}
+}
+
+func TestANodeThatNobodyAnswersInvitesToItsMachineToo(t *testing.T) {
+	t.Parallel()
+	n := testnet(t, 8).Nodes[0]
+	moved := Status{Role: Serving, Addresses: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.77:7500")}}
+	for _, alone := range []bool{false, true} {
+		own, err := n.ownContacts(moved, "", alone)
+		check(t, err)
+		if slices.Contains(own, contactAt(n.key, n.addr)) != alone {
+			t.Errorf("alone: %t. It names %v, and is at %v", alone, own, n.addr)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -95,6 +96,15 @@ func (p *Peer) Role() Role {
 	return Serving
 }
 
+// shownRole is Role as users know it. A peer that the network refuses for its clock is no part of it, whomever it
+// lists.
+func (p *Peer) shownRole() Role {
+	if p.ep.Shunned() {
+		return Joining
+	}
+	return p.Role()
+}
+
 // Counters returns the peer's counters. Unlike Status it is cheap.
 func (p *Peer) Counters() Counters {
 	return Counters{p.ep.Counters, p.env.Checks.Puzzles, p.env.Checks.Signatures}
@@ -115,7 +125,8 @@ func (p *Peer) Queued() int { return p.publisher.Totals().Queued }
 func (p *Peer) Status(now time.Time) Status {
 	totals := p.publisher.Totals()
 	s := Status{
-		Role: p.Role(), NetworkSize: p.table.AnsweringSize(), Addresses: p.nat.Addresses(), Open: p.nat.Open(), ClockAhead: p.nat.ClockAhead(),
+		Role: p.shownRole(), NetworkSize: p.table.AnsweringSize(),
+		Addresses: p.nat.Addresses(), Open: p.nat.Open(), ClockAhead: p.nat.ClockAhead(),
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Lapsed: totals.Lapsed, Attacked: totals.Attacked, Queued: totals.Queued,
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(), KnowsOthers: p.roll.book.KnowsOthers(),
@@ -142,6 +153,20 @@ func (p *Peer) LinkSize() int {
 
 // Contacts yields the members that the peer lists and would ask.
 func (p *Peer) Contacts() iter.Seq[wire.Contact] { return p.table.Contacts() }
+
+// Invitees returns the other members who have answered a lookup, if the peer lists them at those addresses. Any liar
+// can have a lookup ask its accomplices, members or not.
+func (p *Peer) Invitees(steps []lookup.Step) (members []wire.Contact) {
+	for _, step := range steps {
+		c := step.Contact
+		e, listed := p.roll.Get(c.Position)
+		announced := listed && e.ID() == c.ID && e.Addrs()[wire.IPOf(c.Addr)] == c.Addr
+		if announced && step.Outcome.Answered() && c.Key != p.env.Self.Key {
+			members = append(members, c)
+		}
+	}
+	return members
+}
 
 // AlsoAt returns the address that c has announced in its other IP version, if the peer lists one.
 func (p *Peer) AlsoAt(c wire.Contact) (addr netip.AddrPort) {

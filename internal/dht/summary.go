@@ -20,7 +20,7 @@ type Summary struct {
 func (p *Peer) Summary() Summary {
 	totals := p.publisher.Totals()
 	return Summary{
-		Role: p.Role(), Addresses: p.nat.Addresses(), Open: p.nat.Open(), Overload: p.ep.Overload(),
+		Role: p.shownRole(), Addresses: p.nat.Addresses(), Open: p.nat.Open(), Overload: p.ep.Overload(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Queued: totals.Queued,
 	}
 }

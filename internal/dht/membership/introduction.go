@@ -116,8 +116,9 @@ func (b *Book) Doubt() Doubt {
 	return Doubt{Size: b.expected, Short: short, Stuck: short && overdue, Unproven: unproven}
 }
 
-// Outside reports whether the peer has never been introduced, and may be seeing only Sybils. It must then not be listed,
-// or such newcomers would count each other towards the size in their links, and take themselves for the network.
+// Outside reports whether the peer has never been introduced, and may be seeing only Sybils. It must then not be
+// listed, or such newcomers would count each other towards the size in their links, and take themselves for the
+// network.
 func (b *Book) Outside() bool { return len(b.links) == 0 && b.Doubt().Short }
 
 // unproven reports whether all that the peer has seen of a large network could be Sybils who are islandShare of it.
@@ -180,8 +181,9 @@ func (b *Book) settle() bool {
 }
 
 // missesGiven reports whether a peer without a count to go by has a given peer that it can find no trace of. That one
-// may have been the only honest one. One that is silent and listed will do: liars do not know whom a newcomer was given,
-// and cannot list the honest members without leading it to them. Founders may have left long ago, and prove nothing.
+// may have been the only honest one. One that is silent and listed will do: liars do not know whom a newcomer was
+// given, and cannot list the honest members without leading it to them. Founders may have left long ago, and prove
+// nothing.
 func (b *Book) missesGiven() bool {
 	if b.expected >= leastExpected || b.heardVoucher() || b.accounted {
 		return false

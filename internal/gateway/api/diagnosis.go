@@ -145,11 +145,16 @@ func unintroduced(p patient) *Finding {
 		"Most of the peers in this node's link do not answer, and the rest might be hiding the network from it. So it calls nothing saved yet.",
 		fmt.Sprintf("Ask a member for a new link, and start the node with it. Otherwise it will accept what it sees after running for %d more minutes.", int(in.Left.Minutes())+1),
 	}
-	if in.Blind {
+	if in.Blind && in.Expected == 0 {
+		f.Level, f.Detail = levelProblem, "One of this node's bootstrap peers does not answer, and the others do not list it. "+
+			"They might be hiding the network from it, so its lookups time out, and it calls nothing saved."
+		f.Fix = "Ask a member whose node works for a link, and start the node with it. " +
+			"If you trust the bootstrap peers that answer, you can instead start it with only those."
+	} else if in.Blind {
 		f.Level, f.Detail = levelProblem, fmt.Sprintf("This node's link speaks of %d members, and it has found %d. Either most have left, or those few are hiding the rest from it. "+
 			"So its lookups time out, and it calls nothing saved.", in.Expected, p.members())
 		f.Fix = "Ask a member whose node works for a new link, and start the node with it. If it has worked with an earlier link, that will do too. " +
-			"If you know that so few are left, remove the line \"members\" from network.toml in the data folder, and start it without a link. " +
+			"If you know that so few are left, remove the line \"members\" and the peers that have left from network.toml in the data folder, and start it without a link. " +
 			"The Debian service takes its link from /etc/lanternway/network.toml, so put the new link or the edited file there."
 	}
 	return f

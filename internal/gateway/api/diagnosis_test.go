@@ -71,6 +71,7 @@ func TestDiagnosis(t *testing.T) {
 		{"no-peers", "Nobody else", func(p *patient) { p.Unheard, p.BootstrapPeers, p.Contacts, p.NetworkSize = time.Minute, 0, 0, 1 }},
 		{"no-peers", "stopped answering", func(p *patient) { p.Unheard, p.BootstrapPeers, p.KnowsOthers = time.Minute, 0, true }},
 		{"serving unintroduced", "calls nothing saved yet", func(p *patient) { p.Introduction.Left = time.Hour }},
+		{"serving unintroduced", "do not list it", func(p *patient) { p.Introduction.Blind = true }},
 		{"serving unintroduced", "speaks of 90000", func(p *patient) {
 			p.Introduction = lanternway.Introduction{Expected: 90000, Blind: true}
 		}},
