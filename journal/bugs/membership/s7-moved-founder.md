@@ -1,0 +1,13 @@
+# S7: a moved founder invited to its old address, and its second machine can do nothing (partly fixed)
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** After the only reachable node's folder was moved, its links had the old server's address. A second machine on a founder's LAN, behind a router without a hairpin, joins and then times out.
+
+**Cause.** The address on disk was preferred to the machine's own, though nobody had confirmed it. The second machine uses the founder's LAN address only to join and gossip, and takes no reply from it as a sign that its line works.
+
+**Fix.** A node that nobody answers puts its machine's addresses in the link as well. No fix for the second machine has been tried.
+
+**Cost.** Such a link can be one address longer.
+
+**Tests.** `TestANodeThatNobodyAnswersInvitesToItsMachineToo`, and the script `running/moved-founder-invites-to-old-address`. `TestAFoundersSecondMachineWorksWithoutAHairpin` is expected to fail.
