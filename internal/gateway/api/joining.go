@@ -45,7 +45,8 @@ func objections(p patient) *Finding {
 	if o.Older > said {
 		said, f = o.Older, &Finding{
 			"other-version", levelProblem, "This release is too new for the network", "on an earlier version of the protocol",
-			"Ask your community to upgrade, or install the release that it runs.",
+			"Ask your community to upgrade. To go back to its release meanwhile, you need your backup from before the upgrade: " +
+				"an earlier release cannot read this data folder. Do not delete the folder, even if that release says to.",
 		}
 	}
 	if o.Newer > said {

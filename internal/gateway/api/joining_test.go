@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternway/lanternway"
@@ -62,4 +63,12 @@ func TestHealthNeedsNoToken(t *testing.T) {
 	s.Open(Routes(node))
 	expect("/healthz", "unhealthy")
 	expect("/v1/invitation", "token")
+}
+
+func TestAnEarlyUpgraderIsToldToKeepItsFolder(t *testing.T) {
+	var p patient
+	p.Objections = lanternway.Objections{Asked: 3, Older: 3}
+	if fix := objections(p).Fix; !strings.Contains(fix, "backup") || !strings.Contains(fix, "Do not delete") {
+		t.Errorf("the advice is %q", fix)
+	}
 }
