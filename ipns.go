@@ -4,15 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/ipns"
 	"github.com/lanternway/lanternway/internal/record"
 )
-
-// laterPagesTime is for how long FindIPNS reads on, if a name's records do not fit on one page.
-const laterPagesTime = time.Second
 
 // ErrSuperseded means that the node has seen an IPNS record of the same name with a higher sequence number.
 var ErrSuperseded = errors.New("the name has a newer record")
@@ -20,29 +20,15 @@ var ErrSuperseded = errors.New("the name has a newer record")
 // FindIPNS returns the newest IPNS record of the name that is made of the given Ed25519 key. The record is signed by
 // that key and has not expired. Its sequence number is no lower than any that n has seen, across restarts too.
 func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
-	// Any member may repeat an old version. The node to which the name was given came before them all, and is therefore
-	// on the first page, unless the name has moved to another node since.
-	answer, err := n.find(ctx, record.NameOf(name), Query{})
+	copies, err := n.copiesOf(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	if answer.Next != "" {
-		ctx, cancel := context.WithTimeout(ctx, laterPagesTime)
-		defer cancel()
-		rest, _ := n.find(ctx, record.NameOf(name), Query{Cursor: answer.Next, Limit: MaxLimit})
-		answer.Records = append(answer.Records, rest.Records...)
-	}
-
 	var newest ipns.Record
 	var encoded []byte
-	read := map[string]bool{}
-	for _, r := range answer.Records {
-		if read[r.Value] {
-			continue
-		}
-		read[r.Value] = true
-		if version, err := n.readIPNS(name, r.Value); err == nil && version.Compare(newest) > 0 {
-			newest, encoded = version, []byte(r.Value)
+	for _, value := range slices.Sorted(maps.Keys(copies)) {
+		if version, err := n.readIPNS(name, value); err == nil && version.Compare(newest) > 0 {
+			newest, encoded = version, []byte(value)
 		}
 	}
 	if encoded == nil {
@@ -55,6 +41,35 @@ func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
 		return nil, err
 	}
 	return encoded, nil
+}
+
+// copiesOf returns all the different IPNS records that owners carry under a name. Any member may repeat an old version,
+// and the newest may be on the last page, so a part of them is no answer.
+func (n *Node) copiesOf(ctx context.Context, name identity.Key) (map[string]bool, error) {
+	// The core ends the first page by this deadline itself, and can say why.
+	later, cancel := context.WithTimeout(ctx, dht.LookupTime)
+	defer cancel()
+	copies, q := map[string]bool{}, Query{Limit: MaxLimit}
+	for within := ctx; ; within = later {
+		answer, err := n.find(within, record.NameOf(name), q)
+		if err != nil && within.Err() != nil && ctx.Err() == nil {
+			err = fmt.Errorf("%w: the name has more copies than could be read", ErrTimedOut)
+		}
+		// The holders who answer have shown all that they have. One survivor must be enough, as for any other record.
+		if errors.Is(err, dht.ErrUnsure) && len(copies) > 0 {
+			return copies, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range answer.Records {
+			copies[r.Value] = true
+		}
+		if answer.Next == "" {
+			return copies, nil
+		}
+		q.Cursor = answer.Next
+	}
 }
 
 // AcceptIPNS checks an IPNS record that has come by another way than [Node.FindIPNS], which from then on returns none

@@ -70,7 +70,7 @@ func (c *consignment) add(a *attempt, home []wire.Prefix) bool {
 func (c *consignment) start() {
 	var commitments []uint64
 	for _, a := range c.attempts {
-		if a.kind() == first && a.record.Key().Kind == record.Provider {
+		if a.kind() == first && !a.record.Key().HasOneOwner() {
 			commitments = append(commitments, wire.CommitmentTo(a.record))
 		}
 	}
