@@ -97,15 +97,18 @@ func (g *Guide) SetGiven(contacts []wire.Contact) {
 
 func (e *entrance) is(c wire.Contact) bool { return e.Key == c.Key && e.Addr == c.Addr }
 
-// Route returns a few entrances, at random. Vouchers come first, and those who have been silent last.
+// Route returns a few entrances, at random. Vouchers come first, and those who have been silent last. The link's own
+// peers have half of the places, since an attacker can surround a key and so become all who are remembered.
 func (g *Guide) Route(keyspace.Point) routing.Route {
-	var vouchers, others, silent []wire.Contact
+	var vouchers, given, others, silent []wire.Contact
 	for _, e := range g.shuffled() {
 		switch {
 		case e.tries > 0 && g.env.Since(e.asked) > rpc.ReplyWait:
 			silent = append(silent, e.Contact)
 		case len(vouchers) < maxVouchers && slices.Contains(g.link.Vouchers, e.Key):
 			vouchers = append(vouchers, e.Contact)
+		case e.given && len(given) < firstEntrances/2:
+			given = append(given, e.Contact)
 		default:
 			others = append(others, e.Contact)
 		}
@@ -113,7 +116,7 @@ func (g *Guide) Route(keyspace.Point) routing.Route {
 	// A peer may be given at an address of each IP version. Both are tried, and it takes one place.
 	var route routing.Route
 	peers := map[identity.Key]bool{}
-	for _, c := range slices.Concat(vouchers, others, silent) {
+	for _, c := range slices.Concat(vouchers, given, others, silent) {
 		if len(peers) < firstEntrances || peers[c.Key] {
 			route.Referrers, peers[c.Key] = append(route.Referrers, c), true
 		}

@@ -1,0 +1,45 @@
+//go:build !race
+
+package dht
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func TestLiarsAroundAKeyCannotTellALightClientHowLargeTheNetworkIs(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 80)
+	honest, point := slices.Clone(w.nodes), content(0).Point(w.rules.ID(), 0)
+	saved := honest[9].save(renewed(0))
+	var liars []*node
+	var names []wire.Contact
+	for len(liars) < 20 {
+		n := w.add()
+		if point.To(n.contact.Position)>>53 != 0 {
+			w.nodes = w.nodes[:len(w.nodes)-1]
+			continue
+		}
+		liars, names = append(liars, n.start()), append(names, n.contact)
+	}
+	w.run(2 * time.Minute)
+	for _, n := range honest {
+		n.delay = 20 * time.Millisecond
+	}
+	w.rewrite(liars, func(_ *node, reply *wire.Packet) {
+		switch reply.Body.(type) {
+		case *wire.Found:
+			reply.Body = &wire.Found{Whole: true, Size: 40_000, Count: 20, Contacts: names}
+		case *wire.Answer:
+			reply.Body = &wire.Answer{Replica: true, Whole: true}
+		}
+	})
+	// A client that polls the key comes to remember the liars as entrances.
+	entrances := append(honest[:1:1], liars[:6]...)
+	for _, inviter := range []*node{honest[0], nil} {
+		w.lightClient(100, entrances, inviter)().expect(content(0), saved)
+	}
+}
