@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/record"
@@ -42,6 +43,21 @@ func (a *Answer) Show(records []record.Record, room int) {
 		}
 	}
 }
+
+// HadRoom reports whether a, which answers a Get with a Have, could have shown any one more record.
+func (a *Answer) HadRoom() bool { return a.Size()+mostShown <= leastRoom }
+
+// HasRoomBeside reports whether such an answer can show any one record, if it lists only so many versions.
+func HasRoomBeside(versions int) bool {
+	return EmptyAnswerSize+versions*VersionSize+mostShown <= leastRoom
+}
+
+// mostShown is what the longest record takes with its place, its length and its runs, less the version that it stands
+// in for.
+const mostShown = 3 + record.MaxSize + 2*(record.MaxSize/maxRun+1) - VersionSize
+
+// leastRoom is that of a whole datagram in IPv6 that carries a raise.
+var leastRoom = Room(MaxDatagram, netip.AddrPortFrom(netip.IPv6Unspecified(), 0)) - raiseSize
 
 // leastShown is what an owner's key and signature take, less the version that they stand in for.
 const leastShown = 32 + 64 - VersionSize

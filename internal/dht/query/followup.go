@@ -111,7 +111,8 @@ func (b *batch) add(w *witness, o *owner, claim uint64) {
 	// Liars can list other owners for every reader. If caches had to ask the holders about them all, there might as well be no caches.
 	claimed, optional := claim > 0, b.cached && claim == 0 && o.fringe(b.voters)
 	i := slices.IndexFunc(b.requests, func(f *followUp) bool {
-		return f.to == w && !f.recheck && f.get.Optional == optional && len(f.get.Have) < wire.MaxLimit && (!claimed || len(f.claims) < b.each)
+		alike := f.to == w && !f.recheck && f.get.Optional == optional
+		return alike && b.fits(f, claimed)
 	})
 	if i < 0 {
 		i, b.requests = len(b.requests), append(b.requests, &followUp{to: w, get: new(w.about), last: b.last, rollCall: b.rollCall})
@@ -137,6 +138,18 @@ func (b *batch) add(w *witness, o *owner, claim uint64) {
 	if len(f.claims) == b.each {
 		b.order = append(slices.DeleteFunc(b.order, func(other *witness) bool { return other == w }), w)
 	}
+}
+
+// fits reports whether f can be about one more owner. An answer lists all its versions before it shows any, so in the
+// last round a request with a claim stays so short that the first record must fit.
+func (b *batch) fits(f *followUp, claimed bool) bool {
+	if claimed && len(f.claims) >= b.each {
+		return false
+	}
+	if b.last && (claimed || len(f.claims) > 0) {
+		return wire.HasRoomBeside(len(f.get.Have) + 1)
+	}
+	return len(f.get.Have) < wire.MaxLimit
 }
 
 // recheck has every cache asked whether o has renewed its record.
@@ -239,7 +252,7 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) []record.Record {
 	}
 	t.excuse(w, records)
 	w.present = w.present || f.rollCall
-	full := a.Size() > wire.MaxDatagram/4
+	roomForAny, roomForFirst := a.HadRoom(), wire.HasRoomBeside(min(len(a.Others), len(f.get.Have)))
 	for i, have := range f.get.Have {
 		o := t.owner(have.Owner)
 		if !slices.Contains(w.asked, o.tag) {
@@ -249,7 +262,8 @@ func (t *tally) followedUp(f *followUp, a *wire.Answer) []record.Record {
 			o.unrenewed++
 		}
 		o.lacked = o.lacked || a.Replica && a.Lacks&(1<<i) != 0
-		if w.unshown(o) > 0 && (i == 0 || !full) {
+		hadRoom := roomForAny || (i == 0 && roomForFirst)
+		if w.unshown(o) > 0 && hadRoom {
 			w.out, w.mute, w.refuted = true, false, append(w.refuted, o.tag)
 			// A dead version can be swept away between two answers, and a cache can forget. A holder's live one is only ever replaced.
 			w.caught = w.caught || a.Replica && !w.about.ToCache() && o.unshownOf(w.claims[:w.onPage]) > 0
