@@ -1,7 +1,6 @@
 package dht
 
 import (
-	"cmp"
 	"iter"
 	"net/netip"
 	"slices"
@@ -127,7 +126,7 @@ func (p *Peer) Status(now time.Time) Status {
 	s := Status{
 		Role: p.shownRole(), NetworkSize: p.table.AnsweringSize(),
 		Addresses: p.nat.Addresses(), Open: p.nat.Open(), ClockAhead: p.nat.ClockAhead(),
-		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: cmp.Or(p.journal.Err(), p.journal.Low()), Counters: p.Counters(),
+		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: p.DiskErr(), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Lapsed: totals.Lapsed, Attacked: totals.Attacked, Queued: totals.Queued,
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(), KnowsOthers: p.roll.book.KnowsOthers(),
 		Introduction: p.roll.book.Introduction(), ClockDoubted: !p.env.ClockIsAgreed(),
